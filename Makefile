@@ -1,0 +1,15 @@
+.PHONY: build test lint demo generate
+
+build:
+	CGO_ENABLED=0 go build -trimpath -o bin/homeward ./cmd/homeward
+
+test: lint
+	go test -timeout 9m ./...
+
+lint:
+	@test -z "$$(gofmt -l .)" || { echo "run gofmt -w on:"; gofmt -l .; exit 1; }
+	go vet ./...
+	go tool staticcheck ./...
+
+demo: build
+	bin/homeward demo

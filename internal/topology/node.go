@@ -1,0 +1,67 @@
+package topology
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// NodeID names a node, such as north-2. The site is part of the id, so a rule
+// about sites needs no directory that could be out of date. Zero is no node.
+type NodeID uint16
+
+// Nodes and shards are numbered within a site, in the low bits of their ids.
+const (
+	numberBits = 12
+	// MaxNumber bounds the nodes of a site and the shards of a home.
+	MaxNumber = 1<<numberBits - 1
+)
+
+// Node returns the id of a site's node. Nodes are numbered from 1.
+func Node(site Site, number int) NodeID { return NodeID(site)<<numberBits | NodeID(number) }
+
+// ParseNode is the inverse of NodeID.String.
+func ParseNode(name string) (NodeID, error) {
+	prefix, suffix, _ := strings.Cut(name, "-")
+	site, siteErr := ParseSite(prefix)
+	number, numberErr := strconv.Atoi(suffix)
+	if siteErr != nil || numberErr != nil || number < 1 || number > MaxNumber || strconv.Itoa(number) != suffix {
+		return 0, fmt.Errorf("%q is not a node name: use a site and a number, such as north-1 or witness-1", name)
+	}
+	return Node(site, number), nil
+}
+
+// Site returns where the node runs.
+func (n NodeID) Site() Site { return Site(n >> numberBits) }
+
+// Number returns the node's number within its site.
+func (n NodeID) Number() int { return int(n & MaxNumber) }
+
+func (n NodeID) String() string {
+	if n == 0 {
+		return "nobody"
+	}
+	return n.Site().String() + "-" + strconv.Itoa(n.Number())
+}
+
+// MarshalText writes the node's name.
+func (n NodeID) MarshalText() ([]byte, error) { return []byte(n.String()), nil }
+
+// UnmarshalText reads a node's name.
+func (n *NodeID) UnmarshalText(text []byte) (err error) {
+	*n, err = ParseNode(string(text))
+	return err
+}
+
+// Boot tells one run of a node's process from every other. It is drawn at
+// random, because a counter would repeat after a disk was rolled back.
+type Boot uint64
+
+// Incarnation tells one life of a node's disk from every other. It is zero for
+// the disk that init made, and drawn anew whenever a disk is found to be empty,
+// damaged or old.
+type Incarnation uint64
+
+// Mark counts the syncs of one incarnation. A peer that has seen a higher mark
+// than the one a disk boots with knows that the disk was rolled back.
+type Mark uint64

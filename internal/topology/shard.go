@@ -1,0 +1,49 @@
+package topology
+
+import (
+	"strconv"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+)
+
+// ShardID names a shard, such as north/7: a group of markets with one log, one
+// owner and one lease.
+type ShardID uint16
+
+// Epoch numbers the ownerships of a shard. It is the Raft term.
+type Epoch uint64
+
+// Shard returns the id of a home's shard. Shards are numbered from 0.
+func Shard(home Site, number int) ShardID { return ShardID(home)<<numberBits | ShardID(number) }
+
+// Shards lists every shard of a cluster, North's first.
+func Shards(perHome int) []ShardID {
+	shards := make([]ShardID, 0, 2*perHome)
+	for _, home := range []Site{North, South} {
+		for n := range perHome {
+			shards = append(shards, Shard(home, n))
+		}
+	}
+	return shards
+}
+
+// ShardOf returns the shard that keeps a market, or false if the market's id
+// does not start with a region. The hash is part of the stored format.
+func ShardOf(market string, perHome int) (ShardID, bool) {
+	home := North
+	name, ok := strings.CutPrefix(market, "north.")
+	if !ok {
+		home = South
+		name, ok = strings.CutPrefix(market, "south.")
+	}
+	return Shard(home, int(xxh3.HashString(name)%uint64(perHome))), ok
+}
+
+// Home returns the region that owns the shard whenever it can.
+func (s ShardID) Home() Site { return Site(s >> numberBits) }
+
+// Number returns the shard's number within its home.
+func (s ShardID) Number() int { return int(s & MaxNumber) }
+
+func (s ShardID) String() string { return s.Home().String() + "/" + strconv.Itoa(s.Number()) }

@@ -1,0 +1,123 @@
+// Package wire holds the few primitives from which Homeward's compact formats
+// are made: varints, fixed words and length-prefixed bytes.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"unsafe"
+)
+
+// ErrMalformed reports input that ends early, runs on, or holds a value out of range.
+var ErrMalformed = errors.New("malformed encoding")
+
+// Uint appends v as a varint.
+func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int | ~int64](b []byte, v T) []byte {
+	return binary.AppendUvarint(b, uint64(v))
+}
+
+// Word appends v in eight bytes, which suits random numbers.
+func Word[T ~uint64](b []byte, v T) []byte { return binary.LittleEndian.AppendUint64(b, uint64(v)) }
+
+// Bool appends v in one byte.
+func Bool(b []byte, v bool) []byte {
+	if v {
+		return append(b, 1)
+	}
+	return append(b, 0)
+}
+
+// Bytes appends v after its length.
+func Bytes[T ~string | ~[]byte](b []byte, v T) []byte { return append(Uint(b, len(v)), v...) }
+
+// Reader takes values off the front of a buffer. After the first failure it
+// returns zeros, so a decoder checks Err once, at the end.
+type Reader struct {
+	rest   []byte
+	failed bool
+}
+
+// NewReader reads b, which must never change afterwards: Bytes and String
+// return parts of it, not copies.
+func NewReader(b []byte) Reader { return Reader{rest: b} }
+
+// Uint reads a varint.
+func (r *Reader) Uint() uint64 {
+	v, n := binary.Uvarint(r.rest)
+	if n <= 0 {
+		r.Fail()
+		return 0
+	}
+	r.rest = r.rest[n:]
+	return v
+}
+
+// UintUpTo reads a varint, and fails if it is above limit.
+func (r *Reader) UintUpTo(limit uint64) uint64 {
+	v := r.Uint()
+	if v > limit {
+		r.Fail()
+		return 0
+	}
+	return v
+}
+
+// Count reads the length of a list whose items take a byte or more each, so a
+// forged length cannot cause a huge allocation.
+func (r *Reader) Count() int {
+	n := r.Uint()
+	if n > uint64(len(r.rest)) {
+		r.Fail()
+		return 0
+	}
+	return int(n)
+}
+
+// Word reads what Word wrote.
+func (r *Reader) Word() uint64 {
+	if len(r.rest) < 8 {
+		r.Fail()
+		return 0
+	}
+	return binary.LittleEndian.Uint64(r.take(8))
+}
+
+// Bool reads what Bool wrote.
+func (r *Reader) Bool() bool { return r.UintUpTo(1) == 1 }
+
+// Bytes reads what Bytes wrote.
+func (r *Reader) Bytes() []byte { return r.take(r.Count()) }
+
+// String is Bytes as a string. It pins the whole buffer: clone it to keep it.
+func (r *Reader) String() string {
+	b := r.Bytes()
+	return unsafe.String(unsafe.SliceData(b), len(b))
+}
+
+func (r *Reader) take(n int) []byte {
+	b := r.rest[:n:n]
+	r.rest = r.rest[n:]
+	return b
+}
+
+// Len returns the number of unread bytes.
+func (r *Reader) Len() int { return len(r.rest) }
+
+// Fail marks the input as malformed.
+func (r *Reader) Fail() { r.rest, r.failed = nil, true }
+
+// Err returns ErrMalformed if any read failed.
+func (r *Reader) Err() error {
+	if r.failed {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// Close is Err for a decoder that expects nothing more.
+func (r *Reader) Close() error {
+	if len(r.rest) > 0 {
+		r.Fail()
+	}
+	return r.Err()
+}
