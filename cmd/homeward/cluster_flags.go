@@ -1,0 +1,56 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-odds/homeward/client"
+)
+
+// clusterFlags say which cluster a command talks to.
+type clusterFlags struct {
+	dir, file, token string
+	urls             []string
+}
+
+// addClusterFlags gives a command and its subcommands the flags that name a
+// cluster. With none of them set, it is the one that homeward dev runs here.
+func addClusterFlags(cmd *cobra.Command) *clusterFlags {
+	f := new(clusterFlags)
+	flags := cmd.PersistentFlags()
+	flags.StringVar(&f.dir, "dir", ".homeward", "the `directory` of a cluster that homeward dev runs")
+	flags.StringVar(&f.file, "cluster", "", "a cluster.json `file`, instead of --dir")
+	flags.StringSliceVar(&f.urls, "url", nil, "the `URL` of any node, instead of --dir; may be repeated")
+	flags.StringVar(&f.token, "token", "", "the bearer `token` (default $HOMEWARD_TOKEN with --url, otherwise the cluster file's)")
+	cmd.MarkFlagsMutuallyExclusive("dir", "cluster", "url")
+	return f
+}
+
+// cluster returns the cluster that the flags name.
+func (f *clusterFlags) cluster() (client.Cluster, error) {
+	var cluster client.Cluster
+	for _, url := range f.urls {
+		cluster.Nodes = append(cluster.Nodes, client.Node{URL: url})
+	}
+	if len(f.urls) == 0 {
+		var err error
+		cluster, err = client.LoadCluster(cmp.Or(f.file, filepath.Join(f.dir, "cluster.json")))
+		if errors.Is(err, fs.ErrNotExist) && f.file == "" {
+			return cluster, fmt.Errorf("no cluster in %s: start one with `homeward dev`, or name another with --dir, --cluster or --url", f.dir)
+		}
+		if err != nil {
+			return cluster, err
+		}
+	}
+	cluster.Token = cmp.Or(f.token, cluster.Token, os.Getenv("HOMEWARD_TOKEN"))
+	if cluster.Token == "" {
+		return cluster, errors.New("no token: pass --token, or set HOMEWARD_TOKEN")
+	}
+	return cluster, nil
+}
