@@ -1,0 +1,94 @@
+package history
+
+import "time"
+
+// Entry is one request and the final answer to it, if one came.
+//
+// Times are measured from the start of the history. Sent may be taken early
+// and Answered late, never the reverse: the audit concludes from them that one
+// request was over before another began.
+type Entry struct {
+	Op Op
+	Key
+	Bet           Bet    // Place.
+	MarketVersion uint64 // Place: a condition, if not zero.
+	NotAfter      int64  // Place: a condition, if not zero. Microseconds since 1970.
+
+	Via Sites // The region tried first.
+	// Retry marks a request that repeats an earlier one on purpose. Attempts
+	// at one request that are not yet final make no entries of their own.
+	Retry bool
+	// Echo marks a further final answer to a request that has an entry already,
+	// as a hedge can bring. It repeats the request. It is audited, not counted.
+	Echo bool
+
+	Due      time.Duration // When the schedule wanted it sent.
+	Sent     time.Duration // Just before the first attempt left.
+	Answered time.Duration // Just after the answer came. Ignored if Result is Unanswered.
+
+	Result    Result
+	From      Sites  // The region whose node was asked and gave this answer.
+	Record    Record // If Result is OK and Op writes.
+	DurableIn Sites  // If Result is OK and Op is Place.
+	View      View   // If Result is OK and Op reads.
+}
+
+// Op is the kind of a request.
+type Op uint8
+
+// The kinds of request.
+const (
+	Place Op = iota + 1
+	Resolve
+	Suspend
+	Reopen
+	Close
+	ReadOwner
+	ReadLocal
+)
+
+// Reads reports whether the request is answered with a View, not a Record.
+func (op Op) Reads() bool { return op >= ReadOwner }
+
+func (op Op) String() string {
+	return name(op, "", "place", "resolve", "suspend", "reopen", "close", "owner read", "local read")
+}
+
+// Result is how a request ended.
+type Result uint8
+
+// The results. The last three are errors that record nothing.
+const (
+	Unanswered    Result = iota // It may or may not have taken effect.
+	OK                          // It was answered with a record or a view.
+	AlreadyExists               // The key is held with other terms.
+	NotFound                    // A read met no such market.
+	Refused                     // Any other final error.
+)
+
+func (r Result) String() string {
+	return name(r, "unanswered", "ok", "already_exists", "not_found", "refused")
+}
+
+// View is the answer to a read.
+type View struct {
+	Status        Status
+	Version       uint64
+	Escrow        int64
+	Epoch         uint64
+	Position      uint64
+	Authoritative bool
+	ServedBy      string
+}
+
+// Fault is an action of the rig, such as a kill or a heal.
+type Fault struct {
+	Action, Target string
+	Began          time.Duration // Just before it was asked for.
+	InForce        time.Duration // Just after it took effect.
+}
+
+// Disrupts reports whether the action breaks something, rather than mends it.
+func (f Fault) Disrupts() bool {
+	return f.Action != "start" && f.Action != "resume" && f.Action != "heal"
+}

@@ -1,0 +1,145 @@
+// Package history keeps everything that clients sent and got back, so that an
+// audit can hold it against the ledger.
+//
+// Entries are packed into chunks of bytes, under 100 bytes each, which the
+// garbage collector never scans: a hundred million of them do not slow down
+// the load that they describe. A history lives in memory until it is saved.
+//
+// The package has its own types for records and sites. The audit must not
+// inherit a mistake from the server that it judges.
+package history
+
+import (
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	chunkBytes = 256 << 10
+	// maxEntryBytes exceeds any packed entry, given that strings are cut at maxString.
+	maxEntryBytes = 4 << 10
+	// lanes is how many chunks fill at once, so that writers seldom meet.
+	lanes = 32
+)
+
+// History is what the clients of one machine saw, timed by one monotonic
+// clock. It is safe for concurrent use.
+type History struct {
+	start time.Time
+	lanes [lanes]lane
+
+	mu     sync.Mutex
+	full   []Chunk
+	faults []Fault
+}
+
+type lane struct {
+	mu   sync.Mutex
+	open []byte
+	_    [96]byte // Keeps lanes off each other's cache lines.
+}
+
+// New returns an empty history whose clock starts now.
+func New() *History { return &History{start: time.Now()} }
+
+// Start returns the moment from which the history's times are measured.
+func (h *History) Start() time.Time { return h.start }
+
+// Now reads the history's clock.
+func (h *History) Now() time.Duration { return time.Since(h.start) }
+
+// Add copies an entry into the history. Add each request once, when its answer
+// is final or the client gives up on it. It allocates only when a chunk fills.
+func (h *History) Add(e *Entry) {
+	l := h.lockLane()
+	defer l.mu.Unlock()
+	if cap(l.open)-len(l.open) < maxEntryBytes {
+		if len(l.open) > 0 {
+			h.mu.Lock()
+			h.full = append(h.full, Chunk{l.open})
+			h.mu.Unlock()
+		}
+		l.open = make([]byte, 0, chunkBytes)
+	}
+	l.open = appendEntry(l.open, e)
+}
+
+func (h *History) lockLane() *lane {
+	for range lanes {
+		if l := &h.lanes[rand.N(lanes)]; l.mu.TryLock() {
+			return l
+		}
+	}
+	h.lanes[0].mu.Lock()
+	return &h.lanes[0]
+}
+
+// AddFault notes an action of the rig.
+func (h *History) AddFault(f Fault) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.faults = append(h.faults, f)
+}
+
+// Faults returns the rig's actions in the order in which they were added.
+func (h *History) Faults() []Fault {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.Clone(h.faults)
+}
+
+// Chunks returns every entry added so far, in pieces that can be read in parallel.
+func (h *History) Chunks() []Chunk {
+	var chunks []Chunk
+	for i := range h.lanes {
+		l := &h.lanes[i]
+		l.mu.Lock()
+		defer l.mu.Unlock() // All are held, or a chunk that filled meanwhile would be seen twice.
+		if len(l.open) > 0 {
+			chunks = append(chunks, Chunk{l.open})
+		}
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return append(chunks, h.full...)
+}
+
+// All yields every entry, in no particular order. The Entry is reused.
+func (h *History) All() iter.Seq[*Entry] {
+	return func(yield func(*Entry) bool) {
+		for _, c := range h.Chunks() {
+			for _, e := range c.All() {
+				if !yield(e) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Chunk is a run of packed entries. Its bytes never change, so the strings of
+// an entry read from it point into it and cost nothing to keep.
+type Chunk struct{ packed []byte }
+
+// All yields each entry with its offset. The Entry is reused.
+func (c Chunk) All() iter.Seq2[int, *Entry] {
+	return func(yield func(int, *Entry) bool) {
+		var e Entry
+		for r := (reader{b: c.packed}); len(r.b) > 0; {
+			offset := len(c.packed) - len(r.b)
+			r.entry(&e)
+			if !yield(offset, &e) {
+				return
+			}
+		}
+	}
+}
+
+// Read unpacks the entry at an offset that All yielded.
+func (c Chunk) Read(offset int, e *Entry) {
+	r := reader{b: c.packed[offset:]}
+	r.entry(e)
+}

@@ -1,0 +1,175 @@
+package history
+
+import (
+	"encoding/binary"
+	"time"
+	"unsafe"
+)
+
+// maxString is far longer than any name that the API allows.
+const maxString = 255
+
+// A record nearly always repeats its request's key and terms. They are packed
+// only when it does not, which is exactly what an audit wants to hear of.
+const (
+	flagRetry = 1 << iota
+	flagEcho
+	flagOtherKey
+	flagOtherBet
+	flagAuthoritative
+)
+
+func flagsOf(e *Entry) (flags byte) {
+	for bit, set := range [...]bool{e.Retry, e.Echo, e.Record.Key != e.Key, e.Record.Bet != e.Bet, e.View.Authoritative} {
+		if set {
+			flags |= 1 << bit
+		}
+	}
+	return flags
+}
+
+func appendEntry(b []byte, e *Entry) []byte {
+	flags := flagsOf(e)
+	b = append(b, byte(e.Op), flags, byte(e.Result), byte(e.Via&0xf|e.From<<4))
+	b = appendKey(b, e.Key)
+	b = appendNumbers(b, uint64(e.Due), uint64(e.Sent-e.Due))
+	if e.Op == Place {
+		b = appendNumbers(appendBet(b, e.Bet), e.MarketVersion, uint64(e.NotAfter))
+	}
+	if e.Result != Unanswered {
+		b = appendNumbers(b, uint64(e.Answered-e.Sent))
+	}
+	switch {
+	case e.Result != OK:
+		return b
+	case e.Op.Reads():
+		v := &e.View
+		return appendString(appendNumbers(b, uint64(v.Status), v.Version, uint64(v.Escrow), v.Epoch, v.Position), v.ServedBy)
+	default:
+		return appendRecord(append(b, byte(e.DurableIn)), &e.Record, flags)
+	}
+}
+
+func appendRecord(b []byte, r *Record, flags byte) []byte {
+	if flags&flagOtherKey != 0 {
+		b = appendKey(b, r.Key)
+	}
+	if flags&flagOtherBet != 0 {
+		b = appendBet(b, r.Bet)
+	}
+	b = append(b, byte(r.Outcome), byte(r.Reason), byte(r.Status))
+	return appendNumbers(b, r.Position, r.Epoch, uint64(r.Liability), uint64(r.DecidedAt), r.Version)
+}
+
+func appendKey(b []byte, k Key) []byte {
+	return appendString(appendString(appendString(b, k.Market), k.Account), k.RequestID)
+}
+
+func appendBet(b []byte, bet Bet) []byte {
+	return appendNumbers(append(b, byte(bet.Side)), uint64(bet.Selection), uint64(bet.Price), uint64(bet.Stake))
+}
+
+func appendString(b []byte, s string) []byte {
+	s = s[:min(len(s), maxString)]
+	return append(append(b, byte(len(s))), s...)
+}
+
+func appendNumbers(b []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		b = binary.AppendUvarint(b, n)
+	}
+	return b
+}
+
+// reader unpacks bytes that never change. On meeting bad ones it sets broken,
+// and yields zeros from then on.
+type reader struct {
+	b      []byte
+	broken bool
+}
+
+func (r *reader) entry(e *Entry) {
+	*e = Entry{Op: Op(r.byte())}
+	flags := r.byte()
+	e.Retry, e.Echo = flags&flagRetry != 0, flags&flagEcho != 0
+	e.Result = Result(r.byte())
+	sites := Sites(r.byte())
+	e.Via, e.From = sites&0xf, sites>>4
+	e.Key = r.key()
+	e.Due = time.Duration(r.number())
+	e.Sent = e.Due + time.Duration(r.number())
+	if e.Op == Place {
+		e.Bet, e.MarketVersion, e.NotAfter = r.bet(), r.number(), int64(r.number())
+	}
+	if e.Result != Unanswered {
+		e.Answered = e.Sent + time.Duration(r.number())
+	}
+	switch {
+	case e.Op < Place || e.Op > ReadLocal || e.Result > Refused:
+		r.fail()
+	case e.Result != OK:
+	case e.Op.Reads():
+		e.View = View{
+			Status: Status(r.number()), Version: r.number(), Escrow: int64(r.number()), Epoch: r.number(),
+			Position: r.number(), ServedBy: r.string(), Authoritative: flags&flagAuthoritative != 0,
+		}
+	default:
+		e.DurableIn = Sites(r.byte())
+		e.Record.Key, e.Record.Bet = e.Key, e.Bet
+		r.record(&e.Record, flags)
+	}
+}
+
+func (r *reader) record(rec *Record, flags byte) {
+	if flags&flagOtherKey != 0 {
+		rec.Key = r.key()
+	}
+	if flags&flagOtherBet != 0 {
+		rec.Bet = r.bet()
+	}
+	rec.Outcome, rec.Reason, rec.Status = Outcome(r.byte()), Reason(r.byte()), Status(r.byte())
+	rec.Position, rec.Epoch = r.number(), r.number()
+	rec.Liability, rec.DecidedAt, rec.Version = int64(r.number()), int64(r.number()), r.number()
+}
+
+func (r *reader) key() Key { return Key{r.string(), r.string(), r.string()} }
+
+func (r *reader) bet() Bet {
+	return Bet{Side: Side(r.byte()), Selection: uint32(r.number()), Price: uint32(r.number()), Stake: int64(r.number())}
+}
+
+func (r *reader) string() string {
+	n := int(r.byte())
+	if n > len(r.b) {
+		r.fail()
+		return ""
+	}
+	if n == 0 {
+		return ""
+	}
+	s := unsafe.String(&r.b[0], n)
+	r.b = r.b[n:]
+	return s
+}
+
+func (r *reader) number() uint64 {
+	v, n := binary.Uvarint(r.b)
+	if n <= 0 {
+		r.fail()
+		return 0
+	}
+	r.b = r.b[n:]
+	return v
+}
+
+func (r *reader) byte() byte {
+	if len(r.b) == 0 {
+		r.fail()
+		return 0
+	}
+	v := r.b[0]
+	r.b = r.b[1:]
+	return v
+}
+
+func (r *reader) fail() { r.b, r.broken = nil, true }

@@ -1,0 +1,122 @@
+package history
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Record is a record of the ledger as the API shows it. Two answers are the
+// same if their Records are equal.
+type Record struct {
+	Key
+	Position  uint64
+	Epoch     uint64
+	Outcome   Outcome
+	Reason    Reason
+	Bet       Bet
+	Liability int64
+	DecidedAt int64  // Microseconds since 1970.
+	Status    Status // On a change to the market: what was asked for.
+	Version   uint64 // On a change to the market: its version afterwards.
+}
+
+// Key identifies a request. A change of status has no account.
+type Key struct {
+	Market, Account, RequestID string
+}
+
+func (k Key) String() string { return k.Market + "/" + k.Account + "/" + k.RequestID }
+
+// Bet holds a bet's terms.
+type Bet struct {
+	Selection uint32
+	Side      Side
+	Price     uint32
+	Stake     int64
+}
+
+// Side is back or lay.
+type Side uint8
+
+// The sides.
+const (
+	Back Side = iota + 1
+	Lay
+)
+
+func (s Side) String() string { return name(s, "none", "back", "lay") }
+
+// Outcome is what became of a request.
+type Outcome uint8
+
+// The outcomes.
+const (
+	Accepted Outcome = iota + 1
+	Rejected
+	Aborted
+)
+
+func (o Outcome) String() string { return name(o, "none", "accepted", "rejected", "aborted") }
+
+// Reason says why a request was rejected. The numbers are those of the API.
+type Reason uint8
+
+// Status says whether a market takes bets. Zero means that it was never created.
+type Status uint8
+
+// The statuses.
+const (
+	Open Status = iota + 1
+	Suspended
+	Closed
+)
+
+func (s Status) String() string { return name(s, "unknown", "open", "suspended", "closed") }
+
+// Sites is a set of sites. Where a field names one region, it has one member.
+type Sites uint8
+
+// The sites.
+const (
+	North Sites = 1 << iota
+	South
+	Witness
+)
+
+var siteNames = [...]string{"north", "south", "witness"}
+
+// SiteOf returns the site with which a name starts, be it that of a site, a
+// node or a market. It returns the empty set for any other name.
+func SiteOf(name string) Sites {
+	for i, site := range siteNames {
+		if strings.HasPrefix(name, site) {
+			return 1 << i
+		}
+	}
+	return 0
+}
+
+// SitesOf returns the set of the named sites.
+func SitesOf(names []string) (set Sites) {
+	for _, name := range names {
+		set |= SiteOf(name)
+	}
+	return set
+}
+
+func (set Sites) String() string {
+	var names []string
+	for i, site := range siteNames {
+		if set&(1<<i) != 0 {
+			names = append(names, site)
+		}
+	}
+	return strings.Join(names, "+")
+}
+
+func name[T ~uint8](v T, names ...string) string {
+	if int(v) < len(names) {
+		return names[v]
+	}
+	return fmt.Sprintf("#%d", uint8(v))
+}
