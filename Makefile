@@ -13,3 +13,6 @@ lint:
 
 demo: build
 	bin/homeward demo
+
+generate:
+	go run github.com/bufbuild/buf/cmd/buf@v1.75.0 generate proto --template proto/buf.gen.yaml

@@ -1,0 +1,13 @@
+# Read by `make generate`. The first two plugins are at the versions in go.mod.
+version: v2
+plugins:
+  - local: [go, run, google.golang.org/protobuf/cmd/protoc-gen-go]
+    out: api
+    opt: paths=source_relative
+  - local: [go, run, connectrpc.com/connect/cmd/protoc-gen-connect-go]
+    out: api
+    opt: paths=source_relative
+  # Codecs that need no reflection, for the streams that carry most bets.
+  - local: [go, run, github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.0]
+    out: api
+    opt: [paths=source_relative, features=marshal+unmarshal+size]
