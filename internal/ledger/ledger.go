@@ -1,0 +1,174 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/kestrel-odds/homeward/internal/topology"
+)
+
+// Ledger is one replica's applied state. After any of its methods returns an
+// error, it must not be used again.
+type Ledger struct {
+	state
+	index   Index
+	batches Batches
+	seed    uint64
+	applied uint64
+	draft   *Draft // Only on an owner.
+	unsaved unsaved
+
+	// Scratch space, which keeps the hot path from allocating.
+	record stored
+	key    []byte
+	links  []Link
+}
+
+// unsaved is what has happened since the last checkpoint.
+type unsaved struct {
+	after   uint64 // The checkpoint's entry.
+	markets []marketName
+	holders []holder
+	work    int
+}
+
+// Work is counted in records. An entry counts for more because a replay must
+// read it. So does a changed market or holder, because saving them is the one
+// part of a checkpoint that holds up the ledger's goroutine.
+const (
+	entryWork  = 8
+	changeWork = 8
+)
+
+// Load returns the ledger as of the index's last checkpoint. The caller then
+// applies its log from Applied()+1.
+func Load(index Index, batches Batches) (*Ledger, error) {
+	restored, err := index.Restore()
+	if err != nil {
+		return nil, err
+	}
+	s, err := restoreState(restored.States)
+	if err != nil {
+		return nil, err
+	}
+	return &Ledger{
+		state: s, index: index, batches: batches,
+		seed: restored.Seed, applied: restored.Applied, unsaved: unsaved{after: restored.Applied},
+	}, nil
+}
+
+// Applied returns the last entry applied.
+func (l *Ledger) Applied() uint64 { return l.applied }
+
+// Apply takes in the entry after the last. The batch is empty if the entry has
+// no records. Unless visit is nil, it is called with each record in turn. It
+// must not call the ledger or keep the pointer, and the strings alias the batch.
+func (l *Ledger) Apply(entry uint64, epoch topology.Epoch, batch []byte, visit func(*Record)) error {
+	if entry != l.applied+1 {
+		return fmt.Errorf("cannot apply entry %d after entry %d", entry, l.applied)
+	}
+	if err := l.applyBatch(entry, epoch, batch, visit); err != nil {
+		return fmt.Errorf("applying entry %d: %w", entry, err)
+	}
+	l.applied = entry
+	if l.unsaved.work += entryWork; l.index.Due(l.unsaved.work) {
+		return l.checkpoint()
+	}
+	return nil
+}
+
+func (l *Ledger) applyBatch(entry uint64, epoch topology.Epoch, batch []byte, visit func(*Record)) error {
+	br, err := readBatch(epoch, batch)
+	if err != nil {
+		return err
+	}
+	for rec := &l.record; br.next(nil); {
+		key, err := br.decode(rec)
+		if err != nil {
+			return err
+		}
+		if err := l.applyRecord(entry, key, rec); err != nil {
+			return fmt.Errorf("market %s, position %d: %w", rec.Market, rec.Position, err)
+		}
+		if visit != nil {
+			visit(&rec.Record)
+		}
+	}
+	return br.err()
+}
+
+func (l *Ledger) applyRecord(entry uint64, key []byte, rec *stored) error {
+	name := nameOf(rec.Market)
+	m := l.markets[name]
+	if err := m.admit(rec); err != nil {
+		return err
+	}
+	if m.entry <= l.unsaved.after {
+		l.unsaved.markets = append(l.unsaved.markets, name)
+		l.unsaved.work += changeWork
+	}
+	l.unsaved.work++
+
+	link := Link{Entry: entry, Previous: m.entry}
+	l.index.Add(l.hashKey(key), link)
+	if rec.Position%anchorEvery == 0 {
+		l.index.Add(l.hashAnchor(rec.Market, rec.Position), link)
+	}
+
+	m.add(&rec.Record)
+	m.entry = entry
+	l.setMarket(&name, &m)
+	if m.capped() && rec.Liability != 0 {
+		l.hold(&rec.Record)
+	}
+	if l.draft != nil {
+		return l.draft.retire(key, &name, &m, &rec.Record)
+	}
+	return nil
+}
+
+// admit checks that rec can be the market's next record. It does not judge the
+// decision again. It catches a log with a piece missing or repeated, and a
+// checkpoint that belongs to another log.
+func (m *market) admit(rec *stored) error {
+	switch {
+	case rec.Position != m.position+1:
+		return fmt.Errorf("the record before it has position %d", m.position)
+	case rec.Outcome != Accepted:
+		return nil
+	case rec.isChange():
+		if rec.Version != m.version+1 || m.status == Closed || rec.isCreation() != (m.status == 0) {
+			return fmt.Errorf("a change to version %d cannot follow version %d with status %d", rec.Version, m.version, m.status)
+		}
+	case m.status != Open:
+		return errors.New("a bet was accepted while the market was not open")
+	case m.escrow+rec.Liability < 0 || checkDigit(m.escrow+rec.Liability) != rec.balance:
+		return fmt.Errorf("escrow %d plus liability %d is not the balance that the owner recorded", m.escrow, rec.Liability)
+	}
+	return nil
+}
+
+// hold adds an accepted bet to its account's liability. That cannot overflow,
+// being a part of the escrow.
+func (l *Ledger) hold(rec *Record) {
+	h := holderOf(&rec.Key)
+	l.setHeld(&h, l.heldBy(&h)+rec.Liability)
+	l.unsaved.holders = append(l.unsaved.holders, h)
+	l.unsaved.work += changeWork
+}
+
+func (l *Ledger) checkpoint() error {
+	changes := l.encode(l.unsaved.markets, l.unsaved.holders)
+	l.unsaved = unsaved{after: l.applied, markets: l.unsaved.markets[:0], holders: l.unsaved.holders[:0]}
+	return l.index.Checkpoint(l.applied, changes)
+}
+
+// hashKey hashes an encoded key. Indexes on disk depend on it, and on hashAnchor.
+func (l *Ledger) hashKey(key []byte) uint64 { return xxh3.HashSeed(key, l.seed) }
+
+func (l *Ledger) hashAnchor(market string, position uint64) uint64 {
+	const spread = 0x9e3779b97f4a7c15 // Odd, so each position gets its own seed.
+	return xxh3.HashStringSeed(market, l.seed+position*spread)
+}

@@ -1,0 +1,133 @@
+package ledger
+
+import (
+	"bytes"
+	"math"
+)
+
+// market is the sum of one market's records. The zero value is a market never
+// heard of. One that has records but no status was bet on, and never created.
+type market struct {
+	rules    Rules
+	status   Status
+	version  uint64
+	escrow   int64
+	position uint64 // Of its newest record.
+	entry    uint64 // The entry that holds that record, once it is applied.
+}
+
+// marketName is a market's id, padded with zeros. Maps keyed by it hold no
+// pointers, so the garbage collector skips them however many markets there are.
+type marketName [maxMarketLength]byte
+
+// accountName is the same for an account.
+type accountName [MaxIDLength]byte
+
+// holder is one account on one market.
+type holder struct {
+	market  marketName
+	account accountName
+}
+
+func nameOf(id string) (name marketName) {
+	copy(name[:], id)
+	return name
+}
+
+func holderOf(key *Key) (h holder) {
+	copy(h.market[:], key.Market)
+	copy(h.account[:], key.Account)
+	return h
+}
+
+func unpad(name []byte) []byte {
+	name, _, _ = bytes.Cut(name, []byte{0})
+	return name
+}
+
+// capped reports whether the market needs to know each account's liability.
+func (m *market) capped() bool { return m.rules.MaxLiability != 0 }
+
+// decide returns the record that req earns as the market's next. held is the
+// account's liability so far, and matters only on a capped market.
+func (m *market) decide(req *Request, held int64, now Micros) Record {
+	rec := Record{Key: req.Key, Position: m.position + 1, Outcome: Accepted, DecidedAt: now}
+	switch req.Op {
+	case Resolve:
+		rec.Outcome = Aborted
+	case Create:
+		rec.Status, rec.Rules, rec.Version = Open, req.Rules, 1
+	case SetStatus:
+		rec.Status, rec.Version = req.Status, m.version
+		if rec.Reason = m.refuseChange(); rec.Reason == 0 {
+			rec.Version++
+		}
+	case Place:
+		liability, _ := req.Bet.Liability()
+		rec.Bet = req.Bet
+		if rec.Reason = m.refuseBet(req, liability, held, now); rec.Reason == 0 {
+			rec.Liability = liability
+		}
+	}
+	if rec.Reason != 0 {
+		rec.Outcome = Rejected
+	}
+	return rec
+}
+
+// refuseChange returns why the market's status cannot be set, or zero.
+func (m *market) refuseChange() Reason {
+	switch m.status {
+	case 0:
+		return UnknownMarket
+	case Closed:
+		return MarketClosed
+	}
+	return 0
+}
+
+// refuseBet returns the first reason not to take a bet, or zero.
+func (m *market) refuseBet(req *Request, liability, held int64, now Micros) Reason {
+	switch {
+	case m.status == 0:
+		return UnknownMarket
+	case m.status == Suspended:
+		return MarketSuspended
+	case m.status == Closed:
+		return MarketClosed
+	case req.MarketVersion != 0 && req.MarketVersion != m.version:
+		return VersionChanged
+	case req.NotAfter != 0 && now > req.NotAfter:
+		return TooLate
+	case req.Bet.Selection > m.rules.Selections:
+		return UnknownSelection
+	case req.Bet.Stake < m.rules.MinStake:
+		return BelowMinStake
+	case m.rules.MaxStake != 0 && req.Bet.Stake > m.rules.MaxStake:
+		return AboveMaxStake
+	case m.capped() && !fits(held, liability, m.rules.MaxLiability):
+		return OverLiabilityCap
+	case !fits(m.escrow, liability, math.MaxInt64):
+		return EscrowFull
+	}
+	return 0
+}
+
+// add makes rec the market's newest record. The draft and the ledger share it,
+// so what the owner expects and what the replicas get cannot differ.
+func (m *market) add(rec *Record) {
+	m.position = rec.Position
+	m.escrow += rec.Liability
+	if rec.Outcome == Accepted && rec.isChange() {
+		m.status, m.version = rec.Status, rec.Version
+		if rec.isCreation() {
+			m.rules = rec.Rules
+		}
+	}
+}
+
+// isChange reports whether the key names a change to the market, not a bet.
+func (k *Key) isChange() bool { return k.Account == "" }
+
+// isCreation reports whether the key names the market's creation.
+func (k *Key) isCreation() bool { return k.Account == "" && k.RequestID == "" }

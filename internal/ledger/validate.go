@@ -1,0 +1,144 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+)
+
+// The bounds of a request.
+const (
+	MaxNameLength = 48   // Of a market's id, after its home.
+	MaxIDLength   = 64   // Of an account or a request id.
+	MaxPage       = 1000 // Records in one read.
+
+	maxMarketLength = len("north.") + MaxNameLength
+)
+
+// Validate says what is wrong with a request, in words meant for whoever sent
+// it. A valid request can always be decided, if only by a rejection.
+func (r *Request) Validate() error {
+	if err := validateMarket(r.Market); err != nil {
+		return err
+	}
+	switch r.Op {
+	case Place:
+		return cmp.Or(validateID("account", r.Account), validateID("requestId", r.RequestID), r.Bet.validate())
+	case Resolve, Get:
+		return cmp.Or(validateID("account", r.Account), validateID("requestId", r.RequestID))
+	case Create:
+		return cmp.Or(absent("account", r.Account), absent("requestId", r.RequestID), r.Rules.validate())
+	case SetStatus:
+		return cmp.Or(absent("account", r.Account), validateID("requestId", r.RequestID), r.Status.validate())
+	case Read:
+		if r.Limit > MaxPage {
+			return fmt.Errorf("limit is %d: ask for at most %d records, and page on with after", r.Limit, MaxPage)
+		}
+		return nil
+	}
+	return fmt.Errorf("unknown kind of request %d", r.Op)
+}
+
+// Conflicts reports whether r reuses rec's key with other terms. If not, rec is
+// r's answer. A bet's market version and deadline are conditions, not terms: a
+// retry may change them, and still gets the first decision.
+func (r *Request) Conflicts(rec *Record) bool {
+	switch r.Op {
+	case Place:
+		return rec.Outcome != Aborted && rec.Bet != r.Bet
+	case Create:
+		return rec.Rules != r.Rules
+	case SetStatus:
+		return rec.Status != r.Status
+	}
+	return false
+}
+
+func validateMarket(id string) error {
+	home, name, _ := strings.Cut(id, ".")
+	if (home != "north" && home != "south") || !nameCharset.spells(name, MaxNameLength) {
+		return fmt.Errorf("market %.80q is not valid: use north.NAME or south.NAME, where NAME is 1 to %d of a-z, 0-9, _ and -",
+			id, MaxNameLength)
+	}
+	return nil
+}
+
+func validateID(field, id string) error {
+	if !idCharset.spells(id, MaxIDLength) {
+		return fmt.Errorf("%s %.80q is not valid: use 1 to %d of A-Z, a-z, 0-9, _ and -", field, id, MaxIDLength)
+	}
+	return nil
+}
+
+func absent(field, value string) error {
+	if value != "" {
+		return fmt.Errorf("this change to a market has no %s: leave it out", field)
+	}
+	return nil
+}
+
+func (b Bet) validate() error {
+	switch {
+	case b.Selection == 0:
+		return errors.New("bet has no selection: selections are numbered from 1")
+	case b.Side != Back && b.Side != Lay:
+		return errors.New("bet has no valid side: choose back or lay")
+	case b.Price < MinPrice || b.Price > MaxPrice:
+		return fmt.Errorf("price %d is out of range: give decimal odds in hundredths, from %d to %d", b.Price, MinPrice, MaxPrice)
+	case b.Stake <= 0:
+		return fmt.Errorf("stake %d is not positive: give it in minor units, such as pence", b.Stake)
+	}
+	if _, ok := b.Liability(); !ok {
+		return fmt.Errorf("the liability of laying %d at %d does not fit in 64 bits: lower the stake", b.Stake, b.Price)
+	}
+	return nil
+}
+
+func (r Rules) validate() error {
+	switch {
+	case r.Selections == 0:
+		return errors.New("market has no selections: give it at least 1")
+	case r.MinStake < 0 || r.MaxStake < 0 || r.MaxLiability < 0:
+		return errors.New("a market's limit is negative: give a positive amount, or 0 for no limit")
+	case r.MaxStake != 0 && r.MinStake > r.MaxStake:
+		return fmt.Errorf("minimum stake %d is above maximum stake %d: no bet could be accepted", r.MinStake, r.MaxStake)
+	}
+	return nil
+}
+
+func (s Status) validate() error {
+	if s < Open || s > Closed {
+		return errors.New("status is not valid: choose open, suspended or closed")
+	}
+	return nil
+}
+
+// charset says which bytes may appear in a name.
+type charset [256]bool
+
+var (
+	nameCharset = newCharset("abcdefghijklmnopqrstuvwxyz0123456789_-")
+	idCharset   = newCharset("ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789_-")
+)
+
+func newCharset(members string) *charset {
+	var set charset
+	for i := range len(members) {
+		set[members[i]] = true
+	}
+	return &set
+}
+
+// spells reports whether s is from 1 to maxLength of the set's bytes.
+func (set *charset) spells(s string, maxLength int) bool {
+	if s == "" || len(s) > maxLength {
+		return false
+	}
+	for i := range len(s) {
+		if !set[s[i]] {
+			return false
+		}
+	}
+	return true
+}
