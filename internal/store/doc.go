@@ -1,0 +1,28 @@
+// Package store is a node's data directory, and the log in it.
+//
+//	homeward.id    whose directory this is, and its incarnation
+//	homeward.mark  a mark that the log is known to have reached
+//	homeward.lock  held by the one process that uses the directory
+//	shard-log/     the entries and states of all of the node's replicas
+//	shard-index/   what the ledger derives from the log; it can be rebuilt
+//	set-aside/     what the last two repairs gave up, for an operator to inspect
+//
+// # Promises
+//
+// Writes take effect in the order of the calls, and share syncs across shards.
+// After a crash each replica holds a prefix of its writes, including all that
+// were reported as synced. A sync that fails is never tried again: the kernel
+// may have dropped the pages, and a second sync would then lie.
+//
+// No read returns bytes other than those written. A directory that has lost or
+// changed any of them becomes an old disk, which the protocol tolerates: it
+// takes a new incarnation, and each replica goes back to a prefix of its writes.
+//
+// # Assumptions
+//
+// A sync that succeeds is durable, and a rename is atomic. A crash may keep any
+// subset of the blocks written since, but does not harm bytes that were synced.
+//
+// A directory that was put back whole from an earlier copy looks intact from the
+// inside. Only peers, which remember its marks, can tell that it is old.
+package store

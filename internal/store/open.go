@@ -1,0 +1,165 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-odds/homeward/internal/store/engine"
+	"github.com/kestrel-odds/homeward/internal/store/pebblelog"
+	"github.com/kestrel-odds/homeward/internal/topology"
+)
+
+// onDisk returns a directory of the real file system, with the engine in use.
+func onDisk(path string) directory {
+	return directory{fs: vfs.Default, path: path, engine: pebblelog.Engine{}}
+}
+
+// Format makes the data directory of a node of a new cluster, with incarnation
+// zero. It refuses a directory that holds anything.
+func Format(dir, cluster string, node topology.NodeID) error {
+	return onDisk(dir).format(identity{Format: formatVersion, Cluster: cluster, Node: node})
+}
+
+// Open takes a node's data directory. It formats one that is missing or empty,
+// and repairs one that is damaged; Found tells which. It refuses, and leaves as
+// it is, a directory that is not this node's or that another process is using.
+func Open(dir, cluster string, node topology.NodeID, log *slog.Logger) (*Disk, error) {
+	return onDisk(dir).open(identity{Format: formatVersion, Cluster: cluster, Node: node}, log)
+}
+
+func (dir directory) format(id identity) error {
+	refuseContents := func() error {
+		c, err := dir.survey()
+		if err == nil && len(c.own)+len(c.foreign) > 0 {
+			err = fmt.Errorf("%s is not empty, and a new cluster must not start on old data: choose another directory, or remove this one", dir.path)
+		}
+		return err
+	}
+	if err := refuseContents(); err != nil {
+		return err
+	}
+	lock, err := dir.lock()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := refuseContents(); err != nil {
+		return err
+	}
+	return dir.create(id, engine.Options{
+		FS: dir.fs, Dir: dir.join(logName), Stamp: id.stamp(), OnDamage: func(error) {}, Log: slog.New(slog.DiscardHandler),
+	})
+}
+
+// create writes the identity last, so that a directory is never taken for
+// intact before it is whole.
+func (dir directory) create(id identity, o engine.Options) error {
+	err := dir.engine.Create(o)
+	if err == nil {
+		err = dir.resetFloor()
+	}
+	if err == nil {
+		err = dir.writeIdentity(id)
+	}
+	if err != nil {
+		return fmt.Errorf("cannot format %s: %w; check the disk and its free space", dir.path, err)
+	}
+	return nil
+}
+
+func (dir directory) open(want identity, logger *slog.Logger) (*Disk, error) {
+	lock, err := dir.claim()
+	if err != nil {
+		return nil, err
+	}
+	d := &Disk{dir: dir, lock: lock, logger: logger, queue: newQueue()}
+	if err := d.load(want); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	d.bootMark = d.log.Mark()
+	if d.floor, err = dir.keepFloor(d.log.Mark); err != nil {
+		return nil, errors.Join(err, d.log.Close(), lock.Close())
+	}
+	go d.queue.run(d.log.Append)
+	return d, nil
+}
+
+// load opens the log, after formatting or repairing the directory if it must.
+func (d *Disk) load(id identity) error {
+	c, err := d.dir.survey()
+	if err != nil {
+		return err
+	}
+	d.identity.Store(&id)
+	if len(c.own) == 0 {
+		d.found, id.Incarnation = Empty, drawIncarnation()
+		if err := d.dir.create(id, d.logOptions(0)); err != nil {
+			return err
+		}
+	}
+	if err = d.openLog(); errors.Is(err, ErrDamaged) {
+		d.logger.Warn("repairing the data directory", "dir", d.dir.path, "err", err)
+		d.found = Damaged
+		if err := d.repair(); err != nil {
+			return fmt.Errorf("cannot repair %s: %w; check the disk, or empty the directory and let the node rebuild it", d.dir.path, err)
+		}
+		err = d.openLog()
+	}
+	return err
+}
+
+func (d *Disk) openLog() error {
+	id, err := d.dir.readIdentity()
+	if err != nil {
+		return err
+	}
+	if err := id.mustBe(*d.identity.Load(), d.dir.path); err != nil {
+		return err
+	}
+	d.identity.Store(&id)
+	if id.NeedsRepair {
+		return engine.Damaged("found so by an earlier run")
+	}
+	floor, err := d.dir.readFloor()
+	if err != nil {
+		return err
+	}
+	if d.log, err = d.dir.engine.Open(d.logOptions(floor)); err != nil {
+		return fmt.Errorf("cannot open the log in %s: %w", d.dir.path, err)
+	}
+	return nil
+}
+
+// repair takes the new incarnation before it gives anything up, so that no
+// crash can leave a shortened log under the old one. The index goes because it
+// may be ahead of the log that remains.
+func (d *Disk) repair() error {
+	err := d.changeIdentity(func(id *identity) { id.Incarnation, id.NeedsRepair = drawIncarnation(), true })
+	if err != nil {
+		return err
+	}
+	if err := d.dir.fs.RemoveAll(d.IndexDir()); err != nil {
+		return err
+	}
+	aside, err := d.dir.newAside()
+	if err != nil {
+		return err
+	}
+	if err := d.dir.engine.Repair(d.logOptions(0), aside); err != nil {
+		return err
+	}
+	if err := d.dir.resetFloor(); err != nil {
+		return err
+	}
+	d.queue = newQueue() // The old one may have been failed by the damage.
+	return d.changeIdentity(func(id *identity) { id.NeedsRepair = false })
+}
+
+func (d *Disk) logOptions(floor topology.Mark) engine.Options {
+	return engine.Options{
+		FS: d.dir.fs, Dir: d.dir.join(logName), Stamp: d.identity.Load().stamp(), Floor: floor, OnDamage: d.noteDamage, Log: d.logger,
+	}
+}
