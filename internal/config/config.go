@@ -1,10 +1,25 @@
-// Package config reads, checks and creates a cluster's configuration and credentials.
+// Package config reads, checks and writes a cluster's configuration, and loads
+// a node's credentials.
+//
+// A Config that Load returns is whole and consistent. Anything else, an unknown
+// key included, is an error that names the setting and what it may be.
 package config
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
+	"slices"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/topology"
+)
+
+// What a new cluster gets unless its operator chooses otherwise.
+const (
+	DefaultShards        = 24
+	DefaultLease         = 600 * time.Millisecond
+	DefaultStandInAfter  = 120 * time.Millisecond
+	DefaultWitnessBudget = 64 << 30
 )
 
 // Config describes a whole cluster. Every node reads the same one.
@@ -34,4 +49,50 @@ type Node struct {
 	// Via overrides the address that this node dials for a peer. The lab sends
 	// links through its relay this way.
 	Via map[topology.NodeID]string
+}
+
+// Node returns the node with the given id, or false if the cluster has none.
+func (c *Config) Node(id topology.NodeID) (Node, bool) {
+	for _, n := range c.Nodes {
+		if n.ID == id {
+			return n, true
+		}
+	}
+	return Node{}, false
+}
+
+// NodeIDs lists the cluster's nodes in ascending order, whatever the file's.
+func (c *Config) NodeIDs() []topology.NodeID {
+	ids := make([]topology.NodeID, len(c.Nodes))
+	for i, n := range c.Nodes {
+		ids[i] = n.ID
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// Count returns the number of nodes in a site.
+func (c *Config) Count(site topology.Site) int {
+	count := 0
+	for _, n := range c.Nodes {
+		if n.ID.Site() == site {
+			count++
+		}
+	}
+	return count
+}
+
+// DefaultSeats returns the most seats that the witness can fill without
+// holding a majority by itself.
+func DefaultSeats(copies, witnesses int) int {
+	if copies == 2 && witnesses >= 3 {
+		return 3
+	}
+	return 1
+}
+
+// HashToken returns what TokenHashes holds for a bearer token.
+func HashToken(token string) string {
+	sum := sha256.Sum256([]byte(token))
+	return hex.EncodeToString(sum[:])
 }

@@ -1,0 +1,57 @@
+package config
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const never = "never"
+
+// ParseStandIn reads a value of stand_in_after. It returns zero for "never",
+// and refuses "0s", by which an operator would mean the very opposite.
+func ParseStandIn(text string) (time.Duration, error) {
+	if text == never {
+		return 0, nil
+	}
+	d, err := time.ParseDuration(text)
+	if err != nil || d <= 0 {
+		return 0, fmt.Errorf(`stand_in_after is %q: use a duration above zero, such as "120ms", or "never"`, text)
+	}
+	return d, nil
+}
+
+// FormatStandIn is the inverse of ParseStandIn.
+func FormatStandIn(d time.Duration) string {
+	if d == 0 {
+		return never
+	}
+	return d.String()
+}
+
+// sizeUnits ends with the unit whose name ends all the others.
+var sizeUnits = []struct {
+	name  string
+	bytes int64
+}{{"TiB", 1 << 40}, {"GiB", 1 << 30}, {"MiB", 1 << 20}, {"KiB", 1 << 10}, {"B", 1}}
+
+func parseSize(text string) (int64, error) {
+	for _, unit := range sizeUnits {
+		digits, ok := strings.CutSuffix(text, unit.name)
+		n, err := strconv.ParseInt(digits, 10, 64)
+		if ok && err == nil && n >= 0 && n <= math.MaxInt64/unit.bytes {
+			return n * unit.bytes, nil
+		}
+	}
+	return 0, fmt.Errorf(`%q is not a size: use a whole number of KiB, MiB, GiB or TiB, such as "64GiB"`, text)
+}
+
+func formatSize(n int64) string {
+	i := 0
+	for n%sizeUnits[i].bytes != 0 {
+		i++
+	}
+	return strconv.FormatInt(n/sizeUnits[i].bytes, 10) + sizeUnits[i].name
+}

@@ -1,0 +1,91 @@
+package peer
+
+import (
+	"bufio"
+	"crypto/tls"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxWrite bounds the plain text that goes out in one system call.
+	maxWrite = 256 << 10
+	// An inbound connection takes this much from the kernel at a time. An
+	// outbound one reads only the handshake and acknowledgements.
+	inboundBuffer, outboundBuffer = 128 << 10, 4 << 10
+)
+
+// conn is a TLS connection that makes few system calls. Left alone, TLS makes
+// one for each record of 16 KB.
+type conn struct {
+	*tls.Conn
+	under *batcher
+}
+
+func newConn(tcp net.Conn, readBuffer int, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *conn {
+	under := &batcher{Conn: tcp, reader: bufio.NewReaderSize(tcp, readBuffer)}
+	return &conn{Conn: wrap(under, config), under: under}
+}
+
+// send encrypts and writes b.
+func (c *conn) send(b []byte) error {
+	for part := range slices.Chunk(b, maxWrite) {
+		c.SetWriteDeadline(time.Now().Add(stallTimeout))
+		c.under.hold()
+		if _, err := c.Write(part); err != nil {
+			return err
+		}
+		if err := c.under.flush(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Close skips the farewell of TLS, which could block on a dead peer.
+func (c *conn) Close() error { return c.under.Close() }
+
+// batcher lies between TLS and the socket.
+type batcher struct {
+	net.Conn
+	reader *bufio.Reader
+	heard  atomic.Bool // Set by every read, and cleared by whoever checks for life.
+
+	mu      sync.Mutex // TLS may write an alert from the goroutine that reads.
+	holding bool
+	held    []byte
+}
+
+func (b *batcher) Read(p []byte) (int, error) {
+	n, err := b.reader.Read(p)
+	b.heard.Store(true)
+	return n, err
+}
+
+func (b *batcher) Write(p []byte) (int, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !b.holding {
+		return b.Conn.Write(p)
+	}
+	b.held = append(b.held, p...)
+	return len(p), nil
+}
+
+// hold keeps writes back until flush.
+func (b *batcher) hold() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.holding = true
+}
+
+func (b *batcher) flush() error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	_, err := b.Conn.Write(b.held)
+	b.holding, b.held = false, b.held[:0]
+	return err
+}

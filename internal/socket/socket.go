@@ -1,0 +1,30 @@
+// Package socket opens TCP sockets that are tuned for a short tail of latency.
+package socket
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"syscall"
+)
+
+// Listen listens on a TCP address. Its errors say what to do next.
+func Listen(address string) (net.Listener, error) {
+	config := net.ListenConfig{Control: tune}
+	config.SetMultipathTCP(false)
+	listener, err := config.Listen(context.Background(), "tcp", address)
+	switch {
+	case errors.Is(err, syscall.EADDRINUSE):
+		return nil, fmt.Errorf("cannot listen on %s: %w; stop the program that has the port, or choose another", address, syscall.EADDRINUSE)
+	case errors.Is(err, syscall.EADDRNOTAVAIL):
+		return nil, fmt.Errorf("cannot listen on %s: %w; use an address of this machine, or 0.0.0.0", address, syscall.EADDRNOTAVAIL)
+	}
+	return listener, err
+}
+
+// Dial connects to a TCP address. Like every Go connection, it has NODELAY set.
+func Dial(ctx context.Context, address string) (net.Conn, error) {
+	dialer := net.Dialer{Control: tune}
+	return dialer.DialContext(ctx, "tcp", address)
+}
