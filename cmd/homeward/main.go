@@ -41,6 +41,6 @@ func newRoot() *cobra.Command {
 	}
 	add("use")
 	add("run")
-	add("lab")
+	add("lab", newAudit())
 	return root
 }

@@ -1,0 +1,79 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-odds/homeward/internal/lab/audit"
+	"github.com/kestrel-odds/homeward/internal/lab/history"
+)
+
+func newAudit() *cobra.Command {
+	var o audit.Options
+	var reportFile string
+	cmd := &cobra.Command{
+		Use:   "audit HISTORY...",
+		Short: "Hold what clients sent and got back against the ledger of both regions",
+		Long: `Audit reads the final ledger of both regions, and holds it against the histories
+that homeward load saved, promise by promise. Give it the history of every load
+that wrote to the markets, once they have all ended.
+
+It exits 1 if a promise was broken, a request has no final answer, or a region
+could not be read.`,
+		Example: `  homeward load --history run.history && homeward audit run.history
+  homeward audit --cluster cluster.json --skew 20ms --resolve a.history b.history`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	target := addClusterFlags(cmd)
+	flags := cmd.Flags()
+	flags.DurationVar(&o.Skew, "skew", 250*time.Millisecond, "the most by which the clocks of the machines may differ")
+	flags.BoolVar(&o.Partial, "partial", false, "other clients wrote to these markets too, so leave out the checks that need every request")
+	flags.BoolVar(&o.Resolve, "resolve", false, "first resolve each bet that got no final answer, which aborts it unless it was decided")
+	flags.StringVar(&o.Without, "without", "", "a `region` that is known to be down, and is not to be audited")
+	flags.DurationVar(&o.Patience, "patience", audit.DefaultPatience, "how long to wait for a region that is behind")
+	flags.StringVar(&reportFile, "report", "", "also write the findings to this `file`, as JSON")
+
+	cmd.RunE = func(cmd *cobra.Command, files []string) (err error) {
+		if o.Without != "" && o.Without != "north" && o.Without != "south" {
+			return fmt.Errorf("--without %s is not a region: use north or south", o.Without)
+		}
+		if o.Cluster, err = target.cluster(); err != nil {
+			return err
+		}
+		for _, file := range files {
+			h, err := history.Load(file)
+			if err != nil {
+				return err
+			}
+			o.Histories = append(o.Histories, h)
+		}
+		o.Progress = cmd.ErrOrStderr()
+		report, err := audit.Run(cmd.Context(), o)
+		if err != nil {
+			return err
+		}
+		report.Print(cmd.OutOrStdout())
+		return errors.Join(report.Err(), saveReport(reportFile, report))
+	}
+	return cmd
+}
+
+// saveReport writes a report as JSON, if a file was named.
+func saveReport(file string, report any) error {
+	if file == "" {
+		return nil
+	}
+	text, err := json.MarshalIndent(report, "", "  ")
+	if err == nil {
+		err = os.WriteFile(file, append(text, '\n'), 0o644)
+	}
+	if err != nil {
+		return fmt.Errorf("write the report: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,143 @@
+package audit
+
+import (
+	"fmt"
+	"math/bits"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/lab/history"
+)
+
+// origin sums up the requests that could have caused a record. Any of them may
+// be the one, so the record is held only to the least that was known before them.
+type origin struct {
+	asked bool
+	known progress
+}
+
+// checkHistory holds every answer against the ledger, and then every record against the requests.
+func (m *market) checkHistory(skew time.Duration) {
+	line := newTimeline(m.sent.of(m.id), len(m.sent.offsets), skew)
+	origins := make([]origin, len(m.records))
+	for r := range m.sent.of(m.id) {
+		if r.Result != history.Unanswered {
+			refused := r.Result == history.Refused || r.Result == history.NotFound && !r.Op.Reads() ||
+				r.Result == history.AlreadyExists && r.Op.Reads()
+			m.check(Decided, !refused || !wellFormed(r), func() string { return fmt.Sprintf("%s got %s", r, r.Result) })
+		}
+		known := line.knownBefore(r)
+		if r.Op.Reads() {
+			m.checkRead(r, known)
+			continue
+		}
+		i, found := m.index[r.Key]
+		if !found {
+			m.checkAnswer(r, nil)
+			continue
+		}
+		m.checkAnswer(r, &m.records[i])
+		if couldCause(r, &m.records[i], m.states[i]) {
+			if origins[i].asked {
+				known = known.atMost(origins[i].known)
+			}
+			origins[i] = origin{true, known}
+		}
+	}
+	if m.complete {
+		for i, o := range origins {
+			m.checkOrigin(i, o)
+		}
+	}
+}
+
+// checkAnswer takes the ledger's record for the request's key, or nil.
+func (m *market) checkAnswer(r *request, rec *history.Record) {
+	switch r.Result {
+	case history.AlreadyExists:
+		m.check(Terms, rec != nil && conflicts(r, rec), func() string {
+			return fmt.Sprintf("%s got already_exists, but no other terms hold its key", r)
+		})
+	case history.OK:
+		answer := &r.Record
+		if m.check(Kept, rec != nil, func() string { return fmt.Sprintf("%s was answered, and is not in the ledger", describe(answer)) }) {
+			m.check(SameAnswer, *answer == *rec, func() string {
+				return fmt.Sprintf("the answer was %s, but the ledger has %s", describe(answer), describe(rec))
+			})
+		}
+		m.check(Terms, !conflicts(r, answer), func() string {
+			return fmt.Sprintf("%s, with terms %+v, was answered with %s", r, r.Bet, describe(answer))
+		})
+		if r.Op == history.Place || r.DurableIn != 0 { // Only a bet's answer has to say.
+			m.check(TwoSites, bits.OnesCount8(uint8(r.DurableIn)) >= 2, func() string {
+				return fmt.Sprintf("%s was answered as durable in %q", r, r.DurableIn)
+			})
+		}
+	}
+}
+
+func (m *market) checkRead(r *request, known progress) {
+	if r.Result != history.OK && r.Result != history.NotFound {
+		return
+	}
+	v := r.View // Position 0 if the market was not found.
+	if r.Op == history.ReadOwner {
+		m.check(FreshReads, v.Position >= known.position && (v.Authoritative || r.Result == history.NotFound), func() string {
+			return fmt.Sprintf("%s got position %d from %s (authoritative: %t), after position %d had been answered",
+				r, v.Position, v.ServedBy, v.Authoritative, known.position)
+		})
+	}
+	if r.Result == history.NotFound {
+		return
+	}
+	m.checkPrefix(v)
+	if r.Op == history.ReadLocal {
+		m.checkLocal(v, r.From)
+		return
+	}
+	m.check(Epochs, v.Epoch >= known.epoch, func() string {
+		return fmt.Sprintf("%s was served by %s in epoch %d, after epoch %d had answered", r, v.ServedBy, v.Epoch, known.epoch)
+	})
+}
+
+func (m *market) checkLocal(v history.View, receivedIn history.Sites) {
+	m.check(LocalReads, history.SiteOf(v.ServedBy) == receivedIn && !v.Authoritative, func() string {
+		return fmt.Sprintf("a local read of %s sent to %s was served by %s (authoritative: %t)", m.id, receivedIn, v.ServedBy, v.Authoritative)
+	})
+}
+
+// checkOrigin checks that somebody asked for the i-th record, and that it took
+// effect no earlier than they asked.
+func (m *market) checkOrigin(i int, o origin) {
+	rec := &m.records[i]
+	if creates(rec) || m.index[rec.Key] != i {
+		return // A history leaves out the making of markets, and a duplicate is reported already.
+	}
+	promise := Asked
+	if rec.Outcome == history.Aborted {
+		promise = Aborts
+	}
+	if !m.check(promise, o.asked, func() string { return fmt.Sprintf("nobody asked for %s", describe(rec)) }) {
+		return
+	}
+	m.check(Order, rec.Position > o.known.position, func() string {
+		return fmt.Sprintf("%s was first sent after position %d had been answered", describe(rec), o.known.position)
+	})
+	m.check(Epochs, rec.Epoch >= o.known.epoch, func() string {
+		return fmt.Sprintf("%s was first sent after epoch %d had answered", describe(rec), o.known.epoch)
+	})
+	then := m.states[min(o.known.position, uint64(len(m.records)))]
+	if rec.Account != "" && (then.status == history.Suspended || then.status == history.Closed) {
+		reopened := m.states[i].status == history.Open && m.states[i].version > then.version
+		m.check(Suspension, rec.Outcome != history.Accepted || reopened, func() string {
+			return fmt.Sprintf("%s was first sent after the market was known to be %s at position %d", describe(rec), then.status, o.known.position)
+		})
+	}
+}
+
+func (r *request) String() string {
+	subject := r.Key.String()
+	if r.Op.Reads() {
+		subject = r.Market
+	}
+	return fmt.Sprintf("the %s of %s sent at %s", r.Op, subject, r.Sent)
+}

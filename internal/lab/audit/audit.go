@@ -1,0 +1,133 @@
+// Package audit holds everything that clients sent and got back against the
+// final ledger of both regions, promise by promise.
+//
+// It shares no logic with the server. It sees the ledger only through the
+// public API, and works out every outcome and every sum for itself. It covers
+// the markets that the histories name, one at a time, so it needs memory for
+// the histories and the largest markets rather than for the whole ledger.
+//
+// It assumes that the load has ended, and that the clocks of the machines that
+// made the histories differ by no more than the stated skew.
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/lab/history"
+)
+
+// DefaultPatience is how long the audit waits for any one page of the ledger.
+const DefaultPatience = time.Minute
+
+const progressEvery = 5 * time.Second
+
+// Options say what to audit.
+type Options struct {
+	Cluster   client.Cluster
+	Histories []*history.History
+	// Skew bounds the difference between the clocks of the histories, this
+	// machine's included. Events on two machines count as concurrent unless
+	// they are further apart. Within one history the order is exact.
+	Skew time.Duration
+	// Partial says that other clients wrote to these markets too. That rules
+	// out the checks that need to know every request for a key.
+	Partial bool
+	// Resolve settles the key of every bet that got no answer, before the audit.
+	Resolve bool
+	// Without names a region that is known to be down. It is left out.
+	Without string
+	// Patience replaces DefaultPatience.
+	Patience time.Duration
+	// Progress, if set, gets a line now and then while a long audit runs.
+	Progress io.Writer
+}
+
+// Run audits a cluster. An error means that the audit could not be carried
+// out. Whether it passed is for the report's Err to say.
+func Run(ctx context.Context, o Options) (*Report, error) {
+	if len(o.Histories) == 0 {
+		return nil, errors.New("there is nothing to audit: give the history of at least one load")
+	}
+	c, err := dial(ctx, o)
+	if err != nil {
+		return nil, err
+	}
+	defer c.close()
+
+	sent := gather(o.Histories)
+	report := &Report{Requests: sent.requests, Unanswered: sent.unanswered}
+	if o.Resolve {
+		resolves, err := c.resolve(ctx, sent.inDoubt)
+		if err != nil {
+			return nil, err
+		}
+		sent.add(resolves)
+		report.Resolved = int64(len(sent.inDoubt))
+	}
+	if err := auditMarkets(ctx, c, sent, o, report); err != nil {
+		return nil, err
+	}
+	report.Audited, report.NotAudited = c.coverage()
+	return report, nil
+}
+
+// concurrency bounds the markets, or resolves, in progress. Each waits a round
+// trip between the regions, so it takes many to keep a machine busy.
+func concurrency() int { return min(64*runtime.GOMAXPROCS(0), 1024) }
+
+func auditMarkets(ctx context.Context, c *cluster, sent *traffic, o Options, report *Report) error {
+	var mu sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrency())
+	ids, reported := sent.busiestFirst(), time.Now()
+	for _, id := range ids {
+		group.Go(func() error {
+			m := &market{id: id, sent: sent, complete: !o.Partial}
+			if err := c.fetch(ctx, m); err != nil {
+				return err
+			}
+			m.checkLedger()
+			m.checkHistory(o.Skew)
+
+			mu.Lock()
+			defer mu.Unlock()
+			report.Findings.add(&m.Findings)
+			report.Markets++
+			report.Records += int64(len(m.records))
+			report.Bets += m.bets
+			if o.Progress != nil && time.Since(reported) > progressEvery {
+				reported = time.Now()
+				fmt.Fprintf(o.Progress, "Audited %d of %d markets so far.\n", report.Markets, len(ids))
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// market is the audit of one market.
+type market struct {
+	Findings
+	id       string
+	sent     *traffic
+	complete bool // The histories hold every request that the market ever got.
+
+	// From the cluster.
+	records []history.Record
+	rules   rules
+	final   []history.View // The owner's read and each region's, which must fit the records too.
+
+	// Worked out from the records.
+	states []state // states[p] is the market after p records.
+	index  map[history.Key]int
+	bets   int64
+}

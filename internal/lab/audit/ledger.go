@@ -1,0 +1,134 @@
+package audit
+
+import (
+	"fmt"
+	"strings"
+
+	homewardv1 "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/lab/history"
+)
+
+// checkLedger replays the market's records, and checks what can be told from them alone.
+func (m *market) checkLedger() {
+	m.states = make([]state, 1, len(m.records)+1)
+	m.index = make(map[history.Key]int, len(m.records))
+	atRisk := map[string]int64{} // By account. Kept only if the market caps it.
+	var now state
+	for i := range m.records {
+		rec := &m.records[i]
+		m.checkPlace(i)
+		m.checkMoney(rec)
+		m.check(Outcomes, now.explains(rec, m.rules, atRisk[rec.Account]), func() string {
+			return fmt.Sprintf("%s, when the market was %s at version %d", describe(rec), now.status, now.version)
+		})
+		now = now.after(rec)
+		m.states = append(m.states, now)
+		if m.rules.maxLiability > 0 {
+			atRisk[rec.Account] += rec.Liability
+		}
+		if rec.Account != "" {
+			m.bets++
+		}
+	}
+	for _, v := range m.final {
+		m.checkPrefix(v)
+	}
+}
+
+// checkPlace checks that the i-th record belongs where it is.
+func (m *market) checkPlace(i int) {
+	rec := &m.records[i]
+	var previous history.Record
+	if i > 0 {
+		previous = m.records[i-1]
+	}
+	m.check(Gapless, rec.Market == m.id && rec.Position == previous.Position+1, func() string {
+		return fmt.Sprintf("in %s, position %d is followed by %s", m.id, previous.Position, describe(rec))
+	})
+	m.check(Epochs, rec.Epoch >= max(previous.Epoch, 1), func() string {
+		return fmt.Sprintf("%s follows a record of epoch %d", describe(rec), previous.Epoch)
+	})
+	first, twice := m.index[rec.Key]
+	if m.check(Once, !twice, func() string {
+		return fmt.Sprintf("%s, and before that at position %d", describe(rec), m.records[first].Position)
+	}) {
+		m.index[rec.Key] = i
+	}
+}
+
+func (m *market) checkMoney(rec *history.Record) {
+	want, valid := int64(0), true
+	if rec.Account != "" && rec.Outcome == history.Accepted {
+		want, valid = liability(rec.Bet)
+	}
+	m.check(Money, valid && rec.Liability == want, func() string {
+		return fmt.Sprintf("%s, but the liability should be %d", describe(rec), want)
+	})
+}
+
+// checkPrefix checks that a read showed the market as it really was at some
+// position. Anything that a stale owner decided and let show fails here.
+func (m *market) checkPrefix(v history.View) {
+	if !m.check(TrueReads, v.Position < uint64(len(m.states)), func() string {
+		return fmt.Sprintf("%s showed %s at position %d, but its ledger has %d records", v.ServedBy, m.id, v.Position, len(m.records))
+	}) {
+		return
+	}
+	shown, was := state{v.Status, v.Version, v.Escrow}, m.states[v.Position]
+	m.check(TrueReads, shown == was, func() string {
+		return fmt.Sprintf("%s showed %s at position %d as %s, but it was %s", v.ServedBy, m.id, v.Position, shown, was)
+	})
+	if v.Position > 0 {
+		newest := &m.records[v.Position-1]
+		m.check(Epochs, v.Epoch >= newest.Epoch, func() string {
+			return fmt.Sprintf("%s served a read in epoch %d that includes %s", v.ServedBy, v.Epoch, describe(newest))
+		})
+	}
+}
+
+// explains reports whether a market in this state could have decided the record.
+func (s state) explains(rec *history.Record, limits rules, atRisk int64) bool {
+	accepted := rec.Outcome == history.Accepted && rec.Reason == 0
+	rejected := rec.Outcome == history.Rejected
+	switch {
+	case creates(rec):
+		return accepted && s.status == 0 && rec.Status == history.Open && rec.Version == s.version+1
+	case rec.Account == "":
+		against := s.againstChange()
+		return accepted && against == 0 && rec.Version == s.version+1 || rejected && against.has(rec.Reason)
+	case rec.Outcome == history.Aborted:
+		return rec.Bet == history.Bet{}
+	default:
+		against := s.againstBet(limits, rec.Bet, atRisk)
+		return accepted && against == 0 || rejected && (against|conditional).has(rec.Reason)
+	}
+}
+
+func (s state) after(rec *history.Record) state {
+	if rec.Account == "" && rec.Outcome == history.Accepted {
+		s.status, s.version = rec.Status, rec.Version
+	}
+	s.escrow += rec.Liability
+	return s
+}
+
+func (s state) String() string {
+	return fmt.Sprintf("%s, version %d, escrow %d", s.status, s.version, s.escrow)
+}
+
+func creates(rec *history.Record) bool { return rec.Account == "" && rec.RequestID == "" }
+
+func describe(rec *history.Record) string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "%s %s at position %d in epoch %d (", rec.Key, rec.Outcome, rec.Position, rec.Epoch)
+	if rec.Reason != 0 {
+		fmt.Fprintf(&b, "%s, ", homewardv1.Reason(rec.Reason))
+	}
+	if rec.Account == "" {
+		fmt.Fprintf(&b, "%s, version %d", rec.Status, rec.Version)
+	} else {
+		fmt.Fprintf(&b, "%+v, liability %d", rec.Bet, rec.Liability)
+	}
+	fmt.Fprintf(&b, ", decided at %d)", rec.DecidedAt)
+	return b.String()
+}

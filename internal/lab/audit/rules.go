@@ -1,0 +1,133 @@
+package audit
+
+import (
+	"math"
+	"math/bits"
+	"regexp"
+
+	homewardv1 "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/lab/history"
+)
+
+// This file restates the rules of betting from the API's documentation.
+
+var (
+	marketID = regexp.MustCompile(`^(north|south)\.[a-z0-9_-]{1,48}$`)
+	nameID   = regexp.MustCompile(`^[A-Za-z0-9_-]{1,64}$`)
+)
+
+func wellFormed(r *request) bool {
+	switch r.Op {
+	case history.Place:
+		_, fits := liability(r.Bet)
+		return fits && nameID.MatchString(r.Account) && nameID.MatchString(r.RequestID)
+	case history.Resolve:
+		return nameID.MatchString(r.Account) && nameID.MatchString(r.RequestID)
+	default:
+		return r.Op.Reads() || nameID.MatchString(r.RequestID)
+	}
+}
+
+// liability returns what a bet puts at risk, or false if its terms are out of range.
+func liability(b history.Bet) (int64, bool) {
+	if b.Selection < 1 || b.Price < 101 || b.Price > 100_000 || b.Stake < 1 {
+		return 0, false
+	}
+	if b.Side != history.Lay {
+		return b.Stake, b.Side == history.Back
+	}
+	high, low := bits.Mul64(uint64(b.Stake), uint64(b.Price-100))
+	low, carry := bits.Add64(low, 99, 0) // Rounds up.
+	if high += carry; high >= 100 {
+		return 0, false
+	}
+	owed, _ := bits.Div64(high, low, 100)
+	return int64(owed), owed <= math.MaxInt64
+}
+
+// rules are a market's limits. Zero is no limit.
+type rules struct {
+	selections                       uint32
+	minStake, maxStake, maxLiability int64
+}
+
+// state is a market after some of its records.
+type state struct {
+	status  history.Status
+	version uint64
+	escrow  int64
+}
+
+// reasons is a set of grounds for rejection. Where several apply, the server may name any.
+type reasons uint32
+
+func (set reasons) has(r history.Reason) bool { return set&(1<<r) != 0 }
+
+func when(applies bool, r homewardv1.Reason) reasons {
+	if applies {
+		return 1 << r
+	}
+	return 0
+}
+
+// conditional holds the grounds that depend on the request, and not only on the ledger.
+const conditional = reasons(1<<homewardv1.Reason_REASON_VERSION_CHANGED | 1<<homewardv1.Reason_REASON_TOO_LATE)
+
+func (s state) againstChange() reasons {
+	return when(s.status == 0, homewardv1.Reason_REASON_UNKNOWN_MARKET) |
+		when(s.status == history.Closed, homewardv1.Reason_REASON_MARKET_CLOSED)
+}
+
+// againstBet takes what the account has at risk on the market already.
+func (s state) againstBet(limits rules, bet history.Bet, atRisk int64) reasons {
+	owed, _ := liability(bet)
+	return s.againstChange() |
+		when(s.status == history.Suspended, homewardv1.Reason_REASON_MARKET_SUSPENDED) |
+		when(bet.Selection > limits.selections, homewardv1.Reason_REASON_UNKNOWN_SELECTION) |
+		when(bet.Stake < limits.minStake, homewardv1.Reason_REASON_BELOW_MIN_STAKE) |
+		when(limits.maxStake > 0 && bet.Stake > limits.maxStake, homewardv1.Reason_REASON_ABOVE_MAX_STAKE) |
+		when(limits.maxLiability > 0 && owed > limits.maxLiability-atRisk, homewardv1.Reason_REASON_OVER_LIABILITY_CAP) |
+		when(owed > math.MaxInt64-s.escrow, homewardv1.Reason_REASON_ESCROW_FULL)
+}
+
+func (s state) againstConditions(r *request, decidedAt int64) reasons {
+	return when(r.MarketVersion != 0 && r.MarketVersion != s.version, homewardv1.Reason_REASON_VERSION_CHANGED) |
+		when(r.NotAfter != 0 && decidedAt > r.NotAfter, homewardv1.Reason_REASON_TOO_LATE)
+}
+
+var statusAsked = [...]history.Status{
+	history.Suspend: history.Suspended,
+	history.Reopen:  history.Open,
+	history.Close:   history.Closed,
+}
+
+// conflicts reports whether a record holds the request's key with other terms.
+// An aborted record has no terms, and neither has a resolve.
+func conflicts(r *request, rec *history.Record) bool {
+	switch r.Op {
+	case history.Place:
+		return rec.Outcome != history.Aborted && rec.Bet != r.Bet
+	case history.Resolve:
+		return false
+	default:
+		return rec.Status != statusAsked[r.Op]
+	}
+}
+
+// couldCause reports whether deciding a request for the record's key, on a
+// market in the given state, could have produced that record.
+func couldCause(r *request, rec *history.Record, before state) bool {
+	switch {
+	case r.Result != history.OK && r.Result != history.Unanswered:
+		return false // A final error records nothing.
+	case r.Op == history.Resolve || rec.Outcome == history.Aborted:
+		return r.Op == history.Resolve && rec.Outcome == history.Aborted
+	case conflicts(r, rec):
+		return false
+	}
+	unmet := before.againstConditions(r, rec.DecidedAt)
+	if rec.Outcome == history.Accepted {
+		return unmet == 0
+	}
+	return !conditional.has(rec.Reason) || unmet.has(rec.Reason)
+}

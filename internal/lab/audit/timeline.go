@@ -1,0 +1,93 @@
+package audit
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/lab/history"
+)
+
+// progress is how far a market is known to have got.
+type progress struct{ position, epoch uint64 }
+
+func (p progress) atLeast(q progress) progress {
+	return progress{max(p.position, q.position), max(p.epoch, q.epoch)}
+}
+
+func (p progress) atMost(q progress) progress {
+	return progress{min(p.position, q.position), min(p.epoch, q.epoch)}
+}
+
+// shown returns the progress that an answer proves.
+func shown(r *request) progress {
+	switch r.Op {
+	case history.ReadOwner:
+		return progress{r.View.Position, r.View.Epoch}
+	case history.ReadLocal:
+		// A replica may have heard of an epoch in which nobody has been elected yet.
+		return progress{position: r.View.Position}
+	default:
+		return progress{r.Record.Position, r.Record.Epoch}
+	}
+}
+
+// timeline says how far clients knew a market to have got, at any moment. Every
+// promise about real time comes down to comparing something with it.
+type timeline struct {
+	byMachine []steps
+	merged    steps // Empty if there is only one machine.
+	skew      time.Duration
+}
+
+func newTimeline(requests iter.Seq[*request], machines int, skew time.Duration) timeline {
+	t := timeline{byMachine: make([]steps, machines), skew: skew}
+	for r := range requests {
+		if r.Result == history.OK {
+			t.byMachine[r.machine] = append(t.byMachine[r.machine], step{r.Answered, shown(r)})
+		}
+	}
+	for i := range t.byMachine {
+		t.byMachine[i] = t.byMachine[i].rising()
+	}
+	if machines > 1 {
+		t.merged = slices.Concat(t.byMachine...).rising()
+	}
+	return t
+}
+
+// knownBefore returns what had certainly been answered before a request was sent.
+func (t timeline) knownBefore(r *request) progress {
+	return t.byMachine[r.machine].before(r.Sent).atLeast(t.merged.before(r.Sent - t.skew))
+}
+
+type step struct {
+	at time.Duration
+	progress
+}
+
+type steps []step
+
+// rising sorts the steps by time, and keeps those that bring news.
+func (s steps) rising() steps {
+	slices.SortFunc(s, func(a, b step) int { return cmp.Compare(a.at, b.at) })
+	var known progress
+	kept := s[:0]
+	for _, next := range s {
+		if news := known.atLeast(next.progress); news != known {
+			known = news
+			kept = append(kept, step{next.at, known})
+		}
+	}
+	return kept
+}
+
+func (s steps) before(t time.Duration) progress {
+	n := sort.Search(len(s), func(i int) bool { return s[i].at >= t })
+	if n == 0 {
+		return progress{}
+	}
+	return s[n-1].progress
+}

@@ -1,0 +1,210 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	homewardv1 "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/lab/history"
+)
+
+const final = "north.final"
+
+// world is a ledger of one market, and the history of the clients that made it.
+type world struct {
+	ledger  []history.Record
+	south   func([]history.Record) []history.Record // Changes South's copy.
+	entries []*history.Entry
+	named   map[string]*history.Entry
+	remote  []*history.Entry // Seen on a second machine.
+	now     time.Duration
+	epoch   uint64
+
+	southDown bool
+	southLags atomic.Int32 // The reads that South serves before it has caught up.
+	options   Options
+}
+
+// cleanWorld tells a story in which every promise is kept, and put to the test.
+func cleanWorld() *world {
+	w := &world{named: map[string]*history.Entry{}, epoch: 1}
+	back := history.Bet{Selection: 1, Side: history.Back, Price: 250, Stake: 30}
+	lay := history.Bet{Selection: 8, Side: history.Lay, Price: 133, Stake: 10}
+
+	w.append(history.Record{Key: history.Key{Market: final}, Outcome: history.Accepted, Status: history.Open, Version: 1})
+	w.place("back", back, history.Record{Outcome: history.Accepted, Liability: 30})
+	w.place("lay", lay, history.Record{Outcome: history.Accepted, Liability: 4})
+	w.read("early read", history.ReadOwner)
+	w.epoch = 2
+	w.again("retry", "back")
+	w.again("conflict", "back").Bet = lay
+	w.named["conflict"].Result = history.AlreadyExists
+	w.ask("resolve", history.Entry{Op: history.Resolve, Key: key("ana", "doubt")}, history.Record{Outcome: history.Aborted})
+	late := w.again("late original", "resolve")
+	late.Op, late.Bet = history.Place, back
+	w.ask("suspend", history.Entry{Op: history.Suspend, Key: key("", "s1")}, history.Record{Outcome: history.Accepted, Status: history.Suspended, Version: 2})
+	w.place("suspended", back, history.Record{Outcome: history.Rejected, Reason: history.Reason(homewardv1.Reason_REASON_MARKET_SUSPENDED)})
+	w.read("local read", history.ReadLocal)
+	w.ask("reopen", history.Entry{Op: history.Reopen, Key: key("", "s2")}, history.Record{Outcome: history.Accepted, Status: history.Open, Version: 3})
+	w.read("owner read", history.ReadOwner)
+	w.place("malformed", history.Bet{}, history.Record{}).Result = history.Refused
+	w.ledger = w.ledger[:len(w.ledger)-1]
+	w.place("last", back, history.Record{Outcome: history.Accepted, Liability: 30})
+	return w
+}
+
+func key(account, id string) history.Key {
+	return history.Key{Market: final, Account: account, RequestID: id}
+}
+
+func (w *world) append(rec history.Record) history.Record {
+	rec.Position, rec.Epoch = uint64(len(w.ledger)+1), w.epoch
+	w.ledger = append(w.ledger, rec)
+	return rec
+}
+
+// log adds a request that begins after the last one ended.
+func (w *world) log(name string, e history.Entry) *history.Entry {
+	e.Sent, e.Answered, e.Result, e.From = w.now+time.Second, w.now+2*time.Second, history.OK, history.South
+	w.now = e.Answered
+	w.entries, w.named[name] = append(w.entries, &e), &e
+	return &e
+}
+
+func (w *world) ask(name string, e history.Entry, rec history.Record) *history.Entry {
+	rec.Key, rec.Bet = e.Key, e.Bet
+	e.Record, e.DurableIn = w.append(rec), history.North|history.South
+	return w.log(name, e)
+}
+
+func (w *world) place(name string, bet history.Bet, rec history.Record) *history.Entry {
+	return w.ask(name, history.Entry{Op: history.Place, Key: key("ana", name), Bet: bet}, rec)
+}
+
+func (w *world) again(name, first string) *history.Entry { return w.log(name, *w.named[first]) }
+
+func (w *world) read(name string, op history.Op) {
+	v := history.ViewOf(view(w.ledger))
+	v.ServedBy, v.Authoritative = "south-1", op == history.ReadOwner
+	w.log(name, history.Entry{Op: op, Key: history.Key{Market: final}, View: v})
+}
+
+// rewrite changes a record in the ledger and in every answer, as a server that is consistently wrong would.
+func (w *world) rewrite(name string, change func(*history.Record)) {
+	old := w.named[name].Record
+	change(&w.ledger[old.Position-1])
+	for _, e := range w.entries {
+		if e.Record == old {
+			change(&e.Record)
+		}
+	}
+}
+
+func (w *world) forget(name string) {
+	w.entries = slices.DeleteFunc(w.entries, func(e *history.Entry) bool { return e == w.named[name] })
+}
+
+func (w *world) audit(t *testing.T) *Report {
+	t.Helper()
+	o := w.options
+	o.Cluster = client.Cluster{Nodes: []client.Node{w.serve(t, "north-1"), w.serve(t, "south-1")}}
+	for _, entries := range [][]*history.Entry{w.entries, w.remote} {
+		h := history.New()
+		for _, e := range entries {
+			h.Add(e)
+		}
+		o.Histories = append(o.Histories, h)
+	}
+	report, err := Run(t.Context(), o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return report
+}
+
+func (w *world) serve(t *testing.T, name string) client.Node {
+	n, mux := &fakeNode{world: w, name: name}, http.NewServeMux()
+	mux.Handle(homewardv1connect.NewMarketServiceHandler(n))
+	mux.Handle(homewardv1connect.NewClusterServiceHandler(n))
+	mux.Handle(homewardv1connect.NewBetServiceHandler(n))
+	server := httptest.NewUnstartedServer(mux)
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	t.Cleanup(server.Close)
+	if w.southDown && name == "south-1" {
+		server.Close()
+	}
+	return client.Node{Name: name, URL: server.URL}
+}
+
+type fakeNode struct {
+	homewardv1connect.UnimplementedBetServiceHandler
+	homewardv1connect.UnimplementedMarketServiceHandler
+	homewardv1connect.UnimplementedClusterServiceHandler
+	*world
+	name string
+}
+
+func (n *fakeNode) GetStatus(context.Context, *connect.Request[homewardv1.GetStatusRequest]) (*connect.Response[homewardv1.GetStatusResponse], error) {
+	return connect.NewResponse(&homewardv1.GetStatusResponse{Node: n.name}), nil
+}
+
+func (n *fakeNode) ResolveBet(_ context.Context, req *connect.Request[homewardv1.ResolveBetRequest]) (*connect.Response[homewardv1.ResolveBetResponse], error) {
+	rec := n.append(history.Record{Key: key(req.Msg.Account, req.Msg.RequestId), Outcome: history.Aborted})
+	return connect.NewResponse(&homewardv1.ResolveBetResponse{Record: toAPI(rec)}), nil
+}
+
+func (n *fakeNode) ReadMarket(_ context.Context, req *connect.Request[homewardv1.ReadMarketRequest]) (*connect.Response[homewardv1.ReadMarketResponse], error) {
+	if req.Msg.Market != final {
+		return nil, connect.NewError(connect.CodeNotFound, errors.New("no such market"))
+	}
+	records, local := n.ledger, req.Msg.Consistency == homewardv1.Consistency_CONSISTENCY_LOCAL
+	if local && n.name == "south-1" {
+		if n.south != nil {
+			records = n.south(slices.Clone(records))
+		}
+		if n.southLags.Add(-1) >= 0 {
+			records = records[:1]
+		}
+	}
+	answer := view(records)
+	answer.ServedBy, answer.Authoritative = n.name, !local
+	for _, rec := range records {
+		if rec.Position > req.Msg.After && len(answer.Records) < int(req.Msg.Limit) {
+			answer.Records = append(answer.Records, toAPI(rec))
+		}
+	}
+	return connect.NewResponse(answer), nil
+}
+
+func view(records []history.Record) *homewardv1.ReadMarketResponse {
+	v := &homewardv1.ReadMarketResponse{Rules: &homewardv1.Rules{Selections: 8}}
+	for _, rec := range records {
+		v.Position, v.Epoch, v.Escrow = rec.Position, max(v.Epoch, rec.Epoch), v.Escrow+rec.Liability
+		if rec.Version != 0 {
+			v.Status, v.Version = homewardv1.MarketStatus(rec.Status), rec.Version
+		}
+	}
+	return v
+}
+
+func toAPI(r history.Record) *homewardv1.Record {
+	return &homewardv1.Record{
+		Market: r.Market, Account: r.Account, RequestId: r.RequestID, Position: r.Position, Epoch: r.Epoch,
+		Outcome: homewardv1.Outcome(r.Outcome), Reason: homewardv1.Reason(r.Reason), Liability: r.Liability,
+		Bet:       &homewardv1.Bet{Selection: r.Bet.Selection, Side: homewardv1.Side(r.Bet.Side), Price: r.Bet.Price, Stake: r.Bet.Stake},
+		DecidedAt: timestamppb.New(time.UnixMicro(r.DecidedAt)), Status: homewardv1.MarketStatus(r.Status), Version: r.Version,
+	}
+}
