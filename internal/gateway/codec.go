@@ -1,0 +1,87 @@
+package gateway
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+)
+
+var errBatchTooLong = fmt.Errorf("the message holds more than %d items: split it", maxBatch)
+
+// binaryCodec is protobuf's wire format, through the generated codecs where a
+// message has them. Those do not check that strings are UTF-8, but no valid
+// request holds anything but ASCII.
+type binaryCodec struct{}
+
+type generatedCodec interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+	UnmarshalVT([]byte) error
+}
+
+func (binaryCodec) Name() string { return "proto" }
+
+func (c binaryCodec) Marshal(message any) ([]byte, error) { return c.MarshalAppend(nil, message) }
+
+// MarshalAppend lets Connect lend its pooled buffers.
+func (binaryCodec) MarshalAppend(b []byte, message any) ([]byte, error) {
+	m, ok := message.(generatedCodec)
+	if !ok {
+		return proto.MarshalOptions{}.MarshalAppend(b, message.(proto.Message))
+	}
+	start, size := len(b), m.SizeVT()
+	b = slices.Grow(b, size)[:start+size]
+	_, err := m.MarshalToSizedBufferVT(b[start:])
+	return b, err
+}
+
+func (binaryCodec) Unmarshal(b []byte, message any) error {
+	if err := checkFieldCount(b); err != nil {
+		return err
+	}
+	return message.(generatedCodec).UnmarshalVT(b)
+}
+
+// checkFieldCount refuses a long batch before it is decoded. An empty item is two
+// bytes on the wire and over a hundred in memory, so a bound on bytes is not enough.
+func checkFieldCount(b []byte) error {
+	for count := 0; len(b) > 0; count++ {
+		if count == maxBatch {
+			return errBatchTooLong
+		}
+		_, _, n := protowire.ConsumeField(b)
+		if n < 0 {
+			return protowire.ParseError(n)
+		}
+		b = b[n:]
+	}
+	return nil
+}
+
+// jsonCodec is protobuf's JSON. Unlike Connect's own, it refuses a name that it
+// does not know: a misspelt "notAfter" must not place a bet with no deadline.
+type jsonCodec struct{ name string }
+
+func (c jsonCodec) Name() string { return c.name }
+
+func (c jsonCodec) Marshal(message any) ([]byte, error) { return c.MarshalAppend(nil, message) }
+
+// MarshalAppend lets Connect lend its pooled buffers.
+func (jsonCodec) MarshalAppend(b []byte, message any) ([]byte, error) {
+	return protojson.MarshalOptions{}.MarshalAppend(b, message.(proto.Message))
+}
+
+func (jsonCodec) Unmarshal(b []byte, message any) error {
+	// The fullest valid batch has an object for itself, each item and each bet.
+	if bytes.Count(b, []byte("{")) > 1+2*maxBatch {
+		return errBatchTooLong
+	}
+	if len(b) == 0 {
+		return nil // As in the binary format, no bytes are an empty message.
+	}
+	return protojson.Unmarshal(b, message.(proto.Message))
+}

@@ -1,0 +1,67 @@
+package gateway
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/ledger"
+)
+
+// A request over one of these bounds is invalid, since sending it again cannot help.
+const (
+	maxBatch       = 10_000   // Items in a stream's message, or markets in a CreateMarkets.
+	maxBatchBytes  = 4 << 20  // One such message.
+	maxSingleBytes = 64 << 10 // Any other request.
+)
+
+// limits bound what clients can hold of a node at once.
+type limits struct {
+	// Calls that the backend has yet to answer. More are refused as undecided. The
+	// node's bound holds four seconds of the peak, which outlasts a takeover, and
+	// no one stream can take all of it.
+	nodeCalls, streamCalls int64
+	// Open streams. More are refused.
+	streams int64
+	// Answers that wait for a stream's client to read. At this many, the stream's
+	// requests are left unread too: even a refusal needs room for its answer.
+	unread int
+	// How long a stream's client may take over one message before it is cut off.
+	stall time.Duration
+}
+
+var defaultLimits = limits{
+	nodeCalls:   1 << 18,
+	streamCalls: 1 << 17,
+	streams:     4096,
+	unread:      8192,
+	stall:       10 * time.Second,
+}
+
+// withHeadroom raises a bound on calls by a quarter for the requests that end
+// doubt or stop bets. Those matter most just when bets have filled the node.
+func withHeadroom(bound int64, op ledger.Op) int64 {
+	if op == ledger.Resolve || op == ledger.SetStatus {
+		return bound + bound/4
+	}
+	return bound
+}
+
+// admission counts what clients hold of the node now.
+type admission struct {
+	calls, streams quota
+}
+
+// quota counts things in use, up to a bound.
+type quota struct{ used atomic.Int64 }
+
+// take claims n if they all fit. Two takers at the bound may both be refused,
+// which costs a retry, and is cheaper than a loop of compare and swap.
+func (q *quota) take(n, bound int64) bool {
+	if q.used.Add(n) > bound {
+		q.used.Add(-n)
+		return false
+	}
+	return true
+}
+
+func (q *quota) release() { q.used.Add(-1) }

@@ -1,0 +1,183 @@
+package gateway
+
+import (
+	"sync"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/ledger"
+	"github.com/kestrel-odds/homeward/internal/shard"
+	"github.com/kestrel-odds/homeward/internal/topology"
+)
+
+// outbox follows a stream's items from admission until the sender takes their
+// answers. It is all that the backend sees of the stream, and it never waits for
+// the client.
+type outbox struct {
+	limits    *limits
+	nodeCalls *quota
+	changed   chan struct{} // Tells the sender to call take.
+
+	mu        sync.Mutex
+	room      sync.Cond // Wakes the receiver.
+	slots     []slot    // The calls in flight. The backend's tag is an index here.
+	free      []uint32  // The slots that are not in use.
+	replies   []reply
+	sealed    bool  // No more items are admitted.
+	end       error // Why it was sealed.
+	abandoned bool  // The sender has gone.
+}
+
+// slot remembers what the backend's answer will not say.
+type slot struct {
+	tag      uint64 // The client's, which need not be unique.
+	op       ledger.Op
+	key      ledger.Key
+	admitted time.Time
+}
+
+// reply is an answer on its way to the client.
+type reply struct {
+	failure
+	tag       uint64
+	op        ledger.Op
+	durableIn topology.Sites
+	admitted  time.Time     // Zero if the item was refused.
+	record    ledger.Record // After a failure, only its key is set.
+}
+
+func newOutbox(limits *limits, nodeCalls *quota) *outbox {
+	o := &outbox{limits: limits, nodeCalls: nodeCalls, changed: make(chan struct{}, 1)}
+	o.room.L = &o.mu
+	return o
+}
+
+func (o *outbox) inFlight() int64 { return int64(len(o.slots) - len(o.free)) }
+
+// admit takes calls that bear the client's tags. It refuses those that do not
+// fit, and returns the rest in the same slice, addressed to itself.
+func (o *outbox) admit(calls []shard.Call) []shard.Call {
+	now := time.Now()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	admitted := calls[:0]
+	for i := range calls {
+		c := &calls[i]
+		switch op := c.Request.Op; {
+		case o.sealed:
+			o.push(refusal(c, shuttingDown))
+		case o.inFlight() >= withHeadroom(o.limits.streamCalls, op):
+			o.push(refusal(c, streamFull))
+		case !o.nodeCalls.take(1, withHeadroom(o.limits.nodeCalls, op)):
+			o.push(refusal(c, nodeFull))
+		default:
+			c.Ticket = shard.Ticket{Caller: o, Tag: o.occupy(slot{c.Tag, op, c.Request.Key, now})}
+			admitted = append(admitted, *c)
+		}
+	}
+	return admitted
+}
+
+func (o *outbox) occupy(s slot) uint64 {
+	if len(o.free) == 0 {
+		o.slots = append(o.slots, s)
+		return uint64(len(o.slots) - 1)
+	}
+	i := o.free[len(o.free)-1]
+	o.free = o.free[:len(o.free)-1]
+	o.slots[i] = s
+	return uint64(i)
+}
+
+// refuse answers a call that was never admitted.
+func (o *outbox) refuse(c *shard.Call, why failure) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.push(refusal(c, why))
+}
+
+func refusal(c *shard.Call, why failure) reply {
+	return reply{failure: why, tag: c.Tag, op: c.Request.Op, record: ledger.Record{Key: c.Request.Key}}
+}
+
+// Answer implements shard.Caller.
+func (o *outbox) Answer(tag uint64, a *shard.Answer) {
+	o.nodeCalls.release()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	s := &o.slots[tag]
+	r := reply{failure: failureOf(a), tag: s.tag, op: s.op, durableIn: a.DurableIn, admitted: s.admitted, record: a.Record}
+	if r.failed() {
+		r.record = ledger.Record{Key: s.key}
+	}
+	o.free = append(o.free, uint32(tag))
+	o.push(r)
+}
+
+// push wakes the sender only for the first reply since it last took them.
+func (o *outbox) push(r reply) {
+	if o.abandoned {
+		return
+	}
+	if o.replies = append(o.replies, r); len(o.replies) == 1 {
+		o.wakeSender()
+	}
+}
+
+func (o *outbox) wakeSender() {
+	select {
+	case o.changed <- struct{}{}:
+	default:
+	}
+}
+
+// take trades the sender's last slice for the replies that are ready, and says
+// whether they are the stream's last.
+func (o *outbox) take(spent []reply) (replies []reply, last bool) {
+	if cap(spent) > 2*o.limits.unread {
+		spent = nil // One burst should not cost memory for the life of the stream.
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	replies, o.replies = o.replies, spent[:0]
+	o.room.Signal()
+	return replies, o.sealed && o.inFlight() == 0
+}
+
+// awaitRoom holds the receiver while the client is behind with its reading. It
+// reports whether to go on.
+func (o *outbox) awaitRoom() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for len(o.replies) >= o.limits.unread && !o.sealed {
+		o.room.Wait()
+	}
+	return !o.sealed
+}
+
+// seal admits no more. The stream will end with the first seal's error, once the
+// calls in flight are answered.
+func (o *outbox) seal(end error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if !o.sealed {
+		o.sealed, o.end = true, end
+	}
+	o.room.Signal()
+	o.wakeSender()
+}
+
+// ending returns the error that the outbox was sealed with.
+func (o *outbox) ending() error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.end
+}
+
+// abandon drops every answer, now and to come. Their records stand, and a client
+// that sends the items again gets them.
+func (o *outbox) abandon() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.sealed, o.abandoned, o.replies = true, true, nil
+	o.room.Signal()
+}

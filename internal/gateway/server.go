@@ -1,0 +1,138 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"connectrpc.com/grpcreflect"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+	"github.com/kestrel-odds/homeward/internal/config"
+	"github.com/kestrel-odds/homeward/internal/node"
+	"github.com/kestrel-odds/homeward/internal/shard"
+	"github.com/kestrel-odds/homeward/internal/topology"
+)
+
+// Server serves one node's API.
+type Server struct {
+	config  *config.Config
+	self    topology.NodeID
+	backend Backend
+	log     *slog.Logger
+
+	limits    limits
+	admission admission
+	metrics   *metrics
+	tokens    tokens
+	errors    *connect.ErrorWriter
+	http      *http.Server
+
+	stopping chan struct{} // Closed when Shutdown begins.
+	stopOnce sync.Once
+}
+
+// Backend is the node behind the API. Any goroutine may call it.
+type Backend interface {
+	// Submit takes valid calls, and answers each exactly once, perhaps before it
+	// returns. It never blocks, and does not keep the slice.
+	Submit(calls []shard.Call)
+	Status() node.Status
+	Recover(without []topology.NodeID) error
+}
+
+// Options are all required.
+type Options struct {
+	Config  *config.Config
+	Self    topology.NodeID
+	Backend Backend
+	Metrics *prometheus.Registry // The gateway adds its own, and serves them all.
+	Log     *slog.Logger
+}
+
+// New returns a server that is ready to Serve.
+func New(o Options) *Server {
+	s := &Server{
+		config:   o.Config,
+		self:     o.Self,
+		backend:  o.Backend,
+		log:      o.Log,
+		limits:   defaultLimits,
+		tokens:   newTokens(o.Config.TokenHashes),
+		errors:   connect.NewErrorWriter(),
+		stopping: make(chan struct{}),
+	}
+	s.metrics = newMetrics(o.Metrics, &s.admission)
+
+	mux := http.NewServeMux()
+	s.routeAPI(mux)
+	s.routePages(mux, o.Metrics)
+	s.http = newHTTPServer(mux, o.Log)
+	return s
+}
+
+func (s *Server) routeAPI(mux *http.ServeMux) {
+	route := func(path string, service http.Handler) {
+		mux.Handle(path, s.requireToken(boundBodies(service)))
+	}
+	route(homewardv1connect.NewBetServiceHandler(betService{s}, handlerOptions()))
+	route(homewardv1connect.NewMarketServiceHandler(marketService{s}, handlerOptions()))
+	route(homewardv1connect.NewClusterServiceHandler(clusterService{s}, handlerOptions()))
+
+	// Reflection tells only the published schema, and many stock clients cannot
+	// send it a token, so it asks for none.
+	reflector := grpcreflect.NewStaticReflector(
+		homewardv1connect.BetServiceName,
+		homewardv1connect.MarketServiceName,
+		homewardv1connect.ClusterServiceName,
+	)
+	small := connect.WithReadMaxBytes(maxSingleBytes)
+	mux.Handle(grpcreflect.NewHandlerV1(reflector, small))
+	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, small))
+}
+
+func newHTTPServer(handler http.Handler, log *slog.Logger) *http.Server {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetUnencryptedHTTP2(true)
+	return &http.Server{
+		Handler:           handler,
+		Protocols:         &protocols,
+		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
+		MaxHeaderBytes:    32 << 10,
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       5 * time.Minute,
+		HTTP2: &http.HTTP2Config{
+			// A call per bet at the peak keeps thousands open on one connection.
+			MaxConcurrentStreams: 8192,
+			// Pings find the clients that vanished without closing their streams.
+			SendPingTimeout:  30 * time.Second,
+			WriteByteTimeout: 30 * time.Second,
+		},
+	}
+}
+
+// Serve answers the connections to l. It returns nil once Shutdown has begun.
+func (s *Server) Serve(l net.Listener) error {
+	if err := s.http.Serve(l); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("serve the API on %s: %w", l.Addr(), err)
+	}
+	return nil
+}
+
+// Shutdown takes no more requests, and waits until those it took are answered, so
+// the backend should still be running. When ctx ends, it cuts off whoever is left.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.stopOnce.Do(func() { close(s.stopping) })
+	if err := s.http.Shutdown(ctx); err != nil {
+		return errors.Join(fmt.Errorf("wait for the API's last answers: %w", err), s.http.Close())
+	}
+	return nil
+}
