@@ -1,0 +1,68 @@
+package client
+
+import "errors"
+
+// attempt is one sending of a flight to one node.
+type attempt struct {
+	flight *flight
+	leg    region
+	number uint32
+}
+
+// end takes an attempt's result, which is final unless its error is *undecided.
+func (a attempt) end(r Result) {
+	f := a.flight
+	if u, ok := r.Err.(*undecided); ok {
+		a.fail(u)
+		return
+	}
+	f.client.budget.earn(1)
+	if errors.Is(r.Err, ErrDenied) {
+		f.deny(r.Err)
+		return
+	}
+	r.Region = a.leg.String()
+	if f.Observer != nil {
+		f.Observer.Answered(r)
+	}
+	f.finish(r)
+}
+
+// fail frees the attempt's leg, and plans a retry that starts in the other region.
+func (a attempt) fail(u *undecided) {
+	f := a.flight
+	f.step(func() error {
+		if !a.vacate(u) {
+			return nil
+		}
+		if f.client.options.NoResend {
+			return errRefused
+		}
+		f.next, f.resend = a.leg.other(), true
+		return f.setAlarm(f.client.timers.now() + instant(u.retryAfter) + f.backoff())
+	})
+}
+
+var errRefused = errors.New("refused, and not sent again")
+
+// strand gives up waiting for an attempt whose node has failed, and goes on at
+// once. The attempt's answer still counts if it comes after all.
+func (a attempt) strand(cause error) {
+	f := a.flight
+	f.step(func() error {
+		if !a.vacate(cause) {
+			return nil
+		}
+		return f.advance(f.client.timers.now())
+	})
+}
+
+// vacate frees the attempt's leg, and reports whether the leg was still its own.
+func (a attempt) vacate(cause error) bool {
+	f := a.flight
+	if f.legs[a.leg] != a.number {
+		return false
+	}
+	f.legs[a.leg], f.cause = 0, cause
+	return true
+}

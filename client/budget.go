@@ -1,0 +1,55 @@
+package client
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxRetryBudget covers what a busy client has in flight when a region fails.
+	maxRetryBudget = 100_000
+	// The budget grows by retryTrickle every trickleEvery whatever happens, so
+	// that a client finds out when an outage is over.
+	retryTrickle = 100
+	trickleEvery = 100 * time.Millisecond
+)
+
+// budget keeps retries from burying a cluster that is refusing work. Each answer
+// earns one retry. So retries shrink to a trickle while nothing gets through, and
+// pay for each other once they succeed. A request without budget waits: it does
+// not fail.
+type budget struct {
+	retries atomic.Int64
+}
+
+// earn may overshoot the bound by a little when it races with itself.
+func (b *budget) earn(n int64) {
+	if b.retries.Load() < maxRetryBudget {
+		b.retries.Add(n)
+	}
+}
+
+func (b *budget) spend() bool {
+	if b.retries.Add(-1) < 0 {
+		b.retries.Add(1)
+		return false
+	}
+	return true
+}
+
+func (b *budget) refill(ctx context.Context) {
+	for sleep(ctx, trickleEvery) {
+		b.earn(retryTrickle)
+	}
+}
+
+// sleep reports whether ctx outlasted the wait.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,130 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unicode/utf8"
+)
+
+// Client talks to one cluster. It is safe for concurrent use, and is meant to
+// live as long as the program.
+type Client struct {
+	options Options
+	token   string
+
+	router   router
+	timers   *wheel
+	budget   budget
+	inFlight atomic.Int64
+
+	ctx        context.Context // Ends when the Client is closed.
+	cancel     context.CancelFunc
+	background sync.WaitGroup
+}
+
+// New returns a Client without waiting for any node. The caller must close it.
+func New(cluster Cluster, options Options) (*Client, error) {
+	if err := cluster.validate(); err != nil {
+		return nil, err
+	}
+	options, err := options.withDefaults()
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{options: options, token: cluster.Token, timers: newWheel()}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.budget.earn(maxRetryBudget)
+	c.background.Go(func() { c.timers.run(c.ctx) })
+	c.background.Go(func() { c.budget.refill(c.ctx) })
+	c.router.start(c, cluster.Nodes)
+	return c, nil
+}
+
+// Close drops the connections and ends every request that has no result yet:
+// a write ends in doubt. No callback runs after it returns, except for a Send
+// that races with it. A callback must not call it.
+func (c *Client) Close() {
+	c.cancel()
+	c.background.Wait()
+}
+
+// Call is a request for [Client.Send], and the way back to whoever made it.
+type Call struct {
+	Request Request
+	// Done is called exactly once, from any goroutine and possibly before Send
+	// returns. Other answers wait for it, so it must be quick.
+	Done func(Result)
+
+	Via      string    // The region to try first. Default Options.Region.
+	Deadline time.Time // When to give up. Default Options.Patience from now.
+	Observer Observer  // If set, sees the traffic behind the result.
+}
+
+// Observer lets a test hold a cluster to everything that it said about one call.
+// Its methods may run at the same time as each other and as Done. They must be
+// quick, and must not call the Client.
+type Observer interface {
+	// Sent is called once, before the first attempt can leave. It is not called
+	// for a request that never found a node.
+	Sent()
+	// Answered is called for every final answer but ErrDenied: for the first
+	// before Done, and also for the slower one of a hedge, or for one that comes
+	// after the client has given up.
+	Answered(Result)
+}
+
+// Send starts a call and never blocks. If it returns an error, nothing was sent
+// and Done will not be called.
+func (c *Client) Send(call Call) error {
+	_, err := c.start(call)
+	return err
+}
+
+func (c *Client) start(call Call) (*flight, error) {
+	if call.Request == nil || call.Done == nil {
+		return nil, fmt.Errorf("%w: a call needs a Request and a Done", ErrInvalid)
+	}
+	call.Request = withRequestID(call.Request)
+	key := call.Request.key()
+	if !fitsInBatch(key) {
+		return nil, fmt.Errorf("%w: a market, account or request id is at most 64 ASCII characters", ErrInvalid)
+	}
+	via, ok := parseRegion(cmp.Or(call.Via, c.options.Region, homeOf(key.Market)))
+	if !ok {
+		return nil, fmt.Errorf("%w: unknown region %q: use north or south", ErrInvalid, call.Via)
+	}
+	if c.ctx.Err() != nil {
+		return nil, ErrClosed
+	}
+	if c.inFlight.Add(1) > int64(c.options.MaxInFlight) {
+		c.inFlight.Add(-1)
+		return nil, ErrBusy
+	}
+	return takeOff(c, call, via), nil
+}
+
+// fitsInBatch keeps out a key that could break a whole stream message, and with
+// it other people's bets. The cluster checks everything else.
+func fitsInBatch(k Key) bool {
+	fits := func(s string) bool { return len(s) <= 64 && utf8.ValidString(s) }
+	return fits(k.Market) && fits(k.Account) && fits(k.RequestID)
+}
+
+// await is the blocking form of Send.
+func (c *Client) await(ctx context.Context, request Request) Result {
+	if err := ctx.Err(); err != nil {
+		return Result{Err: err}
+	}
+	result := make(chan Result, 1)
+	deadline, _ := ctx.Deadline()
+	f, err := c.start(Call{Request: request, Deadline: deadline, Done: func(r Result) { result <- r }})
+	if err != nil {
+		return Result{Err: err}
+	}
+	defer context.AfterFunc(ctx, func() { f.giveUp(ctx.Err()) })()
+	return <-result
+}

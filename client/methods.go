@@ -1,0 +1,70 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// PlaceBet returns the record of the bet's key: accepted, rejected, or aborted if
+// a resolve got there first. If ctx ends before that, the error is an
+// [*InDoubtError].
+func (c *Client) PlaceBet(ctx context.Context, bet Bet) (Receipt, error) {
+	r := c.await(ctx, bet)
+	return r.Receipt, r.Err
+}
+
+// ResolveBet ends the doubt about a key. It returns the key's record, or else
+// aborts the key, so that a bet still on its way cannot get in.
+func (c *Client) ResolveBet(ctx context.Context, key Key) (Receipt, error) {
+	r := c.await(ctx, Resolve(key))
+	return r.Receipt, r.Err
+}
+
+// GetBet returns a key's record, or [ErrNotFound], which is never final.
+func (c *Client) GetBet(ctx context.Context, key Key) (*Record, error) {
+	r := c.await(ctx, Lookup(key))
+	return r.Receipt.Record, r.Err
+}
+
+// maxMarketsPerCall is the API's limit.
+const maxMarketsPerCall = 10_000
+
+// CreateMarkets creates any number of markets. After an error some of them may
+// exist, and it is safe to repeat.
+func (c *Client) CreateMarkets(ctx context.Context, markets ...*Market) error {
+	for batch := range slices.Chunk(markets, maxMarketsPerCall) {
+		// An attempt may outlive this call, and with it the caller's markets.
+		if r := c.await(ctx, cloneMarkets(batch)); r.Err != nil {
+			return r.Err
+		}
+	}
+	return nil
+}
+
+// SetMarketStatus suspends, reopens or closes a market.
+func (c *Client) SetMarketStatus(ctx context.Context, change StatusChange) (Receipt, error) {
+	r := c.await(ctx, change)
+	return r.Receipt, r.Err
+}
+
+// ReadMarket returns a market and one page of its records, or [ErrNotFound].
+func (c *Client) ReadMarket(ctx context.Context, read Read) (*Reading, error) {
+	r := c.await(ctx, read)
+	return r.Reading, r.Err
+}
+
+// Status returns the view of the cluster from one of the nodes that answer.
+func (c *Client) Status(ctx context.Context) (*Status, error) {
+	r := c.await(ctx, statusQuery{})
+	return r.status, r.Err
+}
+
+func cloneMarkets(markets []*Market) creation {
+	clones := make(creation, len(markets))
+	for i, m := range markets {
+		clones[i] = proto.CloneOf(m)
+	}
+	return clones
+}

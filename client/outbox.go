@@ -1,0 +1,101 @@
+package client
+
+import (
+	"maps"
+	"slices"
+	"sync"
+)
+
+// maxOutbox bounds the attempts that wait to be sent to one node or answered by
+// it. A flight that finds an outbox full tries the other region, or waits.
+const maxOutbox = 1 << 18
+
+// outbox holds attempts from when they are made until they are answered. Each has
+// a tag, which is how a stream's answers find their way back.
+type outbox struct {
+	wake chan struct{} // Tells the sender that the queue is no longer empty.
+
+	mu      sync.Mutex
+	queue   []parcel           // Not yet sent, oldest first.
+	sent    map[uint64]attempt // Not yet answered.
+	lastTag uint64
+	closed  bool
+}
+
+type parcel struct {
+	attempt
+	tag uint64
+}
+
+func (o *outbox) put(a attempt) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.closed || len(o.queue)+len(o.sent) >= maxOutbox {
+		return false
+	}
+	o.lastTag++
+	if o.queue = append(o.queue, parcel{a, o.lastTag}); len(o.queue) == 1 {
+		signal(o.wake)
+	}
+	return true
+}
+
+// take fills batch from the queue, up to its capacity, and counts those attempts
+// as sent. It drops any whose flight has finished while it queued.
+func (o *outbox) take(batch []parcel) []parcel {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.sent == nil {
+		o.sent = make(map[uint64]attempt)
+	}
+	batch, n := batch[:0], 0
+	for ; n < len(o.queue) && len(batch) < cap(batch); n++ {
+		if p := o.queue[n]; !p.flight.finished.Load() {
+			o.sent[p.tag] = p.attempt
+			batch = append(batch, p)
+		}
+	}
+	clear(o.queue[:n])
+	if n == len(o.queue) {
+		o.queue = o.queue[:0]
+	} else {
+		o.queue = o.queue[n:]
+		signal(o.wake)
+	}
+	return batch
+}
+
+// settle removes the sent attempt that has a tag.
+func (o *outbox) settle(tag uint64) (attempt, bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	a, ok := o.sent[tag]
+	delete(o.sent, tag)
+	return a, ok
+}
+
+// settleAll removes every sent attempt.
+func (o *outbox) settleAll() []attempt {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	all := slices.Collect(maps.Values(o.sent))
+	o.sent = nil
+	return all
+}
+
+// waiting lists every attempt, sent or not.
+func (o *outbox) waiting() []attempt {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	all := slices.Collect(maps.Values(o.sent))
+	for _, p := range o.queue {
+		all = append(all, p.attempt)
+	}
+	return all
+}
+
+func (o *outbox) close() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.closed = true
+}

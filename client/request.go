@@ -1,0 +1,151 @@
+package client
+
+import (
+	"time"
+
+	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
+)
+
+// Key identifies a bet for ever. Whatever is sent under one key, in either
+// region and however often, ends in one record.
+type Key struct {
+	Market    string // north.NAME or south.NAME.
+	Account   string // Empty for a change to the market.
+	RequestID string
+}
+
+func (k Key) String() string { return k.Market + "/" + k.Account + "/" + k.RequestID }
+
+// Request is a [Bet], [Resolve], [Lookup], [StatusChange] or [Read].
+type Request interface {
+	// key routes the request by its market, and names it in errors.
+	key() Key
+}
+
+// Bet asks to place a bet.
+type Bet struct {
+	Market  string
+	Account string
+	// RequestID is drawn by NewRequestID if it is empty. A retry repeats it.
+	RequestID string
+
+	Selection uint32 // From 1.
+	Side      Side
+	Price     uint32 // Decimal odds in hundredths: 250 is 2.50.
+	Stake     int64  // In minor units.
+
+	MarketVersion uint64    // If set, reject the bet unless the market is at this version.
+	NotAfter      time.Time // If set, reject the bet if it is decided later than this.
+}
+
+// Resolve asks for a key's record, or for the key to be aborted if it has none.
+type Resolve Key
+
+// Lookup asks for a key's record, and changes nothing.
+type Lookup Key
+
+// StatusChange asks to suspend, reopen or close a market.
+type StatusChange struct {
+	Market string
+	// RequestID is drawn by NewRequestID if it is empty. A retry repeats it,
+	// and so cannot undo a later change.
+	RequestID string
+	Status    MarketStatus
+}
+
+// Read asks for a market and one page of its records.
+type Read struct {
+	Market string
+	After  uint64 // The page starts after this position.
+	Limit  uint32 // The most records to return, up to 1,000.
+	// Local lets a replica in the region that is asked answer from what it has,
+	// which may lag. Otherwise the owner answers.
+	Local bool
+}
+
+// creation and statusQuery are requests that have only a blocking form.
+type (
+	creation    []*Market
+	statusQuery struct{}
+)
+
+func (b Bet) key() Key          { return Key{b.Market, b.Account, b.RequestID} }
+func (r Resolve) key() Key      { return Key(r) }
+func (l Lookup) key() Key       { return Key(l) }
+func (s StatusChange) key() Key { return Key{Market: s.Market, RequestID: s.RequestID} }
+func (r Read) key() Key         { return Key{Market: r.Market} }
+func (c creation) key() Key     { return Key{Market: c[0].GetId()} }
+func (statusQuery) key() Key    { return Key{} }
+
+// withRequestID fills in a missing request id. It runs once for each call, so
+// that every attempt carries the same key.
+func withRequestID(request Request) Request {
+	switch r := request.(type) {
+	case Bet:
+		if r.RequestID == "" {
+			r.RequestID = NewRequestID()
+			return r
+		}
+	case StatusChange:
+		if r.RequestID == "" {
+			r.RequestID = NewRequestID()
+			return r
+		}
+	}
+	return request
+}
+
+// writes reports whether the request ends in a record under its key.
+func writes(request Request) bool {
+	switch request.(type) {
+	case Bet, Resolve, StatusChange:
+		return true
+	}
+	return false
+}
+
+// Receipt is a record, and the sites that had synced it when it was answered.
+type Receipt struct {
+	*Record
+	DurableIn []string
+}
+
+// Result is the end of a request.
+type Result struct {
+	Receipt Receipt  // For all but a Read. A Lookup does not learn DurableIn.
+	Reading *Reading // For a Read.
+	Region  string   // Where the answer came from, if one came.
+	Err     error
+
+	status *Status
+}
+
+// The API's messages and enums, so that most programs need only this package.
+type (
+	// Record is one decision about one market. It never changes.
+	Record = v1.Record
+	// Market is a market's id and rules.
+	Market = v1.Market
+	// Reading is a market as one replica sees it, with a page of its records.
+	Reading = v1.ReadMarketResponse
+	// Status is one node's view of itself and of the cluster.
+	Status = v1.GetStatusResponse
+	// Side is Back or Lay.
+	Side = v1.Side
+	// MarketStatus is Open, Suspended or Closed.
+	MarketStatus = v1.MarketStatus
+)
+
+// The sides of a bet, the outcomes of a record and the statuses of a market.
+const (
+	Back = v1.Side_SIDE_BACK
+	Lay  = v1.Side_SIDE_LAY
+
+	Accepted = v1.Outcome_OUTCOME_ACCEPTED
+	Rejected = v1.Outcome_OUTCOME_REJECTED
+	Aborted  = v1.Outcome_OUTCOME_ABORTED
+
+	Open      = v1.MarketStatus_MARKET_STATUS_OPEN
+	Suspended = v1.MarketStatus_MARKET_STATUS_SUSPENDED
+	Closed    = v1.MarketStatus_MARKET_STATUS_CLOSED
+)

@@ -1,0 +1,200 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/topology"
+)
+
+// Routes only save a hop, because any node takes any request. So it is enough to
+// ask for them now and then, and to forget about an answer that does not come.
+const refreshEvery = 250 * time.Millisecond
+
+// region indexes whatever a client keeps for each of the two.
+type region uint8
+
+const (
+	north region = iota
+	south
+)
+
+var regions = [...]region{north, south}
+
+func (r region) other() region { return 1 - r }
+
+func (r region) String() string { return [...]string{"north", "south"}[r] }
+
+func parseRegion(name string) (region, bool) {
+	if name == "south" {
+		return south, true
+	}
+	return north, name == "north"
+}
+
+func homeOf(market string) string {
+	if strings.HasPrefix(market, "south.") {
+		return "south"
+	}
+	return "north"
+}
+
+// router chooses the node for each attempt.
+type router struct {
+	client *Client
+	table  atomic.Pointer[table]
+
+	mu    sync.Mutex       // Held to replace the table.
+	seeds map[string]*link // By URL. Not nil until the nodes are known.
+}
+
+// table never changes once it is published.
+type table struct {
+	links     [2][]*link
+	named     map[string]*link
+	perHome   int // Zero until a node has said.
+	entrances [2]map[topology.ShardID]*link
+}
+
+// start uses exactly the nodes that are listed in a region. If there are none,
+// the URLs are seeds, which stand for both regions until one says who is who.
+func (r *router) start(c *Client, nodes []Node) {
+	r.client = c
+	t := &table{named: make(map[string]*link)}
+	for _, n := range nodes {
+		if region, ok := parseRegion(n.Site); ok {
+			t.add(region, n.Name, openLink(c, n.URL))
+		}
+	}
+	if len(t.named) == 0 {
+		r.seeds = make(map[string]*link)
+		for _, n := range nodes {
+			r.seeds[n.URL] = openLink(c, n.URL)
+			t.links[north] = append(t.links[north], r.seeds[n.URL])
+		}
+		t.links[south] = t.links[north]
+	}
+	r.table.Store(t)
+	for _, region := range regions {
+		c.background.Go(func() { r.keepFresh(c.ctx, region) })
+	}
+}
+
+func (t *table) add(region region, name string, l *link) {
+	t.named[name] = l
+	t.links[region] = append(t.links[region], l)
+}
+
+func (r *router) links(region region) []*link { return r.table.Load().links[region] }
+
+// pick returns the market's entrance in a region, or else any other node there
+// that answers, or nil.
+func (r *router) pick(region region, market string) *link {
+	t := r.table.Load()
+	shard, _ := topology.ShardOf(market, max(t.perHome, 1))
+	if l := t.entrances[region][shard]; l != nil && l.answers() {
+		return l
+	}
+	return firstToAnswer(t.links[region], shard.Number())
+}
+
+func firstToAnswer(links []*link, from int) *link {
+	for i := range links {
+		if l := links[(from+i)%len(links)]; l.answers() {
+			return l
+		}
+	}
+	return nil
+}
+
+// trouble returns what is wrong with some node, to explain why a request that
+// never reached one was given up.
+func (r *router) trouble() error {
+	for _, region := range regions {
+		for _, l := range r.links(region) {
+			if err := l.trouble.Load(); err != nil {
+				return *err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *router) keepFresh(ctx context.Context, region region) {
+	for turn := 0; ; turn++ {
+		r.refresh(ctx, region, turn)
+		if !sleep(ctx, refreshEvery) {
+			return
+		}
+	}
+}
+
+// refresh learns a region's entrances from one of its own nodes, which know them
+// even when the regions are cut apart.
+func (r *router) refresh(ctx context.Context, region region, turn int) {
+	l := firstToAnswer(r.links(region), turn)
+	if l == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	status, err := l.session.Load().routes(ctx)
+	if err != nil {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	t := *r.table.Load()
+	if r.seeds != nil {
+		r.discover(&t, status, l)
+	}
+	t.learn(region, status)
+	r.table.Store(&t)
+}
+
+// discover replaces the seeds with the nodes that a status lists. The node that
+// answered keeps the URL that is known to work.
+func (r *router) discover(t *table, status *Status, answered *link) {
+	found := table{named: make(map[string]*link)}
+	for _, n := range status.Nodes {
+		region, ok := parseRegion(n.Site)
+		switch {
+		case !ok:
+		case n.Name == status.Node:
+			found.add(region, n.Name, answered)
+		case r.seeds[n.Url] != nil:
+			found.add(region, n.Name, r.seeds[n.Url])
+		default:
+			found.add(region, n.Name, openLink(r.client, n.Url))
+		}
+	}
+	if len(found.named) > 0 {
+		*t, r.seeds = found, nil
+	}
+}
+
+func (t *table) learn(region region, status *Status) {
+	if status.ShardsPerHome == 0 || status.ShardsPerHome > topology.MaxNumber {
+		return
+	}
+	t.perHome = int(status.ShardsPerHome)
+	offered := make(map[string][]string, len(status.Routes))
+	for _, route := range status.Routes {
+		offered[route.Shard] = route.Entrances
+	}
+	entrances := make(map[topology.ShardID]*link, len(status.Routes))
+	maps.Copy(entrances, t.entrances[region]) // A node that has just started knows none.
+	for _, shard := range topology.Shards(t.perHome) {
+		for _, name := range offered[shard.String()] {
+			if l := t.named[name]; slices.Contains(t.links[region], l) {
+				entrances[shard] = l
+			}
+		}
+	}
+	t.entrances[region] = entrances
+}

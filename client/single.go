@@ -1,0 +1,105 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
+)
+
+// runSingles makes a call of its own for each attempt that is not batched. It
+// hands each to an idle worker, and starts another, up to maxConnections, if none
+// is idle. Workers stay, because a new goroutine has to grow its stack every time.
+func (s *session) runSingles() {
+	work, workers := make(chan parcel), 0
+	defer close(work)
+	batch := make([]parcel, 0, 64)
+	for await(s.ctx, s.single.wake) {
+		for _, p := range s.single.take(batch) {
+			select {
+			case work <- p:
+				continue
+			default:
+			}
+			if workers < maxConnections {
+				workers++
+				s.client.background.Go(func() { s.work(work) })
+			}
+			work <- p
+		}
+	}
+}
+
+func (s *session) work(parcels <-chan parcel) {
+	for p := range parcels {
+		r := s.call(p.flight.Request)
+		s.single.settle(p.tag)
+		p.end(r)
+	}
+}
+
+func (s *session) call(request Request) Result {
+	ctx, cancel := context.WithTimeout(s.ctx, attemptTimeout)
+	defer cancel()
+	r, err := s.invoke(ctx, request)
+	if err == nil || connect.IsWireError(err) {
+		s.heard.Store(true)
+	}
+	if err != nil {
+		return Result{Err: classify(err)}
+	}
+	return r
+}
+
+func (s *session) invoke(ctx context.Context, request Request) (Result, error) {
+	switch r := request.(type) {
+	case Bet:
+		m, err := unary(ctx, s.bets.PlaceBet, &v1.PlaceBetRequest{
+			Market: r.Market, Account: r.Account, RequestId: r.RequestID,
+			Bet: r.terms(new(v1.Bet)), MarketVersion: r.MarketVersion, NotAfter: r.notAfter(),
+		})
+		return recordResult(m.GetRecord(), m.GetDurableIn()), err
+	case Resolve:
+		m, err := unary(ctx, s.bets.ResolveBet, &v1.ResolveBetRequest{Market: r.Market, Account: r.Account, RequestId: r.RequestID})
+		return recordResult(m.GetRecord(), m.GetDurableIn()), err
+	case Lookup:
+		m, err := unary(ctx, s.bets.GetBet, &v1.GetBetRequest{Market: r.Market, Account: r.Account, RequestId: r.RequestID})
+		return recordResult(m.GetRecord(), nil), err
+	case StatusChange:
+		m, err := unary(ctx, s.markets.SetMarketStatus, &v1.SetMarketStatusRequest{Market: r.Market, RequestId: r.RequestID, Status: r.Status})
+		return recordResult(m.GetRecord(), m.GetDurableIn()), err
+	case Read:
+		m, err := unary(ctx, s.markets.ReadMarket, &v1.ReadMarketRequest{Market: r.Market, After: r.After, Limit: r.Limit, Consistency: r.consistency()})
+		return Result{Reading: m}, err
+	case creation:
+		_, err := unary(ctx, s.markets.CreateMarkets, &v1.CreateMarketsRequest{Markets: r})
+		return Result{}, err
+	case statusQuery:
+		m, err := unary(ctx, s.cluster.GetStatus, &v1.GetStatusRequest{})
+		return Result{status: m}, err
+	}
+	return Result{Err: fmt.Errorf("%w: pass %T by value", ErrInvalid, request)}, nil
+}
+
+func (r Read) consistency() v1.Consistency {
+	if r.Local {
+		return v1.Consistency_CONSISTENCY_LOCAL
+	}
+	return v1.Consistency_CONSISTENCY_OWNER
+}
+
+func (s *session) routes(ctx context.Context) (*Status, error) {
+	return unary(ctx, s.cluster.GetStatus, &v1.GetStatusRequest{RoutesOnly: true})
+}
+
+func unary[Req, Res any](
+	ctx context.Context, method func(context.Context, *connect.Request[Req]) (*connect.Response[Res], error), request *Req,
+) (*Res, error) {
+	response, err := method(ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, err
+	}
+	return response.Msg, nil
+}
