@@ -1,0 +1,128 @@
+package load
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+	"strconv"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/lab/history"
+)
+
+// generator makes up the rows of one part of a workload.
+type generator struct {
+	Workload
+	random    *rand.Rand
+	zipf      zipf
+	reads     int
+	suspended string // The market that the next flip reopens.
+	text      []byte
+}
+
+func newGenerator(w Workload, part int) *generator {
+	return &generator{Workload: w, random: rand.New(rand.NewPCG(w.Seed, uint64(part))), zipf: newZipf(w.Markets - 1)}
+}
+
+// appendBet appends a bet, and whatever races with it.
+func (g *generator) appendBet(rows []row, due time.Duration) []row {
+	r := row{Key: g.key(g.rank()), due: due, op: history.Place, bet: history.Bet{
+		Selection: 1 + g.random.Uint32N(selections),
+		Side:      history.Back + history.Side(g.random.Uint32N(2)),
+		Price:     101 + g.random.Uint32N(2000),
+		Stake:     100 + g.random.Int64N(10_000),
+	}}
+	r.via = g.via(r.Market)
+	rows = append(rows, r)
+	if g.random.Float64() < g.Conflicts {
+		r.bet.Stake++
+		r.via = g.via(r.Market)
+		rows = append(rows, r)
+	}
+	if g.random.Float64() < g.Resolves {
+		rows = append(rows, row{Key: r.Key, due: due, op: history.Resolve, via: g.via(r.Market)})
+	}
+	return rows
+}
+
+func (g *generator) read(due time.Duration) row {
+	g.reads++
+	market := g.market(g.rank())
+	return row{Key: history.Key{Market: market}, due: due, op: readOp(g.reads), via: g.via(market)}
+}
+
+// flip reopens the market that it last suspended, or else suspends one. It spares
+// the hot market, whose bets would otherwise mostly be rejections.
+func (g *generator) flip(due time.Duration) row {
+	market, op := g.suspended, history.Reopen
+	g.suspended = ""
+	if market == "" {
+		market, op = g.market(g.zipf.rank(g.random.Float64())), history.Suspend
+		g.suspended = market
+	}
+	return row{Key: history.Key{Market: market, RequestID: string(appendRequestID(nil))}, due: due, op: op, via: g.via(market)}
+}
+
+func (g *generator) rank() int {
+	if g.random.Float64()*g.Rate < g.HotRate {
+		return 0
+	}
+	return g.zipf.rank(g.random.Float64())
+}
+
+func (g *generator) via(market string) history.Sites {
+	home := history.SiteOf(market)
+	if g.random.Float64() < g.Away {
+		return otherRegion(home)
+	}
+	return home
+}
+
+func (g *generator) market(rank int) string {
+	g.text = g.appendMarket(g.text[:0], rank)
+	return string(g.text)
+}
+
+// key draws an account and a request id. The three strings share one allocation.
+func (g *generator) key(rank int) history.Key {
+	b := g.appendMarket(g.text[:0], rank)
+	account := len(b)
+	b = strconv.AppendInt(append(b, 'a'), int64(g.random.IntN(g.Accounts)), 10)
+	id := len(b)
+	g.text = appendRequestID(b)
+	s := string(g.text)
+	return history.Key{Market: s[:account], Account: s[account:id], RequestID: s[id:]}
+}
+
+// appendRequestID appends 128 random bits as 22 characters. Unlike the SDK's ids
+// they have no order, which is the hardest case for an index.
+func appendRequestID(b []byte) []byte {
+	var bits [16]byte
+	binary.LittleEndian.PutUint64(bits[:8], rand.Uint64())
+	binary.LittleEndian.PutUint64(bits[8:], rand.Uint64())
+	return base64.RawURLEncoding.AppendEncode(b, bits[:])
+}
+
+// zipf draws ranks from 1 to n, rank r with a weight close to 1/r^0.8.
+//
+// With that exponent the busiest of 200,000 markets takes 2% of the bets, or some
+// 700 a second at peak, and the hot market stays by far the hottest even at ten
+// times the load. The classic exponent of 1 would give it 8%, and at ten times
+// the load a second hot market.
+//
+// It inverts the integral of x^-0.8 from 0.5 to n+0.5, which needs no table.
+type zipf struct {
+	n         int
+	low, high float64
+}
+
+func newZipf(n int) zipf {
+	return zipf{n, math.Pow(0.5, 0.2), math.Pow(float64(n)+0.5, 0.2)}
+}
+
+// rank maps u, which is uniform from 0 to 1, to a rank.
+func (z zipf) rank(u float64) int {
+	x := z.low + u*(z.high-z.low)
+	return min(max(int(x*x*x*x*x+0.5), 1), z.n)
+}

@@ -1,0 +1,159 @@
+package load
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/lab/history"
+)
+
+const (
+	// Grace is how long rows are retried after the last was due.
+	Grace = 30 * time.Second
+	// echoWait lets the slower answers of the last hedges come in.
+	echoWait = 250 * time.Millisecond
+	// senderRate is the most requests a second that one sender is given. It
+	// leaves each so much room that none falls behind its schedule.
+	senderRate = 100_000
+)
+
+// Options describe a load.
+type Options struct {
+	Cluster  client.Cluster
+	TLS      *tls.Config // For https URLs. Nil trusts the system's authorities.
+	Protocol client.Protocol
+	Source   Source
+	Storm    Storm
+
+	// With Parts above 1, this process sends only part number Part, counting
+	// from 0, of the source and of the storm. Other machines send the rest.
+	Part, Parts int
+	// SkipCreate leaves the creation of the markets to another process.
+	SkipCreate bool
+	// NoResend leaves a refused request unanswered instead of sending it again.
+	NoResend bool
+
+	// Progress, if set, is called once a second with that second's figures.
+	Progress func(Progress)
+}
+
+// Load is ready to run, once.
+type Load struct {
+	options Options
+	senders []*sender
+}
+
+// Prepare does what must not count against the clock: it connects, and creates
+// the markets. The caller must close the Load.
+func Prepare(ctx context.Context, options Options) (*Load, error) {
+	options.Parts = max(options.Parts, 1)
+	if options.Part < 0 || options.Part >= options.Parts {
+		return nil, fmt.Errorf("there is no such part: choose one of the %d", options.Parts)
+	}
+	if err := errors.Join(options.Source.validate(), options.Storm.validate()); err != nil {
+		return nil, err
+	}
+	l := &Load{options: options}
+	if err := l.prepare(ctx); err != nil {
+		l.Close()
+		return nil, err
+	}
+	return l, nil
+}
+
+func (l *Load) prepare(ctx context.Context) error {
+	o := &l.options
+	writes, reads := o.Source.rates()
+	count := 1 + int((writes+reads)/float64(o.Parts)/senderRate)
+	for i := range count {
+		c, err := client.New(o.Cluster, client.Options{Protocol: o.Protocol, TLS: o.TLS, NoResend: o.NoResend})
+		if err != nil {
+			return err
+		}
+		l.senders = append(l.senders, newSender(c, o.Part*count+i, o.Parts*count))
+	}
+	// Reaching the cluster comes first, because its errors are the plainest.
+	for _, s := range l.senders {
+		if err := s.client.Warm(ctx, l.connections(writes, reads)/s.parts); err != nil {
+			return fmt.Errorf("reach the cluster: %w", err)
+		}
+	}
+	if o.SkipCreate {
+		return nil
+	}
+	return createMarkets(ctx, o)
+}
+
+// connections estimates how many calls each node has open at a time, from the
+// rate of those that travel alone and a generous guess at their latency.
+func (l *Load) connections(writes, reads float64) int {
+	open := reads * 0.02
+	if l.options.Protocol == client.JSON {
+		open += writes * 0.1
+	}
+	return int(open) / max(len(l.options.Cluster.Nodes)-1, 2)
+}
+
+// Run sends the load, whose clock is h's: make h just before the call. It returns
+// the figures of the whole run, once every row is final or Grace has passed. If
+// ctx ends first it stops at once, and h holds the open rows as unanswered.
+func (l *Load) Run(ctx context.Context, h *history.History) (Progress, error) {
+	deadline := h.Start().Add(max(l.options.Source.Length(), l.options.Storm.end()) + Grace)
+	var running sync.WaitGroup
+	for _, s := range l.senders {
+		s.history, s.deadline = h, deadline
+		running.Go(func() { s.run(ctx, l.options.Source, l.options.Storm) })
+	}
+	finished := make(chan struct{})
+	go func() {
+		running.Wait()
+		close(finished)
+	}()
+	total := l.watch(h, finished)
+	sleep(ctx, echoWait)
+	l.Close()
+	return total, ctx.Err()
+}
+
+// watch reports each second's figures until finished, and returns their sum.
+func (l *Load) watch(h *history.History, finished <-chan struct{}) Progress {
+	second, total := newTally(), newTally()
+	for at, over := time.Second, false; !over; at += time.Second {
+		select {
+		case <-finished:
+			over = true
+		case <-time.After(at - h.Now()):
+		}
+		for _, s := range l.senders {
+			s.meter.drainInto(second)
+		}
+		total.add(second)
+		if l.options.Progress != nil && !over {
+			l.options.Progress(second.progress(at, total.inFlight()))
+		}
+		second.reset()
+	}
+	return total.progress(h.Now(), total.inFlight())
+}
+
+// Close drops the connections. It may be called more than once.
+func (l *Load) Close() {
+	for _, s := range l.senders {
+		s.client.Close()
+	}
+}
+
+// sleep reports whether ctx outlasted the wait.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

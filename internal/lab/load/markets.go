@@ -1,0 +1,41 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-odds/homeward/client"
+)
+
+// Markets are created in calls small enough to be cheap to repeat, a few at a time.
+const (
+	createBatch    = 2000
+	createParallel = 8
+)
+
+// createMarkets has a client of its own, which resends whatever the load's do.
+func createMarkets(ctx context.Context, o *Options) error {
+	c, err := client.New(o.Cluster, client.Options{TLS: o.TLS})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(createParallel)
+	for ids := range slices.Chunk(o.Source.MarketIDs(), createBatch) {
+		group.Go(func() error {
+			markets := make([]*client.Market, len(ids))
+			for i, id := range ids {
+				markets[i] = &client.Market{Id: id, Selections: selections}
+			}
+			return c.CreateMarkets(ctx, markets...)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return fmt.Errorf("create the markets: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,95 @@
+package load
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/lab/history"
+)
+
+// request is a row on its way. It observes its own call, and turns what it sees
+// into entries of the history.
+type request struct {
+	row
+	sender  *sender
+	sent    atomic.Int64 // By the history's clock. Zero until the first attempt.
+	entered atomic.Bool  // It has its entry, so any further answer is an echo.
+}
+
+// Sent implements client.Observer.
+func (r *request) Sent() { r.sent.Store(int64(r.sender.history.Now())) }
+
+// Answered implements client.Observer.
+func (r *request) Answered(result client.Result) {
+	e := r.entry(result)
+	e.Echo = r.entered.Swap(true)
+	r.enter(&e)
+}
+
+// done makes the entry of a request that got no answer to observe.
+func (r *request) done(result client.Result) {
+	if !r.entered.Swap(true) {
+		e := r.entry(result)
+		r.enter(&e)
+	}
+	r.sender.open.Done()
+}
+
+func (r *request) enter(e *history.Entry) {
+	r.sender.history.Add(e)
+	if !e.Echo {
+		r.sender.meter.end(e)
+	}
+}
+
+func (r *request) entry(result client.Result) history.Entry {
+	e := history.Entry{
+		Op: r.op, Key: r.Key, Bet: r.bet, Via: r.via, Retry: r.retry,
+		Due: r.due, Sent: time.Duration(r.sent.Load()), Answered: r.sender.history.Now(),
+		Result: resultOf(result.Err), From: history.SiteOf(result.Region),
+	}
+	if e.Sent == 0 {
+		e.Sent = e.Answered // It never found a node, so it was in doubt for no time.
+	}
+	switch {
+	case e.Result != history.OK:
+	case e.Op.Reads():
+		e.View = history.ViewOf(result.Reading)
+	default:
+		e.Record, e.DurableIn = history.RecordOf(result.Receipt.Record), history.SitesOf(result.Receipt.DurableIn)
+	}
+	return e
+}
+
+func resultOf(err error) history.Result {
+	switch {
+	case err == nil:
+		return history.OK
+	case errors.Is(err, client.ErrConflict):
+		return history.AlreadyExists
+	case errors.Is(err, client.ErrNotFound):
+		return history.NotFound
+	case errors.Is(err, client.ErrInvalid), errors.Is(err, client.ErrDenied):
+		return history.Refused
+	}
+	return history.Unanswered
+}
+
+var statuses = [...]client.MarketStatus{history.Suspend: client.Suspended, history.Reopen: client.Open, history.Close: client.Closed}
+
+func (r *row) request() client.Request {
+	switch r.op {
+	case history.Place:
+		return client.Bet{
+			Market: r.Market, Account: r.Account, RequestID: r.RequestID,
+			Selection: r.bet.Selection, Side: client.Side(r.bet.Side), Price: r.bet.Price, Stake: r.bet.Stake,
+		}
+	case history.Resolve:
+		return client.Resolve(r.Key)
+	case history.ReadOwner, history.ReadLocal:
+		return client.Read{Market: r.Market, Local: r.op == history.ReadLocal}
+	}
+	return client.StatusChange{Market: r.Market, RequestID: r.RequestID, Status: statuses[r.op]}
+}

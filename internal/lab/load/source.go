@@ -1,0 +1,47 @@
+package load
+
+import (
+	"iter"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/lab/history"
+)
+
+// Source is a schedule of requests: a *Trace or a Workload.
+type Source interface {
+	// MarketIDs lists the markets that must exist before the clock starts.
+	MarketIDs() []string
+	// Length is the time by which every row is due.
+	Length() time.Duration
+
+	validate() error
+	// rates returns the average writes and reads a second.
+	rates() (writes, reads float64)
+	// rows yields one of several equal parts of the schedule, in order of time.
+	rows(part, parts int) iter.Seq[row]
+}
+
+// row is one request, and when it is due.
+type row struct {
+	history.Key
+	bet   history.Bet
+	due   time.Duration
+	op    history.Op
+	via   history.Sites
+	retry bool
+}
+
+// selections is how many each market has.
+const selections = 8
+
+// readOp makes every tenth read, counting from 1, an owner read.
+func readOp(n int) history.Op {
+	if n%10 == 0 {
+		return history.ReadOwner
+	}
+	return history.ReadLocal
+}
+
+func otherRegion(region history.Sites) history.Sites {
+	return (history.North | history.South) &^ region
+}

@@ -1,0 +1,137 @@
+package load
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"strconv"
+	"time"
+)
+
+// Workload describes generated traffic. Arrivals are Poisson, accounts are drawn
+// evenly, and the markets other than the hot one follow Zipf's law. Request ids
+// are random, and new on every run.
+type Workload struct {
+	Duration time.Duration
+	Accounts int
+	Markets  int    // Half in each home. The hot market is one of them.
+	Prefix   string // Starts the name of every market, to keep runs on one cluster apart.
+
+	Rate    float64 // Bets a second, those on the hot market included.
+	HotRate float64 // Bets a second on the hot market.
+	HotHome string  // north or south.
+	Away    float64 // The share of requests that enter in the region that is not their market's home.
+
+	Reads       float64 // Reads a second, of markets drawn as for bets. Every tenth is an owner read.
+	Suspensions float64 // Markets a second that are suspended, each until just before the next.
+	Resolves    float64 // The share of bets that race a resolve of their key.
+	Conflicts   float64 // The share of bets that race a bet with the same key and other terms.
+
+	// Seed fixes everything but the request ids.
+	Seed uint64
+}
+
+// Peak returns the traffic of a big match, for the given time.
+func Peak(duration time.Duration) Workload {
+	return Workload{
+		Duration: duration, Accounts: 3_000_000, Markets: 200_000,
+		Rate: 60_000, HotRate: 25_000, HotHome: "north", Away: 0.5,
+	}
+}
+
+// Scaled multiplies the rates, and the numbers of accounts and markets.
+func (w Workload) Scaled(x float64) Workload {
+	w.Accounts, w.Markets = max(int(float64(w.Accounts)*x), 1), max(int(float64(w.Markets)*x), minMarkets)
+	w.Rate, w.HotRate, w.Reads, w.Suspensions = w.Rate*x, w.HotRate*x, w.Reads*x, w.Suspensions*x
+	return w
+}
+
+const (
+	minMarkets = 2
+	maxMarkets = 20_000_000
+	maxRate    = 10_000_000
+)
+
+func (w Workload) validate() error {
+	within := func(x, limit float64) bool { return x >= 0 && x <= limit }
+	switch {
+	case w.Duration <= 0:
+		return errors.New("the duration must be positive")
+	case w.Accounts < 1 || w.Markets < minMarkets || w.Markets > maxMarkets:
+		return fmt.Errorf("a load needs at least 1 account, and from %d to %d markets", minMarkets, maxMarkets)
+	case !within(w.Rate, maxRate) || !within(w.Reads, maxRate) || !within(w.Suspensions, maxRate):
+		return fmt.Errorf("a rate must be from 0 to %d a second", maxRate)
+	case !within(w.HotRate, w.Rate):
+		return fmt.Errorf("the hot market's rate of %g is part of the whole rate, so it must be from 0 to %g", w.HotRate, w.Rate)
+	case !within(w.Away, 1) || !within(w.Resolves, 1) || !within(w.Conflicts, 1):
+		return errors.New("a share must be from 0 to 1")
+	case w.HotHome != "north" && w.HotHome != "south":
+		return fmt.Errorf("the hot market's home is %q: use north or south", w.HotHome)
+	case !marketID.MatchString("north." + w.Prefix + "m" + strconv.Itoa(maxMarkets)):
+		return fmt.Errorf("the prefix %q cannot start a market's name: use up to 39 of a-z, 0-9, _ and -", w.Prefix)
+	}
+	return nil
+}
+
+// HotMarket returns the id of the hot market.
+func (w Workload) HotMarket() string { return w.HotHome + "." + w.Prefix + "hot" }
+
+// MarketIDs lists the hot market and then the rest, busiest first.
+func (w Workload) MarketIDs() []string {
+	ids := make([]string, w.Markets)
+	for rank := range ids {
+		ids[rank] = string(w.appendMarket(nil, rank))
+	}
+	return ids
+}
+
+// appendMarket names the market of a rank. Rank 0 is the hot market, and homes
+// alternate from there, so each gets half of the markets and of the other bets.
+func (w *Workload) appendMarket(b []byte, rank int) []byte {
+	home := "south."
+	if (w.HotHome == "north") == (rank%2 == 0) {
+		home = "north."
+	}
+	b = append(append(b, home...), w.Prefix...)
+	if rank == 0 {
+		return append(b, "hot"...)
+	}
+	return strconv.AppendInt(append(b, 'm'), int64(rank), 10)
+}
+
+// Length returns the duration.
+func (w Workload) Length() time.Duration { return w.Duration }
+
+func (w Workload) rates() (writes, reads float64) { return w.Rate, w.Reads }
+
+func (w Workload) rows(part, parts int) iter.Seq[row] {
+	return func(yield func(row) bool) {
+		g := newGenerator(w, part)
+		// A suspension takes two arrivals: one suspends, and the next reopens.
+		total := w.Rate + w.Reads + 2*w.Suspensions
+		var rows []row
+		for seconds := 0.0; ; {
+			seconds += g.random.ExpFloat64() * float64(parts) / total
+			if seconds >= w.Duration.Seconds() {
+				break
+			}
+			due := time.Duration(seconds * float64(time.Second))
+			switch x := g.random.Float64() * total; {
+			case x < w.Rate:
+				rows = g.appendBet(rows[:0], due)
+			case x < w.Rate+w.Reads:
+				rows = append(rows[:0], g.read(due))
+			default:
+				rows = append(rows[:0], g.flip(due))
+			}
+			for _, r := range rows {
+				if !yield(r) {
+					return
+				}
+			}
+		}
+		if g.suspended != "" {
+			yield(g.flip(w.Duration))
+		}
+	}
+}
