@@ -41,6 +41,6 @@ func newRoot() *cobra.Command {
 	}
 	add("use")
 	add("run")
-	add("lab", newAudit())
+	add("lab", newLoad(), newAudit())
 	return root
 }
