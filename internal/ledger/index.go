@@ -53,6 +53,6 @@ type Restored struct {
 	Seed    uint64
 	Applied uint64
 	// States holds the state of every checkpoint, oldest first. The index may
-	// replace the first few with their [Fold].
+	// replace any that are consecutive with their [Fold].
 	States [][]byte
 }

@@ -90,9 +90,10 @@ func restoreState(states [][]byte) (state, error) {
 	return s, nil
 }
 
-// Fold returns one state that says the same as a ledger's first few, so that an
-// index need not keep them all. It shares nothing with any Ledger, and may run
-// on any goroutine. The order within the result varies, and nothing depends on it.
+// Fold returns one state that says the same as several consecutive ones, so
+// that an index need not keep them all. It shares nothing with any Ledger, and
+// may run on any goroutine. The order within the result varies, and nothing
+// depends on it.
 func Fold(states [][]byte) ([]byte, error) {
 	s, err := restoreState(states)
 	if err != nil {
