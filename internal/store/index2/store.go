@@ -1,0 +1,103 @@
+package index
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+
+	"github.com/kestrel-odds/homeward/internal/ledger"
+	"github.com/kestrel-odds/homeward/internal/topology"
+)
+
+// ErrDamaged reports a run that failed while in use. The run has been deleted,
+// so the shard's next boot starts from before it.
+var ErrDamaged = errors.New("the index is damaged: restart the node, and it will be rebuilt from the log")
+
+// Store holds the indexes of one node, each shard's in a directory of its own.
+type Store struct {
+	dir string
+	log *slog.Logger
+
+	closing    context.Context
+	beginClose context.CancelFunc
+	background sync.WaitGroup
+
+	// The log syncs on the same disk, and every bet waits for it. So the whole
+	// node writes one run of each tier at a time. A long merge then never holds
+	// up the short ones, which keep the runs few.
+	writing [topTier + 1]sync.Mutex
+
+	mu     sync.Mutex
+	shards map[topology.ShardID]*shardIndex
+}
+
+// Open returns the store in dir, which it creates if need be.
+func Open(dir string, log *slog.Logger) (*Store, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, fmt.Errorf("opening the index: %w", err)
+	}
+	s := &Store{dir: dir, log: log, shards: map[topology.ShardID]*shardIndex{}}
+	s.closing, s.beginClose = context.WithCancel(context.Background())
+	return s, nil
+}
+
+// Shard returns a shard's index, once. Its files are read by Restore, so shards
+// on different goroutines load in parallel.
+func (s *Store) Shard(id topology.ShardID) (ledger.Index, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.shards[id] != nil {
+		return nil, fmt.Errorf("the index of shard %s is already in use", id)
+	}
+	dir := filepath.Join(s.dir, strings.ReplaceAll(id.String(), "/", "-"))
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, fmt.Errorf("opening the index of shard %s: %w", id, err)
+	}
+	s.shards[id] = newShardIndex(s, id, dir)
+	return s.shards[id], nil
+}
+
+// Close finishes the checkpoints under way, and abandons the merges. No shard's
+// index may be in use.
+func (s *Store) Close() error {
+	s.beginClose()
+	s.background.Wait()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var err error
+	for _, x := range s.shards {
+		for _, r := range x.runs {
+			err = errors.Join(err, r.file.Close())
+		}
+	}
+	clear(s.shards)
+	return err
+}
+
+// Erase removes the indexes in dir, which must not be open. They are gone at
+// once and for good, even if the machine then crashes.
+func Erase(dir string) error {
+	doomed := filepath.Clean(dir) + ".erased"
+	if err := os.RemoveAll(doomed); err != nil {
+		return err
+	}
+	if err := os.Rename(dir, doomed); errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(syncDir(filepath.Dir(doomed)), os.RemoveAll(doomed))
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
