@@ -1,0 +1,117 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/kestrel-odds/homeward/internal/lease"
+	"github.com/kestrel-odds/homeward/internal/topology"
+)
+
+// judgeFitness notes since when each replica could have taken the shard over.
+func (s *Shard) judgeFitness() {
+	for _, p := range s.peers {
+		fit := s.healthy(p.node) && p.standing.CanServe() && slices.Contains(s.members.Voters, p.node)
+		if fit && !p.fit {
+			p.fitSince = s.now.Mono
+		}
+		p.fit = fit
+	}
+}
+
+// best returns the preferred owner among the peers that pass, or nil.
+func (s *Shard) best(pass func(*peer) bool) *peer {
+	var best *peer
+	for _, p := range s.peers {
+		if pass(p) && (best == nil || (lease.Poll{Rank: s.rank}).Prefers(p.standing, best.standing)) {
+			best = p
+		}
+	}
+	return best
+}
+
+// Heir returns the replica to which this owner would like to hand the shard, or
+// zero. The driver calls HandOver when it suits, so that few shards move at once.
+func (s *Shard) Heir() topology.NodeID {
+	if !s.deciding() {
+		return 0
+	}
+	p := s.best(func(p *peer) bool { return p.fit })
+	self := lease.Standing{Voter: s.voter()}
+	if p == nil || !(lease.Poll{Rank: s.rank}).Prefers(p.standing, self) ||
+		s.now.Mono.Since(p.fitSince) < s.cfg.Settle || !s.couldElect() {
+		return 0
+	}
+	return p.node
+}
+
+// couldElect reports whether an heir can be expected to gather a majority. The owner
+// cannot see the links between the others, so it goes by its own.
+func (s *Shard) couldElect() bool {
+	return s.members.Majority(func(n topology.NodeID) bool { return s.healthy(n) && (n != s.cfg.Self || s.trust == lease.Vouched) })
+}
+
+// HandOver starts to hand the shard to its Heir. The owner stops deciding, and
+// calls wait until the heir has the whole log and has taken over.
+func (s *Shard) HandOver(now Time) {
+	s.observe(now)
+	if heir := s.Heir(); heir != 0 {
+		s.seal()
+		s.reign.heir, s.reign.heirSince = heir, now.Mono
+	}
+}
+
+// tryHandOver finishes a handover, or calls it off.
+func (s *Shard) tryHandOver() {
+	r := s.reign
+	switch {
+	case s.ledger == nil || r.draft == nil && s.behind():
+		s.passOn()
+	case r.heir == 0:
+	case s.match(r.heir) == s.log.last:
+		s.handTo(r.heir)
+	case s.now.Mono.Since(r.heirSince) > s.cfg.electionTime():
+		s.peer(r.heir).fit = false
+		r.heir = 0
+	}
+}
+
+// passOn is for a leader that cannot serve: the witness, or a replica whose
+// ledger is far behind. It was elected for its log, and leads only until another
+// replica has that log. For a while it holds out for a region that is whole,
+// which keeps a majority even if the regions are cut apart.
+func (s *Shard) passOn() {
+	patient := s.now.Mono.Since(s.reign.since) < s.cfg.electionTime()
+	hasLog := func(p *peer) bool {
+		return p.match == s.log.last && s.answering(p) && !p.standing.Stalled && p.node.Site().IsRegion()
+	}
+	heir := s.best(func(p *peer) bool { return hasLog(p) && p.fit && s.isWhole(p.node.Site()) })
+	if heir == nil && !patient {
+		heir = s.best(func(p *peer) bool { return hasLog(p) && p.fit })
+	}
+	switch {
+	case heir != nil && s.couldElect():
+		s.handTo(heir.node)
+	case !patient && s.ledger == nil && s.best(hasLog) != nil:
+		s.stepDown("a full replica now has its log")
+		s.election.quietUntil = s.now.Mono.Add(s.cfg.Lease)
+	}
+}
+
+func (s *Shard) isWhole(site topology.Site) bool {
+	return s.members.Everyone(func(n topology.NodeID) bool { return n.Site() != site || s.healthy(n) })
+}
+
+func (s *Shard) handTo(heir topology.NodeID) {
+	s.event(EventHandedOver, "to %v", heir)
+	s.abdicate(heir)
+	s.onHeirNamed(heir)
+}
+
+// onHeirNamed has the heir stand at once, and the others keep out of its way.
+func (s *Shard) onHeirNamed(heir topology.NodeID) {
+	if heir != s.cfg.Self {
+		s.election.quietUntil = s.now.Mono.Add(s.cfg.electionTime())
+	} else if s.trust == lease.Vouched && s.members.IsVoter(heir) && !s.promise.Binds(s.now.Mono, heir) {
+		s.stand(lease.Majority)
+	}
+}

@@ -1,0 +1,85 @@
+package shard
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kestrel-odds/homeward/internal/quorum"
+	"github.com/kestrel-odds/homeward/internal/topology"
+)
+
+// Steer says where placement now wants the shard, best owner first. It must ask
+// for as many voters in each site as there are: voters never shrink. Whoever
+// owns the shard moves it there, one replica at a time.
+func (s *Shard) Steer(rank []topology.NodeID) { s.rank = rank }
+
+// steerMembers proposes the next step, once the last has committed. Until its
+// own grant commits, an owner cannot know whether an earlier one left a step open.
+func (s *Shard) steerMembers() {
+	r := s.reign
+	if s.committed < max(r.grantAt, r.changeAt) || r.heir != 0 {
+		return
+	}
+	if next, ok := s.nextMembers(); ok {
+		r.changeAt = s.propose(next.Append([]byte{entryMembers}))
+	}
+}
+
+// nextMembers swaps one voter for another in the same site: the newcomer learns
+// the log, both vote for a moment, and the other leaves. Adding one and then
+// removing one would pass through 3+2+1, which does not survive the loss of the 3.
+func (s *Shard) nextMembers() (next quorum.Members, ok bool) {
+	m := s.members
+	if m.Joint() {
+		return quorum.Members{Voters: m.Voters}, true
+	}
+	i := slices.IndexFunc(s.rank, func(n topology.NodeID) bool { return !m.IsVoter(n) })
+	if i < 0 {
+		return quorum.Members{Voters: m.Voters}, len(m.Learners) > 0
+	}
+	newcomer := s.rank[i]
+	if len(m.Learners) == 0 {
+		return quorum.Members{Voters: m.Voters, Learners: []topology.NodeID{newcomer}}, true
+	}
+	if m.Learners[0] != newcomer {
+		return quorum.Members{Voters: m.Voters}, true
+	}
+	leaver := slices.IndexFunc(m.Voters, func(n topology.NodeID) bool {
+		return n.Site() == newcomer.Site() && !slices.Contains(s.rank, n)
+	})
+	if leaver < 0 || !s.healthy(newcomer) {
+		return m, false
+	}
+	next = quorum.Members{Voters: slices.Clone(m.Voters), Outgoing: m.Voters}
+	next.Voters[leaver] = newcomer
+	return next, next.Majority(s.healthy)
+}
+
+// changeMembers puts a committed step into effect.
+func (s *Shard) changeMembers(next quorum.Members) {
+	change := &pb.ConfChangeV2{} // With no changes in it, this ends a swap.
+	for _, n := range s.members.All() {
+		if !s.members.Joint() && !slices.Contains(next.Voters, n) && !slices.Contains(next.Learners, n) {
+			change.Changes = append(change.Changes, confChange(pb.ConfChangeRemoveNode, n))
+		}
+	}
+	for _, n := range next.Learners {
+		change.Changes = append(change.Changes, confChange(pb.ConfChangeAddLearnerNode, n))
+		s.peer(n).progress = progress{}
+	}
+	if next.Joint() {
+		change.Transition = pb.ConfChangeTransitionJointExplicit.Enum()
+		for _, n := range next.Voters {
+			change.Changes = append(change.Changes, confChange(pb.ConfChangeAddNode, n))
+		}
+	}
+	s.raft.ApplyConfChange(change)
+	s.members, s.membersAt, s.saving.stateChanged = next, s.committed, true
+	s.meetMembers()
+	s.event(EventMembers, "%+v", next)
+}
+
+func confChange(typ pb.ConfChangeType, node topology.NodeID) *pb.ConfChangeSingle {
+	return &pb.ConfChangeSingle{Type: typ.Enum(), NodeId: new(uint64(node))}
+}

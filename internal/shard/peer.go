@@ -1,0 +1,147 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/lease"
+	"github.com/kestrel-odds/homeward/internal/topology"
+)
+
+// peer is what a replica knows of another, in the boot that it last heard.
+type peer struct {
+	node    topology.NodeID
+	boot    topology.Boot // Zero if it was never heard.
+	heardAt lease.Instant
+
+	// From its last report.
+	reported   bool
+	reportedAt lease.Instant
+	epoch      topology.Epoch
+	standing   lease.Standing
+	full       bool
+
+	progress
+}
+
+// progress is what an owner knows of a replica. It starts afresh with each
+// epoch, and with each boot of that replica.
+type progress struct {
+	match   uint64 // It has synced the owner's log up to here.
+	vouchAt uint64 // The entry that vouches for its boot,
+	admit   bool   // and whether it may be told so.
+
+	nudgeAt lease.Instant // When to ask after it, if it is still short.
+	probing bool          // Raft's next Append to it matters, even if it is empty.
+	bulk    bool          // It is catching up.
+
+	wants uint64 // It holds calls whose records lie at or before this entry,
+	told  uint64 // and it knows of the release of entries up to here.
+
+	fit      bool // It could take the shard over,
+	fitSince lease.Instant
+}
+
+// peer returns the record of a node, making one if need be. A replica whose
+// members are out of date must still listen to an owner that it does not know.
+func (s *Shard) peer(node topology.NodeID) *peer {
+	if node == s.cfg.Self {
+		return s.self
+	}
+	for _, p := range s.peers {
+		if p.node == node {
+			return p
+		}
+	}
+	p := &peer{node: node}
+	s.peers = append(s.peers, p)
+	return p
+}
+
+func (s *Shard) meetMembers() {
+	for _, node := range s.members.All() {
+		s.peer(node)
+	}
+}
+
+func (s *Shard) heardWithin(p *peer, d time.Duration) bool {
+	return p == s.self || p.boot != 0 && s.now.Mono.Since(p.heardAt) < d
+}
+
+// answering reports whether p's last report is recent enough to act on.
+func (s *Shard) answering(p *peer) bool {
+	return p.reported && s.now.Mono.Since(p.reportedAt) < s.cfg.silence()
+}
+
+// healthy reports whether an owner can count on a replica.
+func (s *Shard) healthy(node topology.NodeID) bool {
+	p := s.peer(node)
+	return p == s.self || s.answering(p) && p.standing.Trust == lease.Vouched &&
+		!p.standing.Stalled && !p.standing.Behind && p.match+behindEntries >= s.log.last
+}
+
+// behind reports whether the ledger is too far back to give timely answers.
+func (s *Shard) behind() bool { return s.ledger != nil && s.applied()+behindEntries < s.released }
+
+// standing is the replica's own.
+func (s *Shard) standing() lease.Standing {
+	st := lease.Standing{
+		Voter: s.voter(), End: lease.LogEnd(s.log.end()), Promise: s.promise,
+		Stalled: s.stalled(), Behind: s.behind(),
+	}
+	if s.reign != nil {
+		st.Promise = lease.Promise{Holder: s.cfg.Self, Until: s.now.Mono.Add(s.cfg.Lease)}
+	}
+	for _, p := range s.peers {
+		if s.heardWithin(p, s.cfg.silence()) {
+			st.Hears = append(st.Hears, p.node)
+		}
+	}
+	return st
+}
+
+func (s *Shard) report() *Report {
+	st := s.standing()
+	return &Report{
+		Trust: st.Trust, Amnesiac: st.Amnesiac, End: Point(st.End), Hears: st.Hears,
+		Stalled: st.Stalled, Behind: st.Behind, Full: s.full,
+		Holder: st.Promise.Holder, BoundFor: st.Promise.Left(s.now.Mono),
+		Claims: s.reign != nil || s.election.campaign != nil,
+	}
+}
+
+func (s *Shard) broadcast(body Body) {
+	for _, p := range s.peers {
+		if s.members.Has(p.node) {
+			s.send(p.node, body)
+		}
+	}
+}
+
+func (s *Shard) onReport(p *peer, epoch topology.Epoch, m *Report) {
+	if m.Trust > p.standing.Trust {
+		p.nudgeAt = s.now.Mono // It was deaf to entries until now.
+	}
+	p.reported, p.reportedAt, p.epoch, p.full = true, s.now.Mono, epoch, m.Full
+	p.standing = lease.Standing{
+		Voter: lease.Voter{Node: p.node, Trust: m.Trust, Amnesiac: m.Amnesiac},
+		End:   lease.LogEnd(m.End), Hears: m.Hears, Stalled: m.Stalled, Behind: m.Behind,
+		// A bid takes time to arrive, and then waits for the promise to run out.
+		Promise: lease.Promise{Holder: m.Holder, Until: s.now.Mono.Add(m.BoundFor - renewEvery)},
+	}
+	if s.promise.WaivedBy(p.node, epoch, m.Claims) {
+		s.promise = lease.Promise{}
+		s.following.lose()
+	}
+	if m.Heir != 0 && epoch == s.epoch {
+		s.onHeirNamed(m.Heir)
+	}
+	if s.reign != nil && s.members.Has(p.node) {
+		s.onFollowerReport(p, epoch, m)
+	}
+	if m.Asking && !s.canvassing() {
+		s.send(p.node, s.report())
+	}
+}
+
+// SetFull says whether this witness has spent its disk budget.
+func (s *Shard) SetFull(full bool) { s.full = full }

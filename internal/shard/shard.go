@@ -1,0 +1,224 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kestrel-odds/homeward/internal/invariant"
+	"github.com/kestrel-odds/homeward/internal/lease"
+	"github.com/kestrel-odds/homeward/internal/ledger"
+	"github.com/kestrel-odds/homeward/internal/quorum"
+	"github.com/kestrel-odds/homeward/internal/topology"
+	"github.com/kestrel-odds/homeward/internal/wire"
+)
+
+// Shard is one replica. Its methods panic with an error if storage fails or an
+// invariant breaks; the driver must then stop the node.
+type Shard struct {
+	cfg Config
+	out *Effects
+	now Time
+
+	state
+	log        replicaLog
+	saving     saving
+	raft       *raft.RawNode
+	committing bool           // Raft is reading the log in order to commit, not to send.
+	ledger     *ledger.Ledger // Nil at the witness.
+	released   uint64         // May lie beyond this replica's log.
+	full       bool           // The witness's disk budget is spent.
+
+	self  *peer
+	peers []*peer           // Every other replica that it knows of.
+	rank  []topology.NodeID // Where placement wants the shard, best owner first.
+
+	trust     lease.Trust
+	vouchedBy uint64 // The entry that admitted this boot.
+	promise   lease.Promise
+
+	following following
+	election  election
+	reign     *reign // Nil unless it leads the present epoch.
+	waiting   waiting
+}
+
+var (
+	// ErrIndexAhead means that the index has seen entries that the log lacks.
+	ErrIndexAhead = errors.New("the index is ahead of the log")
+	// ErrDiverged means that the shard has gone on without entries that this
+	// replica holds as committed, as it may after an operator gave the node up.
+	ErrDiverged = errors.New("this node's log has parted from the cluster's")
+)
+
+// New starts a replica from its storage. The witness has no index.
+func New(cfg Config, stored Stored, disk Log, index ledger.Index, now Time, out *Effects) (*Shard, error) {
+	s := &Shard{
+		cfg: cfg, out: out, now: now,
+		state:   state{members: quorum.Members{Voters: cfg.Founders}},
+		log:     newReplicaLog(stored, disk),
+		self:    &peer{node: cfg.Self, boot: cfg.Boot},
+		rank:    cfg.Founders,
+		promise: lease.AtBoot(now.Mono, cfg.Lease),
+		waiting: waiting{byKey: map[ledger.Key]uint64{}},
+	}
+	if err := s.load(stored, index); err != nil {
+		return nil, fmt.Errorf("shard %v: %w", cfg.Shard, err)
+	}
+	s.meetMembers()
+	return s, nil
+}
+
+func (s *Shard) load(stored Stored, index ledger.Index) (err error) {
+	if stored.State != nil {
+		if s.state, err = decodeState(stored.State); err != nil {
+			return err
+		}
+	}
+	if !s.log.knows(s.committed) {
+		return fmt.Errorf("entry %d is committed, but the log runs from %d to %d", s.committed, s.log.base.Index, s.log.last)
+	}
+	if s.cfg.Self.Site().IsRegion() {
+		if s.ledger, err = ledger.Load(index, &s.log); err != nil {
+			return err
+		}
+		if s.ledger.Applied() > s.log.last {
+			return ErrIndexAhead
+		}
+		s.released = max(s.inBoth, s.ledger.Applied())
+	}
+	return s.startRaft()
+}
+
+// observe moves the clock. It comes before anything else, so that an owner that
+// wakes from a pause gives up before it acts.
+func (s *Shard) observe(now Time) {
+	s.now = now
+	if s.reign != nil && s.reign.lease.Left(now.Mono) == 0 {
+		s.stepDown("its lease ran out")
+	}
+}
+
+// Receive takes a message from another replica.
+func (s *Shard) Receive(now Time, m Message) {
+	s.observe(now)
+	p := s.peer(m.From)
+	if p.boot != m.Boot {
+		s.rebooted(p, m.Boot)
+	}
+	p.heardAt = now.Mono
+	s.handle(p, m)
+}
+
+func (s *Shard) handle(p *peer, m Message) {
+	switch body := m.Body.(type) {
+	case *Report:
+		s.onReport(p, m.Epoch, body)
+	case *VoteRequest:
+		s.onVoteRequest(p, m.Epoch, body)
+	case *Renewal:
+		s.onRenewal(p, m.Epoch, body)
+	case *Append:
+		s.onAppend(p, m.Epoch, body)
+	default:
+		if m.Epoch == s.epoch { // A deposed owner's correspondents may still be talking.
+			s.handleInEpoch(p, body)
+		}
+	}
+}
+
+func (s *Shard) handleInEpoch(p *peer, body Body) {
+	switch body := body.(type) {
+	case *Vote:
+		s.onVote(p, body)
+	case *Ack:
+		s.onAck(p, body)
+	case *Notice:
+		s.onNotice(p, body)
+	case *Forward:
+		s.onForward(p, body)
+	case *Refusal:
+		s.onRefusal(body)
+	}
+}
+
+// Tick lets time act. It should come every few milliseconds.
+func (s *Shard) Tick(now Time) {
+	s.observe(now)
+	if s.reign != nil {
+		s.tickOwner()
+	} else {
+		s.tickFollower()
+	}
+	s.tickCalls()
+}
+
+// Flush works out the consequences of the calls before it, and completes the
+// Effects. It does a bounded amount of work, and reports whether more is left.
+func (s *Shard) Flush(now Time) (more bool) {
+	s.observe(now)
+	s.considerBid()
+	s.checkVouched()
+	if s.reign != nil {
+		s.release()
+	}
+	more = s.apply()
+	if s.reign != nil {
+		s.flushOwner()
+	}
+	s.dispatch()
+	s.save()
+	s.log.evict(s.applied())
+	return more || len(s.saving.held) > 0 || s.saving.stateChanged || s.log.written < s.log.last
+}
+
+// adopt moves the replica into a newer epoch, in which it knows no owner yet.
+func (s *Shard) adopt(epoch topology.Epoch) {
+	if epoch <= s.epoch {
+		return
+	}
+	if s.reign != nil {
+		s.stepDown(fmt.Sprintf("it heard of epoch %d", epoch))
+	}
+	s.enter(epoch)
+	s.step(s.fromPeer(pb.MsgForgetLeader, s.cfg.Self, Point{})) // A message that carries only its term.
+}
+
+func (s *Shard) enter(epoch topology.Epoch) {
+	s.epoch, s.saving.stateChanged = epoch, true
+	s.following, s.election.campaign = following{}, nil
+}
+
+// commit takes in entries that a majority holds. Records must wait to be
+// released, but the shard's own affairs take effect here: a shard that cannot
+// release must still be able to elect, vouch and change its members.
+func (s *Shard) commit(entries []*pb.Entry) {
+	for _, e := range entries {
+		s.committed = e.GetIndex()
+		if len(e.Data) == 0 {
+			continue
+		}
+		switch r := wire.NewReader(e.Data[1:]); e.Data[0] {
+		case entryBatch, entryVouch:
+		case entryGrant:
+			s.grant, s.saving.stateChanged = readGrant(&r), true
+			invariant.Must(r.Close())
+		case entryMembers:
+			members := quorum.Read(&r)
+			invariant.Must(r.Close())
+			s.changeMembers(members)
+		default:
+			invariant.Fail("entry %d of %v is of kind %d, which needs a newer program", s.committed, s.cfg.Shard, e.Data[0])
+		}
+	}
+}
+
+// applied returns the last entry that the replica has finished with.
+func (s *Shard) applied() uint64 {
+	if s.ledger == nil {
+		return s.committed
+	}
+	return s.ledger.Applied()
+}

@@ -1,0 +1,99 @@
+package shard
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kestrel-odds/homeward/internal/lease"
+	"github.com/kestrel-odds/homeward/internal/topology"
+	"github.com/kestrel-odds/homeward/internal/wire"
+)
+
+// A restarted replica may be running on an old disk, and so may have forgotten
+// an acknowledgement or a vote that someone is still counting. It is silent
+// until an owner has committed, without it, an entry that names its boot.
+//
+// That entry fences off whatever it forgot. A majority of the others holds the
+// entry, so a bid from before the restart, which lacks it, can no longer win.
+// And the owner that wrote it holds every entry that the forgotten
+// acknowledgements could commit. Once the replica has synced the entry, it
+// holds them too, and may vote again.
+//
+// An empty disk is just the oldest disk there is, and needs nothing more.
+
+func (s *Shard) voter() lease.Voter {
+	return lease.Voter{Node: s.cfg.Self, Trust: s.trust, Amnesiac: s.whole != s.cfg.Incarnation}
+}
+
+// rebooted forgets all that was known of a peer's earlier boot.
+func (s *Shard) rebooted(p *peer, boot topology.Boot) {
+	credited := p.match > 0
+	*p = peer{node: p.node, boot: boot}
+	if s.reign == nil || !credited || !s.members.Has(p.node) {
+		return
+	}
+	// Raft believes that a replica never loses what it acknowledged, and would
+	// not send those entries again. Removing the replica and adding it back,
+	// here only, clears that belief. In between, a majority takes as many voters
+	// as before, because their number is odd.
+	if s.members.Joint() {
+		s.stepDown(p.node.String() + " restarted during a swap") // Raft allows no such step just now.
+		return
+	}
+	add := pb.ConfChangeAddNode
+	if !s.members.IsVoter(p.node) {
+		add = pb.ConfChangeAddLearnerNode
+	}
+	for _, change := range []pb.ConfChangeType{pb.ConfChangeRemoveNode, add} {
+		s.raft.ApplyConfChange(&pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{confChange(change, p.node)}})
+	}
+	s.drain()
+}
+
+// vouchFor starts to vouch for a suspect replica. The entry cannot commit with
+// that replica's help, since a suspect acknowledges nothing.
+func (s *Shard) vouchFor(p *peer) {
+	if p.vouchAt == 0 {
+		p.vouchAt = s.propose(wire.Word(wire.Uint([]byte{entryVouch}, p.node), p.boot))
+	}
+}
+
+// admitVouched lets the replicas whose entries have committed be told so, and
+// reports whether there are new ones.
+func (s *Shard) admitVouched() (news bool) {
+	for _, p := range s.peers {
+		if p.vouchAt != 0 && p.vouchAt <= s.committed && !p.admit {
+			p.admit, news = true, true
+		}
+	}
+	return news
+}
+
+// admit ends this replica's silence, if the admission is for this very boot.
+func (s *Shard) admit(a Admission) {
+	if s.trust == lease.Suspect && a.Boot == s.cfg.Boot {
+		s.trust, s.vouchedBy = lease.Admitted, a.Index
+	}
+}
+
+// checkVouched gives an admitted replica its vote back, once it has caught up.
+func (s *Shard) checkVouched() {
+	if s.trust != lease.Admitted || min(s.committed, s.following.matched, s.log.synced) < s.vouchedBy {
+		return
+	}
+	s.trust = lease.Vouched
+	s.noteWhole()
+	s.event(EventVouched, "by entry %d", s.vouchedBy)
+}
+
+// Reincarnate says that the disk has been found to be old, and has taken a new
+// incarnation. A replica that has been vouched for since boot is whole anyway.
+func (s *Shard) Reincarnate(incarnation topology.Incarnation) {
+	s.cfg.Incarnation = incarnation
+	s.noteWhole()
+}
+
+func (s *Shard) noteWhole() {
+	if s.trust == lease.Vouched && s.whole != s.cfg.Incarnation {
+		s.whole, s.saving.stateChanged = s.cfg.Incarnation, true
+	}
+}

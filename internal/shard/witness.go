@@ -1,0 +1,61 @@
+package shard
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kestrel-odds/homeward/internal/invariant"
+	"github.com/kestrel-odds/homeward/internal/quorum"
+	"github.com/kestrel-odds/homeward/internal/topology"
+)
+
+// seed returns the point up to which the witness need keep nothing: what a
+// majority of the full replicas holds, which is three of four, or both of two.
+// Any majority of voters then includes a full replica that has those entries.
+// With one replica in each region as the rule, those two could die and leave a
+// majority that cannot be repaired.
+func (s *Shard) seed() *Seed {
+	index := min(s.committed, quorum.Agreed(s.members.Regional(), s.match))
+	if index <= s.log.base.Index || index < s.membersAt {
+		return nil
+	}
+	return &Seed{Point: s.log.point(index), Members: s.members, Grant: s.grant}
+}
+
+// onSeed trims the witness's log, or restarts it at the seed if it falls short.
+func (s *Shard) onSeed(owner *peer, seed *Seed) {
+	if seed.Grant.Epoch > s.grant.Epoch {
+		s.grant, s.saving.stateChanged = seed.Grant, true
+	}
+	if seed.Index > s.committed && !s.log.holds(seed.Point) && seed.Members.Has(s.cfg.Self) {
+		s.restartAt(owner, seed)
+	}
+	if index := min(seed.Index, s.committed, s.log.synced); index > s.log.base.Index {
+		s.log.forget(index)
+	}
+}
+
+// restartAt tells Raft of the seed as a snapshot with nothing in it.
+func (s *Shard) restartAt(owner *peer, seed *Seed) {
+	m := s.fromPeer(pb.MsgSnap, owner.node, Point{})
+	m.Snapshot = &pb.Snapshot{Metadata: &pb.SnapshotMetadata{
+		Index: new(seed.Index), Term: new(uint64(seed.Epoch)), ConfState: confState(seed.Members),
+	}}
+	invariant.Must(s.raft.Step(&m.Message))
+	s.event(EventSeeded, "from entry %d to %d", s.log.last, seed.Index)
+	s.log.restart(seed.Point)
+	s.saving.unsync(0)
+	s.committed, s.members, s.membersAt = seed.Index, seed.Members, seed.Index
+	s.meetMembers()
+	s.drain()
+}
+
+// witnessFull returns a witness that has spent its disk budget, if this shard's
+// entries would pile up there.
+func (s *Shard) witnessFull() topology.NodeID {
+	for _, p := range s.peers {
+		if p.full && s.answering(p) && !s.members.Regional().Majority(s.healthy) {
+			return p.node
+		}
+	}
+	return 0
+}
