@@ -40,7 +40,7 @@ func newRoot() *cobra.Command {
 		}
 	}
 	add("use")
-	add("run")
-	add("lab", newLoad(), newAudit())
+	add("run", newDev(), newInit())
+	add("lab", newLoad(), newAudit(), newFault())
 	return root
 }

@@ -1,0 +1,91 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/internal/topology"
+)
+
+func newDev() *cobra.Command {
+	var opts rig.Options
+	cmd := &cobra.Command{
+		Use:   "dev",
+		Short: "Run a whole cluster on this machine",
+		Long: `Run two regions and a witness on this machine, as separate processes with
+the real delays between them, until Ctrl-C. The data in --dir is reused.`,
+		Example: `  homeward dev
+  homeward dev --dir /tmp/small --nodes 1 --port 0`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if opts.Nodes < 1 || opts.Copies < 1 || opts.Witnesses < 1 || opts.Shards < 1 {
+				return errors.New("--nodes, --copies, --witnesses and --shards must each be 1 or more")
+			}
+			return rig.Supervise(cmd.Context(), givenRigOptions(cmd, opts), rig.Events{
+				Waiting: func(logs string) { cmd.PrintErrf("Some shards have no owner yet. The logs in %s say why.\n", logs) },
+				Ready:   func(s rig.Summary) { printDevSummary(cmd.OutOrStdout(), s, opts) },
+				Exited:  func(e rig.Exit) { cmd.PrintErrln(e) },
+			})
+		},
+	}
+	addRigFlags(cmd, &opts)
+	return cmd
+}
+
+// addRigFlags adds the flags that shape a cluster on this machine.
+func addRigFlags(cmd *cobra.Command, o *rig.Options) {
+	flags, defaults := cmd.Flags(), rig.Defaults()
+	flags.StringVar(&o.Dir, "dir", defaults.Dir, "folder for the cluster's data and logs")
+	flags.IntVar(&o.Nodes, "nodes", defaults.Nodes, "nodes in each region")
+	flags.IntVar(&o.Copies, "copies", defaults.Copies, "full replicas of a shard in each region: 1 or 2")
+	flags.IntVar(&o.Witnesses, "witnesses", defaults.Witnesses, "nodes at the witness; with 3, a region and one more node may fail")
+	flags.IntVar(&o.Shards, "shards", defaults.Shards, "shards for each home region")
+	flags.DurationVar(&o.RTT, "rtt", defaults.RTT, "round trip between the regions")
+	flags.DurationVar(&o.WitnessRTT, "witness-rtt", defaults.WitnessRTT, "round trip from a region to the witness")
+	flags.IntVar(&o.Port, "port", defaults.Port, "first client port; 0 picks free ones")
+	flags.DurationVar(&o.Lease, "lease", defaults.Lease, "how long a silent owner keeps its shards")
+	flags.StringVar(&o.StandInAfter, "stand-in-after", defaults.StandInAfter, `lag at which the witness stands in for a region, or "never"`)
+}
+
+// givenRigOptions keeps what was typed, and leaves the rest to the rig. A flag's
+// default must not contradict a stored cluster, or another flag.
+func givenRigOptions(cmd *cobra.Command, o rig.Options) rig.Options {
+	given := cmd.Flags().Changed
+	for flag, value := range map[string]*int{"nodes": &o.Nodes, "copies": &o.Copies, "witnesses": &o.Witnesses, "shards": &o.Shards} {
+		if !given(flag) {
+			*value = 0
+		}
+	}
+	if !given("lease") {
+		o.Lease = 0
+	}
+	if !given("stand-in-after") {
+		o.StandInAfter = ""
+	}
+	if !given("port") && rig.Exists(o.Dir) {
+		o.Port = 0
+	}
+	return o
+}
+
+func printDevSummary(w io.Writer, s rig.Summary, o rig.Options) {
+	c := s.Config
+	fmt.Fprintf(w, "Homeward is ready: %d+%d+%d nodes, %v between the regions, %v to the witness.\n\n",
+		c.Count(topology.North), c.Count(topology.South), c.Count(topology.Witness), o.RTT, o.WitnessRTT)
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	for _, n := range c.Nodes {
+		fmt.Fprintf(table, "  %s\t%s\n", n.ID, n.URL)
+	}
+	age := "new"
+	if s.Reused {
+		age = "kept from an earlier run"
+	}
+	fmt.Fprintf(table, "\t\n  token\t%s\n  logs\t%s\n  data\t%s (%s)\n", s.ClusterFile, s.Logs, s.Dir, age)
+	table.Flush()
+	fmt.Fprintln(w, "\nTry `homeward status` or `homeward fault kill north`. Ctrl-C stops the cluster.")
+}

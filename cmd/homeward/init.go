@@ -1,0 +1,78 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"path/filepath"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-odds/homeward/internal/bootstrap"
+	"github.com/kestrel-odds/homeward/internal/config"
+)
+
+const initClientFile = "cluster.json"
+
+func newInit() *cobra.Command {
+	var dir string
+	var plan bootstrap.Plan
+	cmd := &cobra.Command{
+		Use:   "init",
+		Short: "Create a real cluster's configuration, credentials and first disks",
+		Long: `Create a cluster, once: its configuration, a token, and for each node a folder
+with its certificate and its first data. Nothing is ever overwritten.
+
+Name a host for each node. A host that is named again runs one more node, on
+the next ports up.`,
+		Example: `  homeward init --north 10.0.1.1,10.0.1.2,10.0.1.3 \
+    --south 10.0.2.1,10.0.2.2,10.0.2.3 --witness 10.0.3.1`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			c, err := plan.Config()
+			if err != nil {
+				return err
+			}
+			if err := bootstrap.Create(dir, c, initClientFile); err != nil {
+				return err
+			}
+			printNextSteps(cmd.OutOrStdout(), dir, c)
+			return nil
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&dir, "dir", "homeward-cluster", "folder to create the cluster in")
+	flags.StringSliceVar(&plan.North, "north", nil, "`hosts` of the North region")
+	flags.StringSliceVar(&plan.South, "south", nil, "`hosts` of the South region")
+	flags.StringSliceVar(&plan.Witness, "witness", nil, "`hosts` of the witness")
+	flags.IntVar(&plan.APIPort, "port", bootstrap.DefaultAPIPort, "port for clients")
+	flags.IntVar(&plan.PeerPort, "peer-port", bootstrap.DefaultPeerPort, "port for other nodes")
+	flags.IntVar(&plan.Shards, "shards", config.DefaultShards, "shards for each home region")
+	flags.IntVar(&plan.Copies, "copies", 0, "full replicas of a shard in each region: 1 or 2 (default 2, given two hosts a region)")
+	flags.IntVar(&plan.Seats, "seats", 0, "voters of a shard at the witness: 1 or 3 (default 3, given three hosts and two copies)")
+	flags.DurationVar(&plan.Lease, "lease", config.DefaultLease, "how long a silent owner keeps its shards")
+	flags.StringVar(&plan.StandInAfter, "stand-in-after", config.FormatStandIn(config.DefaultStandInAfter), `lag at which the witness stands in for a region, or "never"`)
+	return cmd
+}
+
+func printNextSteps(w io.Writer, dir string, c *config.Config) {
+	fmt.Fprintf(w, "Created cluster %s in %s. Each shard has %d+%[3]d+%d voters.\n\n", c.Cluster, dir, c.Copies, c.Seats)
+	fmt.Fprintf(w, "1. Copy %s and the node's own folder to each host, side by side, and run:\n\n", bootstrap.ConfigFile)
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	for _, n := range c.Nodes {
+		host, _, _ := net.SplitHostPort(n.PeerAddress)
+		fmt.Fprintf(table, "   %s\t%s/\thomeward serve --config %s --node %[2]s\n", host, n.ID, bootstrap.ConfigFile)
+	}
+	table.Flush()
+	fmt.Fprintf(w, `
+   A node's data folder is for its first start only, and an empty one never
+   starts a cluster. To replace a machine later, copy just its credentials.
+
+2. Give %[1]s to clients. It holds the only copy of the token.
+
+   homeward status --cluster %[1]s
+
+3. Keep %[2]s somewhere safe. No node needs it, and it can sign for any.
+`, filepath.Join(dir, initClientFile), filepath.Join(dir, bootstrap.CAKeyFile))
+}

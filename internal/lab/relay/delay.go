@@ -1,0 +1,75 @@
+package relay
+
+import (
+	"sync"
+	"time"
+)
+
+// A delayed pipe holds at most maxBlocks of data, in at most maxChunks reads.
+// Then it stops reading, which slows the sender. 16 MiB in flight for 25 ms
+// allows 670 MB/s.
+const (
+	blockSize = 256 << 10
+	maxBlocks = 64
+	maxChunks = 1024
+	// minRead is the least room in a block that is worth another read.
+	minRead = 4 << 10
+)
+
+// block holds the bytes of many reads, end to end.
+type block [blockSize]byte
+
+var blocks = sync.Pool{New: func() any { return new(block) }}
+
+// chunk is the result of one read, on its way down the link.
+type chunk struct {
+	data  []byte
+	due   time.Time
+	err   error  // Why the stream ends here, if it does.
+	frees *block // Set on the last chunk of a block.
+}
+
+// copyDelayed returns the error that ended the stream, when that too is due.
+func (p *pipe) copyDelayed(delay time.Duration) error {
+	alarm, err := newAlarm()
+	if err != nil {
+		return err
+	}
+	defer alarm.close()
+	chunks := make(chan chunk, maxChunks)
+	inUse := make(chan struct{}, maxBlocks)
+	go p.read(chunks, inUse, delay)
+	for {
+		c := <-chunks
+		if len(c.data) > 0 && p.ctx.Err() == nil {
+			alarm.sleepUntil(c.due)
+			p.deliver(c.data)
+		}
+		if c.frees != nil {
+			blocks.Put(c.frees)
+			<-inUse
+		}
+		if c.err != nil {
+			alarm.sleepUntil(c.due)
+			return c.err
+		}
+	}
+}
+
+func (p *pipe) read(chunks chan<- chunk, inUse chan<- struct{}, delay time.Duration) {
+	for {
+		inUse <- struct{}{}
+		b := blocks.Get().(*block)
+		for room := b[:]; len(room) >= minRead; {
+			n, err := p.from.Read(room)
+			c := chunk{data: room[:n], due: time.Now().Add(delay), err: err}
+			if room = room[n:]; len(room) < minRead || err != nil {
+				c.frees = b
+			}
+			chunks <- c
+			if err != nil {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,132 @@
+package rig
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"strconv"
+	"strings"
+
+	"github.com/kestrel-odds/homeward/internal/config"
+	"github.com/kestrel-odds/homeward/internal/lab/relay"
+	"github.com/kestrel-odds/homeward/internal/socket"
+	"github.com/kestrel-odds/homeward/internal/topology"
+)
+
+const (
+	loopback = "127.0.0.1"
+	anyPort  = loopback + ":0"
+)
+
+// link is one direction between two nodes.
+type link struct{ from, to topology.NodeID }
+
+// network is the relay, and the switches on it.
+type network struct {
+	relay    *relay.Relay
+	links    map[link]*relay.Gate
+	power    map[topology.NodeID]*relay.Gate
+	releases []func() // Of the ports that are kept for the nodes.
+}
+
+func newNetwork() *network {
+	return &network{relay: relay.New(), links: make(map[link]*relay.Gate), power: make(map[topology.NodeID]*relay.Gate)}
+}
+
+// open puts the relay in front of every node, and writes the addresses into c.
+// A node with no URL gets a free port.
+func (w *network) open(c *config.Config, o Options) error {
+	for _, a := range c.Nodes {
+		w.power[a.ID] = new(relay.Gate)
+		for _, b := range c.Nodes {
+			if a.ID != b.ID {
+				w.links[link{a.ID, b.ID}] = new(relay.Gate)
+			}
+		}
+	}
+	for i := range c.Nodes {
+		if err := w.openNode(&c.Nodes[i]); err != nil {
+			return fmt.Errorf("%s: %w", c.Nodes[i].ID, err)
+		}
+	}
+	for i := range c.Nodes {
+		if err := w.openLinks(&c.Nodes[i], c.Nodes, o); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *network) openNode(n *config.Node) (err error) {
+	if n.APIListen, err = w.reserve(); err != nil {
+		return err
+	}
+	if n.PeerListen, err = w.reserve(); err != nil {
+		return err
+	}
+	n.PeerAddress = n.PeerListen
+	listener, err := listenForClients(n.URL)
+	if err != nil {
+		return fmt.Errorf("%w (for a new cluster, --port 0 picks free ones)", err)
+	}
+	n.URL = "http://" + listener.Addr().String()
+	w.relay.Serve(listener, relay.Route{Target: n.APIListen, Callee: w.power[n.ID]})
+	return nil
+}
+
+// openLinks gives a node a port of its own for each peer. That is how the relay
+// knows who is calling without looking inside TLS.
+func (w *network) openLinks(from *config.Node, nodes []config.Node, o Options) error {
+	from.Via = make(map[topology.NodeID]string)
+	for _, to := range nodes {
+		if to.ID == from.ID {
+			continue
+		}
+		listener, err := socket.Listen(anyPort)
+		if err != nil {
+			return err
+		}
+		from.Via[to.ID] = listener.Addr().String()
+		w.relay.Serve(listener, relay.Route{
+			Target:  to.PeerListen,
+			Delay:   o.delay(from.ID.Site(), to.ID.Site()),
+			Forward: w.links[link{from.ID, to.ID}],
+			Back:    w.links[link{to.ID, from.ID}],
+			Caller:  w.power[from.ID],
+			Callee:  w.power[to.ID],
+		})
+	}
+	return nil
+}
+
+func (w *network) reserve() (string, error) {
+	port, release, err := reservePort()
+	if err != nil {
+		return "", fmt.Errorf("reserve a port: %w", err)
+	}
+	w.releases = append(w.releases, release)
+	return net.JoinHostPort(loopback, strconv.Itoa(port)), nil
+}
+
+// listenForClients picks a free port from below the range that the kernel hands
+// to outgoing connections, so that it is likely to be free on the next run too.
+func listenForClients(url string) (listener net.Listener, err error) {
+	if url != "" {
+		return socket.Listen(strings.TrimPrefix(url, "http://"))
+	}
+	const low, high, tries = 10000, 32768, 100
+	for range tries {
+		listener, err = socket.Listen(net.JoinHostPort(loopback, strconv.Itoa(low+rand.IntN(high-low))))
+		if err == nil {
+			break
+		}
+	}
+	return listener, err
+}
+
+func (w *network) close() {
+	w.relay.Close()
+	for _, release := range w.releases {
+		release()
+	}
+}

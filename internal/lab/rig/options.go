@@ -1,0 +1,104 @@
+package rig
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/bootstrap"
+	"github.com/kestrel-odds/homeward/internal/config"
+	"github.com/kestrel-odds/homeward/internal/topology"
+)
+
+// maxNodes bounds a site, because the relay needs a port for every pair of nodes.
+const maxNodes = 16
+
+// Options describes a cluster on this machine.
+type Options struct {
+	Dir    string // Where everything lives. A cluster that is already there is reused.
+	Binary string // The homeward program. Empty means the one that is running.
+
+	// For these, zero means what the cluster in Dir has, or else the default.
+	// Nodes is per region.
+	Nodes, Copies, Witnesses, Shards int
+	Lease                            time.Duration
+	StandInAfter                     string // A duration, or "never".
+
+	// Port is the first client port. Zero means the ports of the cluster in
+	// Dir, or else free ones.
+	Port int
+	// The round trips between the regions, and from each to the witness. Zero
+	// adds no delay.
+	RTT, WitnessRTT time.Duration
+}
+
+// Defaults returns the options of a bare `homeward dev`.
+func Defaults() Options {
+	return Options{
+		Dir:          ".homeward",
+		Nodes:        3,
+		Copies:       2,
+		Witnesses:    1,
+		Shards:       config.DefaultShards,
+		Lease:        config.DefaultLease,
+		StandInAfter: config.FormatStandIn(config.DefaultStandInAfter),
+		Port:         bootstrap.DefaultAPIPort,
+		RTT:          35 * time.Millisecond,
+		WitnessRTT:   50 * time.Millisecond,
+	}
+}
+
+// resolve checks the options, and makes their paths absolute.
+func (o *Options) resolve() (err error) {
+	switch {
+	case o.Nodes < 0 || o.Nodes > maxNodes || o.Witnesses < 0 || o.Witnesses > maxNodes:
+		return fmt.Errorf("--nodes is %d and --witnesses is %d: use 1 to %d for each", o.Nodes, o.Witnesses, maxNodes)
+	case o.Port < 0 || o.Port > 65535:
+		return fmt.Errorf("--port is %d: use 1 to 65535, or 0 for free ports", o.Port)
+	case o.RTT < 0 || o.WitnessRTT < 0:
+		return fmt.Errorf("--rtt is %v and --witness-rtt is %v: neither may be negative", o.RTT, o.WitnessRTT)
+	}
+	if o.Binary == "" {
+		if o.Binary, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	o.Dir, err = filepath.Abs(cmp.Or(o.Dir, Defaults().Dir))
+	return err
+}
+
+// devArgs returns the command line that makes `homeward dev` run with o.
+func (o Options) devArgs() []string {
+	args := []string{
+		"dev", "--dir", o.Dir, "--port", strconv.Itoa(o.Port),
+		"--rtt", o.RTT.String(), "--witness-rtt", o.WitnessRTT.String(),
+	}
+	args = appendFlag(args, "--nodes", o.Nodes)
+	args = appendFlag(args, "--copies", o.Copies)
+	args = appendFlag(args, "--witnesses", o.Witnesses)
+	args = appendFlag(args, "--shards", o.Shards)
+	args = appendFlag(args, "--lease", o.Lease)
+	return appendFlag(args, "--stand-in-after", o.StandInAfter)
+}
+
+func appendFlag[T comparable](args []string, flag string, value T) []string {
+	var unset T
+	if value == unset {
+		return args
+	}
+	return append(args, flag, fmt.Sprint(value))
+}
+
+// delay returns the time that a byte takes from one site to another.
+func (o Options) delay(from, to topology.Site) time.Duration {
+	switch {
+	case from == to:
+		return 0
+	case from.IsRegion() && to.IsRegion():
+		return o.RTT / 2
+	}
+	return o.WitnessRTT / 2
+}

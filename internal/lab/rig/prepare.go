@@ -1,0 +1,93 @@
+package rig
+
+import (
+	"cmp"
+	"fmt"
+	"net/url"
+	"slices"
+	"strconv"
+
+	"github.com/kestrel-odds/homeward/internal/bootstrap"
+	"github.com/kestrel-odds/homeward/internal/config"
+	"github.com/kestrel-odds/homeward/internal/topology"
+)
+
+// prepare creates or reuses the cluster in the folder, opens the network, and
+// writes the configuration for this run. Only the URLs outlive a run.
+func (s *supervisor) prepare() (*config.Config, error) {
+	if Exists(s.opts.Dir) {
+		return s.reuse()
+	}
+	return s.create()
+}
+
+func (s *supervisor) create() (*config.Config, error) {
+	o, defaults := s.opts, Defaults()
+	region := slices.Repeat([]string{loopback}, cmp.Or(o.Nodes, defaults.Nodes))
+	c, err := bootstrap.Plan{
+		North:        region,
+		South:        region,
+		Witness:      slices.Repeat([]string{loopback}, cmp.Or(o.Witnesses, defaults.Witnesses)),
+		APIPort:      o.Port,
+		Shards:       o.Shards,
+		Copies:       o.Copies,
+		Lease:        o.Lease,
+		StandInAfter: o.StandInAfter,
+	}.Config()
+	if err != nil {
+		return nil, err
+	}
+	if o.Port == 0 {
+		for i := range c.Nodes {
+			c.Nodes[i].URL = ""
+		}
+	}
+	if err := s.network.open(c, o); err != nil {
+		return nil, err
+	}
+	return c, bootstrap.Create(o.Dir, c, storedFile)
+}
+
+func (s *supervisor) reuse() (*config.Config, error) {
+	o := s.opts
+	c, err := config.Load(s.path(bootstrap.ConfigFile))
+	if err != nil {
+		return nil, err
+	}
+	if err := o.agreeWith(c); err != nil {
+		return nil, err
+	}
+	// These two may change between runs, because every node is down.
+	c.Lease = cmp.Or(o.Lease, c.Lease)
+	if o.StandInAfter != "" {
+		if c.StandInAfter, err = config.ParseStandIn(o.StandInAfter); err != nil {
+			return nil, err
+		}
+	}
+	if err := s.network.open(c, o); err != nil {
+		return nil, err
+	}
+	return c, bootstrap.SaveConfig(o.Dir, c)
+}
+
+// agreeWith refuses options that a stored cluster cannot honour.
+func (o Options) agreeWith(c *config.Config) error {
+	first, _ := url.Parse(c.Nodes[0].URL) // Load has checked it.
+	port, _ := strconv.Atoi(first.Port())
+	for _, setting := range []struct {
+		flag          string
+		asked, stored int
+	}{
+		{"--nodes", o.Nodes, c.Count(topology.North)},
+		{"--witnesses", o.Witnesses, c.Count(topology.Witness)},
+		{"--copies", o.Copies, c.Copies},
+		{"--shards", o.Shards, c.Shards},
+		{"--port", o.Port, port},
+	} {
+		if setting.asked != 0 && setting.asked != setting.stored {
+			return fmt.Errorf("the cluster in %s was made with %s %d, not %d: drop the flag, or choose another --dir",
+				o.Dir, setting.flag, setting.stored, setting.asked)
+		}
+	}
+	return nil
+}

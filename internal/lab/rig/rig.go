@@ -1,0 +1,115 @@
+// Package rig runs a whole cluster on one machine, and breaks it on request.
+//
+// Each node is a real process with its own disk. Every link between nodes, and
+// every client connection, passes through a relay in the supervisor, which is
+// the process that `homeward dev` runs. The nodes cannot tell that they are
+// being tested. On Linux they die with the supervisor, however it dies.
+//
+// Supervise is the supervisor. Attach reaches one that is running, and Start
+// runs one as a child, so that a load generator's pauses never delay the relay.
+package rig
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/kestrel-odds/homeward/client"
+)
+
+// What the rig keeps in its folder, beside the configuration and the nodes.
+const (
+	clusterFile = "cluster.json" // For clients. It is there only while the cluster runs.
+	storedFile  = "dev.json"     // The token and URLs, between runs.
+	controlFile = "control.json" // How to reach the supervisor.
+	lockFile    = "dev.lock"
+	logsDir     = "logs"
+)
+
+const (
+	pollEvery    = 20 * time.Millisecond
+	startTimeout = 2 * time.Minute
+)
+
+// Rig is a running cluster that this process started.
+type Rig struct {
+	*Control
+	cluster    client.Cluster
+	supervisor *child
+	log        string
+	close      func() error
+}
+
+// Start runs a cluster, and returns once every shard has an owner and
+// cluster.json is written. ctx bounds only the start.
+func Start(ctx context.Context, o Options) (*Rig, error) {
+	if err := o.resolve(); err != nil {
+		return nil, err
+	}
+	r := &Rig{log: filepath.Join(o.Dir, logsDir, "dev.log")}
+	var err error
+	if r.supervisor, err = startChild(exec.Command(o.Binary, o.devArgs()...), r.log); err != nil {
+		return nil, err
+	}
+	r.close = sync.OnceValue(r.stop)
+	if err := r.awaitReady(ctx, o.Dir); err != nil {
+		r.Close()
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *Rig) awaitReady(ctx context.Context, dir string) error {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	for !r.attachIfReady(dir) {
+		select {
+		case <-time.After(pollEvery):
+		case <-r.supervisor.exited:
+			return fmt.Errorf("the cluster did not start: %s", strings.TrimPrefix(r.supervisor.lastWords(), "homeward: "))
+		case <-ctx.Done():
+			return fmt.Errorf("the cluster did not become ready: %w; see the logs in %s", ctx.Err(), filepath.Dir(r.log))
+		}
+	}
+	return nil
+}
+
+// attachIfReady ignores files that some other supervisor left. Ours removes a
+// stale cluster.json before it writes its control file.
+func (r *Rig) attachIfReady(dir string) bool {
+	control, err := Attach(dir)
+	if err != nil || control.access.PID != r.supervisor.pid() {
+		return false
+	}
+	r.Control = control
+	r.cluster, err = client.LoadCluster(filepath.Join(dir, clusterFile))
+	return err == nil
+}
+
+// Cluster returns what cluster.json holds.
+func (r *Rig) Cluster() client.Cluster { return r.cluster }
+
+// Close stops every process, and leaves the data. It may be called again.
+func (r *Rig) Close() error { return r.close() }
+
+func (r *Rig) stop() error {
+	r.supervisor.signal(syscall.SIGTERM)
+	r.supervisor.awaitOrKill(time.Now().Add(3 * stopTimeout))
+	if state := r.supervisor.cmd.ProcessState; !state.Success() {
+		return fmt.Errorf("the supervisor ended with %v; see %s", state, r.log)
+	}
+	return nil
+}
+
+// Exists reports whether dir holds a cluster that the rig made.
+func Exists(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, storedFile))
+	return !errors.Is(err, os.ErrNotExist)
+}

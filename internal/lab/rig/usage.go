@@ -1,0 +1,82 @@
+package rig
+
+import (
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// Usage is what the nodes have consumed since the cluster started. It leaves
+// out the relay. Where there is no /proc, only ended processes count.
+type Usage struct {
+	CPUSeconds  float64          // Of all nodes together, dead ones included.
+	MaxRSSBytes int64            // The highest that any one process reached.
+	DiskBytes   map[string]int64 // The length of each node's files, by its name.
+}
+
+func (s *supervisor) usage() Usage {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var total consumption
+	disks := make(map[string]int64)
+	for id, n := range s.nodes {
+		total = total.plus(n.consumption())
+		var size int64
+		for _, f := range filesUnder(n.DataDir) {
+			size += f.size
+		}
+		disks[id.String()] = size
+	}
+	return Usage{CPUSeconds: total.cpu.Seconds(), MaxRSSBytes: total.maxRSS, DiskBytes: disks}
+}
+
+type consumption struct {
+	cpu    time.Duration
+	maxRSS int64
+}
+
+func (a consumption) plus(b consumption) consumption {
+	return consumption{a.cpu + b.cpu, max(a.maxRSS, b.maxRSS)}
+}
+
+// consumption covers all the runs of the node.
+func (n *node) consumption() consumption {
+	if n.process == nil {
+		return consumption{}
+	}
+	// Read first, and check after: the process may end in between.
+	if live := liveConsumption(n.process.pid()); n.process.running() {
+		return n.earlier.plus(live)
+	}
+	state := n.process.cmd.ProcessState
+	return n.earlier.plus(consumption{
+		cpu:    state.UserTime() + state.SystemTime(),
+		maxRSS: int64(state.SysUsage().(*syscall.Rusage).Maxrss) * maxRSSUnit,
+	})
+}
+
+func liveConsumption(pid int) (c consumption) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return c
+	}
+	if stat, err := process.Stat(); err == nil {
+		c.cpu = time.Duration(stat.CPUTime() * float64(time.Second))
+	}
+	if status, err := process.NewStatus(); err == nil {
+		c.maxRSS = int64(status.VmHWM)
+	}
+	return c
+}
+
+// hasRunningThread reports whether any thread is neither stopped nor dead.
+func hasRunningThread(pid int) bool {
+	threads, _ := procfs.AllThreads(pid)
+	for _, thread := range threads {
+		if stat, err := thread.Stat(); err == nil && (stat.State == "R" || stat.State == "S" || stat.State == "D") {
+			return true
+		}
+	}
+	return false
+}
