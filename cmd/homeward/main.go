@@ -39,8 +39,8 @@ func newRoot() *cobra.Command {
 			root.AddCommand(c)
 		}
 	}
-	add("use")
-	add("run", newDev(), newInit())
+	add("use", newMarket(), newBet(), newStatus(), newGrants())
+	add("run", newDev(), newInit(), newRecover())
 	add("lab", newLoad(), newAudit(), newFault())
 	return root
 }

@@ -1,0 +1,112 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-odds/homeward/client"
+)
+
+func newBet() *cobra.Command {
+	cmd := newNoun("bet", "Place, resolve and look up bets", `  homeward bet place north.final ana b7 --selection 1 --price 250 --stake 3000
+  homeward bet get north.final ana b7`)
+	f := addRequestFlags(cmd)
+	cmd.AddCommand(newBetPlace(f), newBetResolve(f), newBetGet(f))
+	return cmd
+}
+
+func newBetPlace(f *requestFlags) *cobra.Command {
+	var (
+		bet    client.Bet
+		side   string
+		within time.Duration
+	)
+	cmd := &cobra.Command{
+		Use:   "place MARKET ACCOUNT [REQUEST_ID]",
+		Short: "Place a bet, exactly once",
+		Long: `Place a bet, exactly once. The same market, account and request id always get
+the same record, in either region. With no request id, a new one is drawn.
+
+A rejection is a decision like any other: it is printed, and the exit code is 0.`,
+		Example: `  homeward bet place north.final ana b7 --selection 1 --price 250 --stake 3000
+  homeward bet place north.final bo --selection 2 --side lay --price 410 --stake 500 --via south`,
+		Args: wantArgs(2, 3),
+		PreRunE: func(*cobra.Command, []string) error {
+			sides := map[string]client.Side{"back": client.Back, "lay": client.Lay}
+			if bet.Side = sides[side]; bet.Side == 0 {
+				return fmt.Errorf("--side is %q: use back or lay", side)
+			}
+			return nil
+		},
+		RunE: f.run(func(ctx context.Context, c *client.Client, w io.Writer, args []string) error {
+			bet.Market, bet.Account = args[0], args[1]
+			if len(args) == 3 {
+				bet.RequestID = args[2]
+			}
+			if within != 0 {
+				bet.NotAfter = time.Now().Add(within)
+			}
+			receipt, err := c.PlaceBet(ctx, bet)
+			if doubt, ok := errors.AsType[*client.InDoubtError](err); ok {
+				return fmt.Errorf("%w\nto settle it: homeward bet resolve %s %s %s", err, doubt.Key.Market, doubt.Key.Account, doubt.Key.RequestID)
+			}
+			if err != nil {
+				return err
+			}
+			return f.printReceipt(w, receipt)
+		}),
+	}
+	flags := cmd.Flags()
+	flags.Uint32Var(&bet.Selection, "selection", 0, "what to bet on, from 1 (required)")
+	flags.StringVar(&side, "side", "back", "back or lay")
+	flags.Uint32Var(&bet.Price, "price", 0, "decimal odds in hundredths: 250 is 2.50 (required)")
+	flags.Int64Var(&bet.Stake, "stake", 0, "the stake in minor units, such as pence (required)")
+	flags.Uint64Var(&bet.MarketVersion, "market-version", 0, "reject the bet unless the market is at this version")
+	flags.DurationVar(&within, "within", 0, "reject the bet unless it is decided this soon")
+	for _, name := range []string{"selection", "price", "stake"} {
+		cobra.CheckErr(cmd.MarkFlagRequired(name))
+	}
+	return cmd
+}
+
+func newBetResolve(f *requestFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:   "resolve MARKET ACCOUNT REQUEST_ID",
+		Short: "End the doubt about a bet: find its record, or abort it for good",
+		Long: `End the doubt about a bet. If it was decided, print its record. If not, record
+its key as aborted, so that the bet cannot get in even if it is still on its way.`,
+		Example: "  homeward bet resolve north.final ana b7",
+		Args:    wantArgs(3, 3),
+		RunE: f.run(func(ctx context.Context, c *client.Client, w io.Writer, args []string) error {
+			receipt, err := c.ResolveBet(ctx, client.Key{Market: args[0], Account: args[1], RequestID: args[2]})
+			if err != nil {
+				return err
+			}
+			return f.printReceipt(w, receipt)
+		}),
+	}
+}
+
+func newBetGet(f *requestFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:     "get MARKET ACCOUNT REQUEST_ID",
+		Short:   "Look a bet up, and change nothing",
+		Example: "  homeward bet get north.final ana b7 --json",
+		Args:    wantArgs(3, 3),
+		RunE: f.run(func(ctx context.Context, c *client.Client, w io.Writer, args []string) error {
+			record, err := c.GetBet(ctx, client.Key{Market: args[0], Account: args[1], RequestID: args[2]})
+			if errors.Is(err, client.ErrNotFound) {
+				return fmt.Errorf("no record yet, but the bet may still be on its way\nto settle it: homeward bet resolve %s %s %s", args[0], args[1], args[2])
+			}
+			if err != nil {
+				return err
+			}
+			return f.printReceipt(w, client.Receipt{Record: record})
+		}),
+	}
+}

@@ -1,0 +1,146 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+
+	"github.com/spf13/cobra"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/client"
+)
+
+func newMarket() *cobra.Command {
+	cmd := newNoun("market", "Create, read, suspend, reopen and close markets", `  homeward market create north.final --selections 3
+  homeward market read north.final`)
+	f := addRequestFlags(cmd)
+	cmd.AddCommand(
+		newMarketCreate(f),
+		newMarketRead(f),
+		newMarketChange(f, client.Suspended, "Stop a market's bets until it is reopened"),
+		newMarketChange(f, client.Open, "Let a suspended market take bets again"),
+		newMarketChange(f, client.Closed, "Stop a market's bets for good"),
+	)
+	return cmd
+}
+
+func newMarketCreate(f *requestFlags) *cobra.Command {
+	var rules pb.Rules
+	cmd := &cobra.Command{
+		Use:   "create MARKET...",
+		Short: "Create markets; safe to repeat",
+		Long: `Create markets. An id is north.NAME or south.NAME, after the region that owns it
+whenever it can. Its rules never change, and a repeat with the same rules does nothing.`,
+		Example: `  homeward market create north.final --selections 3
+  homeward market create south.race-1 south.race-2 --selections 12 --max-stake 50000`,
+		Args: wantArgs(1, math.MaxInt),
+		RunE: f.run(func(ctx context.Context, c *client.Client, w io.Writer, ids []string) error {
+			var markets []*client.Market
+			for _, id := range ids {
+				markets = append(markets, &client.Market{
+					Id: id, Selections: rules.Selections, MinStake: rules.MinStake, MaxStake: rules.MaxStake, MaxLiability: rules.MaxLiability,
+					Status: client.Open,
+				})
+			}
+			if err := c.CreateMarkets(ctx, markets...); err != nil {
+				return err
+			}
+			if f.json {
+				return printAsJSON(w, &pb.CreateMarketsResponse{Markets: markets})
+			}
+			for _, id := range ids {
+				fmt.Fprintf(w, "created %s: %s\n", id, describeRules(&rules))
+			}
+			return nil
+		}),
+	}
+	flags := cmd.Flags()
+	flags.Uint32Var(&rules.Selections, "selections", 2, "how many selections there are to bet on")
+	flags.Int64Var(&rules.MinStake, "min-stake", 0, "the smallest stake, in minor units")
+	flags.Int64Var(&rules.MaxStake, "max-stake", 0, "the largest stake, in minor units")
+	flags.Int64Var(&rules.MaxLiability, "max-liability", 0, "the cap on the sum of one account's liabilities")
+	return cmd
+}
+
+func newMarketRead(f *requestFlags) *cobra.Command {
+	var read client.Read
+	cmd := &cobra.Command{
+		Use:   "read MARKET",
+		Short: "Show a market and a page of its records",
+		Example: `  homeward market read north.final
+  homeward market read north.final --after 1000 --limit 100 --local --via south`,
+		Args: wantArgs(1, 1),
+		RunE: f.run(func(ctx context.Context, c *client.Client, w io.Writer, args []string) error {
+			read.Market = args[0]
+			reading, err := c.ReadMarket(ctx, read)
+			switch {
+			case errors.Is(err, client.ErrNotFound):
+				return fmt.Errorf("there is no market %s: check its id, or run homeward market create %[1]s", read.Market)
+			case err != nil:
+				return err
+			case f.json:
+				return printAsJSON(w, reading)
+			}
+			return printReading(w, read.Market, reading)
+		}),
+	}
+	flags := cmd.Flags()
+	flags.Uint64Var(&read.After, "after", 0, "start the page after this position")
+	flags.Uint32Var(&read.Limit, "limit", 20, "the most records to show, from 0 to 1000")
+	flags.BoolVar(&read.Local, "local", false, "ask a replica in the --via region, which may lag, instead of the owner")
+	return cmd
+}
+
+func printReading(w io.Writer, market string, r *client.Reading) error {
+	if r.Rules == nil {
+		fmt.Fprintf(w, "%s was never created\n", market)
+	} else {
+		fmt.Fprintf(w, "%s is %s, at version %d: %s\n", market, enumWords(r.Status, "MARKET_STATUS_"), r.Version, describeRules(r.Rules))
+	}
+	source := "a replica, which may lag"
+	if r.Authoritative {
+		source = "its owner"
+	}
+	fmt.Fprintf(w, "escrow %d at position %d, read in epoch %d from %s, %s\n", r.Escrow, r.Position, r.Epoch, r.ServedBy, source)
+	if len(r.Records) == 0 {
+		return nil
+	}
+	fmt.Fprintln(w)
+	if err := printRecords(w, r.Records); err != nil {
+		return err
+	}
+	if last := r.Records[len(r.Records)-1].Position; last < r.Position {
+		fmt.Fprintf(w, "\n%d more: continue with --after %d\n", r.Position-last, last)
+	}
+	return nil
+}
+
+func newMarketChange(f *requestFlags, status client.MarketStatus, short string) *cobra.Command {
+	change, verb := client.StatusChange{Status: status}, statusVerbs[status]
+	cmd := &cobra.Command{
+		Use:     verb + " MARKET",
+		Short:   short,
+		Example: "  homeward market " + verb + " north.final",
+		Args:    wantArgs(1, 1),
+		RunE: f.run(func(ctx context.Context, c *client.Client, w io.Writer, args []string) error {
+			change.Market = args[0]
+			receipt, err := c.SetMarketStatus(ctx, change)
+			if err != nil {
+				return err
+			}
+			if err := f.printReceipt(w, receipt); err != nil {
+				return err
+			}
+			// A script that misspells the market must not believe that it stopped the bets.
+			if receipt.Outcome != client.Accepted {
+				return fmt.Errorf("%s did not change: homeward market read %[1]s shows its status", change.Market)
+			}
+			return nil
+		}),
+	}
+	cmd.Flags().StringVar(&change.RequestID, "request-id", "", "repeat an earlier change's `id`, to learn its fate (default a new one)")
+	return cmd
+}

@@ -1,0 +1,100 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/client"
+)
+
+const recordTime = "2006-01-02 15:04:05.000 MST"
+
+func newColumns(w io.Writer) *tabwriter.Writer { return tabwriter.NewWriter(w, 0, 0, 2, ' ', 0) }
+
+// printReceipt prints the answer to any request that ends in a record.
+func (f *requestFlags) printReceipt(w io.Writer, r client.Receipt) error {
+	if f.json {
+		// The other methods' answers have the same fields.
+		return printAsJSON(w, &pb.PlaceBetResponse{Record: r.Record, DurableIn: r.DurableIn})
+	}
+	fmt.Fprintf(w, "%s: %s\n", describeOutcome(r.Record), describeRequest(r.Record))
+	t := newColumns(w)
+	fmt.Fprintf(t, "  market\t%s\n", r.Market)
+	if r.Account != "" {
+		fmt.Fprintf(t, "  account\t%s\n", r.Account)
+	}
+	fmt.Fprintf(t, "  request id\t%s\n", r.RequestId)
+	if r.Liability != 0 {
+		fmt.Fprintf(t, "  liability\t%d\n", r.Liability)
+	}
+	fmt.Fprintf(t, "  record\tposition %d, epoch %d\n", r.Position, r.Epoch)
+	fmt.Fprintf(t, "  decided\t%s\n", r.DecidedAt.AsTime().Format(recordTime))
+	if len(r.DurableIn) > 0 {
+		fmt.Fprintf(t, "  durable in\t%s\n", strings.Join(r.DurableIn, ", "))
+	}
+	return t.Flush()
+}
+
+func printRecords(w io.Writer, records []*client.Record) error {
+	t := newColumns(w)
+	fmt.Fprintln(t, "POSITION\tEPOCH\tACCOUNT\tREQUEST ID\tREQUEST\tOUTCOME\tLIABILITY")
+	for _, r := range records {
+		fmt.Fprintf(t, "%d\t%d\t%s\t%s\t%s\t%s\t%d\n", r.Position, r.Epoch,
+			cmp.Or(r.Account, "-"), cmp.Or(r.RequestId, "-"), describeRequest(r), describeOutcome(r), r.Liability)
+	}
+	return t.Flush()
+}
+
+func describeOutcome(r *client.Record) string {
+	if r.Outcome == client.Rejected {
+		return "rejected (" + enumWords(r.Reason, "REASON_") + ")"
+	}
+	return enumWords(r.Outcome, "OUTCOME_")
+}
+
+// statusVerbs are the verbs of the market command that set each status.
+var statusVerbs = map[client.MarketStatus]string{client.Open: "reopen", client.Suspended: "suspend", client.Closed: "close"}
+
+func describeRequest(r *client.Record) string {
+	switch b := r.Bet; {
+	case b != nil:
+		return fmt.Sprintf("%s selection %d at %d.%02d, stake %d", enumWords(b.Side, "SIDE_"), b.Selection, b.Price/100, b.Price%100, b.Stake)
+	case r.Outcome == client.Aborted:
+		return "resolved before any bet"
+	case r.Rules != nil:
+		return "create the market"
+	default:
+		return statusVerbs[r.Status] + " the market"
+	}
+}
+
+func describeRules(r *pb.Rules) string {
+	s := counted(int(r.Selections), "selection")
+	if r.MinStake != 0 {
+		s += fmt.Sprintf(", stakes from %d", r.MinStake)
+	}
+	if r.MaxStake != 0 {
+		s += fmt.Sprintf(", stakes up to %d", r.MaxStake)
+	}
+	if r.MaxLiability != 0 {
+		s += fmt.Sprintf(", liability up to %d an account", r.MaxLiability)
+	}
+	return s
+}
+
+// enumWords turns REASON_TOO_LATE into "too late".
+func enumWords(value fmt.Stringer, prefix string) string {
+	return strings.ToLower(strings.ReplaceAll(strings.TrimPrefix(value.String(), prefix), "_", " "))
+}
+
+// counted returns "1 shard" or "2 shards".
+func counted(n int, noun string) string {
+	if n != 1 {
+		noun += "s"
+	}
+	return fmt.Sprintf("%d %s", n, noun)
+}

@@ -1,0 +1,182 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-odds/homeward/internal/survey"
+)
+
+// surveyFlags are shared by the commands that ask every node.
+type surveyFlags struct {
+	*clusterFlags
+	timeout time.Duration
+}
+
+func addSurveyFlags(cmd *cobra.Command) *surveyFlags {
+	f := &surveyFlags{clusterFlags: addClusterFlags(cmd)}
+	cmd.Flags().DurationVar(&f.timeout, "timeout", time.Second, "how long to wait for each node")
+	return f
+}
+
+func (f *surveyFlags) surveyor() (survey.Surveyor, error) {
+	cluster, err := f.cluster()
+	return survey.Surveyor{Cluster: cluster, Timeout: f.timeout}, err
+}
+
+func (f *surveyFlags) take(cmd *cobra.Command) (*survey.Survey, error) {
+	surveyor, err := f.surveyor()
+	if err != nil {
+		return nil, err
+	}
+	return surveyor.Take(cmd.Context())
+}
+
+func newStatus() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show the nodes, who owns what, and what waits for whom",
+		Example: `  homeward status
+  homeward status --url http://10.0.1.1:7401 --json`,
+		Args: cobra.NoArgs,
+	}
+	f := addSurveyFlags(cmd)
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		s, err := f.take(cmd)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return printAsJSON(cmd.OutOrStdout(), s)
+		}
+		printSurvey(cmd.OutOrStdout(), s)
+		return nil
+	}
+	return cmd
+}
+
+func printSurvey(w io.Writer, s *survey.Survey) {
+	fmt.Fprintf(w, "%s\n\n", describeSurvey(s))
+	t := newColumns(w)
+	fmt.Fprintln(t, "NODE\tURL\tOWNS\tREPLICAS\tLOG\tSTATE")
+	for _, n := range s.Nodes {
+		if n.Answered() {
+			fmt.Fprintf(t, "%s\t%s\t%d\t%d\t%s\t%s\n", n.Name, n.URL, n.Owns, n.Replicas, describeLog(&n), describeNode(&n))
+		} else {
+			fmt.Fprintf(t, "%s\t%s\t%d\t-\t-\tsilent: %s\n", n.Name, n.URL, n.Owns, n.Problem)
+		}
+	}
+	t.Flush()
+	fmt.Fprintln(w)
+	printShards(w, s.Shards)
+	for _, n := range s.Nodes {
+		if n.BudgetBytes > 0 && n.LogBytes >= n.BudgetBytes/2 {
+			fmt.Fprintf(w, "\nWarning: %s has spent %d%% of its disk budget, and bets stop when it is gone. Bring the missing replicas back.\n",
+				n.Name, 100*n.LogBytes/n.BudgetBytes)
+		}
+	}
+}
+
+func describeSurvey(s *survey.Survey) string {
+	var answered, standIns, redundant int
+	for _, n := range s.Nodes {
+		if n.Answered() {
+			answered++
+		}
+	}
+	for _, shard := range s.Shards {
+		if shard.StandIn {
+			standIns++
+		}
+		if shard.Redundant {
+			redundant++
+		}
+	}
+	line := fmt.Sprintf("%d of %d nodes answer. %d of %d shards take bets, and %d have every copy.",
+		answered, len(s.Nodes), len(s.Shards)-len(s.Waiting()), len(s.Shards), redundant)
+	if standIns > 0 {
+		line += fmt.Sprintf(" The witness stands in for %d.", standIns)
+	}
+	return line
+}
+
+func describeNode(n *survey.Node) string {
+	notes := []string{"not ready"}
+	if n.Ready {
+		notes[0] = "ready"
+	}
+	if n.Unvouched > 0 {
+		notes = append(notes, counted(n.Unvouched, "replica")+" not yet vouched for")
+	}
+	if c := n.CatchingUp; c != nil {
+		notes = append(notes, fmt.Sprintf("%s catching up, %d%% (%d of %d entries)", counted(c.Replicas, "replica"), 100*c.Have/c.Want, c.Have, c.Want))
+	}
+	if n.DiskFound != "intact" {
+		notes = append(notes, "disk was "+n.DiskFound+" at boot")
+	}
+	if len(n.CannotHear) > 0 {
+		notes = append(notes, "cannot hear "+strings.Join(n.CannotHear, ", "))
+	}
+	return strings.Join(notes, "; ")
+}
+
+func describeLog(n *survey.Node) string {
+	if n.BudgetBytes == 0 {
+		return describeBytes(n.LogBytes)
+	}
+	return describeBytes(n.LogBytes) + " of " + describeBytes(n.BudgetBytes)
+}
+
+func describeBytes(n int64) string {
+	size, units := float64(n)/1024, []string{"KiB", "MiB", "GiB", "TiB"}
+	for size >= 1024 && len(units) > 1 {
+		size, units = size/1024, units[1:]
+	}
+	return fmt.Sprintf("%.1f %s", size, units[0])
+}
+
+// printShards gives one line to all the shards of a home that are in the same state.
+func printShards(w io.Writer, shards []survey.Shard) {
+	type line struct{ home, owner, state string }
+	var lines []line
+	numbers, epochs := make(map[line][]string), make(map[line][]uint64)
+	for _, shard := range shards {
+		home, number, _ := strings.Cut(shard.Name, "/")
+		l := line{home, cmp.Or(shard.Owner, "-"), describeShard(shard)}
+		if numbers[l] == nil {
+			lines = append(lines, l)
+		}
+		numbers[l], epochs[l] = append(numbers[l], number), append(epochs[l], shard.Epoch)
+	}
+	t := newColumns(w)
+	fmt.Fprintln(t, "SHARDS\tOWNER\tEPOCH\tSTATE")
+	for _, l := range lines {
+		oldest, newest := slices.Min(epochs[l]), slices.Max(epochs[l])
+		epoch := fmt.Sprint(oldest)
+		if newest != oldest {
+			epoch += fmt.Sprint("-", newest)
+		}
+		fmt.Fprintf(t, "%s/%s\t%s\t%s\t%s\n", l.home, strings.Join(numbers[l], ","), l.owner, epoch, l.state)
+	}
+	t.Flush()
+}
+
+func describeShard(s survey.Shard) string {
+	switch {
+	case s.Waiting != "":
+		return "stopped: " + s.Waiting
+	case s.StandIn:
+		return "taking bets, with the witness standing in"
+	case !s.Redundant:
+		return "taking bets, short of a copy"
+	default:
+		return "taking bets"
+	}
+}

@@ -1,0 +1,100 @@
+package survey
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+)
+
+// Recovery is a plan to elect owners without some lost nodes.
+type Recovery struct {
+	Without   []string // The names of the lost nodes.
+	Remaining []Node   // Every other node. Each must be told.
+}
+
+// PlanRecovery checks that exactly the named sites and nodes are lost.
+func (s *Survey) PlanRecovery(targets []string) (Recovery, error) {
+	for _, target := range targets {
+		if !slices.ContainsFunc(s.Nodes, func(n Node) bool { return n.Name == target || n.Site == target }) {
+			return Recovery{}, fmt.Errorf("this cluster has no site or node %q: homeward status lists those it has", target)
+		}
+	}
+	var plan Recovery
+	var objections []error
+	sites := make(map[string]bool)
+	for _, n := range s.Nodes {
+		if slices.Contains(targets, n.Name) || slices.Contains(targets, n.Site) {
+			plan.Without = append(plan.Without, n.Name)
+			objections = append(objections, s.checkLost(&n))
+			continue
+		}
+		plan.Remaining = append(plan.Remaining, n)
+		sites[n.Site] = true
+		if !n.Answered() {
+			objections = append(objections, fmt.Errorf("%s does not answer (%s): bring it back, or add --without %[1]s if it is lost too", n.Name, n.Problem))
+		}
+	}
+	if len(sites) < 2 {
+		objections = append(objections, errors.New("fewer than two sites would remain, and an acknowledged bet may be in the other two alone: bring one of them back"))
+	}
+	return plan, errors.Join(objections...)
+}
+
+// checkLost refuses a node that shows any sign of life. It may be silent only
+// toward the operator, and still be helping another owner to take bets.
+func (s *Survey) checkLost(lost *Node) error {
+	if lost.Answered() {
+		return fmt.Errorf("%s still answers: let it rejoin, or stop it first", lost.Name)
+	}
+	for _, n := range s.Nodes {
+		if slices.ContainsFunc(n.status.GetPeers(), func(p *pb.Peer) bool { return p.Node == lost.Name && p.Heard }) {
+			return fmt.Errorf("%s is still heard by %s: let it rejoin, or stop it first", lost.Name, n.Name)
+		}
+	}
+	return nil
+}
+
+// Recover gives every remaining node its permission.
+func (s Surveyor) Recover(ctx context.Context, plan Recovery) error {
+	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+	defer cancel()
+	problems := make([]string, len(plan.Remaining))
+	var wg sync.WaitGroup
+	for i, n := range plan.Remaining {
+		wg.Go(func() {
+			if _, err := s.service(&n).Recover(ctx, request(s, &pb.RecoverRequest{Without: plan.Without})); err != nil {
+				problems[i] = fmt.Sprintf("\n  %s: %s", n.Name, s.explain(err))
+			}
+		})
+	}
+	wg.Wait()
+	if all := strings.Join(problems, ""); all != "" {
+		return fmt.Errorf("not every remaining node agreed: put these right, and run recover again%s", all)
+	}
+	return nil
+}
+
+// pollEvery is the pause between the surveys of Await.
+const pollEvery = 200 * time.Millisecond
+
+// Await surveys until done is true or patience runs out, and returns the last survey.
+func (s Surveyor) Await(ctx context.Context, patience time.Duration, done func(*Survey) bool) (*Survey, error) {
+	deadline := time.Now().Add(patience)
+	for {
+		survey, err := s.Take(ctx)
+		if err != nil || done(survey) || time.Now().After(deadline) {
+			return survey, err
+		}
+		select {
+		case <-time.After(pollEvery):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}

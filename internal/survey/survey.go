@@ -1,0 +1,152 @@
+// Package survey gives an operator one picture of a cluster, put together from
+// what each of its nodes says, and checks a recovery against that picture.
+//
+// It uses only the public API. The nodes answer at slightly different moments, so
+// a survey describes a cluster and proves nothing about it: the nodes themselves
+// keep every safety rule.
+package survey
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+	"github.com/kestrel-odds/homeward/client"
+)
+
+// Survey is a cluster at about one moment.
+type Survey struct {
+	Nodes  []Node  `json:"nodes"` // All that are configured, in that order.
+	Shards []Shard `json:"shards"`
+}
+
+// Node is what one node said, or why it said nothing.
+type Node struct {
+	Name    string `json:"name"`
+	Site    string `json:"site"`
+	URL     string `json:"url"`
+	Problem string `json:"problem,omitempty"` // Empty if it answered.
+
+	Ready       bool     `json:"ready"`
+	Owns        int      `json:"owns"` // Shards.
+	Replicas    int      `json:"replicas"`
+	Unvouched   int      `json:"unvouched"` // Replicas that neither vote nor answer yet.
+	CatchingUp  *CatchUp `json:"catching_up,omitempty"`
+	DiskFound   string   `json:"disk_found,omitempty"`
+	LogBytes    int64    `json:"log_bytes"`
+	BudgetBytes int64    `json:"budget_bytes,omitempty"`
+	CannotHear  []string `json:"cannot_hear,omitempty"`
+
+	status *pb.GetStatusResponse // Nil if it did not answer.
+}
+
+// Answered reports whether the node gave its status.
+func (n *Node) Answered() bool { return n.status != nil }
+
+// Surveyor asks the nodes of one cluster.
+type Surveyor struct {
+	Cluster client.Cluster // One node that answers is enough to find the rest.
+	Timeout time.Duration  // How long to wait for each node.
+}
+
+// Take asks every node at once. It fails only if none answers.
+func (s Surveyor) Take(ctx context.Context) (*Survey, error) {
+	var seeds []Node
+	for _, n := range s.Cluster.Nodes {
+		seeds = append(seeds, Node{Name: n.Name, URL: n.URL})
+	}
+	s.askAll(ctx, seeds)
+	first := slices.IndexFunc(seeds, func(n Node) bool { return n.Answered() })
+	if first < 0 {
+		return nil, errNoAnswer(seeds)
+	}
+	nodes := roster(seeds[first].status, seeds)
+	s.askAll(ctx, nodes)
+	for i := range nodes {
+		nodes[i].checkIdentity(seeds[first].status.Cluster)
+	}
+	return summarize(nodes), nil
+}
+
+// roster lists the configured nodes, keeping what the seeds have already said.
+func roster(status *pb.GetStatusResponse, seeds []Node) []Node {
+	var nodes []Node
+	for _, listed := range status.Nodes {
+		n := Node{URL: listed.Url}
+		for _, seed := range seeds {
+			if !n.Answered() && (seed.status.GetNode() == listed.Name || seed.Name == listed.Name || seed.URL == listed.Url) {
+				n = seed
+			}
+		}
+		n.Name, n.Site = listed.Name, listed.Site
+		nodes = append(nodes, n)
+	}
+	return nodes
+}
+
+// askAll asks the nodes that have not been asked yet.
+func (s Surveyor) askAll(ctx context.Context, nodes []Node) {
+	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+	defer cancel()
+	var wg sync.WaitGroup
+	for i := range nodes {
+		if n := &nodes[i]; !n.Answered() && n.Problem == "" {
+			wg.Go(func() {
+				resp, err := s.service(n).GetStatus(ctx, request(s, &pb.GetStatusRequest{}))
+				if err != nil {
+					n.Problem = s.explain(err)
+					return
+				}
+				n.status = resp.Msg
+			})
+		}
+	}
+	wg.Wait()
+}
+
+// checkIdentity sets aside the answer of a stranger at the node's address.
+func (n *Node) checkIdentity(cluster string) {
+	if n.Answered() && (n.status.Cluster != cluster || n.status.Node != n.Name) {
+		n.Problem = fmt.Sprintf("its address is taken by %s of cluster %s", n.status.Node, n.status.Cluster)
+		n.status = nil
+	}
+}
+
+func (s Surveyor) service(n *Node) homewardv1connect.ClusterServiceClient {
+	return homewardv1connect.NewClusterServiceClient(http.DefaultClient, n.URL)
+}
+
+func request[M any](s Surveyor, message *M) *connect.Request[M] {
+	req := connect.NewRequest(message)
+	req.Header().Set("Authorization", "Bearer "+s.Cluster.Token)
+	return req
+}
+
+// explain drops the layers of an error that only repeat the method and the URL.
+func (s Surveyor) explain(err error) string {
+	if connect.CodeOf(err) == connect.CodeDeadlineExceeded {
+		return fmt.Sprintf("no answer in %v", s.Timeout)
+	}
+	if transport, ok := errors.AsType[*url.Error](err); ok {
+		return transport.Err.Error()
+	}
+	return err.Error()
+}
+
+func errNoAnswer(seeds []Node) error {
+	var problems strings.Builder
+	for _, n := range seeds {
+		fmt.Fprintf(&problems, "\n  %s: %s", n.URL, n.Problem)
+	}
+	return fmt.Errorf("no node gave its status: check that the cluster is running, and that the token is its own%s", &problems)
+}
