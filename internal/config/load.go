@@ -135,8 +135,11 @@ func (f *fileNode) node(dir string) (n Node, err error) {
 
 // resolve leaves a missing path empty, so that Validate can say it is missing.
 func resolve(dir, path string) string {
-	if path == "" || filepath.IsAbs(path) {
-		return path
+	switch {
+	case path == "":
+		return ""
+	case filepath.IsAbs(path):
+		return filepath.Clean(path)
 	}
 	return filepath.Join(dir, path)
 }

@@ -1,0 +1,60 @@
+package peer
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestEveryFlippedBitIsCaught(t *testing.T) {
+	whole := appendFrame(nil, frame{kind: data, incarnation: 7, mark: 9, payload: []byte("a bet")})
+	for bit := range 8 * len(whole) {
+		damaged := bytes.Clone(whole)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		r := frameReader{from: bytes.NewReader(damaged)}
+		if f, err := r.next(); err == nil {
+			t.Errorf("with bit %d flipped, read %+v", bit, f)
+		}
+	}
+}
+
+func TestAnotherVersionIsRefused(t *testing.T) {
+	_, err := readHello(bytes.NewReader([]byte{version + 1, 1, 0, 0xff}))
+	if !errors.Is(err, errRefused) || !strings.Contains(err.Error(), "protocol version") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestComplaintsAreRationed(t *testing.T) {
+	var c complaints
+	now, what := time.Now(), complaint{"cannot reach", "south-1"}
+	if !c.isNew(what, now) || c.isNew(what, now.Add(time.Second)) || !c.isNew(what, now.Add(complaintPeriod)) {
+		t.Error("want one complaint in each period")
+	}
+}
+
+func FuzzFrame(f *testing.F) {
+	f.Add(appendFrame(nil, frame{kind: ping}))
+	f.Add(appendFrame(nil, frame{kind: data, incarnation: 7, mark: 9, payload: []byte("a bet")}))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		r := frameReader{from: bytes.NewReader(input)}
+		if got, err := r.next(); err == nil && !bytes.HasPrefix(input, appendFrame(nil, got)) {
+			t.Fatalf("%x was read as %+v", input, got)
+		}
+	})
+}
+
+func FuzzHello(f *testing.F) {
+	f.Add(hello{north, 42, Bulk, settings{24, 2, 1, time.Second}}.encode())
+	f.Fuzz(func(t *testing.T, input []byte) {
+		first, err := readHello(bytes.NewReader(input))
+		if err != nil {
+			return
+		}
+		if second, err := readHello(bytes.NewReader(first.encode())); err != nil || first != second {
+			t.Fatalf("%+v came back as %+v, %v", first, second, err)
+		}
+	})
+}

@@ -1,0 +1,193 @@
+package peer
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+)
+
+const testDelay = 2 * time.Millisecond
+
+func TestFramesArriveWholeAndInOrder(t *testing.T) {
+	p := newPair(t, testDelay)
+	n, s := p.start(north, 1), p.start(south, 2)
+	p.reach(n, s, Live, "hello")
+	const senders, each = 4, 2000
+	var sent sync.WaitGroup
+	for sender := range senders {
+		sent.Go(func() {
+			var buffer []byte // Send must copy it.
+			for i := range each {
+				buffer = fmt.Appendf(buffer[:0], "%d %d", sender, i)
+				n.Send(south, Live, buffer)
+			}
+		})
+	}
+	sent.Wait()
+	largest := strings.Repeat("x", MaxPayload)
+	n.Send(south, Live, []byte(largest))
+	p.eventually("the largest frame arrives", func() bool { return s.has(largest) })
+
+	var next [senders]int
+	for _, d := range s.deliveries() {
+		if d.from != (Sender{north, 1, 7, 9}) || d.channel != Live {
+			t.Fatalf("got a frame from %+v on %v", d.from, d.channel)
+		}
+		var sender, i int
+		if _, err := fmt.Sscanf(d.payload[:min(len(d.payload), 16)], "%d %d", &sender, &i); err == nil {
+			if i != next[sender] {
+				t.Fatalf("sender %d: got frame %d, want %d", sender, i, next[sender])
+			}
+			next[sender]++
+		}
+	}
+	if next != [senders]int{each, each, each, each} {
+		t.Errorf("got %v frames", next)
+	}
+}
+
+func TestAFullChannelDropsAndHoldsUpNoOther(t *testing.T) {
+	p := newPair(t, testDelay)
+	n := p.start(north, 1)
+	if n.Send(south, Bulk, nil) || n.Send(north, Bulk, nil) {
+		t.Error("Send took a frame for nobody")
+	}
+	stuck := make(chan struct{})
+	defer close(stuck)
+	s := p.start(south, 2, func(o *Options) {
+		receive := o.Receive
+		o.Receive = func(from Sender, ch Channel, payload []byte) {
+			if receive(from, ch, payload); ch == Bulk {
+				<-stuck
+			}
+		}
+	})
+	p.reach(n, s, Bulk, "stuck")
+	megabyte := make([]byte, 1<<20)
+	for taken := 0; n.Send(south, Bulk, megabyte); taken++ {
+		if taken > 256 {
+			t.Fatal("the queue has no bound")
+		}
+	}
+	p.reach(n, s, Control, "renewal")
+	p.reach(n, s, Live, "entry")
+}
+
+func TestAOneWayCutLeavesTheOtherWayOpen(t *testing.T) {
+	p := newPair(t, testDelay)
+	n, s := p.start(north, 1), p.start(south, 2)
+	p.reach(n, s, Control, "before")
+	p.reach(s, n, Control, "before")
+	p.toward[south].Shut()
+	p.eventually("South misses its acknowledgements", s.logged("went silent"))
+	n.Send(south, Control, []byte("during"))
+	p.reach(s, n, Control, "during")
+	if s.has("during") {
+		t.Error("a frame crossed the cut")
+	}
+	p.toward[south].Open()
+	p.reach(n, s, Control, "after")
+}
+
+func TestOrderHoldsAcrossAHeal(t *testing.T) {
+	p := newPair(t, testDelay)
+	n, s := p.start(north, 1), p.start(south, 2)
+	p.reach(n, s, Control, "00000000")
+	first, count := n.peers[south].out[Control].current.Load(), 0
+	send := func() {
+		count++
+		n.Send(south, Control, fmt.Appendf(nil, "%08d", count))
+	}
+	p.toward[south].Shut()
+	p.eventually("North notices", func() bool { send(); return n.logged("went silent")() })
+	p.toward[south].Open()
+	p.eventually("North reconnects", func() bool { send(); return n.peers[south].out[Control].current.Load() != first })
+	p.reach(n, s, Control, "last")
+	for got, i := s.deliveries(), 1; i < len(got); i++ {
+		if got[i].payload < got[i-1].payload {
+			t.Fatalf("%s arrived after %s", got[i].payload, got[i-1].payload)
+		}
+	}
+}
+
+func TestOnlyTheNewestConnectionDelivers(t *testing.T) {
+	newConn := func() *conn {
+		end, _ := net.Pipe()
+		return newConn(end, outboundBuffer, tls.Server, nil)
+	}
+	var in inbound
+	old, late, newest := newConn(), newConn(), newConn()
+	if !in.adopt(old, 1) || !in.adopt(newest, 3) || in.adopt(late, 2) {
+		t.Error("want connections adopted in the order of their accepting")
+	}
+	if nothing := func() {}; in.deliver(old, nothing) || in.deliver(late, nothing) || !in.deliver(newest, nothing) {
+		t.Error("want only the newest to deliver")
+	}
+}
+
+func TestAPeerReturnsFromASilentDeath(t *testing.T) {
+	p := newPair(t, testDelay)
+	n, s := p.start(north, 1), p.start(south, 2)
+	p.reach(n, s, Control, "before")
+	p.power[south].Shut()
+	s.Close()
+	p.eventually("North notices", n.logged("went silent"))
+	p.power[south].Open()
+	s = p.start(south, 3)
+	for ch := range Channel(channels) {
+		p.reach(n, s, ch, ch.String())
+		p.reach(s, n, ch, ch.String())
+	}
+	if boot := n.deliveries()[0].from.Boot; boot != 3 {
+		t.Errorf("got boot %d", boot)
+	}
+}
+
+func TestOtherSettingsAreRefusedAtBothEnds(t *testing.T) {
+	p := newPair(t, 0)
+	n, s := p.start(north, 1), p.start(south, 2, func(o *Options) { o.Config.Lease = 2 * time.Second })
+	p.eventually("North says why", n.logged("south-1 has shards 24, copies 1, seats 1, lease 2s"))
+	p.eventually("South says why", s.logged("north-1 has shards 24, copies 1, seats 1, lease 600ms"))
+	if n.Send(south, Control, nil) || s.Send(north, Control, nil) {
+		t.Error("they connected")
+	}
+}
+
+func TestAnotherClusterIsRefused(t *testing.T) {
+	p, other := newPair(t, 0), newPair(t, 0)
+	other.config.Nodes[1].PeerListen = p.config.Nodes[1].PeerListen
+	n := p.start(north, 1)
+	other.start(south, 2)
+	p.eventually("North says why", n.logged("failed to verify certificate"))
+}
+
+func TestANodeCannotClaimAnotherName(t *testing.T) {
+	p := newPair(t, 0)
+	n := p.start(north, 1)
+	credentials, err := p.config.TLS(witness)
+	p.must(err)
+	credentials.ServerName = p.config.CertificateName(north)
+	c, err := tls.Dial("tcp", p.config.Nodes[0].PeerListen, credentials)
+	p.must(err)
+	defer c.Close()
+	claim := n.hello(Control)
+	claim.node = south
+	c.Write(appendFrame(claim.encode(), frame{payload: []byte("forged")}))
+	p.eventually("North says why", n.logged("claims to be south-1"))
+	if n.has("forged") {
+		t.Error("the frame was delivered")
+	}
+}
+
+func TestAPortInUseIsAnError(t *testing.T) {
+	_, err := Listen(newPair(t, 0).start(north, 1).opts)
+	if !errors.Is(err, syscall.EADDRINUSE) || !strings.Contains(err.Error(), "choose another") {
+		t.Errorf("got %v", err)
+	}
+}
