@@ -25,7 +25,7 @@ that wrote to the markets, once they have all ended.
 
 It exits 1 if a promise was broken, a request has no final answer, or a region
 could not be read.`,
-		Example: `  homeward load --history run.history && homeward audit run.history
+		Example: `  homeward load --scale 0.1 && homeward audit load.history
   homeward audit --cluster cluster.json --skew 20ms --resolve a.history b.history`,
 		Args: cobra.MinimumNArgs(1),
 	}

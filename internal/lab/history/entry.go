@@ -89,6 +89,7 @@ type Fault struct {
 }
 
 // Disrupts reports whether the action breaks something, rather than mends it.
+// Taking a snapshot does, since it pauses the node.
 func (f Fault) Disrupts() bool {
 	return f.Action != "start" && f.Action != "resume" && f.Action != "heal"
 }

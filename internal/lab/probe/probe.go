@@ -102,6 +102,24 @@ func (ns *Nodes) authorize(next connect.UnaryFunc) connect.UnaryFunc {
 	}
 }
 
+// Names lists the nodes' names.
+func (ns *Nodes) Names() (names []string) {
+	for _, n := range ns.All {
+		names = append(names, n.Name)
+	}
+	return names
+}
+
+// Named returns a node, or nil if there is none of that name.
+func (ns *Nodes) Named(name string) *Node {
+	for _, n := range ns.All {
+		if n.Name == name {
+			return n
+		}
+	}
+	return nil
+}
+
 // Close drops the connections.
 func (ns *Nodes) Close() { ns.transport.CloseIdleConnections() }
 

@@ -1,0 +1,126 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/lab/drill"
+	"github.com/kestrel-odds/homeward/internal/lab/rig"
+)
+
+type drillFlags struct {
+	rig                             rig.Options
+	plan                            drill.Plan
+	rate, hotRate, reads            float64
+	markets                         int
+	trace, faults, protocol, report string
+}
+
+func newDrill() *cobra.Command {
+	var f drillFlags
+	cmd := &cobra.Command{
+		Use:   "drill SCENARIO | --trace FILE [--faults FILE]",
+		Short: "Start a fresh cluster, run load and faults, and audit it",
+		Long:  drillHelp(),
+		Example: `  homeward drill region-loss --scale 0.1
+  homeward drill chaos --scale 0.5 --duration 10m --seed 7
+  homeward drill --trace trace.csv --faults faults.csv --report report.json`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: f.run,
+	}
+	f.addFlags(cmd)
+	return cmd
+}
+
+func drillHelp() string {
+	var b strings.Builder
+	b.WriteString(`Start a fresh cluster on this machine, run load and faults, audit both regions and
+print a summary. The drill exits 1 if a promise was broken, a request went unanswered or
+a node exited by itself, and then keeps its data. At --scale 1 it needs a large machine.
+
+Scenarios:`)
+	for _, kind := range drill.Kinds {
+		fmt.Fprintf(&b, "\n  %-13s %s", kind.Name, kind.Help)
+	}
+	return b.String()
+}
+
+func (f *drillFlags) addFlags(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.Float64Var(&f.plan.Scale, "scale", 1, "multiply a scenario's rates, accounts and markets by this")
+	flags.StringVar(&f.protocol, "protocol", string(client.Stream), "stream, or json for one call per bet")
+	flags.StringVar(&f.report, "report", "", "also write the figures to this `file`, as JSON")
+	flags.StringVar(&f.trace, "trace", "", "replay this trace.csv `file` instead of a scenario")
+	flags.StringVar(&f.faults, "faults", "", "with --trace: apply the actions in this faults.csv `file`")
+
+	flags.DurationVar(&f.plan.Duration, "duration", 0, "how long the load lasts (default 1m, or 45s with one fault)")
+	flags.Float64Var(&f.rate, "rate", 60_000, "bets a second, the hot market's included")
+	flags.Float64Var(&f.hotRate, "hot-rate", 25_000, "bets a second on the hot market; unless set, at most 5/12 of --rate")
+	flags.IntVar(&f.markets, "markets", 200_000, "how many markets there are, half in each home")
+	flags.Float64Var(&f.reads, "reads", 0, "reads a second, every tenth from the owner (default none, or in chaos --rate/20)")
+	flags.Uint64Var(&f.plan.Seed, "seed", 0, "fix the faults and the traffic, all but its request ids (default random)")
+	flags.StringVar(&f.plan.Region, "region", "north", "the hot market's home, and the `region` that fails")
+	flags.DurationVar(&f.plan.FaultAt, "fault-at", 0, "when a scenario's one fault strikes (default 12s into 45s, and in proportion)")
+	flags.DurationVar(&f.plan.Outage, "outage", 0, "how long it lasts (default a third of the load, up to 15s)")
+	for _, name := range []string{"duration", "rate", "hot-rate", "markets", "reads", "seed", "region", "fault-at", "outage"} {
+		cmd.MarkFlagsMutuallyExclusive("trace", name)
+	}
+
+	// A drill must not meet the data or the ports of a homeward dev that is running.
+	addRigFlags(cmd, &f.rig)
+	f.rig.Dir, flags.Lookup("dir").DefValue = "", ""
+	f.rig.Port, flags.Lookup("port").DefValue = 0, "0"
+	flags.Lookup("dir").Usage += " (default a temporary one)"
+}
+
+func (f *drillFlags) run(cmd *cobra.Command, args []string) error {
+	protocol := client.Protocol(f.protocol)
+	if protocol != client.Stream && protocol != client.JSON {
+		return fmt.Errorf("--protocol is %q: use stream or json", f.protocol)
+	}
+	scenario, err := f.scenario(cmd, args)
+	if err != nil {
+		return err
+	}
+	out := cmd.OutOrStdout()
+	report, err := drill.Run(cmd.Context(), drill.Options{Rig: givenRigOptions(cmd, f.rig), Scenario: scenario, Protocol: protocol, Out: out})
+	if err != nil {
+		return err
+	}
+	report.Print(out)
+	return errors.Join(report.Err(), saveReport(f.report, report))
+}
+
+func (f *drillFlags) scenario(cmd *cobra.Command, args []string) (drill.Scenario, error) {
+	switch {
+	case (f.trace == "") == (len(args) == 0):
+		return drill.Scenario{}, errors.New("name either a scenario, such as peak or region-loss, or a --trace: `homeward drill --help` lists them")
+	case f.trace == "" && f.faults != "":
+		return drill.Scenario{}, errors.New("--faults goes with --trace: a scenario has its own")
+	case f.trace != "" && f.plan.Scale != 1:
+		return drill.Scenario{}, errors.New("a trace is replayed as it is written: drop --scale")
+	case f.trace != "":
+		return drill.Replay(f.trace, f.faults)
+	}
+	p := f.plan
+	p.Rate, p.HotRate = ifGiven(cmd, "rate", &f.rate), ifGiven(cmd, "hot-rate", &f.hotRate)
+	p.Reads, p.Markets = ifGiven(cmd, "reads", &f.reads), ifGiven(cmd, "markets", &f.markets)
+	if !cmd.Flags().Changed("seed") {
+		p.Seed = uint64(rand.Uint32())
+	}
+	return drill.Builtin(args[0], p)
+}
+
+// ifGiven returns a flag's value, or nil if it was not typed.
+func ifGiven[T any](cmd *cobra.Command, flag string, value *T) *T {
+	if cmd.Flags().Changed(flag) {
+		return value
+	}
+	return nil
+}

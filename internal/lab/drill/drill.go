@@ -1,0 +1,88 @@
+// Package drill starts a fresh cluster, puts it through load and faults, audits
+// it, and reports what the faults cost.
+//
+// Every figure is worked out afterwards from the history of the load and from
+// the statuses that the nodes gave, and every figure comes with an audit of the
+// same run. A drill passes only if no promise was broken, every request was
+// answered, no node exited by itself, and the mended cluster became redundant.
+package drill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/lab/rig"
+)
+
+// Options describe a drill.
+type Options struct {
+	// Rig shapes the cluster. If its Dir holds anything, the drill works in a new
+	// folder inside it. If Dir is not set, in a new one among the temporary files.
+	Rig      rig.Options
+	Scenario Scenario
+	Protocol client.Protocol
+	Out      io.Writer // Gets live progress.
+}
+
+// Run carries out a drill. An error means that it could not be finished, and
+// the report's Err says whether it passed. Unless it passed or was interrupted,
+// its data, logs and history are kept, and the error or the report says where.
+func Run(ctx context.Context, o Options) (*Report, error) {
+	fmt.Fprintf(o.Out, "Drill %s.\n", o.Scenario.Title)
+	return conduct(ctx, o, (*run).play)
+}
+
+// conduct runs a drill in a folder of its own. The script acts while the load runs.
+func conduct(ctx context.Context, o Options, script func(*run, context.Context) error) (*Report, error) {
+	dir, remove, err := freshDir(o.Rig.Dir)
+	if err != nil {
+		return nil, fmt.Errorf("make a folder for the cluster: %w; name another with --dir", err)
+	}
+	o.Rig.Dir = dir
+	r := &run{Options: o, script: script, report: new(Report)}
+	err = r.all(ctx)
+	switch {
+	case ctx.Err() != nil:
+		return nil, errors.Join(errors.New("the drill was interrupted"), remove())
+	case err == nil && r.report.Err() == nil:
+		return r.report, remove()
+	case err != nil && !rig.Exists(dir):
+		return nil, errors.Join(err, remove())
+	}
+	if r.history != nil {
+		err = errors.Join(err, r.history.Save(filepath.Join(dir, "load.history")))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w\nthe drill's data and logs are in %s", err, dir)
+	}
+	r.report.KeptIn = dir
+	return r.report, nil
+}
+
+// freshDir returns an empty folder, and a way to remove what the drill puts in
+// it. A drill never reuses, or deletes, anything that was there before.
+func freshDir(given string) (dir string, remove func() error, err error) {
+	if given != "" {
+		if err := os.MkdirAll(given, 0o700); err != nil {
+			return "", nil, err
+		}
+		if entries, err := os.ReadDir(given); err == nil && len(entries) == 0 {
+			return given, func() error { return empty(given) }, nil
+		}
+	}
+	dir, err = os.MkdirTemp(given, "homeward-drill-")
+	return dir, func() error { return os.RemoveAll(dir) }, err
+}
+
+func empty(dir string) error {
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(dir, entry.Name())))
+	}
+	return err
+}

@@ -1,0 +1,204 @@
+package drill
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/lab/history"
+	"github.com/kestrel-odds/homeward/internal/topology"
+)
+
+// aftermath is how long after a fault the cluster does not count as steady.
+const aftermath = 10 * time.Second
+
+// hotSample bounds the chunks of a history that are read to find its hot market.
+const hotSample = 64
+
+// evidence is what a finished load leaves to be measured. Times are the history's.
+type evidence struct {
+	history       *history.History
+	end           time.Duration // When the load stopped waiting for answers.
+	shardsPerHome int
+	reigns        map[string][]reign
+}
+
+// blow is one fault and what followed.
+type blow struct {
+	history.Fault
+	nextAction time.Duration
+	moved      map[topology.ShardID]bool
+	settled    time.Duration // The last key that was in doubt became final.
+	inDoubt    int64
+	bystanders [aftermath / time.Second]histogram
+}
+
+// meter turns evidence into figures.
+type meter struct {
+	evidence
+	hot   string
+	lives map[topology.ShardID]*shardLife
+	blows []*blow
+
+	steady, steadyHot, steadyRest, steadyAway histogram
+	retries, reads, lateness                  histogram
+	seconds                                   []second
+	lastFinal                                 time.Duration
+	answers, stoodIn                          int64
+}
+
+type second struct {
+	due      histogram
+	answered int64
+}
+
+func measure(ev evidence) *meter {
+	m := &meter{evidence: ev, hot: hottest(ev.history), lives: map[topology.ShardID]*shardLife{}}
+	for _, shard := range topology.Shards(ev.shardsPerHome) {
+		m.lives[shard] = new(lifeOf(ev.reigns[shard.String()]))
+	}
+	for e := range ev.history.All() {
+		if e.Op == history.Place && e.Result == history.OK {
+			m.lives[m.shardOf(e)].note(e, ev.history.Start())
+		}
+	}
+	m.findBlows()
+	for e := range ev.history.All() {
+		if !e.Echo {
+			m.add(e)
+		}
+	}
+	return m
+}
+
+func hottest(h *history.History) (hot string) {
+	chunks, bets := h.Chunks(), map[string]int{}
+	for i := 0; i < len(chunks); i += 1 + len(chunks)/hotSample {
+		for _, e := range chunks[i].All() {
+			if e.Op != history.Place {
+				continue
+			}
+			if bets[e.Market]++; bets[e.Market] > bets[hot] {
+				hot = e.Market
+			}
+		}
+	}
+	return hot
+}
+
+func (m *meter) shardOf(e *history.Entry) topology.ShardID {
+	shard, _ := topology.ShardOf(e.Market, m.shardsPerHome)
+	return shard
+}
+
+func (m *meter) findBlows() {
+	actions := m.history.Faults()
+	for i, f := range actions {
+		if !f.Disrupts() {
+			continue
+		}
+		b := &blow{Fault: f, nextAction: never, settled: f.Began, moved: map[topology.ShardID]bool{}}
+		if i+1 < len(actions) {
+			b.nextAction = actions[i+1].Began
+		}
+		for shard, life := range m.lives {
+			b.moved[shard] = life.movedBy(f)
+		}
+		m.blows = append(m.blows, b)
+	}
+}
+
+func (m *meter) add(e *history.Entry) {
+	final := e.Answered
+	if e.Result == history.Unanswered {
+		final = m.end
+	}
+	m.lateness.add(e.Sent - e.Due)
+	if e.DurableIn != 0 {
+		m.answers++
+		if both := history.North | history.South; e.DurableIn&both != both {
+			m.stoodIn++
+		}
+	}
+	switch {
+	case e.Op.Reads():
+		m.reads.add(final - e.Due)
+	case e.Retry:
+		// Most are answered at once from a nearby replica, and would flatter the bets.
+		m.retries.add(final - e.Due)
+	default:
+		m.lastFinal = max(m.lastFinal, final)
+		m.addDoubt(e.Sent, final)
+		if e.Op == history.Place {
+			m.addBet(e, final)
+		}
+	}
+}
+
+// blowsBefore returns the faults that began no later than a moment, oldest first.
+func (m *meter) blowsBefore(t time.Duration) []*blow {
+	n, _ := slices.BinarySearchFunc(m.blows, t+1, func(b *blow, t time.Duration) int { return cmp.Compare(b.Began, t) })
+	return m.blows[:n]
+}
+
+func (m *meter) addDoubt(sent, final time.Duration) {
+	for _, b := range slices.Backward(m.blowsBefore(final)) {
+		if b.InForce < sent {
+			break
+		}
+		b.inDoubt++
+		b.settled = max(b.settled, final)
+	}
+}
+
+func (m *meter) addBet(e *history.Entry, final time.Duration) {
+	took, shard, steady := final-e.Due, m.shardOf(e), true
+	m.second(e.Due).due.add(took)
+	if e.Result != history.Unanswered {
+		m.second(final).answered++
+	}
+	for _, b := range slices.Backward(m.blowsBefore(e.Due)) {
+		if e.Due-b.Began >= aftermath {
+			break
+		}
+		if steady = false; !b.moved[shard] {
+			b.bystanders[(e.Due-b.Began)/time.Second].add(took)
+		}
+	}
+	if !steady {
+		return
+	}
+	m.steady.add(took)
+	if e.Market == m.hot {
+		m.steadyHot.add(took)
+	} else {
+		m.steadyRest.add(took)
+	}
+	if then, _ := m.lives[shard].around(e.Sent); e.Via != cmp.Or(then.owner, history.SiteOf(e.Market)) {
+		m.steadyAway.add(took)
+	}
+}
+
+func (m *meter) second(t time.Duration) *second {
+	n := int(t / time.Second)
+	for len(m.seconds) <= n {
+		m.seconds = append(m.seconds, second{})
+	}
+	return &m.seconds[n]
+}
+
+// recovery returns the time from the fault until its in-doubt keys were final
+// and every shard that it moved accepted bets, and the number of those shards.
+func (m *meter) recovery(b *blow) (took time.Duration, moved int) {
+	recovered := b.settled
+	for shard, life := range m.lives {
+		if !b.moved[shard] {
+			continue
+		}
+		if at, ok := life.resumed(b.Fault, b.nextAction); ok {
+			recovered = max(recovered, at)
+			moved++
+		}
+	}
+	return recovered - b.Began, moved
+}

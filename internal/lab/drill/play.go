@@ -1,0 +1,88 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/lab/history"
+	"github.com/kestrel-odds/homeward/internal/lab/load"
+)
+
+// play takes the scenario's steps, each when it is due.
+func (r *run) play(ctx context.Context) error {
+	var held time.Duration // By waits for redundancy.
+	for _, step := range r.steps {
+		if held > 0 && step.At+held > r.Scenario.Source.Length() {
+			return r.mend()
+		}
+		if err := r.until(ctx, step.At+held); err != nil {
+			return err
+		}
+		if step.WhenRedundant {
+			if err := r.watcher.awaitRedundancy(ctx); err != nil {
+				r.report.Failures = append(r.report.Failures, err.Error())
+				return nil // Another bad disk now would be outside the fault model.
+			}
+			held = r.history.Now() - step.At
+		}
+		r.say("%6.1f s  %s %s", r.history.Now().Seconds(), step.Action, step.Target)
+		if err := r.act(step.Action, step.Target); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) until(ctx context.Context, at time.Duration) error {
+	return sleep(ctx, at-r.history.Now())
+}
+
+func (r *run) mend() error {
+	if !broken(r.history.Faults(), r.nodes.Names()) {
+		return nil
+	}
+	r.say("%6.1f s  heal, resume and start everything", r.history.Now().Seconds())
+	for _, step := range mendAll() {
+		if err := r.act(step.Action, step.Target); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// act has the rig take an action, and notes it in the history.
+func (r *run) act(action, target string) error {
+	r.timeRedundancy()
+	f := history.Fault{Action: action, Target: target, Began: r.history.Now()}
+	if err := r.rig.Fault(action, target); err != nil {
+		return fmt.Errorf("%s %s: %w", action, target, err)
+	}
+	f.InForce = r.history.Now()
+	r.history.AddFault(f)
+	r.watcher.reset()
+	if action == "start" || action == "heal" {
+		r.mended, r.report.Redundancy = &f, nil
+	}
+	return nil
+}
+
+// timeRedundancy sets the figure, if the cluster has been redundant since the last start or heal.
+func (r *run) timeRedundancy() {
+	if at, ok := r.watcher.redundantAt(); ok && r.mended != nil {
+		r.mended, r.report.Redundancy = nil, new(seconds(at-r.mended.Began))
+	}
+}
+
+func (r *run) say(format string, args ...any) { fmt.Fprintf(r.Out, format+"\n", args...) }
+
+func (r *run) showHeading() {
+	r.say("\n%8s %9s %9s %9s %9s %10s %9s %8s  %s", "time", "bets", "p50 ms", "p99 ms", "p99.9 ms", "in flight", "stand-in", "retries", "shards in north, south")
+}
+
+// showSecond prints the bets that were answered in the second just gone.
+func (r *run) showSecond(p load.Progress) {
+	ms := func(d time.Duration) float64 { return d.Seconds() * 1000 }
+	r.say("%6.0f s %9d %9.1f %9.1f %9.1f %10d %8.0f%% %8d  %15d %6d", p.Elapsed.Seconds(), p.Bets, ms(p.P50), ms(p.P99), ms(p.P999),
+		p.InFlight, 100*p.StandInShare, p.Retries, r.watcher.owned(history.North), r.watcher.owned(history.South))
+}

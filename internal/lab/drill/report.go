@@ -1,0 +1,138 @@
+package drill
+
+import (
+	"errors"
+	"math"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/lab/audit"
+)
+
+// Report is the result of a drill. A figure that does not apply to the run is nil.
+//
+// Latency runs from when a bet was due to its final answer, with every attempt
+// that it took. The deliberate retries of a storm are kept apart from the bets.
+// A fault is an action that breaks something, and a market moved if its epoch changed.
+type Report struct {
+	Violations int64 `json:"violations"`
+	Unanswered int64 `json:"unanswered"` // Requests with no final answer 30 s after the load ended.
+
+	Bets     int64   `json:"bets"`       // Distinct keys decided.
+	BetsPerS float64 `json:"bets_per_s"` // From the start of the load to its last answer.
+
+	// Of the bets due when no fault began in the last 10 s.
+	SteadyP50  *float64 `json:"steady_p50_ms"`
+	SteadyP99  *float64 `json:"steady_p99_ms"`
+	SteadyP999 *float64 `json:"steady_p999_ms"`
+	Steady     *Latency `json:"steady"`
+	SteadyHot  *Latency `json:"steady_hot"`  // On the market with the most bets.
+	SteadyRest *Latency `json:"steady_rest"` // On all others.
+	SteadyAway *Latency `json:"steady_away"` // That entered away from their owner.
+
+	// The worst over all faults of the figures of the same name in Faults.
+	BystanderP99 *float64 `json:"bystander_p99_ms"`
+	Recovery     *float64 `json:"recovery_s"`
+	// From the scenario's last start or heal until every replica was up to date.
+	Redundancy   *float64 `json:"redundancy_s"`
+	StandInShare *float64 `json:"stand_in_share"` // Of the answers, those whose second copy was the witness's.
+	Handovers    int      `json:"handovers"`      // Changes of epoch during the load.
+
+	ServerCPU       float64  `json:"server_cpu_s"` // All nodes together, during the load.
+	CPUPerMillion   *float64 `json:"server_cpu_s_per_million_bets"`
+	MaxRSS          float64  `json:"max_rss_mb"`         // The largest node.
+	DiskBytesPerBet *float64 `json:"disk_bytes_per_bet"` // For each full copy.
+
+	Retries *Latency `json:"retries"`
+	Reads   *Latency `json:"reads"`
+	// Lateness is how long after they were due the load sent its requests. It
+	// is part of every latency, so if it is large, the machine was too small.
+	Lateness *Latency `json:"lateness"`
+
+	HotMarket string        `json:"hot_market"`
+	Faults    []FaultReport `json:"faults"`
+	Seconds   []Second      `json:"seconds"`
+	Audit     *audit.Report `json:"audit"`
+	// Failures holds what else went wrong, such as a node that exited by itself.
+	Failures []string `json:"failures,omitempty"`
+	KeptIn   string   `json:"kept_in,omitempty"` // Where the data, logs and history of a failed drill are.
+}
+
+// FaultReport is what one fault cost.
+type FaultReport struct {
+	At          float64 `json:"at_s"`
+	Action      string  `json:"action"`
+	Target      string  `json:"target"`
+	InDoubt     int64   `json:"in_doubt"` // Requests that were sent, and not yet final, when it began.
+	MovedShards int     `json:"moved_shards"`
+	// Until those requests were final and each of those shards accepted bets.
+	Recovery float64 `json:"recovery_s"`
+	// For the markets that did not move, in the worst of the next 10 seconds.
+	BystanderP99 *float64 `json:"bystander_p99_ms"`
+}
+
+// Second describes the bets that were due in one second of the load.
+type Second struct {
+	At int `json:"at_s"`
+	Latency
+	Answered int64 `json:"answered"` // In this second, whenever they were due.
+}
+
+// Err returns nil if the drill passed, and otherwise every reason why it did not.
+func (r *Report) Err() error {
+	var errs []error
+	for _, failure := range r.Failures {
+		errs = append(errs, errors.New(failure))
+	}
+	if r.Audit != nil {
+		errs = append(errs, r.Audit.Err())
+	}
+	return errors.Join(errs...)
+}
+
+// fill writes the figures that come from the history. Bets must be set.
+func (m *meter) fill(r *Report) {
+	if r.Steady = m.steady.summary(); r.Steady != nil {
+		r.SteadyP50, r.SteadyP99, r.SteadyP999 = &r.Steady.P50, &r.Steady.P99, &r.Steady.P999
+	}
+	r.SteadyHot, r.SteadyRest, r.SteadyAway = m.steadyHot.summary(), m.steadyRest.summary(), m.steadyAway.summary()
+	r.Retries, r.Reads, r.Lateness = m.retries.summary(), m.reads.summary(), m.lateness.summary()
+	r.HotMarket, r.Handovers = m.hot, handovers(m.lives, m.end)
+	if m.lastFinal > 0 {
+		r.BetsPerS = math.Round(float64(r.Bets) / m.lastFinal.Seconds())
+	}
+	r.StandInShare = ratio(float64(m.stoodIn), m.answers)
+
+	for _, b := range m.blows {
+		took, moved := m.recovery(b)
+		f := FaultReport{At: seconds(b.Began), Action: b.Action, Target: b.Target, InDoubt: b.inDoubt, MovedShards: moved, Recovery: seconds(took)}
+		for _, h := range b.bystanders {
+			if s := h.summary(); s != nil {
+				f.BystanderP99 = worse(f.BystanderP99, &s.P99)
+			}
+		}
+		r.Faults = append(r.Faults, f)
+		r.Recovery, r.BystanderP99 = worse(r.Recovery, &f.Recovery), worse(r.BystanderP99, f.BystanderP99)
+	}
+	for at, s := range m.seconds {
+		r.Seconds = append(r.Seconds, Second{At: at, Answered: s.answered})
+		if due := s.due.summary(); due != nil {
+			r.Seconds[at].Latency = *due
+		}
+	}
+}
+
+func worse(a, b *float64) *float64 {
+	if a == nil || b != nil && *b > *a {
+		return b
+	}
+	return a
+}
+
+func ratio(amount float64, count int64) *float64 {
+	if count == 0 {
+		return nil
+	}
+	return new(amount / float64(count))
+}
+
+func seconds(d time.Duration) float64 { return math.Round(d.Seconds()*1000) / 1000 }

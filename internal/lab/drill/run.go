@@ -1,0 +1,178 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-odds/homeward/internal/lab/audit"
+	"github.com/kestrel-odds/homeward/internal/lab/history"
+	"github.com/kestrel-odds/homeward/internal/lab/load"
+	"github.com/kestrel-odds/homeward/internal/lab/probe"
+	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/internal/topology"
+)
+
+// run is one drill in progress.
+type run struct {
+	Options
+	script func(*run, context.Context) error
+	report *Report
+
+	rig                   *rig.Rig
+	nodes                 *probe.Nodes
+	shardsPerHome, copies int
+	load                  *load.Load
+	steps                 []Step
+
+	history *history.History
+	watcher *watcher
+	loadEnd time.Duration
+	mended  *history.Fault // The last start or heal, until redundancy has been timed from it.
+}
+
+func (r *run) all(ctx context.Context) (err error) {
+	r.say("Starting the cluster in %s.", r.Rig.Dir)
+	if r.rig, err = rig.Start(ctx, r.Rig); err != nil {
+		return err
+	}
+	defer func() {
+		if err != nil {
+			// A node that crashed is the likeliest cause of any other error.
+			err = errors.Join(err, r.noteExits(), r.report.Err())
+		}
+		err = errors.Join(err, r.rig.Close())
+	}()
+	if r.nodes, err = probe.Dial(ctx, r.rig.Cluster()); err != nil {
+		return err
+	}
+	defer r.nodes.Close()
+	r.load, err = load.Prepare(ctx, load.Options{
+		Cluster: r.rig.Cluster(), Protocol: r.Protocol, Source: r.Scenario.Source, Storm: r.Scenario.Storm, Progress: r.showSecond,
+	})
+	if err != nil {
+		return err
+	}
+	defer r.load.Close()
+	if err := r.plan(ctx); err != nil {
+		return err
+	}
+	if err := r.exercise(ctx); err != nil {
+		return err
+	}
+	return r.judge(ctx)
+}
+
+// plan waits for the new cluster to settle, and fixes the schedule of faults.
+func (r *run) plan(ctx context.Context) error {
+	w, stop := watch(ctx, r.nodes, history.New().Now)
+	defer stop()
+	if err := w.awaitRedundancy(ctx); err != nil {
+		return err
+	}
+	status, err := r.nodes.All[0].Status(ctx, patience)
+	if err != nil {
+		return fmt.Errorf("ask %s for the shape of the cluster: %w", r.nodes.All[0].Name, err)
+	}
+	r.shardsPerHome, r.copies = int(status.GetShardsPerHome()), int(status.GetCopies())
+	if r.Scenario.Faults != nil {
+		r.steps = r.Scenario.Faults(Layout{Nodes: r.nodes.Names(), Owner: func(market string) string {
+			shard, _ := topology.ShardOf(market, r.shardsPerHome)
+			return w.owner(shard.String())
+		}})
+	}
+	return checkTargets(r.steps, r.nodes.Names())
+}
+
+// exercise runs the load beside the script, and then makes the cluster whole.
+func (r *run) exercise(ctx context.Context) error {
+	before, err := r.rig.Usage()
+	if err != nil {
+		return err
+	}
+	r.showHeading()
+	r.history = history.New()
+	var stop func()
+	r.watcher, stop = watch(ctx, r.nodes, r.history.Now)
+	defer stop()
+
+	group, running := errgroup.WithContext(ctx)
+	group.Go(func() error { return r.script(r, running) })
+	group.Go(func() error {
+		if _, err := r.load.Run(running, r.history); err != nil {
+			return err
+		}
+		r.loadEnd = r.history.Now()
+		after, err := r.rig.Usage()
+		r.report.ServerCPU = math.Round((after.CPUSeconds-before.CPUSeconds)*100) / 100
+		return err
+	})
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return r.settle(ctx)
+}
+
+// settle mends whatever is still broken, so that both regions can be audited.
+func (r *run) settle(ctx context.Context) error {
+	r.timeRedundancy()
+	if broken(r.history.Faults(), r.nodes.Names()) {
+		r.mended = nil // The scenario never let the cluster become redundant.
+	}
+	for _, step := range mendAll() {
+		if err := r.rig.Fault(step.Action, step.Target); err != nil {
+			return err
+		}
+	}
+	r.watcher.reset()
+	r.say("The load is over. Waiting until every node is up and has caught up.")
+	if err := r.watcher.awaitRedundancy(ctx); err != nil {
+		r.report.Failures = append(r.report.Failures, err.Error())
+	}
+	r.timeRedundancy()
+	return ctx.Err()
+}
+
+// judge audits and measures.
+func (r *run) judge(ctx context.Context) error {
+	usage, err := r.rig.Usage() // Before the audit, whose reads are no part of the load.
+	if err != nil {
+		return err
+	}
+	r.say("Auditing.")
+	measured := make(chan *meter, 1)
+	go func() { measured <- measure(evidence{r.history, r.loadEnd, r.shardsPerHome, r.watcher.allReigns()}) }()
+	audited, err := audit.Run(ctx, audit.Options{Cluster: r.rig.Cluster(), Histories: []*history.History{r.history}, Progress: r.Out})
+	if err != nil {
+		return fmt.Errorf("audit: %w", err)
+	}
+	report := r.report
+	report.Audit, report.Violations, report.Unanswered, report.Bets = audited, audited.Violations(), audited.Unanswered, audited.Bets
+	(<-measured).fill(report)
+	report.addCosts(usage, r.copies)
+	return r.noteExits()
+}
+
+func (r *run) noteExits() error {
+	exits, err := r.rig.Exits()
+	for _, exit := range exits {
+		r.report.Failures = append(r.report.Failures, exit.String())
+	}
+	return err
+}
+
+func (r *Report) addCosts(usage rig.Usage, copies int) {
+	var onDisk int64
+	for node, size := range usage.DiskBytes {
+		if history.SiteOf(node) != history.Witness {
+			onDisk += size
+		}
+	}
+	r.DiskBytesPerBet = ratio(float64(onDisk)/float64(2*copies), r.Bets)
+	r.CPUPerMillion = ratio(r.ServerCPU*1e6, r.Bets)
+	r.MaxRSS = math.Round(float64(usage.MaxRSSBytes) / (1 << 20))
+}

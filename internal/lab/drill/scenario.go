@@ -1,0 +1,163 @@
+package drill
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/lab/load"
+)
+
+// Scenario is the load and the faults of one drill.
+type Scenario struct {
+	Title  string // Says what it does, for the top of the output.
+	Source load.Source
+	Storm  load.Storm
+	// Faults, if set, returns the schedule once the cluster is up.
+	Faults func(Layout) []Step
+}
+
+// Layout describes a cluster that is about to be drilled.
+type Layout struct {
+	Nodes []string
+	Owner func(market string) (node string)
+}
+
+// Plan says how to depart from a built-in scenario. Scale and Region must be set.
+type Plan struct {
+	Scale  float64 // Multiplies the rates, and the numbers of accounts and markets.
+	Region string  // The hot market's home, and the region that fails.
+	Seed   uint64
+
+	// Zero is the scenario's own.
+	Duration        time.Duration
+	FaultAt, Outage time.Duration
+
+	// Nil is the scenario's own. Scale applies to these too.
+	Rate, HotRate, Reads *float64
+	Markets              *int
+}
+
+// Kind is a built-in scenario.
+type Kind struct {
+	Name, Help string
+	duration   time.Duration
+	build      func(Plan, load.Workload) Scenario
+}
+
+// Kinds lists the built-in scenarios. All carry the traffic of a big match.
+var Kinds = []Kind{
+	{"peak", "60,000 bets/s on 200,000 markets, 25,000 of them on one, and no fault", time.Minute, peak},
+	{"region-loss", "kill the hot market's region, add 40,000 retries/s for 10 s, start it again", 45 * time.Second, regionLoss("kill")},
+	{"region-wipe", "the same, but the region comes back with empty disks", 45 * time.Second, regionLoss("wipe")},
+	{"node-loss", "kill the node that owns the hot market, and start it again", 45 * time.Second, nodeLoss},
+	{"witness-loss", "kill the witness, and start it again", 45 * time.Second, witnessLoss},
+	{"chaos", "random faults from a seed, with resolves, reads, suspensions and conflicts", time.Minute, chaotic},
+}
+
+// The storm of retries that follows the loss of a region.
+const (
+	stormRate = 40_000
+	stormFor  = 10 * time.Second
+)
+
+// Builtin returns the named scenario.
+func Builtin(name string, p Plan) (Scenario, error) {
+	var names []string
+	for _, kind := range Kinds {
+		if kind.Name == name {
+			return kind.scenario(p)
+		}
+		names = append(names, kind.Name)
+	}
+	return Scenario{}, fmt.Errorf("unknown scenario %q: use one of %s, or --trace", name, strings.Join(names, ", "))
+}
+
+func (k Kind) scenario(p Plan) (Scenario, error) {
+	// In a run of 45 s: 12 s of steady load, 15 s of outage, and 18 s to come back.
+	p.Duration = cmp.Or(p.Duration, k.duration)
+	p.FaultAt = cmp.Or(p.FaultAt, (p.Duration * 4 / 15).Round(time.Millisecond))
+	p.Outage = cmp.Or(p.Outage, min(p.Duration/3, 15*time.Second))
+	switch {
+	case !(p.Scale > 0):
+		return Scenario{}, fmt.Errorf("--scale is %g: it must be positive", p.Scale)
+	case p.Region != "north" && p.Region != "south":
+		return Scenario{}, fmt.Errorf("--region is %q: use north or south", p.Region)
+	case p.FaultAt < 0 || p.Outage < 0 || p.FaultAt >= p.Duration:
+		return Scenario{}, fmt.Errorf("the fault at %s does not fall within a load of %s: give positive times, and a longer --duration", p.FaultAt, p.Duration)
+	}
+	w := p.workload()
+	s := k.build(p, w)
+	if s.Source == nil {
+		s.Source = w
+	}
+	s.Title = fmt.Sprintf("%s, seed %d: %.0f bets/s on %d markets for %s", k.Name, p.Seed, w.Rate, w.Markets, w.Duration)
+	return s, nil
+}
+
+func (p Plan) workload() load.Workload {
+	w := load.Peak(p.Duration)
+	w.HotHome, w.Seed = p.Region, p.Seed
+	if p.Rate != nil {
+		w.Rate, w.HotRate = *p.Rate, min(w.HotRate, *p.Rate*w.HotRate/w.Rate)
+	}
+	w.HotRate, w.Reads, w.Markets = *cmp.Or(p.HotRate, &w.HotRate), *cmp.Or(p.Reads, &w.Reads), *cmp.Or(p.Markets, &w.Markets)
+	return w.Scaled(p.Scale)
+}
+
+func (p Plan) outage(action, target string) []Step {
+	return []Step{{At: p.FaultAt, Action: action, Target: target}, {At: p.FaultAt + p.Outage, Action: "start", Target: target}}
+}
+
+func peak(Plan, load.Workload) Scenario { return Scenario{} }
+
+func regionLoss(action string) func(Plan, load.Workload) Scenario {
+	return func(p Plan, _ load.Workload) Scenario {
+		survivor := map[string]string{"north": "south", "south": "north"}[p.Region]
+		return Scenario{
+			Storm:  load.Storm{Rate: stormRate * p.Scale, At: p.FaultAt, For: min(stormFor, p.Duration-p.FaultAt), Via: survivor},
+			Faults: func(Layout) []Step { return p.outage(action, p.Region) },
+		}
+	}
+}
+
+func nodeLoss(p Plan, w load.Workload) Scenario {
+	return Scenario{Faults: func(l Layout) []Step { return p.outage("kill", l.Owner(w.HotMarket())) }}
+}
+
+func witnessLoss(p Plan, _ load.Workload) Scenario {
+	return Scenario{Faults: func(Layout) []Step { return p.outage("kill", "witness") }}
+}
+
+// chaotic mixes in every kind of request, so that every promise is put to the test.
+func chaotic(p Plan, w load.Workload) Scenario {
+	w.Suspensions, w.Resolves, w.Conflicts = 5, 0.01, 0.01
+	if p.Reads == nil {
+		w.Reads = w.Rate / 20
+	}
+	return Scenario{
+		Source: w,
+		Storm:  load.Storm{Rate: w.Rate / 20, For: w.Duration},
+		Faults: func(l Layout) []Step { return chaos(p.Seed, l.Nodes, w.Duration) },
+	}
+}
+
+// Replay returns the scenario of a trace.csv and, if one is named, a faults.csv.
+func Replay(traceFile, faultsFile string) (Scenario, error) {
+	var s Scenario
+	if faultsFile != "" {
+		steps, err := loadFaults(faultsFile)
+		if err != nil {
+			return s, err
+		}
+		s.Faults = func(Layout) []Step { return steps }
+	}
+	trace, err := load.ReadTrace(traceFile)
+	if err != nil {
+		return s, err
+	}
+	s.Source = trace
+	s.Title = fmt.Sprintf("%s: %d markets for %s", traceFile, len(trace.MarketIDs()), trace.Length().Round(time.Millisecond))
+	return s, nil
+}

@@ -1,0 +1,106 @@
+package drill
+
+import (
+	"cmp"
+	"encoding/csv"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/lab/rig"
+)
+
+// Step is an action of the rig, at a time on the load's clock.
+type Step struct {
+	At             time.Duration
+	Action, Target string
+	// WhenRedundant holds this step back, and those after it by as much, until
+	// every replica is up to date. Steps that this pushes past the end of the
+	// load are dropped, and everything is mended instead.
+	WhenRedundant bool
+}
+
+// loadFaults reads a faults.csv, whose rows are at_ms,action,target.
+func loadFaults(path string) ([]Step, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the faults: %w", err)
+	}
+	defer f.Close()
+	steps, err := parseFaults(f)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return steps, nil
+}
+
+func parseFaults(from io.Reader) ([]Step, error) {
+	rows := csv.NewReader(from)
+	rows.FieldsPerRecord, rows.TrimLeadingSpace = -1, true
+	var steps []Step
+	for first := true; ; first = false {
+		row, err := rows.Read()
+		if err == io.EOF {
+			slices.SortStableFunc(steps, func(a, b Step) int { return cmp.Compare(a.At, b.At) })
+			return steps, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+		if first && row[0] == "at_ms" {
+			continue
+		}
+		step, err := parseStep(row)
+		if err != nil {
+			line, _ := rows.FieldPos(0)
+			return nil, fmt.Errorf("line %d: %w", line, err)
+		}
+		steps = append(steps, step)
+	}
+}
+
+func parseStep(row []string) (Step, error) {
+	if len(row) < 2 || len(row) > 3 {
+		return Step{}, fmt.Errorf("the row has %d fields: write at_ms,action,target", len(row))
+	}
+	ms, err := strconv.ParseUint(row[0], 10, 32)
+	if err != nil {
+		return Step{}, fmt.Errorf("at_ms is %q: give a whole number of milliseconds from the start of the load", row[0])
+	}
+	step := Step{At: time.Duration(ms) * time.Millisecond, Action: row[1], Target: strings.Join(row[2:], "")}
+	if !slices.ContainsFunc(rig.Actions, func(a rig.Action) bool { return a.Name == step.Action }) {
+		return Step{}, fmt.Errorf("unknown action %q: `homeward fault --help` lists them", step.Action)
+	}
+	if step.Target == "" && step.Action != "heal" {
+		return Step{}, fmt.Errorf("%s has no target: name a site or a node", step.Action)
+	}
+	return step, nil
+}
+
+// sites lists the targets that together make up a cluster.
+var sites = []string{"north", "south", "witness"}
+
+// checkTargets finds a misspelt target before the load, rather than in the middle of it.
+func checkTargets(steps []Step, nodes []string) error {
+	for _, step := range steps {
+		for end := range strings.FieldsFuncSeq(step.Target, func(r rune) bool { return r == ':' || r == '>' }) {
+			if !slices.Contains(sites, end) && !slices.Contains(nodes, end) {
+				return fmt.Errorf("cannot %s %s: name north, south, witness, or one of %v", step.Action, step.Target, nodes)
+			}
+		}
+	}
+	return nil
+}
+
+// mendAll returns steps that undo every fault, and do nothing to a healthy cluster.
+func mendAll() []Step {
+	steps := []Step{{Action: "heal"}}
+	for _, site := range sites {
+		steps = append(steps, Step{Action: "resume", Target: site}, Step{Action: "start", Target: site})
+	}
+	return steps
+}

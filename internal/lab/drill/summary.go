@@ -1,0 +1,71 @@
+package drill
+
+import (
+	"fmt"
+	"io"
+	"strings"
+)
+
+// Print writes the report for people.
+func (r *Report) Print(out io.Writer) {
+	if r.Audit != nil {
+		r.Audit.Print(out)
+	}
+	r.printLatency(out)
+	r.printFaults(out)
+	fmt.Fprintln(out)
+	row := func(name, format string, args ...any) {
+		fmt.Fprintf(out, "%-12s"+format+"\n", append([]any{name}, args...)...)
+	}
+	row("Bets", "%d decided, %.0f a second", r.Bets, r.BetsPerS)
+	row("Handovers", "%d, and the witness stood in for %s of the answers", r.Handovers, figure("%.3f%%", r.StandInShare, 100))
+	if r.Redundancy != nil {
+		row("Redundancy", "regained %.2f s after the last start or heal", *r.Redundancy)
+	}
+	row("Cost", "%.1f CPU seconds (%s per million bets), %.0f MB in the largest node, %s bytes a bet on each copy's disk",
+		r.ServerCPU, figure("%.1f", r.CPUPerMillion, 1), r.MaxRSS, figure("%.0f", r.DiskBytesPerBet, 1))
+	if err := r.Err(); err != nil {
+		row("FAILED", "%s", strings.ReplaceAll(err.Error(), "\n", "; "))
+		row("", "The data, logs and history are in %s.", r.KeptIn)
+	} else {
+		row("Passed", "no promise was broken, and every request was answered")
+	}
+}
+
+func (r *Report) printLatency(out io.Writer) {
+	fmt.Fprintf(out, "\n%-38s %10s %8s %8s %8s %8s\n", "Latency in ms", "count", "p50", "p99", "p99.9", "max")
+	for _, class := range []struct {
+		name string
+		*Latency
+	}{
+		{"steady bets", r.Steady},
+		{"  on the hot market", r.SteadyHot},
+		{"  on the rest", r.SteadyRest},
+		{"  entering away from their owner", r.SteadyAway},
+		{"deliberate retries", r.Retries},
+		{"reads", r.Reads},
+		{"the load's own lateness, included", r.Lateness},
+	} {
+		if l := class.Latency; l != nil {
+			fmt.Fprintf(out, "  %-36s %10d %8.1f %8.1f %8.1f %8.1f\n", class.name, l.Count, l.P50, l.P99, l.P999, l.Max)
+		}
+	}
+}
+
+func (r *Report) printFaults(out io.Writer) {
+	if len(r.Faults) == 0 {
+		return
+	}
+	fmt.Fprintf(out, "\n%-38s %10s %8s %10s %15s\n", "Faults", "in doubt", "moved", "recovery", "others' p99")
+	for _, f := range r.Faults {
+		fmt.Fprintf(out, "  %6.1f s  %-26s %10d %8d %8.2f s %15s\n",
+			f.At, f.Action+" "+f.Target, f.InDoubt, f.MovedShards, f.Recovery, figure("%.1f ms", f.BystanderP99, 1))
+	}
+}
+
+func figure(format string, value *float64, times float64) string {
+	if value == nil {
+		return "-"
+	}
+	return fmt.Sprintf(format, *value*times)
+}

@@ -1,0 +1,188 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	homewardv1 "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/lab/history"
+	"github.com/kestrel-odds/homeward/internal/lab/probe"
+)
+
+const (
+	pollEvery   = 100 * time.Millisecond // And so the precision of redundancy_s.
+	pollTimeout = time.Second
+	// patience bounds the wait for a mended cluster to be redundant.
+	patience = 3 * time.Minute
+)
+
+// reign is one epoch of one shard in which somebody owned it.
+type reign struct {
+	epoch uint64
+	owner string
+	seen  time.Duration // When its grant was first seen.
+}
+
+// watcher follows every node's status, to learn when shards move and when the
+// cluster is redundant. Each node is polled on its own, so a dead one delays nothing.
+type watcher struct {
+	now   func() time.Duration
+	nodes []string
+
+	mu       sync.Mutex
+	statuses map[string]*homewardv1.GetStatusResponse // The latest that were asked for after since.
+	reigns   map[string][]reign                       // By shard, oldest first.
+	since    time.Duration                            // The last action of the rig.
+	regained time.Duration                            // When the cluster was first redundant after that, or zero.
+}
+
+func newWatcher(now func() time.Duration, nodes []string) *watcher {
+	return &watcher{now: now, nodes: nodes, statuses: map[string]*homewardv1.GetStatusResponse{}, reigns: map[string][]reign{}}
+}
+
+// watch follows a cluster until stop is called.
+func watch(ctx context.Context, nodes *probe.Nodes, now func() time.Duration) (w *watcher, stop func()) {
+	w = newWatcher(now, nodes.Names())
+	ctx, cancel := context.WithCancel(ctx)
+	var polling sync.WaitGroup
+	for _, n := range nodes.All {
+		polling.Go(func() { w.poll(ctx, n) })
+	}
+	return w, func() {
+		cancel()
+		polling.Wait()
+	}
+}
+
+func (w *watcher) poll(ctx context.Context, n *probe.Node) {
+	for tick := time.Tick(pollEvery); ; {
+		asked := w.now()
+		status, _ := n.Status(ctx, pollTimeout) // Silence is a status too.
+		w.observe(n.Name, asked, status)
+		select {
+		case <-tick:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (w *watcher) observe(node string, asked time.Duration, status *homewardv1.GetStatusResponse) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, r := range status.GetReplicas() {
+		known, grant := w.reigns[r.GetShard()], r.GetGrant()
+		if grant.GetOwner() != "" && (len(known) == 0 || grant.GetEpoch() > known[len(known)-1].epoch) {
+			w.reigns[r.GetShard()] = append(known, reign{grant.GetEpoch(), grant.GetOwner(), w.now()})
+		}
+	}
+	if asked >= w.since {
+		w.statuses[node] = status
+		if w.regained == 0 && w.lacks() == "" {
+			w.regained = w.now()
+		}
+	}
+}
+
+// reset forgets what the nodes have said so far, because the rig has just acted.
+func (w *watcher) reset() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.since, w.regained = w.now(), 0
+	clear(w.statuses)
+}
+
+// lacks says what keeps the cluster from being redundant, or nothing if it is.
+func (w *watcher) lacks() string {
+	redundant := map[string]bool{}
+	for _, node := range w.nodes {
+		status := w.statuses[node]
+		if status == nil {
+			return node + " does not answer"
+		}
+		for _, r := range status.GetReplicas() {
+			if r.GetWaiting() != "" {
+				return fmt.Sprintf("%s says of shard %s: %s", node, r.GetShard(), r.GetWaiting())
+			}
+			if r.GetRole() == homewardv1.Role_ROLE_OWNING && r.GetRedundant() {
+				redundant[r.GetShard()] = true
+			}
+		}
+		if !status.GetReady() {
+			return node + " is not ready"
+		}
+	}
+	for _, route := range w.statuses[w.nodes[0]].GetRoutes() {
+		if !redundant[route.GetShard()] {
+			return fmt.Sprintf("shard %s has a replica that is behind", route.GetShard())
+		}
+	}
+	return ""
+}
+
+// redundantAt returns when the cluster was first redundant after the last action, if it has been.
+func (w *watcher) redundantAt() (time.Duration, bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.regained, w.regained != 0
+}
+
+func (w *watcher) awaitRedundancy(ctx context.Context) error {
+	for deadline := w.now() + patience; w.now() < deadline; {
+		if _, ok := w.redundantAt(); ok {
+			return nil
+		}
+		if err := sleep(ctx, pollEvery); err != nil {
+			return err
+		}
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return fmt.Errorf("the cluster was not redundant %s after every fault was mended: %s", patience, w.lacks())
+}
+
+// allReigns returns the reigns seen so far, by shard.
+func (w *watcher) allReigns() map[string][]reign {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	all := maps.Clone(w.reigns)
+	for shard := range all {
+		all[shard] = slices.Clone(all[shard])
+	}
+	return all
+}
+
+// owner returns the node to which a shard's newest grant went.
+func (w *watcher) owner(shard string) string {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if reigns := w.reigns[shard]; len(reigns) > 0 {
+		return reigns[len(reigns)-1].owner
+	}
+	return ""
+}
+
+// owned counts the shards whose newest grant went to a site.
+func (w *watcher) owned(site history.Sites) (n int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, reigns := range w.reigns {
+		if history.SiteOf(reigns[len(reigns)-1].owner) == site {
+			n++
+		}
+	}
+	return n
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
