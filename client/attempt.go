@@ -45,14 +45,20 @@ func (a attempt) fail(u *undecided) {
 
 var errRefused = errors.New("refused, and not sent again")
 
-// strand gives up waiting for an attempt whose node has failed, and goes on at
-// once. The attempt's answer still counts if it comes after all.
+// strand gives up waiting for an attempt whose node has failed. Its answer still
+// counts if it comes after all.
 func (a attempt) strand(cause error) {
 	f := a.flight
 	f.step(func() error {
 		if !a.vacate(cause) {
 			return nil
 		}
+		if f.legs[a.leg.other()] != 0 {
+			// The other region has its turn first. If a whole region has died,
+			// this node's neighbours are about to be found silent too.
+			return f.setAlarm(f.lastSent + instant(f.client.options.HedgeAfter))
+		}
+		f.next = a.leg.other()
 		return f.advance(f.client.timers.now())
 	})
 }

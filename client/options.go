@@ -2,9 +2,11 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"time"
 )
 
@@ -17,6 +19,8 @@ type Options struct {
 	Protocol Protocol
 	// TLS is used for https URLs. Nil trusts the system's authorities.
 	TLS *tls.Config
+	// Dial, if set, opens connections in place of a net.Dialer.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 
 	// HedgeAfter is how long a region may be silent before the other is tried
 	// too. It should be well above the round trip to any node. Default 120 ms.
@@ -48,6 +52,9 @@ func (o Options) withDefaults() (Options, error) {
 	o.HedgeAfter = cmp.Or(o.HedgeAfter, 120*time.Millisecond)
 	o.Patience = cmp.Or(o.Patience, 30*time.Second)
 	o.MaxInFlight = cmp.Or(o.MaxInFlight, 1_000_000)
+	if o.Dial == nil {
+		o.Dial = (&net.Dialer{Timeout: dialTimeout}).DialContext
+	}
 	if o.Protocol != Stream && o.Protocol != JSON {
 		return o, fmt.Errorf("unknown protocol %q: use %s or %s", o.Protocol, Stream, JSON)
 	}

@@ -46,7 +46,7 @@ func newTransport(life context.Context, c *Client) *transport {
 	t.TLSHandshakeTimeout, t.IdleConnTimeout = dialTimeout, idleTimeout
 	t.DisableCompression = true
 	t.DialContext = func(_ context.Context, network, address string) (net.Conn, error) {
-		return dial(life, network, address)
+		return c.dial(life, network, address)
 	}
 	return t
 }
@@ -59,8 +59,8 @@ func (t *transport) Do(request *http.Request) (*http.Response, error) {
 
 // dial opens a connection that is closed when life ends. Cancelling requests is
 // not enough, because it does not free a write that is stuck on a silent node.
-func dial(life context.Context, network, address string) (net.Conn, error) {
-	conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(life, network, address)
+func (c *Client) dial(life context.Context, network, address string) (net.Conn, error) {
+	conn, err := c.options.Dial(life, network, address)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,145 @@
+package client_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/ledger"
+	"github.com/kestrel-odds/homeward/internal/shard"
+)
+
+// backSoon is how soon a node must be used again once it has returned.
+const backSoon = 200 * time.Millisecond
+
+func TestASilentRegionCostsOneHedgeAndIsUsedAgainWhenItReturns(t *testing.T) {
+	for name, comeBack := range map[string]func(*fakeNode){"resumed": (*fakeNode).resume, "rebooted": (*fakeNode).reboot} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+				c := f.connect(o)
+				f.each("north", (*fakeNode).pause)
+				wantLatency(t, c, bet("south.m"), hedge+commit)
+				for range 30 {
+					wantLatency(t, c, bet("south.m"), commit)
+				}
+				f.each("north", comeBack)
+				time.Sleep(backSoon)
+				f.arrivals("")
+				wantLatency(t, c, bet("south.m"), commit)
+				wantArrivals(t, f, map[string]int{"north-2": 1})
+			})
+		})
+	}
+}
+
+func TestNoBetWaitsLongerThanAHedgeWhenARegionDies(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+		c := f.connect(o)
+		const bets = 400
+		latencies := make(chan time.Duration, bets)
+		for i := range bets {
+			if i == 100 {
+				f.each("north", (*fakeNode).pause)
+			}
+			start := time.Now()
+			must(t, c.Send(client.Call{Request: bet("south.m"), Done: func(r client.Result) {
+				if r.Err != nil {
+					t.Error(r.Err)
+				}
+				latencies <- time.Since(start)
+			}}))
+			time.Sleep(time.Millisecond)
+		}
+		for range bets {
+			if took := <-latencies; took > hedge+commit+promptly {
+				t.Fatalf("a bet took %v", took)
+			}
+		}
+		if len(f.records) != bets {
+			t.Errorf("%d bets left %d records", bets, len(f.records))
+		}
+	})
+}
+
+func TestASilentNodeIsReplacedByItsNeighbour(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+		c := f.connect(o)
+		f.nodes["north-2"].pause()
+		wantLatency(t, c, bet("north.m"), hedge+commit)
+		time.Sleep(time.Second)
+		f.arrivals("")
+		wantLatency(t, c, bet("north.m"), commit)
+		wantArrivals(t, f, map[string]int{"north-1": 1})
+	})
+}
+
+func TestAResetIsNotWaitedOut(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+		c, start := f.connect(o), time.Now()
+		time.AfterFunc(commit/2, func() { f.each("north", (*fakeNode).crash) }) // After the bet has committed.
+		receipt, err := c.PlaceBet(t.Context(), bet("north.m"))
+		must(t, err)
+		if took := time.Since(start); took >= hedge || receipt.Position != 1 {
+			t.Errorf("position %d after %v", receipt.Position, took)
+		}
+	})
+}
+
+func TestASlowShardIsHedgedOnceAndCondemnsNoNode(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+		c := f.connect(o)
+		f.meddle("", func(r *ledger.Request) (*shard.Answer, time.Duration) {
+			if r.Market == "north.moving" {
+				return &shard.Answer{Code: shard.Unavailable}, 2 * time.Second
+			}
+			return nil, commit
+		})
+		held := send(t, c, client.Call{Request: bet("north.moving")})
+		time.Sleep(1900 * time.Millisecond)
+		wantArrivals(t, f, map[string]int{"north-2": 1, "south-2": 1})
+		wantLatency(t, c, bet("north.still"), commit)
+		wantArrivals(t, f, map[string]int{"north-2": 1})
+		f.meddle("", nil)
+		must(t, (<-held).Err)
+	})
+}
+
+func TestTheObserverSeesWhatAPausedNodeSaysLate(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+		c, w := f.connect(o), new(watcher)
+		f.each("north", (*fakeNode).pause)
+		must(t, (<-send(t, c, client.Call{Request: bet("north.m"), Observer: w})).Err)
+		time.Sleep(3 * time.Second)
+		w.want(t, 1, "south")
+		f.each("north", (*fakeNode).resume)
+		time.Sleep(time.Second)
+		w.want(t, 1, "south north")
+	})
+}
+
+func TestBetsWaitOutATotalOutage(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+		c, w := f.connect(o), new(watcher)
+		f.each("", (*fakeNode).crash)
+		patient := send(t, c, client.Call{Request: bet("north.m")})
+		time.Sleep(time.Second)
+		hasty := <-send(t, c, client.Call{Request: bet("north.m"), Deadline: time.Now().Add(time.Second), Observer: w})
+		if !strings.Contains(wantInDoubt(t, hasty.Err).Error(), "connection refused") {
+			t.Errorf("the error does not name the problem: %v", hasty.Err)
+		}
+		w.want(t, 0, "")
+		f.each("south", (*fakeNode).reboot)
+		must(t, (<-patient).Err)
+	})
+}
+
+func TestAnAttemptThatIsNeverAnsweredIsRepeated(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+		c := f.connect(o)
+		f.meddle("", func(*ledger.Request) (*shard.Answer, time.Duration) { return nil, 50 * time.Second })
+		time.AfterFunc(time.Second, func() { f.meddle("", nil) })
+		_, err := c.PlaceBet(t.Context(), bet("north.m"))
+		must(t, err)
+	})
+}

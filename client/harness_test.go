@@ -1,0 +1,255 @@
+package client_test
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"log/slog"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/config"
+	"github.com/kestrel-odds/homeward/internal/gateway"
+	"github.com/kestrel-odds/homeward/internal/ledger"
+	"github.com/kestrel-odds/homeward/internal/node"
+	"github.com/kestrel-odds/homeward/internal/shard"
+	"github.com/kestrel-odds/homeward/internal/topology"
+)
+
+const (
+	token    = "open-sesame"
+	shards   = 4
+	commit   = 50 * time.Millisecond // How long a fake node takes to answer.
+	hedge    = 120 * time.Millisecond
+	promptly = 3 * time.Millisecond // How late an alarm may be.
+)
+
+// fakeCluster is real gateways over one map of records. Its time is synctest's,
+// so a sleep costs nothing and a latency is exact.
+type fakeCluster struct {
+	t *testing.T
+	client.Cluster
+	nodes map[string]*fakeNode
+
+	mu      sync.Mutex
+	records map[ledger.Key]ledger.Record
+}
+
+// fakeNode is a gateway's backend. Every shard's entrance is its region's node 2.
+type fakeNode struct {
+	*port
+	cluster *fakeCluster
+	id      topology.NodeID
+
+	// Guarded by the cluster's mutex.
+	arrivals []time.Time
+	// meddle, if set, may replace the answer to a request, and its delay.
+	meddle func(*ledger.Request) (*shard.Answer, time.Duration)
+}
+
+// simulate runs a test against a new cluster, once for each protocol.
+func simulate(t *testing.T, test func(*testing.T, *fakeCluster, client.Options)) {
+	for _, protocol := range []client.Protocol{client.Stream, client.JSON} {
+		t.Run(string(protocol), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				test(t, newFakeCluster(t), client.Options{Protocol: protocol, Region: "north"})
+			})
+		})
+	}
+}
+
+func newConfig(names ...string) *config.Config {
+	hash := sha256.Sum256([]byte(token))
+	c := &config.Config{Cluster: "test", Shards: shards, Copies: 1, TokenHashes: []string{hex.EncodeToString(hash[:])}}
+	for _, name := range names {
+		id, _ := topology.ParseNode(name)
+		c.Nodes = append(c.Nodes, config.Node{ID: id, URL: "http://" + name})
+	}
+	return c
+}
+
+func serve(tb testing.TB, c *config.Config, id topology.NodeID, backend gateway.Backend, l net.Listener) {
+	server := gateway.New(gateway.Options{Config: c, Self: id, Backend: backend, Metrics: prometheus.NewRegistry(), Log: slog.New(slog.DiscardHandler)})
+	go server.Serve(l)
+	tb.Cleanup(func() { server.Shutdown(tb.Context()) }) // That context has ended, so it does not wait.
+}
+
+func newFakeCluster(t *testing.T) *fakeCluster {
+	t.Cleanup(func() { time.Sleep(time.Minute) }) // Let every held request end.
+	f := &fakeCluster{t: t, nodes: map[string]*fakeNode{}, records: map[ledger.Key]ledger.Record{}}
+	f.Token = token
+	c := newConfig("north-1", "north-2", "south-1", "south-2", "witness-1")
+	for _, n := range c.Nodes {
+		fake := &fakeNode{port: newPort(), cluster: f, id: n.ID}
+		f.nodes[n.ID.String()] = fake
+		f.Nodes = append(f.Nodes, client.Node{Name: n.ID.String(), Site: n.ID.Site().String(), URL: n.URL})
+		serve(t, c, n.ID, fake, fake.port)
+	}
+	return f
+}
+
+// open returns a client that has not yet reached any node.
+func (f *fakeCluster) open(options client.Options) *client.Client {
+	options.Dial = func(ctx context.Context, _, address string) (net.Conn, error) {
+		return f.nodes[strings.TrimSuffix(address, ":80")].dial(ctx)
+	}
+	c, err := client.New(f.Cluster, options)
+	must(f.t, err)
+	f.t.Cleanup(c.Close)
+	return c
+}
+
+func (f *fakeCluster) connect(options client.Options) *client.Client {
+	c := f.open(options)
+	must(f.t, c.Warm(f.t.Context(), 2))
+	return c
+}
+
+// each applies an action to the nodes whose names start with prefix.
+func (f *fakeCluster) each(prefix string, action func(*fakeNode)) {
+	for name, n := range f.nodes {
+		if strings.HasPrefix(name, prefix) {
+			action(n)
+		}
+	}
+}
+
+func (f *fakeCluster) meddle(prefix string, meddle func(*ledger.Request) (*shard.Answer, time.Duration)) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.each(prefix, func(n *fakeNode) { n.meddle = meddle })
+}
+
+// arrivals returns when requests have reached some nodes since the last call.
+func (f *fakeCluster) arrivals(prefix string) (times []time.Time) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.each(prefix, func(n *fakeNode) { times, n.arrivals = append(times, n.arrivals...), nil })
+	return times
+}
+
+func (n *fakeNode) Submit(calls []shard.Call) {
+	n.cluster.mu.Lock()
+	defer n.cluster.mu.Unlock()
+	for _, call := range calls {
+		n.arrivals = append(n.arrivals, time.Now())
+		var answer *shard.Answer
+		delay := commit
+		if n.meddle != nil {
+			answer, delay = n.meddle(&call.Request)
+		}
+		if answer == nil {
+			answer = n.decide(&call.Request)
+		}
+		time.AfterFunc(delay, func() { call.Caller.Answer(call.Tag, answer) })
+	}
+}
+
+func (n *fakeNode) decide(r *ledger.Request) *shard.Answer {
+	records := n.cluster.records
+	record, found := records[r.Key]
+	switch {
+	case r.Op == ledger.Read:
+		return &shard.Answer{Reading: &shard.Reading{View: ledger.View{Position: uint64(len(records))}, ServedBy: n.id, Authoritative: !r.Local}}
+	case found && r.Op.Writes() && r.Conflicts(&record):
+		return &shard.Answer{Code: shard.Conflict}
+	case !found && r.Op == ledger.Get:
+		return &shard.Answer{Code: shard.NotFound}
+	case !found:
+		record = ledger.Record{Key: r.Key, Position: uint64(len(records) + 1), Outcome: ledger.Accepted, Bet: r.Bet, Status: r.Status, Rules: r.Rules}
+		if r.Op == ledger.Resolve {
+			record.Outcome = ledger.Aborted
+		}
+		records[r.Key] = record
+	}
+	return &shard.Answer{Record: record, DurableIn: topology.BothRegions}
+}
+
+func (n *fakeNode) Status() node.Status {
+	status := node.Status{Node: n.id, Ready: true}
+	entrances := []topology.NodeID{topology.Node(topology.North, 2), topology.Node(topology.South, 2)}
+	for _, id := range topology.Shards(shards) {
+		status.Routes = append(status.Routes, node.Route{Shard: id, Entrances: entrances})
+	}
+	return status
+}
+
+func (*fakeNode) Recover([]topology.NodeID) error { return nil }
+
+func bet(market string) client.Bet {
+	return client.Bet{Market: market, Account: "ana", Selection: 1, Side: client.Back, Price: 250, Stake: 100}
+}
+
+// wantLatency places a bet, which must be accepted after about the given time.
+func wantLatency(t *testing.T, c *client.Client, b client.Bet, want time.Duration) {
+	t.Helper()
+	start := time.Now()
+	receipt, err := c.PlaceBet(t.Context(), b)
+	must(t, err)
+	if took := time.Since(start); receipt.Outcome != client.Accepted || took < want || took > want+promptly {
+		t.Fatalf("%v after %v, want it accepted after %v", receipt.Outcome, took, want)
+	}
+}
+
+func wantArrivals(t *testing.T, f *fakeCluster, want map[string]int) {
+	t.Helper()
+	for name := range f.nodes {
+		if got := len(f.arrivals(name)); got != want[name] {
+			t.Errorf("%s got %d requests, want %d", name, got, want[name])
+		}
+	}
+}
+
+// watcher is an Observer.
+type watcher struct {
+	mu      sync.Mutex
+	sent    int
+	regions []string
+}
+
+func (w *watcher) Sent() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.sent++
+}
+
+func (w *watcher) Answered(r client.Result) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.regions = append(w.regions, r.Region)
+}
+
+func (w *watcher) want(t *testing.T, sent int, regions string) {
+	t.Helper()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if got := strings.Join(w.regions, " "); w.sent != sent || got != regions {
+		t.Errorf("observed %d sendings and answers from %q, want %d and %q", w.sent, got, sent, regions)
+	}
+}
+
+// send starts a call, and returns the channel on which its result will come.
+func send(t *testing.T, c *client.Client, call client.Call) <-chan client.Result {
+	t.Helper()
+	results := make(chan client.Result, 1)
+	call.Done = func(r client.Result) {
+		results <- r
+		close(results) // So a second result panics.
+	}
+	must(t, c.Send(call))
+	return results
+}
+
+func must(tb testing.TB, err error) {
+	tb.Helper()
+	if err != nil {
+		tb.Fatal(err)
+	}
+}

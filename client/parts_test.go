@@ -1,0 +1,62 @@
+package client
+
+import (
+	"regexp"
+	"testing"
+	"time"
+)
+
+func TestRequestIDsSortByTime(t *testing.T) {
+	valid := regexp.MustCompile(`^[0-9A-Za-z]{22}$`)
+	now, last := time.Now(), ""
+	for i := range uint64(5000) {
+		id := requestID(now.Add(time.Duration(i)*time.Millisecond), ^i, ^i)
+		if id <= last || !valid.MatchString(id) {
+			t.Fatalf("%q follows %q", id, last)
+		}
+		last = id
+	}
+	if first, second := NewRequestID(), NewRequestID(); first[8:] == second[8:] {
+		t.Errorf("%q and %q share their random part", first, second)
+	}
+}
+
+func TestTheBudgetPaysForOneRetryPerAnswer(t *testing.T) {
+	var b budget
+	b.earn(maxRetryBudget)
+	b.earn(1)
+	spent := 0
+	for b.spend() {
+		spent++
+	}
+	b.earn(1)
+	if first, second := b.spend(), b.spend(); spent != maxRetryBudget || !first || second {
+		t.Errorf("spent %d, and after one answer got %v and %v", spent, first, second)
+	}
+}
+
+func TestAFullOutboxRefusesUntilAnAnswerMakesRoom(t *testing.T) {
+	var o outbox
+	a := attempt{flight: new(flight)}
+	for range maxOutbox {
+		o.put(a)
+	}
+	batch := o.take(make([]parcel, 0, 1))
+	if o.put(a) {
+		t.Fatal("an attempt that was sent takes no room")
+	}
+	if o.settle(batch[0].tag); !o.put(a) {
+		t.Fatal("an attempt that was answered still takes room")
+	}
+}
+
+func FuzzParseCluster(f *testing.F) {
+	f.Add(`{"token": "t", "nodes": [{"name": "north-1", "site": "north", "url": "http://127.0.0.1:7401", "data_dir": "d"}]}`)
+	f.Add(`{"nodes": [{"url": "127.0.0.1:7401"}]}`)
+	f.Add(`{}`)
+	f.Fuzz(func(t *testing.T, text string) {
+		if cluster, err := parseCluster([]byte(text)); err == nil && (len(cluster.Nodes) == 0 || cluster.Nodes[0].URL == "") {
+			t.Errorf("took %+v, which reaches no node", cluster)
+		}
+	})
+}

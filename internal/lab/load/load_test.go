@@ -1,0 +1,186 @@
+package load
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"log/slog"
+	"maps"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/config"
+	"github.com/kestrel-odds/homeward/internal/gateway"
+	"github.com/kestrel-odds/homeward/internal/lab/history"
+	"github.com/kestrel-odds/homeward/internal/ledger"
+	"github.com/kestrel-odds/homeward/internal/node"
+	"github.com/kestrel-odds/homeward/internal/shard"
+	"github.com/kestrel-odds/homeward/internal/topology"
+)
+
+// backend stands behind the gateways of both regions. It accepts everything, but
+// leaves to bets the moment at which each bet is answered.
+type backend struct {
+	bets func(shard.Call)
+}
+
+func (b backend) Submit(calls []shard.Call) {
+	for _, c := range calls {
+		if c.Request.Op == ledger.Place {
+			b.bets(c)
+		} else {
+			accept(c)
+		}
+	}
+}
+
+func (backend) Status() node.Status             { return node.Status{Ready: true} }
+func (backend) Recover([]topology.NodeID) error { return nil }
+
+func accept(c shard.Call) {
+	r := &c.Request
+	answer := shard.Answer{DurableIn: topology.BothRegions, Record: ledger.Record{Key: r.Key, Position: 1, Outcome: ledger.Accepted, Bet: r.Bet}}
+	if r.Op == ledger.Read {
+		answer.Reading = &shard.Reading{Authoritative: !r.Local}
+	}
+	c.Caller.Answer(c.Tag, &answer)
+}
+
+// prepare readies a load against a node in each region.
+func prepare(t *testing.T, bets func(shard.Call), o Options) *Load {
+	t.Helper()
+	o.Cluster.Token = "open-sesame"
+	hash := sha256.Sum256([]byte(o.Cluster.Token))
+	for _, site := range []topology.Site{topology.North, topology.South} {
+		id := topology.Node(site, 1)
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		server := gateway.New(gateway.Options{
+			Config: &config.Config{Shards: 1, TokenHashes: []string{hex.EncodeToString(hash[:])}},
+			Self:   id, Backend: backend{bets}, Metrics: prometheus.NewRegistry(), Log: slog.New(slog.DiscardHandler),
+		})
+		go server.Serve(listener)
+		t.Cleanup(func() { server.Shutdown(t.Context()) })
+		o.Cluster.Nodes = append(o.Cluster.Nodes, client.Node{Name: id.String(), Site: site.String(), URL: "http://" + listener.Addr().String()})
+	}
+	l, err := Prepare(t.Context(), o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(l.Close)
+	return l
+}
+
+func run(t *testing.T, l *Load) (*history.History, Progress) {
+	t.Helper()
+	h := history.New()
+	total, err := l.Run(t.Context(), h)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return h, total
+}
+
+func small() Workload { return Peak(200 * time.Millisecond).Scaled(0.01) }
+
+func countRows(s Source) map[history.Op]int {
+	ops := map[history.Op]int{}
+	for r := range s.rows(0, 1) {
+		ops[r.op]++
+	}
+	return ops
+}
+
+func TestEveryRowEndsInOneEntry(t *testing.T) {
+	for _, protocol := range []client.Protocol{client.Stream, client.JSON} {
+		w := small()
+		w.Reads, w.Suspensions, w.Resolves, w.Conflicts = 200, 20, 0.1, 0.1
+		storm := Storm{Rate: 1000, At: 100 * time.Millisecond, For: 200 * time.Millisecond, Via: "south"}
+		h, total := run(t, prepare(t, accept, Options{Source: w, Storm: storm, Protocol: protocol}))
+		ops, retries := map[history.Op]int{}, 0
+		for e := range h.All() {
+			switch {
+			case e.Result != history.OK || e.Sent < e.Due || e.Answered < e.Sent || e.From == 0,
+				!e.Op.Reads() && (e.Record.Key != e.Key || e.Record.Bet != e.Bet),
+				e.View.Authoritative != (e.Op == history.ReadOwner),
+				e.Retry && (e.Via != history.South || e.Due < storm.At):
+				t.Fatalf("%s: %+v", protocol, e)
+			case e.Echo:
+			case e.Retry:
+				retries++
+			default:
+				ops[e.Op]++
+			}
+		}
+		if want := countRows(w); !maps.Equal(ops, want) || total.Bets != want[history.Place] || total.Retries != retries || total.InFlight != 0 {
+			t.Errorf("%s: entries %v and %d retries, total %+v, want %v", protocol, ops, retries, total, want)
+		}
+	}
+}
+
+// The backend answers nothing until it holds every bet twice, once from each
+// region. A load that waited for an answer before it went on would never end.
+func TestTheLoopIsOpenAndEveryAnswerIsKept(t *testing.T) {
+	w := small()
+	bets := countRows(w)[history.Place]
+	var mu sync.Mutex
+	var held []shard.Call
+	hold := func(c shard.Call) {
+		mu.Lock()
+		defer mu.Unlock()
+		if held = append(held, c); len(held) == 2*bets {
+			for _, c := range held {
+				accept(c)
+			}
+		} else if len(held) > 2*bets {
+			accept(c)
+		}
+	}
+	h, total := run(t, prepare(t, hold, Options{Source: w}))
+	echoes := 0
+	for e := range h.All() {
+		if e.Echo {
+			echoes++
+		}
+	}
+	if total.Bets != bets || echoes == 0 || total.Max < w.Duration/2 {
+		t.Errorf("%d bets gave %d echoes and %+v", bets, echoes, total)
+	}
+}
+
+func TestWithNoResendARefusedBetIsUnanswered(t *testing.T) {
+	refuse := func(c shard.Call) { c.Caller.Answer(c.Tag, &shard.Answer{Code: shard.Overloaded}) }
+	_, total := run(t, prepare(t, refuse, Options{Source: small(), NoResend: true}))
+	if want := countRows(small())[history.Place]; total.Unanswered != want || total.Bets != 0 {
+		t.Errorf("%+v, want %d unanswered", total, want)
+	}
+}
+
+func TestAnInterruptedLoadKeepsWhatItSent(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var arrived sync.Map
+	interrupt := func(c shard.Call) {
+		arrived.Store(history.Key(c.Request.Key), true)
+		cancel()
+	}
+	h := history.New()
+	if _, err := prepare(t, interrupt, Options{Source: Peak(time.Hour).Scaled(0.01)}).Run(ctx, h); !errors.Is(err, context.Canceled) {
+		t.Fatal(err)
+	}
+	for e := range h.All() {
+		if e.Result == history.Unanswered {
+			arrived.Delete(e.Key)
+		}
+	}
+	for key := range arrived.Range {
+		t.Errorf("%v was sent, and is not in the history as unanswered", key)
+	}
+}
