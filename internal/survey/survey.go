@@ -10,8 +10,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -132,13 +132,13 @@ func request[M any](s Surveyor, message *M) *connect.Request[M] {
 	return req
 }
 
-// explain drops the layers of an error that only repeat the method and the URL.
+// explain drops the layers of an error that only repeat the address.
 func (s Surveyor) explain(err error) string {
 	if connect.CodeOf(err) == connect.CodeDeadlineExceeded {
 		return fmt.Sprintf("no answer in %v", s.Timeout)
 	}
-	if transport, ok := errors.AsType[*url.Error](err); ok {
-		return transport.Err.Error()
+	if network, ok := errors.AsType[*net.OpError](err); ok {
+		return network.Err.Error()
 	}
 	return err.Error()
 }

@@ -1,0 +1,235 @@
+package main
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kestrel-odds/homeward/internal/config"
+	"github.com/kestrel-odds/homeward/internal/gateway"
+	"github.com/kestrel-odds/homeward/internal/ledger"
+	"github.com/kestrel-odds/homeward/internal/ledger/ledgertest"
+	"github.com/kestrel-odds/homeward/internal/node"
+	"github.com/kestrel-odds/homeward/internal/shard"
+	"github.com/kestrel-odds/homeward/internal/topology"
+)
+
+// tabletop is three real gateways in front of one ledger. While south-1 is the
+// owner all is well. With no owner, the shards wait until two nodes recover.
+type tabletop struct {
+	t       *testing.T
+	url     string // South's.
+	servers map[string]*gateway.Server
+
+	mu        sync.Mutex
+	log       ledgertest.Log
+	ledger    *ledger.Ledger
+	draft     *ledger.Draft
+	ownerless bool
+	recovered []string
+}
+
+var tabletopOwner = topology.Node(topology.South, 1)
+
+type tabletopNode struct {
+	*tabletop
+	id topology.NodeID
+}
+
+func newTabletop(t *testing.T) *tabletop {
+	c := &tabletop{t: t, servers: make(map[string]*gateway.Server)}
+	var err error
+	c.ledger, err = ledger.Load(ledger.NewMemIndex(), &c.log)
+	c.check(err)
+	c.draft = c.ledger.BeginDraft()
+
+	cfg := &config.Config{Cluster: "c1", Shards: 1, Copies: 1, TokenHashes: []string{fmt.Sprintf("%x", sha256.Sum256([]byte("secret")))}}
+	var listeners []net.Listener
+	for site := topology.North; site <= topology.Witness; site++ {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		listeners = append(listeners, l)
+		cfg.Nodes = append(cfg.Nodes, config.Node{ID: topology.Node(site, 1), URL: "http://" + l.Addr().String()})
+	}
+	for i, n := range cfg.Nodes {
+		s := gateway.New(gateway.Options{Config: cfg, Self: n.ID, Backend: tabletopNode{c, n.ID}, Metrics: prometheus.NewRegistry(), Log: slog.New(slog.DiscardHandler)})
+		c.servers[n.ID.String()] = s
+		go s.Serve(listeners[i])
+		t.Cleanup(func() { c.kill(n.ID.String()) })
+	}
+	c.url = cfg.Nodes[1].URL
+	return c
+}
+
+func (c *tabletop) check(err error) {
+	if err != nil {
+		c.t.Error(err)
+	}
+}
+
+func (c *tabletop) kill(name string) {
+	now, cancel := context.WithCancel(context.Background())
+	cancel()
+	_ = c.servers[name].Shutdown(now) // It only says that it did not wait.
+}
+
+func (c *tabletop) Submit(calls []shard.Call) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, call := range calls {
+		call.Caller.Answer(call.Tag, c.answer(&call.Request))
+	}
+}
+
+func (c *tabletop) answer(r *ledger.Request) *shard.Answer {
+	if r.Op == ledger.Read {
+		view, err := c.ledger.Read(r.Market, r.After, int(r.Limit))
+		c.check(err)
+		if view.Position == 0 {
+			return &shard.Answer{Code: shard.NotFound}
+		}
+		return &shard.Answer{Reading: &shard.Reading{View: view, Epoch: 2, ServedBy: tabletopOwner, Authoritative: !r.Local}}
+	}
+	record, _, found, err := c.ledger.Find(r.Key)
+	c.check(err)
+	switch {
+	case found && r.Conflicts(&record):
+		return &shard.Answer{Code: shard.Conflict}
+	case found:
+		return &shard.Answer{Record: record, DurableIn: topology.BothRegions}
+	case r.Op == ledger.Get:
+		return &shard.Answer{Code: shard.NotFound}
+	}
+	c.draft.Decide(r, 1_800_000_000_000_000)
+	c.log = append(c.log, c.draft.Seal(nil))
+	epoch, batch, _ := c.log.Batch(uint64(len(c.log)))
+	c.check(c.ledger.Apply(uint64(len(c.log)), epoch, batch, nil))
+	return c.answer(r)
+}
+
+func (n tabletopNode) Status() node.Status {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	status := node.Status{Node: n.id, Ready: !n.ownerless, Disk: node.Disk{Found: "intact", LogBytes: 3 << 20}}
+	if n.id.Site() == topology.Witness {
+		status.Disk.BudgetBytes = 4 << 20
+	}
+	for _, id := range topology.Shards(1) {
+		r := shard.Status{Shard: id, Role: shard.Following, Epoch: 2, Owner: tabletopOwner, Redundant: true,
+			Grant: shard.Grant{Epoch: 2, Owner: tabletopOwner, Voters: []topology.NodeID{tabletopOwner, topology.Node(topology.Witness, 1)}}}
+		if n.ownerless {
+			r.Role, r.Owner, r.Waiting = shard.Ownerless, 0, "waiting for north-1"
+		} else if n.id == tabletopOwner {
+			r.Role = shard.Owning
+		}
+		status.Replicas = append(status.Replicas, r)
+		status.Routes = append(status.Routes, node.Route{Shard: id, Epoch: 2, Owner: r.Owner, Entrances: []topology.NodeID{tabletopOwner}})
+	}
+	return status
+}
+
+func (n tabletopNode) Recover(without []topology.NodeID) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.recovered = append(n.recovered, fmt.Sprint(without))
+	n.ownerless = len(n.recovered) < 2
+	return nil
+}
+
+// run runs a command line, and returns what it printed followed by its error.
+func (c *tabletop) run(line, input string) string {
+	var out strings.Builder
+	root := newRoot()
+	root.SetArgs(append(strings.Fields(line), "--url", c.url, "--token", "secret"))
+	root.SetIn(strings.NewReader(input))
+	root.SetOut(&out)
+	if err := root.ExecuteContext(c.t.Context()); err != nil {
+		fmt.Fprintln(&out, "error:", err)
+	}
+	return out.String()
+}
+
+var runsOfSpaces = regexp.MustCompile(" +")
+
+// expect fails unless the output has each phrase, and an error just if one of them does.
+func (c *tabletop) expect(line, input string, phrases ...string) {
+	c.t.Helper()
+	out := c.run(line, input)
+	c.t.Logf("$ homeward %s\n%s", line, out)
+	for _, phrase := range phrases {
+		if !strings.Contains(runsOfSpaces.ReplaceAllString(out, " "), phrase) {
+			c.t.Errorf("%s did not print %q", line, phrase)
+		}
+	}
+	if strings.Contains(out, "error:") != strings.Contains(strings.Join(phrases, ""), "error:") {
+		c.t.Errorf("%s ended wrongly", line)
+	}
+}
+
+func TestTheLifeOfAMarketFromTheCommandLine(t *testing.T) {
+	c := newTabletop(t)
+	const terms = " --selection 1 --price 205 --stake 3000"
+	c.expect("market read north.final", "", "error: there is no market")
+	c.expect("market create north.final --selections 3 --max-stake 5000", "", "created north.final: 3 selections, stakes up to 5000")
+	c.expect("market create north.final", "", "error: already exists")
+
+	for range 2 {
+		c.expect("bet place north.final ana b7"+terms, "", "accepted: back selection 1 at 2.05, stake 3000", "position 2", "durable in north, south")
+	}
+	c.expect("bet place north.final ana b7 --side lay"+terms, "", "error: already exists")
+	c.expect("bet place north.final ana b8 --side up"+terms, "", "error: --side")
+	c.expect("bet place final ana"+terms, "", "error: invalid request")
+	c.expect("bet place north.final"+terms, "", "error: usage: homeward bet place MARKET ACCOUNT")
+	c.expect("bet get north.final ana b7 --json", "", `"outcome": "OUTCOME_ACCEPTED"`)
+	c.expect("bet get north.final bo b1", "", "error: no record yet", "homeward bet resolve north.final bo b1")
+	c.expect("bet resolve north.final bo b1", "", "aborted")
+
+	c.expect("market suspend north.final", "", "accepted: suspend the market")
+	c.expect("bet place north.final cy"+terms, "", "rejected (market suspended)")
+	c.expect("market close north.final", "", "accepted: close the market")
+	c.expect("market reopen north.final", "", "rejected (market closed)", "error: north.final did not change")
+	c.expect("market read north.final --limit 5", "", "is closed", "escrow 3000 at position 7", "create the market", "2 more: continue with --after 5")
+	c.expect("market raed", "", "error: unknown command")
+}
+
+func TestStatusAndGrantsCommands(t *testing.T) {
+	c := newTabletop(t)
+	c.expect("grants", "", "north/0 2 south-1 south-1, witness-1")
+	c.kill("witness-1")
+	c.expect("grants", "", "error: the witness does not answer")
+
+	c = newTabletop(t)
+	c.kill("north-1")
+	c.expect("status", "", "2 of 3 nodes answer. 2 of 2 shards take bets", "silent:", "north/0 south-1 2 taking bets", "3.0 MiB of 4.0 MiB", "spent 75%")
+	if out := c.run("status --json", ""); !json.Valid([]byte(out)) {
+		t.Errorf("not JSON: %s", out)
+	}
+}
+
+func TestRecoverCommandAsksFirst(t *testing.T) {
+	c := newTabletop(t)
+	c.kill("north-1")
+	c.mu.Lock()
+	c.ownerless = true
+	c.mu.Unlock()
+	for _, answer := range []string{"", "no\n"} {
+		c.expect("recover --without north", answer, "stopped: waiting for north-1", "gives up", "error: not confirmed")
+	}
+	c.expect("recover --without north", "yes\n", "All 2 remaining nodes agreed", "2 of 2 shards take bets")
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if got := fmt.Sprint(c.recovered); got != "[[north-1] [north-1]]" {
+		t.Errorf("the nodes were told %s", got)
+	}
+}

@@ -1,0 +1,154 @@
+package survey
+
+import (
+	"context"
+	"errors"
+	"net/http/httptest"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+	"github.com/kestrel-odds/homeward/client"
+)
+
+func silent(name string) Node {
+	site, _, _ := strings.Cut(name, "-")
+	return Node{Name: name, Site: site, Problem: "no answer"}
+}
+
+// answering returns a node of a cluster with one shard.
+func answering(name string, r *pb.Replica) Node {
+	n := silent(name)
+	r.Shard = "north/0"
+	n.Problem, n.status = "", &pb.GetStatusResponse{
+		Node:     name,
+		Routes:   []*pb.Route{{Shard: r.Shard, Epoch: r.Epoch, Owner: r.Owner}},
+		Replicas: []*pb.Replica{r},
+	}
+	return n
+}
+
+func TestWhoOwnsAShard(t *testing.T) {
+	for name, c := range map[string]struct {
+		nodes []Node
+		want  Shard
+	}{
+		"a deposed owner gives way to the new one": {
+			[]Node{
+				answering("south-1", &pb.Replica{Role: pb.Role_ROLE_OWNING, Epoch: 2, StandIn: true}),
+				answering("north-1", &pb.Replica{Role: pb.Role_ROLE_OWNING, Epoch: 1}),
+			},
+			Shard{Epoch: 2, Owner: "south-1", StandIn: true},
+		},
+		"and to a newer grant": {
+			[]Node{
+				answering("north-1", &pb.Replica{Role: pb.Role_ROLE_OWNING, Epoch: 1, Owner: "north-1"}),
+				answering("witness-1", &pb.Replica{Role: pb.Role_ROLE_SEAT, Epoch: 2, Grant: &pb.Grant{Epoch: 2}}),
+			},
+			Shard{Epoch: 2, Waiting: "no owner"},
+		},
+		"an owner may be silent only to us": {
+			[]Node{silent("north-1"), answering("south-1", &pb.Replica{Role: pb.Role_ROLE_FOLLOWING, Epoch: 1, Owner: "north-1"})},
+			Shard{Epoch: 1, Owner: "north-1"},
+		},
+		"the ablest replica says what is missing": {
+			[]Node{
+				answering("south-1", &pb.Replica{Role: pb.Role_ROLE_OWNERLESS, Waiting: "north"}),
+				answering("south-2", &pb.Replica{Role: pb.Role_ROLE_UNVOUCHED, Waiting: "vouching"}),
+			},
+			Shard{Waiting: "north"},
+		},
+	} {
+		c.want.Name = "north/0"
+		if got := summarize(c.nodes).Shards[0]; got != c.want {
+			t.Errorf("%s: got %+v, want %+v", name, got, c.want)
+		}
+	}
+}
+
+func TestOnlyUnhealthyReplicasAreCatchingUp(t *testing.T) {
+	s := summarize([]Node{
+		answering("north-1", &pb.Replica{Role: pb.Role_ROLE_OWNING, Committed: 100, Applied: 98,
+			Followers: []*pb.Follower{{Node: "north-2", Healthy: true}, {Node: "south-1"}, {Node: "witness-1"}}}),
+		answering("north-2", &pb.Replica{Role: pb.Role_ROLE_FOLLOWING, Applied: 97}),
+		answering("south-1", &pb.Replica{Role: pb.Role_ROLE_UNVOUCHED, Last: 50, Applied: 40}),
+		answering("witness-1", &pb.Replica{Role: pb.Role_ROLE_SEAT, Last: 60}),
+	})
+	for i, want := range []*CatchUp{nil, nil, {1, 40, 100}, {1, 60, 100}} {
+		if n := s.Nodes[i]; !reflect.DeepEqual(n.CatchingUp, want) {
+			t.Errorf("%s: got %+v, want %+v", n.Name, n.CatchingUp, want)
+		}
+	}
+}
+
+func TestRecoveryNeedsExactlyTheLostNodes(t *testing.T) {
+	up := func(name string) Node { return answering(name, new(pb.Replica)) }
+	hearsNorth := up("witness-1")
+	hearsNorth.status.Peers = []*pb.Peer{{Node: "north-2", Heard: true}}
+	northLost := []Node{silent("north-1"), silent("north-2"), up("south-1"), up("witness-1")}
+
+	plan, err := summarize(northLost).PlanRecovery([]string{"north", "north-1"})
+	if err != nil || strings.Join(plan.Without, " ") != "north-1 north-2" || len(plan.Remaining) != 2 {
+		t.Errorf("got %+v, %v", plan, err)
+	}
+	for _, c := range []struct {
+		nodes            []Node
+		without, mention string
+	}{
+		{northLost, "nort", `no site or node "nort"`},
+		{northLost, "north-1", "north-2 does not answer"},
+		{[]Node{silent("north-1"), up("north-2"), up("south-1"), up("witness-1")}, "north", "north-2 still answers"},
+		{[]Node{silent("north-1"), silent("north-2"), up("south-1"), hearsNorth}, "north", "north-2 is still heard by witness-1"},
+		{[]Node{silent("north-1"), up("south-1"), silent("witness-1")}, "north witness", "fewer than two sites"},
+	} {
+		if _, err := summarize(c.nodes).PlanRecovery(strings.Fields(c.without)); err == nil || !strings.Contains(err.Error(), c.mention) {
+			t.Errorf("without %s: got %v, want %q", c.without, err, c.mention)
+		}
+	}
+}
+
+// fakeNode gives a fixed status, and refuses to recover.
+type fakeNode struct{ status *pb.GetStatusResponse }
+
+func (n fakeNode) GetStatus(context.Context, *connect.Request[pb.GetStatusRequest]) (*connect.Response[pb.GetStatusResponse], error) {
+	return connect.NewResponse(n.status), nil
+}
+
+func (fakeNode) Recover(context.Context, *connect.Request[pb.RecoverRequest]) (*connect.Response[pb.RecoverResponse], error) {
+	return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("north-1 is heard"))
+}
+
+func serve(t *testing.T, status *pb.GetStatusResponse) string {
+	_, handler := homewardv1connect.NewClusterServiceHandler(fakeNode{status})
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestOneNodeLeadsToTheRest(t *testing.T) {
+	seed := serve(t, &pb.GetStatusResponse{Cluster: "ours", Node: "north-1", Nodes: []*pb.Node{
+		{Name: "north-1", Url: "http://127.0.0.1:1"}, // The operator reaches it by another address.
+		{Name: "south-1", Url: serve(t, &pb.GetStatusResponse{Cluster: "ours", Node: "south-1"})},
+		{Name: "south-2", Url: serve(t, &pb.GetStatusResponse{Cluster: "theirs", Node: "south-2"})},
+		{Name: "witness-1", Url: "http://127.0.0.1:1"},
+	}})
+	surveyor := Surveyor{Cluster: client.Cluster{Nodes: []client.Node{{URL: seed}}}, Timeout: time.Minute}
+	s, err := surveyor.Take(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, mention := range []string{"", "", "cluster theirs", "refused"} {
+		if n := s.Nodes[i]; n.Answered() != (mention == "") || !strings.Contains(n.Problem, mention) {
+			t.Errorf("%s: got problem %q, want %q", n.Name, n.Problem, mention)
+		}
+	}
+	err = surveyor.Recover(t.Context(), Recovery{Remaining: s.Nodes[1:2]})
+	if err == nil || !strings.Contains(err.Error(), "south-1: failed_precondition: north-1 is heard") {
+		t.Errorf("a refusal became %v", err)
+	}
+}
