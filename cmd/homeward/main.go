@@ -40,7 +40,7 @@ func newRoot() *cobra.Command {
 		}
 	}
 	add("use", newMarket(), newBet(), newStatus(), newGrants())
-	add("run", newDev(), newInit(), newRecover())
+	add("run", newDev(), newInit(), newRecover(), newServe())
 	add("lab", newDemo(), newDrill(), newLoad(), newAudit(), newFault())
 	return root
 }

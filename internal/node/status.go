@@ -44,3 +44,36 @@ type Disk struct {
 	LogBytes    int64  // The entries that it keeps.
 	BudgetBytes int64  // The most that a witness may keep. Zero in a region.
 }
+
+// Status is never more than a moment old, and does not wait for anything.
+func (n *Node) Status() Status {
+	st := Status{Node: n.Self, Ready: true, Replicas: n.replicaStatuses(), Peers: n.neighbors.describe(), Disk: n.describeDisk()}
+	for _, r := range *n.router.routes.Load() {
+		st.Routes = append(st.Routes, r.Route)
+		st.Ready = st.Ready && r.Owner != 0 && r.writes != 0
+	}
+	for _, r := range st.Replicas {
+		st.Ready = st.Ready && r.Role != shard.Unvouched && r.Role != shard.Behind
+	}
+	return st
+}
+
+func (n *Node) replicaStatuses() (statuses []shard.Status) {
+	for _, r := range n.replicas {
+		if r != nil {
+			statuses = append(statuses, *r.status.Load())
+		}
+	}
+	return statuses
+}
+
+func (n *Node) describeDisk() Disk {
+	d := Disk{Incarnation: n.disk.Incarnation(), Mark: n.disk.Mark(), Found: n.disk.Found().String(), LogBytes: n.disk.LogBytes()}
+	if n.neighbors.oldDisk.Load() {
+		d.Found = "old"
+	}
+	if n.Self.Site() == topology.Witness {
+		d.BudgetBytes = n.Config.WitnessBudget
+	}
+	return d
+}

@@ -1,0 +1,38 @@
+package main
+
+import (
+	"log/slog"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-odds/homeward/internal/config"
+	"github.com/kestrel-odds/homeward/internal/server"
+	"github.com/kestrel-odds/homeward/internal/topology"
+)
+
+func newServe() *cobra.Command {
+	var file, name string
+	cmd := &cobra.Command{
+		Use:     "serve --config FILE --node NAME",
+		Short:   "Run one node of a cluster that init created",
+		Example: "  homeward serve --config homeward.toml --node north-1",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			self, err := topology.ParseNode(name)
+			if err != nil {
+				return err
+			}
+			cfg, err := config.Load(file)
+			if err != nil {
+				return err
+			}
+			return server.Run(cmd.Context(), cfg, self, slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", name))
+		},
+	}
+	cmd.Flags().StringVar(&file, "config", "", "the cluster's configuration")
+	cmd.Flags().StringVar(&name, "node", "", "which of its nodes this is")
+	cobra.CheckErr(cmd.MarkFlagRequired("config"))
+	cobra.CheckErr(cmd.MarkFlagRequired("node"))
+	return cmd
+}

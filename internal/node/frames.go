@@ -1,0 +1,163 @@
+package node
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/ledger"
+	"github.com/kestrel-odds/homeward/internal/peer"
+	"github.com/kestrel-odds/homeward/internal/quorum"
+	"github.com/kestrel-odds/homeward/internal/shard"
+	"github.com/kestrel-odds/homeward/internal/topology"
+	"github.com/kestrel-odds/homeward/internal/wire"
+)
+
+// A frame between nodes is a run of items, each after a byte that says what it is.
+const (
+	itemMessage byte = iota // From one replica to another.
+	itemCall                // From a node that has no fit replica to one that has.
+	itemAnswer              // And back.
+	itemPulse
+)
+
+// fullFrame is the size at which a frame is sent without waiting for more.
+const fullFrame = 256 << 10
+
+// outbox gathers items into one frame for each peer and channel.
+type outbox struct {
+	node   *Node
+	frames []frame
+}
+
+type frame struct {
+	to      topology.NodeID
+	channel peer.Channel
+	payload []byte
+}
+
+func (o *outbox) add(to topology.NodeID, channel peer.Channel, kind byte, encode func([]byte) []byte) {
+	f := o.frame(to, channel)
+	if f.payload = encode(append(f.payload, kind)); len(f.payload) >= fullFrame {
+		o.sendFrame(f)
+	}
+}
+
+func (o *outbox) frame(to topology.NodeID, channel peer.Channel) *frame {
+	for i := range o.frames {
+		if f := &o.frames[i]; f.to == to && f.channel == channel {
+			return f
+		}
+	}
+	o.frames = append(o.frames, frame{to: to, channel: channel})
+	return &o.frames[len(o.frames)-1]
+}
+
+func (o *outbox) send() {
+	for i := range o.frames {
+		if f := &o.frames[i]; len(f.payload) > 0 {
+			o.sendFrame(f)
+		}
+	}
+}
+
+// sendFrame ignores a frame that is dropped. Every sender repeats what matters.
+func (o *outbox) sendFrame(f *frame) {
+	o.node.mesh.Send(f.to, f.channel, f.payload)
+	f.payload = f.payload[:0]
+}
+
+func (o *outbox) addCall(to topology.NodeID, id uint64, req *ledger.Request) {
+	o.add(to, peer.Live, itemCall, func(b []byte) []byte { return ledger.AppendRequest(wire.Word(b, id), req) })
+}
+
+func (o *outbox) addAnswer(to topology.NodeID, id uint64, a *shard.Answer) {
+	o.add(to, peer.Live, itemAnswer, func(b []byte) []byte { return appendAnswer(wire.Word(b, id), a) })
+}
+
+// scratch is the room that a goroutine other than a lane needs to pass things on.
+type scratch struct {
+	delivery
+	outbox
+}
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+func (n *Node) takeScratch() *scratch {
+	s := scratches.Get().(*scratch)
+	s.node = n
+	return s
+}
+
+// finish passes on all that was gathered.
+func (s *scratch) finish() {
+	s.post()
+	s.send()
+	scratches.Put(s)
+}
+
+// receive takes a frame apart on the connection's goroutine, to spare the lanes.
+func (n *Node) receive(from peer.Sender, _ peer.Channel, payload []byte) {
+	<-n.running
+	n.neighbors.heard(from)
+	s := n.takeScratch()
+	defer s.finish()
+	r := wire.NewReader(payload)
+	for r.Len() > 0 {
+		n.receiveItem(from, &r, s)
+	}
+	if err := r.Err(); err != nil {
+		n.Log.Error("dropped the rest of a frame", "from", from.Node, "error", err)
+	}
+}
+
+func (n *Node) receiveItem(from peer.Sender, r *wire.Reader, s *scratch) {
+	switch byte(r.UintUpTo(uint64(itemPulse))) {
+	case itemMessage:
+		m := shard.ReadMessage(r)
+		m.From, m.To, m.Boot = from.Node, n.Self, from.Boot
+		if slot, ok := n.slot(m.Shard); ok && r.Err() == nil && n.replicas[slot] != nil {
+			n.metrics.received(m.Body)
+			s.addMessage(n.replicas[slot], m)
+		}
+	case itemCall:
+		c := shard.Call{Ticket: shard.Ticket{Caller: n.neighbors.caller(from.Node), Tag: r.Word()}}
+		if ledger.ReadRequest(r, &c.Request); r.Err() == nil {
+			n.router.serve(&c, s)
+		}
+	case itemAnswer:
+		if id, a := r.Word(), readAnswer(r); r.Err() == nil {
+			n.router.answered(from.Node, id, &a)
+		}
+	case itemPulse:
+		if p := readPulse(r); r.Err() == nil {
+			n.neighbors.pulsed(from.Node, p)
+		}
+	}
+}
+
+func appendAnswer(b []byte, a *shard.Answer) []byte {
+	if b = wire.Uint(b, a.Code); a.Code != shard.OK {
+		return wire.Uint(wire.Bytes(b, a.Detail), a.RetryAfter)
+	}
+	if b = wire.Bool(b, a.Reading != nil); a.Reading == nil {
+		return wire.Uint(ledger.AppendRecord(b, &a.Record), a.DurableIn)
+	}
+	b = ledger.AppendView(b, &a.Reading.View)
+	return wire.Bool(wire.Uint(wire.Uint(b, a.Reading.Epoch), a.Reading.ServedBy), a.Reading.Authoritative)
+}
+
+func readAnswer(r *wire.Reader) (a shard.Answer) {
+	switch a.Code = shard.Code(r.UintUpTo(uint64(shard.Overloaded))); {
+	case a.Code != shard.OK:
+		a.Detail, a.RetryAfter = r.String(), time.Duration(r.UintUpTo(math.MaxInt64))
+	case !r.Bool():
+		ledger.ReadRecord(r, &a.Record)
+		a.DurableIn = topology.Sites(r.UintUpTo(math.MaxUint8))
+	default:
+		a.Reading = new(shard.Reading)
+		ledger.ReadView(r, &a.Reading.View)
+		a.Reading.Epoch, a.Reading.ServedBy, a.Reading.Authoritative = topology.Epoch(r.Uint()), quorum.ReadNode(r), r.Bool()
+	}
+	return a
+}

@@ -1,0 +1,242 @@
+// Package node drives a process's replicas with real disks, sockets and clocks,
+// and takes each call to a replica that can answer it.
+//
+// It adds no rule of its own about what is safe: that is package shard's work.
+// It promises that a shard's Effects are carried out in order, that a write is
+// reported as synced only when it is, and that a node whose storage fails or
+// whose invariants break stops at once.
+//
+//	lane.go     the loop that drives some of the replicas
+//	router.go   from a call to a replica, here or on another node
+//	routes.go   which replica that should be
+//	pulse.go    what nodes tell each other about themselves
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kestrel-odds/homeward/internal/config"
+	"github.com/kestrel-odds/homeward/internal/lease"
+	"github.com/kestrel-odds/homeward/internal/ledger"
+	"github.com/kestrel-odds/homeward/internal/peer"
+	"github.com/kestrel-odds/homeward/internal/placement"
+	"github.com/kestrel-odds/homeward/internal/shard"
+	"github.com/kestrel-odds/homeward/internal/store"
+	"github.com/kestrel-odds/homeward/internal/store/index"
+	"github.com/kestrel-odds/homeward/internal/topology"
+)
+
+const (
+	// settle is how long a returning replica must stay healthy before it gets a shard back.
+	settle = 3 * time.Second
+	// catchUpBytesPerSecond bounds what a node reads for replicas that lag.
+	catchUpBytesPerSecond = 32 << 20
+)
+
+// Options are all required.
+type Options struct {
+	Config  *config.Config
+	Self    topology.NodeID
+	Metrics prometheus.Registerer
+	Log     *slog.Logger
+}
+
+// Node is one running member of a cluster. Any goroutine may call it.
+type Node struct {
+	Options
+	boot    topology.Boot
+	started time.Time
+	layout  placement.Layout
+	shards  []topology.ShardID // All of the cluster's.
+
+	disk    *store.Disk
+	indexes *index.Store // Nil at the witness.
+	mesh    *peer.Mesh
+
+	lanes     []*lane
+	replicas  []*replica // By slot; nil where the node keeps none.
+	neighbors neighbors
+	router    router
+	handovers handoverGate
+	metrics   metrics
+
+	running chan struct{} // Closed once all of the above is set.
+	ctx     context.Context
+	stop    context.CancelCauseFunc
+	workers sync.WaitGroup
+}
+
+// Start opens the node's storage and joins the cluster.
+func Start(o Options) (*Node, error) {
+	n := &Node{
+		Options: o, boot: topology.Boot(rand.Uint64() | 1), started: time.Now(),
+		layout:  placement.Layout{Nodes: o.Config.NodeIDs(), Copies: o.Config.Copies, Seats: o.Config.Seats},
+		shards:  topology.Shards(o.Config.Shards),
+		running: make(chan struct{}),
+	}
+	n.ctx, n.stop = context.WithCancelCause(context.Background())
+	n.neighbors.init(n)
+	n.router.init(n)
+	if err := n.open(); err != nil {
+		n.stop(err)
+		return nil, n.Close()
+	}
+	n.metrics.init(n)
+	close(n.running)
+	for _, l := range n.lanes {
+		n.spawn(l.run)
+	}
+	n.spawn(n.watch)
+	return n, nil
+}
+
+func (n *Node) open() (err error) {
+	defer func() {
+		if p := recover(); p != nil {
+			err = n.asError(p)
+		}
+	}()
+	if n.disk, err = store.Open(n.dataDir(), n.Config.Cluster, n.Self, n.Log); err != nil {
+		return err
+	}
+	if found := n.disk.Found(); found != store.Intact {
+		n.Log.Warn("this node will rebuild itself from its peers before it votes or answers", "disk", found.String())
+	}
+	if n.Self.Site().IsRegion() {
+		if n.indexes, err = index.Open(n.disk.IndexDir(), n.Log); err != nil {
+			return err
+		}
+	}
+	if err := n.openReplicas(); err != nil {
+		return err
+	}
+	n.mesh, err = peer.Listen(peer.Options{
+		Config: n.Config, Self: n.Self, Boot: n.boot, Receive: n.receive, Log: n.Log,
+		Disk: func() (topology.Incarnation, topology.Mark) { return n.disk.Incarnation(), n.disk.Mark() },
+	})
+	return err
+}
+
+func (n *Node) dataDir() string {
+	self, _ := n.Config.Node(n.Self)
+	return self.DataDir
+}
+
+// openReplicas deals the node's replicas out to its lanes.
+func (n *Node) openReplicas() error {
+	n.lanes = make([]*lane, min(max(runtime.GOMAXPROCS(0)/2, 1), maxLanes))
+	for i := range n.lanes {
+		n.lanes[i] = newLane(n, i)
+	}
+	n.replicas = make([]*replica, len(n.shards))
+	kept := 0
+	for slot, id := range n.shards {
+		founders := n.layout.Replicas(id)
+		if !slices.Contains(founders, n.Self) {
+			continue
+		}
+		l := n.lanes[kept%len(n.lanes)]
+		kept++
+		core, err := n.openReplica(id, founders, l)
+		if err != nil {
+			return err
+		}
+		n.replicas[slot] = l.add(core)
+	}
+	return nil
+}
+
+func (n *Node) openReplica(id topology.ShardID, founders []topology.NodeID, l *lane) (_ *shard.Shard, err error) {
+	var keys ledger.Index
+	if n.indexes != nil {
+		if keys, err = n.indexes.Shard(id); err != nil {
+			return nil, err
+		}
+	}
+	stored, log := n.disk.Replica(id)
+	return shard.New(shard.Config{
+		Shard: id, Self: n.Self, Boot: n.boot, Incarnation: n.disk.Incarnation(), Founders: founders,
+		Lease: n.Config.Lease, StandInAfter: n.Config.StandInAfter, Settle: settle, CatchUp: &l.catchUp,
+	}, stored, log, keys, n.now(), &l.effects)
+}
+
+// slot returns a shard's place in n.shards, or false if the cluster has no such shard.
+func (n *Node) slot(id topology.ShardID) (int, bool) {
+	return int(id.Home()-topology.North)*n.Config.Shards + id.Number(), id.Home().IsRegion() && id.Number() < n.Config.Shards
+}
+
+func (n *Node) now() shard.Time {
+	t := time.Now()
+	return shard.Time{Mono: lease.Instant(t.Sub(n.started)), Wall: ledger.Micros(t.UnixMicro())}
+}
+
+// spawn runs one of the node's loops. If it panics, the whole node stops.
+func (n *Node) spawn(loop func()) {
+	n.workers.Go(func() {
+		defer func() {
+			if p := recover(); p != nil {
+				n.stop(n.asError(p))
+			}
+		}()
+		loop()
+	})
+}
+
+func (n *Node) asError(panicked any) error {
+	err, ok := panicked.(error)
+	if !ok {
+		err = fmt.Errorf("%v", panicked)
+	}
+	if !Repairable(err) {
+		n.Log.Error("stopping", "error", err, "stack", string(debug.Stack()))
+	}
+	return err
+}
+
+// Recover lets this node's shards hold one election without the given nodes.
+func (n *Node) Recover(without []topology.NodeID) error {
+	for _, id := range without {
+		if _, ok := n.Config.Node(id); !ok {
+			return fmt.Errorf("the cluster has no node %v", id)
+		}
+	}
+	n.Log.Warn("an operator has given up on some nodes", "without", without)
+	n.eachShard(func(s *shard.Shard, now shard.Time) { s.Recover(now, without) })
+	return nil
+}
+
+// eachShard has every lane call f on each of its replicas, soon.
+func (n *Node) eachShard(f func(*shard.Shard, shard.Time)) {
+	for _, l := range n.lanes {
+		l.post(func(in *inbox) { in.errands = append(in.errands, f) })
+	}
+}
+
+// Failed is closed when the node has stopped by itself. Close then says why.
+func (n *Node) Failed() <-chan struct{} { return n.ctx.Done() }
+
+// Close stops the node, and returns what made it fail, if anything did. If that
+// error is Repairable, the storage is left such that a new Start will mend it.
+func (n *Node) Close() error {
+	n.stop(nil)
+	n.workers.Wait()
+	if n.mesh != nil {
+		n.mesh.Close()
+	}
+	cause := context.Cause(n.ctx)
+	if errors.Is(cause, context.Canceled) {
+		cause = nil
+	}
+	return errors.Join(cause, n.closeStorage(cause))
+}

@@ -1,0 +1,40 @@
+package node
+
+import (
+	"errors"
+
+	"github.com/kestrel-odds/homeward/internal/shard"
+	"github.com/kestrel-odds/homeward/internal/store"
+	"github.com/kestrel-odds/homeward/internal/store/index"
+)
+
+// Repairable reports whether a node that stopped with err should be started
+// again, to rebuild what it lost from its own log or from its peers. A full or
+// failing disk is not: nothing that the node could do would make it safe.
+func Repairable(err error) bool {
+	return badIndex(err) || errors.Is(err, store.ErrDamaged) || errors.Is(err, shard.ErrDiverged)
+}
+
+func badIndex(err error) bool {
+	return errors.Is(err, index.ErrDamaged) || errors.Is(err, shard.ErrIndexAhead)
+}
+
+// closeStorage closes whatever is open, and clears away what cause condemns. The
+// store deals with a damaged log by itself, when it is next opened.
+func (n *Node) closeStorage(cause error) error {
+	if n.disk == nil {
+		return nil
+	}
+	var errs []error
+	if n.indexes != nil {
+		errs = append(errs, n.indexes.Close())
+	}
+	if badIndex(cause) {
+		errs = append(errs, index.Erase(n.disk.IndexDir()))
+	}
+	errs = append(errs, n.disk.Close())
+	if errors.Is(cause, shard.ErrDiverged) {
+		errs = append(errs, store.SetAside(n.dataDir()))
+	}
+	return errors.Join(errs...)
+}

@@ -1,0 +1,150 @@
+package node
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/shard"
+	"github.com/kestrel-odds/homeward/internal/topology"
+)
+
+// remoteWait is how long a call waits for another node, which should have
+// answered one way or another well before.
+const remoteWait = shard.MaxWait + 500*time.Millisecond
+
+// router takes calls to replicas. The gateway bounds how many there are.
+type router struct {
+	node   *Node
+	routes atomic.Pointer[[]route] // By slot.
+	away   map[topology.NodeID]*awayCalls
+}
+
+// awayCalls are those that one other node has yet to answer.
+type awayCalls struct {
+	mu     sync.Mutex
+	nextID uint64
+	calls  map[uint64]awayCall
+}
+
+type awayCall struct {
+	shard.Call
+	sentAt time.Time
+}
+
+func (r *router) init(n *Node) {
+	r.node, r.away = n, map[topology.NodeID]*awayCalls{}
+	for _, id := range n.layout.Nodes {
+		// Ids start anywhere, so that a late answer to an earlier boot matches nothing.
+		r.away[id] = &awayCalls{nextID: uint64(n.boot), calls: map[uint64]awayCall{}}
+	}
+	r.routes.Store(new(make([]route, len(n.shards))))
+}
+
+// Submit takes valid calls, and sees that each is answered once. It never blocks.
+func (n *Node) Submit(calls []shard.Call) {
+	s, routes := n.takeScratch(), *n.router.routes.Load()
+	defer s.finish()
+	var now time.Time
+	for i := range calls {
+		c := &calls[i]
+		slot := n.slotOf(c)
+		switch to := routes[slot].to(&c.Request); to {
+		case n.Self:
+			s.delivery.addCall(n.replicas[slot], c)
+		case 0:
+			c.Caller.Answer(c.Tag, unavailable(routes[slot].why))
+		default:
+			if now.IsZero() {
+				now = time.Now()
+			}
+			s.outbox.addCall(to, n.router.away[to].add(c, now), &c.Request)
+		}
+	}
+}
+
+func (n *Node) slotOf(c *shard.Call) int {
+	id, _ := topology.ShardOf(c.Request.Market, n.Config.Shards)
+	slot, _ := n.slot(id)
+	return slot
+}
+
+func unavailable(why string) *shard.Answer {
+	return &shard.Answer{Code: shard.Unavailable, Detail: why, RetryAfter: pulseEvery}
+}
+
+func (a *awayCalls) add(c *shard.Call, now time.Time) uint64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.nextID++
+	a.calls[a.nextID] = awayCall{*c, now}
+	return a.nextID
+}
+
+// takeSentBefore removes and returns the calls that are older than t.
+func (a *awayCalls) takeSentBefore(t time.Time) (taken []shard.Call) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for id, c := range a.calls {
+		if c.sentAt.Before(t) {
+			taken = append(taken, c.Call)
+			delete(a.calls, id)
+		}
+	}
+	return taken
+}
+
+// serve takes a call that another node has routed here. It goes no further, so
+// nodes whose routes disagree cannot pass it round for ever.
+func (r *router) serve(c *shard.Call, s *scratch) {
+	if replica := r.node.replicas[r.node.slotOf(c)]; replica != nil {
+		s.delivery.addCall(replica, c)
+	} else {
+		c.Caller.Answer(c.Tag, unavailable(r.node.Self.String()+" does not keep this market"))
+	}
+}
+
+func (r *router) answered(from topology.NodeID, id uint64, answer *shard.Answer) {
+	a := r.away[from]
+	a.mu.Lock()
+	c, ok := a.calls[id]
+	delete(a.calls, id)
+	a.mu.Unlock()
+	if ok {
+		c.Caller.Answer(c.Tag, answer)
+	}
+}
+
+// reroute sends elsewhere the calls that went to a node which has since gone
+// silent or restarted. Sending a call twice is always safe.
+func (r *router) reroute(lost topology.NodeID) {
+	r.node.Submit(r.away[lost].takeSentBefore(time.Now()))
+}
+
+// expire gives up on calls whose frame or answer was lost.
+func (r *router) expire() {
+	for id, a := range r.away {
+		calls := a.takeSentBefore(time.Now().Add(-remoteWait))
+		if len(calls) == 0 {
+			continue
+		}
+		answer := unavailable(fmt.Sprintf("%v did not answer in time", id))
+		for _, c := range calls {
+			c.Caller.Answer(c.Tag, answer)
+		}
+	}
+}
+
+// remoteCaller stands for another node that has routed calls here.
+type remoteCaller struct {
+	here *Node
+	node topology.NodeID
+}
+
+// Answer is the slow way. A lane puts its answers into its own frames.
+func (c remoteCaller) Answer(id uint64, a *shard.Answer) {
+	s := c.here.takeScratch()
+	s.addAnswer(c.node, id, a)
+	s.finish()
+}

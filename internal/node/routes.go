@@ -1,0 +1,109 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-odds/homeward/internal/ledger"
+	"github.com/kestrel-odds/homeward/internal/shard"
+	"github.com/kestrel-odds/homeward/internal/topology"
+)
+
+// route says where one node sends one shard's calls. Zero is nowhere. Routes
+// rest on hearsay, so they may be wrong: the replica has the last word.
+type route struct {
+	Route
+	writes     topology.NodeID
+	localReads topology.NodeID
+	why        string // What to say if there is nowhere to go.
+}
+
+func (r *route) to(req *ledger.Request) topology.NodeID {
+	switch {
+	case req.Op.Writes():
+		return r.writes
+	case req.Local:
+		return r.localReads
+	}
+	return r.Owner
+}
+
+// option is a replica that is being heard, and what it last said of itself.
+type option struct {
+	node topology.NodeID
+	post
+}
+
+// plan works out self's route to a shard. The options come in placement's order.
+func plan(self topology.NodeID, id topology.ShardID, options []option) route {
+	r := route{Route: Route{Shard: id}}
+	for _, o := range options {
+		r.Epoch = max(r.Epoch, o.epoch)
+	}
+	for i, o := range options {
+		switch {
+		case o.role == shard.Owning && o.epoch == r.Epoch:
+			r.Owner = o.node
+		case o.role > shard.Ownerless && o.epoch < r.Epoch:
+			options[i].role = shard.Ownerless // Its owner is deposed, though it has not heard.
+		}
+	}
+	r.writes = pick(options, shard.Ownerless, func(o option) []bool {
+		return []bool{o.role >= shard.Following, o.node == self, o.node.Site() == self.Site(), o.role == shard.Owning}
+	})
+	r.localReads = pick(inSite(options, self.Site()), shard.Behind, func(o option) []bool {
+		return []bool{o.role >= shard.Following, o.role > shard.Behind, o.node == self}
+	})
+	for _, region := range []topology.Site{topology.North, topology.South} {
+		entrance := pick(inSite(options, region), shard.Ownerless, func(o option) []bool {
+			return []bool{o.role == shard.Owning, o.role == shard.Following}
+		})
+		if entrance != 0 {
+			r.Entrances = append(r.Entrances, entrance)
+		}
+	}
+	return r
+}
+
+// inSite returns the options in a region. The witness belongs to neither, and may use both.
+func inSite(options []option, site topology.Site) []option {
+	return slices.DeleteFunc(slices.Clone(options), func(o option) bool { return site.IsRegion() && o.node.Site() != site })
+}
+
+// pick returns the first option with the best merits, among those with at least
+// the given role. Each merit outweighs all that follow it.
+func pick(options []option, least shard.Role, merits func(option) []bool) (best topology.NodeID) {
+	bestScore := -1
+	for _, o := range options {
+		score := 0
+		for _, merit := range merits(o) {
+			if score *= 2; merit {
+				score++
+			}
+		}
+		if o.role >= least && score > bestScore {
+			best, bestScore = o.node, score
+		}
+	}
+	return best
+}
+
+// replan makes new routes from the latest pulses.
+func (n *Node) replan() {
+	routes := make([]route, len(n.shards))
+	for slot, id := range n.shards {
+		var options []option
+		var states []string
+		for _, node := range n.layout.Replicas(id) {
+			state := "silent"
+			if p, heard := n.neighbors.post(node, slot); heard {
+				options, state = append(options, option{node, p}), p.role.String()
+			}
+			states = append(states, node.String()+" "+state)
+		}
+		routes[slot] = plan(n.Self, id, options)
+		routes[slot].why = fmt.Sprintf("no replica of shard %v can take this just now, as %v sees them: %s", id, n.Self, strings.Join(states, ", "))
+	}
+	n.router.routes.Store(&routes)
+}

@@ -1,0 +1,129 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/shard"
+	"github.com/kestrel-odds/homeward/internal/topology"
+)
+
+const (
+	watchEvery    = 10 * time.Millisecond
+	choresEvery   = 250 * time.Millisecond
+	progressEvery = 2 * time.Second
+	// budgetWarning is the share of the witness's disk budget at which it starts to warn.
+	budgetWarning = 0.25
+)
+
+// watcher is the node's one loop besides its lanes. It sends pulses, keeps the
+// routes fresh, and looks after the disk.
+type watcher struct {
+	*Node
+	posts                          []post
+	pulsedAt, choresAt, progressAt time.Time
+	full, renewed                  bool
+	warnedAt                       time.Time
+}
+
+func (n *Node) watch() {
+	w, ticker := watcher{Node: n}, time.NewTicker(watchEvery)
+	defer ticker.Stop()
+	for {
+		w.pulse()
+		w.refreshRoutes()
+		w.noticeOldDisk()
+		if due(&w.choresAt, choresEvery) {
+			n.router.expire()
+			w.checkBudget()
+		}
+		if due(&w.progressAt, progressEvery) {
+			w.showProgress()
+		}
+		select {
+		case <-n.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+// due reports whether a period has passed since *last, and if so starts the next.
+func due(last *time.Time, period time.Duration) bool {
+	if time.Since(*last) < period {
+		return false
+	}
+	*last = time.Now()
+	return true
+}
+
+func (w *watcher) pulse() {
+	posts := make([]post, len(w.replicas))
+	for slot, r := range w.replicas {
+		if r != nil {
+			posts[slot] = unpackPost(r.post.Load())
+		}
+	}
+	w.neighbors.pulsed(w.Self, pulse{posts: posts})
+	if due(&w.pulsedAt, pulseEvery) || !slices.Equal(posts, w.posts) {
+		w.neighbors.send(posts)
+	}
+	w.posts = posts
+}
+
+func (w *watcher) refreshRoutes() {
+	lost := w.neighbors.takeLost()
+	if w.neighbors.changed.Swap(false) {
+		w.replan()
+	}
+	for _, id := range lost {
+		w.router.reroute(id)
+	}
+}
+
+// noticeOldDisk acts on a peer's word that the disk was rolled back. Safety does
+// not wait for this, since every boot is suspect. It tells the operator, and it
+// stops a majority of disks that are known to be bad from holding an election.
+func (w *watcher) noticeOldDisk() {
+	if w.renewed || !w.neighbors.oldDisk.Load() {
+		return
+	}
+	w.renewed = true
+	w.Log.Warn("this disk is older than its peers remember; the node will rebuild what it lost from them")
+	if err := w.disk.Renew(); err != nil {
+		w.stop(err)
+		return
+	}
+	incarnation := w.disk.Incarnation()
+	w.eachShard(func(s *shard.Shard, _ shard.Time) { s.Reincarnate(incarnation) })
+}
+
+func (w *watcher) checkBudget() {
+	if w.Self.Site() != topology.Witness {
+		return
+	}
+	used, budget := w.disk.LogBytes(), w.Config.WitnessBudget
+	if full := used >= budget; full != w.full {
+		w.full = full
+		w.eachShard(func(s *shard.Shard, _ shard.Time) { s.SetFull(full) })
+	}
+	if float64(used) >= budgetWarning*float64(budget) && due(&w.warnedAt, time.Minute) {
+		w.Log.Warn("the witness is filling up, and bets will be refused when it is full; bring the missing replicas back, or raise witness_budget",
+			"used_bytes", used, "budget_bytes", budget)
+	}
+}
+
+// showProgress logs how a rebuild is going.
+func (w *watcher) showProgress() {
+	var lagging int
+	var applied, released uint64
+	for _, st := range w.replicaStatuses() {
+		if st.Owner != 0 && (st.Role == shard.Unvouched || st.Role == shard.Behind) {
+			lagging++
+		}
+		applied, released = applied+st.Applied, released+max(st.Applied, st.Released)
+	}
+	if lagging > 0 {
+		w.Log.Info("catching up", "shards", lagging, "entries", applied, "of", released)
+	}
+}

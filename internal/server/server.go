@@ -1,0 +1,74 @@
+// Package server is one process of a cluster: a node behind a gateway.
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"github.com/kestrel-odds/homeward/internal/config"
+	"github.com/kestrel-odds/homeward/internal/gateway"
+	"github.com/kestrel-odds/homeward/internal/node"
+	"github.com/kestrel-odds/homeward/internal/topology"
+)
+
+const (
+	// drainTime is how long a stopping node waits to answer what it has taken.
+	drainTime = time.Second
+	// repairPause keeps a disk that is damaged again and again from making the node spin.
+	repairPause = 200 * time.Millisecond
+)
+
+// Run serves until ctx ends or the node fails. A node that finds its storage
+// damaged is started again, with a new boot, and rebuilds itself.
+func Run(ctx context.Context, cfg *config.Config, self topology.NodeID, log *slog.Logger) error {
+	me, ok := cfg.Node(self)
+	if !ok {
+		return fmt.Errorf("the configuration has no node %v: choose one of %v", self, cfg.NodeIDs())
+	}
+	for {
+		err := runOnce(ctx, cfg, me, log)
+		if !node.Repairable(err) || ctx.Err() != nil {
+			return err
+		}
+		log.Error("starting again, to repair the storage", "error", err)
+		time.Sleep(repairPause)
+	}
+}
+
+func runOnce(ctx context.Context, cfg *config.Config, me config.Node, log *slog.Logger) error {
+	listener, err := net.Listen("tcp", me.APIListen)
+	if err != nil {
+		return fmt.Errorf("cannot open the API port: %w; stop whatever is using it, or give %v another", err, me.ID)
+	}
+	defer listener.Close()
+
+	metrics := prometheus.NewRegistry()
+	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	n, err := node.Start(node.Options{Config: cfg, Self: me.ID, Metrics: metrics, Log: log})
+	if err != nil {
+		return err
+	}
+	api := gateway.New(gateway.Options{Config: cfg, Self: me.ID, Backend: n, Metrics: metrics, Log: log})
+	served := make(chan error, 1)
+	go func() { served <- api.Serve(listener) }()
+	log.Info("started", "url", me.URL, "data_dir", me.DataDir)
+
+	patience := time.Duration(0) // A failed node will answer nothing more.
+	select {
+	case <-ctx.Done():
+		patience = drainTime
+	case <-n.Failed():
+	case err = <-served:
+	}
+	drain, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	_ = api.Shutdown(drain) // Clients that are cut off send again elsewhere.
+	return errors.Join(err, n.Close())
+}
