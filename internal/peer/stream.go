@@ -13,7 +13,7 @@ import (
 // one of any size fits an empty queue.
 var maxQueued = [channels]int{Control: 1 << 20, Live: 16 << 20, Bulk: 16 << 20}
 
-// maxSpare bounds a buffer that is kept for reuse after a burst.
+// maxSpare bounds a buffer that is kept for reuse once a burst is over.
 const maxSpare = 2 << 20
 
 // stream is one outbound connection and the frames queued for it. They die
@@ -82,7 +82,7 @@ func (s *stream) write() {
 		if s.conn.send(batch) != nil {
 			return
 		}
-		if cap(batch) > maxSpare {
+		if cap(batch) > maxSpare && len(batch) < cap(batch)/8 {
 			batch = nil
 		}
 	}
