@@ -103,9 +103,10 @@ func (f *drillFlags) scenario(cmd *cobra.Command, args []string) (drill.Scenario
 		return drill.Scenario{}, errors.New("name either a scenario, such as peak or region-loss, or a --trace: `homeward drill --help` lists them")
 	case f.trace == "" && f.faults != "":
 		return drill.Scenario{}, errors.New("--faults goes with --trace: a scenario has its own")
-	case f.trace != "" && f.plan.Scale != 1:
-		return drill.Scenario{}, errors.New("a trace is replayed as it is written: drop --scale")
 	case f.trace != "":
+		if f.plan.Scale != 1 {
+			cmd.PrintErrln("A trace is replayed as it is written, so --scale changes nothing.")
+		}
 		return drill.Replay(f.trace, f.faults)
 	}
 	p := f.plan

@@ -3,7 +3,7 @@
 //
 // It shares no logic with the server. It sees the ledger only through the
 // public API, and works out every outcome and every sum for itself. It covers
-// the markets that the histories name, one at a time, so it needs memory for
+// the markets that it is told of, one at a time, so it needs memory for
 // the histories and the largest markets rather than for the whole ledger.
 //
 // It assumes that the load has ended, and that the clocks of the machines that
@@ -34,6 +34,9 @@ const progressEvery = 5 * time.Second
 type Options struct {
 	Cluster   client.Cluster
 	Histories []*history.History
+	// Created lists markets whose creation was acknowledged. They must exist,
+	// and are audited even if no history names them.
+	Created []string
 	// Skew bounds the difference between the clocks of the histories, this
 	// machine's included. Events on two machines count as concurrent unless
 	// they are further apart. Within one history the order is exact.
@@ -63,7 +66,7 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	}
 	defer c.close()
 
-	sent := gather(o.Histories)
+	sent := gather(o.Histories, o.Created)
 	report := &Report{Requests: sent.requests, Unanswered: sent.unanswered}
 	if o.Resolve {
 		resolves, err := c.resolve(ctx, sent.inDoubt)

@@ -41,6 +41,7 @@ var plants = []struct {
 }{
 	{"a lost bet", Kept, func(w *world) { w.ledger = w.ledger[:len(w.ledger)-1] }},
 	{"a lost market", Kept, func(w *world) { w.again("elsewhere", "back").Market = "south.gone" }},
+	{"a lost creation", Kept, func(w *world) { w.options.Created = []string{final, "south.quiet"} }},
 	{"a duplicate", Once, func(w *world) { w.append(w.named["back"].Record) }},
 	{"a changed answer", SameAnswer, func(w *world) { w.named["retry"].Record.DecidedAt++ }},
 	{"a hedge with another answer", SameAnswer, func(w *world) {

@@ -30,6 +30,9 @@ func (m *market) checkLedger() {
 			m.bets++
 		}
 	}
+	if m.sent.created[m.id] {
+		m.check(Kept, now.status != 0, func() string { return m.id + " was created, and is not in the ledger" })
+	}
 	for _, v := range m.final {
 		m.checkPrefix(v)
 	}

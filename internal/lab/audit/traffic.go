@@ -22,6 +22,7 @@ type traffic struct {
 	offsets  []time.Duration // For each machine, when its history started.
 	chunks   []chunk
 	byMarket map[string][]ref
+	created  map[string]bool
 
 	requests, unanswered int64
 	inDoubt              []history.Key // Of the unanswered requests that a resolve can settle.
@@ -41,8 +42,11 @@ type request struct {
 	machine int
 }
 
-func gather(histories []*history.History) *traffic {
-	t := &traffic{start: histories[0].Start(), byMarket: map[string][]ref{}}
+func gather(histories []*history.History, created []string) *traffic {
+	t := &traffic{start: histories[0].Start(), byMarket: map[string][]ref{}, created: map[string]bool{}}
+	for _, id := range created {
+		t.created[id], t.byMarket[id] = true, nil
+	}
 	for _, h := range histories {
 		t.add(h)
 	}

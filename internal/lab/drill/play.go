@@ -74,7 +74,11 @@ func (r *run) timeRedundancy() {
 	}
 }
 
-func (r *run) say(format string, args ...any) { fmt.Fprintf(r.Out, format+"\n", args...) }
+func (r *run) say(format string, args ...any) {
+	r.speaking.Lock()
+	defer r.speaking.Unlock()
+	fmt.Fprintf(r.Out, format+"\n", args...)
+}
 
 func (r *run) showHeading() {
 	r.say("\n%8s %9s %9s %9s %9s %10s %9s %8s  %s", "time", "bets", "p50 ms", "p99 ms", "p99.9 ms", "in flight", "stand-in", "retries", "shards in north, south")

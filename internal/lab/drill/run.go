@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,6 +23,8 @@ type run struct {
 	Options
 	script func(*run, context.Context) error
 	report *Report
+
+	speaking sync.Mutex // The load and the script both write to Out.
 
 	rig                   *rig.Rig
 	nodes                 *probe.Nodes
@@ -146,7 +149,9 @@ func (r *run) judge(ctx context.Context) error {
 	r.say("Auditing.")
 	measured := make(chan *meter, 1)
 	go func() { measured <- measure(evidence{r.history, r.loadEnd, r.shardsPerHome, r.watcher.allReigns()}) }()
-	audited, err := audit.Run(ctx, audit.Options{Cluster: r.rig.Cluster(), Histories: []*history.History{r.history}, Progress: r.Out})
+	audited, err := audit.Run(ctx, audit.Options{
+		Cluster: r.rig.Cluster(), Histories: []*history.History{r.history}, Created: r.Scenario.Source.MarketIDs(), Progress: r.Out,
+	})
 	if err != nil {
 		return fmt.Errorf("audit: %w", err)
 	}
