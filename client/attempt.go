@@ -21,6 +21,9 @@ func (a attempt) end(r Result) {
 		f.deny(r.Err)
 		return
 	}
+	if hedge := f.hedge.Load(); !f.finished.Load() {
+		f.client.waste.count(hedge != 0, hedge == a.number)
+	}
 	r.Region = a.leg.String()
 	if f.Observer != nil {
 		f.Observer.Answered(r)
@@ -56,7 +59,7 @@ func (a attempt) strand(cause error) {
 		if f.legs[a.leg.other()] != 0 {
 			// The other region has its turn first. If a whole region has died,
 			// this node's neighbours are about to be found silent too.
-			return f.setAlarm(f.lastSent + instant(f.client.options.HedgeAfter))
+			return f.setAlarm(f.lastSent + f.hedgeAfter())
 		}
 		f.next = a.leg.other()
 		return f.advance(f.client.timers.now())

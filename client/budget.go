@@ -44,6 +44,38 @@ func (b *budget) refill(ctx context.Context) {
 	}
 }
 
+const (
+	// A hedge that loses its race costs as much as hedgeCost answers earn.
+	hedgeCost = 10
+	// maxHedgeWaste allows for the hedges that lose while a region's shards move.
+	maxHedgeWaste = 50_000 * hedgeCost
+	// While hedges are wasteful, they wait this many times HedgeAfter.
+	wastefulHedgeDelay = 8
+)
+
+// hedgeWaste notices when hedging does not help. A cluster that is slow because it
+// is overloaded is slow in both regions, and hedging every request would double its
+// load and keep it so. A region that is cut off makes every request hedge too, but
+// those hedges win, and cost nothing here.
+type hedgeWaste struct {
+	debt atomic.Int64 // Between about zero and twice maxHedgeWaste.
+}
+
+func (w *hedgeWaste) excessive() bool { return w.debt.Load() > maxHedgeWaste }
+
+// count notes the first answer to a flight.
+func (w *hedgeWaste) count(hedged, byHedge bool) {
+	change := int64(-1)
+	if byHedge {
+		change = -hedgeCost
+	} else if hedged {
+		change = hedgeCost
+	}
+	if debt := w.debt.Load() + change; debt >= 0 && debt <= 2*maxHedgeWaste {
+		w.debt.Add(change)
+	}
+}
+
 // sleep reports whether ctx outlasted the wait.
 func sleep(ctx context.Context, d time.Duration) bool {
 	select {

@@ -19,6 +19,7 @@ type Client struct {
 	router   router
 	timers   *wheel
 	budget   budget
+	waste    hedgeWaste
 	inFlight atomic.Int64
 
 	ctx        context.Context // Ends when the Client is closed.

@@ -32,6 +32,7 @@ type flight struct {
 	client   *Client
 	deadline instant
 	finished atomic.Bool
+	hedge    atomic.Uint32 // The number of the latest attempt that was a hedge, if any.
 
 	mu       sync.Mutex
 	legs     [2]uint32 // The number of the attempt in each region, or zero.
@@ -78,6 +79,11 @@ func (f *flight) advance(now instant) error {
 	if f.legs[north] != 0 && f.legs[south] != 0 {
 		return f.setAlarm(f.lastSent + instant(attemptTimeout))
 	}
+	hedgeAfter := f.hedgeAfter()
+	hedging := !f.resend && f.legs != [2]uint32{}
+	if hedging && f.client.waste.excessive() && now < f.lastSent+wastefulHedgeDelay*hedgeAfter {
+		return f.setAlarm(now + hedgeAfter)
+	}
 	if f.resend && !f.client.budget.spend() {
 		return f.setAlarm(now + f.backoff())
 	}
@@ -85,11 +91,18 @@ func (f *flight) advance(now instant) error {
 	if !f.send(f.next) && !f.send(f.next.other()) {
 		return f.setAlarm(now + f.backoff())
 	}
-	f.lastSent = now
-	if _, slow := f.Request.(creation); slow {
-		return f.setAlarm(now + instant(creationHedgeAfter))
+	if hedging {
+		f.hedge.Store(f.attempts)
 	}
-	return f.setAlarm(now + instant(f.client.options.HedgeAfter))
+	f.lastSent = now
+	return f.setAlarm(now + hedgeAfter)
+}
+
+func (f *flight) hedgeAfter() instant {
+	if _, slow := f.Request.(creation); slow {
+		return instant(creationHedgeAfter)
+	}
+	return instant(f.client.options.HedgeAfter)
 }
 
 // send starts an attempt in a region, unless one is there or no node can take it.

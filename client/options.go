@@ -24,6 +24,7 @@ type Options struct {
 
 	// HedgeAfter is how long a region may be silent before the other is tried
 	// too. It should be well above the round trip to any node. Default 120 ms.
+	// While very many hedges lose their race, as under overload, they wait longer.
 	HedgeAfter time.Duration
 	// Patience is how long a request is tried if it has no deadline of its own.
 	// Default 30 s.

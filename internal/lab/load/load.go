@@ -20,6 +20,9 @@ const (
 	// senderRate is the most requests a second that one sender is given. It
 	// leaves each so much room that none falls behind its schedule.
 	senderRate = 100_000
+	// The ballast is some seconds of garbage: this many bytes for each request a second.
+	ballastPerRate = 8 << 10
+	maxBallast     = 1 << 30
 )
 
 // Options describe a load.
@@ -46,6 +49,9 @@ type Options struct {
 type Load struct {
 	options Options
 	senders []*sender
+	// ballast is never touched, and so takes no memory. Without it the heap is
+	// so small at first that the collector would run several times a second.
+	ballast []byte
 }
 
 // Prepare does what must not count against the clock: it connects, and creates
@@ -69,6 +75,7 @@ func Prepare(ctx context.Context, options Options) (*Load, error) {
 func (l *Load) prepare(ctx context.Context) error {
 	o := &l.options
 	writes, reads := o.Source.rates()
+	l.ballast = make([]byte, int(min((writes+reads)/float64(o.Parts)*ballastPerRate, maxBallast)))
 	count := 1 + int((writes+reads)/float64(o.Parts)/senderRate)
 	for i := range count {
 		c, err := client.New(o.Cluster, client.Options{Protocol: o.Protocol, TLS: o.TLS, NoResend: o.NoResend})
