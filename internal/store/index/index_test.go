@@ -1,6 +1,7 @@
 package index
 
 import (
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -70,3 +71,17 @@ func TestDamagedIndexStartsEmpty(t *testing.T) {
 }
 
 func BenchmarkBets(b *testing.B) { ledgertest.BenchmarkBets(b, newDisk(b).boot(), 4000, 64) }
+
+func BenchmarkIndex(b *testing.B) {
+	d := newDisk(b)
+	ledgertest.BenchmarkIndex(b, d.boot)
+	d.close()
+	var size int64
+	must(b, filepath.Walk(d.dir, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil {
+			size += info.Size()
+		}
+		return err
+	}))
+	b.ReportMetric(float64(size)/float64(b.N), "disk-B/op")
+}

@@ -2,6 +2,7 @@ package index
 
 import (
 	"errors"
+	"io/fs"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -304,3 +305,17 @@ func FuzzRun(f *testing.F) {
 }
 
 func BenchmarkBets(b *testing.B) { ledgertest.BenchmarkBets(b, newDisk(b).boot(), 4000, 64) }
+
+func BenchmarkIndex(b *testing.B) {
+	d := newDisk(b)
+	ledgertest.BenchmarkIndex(b, d.boot)
+	d.close()
+	var size int64
+	must(b, filepath.Walk(d.dir, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil {
+			size += info.Size()
+		}
+		return err
+	}))
+	b.ReportMetric(float64(size)/float64(b.N), "disk-B/op")
+}

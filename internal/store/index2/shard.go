@@ -30,9 +30,10 @@ type shardIndex struct {
 	seed  uint64
 
 	// These belong to the ledger's goroutine.
-	recent *table
-	last   uint64 // The entry of the last checkpoint begun.
-	page   [pageSize]byte
+	recent  *table
+	last    uint64 // The entry of the last checkpoint begun.
+	page    [pageSize]byte
+	touched byte // See prefetch.
 
 	// The background takes mu only to swap in its results, never across I/O.
 	mu      sync.Mutex
@@ -66,6 +67,7 @@ func (x *shardIndex) Lookup(hash uint64, links []ledger.Link) ([]ledger.Link, er
 		return nil, x.err
 	}
 	t := tagOf(hash)
+	x.prefetch(t)
 	for _, r := range x.runs {
 		if !r.filter.mayHold(t) {
 			continue
@@ -80,6 +82,17 @@ func (x *shardIndex) Lookup(hash uint64, links []ledger.Link) ([]ledger.Link, er
 		links = x.saving.lookup(t, links)
 	}
 	return x.recent.lookup(t, links), nil
+}
+
+// prefetch touches every cache line that a miss will need. The loop is short
+// enough for the processor to wait for all of them at once. Go has no prefetch
+// instruction, so the loads are kept alive by storing their sum.
+func (x *shardIndex) prefetch(t tag) {
+	sum := byte(x.recent.buckets[t.bucket()].hints)
+	for _, r := range x.runs {
+		sum += r.filter.block(t)[0]
+	}
+	x.touched = sum
 }
 
 // Due implements ledger.Index.
@@ -127,7 +140,7 @@ func (x *shardIndex) save(tb *table, f footer, state []byte) (*run, error) {
 	x.store.writing[0].Lock()
 	defer x.store.writing[0].Unlock()
 	w := newWriter(x.dir, f, func() error { return nil })
-	for it := range tb.sorted() {
+	for _, it := range tb.sorted() {
 		w.add(it)
 	}
 	return w.finish(state)

@@ -1,14 +1,10 @@
 package index
 
-import (
-	"iter"
-
-	"github.com/kestrel-odds/homeward/internal/ledger"
-)
+import "github.com/kestrel-odds/homeward/internal/ledger"
 
 // table holds the items since the last checkpoint. It is a chained hash table
 // with no pointers, and it never rehashes. Its buckets are in the order of their
-// tags, so it is all but sorted already.
+// tags, which makes it cheap to sort.
 type table struct {
 	buckets []bucket
 	nodes   []node
@@ -54,30 +50,28 @@ func (tb *table) lookup(t tag, links []ledger.Link) []ledger.Link {
 	return links
 }
 
-// sorted yields the items in the order of their tags. It changes nothing, so
-// lookups can go on meanwhile.
-func (tb *table) sorted() iter.Seq[item] {
-	return func(yield func(item) bool) {
-		var chain []item
-		for _, b := range tb.buckets {
-			chain = chain[:0]
-			for i := b.first; i != 0; i = tb.nodes[i-1].next {
-				chain = insertSorted(chain, tb.nodes[i-1].item)
-			}
-			for _, it := range chain {
-				if !yield(it) {
-					return
-				}
-			}
-		}
+// sorted returns the items in the order of their tags. It changes nothing, so
+// lookups can go on meanwhile. It deals the items into their buckets afresh,
+// because following the chains would wait for memory at every step.
+func (tb *table) sorted() []item {
+	starts := make([]uint32, len(tb.buckets)+1)
+	for i := range tb.nodes {
+		starts[tb.nodes[i].tag().bucket()+1]++
 	}
-}
-
-// insertSorted suits chains, which have an item or two.
-func insertSorted(items []item, it item) []item {
-	items = append(items, it)
-	for i := len(items) - 1; i > 0 && items[i-1].tag() > it.tag(); i-- {
-		items[i-1], items[i] = items[i], items[i-1]
+	for b := range tb.buckets {
+		starts[b+1] += starts[b]
+	}
+	items := make([]item, len(tb.nodes))
+	for i := range tb.nodes {
+		next := &starts[tb.nodes[i].tag().bucket()]
+		items[*next] = tb.nodes[i].item
+		*next++
+	}
+	// A bucket has an item or two, which is what an insertion sort is good at.
+	for i := range items {
+		for j := i; j > 0 && items[j-1].tag() > items[j].tag(); j-- {
+			items[j-1], items[j] = items[j], items[j-1]
+		}
 	}
 	return items
 }
