@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/ledger"
 	"github.com/kestrel-odds/homeward/internal/shard"
@@ -14,9 +15,10 @@ import (
 // rest on hearsay, so they may be wrong: the replica has the last word.
 type route struct {
 	Route
-	writes     topology.NodeID
-	localReads topology.NodeID
-	why        string // What to say if there is nowhere to go.
+	writes      topology.NodeID
+	localReads  topology.NodeID
+	ownerLostAt time.Time // When it last had an owner, if it has none.
+	why         string    // What to say if there is nowhere to go.
 }
 
 func (r *route) to(req *ledger.Request) topology.NodeID {
@@ -91,7 +93,7 @@ func pick(options []option, least shard.Role, merits func(option) []bool) (best 
 
 // replan makes new routes from the latest pulses.
 func (n *Node) replan() {
-	routes := make([]route, len(n.shards))
+	before, routes := *n.router.routes.Load(), make([]route, len(n.shards))
 	for slot, id := range n.shards {
 		var options []option
 		var states []string
@@ -103,6 +105,9 @@ func (n *Node) replan() {
 			states = append(states, node.String()+" "+state)
 		}
 		routes[slot] = plan(n.Self, id, options)
+		if routes[slot].ownerLostAt = before[slot].ownerLostAt; before[slot].Owner != 0 {
+			routes[slot].ownerLostAt = time.Now()
+		}
 		routes[slot].why = fmt.Sprintf("no replica of shard %v can take this just now, as %v sees them: %s", id, n.Self, strings.Join(states, ", "))
 	}
 	n.router.routes.Store(&routes)

@@ -10,8 +10,8 @@ import (
 // Status is one node's view of itself and of the cluster.
 type Status struct {
 	Node topology.NodeID
-	// Ready means that the node's replicas are vouched for and that it knows
-	// an owner for every shard.
+	// Ready means that the node's replicas are vouched for, and that it knows an
+	// owner for every shard, or did so lately that a call would wait the gap out.
 	Ready    bool
 	Routes   []Route        // One for every shard of the cluster.
 	Replicas []shard.Status // This node's own. At the witness, this is the table of grants.
@@ -50,7 +50,7 @@ func (n *Node) Status() Status {
 	st := Status{Node: n.Self, Ready: true, Replicas: n.replicaStatuses(), Peers: n.neighbors.describe(), Disk: n.describeDisk()}
 	for _, r := range *n.router.routes.Load() {
 		st.Routes = append(st.Routes, r.Route)
-		st.Ready = st.Ready && r.Owner != 0 && r.writes != 0
+		st.Ready = st.Ready && r.writes != 0 && (r.Owner != 0 || time.Since(r.ownerLostAt) < shard.MaxWait)
 	}
 	for _, r := range st.Replicas {
 		st.Ready = st.Ready && r.Role != shard.Unvouched && r.Role != shard.Behind

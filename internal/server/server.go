@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -15,6 +14,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/config"
 	"github.com/kestrel-odds/homeward/internal/gateway"
 	"github.com/kestrel-odds/homeward/internal/node"
+	"github.com/kestrel-odds/homeward/internal/socket"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
 
@@ -43,9 +43,9 @@ func Run(ctx context.Context, cfg *config.Config, self topology.NodeID, log *slo
 }
 
 func runOnce(ctx context.Context, cfg *config.Config, me config.Node, log *slog.Logger) error {
-	listener, err := net.Listen("tcp", me.APIListen)
+	listener, err := socket.Listen(me.APIListen)
 	if err != nil {
-		return fmt.Errorf("cannot open the API port: %w; stop whatever is using it, or give %v another", err, me.ID)
+		return err
 	}
 	defer listener.Close()
 
