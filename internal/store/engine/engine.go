@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -20,6 +21,16 @@ var ErrDamaged = errors.New("the disk is damaged")
 // Damaged returns an error that wraps ErrDamaged.
 func Damaged(format string, args ...any) error {
 	return fmt.Errorf("%w: "+format, append([]any{ErrDamaged}, args...)...)
+}
+
+// Classify takes every failure to read for damage, except one that the system
+// reports about itself, such as a lack of permission or of file descriptors.
+func Classify(err error) error {
+	var errno syscall.Errno
+	if errors.As(err, &errno) && errno != syscall.ENOENT && errno != syscall.EIO {
+		return err
+	}
+	return Damaged("%w", err)
 }
 
 // Engine makes, opens and repairs logs of one format.

@@ -147,13 +147,13 @@ func (l *log) Entries(id topology.ShardID, lo, hi uint64, maxBytes int) ([]shard
 	}
 	it, err := l.db.NewIter(&pebble.IterOptions{LowerBound: entryKey(id, lo), UpperBound: entryKey(id, hi)})
 	if err != nil {
-		return nil, classify(err)
+		return nil, engine.Classify(err)
 	}
 	defer it.Close()
 	var entries []shard.Entry
 	for index, ok := lo, it.First(); index < hi; index, ok = index+1, it.Next() {
 		if err := it.Error(); err != nil {
-			return nil, classify(err)
+			return nil, engine.Classify(err)
 		}
 		point := shard.Point{Index: index, Epoch: o.EpochAt(index)}
 		if !ok || !bytes.Equal(it.Key(), entryKey(id, index)) {

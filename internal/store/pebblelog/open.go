@@ -6,9 +6,10 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"syscall"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-odds/homeward/internal/store/engine"
 	"github.com/kestrel-odds/homeward/internal/topology"
@@ -66,11 +67,11 @@ func open(o engine.Options, opts *pebble.Options) (l *log, err error) {
 	opts.ErrorIfNotExists = true
 	db, err := pebble.Open(o.Dir, opts)
 	if err != nil {
-		return nil, classify(err)
+		return nil, engine.Classify(err)
 	}
 	l = &log{db: db, stamp: o.Stamp, outlines: make(map[topology.ShardID]engine.Outline)}
 	if err := errors.Join(l.loadHead(), l.loadOutlines()); err != nil {
-		return nil, errors.Join(classify(err), db.Close())
+		return nil, errors.Join(engine.Classify(err), db.Close())
 	}
 	return l, nil
 }
@@ -160,19 +161,9 @@ func copyEntries(from, to *log, id topology.ShardID, lo, hi uint64) error {
 	return nil
 }
 
-// classify takes every failure to read for damage, except one that the system
-// reports about itself, such as a lack of permission or of file descriptors.
-func classify(err error) error {
-	var errno syscall.Errno
-	if errors.As(err, &errno) && errno != syscall.ENOENT && errno != syscall.EIO {
-		return err
-	}
-	return engine.Damaged("%w", err)
-}
-
 func options(o engine.Options) *pebble.Options {
 	opts := &pebble.Options{
-		FS:                          o.FS,
+		FS:                          orderedFS{o.FS},
 		Logger:                      logger{o.Log},
 		FormatMajorVersion:          pebble.FormatNewest,
 		CacheSize:                   cacheBytes,
@@ -190,6 +181,20 @@ func options(o engine.Options) *pebble.Options {
 	}
 	opts.TargetFileSizes[0] = 16 << 20
 	return opts
+}
+
+// orderedFS syncs the directory before each marker is made. Pebble makes a
+// manifest and the marker that names it with no such sync between them, so a
+// loss of power could keep the marker alone, and the log would not open.
+type orderedFS struct{ vfs.FS }
+
+func (o orderedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasPrefix(o.PathBase(path), "marker.") {
+		if err := engine.SyncDir(o.FS, o.PathDir(path)); err != nil {
+			return nil, err
+		}
+	}
+	return o.FS.Create(path, category)
 }
 
 type logger struct{ *slog.Logger }

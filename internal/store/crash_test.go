@@ -1,0 +1,128 @@
+package store
+
+import (
+	"errors"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// powerCut takes a crashed copy of a directory just before some later change to it.
+type powerCut struct {
+	mu        sync.Mutex
+	countdown int
+	remains   *directory
+}
+
+func cutPowerAfter(changes int, dir directory, rng *rand.Rand) (directory, *powerCut) {
+	cut, watched := &powerCut{countdown: changes}, dir
+	rng = rand.New(rand.NewPCG(rng.Uint64(), 0))
+	watched.fs = errorfs.Wrap(dir.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		cut.mu.Lock()
+		defer cut.mu.Unlock()
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			if cut.countdown--; cut.countdown == -1 {
+				remains := crashed(dir, []int{0, 30, 70, 100}[rng.IntN(4)], rng)
+				cut.remains = &remains
+			}
+		}
+		return nil
+	}))
+	return watched, cut
+}
+
+func (c *powerCut) happened() *directory {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.remains
+}
+
+// The power goes at any step, of an Open too, and each life starts from the
+// remains of the last.
+func TestPowerLossKeepsEverySyncedWriteAndIsNotDamage(t *testing.T) {
+	eachEngine(t, func(t *testing.T, dir directory) {
+		m := newModel(4, false)
+		var mark uint64
+		for life := range 150 {
+			m.forgets = life >= 40
+			watched, cut := cutPowerAfter(m.rng.IntN(90), dir, m.rng)
+			d := mustOpen(t, watched)
+			if d.Found() != Intact || uint64(d.BootMark()) < mark {
+				t.Fatalf("life %d: found %v at mark %d, after mark %d", life, d.Found(), d.BootMark(), mark)
+			}
+			_, err := m.check(d)
+			must(t, err)
+			if cut.happened() == nil {
+				m.adopt(t, d)
+			}
+			for cut.happened() == nil {
+				mark = uint64(d.Mark())
+				must(t, write(d, m.drawGroup()...))
+				if cut.happened() == nil {
+					m.synced()
+				}
+			}
+			must(t, d.Close())
+			dir = *cut.happened()
+		}
+	})
+}
+
+func TestAFailedWriteOrSyncIsFinal(t *testing.T) {
+	for name, fault := range map[string]struct {
+		err  error
+		hits func(errorfs.OpKind) bool
+	}{
+		"failed sync": {syscall.EIO, func(k errorfs.OpKind) bool { return k == errorfs.OpFileSyncData }},
+		"full disk":   {syscall.ENOSPC, func(k errorfs.OpKind) bool { return k == errorfs.OpFileWrite || k == errorfs.OpFileWriteAt }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachEngine(t, func(t *testing.T, dir directory) {
+				var failing atomic.Bool
+				faulty := dir
+				faulty.fs = errorfs.Wrap(dir.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+					if failing.Load() && fault.hits(op.Kind) && strings.Contains(op.Path, logName) {
+						return fault.err
+					}
+					return nil
+				}))
+				d, m := mustOpen(t, faulty), newModel(5, false)
+				m.run(t, d, 30)
+				failing.Store(true)
+				first := write(d, m.draw())
+				failing.Store(false)
+				if !errors.Is(first, fault.err) || write(d, m.draw()) != first || d.Mark() != 30 {
+					t.Fatalf("got %v at mark %d, and it must not pass", first, d.Mark())
+				}
+				_ = d.Close() // It may repeat the failure.
+
+				// What a restart reads from the kernel's cache must then survive a loss of power.
+				d = mustOpen(t, dir)
+				m.adopt(t, d)
+				after := mustOpen(t, crashed(dir, 0, nil))
+				m.adopt(t, after)
+				if d.Found() != Intact || after.Found() != Intact {
+					t.Fatalf("found %v, then %v", d.Found(), after.Found())
+				}
+			})
+		})
+	}
+}
+
+func TestRenewIsDurable(t *testing.T) {
+	eachEngine(t, func(t *testing.T, dir directory) {
+		d, m := mustOpen(t, dir), newModel(6, false)
+		m.run(t, d, 5)
+		must(t, d.Renew())
+		after := mustOpen(t, crashed(dir, 0, nil))
+		m.adopt(t, after)
+		if d.Incarnation() == 0 || after.Incarnation() != d.Incarnation() || after.Found() != Intact {
+			t.Fatalf("renewed as %d, then found %v as %d", d.Incarnation(), after.Found(), after.Incarnation())
+		}
+	})
+}

@@ -1,0 +1,235 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-odds/homeward/internal/store/engine"
+)
+
+// harms maps a file's contents to what is left of them. Nil deletes the file.
+var harms = map[string]func([]byte, *rand.Rand) []byte{
+	"deleted":   func([]byte, *rand.Rand) []byte { return nil },
+	"emptied":   func([]byte, *rand.Rand) []byte { return []byte{} },
+	"truncated": func(b []byte, rng *rand.Rand) []byte { return b[:somewhere(b, rng)] },
+	"garbage":   func(b []byte, _ *rand.Rand) []byte { _, _ = rand.NewChaCha8([32]byte{}).Read(b); return b },
+	"one bit":   func(b []byte, rng *rand.Rand) []byte { b[somewhere(b, rng)] ^= 4; return b },
+	"zeroed": func(b []byte, rng *rand.Rand) []byte {
+		start := somewhere(b, rng)
+		clear(b[start:min(start+4096, len(b))])
+		return b
+	},
+}
+
+// somewhere picks an offset, though not in the zeros at the end of a file.
+func somewhere(b []byte, rng *rand.Rand) int {
+	used := len(b)
+	for used > 1 && b[used-1] == 0 {
+		used--
+	}
+	return rng.IntN(used)
+}
+
+// files returns the contents of all the files under a path.
+func files(t testing.TB, fs vfs.FS, path string) map[string]string {
+	info, err := fs.Stat(path)
+	must(t, err)
+	if !info.IsDir() {
+		f, err := fs.Open(path)
+		must(t, err)
+		defer f.Close()
+		data, err := io.ReadAll(f)
+		must(t, err)
+		return map[string]string{path: string(data)}
+	}
+	names, err := fs.List(path)
+	must(t, err)
+	all := make(map[string]string)
+	for _, name := range names {
+		for path, data := range files(t, fs, fs.PathJoin(path, name)) {
+			all[path] = data
+		}
+	}
+	return all
+}
+
+func putFile(t testing.TB, fs vfs.FS, path string, data []byte) {
+	must(t, engine.MakeDir(fs, fs.PathDir(path)))
+	if data == nil {
+		must(t, fs.Remove(path))
+	} else {
+		f, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+		must(t, err)
+		_, err = f.Write(data)
+		must(t, errors.Join(err, f.Sync(), f.Close()))
+	}
+	must(t, engine.SyncDir(fs, fs.PathDir(path)))
+}
+
+// age gives a directory three lives and an index, and keeps their whole history.
+func age(t *testing.T, dir directory, m *model) {
+	for range 3 {
+		d := mustOpen(t, dir)
+		for range 20 {
+			must(t, write(d, m.drawGroup()...))
+		}
+		putFile(t, dir.fs, dir.fs.PathJoin(d.IndexDir(), "derived"), []byte{})
+		must(t, d.Close())
+	}
+}
+
+func TestDamageToAnyFileLeavesAnOldDisk(t *testing.T) {
+	for role, forgets := range map[string]bool{"region": false, "witness": true} {
+		t.Run(role, func(t *testing.T) {
+			eachEngine(t, func(t *testing.T, whole directory) {
+				m := newModel(7, forgets)
+				age(t, whole, m)
+				for path, data := range files(t, whole.fs, whole.path) {
+					for name, harm := range harms {
+						if data == "" {
+							continue
+						}
+						t.Run(whole.fs.PathBase(path)+" "+name, func(t *testing.T) {
+							dir := crashed(whole, 100, m.rng)
+							putFile(t, dir.fs, path, harm([]byte(data), m.rng))
+							survive(t, dir, *m)
+						})
+					}
+				}
+			})
+		})
+	}
+}
+
+// survive requires that damage is either harmless, or reported and repaired.
+// It may come to light at Open, at a read, or at any time in the background.
+func survive(t *testing.T, dir directory, m model) {
+	m.history = maps.Clone(m.history)
+	d := mustOpen(t, dir)
+	if d.Found() == Intact {
+		expectIncarnationAndIndex(t, d, dir)
+		err := carryOn(d, &m)
+		if err != nil && (!errors.Is(err, ErrDamaged) || !errors.Is(write(d), ErrDamaged)) {
+			t.Fatalf("got %v, which must be damage, and must fail later writes too", err)
+		}
+		first := d
+		dir = crashed(dir, 0, nil)
+		must(t, first.Close())
+		d = mustOpen(t, dir)
+		if damaged := d.Found() == Damaged; err != nil && !damaged || damaged && !first.identity.Load().NeedsRepair {
+			t.Fatalf("got %v, and then found %v", err, d.Found())
+		}
+	}
+	expectIncarnationAndIndex(t, d, dir)
+	if d.Found() == Intact {
+		m.synced()
+		m.adopt(t, d)
+		return
+	}
+	m.adopt(t, d)
+	m.run(t, d, 5)
+	after := mustOpen(t, crashed(dir, 0, nil))
+	m.adopt(t, after)
+	if after.Found() != Intact || after.Incarnation() != d.Incarnation() {
+		t.Fatalf("after the repair, found %v", after.Found())
+	}
+}
+
+// carryOn requires all that was written of a disk that claims to be intact, and writes more.
+func carryOn(d *Disk, m *model) error {
+	present := *m
+	present.history = maps.Clone(m.history)
+	present.synced()
+	_, err := present.check(d)
+	for i := 0; i < 5 && err == nil; i++ {
+		err = write(d, m.drawGroup()...)
+	}
+	return err
+}
+
+// expectIncarnationAndIndex requires that a repair, and nothing else, has replaced them.
+func expectIncarnationAndIndex(t *testing.T, d *Disk, dir directory) {
+	t.Helper()
+	_, indexErr := dir.fs.Stat(d.IndexDir())
+	if damaged := d.Found() == Damaged; damaged != (d.Incarnation() != 0) || damaged != (indexErr != nil) {
+		t.Fatalf("found %v, with incarnation %d and index error %v", d.Found(), d.Incarnation(), indexErr)
+	}
+}
+
+func TestALostIdentityCostsNoEntries(t *testing.T) {
+	eachEngine(t, func(t *testing.T, dir directory) {
+		m := newModel(8, true)
+		age(t, dir, m)
+		m.synced()
+		putFile(t, dir.fs, dir.join(identityName), nil)
+		m.adopt(t, mustOpen(t, dir))
+	})
+}
+
+func TestAnotherNodesLogIsNeverAdopted(t *testing.T) {
+	eachEngine(t, func(t *testing.T, dir directory) {
+		age(t, dir, newModel(9, false))
+		putFile(t, dir.fs, dir.join(identityName), nil)
+		other := self
+		other.Node++
+		d, err := dir.open(other, quiet)
+		must(t, err)
+		defer d.Close()
+		newModel(0, false).adopt(t, d)
+		if len(files(t, dir.fs, dir.join(asideName))) == 0 {
+			t.Fatal("nothing was set aside")
+		}
+	})
+}
+
+func TestPowerLossDuringARepairNeverRevivesTheOldIncarnation(t *testing.T) {
+	eachEngine(t, func(t *testing.T, damaged directory) {
+		m := newModel(10, false)
+		age(t, damaged, m)
+		var largest, contents string
+		for path, data := range files(t, damaged.fs, damaged.join(logName)) {
+			if len(data) > len(contents) {
+				largest, contents = path, data
+			}
+		}
+		putFile(t, damaged.fs, largest, []byte(contents[:200]))
+		for step := 0; ; step += 1 + step/40 {
+			watched, cut := cutPowerAfter(step, crashed(damaged, 100, m.rng), m.rng)
+			must(t, mustOpen(t, watched).Close())
+			if cut.happened() == nil {
+				return
+			}
+			d := mustOpen(t, *cut.happened())
+			if _, err := m.check(d); err != nil || d.Incarnation() == 0 {
+				t.Fatalf("after step %d: incarnation %d, %v", step, d.Incarnation(), err)
+			}
+			must(t, d.Close())
+		}
+	})
+}
+
+func TestSetAsideEmptiesTheDiskAndKeepsTheLastTwo(t *testing.T) {
+	eachEngine(t, func(t *testing.T, dir directory) {
+		for range 4 {
+			d, m := mustOpen(t, dir), newModel(11, false)
+			m.adopt(t, d)
+			m.run(t, d, 5)
+			if dir.setAside() == nil {
+				t.Fatal("set aside a directory that is in use")
+			}
+			must(t, d.Close())
+			must(t, dir.setAside())
+		}
+		names, err := dir.fs.List(dir.join(asideName))
+		must(t, err)
+		if found := mustOpen(t, dir).Found(); found != Empty || !slices.Equal(slices.Sorted(slices.Values(names)), []string{"3", "4"}) {
+			t.Fatalf("found %v, with %v set aside", found, names)
+		}
+	})
+}
