@@ -41,6 +41,6 @@ func newRoot() *cobra.Command {
 	}
 	add("use", newMarket(), newBet(), newStatus(), newGrants())
 	add("run", newDev(), newInit(), newRecover(), newServe())
-	add("lab", newDemo(), newDrill(), newLoad(), newAudit(), newFault())
+	add("lab", newDemo(), newDrill(), newLoad(), newAudit(), newFault(), newSim())
 	return root
 }

@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/lease"
+	"github.com/kestrel-odds/homeward/internal/ledger"
+	"github.com/kestrel-odds/homeward/internal/shard"
+)
+
+// A clock's rate is in hundredths of true time. Honest clocks stay within the
+// tenth of each other that the lease allows for.
+const (
+	slowestHonest = 96
+	fastestHonest = 105
+)
+
+// wallAtStart is the wall clock when a run begins.
+const wallAtStart ledger.Micros = 1_800_000_000_000_000
+
+// clock is a node's idea of time.
+type clock struct {
+	since   time.Duration // The true time at which it showed reading.
+	reading time.Duration
+	rate    int64
+	skew    time.Duration // Of the wall clock.
+}
+
+func (k *clock) read(now time.Duration) shard.Time {
+	mono := k.reading + (now-k.since)*time.Duration(k.rate)/100
+	return shard.Time{Mono: lease.Instant(mono), Wall: wallAtStart + ledger.Micros((now + k.skew).Microseconds())}
+}
+
+func (k *clock) honest() bool { return slowestHonest <= k.rate && k.rate <= fastestHonest }
+
+// setClock makes the node's clock jump ahead, and run on at a new rate.
+func (n *node) setClock(jump time.Duration, rate int64) {
+	k := &n.clock
+	if jump > 0 || !k.honest() {
+		n.clockLiedAt = n.now
+	}
+	k.reading, k.since, k.rate = time.Duration(k.read(n.now).Mono)+jump, n.now, rate
+}
+
+func (n *node) mendClock() { n.setClock(0, slowestHonest+n.Int64N(fastestHonest-slowestHonest+1)) }
+
+// clockSuspect reports whether a lease or promise that is still running could
+// have been measured by a lying clock.
+func (n *node) clockSuspect() bool {
+	return !n.clock.honest() || n.clockLiedAt > 0 && n.now-n.clockLiedAt < 2*n.lease
+}

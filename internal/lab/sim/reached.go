@@ -1,0 +1,47 @@
+package sim
+
+// State names something rare. A search that never reaches one says nothing about it.
+type State string
+
+// The rare states.
+const (
+	WitnessLed             State = "the witness led"
+	WitnessSeeded          State = "the witness was seeded"
+	WitnessStoodIn         State = "the witness stood in"
+	UnanimousElection      State = "a later election was unanimous"
+	ChangedRegion          State = "a shard changed region"
+	HandedOver             State = "a shard was handed over"
+	TwoLeadersAtOnce       State = "a deposed leader did not know it"
+	MembersChanged         State = "the members changed"
+	CrashDuringElection    State = "a crash during an election"
+	CrashDuringHandover    State = "a crash during a handover"
+	CrashDuringVouching    State = "a crash during vouching"
+	UnsyncedWritesLost     State = "unsynced writes were lost"
+	PowerCut               State = "every node lost power"
+	DiskRolledBack         State = "a disk was rolled back"
+	DiskWiped              State = "a disk was wiped"
+	SecondSiteDamaged      State = "a second site's disks went bad in turn"
+	IndexAheadOfLog        State = "an index was ahead of its log"
+	LogTruncated           State = "a log was truncated"
+	ReadFromDisk           State = "entries were read back from disk"
+	FarBehind              State = "a replica fell far behind"
+	MessageFromEarlierBoot State = "a message outlived its sender's boot"
+	BetRefused             State = "a full witness refused a bet"
+	Recovered              State = "an operator recovered a shard"
+	RecordGivenUp          State = "a recovery gave up a record"
+	DivergedAndWiped       State = "a node that was given up came back empty"
+	GreyFailure            State = "bets resumed under a lasting failure"
+)
+
+// States lists them all.
+var States = []State{
+	WitnessLed, WitnessSeeded, WitnessStoodIn, UnanimousElection, ChangedRegion, HandedOver, TwoLeadersAtOnce,
+	MembersChanged, CrashDuringElection, CrashDuringHandover, CrashDuringVouching, UnsyncedWritesLost, PowerCut,
+	DiskRolledBack, DiskWiped, SecondSiteDamaged, IndexAheadOfLog, LogTruncated, ReadFromDisk, FarBehind,
+	MessageFromEarlierBoot, BetRefused, Recovered, RecordGivenUp, DivergedAndWiped, GreyFailure,
+}
+
+// Reached counts the runs that reached each state.
+type Reached map[State]int
+
+func (c *cluster) reach(s State) { c.reached[s] = 1 }

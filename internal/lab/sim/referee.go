@@ -1,0 +1,185 @@
+package sim
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/ledger"
+	"github.com/kestrel-odds/homeward/internal/shard"
+	"github.com/kestrel-odds/homeward/internal/topology"
+	"github.com/kestrel-odds/homeward/internal/wire"
+)
+
+// referee watches one shard. This file has what it checks on the disks;
+// referee_owners.go has elections, leases and vouching; and referee_answers.go
+// has what clients are told.
+type referee struct {
+	*cluster
+	shard    topology.ShardID
+	founders []topology.NodeID
+	replicas []*replica
+
+	entries map[shard.Point]written
+	homes   map[decision]shard.Point // The entry that holds each record.
+	shown   []shown                  // Entries that clients have seen, each later than the one before.
+	lateAt  time.Duration            // When a leader last found the other region silent or late.
+
+	ownership
+	knowledge
+}
+
+type written struct {
+	data []byte
+	at   time.Duration
+}
+
+// decision names a record in the logs. An epoch decides a key at most once.
+type decision struct {
+	ledger.Key
+	epoch topology.Epoch
+}
+
+type shown struct {
+	shard.Point
+	in topology.Epoch // Every later epoch must begin with it in its log.
+}
+
+// The referee reads the stored format for itself. These are the first bytes of entries.
+const (
+	batchEntry = 1
+	grantEntry = 2
+)
+
+func newReferee(c *cluster, id topology.ShardID) *referee {
+	return &referee{
+		cluster: c, shard: id, founders: c.layout.Replicas(id),
+		entries: map[shard.Point]written{}, homes: map[decision]shard.Point{},
+		ownership: ownership{owners: map[topology.Epoch]tenure{}, ordinary: map[bid]bool{}},
+		knowledge: knowledge{keys: map[ledger.Key]*keyStory{}, markets: map[string]*marketStory{}},
+	}
+}
+
+func (ref *referee) sawWrite(r *replica, w *shard.Write) {
+	if ref.trace != nil {
+		ref.logf("%v writes %d entries to a log that ends at %d, base %v, reset %v, state %v", r, len(w.Entries), r.written.last(), w.Base, w.Reset, w.State != nil)
+	}
+	if w.Base.Index > 0 {
+		ref.checkForgetting(r, w.Base)
+	}
+	if len(w.Entries) > 0 && w.Entries[0].Index <= r.written.last() {
+		ref.reach(LogTruncated)
+	}
+	for _, e := range w.Entries {
+		if first, ok := ref.entries[e.Point]; !ok {
+			ref.entries[e.Point] = written{e.Data, ref.now}
+			ref.noteRecords(e)
+		} else if !bytes.Equal(first.data, e.Data) {
+			ref.fail("one owner per epoch", "%v writes a second version of entry %v", r, e.Point)
+		}
+	}
+}
+
+func (ref *referee) noteRecords(e shard.Entry) {
+	if len(e.Data) == 0 || e.Data[0] != batchEntry {
+		return
+	}
+	batch := wire.NewReader(e.Data[1:])
+	_, _ = batch.Uint(), batch.Uint() // Its version and time.
+	for batch.Len() > 0 && batch.Err() == nil {
+		r := wire.NewReader(batch.Bytes())
+		d := decision{ledger.Key{Market: r.String(), Account: r.String(), RequestID: r.String()}, e.Epoch}
+		if earlier, ok := ref.homes[d]; ok {
+			ref.fail("one record per key", "%v is decided in entries %v and %v", d.Key, earlier, e.Point)
+		}
+		ref.homes[d] = e.Point
+	}
+}
+
+// hasSynced reports whether a replica's disk holds an entry, or did when a fault destroyed it.
+func (r *replica) hasSynced(p shard.Point) bool {
+	for _, im := range r.destroyed {
+		if im.holds(p) {
+			return true
+		}
+	}
+	return r.synced.holds(p)
+}
+
+// copiesOf counts the replicas that pass and have synced an entry.
+func (ref *referee) copiesOf(p shard.Point, pass func(*replica) bool) (count int) {
+	for _, r := range ref.replicas {
+		if pass(r) && r.hasSynced(p) {
+			count++
+		}
+	}
+	return count
+}
+
+func (ref *referee) checkForgetting(r *replica, base shard.Point) {
+	full := ref.copiesOf(base, func(r *replica) bool { return r.id.Site().IsRegion() })
+	if r.id.Site().IsRegion() || full <= ref.copies {
+		ref.fail("the witness forgets only what is safe", "%v forgets up to %v, which %d full replicas hold", r, base, full)
+	}
+}
+
+// checkDurable holds a record that is being shown against the disks. claimed is
+// the answer's durableIn, or empty for a read, which claims only two sites.
+func (ref *referee) checkDurable(r *replica, rec *ledger.Record, claimed topology.Sites) {
+	const check = "answers are durable in two sites"
+	p, ok := ref.homes[decision{rec.Key, rec.Epoch}]
+	if !ok {
+		ref.fail(check, "%v shows %v, which no replica has written", r, rec.Key)
+		return
+	}
+	var sites topology.Sites
+	for _, holder := range ref.replicas {
+		if holder.hasSynced(p) {
+			sites = sites.With(holder.id.Site())
+		}
+	}
+	switch {
+	case sites.Len() < 2 || claimed&^sites != 0 || claimed.Len() == 1:
+		ref.fail(check, "%v shows entry %v as durable in [%v], and it is synced in [%v]", r, p, claimed, sites)
+	case claimed.Has(topology.Witness) || sites&topology.BothRegions != topology.BothRegions:
+		ref.checkStandIn(r, p)
+	}
+	if n := len(ref.shown); n == 0 || ref.shown[n-1].Index < p.Index {
+		ref.shown = append(ref.shown, shown{p, r.epoch})
+	}
+}
+
+func (ref *referee) checkStandIn(r *replica, p shard.Point) {
+	const check = "the witness stands in only when it may"
+	ref.reach(WitnessStoodIn)
+	if ref.standInAfter == 0 {
+		ref.fail(check, "%v counts the witness for entry %v, and stand-in is never", r, p)
+	} else if ref.lateAt < ref.entries[p].at {
+		ref.fail(check, "%v counts the witness for entry %v, and no region has been silent or late since it was written", r, p)
+	}
+}
+
+// otherRegionLate judges by the messages that have reached a leader. It errs
+// towards yes: it allows for drift, and ignores nodes that may not be voters.
+func (ref *referee) otherRegionLate(leader *replica) bool {
+	if !leader.id.Site().IsRegion() || leader.clockSuspect() {
+		return true
+	}
+	var newest contact
+	for _, r := range ref.replicas {
+		if r.id.Site() == leader.id.Site().Other() && !r.swapped {
+			c := leader.contacts[r.number]
+			newest.at, newest.acked = max(newest.at, c.at), max(newest.acked, c.acked)
+		}
+	}
+	since := ref.now - ref.standInAfter*3/4
+	return newest.at <= since || newest.acked < leader.written.last() && ref.entries[leader.written.point(newest.acked+1)].at <= since
+}
+
+// checkInherits requires of a new leader everything that clients saw in earlier epochs.
+func (ref *referee) checkInherits(r *replica, epoch topology.Epoch) {
+	for _, s := range ref.shown {
+		if s.in < epoch && !r.written.holds(s.Point) {
+			ref.fail("nothing acknowledged is lost", "%v leads epoch %d without entry %v", r, epoch, s.Point)
+		}
+	}
+}

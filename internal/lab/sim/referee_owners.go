@@ -1,0 +1,254 @@
+package sim
+
+import (
+	"strings"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/shard"
+	"github.com/kestrel-odds/homeward/internal/topology"
+)
+
+// maxNodes is the size of 2+2+3, with a spare in each site.
+const maxNodes = 10
+
+// ownership is what the referee knows of a shard's epochs.
+type ownership struct {
+	owners    map[topology.Epoch]tenure
+	ordinary  map[bid]bool // The bids that invited only vouched voters.
+	last      *replica     // The last full replica to be elected.
+	elections int
+}
+
+// tenure names one boot of one node. A later boot has forgotten its decisions.
+type tenure struct {
+	node topology.NodeID
+	boot topology.Boot
+}
+
+type bid struct {
+	candidate topology.Boot
+	epoch     topology.Epoch
+}
+
+// conduct is what the referee has seen of a replica since it booted.
+type conduct struct {
+	role     shard.Role
+	epoch    topology.Epoch
+	contacts [maxNodes]contact
+
+	admittedBy uint64 // The entry that ends its silence. Zero while it is suspect.
+	caughtUp   bool   // It has synced that entry.
+
+	leads     bool
+	leaseEnds time.Duration // In true time.
+	busy      State         // The rare state that a crash would be just now, if any.
+}
+
+// contact is what has reached a replica from one other.
+type contact struct {
+	boot  topology.Boot
+	at    time.Duration
+	acked uint64         // Since the replica last stood.
+	vote  topology.Epoch // The newest for this boot.
+}
+
+func (ref *referee) leaders() []*replica {
+	var leaders []*replica
+	for _, r := range ref.replicas {
+		if r.leads {
+			leaders = append(leaders, r)
+		}
+	}
+	return leaders
+}
+
+func (ref *referee) sawStart(r *replica) {
+	if _, r.epoch = r.core.Role(); r.epoch < r.sworn {
+		ref.fail("epochs never go back", "%v restarts in epoch %d, after giving its word in epoch %d", r, r.epoch, r.sworn)
+	}
+}
+
+func (ref *referee) sawCrash(r *replica) {
+	if r.busy != "" {
+		ref.reach(r.busy)
+	}
+	if r.admittedBy != 0 && !r.caughtUp {
+		ref.reach(CrashDuringVouching)
+	}
+	r.conduct = conduct{}
+}
+
+func (ref *referee) sawArrival(r *replica, m *shard.Message) {
+	c := &r.contacts[ref.node(m.From).number]
+	if c.boot != m.Boot {
+		c.boot, c.acked = m.Boot, 0
+	}
+	c.at = ref.now
+	switch body := m.Body.(type) {
+	case *shard.Ack:
+		if !body.Rejected && m.Epoch == r.epoch {
+			c.acked = max(c.acked, body.Index)
+		}
+	case *shard.Vote:
+		if body.For == r.boot {
+			c.vote = max(c.vote, m.Epoch)
+		}
+	case *shard.Renewal:
+		if body.Admit.Boot == r.boot && r.admittedBy == 0 {
+			ref.admit(r, shard.Point{Index: body.Admit.Index, Epoch: m.Epoch})
+		}
+	}
+}
+
+// admit checks that a replica is let back in by an entry that a majority holds
+// without it, or by the grant of an election that needed nobody's word.
+func (ref *referee) admit(r *replica, p shard.Point) {
+	r.admittedBy = p.Index
+	ref.moment(r.node, admitted)
+	if data := ref.entries[p].data; len(data) > 0 && data[0] == grantEntry {
+		return
+	}
+	if others := ref.copiesOf(p, func(other *replica) bool { return other != r }); others <= len(ref.founders)/2 {
+		ref.fail("the unvouched stay silent", "%v is admitted by entry %v, which only %d others hold", r, p, others)
+	}
+}
+
+func (r *replica) vouchedFor() bool {
+	r.caughtUp = r.caughtUp || r.admittedBy != 0 && r.synced.last() >= r.admittedBy
+	return r.caughtUp
+}
+
+func (ref *referee) sawSend(r *replica, m *shard.Message) {
+	switch body := m.Body.(type) {
+	case *shard.Renewal, *shard.Append:
+		ref.checkOwner(r, m.Epoch)
+	case *shard.VoteRequest:
+		r.sworn = max(r.sworn, m.Epoch)
+		ref.ordinary[bid{r.boot, m.Epoch}] = !body.Unanimous
+	case *shard.Vote:
+		r.sworn = max(r.sworn, m.Epoch)
+		if ref.ordinary[bid{body.For, m.Epoch}] && !r.vouchedFor() {
+			ref.fail("the unvouched stay silent", "%v votes in epoch %d", r, m.Epoch)
+		}
+		ref.moment(r.node, voted)
+	case *shard.Ack:
+		r.sworn = max(r.sworn, m.Epoch)
+		if r.admittedBy == 0 {
+			ref.fail("the unvouched stay silent", "%v acknowledges entry %d", r, body.Index)
+		}
+	}
+}
+
+func (ref *referee) checkOwner(r *replica, epoch topology.Epoch) {
+	self := tenure{r.id, r.boot}
+	if first, ok := ref.owners[epoch]; !ok {
+		ref.owners[epoch] = self
+	} else if first != self {
+		ref.fail("one owner per epoch", "%v leads epoch %d, and so did %v", r, epoch, first.node)
+	}
+}
+
+func (ref *referee) sawEvent(r *replica, e shard.Event) {
+	switch e.Kind {
+	case shard.EventStood:
+		r.busy = CrashDuringElection
+		for i := range r.contacts {
+			r.contacts[i].acked = 0
+		}
+	case shard.EventElected:
+		ref.sawElection(r, e)
+	case shard.EventServing:
+		r.busy = ""
+	case shard.EventSteppedDown:
+		r.leads, r.busy = false, ""
+	case shard.EventHandedOver:
+		r.leads, r.busy = false, CrashDuringHandover
+		ref.after(ref.regionRTT, func() { r.busy = "" })
+		ref.reach(HandedOver)
+	case shard.EventSeeded:
+		ref.reach(WitnessSeeded)
+	case shard.EventMembers:
+		ref.reach(MembersChanged)
+	}
+	ref.moment(r.node, moment(e.Kind))
+}
+
+func (ref *referee) sawElection(r *replica, e shard.Event) {
+	votes, sites := 1, topology.Sites(0).With(r.id.Site())
+	for _, voter := range ref.nodes {
+		if r.contacts[voter.number].vote == e.Epoch {
+			votes, sites = votes+1, sites.With(voter.id.Site())
+		}
+	}
+	if old := ref.last; old != nil && r.id.Site() == old.id.Site().Other() {
+		ref.reach(ChangedRegion)
+		if !sites.Has(topology.Witness) && !sites.Has(old.id.Site()) {
+			ref.fail("the witness arbitrates", "%v takes over from %v by the votes of [%v]", r, old.id, sites)
+		}
+	}
+	if votes <= len(ref.founders)/2 {
+		ref.fail("a majority elects", "%v leads epoch %d with %d votes", r, e.Epoch, votes)
+	}
+	switch mandate, _, _ := strings.Cut(e.Detail, ","); {
+	case mandate == "recovery":
+		ref.reach(Recovered)
+		ref.writeOff(r)
+	case mandate == "unanimous" && ref.elections > 0:
+		ref.reach(UnanimousElection)
+	}
+	if r.id.Site().IsRegion() {
+		ref.last = r
+	} else {
+		ref.reach(WitnessLed)
+	}
+	if r.admittedBy == 0 {
+		ref.checkUnanimous(r, e.Epoch)
+	}
+	ref.checkOwner(r, e.Epoch)
+	ref.checkInherits(r, e.Epoch)
+	r.leads = true
+	ref.elections++
+}
+
+// checkUnanimous lets a suspect lead only if it asked for every vote. Its grant admits it.
+func (ref *referee) checkUnanimous(r *replica, epoch topology.Epoch) {
+	if ref.ordinary[bid{r.boot, epoch}] {
+		ref.fail("the unvouched stay silent", "%v wins epoch %d by an ordinary election", r, epoch)
+	}
+	for _, e := range r.written.entries {
+		if e.Epoch == epoch && len(e.Data) > 0 && e.Data[0] == grantEntry {
+			r.admittedBy = e.Index
+		}
+	}
+}
+
+// sawStep follows every flush.
+func (ref *referee) sawStep(r *replica) {
+	role, epoch := r.core.Role()
+	if epoch < r.epoch {
+		ref.fail("epochs never go back", "%v goes from epoch %d to %d", r, r.epoch, epoch)
+	}
+	if role != r.role && role == shard.Behind {
+		ref.reach(FarBehind)
+	}
+	r.role, r.epoch = role, epoch
+	if r.leads {
+		ref.checkLease(r)
+		if ref.otherRegionLate(r) {
+			ref.lateAt = ref.now
+		}
+	}
+}
+
+func (ref *referee) checkLease(r *replica) {
+	r.leaseEnds = ref.now + r.core.Status().Lease*100/time.Duration(max(r.clock.rate, 1))
+	for _, other := range ref.replicas {
+		if other == r || !other.leads {
+			continue
+		}
+		ref.reach(TwoLeadersAtOnce)
+		if other.leaseEnds > ref.now && len(ref.where((*node).clockSuspect)) == 0 {
+			ref.fail("one lease at a time", "%v leads epoch %d while %v has %v left of epoch %d", r, r.epoch, other.id, other.leaseEnds-ref.now, other.epoch)
+		}
+	}
+}

@@ -1,0 +1,160 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/ledger"
+	"github.com/kestrel-odds/homeward/internal/shard"
+)
+
+// patience is how long a cluster gets to make progress.
+const patience = 10 * time.Second
+
+// Result describes one run.
+type Result struct {
+	Seed      uint64
+	Shape     string // The cluster that the seed drew.
+	Simulated time.Duration
+	Calls     int
+	Elections int
+	Reached   Reached
+	Hash      uint64     // Of every message and answer, and when each happened.
+	Violation *Violation // Nil if every promise held.
+}
+
+// Violation is a broken promise.
+type Violation struct {
+	Check  string // The promise.
+	At     time.Duration
+	Detail string
+}
+
+func (v *Violation) Error() string {
+	return fmt.Sprintf("%q failed at %.6f s: %s", v.Check, v.At.Seconds(), v.Detail)
+}
+
+// Run plays one seed. Unless trace is nil, it gets a line for every step.
+func Run(seed uint64, trace io.Writer) Result {
+	d := newDice(seed)
+	c := newCluster(drawShape(d), d, trace)
+	w := newWorkload(c)
+	if !c.oneIn(10) { // Otherwise the storm meets a cluster that has never had an owner.
+		c.requireRest()
+	}
+	w.run()
+	newStorm(c).rage(2*time.Second + c.upTo(8*time.Second))
+	w.left = 0
+	c.requireRest()
+	c.audit(w.markets)
+
+	result := Result{
+		Seed: seed, Shape: c.shape.String(), Simulated: c.now, Calls: len(c.client.calls),
+		Reached: c.reached, Hash: c.hash, Violation: c.violation,
+	}
+	for _, ref := range c.referees {
+		result.Elections += ref.elections
+	}
+	return result
+}
+
+func drawShape(d dice) shape {
+	s := shape{
+		copies: 2, seats: 1, shards: pick(d, 1, 1, 1, 2),
+		lease: pick(d, 400*ms, 600*ms, 600*ms, 800*ms), standInAfter: pick(d, 120*ms, 120*ms, 120*ms, 0),
+		settle: pick(d, 200*ms, time.Second), catchUp: pick(d, 0, 200e3),
+		regionRTT: pick(d, 4*ms, 35*ms, 35*ms, 70*ms), witnessRTT: pick(d, 10*ms, 50*ms, 50*ms, 80*ms),
+		sync: pick(d, ms, 2*ms, 15*ms), flushLag: pick(d, 0, 0, 2*ms),
+	}
+	switch d.IntN(6) {
+	case 0, 1:
+		s.copies = 1
+	case 2:
+		s.seats = 3
+	}
+	return s
+}
+
+// requireRest gives a cluster without faults a limited time to finish its work.
+func (c *cluster) requireRest() {
+	if what := c.await(patience, c.unfinished); what != "" {
+		c.fail("progress once faults end", "after %v, %s", patience, what)
+	}
+}
+
+// unfinished says what the cluster has yet to do, if anything.
+func (c *cluster) unfinished() string {
+	for _, ref := range c.referees {
+		if what := ref.unfinished(); what != "" {
+			return what
+		}
+	}
+	if open := c.client.unanswered(); len(open) > 0 {
+		return fmt.Sprintf("%v has not answered %v", open[0].to, open[0])
+	}
+	if c.client.undecided > 0 {
+		return fmt.Sprintf("%d writes are undecided", c.client.undecided)
+	}
+	return ""
+}
+
+// unfinished is empty once the shard is home, with the members that the layout
+// wants, all vouched for and holding the same log.
+func (ref *referee) unfinished() string {
+	want := ref.layout.Replicas(ref.shard)
+	home := ref.node(want[0]).replica(ref.shard)
+	for _, id := range want {
+		r := ref.node(id).replica(ref.shard)
+		if !r.up() {
+			return fmt.Sprintf("%v is down", r)
+		}
+		st, last := r.core.Status(), home.written.last()
+		if st.Role == shard.Unvouched || st.Owner != home.id || st.Applied != last || r.synced.last() != last {
+			return fmt.Sprintf("%v is %v under %v in epoch %d, has applied %d and synced %d of %v's %d: %s",
+				r, st.Role, st.Owner, st.Epoch, st.Applied, r.synced.last(), home.id, last, st.Waiting)
+		}
+		if id.Site().IsRegion() && !r.synced.holds(home.written.point(last)) {
+			return fmt.Sprintf("%v has another log than %v", r, home.id)
+		}
+	}
+	st := home.core.Status()
+	if !st.Redundant || slices.ContainsFunc(st.Followers, func(f shard.Follower) bool { return !slices.Contains(want, f.Node) }) {
+		return fmt.Sprintf("%v has followers %v, and should have %v", home, st.Followers, want[1:])
+	}
+	return ""
+}
+
+// audit reads every market whole, from the owner and from every other full
+// replica. The referee holds what they show against all that clients were told.
+func (c *cluster) audit(markets []string) {
+	for _, market := range markets {
+		ref := c.refereeOf(market)
+		for i, id := range c.layout.Replicas(ref.shard)[:2*c.copies] {
+			c.readWhole(c.node(id), ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: market}, Limit: ledger.MaxPage, Local: i > 0})
+		}
+	}
+	c.requireRest()
+	for _, market := range markets {
+		c.refereeOf(market).checkBooks(market)
+	}
+}
+
+func (c *cluster) readWhole(n *node, req ledger.Request) {
+	newest := c.refereeOf(req.Market).market(req.Market).newest
+	c.client.undecided++
+	c.client.call(n, req, func(a *shard.Answer) {
+		c.client.undecided--
+		switch {
+		case a.Code == shard.NotFound && newest == 0:
+		case a.Code != shard.OK:
+			c.fail("progress once faults end", "%v cannot read %s: %s", n.id, req.Market, a.Detail)
+		case a.Reading.Position < newest:
+			c.fail("nothing acknowledged is lost", "%v has %d records of %s, and a client saw %d", n.id, a.Reading.Position, req.Market, newest)
+		case a.Reading.Position > req.After+ledger.MaxPage:
+			req.After += ledger.MaxPage
+			c.readWhole(n, req)
+		}
+	})
+}

@@ -1,0 +1,45 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/kestrel-odds/homeward/internal/ledger"
+	"github.com/kestrel-odds/homeward/internal/shard"
+)
+
+// describe puts a message on one line of a trace.
+func describe(body shard.Body) string {
+	switch m := body.(type) {
+	case *shard.Append:
+		return fmt.Sprintf("Append %d entries after %v %+v", len(m.Entries), m.Prev, m.Cursors)
+	case *shard.Forward:
+		return fmt.Sprintf("Forward %d requests", len(m.Requests))
+	case *shard.Renewal:
+		line := fmt.Sprintf("Renewal %d %+v serving %v admit %v", m.Round, m.Cursors, m.Serving, m.Admit)
+		if m.Seed != nil {
+			line += fmt.Sprintf(" seed %v", m.Seed.Point)
+		}
+		return line
+	}
+	return kindOf(body) + " " + strings.TrimPrefix(fmt.Sprintf("%+v", body), "&")
+}
+
+func kindOf(body shard.Body) string { return strings.TrimPrefix(fmt.Sprintf("%T", body), "*shard.") }
+
+var (
+	opNames      = [...]string{ledger.Place: "bet", ledger.Resolve: "resolve", ledger.Create: "create", ledger.SetStatus: "set-status", ledger.Get: "get", ledger.Read: "read"}
+	outcomeNames = [...]string{ledger.Accepted: "accepted", ledger.Rejected: "rejected", ledger.Aborted: "aborted"}
+	codeNames    = [...]string{shard.NotFound: "not found", shard.Conflict: "conflict", shard.Unavailable: "unavailable", shard.Overloaded: "overloaded"}
+)
+
+// outcome says in a few words what a client was told.
+func outcome(a *shard.Answer) string {
+	switch {
+	case a.Code != shard.OK:
+		return codeNames[a.Code]
+	case a.Reading != nil:
+		return fmt.Sprintf("position=%d escrow=%d", a.Reading.Position, a.Reading.Escrow)
+	}
+	return fmt.Sprintf("%s position=%d durable=%v", outcomeNames[a.Record.Outcome], a.Record.Position, a.DurableIn)
+}

@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/ledger"
+	"github.com/kestrel-odds/homeward/internal/shard"
+)
+
+// maxUndecided bounds the writes that the workload has open.
+const maxUndecided = 200
+
+// workload is a crowd of clients that bet, retry, resolve, suspend and read.
+type workload struct {
+	*cluster
+	gap     time.Duration // The mean time between requests.
+	burst   int           // Bets that arrive together.
+	padding string        // Makes records large.
+	left    int           // Requests still to make.
+
+	markets []string
+	sent    []ledger.Request // The bets so far.
+	serial  int
+}
+
+func newWorkload(c *cluster) *workload {
+	w := &workload{cluster: c, gap: c.between(20*ms, 200*ms), burst: 1, left: 300}
+	switch c.IntN(32) {
+	case 0: // Enough bytes that catching up takes many messages.
+		w.gap, w.burst, w.padding, w.left = 20*ms, 12, strings.Repeat("x", 56), 250
+	case 1, 2, 3: // Enough entries that old ones leave memory.
+		w.gap, w.left = 5*ms, 1200
+	}
+	for _, ref := range c.referees {
+		for _, rules := range []ledger.Rules{{Selections: 3}, {Selections: 2, MinStake: 5, MaxLiability: 2000}} {
+			market := ref.shard.Home().String() + ".m" + strconv.Itoa(len(w.markets))
+			w.markets = append(w.markets, market)
+			w.write(ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: market}, Rules: rules})
+		}
+	}
+	return w
+}
+
+// run makes requests until none are left.
+func (w *workload) run() {
+	if w.left == 0 {
+		return
+	}
+	if w.client.undecided < maxUndecided {
+		w.left--
+		w.request()
+	}
+	w.after(w.upTo(2*w.gap), w.run)
+}
+
+func (w *workload) request() {
+	switch roll := w.IntN(20); {
+	case roll < 11 || len(w.sent) == 0:
+		for range w.burst {
+			w.write(w.newBet(pick(w.dice, w.markets...)))
+		}
+	case roll < 13:
+		w.write(w.earlierBet())
+	case roll < 14:
+		changed := w.earlierBet()
+		changed.Bet.Stake++
+		w.write(changed)
+	case roll < 15:
+		w.write(ledger.Request{Op: ledger.Resolve, Key: w.earlierBet().Key})
+	case roll < 16: // A resolve overtakes its bet.
+		bet := w.newBet(pick(w.dice, w.markets...))
+		w.write(ledger.Request{Op: ledger.Resolve, Key: bet.Key})
+		w.after(w.between(ms, 500*ms), func() { w.write(bet) })
+	case roll < 17:
+		status := pick(w.dice, ledger.Suspended, ledger.Open, ledger.Open)
+		w.write(ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: pick(w.dice, w.markets...), RequestID: w.newID()}, Status: status})
+	default:
+		w.read(w.entrance(), w.earlierBet().Key, w.oneIn(2))
+	}
+}
+
+// entrance may be any regional node, even one that has left the layout.
+func (w *workload) entrance() *node {
+	return pick(w.dice, w.where(func(n *node) bool { return n.id.Site().IsRegion() })...)
+}
+
+func (w *workload) newID() string {
+	w.serial++
+	return "r" + strconv.Itoa(w.serial) + w.padding
+}
+
+func (w *workload) newBet(market string) ledger.Request {
+	req := ledger.Request{
+		Op:  ledger.Place,
+		Key: ledger.Key{Market: market, Account: pick(w.dice, "ana", "bo", "cy") + w.padding, RequestID: w.newID()},
+		Bet: ledger.Bet{Selection: 1 + w.Uint32N(3), Side: pick(w.dice, ledger.Back, ledger.Lay), Price: 150 + w.Uint32N(300), Stake: 1 + w.Int64N(99)},
+	}
+	if w.oneIn(10) {
+		req.NotAfter = wallAtStart + ledger.Micros((w.now + 200*ms).Microseconds())
+	}
+	w.sent = append(w.sent, req)
+	return req
+}
+
+// earlierBet favours the latest, which may still be in flight.
+func (w *workload) earlierBet() ledger.Request {
+	return pick(w.dice, w.sent[max(0, len(w.sent)-pick(w.dice, 2, 10, len(w.sent))):]...)
+}
+
+// write sometimes reads its record straight back, from every replica that
+// believes that it leads. A stale one has no better chance to be caught.
+func (w *workload) write(req ledger.Request) {
+	w.client.insist(req, func(*shard.Answer) {
+		ref := w.refereeOf(req.Market)
+		if leaders := ref.leaders(); w.left > 0 && (len(leaders) > 1 || w.oneIn(8*w.burst)) {
+			for _, r := range leaders {
+				w.read(r.node, req.Key, false)
+			}
+		}
+	})
+}
+
+func (w *workload) read(n *node, key ledger.Key, local bool) {
+	req := ledger.Request{Op: ledger.Get, Key: key, Local: local}
+	if key.Account == "" || w.oneIn(2) {
+		newest := w.refereeOf(key.Market).market(key.Market).newest
+		req = ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: key.Market}, Local: local, Limit: 8}
+		req.After = pick(w.dice, w.Uint64N(newest+1), newest-min(newest, 2))
+	}
+	w.client.call(n, req, nil)
+}
