@@ -58,6 +58,9 @@ could not be read.`,
 			return err
 		}
 		report.Print(cmd.OutOrStdout())
+		if report.Findings[audit.Asked].Violations > 0 {
+			cmd.PrintErrln("If another load wrote to these markets, give its history too, or pass --partial.")
+		}
 		return errors.Join(report.Err(), saveReport(reportFile, report))
 	}
 	return cmd

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"fmt"
 	"math"
 	"math/big"
 	"slices"
@@ -190,4 +191,22 @@ func FuzzLiabilityOfALay(f *testing.F) {
 			t.Errorf("laying %d at %d comes to %d (%t), want %s (%t)", stake, price, got, ok, want, valid)
 		}
 	})
+}
+
+// BenchmarkHotMarket times the part of an audit that cannot be spread over
+// cores: checking the million bets of one market, once they are fetched.
+func BenchmarkHotMarket(b *testing.B) {
+	const bets = 1_000_000
+	w, h := cleanWorld(), history.New()
+	for i := range bets {
+		w.place(fmt.Sprintf("%022d", i), w.named["back"].Bet, history.Record{Outcome: history.Accepted, Liability: 30})
+	}
+	for _, e := range w.entries {
+		h.Add(e)
+	}
+	for b.Loop() {
+		m := &market{id: final, sent: gather([]*history.History{h}, nil), complete: true, records: w.ledger, rules: rules{selections: 8}}
+		m.checkLedger()
+		m.checkHistory(0)
+	}
 }

@@ -50,7 +50,8 @@ half of the bets arrive in the region that does not own their market.
 	return conduct(ctx, o, func(r *run, ctx context.Context) error { return r.narrate(ctx, w.HotMarket()) })
 }
 
-// narrate acts between two seconds' lines, so that cause comes before effect on the page.
+// narrate acts between two seconds' lines, so that cause comes before effect on
+// the page. North dies in mid-second, so that a line falls within the stall.
 func (r *run) narrate(ctx context.Context, market string) error {
 	bet := history.Entry{
 		Op:  history.Place,
@@ -67,13 +68,19 @@ func (r *run) narrate(ctx context.Context, market string) error {
 			r.tell(err, "Ana places a bet in North. It is answered once two sites have it on disk:", receipt(first))
 			return err
 		}},
-		{6100 * time.Millisecond, func() error {
+		{6500 * time.Millisecond, func() error {
 			r.tell(nil, "North loses power: every process there is killed, and its clients hear only silence.",
 				"Its markets stall until its leases have run out and the witness grants them to South.",
 				"Meanwhile the witness stands in for North, so each bet is still on disk in two sites.")
 			return r.act("kill", "north")
 		}},
-		{11100 * time.Millisecond, func() error {
+		{9100 * time.Millisecond, func() error {
+			r.tell(nil, fmt.Sprintf("South now owns %d of the %d shards, which are the groups in which markets move.",
+				r.watcher.owned(history.South), 2*r.shardsPerHome),
+				"The bets that had to wait show in the latency above, and in the count in flight.")
+			return nil
+		}},
+		{12100 * time.Millisecond, func() error {
 			bet.Retry = true
 			again, err := r.placeIn(ctx, history.South, bet)
 			verdict := "It is the very same record: she is charged once, though North is gone."
@@ -83,7 +90,7 @@ func (r *run) narrate(ctx context.Context, market string) error {
 			r.tell(err, "Suppose that Ana never saw her answer. She sends the same request again, to South:", receipt(again), verdict)
 			return err
 		}},
-		{15100 * time.Millisecond, func() error {
+		{16100 * time.Millisecond, func() error {
 			r.tell(nil, "North comes back. It catches up on what it missed, and then its markets go home.")
 			return r.act("start", "north")
 		}},

@@ -50,6 +50,9 @@ func (r *Report) printLatency(out io.Writer) {
 			fmt.Fprintf(out, "  %-36s %10d %8.1f %8.1f %8.1f %8.1f\n", class.name, l.Count, l.P50, l.P99, l.P999, l.Max)
 		}
 	}
+	if len(r.Faults) > 0 {
+		fmt.Fprintln(out, "Steady bets were not due in the 10 s after a fault. They include those in doubt when it began.")
+	}
 }
 
 func (r *Report) printFaults(out io.Writer) {
