@@ -191,8 +191,6 @@ func (s *Shard) whyUnfit() string {
 		return "its disk has stalled"
 	case s.now.Mono.Since(r.copiedAt) > s.cfg.patience():
 		return "no majority is taking its entries"
-	case !s.members.IsVoter(s.cfg.Self):
-		return "it is no longer a voter"
 	}
 	return ""
 }

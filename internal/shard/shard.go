@@ -93,11 +93,15 @@ func (s *Shard) load(stored Stored, index ledger.Index) (err error) {
 }
 
 // observe moves the clock. It comes before anything else, so that an owner that
-// wakes from a pause gives up before it acts.
+// wakes from a pause, or has just been swapped out, gives up before it acts.
 func (s *Shard) observe(now Time) {
 	s.now = now
-	if s.reign != nil && s.reign.lease.Left(now.Mono) == 0 {
+	switch {
+	case s.reign == nil:
+	case s.reign.lease.Left(now.Mono) == 0:
 		s.stepDown("its lease ran out")
+	case !s.members.IsVoter(s.cfg.Self):
+		s.stepDown("it is no longer a voter")
 	}
 }
 
