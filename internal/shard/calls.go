@@ -41,7 +41,10 @@ func HasRoom(req *ledger.Request, used, limit int) bool {
 func (s *Shard) answerFromLedger(c *Call) bool {
 	record, entry, found, err := s.ledger.Find(c.Request.Key)
 	invariant.Must(err)
-	if found {
+	if found && entry > s.released {
+		// It was applied before a restart, and where it is durable has been forgotten.
+		s.undecided(c.Ticket, Unavailable, s.whyWaiting())
+	} else if found {
 		s.answer(c, &record, entry)
 	}
 	return found

@@ -87,7 +87,7 @@ func (s *Shard) load(stored Stored, index ledger.Index) (err error) {
 		if s.ledger.Applied() > s.log.last {
 			return ErrIndexAhead
 		}
-		s.released = max(s.inBoth, s.ledger.Applied())
+		s.released = s.inBoth
 	}
 	return s.startRaft()
 }
