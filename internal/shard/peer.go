@@ -138,7 +138,7 @@ func (s *Shard) onReport(p *peer, epoch topology.Epoch, m *Report) {
 	if s.reign != nil && s.members.Has(p.node) {
 		s.onFollowerReport(p, epoch, m)
 	}
-	if m.Asking && !s.canvassing() {
+	if m.Asking && !(s.canvassing() && s.members.Has(p.node)) { // Otherwise it gets one every beat.
 		s.send(p.node, s.report())
 	}
 }
