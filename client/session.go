@@ -30,6 +30,7 @@ type session struct {
 	cluster             homewardv1connect.ClusterServiceClient
 
 	batched, single outbox
+	warmed          atomic.Int64 // Pooled connections that Warm opened.
 
 	heard       atomic.Bool // Set by every answer, and cleared by the link.
 	probing     atomic.Bool

@@ -3,32 +3,58 @@ package client
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"connectrpc.com/connect"
 
 	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
 )
 
-// runSingles makes a call of its own for each attempt that is not batched. It
-// hands each to an idle worker, and starts another, up to maxConnections, if none
-// is idle. Workers stay, because a new goroutine has to grow its stack every time.
+// Each worker holds a connection while it calls. Opening one costs many calls'
+// worth of CPU at both ends, so opening one for every call that a short stall holds
+// up would make it a long one. Beyond the connections that Warm opened, workers
+// start at one for each growthGap, after a burst of growthBurst.
+const (
+	growthBurst = 128
+	growthGap   = time.Millisecond
+)
+
+// runSingles hands each attempt that is not batched to a worker, which makes a
+// call of it. Workers stay, because a new goroutine has to grow its stack.
 func (s *session) runSingles() {
 	work, workers := make(chan parcel), 0
 	defer close(work)
+	var paidUntil time.Time // When the workers that were started will have had their gaps.
 	batch := make([]parcel, 0, 64)
 	for await(s.ctx, s.single.wake) {
 		for _, p := range s.single.take(batch) {
-			select {
-			case work <- p:
+			if offer(work, p, paidUntil.Add(-growthBurst*growthGap)) {
 				continue
-			default:
 			}
 			if workers < maxConnections {
 				workers++
 				s.client.background.Go(func() { s.work(work) })
 			}
+			if workers > int(s.warmed.Load()) {
+				paidUntil = time.Now().Add(max(time.Until(paidUntil), 0) + growthGap)
+			}
 			work <- p
 		}
+	}
+}
+
+// offer reports whether a worker took p at once, or by the deadline.
+func offer(work chan<- parcel, p parcel, deadline time.Time) bool {
+	select {
+	case work <- p:
+		return true
+	default:
+	}
+	select {
+	case work <- p:
+		return true
+	case <-time.After(time.Until(deadline)):
+		return false
 	}
 }
 

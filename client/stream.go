@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -11,9 +12,14 @@ import (
 	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
 )
 
-// maxBatch bounds one stream message. No timer fills a batch: it is whatever was
-// queued while the one before was being written, so a lone bet leaves at once.
-const maxBatch = 1024
+const (
+	// maxBatch bounds one stream message.
+	maxBatch = 1024
+	// A batch is whatever was queued while the one before was being written, so
+	// a lone bet leaves at once. But waking a goroutine and writing a message
+	// cost more than many bets do, so no three small batches leave within batchGap.
+	batchGap = time.Millisecond
+)
 
 type betStream = connect.BidiStreamForClient[v1.PlaceBetsRequest, v1.PlaceBetsResponse]
 
@@ -58,7 +64,12 @@ func (s *session) sendBatches(ctx context.Context, stream *betStream) {
 	var message v1.PlaceBetsRequest
 	var items []*v1.Item // Reused from one message to the next, as are terms.
 	var terms []*v1.Bet
+	var last, beforeLast time.Time
 	for await(ctx, s.batched.wake) {
+		if len(batch) < maxBatch {
+			time.Sleep(batchGap - time.Since(beforeLast))
+		}
+		last, beforeLast = time.Now(), last
 		if batch = s.batched.take(batch); len(batch) == 0 {
 			continue
 		}

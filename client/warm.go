@@ -43,5 +43,6 @@ func (s *session) warm(ctx context.Context, connections int) {
 			return
 		}
 		defer discard(response)
+		s.warmed.Add(1)
 	}
 }
