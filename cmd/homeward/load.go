@@ -124,8 +124,10 @@ func (f *loadFlags) run(ctx context.Context, out io.Writer) error {
 	h := history.New()
 	total, err := l.Run(ctx, h)
 	printLoadProgress(out, "all", total)
-	if total.Unanswered > 0 && !f.options.NoResend {
-		err = errors.Join(err, fmt.Errorf("%d requests got no final answer: homeward status says what the cluster waits for", total.Unanswered))
+	if err != nil {
+		err = fmt.Errorf("stopped early, with %d requests unanswered: homeward audit --resolve settles them", total.Unanswered)
+	} else if total.Unanswered > 0 && !f.options.NoResend {
+		err = fmt.Errorf("%d requests got no final answer: homeward status says what the cluster waits for", total.Unanswered)
 	}
 	return errors.Join(err, f.save(out, h))
 }

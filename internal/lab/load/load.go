@@ -17,9 +17,10 @@ const (
 	Grace = 30 * time.Second
 	// echoWait lets the slower answers of the last hedges come in.
 	echoWait = 250 * time.Millisecond
-	// senderRate is the most requests a second that one sender is given. It
-	// leaves each so much room that none falls behind its schedule.
-	senderRate = 100_000
+	// One sender is given at most this many requests a second on streams, or in
+	// calls of their own. That leaves it room to catch up after a stall.
+	batchedPerSender = 100_000
+	singlePerSender  = 20_000
 	// The ballast is some seconds of garbage: this many bytes for each request a second.
 	ballastPerRate = 8 << 10
 	maxBallast     = 1 << 30
@@ -76,7 +77,11 @@ func (l *Load) prepare(ctx context.Context) error {
 	o := &l.options
 	writes, reads := o.Source.rates()
 	l.ballast = make([]byte, int(min((writes+reads)/float64(o.Parts)*ballastPerRate, maxBallast)))
-	count := 1 + int((writes+reads)/float64(o.Parts)/senderRate)
+	batched, single := writes, reads
+	if o.Protocol == client.JSON {
+		batched, single = 0, writes+reads
+	}
+	count := 1 + int((batched/batchedPerSender+single/singlePerSender)/float64(o.Parts))
 	for i := range count {
 		c, err := client.New(o.Cluster, client.Options{Protocol: o.Protocol, TLS: o.TLS, NoResend: o.NoResend})
 		if err != nil {

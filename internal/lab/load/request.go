@@ -34,13 +34,13 @@ func (r *request) done(result client.Result) {
 		e := r.entry(result)
 		r.enter(&e)
 	}
-	r.sender.open.Done()
 }
 
 func (r *request) enter(e *history.Entry) {
 	r.sender.history.Add(e)
 	if !e.Echo {
 		r.sender.meter.end(e)
+		r.sender.open.Done()
 	}
 }
 

@@ -20,7 +20,7 @@ type sender struct {
 	client      *client.Client
 	part, parts int
 	meter       meter
-	open        sync.WaitGroup // The requests that are not done.
+	open        sync.WaitGroup // The requests that have no entry yet.
 
 	history  *history.History
 	deadline time.Time
@@ -30,7 +30,7 @@ func newSender(c *client.Client, part, parts int) *sender {
 	return &sender{client: c, part: part, parts: parts, meter: meter{tally: newTally()}}
 }
 
-// run returns when every request that it sent is done.
+// run returns when every request that it sent has its entry.
 func (s *sender) run(ctx context.Context, source Source, storm Storm) {
 	defer context.AfterFunc(ctx, s.client.Close)()
 	var bets *recentBets
