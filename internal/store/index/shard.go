@@ -49,15 +49,21 @@ func (x *shardIndex) key(b []byte, kind byte, n uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(binary.BigEndian.AppendUint16(b, uint16(x.id)), kind), n)
 }
 
-// get returns a copy of a key's value, or nil.
-func (x *shardIndex) get(key []byte) ([]byte, error) {
-	value, closer, err := x.store.db.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	} else if err != nil {
+// get returns a copy of a key's value, or nil. Pebble's own Get expects to find
+// its key, and so skips the filters of the last level, where most keys are.
+func (x *shardIndex) get(key []byte) (value []byte, err error) {
+	it, err := x.store.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return nil, err
+	}
+	if it.SeekPrefixGE(key) {
+		value, err = it.ValueAndErr()
+		value = slices.Clone(value)
+	}
+	if err := errors.Join(err, it.Close()); err != nil {
 		return nil, x.store.damaged(err)
 	}
-	return slices.Clone(value), closer.Close()
+	return value, nil
 }
 
 func (x *shardIndex) Restore() (ledger.Restored, error) {
