@@ -56,8 +56,8 @@ The bets are real and stay in the ledger: never aim this at a cluster that handl
 }
 
 func (f *loadFlags) addTrafficFlags(cmd *cobra.Command) {
-	flags, w, peak := cmd.Flags(), &f.workload, load.Peak(time.Minute)
-	flags.SortFlags = false
+	flags, w, peak := pflag.NewFlagSet("generated", pflag.ContinueOnError), &f.workload, load.Peak(time.Minute)
+	flags.SortFlags, cmd.Flags().SortFlags = false, false
 	flags.DurationVar(&w.Duration, "duration", peak.Duration, "how long to send for")
 	flags.Float64Var(&f.scale, "scale", 1, "multiply the rates, accounts and markets by this")
 	flags.Float64Var(&w.Rate, "rate", peak.Rate, "bets a second, the hot market's included")
@@ -72,12 +72,9 @@ func (f *loadFlags) addTrafficFlags(cmd *cobra.Command) {
 	flags.Float64Var(&w.Resolves, "resolves", 0, "the share of bets that race a resolve")
 	flags.Float64Var(&w.Conflicts, "conflicts", 0, "the share of bets whose key is also sent with other terms")
 	flags.Uint64Var(&w.Seed, "seed", 0, "fix the traffic, all but its request ids (default random)")
-	var generated []string
-	flags.VisitAll(func(flag *pflag.Flag) { generated = append(generated, flag.Name) })
-	flags.StringVar(&f.trace, "trace", "", "replay this trace.csv `file` instead of generating traffic")
-	for _, name := range generated {
-		cmd.MarkFlagsMutuallyExclusive("trace", name)
-	}
+	cmd.Flags().AddFlagSet(flags)
+	cmd.Flags().StringVar(&f.trace, "trace", "", "replay this trace.csv `file` instead of generating traffic")
+	flags.VisitAll(func(flag *pflag.Flag) { cmd.MarkFlagsMutuallyExclusive("trace", flag.Name) })
 	cmd.PreRun = func(*cobra.Command, []string) {
 		if !flags.Changed("hot-rate") {
 			w.HotRate = min(w.HotRate, w.Rate*peak.HotRate/peak.Rate)
