@@ -109,7 +109,7 @@ func (m *Report) flags() [6]*bool {
 }
 
 func (m *Report) append(b []byte) []byte {
-	b = quorum.AppendNodes(appendPoint(wire.Uint(b, m.Trust), m.End), m.Hears)
+	b = quorum.AppendNodes(appendPoint(appendPoint(wire.Uint(b, m.Trust), m.End), m.Settled), m.Hears)
 	b = wire.Uint(appendRenewal(wire.Uint(wire.Uint(b, m.Holder), m.BoundFor), m.Accepted), m.Heir)
 	for _, flag := range m.flags() {
 		b = wire.Bool(b, *flag)
@@ -118,7 +118,7 @@ func (m *Report) append(b []byte) []byte {
 }
 
 func (m *Report) read(r *wire.Reader) {
-	m.Trust, m.End, m.Hears = readTrust(r), readPoint(r), quorum.ReadNodes(r)
+	m.Trust, m.End, m.Settled, m.Hears = readTrust(r), readPoint(r), readPoint(r), quorum.ReadNodes(r)
 	m.Holder, m.BoundFor = quorum.ReadNode(r), time.Duration(r.UintUpTo(uint64(time.Hour)))
 	m.Accepted, m.Heir = readRenewal(r), quorum.ReadNode(r)
 	for _, flag := range m.flags() {

@@ -111,10 +111,15 @@ func (s *Shard) onNotice(p *peer, m *Notice) {
 func (s *Shard) learn(owner *peer, c Cursors) {
 	s.released, s.inBoth = max(s.released, c.Released), max(s.inBoth, c.InBoth)
 	if committed := min(c.Committed, s.following.matched); committed > s.committed {
-		m := s.fromPeer(pb.MsgHeartbeat, owner.node, Point{})
-		m.commit = committed
-		s.step(m)
+		s.commitTo(owner, committed)
 	}
+}
+
+// commitTo tells Raft, on another replica's word, that this log is committed up to index.
+func (s *Shard) commitTo(from *peer, index uint64) {
+	m := s.fromPeer(pb.MsgHeartbeat, from.node, Point{})
+	m.commit = index
+	s.step(m)
 }
 
 func (s *Shard) tickFollower() {

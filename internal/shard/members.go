@@ -56,6 +56,15 @@ func (s *Shard) nextMembers() (next quorum.Members, ok bool) {
 	return next, next.Majority(s.healthy)
 }
 
+// learnMembers lets replicas without an owner agree on who votes. Otherwise the
+// one with the longest log may believe that it is no voter, and never stand,
+// while the others believe that they need its vote, and can never get it.
+func (s *Shard) learnMembers(from *peer, settled Point) {
+	if settled.Index > s.committed && s.log.holds(settled) && s.canvassing() && s.election.campaign == nil {
+		s.commitTo(from, settled.Index)
+	}
+}
+
 // changeMembers puts a committed step into effect.
 func (s *Shard) changeMembers(next quorum.Members) {
 	change := &pb.ConfChangeV2{} // With no changes in it, this ends a swap.

@@ -67,6 +67,7 @@ type Report struct {
 	Trust    lease.Trust
 	Amnesiac bool
 	End      Point
+	Settled  Point // Committed, and no earlier than its last change of members.
 	Hears    []topology.NodeID
 	Stalled  bool
 	Behind   bool

@@ -103,6 +103,7 @@ func (s *Shard) report() *Report {
 	st := s.standing()
 	return &Report{
 		Trust: st.Trust, Amnesiac: st.Amnesiac, End: Point(st.End), Hears: st.Hears,
+		Settled: s.log.point(max(s.membersAt, s.log.base.Index)),
 		Stalled: st.Stalled, Behind: st.Behind, Full: s.full,
 		Holder: st.Promise.Holder, BoundFor: st.Promise.Left(s.now.Mono),
 		Claims: s.reign != nil || s.election.campaign != nil,
@@ -132,6 +133,7 @@ func (s *Shard) onReport(p *peer, epoch topology.Epoch, m *Report) {
 		s.promise = lease.Promise{}
 		s.following.lose()
 	}
+	s.learnMembers(p, m.Settled)
 	if m.Heir != 0 && epoch == s.epoch {
 		s.onHeirNamed(m.Heir)
 	}
