@@ -33,7 +33,9 @@ vouch for it. When too few are left to do so, its shards wait. This command tell
 every remaining node, once, to trust the remaining disks and elect owners anyway.
 
 It removes nobody: the named nodes may return later, and will catch up. It refuses
-if a named node shows any sign of life, or if any other node does not answer.`,
+if any other node does not answer, or if a named node shows any sign of life,
+unless that node has lost its data. Naming such nodes is the way on when most of a
+shard's disks were wiped, damaged or rolled back.`,
 		Example: `  homeward recover --without north
   homeward recover --without north --without south-3 --yes`,
 		Args: cobra.NoArgs,
@@ -55,9 +57,13 @@ func (f *recoverFlags) run(cmd *cobra.Command) error {
 	w := cmd.OutOrStdout()
 	s, err := surveyor.Await(cmd.Context(), recoverSettle, func(s *survey.Survey) bool {
 		_, err := s.PlanRecovery(f.without)
-		return err == nil && len(s.Waiting()) > 0
+		return err == nil
 	})
 	if err != nil {
+		return err
+	}
+	// An owner whose lease has yet to run out would hide the need, and ignore the permission.
+	if s, err = surveyor.Outlast(cmd.Context(), s); err != nil {
 		return err
 	}
 	printSurvey(w, s)
@@ -69,7 +75,11 @@ func (f *recoverFlags) run(cmd *cobra.Command) error {
 		fmt.Fprintln(w, "\nEvery shard takes bets, so there is nothing to recover. Nothing was changed.")
 		return nil
 	}
-	fmt.Fprintf(w, recoverWarning, strings.Join(plan.Without, ", "))
+	warning := recoverWarning
+	if plan.OneSite {
+		warning = oneSiteWarning
+	}
+	fmt.Fprintf(w, warning, strings.Join(plan.Without, ", "))
 	if !f.yes {
 		if plan, err = f.confirm(cmd, surveyor); err != nil {
 			return err
@@ -88,6 +98,13 @@ The remaining nodes will elect owners without %s.
 This gives up any record that is held only by those nodes and by a remaining disk
 that has since been rolled back, wiped or damaged. Such a bet may have been
 acknowledged. If every remaining disk is as its node left it, nothing is lost.
+`
+
+const oneSiteWarning = `
+The remaining nodes will elect owners without %s.
+
+Only one site still has its data. This gives up every record that had not reached
+that site, and such bets may have been acknowledged.
 `
 
 func (f *recoverFlags) plan(s *survey.Survey) (survey.Recovery, error) {
@@ -122,7 +139,7 @@ func (f *recoverFlags) confirm(cmd *cobra.Command, surveyor survey.Surveyor) (su
 }
 
 func (f *recoverFlags) awaitOwners(cmd *cobra.Command, surveyor survey.Surveyor) error {
-	s, err := surveyor.Await(cmd.Context(), f.wait, func(s *survey.Survey) bool { return len(s.Waiting()) == 0 })
+	s, err := surveyor.AwaitBets(cmd.Context(), f.wait)
 	if err != nil {
 		return err
 	}

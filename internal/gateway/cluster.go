@@ -103,6 +103,7 @@ func encodeReplica(r shard.Status) *pb.Replica {
 		StandIn:   r.StandIn,
 		Redundant: r.Redundant,
 		Followers: each(r.Followers, encodeFollower),
+		LostData:  r.Amnesiac,
 	}
 }
 

@@ -20,6 +20,8 @@ type Status struct {
 	// Waiting is empty while the shard takes bets, as far as this replica can
 	// tell. Otherwise it says for what or whom the shard waits.
 	Waiting string
+	// Amnesiac is known to have lost data, and has not been vouched for since.
+	Amnesiac bool
 
 	// Only the owner knows the rest.
 	StandIn   bool // The witness is standing in for the other region.

@@ -7,18 +7,22 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/topology"
 )
 
 // Recovery is a plan to elect owners without some lost nodes.
 type Recovery struct {
 	Without   []string // The names of the lost nodes.
 	Remaining []Node   // Every other node. Each must be told.
+	// OneSite means that only one site still has its data. A record that the
+	// other two alone had synced was acknowledged, and is gone.
+	OneSite bool
 }
 
-// PlanRecovery checks that exactly the named sites and nodes are lost.
+// PlanRecovery checks that exactly the named sites and nodes are lost. A node is
+// lost if it is dead, or if it has lost its data: it then votes as an empty log.
 func (s *Survey) PlanRecovery(targets []string) (Recovery, error) {
 	for _, target := range targets {
 		if !slices.ContainsFunc(s.Nodes, func(n Node) bool { return n.Name == target || n.Site == target }) {
@@ -27,30 +31,40 @@ func (s *Survey) PlanRecovery(targets []string) (Recovery, error) {
 	}
 	var plan Recovery
 	var objections []error
-	sites := make(map[string]bool)
+	voting, remaining := make(map[string]bool), make(map[string]bool) // Sites.
 	for _, n := range s.Nodes {
 		if slices.Contains(targets, n.Name) || slices.Contains(targets, n.Site) {
 			plan.Without = append(plan.Without, n.Name)
 			objections = append(objections, s.checkLost(&n))
+			if n.Answered() {
+				voting[n.Site] = true
+			}
 			continue
 		}
 		plan.Remaining = append(plan.Remaining, n)
-		sites[n.Site] = true
+		voting[n.Site], remaining[n.Site] = true, true
 		if !n.Answered() {
 			objections = append(objections, fmt.Errorf("%s does not answer (%s): bring it back, or add --without %[1]s if it is lost too", n.Name, n.Problem))
 		}
 	}
-	if len(sites) < 2 {
+	switch {
+	case len(voting) < 2:
 		objections = append(objections, errors.New("fewer than two sites would remain, and an acknowledged bet may be in the other two alone: bring one of them back"))
+	case !remaining[topology.North.String()] && !remaining[topology.South.String()]:
+		objections = append(objections, errors.New("neither region would remain, and the witness keeps no ledger: bring back a region's disk"))
 	}
+	plan.OneSite = len(remaining) == 1
 	return plan, errors.Join(objections...)
 }
 
-// checkLost refuses a node that shows any sign of life. It may be silent only
-// toward the operator, and still be helping another owner to take bets.
+// checkLost refuses a node that has its data and shows any sign of life. It may be
+// silent only toward the operator, and still be helping another owner to take bets.
 func (s *Survey) checkLost(lost *Node) error {
+	if slices.ContainsFunc(lost.status.GetReplicas(), (*pb.Replica).GetLostData) {
+		return nil
+	}
 	if lost.Answered() {
-		return fmt.Errorf("%s still answers: let it rejoin, or stop it first", lost.Name)
+		return fmt.Errorf("%s still answers, and has its data: let it rejoin, or stop it first", lost.Name)
 	}
 	for _, n := range s.Nodes {
 		if slices.ContainsFunc(n.status.GetPeers(), func(p *pb.Peer) bool { return p.Node == lost.Name && p.Heard }) {
@@ -78,23 +92,4 @@ func (s Surveyor) Recover(ctx context.Context, plan Recovery) error {
 		return fmt.Errorf("not every remaining node agreed: put these right, and run recover again%s", all)
 	}
 	return nil
-}
-
-// pollEvery is the pause between the surveys of Await.
-const pollEvery = 200 * time.Millisecond
-
-// Await surveys until done is true or patience runs out, and returns the last survey.
-func (s Surveyor) Await(ctx context.Context, patience time.Duration, done func(*Survey) bool) (*Survey, error) {
-	deadline := time.Now().Add(patience)
-	for {
-		survey, err := s.Take(ctx)
-		if err != nil || done(survey) || time.Now().After(deadline) {
-			return survey, err
-		}
-		select {
-		case <-time.After(pollEvery):
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-	}
 }

@@ -96,6 +96,11 @@ func TestRecoveryNeedsExactlyTheLostNodes(t *testing.T) {
 	if err != nil || strings.Join(plan.Without, " ") != "north-1 north-2" || len(plan.Remaining) != 2 {
 		t.Errorf("got %+v, %v", plan, err)
 	}
+	wiped := func(name string) Node { return answering(name, &pb.Replica{LostData: true}) }
+	plan, err = summarize([]Node{wiped("north-1"), up("south-1"), wiped("witness-1")}).PlanRecovery([]string{"north", "witness"})
+	if err != nil || !plan.OneSite || len(plan.Remaining) != 1 {
+		t.Errorf("with two sites wiped, got %+v, %v", plan, err)
+	}
 	for _, c := range []struct {
 		nodes            []Node
 		without, mention string
@@ -105,6 +110,7 @@ func TestRecoveryNeedsExactlyTheLostNodes(t *testing.T) {
 		{[]Node{silent("north-1"), up("north-2"), up("south-1"), up("witness-1")}, "north", "north-2 still answers"},
 		{[]Node{silent("north-1"), silent("north-2"), up("south-1"), hearsNorth}, "north", "north-2 is still heard by witness-1"},
 		{[]Node{silent("north-1"), up("south-1"), silent("witness-1")}, "north witness", "fewer than two sites"},
+		{[]Node{wiped("north-1"), wiped("south-1"), up("witness-1")}, "north south", "neither region"},
 	} {
 		if _, err := summarize(c.nodes).PlanRecovery(strings.Fields(c.without)); err == nil || !strings.Contains(err.Error(), c.mention) {
 			t.Errorf("without %s: got %v, want %q", c.without, err, c.mention)

@@ -418,7 +418,10 @@ type Replica struct {
 	// From the owner only: every voter is vouched for, answering and up to date.
 	Redundant bool `protobuf:"varint,13,opt,name=redundant,proto3" json:"redundant,omitempty"`
 	// From the owner only.
-	Followers     []*Follower `protobuf:"bytes,14,rep,name=followers,proto3" json:"followers,omitempty"`
+	Followers []*Follower `protobuf:"bytes,14,rep,name=followers,proto3" json:"followers,omitempty"`
+	// Its disk was found empty, damaged or old, in this boot or an earlier one, and
+	// it has not been vouched for since.
+	LostData      bool `protobuf:"varint,15,opt,name=lost_data,json=lostData,proto3" json:"lost_data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -549,6 +552,13 @@ func (x *Replica) GetFollowers() []*Follower {
 		return x.Followers
 	}
 	return nil
+}
+
+func (x *Replica) GetLostData() bool {
+	if x != nil {
+		return x.LostData
+	}
+	return false
 }
 
 // Grant is the first record of an epoch: who owns the shard, and by whose votes.
@@ -929,7 +939,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x1c\n" +
-	"\tentrances\x18\x04 \x03(\tR\tentrances\"\xbd\x03\n" +
+	"\tentrances\x18\x04 \x03(\tR\tentrances\"\xda\x03\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12%\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x11.homeward.v1.RoleR\x04role\x12\x14\n" +
@@ -945,7 +955,8 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\awaiting\x18\v \x01(\tR\awaiting\x12\x19\n" +
 	"\bstand_in\x18\f \x01(\bR\astandIn\x12\x1c\n" +
 	"\tredundant\x18\r \x01(\bR\tredundant\x123\n" +
-	"\tfollowers\x18\x0e \x03(\v2\x15.homeward.v1.FollowerR\tfollowers\"K\n" +
+	"\tfollowers\x18\x0e \x03(\v2\x15.homeward.v1.FollowerR\tfollowers\x12\x1b\n" +
+	"\tlost_data\x18\x0f \x01(\bR\blostData\"K\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x16\n" +
