@@ -47,7 +47,7 @@ func (s *Shard) Heir() topology.NodeID {
 // couldElect reports whether an heir can be expected to gather a majority. The owner
 // cannot see the links between the others, so it goes by its own.
 func (s *Shard) couldElect() bool {
-	return s.members.Majority(func(n topology.NodeID) bool { return s.healthy(n) && (n != s.cfg.Self || s.trust == lease.Vouched) })
+	return s.members.Majority(func(n topology.NodeID) bool { return s.healthy(n) && s.vouched(n) })
 }
 
 // HandOver starts to hand the shard to its Heir. The owner stops deciding, and
@@ -91,10 +91,19 @@ func (s *Shard) passOn() {
 	switch {
 	case heir != nil && s.couldElect():
 		s.handTo(heir.node)
-	case !patient && s.ledger == nil && s.best(hasLog) != nil:
+	case !patient && s.ledger == nil && s.best(hasLog) != nil && s.members.Majority(s.vouched):
 		s.stepDown("a full replica now has its log")
 		s.election.quietUntil = s.now.Mono.Add(s.cfg.Lease)
 	}
+}
+
+// vouched reports whether a replica could vote in an ordinary election. Until a
+// majority can, a leader that stepped down might need an operator to be replaced.
+func (s *Shard) vouched(node topology.NodeID) bool {
+	if p := s.peer(node); p != s.self {
+		return s.answering(p) && p.standing.Trust == lease.Vouched
+	}
+	return s.trust == lease.Vouched
 }
 
 func (s *Shard) isWhole(site topology.Site) bool {
