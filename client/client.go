@@ -21,6 +21,7 @@ type Client struct {
 	budget   budget
 	waste    hedgeWaste
 	inFlight atomic.Int64
+	lent     atomic.Int64 // Workers that nodes have beyond their reserve.
 
 	ctx        context.Context // Ends when the Client is closed.
 	cancel     context.CancelFunc

@@ -143,3 +143,20 @@ func TestAnAttemptThatIsNeverAnsweredIsRepeated(t *testing.T) {
 		must(t, err)
 	})
 }
+
+func TestASilentNodeCannotTakeEveryConnection(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+		o.MaxConnections, o.HedgeAfter = 16, time.Second
+		c := f.connect(o)
+		f.nodes["north-2"].pause()
+		for range 100 {
+			send(t, c, client.Call{Request: client.Read{Market: "north.m"}})
+		}
+		time.Sleep(commit)
+		start := time.Now()
+		must(t, (<-send(t, c, client.Call{Request: client.Read{Market: "south.m"}, Via: "south"})).Err)
+		if took, open := time.Since(start), f.nodes["north-2"].connections(); took > commit+promptly || open > o.MaxConnections {
+			t.Errorf("a read elsewhere took %v, and the silent node has %d connections", took, open)
+		}
+	})
+}

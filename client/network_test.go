@@ -77,6 +77,13 @@ func (p *port) crash() {
 	}
 }
 
+// connections counts those that were ever opened.
+func (p *port) connections() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.conns)
+}
+
 // relayed is the middle of a connection: it faces the client.
 type relayed struct {
 	net.Conn

@@ -32,6 +32,9 @@ type Options struct {
 	// MaxInFlight bounds the requests that have no result yet. Beyond it, a
 	// request fails at once with ErrBusy. Default one million.
 	MaxInFlight int
+	// MaxConnections bounds, over all nodes, the calls that are open on
+	// connections of their own, as reads are. More wait their turn. Default 4,096.
+	MaxConnections int
 	// NoResend gives a request up once a node has refused it, instead of
 	// sending it again. It is for overload tests.
 	NoResend bool
@@ -53,14 +56,15 @@ func (o Options) withDefaults() (Options, error) {
 	o.HedgeAfter = cmp.Or(o.HedgeAfter, 120*time.Millisecond)
 	o.Patience = cmp.Or(o.Patience, 30*time.Second)
 	o.MaxInFlight = cmp.Or(o.MaxInFlight, 1_000_000)
+	o.MaxConnections = cmp.Or(o.MaxConnections, 4096)
 	if o.Dial == nil {
 		o.Dial = (&net.Dialer{Timeout: dialTimeout}).DialContext
 	}
 	if o.Protocol != Stream && o.Protocol != JSON {
 		return o, fmt.Errorf("unknown protocol %q: use %s or %s", o.Protocol, Stream, JSON)
 	}
-	if o.HedgeAfter < 0 || o.Patience < 0 || o.MaxInFlight < 0 {
-		return o, errors.New("HedgeAfter, Patience and MaxInFlight cannot be negative: leave them zero for the defaults")
+	if o.HedgeAfter < 0 || o.Patience < 0 || o.MaxInFlight < 0 || o.MaxConnections < 0 {
+		return o, errors.New("HedgeAfter, Patience, MaxInFlight and MaxConnections cannot be negative: leave them zero for the defaults")
 	}
 	if _, ok := parseRegion(o.Region); !ok && o.Region != "" {
 		return o, fmt.Errorf("unknown region %q: use north or south", o.Region)

@@ -22,8 +22,11 @@ const (
 // runSingles hands each attempt that is not batched to a worker, which makes a
 // call of it. Workers stay, because a new goroutine has to grow its stack.
 func (s *session) runSingles() {
-	work, workers := make(chan parcel), 0
-	defer close(work)
+	work, workers, borrowed := make(chan parcel), 0, int64(0)
+	defer func() {
+		close(work)
+		s.client.lent.Add(-borrowed)
+	}()
 	var paidUntil time.Time // When the workers that were started will have had their gaps.
 	batch := make([]parcel, 0, 64)
 	for await(s.ctx, s.single.wake) {
@@ -31,16 +34,37 @@ func (s *session) runSingles() {
 			if offer(work, p, paidUntil.Add(-growthBurst*growthGap)) {
 				continue
 			}
-			if workers < maxConnections {
-				workers++
-				s.client.background.Go(func() { s.work(work) })
+			if workers >= s.client.reservedWorkers() {
+				if !s.client.lendWorker() {
+					work <- p
+					continue
+				}
+				borrowed++
 			}
+			workers++
+			s.client.background.Go(func() { s.work(work) })
 			if workers > int(s.warmed.Load()) {
 				paidUntil = time.Now().Add(max(time.Until(paidUntil), 0) + growthGap)
 			}
 			work <- p
 		}
 	}
+}
+
+// reservedWorkers is a node's even share of half of MaxConnections. No other node
+// can take these, so one that is silent holds up no call to the rest.
+func (c *Client) reservedWorkers() int {
+	nodes := len(c.router.links(north)) + len(c.router.links(south))
+	return max(c.options.MaxConnections/2/nodes, 1)
+}
+
+// lendWorker hands out the other half to whichever nodes are busiest.
+func (c *Client) lendWorker() bool {
+	if c.lent.Add(1) > int64(c.options.MaxConnections/2) {
+		c.lent.Add(-1)
+		return false
+	}
+	return true
 }
 
 // offer reports whether a worker took p at once, or by the deadline.

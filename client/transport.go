@@ -8,11 +8,8 @@ import (
 )
 
 const (
-	// maxConnections bounds the calls that travel alone to one node at one time.
-	// More wait their turn.
-	maxConnections = 4096
-	dialTimeout    = 5 * time.Second
-	idleTimeout    = time.Minute
+	dialTimeout = 5 * time.Second
+	idleTimeout = time.Minute
 )
 
 // transport adds the token to each request. It follows no redirects.
@@ -35,7 +32,7 @@ func newMultiplexed(life context.Context, c *Client) *transport {
 func newPooled(life context.Context, c *Client) *transport {
 	t := newTransport(life, c)
 	t.Protocols.SetHTTP1(true)
-	t.MaxConnsPerHost, t.MaxIdleConnsPerHost = maxConnections, maxConnections
+	t.MaxConnsPerHost, t.MaxIdleConnsPerHost = c.options.MaxConnections, c.options.MaxConnections
 	return t
 }
 

@@ -25,7 +25,7 @@ func (c *Client) Warm(ctx context.Context, connections int) error {
 	wg.Wait()
 	for _, region := range regions {
 		for _, l := range c.router.links(region) {
-			wg.Go(func() { l.session.Load().warm(ctx, min(connections, maxConnections)) })
+			wg.Go(func() { l.session.Load().warm(ctx, min(connections, c.reservedWorkers())) })
 		}
 	}
 	wg.Wait()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/kestrel-odds/homeward/client"
@@ -83,7 +84,9 @@ func (l *Load) prepare(ctx context.Context) error {
 	}
 	count := 1 + int((batched/batchedPerSender+single/singlePerSender)/float64(o.Parts))
 	for i := range count {
-		c, err := client.New(o.Cluster, client.Options{Protocol: o.Protocol, TLS: o.TLS, NoResend: o.NoResend})
+		c, err := client.New(o.Cluster, client.Options{
+			Protocol: o.Protocol, TLS: o.TLS, NoResend: o.NoResend, MaxConnections: max(maxConnections()/count, 1),
+		})
 		if err != nil {
 			return err
 		}
@@ -99,6 +102,15 @@ func (l *Load) prepare(ctx context.Context) error {
 		return nil
 	}
 	return createMarkets(ctx, o)
+}
+
+// maxConnections keeps the senders within the limit on open files. Past it every
+// call would fail and redial. A drill's relay is in the same process, and makes
+// each connection cost three files.
+func maxConnections() int {
+	limit := syscall.Rlimit{Cur: 1024}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // If it fails, the usual limit stands.
+	return int(min(limit.Cur*3/10, 24_000))
 }
 
 // connections estimates how many calls each node has open at a time, from the
