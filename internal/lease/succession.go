@@ -25,6 +25,7 @@ type Standing struct {
 	Hears   []topology.NodeID // The replicas that it has heard lately.
 	Stalled bool              // Its disk has stopped finishing writes.
 	Behind  bool              // Its ledger is far behind the log.
+	Resting bool              // See Setbacks.
 }
 
 // CanServe reports whether the replica could take bets soon after winning.
@@ -78,6 +79,9 @@ func (p Poll) Ahead(c Standing) int {
 
 // Prefers reports whether a would make a better owner than b.
 func (p Poll) Prefers(a, b Standing) bool {
+	if a.Resting != b.Resting {
+		return b.Resting
+	}
 	if a.CanServe() != b.CanServe() {
 		return a.CanServe()
 	}

@@ -104,8 +104,8 @@ func (m *Notice) read(r *wire.Reader)    { m.Cursors = readCursors(r) }
 
 func (*Report) kind() byte { return kindReport }
 
-func (m *Report) flags() [6]*bool {
-	return [...]*bool{&m.Amnesiac, &m.Stalled, &m.Behind, &m.Full, &m.Claims, &m.Asking}
+func (m *Report) flags() [7]*bool {
+	return [...]*bool{&m.Amnesiac, &m.Stalled, &m.Behind, &m.Resting, &m.Full, &m.Claims, &m.Asking}
 }
 
 func (m *Report) append(b []byte) []byte {

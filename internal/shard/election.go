@@ -81,6 +81,7 @@ func (s *Shard) tickElection() {
 		// Rivals that each think themselves first must not keep in step.
 		jitter := (uint64(s.cfg.Boot) ^ uint64(s.epoch)*0x9e3779b97f4a7c15) % uint64(turnTime)
 		e.campaign, e.quietUntil = nil, now.Add(time.Duration(jitter))
+		s.setbacks.Add(now)
 	}
 	if now >= e.withoutUntil {
 		e.without = nil
@@ -121,7 +122,10 @@ func (s *Shard) considerStanding() {
 		e.ableSince = s.now.Mono
 	}
 	e.able = mandate != lease.NoMandate
-	if e.able && s.now.Mono.Since(e.ableSince) >= time.Duration(poll.Ahead(self))*turnTime {
+	if !e.able {
+		return
+	}
+	if ahead := poll.Ahead(self); ahead == 0 || !self.Resting && s.now.Mono.Since(e.ableSince) >= time.Duration(ahead)*turnTime {
 		s.stand(mandate)
 	}
 }

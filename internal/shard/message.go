@@ -71,6 +71,7 @@ type Report struct {
 	Hears    []topology.NodeID
 	Stalled  bool
 	Behind   bool
+	Resting  bool
 	Full     bool // A witness that has spent its disk budget.
 
 	Holder   topology.NodeID // Whom it has made a promise,

@@ -66,6 +66,7 @@ func (s *Shard) proposeGrant(c *campaign, mandate lease.Mandate) {
 // from their promises.
 func (s *Shard) stepDown(why string) {
 	s.event(EventSteppedDown, "%s", why)
+	s.setbacks.Add(s.now.Mono)
 	s.abdicate(0)
 }
 

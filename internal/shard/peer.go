@@ -86,7 +86,7 @@ func (s *Shard) behind() bool { return s.ledger != nil && s.applied()+behindEntr
 func (s *Shard) standing() lease.Standing {
 	st := lease.Standing{
 		Voter: s.voter(), End: lease.LogEnd(s.log.end()), Promise: s.promise,
-		Stalled: s.stalled(), Behind: s.behind(),
+		Stalled: s.stalled(), Behind: s.behind(), Resting: s.setbacks.Resting(s.now.Mono),
 	}
 	if s.reign != nil {
 		st.Promise = lease.Promise{Holder: s.cfg.Self, Until: s.now.Mono.Add(s.cfg.Lease)}
@@ -104,7 +104,7 @@ func (s *Shard) report() *Report {
 	return &Report{
 		Trust: st.Trust, Amnesiac: st.Amnesiac, End: Point(st.End), Hears: st.Hears,
 		Settled: s.log.point(max(s.membersAt, s.log.base.Index)),
-		Stalled: st.Stalled, Behind: st.Behind, Full: s.full,
+		Stalled: st.Stalled, Behind: st.Behind, Resting: st.Resting, Full: s.full,
 		Holder: st.Promise.Holder, BoundFor: st.Promise.Left(s.now.Mono),
 		Claims: s.reign != nil || s.election.campaign != nil,
 	}
@@ -125,7 +125,7 @@ func (s *Shard) onReport(p *peer, epoch topology.Epoch, m *Report) {
 	p.reported, p.reportedAt, p.epoch, p.full = true, s.now.Mono, epoch, m.Full
 	p.standing = lease.Standing{
 		Voter: lease.Voter{Node: p.node, Trust: m.Trust, Amnesiac: m.Amnesiac},
-		End:   lease.LogEnd(m.End), Hears: m.Hears, Stalled: m.Stalled, Behind: m.Behind,
+		End:   lease.LogEnd(m.End), Hears: m.Hears, Stalled: m.Stalled, Behind: m.Behind, Resting: m.Resting,
 		// A bid takes time to arrive, and then waits for the promise to run out.
 		Promise: lease.Promise{Holder: m.Holder, Until: s.now.Mono.Add(m.BoundFor - renewEvery)},
 	}

@@ -41,6 +41,7 @@ type Shard struct {
 
 	following following
 	election  election
+	setbacks  lease.Setbacks
 	reign     *reign // Nil unless it leads the present epoch.
 	waiting   waiting
 }
