@@ -14,7 +14,7 @@ type client struct {
 	*cluster
 	calls     []*call // Every call of the run. A call's tag is its place here.
 	open      []*call // Those that may still be waiting for an answer.
-	undecided int     // Writes that insist is still sending.
+	undecided int     // Requests that are being sent until they get a final answer.
 }
 
 // call is one request, sent once, to one replica.

@@ -22,6 +22,7 @@ const (
 
 // shape is what stays fixed about a cluster through a run.
 type shape struct {
+	plot                  plot
 	copies, seats, shards int
 
 	lease, standInAfter, settle time.Duration

@@ -8,7 +8,8 @@
 //	cluster.go, node.go            the world, and the driver of one node
 //	clock.go, network.go, disk.go  what a node runs on
 //	client.go, workload.go         calls, their retries, and who makes them
-//	storm.go, faults.go, grey.go   what goes wrong
+//	storm.go, faults.go            many short faults at once
+//	grey.go, disaster.go           one that lasts, and one that needs an operator
 //	referee*.go                    the checks
 //
 // The referee shares no logic with the core, and believes none of its cursors.

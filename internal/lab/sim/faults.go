@@ -215,10 +215,5 @@ func (s *storm) abandonSite(n *node) {
 	s.soon(s.upTo(time.Second), func() {
 		s.crashNodes(pick(s.dice, s.where(func(n *node) bool { return n.id.Site() != site })...))
 	})
-	s.soon(time.Second+s.upTo(time.Second), func() {
-		s.logf("an operator recovers without %v", site)
-		for _, n := range s.allBut(lost) {
-			n.recoverWithout(lost)
-		}
-	})
+	s.soon(time.Second+s.upTo(time.Second), func() { s.recoverWithout(lost) })
 }

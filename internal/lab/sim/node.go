@@ -165,12 +165,15 @@ func (n *node) setFull(full bool) {
 }
 
 // recoverWithout is the operator's command.
-func (n *node) recoverWithout(lost []*node) {
-	n.input(func(now shard.Time) {
-		for _, r := range n.replicas {
-			r.core.Recover(now, ids(lost))
-		}
-	})
+func (c *cluster) recoverWithout(lost []*node) {
+	c.logf("an operator recovers without %v", ids(lost))
+	for _, n := range c.allBut(lost) {
+		n.input(func(now shard.Time) {
+			for _, r := range n.replicas {
+				r.core.Recover(now, ids(lost))
+			}
+		})
+	}
 }
 
 func ids(nodes []*node) []topology.NodeID {

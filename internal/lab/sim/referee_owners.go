@@ -4,6 +4,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/lease"
 	"github.com/kestrel-odds/homeward/internal/shard"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
@@ -40,7 +41,7 @@ type conduct struct {
 	caughtUp   bool   // It has synced that entry.
 
 	leads     bool
-	leaseEnds time.Duration // In true time.
+	leaseEnds lease.Instant // By its own clock.
 	busy      State         // The rare state that a crash would be just now, if any.
 }
 
@@ -241,14 +242,14 @@ func (ref *referee) sawStep(r *replica) {
 }
 
 func (ref *referee) checkLease(r *replica) {
-	r.leaseEnds = ref.now + r.core.Status().Lease*100/time.Duration(max(r.clock.rate, 1))
+	r.leaseEnds = r.clock.read(ref.now).Mono.Add(r.core.Status().Lease)
 	for _, other := range ref.replicas {
 		if other == r || !other.leads {
 			continue
 		}
 		ref.reach(TwoLeadersAtOnce)
-		if other.leaseEnds > ref.now && len(ref.where((*node).clockSuspect)) == 0 {
-			ref.fail("one lease at a time", "%v leads epoch %d while %v has %v left of epoch %d", r, r.epoch, other.id, other.leaseEnds-ref.now, other.epoch)
+		if left := other.leaseEnds.Since(other.clock.read(ref.now).Mono); left > 0 && len(ref.where((*node).clockSuspect)) == 0 {
+			ref.fail("one lease at a time", "%v leads epoch %d while %v has %v left of epoch %d", r, r.epoch, other.id, left, other.epoch)
 		}
 	}
 }

@@ -40,15 +40,7 @@ func (v *Violation) Error() string {
 func Run(seed uint64, trace io.Writer) Result {
 	d := newDice(seed)
 	c := newCluster(drawShape(d), d, trace)
-	w := newWorkload(c)
-	if !c.oneIn(10) { // Otherwise the storm meets a cluster that has never had an owner.
-		c.requireRest()
-	}
-	w.run()
-	newStorm(c).rage(2*time.Second + c.upTo(8*time.Second))
-	w.left = 0
-	c.requireRest()
-	c.audit(w.markets)
+	c.play()
 
 	result := Result{
 		Seed: seed, Shape: c.shape.String(), Simulated: c.now, Calls: len(c.client.calls),
@@ -59,6 +51,35 @@ func Run(seed uint64, trace io.Writer) Result {
 	}
 	return result
 }
+
+// play takes a new cluster through its faults, and audits it once they are over.
+func (c *cluster) play() {
+	w, s := newWorkload(c), newStorm(c)
+	if c.plot != storms || !c.oneIn(10) { // Otherwise the storm meets a cluster that has never had an owner.
+		c.requireRest()
+	}
+	w.run()
+	switch c.plot {
+	case storms:
+		s.rage(2*time.Second + c.upTo(10*time.Second))
+	case greyFailure:
+		s.endure(w)
+	case disaster:
+		s.disaster()
+	}
+	w.left = 0
+	c.requireRest()
+	c.audit(w.markets)
+}
+
+// plot is the kind of trouble that a run has.
+type plot int
+
+const (
+	storms plot = iota
+	greyFailure
+	disaster
+)
 
 func drawShape(d dice) shape {
 	s := shape{
@@ -73,6 +94,12 @@ func drawShape(d dice) shape {
 		s.copies = 1
 	case 2:
 		s.seats = 3
+	}
+	switch d.IntN(24) {
+	case 0, 1, 2, 3:
+		s.plot, s.settle = greyFailure, greySettle
+	case 4:
+		s.plot = disaster
 	}
 	return s
 }
@@ -95,7 +122,7 @@ func (c *cluster) unfinished() string {
 		return fmt.Sprintf("%v has not answered %v", open[0].to, open[0])
 	}
 	if c.client.undecided > 0 {
-		return fmt.Sprintf("%d writes are undecided", c.client.undecided)
+		return fmt.Sprintf("%d requests are undecided", c.client.undecided)
 	}
 	return ""
 }
@@ -148,10 +175,14 @@ func (c *cluster) readWhole(n *node, req ledger.Request) {
 		c.client.undecided--
 		switch {
 		case a.Code == shard.NotFound && newest == 0:
-		case a.Code != shard.OK:
-			c.fail("progress once faults end", "%v cannot read %s: %s", n.id, req.Market, a.Detail)
-		case a.Reading.Position < newest:
-			c.fail("nothing acknowledged is lost", "%v has %d records of %s, and a client saw %d", n.id, a.Reading.Position, req.Market, newest)
+		case a.Code == shard.Unavailable: // A fault's last messages can still cost an owner its lease.
+			c.client.undecided++
+			c.after(50*ms, func() {
+				c.client.undecided--
+				c.readWhole(n, req)
+			})
+		case a.Code != shard.OK || a.Reading.Position < newest:
+			c.fail("nothing acknowledged is lost", "%v shows %s as %s, and a client saw position %d", n.id, req.Market, outcome(a), newest)
 		case a.Reading.Position > req.After+ledger.MaxPage:
 			req.After += ledger.MaxPage
 			c.readWhole(n, req)

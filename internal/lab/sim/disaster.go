@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/topology"
+)
+
+// disaster goes beyond the fault model, to the case that recover exists for. One
+// region falls behind, the other dies, and the witness loses its disk. The shard
+// waits until an operator gives up the dead region and what only it holds. When
+// that region returns after all, it must not bring those records back.
+func (s *storm) disaster() {
+	site := pick(s.dice, topology.North, topology.South)
+	lost, behind := s.site(site), s.site(site.Other())
+	s.runFor(s.upTo(time.Second))
+	if s.oneIn(2) {
+		s.sever(s.allBut(behind), behind, s.oneIn(2), forever)
+	} else {
+		for _, n := range behind {
+			n.stallDisk(true)
+		}
+	}
+	s.runFor(s.upTo(3 * time.Second))
+
+	for _, n := range lost {
+		s.kill(n)
+		n.givenUp = true
+	}
+	for _, n := range s.site(topology.Witness) {
+		s.damage(n)
+	}
+	for _, n := range behind {
+		if n.disk.stalled && s.oneIn(2) {
+			s.kill(n)
+		}
+	}
+	for _, n := range s.allBut(lost) {
+		if n.replicas != nil {
+			n.heal()
+		}
+	}
+	s.runFor(3*s.lease + s.upTo(time.Second)) // Only a shard without an owner takes the command.
+
+	s.recoverWithout(lost)
+	for _, ref := range s.referees {
+		if what := s.await(patience, ref.missingOwner); what != "" {
+			s.fail("recovery finds an owner", "%s", what)
+		}
+	}
+	s.runFor(s.upTo(2 * time.Second))
+	for _, n := range lost {
+		s.until(s.upTo(time.Second), n.start)
+	}
+	s.runFor(time.Second)
+	s.calm()
+}
+
+// missingOwner is empty once a replica has an owner that has vouched for every node that is up.
+func (ref *referee) missingOwner() string {
+	for _, r := range ref.replicas {
+		if r.up() && (!r.vouchedFor() || len(ref.leaders()) == 0) {
+			return r.String() + ": " + r.core.Status().Waiting
+		}
+	}
+	return ""
+}
