@@ -8,13 +8,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-odds/homeward/internal/store/engine"
-	"github.com/kestrel-odds/homeward/internal/store/pebblelog"
+	"github.com/kestrel-odds/homeward/internal/store/segment"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
 
 // onDisk returns a directory of the real file system, with the engine in use.
 func onDisk(path string) directory {
-	return directory{fs: vfs.Default, path: path, engine: pebblelog.Engine{}}
+	return directory{fs: vfs.Default, path: path, engine: segment.Engine{}}
 }
 
 // Format makes the data directory of a node of a new cluster, with incarnation
