@@ -64,11 +64,11 @@ func readRenewal(r *wire.Reader) lease.Renewal {
 func readTrust(r *wire.Reader) lease.Trust { return lease.Trust(r.UintUpTo(uint64(lease.Vouched))) }
 
 func appendCursors(b []byte, c Cursors) []byte {
-	return wire.Uint(wire.Uint(wire.Uint(b, c.Committed), c.Released), c.InBoth)
+	return wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, c.Committed), c.Released), c.InBoth), c.Near)
 }
 
 func readCursors(r *wire.Reader) Cursors {
-	return Cursors{Committed: r.Uint(), Released: r.Uint(), InBoth: r.Uint()}
+	return Cursors{Committed: r.Uint(), Released: r.Uint(), InBoth: r.Uint(), Near: r.Uint()}
 }
 
 func appendGrant(b []byte, g Grant) []byte {

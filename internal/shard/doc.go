@@ -16,6 +16,7 @@
 //
 //	calls.go, reads.go    a request's way from Submit to its answer
 //	release.go            when an entry may be shown, and the witness standing in
+//	near.go               answering in the other region without waiting for the owner
 //	owner.go, follower.go the two sides of an epoch
 //	election.go           finding the next owner
 //	vouch.go              trusting a restarted replica again

@@ -14,6 +14,7 @@ type following struct {
 	serving   bool
 	renewedAt lease.Instant
 	matched   uint64 // This log is known to equal the owner's up to here.
+	near      uint64 // Up to here, the owner lacks only this replica's copy.
 }
 
 func (f *following) lose() { f.owner, f.serving = 0, false }
@@ -110,6 +111,7 @@ func (s *Shard) onNotice(p *peer, m *Notice) {
 // learn takes in the owner's cursors.
 func (s *Shard) learn(owner *peer, c Cursors) {
 	s.released, s.inBoth = max(s.released, c.Released), max(s.inBoth, c.InBoth)
+	s.following.near = max(s.following.near, c.Near)
 	if committed := min(c.Committed, s.following.matched); committed > s.committed {
 		s.commitTo(owner, committed)
 	}

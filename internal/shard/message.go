@@ -56,6 +56,7 @@ type Cursors struct {
 	Committed uint64
 	Released  uint64
 	InBoth    uint64 // Released, and held in both regions.
+	Near      uint64 // Released as soon as the receiver has synced it. See near.go.
 }
 
 // Notice brings a replica that waits for a record the news that it is released.

@@ -88,7 +88,7 @@ func (s *Shard) renew() {
 		if !s.members.Has(p.node) {
 			continue
 		}
-		m := &Renewal{Renewal: round, Cursors: s.cursors(), Serving: s.reign.draft != nil}
+		m := &Renewal{Renewal: round, Cursors: s.cursors(p), Serving: s.reign.draft != nil}
 		if p.admit && p.standing.Trust == lease.Suspect {
 			m.Admit = Admission{Boot: p.boot, Index: p.vouchAt}
 		}
@@ -142,7 +142,7 @@ func (s *Shard) sendAppend(m *pb.Message) {
 	}
 	a := &Append{
 		Prev:    Point{m.GetIndex(), topology.Epoch(m.GetLogTerm())},
-		Entries: make([]Entry, len(m.Entries)), Cursors: s.cursors(), Bulk: p.bulk,
+		Entries: make([]Entry, len(m.Entries)), Cursors: s.cursors(p), Bulk: p.bulk,
 	}
 	// A follower must never hold two changes of members without knowing that
 	// the first is committed, so Raft's own figure goes with the entries.

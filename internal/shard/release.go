@@ -69,17 +69,20 @@ func (s *Shard) judgeStandIn(otherRegion uint64, heard bool) {
 	in.active = active
 }
 
-func (s *Shard) cursors() Cursors {
-	return Cursors{Committed: s.committed, Released: s.released, InBoth: s.inBoth}
+func (s *Shard) cursors(to *peer) Cursors {
+	return Cursors{Committed: s.committed, Released: s.released, InBoth: s.inBoth, Near: s.nearFor(to)}
 }
 
 // notify tells the replicas that hold calls as soon as they can answer them.
 // The others can wait for the next append or renewal.
 func (s *Shard) notify() {
 	for _, p := range s.peers {
-		if p.told < p.wants && p.told < s.released {
-			p.told = s.released
-			s.send(p.node, &Notice{s.cursors()})
+		if p.told >= p.wants {
+			continue
+		}
+		if c := s.cursors(p); p.told < max(c.Released, c.Near) {
+			p.told = max(c.Released, c.Near)
+			s.send(p.node, &Notice{c})
 		}
 	}
 }

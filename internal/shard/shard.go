@@ -168,6 +168,8 @@ func (s *Shard) Flush(now Time) (more bool) {
 	s.checkVouched()
 	if s.reign != nil {
 		s.release()
+	} else {
+		s.releaseNear()
 	}
 	more = s.apply()
 	if s.reign != nil {
