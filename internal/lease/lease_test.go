@@ -32,15 +32,18 @@ func TestALeaseRunsFromWhenItsRenewalWasSent(t *testing.T) {
 }
 
 func TestAPromiseBindsUntilItEndsOrItsHolderLetsGo(t *testing.T) {
-	p := Promise{Holder: n1, Epoch: 3, Until: ms(600)}
+	p := Promise{Holder: n1, Boot: 7, Epoch: 3, Until: ms(600)}
 	if !p.Binds(ms(599), s1) || p.Binds(ms(600), s1) || p.Binds(ms(0), n1) {
 		t.Error("it should bind against others only, until it ends")
 	}
-	if p.WaivedBy(n1, 3, true) || p.WaivedBy(n1, 2, false) || p.WaivedBy(s1, 4, false) {
+	if p.WaivedBy(n1, 7, 3, true) || p.WaivedBy(n1, 7, 2, false) || p.WaivedBy(s1, 7, 4, false) {
 		t.Error("it was waived without the holder's consent")
 	}
-	if !p.WaivedBy(n1, 3, false) || !p.WaivedBy(n1, 4, true) {
+	if !p.WaivedBy(n1, 7, 3, false) || !p.WaivedBy(n1, 7, 4, true) {
 		t.Error("it outlived the holder's claim")
+	}
+	if p.WaivedBy(n1, 6, 3, false) || !p.BindsBoot(ms(0), n1, 6) || p.BindsBoot(ms(0), n1, 7) {
+		t.Error("another boot spoke for the holder")
 	}
 	if !AtBoot(ms(0), time.Second).Binds(ms(999), n1) {
 		t.Error("a restarted voter is free at once")

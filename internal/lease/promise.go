@@ -10,6 +10,7 @@ import (
 // neither stand nor vote for anyone but the holder.
 type Promise struct {
 	Holder topology.NodeID
+	Boot   topology.Boot // The holder's. A late message from an earlier boot cannot speak for this one.
 	Epoch  topology.Epoch
 	Until  Instant
 }
@@ -25,12 +26,17 @@ func (p Promise) Binds(now Instant, candidate topology.NodeID) bool {
 	return now < p.Until && candidate != p.Holder
 }
 
+// BindsBoot is Binds for a bid from a known boot.
+func (p Promise) BindsBoot(now Instant, candidate topology.NodeID, boot topology.Boot) bool {
+	return p.Binds(now, candidate) || now < p.Until && boot != p.Boot
+}
+
 // WaivedBy reports whether the promise is void, now that a node has said which
-// epoch it is in and whether it claims that epoch. A node claims an epoch at
+// epoch it is in and whether it claims that epoch. A boot claims an epoch at
 // most once, so a holder that has let go has let go for good. This is the old
 // owner's consent in a planned handover.
-func (p Promise) WaivedBy(node topology.NodeID, epoch topology.Epoch, claims bool) bool {
-	return node == p.Holder && (epoch > p.Epoch || epoch == p.Epoch && !claims)
+func (p Promise) WaivedBy(node topology.NodeID, boot topology.Boot, epoch topology.Epoch, claims bool) bool {
+	return node == p.Holder && boot == p.Boot && (epoch > p.Epoch || epoch == p.Epoch && !claims)
 }
 
 // Left returns how much longer the promise lasts.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/invariant"
 	"github.com/kestrel-odds/homeward/internal/lease"
+	"github.com/kestrel-odds/homeward/internal/ledger"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
 
@@ -17,9 +18,7 @@ const (
 	turnTime = 3 * renewEvery
 	// recoveryTime is how long an operator's permission to recover lasts.
 	recoveryTime = 30 * time.Second
-	// recoveryEpochs is the step to which a recovery rounds the epoch up. The
-	// nodes given up on may have begun epochs that nobody left remembers, and
-	// no epoch may be used twice.
+	// recoveryEpochs is the least by which a recovery jumps. See afterRecovery.
 	recoveryEpochs = 1_000_000
 )
 
@@ -39,8 +38,8 @@ type election struct {
 type campaign struct {
 	since      lease.Instant
 	electorate lease.Electorate
+	unanimous  bool // It asks for the votes of replicas that are not vouched for.
 	votes      []lease.Voter
-	boots      []topology.Boot // Of the votes.
 }
 
 type bid struct {
@@ -132,14 +131,14 @@ func (s *Shard) considerStanding() {
 
 // stand bids for an epoch that no replica within earshot has used.
 func (s *Shard) stand(hope lease.Mandate) {
-	c := &campaign{since: s.now.Mono, electorate: lease.Electorate{Members: s.members}}
+	c := &campaign{since: s.now.Mono, electorate: lease.Electorate{Members: s.members}, unanimous: hope != lease.Majority}
 	newest := s.epoch
 	for _, p := range s.peers {
 		newest = max(newest, p.epoch)
 	}
 	if hope == lease.Recovery {
 		c.electorate.Without = s.election.without
-		newest += recoveryEpochs - newest%recoveryEpochs
+		newest = afterRecovery(newest, s.now.Wall)
 	}
 	s.adopt(newest)
 	s.enter(newest + 1)
@@ -150,12 +149,20 @@ func (s *Shard) stand(hope lease.Mandate) {
 	s.event(EventStood, "with its log at %d", s.log.last)
 
 	s.castVote(s.cfg.Self, s.cfg.Boot)
-	request := &VoteRequest{End: s.log.end(), Unanimous: hope != lease.Majority}
+	request := &VoteRequest{End: s.log.end(), Unanimous: c.unanimous}
 	for _, p := range s.peers {
 		if s.members.IsVoter(p.node) {
 			s.sendWhenSynced(p.node, request)
 		}
 	}
+}
+
+// afterRecovery returns an epoch beyond any that the nodes given up on may have
+// begun. Nobody left remembers those, and no epoch may be used twice. They may
+// include an earlier recovery's, so the jump is to the wall clock's milliseconds,
+// which run far faster than elections can.
+func afterRecovery(newest topology.Epoch, wall ledger.Micros) topology.Epoch {
+	return max(newest+recoveryEpochs, topology.Epoch(max(wall, 0)/1000))
 }
 
 func (s *Shard) onVoteRequest(p *peer, epoch topology.Epoch, m *VoteRequest) {
@@ -175,13 +182,13 @@ func (s *Shard) considerBid() {
 	case s.now.Mono.Since(b.at) > s.cfg.electionTime():
 	case s.trust != lease.Vouched && !b.Unanimous:
 	case !lease.LogEnd(b.End).Covers(lease.LogEnd(s.log.end())):
-	case s.reign != nil || s.promise.Binds(s.now.Mono, b.from):
+	case s.reign != nil || s.promise.BindsBoot(s.now.Mono, b.from, b.boot):
 		return
 	default:
 		s.adopt(b.epoch)
 		s.step(s.fromPeer(pb.MsgVote, b.from, b.End))
 		invariant.Check(s.vote == b.from, "%v: Raft refused %v its vote in epoch %d", s.cfg.Shard, b.from, b.epoch)
-		s.promise = lease.Promise{Holder: b.from, Epoch: b.epoch, Until: s.now.Mono.Add(s.cfg.Lease)}
+		s.promise = lease.Promise{Holder: b.from, Boot: b.boot, Epoch: b.epoch, Until: s.now.Mono.Add(s.cfg.Lease)}
 		s.castVote(b.from, b.boot)
 	}
 	s.election.bid = nil
@@ -199,7 +206,7 @@ func (s *Shard) onVote(p *peer, m *Vote) {
 	if c == nil || m.For != s.cfg.Boot || slices.ContainsFunc(c.votes, func(v lease.Voter) bool { return v.Node == p.node }) {
 		return
 	}
-	c.votes, c.boots = append(c.votes, lease.Voter{Node: p.node, Trust: m.Trust, Amnesiac: m.Amnesiac}), append(c.boots, p.boot)
+	c.votes = append(c.votes, lease.Voter{Node: p.node, Trust: m.Trust, Amnesiac: m.Amnesiac})
 	mandate := c.electorate.Tally(s.cfg.Self, c.votes)
 	if mandate == lease.NoMandate {
 		return

@@ -41,7 +41,7 @@ func (s *Shard) onRenewal(p *peer, epoch topology.Epoch, m *Renewal) {
 		s.send(p.node, s.report()) // Asks to be vouched for, or shows a deposed owner the new epoch.
 		return
 	}
-	s.promise = lease.Promise{Holder: p.node, Epoch: epoch, Until: s.now.Mono.Add(s.cfg.Lease)}
+	s.promise = lease.Promise{Holder: p.node, Boot: p.boot, Epoch: epoch, Until: s.now.Mono.Add(s.cfg.Lease)}
 	s.election.reset()
 	f := &s.following
 	if m.Serving && !f.serving {

@@ -53,10 +53,9 @@ func (s *Shard) proposeGrant(c *campaign, mandate lease.Mandate) {
 	// whatever the others forgot. The grant then vouches for each that voted.
 	if mandate != lease.Majority {
 		s.admit(Admission{Boot: s.cfg.Boot, Index: s.reign.grantAt})
-		for i, v := range c.votes {
-			if p := s.peer(v.Node); p.boot == c.boots[i] {
-				p.vouchAt, p.admit = s.reign.grantAt, true
-			}
+		for _, v := range c.votes {
+			p := s.peer(v.Node)
+			p.vouchAt, p.admit = s.reign.grantAt, true
 		}
 	}
 	s.renew()

@@ -129,7 +129,7 @@ func (s *Shard) onReport(p *peer, epoch topology.Epoch, m *Report) {
 		// A bid takes time to arrive, and then waits for the promise to run out.
 		Promise: lease.Promise{Holder: m.Holder, Until: s.now.Mono.Add(m.BoundFor - renewEvery)},
 	}
-	if s.promise.WaivedBy(p.node, epoch, m.Claims) {
+	if s.promise.WaivedBy(p.node, p.boot, epoch, m.Claims) {
 		s.promise = lease.Promise{}
 		s.following.lose()
 	}

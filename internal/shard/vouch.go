@@ -28,6 +28,11 @@ func (s *Shard) voter() lease.Voter {
 func (s *Shard) rebooted(p *peer, boot topology.Boot) {
 	credited := p.match > 0
 	*p = peer{node: p.node, boot: boot}
+	// An election by everyone is sound because all that the voters forgot is
+	// older than the bid. A boot that began since may have forgotten a newer epoch.
+	if c := s.election.campaign; c != nil && c.unanimous {
+		s.election.campaign = nil
+	}
 	if s.reign == nil || !credited || !s.members.Has(p.node) {
 		return
 	}
