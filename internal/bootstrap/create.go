@@ -89,7 +89,7 @@ func populate(dir string, c *config.Config, clientFile, token string) error {
 		if err := ca.issue(c.CertificateName(n.ID), n.Credentials); err != nil {
 			return err
 		}
-		if err := store.Format(n.DataDir, c.Cluster, n.ID); err != nil {
+		if err := store.Format(n.DataDir, c.Charter(), n.ID); err != nil {
 			return err
 		}
 		cluster.Nodes = append(cluster.Nodes, client.Node{Name: n.ID.String(), Site: n.ID.Site().String(), URL: n.URL})

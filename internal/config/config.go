@@ -8,6 +8,7 @@ package config
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"fmt"
 	"slices"
 	"time"
 
@@ -69,6 +70,13 @@ func (c *Config) NodeIDs() []topology.NodeID {
 	}
 	slices.Sort(ids)
 	return ids
+}
+
+// Charter is all that was fixed when the cluster was created, and is what a disk
+// is bound to. Under another number of shards, a retry would be looked for in the
+// wrong log and charged again. Other voters could begin a second ledger.
+func (c *Config) Charter() string {
+	return fmt.Sprintf("%s: shards %d, copies %d, seats %d, nodes %v", c.Cluster, c.Shards, c.Copies, c.Seats, c.NodeIDs())
 }
 
 // Count returns the number of nodes in a site.

@@ -37,7 +37,7 @@ func (id identity) mustBe(want identity, path string) error {
 	case id.Format != want.Format:
 		return fmt.Errorf("%s is in format %d, and this homeward reads only format %d: run the version that wrote it", path, id.Format, want.Format)
 	case id.Cluster != want.Cluster:
-		return fmt.Errorf("%s belongs to cluster %q, not %q: set data_dir to this node's own directory, or to an empty one", path, id.Cluster, want.Cluster)
+		return fmt.Errorf("%s belongs to cluster %q, not %q: restore the configuration that it was made with, or set data_dir to this node's own directory", path, id.Cluster, want.Cluster)
 	case id.Node != want.Node:
 		return fmt.Errorf("%s belongs to %v, not %v: set data_dir to this node's own directory, or to an empty one", path, id.Node, want.Node)
 	}
