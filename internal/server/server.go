@@ -32,6 +32,9 @@ func Run(ctx context.Context, cfg *config.Config, self topology.NodeID, log *slo
 	if !ok {
 		return fmt.Errorf("the configuration has no node %v: choose one of %v", self, cfg.NodeIDs())
 	}
+	if err := checkPeerSettings(cfg, me); err != nil {
+		return err
+	}
 	for {
 		err := runOnce(ctx, cfg, me, log)
 		if !node.Repairable(err) || ctx.Err() != nil {
@@ -40,6 +43,19 @@ func Run(ctx context.Context, cfg *config.Config, self topology.NodeID, log *slo
 		log.Error("starting again, to repair the storage", "error", err)
 		time.Sleep(repairPause)
 	}
+}
+
+// checkPeerSettings finds now what the node would find only after it had opened its
+// storage, and perhaps formatted or repaired it. A mistake should change nothing.
+func checkPeerSettings(cfg *config.Config, me config.Node) error {
+	if _, err := cfg.TLS(me.ID); err != nil {
+		return err
+	}
+	listener, err := socket.Listen(me.PeerListen)
+	if err != nil {
+		return fmt.Errorf("peer_listen of %v: %w", me.ID, err)
+	}
+	return listener.Close()
 }
 
 func runOnce(ctx context.Context, cfg *config.Config, me config.Node, log *slog.Logger) error {
