@@ -83,5 +83,8 @@ func (jsonCodec) Unmarshal(b []byte, message any) error {
 	if len(b) == 0 {
 		return nil // As in the binary format, no bytes are an empty message.
 	}
-	return protojson.Unmarshal(b, message.(proto.Message))
+	if err := protojson.Unmarshal(b, message.(proto.Message)); err != nil {
+		return fmt.Errorf("the body is not JSON for a %s: %w", proto.MessageName(message.(proto.Message)), err)
+	}
+	return nil
 }
