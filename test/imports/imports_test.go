@@ -1,0 +1,115 @@
+// Package imports keeps the layers apart. The simulator can stand for the server
+// only while the core does no I/O, and takes its time and randomness from its driver.
+package imports
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const module = "github.com/kestrel-odds/homeward/"
+
+// pure lists the core, and the packages that it is built on.
+var pure = []string{
+	"internal/ledger", "internal/lease", "internal/quorum", "internal/shard", "internal/placement",
+	"internal/topology", "internal/wire", "internal/invariant",
+}
+
+// harmless lists what else they may import. It is a list of what is allowed, so
+// that a new import has to be thought about.
+var harmless = []string{
+	"bytes", "cmp", "encoding/binary", "errors", "fmt", "iter", "maps", "math", "math/bits", "slices", "sort",
+	"strconv", "strings", "time", "unsafe",
+	"github.com/zeebo/xxh3", "go.etcd.io/raft/v3", "go.etcd.io/raft/v3/raftpb",
+}
+
+// exceptions are by file. Raft insists on a logger, and gets one that discards.
+var exceptions = map[string][]string{"internal/shard/raft.go": {"io", "log"}}
+
+// durations is all that the core may take from package time.
+var durations = []string{"Duration", "Nanosecond", "Microsecond", "Millisecond", "Second", "Minute", "Hour"}
+
+func TestTheCoreIsPure(t *testing.T) {
+	for _, dir := range pure {
+		for name, file := range parse(t, dir) {
+			for _, path := range importsOf(file) {
+				if !slices.Contains(slices.Concat(pure, harmless, exceptions[name]), strings.TrimPrefix(path, module)) {
+					t.Errorf("%s imports %s: leave that to the driver", name, path)
+				}
+			}
+			for node := range ast.Preorder(file) {
+				if what := impurity(node); what != "" {
+					t.Errorf("%s uses %s: leave that to the driver", name, what)
+				}
+			}
+		}
+	}
+}
+
+func impurity(node ast.Node) string {
+	switch node := node.(type) {
+	case *ast.GoStmt:
+		return "a goroutine"
+	case *ast.ChanType:
+		return "a channel"
+	case *ast.SelectorExpr:
+		x, _ := node.X.(*ast.Ident)
+		clock := x.String() == "time" && !slices.Contains(durations, node.Sel.Name)
+		if clock || x.String() == "fmt" && strings.HasPrefix(node.Sel.Name, "Print") {
+			return x.Name + "." + node.Sel.Name
+		}
+	}
+	return ""
+}
+
+func TestTheServerNeverImportsTheLab(t *testing.T) {
+	reached := []string{"internal/server"}
+	for i := 0; i < len(reached); i++ {
+		for name, file := range parse(t, reached[i]) {
+			for _, path := range importsOf(file) {
+				switch dir, ours := strings.CutPrefix(path, module); {
+				case strings.HasPrefix(dir, "internal/lab/") || dir == "internal/lab":
+					t.Errorf("%s is part of the server, and imports %s", name, dir)
+				case ours && !slices.Contains(reached, dir):
+					reached = append(reached, dir)
+				}
+			}
+		}
+	}
+	if !slices.Contains(reached, "internal/ledger") {
+		t.Errorf("the search stopped short, at %v", reached)
+	}
+}
+
+// parse returns a package's files for every platform, without its tests.
+func parse(t *testing.T, dir string) map[string]*ast.File {
+	t.Helper()
+	paths, err := filepath.Glob(filepath.Join("../..", dir, "*.go"))
+	if err != nil || len(paths) == 0 {
+		t.Fatalf("found no Go files in %s (%v)", dir, err)
+	}
+	files := make(map[string]*ast.File)
+	for _, path := range paths {
+		if strings.HasSuffix(path, "_test.go") {
+			continue
+		}
+		file, err := parser.ParseFile(token.NewFileSet(), path, nil, parser.SkipObjectResolution)
+		if err != nil {
+			t.Fatal(err)
+		}
+		files[dir+"/"+filepath.Base(path)] = file
+	}
+	return files
+}
+
+func importsOf(file *ast.File) (paths []string) {
+	for _, spec := range file.Imports {
+		paths = append(paths, strings.Trim(spec.Path.Value, `"`))
+	}
+	return paths
+}
