@@ -127,11 +127,12 @@ func inBackground[R any](c *cluster, node, method string, request proto.Message)
 }
 
 const (
-	placeBet   = "BetService/PlaceBet"
-	resolveBet = "BetService/ResolveBet"
-	getBet     = "BetService/GetBet"
-	setStatus  = "MarketService/SetMarketStatus"
-	readMarket = "MarketService/ReadMarket"
+	placeBet      = "BetService/PlaceBet"
+	resolveBet    = "BetService/ResolveBet"
+	getBet        = "BetService/GetBet"
+	setStatus     = "MarketService/SetMarketStatus"
+	readMarket    = "MarketService/ReadMarket"
+	createMarkets = "MarketService/CreateMarkets"
 )
 
 // newBet returns a bet under a key of its own.

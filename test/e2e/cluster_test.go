@@ -15,6 +15,8 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/bootstrap"
+	"github.com/kestrel-odds/homeward/internal/config"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
@@ -61,6 +63,7 @@ type cluster struct {
 func start(t *testing.T, o rig.Options) *cluster {
 	t.Helper()
 	t.Parallel()
+	must(t, dependOnSource())
 	o.Dir, o.Binary, o.Nodes, o.Shards = t.TempDir(), binary, 2, shardsPerHome
 	o.Lease, o.RTT, o.WitnessRTT = cmp.Or(o.Lease, time.Second), 4*time.Millisecond, 6*time.Millisecond
 	c := &cluster{t: t, options: o, http: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}}
@@ -71,7 +74,7 @@ func start(t *testing.T, o rig.Options) *cluster {
 		create.Markets = append(create.Markets, &pb.Market{Id: id, Selections: 8})
 	}
 	insist(c, func() (*pb.CreateMarketsResponse, error) {
-		return attempt[pb.CreateMarketsResponse](c, "north-1", "MarketService/CreateMarkets", create)
+		return attempt[pb.CreateMarketsResponse](c, "north-1", createMarkets, create)
 	})
 	c.awaitHome()
 	return c
@@ -171,4 +174,20 @@ func (c *cluster) awaitReady(targets ...string) {
 			return cmp.Or(err, expect(status.GetReady(), "it says %v", status))
 		})
 	}
+}
+
+func (c *cluster) configFile() string { return filepath.Join(c.options.Dir, bootstrap.ConfigFile) }
+
+// restart stops the whole cluster in good order, lets edit change its
+// configuration, and starts it again.
+func (c *cluster) restart(edit func(*config.Config)) {
+	c.t.Helper()
+	must(c.t, c.rig.Close())
+	if edit != nil {
+		cfg, err := config.Load(c.configFile())
+		must(c.t, err)
+		edit(cfg)
+		must(c.t, bootstrap.SaveConfig(c.options.Dir, cfg))
+	}
+	c.launch()
 }

@@ -12,11 +12,14 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 )
@@ -50,12 +53,18 @@ func buildAndRun(m *testing.M) error {
 	return nil
 }
 
+// dependOnSource looks at the server's source from inside a test. Otherwise go test
+// would not know that the binary has changed, and would repeat a cached pass.
+var dependOnSource = sync.OnceValue(func() error {
+	list := func(string, fs.DirEntry, error) error { return nil }
+	return errors.Join(filepath.WalkDir("../../cmd", list), filepath.WalkDir("../../internal", list))
+})
+
 // homeward runs a command to its end, and returns all that it printed.
-func homeward(t *testing.T, input string, args ...string) (string, error) {
+func homeward(t *testing.T, args ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, binary, args...)
-	cmd.Stdin = strings.NewReader(input)
 	out, err := cmd.CombinedOutput()
 	if ctx.Err() != nil {
 		t.Fatalf("homeward %v did not end:\n%s", args, out)

@@ -1,0 +1,50 @@
+package e2e
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/kestrel-odds/homeward/internal/lab/rig"
+)
+
+// A limit on the size of files fails the owner's writes as a full disk would.
+func TestFullDiskTakesTheNodeOutAndLosesNothing(t *testing.T) {
+	c := start(t, rig.Options{})
+	c.mayExit = "north-1"
+	stop := c.keepBetting()
+	c.acceptEverywhere("north-1")
+	limit := uint64(len(c.log("north-1"))) + 16<<10 // Its log is a file too, and needs room to say why.
+	must(t, unix.Prlimit(c.pid("north-1"), unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: limit, Max: limit}, nil))
+	await(t, "north-1 to stop by itself", func() error {
+		exits, err := c.rig.Exits()
+		return cmp.Or(err, expect(len(exits) > 0, "it is still running"))
+	})
+	exits, err := c.rig.Exits()
+	must(t, cmp.Or(err, expect(exits[0].Status == "exit status 1", "want a plain failure, got %v", exits[0])))
+	must(t, mentions(exits[0].LastWords, "file too large"))
+	c.acceptEverywhere("north-2")
+
+	c.fault("start", "north-1")
+	c.awaitReady("north-1")
+	stop()
+	c.fault("wipe", "south")
+	c.acceptEverywhere("north-1")
+	c.audit("north")
+}
+
+// pid finds a node's process by a command line that no other cluster shares.
+func (c *cluster) pid(node string) int {
+	c.t.Helper()
+	processes, err := procfs.AllProcs()
+	must(c.t, err)
+	i := slices.IndexFunc(processes, func(p procfs.Proc) bool {
+		line, _ := p.CmdLine() // A process that has ended has none.
+		return slices.Equal(line, []string{binary, "serve", "--config", c.configFile(), "--node", node})
+	})
+	must(c.t, expect(i >= 0, "%s is not running", node))
+	return processes[i].PID
+}

@@ -1,0 +1,123 @@
+package e2e
+
+import (
+	"maps"
+	"testing"
+
+	"github.com/anishathalye/porcupine"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+)
+
+// request and reply are one operation on a market, as the model sees it.
+type request struct {
+	market, key string
+	verb        verb
+	stake       int64
+}
+
+type verb int
+
+const (
+	verbPlace verb = iota
+	verbResolve
+	verbSuspend
+	verbReopen
+	verbRead
+)
+
+type reply struct {
+	position  uint64
+	outcome   pb.Outcome // Of a write.
+	escrow    int64      // Of a read, as is suspended.
+	suspended bool
+}
+
+// market is what one machine that never fails would hold. It shares no code with the ledger.
+type market struct {
+	position  uint64
+	escrow    int64
+	suspended bool
+	records   map[string]reply
+}
+
+func (m market) step(r request) (market, reply) {
+	if r.verb == verbRead {
+		return m, reply{position: m.position, escrow: m.escrow, suspended: m.suspended}
+	}
+	if record, ok := m.records[r.key]; ok {
+		return m, record
+	}
+	m.position++
+	record := reply{position: m.position, outcome: pb.Outcome_OUTCOME_ACCEPTED}
+	switch {
+	case r.verb == verbResolve:
+		record.outcome = pb.Outcome_OUTCOME_ABORTED
+	case r.verb != verbPlace:
+		m.suspended = r.verb == verbSuspend
+	case m.suspended:
+		record.outcome = pb.Outcome_OUTCOME_REJECTED
+	default:
+		m.escrow += r.stake
+	}
+	m.records = maps.Clone(m.records)
+	m.records[r.key] = record
+	return m, record
+}
+
+var marketModel = porcupine.Model{
+	Partition: func(history []porcupine.Operation) (parts [][]porcupine.Operation) {
+		byMarket := make(map[string][]porcupine.Operation)
+		for _, op := range history {
+			name := op.Input.(request).market
+			byMarket[name] = append(byMarket[name], op)
+		}
+		for _, part := range byMarket {
+			parts = append(parts, part)
+		}
+		return parts
+	},
+	Init: func() any { return market{position: 1, records: map[string]reply{}} }, // Its creation is its first record.
+	Step: func(state, input, output any) (bool, any) {
+		next, want := state.(market).step(input.(request))
+		return output == want, next
+	},
+	Equal: func(a, b any) bool {
+		x, y := a.(market), b.(market)
+		return x.escrow == y.escrow && x.suspended == y.suspended && maps.Equal(x.records, y.records)
+	},
+}
+
+func TestModelCatchesPlantedFaults(t *testing.T) {
+	var (
+		bet      = request{key: "b", verb: verbPlace, stake: 10}
+		other    = request{key: "c", verb: verbPlace, stake: 10}
+		resolve  = request{key: "b", verb: verbResolve}
+		suspend  = request{key: "s", verb: verbSuspend}
+		read     = request{verb: verbRead}
+		accepted = func(position uint64) reply { return reply{position: position, outcome: pb.Outcome_OUTCOME_ACCEPTED} }
+		aborted  = func(position uint64) reply { return reply{position: position, outcome: pb.Outcome_OUTCOME_ABORTED} }
+	)
+	for name, c := range map[string]struct {
+		first, second request
+		firstReply    reply
+		right, wrong  reply
+	}{
+		"a bet is charged twice":        {bet, bet, accepted(2), accepted(2), accepted(3)},
+		"a bet is lost":                 {bet, other, accepted(2), accepted(3), accepted(2)},
+		"a placed bet is aborted":       {bet, resolve, accepted(2), accepted(2), aborted(3)},
+		"an aborted bet gets in":        {resolve, bet, aborted(2), aborted(2), accepted(3)},
+		"a bet gets past a suspension":  {suspend, bet, accepted(2), reply{position: 3, outcome: pb.Outcome_OUTCOME_REJECTED}, accepted(3)},
+		"an owner read misses a record": {bet, read, accepted(2), reply{position: 2, escrow: 10}, reply{position: 1}},
+	} {
+		for second, want := range map[reply]bool{c.right: true, c.wrong: false} {
+			history := []porcupine.Operation{
+				{Input: c.first, Output: c.firstReply, Call: 1, Return: 2},
+				{Input: c.second, Output: second, Call: 3, Return: 4},
+			}
+			if got := porcupine.CheckOperations(marketModel, history); got != want {
+				t.Errorf("%s: with reply %+v, linearizable is %v", name, second, got)
+			}
+		}
+	}
+}
