@@ -42,14 +42,6 @@ func (m Members) All() []topology.NodeID {
 	return slices.Compact(all)
 }
 
-// Regional returns the voters that keep the whole log: all but the witness's.
-func (m Members) Regional() Members {
-	regional := func(nodes []topology.NodeID) []topology.NodeID {
-		return slices.DeleteFunc(slices.Clone(nodes), func(n topology.NodeID) bool { return !n.Site().IsRegion() })
-	}
-	return Members{Voters: regional(m.Voters), Outgoing: regional(m.Outgoing)}
-}
-
 // Majority reports whether the voters that say yes are a majority.
 func (m Members) Majority(yes func(topology.NodeID) bool) bool {
 	return Agreed(m, func(n topology.NodeID) int {

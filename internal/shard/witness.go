@@ -9,13 +9,21 @@ import (
 )
 
 // seed returns the point up to which the witness need keep nothing: what a
-// majority of the full replicas holds, which is three of four, or both of two.
-// Any majority of voters then includes a full replica that has those entries.
+// majority of the voters holds without it. That is three full replicas of four
+// beside one seat, all four beside three seats, or both of two. Any majority of
+// voters then includes a full replica that has those entries.
 // With one replica in each region as the rule, those two could die and leave a
 // majority that cannot be repaired.
 func (s *Shard) seed() *Seed {
-	index := min(s.committed, quorum.Agreed(s.members.Regional(), s.match))
-	if index <= s.log.base.Index || index < s.membersAt {
+	held := quorum.Agreed(s.members, func(n topology.NodeID) uint64 {
+		if n.Site().IsRegion() {
+			return s.match(n)
+		}
+		return 0
+	})
+	// A witness that leads has already forgotten up to its base, by this same rule.
+	index := max(s.log.base.Index, min(s.committed, held))
+	if index == 0 || index < s.membersAt {
 		return nil
 	}
 	return &Seed{Point: s.log.point(index), Members: s.members, Grant: s.grant}
@@ -52,8 +60,9 @@ func (s *Shard) restartAt(owner *peer, seed *Seed) {
 // witnessFull returns a witness that has spent its disk budget, if this shard's
 // entries would pile up there.
 func (s *Shard) witnessFull() topology.NodeID {
+	keeps := func(n topology.NodeID) bool { return n.Site().IsRegion() && s.healthy(n) }
 	for _, p := range s.peers {
-		if p.full && s.answering(p) && !s.members.Regional().Majority(s.healthy) {
+		if p.full && s.answering(p) && !s.members.Majority(keeps) {
 			return p.node
 		}
 	}

@@ -117,7 +117,7 @@ func (ref *referee) copiesOf(p shard.Point, pass func(*replica) bool) (count int
 
 func (ref *referee) checkForgetting(r *replica, base shard.Point) {
 	full := ref.copiesOf(base, func(r *replica) bool { return r.id.Site().IsRegion() })
-	if r.id.Site().IsRegion() || full <= ref.copies {
+	if r.id.Site().IsRegion() || full <= len(ref.founders)/2 {
 		ref.fail("the witness forgets only what is safe", "%v forgets up to %v, which %d full replicas hold", r, base, full)
 	}
 }
