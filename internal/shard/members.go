@@ -32,7 +32,7 @@ func (s *Shard) steerMembers() {
 func (s *Shard) nextMembers() (next quorum.Members, ok bool) {
 	m := s.members
 	if m.Joint() {
-		return quorum.Members{Voters: m.Voters}, true
+		return quorum.Members{Voters: m.Voters}, !slices.ContainsFunc(m.Voters, s.stillJoining)
 	}
 	i := slices.IndexFunc(s.rank, func(n topology.NodeID) bool { return !m.IsVoter(n) })
 	if i < 0 {
@@ -54,6 +54,13 @@ func (s *Shard) nextMembers() (next quorum.Members, ok bool) {
 	next = quorum.Members{Voters: slices.Clone(m.Voters), Outgoing: m.Voters}
 	next.Voters[leaver] = newcomer
 	return next, next.Majority(s.healthy)
+}
+
+// stillJoining holds a swap open until the newcomer has all that the witness may
+// have forgotten on the strength of the leaver's copy, unless it is gone for good.
+func (s *Shard) stillJoining(node topology.NodeID) bool {
+	gone := !slices.Contains(s.rank, node) && !s.answering(s.peer(node))
+	return !slices.Contains(s.members.Outgoing, node) && s.match(node) < s.membersAt && !gone
 }
 
 // learnMembers lets replicas without an owner agree on who votes. Otherwise the
