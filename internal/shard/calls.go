@@ -68,6 +68,15 @@ func (s *Shard) answerer(entry uint64) func(*ledger.Record) {
 	}
 }
 
+// serving reports whether the shard has an owner that takes requests.
+func (s *Shard) serving() bool { return s.following.serving || s.reign != nil && s.reign.draft != nil }
+
+// onServing is for when a new owner starts to take requests.
+func (s *Shard) onServing() {
+	s.waiting.rewind(s.now.Mono)
+	s.election.without = nil
+}
+
 // deciding reports whether this replica may make records now.
 func (s *Shard) deciding() bool { return s.reign != nil && s.reign.draft != nil && s.reign.heir == 0 }
 

@@ -50,14 +50,11 @@ type bid struct {
 	at    lease.Instant
 }
 
-// reset is for when the shard has an owner again.
-func (e *election) reset() { e.able, e.without = false, nil }
-
-// Recover permits one election without the given nodes, if the shard has no
-// owner and cannot get one in the ordinary way. What only they held is given up.
+// Recover permits elections without the given nodes, until the shard takes bets
+// again, if it cannot get an owner in the ordinary way. What only they held is given up.
 func (s *Shard) Recover(now Time, without []topology.NodeID) {
 	s.observe(now)
-	if s.reign == nil {
+	if !s.serving() {
 		s.election.without, s.election.withoutUntil = without, now.Mono.Add(recoveryTime)
 	}
 }
@@ -211,7 +208,7 @@ func (s *Shard) onVote(p *peer, m *Vote) {
 	if mandate == lease.NoMandate {
 		return
 	}
-	s.election = election{}
+	s.election = election{without: s.election.without, withoutUntil: s.election.withoutUntil}
 	s.beginReign(c)
 	for _, v := range c.votes {
 		s.step(s.fromPeer(pb.MsgVoteResp, v.Node, Point{}))

@@ -13,6 +13,7 @@ type following struct {
 	owner     topology.NodeID // Zero unless this replica is under a promise to it.
 	serving   bool
 	renewedAt lease.Instant
+	pace      lease.Pace
 	matched   uint64 // This log is known to equal the owner's up to here.
 	near      uint64 // Up to here, the owner lacks only this replica's copy.
 }
@@ -42,12 +43,15 @@ func (s *Shard) onRenewal(p *peer, epoch topology.Epoch, m *Renewal) {
 		return
 	}
 	s.promise = lease.Promise{Holder: p.node, Boot: p.boot, Epoch: epoch, Until: s.now.Mono.Add(s.cfg.Lease)}
-	s.election.reset()
+	s.election.able = false
 	f := &s.following
 	if m.Serving && !f.serving {
-		s.waiting.rewind(s.now.Mono)
+		s.onServing()
 	}
 	f.owner, f.serving, f.renewedAt = p.node, m.Serving, s.now.Mono
+	if f.pace.Lags(m.SentAt, s.now.Mono, s.cfg.Lease) {
+		s.setbacks.Add(s.now.Mono)
+	}
 	s.learn(p, m.Cursors)
 	if m.Seed != nil && s.ledger == nil {
 		s.onSeed(p, m.Seed)

@@ -200,7 +200,7 @@ func (s *Shard) flushOwner() {
 	news := s.admitVouched()
 	if r.draft == nil && s.ledger != nil && s.applied() >= r.grantAt {
 		r.draft, news = s.ledger.BeginDraft(), true
-		s.waiting.rewind(s.now.Mono)
+		s.onServing()
 		s.event(EventServing, "from entry %d", r.grantAt)
 	}
 	if news || s.readsNeedRound() {
