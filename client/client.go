@@ -13,8 +13,8 @@ import (
 // Client talks to one cluster. It is safe for concurrent use, and is meant to
 // live as long as the program.
 type Client struct {
-	options Options
-	token   string
+	options       Options
+	authorization []string // The header, shared by every request.
 
 	router   router
 	timers   *wheel
@@ -37,7 +37,7 @@ func New(cluster Cluster, options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{options: options, token: cluster.Token, timers: newWheel()}
+	c := &Client{options: options, authorization: []string{"Bearer " + cluster.Token}, timers: newWheel()}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.budget.earn(maxRetryBudget)
 	c.background.Go(func() { c.timers.run(c.ctx) })

@@ -24,10 +24,11 @@ type session struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	multiplexed, pooled *transport
-	streams, bets       homewardv1connect.BetServiceClient
-	markets             homewardv1connect.MarketServiceClient
-	cluster             homewardv1connect.ClusterServiceClient
+	multiplexed   *transport
+	pooled        *pool
+	streams, bets homewardv1connect.BetServiceClient
+	markets       homewardv1connect.MarketServiceClient
+	cluster       homewardv1connect.ClusterServiceClient
 
 	batched, single outbox
 	warmed          atomic.Int64 // Pooled connections that Warm opened.
@@ -40,7 +41,7 @@ type session struct {
 func openSession(c *Client, url string) *session {
 	s := &session{client: c, url: url, probeFailed: make(chan error, 1)}
 	s.ctx, s.cancel = context.WithCancel(c.ctx)
-	s.multiplexed, s.pooled = newMultiplexed(s.ctx, c), newPooled(s.ctx, c)
+	s.multiplexed, s.pooled = newTransport(s.ctx, c), &pool{client: c, life: s.ctx}
 
 	common := connect.WithClientOptions(
 		connect.WithReadMaxBytes(maxResponseBytes),
@@ -117,7 +118,7 @@ func (s *session) probe(ctx context.Context) error {
 	return nil
 }
 
-func (s *session) getHealth(ctx context.Context, t *transport) (*http.Response, error) {
+func (s *session) getHealth(ctx context.Context, t connect.HTTPClient) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.url+"/healthz", nil)
 	if err != nil {
 		return nil, err

@@ -91,9 +91,7 @@ func (s *session) work(parcels <-chan parcel) {
 }
 
 func (s *session) call(request Request) Result {
-	ctx, cancel := context.WithTimeout(s.ctx, attemptTimeout)
-	defer cancel()
-	r, err := s.invoke(ctx, request)
+	r, err := s.invoke(s.ctx, request)
 	if err == nil || connect.IsWireError(err) {
 		s.heard.Store(true)
 	}

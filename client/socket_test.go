@@ -3,6 +3,7 @@ package client_test
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"io"
 	"log"
 	"net"
@@ -10,6 +11,8 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -89,5 +92,15 @@ func BenchmarkSend(b *testing.B) {
 			}
 			open.Wait()
 		})
+	}
+}
+
+func TestALongRequestWithAWrongTokenIsDenied(t *testing.T) {
+	c, err := client.New(client.Cluster{Token: "wrong", Nodes: []client.Node{listen(t, "north-1")}}, client.Options{})
+	must(t, err)
+	defer c.Close()
+	markets := slices.Repeat([]*client.Market{{Id: "north." + strings.Repeat("m", 48), Selections: 2}}, 10_000)
+	if err := c.CreateMarkets(t.Context(), markets...); !errors.Is(err, client.ErrDenied) {
+		t.Errorf("got %v, want ErrDenied", err)
 	}
 }

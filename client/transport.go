@@ -7,40 +7,22 @@ import (
 	"time"
 )
 
-const (
-	dialTimeout = 5 * time.Second
-	idleTimeout = time.Minute
-)
+const dialTimeout = 5 * time.Second
 
-// transport adds the token to each request. It follows no redirects.
+// transport speaks HTTP/2, with or without TLS, and adds the token to each request.
 type transport struct {
 	http.Transport
 	authorization []string
 }
 
-// newMultiplexed speaks only HTTP/2, with or without TLS.
-func newMultiplexed(life context.Context, c *Client) *transport {
-	t := newTransport(life, c)
+func newTransport(life context.Context, c *Client) *transport {
+	t := &transport{authorization: c.authorization}
+	t.Protocols = new(http.Protocols)
 	t.Protocols.SetHTTP2(true)
 	t.Protocols.SetUnencryptedHTTP2(true)
 	// Pings find a connection that has died alone, while the pool still works.
 	t.HTTP2 = &http.HTTP2Config{SendPingTimeout: 5 * time.Second}
-	return t
-}
-
-// newPooled speaks only HTTP/1.1, where calls share no connection and no lock.
-func newPooled(life context.Context, c *Client) *transport {
-	t := newTransport(life, c)
-	t.Protocols.SetHTTP1(true)
-	t.MaxConnsPerHost, t.MaxIdleConnsPerHost = c.options.MaxConnections, c.options.MaxConnections
-	return t
-}
-
-func newTransport(life context.Context, c *Client) *transport {
-	t := &transport{authorization: []string{"Bearer " + c.token}}
-	t.Protocols = new(http.Protocols)
-	t.TLSClientConfig = c.options.TLS.Clone()
-	t.TLSHandshakeTimeout, t.IdleConnTimeout = dialTimeout, idleTimeout
+	t.TLSClientConfig, t.TLSHandshakeTimeout = c.options.TLS.Clone(), dialTimeout
 	t.DisableCompression = true
 	t.DialContext = func(_ context.Context, network, address string) (net.Conn, error) {
 		return c.dial(life, network, address)
