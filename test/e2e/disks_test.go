@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"cmp"
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -55,35 +56,31 @@ func TestWitnessKeepsWhatARolledBackRegionForgot(t *testing.T) {
 	c.audit("north", "south")
 }
 
+// One of North's indexes is damaged and the other deleted. An index that came back
+// without its old keys would charge a retry again.
 func TestIndexIsRebuiltFromTheLog(t *testing.T) {
-	for name, ruin := range map[string]func(c *cluster){
-		"damaged": func(c *cluster) { c.damage("north", "shard-index") },
-		"deleted": func(c *cluster) {
-			for _, node := range c.nodes("north") {
-				index := filepath.Join(c.node(node).DataDir, "shard-index")
-				must(c.t, cmp.Or(expect(len(filesUnder(c.t, index)) > 0, "%s is empty", index), os.RemoveAll(index)))
-			}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := start(t, rig.Options{})
-			bet := c.newBet(derby)
-			original := c.place("north-1", bet).Record
-			c.acceptEverywhere("north-1")
-			c.restart(nil) // A clean stop writes the index out.
-			c.fault("kill", "north")
-			ruin(c)
-			c.fault("start", "north")
-			c.awaitReady("north")
-			c.awaitFound("north", "intact") // The log was not given up along with the index.
+	c := start(t, rig.Options{})
+	index := func(node string) string { return filepath.Join(c.node(node).DataDir, "shard-index") }
+	bet := c.newBet(derby)
+	original := c.place("north-1", bet).Record
+	await(t, "enough bets for the indexes to be written out", func() error {
+		c.flood(derby, 8192)
+		return expect(len(filesUnder(t, index("north-1"))) > 0 && len(filesUnder(t, index("north-2"))) > 0, "one is still empty")
+	})
+	c.restart(nil) // A clean stop finishes the writing.
+	c.damage("north-1", "shard-index")
+	c.fault("kill", "north-2")
+	must(t, os.RemoveAll(index("north-2")))
+	c.fault("start", "north")
+	c.awaitReady("north")
+	c.awaitFound("north", "intact") // The log was not given up along with the index.
+	must(t, mentions(c.log("north-1"), "index", "rebuild it from the log"))
 
-			c.fault("wipe", "south")
-			c.mustEqual(c.place("north-1", bet).Record, original)
-			c.mustEqual(c.place("north-2", bet).Record, original)
-			c.acceptEverywhere("north-1")
-			c.audit("north")
-		})
-	}
+	c.fault("wipe", "south")
+	c.acceptEverywhere("north-1")
+	c.mustEqual(c.place("north-1", bet).Record, original)
+	c.mustEqual(c.place("north-2", bet).Record, original)
+	c.audit("north")
 }
 
 func (c *cluster) awaitFound(target, found string) {
@@ -138,6 +135,9 @@ func filesUnder(t *testing.T, dir string) map[string][]byte {
 		data, err := os.ReadFile(path)
 		if len(data) > 0 {
 			files[path] = data
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil // A running node has renamed it.
 		}
 		return err
 	}))
