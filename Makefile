@@ -1,4 +1,4 @@
-.PHONY: build test lint demo generate
+.PHONY: build test lint demo generate mutants
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/homeward ./cmd/homeward
@@ -16,3 +16,7 @@ demo: build
 
 generate:
 	go run github.com/bufbuild/buf/cmd/buf@v1.75.0 generate proto --template proto/buf.gen.yaml
+
+# Plants bugs in the core, one at a time. The simulator must catch each.
+mutants:
+	go run ./internal/lab/mutants

@@ -3,7 +3,7 @@ package sim
 import (
 	"fmt"
 	"io"
-	"math"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -129,13 +129,17 @@ func (c *cluster) swap(old *node) {
 
 func (c *cluster) after(d time.Duration, do func()) { c.agenda.push(c.now+d, do) }
 
+func (c *cluster) step() {
+	next := c.agenda.pop()
+	c.now = next.at
+	next.do()
+}
+
 // runFor lets time pass, unless a promise has been broken.
 func (c *cluster) runFor(d time.Duration) {
 	end := c.now + d
 	for c.violation == nil && len(c.agenda.items) > 0 && c.agenda.items[0].at <= end {
-		next := c.agenda.pop()
-		c.now = next.at
-		next.do()
+		c.step()
 	}
 	if c.violation == nil {
 		c.now = end
@@ -179,9 +183,7 @@ func (d dice) upTo(most time.Duration) time.Duration { return time.Duration(d.In
 // between draws from a range that spans several scales, favouring none of them.
 // It uses no floating point, whose last digit may differ between machines.
 func (d dice) between(least, most time.Duration) time.Duration {
-	for d.IntN(int(math.Ilogb(float64(most/least)))+1) > 0 {
-		least *= 2
-	}
+	least <<= d.IntN(bits.Len64(uint64(most / least)))
 	return min(least+d.upTo(least), most)
 }
 

@@ -1,0 +1,127 @@
+package main
+
+// bug replaces one piece of text in one file under internal.
+type bug struct{ name, file, old, new string }
+
+var bugs = []bug{
+	{
+		"Answer before sync: acknowledge unsynced entries", "shard/follower.go",
+		"s.sendWhenSynced(to, ack)",
+		"if to == s.cfg.Self { s.sendWhenSynced(to, ack) } else { s.send(to, ack) }",
+	},
+	{
+		"Release without the owner's disk", "shard/release.go",
+		"min(committed, c.owner, second)",
+		"min(committed, second)",
+	},
+	{
+		"Release with one site", "shard/release.go",
+		"return min(committed, c.owner, second)",
+		"return max(c.owner, min(committed, c.owner, second))",
+	},
+	{
+		"Release on any majority", "shard/release.go",
+		"return min(committed, c.owner, second)",
+		"return min(committed, c.owner, max(second, c.witness))",
+	},
+	{
+		"Let the witness stand in for a healthy region", "shard/release.go",
+		"(!heard || otherRegion < in.overdue)",
+		"true",
+	},
+	{
+		"Answer from the near side before the owner has synced", "shard/near.go",
+		"min(s.self.match, quorum",
+		"min(s.log.last, quorum",
+	},
+	{
+		"Vote during a promise", "lease/promise.go",
+		"return now < p.Until && candidate != p.Holder\n}\n\n// BindsBoot is Binds for a bid from a known boot.\nfunc (p Promise) BindsBoot(now Instant, candidate topology.NodeID, boot topology.Boot) bool {\n",
+		"return false\n}\n\nfunc (p Promise) BindsBoot(now Instant, candidate topology.NodeID, boot topology.Boot) bool {\nreturn false\n",
+	},
+	{
+		"Count the lease from the reply", "shard/owner.go",
+		"s.reign.lease.Accept(s.members, p.node, m.Accepted)",
+		"m.Accepted.SentAt = s.now.Mono; s.reign.lease.Accept(s.members, p.node, m.Accepted)",
+	},
+	{
+		"Forget a promise in a restart", "lease/promise.go",
+		"return Promise{Until: now.Add(length)}",
+		"return Promise{}",
+	},
+	{
+		"Vote before sync", "shard/election.go",
+		"s.sendWhenSynced(candidate, &Vote{",
+		"send := s.send; if candidate == s.cfg.Self { send = s.sendWhenSynced }; send(candidate, &Vote{",
+	},
+	{
+		"Bid before sync", "shard/election.go",
+		"s.sendWhenSynced(p.node, request)",
+		"s.send(p.node, request)",
+	},
+	{
+		"Skip vouching", "shard/shard.go",
+		"	s.meetMembers()\n	return s, nil",
+		"	s.meetMembers()\n	if s.epoch > 0 { s.trust = lease.Vouched }\n	return s, nil",
+	},
+	{
+		"Admit before the vouching entry commits", "shard/vouch.go",
+		"p.vouchAt <= s.committed && ",
+		"",
+	},
+	{
+		"Vote again before catching up", "shard/vouch.go",
+		" || min(s.committed, s.following.matched, s.log.synced) < s.vouchedBy",
+		"",
+	},
+	{
+		"Elect by a majority of the unvouched", "lease/mandate.go",
+		"case m.Everyone(voted) && m.Majority(intact):",
+		"case m.Majority(intact):",
+	},
+	{
+		"Believe what a restarted replica acknowledged", "shard/vouch.go",
+		"credited := p.match > 0",
+		"credited := false",
+	},
+	{
+		"Forget an abort", "ledger/find.go",
+		"rec, ok = *found, true",
+		"rec, ok = *found, found.Outcome != Aborted",
+	},
+	{
+		"Decide a forwarded retry again", "shard/calls.go",
+		"if !found && !s.decide(req, &verdict)",
+		"if (!found || req.Op == ledger.Place) && !s.decide(req, &verdict)",
+	},
+	{
+		"Decide before the old epoch's records are applied", "shard/owner.go",
+		" && s.applied() >= r.grantAt {",
+		" {",
+	},
+	{
+		"Serve an owner read unconfirmed", "shard/reads.go",
+		" && r.lease.Confirmed(read.round)",
+		"",
+	},
+	{
+		"Serve an owner read ahead of entries in flight", "shard/reads.go",
+		"s.applied() >= read.after && ",
+		"",
+	},
+	{
+		"Lose the reads of an owner that steps down", "shard/owner.go",
+		"	s.failReads()\n",
+		"",
+	},
+	{
+		"Let the witness forget whatever is committed", "shard/witness.go",
+		"min(s.committed, held)",
+		"max(s.committed, min(s.committed, held))",
+	},
+	{
+		"Keep an epoch in which nothing commits", "shard/owner.go",
+		"s.now.Mono.Since(r.copiedAt) > s.cfg.patience()",
+		"false",
+	},
+}

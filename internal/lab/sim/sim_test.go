@@ -1,0 +1,33 @@
+package sim
+
+import (
+	"io"
+	"runtime"
+	"testing"
+)
+
+func TestSeeds(t *testing.T) {
+	sum := Search{From: 1, Count: 400, Workers: runtime.GOMAXPROCS(0), MaxFailures: 3}.Run(t.Context())
+	for _, r := range sum.Failures {
+		t.Errorf("%v\nreplay: homeward sim --seed %d --verbose", r.Violation, r.Seed)
+	}
+	for _, state := range States {
+		if sum.Reached[state] == 0 && !t.Failed() {
+			t.Errorf("in none of %d seeds did it happen that %s", sum.Seeds, state)
+		}
+	}
+}
+
+func TestASeedReplaysTheSameEvenWhenTraced(t *testing.T) {
+	seeds := map[uint64]uint64{}
+	for seed := range uint64(20) {
+		hash := Run(seed, nil).Hash
+		if again := Run(seed, io.Discard).Hash; again != hash {
+			t.Errorf("seed %d gave %x, and then %x", seed, hash, again)
+		}
+		if other, ok := seeds[hash]; ok {
+			t.Errorf("seeds %d and %d give the same run", other, seed)
+		}
+		seeds[hash] = seed
+	}
+}
