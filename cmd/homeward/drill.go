@@ -17,7 +17,7 @@ type drillFlags struct {
 	rig                             rig.Options
 	plan                            drill.Plan
 	rate, hotRate, reads            float64
-	markets                         int
+	markets, cores                  int
 	trace, faults, protocol, report string
 }
 
@@ -68,7 +68,9 @@ func (f *drillFlags) addFlags(cmd *cobra.Command) {
 	flags.StringVar(&f.plan.Region, "region", "north", "the hot market's home, and the `region` that fails")
 	flags.DurationVar(&f.plan.FaultAt, "fault-at", 0, "when a scenario's one fault strikes (default 12s into 45s, and in proportion)")
 	flags.DurationVar(&f.plan.Outage, "outage", 0, "how long it lasts (default a third of the load, up to 15s)")
-	for _, name := range []string{"duration", "rate", "hot-rate", "markets", "reads", "seed", "region", "fault-at", "outage"} {
+	flags.IntVar(&f.plan.History, "history", 0, "place this many `bets` first, at full speed, and retry the oldest during the load")
+	flags.IntVar(&f.cores, "cores", 0, "make the nodes share this many cores until the load is over (default all)")
+	for _, name := range []string{"history", "duration", "rate", "hot-rate", "markets", "reads", "seed", "region", "fault-at", "outage"} {
 		cmd.MarkFlagsMutuallyExclusive("trace", name)
 	}
 
@@ -89,7 +91,7 @@ func (f *drillFlags) run(cmd *cobra.Command, args []string) error {
 		return err
 	}
 	out := cmd.OutOrStdout()
-	report, err := drill.Run(cmd.Context(), drill.Options{Rig: givenRigOptions(cmd, f.rig), Scenario: scenario, Protocol: protocol, Out: out})
+	report, err := drill.Run(cmd.Context(), drill.Options{Rig: givenRigOptions(cmd, f.rig), Scenario: scenario, Protocol: protocol, Cores: f.cores, Out: out})
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package audit
 import (
 	"fmt"
 	"math/bits"
+	"sync"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/lab/history"
@@ -15,38 +16,72 @@ type origin struct {
 	known progress
 }
 
+// origins holds an origin for each record. Any goroutine may add to it.
+type origins struct {
+	byRecord []origin
+	locks    [256]sync.Mutex // Each guards the records whose number ends in its own.
+}
+
+func (o *origins) add(i int, known progress) {
+	lock := &o.locks[i%len(o.locks)]
+	lock.Lock()
+	defer lock.Unlock()
+	if o.byRecord[i].asked {
+		known = known.atMost(o.byRecord[i].known)
+	}
+	o.byRecord[i] = origin{true, known}
+}
+
 // checkHistory holds every answer against the ledger, and then every record against the requests.
 func (m *market) checkHistory(skew time.Duration) {
-	line := newTimeline(m.sent.of(m.id), len(m.sent.offsets), skew)
-	origins := make([]origin, len(m.records))
-	for r := range m.sent.of(m.id) {
-		if r.Result != history.Unanswered {
-			refused := r.Result == history.Refused || r.Result == history.NotFound && !r.Op.Reads() ||
-				r.Result == history.AlreadyExists && r.Op.Reads()
-			m.check(Decided, !refused || !wellFormed(r), func() string { return fmt.Sprintf("%s got %s", r, r.Result) })
+	refs := m.sent.byMarket[m.id]
+	line, causes := newTimeline(m.sent, refs, skew), &origins{byRecord: make([]origin, len(m.records))}
+	m.inShares(len(refs), func(share *market, from, to int) {
+		for r := range m.sent.at(refs[from:to]) {
+			share.checkRequest(r, line.knownBefore(r), causes)
 		}
-		known := line.knownBefore(r)
-		if r.Op.Reads() {
-			m.checkRead(r, known)
-			continue
-		}
-		i, found := m.index[r.Key]
-		if !found {
-			m.checkAnswer(r, nil)
-			continue
-		}
-		m.checkAnswer(r, &m.records[i])
-		if couldCause(r, &m.records[i], m.states[i]) {
-			if origins[i].asked {
-				known = known.atMost(origins[i].known)
-			}
-			origins[i] = origin{true, known}
-		}
-	}
+	})
 	if m.complete {
-		for i, o := range origins {
-			m.checkOrigin(i, o)
-		}
+		m.inShares(len(m.records), func(share *market, from, to int) {
+			for i := from; i < to; i++ {
+				share.checkOrigin(i, causes.byRecord[i])
+			}
+		})
+	}
+}
+
+// inShares spreads checks over the cores. Each share has findings of its own, which end up in m's.
+func (m *market) inShares(n int, check func(share *market, from, to int)) {
+	var mu sync.Mutex
+	blank := *m
+	blank.Findings = Findings{}
+	inShares(n, func(from, to int) {
+		share := blank
+		check(&share, from, to)
+		mu.Lock()
+		defer mu.Unlock()
+		m.Findings.add(&share.Findings)
+	})
+}
+
+func (m *market) checkRequest(r *request, known progress, causes *origins) {
+	if r.Result != history.Unanswered {
+		refused := r.Result == history.Refused || r.Result == history.NotFound && !r.Op.Reads() ||
+			r.Result == history.AlreadyExists && r.Op.Reads()
+		m.check(Decided, !refused || !wellFormed(r), func() string { return fmt.Sprintf("%s got %s", r, r.Result) })
+	}
+	if r.Op.Reads() {
+		m.checkRead(r, known)
+		return
+	}
+	i, found := m.index.find(r.Key)
+	if !found {
+		m.checkAnswer(r, nil)
+		return
+	}
+	m.checkAnswer(r, &m.records[i])
+	if couldCause(r, &m.records[i], m.states[i]) {
+		causes.add(i, known)
 	}
 }
 
@@ -109,7 +144,7 @@ func (m *market) checkLocal(v history.View, receivedIn history.Sites) {
 // effect no earlier than they asked.
 func (m *market) checkOrigin(i int, o origin) {
 	rec := &m.records[i]
-	if creates(rec) || m.index[rec.Key] != i {
+	if creates(rec) || m.index.repeats[i] {
 		return // A history leaves out the making of markets, and a duplicate is reported already.
 	}
 	promise := Asked

@@ -131,6 +131,6 @@ type market struct {
 
 	// Worked out from the records.
 	states []state // states[p] is the market after p records.
-	index  map[history.Key]int
+	index  *index
 	bets   int64
 }

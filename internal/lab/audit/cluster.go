@@ -9,10 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
-
-	homewardv1 "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 	"github.com/kestrel-odds/homeward/internal/lab/probe"
 )
@@ -24,6 +21,7 @@ const (
 
 // cluster is the nodes that the audit reads from.
 type cluster struct {
+	access   client.Cluster
 	nodes    *probe.Nodes
 	regions  []*region
 	anywhere region // The nodes of all regions.
@@ -45,7 +43,7 @@ func dial(ctx context.Context, o Options) (*cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &cluster{nodes: nodes, patience: cmp.Or(o.Patience, DefaultPatience)}
+	c := &cluster{access: o.Cluster, nodes: nodes, patience: cmp.Or(o.Patience, DefaultPatience)}
 	statuses := nodes.Statuses(ctx, answerTimeout)
 	for _, site := range []history.Sites{history.North, history.South} {
 		if site.String() == o.Without {
@@ -115,28 +113,4 @@ func (c *cluster) persist(ctx context.Context, r *region, call func(context.Cont
 		}
 		time.Sleep(retryPause)
 	}
-}
-
-// resolve settles keys, and returns the history of doing so.
-func (c *cluster) resolve(ctx context.Context, keys []history.Key) (*history.History, error) {
-	h := history.New()
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(concurrency())
-	for _, key := range keys {
-		group.Go(func() error {
-			e := history.Entry{Op: history.Resolve, Key: key, Sent: h.Now()}
-			ask := &homewardv1.ResolveBetRequest{Market: key.Market, Account: key.Account, RequestId: key.RequestID}
-			return c.persist(ctx, &c.anywhere, func(ctx context.Context, n *probe.Node) error {
-				answer, err := n.Bets.ResolveBet(ctx, connect.NewRequest(ask))
-				if err != nil {
-					return fmt.Errorf("resolve %s: %w", key, err)
-				}
-				e.Answered, e.Result = h.Now(), history.OK
-				e.Record, e.DurableIn = history.RecordOf(answer.Msg.GetRecord()), history.SitesOf(answer.Msg.GetDurableIn())
-				h.Add(&e)
-				return nil
-			})
-		})
-	}
-	return h, group.Wait()
 }

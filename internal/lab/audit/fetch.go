@@ -18,7 +18,7 @@ import (
 const (
 	pageRecords  = 1000    // The most that the API returns at once.
 	pagesAtOnce  = 16      // For one market.
-	maxPositions = 1 << 34 // Keeps an absurd answer from exhausting memory.
+	maxPositions = 1 << 31 // Keeps an absurd answer from exhausting memory.
 )
 
 // page is one region's records for a range of positions, and the read that ended it.
@@ -126,6 +126,9 @@ func (c *cluster) page(ctx context.Context, r *region, market string, after, end
 		reached := after
 		for _, rec := range answer.GetRecords() {
 			if rec.GetPosition() <= end {
+				if rec.Market == market {
+					rec.Market = market // Millions of records can share one copy of the name.
+				}
 				p.records = append(p.records, history.RecordOf(rec))
 				reached = max(reached, rec.GetPosition())
 			}

@@ -11,7 +11,7 @@ import (
 // checkLedger replays the market's records, and checks what can be told from them alone.
 func (m *market) checkLedger() {
 	m.states = make([]state, 1, len(m.records)+1)
-	m.index = make(map[history.Key]int, len(m.records))
+	m.index = newIndex(m.records)
 	atRisk := map[string]int64{} // By account. Kept only if the market caps it.
 	var now state
 	for i := range m.records {
@@ -51,12 +51,10 @@ func (m *market) checkPlace(i int) {
 	m.check(Epochs, rec.Epoch >= max(previous.Epoch, 1), func() string {
 		return fmt.Sprintf("%s follows a record of epoch %d", describe(rec), previous.Epoch)
 	})
-	first, twice := m.index[rec.Key]
-	if m.check(Once, !twice, func() string {
+	m.check(Once, !m.index.repeats[i], func() string {
+		first, _ := m.index.find(rec.Key)
 		return fmt.Sprintf("%s, and before that at position %d", describe(rec), m.records[first].Position)
-	}) {
-		m.index[rec.Key] = i
-	}
+	})
 }
 
 func (m *market) checkMoney(rec *history.Record) {

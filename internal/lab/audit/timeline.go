@@ -2,9 +2,9 @@ package audit
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 	"sort"
+	"sync"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/lab/history"
@@ -42,13 +42,24 @@ type timeline struct {
 	skew      time.Duration
 }
 
-func newTimeline(requests iter.Seq[*request], machines int, skew time.Duration) timeline {
+func newTimeline(sent *traffic, refs []ref, skew time.Duration) timeline {
+	machines := len(sent.offsets)
 	t := timeline{byMachine: make([]steps, machines), skew: skew}
-	for r := range requests {
-		if r.Result == history.OK {
-			t.byMachine[r.machine] = append(t.byMachine[r.machine], step{r.Answered, shown(r)})
+	var mu sync.Mutex
+	inShares(len(refs), func(from, to int) {
+		share := make([]steps, machines)
+		for r := range sent.at(refs[from:to]) {
+			if r.Result == history.OK {
+				share[r.machine] = append(share[r.machine], step{r.Answered, shown(r)})
+			}
 		}
-	}
+		for i := range share {
+			news := share[i].rising() // What is no news to a share is none to the whole.
+			mu.Lock()
+			t.byMachine[i] = append(t.byMachine[i], news...)
+			mu.Unlock()
+		}
+	})
 	for i := range t.byMachine {
 		t.byMachine[i] = t.byMachine[i].rising()
 	}

@@ -106,11 +106,11 @@ func (t *traffic) busiestFirst() []string {
 	return ids
 }
 
-// of yields a market's requests in no particular order. The request is reused.
-func (t *traffic) of(market string) iter.Seq[*request] {
+// at yields the requests that are at some places. The request is reused.
+func (t *traffic) at(refs []ref) iter.Seq[*request] {
 	return func(yield func(*request) bool) {
 		var r request
-		for _, at := range t.byMarket[market] {
+		for _, at := range refs {
 			c := &t.chunks[at.chunk]
 			c.Read(int(at.offset), &r.Entry)
 			r.machine = c.machine

@@ -26,6 +26,7 @@ type Options struct {
 	Rig      rig.Options
 	Scenario Scenario
 	Protocol client.Protocol
+	Cores    int       // If set, the nodes share this many until the load is over.
 	Out      io.Writer // Gets live progress.
 }
 
@@ -53,6 +54,9 @@ func conduct(ctx context.Context, o Options, script func(*run, context.Context) 
 		return r.report, remove()
 	case err != nil && !rig.Exists(dir):
 		return nil, errors.Join(err, remove())
+	}
+	if r.preloaded != nil {
+		err = errors.Join(err, r.preloaded.Save(filepath.Join(dir, "preload.history")))
 	}
 	if r.history != nil {
 		err = errors.Join(err, r.history.Save(filepath.Join(dir, "load.history")))

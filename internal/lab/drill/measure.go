@@ -41,15 +41,16 @@ type meter struct {
 	blows []*blow
 
 	steady, steadyHot, steadyRest, steadyAway histogram
-	retries, reads, lateness                  histogram
+	calm, calmRetries                         histogram
+	all, retries, reads, lateness             histogram
 	seconds                                   []second
 	lastFinal                                 time.Duration
 	answers, stoodIn                          int64
 }
 
 type second struct {
-	due      histogram
-	answered int64
+	due                  histogram
+	answered, unanswered int64
 }
 
 func measure(ev evidence) *meter {
@@ -126,6 +127,9 @@ func (m *meter) add(e *history.Entry) {
 	case e.Retry:
 		// Most are answered at once from a nearby replica, and would flatter the bets.
 		m.retries.add(final - e.Due)
+		if m.inCalm(e) {
+			m.calmRetries.add(final - e.Due)
+		}
 	default:
 		m.lastFinal = max(m.lastFinal, final)
 		m.addDoubt(e.Sent, final)
@@ -133,6 +137,11 @@ func (m *meter) add(e *history.Entry) {
 			m.addBet(e, final)
 		}
 	}
+}
+
+// inCalm reports whether a request was due too early for any fault to catch it in flight.
+func (m *meter) inCalm(e *history.Entry) bool {
+	return len(m.blows) == 0 || e.Due+time.Second <= m.blows[0].Began
 }
 
 // blowsBefore returns the faults that began no later than a moment, oldest first.
@@ -154,7 +163,13 @@ func (m *meter) addDoubt(sent, final time.Duration) {
 func (m *meter) addBet(e *history.Entry, final time.Duration) {
 	took, shard, steady := final-e.Due, m.shardOf(e), true
 	m.second(e.Due).due.add(took)
-	if e.Result != history.Unanswered {
+	m.all.add(took)
+	if m.inCalm(e) {
+		m.calm.add(took)
+	}
+	if e.Result == history.Unanswered {
+		m.second(e.Due).unanswered++
+	} else {
 		m.second(final).answered++
 	}
 	for _, b := range slices.Backward(m.blowsBefore(e.Due)) {

@@ -62,13 +62,17 @@ func (r *run) act(action, target string) error {
 	r.history.AddFault(f)
 	r.watcher.reset()
 	if action == "start" || action == "heal" {
-		r.mended, r.report.Redundancy = &f, nil
+		r.mended, r.report.Redundancy, r.report.Restart = &f, nil, nil
+		r.report.MendedAt = new(seconds(f.Began))
 	}
 	return nil
 }
 
-// timeRedundancy sets the figure, if the cluster has been redundant since the last start or heal.
+// timeRedundancy sets the figures for as far as the cluster has come since the last start or heal.
 func (r *run) timeRedundancy() {
+	if at, ok := r.watcher.readyAt(); ok && r.mended != nil && r.mended.Action == "start" && r.report.Restart == nil {
+		r.report.Restart = new(seconds(at - r.mended.Began))
+	}
 	if at, ok := r.watcher.redundantAt(); ok && r.mended != nil {
 		r.mended, r.report.Redundancy = nil, new(seconds(at-r.mended.Began))
 	}

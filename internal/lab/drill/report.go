@@ -17,8 +17,16 @@ type Report struct {
 	Violations int64 `json:"violations"`
 	Unanswered int64 `json:"unanswered"` // Requests with no final answer 30 s after the load ended.
 
-	Bets     int64   `json:"bets"`       // Distinct keys decided.
+	Bets     int64   `json:"bets"`       // Distinct keys decided during the load.
 	BetsPerS float64 `json:"bets_per_s"` // From the start of the load to its last answer.
+
+	History     int64    `json:"history_bets"`       // Placed before the clock started.
+	HistoryPerS *float64 `json:"history_bets_per_s"` // As fast as the cluster took them.
+
+	All *Latency `json:"all"` // Of every bet of the load, through any faults.
+	// Of the bets, and the retries, that were due at least a second before the first fault.
+	Calm        *Latency `json:"calm"`
+	CalmRetries *Latency `json:"calm_retries"`
 
 	// Of the bets due when no fault began in the last 10 s.
 	SteadyP50  *float64 `json:"steady_p50_ms"`
@@ -32,10 +40,15 @@ type Report struct {
 	// The worst over all faults of the figures of the same name in Faults.
 	BystanderP99 *float64 `json:"bystander_p99_ms"`
 	Recovery     *float64 `json:"recovery_s"`
+	MendedAt     *float64 `json:"mended_at_s"` // When the scenario last started or healed something.
 	// From the scenario's last start or heal until every replica was up to date.
 	Redundancy   *float64 `json:"redundancy_s"`
+	Restart      *float64 `json:"restart_s"`      // From the same start until every node was ready to serve.
 	StandInShare *float64 `json:"stand_in_share"` // Of the answers, those whose second copy was the witness's.
 	Handovers    int      `json:"handovers"`      // Changes of epoch during the load.
+	// The bids, votes and requests for a report that the witness received.
+	WitnessMessages *float64     `json:"witness_handover_messages"`
+	Surge           *SurgeReport `json:"surge"`
 
 	ServerCPU       float64  `json:"server_cpu_s"` // All nodes together, during the load.
 	CPUPerMillion   *float64 `json:"server_cpu_s_per_million_bets"`
@@ -74,7 +87,8 @@ type FaultReport struct {
 type Second struct {
 	At int `json:"at_s"`
 	Latency
-	Answered int64 `json:"answered"` // In this second, whenever they were due.
+	Answered   int64 `json:"answered"` // In this second, whenever they were due.
+	Unanswered int64 `json:"unanswered"`
 }
 
 // Err returns nil if the drill passed, and otherwise every reason why it did not.
@@ -96,6 +110,7 @@ func (m *meter) fill(r *Report) {
 	}
 	r.SteadyHot, r.SteadyRest, r.SteadyAway = m.steadyHot.summary(), m.steadyRest.summary(), m.steadyAway.summary()
 	r.Retries, r.Reads, r.Lateness = m.retries.summary(), m.reads.summary(), m.lateness.summary()
+	r.All, r.Calm, r.CalmRetries = m.all.summary(), m.calm.summary(), m.calmRetries.summary()
 	r.HotMarket, r.Handovers = m.hot, handovers(m.lives, m.end)
 	if m.lastFinal > 0 {
 		r.BetsPerS = math.Round(float64(r.Bets) / m.lastFinal.Seconds())
@@ -114,7 +129,7 @@ func (m *meter) fill(r *Report) {
 		r.Recovery, r.BystanderP99 = worse(r.Recovery, &f.Recovery), worse(r.BystanderP99, f.BystanderP99)
 	}
 	for at, s := range m.seconds {
-		r.Seconds = append(r.Seconds, Second{At: at, Answered: s.answered})
+		r.Seconds = append(r.Seconds, Second{At: at, Answered: s.answered, Unanswered: s.unanswered})
 		if due := s.due.summary(); due != nil {
 			r.Seconds[at].Latency = *due
 		}

@@ -32,10 +32,11 @@ type run struct {
 	load                  *load.Load
 	steps                 []Step
 
-	history *history.History
-	watcher *watcher
-	loadEnd time.Duration
-	mended  *history.Fault // The last start or heal, until redundancy has been timed from it.
+	preloaded *history.History // Nil unless the scenario has a history.
+	history   *history.History
+	watcher   *watcher
+	loadEnd   time.Duration
+	mended    *history.Fault // The last start or heal, until redundancy has been timed from it.
 }
 
 func (r *run) all(ctx context.Context) (err error) {
@@ -54,10 +55,7 @@ func (r *run) all(ctx context.Context) (err error) {
 		return err
 	}
 	defer r.nodes.Close()
-	r.load, err = load.Prepare(ctx, load.Options{
-		Cluster: r.rig.Cluster(), Protocol: r.Protocol, Source: r.Scenario.Source, Storm: r.Scenario.Storm, Progress: r.showSecond,
-	})
-	if err != nil {
+	if err := r.prepare(ctx); err != nil {
 		return err
 	}
 	defer r.load.Close()
@@ -68,6 +66,30 @@ func (r *run) all(ctx context.Context) (err error) {
 		return err
 	}
 	return r.judge(ctx)
+}
+
+// prepare makes the markets and the history, and connects the load.
+func (r *run) prepare(ctx context.Context) (err error) {
+	s := &r.Scenario
+	options := load.Options{
+		Cluster: r.rig.Cluster(), Protocol: r.Protocol, Source: s.Source, NoResend: s.Surge.For > 0, Progress: r.showSecond,
+	}
+	if err := errors.Join(load.CreateMarkets(ctx, options), r.confine(r.Cores)); err != nil {
+		return err
+	}
+	if err := r.preload(ctx); err != nil {
+		return err
+	}
+	options.Storm, options.SkipCreate = s.Storm, true
+	r.load, err = load.Prepare(ctx, options)
+	return err
+}
+
+func (r *run) confine(cores int) error {
+	if r.Cores == 0 {
+		return nil
+	}
+	return r.rig.Confine(cores)
 }
 
 // plan waits for the new cluster to settle, and fixes the schedule of faults.
@@ -97,6 +119,10 @@ func (r *run) exercise(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	messages, err := r.witnessMessages(ctx)
+	if err != nil {
+		return err
+	}
 	r.showHeading()
 	r.history = history.New()
 	var stop func()
@@ -117,7 +143,11 @@ func (r *run) exercise(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return r.settle(ctx)
+	if err := errors.Join(r.confine(0), r.settle(ctx)); err != nil {
+		return err
+	}
+	r.countWitnessMessages(ctx, messages)
+	return nil
 }
 
 // settle mends whatever is still broken, so that both regions can be audited.
@@ -150,14 +180,15 @@ func (r *run) judge(ctx context.Context) error {
 	measured := make(chan *meter, 1)
 	go func() { measured <- measure(evidence{r.history, r.loadEnd, r.shardsPerHome, r.watcher.allReigns()}) }()
 	audited, err := audit.Run(ctx, audit.Options{
-		Cluster: r.rig.Cluster(), Histories: []*history.History{r.history}, Created: r.Scenario.Source.MarketIDs(), Progress: r.Out,
+		Cluster: r.rig.Cluster(), Histories: r.histories(), Resolve: r.Scenario.Surge.For > 0, Created: r.Scenario.Source.MarketIDs(), Progress: r.Out,
 	})
 	if err != nil {
 		return fmt.Errorf("audit: %w", err)
 	}
 	report := r.report
-	report.Audit, report.Violations, report.Unanswered, report.Bets = audited, audited.Violations(), audited.Unanswered, audited.Bets
+	report.Audit, report.Violations, report.Unanswered, report.Bets = audited, audited.Violations(), audited.Unanswered, audited.Bets-report.History-audited.Resolved
 	(<-measured).fill(report)
+	report.Surge = surgeReport(r.Scenario.Surge, report.Seconds)
 	report.addCosts(usage, r.copies)
 	return r.noteExits()
 }
@@ -177,7 +208,7 @@ func (r *Report) addCosts(usage rig.Usage, copies int) {
 			onDisk += size
 		}
 	}
-	r.DiskBytesPerBet = ratio(float64(onDisk)/float64(2*copies), r.Bets)
+	r.DiskBytesPerBet = ratio(float64(onDisk)/float64(2*copies), r.Bets+r.History)
 	r.CPUPerMillion = ratio(r.ServerCPU*1e6, r.Bets)
 	r.MaxRSS = math.Round(float64(usage.MaxRSSBytes) / (1 << 20))
 }

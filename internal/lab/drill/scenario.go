@@ -14,6 +14,11 @@ type Scenario struct {
 	Title  string // Says what it does, for the top of the output.
 	Source load.Source
 	Storm  load.Storm
+	// Surge, if set, is the part of Source that is more than the cluster can
+	// take. Refused bets are then not sent again, and the audit resolves them.
+	Surge load.Surge
+	// History is how many bets are placed before the clock starts.
+	History int
 	// Faults, if set, returns the schedule once the cluster is up.
 	Faults func(Layout) []Step
 }
@@ -26,9 +31,10 @@ type Layout struct {
 
 // Plan says how to depart from a built-in scenario. Scale and Region must be set.
 type Plan struct {
-	Scale  float64 // Multiplies the rates, and the numbers of accounts and markets.
-	Region string  // The hot market's home, and the region that fails.
-	Seed   uint64
+	Scale   float64 // Multiplies the rates, and the numbers of accounts and markets.
+	Region  string  // The hot market's home, and the region that fails.
+	Seed    uint64
+	History int // Bets to place first. Scale does not apply.
 
 	// Zero is the scenario's own.
 	Duration        time.Duration
@@ -51,8 +57,10 @@ var Kinds = []Kind{
 	{"peak", "60,000 bets/s on 200,000 markets, 25,000 of them on one, and no fault", time.Minute, peak},
 	{"region-loss", "kill the hot market's region, add 40,000 retries/s for 10 s, start it again", 45 * time.Second, regionLoss("kill")},
 	{"region-wipe", "the same, but the region comes back with empty disks", 45 * time.Second, regionLoss("wipe")},
-	{"node-loss", "kill the node that owns the hot market, and start it again", 45 * time.Second, nodeLoss},
+	{"node-loss", "kill the node that owns the hot market, and start it again", 45 * time.Second, nodeLoss("kill")},
+	{"node-wipe", "the same, but the node comes back with an empty disk", 45 * time.Second, nodeLoss("wipe")},
 	{"witness-loss", "kill the witness, and start it again", 45 * time.Second, witnessLoss},
+	{"overload", "send half of --rate, and during --outage three times --rate; see --cores", 45 * time.Second, overload},
 	{"chaos", "random faults from a seed, with resolves, reads, suspensions and conflicts", time.Minute, chaotic},
 }
 
@@ -84,6 +92,8 @@ func (k Kind) scenario(p Plan) (Scenario, error) {
 		return Scenario{}, fmt.Errorf("--scale is %g: it must be positive", p.Scale)
 	case p.Region != "north" && p.Region != "south":
 		return Scenario{}, fmt.Errorf("--region is %q: use north or south", p.Region)
+	case p.History < 0:
+		return Scenario{}, fmt.Errorf("--history is %d: give a number of bets", p.History)
 	case p.FaultAt < 0 || p.Outage < 0 || p.FaultAt >= p.Duration:
 		return Scenario{}, fmt.Errorf("the fault at %s does not fall within a load of %s: give positive times, and a longer --duration", p.FaultAt, p.Duration)
 	}
@@ -92,6 +102,7 @@ func (k Kind) scenario(p Plan) (Scenario, error) {
 	if s.Source == nil {
 		s.Source = w
 	}
+	s.History = p.History
 	s.Title = fmt.Sprintf("%s, seed %d: %.0f bets/s on %d markets for %s", k.Name, p.Seed, w.Rate, w.Markets, w.Duration)
 	return s, nil
 }
@@ -122,8 +133,10 @@ func regionLoss(action string) func(Plan, load.Workload) Scenario {
 	}
 }
 
-func nodeLoss(p Plan, w load.Workload) Scenario {
-	return Scenario{Faults: func(l Layout) []Step { return p.outage("kill", l.Owner(w.HotMarket())) }}
+func nodeLoss(action string) func(Plan, load.Workload) Scenario {
+	return func(p Plan, w load.Workload) Scenario {
+		return Scenario{Faults: func(l Layout) []Step { return p.outage(action, l.Owner(w.HotMarket())) }}
+	}
 }
 
 func witnessLoss(p Plan, _ load.Workload) Scenario {

@@ -19,6 +19,15 @@ func (r *Report) Print(out io.Writer) {
 	}
 	row("Bets", "%d decided, %.0f a second", r.Bets, r.BetsPerS)
 	row("Handovers", "%d, and the witness stood in for %s of the answers", r.Handovers, figure("%.3f%%", r.StandInShare, 100))
+	if r.History > 0 {
+		row("History", "%d bets before that, %.0f a second", r.History, *r.HistoryPerS)
+	}
+	if s := r.Surge; s != nil {
+		row("Surge", "%.0f bets a second offered and %.0f decided; back to normal after %s s", s.OfferedPerS, s.DecidedPerS, figure("%.0f", s.BackToNormal, 1))
+	}
+	if r.Restart != nil {
+		row("Restart", "every node was ready %.2f s after the last start", *r.Restart)
+	}
 	if r.Redundancy != nil {
 		row("Redundancy", "regained %.2f s after the last start or heal", *r.Redundancy)
 	}
@@ -27,6 +36,8 @@ func (r *Report) Print(out io.Writer) {
 	if err := r.Err(); err != nil {
 		row("FAILED", "%s", strings.ReplaceAll(err.Error(), "\n", "; "))
 		row("", "The data, logs and history are in %s.", r.KeptIn)
+	} else if r.Unanswered > 0 {
+		row("Passed", "no promise was broken, and the audit resolved every bet that was refused")
 	} else {
 		row("Passed", "no promise was broken, and every request was answered")
 	}
@@ -38,6 +49,7 @@ func (r *Report) printLatency(out io.Writer) {
 		name string
 		*Latency
 	}{
+		{"all bets", r.All},
 		{"steady bets", r.Steady},
 		{"  on the hot market", r.SteadyHot},
 		{"  on the rest", r.SteadyRest},

@@ -38,6 +38,7 @@ type watcher struct {
 	reigns   map[string][]reign                       // By shard, oldest first.
 	since    time.Duration                            // The last action of the rig.
 	regained time.Duration                            // When the cluster was first redundant after that, or zero.
+	ready    time.Duration                            // When every node was first ready after that, or zero.
 }
 
 func newWatcher(now func() time.Duration, nodes []string) *watcher {
@@ -82,6 +83,9 @@ func (w *watcher) observe(node string, asked time.Duration, status *homewardv1.G
 	}
 	if asked >= w.since {
 		w.statuses[node] = status
+		if w.ready == 0 && !slices.ContainsFunc(w.nodes, func(n string) bool { return !w.statuses[n].GetReady() }) {
+			w.ready = w.now()
+		}
 		if w.regained == 0 && w.lacks() == "" {
 			w.regained = w.now()
 		}
@@ -92,7 +96,7 @@ func (w *watcher) observe(node string, asked time.Duration, status *homewardv1.G
 func (w *watcher) reset() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.since, w.regained = w.now(), 0
+	w.since, w.regained, w.ready = w.now(), 0, 0
 	clear(w.statuses)
 }
 
@@ -122,6 +126,13 @@ func (w *watcher) lacks() string {
 		}
 	}
 	return ""
+}
+
+// readyAt returns when every node was first ready after the last action, if they have been.
+func (w *watcher) readyAt() (time.Duration, bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.ready, w.ready != 0
 }
 
 // redundantAt returns when the cluster was first redundant after the last action, if it has been.

@@ -45,6 +45,8 @@ type Options struct {
 
 	// Progress, if set, is called once a second with that second's figures.
 	Progress func(Progress)
+
+	window int // If set, it bounds each sender's requests in flight, and closes the loop.
 }
 
 // Load is ready to run, once.
@@ -84,9 +86,12 @@ func (l *Load) prepare(ctx context.Context) error {
 	}
 	count := 1 + int((batched/batchedPerSender+single/singlePerSender)/float64(o.Parts))
 	for i := range count {
-		c, err := client.New(o.Cluster, client.Options{
-			Protocol: o.Protocol, TLS: o.TLS, NoResend: o.NoResend, MaxConnections: max(maxConnections()/count, 1),
-		})
+		options := client.Options{Protocol: o.Protocol, TLS: o.TLS, NoResend: o.NoResend, MaxConnections: max(maxConnections()/count, 1)}
+		if o.window > 0 {
+			// A full window waits in queues on purpose, so a hedge would only add work.
+			options.MaxInFlight, options.HedgeAfter = o.window, 5*time.Second
+		}
+		c, err := client.New(o.Cluster, options)
 		if err != nil {
 			return err
 		}
@@ -101,7 +106,7 @@ func (l *Load) prepare(ctx context.Context) error {
 	if o.SkipCreate {
 		return nil
 	}
-	return createMarkets(ctx, o)
+	return CreateMarkets(ctx, *o)
 }
 
 // maxConnections keeps the senders within the limit on open files. Past it every

@@ -16,8 +16,12 @@ const (
 	createParallel = 8
 )
 
-// createMarkets has a client of its own, which resends whatever the load's do.
-func createMarkets(ctx context.Context, o *Options) error {
+// CreateMarkets creates the source's markets, as Prepare does unless it is told
+// not to. It has a client of its own, which resends whatever the load's do.
+func CreateMarkets(ctx context.Context, o Options) error {
+	if err := o.Source.validate(); err != nil {
+		return err
+	}
 	c, err := client.New(o.Cluster, client.Options{TLS: o.TLS})
 	if err != nil {
 		return err

@@ -15,7 +15,7 @@ type Source interface {
 	Length() time.Duration
 
 	validate() error
-	// rates returns the average writes and reads a second.
+	// rates returns the writes and reads a second that the senders must be ready for.
 	rates() (writes, reads float64)
 	// rows yields one of several equal parts of the schedule, in order of time.
 	rows(part, parts int) iter.Seq[row]

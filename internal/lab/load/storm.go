@@ -17,6 +17,7 @@ type Storm struct {
 	Rate    float64 // Retries a second.
 	At, For time.Duration
 	Via     string // north or south. If empty, each retry draws one.
+	Of      Oldest // If set, it repeats these instead.
 }
 
 func (s Storm) validate() error {
@@ -49,6 +50,9 @@ func (s *sender) storm(ctx context.Context, storm Storm, bets *recentBets) {
 			return
 		}
 		row, ok := bets.pick(max(storm.At, due-doubtAfter))
+		if old := storm.Of.rows; len(old) > 0 {
+			row, ok = old[rand.N(len(old))], true
+		}
 		if !ok {
 			continue
 		}

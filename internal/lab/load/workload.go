@@ -6,6 +6,8 @@ import (
 	"iter"
 	"strconv"
 	"time"
+
+	"github.com/kestrel-odds/homeward/internal/lab/history"
 )
 
 // Workload describes generated traffic. Arrivals are Poisson, accounts are drawn
@@ -27,8 +29,24 @@ type Workload struct {
 	Resolves    float64 // The share of bets that race a resolve of their key.
 	Conflicts   float64 // The share of bets that race a bet with the same key and other terms.
 
+	Surge Surge
+
 	// Seed fixes everything but the request ids.
 	Seed uint64
+}
+
+// Surge multiplies all of a workload's rates for a while. The zero Surge does not.
+type Surge struct {
+	At, For time.Duration
+	Times   float64
+}
+
+// factor returns what the rates are multiplied by, some seconds into the load.
+func (s Surge) factor(seconds float64) float64 {
+	if seconds >= s.At.Seconds() && seconds < (s.At+s.For).Seconds() {
+		return s.Times
+	}
+	return 1
 }
 
 // Peak returns the traffic of a big match, for the given time.
@@ -61,6 +79,8 @@ func (w Workload) validate() error {
 		return fmt.Errorf("a load needs at least 1 account, and from %d to %d markets", minMarkets, maxMarkets)
 	case !within(w.Rate, maxRate) || !within(w.Reads, maxRate) || !within(w.Suspensions, maxRate):
 		return fmt.Errorf("a rate must be from 0 to %d a second", maxRate)
+	case w.Surge.For > 0 && !(w.Surge.Times >= 1 && w.Surge.Times*w.Rate <= maxRate):
+		return fmt.Errorf("a surge must raise the rate, to at most %d a second", maxRate)
 	case !within(w.HotRate, w.Rate):
 		return fmt.Errorf("the hot market's rate of %g is part of the whole rate, so it must be from 0 to %g", w.HotRate, w.Rate)
 	case !within(w.Away, 1) || !within(w.Resolves, 1) || !within(w.Conflicts, 1):
@@ -102,7 +122,22 @@ func (w *Workload) appendMarket(b []byte, rank int) []byte {
 // Length returns the duration.
 func (w Workload) Length() time.Duration { return w.Duration }
 
-func (w Workload) rates() (writes, reads float64) { return w.Rate, w.Reads }
+// Entries yields the requests as they would begin a history, in order of time,
+// so that another system can be given the same traffic.
+func (w Workload) Entries() iter.Seq[history.Entry] {
+	return func(yield func(history.Entry) bool) {
+		for r := range w.rows(0, 1) {
+			if !yield(history.Entry{Op: r.op, Key: r.Key, Bet: r.bet, Via: r.via, Due: r.due}) {
+				return
+			}
+		}
+	}
+}
+
+func (w Workload) rates() (writes, reads float64) {
+	most := max(w.Surge.Times, 1)
+	return w.Rate * most, w.Reads * most
+}
 
 func (w Workload) rows(part, parts int) iter.Seq[row] {
 	return func(yield func(row) bool) {
@@ -111,7 +146,7 @@ func (w Workload) rows(part, parts int) iter.Seq[row] {
 		total := w.Rate + w.Reads + 2*w.Suspensions
 		var rows []row
 		for seconds := 0.0; ; {
-			seconds += g.random.ExpFloat64() * float64(parts) / total
+			seconds += g.random.ExpFloat64() * float64(parts) / (total * w.Surge.factor(seconds))
 			if seconds >= w.Duration.Seconds() {
 				break
 			}

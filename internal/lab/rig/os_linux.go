@@ -1,8 +1,11 @@
 package rig
 
 import (
+	"errors"
+	"os"
 	"syscall"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -41,4 +44,32 @@ func bindShared(fd int) (port int, err error) {
 		return 0, err
 	}
 	return address.(*unix.SockaddrInet4).Port, nil
+}
+
+// confine ties a process to the first of the cores that this one may use, or
+// with zero to all of them. Go notices, and runs fewer threads.
+func confine(pid, cores int) error {
+	var set unix.CPUSet
+	if err := unix.SchedGetaffinity(os.Getpid(), &set); err != nil {
+		return err
+	}
+	for cpu, kept := 0, 0; cores > 0 && set.Count() > cores; cpu++ {
+		if kept == cores {
+			set.Clear(cpu)
+		} else if set.IsSet(cpu) {
+			kept++
+		}
+	}
+	for range 2 { // The second pass finds threads that were born during the first.
+		threads, err := procfs.AllThreads(pid)
+		if err != nil {
+			return err
+		}
+		for _, thread := range threads {
+			if err := unix.SchedSetaffinity(thread.PID, &set); err != nil && !errors.Is(err, unix.ESRCH) {
+				return err
+			}
+		}
+	}
+	return nil
 }

@@ -3,6 +3,7 @@
 package rig
 
 import (
+	"errors"
 	"net"
 	"syscall"
 )
@@ -21,4 +22,8 @@ func reservePort() (port int, release func(), err error) {
 		return 0, nil, err
 	}
 	return listener.Addr().(*net.TCPAddr).Port, func() {}, listener.Close()
+}
+
+func confine(pid, cores int) error {
+	return errors.New("only Linux can confine the nodes: drop --cores")
 }

@@ -1,0 +1,71 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/lab/history"
+)
+
+const (
+	handoverMetric = "homeward_handover_messages_total"
+	scrapeTimeout  = 10 * time.Second
+)
+
+// witnessMessages returns the handover messages that the witness's nodes have received since they started.
+func (r *run) witnessMessages(ctx context.Context) (sum float64, err error) {
+	for _, n := range r.rig.Cluster().Nodes {
+		if history.SiteOf(n.Name) != history.Witness {
+			continue
+		}
+		count, err := scrape(ctx, n.URL, handoverMetric)
+		if err != nil {
+			return 0, fmt.Errorf("read the metrics of %s: %w", n.Name, err)
+		}
+		sum += count
+	}
+	return sum, nil
+}
+
+// countWitnessMessages leaves the figure out if the witness may have restarted, and so lost count.
+func (r *run) countWitnessMessages(ctx context.Context, before float64) {
+	hit := func(f history.Fault) bool { return f.Disrupts() && history.SiteOf(f.Target) == history.Witness }
+	if slices.ContainsFunc(r.history.Faults(), hit) {
+		return
+	}
+	if after, err := r.witnessMessages(ctx); err == nil {
+		r.report.WitnessMessages = new(after - before)
+	}
+}
+
+// scrape returns the value of a metric that has no labels.
+func scrape(ctx context.Context, url, metric string) (float64, error) {
+	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/metrics", nil)
+	if err != nil {
+		return 0, err
+	}
+	request.Close = true
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	if err != nil {
+		return 0, err
+	}
+	for line := range strings.Lines(string(text)) {
+		if value, ok := strings.CutPrefix(line, metric+" "); ok {
+			return strconv.ParseFloat(strings.TrimSpace(value), 64)
+		}
+	}
+	return 0, fmt.Errorf("there is no %s", metric)
+}
