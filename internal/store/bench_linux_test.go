@@ -56,7 +56,8 @@ func (tr *traffic) draw(n, hotBytes int) (ws []shard.Write) {
 	return ws
 }
 
-// usage returns the process's CPU time and the bytes that it has sent to disk.
+// usage returns the process's CPU time and the bytes that it has dirtied. The
+// kernel counts a whole folio each time, so small overwrites are overstated.
 func usage() (cpu time.Duration, written float64) {
 	var u unix.Rusage
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &u)
@@ -86,7 +87,7 @@ func BenchmarkWrite(b *testing.B) {
 					b.ReportMetric(all[int(share*float64(len(all)))].Seconds()*1000, unit)
 				}
 				b.ReportMetric(float64((cpu-cpuBefore).Milliseconds())/float64(b.N*load.nodes), "cores/node")
-				b.ReportMetric((written-writtenBefore)/float64(loads[0].bytes*load.nodes), "written/data")
+				b.ReportMetric((written-writtenBefore)/float64(loads[0].bytes*load.nodes), "dirtied/data")
 			})
 		})
 	}

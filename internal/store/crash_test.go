@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/kestrel-odds/homeward/internal/shard"
 )
 
 // powerCut takes a crashed copy of a directory just before some later change to it.
@@ -112,6 +114,45 @@ func TestAFailedWriteOrSyncIsFinal(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A process dies with a write in the kernel's cache alone, and the power goes
+// while the next one is opening the log. The many entries make for a table of
+// several blocks, which a crash can tear.
+func TestPowerLossJustAfterAKillIsNotDamage(t *testing.T) {
+	eachEngine(t, func(t *testing.T, formatted directory) {
+		for trial := range 240 {
+			dir, m := crashed(formatted, 0, nil), newModel(uint64(trial), false)
+			var killed atomic.Bool
+			dying := dir
+			dying.fs = errorfs.Wrap(dir.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if killed.Load() && op.Kind == errorfs.OpFileSyncData {
+					return syscall.EIO
+				}
+				return nil
+			}))
+			d, w := mustOpen(t, dying), shard.Write{Shard: shards[0]}
+			for index := range uint64(1500) {
+				w.Entries = append(w.Entries, entry(index+1, 0)...)
+			}
+			m.history[w.Shard] = append(m.history[w.Shard], image{}.after(w))
+			killed.Store(true)
+			if write(d, w) == nil {
+				t.Fatal("the write was reported without a sync")
+			}
+			_ = d.Close()
+
+			watched, cut := cutPowerAfter(trial%30, dir, m.rng)
+			must(t, mustOpen(t, watched).Close())
+			if remains := cut.happened(); remains != nil {
+				d = mustOpen(t, *remains)
+				if _, err := m.check(d); err != nil || d.Found() != Intact {
+					t.Fatalf("trial %d: found %v, %v", trial, d.Found(), err)
+				}
+				must(t, d.Close())
+			}
+		}
+	})
 }
 
 func TestRenewIsDurable(t *testing.T) {

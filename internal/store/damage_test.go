@@ -162,6 +162,24 @@ func expectIncarnationAndIndex(t *testing.T, d *Disk, dir directory) {
 	}
 }
 
+// Nothing within the log can tell this from a crash.
+func TestALogThatLosesItsLastSyncIsDamaged(t *testing.T) {
+	eachEngine(t, func(t *testing.T, dir directory) {
+		d, m := mustOpen(t, dir), newModel(13, false)
+		m.run(t, d, 5)
+		earlier := crashed(dir, 0, nil)
+		must(t, write(d, m.draw()))
+		must(t, d.Close())
+		floor, err := dir.readFile(floorName)
+		must(t, err)
+		putFile(t, earlier.fs, earlier.join(floorName), floor)
+		d = mustOpen(t, earlier)
+		if m.adopt(t, d); d.Found() != Damaged {
+			t.Fatalf("found %v", d.Found())
+		}
+	})
+}
+
 func TestALostIdentityCostsNoEntries(t *testing.T) {
 	eachEngine(t, func(t *testing.T, dir directory) {
 		m := newModel(8, true)

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -110,7 +111,11 @@ func TestWritesDuringASyncShareTheNext(t *testing.T) {
 		var results []error
 		for i := range 100 {
 			d.Write([]shard.Write{{Shard: shards[i%4], Entries: entry(uint64(i/4+1), 10)}}, func(err error) { results = append(results, err) })
-			<-stalled
+			select {
+			case <-stalled:
+			case <-time.After(time.Minute):
+				t.Fatal("no sync began")
+			}
 		}
 		if d.Mark() != 0 {
 			t.Error("the mark moved before the sync")

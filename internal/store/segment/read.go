@@ -20,11 +20,6 @@ const (
 	maxStepEntries = 1024
 	// guessBytes is the first read of a record, whose size is not known yet. Most fit.
 	guessBytes = 512
-	// One shard's entries are scattered, which hides from the kernel that a
-	// catch-up is reading the whole file. So when at least prefetchEntries of
-	// them lie within prefetchBytes, it is told.
-	prefetchEntries = 4
-	prefetchBytes   = 128 << 10
 )
 
 // reading is one call of Entries.
@@ -99,15 +94,9 @@ func (r *reading) readStep(f vfs.File, s step) error {
 		}
 	}
 	r.entries = slices.Grow(r.entries, min(len(slots)/slotBytes, max(r.room, 0)/guessBytes+1))
-	var prefetched int64
 	for index := s.first; index <= s.last; index, slots = index+1, slots[slotBytes:] {
-		offset := slot(slots)
-		if offset >= prefetched && len(slots) > prefetchEntries*slotBytes && slot(slots[prefetchEntries*slotBytes:]) < offset+prefetchBytes {
-			prefetched = offset + prefetchBytes
-			_ = f.Prefetch(offset, prefetchBytes) // Only a hint.
-		}
 		point := shard.Point{Index: index, Epoch: s.outline.EpochAt(index)}
-		data, err := r.readEntry(f, point, offset, s.end)
+		data, err := r.readEntry(f, point, slot(slots), s.end)
 		if err != nil {
 			return fmt.Errorf("entry %d of shard %v: %w", index, r.id, err)
 		}
