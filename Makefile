@@ -1,18 +1,25 @@
-.PHONY: build test lint demo generate mutants
+.PHONY: build test lint demo bench generate mutants
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/homeward ./cmd/homeward
 
 test: lint
 	go test -timeout 9m ./...
+	go test -C bench ./...
 
 lint:
 	@test -z "$$(gofmt -l .)" || { echo "run gofmt -w on:"; gofmt -l .; exit 1; }
 	go vet ./...
+	go vet -C bench ./...
 	go tool staticcheck ./...
 
 demo: build
 	bin/homeward demo
+
+# make bench [ONLY=peak,json] [SCALE=0.1] [QUICK=1] [OUT=folder] [DATA=folder]; see bench/README.md.
+bench: build
+	go build -C bench -o ../bin/bench .
+	bin/bench -only '$(ONLY)' -scale $(or $(SCALE),1) $(if $(QUICK),-quick) $(if $(OUT),-out '$(OUT)') $(if $(DATA),-data '$(DATA)')
 
 generate:
 	go run github.com/bufbuild/buf/cmd/buf@v1.75.0 generate proto --template proto/buf.gen.yaml

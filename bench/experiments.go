@@ -1,0 +1,130 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// experiment is some runs, and the figures that are drawn from them.
+type experiment struct {
+	name, title string
+	run         func(*trial) error
+	figures     []figure // A ladder has none: the ladders share a table.
+}
+
+var experiments = []experiment{
+	{"peak", "The peak", once("peak --duration %ds", 600, 30), peakFigures},
+	{"json", "The peak as one JSON call for each bet", once("peak --protocol json --duration %ds", 60, 15), p999Within(150)},
+	{"reads", "The peak beside 100,000 reads a second", once("peak --reads 100000 --duration %ds", 60, 15), readFigures},
+	{"region-loss", "A region killed at peak, with a storm of retries", regionLoss, faultFigures},
+	{"node-loss", "The hot market's owner killed at peak", fault("node-loss"), faultFigures},
+	{"node-wipe", "The hot market's owner wiped at peak", fault("node-wipe"), faultFigures},
+	{"witness-loss", "The witness killed at peak", fault("witness-loss"), faultFigures},
+	{"handover", "What the loss of a region asks of the witness", handover, handoverFigures},
+	{"rebuild", "A wiped region rebuilt at peak", rebuild, rebuildFigures},
+	{"throughput", "500,000 bets a second, with one copy in each region",
+		once("peak --copies 1 --rate 500000 --hot-rate 208333 --duration %ds", 120, 20), throughputFigures},
+	{"one-market", "250,000 bets a second on one market",
+		once("peak --copies 1 --rate 250000 --hot-rate 250000 --markets 2 --duration %ds", 120, 20), p999Within(latencyLimit)},
+	{"overload", "Three times what it can take", overload, overloadFigures},
+	{"stored", "The peak on top of a long history", stored, storedFigures},
+	{name: "ladder", title: "Homeward", run: climb(homewardRung)},
+	{name: "postgres", title: "PostgreSQL", run: climb(postgresRung)},
+	{name: "etcd", title: "etcd", run: climb(etcdRung)},
+}
+
+func choose(only string) (chosen []experiment, err error) {
+	switch only {
+	case "":
+		return experiments, nil
+	case "none":
+		return nil, nil
+	}
+	var names []string
+	for _, e := range experiments {
+		names = append(names, e.name)
+	}
+	for name := range strings.SplitSeq(only, ",") {
+		i := slices.Index(names, name)
+		if i < 0 {
+			return nil, fmt.Errorf("there is no experiment %q: choose from %s", name, strings.Join(names, ", "))
+		}
+		chosen = append(chosen, experiments[i])
+	}
+	return chosen, nil
+}
+
+// once is a single drill, of so many seconds in a full run and in a quick one.
+func once(args string, full, quick int) func(*trial) error {
+	return func(t *trial) error {
+		_, err := t.drill(args, t.either(full, quick))
+		return err
+	}
+}
+
+// outage leaves 10 s after the fault, and at least as long after the return.
+func (t *trial) outage() string {
+	return fmt.Sprintf("--duration %ds --fault-at %ds --outage %ds", t.either(45, 26), t.either(12, 4), t.either(15, 11))
+}
+
+func fault(scenario string) func(*trial) error {
+	return func(t *trial) error {
+		_, err := t.drill("%s %s", scenario, t.outage())
+		return err
+	}
+}
+
+func regionLoss(t *trial) (err error) {
+	for i := 0; i < t.either(10, 2) && t.ctx.Err() == nil; i++ {
+		_, failure := t.drill("region-loss --region %s %s", []string{"north", "south"}[i%2], t.outage())
+		err = errors.Join(err, failure)
+	}
+	return err
+}
+
+func handover(t *trial) error {
+	for _, markets := range []int{2_000, 200_000} {
+		if _, err := t.drill("region-loss --markets %d %s", markets, t.outage()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// rebuild keeps the load up for long enough that a region which catches up at
+// the least rate allowed takes its shards back under it.
+func rebuild(t *trial) error {
+	_, err := t.drill("region-wipe --history %d --duration %ds --fault-at 5s --outage 11s", t.history(20_000_000), t.either(120, 40))
+	return err
+}
+
+// overloadCores are few enough that a load on the same machine can offer three times their work.
+const overloadCores = 2
+
+// overload first finds what the nodes can take, with a closed loop. That sets the
+// rate, so the scale applies only to the markets and to the length of that loop.
+func overload(t *trial) error {
+	cluster := fmt.Sprintf("--cores %d --scale 1 --markets %.0f", overloadCores, max(200_000*t.scale, 2))
+	probe, err := t.drill("peak %s --history %d --rate 1000 --duration 1s", cluster, int(float64(t.either(3_000_000, 1_000_000))*t.scale))
+	if err != nil {
+		return err
+	}
+	capacity, surge := *probe.HistoryPerS, t.either(30, 10)
+	_, err = t.drill("overload %s --rate %.0f --hot-rate %.0f --fault-at 5s --outage %ds --duration %ds",
+		cluster, capacity, capacity*hotShare, surge, 5+surge+15)
+	return err
+}
+
+// stored kills a node late in both runs. Latency is taken from the calm before that.
+func stored(t *trial) error {
+	steady := t.either(60, 15)
+	for _, history := range []int{0, t.history(100_000_000)} {
+		_, err := t.drill("node-loss --copies 1 --history %d --fault-at %ds --outage 3s --duration %ds", history, steady, steady+10)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
