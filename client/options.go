@@ -33,18 +33,19 @@ type Options struct {
 	// request fails at once with ErrBusy. Default one million.
 	MaxInFlight int
 	// MaxConnections bounds, over all nodes, the calls that are open on
-	// connections of their own, as reads are. More wait their turn. Default 4,096.
+	// connections of their own, as all are under JSON. More wait their turn. Default 4,096.
 	MaxConnections int
 	// NoResend gives a request up once a node has refused it, instead of
 	// sending it again. It is for overload tests.
 	NoResend bool
 }
 
-// Protocol says how bets travel.
+// Protocol says how bets and reads travel.
 type Protocol string
 
 const (
-	// Stream batches bets and resolves onto one gRPC stream for each node.
+	// Stream batches bets and resolves onto one gRPC stream for each node, and
+	// reads onto another.
 	Stream Protocol = "stream"
 	// JSON makes one Connect JSON call for each request, as a plain HTTP client
 	// would. It costs both sides many times the CPU.

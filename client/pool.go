@@ -40,17 +40,22 @@ type pooledConn struct {
 // Do implements connect.HTTPClient. The call ends by its context's deadline, or
 // else by attemptTimeout, or with the pool's life.
 func (p *pool) Do(request *http.Request) (*http.Response, error) {
-	deadline, _ := request.Context().Deadline()
+	request.Header["Authorization"] = p.client.authorization
+	return p.call(request.Context(), request.URL, func(w *bufio.Writer) error { return request.Write(w) })
+}
+
+// call is Do for a request that the caller spells out.
+func (p *pool) call(ctx context.Context, to *url.URL, write func(*bufio.Writer) error) (*http.Response, error) {
+	deadline, _ := ctx.Deadline()
 	deadline = cmp.Or(deadline, time.Now().Add(attemptTimeout))
 	conn := p.takeIdle()
 	if conn == nil {
 		var err error
-		if conn, err = p.dial(request.URL); err != nil {
+		if conn, err = p.dial(to); err != nil {
 			return nil, err
 		}
 	}
-	request.Header["Authorization"] = p.client.authorization
-	response, err := conn.exchange(request, deadline)
+	response, err := conn.exchange(write, deadline)
 	if err != nil {
 		_ = conn.Close()
 		p.closeIdle() // If the node has restarted, each of them would fail a call too.
@@ -97,14 +102,14 @@ func (p *pool) dial(u *url.URL) (*pooledConn, error) {
 	return &pooledConn{Conn: conn, buffers: bufio.NewReadWriter(bufio.NewReader(conn), bufio.NewWriter(conn))}, nil
 }
 
-func (c *pooledConn) exchange(request *http.Request, deadline time.Time) (*http.Response, error) {
+func (c *pooledConn) exchange(write func(*bufio.Writer) error, deadline time.Time) (*http.Response, error) {
 	if err := c.SetDeadline(deadline); err != nil {
 		return nil, err
 	}
 	// A node may refuse a long request without reading it all, so a failed write
 	// can still have an answer.
-	unsent := cmp.Or(request.Write(c.buffers.Writer), c.buffers.Flush())
-	response, err := http.ReadResponse(c.buffers.Reader, request)
+	unsent := cmp.Or(write(c.buffers.Writer), c.buffers.Flush())
+	response, err := http.ReadResponse(c.buffers.Reader, nil)
 	if err != nil {
 		return nil, cmp.Or(unsent, err)
 	}

@@ -5,18 +5,21 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync/atomic"
 
 	"connectrpc.com/connect"
 
+	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+	"github.com/kestrel-odds/homeward/internal/codec"
 )
 
 // maxResponseBytes is far above the largest page or batch that a node sends.
 const maxResponseBytes = 64 << 20
 
 // session is a set of connections to one node, which live and die together: one
-// HTTP/2 connection for the stream and the probes, and a pool of HTTP/1.1
+// HTTP/2 connection for the streams and the probes, and a pool of HTTP/1.1
 // connections for calls that travel alone.
 type session struct {
 	client *Client
@@ -24,14 +27,15 @@ type session struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	multiplexed   *transport
-	pooled        *pool
-	streams, bets homewardv1connect.BetServiceClient
-	markets       homewardv1connect.MarketServiceClient
-	cluster       homewardv1connect.ClusterServiceClient
+	multiplexed *transport
+	pooled      *pool
+	plain       *plainBets
+	bets        homewardv1connect.BetServiceClient
+	markets     homewardv1connect.MarketServiceClient
+	cluster     homewardv1connect.ClusterServiceClient
 
-	batched, single outbox
-	warmed          atomic.Int64 // Pooled connections that Warm opened.
+	writes, reads, single outbox
+	warmed                atomic.Int64 // Pooled connections that Warm opened.
 
 	heard       atomic.Bool // Set by every answer, and cleared by the link.
 	probing     atomic.Bool
@@ -44,6 +48,7 @@ func openSession(c *Client, url string) *session {
 	s.multiplexed, s.pooled = newTransport(s.ctx, c), &pool{client: c, life: s.ctx}
 
 	common := connect.WithClientOptions(
+		connect.WithCodec(codec.Binary{}),
 		connect.WithReadMaxBytes(maxResponseBytes),
 		// Offering gzip would have the node spend its CPU on compression.
 		connect.WithAcceptCompression("gzip", nil, nil),
@@ -52,23 +57,32 @@ func openSession(c *Client, url string) *session {
 	if c.options.Protocol == JSON {
 		single = connect.WithClientOptions(common, connect.WithProtoJSON())
 	}
-	s.streams = homewardv1connect.NewBetServiceClient(s.multiplexed, url, common, connect.WithGRPC())
+	s.plain = newPlainBets(s.pooled, url)
 	s.bets = homewardv1connect.NewBetServiceClient(s.pooled, url, single)
 	s.markets = homewardv1connect.NewMarketServiceClient(s.pooled, url, single)
 	s.cluster = homewardv1connect.NewClusterServiceClient(s.pooled, url, common)
 
-	s.batched.wake, s.single.wake = make(chan struct{}, 1), make(chan struct{}, 1)
-	c.background.Go(s.runStreams)
+	for _, o := range s.outboxes() {
+		o.wake = make(chan struct{}, 1)
+	}
+	place := homewardv1connect.NewBetServiceClient(s.multiplexed, url, common, connect.WithGRPC()).PlaceBets
+	read := homewardv1connect.NewMarketServiceClient(s.multiplexed, url, common, connect.WithGRPC()).ReadMarkets
+	c.background.Go((&stream[v1.PlaceBetsRequest, v1.PlaceBetsResponse]{s, &s.writes, place, new(betBatches)}).run)
+	c.background.Go((&stream[v1.ReadMarketsRequest, v1.ReadMarketsResponse]{s, &s.reads, read, new(readBatches)}).run)
 	c.background.Go(s.runSingles)
 	return s
 }
 
+func (s *session) outboxes() []*outbox { return []*outbox{&s.writes, &s.reads, &s.single} }
+
 // enqueue never blocks. It returns false if the session is full or closed.
 func (s *session) enqueue(a attempt) bool {
-	switch a.flight.Request.(type) {
-	case Bet, Resolve:
-		if s.client.options.Protocol == Stream {
-			return s.batched.put(a)
+	if s.client.options.Protocol == Stream {
+		switch a.flight.Request.(type) {
+		case Bet, Resolve:
+			return s.writes.put(a)
+		case Read:
+			return s.reads.put(a)
 		}
 	}
 	return s.single.put(a)
@@ -76,14 +90,15 @@ func (s *session) enqueue(a attempt) bool {
 
 // strandAll moves every flight on, but goes on listening for their answers.
 func (s *session) strandAll(cause error) {
-	for _, a := range append(s.batched.waiting(), s.single.waiting()...) {
+	for _, a := range slices.Concat(s.writes.waiting(), s.reads.waiting(), s.single.waiting()) {
 		a.strand(cause)
 	}
 }
 
 func (s *session) close() {
-	s.batched.close()
-	s.single.close()
+	for _, o := range s.outboxes() {
+		o.close()
+	}
 	s.strandAll(fmt.Errorf("the connection to %s was replaced", s.url))
 	s.cancel()
 }

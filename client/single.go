@@ -104,7 +104,7 @@ func (s *session) call(request Request) Result {
 func (s *session) invoke(ctx context.Context, request Request) (Result, error) {
 	switch r := request.(type) {
 	case Bet:
-		m, err := unary(ctx, s.bets.PlaceBet, &v1.PlaceBetRequest{
+		m, err := s.plain.place(ctx, &v1.PlaceBetRequest{
 			Market: r.Market, Account: r.Account, RequestId: r.RequestID,
 			Bet: r.terms(new(v1.Bet)), MarketVersion: r.MarketVersion, NotAfter: r.notAfter(),
 		})

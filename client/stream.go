@@ -7,9 +7,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/types/known/timestamppb"
-
-	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
 )
 
 const (
@@ -21,35 +18,41 @@ const (
 	batchGap = time.Millisecond
 )
 
-type betStream = connect.BidiStreamForClient[v1.PlaceBetsRequest, v1.PlaceBetsResponse]
+// stream carries one kind of request to one node, in batches.
+type stream[Req, Res any] struct {
+	*session
+	outbox  *outbox
+	open    func(context.Context) *connect.BidiStreamForClient[Req, Res]
+	batches batches[Req, Res]
+}
 
-// runStreams opens a stream whenever there is something to send and none is open.
-func (s *session) runStreams() {
-	for await(s.ctx, s.batched.wake) {
-		signal(s.batched.wake) // Pass the token on to the stream's sender.
-		err := s.runStream()
-		for _, a := range s.batched.settleAll() {
+// run opens the stream whenever there is something to send and it is not open.
+func (s *stream[Req, Res]) run() {
+	for await(s.ctx, s.outbox.wake) {
+		signal(s.outbox.wake) // Pass the token on to the stream's sender.
+		err := s.runOnce()
+		for _, a := range s.outbox.settleAll() {
 			a.end(Result{Err: err})
 		}
 		sleep(s.ctx, minBackoff)
 	}
 }
 
-// runStream returns when the stream has ended, with the error for the attempts
+// runOnce returns when the stream has ended, with the error for the attempts
 // that it leaves unanswered.
-func (s *session) runStream() error {
+func (s *stream[Req, Res]) runOnce() error {
 	ctx, cancel := context.WithCancel(s.ctx)
-	stream := s.streams.PlaceBets(ctx)
+	conn := s.open(ctx)
 	sent := make(chan struct{})
 	go func() {
 		defer close(sent)
-		s.sendBatches(ctx, stream)
-		_ = stream.CloseRequest() // The receiver learns of any error.
+		s.sendBatches(ctx, conn)
+		_ = conn.CloseRequest() // The receiver learns of any error.
 	}()
-	answered, err := s.receiveAnswers(stream)
+	answered, err := s.receiveAnswers(conn)
 	cancel()
 	<-sent
-	_ = stream.CloseResponse()
+	_ = conn.CloseResponse()
 
 	// A stream that was refused at the door carried nothing. Any other end says
 	// nothing about its items, whatever the code.
@@ -59,85 +62,39 @@ func (s *session) runStream() error {
 	return &undecided{cause: fmt.Errorf("the stream to %s ended: %w", s.url, err)}
 }
 
-func (s *session) sendBatches(ctx context.Context, stream *betStream) {
+func (s *stream[Req, Res]) sendBatches(ctx context.Context, conn *connect.BidiStreamForClient[Req, Res]) {
 	batch := make([]parcel, 0, maxBatch)
-	var message v1.PlaceBetsRequest
-	var items []*v1.Item // Reused from one message to the next, as are terms.
-	var terms []*v1.Bet
 	var last, beforeLast time.Time
-	for await(ctx, s.batched.wake) {
+	for await(ctx, s.outbox.wake) {
 		if len(batch) < maxBatch {
 			time.Sleep(batchGap - time.Since(beforeLast))
 		}
 		last, beforeLast = time.Now(), last
-		if batch = s.batched.take(batch); len(batch) == 0 {
+		if batch = s.outbox.take(batch); len(batch) == 0 {
 			continue
 		}
-		for len(items) < len(batch) {
-			items, terms = append(items, new(v1.Item)), append(terms, new(v1.Bet))
-		}
-		for i, p := range batch {
-			fillItem(items[i], terms[i], p)
-		}
-		message.Items = items[:len(batch)]
+		message := s.batches.encode(batch)
 		clear(batch)
-		if stream.Send(&message) != nil {
+		if conn.Send(message) != nil {
 			return
 		}
 	}
 }
 
-func fillItem(item *v1.Item, terms *v1.Bet, p parcel) {
-	key := p.flight.Request.key()
-	*item = v1.Item{Market: key.Market, Account: key.Account, RequestId: key.RequestID, Tag: p.tag}
-	bet, ok := p.flight.Request.(Bet)
-	if !ok {
-		item.Resolve = true
-		return
-	}
-	item.Bet, item.MarketVersion, item.NotAfter = bet.terms(terms), bet.MarketVersion, bet.notAfter()
-}
-
-func (b *Bet) terms(into *v1.Bet) *v1.Bet {
-	*into = v1.Bet{Selection: b.Selection, Side: b.Side, Price: b.Price, Stake: b.Stake}
-	return into
-}
-
-func (b *Bet) notAfter() *timestamppb.Timestamp {
-	if b.NotAfter.IsZero() {
-		return nil
-	}
-	return timestamppb.New(b.NotAfter)
-}
-
-func (s *session) receiveAnswers(stream *betStream) (answered bool, _ error) {
+func (s *stream[Req, Res]) receiveAnswers(conn *connect.BidiStreamForClient[Req, Res]) (answered bool, _ error) {
 	for {
-		message, err := stream.Receive()
+		message, err := conn.Receive()
 		if err != nil {
 			return answered, err
 		}
 		answered = true
 		s.heard.Store(true)
-		for _, answer := range message.Answers {
-			if a, ok := s.batched.settle(answer.Tag); ok {
-				a.end(itemResult(answer))
+		for tag, result := range s.batches.decode(message) {
+			if a, ok := s.outbox.settle(tag); ok {
+				a.end(result)
 			}
 		}
 	}
-}
-
-func itemResult(answer *v1.Answer) Result {
-	if answer.Error != nil {
-		return Result{Err: classifyItem(answer.Error)}
-	}
-	return recordResult(answer.Record, answer.DurableIn)
-}
-
-func recordResult(record *Record, durableIn []string) Result {
-	if record == nil {
-		return Result{Err: &undecided{cause: errors.New("the answer has neither a record nor an error")}}
-	}
-	return Result{Receipt: Receipt{record, durableIn}}
 }
 
 // await takes a token from wake, unless ctx ends first.

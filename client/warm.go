@@ -11,7 +11,7 @@ const warmTimeout = 2 * time.Second
 
 // Warm spares the first requests the cost of learning routes and connecting. It
 // also opens about the given number of connections to each node for calls that
-// travel alone, as reads do. It fails if no node answers, or the token is refused.
+// travel alone, as all do under JSON. It fails if no node answers, or the token is refused.
 func (c *Client) Warm(ctx context.Context, connections int) error {
 	if _, err := c.Status(ctx); err != nil {
 		return err

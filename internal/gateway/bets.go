@@ -10,15 +10,27 @@ import (
 	"github.com/kestrel-odds/homeward/internal/ledger"
 )
 
-// betService implements homeward.v1.BetService. PlaceBets is in stream.go.
+// betService implements homeward.v1.BetService.
 type betService struct{ *Server }
 
 func (s betService) PlaceBet(ctx context.Context, req *connect.Request[pb.PlaceBetRequest]) (*connect.Response[pb.PlaceBetResponse], error) {
-	a, err := s.serve(ctx, ledger.Place, func(r *ledger.Request) error { return decodePlace(r, req.Msg) })
+	answer, err := s.placeBet(ctx, req.Msg)
 	if err != nil {
 		return nil, err
 	}
-	return connect.NewResponse(&pb.PlaceBetResponse{Record: encodeRecord(&a.Record), DurableIn: siteNames[a.DurableIn]}), nil
+	return connect.NewResponse(answer), nil
+}
+
+func (s *Server) placeBet(ctx context.Context, bet *pb.PlaceBetRequest) (*pb.PlaceBetResponse, error) {
+	a, err := s.serve(ctx, ledger.Place, func(r *ledger.Request) error { return decodePlace(r, bet) })
+	if err != nil {
+		return nil, err
+	}
+	return &pb.PlaceBetResponse{Record: encodeRecord(&a.Record), DurableIn: siteNames[a.DurableIn]}, nil
+}
+
+func (s betService) PlaceBets(ctx context.Context, conn *connect.BidiStream[pb.PlaceBetsRequest, pb.PlaceBetsResponse]) error {
+	return serveStream(ctx, s.Server, conn, new(betBatches))
 }
 
 func (s betService) ResolveBet(ctx context.Context, req *connect.Request[pb.ResolveBetRequest]) (*connect.Response[pb.ResolveBetResponse], error) {

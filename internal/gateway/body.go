@@ -44,7 +44,7 @@ type controllerKey struct{}
 func boundBodies(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
-		case homewardv1connect.BetServicePlaceBetsProcedure:
+		case homewardv1connect.BetServicePlaceBetsProcedure, homewardv1connect.MarketServiceReadMarketsProcedure:
 			r = r.WithContext(context.WithValue(r.Context(), controllerKey{}, http.NewResponseController(w)))
 		case homewardv1connect.MarketServiceCreateMarketsProcedure:
 			r = withBoundedBody(r, maxBatchBytes)

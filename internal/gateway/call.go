@@ -21,7 +21,7 @@ type waiter struct {
 // Answer implements shard.Caller.
 func (w *waiter) Answer(tag uint64, a *shard.Answer) {
 	w.answers[tag] = *a
-	w.calls.release()
+	w.calls.release(1)
 	if w.left.Add(-1) == 0 {
 		close(w.done)
 	}

@@ -3,47 +3,25 @@ package gateway
 import (
 	"bytes"
 	"fmt"
-	"slices"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/kestrel-odds/homeward/internal/codec"
 )
 
 var errBatchTooLong = fmt.Errorf("the message holds more than %d items: split it", maxBatch)
 
-// binaryCodec is protobuf's wire format, through the generated codecs where a
-// message has them. Those do not check that strings are UTF-8, but no valid
-// request holds anything but ASCII.
-type binaryCodec struct{}
+// binaryCodec is protobuf's wire format. It does not check that strings are UTF-8,
+// but no valid request holds anything but ASCII.
+type binaryCodec struct{ codec.Binary }
 
-type generatedCodec interface {
-	SizeVT() int
-	MarshalToSizedBufferVT([]byte) (int, error)
-	UnmarshalVT([]byte) error
-}
-
-func (binaryCodec) Name() string { return "proto" }
-
-func (c binaryCodec) Marshal(message any) ([]byte, error) { return c.MarshalAppend(nil, message) }
-
-// MarshalAppend lets Connect lend its pooled buffers.
-func (binaryCodec) MarshalAppend(b []byte, message any) ([]byte, error) {
-	m, ok := message.(generatedCodec)
-	if !ok {
-		return proto.MarshalOptions{}.MarshalAppend(b, message.(proto.Message))
-	}
-	start, size := len(b), m.SizeVT()
-	b = slices.Grow(b, size)[:start+size]
-	_, err := m.MarshalToSizedBufferVT(b[start:])
-	return b, err
-}
-
-func (binaryCodec) Unmarshal(b []byte, message any) error {
+func (c binaryCodec) Unmarshal(b []byte, message any) error {
 	if err := checkFieldCount(b); err != nil {
 		return err
 	}
-	return message.(generatedCodec).UnmarshalVT(b)
+	return c.Binary.Unmarshal(b, message)
 }
 
 // checkFieldCount refuses a long batch before it is decoded. An empty item is two
@@ -72,7 +50,7 @@ func (c jsonCodec) Marshal(message any) ([]byte, error) { return c.MarshalAppend
 
 // MarshalAppend lets Connect lend its pooled buffers.
 func (jsonCodec) MarshalAppend(b []byte, message any) ([]byte, error) {
-	return protojson.MarshalOptions{}.MarshalAppend(b, message.(proto.Message))
+	return codec.AppendJSON(b, message.(proto.Message))
 }
 
 func (jsonCodec) Unmarshal(b []byte, message any) error {
@@ -83,7 +61,7 @@ func (jsonCodec) Unmarshal(b []byte, message any) error {
 	if len(b) == 0 {
 		return nil // As in the binary format, no bytes are an empty message.
 	}
-	if err := protojson.Unmarshal(b, message.(proto.Message)); err != nil {
+	if err := codec.ReadJSON(b, message.(proto.Message), protojson.UnmarshalOptions{}); err != nil {
 		return fmt.Errorf("the body is not JSON for a %s: %w", proto.MessageName(message.(proto.Message)), err)
 	}
 	return nil

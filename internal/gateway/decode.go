@@ -29,6 +29,14 @@ type placing interface {
 	GetNotAfter() *timestamppb.Timestamp
 }
 
+// reading is a ReadMarketRequest, or an item on a stream of reads.
+type reading interface {
+	GetMarket() string
+	GetAfter() uint64
+	GetLimit() uint32
+	GetConsistency() pb.Consistency
+}
+
 func decodeKey(m keyed) ledger.Key {
 	return ledger.Key{Market: m.GetMarket(), Account: m.GetAccount(), RequestID: m.GetRequestId()}
 }
@@ -96,16 +104,18 @@ func decodeSetStatus(r *ledger.Request, m *pb.SetMarketStatusRequest) error {
 	return r.Validate()
 }
 
-func decodeRead(r *ledger.Request, m *pb.ReadMarketRequest) error {
-	if _, known := pb.Consistency_name[int32(m.Consistency)]; !known {
-		return fmt.Errorf("consistency is %v: use CONSISTENCY_OWNER or CONSISTENCY_LOCAL", m.Consistency)
-	}
+// decodeRead sets the request's op and key even if the read is invalid.
+func decodeRead(r *ledger.Request, m reading) error {
+	consistency := m.GetConsistency()
 	*r = ledger.Request{
 		Op:    ledger.Read,
-		Key:   ledger.Key{Market: m.Market},
-		After: m.After,
-		Limit: m.Limit,
-		Local: m.Consistency == pb.Consistency_CONSISTENCY_LOCAL,
+		Key:   ledger.Key{Market: m.GetMarket()},
+		After: m.GetAfter(),
+		Limit: m.GetLimit(),
+		Local: consistency == pb.Consistency_CONSISTENCY_LOCAL,
+	}
+	if consistency < pb.Consistency_CONSISTENCY_UNSPECIFIED || consistency > pb.Consistency_CONSISTENCY_LOCAL {
+		return fmt.Errorf("consistency is %v: use CONSISTENCY_OWNER or CONSISTENCY_LOCAL", consistency)
 	}
 	return r.Validate()
 }

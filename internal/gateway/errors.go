@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"connectrpc.com/connect"
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
@@ -84,9 +85,14 @@ func (f failure) err() error {
 	return err
 }
 
-// itemError returns the failure as the answer to an item on a stream.
-func (f failure) itemError(key ledger.Key) *pb.ItemError {
-	m := &pb.ItemError{
+// errorMessage holds an item's error and its hint, so that a refusal allocates nothing.
+type errorMessage struct {
+	error      pb.ItemError
+	retryAfter durationpb.Duration
+}
+
+func (m *errorMessage) encode(f failure, key ledger.Key) *pb.ItemError {
+	m.error = pb.ItemError{
 		Code:      pb.ErrorCode(f.code),
 		Message:   clip(f.detail, maxDetailBytes),
 		Market:    clip(key.Market, maxEchoBytes),
@@ -94,9 +100,10 @@ func (f failure) itemError(key ledger.Key) *pb.ItemError {
 		RequestId: clip(key.RequestID, maxEchoBytes),
 	}
 	if f.retryAfter != 0 {
-		m.RetryAfter = durationpb.New(f.retryAfter)
+		m.retryAfter = durationpb.Duration{Seconds: int64(f.retryAfter / time.Second), Nanos: int32(f.retryAfter % time.Second)}
+		m.error.RetryAfter = &m.retryAfter
 	}
-	return m
+	return &m.error
 }
 
 const (
@@ -107,5 +114,8 @@ const (
 // clip makes a client's own bytes safe to send back. One huge string, or one that
 // is not UTF-8, would make the client drop every answer in the same message.
 func clip(s string, bound int) string {
-	return strings.ToValidUTF8(s[:min(len(s), bound)], "?")
+	if s = s[:min(len(s), bound)]; utf8.ValidString(s) {
+		return s // Finding that out is many times quicker than cleaning.
+	}
+	return strings.ToValidUTF8(s, "?")
 }

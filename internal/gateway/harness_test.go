@@ -134,6 +134,7 @@ func start(t testing.TB, decide func(*ledger.Request) *shard.Answer, adjust ...f
 		grpc.WithStaticStreamWindowSize(1<<20), grpc.WithStaticConnWindowSize(4<<20))
 	must(t, err)
 	t.Cleanup(func() { must(t, errors.Join(h.grpc.Close(), h.server.http.Close(), <-served)) })
+	t.Cleanup(h.server.cut)
 	return h
 }
 

@@ -14,7 +14,8 @@ const (
 	maxSingleBytes = 64 << 10 // Any other request.
 )
 
-// limits bound what clients can hold of a node at once.
+// limits bound what clients can hold of a node at once. Items on streams are
+// counted by their weight.
 type limits struct {
 	// Calls that the backend has yet to answer. More are refused as undecided. The
 	// node's bound holds four seconds of the peak, which outlasts a takeover, and
@@ -24,7 +25,7 @@ type limits struct {
 	streams int64
 	// Answers that wait for a stream's client to read. At this many, the stream's
 	// requests are left unread too: even a refusal needs room for its answer.
-	unread int
+	unread int64
 	// How long a stream's client may take over one message before it is cut off.
 	stall time.Duration
 }
@@ -37,11 +38,19 @@ var defaultLimits = limits{
 	stall:       10 * time.Second,
 }
 
+// weightOf measures a valid request by the records that its answer may hold, so
+// that a bound on weight is a bound on bytes. A bet weighs one.
+func weightOf(r *ledger.Request) int64 { return 1 + int64(r.Limit) }
+
 // withHeadroom raises a bound on calls by a quarter for the requests that end
-// doubt or stop bets. Those matter most just when bets have filled the node.
+// doubt or stop bets. Those matter most just when bets have filled the node. It
+// lowers it by as much for reads, so that readers cannot keep bets out.
 func withHeadroom(bound int64, op ledger.Op) int64 {
-	if op == ledger.Resolve || op == ledger.SetStatus {
+	switch op {
+	case ledger.Resolve, ledger.SetStatus:
 		return bound + bound/4
+	case ledger.Read:
+		return bound - bound/4
 	}
 	return bound
 }
@@ -64,4 +73,4 @@ func (q *quota) take(n, bound int64) bool {
 	return true
 }
 
-func (q *quota) release() { q.used.Add(-1) }
+func (q *quota) release(n int64) { q.used.Add(-n) }

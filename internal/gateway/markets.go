@@ -31,6 +31,10 @@ func (s marketService) ReadMarket(ctx context.Context, req *connect.Request[pb.R
 	return connect.NewResponse(encodeReading(a.Reading)), nil
 }
 
+func (s marketService) ReadMarkets(ctx context.Context, conn *connect.BidiStream[pb.ReadMarketsRequest, pb.ReadMarketsResponse]) error {
+	return serveStream(ctx, s.Server, conn, new(readBatches))
+}
+
 func (s marketService) CreateMarkets(ctx context.Context, req *connect.Request[pb.CreateMarketsRequest]) (_ *connect.Response[pb.CreateMarketsResponse], err error) {
 	defer s.metrics.observeCall(ledger.Create, time.Now(), &err)
 	creates, err := decodeCreates(req.Msg)

@@ -52,7 +52,7 @@ func newMetrics(registry *prometheus.Registry, a *admission) *metrics {
 		auto.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(q.used.Load()) })
 	}
 	gauge("homeward_api_calls_in_flight", "Calls that were admitted and are not yet answered.", &a.calls)
-	gauge("homeward_api_streams", "Open PlaceBets streams.", &a.streams)
+	gauge("homeward_api_streams", "Open streams, of bets or of reads.", &a.streams)
 
 	requests := auto.NewCounterVec(prometheus.CounterOpts{
 		Name: "homeward_api_requests_total",

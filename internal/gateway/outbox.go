@@ -21,7 +21,9 @@ type outbox struct {
 	room      sync.Cond // Wakes the receiver.
 	slots     []slot    // The calls in flight. The backend's tag is an index here.
 	free      []uint32  // The slots that are not in use.
+	inFlight  int64     // The weight of the calls in the slots.
 	replies   []reply
+	unread    int64 // The weight of the replies.
 	sealed    bool  // No more items are admitted.
 	end       error // Why it was sealed.
 	abandoned bool  // The sender has gone.
@@ -31,6 +33,7 @@ type outbox struct {
 type slot struct {
 	tag      uint64 // The client's, which need not be unique.
 	op       ledger.Op
+	weight   int64
 	key      ledger.Key
 	admitted time.Time
 }
@@ -41,8 +44,16 @@ type reply struct {
 	tag       uint64
 	op        ledger.Op
 	durableIn topology.Sites
-	admitted  time.Time     // Zero if the item was refused.
-	record    ledger.Record // After a failure, only its key is set.
+	admitted  time.Time      // Zero if the item was refused.
+	record    ledger.Record  // After a failure, only its key is set.
+	reading   *shard.Reading // For a read that succeeded.
+}
+
+func (r *reply) weight() int64 {
+	if r.reading == nil {
+		return 1
+	}
+	return 1 + int64(len(r.reading.Records))
 }
 
 func newOutbox(limits *limits, nodeCalls *quota) *outbox {
@@ -50,8 +61,6 @@ func newOutbox(limits *limits, nodeCalls *quota) *outbox {
 	o.room.L = &o.mu
 	return o
 }
-
-func (o *outbox) inFlight() int64 { return int64(len(o.slots) - len(o.free)) }
 
 // admit takes calls that bear the client's tags. It refuses those that do not
 // fit, and returns the rest in the same slice, addressed to itself.
@@ -62,15 +71,15 @@ func (o *outbox) admit(calls []shard.Call) []shard.Call {
 	admitted := calls[:0]
 	for i := range calls {
 		c := &calls[i]
-		switch op := c.Request.Op; {
+		switch op, weight := c.Request.Op, weightOf(&c.Request); {
 		case o.sealed:
 			o.push(refusal(c, shuttingDown))
-		case o.inFlight() >= withHeadroom(o.limits.streamCalls, op):
+		case o.inFlight+weight > withHeadroom(o.limits.streamCalls, op):
 			o.push(refusal(c, streamFull))
-		case !o.nodeCalls.take(1, withHeadroom(o.limits.nodeCalls, op)):
+		case !o.nodeCalls.take(weight, withHeadroom(o.limits.nodeCalls, op)):
 			o.push(refusal(c, nodeFull))
 		default:
-			c.Ticket = shard.Ticket{Caller: o, Tag: o.occupy(slot{c.Tag, op, c.Request.Key, now})}
+			c.Ticket = shard.Ticket{Caller: o, Tag: o.occupy(slot{c.Tag, op, weight, c.Request.Key, now})}
 			admitted = append(admitted, *c)
 		}
 	}
@@ -78,6 +87,7 @@ func (o *outbox) admit(calls []shard.Call) []shard.Call {
 }
 
 func (o *outbox) occupy(s slot) uint64 {
+	o.inFlight += s.weight
 	if len(o.free) == 0 {
 		o.slots = append(o.slots, s)
 		return uint64(len(o.slots) - 1)
@@ -101,11 +111,12 @@ func refusal(c *shard.Call, why failure) reply {
 
 // Answer implements shard.Caller.
 func (o *outbox) Answer(tag uint64, a *shard.Answer) {
-	o.nodeCalls.release()
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	s := &o.slots[tag]
-	r := reply{failure: failureOf(a), tag: s.tag, op: s.op, durableIn: a.DurableIn, admitted: s.admitted, record: a.Record}
+	o.nodeCalls.release(s.weight)
+	o.inFlight -= s.weight
+	r := reply{failure: failureOf(a), tag: s.tag, op: s.op, durableIn: a.DurableIn, admitted: s.admitted, record: a.Record, reading: a.Reading}
 	if r.failed() {
 		r.record = ledger.Record{Key: s.key}
 	}
@@ -118,6 +129,7 @@ func (o *outbox) push(r reply) {
 	if o.abandoned {
 		return
 	}
+	o.unread += r.weight()
 	if o.replies = append(o.replies, r); len(o.replies) == 1 {
 		o.wakeSender()
 	}
@@ -133,14 +145,15 @@ func (o *outbox) wakeSender() {
 // take trades the sender's last slice for the replies that are ready, and says
 // whether they are the stream's last.
 func (o *outbox) take(spent []reply) (replies []reply, last bool) {
-	if cap(spent) > 2*o.limits.unread {
+	clear(spent) // Or it would keep their pages alive.
+	if int64(cap(spent)) > 2*o.limits.unread {
 		spent = nil // One burst should not cost memory for the life of the stream.
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	replies, o.replies = o.replies, spent[:0]
+	replies, o.replies, o.unread = o.replies, spent[:0], 0
 	o.room.Signal()
-	return replies, o.sealed && o.inFlight() == 0
+	return replies, o.sealed && o.inFlight == 0
 }
 
 // awaitRoom holds the receiver while the client is behind with its reading. It
@@ -148,7 +161,7 @@ func (o *outbox) take(spent []reply) (replies []reply, last bool) {
 func (o *outbox) awaitRoom() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for len(o.replies) >= o.limits.unread && !o.sealed {
+	for o.unread >= o.limits.unread && !o.sealed {
 		o.room.Wait()
 	}
 	return !o.sealed

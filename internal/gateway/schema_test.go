@@ -60,6 +60,7 @@ func TestEnumsHaveTheServersNumbers(t *testing.T) {
 	})
 	wantSameNumbers(t, pb.ErrorCode_name, map[connect.Code]pb.ErrorCode{
 		connect.CodeInvalidArgument:   pb.ErrorCode_ERROR_CODE_INVALID_ARGUMENT,
+		connect.CodeNotFound:          pb.ErrorCode_ERROR_CODE_NOT_FOUND,
 		connect.CodeAlreadyExists:     pb.ErrorCode_ERROR_CODE_ALREADY_EXISTS,
 		connect.CodeResourceExhausted: pb.ErrorCode_ERROR_CODE_RESOURCE_EXHAUSTED,
 		connect.CodeUnavailable:       pb.ErrorCode_ERROR_CODE_UNAVAILABLE,

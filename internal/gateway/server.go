@@ -35,8 +35,9 @@ type Server struct {
 	errors    *connect.ErrorWriter
 	http      *http.Server
 
-	stopping chan struct{} // Closed when Shutdown begins.
-	stopOnce sync.Once
+	stopping, cutOff context.Context // They end when Shutdown begins, and when it does.
+	stop, cut        context.CancelFunc
+	diverted         sync.WaitGroup // The connections that were taken over from net/http.
 }
 
 // Backend is the node behind the API. Any goroutine may call it.
@@ -60,21 +61,22 @@ type Options struct {
 // New returns a server that is ready to Serve.
 func New(o Options) *Server {
 	s := &Server{
-		config:   o.Config,
-		self:     o.Self,
-		backend:  o.Backend,
-		log:      o.Log,
-		limits:   defaultLimits,
-		tokens:   newTokens(o.Config.TokenHashes),
-		errors:   connect.NewErrorWriter(),
-		stopping: make(chan struct{}),
+		config:  o.Config,
+		self:    o.Self,
+		backend: o.Backend,
+		log:     o.Log,
+		limits:  defaultLimits,
+		tokens:  newTokens(o.Config.TokenHashes),
+		errors:  connect.NewErrorWriter(),
 	}
+	s.stopping, s.stop = context.WithCancel(context.Background())
+	s.cutOff, s.cut = context.WithCancel(context.Background())
 	s.metrics = newMetrics(o.Metrics, &s.admission)
 
 	mux := http.NewServeMux()
 	s.routeAPI(mux)
 	s.routePages(mux, o.Metrics)
-	s.http = newHTTPServer(mux, o.Log)
+	s.http = newHTTPServer(s.divertPlainBets(mux), o.Log)
 	return s
 }
 
@@ -98,6 +100,9 @@ func (s *Server) routeAPI(mux *http.ServeMux) {
 	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, small))
 }
 
+// idleTimeout is how long a connection may go without a request.
+const idleTimeout = 5 * time.Minute
+
 func newHTTPServer(handler http.Handler, log *slog.Logger) *http.Server {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
@@ -108,7 +113,7 @@ func newHTTPServer(handler http.Handler, log *slog.Logger) *http.Server {
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 		MaxHeaderBytes:    32 << 10,
 		ReadHeaderTimeout: 10 * time.Second,
-		IdleTimeout:       5 * time.Minute,
+		IdleTimeout:       idleTimeout,
 		HTTP2: &http.HTTP2Config{
 			// A call per bet at the peak keeps thousands open on one connection.
 			MaxConcurrentStreams: 8192,
@@ -130,9 +135,27 @@ func (s *Server) Serve(l net.Listener) error {
 // Shutdown takes no more requests, and waits until those it took are answered, so
 // the backend should still be running. When ctx ends, it cuts off whoever is left.
 func (s *Server) Shutdown(ctx context.Context) error {
-	s.stopOnce.Do(func() { close(s.stopping) })
-	if err := s.http.Shutdown(ctx); err != nil {
+	s.stop()
+	defer s.cut()
+	if err := s.drain(ctx); err != nil {
 		return errors.Join(fmt.Errorf("wait for the API's last answers: %w", err), s.http.Close())
 	}
 	return nil
+}
+
+func (s *Server) drain(ctx context.Context) error {
+	if err := s.http.Shutdown(ctx); err != nil {
+		return err
+	}
+	drained := make(chan struct{})
+	go func() {
+		s.diverted.Wait()
+		close(drained)
+	}()
+	select {
+	case <-drained:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }

@@ -5,54 +5,45 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 
-	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/shard"
 )
 
 const (
-	// itemsPerSubmit keeps a long batch from holding the outbox's lock for long.
-	itemsPerSubmit = 1024
-	// answersPerMessage keeps a message under the 4 MiB that gRPC clients accept
+	// weightPerSubmit keeps a long batch from holding the outbox's lock for long,
+	// and from running far ahead of a client that does not read.
+	weightPerSubmit = 1024
+	// weightPerMessage keeps a message under the 4 MiB that gRPC clients accept
 	// by default, even if every answer is the longest error.
-	answersPerMessage = 4096
+	weightPerMessage = 4096
 )
 
-// stream serves one PlaceBets call with two goroutines. The receiver decodes and
+// stream serves one streaming call with two goroutines. The receiver decodes and
 // submits items. The backend drops answers in the outbox. The sender takes all that
 // are there whenever it is free, so batches grow with load and no timer delays them.
-type stream struct {
+type stream[Req, Res any] struct {
 	*Server
-	conn   *connect.BidiStream[pb.PlaceBetsRequest, pb.PlaceBetsResponse]
-	outbox *outbox
+	conn    *connect.BidiStream[Req, Res]
+	batches batches[Req, Res]
+	outbox  *outbox
 
-	// The receiver's scratch space.
-	calls []shard.Call
-
-	// The sender's.
-	controller *http.ResponseController
-	messages   []answerMessage
-	response   pb.PlaceBetsResponse
+	calls      []shard.Call             // The receiver's scratch space.
+	controller *http.ResponseController // The sender's.
 }
 
-type answerMessage struct {
-	answer pb.Answer
-	record recordMessage
-}
-
-func (s betService) PlaceBets(ctx context.Context, conn *connect.BidiStream[pb.PlaceBetsRequest, pb.PlaceBetsResponse]) error {
+func serveStream[Req, Res any](ctx context.Context, s *Server, conn *connect.BidiStream[Req, Res], b batches[Req, Res]) error {
 	if !s.admission.streams.take(1, s.limits.streams) {
 		return tooManyStreams.err()
 	}
-	defer s.admission.streams.release()
+	defer s.admission.streams.release(1)
 
-	st := &stream{
-		Server:     s.Server,
+	st := &stream[Req, Res]{
+		Server:     s,
 		conn:       conn,
+		batches:    b,
 		outbox:     newOutbox(&s.limits, &s.admission.calls),
 		controller: ctx.Value(controllerKey{}).(*http.ResponseController),
 	}
@@ -65,7 +56,7 @@ func (s betService) PlaceBets(ctx context.Context, conn *connect.BidiStream[pb.P
 
 // receive submits items until there are no more. It returns nil if the client
 // closed its side.
-func (s *stream) receive() error {
+func (s *stream[Req, Res]) receive() error {
 	for s.outbox.awaitRoom() {
 		batch, err := s.conn.Receive()
 		switch {
@@ -75,40 +66,45 @@ func (s *stream) receive() error {
 			return invalid(errTooLarge(maxBatchBytes))
 		case err != nil:
 			return err
-		case len(batch.Items) > maxBatch:
+		case s.batches.count(batch) > maxBatch:
 			return invalid(errBatchTooLong)
 		}
-		for items := range slices.Chunk(batch.Items, itemsPerSubmit) {
-			s.submitItems(items)
+		for next := 0; next < s.batches.count(batch); {
+			s.outbox.awaitRoom() // If it is sealed meanwhile, the rest are refused.
+			next = s.submitSome(batch, next)
 		}
 	}
 	return nil
 }
 
-func (s *stream) submitItems(items []*pb.Item) {
-	calls := slices.Grow(s.calls[:0], len(items))
-	for _, item := range items {
-		call := shard.Call{Ticket: shard.Ticket{Tag: item.Tag}}
-		if err := decodeItem(&call.Request, item); err != nil {
-			s.outbox.refuse(&call, malformed(err))
+// submitSome submits a batch's items from next on, and returns where it stopped.
+func (s *stream[Req, Res]) submitSome(batch *Req, next int) int {
+	calls, count := s.calls[:0], s.batches.count(batch)
+	for weight := int64(0); next < count && weight < weightPerSubmit; next++ {
+		calls = append(calls, shard.Call{})
+		call := &calls[len(calls)-1]
+		if err := s.batches.decode(call, batch, next); err != nil {
+			s.outbox.refuse(call, malformed(err))
+			calls = calls[:len(calls)-1]
 			continue
 		}
-		calls = append(calls, call)
+		weight += weightOf(&call.Request)
 	}
 	if admitted := s.outbox.admit(calls); len(admitted) > 0 {
 		s.backend.Submit(admitted)
 	}
 	s.calls = calls
+	return next
 }
 
 // send delivers answers until the last one, and returns how the stream ended.
-func (s *stream) send(ctx context.Context) error {
+func (s *stream[Req, Res]) send(ctx context.Context) error {
 	// Headers go at once, so that a client knows that its stream was taken.
 	if err := s.conn.Send(nil); err != nil {
 		return err
 	}
 	var replies []reply
-	for stopping := s.stopping; ; {
+	for stopping := s.stopping.Done(); ; {
 		select {
 		case <-s.outbox.changed:
 		case <-stopping:
@@ -119,9 +115,11 @@ func (s *stream) send(ctx context.Context) error {
 		}
 		var last bool
 		replies, last = s.outbox.take(replies)
-		for part := range slices.Chunk(replies, answersPerMessage) {
+		for rest := replies; len(rest) > 0; {
+			part := fillMessage(rest)
+			rest = rest[len(part):]
 			s.metrics.observeReplies(part)
-			if err := s.write(s.encode(part)); err != nil {
+			if err := s.write(s.batches.encode(part)); err != nil {
 				return err
 			}
 		}
@@ -131,27 +129,20 @@ func (s *stream) send(ctx context.Context) error {
 	}
 }
 
-// encode returns a message that is good until the next call.
-func (s *stream) encode(replies []reply) *pb.PlaceBetsResponse {
-	if len(s.messages) < len(replies) {
-		s.messages = make([]answerMessage, min(2*len(replies), answersPerMessage))
-	}
-	s.response.Answers = s.response.Answers[:0]
-	for i := range replies {
-		r, m := &replies[i], &s.messages[i]
-		if r.failed() {
-			m.answer = pb.Answer{Tag: r.tag, Error: r.itemError(r.record.Key)}
-		} else {
-			m.answer = pb.Answer{Tag: r.tag, Record: m.record.encode(&r.record), DurableIn: siteNames[r.durableIn]}
+// fillMessage returns as many of the first replies as fit in one message.
+func fillMessage(replies []reply) []reply {
+	weight := replies[0].weight()
+	for i := 1; i < len(replies); i++ {
+		if weight += replies[i].weight(); weight > weightPerMessage {
+			return replies[:i]
 		}
-		s.response.Answers = append(s.response.Answers, &m.answer)
 	}
-	return &s.response
+	return replies
 }
 
 // write sends one message, and cuts off a client that will not read it. Setting a
 // deadline for every write would cost two trips to the connection's goroutine.
-func (s *stream) write(message *pb.PlaceBetsResponse) error {
+func (s *stream[Req, Res]) write(message *Res) error {
 	cut := make(chan struct{})
 	watchdog := time.AfterFunc(s.limits.stall, func() {
 		defer close(cut)

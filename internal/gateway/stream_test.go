@@ -241,7 +241,7 @@ func TestAMessageOfTheLongestErrorsFitsStockClients(t *testing.T) {
 	long := strings.Repeat("x", 1000)
 	worst := refusal(&shard.Call{Request: ledger.Request{Key: ledger.Key{Market: long, Account: long, RequestID: long}}}, undecided(14, long, time.Hour))
 	worst.tag = 1 << 63
-	if size := new(stream).encode(slices.Repeat([]reply{worst}, answersPerMessage)).SizeVT(); size > 4<<20 {
+	if size := new(betBatches).encode(slices.Repeat([]reply{worst}, weightPerMessage)).SizeVT(); size > 4<<20 {
 		t.Errorf("the message has %d bytes", size)
 	}
 }

@@ -30,6 +30,8 @@ const (
 	ErrorCode_ERROR_CODE_UNSPECIFIED ErrorCode = 0
 	// Final: the item is malformed.
 	ErrorCode_ERROR_CODE_INVALID_ARGUMENT ErrorCode = 3
+	// Only for a read: there is no such market yet.
+	ErrorCode_ERROR_CODE_NOT_FOUND ErrorCode = 5
 	// Final: the key was used with other terms.
 	ErrorCode_ERROR_CODE_ALREADY_EXISTS ErrorCode = 6
 	// Undecided: a queue was full.
@@ -43,6 +45,7 @@ var (
 	ErrorCode_name = map[int32]string{
 		0:  "ERROR_CODE_UNSPECIFIED",
 		3:  "ERROR_CODE_INVALID_ARGUMENT",
+		5:  "ERROR_CODE_NOT_FOUND",
 		6:  "ERROR_CODE_ALREADY_EXISTS",
 		8:  "ERROR_CODE_RESOURCE_EXHAUSTED",
 		14: "ERROR_CODE_UNAVAILABLE",
@@ -50,6 +53,7 @@ var (
 	ErrorCode_value = map[string]int32{
 		"ERROR_CODE_UNSPECIFIED":        0,
 		"ERROR_CODE_INVALID_ARGUMENT":   3,
+		"ERROR_CODE_NOT_FOUND":          5,
 		"ERROR_CODE_ALREADY_EXISTS":     6,
 		"ERROR_CODE_RESOURCE_EXHAUSTED": 8,
 		"ERROR_CODE_UNAVAILABLE":        14,
@@ -853,10 +857,11 @@ const file_homeward_v1_bet_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\"=\n" +
 	"\x0eGetBetResponse\x12+\n" +
-	"\x06record\x18\x01 \x01(\v2\x13.homeward.v1.RecordR\x06record*\xa6\x01\n" +
+	"\x06record\x18\x01 \x01(\v2\x13.homeward.v1.RecordR\x06record*\xc0\x01\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x1f\n" +
-	"\x1bERROR_CODE_INVALID_ARGUMENT\x10\x03\x12\x1d\n" +
+	"\x1bERROR_CODE_INVALID_ARGUMENT\x10\x03\x12\x18\n" +
+	"\x14ERROR_CODE_NOT_FOUND\x10\x05\x12\x1d\n" +
 	"\x19ERROR_CODE_ALREADY_EXISTS\x10\x06\x12!\n" +
 	"\x1dERROR_CODE_RESOURCE_EXHAUSTED\x10\b\x12\x1a\n" +
 	"\x16ERROR_CODE_UNAVAILABLE\x10\x0e2\xcb\x02\n" +

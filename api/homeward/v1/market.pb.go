@@ -562,11 +562,240 @@ func (x *ReadMarketResponse) GetRules() *Rules {
 	return nil
 }
 
+type ReadMarketsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 10,000.
+	Items         []*ReadItem `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadMarketsRequest) Reset() {
+	*x = ReadMarketsRequest{}
+	mi := &file_homeward_v1_market_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadMarketsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadMarketsRequest) ProtoMessage() {}
+
+func (x *ReadMarketsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_market_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadMarketsRequest.ProtoReflect.Descriptor instead.
+func (*ReadMarketsRequest) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ReadMarketsRequest) GetItems() []*ReadItem {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+// ReadItem is one read on a stream. Fields 1 to 4 are those of ReadMarketRequest.
+type ReadItem struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Market      string                 `protobuf:"bytes,1,opt,name=market,proto3" json:"market,omitempty"`
+	After       uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	Limit       uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Consistency Consistency            `protobuf:"varint,4,opt,name=consistency,proto3,enum=homeward.v1.Consistency" json:"consistency,omitempty"`
+	// Comes back on the answer, which has no other way to name its read.
+	Tag           uint64 `protobuf:"varint,5,opt,name=tag,proto3" json:"tag,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadItem) Reset() {
+	*x = ReadItem{}
+	mi := &file_homeward_v1_market_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadItem) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadItem) ProtoMessage() {}
+
+func (x *ReadItem) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_market_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadItem.ProtoReflect.Descriptor instead.
+func (*ReadItem) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ReadItem) GetMarket() string {
+	if x != nil {
+		return x.Market
+	}
+	return ""
+}
+
+func (x *ReadItem) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *ReadItem) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ReadItem) GetConsistency() Consistency {
+	if x != nil {
+		return x.Consistency
+	}
+	return Consistency_CONSISTENCY_UNSPECIFIED
+}
+
+func (x *ReadItem) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
+type ReadMarketsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Answers       []*ReadAnswer          `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadMarketsResponse) Reset() {
+	*x = ReadMarketsResponse{}
+	mi := &file_homeward_v1_market_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadMarketsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadMarketsResponse) ProtoMessage() {}
+
+func (x *ReadMarketsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_market_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadMarketsResponse.ProtoReflect.Descriptor instead.
+func (*ReadMarketsResponse) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ReadMarketsResponse) GetAnswers() []*ReadAnswer {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
+// ReadAnswer holds either a reading or an error.
+type ReadAnswer struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Reading *ReadMarketResponse    `protobuf:"bytes,1,opt,name=reading,proto3" json:"reading,omitempty"`
+	// The item's tag.
+	Tag           uint64     `protobuf:"varint,2,opt,name=tag,proto3" json:"tag,omitempty"`
+	Error         *ItemError `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadAnswer) Reset() {
+	*x = ReadAnswer{}
+	mi := &file_homeward_v1_market_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadAnswer) ProtoMessage() {}
+
+func (x *ReadAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_market_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadAnswer.ProtoReflect.Descriptor instead.
+func (*ReadAnswer) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ReadAnswer) GetReading() *ReadMarketResponse {
+	if x != nil {
+		return x.Reading
+	}
+	return nil
+}
+
+func (x *ReadAnswer) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
+func (x *ReadAnswer) GetError() *ItemError {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
 var File_homeward_v1_market_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_market_proto_rawDesc = "" +
 	"\n" +
-	"\x18homeward/v1/market.proto\x12\vhomeward.v1\x1a\x18homeward/v1/record.proto\"E\n" +
+	"\x18homeward/v1/market.proto\x12\vhomeward.v1\x1a\x15homeward/v1/bet.proto\x1a\x18homeward/v1/record.proto\"E\n" +
 	"\x14CreateMarketsRequest\x12-\n" +
 	"\amarkets\x18\x01 \x03(\v2\x13.homeward.v1.MarketR\amarkets\"F\n" +
 	"\x15CreateMarketsResponse\x12-\n" +
@@ -604,16 +833,32 @@ const file_homeward_v1_market_proto_rawDesc = "" +
 	"\tserved_by\x18\x06 \x01(\tR\bservedBy\x12$\n" +
 	"\rauthoritative\x18\a \x01(\bR\rauthoritative\x12-\n" +
 	"\arecords\x18\b \x03(\v2\x13.homeward.v1.RecordR\arecords\x12(\n" +
-	"\x05rules\x18\t \x01(\v2\x12.homeward.v1.RulesR\x05rules*X\n" +
+	"\x05rules\x18\t \x01(\v2\x12.homeward.v1.RulesR\x05rules\"A\n" +
+	"\x12ReadMarketsRequest\x12+\n" +
+	"\x05items\x18\x01 \x03(\v2\x15.homeward.v1.ReadItemR\x05items\"\x9c\x01\n" +
+	"\bReadItem\x12\x16\n" +
+	"\x06market\x18\x01 \x01(\tR\x06market\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12:\n" +
+	"\vconsistency\x18\x04 \x01(\x0e2\x18.homeward.v1.ConsistencyR\vconsistency\x12\x10\n" +
+	"\x03tag\x18\x05 \x01(\x04R\x03tag\"H\n" +
+	"\x13ReadMarketsResponse\x121\n" +
+	"\aanswers\x18\x01 \x03(\v2\x17.homeward.v1.ReadAnswerR\aanswers\"\x87\x01\n" +
+	"\n" +
+	"ReadAnswer\x129\n" +
+	"\areading\x18\x01 \x01(\v2\x1f.homeward.v1.ReadMarketResponseR\areading\x12\x10\n" +
+	"\x03tag\x18\x02 \x01(\x04R\x03tag\x12,\n" +
+	"\x05error\x18\x03 \x01(\v2\x16.homeward.v1.ItemErrorR\x05error*X\n" +
 	"\vConsistency\x12\x1b\n" +
 	"\x17CONSISTENCY_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11CONSISTENCY_OWNER\x10\x01\x12\x15\n" +
-	"\x11CONSISTENCY_LOCAL\x10\x022\xa3\x02\n" +
+	"\x11CONSISTENCY_LOCAL\x10\x022\xfe\x02\n" +
 	"\rMarketService\x12[\n" +
 	"\rCreateMarkets\x12!.homeward.v1.CreateMarketsRequest\x1a\".homeward.v1.CreateMarketsResponse\"\x03\x90\x02\x02\x12a\n" +
 	"\x0fSetMarketStatus\x12#.homeward.v1.SetMarketStatusRequest\x1a$.homeward.v1.SetMarketStatusResponse\"\x03\x90\x02\x02\x12R\n" +
 	"\n" +
-	"ReadMarket\x12\x1e.homeward.v1.ReadMarketRequest\x1a\x1f.homeward.v1.ReadMarketResponse\"\x03\x90\x02\x02B=Z;github.com/kestrel-odds/homeward/api/homeward/v1;homewardv1b\x06proto3"
+	"ReadMarket\x12\x1e.homeward.v1.ReadMarketRequest\x1a\x1f.homeward.v1.ReadMarketResponse\"\x03\x90\x02\x02\x12Y\n" +
+	"\vReadMarkets\x12\x1f.homeward.v1.ReadMarketsRequest\x1a .homeward.v1.ReadMarketsResponse\"\x03\x90\x02\x02(\x010\x01B=Z;github.com/kestrel-odds/homeward/api/homeward/v1;homewardv1b\x06proto3"
 
 var (
 	file_homeward_v1_market_proto_rawDescOnce sync.Once
@@ -628,7 +873,7 @@ func file_homeward_v1_market_proto_rawDescGZIP() []byte {
 }
 
 var file_homeward_v1_market_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_homeward_v1_market_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_homeward_v1_market_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_homeward_v1_market_proto_goTypes = []any{
 	(Consistency)(0),                // 0: homeward.v1.Consistency
 	(*CreateMarketsRequest)(nil),    // 1: homeward.v1.CreateMarketsRequest
@@ -638,31 +883,43 @@ var file_homeward_v1_market_proto_goTypes = []any{
 	(*SetMarketStatusResponse)(nil), // 5: homeward.v1.SetMarketStatusResponse
 	(*ReadMarketRequest)(nil),       // 6: homeward.v1.ReadMarketRequest
 	(*ReadMarketResponse)(nil),      // 7: homeward.v1.ReadMarketResponse
-	(MarketStatus)(0),               // 8: homeward.v1.MarketStatus
-	(*Record)(nil),                  // 9: homeward.v1.Record
-	(*Rules)(nil),                   // 10: homeward.v1.Rules
+	(*ReadMarketsRequest)(nil),      // 8: homeward.v1.ReadMarketsRequest
+	(*ReadItem)(nil),                // 9: homeward.v1.ReadItem
+	(*ReadMarketsResponse)(nil),     // 10: homeward.v1.ReadMarketsResponse
+	(*ReadAnswer)(nil),              // 11: homeward.v1.ReadAnswer
+	(MarketStatus)(0),               // 12: homeward.v1.MarketStatus
+	(*Record)(nil),                  // 13: homeward.v1.Record
+	(*Rules)(nil),                   // 14: homeward.v1.Rules
+	(*ItemError)(nil),               // 15: homeward.v1.ItemError
 }
 var file_homeward_v1_market_proto_depIdxs = []int32{
 	3,  // 0: homeward.v1.CreateMarketsRequest.markets:type_name -> homeward.v1.Market
 	3,  // 1: homeward.v1.CreateMarketsResponse.markets:type_name -> homeward.v1.Market
-	8,  // 2: homeward.v1.Market.status:type_name -> homeward.v1.MarketStatus
-	8,  // 3: homeward.v1.SetMarketStatusRequest.status:type_name -> homeward.v1.MarketStatus
-	9,  // 4: homeward.v1.SetMarketStatusResponse.record:type_name -> homeward.v1.Record
+	12, // 2: homeward.v1.Market.status:type_name -> homeward.v1.MarketStatus
+	12, // 3: homeward.v1.SetMarketStatusRequest.status:type_name -> homeward.v1.MarketStatus
+	13, // 4: homeward.v1.SetMarketStatusResponse.record:type_name -> homeward.v1.Record
 	0,  // 5: homeward.v1.ReadMarketRequest.consistency:type_name -> homeward.v1.Consistency
-	8,  // 6: homeward.v1.ReadMarketResponse.status:type_name -> homeward.v1.MarketStatus
-	9,  // 7: homeward.v1.ReadMarketResponse.records:type_name -> homeward.v1.Record
-	10, // 8: homeward.v1.ReadMarketResponse.rules:type_name -> homeward.v1.Rules
-	1,  // 9: homeward.v1.MarketService.CreateMarkets:input_type -> homeward.v1.CreateMarketsRequest
-	4,  // 10: homeward.v1.MarketService.SetMarketStatus:input_type -> homeward.v1.SetMarketStatusRequest
-	6,  // 11: homeward.v1.MarketService.ReadMarket:input_type -> homeward.v1.ReadMarketRequest
-	2,  // 12: homeward.v1.MarketService.CreateMarkets:output_type -> homeward.v1.CreateMarketsResponse
-	5,  // 13: homeward.v1.MarketService.SetMarketStatus:output_type -> homeward.v1.SetMarketStatusResponse
-	7,  // 14: homeward.v1.MarketService.ReadMarket:output_type -> homeward.v1.ReadMarketResponse
-	12, // [12:15] is the sub-list for method output_type
-	9,  // [9:12] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	12, // 6: homeward.v1.ReadMarketResponse.status:type_name -> homeward.v1.MarketStatus
+	13, // 7: homeward.v1.ReadMarketResponse.records:type_name -> homeward.v1.Record
+	14, // 8: homeward.v1.ReadMarketResponse.rules:type_name -> homeward.v1.Rules
+	9,  // 9: homeward.v1.ReadMarketsRequest.items:type_name -> homeward.v1.ReadItem
+	0,  // 10: homeward.v1.ReadItem.consistency:type_name -> homeward.v1.Consistency
+	11, // 11: homeward.v1.ReadMarketsResponse.answers:type_name -> homeward.v1.ReadAnswer
+	7,  // 12: homeward.v1.ReadAnswer.reading:type_name -> homeward.v1.ReadMarketResponse
+	15, // 13: homeward.v1.ReadAnswer.error:type_name -> homeward.v1.ItemError
+	1,  // 14: homeward.v1.MarketService.CreateMarkets:input_type -> homeward.v1.CreateMarketsRequest
+	4,  // 15: homeward.v1.MarketService.SetMarketStatus:input_type -> homeward.v1.SetMarketStatusRequest
+	6,  // 16: homeward.v1.MarketService.ReadMarket:input_type -> homeward.v1.ReadMarketRequest
+	8,  // 17: homeward.v1.MarketService.ReadMarkets:input_type -> homeward.v1.ReadMarketsRequest
+	2,  // 18: homeward.v1.MarketService.CreateMarkets:output_type -> homeward.v1.CreateMarketsResponse
+	5,  // 19: homeward.v1.MarketService.SetMarketStatus:output_type -> homeward.v1.SetMarketStatusResponse
+	7,  // 20: homeward.v1.MarketService.ReadMarket:output_type -> homeward.v1.ReadMarketResponse
+	10, // 21: homeward.v1.MarketService.ReadMarkets:output_type -> homeward.v1.ReadMarketsResponse
+	18, // [18:22] is the sub-list for method output_type
+	14, // [14:18] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_homeward_v1_market_proto_init() }
@@ -670,6 +927,7 @@ func file_homeward_v1_market_proto_init() {
 	if File_homeward_v1_market_proto != nil {
 		return
 	}
+	file_homeward_v1_bet_proto_init()
 	file_homeward_v1_record_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -677,7 +935,7 @@ func file_homeward_v1_market_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homeward_v1_market_proto_rawDesc), len(file_homeward_v1_market_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -42,6 +42,9 @@ const (
 	// MarketServiceReadMarketProcedure is the fully-qualified name of the MarketService's ReadMarket
 	// RPC.
 	MarketServiceReadMarketProcedure = "/homeward.v1.MarketService/ReadMarket"
+	// MarketServiceReadMarketsProcedure is the fully-qualified name of the MarketService's ReadMarkets
+	// RPC.
+	MarketServiceReadMarketsProcedure = "/homeward.v1.MarketService/ReadMarkets"
 )
 
 // MarketServiceClient is a client for the homeward.v1.MarketService service.
@@ -55,6 +58,10 @@ type MarketServiceClient interface {
 	SetMarketStatus(context.Context, *connect.Request[v1.SetMarketStatusRequest]) (*connect.Response[v1.SetMarketStatusResponse], error)
 	// ReadMarket returns a market and one page of its records, or not_found.
 	ReadMarket(context.Context, *connect.Request[v1.ReadMarketRequest]) (*connect.Response[v1.ReadMarketResponse], error)
+	// ReadMarkets is ReadMarket in bulk, and behaves as PlaceBets does: every item
+	// gets one answer, in any order, and a bad item fails alone. An item takes room
+	// for as many records as its limit, so ask for no more than you need.
+	ReadMarkets(context.Context) *connect.BidiStreamForClient[v1.ReadMarketsRequest, v1.ReadMarketsResponse]
 }
 
 // NewMarketServiceClient constructs a client for the homeward.v1.MarketService service. By default,
@@ -89,6 +96,13 @@ func NewMarketServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithIdempotency(connect.IdempotencyIdempotent),
 			connect.WithClientOptions(opts...),
 		),
+		readMarkets: connect.NewClient[v1.ReadMarketsRequest, v1.ReadMarketsResponse](
+			httpClient,
+			baseURL+MarketServiceReadMarketsProcedure,
+			connect.WithSchema(marketServiceMethods.ByName("ReadMarkets")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -97,6 +111,7 @@ type marketServiceClient struct {
 	createMarkets   *connect.Client[v1.CreateMarketsRequest, v1.CreateMarketsResponse]
 	setMarketStatus *connect.Client[v1.SetMarketStatusRequest, v1.SetMarketStatusResponse]
 	readMarket      *connect.Client[v1.ReadMarketRequest, v1.ReadMarketResponse]
+	readMarkets     *connect.Client[v1.ReadMarketsRequest, v1.ReadMarketsResponse]
 }
 
 // CreateMarkets calls homeward.v1.MarketService.CreateMarkets.
@@ -114,6 +129,11 @@ func (c *marketServiceClient) ReadMarket(ctx context.Context, req *connect.Reque
 	return c.readMarket.CallUnary(ctx, req)
 }
 
+// ReadMarkets calls homeward.v1.MarketService.ReadMarkets.
+func (c *marketServiceClient) ReadMarkets(ctx context.Context) *connect.BidiStreamForClient[v1.ReadMarketsRequest, v1.ReadMarketsResponse] {
+	return c.readMarkets.CallBidiStream(ctx)
+}
+
 // MarketServiceHandler is an implementation of the homeward.v1.MarketService service.
 type MarketServiceHandler interface {
 	// CreateMarkets is safe to repeat. If any market is malformed, none is created.
@@ -125,6 +145,10 @@ type MarketServiceHandler interface {
 	SetMarketStatus(context.Context, *connect.Request[v1.SetMarketStatusRequest]) (*connect.Response[v1.SetMarketStatusResponse], error)
 	// ReadMarket returns a market and one page of its records, or not_found.
 	ReadMarket(context.Context, *connect.Request[v1.ReadMarketRequest]) (*connect.Response[v1.ReadMarketResponse], error)
+	// ReadMarkets is ReadMarket in bulk, and behaves as PlaceBets does: every item
+	// gets one answer, in any order, and a bad item fails alone. An item takes room
+	// for as many records as its limit, so ask for no more than you need.
+	ReadMarkets(context.Context, *connect.BidiStream[v1.ReadMarketsRequest, v1.ReadMarketsResponse]) error
 }
 
 // NewMarketServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -155,6 +179,13 @@ func NewMarketServiceHandler(svc MarketServiceHandler, opts ...connect.HandlerOp
 		connect.WithIdempotency(connect.IdempotencyIdempotent),
 		connect.WithHandlerOptions(opts...),
 	)
+	marketServiceReadMarketsHandler := connect.NewBidiStreamHandler(
+		MarketServiceReadMarketsProcedure,
+		svc.ReadMarkets,
+		connect.WithSchema(marketServiceMethods.ByName("ReadMarkets")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/homeward.v1.MarketService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case MarketServiceCreateMarketsProcedure:
@@ -163,6 +194,8 @@ func NewMarketServiceHandler(svc MarketServiceHandler, opts ...connect.HandlerOp
 			marketServiceSetMarketStatusHandler.ServeHTTP(w, r)
 		case MarketServiceReadMarketProcedure:
 			marketServiceReadMarketHandler.ServeHTTP(w, r)
+		case MarketServiceReadMarketsProcedure:
+			marketServiceReadMarketsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -182,4 +215,8 @@ func (UnimplementedMarketServiceHandler) SetMarketStatus(context.Context, *conne
 
 func (UnimplementedMarketServiceHandler) ReadMarket(context.Context, *connect.Request[v1.ReadMarketRequest]) (*connect.Response[v1.ReadMarketResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.MarketService.ReadMarket is not implemented"))
+}
+
+func (UnimplementedMarketServiceHandler) ReadMarkets(context.Context, *connect.BidiStream[v1.ReadMarketsRequest, v1.ReadMarketsResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.MarketService.ReadMarkets is not implemented"))
 }

@@ -1,0 +1,7 @@
+// Package codec turns the API's messages into bytes and back, for the gateway and
+// the SDK alike, without reflection where most bets pass.
+//
+// It promises to read and write just what the protobuf libraries would, except
+// that the binary format does not check strings for UTF-8. Fuzz tests hold it to
+// that. It bounds nothing: that is for whoever reads the bytes from outside.
+package codec

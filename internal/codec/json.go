@@ -1,0 +1,53 @@
+package codec
+
+import (
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+)
+
+// A bet and its answer have a shortcut past protojson. It knows only their plainest
+// spelling: no escapes, no signs, no nulls, and names in lowerCamelCase. At anything
+// else it gives up and protojson starts again, so it never has to explain an error.
+
+// AppendJSON appends a message as protobuf's JSON.
+func AppendJSON(b []byte, message proto.Message) ([]byte, error) {
+	w := writer{b: b}
+	switch m := message.(type) {
+	case *pb.PlaceBetRequest:
+		w.placeRequest(m)
+	case *pb.PlaceBetResponse:
+		w.placeResponse(m)
+	default:
+		w.gaveUp = true
+	}
+	if w.gaveUp {
+		return protojson.MarshalOptions{}.MarshalAppend(b, message)
+	}
+	return w.b, nil
+}
+
+// ReadJSON reads protobuf's JSON into an empty message, and keeps none of b.
+func ReadJSON(b []byte, message proto.Message, options protojson.UnmarshalOptions) error {
+	if readPlain(b, message) {
+		return nil
+	}
+	return options.Unmarshal(b, message)
+}
+
+func readPlain(b []byte, message proto.Message) bool {
+	var r reader
+	switch m := message.(type) {
+	case *pb.PlaceBetRequest:
+		r.rest = string(b)
+		r.placeRequest(m)
+	case *pb.PlaceBetResponse:
+		r.rest = string(b)
+		r.placeResponse(m)
+	default:
+		return false
+	}
+	r.skipSpace()
+	return !r.gaveUp && r.rest == ""
+}

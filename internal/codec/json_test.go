@@ -1,0 +1,103 @@
+package codec
+
+import (
+	"bytes"
+	"encoding/json"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+)
+
+const (
+	terms    = `"account":"ana","requestId":"b7","bet":{"selection":1,"side":"SIDE_BACK","price":250,"stake":"30"}`
+	request  = `{"market":"north.final",` + terms + `,"marketVersion":"2","notAfter":"2027-01-15T08:00:00Z"}`
+	response = `{"record":{"market":"north.final","position":"7","epoch":"3","outcome":"OUTCOME_REJECTED","reason":"REASON_TOO_LATE",` +
+		terms + `,"liability":"30","decidedAt":"2027-01-15T08:00:00.000250Z"},"durableIn":["north","south"]}`
+)
+
+func messages() []proto.Message {
+	return []proto.Message{new(pb.PlaceBetRequest), new(pb.PlaceBetResponse)}
+}
+
+func TestEverydaySpellingsTakeTheShortcut(t *testing.T) {
+	for text, m := range map[string]proto.Message{
+		request:  new(pb.PlaceBetRequest),
+		response: new(pb.PlaceBetResponse),
+		`{"bet": {"stake": 30, "price": "250"}, "market": "north.final"}` + "\n": new(pb.PlaceBetRequest),
+	} {
+		if !readPlain([]byte(text), m) {
+			t.Errorf("gave up on %s", text)
+		}
+	}
+}
+
+// The shortcut would drop a field that it has not heard of.
+func TestTheWriterKnowsEveryField(t *testing.T) {
+	for m, known := range map[proto.Message]int{new(pb.PlaceBetRequest): 6, new(pb.PlaceBetResponse): 2, new(pb.Record): 13, new(pb.Bet): 4} {
+		if fields := m.ProtoReflect().Descriptor().Fields().Len(); fields != known {
+			t.Errorf("%s has %d fields, and the writer knows %d: teach it the rest", proto.MessageName(m), fields, known)
+		}
+	}
+}
+
+// FuzzJSON holds both directions of the shortcut to protojson.
+func FuzzJSON(f *testing.F) {
+	for _, seed := range []string{
+		request, response, request + "x", `{}`, `{"market":"a",}`, `{"market":"a","market":"b"}`, `{"market":"\u0061\"é"}`,
+		`{"request_id":"r"}`, `{"bet":null}`, `{"bet":{"side":7,"stake":-1}}`, `{"bet":{"price":01}}`, `{"bet":{"price":1e2}}`,
+		`{"bet":{"price":4294967296}}`, `{"bet":{"stake":"9223372036854775808"}}`, `{"marketVersion":"18446744073709551615"}`,
+		`{"notAfter":"2027-01-15T08:00:00.1234567891Z"}`, `{"notAfter":"2027-01-15T8:00:00.1234567891Z"}`,
+		`{"notAfter":"0000-01-15T08:00:00Z"}`, `{"notAfter":"2027-01-15T08:00:00.12+01:00"}`,
+		`{"record":{"status":"MARKET_STATUS_OPEN","rules":{}},"durableIn":[""]}`,
+	} {
+		f.Add([]byte(seed))
+	}
+	f.Fuzz(func(t *testing.T, text []byte) {
+		for _, got := range messages() {
+			want := proto.Clone(got)
+			wantErr := protojson.Unmarshal(text, want)
+			if err := ReadJSON(text, got, protojson.UnmarshalOptions{}); (err == nil) != (wantErr == nil) || err == nil && !proto.Equal(got, want) {
+				t.Fatalf("read %v (%v), but protojson reads %v (%v)", got, err, want, wantErr)
+			}
+			if wantErr == nil {
+				wantSameJSON(t, want)
+			}
+		}
+	})
+}
+
+func wantSameJSON(t *testing.T, m proto.Message) {
+	compact := func(text []byte, err error) string {
+		var b bytes.Buffer
+		if err != nil || json.Compact(&b, text) != nil {
+			t.Fatalf("%v became %s (%v)", m, text, err)
+		}
+		return b.String()
+	}
+	if got, want := compact(AppendJSON(nil, m)), compact(protojson.Marshal(m)); got != want {
+		t.Fatalf("wrote %s, but protojson writes %s", got, want)
+	}
+}
+
+// BenchmarkJSON reads and writes one bet and its answer, as both sides of a call do.
+func BenchmarkJSON(b *testing.B) {
+	texts, buffer := [][]byte{[]byte(request), []byte(response)}, make([]byte, 0, 1024)
+	run := func(name string, read func([]byte, proto.Message) error, write func([]byte, proto.Message) ([]byte, error)) {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				for i, m := range messages() {
+					if err := read(texts[i], m); err != nil {
+						b.Fatal(err)
+					}
+					write(buffer, m)
+				}
+			}
+		})
+	}
+	run("shortcut", func(b []byte, m proto.Message) error { return ReadJSON(b, m, protojson.UnmarshalOptions{}) }, AppendJSON)
+	run("protojson", protojson.Unmarshal, protojson.MarshalOptions{}.MarshalAppend)
+}

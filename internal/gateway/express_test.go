@@ -1,0 +1,129 @@
+package gateway
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+)
+
+// rawConn is one HTTP/1.1 connection, whose bytes the test chooses.
+type rawConn struct {
+	net.Conn
+	t  testing.TB
+	in *bufio.Reader
+}
+
+func (h *harness) dial() *rawConn {
+	conn, err := net.Dial("tcp", strings.TrimPrefix(h.url, "http://"))
+	must(h.t, err)
+	h.t.Cleanup(func() { conn.Close() })
+	return &rawConn{conn, h.t, bufio.NewReader(conn)}
+}
+
+func (c *rawConn) send(text string) {
+	_, err := io.WriteString(c, text)
+	must(c.t, err)
+}
+
+func (c *rawConn) next() response {
+	c.t.Helper()
+	r, err := http.ReadResponse(c.in, nil)
+	must(c.t, err)
+	body, err := io.ReadAll(r.Body)
+	must(c.t, err)
+	return response{r, string(body)}
+}
+
+// rawBet spells a PlaceBet. Each extra header ends in CRLF.
+func rawBet(body, extra string) string {
+	return fmt.Sprintf("POST /homeward.v1.BetService/PlaceBet HTTP/1.1\r\nHost: n\r\nContent-Type: application/json\r\n"+
+		"Authorization: Bearer %s\r\n%sContent-Length: %d\r\n\r\n%s", token, extra, len(body), body)
+}
+
+const rawHealth = "GET /healthz HTTP/1.1\r\nHost: n\r\n\r\n"
+
+func TestOneConnectionCarriesPlainBetsAndEverythingElse(t *testing.T) {
+	plain := rawBet(placeJSON, "")
+	chunked := strings.Replace(rawBet("", ""), "Content-Length: 0", "Transfer-Encoding: chunked", 1) + fmt.Sprintf("%x\r\n%s\r\n0\r\n\r\n", len(placeJSON), placeJSON)
+	script := strings.Repeat(plain+plain+rawHealth+plain+chunked+plain+rawBet("{", "")+
+		strings.Replace(plain, token, "wrong", 1)+rawBet(gzipped(placeJSON), "Content-Encoding: gzip\r\n"), 10)
+
+	for _, piece := range []int{len(script), 100, 1} {
+		c := start(t, accept).dial()
+		go func() {
+			for i := 0; i < len(script); i += piece {
+				io.WriteString(c, script[i:min(i+piece, len(script))])
+			}
+		}()
+		for range 10 {
+			for i, want := range []int{200, 200, 200, 200, 200, 200, 400, 401, 200} {
+				if r := c.next(); r.StatusCode != want {
+					t.Fatalf("in pieces of %d, request %d got %s %s", piece, i, r.Status, r.body)
+				} else if want == 200 && i != 2 {
+					wantJSON(t, r, placedOut)
+				}
+			}
+		}
+	}
+}
+
+func TestAHeadThatCouldSmuggleIsRefusedAfterAPlainBetToo(t *testing.T) {
+	h := start(t, accept)
+	for _, extra := range []string{"Transfer-Encoding : chunked\r\n", "Content-Length: 1\r\n", "Host: other\r\n"} {
+		c := h.dial()
+		c.send(rawBet(placeJSON, "") + rawBet(placeJSON, extra))
+		if first, second := c.next(), c.next(); first.StatusCode != 200 || second.StatusCode != 400 {
+			t.Errorf("%q: got %s and %s", extra, first.Status, second.Status)
+		}
+	}
+}
+
+func TestAPlainBetKeepsItsTimeout(t *testing.T) {
+	c := start(t, hold).dial()
+	c.send(rawBet(placeJSON, "Connect-Timeout-Ms: 1\r\n"))
+	wantError(t, c.next(), "deadline_exceeded", "")
+}
+
+func TestShutdownAnswersPlainBetsAndClosesIdleConnections(t *testing.T) {
+	h := start(t, hold)
+	idle, busy := h.dial(), h.dial()
+	idle.send(rawBet(placeJSON, ""))
+	acceptHeld(<-h.held)
+	idle.next()
+	busy.send(rawBet(placeJSON, ""))
+	held := <-h.held
+
+	stopped := make(chan error, 1)
+	go func() { stopped <- h.server.Shutdown(context.Background()) }()
+	if _, err := idle.in.ReadByte(); err != io.EOF || len(stopped) > 0 {
+		t.Fatalf("the idle connection got %v, and %d shutdowns have returned", err, len(stopped))
+	}
+	acceptHeld(held)
+	wantJSON(t, busy.next(), placedOut)
+	must(t, <-stopped)
+}
+
+// FuzzAfterAPlainBet gives any bytes to a connection that has been taken over. The
+// backend checks that whatever reaches it is valid, and the connection must end.
+func FuzzAfterAPlainBet(f *testing.F) {
+	f.Add(rawBet(placeJSON, "") + rawHealth)
+	f.Add(rawBet(placeJSON, "Expect: 100-continue\r\n"))
+	f.Add(rawBet(placeJSON, "")[:170])
+	f.Fuzz(func(t *testing.T, rest string) {
+		c := start(t, accept).dial()
+		must(t, c.SetDeadline(time.Now().Add(time.Minute)))
+		c.send(rawBet(placeJSON, ""))
+		wantJSON(t, c.next(), placedOut)
+		io.WriteString(c, rest)
+		c.Conn.(*net.TCPConn).CloseWrite()
+		if _, err := io.Copy(io.Discard, c.in); err != nil && err.(net.Error).Timeout() {
+			t.Error("the connection outlived its client")
+		}
+	})
+}
