@@ -39,7 +39,7 @@ func (r *router) init(n *Node) {
 		// Ids start anywhere, so that a late answer to an earlier boot matches nothing.
 		r.away[id] = &awayCalls{nextID: uint64(n.boot), calls: map[uint64]awayCall{}}
 	}
-	r.routes.Store(new(make([]route, len(n.shards))))
+	r.routes.Store(new(firstRoutes(n.Self, n.shards)))
 }
 
 // Submit takes valid calls, and sees that each is answered once. It never blocks.

@@ -31,6 +31,15 @@ func (r *route) to(req *ledger.Request) topology.NodeID {
 	return r.Owner
 }
 
+// firstRoutes lead nowhere. Clients and operators may see them before the first plan.
+func firstRoutes(self topology.NodeID, shards []topology.ShardID) []route {
+	routes := make([]route, len(shards))
+	for slot, id := range shards {
+		routes[slot] = route{Route: Route{Shard: id}, why: self.String() + " has only just started"}
+	}
+	return routes
+}
+
 // option is a replica that is being heard, and what it last said of itself.
 type option struct {
 	node topology.NodeID
