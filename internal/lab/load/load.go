@@ -80,7 +80,7 @@ func (l *Load) prepare(ctx context.Context) error {
 	o := &l.options
 	writes, reads := o.Source.rates()
 	l.ballast = make([]byte, int(min((writes+reads)/float64(o.Parts)*ballastPerRate, maxBallast)))
-	batched, single := writes, reads
+	batched, single := writes+reads, 0.0
 	if o.Protocol == client.JSON {
 		batched, single = 0, writes+reads
 	}
@@ -121,11 +121,10 @@ func maxConnections() int {
 // connections estimates how many calls each node has open at a time, from the
 // rate of those that travel alone and a generous guess at their latency.
 func (l *Load) connections(writes, reads float64) int {
-	open := reads * 0.02
-	if l.options.Protocol == client.JSON {
-		open += writes * 0.1
+	if l.options.Protocol != client.JSON {
+		return 0
 	}
-	return int(open) / max(len(l.options.Cluster.Nodes)-1, 2)
+	return int(writes*0.1+reads*0.02) / max(len(l.options.Cluster.Nodes)-1, 2)
 }
 
 // Run sends the load, whose clock is h's: make h just before the call. It returns
