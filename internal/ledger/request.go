@@ -34,3 +34,7 @@ const (
 
 // Writes reports whether the request ends in a record under its key.
 func (op Op) Writes() bool { return op < Get }
+
+// Urgent reports whether the request should go ahead of bets. A suspension
+// stops losses, and a resolve frees a bettor's funds.
+func (op Op) Urgent() bool { return op == SetStatus || op == Resolve }

@@ -75,7 +75,7 @@ func (o *outbox) addAnswer(to topology.NodeID, id uint64, a *shard.Answer) {
 	o.add(to, peer.Live, itemAnswer, func(b []byte) []byte { return appendAnswer(wire.Word(b, id), a) })
 }
 
-// scratch is the room that a goroutine other than a lane needs to pass things on.
+// scratch is the room that a goroutine other than the loop needs to pass things on.
 type scratch struct {
 	delivery
 	outbox
@@ -91,12 +91,12 @@ func (n *Node) takeScratch() *scratch {
 
 // finish passes on all that was gathered.
 func (s *scratch) finish() {
-	s.post()
+	s.node.deliver(&s.delivery)
 	s.send()
 	scratches.Put(s)
 }
 
-// receive takes a frame apart on the connection's goroutine, to spare the lanes.
+// receive takes a frame apart on the connection's goroutine, to spare the loop.
 func (n *Node) receive(from peer.Sender, _ peer.Channel, payload []byte) {
 	<-n.running
 	n.neighbors.heard(from)
@@ -116,9 +116,9 @@ func (n *Node) receiveItem(from peer.Sender, r *wire.Reader, s *scratch) {
 	case itemMessage:
 		m := shard.ReadMessage(r)
 		m.From, m.To, m.Boot = from.Node, n.Self, from.Boot
-		if slot, ok := n.slot(m.Shard); ok && r.Err() == nil && n.replicas[slot] != nil {
+		if to := n.replicaOf(m.Shard); to != nil && r.Err() == nil {
 			n.metrics.received(m.Body)
-			s.addMessage(n.replicas[slot], m)
+			s.addMessage(to, m)
 		}
 	case itemCall:
 		c := shard.Call{Ticket: shard.Ticket{Caller: n.neighbors.caller(from.Node), Tag: r.Word()}}

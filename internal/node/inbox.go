@@ -1,23 +1,29 @@
 package node
 
 import (
-	"time"
+	"sync"
 
 	"github.com/kestrel-odds/homeward/internal/shard"
 )
 
-// A lane's inbox is bounded. Beyond these, calls are refused as Overloaded and
-// messages are dropped, as the network might have dropped them.
-const (
-	maxInboxCalls    = 32 << 10
-	maxInboxMessages = 64 << 10
-)
+// maxMessages bounds the messages that wait for the loop. Further ones are
+// dropped, as the network might have dropped them.
+const maxMessages = 256 << 10
 
-// inbox is what has happened since a lane's last turn.
+// inbox is where other goroutines leave things for the loop.
 type inbox struct {
+	wake chan struct{}
+
+	mu     sync.Mutex // Also guards each replica's queue.
+	news   news
+	urgent callQueue
+	pages  callQueue
+}
+
+// news is all that the loop takes in whole at every turn. Calls may have to wait.
+type news struct {
 	synced   []*replica // One for each write that is now durable, in order.
 	messages []addressedMessage
-	calls    []addressedCall
 	errands  []func(*shard.Shard, shard.Time)
 }
 
@@ -31,8 +37,27 @@ type addressedCall struct {
 	shard.Call
 }
 
-func (in *inbox) clear() {
-	*in = inbox{synced: emptied(in.synced), messages: emptied(in.messages), calls: emptied(in.calls)}
+// post lets fill add to the news, and wakes the loop.
+func (in *inbox) post(fill func(*news)) {
+	in.mu.Lock()
+	fill(&in.news)
+	in.mu.Unlock()
+	in.signal()
+}
+
+func (in *inbox) signal() {
+	select {
+	case in.wake <- struct{}{}:
+	default:
+	}
+}
+
+// takeNews trades old news for new.
+func (in *inbox) takeNews(n *news) {
+	spent := news{synced: emptied(n.synced), messages: emptied(n.messages)}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	*n, in.news = in.news, spent
 }
 
 // emptied readies a slice for reuse, without keeping alive what it pointed to.
@@ -41,61 +66,39 @@ func emptied[T any](s []T) []T {
 	return s[:0]
 }
 
-// post lets fill add to the lane's inbox, and wakes the lane.
-func (l *lane) post(fill func(*inbox)) {
-	l.mu.Lock()
-	fill(&l.inbox)
-	l.mu.Unlock()
-	select {
-	case l.wake <- struct{}{}:
-	default:
-	}
-}
-
-// delivery gathers calls and messages for a node's own replicas, so that each
-// lane is locked and woken once for all of them.
+// delivery gathers calls and messages for a node's own replicas, so that the
+// inbox is locked once for all of them.
 type delivery struct {
-	byLane [maxLanes]struct {
-		lane     *lane
-		messages []addressedMessage
-		calls    []addressedCall
-	}
+	messages []addressedMessage
+	calls    []addressedCall
 }
 
 func (d *delivery) addMessage(to *replica, m shard.Message) {
-	b := &d.byLane[to.lane.number]
-	b.lane, b.messages = to.lane, append(b.messages, addressedMessage{to, m})
+	d.messages = append(d.messages, addressedMessage{to, m})
 }
 
 func (d *delivery) addCall(to *replica, c *shard.Call) {
-	b := &d.byLane[to.lane.number]
-	b.lane, b.calls = to.lane, append(b.calls, addressedCall{to, *c})
+	d.calls = append(d.calls, addressedCall{to, *c})
 }
 
-var busy = shard.Answer{Code: shard.Overloaded, Detail: "the node has more requests than it can take", RetryAfter: 100 * time.Millisecond}
-
-func (d *delivery) post() {
-	for i := range d.byLane {
-		b := &d.byLane[i]
-		if b.lane == nil {
-			continue
-		}
-		refused := b.calls[:0]
-		b.lane.post(func(in *inbox) {
-			if len(in.messages) < maxInboxMessages {
-				in.messages = append(in.messages, b.messages...)
-			}
-			for j := range b.calls {
-				if c := &b.calls[j]; shard.HasRoom(&c.Request, len(in.calls), maxInboxCalls) {
-					in.calls = append(in.calls, *c)
-				} else {
-					refused = append(refused, *c)
-				}
-			}
-		})
-		for _, c := range refused {
-			c.Caller.Answer(c.Tag, &busy)
-		}
-		b.lane, b.messages, b.calls = nil, emptied(b.messages), emptied(b.calls)
+// deliver empties d into the inbox, and refuses the calls that do not fit.
+func (n *Node) deliver(d *delivery) {
+	if len(d.messages)+len(d.calls) == 0 {
+		return
 	}
+	in, refused, now := &n.loop.inbox, d.calls[:0], n.now().Mono
+	in.post(func(news *news) {
+		if len(news.messages) < maxMessages {
+			news.messages = append(news.messages, d.messages...)
+		}
+		for i := range d.calls {
+			if c := &d.calls[i]; !in.queueFor(c).offer(c, now) {
+				refused = append(refused, *c)
+			}
+		}
+	})
+	for i := range refused {
+		refused[i].Caller.Answer(refused[i].Tag, &busy)
+	}
+	d.messages, d.calls = emptied(d.messages), emptied(d.calls)
 }

@@ -8,12 +8,17 @@ import (
 )
 
 type metrics struct {
+	turns    prometheus.Histogram
 	events   *prometheus.CounterVec
 	handover prometheus.Counter
 }
 
 func (m *metrics) init(n *Node) {
 	with := promauto.With(n.Metrics)
+	m.turns = with.NewHistogram(prometheus.HistogramOpts{
+		Name: "homeward_turn_seconds", Help: "How long each turn of the node's loop took. Near one second a second, the node is at its limit.",
+		Buckets: prometheus.ExponentialBuckets(0.000125, 2, 13),
+	})
 	m.events = with.NewCounterVec(prometheus.CounterOpts{
 		Name: "homeward_shard_events_total", Help: "Elections, handovers, stand-ins and the like, on this node's replicas.",
 	}, []string{"kind"})

@@ -6,10 +6,11 @@
 // reported as synced only when it is, and that a node whose storage fails or
 // whose invariants break stops at once.
 //
-//	lane.go     the loop that drives some of the replicas
-//	router.go   from a call to a replica, here or on another node
-//	routes.go   which replica that should be
-//	pulse.go    what nodes tell each other about themselves
+//	router.go     from a call to a replica, here or on another node
+//	routes.go     which replica that should be
+//	admission.go  which calls wait, which go first, and which are refused
+//	loop.go       the one goroutine that drives the replicas
+//	pulse.go      what nodes tell each other about themselves
 package node
 
 import (
@@ -18,9 +19,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"runtime"
 	"runtime/debug"
-	"slices"
 	"sync"
 	"time"
 
@@ -64,11 +63,10 @@ type Node struct {
 	indexes *index.Store // Nil at the witness.
 	mesh    *peer.Mesh
 
-	lanes     []*lane
+	loop      loop
 	replicas  []*replica // By slot; nil where the node keeps none.
 	neighbors neighbors
 	router    router
-	handovers handoverGate
 	metrics   metrics
 
 	running chan struct{} // Closed once all of the above is set.
@@ -86,6 +84,10 @@ func Start(o Options) (*Node, error) {
 		running: make(chan struct{}),
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
+	n.loop = loop{
+		Node: n, inbox: inbox{wake: make(chan struct{}, 1)}, outbox: outbox{node: n},
+		catchUp: shard.Budget{BytesPerSecond: catchUpBytesPerSecond},
+	}
 	n.neighbors.init(n)
 	n.router.init(n)
 	if err := n.open(); err != nil {
@@ -94,9 +96,7 @@ func Start(o Options) (*Node, error) {
 	}
 	n.metrics.init(n)
 	close(n.running)
-	for _, l := range n.lanes {
-		n.spawn(l.run)
-	}
+	n.spawn(n.loop.run)
 	n.spawn(n.watch)
 	return n, nil
 }
@@ -133,63 +133,20 @@ func (n *Node) dataDir() string {
 	return self.DataDir
 }
 
-// openReplicas deals the node's replicas out to its lanes.
-func (n *Node) openReplicas() error {
-	n.lanes = make([]*lane, min(max(runtime.GOMAXPROCS(0)/2, 1), maxLanes))
-	for i := range n.lanes {
-		n.lanes[i] = newLane(n, i)
-	}
-	n.replicas = make([]*replica, len(n.shards))
-	kept := 0
-	for slot, id := range n.shards {
-		founders := n.layout.Replicas(id)
-		if !slices.Contains(founders, n.Self) {
-			continue
-		}
-		l := n.lanes[kept%len(n.lanes)]
-		kept++
-		core, err := n.openReplica(id, founders, l)
-		if err != nil {
-			return err
-		}
-		n.replicas[slot] = l.add(core)
-	}
-	return nil
-}
-
-func (n *Node) openReplica(id topology.ShardID, founders []topology.NodeID, l *lane) (_ *shard.Shard, err error) {
-	var keys ledger.Index
-	if n.indexes != nil {
-		if keys, err = n.indexes.Shard(id); err != nil {
-			return nil, err
-		}
-	}
-	stored, log := n.disk.Replica(id)
-	return shard.New(shard.Config{
-		Shard: id, Self: n.Self, Boot: n.boot, Incarnation: n.disk.Incarnation(), Founders: founders,
-		Lease: n.Config.Lease, StandInAfter: n.Config.StandInAfter, Settle: settle, CatchUp: &l.catchUp,
-	}, stored, log, keys, n.now(), &l.effects)
-}
-
-// slot returns a shard's place in n.shards, or false if the cluster has no such shard.
-func (n *Node) slot(id topology.ShardID) (int, bool) {
-	return int(id.Home()-topology.North)*n.Config.Shards + id.Number(), id.Home().IsRegion() && id.Number() < n.Config.Shards
-}
-
 func (n *Node) now() shard.Time {
 	t := time.Now()
 	return shard.Time{Mono: lease.Instant(t.Sub(n.started)), Wall: ledger.Micros(t.UnixMicro())}
 }
 
-// spawn runs one of the node's loops. If it panics, the whole node stops.
-func (n *Node) spawn(loop func()) {
+// spawn runs one of the node's goroutines. If it panics, the whole node stops.
+func (n *Node) spawn(run func()) {
 	n.workers.Go(func() {
 		defer func() {
 			if p := recover(); p != nil {
 				n.stop(n.asError(p))
 			}
 		}()
-		loop()
+		run()
 	})
 }
 
@@ -216,11 +173,9 @@ func (n *Node) Recover(without []topology.NodeID) error {
 	return nil
 }
 
-// eachShard has every lane call f on each of its replicas, soon.
+// eachShard has the loop call f on each replica, soon.
 func (n *Node) eachShard(f func(*shard.Shard, shard.Time)) {
-	for _, l := range n.lanes {
-		l.post(func(in *inbox) { in.errands = append(in.errands, f) })
-	}
+	n.loop.inbox.post(func(news *news) { news.errands = append(news.errands, f) })
 }
 
 // Failed is closed when the node has stopped by itself. Close then says why.

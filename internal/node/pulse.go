@@ -33,8 +33,6 @@ type post struct {
 	epoch topology.Epoch
 }
 
-func postOf(role shard.Role, epoch topology.Epoch) post { return post{role, epoch} }
-
 func (p post) pack() uint64 { return uint64(p.epoch)<<3 | uint64(p.role) }
 func unpackPost(v uint64) post {
 	return post{min(shard.Role(v&7), shard.Owning), topology.Epoch(v >> 3)}

@@ -66,8 +66,7 @@ func (n *Node) Submit(calls []shard.Call) {
 
 func (n *Node) slotOf(c *shard.Call) int {
 	id, _ := topology.ShardOf(c.Request.Market, n.Config.Shards)
-	slot, _ := n.slot(id)
-	return slot
+	return n.slot(id)
 }
 
 func unavailable(why string) *shard.Answer {
@@ -142,7 +141,7 @@ type remoteCaller struct {
 	node topology.NodeID
 }
 
-// Answer is the slow way. A lane puts its answers into its own frames.
+// Answer is the slow way. The loop puts its answers into its own frames.
 func (c remoteCaller) Answer(id uint64, a *shard.Answer) {
 	s := c.here.takeScratch()
 	s.addAnswer(c.node, id, a)

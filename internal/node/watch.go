@@ -16,7 +16,7 @@ const (
 	budgetWarning = 0.25
 )
 
-// watcher is the node's one loop besides its lanes. It sends pulses, keeps the
+// watcher runs beside the loop. It sends pulses, keeps the
 // routes fresh, and looks after the disk.
 type watcher struct {
 	*Node

@@ -24,18 +24,16 @@ func (s *Shard) Submit(now Time, c *Call) {
 	case req.Op != ledger.Read && s.answerFromLedger(c):
 	case !req.Op.Writes():
 		s.submitRead(c)
-	case !HasRoom(req, s.waiting.calls.len(), maxWaiting):
+	case !hasRoom(req, s.waiting.calls.len(), maxWaiting):
 		s.undecided(c.Ticket, Overloaded, "too many requests are waiting for this market's shard")
 	default:
 		s.waiting.add(c, now.Mono)
 	}
 }
 
-// HasRoom reports whether a queue may take a request. It lets suspensions and
-// resolves in when bets no longer fit.
-func HasRoom(req *ledger.Request, used, limit int) bool {
-	urgent := req.Op == ledger.SetStatus || req.Op == ledger.Resolve
-	return used < limit || urgent && used < limit+limit/4
+// hasRoom lets urgent requests into a queue when bets no longer fit.
+func hasRoom(req *ledger.Request, used, limit int) bool {
+	return used < limit || req.Op.Urgent() && used < limit+limit/4
 }
 
 func (s *Shard) answerFromLedger(c *Call) bool {
@@ -117,7 +115,7 @@ func (s *Shard) decide(req *ledger.Request, a *admission) bool {
 		}
 	}
 	draft := s.reign.draft
-	if a.closed && req.Op == ledger.Place || !HasRoom(req, draft.InFlight(), maxInFlight) {
+	if a.closed && req.Op == ledger.Place || !hasRoom(req, draft.InFlight(), maxInFlight) {
 		return false
 	}
 	draft.Decide(req, s.now.Wall)

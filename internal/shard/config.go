@@ -54,7 +54,7 @@ const (
 
 	// maxWaiting bounds the calls that one replica holds, and maxInFlight the
 	// records that an owner has decided and not released. Beyond either, a bet
-	// is refused as Overloaded. See HasRoom.
+	// is refused as Overloaded. See hasRoom.
 	maxWaiting  = 128 << 10
 	maxInFlight = 64 << 10
 	// maxBatchBytes seals a batch early. Looking up a record reads its whole batch.

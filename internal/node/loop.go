@@ -1,0 +1,180 @@
+package node
+
+import (
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/lease"
+	"github.com/kestrel-odds/homeward/internal/peer"
+	"github.com/kestrel-odds/homeward/internal/shard"
+)
+
+const (
+	tickEvery     = 10 * time.Millisecond
+	describeEvery = 100 * time.Millisecond
+	// handoverEvery lets a node give away one shard at a time.
+	handoverEvery = 150 * time.Millisecond
+
+	// A turn costs much the same however little it carries: a sync, a frame for
+	// each peer, an entry for each shard. So the loop paces itself to work one
+	// part in restRatio, and a busy node makes bigger batches instead of more.
+	restRatio            = 4
+	minPeriod, maxPeriod = time.Millisecond, 6 * time.Millisecond
+)
+
+// loop is the one goroutine that touches a node's replicas. All that they do in
+// one turn shares one write, and one frame for each peer.
+type loop struct {
+	*Node
+	kept  []*replica
+	inbox inbox
+
+	effects shard.Effects
+	catchUp shard.Budget
+	outbox  outbox
+	dirty   []*replica // Have had something happen since their last Flush.
+	round   []addressedCall
+
+	tickAt, describeAt, handoverAt lease.Instant
+}
+
+func (l *loop) run() {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var news news
+	for done := l.ctx.Done(); ; {
+		select {
+		case <-done:
+			return
+		case <-l.inbox.wake:
+		case <-timer.C:
+		}
+		l.inbox.takeNews(&news)
+		// The clock is read after the news: a promise must not be dated before its renewal arrived.
+		began := l.now()
+		more := l.turn(began, &news)
+		ended := l.now().Mono
+		worked := ended.Since(began.Mono)
+		l.metrics.turns.Observe(worked.Seconds())
+		if more {
+			l.inbox.signal()
+		} else {
+			time.Sleep(min(max(restRatio*worked, minPeriod), maxPeriod) - worked)
+		}
+		timer.Reset(l.tickAt.Since(l.now().Mono))
+	}
+}
+
+// turn takes in what has happened and carries out what follows. It reports
+// whether it left work undone, so as not to keep leases waiting.
+func (l *loop) turn(now shard.Time, news *news) (more bool) {
+	for _, r := range news.synced {
+		l.touch(r).Synced(now)
+	}
+	for _, m := range news.messages {
+		l.touch(m.to).Receive(now, m.Message)
+	}
+	for _, errand := range news.errands {
+		for _, r := range l.kept {
+			errand(l.touch(r), now)
+		}
+	}
+	more = l.submitCalls(now)
+	if now.Mono >= l.tickAt {
+		l.tick(now)
+	}
+	l.flush(now)
+	l.carryOut()
+	return more || len(l.dirty) > 0
+}
+
+// touch notes that a replica needs a Flush.
+func (l *loop) touch(r *replica) *shard.Shard {
+	if !r.dirty {
+		r.dirty, l.dirty = true, append(l.dirty, r)
+	}
+	return r.Shard
+}
+
+func (l *loop) tick(now shard.Time) {
+	l.tickAt = now.Mono.Add(tickEvery)
+	for _, r := range l.kept {
+		l.touch(r).Tick(now)
+		r.publishPost()
+	}
+	if now.Mono < l.describeAt {
+		return
+	}
+	l.describeAt = now.Mono.Add(describeEvery)
+	for _, r := range l.kept {
+		if now.Mono >= l.handoverAt && r.Heir() != 0 {
+			l.handoverAt = now.Mono.Add(handoverEvery)
+			r.HandOver(now)
+		}
+		r.status.Store(new(r.Status()))
+	}
+}
+
+func (l *loop) flush(now shard.Time) {
+	unfinished := l.dirty[:0]
+	for _, r := range l.dirty {
+		r.Seal(now)
+		if r.dirty = r.Flush(now); r.dirty {
+			unfinished = append(unfinished, r)
+		}
+	}
+	l.dirty = unfinished
+}
+
+// carryOut empties the effects, starting with those that take longest to complete.
+func (l *loop) carryOut() {
+	e := &l.effects
+	if len(e.Writes) > 0 {
+		l.write(e.Writes)
+	}
+	for i := range e.Sends {
+		m := &e.Sends[i]
+		l.outbox.add(m.To, channelOf(m.Body), itemMessage, func(b []byte) []byte { return shard.AppendMessage(b, m) })
+	}
+	l.outbox.send()
+	for i := range e.Replies {
+		r := &e.Replies[i]
+		if from, ok := r.Caller.(remoteCaller); ok {
+			l.outbox.addAnswer(from.node, r.Tag, &r.Answer)
+		} else {
+			r.Caller.Answer(r.Tag, &r.Answer)
+		}
+	}
+	l.outbox.send()
+	for _, event := range e.Events {
+		l.record(event)
+	}
+	*e = shard.Effects{Sends: emptied(e.Sends), Replies: emptied(e.Replies)}
+}
+
+func (l *loop) write(writes []shard.Write) {
+	written := make([]*replica, len(writes))
+	for i, w := range writes {
+		written[i] = l.replicaOf(w.Shard)
+	}
+	l.disk.Write(writes, func(err error) {
+		if err != nil {
+			l.stop(err)
+			return
+		}
+		l.inbox.post(func(n *news) { n.synced = append(n.synced, written...) })
+	})
+}
+
+// channelOf keeps what holds a lease out of the way of data, and new bets out
+// of the way of catch-up.
+func channelOf(body shard.Body) peer.Channel {
+	switch body := body.(type) {
+	case *shard.Renewal, *shard.Report, *shard.VoteRequest, *shard.Vote:
+		return peer.Control
+	case *shard.Append:
+		if body.Bulk {
+			return peer.Bulk
+		}
+	}
+	return peer.Live
+}
