@@ -79,23 +79,31 @@ func readGrant(r *wire.Reader) Grant {
 	return Grant{Epoch: topology.Epoch(r.Uint()), Owner: quorum.ReadNode(r), Voters: quorum.ReadNodes(r)}
 }
 
+func appendSeed(b []byte, seed *Seed) []byte {
+	if b = wire.Bool(b, seed != nil); seed == nil {
+		return b
+	}
+	return appendGrant(seed.Members.Append(appendPoint(b, seed.Point)), seed.Grant)
+}
+
+func readSeed(r *wire.Reader) *Seed {
+	if !r.Bool() {
+		return nil
+	}
+	return &Seed{Point: readPoint(r), Members: quorum.Read(r), Grant: readGrant(r)}
+}
+
 func (*Renewal) kind() byte { return kindRenewal }
 
 func (m *Renewal) append(b []byte) []byte {
 	b = wire.Bool(appendCursors(appendRenewal(b, m.Renewal), m.Cursors), m.Serving)
-	b = wire.Uint(wire.Uint(b, m.Admit.Boot), m.Admit.Index)
-	if b = wire.Bool(b, m.Seed != nil); m.Seed != nil {
-		b = appendGrant(m.Seed.Members.Append(appendPoint(b, m.Seed.Point)), m.Seed.Grant)
-	}
-	return b
+	return appendSeed(wire.Uint(wire.Uint(b, m.Admit.Boot), m.Admit.Index), m.Seed)
 }
 
 func (m *Renewal) read(r *wire.Reader) {
 	m.Renewal, m.Cursors, m.Serving = readRenewal(r), readCursors(r), r.Bool()
 	m.Admit = Admission{Boot: topology.Boot(r.Uint()), Index: r.Uint()}
-	if r.Bool() {
-		m.Seed = &Seed{Point: readPoint(r), Members: quorum.Read(r), Grant: readGrant(r)}
-	}
+	m.Seed = readSeed(r)
 }
 
 func (*Notice) kind() byte               { return kindNotice }
@@ -143,7 +151,7 @@ func (m *Vote) read(r *wire.Reader) {
 func (*Append) kind() byte { return kindAppend }
 
 func (m *Append) append(b []byte) []byte {
-	b = wire.Uint(appendCursors(appendPoint(b, m.Prev), m.Cursors), len(m.Entries))
+	b = wire.Uint(appendSeed(appendCursors(appendPoint(b, m.Prev), m.Cursors), m.Seed), len(m.Entries))
 	for _, e := range m.Entries {
 		b = wire.Bytes(wire.Uint(b, e.Epoch), e.Data)
 	}
@@ -151,7 +159,7 @@ func (m *Append) append(b []byte) []byte {
 }
 
 func (m *Append) read(r *wire.Reader) {
-	m.Prev, m.Cursors = readPoint(r), readCursors(r)
+	m.Prev, m.Cursors, m.Seed = readPoint(r), readCursors(r), readSeed(r)
 	m.Entries = make([]Entry, r.Count())
 	for i := range m.Entries {
 		m.Entries[i] = Entry{Point{m.Prev.Index + 1 + uint64(i), topology.Epoch(r.Uint())}, r.Bytes()}

@@ -59,8 +59,8 @@ const (
 	maxInFlight = 64 << 10
 	// maxBatchBytes seals a batch early. Looking up a record reads its whole batch.
 	maxBatchBytes = 32 << 10
-	// maxMessageBytes bounds the entries of one Append, and those applied in one Flush.
-	maxMessageBytes = 64 << 10
+	// maxReadBytes bounds the entries read from the disk at once, and those applied in one Flush.
+	maxReadBytes = 64 << 10
 	// maxForward bounds the requests of one Forward.
 	maxForward = 1024
 	// behindEntries is how far a replica may lag and still count as up to date.

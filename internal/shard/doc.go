@@ -18,6 +18,7 @@
 //	release.go            when an entry may be shown, and the witness standing in
 //	near.go               answering in the other region without waiting for the owner
 //	owner.go, follower.go the two sides of an epoch
+//	witness.go, spare.go  what the witness keeps, and what it is not even sent
 //	election.go           finding the next owner
 //	vouch.go              trusting a restarted replica again
 //	handover.go           giving a shard away on purpose

@@ -53,9 +53,7 @@ func (s *Shard) onRenewal(p *peer, epoch topology.Epoch, m *Renewal) {
 		s.setbacks.Add(s.now.Mono)
 	}
 	s.learn(p, m.Cursors)
-	if m.Seed != nil && s.ledger == nil {
-		s.onSeed(p, m.Seed)
-	}
+	s.onSeed(p, m.Seed)
 	report := s.report()
 	report.Accepted = m.Renewal
 	s.send(p.node, report)
@@ -65,6 +63,7 @@ func (s *Shard) onAppend(p *peer, epoch topology.Epoch, m *Append) {
 	if !s.follows(epoch) {
 		return
 	}
+	s.onSeed(p, m.Seed)
 	prev, entries := m.Prev, m.Entries
 	s.mustAgree(prev)
 	for len(entries) > 0 && entries[0].Index <= s.committed {

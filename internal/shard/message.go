@@ -103,6 +103,7 @@ type Append struct {
 	Prev    Point
 	Entries []Entry
 	Cursors Cursors
+	Seed    *Seed // For the witness, if it was spared the entries before these.
 	// Bulk marks catch-up, which must not queue ahead of new bets. It is not sent.
 	Bulk bool
 }

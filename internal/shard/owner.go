@@ -59,6 +59,19 @@ func (s *Shard) proposeGrant(c *campaign, mandate lease.Mandate) {
 		}
 	}
 	s.renew()
+	s.startFromReports()
+}
+
+// startFromReports saves a round trip. Raft's first append assumes that everyone
+// has the whole log, and it would wait to be refused. The reports have already
+// said who will refuse it, and where their logs end.
+func (s *Shard) startFromReports() {
+	assumed := s.reign.grantAt - 2 // Raft's own entry comes before the grant.
+	for _, p := range s.peers {
+		if end := Point(p.standing.End); s.answering(p) && end.Index < assumed && s.log.holds(end) {
+			s.onAck(p, &Ack{Index: assumed, Rejected: true, Hint: end})
+		}
+	}
 }
 
 // stepDown gives the epoch up for good, and says so, which frees the voters
@@ -149,14 +162,18 @@ func (s *Shard) sendAppend(m *pb.Message) {
 	for i, e := range m.Entries {
 		a.Entries[i] = fromRaft(e)
 	}
-	s.send(p.node, a)
+	if p.node.Site() == topology.Witness && len(a.Entries) > 0 {
+		p.spare.held.push(heldAppend{a, s.now.Mono})
+	} else {
+		s.send(p.node, a)
+	}
 }
 
 // nudge makes Raft ask after replicas that are short and have gone quiet, in
 // case a message was lost. It stands in for Raft's heartbeat.
 func (s *Shard) nudge() {
 	for _, p := range s.peers {
-		if p.match < s.log.last && s.now.Mono >= p.nudgeAt && s.answering(p) && p.standing.Trust != lease.Suspect {
+		if p.match < s.log.last && s.now.Mono >= p.nudgeAt && p.spare.held.len() == 0 && s.answering(p) && p.standing.Trust != lease.Suspect {
 			p.nudgeAt, p.probing = s.now.Mono.Add(nudgeEvery), true
 			s.step(s.fromPeer(pb.MsgHeartbeatResp, p.node, Point{}))
 			p.probing = false
@@ -208,5 +225,6 @@ func (s *Shard) flushOwner() {
 	}
 	s.answerReads()
 	s.notify()
+	s.spareWitnesses()
 	s.tryHandOver()
 }

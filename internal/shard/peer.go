@@ -33,6 +33,7 @@ type progress struct {
 	nudgeAt lease.Instant // When to ask after it, if it is still short.
 	probing bool          // Raft's next Append to it matters, even if it is empty.
 	bulk    bool          // It is catching up.
+	spare   spare         // For the witness.
 
 	wants uint64 // It holds calls whose records lie at or before this entry,
 	told  uint64 // and it knows of the release of entries up to here.

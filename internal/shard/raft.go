@@ -16,8 +16,12 @@ import (
 // An owner stops sending to a replica that has this much unacknowledged.
 const (
 	maxInflightMessages = 512
-	maxInflightBytes    = 2 << 20
+	maxInflightBytes    = 4 << 20
 )
+
+// maxAppendBytes bounds the entries of one Append. After an election only one is
+// in flight to each replica, so it should cover what a busy shard's replica lacks.
+const maxAppendBytes = 1 << 20
 
 // startRaft starts the library on the replica's log. A replica's Raft id is its
 // node's id, and an epoch is a term. Since the library is never ticked, it
@@ -30,7 +34,7 @@ func (s *Shard) startRaft() (err error) {
 		Storage:                   raftStorage{s},
 		Applied:                   s.committed,
 		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             maxMessageBytes,
+		MaxSizePerMsg:             maxAppendBytes,
 		MaxCommittedSizePerReady:  math.MaxInt32,
 		MaxInflightMsgs:           maxInflightMessages,
 		MaxInflightBytes:          maxInflightBytes,
@@ -200,7 +204,7 @@ func (s raftStorage) oldEntries(lo, hi uint64) ([]*pb.Entry, error) {
 	if !s.committing && !s.cfg.CatchUp.allows(s.now.Mono) {
 		return nil, raft.ErrCompacted
 	}
-	entries := s.log.fromDisk(lo, hi, maxMessageBytes)
+	entries := s.log.fromDisk(lo, hi, maxReadBytes)
 	for _, e := range entries {
 		s.cfg.CatchUp.spend(len(e.Data))
 	}

@@ -105,12 +105,12 @@ func (s *Shard) apply() (more bool) {
 	}
 	limit := min(s.released, s.committed, s.log.synced)
 	if next := s.applied() + 1; next <= limit && next < s.log.tailStart() {
-		for _, e := range s.log.fromDisk(next, limit+1, maxMessageBytes) {
+		for _, e := range s.log.fromDisk(next, limit+1, maxReadBytes) {
 			s.applyEntry(e)
 		}
 		return s.applied() < limit
 	}
-	for size := 0; s.applied() < limit && size < maxMessageBytes; {
+	for size := 0; s.applied() < limit && size < maxReadBytes; {
 		e := fromRaft(s.log.cached(s.applied() + 1))
 		s.applyEntry(e)
 		size += len(e.Data)

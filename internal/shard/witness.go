@@ -4,6 +4,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kestrel-odds/homeward/internal/invariant"
+	"github.com/kestrel-odds/homeward/internal/lease"
 	"github.com/kestrel-odds/homeward/internal/quorum"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
@@ -15,6 +16,14 @@ import (
 // With one replica in each region as the rule, those two could die and leave a
 // majority that cannot be repaired.
 func (s *Shard) seed() *Seed {
+	index := s.seedIndex()
+	if index == 0 {
+		return nil
+	}
+	return &Seed{Point: s.log.point(index), Members: s.members, Grant: s.grant}
+}
+
+func (s *Shard) seedIndex() uint64 {
 	held := quorum.Agreed(s.members, func(n topology.NodeID) uint64 {
 		if n.Site().IsRegion() {
 			return s.match(n)
@@ -23,14 +32,17 @@ func (s *Shard) seed() *Seed {
 	})
 	// A witness that leads has already forgotten up to its base, by this same rule.
 	index := max(s.log.base.Index, min(s.committed, held))
-	if index == 0 || index < s.membersAt {
-		return nil
+	if index < s.membersAt {
+		return 0
 	}
-	return &Seed{Point: s.log.point(index), Members: s.members, Grant: s.grant}
+	return index
 }
 
 // onSeed trims the witness's log, or restarts it at the seed if it falls short.
 func (s *Shard) onSeed(owner *peer, seed *Seed) {
+	if seed == nil || s.ledger != nil {
+		return
+	}
 	if seed.Grant.Epoch > s.grant.Epoch {
 		s.grant, s.saving.stateChanged = seed.Grant, true
 	}
@@ -49,7 +61,9 @@ func (s *Shard) restartAt(owner *peer, seed *Seed) {
 		Index: new(seed.Index), Term: new(uint64(seed.Epoch)), ConfState: confState(seed.Members),
 	}}
 	invariant.Must(s.raft.Step(&m.Message))
-	s.event(EventSeeded, "from entry %d to %d", s.log.last, seed.Index)
+	if s.trust != lease.Vouched { // In health, this is how the witness moves on.
+		s.event(EventSeeded, "from entry %d to %d", s.log.last, seed.Index)
+	}
 	s.log.restart(seed.Point)
 	s.saving.unsync(0)
 	s.committed, s.members, s.membersAt = seed.Index, seed.Members, seed.Index
