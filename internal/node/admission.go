@@ -87,7 +87,7 @@ func (l *loop) submitFor(limit time.Duration, now shard.Time, take func([]addres
 		l.inbox.mu.Lock()
 		l.round = take(l.round)
 		l.inbox.mu.Unlock()
-		if len(l.round) == 0 {
+		if l.pace.count(len(l.round), now.Mono); len(l.round) == 0 {
 			return false
 		}
 		for i := range l.round {

@@ -13,12 +13,6 @@ const (
 	describeEvery = 100 * time.Millisecond
 	// handoverEvery lets a node give away one shard at a time.
 	handoverEvery = 150 * time.Millisecond
-
-	// A turn costs much the same however little it carries: a sync, a frame for
-	// each peer, an entry for each shard. So the loop paces itself to work one
-	// part in restRatio, and a busy node makes bigger batches instead of more.
-	restRatio            = 4
-	minPeriod, maxPeriod = time.Millisecond, 6 * time.Millisecond
 )
 
 // loop is the one goroutine that touches a node's replicas. All that they do in
@@ -27,12 +21,14 @@ type loop struct {
 	*Node
 	kept  []*replica
 	inbox inbox
+	pace  pace
 
-	effects shard.Effects
-	catchUp shard.Budget
-	outbox  outbox
-	dirty   []*replica // Have had something happen since their last Flush.
-	round   []addressedCall
+	effects  shard.Effects
+	catchUp  shard.Budget
+	outbox   outbox
+	dirty    []*replica // Have had something happen since their last Flush.
+	round    []addressedCall
+	unsealed bool // Some replica has decisions that wait to be sealed.
 
 	tickAt, describeAt, handoverAt lease.Instant
 }
@@ -58,9 +54,13 @@ func (l *loop) run() {
 		if more {
 			l.inbox.signal()
 		} else {
-			time.Sleep(min(max(restRatio*worked, minPeriod), maxPeriod) - worked)
+			time.Sleep(l.pace.period - worked)
 		}
-		timer.Reset(l.tickAt.Since(l.now().Mono))
+		due := l.tickAt
+		if l.unsealed {
+			due = min(due, l.pace.sealAt())
+		}
+		timer.Reset(due.Since(l.now().Mono))
 	}
 }
 
@@ -81,6 +81,9 @@ func (l *loop) turn(now shard.Time, news *news) (more bool) {
 	more = l.submitCalls(now)
 	if now.Mono >= l.tickAt {
 		l.tick(now)
+	}
+	if now.Mono >= l.pace.sealAt() {
+		l.seal(now)
 	}
 	l.flush(now)
 	l.carryOut()
@@ -114,13 +117,23 @@ func (l *loop) tick(now shard.Time) {
 	}
 }
 
+// seal closes every shard's batch at once, so that they share their frames and a sync.
+func (l *loop) seal(now shard.Time) {
+	l.unsealed = false
+	for _, r := range l.kept {
+		if (r.dirty || r.Unsealed()) && l.touch(r).Seal(now) {
+			l.pace.sealedAt = now.Mono
+		}
+	}
+}
+
 func (l *loop) flush(now shard.Time) {
 	unfinished := l.dirty[:0]
 	for _, r := range l.dirty {
-		r.Seal(now)
 		if r.dirty = r.Flush(now); r.dirty {
 			unfinished = append(unfinished, r)
 		}
+		l.unsealed = l.unsealed || r.Unsealed()
 	}
 	l.dirty = unfinished
 }

@@ -24,7 +24,7 @@ func (s *Shard) Submit(now Time, c *Call) {
 	case req.Op != ledger.Read && s.answerFromLedger(c):
 	case !req.Op.Writes():
 		s.submitRead(c)
-	case !hasRoom(req, s.waiting.calls.len(), maxWaiting):
+	case !hasRoom(req, s.waiting.calls.len(), s.congestion.room()):
 		s.undecided(c.Ticket, Overloaded, "too many requests are waiting for this market's shard")
 	default:
 		s.waiting.add(c, now.Mono)
@@ -33,7 +33,7 @@ func (s *Shard) Submit(now Time, c *Call) {
 
 // hasRoom lets urgent requests into a queue when bets no longer fit.
 func hasRoom(req *ledger.Request, used, limit int) bool {
-	return used < limit || req.Op.Urgent() && used < limit+limit/4
+	return used < limit || req.Op.Urgent() && used < limit+urgentRoom
 }
 
 func (s *Shard) answerFromLedger(c *Call) bool {
@@ -62,7 +62,10 @@ func (s *Shard) answerer(entry uint64) func(*ledger.Record) {
 		return nil
 	}
 	return func(record *ledger.Record) {
-		s.waiting.take(record.Key, func(c *Call) { s.answer(c, record, entry) })
+		s.waiting.take(record.Key, func(c *Call) {
+			s.congestion.answered++
+			s.answer(c, record, entry)
+		})
 	}
 }
 
@@ -72,7 +75,7 @@ func (s *Shard) serving() bool { return s.following.serving || s.reign != nil &&
 // onServing is for when a new owner starts to take requests.
 func (s *Shard) onServing() {
 	s.waiting.rewind(s.now.Mono)
-	s.election.without = nil
+	s.congestion.servedSince, s.election.without = s.now.Mono, nil
 }
 
 // deciding reports whether this replica may make records now.
@@ -132,10 +135,13 @@ func (s *Shard) Unsealed() bool {
 
 // Seal appends the decisions made since the last Seal to the log, as one entry.
 // The driver chooses when, so that many shards can share a frame and a sync.
-func (s *Shard) Seal(now Time) {
+// It reports whether there were any.
+func (s *Shard) Seal(now Time) (sealed bool) {
 	s.observe(now)
 	s.dispatch()
+	sealed = s.Unsealed()
 	s.seal()
+	return sealed
 }
 
 func (s *Shard) seal() {
@@ -184,6 +190,7 @@ func (s *Shard) tickCalls() {
 		}
 		s.undecided(c.Ticket, Unavailable, why)
 	})
+	s.judgeCongestion()
 	if s.following.serving && w.calls.len() > 0 && now.Since(max(w.calls.at(0).since, w.rewoundAt)) > forwardAgainAfter {
 		w.rewind(now)
 	}

@@ -54,9 +54,10 @@ const (
 
 	// maxWaiting bounds the calls that one replica holds, and maxInFlight the
 	// records that an owner has decided and not released. Beyond either, a bet
-	// is refused as Overloaded. See hasRoom.
+	// is refused as Overloaded. Urgent requests have urgentRoom more.
 	maxWaiting  = 128 << 10
 	maxInFlight = 64 << 10
+	urgentRoom  = 32 << 10
 	// maxBatchBytes seals a batch early. Looking up a record reads its whole batch.
 	maxBatchBytes = 32 << 10
 	// maxReadBytes bounds the entries read from the disk at once, and those applied in one Flush.

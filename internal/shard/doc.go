@@ -15,6 +15,7 @@
 // is never ticked and never starts anything by itself. The rest is ours:
 //
 //	calls.go, reads.go    a request's way from Submit to its answer
+//	congestion.go         turning bets away when the shard cannot keep up
 //	release.go            when an entry may be shown, and the witness standing in
 //	near.go               answering in the other region without waiting for the owner
 //	owner.go, follower.go the two sides of an epoch

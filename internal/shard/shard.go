@@ -39,11 +39,12 @@ type Shard struct {
 	vouchedBy uint64 // The entry that admitted this boot.
 	promise   lease.Promise
 
-	following following
-	election  election
-	setbacks  lease.Setbacks
-	reign     *reign // Nil unless it leads the present epoch.
-	waiting   waiting
+	following  following
+	election   election
+	setbacks   lease.Setbacks
+	reign      *reign // Nil unless it leads the present epoch.
+	waiting    waiting
+	congestion congestion
 }
 
 var (

@@ -1,0 +1,50 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/lease"
+)
+
+const (
+	// congestedAfter is longer than any wait that a live owner should cause, a stand-in included.
+	congestedAfter = 250 * time.Millisecond
+	// minWindow is how many calls a congested replica may always hold.
+	minWindow = 256
+)
+
+// congestion turns bets away where they enter, when the shard is not keeping up.
+//
+// The bottleneck may be the owner's core, a disk or a link, and a replica need
+// not know which. If calls are growing old although the owner is alive, it holds
+// only as many as were lately answered in congestedAfter. That keeps the
+// bottleneck busy and the wait short. While the owner is silent there is no
+// such limit, so calls wait out a failover rather than bounce.
+type congestion struct {
+	servedSince lease.Instant // When the present owner began to take requests.
+
+	answered  int // Since countedAt.
+	countedAt lease.Instant
+	window    int // The calls that were answered in the period before.
+	congested bool
+}
+
+// room returns how many calls the replica may hold.
+func (c *congestion) room() int {
+	if c.congested {
+		return min(max(c.window, c.answered, minWindow), maxWaiting)
+	}
+	return maxWaiting
+}
+
+func (s *Shard) judgeCongestion() {
+	c, calls, now := &s.congestion, &s.waiting.calls, s.now.Mono
+	alive := s.deciding() || s.following.serving && now.Since(s.following.renewedAt) < s.cfg.silence()
+	late := alive && calls.len() > 0 && now.Since(max(calls.at(0).since, c.servedSince)) > congestedAfter
+	if now.Since(c.countedAt) >= congestedAfter {
+		// The limit lifts only here, or the queue would swing from empty to huge.
+		c.congested = c.congested && alive && calls.len() >= c.room()/2
+		c.window, c.answered, c.countedAt = c.answered, 0, now
+	}
+	c.congested = c.congested || late
+}
