@@ -173,11 +173,19 @@ func (s *Shard) sendAppend(m *pb.Message) {
 // case a message was lost. It stands in for Raft's heartbeat.
 func (s *Shard) nudge() {
 	for _, p := range s.peers {
-		if p.match < s.log.last && s.now.Mono >= p.nudgeAt && p.spare.held.len() == 0 && s.answering(p) && p.standing.Trust != lease.Suspect {
-			p.nudgeAt, p.probing = s.now.Mono.Add(nudgeEvery), true
-			s.step(s.fromPeer(pb.MsgHeartbeatResp, p.node, Point{}))
-			p.probing = false
+		if p.match == s.log.last || s.now.Mono < p.nudgeAt || p.spare.held.len() > 0 || !s.answering(p) || p.standing.Trust == lease.Suspect {
+			continue
 		}
+		p.nudgeAt = s.now.Mono.Add(nudgeEvery)
+		if p.node.Site() == topology.Witness && p.match < s.seedIndex() {
+			// Whatever Raft sent would be dropped as covered, and go unanswered.
+			seed := s.seed()
+			s.send(p.node, &Append{Prev: seed.Point, Seed: seed, Cursors: s.cursors(p)})
+			continue
+		}
+		p.probing = true
+		s.step(s.fromPeer(pb.MsgHeartbeatResp, p.node, Point{}))
+		p.probing = false
 	}
 }
 
