@@ -2,7 +2,9 @@ package rig
 
 import (
 	"context"
+	"os"
 	"os/exec"
+	"strconv"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -22,6 +24,7 @@ const (
 type node struct {
 	config.Node
 	command []string
+	cores   int // Its share of the machine.
 	log     string
 	power   *relay.Gate
 	exits   *exitLog
@@ -41,7 +44,9 @@ func (n *node) start() error {
 		return nil
 	}
 	n.fullSpeed()
-	process, err := startChild(exec.Command(n.command[0], n.command[1:]...), n.log)
+	cmd := exec.Command(n.command[0], n.command[1:]...)
+	cmd.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(n.cores)}, os.Environ()...) // The last setting wins.
+	process, err := startChild(cmd, n.log)
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -121,8 +122,12 @@ func (s *supervisor) lock() (unlock func(), err error) {
 }
 
 func (s *supervisor) startNodes(c *config.Config) error {
+	// Nodes that each took the whole machine for theirs would collect garbage on
+	// every core at once, and stall one another as separate machines never would.
+	cores := max(2, runtime.GOMAXPROCS(0)/len(c.Nodes))
 	for _, n := range c.Nodes {
 		s.nodes[n.ID] = &node{
+			cores:   cores,
 			Node:    n,
 			command: []string{s.opts.Binary, "serve", "--config", s.path(bootstrap.ConfigFile), "--node", n.ID.String()},
 			log:     filepath.Join(s.path(logsDir), n.ID.String()+".log"),
