@@ -160,3 +160,26 @@ func TestASilentNodeCannotTakeEveryConnection(t *testing.T) {
 		}
 	})
 }
+
+func TestConnectionsThatOneNodeBorrowedGoToTheNextThatNeedsThem(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+		o.MaxConnections, o.HedgeAfter = 64, time.Second
+		c := f.connect(o)
+		burst := func(via string, calls int) time.Duration {
+			start := time.Now()
+			var results []<-chan client.Result
+			for range calls {
+				results = append(results, send(t, c, client.Call{Request: bet("north.m"), Via: via}))
+			}
+			for _, r := range results {
+				must(t, (<-r).Err)
+			}
+			return time.Since(start)
+		}
+		burst("north", 100)
+		time.Sleep(time.Second)
+		if took := burst("south", 16); took > commit+promptly {
+			t.Errorf("twice the node's reserve of calls took %v", took)
+		}
+	})
+}

@@ -79,6 +79,20 @@ func (p *pool) takeIdle() *pooledConn {
 	return nil
 }
 
+// dropOne closes a connection that has rested for some time, if there is one.
+func (p *pool) dropOne(rested time.Duration) bool {
+	p.mu.Lock()
+	if len(p.idle) == 0 || time.Since(p.idle[0].rested) < rested {
+		p.mu.Unlock()
+		return false
+	}
+	conn := p.idle[0]
+	p.idle[0], p.idle = nil, p.idle[1:]
+	p.mu.Unlock()
+	_ = conn.Close()
+	return true
+}
+
 func (p *pool) closeIdle() {
 	p.mu.Lock()
 	defer p.mu.Unlock()

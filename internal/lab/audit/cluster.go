@@ -23,6 +23,7 @@ const (
 type cluster struct {
 	access   client.Cluster
 	nodes    *probe.Nodes
+	streams  map[*probe.Node]*client.Client
 	regions  []*region
 	anywhere region // The nodes of all regions.
 	patience time.Duration
@@ -65,10 +66,24 @@ func dial(ctx context.Context, o Options) (*cluster, error) {
 		nodes.Close()
 		return nil, errors.New("no node of a region to be audited answers: start the cluster, and audit again")
 	}
+	c.streams = make(map[*probe.Node]*client.Client)
+	for _, n := range c.anywhere.nodes {
+		stream, err := openStream(o.Cluster.Token, n)
+		if err != nil {
+			c.close()
+			return nil, err
+		}
+		c.streams[n] = stream
+	}
 	return c, nil
 }
 
-func (c *cluster) close() { c.nodes.Close() }
+func (c *cluster) close() {
+	for _, stream := range c.streams {
+		stream.Close()
+	}
+	c.nodes.Close()
+}
 
 func (c *cluster) coverage() (audited []string, missed map[string]string) {
 	missed = map[string]string{}

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	homewardv1 "github.com/kestrel-odds/homeward/api/homeward/v1"
@@ -145,12 +144,8 @@ func (c *cluster) page(ctx context.Context, r *region, market string, after, end
 // It returns nil for a market that was never heard of.
 func (c *cluster) read(ctx context.Context, r *region, ask *homewardv1.ReadMarketRequest, position uint64) (*homewardv1.ReadMarketResponse, error) {
 	var view *homewardv1.ReadMarketResponse
-	err := c.persist(ctx, r, func(ctx context.Context, n *probe.Node) error {
-		answer, err := n.Markets.ReadMarket(ctx, connect.NewRequest(ask))
-		switch {
-		case err == nil:
-			view = answer.Msg
-		case connect.CodeOf(err) != connect.CodeNotFound:
+	err := c.persist(ctx, r, func(ctx context.Context, n *probe.Node) (err error) {
+		if view, err = c.readFrom(ctx, n, ask); err != nil {
 			return err
 		}
 		if view.GetPosition() < position {

@@ -189,6 +189,29 @@ func (n *fakeNode) ReadMarket(_ context.Context, req *connect.Request[homewardv1
 	return connect.NewResponse(answer), nil
 }
 
+func (n *fakeNode) ReadMarkets(ctx context.Context, stream *connect.BidiStream[homewardv1.ReadMarketsRequest, homewardv1.ReadMarketsResponse]) error {
+	for {
+		batch, err := stream.Receive()
+		if err != nil {
+			return err
+		}
+		var answers homewardv1.ReadMarketsResponse
+		for _, item := range batch.Items {
+			answer := &homewardv1.ReadAnswer{Tag: item.Tag}
+			ask := &homewardv1.ReadMarketRequest{Market: item.Market, After: item.After, Limit: item.Limit, Consistency: item.Consistency}
+			if page, err := n.ReadMarket(ctx, connect.NewRequest(ask)); err != nil {
+				answer.Error = &homewardv1.ItemError{Code: homewardv1.ErrorCode(connect.CodeOf(err))}
+			} else {
+				answer.Reading = page.Msg
+			}
+			answers.Answers = append(answers.Answers, answer)
+		}
+		if err := stream.Send(&answers); err != nil {
+			return err
+		}
+	}
+}
+
 func view(records []history.Record) *homewardv1.ReadMarketResponse {
 	v := &homewardv1.ReadMarketResponse{Rules: &homewardv1.Rules{Selections: 8}}
 	for _, rec := range records {

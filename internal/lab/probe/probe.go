@@ -37,6 +37,7 @@ type Nodes struct {
 // Node holds one node's services.
 type Node struct {
 	Name    string
+	URL     string
 	Bets    homewardv1connect.BetServiceClient
 	Markets homewardv1connect.MarketServiceClient
 	Cluster homewardv1connect.ClusterServiceClient
@@ -89,6 +90,7 @@ func (ns *Nodes) add(name, url string) {
 	)
 	ns.All = append(ns.All, &Node{
 		Name:    name,
+		URL:     url,
 		Bets:    homewardv1connect.NewBetServiceClient(web, url, options),
 		Markets: homewardv1connect.NewMarketServiceClient(web, url, options),
 		Cluster: homewardv1connect.NewClusterServiceClient(web, url, options),
