@@ -1,4 +1,4 @@
-.PHONY: build test lint demo bench generate mutants
+.PHONY: build test lint demo bench generate mutants model
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/homeward ./cmd/homeward
@@ -19,7 +19,8 @@ demo: build
 # make bench [ONLY=peak,json] [SCALE=0.1] [QUICK=1] [OUT=folder] [DATA=folder]; see bench/README.md.
 bench: build
 	go build -C bench -o ../bin/bench .
-	bin/bench -only '$(ONLY)' -scale $(or $(SCALE),1) $(if $(QUICK),-quick) $(if $(OUT),-out '$(OUT)') $(if $(DATA),-data '$(DATA)')
+	bin/bench -commit "$$(git describe --always --dirty)" -only '$(ONLY)' -scale $(or $(SCALE),1) \
+		$(if $(QUICK),-quick) $(if $(OUT),-out '$(OUT)') $(if $(DATA),-data '$(DATA)')
 
 generate:
 	go run github.com/bufbuild/buf/cmd/buf@v1.75.0 generate proto --template proto/buf.gen.yaml
@@ -27,3 +28,7 @@ generate:
 # Plants bugs in the core, one at a time. The simulator must catch each.
 mutants:
 	go run ./internal/lab/mutants
+
+# Checks the Promela models of the protocol exhaustively. Needs Spin.
+model:
+	model/check.sh

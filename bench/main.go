@@ -20,6 +20,7 @@ import (
 func main() {
 	var b bench
 	flag.StringVar(&b.binary, "homeward", "bin/homeward", "the homeward `program`")
+	flag.StringVar(&b.commit, "commit", "", "the commit that it was built from, for the record")
 	flag.StringVar(&b.out, "out", "bench/out", "the `folder` for results, logs, tables and plots")
 	flag.StringVar(&b.data, "data", os.TempDir(), "the `folder` for the clusters' data, on the disk to be measured")
 	flag.Float64Var(&b.scale, "scale", 1, "multiply rates, markets and histories by this")

@@ -46,9 +46,10 @@ func newChart(title, across string) *chart {
 	plotter.DefaultFont = plot.DefaultFont
 	c := &chart{Plot: plot.New()}
 	c.Title.Text, c.Title.Padding = title, 8
-	c.X.Label.Text, c.Y.Label.Text = across, "milliseconds from when a bet was due"
-	c.Y.Scale, c.Y.Tick.Marker = plot.LogScale{}, roundTicks{}
+	c.X.Label.Text = across
+	c.Y.Scale, c.Y.Tick.Marker = plot.LogScale{}, roundTicks{unit: " ms"}
 	c.Legend.Top, c.Legend.Left, c.Legend.XOffs, c.Legend.TextStyle.Font.Size = true, true, 8, 10
+	c.Legend.Padding = 2
 	grid := plotter.NewGrid()
 	grid.Vertical.Color, grid.Horizontal.Color = color.Gray{0xe8}, color.Gray{0xe8}
 	c.Add(grid)
@@ -87,7 +88,8 @@ func slowestFailover(runs []*result) (slowest *result) {
 
 func plotFailover(r *result, path string) error {
 	fault := r.Faults[0]
-	c := newChart(fmt.Sprintf("Losing a region at %s bets a second: recovered in %.2f s", number(r.BetsPerS, 0), *r.Recovery), "seconds")
+	c := newChart(fmt.Sprintf("Losing a region at %s bets a second: recovered in %.2f s", number(r.BetsPerS, 0), *r.Recovery),
+		"the second in which the bets were due")
 	bySecond := func(of func(drill.Second) float64) (points plotter.XYs) {
 		for _, s := range r.Seconds {
 			if s.Count > 0 {
@@ -156,13 +158,13 @@ func (c *chart) save(path string) error {
 }
 
 // roundTicks marks 1, 2 and 5 times each power of ten.
-type roundTicks struct{}
+type roundTicks struct{ unit string }
 
-func (roundTicks) Ticks(low, high float64) (ticks []plot.Tick) {
+func (t roundTicks) Ticks(low, high float64) (ticks []plot.Tick) {
 	for power := math.Pow(10, math.Floor(math.Log10(low))); power <= high; power *= 10 {
 		for _, at := range []float64{power, 2 * power, 5 * power} {
 			if at >= low && at <= high {
-				ticks = append(ticks, plot.Tick{Value: at, Label: number(at, -1)})
+				ticks = append(ticks, plot.Tick{Value: at, Label: number(at, -1) + t.unit})
 			}
 		}
 	}

@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"debug/buildinfo"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,9 +20,9 @@ import (
 
 // bench holds the flags.
 type bench struct {
-	binary, out, data string
-	scale             float64
-	quick             bool
+	binary, commit, out, data string
+	scale                     float64
+	quick                     bool
 }
 
 // trial is one experiment in progress.
@@ -131,16 +130,7 @@ func (t *trial) record(command string, offered float64, run func(into *report) e
 
 // setting says what was measured, and where.
 func (t *trial) setting() string {
-	build := map[string]string{}
-	if info, err := buildinfo.ReadFile(t.binary); err == nil {
-		for _, s := range info.Settings {
-			build[s.Key] = s.Value
-		}
-	}
-	text := fmt.Sprintf("%d cores, commit %.7s", runtime.NumCPU(), cmp.Or(build["vcs.revision"], "unknown"))
-	if build["vcs.modified"] == "true" {
-		text += " with changes"
-	}
+	text := fmt.Sprintf("%d cores, commit %s", runtime.NumCPU(), cmp.Or(t.commit, "unknown"))
 	if t.scale != 1 {
 		text += fmt.Sprint(", **at scale ", t.scale, "**")
 	}

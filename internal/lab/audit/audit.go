@@ -85,7 +85,7 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 
 // concurrency bounds the markets, or resolves, in progress. Each waits a round
 // trip between the regions, so it takes many to keep a machine busy.
-func concurrency() int { return min(64*runtime.GOMAXPROCS(0), 1024) }
+func concurrency() int { return min(256*runtime.GOMAXPROCS(0), 4096) }
 
 func auditMarkets(ctx context.Context, c *cluster, sent *traffic, o Options, report *Report) error {
 	var mu sync.Mutex

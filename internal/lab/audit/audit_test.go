@@ -193,8 +193,7 @@ func FuzzLiabilityOfALay(f *testing.F) {
 	})
 }
 
-// BenchmarkHotMarket times the part of an audit that cannot be spread over
-// cores: checking the million bets of one market, once they are fetched.
+// BenchmarkHotMarket times the checks on the million bets of one market, once they are fetched.
 func BenchmarkHotMarket(b *testing.B) {
 	const bets = 1_000_000
 	w, h := cleanWorld(), history.New()
