@@ -22,6 +22,10 @@ type Options struct {
 	// Dial, if set, opens connections in place of a net.Dialer.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 
+	// Linger is the least time between two batches to one node, unless they are
+	// full. A few milliseconds save much CPU at both ends when many clients are busy.
+	Linger time.Duration
+
 	// HedgeAfter is how long a region may be silent before the other is tried
 	// too. It should be well above the round trip to any node. Default 120 ms.
 	// While very many hedges lose their race, as under overload, they wait longer.

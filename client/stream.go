@@ -67,7 +67,7 @@ func (s *stream[Req, Res]) sendBatches(ctx context.Context, conn *connect.BidiSt
 	var last, beforeLast time.Time
 	for await(ctx, s.outbox.wake) {
 		if len(batch) < maxBatch {
-			time.Sleep(batchGap - time.Since(beforeLast))
+			time.Sleep(max(batchGap-time.Since(beforeLast), s.client.options.Linger-time.Since(last)))
 		}
 		last, beforeLast = time.Now(), last
 		if batch = s.outbox.take(batch); len(batch) == 0 {

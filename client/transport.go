@@ -2,12 +2,18 @@ package client
 
 import (
 	"context"
+	"encoding/binary"
+	"io"
 	"net"
 	"net/http"
 	"time"
 )
 
-const dialTimeout = 5 * time.Second
+const (
+	dialTimeout = 5 * time.Second
+	// maxFrameBytes lets a batch of answers be one frame, and so one write.
+	maxFrameBytes = 256 << 10
+)
 
 // transport speaks HTTP/2, with or without TLS, and adds the token to each request.
 type transport struct {
@@ -21,7 +27,7 @@ func newTransport(life context.Context, c *Client) *transport {
 	t.Protocols.SetHTTP2(true)
 	t.Protocols.SetUnencryptedHTTP2(true)
 	// Pings find a connection that has died alone, while the pool still works.
-	t.HTTP2 = &http.HTTP2Config{SendPingTimeout: 5 * time.Second}
+	t.HTTP2 = &http.HTTP2Config{SendPingTimeout: 5 * time.Second, MaxReadFrameSize: maxFrameBytes}
 	t.TLSClientConfig, t.TLSHandshakeTimeout = c.options.TLS.Clone(), dialTimeout
 	t.DisableCompression = true
 	t.DialContext = func(_ context.Context, network, address string) (net.Conn, error) {
@@ -33,7 +39,33 @@ func newTransport(life context.Context, c *Client) *transport {
 // Do implements connect.HTTPClient.
 func (t *transport) Do(request *http.Request) (*http.Response, error) {
 	request.Header["Authorization"] = t.authorization
+	if request.Body != nil {
+		request.Body = &wholeMessages{ReadCloser: request.Body}
+	}
 	return t.RoundTrip(request)
+}
+
+// wholeMessages reads each gRPC message together with its prefix. Connect writes
+// the two apart, and net/http would make a frame and a system call of each.
+type wholeMessages struct {
+	io.ReadCloser
+	left int // Of the message that was begun.
+}
+
+func (w *wholeMessages) Read(p []byte) (n int, err error) {
+	const prefixBytes = 5
+	if w.left == 0 {
+		if len(p) < prefixBytes {
+			return 0, io.ErrShortBuffer
+		}
+		if n, err = io.ReadFull(w.ReadCloser, p[:prefixBytes]); err != nil {
+			return n, err
+		}
+		w.left = int(binary.BigEndian.Uint32(p[1:]))
+	}
+	more, err := io.ReadFull(w.ReadCloser, p[n:min(len(p), n+w.left)])
+	w.left -= more
+	return n + more, err
 }
 
 // dial opens a connection that is closed when life ends. Cancelling requests is

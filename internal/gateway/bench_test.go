@@ -17,9 +17,10 @@ type discard struct{ *httptest.ResponseRecorder }
 
 func (discard) Write(b []byte) (int, error) { return len(b), nil }
 
-func benchmark(b *testing.B, path, contentType string, body []byte, bets int) {
+func benchmark(b *testing.B, path, contentType string, body []byte, bets int, nodeCalls int64) {
 	answer := accept(&ledger.Request{Op: ledger.Place, Key: decodeKey(items(0, 1).Items[0]), Bet: ledger.Bet{Selection: 1, Side: ledger.Back, Price: 250, Stake: 30}})
 	s := newServer(instantBackend{answer: answer})
+	s.limits.nodeCalls = nodeCalls
 	b.ReportAllocs()
 	for b.Loop() {
 		req, _ := http.NewRequest("POST", path, bytes.NewReader(body))
@@ -44,9 +45,13 @@ func (b instantBackend) Submit(calls []shard.Call) {
 func BenchmarkStream(b *testing.B) {
 	const batches, size = 2000, 100
 	body := bytes.Repeat(envelope(marshal(b, items(0, size))), batches)
-	benchmark(b, homewardv1connect.BetServicePlaceBetsProcedure, "application/grpc", body, batches*size)
+	for name, room := range map[string]int64{"admitted": defaultLimits.nodeCalls, "refused": 0} {
+		b.Run(name, func(b *testing.B) {
+			benchmark(b, homewardv1connect.BetServicePlaceBetsProcedure, "application/grpc", body, batches*size, room)
+		})
+	}
 }
 
 func BenchmarkJSONCall(b *testing.B) {
-	benchmark(b, homewardv1connect.BetServicePlaceBetProcedure, "application/json", []byte(placeJSON), 1)
+	benchmark(b, homewardv1connect.BetServicePlaceBetProcedure, "application/json", []byte(placeJSON), 1, defaultLimits.nodeCalls)
 }

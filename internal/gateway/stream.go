@@ -23,7 +23,7 @@ const (
 
 // stream serves one streaming call with two goroutines. The receiver decodes and
 // submits items. The backend drops answers in the outbox. The sender takes all that
-// are there whenever it is free, so batches grow with load and no timer delays them.
+// are there whenever it is free, so batches grow with load.
 type stream[Req, Res any] struct {
 	*Server
 	conn    *connect.BidiStream[Req, Res]
@@ -126,7 +126,18 @@ func (s *stream[Req, Res]) send(ctx context.Context) error {
 		if last {
 			return s.outbox.ending()
 		}
+		if len(replies) < weightPerSubmit {
+			time.Sleep(answerGap(s.admission.calls.used.Load()))
+		}
 	}
+}
+
+// answerGap is how long a stream lets answers gather after a small message. A
+// message costs as much CPU as dozens of bets do, so a node with very many calls in
+// flight trades a few milliseconds for fuller ones. At the peak it has no need to.
+func answerGap(inFlight int64) time.Duration {
+	const calm, perCall, longest = 1500, 4 * time.Microsecond, 6 * time.Millisecond
+	return min(time.Duration(max(inFlight-calm, 0))*perCall, longest)
 }
 
 // fillMessage returns as many of the first replies as fit in one message.

@@ -22,6 +22,10 @@ const (
 	// calls of their own. That leaves it room to catch up after a stall.
 	batchedPerSender = 100_000
 	singlePerSender  = 20_000
+	// Each sender has a stream to each node, so the more senders there are, the
+	// longer each needs to fill a batch. The wait counts as latency.
+	lingerPerSender = time.Millisecond
+	maxLinger       = 6 * time.Millisecond
 	// The ballast is some seconds of garbage: this many bytes for each request a second.
 	ballastPerRate = 8 << 10
 	maxBallast     = 1 << 30
@@ -87,6 +91,7 @@ func (l *Load) prepare(ctx context.Context) error {
 	count := 1 + int((batched/batchedPerSender+single/singlePerSender)/float64(o.Parts))
 	for i := range count {
 		options := client.Options{Protocol: o.Protocol, TLS: o.TLS, NoResend: o.NoResend, MaxConnections: max(maxConnections()/count, 1)}
+		options.Linger = min(time.Duration(o.Parts*count-1)*lingerPerSender, maxLinger)
 		if o.window > 0 {
 			// A full window waits in queues on purpose, so a hedge would only add work.
 			options.MaxInFlight, options.HedgeAfter = o.window, 5*time.Second
