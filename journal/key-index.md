@@ -17,6 +17,8 @@ price is that a page costs a lookup and a read of the log for each entry that it
 Markets are saved with the links, as changes since the last checkpoint, so a crash leaves one consistent earlier state.
 
 ## The two designs
+Only the runs remain. Commit `4aeb1e2` is the last that has both, as `internal/store/index` (Pebble) and `index2` (runs).
+
 - **Pebble.** One database a node: 16-bit Bloom filters, 64 MB memtables, a 512 MB cache, no compression and no sync. Each
   checkpoint is one sorted batch, committed in the background.
 - **Runs.** For each shard, a hash table in memory, written at each checkpoint as an immutable sorted file. Each file's filter

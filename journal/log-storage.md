@@ -3,7 +3,8 @@
 Every bet waits for a sync in each region, so the slowest syncs set the slowest answers. A node appends 10,000 to
 25,000 small entries a second, for dozens of shards, and almost never changes one. That is not what a sorted store is
 for: Pebble writes each entry to its own log, then to a table, then again in compactions, on the disk that the syncs
-need. So we built both behind one seam, and held them to one suite.
+need. So we built both behind one seam, and held them to one suite. Only the segments remain. Commit `4aeb1e2` is
+the last that has both, and the place to repeat the comparison.
 
 All figures are from one 32-core virtual machine with one ext4 disk. For the comparison of engines it was busy with
 other work (load average 30 to 110), so the tails are noisy, and only neighbouring runs should be compared.

@@ -32,7 +32,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/placement"
 	"github.com/kestrel-odds/homeward/internal/shard"
 	"github.com/kestrel-odds/homeward/internal/store"
-	"github.com/kestrel-odds/homeward/internal/store/index2"
+	"github.com/kestrel-odds/homeward/internal/store/index"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
 

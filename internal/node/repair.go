@@ -5,7 +5,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/shard"
 	"github.com/kestrel-odds/homeward/internal/store"
-	"github.com/kestrel-odds/homeward/internal/store/index2"
+	"github.com/kestrel-odds/homeward/internal/store/index"
 )
 
 // Repairable reports whether a node that stopped with err should be started

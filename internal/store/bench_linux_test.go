@@ -11,20 +11,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-odds/homeward/internal/shard"
-	"github.com/kestrel-odds/homeward/internal/store/engine"
-	"github.com/kestrel-odds/homeward/internal/store/pebblelog"
-	"github.com/kestrel-odds/homeward/internal/store/segment"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
-
-func benchEngines(b *testing.B, bench func(*testing.B, engine.Engine)) {
-	b.Run("pebble", func(b *testing.B) { bench(b, pebblelog.Engine{}) })
-	b.Run("segment", func(b *testing.B) { bench(b, segment.Engine{}) })
-}
 
 // traffic draws entries of 80 to 300 bytes over 48 shards. The data is random,
 // as request ids are, so nothing is gained by compressing it.
@@ -72,23 +63,21 @@ func BenchmarkWrite(b *testing.B) {
 		nodes, hotBytes int
 	}{{"7x4MBps", 7, 0}, {"2x36MBps", 2, 32 << 10}} {
 		b.Run(load.name, func(b *testing.B) {
-			benchEngines(b, func(b *testing.B, e engine.Engine) {
-				waits, loads := make([][]time.Duration, load.nodes), make([]traffic, load.nodes)
-				cpuBefore, writtenBefore := usage()
-				var wg sync.WaitGroup
-				for i := range load.nodes {
-					d := mustOpen(b, directory{vfs.Default, b.TempDir(), e})
-					wg.Go(func() { waits[i] = offer(b, d, &loads[i], load.hotBytes) })
-				}
-				wg.Wait()
-				cpu, written := usage()
-				all := slices.Sorted(slices.Values(slices.Concat(waits...)))
-				for unit, share := range map[string]float64{"p50-ms": 0.5, "p99-ms": 0.99, "p99.9-ms": 0.999} {
-					b.ReportMetric(all[int(share*float64(len(all)))].Seconds()*1000, unit)
-				}
-				b.ReportMetric(float64((cpu-cpuBefore).Milliseconds())/float64(b.N*load.nodes), "cores/node")
-				b.ReportMetric((written-writtenBefore)/float64(loads[0].bytes*load.nodes), "dirtied/data")
-			})
+			waits, loads := make([][]time.Duration, load.nodes), make([]traffic, load.nodes)
+			cpuBefore, writtenBefore := usage()
+			var wg sync.WaitGroup
+			for i := range load.nodes {
+				d := mustOpen(b, onDisk(b.TempDir()))
+				wg.Go(func() { waits[i] = offer(b, d, &loads[i], load.hotBytes) })
+			}
+			wg.Wait()
+			cpu, written := usage()
+			all := slices.Sorted(slices.Values(slices.Concat(waits...)))
+			for unit, share := range map[string]float64{"p50-ms": 0.5, "p99-ms": 0.99, "p99.9-ms": 0.999} {
+				b.ReportMetric(all[int(share*float64(len(all)))].Seconds()*1000, unit)
+			}
+			b.ReportMetric(float64((cpu-cpuBefore).Milliseconds())/float64(b.N*load.nodes), "cores/node")
+			b.ReportMetric((written-writtenBefore)/float64(loads[0].bytes*load.nodes), "dirtied/data")
 		})
 	}
 }
@@ -109,45 +98,43 @@ func offer(b *testing.B, d *Disk, tr *traffic, hotBytes int) (waits []time.Durat
 
 // BenchmarkStored stores five million entries, about 1 GB, and then reads them.
 func BenchmarkStored(b *testing.B) {
-	benchEngines(b, func(b *testing.B, e engine.Engine) {
-		const entries, group = 5_000_000, 1000
-		dir, tr := directory{vfs.Default, b.TempDir(), e}, new(traffic)
-		d := mustOpen(b, dir)
-		for range entries / group {
-			must(b, write(d, tr.draw(group, 0)...))
-		}
-		must(b, d.Close())
-		size, start := evict(b, dir.path), time.Now()
-		d = mustOpen(b, dir)
-		opening := time.Since(start)
+	const entries, group = 5_000_000, 1000
+	dir, tr := onDisk(b.TempDir()), new(traffic)
+	d := mustOpen(b, dir)
+	for range entries / group {
+		must(b, write(d, tr.draw(group, 0)...))
+	}
+	must(b, d.Close())
+	size, start := evict(b, dir.path), time.Now()
+	d = mustOpen(b, dir)
+	opening := time.Since(start)
 
-		catchUp := func(b *testing.B) {
-			_, log := d.Replica(1)
-			for b.Loop() {
-				for lo := uint64(1); lo <= tr.last[1]; {
-					got, err := log.Entries(lo, tr.last[1]+1, 256<<10)
-					must(b, err)
-					lo += uint64(len(got))
-				}
-			}
-			b.ReportMetric(float64(b.N)*float64(tr.last[1])/b.Elapsed().Seconds(), "entries/s")
-		}
-		b.Run("cold catch-up", func(b *testing.B) {
-			catchUp(b)
-			b.ReportMetric(opening.Seconds(), "open-s")
-			b.ReportMetric(float64(size-int64(tr.bytes))/entries, "overhead-B/entry")
-		})
-		b.Run("warm catch-up", catchUp)
-		b.Run("one entry", func(b *testing.B) {
-			const reads = 50_000
-			for range b.N * reads {
-				id := 1 + rand.IntN(len(tr.last)-1)
-				index := 1 + rand.Uint64N(tr.last[id])
-				_, err := replicaLog{d, topology.ShardID(id)}.Entries(index, index+1, 0)
+	catchUp := func(b *testing.B) {
+		_, log := d.Replica(1)
+		for b.Loop() {
+			for lo := uint64(1); lo <= tr.last[1]; {
+				got, err := log.Entries(lo, tr.last[1]+1, 256<<10)
 				must(b, err)
+				lo += uint64(len(got))
 			}
-			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*reads), "µs/read")
-		})
+		}
+		b.ReportMetric(float64(b.N)*float64(tr.last[1])/b.Elapsed().Seconds(), "entries/s")
+	}
+	b.Run("cold catch-up", func(b *testing.B) {
+		catchUp(b)
+		b.ReportMetric(opening.Seconds(), "open-s")
+		b.ReportMetric(float64(size-int64(tr.bytes))/entries, "overhead-B/entry")
+	})
+	b.Run("warm catch-up", catchUp)
+	b.Run("one entry", func(b *testing.B) {
+		const reads = 50_000
+		for range b.N * reads {
+			id := 1 + rand.IntN(len(tr.last)-1)
+			index := 1 + rand.Uint64N(tr.last[id])
+			_, err := replicaLog{d, topology.ShardID(id)}.Entries(index, index+1, 0)
+			must(b, err)
+		}
+		b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*reads), "µs/read")
 	})
 }
 

@@ -47,32 +47,31 @@ func (c *powerCut) happened() *directory {
 // The power goes at any step, of an Open too, and each life starts from the
 // remains of the last.
 func TestPowerLossKeepsEverySyncedWriteAndIsNotDamage(t *testing.T) {
-	eachEngine(t, func(t *testing.T, dir directory) {
-		m := newModel(4, false)
-		var mark uint64
-		for life := range 150 {
-			m.forgets = life >= 40
-			watched, cut := cutPowerAfter(m.rng.IntN(90), dir, m.rng)
-			d := mustOpen(t, watched)
-			if d.Found() != Intact || uint64(d.BootMark()) < mark {
-				t.Fatalf("life %d: found %v at mark %d, after mark %d", life, d.Found(), d.BootMark(), mark)
-			}
-			_, err := m.check(d)
-			must(t, err)
-			if cut.happened() == nil {
-				m.adopt(t, d)
-			}
-			for cut.happened() == nil {
-				mark = uint64(d.Mark())
-				must(t, write(d, m.drawGroup()...))
-				if cut.happened() == nil {
-					m.synced()
-				}
-			}
-			must(t, d.Close())
-			dir = *cut.happened()
+	dir := formatted(t)
+	m := newModel(4, false)
+	var mark uint64
+	for life := range 150 {
+		m.forgets = life >= 40
+		watched, cut := cutPowerAfter(m.rng.IntN(90), dir, m.rng)
+		d := mustOpen(t, watched)
+		if d.Found() != Intact || uint64(d.BootMark()) < mark {
+			t.Fatalf("life %d: found %v at mark %d, after mark %d", life, d.Found(), d.BootMark(), mark)
 		}
-	})
+		_, err := m.check(d)
+		must(t, err)
+		if cut.happened() == nil {
+			m.adopt(t, d)
+		}
+		for cut.happened() == nil {
+			mark = uint64(d.Mark())
+			must(t, write(d, m.drawGroup()...))
+			if cut.happened() == nil {
+				m.synced()
+			}
+		}
+		must(t, d.Close())
+		dir = *cut.happened()
+	}
 }
 
 func TestAFailedWriteOrSyncIsFinal(t *testing.T) {
@@ -84,34 +83,33 @@ func TestAFailedWriteOrSyncIsFinal(t *testing.T) {
 		"full disk":   {syscall.ENOSPC, func(k errorfs.OpKind) bool { return k == errorfs.OpFileWrite || k == errorfs.OpFileWriteAt }},
 	} {
 		t.Run(name, func(t *testing.T) {
-			eachEngine(t, func(t *testing.T, dir directory) {
-				var failing atomic.Bool
-				faulty := dir
-				faulty.fs = errorfs.Wrap(dir.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-					if failing.Load() && fault.hits(op.Kind) && strings.Contains(op.Path, logName) {
-						return fault.err
-					}
-					return nil
-				}))
-				d, m := mustOpen(t, faulty), newModel(5, false)
-				m.run(t, d, 30)
-				failing.Store(true)
-				first := write(d, m.draw())
-				failing.Store(false)
-				if !errors.Is(first, fault.err) || write(d, m.draw()) != first || d.Mark() != 30 {
-					t.Fatalf("got %v at mark %d, and it must not pass", first, d.Mark())
+			dir := formatted(t)
+			var failing atomic.Bool
+			faulty := dir
+			faulty.fs = errorfs.Wrap(dir.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if failing.Load() && fault.hits(op.Kind) && strings.Contains(op.Path, logName) {
+					return fault.err
 				}
-				_ = d.Close() // It may repeat the failure.
+				return nil
+			}))
+			d, m := mustOpen(t, faulty), newModel(5, false)
+			m.run(t, d, 30)
+			failing.Store(true)
+			first := write(d, m.draw())
+			failing.Store(false)
+			if !errors.Is(first, fault.err) || write(d, m.draw()) != first || d.Mark() != 30 {
+				t.Fatalf("got %v at mark %d, and it must not pass", first, d.Mark())
+			}
+			_ = d.Close() // It may repeat the failure.
 
-				// What a restart reads from the kernel's cache must then survive a loss of power.
-				d = mustOpen(t, dir)
-				m.adopt(t, d)
-				after := mustOpen(t, crashed(dir, 0, nil))
-				m.adopt(t, after)
-				if d.Found() != Intact || after.Found() != Intact {
-					t.Fatalf("found %v, then %v", d.Found(), after.Found())
-				}
-			})
+			// What a restart reads from the kernel's cache must then survive a loss of power.
+			d = mustOpen(t, dir)
+			m.adopt(t, d)
+			after := mustOpen(t, crashed(dir, 0, nil))
+			m.adopt(t, after)
+			if d.Found() != Intact || after.Found() != Intact {
+				t.Fatalf("found %v, then %v", d.Found(), after.Found())
+			}
 		})
 	}
 }
@@ -120,50 +118,48 @@ func TestAFailedWriteOrSyncIsFinal(t *testing.T) {
 // while the next one is opening the log. The many entries make for a table of
 // several blocks, which a crash can tear.
 func TestPowerLossJustAfterAKillIsNotDamage(t *testing.T) {
-	eachEngine(t, func(t *testing.T, formatted directory) {
-		for trial := range 240 {
-			dir, m := crashed(formatted, 0, nil), newModel(uint64(trial), false)
-			var killed atomic.Bool
-			dying := dir
-			dying.fs = errorfs.Wrap(dir.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-				if killed.Load() && op.Kind == errorfs.OpFileSyncData {
-					return syscall.EIO
-				}
-				return nil
-			}))
-			d, w := mustOpen(t, dying), shard.Write{Shard: shards[0]}
-			for index := range uint64(1500) {
-				w.Entries = append(w.Entries, entry(index+1, 0)...)
+	fresh := formatted(t)
+	for trial := range 240 {
+		dir, m := crashed(fresh, 0, nil), newModel(uint64(trial), false)
+		var killed atomic.Bool
+		dying := dir
+		dying.fs = errorfs.Wrap(dir.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if killed.Load() && op.Kind == errorfs.OpFileSyncData {
+				return syscall.EIO
 			}
-			m.history[w.Shard] = append(m.history[w.Shard], image{}.after(w))
-			killed.Store(true)
-			if write(d, w) == nil {
-				t.Fatal("the write was reported without a sync")
-			}
-			_ = d.Close()
-
-			watched, cut := cutPowerAfter(trial%30, dir, m.rng)
-			must(t, mustOpen(t, watched).Close())
-			if remains := cut.happened(); remains != nil {
-				d = mustOpen(t, *remains)
-				if _, err := m.check(d); err != nil || d.Found() != Intact {
-					t.Fatalf("trial %d: found %v, %v", trial, d.Found(), err)
-				}
-				must(t, d.Close())
-			}
+			return nil
+		}))
+		d, w := mustOpen(t, dying), shard.Write{Shard: shards[0]}
+		for index := range uint64(1500) {
+			w.Entries = append(w.Entries, entry(index+1, 0)...)
 		}
-	})
+		m.history[w.Shard] = append(m.history[w.Shard], image{}.after(w))
+		killed.Store(true)
+		if write(d, w) == nil {
+			t.Fatal("the write was reported without a sync")
+		}
+		_ = d.Close()
+
+		watched, cut := cutPowerAfter(trial%30, dir, m.rng)
+		must(t, mustOpen(t, watched).Close())
+		if remains := cut.happened(); remains != nil {
+			d = mustOpen(t, *remains)
+			if _, err := m.check(d); err != nil || d.Found() != Intact {
+				t.Fatalf("trial %d: found %v, %v", trial, d.Found(), err)
+			}
+			must(t, d.Close())
+		}
+	}
 }
 
 func TestRenewIsDurable(t *testing.T) {
-	eachEngine(t, func(t *testing.T, dir directory) {
-		d, m := mustOpen(t, dir), newModel(6, false)
-		m.run(t, d, 5)
-		must(t, d.Renew())
-		after := mustOpen(t, crashed(dir, 0, nil))
-		m.adopt(t, after)
-		if d.Incarnation() == 0 || after.Incarnation() != d.Incarnation() || after.Found() != Intact {
-			t.Fatalf("renewed as %d, then found %v as %d", d.Incarnation(), after.Found(), after.Incarnation())
-		}
-	})
+	dir := formatted(t)
+	d, m := mustOpen(t, dir), newModel(6, false)
+	m.run(t, d, 5)
+	must(t, d.Renew())
+	after := mustOpen(t, crashed(dir, 0, nil))
+	m.adopt(t, after)
+	if d.Incarnation() == 0 || after.Incarnation() != d.Incarnation() || after.Found() != Intact {
+		t.Fatalf("renewed as %d, then found %v as %d", d.Incarnation(), after.Found(), after.Incarnation())
+	}
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/kestrel-odds/homeward/internal/store/engine"
+	"github.com/kestrel-odds/homeward/internal/store/durable"
 )
 
 // harms maps a file's contents to what is left of them. Nil deletes the file.
@@ -60,7 +60,7 @@ func files(t testing.TB, fs vfs.FS, path string) map[string]string {
 }
 
 func putFile(t testing.TB, fs vfs.FS, path string, data []byte) {
-	must(t, engine.MakeDir(fs, fs.PathDir(path)))
+	must(t, durable.MakeDir(fs, fs.PathDir(path)))
 	if data == nil {
 		must(t, fs.Remove(path))
 	} else {
@@ -69,7 +69,7 @@ func putFile(t testing.TB, fs vfs.FS, path string, data []byte) {
 		_, err = f.Write(data)
 		must(t, errors.Join(err, f.Sync(), f.Close()))
 	}
-	must(t, engine.SyncDir(fs, fs.PathDir(path)))
+	must(t, durable.SyncDir(fs, fs.PathDir(path)))
 }
 
 // age gives a directory three lives and an index, and keeps their whole history.
@@ -87,22 +87,21 @@ func age(t *testing.T, dir directory, m *model) {
 func TestDamageToAnyFileLeavesAnOldDisk(t *testing.T) {
 	for role, forgets := range map[string]bool{"region": false, "witness": true} {
 		t.Run(role, func(t *testing.T) {
-			eachEngine(t, func(t *testing.T, whole directory) {
-				m := newModel(7, forgets)
-				age(t, whole, m)
-				for path, data := range files(t, whole.fs, whole.path) {
-					for name, harm := range harms {
-						if data == "" {
-							continue
-						}
-						t.Run(whole.fs.PathBase(path)+" "+name, func(t *testing.T) {
-							dir := crashed(whole, 100, m.rng)
-							putFile(t, dir.fs, path, harm([]byte(data), m.rng))
-							survive(t, dir, *m)
-						})
+			whole := formatted(t)
+			m := newModel(7, forgets)
+			age(t, whole, m)
+			for path, data := range files(t, whole.fs, whole.path) {
+				for name, harm := range harms {
+					if data == "" {
+						continue
 					}
+					t.Run(whole.fs.PathBase(path)+" "+name, func(t *testing.T) {
+						dir := crashed(whole, 100, m.rng)
+						putFile(t, dir.fs, path, harm([]byte(data), m.rng))
+						survive(t, dir, *m)
+					})
 				}
-			})
+			}
 		})
 	}
 }
@@ -164,90 +163,85 @@ func expectIncarnationAndIndex(t *testing.T, d *Disk, dir directory) {
 
 // Nothing within the log can tell this from a crash.
 func TestALogThatLosesItsLastSyncIsDamaged(t *testing.T) {
-	eachEngine(t, func(t *testing.T, dir directory) {
-		d, m := mustOpen(t, dir), newModel(13, false)
-		m.run(t, d, 5)
-		earlier := crashed(dir, 0, nil)
-		must(t, write(d, m.draw()))
-		must(t, d.Close())
-		floor, err := dir.readFile(floorName)
-		must(t, err)
-		putFile(t, earlier.fs, earlier.join(floorName), floor)
-		d = mustOpen(t, earlier)
-		if m.adopt(t, d); d.Found() != Damaged {
-			t.Fatalf("found %v", d.Found())
-		}
-	})
+	dir := formatted(t)
+	d, m := mustOpen(t, dir), newModel(13, false)
+	m.run(t, d, 5)
+	earlier := crashed(dir, 0, nil)
+	must(t, write(d, m.draw()))
+	must(t, d.Close())
+	floor, err := dir.readFile(floorName)
+	must(t, err)
+	putFile(t, earlier.fs, earlier.join(floorName), floor)
+	d = mustOpen(t, earlier)
+	if m.adopt(t, d); d.Found() != Damaged {
+		t.Fatalf("found %v", d.Found())
+	}
 }
 
 func TestALostIdentityCostsNoEntries(t *testing.T) {
-	eachEngine(t, func(t *testing.T, dir directory) {
-		m := newModel(8, true)
-		age(t, dir, m)
-		m.synced()
-		putFile(t, dir.fs, dir.join(identityName), nil)
-		m.adopt(t, mustOpen(t, dir))
-	})
+	dir := formatted(t)
+	m := newModel(8, true)
+	age(t, dir, m)
+	m.synced()
+	putFile(t, dir.fs, dir.join(identityName), nil)
+	m.adopt(t, mustOpen(t, dir))
 }
 
 func TestAnotherNodesLogIsNeverAdopted(t *testing.T) {
-	eachEngine(t, func(t *testing.T, dir directory) {
-		age(t, dir, newModel(9, false))
-		putFile(t, dir.fs, dir.join(identityName), nil)
-		other := self
-		other.Node++
-		d, err := dir.open(other, quiet)
-		must(t, err)
-		defer d.Close()
-		newModel(0, false).adopt(t, d)
-		if len(files(t, dir.fs, dir.join(asideName))) == 0 {
-			t.Fatal("nothing was set aside")
-		}
-	})
+	dir := formatted(t)
+	age(t, dir, newModel(9, false))
+	putFile(t, dir.fs, dir.join(identityName), nil)
+	other := self
+	other.Node++
+	d, err := dir.open(other, quiet)
+	must(t, err)
+	defer d.Close()
+	newModel(0, false).adopt(t, d)
+	if len(files(t, dir.fs, dir.join(asideName))) == 0 {
+		t.Fatal("nothing was set aside")
+	}
 }
 
 func TestPowerLossDuringARepairNeverRevivesTheOldIncarnation(t *testing.T) {
-	eachEngine(t, func(t *testing.T, damaged directory) {
-		m := newModel(10, false)
-		age(t, damaged, m)
-		var largest, contents string
-		for path, data := range files(t, damaged.fs, damaged.join(logName)) {
-			if len(data) > len(contents) {
-				largest, contents = path, data
-			}
+	damaged := formatted(t)
+	m := newModel(10, false)
+	age(t, damaged, m)
+	var largest, contents string
+	for path, data := range files(t, damaged.fs, damaged.join(logName)) {
+		if len(data) > len(contents) {
+			largest, contents = path, data
 		}
-		putFile(t, damaged.fs, largest, []byte(contents[:200]))
-		for step := 0; ; step += 1 + step/40 {
-			watched, cut := cutPowerAfter(step, crashed(damaged, 100, m.rng), m.rng)
-			must(t, mustOpen(t, watched).Close())
-			if cut.happened() == nil {
-				return
-			}
-			d := mustOpen(t, *cut.happened())
-			if _, err := m.check(d); err != nil || d.Incarnation() == 0 {
-				t.Fatalf("after step %d: incarnation %d, %v", step, d.Incarnation(), err)
-			}
-			must(t, d.Close())
+	}
+	putFile(t, damaged.fs, largest, []byte(contents[:200]))
+	for step := 0; ; step += 1 + step/40 {
+		watched, cut := cutPowerAfter(step, crashed(damaged, 100, m.rng), m.rng)
+		must(t, mustOpen(t, watched).Close())
+		if cut.happened() == nil {
+			return
 		}
-	})
+		d := mustOpen(t, *cut.happened())
+		if _, err := m.check(d); err != nil || d.Incarnation() == 0 {
+			t.Fatalf("after step %d: incarnation %d, %v", step, d.Incarnation(), err)
+		}
+		must(t, d.Close())
+	}
 }
 
 func TestSetAsideEmptiesTheDiskAndKeepsTheLastTwo(t *testing.T) {
-	eachEngine(t, func(t *testing.T, dir directory) {
-		for range 4 {
-			d, m := mustOpen(t, dir), newModel(11, false)
-			m.adopt(t, d)
-			m.run(t, d, 5)
-			if dir.setAside() == nil {
-				t.Fatal("set aside a directory that is in use")
-			}
-			must(t, d.Close())
-			must(t, dir.setAside())
+	dir := formatted(t)
+	for range 4 {
+		d, m := mustOpen(t, dir), newModel(11, false)
+		m.adopt(t, d)
+		m.run(t, d, 5)
+		if dir.setAside() == nil {
+			t.Fatal("set aside a directory that is in use")
 		}
-		names, err := dir.fs.List(dir.join(asideName))
-		must(t, err)
-		if found := mustOpen(t, dir).Found(); found != Empty || !slices.Equal(slices.Sorted(slices.Values(names)), []string{"3", "4"}) {
-			t.Fatalf("found %v, with %v set aside", found, names)
-		}
-	})
+		must(t, d.Close())
+		must(t, dir.setAside())
+	}
+	names, err := dir.fs.List(dir.join(asideName))
+	must(t, err)
+	if found := mustOpen(t, dir).Found(); found != Empty || !slices.Equal(slices.Sorted(slices.Values(names)), []string{"3", "4"}) {
+		t.Fatalf("found %v, with %v set aside", found, names)
+	}
 }

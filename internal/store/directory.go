@@ -10,7 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/kestrel-odds/homeward/internal/store/engine"
+	"github.com/kestrel-odds/homeward/internal/store/durable"
+	"github.com/kestrel-odds/homeward/internal/store/segment"
 )
 
 // The names are ones that nothing else would use, because a directory that has
@@ -36,7 +37,7 @@ const (
 type directory struct {
 	fs     vfs.FS
 	path   string
-	engine engine.Engine
+	tuning segment.Tuning
 }
 
 func (dir directory) join(name string) string { return dir.fs.PathJoin(dir.path, name) }
@@ -76,7 +77,7 @@ func (dir directory) claim() (io.Closer, error) {
 }
 
 func (dir directory) lock() (io.Closer, error) {
-	if err := engine.MakeDir(dir.fs, dir.path); err != nil {
+	if err := durable.MakeDir(dir.fs, dir.path); err != nil {
 		return nil, fmt.Errorf("cannot make the data directory: %w; check data_dir and its permissions", err)
 	}
 	lock, err := dir.fs.Lock(dir.join(lockName))
@@ -92,14 +93,14 @@ func (dir directory) lock() (io.Closer, error) {
 func (dir directory) readFile(name string) ([]byte, error) {
 	f, err := dir.fs.Open(dir.join(name))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, engine.Damaged("%s is missing", name)
+		return nil, segment.Damaged("%s is missing", name)
 	} else if err != nil {
 		return nil, fmt.Errorf("cannot read the data directory: %w; check its permissions", err)
 	}
 	defer f.Close()
 	data, err := io.ReadAll(io.LimitReader(f, maxSmallFile))
 	if err != nil {
-		return nil, engine.Damaged("%w", err)
+		return nil, segment.Damaged("%w", err)
 	}
 	return data, nil
 }
@@ -117,7 +118,7 @@ func (dir directory) replaceFile(name string, data []byte) error {
 	if err := dir.fs.Rename(dir.join(scratchName), dir.join(name)); err != nil {
 		return err
 	}
-	return engine.SyncDir(dir.fs, dir.path)
+	return durable.SyncDir(dir.fs, dir.path)
 }
 
 // SetAside moves all of a closed directory's state into its set-aside folder,
@@ -141,7 +142,7 @@ func (dir directory) setAside() error {
 	// In order of name the log goes last, so a crash leaves either nothing, or a
 	// whole log that has lost its identity.
 	for _, name := range c.own {
-		if err := engine.Move(dir.fs, dir.join(name), aside); err != nil {
+		if err := durable.Move(dir.fs, dir.join(name), aside); err != nil {
 			return err
 		}
 	}
@@ -169,5 +170,5 @@ func (dir directory) newAside() (string, error) {
 		}
 	}
 	aside := dir.fs.PathJoin(root, strconv.Itoa(next))
-	return aside, engine.MakeDir(dir.fs, aside)
+	return aside, durable.MakeDir(dir.fs, aside)
 }

@@ -9,14 +9,14 @@ import (
 	"sync/atomic"
 
 	"github.com/kestrel-odds/homeward/internal/shard"
-	"github.com/kestrel-odds/homeward/internal/store/engine"
+	"github.com/kestrel-odds/homeward/internal/store/segment"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
 
 var (
 	// ErrDamaged is wrapped by the error of a read that met damage, and of every
 	// write after it. Close the disk and open it again to repair it.
-	ErrDamaged = engine.ErrDamaged
+	ErrDamaged = segment.ErrDamaged
 	// ErrClosed is the result of a read or write that came after Close.
 	ErrClosed = errors.New("the disk is closed")
 )
@@ -28,7 +28,7 @@ type Disk struct {
 	logger   *slog.Logger
 	found    Condition
 	bootMark topology.Mark
-	log      engine.Log
+	log      *segment.Log
 	queue    *queue
 	floor    *floorKeeper
 

@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/kestrel-odds/homeward/internal/store/engine"
+	"github.com/kestrel-odds/homeward/internal/store/segment"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
 
@@ -76,7 +76,7 @@ func decodeFloor(data []byte) (topology.Mark, error) {
 	line, ok := checkedLine(data)
 	m, err := strconv.ParseUint(string(line), 10, 64)
 	if !ok || err != nil {
-		return 0, engine.Damaged("%s fails its checksum", floorName)
+		return 0, segment.Damaged("%s fails its checksum", floorName)
 	}
 	return topology.Mark(m), nil
 }

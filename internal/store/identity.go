@@ -8,7 +8,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/kestrel-odds/homeward/internal/store/engine"
+	"github.com/kestrel-odds/homeward/internal/store/segment"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
 
@@ -73,7 +73,7 @@ func decodeIdentity(data []byte) (id identity, err error) {
 		return identity{Format: version.Format}, nil
 	}
 	if !ok || json.Unmarshal(line, &id) != nil {
-		return identity{}, engine.Damaged("%s fails its checksum", identityName)
+		return identity{}, segment.Damaged("%s fails its checksum", identityName)
 	}
 	return id, nil
 }

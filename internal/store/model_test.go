@@ -13,8 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-odds/homeward/internal/shard"
-	"github.com/kestrel-odds/homeward/internal/store/engine"
-	"github.com/kestrel-odds/homeward/internal/store/pebblelog"
 	"github.com/kestrel-odds/homeward/internal/store/segment"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
@@ -22,22 +20,15 @@ import (
 var (
 	self   = identity{Format: formatVersion, Cluster: "test", Node: topology.Node(topology.North, 1)}
 	shards = topology.Shards(2)
+	small  = segment.Tuning{SegmentBytes: 16 << 10, OpenFiles: 3}
 	quiet  = slog.New(slog.DiscardHandler)
 )
 
-// eachEngine runs a test on a formatted directory in memory that can crash.
-func eachEngine(t *testing.T, test func(*testing.T, directory)) {
-	for name, e := range map[string]engine.Engine{
-		"pebble":  pebblelog.Engine{},
-		"segment": segment.Engine{SegmentBytes: 16 << 10, OpenFiles: 3},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			dir := directory{fs: vfs.NewCrashableMem(), path: "/node/data", engine: e}
-			must(t, dir.format(self))
-			test(t, dir)
-		})
-	}
+// formatted returns a new directory in memory that can crash.
+func formatted(t *testing.T) directory {
+	dir := directory{fs: vfs.NewCrashableMem(), path: "/node/data", tuning: small}
+	must(t, dir.format(self))
+	return dir
 }
 
 func must(t testing.TB, err error) {

@@ -7,15 +7,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/kestrel-odds/homeward/internal/store/engine"
 	"github.com/kestrel-odds/homeward/internal/store/segment"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
 
-// onDisk returns a directory of the real file system, with the engine in use.
-func onDisk(path string) directory {
-	return directory{fs: vfs.Default, path: path, engine: segment.Engine{}}
-}
+// onDisk returns a directory of the real file system.
+func onDisk(path string) directory { return directory{fs: vfs.Default, path: path} }
 
 // Format makes the data directory of a node of a new cluster, with incarnation
 // zero. It refuses a directory that holds anything.
@@ -49,15 +46,15 @@ func (dir directory) format(id identity) error {
 	if err := refuseContents(); err != nil {
 		return err
 	}
-	return dir.create(id, engine.Options{
+	return dir.create(id, segment.Options{
 		FS: dir.fs, Dir: dir.join(logName), Stamp: id.stamp(), OnDamage: func(error) {}, Log: slog.New(slog.DiscardHandler),
 	})
 }
 
 // create writes the identity last, so that a directory is never taken for
 // intact before it is whole.
-func (dir directory) create(id identity, o engine.Options) error {
-	err := dir.engine.Create(o)
+func (dir directory) create(id identity, o segment.Options) error {
+	err := segment.Create(o)
 	if err == nil {
 		err = dir.resetFloor()
 	}
@@ -121,13 +118,13 @@ func (d *Disk) openLog() error {
 	}
 	d.identity.Store(&id)
 	if id.NeedsRepair {
-		return engine.Damaged("found so by an earlier run")
+		return segment.Damaged("found so by an earlier run")
 	}
 	floor, err := d.dir.readFloor()
 	if err != nil {
 		return err
 	}
-	if d.log, err = d.dir.engine.Open(d.logOptions(floor)); err != nil {
+	if d.log, err = segment.Open(d.logOptions(floor)); err != nil {
 		return fmt.Errorf("cannot open the log in %s: %w", d.dir.path, err)
 	}
 	return nil
@@ -148,7 +145,7 @@ func (d *Disk) repair() error {
 	if err != nil {
 		return err
 	}
-	if err := d.dir.engine.Repair(d.logOptions(0), aside); err != nil {
+	if err := segment.Repair(d.logOptions(0), aside); err != nil {
 		return err
 	}
 	if err := d.dir.resetFloor(); err != nil {
@@ -158,8 +155,9 @@ func (d *Disk) repair() error {
 	return d.changeIdentity(func(id *identity) { id.NeedsRepair = false })
 }
 
-func (d *Disk) logOptions(floor topology.Mark) engine.Options {
-	return engine.Options{
+func (d *Disk) logOptions(floor topology.Mark) segment.Options {
+	return segment.Options{
 		FS: d.dir.fs, Dir: d.dir.join(logName), Stamp: d.identity.Load().stamp(), Floor: floor, OnDamage: d.noteDamage, Log: d.logger,
+		Tuning: d.dir.tuning,
 	}
 }

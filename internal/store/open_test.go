@@ -57,20 +57,18 @@ func TestAMissingDirectoryGetsANewIncarnation(t *testing.T) {
 }
 
 func TestARestoredCopyIsIntactWithItsOldMark(t *testing.T) {
-	eachEngine(t, func(t *testing.T, dir directory) {
-		dir.fs, dir.path = vfs.Default, t.TempDir()
-		d, m := mustOpen(t, dir), newModel(12, false)
-		m.run(t, d, 40)
-		must(t, d.Close())
-		restored := dir
-		restored.path = t.TempDir()
-		must(t, os.CopyFS(restored.path, os.DirFS(dir.path)))
-		d = mustOpen(t, restored)
-		m.adopt(t, d)
-		if d.Found() != Intact || d.BootMark() != 40 {
-			t.Fatalf("found %v at mark %d", d.Found(), d.BootMark())
-		}
-	})
+	dir := directory{fs: vfs.Default, path: t.TempDir(), tuning: small}
+	d, m := mustOpen(t, dir), newModel(12, false)
+	m.run(t, d, 40)
+	must(t, d.Close())
+	restored := dir
+	restored.path = t.TempDir()
+	must(t, os.CopyFS(restored.path, os.DirFS(dir.path)))
+	d = mustOpen(t, restored)
+	m.adopt(t, d)
+	if d.Found() != Intact || d.BootMark() != 40 {
+		t.Fatalf("found %v at mark %d", d.Found(), d.BootMark())
+	}
 }
 
 func FuzzIdentity(f *testing.F) {

@@ -3,7 +3,6 @@ package segment
 import (
 	"math/rand/v2"
 
-	"github.com/kestrel-odds/homeward/internal/store/engine"
 	"github.com/kestrel-odds/homeward/internal/topology"
 	"github.com/kestrel-odds/homeward/internal/wire"
 )
@@ -34,7 +33,7 @@ func appendHead(b []byte, h head) []byte {
 	}
 	b = wire.Uint(b, len(h.replicas))
 	for _, id := range h.replicas.ids() {
-		b = engine.AppendOutline(wire.Uint(b, id), &h.replicas[id].Outline)
+		b = appendOutline(wire.Uint(b, id), &h.replicas[id].outline)
 	}
 	return b
 }
@@ -50,7 +49,7 @@ func parseHead(b []byte) (head, error) {
 	}
 	for range r.Count() {
 		id := topology.ShardID(r.UintUpTo(1<<16 - 1))
-		h.replicas[id] = &replica{Outline: engine.ReadOutline(&r)}
+		h.replicas[id] = &replica{outline: readOutline(&r)}
 	}
 	return h, r.Close()
 }

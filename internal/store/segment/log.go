@@ -13,11 +13,12 @@ import (
 // maxKeptBuffer bounds the memory that one large append leaves behind.
 const maxKeptBuffer = 8 << 20
 
-// log is an open log. Reads and appends share only mu, which is never held
-// across I/O, so neither waits for the other's turn at the disk.
-type log struct {
+// Log holds the entries and states of all of a node's replicas. One goroutine
+// appends, while any number use the other methods. They share only mu, which is
+// never held across I/O, so neither waits for the other's turn at the disk.
+type Log struct {
 	dir    folder
-	tuning tuning
+	tuning Tuning
 	files  *fileCache
 	mark   atomic.Uint64
 
@@ -37,7 +38,9 @@ type log struct {
 	background sync.WaitGroup
 }
 
-func (l *log) Append(ws []shard.Write) error {
+// Append stores the writes, advances the mark by one, and syncs. A crash keeps
+// all of that or none. After one error, every later call gets the same.
+func (l *Log) Append(ws []shard.Write) error {
 	l.appendMu.Lock()
 	defer l.appendMu.Unlock()
 	if l.err == nil {
@@ -46,7 +49,7 @@ func (l *log) Append(ws []shard.Write) error {
 	return l.err
 }
 
-func (l *log) append(ws []shard.Write) error {
+func (l *Log) append(ws []shard.Write) error {
 	if err := l.encode(ws); err != nil {
 		return err
 	}
@@ -58,7 +61,7 @@ func (l *log) append(ws []shard.Write) error {
 	l.tail.end = end
 	l.mu.Unlock()
 	l.mark.Add(1)
-	if end >= l.tuning.segmentBytes || slices.ContainsFunc(ws, forgets) && l.rollDue() {
+	if end >= l.tuning.SegmentBytes || slices.ContainsFunc(ws, forgets) && l.rollDue() {
 		wake(l.wakeRoller)
 	}
 	if cap(l.frame) > maxKeptBuffer {
@@ -70,7 +73,7 @@ func (l *log) append(ws []shard.Write) error {
 func forgets(w shard.Write) bool { return w.Reset || w.Base != shard.Point{} }
 
 // encode turns writes into the next frame, and applies them to the replicas.
-func (l *log) encode(ws []shard.Write) error {
+func (l *Log) encode(ws []shard.Write) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.frame = beginFrame(l.frame)
@@ -85,7 +88,7 @@ func (l *log) encode(ws []shard.Write) error {
 	return nil
 }
 
-func (l *log) encodeWrite(w *shard.Write) (err error) {
+func (l *Log) encodeWrite(w *shard.Write) (err error) {
 	r := l.replicas.of(w.Shard)
 	add := func(rec record) {
 		if rec.shard = w.Shard; err == nil {
@@ -114,23 +117,26 @@ func (l *log) encodeWrite(w *shard.Write) (err error) {
 	return err
 }
 
-func (l *log) Mark() topology.Mark { return topology.Mark(l.mark.Load()) }
+// Mark returns the number of appends that have been synced.
+func (l *Log) Mark() topology.Mark { return topology.Mark(l.mark.Load()) }
 
-func (l *log) Stored(id topology.ShardID) shard.Stored {
+// Stored describes one replica as of the last append.
+func (l *Log) Stored(id topology.ShardID) shard.Stored {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if r := l.replicas[id]; r != nil {
-		return r.Copy()
+		return r.stored()
 	}
 	return shard.Stored{}
 }
 
-// Bytes counts whole segments once they are more than a couple. A few entries
-// can keep a segment on disk, and a witness's budget must see that.
-func (l *log) Bytes() int64 {
+// Bytes estimates the size of the entries that are still kept. It counts whole
+// segments once they are more than a couple: a few entries can keep a segment on
+// disk, and a witness's budget must see that.
+func (l *Log) Bytes() int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	held := -2 * l.tuning.segmentBytes
+	held := -2 * l.tuning.SegmentBytes
 	for _, s := range l.older {
 		if s.spans > 0 {
 			held += s.end
@@ -139,8 +145,9 @@ func (l *log) Bytes() int64 {
 	return max(l.replicas.bytes(), held)
 }
 
-// Close writes nothing: the next Open has one way to start, whatever came before.
-func (l *log) Close() error {
+// Close must be the last call, and overlap no other.
+// It writes nothing: the next Open has one way to start, whatever came before.
+func (l *Log) Close() error {
 	close(l.closing)
 	l.background.Wait()
 	l.files.close()

@@ -5,40 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/kestrel-odds/homeward/internal/store/engine"
+	"github.com/kestrel-odds/homeward/internal/store/durable"
 )
 
-// Engine is the engine.Engine of this package. Its zero value is the one to
-// use. Tests set the fields, to reach in kilobytes what otherwise takes gigabytes.
-type Engine struct {
-	// SegmentBytes is the size at which a segment is full. It bounds what Open replays.
-	SegmentBytes int64
-	// ScrubPause is the wait before each pass over the sealed segments.
-	ScrubPause time.Duration
-	// OpenFiles bounds the segments that are kept open for reading.
-	OpenFiles int
-}
-
-// tuning is an Engine with its defaults filled in.
-type tuning struct {
-	segmentBytes int64
-	reclaimBytes int64 // How much must have been forgotten to be worth an early roll.
-	scrubPause   time.Duration
-	openFiles    int
-}
-
-func (e Engine) tuning() tuning {
-	size := cmp.Or(e.SegmentBytes, 64<<20)
-	return tuning{segmentBytes: size, reclaimBytes: size / 8, scrubPause: cmp.Or(e.ScrubPause, time.Minute), openFiles: cmp.Or(e.OpenFiles, 512)}
-}
-
-// Create implements engine.Engine.
-func (Engine) Create(o engine.Options) error {
-	if err := engine.MakeDir(o.FS, o.Dir); err != nil {
+// Create makes an empty log, durably, in a directory that does not exist yet.
+func Create(o Options) error {
+	if err := durable.MakeDir(o.FS, o.Dir); err != nil {
 		return err
 	}
 	return folder{o}.writeHead(1, newHead(0, nil, nil))
@@ -54,21 +29,23 @@ func (d folder) writeHead(number uint64, h head) error {
 	return errors.Join(err, f.Close())
 }
 
-// Open implements engine.Engine.
-func (e Engine) Open(o engine.Options) (engine.Log, error) {
+// Open returns ErrDamaged for a log that is missing or fails a check. A write
+// that a crash cut short is not damage. All that the log then holds is synced,
+// even what a killed process left in the kernel's cache.
+func Open(o Options) (*Log, error) {
 	d := folder{o}
 	numbers, _, err := d.list()
 	if err != nil {
-		return nil, engine.Classify(err)
+		return nil, classify(err)
 	}
 	p, err := d.load(numbers)
 	if err != nil {
 		return nil, err
 	}
-	t := e.tuning()
-	l := &log{
+	t := o.Tuning.withDefaults()
+	l := &Log{
 		dir: d, tuning: t, replicas: p.replicas, older: p.older,
-		files:      &fileCache{dir: d, limit: t.openFiles, open: make(map[uint64]*sharedFile)},
+		files:      &fileCache{dir: d, limit: t.OpenFiles, open: make(map[uint64]*sharedFile)},
 		wakeRoller: make(chan struct{}, 1),
 		wakeReaper: make(chan struct{}, 1),
 		closing:    make(chan struct{}),
@@ -110,7 +87,7 @@ func (d folder) load(numbers []uint64) (*replayed, error) {
 	p.assemble(runs)
 	for id, r := range p.replicas {
 		if !r.whole() {
-			return nil, engine.Damaged("entries of shard %v are in no segment", id)
+			return nil, Damaged("entries of shard %v are in no segment", id)
 		}
 	}
 	return p, nil
@@ -145,7 +122,7 @@ func (d folder) reseal(s *segment) error {
 }
 
 // start rolls at once, so that this run appends to a segment of its own.
-func (l *log) start(p *replayed) error {
+func (l *Log) start(p *replayed) error {
 	f, err := l.dir.FS.OpenReadWrite(l.dir.path(p.segment.number), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-odds/homeward/internal/shard"
-	"github.com/kestrel-odds/homeward/internal/store/engine"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
 
@@ -34,11 +33,12 @@ type reading struct {
 // read them without the log's lock.
 type step struct {
 	span
-	outline engine.Outline
+	outline outline
 	end     int64
 }
 
-func (l *log) Entries(id topology.ShardID, lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
+// Entries is shard.Log's method, for any replica.
+func (l *Log) Entries(id topology.ShardID, lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
 	r := &reading{id: id, room: maxBytes}
 	for {
 		s, err := l.locate(id, lo, hi)
@@ -57,14 +57,14 @@ func (l *log) Entries(id topology.ShardID, lo, hi uint64, maxBytes int) ([]shard
 	}
 }
 
-func (l *log) locate(id topology.ShardID, lo, hi uint64) (step, error) {
+func (l *Log) locate(id topology.ShardID, lo, hi uint64) (step, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	r := l.replicas[id]
 	if r == nil {
 		r = new(replica)
 	}
-	if err := r.Covers(id, lo, hi); err != nil {
+	if err := r.covers(id, lo, hi); err != nil {
 		return step{}, err
 	}
 	s := r.find(lo).from(lo)
@@ -72,12 +72,12 @@ func (l *log) locate(id topology.ShardID, lo, hi uint64) (step, error) {
 	if s.slots = bytes.Clone(s.slots); s.slots != nil && slot(s.slots[len(s.slots)-slotBytes:]) >= s.segment.end {
 		return step{}, fmt.Errorf("shard %v: asked for entry %d before it was synced", id, s.last)
 	}
-	return step{span: s, outline: r.Outline, end: s.segment.end}, nil
+	return step{span: s, outline: r.outline, end: s.segment.end}, nil
 }
 
 // needs reports whether a segment still holds entries. If not, its file may be
 // gone, and a failure to read it is no sign of damage.
-func (l *log) needs(s *segment) bool {
+func (l *Log) needs(s *segment) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return s.spans > 0
@@ -95,7 +95,7 @@ func (r *reading) readStep(f vfs.File, s step) error {
 	}
 	r.entries = slices.Grow(r.entries, min(len(slots)/slotBytes, max(r.room, 0)/guessBytes+1))
 	for index := s.first; index <= s.last; index, slots = index+1, slots[slotBytes:] {
-		point := shard.Point{Index: index, Epoch: s.outline.EpochAt(index)}
+		point := shard.Point{Index: index, Epoch: s.outline.epochAt(index)}
 		data, err := r.readEntry(f, point, slot(slots), s.end)
 		if err != nil {
 			return fmt.Errorf("entry %d of shard %v: %w", index, r.id, err)

@@ -12,7 +12,7 @@ const reapBytesPerSecond = 256 << 20
 
 // reap removes the files that no head needs. Any that are left over by a crash
 // or a failure are found again by the next Open.
-func (l *log) reap() {
+func (l *Log) reap() {
 	for l.await(l.wakeReaper) {
 		l.mu.Lock()
 		numbers := l.unneeded
@@ -26,7 +26,7 @@ func (l *log) reap() {
 	}
 }
 
-func (l *log) remove(number uint64) (freed int64) {
+func (l *Log) remove(number uint64) (freed int64) {
 	l.files.drop(number)
 	info, err := l.dir.FS.Stat(l.dir.path(number))
 	if err == nil {
@@ -39,7 +39,7 @@ func (l *log) remove(number uint64) (freed int64) {
 }
 
 // sleep returns false, early, if the log is closing.
-func (l *log) sleep(d time.Duration) bool {
+func (l *Log) sleep(d time.Duration) bool {
 	select {
 	case <-l.closing:
 		return false
@@ -49,7 +49,7 @@ func (l *log) sleep(d time.Duration) bool {
 }
 
 // await returns false, early, if the log is closing.
-func (l *log) await(signal <-chan struct{}) bool {
+func (l *Log) await(signal <-chan struct{}) bool {
 	select {
 	case <-l.closing:
 		return false

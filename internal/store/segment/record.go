@@ -5,7 +5,6 @@ import (
 	"hash/crc32"
 
 	"github.com/kestrel-odds/homeward/internal/shard"
-	"github.com/kestrel-odds/homeward/internal/store/engine"
 	"github.com/kestrel-odds/homeward/internal/topology"
 	"github.com/kestrel-odds/homeward/internal/wire"
 )
@@ -42,7 +41,7 @@ func appendRecord(b []byte, r *record) []byte {
 	b = binary.LittleEndian.AppendUint16(b, uint16(r.shard))
 	b = wire.Uint(b, len(r.data)<<kindBits|int(r.kind))
 	if r.kind.hasPoint() {
-		b = engine.AppendPoint(b, r.point)
+		b = appendPoint(b, r.point)
 	}
 	if r.kind.isEntry() {
 		b = binary.LittleEndian.AppendUint32(b, r.checksum)
@@ -62,7 +61,7 @@ func parseRecord(b []byte) (r record, size int) {
 	tag := in.UintUpTo(maxSegmentBytes << kindBits)
 	r.kind = kind(tag & (1<<kindBits - 1))
 	if r.kind.hasPoint() {
-		r.point = engine.ReadPoint(&in)
+		r.point = readPoint(&in)
 	}
 	if in.Err() != nil || r.kind > resetBase || r.kind.isEntry() && in.Len() < 4 {
 		return r, 0

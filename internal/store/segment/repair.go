@@ -6,15 +6,19 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/kestrel-odds/homeward/internal/store/engine"
+	"github.com/kestrel-odds/homeward/internal/store/durable"
 )
 
-// Repair implements engine.Engine. It reads every frame, and takes the whole
-// log back to just before the first that is bad or missing. To keep anything
-// later would leave a hole. Its result is a new head, which names what is kept.
-func (Engine) Repair(o engine.Options, aside string) error {
+// Repair leaves a log that opens, in which each replica holds a prefix of its
+// writes. What it gives up goes into the directory aside. After a crash part way
+// through, it can be run again.
+//
+// It reads every frame, and takes the whole log back to just before the first
+// that is bad or missing. To keep anything later would leave a hole. Its result
+// is a new head, which names what is kept.
+func Repair(o Options, aside string) error {
 	d := folder{o}
-	if err := engine.MakeDir(d.FS, d.Dir); err != nil {
+	if err := durable.MakeDir(d.FS, d.Dir); err != nil {
 		return err
 	}
 	numbers, unwanted, err := d.list()
@@ -34,7 +38,7 @@ func (Engine) Repair(o engine.Options, aside string) error {
 		}
 	}
 	for _, path := range unwanted {
-		if err := engine.Move(d.FS, path, aside); err != nil {
+		if err := durable.Move(d.FS, path, aside); err != nil {
 			return err
 		}
 	}
@@ -50,7 +54,7 @@ func (d folder) salvage(numbers []uint64, aside string) (head, error) {
 	var s salvaged
 	for _, want := range wanted {
 		p, err := d.replay(want.number, want.end)
-		if errors.Is(err, engine.ErrDamaged) || err == nil && p.salt != want.salt {
+		if errors.Is(err, ErrDamaged) || err == nil && p.salt != want.salt {
 			break
 		} else if err != nil {
 			return head{}, err
@@ -77,7 +81,7 @@ func (d folder) wanted(numbers []uint64) ([]*segment, error) {
 	for _, number := range slices.Backward(numbers) {
 		if p, err := d.replay(number, maxSegmentBytes); err == nil {
 			return append(p.older, &segment{number: number, salt: p.salt, end: maxSegmentBytes}), nil
-		} else if !errors.Is(err, engine.ErrDamaged) {
+		} else if !errors.Is(err, ErrDamaged) {
 			return nil, err
 		}
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/kestrel-odds/homeward/internal/store/engine"
 	"github.com/kestrel-odds/homeward/internal/wire"
 )
 
@@ -82,14 +81,14 @@ func (d folder) replayNewest(numbers []uint64) (*replayed, error) {
 			return p, err
 		}
 	}
-	return nil, engine.Damaged("no segment of this node's has a head")
+	return nil, Damaged("no segment of this node's has a head")
 }
 
 // checkEnd returns an error unless a crash can explain where the newest
 // segment's frames stop.
 func (d folder) checkEnd(p *replayed) error {
 	if p.mark < d.Floor {
-		return engine.Damaged("the log ends at mark %d, but had reached %d", p.mark, d.Floor)
+		return Damaged("the log ends at mark %d, but had reached %d", p.mark, d.Floor)
 	}
 	return d.read(p.segment.number, func(f vfs.File) error {
 		size, err := fileSize(f)

@@ -7,7 +7,6 @@ import (
 	"sort"
 
 	"github.com/kestrel-odds/homeward/internal/shard"
-	"github.com/kestrel-odds/homeward/internal/store/engine"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
 
@@ -17,7 +16,7 @@ const slotBytes = 4
 // replica knows where one shard's entries are. Its spans are in order, and
 // cover exactly the entries of its outline.
 type replica struct {
-	engine.Outline
+	outline
 	spans []span
 }
 
@@ -65,7 +64,7 @@ func (r *replica) apply(rec *record, in *segment, offset int64) error {
 	case newBase, resetBase:
 		w.Base, w.Reset = rec.point, rec.kind == resetBase
 	}
-	if err := r.Apply(&w); err != nil {
+	if err := r.applyWrite(&w); err != nil {
 		return err
 	}
 	if rec.kind.isEntry() {

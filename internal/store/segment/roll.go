@@ -9,7 +9,7 @@ import (
 
 // keepRolling begins a new segment whenever one is due. Meanwhile the tail
 // simply grows, so an append waits for nothing but the sync of the new head.
-func (l *log) keepRolling() {
+func (l *Log) keepRolling() {
 	for l.await(l.wakeRoller) {
 		if !l.rollDue() {
 			continue
@@ -25,7 +25,7 @@ func (l *log) keepRolling() {
 
 // rollDue is true of a full tail, and sooner if much of the log has been
 // forgotten, as at a witness: only a new head can give space back.
-func (l *log) rollDue() bool {
+func (l *Log) rollDue() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	forgotten := max(0, l.tail.end-l.tail.headBytes-2*l.replicas.bytes())
@@ -34,7 +34,7 @@ func (l *log) rollDue() bool {
 			forgotten += s.end
 		}
 	}
-	return l.tail.end-l.tail.headBytes >= l.tuning.segmentBytes || forgotten >= l.tuning.reclaimBytes
+	return l.tail.end-l.tail.headBytes >= l.tuning.SegmentBytes || forgotten >= l.tuning.reclaimBytes()
 }
 
 // retiring is a segment that has just ceased to be the tail.
@@ -44,7 +44,7 @@ type retiring struct {
 	unneeded []uint64 // The segments that the new head leaves out.
 }
 
-func (l *log) roll() error {
+func (l *Log) roll() error {
 	f, err := l.dir.create(l.tail.number + 1)
 	if err != nil {
 		return err
@@ -62,7 +62,7 @@ func (l *log) roll() error {
 
 // switchTail makes f the tail. If that fails, the head may yet be on the disk,
 // and it says where the old tail ends. So nothing more may be appended.
-func (l *log) switchTail(f vfs.File) (retiring, error) {
+func (l *Log) switchTail(f vfs.File) (retiring, error) {
 	l.appendMu.Lock()
 	defer l.appendMu.Unlock()
 	if l.err != nil {
@@ -79,7 +79,7 @@ func (l *log) switchTail(f vfs.File) (retiring, error) {
 	return old, nil
 }
 
-func (l *log) retireTail() (old retiring, needed []*segment) {
+func (l *Log) retireTail() (old retiring, needed []*segment) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	old = retiring{tail: l.tail, runs: l.replicas.runsIn(l.tail.segment)}
@@ -94,7 +94,7 @@ func (l *log) retireTail() (old retiring, needed []*segment) {
 }
 
 // markSealed sends readers to the table, and lets the offsets in memory go.
-func (l *log) markSealed(old retiring) {
+func (l *Log) markSealed(old retiring) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	old.sealed = true

@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/kestrel-odds/homeward/internal/store/engine"
+	"github.com/kestrel-odds/homeward/internal/store/durable"
 )
 
 const (
@@ -32,7 +32,7 @@ type segment struct {
 }
 
 // folder is the directory of segments.
-type folder struct{ engine.Options }
+type folder struct{ Options }
 
 const suffix = ".segment"
 
@@ -61,7 +61,7 @@ func (d folder) create(number uint64) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(f.Sync(), engine.SyncDir(d.FS, d.Dir)); err != nil {
+	if err := errors.Join(f.Sync(), durable.SyncDir(d.FS, d.Dir)); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
 	return f, nil
@@ -81,7 +81,7 @@ func (d folder) readError(number uint64, err error) error {
 	if err == nil {
 		return nil
 	}
-	return engine.Classify(fmt.Errorf("segment %d: %w", number, err))
+	return classify(fmt.Errorf("segment %d: %w", number, err))
 }
 
 // change lends a segment's file to use, for writing.

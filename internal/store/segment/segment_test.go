@@ -13,32 +13,31 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-odds/homeward/internal/shard"
-	"github.com/kestrel-odds/homeward/internal/store/engine"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
 
-// The store's suite holds every engine to the same promises. These tests are of
-// what only this one does. They run on synctest's clock, and with no floor, so
-// that the segments must speak for themselves.
+// The store's suite holds the whole directory to its promises. These tests are of
+// the files themselves. They run on synctest's clock, and with no floor, so that
+// the segments must speak for themselves.
 
 const segmentBytes = 64 << 10
 
 var busy, idle = topology.Shard(topology.North, 0), topology.Shard(topology.South, 23)
 
 type fixture struct {
-	*log
+	*Log
 	t      testing.TB
-	engine Engine
 	folder folder
 	damage chan error
 }
 
 func newFixture(t testing.TB) *fixture {
-	f := &fixture{t: t, engine: Engine{SegmentBytes: segmentBytes}, damage: make(chan error, 1)}
-	f.folder = folder{engine.Options{
+	f := &fixture{t: t, damage: make(chan error, 1)}
+	f.folder = folder{Options{
 		FS: vfs.NewMem(), Dir: "/log", Stamp: 7, OnDamage: func(err error) { f.damage <- err }, Log: slog.New(slog.DiscardHandler),
+		Tuning: Tuning{SegmentBytes: segmentBytes},
 	}}
-	f.must(f.engine.Create(f.folder.Options))
+	f.must(Create(f.folder.Options))
 	f.must(f.reopen())
 	t.Cleanup(f.close)
 	return f
@@ -56,28 +55,25 @@ func (f *fixture) must(err error) {
 }
 
 func (f *fixture) close() {
-	if f.log != nil {
+	if f.Log != nil {
 		f.must(f.Close())
-		f.log = nil
+		f.Log = nil
 	}
 }
 
-func (f *fixture) reopen() error {
+func (f *fixture) reopen() (err error) {
 	f.close()
-	l, err := f.engine.Open(f.folder.Options)
-	if err == nil {
-		f.log = l.(*log)
-	}
+	f.Log, err = Open(f.folder.Options)
 	return err
 }
 
 func (f *fixture) expectDamageThenRepair() {
 	f.t.Helper()
-	if err := f.reopen(); !errors.Is(err, engine.ErrDamaged) {
+	if err := f.reopen(); !errors.Is(err, ErrDamaged) {
 		f.t.Fatalf("got %v, want damage", err)
 	}
 	f.must(f.folder.FS.MkdirAll("/aside", 0o700))
-	f.must(f.engine.Repair(f.folder.Options, "/aside"))
+	f.must(Repair(f.folder.Options, "/aside"))
 	f.must(f.reopen())
 }
 
@@ -251,7 +247,7 @@ func TestATableThatPointsAtAnotherEntryIsDamage(t *testing.T) {
 		b := f.contents(s.segment.number)
 		copy(b[s.table:], b[s.table+256*slotBytes:][:slotBytes]) // That entry has the same data.
 		f.replace(s.segment.number, b)
-		if _, err := f.Entries(busy, 1, 2, 0); !errors.Is(err, engine.ErrDamaged) {
+		if _, err := f.Entries(busy, 1, 2, 0); !errors.Is(err, ErrDamaged) {
 			t.Fatalf("got %v", err)
 		}
 	})
@@ -329,7 +325,7 @@ func TestAnEntryCostsTwelveBytes(t *testing.T) {
 
 func TestMoreSegmentsThanOpenFiles(t *testing.T) {
 	inBubble(t, func(t *testing.T, f *fixture) {
-		f.engine.OpenFiles = 2
+		f.folder.Tuning.OpenFiles = 2
 		f.must(f.reopen())
 		f.add(busy, 200)
 		f.expectEntries(busy, 2000)

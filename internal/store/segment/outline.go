@@ -1,4 +1,4 @@
-package engine
+package segment
 
 import (
 	"bytes"
@@ -11,18 +11,18 @@ import (
 	"github.com/kestrel-odds/homeward/internal/wire"
 )
 
-// Outline is all that is known of a replica's storage without reading its
-// entries. It is a value: Apply never changes what a copy can see.
-type Outline struct {
+// outline is all that is known of a replica's storage without reading its
+// entries. It is a value: applyWrite never changes what a copy can see.
+type outline struct {
 	shard.Stored
 	// Bytes estimates the data between Base and Last. Entries that go are taken
 	// to be of the average size, which saves reading them.
 	Bytes int64
 }
 
-// Apply makes the change that w describes, or refuses a write that would leave
+// applyWrite makes the change that w describes, or refuses a write that would leave
 // a gap in the log. It keeps none of w's memory.
-func (o *Outline) Apply(w *shard.Write) error {
+func (o *outline) applyWrite(w *shard.Write) error {
 	if w.Reset {
 		o.cutAfter(o.Base.Index)
 	}
@@ -48,73 +48,73 @@ func (o *Outline) Apply(w *shard.Write) error {
 	return nil
 }
 
-func (o *Outline) cutAfter(last uint64) {
+func (o *outline) cutAfter(last uint64) {
 	o.scaleBytes(last - o.Base.Index)
 	o.Epochs = o.Epochs[:o.epochsThrough(last)]
 	o.Last = last
 }
 
-func (o *Outline) forgetThrough(base shard.Point) {
+func (o *outline) forgetThrough(base shard.Point) {
 	if base.Index >= o.Last || o.Last == o.Base.Index {
 		o.Base, o.Last, o.Epochs, o.Bytes = base, base.Index, nil, 0
 		return
 	}
-	first := shard.Point{Index: base.Index + 1, Epoch: o.EpochAt(base.Index + 1)}
+	first := shard.Point{Index: base.Index + 1, Epoch: o.epochAt(base.Index + 1)}
 	o.scaleBytes(o.Last - base.Index)
 	o.Epochs = append([]shard.Point{first}, o.Epochs[o.epochsThrough(first.Index):]...)
 	o.Base = base
 }
 
-func (o *Outline) scaleBytes(kept uint64) {
+func (o *outline) scaleBytes(kept uint64) {
 	if held := o.Last - o.Base.Index; kept < held {
 		o.Bytes = int64(float64(o.Bytes) * float64(kept) / float64(held))
 	}
 }
 
 // epochsThrough counts the epochs that begin at or before index.
-func (o *Outline) epochsThrough(index uint64) int {
+func (o *outline) epochsThrough(index uint64) int {
 	return sort.Search(len(o.Epochs), func(i int) bool { return o.Epochs[i].Index > index })
 }
 
-// EpochAt returns the epoch of an entry that the log holds.
-func (o *Outline) EpochAt(index uint64) topology.Epoch {
+// epochAt returns the epoch of an entry that the log holds.
+func (o *outline) epochAt(index uint64) topology.Epoch {
 	return o.Epochs[o.epochsThrough(index)-1].Epoch
 }
 
-// Covers returns an error unless the log holds the entries from lo up to hi.
-func (o *Outline) Covers(id topology.ShardID, lo, hi uint64) error {
+// covers returns an error unless the log holds the entries from lo up to hi.
+func (o *outline) covers(id topology.ShardID, lo, hi uint64) error {
 	if lo <= o.Base.Index || lo >= hi || hi-1 > o.Last {
 		return fmt.Errorf("shard %v: asked for entries [%d, %d) of a log that starts after %d and ends at %d", id, lo, hi, o.Base.Index, o.Last)
 	}
 	return nil
 }
 
-// Copy returns the replica's description in memory of its own.
-func (o *Outline) Copy() shard.Stored {
+// stored returns the replica's description in memory of its own.
+func (o *outline) stored() shard.Stored {
 	return shard.Stored{State: bytes.Clone(o.State), Base: o.Base, Last: o.Last, Epochs: append([]shard.Point(nil), o.Epochs...)}
 }
 
-// AppendOutline encodes o.
-func AppendOutline(b []byte, o *Outline) []byte {
+// appendOutline encodes o.
+func appendOutline(b []byte, o *outline) []byte {
 	b = wire.Bytes(wire.Bool(b, o.State != nil), o.State)
-	b = AppendPoint(b, o.Base)
+	b = appendPoint(b, o.Base)
 	b = wire.Uint(wire.Uint(b, o.Last), o.Bytes)
 	b = wire.Uint(b, len(o.Epochs))
 	for _, p := range o.Epochs {
-		b = AppendPoint(b, p)
+		b = appendPoint(b, p)
 	}
 	return b
 }
 
-// ReadOutline is the inverse of AppendOutline. It keeps none of r's memory.
-func ReadOutline(r *wire.Reader) (o Outline) {
+// readOutline is the inverse of appendOutline. It keeps none of r's memory.
+func readOutline(r *wire.Reader) (o outline) {
 	if hasState, state := r.Bool(), r.Bytes(); hasState {
 		o.State = append([]byte{}, state...)
 	}
-	o.Base = ReadPoint(r)
+	o.Base = readPoint(r)
 	o.Last, o.Bytes = r.Uint(), int64(r.UintUpTo(1<<62))
 	for range r.Count() {
-		o.Epochs = append(o.Epochs, ReadPoint(r))
+		o.Epochs = append(o.Epochs, readPoint(r))
 	}
 	if !o.consistent() {
 		r.Fail()
@@ -123,7 +123,7 @@ func ReadOutline(r *wire.Reader) (o Outline) {
 }
 
 // consistent reports whether every entry has exactly one epoch.
-func (o *Outline) consistent() bool {
+func (o *outline) consistent() bool {
 	if len(o.Epochs) == 0 {
 		return o.Last == o.Base.Index
 	}
@@ -137,10 +137,10 @@ func (o *Outline) consistent() bool {
 	return o.Epochs[0].Index == o.Base.Index+1 && previous <= o.Last
 }
 
-// AppendPoint encodes p.
-func AppendPoint(b []byte, p shard.Point) []byte { return wire.Uint(wire.Uint(b, p.Index), p.Epoch) }
+// appendPoint encodes p.
+func appendPoint(b []byte, p shard.Point) []byte { return wire.Uint(wire.Uint(b, p.Index), p.Epoch) }
 
-// ReadPoint is the inverse of AppendPoint.
-func ReadPoint(r *wire.Reader) shard.Point {
+// readPoint is the inverse of appendPoint.
+func readPoint(r *wire.Reader) shard.Point {
 	return shard.Point{Index: r.Uint(), Epoch: topology.Epoch(r.Uint())}
 }

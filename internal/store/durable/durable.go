@@ -1,0 +1,41 @@
+// Package durable changes the names in a directory in ways that survive a loss
+// of power. A sync of a file covers its bytes, and says nothing of its name.
+package durable
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// SyncDir makes durable the names that were made, moved or removed in dir.
+func SyncDir(fs vfs.FS, dir string) error {
+	d, err := fs.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}
+
+// MakeDir makes a directory, and any missing parents, durably.
+func MakeDir(fs vfs.FS, dir string) error {
+	parent := fs.PathDir(dir)
+	if _, err := fs.Stat(dir); err == nil || parent == dir {
+		return nil
+	}
+	if err := MakeDir(fs, parent); err != nil {
+		return err
+	}
+	if err := fs.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return SyncDir(fs, parent)
+}
+
+// Move durably moves a file or directory into another directory.
+func Move(fs vfs.FS, path, into string) error {
+	if err := fs.Rename(path, fs.PathJoin(into, fs.PathBase(path))); err != nil {
+		return err
+	}
+	return errors.Join(SyncDir(fs, into), SyncDir(fs, fs.PathDir(path)))
+}

@@ -1,0 +1,25 @@
+package segment
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+)
+
+// ErrDamaged reports stored bytes that are missing or are not what was written.
+var ErrDamaged = errors.New("the disk is damaged")
+
+// Damaged returns an error that wraps ErrDamaged.
+func Damaged(format string, args ...any) error {
+	return fmt.Errorf("%w: "+format, append([]any{ErrDamaged}, args...)...)
+}
+
+// classify takes every failure to read for damage, except one that the system
+// reports about itself, such as a lack of permission or of file descriptors.
+func classify(err error) error {
+	var errno syscall.Errno
+	if errors.As(err, &errno) && errno != syscall.ENOENT && errno != syscall.EIO {
+		return err
+	}
+	return Damaged("%w", err)
+}
