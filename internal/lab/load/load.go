@@ -115,12 +115,12 @@ func (l *Load) prepare(ctx context.Context) error {
 }
 
 // maxConnections keeps the senders within the limit on open files. Past it every
-// call would fail and redial. A drill's relay is in the same process, and makes
-// each connection cost three files.
+// call would fail and redial. A local cluster's relay has the same limit, and
+// needs two files for each connection.
 func maxConnections() int {
 	limit := syscall.Rlimit{Cur: 1024}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // If it fails, the usual limit stands.
-	return int(min(limit.Cur*3/10, 24_000))
+	return int(min(limit.Cur*9/20, 24_000))
 }
 
 // connections estimates how many calls each node has open at a time, from the

@@ -2,6 +2,7 @@ package load
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -88,15 +89,12 @@ func (t *tally) progress(elapsed time.Duration, inFlight int) Progress {
 
 // meter is a tally that many goroutines add to.
 type meter struct {
+	begun atomic.Int64 // Outside the lock, or the schedule would wait behind the answers.
 	mu    sync.Mutex
 	tally *tally
 }
 
-func (m *meter) begin() {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.tally.begun++
-}
+func (m *meter) begin() { m.begun.Add(1) }
 
 func (m *meter) end(e *history.Entry) {
 	m.mu.Lock()
@@ -111,5 +109,6 @@ func (m *meter) drainInto(sum *tally) {
 	full := m.tally
 	m.tally = fresh
 	m.mu.Unlock()
+	full.begun = int(m.begun.Swap(0))
 	sum.add(full)
 }
