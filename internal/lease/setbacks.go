@@ -35,21 +35,3 @@ func (s *Setbacks) Add(now Instant) {
 
 // Resting reports whether the replica should leave the shard to others.
 func (s *Setbacks) Resting(now Instant) bool { return now.Since(s.last) < s.rest }
-
-// Pace compares a follower's clock with its owner's. A replica whose clock has
-// all but stopped follows perfectly well, and would never renew a lease of its own.
-type Pace struct {
-	started      bool
-	theirs, ours Instant
-}
-
-// Lags takes each renewal's two times. Once the owner's clock has gone on by
-// span, it reports whether this one managed less than a quarter of that.
-func (p *Pace) Lags(sentAt, now Instant, span time.Duration) bool {
-	if p.started && sentAt.Since(p.theirs) < span {
-		return false
-	}
-	lags := p.started && now.Since(p.ours) < span/4
-	*p = Pace{started: true, theirs: sentAt, ours: now}
-	return lags
-}

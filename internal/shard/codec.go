@@ -117,6 +117,7 @@ func (m *Report) flags() [7]*bool {
 }
 
 func (m *Report) append(b []byte) []byte {
+	b = wire.Uint(b, int64(m.SentAt))
 	b = quorum.AppendNodes(appendPoint(appendPoint(wire.Uint(b, m.Trust), m.End), m.Settled), m.Hears)
 	b = wire.Uint(appendRenewal(wire.Uint(wire.Uint(b, m.Holder), m.BoundFor), m.Accepted), m.Heir)
 	for _, flag := range m.flags() {
@@ -126,6 +127,7 @@ func (m *Report) append(b []byte) []byte {
 }
 
 func (m *Report) read(r *wire.Reader) {
+	m.SentAt = lease.Instant(r.UintUpTo(math.MaxInt64))
 	m.Trust, m.End, m.Settled, m.Hears = readTrust(r), readPoint(r), readPoint(r), quorum.ReadNodes(r)
 	m.Holder, m.BoundFor = quorum.ReadNode(r), time.Duration(r.UintUpTo(uint64(time.Hour)))
 	m.Accepted, m.Heir = readRenewal(r), quorum.ReadNode(r)

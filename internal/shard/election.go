@@ -117,11 +117,18 @@ func (s *Shard) considerStanding() {
 	if !e.able {
 		e.ableSince = s.now.Mono
 	}
-	e.able = mandate != lease.NoMandate
+	e.able = mandate != lease.NoMandate && !s.clockOff()
 	if !e.able {
 		return
 	}
-	if ahead := poll.Ahead(self); ahead == 0 || !self.Resting && s.now.Mono.Since(e.ableSince) >= time.Duration(ahead)*turnTime {
+	turns := poll.Ahead(self)
+	if self.Resting {
+		if turns > 0 {
+			return
+		}
+		turns = 1 // If it has just been cut off, it has yet to hear from some of its rivals.
+	}
+	if s.now.Mono.Since(e.ableSince) >= time.Duration(turns)*turnTime {
 		s.stand(mandate)
 	}
 }

@@ -13,7 +13,6 @@ type following struct {
 	owner     topology.NodeID // Zero unless this replica is under a promise to it.
 	serving   bool
 	renewedAt lease.Instant
-	pace      lease.Pace
 	matched   uint64 // This log is known to equal the owner's up to here.
 	near      uint64 // Up to here, the owner lacks only this replica's copy.
 }
@@ -49,9 +48,7 @@ func (s *Shard) onRenewal(p *peer, epoch topology.Epoch, m *Renewal) {
 		s.onServing()
 	}
 	f.owner, f.serving, f.renewedAt = p.node, m.Serving, s.now.Mono
-	if f.pace.Lags(m.SentAt, s.now.Mono, s.cfg.Lease) {
-		s.setbacks.Add(s.now.Mono)
-	}
+	p.pace.Compare(m.SentAt, s.now.Mono, s.cfg.silence())
 	s.learn(p, m.Cursors)
 	s.onSeed(p, m.Seed)
 	report := s.report()

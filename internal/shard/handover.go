@@ -10,7 +10,7 @@ import (
 // judgeFitness notes since when each replica could have taken the shard over.
 func (s *Shard) judgeFitness() {
 	for _, p := range s.peers {
-		fit := s.healthy(p.node) && p.standing.CanServe() && !p.standing.Resting && slices.Contains(s.members.Voters, p.node)
+		fit := s.healthy(p.node) && p.standing.CanServe() && !p.standing.Resting && !p.pace.Off() && slices.Contains(s.members.Voters, p.node)
 		if fit && !p.fit {
 			p.fitSince = s.now.Mono
 		}

@@ -65,6 +65,7 @@ type Notice struct{ Cursors Cursors }
 // Report is a replica's standing. It answers a renewal, and goes to all members
 // while there is no owner.
 type Report struct {
+	SentAt   lease.Instant
 	Trust    lease.Trust
 	Amnesiac bool
 	End      Point

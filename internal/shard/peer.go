@@ -12,6 +12,7 @@ type peer struct {
 	node    topology.NodeID
 	boot    topology.Boot // Zero if it was never heard.
 	heardAt lease.Instant
+	pace    lease.Pace
 
 	// From its last report.
 	reported   bool
@@ -83,11 +84,17 @@ func (s *Shard) healthy(node topology.NodeID) bool {
 // behind reports whether the ledger is too far back to give timely answers.
 func (s *Shard) behind() bool { return s.ledger != nil && s.applied()+behindEntries < s.released }
 
+// clockOff reports whether a majority's clocks disagree with this one. Only while
+// it canvasses does a replica hear enough of them to say.
+func (s *Shard) clockOff() bool {
+	return s.canvassing() && s.members.Majority(func(n topology.NodeID) bool { return s.peer(n).pace.Off() })
+}
+
 // standing is the replica's own.
 func (s *Shard) standing() lease.Standing {
 	st := lease.Standing{
 		Voter: s.voter(), End: lease.LogEnd(s.log.end()), Promise: s.promise,
-		Stalled: s.stalled(), Behind: s.behind(), Resting: s.setbacks.Resting(s.now.Mono),
+		Stalled: s.stalled(), Behind: s.behind(), Resting: s.setbacks.Resting(s.now.Mono) || s.clockOff(),
 	}
 	if s.reign != nil {
 		st.Promise = lease.Promise{Holder: s.cfg.Self, Until: s.now.Mono.Add(s.cfg.Lease)}
@@ -103,7 +110,7 @@ func (s *Shard) standing() lease.Standing {
 func (s *Shard) report() *Report {
 	st := s.standing()
 	return &Report{
-		Trust: st.Trust, Amnesiac: st.Amnesiac, End: Point(st.End), Hears: st.Hears,
+		SentAt: s.now.Mono, Trust: st.Trust, Amnesiac: st.Amnesiac, End: Point(st.End), Hears: st.Hears,
 		Settled: s.log.point(max(s.membersAt, s.log.base.Index)),
 		Stalled: st.Stalled, Behind: st.Behind, Resting: st.Resting, Full: s.full,
 		Holder: st.Promise.Holder, BoundFor: st.Promise.Left(s.now.Mono),
@@ -123,6 +130,7 @@ func (s *Shard) onReport(p *peer, epoch topology.Epoch, m *Report) {
 	if m.Trust > p.standing.Trust {
 		p.nudgeAt = s.now.Mono // It was deaf to entries until now.
 	}
+	p.pace.Compare(m.SentAt, s.now.Mono, s.cfg.silence())
 	p.reported, p.reportedAt, p.epoch, p.full = true, s.now.Mono, epoch, m.Full
 	p.standing = lease.Standing{
 		Voter: lease.Voter{Node: p.node, Trust: m.Trust, Amnesiac: m.Amnesiac},
