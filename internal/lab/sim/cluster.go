@@ -18,6 +18,10 @@ const (
 	ms = time.Millisecond
 	// maxShards is enough to have one homed in each region, sharing the nodes' disks.
 	maxShards = 2
+	// A run that passes either of these has a message that breeds, or a loop that
+	// never rests. It is stopped before it can use up the machine.
+	maxAgenda = 100_000
+	maxSteps  = 5_000_000
 )
 
 // shape is what stays fixed about a cluster through a run.
@@ -133,6 +137,9 @@ func (c *cluster) step() {
 	next := c.agenda.pop()
 	c.now = next.at
 	next.do()
+	if len(c.agenda.items) > maxAgenda || c.agenda.count > maxSteps {
+		c.fail("work stays bounded", "%d steps have been taken, and %d are waiting", c.agenda.count, len(c.agenda.items))
+	}
 }
 
 // runFor lets time pass, unless a promise has been broken.

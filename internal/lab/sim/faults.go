@@ -14,7 +14,7 @@ var faults = []fault{
 	(*storm).crashNodes, (*storm).crashNodes, (*storm).powerCut, (*storm).pauseNodes,
 	(*storm).isolate, (*storm).isolate, (*storm).split, (*storm).cutLinks, (*storm).flapLinks, (*storm).slowLinks, (*storm).loseMessages,
 	(*storm).slowDisks, (*storm).stallDisks, (*storm).damageDisks, (*storm).damageDisks, (*storm).fillWitness,
-	(*storm).upsetClock, (*storm).freezeApart, (*storm).swapNode, (*storm).abandonSite,
+	(*storm).upsetClock, (*storm).freezeApart, (*storm).swapNode, (*storm).abandonSite, (*storm).abandonHastily,
 }
 
 // kill crashes a node at some point in its unsynced writes.
@@ -216,4 +216,24 @@ func (s *storm) abandonSite(n *node) {
 		s.crashNodes(pick(s.dice, s.where(func(n *node) bool { return n.id.Site() != site })...))
 	})
 	s.soon(time.Second+s.upTo(time.Second), func() { s.recoverWithout(lost) })
+}
+
+// abandonHastily is an operator who gives up on a region that is only cut off,
+// and whose owner has been getting by with the witness until this very moment.
+func (s *storm) abandonHastily(n *node) {
+	site := n.id.Site()
+	if !site.IsRegion() || !s.mayDamage(site) {
+		return
+	}
+	s.abandoned = site
+	lost, witness, d := s.site(site), s.site(topology.Witness), 2*time.Second+s.awhile()
+	s.sever(lost, s.site(site.Other()), false, d)
+	s.soon(s.lease+s.upTo(s.lease), func() {
+		s.sever(lost, witness, false, d)
+		for _, n := range witness {
+			s.kill(n)
+			n.start()
+		}
+		s.recoverWithout(lost)
+	})
 }
