@@ -63,5 +63,5 @@ a second for 3 s, two alternating runs each:
 | Our own (kept) | 58 ms, 59 ms | 21 s, 21 s |
 
 It then kept up with 60,000 calls a second, at a p99.9 of 198 ms and some 170 µs of client CPU a
-call. That is still ten times a bet on a stream. Reads always travel alone, so a great many of
-them need a load machine of their own.
+call. That is still ten times a bet on a stream. [Later work](calls-that-travel-alone.md) made
+such calls cheaper, and put reads on a stream.

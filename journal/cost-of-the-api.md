@@ -23,11 +23,13 @@ message keeps the whole message alive for as long as anything holds the key. We 
 
 About half of a JSON call is `protojson`. At 60,000 calls a second the handler needs under two
 cores across the cluster, so we kept the library rather than write a second JSON parser.
+On a real socket that [proved too hopeful](calls-that-travel-alone.md).
 
 ## Chosen
 - Generated codecs. They do not check UTF-8, so an error that echoes a client's key cleans it
   first: otherwise one bad item would make a stock client drop every answer in the message.
 - No timer on answers. The sender takes whatever is ready, so messages grow with load.
+  (A very busy node [now waits a little](calls-that-travel-alone.md).)
 - Answers are built in a slab that the stream keeps, and allocate nothing.
 
 ## Two defaults that were wrong for us
