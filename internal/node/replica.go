@@ -45,13 +45,13 @@ func (n *Node) openReplicas() error {
 }
 
 func (n *Node) openShard(id topology.ShardID, founders []topology.NodeID) (_ *shard.Shard, err error) {
+	stored, log := n.disk.Replica(id)
 	var keys ledger.Index
 	if n.indexes != nil {
-		if keys, err = n.indexes.Shard(id); err != nil {
+		if keys, err = n.indexes.Shard(id, stored, log); err != nil {
 			return nil, err
 		}
 	}
-	stored, log := n.disk.Replica(id)
 	return shard.New(shard.Config{
 		Shard: id, Self: n.Self, Boot: n.boot, Incarnation: n.disk.Incarnation(), Founders: founders,
 		Lease: n.Config.Lease, StandInAfter: n.Config.StandInAfter, Settle: settle, CatchUp: &n.loop.catchUp,

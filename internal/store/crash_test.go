@@ -163,3 +163,27 @@ func TestRenewIsDurable(t *testing.T) {
 		t.Fatalf("renewed as %d, then found %v as %d", d.Incarnation(), after.Found(), after.Incarnation())
 	}
 }
+
+// A process dies between naming its new identity and syncing that name.
+func TestTheIncarnationThatOpenReportsIsDurable(t *testing.T) {
+	dir := formatted(t)
+	var killed atomic.Bool
+	dying := dir
+	dying.fs = errorfs.Wrap(dir.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if killed.Load() && op.Kind == errorfs.OpOpenDir {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	d := mustOpen(t, dying)
+	killed.Store(true)
+	if d.Renew() == nil {
+		t.Fatal("the renewal was reported without a sync")
+	}
+	must(t, d.Close())
+
+	reported := mustOpen(t, dir).Incarnation()
+	if kept := mustOpen(t, crashed(dir, 0, nil)).Incarnation(); kept != reported {
+		t.Fatalf("opened as %d, and a loss of power took it back to %d", reported, kept)
+	}
+}

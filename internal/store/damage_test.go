@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"maps"
@@ -11,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-odds/homeward/internal/store/durable"
+	"github.com/kestrel-odds/homeward/internal/topology"
 )
 
 // harms maps a file's contents to what is left of them. Nil deletes the file.
@@ -73,15 +75,18 @@ func putFile(t testing.TB, fs vfs.FS, path string, data []byte) {
 }
 
 // age gives a directory three lives and an index, and keeps their whole history.
-func age(t *testing.T, dir directory, m *model) {
+// It returns the last mark.
+func age(t *testing.T, dir directory, m *model) (mark topology.Mark) {
 	for range 3 {
 		d := mustOpen(t, dir)
 		for range 20 {
 			must(t, write(d, m.drawGroup()...))
 		}
 		putFile(t, dir.fs, dir.fs.PathJoin(d.IndexDir(), "derived"), []byte{})
+		mark = d.Mark()
 		must(t, d.Close())
 	}
+	return mark
 }
 
 func TestDamageToAnyFileLeavesAnOldDisk(t *testing.T) {
@@ -89,7 +94,7 @@ func TestDamageToAnyFileLeavesAnOldDisk(t *testing.T) {
 		t.Run(role, func(t *testing.T) {
 			whole := formatted(t)
 			m := newModel(7, forgets)
-			age(t, whole, m)
+			mark := age(t, whole, m)
 			for path, data := range files(t, whole.fs, whole.path) {
 				for name, harm := range harms {
 					if data == "" {
@@ -98,7 +103,7 @@ func TestDamageToAnyFileLeavesAnOldDisk(t *testing.T) {
 					t.Run(whole.fs.PathBase(path)+" "+name, func(t *testing.T) {
 						dir := crashed(whole, 100, m.rng)
 						putFile(t, dir.fs, path, harm([]byte(data), m.rng))
-						survive(t, dir, *m)
+						survive(t, dir, *m, mark)
 					})
 				}
 			}
@@ -107,49 +112,56 @@ func TestDamageToAnyFileLeavesAnOldDisk(t *testing.T) {
 }
 
 // survive requires that damage is either harmless, or reported and repaired.
-// It may come to light at Open, at a read, or at any time in the background.
-func survive(t *testing.T, dir directory, m model) {
+// It must come to light at Open, or at the first read of what it has harmed.
+func survive(t *testing.T, dir directory, m model, mark topology.Mark) {
 	m.history = maps.Clone(m.history)
 	d := mustOpen(t, dir)
-	if d.Found() == Intact {
-		expectIncarnationAndIndex(t, d, dir)
-		err := carryOn(d, &m)
-		if err != nil && (!errors.Is(err, ErrDamaged) || !errors.Is(write(d), ErrDamaged)) {
-			t.Fatalf("got %v, which must be damage, and must fail later writes too", err)
-		}
-		first := d
-		dir = crashed(dir, 0, nil)
-		must(t, first.Close())
-		d = mustOpen(t, dir)
-		if damaged := d.Found() == Damaged; err != nil && !damaged || damaged && !first.identity.Load().NeedsRepair {
-			t.Fatalf("got %v, and then found %v", err, d.Found())
-		}
-	}
 	expectIncarnationAndIndex(t, d, dir)
 	if d.Found() == Intact {
-		m.synced()
-		m.adopt(t, d)
-		return
+		if d.BootMark() != mark {
+			t.Fatalf("found intact at mark %d, after mark %d", d.BootMark(), mark)
+		}
+		if readEach(t, d, &m) {
+			m.synced()
+		} else {
+			if err := write(d); !errors.Is(err, ErrDamaged) {
+				t.Fatalf("after a read met damage, a write got %v", err)
+			}
+			dir = crashed(dir, 0, nil)
+			if d = mustOpen(t, dir); d.Found() != Damaged {
+				t.Fatalf("after a read met damage, found %v", d.Found())
+			}
+			expectIncarnationAndIndex(t, d, dir)
+		}
 	}
 	m.adopt(t, d)
 	m.run(t, d, 5)
 	after := mustOpen(t, crashed(dir, 0, nil))
 	m.adopt(t, after)
 	if after.Found() != Intact || after.Incarnation() != d.Incarnation() {
-		t.Fatalf("after the repair, found %v", after.Found())
+		t.Fatalf("in the next life, found %v", after.Found())
 	}
 }
 
-// carryOn requires all that was written of a disk that claims to be intact, and writes more.
-func carryOn(d *Disk, m *model) error {
-	present := *m
-	present.history = maps.Clone(m.history)
-	present.synced()
-	_, err := present.check(d)
-	for i := 0; i < 5 && err == nil; i++ {
-		err = write(d, m.drawGroup()...)
+// readEach requires every entry to be as it was written, unless its read reports
+// damage. It reads them singly, so that one report cannot hide a wrong entry.
+func readEach(t *testing.T, d *Disk, m *model) (sound bool) {
+	sound = true
+	for _, id := range shards {
+		want := m.now(id)
+		stored, log := d.Replica(id)
+		if stored.Base != want.base || stored.Last != want.last() || !bytes.Equal(stored.State, want.state) {
+			t.Fatalf("found intact, with shard %v described as %+v", id, stored)
+		}
+		for i, e := range want.entries {
+			if got, err := log.Entries(e.Index, e.Index+1, 0); errors.Is(err, ErrDamaged) {
+				sound = false
+			} else if err != nil || !sameEntries(got, want.entries[i:i+1]) {
+				t.Fatalf("entry %d of shard %v came back changed, with error %v", e.Index, id, err)
+			}
+		}
 	}
-	return err
+	return sound
 }
 
 // expectIncarnationAndIndex requires that a repair, and nothing else, has replaced them.

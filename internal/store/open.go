@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kestrel-odds/homeward/internal/store/durable"
 	"github.com/kestrel-odds/homeward/internal/store/segment"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
@@ -90,6 +91,10 @@ func (d *Disk) load(id identity) error {
 	if err != nil {
 		return err
 	}
+	// A process that was killed may have left a new identity in the kernel's cache alone.
+	if err := durable.SyncDir(d.dir.fs, d.dir.path); err != nil {
+		return fmt.Errorf("cannot sync %s: %w; check the disk", d.dir.path, err)
+	}
 	d.identity.Store(&id)
 	if len(c.own) == 0 {
 		d.found, id.Incarnation = Empty, drawIncarnation()
@@ -131,8 +136,8 @@ func (d *Disk) openLog() error {
 }
 
 // repair takes the new incarnation before it gives anything up, so that no
-// crash can leave a shortened log under the old one. The index goes because it
-// may be ahead of the log that remains.
+// crash can leave a shortened log under the old one. The index goes too, because
+// the same disk held it.
 func (d *Disk) repair() error {
 	err := d.changeIdentity(func(id *identity) { id.Incarnation, id.NeedsRepair = drawIncarnation(), true })
 	if err != nil {

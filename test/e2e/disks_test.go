@@ -56,31 +56,53 @@ func TestWitnessKeepsWhatARolledBackRegionForgot(t *testing.T) {
 	c.audit("north", "south")
 }
 
-// One of North's indexes is damaged and the other deleted. An index that came back
-// without its old keys would charge a retry again.
+// An index that came back without its old keys would charge a retry again. Both
+// of North's meet the same fate, or the sound one could answer for the other.
 func TestIndexIsRebuiltFromTheLog(t *testing.T) {
-	c := start(t, rig.Options{})
-	index := func(node string) string { return filepath.Join(c.node(node).DataDir, "shard-index") }
-	bet := c.newBet(derby)
-	original := c.place("north-1", bet).Record
-	await(t, "enough bets for the indexes to be written out", func() error {
-		c.flood(derby, 8192)
-		return expect(len(filesUnder(t, index("north-1"))) > 0 && len(filesUnder(t, index("north-2"))) > 0, "one is still empty")
-	})
-	c.restart(nil) // A clean stop finishes the writing.
-	c.damage("north-1", "shard-index")
-	c.fault("kill", "north-2")
-	must(t, os.RemoveAll(index("north-2")))
-	c.fault("start", "north")
-	c.awaitReady("north")
-	c.awaitFound("north", "intact") // The log was not given up along with the index.
-	must(t, mentions(c.log("north-1"), "index", "rebuild it from the log"))
+	for name, ruin := range map[string]func(c *cluster){
+		"damaged": func(c *cluster) { c.damage("north", "shard-index") },
+		"deleted": func(c *cluster) {
+			for _, node := range c.nodes("north") {
+				must(c.t, os.RemoveAll(c.indexDir(node)))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, rig.Options{})
+			bet := c.newBet(derby)
+			original := c.place("north-1", bet).Record
+			c.fillIndexes()
+			c.restart(nil) // A clean stop finishes the writing.
+			c.fault("kill", "north")
+			ruin(c)
+			c.fault("start", "north")
+			c.awaitReady("north")
+			c.awaitFound("north", "intact") // The log was not given up along with the index.
+			for _, node := range c.nodes("north") {
+				must(t, expect(name == "deleted" || mentions(c.log(node), "index", "rebuild it from the log") == nil, "%s kept its index", node))
+			}
 
-	c.fault("wipe", "south")
-	c.acceptEverywhere("north-1")
-	c.mustEqual(c.place("north-1", bet).Record, original)
-	c.mustEqual(c.place("north-2", bet).Record, original)
-	c.audit("north")
+			c.fault("wipe", "south")
+			c.mustEqual(c.place("north-1", bet).Record, original)
+			c.mustEqual(c.place("north-2", bet).Record, original)
+			c.acceptEverywhere("north-1")
+			c.audit("north")
+		})
+	}
+}
+
+func (c *cluster) indexDir(node string) string {
+	return filepath.Join(c.node(node).DataDir, "shard-index")
+}
+
+// fillIndexes bets until both of North's indexes are being written out.
+func (c *cluster) fillIndexes() {
+	c.t.Helper()
+	begun := func(node string) bool { return len(filesUnder(c.t, c.indexDir(node))) > 0 }
+	await(c.t, "enough bets for the indexes to be written out", func() error {
+		c.flood(derby, 8192)
+		return expect(begun("north-1") && begun("north-2"), "one is still empty")
+	})
 }
 
 func (c *cluster) awaitFound(target, found string) {

@@ -23,8 +23,12 @@
 // is deleted. So losing or damaging any set of files leaves an earlier
 // checkpoint, and the shard replays its log from there.
 //
+// An index trusts nothing about where its files came from. Each run carries a
+// fingerprint of the log at its last entry, and is sound only beside a log that
+// has the same. So a directory that was copied while in use, or put together from
+// the parts of several, also leaves an earlier checkpoint.
+//
 // # Assumptions
 //
-// The log keeps every entry that the index covers. Whoever replaces or shortens
-// a log must [Erase] the index first.
+// An entry is synced before it is applied, and is never replaced afterwards.
 package index

@@ -16,7 +16,7 @@ import (
 //	page    = 255 items, padded with zeros to 4088 bytes; checksum
 //	summary = filter; the first tag of each page; checksum
 //	state   = the ledger's bytes; checksum
-//	footer  = version shard seed after last tier items state-size; checksum
+//	footer  = version shard seed after last fingerprint tier items state-size; checksum
 //
 // Numbers are little-endian words. But for the footer's, each checksum also
 // covers which run the bytes belong to and where, so that a write that landed in
@@ -27,7 +27,7 @@ const (
 	wordSize     = 8
 	pageSize     = 4096
 	itemsPerPage = (pageSize - wordSize) / itemSize
-	footerSize   = 9 * wordSize
+	footerSize   = 10 * wordSize
 
 	// maxItems and maxStateSize keep the sums below from overflowing.
 	maxItems     = 1 << 40
@@ -41,9 +41,10 @@ type footer struct {
 	shard topology.ShardID
 	seed  uint64
 	span
-	tier      uint64
-	items     uint64
-	stateSize uint64
+	fingerprint uint64 // Of the log, at the end of the span.
+	tier        uint64
+	items       uint64
+	stateSize   uint64
 }
 
 // span is a range of a log: the entries after one, up to and including another.
@@ -84,7 +85,7 @@ func (f *footer) verify(part []byte, offset uint64) ([]byte, error) {
 }
 
 func (f *footer) encode() (b []byte) {
-	for _, word := range [...]uint64{formatVersion, uint64(f.shard), f.seed, f.after, f.last, f.tier, f.items, f.stateSize} {
+	for _, word := range [...]uint64{formatVersion, uint64(f.shard), f.seed, f.after, f.last, f.fingerprint, f.tier, f.items, f.stateSize} {
 		b = wire.Word(b, word)
 	}
 	return wire.Word(b, xxh3.Hash(b))
@@ -94,7 +95,7 @@ func decodeFooter(b *[footerSize]byte) (footer, error) {
 	r := wire.NewReader(b[:])
 	version := r.Word()
 	f := footer{shard: topology.ShardID(r.Word()), seed: r.Word(), span: span{r.Word(), r.Word()}}
-	f.tier, f.items, f.stateSize = r.Word(), r.Word(), r.Word()
+	f.fingerprint, f.tier, f.items, f.stateSize = r.Word(), r.Word(), r.Word(), r.Word()
 	switch {
 	case r.Word() != xxh3.Hash(b[:footerSize-wordSize]):
 		return footer{}, fmt.Errorf("%w in the footer", errChecksum)

@@ -13,7 +13,9 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/ledger"
 	"github.com/kestrel-odds/homeward/internal/ledger/ledgertest"
+	"github.com/kestrel-odds/homeward/internal/shard"
 	"github.com/kestrel-odds/homeward/internal/topology"
+	"github.com/kestrel-odds/homeward/internal/wire"
 )
 
 func must(t testing.TB, err error) {
@@ -28,10 +30,30 @@ type disk struct {
 	t     testing.TB
 	dir   string
 	store *Store
+	log   fakeLog
+}
+
+// fakeLog has every entry up to last. From fork on, unless that is zero, they
+// are those of another history.
+type fakeLog struct {
+	last, fork uint64
+	other      shard.Entry
+	err        error
+}
+
+func (l fakeLog) Entries(lo, _ uint64, _ int) ([]shard.Entry, error) {
+	if l.fork != 0 && lo >= l.fork {
+		return []shard.Entry{l.other}, l.err
+	}
+	return []shard.Entry{entryAt(lo)}, l.err
+}
+
+func entryAt(index uint64) shard.Entry {
+	return shard.Entry{Point: shard.Point{Index: index, Epoch: 1}, Data: wire.Uint(nil, index)}
 }
 
 func newDisk(t testing.TB) *disk {
-	d := &disk{t: t, dir: filepath.Join(t.TempDir(), "index")}
+	d := &disk{t: t, dir: filepath.Join(t.TempDir(), "index"), log: fakeLog{last: maxEntry}}
 	t.Cleanup(d.close)
 	return d
 }
@@ -48,7 +70,7 @@ func (d *disk) boot() ledger.Index {
 	var err error
 	d.store, err = Open(d.dir, slog.New(slog.DiscardHandler))
 	must(d.t, err)
-	index, err := d.store.Shard(topology.Shard(topology.North, 1))
+	index, err := d.store.Shard(topology.Shard(topology.North, 1), shard.Stored{Last: d.log.last}, d.log)
 	must(d.t, err)
 	return index
 }

@@ -6,7 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/kestrel-odds/homeward/internal/ledger"
+	"github.com/kestrel-odds/homeward/internal/store/durable"
 )
 
 const (
@@ -59,7 +62,7 @@ func (x *shardIndex) replace(inputs []*run) {
 	}
 	// Were the deletions to reach the disk before the new name, a crash would
 	// cost a long replay.
-	err = syncDir(x.dir)
+	err = durable.SyncDir(vfs.Default, x.dir)
 	for _, r := range inputs {
 		if err = errors.Join(err, r.file.Close()); err == nil {
 			err = os.Remove(r.path)
@@ -71,7 +74,8 @@ func (x *shardIndex) replace(inputs []*run) {
 }
 
 func (x *shardIndex) merge(inputs []*run) (*run, error) {
-	f := footer{shard: x.id, seed: x.seed, span: span{inputs[0].after, inputs[len(inputs)-1].last}, tier: inputs[0].tier + 1}
+	oldest, newest := inputs[0], inputs[len(inputs)-1]
+	f := footer{shard: x.id, seed: x.seed, span: span{oldest.after, newest.last}, fingerprint: newest.fingerprint, tier: oldest.tier + 1}
 	x.store.writing[f.tier].Lock()
 	defer x.store.writing[f.tier].Unlock()
 	if err := x.store.closing.Err(); err != nil {
@@ -89,7 +93,8 @@ func (x *shardIndex) merge(inputs []*run) (*run, error) {
 		return x.store.closing.Err()
 	})
 	if err := mergeItems(w, inputs); err != nil {
-		w.err = err
+		w.abandon()
+		return nil, err
 	}
 	return w.finish(state)
 }

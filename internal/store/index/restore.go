@@ -5,9 +5,11 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/kestrel-odds/homeward/internal/ledger"
 )
@@ -35,8 +37,10 @@ func (x *shardIndex) Restore() (ledger.Restored, error) {
 			if err == nil {
 				states = append(states, state)
 				continue
+			} else if !errors.Is(err, errUnsound) {
+				return ledger.Restored{}, fmt.Errorf("restoring the index: %w", err)
 			}
-			x.store.log.Warn("dropping a damaged index run, to rebuild it from the log", "file", path, "reason", err)
+			x.store.log.Warn("dropping an index run, to rebuild it from the log", "file", path, "reason", err)
 		}
 		if err := os.RemoveAll(path); err != nil {
 			return ledger.Restored{}, err
@@ -49,18 +53,35 @@ func (x *shardIndex) Restore() (ledger.Restored, error) {
 	return ledger.Restored{Seed: x.seed, Applied: x.last, States: states}, nil
 }
 
+// errUnsound blames a run itself. Any other failure, such as a lack of file
+// descriptors, is no reason to throw away what may take minutes to rebuild.
+var errUnsound = errors.New("the run is unsound")
+
 // extend adds a run to the end of the chain, and returns its state.
 func (x *shardIndex) extend(path string, s span) ([]byte, error) {
 	r, state, err := openRun(path)
-	if err != nil {
+	if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != syscall.EIO && errno != syscall.EISDIR {
 		return nil, err
+	} else if err != nil {
+		return nil, fmt.Errorf("%w: %w", errUnsound, err)
 	}
-	n := len(x.runs)
-	if r.shard != x.id || r.span != s || (n > 0 && (r.seed != x.seed || r.tier > x.runs[n-1].tier)) {
-		return nil, errors.Join(errors.New("it does not follow the runs before it"), r.file.Close())
+	if err := x.admit(r, s); err != nil {
+		return nil, errors.Join(err, r.file.Close())
 	}
 	x.runs, x.seed, x.last = append(x.runs, r), r.seed, r.last
 	return state, nil
+}
+
+// admit checks that a run, whose name gives the span s, can be the next in the chain.
+func (x *shardIndex) admit(r *run, s span) error {
+	n := len(x.runs)
+	if r.shard != x.id || r.span != s || (n > 0 && (r.seed != x.seed || r.tier > x.runs[n-1].tier)) {
+		return fmt.Errorf("%w: it does not follow the runs before it", errUnsound)
+	}
+	if made, err := x.source.made(&r.footer); made || err != nil {
+		return err
+	}
+	return fmt.Errorf("%w: it is ahead of the log, or was made from another", errUnsound)
 }
 
 func newSeed() uint64 {

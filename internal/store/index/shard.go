@@ -24,10 +24,11 @@ const (
 // shardIndex implements ledger.Index. Every link is in exactly one of recent,
 // saving and runs.
 type shardIndex struct {
-	store *Store
-	id    topology.ShardID
-	dir   string
-	seed  uint64
+	store  *Store
+	id     topology.ShardID
+	dir    string
+	source source
+	seed   uint64
 
 	// These belong to the ledger's goroutine.
 	recent  *table
@@ -45,8 +46,8 @@ type shardIndex struct {
 	err     error // The first failure, which is final.
 }
 
-func newShardIndex(store *Store, id topology.ShardID, dir string) *shardIndex {
-	x := &shardIndex{store: store, id: id, dir: dir, recent: newTable()}
+func newShardIndex(store *Store, id topology.ShardID, dir string, from source) *shardIndex {
+	x := &shardIndex{store: store, id: id, dir: dir, source: from, recent: newTable()}
 	x.changed.L = &x.mu
 	return x
 }
@@ -136,7 +137,10 @@ func (x *shardIndex) Checkpoint(applied uint64, state []byte) error {
 }
 
 // save writes a table as a run. It never pauses: the ledger may be waiting.
-func (x *shardIndex) save(tb *table, f footer, state []byte) (*run, error) {
+func (x *shardIndex) save(tb *table, f footer, state []byte) (_ *run, err error) {
+	if f.fingerprint, err = x.source.fingerprint(f.last); err != nil {
+		return nil, err
+	}
 	x.store.writing[0].Lock()
 	defer x.store.writing[0].Unlock()
 	w := newWriter(x.dir, f, func() error { return nil })

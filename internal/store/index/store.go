@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/kestrel-odds/homeward/internal/ledger"
+	"github.com/kestrel-odds/homeward/internal/shard"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
 
@@ -46,9 +47,9 @@ func Open(dir string, log *slog.Logger) (*Store, error) {
 	return s, nil
 }
 
-// Shard returns a shard's index, once. Its files are read by Restore, so shards
-// on different goroutines load in parallel.
-func (s *Store) Shard(id topology.ShardID) (ledger.Index, error) {
+// Shard returns the index of a replica's log, once. Its files are read by Restore.
+// The log is read in the background too, and must stay open until Close.
+func (s *Store) Shard(id topology.ShardID, stored shard.Stored, log shard.Log) (ledger.Index, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.shards[id] != nil {
@@ -58,7 +59,7 @@ func (s *Store) Shard(id topology.ShardID) (ledger.Index, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, fmt.Errorf("opening the index of shard %s: %w", id, err)
 	}
-	s.shards[id] = newShardIndex(s, id, dir)
+	s.shards[id] = newShardIndex(s, id, dir, source{log, stored})
 	return s.shards[id], nil
 }
 
@@ -79,25 +80,6 @@ func (s *Store) Close() error {
 	return err
 }
 
-// Erase removes the indexes in dir, which must not be open. They are gone at
-// once and for good, even if the machine then crashes.
-func Erase(dir string) error {
-	doomed := filepath.Clean(dir) + ".erased"
-	if err := os.RemoveAll(doomed); err != nil {
-		return err
-	}
-	if err := os.Rename(dir, doomed); errors.Is(err, os.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return errors.Join(syncDir(filepath.Dir(doomed)), os.RemoveAll(doomed))
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
+// Erase removes the indexes in dir, which must not be open. A crash may leave
+// some of their files, and any set of those is an earlier checkpoint.
+func Erase(dir string) error { return os.RemoveAll(dir) }

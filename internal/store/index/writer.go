@@ -2,6 +2,7 @@ package index
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -90,12 +91,14 @@ func (w *writer) finish(state []byte) (*run, error) {
 		w.err = os.Rename(w.tempPath(), w.path)
 	}
 	if w.err != nil {
-		// The first error is the one that matters, and the next boot clears up.
-		_, _ = w.file.Close(), os.Remove(w.tempPath())
-		return nil, w.err
+		w.abandon()
+		return nil, fmt.Errorf("%w; check the disk and its free space, then restart the node", w.err)
 	}
 	return w.run, nil
 }
+
+// abandon gives the run's space back. Should that fail too, the next boot clears up.
+func (w *writer) abandon() { _, _ = w.file.Close(), os.Remove(w.tempPath()) }
 
 func (w *writer) writeTail(state []byte) {
 	w.stateSize = uint64(len(state))
