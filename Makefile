@@ -1,4 +1,4 @@
-.PHONY: build test lint demo bench generate mutants model
+.PHONY: build test race fuzz lint demo bench generate mutants model
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/homeward ./cmd/homeward
@@ -6,6 +6,13 @@ build:
 test: lint
 	go test -timeout 9m ./...
 	go test -C bench ./...
+
+race:
+	test/race.sh
+
+# make fuzz [INPUTS=400000] [WORKERS=4]: that many inputs for each fuzz target.
+fuzz:
+	test/fuzz.sh $(or $(INPUTS),400000) $(WORKERS)
 
 lint:
 	@test -z "$$(gofmt -l .)" || { echo "run gofmt -w on:"; gofmt -l .; exit 1; }
