@@ -10,9 +10,9 @@ test: lint
 race:
 	test/race.sh
 
-# make fuzz [INPUTS=400000] [WORKERS=4]: that many inputs for each fuzz target.
+# make fuzz [INPUTS=450000] [WORKERS=4]: that many inputs for each fuzz target, but for a few slow ones.
 fuzz:
-	test/fuzz.sh $(or $(INPUTS),400000) $(WORKERS)
+	test/fuzz.sh $(or $(INPUTS),450000) $(WORKERS)
 
 lint:
 	@test -z "$$(gofmt -l .)" || { echo "run gofmt -w on:"; gofmt -l .; exit 1; }

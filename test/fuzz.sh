@@ -1,5 +1,5 @@
 #!/bin/sh
-# Gives every fuzz target in the repository the same number of inputs, and prints the total.
+# Gives every fuzz target in the repository a number of inputs, and prints the total.
 #
 #   fuzz.sh INPUTS [WORKERS]
 #
@@ -10,11 +10,19 @@ cd "$(dirname "$0")/.."
 inputs=$1 workers=${2:-$(getconf _NPROCESSORS_ONLN)}
 targets=$(grep -r --include='*_test.go' '^func Fuzz' . | sed 's/:func \([A-Za-z0-9_]*\).*/:\1/' | sort)
 
+# These start a server, make a dozen calls or write a file for each input.
+share() {
+	case $1 in
+	FuzzAfterAPlainBet | FuzzCalls | FuzzStream | FuzzRun) echo $((inputs / 25 + 1)) ;;
+	*) echo "$inputs" ;;
+	esac
+}
+
 count=0 total=0
 for target in $targets; do
 	package=$(dirname "${target%:*}") name=${target#*:}
 	# Go also minimizes each input that reaches new code, and by default spends up to a minute on it.
-	out=$(go test -C "$package" -run '^$' -fuzz "^$name\$" -fuzztime "${inputs}x" -fuzzminimizetime 10x -parallel "$workers" 2>&1) ||
+	out=$(go test -C "$package" -run '^$' -fuzz "^$name\$" -fuzztime "$(share "$name")x" -fuzzminimizetime 10x -parallel "$workers" 2>&1) ||
 		{ echo "$out"; exit 1; }
 	ran=$(echo "$out" | sed -n 's/.*execs: \([0-9]*\).*/\1/p' | tail -n 1)
 	printf 'ok  %-28s %-22s %9d inputs\n' "$package" "$name" "$ran"
