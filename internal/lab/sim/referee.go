@@ -54,7 +54,7 @@ func newReferee(c *cluster, id topology.ShardID) *referee {
 	return &referee{
 		cluster: c, shard: id, founders: c.layout.Replicas(id),
 		entries: map[shard.Point]written{}, homes: map[decision]shard.Point{},
-		ownership: ownership{owners: map[topology.Epoch]tenure{}, ordinary: map[bid]bool{}},
+		ownership: ownership{owners: map[topology.Epoch]tenure{}, bids: map[bid]shard.VoteRequest{}},
 		knowledge: knowledge{keys: map[ledger.Key]*keyStory{}, markets: map[string]*marketStory{}},
 	}
 }

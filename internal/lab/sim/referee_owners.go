@@ -15,8 +15,8 @@ const maxNodes = 10
 // ownership is what the referee knows of a shard's epochs.
 type ownership struct {
 	owners    map[topology.Epoch]tenure
-	ordinary  map[bid]bool // The bids that invited only vouched voters.
-	last      *replica     // The last full replica to be elected.
+	bids      map[bid]shard.VoteRequest
+	last      *replica // The last full replica to be elected.
 	elections int
 }
 
@@ -125,10 +125,10 @@ func (ref *referee) sawSend(r *replica, m *shard.Message) {
 		ref.checkOwner(r, m.Epoch)
 	case *shard.VoteRequest:
 		r.sworn = max(r.sworn, m.Epoch)
-		ref.ordinary[bid{r.boot, m.Epoch}] = !body.Unanimous
+		ref.bids[bid{r.boot, m.Epoch}] = *body
 	case *shard.Vote:
 		r.sworn = max(r.sworn, m.Epoch)
-		if ref.ordinary[bid{body.For, m.Epoch}] && !r.vouchedFor() {
+		if !ref.bids[bid{body.For, m.Epoch}].Unanimous && !r.vouchedFor() {
 			ref.fail("the unvouched stay silent", "%v votes in epoch %d", r, m.Epoch)
 		}
 		ref.moment(r.node, voted)
@@ -213,14 +213,11 @@ func (ref *referee) sawElection(r *replica, e shard.Event) {
 
 // checkUnanimous lets a suspect lead only if it asked for every vote. Its grant admits it.
 func (ref *referee) checkUnanimous(r *replica, epoch topology.Epoch) {
-	if ref.ordinary[bid{r.boot, epoch}] {
+	asked := ref.bids[bid{r.boot, epoch}]
+	if !asked.Unanimous {
 		ref.fail("the unvouched stay silent", "%v wins epoch %d by an ordinary election", r, epoch)
 	}
-	for _, e := range r.written.entries {
-		if e.Epoch == epoch && len(e.Data) > 0 && e.Data[0] == grantEntry {
-			r.admittedBy = e.Index
-		}
-	}
+	r.admittedBy = asked.End.Index + 2 // Raft's own entry comes first. A newer epoch may replace both before they are written.
 }
 
 // sawStep follows every flush.
