@@ -42,7 +42,7 @@ func run() error {
 		return err
 	}
 
-	const row = "| %-52s | %-45s | %6s | %6s |\n"
+	const row = "| %-54s | %-40s | %6s | %6s |\n"
 	fmt.Printf(row, "Planted bug", "Caught by", "Seed", "Time")
 	fmt.Printf(row, "---", "---", "---:", "---:")
 	var problems []error

@@ -1,0 +1,93 @@
+# What the simulator found
+
+`homeward sim` runs the real shard, lease, ledger and placement code under a seeded clock, network and disk. This page
+lists what it found in the core, what was wrong in the simulator itself, and how we know that its checks can see.
+
+A seed replays only on the commit on which it was played: any change to the core or to the faults deals a new run. The
+seeds below belong to the parent of the commit that names them.
+
+## Why it is built this way
+- **The referee believes no cursor.** It decodes the stored batches itself, and holds each answer against what is synced
+  on the simulated disks at that moment. Answering from the near side, and sparing the witness, were both added later and
+  needed no change to it.
+- **Each storm has only about a third of the kinds of fault,** and aims up to eleven of them at moments that last a few
+  milliseconds: a bid, a vote, an admission, a handover, a change of members. We did not measure this against a storm that
+  has everything; the counts of rare states that each search prints are the evidence that it gets there.
+- **Every sync leaves a backup.** A disk image is immutable, so rolling back by one sync or to any earlier state is free.
+- **Failures that last are a plot of their own.** A storm ends, so it forgives a cluster that makes no progress during it.
+  Findings 7, 10 and 11 appeared only once one seed in six kept a single failure in place for ten seconds.
+
+## Found in the core
+| | Seed | What went wrong | Fix |
+| --- | --- | --- | --- |
+| 1 | 8993 | **With three seats, the witness forgot too much.** It dropped what three of four full replicas held, but three seats and the fourth replica are a majority. Had the other three died, acknowledged records would have been on no live disk. The run showed it as witnesses that elected each other for ever. | It forgets only what a majority of the voters holds without it: all four, beside three seats. While any one full replica is down, such a witness now keeps everything. |
+| 2 | 8002 | **The same after a swap.** The witness forgot on the strength of the leaver's copy, and then made a majority with a newcomer that lagged. | A swap ends only once the newcomer holds the entry that began it. |
+| 3 | 967 | **`durableIn` named the witness with stand-in switched off.** After a restart the index was ahead of the saved cursor, and the replica guessed. | It repeats an answer only once an owner has said how far is released. |
+| 4 | 1092 | An owner that a swap had just removed proposed before its next tick. Raft refused, and the node stopped. | It steps down before it does anything else. |
+| 5 | 7 | A voter with out-of-date members never reported to the new voter, so the election after a power cut waited for ever. | It answers anyone who asks. |
+| 6 | 8965 | The longest log belonged to a node that knew it was swapped out. The others still needed its vote. Nobody could stand. | Reports say which change of members is committed. |
+| 7 | 889 | A slow node stood for ever. Each bid failed, and won promises that kept the healthy replicas from standing. | A replica rests after its second setback. |
+| 8 | 3125 | After a recovery the witness stepped down before it had vouched for anyone, and the operator had to recover again. | It leads until a majority is vouched for. |
+| 9 | 537 | A seat that led could not start an empty fellow seat. | It seeds from its own base. |
+| 10 | 1824, 3327 | An owner with a stopped clock never renewed, and won the shard back each time that it lost it. | Replicas compare the pace of their clocks. |
+| 11 | 70882 | An owner whose clock ran ten times too fast gave up each lease at once, and stood again. No bet got in for ten seconds. | One that a majority disagrees with does not stand. |
+
+No run has shown two records under one key, or a stale owner read, in the unchanged core.
+
+Two first attempts failed. Resting for 600 ms, doubling each time, let two replicas behind one flapping link take turns
+(7 elections in 10 s), so the rest is now a flat four seconds. And resting alone did nothing for a wrong clock, which timed
+its own rest: 7 seeds of 60,000 still failed, up to 23 elections in 10 s, most of them with a clock that raced or stood still.
+
+## Wrong in the simulator
+Each of these reported a violation that was none.
+- It took a witness that had led for a moment to be "the old region". It now goes by the last full replica to lead.
+- It turned a lease into true time while the clock was frozen, and kept that after the clock was mended. It now reads the
+  holder's own clock.
+- The final audit failed on one `Unavailable`, although a fault's last messages can still cost an owner its lease. It now
+  reads again, within ten seconds.
+- The workload could reuse the key of a probe with other terms, so the probe got a conflict for ever. Probes have their own keys.
+- Its operator typed `recover` while the old owner's lease was still running. It now waits three leases.
+- It looked for a unanimous winner's grant on the disk, and a newer epoch had replaced the grant before it was written.
+
+## Planted bugs
+`make mutants` builds the binary with one bug at a time, and searches from seed 1. The times are for the search alone, on
+eight cores of a shared machine.
+
+| Planted bug | Caught by | Seed | Time |
+| --- | --- | ---: | ---: |
+| Answer before sync: acknowledge unsynced entries | answers are durable in two sites | 2 | 0.1 s |
+| Release without the owner's disk | answers are durable in two sites | 11 | 0.1 s |
+| Release with one site | answers are durable in two sites | 1 | 0.0 s |
+| Release on any majority | answers are durable in two sites | 2 | 0.0 s |
+| Let the witness stand in for a healthy region | the witness stands in only when it may | 2 | 0.0 s |
+| Answer from the near side before the owner has synced | answers are durable in two sites | 11 | 0.1 s |
+| Vote during a promise | one lease at a time | 4 | 0.1 s |
+| Count the lease from the reply | one lease at a time | 5043 | 19.2 s |
+| Forget a promise in a restart | one lease at a time | 17 | 0.2 s |
+| Vote before sync | epochs never go back | 46 | 0.2 s |
+| Bid before sync | epochs never go back | 20 | 0.2 s |
+| Skip vouching | the unvouched stay silent | 2 | 0.1 s |
+| Admit before the vouching entry commits | the unvouched stay silent | 2 | 0.1 s |
+| Vote again before catching up | the unvouched stay silent | 2 | 0.1 s |
+| Elect by a majority of the unvouched | nothing acknowledged is lost | 55 | 0.3 s |
+| Believe what a restarted replica acknowledged | work stays bounded | 30 | 20.2 s |
+| Forget an abort | one record per key | 1 | 0.0 s |
+| Decide a forwarded retry again | one record per key | 1 | 0.0 s |
+| Decide before the old epoch's records are applied | no panic | 2 | 0.1 s |
+| Serve an owner read unconfirmed | owner reads are linearizable | 87 | 0.5 s |
+| Serve an owner read ahead of entries in flight | owner reads are linearizable | 7 | 0.1 s |
+| Lose the reads of an owner that steps down | progress once faults end | 5 | 0.1 s |
+| Let the witness forget whatever is committed | the witness forgets only what is safe | 1 | 0.0 s |
+| Keep an epoch in which nothing commits | progress once faults end | 362 | 1.7 s |
+
+"Forget a promise in a restart" survived 8,000 seeds at first. A restarted replica can vote only in an election by everyone,
+and a live owner never votes, so that promise matters only when an operator gives up on an owner that is merely cut off.
+The storm now has such an operator. "Believe what a restarted replica acknowledged" makes messages breed, and took 100 GB
+before it was stopped by hand; a run now has a bound on its steps.
+
+## What it does not cover
+- The node's loop, the real disk format, torn writes and real connections. A simulated write is whole or absent, as the
+  store promises.
+- Bandwidth. A link has delay but no capacity, so catch-up cannot crowd out renewals here.
+- Disks going bad in two sites at once, except for one story: a region dies and the witness loses its disk.
+- The exhaustive model found holes in elections that need several rare steps in a row. Some 70,000 seeds had passed over them.
