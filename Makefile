@@ -3,8 +3,9 @@
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/homeward ./cmd/homeward
 
+# The tests of real processes mostly wait, so four at a time suit two cores as well as many.
 test: lint
-	go test -timeout 9m ./...
+	go test -timeout 9m -parallel 4 ./...
 	go test -C bench ./...
 
 race:
