@@ -61,6 +61,12 @@ damage costs a replay from the damaged run rather than from the beginning.
 
 We had hoped for 0.5 µs of CPU a key, and have about 1. A replica that only applies does no lookups, which are over half of it.
 
+## An index beside the wrong log
+At first a replica checked only that its index was not ahead of its log. A review found the hole: put an index beside
+another log that is at least as long, and it is trusted, misses that log's keys, and lets their retries be charged again.
+Now each run carries a hash of the epoch and data of its last entry, which costs one read of the log for each run at boot.
+Runs that are ahead, or that disagree, are dropped and rebuilt, and those before them are kept.
+
 ## On paper
 A bet makes 17/16 links, so 19 bytes of disk and 2.2 of memory. 650 million bets come to 12.5 GB and 1.4 GB a copy, shared among
 a region's nodes. A shard has about 1.5 runs for each fourfold growth, so a miss tries a dozen filters at that size. One probe
