@@ -54,11 +54,13 @@ about 30 µs a call more than streams in each of the nodes, the relay and the lo
 The first run of the whole peak decided about 50,000 bets a second. The hot market's p50 was 2.1 s and
 the others' 0.1 s. Workers that a node had borrowed were never returned, so after one stall the quiet
 nodes held connections that the two busy ones needed. Spare ones now go back. The next run kept up, at a
-p99.9 of 246 ms, on a machine that was 85% busy, over half of it with other work.
+p99.9 of 246 ms, and of about 105 ms in its last two seconds. The nodes took about 8 cores, the relay
+and the load about 5 each, and other work about 8.
 
 In that run the load was itself up to 148 ms late. We suspected the locks that its schedule shared with
 hundreds of workers, and separated them. We also found that it used 6,000 connections where the limit on
-open files allows 9,000.
+open files allows 9,000. The one run after those changes says nothing about them: other work had three
+quarters of the machine, and it decided 30,000 bets a second. All three runs passed their audits.
 
 ## Streams: the message is what costs
 At 14,000 bets a second on a stream, the gateway and HTTP/2 took 13 µs a bet. The handler alone, given
