@@ -45,12 +45,15 @@ type Poll struct {
 
 // Prospect returns the mandate that c would get if it stood now.
 func (p Poll) Prospect(c Standing) Mandate {
-	if !c.Node.Site().IsRegion() && !p.hasSuccessor() {
-		return NoMandate // The witness leads only to pass its log on.
-	}
-	return p.tally(c, func(v Standing) bool {
+	mandate := p.tally(c, func(v Standing) bool {
 		return inTouch(c, v) && c.End.Covers(v.End) && !v.Promise.Binds(p.Now, c.Node)
 	})
+	// The witness leads only to pass its log on, or to vouch for everyone. Until it
+	// has, the others may not even know of each other as members.
+	if !c.Node.Site().IsRegion() && mandate != Unanimous && !p.hasSuccessor() {
+		return NoMandate
+	}
+	return mandate
 }
 
 // hasSuccessor reports whether a regional replica could win, given the longest log.
