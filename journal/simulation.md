@@ -6,6 +6,9 @@ lists what it found in the core, what was wrong in the simulator itself, and how
 A seed replays only on the commit on which it was played: any change to the core or to the faults deals a new run. The
 seeds below belong to the parent of the commit that names them.
 
+The first search of 100,000 seeds took 6 min 32 s on eight cores: 272 simulated hours, 75 million calls and 396,720
+elections. Two seeds failed. They are finding 12 and the last of the simulator's own errors.
+
 ## Why it is built this way
 - **The referee believes no cursor.** It decodes the stored batches itself, and holds each answer against what is synced
   on the simulated disks at that moment. Answering from the near side, and sparing the witness, were both added later and
@@ -31,6 +34,7 @@ seeds below belong to the parent of the commit that names them.
 | 9 | 537 | A seat that led could not start an empty fellow seat. | It seeds from its own base. |
 | 10 | 1824, 3327 | An owner with a stopped clock never renewed, and won the shard back each time that it lost it. | Replicas compare the pace of their clocks. |
 | 11 | 70882 | An owner whose clock ran ten times too fast gave up each lease at once, and stood again. No bet got in for ten seconds. | One that a majority disagrees with does not stand. |
+| 12 | 19075 | After two swaps and old disks, the witness had the longest log, and the two full replicas did not know of each other. It saw no successor, and never stood. | It needs no successor to win an election by everyone. |
 
 No run has shown two records under one key, or a stale owner read, in the unchanged core.
 
@@ -48,6 +52,7 @@ Each of these reported a violation that was none.
 - The workload could reuse the key of a probe with other terms, so the probe got a conflict for ever. Probes have their own keys.
 - Its operator typed `recover` while the old owner's lease was still running. It now waits three leases.
 - It looked for a unanimous winner's grant on the disk, and a newer epoch had replaced the grant before it was written.
+- It missed that the other region was late, when an owner released entries and handed over in one flush.
 
 ## Planted bugs
 `make mutants` builds the binary with one bug at a time, and searches from seed 1. The times are for the search alone, on

@@ -158,6 +158,12 @@ func (ref *referee) checkStandIn(r *replica, p shard.Point) {
 	}
 }
 
+func (ref *referee) noteLateness(leader *replica) {
+	if ref.otherRegionLate(leader) {
+		ref.lateAt = ref.now
+	}
+}
+
 // otherRegionLate judges by the messages that have reached a leader. It errs
 // towards yes: it allows for drift, and ignores nodes that may not be voters.
 func (ref *referee) otherRegionLate(leader *replica) bool {

@@ -163,6 +163,7 @@ func (ref *referee) sawEvent(r *replica, e shard.Event) {
 	case shard.EventSteppedDown:
 		r.leads, r.busy = false, ""
 	case shard.EventHandedOver:
+		ref.noteLateness(r) // It may have released entries earlier in this same flush.
 		r.leads, r.busy = false, CrashDuringHandover
 		ref.after(ref.regionRTT, func() { r.busy = "" })
 		ref.reach(HandedOver)
@@ -232,9 +233,7 @@ func (ref *referee) sawStep(r *replica) {
 	r.role, r.epoch = role, epoch
 	if r.leads {
 		ref.checkLease(r)
-		if ref.otherRegionLate(r) {
-			ref.lateAt = ref.now
-		}
+		ref.noteLateness(r)
 	}
 }
 
