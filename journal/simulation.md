@@ -8,6 +8,7 @@ seeds below belong to the parent of the commit that names them.
 
 The first search of 100,000 seeds took 6 min 32 s on eight cores: 272 simulated hours, 75 million calls and 396,720
 elections. Two seeds failed. They are finding 12 and the last of the simulator's own errors.
+With both mended, those two and 55,000 fresh seeds passed.
 
 ## Why it is built this way
 - **The referee believes no cursor.** It decodes the stored batches itself, and holds each answer against what is synced
