@@ -3,7 +3,6 @@ package main
 import (
 	"log/slog"
 	"os"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -27,9 +26,6 @@ func newServe() *cobra.Command {
 			cfg, err := config.Load(file)
 			if err != nil {
 				return err
-			}
-			if os.Getenv("GOGC") == "" {
-				debug.SetGCPercent(300) // The heap is small, and each collection shows in the tail.
 			}
 			return server.Run(cmd.Context(), cfg, self, slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", name))
 		},
