@@ -66,8 +66,9 @@ func (s *Shard) stillJoining(node topology.NodeID) bool {
 // learnMembers lets replicas without an owner agree on who votes. Otherwise the
 // one with the longest log may believe that it is no voter, and never stand,
 // while the others believe that they need its vote, and can never get it.
-func (s *Shard) learnMembers(from *peer, settled Point) {
+func (s *Shard) learnMembers(from *peer, epoch topology.Epoch, settled Point) {
 	if settled.Index > s.committed && s.log.holds(settled) && s.canvassing() && s.election.campaign == nil {
+		s.adopt(epoch) // An owner from before the commit may not know of it, and must not be heard again.
 		s.commitTo(from, settled.Index)
 	}
 }

@@ -142,7 +142,7 @@ func (s *Shard) onReport(p *peer, epoch topology.Epoch, m *Report) {
 		s.promise = lease.Promise{}
 		s.following.lose()
 	}
-	s.learnMembers(p, m.Settled)
+	s.learnMembers(p, epoch, m.Settled)
 	if m.Heir != 0 && epoch == s.epoch {
 		s.onHeirNamed(m.Heir)
 	}
