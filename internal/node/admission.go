@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/lease"
+	"github.com/kestrel-odds/homeward/internal/ledger"
 	"github.com/kestrel-odds/homeward/internal/shard"
 )
 
@@ -46,6 +47,8 @@ func (in *inbox) queueFor(c *addressedCall) *callQueue {
 
 func (q *callQueue) offer(c *addressedCall, now lease.Instant) bool {
 	switch waiting := len(q.calls) - q.head; {
+	case c.Request.Op == ledger.Place && int64(waiting) >= c.to.room.Load():
+		return false
 	case waiting == 0:
 		q.since = now
 	case waiting >= maxQueued, waiting >= maxStanding && now.Since(q.since) > standingAfter:

@@ -30,6 +30,7 @@ type loop struct {
 	round    []addressedCall
 	unsealed bool // Some replica has decisions that wait to be sealed.
 
+	restedAt                       lease.Instant // When its last rest should have ended.
 	tickAt, describeAt, handoverAt lease.Instant
 }
 
@@ -51,10 +52,10 @@ func (l *loop) run() {
 		ended := l.now().Mono
 		worked := ended.Since(began.Mono)
 		l.metrics.turns.Observe(worked.Seconds())
-		if more {
+		if l.restedAt = max(ended, began.Mono.Add(l.pace.period)); more {
 			l.inbox.signal()
 		} else {
-			time.Sleep(l.pace.period - worked)
+			time.Sleep(l.restedAt.Since(ended))
 		}
 		due := l.tickAt
 		if l.unsealed {
@@ -99,6 +100,7 @@ func (l *loop) touch(r *replica) *shard.Shard {
 }
 
 func (l *loop) tick(now shard.Time) {
+	l.pace.woke(now.Mono.Since(max(l.tickAt, l.restedAt)))
 	l.tickAt = now.Mono.Add(tickEvery)
 	for _, r := range l.kept {
 		l.touch(r).Tick(now)
@@ -134,6 +136,7 @@ func (l *loop) flush(now shard.Time) {
 			unfinished = append(unfinished, r)
 		}
 		l.unsealed = l.unsealed || r.Unsealed()
+		r.room.Store(int64(r.Room()))
 	}
 	l.dirty = unfinished
 }

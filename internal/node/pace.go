@@ -18,6 +18,11 @@ const (
 	calmRate, busyRate = 35_000, 80_000
 	longestPeriod      = 8 * time.Millisecond
 
+	// It also rests when it finds that it wakes late, which means that the cores
+	// are short whatever the rate. Timers alone can be late by timerSlack.
+	timerSlack      = time.Millisecond
+	restPerLateness = 4
+
 	rateWindow = 50 * time.Millisecond
 )
 
@@ -27,6 +32,7 @@ type pace struct {
 	windowAt lease.Instant
 	period   time.Duration // The least from the start of one turn to the next.
 	sealedAt lease.Instant
+	lateness time.Duration // A moving average.
 }
 
 // count notes the calls that a turn took.
@@ -34,10 +40,14 @@ func (p *pace) count(calls int, now lease.Instant) {
 	p.calls += calls
 	if window := now.Since(p.windowAt); window >= rateWindow {
 		load := (float64(p.calls)/window.Seconds() - calmRate) / (busyRate - calmRate)
-		p.period = (p.period + time.Duration(min(max(load, 0), 1)*float64(longestPeriod))) / 2
+		wanted := max(time.Duration(load*float64(longestPeriod)), restPerLateness*(p.lateness-timerSlack), 0)
+		p.period = (p.period + min(wanted, longestPeriod)) / 2
 		p.calls, p.windowAt = 0, now
 	}
 }
+
+// woke notes how long after it was due a turn began.
+func (p *pace) woke(late time.Duration) { p.lateness += (min(late, longestPeriod) - p.lateness) / 8 }
 
 // sealAt returns when decisions may next be sealed. A lone bet never waits.
 func (p *pace) sealAt() lease.Instant { return p.sealedAt.Add(sealEvery) }

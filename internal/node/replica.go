@@ -17,6 +17,7 @@ type replica struct {
 
 	// What other goroutines may know of it.
 	post   atomic.Uint64
+	room   atomic.Int64
 	status atomic.Pointer[shard.Status]
 }
 

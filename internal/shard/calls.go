@@ -191,7 +191,8 @@ func (s *Shard) tickCalls() {
 		s.undecided(c.Ticket, Unavailable, why)
 	})
 	s.judgeCongestion()
-	if s.following.serving && w.calls.len() > 0 && now.Since(max(w.calls.at(0).since, w.rewoundAt)) > forwardAgainAfter {
+	// An owner that is slow, but answering, would only be made slower.
+	if s.following.serving && w.calls.len() > 0 && !s.congestion.crawling() && now.Since(max(w.calls.at(0).since, w.rewoundAt)) > forwardAgainAfter {
 		w.rewind(now)
 	}
 }

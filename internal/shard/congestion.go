@@ -10,7 +10,7 @@ const (
 	// congestedAfter is longer than any wait that a live owner should cause, a stand-in included.
 	congestedAfter = 250 * time.Millisecond
 	// minWindow is how many calls a congested replica may always hold.
-	minWindow = 256
+	minWindow = 64
 )
 
 // congestion turns bets away where they enter, when the shard is not keeping up.
@@ -18,8 +18,8 @@ const (
 // The bottleneck may be the owner's core, a disk or a link, and a replica need
 // not know which. If calls are growing old although the owner is alive, it holds
 // only as many as were lately answered in congestedAfter. That keeps the
-// bottleneck busy and the wait short. While the owner is silent there is no
-// such limit, so calls wait out a failover rather than bounce.
+// bottleneck busy and the wait short. A silent owner does not bring
+// the limit on, so calls wait out a failover rather than bounce.
 type congestion struct {
 	servedSince lease.Instant // When the present owner began to take requests.
 
@@ -37,13 +37,19 @@ func (c *congestion) room() int {
 	return maxWaiting
 }
 
+func (c *congestion) crawling() bool { return c.congested && c.window > 0 }
+
+// Room returns how many more bets the replica would take. With it a driver can
+// refuse the rest early, when that costs least.
+func (s *Shard) Room() int { return s.congestion.room() - s.waiting.calls.len() }
+
 func (s *Shard) judgeCongestion() {
 	c, calls, now := &s.congestion, &s.waiting.calls, s.now.Mono
 	alive := s.deciding() || s.following.serving && now.Since(s.following.renewedAt) < s.cfg.silence()
 	late := alive && calls.len() > 0 && now.Since(max(calls.at(0).since, c.servedSince)) > congestedAfter
 	if now.Since(c.countedAt) >= congestedAfter {
 		// The limit lifts only here, or the queue would swing from empty to huge.
-		c.congested = c.congested && alive && calls.len() >= c.room()/2
+		c.congested = c.congested && calls.len() >= c.room()/2
 		c.window, c.answered, c.countedAt = c.answered, 0, now
 	}
 	c.congested = c.congested || late
