@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/lease"
@@ -22,8 +23,13 @@ const (
 
 	// A replica gives the loop this many calls before the next has its go.
 	quantum = 256
-	// The most of a turn that goes to bets, and to pages.
-	betTime, pageTime = 4 * time.Millisecond, time.Millisecond
+	// The most of a turn that goes to each kind of work. Renewals wait for no
+	// more than their sum, however far behind the node is. Finishing bets gets
+	// more than starting them, so that work is not begun only to pile up.
+	pageTime    = time.Millisecond
+	betTime     = 4 * time.Millisecond
+	forwardTime = 6 * time.Millisecond
+	flushTime   = 12 * time.Millisecond
 )
 
 var busy = shard.Answer{Code: shard.Overloaded, Detail: "the node has more requests than it can take", RetryAfter: standingAfter}
@@ -98,4 +104,13 @@ func (l *loop) submitFor(limit time.Duration, now shard.Time, take func([]addres
 		}
 	}
 	return true
+}
+
+// takeForwards has owners decide what other replicas passed on, for up to forwardTime.
+func (l *loop) takeForwards(now shard.Time) {
+	taken := 0
+	for began := time.Now(); taken < len(l.forwards) && time.Since(began) < forwardTime; taken++ {
+		l.touch(l.forwards[taken].to).Receive(now, l.forwards[taken].Message)
+	}
+	l.forwards = slices.Delete(l.forwards, 0, taken)
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/lease"
@@ -28,7 +29,8 @@ type loop struct {
 	outbox   outbox
 	dirty    []*replica // Have had something happen since their last Flush.
 	round    []addressedCall
-	unsealed bool // Some replica has decisions that wait to be sealed.
+	forwards []addressedMessage // Bounded by the calls that their senders may hold.
+	unsealed bool               // Some replica has decisions that wait to be sealed.
 
 	restedAt                       lease.Instant // When its last rest should have ended.
 	tickAt, describeAt, handoverAt lease.Instant
@@ -72,13 +74,18 @@ func (l *loop) turn(now shard.Time, news *news) (more bool) {
 		l.touch(r).Synced(now)
 	}
 	for _, m := range news.messages {
-		l.touch(m.to).Receive(now, m.Message)
+		if _, bets := m.Body.(*shard.Forward); bets {
+			l.forwards = append(l.forwards, m)
+		} else {
+			l.touch(m.to).Receive(now, m.Message)
+		}
 	}
 	for _, errand := range news.errands {
 		for _, r := range l.kept {
 			errand(l.touch(r), now)
 		}
 	}
+	l.takeForwards(now)
 	more = l.submitCalls(now)
 	if now.Mono >= l.tickAt {
 		l.tick(now)
@@ -88,7 +95,7 @@ func (l *loop) turn(now shard.Time, news *news) (more bool) {
 	}
 	l.flush(now)
 	l.carryOut()
-	return more || len(l.dirty) > 0
+	return more || len(l.dirty)+len(l.forwards) > 0
 }
 
 // touch notes that a replica needs a Flush.
@@ -129,16 +136,18 @@ func (l *loop) seal(now shard.Time) {
 	}
 }
 
+// flush goes round the replicas in turn, for up to flushTime.
 func (l *loop) flush(now shard.Time) {
-	unfinished := l.dirty[:0]
-	for _, r := range l.dirty {
+	flushed := 0
+	for began, due := time.Now(), len(l.dirty); flushed < due && time.Since(began) < flushTime; flushed++ {
+		r := l.dirty[flushed]
 		if r.dirty = r.Flush(now); r.dirty {
-			unfinished = append(unfinished, r)
+			l.dirty = append(l.dirty, r)
 		}
 		l.unsealed = l.unsealed || r.Unsealed()
 		r.room.Store(int64(r.Room()))
 	}
-	l.dirty = unfinished
+	l.dirty = slices.Delete(l.dirty, 0, flushed)
 }
 
 // carryOut empties the effects, starting with those that take longest to complete.

@@ -16,7 +16,7 @@ const (
 	// happens, because the wait is what matters. Beyond that it rests between
 	// turns, up to one in longestPeriod at busyRate, because then the cores are.
 	calmRate, busyRate = 35_000, 80_000
-	longestPeriod      = 8 * time.Millisecond
+	longestPeriod      = 12 * time.Millisecond
 
 	// It also rests when it finds that it wakes late, which means that the cores
 	// are short whatever the rate. Timers alone can be late by timerSlack.
@@ -39,8 +39,8 @@ type pace struct {
 func (p *pace) count(calls int, now lease.Instant) {
 	p.calls += calls
 	if window := now.Since(p.windowAt); window >= rateWindow {
-		load := (float64(p.calls)/window.Seconds() - calmRate) / (busyRate - calmRate)
-		wanted := max(time.Duration(load*float64(longestPeriod)), restPerLateness*(p.lateness-timerSlack), 0)
+		load := max(float64(p.calls)/window.Seconds()-calmRate, 0) / (busyRate - calmRate)
+		wanted := max(time.Duration(load*load*float64(longestPeriod)), restPerLateness*(p.lateness-timerSlack))
 		p.period = (p.period + min(wanted, longestPeriod)) / 2
 		p.calls, p.windowAt = 0, now
 	}
