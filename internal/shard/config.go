@@ -69,13 +69,13 @@ const (
 )
 
 // silence is how long a replica goes unheard before it no longer counts as answering.
-func (c *Config) silence() time.Duration { return max(c.Lease/3, 3*renewEvery) }
+func (c *Config) silence() time.Duration { return max(c.Lease/3, 4*renewEvery) }
 
 // patience is how long an owner waits for a commit, or anyone for their own disk.
-func (c *Config) patience() time.Duration { return 2 * c.Lease }
+func (c *Config) patience() time.Duration { return max(2*c.Lease, 1200*time.Millisecond) }
 
 // electionTime is how long a bid for ownership, or a handover, may take.
-func (c *Config) electionTime() time.Duration { return c.Lease / 2 }
+func (c *Config) electionTime() time.Duration { return max(c.Lease/2, 6*renewEvery) }
 
 // Budget is a token bucket of bytes.
 type Budget struct {
