@@ -64,11 +64,11 @@ func readRenewal(r *wire.Reader) lease.Renewal {
 func readTrust(r *wire.Reader) lease.Trust { return lease.Trust(r.UintUpTo(uint64(lease.Vouched))) }
 
 func appendCursors(b []byte, c Cursors) []byte {
-	return wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, c.Committed), c.Released), c.InBoth), c.Near)
+	return wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, c.Committed), c.Released), c.InBoth), c.Near), c.Partner)
 }
 
 func readCursors(r *wire.Reader) Cursors {
-	return Cursors{Committed: r.Uint(), Released: r.Uint(), InBoth: r.Uint(), Near: r.Uint()}
+	return Cursors{Committed: r.Uint(), Released: r.Uint(), InBoth: r.Uint(), Near: r.Uint(), Partner: quorum.ReadNode(r)}
 }
 
 func appendGrant(b []byte, g Grant) []byte {

@@ -14,7 +14,7 @@ type following struct {
 	serving   bool
 	renewedAt lease.Instant
 	matched   uint64 // This log is known to equal the owner's up to here.
-	near      uint64 // Up to here, the owner lacks only this replica's copy.
+	near      near
 }
 
 func (f *following) lose() { f.owner, f.serving = 0, false }
@@ -98,6 +98,9 @@ func (s *Shard) replaceAfter(last uint64) {
 func (s *Shard) acknowledge(to topology.NodeID, ack *Ack) {
 	if !ack.Rejected {
 		s.following.matched = max(s.following.matched, ack.Index)
+		if partner := s.following.near.partner; partner != 0 {
+			s.sendWhenSynced(partner, ack)
+		}
 	}
 	s.sendWhenSynced(to, ack)
 }
@@ -111,7 +114,7 @@ func (s *Shard) onNotice(p *peer, m *Notice) {
 // learn takes in the owner's cursors.
 func (s *Shard) learn(owner *peer, c Cursors) {
 	s.released, s.inBoth = max(s.released, c.Released), max(s.inBoth, c.InBoth)
-	s.following.near = max(s.following.near, c.Near)
+	s.following.near.learn(c)
 	if committed := min(c.Committed, s.following.matched); committed > s.committed {
 		s.commitTo(owner, committed)
 	}

@@ -56,7 +56,10 @@ type Cursors struct {
 	Committed uint64
 	Released  uint64
 	InBoth    uint64 // Released, and held in both regions.
-	Near      uint64 // Released as soon as the receiver has synced it. See near.go.
+	// Near is released as soon as the receiver has synced it, and so has Partner,
+	// unless that is zero. See near.go.
+	Near    uint64
+	Partner topology.NodeID
 }
 
 // Notice brings a replica that waits for a record the news that it is released.

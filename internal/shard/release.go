@@ -70,7 +70,9 @@ func (s *Shard) judgeStandIn(otherRegion uint64, heard bool) {
 }
 
 func (s *Shard) cursors(to *peer) Cursors {
-	return Cursors{Committed: s.committed, Released: s.released, InBoth: s.inBoth, Near: s.nearFor(to)}
+	c := Cursors{Committed: s.committed, Released: s.released, InBoth: s.inBoth}
+	c.Near, c.Partner = s.nearFor(to)
+	return c
 }
 
 // notify tells the replicas that hold calls as soon as they can answer them.

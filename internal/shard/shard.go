@@ -140,6 +140,7 @@ func (s *Shard) handleInEpoch(p *peer, body Body) {
 	case *Vote:
 		s.onVote(p, body)
 	case *Ack:
+		s.following.near.onAck(p.node, body)
 		s.onAck(p, body)
 	case *Notice:
 		s.onNotice(p, body)
