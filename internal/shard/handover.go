@@ -84,7 +84,10 @@ func (s *Shard) passOn() {
 	hasLog := func(p *peer) bool {
 		return p.match == s.log.last && s.answering(p) && !p.standing.Stalled && p.node.Site().IsRegion()
 	}
-	heir := s.best(func(p *peer) bool { return hasLog(p) && p.fit && s.isWhole(p.node.Site()) })
+	heir := s.best(func(p *peer) bool { return p.fit && s.isWhole(p.node.Site()) })
+	if heir != nil && !hasLog(heir) {
+		heir = nil // Another may have the log a moment sooner, but would only hand over again.
+	}
 	if heir == nil && !patient {
 		heir = s.best(func(p *peer) bool { return hasLog(p) && p.fit })
 	}
