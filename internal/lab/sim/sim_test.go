@@ -7,13 +7,14 @@ import (
 )
 
 func TestSeeds(t *testing.T) {
-	sum := Search{From: 1, Count: 400, Workers: runtime.GOMAXPROCS(0), MaxFailures: 3}.Run(t.Context())
+	sum := Search{From: 1, Count: 2000, Workers: runtime.GOMAXPROCS(0), MaxFailures: 3}.Run(t.Context())
 	for _, r := range sum.Failures {
 		t.Errorf("%v\nreplay: homeward sim --seed %d --verbose", r.Violation, r.Seed)
 	}
 	for _, state := range States {
-		if sum.Reached[state] == 0 && !t.Failed() {
-			t.Errorf("in none of %d seeds did it happen that %s", sum.Seeds, state)
+		// Each state must come up once in 400 seeds. A single 400 would miss the rarest by chance.
+		if reached := sum.Reached[state]; reached*400 < sum.Seeds && !t.Failed() {
+			t.Errorf("in only %d of %d seeds did it happen that %s", reached, sum.Seeds, state)
 		}
 	}
 }
