@@ -24,6 +24,7 @@ const (
 
 // election is a replica's part in finding the next owner.
 type election struct {
+	contentAt   lease.Instant // When it last had no need to canvass.
 	canvassedAt lease.Instant
 	able        bool // It could win,
 	ableSince   lease.Instant
@@ -83,6 +84,7 @@ func (s *Shard) tickElection() {
 		e.without = nil
 	}
 	if !s.canvassing() {
+		e.contentAt = now
 		return
 	}
 	if s.onBeat(e.canvassedAt) {
