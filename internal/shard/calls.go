@@ -192,7 +192,7 @@ func (s *Shard) tickCalls() {
 	})
 	s.judgeCongestion()
 	// An owner that is slow, but answering, would only be made slower.
-	if s.following.serving && w.calls.len() > 0 && !s.congestion.crawling() && now.Since(max(w.calls.at(0).since, w.rewoundAt)) > forwardAgainAfter {
+	if s.following.serving && w.calls.len() > 0 && !s.crawling() && now.Since(max(w.calls.at(0).since, w.rewoundAt)) > forwardAgainAfter {
 		w.rewind(now)
 	}
 }

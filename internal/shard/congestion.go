@@ -37,7 +37,10 @@ func (c *congestion) room() int {
 	return maxWaiting
 }
 
-func (c *congestion) crawling() bool { return c.congested && c.window > 0 }
+// crawling reports whether the owner is slow, but working through this replica's calls.
+func (s *Shard) crawling() bool {
+	return s.congestion.congested && s.congestion.window > 0 && !s.waiting.overtaken()
+}
 
 // Room returns how many more bets the replica would take. With it a driver can
 // refuse the rest early, when that costs least.
@@ -46,7 +49,7 @@ func (s *Shard) Room() int { return s.congestion.room() - s.waiting.calls.len() 
 func (s *Shard) judgeCongestion() {
 	c, calls, now := &s.congestion, &s.waiting.calls, s.now.Mono
 	alive := s.deciding() || s.following.serving && now.Since(s.following.renewedAt) < s.cfg.silence()
-	late := alive && calls.len() > 0 && now.Since(max(calls.at(0).since, c.servedSince)) > congestedAfter
+	late := alive && calls.len() > 0 && !s.waiting.overtaken() && now.Since(max(calls.at(0).since, c.servedSince)) > congestedAfter
 	if now.Since(c.countedAt) >= congestedAfter {
 		// The limit lifts only here, or the queue would swing from empty to huge.
 		c.congested = c.congested && calls.len() >= c.room()/2

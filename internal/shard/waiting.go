@@ -10,6 +10,7 @@ import (
 type waiting struct {
 	calls  fifo[waiter]
 	popped uint64                // Calls that have left the front.
+	open   int                   // Those in calls that are unanswered.
 	byKey  map[ledger.Key]uint64 // The newest unanswered call for each key.
 
 	dispatched uint64 // Calls up to this one have gone to the present owner.
@@ -30,7 +31,12 @@ func (w *waiting) get(n uint64) *waiter { return w.calls.at(int(n - w.popped - 1
 func (w *waiting) add(c *Call, now lease.Instant) {
 	w.calls.push(waiter{Call: *c, since: now, earlier: w.byKey[c.Request.Key]})
 	w.byKey[c.Request.Key] = w.newest()
+	w.open++
 }
+
+// overtaken reports whether most calls have been answered ahead of the oldest. The
+// owner takes them in order, so that one was lost, and is not held up in a queue.
+func (w *waiting) overtaken() bool { return 2*w.open < w.calls.len() }
 
 // take hands answer every call that waits on key.
 func (w *waiting) take(key ledger.Key, answer func(*Call)) {
@@ -43,6 +49,7 @@ func (w *waiting) take(key ledger.Key, answer func(*Call)) {
 		c := w.get(n)
 		answer(&c.Call)
 		c.answered, n = true, c.earlier
+		w.open--
 	}
 }
 
@@ -55,6 +62,7 @@ func (w *waiting) sweep(deadline lease.Instant, expire func(*Call)) {
 				return
 			}
 			expire(&c.Call)
+			w.open--
 			if w.byKey[c.Request.Key] == w.popped+1 {
 				delete(w.byKey, c.Request.Key)
 			}
