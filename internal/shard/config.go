@@ -62,6 +62,8 @@ const (
 	maxBatchBytes = 32 << 10
 	// maxReadBytes bounds the entries read from the disk at once, and those applied in one Flush.
 	maxReadBytes = 64 << 10
+	// maxReadRecords is how many records end one Flush's owner reads. The last page may go over.
+	maxReadRecords = ledger.MaxPage
 	// maxForward bounds the requests of one Forward.
 	maxForward = 1024
 	// behindEntries is how far a replica may lag and still count as up to date.

@@ -138,8 +138,9 @@ func (s *Shard) onAck(p *peer, m *Ack) {
 	p.probing = false
 }
 
-// sendAppend sends one of Raft's appends. Most have no entries, and only tell of
-// a commit. Those are dropped: the next message carries the cursors anyway.
+// sendAppend sends one of Raft's appends, or holds it back if it is for the witness.
+// Most have no entries, and only tell of a commit. Those are dropped: the next
+// message carries the cursors anyway.
 func (s *Shard) sendAppend(m *pb.Message) {
 	p := s.peer(topology.NodeID(m.GetTo()))
 	if len(m.Entries) == 0 && !p.probing {
@@ -220,7 +221,8 @@ func (s *Shard) whyUnfit() string {
 	return ""
 }
 
-func (s *Shard) flushOwner() {
+// flushOwner reports whether it left work for the next Flush.
+func (s *Shard) flushOwner() (more bool) {
 	r := s.reign
 	news := s.admitVouched()
 	if r.draft == nil && s.ledger != nil && s.applied() >= r.grantAt {
@@ -231,8 +233,9 @@ func (s *Shard) flushOwner() {
 	if news || s.readsNeedRound() {
 		s.renew()
 	}
-	s.answerReads()
+	more = s.answerReads()
 	s.notify()
 	s.spareWitnesses()
 	s.tryHandOver()
+	return more
 }

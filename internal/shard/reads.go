@@ -37,17 +37,24 @@ func (s *Shard) readsNeedRound() bool {
 	return reads.len() > 0 && reads.at(reads.len()-1).round > newest.Round && s.now.Mono.Since(newest.SentAt) >= readRoundEvery
 }
 
-func (s *Shard) answerReads() {
-	for r := s.reign; r.reads.len() > 0; r.reads.pop() {
-		switch read := r.reads.at(0); {
-		case s.applied() >= read.after && r.lease.Confirmed(read.round):
-			s.read(&read.Call, true)
+// answerReads reports whether it left reads that are ready. One round frees all
+// that were waiting, and to serve them all at once could take longer than the lease.
+func (s *Shard) answerReads() (more bool) {
+	for r, work := s.reign, 0; r.reads.len() > 0; r.reads.pop() {
+		read := r.reads.at(0)
+		ready := s.applied() >= read.after && r.lease.Confirmed(read.round)
+		switch {
 		case s.now.Mono.Since(read.since) > MaxWait:
 			s.undecided(read.Ticket, Unavailable, s.whyWaiting())
+		case !ready:
+			return false
+		case work >= maxReadRecords:
+			return true
 		default:
-			return
+			work += 1 + s.read(&read.Call, true)
 		}
 	}
+	return false
 }
 
 func (s *Shard) failReads() {
@@ -56,21 +63,22 @@ func (s *Shard) failReads() {
 	}
 }
 
-// read answers from the ledger as it stands.
-func (s *Shard) read(c *Call, authoritative bool) {
+// read answers from the ledger as it stands, and returns the length of the page, if any.
+func (s *Shard) read(c *Call, authoritative bool) (records int) {
 	req := &c.Request
 	if req.Op == ledger.Get {
 		if !authoritative || !s.answerFromLedger(c) { // Submit has just looked for a local one.
 			s.reply(c.Ticket, Answer{Code: NotFound, Detail: "no record has this key yet; to make that final, resolve it"})
 		}
-		return
+		return 0
 	}
 	view, err := s.ledger.Read(req.Market, req.After, int(req.Limit))
 	invariant.Must(err)
 	if view.Position == 0 {
 		s.reply(c.Ticket, Answer{Code: NotFound, Detail: "no market has this id yet; create it first"})
-		return
+		return 0
 	}
 	epoch := s.log.point(s.applied()).Epoch
 	s.reply(c.Ticket, Answer{Reading: &Reading{View: view, Epoch: epoch, ServedBy: s.cfg.Self, Authoritative: authoritative}})
+	return len(view.Records)
 }

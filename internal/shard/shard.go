@@ -175,7 +175,7 @@ func (s *Shard) Flush(now Time) (more bool) {
 	}
 	more = s.apply()
 	if s.reign != nil {
-		s.flushOwner()
+		more = s.flushOwner() || more
 	}
 	s.dispatch()
 	s.save()

@@ -1,0 +1,46 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/ledger"
+	"github.com/kestrel-odds/homeward/internal/shard"
+)
+
+// pageCounter is a caller that counts the records shown to it in each step.
+type pageCounter struct {
+	*cluster
+	pages   int
+	records map[int]int
+}
+
+func (p *pageCounter) Answer(_ uint64, a *shard.Answer) {
+	if a.Code == shard.OK {
+		p.pages++
+		step := int(p.agenda.count) - len(p.agenda.items)
+		p.records[step] += len(a.Reading.Records)
+	}
+}
+
+// A crowd of owner reads waits for one round. If a single Flush then served them
+// all, any client could keep an owner from renewing its lease.
+func TestOwnerReadsAreServedALittleAtATime(t *testing.T) {
+	const reads, page = 1000, 20
+	s := &story{T: t}
+	s.play("cluster 2+2+1\nbets 20 at north-1")
+
+	owner, caller := s.nodes("north-1")[0], &pageCounter{cluster: s.c, records: map[int]int{}}
+	call := shard.Call{Request: storyRequest("read", "owner"), Ticket: shard.Ticket{Caller: caller}}
+	call.Request.Limit = page
+	owner.input(func(now shard.Time) {
+		for range reads {
+			owner.replicas[0].core.Submit(now, &call)
+		}
+	})
+	s.wait(func() bool { return caller.pages == reads })
+	for _, records := range caller.records {
+		if records > ledger.MaxPage+page {
+			t.Fatalf("one step read %d records", records)
+		}
+	}
+}
