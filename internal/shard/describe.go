@@ -17,7 +17,7 @@ func (s *Shard) Role() (Role, topology.Epoch) {
 		return Seat, s.epoch
 	case s.reign != nil && s.reign.draft != nil:
 		return Owning, s.epoch
-	case s.behind():
+	case s.behind() || s.stalled():
 		return Behind, s.epoch
 	case s.following.serving:
 		return Following, s.epoch

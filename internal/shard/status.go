@@ -43,7 +43,7 @@ type Role uint8
 const (
 	Unvouched Role = iota // It has restarted, and neither votes nor answers yet.
 	Seat                  // A voter at the witness. It has no ledger.
-	Behind                // It is too far behind to give timely answers.
+	Behind                // It is too far behind to give timely answers, or its disk has stalled.
 	Ownerless             // It knows of no owner, and holds calls until there is one.
 	Following             // It answers retries and local reads, and passes the rest on.
 	Owning                // It decides.

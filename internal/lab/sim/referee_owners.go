@@ -12,6 +12,9 @@ import (
 // maxNodes is the size of 2+2+3, with a spare in each site.
 const maxNodes = 10
 
+// farBehind is how many entries a ledger must lack to reach FarBehind.
+const farBehind = 256
+
 // ownership is what the referee knows of a shard's epochs.
 type ownership struct {
 	owners    map[topology.Epoch]tenure
@@ -227,8 +230,10 @@ func (ref *referee) sawStep(r *replica) {
 	if epoch < r.epoch {
 		ref.fail("epochs never go back", "%v goes from epoch %d to %d", r, r.epoch, epoch)
 	}
-	if role != r.role && role == shard.Behind {
-		ref.reach(FarBehind)
+	if role == shard.Behind { // So is a replica whose disk has only stalled.
+		if st := r.core.Status(); st.Applied+farBehind < st.Released {
+			ref.reach(FarBehind)
+		}
 	}
 	r.role, r.epoch = role, epoch
 	if r.leads {
