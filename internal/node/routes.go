@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -48,10 +49,7 @@ type option struct {
 
 // plan works out self's route to a shard. The options come in placement's order.
 func plan(self topology.NodeID, id topology.ShardID, options []option) route {
-	r := route{Route: Route{Shard: id}}
-	for _, o := range options {
-		r.Epoch = max(r.Epoch, o.epoch)
-	}
+	r := route{Route: Route{Shard: id, Epoch: presentEpoch(options)}}
 	for i, o := range options {
 		switch {
 		case o.role == shard.Owning && o.epoch == r.Epoch:
@@ -75,6 +73,18 @@ func plan(self topology.NodeID, id topology.ShardID, options []option) route {
 		}
 	}
 	return r
+}
+
+// presentEpoch returns the newest epoch that has an owner, or failing that the newest.
+// A bid that failed out of the owner's hearing raises an epoch, and deposes nobody.
+func presentEpoch(options []option) topology.Epoch {
+	var owned, newest topology.Epoch
+	for _, o := range options {
+		if newest = max(newest, o.epoch); o.role >= shard.Following {
+			owned = max(owned, o.epoch)
+		}
+	}
+	return cmp.Or(owned, newest)
 }
 
 // inSite returns the options in a region. The witness belongs to neither, and may use both.

@@ -33,6 +33,7 @@ func TestRoutes(t *testing.T) {
 		{"never to one that restarted", s1, []option{at(s1, shard.Unvouched, 1)}, 0, 0, 0},
 		{"calls wait out a failover", s3, []option{at(s1, shard.Ownerless, 1), at(w1, shard.Seat, 1)}, s1, s1, 0},
 		{"away from a deposed owner", n1, []option{at(n1, shard.Owning, 1), at(s1, shard.Owning, 2)}, s1, n1, s1},
+		{"past a stray whose bid failed", s3, []option{at(n1, shard.Owning, 1), at(s1, shard.Ownerless, 2), at(s2, shard.Following, 1)}, s2, s2, n1},
 	} {
 		if r := plan(c.self, 0, c.options); r.writes != c.writes || r.localReads != c.localReads || r.Owner != c.owner {
 			t.Errorf("%s: writes go to %v, local reads to %v and owner reads to %v", c.name, r.writes, r.localReads, r.Owner)
