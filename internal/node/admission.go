@@ -23,13 +23,17 @@ const (
 
 	// A replica gives the loop this many calls before the next has its go.
 	quantum = 256
-	// The most of a turn that goes to each kind of work. Renewals wait for no
-	// more than their sum, however far behind the node is. Finishing bets gets
-	// more than starting them, so that work is not begun only to pile up.
+	// The share of a turn that goes to each kind of work, so that renewals go out
+	// however far behind the node is. Finishing bets gets more than starting
+	// them, so that work is not begun only to pile up.
 	pageTime    = time.Millisecond
 	betTime     = 4 * time.Millisecond
 	forwardTime = 6 * time.Millisecond
 	flushTime   = 12 * time.Millisecond
+	// A round that has begun may take overrun times as long before it is cut short.
+	// Only old keys come near that: each costs a read of the disk.
+	overrun    = 6
+	clockEvery = 16 // Calls.
 )
 
 var busy = shard.Answer{Code: shard.Overloaded, Detail: "the node has more requests than it can take", RetryAfter: standingAfter}
@@ -80,28 +84,33 @@ func (q *callQueue) take(into []addressedCall, limit int) []addressedCall {
 // reports whether any may be left.
 func (l *loop) submitCalls(now shard.Time) (more bool) {
 	in := &l.inbox
-	more = l.submitFor(betTime, now, func(round []addressedCall) []addressedCall {
+	more = l.submitFor(betTime, now, &l.round, func(round []addressedCall) []addressedCall {
 		round = in.urgent.take(round, len(l.kept)*quantum)
 		for _, r := range l.kept {
 			round = r.queue.take(round, quantum)
 		}
 		return round
 	})
-	return l.submitFor(pageTime, now, func(round []addressedCall) []addressedCall { return in.pages.take(round, 1) }) || more
+	return l.submitFor(pageTime, now, &l.page, func(round []addressedCall) []addressedCall { return in.pages.take(round, 1) }) || more
 }
 
-// submitFor submits round after round of calls, until there are none or the time is up.
-func (l *loop) submitFor(limit time.Duration, now shard.Time, take func([]addressedCall) []addressedCall) (more bool) {
-	for began := time.Now(); time.Since(began) < limit; l.round = emptied(l.round) {
-		l.inbox.mu.Lock()
-		l.round = take(l.round)
-		l.inbox.mu.Unlock()
-		if l.pace.count(len(l.round), now.Mono); len(l.round) == 0 {
-			return false
+// submitFor submits round after round of calls, until there are none or the time
+// is up. What it leaves in round goes first next time.
+func (l *loop) submitFor(limit time.Duration, now shard.Time, round *[]addressedCall, take func([]addressedCall) []addressedCall) (more bool) {
+	for began := time.Now(); time.Since(began) < limit; {
+		if len(*round) == 0 {
+			l.inbox.mu.Lock()
+			*round = take(*round)
+			l.inbox.mu.Unlock()
+			if l.pace.count(len(*round), now.Mono); len(*round) == 0 {
+				return false
+			}
 		}
-		for i := range l.round {
-			l.touch(l.round[i].to).Submit(now, &l.round[i].Call)
+		done := 0
+		for calls := *round; done < len(calls) && (done%clockEvery != 0 || time.Since(began) < overrun*limit); done++ {
+			l.touch(calls[done].to).Submit(now, &calls[done].Call)
 		}
+		*round = slices.Delete(*round, 0, done)
 	}
 	return true
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/lease"
@@ -14,6 +15,11 @@ const (
 	describeEvery = 100 * time.Millisecond
 	// handoverEvery lets a node give away one shard at a time.
 	handoverEvery = 150 * time.Millisecond
+	// stuckAfter is far longer than any turn that is getting on with its work.
+	stuckAfter = time.Second
+	// maxForwards bounds the Forwards that wait for a turn. Further ones are
+	// dropped, and their senders repeat them.
+	maxForwards = 16 << 10
 )
 
 // loop is the one goroutine that touches a node's replicas. All that they do in
@@ -27,13 +33,16 @@ type loop struct {
 	effects  shard.Effects
 	catchUp  shard.Budget
 	outbox   outbox
-	dirty    []*replica // Have had something happen since their last Flush.
-	round    []addressedCall
-	forwards []addressedMessage // Bounded by the calls that their senders may hold.
-	unsealed bool               // Some replica has decisions that wait to be sealed.
+	dirty    []*replica      // Have had something happen since their last Flush.
+	round    []addressedCall // Taken from the inbox, and not yet submitted.
+	page     []addressedCall // The same, for reads of pages.
+	forwards []addressedMessage
+	unsealed bool // Some replica has decisions that wait to be sealed.
 
 	restedAt                       lease.Instant // When its last rest should have ended.
 	tickAt, describeAt, handoverAt lease.Instant
+
+	tickedAt atomic.Int64 // An Instant, for the watcher.
 }
 
 func (l *loop) run() {
@@ -74,10 +83,10 @@ func (l *loop) turn(now shard.Time, news *news) (more bool) {
 		l.touch(r).Synced(now)
 	}
 	for _, m := range news.messages {
-		if _, bets := m.Body.(*shard.Forward); bets {
-			l.forwards = append(l.forwards, m)
-		} else {
+		if _, bets := m.Body.(*shard.Forward); !bets {
 			l.touch(m.to).Receive(now, m.Message)
+		} else if len(l.forwards) < maxForwards {
+			l.forwards = append(l.forwards, m)
 		}
 	}
 	for _, errand := range news.errands {
@@ -109,6 +118,7 @@ func (l *loop) touch(r *replica) *shard.Shard {
 func (l *loop) tick(now shard.Time) {
 	l.pace.woke(now.Mono.Since(max(l.tickAt, l.restedAt)))
 	l.tickAt = now.Mono.Add(tickEvery)
+	l.tickedAt.Store(int64(now.Mono))
 	for _, r := range l.kept {
 		l.touch(r).Tick(now)
 		r.publishPost()
@@ -124,6 +134,12 @@ func (l *loop) tick(now shard.Time) {
 		}
 		r.status.Store(new(r.Status()))
 	}
+}
+
+// stuck reports whether the loop has stopped turning, as it does when a disk hangs
+// on a read. Any goroutine may ask.
+func (l *loop) stuck() bool {
+	return l.now().Mono.Since(lease.Instant(l.tickedAt.Load())) > stuckAfter
 }
 
 // seal closes every shard's batch at once, so that they share their frames and a sync.

@@ -11,6 +11,8 @@
 //	admission.go  which calls wait, which go first, and which are refused
 //	loop.go       the one goroutine that drives the replicas
 //	pulse.go      what nodes tell each other about themselves
+//	watch.go      the chores beside the loop
+//	repair.go     which failures a new Start can mend
 package node
 
 import (
@@ -161,7 +163,7 @@ func (n *Node) asError(panicked any) error {
 	return err
 }
 
-// Recover lets this node's shards hold one election without the given nodes.
+// Recover lets those of this node's shards that have no owner elect one without the given nodes.
 func (n *Node) Recover(without []topology.NodeID) error {
 	for _, id := range without {
 		if _, ok := n.Config.Node(id); !ok {

@@ -73,6 +73,7 @@ type neighbor struct {
 
 	mu       sync.Mutex
 	boot     topology.Boot
+	lastBoot topology.Boot // The one before.
 	latest   diskMark
 	earlier  diskMark // From its boots before this one.
 	posts    []post   // Nil while it is silent.
@@ -94,8 +95,14 @@ func (ns *neighbors) heard(from peer.Sender) {
 	nb := ns.byID[from.Node]
 	nb.mu.Lock()
 	defer nb.mu.Unlock()
+	if from.Boot == nb.lastBoot {
+		// A frame from an old connection. Taken for a restart, it would make the
+		// present boot's marks pass for earlier ones, and a good disk for old.
+		return
+	}
 	if nb.boot != from.Boot {
-		nb.boot, nb.earlier, nb.posts, nb.lost = from.Boot, nb.latest, nil, true
+		nb.boot, nb.lastBoot = from.Boot, nb.boot
+		nb.earlier, nb.posts, nb.lost = nb.latest, nil, true
 		ns.changed.Store(true)
 	}
 	if from.Incarnation != nb.latest.incarnation || from.Mark > nb.latest.mark {

@@ -16,8 +16,7 @@ const (
 	budgetWarning = 0.25
 )
 
-// watcher runs beside the loop. It sends pulses, keeps the
-// routes fresh, and looks after the disk.
+// watcher runs beside the loop. It sends pulses, keeps the routes fresh, and looks after the disk.
 type watcher struct {
 	*Node
 	posts                          []post
@@ -57,7 +56,12 @@ func due(last *time.Time, period time.Duration) bool {
 	return true
 }
 
+// pulse says nothing for a loop that is stuck. Its last posts would go on drawing
+// calls, this node's own included, that nobody would answer.
 func (w *watcher) pulse() {
+	if w.loop.stuck() {
+		return
+	}
 	posts := make([]post, len(w.replicas))
 	for slot, r := range w.replicas {
 		if r != nil {
