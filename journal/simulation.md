@@ -55,6 +55,22 @@ Each of these reported a violation that was none.
 - It looked for a unanimous winner's grant on the disk, and a newer epoch had replaced the grant before it was written.
 - It missed that the other region was late, when an owner released entries and handed over in one flush.
 
+## A second reading of the changed checks
+Someone who had made none of these changes asked of each whether it removed only a false alarm.
+- **Six of the seven above did.** The operator's wait of three leases is what `homeward recover` itself sees to, and a
+  hasty operator is still a fault of its own.
+- **The audit's retry was too loose.** It forgave any `Unavailable`, even for a local read or from an owner that had kept
+  its epoch. It now forgives only an owner that has lost the epoch.
+- **Two scripts had weakened.** In `lost-appends` the witness's held copy outlived the drop, and answered the bet without
+  the timer under test. The drop is now longer, and the first outcome is back. `late-votes` was retimed without showing
+  that its candidate had stood, and now shows it. The other two regenerated scripts are stricter than they were.
+- **`TestSeeds` is as strict.** It plays the old seeds and 1,600 more. By the Poisson distribution, a state that comes up in
+  0.1% of seeds passed 33% of the time and now passes 5%. At 0.25% that is 63% and 56%, and at 0.7% it is 94% and 99.8%.
+- **The model admits as the Go does, but the Go trims more.** `seedIndex` may name an earlier epoch's entry on this
+  epoch's acknowledgements, and the model may not. We argue that this is safe. The entry is also committed, so every later
+  owner has it and no holder replaces it. A holder that loses its disk is vouched for by an entry written after its
+  acknowledgement, so later in the log, and has the bytes again by then. The simulator checks each trim against the disks.
+
 ## Planted bugs
 `make mutants` builds the binary with one bug at a time, and searches from seed 1. The times are for the search alone, on
 eight cores of a shared machine.

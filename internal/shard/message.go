@@ -43,8 +43,8 @@ type Admission struct {
 	Index uint64
 }
 
-// Seed is a point that most full replicas hold. The witness may forget what
-// comes before it, or start from it if it never had that much.
+// Seed is a point that a majority of the voters holds without the witness. The
+// witness may forget what comes before it, or start from it if it never had that much.
 type Seed struct {
 	Point
 	Members quorum.Members // As of that point.

@@ -23,6 +23,8 @@ func (s *Shard) seed() *Seed {
 	return &Seed{Point: s.log.point(index), Members: s.members, Grant: s.grant}
 }
 
+// seedIndex may name an earlier epoch's entry, on this epoch's acknowledgements.
+// That is safe only because it is also committed, so no holder will replace it.
 func (s *Shard) seedIndex() uint64 {
 	held := quorum.Agreed(s.members, func(n topology.NodeID) uint64 {
 		if n.Site().IsRegion() {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/ledger"
 	"github.com/kestrel-odds/homeward/internal/shard"
+	"github.com/kestrel-odds/homeward/internal/topology"
 )
 
 // patience is how long a cluster gets to make progress.
@@ -159,7 +160,8 @@ func (c *cluster) audit(markets []string) {
 	for _, market := range markets {
 		ref := c.refereeOf(market)
 		for i, id := range c.layout.Replicas(ref.shard)[:2*c.copies] {
-			c.readWhole(c.node(id), ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: market}, Limit: ledger.MaxPage, Local: i > 0})
+			r := c.node(id).replica(ref.shard)
+			c.readWhole(r, r.epoch, ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: market}, Limit: ledger.MaxPage, Local: i > 0})
 		}
 	}
 	c.requireRest()
@@ -168,24 +170,28 @@ func (c *cluster) audit(markets []string) {
 	}
 }
 
-func (c *cluster) readWhole(n *node, req ledger.Request) {
-	newest := c.refereeOf(req.Market).market(req.Market).newest
+// readWhole reads a market from a replica that was at rest in epoch. A fault's last
+// messages can still cost the owner that epoch. Nothing else excuses an Unavailable.
+func (c *cluster) readWhole(r *replica, epoch topology.Epoch, req ledger.Request) {
+	newest := r.referee.market(req.Market).newest
 	c.client.undecided++
-	c.client.call(n, req, func(a *shard.Answer) {
+	c.client.call(r.node, req, func(a *shard.Answer) {
 		c.client.undecided--
 		switch {
 		case a.Code == shard.NotFound && newest == 0:
-		case a.Code == shard.Unavailable: // A fault's last messages can still cost an owner its lease.
+		case a.Code == shard.Unavailable && (req.Local || r.leads && r.epoch == epoch):
+			c.fail("progress once faults end", "%v cannot read %s: %s", r, req.Market, a.Detail)
+		case a.Code == shard.Unavailable:
 			c.client.undecided++
 			c.after(50*ms, func() {
 				c.client.undecided--
-				c.readWhole(n, req)
+				c.readWhole(r, epoch, req)
 			})
 		case a.Code != shard.OK || a.Reading.Position < newest:
-			c.fail("nothing acknowledged is lost", "%v shows %s as %s, and a client saw position %d", n.id, req.Market, outcome(a), newest)
+			c.fail("nothing acknowledged is lost", "%v shows %s as %s, and a client saw position %d", r.id, req.Market, outcome(a), newest)
 		case a.Reading.Position > req.After+ledger.MaxPage:
 			req.After += ledger.MaxPage
-			c.readWhole(n, req)
+			c.readWhole(r, epoch, req)
 		}
 	})
 }
