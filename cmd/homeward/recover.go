@@ -32,10 +32,10 @@ A node that restarts cannot tell whether its disk was rolled back, so others mus
 vouch for it. When too few are left to do so, its shards wait. This command tells
 every remaining node, once, to trust the remaining disks and elect owners anyway.
 
-It removes nobody: the named nodes may return later, and will catch up. It refuses
-if any other node does not answer, or if a named node shows any sign of life,
-unless that node has lost its data. Naming such nodes is the way on when most of a
-shard's disks were wiped, damaged or rolled back.`,
+It removes nobody: the named nodes may return later, and will catch up. Wipe them
+before they do. It refuses if any other node does not answer, or if a
+named node shows any sign of life, unless that node has lost its data. Naming such
+nodes is the way on when most of a shard's disks were wiped, damaged or rolled back.`,
 		Example: `  homeward recover --without north
   homeward recover --without north --without south-3 --yes`,
 		Args: cobra.NoArgs,
