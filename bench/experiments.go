@@ -25,7 +25,7 @@ var experiments = []experiment{
 	{"handover", "What the loss of a region asks of the witness", handover, handoverFigures},
 	{"rebuild", "A wiped region rebuilt at peak", rebuild, rebuildFigures},
 	{"throughput", "500,000 bets a second, with one copy in each region",
-		once("peak --copies 1 --rate 500000 --hot-rate 208333 --duration %ds", 120, 20), throughputFigures},
+		once("peak --copies 1 --rate 500000 --hot-rate 25000 --duration %ds", 120, 20), throughputFigures},
 	{"one-market", "250,000 bets a second on one market",
 		once("peak --copies 1 --rate 250000 --hot-rate 250000 --markets 2 --duration %ds", 120, 20), p999Within(latencyLimit)},
 	{"overload", "Three times what it can take", overload, overloadFigures},

@@ -16,7 +16,7 @@ const (
 	// happens, because the wait is what matters. Beyond that it rests between
 	// turns, up to one in longestPeriod at busyRate, because then the cores are.
 	calmRate, busyRate = 35_000, 80_000
-	longestPeriod      = 12 * time.Millisecond
+	longestPeriod      = 8 * time.Millisecond
 
 	// It also rests when it finds that it wakes late, which means that the cores
 	// are short whatever the rate. Timers alone can be late by timerSlack.
