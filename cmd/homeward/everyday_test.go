@@ -121,7 +121,7 @@ func (c *tabletop) answer(r *ledger.Request) *shard.Answer {
 func (n tabletopNode) Status() node.Status {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	status := node.Status{Node: n.id, Ready: !n.ownerless, Disk: node.Disk{Found: "intact", LogBytes: 3 << 20}}
+	status := node.Status{Node: n.id, Ready: !n.ownerless, Disk: node.Disk{Found: "intact", LogBytes: 3 << 20, Verified: true}}
 	if n.id.Site() == topology.Witness {
 		status.Disk.BudgetBytes = 4 << 20
 	}

@@ -118,6 +118,9 @@ func describeNode(n *survey.Node) string {
 	if c := n.CatchingUp; c != nil {
 		notes = append(notes, fmt.Sprintf("%s catching up, %d%% (%d of %d entries)", counted(c.Replicas, "replica"), 100*c.Have/c.Want, c.Have, c.Want))
 	}
+	if v := n.Verifying; v != nil {
+		notes = append(notes, fmt.Sprintf("verifying its disk, %d%%", 100*v.Bytes/max(v.Target, 1)))
+	}
 	if n.DiskFound != "intact" {
 		notes = append(notes, "disk was "+n.DiskFound+" at boot")
 	}

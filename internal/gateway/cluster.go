@@ -123,7 +123,10 @@ func encodePeer(p node.Peer) *pb.Peer {
 }
 
 func encodeDisk(d node.Disk) *pb.Disk {
-	return &pb.Disk{Incarnation: uint64(d.Incarnation), Mark: uint64(d.Mark), Found: d.Found, LogBytes: d.LogBytes, BudgetBytes: d.BudgetBytes}
+	return &pb.Disk{
+		Incarnation: uint64(d.Incarnation), Mark: uint64(d.Mark), Found: d.Found, LogBytes: d.LogBytes, BudgetBytes: d.BudgetBytes,
+		Verified: d.Verified, VerifiedBytes: d.VerifiedBytes, VerifyBytes: d.VerifyBytes,
+	}
 }
 
 // nodeName leaves no node empty, where a log would say "nobody".

@@ -103,7 +103,7 @@ func TestGetStatus(t *testing.T) {
 			Waiting: "south-1", StandIn: true, Redundant: true, Followers: []shard.Follower{{Node: witness1, Synced: 8, Healthy: true}},
 		}},
 		Peers: []node.Peer{{Node: south1, Heard: true, Silent: 3 * time.Second}},
-		Disk:  node.Disk{Incarnation: 1, Mark: 2, Found: "intact", LogBytes: 3, BudgetBytes: 4},
+		Disk:  node.Disk{Incarnation: 1, Mark: 2, Found: "intact", LogBytes: 3, BudgetBytes: 4, Verified: true, VerifiedBytes: 5, VerifyBytes: 6},
 	})
 	const routing = `"node":"north-1","ready":true,"cluster":"c1","shardsPerHome":2,"copies":1,
 		"nodes":[{"name":"north-1","site":"north","url":"http://n"},{"name":"south-1","site":"south","url":"http://s"},{"name":"witness-1","site":"witness","url":"http://w"}],
@@ -114,7 +114,7 @@ func TestGetStatus(t *testing.T) {
 			"grant":{"epoch":"2","owner":"north-1","voters":["north-1","witness-1"]},
 			"waiting":"south-1","standIn":true,"redundant":true,"followers":[{"node":"witness-1","synced":"8","healthy":true}]}],
 		"peers":[{"node":"south-1","heard":true,"silent":"3s"}],
-		"disk":{"incarnation":"1","mark":"2","found":"intact","logBytes":"3","budgetBytes":"4"}}`)
+		"disk":{"incarnation":"1","mark":"2","found":"intact","logBytes":"3","budgetBytes":"4","verified":true,"verifiedBytes":"5","verifyBytes":"6"}}`)
 }
 
 func TestRecover(t *testing.T) {

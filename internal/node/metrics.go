@@ -42,6 +42,16 @@ func (m *metrics) init(n *Node) {
 	gauge("shards_standing_in", "Owned shards for which the witness stands in.", count(func(st shard.Status) bool { return st.StandIn }))
 	gauge("shards_waiting", "Replicas that see their shard waiting.", count(func(st shard.Status) bool { return st.Waiting != "" }))
 	gauge("log_bytes", "Bytes of log that this node keeps.", func() float64 { return float64(n.disk.LogBytes()) })
+	gauge("log_verified", "1 if the whole log has been read back since boot, with no damage found. Until then the node is not counted as a copy.", func() float64 {
+		if n.disk.Verification().Done {
+			return 1
+		}
+		return 0
+	})
+	gauge("log_unverified_bytes", "Bytes of log that have yet to be read back since boot.", func() float64 {
+		v := n.disk.Verification()
+		return float64(v.Target - v.Bytes)
+	})
 	gauge("log_budget_bytes", "The most that a witness may keep. Zero in a region.", func() float64 { return float64(n.describeDisk().BudgetBytes) })
 }
 

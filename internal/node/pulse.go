@@ -25,6 +25,8 @@ type pulse struct {
 	// earlier is the highest mark that the sender saw from the receiver's disk
 	// before the receiver's present boot.
 	earlier diskMark
+	// verified means that the sender has checked its whole log since it booted.
+	verified bool
 }
 
 // post is a replica's role and epoch.
@@ -48,7 +50,7 @@ func (p *pulse) append(b []byte) []byte {
 	for _, post := range p.posts {
 		b = wire.Uint(b, post.pack())
 	}
-	return b
+	return wire.Bool(b, p.verified)
 }
 
 func readPulse(r *wire.Reader) pulse {
@@ -57,6 +59,7 @@ func readPulse(r *wire.Reader) pulse {
 	for i := range p.posts {
 		p.posts[i] = unpackPost(r.Uint())
 	}
+	p.verified = r.Bool()
 	return p
 }
 
@@ -77,6 +80,7 @@ type neighbor struct {
 	latest   diskMark
 	earlier  diskMark // From its boots before this one.
 	posts    []post   // Nil while it is silent.
+	verified bool
 	pulsedAt time.Time
 	lost     bool // It went silent or restarted, and its calls have yet to be rerouted.
 }
@@ -120,7 +124,7 @@ func (ns *neighbors) pulsed(from topology.NodeID, p pulse) {
 	if !slices.Equal(nb.posts, p.posts) {
 		ns.changed.Store(true)
 	}
-	nb.posts, nb.pulsedAt = p.posts, time.Now()
+	nb.posts, nb.verified, nb.pulsedAt = p.posts, p.verified, time.Now()
 }
 
 // post returns what a node last said of its replica, unless it is silent.
@@ -132,6 +136,15 @@ func (ns *neighbors) post(id topology.NodeID, slot int) (p post, heard bool) {
 		return post{}, false
 	}
 	return nb.posts[slot], true
+}
+
+// claimsCopy reports whether a node, in the newest boot that was heard of, says
+// that its replica is vouched for and up to date, and that its log is verified.
+func (ns *neighbors) claimsCopy(id topology.NodeID, slot int) bool {
+	nb := ns.byID[id]
+	nb.mu.Lock()
+	defer nb.mu.Unlock()
+	return nb.verified && slot < len(nb.posts) && nb.posts[slot].role != shard.Unvouched && nb.posts[slot].role != shard.Behind
 }
 
 // takeLost returns the nodes that have gone silent or restarted since the last call.
@@ -151,13 +164,13 @@ func (ns *neighbors) takeLost() (lost []topology.NodeID) {
 }
 
 // send gives every other node a pulse.
-func (ns *neighbors) send(posts []post) {
+func (ns *neighbors) send(p pulse) {
 	s := ns.node.takeScratch()
 	defer s.finish()
 	for id, nb := range ns.byID {
 		if id != ns.node.Self {
 			nb.mu.Lock()
-			p := pulse{posts: posts, earlier: nb.earlier}
+			p.earlier = nb.earlier
 			nb.mu.Unlock()
 			s.add(id, peer.Control, itemPulse, p.append)
 		}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/shard"
@@ -43,6 +44,11 @@ type Disk struct {
 	Found       string // How it was found at boot: intact, empty, damaged or old.
 	LogBytes    int64  // The entries that it keeps.
 	BudgetBytes int64  // The most that a witness may keep. Zero in a region.
+
+	// Verified means that the whole log has been read back since boot, and that no
+	// damage has been found. Until then, none of the node's replicas counts as a copy.
+	Verified                   bool
+	VerifiedBytes, VerifyBytes int64 // How far that has come, and has to go in all.
 }
 
 // Status is never more than a moment old, and does not wait for anything.
@@ -52,10 +58,19 @@ func (n *Node) Status() Status {
 		st.Routes = append(st.Routes, r.Route)
 		st.Ready = st.Ready && r.writes != 0 && (r.Owner != 0 || time.Since(r.ownerLostAt) < shard.MaxWait)
 	}
-	for _, r := range st.Replicas {
+	for i, r := range st.Replicas {
+		st.Replicas[i].Redundant = r.Redundant && st.Disk.Verified && n.followersAgree(r)
 		st.Ready = st.Ready && r.Role != shard.Unvouched && r.Role != shard.Behind
 	}
 	return st
+}
+
+// followersAgree holds an owner's word on its followers against their own. The
+// owner knows nothing of their disks, and its status may be older than their boots.
+func (n *Node) followersAgree(owner shard.Status) bool {
+	return !slices.ContainsFunc(owner.Followers, func(f shard.Follower) bool {
+		return f.Healthy && !n.neighbors.claimsCopy(f.Node, n.slot(owner.Shard))
+	})
 }
 
 func (n *Node) replicaStatuses() (statuses []shard.Status) {
@@ -69,6 +84,8 @@ func (n *Node) replicaStatuses() (statuses []shard.Status) {
 
 func (n *Node) describeDisk() Disk {
 	d := Disk{Incarnation: n.disk.Incarnation(), Mark: n.disk.Mark(), Found: n.disk.Found().String(), LogBytes: n.disk.LogBytes()}
+	v := n.disk.Verification()
+	d.Verified, d.VerifiedBytes, d.VerifyBytes = v.Done, v.Bytes, v.Target
 	if n.neighbors.oldDisk.Load() {
 		d.Found = "old"
 	}

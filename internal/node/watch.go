@@ -32,6 +32,9 @@ func (n *Node) watch() {
 		w.pulse()
 		w.refreshRoutes()
 		w.noticeOldDisk()
+		if err := n.disk.Damage(); err != nil {
+			n.stop(err)
+		}
 		if due(&w.choresAt, choresEvery) {
 			n.router.expire()
 			w.checkBudget()
@@ -68,9 +71,10 @@ func (w *watcher) pulse() {
 			posts[slot] = unpackPost(r.post.Load())
 		}
 	}
-	w.neighbors.pulsed(w.Self, pulse{posts: posts})
+	p := pulse{posts: posts, verified: w.disk.Verification().Done}
+	w.neighbors.pulsed(w.Self, p)
 	if due(&w.pulsedAt, pulseEvery) || !slices.Equal(posts, w.posts) {
-		w.neighbors.send(posts)
+		w.neighbors.send(p)
 	}
 	w.posts = posts
 }

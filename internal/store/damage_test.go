@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -112,7 +113,7 @@ func TestDamageToAnyFileLeavesAnOldDisk(t *testing.T) {
 }
 
 // survive requires that damage is either harmless, or reported and repaired.
-// It must come to light at Open, or at the first read of what it has harmed.
+// It must come to light at Open or in the check that follows, with no read.
 func survive(t *testing.T, dir directory, m model, mark topology.Mark) {
 	m.history = maps.Clone(m.history)
 	d := mustOpen(t, dir)
@@ -121,15 +122,18 @@ func survive(t *testing.T, dir directory, m model, mark topology.Mark) {
 		if d.BootMark() != mark {
 			t.Fatalf("found intact at mark %d, after mark %d", d.BootMark(), mark)
 		}
-		if readEach(t, d, &m) {
+		verified := awaitVerdict(d)
+		if sound := readEach(t, d, &m); verified && !sound {
+			t.Fatal("a read met damage in a log that was verified")
+		} else if verified {
 			m.synced()
 		} else {
 			if err := write(d); !errors.Is(err, ErrDamaged) {
-				t.Fatalf("after a read met damage, a write got %v", err)
+				t.Fatalf("after damage was found, a write got %v", err)
 			}
 			dir = crashed(dir, 0, nil)
 			if d = mustOpen(t, dir); d.Found() != Damaged {
-				t.Fatalf("after a read met damage, found %v", d.Found())
+				t.Fatalf("after damage was found, found %v", d.Found())
 			}
 			expectIncarnationAndIndex(t, d, dir)
 		}
@@ -141,6 +145,14 @@ func survive(t *testing.T, dir directory, m model, mark topology.Mark) {
 	if after.Found() != Intact || after.Incarnation() != d.Incarnation() {
 		t.Fatalf("in the next life, found %v", after.Found())
 	}
+}
+
+// awaitVerdict reports whether the check after Open finds the log sound.
+func awaitVerdict(d *Disk) bool {
+	for !d.Verification().Done && d.Damage() == nil {
+		runtime.Gosched()
+	}
+	return d.Damage() == nil
 }
 
 // readEach requires every entry to be as it was written, unless its read reports

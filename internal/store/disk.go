@@ -32,6 +32,8 @@ type Disk struct {
 	queue    *queue
 	floor    *floorKeeper
 
+	damage atomic.Pointer[error] // The first that was found since Open.
+
 	identityMu sync.Mutex // Held while the identity is being replaced.
 	identity   atomic.Pointer[identity]
 
@@ -76,6 +78,26 @@ func (d *Disk) BootMark() topology.Mark { return d.bootMark }
 // Found returns the state in which Open found the directory.
 func (d *Disk) Found() Condition { return d.found }
 
+// Verification says how far the check of the whole log has come. It begins at
+// Open, and holds up nothing.
+type Verification = segment.Verification
+
+// Verification is never Done once damage has been found, by a check or a read.
+func (d *Disk) Verification() Verification {
+	v := d.log.Verification()
+	v.Done = v.Done && d.Damage() == nil
+	return v
+}
+
+// Damage returns the damage that has been found since Open, if any. Writes fail
+// with it too, but an idle node makes none.
+func (d *Disk) Damage() error {
+	if err := d.damage.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
 // LogBytes estimates the size of the entries that are still kept.
 func (d *Disk) LogBytes() int64 { return d.log.Bytes() }
 
@@ -115,6 +137,7 @@ func (d *Disk) noteDamage(cause error) {
 		}
 	}
 	d.queue.fail(cause)
+	d.damage.CompareAndSwap(nil, &cause)
 }
 
 // Close finishes the writes that are queued, and releases the directory. It

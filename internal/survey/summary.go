@@ -15,7 +15,7 @@ type Shard struct {
 	Owner     string `json:"owner,omitempty"`
 	Waiting   string `json:"waiting,omitempty"` // For what or whom. Empty while it takes bets.
 	StandIn   bool   `json:"stand_in"`
-	Redundant bool   `json:"redundant"`
+	Redundant bool   `json:"redundant"` // It has every copy.
 }
 
 // CatchUp sums the replicas of one node that are behind, in log entries.
@@ -23,6 +23,12 @@ type CatchUp struct {
 	Replicas int    `json:"replicas"`
 	Have     uint64 `json:"have"`
 	Want     uint64 `json:"want"`
+}
+
+// Verifying is how much of its log a node has read back since it booted.
+type Verifying struct {
+	Bytes  int64 `json:"bytes"`
+	Target int64 `json:"target"`
 }
 
 // Grant is a row of the witness's table.
@@ -61,6 +67,9 @@ func (n *Node) summarize() {
 	disk := n.status.GetDisk()
 	n.Ready, n.Replicas = n.status.GetReady(), len(n.status.GetReplicas())
 	n.DiskFound, n.LogBytes, n.BudgetBytes = disk.GetFound(), disk.GetLogBytes(), disk.GetBudgetBytes()
+	if n.Answered() && !disk.GetVerified() {
+		n.Verifying = &Verifying{Bytes: disk.GetVerifiedBytes(), Target: disk.GetVerifyBytes()}
+	}
 	for _, r := range n.status.GetReplicas() {
 		if r.Role == pb.Role_ROLE_UNVOUCHED {
 			n.Unvouched++
@@ -128,7 +137,10 @@ func ownerOf(replicas []replica) (owner replica) {
 
 func (s *Survey) summarizeShard(route *pb.Route, owner replica, replicas []replica) Shard {
 	if owner.Replica != nil {
-		return Shard{Name: route.Shard, Epoch: owner.Epoch, Owner: owner.node.Name, Waiting: owner.Waiting, StandIn: owner.StandIn, Redundant: owner.Redundant}
+		return Shard{
+			Name: route.Shard, Epoch: owner.Epoch, Owner: owner.node.Name, Waiting: owner.Waiting, StandIn: owner.StandIn,
+			Redundant: hasEveryCopy(owner, replicas),
+		}
 	}
 	shard := Shard{Name: route.Shard, Epoch: route.Epoch}
 	// The replica that can do the most knows best what is missing.
@@ -145,6 +157,23 @@ func (s *Survey) summarizeShard(route *pb.Route, owner replica, replicas []repli
 		shard.Waiting = cmp.Or(shard.Waiting, "no owner")
 	}
 	return shard
+}
+
+// hasEveryCopy takes the owner's word only if each replica that the owner counts
+// bears it out. The owner may not have heard yet that one came back with an empty
+// disk, and an operator who believed it could wipe the last copy.
+func hasEveryCopy(owner replica, replicas []replica) bool {
+	for _, f := range owner.Followers {
+		if f.Healthy && !slices.ContainsFunc(replicas, func(r replica) bool { return r.node.Name == f.Node && r.isCopy() }) {
+			return false
+		}
+	}
+	return owner.Redundant && owner.isCopy()
+}
+
+// isCopy goes by what the replica's own node says, and so by its present boot.
+func (r replica) isCopy() bool {
+	return r.Role != pb.Role_ROLE_UNVOUCHED && r.Role != pb.Role_ROLE_BEHIND && !r.LostData && r.node.Verifying == nil
 }
 
 // addCatchUp counts each of a shard's lagging replicas toward its node's progress.

@@ -37,15 +37,16 @@ type Node struct {
 	URL     string `json:"url"`
 	Problem string `json:"problem,omitempty"` // Empty if it answered.
 
-	Ready       bool     `json:"ready"`
-	Owns        int      `json:"owns"` // Shards.
-	Replicas    int      `json:"replicas"`
-	Unvouched   int      `json:"unvouched"` // Replicas that neither vote nor answer yet.
-	CatchingUp  *CatchUp `json:"catching_up,omitempty"`
-	DiskFound   string   `json:"disk_found,omitempty"`
-	LogBytes    int64    `json:"log_bytes"`
-	BudgetBytes int64    `json:"budget_bytes,omitempty"`
-	CannotHear  []string `json:"cannot_hear,omitempty"`
+	Ready       bool       `json:"ready"`
+	Owns        int        `json:"owns"` // Shards.
+	Replicas    int        `json:"replicas"`
+	Unvouched   int        `json:"unvouched"` // Replicas that neither vote nor answer yet.
+	CatchingUp  *CatchUp   `json:"catching_up,omitempty"`
+	DiskFound   string     `json:"disk_found,omitempty"`
+	Verifying   *Verifying `json:"verifying,omitempty"` // Nil once its disk is verified.
+	LogBytes    int64      `json:"log_bytes"`
+	BudgetBytes int64      `json:"budget_bytes,omitempty"`
+	CannotHear  []string   `json:"cannot_hear,omitempty"`
 
 	status *pb.GetStatusResponse // Nil if it did not answer.
 }

@@ -29,6 +29,7 @@ func answering(name string, r *pb.Replica) Node {
 		Node:     name,
 		Routes:   []*pb.Route{{Shard: r.Shard, Epoch: r.Epoch, Owner: r.Owner}},
 		Replicas: []*pb.Replica{r},
+		Disk:     &pb.Disk{Verified: true},
 	}
 	return n
 }
@@ -67,6 +68,28 @@ func TestWhoOwnsAShard(t *testing.T) {
 		c.want.Name = "north/0"
 		if got := summarize(c.nodes).Shards[0]; got != c.want {
 			t.Errorf("%s: got %+v, want %+v", name, got, c.want)
+		}
+	}
+}
+
+func TestACopyCountsOnlyOnItsOwnNodesWord(t *testing.T) {
+	for name, change := range map[string]func(owner, follower *Node){
+		"":                         func(_, _ *Node) {},
+		"the follower restarted":   func(_, n *Node) { n.status.Replicas[0].Role = pb.Role_ROLE_UNVOUCHED },
+		"it is behind":             func(_, n *Node) { n.status.Replicas[0].Role = pb.Role_ROLE_BEHIND },
+		"it lost its data":         func(_, n *Node) { n.status.Replicas[0].LostData = true },
+		"it is silent":             func(_, n *Node) { *n = silent(n.Name) },
+		"its disk is unverified":   func(_, n *Node) { n.status.Disk.Verified = false },
+		"the owner's is":           func(n, _ *Node) { n.status.Disk.Verified = false },
+		"the owner misses a voter": func(n, _ *Node) { n.status.Replicas[0].Redundant = false },
+	} {
+		nodes := []Node{
+			answering("south-1", &pb.Replica{Role: pb.Role_ROLE_OWNING, Redundant: true, Followers: []*pb.Follower{{Node: "north-1", Healthy: true}}}),
+			answering("north-1", &pb.Replica{Role: pb.Role_ROLE_FOLLOWING}),
+		}
+		change(&nodes[0], &nodes[1])
+		if got := summarize(nodes).Shards[0].Redundant; got != (name == "") {
+			t.Errorf("%q: has every copy: %t", name, got)
 		}
 	}
 }

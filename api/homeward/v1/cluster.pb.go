@@ -415,7 +415,10 @@ type Replica struct {
 	Waiting string `protobuf:"bytes,11,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// From the owner only: the witness is standing in for the other region.
 	StandIn bool `protobuf:"varint,12,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`
-	// From the owner only: every voter is vouched for, answering and up to date.
+	// From the owner only: as far as it has heard, every voter is vouched for,
+	// answering and up to date, and has verified its disk. This can be 100 ms old,
+	// and an owner cannot know of a restart that it has yet to hear of. Before you
+	// act on it, ask each follower for its own role and disk, as homeward status does.
 	Redundant bool `protobuf:"varint,13,opt,name=redundant,proto3" json:"redundant,omitempty"`
 	// From the owner only.
 	Followers []*Follower `protobuf:"bytes,14,rep,name=followers,proto3" json:"followers,omitempty"`
@@ -760,7 +763,13 @@ type Disk struct {
 	// The log entries that it keeps.
 	LogBytes int64 `protobuf:"varint,4,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
 	// The most that a witness may keep. Zero in a region.
-	BudgetBytes   int64 `protobuf:"varint,5,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
+	BudgetBytes int64 `protobuf:"varint,5,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
+	// The whole log has been read back since boot, and no damage has been found
+	// since. Until then, none of the node's replicas counts as a copy.
+	Verified bool `protobuf:"varint,6,opt,name=verified,proto3" json:"verified,omitempty"`
+	// How much of the log has been read back, out of how much.
+	VerifiedBytes int64 `protobuf:"varint,7,opt,name=verified_bytes,json=verifiedBytes,proto3" json:"verified_bytes,omitempty"`
+	VerifyBytes   int64 `protobuf:"varint,8,opt,name=verify_bytes,json=verifyBytes,proto3" json:"verify_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -826,6 +835,27 @@ func (x *Disk) GetLogBytes() int64 {
 func (x *Disk) GetBudgetBytes() int64 {
 	if x != nil {
 		return x.BudgetBytes
+	}
+	return 0
+}
+
+func (x *Disk) GetVerified() bool {
+	if x != nil {
+		return x.Verified
+	}
+	return false
+}
+
+func (x *Disk) GetVerifiedBytes() int64 {
+	if x != nil {
+		return x.VerifiedBytes
+	}
+	return 0
+}
+
+func (x *Disk) GetVerifyBytes() int64 {
+	if x != nil {
+		return x.VerifyBytes
 	}
 	return 0
 }
@@ -968,13 +998,16 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x04Peer\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\bR\x05heard\x121\n" +
-	"\x06silent\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x06silent\"\x92\x01\n" +
+	"\x06silent\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x06silent\"\xf8\x01\n" +
 	"\x04Disk\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x12\n" +
 	"\x04mark\x18\x02 \x01(\x04R\x04mark\x12\x14\n" +
 	"\x05found\x18\x03 \x01(\tR\x05found\x12\x1b\n" +
 	"\tlog_bytes\x18\x04 \x01(\x03R\blogBytes\x12!\n" +
-	"\fbudget_bytes\x18\x05 \x01(\x03R\vbudgetBytes\"*\n" +
+	"\fbudget_bytes\x18\x05 \x01(\x03R\vbudgetBytes\x12\x1a\n" +
+	"\bverified\x18\x06 \x01(\bR\bverified\x12%\n" +
+	"\x0everified_bytes\x18\a \x01(\x03R\rverifiedBytes\x12!\n" +
+	"\fverify_bytes\x18\b \x01(\x03R\vverifyBytes\"*\n" +
 	"\x0eRecoverRequest\x12\x18\n" +
 	"\awithout\x18\x01 \x03(\tR\awithout\"\x11\n" +
 	"\x0fRecoverResponse*\x89\x01\n" +

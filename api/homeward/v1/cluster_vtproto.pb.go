@@ -648,6 +648,26 @@ func (m *Disk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.VerifyBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VerifyBytes))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.VerifiedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VerifiedBytes))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.Verified {
+		i--
+		if m.Verified {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.BudgetBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BudgetBytes))
 		i--
@@ -1018,6 +1038,15 @@ func (m *Disk) SizeVT() (n int) {
 	}
 	if m.BudgetBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BudgetBytes))
+	}
+	if m.Verified {
+		n += 2
+	}
+	if m.VerifiedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.VerifiedBytes))
+	}
+	if m.VerifyBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.VerifyBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2733,6 +2762,64 @@ func (m *Disk) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BudgetBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Verified", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Verified = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VerifiedBytes", wireType)
+			}
+			m.VerifiedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VerifiedBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VerifyBytes", wireType)
+			}
+			m.VerifyBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VerifyBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -125,10 +125,12 @@ func TestRedundancyNeedsEveryNodeToSaySoAfterTheLastAction(t *testing.T) {
 	w := newWatcher(func() time.Duration { return now }, []string{"north-1", "south-1"})
 	status := func(role homewardv1.Role, redundant bool) *homewardv1.GetStatusResponse {
 		return &homewardv1.GetStatusResponse{
-			Ready: true, Routes: []*homewardv1.Route{{Shard: "north/0"}},
+			Ready: true, Routes: []*homewardv1.Route{{Shard: "north/0"}}, Disk: &homewardv1.Disk{Verified: true},
 			Replicas: []*homewardv1.Replica{{Shard: "north/0", Role: role, Redundant: redundant}},
 		}
 	}
+	verifying := status(homewardv1.Role_ROLE_FOLLOWING, false)
+	verifying.Disk.Verified = false
 	w.reset()
 	for i, step := range []struct {
 		node   string
@@ -141,6 +143,7 @@ func TestRedundancyNeedsEveryNodeToSaySoAfterTheLastAction(t *testing.T) {
 		{"north-1", now, status(homewardv1.Role_ROLE_OWNING, false), false},
 		{"south-1", now, nil, false},
 		{"north-1", now, status(homewardv1.Role_ROLE_OWNING, true), false},
+		{"south-1", now, verifying, false},
 		{"south-1", now, status(homewardv1.Role_ROLE_FOLLOWING, false), true},
 	} {
 		w.observe(step.node, step.asked, step.status)

@@ -119,6 +119,9 @@ func (w *watcher) lacks() string {
 		if !status.GetReady() {
 			return node + " is not ready"
 		}
+		if !status.GetDisk().GetVerified() {
+			return node + " has not verified its disk"
+		}
 	}
 	for _, route := range w.statuses[w.nodes[0]].GetRoutes() {
 		if !redundant[route.GetShard()] {

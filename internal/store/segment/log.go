@@ -32,6 +32,8 @@ type Log struct {
 	older    []*segment // Those that the tail's head names.
 	unneeded []uint64   // Files that wait to be removed.
 
+	verification Verification // Guarded by mu too.
+
 	wakeRoller chan struct{}
 	wakeReaper chan struct{}
 	closing    chan struct{}

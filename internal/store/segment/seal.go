@@ -1,9 +1,6 @@
 package segment
 
 import (
-	"errors"
-	"io"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
@@ -94,31 +91,4 @@ func readSeal(f vfs.File, s *segment) (summary, int64, error) {
 		return summary{}, 0, errNoFrame
 	}
 	return sum, stop, nil
-}
-
-// verify checks every byte of a sealed segment. It calls pace after each frame,
-// and gives up if that returns an error.
-func verify(f vfs.File, s *segment, stamp uint64, pace func(bytes int) error) error {
-	frames := newFrameReader(f, 0, s.end, scanBytes)
-	for number, salt := uint32(headFrame), headSalt(stamp, s.number); frames.offset < s.end; number, salt = number+1, s.salt {
-		body, err := frames.next(salt, number)
-		if err != nil {
-			return err
-		}
-		if err := pace(frameHeaderBytes + len(body)); err != nil {
-			return err
-		}
-	}
-	sum, stop, err := readSeal(f, s)
-	if err != nil || len(sum.runs) == 0 {
-		return err
-	}
-	table, hash := sum.runs[0].table, xxh3.New()
-	if _, err := io.Copy(hash, io.NewSectionReader(f, table, stop-table)); err != nil {
-		return err
-	}
-	if hash.Sum64() != sum.tableChecksum {
-		return errors.New("the table fails its checksum")
-	}
-	return nil
 }

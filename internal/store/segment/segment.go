@@ -24,6 +24,9 @@ const (
 type segment struct {
 	number uint64
 	salt   uint64
+	// scarred means that a frame is known to be bad, and that no entry which is
+	// still held has suffered.
+	scarred bool
 
 	// The log's mutex guards the rest.
 	end    int64 // Where the synced frames stop. It is fixed once the next segment begins.

@@ -240,6 +240,40 @@ func TestScrubFindsRotAnywhere(t *testing.T) {
 	}
 }
 
+func TestRotIsFoundAtOnceAfterOpen(t *testing.T) {
+	inBubble(t, func(t *testing.T, f *fixture) {
+		f.add(busy, 1000)
+		f.must(f.reopen())
+		synctest.Wait()
+		if v := f.Verification(); v.Done || v.Bytes == 0 || v.Bytes >= v.Target {
+			t.Fatalf("at its first rest, the check is at %+v", v)
+		}
+		time.Sleep(10 * time.Millisecond)
+		if v := f.Verification(); !v.Done || v.Bytes < 2_000_000 {
+			t.Fatalf("a sound log is verified to %+v", v)
+		}
+		old := f.older[20]
+		f.close()
+		f.flip(old.number, old.end/2)
+		f.must(f.reopen())
+		time.Sleep(10 * time.Millisecond)
+		if f.Verification().Done || len(f.damage) == 0 {
+			t.Fatal("the rot was not found")
+		}
+	})
+}
+
+func TestRotInTheNewestSegmentIsFoundWithinSeconds(t *testing.T) {
+	inBubble(t, func(t *testing.T, f *fixture) {
+		f.add(busy, 5)
+		f.flip(f.tail.number, f.tail.end/2)
+		time.Sleep(3 * time.Second)
+		if f.Verification().Done || len(f.damage) == 0 {
+			t.Fatal("the rot was not found")
+		}
+	})
+}
+
 func TestATableThatPointsAtAnotherEntryIsDamage(t *testing.T) {
 	inBubble(t, func(t *testing.T, f *fixture) {
 		f.add(busy, 50)
