@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/lab/rig"
 )
 
 // clusterFlags say which cluster a command talks to.
@@ -40,7 +40,7 @@ func (f *clusterFlags) cluster() (client.Cluster, error) {
 	}
 	if len(f.urls) == 0 {
 		var err error
-		cluster, err = client.LoadCluster(cmp.Or(f.file, filepath.Join(f.dir, "cluster.json")))
+		cluster, err = client.LoadCluster(cmp.Or(f.file, rig.ClusterFile(f.dir)))
 		if errors.Is(err, fs.ErrNotExist) && f.file == "" {
 			return cluster, fmt.Errorf("no cluster in %s: start one with `homeward dev`, or name another with --dir, --cluster or --url", f.dir)
 		}

@@ -1,14 +1,18 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/internal/survey"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
 
@@ -27,7 +31,7 @@ the real delays between them, until Ctrl-C. The data in --dir is reused.`,
 				return errors.New("--nodes, --copies, --witnesses and --shards must each be 1 or more")
 			}
 			return rig.Supervise(cmd.Context(), givenRigOptions(cmd, opts), rig.Events{
-				Waiting: func(logs string) { cmd.PrintErrf("Some shards have no owner yet. The logs in %s say why.\n", logs) },
+				Waiting: explainWait(cmd),
 				Ready:   func(s rig.Summary) { printDevSummary(cmd.OutOrStdout(), s, opts) },
 				Exited:  func(e rig.Exit) { cmd.PrintErrln(e) },
 			})
@@ -35,6 +39,39 @@ the real delays between them, until Ctrl-C. The data in --dir is reused.`,
 	}
 	addRigFlags(cmd, &opts)
 	return cmd
+}
+
+// explainWait tells why the cluster is not ready, and again if the reasons change.
+func explainWait(cmd *cobra.Command) func(rig.Summary) {
+	var told string
+	return func(s rig.Summary) {
+		if why := describeWait(cmd.Context(), s); why != told && cmd.Context().Err() == nil {
+			cmd.PrintErrln(why)
+			told = why
+		}
+	}
+}
+
+func describeWait(ctx context.Context, s rig.Summary) string {
+	starting := fmt.Sprintf("The nodes are still starting. Their logs are in %s.\n", s.Logs)
+	cluster, err := client.LoadCluster(rig.ClusterFile(s.Dir))
+	if err != nil {
+		return starting
+	}
+	found, err := survey.Surveyor{Cluster: cluster, Timeout: surveyTimeout}.Take(ctx)
+	if err != nil || !s.Reused || len(found.Waiting()) == 0 {
+		return starting
+	}
+	var why strings.Builder
+	fmt.Fprintf(&why, "Homeward is running, but is not ready. %s\n\n", describeSurvey(found))
+	printShards(&why, found.Waiting())
+	fmt.Fprintf(&why, `
+  homeward status --dir %[1]s
+  homeward recover --dir %[1]s --without SITE|NODE   # Only if those have lost their data.
+
+The logs are in %[2]s. cluster.json appears once every shard has an owner.
+`, s.Dir, s.Logs)
+	return why.String()
 }
 
 // addRigFlags adds the flags that shape a cluster on this machine.
@@ -87,5 +124,6 @@ func printDevSummary(w io.Writer, s rig.Summary, o rig.Options) {
 	}
 	fmt.Fprintf(table, "\t\n  token\t%s\n  logs\t%s\n  data\t%s (%s)\n", s.ClusterFile, s.Logs, s.Dir, age)
 	table.Flush()
+	printSeatsNote(w, c)
 	fmt.Fprintln(w, "\nTry `homeward status` or `homeward fault kill north`. Ctrl-C stops the cluster.")
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/config"
+	"github.com/kestrel-odds/homeward/internal/topology"
 )
 
 const initClientFile = "cluster.json"
@@ -38,6 +39,7 @@ the next ports up.`,
 				return err
 			}
 			printNextSteps(cmd.OutOrStdout(), dir, c)
+			printSeatsNote(cmd.OutOrStdout(), c)
 			return nil
 		},
 	}
@@ -75,4 +77,14 @@ func printNextSteps(w io.Writer, dir string, c *config.Config) {
 
 3. Keep %[2]s somewhere safe. No node needs it, and it can sign for any.
 `, filepath.Join(dir, initClientFile), filepath.Join(dir, bootstrap.CAKeyFile))
+}
+
+// printSeatsNote warns of witness nodes that look like redundancy, and are not.
+func printSeatsNote(w io.Writer, c *config.Config) {
+	if n := c.Count(topology.Witness); n > 1 && c.Seats == 1 {
+		fmt.Fprintf(w, `
+Note: each shard has one seat at the witness, so it depends on just one of those %d nodes.
+To bear a region and one more node, use three witness nodes and two copies.
+`, n)
+	}
 }

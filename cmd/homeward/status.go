@@ -13,6 +13,9 @@ import (
 	"github.com/kestrel-odds/homeward/internal/survey"
 )
 
+// surveyTimeout is how long a node has to give its status before it counts as silent.
+const surveyTimeout = time.Second
+
 // surveyFlags are shared by the commands that ask every node.
 type surveyFlags struct {
 	*clusterFlags
@@ -21,7 +24,7 @@ type surveyFlags struct {
 
 func addSurveyFlags(cmd *cobra.Command) *surveyFlags {
 	f := &surveyFlags{clusterFlags: addClusterFlags(cmd)}
-	cmd.Flags().DurationVar(&f.timeout, "timeout", time.Second, "how long to wait for each node")
+	cmd.Flags().DurationVar(&f.timeout, "timeout", surveyTimeout, "how long to wait for each node")
 	return f
 }
 

@@ -87,8 +87,11 @@ func (r roster) nodes(target string) ([]topology.NodeID, error) {
 			found = append(found, id)
 		}
 	}
-	if found == nil {
-		return nil, fmt.Errorf("the target is %q: name north, south, witness, or one of %v", target, r)
+	switch {
+	case target == "":
+		return nil, fmt.Errorf("a target is missing: name north, south, witness, or one of %v", r)
+	case found == nil:
+		return nil, fmt.Errorf("there is no site or node %q: name north, south, witness, or one of %v", target, r)
 	}
 	return found, nil
 }

@@ -26,7 +26,7 @@ import (
 
 // What the rig keeps in its folder, beside the configuration and the nodes.
 const (
-	clusterFile = "cluster.json" // For clients. It is there only while the cluster runs.
+	clusterFile = "cluster.json" // For clients. It is there from when every shard has an owner until the end.
 	storedFile  = "dev.json"     // The token and URLs, between runs.
 	controlFile = "control.json" // How to reach the supervisor.
 	lockFile    = "dev.lock"
@@ -108,8 +108,20 @@ func (r *Rig) stop() error {
 	return nil
 }
 
+// ClusterFile returns the file that says how to reach the cluster in dir. While
+// shards wait for their first owners there is no cluster.json, and that is just
+// when an operator needs status and recover.
+func ClusterFile(dir string) string {
+	if exists(dir, controlFile) && !exists(dir, clusterFile) {
+		return filepath.Join(dir, storedFile)
+	}
+	return filepath.Join(dir, clusterFile)
+}
+
 // Exists reports whether dir holds a cluster that the rig made.
-func Exists(dir string) bool {
-	_, err := os.Stat(filepath.Join(dir, storedFile))
+func Exists(dir string) bool { return exists(dir, storedFile) }
+
+func exists(dir, name string) bool {
+	_, err := os.Stat(filepath.Join(dir, name))
 	return !errors.Is(err, os.ErrNotExist)
 }

@@ -52,7 +52,7 @@ func playSupervisor(args []string) error {
 	flags.Parse(args)
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
-	return Supervise(ctx, o, Events{Waiting: func(string) {}, Ready: func(Summary) {}, Exited: func(Exit) {}})
+	return Supervise(ctx, o, Events{Waiting: func(Summary) {}, Ready: func(Summary) {}, Exited: func(Exit) {}})
 }
 
 func playNode(path, name string) error {

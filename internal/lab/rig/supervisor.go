@@ -23,18 +23,20 @@ const (
 	// After that one will do: it knows an owner for each shard, and the others
 	// may have a long history to rebuild.
 	stragglerWait = 15 * time.Second
+	// waitingAfter is how long a start may take before it is worth explaining.
+	waitingAfter = 2 * time.Second
 	// stopTimeout is how long a node has between SIGTERM and SIGKILL.
 	stopTimeout = 4 * time.Second
 )
 
 // Events tells Supervise's caller what happens. Every field is required.
 type Events struct {
-	Waiting func(logs string) // The start is taking long.
+	Waiting func(Summary) // No node is ready yet. It is called again at doubling intervals.
 	Ready   func(Summary)
 	Exited  func(Exit) // It is called from another goroutine.
 }
 
-// Summary describes a cluster that has become ready.
+// Summary describes a cluster whose nodes have been started.
 type Summary struct {
 	Config                 *config.Config
 	Dir, Logs, ClusterFile string
@@ -78,7 +80,7 @@ func Supervise(ctx context.Context, o Options, events Events) error {
 		return err
 	}
 	defer control.Close()
-	if err := s.awaitReady(ctx, summary.Config, events); err != nil || ctx.Err() != nil {
+	if err := s.awaitReady(ctx, summary, events); err != nil || ctx.Err() != nil {
 		return err
 	}
 	if err := s.publish(summary.Config); err != nil {
@@ -153,9 +155,9 @@ func (s *supervisor) stopNodes() {
 }
 
 // awaitReady returns nil if ctx ends, since that is a request to stop.
-func (s *supervisor) awaitReady(ctx context.Context, c *config.Config, events Events) error {
+func (s *supervisor) awaitReady(ctx context.Context, summary Summary, events Events) error {
 	probe := &http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
-	waiting := sync.OnceFunc(func() { events.Waiting(s.path(logsDir)) })
+	c, explainAfter := summary.Config, waitingAfter
 	for began := time.Now(); ctx.Err() == nil; time.Sleep(pollEvery) {
 		ready := countReady(probe, c)
 		if exits := s.exits.list(); len(exits) > 0 {
@@ -166,8 +168,9 @@ func (s *supervisor) awaitReady(ctx context.Context, c *config.Config, events Ev
 			s.exits.startReporting()
 			return nil
 		}
-		if late {
-			waiting()
+		if waited := time.Since(began); ready == 0 && waited > explainAfter {
+			events.Waiting(summary)
+			explainAfter = 2 * waited
 		}
 	}
 	return nil
