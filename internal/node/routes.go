@@ -115,19 +115,39 @@ func (n *Node) replan() {
 	before, routes := *n.router.routes.Load(), make([]route, len(n.shards))
 	for slot, id := range n.shards {
 		var options []option
-		var states []string
+		var silent []string
 		for _, node := range n.layout.Replicas(id) {
-			state := "silent"
 			if p, heard := n.neighbors.post(node, slot); heard {
-				options, state = append(options, option{node, p}), p.role.String()
+				options = append(options, option{node, p})
+			} else {
+				silent = append(silent, node.String())
 			}
-			states = append(states, node.String()+" "+state)
 		}
 		routes[slot] = plan(n.Self, id, options)
 		if routes[slot].ownerLostAt = before[slot].ownerLostAt; before[slot].Owner != 0 {
 			routes[slot].ownerLostAt = time.Now()
 		}
-		routes[slot].why = fmt.Sprintf("no replica of shard %v can take this just now, as %v sees them: %s", id, n.Self, strings.Join(states, ", "))
+		routes[slot].why = whyNowhere(n.Self, id, silent, options)
 	}
 	n.router.routes.Store(&routes)
+}
+
+// whyNowhere names the replicas that are of no use to a call, and says why not. A
+// pulse cannot tell a restart from a lost disk, so it points to what can.
+func whyNowhere(self topology.NodeID, id topology.ShardID, silent []string, options []option) string {
+	why := fmt.Sprintf("shard %v, as %v sees it: no replica can take this just now", id, self)
+	note := func(what string, nodes []string) {
+		if len(nodes) > 0 {
+			why += "; " + what + ": " + strings.Join(nodes, ", ")
+		}
+	}
+	var inRole [shard.Owning + 1][]string
+	for _, o := range options {
+		inRole[o.role] = append(inRole[o.role], o.node.String())
+	}
+	note("silent", silent)
+	note("restarted or lost their data, and not yet vouched for", inRole[shard.Unvouched])
+	note("catching up", inRole[shard.Behind])
+	note("waiting for an owner", inRole[shard.Ownerless])
+	return why + "; send it again, and see `homeward status` if this lasts"
 }

@@ -80,6 +80,8 @@ func (s *Shard) anyHealthy(site topology.Site) bool {
 
 // waitingForVotes names the voters that stand between the shard and an election.
 func (s *Shard) waitingForVotes() string {
+	// A follower hears only its owner. The others are not silent until they have been asked.
+	asked := s.now.Mono.Since(s.election.contentAt) >= s.cfg.silence()
 	var silent, stalled, restarted, amnesiac []string
 	for _, n := range s.members.All() {
 		p, st := s.peer(n), s.standing()
@@ -89,7 +91,9 @@ func (s *Shard) waitingForVotes() string {
 		switch {
 		case !s.members.IsVoter(n):
 		case p != s.self && !s.answering(p):
-			silent = append(silent, n.String())
+			if asked {
+				silent = append(silent, n.String())
+			}
 		case st.Stalled:
 			stalled = append(stalled, n.String())
 		case st.Amnesiac:
