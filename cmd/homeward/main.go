@@ -2,10 +2,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -25,6 +27,7 @@ func newRoot() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "homeward",
 		Short:         "Accept bets exactly once, in two regions, through the loss of either",
+		Version:       version(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
@@ -43,4 +46,14 @@ func newRoot() *cobra.Command {
 	add("run", newDev(), newInit(), newRecover(), newServe())
 	add("lab", newDemo(), newDrill(), newLoad(), newAudit(), newFault(), newSim())
 	return root
+}
+
+// commit is set by make build. Without it, the toolchain's own stamp has to do.
+var commit string
+
+func version() string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		return fmt.Sprintf("%s, built with %s", cmp.Or(commit, info.Main.Version), info.GoVersion)
+	}
+	return cmp.Or(commit, "unknown")
 }

@@ -33,7 +33,8 @@ func newMarketCreate(f *requestFlags) *cobra.Command {
 		Use:   "create MARKET...",
 		Short: "Create markets; safe to repeat",
 		Long: `Create markets. An id is north.NAME or south.NAME, after the region that owns it
-whenever it can. Its rules never change, and a repeat with the same rules does nothing.`,
+whenever it can. Its rules never change, and a repeat with the same rules does nothing:
+it prints the market as it was created, and never reopens it.`,
 		Example: `  homeward market create north.final --selections 3
   homeward market create south.race-1 south.race-2 --selections 12 --max-stake 50000`,
 		Args: wantArgs(1, math.MaxInt),

@@ -63,7 +63,7 @@ func (r *Report) printLatency(out io.Writer) {
 		}
 	}
 	if len(r.Faults) > 0 {
-		fmt.Fprintln(out, "Steady bets were not due in the 10 s after a fault. They include those in doubt when it began.")
+		fmt.Fprintln(out, "Steady bets leave out those due in the 10 s after a fault, but not those already in flight when it struck.")
 	}
 }
 
