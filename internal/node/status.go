@@ -41,7 +41,7 @@ type Peer struct {
 type Disk struct {
 	Incarnation topology.Incarnation
 	Mark        topology.Mark
-	Found       string // How it was found at boot: intact, empty, damaged or old.
+	Found       string // How it was found at boot: intact, empty, damaged, partly damaged or old.
 	LogBytes    int64  // The entries that it keeps.
 	BudgetBytes int64  // The most that a witness may keep. Zero in a region.
 

@@ -79,6 +79,9 @@ func (s *Shard) load(stored Stored, index ledger.Index) (err error) {
 			return err
 		}
 	}
+	if stored.CutBack {
+		s.whole = ^s.cfg.Incarnation // Any other makes it amnesiac until it is vouched for.
+	}
 	if !s.log.knows(s.committed) {
 		return fmt.Errorf("entry %d is committed, but the log runs from %d to %d", s.committed, s.log.base.Index, s.log.last)
 	}

@@ -39,6 +39,9 @@ type Stored struct {
 	Last  uint64 // The last entry's index, or Base.Index if there are none.
 	// Epochs lists, in order, the first entry after Base of each epoch.
 	Epochs []Point
+	// CutBack means that damage has cost this one replica some of its writes, on a
+	// disk that has kept its incarnation. It lasts until State is next written.
+	CutBack bool
 }
 
 // Log reads back a replica's entries.

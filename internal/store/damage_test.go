@@ -132,19 +132,39 @@ func survive(t *testing.T, dir directory, m model, mark topology.Mark) {
 				t.Fatalf("after damage was found, a write got %v", err)
 			}
 			dir = crashed(dir, 0, nil)
-			if d = mustOpen(t, dir); d.Found() != Damaged {
+			if d = mustOpen(t, dir); d.Found() == Intact {
 				t.Fatalf("after damage was found, found %v", d.Found())
 			}
 			expectIncarnationAndIndex(t, d, dir)
 		}
 	}
+	if d.Found() == PartlyDamaged {
+		expectOnlyCutBackToHaveLost(t, d, &m, mark)
+	}
 	m.adopt(t, d)
 	m.run(t, d, 5)
 	after := mustOpen(t, crashed(dir, 0, nil))
 	m.adopt(t, after)
-	if after.Found() != Intact || after.Incarnation() != d.Incarnation() {
+	if !awaitVerdict(after) || after.Found() != Intact || after.Incarnation() != d.Incarnation() {
 		t.Fatalf("in the next life, found %v", after.Found())
 	}
+}
+
+// expectOnlyCutBackToHaveLost requires that a disk which has kept its incarnation
+// hides no loss. It returns the replicas that own up to one.
+func expectOnlyCutBackToHaveLost(t *testing.T, d *Disk, m *model, mark topology.Mark) (cut []topology.ShardID) {
+	t.Helper()
+	for _, id := range shards {
+		im, err := readImage(d, id)
+		must(t, err)
+		stored, _ := d.Replica(id)
+		if stored.CutBack == im.equal(m.now(id)) || d.BootMark() != mark {
+			t.Fatalf("at mark %d of %d, shard %v is described as %+v", d.BootMark(), mark, id, stored)
+		} else if stored.CutBack {
+			cut = append(cut, id)
+		}
+	}
+	return cut
 }
 
 // awaitVerdict reports whether the check after Open finds the log sound.
@@ -176,7 +196,7 @@ func readEach(t *testing.T, d *Disk, m *model) (sound bool) {
 	return sound
 }
 
-// expectIncarnationAndIndex requires that a repair, and nothing else, has replaced them.
+// expectIncarnationAndIndex requires that a repair of the whole disk, and nothing else, has replaced them.
 func expectIncarnationAndIndex(t *testing.T, d *Disk, dir directory) {
 	t.Helper()
 	_, indexErr := dir.fs.Stat(d.IndexDir())

@@ -44,15 +44,17 @@ type Disk struct {
 // Condition is the state in which Open found a directory.
 type Condition uint8
 
-// A directory that is not intact has been given a new incarnation.
+// A directory that is empty or damaged has been given a new incarnation. One that
+// is partly damaged has kept its own, and the replicas that suffered are CutBack.
 const (
 	Intact Condition = iota
 	Empty
 	Damaged
+	PartlyDamaged
 )
 
 func (c Condition) String() string {
-	return [...]string{Intact: "intact", Empty: "empty", Damaged: "damaged"}[c]
+	return [...]string{Intact: "intact", Empty: "empty", Damaged: "damaged", PartlyDamaged: "partly damaged"}[c]
 }
 
 // Replica returns what is stored for a shard, and a reader of its entries.
@@ -102,7 +104,7 @@ func (d *Disk) Damage() error {
 func (d *Disk) LogBytes() int64 { return d.log.Bytes() }
 
 // IndexDir names the directory for data derived from the log. It may not exist
-// yet, and a repair erases it.
+// yet, and a repair of the whole disk erases it.
 func (d *Disk) IndexDir() string { return d.dir.join(indexName) }
 
 // Renew durably takes a new incarnation. The log and its mark carry on.

@@ -14,9 +14,12 @@
 // were reported as synced. A sync that fails is never tried again: the kernel
 // may have dropped the pages, and a second sync would then lie.
 //
-// No read returns bytes other than those written. A directory that has lost or
-// changed any of them becomes an old disk, which the protocol tolerates: it
-// takes a new incarnation, and each replica goes back to a prefix of its writes.
+// No read returns bytes other than those written, and the whole log is read back
+// after every Open and regularly after that, so that damage does not wait for a
+// read. Bad entries cost only their own replicas, which go back to a prefix of
+// their writes and are marked as cut back. After damage that cannot be pinned down
+// so, every replica goes back to a prefix, and the directory takes a new
+// incarnation. Either is an old disk, which the protocol tolerates.
 //
 // # Assumptions
 //

@@ -104,8 +104,12 @@ func (d *Disk) load(id identity) error {
 	}
 	if err = d.openLog(); errors.Is(err, ErrDamaged) {
 		d.logger.Warn("repairing the data directory", "dir", d.dir.path, "err", err)
-		d.found = Damaged
-		if err := d.repair(); err != nil {
+		d.found, err = PartlyDamaged, d.mend()
+		if errors.Is(err, ErrDamaged) {
+			d.logger.Warn("the damage cannot be pinned down, so every replica goes back to before it", "err", err)
+			d.found, err = Damaged, d.repair()
+		}
+		if err != nil {
 			return fmt.Errorf("cannot repair %s: %w; check the disk, or empty the directory and let the node rebuild it", d.dir.path, err)
 		}
 		err = d.openLog()
@@ -133,6 +137,34 @@ func (d *Disk) openLog() error {
 		return fmt.Errorf("cannot open the log in %s: %w", d.dir.path, err)
 	}
 	return nil
+}
+
+// mend cuts back only the replicas whose entries an earlier run found to be bad,
+// or returns ErrDamaged if that will not do. The index drops their runs by itself,
+// since those are then ahead of the log.
+func (d *Disk) mend() error {
+	if !d.identity.Load().NeedsRepair {
+		return segment.Damaged("it is in a part that all replicas depend on")
+	}
+	floor, err := d.dir.readFloor()
+	if err != nil {
+		return err
+	}
+	plan, err := segment.PlanMending(d.logOptions(floor))
+	if err != nil {
+		return err
+	}
+	aside, err := d.dir.newAside()
+	if err != nil {
+		return err
+	}
+	d.logger.Warn("only the replicas with bad entries go back to before them", "shards", plan.CutBack, "set_aside", aside)
+	// The note goes first. After a crash here the damage is found again, whereas a
+	// note that outlived the damage would cost a repair of the whole disk.
+	if err := d.changeIdentity(func(id *identity) { id.NeedsRepair = false }); err != nil {
+		return err
+	}
+	return plan.Apply(aside)
 }
 
 // repair takes the new incarnation before it gives anything up, so that no

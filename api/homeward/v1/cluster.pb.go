@@ -758,7 +758,8 @@ type Disk struct {
 	Incarnation uint64 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Counts the syncs of this incarnation.
 	Mark uint64 `protobuf:"varint,2,opt,name=mark,proto3" json:"mark,omitempty"`
-	// How it was found at boot: intact, empty, damaged or old.
+	// How it was found at boot: intact, empty, damaged, partly damaged or old. A
+	// partly damaged disk keeps its incarnation, and only some replicas lose data.
 	Found string `protobuf:"bytes,3,opt,name=found,proto3" json:"found,omitempty"`
 	// The log entries that it keeps.
 	LogBytes int64 `protobuf:"varint,4,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`

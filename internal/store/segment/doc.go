@@ -26,6 +26,12 @@
 //   - An entry's own checksum covers its shard, index and epoch. So a read checks
 //     the table and the outline along with the data, and needs no whole frame.
 //
+// # Damage
+//
+// Every frame and seal is read back at once after Open, and again and again after
+// that (scrub.go). Bad entries in a sealed segment cost only their own replicas
+// (mend.go). Other damage takes every replica back to before it (repair.go).
+//
 // # Costs
 //
 // An entry takes 12 bytes beyond its data, and an append 16. Reading one old

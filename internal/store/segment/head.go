@@ -14,7 +14,7 @@ const formatVersion = 1
 type head struct {
 	salt     uint64 // Seeds the checksums of the segment's other frames.
 	mark     topology.Mark
-	older    []*segment // In order. Only their numbers, salts and ends are stored.
+	older    []*segment // In order. Only their numbers, salts, ends and scars are stored.
 	replicas replicas   // Only their outlines are stored.
 }
 
@@ -35,6 +35,11 @@ func appendHead(b []byte, h head) []byte {
 	for _, id := range h.replicas.ids() {
 		b = appendOutline(wire.Uint(b, id), &h.replicas[id].outline)
 	}
+	for place, s := range h.older {
+		if s.scarred {
+			b = wire.Uint(b, place)
+		}
+	}
 	return b
 }
 
@@ -50,6 +55,9 @@ func parseHead(b []byte) (head, error) {
 	for range r.Count() {
 		id := topology.ShardID(r.UintUpTo(1<<16 - 1))
 		h.replicas[id] = &replica{outline: readOutline(&r)}
+	}
+	for r.Len() > 0 && r.Err() == nil && len(h.older) > 0 {
+		h.older[r.UintUpTo(uint64(len(h.older)-1))].scarred = true
 	}
 	return h, r.Close()
 }

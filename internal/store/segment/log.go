@@ -22,6 +22,8 @@ type Log struct {
 	files  *fileCache
 	mark   atomic.Uint64
 
+	rollMu sync.Mutex // Held by a roll. Taken before appendMu.
+
 	appendMu sync.Mutex // Held by an append, and by a change of tail. Taken before mu.
 	err      error      // The first failure to write. Nothing is appended after it.
 	frame    []byte

@@ -43,7 +43,7 @@ func (o *outline) applyWrite(w *shard.Write) error {
 		o.Bytes += int64(len(e.Data))
 	}
 	if w.State != nil {
-		o.State = bytes.Clone(w.State)
+		o.State, o.CutBack = bytes.Clone(w.State), false
 	}
 	return nil
 }
@@ -91,12 +91,25 @@ func (o *outline) covers(id topology.ShardID, lo, hi uint64) error {
 
 // stored returns the replica's description in memory of its own.
 func (o *outline) stored() shard.Stored {
-	return shard.Stored{State: bytes.Clone(o.State), Base: o.Base, Last: o.Last, Epochs: append([]shard.Point(nil), o.Epochs...)}
+	return shard.Stored{State: bytes.Clone(o.State), Base: o.Base, Last: o.Last, Epochs: append([]shard.Point(nil), o.Epochs...), CutBack: o.CutBack}
 }
+
+// The flags of a stored outline.
+const (
+	hasState = 1 << iota
+	wasCutBack
+)
 
 // appendOutline encodes o.
 func appendOutline(b []byte, o *outline) []byte {
-	b = wire.Bytes(wire.Bool(b, o.State != nil), o.State)
+	flags := 0
+	if o.State != nil {
+		flags |= hasState
+	}
+	if o.CutBack {
+		flags |= wasCutBack
+	}
+	b = wire.Bytes(wire.Uint(b, flags), o.State)
 	b = appendPoint(b, o.Base)
 	b = wire.Uint(wire.Uint(b, o.Last), o.Bytes)
 	b = wire.Uint(b, len(o.Epochs))
@@ -108,9 +121,11 @@ func appendOutline(b []byte, o *outline) []byte {
 
 // readOutline is the inverse of appendOutline. It keeps none of r's memory.
 func readOutline(r *wire.Reader) (o outline) {
-	if hasState, state := r.Bool(), r.Bytes(); hasState {
+	flags, state := r.UintUpTo(hasState|wasCutBack), r.Bytes()
+	if flags&hasState != 0 {
 		o.State = append([]byte{}, state...)
 	}
+	o.CutBack = flags&wasCutBack != 0
 	o.Base = readPoint(r)
 	o.Last, o.Bytes = r.Uint(), int64(r.UintUpTo(1<<62))
 	for range r.Count() {

@@ -15,17 +15,26 @@ import (
 //
 // It reads every frame, and takes the whole log back to just before the first
 // that is bad or missing. To keep anything later would leave a hole. Its result
-// is a new head, which names what is kept.
+// is a new head, which names what is kept. Mending costs less, where it can be done.
 func Repair(o Options, aside string) error {
 	d := folder{o}
 	if err := durable.MakeDir(d.FS, d.Dir); err != nil {
 		return err
 	}
-	numbers, unwanted, err := d.list()
+	numbers, _, err := d.list()
 	if err != nil {
 		return err
 	}
 	h, err := d.salvage(numbers, aside)
+	if err != nil {
+		return err
+	}
+	return d.adopt(h, aside)
+}
+
+// adopt makes h the newest head, and moves every file that it does not name into aside.
+func (d folder) adopt(h head, aside string) error {
+	numbers, unwanted, err := d.list()
 	if err != nil {
 		return err
 	}
@@ -45,6 +54,10 @@ func Repair(o Options, aside string) error {
 	return nil
 }
 
+func (d folder) copyTo(aside string, number uint64) error {
+	return vfs.Copy(d.FS, d.path(number), d.FS.PathJoin(aside, d.FS.PathBase(d.path(number))))
+}
+
 // salvage seals the segments that can be kept, and returns a head for them.
 func (d folder) salvage(numbers []uint64, aside string) (head, error) {
 	wanted, err := d.wanted(numbers)
@@ -62,7 +75,7 @@ func (d folder) salvage(numbers []uint64, aside string) (head, error) {
 		// The new seal will overwrite what follows the good frames.
 		cut := p.segment.end < want.end
 		if cut {
-			if err := vfs.Copy(d.FS, d.path(want.number), d.FS.PathJoin(aside, d.FS.PathBase(d.path(want.number)))); err != nil {
+			if err := d.copyTo(aside, want.number); err != nil {
 				return head{}, err
 			}
 		}

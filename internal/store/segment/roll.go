@@ -45,6 +45,8 @@ type retiring struct {
 }
 
 func (l *Log) roll() error {
+	l.rollMu.Lock()
+	defer l.rollMu.Unlock()
 	f, err := l.dir.create(l.tail.number + 1)
 	if err != nil {
 		return err

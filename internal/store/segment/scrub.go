@@ -51,7 +51,9 @@ func (l *Log) scrub() {
 			return
 		case errors.Is(err, ErrDamaged):
 			l.changeVerification(func(v *Verification) { v.Done = false })
-			l.dir.OnDamage(err)
+			// If it is in the tail, only memory knows where the later entries are.
+			// A seal passes that on to Mending.
+			l.dir.OnDamage(errors.Join(err, l.roll()))
 			return
 		case err != nil:
 			l.dir.Log.Warn("cannot check the log, and will try again", "err", err)
