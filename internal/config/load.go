@@ -90,7 +90,7 @@ func parse(text, dir string) (*Config, error) {
 func (f *file) config(dir string) (c *Config, err error) {
 	c = &Config{Cluster: f.Cluster, Shards: f.Shards, Copies: f.Copies, Seats: f.Seats, TokenHashes: f.TokenHashes}
 	if c.Lease, err = time.ParseDuration(f.Lease); err != nil {
-		return nil, fmt.Errorf(`lease is %q: use a duration, such as "600ms"`, f.Lease)
+		return nil, fmt.Errorf(`lease is %q: use a duration, such as "400ms"`, f.Lease)
 	}
 	if c.StandInAfter, err = ParseStandIn(f.StandInAfter); err != nil {
 		return nil, err

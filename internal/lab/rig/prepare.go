@@ -25,13 +25,14 @@ func (s *supervisor) create() (*config.Config, error) {
 	o, defaults := s.opts, Defaults()
 	region := slices.Repeat([]string{loopback}, cmp.Or(o.Nodes, defaults.Nodes))
 	c, err := bootstrap.Plan{
-		North:        region,
-		South:        region,
-		Witness:      slices.Repeat([]string{loopback}, cmp.Or(o.Witnesses, defaults.Witnesses)),
-		APIPort:      o.Port,
-		Shards:       o.Shards,
-		Copies:       o.Copies,
-		Lease:        o.Lease,
+		North:   region,
+		South:   region,
+		Witness: slices.Repeat([]string{loopback}, cmp.Or(o.Witnesses, defaults.Witnesses)),
+		APIPort: o.Port,
+		Shards:  o.Shards,
+		Copies:  o.Copies,
+		// An election takes several round trips, and must fit well within a lease.
+		Lease:        cmp.Or(o.Lease, max(defaults.Lease, 8*max(o.RTT, o.WitnessRTT))),
 		StandInAfter: o.StandInAfter,
 	}.Config()
 	if err != nil {
