@@ -66,7 +66,8 @@ replaying one of ordinary size.
 Segments: half the CPU, a third of the writing under heavy load, a quarter of the overhead, and a shorter tail at the
 load that we expect. The price is the last two rows. One shard's entries lie among all the others', so to read one
 shard from a cold disk is to read the whole log. Shards that catch up together share those reads, as long as they stay
-within the kernel's cache of each other. A repair is also blunter: it takes every shard back to the first bad frame.
+within the kernel's cache of each other. A repair is also blunter: it took every shard back to the first bad frame,
+until [an independent check](independent-check.md) showed what that costs.
 
 ## Wrong guesses, and what the tests found
 - We told the kernel to read ahead during a catch-up, thinking that scattered reads would hide the pattern from it.

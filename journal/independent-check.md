@@ -1,0 +1,64 @@
+# An independent check
+
+Our own tests share our blind spots. So Homeward was checked from outside, with the binary and the documents but no source.
+
+## How
+The checker wrote its own client: JSON over HTTP, and stock grpc-go with reflection for the stream. It recorded every attempt
+on 302 markets, one taking 30%, with duplicates in both regions, resolves racing bets, conflicting terms, suspensions, limits
+and deadlines. Afterwards it sent the keys again in both regions, read the ledger through every regional node, and replayed it
+by its own rules. It caught all 16 errors that were planted in its histories.
+
+The faults were kills, pauses, slow links, one-way and total cuts, failing writes, a spent witness budget, and disks wiped,
+rolled back, truncated, holed or with one bit flipped, on several shapes of cluster, with 240 random steps besides.
+
+**46 runs and 11.1 million requests: 37 passed, and 9 failed.** No run saw a duplicate, a changed record, a stale owner
+read, a wrong decision or wrong money. Keys in doubt were final within 5.1 s at worst, and markets that did not move kept
+a p99 of 119 and 123 ms. All nine failures broke one promise: that acknowledged bets survive bad disks in one site at a time.
+It did not check peak throughput, p99.9, clock faults or real power loss.
+
+## What it found
+
+**1. A damaged disk counted as a copy.** It killed North, flipped a bit in an old segment, started North, waited until
+`status` said "every copy", and wiped South. About 140,000 acknowledged bets were lost. A boot read only the newest segment,
+and the scrubber waited a minute, read 4 MiB/s, and told `status` nothing. Our tests had damaged disks so heavily that the
+boot noticed, or had read every entry back themselves.
+
+Now a node reads back its whole log at once after boot, at up to 400 MiB/s in steps of 1 MiB, and is no copy until it has. We did
+not make the boot wait for that: a restart would then take longer the longer the log. Later passes run at 16 MiB/s, 2 s
+apart, and take in the newest segment. A node also stops to repair as soon as damage is found; an idle one used to wait for its
+next write. These rates are chosen, not measured.
+
+**2. "Every copy" was said over empty disks**, in 7 of 8 wipes, for about 0.1 s. Once, wiping the other region on that word
+destroyed the whole ledger. `status` repeated each owner's word, which is up to 100 ms old and cannot know of a restart that
+it has not heard of. Now each node must say for itself that its replica is vouched for and its disk verified. The API's
+`redundant` is held against the followers' pulses too, but can still be stale, and the schema says so.
+
+**3. One bad bit cost every shard on the node.** With finding 1, 17 and 48 of 48 shards stopped, where one was damaged. A repair
+took the whole log back to the first bad frame. Now, if the seals are sound, each entry of the damaged segment is held against its
+own checksum. Only a replica with a bad entry goes back, to its entries and state from before that frame, and only it
+is amnesiac. The segment is not rewritten, since a patched frame would pass for a true one in a later repair. The newest head names it
+as scarred, and it is checked entry by entry from then on.
+
+Damage that cannot be pinned down still takes every shard back, and to the oldest scar if there is one. A replica still gives up
+its sound entries after a bad one, so rot in the *last* copy of a shard still loses those.
+
+**4. `homeward dev` was silent while its shards waited**, and `status` and `recover` could not find it. It now says why they
+wait, and both reach it meanwhile.
+
+**5. Smaller surprises.** There was no `--version`, some messages misled, and no page said that epochs jump to the wall clock
+after `recover`. The flag is there, the messages are reworded, and [the operator's page](../docs/operating.md) explains the jump.
+
+## Afterwards
+The checker's scenarios, unchanged, against the fixes for 1 to 3:
+
+| Scenario | Before | After | Requests after |
+| --- | --- | --- | --- |
+| A bit flipped in a stopped region, then the other wiped (3+3+1 nodes) | Failed 2 of 2 | Passed | 205,490 |
+| The same, with one node a region | Failed 2 of 2 | Passed | 205,162 |
+| The same, with one shard a home | Failed 1 of 2 | Passed | 213,672 |
+| A bit flipped under a running node | Failed 2 of 2 | Passed | 294,790 |
+| One region wiped, and the other as soon as `status` allows | Failed 1 of 3 | Passed 3 of 3 | 41,567 |
+| Eight wipes of the witness, with each claim of `status` checked | Failed 1 of 1 | Passed | 26,455 |
+
+One more run of ours went beyond the promise: it flipped a bit in North and wiped South at the same time. One shard of 48
+stopped. But so did only one on the build before, so that run is no evidence for the third fix. `TestABadEntryCostsOnlyItsOwnReplica` is.
