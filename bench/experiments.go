@@ -101,7 +101,7 @@ func rebuild(t *trial) error {
 }
 
 // overloadCores are few enough that a load on the same machine can offer three times their work.
-const overloadCores = 2
+const overloadCores = 4
 
 // overload first finds what the nodes can take, with a closed loop. That sets the
 // rate, so the scale applies only to the markets and to the length of that loop.
