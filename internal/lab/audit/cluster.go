@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 	"github.com/kestrel-odds/homeward/internal/lab/probe"
@@ -17,6 +19,11 @@ import (
 const (
 	answerTimeout = 10 * time.Second      // Bounds one call to one node.
 	retryPause    = 50 * time.Millisecond // Comes before a call is tried on the next.
+
+	// maxFetching bounds the records asked of a region at once. A node refuses
+	// pages once they queue, and a refused read could lose every race for a minute.
+	// Even a short page takes a place in that queue, and weighs leastPage.
+	maxFetching, leastPage = 48_000, 64
 )
 
 // cluster is the nodes that the audit reads from.
@@ -34,6 +41,7 @@ type region struct {
 	site  history.Sites
 	nodes []*probe.Node
 	turn  atomic.Uint32
+	pages *semaphore.Weighted // Counts the records being fetched.
 
 	mu      sync.Mutex
 	failure error // Why the region cannot be audited. Once set, it is asked no more.
@@ -50,7 +58,7 @@ func dial(ctx context.Context, o Options) (*cluster, error) {
 		if site.String() == o.Without {
 			continue
 		}
-		r := &region{site: site}
+		r := &region{site: site, pages: semaphore.NewWeighted(maxFetching)}
 		for _, n := range nodes.All {
 			if history.SiteOf(n.Name) == site && statuses[n.Name] != nil {
 				r.nodes = append(r.nodes, n)

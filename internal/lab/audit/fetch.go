@@ -143,6 +143,13 @@ func (c *cluster) page(ctx context.Context, r *region, market string, after, end
 // read repeats a read until the replica that serves it has reached a position.
 // It returns nil for a market that was never heard of.
 func (c *cluster) read(ctx context.Context, r *region, ask *homewardv1.ReadMarketRequest, position uint64) (*homewardv1.ReadMarketResponse, error) {
+	if ask.Limit > 0 {
+		weight := int64(max(leastPage, min(uint64(ask.Limit), position-min(position, ask.After))))
+		if err := r.pages.Acquire(ctx, weight); err != nil {
+			return nil, err
+		}
+		defer r.pages.Release(weight)
+	}
 	var view *homewardv1.ReadMarketResponse
 	err := c.persist(ctx, r, func(ctx context.Context, n *probe.Node) (err error) {
 		if view, err = c.readFrom(ctx, n, ask); err != nil {
