@@ -52,11 +52,22 @@ same node, since that node may have forgotten winning it.
 Marks and incarnations remain, to *notice* a bad disk. A replica known to have lost data is amnesiac until it is vouched
 for, and an election by all voters fails if the amnesiacs are a majority. That is why empty disks never start a ledger.
 
-`recover` became a permission for one election without the named nodes. Voters never shrink, and a node that was given
-up on may come back. Its epoch jumps to the next million, in case those nodes began epochs that nobody left remembers.
-If it comes back with committed entries that the cluster went on without, it finds that out at the first append, sets
-its data aside, and rebuilds. The cost, against a permanent ban: if a survivor restarts again during the same outage,
-the operator must type the command again. We think that giving up data should be a decision each time.
+`recover` became a permission to elect without the named nodes, good until the shard takes bets again. Voters never
+shrink, and a node that was given up on may come back. The epoch jumps to the wall clock's milliseconds, in case those
+nodes began epochs that nobody left remembers. If one comes back with committed entries that the cluster went on without, it
+finds that out at the first append, sets its data aside, and rebuilds. There are two costs, against a permanent ban. If a
+survivor restarts again during the same outage, the operator must type the command again; we think that giving up data should
+be a decision each time. And repeated recoveries lean on the wall clock, so a node given up on should be wiped before it returns.
+
+## What the model found
+
+The argument above was right about vouching, and we were wrong three times around it. The simulator missed all three.
+
+- **An election by everyone lost bets with a single old disk.** A candidate froze after one vote. The others elected an owner
+  and took bets. One of them restarted on an old disk, and then gave the frozen bid its last vote. We had assumed that all a
+  voter forgot is older than the bid. Such a bid now ends if any voter's boot changes.
+- **A late report from an owner's earlier boot** freed a voter from its promise to the present one. Promises now name the boot.
+- **Two recoveries began the same epoch,** when the jump was to the next million.
 
 ## Considered, and refused
 

@@ -1,0 +1,24 @@
+# The journal
+
+One page for each decision: the problem, what we tried, the numbers, and what we got wrong. Figures are our own
+measurements unless a page says otherwise. The results as they stand are in [docs/performance.md](../docs/performance.md).
+
+**What it promises**
+- [Durable in both regions](durable-in-both-regions.md): while one is dead, the witness holds the second copy.
+- [Ownership](ownership.md): leases over Raft, calls that wait where they arrive, and one cure for every bad disk.
+
+**Whether it keeps those promises**
+- [The simulator](simulation.md): what it found, and the bugs planted to test it. The exhaustive model is in [model/](../model).
+- [An independent check](independent-check.md), made without the source. It found two ways to lose bets.
+- [Chaos](chaos.md), [faults on separate machines](faults-on-separate-machines.md) and [fuzzing](fuzzing.md).
+- [How a run is judged](audit-and-drill-figures.md): the audit, and the report's definitions.
+
+**Speed**
+- [The baseline](baseline.md), and the same runs now.
+- [The near side](near-side.md): one round trip for a bet that enters away from its owner.
+- [The log](log-storage.md) in segment files, and [the key index](key-index.md) in sorted runs, both against Pebble.
+- [Batching](batching.md): the cost is in events, not in bets.
+- [Sparing the witness](sparing-the-witness.md), [the length of the lease](lease-length.md) and [overload](overload.md).
+- [The API's cost](cost-of-the-api.md), [calls that travel alone](calls-that-travel-alone.md), [the client under
+  stress](client-under-stress.md) and [links between nodes](links-between-nodes.md).
+- [Speed on separate machines](speed-on-separate-machines.md).
