@@ -60,6 +60,6 @@ markets that did not move, in the worst of those ten seconds.
 By the medians, the peak's p50 fell from 77 to 42 ms, its p99.9 from 147 to 55 ms, and its CPU by 31%; at 200,000 a second
 CPU fell by 47%. In none of these do the two commits' ranges overlap.
 
-Recovery fell from 0.93 to 0.67 s, but 0.2 s of that is a setting: the default lease went from 600 to 400 ms. The
+Recovery fell from 0.93 to 0.67 s, but most of that is probably a setting: the default lease went from 600 to 400 ms. The
 bystanders gained nothing, at about 178 ms on both. And both commits kept up with 200,000 a second for ten seconds, so
 these runs say nothing of either one's greatest throughput.
