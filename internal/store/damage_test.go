@@ -138,15 +138,23 @@ func survive(t *testing.T, dir directory, m model, mark topology.Mark) {
 			expectIncarnationAndIndex(t, d, dir)
 		}
 	}
+	var cut []topology.ShardID
 	if d.Found() == PartlyDamaged {
-		expectOnlyCutBackToHaveLost(t, d, &m, mark)
+		cut = expectOnlyCutBackToHaveLost(t, d, &m, mark)
 	}
 	m.adopt(t, d)
+	repaired := maps.Clone(m.history)
 	m.run(t, d, 5)
 	after := mustOpen(t, crashed(dir, 0, nil))
 	m.adopt(t, after)
 	if !awaitVerdict(after) || after.Found() != Intact || after.Incarnation() != d.Incarnation() {
 		t.Fatalf("in the next life, found %v", after.Found())
+	}
+	// A loss must be remembered as a new incarnation is, until the replica's own state records it.
+	for _, id := range cut {
+		if stored, _ := after.Replica(id); !stored.CutBack && bytes.Equal(stored.State, repaired[id][0].state) {
+			t.Fatalf("in the next life, shard %v has forgotten that it was cut back", id)
+		}
 	}
 }
 
