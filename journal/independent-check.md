@@ -62,3 +62,40 @@ The checker's scenarios, unchanged, against the fixes for 1 to 3:
 
 One more run of ours went beyond the promise: it flipped a bit in North and wiped South at the same time. One shard of 48
 stopped. But so did only one on the build before, so that run is no evidence for the third fix. `TestABadEntryCostsOnlyItsOwnReplica` is.
+
+## The whole check again
+Commit `fb6d69a`, built from a clean archive. The checker was unchanged, and each scenario ran once, two at a time on
+rented 8-core VMs, each cluster on its own machine's loopback.
+
+**All 23 fault scenarios passed, with 4,428,358 requests. The script of API probes failed.**
+
+| Scenario | Requests | Scenario | Requests | Scenario | Requests |
+| --- | ---: | --- | ---: | --- | ---: |
+| `region` | 274,614 | `trap` | 228,592 | `full` | 92,551 |
+| `cuts` | 260,733 | `chaos` | 242,001 | `cold` | 204,879 |
+| `disks` | 146,376 | `chaos1` | 228,182 | `cold2` | 205,090 |
+| `standin` | 169,906 | `chaos3` | 200,270 | `stale` | 14,325 |
+| `copies1` | 298,091 | `index` | 262,453 | `budget` | 121,528 |
+| `wit3` | 190,815 | `rot` | 306,251 | `spent` | 235,533 |
+| `never` | 132,013 | `latent` | 211,193 | `claim` | 23,118 |
+| `tiny` | 87,171 | `liverot` | 292,673 | | |
+
+`cold`, `cold2`, `latent`, `liverot`, `stale` and `claim` are the six that had failed.
+
+**The failure.** The 41st of 77 probes sends a bet of 3 MB, where 64 KiB is allowed. Its connection was reset while it was
+still sending, so it never saw `invalid_argument`, and the script ended there. We did not run it again for a pass. Sent
+200 times, that request lost its connection 9 times on this build, and once on the build that was first checked. The other
+answers were all HTTP 400. The likely cause is that the gateway stops reading at the bound, and closes the connection with the
+rest unread. No bet is at risk, but such a client may take a request that can never succeed for one to retry. This is
+not fixed. A copy of the script without that probe passed the other 76.
+
+## A second reading of two changed checks
+Someone who had made neither change asked whether each could hide a violation.
+- **The store's test of damage to any file had gained in one way, and lost in another.** Since `b510a15` it requires that damage
+  is found with no read. Since `06524c5` it accepts a partly damaged disk, if exactly the replicas that lost something say so.
+  But a new incarnation had to outlast further writes and a crash, and that admission did not. A planted bug, which forgot
+  it at the replica's next write, passed every other test of the `store` package. The test now requires it, and catches that bug.
+- **The audit's bound on pages (`709afdc`) hides nothing.** It delays reads, and skips none. A wait that is cancelled fails the audit.
+- **`--patience 5m` cannot hide a wrong or missing record.** Only a read that failed, or whose replica was behind, is tried
+  again, and a region that never serves it fails the audit. It does forgive five minutes of lag or refusals instead of one. So
+  those audits say nothing of how soon a region catches up. At any patience, each page comes from one copy in each region.

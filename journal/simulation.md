@@ -10,6 +10,10 @@ The first search of 100,000 seeds took 6 min 32 s on eight cores: 272 simulated 
 elections. Two seeds failed. They are finding 12 and the last of the simulator's own errors.
 With both mended, those two and 55,000 fresh seeds passed.
 
+**On commit `fb6d69a`, seeds 1 to 100,000 passed with no violation:** 271 simulated hours, 76,723,644 calls and 395,579
+elections. Four rented 8-core VMs each ran `homeward sim --seeds 25000 --from N`, in 52, 68, 76 and 56 s. Seed 42 gave the same
+hash, `f5da466f72187e5c`, on two of them.
+
 ## Why it is built this way
 - **The referee believes no cursor.** It decodes the stored batches itself, and holds each answer against what is synced
   on the simulated disks at that moment. Answering from the near side, and sparing the witness, were both added later and
