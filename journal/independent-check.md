@@ -86,8 +86,9 @@ rented 8-core VMs, each cluster on its own machine's loopback.
 still sending, so it never saw `invalid_argument`, and the script ended there. We did not run it again for a pass. Sent
 200 times, that request lost its connection 9 times on this build, and once on the build that was first checked. The other
 answers were all HTTP 400. The likely cause is that the gateway stops reading at the bound, and closes the connection with the
-rest unread. No bet is at risk, but such a client may take a request that can never succeed for one to retry. This is
-not fixed. A copy of the script without that probe passed the other 76.
+rest unread. No bet is at risk, but such a client may take a request that can never succeed for one to retry. A copy
+of the script without that probe passed the other 76. The gateway now reads and drops up to 16 MiB more before it answers.
+After that, 200 of 200 such requests got `invalid_argument`, and the unchanged script passed all 77 probes.
 
 ## A second reading of two changed checks
 Someone who had made neither change asked whether each could hide a violation.

@@ -63,6 +63,11 @@ func withBoundedBody(r *http.Request, bound int) *http.Request {
 	return &bounded
 }
 
+// maxDrainBytes is how much more of an oversized message is read and dropped.
+// Closing a connection with bytes unread resets it, and a client that is still
+// sending would then never see the error.
+const maxDrainBytes = 16 << 20
+
 // boundedReader fails with invalid_argument once it has read more than bound.
 type boundedReader struct {
 	io.ReadCloser
@@ -72,6 +77,7 @@ type boundedReader struct {
 func (b *boundedReader) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
 	if b.read += n; b.read > b.bound {
+		_, _ = io.CopyN(io.Discard, b.ReadCloser, maxDrainBytes) // The answer is the same if this fails.
 		return 0, invalid(errTooLarge(b.bound))
 	}
 	return n, err
