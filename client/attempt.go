@@ -16,7 +16,7 @@ func (a attempt) end(r Result) {
 		a.fail(u)
 		return
 	}
-	f.client.budget.earn(1)
+	f.client.budget.earn(a.earnings())
 	if errors.Is(r.Err, ErrDenied) {
 		f.deny(r.Err)
 		return
@@ -29,6 +29,17 @@ func (a attempt) end(r Result) {
 		f.Observer.Answered(r)
 	}
 	f.finish(r)
+}
+
+// earnings returns the retries that an answer to the attempt pays for. One that
+// came after both regions had been tried shows that an outage is over, and pays
+// double, so that the backlog goes out in a few round trips even if no new
+// requests are coming to earn its way.
+func (a attempt) earnings() int64 {
+	if a.number > 2 {
+		return 2
+	}
+	return 1
 }
 
 // fail frees the attempt's leg, and plans a retry that starts in the other region.
