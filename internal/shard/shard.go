@@ -201,6 +201,9 @@ func (s *Shard) adopt(epoch topology.Epoch) {
 func (s *Shard) enter(epoch topology.Epoch) {
 	s.epoch, s.saving.stateChanged = epoch, true
 	s.following, s.election.campaign = following{}, nil
+	// The old owner's cursors may run past what is committed here. After a
+	// recovery those entries can be gone, and others take their indexes.
+	s.released, s.inBoth = min(s.released, s.committed), min(s.inBoth, s.committed)
 }
 
 // commit takes in entries that a majority holds. Records must wait to be
