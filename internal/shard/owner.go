@@ -119,6 +119,7 @@ func (s *Shard) onFollowerReport(p *peer, epoch topology.Epoch, m *Report) {
 		s.vouchFor(p)
 	case epoch == s.epoch:
 		s.reign.lease.Accept(s.members, p.node, m.Accepted)
+		s.lengthenFor(p)
 	}
 }
 

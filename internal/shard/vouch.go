@@ -58,7 +58,20 @@ func (s *Shard) rebooted(p *peer, boot topology.Boot) {
 // that replica's help, since a suspect acknowledges nothing.
 func (s *Shard) vouchFor(p *peer) {
 	if p.vouchAt == 0 {
-		p.vouchAt = s.propose(wire.Word(wire.Uint([]byte{entryVouch}, p.node), p.boot))
+		p.vouchAt = s.proposeVouch(p)
+	}
+}
+
+func (s *Shard) proposeVouch(p *peer) uint64 {
+	return s.propose(wire.Word(wire.Uint([]byte{entryVouch}, p.node), p.boot))
+}
+
+// lengthenFor helps a replica that has had the whole committed log for a while,
+// and is still not vouched for. It was admitted by a grant that a later epoch
+// replaced, and waits for an index that an idle log would never reach.
+func (s *Shard) lengthenFor(p *peer) {
+	if p.standing.Trust == lease.Admitted && p.match == s.log.last && s.committed == s.log.last && s.now.Mono >= p.nudgeAt {
+		s.proposeVouch(p)
 	}
 }
 
