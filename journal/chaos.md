@@ -35,3 +35,19 @@ node's memory varies threefold between runs with the same flags.
 A seed fixes the faults and the traffic, but not how the processes are scheduled, so a rerun is similar and not the same.
 A killed process also leaves its unsynced writes in the page cache: for real loss of power, see
 [faults on separate machines](faults-on-separate-machines.md).
+
+## Again, near the final code
+
+Three more runs on `786795d`, with the 400 ms lease, each alone on an 8-core VM: `--scale 0.15 --duration 8m`. They are
+smaller than those above. Two fixes for rare cases in the simulator came after them.
+
+| Seed | Flags | Requests | Violations | Unanswered | Worst recovery |
+| --- | --- | --: | --: | --: | --: |
+| 2075791655 | | 4,841,466 | 0 | 0 | 8.4 s |
+| 1976801336 | `--witnesses 3` | 4,844,853 | 0 | 0 | 4.1 s |
+| 746471358 | | 4,844,190 | 0 | 0 | 5.2 s |
+
+The schedule of the run that took 15.3 s ends with two blackouts in a row, just as the load stops. That made us look at the
+SDK, whose retries were paid for only by answers, one each, so that a backlog drained slowly with no new traffic. An answered
+retry now pays for two. After a 12 s outage at 20,000 bets a second, the backlog was gone in 2.9 and 2.5 s, against 5.3 and
+5.0 s, run alternately. We have not shown that this was the whole cause.

@@ -100,3 +100,7 @@ Someone who had made neither change asked whether each could hide a violation.
 - **`--patience 5m` cannot hide a wrong or missing record.** Only a read that failed, or whose replica was behind, is tried
   again, and a region that never serves it fails the audit. It does forgive five minutes of lag or refusals instead of one. So
   those audits say nothing of how soon a region catches up. At any patience, each page comes from one copy in each region.
+
+## On the final code
+The whole check was run once more, unchanged, on `f9bfb03`, after the last fix. All 23 scenarios passed, with 4,381,886
+requests, and so did all 77 probes of the API.

@@ -20,8 +20,8 @@ replaced. And an owner read must wait for all that was appended before it, since
 ## Proving it first
 
 The simulator's referee holds every answer against the disks, so it needed no change. 1,500 seeds passed before the change
-was committed, and every search since has included it. Two planted bugs in the conditions are caught within 100 seeds, and the
-model checks the rule exhaustively, though not the partners below.
+was committed, and every search since has included it. Planted bugs in the owner's sync and in the read rule are caught within 100
+seeds, and the model checks the rule exhaustively, though not the partners below.
 
 ## Measured
 

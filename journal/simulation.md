@@ -40,6 +40,11 @@ hash, `f5da466f72187e5c`, on two of them.
 | 10 | 1824, 3327 | An owner with a stopped clock never renewed, and won the shard back each time that it lost it. | Replicas compare the pace of their clocks. |
 | 11 | 70882 | An owner whose clock ran ten times too fast gave up each lease at once, and stood again. No bet got in for ten seconds. | One that a majority disagrees with does not stand. |
 | 12 | 19075 | After two swaps and old disks, the witness had the longest log, and the two full replicas did not know of each other. It saw no successor, and never stood. | It needs no successor to win an election by everyone. |
+| 13 | 113359 | **After a recovery that gave records up, the old owner's cursors outlived its entries.** New entries at those indexes were answered as soon as they were committed, and `durableIn` could name the wrong sites. | Entering an epoch cuts the cursors back to what is committed. |
+| 14 | 136811 | Two replicas were admitted by a grant that a later, shorter log replaced. They waited for an index that never came, and the witness led for ever. | A leader lengthens its log until they are vouched for. |
+
+Findings 13 and 14 lay beyond a clean search of the first 100,000 seeds, so there are surely more at that rarity. With both
+mended, seeds 1 to 204,000 passed on `f9bfb03`, in under 90 s on each of six 8-core machines.
 
 No run has shown two records under one key, or a stale owner read, in the unchanged core.
 
