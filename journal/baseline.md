@@ -4,6 +4,8 @@ The commit tagged `baseline` is the first that does the whole job, and all later
 is the plain version of each choice: the log and the key index are both in Pebble, a bet that enters away from its owner
 waits for the owner to release it, and decisions are sealed after a fixed 2 ms.
 
+At that commit `make test` stops at the linter, on one unused function in the process tests. The next commits use it.
+
 ## Against a later commit
 
 The baseline is `51ba0c2`. It was timed against `d331156` on a 32-core AMD EPYC VM that ran nothing else, alternately,

@@ -38,7 +38,7 @@ cores. These runs had everything above but the time limits.
 | 4 | 118,848 | 91,918 (77%) | 25 |
 | 2 | 56,444 | 39,493 (70%) | 73 |
 
-The final figures are in [docs/performance.md](../docs/performance.md).
+The full experiment, a surge of 30 s on the present code, has no audited result yet.
 
 ## What is still weak
 
