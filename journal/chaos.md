@@ -51,3 +51,5 @@ The schedule of the run that took 15.3 s ends with two blackouts in a row, just 
 SDK, whose retries were paid for only by answers, one each, so that a backlog drained slowly with no new traffic. An answered
 retry now pays for two. After a 12 s outage at 20,000 bets a second, the backlog was gone in 2.9 and 2.5 s, against 5.3 and
 5.0 s, run alternately. We have not shown that this was the whole cause.
+
+After those two fixes, on `f9bfb03`, one short run at half the peak also passed: seed 1859192393, 90 s, 3,026,644 requests.
