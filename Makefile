@@ -1,4 +1,4 @@
-.PHONY: build test race fuzz lint demo bench generate mutants model
+.PHONY: build test test-integration race fuzz lint demo bench generate mutants model
 
 build:
 	CGO_ENABLED=0 go build -trimpath -ldflags "-X main.commit=$$(git describe --tags --always --dirty 2>/dev/null)" -o bin/homeward ./cmd/homeward
@@ -7,6 +7,10 @@ build:
 test: lint
 	go test -timeout 9m -parallel 4 ./...
 	go test -C bench ./...
+
+# Homeward beside the real PostgreSQL, Chromium, Prometheus and Node.js; see test/integration/doc.go.
+test-integration:
+	go test -C test/integration -count 1 -p 2 -timeout 15m ./...
 
 race:
 	test/race.sh
@@ -19,7 +23,9 @@ lint:
 	@test -z "$$(gofmt -l .)" || { echo "run gofmt -w on:"; gofmt -l .; exit 1; }
 	go vet ./...
 	go vet -C bench ./...
+	go vet -C test/integration ./...
 	go tool staticcheck ./...
+	cd test/integration && "$$(go tool -C ../.. -n staticcheck)" ./...
 
 demo: build
 	bin/homeward demo

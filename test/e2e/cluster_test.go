@@ -4,14 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
@@ -19,6 +16,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/config"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 	"github.com/kestrel-odds/homeward/internal/topology"
+	"github.com/kestrel-odds/homeward/test/harness"
 )
 
 const shardsPerHome = 2
@@ -63,10 +61,8 @@ type cluster struct {
 func start(t *testing.T, o rig.Options) *cluster {
 	t.Helper()
 	t.Parallel()
-	must(t, dependOnSource())
-	o.Dir, o.Binary, o.Nodes, o.Shards = t.TempDir(), binary, 2, shardsPerHome
-	o.Lease, o.RTT, o.WitnessRTT = cmp.Or(o.Lease, time.Second), 4*time.Millisecond, 6*time.Millisecond
-	c := &cluster{t: t, options: o, http: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}}
+	o.Shards = shardsPerHome
+	c := &cluster{t: t, options: harness.Small(t, o), http: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}}
 	c.launch()
 	t.Cleanup(c.finish)
 	create := new(pb.CreateMarketsRequest)
@@ -87,30 +83,9 @@ func (c *cluster) launch() {
 	c.rig = r
 }
 
-// finish stops the cluster, and shows the end of its logs if the test failed.
-func (c *cluster) finish() {
-	if exits, err := c.rig.Exits(); err == nil { // The test may have closed the rig.
-		for _, exit := range exits {
-			if exit.Node != c.mayExit {
-				c.t.Error(exit)
-			}
-		}
-	}
-	if err := c.rig.Close(); err != nil {
-		c.t.Error(err)
-	}
-	if c.t.Failed() {
-		for _, n := range c.rig.Cluster().Nodes {
-			lines := strings.SplitAfter(c.log(n.Name), "\n")
-			c.t.Logf("%s:\n%s", n.Name, strings.Join(lines[max(0, len(lines)-20):], ""))
-		}
-	}
-}
+func (c *cluster) finish() { harness.Finish(c.t, c.rig, c.options.Dir, c.mayExit) }
 
-func (c *cluster) log(node string) string {
-	text, _ := os.ReadFile(filepath.Join(c.options.Dir, "logs", node+".log")) // A missing log mentions nothing.
-	return string(text)
-}
+func (c *cluster) log(node string) string { return harness.Log(c.options.Dir, node) }
 
 func (c *cluster) fault(action string, targets ...string) {
 	c.t.Helper()

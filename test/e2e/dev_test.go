@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/test/harness"
 )
 
 func TestDevExplainsShardsThatWaitAndCanBeRecovered(t *testing.T) {
@@ -19,7 +20,7 @@ func TestDevExplainsShardsThatWaitAndCanBeRecovered(t *testing.T) {
 	output, err := os.Create(filepath.Join(dir, "logs", "again.log"))
 	must(t, err)
 	defer output.Close()
-	dev := exec.Command(binary, "dev", "--dir", dir)
+	dev := exec.Command(harness.Binary(t), "dev", "--dir", dir)
 	dev.Stdout, dev.Stderr = output, output
 	must(t, dev.Start())
 	defer func() {

@@ -43,7 +43,7 @@ func (c *cluster) pid(node string) int {
 	must(c.t, err)
 	i := slices.IndexFunc(processes, func(p procfs.Proc) bool {
 		line, _ := p.CmdLine() // A process that has ended has none.
-		return slices.Equal(line, []string{binary, "serve", "--config", c.configFile(), "--node", node})
+		return slices.Equal(line, []string{c.options.Binary, "serve", "--config", c.configFile(), "--node", node})
 	})
 	must(c.t, expect(i >= 0, "%s is not running", node))
 	return processes[i].PID
