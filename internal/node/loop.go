@@ -197,12 +197,14 @@ func (l *loop) write(writes []shard.Write) {
 	for i, w := range writes {
 		written[i] = l.replicaOf(w.Shard)
 	}
+	began := time.Now()
 	l.disk.Write(writes, func(err error) {
 		if err != nil {
 			l.stop(err)
 			return
 		}
 		l.inbox.post(func(n *news) { n.synced = append(n.synced, written...) })
+		l.metrics.syncs.Observe(time.Since(began).Seconds())
 	})
 }
 

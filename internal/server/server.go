@@ -66,7 +66,7 @@ func runOnce(ctx context.Context, cfg *config.Config, me config.Node, log *slog.
 	defer listener.Close()
 
 	metrics := prometheus.NewRegistry()
-	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	metrics.MustRegister(collectors.NewBuildInfoCollector(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	n, err := node.Start(node.Options{Config: cfg, Self: me.ID, Metrics: metrics, Log: log})
 	if err != nil {
 		return err

@@ -1,0 +1,95 @@
+package node
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kestrel-odds/homeward/internal/shard"
+	"github.com/kestrel-odds/homeward/internal/topology"
+)
+
+// gauges turns a Status into metrics at each scrape. So they agree with each other
+// and with `homeward status`, and cost the loop nothing.
+type gauges struct{ node *Node }
+
+// Describe says nothing, which lets peers come and go between scrapes.
+func (gauges) Describe(chan<- *prometheus.Desc) {}
+
+func (g gauges) Collect(out chan<- prometheus.Metric) {
+	s, st := scrape{out}, g.node.Status()
+	s.gauge("ready", "1 if /readyz says so.", flag(st.Ready))
+	s.shards(st)
+	s.replicas(st.Replicas)
+	s.peers(st)
+	s.disk(st.Disk)
+	if free, size, err := g.node.disk.Space(); err == nil { // A disk that cannot say will fail its next write.
+		s.gauge("disk_free_bytes", "Room left on the file system of the data directory.", float64(free))
+		s.gauge("disk_size_bytes", "Size of the file system of the data directory.", float64(size))
+	}
+}
+
+type scrape struct{ out chan<- prometheus.Metric }
+
+// gauge reports one series. Its labels come as name, value, name, value.
+func (s scrape) gauge(name, help string, value float64, labels ...string) {
+	named := prometheus.Labels{}
+	for i := 0; i < len(labels); i += 2 {
+		named[labels[i]] = labels[i+1]
+	}
+	s.out <- prometheus.MustNewConstMetric(prometheus.NewDesc("homeward_"+name, help, nil, named), prometheus.GaugeValue, value)
+}
+
+// shards leaves most counts to the owners, so that a sum over the nodes counts each shard once.
+func (s scrape) shards(st Status) {
+	owned := func(name, help string, is func(shard.Status) bool) {
+		s.gauge(name, help, count(st.Replicas, func(r shard.Status) bool { return r.Role == shard.Owning && is(r) }))
+	}
+	s.gauge("shards", "Shards in the cluster.", float64(len(st.Routes)))
+	s.gauge("shards_ownerless", "Shards of the cluster for which this node hears no owner.", count(st.Routes, func(r Route) bool { return r.Owner == 0 }))
+	owned("shards_owned", "Shards that this node owns.", func(shard.Status) bool { return true })
+	owned("shards_away", "Owned shards whose home is the other region.", func(r shard.Status) bool { return r.Shard.Home() != st.Node.Site() })
+	owned("shards_refusing", "Owned shards that take no bets, for want of a second site.", func(r shard.Status) bool { return r.Waiting != "" })
+	owned("shards_standing_in", "Owned shards for which the witness stands in.", func(r shard.Status) bool { return r.StandIn })
+	owned("shards_short_of_a_copy", "Owned shards that do not have every copy.", func(r shard.Status) bool { return !r.Redundant })
+}
+
+func (s scrape) replicas(replicas []shard.Status) {
+	for role := shard.Unvouched; role <= shard.Owning; role++ {
+		s.gauge("replicas", "This node's replicas, by role.", count(replicas, func(r shard.Status) bool { return r.Role == role }), "role", role.String())
+	}
+}
+
+func (s scrape) peers(st Status) {
+	lag := map[topology.NodeID]uint64{}
+	for _, r := range st.Replicas {
+		for _, f := range r.Followers {
+			lag[f.Node] += r.Last - min(f.Synced, r.Last)
+		}
+	}
+	for _, p := range st.Peers {
+		labels := []string{"peer", p.Node.String(), "peer_site", p.Node.Site().String()}
+		s.gauge("peer_heard", "1 if this node hears the peer now.", flag(p.Heard), labels...)
+		s.gauge("peer_lag_entries", "Log entries of the shards that this node owns which the peer has yet to sync.", float64(lag[p.Node]), labels...)
+	}
+}
+
+func (s scrape) disk(d Disk) {
+	s.gauge("disk_found", "1, with the condition in which the disk was found at boot.", 1, "condition", d.Found)
+	s.gauge("log_bytes", "Bytes of log that this node keeps.", float64(d.LogBytes))
+	s.gauge("log_budget_bytes", "The most that a witness may keep. Zero in a region.", float64(d.BudgetBytes))
+	s.gauge("log_verified", "1 if the whole log has been read back since boot, with no damage found. Until then the node is not counted as a copy.", flag(d.Verified))
+	s.gauge("log_unverified_bytes", "Bytes of log that have yet to be read back since boot.", float64(d.VerifyBytes-d.VerifiedBytes))
+}
+
+func count[T any](items []T, is func(T) bool) (n float64) {
+	for _, item := range items {
+		n += flag(is(item))
+	}
+	return n
+}
+
+func flag(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}
