@@ -37,6 +37,7 @@ func New(cluster Cluster, options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	options.TLS = cmp.Or(options.TLS, cluster.TLS())
 	c := &Client{options: options, authorization: []string{"Bearer " + cluster.Token}, timers: newWheel()}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.budget.earn(maxRetryBudget)

@@ -1,9 +1,12 @@
 package client
 
 import (
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"net/url"
 	"os"
 )
@@ -11,6 +14,9 @@ import (
 // Cluster says how to reach a cluster. It is the format of cluster.json.
 type Cluster struct {
 	Token string `json:"token"`
+	// CA holds, in PEM, the authorities that vouch for nodes with https URLs. If it
+	// is empty, the system's are trusted instead.
+	CA    string `json:"ca,omitempty"`
 	Nodes []Node `json:"nodes"`
 }
 
@@ -54,5 +60,41 @@ func (c Cluster) validate() error {
 			return fmt.Errorf("%q is not a node's URL: use the form http://HOST:PORT or https://HOST:PORT", n.URL)
 		}
 	}
+	if c.CA != "" && !x509.NewCertPool().AppendCertsFromPEM([]byte(c.CA)) {
+		return errors.New("the CA holds no certificate: give the text of the cluster's ca.crt")
+	}
 	return nil
+}
+
+// TLS returns new settings that trust the cluster's CA, or the system's if it has none.
+func (c Cluster) TLS() *tls.Config {
+	config := new(tls.Config)
+	if c.CA != "" {
+		config.RootCAs = x509.NewCertPool()
+		config.RootCAs.AppendCertsFromPEM([]byte(c.CA)) // If it holds none, nobody is trusted.
+	}
+	return config
+}
+
+// HTTPClient is for calling one node through the generated API, with no routing and
+// no retries. It trusts the cluster's CA, and sends the token with every request.
+func (c Cluster) HTTPClient() *http.Client {
+	base := &http.Transport{TLSClientConfig: c.TLS(), TLSHandshakeTimeout: dialTimeout, IdleConnTimeout: maxIdle, DisableCompression: true}
+	return &http.Client{
+		Transport: bearer{base, c.Token},
+		// The token must not follow a redirect to somewhere else.
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+}
+
+// bearer adds a token to each request.
+type bearer struct {
+	*http.Transport
+	token string
+}
+
+func (b bearer) RoundTrip(request *http.Request) (*http.Response, error) {
+	request = request.Clone(request.Context())
+	request.Header.Set("Authorization", "Bearer "+b.token)
+	return b.Transport.RoundTrip(request)
 }

@@ -17,7 +17,7 @@ type Options struct {
 	Region string
 	// Protocol is Stream unless set.
 	Protocol Protocol
-	// TLS is used for https URLs. Nil trusts the system's authorities.
+	// TLS is used for https URLs. Nil means [Cluster.TLS].
 	TLS *tls.Config
 	// Dial, if set, opens connections in place of a net.Dialer.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)

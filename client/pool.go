@@ -109,7 +109,7 @@ func (p *pool) dial(u *url.URL) (*pooledConn, error) {
 		return nil, err
 	}
 	if u.Scheme == "https" {
-		config := cmp.Or(p.client.options.TLS.Clone(), new(tls.Config))
+		config := p.client.options.TLS.Clone()
 		config.ServerName, config.NextProtos = cmp.Or(config.ServerName, u.Hostname()), []string{"http/1.1"}
 		conn = tls.Client(conn, config)
 	}

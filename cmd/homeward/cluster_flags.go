@@ -15,8 +15,8 @@ import (
 
 // clusterFlags say which cluster a command talks to.
 type clusterFlags struct {
-	dir, file, token string
-	urls             []string
+	dir, file, token, ca string
+	urls                 []string
 }
 
 // addClusterFlags gives a command and its subcommands the flags that name a
@@ -28,6 +28,7 @@ func addClusterFlags(cmd *cobra.Command) *clusterFlags {
 	flags.StringVar(&f.file, "cluster", "", "a cluster.json `file`, instead of --dir")
 	flags.StringSliceVar(&f.urls, "url", nil, "the `URL` of any node, instead of --dir; may be repeated")
 	flags.StringVar(&f.token, "token", "", "the bearer `token` (default $HOMEWARD_TOKEN with --url, otherwise the cluster file's)")
+	flags.StringVar(&f.ca, "ca", "", "a ca.crt `file` to trust (default the cluster file's, or $HOMEWARD_CA, or the system's)")
 	cmd.MarkFlagsMutuallyExclusive("dir", "cluster", "url")
 	return f
 }
@@ -52,5 +53,22 @@ func (f *clusterFlags) cluster() (client.Cluster, error) {
 	if cluster.Token == "" {
 		return cluster, errors.New("no token: pass --token, or set HOMEWARD_TOKEN")
 	}
-	return cluster, nil
+	return cluster, f.trust(&cluster)
+}
+
+// trust sets the cluster's CA, if a flag or the environment has a say.
+func (f *clusterFlags) trust(cluster *client.Cluster) error {
+	path := f.ca
+	if cluster.CA == "" {
+		path = cmp.Or(path, os.Getenv("HOMEWARD_CA"))
+	}
+	if path == "" {
+		return nil
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return fmt.Errorf("read the CA: %w", err)
+	}
+	cluster.CA = string(text)
+	return nil
 }

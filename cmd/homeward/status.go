@@ -46,7 +46,7 @@ func newStatus() *cobra.Command {
 		Use:   "status",
 		Short: "Show the nodes, who owns what, and what waits for whom",
 		Example: `  homeward status
-  homeward status --url http://10.0.1.1:7401 --json`,
+  homeward status --url https://10.0.1.1:7401 --ca ca.crt --json`,
 		Args: cobra.NoArgs,
 	}
 	f := addSurveyFlags(cmd)

@@ -15,10 +15,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/config"
+	"github.com/kestrel-odds/homeward/internal/credentials"
 	"github.com/kestrel-odds/homeward/internal/store"
 )
 
@@ -39,7 +41,7 @@ func Create(dir string, c *config.Config, clientFile string) error {
 	token := rand.Text()
 	c.Cluster = strings.ToLower(rand.Text()[:16])
 	c.TokenHashes = []string{config.HashToken(token)}
-	names := []string{ConfigFile, CAKeyFile, clientFile}
+	names := []string{ConfigFile, CAKeyFile, credentials.CAFile, clientFile}
 	for i := range c.Nodes {
 		n := &c.Nodes[i]
 		n.DataDir = filepath.Join(dir, n.ID.String(), "data")
@@ -84,9 +86,15 @@ func populate(dir string, c *config.Config, clientFile, token string) error {
 	if err := saveKey(filepath.Join(dir, CAKeyFile), ca.key); err != nil {
 		return err
 	}
+	if err := saveCertificates(filepath.Join(dir, credentials.CAFile), ca.certificate); err != nil {
+		return err
+	}
 	cluster := client.Cluster{Token: token}
+	if slices.ContainsFunc(c.Nodes, config.Node.ServesTLS) {
+		cluster.CA = string(encodeCertificates(ca.certificate))
+	}
 	for _, n := range c.Nodes {
-		if err := ca.issue(c.CertificateName(n.ID), n.Credentials); err != nil {
+		if err := Issue(dir, c, n, DefaultLifetime); err != nil {
 			return err
 		}
 		if err := store.Format(n.DataDir, c.Charter(), n.ID); err != nil {

@@ -37,13 +37,13 @@ func TestCreatedClusterLoadsAfterAMove(t *testing.T) {
 	c, err := config.Load(filepath.Join(moved, ConfigFile))
 	must(t, err)
 	for _, n := range c.Nodes {
-		_, err := c.TLS(n.ID)
+		_, err := c.OpenCredentials(n)
 		must(t, err)
 		if files, _ := os.ReadDir(n.DataDir); len(files) == 0 {
 			t.Errorf("%s has no first disk", n.ID)
 		}
 	}
-	if n := c.Nodes[1]; n.URL != "http://a:7402" || n.PeerListen != "0.0.0.0:7502" {
+	if n := c.Nodes[1]; n.URL != "https://a:7402" || n.PeerListen != "0.0.0.0:7502" {
 		t.Errorf("a host's second node is %+v", n)
 	}
 	cluster, err := client.LoadCluster(filepath.Join(moved, "cluster.json"))
@@ -58,7 +58,7 @@ func TestCreatedClusterLoadsAfterAMove(t *testing.T) {
 	}
 
 	c.Nodes[0].Credentials = c.Nodes[1].Credentials
-	if _, err := c.TLS(c.Nodes[0].ID); err == nil {
+	if _, err := c.OpenCredentials(c.Nodes[0]); err == nil {
 		t.Error("a node loaded the credentials of another")
 	}
 }

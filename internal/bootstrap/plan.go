@@ -65,13 +65,13 @@ func (p Plan) node(id topology.NodeID, host string, offset int) config.Node {
 	apiPort := strconv.Itoa(cmp.Or(p.APIPort, DefaultAPIPort) + offset)
 	peerPort := strconv.Itoa(cmp.Or(p.PeerPort, DefaultPeerPort) + offset)
 	// Behind NAT a machine does not own the address at which it is reached.
-	listen := "0.0.0.0"
+	scheme, listen := "https://", "0.0.0.0"
 	if host == "localhost" || net.ParseIP(host).IsLoopback() {
-		listen = host
+		scheme, listen = "http://", host
 	}
 	return config.Node{
 		ID:          id,
-		URL:         "http://" + net.JoinHostPort(host, apiPort),
+		URL:         scheme + net.JoinHostPort(host, apiPort),
 		PeerAddress: net.JoinHostPort(host, peerPort),
 		APIListen:   net.JoinHostPort(listen, apiPort),
 		PeerListen:  net.JoinHostPort(listen, peerPort),

@@ -1,5 +1,4 @@
-// Package config reads, checks and writes a cluster's configuration, and loads
-// a node's credentials.
+// Package config reads, checks and writes a cluster's configuration.
 //
 // A Config that Load returns is whole and consistent. Anything else, an unknown
 // key included, is an error that names the setting and what it may be.

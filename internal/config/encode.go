@@ -45,7 +45,8 @@ witness_budget = {{value (size .WitnessBudget)}}
 token_hashes = {{value .TokenHashes}}
 
 # Clients reach a node at its url, and other nodes at its peer_address. The node
-# itself listens on api_listen and peer_listen.
+# itself listens on api_listen and peer_listen. An https url makes it serve TLS,
+# and an http one is allowed only if api_listen is on loopback.
 {{- range .Nodes}}
 [[node]]
 name = {{value .ID.String}}

@@ -110,7 +110,7 @@ func (n Node) check() error {
 	u, err := url.Parse(n.URL)
 	switch {
 	case err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Hostname() == "":
-		return fmt.Errorf(`url is %q: use one such as "http://10.0.0.1:7401"`, n.URL)
+		return fmt.Errorf(`url is %q: use one such as "https://10.0.0.1:7401"`, n.URL)
 	case n.DataDir == "":
 		return errors.New("data_dir is missing: name the folder that holds the node's data")
 	case n.Credentials == "":

@@ -39,8 +39,8 @@ func (c *returnedConn) Read(p []byte) (int, error) {
 // CloseWrite lets net/http refuse a long request without a reset that would
 // swallow its answer.
 func (c *returnedConn) CloseWrite() error {
-	if tcp, ok := c.Conn.(*net.TCPConn); ok {
-		return tcp.CloseWrite()
+	if conn, ok := c.Conn.(interface{ CloseWrite() error }); ok {
+		return conn.CloseWrite()
 	}
 	return errors.ErrUnsupported
 }

@@ -28,6 +28,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kestrel-odds/homeward/internal/config"
+	"github.com/kestrel-odds/homeward/internal/credentials"
 	"github.com/kestrel-odds/homeward/internal/lease"
 	"github.com/kestrel-odds/homeward/internal/ledger"
 	"github.com/kestrel-odds/homeward/internal/peer"
@@ -47,10 +48,11 @@ const (
 
 // Options are all required.
 type Options struct {
-	Config  *config.Config
-	Self    topology.NodeID
-	Metrics prometheus.Registerer
-	Log     *slog.Logger
+	Config      *config.Config
+	Credentials *credentials.Folder
+	Self        topology.NodeID
+	Metrics     prometheus.Registerer
+	Log         *slog.Logger
 }
 
 // Node is one running member of a cluster. Any goroutine may call it.
@@ -124,7 +126,7 @@ func (n *Node) open() (err error) {
 		return err
 	}
 	n.mesh, err = peer.Listen(peer.Options{
-		Config: n.Config, Self: n.Self, Boot: n.boot, Receive: n.receive, Log: n.Log,
+		Config: n.Config, Credentials: n.Credentials, Self: n.Self, Boot: n.boot, Receive: n.receive, Log: n.Log,
 		Disk: func() (topology.Incarnation, topology.Mark) { return n.disk.Incarnation(), n.disk.Mark() },
 	})
 	return err

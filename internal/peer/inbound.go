@@ -63,7 +63,7 @@ func (m *Mesh) accept() {
 		handshakes <- struct{}{}
 		m.running.Go(func() {
 			defer m.closeWith(tcp)()
-			c := newConn(tcp, inboundBuffer, tls.Server, m.tls)
+			c := newConn(tcp, inboundBuffer, tls.Server, m.opts.Credentials.ForPeer())
 			theirs, err := m.greet(c, Control)
 			<-handshakes
 			if err == nil {

@@ -13,7 +13,6 @@ package peer
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
@@ -21,6 +20,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/config"
+	"github.com/kestrel-odds/homeward/internal/credentials"
 	"github.com/kestrel-odds/homeward/internal/invariant"
 	"github.com/kestrel-odds/homeward/internal/socket"
 	"github.com/kestrel-odds/homeward/internal/topology"
@@ -65,9 +65,10 @@ type Sender struct {
 
 // Options configures a Mesh. Every field is required.
 type Options struct {
-	Config *config.Config
-	Self   topology.NodeID
-	Boot   topology.Boot
+	Config      *config.Config
+	Credentials *credentials.Folder
+	Self        topology.NodeID
+	Boot        topology.Boot
 	// Disk is called by every Send, so it must be cheap and never block.
 	Disk func() (topology.Incarnation, topology.Mark)
 	// Receive is called from many goroutines, but from one at a time for each
@@ -80,7 +81,6 @@ type Options struct {
 // Mesh is one node's connections to all the others.
 type Mesh struct {
 	opts       Options
-	tls        *tls.Config
 	listener   net.Listener
 	peers      map[topology.NodeID]*remote // Never changes.
 	complaints complaints
@@ -98,19 +98,13 @@ type remote struct {
 
 // Listen opens the node's peer port, and starts to dial every other node.
 func Listen(opts Options) (*Mesh, error) {
-	credentials, err := opts.Config.TLS(opts.Self)
-	if err != nil {
-		return nil, err
-	}
-	credentials.DynamicRecordSizingDisabled = true // Small records only help browsers.
-	credentials.SessionTicketsDisabled = true
 	self, _ := opts.Config.Node(opts.Self)
 	listener, err := socket.Listen(self.PeerListen)
 	if err != nil {
 		return nil, fmt.Errorf("peer_listen of %s: %w", opts.Self, err)
 	}
 
-	m := &Mesh{opts: opts, tls: credentials, listener: listener, peers: make(map[topology.NodeID]*remote)}
+	m := &Mesh{opts: opts, listener: listener, peers: make(map[topology.NodeID]*remote)}
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	for _, n := range opts.Config.Nodes {
 		if n.ID != opts.Self {

@@ -93,7 +93,7 @@ func (o *outbound) open() (*stream, error) {
 	}
 	defer context.AfterFunc(m.ctx, func() { tcp.Close() })()
 
-	credentials := m.tls.Clone()
+	credentials := m.opts.Credentials.ForPeer()
 	credentials.ServerName = m.opts.Config.CertificateName(o.to)
 	c := newConn(tcp, outboundBuffer, tls.Client, credentials)
 	theirs, err := m.greet(c, o.channel)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/config"
+	"github.com/kestrel-odds/homeward/internal/credentials"
 	"github.com/kestrel-odds/homeward/internal/lab/relay"
 	"github.com/kestrel-odds/homeward/internal/socket"
 	"github.com/kestrel-odds/homeward/internal/topology"
@@ -107,7 +108,7 @@ func (p *pair) start(id topology.NodeID, boot topology.Boot, changes ...func(*Op
 	own := *p.config
 	own.Nodes = slices.Clone(own.Nodes)
 	opts := Options{
-		Config: &own, Self: id, Boot: boot,
+		Config: &own, Credentials: p.credentials(id), Self: id, Boot: boot,
 		Disk:    func() (topology.Incarnation, topology.Mark) { return 7, 9 },
 		Receive: m.receive,
 		Log:     slog.New(slog.NewTextHandler(m, nil)),
@@ -120,6 +121,13 @@ func (p *pair) start(id topology.NodeID, boot topology.Boot, changes ...func(*Op
 	p.must(err)
 	p.Cleanup(m.Close)
 	return m
+}
+
+func (p *pair) credentials(id topology.NodeID) *credentials.Folder {
+	n, _ := p.config.Node(id)
+	folder, err := p.config.OpenCredentials(n)
+	p.must(err)
+	return folder
 }
 
 // reach sends payload again and again, until it has arrived.

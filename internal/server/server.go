@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"github.com/kestrel-odds/homeward/internal/config"
+	"github.com/kestrel-odds/homeward/internal/credentials"
 	"github.com/kestrel-odds/homeward/internal/gateway"
 	"github.com/kestrel-odds/homeward/internal/node"
 	"github.com/kestrel-odds/homeward/internal/socket"
@@ -32,11 +33,18 @@ func Run(ctx context.Context, cfg *config.Config, self topology.NodeID, log *slo
 	if !ok {
 		return fmt.Errorf("the configuration has no node %v: choose one of %v", self, cfg.NodeIDs())
 	}
-	if err := checkPeerSettings(cfg, me); err != nil {
+	folder, err := cfg.OpenCredentials(me)
+	if err != nil {
 		return err
 	}
+	if err := checkPeerPort(me); err != nil {
+		return err
+	}
+	watching, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	go folder.Watch(watching, log)
 	for {
-		err := runOnce(ctx, cfg, me, log)
+		err := runOnce(ctx, cfg, me, folder, log)
 		if !node.Repairable(err) || ctx.Err() != nil {
 			return err
 		}
@@ -45,12 +53,9 @@ func Run(ctx context.Context, cfg *config.Config, self topology.NodeID, log *slo
 	}
 }
 
-// checkPeerSettings finds now what the node would find only after it had opened its
+// checkPeerPort finds now what the node would find only after it had opened its
 // storage, and perhaps formatted or repaired it. A mistake should change nothing.
-func checkPeerSettings(cfg *config.Config, me config.Node) error {
-	if _, err := cfg.TLS(me.ID); err != nil {
-		return err
-	}
+func checkPeerPort(me config.Node) error {
 	listener, err := socket.Listen(me.PeerListen)
 	if err != nil {
 		return fmt.Errorf("peer_listen of %v: %w", me.ID, err)
@@ -58,8 +63,8 @@ func checkPeerSettings(cfg *config.Config, me config.Node) error {
 	return listener.Close()
 }
 
-func runOnce(ctx context.Context, cfg *config.Config, me config.Node, log *slog.Logger) error {
-	listener, err := socket.Listen(me.APIListen)
+func runOnce(ctx context.Context, cfg *config.Config, me config.Node, folder *credentials.Folder, log *slog.Logger) error {
+	listener, err := gateway.Listen(me, folder)
 	if err != nil {
 		return err
 	}
@@ -67,7 +72,8 @@ func runOnce(ctx context.Context, cfg *config.Config, me config.Node, log *slog.
 
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(collectors.NewBuildInfoCollector(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	n, err := node.Start(node.Options{Config: cfg, Self: me.ID, Metrics: metrics, Log: log})
+	folder.Register(metrics)
+	n, err := node.Start(node.Options{Config: cfg, Credentials: folder, Self: me.ID, Metrics: metrics, Log: log})
 	if err != nil {
 		return err
 	}

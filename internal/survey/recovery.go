@@ -82,7 +82,7 @@ func (s Surveyor) Recover(ctx context.Context, plan Recovery) error {
 	var wg sync.WaitGroup
 	for i, n := range plan.Remaining {
 		wg.Go(func() {
-			if _, err := s.service(&n).Recover(ctx, request(s, &pb.RecoverRequest{Without: plan.Without})); err != nil {
+			if _, err := s.service(&n).Recover(ctx, request(&pb.RecoverRequest{Without: plan.Without})); err != nil {
 				problems[i] = fmt.Sprintf("\n  %s: %s", n.Name, s.explain(err))
 			}
 		})

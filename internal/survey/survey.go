@@ -8,10 +8,10 @@ package survey
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
-	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -103,7 +103,7 @@ func (s Surveyor) askAll(ctx context.Context, nodes []Node) {
 	for i := range nodes {
 		if n := &nodes[i]; !n.Answered() && n.Problem == "" {
 			wg.Go(func() {
-				resp, err := s.service(n).GetStatus(ctx, request(s, &pb.GetStatusRequest{}))
+				resp, err := s.service(n).GetStatus(ctx, request(&pb.GetStatusRequest{}))
 				if err != nil {
 					n.Problem = s.explain(err)
 					return
@@ -124,12 +124,13 @@ func (n *Node) checkIdentity(cluster string) {
 }
 
 func (s Surveyor) service(n *Node) homewardv1connect.ClusterServiceClient {
-	return homewardv1connect.NewClusterServiceClient(http.DefaultClient, n.URL)
+	return homewardv1connect.NewClusterServiceClient(s.Cluster.HTTPClient(), n.URL)
 }
 
-func request[M any](s Surveyor, message *M) *connect.Request[M] {
+// request leaves no connection behind, since each call has a client of its own.
+func request[M any](message *M) *connect.Request[M] {
 	req := connect.NewRequest(message)
-	req.Header().Set("Authorization", "Bearer "+s.Cluster.Token)
+	req.Header().Set("Connection", "close")
 	return req
 }
 
@@ -137,6 +138,9 @@ func request[M any](s Surveyor, message *M) *connect.Request[M] {
 func (s Surveyor) explain(err error) string {
 	if connect.CodeOf(err) == connect.CodeDeadlineExceeded {
 		return fmt.Sprintf("no answer in %v", s.Timeout)
+	}
+	if _, ok := errors.AsType[x509.UnknownAuthorityError](err); ok {
+		return "its certificate is from an unknown authority: use the cluster's own cluster.json, or pass --ca ca.crt"
 	}
 	if network, ok := errors.AsType[*net.OpError](err); ok {
 		return network.Err.Error()

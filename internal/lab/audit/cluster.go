@@ -76,7 +76,7 @@ func dial(ctx context.Context, o Options) (*cluster, error) {
 	}
 	c.streams = make(map[*probe.Node]*client.Client)
 	for _, n := range c.anywhere.nodes {
-		stream, err := openStream(o.Cluster.Token, n)
+		stream, err := openStream(o.Cluster, n)
 		if err != nil {
 			c.close()
 			return nil, err

@@ -22,10 +22,9 @@ const (
 
 // openStream returns a client that knows one node, so that the audit still
 // chooses who answers, and hears from every copy.
-func openStream(token string, n *probe.Node) (*client.Client, error) {
-	only := client.Node{Name: n.Name, Site: history.SiteOf(n.Name).String(), URL: n.URL}
-	return client.New(client.Cluster{Token: token, Nodes: []client.Node{only}},
-		client.Options{NoResend: true, HedgeAfter: streamPatience})
+func openStream(access client.Cluster, n *probe.Node) (*client.Client, error) {
+	access.Nodes = []client.Node{{Name: n.Name, Site: history.SiteOf(n.Name).String(), URL: n.URL}}
+	return client.New(access, client.Options{NoResend: true, HedgeAfter: streamPatience})
 }
 
 // readFrom asks one node. It returns nil for a market that was never heard of.

@@ -24,7 +24,7 @@ func (r *run) witnessMessages(ctx context.Context) (sum float64, err error) {
 		if history.SiteOf(n.Name) != history.Witness {
 			continue
 		}
-		count, err := scrape(ctx, n.URL, handoverMetric)
+		count, err := scrape(ctx, r.rig.Cluster().HTTPClient(), n.URL, handoverMetric)
 		if err != nil {
 			return 0, fmt.Errorf("read the metrics of %s: %w", n.Name, err)
 		}
@@ -45,7 +45,7 @@ func (r *run) countWitnessMessages(ctx context.Context, before float64) {
 }
 
 // scrape returns the value of a metric that has no labels.
-func scrape(ctx context.Context, url, metric string) (float64, error) {
+func scrape(ctx context.Context, web *http.Client, url, metric string) (float64, error) {
 	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/metrics", nil)
@@ -53,7 +53,7 @@ func scrape(ctx context.Context, url, metric string) (float64, error) {
 		return 0, err
 	}
 	request.Close = true
-	response, err := http.DefaultClient.Do(request)
+	response, err := web.Do(request)
 	if err != nil {
 		return 0, err
 	}

@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"sync"
@@ -34,7 +33,6 @@ const (
 // Options describe a load.
 type Options struct {
 	Cluster  client.Cluster
-	TLS      *tls.Config // For https URLs. Nil trusts the system's authorities.
 	Protocol client.Protocol
 	Source   Source
 	Storm    Storm
@@ -90,7 +88,7 @@ func (l *Load) prepare(ctx context.Context) error {
 	}
 	count := 1 + int((batched/batchedPerSender+single/singlePerSender)/float64(o.Parts))
 	for i := range count {
-		options := client.Options{Protocol: o.Protocol, TLS: o.TLS, NoResend: o.NoResend, MaxConnections: max(maxConnections()/count, 1)}
+		options := client.Options{Protocol: o.Protocol, NoResend: o.NoResend, MaxConnections: max(maxConnections()/count, 1)}
 		options.Linger = min(time.Duration(o.Parts*count-1)*lingerPerSender, maxLinger)
 		if o.window > 0 {
 			// A full window waits in queues on purpose, so a hedge would only add work.

@@ -22,7 +22,7 @@ func CreateMarkets(ctx context.Context, o Options) error {
 	if err := o.Source.validate(); err != nil {
 		return err
 	}
-	c, err := client.New(o.Cluster, client.Options{TLS: o.TLS})
+	c, err := client.New(o.Cluster, client.Options{})
 	if err != nil {
 		return err
 	}

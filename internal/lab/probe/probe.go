@@ -50,8 +50,9 @@ func Dial(ctx context.Context, cluster client.Cluster) (*Nodes, error) {
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	ns := &Nodes{token: cluster.Token, transport: &http.Transport{
-		Protocols: &protocols,
-		HTTP2:     &http.HTTP2Config{SendPingTimeout: silence, PingTimeout: silence},
+		Protocols:       &protocols,
+		TLSClientConfig: cluster.TLS(),
+		HTTP2:           &http.HTTP2Config{SendPingTimeout: silence, PingTimeout: silence},
 	}}
 	for _, n := range cluster.Nodes {
 		ns.add(n.Name, n.URL)

@@ -45,7 +45,7 @@ func (w *network) open(c *config.Config, o Options) error {
 		}
 	}
 	for i := range c.Nodes {
-		if err := w.openNode(&c.Nodes[i]); err != nil {
+		if err := w.openNode(&c.Nodes[i], o); err != nil {
 			return fmt.Errorf("%s: %w", c.Nodes[i].ID, err)
 		}
 	}
@@ -57,7 +57,7 @@ func (w *network) open(c *config.Config, o Options) error {
 	return nil
 }
 
-func (w *network) openNode(n *config.Node) (err error) {
+func (w *network) openNode(n *config.Node, o Options) (err error) {
 	if n.APIListen, err = w.reserve(); err != nil {
 		return err
 	}
@@ -69,7 +69,7 @@ func (w *network) openNode(n *config.Node) (err error) {
 	if err != nil {
 		return fmt.Errorf("%w (for a new cluster, --port 0 picks free ones)", err)
 	}
-	n.URL = "http://" + listener.Addr().String()
+	n.URL = o.scheme() + listener.Addr().String()
 	w.relay.Serve(listener, relay.Route{Target: n.APIListen, Callee: w.power[n.ID]})
 	return nil
 }
@@ -111,8 +111,8 @@ func (w *network) reserve() (string, error) {
 // listenForClients picks a free port from below the range that the kernel hands
 // to outgoing connections, so that it is likely to be free on the next run too.
 func listenForClients(url string) (listener net.Listener, err error) {
-	if url != "" {
-		return socket.Listen(strings.TrimPrefix(url, "http://"))
+	if _, address, ok := strings.Cut(url, "://"); ok {
+		return socket.Listen(address)
 	}
 	const low, high, tries = 10000, 32768, 100
 	for range tries {

@@ -30,6 +30,8 @@ type Options struct {
 	// Port is the first client port. Zero means the ports of the cluster in
 	// Dir, or else free ones.
 	Port int
+	// TLS makes the client ports serve it, for this run.
+	TLS bool
 	// The round trips between the regions, and from each to the witness. Zero
 	// adds no delay.
 	RTT, WitnessRTT time.Duration
@@ -76,6 +78,9 @@ func (o Options) devArgs() []string {
 		"dev", "--dir", o.Dir, "--port", strconv.Itoa(o.Port),
 		"--rtt", o.RTT.String(), "--witness-rtt", o.WitnessRTT.String(),
 	}
+	if o.TLS {
+		args = append(args, "--tls")
+	}
 	args = appendFlag(args, "--nodes", o.Nodes)
 	args = appendFlag(args, "--copies", o.Copies)
 	args = appendFlag(args, "--witnesses", o.Witnesses)
@@ -90,6 +95,14 @@ func appendFlag[T comparable](args []string, flag string, value T) []string {
 		return args
 	}
 	return append(args, flag, fmt.Sprint(value))
+}
+
+// scheme returns how the URL of a client port begins.
+func (o Options) scheme() string {
+	if o.TLS {
+		return "https://"
+	}
+	return "http://"
 }
 
 // delay returns the time that a byte takes from one site to another.

@@ -2,6 +2,7 @@ package rig
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net/url"
 	"slices"
@@ -68,7 +69,17 @@ func (s *supervisor) reuse() (*config.Config, error) {
 	if err := s.network.open(c, o); err != nil {
 		return nil, err
 	}
-	return c, bootstrap.SaveConfig(o.Dir, c)
+	return c, errors.Join(bootstrap.SaveConfig(o.Dir, c), s.storeAccess(c))
+}
+
+// storeAccess keeps the stored file true for this run, which may differ from the
+// last in whether it uses TLS.
+func (s *supervisor) storeAccess(c *config.Config) error {
+	cluster, err := s.access(c)
+	if err != nil {
+		return err
+	}
+	return bootstrap.SaveSecret(s.path(storedFile), cluster)
 }
 
 // agreeWith refuses options that a stored cluster cannot honour.

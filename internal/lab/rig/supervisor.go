@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/config"
+	"github.com/kestrel-odds/homeward/internal/credentials"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
 
@@ -156,10 +157,14 @@ func (s *supervisor) stopNodes() {
 
 // awaitReady returns nil if ctx ends, since that is a request to stop.
 func (s *supervisor) awaitReady(ctx context.Context, summary Summary, events Events) error {
-	probe := &http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
 	c, explainAfter := summary.Config, waitingAfter
+	cluster, err := s.access(c)
+	if err != nil {
+		return err
+	}
+	probe := &http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: cluster.TLS()}}
 	for began := time.Now(); ctx.Err() == nil; time.Sleep(pollEvery) {
-		ready := countReady(probe, c)
+		ready := s.countReady(probe, c)
 		if exits := s.exits.list(); len(exits) > 0 {
 			return errors.New(exits[0].String())
 		}
@@ -176,9 +181,9 @@ func (s *supervisor) awaitReady(ctx context.Context, summary Summary, events Eve
 	return nil
 }
 
-func countReady(probe *http.Client, c *config.Config) (ready int) {
+func (s *supervisor) countReady(probe *http.Client, c *config.Config) (ready int) {
 	for _, n := range c.Nodes {
-		response, err := probe.Get("http://" + n.APIListen + "/readyz")
+		response, err := probe.Get(s.opts.scheme() + n.APIListen + "/readyz")
 		if err != nil {
 			continue
 		}
@@ -192,13 +197,29 @@ func countReady(probe *http.Client, c *config.Config) (ready int) {
 
 // publish writes cluster.json.
 func (s *supervisor) publish(c *config.Config) error {
-	stored, err := client.LoadCluster(s.path(storedFile))
+	cluster, err := s.access(c)
 	if err != nil {
 		return err
 	}
+	return bootstrap.SaveSecret(s.path(clusterFile), cluster)
+}
+
+// access returns how clients reach the cluster in this run.
+func (s *supervisor) access(c *config.Config) (client.Cluster, error) {
+	stored, err := client.LoadCluster(s.path(storedFile))
+	if err != nil {
+		return client.Cluster{}, err
+	}
 	cluster := client.Cluster{Token: stored.Token}
+	if s.opts.TLS {
+		bundle, err := os.ReadFile(s.path(credentials.CAFile))
+		if err != nil {
+			return client.Cluster{}, err
+		}
+		cluster.CA = string(bundle)
+	}
 	for _, n := range c.Nodes {
 		cluster.Nodes = append(cluster.Nodes, client.Node{Name: n.ID.String(), Site: n.ID.Site().String(), URL: n.URL, DataDir: n.DataDir})
 	}
-	return bootstrap.SaveSecret(s.path(clusterFile), cluster)
+	return cluster, nil
 }

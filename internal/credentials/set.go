@@ -1,0 +1,110 @@
+package credentials
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+// set is the checked content of a folder. It never changes.
+type set struct {
+	files       files
+	node, api   tls.Certificate
+	issuer      *x509.Certificate // Of node.
+	authorities []*x509.Certificate
+	pool        *x509.CertPool
+}
+
+// files is the text of a folder. The last two are empty unless an operator added them.
+type files struct{ ca, certificate, key, apiCertificate, apiKey string }
+
+func readFiles(dir string) (files, error) {
+	var failures []error
+	read := func(name string, required bool) string {
+		text, err := os.ReadFile(filepath.Join(dir, name))
+		if required || !errors.Is(err, fs.ErrNotExist) {
+			failures = append(failures, err)
+		}
+		return string(text)
+	}
+	found := files{read(CAFile, true), read(CertificateFile, true), read(KeyFile, true), read(APICertificateFile, false), read(APIKeyFile, false)}
+	return found, cmp.Or(failures...)
+}
+
+func (f files) check(subject Subject) (s *set, err error) {
+	s = &set{files: f, pool: x509.NewCertPool()}
+	if s.authorities, err = ParseAuthorities([]byte(f.ca)); err != nil {
+		return nil, fmt.Errorf("%s: %w", CAFile, err)
+	}
+	for _, authority := range s.authorities {
+		s.pool.AddCert(authority)
+	}
+	if s.node, err = parsePair(f.certificate, f.key); err != nil {
+		return nil, fmt.Errorf("%s and %s: %w", CertificateFile, KeyFile, err)
+	}
+	chains, err := s.node.Leaf.Verify(x509.VerifyOptions{Roots: s.pool, DNSName: subject.Name})
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", CertificateFile, err)
+	}
+	s.issuer = chains[0][len(chains[0])-1]
+	return s, s.chooseForClients(subject.Host)
+}
+
+// chooseForClients prefers the operator's certificate. Who signed that one is for
+// the clients to judge.
+func (s *set) chooseForClients(host string) (err error) {
+	name := CertificateFile
+	if s.api = s.node; s.files.apiCertificate != "" || s.files.apiKey != "" {
+		name = APICertificateFile
+		if s.api, err = parsePair(s.files.apiCertificate, s.files.apiKey); err != nil {
+			return fmt.Errorf("%s and %s: %w", APICertificateFile, APIKeyFile, err)
+		}
+	}
+	if host == "" {
+		return nil
+	}
+	if now, leaf := time.Now(), s.api.Leaf; now.Before(leaf.NotBefore) || now.After(leaf.NotAfter) {
+		return fmt.Errorf("%s is good only from %s to %s", name, leaf.NotBefore.Format(time.DateOnly), leaf.NotAfter.Format(time.DateOnly))
+	}
+	if err := s.api.Leaf.VerifyHostname(host); err != nil {
+		return fmt.Errorf("%s does not name the host of the node's url: %w", name, err)
+	}
+	return nil
+}
+
+// parsePair words its own error, since the library's may quote a key's file.
+func parsePair(certificate, key string) (tls.Certificate, error) {
+	pair, err := tls.X509KeyPair([]byte(certificate), []byte(key))
+	if err != nil {
+		return pair, errors.New("they are not a certificate and its key, in PEM")
+	}
+	return pair, nil
+}
+
+// ParseAuthorities reads a bundle of certificates. It refuses one that was cut
+// short, which would drop an authority that is still in use.
+func ParseAuthorities(bundle []byte) (authorities []*x509.Certificate, err error) {
+	for len(bytes.TrimSpace(bundle)) > 0 {
+		var block *pem.Block
+		if block, bundle = pem.Decode(bundle); block == nil {
+			return nil, errors.New("it holds something other than whole certificates, in PEM")
+		}
+		authority, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, err
+		}
+		authorities = append(authorities, authority)
+	}
+	if len(authorities) == 0 {
+		return nil, errors.New("it holds no certificate")
+	}
+	return authorities, nil
+}

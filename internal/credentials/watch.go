@@ -1,0 +1,81 @@
+package credentials
+
+import (
+	"context"
+	"crypto/x509"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+const (
+	// reloadEvery is how often the files are read. Comparing their text works on
+	// any file system, and through the links that secret stores swap.
+	reloadEvery = time.Second
+	// A certificate's end is announced once a day, from this long before.
+	warnBefore, warnEvery = 30 * 24 * time.Hour, 24 * time.Hour
+)
+
+// inUse finds each certificate whose end would hurt, by its label in the metric.
+var inUse = map[string]func(*set) *x509.Certificate{
+	"node": func(s *set) *x509.Certificate { return s.node.Leaf },
+	"api":  func(s *set) *x509.Certificate { return s.api.Leaf },
+	"ca":   func(s *set) *x509.Certificate { return s.issuer },
+}
+
+// Register adds the metrics of the certificates that are in use.
+func (f *Folder) Register(metrics prometheus.Registerer) {
+	gauge := func(name, help string, labels prometheus.Labels, value func(*set) int64) {
+		promauto.With(metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels},
+			func() float64 { return float64(value(f.current.Load())) })
+	}
+	for label, find := range inUse {
+		gauge("homeward_certificate_expiry_timestamp_seconds", "When a certificate that this node uses runs out: its own, its client port's, or their authority's.",
+			prometheus.Labels{"certificate": label}, func(s *set) int64 { return find(s).NotAfter.Unix() })
+	}
+	gauge("homeward_certificate_authorities", "Authorities that this node trusts: two while one replaces the other.",
+		nil, func(s *set) int64 { return int64(len(s.authorities)) })
+}
+
+// Watch follows the folder until ctx ends.
+func (f *Folder) Watch(ctx context.Context, log *slog.Logger) {
+	var complaint string
+	var warned time.Time
+	for ticks := time.Tick(reloadEvery); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		complaint = f.reloadAndTell(log, complaint)
+		if time.Since(warned) >= warnEvery {
+			f.warnOfExpiry(log)
+			warned = time.Now()
+		}
+	}
+}
+
+// reloadAndTell returns what is wrong with the files, and logs that only if it is news.
+func (f *Folder) reloadAndTell(log *slog.Logger, told string) string {
+	changed, err := f.Reload()
+	if err != nil {
+		if err.Error() != told {
+			log.Warn("keeping the credentials in use, because the files are no good; the node could not start with them", "dir", f.dir, "error", err)
+		}
+		return err.Error()
+	}
+	if s := f.current.Load(); changed {
+		log.Info("took up new credentials", "expires", s.node.Leaf.NotAfter.Format(time.DateOnly), "authorities", len(s.authorities))
+	}
+	return ""
+}
+
+func (f *Folder) warnOfExpiry(log *slog.Logger) {
+	for label, find := range inUse {
+		if end := find(f.current.Load()).NotAfter; time.Until(end) < warnBefore {
+			log.Warn("a certificate is about to run out: see homeward certificate --help", "certificate", label, "expires", end)
+		}
+	}
+}
