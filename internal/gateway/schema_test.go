@@ -5,17 +5,21 @@ import (
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/ledger"
 )
 
-func services() []protoreflect.ServiceDescriptor {
-	return []protoreflect.ServiceDescriptor{
-		pb.File_homeward_v1_bet_proto.Services().Get(0),
-		pb.File_homeward_v1_market_proto.Services().Get(0),
-		pb.File_homeward_v1_cluster_proto.Services().Get(0),
-	}
+// services asks the schema itself, so that no test can forget a new one.
+func services() (all []protoreflect.ServiceDescriptor) {
+	protoregistry.GlobalFiles.RangeFilesByPackage("homeward.v1", func(file protoreflect.FileDescriptor) bool {
+		for i := range file.Services().Len() {
+			all = append(all, file.Services().Get(i))
+		}
+		return true
+	})
+	return all
 }
 
 func wantSameNumbers[A ~uint8 | ~uint32, B ~int32](t *testing.T, names map[int32]string, pairs map[A]B) {

@@ -1,0 +1,44 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+)
+
+// role is what the holder of a token may do.
+type role string
+
+const (
+	roleBets    role = "bets"
+	roleTrading role = "trading"
+	roleRead    role = "read"
+	roleAdmin   role = "admin"
+)
+
+// Admin may call everything, and so is in none of these. What shows the whole
+// ledger or the whole cluster at once is for []role{roleRead}.
+var (
+	bettors    = []role{roleBets}
+	traders    = []role{roleTrading}
+	everyone   = []role{roleBets, roleTrading, roleRead}
+	adminAlone = []role{}
+)
+
+// access says who may call each method. A path that is missing is for admin alone.
+var access = map[string][]role{
+	homewardv1connect.BetServicePlaceBetProcedure:   bettors,
+	homewardv1connect.BetServicePlaceBetsProcedure:  bettors,
+	homewardv1connect.BetServiceResolveBetProcedure: bettors, // It can write an aborted record.
+	homewardv1connect.BetServiceGetBetProcedure:     everyone,
+
+	homewardv1connect.MarketServiceCreateMarketsProcedure:   traders,
+	homewardv1connect.MarketServiceSetMarketStatusProcedure: traders,
+	homewardv1connect.MarketServiceReadMarketProcedure:      everyone, // A bet names the version that it saw.
+	homewardv1connect.MarketServiceReadMarketsProcedure:     everyone,
+
+	homewardv1connect.ClusterServiceGetStatusProcedure: everyone, // The SDK routes by it.
+	homewardv1connect.ClusterServiceRecoverProcedure:   adminAlone,
+}
+
+func (r role) mayCall(path string) bool { return r == roleAdmin || slices.Contains(access[path], r) }
