@@ -14,10 +14,9 @@ const maxMessages = 256 << 10
 type inbox struct {
 	wake chan struct{}
 
-	mu     sync.Mutex // Also guards each replica's queue.
-	news   news
-	urgent callQueue
-	pages  callQueue
+	mu    sync.Mutex // Also guards each replica's queues.
+	news  news
+	pages callQueue
 }
 
 // news is all that the loop takes in whole at every turn. Calls may have to wait.

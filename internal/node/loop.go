@@ -17,27 +17,22 @@ const (
 	handoverEvery = 150 * time.Millisecond
 	// stuckAfter is far longer than any turn that is getting on with its work.
 	stuckAfter = time.Second
-	// maxForwards bounds the Forwards that wait for a turn. Further ones are
-	// dropped, and their senders repeat them.
-	maxForwards = 16 << 10
 )
 
-// loop is the one goroutine that touches a node's replicas. All that they do in
-// one turn shares one write, and one frame for each peer.
+// loop drives a node's replicas, in turns. All that they do in one turn shares one
+// write, and one frame for each peer. Only while it serves them (serve.go) does
+// any other goroutine touch a replica.
 type loop struct {
 	*Node
 	kept  []*replica
 	inbox inbox
 	pace  pace
 
-	effects  shard.Effects
-	catchUp  shard.Budget
+	catchUp  sharedBudget
 	outbox   outbox
-	dirty    []*replica      // Have had something happen since their last Flush.
-	round    []addressedCall // Taken from the inbox, and not yet submitted.
-	page     []addressedCall // The same, for reads of pages.
-	forwards []addressedMessage
-	unsealed bool // Some replica has decisions that wait to be sealed.
+	dirty    []*replica      // Have work to do, or effects to carry out.
+	page     []addressedCall // Room for the read of a page that is being submitted.
+	unsealed bool            // Some replica has decisions that wait to be sealed.
 
 	restedAt                       lease.Instant // When its last rest should have ended.
 	tickAt, describeAt, handoverAt lease.Instant
@@ -49,7 +44,7 @@ func (l *loop) run() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var news news
-	for done := l.ctx.Done(); ; {
+	for done := l.ctx.Done(); l.ctx.Err() == nil; {
 		select {
 		case <-done:
 			return
@@ -83,10 +78,11 @@ func (l *loop) turn(now shard.Time, news *news) (more bool) {
 		l.touch(r).Synced(now)
 	}
 	for _, m := range news.messages {
+		to := l.touch(m.to)
 		if _, bets := m.Body.(*shard.Forward); !bets {
-			l.touch(m.to).Receive(now, m.Message)
-		} else if len(l.forwards) < maxForwards {
-			l.forwards = append(l.forwards, m)
+			to.Receive(now, m.Message)
+		} else if len(m.to.forwards) < maxForwards {
+			m.to.forwards = append(m.to.forwards, m.Message)
 		}
 	}
 	for _, errand := range news.errands {
@@ -94,20 +90,25 @@ func (l *loop) turn(now shard.Time, news *news) (more bool) {
 			errand(l.touch(r), now)
 		}
 	}
-	l.takeForwards(now)
-	more = l.submitCalls(now)
 	if now.Mono >= l.tickAt {
 		l.tick(now)
 	}
-	if now.Mono >= l.pace.sealAt() {
-		l.seal(now)
+	more = l.submitPages(now)
+	l.serve(now)
+	if l.ctx.Err() != nil {
+		return false // A replica may have panicked, with its effects half made.
 	}
-	l.flush(now)
 	l.carryOut()
-	return more || len(l.dirty)+len(l.forwards) > 0
+	return l.tidy() || more
 }
 
-// touch notes that a replica needs a Flush.
+// tidy forgets the replicas that have done all their work, and reports whether any has not.
+func (l *loop) tidy() (more bool) {
+	l.dirty = slices.DeleteFunc(l.dirty, func(r *replica) bool { return !r.dirty })
+	return len(l.dirty) > 0
+}
+
+// touch notes that a replica must be served.
 func (l *loop) touch(r *replica) *shard.Shard {
 	if !r.dirty {
 		r.dirty, l.dirty = true, append(l.dirty, r)
@@ -142,60 +143,40 @@ func (l *loop) stuck() bool {
 	return l.now().Mono.Since(lease.Instant(l.tickedAt.Load())) > stuckAfter
 }
 
-// seal closes every shard's batch at once, so that they share their frames and a sync.
-func (l *loop) seal(now shard.Time) {
-	l.unsealed = false
-	for _, r := range l.kept {
-		if (r.dirty || r.Unsealed()) && l.touch(r).Seal(now) {
-			l.pace.sealedAt = now.Mono
-		}
-	}
-}
-
-// flush goes round the replicas in turn, for up to flushTime.
-func (l *loop) flush(now shard.Time) {
-	flushed := 0
-	for began, due := time.Now(), len(l.dirty); flushed < due && time.Since(began) < flushTime; flushed++ {
-		r := l.dirty[flushed]
-		if r.dirty = r.Flush(now); r.dirty {
-			l.dirty = append(l.dirty, r)
-		}
-		l.unsealed = l.unsealed || r.Unsealed()
-		r.room.Store(int64(r.Room()))
-	}
-	l.dirty = slices.Delete(l.dirty, 0, flushed)
-}
-
 // carryOut empties the effects, starting with those that take longest to complete.
 func (l *loop) carryOut() {
-	e := &l.effects
-	if len(e.Writes) > 0 {
-		l.write(e.Writes)
-	}
-	for i := range e.Sends {
-		m := &e.Sends[i]
-		l.outbox.add(m.To, channelOf(m.Body), itemMessage, func(b []byte) []byte { return shard.AppendMessage(b, m) })
-	}
-	l.outbox.send()
-	for i := range e.Replies {
-		r := &e.Replies[i]
-		if from, ok := r.Caller.(remoteCaller); ok {
-			l.outbox.addAnswer(from.node, r.Tag, &r.Answer)
-		} else {
-			r.Caller.Answer(r.Tag, &r.Answer)
+	l.write()
+	for _, r := range l.dirty {
+		for i := range r.effects.Sends {
+			m := &r.effects.Sends[i]
+			l.outbox.add(m.To, channelOf(m.Body), itemMessage, func(b []byte) []byte { return shard.AppendMessage(b, m) })
 		}
 	}
 	l.outbox.send()
-	for _, event := range e.Events {
-		l.record(event)
+	for _, r := range l.dirty {
+		e := &r.effects
+		l.answer(e.Replies)
+		for _, event := range e.Events {
+			l.record(event)
+		}
+		*e = shard.Effects{Writes: emptied(e.Writes), Sends: emptied(e.Sends), Replies: emptied(e.Replies)}
 	}
-	*e = shard.Effects{Sends: emptied(e.Sends), Replies: emptied(e.Replies)}
+	l.outbox.send()
 }
 
-func (l *loop) write(writes []shard.Write) {
-	written := make([]*replica, len(writes))
-	for i, w := range writes {
-		written[i] = l.replicaOf(w.Shard)
+func (l *loop) write() {
+	count := 0
+	for _, r := range l.dirty {
+		count += len(r.effects.Writes)
+	}
+	if count == 0 {
+		return
+	}
+	writes, written := make([]shard.Write, 0, count), make([]*replica, 0, count)
+	for _, r := range l.dirty {
+		for _, w := range r.effects.Writes {
+			writes, written = append(writes, w), append(written, r)
+		}
 	}
 	began := time.Now()
 	l.disk.Write(writes, func(err error) {
@@ -206,6 +187,17 @@ func (l *loop) write(writes []shard.Write) {
 		l.inbox.post(func(n *news) { n.synced = append(n.synced, written...) })
 		l.metrics.syncs.Observe(time.Since(began).Seconds())
 	})
+}
+
+func (l *loop) answer(replies []shard.Reply) {
+	for i := range replies {
+		r := &replies[i]
+		if from, ok := r.Caller.(remoteCaller); ok {
+			l.outbox.addAnswer(from.node, r.Tag, &r.Answer)
+		} else {
+			r.Caller.Answer(r.Tag, &r.Answer)
+		}
+	}
 }
 
 // channelOf keeps what holds a lease out of the way of data, and new bets out

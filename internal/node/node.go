@@ -9,7 +9,8 @@
 //	router.go     from a call to a replica, here or on another node
 //	routes.go     which replica that should be
 //	admission.go  which calls wait, which go first, and which are refused
-//	loop.go       the one goroutine that drives the replicas
+//	loop.go       the turns in which the replicas are driven
+//	serve.go      the heavy part of a turn, on as many cores as it needs
 //	pulse.go      what nodes tell each other about themselves
 //	watch.go      the chores beside the loop
 //	repair.go     which failures a new Start can mend
@@ -90,7 +91,7 @@ func Start(o Options) (*Node, error) {
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.loop = loop{
 		Node: n, inbox: inbox{wake: make(chan struct{}, 1)}, outbox: outbox{node: n},
-		catchUp: shard.Budget{BytesPerSecond: catchUpBytesPerSecond},
+		catchUp: sharedBudget{budget: shard.Budget{BytesPerSecond: catchUpBytesPerSecond}},
 	}
 	n.neighbors.init(n)
 	n.router.init(n)
@@ -142,16 +143,17 @@ func (n *Node) now() shard.Time {
 	return shard.Time{Mono: lease.Instant(t.Sub(n.started)), Wall: ledger.Micros(t.UnixMicro())}
 }
 
-// spawn runs one of the node's goroutines. If it panics, the whole node stops.
-func (n *Node) spawn(run func()) {
-	n.workers.Go(func() {
-		defer func() {
-			if p := recover(); p != nil {
-				n.stop(n.asError(p))
-			}
-		}()
-		run()
-	})
+// spawn runs one of the node's goroutines.
+func (n *Node) spawn(run func()) { n.workers.Go(func() { n.guard(run) }) }
+
+// guard stops the whole node if run panics.
+func (n *Node) guard(run func()) {
+	defer func() {
+		if p := recover(); p != nil {
+			n.stop(n.asError(p))
+		}
+	}()
+	run()
 }
 
 func (n *Node) asError(panicked any) error {

@@ -9,11 +9,15 @@ import (
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
 
-// replica is a shard that this node keeps. Only the loop may call the Shard.
+// replica is a shard that this node keeps. Only the loop may call the Shard, or
+// the helper to which it has lent the replica.
 type replica struct {
 	*shard.Shard
-	dirty bool      // The loop's.
-	queue callQueue // The inbox's.
+	effects shard.Effects
+	dirty   bool
+	backlog
+
+	urgent, queue callQueue // The inbox's.
 
 	// What other goroutines may know of it.
 	post   atomic.Uint64
@@ -34,18 +38,16 @@ func (n *Node) openReplicas() error {
 		if !slices.Contains(founders, n.Self) {
 			continue
 		}
-		core, err := n.openShard(id, founders)
+		r, err := n.openReplica(id, founders)
 		if err != nil {
 			return err
 		}
-		r := &replica{Shard: core}
-		r.status.Store(new(core.Status()))
 		n.replicas[slot], n.loop.kept = r, append(n.loop.kept, r)
 	}
 	return nil
 }
 
-func (n *Node) openShard(id topology.ShardID, founders []topology.NodeID) (_ *shard.Shard, err error) {
+func (n *Node) openReplica(id topology.ShardID, founders []topology.NodeID) (_ *replica, err error) {
 	stored, log := n.disk.Replica(id)
 	var keys ledger.Index
 	if n.indexes != nil {
@@ -53,10 +55,16 @@ func (n *Node) openShard(id topology.ShardID, founders []topology.NodeID) (_ *sh
 			return nil, err
 		}
 	}
-	return shard.New(shard.Config{
+	r := new(replica)
+	r.Shard, err = shard.New(shard.Config{
 		Shard: id, Self: n.Self, Boot: n.boot, Incarnation: n.disk.Incarnation(), Founders: founders,
 		Lease: n.Config.Lease, StandInAfter: n.Config.StandInAfter, Settle: settle, CatchUp: &n.loop.catchUp,
-	}, stored, log, keys, n.now(), &n.loop.effects)
+	}, stored, log, keys, n.now(), &r.effects)
+	if err != nil {
+		return nil, err
+	}
+	r.status.Store(new(r.Status()))
+	return r, nil
 }
 
 // slot returns the place in n.shards of one of the cluster's shards.

@@ -24,8 +24,8 @@ type Config struct {
 	// is handed the shard. It keeps a flapping node from taking shards down with it.
 	Settle time.Duration
 	// CatchUp paces the reading of old entries for lagging replicas. Shards
-	// that are driven together may share one. Nil means no limit.
-	CatchUp *Budget
+	// that are driven together may share one.
+	CatchUp Allowance
 }
 
 // Time is the driver's two clocks, read together.
@@ -79,16 +79,23 @@ func (c *Config) patience() time.Duration { return max(2*c.Lease, 1200*time.Mill
 // electionTime is how long a bid for ownership, or a handover, may take.
 func (c *Config) electionTime() time.Duration { return max(c.Lease/2, 6*renewEvery) }
 
-// Budget is a token bucket of bytes.
+// Allowance says how much may be read, and when.
+type Allowance interface {
+	// Allows reports whether anything may be spent now. A read may overdraw the
+	// allowance, since its size is known only afterwards.
+	Allows(now lease.Instant) bool
+	Spend(bytes int)
+}
+
+// Budget is a token bucket of bytes. A nil one has no limit.
 type Budget struct {
 	BytesPerSecond float64
 	tokens         float64
 	at             lease.Instant
 }
 
-// allows reports whether anything may be spent now. A read may overdraw the
-// budget, since its size is known only afterwards.
-func (b *Budget) allows(now lease.Instant) bool {
+// Allows implements Allowance.
+func (b *Budget) Allows(now lease.Instant) bool {
 	if b == nil {
 		return true
 	}
@@ -98,7 +105,8 @@ func (b *Budget) allows(now lease.Instant) bool {
 	return b.tokens > 0
 }
 
-func (b *Budget) spend(bytes int) {
+// Spend implements Allowance.
+func (b *Budget) Spend(bytes int) {
 	if b != nil {
 		b.tokens -= float64(bytes)
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // Effects is the work that shards leave for their driver, which empties it
-// after Flush. Shards that are driven together may share one.
+// after Flush.
 type Effects struct {
 	// Writes go to disk in order. Each is reported back with one call of Synced.
 	Writes []Write

@@ -201,12 +201,12 @@ func (s raftStorage) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
 // oldEntries reads from the disk. Catch-up that is over its budget is told that
 // the entries are gone, upon which Raft sends nothing and tries again later.
 func (s raftStorage) oldEntries(lo, hi uint64) ([]*pb.Entry, error) {
-	if !s.committing && !s.cfg.CatchUp.allows(s.now.Mono) {
+	if !s.committing && !s.cfg.CatchUp.Allows(s.now.Mono) {
 		return nil, raft.ErrCompacted
 	}
 	entries := s.log.fromDisk(lo, hi, maxReadBytes)
 	for _, e := range entries {
-		s.cfg.CatchUp.spend(len(e.Data))
+		s.cfg.CatchUp.Spend(len(e.Data))
 	}
 	return toRaft(entries), nil
 }
