@@ -1,10 +1,11 @@
 package ledger
 
 import (
+	"bytes"
 	"errors"
-	"unsafe"
 
 	"github.com/kestrel-odds/homeward/internal/invariant"
+	"github.com/kestrel-odds/homeward/internal/keyed"
 	"github.com/kestrel-odds/homeward/internal/wire"
 )
 
@@ -13,10 +14,10 @@ import (
 // through Find or Read. The owner bounds it, by watching Size and InFlight.
 type Draft struct {
 	ledger *Ledger
+	number uint64 // Marks the books that it has drafted in.
 
-	keys    map[string]struct{}   // The encoded keys in flight.
-	markets map[marketName]market // The markets with records in flight, as those leave them.
-	held    map[holder]int64      // Liability in flight, on capped markets.
+	inFlight keyed.Queue[[]byte] // The encoded keys, in the order of the log.
+	held     map[holder]int64    // Liability in flight, on capped markets.
 
 	// open is the batch being filled. Its memory is never written twice, so the
 	// keys can point into it, and a record needs no allocation of its own.
@@ -31,7 +32,8 @@ const draftChunk = 32 << 10
 // is in the log must have been applied: until DropDraft, the only batches to
 // come are the draft's own, in the order in which they were sealed.
 func (l *Ledger) BeginDraft() *Draft {
-	l.draft = &Draft{ledger: l, keys: map[string]struct{}{}, markets: map[marketName]market{}, held: map[holder]int64{}}
+	l.drafts++
+	l.draft = &Draft{ledger: l, number: l.drafts, held: map[holder]int64{}}
 	return l.draft
 }
 
@@ -48,39 +50,48 @@ func (d *Draft) Decide(req *Request, now Micros) (fresh bool) {
 	}
 	var scratch [maxRecordSize]byte
 	key := appendKey(scratch[:0], &req.Key)
-	if _, inFlight := d.keys[string(key)]; inFlight {
-		return false
+	hash := d.ledger.hashKey(key)
+	for n := d.inFlight.Find(hash); n != 0; n = d.inFlight.Before(n) {
+		if bytes.Equal(*d.inFlight.At(n), key) {
+			return false
+		}
 	}
-	rec := d.decide(req, now)
+	var rec stored
+	d.decide(req, now, &rec)
 	d.makeRoom(now)
 	encoded := appendStored(key, &rec, d.base)
 	d.open = wire.Bytes(d.open, encoded)
-	d.keys[unsafe.String(&d.open[len(d.open)-len(encoded)], len(key))] = struct{}{}
+	*d.inFlight.Push(hash) = d.open[len(d.open)-len(encoded):][:len(key)]
 	return true
 }
 
 // decide makes req's record, and moves the draft's market past it.
-func (d *Draft) decide(req *Request, now Micros) stored {
-	name := nameOf(req.Market)
-	m, ahead := d.markets[name]
-	if !ahead {
-		m = d.ledger.markets[name]
-	}
+func (d *Draft) decide(req *Request, now Micros, rec *stored) {
+	m := d.market(req.Market)
 	if req.Op == Create && m.status != 0 {
 		invariant.Fail("market %s exists, yet its creation was not found", req.Market)
 	}
-	var rec Record
 	if m.capped() {
 		h := holderOf(&req.Key)
-		if rec = m.decide(req, d.ledger.heldBy(&h)+d.held[h], now); rec.Liability != 0 {
+		if rec.Record = m.decide(req, d.ledger.heldBy(&h)+d.held[h], now); rec.Liability != 0 {
 			d.held[h] += rec.Liability
 		}
 	} else {
-		rec = m.decide(req, 0, now)
+		rec.Record = m.decide(req, 0, now)
 	}
-	m.add(&rec)
-	d.markets[name] = m
-	return stored{Record: rec, balance: checkDigit(m.escrow)}
+	m.add(&rec.Record)
+	rec.balance = checkDigit(m.escrow)
+}
+
+// market returns a market as the records in flight leave it. Once the draft has
+// its own copy, that never falls behind: all later records are the draft's.
+func (d *Draft) market(id string) *market {
+	l := d.ledger
+	b := l.books.At(l.openBook(l.hashMarket(id), id))
+	if b.draft != d.number {
+		b.draft, b.drafted = d.number, b.applied
+	}
+	return &b.drafted
 }
 
 // makeRoom readies the open batch for one more record.
@@ -97,7 +108,7 @@ func (d *Draft) makeRoom(now Micros) {
 func (d *Draft) Size() int { return len(d.open) }
 
 // InFlight returns the number of records decided and not yet applied.
-func (d *Draft) InFlight() int { return len(d.keys) }
+func (d *Draft) InFlight() int { return d.inFlight.Len() }
 
 // Seal appends the open batch to prefix, and opens a new one.
 func (d *Draft) Seal(prefix []byte) []byte {
@@ -107,14 +118,11 @@ func (d *Draft) Seal(prefix []byte) []byte {
 }
 
 // retire forgets a record that the ledger has just applied to m.
-func (d *Draft) retire(key []byte, name *marketName, m *market, rec *Record) error {
-	inFlight := len(d.keys)
-	if delete(d.keys, string(key)); len(d.keys) == inFlight {
+func (d *Draft) retire(key []byte, m *market, rec *Record) error {
+	if q := &d.inFlight; q.Len() == 0 || !bytes.Equal(*q.At(q.Oldest()), key) {
 		return errors.New("the owner's draft did not make this record, so it has been deciding on stale state")
 	}
-	if d.markets[*name].position == m.position {
-		delete(d.markets, *name)
-	}
+	d.inFlight.Pop()
 	if m.capped() && rec.Liability != 0 {
 		h := holderOf(&rec.Key)
 		if d.held[h] -= rec.Liability; d.held[h] == 0 {

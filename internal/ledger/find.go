@@ -36,7 +36,7 @@ func (l *Ledger) Find(key Key) (rec Record, entry uint64, ok bool, err error) {
 // position. The view's Position is zero if the market was never heard of. A page
 // costs a lookup and a read of the log for each entry that it spans.
 func (l *Ledger) Read(market string, after uint64, limit int) (View, error) {
-	m := l.markets[nameOf(market)]
+	m := l.market(market)
 	view := View{Status: m.status, Rules: m.rules, Version: m.version, Escrow: m.escrow, Position: m.position}
 	if after >= m.position || limit <= 0 {
 		return view, nil
@@ -74,8 +74,7 @@ func (w *walk) fill(m *market) error {
 		if err != nil || w.position <= w.after {
 			return err
 		}
-		w.key = appendKey(w.key[:0], &oldest)
-		if err := w.follow(w.hashKey(w.key), func(link Link) uint64 { return link.Previous }); err != nil {
+		if err := w.follow(w.Hash(&oldest), func(link Link) uint64 { return link.Previous }); err != nil {
 			return err
 		}
 	}

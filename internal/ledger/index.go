@@ -28,6 +28,9 @@ type Index interface {
 	// It may append others too.
 	Lookup(hash uint64, links []Link) ([]Link, error)
 
+	// Warm says that these hashes are about to be looked up. It may do nothing.
+	Warm(hashes []uint64)
+
 	// Due reports whether it is time for a checkpoint, given how much work a
 	// restart would now repeat. The unit is the work of applying one record.
 	Due(work int) bool

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
 
@@ -15,12 +13,13 @@ type Ledger struct {
 	state
 	index   Index
 	batches Batches
-	seed    uint64
 	applied uint64
 	draft   *Draft // Only on an owner.
+	drafts  uint64 // How many have been begun.
 	unsaved unsaved
 
 	// Scratch space, which keeps the hot path from allocating.
+	group  group
 	record stored
 	key    []byte
 	links  []Link
@@ -29,7 +28,7 @@ type Ledger struct {
 // unsaved is what has happened since the last checkpoint.
 type unsaved struct {
 	after   uint64 // The checkpoint's entry.
-	markets []marketName
+	books   []uint64
 	holders []holder
 	work    int
 }
@@ -49,23 +48,27 @@ func Load(index Index, batches Batches) (*Ledger, error) {
 	if err != nil {
 		return nil, err
 	}
-	s, err := restoreState(restored.States)
+	s, err := restoreState(restored.Seed, restored.States)
 	if err != nil {
 		return nil, err
 	}
 	return &Ledger{
 		state: s, index: index, batches: batches,
-		seed: restored.Seed, applied: restored.Applied, unsaved: unsaved{after: restored.Applied},
+		applied: restored.Applied, unsaved: unsaved{after: restored.Applied},
 	}, nil
 }
 
 // Applied returns the last entry applied.
 func (l *Ledger) Applied() uint64 { return l.applied }
 
+// Visitor is shown a group of records that have just been applied, and the Hash
+// of each one's key. It must not keep what it is given, nor call any method of the
+// ledger but Hash. The strings alias the batch.
+type Visitor func(records []*Record, hashes []uint64)
+
 // Apply takes in the entry after the last. The batch is empty if the entry has
-// no records. Unless visit is nil, it is called with each record in turn. It
-// must not call the ledger or keep the pointer, and the strings alias the batch.
-func (l *Ledger) Apply(entry uint64, epoch topology.Epoch, batch []byte, visit func(*Record)) error {
+// no records. Unless visit is nil, it is shown them all, in order.
+func (l *Ledger) Apply(entry uint64, epoch topology.Epoch, batch []byte, visit Visitor) error {
 	if entry != l.applied+1 {
 		return fmt.Errorf("cannot apply entry %d after entry %d", entry, l.applied)
 	}
@@ -79,52 +82,56 @@ func (l *Ledger) Apply(entry uint64, epoch topology.Epoch, batch []byte, visit f
 	return nil
 }
 
-func (l *Ledger) applyBatch(entry uint64, epoch topology.Epoch, batch []byte, visit func(*Record)) error {
+func (l *Ledger) applyBatch(entry uint64, epoch topology.Epoch, batch []byte, visit Visitor) error {
 	br, err := readBatch(epoch, batch)
 	if err != nil {
 		return err
 	}
-	for rec := &l.record; br.next(nil); {
-		key, err := br.decode(rec)
-		if err != nil {
+	for g := &l.group; ; {
+		n, err := l.readGroup(&br)
+		if n == 0 || err != nil {
 			return err
 		}
-		if err := l.applyRecord(entry, key, rec); err != nil {
-			return fmt.Errorf("market %s, position %d: %w", rec.Market, rec.Position, err)
+		for i, rec := range g.records[:n] {
+			if err := l.applyRecord(entry, i); err != nil {
+				return fmt.Errorf("market %s, position %d: %w", rec.Market, rec.Position, err)
+			}
 		}
 		if visit != nil {
-			visit(&rec.Record)
+			visit(g.records[:n], g.keyHashes[:n])
 		}
 	}
-	return br.err()
 }
 
-func (l *Ledger) applyRecord(entry uint64, key []byte, rec *stored) error {
-	name := nameOf(rec.Market)
-	m := l.markets[name]
+// applyRecord applies the i'th record of the group.
+func (l *Ledger) applyRecord(entry uint64, i int) error {
+	rec := &l.group.stored[i]
+	n := l.openBook(l.group.marketHashes[i], rec.Market)
+	b := l.books.At(n)
+	m := &b.applied
 	if err := m.admit(rec); err != nil {
 		return err
 	}
 	if m.entry <= l.unsaved.after {
-		l.unsaved.markets = append(l.unsaved.markets, name)
+		l.unsaved.books = append(l.unsaved.books, n)
 		l.unsaved.work += changeWork
 	}
 	l.unsaved.work++
 
 	link := Link{Entry: entry, Previous: m.entry}
-	l.index.Add(l.hashKey(key), link)
+	l.index.Add(l.group.keyHashes[i], link)
 	if rec.Position%anchorEvery == 0 {
 		l.index.Add(l.hashAnchor(rec.Market, rec.Position), link)
 	}
 
 	m.add(&rec.Record)
 	m.entry = entry
-	l.setMarket(&name, &m)
+	l.releaseIfClosed(b)
 	if m.capped() && rec.Liability != 0 {
 		l.hold(&rec.Record)
 	}
 	if l.draft != nil {
-		return l.draft.retire(key, &name, &m, &rec.Record)
+		return l.draft.retire(l.group.keys[i], m, &rec.Record)
 	}
 	return nil
 }
@@ -160,15 +167,7 @@ func (l *Ledger) hold(rec *Record) {
 }
 
 func (l *Ledger) checkpoint() error {
-	changes := l.encode(l.unsaved.markets, l.unsaved.holders)
-	l.unsaved = unsaved{after: l.applied, markets: l.unsaved.markets[:0], holders: l.unsaved.holders[:0]}
+	changes := l.encode(l.unsaved.books, l.unsaved.holders)
+	l.unsaved = unsaved{after: l.applied, books: l.unsaved.books[:0], holders: l.unsaved.holders[:0]}
 	return l.index.Checkpoint(l.applied, changes)
-}
-
-// hashKey hashes an encoded key. Indexes on disk depend on it, and on hashAnchor.
-func (l *Ledger) hashKey(key []byte) uint64 { return xxh3.HashSeed(key, l.seed) }
-
-func (l *Ledger) hashAnchor(market string, position uint64) uint64 {
-	const spread = 0x9e3779b97f4a7c15 // Odd, so each position gets its own seed.
-	return xxh3.HashStringSeed(market, l.seed+position*spread)
 }

@@ -174,7 +174,12 @@ func FuzzBatch(f *testing.F) {
 		r := newReplica()
 		r.log = append(r.log, batch)
 		var records []ledger.Record
-		if r.Apply(1, 3, batch, func(rec *ledger.Record) { records = append(records, *rec) }) != nil {
+		keep := func(group []*ledger.Record, _ []uint64) {
+			for _, rec := range group {
+				records = append(records, *rec)
+			}
+		}
+		if r.Apply(1, 3, batch, keep) != nil {
 			return
 		}
 		for _, rec := range records {
@@ -189,8 +194,8 @@ func FuzzBatch(f *testing.F) {
 func FuzzFold(f *testing.F) {
 	f.Add([]byte("\x01\x01\x07north.m\x03\x00\x00\x64\x01\x01\x0a\x02\x02\x07north.m\x03ana\x0a"))
 	f.Fuzz(func(t *testing.T, state []byte) {
-		if folded, err := ledger.Fold([][]byte{state}); err == nil {
-			if _, err := ledger.Fold([][]byte{folded}); err != nil {
+		if folded, err := ledger.Fold(1, [][]byte{state}); err == nil {
+			if _, err := ledger.Fold(1, [][]byte{folded}); err != nil {
 				t.Fatal(err)
 			}
 		}

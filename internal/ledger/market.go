@@ -16,7 +16,7 @@ type market struct {
 	entry    uint64 // The entry that holds that record, once it is applied.
 }
 
-// marketName is a market's id, padded with zeros. Maps keyed by it hold no
+// marketName is a market's id, padded with zeros. Tables that have it hold no
 // pointers, so the garbage collector skips them however many markets there are.
 type marketName [maxMarketLength]byte
 
@@ -27,11 +27,6 @@ type accountName [MaxIDLength]byte
 type holder struct {
 	market  marketName
 	account accountName
-}
-
-func nameOf(id string) (name marketName) {
-	copy(name[:], id)
-	return name
 }
 
 func holderOf(key *Key) (h holder) {

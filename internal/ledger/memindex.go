@@ -44,6 +44,9 @@ func (x *MemIndex) Lookup(hash uint64, links []Link) ([]Link, error) {
 	return append(links, x.links[hash]...), nil
 }
 
+// Warm implements Index.
+func (x *MemIndex) Warm([]uint64) {}
+
 // Due implements Index.
 func (x *MemIndex) Due(work int) bool { return work >= memCheckpointWork }
 
@@ -51,7 +54,7 @@ func (x *MemIndex) Due(work int) bool { return work >= memCheckpointWork }
 func (x *MemIndex) Checkpoint(applied uint64, state []byte) error {
 	states := append(x.saved.States, state)
 	if len(states) > memMaxStates {
-		folded, err := Fold(states)
+		folded, err := Fold(x.saved.Seed, states)
 		if err != nil {
 			return err
 		}

@@ -3,29 +3,72 @@ package ledger
 import (
 	"fmt"
 
+	"github.com/zeebo/xxh3"
+
+	"github.com/kestrel-odds/homeward/internal/keyed"
 	"github.com/kestrel-odds/homeward/internal/wire"
 )
 
 // state is all that the ledger keeps in memory: what the next decision needs.
 type state struct {
-	markets map[marketName]market
+	seed  uint64
+	books keyed.Queue[book] // None ever leaves, so a book keeps its number.
 	// held has each account's liability on the markets that cap it, until they close.
 	held map[marketName]map[accountName]int64
 }
+
+// book is all that is kept of one market. It is found once for a record, and changed in place.
+type book struct {
+	length  uint8 // Of the id.
+	name    marketName
+	applied market
+
+	// drafted is the market as the records in flight leave it, if the present
+	// draft is the one with this number. Nothing but that draft looks at it.
+	draft   uint64
+	drafted market
+}
+
+func (b *book) id() []byte { return b.name[:b.length] }
 
 // A checkpoint saves only the markets and holders that changed since the last:
 //
 //	state = version count market* (market-id account liability)*
 const stateVersion = 1
 
-func newState() state {
-	return state{markets: map[marketName]market{}, held: map[marketName]map[accountName]int64{}}
+func (s *state) hashMarket(id string) uint64 { return xxh3.HashStringSeed(id, s.seed) }
+
+// findBook returns the number of a market's book, or zero.
+func (s *state) findBook(hash uint64, id string) uint64 {
+	n := s.books.Find(hash)
+	for n != 0 && string(s.books.At(n).id()) != id {
+		n = s.books.Before(n)
+	}
+	return n
 }
 
-func (s *state) setMarket(name *marketName, m *market) {
-	s.markets[*name] = *m
-	if m.status == Closed {
-		delete(s.held, *name)
+// openBook is findBook, but gives a market that was never heard of an empty book.
+func (s *state) openBook(hash uint64, id string) uint64 {
+	if n := s.findBook(hash, id); n != 0 {
+		return n
+	}
+	b := s.books.Push(hash)
+	b.length = uint8(copy(b.name[:], id))
+	return s.books.Newest()
+}
+
+// market returns a market as applied.
+func (s *state) market(id string) market {
+	if n := s.findBook(s.hashMarket(id), id); n != 0 {
+		return s.books.At(n).applied
+	}
+	return market{}
+}
+
+// releaseIfClosed forgets the liabilities on a market that can take no more bets.
+func (s *state) releaseIfClosed(b *book) {
+	if b.applied.status == Closed {
+		delete(s.held, b.name)
 	}
 }
 
@@ -41,13 +84,13 @@ func (s *state) setHeld(h *holder, liability int64) {
 }
 
 // encode returns the present values of some markets and holders.
-func (s *state) encode(names []marketName, holders []holder) []byte {
+func (s *state) encode(books []uint64, holders []holder) []byte {
 	const usualSize = 40
-	b := make([]byte, 0, usualSize*(1+len(names)+len(holders)))
-	b = wire.Uint(append(b, stateVersion), len(names))
-	for i := range names {
-		m := s.markets[names[i]]
-		b = appendRules(wire.Bytes(b, unpad(names[i][:])), m.rules)
+	b := make([]byte, 0, usualSize*(1+len(books)+len(holders)))
+	b = wire.Uint(append(b, stateVersion), len(books))
+	for _, n := range books {
+		m := &s.books.At(n).applied
+		b = appendRules(wire.Bytes(b, s.books.At(n).id()), m.rules)
 		b = wire.Uint(wire.Uint(wire.Uint(b, m.status), m.version), m.escrow)
 		b = wire.Uint(wire.Uint(b, m.position), m.entry)
 	}
@@ -67,11 +110,13 @@ func (s *state) merge(encoded []byte) error {
 		r.Fail()
 	}
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		name := nameOf(r.String())
-		m := market{rules: readRules(&r)}
+		id := r.String()
+		b := s.books.At(s.openBook(s.hashMarket(id), id))
+		m := &b.applied
+		m.rules = readRules(&r)
 		m.status, m.version, m.escrow = Status(r.UintUpTo(uint64(Closed))), r.Uint(), readAmount(&r)
 		m.position, m.entry = r.Uint(), r.Uint()
-		s.setMarket(&name, &m)
+		s.releaseIfClosed(b)
 	}
 	for r.Len() > 0 {
 		h := holderOf(&Key{Market: r.String(), Account: r.String()})
@@ -80,8 +125,8 @@ func (s *state) merge(encoded []byte) error {
 	return r.Err()
 }
 
-func restoreState(states [][]byte) (state, error) {
-	s := newState()
+func restoreState(seed uint64, states [][]byte) (state, error) {
+	s := state{seed: seed, held: map[marketName]map[accountName]int64{}}
 	for _, encoded := range states {
 		if err := s.merge(encoded); err != nil {
 			return state{}, fmt.Errorf("reading the markets in the index's checkpoint: %w", err)
@@ -93,15 +138,15 @@ func restoreState(states [][]byte) (state, error) {
 // Fold returns one state that says the same as several consecutive ones, so
 // that an index need not keep them all. It shares nothing with any Ledger, and
 // may run on any goroutine. The order within the result varies, and nothing
-// depends on it.
-func Fold(states [][]byte) ([]byte, error) {
-	s, err := restoreState(states)
+// depends on it. The seed is the index's.
+func Fold(seed uint64, states [][]byte) ([]byte, error) {
+	s, err := restoreState(seed, states)
 	if err != nil {
 		return nil, err
 	}
-	names := make([]marketName, 0, len(s.markets))
-	for name := range s.markets {
-		names = append(names, name)
+	books := make([]uint64, s.books.Len())
+	for i := range books {
+		books[i] = uint64(i + 1)
 	}
 	var holders []holder
 	for name, accounts := range s.held {
@@ -109,5 +154,5 @@ func Fold(states [][]byte) ([]byte, error) {
 			holders = append(holders, holder{name, account})
 		}
 	}
-	return s.encode(names, holders), nil
+	return s.encode(books, holders), nil
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/invariant"
 	"github.com/kestrel-odds/homeward/internal/lease"
@@ -21,13 +22,39 @@ func (s *Shard) Submit(now Time, c *Call) {
 	switch {
 	case s.ledger == nil || s.trust != lease.Vouched:
 		s.undecided(c.Ticket, Unavailable, s.whyWaiting())
-	case req.Op != ledger.Read && s.answerFromLedger(c):
-	case !req.Op.Writes():
+	case req.Op.Writes():
+		if s.arrivals = append(s.arrivals, *c); len(s.arrivals) == ledger.GroupSize {
+			s.takeArrivals()
+		}
+	case req.Op == ledger.Read || !s.answerFromLedger(c):
 		s.submitRead(c)
-	case !hasRoom(req, s.waiting.calls.len(), s.congestion.room()):
-		s.undecided(c.Ticket, Overloaded, "too many requests are waiting for this market's shard")
-	default:
-		s.waiting.add(c, now.Mono)
+	}
+}
+
+// takeArrivals looks up the writes that have gathered, all together. An owner
+// decides them too, while what it fetched for them is still in its cache.
+func (s *Shard) takeArrivals() {
+	if len(s.arrivals) == 0 {
+		return
+	}
+	keys := make([]*ledger.Key, 0, ledger.GroupSize)
+	for i := range s.arrivals {
+		keys = append(keys, &s.arrivals[i].Request.Key)
+	}
+	hashes := s.ledger.Warm(keys)
+	s.waiting.calls.Warm(hashes)
+	for i, hash := range hashes {
+		switch c := &s.arrivals[i]; {
+		case s.answerFromLedger(c):
+		case !hasRoom(&c.Request, s.waiting.calls.Len(), s.congestion.room()):
+			s.undecided(c.Ticket, Overloaded, "too many requests are waiting for this market's shard")
+		default:
+			s.waiting.add(c, hash, s.now.Mono)
+		}
+	}
+	s.arrivals = slices.Delete(s.arrivals, 0, len(s.arrivals))
+	if s.deciding() {
+		s.decideWaiting()
 	}
 }
 
@@ -56,16 +83,19 @@ func (s *Shard) answer(c *Call, record *ledger.Record, entry uint64) {
 	s.reply(c.Ticket, Answer{Record: *record, DurableIn: s.durableIn(entry)})
 }
 
-// answerer returns what to do with each record of an entry as it is applied.
-func (s *Shard) answerer(entry uint64) func(*ledger.Record) {
-	if len(s.waiting.byKey) == 0 {
+// answerer returns what to do with the records of an entry as they are applied.
+func (s *Shard) answerer(entry uint64) ledger.Visitor {
+	if s.waiting.open == 0 {
 		return nil
 	}
-	return func(record *ledger.Record) {
-		s.waiting.take(record.Key, func(c *Call) {
-			s.congestion.answered++
-			s.answer(c, record, entry)
-		})
+	return func(records []*ledger.Record, hashes []uint64) {
+		s.waiting.calls.WarmItems(hashes)
+		for i, record := range records {
+			s.waiting.take(&record.Key, hashes[i], func(c *Call) {
+				s.congestion.answered++
+				s.answer(c, record, entry)
+			})
+		}
 	}
 }
 
@@ -83,21 +113,26 @@ func (s *Shard) deciding() bool { return s.reign != nil && s.reign.draft != nil 
 
 // dispatch takes new calls to the owner, if there is one.
 func (s *Shard) dispatch() {
+	s.takeArrivals()
 	switch {
 	case s.deciding():
-		var verdict admission
-		for c := s.waiting.next(); c != nil; c = s.waiting.next() {
-			if !s.decide(&c.Request, &verdict) {
-				s.refuse(c.Request.Key, verdict.why)
-			}
-		}
+		s.decideWaiting()
 	case s.following.serving:
 		for c := s.waiting.next(); c != nil; {
-			m := &Forward{Requests: make([]ledger.Request, 0, min(maxForward, 1+s.waiting.newest()-s.waiting.dispatched))}
+			m := &Forward{Requests: make([]ledger.Request, 0, min(maxForward, 1+s.waiting.calls.Newest()-s.waiting.dispatched))}
 			for ; c != nil && len(m.Requests) < maxForward; c = s.waiting.next() {
 				m.Requests = append(m.Requests, c.Request)
 			}
 			s.send(s.following.owner, m)
+		}
+	}
+}
+
+func (s *Shard) decideWaiting() {
+	var verdict admission
+	for c := s.waiting.next(); c != nil; c = s.waiting.next() {
+		if !s.decide(&c.Request, &verdict) {
+			s.refuse(&c.Request.Key, verdict.why)
 		}
 	}
 }
@@ -158,12 +193,19 @@ func (s *Shard) onForward(p *peer, m *Forward) {
 	}
 	var verdict admission
 	var refused []ledger.Key
-	for i := range m.Requests {
-		req := &m.Requests[i]
-		_, _, found, err := s.ledger.Find(req.Key)
-		invariant.Must(err)
-		if !found && !s.decide(req, &verdict) {
-			refused = append(refused, req.Key)
+	for group := range slices.Chunk(m.Requests, ledger.GroupSize) {
+		keys := make([]*ledger.Key, 0, ledger.GroupSize)
+		for i := range group {
+			keys = append(keys, &group[i].Key)
+		}
+		s.ledger.Warm(keys)
+		for i := range group {
+			req := &group[i]
+			_, _, found, err := s.ledger.Find(req.Key)
+			invariant.Must(err)
+			if !found && !s.decide(req, &verdict) {
+				refused = append(refused, req.Key)
+			}
 		}
 	}
 	p.wants = s.log.last + 1
@@ -173,13 +215,13 @@ func (s *Shard) onForward(p *peer, m *Forward) {
 }
 
 func (s *Shard) onRefusal(m *Refusal) {
-	for _, key := range m.Keys {
-		s.refuse(key, m.Detail)
+	for i := 0; i < len(m.Keys) && s.waiting.open > 0; i++ {
+		s.refuse(&m.Keys[i], m.Detail)
 	}
 }
 
-func (s *Shard) refuse(key ledger.Key, why string) {
-	s.waiting.take(key, func(c *Call) { s.undecided(c.Ticket, Overloaded, why) })
+func (s *Shard) refuse(key *ledger.Key, why string) {
+	s.waiting.take(key, s.ledger.Hash(key), func(c *Call) { s.undecided(c.Ticket, Overloaded, why) })
 }
 
 func (s *Shard) tickCalls() {
@@ -192,7 +234,7 @@ func (s *Shard) tickCalls() {
 	})
 	s.judgeCongestion()
 	// An owner that is slow, but answering, would only be made slower.
-	if s.following.serving && w.calls.len() > 0 && !s.crawling() && now.Since(max(w.calls.at(0).since, w.rewoundAt)) > forwardAgainAfter {
+	if s.following.serving && w.calls.Len() > 0 && !s.crawling() && now.Since(max(w.oldest().since, w.rewoundAt)) > forwardAgainAfter {
 		w.rewind(now)
 	}
 }

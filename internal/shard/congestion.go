@@ -44,15 +44,15 @@ func (s *Shard) crawling() bool {
 
 // Room returns how many more bets the replica would take. With it a driver can
 // refuse the rest early, when that costs least.
-func (s *Shard) Room() int { return s.congestion.room() - s.waiting.calls.len() }
+func (s *Shard) Room() int { return s.congestion.room() - s.waiting.calls.Len() }
 
 func (s *Shard) judgeCongestion() {
 	c, calls, now := &s.congestion, &s.waiting.calls, s.now.Mono
 	alive := s.deciding() || s.following.serving && now.Since(s.following.renewedAt) < s.cfg.silence()
-	late := alive && calls.len() > 0 && !s.waiting.overtaken() && now.Since(max(calls.at(0).since, c.servedSince)) > congestedAfter
+	late := alive && calls.Len() > 0 && !s.waiting.overtaken() && now.Since(max(s.waiting.oldest().since, c.servedSince)) > congestedAfter
 	if now.Since(c.countedAt) >= congestedAfter {
 		// The limit lifts only here, or the queue would swing from empty to huge.
-		c.congested = c.congested && calls.len() >= c.room()/2
+		c.congested = c.congested && calls.Len() >= c.room()/2
 		c.window, c.answered, c.countedAt = c.answered, 0, now
 	}
 	c.congested = c.congested || late

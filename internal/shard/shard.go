@@ -43,6 +43,7 @@ type Shard struct {
 	election   election
 	setbacks   lease.Setbacks
 	reign      *reign // Nil unless it leads the present epoch.
+	arrivals   []Call // Writes that have yet to be looked up: less than a group.
 	waiting    waiting
 	congestion congestion
 }
@@ -64,7 +65,6 @@ func New(cfg Config, stored Stored, disk Log, index ledger.Index, now Time, out 
 		self:    &peer{node: cfg.Self, boot: cfg.Boot},
 		rank:    cfg.Founders,
 		promise: lease.AtBoot(now.Mono, cfg.Lease),
-		waiting: waiting{byKey: map[ledger.Key]uint64{}},
 	}
 	if err := s.load(stored, index); err != nil {
 		return nil, fmt.Errorf("shard %v: %w", cfg.Shard, err)

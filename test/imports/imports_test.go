@@ -17,7 +17,7 @@ const module = "github.com/kestrel-odds/homeward/"
 // pure lists the core, and the packages that it is built on.
 var pure = []string{
 	"internal/ledger", "internal/lease", "internal/quorum", "internal/shard", "internal/placement",
-	"internal/topology", "internal/wire", "internal/invariant",
+	"internal/topology", "internal/wire", "internal/keyed", "internal/invariant",
 }
 
 // harmless lists what else they may import. It is a list of what is allowed, so

@@ -31,7 +31,7 @@ func Run(t *testing.T, newDisk func(*testing.T) Boot) {
 func testCrowdedHashes(t *testing.T, boot Boot) {
 	const checkpoints, perCheckpoint = 9, 300
 	hashes := []uint64{0, 1 << 63, math.MaxUint64}
-	state, err := ledger.Fold(nil)
+	state, err := ledger.Fold(0, nil)
 	must(t, err)
 
 	index := boot()
@@ -143,7 +143,15 @@ func (o *owner) restart() {
 
 func (o *owner) applyUpTo(last int) {
 	for entry := o.ledger.Applied() + 1; int(entry) <= last; entry++ {
-		must(o.t, o.ledger.Apply(entry, epoch, o.log[entry-1], o.expect))
+		must(o.t, o.ledger.Apply(entry, epoch, o.log[entry-1], o.visit))
+	}
+}
+
+func (o *owner) visit(records []*ledger.Record, hashes []uint64) {
+	for i, rec := range records {
+		if o.expect(rec); hashes[i] != o.ledger.Hash(&rec.Key) {
+			o.t.Fatalf("%+v came with another key's hash", rec.Key)
+		}
 	}
 }
 
@@ -156,6 +164,7 @@ func (o *owner) expect(rec *ledger.Record) {
 func (o *owner) submit(req ledger.Request, now ledger.Micros) {
 	must(o.t, req.Validate())
 	want := o.model.decide(&req, now)
+	o.ledger.Warm([]*ledger.Key{&req.Key})
 	rec, _, found, err := o.ledger.Find(req.Key)
 	must(o.t, err)
 	if found {

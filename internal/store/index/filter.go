@@ -24,6 +24,13 @@ func (f filter) block(t tag) *[blockSize]byte {
 	return (*[blockSize]byte)(f[n*blockSize:])
 }
 
+func (f filter) warm(hashes []uint64) (sum byte) {
+	for _, hash := range hashes {
+		sum += f.block(tagOf(hash))[0]
+	}
+	return sum
+}
+
 // picks returns six bits for each word of a block. The tags of one block differ
 // only in their low bits, and the product spreads those over the rest.
 func (t tag) picks() uint64 { return uint64(t) * 0x9e3779b97f4a7c15 >> 16 }
@@ -36,8 +43,7 @@ func (f filter) add(t tag) {
 	}
 }
 
-// mayHold does not branch on what it loads. The processor can then fetch the
-// blocks of all a shard's filters at once, instead of one after the other.
+// mayHold does not branch on what it loads: the processor would often guess wrong.
 func (f filter) mayHold(t tag) bool {
 	block, picks := f.block(t), t.picks()
 	word := func(i int) uint64 { return binary.LittleEndian.Uint64(block[8*i:]) >> (picks >> (6 * i) & 63) }

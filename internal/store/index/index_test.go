@@ -94,7 +94,7 @@ func (d *disk) start() (*shardIndex, uint64) {
 
 // grow adds some checkpoints, and waits for the background to go quiet.
 func (d *disk) grow(x *shardIndex, checkpoints, entries uint64) {
-	state, _ := ledger.Fold(nil)
+	state, _ := ledger.Fold(0, nil)
 	for range checkpoints {
 		for entry := x.last + 1; entry <= x.last+entries; entry++ {
 			x.Add(hashOf(entry), linkOf(entry))
@@ -150,7 +150,7 @@ func TestMergesKeepEveryLinkAndFewRuns(t *testing.T) {
 func TestRunsWithoutItems(t *testing.T) {
 	d := newDisk(t)
 	x, _ := d.start()
-	state, _ := ledger.Fold(nil)
+	state, _ := ledger.Fold(0, nil)
 	for entry := range uint64(mergeWidth) {
 		must(t, x.Checkpoint(entry+1, state))
 	}
@@ -325,8 +325,6 @@ func FuzzRun(f *testing.F) {
 		}
 	})
 }
-
-func BenchmarkBets(b *testing.B) { ledgertest.BenchmarkBets(b, newDisk(b).boot(), 4000, 64) }
 
 func BenchmarkIndex(b *testing.B) {
 	d := newDisk(b)

@@ -107,7 +107,7 @@ func foldStates(runs []*run) ([]byte, error) {
 			return nil, r.condemn(err)
 		}
 	}
-	return ledger.Fold(states)
+	return ledger.Fold(runs[0].seed, states)
 }
 
 // mergeItems gives w the items of some runs, in order. With so few runs, looking

@@ -34,7 +34,7 @@ type shardIndex struct {
 	recent  *table
 	last    uint64 // The entry of the last checkpoint begun.
 	page    [pageSize]byte
-	touched byte // See prefetch.
+	touched byte // See Warm.
 
 	// The background takes mu only to swap in its results, never across I/O.
 	mu      sync.Mutex
@@ -68,7 +68,6 @@ func (x *shardIndex) Lookup(hash uint64, links []ledger.Link) ([]ledger.Link, er
 		return nil, x.err
 	}
 	t := tagOf(hash)
-	x.prefetch(t)
 	for _, r := range x.runs {
 		if !r.filter.mayHold(t) {
 			continue
@@ -85,13 +84,18 @@ func (x *shardIndex) Lookup(hash uint64, links []ledger.Link) ([]ledger.Link, er
 	return x.recent.lookup(t, links), nil
 }
 
-// prefetch touches every cache line that a miss will need. The loop is short
-// enough for the processor to wait for all of them at once. Go has no prefetch
-// instruction, so the loads are kept alive by storing their sum.
-func (x *shardIndex) prefetch(t tag) {
-	sum := byte(x.recent.buckets[t.bucket()].hints)
+// Warm implements ledger.Index. It touches every cache line that a miss will need.
+// The loops are short enough for the processor to wait for many at once. Go has no
+// prefetch instruction, so the loads are kept alive by storing their sum.
+func (x *shardIndex) Warm(hashes []uint64) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	sum := x.recent.warm(hashes)
+	if x.saving != nil {
+		sum += x.saving.warm(hashes)
+	}
 	for _, r := range x.runs {
-		sum += r.filter.block(t)[0]
+		sum += r.filter.warm(hashes)
 	}
 	x.touched = sum
 }
@@ -123,7 +127,7 @@ func (x *shardIndex) Checkpoint(applied uint64, state []byte) error {
 		return x.err
 	}
 	full := x.recent
-	f := footer{shard: x.id, seed: x.seed, span: span{x.last, applied}, items: uint64(len(full.nodes))}
+	f := footer{shard: x.id, seed: x.seed, span: span{x.last, applied}, items: uint64(len(full.items))}
 	if x.spare == nil {
 		x.spare = newTable()
 	}
