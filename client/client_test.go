@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kestrel-odds/homeward/client"
@@ -197,4 +198,44 @@ func wantInDoubt(t *testing.T, err error) *client.InDoubtError {
 		}
 	}
 	return doubt
+}
+
+func TestLoneCallsForAHotMarketSpreadOverTheNodesThatServe(t *testing.T) {
+	const calls = 120
+	for _, alsoServes := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFakeCluster(t)
+			f.firstServes.Store(alsoServes)
+			c := f.connect(client.Options{Protocol: client.JSON, Region: "north"})
+			for range calls {
+				send(t, c, client.Call{Request: bet("north.m")})
+			}
+			time.Sleep(commit / 2)
+			want := map[string]int{"north-2": calls}
+			if alsoServes {
+				want = map[string]int{"north-1": (calls - 32) / 2, "north-2": (calls + 32) / 2}
+			}
+			wantArrivals(t, f, want)
+		})
+	}
+}
+
+func TestAHedgeDoesNotJoinALongQueueForConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const backlog = 300
+		f := newFakeCluster(t)
+		c := f.connect(client.Options{Protocol: client.JSON, MaxConnections: 16, HedgeAfter: time.Second})
+		f.meddle("north", func(*ledger.Request) (*shard.Answer, time.Duration) { return nil, 5 * time.Second })
+		slow := send(t, c, client.Call{Request: bet("north.m")})
+		time.Sleep(900 * time.Millisecond)
+		for range backlog { // Ten connections need a second and a half for these.
+			send(t, c, client.Call{Request: bet("south.m")})
+		}
+		start := time.Now()
+		r := <-slow
+		// Had it joined the queue after 100 ms, it would have been answered just after the backlog.
+		if took := time.Since(start); r.Region != "south" || took < 2*time.Second {
+			t.Errorf("answered by %s after %v", r.Region, took)
+		}
+	})
 }

@@ -19,6 +19,8 @@ const (
 	attemptTimeout = 10 * time.Second
 	// Creating thousands of markets is slow even when all is well.
 	creationHedgeAfter = 2 * time.Second
+	// maxHedgeQueue is the longest queue for a connection that a hedge will join.
+	maxHedgeQueue = 64
 )
 
 // flight is a call that has no result yet.
@@ -81,7 +83,7 @@ func (f *flight) advance(now instant) error {
 	}
 	hedgeAfter := f.hedgeAfter()
 	hedging := !f.resend && f.legs != [2]uint32{}
-	if hedging && f.client.waste.excessive() && now < f.lastSent+wastefulHedgeDelay*hedgeAfter {
+	if hedging && now < f.lastSent+wastefulHedgeDelay*hedgeAfter && f.hedgeIsFutile() {
 		return f.setAlarm(now + hedgeAfter)
 	}
 	if f.resend && !f.client.budget.spend() {
@@ -96,6 +98,16 @@ func (f *flight) advance(now instant) error {
 	}
 	f.lastSent = now
 	return f.setAlarm(now + hedgeAfter)
+}
+
+// hedgeIsFutile reports whether hedges have been losing, or this one would only
+// join a queue for a connection, and make it longer for the requests behind.
+func (f *flight) hedgeIsFutile() bool {
+	if f.client.waste.excessive() {
+		return true
+	}
+	l := f.client.router.pick(f.next, f.Request.key().Market)
+	return l != nil && l.session.Load().single.queued() > maxHedgeQueue
 }
 
 func (f *flight) hedgeAfter() instant {

@@ -8,6 +8,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -37,6 +38,8 @@ type fakeCluster struct {
 	t *testing.T
 	client.Cluster
 	nodes map[string]*fakeNode
+
+	firstServes atomic.Bool // Node 1 is the entrance of South's shards.
 
 	mu      sync.Mutex
 	records map[ledger.Key]ledger.Record
@@ -174,8 +177,11 @@ func (n *fakeNode) decide(r *ledger.Request) *shard.Answer {
 
 func (n *fakeNode) Status() node.Status {
 	status := node.Status{Node: n.id, Ready: true}
-	entrances := []topology.NodeID{topology.Node(topology.North, 2), topology.Node(topology.South, 2)}
 	for _, id := range topology.Shards(shards) {
+		entrances := []topology.NodeID{topology.Node(topology.North, 2), topology.Node(topology.South, 2)}
+		if n.cluster != nil && n.cluster.firstServes.Load() && id.Home() == topology.South {
+			entrances = []topology.NodeID{topology.Node(topology.North, 1), topology.Node(topology.South, 1)}
+		}
 		status.Routes = append(status.Routes, node.Route{Shard: id, Entrances: entrances})
 	}
 	return status

@@ -51,6 +51,9 @@ func openLink(c *Client, url string) *link {
 
 func (l *link) answers() bool { return l.trouble.Load() == nil }
 
+// loneCalls counts the attempts that have or wait for a connection of their own.
+func (l *link) loneCalls() int64 { return l.session.Load().single.held.Load() }
+
 // awaitFailure watches a node that answers, and returns why it no longer does.
 // It probes only while the client has requests in flight.
 func (l *link) awaitFailure(ctx context.Context) error {

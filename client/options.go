@@ -63,7 +63,7 @@ func (o Options) withDefaults() (Options, error) {
 	o.MaxInFlight = cmp.Or(o.MaxInFlight, 1_000_000)
 	o.MaxConnections = cmp.Or(o.MaxConnections, 4096)
 	if o.Dial == nil {
-		o.Dial = (&net.Dialer{Timeout: dialTimeout}).DialContext
+		o.Dial = dialTuned
 	}
 	if o.Protocol != Stream && o.Protocol != JSON {
 		return o, fmt.Errorf("unknown protocol %q: use %s or %s", o.Protocol, Stream, JSON)

@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"strconv"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -26,8 +25,8 @@ const maxPlainAnswer = 4 << 10
 type plainBets struct {
 	pool *pool
 	url  *url.URL
-	head []byte // Up to the value of Content-Length.
-	err  error  // If the node's URL is not one.
+	head codec.Head
+	err  error // If the node's URL is not one.
 }
 
 func newPlainBets(p *pool, node string) *plainBets {
@@ -37,22 +36,48 @@ func newPlainBets(p *pool, node string) *plainBets {
 	}
 	head := bytes.NewBufferString(fmt.Sprintf("POST %s HTTP/1.1\r\nHost: %s\r\n", u.RequestURI(), u.Host))
 	err = http.Header{"Authorization": p.client.authorization, "Content-Type": {"application/json"}}.Write(head)
-	return &plainBets{pool: p, url: u, head: append(head.Bytes(), "Content-Length: "...), err: err}
+	return &plainBets{pool: p, url: u, head: codec.NewHead(head.String()), err: err}
 }
 
 func (p *plainBets) place(ctx context.Context, bet *v1.PlaceBetRequest) (*v1.PlaceBetResponse, error) {
 	if p.err != nil {
 		return nil, p.err
 	}
-	buffer, err := codec.AppendJSON(make([]byte, 0, 512), bet)
+	body, err := codec.AppendJSON(make([]byte, 0, 256), bet)
 	if err != nil {
 		return nil, err
 	}
-	response, err := p.pool.call(ctx, p.url, func(w *bufio.Writer) error {
-		request := strconv.AppendInt(append(w.AvailableBuffer(), p.head...), int64(len(buffer)), 10)
-		_, err := w.Write(append(append(request, "\r\n\r\n"...), buffer...))
+	conn, err := p.pool.take(p.url)
+	if err != nil {
+		return nil, err
+	}
+	conn.send(ctx, func(w *bufio.Writer) error {
+		_, err := w.Write(p.head.Append(w.AvailableBuffer(), body))
 		return err
 	})
+	if answer, ok := takeUsualAnswer(conn.buffers.Reader); ok {
+		defer p.pool.putBack(conn)
+		return readAnswer(answer)
+	}
+	return p.receive(ctx, conn, bet)
+}
+
+// takeUsualAnswer consumes a response that arrives whole and begins as a node's do.
+// The body that it returns is good until the next read.
+func takeUsualAnswer(in *bufio.Reader) (body []byte, ok bool) {
+	_, _ = in.Peek(1) // If this fails, so will the next read.
+	arrived, _ := in.Peek(in.Buffered())
+	size, length, ok := codec.AnswerHead.Match(arrived)
+	if !ok || size+length != len(arrived) {
+		return nil, false
+	}
+	_, _ = in.Discard(len(arrived))
+	return arrived[size:], true
+}
+
+// receive reads any other response.
+func (p *plainBets) receive(ctx context.Context, conn *pooledConn, bet *v1.PlaceBetRequest) (*v1.PlaceBetResponse, error) {
+	response, err := p.pool.receive(conn)
 	if err != nil {
 		return nil, err
 	}
@@ -62,12 +87,16 @@ func (p *plainBets) place(ctx context.Context, bet *v1.PlaceBetRequest) (*v1.Pla
 		reader := homewardv1connect.NewBetServiceClient(received{response}, "http://node", connect.WithProtoJSON(), connect.WithReadMaxBytes(maxResponseBytes))
 		return unary(ctx, reader.PlaceBet, bet)
 	}
-	buffer = append(buffer[:0], make([]byte, response.ContentLength)...)
-	if _, err := io.ReadFull(response.Body, buffer); err != nil {
+	body := make([]byte, response.ContentLength)
+	if _, err := io.ReadFull(response.Body, body); err != nil {
 		return nil, err
 	}
+	return readAnswer(body)
+}
+
+func readAnswer(body []byte) (*v1.PlaceBetResponse, error) {
 	answer := new(v1.PlaceBetResponse)
-	return answer, codec.ReadJSON(buffer, answer, protojson.UnmarshalOptions{DiscardUnknown: true})
+	return answer, codec.ReadJSON(body, answer, protojson.UnmarshalOptions{DiscardUnknown: true})
 }
 
 // received is a connect.HTTPClient that sends nothing, because it has the response.

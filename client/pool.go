@@ -13,9 +13,13 @@ import (
 	"time"
 )
 
-// maxIdle is how long a connection may rest and still be used. It is far below
-// the time after which a node closes one.
-const maxIdle = 30 * time.Second
+const (
+	// maxIdle is how long a connection may rest and still be used. It is far below
+	// the time after which a node closes one.
+	maxIdle = 30 * time.Second
+	// deadlineSlack is how much longer than attemptTimeout a call may last.
+	deadlineSlack = 2 * time.Second
+)
 
 // pool makes HTTP/1.1 calls to one node on keep-alive connections, in the caller's
 // own goroutine. net/http's Transport passes each call through two more, and wakes
@@ -35,34 +39,65 @@ type pooledConn struct {
 	net.Conn
 	buffers *bufio.ReadWriter
 	rested  time.Time
+
+	deadline time.Time
+	unsent   error // Why the last request could not be written whole.
 }
 
 // Do implements connect.HTTPClient. The call ends by its context's deadline, or
-// else by attemptTimeout, or with the pool's life.
+// else soon after attemptTimeout, or with the pool's life.
 func (p *pool) Do(request *http.Request) (*http.Response, error) {
 	request.Header["Authorization"] = p.client.authorization
-	return p.call(request.Context(), request.URL, func(w *bufio.Writer) error { return request.Write(w) })
+	conn, err := p.take(request.URL)
+	if err != nil {
+		return nil, err
+	}
+	conn.send(request.Context(), func(w *bufio.Writer) error { return request.Write(w) })
+	return p.receive(conn)
 }
 
-// call is Do for a request that the caller spells out.
-func (p *pool) call(ctx context.Context, to *url.URL, write func(*bufio.Writer) error) (*http.Response, error) {
-	deadline, _ := ctx.Deadline()
-	deadline = cmp.Or(deadline, time.Now().Add(attemptTimeout))
-	conn := p.takeIdle()
-	if conn == nil {
-		var err error
-		if conn, err = p.dial(to); err != nil {
-			return nil, err
+// take returns a connection for one call, which must end in receive or putBack.
+func (p *pool) take(to *url.URL) (*pooledConn, error) {
+	if conn := p.takeIdle(); conn != nil {
+		return conn, nil
+	}
+	return p.dial(to)
+}
+
+// send keeps its error for receive. A node may refuse a long request without
+// reading it all, so a failed write can still have an answer.
+func (c *pooledConn) send(ctx context.Context, write func(*bufio.Writer) error) {
+	deadline, ok := ctx.Deadline()
+	if !ok {
+		// Moving a deadline moves a timer, so one is made to last for many calls.
+		if deadline = c.deadline; time.Until(deadline) < attemptTimeout {
+			deadline = time.Now().Add(attemptTimeout + deadlineSlack)
 		}
 	}
-	response, err := conn.exchange(write, deadline)
+	if !deadline.Equal(c.deadline) {
+		c.deadline = deadline
+		_ = c.SetDeadline(deadline) // If it is closed, the write says so.
+	}
+	c.unsent = cmp.Or(write(c.buffers.Writer), c.buffers.Flush())
+}
+
+// receive reads the head of a response. Closing its body puts the connection back.
+func (p *pool) receive(conn *pooledConn) (*http.Response, error) {
+	response, err := http.ReadResponse(conn.buffers.Reader, nil)
 	if err != nil {
 		_ = conn.Close()
 		p.closeIdle() // If the node has restarted, each of them would fail a call too.
-		return nil, err
+		return nil, cmp.Or(conn.unsent, err)
 	}
-	response.Body = &pooledBody{Reader: response.Body, pool: p, conn: conn, keepAlive: !response.Close}
+	response.Body = &pooledBody{Reader: response.Body, pool: p, conn: conn, keepAlive: !response.Close && conn.unsent == nil}
 	return response, nil
+}
+
+func (p *pool) putBack(conn *pooledConn) {
+	conn.rested = time.Now()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.idle = append(p.idle, conn)
 }
 
 func (p *pool) takeIdle() *pooledConn {
@@ -116,21 +151,6 @@ func (p *pool) dial(u *url.URL) (*pooledConn, error) {
 	return &pooledConn{Conn: conn, buffers: bufio.NewReadWriter(bufio.NewReader(conn), bufio.NewWriter(conn))}, nil
 }
 
-func (c *pooledConn) exchange(write func(*bufio.Writer) error, deadline time.Time) (*http.Response, error) {
-	if err := c.SetDeadline(deadline); err != nil {
-		return nil, err
-	}
-	// A node may refuse a long request without reading it all, so a failed write
-	// can still have an answer.
-	unsent := cmp.Or(write(c.buffers.Writer), c.buffers.Flush())
-	response, err := http.ReadResponse(c.buffers.Reader, nil)
-	if err != nil {
-		return nil, cmp.Or(unsent, err)
-	}
-	response.Close = response.Close || unsent != nil
-	return response, nil
-}
-
 // pooledBody keeps its connection until it is closed.
 type pooledBody struct {
 	io.Reader
@@ -154,9 +174,6 @@ func (b *pooledBody) Close() error {
 	if !b.keepAlive || !b.ended {
 		return conn.Close()
 	}
-	conn.rested = time.Now()
-	b.pool.mu.Lock()
-	defer b.pool.mu.Unlock()
-	b.pool.idle = append(b.pool.idle, conn)
+	b.pool.putBack(conn)
 	return nil
 }

@@ -59,6 +59,7 @@ type table struct {
 	named     map[string]*link
 	perHome   int // Zero until a node has said.
 	entrances [2]map[topology.ShardID]*link
+	serving   [2][]*link // The nodes that are some shard's entrance, and so are known to work.
 }
 
 // start uses exactly the nodes that are listed in a region. If there are none,
@@ -92,15 +93,37 @@ func (t *table) add(region region, name string, l *link) {
 
 func (r *router) links(region region) []*link { return r.table.Load().links[region] }
 
-// pick returns the market's entrance in a region, or else any other node there
+// pick returns the market's entrance in a region, or else another node there
 // that answers, or nil.
 func (r *router) pick(region region, market string) *link {
 	t := r.table.Load()
 	shard, _ := topology.ShardOf(market, max(t.perHome, 1))
 	if l := t.entrances[region][shard]; l != nil && l.answers() {
+		if r.client.options.Protocol == JSON {
+			return relieve(l, t.serving[region])
+		}
 		return l
 	}
 	return firstToAnswer(t.links[region], shard.Number())
+}
+
+// spareCalls is how many more lone calls an entrance may have open than a neighbour.
+const spareCalls = 32
+
+// relieve passes over an entrance that has far more lone calls open than a neighbour
+// has. Such a call costs a node several times what passing it on does, so a hot
+// market's calls would fill one node's cores and connections while the others idled.
+func relieve(entrance *link, neighbours []*link) *link {
+	best, fewest := entrance, entrance.loneCalls()-spareCalls
+	if fewest <= 0 {
+		return entrance
+	}
+	for _, l := range neighbours {
+		if calls := l.loneCalls(); calls < fewest && l.answers() {
+			best, fewest = l, calls
+		}
+	}
+	return best
 }
 
 func firstToAnswer(links []*link, from int) *link {
@@ -197,4 +220,6 @@ func (t *table) learn(region region, status *Status) {
 		}
 	}
 	t.entrances[region] = entrances
+	used := slices.Collect(maps.Values(entrances))
+	t.serving[region] = slices.DeleteFunc(slices.Clone(t.links[region]), func(l *link) bool { return !slices.Contains(used, l) })
 }

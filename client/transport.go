@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"github.com/kestrel-odds/homeward/internal/socket"
 )
 
 const (
@@ -66,6 +68,12 @@ func (w *wholeMessages) Read(p []byte) (n int, err error) {
 	more, err := io.ReadFull(w.ReadCloser, p[n:min(len(p), n+w.left)])
 	w.left -= more
 	return n + more, err
+}
+
+func dialTuned(ctx context.Context, _, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	return socket.Dial(ctx, address)
 }
 
 // dial opens a connection that is closed when life ends. Cancelling requests is

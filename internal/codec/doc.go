@@ -3,5 +3,6 @@
 //
 // It promises to read and write just what the protobuf libraries would, except
 // that the binary format does not check strings for UTF-8. Fuzz tests hold it to
-// that. It bounds nothing: that is for whoever reads the bytes from outside.
+// that. It also spares both sides the parsing of an HTTP/1.1 head that they have
+// seen before. It bounds nothing: that is for whoever reads the bytes from outside.
 package codec

@@ -18,6 +18,7 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+	"github.com/kestrel-odds/homeward/internal/codec"
 )
 
 // express serves an HTTP/1.1 connection for as long as it carries plain bets.
@@ -26,16 +27,17 @@ import (
 // wake it again to stop it. That and Connect cost more than the bet does. So a
 // connection is taken over at its first plain bet, and is given back, with nothing
 // consumed, at the first request that is anything else. net/http still parses
-// every head, so the two cannot disagree about where a request ends.
+// every head that is not a repeat, so the two cannot disagree about where a request ends.
 type express struct {
 	*Server
 	conn net.Conn
 	in   *bufio.Reader
 
-	peeked bytes.Reader // A head that is still in the buffer of in.
-	head   *bufio.Reader
-	body   []byte // The request's, and then the answer's.
-	out    []byte
+	renewed time.Time // When the connection's deadline was last set.
+	head    codec.Head
+	request *http.Request // What net/http made of head.
+	body    []byte        // The request's, and then the answer's.
+	out     []byte
 }
 
 // maxPlainBytes is several times the longest bet.
@@ -84,7 +86,7 @@ func (s *Server) divertPlainBets(next http.Handler) http.Handler {
 		s.diverted.Add(1)
 		defer s.diverted.Done()
 		if conn, buffers, err := hijacker.Hijack(); err == nil {
-			e := &express{Server: s, conn: conn, in: buffers.Reader, head: bufio.NewReaderSize(nil, 256)}
+			e := &express{Server: s, conn: conn, in: buffers.Reader}
 			e.run(r)
 		}
 	})
@@ -110,9 +112,17 @@ func (e *express) run(r *http.Request) {
 
 // awaitRequest reports whether one has begun to arrive.
 func (e *express) awaitRequest() bool {
-	// In the other order, this deadline could replace the one that stopping sets.
-	if e.conn.SetDeadline(time.Now().Add(idleTimeout)) != nil || e.stopping.Err() != nil {
+	// Moving a deadline moves a timer, so a busy connection does it only now and then.
+	if time.Since(e.renewed) > idleTimeout/100 {
+		e.renewed = time.Now()
+		_ = e.conn.SetDeadline(e.renewed.Add(idleTimeout)) // If it is closed, the read says so.
+	}
+	// In the other order, that deadline could replace the one that stopping sets.
+	if e.stopping.Err() != nil {
 		return false
+	}
+	if e.in.Buffered() == 0 {
+		e.in.Reset(e.conn) // At first it reads through net/http, and its locks.
 	}
 	_, err := e.in.Peek(1)
 	return err == nil
@@ -122,14 +132,29 @@ func (e *express) awaitRequest() bool {
 // and it is a plain bet's.
 func (e *express) takePlainHead() *http.Request {
 	arrived, _ := e.in.Peek(e.in.Buffered())
-	e.peeked.Reset(arrived)
-	e.head.Reset(&e.peeked)
-	r, err := http.ReadRequest(e.head)
-	if err != nil || !e.isPlainBet(r) {
+	size, length, repeated := e.head.Match(arrived)
+	if repeated {
+		e.request.ContentLength = int64(length)
+	} else if e.request, size = parseHead(arrived); e.request != nil {
+		e.head = codec.HeadOf(arrived[:size], e.request.ContentLength)
+	}
+	// A repeat is judged again, since its token may have been revoked.
+	if e.request == nil || !e.isPlainBet(e.request) {
 		return nil
 	}
-	_, _ = e.in.Discard(len(arrived) - e.peeked.Len() - e.head.Buffered()) // They are all buffered.
-	return r
+	_, _ = e.in.Discard(size) // They are all buffered.
+	return e.request
+}
+
+// parseHead returns the request that b begins with and the size of its head, or nil.
+func parseHead(b []byte) (*http.Request, int) {
+	rest := bytes.NewReader(b)
+	in := bufio.NewReaderSize(rest, 256)
+	r, err := http.ReadRequest(in)
+	if err != nil {
+		return nil, 0
+	}
+	return r, len(b) - rest.Len() - in.Buffered()
 }
 
 // answer reads a bet's body and writes its answer. Its errors are the connection's.
@@ -141,9 +166,7 @@ func (e *express) answer(r *http.Request) error {
 	if failure := e.place(r); failure != nil {
 		return e.writeFailure(r, failure)
 	}
-	e.out = append(e.out[:0], "HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: "...)
-	e.out = strconv.AppendInt(e.out, int64(len(e.body)), 10)
-	e.out = append(append(e.out, "\r\n\r\n"...), e.body...)
+	e.out = codec.AnswerHead.Append(e.out[:0], e.body)
 	_, err := e.conn.Write(e.out)
 	return err
 }
