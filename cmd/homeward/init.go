@@ -14,7 +14,8 @@ import (
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
 
-const initClientFile = "cluster.json"
+// initDir is where init creates a cluster unless it is told otherwise.
+const initDir = "homeward-cluster"
 
 func newInit() *cobra.Command {
 	var dir string
@@ -35,7 +36,7 @@ the next ports up.`,
 			if err != nil {
 				return err
 			}
-			if err := bootstrap.Create(dir, c, initClientFile); err != nil {
+			if err := bootstrap.Create(dir, c, bootstrap.ClientFile); err != nil {
 				return err
 			}
 			printNextSteps(cmd.OutOrStdout(), dir, c)
@@ -44,7 +45,7 @@ the next ports up.`,
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&dir, "dir", "homeward-cluster", "folder to create the cluster in")
+	flags.StringVar(&dir, "dir", initDir, "folder to create the cluster in")
 	flags.StringSliceVar(&plan.North, "north", nil, "`hosts` of the North region")
 	flags.StringSliceVar(&plan.South, "south", nil, "`hosts` of the South region")
 	flags.StringSliceVar(&plan.Witness, "witness", nil, "`hosts` of the witness")
@@ -71,12 +72,14 @@ func printNextSteps(w io.Writer, dir string, c *config.Config) {
    A node's data folder is for its first start only, and an empty one never
    starts a cluster. To replace a machine later, copy just its credentials.
 
-2. Give %[1]s to clients. It holds the only copy of the token.
+2. Keep %[1]s. It holds the only copy of the first token, which may do
+   everything: give each client one of its own, with `+"`homeward token create`"+`.
 
    homeward status --cluster %[1]s
 
 3. Keep %[2]s somewhere safe. No node needs it, and it can sign for any.
-`, filepath.Join(dir, initClientFile), filepath.Join(dir, bootstrap.CAKeyFile))
+   The nodes' certificates last two years: `+"`homeward certificate renew`"+` needs it then.
+`, filepath.Join(dir, bootstrap.ClientFile), filepath.Join(dir, bootstrap.CAKeyFile))
 }
 
 // printSeatsNote warns of witness nodes that look like redundancy, and are not.

@@ -43,7 +43,7 @@ func newRoot() *cobra.Command {
 		}
 	}
 	add("use", newMarket(), newBet(), newStatus(), newGrants())
-	add("run", newDev(), newInit(), newRecover(), newServe())
+	add("run", newDev(), newInit(), newRecover(), newCertificate(), newServe())
 	add("lab", newDemo(), newDrill(), newLoad(), newAudit(), newFault(), newSim())
 	return root
 }

@@ -27,6 +27,7 @@ import (
 // What Create leaves beside the nodes' folders.
 const (
 	ConfigFile = "homeward.toml"
+	ClientFile = "cluster.json"
 	CAKeyFile  = "ca.key"
 )
 

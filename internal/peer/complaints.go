@@ -1,9 +1,9 @@
 package peer
 
 import (
-	"crypto/tls"
 	"errors"
 	"net"
+	"strings"
 	"sync"
 	"time"
 )
@@ -46,9 +46,8 @@ func (m *Mesh) complain(message, peer string, err error) {
 // isRefusal tells a handshake that one end rejected from one that the network
 // merely interrupted.
 func isRefusal(err error) bool {
-	_, badCertificate := errors.AsType[*tls.CertificateVerificationError](err)
-	_, notTLS := errors.AsType[tls.RecordHeaderError](err)
+	ours := strings.HasPrefix(err.Error(), "tls: ") // Few of the library's refusals have a type.
 	op, isOp := errors.AsType[*net.OpError](err)
 	alert := isOp && op.Op == "remote error"
-	return badCertificate || notTLS || alert || errors.Is(err, errRefused)
+	return ours || alert || errors.Is(err, errRefused)
 }

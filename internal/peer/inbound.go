@@ -88,7 +88,7 @@ func (m *Mesh) serve(c *conn, theirs hello, serial uint64) {
 	}
 	done := make(chan struct{})
 	defer close(done)
-	m.running.Go(func() { in.acknowledge(c, done) })
+	m.running.Go(func() { in.acknowledge(c, m.trusts, done) })
 
 	frames := frameReader{from: c}
 	for {
@@ -109,12 +109,12 @@ func (m *Mesh) serve(c *conn, theirs hello, serial uint64) {
 // acknowledge answers with a byte for each beat in which any bytes came, or in
 // which we were too busy to look. Thus neither a long frame on a thin link nor
 // a slow Receive is taken for a dead connection.
-func (in *inbound) acknowledge(c *conn, done <-chan struct{}) {
+func (in *inbound) acknowledge(c *conn, trusted func(*conn) bool, done <-chan struct{}) {
 	defer c.Close()
 	ticker := time.NewTicker(beat)
 	defer ticker.Stop()
 	ack := []byte{version}
-	for silence := time.Duration(0); silence < stallTimeout; silence += beat {
+	for silence := time.Duration(0); silence < stallTimeout && trusted(c); silence += beat {
 		select {
 		case <-ticker.C:
 		case <-done:

@@ -30,6 +30,7 @@ type outbound struct {
 func (o *outbound) maintain() {
 	m := o.mesh
 	for m.ctx.Err() == nil {
+		issuer := m.opts.Credentials.Issuer()
 		s, err := o.open()
 		if err != nil {
 			o.backOff(err)
@@ -41,6 +42,7 @@ func (o *outbound) maintain() {
 		m.running.Go(s.write)
 		m.running.Go(s.readAcks)
 		m.running.Go(s.watch)
+		m.running.Go(func() { m.followTrust(s, issuer) })
 		o.await(s)
 	}
 	if s := o.current.Load(); s != nil {
@@ -53,7 +55,7 @@ func (o *outbound) await(s *stream) {
 	o.note("connected to a peer")
 	select {
 	case <-s.stale:
-		o.note("a peer went silent or restarted; dialling again")
+		o.note("a peer went silent or restarted, or an authority changed; dialling again")
 	case <-s.closed:
 		o.note("lost the connection to a peer; dialling again")
 		o.mesh.sleep(retryAfter)

@@ -30,6 +30,7 @@ const patience = 30 * time.Second
 // pair is a cluster in which North and South may run, with a relay between them.
 type pair struct {
 	testing.TB
+	dir    string
 	config *config.Config
 	toward map[topology.NodeID]*relay.Gate // The link's direction that ends there.
 	power  map[topology.NodeID]*relay.Gate
@@ -38,9 +39,9 @@ type pair struct {
 func newPair(t testing.TB, delay time.Duration) *pair {
 	hosts := []string{"127.0.0.1"}
 	c, err := bootstrap.Plan{North: hosts, South: hosts, Witness: hosts}.Config()
-	p := &pair{TB: t, config: c}
+	p := &pair{TB: t, dir: t.TempDir(), config: c}
 	p.must(err)
-	p.must(bootstrap.Create(t.TempDir(), c, "cluster.json"))
+	p.must(bootstrap.Create(p.dir, c, "cluster.json"))
 	for i := range c.Nodes {
 		c.Nodes[i].PeerListen = p.freeAddress()
 		c.Nodes[i].PeerAddress = c.Nodes[i].PeerListen
