@@ -7,8 +7,11 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 )
@@ -36,17 +39,38 @@ func handlerOptions() connect.HandlerOption {
 	)
 }
 
+// streams holds the path of each method that streams, in either direction.
+var streams = findStreams()
+
+func findStreams() map[string]bool {
+	found := make(map[string]bool)
+	protoregistry.GlobalFiles.RangeFilesByPackage("homeward.v1", func(file protoreflect.FileDescriptor) bool {
+		for i := range file.Services().Len() {
+			service := file.Services().Get(i)
+			for j := range service.Methods().Len() {
+				if m := service.Methods().Get(j); m.IsStreamingClient() || m.IsStreamingServer() {
+					found[fmt.Sprintf("/%s/%s", service.FullName(), m.Name())] = true
+				}
+			}
+		}
+		return true
+	})
+	return found
+}
+
 // controllerKey finds a stream's *http.ResponseController in its context.
 type controllerKey struct{}
 
 // boundBodies bounds the body of each single call. A stream's body has no end, so
-// its handler is given the means to cut it off instead.
+// it is freed of the time limits, and its handler is given the means to cut it off.
 func boundBodies(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch r.URL.Path {
-		case homewardv1connect.BetServicePlaceBetsProcedure, homewardv1connect.MarketServiceReadMarketsProcedure:
-			r = r.WithContext(context.WithValue(r.Context(), controllerKey{}, http.NewResponseController(w)))
-		case homewardv1connect.MarketServiceCreateMarketsProcedure:
+		switch path := r.URL.Path; {
+		case streams[path]:
+			controller := http.NewResponseController(w)
+			_, _ = controller.SetReadDeadline(time.Time{}), controller.SetWriteDeadline(time.Time{}) // If it is closed, the handler finds out.
+			r = r.WithContext(context.WithValue(r.Context(), controllerKey{}, controller))
+		case path == homewardv1connect.MarketServiceCreateMarketsProcedure:
 			r = withBoundedBody(r, maxBatchBytes)
 		default:
 			r = withBoundedBody(r, maxSingleBytes)

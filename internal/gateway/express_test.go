@@ -3,6 +3,7 @@ package gateway
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
@@ -20,8 +21,14 @@ type rawConn struct {
 }
 
 func (h *harness) dial() *rawConn {
-	conn, err := net.Dial("tcp", strings.TrimPrefix(h.url, "http://"))
+	_, address, _ := strings.Cut(h.url, "://")
+	conn, err := net.Dial("tcp", address)
 	must(h.t, err)
+	if h.tls != nil {
+		settings := h.tls.Clone()
+		settings.ServerName = "127.0.0.1"
+		conn = tls.Client(conn, settings)
+	}
 	h.t.Cleanup(func() { conn.Close() })
 	return &rawConn{conn, h.t, bufio.NewReader(conn)}
 }

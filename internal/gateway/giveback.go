@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bufio"
-	"errors"
 	"net"
 	"net/http"
 	"slices"
@@ -36,14 +35,7 @@ func (c *returnedConn) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-// CloseWrite lets net/http refuse a long request without a reset that would
-// swallow its answer.
-func (c *returnedConn) CloseWrite() error {
-	if conn, ok := c.Conn.(interface{ CloseWrite() error }); ok {
-		return conn.CloseWrite()
-	}
-	return errors.ErrUnsupported
-}
+func (c *returnedConn) CloseWrite() error { return closeWrite(c.Conn) }
 
 // loneListener offers one connection. Serve then returns, and leaves it running.
 type loneListener struct {

@@ -3,12 +3,14 @@ package gateway
 import (
 	"context"
 	"crypto/sha256"
+	"crypto/tls"
 	"encoding/hex"
 	"errors"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -16,11 +18,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/config"
 	"github.com/kestrel-odds/homeward/internal/ledger"
 	"github.com/kestrel-odds/homeward/internal/node"
@@ -114,23 +119,49 @@ type harness struct {
 	*fakeBackend
 	server *Server
 	url    string
+	tls    *tls.Config // For clients. Nil if the port is plain.
 	grpc   *grpc.ClientConn
 }
 
 func start(t testing.TB, decide func(*ledger.Request) *shard.Answer, adjust ...func(*limits)) *harness {
 	t.Helper()
+	return startWith(t, nil, nil, decide, adjust...)
+}
+
+// startTLS is start with a client port as a real cluster has it.
+func startTLS(t testing.TB, decide func(*ledger.Request) *shard.Answer, adjust ...func(*limits)) *harness {
+	t.Helper()
+	hosts, dir := []string{"localhost"}, t.TempDir()
+	c, err := bootstrap.Plan{North: hosts, South: hosts, Witness: hosts}.Config()
+	must(t, err)
+	c.Nodes[0].URL = "https://127.0.0.1:1"
+	must(t, bootstrap.Create(dir, c, bootstrap.ClientFile))
+	folder, err := c.OpenCredentials(c.Nodes[0])
+	must(t, err)
+	cluster, err := client.LoadCluster(filepath.Join(dir, bootstrap.ClientFile))
+	must(t, err)
+	return startWith(t, folder.ForClients(), cluster.TLS(), decide, adjust...)
+}
+
+func startWith(t testing.TB, serverTLS, clientTLS *tls.Config, decide func(*ledger.Request) *shard.Answer, adjust ...func(*limits)) *harness {
+	t.Helper()
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	h := &harness{fakeBackend: &fakeBackend{t: t, decide: decide, held: make(chan shard.Call, 1000)}, url: "http://" + l.Addr().String()}
 	h.server = newServer(h.fakeBackend)
+	h.server.tls = serverTLS
 	for _, f := range adjust {
 		f(&h.server.limits)
 	}
 	served := make(chan error, 1)
 	go func() { served <- h.server.Serve(l) }()
 
+	security := insecure.NewCredentials()
+	if h.tls = clientTLS; clientTLS != nil {
+		h.url, security = "https://"+l.Addr().String(), credentials.NewTLS(clientTLS)
+	}
 	// A fixed window lets a client that does not read fill it soon.
-	h.grpc, err = grpc.NewClient(l.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()),
+	h.grpc, err = grpc.NewClient(l.Addr().String(), grpc.WithTransportCredentials(security),
 		grpc.WithStaticStreamWindowSize(1<<20), grpc.WithStaticConnWindowSize(4<<20))
 	must(t, err)
 	t.Cleanup(func() { must(t, errors.Join(h.grpc.Close(), h.server.http.Close(), <-served)) })

@@ -21,6 +21,10 @@ type limits struct {
 	// node's bound holds four seconds of the peak, which outlasts a takeover, and
 	// no one stream can take all of it.
 	nodeCalls, streamCalls int64
+	// Open connections. More are closed at once.
+	connections int64
+	// Open streams of reflection, which needs no token. More are refused.
+	reflections int64
 	// Open streams. More are refused.
 	streams int64
 	// Answers that wait for a stream's client to read. At this many, the stream's
@@ -28,14 +32,24 @@ type limits struct {
 	unread int64
 	// How long a stream's client may take over one message before it is cut off.
 	stall time.Duration
+	// How long a client may take over its handshake, and over a request's head.
+	head time.Duration
+	// How long it may take over the whole of a single call's request, and over
+	// that and the reading of its answer.
+	request, call time.Duration
 }
 
 var defaultLimits = limits{
 	nodeCalls:   1 << 18,
 	streamCalls: 1 << 17,
+	connections: maxConnections(),
+	reflections: 256,
 	streams:     4096,
 	unread:      8192,
 	stall:       10 * time.Second,
+	head:        10 * time.Second,
+	request:     30 * time.Second,
+	call:        2 * time.Minute,
 }
 
 // weightOf measures a valid request by the records that its answer may hold, so
@@ -57,7 +71,7 @@ func withHeadroom(bound int64, op ledger.Op) int64 {
 
 // admission counts what clients hold of the node now.
 type admission struct {
-	calls, streams quota
+	calls, streams, connections, reflections quota
 }
 
 // quota counts things in use, up to a bound.

@@ -14,9 +14,10 @@ import (
 
 // metrics looks its series up once, so that counting a request hashes no labels.
 type metrics struct {
-	requests        [numOps][numCodes]prometheus.Counter
-	seconds         [numOps]prometheus.Observer
-	unauthenticated prometheus.Counter
+	requests           [numOps][numCodes]prometheus.Counter
+	seconds            [numOps]prometheus.Observer
+	unauthenticated    prometheus.Counter
+	connectionsRefused prometheus.Counter
 }
 
 const (
@@ -53,6 +54,7 @@ func newMetrics(registry *prometheus.Registry, a *admission) *metrics {
 	}
 	gauge("homeward_api_calls_in_flight", "Calls that were admitted and are not yet answered.", &a.calls)
 	gauge("homeward_api_streams", "Open streams, of bets or of reads.", &a.streams)
+	gauge("homeward_api_connections", "Open connections to the client port.", &a.connections)
 
 	requests := auto.NewCounterVec(prometheus.CounterOpts{
 		Name: "homeward_api_requests_total",
@@ -68,6 +70,10 @@ func newMetrics(registry *prometheus.Registry, a *admission) *metrics {
 		Name: "homeward_api_unauthenticated_total",
 		Help: "Requests turned away for lack of an accepted token.",
 	})}
+	m.connectionsRefused = auto.NewCounter(prometheus.CounterOpts{
+		Name: "homeward_api_connections_refused_total",
+		Help: "Connections that were closed at once, because the node had too many.",
+	})
 	for op, name := range opNames {
 		m.seconds[op] = seconds.WithLabelValues(name)
 		m.requests[op][0] = requests.WithLabelValues(name, "ok")

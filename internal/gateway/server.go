@@ -2,8 +2,10 @@ package gateway
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"log"
 	"log/slog"
 	"net"
 	"net/http"
@@ -26,6 +28,7 @@ type Server struct {
 	config  *config.Config
 	self    topology.NodeID
 	backend Backend
+	tls     *tls.Config
 	log     *slog.Logger
 
 	limits    limits
@@ -49,11 +52,12 @@ type Backend interface {
 	Recover(without []topology.NodeID) error
 }
 
-// Options are all required.
+// Options are all required, but for TLS.
 type Options struct {
 	Config  *config.Config
 	Self    topology.NodeID
 	Backend Backend
+	TLS     *tls.Config          // Nil serves plain HTTP.
 	Metrics *prometheus.Registry // The gateway adds its own, and serves them all.
 	Log     *slog.Logger
 }
@@ -64,6 +68,7 @@ func New(o Options) *Server {
 		config:  o.Config,
 		self:    o.Self,
 		backend: o.Backend,
+		tls:     o.TLS,
 		log:     o.Log,
 		limits:  defaultLimits,
 		tokens:  newTokens(o.Config.TokenHashes),
@@ -96,25 +101,37 @@ func (s *Server) routeAPI(mux *http.ServeMux) {
 		homewardv1connect.ClusterServiceName,
 	)
 	small := connect.WithReadMaxBytes(maxSingleBytes)
-	mux.Handle(grpcreflect.NewHandlerV1(reflector, small))
-	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, small))
+	describe := func(path string, service http.Handler) { mux.Handle(path, s.boundReflections(service)) }
+	describe(grpcreflect.NewHandlerV1(reflector, small))
+	describe(grpcreflect.NewHandlerV1Alpha(reflector, small))
+}
+
+// boundReflections keeps strangers from holding thousands of streams on each connection.
+func (s *Server) boundReflections(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !s.admission.reflections.take(1, s.limits.reflections) {
+			_ = s.errors.Write(w, r, tooManyStreams.err()) // If this fails, there is nobody left to tell.
+			return
+		}
+		defer s.admission.reflections.release(1)
+		next.ServeHTTP(w, r)
+	})
 }
 
 // idleTimeout is how long a connection may go without a request.
 const idleTimeout = 5 * time.Minute
 
-func newHTTPServer(handler http.Handler, log *slog.Logger) *http.Server {
+func newHTTPServer(handler http.Handler, logger *slog.Logger) *http.Server {
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	return &http.Server{
-		Handler:           handler,
-		Protocols:         &protocols,
-		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
-		MaxHeaderBytes:    32 << 10,
-		ReadHeaderTimeout: 10 * time.Second,
-		IdleTimeout:       idleTimeout,
+		Handler:        handler,
+		Protocols:      &protocols,
+		ErrorLog:       log.New(&complaints{log: logger}, "", 0),
+		MaxHeaderBytes: 32 << 10,
+		IdleTimeout:    idleTimeout,
 		HTTP2: &http.HTTP2Config{
 			// A call per bet at the peak keeps thousands open on one connection.
 			MaxConcurrentStreams: 8192,
@@ -127,7 +144,8 @@ func newHTTPServer(handler http.Handler, log *slog.Logger) *http.Server {
 
 // Serve answers the connections to l. It returns nil once Shutdown has begun.
 func (s *Server) Serve(l net.Listener) error {
-	if err := s.http.Serve(l); !errors.Is(err, http.ErrServerClosed) {
+	s.http.ReadHeaderTimeout, s.http.ReadTimeout, s.http.WriteTimeout = s.limits.head, s.limits.request, s.limits.call
+	if err := s.http.Serve(s.guard(l)); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve the API on %s: %w", l.Addr(), err)
 	}
 	return nil

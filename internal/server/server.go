@@ -64,7 +64,7 @@ func checkPeerPort(me config.Node) error {
 }
 
 func runOnce(ctx context.Context, cfg *config.Config, me config.Node, folder *credentials.Folder, log *slog.Logger) error {
-	listener, err := gateway.Listen(me, folder)
+	listener, err := gateway.Listen(me)
 	if err != nil {
 		return err
 	}
@@ -77,7 +77,11 @@ func runOnce(ctx context.Context, cfg *config.Config, me config.Node, folder *cr
 	if err != nil {
 		return err
 	}
-	api := gateway.New(gateway.Options{Config: cfg, Self: me.ID, Backend: n, Metrics: metrics, Log: log})
+	options := gateway.Options{Config: cfg, Self: me.ID, Backend: n, Metrics: metrics, Log: log}
+	if me.ServesTLS() {
+		options.TLS = folder.ForClients()
+	}
+	api := gateway.New(options)
 	served := make(chan error, 1)
 	go func() { served <- api.Serve(listener) }()
 	log.Info("started", "url", me.URL, "data_dir", me.DataDir)
