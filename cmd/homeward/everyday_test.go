@@ -29,6 +29,7 @@ type tabletop struct {
 	t       *testing.T
 	url     string // South's.
 	servers map[string]*gateway.Server
+	members []node.Member
 
 	mu        sync.Mutex
 	log       ledgertest.Log
@@ -61,6 +62,7 @@ func newTabletop(t *testing.T) *tabletop {
 		}
 		listeners = append(listeners, l)
 		cfg.Nodes = append(cfg.Nodes, config.Node{ID: topology.Node(site, 1), URL: "http://" + l.Addr().String()})
+		c.members = append(c.members, node.Member{ID: topology.Node(site, 1), URL: "http://" + l.Addr().String()})
 	}
 	for i, n := range cfg.Nodes {
 		s := gateway.New(gateway.Options{Config: cfg, Self: n.ID, Backend: tabletopNode{c, n.ID}, Metrics: prometheus.NewRegistry(), Log: slog.New(slog.DiscardHandler)})
@@ -121,7 +123,7 @@ func (c *tabletop) answer(r *ledger.Request) *shard.Answer {
 func (n tabletopNode) Status() node.Status {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	status := node.Status{Node: n.id, Ready: !n.ownerless, Disk: node.Disk{Found: "intact", LogBytes: 3 << 20, Verified: true}}
+	status := node.Status{Members: n.members, Node: n.id, Ready: !n.ownerless, Disk: node.Disk{Found: "intact", LogBytes: 3 << 20, Verified: true}}
 	if n.id.Site() == topology.Witness {
 		status.Disk.BudgetBytes = 4 << 20
 	}

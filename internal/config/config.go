@@ -34,7 +34,10 @@ type Config struct {
 	WitnessBudget int64         // Bytes of log that a witness node may keep.
 
 	TokenHashes []string // SHA-256 of each accepted bearer token, in hex.
-	Nodes       []Node
+	// Nodes says where the nodes are. Which of them are members is up to the registry.
+	Nodes []Node
+	// Founders are the nodes that the cluster was created with. Nil means Nodes.
+	Founders []topology.NodeID
 }
 
 // Node describes one process. Paths are absolute once loaded.
@@ -71,18 +74,27 @@ func (c *Config) NodeIDs() []topology.NodeID {
 	return ids
 }
 
+// FounderIDs lists the founders in ascending order. Every shard's log begins with
+// them as its voters, so they matter even after they have all been removed.
+func (c *Config) FounderIDs() []topology.NodeID {
+	if c.Founders == nil {
+		return c.NodeIDs()
+	}
+	return slices.Sorted(slices.Values(c.Founders))
+}
+
 // Charter is all that was fixed when the cluster was created, and is what a disk
 // is bound to. Under another number of shards, a retry would be looked for in the
 // wrong log and charged again. Other voters could begin a second ledger.
 func (c *Config) Charter() string {
-	return fmt.Sprintf("%s: shards %d, copies %d, seats %d, nodes %v", c.Cluster, c.Shards, c.Copies, c.Seats, c.NodeIDs())
+	return fmt.Sprintf("%s: shards %d, copies %d, seats %d, nodes %v", c.Cluster, c.Shards, c.Copies, c.Seats, c.FounderIDs())
 }
 
-// Count returns the number of nodes in a site.
+// Count returns the number of founders in a site.
 func (c *Config) Count(site topology.Site) int {
 	count := 0
-	for _, n := range c.Nodes {
-		if n.ID.Site() == site {
+	for _, id := range c.FounderIDs() {
+		if id.Site() == site {
 			count++
 		}
 	}

@@ -26,6 +26,10 @@ shards = {{.Shards}}
 copies = {{.Copies}}
 # Voters of a shard at the witness.
 seats = {{.Seats}}
+{{- if .Founders}}
+# The nodes that it began with, even if they have since been removed.
+founders = {{value .Founders}}
+{{- end}}
 
 # How long a silent owner keeps its shards. A shorter lease fails over sooner,
 # and mistakes more hiccups for failures. Nodes refuse a peer with another

@@ -18,16 +18,17 @@ const version = 1
 
 // file is the configuration as TOML spells it.
 type file struct {
-	Version       int        `toml:"version"`
-	Cluster       string     `toml:"cluster"`
-	Shards        int        `toml:"shards"`
-	Copies        int        `toml:"copies"`
-	Seats         int        `toml:"seats"`
-	Lease         string     `toml:"lease"`
-	StandInAfter  string     `toml:"stand_in_after"`
-	WitnessBudget string     `toml:"witness_budget"`
-	TokenHashes   []string   `toml:"token_hashes"`
-	Nodes         []fileNode `toml:"node"`
+	Version       int               `toml:"version"`
+	Cluster       string            `toml:"cluster"`
+	Shards        int               `toml:"shards"`
+	Copies        int               `toml:"copies"`
+	Seats         int               `toml:"seats"`
+	Founders      []topology.NodeID `toml:"founders"`
+	Lease         string            `toml:"lease"`
+	StandInAfter  string            `toml:"stand_in_after"`
+	WitnessBudget string            `toml:"witness_budget"`
+	TokenHashes   []string          `toml:"token_hashes"`
+	Nodes         []fileNode        `toml:"node"`
 }
 
 type fileNode struct {
@@ -88,7 +89,7 @@ func parse(text, dir string) (*Config, error) {
 }
 
 func (f *file) config(dir string) (c *Config, err error) {
-	c = &Config{Cluster: f.Cluster, Shards: f.Shards, Copies: f.Copies, Seats: f.Seats, TokenHashes: f.TokenHashes}
+	c = &Config{Cluster: f.Cluster, Shards: f.Shards, Copies: f.Copies, Seats: f.Seats, Founders: f.Founders, TokenHashes: f.TokenHashes}
 	if c.Lease, err = time.ParseDuration(f.Lease); err != nil {
 		return nil, fmt.Errorf(`lease is %q: use a duration, such as "400ms"`, f.Lease)
 	}

@@ -28,7 +28,7 @@ func (s clusterService) GetStatus(_ context.Context, req *connect.Request[pb.Get
 		Copies:        uint32(s.config.Copies),
 		Routes:        each(status.Routes, encodeRoute),
 	}
-	for _, n := range s.config.Nodes {
+	for _, n := range status.Members {
 		m.Nodes = append(m.Nodes, &pb.Node{Name: n.ID.String(), Site: n.ID.Site().String(), Url: n.URL})
 	}
 	if !req.Msg.RoutesOnly {
@@ -61,7 +61,7 @@ func (s clusterService) decodeWithout(names []string) ([]topology.NodeID, error)
 		if err != nil {
 			return nil, err
 		}
-		if _, ok := s.config.Node(id); !ok {
+		if !slices.ContainsFunc(s.backend.Status().Members, func(m node.Member) bool { return m.ID == id }) {
 			return nil, fmt.Errorf("this cluster has no node %s: homeward status lists those it has", id)
 		}
 		if id == s.self {

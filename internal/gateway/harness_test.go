@@ -70,7 +70,9 @@ func (b *fakeBackend) Submit(calls []shard.Call) {
 func (b *fakeBackend) Status() node.Status {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.status
+	status := b.status
+	status.Members = []node.Member{{ID: north1, URL: "http://n"}, {ID: south1, URL: "http://s"}, {ID: witness1, URL: "http://w"}}
+	return status
 }
 
 func (b *fakeBackend) setStatus(s node.Status) {

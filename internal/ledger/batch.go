@@ -19,6 +19,7 @@ import (
 //	       | selection price<<1|lay stake            for a rejected bet
 //	       | selection price<<1|lay stake balance    for an accepted bet
 //	       | status version                          for a change of status
+//	       | status version note                     for one on the market of notes
 //	       | status version rules                    for a market's creation
 //
 // A record depends on no other, and starts with its length and key, so a search
@@ -26,7 +27,7 @@ import (
 const (
 	batchVersion = 1
 
-	// maxRecordSize is more than any record takes.
+	// maxRecordSize is more than any record takes, but for a note.
 	maxRecordSize = 320
 )
 
@@ -54,6 +55,8 @@ func appendStored(b []byte, s *stored, base Micros) []byte {
 		b = wire.Uint(wire.Uint(b, s.Status), s.Version)
 		if s.isCreation() {
 			b = appendRules(b, s.Rules)
+		} else if s.Market == NotesMarket {
+			b = wire.Bytes(b, s.Note)
 		}
 	case s.Outcome != Aborted:
 		b = wire.Uint(b, s.Bet.Selection)
@@ -130,6 +133,8 @@ func (s *stored) readChange(r *wire.Reader) {
 	s.Status, s.Version = Status(r.UintUpTo(uint64(Closed))), r.Uint()
 	if s.isCreation() {
 		s.Rules = readRules(r)
+	} else if s.Market == NotesMarket {
+		s.Note = r.String()
 	}
 	if s.Status == 0 || s.Outcome == Aborted {
 		r.Fail()

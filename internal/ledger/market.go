@@ -53,8 +53,8 @@ func (m *market) decide(req *Request, held int64, now Micros) Record {
 	case Create:
 		rec.Status, rec.Rules, rec.Version = Open, req.Rules, 1
 	case SetStatus:
-		rec.Status, rec.Version = req.Status, m.version
-		if rec.Reason = m.refuseChange(); rec.Reason == 0 {
+		rec.Status, rec.Version, rec.Note = req.Status, m.version, req.Note
+		if rec.Reason = m.refuseChange(req); rec.Reason == 0 {
 			rec.Version++
 		}
 	case Place:
@@ -71,12 +71,14 @@ func (m *market) decide(req *Request, held int64, now Micros) Record {
 }
 
 // refuseChange returns why the market's status cannot be set, or zero.
-func (m *market) refuseChange() Reason {
-	switch m.status {
-	case 0:
+func (m *market) refuseChange(req *Request) Reason {
+	switch {
+	case m.status == 0:
 		return UnknownMarket
-	case Closed:
+	case m.status == Closed:
 		return MarketClosed
+	case req.MarketVersion != 0 && req.MarketVersion != m.version:
+		return VersionChanged
 	}
 	return 0
 }

@@ -20,7 +20,7 @@ func AppendRequest(b []byte, req *Request) []byte {
 	case Create:
 		b = appendRules(b, req.Rules)
 	case SetStatus:
-		b = wire.Uint(b, req.Status)
+		b = wire.Bytes(wire.Uint(wire.Uint(b, req.Status), req.MarketVersion), req.Note)
 	case Get:
 		b = wire.Bool(b, req.Local)
 	case Read:
@@ -39,13 +39,13 @@ func ReadRequest(r *wire.Reader, req *Request) {
 	case Create:
 		req.Rules = readRules(r)
 	case SetStatus:
-		req.Status = Status(readUint8(r))
+		req.Status, req.MarketVersion, req.Note = Status(readUint8(r)), r.Uint(), r.String()
 	case Get:
 		req.Local = r.Bool()
 	case Read:
 		req.After, req.Limit, req.Local = r.Uint(), readUint32(r), r.Bool()
 	}
-	if req.Validate() != nil {
+	if req.validateFromNode() != nil {
 		r.Fail()
 	}
 }
@@ -57,7 +57,7 @@ func AppendRecord(b []byte, rec *Record) []byte {
 	b = wire.Uint(wire.Uint(b, rec.Outcome), rec.Reason)
 	b = wire.Uint(b, rec.DecidedAt)
 	if rec.isChange() {
-		return appendRules(wire.Uint(wire.Uint(b, rec.Status), rec.Version), rec.Rules)
+		return wire.Bytes(appendRules(wire.Uint(wire.Uint(b, rec.Status), rec.Version), rec.Rules), rec.Note)
 	}
 	return wire.Uint(appendBet(b, rec.Bet), rec.Liability)
 }
@@ -70,6 +70,7 @@ func ReadRecord(r *wire.Reader, rec *Record) {
 	rec.DecidedAt = Micros(r.Uint())
 	if rec.isChange() {
 		rec.Status, rec.Version, rec.Rules = Status(r.UintUpTo(uint64(Closed))), r.Uint(), readRules(r)
+		rec.Note = r.String()
 	} else {
 		rec.Bet, rec.Liability = readBet(r), readAmount(r)
 	}

@@ -18,6 +18,7 @@ type Record struct {
 	Status  Status
 	Rules   Rules  // Only on the record that creates the market.
 	Version uint64 // The market's version after the change.
+	Note    string // Only on NotesMarket.
 }
 
 // Key identifies a request for ever. A change of status has no account, and a

@@ -6,10 +6,11 @@ type Request struct {
 	Key
 
 	Bet           Bet    // Place.
-	MarketVersion uint64 // Place: if not zero, reject unless the market is at this version.
+	MarketVersion uint64 // Place, SetStatus: if not zero, reject unless the market is at this version.
 	NotAfter      Micros // Place: if not zero, reject if decided later than this.
 
 	Status Status // SetStatus.
+	Note   string // SetStatus, on NotesMarket.
 	Rules  Rules  // Create.
 
 	After uint64 // Read: the page starts after this position.

@@ -7,11 +7,17 @@ import (
 	"strings"
 )
 
+// NotesMarket is where the cluster keeps its own affairs. A change of its status
+// carries a note, which means nothing to the ledger. Validate refuses its name.
+const NotesMarket = "north.$notes"
+
 // The bounds of a request.
 const (
 	MaxNameLength = 48   // Of a market's id, after its home.
 	MaxIDLength   = 64   // Of an account or a request id.
 	MaxPage       = 1000 // Records in one read.
+
+	MaxNote = 1024
 
 	maxMarketLength = len("north.") + MaxNameLength
 )
@@ -22,6 +28,21 @@ func (r *Request) Validate() error {
 	if err := validateMarket(r.Market); err != nil {
 		return err
 	}
+	return r.validateOp()
+}
+
+// validateFromNode also allows what only a node may ask: the use of NotesMarket.
+func (r *Request) validateFromNode() error {
+	switch {
+	case r.Market == NotesMarket && len(r.Note) <= MaxNote:
+		return r.validateOp()
+	case r.Note != "":
+		return errors.New("the note is too long, or on the wrong market")
+	}
+	return r.Validate()
+}
+
+func (r *Request) validateOp() error {
 	switch r.Op {
 	case Place:
 		return cmp.Or(validateID("account", r.Account), validateID("requestId", r.RequestID), r.Bet.validate())

@@ -19,6 +19,7 @@ const (
 	itemCall                // From a node that has no fit replica to one that has.
 	itemAnswer              // And back.
 	itemPulse
+	itemRegistry
 )
 
 // fullFrame is the size at which a frame is sent without waiting for more.
@@ -112,7 +113,7 @@ func (n *Node) receive(from peer.Sender, _ peer.Channel, payload []byte) {
 }
 
 func (n *Node) receiveItem(from peer.Sender, r *wire.Reader, s *scratch) {
-	switch byte(r.UintUpTo(uint64(itemPulse))) {
+	switch byte(r.UintUpTo(uint64(itemRegistry))) {
 	case itemMessage:
 		m := shard.ReadMessage(r)
 		m.From, m.To, m.Boot = from.Node, n.Self, from.Boot
@@ -121,17 +122,21 @@ func (n *Node) receiveItem(from peer.Sender, r *wire.Reader, s *scratch) {
 			s.addMessage(to, m)
 		}
 	case itemCall:
-		c := shard.Call{Ticket: shard.Ticket{Caller: n.neighbors.caller(from.Node), Tag: r.Word()}}
+		c := shard.Call{Ticket: shard.Ticket{Caller: n.neighbors.all()[from.Node].caller, Tag: r.Word()}}
 		if ledger.ReadRequest(r, &c.Request); r.Err() == nil {
 			n.router.serve(&c, s)
 		}
 	case itemAnswer:
 		if id, a := r.Word(), readAnswer(r); r.Err() == nil {
-			n.router.answered(from.Node, id, &a)
+			n.neighbors.all()[from.Node].away.answered(id, &a)
 		}
 	case itemPulse:
 		if p := readPulse(r); r.Err() == nil {
 			n.neighbors.pulsed(from.Node, p)
+		}
+	case itemRegistry:
+		if encoded := r.Bytes(); r.Err() == nil {
+			n.receiveRegistry(encoded)
 		}
 	}
 }

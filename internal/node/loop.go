@@ -24,7 +24,6 @@ const (
 // any other goroutine touch a replica.
 type loop struct {
 	*Node
-	kept  []*replica
 	inbox inbox
 	pace  pace
 
@@ -86,7 +85,7 @@ func (l *loop) turn(now shard.Time, news *news) (more bool) {
 		}
 	}
 	for _, errand := range news.errands {
-		for _, r := range l.kept {
+		for _, r := range l.replicas {
 			errand(l.touch(r), now)
 		}
 	}
@@ -120,20 +119,30 @@ func (l *loop) tick(now shard.Time) {
 	l.pace.woke(now.Mono.Since(max(l.tickAt, l.restedAt)))
 	l.tickAt = now.Mono.Add(tickEvery)
 	l.tickedAt.Store(int64(now.Mono))
-	for _, r := range l.kept {
-		l.touch(r).Tick(now)
+	routes := l.router.plan.Load().routes
+	for slot, r := range l.replicas {
+		if r.awake = r.Needed(now, routes[slot].Owner == 0); r.awake {
+			l.touch(r).Tick(now)
+		}
 		r.publishPost()
 	}
+	l.handOver(now)
 	if now.Mono < l.describeAt {
 		return
 	}
 	l.describeAt = now.Mono.Add(describeEvery)
-	for _, r := range l.kept {
-		if now.Mono >= l.handoverAt && r.Heir() != 0 {
+	for _, r := range l.replicas {
+		r.publishStatus()
+	}
+}
+
+// handOver gives shards away one at a time, unless the node is about to stop.
+func (l *loop) handOver(now shard.Time) {
+	for _, r := range l.replicas {
+		if (now.Mono >= l.handoverAt || l.leaving.Load()) && r.Heir() != 0 {
 			l.handoverAt = now.Mono.Add(handoverEvery)
-			r.HandOver(now)
+			l.touch(r).HandOver(now)
 		}
-		r.status.Store(new(r.Status()))
 	}
 }
 

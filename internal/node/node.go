@@ -12,6 +12,9 @@
 //	loop.go       the turns in which the replicas are driven
 //	serve.go      the heavy part of a turn, on as many cores as it needs
 //	pulse.go      what nodes tell each other about themselves
+//	roster.go     who the nodes are, and which should keep each shard
+//	registrar.go  how a change to that spreads; amend.go makes one
+//	leave.go      stopping without anyone waiting for a lease
 //	watch.go      the chores beside the loop
 //	repair.go     which failures a new Start can mend
 package node
@@ -24,6 +27,7 @@ import (
 	"math/rand/v2"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -33,7 +37,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/lease"
 	"github.com/kestrel-odds/homeward/internal/ledger"
 	"github.com/kestrel-odds/homeward/internal/peer"
-	"github.com/kestrel-odds/homeward/internal/placement"
+	"github.com/kestrel-odds/homeward/internal/registry"
 	"github.com/kestrel-odds/homeward/internal/shard"
 	"github.com/kestrel-odds/homeward/internal/store"
 	"github.com/kestrel-odds/homeward/internal/store/index"
@@ -61,7 +65,6 @@ type Node struct {
 	Options
 	boot    topology.Boot
 	started time.Time
-	layout  placement.Layout
 	shards  []topology.ShardID // All of the cluster's.
 
 	disk    *store.Disk
@@ -69,9 +72,12 @@ type Node struct {
 	mesh    *peer.Mesh
 
 	loop      loop
-	replicas  []*replica // By slot; nil where the node keeps none.
+	replicas  []*replica // By slot. Those that the node does not keep are dormant.
 	neighbors neighbors
 	router    router
+	roster    atomic.Pointer[roster]
+	registrar registrar
+	leaving   atomic.Bool
 	metrics   metrics
 
 	running chan struct{} // Closed once all of the above is set.
@@ -84,9 +90,9 @@ type Node struct {
 func Start(o Options) (*Node, error) {
 	n := &Node{
 		Options: o, boot: topology.Boot(rand.Uint64() | 1), started: time.Now(),
-		layout:  placement.Layout{Nodes: o.Config.NodeIDs(), Copies: o.Config.Copies, Seats: o.Config.Seats},
-		shards:  topology.Shards(o.Config.Shards),
-		running: make(chan struct{}),
+		registrar: registrar{offered: make(chan *registry.Registry, 1)},
+		shards:    topology.Shards(o.Config.Shards),
+		running:   make(chan struct{}),
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.loop = loop{
@@ -94,15 +100,18 @@ func Start(o Options) (*Node, error) {
 		catchUp: sharedBudget{budget: shard.Budget{BytesPerSecond: catchUpBytesPerSecond}},
 	}
 	n.neighbors.init(n)
-	n.router.init(n)
 	if err := n.open(); err != nil {
 		n.stop(err)
 		return nil, n.Close()
 	}
+	n.follow(n.roster.Load())
+	n.router.init(n)
 	n.metrics.init(n)
 	close(n.running)
 	n.spawn(n.loop.run)
 	n.spawn(n.watch)
+	n.spawn(n.tradeRegistries)
+	n.spawn(n.readRegistry)
 	return n, nil
 }
 
@@ -123,11 +132,12 @@ func (n *Node) open() (err error) {
 			return err
 		}
 	}
+	n.roster.Store(n.newRoster(n.savedRegistry()))
 	if err := n.openReplicas(); err != nil {
 		return err
 	}
 	n.mesh, err = peer.Listen(peer.Options{
-		Config: n.Config, Credentials: n.Credentials, Self: n.Self, Boot: n.boot, Receive: n.receive, Log: n.Log,
+		Config: n.Config, Credentials: n.Credentials, Self: n.Self, Boot: n.boot, Peers: n.contacts(n.roster.Load().Registry), Receive: n.receive, Log: n.Log,
 		Disk: func() (topology.Incarnation, topology.Mark) { return n.disk.Incarnation(), n.disk.Mark() },
 	})
 	return err
@@ -170,7 +180,7 @@ func (n *Node) asError(panicked any) error {
 // Recover lets those of this node's shards that have no owner elect one without the given nodes.
 func (n *Node) Recover(without []topology.NodeID) error {
 	for _, id := range without {
-		if _, ok := n.Config.Node(id); !ok {
+		if n.roster.Load().Node(id).State == registry.Removed {
 			return fmt.Errorf("the cluster has no node %v", id)
 		}
 	}
@@ -192,6 +202,8 @@ func (n *Node) Failed() <-chan struct{} { return n.ctx.Done() }
 func (n *Node) Close() error {
 	n.stop(nil)
 	n.workers.Wait()
+	n.registrar.adopt.Lock() // An Amend may be saving its change.
+	defer n.registrar.adopt.Unlock()
 	if n.mesh != nil {
 		n.mesh.Close()
 	}

@@ -3,11 +3,9 @@ package node
 import (
 	"math"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/peer"
+	"github.com/kestrel-odds/homeward/internal/registry"
 	"github.com/kestrel-odds/homeward/internal/shard"
 	"github.com/kestrel-odds/homeward/internal/topology"
 	"github.com/kestrel-odds/homeward/internal/wire"
@@ -21,23 +19,39 @@ const (
 
 // pulse is what each node tells each other one, on a beat and on any change.
 type pulse struct {
-	posts []post // By slot. Zero where the sender keeps no replica.
+	posts    []post // By slot. Zero where the sender's replica is dormant.
+	registry registry.Stamp
+	leaving  bool
+	// verified means that the sender has checked its whole log since it booted.
+	verified bool
 	// earlier is the highest mark that the sender saw from the receiver's disk
 	// before the receiver's present boot.
 	earlier diskMark
-	// verified means that the sender has checked its whole log since it booted.
-	verified bool
 }
 
-// post is a replica's role and epoch.
+// post is what other nodes need to know of a replica.
 type post struct {
 	role  shard.Role
 	epoch topology.Epoch
+	awake bool
+	// placed is an owner's word that the shard's voters are those that the
+	// pulse's registry asks for.
+	placed bool
 }
 
-func (p post) pack() uint64 { return uint64(p.epoch)<<3 | uint64(p.role) }
+func (p post) pack() uint64 {
+	packed := uint64(p.epoch)<<5 | uint64(p.role)
+	if p.awake {
+		packed |= 1 << 3
+	}
+	if p.placed {
+		packed |= 1 << 4
+	}
+	return packed
+}
+
 func unpackPost(v uint64) post {
-	return post{min(shard.Role(v&7), shard.Owning), topology.Epoch(v >> 3)}
+	return post{role: min(shard.Role(v&7), shard.Owning), epoch: topology.Epoch(v >> 5), awake: v&(1<<3) != 0, placed: v&(1<<4) != 0}
 }
 
 type diskMark struct {
@@ -45,145 +59,38 @@ type diskMark struct {
 	mark        topology.Mark
 }
 
+func (p *pulse) post(slot int) post {
+	if slot >= len(p.posts) {
+		return post{}
+	}
+	return p.posts[slot]
+}
+
+func (p *pulse) anyVouched() bool {
+	return slices.ContainsFunc(p.posts, func(p post) bool { return p.role != shard.Unvouched })
+}
+
+// routesAlike reports whether two pulses of one node lead to the same routes.
+func (p *pulse) routesAlike(q *pulse) bool {
+	return p != nil && q != nil && slices.Equal(p.posts, q.posts) && p.registry == q.registry && p.leaving == q.leaving
+}
+
 func (p *pulse) append(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Word(b, p.earlier.incarnation), p.earlier.mark), len(p.posts))
 	for _, post := range p.posts {
 		b = wire.Uint(b, post.pack())
 	}
-	return wire.Bool(b, p.verified)
+	b = wire.Uint(wire.Uint(b, p.registry.Epoch), p.registry.Position)
+	return wire.Bool(wire.Bool(b, p.leaving), p.verified)
 }
 
-func readPulse(r *wire.Reader) pulse {
-	p := pulse{earlier: diskMark{topology.Incarnation(r.Word()), topology.Mark(r.Uint())}}
+func readPulse(r *wire.Reader) *pulse {
+	p := &pulse{earlier: diskMark{topology.Incarnation(r.Word()), topology.Mark(r.Uint())}}
 	p.posts = make([]post, min(r.Count(), math.MaxUint16))
 	for i := range p.posts {
 		p.posts[i] = unpackPost(r.Uint())
 	}
-	p.verified = r.Bool()
+	p.registry = registry.Stamp{Epoch: topology.Epoch(r.Uint()), Position: r.Uint()}
+	p.leaving, p.verified = r.Bool(), r.Bool()
 	return p
-}
-
-// neighbors is what a node has heard from all the nodes, itself included.
-type neighbors struct {
-	node    *Node
-	byID    map[topology.NodeID]*neighbor
-	changed atomic.Bool // Since the routes were planned.
-	oldDisk atomic.Bool // A peer has seen this disk further on than it booted.
-}
-
-type neighbor struct {
-	caller shard.Caller
-
-	mu       sync.Mutex
-	boot     topology.Boot
-	lastBoot topology.Boot // The one before.
-	latest   diskMark
-	earlier  diskMark // From its boots before this one.
-	posts    []post   // Nil while it is silent.
-	verified bool
-	pulsedAt time.Time
-	lost     bool // It went silent or restarted, and its calls have yet to be rerouted.
-}
-
-func (ns *neighbors) init(n *Node) {
-	ns.node, ns.byID = n, map[topology.NodeID]*neighbor{}
-	for _, id := range n.layout.Nodes {
-		ns.byID[id] = &neighbor{caller: remoteCaller{n, id}, pulsedAt: n.started}
-	}
-}
-
-func (ns *neighbors) caller(id topology.NodeID) shard.Caller { return ns.byID[id].caller }
-
-// heard notes the boot and the mark that came with a frame.
-func (ns *neighbors) heard(from peer.Sender) {
-	nb := ns.byID[from.Node]
-	nb.mu.Lock()
-	defer nb.mu.Unlock()
-	if from.Boot == nb.lastBoot {
-		// A frame from an old connection. Taken for a restart, it would make the
-		// present boot's marks pass for earlier ones, and a good disk for old.
-		return
-	}
-	if nb.boot != from.Boot {
-		nb.boot, nb.lastBoot = from.Boot, nb.boot
-		nb.earlier, nb.posts, nb.lost = nb.latest, nil, true
-		ns.changed.Store(true)
-	}
-	if from.Incarnation != nb.latest.incarnation || from.Mark > nb.latest.mark {
-		nb.latest = diskMark{from.Incarnation, from.Mark}
-	}
-}
-
-func (ns *neighbors) pulsed(from topology.NodeID, p pulse) {
-	if disk := ns.node.disk; p.earlier.incarnation == disk.Incarnation() && p.earlier.mark > disk.BootMark() {
-		ns.oldDisk.Store(true)
-	}
-	nb := ns.byID[from]
-	nb.mu.Lock()
-	defer nb.mu.Unlock()
-	if !slices.Equal(nb.posts, p.posts) {
-		ns.changed.Store(true)
-	}
-	nb.posts, nb.verified, nb.pulsedAt = p.posts, p.verified, time.Now()
-}
-
-// post returns what a node last said of its replica, unless it is silent.
-func (ns *neighbors) post(id topology.NodeID, slot int) (p post, heard bool) {
-	nb := ns.byID[id]
-	nb.mu.Lock()
-	defer nb.mu.Unlock()
-	if slot >= len(nb.posts) {
-		return post{}, false
-	}
-	return nb.posts[slot], true
-}
-
-// claimsCopy reports whether a node, in the newest boot that was heard of, says
-// that its replica is vouched for and up to date, and that its log is verified.
-func (ns *neighbors) claimsCopy(id topology.NodeID, slot int) bool {
-	nb := ns.byID[id]
-	nb.mu.Lock()
-	defer nb.mu.Unlock()
-	return nb.verified && slot < len(nb.posts) && nb.posts[slot].role != shard.Unvouched && nb.posts[slot].role != shard.Behind
-}
-
-// takeLost returns the nodes that have gone silent or restarted since the last call.
-func (ns *neighbors) takeLost() (lost []topology.NodeID) {
-	for id, nb := range ns.byID {
-		nb.mu.Lock()
-		if nb.posts != nil && time.Since(nb.pulsedAt) > silentAfter {
-			nb.posts, nb.lost = nil, true
-			ns.changed.Store(true)
-		}
-		if nb.lost {
-			nb.lost, lost = false, append(lost, id)
-		}
-		nb.mu.Unlock()
-	}
-	return lost
-}
-
-// send gives every other node a pulse.
-func (ns *neighbors) send(p pulse) {
-	s := ns.node.takeScratch()
-	defer s.finish()
-	for id, nb := range ns.byID {
-		if id != ns.node.Self {
-			nb.mu.Lock()
-			p.earlier = nb.earlier
-			nb.mu.Unlock()
-			s.add(id, peer.Control, itemPulse, p.append)
-		}
-	}
-}
-
-func (ns *neighbors) describe() (peers []Peer) {
-	for _, id := range ns.node.layout.Nodes {
-		if nb := ns.byID[id]; id != ns.node.Self {
-			nb.mu.Lock()
-			peers = append(peers, Peer{Node: id, Heard: nb.posts != nil, Silent: time.Since(nb.pulsedAt)})
-			nb.mu.Unlock()
-		}
-	}
-	return peers
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/peer"
-	"github.com/kestrel-odds/homeward/internal/placement"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
 
@@ -13,7 +12,7 @@ var north1 = topology.Node(topology.North, 1)
 
 // lonelyNode has no disk, no mesh and no goroutines.
 func lonelyNode(started time.Time) *Node {
-	n := &Node{Options: Options{Self: north1}, started: started, layout: placement.Layout{Nodes: []topology.NodeID{north1}}}
+	n := &Node{Options: Options{Self: north1}, started: started}
 	n.loop.Node = n
 	n.neighbors.init(n)
 	return n
@@ -25,7 +24,7 @@ func TestLateFrameDoesNotMakeADiskLookOld(t *testing.T) {
 	ns.heard(peer.Sender{Node: north1, Boot: 3, Mark: 15})
 	ns.heard(peer.Sender{Node: north1, Boot: 1, Mark: 10})
 	ns.heard(peer.Sender{Node: north1, Boot: 3, Mark: 16})
-	if mark := ns.byID[north1].earlier.mark; mark != 10 {
+	if mark := ns.all()[north1].earlier.mark; mark != 10 {
 		t.Errorf("the first boot is said to have reached mark %d", mark)
 	}
 }
@@ -33,7 +32,7 @@ func TestLateFrameDoesNotMakeADiskLookOld(t *testing.T) {
 func TestStuckLoopGivesNoPulse(t *testing.T) {
 	w := watcher{Node: lonelyNode(time.Now().Add(-2 * stuckAfter))}
 	w.pulse()
-	if w.neighbors.byID[north1].posts != nil {
+	if w.neighbors.all()[north1].pulse != nil {
 		t.Error("a loop that has never ticked still draws calls")
 	}
 }

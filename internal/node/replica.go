@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"sync/atomic"
 
 	"github.com/kestrel-odds/homeward/internal/ledger"
@@ -9,12 +8,13 @@ import (
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
 
-// replica is a shard that this node keeps. Only the loop may call the Shard, or
+// replica is this node's part in a shard. Only the loop may call the Shard, or
 // the helper to which it has lent the replica.
 type replica struct {
 	*shard.Shard
 	effects shard.Effects
 	dirty   bool
+	awake   bool // A dormant replica is not ticked.
 	backlog
 
 	urgent, queue callQueue // The inbox's.
@@ -25,24 +25,37 @@ type replica struct {
 	status atomic.Pointer[shard.Status]
 }
 
+// publishPost and publishStatus show a dormant replica as none at all.
 func (r *replica) publishPost() {
-	role, epoch := r.Role()
-	r.post.Store(post{role, epoch}.pack())
+	var p post
+	if r.awake {
+		p.awake = true
+		p.role, p.epoch = r.Role()
+	}
+	r.post.Store(p.pack())
 }
 
-// openReplicas starts the replicas that placement gives this node.
+func (r *replica) publishStatus() {
+	if r.awake {
+		r.status.Store(new(r.Status()))
+	} else {
+		r.status.Store(nil)
+	}
+}
+
+// openReplicas starts a replica of every shard. Those that the node does not keep
+// lie dormant, and cost next to nothing. So moving a shard is wholly its owner's
+// affair: wherever it sends a message, a replica is there to take it.
 func (n *Node) openReplicas() error {
-	n.replicas = make([]*replica, len(n.shards))
 	for slot, id := range n.shards {
-		founders := n.layout.Replicas(id)
-		if !slices.Contains(founders, n.Self) {
-			continue
-		}
-		r, err := n.openReplica(id, founders)
+		r, err := n.openReplica(id, n.founding().Replicas(id))
 		if err != nil {
 			return err
 		}
-		n.replicas[slot], n.loop.kept = r, append(n.loop.kept, r)
+		r.Steer(n.roster.Load().ranks[slot])
+		r.awake = r.Needed(n.now(), false)
+		r.publishStatus()
+		n.replicas = append(n.replicas, r)
 	}
 	return nil
 }
@@ -63,7 +76,6 @@ func (n *Node) openReplica(id topology.ShardID, founders []topology.NodeID) (_ *
 	if err != nil {
 		return nil, err
 	}
-	r.status.Store(new(r.Status()))
 	return r, nil
 }
 
@@ -72,7 +84,7 @@ func (n *Node) slot(id topology.ShardID) int {
 	return int(id.Home()-topology.North)*n.Config.Shards + id.Number()
 }
 
-// replicaOf returns nil unless the node keeps the shard.
+// replicaOf returns nil unless the cluster has the shard.
 func (n *Node) replicaOf(id topology.ShardID) *replica {
 	if !id.Home().IsRegion() || id.Number() >= n.Config.Shards {
 		return nil

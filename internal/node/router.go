@@ -16,9 +16,8 @@ const remoteWait = shard.MaxWait + 500*time.Millisecond
 
 // router takes calls to replicas. The gateway bounds how many there are.
 type router struct {
-	node   *Node
-	routes atomic.Pointer[[]route] // By slot.
-	away   map[topology.NodeID]*awayCalls
+	node *Node
+	plan atomic.Pointer[routePlan]
 }
 
 // awayCalls are those that one other node has yet to answer.
@@ -34,22 +33,18 @@ type awayCall struct {
 }
 
 func (r *router) init(n *Node) {
-	r.node, r.away = n, map[topology.NodeID]*awayCalls{}
-	for _, id := range n.layout.Nodes {
-		// Ids start anywhere, so that a late answer to an earlier boot matches nothing.
-		r.away[id] = &awayCalls{nextID: uint64(n.boot), calls: map[uint64]awayCall{}}
-	}
-	r.routes.Store(new(firstRoutes(n.Self, n.shards)))
+	r.node = n
+	r.plan.Store(&routePlan{n.roster.Load(), firstRoutes(n.Self, n.shards)})
 }
 
 // Submit takes valid calls, and sees that each is answered once. It never blocks.
 func (n *Node) Submit(calls []shard.Call) {
-	s, routes := n.takeScratch(), *n.router.routes.Load()
+	s, routes, neighbors := n.takeScratch(), n.router.plan.Load().routes, n.neighbors.all()
 	defer s.finish()
 	var now time.Time
 	for i := range calls {
 		c := &calls[i]
-		slot := n.slotOf(c)
+		slot := n.slotOfMarket(c.Request.Market)
 		switch to := routes[slot].to(&c.Request); to {
 		case n.Self:
 			s.delivery.addCall(n.replicas[slot], c)
@@ -59,13 +54,13 @@ func (n *Node) Submit(calls []shard.Call) {
 			if now.IsZero() {
 				now = time.Now()
 			}
-			s.outbox.addCall(to, n.router.away[to].add(c, now), &c.Request)
+			s.outbox.addCall(to, neighbors[to].away.add(c, now), &c.Request)
 		}
 	}
 }
 
-func (n *Node) slotOf(c *shard.Call) int {
-	id, _ := topology.ShardOf(c.Request.Market, n.Config.Shards)
+func (n *Node) slotOfMarket(market string) int {
+	id, _ := topology.ShardOf(market, n.Config.Shards)
 	return n.slot(id)
 }
 
@@ -97,15 +92,10 @@ func (a *awayCalls) takeSentBefore(t time.Time) (taken []shard.Call) {
 // serve takes a call that another node has routed here. It goes no further, so
 // nodes whose routes disagree cannot pass it round for ever.
 func (r *router) serve(c *shard.Call, s *scratch) {
-	if replica := r.node.replicas[r.node.slotOf(c)]; replica != nil {
-		s.delivery.addCall(replica, c)
-	} else {
-		c.Caller.Answer(c.Tag, unavailable(r.node.Self.String()+" does not keep this market"))
-	}
+	s.delivery.addCall(r.node.replicas[r.node.slotOfMarket(c.Request.Market)], c)
 }
 
-func (r *router) answered(from topology.NodeID, id uint64, answer *shard.Answer) {
-	a := r.away[from]
+func (a *awayCalls) answered(id uint64, answer *shard.Answer) {
 	a.mu.Lock()
 	c, ok := a.calls[id]
 	delete(a.calls, id)
@@ -117,14 +107,14 @@ func (r *router) answered(from topology.NodeID, id uint64, answer *shard.Answer)
 
 // reroute sends elsewhere the calls that went to a node which has since gone
 // silent or restarted. Sending a call twice is always safe.
-func (r *router) reroute(lost topology.NodeID) {
-	r.node.Submit(r.away[lost].takeSentBefore(time.Now()))
+func (r *router) reroute(lost *neighbor) {
+	r.node.Submit(lost.away.takeSentBefore(time.Now()))
 }
 
 // expire gives up on calls whose frame or answer was lost.
 func (r *router) expire() {
-	for id, a := range r.away {
-		calls := a.takeSentBefore(time.Now().Add(-remoteWait))
+	for id, nb := range r.node.neighbors.all() {
+		calls := nb.away.takeSentBefore(time.Now().Add(-remoteWait))
 		if len(calls) == 0 {
 			continue
 		}

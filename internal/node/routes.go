@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -11,6 +12,12 @@ import (
 	"github.com/kestrel-odds/homeward/internal/shard"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
+
+// routePlan is a node's routes, and the roster that they were planned under.
+type routePlan struct {
+	roster *roster
+	routes []route // By slot.
+}
 
 // route says where one node sends one shard's calls. Zero is nowhere. Routes
 // rest on hearsay, so they may be wrong: the replica has the last word.
@@ -45,6 +52,9 @@ func firstRoutes(self topology.NodeID, shards []topology.ShardID) []route {
 type option struct {
 	node topology.NodeID
 	post
+	// staying is false for a replica that is about to be stopped or moved, after
+	// which the calls that it held would have to be sent again.
+	staying bool
 }
 
 // plan works out self's route to a shard. The options come in placement's order.
@@ -53,20 +63,20 @@ func plan(self topology.NodeID, id topology.ShardID, options []option) route {
 	for i, o := range options {
 		switch {
 		case o.role == shard.Owning && o.epoch == r.Epoch:
-			r.Owner = o.node
+			r.Owner, r.Placed = o.node, o.placed
 		case o.role > shard.Ownerless && o.epoch < r.Epoch:
 			options[i].role = shard.Ownerless // Its owner is deposed, though it has not heard.
 		}
 	}
 	r.writes = pick(options, shard.Ownerless, func(o option) []bool {
-		return []bool{o.role >= shard.Following, o.node == self, o.node.Site() == self.Site(), o.role == shard.Owning}
+		return []bool{o.role >= shard.Following, o.node.Site() == self.Site(), o.staying, o.node == self, o.role == shard.Owning}
 	})
 	r.localReads = pick(inSite(options, self.Site()), shard.Behind, func(o option) []bool {
-		return []bool{o.role >= shard.Following, o.role > shard.Behind, o.node == self}
+		return []bool{o.role >= shard.Following, o.role > shard.Behind, o.staying, o.node == self}
 	})
 	for _, region := range []topology.Site{topology.North, topology.South} {
 		entrance := pick(inSite(options, region), shard.Ownerless, func(o option) []bool {
-			return []bool{o.role == shard.Owning, o.role == shard.Following}
+			return []bool{o.role >= shard.Following, o.staying, o.role == shard.Owning}
 		})
 		if entrance != 0 {
 			r.Entrances = append(r.Entrances, entrance)
@@ -112,24 +122,46 @@ func pick(options []option, least shard.Role, merits func(option) []bool) (best 
 
 // replan makes new routes from the latest pulses.
 func (n *Node) replan() {
-	before, routes := *n.router.routes.Load(), make([]route, len(n.shards))
+	before, pulses := n.router.plan.Load().routes, n.neighbors.pulses()
+	next := &routePlan{roster: n.roster.Load(), routes: make([]route, len(n.shards))}
+	heard := slices.Sorted(maps.Keys(pulses))
 	for slot, id := range n.shards {
-		var options []option
-		var silent []string
-		for _, node := range n.layout.Replicas(id) {
-			if p, heard := n.neighbors.post(node, slot); heard {
-				options = append(options, option{node, p})
-			} else {
-				silent = append(silent, node.String())
-			}
+		options, silent := next.roster.options(slot, heard, pulses)
+		r := plan(n.Self, id, options)
+		if r.ownerLostAt = before[slot].ownerLostAt; before[slot].Owner != 0 {
+			r.ownerLostAt = time.Now()
 		}
-		routes[slot] = plan(n.Self, id, options)
-		if routes[slot].ownerLostAt = before[slot].ownerLostAt; before[slot].Owner != 0 {
-			routes[slot].ownerLostAt = time.Now()
-		}
-		routes[slot].why = whyNowhere(n.Self, id, silent, options)
+		r.Preferred, r.why = next.roster.ranks[slot][0], whyNowhere(n.Self, id, silent, options)
+		next.routes[slot] = r
 	}
-	n.router.routes.Store(&routes)
+	n.router.plan.Store(next)
+}
+
+// options lists the replicas that should keep a shard, and then any others that
+// still do. One that has been moved out may not know it, and would hold calls for
+// an owner that will never speak to it again. So those count only while they follow one.
+func (r *roster) options(slot int, heard []topology.NodeID, pulses map[topology.NodeID]*pulse) (options []option, silent []string) {
+	add := func(id topology.NodeID, wanted bool) {
+		p := pulses[id]
+		o := option{node: id, post: p.post(slot), staying: wanted && !p.leaving}
+		o.placed = o.placed && p.registry == r.Stamp
+		if wanted || o.role >= shard.Following {
+			options = append(options, o)
+		}
+	}
+	for _, id := range r.ranks[slot] {
+		if pulses[id] != nil {
+			add(id, true)
+		} else {
+			silent = append(silent, id.String())
+		}
+	}
+	for _, id := range heard {
+		if !slices.Contains(r.ranks[slot], id) {
+			add(id, false)
+		}
+	}
+	return options, silent
 }
 
 // whyNowhere names the replicas that are of no use to a call, and says why not. A

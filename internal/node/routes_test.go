@@ -14,7 +14,7 @@ func TestRoutes(t *testing.T) {
 	s1, s2, s3 := topology.Node(topology.South, 1), topology.Node(topology.South, 2), topology.Node(topology.South, 3)
 	w1 := topology.Node(topology.Witness, 1)
 	at := func(n topology.NodeID, role shard.Role, epoch topology.Epoch) option {
-		return option{n, post{role, epoch}}
+		return option{node: n, post: post{role: role, epoch: epoch}, staying: true}
 	}
 	healthy := func() []option {
 		return []option{at(n1, shard.Owning, 1), at(n2, shard.Following, 1), at(s1, shard.Following, 1), at(s2, shard.Following, 1), at(w1, shard.Seat, 1)}
@@ -33,6 +33,7 @@ func TestRoutes(t *testing.T) {
 		{"never to one that restarted", s1, []option{at(s1, shard.Unvouched, 1)}, 0, 0, 0},
 		{"calls wait out a failover", s3, []option{at(s1, shard.Ownerless, 1), at(w1, shard.Seat, 1)}, s1, s1, 0},
 		{"away from a deposed owner", n1, []option{at(n1, shard.Owning, 1), at(s1, shard.Owning, 2)}, s1, n1, s1},
+		{"past its own, once that is on its way out", s1, []option{at(n1, shard.Owning, 1), {node: s1, post: post{role: shard.Following, epoch: 1}}, at(s2, shard.Following, 1)}, s2, s2, n1},
 		{"past a stray whose bid failed", s3, []option{at(n1, shard.Owning, 1), at(s1, shard.Ownerless, 2), at(s2, shard.Following, 1)}, s2, s2, n1},
 	} {
 		if r := plan(c.self, 0, c.options); r.writes != c.writes || r.localReads != c.localReads || r.Owner != c.owner {
@@ -46,7 +47,7 @@ func FuzzItems(f *testing.F) {
 	f.Add(appendAnswer(nil, &shard.Answer{Record: record}))
 	f.Add(appendAnswer(nil, &shard.Answer{Reading: &shard.Reading{View: ledger.View{Records: []ledger.Record{record}}}}))
 	f.Add(appendAnswer(nil, &busy))
-	f.Add((&pulse{posts: []post{{shard.Owning, 3}}}).append(nil))
+	f.Add((&pulse{posts: []post{{role: shard.Owning, epoch: 3}}}).append(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		answers, pulses := wire.NewReader(b), wire.NewReader(b)
 		if a := readAnswer(&answers); answers.Err() == nil {

@@ -82,7 +82,7 @@ func (l *loop) serve(now shard.Time) {
 // the helpers finish together.
 func (l *loop) due(seal bool) []*replica {
 	l.inbox.mu.Lock()
-	for _, r := range l.kept {
+	for _, r := range l.replicas {
 		if r.urgent.len()+r.queue.len() > 0 || seal && r.Unsealed() {
 			l.touch(r)
 		}

@@ -27,7 +27,7 @@ func loopOfSeats(t *testing.T, seats int) *loop {
 		if r.Shard, err = shard.New(shard.Config{Self: witness, Founders: []topology.NodeID{witness}}, shard.Stored{}, nil, nil, shard.Time{}, &r.effects); err != nil {
 			t.Fatal(err)
 		}
-		l.kept = append(l.kept, r)
+		l.replicas = append(l.replicas, r)
 	}
 	return l
 }
@@ -39,7 +39,7 @@ func (l *loop) offer(to *replica, op ledger.Op, tag int) {
 
 func TestEveryCallIsServedOnceAndInOrderOverManyTurns(t *testing.T) {
 	l := loopOfSeats(t, 3)
-	for _, r := range l.kept {
+	for _, r := range l.replicas {
 		for tag := range maxQueued {
 			l.offer(r, ledger.Resolve, tag)
 		}
@@ -52,7 +52,7 @@ func TestEveryCallIsServedOnceAndInOrderOverManyTurns(t *testing.T) {
 	if turns == 1 {
 		t.Fatal("no replica's share of a turn ran out")
 	}
-	for _, r := range l.kept {
+	for _, r := range l.replicas {
 		if len(r.effects.Replies) != maxQueued {
 			t.Fatalf("%d of %d calls were answered", len(r.effects.Replies), maxQueued)
 		}
@@ -66,7 +66,7 @@ func TestEveryCallIsServedOnceAndInOrderOverManyTurns(t *testing.T) {
 
 func TestResolveGoesAheadOfBets(t *testing.T) {
 	l := loopOfSeats(t, 1)
-	r := l.kept[0]
+	r := l.replicas[0]
 	r.room.Store(quantum)
 	l.offer(r, ledger.Place, 1)
 	l.offer(r, ledger.Resolve, 2)
@@ -80,7 +80,7 @@ func TestResolveGoesAheadOfBets(t *testing.T) {
 
 func TestReplicaThatIsPassedOverGoesFirstNextTurn(t *testing.T) {
 	l := loopOfSeats(t, 2)
-	hot, quiet := l.kept[0], l.kept[1]
+	hot, quiet := l.replicas[0], l.replicas[1]
 	hot.cost = time.Second
 	l.touch(hot)
 	l.touch(quiet)
@@ -96,7 +96,7 @@ func TestReplicaThatIsPassedOverGoesFirstNextTurn(t *testing.T) {
 
 func TestPanicOnAnyGoroutineStopsTheNode(t *testing.T) {
 	l := loopOfSeats(t, 8)
-	for _, r := range l.kept {
+	for _, r := range l.replicas {
 		r.forwards = []shard.Message{{Body: (*shard.Renewal)(nil)}}
 		l.touch(r)
 	}

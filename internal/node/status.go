@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/registry"
 	"github.com/kestrel-odds/homeward/internal/shard"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
@@ -13,7 +14,12 @@ type Status struct {
 	Node topology.NodeID
 	// Ready means that the node's replicas are vouched for, and that it knows an
 	// owner for every shard, or did so lately that a call would wait the gap out.
+	// A node that is leaving, draining or in an emptied region is not ready either.
 	Ready    bool
+	Boot     topology.Boot
+	Members  []Member
+	Emptied  topology.Site  // The region that should own nothing, if any.
+	Registry registry.Stamp // Members, Emptied and Routes are as of this.
 	Routes   []Route        // One for every shard of the cluster.
 	Replicas []shard.Status // This node's own. At the witness, this is the table of grants.
 	Peers    []Peer
@@ -25,6 +31,9 @@ type Route struct {
 	Shard topology.ShardID
 	Epoch topology.Epoch
 	Owner topology.NodeID // Zero if this node hears none.
+	// Preferred is the node that should own it. Placed means that its owner says that it has the voters that it should.
+	Preferred topology.NodeID
+	Placed    bool
 	// Entrances holds, for each region that has one, the node to which a
 	// client in that region had best send the shard's requests.
 	Entrances []topology.NodeID
@@ -53,8 +62,13 @@ type Disk struct {
 
 // Status is never more than a moment old, and does not wait for anything.
 func (n *Node) Status() Status {
-	st := Status{Node: n.Self, Ready: true, Replicas: n.replicaStatuses(), Peers: n.neighbors.describe(), Disk: n.describeDisk()}
-	for _, r := range *n.router.routes.Load() {
+	plan := n.router.plan.Load()
+	st := Status{
+		Node: n.Self, Boot: n.boot, Members: plan.roster.members, Emptied: plan.roster.Emptied, Registry: plan.roster.Stamp,
+		Replicas: n.replicaStatuses(), Peers: n.neighbors.describe(plan.roster.members), Disk: n.describeDisk(),
+	}
+	st.Ready = n.registrar.current.Load() && !n.leaving.Load() && !plan.roster.resting(n.Self)
+	for _, r := range plan.routes {
 		st.Routes = append(st.Routes, r.Route)
 		st.Ready = st.Ready && r.writes != 0 && (r.Owner != 0 || time.Since(r.ownerLostAt) < shard.MaxWait)
 	}
@@ -75,8 +89,8 @@ func (n *Node) followersAgree(owner shard.Status) bool {
 
 func (n *Node) replicaStatuses() (statuses []shard.Status) {
 	for _, r := range n.replicas {
-		if r != nil {
-			statuses = append(statuses, *r.status.Load())
+		if status := r.status.Load(); status != nil {
+			statuses = append(statuses, *status)
 		}
 	}
 	return statuses

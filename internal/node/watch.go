@@ -19,7 +19,7 @@ const (
 // watcher runs beside the loop. It sends pulses, keeps the routes fresh, and looks after the disk.
 type watcher struct {
 	*Node
-	posts                          []post
+	last                           *pulse
 	pulsedAt, choresAt, progressAt time.Time
 	full, renewed                  bool
 	warnedAt                       time.Time
@@ -30,6 +30,7 @@ func (n *Node) watch() {
 	defer ticker.Stop()
 	for {
 		w.pulse()
+		w.judgeRegistry()
 		w.refreshRoutes()
 		w.noticeOldDisk()
 		if err := n.disk.Damage(); err != nil {
@@ -65,18 +66,19 @@ func (w *watcher) pulse() {
 	if w.loop.stuck() {
 		return
 	}
-	posts := make([]post, len(w.replicas))
+	roster := w.roster.Load()
+	p := &pulse{posts: make([]post, len(w.replicas)), registry: roster.Stamp, leaving: w.leaving.Load(), verified: w.disk.Verification().Done}
 	for slot, r := range w.replicas {
-		if r != nil {
-			posts[slot] = unpackPost(r.post.Load())
+		p.posts[slot] = unpackPost(r.post.Load())
+		if status := r.status.Load(); status != nil {
+			p.posts[slot].placed = slices.Equal(status.PlacedAs, roster.ranks[slot])
 		}
 	}
-	p := pulse{posts: posts, verified: w.disk.Verification().Done}
 	w.neighbors.pulsed(w.Self, p)
-	if due(&w.pulsedAt, pulseEvery) || !slices.Equal(posts, w.posts) {
-		w.neighbors.send(p)
+	if due(&w.pulsedAt, pulseEvery) || !p.routesAlike(w.last) {
+		w.neighbors.send(*p)
 	}
-	w.posts = posts
+	w.last = p
 }
 
 func (w *watcher) refreshRoutes() {
@@ -84,8 +86,8 @@ func (w *watcher) refreshRoutes() {
 	if w.neighbors.changed.Swap(false) {
 		w.replan()
 	}
-	for _, id := range lost {
-		w.router.reroute(id)
+	for _, nb := range lost {
+		w.router.reroute(nb)
 	}
 }
 

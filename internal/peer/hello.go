@@ -95,8 +95,8 @@ func (m *Mesh) greet(c *conn, ch Channel) (hello, error) {
 	if err != nil {
 		return hello{}, err
 	}
-	if _, known := m.opts.Config.Node(theirs.node); !known || theirs.node == m.opts.Self {
-		return hello{}, fmt.Errorf("%w: %s is not a peer in this node's configuration; give every node the same file", errRefused, theirs.node)
+	if m.peer(theirs.node) == nil {
+		return hello{}, fmt.Errorf("%w: %s is not a peer of this node: it was removed, or has yet to be added with `homeward node add`", errRefused, theirs.node)
 	}
 	certificate := c.ConnectionState().PeerCertificates[0]
 	if err := certificate.VerifyHostname(m.opts.Config.CertificateName(theirs.node)); err != nil {

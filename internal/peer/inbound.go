@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"net"
@@ -78,7 +79,11 @@ func (m *Mesh) accept() {
 
 // serve delivers frames until the connection fails or is replaced.
 func (m *Mesh) serve(c *conn, theirs hello, serial uint64) {
-	peer := m.peers[theirs.node]
+	peer := m.peer(theirs.node)
+	if peer == nil {
+		return
+	}
+	defer context.AfterFunc(peer.ctx, func() { c.Close() })()
 	in := &peer.in[theirs.channel]
 	if !in.adopt(c, serial) {
 		return

@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/config"
@@ -69,6 +70,7 @@ type Options struct {
 	Credentials *credentials.Folder
 	Self        topology.NodeID
 	Boot        topology.Boot
+	Peers       map[topology.NodeID]string // See SetPeers.
 	// Disk is called by every Send, so it must be cheap and never block.
 	Disk func() (topology.Incarnation, topology.Mark)
 	// Receive is called from many goroutines, but from one at a time for each
@@ -82,7 +84,7 @@ type Options struct {
 type Mesh struct {
 	opts       Options
 	listener   net.Listener
-	peers      map[topology.NodeID]*remote // Never changes.
+	peers      atomic.Pointer[map[topology.NodeID]*remote] // Replaced whole.
 	complaints complaints
 
 	ctx     context.Context
@@ -92,11 +94,15 @@ type Mesh struct {
 
 // remote is both directions of every channel with one peer.
 type remote struct {
+	address string
+	ctx     context.Context // Ends when it is no longer a peer.
+	stop    context.CancelFunc
+
 	out [channels]*outbound
 	in  [channels]inbound
 }
 
-// Listen opens the node's peer port, and starts to dial every other node.
+// Listen opens the node's peer port, and starts to dial its peers.
 func Listen(opts Options) (*Mesh, error) {
 	self, _ := opts.Config.Node(opts.Self)
 	listener, err := socket.Listen(self.PeerListen)
@@ -104,26 +110,50 @@ func Listen(opts Options) (*Mesh, error) {
 		return nil, fmt.Errorf("peer_listen of %s: %w", opts.Self, err)
 	}
 
-	m := &Mesh{opts: opts, listener: listener, peers: make(map[topology.NodeID]*remote)}
+	m := &Mesh{opts: opts, listener: listener}
 	m.ctx, m.stop = context.WithCancel(context.Background())
-	for _, n := range opts.Config.Nodes {
-		if n.ID != opts.Self {
-			m.peers[n.ID] = m.connect(self, n)
-		}
-	}
+	m.peers.Store(&map[topology.NodeID]*remote{})
+	m.SetPeers(opts.Peers)
 	m.running.Go(m.accept)
 	return m, nil
 }
 
-func (m *Mesh) connect(self, peer config.Node) *remote {
-	address, relayed := self.Via[peer.ID]
-	if !relayed {
-		address = peer.PeerAddress
+// SetPeers says which nodes to talk to, and at what addresses. Any other is cut off
+// and turned away. It must not be called during another call of itself, or of Close.
+func (m *Mesh) SetPeers(addresses map[topology.NodeID]string) {
+	before, peers := *m.peers.Load(), map[topology.NodeID]*remote{}
+	for id, address := range addresses {
+		if r := before[id]; r != nil && r.address == address {
+			peers[id] = r
+		} else if id != m.opts.Self {
+			peers[id] = m.newRemote(id, address)
+		}
 	}
-	r := new(remote)
+	m.peers.Store(&peers)
+	for id, r := range before {
+		if peers[id] != r {
+			r.stop()
+		}
+	}
+	for id, r := range peers {
+		for _, out := range r.out {
+			if before[id] != r {
+				m.running.Go(out.maintain)
+			}
+		}
+	}
+}
+
+func (m *Mesh) peer(id topology.NodeID) *remote { return (*m.peers.Load())[id] }
+
+func (m *Mesh) newRemote(id topology.NodeID, address string) *remote {
+	r := &remote{address: address}
+	r.ctx, r.stop = context.WithCancel(m.ctx)
+	if self, _ := m.opts.Config.Node(m.opts.Self); self.Via[id] != "" {
+		address = self.Via[id]
+	}
 	for ch := range Channel(channels) {
-		r.out[ch] = &outbound{mesh: m, to: peer.ID, channel: ch, address: address}
-		m.running.Go(r.out[ch].maintain)
+		r.out[ch] = &outbound{mesh: m, ctx: r.ctx, to: id, channel: ch, address: address}
 	}
 	return r
 }
@@ -133,7 +163,7 @@ func (m *Mesh) connect(self, peer config.Node) *remote {
 // or the queue is full. True does not mean that the frame will arrive.
 func (m *Mesh) Send(to topology.NodeID, ch Channel, payload []byte) bool {
 	invariant.Check(len(payload) <= MaxPayload, "a frame is larger than peer.MaxPayload")
-	r := m.peers[to]
+	r := m.peer(to)
 	if r == nil {
 		return false
 	}

@@ -99,7 +99,7 @@ func TestOrderHoldsAcrossAHeal(t *testing.T) {
 	p := newPair(t, testDelay)
 	n, s := p.start(north, 1), p.start(south, 2)
 	p.reach(n, s, Control, "00000000")
-	first, count := n.peers[south].out[Control].current.Load(), 0
+	first, count := n.peer(south).out[Control].current.Load(), 0
 	send := func() {
 		count++
 		n.Send(south, Control, fmt.Appendf(nil, "%08d", count))
@@ -107,7 +107,7 @@ func TestOrderHoldsAcrossAHeal(t *testing.T) {
 	p.toward[south].Shut()
 	p.eventually("North notices", func() bool { send(); return n.logged("went silent")() })
 	p.toward[south].Open()
-	p.eventually("North reconnects", func() bool { send(); return n.peers[south].out[Control].current.Load() != first })
+	p.eventually("North reconnects", func() bool { send(); return n.peer(south).out[Control].current.Load() != first })
 	p.reach(n, s, Control, "last")
 	for got, i := s.deliveries(), 1; i < len(got); i++ {
 		if got[i].payload < got[i-1].payload {
@@ -188,5 +188,21 @@ func TestAPortInUseIsAnError(t *testing.T) {
 	_, err := Listen(newPair(t, 0).start(north, 1).opts)
 	if !errors.Is(err, syscall.EADDRINUSE) || !strings.Contains(err.Error(), "choose another") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestARemovedPeerIsCutOffAndTurnedAway(t *testing.T) {
+	p := newPair(t, 0)
+	n, s := p.start(north, 1), p.start(south, 1)
+	p.eventually("South is heard", func() bool { return s.Send(north, Live, []byte("before")) && n.has("before") })
+	n.SetPeers(nil)
+	p.eventually("North says why", n.logged("south-1 is not a peer"))
+	if s.Send(north, Live, []byte("during")); n.Send(south, Live, nil) {
+		t.Error("North still sends to South")
+	}
+	n.SetPeers(n.opts.Peers)
+	p.eventually("South is heard again", func() bool { return s.Send(north, Live, []byte("after")) && n.has("after") })
+	if n.has("during") {
+		t.Error("a frame from a removed peer was delivered")
 	}
 }

@@ -21,6 +21,7 @@ const (
 // outbound keeps one channel to one peer connected.
 type outbound struct {
 	mesh    *Mesh
+	ctx     context.Context
 	to      topology.NodeID
 	channel Channel
 	address string
@@ -29,7 +30,7 @@ type outbound struct {
 
 func (o *outbound) maintain() {
 	m := o.mesh
-	for m.ctx.Err() == nil {
+	for o.ctx.Err() == nil {
 		issuer := m.opts.Credentials.Issuer()
 		s, err := o.open()
 		if err != nil {
@@ -50,7 +51,7 @@ func (o *outbound) maintain() {
 	}
 }
 
-// await returns when s needs replacing, or the mesh closes.
+// await returns when s needs replacing, or is no longer wanted.
 func (o *outbound) await(s *stream) {
 	o.note("connected to a peer")
 	select {
@@ -59,7 +60,7 @@ func (o *outbound) await(s *stream) {
 	case <-s.closed:
 		o.note("lost the connection to a peer; dialling again")
 		o.mesh.sleep(retryAfter)
-	case <-o.mesh.ctx.Done():
+	case <-o.ctx.Done():
 	}
 }
 
@@ -93,7 +94,7 @@ func (o *outbound) open() (*stream, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer context.AfterFunc(m.ctx, func() { tcp.Close() })()
+	defer context.AfterFunc(o.ctx, func() { tcp.Close() })()
 
 	credentials := m.opts.Credentials.ForPeer()
 	credentials.ServerName = m.opts.Config.CertificateName(o.to)
@@ -110,7 +111,7 @@ func (o *outbound) open() (*stream, error) {
 // The kernel would repeat a lost SYN only after a second or more. Handshakes do
 // not overlap: a paused peer would wake to thousands of them.
 func (o *outbound) dial() (net.Conn, error) {
-	ctx, cancel := context.WithCancel(o.mesh.ctx)
+	ctx, cancel := context.WithCancel(o.ctx)
 	defer cancel()
 	connected := make(chan net.Conn)
 	ticker := time.NewTicker(dialEvery)

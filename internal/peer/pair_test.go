@@ -111,6 +111,7 @@ func (p *pair) start(id topology.NodeID, boot topology.Boot, changes ...func(*Op
 	opts := Options{
 		Config: &own, Credentials: p.credentials(id), Self: id, Boot: boot,
 		Disk:    func() (topology.Incarnation, topology.Mark) { return 7, 9 },
+		Peers:   map[topology.NodeID]string{north: p.config.Nodes[0].PeerAddress, south: p.config.Nodes[1].PeerAddress},
 		Receive: m.receive,
 		Log:     slog.New(slog.NewTextHandler(m, nil)),
 	}

@@ -36,6 +36,9 @@ func (s *Shard) Status() Status {
 	if r := s.reign; r != nil {
 		st.Owner, st.Lease, st.StandIn = s.cfg.Self, r.lease.Left(s.now.Mono), r.standIn.active
 		st.Redundant = r.draft != nil && !st.StandIn && s.members.Everyone(s.healthy)
+		if st.Replaceable = s.replaceable(); s.placed() {
+			st.PlacedAs = s.rank
+		}
 		for _, p := range s.peers {
 			if s.members.Has(p.node) {
 				st.Followers = append(st.Followers, Follower{Node: p.node, Synced: p.match, Healthy: s.healthy(p.node)})

@@ -34,6 +34,7 @@ func (s *Shard) follows(epoch topology.Epoch) bool {
 }
 
 func (s *Shard) onRenewal(p *peer, epoch topology.Epoch, m *Renewal) {
+	s.renewedUntil = s.now.Mono.Add(s.cfg.Lease)
 	if epoch >= s.epoch {
 		s.admit(m.Admit)
 	}

@@ -29,6 +29,16 @@ func (s *Shard) best(pass func(*peer) bool) *peer {
 	return best
 }
 
+// Leave says that the replica is about to be stopped. From then on it prefers any
+// other owner to itself, and stands only if nobody else can win.
+func (s *Shard) Leave() { s.leaving = true }
+
+// replaceable reports whether the shard could go on without its owner.
+func (s *Shard) replaceable() bool {
+	return s.best(func(p *peer) bool { return p.fit }) != nil &&
+		s.members.Majority(func(n topology.NodeID) bool { return n != s.cfg.Self && s.healthy(n) })
+}
+
 // Heir returns the replica to which this owner would like to hand the shard, or
 // zero. The driver calls HandOver when it suits, so that few shards move at once.
 func (s *Shard) Heir() topology.NodeID {
@@ -36,7 +46,7 @@ func (s *Shard) Heir() topology.NodeID {
 		return 0
 	}
 	p := s.best(func(p *peer) bool { return p.fit })
-	self := lease.Standing{Voter: s.voter()}
+	self := lease.Standing{Voter: s.voter(), Resting: s.leaving}
 	if p == nil || !(lease.Poll{Rank: s.rank}).Prefers(p.standing, self) ||
 		s.now.Mono.Since(p.fitSince) < s.cfg.Settle || !s.couldElect() {
 		return 0

@@ -14,6 +14,23 @@ import (
 // owns the shard moves it there, one replica at a time.
 func (s *Shard) Steer(rank []topology.NodeID) { s.rank = rank }
 
+// Needed reports whether the replica has a part to play. If not, it need not be
+// ticked, though it must still get its messages. A replica that was moved out may
+// never learn of it, and would look for an owner for ever. But while the driver
+// knows of no owner, it cannot tell that the move is over, or that it has no vote to give.
+func (s *Shard) Needed(now Time, ownerless bool) bool {
+	return slices.Contains(s.rank, s.cfg.Self) || s.reign != nil || s.waiting.calls.Len() > 0 ||
+		s.following.owner != 0 || now.Mono < s.renewedUntil ||
+		ownerless && (s.log.last > 0 || now.Mono < s.askedUntil)
+}
+
+// placed reports whether an owner has nothing left to do about its members.
+func (s *Shard) placed() bool {
+	r, m := s.reign, s.members
+	return s.committed >= max(r.grantAt, r.changeAt) && !m.Joint() && len(m.Learners) == 0 &&
+		m.Everyone(func(n topology.NodeID) bool { return slices.Contains(s.rank, n) })
+}
+
 // steerMembers proposes the next step, once the last has committed. Until its
 // own grant commits, an owner cannot know whether an earlier one left a step open.
 func (s *Shard) steerMembers() {

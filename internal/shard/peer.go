@@ -94,7 +94,7 @@ func (s *Shard) clockOff() bool {
 func (s *Shard) standing() lease.Standing {
 	st := lease.Standing{
 		Voter: s.voter(), End: lease.LogEnd(s.log.end()), Promise: s.promise,
-		Stalled: s.stalled(), Behind: s.behind(), Resting: s.setbacks.Resting(s.now.Mono) || s.clockOff(),
+		Stalled: s.stalled(), Behind: s.behind(), Resting: s.leaving || s.setbacks.Resting(s.now.Mono) || s.clockOff(),
 	}
 	if s.reign != nil {
 		st.Promise = lease.Promise{Holder: s.cfg.Self, Until: s.now.Mono.Add(s.cfg.Lease)}
@@ -148,6 +148,9 @@ func (s *Shard) onReport(p *peer, epoch topology.Epoch, m *Report) {
 	}
 	if s.reign != nil && s.members.Has(p.node) {
 		s.onFollowerReport(p, epoch, m)
+	}
+	if m.Asking {
+		s.askedUntil = s.now.Mono.Add(s.cfg.Lease)
 	}
 	if m.Asking && !(s.canvassing() && s.members.Has(p.node)) { // Otherwise it gets one every beat.
 		s.send(p.node, s.report())

@@ -35,6 +35,10 @@ type Shard struct {
 	peers []*peer           // Every other replica that it knows of.
 	rank  []topology.NodeID // Where placement wants the shard, best owner first.
 
+	leaving bool // Its node is about to stop.
+	// When it was last treated as a member, by an owner and by a replica in search of one.
+	renewedUntil, askedUntil lease.Instant
+
 	trust     lease.Trust
 	vouchedBy uint64 // The entry that admitted this boot.
 	promise   lease.Promise
@@ -96,6 +100,9 @@ func (s *Shard) load(stored Stored, index ledger.Index) (err error) {
 	}
 	return s.startRaft()
 }
+
+// ID names the shard.
+func (s *Shard) ID() topology.ShardID { return s.cfg.Shard }
 
 // observe moves the clock. It comes before anything else, so that an owner that
 // wakes from a pause, or has just been swapped out, gives up before it acts.

@@ -24,9 +24,12 @@ type Status struct {
 	Amnesiac bool
 
 	// Only the owner knows the rest.
-	StandIn   bool // The witness is standing in for the other region.
-	Redundant bool // Every voter is vouched for, answering and up to date.
-	Followers []Follower
+	StandIn     bool // The witness is standing in for the other region.
+	Redundant   bool // Every voter is vouched for, answering and up to date.
+	Replaceable bool // The other voters could carry on without the owner.
+	Followers   []Follower
+	// PlacedAs is the last rank that it was steered to, once those are its only members.
+	PlacedAs []topology.NodeID
 }
 
 // Follower is what an owner knows of another replica.

@@ -19,6 +19,7 @@ import (
 const (
 	identityName = "homeward.id"
 	floorName    = "homeward.mark"
+	registryName = "homeward.registry"
 	lockName     = "homeward.lock"
 	scratchName  = "homeward.tmp"
 	logName      = "shard-log"
@@ -29,8 +30,8 @@ const (
 const (
 	// maxAsides bounds the repairs whose remains are kept. The oldest go first.
 	maxAsides = 2
-	// maxSmallFile bounds what is read of the identity or the floor.
-	maxSmallFile = 64 << 10
+	// maxSmallFile bounds what is read of the identity, the floor or the registry.
+	maxSmallFile = 1 << 20
 )
 
 // directory is where a disk lives. Tests give it a file system that can crash.
@@ -53,7 +54,7 @@ func (dir directory) survey() (c contents, err error) {
 	slices.Sort(names)
 	for _, name := range names {
 		switch name {
-		case lockName, scratchName, asideName, "lost+found":
+		case lockName, scratchName, registryName, asideName, "lost+found":
 		case identityName, floorName, logName, indexName:
 			c.own = append(c.own, name)
 		default:

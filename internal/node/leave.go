@@ -1,0 +1,40 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/shard"
+)
+
+// heirWait is how long a leaving node waits for an heir when it has none. A shard
+// that is short of a majority without this node will find none however long it waits.
+const heirWait = 5 * time.Second
+
+// Leave readies the node to be stopped without anyone waiting for a lease. It
+// stops being ready, has its peers route calls elsewhere, and hands over its
+// shards. It goes on answering and voting until it is closed.
+func (n *Node) Leave(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, heirWait)
+	defer cancel()
+	n.leaving.Store(true)
+	n.eachShard(func(s *shard.Shard, _ shard.Time) { s.Leave() })
+	for n.pause(ctx, describeEvery) == nil {
+		if !slices.ContainsFunc(n.router.plan.Load().routes, n.stillNeeded) {
+			n.Log.Info("handed over every shard that another replica can take")
+			return
+		}
+	}
+	n.Log.Warn("stopping before every shard has another owner")
+}
+
+// stillNeeded reports whether a shard is yet to be handed over, or is being. The
+// heir may need this node's vote, and its copy of the grant.
+func (n *Node) stillNeeded(r route) bool {
+	status := n.replicas[n.slot(r.Shard)].status.Load()
+	if r.Owner == n.Self || status != nil && status.Owner == n.Self {
+		return status != nil && status.Replaceable
+	}
+	return r.Owner == 0 && time.Since(r.ownerLostAt) < n.Config.Lease
+}

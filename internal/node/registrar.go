@@ -1,0 +1,136 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/peer"
+	"github.com/kestrel-odds/homeward/internal/registry"
+	"github.com/kestrel-odds/homeward/internal/shard"
+	"github.com/kestrel-odds/homeward/internal/wire"
+)
+
+// registrar keeps the node's registry up to date. A node that has a replica of
+// the registry's market reads the changes there. Every node passes what it has to
+// peers that have less, which needs no owner and no route.
+type registrar struct {
+	offered chan *registry.Registry // By a peer, who will offer it again if it finds no room.
+	adopt   sync.Mutex
+	current atomic.Bool // See Registry.
+}
+
+// Registry returns the newest that this node knows. It is not current until the
+// node has once, in this boot, heard a replica that is vouched for while no peer
+// had a newer registry. Before that it may come from an old disk.
+func (n *Node) Registry() (r *registry.Registry, current bool) {
+	current = n.registrar.current.Load()
+	return n.roster.Load().Registry, current
+}
+
+func (n *Node) foundingRegistry() *registry.Registry {
+	return registry.Founding(n.Config.Cluster, n.Config.FounderIDs())
+}
+
+func (n *Node) savedRegistry() *registry.Registry {
+	if r, err := registry.Decode(n.disk.Registry(), n.Config.Cluster); err == nil {
+		return r
+	}
+	return n.foundingRegistry()
+}
+
+// adoptRegistry saves a newer registry before it acts on it. Otherwise a shard
+// could move to a node whose address nobody knew after a power cut.
+func (n *Node) adoptRegistry(r *registry.Registry) {
+	n.registrar.adopt.Lock()
+	defer n.registrar.adopt.Unlock()
+	if n.ctx.Err() != nil || !r.Newer(n.roster.Load().Stamp) {
+		return
+	}
+	if err := n.disk.SaveRegistry(r.Encode()); err != nil {
+		n.stop(err)
+		return
+	}
+	n.follow(n.newRoster(r))
+	n.Log.Info("the registry has changed", "position", r.Position, "nodes", r.NodesIn(registry.Active))
+}
+
+// tradeRegistries takes newer registries from peers, and gives them older ones.
+func (n *Node) tradeRegistries() {
+	ticker := time.NewTicker(pulseEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-n.ctx.Done():
+			return
+		case r := <-n.registrar.offered:
+			n.adoptRegistry(r)
+		case <-ticker.C:
+			n.offerRegistry()
+		}
+	}
+}
+
+func (n *Node) offerRegistry() {
+	r, s := n.roster.Load(), n.takeScratch()
+	defer s.finish()
+	for id, theirs := range n.neighbors.pulses() {
+		if id != n.Self && r.Newer(theirs.registry) {
+			s.add(id, peer.Control, itemRegistry, func(b []byte) []byte { return wire.Bytes(b, r.Encode()) })
+		}
+	}
+}
+
+func (n *Node) receiveRegistry(encoded []byte) {
+	r, err := registry.Decode(encoded, n.Config.Cluster)
+	if err != nil {
+		n.Log.Error("dropped a registry from a peer", "error", err)
+		return
+	}
+	select {
+	case n.registrar.offered <- r:
+	default:
+	}
+}
+
+// readRegistry follows the registry's market on this node's own replica.
+func (n *Node) readRegistry() {
+	own, r := n.replicas[n.slotOfMarket(registry.Market)], n.foundingRegistry()
+	for n.pause(n.ctx, pulseEvery) == nil {
+		if unpackPost(own.post.Load()).role < shard.Ownerless {
+			continue
+		}
+		if next, _, err := n.catchUp(n.ctx, r, true); err == nil {
+			r = next
+			n.adoptRegistry(r)
+		}
+	}
+}
+
+// judgeRegistry notices when the registry has become current.
+func (n *Node) judgeRegistry() {
+	if n.registrar.current.Load() {
+		return
+	}
+	ours, vouched := n.roster.Load().Stamp, false
+	for _, theirs := range n.neighbors.pulses() {
+		if theirs.registry.Newer(ours) {
+			return
+		}
+		vouched = vouched || theirs.anyVouched()
+	}
+	n.registrar.current.Store(vouched)
+}
+
+// pause waits, and returns an error if ctx or the node ends first.
+func (n *Node) pause(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-n.ctx.Done():
+		return errStopping
+	}
+}
