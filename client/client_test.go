@@ -228,12 +228,14 @@ func TestAHedgeDoesNotJoinALongQueueForConnections(t *testing.T) {
 		f.meddle("north", func(*ledger.Request) (*shard.Answer, time.Duration) { return nil, 5 * time.Second })
 		slow := send(t, c, client.Call{Request: bet("north.m")})
 		time.Sleep(900 * time.Millisecond)
-		for range backlog { // Ten connections need a second and a half for these.
-			send(t, c, client.Call{Request: bet("south.m")})
-		}
 		start := time.Now()
+		for range 2 { // The hedge comes due between these, and ten connections need 1.5 s for each.
+			for range backlog {
+				send(t, c, client.Call{Request: bet("south.m")})
+			}
+			time.Sleep(200 * time.Millisecond)
+		}
 		r := <-slow
-		// Had it joined the queue after 100 ms, it would have been answered just after the backlog.
 		if took := time.Since(start); r.Region != "south" || took < 2*time.Second {
 			t.Errorf("answered by %s after %v", r.Region, took)
 		}
