@@ -22,6 +22,9 @@ var (
 	// ErrNotFound means that there is no such record or market yet. It is never
 	// final for a bet, which may still be on its way: only ResolveBet settles that.
 	ErrNotFound = errors.New("not found")
+	// ErrCursorRefused means that the feed cannot go on from a cursor: it is another
+	// cluster's, or it names records that a recovery gave up.
+	ErrCursorRefused = errors.New("the cursor is refused")
 	// ErrBusy means that Options.MaxInFlight was reached.
 	ErrBusy = errors.New("too many requests in flight: wait for some to finish, or raise MaxInFlight")
 	// ErrClosed means that the Client was closed.

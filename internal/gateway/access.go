@@ -39,6 +39,9 @@ var access = map[string][]role{
 
 	homewardv1connect.ClusterServiceGetStatusProcedure: everyone, // The SDK routes by it.
 	homewardv1connect.ClusterServiceRecoverProcedure:   adminAlone,
+
+	homewardv1connect.FeedServiceReadFeedProcedure:  {roleRead},
+	homewardv1connect.BackupServiceReadLogProcedure: adminAlone,
 }
 
 func (r role) mayCall(path string) bool { return r == roleAdmin || slices.Contains(access[path], r) }

@@ -35,6 +35,7 @@ func (s clusterService) GetStatus(_ context.Context, req *connect.Request[pb.Get
 		m.Replicas = each(status.Replicas, encodeReplica)
 		m.Peers = each(status.Peers, encodePeer)
 		m.Disk = encodeDisk(status.Disk)
+		m.Origin = decodeOrigin(status.Origin)
 	}
 	return connect.NewResponse(m), nil
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/internal/config"
+	"github.com/kestrel-odds/homeward/internal/feed"
 	"github.com/kestrel-odds/homeward/internal/node"
 	"github.com/kestrel-odds/homeward/internal/shard"
 	"github.com/kestrel-odds/homeward/internal/topology"
@@ -29,6 +30,7 @@ type Server struct {
 	self    topology.NodeID
 	backend Backend
 	tls     *tls.Config
+	feed    feed.Source
 	log     *slog.Logger
 
 	limits    limits
@@ -57,7 +59,8 @@ type Options struct {
 	Config  *config.Config
 	Self    topology.NodeID
 	Backend Backend
-	TLS     *tls.Config          // Nil serves plain HTTP.
+	TLS     *tls.Config // Nil serves plain HTTP.
+	Feed    feed.Source
 	Metrics *prometheus.Registry // The gateway adds its own, and serves them all.
 	Log     *slog.Logger
 }
@@ -69,6 +72,7 @@ func New(o Options) *Server {
 		self:    o.Self,
 		backend: o.Backend,
 		tls:     o.TLS,
+		feed:    o.Feed,
 		log:     o.Log,
 		limits:  defaultLimits,
 		tokens:  newTokens(o.Config.TokenHashes),
@@ -92,6 +96,8 @@ func (s *Server) routeAPI(mux *http.ServeMux) {
 	route(homewardv1connect.NewBetServiceHandler(betService{s}, handlerOptions()))
 	route(homewardv1connect.NewMarketServiceHandler(marketService{s}, handlerOptions()))
 	route(homewardv1connect.NewClusterServiceHandler(clusterService{s}, handlerOptions()))
+	route(homewardv1connect.NewFeedServiceHandler(feedService{s}, handlerOptions()))
+	route(homewardv1connect.NewBackupServiceHandler(feedService{s}, handlerOptions()))
 
 	// Reflection tells only the published schema, and many stock clients cannot
 	// send it a token, so it asks for none.
@@ -99,6 +105,8 @@ func (s *Server) routeAPI(mux *http.ServeMux) {
 		homewardv1connect.BetServiceName,
 		homewardv1connect.MarketServiceName,
 		homewardv1connect.ClusterServiceName,
+		homewardv1connect.FeedServiceName,
+		homewardv1connect.BackupServiceName,
 	)
 	small := connect.WithReadMaxBytes(maxSingleBytes)
 	describe := func(path string, service http.Handler) { mux.Handle(path, s.boundReflections(service)) }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/feed"
 	"github.com/kestrel-odds/homeward/internal/ledger"
 	"github.com/kestrel-odds/homeward/internal/peer"
 	"github.com/kestrel-odds/homeward/internal/quorum"
@@ -15,9 +16,11 @@ import (
 
 // A frame between nodes is a run of items, each after a byte that says what it is.
 const (
-	itemMessage byte = iota // From one replica to another.
-	itemCall                // From a node that has no fit replica to one that has.
-	itemAnswer              // And back.
+	itemMessage  byte = iota // From one replica to another.
+	itemCall                 // From a node that has no fit replica to one that has.
+	itemAnswer               // And back.
+	itemFetch                // From a node that serves the feed to one that keeps some of its shards.
+	itemExcerpts             // And back.
 	itemPulse
 	itemRegistry
 )
@@ -129,6 +132,14 @@ func (n *Node) receiveItem(from peer.Sender, r *wire.Reader, s *scratch) {
 	case itemAnswer:
 		if id, a := r.Word(), readAnswer(r); r.Err() == nil {
 			n.neighbors.all()[from.Node].away.answered(id, &a)
+		}
+	case itemFetch:
+		if id, wants := r.Word(), feed.ReadWants(r); r.Err() == nil {
+			n.fetches.serve(from.Node, id, wants)
+		}
+	case itemExcerpts:
+		if id, excerpts := r.Word(), feed.ReadExcerpts(r); r.Err() == nil {
+			n.fetches.answered(id, excerpts)
 		}
 	case itemPulse:
 		if p := readPulse(r); r.Err() == nil {

@@ -16,6 +16,8 @@
 //	registrar.go  how a change to that spreads; amend.go makes one
 //	leave.go      stopping without anyone waiting for a lease
 //	watch.go      the chores beside the loop
+//	excerpts.go   reading the logs for the feed, beside the loop
+//	fetches.go    asking other nodes to do so
 //	repair.go     which failures a new Start can mend
 package node
 
@@ -78,6 +80,8 @@ type Node struct {
 	roster    atomic.Pointer[roster]
 	registrar registrar
 	leaving   atomic.Bool
+	fetches   fetches
+	origin    atomic.Pointer[[]byte] // See Status.Origin.
 	metrics   metrics
 
 	running chan struct{} // Closed once all of the above is set.
@@ -100,6 +104,7 @@ func Start(o Options) (*Node, error) {
 		catchUp: sharedBudget{budget: shard.Budget{BytesPerSecond: catchUpBytesPerSecond}},
 	}
 	n.neighbors.init(n)
+	n.fetches.init(n)
 	if err := n.open(); err != nil {
 		n.stop(err)
 		return nil, n.Close()
@@ -112,6 +117,7 @@ func Start(o Options) (*Node, error) {
 	n.spawn(n.watch)
 	n.spawn(n.tradeRegistries)
 	n.spawn(n.readRegistry)
+	n.spawn(n.learnOrigin)
 	return n, nil
 }
 

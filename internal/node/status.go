@@ -24,6 +24,7 @@ type Status struct {
 	Replicas []shard.Status // This node's own. At the witness, this is the table of grants.
 	Peers    []Peer
 	Disk     Disk
+	Origin   []byte // What a restore noted of its backup, if the cluster began with one.
 }
 
 // Route says where a shard is.
@@ -68,6 +69,9 @@ func (n *Node) Status() Status {
 		Replicas: n.replicaStatuses(), Peers: n.neighbors.describe(plan.roster.members), Disk: n.describeDisk(),
 	}
 	st.Ready = n.registrar.current.Load() && !n.leaving.Load() && !plan.roster.resting(n.Self)
+	if origin := n.origin.Load(); origin != nil {
+		st.Origin = *origin
+	}
 	for _, r := range plan.routes {
 		st.Routes = append(st.Routes, r.Route)
 		st.Ready = st.Ready && r.writes != 0 && (r.Owner != 0 || time.Since(r.ownerLostAt) < shard.MaxWait)

@@ -77,7 +77,7 @@ func runOnce(ctx context.Context, cfg *config.Config, me config.Node, folder *cr
 	if err != nil {
 		return err
 	}
-	options := gateway.Options{Config: cfg, Self: me.ID, Backend: n, Metrics: metrics, Log: log}
+	options := gateway.Options{Config: cfg, Self: me.ID, Backend: n, Feed: n, Metrics: metrics, Log: log}
 	if me.ServesTLS() {
 		options.TLS = folder.ForClients()
 	}

@@ -24,6 +24,8 @@
 //	vouch.go              trusting a restarted replica again
 //	handover.go           giving a shard away on purpose
 //	members.go            moving a replica to another node
+//	horizon.go            what may be read from the log, beside the replica
+//	restore.go            a new cluster's first log, made from a backup
 //
 // The log, the vote and the members survive a crash. Promises, waiting calls
 // and undecided batches do not.

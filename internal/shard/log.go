@@ -16,6 +16,7 @@ const (
 	entryGrant                   // The epoch's Grant.
 	entryVouch                   // A node and its boot.
 	entryMembers                 // The members from here on.
+	entryOrigin                  // The backup that the log was restored from. Only ever the first.
 )
 
 // batchOf returns the records in an entry's data, if it has any.

@@ -223,7 +223,7 @@ func (s *Shard) commit(entries []*pb.Entry) {
 			continue
 		}
 		switch r := wire.NewReader(e.Data[1:]); e.Data[0] {
-		case entryBatch, entryVouch:
+		case entryBatch, entryVouch, entryOrigin:
 		case entryGrant:
 			s.grant, s.saving.stateChanged = readGrant(&r), true
 			invariant.Must(r.Close())

@@ -16,6 +16,8 @@ type Status struct {
 	Lease time.Duration   // What is left of the owner's lease, or of this replica's promise.
 
 	Last, Committed, Released, Applied uint64 // Indexes in the log.
+	// Horizon is the last entry that may be read from its disk and shown. It is zero if none may.
+	Horizon Point
 
 	// Waiting is empty while the shard takes bets, as far as this replica can
 	// tell. Otherwise it says for what or whom the shard waits.

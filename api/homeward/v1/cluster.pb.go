@@ -152,9 +152,11 @@ type GetStatusResponse struct {
 	// One for every shard.
 	Routes []*Route `protobuf:"bytes,7,rep,name=routes,proto3" json:"routes,omitempty"`
 	// This node's own. At the witness, this is the table of grants.
-	Replicas      []*Replica `protobuf:"bytes,8,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	Peers         []*Peer    `protobuf:"bytes,9,rep,name=peers,proto3" json:"peers,omitempty"`
-	Disk          *Disk      `protobuf:"bytes,10,opt,name=disk,proto3" json:"disk,omitempty"`
+	Replicas []*Replica `protobuf:"bytes,8,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Peers    []*Peer    `protobuf:"bytes,9,rep,name=peers,proto3" json:"peers,omitempty"`
+	Disk     *Disk      `protobuf:"bytes,10,opt,name=disk,proto3" json:"disk,omitempty"`
+	// Only in a cluster that was restored from a backup, and not at the witness.
+	Origin        *Origin `protobuf:"bytes,15,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -255,6 +257,13 @@ func (x *GetStatusResponse) GetPeers() []*Peer {
 func (x *GetStatusResponse) GetDisk() *Disk {
 	if x != nil {
 		return x.Disk
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetOrigin() *Origin {
+	if x != nil {
+		return x.Origin
 	}
 	return nil
 }
@@ -946,10 +955,10 @@ var File_homeward_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x19homeward/v1/cluster.proto\x12\vhomeward.v1\x1a\x1egoogle/protobuf/duration.proto\"3\n" +
+	"\x19homeward/v1/cluster.proto\x12\vhomeward.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x18homeward/v1/origin.proto\"3\n" +
 	"\x10GetStatusRequest\x12\x1f\n" +
 	"\vroutes_only\x18\x01 \x01(\bR\n" +
-	"routesOnly\"\xee\x02\n" +
+	"routesOnly\"\x9b\x03\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x18\n" +
@@ -961,7 +970,8 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\breplicas\x18\b \x03(\v2\x14.homeward.v1.ReplicaR\breplicas\x12'\n" +
 	"\x05peers\x18\t \x03(\v2\x11.homeward.v1.PeerR\x05peers\x12%\n" +
 	"\x04disk\x18\n" +
-	" \x01(\v2\x11.homeward.v1.DiskR\x04disk\"@\n" +
+	" \x01(\v2\x11.homeward.v1.DiskR\x04disk\x12+\n" +
+	"\x06origin\x18\x0f \x01(\v2\x13.homeward.v1.OriginR\x06origin\"@\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x10\n" +
@@ -1051,7 +1061,8 @@ var file_homeward_v1_cluster_proto_goTypes = []any{
 	(*Disk)(nil),                // 9: homeward.v1.Disk
 	(*RecoverRequest)(nil),      // 10: homeward.v1.RecoverRequest
 	(*RecoverResponse)(nil),     // 11: homeward.v1.RecoverResponse
-	(*durationpb.Duration)(nil), // 12: google.protobuf.Duration
+	(*Origin)(nil),              // 12: homeward.v1.Origin
+	(*durationpb.Duration)(nil), // 13: google.protobuf.Duration
 }
 var file_homeward_v1_cluster_proto_depIdxs = []int32{
 	3,  // 0: homeward.v1.GetStatusResponse.nodes:type_name -> homeward.v1.Node
@@ -1059,20 +1070,21 @@ var file_homeward_v1_cluster_proto_depIdxs = []int32{
 	5,  // 2: homeward.v1.GetStatusResponse.replicas:type_name -> homeward.v1.Replica
 	8,  // 3: homeward.v1.GetStatusResponse.peers:type_name -> homeward.v1.Peer
 	9,  // 4: homeward.v1.GetStatusResponse.disk:type_name -> homeward.v1.Disk
-	0,  // 5: homeward.v1.Replica.role:type_name -> homeward.v1.Role
-	6,  // 6: homeward.v1.Replica.grant:type_name -> homeward.v1.Grant
-	12, // 7: homeward.v1.Replica.lease:type_name -> google.protobuf.Duration
-	7,  // 8: homeward.v1.Replica.followers:type_name -> homeward.v1.Follower
-	12, // 9: homeward.v1.Peer.silent:type_name -> google.protobuf.Duration
-	1,  // 10: homeward.v1.ClusterService.GetStatus:input_type -> homeward.v1.GetStatusRequest
-	10, // 11: homeward.v1.ClusterService.Recover:input_type -> homeward.v1.RecoverRequest
-	2,  // 12: homeward.v1.ClusterService.GetStatus:output_type -> homeward.v1.GetStatusResponse
-	11, // 13: homeward.v1.ClusterService.Recover:output_type -> homeward.v1.RecoverResponse
-	12, // [12:14] is the sub-list for method output_type
-	10, // [10:12] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 5: homeward.v1.GetStatusResponse.origin:type_name -> homeward.v1.Origin
+	0,  // 6: homeward.v1.Replica.role:type_name -> homeward.v1.Role
+	6,  // 7: homeward.v1.Replica.grant:type_name -> homeward.v1.Grant
+	13, // 8: homeward.v1.Replica.lease:type_name -> google.protobuf.Duration
+	7,  // 9: homeward.v1.Replica.followers:type_name -> homeward.v1.Follower
+	13, // 10: homeward.v1.Peer.silent:type_name -> google.protobuf.Duration
+	1,  // 11: homeward.v1.ClusterService.GetStatus:input_type -> homeward.v1.GetStatusRequest
+	10, // 12: homeward.v1.ClusterService.Recover:input_type -> homeward.v1.RecoverRequest
+	2,  // 13: homeward.v1.ClusterService.GetStatus:output_type -> homeward.v1.GetStatusResponse
+	11, // 14: homeward.v1.ClusterService.Recover:output_type -> homeward.v1.RecoverResponse
+	13, // [13:15] is the sub-list for method output_type
+	11, // [11:13] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_homeward_v1_cluster_proto_init() }
@@ -1080,6 +1092,7 @@ func file_homeward_v1_cluster_proto_init() {
 	if File_homeward_v1_cluster_proto != nil {
 		return
 	}
+	file_homeward_v1_origin_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
