@@ -77,7 +77,8 @@ func (s feedService) run(ctx context.Context, after string, follow bool, send fu
 	defer context.AfterFunc(s.stopping, cancel)()
 	stream := feed.Stream{Source: s.feed, Cursor: cursor, Follow: follow, Send: func(batches []feed.Batch, cursor string) error {
 		// A reader that has stopped is cut off. It loses nothing, since it has its cursor.
-		return errors.Join(controller.SetWriteDeadline(time.Now().Add(s.limits.stall)), send(batches, cursor))
+		_ = controller.SetWriteDeadline(time.Now().Add(s.limits.stall)) // If it is closed, send finds out.
+		return send(batches, cursor)
 	}}
 	if err = stream.Run(ctx); err != nil && s.stopping.Err() != nil {
 		return shuttingDown.err()

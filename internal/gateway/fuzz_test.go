@@ -52,7 +52,7 @@ func FuzzCalls(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte) {
 		backend.t = t
 		for _, path := range procedures() {
-			if path == homewardv1connect.BetServicePlaceBetsProcedure || path == homewardv1connect.MarketServiceReadMarketsProcedure {
+			if streams[path] {
 				continue
 			}
 			for _, format := range []string{"application/json", "application/proto"} {
