@@ -9,6 +9,8 @@
 // chain. Nothing about a Queue but its speed depends on the secret.
 package keyed
 
+import "unsafe"
+
 // Queue is a queue whose items can also be found by hash. They are numbered from 1
 // in order of arrival. The zero value is empty. It grows as needed, and its users bound it.
 //
@@ -130,14 +132,30 @@ func (q *Queue[T]) Warm(hashes []uint64) {
 	q.touched = uint64(sum)
 }
 
-// WarmItems is Warm for hashes that are likely to be found. It fetches their slots too.
+// WarmItems is Warm for hashes that are likely to be found. It fetches their items
+// too: first the start of each chain, and then the whole of what Find will return.
 func (q *Queue[T]) WarmItems(hashes []uint64) {
-	if q.Warm(hashes); len(q.heads) == 0 {
+	if q.Len() == 0 {
 		return
 	}
+	q.Warm(hashes)
 	var sum uint64
 	for _, hash := range hashes {
 		sum += q.slot(q.head(hash).newest()).hash
 	}
+	for _, hash := range hashes {
+		sum += touch(q.slot(q.Find(hash)))
+	}
 	q.touched = sum
+}
+
+// touch reads a byte from each cache line of *p.
+func touch[T any](p *T) uint64 {
+	const cacheLine = 64
+	bytes := unsafe.Slice((*byte)(unsafe.Pointer(p)), unsafe.Sizeof(*p))
+	sum := bytes[len(bytes)-1]
+	for i := 0; i < len(bytes); i += cacheLine {
+		sum += bytes[i]
+	}
+	return uint64(sum)
 }
