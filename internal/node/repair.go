@@ -12,15 +12,13 @@ import (
 // again, to rebuild what it lost from its own log or from its peers. A full or
 // failing disk is not: nothing that the node could do would make it safe.
 func Repairable(err error) bool {
-	return badIndex(err) || errors.Is(err, store.ErrDamaged) || errors.Is(err, shard.ErrDiverged)
-}
-
-func badIndex(err error) bool {
-	return errors.Is(err, index.ErrDamaged) || errors.Is(err, shard.ErrIndexAhead)
+	return errors.Is(err, index.ErrDamaged) || errors.Is(err, shard.ErrIndexAhead) ||
+		errors.Is(err, store.ErrDamaged) || errors.Is(err, shard.ErrDiverged)
 }
 
 // closeStorage closes whatever is open, and clears away what cause condemns. The
-// store deals with a damaged log by itself, when it is next opened.
+// store deals with a damaged log by itself, when it is next opened. A damaged index
+// has already deleted the one run at fault, so that only its shard replays.
 func (n *Node) closeStorage(cause error) error {
 	if n.disk == nil {
 		return nil
@@ -29,7 +27,7 @@ func (n *Node) closeStorage(cause error) error {
 	if n.indexes != nil {
 		errs = append(errs, n.indexes.Close())
 	}
-	if badIndex(cause) {
+	if errors.Is(cause, shard.ErrIndexAhead) {
 		errs = append(errs, index.Erase(n.disk.IndexDir()))
 	}
 	errs = append(errs, n.disk.Close())
