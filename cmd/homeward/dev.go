@@ -63,7 +63,7 @@ func describeWait(ctx context.Context, s rig.Summary) string {
 		return starting
 	}
 	var why strings.Builder
-	fmt.Fprintf(&why, "Homeward is running, but is not ready. %s\n\n", describeSurvey(found))
+	fmt.Fprintf(&why, "Homeward is running, but is not ready. %s\n\n", found.Summary())
 	printShards(&why, found.Waiting())
 	fmt.Fprintf(&why, `
   homeward status --dir %[1]s

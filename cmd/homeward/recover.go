@@ -147,6 +147,6 @@ func (f *recoverFlags) awaitOwners(cmd *cobra.Command, surveyor survey.Surveyor)
 		printShards(cmd.OutOrStdout(), waiting)
 		return fmt.Errorf("%s still stopped after %v: bring back what they wait for, and watch homeward status", counted(len(waiting), "shard"), f.wait)
 	}
-	fmt.Fprintln(cmd.OutOrStdout(), describeSurvey(s))
+	fmt.Fprintln(cmd.OutOrStdout(), s.Summary())
 	return nil
 }

@@ -66,7 +66,7 @@ func newStatus() *cobra.Command {
 }
 
 func printSurvey(w io.Writer, s *survey.Survey) {
-	fmt.Fprintf(w, "%s\n\n", describeSurvey(s))
+	fmt.Fprintf(w, "%s\n\n", s.Summary())
 	t := newColumns(w)
 	fmt.Fprintln(t, "NODE\tURL\tOWNS\tREPLICAS\tLOG\tSTATE")
 	for _, n := range s.Nodes {
@@ -80,34 +80,11 @@ func printSurvey(w io.Writer, s *survey.Survey) {
 	fmt.Fprintln(w)
 	printShards(w, s.Shards)
 	for _, n := range s.Nodes {
-		if n.BudgetBytes > 0 && n.LogBytes >= n.BudgetBytes/2 {
+		if n.FillingUp() {
 			fmt.Fprintf(w, "\nWarning: %s has spent %d%% of its disk budget, and bets stop when it is gone. Bring the missing replicas back.\n",
 				n.Name, 100*n.LogBytes/n.BudgetBytes)
 		}
 	}
-}
-
-func describeSurvey(s *survey.Survey) string {
-	var answered, standIns, redundant int
-	for _, n := range s.Nodes {
-		if n.Answered() {
-			answered++
-		}
-	}
-	for _, shard := range s.Shards {
-		if shard.StandIn {
-			standIns++
-		}
-		if shard.Redundant {
-			redundant++
-		}
-	}
-	line := fmt.Sprintf("%d of %d nodes answer. %d of %d shards take bets, and %d have every copy.",
-		answered, len(s.Nodes), len(s.Shards)-len(s.Waiting()), len(s.Shards), redundant)
-	if standIns > 0 {
-		line += fmt.Sprintf(" The witness stands in for %d.", standIns)
-	}
-	return line
 }
 
 func describeNode(n *survey.Node) string {
@@ -115,18 +92,7 @@ func describeNode(n *survey.Node) string {
 	if n.Ready {
 		notes[0] = "ready"
 	}
-	if n.Unvouched > 0 {
-		notes = append(notes, counted(n.Unvouched, "replica")+" not yet vouched for")
-	}
-	if c := n.CatchingUp; c != nil {
-		notes = append(notes, fmt.Sprintf("%s catching up, %d%% (%d of %d entries)", counted(c.Replicas, "replica"), 100*c.Have/c.Want, c.Have, c.Want))
-	}
-	if v := n.Verifying; v != nil {
-		notes = append(notes, fmt.Sprintf("verifying its disk, %d%%", 100*v.Bytes/max(v.Target, 1)))
-	}
-	if n.DiskFound != "intact" {
-		notes = append(notes, "disk was "+n.DiskFound+" at boot")
-	}
+	notes = append(notes, n.Notes()...)
 	if len(n.CannotHear) > 0 {
 		notes = append(notes, "cannot hear "+strings.Join(n.CannotHear, ", "))
 	}
@@ -155,7 +121,7 @@ func printShards(w io.Writer, shards []survey.Shard) {
 	numbers, epochs := make(map[line][]string), make(map[line][]uint64)
 	for _, shard := range shards {
 		home, number, _ := strings.Cut(shard.Name, "/")
-		l := line{home, cmp.Or(shard.Owner, "-"), describeShard(shard)}
+		l := line{home, cmp.Or(shard.Owner, "-"), shard.State()}
 		if numbers[l] == nil {
 			lines = append(lines, l)
 		}
@@ -172,17 +138,4 @@ func printShards(w io.Writer, shards []survey.Shard) {
 		fmt.Fprintf(t, "%s/%s\t%s\t%s\t%s\n", l.home, strings.Join(numbers[l], ","), l.owner, epoch, l.state)
 	}
 	t.Flush()
-}
-
-func describeShard(s survey.Shard) string {
-	switch {
-	case s.Waiting != "":
-		return "stopped: " + s.Waiting
-	case s.StandIn:
-		return "taking bets, with the witness standing in"
-	case !s.Redundant:
-		return "taking bets, short of a copy"
-	default:
-		return "taking bets"
-	}
 }

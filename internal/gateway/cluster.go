@@ -19,6 +19,10 @@ import (
 type clusterService struct{ *Server }
 
 func (s clusterService) GetStatus(_ context.Context, req *connect.Request[pb.GetStatusRequest]) (*connect.Response[pb.GetStatusResponse], error) {
+	return connect.NewResponse(s.status(req.Msg.RoutesOnly)), nil
+}
+
+func (s *Server) status(routesOnly bool) *pb.GetStatusResponse {
 	status := s.backend.Status()
 	m := &pb.GetStatusResponse{
 		Node:          s.self.String(),
@@ -31,13 +35,13 @@ func (s clusterService) GetStatus(_ context.Context, req *connect.Request[pb.Get
 	for _, n := range status.Members {
 		m.Nodes = append(m.Nodes, &pb.Node{Name: n.ID.String(), Site: n.ID.Site().String(), Url: n.URL})
 	}
-	if !req.Msg.RoutesOnly {
+	if !routesOnly {
 		m.Replicas = each(status.Replicas, encodeReplica)
 		m.Peers = each(status.Peers, encodePeer)
 		m.Disk = encodeDisk(status.Disk)
 		m.Origin = decodeOrigin(status.Origin)
 	}
-	return connect.NewResponse(m), nil
+	return m
 }
 
 func (s clusterService) Recover(_ context.Context, req *connect.Request[pb.RecoverRequest]) (*connect.Response[pb.RecoverResponse], error) {

@@ -38,6 +38,7 @@ type Server struct {
 	metrics   *metrics
 	tokens    tokens
 	errors    *connect.ErrorWriter
+	mux       *http.ServeMux
 	http      *http.Server
 
 	stopping, cutOff context.Context // They end when Shutdown begins, and when it does.
@@ -83,6 +84,7 @@ func New(o Options) *Server {
 	s.metrics = newMetrics(o.Metrics, &s.admission)
 
 	mux := http.NewServeMux()
+	s.mux = mux
 	s.routeAPI(mux)
 	s.routePages(mux, o.Metrics)
 	s.http = newHTTPServer(s.divertPlainBets(mux), o.Log)

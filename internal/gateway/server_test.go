@@ -77,7 +77,6 @@ func TestPages(t *testing.T) {
 	want("/readyz", 503, "not ready")
 	h.setStatus(node.Status{Ready: true})
 	want("/readyz", 200, "ready")
-	want("/", 200, "north-1")
 	want("/nothing", 404, "")
 	want("/debug/pprof/", 200, "goroutine", "Authorization", "Bearer "+token)
 

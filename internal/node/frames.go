@@ -23,6 +23,7 @@ const (
 	itemExcerpts             // And back.
 	itemPulse
 	itemRegistry
+	itemNote
 )
 
 // fullFrame is the size at which a frame is sent without waiting for more.
@@ -116,7 +117,7 @@ func (n *Node) receive(from peer.Sender, _ peer.Channel, payload []byte) {
 }
 
 func (n *Node) receiveItem(from peer.Sender, r *wire.Reader, s *scratch) {
-	switch byte(r.UintUpTo(uint64(itemRegistry))) {
+	switch byte(r.UintUpTo(uint64(itemNote))) {
 	case itemMessage:
 		m := shard.ReadMessage(r)
 		m.From, m.To, m.Boot = from.Node, n.Self, from.Boot
@@ -148,6 +149,10 @@ func (n *Node) receiveItem(from peer.Sender, r *wire.Reader, s *scratch) {
 	case itemRegistry:
 		if encoded := r.Bytes(); r.Err() == nil {
 			n.receiveRegistry(encoded)
+		}
+	case itemNote:
+		if note := r.Bytes(); r.Err() == nil {
+			n.receiveNote(note)
 		}
 	}
 }

@@ -47,6 +47,7 @@ func (m *metrics) received(body shard.Body) {
 }
 
 func (n *Node) record(e shard.Event) {
+	n.events.add(e)
 	n.metrics.events.WithLabelValues(string(e.Kind)).Inc()
 	n.Log.Info(string(e.Kind), "shard", e.Shard.String(), "epoch", uint64(e.Epoch), "detail", e.Detail)
 }

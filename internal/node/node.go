@@ -19,6 +19,7 @@
 //	excerpts.go   reading the logs for the feed, beside the loop
 //	fetches.go    asking other nodes to do so
 //	repair.go     which failures a new Start can mend
+//	events.go     what lately happened here; with sampler.go and notes.go, it serves the console
 package node
 
 import (
@@ -83,6 +84,9 @@ type Node struct {
 	fetches   fetches
 	origin    atomic.Pointer[[]byte] // See Status.Origin.
 	metrics   metrics
+	events    events
+	sampler   sampler
+	notes     chan []byte
 
 	running chan struct{} // Closed once all of the above is set.
 	ctx     context.Context
@@ -97,6 +101,7 @@ func Start(o Options) (*Node, error) {
 		registrar: registrar{offered: make(chan *registry.Registry, 1)},
 		shards:    topology.Shards(o.Config.Shards),
 		running:   make(chan struct{}),
+		notes:     make(chan []byte, maxNotes),
 	}
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
 	n.loop = loop{

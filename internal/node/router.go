@@ -41,6 +41,7 @@ func (r *router) init(n *Node) {
 func (n *Node) Submit(calls []shard.Call) {
 	s, routes, neighbors := n.takeScratch(), n.router.plan.Load().routes, n.neighbors.all()
 	defer s.finish()
+	n.sampler.offer(calls)
 	var now time.Time
 	for i := range calls {
 		c := &calls[i]

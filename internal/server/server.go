@@ -82,6 +82,7 @@ func runOnce(ctx context.Context, cfg *config.Config, me config.Node, folder *cr
 		options.TLS = folder.ForClients()
 	}
 	api := gateway.New(options)
+	defer api.OpenConsole(n).Close()
 	served := make(chan error, 1)
 	go func() { served <- api.Serve(listener) }()
 	log.Info("started", "url", me.URL, "data_dir", me.DataDir)

@@ -16,6 +16,10 @@ type Shard struct {
 	Waiting   string `json:"waiting,omitempty"` // For what or whom. Empty while it takes bets.
 	StandIn   bool   `json:"stand_in"`
 	Redundant bool   `json:"redundant"` // It has every copy.
+
+	// These are known only if the owner answered.
+	LeaseMillis int64  `json:"lease_ms"` // What is left of its lease.
+	Lag         uint64 `json:"lag"`      // Entries that no replica in the other region has synced yet.
 }
 
 // CatchUp sums the replicas of one node that are behind, in log entries.
@@ -74,6 +78,7 @@ func (n *Node) summarize() {
 		if r.Role == pb.Role_ROLE_UNVOUCHED {
 			n.Unvouched++
 		}
+		n.LostData = n.LostData || r.LostData
 	}
 	for _, peer := range n.status.GetPeers() {
 		if !peer.Heard {
@@ -139,7 +144,7 @@ func (s *Survey) summarizeShard(route *pb.Route, owner replica, replicas []repli
 	if owner.Replica != nil {
 		return Shard{
 			Name: route.Shard, Epoch: owner.Epoch, Owner: owner.node.Name, Waiting: owner.Waiting, StandIn: owner.StandIn,
-			Redundant: hasEveryCopy(owner, replicas),
+			Redundant: hasEveryCopy(owner, replicas), LeaseMillis: owner.Lease.AsDuration().Milliseconds(), Lag: lagOf(owner),
 		}
 	}
 	shard := Shard{Name: route.Shard, Epoch: route.Epoch}
@@ -157,6 +162,16 @@ func (s *Survey) summarizeShard(route *pb.Route, owner replica, replicas []repli
 		shard.Waiting = cmp.Or(shard.Waiting, "no owner")
 	}
 	return shard
+}
+
+func lagOf(owner replica) uint64 {
+	var synced uint64
+	for _, f := range owner.Followers {
+		if id, _ := topology.ParseNode(f.Node); id.Site().IsRegion() && id.Site().String() != owner.node.Site {
+			synced = max(synced, f.Synced)
+		}
+	}
+	return owner.Last - min(synced, owner.Last)
 }
 
 // hasEveryCopy takes the owner's word only if each replica that the owner counts

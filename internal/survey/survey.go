@@ -40,7 +40,8 @@ type Node struct {
 	Ready       bool       `json:"ready"`
 	Owns        int        `json:"owns"` // Shards.
 	Replicas    int        `json:"replicas"`
-	Unvouched   int        `json:"unvouched"` // Replicas that neither vote nor answer yet.
+	Unvouched   int        `json:"unvouched"`           // Replicas that neither vote nor answer yet.
+	LostData    bool       `json:"lost_data,omitempty"` // And has yet to get all of it back.
 	CatchingUp  *CatchUp   `json:"catching_up,omitempty"`
 	DiskFound   string     `json:"disk_found,omitempty"`
 	Verifying   *Verifying `json:"verifying,omitempty"` // Nil once its disk is verified.
@@ -53,6 +54,20 @@ type Node struct {
 
 // Answered reports whether the node gave its status.
 func (n *Node) Answered() bool { return n.status != nil }
+
+// Of is the survey of a cluster whose nodes have been asked in some other way. It
+// takes the list of nodes from the first status, and those with none as silent.
+func Of(statuses ...*pb.GetStatusResponse) *Survey {
+	var nodes []Node
+	for _, listed := range statuses[0].Nodes {
+		n := Node{Name: listed.Name, Site: listed.Site, URL: listed.Url, Problem: "no answer"}
+		if i := slices.IndexFunc(statuses, func(s *pb.GetStatusResponse) bool { return s.Node == n.Name }); i >= 0 {
+			n.Problem, n.status = "", statuses[i]
+		}
+		nodes = append(nodes, n)
+	}
+	return summarize(nodes)
+}
 
 // Surveyor asks the nodes of one cluster.
 type Surveyor struct {

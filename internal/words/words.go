@@ -1,0 +1,32 @@
+// Package words helps to write the sentences that operators read.
+package words
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Count returns "1 shard" or "3 shards".
+func Count(n int, noun string) string {
+	if n != 1 {
+		noun += "s"
+	}
+	return fmt.Sprintf("%d %s", n, noun)
+}
+
+// List returns "a", "a and b" or "a, b and c".
+func List(items []string) string {
+	last := len(items) - 1
+	if last < 1 {
+		return strings.Join(items, "")
+	}
+	return strings.Join(items[:last], ", ") + " and " + items[last]
+}
+
+// Agree picks the form of a verb that goes with n subjects.
+func Agree(n int, one, many string) string {
+	if n == 1 {
+		return one
+	}
+	return many
+}
