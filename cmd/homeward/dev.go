@@ -123,7 +123,8 @@ func printDevSummary(w io.Writer, s rig.Summary, o rig.Options) {
 	if s.Reused {
 		age = "kept from an earlier run"
 	}
-	fmt.Fprintf(table, "\t\n  token\t%s\n  logs\t%s\n  data\t%s (%s)\n", s.ClusterFile, s.Logs, s.Dir, age)
+	fmt.Fprintf(table, "\t\n  console\t%s\n", rig.ConsoleAddress(s.Cluster, w))
+	fmt.Fprintf(table, "  token\t%s\n  logs\t%s\n  data\t%s (%s)\n", s.ClusterFile, s.Logs, s.Dir, age)
 	table.Flush()
 	printSeatsNote(w, c)
 	fmt.Fprintln(w, "\nTry `homeward status` or `homeward fault kill north`. Ctrl-C stops the cluster.")

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+	"github.com/kestrel-odds/homeward/internal/console"
 )
 
 // role is what the holder of a token may do.
@@ -42,6 +43,7 @@ var access = map[string][]role{
 
 	homewardv1connect.FeedServiceReadFeedProcedure:  {roleRead},
 	homewardv1connect.BackupServiceReadLogProcedure: adminAlone,
+	console.ViewPath: {roleRead},
 }
 
 func (r role) mayCall(path string) bool { return r == roleAdmin || slices.Contains(access[path], r) }

@@ -10,8 +10,8 @@ import (
 // mixedCalls are half bets on one market, a quarter on another, and a quarter reads.
 func mixedCalls(n int) []shard.Call {
 	kinds := []ledger.Request{
-		{Op: ledger.Place, Market: "north.hot"}, {Op: ledger.Place, Market: "north.warm"},
-		{Op: ledger.Place, Market: "north.hot"}, {Op: ledger.Read, Market: "north.read"},
+		{Op: ledger.Place, Key: ledger.Key{Market: "north.hot"}}, {Op: ledger.Place, Key: ledger.Key{Market: "north.warm"}},
+		{Op: ledger.Place, Key: ledger.Key{Market: "north.hot"}}, {Op: ledger.Read, Key: ledger.Key{Market: "north.read"}},
 	}
 	calls := make([]shard.Call, n)
 	for i := range calls {

@@ -59,6 +59,7 @@ func (r *run) narrate(ctx context.Context, market string) error {
 		Bet: history.Bet{Selection: 1, Side: history.Back, Price: 250, Stake: 1000},
 	}
 	var first history.Entry
+	r.tell(nil, "Watch it in the console: "+rig.ConsoleAddress(r.rig.Cluster(), r.Out), "Its token is in "+rig.ClusterFile(r.Rig.Dir)+".")
 	for _, scene := range []struct {
 		at  time.Duration
 		act func() error

@@ -40,6 +40,7 @@ type Events struct {
 // Summary describes a cluster whose nodes have been started.
 type Summary struct {
 	Config                 *config.Config
+	Cluster                client.Cluster // Set once it is ready.
 	Dir, Logs, ClusterFile string
 	Reused                 bool // The data is from an earlier run.
 }
@@ -85,6 +86,9 @@ func Supervise(ctx context.Context, o Options, events Events) error {
 		return err
 	}
 	if err := s.publish(summary.Config); err != nil {
+		return err
+	}
+	if summary.Cluster, err = s.access(summary.Config); err != nil {
 		return err
 	}
 	events.Ready(summary)
