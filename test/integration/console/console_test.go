@@ -57,7 +57,7 @@ func TestARegionIsLostAndReturns(t *testing.T) {
 		"#witness": {"witness-1 keeps", "64.0 GiB", "north/0", "By the votes of"},
 	})
 	_, err := c.Client().PlaceBet(t.Context(), client.Bet{
-		Key:       client.Key{Market: "north.hot", Account: "ana", RequestID: "b1"},
+		Market: "north.hot", Account: "ana", RequestID: "b1",
 		Selection: 2, Side: pb.Side_SIDE_BACK, Price: 250, Stake: 9_007_199_254_740_993, // No float holds it.
 	})
 	harness.Must(t, err)
