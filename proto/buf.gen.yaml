@@ -11,3 +11,8 @@ plugins:
   - local: [go, run, github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.0]
     out: api
     opt: [paths=source_relative, features=marshal+unmarshal+size]
+  # docs/api-reference.md, from the schema's comments.
+  - local: [go, run, github.com/pseudomuto/protoc-gen-doc/cmd/protoc-gen-doc@v1.5.1]
+    out: docs
+    opt: proto/api-reference.tmpl,api-reference.md
+    strategy: all
