@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 	"github.com/kestrel-odds/homeward/internal/lab/load"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/internal/survey"
 )
 
 // Cluster is a `homeward dev` that stops when its test ends.
@@ -89,6 +90,18 @@ func (c *Cluster) URL(node string) string {
 func (c *Cluster) Fault(action, target string) {
 	c.t.Helper()
 	Must(c.t, c.rig.Fault(action, target))
+}
+
+// AwaitEveryCopy waits until `homeward status` would say that every shard has every copy.
+func (c *Cluster) AwaitEveryCopy() {
+	c.t.Helper()
+	Await(c.t, "every shard to have every copy", func() error {
+		s, err := survey.Surveyor{Cluster: c.Cluster, Timeout: time.Second}.Take(c.t.Context())
+		if err != nil {
+			return err
+		}
+		return Expect(!slices.ContainsFunc(s.Shards, func(s survey.Shard) bool { return !s.Redundant }), "they are %+v", s.Shards)
+	})
 }
 
 // Client returns an SDK client that is closed when the test ends.

@@ -1,0 +1,82 @@
+// Package examples runs the wallets in examples/ as a reader would, puts their bets
+// in doubt with real faults, and holds their money against the ledger.
+package examples
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/test/harness"
+)
+
+const (
+	market, account = "north.final", "ana"
+	funds           = 100_000
+)
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+func TestGoWallet(t *testing.T) {
+	t.Parallel()
+	program := filepath.Join(t.TempDir(), "wallet")
+	harness.Run(t, exec.Command("go", "build", "-C", harness.Path(), "-o", program, "./examples/go"))
+	tryWallet(t, program)
+}
+
+func TestTypeScriptWallet(t *testing.T) {
+	t.Parallel()
+	node, npm := harness.Need(t, "node", "nodejs"), harness.Need(t, "npm", "npm")
+	// It is built in a copy, from only the files that a fresh clone has.
+	root := t.TempDir()
+	dir := filepath.Join(root, "examples/typescript")
+	harness.Must(t, os.CopyFS(filepath.Join(root, "proto"), os.DirFS(harness.Path("proto"))))
+	harness.Must(t, os.CopyFS(filepath.Join(dir, "src"), os.DirFS(harness.Path("examples/typescript/src"))))
+	for _, name := range []string{"package.json", "package-lock.json", "buf.gen.yaml", "tsconfig.json"} {
+		text, err := os.ReadFile(harness.Path("examples/typescript", name))
+		harness.Must(t, err)
+		harness.Must(t, os.WriteFile(filepath.Join(dir, name), text, 0o600))
+	}
+	harness.Run(t, exec.Command(npm, "--prefix", dir, "ci", "--no-audit"))
+	harness.Run(t, exec.Command(npm, "--prefix", dir, "run", "build"))
+	tryWallet(t, node, filepath.Join(dir, "dist/main.js"))
+}
+
+func tryWallet(t *testing.T, command ...string) {
+	c := harness.Start(t, rig.Options{})
+	sdk := c.Client()
+	harness.Must(t, sdk.CreateMarkets(t.Context(), &client.Market{Id: market, Selections: 3}))
+	w := startWallet(t, append(command, c.File(), market, account))
+	fault := func(action string, sites ...string) func() {
+		return func() {
+			for _, site := range sites {
+				c.Fault(action, site)
+			}
+		}
+	}
+
+	w.reach("accepted", func() string { return w.bet("back 1 250 1000") })
+	w.reach("accepted", func() string { return w.bet("lay 2 333 7") })
+	w.reach("rejected", func() string { return w.bet("back 4 250 1000") })
+	w.reach("no-funds", func() string { return w.bet("lay 1 100000 1000") })
+
+	// The owner takes this bet, and cannot answer until it has a second site.
+	w.reach("accepted", func() string {
+		return w.betInDoubt("lay 3 410 33", fault("pause", "south", "witness"), fault("resume", "south", "witness"))
+	})
+	// Nobody hears this one, and it looks just the same to the wallet.
+	w.reach("aborted", func() string {
+		return w.betInDoubt("back 1 250 500", fault("kill", "north", "south", "witness"), fault("start", "north", "south", "witness"))
+	})
+	c.AwaitEveryCopy()
+	// The region that was asked never comes back. Either fate is right.
+	w.betInDoubt("back 2 180 250", func() { c.Fault("pause", "south"); c.Fault("kill", "north") }, fault("resume", "south"))
+	w.reach("accepted", func() string { return w.bet("back 3 900 40") })
+
+	ledger, err := sdk.ReadMarket(t.Context(), client.Read{Market: market, Limit: 1000})
+	harness.Must(t, err)
+	w.mustAgreeWith(ledger)
+}
