@@ -2,15 +2,16 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
+	"runtime"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/kestrel-odds/homeward/internal/version"
 )
 
 func main() {
@@ -27,7 +28,7 @@ func newRoot() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "homeward",
 		Short:         "Accept bets exactly once, in two regions, through the loss of either",
-		Version:       version(),
+		Version:       version.String() + ", built with " + runtime.Version(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
@@ -46,14 +47,4 @@ func newRoot() *cobra.Command {
 	add("run", newDev(), newInit(), newRecover(), newCertificate(), newServe())
 	add("lab", newDemo(), newDrill(), newLoad(), newAudit(), newFault(), newSim())
 	return root
-}
-
-// commit is set by make build. Without it, the toolchain's own stamp has to do.
-var commit string
-
-func version() string {
-	if info, ok := debug.ReadBuildInfo(); ok {
-		return fmt.Sprintf("%s, built with %s", cmp.Or(commit, info.Main.Version), info.GoVersion)
-	}
-	return cmp.Or(commit, "unknown")
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/shard"
 	"github.com/kestrel-odds/homeward/internal/topology"
+	"github.com/kestrel-odds/homeward/internal/version"
 )
 
 // gauges turns a Status into metrics at each scrape. So they agree with each other
@@ -16,6 +17,7 @@ func (gauges) Describe(chan<- *prometheus.Desc) {}
 
 func (g gauges) Collect(out chan<- prometheus.Metric) {
 	s, st := scrape{out}, g.node.Status()
+	s.gauge("build_info", "1, with the build that this node runs.", 1, "version", version.String())
 	s.gauge("ready", "1 if /readyz says so.", flag(st.Ready))
 	s.shards(st)
 	s.replicas(st.Replicas)

@@ -71,7 +71,7 @@ func runOnce(ctx context.Context, cfg *config.Config, me config.Node, folder *cr
 	defer listener.Close()
 
 	metrics := prometheus.NewRegistry()
-	metrics.MustRegister(collectors.NewBuildInfoCollector(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	folder.Register(metrics)
 	n, err := node.Start(node.Options{Config: cfg, Credentials: folder, Self: me.ID, Metrics: metrics, Log: log})
 	if err != nil {
