@@ -6,6 +6,7 @@ require (
 	github.com/chromedp/cdproto v0.160.1
 	github.com/chromedp/chromedp v0.24.0
 	github.com/kestrel-odds/homeward v0.0.0
+	go.yaml.in/yaml/v3 v3.0.5
 )
 
 require (

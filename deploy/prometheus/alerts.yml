@@ -1,0 +1,177 @@
+# Alerts for one Homeward cluster, scraped as in prometheus.yml: job "homeward", with
+# the labels node and site. A page means that bettors suffer, or will after one more
+# failure. A ticket can wait for the morning. Test with: promtool test rules alerts_test.yml
+groups:
+  - name: homeward
+    rules:
+      # 1 if any node of a site is heard from another site. Homeward acts on the same
+      # fact, whether the site is dead or cut off, and whether or not Prometheus reaches it.
+      - record: peer_site:homeward_peer_heard:max
+        expr: |
+          max by (peer_site) (
+            homeward_peer_heard{peer_site="north", site!="north"}
+            or homeward_peer_heard{peer_site="south", site!="south"}
+            or homeward_peer_heard{peer_site="witness", site!="witness"}
+          )
+
+      # The least count is the one to believe: a node that is cut off hears no owner at all.
+      - alert: HomewardShardsStopped
+        expr: min(homeward_shards_ownerless) + sum(homeward_shards_refusing) > 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "Shards that take no bets: {{ $value }}."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardshardsstopped
+
+      - alert: HomewardRegionLost
+        expr: peer_site:homeward_peer_heard:max{peer_site!="witness"} == 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "No other site hears {{ $labels.peer_site }}. Restart nothing."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardregionlost
+
+      # Half spent, or on course to be spent within two hours.
+      - alert: HomewardWitnessFillingUp
+        expr: |
+          homeward_log_bytes{site="witness"} / homeward_log_budget_bytes > 0.5
+          or
+          homeward_log_bytes{site="witness"} / homeward_log_budget_bytes
+            and predict_linear(homeward_log_bytes[10m], 2 * 3600) > homeward_log_budget_bytes
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} has spent {{ $value | humanizePercentage }} of its budget, and bets stop when it is all spent."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardwitnessfillingup
+
+      - alert: HomewardBetsRefused
+        expr: |
+          sum(rate(homeward_api_requests_total{op="place", code=~"unavailable|resource_exhausted"}[1m]))
+            / sum(rate(homeward_api_requests_total{op="place"}[1m])) > 0.01
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of attempts to bet end undecided."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardbetsrefused
+
+      # The window is shorter than the wait, so that one failover pages nobody.
+      - alert: HomewardBetsSlow
+        expr: |
+          1 - sum(rate(homeward_api_request_seconds_bucket{op="place", le="0.4"}[1m]))
+            / sum(rate(homeward_api_request_seconds_count{op="place"}[1m])) > 0.001
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of bets wait more than 400 ms."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardbetsslow
+
+      - alert: HomewardUnwatched
+        expr: absent(up{job="homeward"} == 1)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Prometheus reaches no node, so no other alert can fire."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardunwatched
+
+      - alert: HomewardWitnessLost
+        expr: peer_site:homeward_peer_heard:max{peer_site="witness"} == 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Neither region hears the witness, so neither could take over from the other."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardwitnesslost
+
+      # A whole site has an alert of its own.
+      - alert: HomewardNodeDown
+        expr: |
+          up{job="homeward"} == 0
+            unless on (site) label_replace(peer_site:homeward_peer_heard:max == 0, "site", "$1", "peer_site", "(.*)")
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} does not answer."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardnodedown
+
+      - alert: HomewardLinkDown
+        expr: |
+          homeward_peer_heard == 0
+            and on (peer) label_replace(up{job="homeward"} == 1, "peer", "$1", "node", "(.*)")
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} cannot hear {{ $labels.peer }}, which is running."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardlinkdown
+
+      - alert: HomewardWitnessStandingIn
+        expr: |
+          sum(homeward_shards_standing_in) > 0
+            unless on () peer_site:homeward_peer_heard:max == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Shards whose second copy is at the witness, though both regions are up: {{ $value }}."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardwitnessstandingin
+
+      - alert: HomewardShortOfACopy
+        expr: sum(homeward_shards_short_of_a_copy) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Shards that lack a copy: {{ $value }}. Restart nothing."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardshortofacopy
+
+      # A failover or a rolling restart moves as many, but does not go on for half an hour.
+      - alert: HomewardOwnersFlapping
+        expr: sum(increase(homeward_shard_events_total{kind="serving"}[10m])) > max(homeward_shards)
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Shards keep changing owner."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardownersflapping
+
+      - alert: HomewardNodeAtItsLimit
+        expr: rate(homeward_turn_seconds_sum[1m]) > 0.8
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }}'s loop is at work {{ $value | humanizePercentage }} of the time."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardnodeatitslimit
+
+      - alert: HomewardDiskSlow
+        expr: histogram_quantile(0.99, rate(homeward_sync_seconds_bucket[1m])) > 0.1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "One in a hundred syncs on {{ $labels.node }} takes more than 100 ms."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewarddiskslow
+
+      - alert: HomewardDiskFillingUp
+        expr: homeward_disk_free_bytes / homeward_disk_size_bytes < 0.2
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} has {{ $value | humanizePercentage }} of its disk left."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewarddiskfillingup
+
+      - alert: HomewardDiskWasRepaired
+        expr: homeward_disk_found{condition!~"intact|empty"}
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} found its disk {{ $labels.condition }}."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewarddiskwasrepaired
+
+      - alert: HomewardCertificateExpiring
+        expr: homeward_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate on {{ $labels.node }} runs out within 30 days."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardcertificateexpiring
+
+      - alert: HomewardMixedVersions
+        expr: count(count by (version) (homeward_build_info)) > 1
+        for: 6h
+        labels: {severity: ticket}
+        annotations:
+          summary: "Nodes run {{ $value }} different builds."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardmixedversions

@@ -1,0 +1,251 @@
+# promtool test rules alerts_test.yml
+#
+# Each story has a sample a minute, and lists ALL that fires at a given time. So it
+# also shows which alerts keep quiet.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: North dies. That is one alert, not one for each node and link.
+    interval: 1m
+    input_series:
+      - {series: 'homeward_peer_heard{node="south-1", site="south", peer="north-1", peer_site="north"}', values: 1 1 0x20}
+      - {series: 'homeward_peer_heard{node="witness-1", site="witness", peer="north-1", peer_site="north"}', values: 1 1 0x20}
+      - {series: 'homeward_peer_heard{node="witness-1", site="witness", peer="south-1", peer_site="south"}', values: 1x22}
+      - {series: 'up{job="homeward", node="north-1", site="north"}', values: 1 1 0x20}
+      - {series: 'up{job="homeward", node="south-1", site="south"}', values: 1x22}
+      - {series: 'homeward_shards_standing_in{node="south-1", site="south"}', values: 0 0 48x20}
+    promql_expr_test:
+      - expr: &firing 'count by (alertname, node, peer_site) (ALERTS{alertstate="firing"})'
+        eval_time: 1m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="HomewardRegionLost", peer_site="north"}', value: 1}
+
+  - name: North is cut off. It hears itself and no owner, and South serves everyone.
+    interval: 1m
+    input_series:
+      - {series: 'homeward_peer_heard{node="north-1", site="north", peer="north-2", peer_site="north"}', values: 1x5}
+      - {series: 'homeward_peer_heard{node="north-1", site="north", peer="south-1", peer_site="south"}', values: 0x5}
+      - {series: 'homeward_peer_heard{node="south-1", site="south", peer="north-1", peer_site="north"}', values: 0x5}
+      - {series: 'homeward_peer_heard{node="witness-1", site="witness", peer="south-1", peer_site="south"}', values: 1x5}
+      - {series: 'up{job="homeward", node="witness-1", site="witness"}', values: 1x5}
+      - {series: 'homeward_shards_ownerless{node="north-1", site="north"}', values: 48x5}
+      - {series: 'homeward_shards_ownerless{node="south-1", site="south"}', values: 0x5}
+      - {series: 'homeward_shards_refusing{node="south-1", site="south"}', values: 0x5}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="HomewardRegionLost", peer_site="north"}', value: 1}
+
+  - name: Shards have no owner, and later have one that refuses bets.
+    interval: 1m
+    input_series:
+      - {series: 'up{job="homeward", node="south-1", site="south"}', values: 1x9}
+      - {series: 'homeward_shards_ownerless{node="south-1", site="south"}', values: 0 2 2 0 0 0 0}
+      - {series: 'homeward_shards_refusing{node="south-1", site="south"}', values: 0 0 0 0 0 3 3}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 1m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="HomewardShardsStopped"}', value: 1}
+      - expr: *firing
+        eval_time: 4m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="HomewardShardsStopped"}', value: 1}
+
+  - name: One node dies, and stays dead.
+    interval: 1m
+    input_series:
+      - {series: 'up{job="homeward", node="north-1", site="north"}', values: 0x40}
+      - {series: 'up{job="homeward", node="north-2", site="north"}', values: 1x40}
+      - {series: 'homeward_peer_heard{node="south-1", site="south", peer="north-1", peer_site="north"}', values: 0x40}
+      - {series: 'homeward_peer_heard{node="south-1", site="south", peer="north-2", peer_site="north"}', values: 1x40}
+      - {series: 'homeward_shards_short_of_a_copy{node="north-2", site="north"}', values: 8x40}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 1m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="HomewardNodeDown", node="north-1"}', value: 1}
+      - expr: *firing
+        eval_time: 31m
+        exp_samples:
+          - {labels: '{alertname="HomewardNodeDown", node="north-1"}', value: 1}
+          - {labels: '{alertname="HomewardShortOfACopy"}', value: 1}
+
+  - name: The witness dies.
+    interval: 1m
+    input_series:
+      - {series: 'up{job="homeward", node="north-1", site="north"}', values: 1x5}
+      - {series: 'up{job="homeward", node="witness-1", site="witness"}', values: 0x5}
+      - {series: 'homeward_peer_heard{node="north-1", site="north", peer="witness-1", peer_site="witness"}', values: 0x5}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="HomewardWitnessLost", peer_site="witness"}', value: 1}
+
+  - name: The regions are cut apart, and the witness hears both.
+    interval: 1m
+    input_series:
+      - {series: 'up{job="homeward", node="north-1", site="north"}', values: 1x9}
+      - {series: 'up{job="homeward", node="south-1", site="south"}', values: 1x9}
+      - {series: 'homeward_peer_heard{node="south-1", site="south", peer="north-1", peer_site="north"}', values: 0x9}
+      - {series: 'homeward_peer_heard{node="witness-1", site="witness", peer="north-1", peer_site="north"}', values: 1x9}
+      - {series: 'homeward_peer_heard{node="witness-1", site="witness", peer="south-1", peer_site="south"}', values: 1x9}
+      - {series: 'homeward_shards_standing_in{node="south-1", site="south"}', values: 24x9}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="HomewardLinkDown", node="south-1", peer_site="north"}', value: 1}
+      - expr: *firing
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="HomewardLinkDown", node="south-1", peer_site="north"}', value: 1}
+          - {labels: '{alertname="HomewardWitnessStandingIn"}', value: 1}
+
+  - name: Prometheus reaches nobody.
+    interval: 1m
+    input_series:
+      - {series: 'up{job="homeward", node="north-1", site="north"}', values: 1 0 0}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 0m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="HomewardUnwatched"}', value: 1}
+
+  - name: The witness fills up fast, while a region's log grows for ever.
+    interval: 1m
+    input_series:
+      - {series: 'up{job="homeward", node="witness-1", site="witness"}', values: 1x30}
+      - {series: 'homeward_log_bytes{node="witness-1", site="witness"}', values: 0x10 10+10x19}
+      - {series: 'homeward_log_budget_bytes{node="witness-1", site="witness"}', values: 1000x30}
+      - {series: 'homeward_log_bytes{node="north-1", site="north"}', values: 0+10x30}
+      - {series: 'homeward_log_budget_bytes{node="north-1", site="north"}', values: 0x30}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="HomewardWitnessFillingUp", node="witness-1"}', value: 1}
+
+  - name: The witness has stopped filling, at more than half.
+    interval: 1m
+    input_series:
+      - {series: 'up{job="homeward", node="witness-1", site="witness"}', values: 1x5}
+      - {series: 'homeward_log_bytes{node="witness-1", site="witness"}', values: 600x5}
+      - {series: 'homeward_log_budget_bytes{node="witness-1", site="witness"}', values: 1000x5}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="HomewardWitnessFillingUp", node="witness-1"}', value: 1}
+
+  - name: One bad minute is a failover.
+    interval: 1m
+    input_series:
+      - {series: 'up{job="homeward", node="north-1", site="north"}', values: 1x9}
+      - {series: 'homeward_api_requests_total{op="place", code="ok"}', values: 0+1000x9}
+      - {series: 'homeward_api_requests_total{op="place", code="unavailable"}', values: 0 0 500x7}
+      - {series: 'homeward_api_request_seconds_count{op="place"}', values: 0+1000x9}
+      - {series: 'homeward_api_request_seconds_bucket{op="place", le="0.4"}', values: 0 1000 1500+1000x7}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 4m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 7m
+        exp_samples: []
+
+  - name: Too much load, for minutes.
+    interval: 1m
+    input_series:
+      - {series: 'up{job="homeward", node="north-1", site="north"}', values: 1x9}
+      - {series: 'homeward_api_requests_total{op="place", code="ok"}', values: 0+1000x9}
+      - {series: 'homeward_api_requests_total{op="place", code="resource_exhausted"}', values: 0+20x9}
+      - {series: 'homeward_api_request_seconds_count{op="place"}', values: 0+1000x9}
+      - {series: 'homeward_api_request_seconds_bucket{op="place", le="0.4"}', values: 0+998x9}
+      - {series: 'homeward_turn_seconds_sum{node="north-1", site="north"}', values: 0+55x9}
+      - {series: 'homeward_turn_seconds_sum{node="north-2", site="north"}', values: 0+30x9}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 7m
+        exp_samples:
+          - {labels: '{alertname="HomewardBetsRefused"}', value: 1}
+          - {labels: '{alertname="HomewardBetsSlow"}', value: 1}
+          - {labels: '{alertname="HomewardNodeAtItsLimit", node="north-1"}', value: 1}
+
+  - name: Every shard moves and comes back. Later they keep moving.
+    interval: 1m
+    input_series:
+      - {series: 'up{job="homeward", node="north-1", site="north"}', values: 1x110}
+      - {series: 'homeward_shards', values: 48x110}
+      - {series: 'homeward_shard_events_total{kind="serving"}', values: 0 48 96x57 106+10x50}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 35m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 100m
+        exp_samples:
+          - {labels: '{alertname="HomewardOwnersFlapping"}', value: 1}
+
+  - name: north-1 has a bad disk, and north-2 a new one.
+    interval: 1m
+    input_series:
+      - {series: 'up{job="homeward", node="north-1", site="north"}', values: 1x9}
+      - {series: 'homeward_sync_seconds_bucket{node="north-1", site="north", le="0.064"}', values: 0+95x9}
+      - {series: 'homeward_sync_seconds_bucket{node="north-1", site="north", le="0.256"}', values: 0+100x9}
+      - {series: 'homeward_sync_seconds_bucket{node="north-1", site="north", le="+Inf"}', values: 0+100x9}
+      - {series: 'homeward_sync_seconds_bucket{node="north-2", site="north", le="0.064"}', values: 0+100x9}
+      - {series: 'homeward_sync_seconds_bucket{node="north-2", site="north", le="0.256"}', values: 0+100x9}
+      - {series: 'homeward_sync_seconds_bucket{node="north-2", site="north", le="+Inf"}', values: 0+100x9}
+      - {series: 'homeward_disk_free_bytes{node="north-1", site="north"}', values: 19x9}
+      - {series: 'homeward_disk_size_bytes{node="north-1", site="north"}', values: 100x9}
+      - {series: 'homeward_disk_free_bytes{node="north-2", site="north"}', values: 99x9}
+      - {series: 'homeward_disk_size_bytes{node="north-2", site="north"}', values: 100x9}
+      - {series: 'homeward_disk_found{node="north-1", site="north", condition="partly damaged"}', values: 1x9}
+      - {series: 'homeward_disk_found{node="north-2", site="north", condition="empty"}', values: 1x9}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 7m
+        exp_samples:
+          - {labels: '{alertname="HomewardDiskFillingUp", node="north-1"}', value: 1}
+          - {labels: '{alertname="HomewardDiskSlow", node="north-1"}', value: 1}
+          - {labels: '{alertname="HomewardDiskWasRepaired", node="north-1"}', value: 1}
+
+  - name: A rotation and an upgrade each missed a node. Time starts at 0, and a day has 86,400 seconds.
+    interval: 1m
+    input_series:
+      - {series: 'up{job="homeward", node="north-1", site="north"}', values: 1x400}
+      - {series: 'homeward_certificate_expiry_timestamp_seconds{node="north-1", site="north"}', values: 2500000x400}
+      - {series: 'homeward_certificate_expiry_timestamp_seconds{node="north-2", site="north"}', values: 30000000x400}
+      - {series: 'homeward_build_info{version="v1"}', values: 1x400}
+      - {series: 'homeward_build_info{version="v2"}', values: 1x400}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2h
+        exp_samples:
+          - {labels: '{alertname="HomewardCertificateExpiring", node="north-1"}', value: 1}
+      - expr: *firing
+        eval_time: 6h5m
+        exp_samples:
+          - {labels: '{alertname="HomewardCertificateExpiring", node="north-1"}', value: 1}
+          - {labels: '{alertname="HomewardMixedVersions"}', value: 1}

@@ -1,0 +1,95 @@
+package prometheus
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/test/harness"
+)
+
+// server is a real Prometheus.
+type server struct {
+	t       *testing.T
+	address string
+}
+
+// watch runs Prometheus on the files in deploy/, changing only the nodes and the pace.
+// home is the folder that the cluster was created in.
+func watch(t *testing.T, home string, cluster client.Cluster) server {
+	var nodes strings.Builder
+	for _, n := range cluster.Nodes {
+		scheme, address, _ := strings.Cut(n.URL, "://")
+		plain := map[string]string{"http": ", __scheme__: http"}[scheme]
+		fmt.Fprintf(&nodes, "- {targets: [%q], labels: {node: %s%s}}\n", address, n.Name, plain)
+	}
+	authority, err := os.ReadFile(filepath.Join(home, "ca.crt"))
+	harness.Must(t, err)
+	dir := t.TempDir()
+	for name, text := range map[string]string{
+		"prometheus.yml": strings.ReplaceAll(read(t, "deploy/prometheus/prometheus.yml"), "_interval: 5s", "_interval: 1s"),
+		"alerts.yml":     read(t, "deploy/prometheus/alerts.yml"),
+		"nodes.yml":      nodes.String(),
+		"ca.crt":         string(authority),
+	} {
+		harness.Must(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
+	}
+	s := server{t, harness.FreeAddress(t)}
+	harness.Serve(t, exec.Command(harness.Need(t, "prometheus", "prometheus"), "--web.listen-address", s.address,
+		"--config.file", filepath.Join(dir, "prometheus.yml"), "--storage.tsdb.path", filepath.Join(dir, "data")))
+	return s
+}
+
+// query returns the labels of each series in an expression's value.
+func (s server) query(expr string) (series []map[string]string, err error) {
+	response, err := http.PostForm("http://"+s.address+"/api/v1/query", url.Values{"query": {expr}})
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	var body struct {
+		Error string
+		Data  struct {
+			Result []struct{ Metric map[string]string }
+		}
+	}
+	if err := json.NewDecoder(response.Body).Decode(&body); err != nil || body.Error != "" {
+		return nil, fmt.Errorf("%s: %s %s (%v)", expr, response.Status, body.Error, err)
+	}
+	for _, result := range body.Data.Result {
+		series = append(series, result.Metric)
+	}
+	return series, nil
+}
+
+func (s server) awaitValue(expr string) {
+	s.t.Helper()
+	harness.Await(s.t, "a value of "+expr, func() error {
+		series, err := s.query(expr)
+		return harness.Expect(len(series) > 0, "there is none (%v)", err)
+	})
+}
+
+// awaitAlerts waits until just these alerts' expressions are true. Give them in alphabetical order.
+func (s server) awaitAlerts(want ...string) {
+	s.t.Helper()
+	harness.Await(s.t, fmt.Sprint("the alerts to be ", want), func() error {
+		// The disk is the test machine's, and may really be slow or nearly full. Moves are
+		// remembered for ten minutes, and it takes thirty to call them flapping.
+		series, err := s.query(`count by (alertname) (ALERTS{alertname!~"Homeward(DiskSlow|DiskFillingUp|OwnersFlapping)"})`)
+		var got []string
+		for _, labels := range series {
+			got = append(got, labels["alertname"])
+		}
+		slices.Sort(got)
+		return harness.Expect(err == nil && slices.Equal(got, want), "they are %v (%v)", got, err)
+	})
+}
