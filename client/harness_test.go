@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/gateway"
 	"github.com/kestrel-odds/homeward/internal/ledger"
 	"github.com/kestrel-odds/homeward/internal/node"
+	"github.com/kestrel-odds/homeward/internal/registry/registrytest"
 	"github.com/kestrel-odds/homeward/internal/shard"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
@@ -47,6 +48,7 @@ type fakeCluster struct {
 
 // fakeNode is a gateway's backend. Every shard's entrance is its region's node 2.
 type fakeNode struct {
+	registrytest.Memory
 	*port
 	cluster *fakeCluster
 	id      topology.NodeID

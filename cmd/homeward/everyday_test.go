@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/ledger"
 	"github.com/kestrel-odds/homeward/internal/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/node"
+	"github.com/kestrel-odds/homeward/internal/registry/registrytest"
 	"github.com/kestrel-odds/homeward/internal/shard"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
@@ -26,6 +27,7 @@ import (
 // tabletop is three real gateways in front of one ledger. While south-1 is the
 // owner all is well. With no owner, the shards wait until two nodes recover.
 type tabletop struct {
+	registrytest.Memory
 	t       *testing.T
 	url     string // South's.
 	servers map[string]*gateway.Server
@@ -54,6 +56,7 @@ func newTabletop(t *testing.T) *tabletop {
 	c.draft = c.ledger.BeginDraft()
 
 	cfg := &config.Config{Cluster: "c1", Shards: 1, Copies: 1, TokenHashes: []string{fmt.Sprintf("%x", sha256.Sum256([]byte("secret")))}}
+	c.Shape.TokenHashes = cfg.TokenHashes
 	var listeners []net.Listener
 	for site := topology.North; site <= topology.Witness; site++ {
 		l, err := net.Listen("tcp", "127.0.0.1:0")
@@ -234,4 +237,14 @@ func TestRecoverCommandAsksFirst(t *testing.T) {
 	if got := fmt.Sprint(c.recovered); got != "[[north-1] [north-1]]" {
 		t.Errorf("the nodes were told %s", got)
 	}
+}
+
+func TestTokenAndActionsCommands(t *testing.T) {
+	c := newTabletop(t)
+	c.expect("token create wallet --role banker", "", "error:", "bets trading read admin")
+	c.expect("token create wallet --role bets", "")
+	c.expect("token list", "", "init-2bb80d53 admin", "wallet bets")
+	c.expect("token revoke init-2bb80d53", "", "error:", "last admin token")
+	c.expect("token revoke wallet", "", "Every node refuses it")
+	c.expect("actions", "", "init-2bb80d53 token created wallet with the role bets", "init-2bb80d53 token revoked wallet")
 }

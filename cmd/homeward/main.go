@@ -44,7 +44,7 @@ func newRoot() *cobra.Command {
 		}
 	}
 	add("use", newMarket(), newBet(), newStatus(), newGrants())
-	add("run", newDev(), newInit(), newRecover(), newCertificate(), newServe())
+	add("run", newDev(), newInit(), newRecover(), newToken(), newCertificate(), newActions(), newServe())
 	add("lab", newDemo(), newDrill(), newLoad(), newAudit(), newFault(), newSim())
 	return root
 }

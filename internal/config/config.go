@@ -33,7 +33,7 @@ type Config struct {
 	StandInAfter  time.Duration // Zero means never.
 	WitnessBudget int64         // Bytes of log that a witness node may keep.
 
-	TokenHashes []string // SHA-256 of each accepted bearer token, in hex.
+	TokenHashes []string // SHA-256, in hex, of the admin tokens that are not in the registry.
 	// Nodes says where the nodes are. Which of them are members is up to the registry.
 	Nodes []Node
 	// Founders are the nodes that the cluster was created with. Nil means Nodes.

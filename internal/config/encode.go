@@ -44,7 +44,8 @@ stand_in_after = {{value (standIn .StandInAfter)}}
 # is spent, bets are refused.
 witness_budget = {{value (size .WitnessBudget)}}
 
-# The SHA-256 of each bearer token that the API accepts:
+# The SHA-256 of the first admin token. Make others with "homeward token create",
+# and add one here only if every admin token is lost:
 #   printf %s TOKEN | sha256sum
 token_hashes = {{value .TokenHashes}}
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/internal/console"
+	"github.com/kestrel-odds/homeward/internal/registry"
 )
 
 // role is what the holder of a token may do.
@@ -14,8 +15,10 @@ const (
 	roleBets    role = "bets"
 	roleTrading role = "trading"
 	roleRead    role = "read"
-	roleAdmin   role = "admin"
+	roleAdmin   role = registry.Admin
 )
+
+var tokenRoles = []role{roleBets, roleTrading, roleRead, roleAdmin}
 
 // Admin may call everything, and so is in none of these. What shows the whole
 // ledger or the whole cluster at once is for []role{roleRead}.
@@ -41,9 +44,23 @@ var access = map[string][]role{
 	homewardv1connect.ClusterServiceGetStatusProcedure: everyone, // The SDK routes by it.
 	homewardv1connect.ClusterServiceRecoverProcedure:   adminAlone,
 
+	homewardv1connect.AccessServiceCreateTokenProcedure: adminAlone,
+	homewardv1connect.AccessServiceListTokensProcedure:  adminAlone,
+	homewardv1connect.AccessServiceRevokeTokenProcedure: adminAlone,
+	homewardv1connect.AccessServiceListActionsProcedure: adminAlone,
+
 	homewardv1connect.FeedServiceReadFeedProcedure:  {roleRead},
 	homewardv1connect.BackupServiceReadLogProcedure: adminAlone,
 	console.ViewPath: {roleRead},
+}
+
+// evenIfBehind holds the methods that go by the tokens on the node's own disk, while
+// it cannot tell whether those are the newest. They are how a stopped cluster is
+// seen and started, and they show and place no bet.
+var evenIfBehind = map[string]bool{
+	homewardv1connect.ClusterServiceGetStatusProcedure: true,
+	homewardv1connect.ClusterServiceRecoverProcedure:   true,
+	console.ViewPath: true,
 }
 
 func (r role) mayCall(path string) bool { return r == roleAdmin || slices.Contains(access[path], r) }

@@ -1,65 +1,149 @@
 package gateway
 
 import (
+	"context"
 	"crypto/sha256"
-	"crypto/subtle"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"net/http"
+	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"connectrpc.com/connect"
+
+	"github.com/kestrel-odds/homeward/internal/registry"
 )
 
-// tokens holds the SHA-256 of each accepted bearer token, in lower-case hex.
-type tokens [][]byte
-
-func newTokens(hashes []string) tokens {
-	var t tokens
-	for _, hash := range hashes {
-		t = append(t, []byte(strings.ToLower(hash)))
-	}
-	return t
+// keyring finds the tokens of one registry by their hashes. How long a search takes
+// tells a stranger something about a hash, and so nothing about a token.
+type keyring struct {
+	registry *registry.Registry
+	tokens   map[[sha256.Size]byte]*registry.Token
 }
 
-// accept takes the same time whichever token matches, and however nearly.
-func (t tokens) accept(token string) bool {
-	sum := sha256.Sum256([]byte(token))
-	var hash [2 * sha256.Size]byte
-	hex.Encode(hash[:], sum[:])
-	match := 0
-	for _, accepted := range t {
-		match |= subtle.ConstantTimeCompare(accepted, hash[:])
+// keyringOf builds a keyring only when the registry has changed.
+func (s *Server) keyringOf(r *registry.Registry) *keyring {
+	if k := s.keyring.Load(); k != nil && k.registry == r {
+		return k
 	}
-	return match == 1
+	k := &keyring{r, make(map[[sha256.Size]byte]*registry.Token)}
+	for _, t := range r.Accepted(s.config.TokenHashes) {
+		if hash, err := hex.DecodeString(t.Hash); err == nil && len(hash) == sha256.Size {
+			k.tokens[[sha256.Size]byte(hash)] = &t
+		}
+	}
+	s.keyring.Store(k)
+	return k
 }
 
 var (
-	errNoToken    = errors.New(`no bearer token: send the header "Authorization: Bearer TOKEN"`)
-	errWrongToken = errors.New("this cluster does not accept that token: use the one that homeward init or homeward dev made for it")
+	noToken    = failure{code: connect.CodeUnauthenticated, detail: `no bearer token: send the header "Authorization: Bearer TOKEN"`}
+	wrongToken = failure{code: connect.CodeUnauthenticated, detail: "this cluster does not accept that token: it is another's, or was revoked; ask for one from homeward token create"}
+	// A node on an old disk would refuse new tokens for good, and accept revoked ones.
+	tokensUnknown = undecided(connect.CodeUnavailable, "this node has just started, and cannot vouch for any token until it hears from its peers: send it again, in either region", 0)
+	// Calls on the stream may have been recorded, so its end must not look final.
+	tokenRevoked = undecided(connect.CodeUnavailable, "this stream's token was revoked: send whatever has no answer again, with another", 0)
 )
 
-func (t tokens) check(authorization string) error {
-	scheme, token, _ := strings.Cut(authorization, " ")
-	switch {
-	case !strings.EqualFold(scheme, "Bearer") || token == "":
-		return errNoToken
-	case !t.accept(token):
-		return errWrongToken
+// authorize returns the token in an Authorization header, if it may call path now.
+func (s *Server) authorize(authorization, path string) (*registry.Token, failure) {
+	scheme, secret, _ := strings.Cut(authorization, " ")
+	if !strings.EqualFold(scheme, "Bearer") || secret == "" {
+		return nil, noToken
 	}
-	return nil
+	r, current := s.backend.Registry()
+	token := s.keyringOf(r).tokens[sha256.Sum256([]byte(secret))]
+	switch {
+	case !current && (token == nil || !evenIfBehind[path]):
+		return nil, tokensUnknown
+	case token == nil:
+		return nil, wrongToken
+	case !role(token.Role).mayCall(path):
+		return nil, failure{code: connect.CodePermissionDenied, detail: fmt.Sprintf(
+			"the token %q has the role %s, and this call needs one of %v", token.Name, token.Role, append(slices.Clip(access[path]), roleAdmin))}
+	}
+	return token, failure{}
 }
+
+// callerKey finds a request's *registry.Token in its context.
+type callerKey struct{}
+
+// callerOf returns the name of the token that made a request.
+func callerOf(ctx context.Context) string { return ctx.Value(callerKey{}).(*registry.Token).Name }
 
 // requireToken turns strangers away before any of their request's body is decoded.
 func (s *Server) requireToken(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if err := s.tokens.check(r.Header.Get("Authorization")); err != nil {
-			s.metrics.unauthenticated.Inc()
-			w.Header().Set("WWW-Authenticate", "Bearer")
-			// If this write fails, there is nobody left to tell.
-			_ = s.errors.Write(w, r, connect.NewError(connect.CodeUnauthenticated, err))
+		token, refusal := s.authorize(r.Header.Get("Authorization"), r.URL.Path)
+		if refusal.failed() {
+			s.turnAway(w, r, refusal)
 			return
 		}
-		next.ServeHTTP(w, r)
+		r = r.WithContext(context.WithValue(r.Context(), callerKey{}, token))
+		if streams[r.URL.Path] {
+			s.serveUntilRevoked(w, r, next)
+		} else {
+			next.ServeHTTP(w, r)
+		}
 	})
+}
+
+func (s *Server) turnAway(w http.ResponseWriter, r *http.Request, refusal failure) {
+	switch refusal.code {
+	case connect.CodeUnauthenticated:
+		s.metrics.unauthenticated.Inc()
+		w.Header().Set("WWW-Authenticate", "Bearer")
+	case connect.CodePermissionDenied:
+		s.metrics.denied.Inc()
+	}
+	_ = s.errors.Write(w, r, refusal.err()) // If this fails, there is nobody left to tell.
+}
+
+// recheckEvery is how long a stream can outlive its token. Checking by the clock
+// costs a bet nothing, and finds the streams that are idle too.
+const recheckEvery = 200 * time.Millisecond
+
+// serveUntilRevoked ends a stream's context, and its reading, when its token goes.
+func (s *Server) serveUntilRevoked(w http.ResponseWriter, r *http.Request, next http.Handler) {
+	ctx, end := context.WithCancelCause(r.Context())
+	var watcher sync.WaitGroup
+	defer watcher.Wait() // w must not be used after the handler returns.
+	defer end(nil)
+	watcher.Go(func() {
+		for ticks := time.Tick(recheckEvery); ctx.Err() == nil; {
+			select {
+			case <-ctx.Done():
+			case <-ticks:
+				if _, refusal := s.authorize(r.Header.Get("Authorization"), r.URL.Path); refusal.failed() {
+					end(errRevoked)
+					_ = http.NewResponseController(w).SetReadDeadline(time.Unix(0, 0)) // If it is closed, so much the better.
+				}
+			}
+		}
+	})
+	next.ServeHTTP(w, r.WithContext(ctx))
+}
+
+var errRevoked = errors.New("the token was revoked")
+
+// explainRevocation is an interceptor that tells a stream's client why it was ended.
+type explainRevocation struct{}
+
+func (explainRevocation) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
+		err := next(ctx, conn)
+		if context.Cause(ctx) == errRevoked {
+			return tokenRevoked.err()
+		}
+		return err
+	}
+}
+
+func (explainRevocation) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc { return next }
+
+func (explainRevocation) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+	return next
 }

@@ -34,7 +34,7 @@ func handlerOptions() connect.HandlerOption {
 			if spec.StreamType == connect.StreamTypeUnary {
 				return nil
 			}
-			return []connect.HandlerOption{connect.WithReadMaxBytes(maxBatchBytes)}
+			return []connect.HandlerOption{connect.WithReadMaxBytes(maxBatchBytes), connect.WithInterceptors(explainRevocation{})}
 		}),
 	)
 }

@@ -44,15 +44,15 @@ func (s *Server) status(routesOnly bool) *pb.GetStatusResponse {
 	return m
 }
 
-func (s clusterService) Recover(_ context.Context, req *connect.Request[pb.RecoverRequest]) (*connect.Response[pb.RecoverResponse], error) {
+func (s clusterService) Recover(ctx context.Context, req *connect.Request[pb.RecoverRequest]) (*connect.Response[pb.RecoverResponse], error) {
 	without, err := s.decodeWithout(req.Msg.Without)
 	if err != nil {
 		return nil, invalid(err)
 	}
-	s.log.Warn("an operator asked to recover", "without", without, "client", req.Peer().Addr)
 	if err := s.backend.Recover(without); err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
+	s.note(ctx, fmt.Sprintf("recover without %v", without))
 	return connect.NewResponse(&pb.RecoverResponse{}), nil
 }
 

@@ -65,8 +65,8 @@ func (s *Server) isPlainBet(r *http.Request) bool {
 	}
 	_, err := timeoutOf(r)
 	format := r.Header.Get("Content-Type")
-	return err == nil && (format == "application/json" || format == "application/json; charset=utf-8") &&
-		s.tokens.check(r.Header.Get("Authorization")) == nil
+	_, refusal := s.authorize(r.Header.Get("Authorization"), r.RequestURI)
+	return err == nil && (format == "application/json" || format == "application/json; charset=utf-8") && !refusal.failed()
 }
 
 func timeoutOf(r *http.Request) (time.Duration, error) {

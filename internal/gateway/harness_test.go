@@ -29,6 +29,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/config"
 	"github.com/kestrel-odds/homeward/internal/ledger"
 	"github.com/kestrel-odds/homeward/internal/node"
+	"github.com/kestrel-odds/homeward/internal/registry/registrytest"
 	"github.com/kestrel-odds/homeward/internal/shard"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
@@ -44,6 +45,7 @@ var (
 // fakeBackend answers each call as decide says. If that returns nil, it puts the
 // call in held, for the test to answer.
 type fakeBackend struct {
+	registrytest.Memory
 	t      testing.TB
 	decide func(*ledger.Request) *shard.Answer
 	held   chan shard.Call
@@ -151,6 +153,7 @@ func startWith(t testing.TB, serverTLS, clientTLS *tls.Config, decide func(*ledg
 	must(t, err)
 	h := &harness{fakeBackend: &fakeBackend{t: t, decide: decide, held: make(chan shard.Call, 1000)}, url: "http://" + l.Addr().String()}
 	h.server = newServer(h.fakeBackend)
+	h.Shape.TokenHashes = h.server.config.TokenHashes
 	h.server.tls = serverTLS
 	for _, f := range adjust {
 		f(&h.server.limits)

@@ -17,6 +17,7 @@ type metrics struct {
 	requests           [numOps][numCodes]prometheus.Counter
 	seconds            [numOps]prometheus.Observer
 	unauthenticated    prometheus.Counter
+	denied             prometheus.Counter
 	connectionsRefused prometheus.Counter
 }
 
@@ -70,6 +71,10 @@ func newMetrics(registry *prometheus.Registry, a *admission) *metrics {
 		Name: "homeward_api_unauthenticated_total",
 		Help: "Requests turned away for lack of an accepted token.",
 	})}
+	m.denied = auto.NewCounter(prometheus.CounterOpts{
+		Name: "homeward_api_permission_denied_total",
+		Help: "Requests turned away because their token's role does not allow them.",
+	})
 	m.connectionsRefused = auto.NewCounter(prometheus.CounterOpts{
 		Name: "homeward_api_connections_refused_total",
 		Help: "Connections that were closed at once, because the node had too many.",

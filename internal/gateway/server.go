@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -20,6 +21,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/config"
 	"github.com/kestrel-odds/homeward/internal/feed"
 	"github.com/kestrel-odds/homeward/internal/node"
+	"github.com/kestrel-odds/homeward/internal/registry"
 	"github.com/kestrel-odds/homeward/internal/shard"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
@@ -36,7 +38,7 @@ type Server struct {
 	limits    limits
 	admission admission
 	metrics   *metrics
-	tokens    tokens
+	keyring   atomic.Pointer[keyring]
 	errors    *connect.ErrorWriter
 	mux       *http.ServeMux
 	http      *http.Server
@@ -53,6 +55,11 @@ type Backend interface {
 	Submit(calls []shard.Call)
 	Status() node.Status
 	Recover(without []topology.NodeID) error
+
+	// Registry is called for every request, so it must be cheap.
+	Registry() (r *registry.Registry, current bool)
+	Amend(context.Context, registry.Change) error
+	History(ctx context.Context, after uint64, limit int) ([]registry.Entry, error)
 }
 
 // Options are all required, but for TLS.
@@ -76,7 +83,6 @@ func New(o Options) *Server {
 		feed:    o.Feed,
 		log:     o.Log,
 		limits:  defaultLimits,
-		tokens:  newTokens(o.Config.TokenHashes),
 		errors:  connect.NewErrorWriter(),
 	}
 	s.stopping, s.stop = context.WithCancel(context.Background())
@@ -98,6 +104,7 @@ func (s *Server) routeAPI(mux *http.ServeMux) {
 	route(homewardv1connect.NewBetServiceHandler(betService{s}, handlerOptions()))
 	route(homewardv1connect.NewMarketServiceHandler(marketService{s}, handlerOptions()))
 	route(homewardv1connect.NewClusterServiceHandler(clusterService{s}, handlerOptions()))
+	route(homewardv1connect.NewAccessServiceHandler(accessService{s}, handlerOptions()))
 	route(homewardv1connect.NewFeedServiceHandler(feedService{s}, handlerOptions()))
 	route(homewardv1connect.NewBackupServiceHandler(feedService{s}, handlerOptions()))
 
@@ -107,6 +114,7 @@ func (s *Server) routeAPI(mux *http.ServeMux) {
 		homewardv1connect.BetServiceName,
 		homewardv1connect.MarketServiceName,
 		homewardv1connect.ClusterServiceName,
+		homewardv1connect.AccessServiceName,
 		homewardv1connect.FeedServiceName,
 		homewardv1connect.BackupServiceName,
 	)

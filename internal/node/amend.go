@@ -59,7 +59,7 @@ func (n *Node) Amend(ctx context.Context, c registry.Change) error {
 
 // check adds to the registry's rules the one that only a running node can judge.
 func (n *Node) check(r *registry.Registry, c registry.Change) error {
-	err := r.Check(c, registry.Shape{Copies: n.Config.Copies, Seats: n.Config.Seats})
+	err := r.Check(c, registry.Shape{Copies: n.Config.Copies, Seats: n.Config.Seats, TokenHashes: n.Config.TokenHashes})
 	if err != nil || c.Kind != registry.NodeRemoved {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/ledger"
@@ -39,6 +40,21 @@ const (
 	TokenRevoked   Kind = "token revoked"
 	Noted          Kind = "noted" // It changes nothing here, and is only for the record.
 )
+
+// Subject says, for people, what the change was made to. It leaves out a token's hash.
+func (c Change) Subject() string {
+	parts := []string{c.Token.Name}
+	if c.Token.Role != "" {
+		parts = append(parts, "with the role", c.Token.Role)
+	}
+	if c.Node.ID != 0 {
+		parts = append(parts, c.Node.ID.String(), c.Node.URL)
+	}
+	if c.Region != 0 {
+		parts = append(parts, c.Region.String())
+	}
+	return strings.Join(strings.Fields(strings.Join(append(parts, c.Detail), " ")), " ")
+}
 
 // Entry is a change that was made.
 type Entry struct {
@@ -93,8 +109,6 @@ func (r *Registry) apply(c Change) {
 	case TokenCreated:
 		r.Tokens = append(r.Tokens, c.Token)
 	case TokenRevoked:
-		r.Tokens = slices.DeleteFunc(r.Tokens, c.Token.sameName)
+		r.revoke(c.Token)
 	}
 }
-
-func (t Token) sameName(other Token) bool { return t.Name == other.Name }

@@ -15,8 +15,11 @@ const maxNodes, maxTokens = 512, 512
 // ErrRefused is wrapped by the error for a change that may not be made.
 var ErrRefused = errors.New("refused")
 
-// Shape is how many nodes a shard needs in a site.
-type Shape struct{ Copies, Seats int }
+// Shape is what the rules need to know of the configuration.
+type Shape struct {
+	Copies, Seats int // How many nodes a shard needs in a region, and at the witness.
+	TokenHashes   []string
+}
 
 // Check says why a change may not be made to r.
 func (r *Registry) Check(c Change, shape Shape) error {
@@ -42,15 +45,9 @@ func (r *Registry) objection(c Change, shape Shape) string {
 	case RegionEmptied, RegionReturned:
 		return r.objectToEmptying(c.Region)
 	case TokenCreated:
-		if slices.ContainsFunc(r.Tokens, c.Token.sameName) {
-			return fmt.Sprintf("there is already a token called %q: revoke it, or choose another name", c.Token.Name)
-		} else if len(r.Tokens) >= maxTokens {
-			return fmt.Sprintf("the cluster has %d tokens, which is the most: revoke some", maxTokens)
-		}
+		return r.objectToCreating(c.Token)
 	case TokenRevoked:
-		if !slices.ContainsFunc(r.Tokens, c.Token.sameName) {
-			return fmt.Sprintf("there is no token called %q", c.Token.Name)
-		}
+		return r.objectToRevoking(c.Token, shape.TokenHashes)
 	}
 	return ""
 }

@@ -28,6 +28,7 @@ type Registry struct {
 	Stamp
 	Nodes   []Node // In ascending order, and including those that were removed.
 	Tokens  []Token
+	Revoked []string      `json:",omitzero"` // Names of tokens that the configuration has, or had.
 	Emptied topology.Site `json:",omitzero"` // A region that should own nothing.
 }
 
@@ -60,13 +61,6 @@ const (
 	Draining NodeState = "draining" // Its replicas are moving to its neighbours, or have moved.
 	Removed  NodeState = "removed"  // The others no longer talk to it.
 )
-
-// Token is a bearer token that the API accepts.
-type Token struct {
-	Name string
-	Role string `json:",omitzero"`
-	Hash string `json:",omitzero"` // SHA-256, in hex.
-}
 
 // Founding returns the registry of a cluster that nobody has changed.
 func Founding(cluster string, founders []topology.NodeID) *Registry {

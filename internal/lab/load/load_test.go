@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 	"github.com/kestrel-odds/homeward/internal/ledger"
 	"github.com/kestrel-odds/homeward/internal/node"
+	"github.com/kestrel-odds/homeward/internal/registry/registrytest"
 	"github.com/kestrel-odds/homeward/internal/shard"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
@@ -27,6 +28,7 @@ import (
 // backend stands behind the gateways of both regions. It accepts everything, but
 // leaves to bets the moment at which each bet is answered.
 type backend struct {
+	*registrytest.Memory
 	bets func(shard.Call)
 }
 
@@ -65,7 +67,7 @@ func prepare(t *testing.T, bets func(shard.Call), o Options) *Load {
 		}
 		server := gateway.New(gateway.Options{
 			Config: &config.Config{Shards: 1, TokenHashes: []string{hex.EncodeToString(hash[:])}},
-			Self:   id, Backend: backend{bets}, Metrics: prometheus.NewRegistry(), Log: slog.New(slog.DiscardHandler),
+			Self:   id, Backend: backend{new(registrytest.Memory), bets}, Metrics: prometheus.NewRegistry(), Log: slog.New(slog.DiscardHandler),
 		})
 		go server.Serve(listener)
 		t.Cleanup(func() { server.Shutdown(t.Context()) })

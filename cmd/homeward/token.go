@@ -1,0 +1,107 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/survey"
+)
+
+func newToken() *cobra.Command {
+	cmd := newNoun("token", "Create, list and revoke the tokens that clients call with", `  homeward token create wallet --role bets
+  homeward token list
+  homeward token revoke wallet`)
+	cmd.AddCommand(newTokenCreate(), newTokenList(), newTokenRevoke())
+	return cmd
+}
+
+func newTokenCreate() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "create NAME --role ROLE",
+		Short: "Make a token, and print it once",
+		Long: `Make a token, and print it once: the cluster keeps only its hash. Any role may read
+bets, markets and the cluster's status. Beyond that:
+
+  bets     places and resolves bets
+  trading  creates markets, and suspends, reopens and closes them
+  read     follows the feed, and opens the console
+  admin    does all of that, takes backups, and changes the cluster`,
+		Example: `  homeward token create wallet --role bets
+  HOMEWARD_TOKEN=$(homeward token create reports --role read)`,
+		Args: wantArgs(1, 1),
+	}
+	f := addSurveyFlags(cmd)
+	role := cmd.Flags().String("role", "", "bets, trading, read or admin (required)")
+	cobra.CheckErr(cmd.MarkFlagRequired("role"))
+	cmd.RunE = f.withAccess(func(cmd *cobra.Command, access *survey.Access, args []string) error {
+		created, err := access.CreateToken(cmd.Context(), connect.NewRequest(&pb.CreateTokenRequest{Token: &pb.Token{Name: args[0], Role: *role}}))
+		if err != nil {
+			return err
+		}
+		cmd.PrintErrf("Created the token %s, with the role %s. It will not be shown again.\n", args[0], *role)
+		fmt.Fprintln(cmd.OutOrStdout(), created.Msg.Secret)
+		return nil
+	})
+	return cmd
+}
+
+func newTokenList() *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Short: "Show each token's name and role", Example: "  homeward token list", Args: cobra.NoArgs}
+	cmd.RunE = addSurveyFlags(cmd).withAccess(func(cmd *cobra.Command, access *survey.Access, _ []string) error {
+		listed, err := access.ListTokens(cmd.Context(), connect.NewRequest(&pb.ListTokensRequest{}))
+		if err != nil {
+			return err
+		}
+		table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "NAME\tROLE")
+		for _, t := range listed.Msg.Tokens {
+			fmt.Fprintf(table, "%s\t%s\n", t.Name, t.Role)
+		}
+		return table.Flush()
+	})
+	return cmd
+}
+
+func newTokenRevoke() *cobra.Command {
+	cmd := &cobra.Command{Use: "revoke NAME", Short: "Refuse a token from now on, and end its streams", Example: "  homeward token revoke wallet", Args: wantArgs(1, 1)}
+	cmd.RunE = addSurveyFlags(cmd).withAccess(func(cmd *cobra.Command, access *survey.Access, args []string) error {
+		if _, err := access.RevokeToken(cmd.Context(), connect.NewRequest(&pb.RevokeTokenRequest{Name: args[0]})); err != nil {
+			return err
+		}
+		if unsure := access.MayAccept(cmd.Context(), args[0]); len(unsure) > 0 {
+			fmt.Fprintf(cmd.OutOrStdout(), "Revoked %s. These nodes have not confirmed it, and will once they hear from the others: %s.\n", args[0], strings.Join(unsure, ", "))
+		} else {
+			fmt.Fprintf(cmd.OutOrStdout(), "Revoked %s. Every node refuses it.\n", args[0])
+		}
+		return nil
+	})
+	return cmd
+}
+
+// withAccess makes a command's RunE, which finds a node that is ready and then calls do.
+func (f *surveyFlags) withAccess(do func(*cobra.Command, *survey.Access, []string) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		surveyor, err := f.surveyor()
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(cmd.Context(), accessTimeout)
+		defer cancel()
+		cmd.SetContext(ctx)
+		access, err := surveyor.Access(ctx)
+		if err != nil {
+			return err
+		}
+		return do(cmd, access, args)
+	}
+}
+
+// accessTimeout is longer than a node waits for the registry, so that its reason is heard.
+const accessTimeout = 30 * time.Second

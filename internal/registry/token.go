@@ -1,0 +1,66 @@
+package registry
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Token is a bearer token that the API accepts.
+type Token struct {
+	Name string
+	Role string `json:",omitzero"`
+	Hash string `json:",omitzero"` // SHA-256, in hex.
+}
+
+// Admin is the role that may change the registry. The others are the API's business.
+const Admin = "admin"
+
+// configuredPrefix begins the name of a token that is in the configuration. Those
+// stay out of the registry, so that whoever runs the machines can always add one.
+const configuredPrefix = "init-"
+
+// Accepted returns every token that is good, given the hashes in the configuration.
+func (r *Registry) Accepted(configured []string) (tokens []Token) {
+	for _, hash := range configured {
+		// The name follows the hash, so that no edit to the list can undo a revocation.
+		if name := fmt.Sprintf("%s%.8s", configuredPrefix, hash); !slices.Contains(r.Revoked, name) {
+			tokens = append(tokens, Token{Name: name, Role: Admin, Hash: hash})
+		}
+	}
+	return append(tokens, r.Tokens...)
+}
+
+func (t Token) configured() bool          { return strings.HasPrefix(t.Name, configuredPrefix) }
+func (t Token) sameName(other Token) bool { return t.Name == other.Name }
+
+func (r *Registry) revoke(t Token) {
+	if t.configured() {
+		r.Revoked = append(slices.Clip(r.Revoked), t.Name)
+	}
+	r.Tokens = slices.DeleteFunc(r.Tokens, t.sameName)
+}
+
+func (r *Registry) objectToCreating(t Token) string {
+	switch {
+	case t.configured():
+		return fmt.Sprintf("names that begin with %q are for the tokens in the configuration: choose another", configuredPrefix)
+	case slices.ContainsFunc(r.Tokens, t.sameName):
+		return fmt.Sprintf("there is already a token called %q: revoke it, or choose another name", t.Name)
+	case len(r.Tokens) >= maxTokens:
+		return fmt.Sprintf("the cluster has %d tokens, which is the most: revoke some", maxTokens)
+	}
+	return ""
+}
+
+// objectToRevoking keeps the operators from locking themselves out.
+func (r *Registry) objectToRevoking(t Token, configured []string) string {
+	tokens := r.Accepted(configured)
+	switch {
+	case !slices.ContainsFunc(tokens, t.sameName):
+		return fmt.Sprintf("there is no token called %q: homeward token list shows those there are", t.Name)
+	case !slices.ContainsFunc(tokens, func(other Token) bool { return other.Role == Admin && !t.sameName(other) }):
+		return fmt.Sprintf("%q is the last admin token: create another first", t.Name)
+	}
+	return ""
+}

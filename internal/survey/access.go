@@ -1,0 +1,56 @@
+package survey
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+)
+
+// Access manages a cluster's tokens through one of its nodes.
+type Access struct {
+	homewardv1connect.AccessServiceClient
+	surveyor Surveyor
+	nodes    []Node
+}
+
+// Access chooses a node that is ready, or else any that answers, which will say what it lacks.
+func (s Surveyor) Access(ctx context.Context) (*Access, error) {
+	found, err := s.Take(ctx)
+	if err != nil {
+		return nil, err
+	}
+	chosen := slices.IndexFunc(found.Nodes, func(n Node) bool { return n.Ready })
+	if chosen < 0 {
+		chosen = max(0, slices.IndexFunc(found.Nodes, func(n Node) bool { return n.Answered() }))
+	}
+	return &Access{s.accessAt(found.Nodes[chosen]), s, found.Nodes}, nil
+}
+
+func (s Surveyor) accessAt(n Node) homewardv1connect.AccessServiceClient {
+	return homewardv1connect.NewAccessServiceClient(s.Cluster.HTTPClient(), n.URL)
+}
+
+// MayAccept names the nodes that do not confirm that a token is gone. One that
+// refuses the surveyor's own has confirmed it: that was the token.
+func (a *Access) MayAccept(ctx context.Context, token string) []string {
+	ctx, cancel := context.WithTimeout(ctx, a.surveyor.Timeout)
+	defer cancel()
+	unsure := make([]string, len(a.nodes))
+	var wg sync.WaitGroup
+	for i, n := range a.nodes {
+		wg.Go(func() {
+			listed, err := a.surveyor.accessAt(n).ListTokens(ctx, request(&pb.ListTokensRequest{}))
+			gone := err == nil && !slices.ContainsFunc(listed.Msg.Tokens, func(t *pb.Token) bool { return t.Name == token })
+			if !gone && connect.CodeOf(err) != connect.CodeUnauthenticated {
+				unsure[i] = n.Name
+			}
+		})
+	}
+	wg.Wait()
+	return slices.DeleteFunc(unsure, func(name string) bool { return name == "" })
+}
