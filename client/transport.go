@@ -41,7 +41,7 @@ func newTransport(life context.Context, c *Client) *transport {
 // Do implements connect.HTTPClient.
 func (t *transport) Do(request *http.Request) (*http.Response, error) {
 	request.Header["Authorization"] = t.authorization
-	if request.Body != nil {
+	if request.Body != nil && request.ContentLength <= 0 { // One of known length is whole already.
 		request.Body = &wholeMessages{ReadCloser: request.Body}
 	}
 	return t.RoundTrip(request)

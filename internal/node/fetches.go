@@ -33,7 +33,7 @@ type fetches struct {
 
 func (f *fetches) init(n *Node) {
 	f.node, f.turn, f.serving = n, make(chan time.Time, 1), make(chan struct{}, maxServedFetches)
-	f.turn <- time.Time{}
+	f.turn <- n.started
 	// Ids start anywhere, so that a late answer to an earlier boot matches nothing.
 	f.nextID, f.open = uint64(n.boot), map[uint64]chan []feed.Excerpt{}
 }
