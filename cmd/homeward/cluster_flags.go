@@ -72,3 +72,12 @@ func (f *clusterFlags) trust(cluster *client.Cluster) error {
 	cluster.CA = string(text)
 	return nil
 }
+
+// connect returns a client whose requests enter at a region, or if that is empty at their markets' homes.
+func (f *clusterFlags) connect(region string) (*client.Client, error) {
+	cluster, err := f.cluster()
+	if err != nil {
+		return nil, err
+	}
+	return client.New(cluster, client.Options{Region: region})
+}

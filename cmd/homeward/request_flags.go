@@ -34,11 +34,7 @@ func addRequestFlags(cmd *cobra.Command) *requestFlags {
 // run makes a command's RunE, which connects and then calls do.
 func (f *requestFlags) run(do func(ctx context.Context, c *client.Client, w io.Writer, args []string) error) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, args []string) error {
-		cluster, err := f.cluster()
-		if err != nil {
-			return err
-		}
-		c, err := client.New(cluster, client.Options{Region: f.region})
+		c, err := f.connect(f.region)
 		if err != nil {
 			return err
 		}

@@ -67,6 +67,9 @@ func newStatus() *cobra.Command {
 
 func printSurvey(w io.Writer, s *survey.Survey) {
 	fmt.Fprintf(w, "%s\n\n", s.Summary())
+	if s.Origin != nil {
+		fmt.Fprintf(w, "It was restored from a backup: %s.\n\n", describeOrigin(s.Origin.Origin))
+	}
 	t := newColumns(w)
 	fmt.Fprintln(t, "NODE\tURL\tOWNS\tREPLICAS\tLOG\tSTATE")
 	for _, n := range s.Nodes {

@@ -19,6 +19,8 @@ func AppendJSON(b []byte, message proto.Message) ([]byte, error) {
 		w.placeRequest(m)
 	case *pb.PlaceBetResponse:
 		w.placeResponse(m)
+	case *pb.Record:
+		w.bareRecord(m)
 	default:
 		w.gaveUp = true
 	}

@@ -108,18 +108,7 @@ func (dir directory) readFile(name string) ([]byte, error) {
 
 // replaceFile gives a file new contents, durably. A crash leaves the old or the new.
 func (dir directory) replaceFile(name string, data []byte) error {
-	f, err := dir.fs.Create(dir.join(scratchName), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = f.Write(data)
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	if err := dir.fs.Rename(dir.join(scratchName), dir.join(name)); err != nil {
-		return err
-	}
-	return durable.SyncDir(dir.fs, dir.path)
+	return durable.Replace(dir.fs, dir.join(name), dir.join(scratchName), data)
 }
 
 // SetAside moves all of a closed directory's state into its set-aside folder,

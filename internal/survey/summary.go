@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protojson"
+
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
@@ -43,6 +45,14 @@ type Grant struct {
 	Voters []string `json:"voters"`
 }
 
+// Origin is the backup that a cluster was restored from.
+type Origin struct{ *pb.Origin }
+
+// MarshalJSON spells it as the API does, but with names like the survey's own.
+func (o Origin) MarshalJSON() ([]byte, error) {
+	return protojson.MarshalOptions{UseProtoNames: true}.Marshal(o.Origin)
+}
+
 // replica is a replica's account of itself, and the node that gave it.
 type replica struct {
 	*pb.Replica
@@ -53,6 +63,9 @@ func summarize(nodes []Node) *Survey {
 	s := &Survey{Nodes: nodes}
 	for i := range nodes {
 		nodes[i].summarize()
+		if origin := nodes[i].status.GetOrigin(); origin != nil {
+			s.Origin = &Origin{origin}
+		}
 	}
 	for _, route := range s.routes() {
 		replicas := s.replicas(route.Shard)

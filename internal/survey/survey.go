@@ -28,6 +28,7 @@ import (
 type Survey struct {
 	Nodes  []Node  `json:"nodes"` // All that are configured, in that order.
 	Shards []Shard `json:"shards"`
+	Origin *Origin `json:"origin,omitempty"` // Nil unless it was restored from a backup.
 }
 
 // Node is what one node said, or why it said nothing.

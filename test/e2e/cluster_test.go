@@ -61,8 +61,7 @@ type cluster struct {
 func start(t *testing.T, o rig.Options) *cluster {
 	t.Helper()
 	t.Parallel()
-	o.Shards = shardsPerHome
-	c := &cluster{t: t, options: harness.Small(t, o), http: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}}
+	c := newCluster(t, o)
 	c.launch()
 	t.Cleanup(c.finish)
 	create := new(pb.CreateMarketsRequest)
@@ -74,6 +73,12 @@ func start(t *testing.T, o rig.Options) *cluster {
 	})
 	c.awaitHome()
 	return c
+}
+
+// newCluster returns one that has yet to be launched.
+func newCluster(t *testing.T, o rig.Options) *cluster {
+	o.Shards = shardsPerHome
+	return &cluster{t: t, options: harness.Small(t, o), http: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}}
 }
 
 func (c *cluster) launch() {

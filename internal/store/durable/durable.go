@@ -39,3 +39,20 @@ func Move(fs vfs.FS, path, into string) error {
 	}
 	return errors.Join(SyncDir(fs, into), SyncDir(fs, fs.PathDir(path)))
 }
+
+// Replace gives a file new contents by way of a scratch file beside it. A crash
+// leaves the old or the new.
+func Replace(fs vfs.FS, path, scratch string, data []byte) error {
+	f, err := fs.Create(scratch, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(data)
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	if err := fs.Rename(scratch, path); err != nil {
+		return err
+	}
+	return SyncDir(fs, fs.PathDir(path))
+}

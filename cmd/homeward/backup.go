@@ -1,0 +1,75 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/backup"
+)
+
+func newBackup() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "backup FOLDER",
+		Short: "Copy a running cluster's ledger into a folder, or add what is new",
+		Long: `Back up a cluster while it takes bets. The first run into a folder copies the
+whole ledger, and each later one only what is new. A run that is cut short leaves
+the last backup good. It needs an admin token.
+
+With --verify, read the whole folder back and check it instead. That needs no cluster.`,
+		Example: `  homeward backup /mnt/backups/homeward
+  homeward backup --verify /mnt/backups/homeward`,
+		Args: cobra.ExactArgs(1),
+	}
+	target := addClusterFlags(cmd)
+	verify := cmd.Flags().Bool("verify", false, "check the backup, and say how far it reaches")
+	region := cmd.Flags().String("region", "", "the `region` to read from first (default north)")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		folder, w := backup.In(args[0]), cmd.OutOrStdout()
+		if *verify {
+			origin, err := folder.Verify(cmd.Context())
+			if err == nil {
+				printRestoredShards(w, origin)
+				fmt.Fprintf(w, "The backup is good. It holds %s.\n", describeOrigin(origin))
+			}
+			return err
+		}
+		sdk, err := target.connect(*region)
+		if err != nil {
+			return err
+		}
+		defer sdk.Close()
+		m, added, err := folder.Take(cmd.Context(), sdk)
+		if err == nil {
+			fmt.Fprintf(w, "Added %s, making %s. It holds every record that cluster %s acknowledged before %s.\n",
+				describeBytes(added), describeBytes(m.Bytes()), m.Cluster, m.CompleteBefore.Format(recordTime))
+		}
+		return err
+	}
+	return cmd
+}
+
+func describeOrigin(o *pb.Origin) string {
+	var records uint64
+	for _, s := range o.Shards {
+		records += s.Records
+	}
+	return fmt.Sprintf("%s of cluster %s, with all that it acknowledged before %s",
+		counted(int(records), "record"), o.Cluster, o.CompleteBefore.AsTime().Format(recordTime))
+}
+
+func printRestoredShards(w io.Writer, o *pb.Origin) {
+	t := newColumns(w)
+	fmt.Fprintln(t, "SHARD\tRECORDS\tLAST EPOCH\tLAST DECIDED")
+	for _, s := range o.Shards {
+		if s.Records == 0 {
+			fmt.Fprintf(t, "%s\t0\t-\t-\n", s.Shard)
+		} else {
+			fmt.Fprintf(t, "%s\t%d\t%d\t%s\n", s.Shard, s.Records, s.Epoch, s.LastDecidedAt.AsTime().Format(recordTime))
+		}
+	}
+	t.Flush()
+	fmt.Fprintln(w)
+}

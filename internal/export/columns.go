@@ -1,0 +1,55 @@
+package export
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/kestrel-odds/homeward/client"
+)
+
+// columns are those of a CSV file, and of the table in PostgreSQL.
+var columns = []string{
+	"market", "position", "epoch", "account", "request_id", "outcome", "reason", "liability", "decided_at",
+	"selection", "side", "price", "stake",
+	"status", "version",
+	"selections", "min_stake", "max_stake", "max_liability",
+}
+
+// appendRow appends a record's value for each column: a string, an int64, a
+// time.Time, or nil where the column does not apply.
+func appendRow(row []any, r *client.Record) []any {
+	row = append(row, r.Market, int64(r.Position), int64(r.Epoch), unlessEmpty(r.Account), unlessEmpty(r.RequestId),
+		word(r.Outcome, "OUTCOME_"), word(r.Reason, "REASON_"), r.Liability, r.DecidedAt.AsTime())
+	if b := r.Bet; b != nil {
+		row = append(row, int64(b.Selection), word(b.Side, "SIDE_"), int64(b.Price), b.Stake)
+	} else {
+		row = append(row, nil, nil, nil, nil)
+	}
+	if r.Status != 0 {
+		row = append(row, word(r.Status, "MARKET_STATUS_"), int64(r.Version))
+	} else {
+		row = append(row, nil, nil)
+	}
+	if l := r.Rules; l != nil {
+		return append(row, int64(l.Selections), l.MinStake, l.MaxStake, l.MaxLiability)
+	}
+	return append(row, nil, nil, nil, nil)
+}
+
+func unlessEmpty(s string) any {
+	if s == "" {
+		return nil
+	}
+	return s
+}
+
+// word turns REASON_TOO_LATE into too_late.
+func word[E interface {
+	~int32
+	fmt.Stringer
+}](value E, prefix string) any {
+	if value == 0 {
+		return nil
+	}
+	return strings.ToLower(strings.TrimPrefix(value.String(), prefix))
+}

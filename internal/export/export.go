@@ -1,0 +1,73 @@
+// Package export copies the feed into a file, a pipe or PostgreSQL.
+//
+// A sink saves each cursor together with the records before it, or neither. So an
+// export that is killed at any moment, and run again, ends with every record once.
+// A pipe cannot take anything back, so it promises that only if it is stopped in good order.
+package export
+
+import (
+	"context"
+	"iter"
+
+	"github.com/kestrel-odds/homeward/client"
+)
+
+// maxQueuedPages bounds what is read while the sink is busy, and so what it gets
+// at once. A page holds about 2,000 records at most.
+const maxQueuedPages = 32
+
+// Sink is where records go.
+type Sink interface {
+	// Cursor returns where the sink has got to. Empty is the beginning.
+	Cursor() string
+	// Write saves records, and the cursor that follows them.
+	Write(ctx context.Context, records []*client.Record, cursor string) error
+	Close() error
+}
+
+// Run copies pages, which must start at the sink's cursor, until they or ctx end.
+// It returns how many records it wrote. A write that has begun is finished.
+func Run(ctx context.Context, pages func(context.Context) iter.Seq2[*client.FeedPage, error], sink Sink) (written int64, err error) {
+	reading, stop := context.WithCancel(ctx)
+	defer stop()
+	queue, ended := make(chan *client.FeedPage, maxQueuedPages), make(chan error, 1)
+	go func() {
+		defer close(queue)
+		ended <- read(reading, pages(reading), queue)
+	}()
+	for first := range queue {
+		records, cursor := gather(first, queue)
+		if cursor == sink.Cursor() {
+			continue
+		}
+		if err := sink.Write(context.WithoutCancel(ctx), records, cursor); err != nil {
+			return written, err
+		}
+		written += int64(len(records))
+	}
+	return written, <-ended
+}
+
+func read(ctx context.Context, pages iter.Seq2[*client.FeedPage, error], queue chan<- *client.FeedPage) error {
+	for page, err := range pages {
+		if err != nil {
+			return err
+		}
+		select {
+		case queue <- page:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// gather joins the pages that wait, so that a sink which falls behind makes fewer, larger writes.
+func gather(first *client.FeedPage, queue <-chan *client.FeedPage) (records []*client.Record, cursor string) {
+	records, cursor = first.Records, first.Cursor
+	for range len(queue) {
+		page := <-queue
+		records, cursor = append(records, page.Records...), page.Cursor
+	}
+	return records, cursor
+}

@@ -1,0 +1,133 @@
+package export
+
+import (
+	"context"
+	_ "embed"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/kestrel-odds/homeward/client"
+)
+
+//go:embed schema.sql
+var createTables string
+
+// schemaVersion is the one that schema.sql writes.
+const schemaVersion = 1
+
+var errOvertaken = errors.New("another export has written to this schema meanwhile, so this one stops: nothing was written twice, but run only one")
+
+// postgres is a sink that writes rows and their cursor in one transaction.
+type postgres struct {
+	conn   *pgx.Conn
+	cursor string
+}
+
+// ToPostgres returns a sink that carries on from the cursor in a schema, which it
+// creates if need be. The address is a URL or a list of settings, as for psql.
+func ToPostgres(ctx context.Context, address, schema string) (Sink, error) {
+	conn, err := pgx.Connect(ctx, address)
+	if err != nil {
+		return nil, fmt.Errorf("cannot reach PostgreSQL: %w", err)
+	}
+	p := &postgres{conn: conn}
+	if err := pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error { return p.resume(ctx, tx, schema) }); err != nil {
+		return nil, errors.Join(fmt.Errorf("cannot use schema %s: %w", schema, err), p.Close())
+	}
+	return p, nil
+}
+
+func (p *postgres) resume(ctx context.Context, tx pgx.Tx, schema string) error {
+	if err := prepareSchema(ctx, tx, schema); err != nil {
+		return err
+	}
+	// Taking the row's lock waits out the last commit of an export that was just killed.
+	var version int
+	if err := tx.QueryRow(ctx, "SELECT version, cursor FROM feed_cursor FOR UPDATE").Scan(&version, &p.cursor); err != nil {
+		return err
+	}
+	if version != schemaVersion {
+		return fmt.Errorf("it is of version %d, and this homeward writes version %d: run the one that made it, or choose another --schema", version, schemaVersion)
+	}
+	return nil
+}
+
+func prepareSchema(ctx context.Context, tx pgx.Tx, schema string) error {
+	name := pgx.Identifier{schema}.Sanitize()
+	// The lock keeps two exports that start at once from both creating the tables. The
+	// timeout frees the cursor's row from an export that froze or lost its machine.
+	const settings = `SELECT pg_advisory_xact_lock(hashtext($1)), set_config('search_path', $1, false),
+		set_config('idle_in_transaction_session_timeout', '30s', false)`
+	if _, err := tx.Exec(ctx, settings, name); err != nil {
+		return err
+	}
+	var hasSchema, hasTables bool
+	const look = "SELECT to_regnamespace($1) IS NOT NULL, to_regclass($1 || '.feed_cursor') IS NOT NULL"
+	if err := tx.QueryRow(ctx, look, name).Scan(&hasSchema, &hasTables); err != nil || hasTables {
+		return err
+	}
+	create := createTables
+	if !hasSchema { // Even IF NOT EXISTS would need the right to create schemas.
+		create = "CREATE SCHEMA " + name + ";" + create
+	}
+	_, err := tx.Exec(ctx, create)
+	return err
+}
+
+func (p *postgres) Cursor() string { return p.cursor }
+func (p *postgres) Close() error   { return p.conn.Close(context.Background()) }
+
+func (p *postgres) Write(ctx context.Context, records []*client.Record, cursor string) error {
+	// In order of key, neighbouring rows share pages of the index, and each market is one run.
+	slices.SortStableFunc(records, func(a, b *client.Record) int { return strings.Compare(a.Market, b.Market) })
+	err := pgx.BeginFunc(ctx, p.conn, func(tx pgx.Tx) error {
+		if err := moveCursor(ctx, tx, p.cursor, cursor); err != nil {
+			return err
+		}
+		if err := copyRecords(ctx, tx, records); err != nil {
+			return err
+		}
+		_, err := tx.CopyFrom(ctx, pgx.Identifier{"escrow_credits"}, []string{"market", "position", "amount"}, pgx.CopyFromRows(escrowCredits(records)))
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("cannot write to PostgreSQL: %w", err)
+	}
+	p.cursor = cursor
+	return nil
+}
+
+// moveCursor succeeds for only one of two exports that read the same records. The
+// other waits for the row, and then finds that it has changed.
+func moveCursor(ctx context.Context, tx pgx.Tx, from, to string) error {
+	moved, err := tx.Exec(ctx, "UPDATE feed_cursor SET cursor = $2, exported_at = now() WHERE cursor = $1", from, to)
+	if err == nil && moved.RowsAffected() != 1 {
+		return errOvertaken
+	}
+	return err
+}
+
+func copyRecords(ctx context.Context, tx pgx.Tx, records []*client.Record) error {
+	var row []any
+	_, err := tx.CopyFrom(ctx, pgx.Identifier{"records"}, columns, pgx.CopyFromSlice(len(records), func(i int) ([]any, error) {
+		row = appendRow(row[:0], records[i])
+		return row, nil
+	}))
+	return err
+}
+
+// escrowCredits sums each market's run of records. No sum can overflow, being a
+// part of the market's escrow.
+func escrowCredits(records []*client.Record) (rows [][]any) {
+	var amount int64
+	for i, r := range records {
+		if amount += r.Liability; i+1 == len(records) || records[i+1].Market != r.Market {
+			rows, amount = append(rows, []any{r.Market, int64(r.Position), amount}), 0
+		}
+	}
+	return rows
+}

@@ -1,0 +1,91 @@
+package export
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/codec"
+)
+
+// Format is a way to write records as lines of text.
+type Format string
+
+// The formats. JSON is the API's own, with a record on each line.
+const (
+	JSON Format = "json"
+	CSV  Format = "csv"
+)
+
+// ParseFormat returns the format with the given name.
+func ParseFormat(name string) (Format, error) {
+	if f := Format(name); f == JSON || f == CSV {
+		return f, nil
+	}
+	return "", fmt.Errorf("%q is not a format: use %s or %s", name, JSON, CSV)
+}
+
+// lines returns records as text. Those at the beginning of the feed follow a header.
+func (f Format) lines(records []*client.Record, beginning bool) (text []byte, err error) {
+	if f == CSV && beginning {
+		text = append(text, strings.Join(columns, ",")+"\n"...)
+	}
+	var row []any
+	for _, r := range records {
+		if f == CSV {
+			row = appendRow(row[:0], r)
+			text = appendCSV(text, row)
+		} else if text, err = codec.AppendJSON(text, r); err != nil {
+			return nil, err
+		}
+		text = append(text, '\n')
+	}
+	return text, nil
+}
+
+// appendCSV quotes nothing, since no id may hold a comma, a quote or a space.
+func appendCSV(text []byte, row []any) []byte {
+	for i, value := range row {
+		if i > 0 {
+			text = append(text, ',')
+		}
+		switch value := value.(type) {
+		case string:
+			text = append(text, value...)
+		case int64:
+			text = strconv.AppendInt(text, value, 10)
+		case time.Time:
+			text = value.AppendFormat(text, "2006-01-02T15:04:05.000000Z")
+		}
+	}
+	return text
+}
+
+// pipe is a sink that leaves it to its user to keep the cursor.
+type pipe struct {
+	w      io.Writer
+	format Format
+	cursor string
+}
+
+// ToPipe returns a sink that writes to w the records after a cursor.
+func ToPipe(w io.Writer, format Format, after string) Sink { return &pipe{w, format, after} }
+
+func (p *pipe) Cursor() string { return p.cursor }
+func (p *pipe) Close() error   { return nil }
+
+func (p *pipe) Write(_ context.Context, records []*client.Record, cursor string) error {
+	text, err := p.format.lines(records, p.cursor == "")
+	if err != nil {
+		return err
+	}
+	if _, err := p.w.Write(text); err != nil {
+		return err
+	}
+	p.cursor = cursor
+	return nil
+}

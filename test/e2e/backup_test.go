@@ -1,0 +1,123 @@
+package e2e
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/bootstrap"
+	"github.com/kestrel-odds/homeward/internal/config"
+	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/test/harness"
+)
+
+func TestABackupTakenUnderLoadIsRestoredIntoANewCluster(t *testing.T) {
+	old, folder := start(t, rig.Options{}), t.TempDir()
+	stop := old.keepBetting()
+	early := old.newBet(derby)
+	original := old.place("north-1", early).Record
+	aborted := old.newBet(markets[2])
+	abortion := old.resolve("south-1", aborted)
+	succeeds(t, "Added", "backup", folder, "--dir", old.options.Dir)
+
+	// The second run meets a new epoch, and has to do without the first node that it tries.
+	old.fault("kill", "north-1")
+	old.acceptEverywhere("south-1")
+	promised := old.shownSoFar()
+	succeeds(t, "Added", "backup", folder, "--dir", old.options.Dir)
+	late := old.newBet(derby)
+	lateEpoch := old.place("south-1", late).Record.Epoch
+	stop()
+	succeeds(t, "The backup is good", "backup", "--verify", folder)
+
+	restored := initCluster(t, 3)
+	restore := []string{"restore", folder, "--config", restored.configFile()}
+	mend := spoil(t, filepath.Join(folder, "000002.part"))
+	fails(t, "the backup is damaged", "backup", "--verify", folder)
+	fails(t, "the backup is damaged", restore...)
+	mend()
+	succeeds(t, "Restored", restore...)
+	fails(t, "has been used", restore...)
+
+	restored.launch()
+	t.Cleanup(restored.finish)
+	restored.remember(promised...)
+	restored.auditFeed()
+	old.remember(restored.shownSoFar()...) // So nothing was made up, either.
+	old.audit("south")
+
+	restored.mustEqual(restored.place("south-3", early).Record, original)
+	restored.mustEqual(restored.place("north-3", aborted).Record, abortion)
+	if again := restored.place("north-1", late).Record; again.Epoch <= lateEpoch {
+		t.Errorf("a bet from after the backup got %v, and the old cluster had reached epoch %d", again, lateEpoch)
+	}
+	succeeds(t, "It was restored from a backup", "status", "--dir", restored.options.Dir)
+	fails(t, "a restored cluster is a new one", "backup", folder, "--dir", restored.options.Dir)
+
+	// It is a whole cluster: its witness votes and stands in.
+	restored.awaitReady("north", "south", "witness")
+	restored.fault("kill", "north")
+	restored.acceptEverywhere("south-1")
+	restored.auditFeed()
+}
+
+// initCluster runs homeward init, and makes the result one that the rig can launch.
+func initCluster(t *testing.T, nodes int) *cluster {
+	c := newCluster(t, rig.Options{Nodes: nodes})
+	args := []string{"init", "--dir", c.options.Dir, "--shards", fmt.Sprint(shardsPerHome), "--witness", "127.0.0.1"}
+	succeeds(t, "Created", append(args, slices.Repeat([]string{"--north=127.0.0.1", "--south=127.0.0.1"}, nodes)...)...)
+	cfg, err := config.Load(c.configFile())
+	must(t, err)
+	for i := range cfg.Nodes {
+		cfg.Nodes[i].URL = "http://" + harness.FreeAddress(t)
+	}
+	must(t, bootstrap.SaveConfig(c.options.Dir, cfg))
+	must(t, os.Rename(filepath.Join(c.options.Dir, bootstrap.ClientFile), filepath.Join(c.options.Dir, "dev.json")))
+	return c
+}
+
+// auditFeed is audit for a cluster whose nodes do not each keep every shard.
+func (c *cluster) auditFeed() {
+	c.t.Helper()
+	f, from := newFed(), len(c.shownSoFar())
+	await(c.t, "the feed", func() error { return c.readFeed("south-1", f) })
+	records := c.shownSoFar()[from:]
+	for _, market := range markets {
+		ledger := slices.DeleteFunc(slices.Clone(records), func(r *pb.Record) bool { return r.Market != market })
+		must(c.t, cmp.Or(checkLedger(ledger, c.ownerRead("south-1", market).Escrow), c.checkShown(market, ledger)))
+	}
+}
+
+func (c *cluster) shownSoFar() []*pb.Record {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.shown)
+}
+
+// spoil changes one bit in the middle of a file, until mend is called.
+func spoil(t *testing.T, path string) (mend func()) {
+	flip := func() {
+		data, err := os.ReadFile(path)
+		must(t, err)
+		data[len(data)/2] ^= 1
+		must(t, os.WriteFile(path, data, 0o600))
+	}
+	flip()
+	return flip
+}
+
+func succeeds(t *testing.T, phrase string, args ...string) {
+	t.Helper()
+	out, err := homeward(t, args...)
+	must(t, cmp.Or(mentions(out, phrase), err))
+}
+
+func fails(t *testing.T, phrase string, args ...string) {
+	t.Helper()
+	out, err := homeward(t, args...)
+	must(t, cmp.Or(mentions(out, phrase), expect(err != nil, "homeward %v succeeded", args)))
+}

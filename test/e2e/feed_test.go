@@ -1,0 +1,138 @@
+package e2e
+
+import (
+	"cmp"
+	"fmt"
+	"sync"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/lab/rig"
+)
+
+// fed is what a reader of the feed has got.
+type fed struct {
+	mu        sync.Mutex
+	positions map[string]uint64
+	cursor    string
+	err       error // The first gap or repeat.
+}
+
+func newFed() *fed { return &fed{positions: map[string]uint64{}} }
+
+// take counts a page's records as shown, so an audit holds them against the ledger.
+func (f *fed) take(c *cluster, page *pb.ReadFeedResponse) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, r := range page.Records {
+		f.positions[r.Market]++
+		f.err = cmp.Or(f.err, expect(r.Position == f.positions[r.Market], "record %d of its market was %v", f.positions[r.Market], r))
+	}
+	f.cursor = page.Cursor
+	c.remember(page.Records...)
+}
+
+func (f *fed) reaches(market string, position uint64) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return expect(f.positions[market] >= position, "the feed has %d records of %s, and not %d", f.positions[market], market, position)
+}
+
+// readFeed carries f on to the end, with one call of a stock client to one node.
+func (c *cluster) readFeed(node string, f *fed) error {
+	request := connect.NewRequest(&pb.ReadFeedRequest{After: f.cursor})
+	request.Header().Set("Authorization", "Bearer "+c.rig.Cluster().Token)
+	stream, err := homewardv1connect.NewFeedServiceClient(c.http, c.node(node).URL, connect.WithProtoJSON()).ReadFeed(c.t.Context(), request)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	for stream.Receive() {
+		f.take(c, stream.Msg())
+	}
+	must(c.t, f.err)
+	return stream.Err()
+}
+
+func (c *cluster) awaitCursorRefused(node string, f *fed, phrase string) {
+	c.t.Helper()
+	await(c.t, node+" to refuse the cursor", func() error {
+		err := c.readFeed(node, f)
+		if connect.CodeOf(err) != connect.CodeUnavailable {
+			must(c.t, cmp.Or(expect(connect.CodeOf(err) == connect.CodeFailedPrecondition, "got %v", err), mentions(fmt.Sprint(err), phrase)))
+			return nil
+		}
+		return err
+	})
+}
+
+func TestTheFeedHasNoGapOrRepeatThroughTheLossOfItsRegion(t *testing.T) {
+	c := start(t, rig.Options{})
+	stop := c.keepBetting()
+
+	// One cursor goes from node to node, and each call ends beyond a bet acknowledged just before it.
+	stock := newFed()
+	for _, node := range c.nodes("north", "south", "witness") {
+		last := c.accept("south-1", derby).Record
+		await(t, node+" to serve the feed", func() error { return c.readFeed(node, stock) })
+		must(t, stock.reaches(derby, last.Position))
+	}
+
+	sdk, err := client.New(c.rig.Cluster(), client.Options{Region: "north"})
+	must(t, err)
+	followed, following := newFed(), sync.WaitGroup{}
+	defer following.Wait()
+	defer sdk.Close()
+	following.Go(func() {
+		for page, err := range sdk.ReadFeed(t.Context(), client.Feed{Follow: true}) {
+			if err == nil {
+				followed.take(c, page)
+			} else if err != client.ErrClosed {
+				t.Error(err)
+			}
+		}
+	})
+	last := c.accept("north-1", derby).Record
+	await(t, "the feed to be followed", func() error { return followed.reaches(derby, last.Position) })
+	c.fault("kill", "north")
+	c.acceptEverywhere("south-1")
+	stop()
+	for _, market := range markets {
+		end := c.ownerRead("south-1", market).Position
+		await(t, "the feed to go on in South", func() error { return followed.reaches(market, end) })
+	}
+	sdk.Close()
+	following.Wait()
+	must(t, followed.err)
+	c.audit("south")
+}
+
+func TestACursorIntoRecordsThatWereGivenUpIsRefused(t *testing.T) {
+	c := start(t, rig.Options{})
+	kept, lost := newFed(), newFed()
+	await(t, "the feed", func() error { return c.readFeed("north-1", kept) })
+	c.audit("south")
+	c.fault("cut", "north:south")
+	c.accept("north-1", derby)
+	c.fault("kill", "south")
+	c.acceptEverywhere("north-1")
+	await(t, "the feed", func() error { return c.readFeed("north-1", lost) })
+
+	c.fault("wipe", "north", "witness")
+	c.heal()
+	c.fault("start", "south")
+	c.awaitRefusal("south-1", derby, "unavailable", "silent")
+	c.awaitRefusal("south-2", derby, "unavailable", "silent")
+	c.fault("start", "witness")
+	c.awaitFound("witness", "empty")
+	c.recoverSucceeds("--without north --without witness --yes", "4 of 4 shards take bets")
+
+	c.awaitCursorRefused("south-1", lost, "a recovery has given up")
+	last := c.accept("south-1", derby).Record
+	await(t, "an older cursor to go on", func() error { return c.readFeed("south-2", kept) })
+	must(t, kept.reaches(derby, last.Position))
+}

@@ -1,0 +1,217 @@
+// Package export holds homeward export against a real PostgreSQL.
+package export
+
+import (
+	"bytes"
+	"cmp"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/lab/load"
+	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/test/harness"
+)
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+// mixed has records of every kind: accepted, rejected, aborted, and changes to markets.
+func mixed(d time.Duration) load.Workload {
+	w := load.Peak(d).Scaled(0.02)
+	w.Markets, w.Accounts, w.Suspensions, w.Resolves = 40, 200, 10, 0.05
+	return w
+}
+
+func TestTheExportEqualsTheLedgerAfterItAndThenARegionAreKilled(t *testing.T) {
+	db, c, w := startPostgres(t), harness.Start(t, rig.Options{Nodes: 3}), mixed(15*time.Second)
+	wait, rows := c.Load(w), int64(0)
+	for range 5 {
+		e := follow(t, c, db)
+		rows = db.awaitRecords(rows + 400)
+		e.stop(syscall.SIGKILL)
+	}
+	e := follow(t, c, db)
+	db.awaitRecords(rows + 400)
+	c.Fault("kill", "north") // The export reads from there, and half of the owners are there.
+	wait()
+
+	ledger, escrow := readLedger(t, c, w.MarketIDs())
+	db.awaitRecords(int64(len(ledger)))
+	harness.Must(t, cmp.Or(e.stop(syscall.SIGTERM), harness.Mentions(e.output.String(), "Trying another node")))
+	db.mustEqual(ledger)
+	if n := db.number("SELECT count(DISTINCT outcome) FROM homeward.records"); n != 3 {
+		t.Errorf("the load made %d of the 3 outcomes", n)
+	}
+	if n := db.number("SELECT count(DISTINCT epoch) FROM homeward.records WHERE market = $1", w.HotMarket()); n < 2 {
+		t.Error("the hot market took no bet after its region was killed")
+	}
+
+	if n := db.number(unbalanced); n != 0 {
+		t.Errorf("%d markets do not balance", n)
+	}
+	for query, want := range map[string]int64{
+		"SELECT sum(balance) FROM homeward.trial_balance":                                              0,
+		"SELECT sum(escrow) FROM homeward.trial_balance":                                               escrow,
+		"SELECT -sum(last) FROM (SELECT min(balance) last FROM homeward.statement GROUP BY account) s": escrow,
+	} {
+		if got := db.number(query); got != want {
+			t.Errorf("%s gives %d, want %d", query, got, want)
+		}
+	}
+	db.mustNoticeTampering()
+}
+
+func TestOfTwoExportsAtOnceOneStops(t *testing.T) {
+	db, c, w := startPostgres(t), harness.Start(t, rig.Options{}), mixed(3*time.Second)
+	first, second := follow(t, c, db), follow(t, c, db)
+	c.Load(w)()
+	select {
+	case <-first.exited:
+	case <-second.exited:
+		first = second
+	case <-time.After(harness.Patience):
+		t.Fatal("both exports are still running")
+	}
+	harness.Must(t, harness.Mentions(first.output.String(), "another export"))
+	ledger, _ := readLedger(t, c, w.MarketIDs())
+	db.awaitRecords(int64(len(ledger)))
+	db.mustEqual(ledger)
+}
+
+// exporter is a running homeward export --follow.
+type exporter struct {
+	cmd    *exec.Cmd
+	exited chan struct{}
+	output bytes.Buffer // These two may be read once it has exited.
+	err    error
+}
+
+func follow(t *testing.T, c *harness.Cluster, db *database) *exporter {
+	e := &exporter{exited: make(chan struct{})}
+	e.cmd = exec.Command(harness.Binary(t), "export", "--dir", c.Dir, "--region", "north", "--follow", "--postgres", db.url)
+	e.cmd.Stderr = &e.output
+	harness.Must(t, e.cmd.Start())
+	go func() {
+		e.err = e.cmd.Wait()
+		close(e.exited)
+	}()
+	t.Cleanup(func() {
+		if e.stop(syscall.SIGKILL); t.Failed() {
+			t.Logf("an export said:\n%s", &e.output)
+		}
+	})
+	return e
+}
+
+func (e *exporter) stop(signal syscall.Signal) error {
+	_ = e.cmd.Process.Signal(signal) // It may have exited already.
+	<-e.exited
+	return e.err
+}
+
+type place struct {
+	market   string
+	position uint64
+}
+
+// readLedger reads every record from its market's owner, without the feed.
+func readLedger(t *testing.T, c *harness.Cluster, markets []string) (ledger map[place]*pb.Record, escrow int64) {
+	sdk, ledger := c.Client(), map[place]*pb.Record{}
+	for _, market := range markets {
+		for after := uint64(0); ; {
+			page, err := sdk.ReadMarket(t.Context(), client.Read{Market: market, After: after, Limit: 1000})
+			harness.Must(t, err)
+			for _, r := range page.Records {
+				ledger[place{market, r.Position}], after = r, r.Position
+			}
+			if after == page.Position {
+				escrow += page.Escrow
+				break
+			}
+		}
+	}
+	return ledger, escrow
+}
+
+// row is one of the table's.
+type row struct {
+	Market                           string
+	Position, Epoch                  uint64
+	Account, RequestID               *string
+	Outcome, Reason, Side, Status    *string
+	Liability                        int64
+	DecidedAt                        time.Time
+	Selection, Price, Selections     *uint32
+	Version                          *uint64
+	Stake                            *int64
+	MinStake, MaxStake, MaxLiability *int64
+}
+
+func orZero[T any](p *T) (value T) {
+	if p != nil {
+		return *p
+	}
+	return value
+}
+
+func (r row) record() *pb.Record {
+	enum := func(values map[string]int32, prefix string, word *string) int32 {
+		return values[prefix+strings.ToUpper(orZero(word))]
+	}
+	m := &pb.Record{
+		Market: r.Market, Position: r.Position, Epoch: r.Epoch, Account: orZero(r.Account), RequestId: orZero(r.RequestID),
+		Outcome: pb.Outcome(enum(pb.Outcome_value, "OUTCOME_", r.Outcome)), Reason: pb.Reason(enum(pb.Reason_value, "REASON_", r.Reason)),
+		Liability: r.Liability, DecidedAt: timestamppb.New(r.DecidedAt),
+		Status: pb.MarketStatus(enum(pb.MarketStatus_value, "MARKET_STATUS_", r.Status)), Version: orZero(r.Version),
+	}
+	if r.Side != nil {
+		m.Bet = &pb.Bet{Selection: *r.Selection, Side: pb.Side(enum(pb.Side_value, "SIDE_", r.Side)), Price: *r.Price, Stake: *r.Stake}
+	}
+	if r.Selections != nil {
+		m.Rules = &pb.Rules{Selections: *r.Selections, MinStake: *r.MinStake, MaxStake: *r.MaxStake, MaxLiability: *r.MaxLiability}
+	}
+	return m
+}
+
+func (db *database) mustEqual(ledger map[place]*pb.Record) {
+	db.t.Helper()
+	result, _ := db.conn.Query(db.t.Context(), "SELECT * FROM homeward.records") // CollectRows returns its error.
+	rows, err := pgx.CollectRows(result, pgx.RowToStructByName[row])
+	harness.Must(db.t, cmp.Or(err, harness.Expect(len(rows) == len(ledger), "there are %d rows, and %d records", len(rows), len(ledger))))
+	for _, r := range rows {
+		if got, want := r.record(), ledger[place{r.Market, r.Position}]; !proto.Equal(got, want) {
+			db.t.Fatalf("the database has %v, and the ledger %v", got, want)
+		}
+	}
+	db.t.Logf("%d rows equal the ledger", len(rows))
+}
+
+const unbalanced = "SELECT count(*) FROM homeward.trial_balance WHERE balance <> 0 OR missing_records <> 0 OR misstated_records <> 0"
+
+// mustNoticeTampering shows that the trial balance is not zero by construction.
+func (db *database) mustNoticeTampering() {
+	const one = " WHERE ctid = (SELECT min(ctid) FROM homeward.records WHERE "
+	for _, change := range []string{
+		"DELETE FROM homeward.records" + one + "liability > 0)",
+		"DELETE FROM homeward.records" + one + "outcome = 'aborted')",
+		"UPDATE homeward.records SET stake = stake + 1" + one + "liability > 0 AND side = 'back')",
+		"UPDATE homeward.records SET liability = liability + 1" + one + "liability > 0)",
+		"INSERT INTO homeward.escrow_credits SELECT * FROM homeward.escrow_credits WHERE amount > 0 LIMIT 1",
+	} {
+		_, err := db.conn.Exec(db.t.Context(), "BEGIN;"+change)
+		harness.Must(db.t, err)
+		if n := db.number(unbalanced); n != 1 {
+			db.t.Errorf("%d markets do not balance after %s", n, change)
+		}
+		_, err = db.conn.Exec(db.t.Context(), "ROLLBACK")
+		harness.Must(db.t, err)
+	}
+}
