@@ -15,12 +15,11 @@ const shownMarkets = 6
 
 // point is one second of the whole cluster.
 type point struct {
-	Second    int64   `json:"second"` // When it ended, in Unix time.
-	North     uint64  `json:"north"`  // Bets answered, by where they entered.
-	South     uint64  `json:"south"`
-	Undecided uint64  `json:"undecided"`
-	P50       float64 `json:"p50,omitempty"` // In milliseconds.
-	P99       float64 `json:"p99,omitempty"`
+	Second    int64             `json:"second"`   // When it ended, in Unix time.
+	Answered  map[string]uint64 `json:"answered"` // By where they entered. A site with no diary of this second is missing.
+	Undecided uint64            `json:"undecided"`
+	P50       float64           `json:"p50,omitempty"` // In milliseconds.
+	P99       float64           `json:"p99,omitempty"`
 }
 
 // plot adds the diaries up. It leaves out the newest second, which some node may
@@ -32,7 +31,7 @@ func plot(now time.Time, diaries map[topology.NodeID]*diary) (points []point) {
 		for _, s := range d.Seconds {
 			if at := s.Written.Unix(); at > last-maxSeconds && at <= last {
 				if sums[at] == nil {
-					sums[at] = &sum{point: point{Second: at}}
+					sums[at] = &sum{point: point{Second: at, Answered: make(map[string]uint64)}}
 				}
 				sums[at].add(id.Site(), s.Bets)
 			}
@@ -53,12 +52,7 @@ type sum struct {
 }
 
 func (s *sum) add(site topology.Site, b Bets) {
-	switch site {
-	case topology.North:
-		s.North += b.Answered
-	case topology.South:
-		s.South += b.Answered
-	}
+	s.Answered[site.String()] += b.Answered
 	s.Undecided += b.Undecided
 	if s.waits == nil {
 		s.timed, s.waits = b.Timed, slices.Clone(b.Waits)

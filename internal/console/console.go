@@ -12,7 +12,7 @@
 //	diary.go     what one node remembers
 //	gather.go    asking the others, and answering them
 //	view.go      what the page is sent; with sites.go, charts.go and timeline.go
-//	verdict.go   what has happened, whether bets are safe, and what to do
+//	verdict.go   what has happened, whether bets are safe, and what to do; with troubles.go
 //	page/        the page, which is served as it is written
 package console
 
@@ -26,6 +26,7 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/node"
+	"github.com/kestrel-odds/homeward/internal/registry"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
 
@@ -37,6 +38,7 @@ const freshFor = 500 * time.Millisecond
 
 // Node is what the console needs of a *node.Node.
 type Node interface {
+	Registry() (_ *registry.Registry, current bool)
 	TakeEvents() []node.Event
 	TakeSample() []node.Pick
 	SendNote(to topology.NodeID, note []byte)
@@ -138,7 +140,8 @@ func (c *Console) currentView() (_ []byte, err error) {
 	defer c.viewing.Unlock()
 	if time.Since(c.viewedAt) >= freshFor {
 		statuses := c.gather()
-		if c.view, err = json.Marshal(compose(time.Now(), statuses, c.diaries)); err != nil {
+		plans, _ := c.Node.Registry()
+		if c.view, err = json.Marshal(compose(time.Now(), statuses, plans, c.diaries)); err != nil {
 			return nil, err
 		}
 		c.viewedAt = time.Now()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/registry"
 	"github.com/kestrel-odds/homeward/internal/survey"
 	"github.com/kestrel-odds/homeward/internal/topology"
 	"github.com/kestrel-odds/homeward/internal/words"
@@ -14,30 +15,39 @@ import (
 const fillSeconds = 30
 
 type site struct {
-	id    topology.Site
-	Name  string     `json:"name"`
-	Nodes []nodeView `json:"nodes"`
+	id      topology.Site
+	Name    string     `json:"name"`
+	Nodes   []nodeView `json:"nodes"`
+	Emptied bool       `json:"emptied"`
+	Lost    bool       `json:"lost"` // None of its nodes answers, or is heard.
 }
 
 type nodeView struct {
 	*survey.Node
 	Notes         []string `json:"notes"`
+	Draining      bool     `json:"draining"`
+	Slow          bool     `json:"slow"` // It is heard, but did not answer in time.
 	SilentSeconds int      `json:"silent_s"`
 	FullInSeconds int      `json:"full_in_s,omitempty"` // For a witness node whose log is growing.
 }
 
-func describeSites(s *survey.Survey, diaries map[topology.NodeID]*diary) (sites []site) {
+func describeSites(s *survey.Survey, plans *registry.Registry, diaries map[topology.NodeID]*diary) (sites []site) {
 	for id := topology.North; id <= topology.Witness; id++ {
-		st := site{id: id, Name: id.String()}
+		st := site{id: id, Name: id.String(), Emptied: plans.Emptied == id}
 		for i := range s.Nodes {
-			switch n := &s.Nodes[i]; {
-			case n.Site != st.Name:
-			case n.Answered():
-				st.Nodes = append(st.Nodes, nodeView{Node: n, Notes: n.Notes(), FullInSeconds: fullIn(n, diaries[idOf(n.Name)])})
-			default:
-				st.Nodes = append(st.Nodes, nodeView{Node: n, SilentSeconds: int(s.Silence(n.Name).Seconds())})
+			n := nodeView{Node: &s.Nodes[i]}
+			if n.Site != st.Name {
+				continue
 			}
+			if n.Draining = plans.Node(idOf(n.Name)).State == registry.Draining; n.Answered() {
+				n.Notes, n.FullInSeconds = n.Node.Notes(), fullIn(n.Node, diaries[idOf(n.Name)])
+			} else {
+				n.SilentSeconds = int(s.Silence(n.Name).Seconds())
+				n.Slow = slices.ContainsFunc(s.Nodes, func(other survey.Node) bool { return other.Hears(n.Name) })
+			}
+			st.Nodes = append(st.Nodes, n)
 		}
+		st.Lost = len(st.named(isSilent)) == len(st.Nodes)
 		sites = append(sites, st)
 	}
 	return sites

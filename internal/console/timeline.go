@@ -2,8 +2,6 @@ package console
 
 import (
 	"cmp"
-	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -11,15 +9,14 @@ import (
 	"github.com/kestrel-odds/homeward/internal/shard"
 	"github.com/kestrel-odds/homeward/internal/survey"
 	"github.com/kestrel-odds/homeward/internal/topology"
-	"github.com/kestrel-odds/homeward/internal/words"
 )
 
 const (
-	// foldWithin is the longest pause between like events that still share a line.
-	foldWithin = 4 * time.Second
 	// moveTime is far longer than a shard needs to change its owner.
 	moveTime = 3 * time.Second
 	maxLines = 60
+
+	eventBriefStandIn shard.EventKind = "stood in briefly"
 )
 
 // line is one row of the timeline.
@@ -80,17 +77,10 @@ type run struct {
 // fold gives one line to each run of like events, newest first.
 func fold(events []placedEvent) (lines []line) {
 	var runs []*run
-	open, handedOver := make(map[topic]*run), make(map[topology.ShardID]time.Time)
-	for _, e := range events {
-		if e.Kind == shard.EventHandedOver {
-			handedOver[e.Shard] = e.At
-		}
-		// The heir's taking up a shard is the same news as its being handed over.
-		if headings[e.Kind] == nil || e.Kind == shard.EventServing && e.At.Sub(handedOver[e.Shard]) < moveTime {
-			continue
-		}
+	open := make(map[topic]*run)
+	for _, e := range paired(events) {
 		r := open[e.topic()]
-		if r == nil || e.At.Sub(r.events[len(r.events)-1].At) > foldWithin {
+		if r == nil || e.At.Sub(r.events[len(r.events)-1].At) > foldWithin(e.Kind) {
 			r = &run{topic: e.topic()}
 			open[r.topic], runs = r, append(runs, r)
 		}
@@ -103,64 +93,49 @@ func fold(events []placedEvent) (lines []line) {
 	return lines
 }
 
-// headings puts a run into words. Kinds of event that are not here are only logged.
-var headings = map[shard.EventKind]func(*run) (text, detail string){
-	eventStarted: func(r *run) (string, string) { return r.nodes() + " started", "" },
-	eventSilent:  func(r *run) (string, string) { return r.details() + " fell silent", "to " + r.sites() },
-	eventHeard:   func(r *run) (string, string) { return r.details() + " heard again", "by " + r.sites() },
-	shard.EventServing: func(r *run) (string, string) {
-		if r.site == r.other {
-			return fmt.Sprintf("%s elected owners for %d of its shards", titles[r.site], r.shards()), "on " + r.nodes()
-		}
-		return fmt.Sprintf("%s took over %d of %s's shards", titles[r.site], r.shards(), titles[r.other]), "on " + r.nodes()
-	},
-	shard.EventHandedOver: func(r *run) (string, string) {
-		heirs := "to " + r.list(func(e placedEvent) string { return e.heir().String() })
-		if r.site == r.other {
-			return fmt.Sprintf("%s handed %s over", r.nodes(), words.Count(r.shards(), "shard")), heirs
-		}
-		return fmt.Sprintf("%s handed %s to %s", titles[r.site], words.Count(r.shards(), "shard"), titles[r.other]), heirs
-	},
-	shard.EventSteppedDown: func(r *run) (string, string) {
-		return fmt.Sprintf("%s gave up %s", r.nodes(), words.Count(r.shards(), "shard")), r.events[0].Detail
-	},
-	shard.EventStandIn: func(r *run) (string, string) {
-		return "The witness began to stand in for " + titles[r.site.Other()], "on " + words.Count(r.shards(), "shard")
-	},
-	shard.EventStandInOver: func(r *run) (string, string) {
-		return "The witness ceased to stand in for " + titles[r.site.Other()], "on " + words.Count(r.shards(), "shard")
-	},
-	shard.EventMembers: func(r *run) (string, string) {
-		return fmt.Sprintf("The replicas of %s changed", words.Count(r.shards(), "shard")), "in " + titles[r.site]
-	},
-}
-
-func (r *run) nodes() string { return r.list(func(e placedEvent) string { return e.node.String() }) }
-func (r *run) sites() string {
-	return r.list(func(e placedEvent) string { return titles[e.node.Site()] })
-}
-func (r *run) details() string { return r.list(func(e placedEvent) string { return e.Detail }) }
-
-func (r *run) list(name func(placedEvent) string) string {
-	names := make(map[string]bool)
-	for _, e := range r.events {
-		names[name(e)] = true
+// foldWithin is the longest pause between like events that still share a line. A busy
+// cluster has many brief stand-ins, which must not crowd out the rest.
+func foldWithin(kind shard.EventKind) time.Duration {
+	if kind == eventBriefStandIn {
+		return time.Minute
 	}
-	return words.List(slices.Sorted(maps.Keys(names)))
+	return 4 * time.Second
 }
 
-func (r *run) shards() int {
-	shards := make(map[topology.ShardID]bool)
-	for _, e := range r.events {
-		shards[e.Shard] = true
+// paired makes one event of two that are the same news: a handover and the heir's
+// taking it up, or both ends of a brief stand-in.
+func paired(events []placedEvent) (news []placedEvent) {
+	type opening struct {
+		topology.ShardID
+		shard.EventKind
 	}
-	return len(shards)
+	latest := make(map[opening]int) // An index into news.
+	justAfter := func(e placedEvent, kind shard.EventKind) *placedEvent {
+		if i, ok := latest[opening{e.Shard, kind}]; ok && e.At.Sub(news[i].At) < moveTime {
+			return &news[i]
+		}
+		return nil
+	}
+	for _, e := range events {
+		switch began := justAfter(e, shard.EventStandIn); {
+		case headings[e.Kind] == nil: // From a newer version.
+		case e.Kind == shard.EventServing && justAfter(e, shard.EventHandedOver) != nil:
+		case e.Kind == shard.EventStandInOver && began != nil:
+			began.Kind = eventBriefStandIn
+		default:
+			latest[opening{e.Shard, e.Kind}], news = len(news), append(news, e)
+		}
+	}
+	return news
 }
 
 // onTheMove reports whether the shards that wait may only be changing owners: each
 // was just handed over, or some node has just come or gone. Elections that fail
-// over and over are no such excuse.
+// over and over are no such excuse, nor is a node that keeps coming and going.
 func onTheMove(now time.Time, s *survey.Survey, events []placedEvent) bool {
+	if flapping(now, events) {
+		return false
+	}
 	if slices.ContainsFunc(s.Nodes, func(n survey.Node) bool { return !n.Answered() && s.Silence(n.Name) < moveTime }) {
 		return true
 	}
@@ -175,6 +150,19 @@ func onTheMove(now time.Time, s *survey.Survey, events []placedEvent) bool {
 		}
 	}
 	return !slices.ContainsFunc(s.Waiting(), func(s survey.Shard) bool { return !handedOver[s.Name] })
+}
+
+// flapping reports whether one node has lately lost another three times.
+func flapping(now time.Time, events []placedEvent) bool {
+	losses := make(map[[2]topology.NodeID]int)
+	for _, e := range events {
+		if pair := [2]topology.NodeID{e.node, idOf(e.Detail)}; e.Kind == eventSilent && now.Sub(e.At) < 5*moveTime {
+			if losses[pair]++; losses[pair] == 3 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // sentence gives a capital to text that begins with "the". Nodes' names never take one.

@@ -58,22 +58,9 @@ func judge(s situation) verdict {
 		v.Level, v.Do = alarm, s.unblock(waiting)
 	}
 	if len(s.sitesInDoubt()) > 1 {
-		v.Level = alarm
+		v.Level, v.Do.Detail = alarm, "Erase no disk, and copy every data folder before any recovery. "+v.Do.Detail
 	}
 	return v
-}
-
-func (s situation) gravestTrouble() verdict {
-	for _, trouble := range []func() *verdict{s.siteLost, s.linkCut, s.nodesSilent, s.shardsStopped, s.catchingUp} {
-		if v := trouble(); v != nil {
-			return *v
-		}
-	}
-	return verdict{
-		Level:    well,
-		Happened: answer{"All is well", "Every node answers, and every shard has every copy."},
-		Do:       answer{"Nothing", "It is safe to restart one node."},
-	}
 }
 
 // alone is for a node that sees only its own site, and cannot tell why.
@@ -93,95 +80,6 @@ func (s situation) alone(lost []site) verdict {
 	}
 }
 
-func (s situation) siteLost() *verdict {
-	lost := s.lostSites()
-	if len(lost) == 0 {
-		return nil
-	}
-	gone := lost[0]
-	if gone.id == topology.Witness {
-		return &verdict{
-			Level:    warning,
-			Happened: answer{"The witness is lost", "Neither region hears it. Until it returns, the loss of a region would stop bets."},
-			Do:       answer{"Bring the witness back", "Restart nothing else meanwhile."},
-		}
-	}
-	survivor := gone.id.Other()
-	v := &verdict{Level: warning}
-	v.Happened = answer{gone.title() + " is lost", fmt.Sprintf("Neither %s nor the witness hears it. %s has taken over %d of its %d shards.",
-		titles[survivor], titles[survivor], s.takenOver(gone.id), len(s.Shards)/2)}
-	v.Do = answer{"Bring " + gone.title() + " back", "Its shards will go home by themselves."}
-	if len(s.site(topology.Witness).Nodes) < 3 {
-		v.Do.Detail = "Restart nothing else: one more failure would stop bets. " + v.Do.Detail
-	}
-	return v
-}
-
-func (s situation) linkCut() *verdict {
-	for _, l := range s.links {
-		if a, b := l.between[0], l.between[1]; l.State != linkUp && a.answers() && b.answers() && !s.justCameBack(l) {
-			return &verdict{
-				Level:    warning,
-				Happened: answer{fmt.Sprintf("The link from %s to %s is %s", a.title(), b.title(), l.State), "Both sites are running. " + l.Detail},
-				Do:       answer{"Mend the link", "Restart nothing meanwhile."},
-			}
-		}
-	}
-	return nil
-}
-
-// justCameBack excuses a link that is still being dialled.
-func (s situation) justCameBack(l link) bool {
-	return l.State == linkPartial && slices.ContainsFunc(slices.Concat(l.between[0].Nodes, l.between[1].Nodes),
-		func(n nodeView) bool { return n.Unvouched > 0 })
-}
-
-func (s situation) nodesSilent() *verdict {
-	silent := s.silent()
-	if len(silent) == 0 {
-		return nil
-	}
-	names, t := words.List(silent), s.Tally()
-	return &verdict{
-		Level: warning,
-		Happened: answer{
-			names + words.Agree(len(silent), " is silent", " are silent"),
-			fmt.Sprintf("%d of %d shards are short of a copy.", len(s.Shards)-t.Redundant, len(s.Shards)),
-		},
-		Do: answer{"Bring " + names + " back", "Restart nothing else until every shard has every copy."},
-	}
-}
-
-func (s situation) shardsStopped() *verdict {
-	waiting := s.Waiting()
-	if len(waiting) == 0 || s.moving {
-		return nil
-	}
-	return &verdict{Happened: answer{words.Count(len(waiting), "shard") + " stopped", "Every node answers, but that is not enough."}}
-}
-
-func (s situation) catchingUp() *verdict {
-	t := s.Tally()
-	if t.Redundant == len(s.Shards) && s.takenOver(topology.North)+s.takenOver(topology.South) == 0 {
-		return nil
-	}
-	v := &verdict{Level: mending, Do: answer{"Wait", "Homeward needs no help with this. Restart nothing until every shard has every copy."}}
-	v.Happened.Detail = fmt.Sprintf("Every node answers, and %d of %d shards have every copy.", t.Redundant, len(s.Shards))
-	behind := s.named(func(n nodeView) bool { return n.Unvouched > 0 || n.CatchingUp != nil || n.Verifying != nil })
-	switch {
-	case len(behind) > 0:
-		v.Happened.Short = words.List(behind) + words.Agree(len(behind), " is catching up", " are catching up")
-	case t.StandIn > 0:
-		v.Happened.Short = "A region is running late"
-		v.Do.Detail = "If it lasts, look at the link between the regions, and at their disks."
-	case t.Redundant == len(s.Shards) || len(s.Waiting()) > 0:
-		v.Happened.Short = "Shards are going home"
-	default:
-		v.Happened.Short = "Some shards are short of a copy"
-	}
-	return v
-}
-
 // safety speaks first of the bets that were answered, and then of new ones.
 func (s situation) safety() answer {
 	if doubt := s.sitesInDoubt(); len(doubt) > 1 {
@@ -190,16 +88,17 @@ func (s situation) safety() answer {
 	t, all := s.Tally(), len(s.Shards)
 	switch waiting := all - t.TakingBets; {
 	case waiting > 0 && s.moving:
-		return answer{"Safe", fmt.Sprintf("No answered bet is lost. New bets wait a moment on %s, for a new owner.", words.Count(waiting, "shard"))}
+		return answer{"Yes", fmt.Sprintf("No answered bet is lost. New bets wait a moment on %s, for a new owner.", words.Count(waiting, "shard"))}
 	case waiting > 0:
 		return answer{
-			fmt.Sprintf("Safe, but %d of %d shards take none", waiting, all),
+			fmt.Sprintf("Yes, but %d of %d shards take no new ones", waiting, all),
 			"No answered bet is lost. New bets on those shards are left undecided, and are safe to send again.",
 		}
 	case t.StandIn > 0:
-		return answer{"Safe", fmt.Sprintf("No answered bet is lost, and all %d shards take bets. On %d, the witness holds the second copy of each new bet.", all, t.StandIn)}
+		return answer{"Yes, and betting goes on", fmt.Sprintf(
+			"No answered bet is lost, and all %d shards take bets. The witness holds the second copy of new ones, on %s.", all, words.Count(t.StandIn, "shard"))}
 	}
-	return answer{"Safe", fmt.Sprintf("All %d shards take bets. Each bet is on disk in two sites before it is answered.", all)}
+	return answer{"Yes, and betting goes on", fmt.Sprintf("All %d shards take bets. Each bet is on disk in two sites before it is answered.", all)}
 }
 
 // unblock advises on shards that will not start again by themselves.
@@ -207,10 +106,10 @@ func (s situation) unblock(waiting []survey.Shard) answer {
 	why := fmt.Sprintf("%s says: “%s”.", waiting[0].Name, waiting[0].Waiting)
 	var missing []string
 	for _, st := range s.sites {
-		if st.answers() {
-			missing = append(missing, st.named(isSilent)...)
-		} else {
+		if st.Lost {
 			missing = append(missing, st.title())
+		} else {
+			missing = append(missing, st.named(isSilent)...)
 		}
 	}
 	if len(missing) == 0 {
@@ -246,11 +145,11 @@ func (s situation) takenOver(home topology.Site) (count int) {
 
 func (s situation) site(id topology.Site) site { return s.sites[id-topology.North] }
 
-func (s situation) lostSites() []site { return slices.DeleteFunc(slices.Clone(s.sites), site.answers) }
+func (s situation) lostSites() []site {
+	return slices.DeleteFunc(slices.Clone(s.sites), func(st site) bool { return !st.Lost })
+}
 
-func (s situation) silent() []string { return s.named(isSilent) }
-
-func isSilent(n nodeView) bool { return !n.Answered() }
+func isSilent(n nodeView) bool { return !n.Answered() && !n.Slow }
 
 func (s situation) named(is func(nodeView) bool) (names []string) {
 	for _, st := range s.sites {

@@ -20,8 +20,10 @@ type Shard struct {
 	Redundant bool   `json:"redundant"` // It has every copy.
 
 	// These are known only if the owner answered.
-	LeaseMillis int64  `json:"lease_ms"` // What is left of its lease.
-	Lag         uint64 `json:"lag"`      // Entries that no replica in the other region has synced yet.
+	LeaseMillis int64 `json:"lease_ms"` // What is left of its lease.
+	// Lag is the entries that no replica in the other region has synced. It is nil
+	// if none has answered this owner yet.
+	Lag *uint64 `json:"lag,omitempty"`
 }
 
 // CatchUp sums the replicas of one node that are behind, in log entries.
@@ -177,14 +179,17 @@ func (s *Survey) summarizeShard(route *pb.Route, owner replica, replicas []repli
 	return shard
 }
 
-func lagOf(owner replica) uint64 {
+func lagOf(owner replica) *uint64 {
 	var synced uint64
 	for _, f := range owner.Followers {
 		if id, _ := topology.ParseNode(f.Node); id.Site().IsRegion() && id.Site().String() != owner.node.Site {
 			synced = max(synced, f.Synced)
 		}
 	}
-	return owner.Last - min(synced, owner.Last)
+	if synced == 0 {
+		return nil
+	}
+	return new(owner.Last - min(synced, owner.Last))
 }
 
 // hasEveryCopy takes the owner's word only if each replica that the owner counts

@@ -25,7 +25,7 @@ function tile(shard) {
     html("p", { class: "owner" }, away && icon("moved", "away from home, at"), shard.owner ?? "no owner"),
     figure("epoch", shard.epoch),
     figure("lease", shard.lease_ms ? `${shard.lease_ms} ms` : "–"),
-    figure("lag", shard.lease_ms ? number(shard.lag) : "–"));
+    figure("lag", shard.lag === undefined ? "–" : number(shard.lag)));
 }
 
 // Each home's heading counts its shards by state, and so is also the key to the icons.
@@ -33,7 +33,7 @@ function home([name, shards], unseen) {
   const states = [...group(shards, (shard) => shard.state)].map(([state, alike]) =>
     html("span", {}, icon(iconOf(alike[0])), `${alike.length} ${state}`));
   return html("div", { id: `shards-${name}` },
-    html("h3", {}, `${title(name)}'s`, unseen ? html("span", {}, "as this site last knew them; they may have other owners now") : states),
+    html("h3", {}, `Home in ${title(name)}`, unseen ? html("span", {}, "as this site last knew them; they may have other owners now") : states),
     html("ul", {}, shards.map(tile)));
 }
 
@@ -52,7 +52,9 @@ function disk(node) {
     meter(share));
 }
 
-// grantRow is for the shards of a home that were granted to one owner by the same votes.
+const votingSites = (grant) => [...new Set(grant.voters.map((voter) => title(voter.split("-")[0])))].join(", ");
+
+// grantRow is for the shards of a home that were granted to one owner by the votes of the same sites.
 function grantRow(grants) {
   const epochs = grants.map((grant) => grant.epoch);
   const [oldest, newest] = [Math.min(...epochs), Math.max(...epochs)];
@@ -60,12 +62,12 @@ function grantRow(grants) {
     `${homeOf(grants[0].shard)}/${grants.map((grant) => grant.shard.split("/")[1]).join(", ")}`,
     grants[0].owner,
     oldest === newest ? `${newest}` : `${oldest}–${newest}`,
-    (grants[0].voters ?? []).join(", "),
+    html("span", { title: grants.map((grant) => `${grant.shard}: ${grant.voters.join(", ")}`).join("\n") }, votingSites(grants[0])),
   ];
 }
 
 export function showWitness(view) {
-  const alike = group(view.grants ?? [], (grant) => [homeOf(grant.shard), grant.owner, grant.voters].join());
+  const alike = group(view.grants ?? [], (grant) => [homeOf(grant.shard), grant.owner, votingSites(grant)].join());
   fill($("witness"),
     view.sites.find((site) => site.name === "witness").nodes.map(disk),
     alike.size > 0 ? table(["Grants", "Owner", "Epoch", "By the votes of"], [...alike.values()].map(grantRow)) : empty("No grants can be seen."));

@@ -2,42 +2,43 @@
 
 import { $, clock, duration, empty, fill, html, icon, title } from "./dom.js";
 
-function nodeRow(node) {
+function nodeRow(node, unseen) {
   const busy = !node.ready || node.unvouched || node.catching_up || node.verifying;
   const role = node.site === "witness" ? `votes on ${node.replicas}` : `owns ${node.owns}`;
   return html("li", {},
-    node.problem ? icon("alarm") : busy ? icon("mending", "not ready") : icon("well", "ready"),
+    node.problem ? icon(unseen || node.slow ? "blind" : "alarm") : busy ? icon("mending", "not ready") : icon("well", "ready"),
     html("b", {}, node.name),
-    html("span", {}, node.problem ? `silent ${duration(node.silent_s)}` : role),
+    html("span", {}, node.slow ? "slow to answer" : node.problem ? `silent ${duration(node.silent_s)}` : role),
+    node.draining && html("small", {}, node.problem ? "draining" : node.replicas > 0 ? `draining: ${node.replicas} left to move` : "drained"),
     (node.notes ?? []).map((note) => html("small", {}, note)));
 }
 
 function siteBox(site, view) {
-  const answering = site.nodes.filter((node) => !node.problem).length;
+  const answering = site.nodes.filter((node) => !node.problem || node.slow).length;
   const standIns = view.shards.filter((shard) => shard.stand_in).length;
   let [state, text] = ["", `${answering} of ${site.nodes.length} up`];
-  if (answering === 0) [state, text] = view.verdict.level === "blind" ? ["unseen", "Not heard"] : ["lost", "Lost"];
+  if (site.lost) [state, text] = view.verdict.level === "blind" ? ["unseen", "Not heard"] : ["lost", "Lost"];
   else if (site.name === "witness" && standIns > 0) text = `Standing in on ${standIns} shards`;
   else if (site.emptied) text = "Emptied";
   return html("div", { id: `site-${site.name}`, class: `site ${state}` },
     html("h3", {}, title(site.name), html("span", {}, text)),
-    html("ul", {}, site.nodes.map(nodeRow)));
+    html("ul", {}, site.nodes.map((node) => nodeRow(node, state === "unseen"))));
 }
 
 const linkIcons = { up: "well", "partly down": "warning", down: "alarm", unknown: "blind" };
 
 const linkLine = (link) =>
-  html("div", { id: `link-${link.name}`, class: `link ${link.state === "up" ? "" : "broken"}`, title: link.detail },
+  html("div", { id: `link-${link.name}`, class: `link ${linkIcons[link.state]}`, title: link.detail },
     html("span", {}, icon(linkIcons[link.state], `link ${link.name}`), link.state));
 
 export function showSites(view) {
-  fill($("summary"), view.summary);
+  fill($("summary"), view.verdict.level === "blind" ? "as far as this site can see" : view.summary);
   fill($("sites"), view.sites.map((site) => siteBox(site, view)), view.links.map(linkLine));
 }
 
 const eventIcons = {
   "fell silent": "alarm", "stepped down": "warning", "heard again": "well", started: "mending",
-  "stand-in began": "standIn", "stand-in ended": "well",
+  "stand-in began": "standIn", "stood in briefly": "standIn", "stand-in ended": "well",
 };
 
 export function showTimeline(view) {
@@ -47,7 +48,7 @@ export function showTimeline(view) {
     return html("li", {},
       html("time", { datetime: line.at, title: new Date(line.at).toString() }, clock(line.at)),
       icon(eventIcons[line.kind] ?? "moved"),
-      html("p", {}, line.text, " ", html("span", {}, detail)));
+      html("p", {}, line.text, " ", detail && html("span", {}, `(${detail})`)));
   });
   fill($("timeline"), lines.length > 0 ? lines : html("li", {}, empty("Nothing has happened lately.")));
 }

@@ -36,11 +36,11 @@ $("verdict").addEventListener("click", (event) => {
 
 export function showVerdict(view) {
   const nodes = nodesOf(view);
-  const silences = nodes.filter((node) => node.problem).map((node) => node.silent_s);
+  const silences = nodes.filter((node) => node.problem && !node.slow).map((node) => node.silent_s);
   const fullIn = nodes.map((node) => node.full_in_s).filter(Boolean);
   const home = nodes.find((node) => node.name === view.served_by)?.site;
   banner(view.verdict, nodes.filter((node) => node.site !== home), {
-    since: silences.length > 0 && fact(`Silent for ${duration(Math.min(...silences))}.`),
+    since: silences.length > 0 && fact(`Silent for ${duration(Math.max(Math.min(...silences), 1))}.`),
     deadline: view.verdict.level !== "well" && fullIn.length > 0 &&
       fact(`At this rate the witness is full in ${duration(Math.min(...fullIn))}.`),
   });

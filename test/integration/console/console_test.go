@@ -20,7 +20,7 @@ import (
 func TestMain(m *testing.M) { harness.Main(m) }
 
 var allWell = says{
-	"#happened": {"All is well"}, "#bets": {"Safe"}, "#do": {"Nothing"},
+	"#happened": {"All is well"}, "#bets": {"Yes, and betting goes on"}, "#do": {"Nothing"},
 	"#link-north-south": {"up"}, "#link-north-witness": {"up"}, "#link-south-witness": {"up"},
 }
 
@@ -66,7 +66,7 @@ func TestARegionIsLostAndReturns(t *testing.T) {
 	c.Fault("kill", "north")
 	b.await("the loss", says{
 		"#happened":   {"North is lost", "South has taken over 24 of its 24 shards", "Silent for"},
-		"#bets":       {"Safe No answered bet is lost, and all 48 shards take bets", "the witness holds the second copy"},
+		"#bets":       {"Yes, and betting goes on", "No answered bet is lost, and all 48 shards take bets", "the witness holds the second copy"},
 		"#do":         {"Bring North back", "Restart nothing else", "the witness is full in"},
 		"#site-north": {"Lost"}, "#site-witness": {"Standing in on 48 shards"},
 		"#link-north-south": {"down"}, "#link-north-witness": {"down"}, "#link-south-witness": {"up"},
@@ -127,7 +127,7 @@ func TestItIsHonestAboutWhatItCannotSee(t *testing.T) {
 	b.await("the link to another node", says{"#source": {"north-1"}, "#happened": {"South is lost"}, "#bets": {"all 4 shards take bets"}})
 
 	c.Fault("kill", "north-2")
-	b.await("a second failure", says{"#bets": {"Safe, but 4 of 4 shards take none"}, "#do": {"Bring north-2 and South back now", "Recover"}})
+	b.await("a second failure", says{"#bets": {"Yes, but 4 of 4 shards take no new ones"}, "#do": {"Bring north-2 and South back now", "Recover"}})
 	b.look("8-stopped")
 }
 
