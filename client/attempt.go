@@ -50,11 +50,21 @@ func (a attempt) fail(u *undecided) {
 			return nil
 		}
 		if f.client.options.NoResend {
-			return errRefused
+			return f.awaitOtherLeg()
 		}
 		f.next, f.resend = a.leg.other(), true
 		return f.setAlarm(f.client.timers.now() + instant(u.retryAfter) + f.backoff())
 	})
+}
+
+// awaitOtherLeg ends a flight that may not be sent again, unless the other region
+// still holds it. A refused hedge says nothing of the attempt that was let in.
+func (f *flight) awaitOtherLeg() error {
+	if f.legs == [2]uint32{} {
+		return errRefused
+	}
+	f.deadline = min(f.deadline, f.lastSent+instant(attemptTimeout))
+	return f.setAlarm(f.deadline)
 }
 
 var errRefused = errors.New("refused, and not sent again")

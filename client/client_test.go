@@ -180,6 +180,19 @@ func TestNoResendLeavesARefusedBetInDoubt(t *testing.T) {
 	})
 }
 
+func TestNoResendStillTakesTheAnswerOfARegionThatLetTheBetIn(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+		o.NoResend = true
+		c := f.connect(o)
+		f.meddle("north", func(*ledger.Request) (*shard.Answer, time.Duration) { return nil, time.Second })
+		f.meddle("south", refuse(time.Millisecond))
+		if _, err := c.PlaceBet(t.Context(), bet("north.m")); err != nil {
+			t.Fatal(err)
+		}
+		wantArrivals(t, f, map[string]int{"north-2": 1, "south-2": 1})
+	})
+}
+
 func refuse(hint time.Duration) func(*ledger.Request) (*shard.Answer, time.Duration) {
 	return func(*ledger.Request) (*shard.Answer, time.Duration) {
 		return &shard.Answer{Code: shard.Overloaded, RetryAfter: hint}, 0

@@ -39,8 +39,8 @@ type Options struct {
 	// MaxConnections bounds, over all nodes, the calls that are open on
 	// connections of their own, as all are under JSON. More wait their turn. Default 4,096.
 	MaxConnections int
-	// NoResend gives a request up once a node has refused it, instead of
-	// sending it again. It is for overload tests.
+	// NoResend gives a request up once every node that got it has refused it,
+	// instead of sending it again. It is for overload tests.
 	NoResend bool
 }
 
