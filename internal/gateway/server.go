@@ -51,7 +51,8 @@ type Server struct {
 // Backend is the node behind the API. Any goroutine may call it.
 type Backend interface {
 	// Submit takes valid calls, and answers each exactly once, perhaps before it
-	// returns. It never blocks, and does not keep the slice.
+	// returns. It may hold its caller for a moment, to slow it down, but never waits
+	// for an answer. It does not keep the slice.
 	Submit(calls []shard.Call)
 	Status() node.Status
 	Recover(without []topology.NodeID) error

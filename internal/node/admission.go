@@ -23,6 +23,10 @@ const (
 	// maxForwards bounds the Forwards that wait for one replica. Further ones are
 	// dropped, and their senders repeat them.
 	maxForwards = 2 << 10
+
+	// The loop is late if it has not ticked for lateAfter, which is more than a tick and a rest.
+	lateAfter               = 20 * time.Millisecond
+	giveWayStep, giveWayFor = 4 * time.Millisecond, 100 * time.Millisecond
 )
 
 var busy = shard.Answer{Code: shard.Overloaded, Detail: "the node has more requests than it can take", RetryAfter: standingAfter}
@@ -69,4 +73,16 @@ func (q *callQueue) take(into []addressedCall, limit int) []addressedCall {
 		q.calls, q.head = q.calls[:left], 0
 	}
 	return into
+}
+
+// giveWay holds its caller while the loop is late. Even a refusal costs something, and
+// Go has no priorities: left alone, enough streams would take the cores from the loop,
+// and the node would lose its leases while it refused bets at full speed.
+func (n *Node) giveWay() {
+	for range giveWayFor / giveWayStep {
+		if late := n.loop.sinceTick(); late < lateAfter || late > stuckAfter {
+			return
+		}
+		time.Sleep(giveWayStep)
+	}
 }

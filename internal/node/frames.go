@@ -66,6 +66,14 @@ func (o *outbox) send() {
 	}
 }
 
+func (o *outbox) sendOn(channel peer.Channel) {
+	for i := range o.frames {
+		if f := &o.frames[i]; f.channel == channel && len(f.payload) > 0 {
+			o.sendFrame(f)
+		}
+	}
+}
+
 // sendFrame ignores a frame that is dropped. Every sender repeats what matters.
 func (o *outbox) sendFrame(f *frame) {
 	o.node.mesh.Send(f.to, f.channel, f.payload)

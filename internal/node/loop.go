@@ -92,6 +92,9 @@ func (l *loop) turn(now shard.Time, news *news) (more bool) {
 	if now.Mono >= l.tickAt {
 		l.tick(now)
 	}
+	// A lease has to last from one renewal until the next is accepted, so neither waits for bets.
+	l.frameSends()
+	l.outbox.sendOn(peer.Control)
 	more = l.submitPages(now)
 	l.serve(now)
 	if l.ctx.Err() != nil {
@@ -148,19 +151,14 @@ func (l *loop) handOver(now shard.Time) {
 
 // stuck reports whether the loop has stopped turning, as it does when a disk hangs
 // on a read. Any goroutine may ask.
-func (l *loop) stuck() bool {
-	return l.now().Mono.Since(lease.Instant(l.tickedAt.Load())) > stuckAfter
-}
+func (l *loop) stuck() bool { return l.sinceTick() > stuckAfter }
+
+func (l *loop) sinceTick() time.Duration { return l.now().Mono.Since(lease.Instant(l.tickedAt.Load())) }
 
 // carryOut empties the effects, starting with those that take longest to complete.
 func (l *loop) carryOut() {
 	l.write()
-	for _, r := range l.dirty {
-		for i := range r.effects.Sends {
-			m := &r.effects.Sends[i]
-			l.outbox.add(m.To, channelOf(m.Body), itemMessage, func(b []byte) []byte { return shard.AppendMessage(b, m) })
-		}
-	}
+	l.frameSends()
 	l.outbox.send()
 	for _, r := range l.dirty {
 		e := &r.effects
@@ -168,9 +166,20 @@ func (l *loop) carryOut() {
 		for _, event := range e.Events {
 			l.record(event)
 		}
-		*e = shard.Effects{Writes: emptied(e.Writes), Sends: emptied(e.Sends), Replies: emptied(e.Replies)}
+		*e = shard.Effects{Writes: emptied(e.Writes), Sends: e.Sends, Replies: emptied(e.Replies)}
 	}
 	l.outbox.send()
+}
+
+// frameSends moves the replicas' messages into the outbox.
+func (l *loop) frameSends() {
+	for _, r := range l.dirty {
+		for i := range r.effects.Sends {
+			m := &r.effects.Sends[i]
+			l.outbox.add(m.To, channelOf(m.Body), itemMessage, func(b []byte) []byte { return shard.AppendMessage(b, m) })
+		}
+		r.effects.Sends = emptied(r.effects.Sends)
+	}
 }
 
 func (l *loop) write() {

@@ -37,8 +37,14 @@ func (r *router) init(n *Node) {
 	r.plan.Store(&routePlan{n.roster.Load(), firstRoutes(n.Self, n.shards)})
 }
 
-// Submit takes valid calls, and sees that each is answered once. It never blocks.
+// Submit takes valid calls, and sees that each is answered once. It holds its
+// caller, after the calls are on their way, for at most giveWayFor.
 func (n *Node) Submit(calls []shard.Call) {
+	n.route(calls)
+	n.giveWay()
+}
+
+func (n *Node) route(calls []shard.Call) {
 	s, routes, neighbors := n.takeScratch(), n.router.plan.Load().routes, n.neighbors.all()
 	defer s.finish()
 	n.sampler.offer(calls)
@@ -109,7 +115,7 @@ func (a *awayCalls) answered(id uint64, answer *shard.Answer) {
 // reroute sends elsewhere the calls that went to a node which has since gone
 // silent or restarted. Sending a call twice is always safe.
 func (r *router) reroute(lost *neighbor) {
-	r.node.Submit(lost.away.takeSentBefore(time.Now()))
+	r.node.route(lost.away.takeSentBefore(time.Now()))
 }
 
 // expire gives up on calls whose frame or answer was lost.

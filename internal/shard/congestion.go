@@ -27,6 +27,7 @@ type congestion struct {
 	countedAt lease.Instant
 	window    int // The calls that were answered in the period before.
 	congested bool
+	needed    bool // The limit has been near, since countedAt.
 }
 
 // room returns how many calls the replica may hold.
@@ -51,9 +52,11 @@ func (s *Shard) judgeCongestion() {
 	alive := s.deciding() || s.following.serving && now.Since(s.following.renewedAt) < s.cfg.silence()
 	late := alive && calls.Len() > 0 && !s.waiting.overtaken() && now.Since(max(s.waiting.oldest().since, c.servedSince)) > congestedAfter
 	if now.Since(c.countedAt) >= congestedAfter {
-		// The limit lifts only here, or the queue would swing from empty to huge.
-		c.congested = c.congested && calls.Len() >= c.room()/2
+		// The limit lifts only after a whole period in which it was not needed, or the
+		// queue would swing from empty to huge.
+		c.congested, c.needed = c.congested && c.needed, false
 		c.window, c.answered, c.countedAt = c.answered, 0, now
 	}
 	c.congested = c.congested || late
+	c.needed = c.needed || c.congested && (late || calls.Len() >= c.room()/2)
 }
