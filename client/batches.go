@@ -13,6 +13,8 @@ import (
 type batches[Req, Res any] interface {
 	// encode returns a message that is good until the next call.
 	encode([]parcel) *Req
+	// blank returns an empty message to receive into. It may reuse the last.
+	blank() *Res
 	// decode yields each answer's tag and result.
 	decode(*Res) iter.Seq2[uint64, Result]
 }
@@ -22,6 +24,7 @@ type betBatches struct {
 	items   []*v1.Item // Reused from one message to the next, as are terms.
 	terms   []*v1.Bet
 	message v1.PlaceBetsRequest
+	answers v1.PlaceBetsResponse
 }
 
 func (b *betBatches) encode(batch []parcel) *v1.PlaceBetsRequest {
@@ -39,6 +42,11 @@ func (b *betBatches) encode(batch []parcel) *v1.PlaceBetsRequest {
 	}
 	b.message.Items = b.items[:len(batch)]
 	return &b.message
+}
+
+func (b *betBatches) blank() *v1.PlaceBetsResponse {
+	b.answers = v1.PlaceBetsResponse{Answers: b.answers.Answers[:0]}
+	return &b.answers
 }
 
 func (*betBatches) decode(message *v1.PlaceBetsResponse) iter.Seq2[uint64, Result] {
@@ -62,6 +70,8 @@ func (b *readBatches) encode(batch []parcel) *v1.ReadMarketsRequest {
 	b.message.Items = b.items[:len(batch)]
 	return &b.message
 }
+
+func (*readBatches) blank() *v1.ReadMarketsResponse { return new(v1.ReadMarketsResponse) }
 
 func (*readBatches) decode(message *v1.ReadMarketsResponse) iter.Seq2[uint64, Result] {
 	return results(message.Answers, func(a *v1.ReadAnswer) Result {

@@ -1,8 +1,6 @@
 package client
 
 import (
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -12,21 +10,23 @@ import (
 const maxOutbox = 1 << 18
 
 // outbox holds attempts from when they are made until they are answered. Each has
-// a tag, which is how a stream's answers find their way back.
+// a tag once it is sent, which is how a stream's answers find their way back.
 type outbox struct {
 	wake chan struct{} // Tells the sender that the queue is no longer empty.
 
 	held atomic.Int64 // Attempts, whether sent or not.
 
-	mu      sync.Mutex
-	queue   []parcel // Not yet sent, oldest first.
-	lastTag uint64
-	closed  bool
+	mu     sync.Mutex
+	queue  []attempt // Not yet sent, oldest first.
+	closed bool
 
 	// Answers have a lock of their own, so that a caller never queues behind
 	// hundreds of them. It is taken before mu.
 	sentMu sync.Mutex
-	sent   map[uint64]attempt // Not yet answered.
+	// A tag is the number of a slot, plus maxOutbox for each time that the slot was
+	// used before. So a repeated answer cannot be taken for another attempt's.
+	slots []parcel // With no flight, unless it is sent and not yet answered.
+	free  []uint32
 }
 
 type parcel struct {
@@ -41,8 +41,7 @@ func (o *outbox) put(a attempt) bool {
 		return false
 	}
 	o.held.Add(1)
-	o.lastTag++
-	if o.queue = append(o.queue, parcel{a, o.lastTag}); len(o.queue) == 1 {
+	if o.queue = append(o.queue, a); len(o.queue) == 1 {
 		signal(o.wake)
 	}
 	return true
@@ -60,14 +59,23 @@ func (o *outbox) queued() int {
 func (o *outbox) take(batch []parcel) []parcel {
 	o.sentMu.Lock()
 	defer o.sentMu.Unlock()
-	if o.sent == nil {
-		o.sent = make(map[uint64]attempt)
-	}
 	batch = o.dequeue(batch[:0])
-	for _, p := range batch {
-		o.sent[p.tag] = p.attempt
+	for i := range batch {
+		batch[i].tag = o.occupy(batch[i].attempt)
 	}
 	return batch
+}
+
+func (o *outbox) occupy(a attempt) (tag uint64) {
+	if len(o.free) == 0 {
+		tag = uint64(len(o.slots))
+		o.slots = append(o.slots, parcel{a, tag})
+		return tag
+	}
+	slot := &o.slots[o.free[len(o.free)-1]]
+	o.free = o.free[:len(o.free)-1]
+	*slot = parcel{a, slot.tag + maxOutbox}
+	return slot.tag
 }
 
 func (o *outbox) dequeue(batch []parcel) []parcel {
@@ -75,8 +83,8 @@ func (o *outbox) dequeue(batch []parcel) []parcel {
 	defer o.mu.Unlock()
 	n := 0
 	for ; n < len(o.queue) && len(batch) < cap(batch); n++ {
-		if p := o.queue[n]; !p.flight.finished.Load() {
-			batch = append(batch, p)
+		if a := o.queue[n]; !a.flight.finished.Load() {
+			batch = append(batch, parcel{attempt: a})
 		}
 	}
 	o.held.Add(int64(len(batch) - n))
@@ -94,35 +102,44 @@ func (o *outbox) dequeue(batch []parcel) []parcel {
 func (o *outbox) settle(tag uint64) (attempt, bool) {
 	o.sentMu.Lock()
 	defer o.sentMu.Unlock()
-	a, ok := o.sent[tag]
-	if ok {
-		delete(o.sent, tag)
-		o.held.Add(-1)
+	i := tag % maxOutbox
+	if i >= uint64(len(o.slots)) || o.slots[i].tag != tag || o.slots[i].flight == nil {
+		return attempt{}, false
 	}
-	return a, ok
+	return o.vacate(uint32(i)), true
+}
+
+func (o *outbox) vacate(i uint32) attempt {
+	a := o.slots[i].attempt
+	o.slots[i].attempt, o.free = attempt{}, append(o.free, i)
+	o.held.Add(-1)
+	return a
 }
 
 // settleAll removes every sent attempt.
-func (o *outbox) settleAll() []attempt {
+func (o *outbox) settleAll() (all []attempt) {
 	o.sentMu.Lock()
 	defer o.sentMu.Unlock()
-	all := slices.Collect(maps.Values(o.sent))
-	o.sent = nil
-	o.held.Add(-int64(len(all)))
+	for i, p := range o.slots {
+		if p.flight != nil {
+			all = append(all, o.vacate(uint32(i)))
+		}
+	}
 	return all
 }
 
 // waiting lists every attempt, sent or not.
-func (o *outbox) waiting() []attempt {
+func (o *outbox) waiting() (all []attempt) {
 	o.sentMu.Lock()
 	defer o.sentMu.Unlock()
+	for _, p := range o.slots {
+		if p.flight != nil {
+			all = append(all, p.attempt)
+		}
+	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	all := slices.Collect(maps.Values(o.sent))
-	for _, p := range o.queue {
-		all = append(all, p.attempt)
-	}
-	return all
+	return append(all, o.queue...)
 }
 
 func (o *outbox) close() {

@@ -71,6 +71,22 @@ func TestAFullOutboxRefusesUntilAnAnswerMakesRoom(t *testing.T) {
 	}
 }
 
+func TestARepeatedAnswerIsNotTakenForTheNextAttemptInItsSlot(t *testing.T) {
+	var o outbox
+	send := func() uint64 {
+		o.put(attempt{flight: new(flight)})
+		return o.take(make([]parcel, 0, 1))[0].tag
+	}
+	settles := func(tag uint64) bool { _, ok := o.settle(tag); return ok }
+	first := send()
+	if !settles(first) || settles(first) || settles(first+1) {
+		t.Fatal("a tag should settle once, and no other at all")
+	}
+	if second := send(); settles(first) || !settles(second) {
+		t.Fatal("an old tag settled a new attempt")
+	}
+}
+
 func FuzzParseCluster(f *testing.F) {
 	f.Add(`{"token": "t", "nodes": [{"name": "north-1", "site": "north", "url": "http://127.0.0.1:7401", "data_dir": "d"}]}`)
 	f.Add(`{"nodes": [{"url": "127.0.0.1:7401"}]}`)

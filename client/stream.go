@@ -82,9 +82,13 @@ func (s *stream[Req, Res]) sendBatches(ctx context.Context, conn *connect.BidiSt
 }
 
 func (s *stream[Req, Res]) receiveAnswers(conn *connect.BidiStreamForClient[Req, Res]) (answered bool, _ error) {
+	raw, err := conn.Conn()
+	if err != nil {
+		return false, err
+	}
 	for {
-		message, err := conn.Receive()
-		if err != nil {
+		message := s.batches.blank()
+		if err := raw.Receive(message); err != nil {
 			return answered, err
 		}
 		answered = true

@@ -7,6 +7,8 @@ import (
 
 // batches is all that differs between a stream of bets and one of reads.
 type batches[Req, Res any] interface {
+	// blank returns an empty message to receive into. It may reuse the last.
+	blank() *Req
 	count(*Req) int
 	// decode sets the call's tag, op and key even if item i is invalid.
 	decode(call *shard.Call, batch *Req, i int) error
@@ -17,6 +19,7 @@ type batches[Req, Res any] interface {
 // betBatches is the messages of PlaceBets.
 type betBatches struct {
 	slab     slab[betAnswer]
+	request  pb.PlaceBetsRequest
 	response pb.PlaceBetsResponse
 }
 
@@ -24,6 +27,15 @@ type betAnswer struct {
 	answer pb.Answer
 	record recordMessage
 	error  errorMessage
+}
+
+func (b *betBatches) blank() *pb.PlaceBetsRequest {
+	spare := b.request.Items[:0]
+	if cap(spare) > 2*weightPerSubmit {
+		spare = nil // One long batch should not cost memory for the life of the stream.
+	}
+	b.request = pb.PlaceBetsRequest{Items: spare}
+	return &b.request
 }
 
 func (*betBatches) count(batch *pb.PlaceBetsRequest) int { return len(batch.Items) }
@@ -58,6 +70,8 @@ type readAnswer struct {
 	answer pb.ReadAnswer
 	error  errorMessage
 }
+
+func (*readBatches) blank() *pb.ReadMarketsRequest { return new(pb.ReadMarketsRequest) }
 
 func (*readBatches) count(batch *pb.ReadMarketsRequest) int { return len(batch.Items) }
 

@@ -70,6 +70,9 @@ func boundBodies(next http.Handler) http.Handler {
 			controller := http.NewResponseController(w)
 			_, _ = controller.SetReadDeadline(time.Time{}), controller.SetWriteDeadline(time.Time{}) // If it is closed, the handler finds out.
 			r = r.WithContext(context.WithValue(r.Context(), controllerKey{}, controller))
+			whole := &wholeMessages{ResponseWriter: w}
+			defer whole.release()
+			w = whole
 		case path == homewardv1connect.MarketServiceCreateMarketsProcedure:
 			r = withBoundedBody(r, maxBatchBytes)
 		default:

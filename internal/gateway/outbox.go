@@ -68,7 +68,14 @@ func (o *outbox) admit(calls []shard.Call) []shard.Call {
 	now := time.Now()
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	admitted := calls[:0]
+	// Every stream and every answer touches the node's count, so room is claimed for
+	// all the calls at once, and what they do not use is given back.
+	var unused int64
+	for i := range calls {
+		unused += weightOf(&calls[i].Request)
+	}
+	claimed := o.nodeCalls.used.Add(unused)
+	n := 0
 	for i := range calls {
 		c := &calls[i]
 		switch op, weight := c.Request.Op, weightOf(&c.Request); {
@@ -76,14 +83,18 @@ func (o *outbox) admit(calls []shard.Call) []shard.Call {
 			o.push(refusal(c, shuttingDown))
 		case o.inFlight+weight > withHeadroom(o.limits.streamCalls, op):
 			o.push(refusal(c, streamFull))
-		case !o.nodeCalls.take(weight, withHeadroom(o.limits.nodeCalls, op)):
+		case claimed-unused+weight > withHeadroom(o.limits.nodeCalls, op):
 			o.push(refusal(c, nodeFull))
 		default:
 			c.Ticket = shard.Ticket{Caller: o, Tag: o.occupy(slot{c.Tag, op, weight, c.Request.Key, now})}
-			admitted = append(admitted, *c)
+			if n != i {
+				calls[n] = *c
+			}
+			n, unused = n+1, unused-weight
 		}
 	}
-	return admitted
+	o.nodeCalls.release(unused)
+	return calls[:n]
 }
 
 func (o *outbox) occupy(s slot) uint64 {

@@ -58,8 +58,8 @@ func serveStream[Req, Res any](ctx context.Context, s *Server, conn *connect.Bid
 // closed its side.
 func (s *stream[Req, Res]) receive() error {
 	for s.outbox.awaitRoom() {
-		batch, err := s.conn.Receive()
-		switch {
+		batch := s.batches.blank()
+		switch err := s.conn.Conn().Receive(batch); {
 		case errors.Is(err, io.EOF) && connect.CodeOf(err) != connect.CodeInvalidArgument:
 			return nil
 		case connect.CodeOf(err) == connect.CodeResourceExhausted:

@@ -28,8 +28,9 @@ const (
 // History is what the clients of one machine saw, timed by one monotonic
 // clock. It is safe for concurrent use.
 type History struct {
-	start time.Time
-	lanes [lanes]lane
+	start  time.Time
+	lanes  [lanes]lane
+	lately sync.Pool // The lane that each core last wrote to, and so has in its cache.
 
 	mu     sync.Mutex
 	full   []Chunk
@@ -55,6 +56,7 @@ func (h *History) Now() time.Duration { return time.Since(h.start) }
 // is final or the client gives up on it. It allocates only when a chunk fills.
 func (h *History) Add(e *Entry) {
 	l := h.lockLane()
+	defer h.lately.Put(l)
 	defer l.mu.Unlock()
 	if cap(l.open)-len(l.open) < maxEntryBytes {
 		if len(l.open) > 0 {
@@ -68,6 +70,9 @@ func (h *History) Add(e *Entry) {
 }
 
 func (h *History) lockLane() *lane {
+	if l, ok := h.lately.Get().(*lane); ok && l.mu.TryLock() {
+		return l
+	}
 	for range lanes {
 		if l := &h.lanes[rand.N(lanes)]; l.mu.TryLock() {
 			return l

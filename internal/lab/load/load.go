@@ -19,15 +19,12 @@ const (
 	echoWait = 250 * time.Millisecond
 	// One sender is given at most this many requests a second on streams, or in
 	// calls of their own. That leaves it room to catch up after a stall.
-	batchedPerSender = 100_000
+	batchedPerSender = 200_000
 	singlePerSender  = 20_000
-	// Each sender has a stream to each node, so the more senders there are, the
-	// longer each needs to fill a batch. The wait counts as latency.
-	lingerPerSender = time.Millisecond
-	maxLinger       = 6 * time.Millisecond
-	// The ballast is some seconds of garbage: this many bytes for each request a second.
-	ballastPerRate = 8 << 10
-	maxBallast     = 1 << 30
+	// A heavy load lets its batches fill, for a millisecond at each lingerPerRate
+	// requests a second. The wait counts as latency.
+	lingerPerRate = 100_000
+	maxLinger     = 6 * time.Millisecond
 )
 
 // Options describe a load.
@@ -53,11 +50,9 @@ type Options struct {
 
 // Load is ready to run, once.
 type Load struct {
-	options Options
-	senders []*sender
-	// ballast is never touched, and so takes no memory. Without it the heap is
-	// so small at first that the collector would run several times a second.
-	ballast []byte
+	options   Options
+	senders   []*sender
+	collector *collector
 }
 
 // Prepare does what must not count against the clock: it connects, and creates
@@ -81,7 +76,7 @@ func Prepare(ctx context.Context, options Options) (*Load, error) {
 func (l *Load) prepare(ctx context.Context) error {
 	o := &l.options
 	writes, reads := o.Source.rates()
-	l.ballast = make([]byte, int(min((writes+reads)/float64(o.Parts)*ballastPerRate, maxBallast)))
+	l.collector = newCollector((writes + reads) / float64(o.Parts))
 	batched, single := writes+reads, 0.0
 	if o.Protocol == client.JSON {
 		batched, single = 0, writes+reads
@@ -89,7 +84,7 @@ func (l *Load) prepare(ctx context.Context) error {
 	count := 1 + int((batched/batchedPerSender+single/singlePerSender)/float64(o.Parts))
 	for i := range count {
 		options := client.Options{Protocol: o.Protocol, NoResend: o.NoResend, MaxConnections: max(maxConnections()/count, 1)}
-		options.Linger = min(time.Duration(o.Parts*count-1)*lingerPerSender, maxLinger)
+		options.Linger = min(time.Duration(batched/lingerPerRate)*time.Millisecond, maxLinger)
 		if o.window > 0 {
 			// A full window waits in queues on purpose, so a hedge would only add work.
 			options.MaxInFlight, options.HedgeAfter = o.window, 5*time.Second
@@ -135,6 +130,9 @@ func (l *Load) connections(writes, reads float64) int {
 // ctx ends first it stops at once, and h holds the open rows as unanswered.
 func (l *Load) Run(ctx context.Context, h *history.History) (Progress, error) {
 	deadline := h.Start().Add(max(l.options.Source.Length(), l.options.Storm.end()) + Grace)
+	collecting, stop := context.WithCancel(ctx)
+	defer stop()
+	go l.collector.run(collecting)
 	var running sync.WaitGroup
 	for _, s := range l.senders {
 		s.history, s.deadline = h, deadline

@@ -15,7 +15,7 @@ const (
 	preloadRate = 700_000
 	// preloadWindow bounds the bets that each sender has in flight. Together they
 	// fill the link between the regions, and stay short of an overload.
-	preloadWindow = 8_000
+	preloadWindow = 16_000
 	// slowestPreload is the rate below which a preload gives up.
 	slowestPreload = 5_000
 	// maxOldest bounds the bets that a preload remembers for later retries.
