@@ -22,20 +22,26 @@ type batches[Req, Res any] interface {
 // betBatches is the messages of PlaceBets.
 type betBatches struct {
 	items   []*v1.Item // Reused from one message to the next, as are terms.
-	terms   []*v1.Bet
+	terms   []*betTerms
 	message v1.PlaceBetsRequest
 	answers v1.PlaceBetsResponse
 }
 
+// betTerms is the messages that a bet points to.
+type betTerms struct {
+	bet      v1.Bet
+	notAfter timestamppb.Timestamp
+}
+
 func (b *betBatches) encode(batch []parcel) *v1.PlaceBetsRequest {
 	for len(b.items) < len(batch) {
-		b.items, b.terms = append(b.items, new(v1.Item)), append(b.terms, new(v1.Bet))
+		b.items, b.terms = append(b.items, new(v1.Item)), append(b.terms, new(betTerms))
 	}
 	for i, p := range batch {
 		key, item := p.flight.Request.key(), b.items[i]
 		*item = v1.Item{Market: key.Market, Account: key.Account, RequestId: key.RequestID, Tag: p.tag}
 		if bet, ok := p.flight.Request.(Bet); ok {
-			item.Bet, item.MarketVersion, item.NotAfter = bet.terms(b.terms[i]), bet.MarketVersion, bet.notAfter()
+			item.Bet, item.MarketVersion, item.NotAfter = bet.terms(&b.terms[i].bet), bet.MarketVersion, bet.notAfter(&b.terms[i].notAfter)
 		} else {
 			item.Resolve = true
 		}
@@ -117,9 +123,10 @@ func (b *Bet) terms(into *v1.Bet) *v1.Bet {
 	return into
 }
 
-func (b *Bet) notAfter() *timestamppb.Timestamp {
+func (b *Bet) notAfter(into *timestamppb.Timestamp) *timestamppb.Timestamp {
 	if b.NotAfter.IsZero() {
 		return nil
 	}
-	return timestamppb.New(b.NotAfter)
+	*into = timestamppb.Timestamp{Seconds: b.NotAfter.Unix(), Nanos: int32(b.NotAfter.Nanosecond())}
+	return into
 }

@@ -1,6 +1,9 @@
 package client
 
-import "time"
+import (
+	"sync"
+	"time"
+)
 
 const (
 	// Opening a connection costs many calls' worth of CPU at both ends, so opening
@@ -11,23 +14,41 @@ const (
 	growthGap   = time.Millisecond
 	// A borrowed connection that has rested this long is spare.
 	spareAfter = 100 * time.Millisecond
+	// maxRawAnswers bounds the answers that wait to be decoded. Further workers wait too.
+	maxRawAnswers = 256
 )
 
 // crew is a session's workers. Each makes one call at a time, and holds a
 // connection while it does. They stay, because a new goroutine has to grow its stack.
+//
+// One more goroutine decodes the answers to bets, so that the workers allocate nothing.
+// While the collector runs, Go makes every goroutine that allocates do at least 64 KiB
+// of its work first, which would stop thousands of workers until it was done.
 type crew struct {
 	*session
 	work              chan parcel
+	answers           chan rawAnswer
+	working           sync.WaitGroup
 	workers, borrowed int
 	paidUntil         time.Time // When the workers that were started will have had their gaps.
 }
 
+// rawAnswer is the JSON of a bet's answer, in one of the two buffers that a worker uses in turn.
+type rawAnswer struct {
+	parcel
+	body  []byte
+	spare chan<- []byte // Takes the buffer back.
+}
+
 // runSingles hands each attempt that is not batched to a worker.
 func (s *session) runSingles() {
-	c := crew{session: s, work: make(chan parcel)}
+	c := crew{session: s, work: make(chan parcel), answers: make(chan rawAnswer, maxRawAnswers)}
+	s.client.background.Go(c.readAnswers)
 	defer func() {
 		close(c.work)
 		s.client.lent.Add(-int64(c.borrowed))
+		c.working.Wait()
+		close(c.answers)
 	}()
 	var review <-chan time.Time
 	for batch := make([]parcel, 0, 64); ; {
@@ -79,7 +100,7 @@ func (c *crew) hire() {
 		}
 		c.borrowed++
 	}
-	c.client.background.Go(c.run)
+	c.working.Go(c.run)
 	if c.workers++; c.workers > int(c.warmed.Load()) {
 		c.paidUntil = time.Now().Add(max(time.Until(c.paidUntil), 0) + growthGap)
 	}
@@ -98,14 +119,36 @@ func (c *crew) repay() {
 
 // run is a worker. An empty parcel dismisses it.
 func (c *crew) run() {
+	scratch, spare := new(betScratch), make(chan []byte, 1)
+	spare <- nil
 	for p := range c.work {
 		if p.flight == nil {
 			return
 		}
-		r := c.call(p.flight.Request)
-		c.single.settle(p.tag)
-		p.end(r)
+		bet, ok := p.flight.Request.(Bet)
+		if !ok {
+			c.finish(p, c.call(p.flight.Request))
+		} else if err := c.judge(c.plain.place(c.ctx, &bet, scratch)); err != nil {
+			c.finish(p, Result{Err: err})
+		} else {
+			body := scratch.body
+			scratch.body = <-spare
+			c.answers <- rawAnswer{p, body, spare}
+		}
 	}
+}
+
+func (c *crew) readAnswers() {
+	for a := range c.answers {
+		r := readAnswer(a.body)
+		a.spare <- a.body
+		c.finish(a.parcel, r)
+	}
+}
+
+func (c *crew) finish(p parcel, r Result) {
+	c.single.settle(p.tag)
+	p.end(r)
 }
 
 // reservedWorkers is a node's even share of half of MaxConnections. No other node

@@ -3,6 +3,7 @@ package client
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -39,27 +40,41 @@ func newPlainBets(p *pool, node string) *plainBets {
 	return &plainBets{pool: p, url: u, head: codec.NewHead(head.String()), err: err}
 }
 
-func (p *plainBets) place(ctx context.Context, bet *v1.PlaceBetRequest) (*v1.PlaceBetResponse, error) {
-	if p.err != nil {
-		return nil, p.err
+// betScratch is what a worker uses again for each bet.
+type betScratch struct {
+	request v1.PlaceBetRequest
+	terms   betTerms
+	body    []byte
+}
+
+func (s *betScratch) encode(b *Bet) (err error) {
+	s.request = v1.PlaceBetRequest{
+		Market: b.Market, Account: b.Account, RequestId: b.RequestID,
+		Bet: b.terms(&s.terms.bet), MarketVersion: b.MarketVersion, NotAfter: b.notAfter(&s.terms.notAfter),
 	}
-	body, err := codec.AppendJSON(make([]byte, 0, 256), bet)
-	if err != nil {
-		return nil, err
+	s.body, err = codec.AppendJSON(s.body[:0], &s.request)
+	return err
+}
+
+// place leaves the JSON of the answer in the scratch's body. As a rule it allocates nothing.
+func (p *plainBets) place(ctx context.Context, bet *Bet, s *betScratch) error {
+	if err := cmp.Or(p.err, s.encode(bet)); err != nil {
+		return err
 	}
 	conn, err := p.pool.take(p.url)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	conn.send(ctx, func(w *bufio.Writer) error {
-		_, err := w.Write(p.head.Append(w.AvailableBuffer(), body))
+		_, err := w.Write(p.head.Append(w.AvailableBuffer(), s.body))
 		return err
 	})
 	if answer, ok := takeUsualAnswer(conn.buffers.Reader); ok {
-		defer p.pool.putBack(conn)
-		return readAnswer(answer)
+		s.body = append(s.body[:0], answer...)
+		p.pool.putBack(conn)
+		return nil
 	}
-	return p.receive(ctx, conn, bet)
+	return p.receive(ctx, conn, s)
 }
 
 // takeUsualAnswer consumes a response that arrives whole and begins as a node's do.
@@ -76,27 +91,28 @@ func takeUsualAnswer(in *bufio.Reader) (body []byte, ok bool) {
 }
 
 // receive reads any other response.
-func (p *plainBets) receive(ctx context.Context, conn *pooledConn, bet *v1.PlaceBetRequest) (*v1.PlaceBetResponse, error) {
+func (p *plainBets) receive(ctx context.Context, conn *pooledConn, s *betScratch) error {
 	response, err := p.pool.receive(conn)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK || response.ContentLength < 0 || response.ContentLength > maxPlainAnswer {
+	if response.StatusCode != http.StatusOK {
 		// Connect knows how to read an error, and whatever a proxy may send.
 		reader := homewardv1connect.NewBetServiceClient(received{response}, "http://node", connect.WithProtoJSON(), connect.WithReadMaxBytes(maxResponseBytes))
-		return unary(ctx, reader.PlaceBet, bet)
+		_, err := unary(ctx, reader.PlaceBet, &s.request)
+		return err
 	}
-	body := make([]byte, response.ContentLength)
-	if _, err := io.ReadFull(response.Body, body); err != nil {
-		return nil, err
-	}
-	return readAnswer(body)
+	s.body, err = io.ReadAll(io.LimitReader(response.Body, maxPlainAnswer))
+	return err
 }
 
-func readAnswer(body []byte) (*v1.PlaceBetResponse, error) {
-	answer := new(v1.PlaceBetResponse)
-	return answer, codec.ReadJSON(body, answer, protojson.UnmarshalOptions{DiscardUnknown: true})
+func readAnswer(body []byte) Result {
+	var answer v1.PlaceBetResponse
+	if err := codec.ReadJSON(body, &answer, protojson.UnmarshalOptions{DiscardUnknown: true}); err != nil {
+		return Result{Err: classify(err)}
+	}
+	return recordResult(answer.Record, answer.DurableIn)
 }
 
 // received is a connect.HTTPClient that sends nothing, because it has the response.

@@ -9,26 +9,28 @@ import (
 	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
 )
 
-// call sends a request by itself.
+// call sends by itself any request but a bet.
 func (s *session) call(request Request) Result {
 	r, err := s.invoke(s.ctx, request)
-	if err == nil || connect.IsWireError(err) {
-		s.heard.Store(true)
-	}
-	if err != nil {
-		return Result{Err: classify(err)}
+	if err := s.judge(err); err != nil {
+		return Result{Err: err}
 	}
 	return r
 }
 
+// judge notes whether the node was heard from, and classifies a call's error, if it has one.
+func (s *session) judge(err error) error {
+	if err == nil || connect.IsWireError(err) {
+		s.heard.Store(true)
+	}
+	if err != nil {
+		return classify(err)
+	}
+	return nil
+}
+
 func (s *session) invoke(ctx context.Context, request Request) (Result, error) {
 	switch r := request.(type) {
-	case Bet:
-		m, err := s.plain.place(ctx, &v1.PlaceBetRequest{
-			Market: r.Market, Account: r.Account, RequestId: r.RequestID,
-			Bet: r.terms(new(v1.Bet)), MarketVersion: r.MarketVersion, NotAfter: r.notAfter(),
-		})
-		return recordResult(m.GetRecord(), m.GetDurableIn()), err
 	case Resolve:
 		m, err := unary(ctx, s.bets.ResolveBet, &v1.ResolveBetRequest{Market: r.Market, Account: r.Account, RequestId: r.RequestID})
 		return recordResult(m.GetRecord(), m.GetDurableIn()), err

@@ -14,19 +14,11 @@ import (
 type betService struct{ *Server }
 
 func (s betService) PlaceBet(ctx context.Context, req *connect.Request[pb.PlaceBetRequest]) (*connect.Response[pb.PlaceBetResponse], error) {
-	answer, err := s.placeBet(ctx, req.Msg)
+	a, err := s.serve(ctx, ledger.Place, func(r *ledger.Request) error { return decodePlace(r, req.Msg) })
 	if err != nil {
 		return nil, err
 	}
-	return connect.NewResponse(answer), nil
-}
-
-func (s *Server) placeBet(ctx context.Context, bet *pb.PlaceBetRequest) (*pb.PlaceBetResponse, error) {
-	a, err := s.serve(ctx, ledger.Place, func(r *ledger.Request) error { return decodePlace(r, bet) })
-	if err != nil {
-		return nil, err
-	}
-	return &pb.PlaceBetResponse{Record: encodeRecord(&a.Record), DurableIn: siteNames[a.DurableIn]}, nil
+	return connect.NewResponse(&pb.PlaceBetResponse{Record: encodeRecord(&a.Record), DurableIn: siteNames[a.DurableIn]}), nil
 }
 
 func (s betService) PlaceBets(ctx context.Context, conn *connect.BidiStream[pb.PlaceBetsRequest, pb.PlaceBetsResponse]) error {

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -19,6 +18,7 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/internal/codec"
+	"github.com/kestrel-odds/homeward/internal/ledger"
 )
 
 // express serves an HTTP/1.1 connection for as long as it carries plain bets.
@@ -36,8 +36,14 @@ type express struct {
 	renewed time.Time // When the connection's deadline was last set.
 	head    codec.Head
 	request *http.Request // What net/http made of head.
-	body    []byte        // The request's, and then the answer's.
-	out     []byte
+
+	// All of these are used again for each bet. The desk's comment says why.
+	slips     chan<- *slip
+	slip      *slip
+	timeout   *time.Timer
+	record    recordMessage
+	response  pb.PlaceBetResponse
+	body, out []byte // The answer's body, and all of it.
 }
 
 // maxPlainBytes is several times the longest bet.
@@ -86,7 +92,9 @@ func (s *Server) divertPlainBets(next http.Handler) http.Handler {
 		s.diverted.Add(1)
 		defer s.diverted.Done()
 		if conn, buffers, err := hijacker.Hijack(); err == nil {
-			e := &express{Server: s, conn: conn, in: buffers.Reader}
+			slips, leave := s.joinDesk()
+			defer leave()
+			e := &express{Server: s, conn: conn, in: buffers.Reader, slips: slips, slip: s.newSlip(), timeout: time.NewTimer(0)}
 			e.run(r)
 		}
 	})
@@ -159,8 +167,8 @@ func parseHead(b []byte) (*http.Request, int) {
 
 // answer reads a bet's body and writes its answer. Its errors are the connection's.
 func (e *express) answer(r *http.Request) error {
-	e.body = slices.Grow(e.body[:0], int(r.ContentLength))[:r.ContentLength]
-	if _, err := io.ReadFull(e.in, e.body); err != nil {
+	e.slip.body = slices.Grow(e.slip.body[:0], int(r.ContentLength))[:r.ContentLength]
+	if _, err := io.ReadFull(e.in, e.slip.body); err != nil {
 		return err
 	}
 	if failure := e.place(r); failure != nil {
@@ -171,26 +179,27 @@ func (e *express) answer(r *http.Request) error {
 	return err
 }
 
-// place replaces the bet in e.body with its answer.
-func (e *express) place(r *http.Request) error {
-	var bet pb.PlaceBetRequest
-	if err := (jsonCodec{}).Unmarshal(e.body, &bet); err != nil {
-		return invalid(fmt.Errorf("unmarshal message: %w", err)) // In Connect's words.
-	}
-	ctx := context.Background() // Nothing watches the client, but the backend answers within seconds.
+// place leaves the answer to the slip's bet in e.body.
+func (e *express) place(r *http.Request) (err error) {
+	defer e.metrics.observeCall(ledger.Place, time.Now(), &err)
+	var expired <-chan time.Time // Nothing watches the client, but the backend answers within seconds.
 	if timeout, _ := timeoutOf(r); timeout > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, timeout)
-		defer cancel()
+		e.timeout.Reset(timeout)
+		expired = e.timeout.C
 	}
-	answer, err := e.placeBet(ctx, &bet)
-	if err != nil {
-		if ctx.Err() != nil {
-			return connect.NewError(connect.CodeDeadlineExceeded, ctx.Err())
-		}
-		return err
+	e.slips <- e.slip
+	select {
+	case <-e.slip.done:
+	case <-expired:
+		e.slip = e.newSlip() // The old one has yet to be answered.
+		return connect.NewError(connect.CodeDeadlineExceeded, context.DeadlineExceeded)
 	}
-	e.body, err = jsonCodec{}.MarshalAppend(e.body[:0], answer)
+	if e.slip.failed() {
+		return e.slip.err()
+	}
+	a := &e.slip.answer
+	e.response.Record, e.response.DurableIn = e.record.encode(&a.Record), siteNames[a.DurableIn]
+	e.body, err = codec.AppendJSON(e.body[:0], &e.response)
 	return err
 }
 

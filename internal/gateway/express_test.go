@@ -92,9 +92,15 @@ func TestAHeadThatCouldSmuggleIsRefusedAfterAPlainBetToo(t *testing.T) {
 }
 
 func TestAPlainBetKeepsItsTimeout(t *testing.T) {
-	c := start(t, hold).dial()
-	c.send(rawBet(placeJSON, "Connect-Timeout-Ms: 1\r\n"))
+	h := start(t, hold)
+	c := h.dial()
+	c.send(rawBet(strings.Replace(placeJSON, "ana", "bob", 1), "Connect-Timeout-Ms: 1\r\n"))
 	wantError(t, c.next(), "deadline_exceeded", "")
+
+	acceptHeld(<-h.held) // This late answer must not be taken for the next bet's.
+	c.send(rawBet(placeJSON, ""))
+	acceptHeld(<-h.held)
+	wantJSON(t, c.next(), placedOut)
 }
 
 func TestShutdownAnswersPlainBetsAndClosesIdleConnections(t *testing.T) {

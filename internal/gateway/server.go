@@ -37,6 +37,7 @@ type Server struct {
 
 	limits    limits
 	admission admission
+	desk      desk
 	metrics   *metrics
 	keyring   atomic.Pointer[keyring]
 	errors    *connect.ErrorWriter
