@@ -179,6 +179,11 @@ func (n *fakeNode) decide(r *ledger.Request) *shard.Answer {
 
 func (n *fakeNode) Status() node.Status {
 	status := node.Status{Node: n.id, Ready: true}
+	if n.cluster != nil {
+		for name, other := range n.cluster.nodes {
+			status.Members = append(status.Members, node.Member{ID: other.id, URL: "http://" + name})
+		}
+	}
 	for _, id := range topology.Shards(shards) {
 		entrances := []topology.NodeID{topology.Node(topology.North, 2), topology.Node(topology.South, 2)}
 		if n.cluster != nil && n.cluster.firstServes.Load() && id.Home() == topology.South {
