@@ -6,9 +6,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 	"github.com/kestrel-odds/homeward/test/harness"
 )
@@ -46,10 +48,10 @@ func TestTypeScriptWallet(t *testing.T) {
 }
 
 func tryWallet(t *testing.T, command ...string) {
-	c := harness.Start(t, rig.Options{})
+	c := harness.Start(t, rig.Options{TLS: true})
 	sdk := c.Client()
 	harness.Must(t, sdk.CreateMarkets(t.Context(), &client.Market{Id: market, Selections: 3}))
-	w := startWallet(t, append(command, c.File(), market, account))
+	w := startWallet(t, append(command, walletsClusterFile(t, c), market, account))
 	fault := func(action string, sites ...string) func() {
 		return func() {
 			for _, site := range sites {
@@ -79,4 +81,14 @@ func tryWallet(t *testing.T, command ...string) {
 	ledger, err := sdk.ReadMarket(t.Context(), client.Read{Market: market, Limit: 1000})
 	harness.Must(t, err)
 	w.mustAgreeWith(ledger)
+}
+
+// walletsClusterFile returns a cluster.json whose token may only bet.
+func walletsClusterFile(t *testing.T, c *harness.Cluster) string {
+	token, err := exec.Command(harness.Binary(t), "token", "create", "wallet", "--role", "bets", "--dir", c.Dir).Output()
+	harness.Must(t, err)
+	cluster, file := c.Cluster, filepath.Join(t.TempDir(), "cluster.json")
+	cluster.Token = strings.TrimSpace(string(token))
+	harness.Must(t, bootstrap.SaveSecret(file, cluster))
+	return file
 }

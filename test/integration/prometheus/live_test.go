@@ -5,13 +5,10 @@ package prometheus
 import (
 	"net/http"
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"testing"
 	"time"
 
-	"github.com/kestrel-odds/homeward/client"
-	"github.com/kestrel-odds/homeward/internal/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/lab/load"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 	"github.com/kestrel-odds/homeward/test/harness"
@@ -36,8 +33,8 @@ func TestPromtoolAcceptsEveryNodesMetrics(t *testing.T) {
 
 func TestEveryMetricThatIsNamedExistsAndEveryPanelHasData(t *testing.T) {
 	t.Parallel()
-	c := harness.Start(t, rig.Options{})
-	s := watch(t, c.Dir, c.Cluster)
+	c := harness.Start(t, rig.Options{TLS: true})
+	s := watch(t, c)
 	c.Load(load.Peak(time.Second).Scaled(0.002))()
 
 	text := read(t, "docs/monitoring.md") + read(t, "docs/runbooks.md")
@@ -55,8 +52,8 @@ func TestEveryMetricThatIsNamedExistsAndEveryPanelHasData(t *testing.T) {
 
 func TestAlertsFollowARegionsLossAndReturn(t *testing.T) {
 	t.Parallel()
-	c := harness.Start(t, rig.Options{})
-	s := watch(t, c.Dir, c.Cluster)
+	c := harness.Start(t, rig.Options{TLS: true})
+	s := watch(t, c)
 	s.awaitValue(`sum(up) == 5 and sum(peer_site:homeward_peer_heard:max) == 3`)
 	s.awaitAlerts()
 
@@ -72,24 +69,4 @@ func TestAlertsFollowARegionsLossAndReturn(t *testing.T) {
 	c.Fault("start", "witness")
 	s.awaitValue(`sum(homeward_shards_away) == 0 and sum(homeward_ready) == 5`)
 	s.awaitAlerts()
-}
-
-// A dev cluster serves plain HTTP, and a real one does not.
-func TestARealNodeIsScrapedOverTLS(t *testing.T) {
-	t.Parallel()
-	here, dir := []string{"127.0.0.1"}, t.TempDir()
-	cfg, err := bootstrap.Plan{North: here, South: here, Witness: here}.Config()
-	harness.Must(t, err)
-	for i := range cfg.Nodes {
-		n := &cfg.Nodes[i]
-		n.APIListen, n.PeerListen = harness.FreeAddress(t), harness.FreeAddress(t)
-		n.URL, n.PeerAddress = "https://"+n.APIListen, n.PeerListen
-	}
-	harness.Must(t, bootstrap.Create(dir, cfg, "cluster.json"))
-	cluster, err := client.LoadCluster(filepath.Join(dir, "cluster.json"))
-	harness.Must(t, err)
-	for _, n := range cluster.Nodes {
-		harness.Serve(t, exec.Command(harness.Binary(t), "serve", "--config", filepath.Join(dir, bootstrap.ConfigFile), "--node", n.Name))
-	}
-	watch(t, dir, cluster).awaitValue(`count(count by (site) (homeward_ready == 1)) == 3`)
 }

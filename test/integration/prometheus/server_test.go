@@ -12,7 +12,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/test/harness"
 )
 
@@ -23,22 +22,18 @@ type server struct {
 }
 
 // watch runs Prometheus on the files in deploy/, changing only the nodes and the pace.
-// home is the folder that the cluster was created in.
-func watch(t *testing.T, home string, cluster client.Cluster) server {
+// The cluster must serve TLS, as a real one does.
+func watch(t *testing.T, c *harness.Cluster) server {
 	var nodes strings.Builder
-	for _, n := range cluster.Nodes {
-		scheme, address, _ := strings.Cut(n.URL, "://")
-		plain := map[string]string{"http": ", __scheme__: http"}[scheme]
-		fmt.Fprintf(&nodes, "- {targets: [%q], labels: {node: %s%s}}\n", address, n.Name, plain)
+	for _, n := range c.Nodes {
+		fmt.Fprintf(&nodes, "- {targets: [%q], labels: {node: %s}}\n", strings.TrimPrefix(n.URL, "https://"), n.Name)
 	}
-	authority, err := os.ReadFile(filepath.Join(home, "ca.crt"))
-	harness.Must(t, err)
 	dir := t.TempDir()
 	for name, text := range map[string]string{
 		"prometheus.yml": strings.ReplaceAll(read(t, "deploy/prometheus/prometheus.yml"), "_interval: 5s", "_interval: 1s"),
 		"alerts.yml":     read(t, "deploy/prometheus/alerts.yml"),
 		"nodes.yml":      nodes.String(),
-		"ca.crt":         string(authority),
+		"ca.crt":         c.CA,
 	} {
 		harness.Must(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
 	}
