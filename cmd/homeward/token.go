@@ -34,7 +34,7 @@ bets, markets and the cluster's status. Beyond that:
   read     follows the feed, and opens the console
   admin    does all of that, takes backups, and changes the cluster`,
 		Example: `  homeward token create wallet --role bets
-  HOMEWARD_TOKEN=$(homeward token create reports --role read)`,
+  homeward token create reports --role read > reports.token`,
 		Args: wantArgs(1, 1),
 	}
 	f := addSurveyFlags(cmd)

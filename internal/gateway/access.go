@@ -21,7 +21,7 @@ const (
 var tokenRoles = []role{roleBets, roleTrading, roleRead, roleAdmin}
 
 // Admin may call everything, and so is in none of these. What shows the whole
-// ledger or the whole cluster at once is for []role{roleRead}.
+// ledger or the whole cluster at once is for the role read.
 var (
 	bettors    = []role{roleBets}
 	traders    = []role{roleTrading}

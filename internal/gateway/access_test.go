@@ -16,6 +16,10 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+	"github.com/kestrel-odds/homeward/internal/console"
+	"github.com/kestrel-odds/homeward/internal/node"
+	"github.com/kestrel-odds/homeward/internal/registry/registrytest"
+	"github.com/kestrel-odds/homeward/internal/topology"
 )
 
 func TestEveryMethodHasItsRoles(t *testing.T) {
@@ -31,7 +35,7 @@ func TestEveryMethodHasItsRoles(t *testing.T) {
 var granted = map[role]string{
 	roleBets:    "GetStatus GetBet ReadMarket ReadMarkets PlaceBet PlaceBets ResolveBet",
 	roleTrading: "GetStatus GetBet ReadMarket ReadMarkets CreateMarkets SetMarketStatus",
-	roleRead:    "GetStatus GetBet ReadMarket ReadMarkets ReadFeed",
+	roleRead:    "GetStatus GetBet ReadMarket ReadMarkets ReadFeed view",
 }
 
 // holder is one way of presenting oneself, and what it should get for a path.
@@ -145,12 +149,23 @@ func TestEveryHolderAgainstAConnectionOfPlainBets(t *testing.T) {
 	}
 }
 
-func TestProfilesAreForAdminAlone(t *testing.T) {
+// loneNode has nothing to tell a console.
+type loneNode struct{ *registrytest.Memory }
+
+func (loneNode) TakeEvents() []node.Event         { return nil }
+func (loneNode) TakeSample() []node.Pick          { return nil }
+func (loneNode) SendNote(topology.NodeID, []byte) {}
+func (loneNode) Notes() <-chan []byte             { return nil }
+
+func TestEveryPageThatNeedsATokenAgainstEveryHolder(t *testing.T) {
 	h := start(t, hold)
+	defer h.server.OpenConsole(loneNode{&h.Memory}).Close()
 	for name, holder := range h.holders() {
-		r := h.do(http.DefaultClient, "GET", "/debug/pprof/goroutine", "", "Authorization", holder.authorization)
-		if allowed := holder.want("/goroutine") == 0; allowed != (r.StatusCode == http.StatusOK) {
-			t.Errorf("%s got %s", name, r.Status)
+		for _, path := range []string{"/debug/pprof/goroutine", console.ViewPath} {
+			r := h.do(http.DefaultClient, "GET", path, "", "Authorization", holder.authorization)
+			if allowed := holder.want(path) == 0; allowed != (r.StatusCode == http.StatusOK) {
+				t.Errorf("%s, %s: got %s", path, name, r.Status)
+			}
 		}
 	}
 }
