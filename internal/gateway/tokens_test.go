@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -93,6 +92,12 @@ func TestRecoverIsRecordedOnceTheRegistryIsBack(t *testing.T) {
 	h.Behind.Store(true)
 	wantJSON(t, h.post("ClusterService/Recover", `{"without":["south-1"]}`), `{}`)
 	h.Behind.Store(false)
-	want := fmt.Sprintf(`"by":%q,"kind":"noted","detail":"recover without [south-1], asked of north-1 at `, initName)
-	eventually(t, "it is recorded", func() bool { return strings.Contains(h.manage("ListActions", `{}`).body, want) })
+	var page pb.ListActionsResponse
+	eventually(t, "it is recorded", func() bool {
+		must(t, h.grpc.Invoke(authorized(t.Context()), homewardv1connect.AccessServiceListActionsProcedure, new(pb.ListActionsRequest), &page))
+		return len(page.Actions) > 0
+	})
+	if a := page.Actions[0]; a.By != initName || !strings.HasPrefix(a.Detail, "recover without [south-1], asked of north-1 at ") {
+		t.Errorf("got %v", a)
+	}
 }
