@@ -1,0 +1,105 @@
+package export
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/client"
+)
+
+var noon = timestamppb.New(time.Date(2030, 6, 1, 12, 0, 0, 250_000, time.UTC))
+
+var records = []*client.Record{
+	{Market: "north.a", Position: 1, Epoch: 1, Outcome: client.Accepted, DecidedAt: noon, Status: client.Open, Version: 1, Rules: &pb.Rules{Selections: 3, MaxStake: 500}},
+	{Market: "north.a", Position: 2, Epoch: 1, Account: "ana", RequestId: "r1", Outcome: client.Accepted, DecidedAt: noon, Liability: 15, Bet: &pb.Bet{Selection: 2, Side: client.Lay, Price: 250, Stake: 10}},
+	{Market: "north.a", Position: 3, Epoch: 2, Account: "bo", RequestId: "r2", Outcome: client.Rejected, Reason: pb.Reason_REASON_TOO_LATE, DecidedAt: noon, Bet: &pb.Bet{Selection: 1, Side: client.Back, Price: 101, Stake: 7}},
+	{Market: "north.a", Position: 4, Epoch: 2, Account: "bo", RequestId: "r3", Outcome: client.Aborted, DecidedAt: noon},
+}
+
+const asCSV = `market,position,epoch,account,request_id,outcome,reason,liability,decided_at,selection,side,price,stake,status,version,selections,min_stake,max_stake,max_liability
+north.a,1,1,,,accepted,,0,2030-06-01T12:00:00.000250Z,,,,,open,1,3,0,500,0
+north.a,2,1,ana,r1,accepted,,15,2030-06-01T12:00:00.000250Z,2,lay,250,10,,,,,,
+north.a,3,2,bo,r2,rejected,too_late,0,2030-06-01T12:00:00.000250Z,1,back,101,7,,,,,,
+north.a,4,2,bo,r3,aborted,,0,2030-06-01T12:00:00.000250Z,,,,,,,,,,
+`
+
+// exportUpTo runs a feed that has the first n records, and whose cursors count them.
+func exportUpTo(t *testing.T, n int, sink Sink) {
+	t.Helper()
+	from, _ := strconv.Atoi(sink.Cursor())
+	_, err := Run(t.Context(), func(context.Context) iter.Seq2[*client.FeedPage, error] {
+		return func(yield func(*client.FeedPage, error) bool) {
+			for i := from; i < n && yield(&client.FeedPage{Records: records[i : i+1 : i+1], Cursor: strconv.Itoa(i + 1)}, nil); i++ {
+			}
+		}
+	}, sink)
+	must(t, err)
+	must(t, sink.Close())
+}
+
+func TestEachJSONLineIsTheAPIsRecord(t *testing.T) {
+	var out strings.Builder
+	exportUpTo(t, len(records), ToPipe(&out, JSON, ""))
+	lines := strings.Split(out.String(), "\n")
+	for i, want := range records {
+		got := new(client.Record)
+		if must(t, protojson.Unmarshal([]byte(lines[i]), got)); !proto.Equal(got, want) {
+			t.Errorf("got %s, want %v", lines[i], want)
+		}
+	}
+}
+
+func TestAFileCarriesOnAfterACrashInTheMiddleOfAWrite(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "records.csv")
+	for n := range len(records) + 1 {
+		sink, err := ToFile(path, CSV)
+		must(t, err)
+		exportUpTo(t, n, sink)
+		text, err := os.ReadFile(path)
+		must(t, err)
+		if n == len(records) && string(text) != asCSV {
+			t.Errorf("got:\n%s", text)
+		}
+		must(t, os.WriteFile(path, append(text, asCSV[:300]...), 0o600))
+	}
+}
+
+func TestAFileThatIsNotAsItWasLeftIsRefused(t *testing.T) {
+	for want, spoil := range map[string]func(path string) error{
+		"begun with --format csv": func(string) error { return nil },
+		"is not empty":            func(path string) error { return os.Remove(path + ".cursor") },
+		"is damaged":              func(path string) error { return os.Truncate(path+".cursor", 5) },
+		"is shorter": func(path string) error {
+			return os.WriteFile(path+".cursor", []byte(`{"format":"json","bytes":9999}`), 0o600)
+		},
+	} {
+		path := filepath.Join(t.TempDir(), "records")
+		sink, err := ToFile(path, CSV)
+		must(t, err)
+		exportUpTo(t, len(records), sink)
+		must(t, spoil(path))
+		_, err = ToFile(path, JSON)
+		if text, _ := os.ReadFile(path); !strings.Contains(fmt.Sprint(err), want) || string(text) != asCSV {
+			t.Errorf("got %v, want %q, and the file as it was", err, want)
+		}
+	}
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
