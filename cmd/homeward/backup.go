@@ -21,7 +21,7 @@ the last backup good. It needs an admin token.
 With --verify, read the whole folder back and check it instead. That needs no cluster.`,
 		Example: `  homeward backup /mnt/backups/homeward
   homeward backup --verify /mnt/backups/homeward`,
-		Args: cobra.ExactArgs(1),
+		Args: wantArgs(1, 1),
 	}
 	target := addClusterFlags(cmd)
 	verify := cmd.Flags().Bool("verify", false, "check the backup, and say how far it reaches")

@@ -22,7 +22,7 @@ shards as the old one, and may have other nodes.
 Stop the old cluster for good first. The two would each accept the same bet.`,
 		Example: `  homeward init --north 10.0.1.1,10.0.1.2 --south 10.0.2.1,10.0.2.2 --witness 10.0.3.1
   homeward restore /mnt/backups/homeward`,
-		Args: cobra.ExactArgs(1),
+		Args: wantArgs(1, 1),
 	}
 	file := cmd.Flags().String("config", filepath.Join(initDir, bootstrap.ConfigFile), "the new cluster's configuration `file`")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

@@ -8,13 +8,18 @@ package export
 import (
 	"context"
 	"iter"
+	"time"
 
 	"github.com/kestrel-odds/homeward/client"
 )
 
-// maxQueuedPages bounds what is read while the sink is busy, and so what it gets
-// at once. A page holds about 2,000 records at most.
-const maxQueuedPages = 32
+const (
+	// maxQueuedPages bounds what is read while the sink is busy, and so what it gets
+	// at once. A full page holds a few thousand records.
+	maxQueuedPages = 32
+	// writeTimeout ends an export whose database has gone silent.
+	writeTimeout = time.Minute
+)
 
 // Sink is where records go.
 type Sink interface {
@@ -26,7 +31,7 @@ type Sink interface {
 }
 
 // Run copies pages, which must start at the sink's cursor, until they or ctx end.
-// It returns how many records it wrote. A write that has begun is finished.
+// It returns how many records it wrote.
 func Run(ctx context.Context, pages func(context.Context) iter.Seq2[*client.FeedPage, error], sink Sink) (written int64, err error) {
 	reading, stop := context.WithCancel(ctx)
 	defer stop()
@@ -40,7 +45,7 @@ func Run(ctx context.Context, pages func(context.Context) iter.Seq2[*client.Feed
 		if cursor == sink.Cursor() {
 			continue
 		}
-		if err := sink.Write(context.WithoutCancel(ctx), records, cursor); err != nil {
+		if err := write(ctx, sink, records, cursor); err != nil {
 			return written, err
 		}
 		written += int64(len(records))
@@ -60,6 +65,13 @@ func read(ctx context.Context, pages iter.Seq2[*client.FeedPage, error], queue c
 		}
 	}
 	return nil
+}
+
+// write outlives ctx, so that an export which is asked to stop knows where it did.
+func write(ctx context.Context, sink Sink, records []*client.Record, cursor string) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), writeTimeout)
+	defer cancel()
+	return sink.Write(ctx, records, cursor)
 }
 
 // gather joins the pages that wait, so that a sink which falls behind makes fewer, larger writes.

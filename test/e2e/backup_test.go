@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
@@ -18,6 +19,7 @@ import (
 func TestABackupTakenUnderLoadIsRestoredIntoANewCluster(t *testing.T) {
 	old, folder := start(t, rig.Options{}), t.TempDir()
 	stop := old.keepBetting()
+	succeeds(t, "", "token", "create", "old-wallet", "--role", "bets", "--dir", old.options.Dir)
 	early := old.newBet(derby)
 	original := old.place("north-1", early).Record
 	aborted := old.newBet(markets[2])
@@ -58,7 +60,10 @@ func TestABackupTakenUnderLoadIsRestoredIntoANewCluster(t *testing.T) {
 	succeeds(t, "It was restored from a backup", "status", "--dir", restored.options.Dir)
 	fails(t, "a restored cluster is a new one", "backup", folder, "--dir", restored.options.Dir)
 
-	// It is a whole cluster: its witness votes and stands in.
+	// It is a whole cluster: its registry is its own, and its witness votes and stands in.
+	succeeds(t, "", "token", "create", "new-wallet", "--role", "bets", "--dir", restored.options.Dir)
+	tokens, err := homeward(t, "token", "list", "--dir", restored.options.Dir)
+	must(t, cmp.Or(err, mentions(tokens, "new-wallet"), expect(!strings.Contains(tokens, "old-wallet"), "it has %s", tokens)))
 	restored.awaitReady("north", "south", "witness")
 	restored.fault("kill", "north")
 	restored.acceptEverywhere("south-1")
@@ -85,6 +90,7 @@ func (c *cluster) auditFeed() {
 	c.t.Helper()
 	f, from := newFed(), len(c.shownSoFar())
 	await(c.t, "the feed", func() error { return c.readFeed("south-1", f) })
+	must(c.t, expect(len(f.positions) == len(markets), "the feed has the markets %v", f.positions))
 	records := c.shownSoFar()[from:]
 	for _, market := range markets {
 		ledger := slices.DeleteFunc(slices.Clone(records), func(r *pb.Record) bool { return r.Market != market })
