@@ -22,8 +22,9 @@ import (
 // log on disk and no network. Half the bets enter at the owner, and half at the
 // follower. Set the size with -benchtime, such as 30000000x.
 func BenchmarkBets(b *testing.B) {
-	b.Run("one market", func(b *testing.B) { benchmarkBets(b, 1, 1, 2000) })
-	b.Run("many markets", func(b *testing.B) { benchmarkBets(b, 16, 4000, 80) })
+	b.Run("one market", func(b *testing.B) { benchmarkBets(b, 1, 1, 2000, 0) })
+	b.Run("one capped market", func(b *testing.B) { benchmarkBets(b, 1, 1, 2000, 1e9) })
+	b.Run("many markets", func(b *testing.B) { benchmarkBets(b, 16, 4000, 80, 0) })
 }
 
 const (
@@ -32,14 +33,14 @@ const (
 	oneWay = 3
 )
 
-func benchmarkBets(b *testing.B, shards, marketsPerShard, betsPerTurn int) {
+func benchmarkBets(b *testing.B, shards, marketsPerShard, betsPerTurn int, maxLiability int64) {
 	c := newBenchCluster(b, shards)
 	owner, follower := c.nodes[0], c.nodes[1]
-	markets := make([]string, marketsPerShard)
+	markets, rules := make([]string, marketsPerShard), ledger.Rules{Selections: 8, MaxLiability: maxLiability}
 	for i := range markets {
 		markets[i] = fmt.Sprint("north.market-", i)
 		for n := range shards {
-			owner.call(n, ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: markets[i]}, Rules: ledger.Rules{Selections: 8}})
+			owner.call(n, ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: markets[i]}, Rules: rules})
 		}
 	}
 	c.finish()
