@@ -27,15 +27,15 @@ type Ledger struct {
 
 // unsaved is what has happened since the last checkpoint.
 type unsaved struct {
-	after   uint64 // The checkpoint's entry.
-	books   []uint64
-	holders []holder
-	work    int
+	after    uint64 // The checkpoint's entry.
+	books    []uint64
+	holdings []byte // Encoded as they change: to look them up again would cost more.
+	work     int
 }
 
 // Work is counted in records. An entry counts for more because a replay must
-// read it. So does a changed market or holder, because saving them is the one
-// part of a checkpoint that holds up the ledger's goroutine.
+// read it. So does a changed market, because saving those is the one part of a
+// checkpoint that holds up the ledger's goroutine.
 const (
 	entryWork  = 8
 	changeWork = 8
@@ -128,7 +128,7 @@ func (l *Ledger) applyRecord(entry uint64, i int) error {
 	m.entry = entry
 	l.releaseIfClosed(b)
 	if m.capped() && rec.Liability != 0 {
-		l.hold(&rec.Record)
+		l.hold(b, &rec.Record)
 	}
 	if l.draft != nil {
 		return l.draft.retire(l.group.keys[i], m, &rec.Record)
@@ -159,15 +159,15 @@ func (m *market) admit(rec *stored) error {
 
 // hold adds an accepted bet to its account's liability. That cannot overflow,
 // being a part of the escrow.
-func (l *Ledger) hold(rec *Record) {
-	h := holderOf(&rec.Key)
-	l.setHeld(&h, l.heldBy(&h)+rec.Liability)
-	l.unsaved.holders = append(l.unsaved.holders, h)
-	l.unsaved.work += changeWork
+func (l *Ledger) hold(b *book, rec *Record) {
+	accounts, account := l.accountsOf(b), accountOf(rec.Account)
+	accounts[account] += rec.Liability
+	l.unsaved.holdings = appendHolding(l.unsaved.holdings, b, &account, accounts[account])
+	l.unsaved.work++
 }
 
 func (l *Ledger) checkpoint() error {
-	changes := l.encode(l.unsaved.books, l.unsaved.holders)
-	l.unsaved = unsaved{after: l.applied, books: l.unsaved.books[:0], holders: l.unsaved.holders[:0]}
+	changes := append(l.encodeBooks(l.unsaved.books), l.unsaved.holdings...)
+	l.unsaved = unsaved{after: l.applied, books: l.unsaved.books[:0], holdings: l.unsaved.holdings[:0]}
 	return l.index.Checkpoint(l.applied, changes)
 }

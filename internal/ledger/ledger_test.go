@@ -201,3 +201,19 @@ func FuzzFold(f *testing.F) {
 		}
 	})
 }
+
+func TestAClosedMarketsHoldingsAreNotKept(t *testing.T) {
+	for status, wantKept := range map[ledger.Status]bool{ledger.Suspended: true, ledger.Closed: false} {
+		index, r := ledger.NewMemIndex(), &replica{}
+		r.Ledger, _ = ledger.Load(index, &r.log)
+		err := r.apply(seal(r.BeginDraft(), create, place("a", 60), setStatus("s", status)))
+		var saved ledger.Restored
+		for ; err == nil && saved.Applied == 0; saved, _ = index.Restore() {
+			err = r.apply(nil)
+		}
+		folded, foldErr := ledger.Fold(0, saved.States)
+		if err != nil || foldErr != nil || strings.Contains(string(folded), "ana") != wantKept {
+			t.Errorf("with status %d, the state is %q, and the errors %v and %v", status, folded, err, foldErr)
+		}
+	}
+}

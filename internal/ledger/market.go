@@ -29,6 +29,11 @@ type holder struct {
 	account accountName
 }
 
+func accountOf(id string) (name accountName) {
+	copy(name[:], id)
+	return name
+}
+
 func holderOf(key *Key) (h holder) {
 	copy(h.market[:], key.Market)
 	copy(h.account[:], key.Account)

@@ -31,7 +31,8 @@ type book struct {
 
 func (b *book) id() []byte { return b.name[:b.length] }
 
-// A checkpoint saves only the markets and holders that changed since the last:
+// A checkpoint saves only the markets and holdings that changed since the last. Of
+// several values for one holding, the last counts:
 //
 //	state = version count market* (market-id account liability)*
 const stateVersion = 1
@@ -74,19 +75,20 @@ func (s *state) releaseIfClosed(b *book) {
 
 func (s *state) heldBy(h *holder) int64 { return s.held[h.market][h.account] }
 
-func (s *state) setHeld(h *holder, liability int64) {
-	accounts := s.held[h.market]
+// accountsOf returns the liabilities on a capped market, to be changed.
+func (s *state) accountsOf(b *book) map[accountName]int64 {
+	accounts := s.held[b.name]
 	if accounts == nil {
 		accounts = map[accountName]int64{}
-		s.held[h.market] = accounts
+		s.held[b.name] = accounts
 	}
-	accounts[h.account] = liability
+	return accounts
 }
 
-// encode returns the present values of some markets and holders.
-func (s *state) encode(books []uint64, holders []holder) []byte {
+// encodeBooks returns a state with the present values of some markets. Holdings may be appended to it.
+func (s *state) encodeBooks(books []uint64) []byte {
 	const usualSize = 40
-	b := make([]byte, 0, usualSize*(1+len(books)+len(holders)))
+	b := make([]byte, 0, usualSize*(1+len(books)))
 	b = wire.Uint(append(b, stateVersion), len(books))
 	for _, n := range books {
 		m := &s.books.At(n).applied
@@ -94,16 +96,14 @@ func (s *state) encode(books []uint64, holders []holder) []byte {
 		b = wire.Uint(wire.Uint(wire.Uint(b, m.status), m.version), m.escrow)
 		b = wire.Uint(wire.Uint(b, m.position), m.entry)
 	}
-	for i := range holders {
-		h := &holders[i]
-		if liability := s.heldBy(h); liability != 0 {
-			b = wire.Uint(wire.Bytes(wire.Bytes(b, unpad(h.market[:])), unpad(h.account[:])), liability)
-		}
-	}
 	return b
 }
 
-// merge lays what encode returned over s.
+func appendHolding(encoded []byte, b *book, account *accountName, liability int64) []byte {
+	return wire.Uint(wire.Bytes(wire.Bytes(encoded, b.id()), unpad(account[:])), liability)
+}
+
+// merge lays an encoded state over s.
 func (s *state) merge(encoded []byte) error {
 	r := wire.NewReader(encoded)
 	if r.Uint() != stateVersion {
@@ -119,8 +119,10 @@ func (s *state) merge(encoded []byte) error {
 		s.releaseIfClosed(b)
 	}
 	for r.Len() > 0 {
-		h := holderOf(&Key{Market: r.String(), Account: r.String()})
-		s.setHeld(&h, readAmount(&r))
+		id, account, liability := r.String(), accountOf(r.String()), readAmount(&r)
+		if b := s.books.At(s.openBook(s.hashMarket(id), id)); b.applied.status != Closed {
+			s.accountsOf(b)[account] = liability
+		}
 	}
 	return r.Err()
 }
@@ -148,11 +150,12 @@ func Fold(seed uint64, states [][]byte) ([]byte, error) {
 	for i := range books {
 		books[i] = uint64(i + 1)
 	}
-	var holders []holder
-	for name, accounts := range s.held {
-		for account := range accounts {
-			holders = append(holders, holder{name, account})
+	folded := s.encodeBooks(books)
+	for _, n := range books {
+		b := s.books.At(n)
+		for account, liability := range s.held[b.name] {
+			folded = appendHolding(folded, b, &account, liability)
 		}
 	}
-	return s.encode(books, holders), nil
+	return folded, nil
 }
