@@ -64,11 +64,15 @@ func readRenewal(r *wire.Reader) lease.Renewal {
 func readTrust(r *wire.Reader) lease.Trust { return lease.Trust(r.UintUpTo(uint64(lease.Vouched))) }
 
 func appendCursors(b []byte, c Cursors) []byte {
-	return wire.Uint(wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, c.Committed), c.Released), c.InBoth), c.Near), c.Partner)
+	b = wire.Uint(wire.Uint(wire.Uint(b, c.Committed), c.Released), c.InBoth)
+	return wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, c.Near), c.Paired), c.Partner), c.PartnerWaits)
 }
 
 func readCursors(r *wire.Reader) Cursors {
-	return Cursors{Committed: r.Uint(), Released: r.Uint(), InBoth: r.Uint(), Near: r.Uint(), Partner: quorum.ReadNode(r)}
+	return Cursors{
+		Committed: r.Uint(), Released: r.Uint(), InBoth: r.Uint(),
+		Near: r.Uint(), Paired: r.Uint(), Partner: quorum.ReadNode(r), PartnerWaits: r.Bool(),
+	}
 }
 
 func appendGrant(b []byte, g Grant) []byte {

@@ -17,7 +17,7 @@ var (
 	someMembers = quorum.Members{Voters: someNodes, Outgoing: someNodes[:1], Learners: someNodes[1:]}
 	someGrant   = Grant{Epoch: 4, Owner: someNodes[0], Voters: someNodes}
 	someKey     = ledger.Key{Market: "north.final", Account: "ana", RequestID: "b7"}
-	someCursors = Cursors{Committed: 9, Released: 8, InBoth: 7}
+	someCursors = Cursors{Committed: 9, Released: 8, InBoth: 7, Near: 10, Paired: 11, Partner: someNodes[0], PartnerWaits: true}
 	someBodies  = []Body{
 		&Renewal{lease.Renewal{Round: 1, SentAt: 2}, someCursors, true, Admission{3, 4}, &Seed{Point{5, 6}, someMembers, someGrant}},
 		&Notice{someCursors},

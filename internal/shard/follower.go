@@ -62,6 +62,7 @@ func (s *Shard) onAppend(p *peer, epoch topology.Epoch, m *Append) {
 		return
 	}
 	s.onSeed(p, m.Seed)
+	s.following.near.learn(m.Cursors) // They say whom to acknowledge these entries to.
 	prev, entries := m.Prev, m.Entries
 	s.mustAgree(prev)
 	for len(entries) > 0 && entries[0].Index <= s.committed {
@@ -99,8 +100,8 @@ func (s *Shard) replaceAfter(last uint64) {
 func (s *Shard) acknowledge(to topology.NodeID, ack *Ack) {
 	if !ack.Rejected {
 		s.following.matched = max(s.following.matched, ack.Index)
-		if partner := s.following.near.partner; partner != 0 {
-			s.sendWhenSynced(partner, ack)
+		if near := &s.following.near; near.partnerWaits {
+			s.sendWhenSynced(near.partner, ack)
 		}
 	}
 	s.sendWhenSynced(to, ack)

@@ -56,10 +56,11 @@ type Cursors struct {
 	Committed uint64
 	Released  uint64
 	InBoth    uint64 // Released, and held in both regions.
-	// Near is released as soon as the receiver has synced it, and so has Partner,
-	// unless that is zero. See near.go.
-	Near    uint64
-	Partner topology.NodeID
+	// Near is released as soon as the receiver has synced it, and Paired as soon as
+	// Partner has too. See near.go.
+	Near, Paired uint64
+	Partner      topology.NodeID
+	PartnerWaits bool // It holds calls, so acknowledgements go to it as well.
 }
 
 // Notice brings a replica that waits for a record the news that it is released.

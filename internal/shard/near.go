@@ -2,6 +2,7 @@ package shard
 
 import (
 	"math"
+	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/quorum"
 	"github.com/kestrel-odds/homeward/internal/topology"
@@ -13,23 +14,28 @@ import (
 // very region where it waits. So the owner tells that replica how far it lacks
 // nothing else, and the replica releases those entries itself as it syncs them.
 //
-// With three seats, or with the owner's neighbour down, it takes both of that
-// region's replicas. They are then partners, and tell each other what they sync.
+// A majority takes one copy more, and either of two will do: the owner's neighbour's,
+// or that of the waiting replica's own neighbour, its partner. The owner vouches for
+// the first and the partner for itself, so a bet waits only for the quicker. With three
+// seats it takes them both.
 //
 // The rule is the same as the owner's. Only the place where it is evaluated moves.
 
 // near is what a replica knows, in one epoch, of the copies other than its own.
 type near struct {
-	upTo         uint64 // The owner lacks only this replica's copy, and its partner's.
+	alone        uint64 // The owner lacks only this replica's copy,
+	paired       uint64 // or only that and its partner's.
 	partner      topology.NodeID
 	partnerMatch uint64
+	partnerWaits bool
 }
 
 func (n *near) learn(c Cursors) {
 	if c.Partner != n.partner {
-		*n = near{partner: c.Partner}
+		n.partner, n.paired, n.partnerMatch = c.Partner, 0, 0
 	}
-	n.upTo = max(n.upTo, c.Near)
+	n.alone, n.paired = max(n.alone, c.Near), max(n.paired, c.Paired)
+	n.partnerWaits = c.PartnerWaits && c.Partner != 0
 }
 
 func (n *near) onAck(from topology.NodeID, ack *Ack) {
@@ -39,35 +45,39 @@ func (n *near) onAck(from topology.NodeID, ack *Ack) {
 }
 
 // othersHave returns the index up to which this replica's copy is the last one needed.
-func (n *near) othersHave() uint64 {
-	if n.partner != 0 {
-		return min(n.upTo, n.partnerMatch)
+func (n *near) othersHave() uint64 { return max(n.alone, min(n.paired, n.partnerMatch)) }
+
+// nearFor fills in how far p's copy would complete the release, without its
+// partner's and with it. While members change, the owner keeps the counting to itself.
+func (s *Shard) nearFor(p *peer, c *Cursors) {
+	if s.ledger == nil || p.node.Site() != s.cfg.Self.Site().Other() ||
+		s.members.Joint() || s.committed < s.reign.changeAt || !s.members.IsVoter(p.node) {
+		return
 	}
-	return n.upTo
+	c.Near = s.completedBy(p.node)
+	if c.Partner = s.partnerOf(p); c.Partner != 0 {
+		c.Paired, c.PartnerWaits = s.completedBy(p.node, c.Partner), s.peer(c.Partner).wants > s.released
+	}
 }
 
-// nearFor returns the index up to which copies at p, and at its partner if it
-// needs one, would complete the release. While members change, the owner keeps
-// the counting to itself.
-func (s *Shard) nearFor(p *peer) (upTo uint64, partner topology.NodeID) {
-	here := s.cfg.Self.Site()
-	if s.ledger == nil || p.node.Site() != here.Other() ||
-		s.members.Joint() || s.committed < s.reign.changeAt || !s.members.IsVoter(p.node) {
-		return 0, 0
-	}
-	if !s.members.Majority(func(n topology.NodeID) bool { return n == p.node || n.Site() == here && s.healthy(n) }) {
-		for _, n := range s.members.Voters {
-			if n != p.node && n.Site() == p.node.Site() && s.healthy(n) {
-				partner = n
-			}
-		}
-	}
+// completedBy returns the index up to which copies at these nodes are all that is lacking.
+func (s *Shard) completedBy(nodes ...topology.NodeID) uint64 {
 	return min(s.self.match, quorum.Agreed(s.members, func(n topology.NodeID) uint64 {
-		if n == p.node || n == partner {
+		if slices.Contains(nodes, n) {
 			return math.MaxUint64
 		}
 		return s.match(n)
-	})), partner
+	}))
+}
+
+// partnerOf returns the other voter in p's site, if it has one that can be counted on.
+func (s *Shard) partnerOf(p *peer) topology.NodeID {
+	for _, n := range s.members.Voters {
+		if n != p.node && n.Site() == p.node.Site() && s.healthy(n) {
+			return n
+		}
+	}
+	return 0
 }
 
 // releaseNear releases what this replica's own copy completes.

@@ -36,8 +36,9 @@ type progress struct {
 	bulk    bool          // It is catching up.
 	spare   spare         // For the witness.
 
-	wants uint64 // It holds calls whose records lie at or before this entry,
-	told  uint64 // and it knows of the release of entries up to here.
+	wants      uint64 // It holds calls whose records lie at or before this entry.
+	told       uint64 // It can release entries up to here by itself,
+	toldPaired uint64 // and up to here with its partner.
 
 	fit      bool // It could take the shard over,
 	fitSince lease.Instant

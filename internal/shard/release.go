@@ -71,7 +71,7 @@ func (s *Shard) judgeStandIn(otherRegion uint64, heard bool) {
 
 func (s *Shard) cursors(to *peer) Cursors {
 	c := Cursors{Committed: s.committed, Released: s.released, InBoth: s.inBoth}
-	c.Near, c.Partner = s.nearFor(to)
+	s.nearFor(to, &c)
 	return c
 }
 
@@ -82,8 +82,9 @@ func (s *Shard) notify() {
 		if p.told >= p.wants {
 			continue
 		}
-		if c := s.cursors(p); p.told < max(c.Released, c.Near) {
-			p.told = max(c.Released, c.Near)
+		c := s.cursors(p)
+		if told := max(c.Released, c.Near); p.told < told || p.toldPaired < min(c.Paired, p.wants) {
+			p.told, p.toldPaired = max(p.told, told), max(p.toldPaired, c.Paired)
 			s.send(p.node, &Notice{c})
 		}
 	}

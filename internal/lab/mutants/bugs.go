@@ -35,6 +35,11 @@ var bugs = []bug{
 		"min(s.log.last, quorum",
 	},
 	{
+		"Count a partner's copy without its word", "shard/near.go",
+		"min(n.paired, n.partnerMatch)",
+		"n.paired",
+	},
+	{
 		"Vote during a promise", "lease/promise.go",
 		"return now < p.Until && candidate != p.Holder\n}\n\n// BindsBoot is Binds for a bid from a known boot.\nfunc (p Promise) BindsBoot(now Instant, candidate topology.NodeID, boot topology.Boot) bool {\n",
 		"return false\n}\n\nfunc (p Promise) BindsBoot(now Instant, candidate topology.NodeID, boot topology.Boot) bool {\nreturn false\n",
