@@ -39,6 +39,9 @@ func (s situation) siteLost() *verdict {
 	v := &verdict{Level: warning}
 	v.Happened = answer{gone.title() + " is lost", fmt.Sprintf("Neither %s nor the witness hears it. %s has taken over %d of its %d shards.",
 		titles[survivor], titles[survivor], s.takenOver(gone.id), len(s.Shards)/2)}
+	if also := s.site(survivor).named(isSilent); len(also) > 0 {
+		v.Happened.Detail += " " + words.List(also) + words.Agree(len(also), " is", " are") + " silent too."
+	}
 	if gone.Emptied {
 		v.Happened.Short = gone.title() + " is down, and was emptied for it"
 	}

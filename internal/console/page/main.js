@@ -21,6 +21,7 @@ async function refresh() {
   if (!token()) return askForToken("");
   if (asking || document.hidden) return;
   asking = true;
+  if (!last) fill($("source"), "Asking the node…");
   const [began, used] = [performance.now(), token()];
   const outcome = await call("console/view", patienceMs).then((view) => ({ view }), (error) => ({ error }));
   asking = false;
@@ -49,6 +50,7 @@ function show(view) {
 function showStale() {
   $("panels").hidden = !last;
   $("panels").classList.add("stale");
+  if (!last) fill($("source"));
   showNoAnswer(last);
 }
 

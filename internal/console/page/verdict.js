@@ -36,7 +36,9 @@ $("verdict").addEventListener("click", (event) => {
 
 export function showVerdict(view) {
   const nodes = nodesOf(view);
-  const silences = nodes.filter((node) => node.problem && !node.slow).map((node) => node.silent_s);
+  const lost = view.sites.filter((site) => site.lost).flatMap((site) => site.nodes);
+  const silences = (lost.length > 0 ? lost : nodes)
+    .filter((node) => node.problem && !node.slow).map((node) => node.silent_s);
   const fullIn = nodes.map((node) => node.full_in_s).filter(Boolean);
   const home = nodes.find((node) => node.name === view.served_by)?.site;
   banner(view.verdict, nodes.filter((node) => node.site !== home), {

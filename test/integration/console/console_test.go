@@ -35,6 +35,17 @@ func open(t *testing.T, c *harness.Cluster, node string) *browser {
 	return b
 }
 
+// homeward runs a command on the cluster, and returns the last word that it printed.
+func homeward(t *testing.T, c *harness.Cluster, args ...string) string {
+	t.Helper()
+	out, err := harness.Homeward(t, append(args, "--dir", c.Dir)...)
+	if err != nil {
+		t.Fatalf("homeward %v: %v\n%s", args, err, out)
+	}
+	words := strings.Fields(out)
+	return words[len(words)-1]
+}
+
 // awaitBets waits until the charts show bets being answered.
 func (b *browser) awaitBets(region string) {
 	b.t.Helper()
@@ -131,6 +142,22 @@ func TestItIsHonestAboutWhatItCannotSee(t *testing.T) {
 	b.look("8-stopped")
 }
 
+func TestMaintenanceIsNotTrouble(t *testing.T) {
+	c := harness.Start(t, rig.Options{Nodes: 3})
+	b := open(t, c, "north-1")
+
+	homeward(t, c, "region", "empty", "north")
+	b.await("an emptied region", says{"#happened": {"North is emptied"}, "#do": {"homeward region return north"}, "#site-north": {"Emptied"}})
+	homeward(t, c, "region", "return", "north")
+	b.await("its return", allWell)
+
+	homeward(t, c, "node", "drain", "south-3")
+	b.await("a drained node", says{"#happened": {"south-3 is drained"}, "#do": {"homeward node remove south-3"}, "#site-south": {"drained"}})
+	b.look("9-drained")
+	homeward(t, c, "node", "remove", "south-3")
+	b.await("its removal", says{"#happened": {"All is well"}, "#site-south": {"2 of 2 up"}})
+}
+
 func TestNoTokenShowsNothing(t *testing.T) {
 	c := harness.Start(t, rig.Options{})
 	for _, n := range c.Nodes {
@@ -157,8 +184,16 @@ func TestNoTokenShowsNothing(t *testing.T) {
 	wantNothing("Refused")
 	b.look("0-sign-in")
 
+	b.submit("#token", homeward(t, c, "token", "create", "wallet", "--role", "bets"))
+	wantNothing("Refused", "wallet")
+
+	b.submit("#token", homeward(t, c, "token", "create", "on-call", "--role", "read"))
+	b.await("a reader's token", allWell)
+	homeward(t, c, "token", "revoke", "on-call")
+	wantNothing("Refused")
+
 	b.submit("#token", c.Token)
-	b.await("a typed token", allWell)
+	b.await("an admin's token", allWell)
 	b.do(chromedp.Click(chromedp.CSS("#sign-out")))
 	wantNothing()
 	b.do(chromedp.Reload())
