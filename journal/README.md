@@ -7,6 +7,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [Durable in both regions](durable-in-both-regions.md): while one is dead, the witness holds the second copy.
 - [Ownership](ownership.md): leases over Raft, calls that wait where they arrive, and one cure for every bad disk.
 - [Security](security.md): tokens in the registry, certificates that change in place, and what TLS costs.
+- [The console](console.md): how one node sees the whole cluster while part of it is dead, and says when it cannot.
 
 **Whether it keeps those promises**
 - [The simulator](simulation.md): what it found, and the bugs planted to test it. The exhaustive model is in [model/](../model).
