@@ -73,6 +73,9 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 		if err != nil {
 			return nil, err
 		}
+		if o.Progress != nil && len(sent.inDoubt) > resolveWindow {
+			fmt.Fprintf(o.Progress, "Resolved %d keys in %s.\n", len(sent.inDoubt), resolves.Now().Round(time.Second))
+		}
 		sent.add(resolves)
 		report.Resolved = int64(len(sent.inDoubt))
 	}

@@ -3,6 +3,8 @@ package audit
 import (
 	"context"
 	"fmt"
+	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,9 +17,14 @@ import (
 	"github.com/kestrel-odds/homeward/internal/lab/probe"
 )
 
-// resolveWindow bounds the resolves that are in flight on streams. Fewer keys
-// than this are settled with a call each, which relies on nothing in the SDK.
-const resolveWindow = 1 << 14
+const (
+	// resolveWindow bounds the resolves that one client has in flight on streams. Fewer
+	// keys than this are settled with a call each, which relies on nothing in the SDK.
+	resolveWindow = 1 << 14
+	// One client is held back by its own goroutines long before a cluster is.
+	maxResolvers  = 8
+	resolveLinger = 5 * time.Millisecond
+)
 
 // resolve settles keys, and returns the history of doing so.
 func (c *cluster) resolve(ctx context.Context, keys []history.Key) (*history.History, error) {
@@ -48,14 +55,24 @@ func (c *cluster) resolve(ctx context.Context, keys []history.Key) (*history.His
 
 // resolveOnStreams is for the millions of keys that an overload leaves in doubt.
 func (c *cluster) resolveOnStreams(ctx context.Context, keys []history.Key) (*history.History, error) {
-	sdk, err := client.New(c.access, client.Options{Patience: c.patience, HedgeAfter: time.Second})
+	h, resolvers := history.New(), min(1+runtime.GOMAXPROCS(0)/3, maxResolvers)
+	group, ctx := errgroup.WithContext(ctx)
+	for share := range slices.Chunk(keys, max(resolveWindow, len(keys)/resolvers+1)) {
+		group.Go(func() error { return c.resolveShare(ctx, share, h) })
+	}
+	return h, group.Wait()
+}
+
+func (c *cluster) resolveShare(ctx context.Context, keys []history.Key, h *history.History) error {
+	// A full window waits in queues on purpose, so a hedge would only add work.
+	sdk, err := client.New(c.access, client.Options{Patience: c.patience, HedgeAfter: answerTimeout / 2, Linger: resolveLinger})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer sdk.Close()
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	h, window := history.New(), make(chan struct{}, resolveWindow)
+	window := make(chan struct{}, resolveWindow)
 	var open sync.WaitGroup
 	for i := 0; i < len(keys) && ctx.Err() == nil; i++ {
 		window <- struct{}{}
@@ -78,5 +95,5 @@ func (c *cluster) resolveOnStreams(ctx context.Context, keys []history.Key) (*hi
 		}
 	}
 	open.Wait()
-	return h, context.Cause(ctx)
+	return context.Cause(ctx)
 }
