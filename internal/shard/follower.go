@@ -15,6 +15,7 @@ type following struct {
 	renewedAt lease.Instant
 	matched   uint64 // This log is known to equal the owner's up to here.
 	near      near
+	legacy    Point // The end of the log that the owner has left to this replica, until that arrives.
 }
 
 func (f *following) lose() { f.owner, f.serving = 0, false }
@@ -77,6 +78,7 @@ func (s *Shard) onAppend(p *peer, epoch topology.Epoch, m *Append) {
 		s.step(msg)
 	}
 	s.learn(p, m.Cursors)
+	s.inherit()
 }
 
 // mustAgree checks a point of the owner's log against what is committed here.

@@ -61,7 +61,7 @@ func (s *Shard) couldElect() bool {
 }
 
 // HandOver starts to hand the shard to its Heir. The owner stops deciding, and
-// calls wait until the heir has the whole log and has taken over.
+// calls wait until the heir has taken over.
 func (s *Shard) HandOver(now Time) {
 	s.observe(now)
 	if heir := s.Heir(); heir != 0 {
@@ -77,12 +77,19 @@ func (s *Shard) tryHandOver() {
 	case s.ledger == nil || r.draft == nil && s.behind():
 		s.passOn()
 	case r.heir == 0:
-	case s.match(r.heir) == s.log.last:
+	case s.match(r.heir) == s.log.last || s.logOnItsWay(s.peer(r.heir)):
 		s.handTo(r.heir)
 	case s.now.Mono.Since(r.heirSince) > s.cfg.electionTime():
 		s.peer(r.heir).fit = false
 		r.heir = 0
 	}
+}
+
+// logOnItsWay reports whether a replica that is keeping up has been sent the whole
+// log. To wait for its acknowledgement would add a round trip to every bet's wait.
+func (s *Shard) logOnItsWay(p *peer) bool {
+	hearsUs := p.standing.Promise.Holder == s.cfg.Self && p.standing.Promise.Left(s.now.Mono) > s.cfg.Lease/2
+	return p.sent == s.log.last && hearsUs && !p.bulk && p.match >= max(s.reign.grantAt, s.reign.standIn.overdue)
 }
 
 // passOn is for a leader that cannot serve: the witness, or a replica whose
@@ -126,14 +133,25 @@ func (s *Shard) isWhole(site topology.Site) bool {
 func (s *Shard) handTo(heir topology.NodeID) {
 	s.event(EventHandedOver, "to %v", heir)
 	s.abdicate(heir)
-	s.onHeirNamed(heir)
+	s.onHeirNamed(heir, s.log.end())
 }
 
-// onHeirNamed has the heir stand at once, and the others keep out of its way.
-func (s *Shard) onHeirNamed(heir topology.NodeID) {
-	if heir != s.cfg.Self {
-		s.election.quietUntil = s.now.Mono.Add(s.cfg.electionTime())
-	} else if s.trust == lease.Vouched && s.members.IsVoter(heir) && !s.promise.Binds(s.now.Mono, heir) {
+// onHeirNamed has the others keep out of the heir's way. The owner's log ran to end.
+func (s *Shard) onHeirNamed(heir topology.NodeID, end Point) {
+	if s.election.quietUntil = s.now.Mono.Add(s.cfg.electionTime()); heir == s.cfg.Self {
+		s.following.legacy = end
+		s.inherit()
+	}
+}
+
+// inherit has an heir stand as soon as it has the log. With less, it would lose.
+func (s *Shard) inherit() {
+	self, f := s.cfg.Self, &s.following
+	if f.legacy.Index == 0 || !s.log.holds(f.legacy) {
+		return
+	}
+	f.legacy, s.election.quietUntil = Point{}, 0
+	if s.trust == lease.Vouched && s.members.IsVoter(self) && !s.promise.Binds(s.now.Mono, self) {
 		s.stand(lease.Majority)
 	}
 }

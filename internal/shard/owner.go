@@ -167,6 +167,7 @@ func (s *Shard) sendAppend(m *pb.Message) {
 	if p.node.Site() == topology.Witness && len(a.Entries) > 0 {
 		p.spare.held.push(heldAppend{a, s.now.Mono})
 	} else {
+		p.sent = a.Prev.Index + uint64(len(a.Entries))
 		s.send(p.node, a)
 	}
 }

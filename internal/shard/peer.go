@@ -28,6 +28,7 @@ type peer struct {
 // epoch, and with each boot of that replica.
 type progress struct {
 	match   uint64 // It has synced the owner's log up to here.
+	sent    uint64 // The last entry of the latest Append to it.
 	vouchAt uint64 // The entry that vouches for its boot,
 	admit   bool   // and whether it may be told so.
 
@@ -145,7 +146,7 @@ func (s *Shard) onReport(p *peer, epoch topology.Epoch, m *Report) {
 	}
 	s.learnMembers(p, epoch, m.Settled)
 	if m.Heir != 0 && epoch == s.epoch {
-		s.onHeirNamed(m.Heir)
+		s.onHeirNamed(m.Heir, m.End)
 	}
 	if s.reign != nil && s.members.Has(p.node) {
 		s.onFollowerReport(p, epoch, m)

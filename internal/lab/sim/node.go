@@ -52,6 +52,8 @@ type replica struct {
 	conduct
 }
 
+func (r *replica) owning() bool { return r.core != nil && r.role == shard.Owning }
+
 func (r *replica) String() string { return fmt.Sprintf("%v[%v]", r.id, r.referee.shard) }
 
 func newNode(c *cluster, id topology.NodeID) *node {
@@ -201,6 +203,9 @@ func (n *node) keepTicking() {
 
 func (n *node) tick(now shard.Time) {
 	for _, r := range n.replicas {
+		if !r.core.Needed(now, !slices.ContainsFunc(r.referee.replicas, (*replica).owning)) {
+			continue
+		}
 		r.core.Tick(now)
 		if r.core.Heir() != 0 {
 			r.core.HandOver(now)
