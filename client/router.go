@@ -51,6 +51,8 @@ type router struct {
 
 	mu    sync.Mutex       // Held to replace the table.
 	seeds map[string]*link // By URL. Not nil until the nodes are known.
+	// met has every node that a status has listed. Nil until the first.
+	met map[string]bool
 }
 
 // table never changes once it is published.
@@ -176,6 +178,7 @@ func (r *router) refresh(ctx context.Context, region region, turn int) {
 	if r.seeds != nil {
 		r.discover(&t, status, l)
 	}
+	r.welcome(&t, status)
 	t.learn(region, status)
 	r.table.Store(&t)
 }
@@ -198,6 +201,22 @@ func (r *router) discover(t *table, status *Status, answered *link) {
 	}
 	if len(found.named) > 0 {
 		*t, r.seeds = found, nil
+	}
+}
+
+// welcome adds the nodes that join the cluster while the client runs. Those that
+// were there before it, and that it was not given, it is meant to leave alone.
+func (r *router) welcome(t *table, status *Status) {
+	first := r.met == nil
+	if first {
+		r.met = make(map[string]bool)
+	}
+	for _, n := range status.Nodes {
+		if region, ok := parseRegion(n.Site); ok && !first && !r.met[n.Name] && t.named[n.Name] == nil && r.seeds == nil {
+			t.named, t.links[region] = maps.Clone(t.named), slices.Clip(t.links[region])
+			t.add(region, n.Name, openLink(r.client, n.Url))
+		}
+		r.met[n.Name] = true
 	}
 }
 

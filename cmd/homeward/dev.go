@@ -79,6 +79,7 @@ func addRigFlags(cmd *cobra.Command, o *rig.Options) {
 	flags, defaults := cmd.Flags(), rig.Defaults()
 	flags.StringVar(&o.Dir, "dir", defaults.Dir, "folder for the cluster's data and logs")
 	flags.IntVar(&o.Nodes, "nodes", defaults.Nodes, "nodes in each region")
+	flags.IntVar(&o.Spares, "spares", 0, "further nodes in each region, which run but wait for homeward node add")
 	flags.IntVar(&o.Copies, "copies", defaults.Copies, "full replicas of a shard in each region: 1 or 2")
 	flags.IntVar(&o.Witnesses, "witnesses", defaults.Witnesses, "nodes at the witness; with 3, a region and one more node may fail")
 	flags.IntVar(&o.Shards, "shards", defaults.Shards, "shards for each home region")

@@ -13,6 +13,7 @@ import (
 
 func newServe() *cobra.Command {
 	var file, name string
+	var check bool
 	cmd := &cobra.Command{
 		Use:     "serve --config FILE --node NAME",
 		Short:   "Run one node of a cluster that init created",
@@ -27,11 +28,15 @@ func newServe() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if check {
+				return server.Check(cfg, self)
+			}
 			return server.Run(cmd.Context(), cfg, self, slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", name))
 		},
 	}
 	cmd.Flags().StringVar(&file, "config", "", "the cluster's configuration")
 	cmd.Flags().StringVar(&name, "node", "", "which of its nodes this is")
+	cmd.Flags().BoolVar(&check, "check", false, "only check the configuration, the credentials and the disk's format")
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
 	cobra.CheckErr(cmd.MarkFlagRequired("node"))
 	return cmd

@@ -95,6 +95,11 @@ func describeNode(n *survey.Node) string {
 	if n.Ready {
 		notes[0] = "ready"
 	}
+	if n.Draining && n.Replicas == 0 {
+		notes[0] = "drained"
+	} else if n.Draining {
+		notes[0] = "draining"
+	}
 	notes = append(notes, n.Notes()...)
 	if len(n.CannotHear) > 0 {
 		notes = append(notes, "cannot hear "+strings.Join(n.CannotHear, ", "))

@@ -45,8 +45,7 @@ func Create(dir string, c *config.Config, clientFile string) error {
 	names := []string{ConfigFile, CAKeyFile, credentials.CAFile, clientFile}
 	for i := range c.Nodes {
 		n := &c.Nodes[i]
-		n.DataDir = filepath.Join(dir, n.ID.String(), "data")
-		n.Credentials = filepath.Join(dir, n.ID.String(), "credentials")
+		n.DataDir, n.Credentials = folders(dir, n.ID)
 		names = append(names, n.ID.String())
 	}
 	if err := c.Validate(); err != nil {
@@ -90,7 +89,7 @@ func populate(dir string, c *config.Config, clientFile, token string) error {
 	if err := saveCertificates(filepath.Join(dir, credentials.CAFile), ca.certificate); err != nil {
 		return err
 	}
-	cluster := client.Cluster{Token: token}
+	cluster := client.Cluster{Token: token, Nodes: clientNodes(c)}
 	if slices.ContainsFunc(c.Nodes, config.Node.ServesTLS) {
 		cluster.CA = string(encodeCertificates(ca.certificate))
 	}
@@ -98,10 +97,12 @@ func populate(dir string, c *config.Config, clientFile, token string) error {
 		if err := Issue(dir, c, n, DefaultLifetime); err != nil {
 			return err
 		}
+		if !slices.Contains(c.FounderIDs(), n.ID) {
+			continue
+		}
 		if err := store.Format(n.DataDir, c.Charter(), n.ID); err != nil {
 			return err
 		}
-		cluster.Nodes = append(cluster.Nodes, client.Node{Name: n.ID.String(), Site: n.ID.Site().String(), URL: n.URL})
 	}
 	if err := SaveSecret(filepath.Join(dir, clientFile), cluster); err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net"
+	"slices"
 	"strconv"
 	"time"
 
@@ -44,21 +45,33 @@ func (p Plan) Config() (*config.Config, error) {
 	}
 	c.Seats = cmp.Or(p.Seats, config.DefaultSeats(c.Copies, len(p.Witness)))
 
-	onHost := make(map[string]int)
 	for i, hosts := range [][]string{p.North, p.South, p.Witness} {
 		site := topology.North + topology.Site(i)
 		if len(hosts) == 0 || len(hosts) > topology.MaxNumber {
 			return nil, fmt.Errorf("%s has %d hosts: name 1 to %d, as in --%[1]s 10.0.0.1,10.0.0.2", site, len(hosts), topology.MaxNumber)
 		}
 		for j, host := range hosts {
-			if _, _, err := net.SplitHostPort(host); err == nil || host == "" {
-				return nil, fmt.Errorf("%q is not a host: give a name or an IP address, and ports with --port and --peer-port", host)
+			n, err := p.Node(c, topology.Node(site, j+1), host)
+			if err != nil {
+				return nil, err
 			}
-			c.Nodes = append(c.Nodes, p.node(topology.Node(site, j+1), host, onHost[host]))
-			onHost[host]++
+			c.Nodes = append(c.Nodes, n)
 		}
 	}
 	return c, nil
+}
+
+// Node lays out one more node of c, on a host that may already have some.
+func (p Plan) Node(c *config.Config, id topology.NodeID, host string) (config.Node, error) {
+	if _, _, err := net.SplitHostPort(host); err == nil || host == "" {
+		return config.Node{}, fmt.Errorf("%q is not a host: give a name or an IP address, and ports with --port and --peer-port", host)
+	}
+	for offset := 0; ; offset++ {
+		n := p.node(id, host, offset)
+		if !slices.ContainsFunc(c.Nodes, func(other config.Node) bool { return other.URL == n.URL || other.PeerAddress == n.PeerAddress }) {
+			return n, nil
+		}
+	}
 }
 
 func (p Plan) node(id topology.NodeID, host string, offset int) config.Node {

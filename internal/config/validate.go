@@ -107,10 +107,7 @@ func (c *Config) checkNodes() error {
 }
 
 func (n Node) check() error {
-	u, err := url.Parse(n.URL)
 	switch {
-	case err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Hostname() == "":
-		return fmt.Errorf(`url is %q: use one such as "https://10.0.0.1:7401"`, n.URL)
 	case n.DataDir == "":
 		return errors.New("data_dir is missing: name the folder that holds the node's data")
 	case n.Credentials == "":
@@ -119,10 +116,18 @@ func (n Node) check() error {
 		return fmt.Errorf("api_listen and peer_listen are both %s: give each a port of its own", n.APIListen)
 	}
 	return cmp.Or(
-		checkAddress("peer_address", n.PeerAddress),
+		CheckAddresses(n.URL, n.PeerAddress),
 		checkAddress("api_listen", n.APIListen),
 		checkAddress("peer_listen", n.PeerListen),
 	)
+}
+
+// CheckAddresses checks where a node is said to be.
+func CheckAddresses(forClients, forPeers string) error {
+	if u, err := url.Parse(forClients); err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Hostname() == "" {
+		return fmt.Errorf(`url is %q: use one such as "https://10.0.0.1:7401"`, forClients)
+	}
+	return checkAddress("peer_address", forPeers)
 }
 
 func (c *Config) checkVia(n Node) error {

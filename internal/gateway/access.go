@@ -44,6 +44,13 @@ var access = map[string][]role{
 	homewardv1connect.ClusterServiceGetStatusProcedure: everyone, // The SDK routes by it.
 	homewardv1connect.ClusterServiceRecoverProcedure:   adminAlone,
 
+	homewardv1connect.NodeServiceAddNodeProcedure:      adminAlone,
+	homewardv1connect.NodeServiceDrainNodeProcedure:    adminAlone,
+	homewardv1connect.NodeServiceRemoveNodeProcedure:   adminAlone,
+	homewardv1connect.NodeServiceEmptyRegionProcedure:  adminAlone,
+	homewardv1connect.NodeServiceReturnRegionProcedure: adminAlone,
+	homewardv1connect.NodeServiceRestartProcedure:      adminAlone,
+
 	homewardv1connect.AccessServiceCreateTokenProcedure: adminAlone,
 	homewardv1connect.AccessServiceListTokensProcedure:  adminAlone,
 	homewardv1connect.AccessServiceRevokeTokenProcedure: adminAlone,

@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/node"
 	"github.com/kestrel-odds/homeward/internal/shard"
 	"github.com/kestrel-odds/homeward/internal/topology"
+	"github.com/kestrel-odds/homeward/internal/version"
 )
 
 // clusterService implements homeward.v1.ClusterService.
@@ -32,8 +33,12 @@ func (s *Server) status(routesOnly bool) *pb.GetStatusResponse {
 		Copies:        uint32(s.config.Copies),
 		Routes:        each(status.Routes, encodeRoute),
 	}
+	m.RegistryPosition, m.Boot, m.Release = status.Registry.Position, uint64(status.Boot), version.String()
+	if status.Emptied != 0 {
+		m.Emptied = status.Emptied.String()
+	}
 	for _, n := range status.Members {
-		m.Nodes = append(m.Nodes, &pb.Node{Name: n.ID.String(), Site: n.ID.Site().String(), Url: n.URL})
+		m.Nodes = append(m.Nodes, &pb.Node{Name: n.ID.String(), Site: n.ID.Site().String(), Url: n.URL, Draining: n.Draining})
 	}
 	if !routesOnly {
 		m.Replicas = each(status.Replicas, encodeReplica)
@@ -80,7 +85,10 @@ func (s clusterService) decodeWithout(names []string) ([]topology.NodeID, error)
 }
 
 func encodeRoute(r node.Route) *pb.Route {
-	return &pb.Route{Shard: r.Shard.String(), Epoch: uint64(r.Epoch), Owner: nodeName(r.Owner), Entrances: each(r.Entrances, nodeName)}
+	return &pb.Route{
+		Shard: r.Shard.String(), Epoch: uint64(r.Epoch), Owner: nodeName(r.Owner), Entrances: each(r.Entrances, nodeName),
+		Preferred: nodeName(r.Preferred), Placed: r.Placed,
+	}
 }
 
 var roles = [...]pb.Role{

@@ -177,7 +177,8 @@ func startWith(t testing.TB, serverTLS, clientTLS *tls.Config, decide func(*ledg
 func newServer(backend Backend) *Server {
 	hash := sha256.Sum256([]byte(token))
 	return New(Options{
-		Feed: idleLogs{},
+		Feed:    idleLogs{},
+		Restart: func(func()) error { return nil },
 		Config: &config.Config{
 			Cluster: "c1", Shards: 2, Copies: 1,
 			TokenHashes: []string{strings.Repeat("0", 64), hex.EncodeToString(hash[:])},

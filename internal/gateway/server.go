@@ -33,6 +33,7 @@ type Server struct {
 	backend Backend
 	tls     *tls.Config
 	feed    feed.Source
+	restart func(first func()) error
 	log     *slog.Logger
 
 	limits    limits
@@ -71,6 +72,8 @@ type Options struct {
 	Backend Backend
 	TLS     *tls.Config // Nil serves plain HTTP.
 	Feed    feed.Source
+	// Restart refuses, or calls first and then begins to stop the node and start it again.
+	Restart func(first func()) error
 	Metrics *prometheus.Registry // The gateway adds its own, and serves them all.
 	Log     *slog.Logger
 }
@@ -83,6 +86,7 @@ func New(o Options) *Server {
 		backend: o.Backend,
 		tls:     o.TLS,
 		feed:    o.Feed,
+		restart: o.Restart,
 		log:     o.Log,
 		limits:  defaultLimits,
 		errors:  connect.NewErrorWriter(),
@@ -106,6 +110,7 @@ func (s *Server) routeAPI(mux *http.ServeMux) {
 	route(homewardv1connect.NewBetServiceHandler(betService{s}, handlerOptions()))
 	route(homewardv1connect.NewMarketServiceHandler(marketService{s}, handlerOptions()))
 	route(homewardv1connect.NewClusterServiceHandler(clusterService{s}, handlerOptions()))
+	route(homewardv1connect.NewNodeServiceHandler(nodeService{s}, handlerOptions()))
 	route(homewardv1connect.NewAccessServiceHandler(accessService{s}, handlerOptions()))
 	route(homewardv1connect.NewFeedServiceHandler(feedService{s}, handlerOptions()))
 	route(homewardv1connect.NewBackupServiceHandler(feedService{s}, handlerOptions()))
@@ -117,6 +122,7 @@ func (s *Server) routeAPI(mux *http.ServeMux) {
 		homewardv1connect.MarketServiceName,
 		homewardv1connect.ClusterServiceName,
 		homewardv1connect.AccessServiceName,
+		homewardv1connect.NodeServiceName,
 		homewardv1connect.FeedServiceName,
 		homewardv1connect.BackupServiceName,
 	)

@@ -65,7 +65,7 @@ func (n *Node) check(r *registry.Registry, c registry.Change) error {
 	}
 	plan := n.router.plan.Load()
 	if plan.roster.Node(c.Node.ID).State == registry.Active || slices.ContainsFunc(plan.routes, func(r route) bool { return !r.Placed }) {
-		return fmt.Errorf("%w: shards are still moving, and may need %v: wait until its drain is complete", registry.ErrRefused, c.Node.ID)
+		return fmt.Errorf("%w: not every shard is known to have left %v: drain it, and wait until that is complete", registry.ErrRefused, c.Node.ID)
 	}
 	return nil
 }

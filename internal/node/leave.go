@@ -8,19 +8,22 @@ import (
 	"github.com/kestrel-odds/homeward/internal/shard"
 )
 
-// heirWait is how long a leaving node waits for an heir when it has none. A shard
-// that is short of a majority without this node will find none however long it waits.
-const heirWait = 5 * time.Second
+const (
+	// noticeTime lets peers and clients learn new routes, before the old ones close.
+	noticeTime = 300 * time.Millisecond
+	// heirWait allows for an heir that has itself just restarted, and has yet to settle.
+	heirWait = settle + 2*time.Second
+)
 
 // Leave readies the node to be stopped without anyone waiting for a lease. It
 // stops being ready, has its peers route calls elsewhere, and hands over its
 // shards. It goes on answering and voting until it is closed.
-func (n *Node) Leave(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, heirWait)
+func (n *Node) Leave() {
+	ctx, cancel := context.WithTimeout(context.Background(), heirWait)
 	defer cancel()
 	n.leaving.Store(true)
 	n.eachShard(func(s *shard.Shard, _ shard.Time) { s.Leave() })
-	for n.pause(ctx, describeEvery) == nil {
+	for wait := noticeTime; n.pause(ctx, wait) == nil; wait = describeEvery {
 		if !slices.ContainsFunc(n.router.plan.Load().routes, n.stillNeeded) {
 			n.Log.Info("handed over every shard that another replica can take")
 			return

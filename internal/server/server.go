@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/gateway"
 	"github.com/kestrel-odds/homeward/internal/node"
 	"github.com/kestrel-odds/homeward/internal/socket"
+	"github.com/kestrel-odds/homeward/internal/store"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
 
@@ -26,14 +27,30 @@ const (
 	repairPause = 200 * time.Millisecond
 )
 
-// Run serves until ctx ends or the node fails. A node that finds its storage
-// damaged is started again, with a new boot, and rebuilds itself.
-func Run(ctx context.Context, cfg *config.Config, self topology.NodeID, log *slog.Logger) error {
+// Check returns what would keep a node from starting, as far as that can be told
+// while another process runs it.
+func Check(cfg *config.Config, self topology.NodeID) error {
+	_, _, err := prepare(cfg, self)
+	return err
+}
+
+func prepare(cfg *config.Config, self topology.NodeID) (config.Node, *credentials.Folder, error) {
 	me, ok := cfg.Node(self)
 	if !ok {
-		return fmt.Errorf("the configuration has no node %v: choose one of %v", self, cfg.NodeIDs())
+		return me, nil, fmt.Errorf("the configuration has no node %v: choose one of %v", self, cfg.NodeIDs())
 	}
 	folder, err := cfg.OpenCredentials(me)
+	if err == nil {
+		err = store.Check(me.DataDir, cfg.Charter(), self)
+	}
+	return me, folder, err
+}
+
+// Run serves until ctx ends or the node fails. A node that finds its storage
+// damaged is started again, with a new boot, and rebuilds itself. Run must be
+// called on the main goroutine.
+func Run(ctx context.Context, cfg *config.Config, self topology.NodeID, log *slog.Logger) error {
+	me, folder, err := prepare(cfg, self)
 	if err != nil {
 		return err
 	}
@@ -45,6 +62,13 @@ func Run(ctx context.Context, cfg *config.Config, self topology.NodeID, log *slo
 	go folder.Watch(watching, log)
 	for {
 		err := runOnce(ctx, cfg, me, folder, log)
+		if errors.Is(err, errRestart) {
+			if ctx.Err() != nil {
+				return nil
+			}
+			log.Info("restarting")
+			return replaceProcess()
+		}
 		if !node.Repairable(err) || ctx.Err() != nil {
 			return err
 		}
@@ -77,7 +101,17 @@ func runOnce(ctx context.Context, cfg *config.Config, me config.Node, folder *cr
 	if err != nil {
 		return err
 	}
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
 	options := gateway.Options{Config: cfg, Self: me.ID, Backend: n, Feed: n, Metrics: metrics, Log: log}
+	options.Restart = func(first func()) error {
+		err := checkRestart()
+		if err == nil {
+			first()
+			stop(errRestart)
+		}
+		return err
+	}
 	if me.ServesTLS() {
 		options.TLS = folder.ForClients()
 	}
@@ -90,6 +124,8 @@ func runOnce(ctx context.Context, cfg *config.Config, me config.Node, folder *cr
 	patience := time.Duration(0) // A failed node will answer nothing more.
 	select {
 	case <-ctx.Done():
+		log.Info("stopping")
+		n.Leave()
 		patience = drainTime
 	case <-n.Failed():
 	case err = <-served:
@@ -97,5 +133,8 @@ func runOnce(ctx context.Context, cfg *config.Config, me config.Node, folder *cr
 	drain, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	_ = api.Shutdown(drain) // Clients that are cut off send again elsewhere.
-	return errors.Join(err, n.Close())
+	if err = errors.Join(err, n.Close()); err == nil && errors.Is(context.Cause(ctx), errRestart) {
+		return errRestart
+	}
+	return err
 }

@@ -28,6 +28,16 @@ func Open(dir, cluster string, node topology.NodeID, log *slog.Logger) (*Disk, e
 	return onDisk(dir).open(identity{Format: formatVersion, Cluster: cluster, Node: node}, log)
 }
 
+// Check refuses a directory that Open would refuse as another node's, or as being
+// in another format. It changes nothing, and the directory may be in use.
+func Check(dir, cluster string, node topology.NodeID) error {
+	id, err := onDisk(dir).readIdentity()
+	if err != nil {
+		return nil // Open knows what to do about that.
+	}
+	return id.mustBe(identity{Format: formatVersion, Cluster: cluster, Node: node}, dir)
+}
+
 func (dir directory) format(id identity) error {
 	refuseContents := func() error {
 		c, err := dir.survey()

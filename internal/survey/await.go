@@ -14,10 +14,9 @@ const (
 
 // Await surveys until done is true or patience runs out, and returns the last survey.
 func (s Surveyor) Await(ctx context.Context, patience time.Duration, done func(*Survey) bool) (*Survey, error) {
-	deadline := time.Now().Add(patience)
-	for {
+	for began := time.Now(); ; {
 		survey, err := s.Take(ctx)
-		if err != nil || done(survey) || time.Now().After(deadline) {
+		if err != nil || done(survey) || time.Since(began) > patience {
 			return survey, err
 		}
 		if err := sleep(ctx, pollEvery); err != nil {

@@ -39,6 +39,9 @@ func (s *Survey) Summary() string {
 	t := s.Tally()
 	line := fmt.Sprintf("%d of %d nodes answer. %d of %d shards take bets, and %d have every copy.",
 		t.Answered, len(s.Nodes), t.TakingBets, len(s.Shards), t.Redundant)
+	if s.Emptied != "" {
+		line += fmt.Sprintf(" An operator has emptied %s.", s.Emptied)
+	}
 	if t.StandIn > 0 {
 		line += fmt.Sprintf(" The witness stands in for %d.", t.StandIn)
 	}

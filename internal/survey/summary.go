@@ -17,7 +17,9 @@ type Shard struct {
 	Owner     string `json:"owner,omitempty"`
 	Waiting   string `json:"waiting,omitempty"` // For what or whom. Empty while it takes bets.
 	StandIn   bool   `json:"stand_in"`
-	Redundant bool   `json:"redundant"` // It has every copy.
+	Redundant bool   `json:"redundant"`           // It has every copy.
+	Preferred string `json:"preferred,omitempty"` // The node that should own it.
+	Placed    bool   `json:"placed"`              // Its replicas are on the nodes where they should be.
 
 	// These are known only if the owner answered.
 	LeaseMillis int64 `json:"lease_ms"` // What is left of its lease.
@@ -73,7 +75,7 @@ func summarize(nodes []Node) *Survey {
 		replicas := s.replicas(route.Shard)
 		owner := ownerOf(replicas)
 		shard := s.summarizeShard(route, owner, replicas)
-		if n := s.node(shard.Owner); n != nil {
+		if n := s.Node(shard.Owner); n != nil {
 			n.Owns++
 		}
 		s.Shards = append(s.Shards, shard)
@@ -85,6 +87,7 @@ func summarize(nodes []Node) *Survey {
 func (n *Node) summarize() {
 	disk := n.status.GetDisk()
 	n.Ready, n.Replicas = n.status.GetReady(), len(n.status.GetReplicas())
+	n.Release, n.Boot = n.status.GetRelease(), n.status.GetBoot()
 	n.DiskFound, n.LogBytes, n.BudgetBytes = disk.GetFound(), disk.GetLogBytes(), disk.GetBudgetBytes()
 	if n.Answered() && !disk.GetVerified() {
 		n.Verifying = &Verifying{Bytes: disk.GetVerifiedBytes(), Target: disk.GetVerifyBytes()}
@@ -102,7 +105,24 @@ func (n *Node) summarize() {
 	}
 }
 
-func (s *Survey) node(name string) *Node {
+// notePlacement heeds only the nodes that have the same registry as the one that
+// listed the members. To another, a shard may be in place that has yet to move.
+func (s *Survey) notePlacement(listed *pb.GetStatusResponse) {
+	s.Emptied = listed.Emptied
+	for _, n := range s.Nodes {
+		if n.status.GetRegistryPosition() != listed.RegistryPosition {
+			continue
+		}
+		for i, r := range n.status.GetRoutes() {
+			if i < len(s.Shards) && s.Shards[i].Name == r.Shard {
+				s.Shards[i].Preferred, s.Shards[i].Placed = r.Preferred, s.Shards[i].Placed || r.Placed
+			}
+		}
+	}
+}
+
+// Node returns the member with the given name, or nil.
+func (s *Survey) Node(name string) *Node {
 	if i := slices.IndexFunc(s.Nodes, func(n Node) bool { return n.Name == name }); i >= 0 {
 		return &s.Nodes[i]
 	}
@@ -171,7 +191,7 @@ func (s *Survey) summarizeShard(route *pb.Route, owner replica, replicas []repli
 		}
 	}
 	// Others may still hear an owner that does not answer us.
-	if n := s.node(route.Owner); n != nil && !n.Answered() {
+	if n := s.Node(route.Owner); n != nil && !n.Answered() {
 		shard.Owner = route.Owner
 	} else {
 		shard.Waiting = cmp.Or(shard.Waiting, "no owner")

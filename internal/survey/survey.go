@@ -26,18 +26,22 @@ import (
 
 // Survey is a cluster at about one moment.
 type Survey struct {
-	Nodes  []Node  `json:"nodes"` // All that are configured, in that order.
-	Shards []Shard `json:"shards"`
-	Origin *Origin `json:"origin,omitempty"` // Nil unless it was restored from a backup.
+	Nodes   []Node  `json:"nodes"` // The members, in order of name.
+	Shards  []Shard `json:"shards"`
+	Emptied string  `json:"emptied,omitempty"` // A region that should own nothing.
+	Origin  *Origin `json:"origin,omitempty"`  // Nil unless it was restored from a backup.
 }
 
 // Node is what one node said, or why it said nothing.
 type Node struct {
-	Name    string `json:"name"`
-	Site    string `json:"site"`
-	URL     string `json:"url"`
-	Problem string `json:"problem,omitempty"` // Empty if it answered.
+	Name     string `json:"name"`
+	Site     string `json:"site"`
+	URL      string `json:"url"`
+	Problem  string `json:"problem,omitempty"` // Empty if it answered.
+	Draining bool   `json:"draining,omitempty"`
 
+	Release     string     `json:"release,omitempty"`
+	Boot        uint64     `json:"-"`
 	Ready       bool       `json:"ready"`
 	Owns        int        `json:"owns"` // Shards.
 	Replicas    int        `json:"replicas"`
@@ -87,15 +91,22 @@ func (s Surveyor) Take(ctx context.Context) (*Survey, error) {
 	if first < 0 {
 		return nil, errNoAnswer(seeds)
 	}
+	for i, n := range seeds {
+		if n.status.GetCluster() == seeds[first].status.Cluster && n.status.RegistryPosition > seeds[first].status.RegistryPosition {
+			first = i
+		}
+	}
 	nodes := roster(seeds[first].status, seeds)
 	s.askAll(ctx, nodes)
 	for i := range nodes {
 		nodes[i].checkIdentity(seeds[first].status.Cluster)
 	}
-	return summarize(nodes), nil
+	survey := summarize(nodes)
+	survey.notePlacement(seeds[first].status)
+	return survey, nil
 }
 
-// roster lists the configured nodes, keeping what the seeds have already said.
+// roster lists the members, keeping what the seeds have already said.
 func roster(status *pb.GetStatusResponse, seeds []Node) []Node {
 	var nodes []Node
 	for _, listed := range status.Nodes {
@@ -105,7 +116,7 @@ func roster(status *pb.GetStatusResponse, seeds []Node) []Node {
 				n = seed
 			}
 		}
-		n.Name, n.Site = listed.Name, listed.Site
+		n.Name, n.Site, n.Draining = listed.Name, listed.Site, listed.Draining
 		nodes = append(nodes, n)
 	}
 	return nodes

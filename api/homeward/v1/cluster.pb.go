@@ -139,7 +139,8 @@ type GetStatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node that answers.
 	Node string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	// Its replicas are vouched for, and it knows an owner for every shard.
+	// Its replicas are vouched for, and it knows an owner for every shard. It is not
+	// stopping, draining, or in an emptied region.
 	Ready bool `protobuf:"varint,2,opt,name=ready,proto3" json:"ready,omitempty"`
 	// The cluster's id.
 	Cluster string `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -147,7 +148,7 @@ type GetStatusResponse struct {
 	ShardsPerHome uint32 `protobuf:"varint,4,opt,name=shards_per_home,json=shardsPerHome,proto3" json:"shards_per_home,omitempty"`
 	// Full replicas of a shard in each region.
 	Copies uint32 `protobuf:"varint,5,opt,name=copies,proto3" json:"copies,omitempty"`
-	// Every node in the configuration, the witness included.
+	// Every member, the witness included.
 	Nodes []*Node `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// One for every shard.
 	Routes []*Route `protobuf:"bytes,7,rep,name=routes,proto3" json:"routes,omitempty"`
@@ -155,6 +156,14 @@ type GetStatusResponse struct {
 	Replicas []*Replica `protobuf:"bytes,8,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	Peers    []*Peer    `protobuf:"bytes,9,rep,name=peers,proto3" json:"peers,omitempty"`
 	Disk     *Disk      `protobuf:"bytes,10,opt,name=disk,proto3" json:"disk,omitempty"`
+	// The region that has been emptied for maintenance, if any.
+	Emptied string `protobuf:"bytes,11,opt,name=emptied,proto3" json:"emptied,omitempty"`
+	// Grows with each change to nodes or emptied. Believe the node with the highest.
+	RegistryPosition uint64 `protobuf:"varint,12,opt,name=registry_position,json=registryPosition,proto3" json:"registry_position,omitempty"`
+	// Tells this run of the node from every other.
+	Boot uint64 `protobuf:"fixed64,13,opt,name=boot,proto3" json:"boot,omitempty"`
+	// The version of its program.
+	Release string `protobuf:"bytes,14,opt,name=release,proto3" json:"release,omitempty"`
 	// Only in a cluster that was restored from a backup, and not at the witness.
 	Origin        *Origin `protobuf:"bytes,15,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -261,6 +270,34 @@ func (x *GetStatusResponse) GetDisk() *Disk {
 	return nil
 }
 
+func (x *GetStatusResponse) GetEmptied() string {
+	if x != nil {
+		return x.Emptied
+	}
+	return ""
+}
+
+func (x *GetStatusResponse) GetRegistryPosition() uint64 {
+	if x != nil {
+		return x.RegistryPosition
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
 func (x *GetStatusResponse) GetOrigin() *Origin {
 	if x != nil {
 		return x.Origin
@@ -270,10 +307,12 @@ func (x *GetStatusResponse) GetOrigin() *Origin {
 
 // Node says where clients reach a node.
 type Node struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Site          string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
-	Url           string                 `protobuf:"bytes,3,opt,name=url,proto3" json:"url,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Site  string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	Url   string                 `protobuf:"bytes,3,opt,name=url,proto3" json:"url,omitempty"`
+	// Its replicas are moving to its neighbours, or have moved.
+	Draining      bool `protobuf:"varint,4,opt,name=draining,proto3" json:"draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +368,13 @@ func (x *Node) GetUrl() string {
 	return ""
 }
 
+func (x *Node) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
 // Route says where a shard is.
 type Route struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -338,7 +384,11 @@ type Route struct {
 	Owner string `protobuf:"bytes,3,opt,name=owner,proto3" json:"owner,omitempty"`
 	// For each region that has one, the node to which a client in that region had
 	// best send the shard's requests.
-	Entrances     []string `protobuf:"bytes,4,rep,name=entrances,proto3" json:"entrances,omitempty"`
+	Entrances []string `protobuf:"bytes,4,rep,name=entrances,proto3" json:"entrances,omitempty"`
+	// The node that should own it.
+	Preferred string `protobuf:"bytes,5,opt,name=preferred,proto3" json:"preferred,omitempty"`
+	// Its owner says that its replicas are on the nodes where they should be.
+	Placed        bool `protobuf:"varint,6,opt,name=placed,proto3" json:"placed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -399,6 +449,20 @@ func (x *Route) GetEntrances() []string {
 		return x.Entrances
 	}
 	return nil
+}
+
+func (x *Route) GetPreferred() string {
+	if x != nil {
+		return x.Preferred
+	}
+	return ""
+}
+
+func (x *Route) GetPlaced() bool {
+	if x != nil {
+		return x.Placed
+	}
+	return false
 }
 
 // Replica is one replica's account of itself.
@@ -958,7 +1022,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x19homeward/v1/cluster.proto\x12\vhomeward.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x18homeward/v1/origin.proto\"3\n" +
 	"\x10GetStatusRequest\x12\x1f\n" +
 	"\vroutes_only\x18\x01 \x01(\bR\n" +
-	"routesOnly\"\x9b\x03\n" +
+	"routesOnly\"\x90\x04\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x18\n" +
@@ -970,17 +1034,24 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\breplicas\x18\b \x03(\v2\x14.homeward.v1.ReplicaR\breplicas\x12'\n" +
 	"\x05peers\x18\t \x03(\v2\x11.homeward.v1.PeerR\x05peers\x12%\n" +
 	"\x04disk\x18\n" +
-	" \x01(\v2\x11.homeward.v1.DiskR\x04disk\x12+\n" +
-	"\x06origin\x18\x0f \x01(\v2\x13.homeward.v1.OriginR\x06origin\"@\n" +
+	" \x01(\v2\x11.homeward.v1.DiskR\x04disk\x12\x18\n" +
+	"\aemptied\x18\v \x01(\tR\aemptied\x12+\n" +
+	"\x11registry_position\x18\f \x01(\x04R\x10registryPosition\x12\x12\n" +
+	"\x04boot\x18\r \x01(\x06R\x04boot\x12\x18\n" +
+	"\arelease\x18\x0e \x01(\tR\arelease\x12+\n" +
+	"\x06origin\x18\x0f \x01(\v2\x13.homeward.v1.OriginR\x06origin\"\\\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x10\n" +
-	"\x03url\x18\x03 \x01(\tR\x03url\"g\n" +
+	"\x03url\x18\x03 \x01(\tR\x03url\x12\x1a\n" +
+	"\bdraining\x18\x04 \x01(\bR\bdraining\"\x9d\x01\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x1c\n" +
-	"\tentrances\x18\x04 \x03(\tR\tentrances\"\xda\x03\n" +
+	"\tentrances\x18\x04 \x03(\tR\tentrances\x12\x1c\n" +
+	"\tpreferred\x18\x05 \x01(\tR\tpreferred\x12\x16\n" +
+	"\x06placed\x18\x06 \x01(\bR\x06placed\"\xda\x03\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12%\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x11.homeward.v1.RoleR\x04role\x12\x14\n" +

@@ -27,11 +27,18 @@ func (r *run) play(ctx context.Context) error {
 			held = r.history.Now() - step.At
 		}
 		r.say("%6.1f s  %s %s", r.history.Now().Seconds(), step.Action, step.Target)
-		if err := r.act(step.Action, step.Target); err != nil {
+		if err := r.take(ctx, step); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (r *run) take(ctx context.Context, step Step) error {
+	if changes[step.Action] != nil {
+		return r.change(ctx, step)
+	}
+	return r.act(step.Action, step.Target)
 }
 
 func (r *run) until(ctx context.Context, at time.Duration) error {

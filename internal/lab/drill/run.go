@@ -41,6 +41,7 @@ type run struct {
 
 func (r *run) all(ctx context.Context) (err error) {
 	r.say("Starting the cluster in %s.", r.Rig.Dir)
+	r.Rig.Spares = max(r.Rig.Spares, r.Scenario.Spares)
 	if r.rig, err = rig.Start(ctx, r.Rig); err != nil {
 		return err
 	}

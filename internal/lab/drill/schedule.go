@@ -88,7 +88,7 @@ var sites = []string{"north", "south", "witness"}
 func checkTargets(steps []Step, nodes []string) error {
 	for _, step := range steps {
 		for end := range strings.FieldsFuncSeq(step.Target, func(r rune) bool { return r == ':' || r == '>' }) {
-			if !slices.Contains(sites, end) && !slices.Contains(nodes, end) {
+			if changes[step.Action] == nil && !slices.Contains(sites, end) && !slices.Contains(nodes, end) {
 				return fmt.Errorf("cannot %s %s: name north, south, witness, or one of %v", step.Action, step.Target, nodes)
 			}
 		}

@@ -24,6 +24,7 @@ type Options struct {
 	// For these, zero means what the cluster in Dir has, or else the default.
 	// Nodes is per region.
 	Nodes, Copies, Witnesses, Shards int
+	Spares                           int // Machines in each region that run, but are not members until they are added.
 	Lease                            time.Duration
 	StandInAfter                     string // A duration, or "never".
 
@@ -58,6 +59,8 @@ func (o *Options) resolve() (err error) {
 	switch {
 	case o.Nodes < 0 || o.Nodes > maxNodes || o.Witnesses < 0 || o.Witnesses > maxNodes:
 		return fmt.Errorf("--nodes is %d and --witnesses is %d: use 1 to %d for each", o.Nodes, o.Witnesses, maxNodes)
+	case o.Spares < 0 || o.Spares > maxNodes:
+		return fmt.Errorf("--spares is %d: use 0 to %d", o.Spares, maxNodes)
 	case o.Port < 0 || o.Port > 65535:
 		return fmt.Errorf("--port is %d: use 1 to 65535, or 0 for free ports", o.Port)
 	case o.RTT < 0 || o.WitnessRTT < 0:
@@ -82,6 +85,7 @@ func (o Options) devArgs() []string {
 		args = append(args, "--tls")
 	}
 	args = appendFlag(args, "--nodes", o.Nodes)
+	args = appendFlag(args, "--spares", o.Spares)
 	args = appendFlag(args, "--copies", o.Copies)
 	args = appendFlag(args, "--witnesses", o.Witnesses)
 	args = appendFlag(args, "--shards", o.Shards)

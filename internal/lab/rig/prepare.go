@@ -25,7 +25,7 @@ func (s *supervisor) prepare() (*config.Config, error) {
 func (s *supervisor) create() (*config.Config, error) {
 	o, defaults := s.opts, Defaults()
 	region := slices.Repeat([]string{loopback}, cmp.Or(o.Nodes, defaults.Nodes))
-	c, err := bootstrap.Plan{
+	plan := bootstrap.Plan{
 		North:   region,
 		South:   region,
 		Witness: slices.Repeat([]string{loopback}, cmp.Or(o.Witnesses, defaults.Witnesses)),
@@ -35,7 +35,11 @@ func (s *supervisor) create() (*config.Config, error) {
 		// An election takes several round trips, and must fit well within a lease.
 		Lease:        cmp.Or(o.Lease, max(defaults.Lease, 8*max(o.RTT, o.WitnessRTT))),
 		StandInAfter: o.StandInAfter,
-	}.Config()
+	}
+	c, err := plan.Config()
+	if err == nil {
+		err = addSpares(c, plan, o.Spares)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -48,6 +52,19 @@ func (s *supervisor) create() (*config.Config, error) {
 		return nil, err
 	}
 	return c, bootstrap.Create(o.Dir, c, storedFile)
+}
+
+func addSpares(c *config.Config, plan bootstrap.Plan, count int) error {
+	for i := range count {
+		for _, region := range []topology.Site{topology.North, topology.South} {
+			n, err := plan.Node(c, topology.Node(region, c.Count(region)+1+i), loopback)
+			if err != nil {
+				return err
+			}
+			c.Founders, c.Nodes = c.FounderIDs(), append(c.Nodes, n)
+		}
+	}
+	return nil
 }
 
 func (s *supervisor) reuse() (*config.Config, error) {
@@ -92,6 +109,7 @@ func (o Options) agreeWith(c *config.Config) error {
 	}{
 		{"--nodes", o.Nodes, c.Count(topology.North)},
 		{"--witnesses", o.Witnesses, c.Count(topology.Witness)},
+		{"--spares", o.Spares, (len(c.Nodes) - len(c.FounderIDs())) / 2},
 		{"--copies", o.Copies, c.Copies},
 		{"--shards", o.Shards, c.Shards},
 		{"--port", o.Port, port},

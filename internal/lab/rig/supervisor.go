@@ -131,7 +131,7 @@ func (s *supervisor) lock() (unlock func(), err error) {
 func (s *supervisor) startNodes(c *config.Config) error {
 	// Nodes that each took the whole machine for theirs would collect garbage on
 	// every core at once, and stall one another as separate machines never would.
-	cores := max(2, runtime.GOMAXPROCS(0)/len(c.Nodes))
+	cores := max(2, runtime.GOMAXPROCS(0)/len(c.FounderIDs()))
 	for _, n := range c.Nodes {
 		s.nodes[n.ID] = &node{
 			cores:   cores,
@@ -173,7 +173,7 @@ func (s *supervisor) awaitReady(ctx context.Context, summary Summary, events Eve
 			return errors.New(exits[0].String())
 		}
 		late := time.Since(began) > stragglerWait
-		if ready == len(c.Nodes) || late && ready > 0 {
+		if ready >= len(c.FounderIDs()) || late && ready > 0 {
 			s.exits.startReporting()
 			return nil
 		}
@@ -222,7 +222,8 @@ func (s *supervisor) access(c *config.Config) (client.Cluster, error) {
 		}
 		cluster.CA = string(bundle)
 	}
-	for _, n := range c.Nodes {
+	for _, id := range c.FounderIDs() {
+		n, _ := c.Node(id)
 		cluster.Nodes = append(cluster.Nodes, client.Node{Name: n.ID.String(), Site: n.ID.Site().String(), URL: n.URL, DataDir: n.DataDir})
 	}
 	return cluster, nil

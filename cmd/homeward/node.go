@@ -1,0 +1,175 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-odds/homeward/internal/bootstrap"
+	"github.com/kestrel-odds/homeward/internal/config"
+	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/internal/operate"
+	"github.com/kestrel-odds/homeward/internal/topology"
+)
+
+func newNode() *cobra.Command {
+	cmd := newNoun("node", "Add, drain, remove or restart nodes, while bets go on", `  homeward node add north-4 --host 10.0.1.4 --dir cluster
+  homeward node remove north-1 --dir cluster
+  homeward node restart --all`)
+	cmd.AddCommand(newNodeAdd(), newNodeDrain(), newNodeRemove(), newNodeRestart())
+	return cmd
+}
+
+// operates makes cmd run a change, with its progress on the way.
+func operates(cmd *cobra.Command, change func(context.Context, operate.Operator, []string) (done string, err error)) *surveyFlags {
+	f := addSurveyFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		surveyor, err := f.surveyor()
+		if err != nil {
+			return err
+		}
+		began := time.Now()
+		report := func(line string) { fmt.Fprintf(cmd.OutOrStdout(), "%5.0f s  %s\n", time.Since(began).Seconds(), line) }
+		done, err := change(cmd.Context(), operate.Operator{Surveyor: surveyor, Report: report}, args)
+		if cmd.Context().Err() != nil {
+			return errors.New("interrupted; what was begun goes on, and the same command takes it up again")
+		} else if err == nil {
+			report(done)
+		}
+		return err
+	}
+	return f
+}
+
+// configuration loads the file that lies beside the cluster.json in use.
+func (f *clusterFlags) configuration() (dir string, c *config.Config, err error) {
+	if dir = f.dir; f.file != "" {
+		dir = filepath.Dir(f.file)
+	}
+	if dir, err = filepath.Abs(dir); err == nil {
+		c, err = config.Load(filepath.Join(dir, bootstrap.ConfigFile))
+	}
+	return dir, c, err
+}
+
+func newNodeAdd() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "add NAME [--host HOST]",
+		Short: "Add a node, or end its drain, and wait until it has its share",
+		Long: `Add a node, or end its drain, and wait until it has its share of its site's replicas.
+
+Run it on the folder that init made. For a new node it issues credentials, lists the
+node in homeward.toml and cluster.json, and waits for you to start it. The other
+nodes need no new file and no restart.`,
+		Example: "  homeward node add north-4 --host 10.0.1.4 --dir cluster",
+		Args:    wantArgs(1, 1),
+	}
+	var plan bootstrap.Plan
+	host := cmd.Flags().String("host", "", "where the new node will run")
+	cmd.Flags().IntVar(&plan.APIPort, "port", bootstrap.DefaultAPIPort, "its port for clients")
+	cmd.Flags().IntVar(&plan.PeerPort, "peer-port", bootstrap.DefaultPeerPort, "its port for other nodes")
+	var f *surveyFlags
+	f = operates(cmd, func(ctx context.Context, o operate.Operator, args []string) (string, error) {
+		n, err := enlist(f.clusterFlags, plan, args[0], *host, o.Report)
+		if err != nil {
+			return "", err
+		}
+		return args[0] + " has its share.", o.Add(ctx, args[0], n.URL, n.PeerAddress)
+	})
+	return cmd
+}
+
+// enlist returns a node's configuration, which it makes if there is none.
+func enlist(f *clusterFlags, plan bootstrap.Plan, name, host string, report func(string)) (n config.Node, err error) {
+	id, err := topology.ParseNode(name)
+	if err != nil {
+		return n, err
+	}
+	dir, c, err := f.configuration()
+	if err != nil {
+		return n, err
+	}
+	switch n, listed := c.Node(id); {
+	case listed && host != "" && host != n.Host():
+		return n, fmt.Errorf("%s is already on %s: choose another name", name, n.Host())
+	case listed:
+		return n, nil
+	case rig.Exists(dir):
+		return n, fmt.Errorf("this cluster has no machine for %s: make it with `homeward dev --spares 1`", name)
+	case host == "":
+		return n, fmt.Errorf("%s is new: say where it will run, with --host", name)
+	}
+	if n, err = plan.Node(c, id, host); err == nil {
+		err = bootstrap.Enlist(dir, c, n)
+	}
+	if err == nil {
+		report(fmt.Sprintf("Copy %s and %s/ from %s to %s, and there run:\n           homeward serve --config %[1]s --node %[2]s", bootstrap.ConfigFile, name, dir, host))
+	}
+	return n, err
+}
+
+func newNodeDrain() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "drain NAME",
+		Short: "Move a node's replicas to its neighbours, and wait until it keeps none",
+		Long: `Move a node's replicas to its neighbours, and wait until it keeps none. The node may
+be dead. Each replica is copied before the old one is given up, so no shard is ever
+short of a copy for it. "homeward node add" undoes a drain.`,
+		Example: "  homeward node drain north-2",
+		Args:    wantArgs(1, 1),
+	}
+	operates(cmd, func(ctx context.Context, o operate.Operator, args []string) (string, error) {
+		return args[0] + " keeps nothing, and may be stopped.", o.Drain(ctx, args[0])
+	})
+	return cmd
+}
+
+func newNodeRemove() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "remove NAME",
+		Short:   "Drain a node, and then take it out of the cluster",
+		Example: "  homeward node remove north-1 --dir cluster",
+		Args:    wantArgs(1, 1),
+	}
+	var f *surveyFlags
+	f = operates(cmd, func(ctx context.Context, o operate.Operator, args []string) (string, error) {
+		id, err := topology.ParseNode(args[0])
+		if err == nil {
+			err = o.Remove(ctx, args[0])
+		}
+		if err != nil {
+			return "", err
+		}
+		// A dev cluster keeps the machine, as a spare.
+		if dir, c, missing := f.configuration(); missing == nil && !rig.Exists(dir) {
+			err = bootstrap.Delist(dir, c, id)
+		}
+		return args[0] + " has been removed. Stop it, and erase its folder.", err
+	})
+	return cmd
+}
+
+func newNodeRestart() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restart NODE|SITE... | --all",
+		Short: "Restart or upgrade nodes, one at a time",
+		Long: `Restart or upgrade nodes, one at a time. Each hands over its shards, and starts again
+from the program and the configuration that are then at their paths. So to upgrade,
+first put the new program in place on every host. The next node waits until every
+shard has every copy again.`,
+		Example: `  homeward node restart --all
+  homeward node restart north-2 witness`,
+	}
+	all := cmd.Flags().Bool("all", false, "restart every node")
+	operates(cmd, func(ctx context.Context, o operate.Operator, args []string) (string, error) {
+		if *all == (len(args) > 0) {
+			return "", errors.New("either name the nodes or sites to restart, or give --all")
+		}
+		return "Every shard has every copy.", o.Restart(ctx, args)
+	})
+	return cmd
+}

@@ -1,0 +1,36 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-odds/homeward/internal/operate"
+)
+
+func newRegion() *cobra.Command {
+	empty := &cobra.Command{
+		Use:   "empty north|south",
+		Short: "Hand all of a region's shards to the other, for maintenance",
+		Long: `Hand all of a region's shards to the other, for maintenance. Its nodes stop being
+ready, and may then be stopped without any shard waiting for a lease. While they run
+they keep their copies. While they do not, the witness stands in for them.`,
+		Example: "  homeward region empty north",
+		Args:    wantArgs(1, 1),
+	}
+	operates(empty, func(ctx context.Context, o operate.Operator, args []string) (string, error) {
+		return args[0] + " owns nothing, and may be stopped.", o.Empty(ctx, args[0])
+	})
+	back := &cobra.Command{
+		Use:     "return north|south",
+		Short:   "Let an emptied region own its shards again",
+		Example: "  homeward region return north",
+		Args:    wantArgs(1, 1),
+	}
+	operates(back, func(ctx context.Context, o operate.Operator, args []string) (string, error) {
+		return args[0] + " owns its shards again.", o.Return(ctx, args[0])
+	})
+	cmd := newNoun("region", "Empty a region for maintenance, and bring it back", empty.Example+"\n"+back.Example)
+	cmd.AddCommand(empty, back)
+	return cmd
+}

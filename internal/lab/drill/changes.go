@@ -1,0 +1,89 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/bootstrap"
+	"github.com/kestrel-odds/homeward/internal/config"
+	"github.com/kestrel-odds/homeward/internal/lab/history"
+	"github.com/kestrel-odds/homeward/internal/lab/load"
+	"github.com/kestrel-odds/homeward/internal/operate"
+	"github.com/kestrel-odds/homeward/internal/survey"
+	"github.com/kestrel-odds/homeward/internal/topology"
+)
+
+// changes are the steps that an operator takes on purpose. They are no faults, so
+// the bets that wait for one count in the steady figures. Each holds back the
+// steps after it until it is complete.
+var changes = map[string]func(*run, context.Context, operate.Operator, string) error{
+	"restart": func(_ *run, ctx context.Context, o operate.Operator, target string) error {
+		return o.Restart(ctx, []string{target})
+	},
+	"add":    (*run).add,
+	"remove": func(_ *run, ctx context.Context, o operate.Operator, node string) error { return o.Remove(ctx, node) },
+	"empty":  func(_ *run, ctx context.Context, o operate.Operator, site string) error { return o.Empty(ctx, site) },
+	"return": func(_ *run, ctx context.Context, o operate.Operator, site string) error { return o.Return(ctx, site) },
+}
+
+func (r *run) add(ctx context.Context, o operate.Operator, name string) error {
+	c, err := config.Load(filepath.Join(r.Rig.Dir, bootstrap.ConfigFile))
+	if err != nil {
+		return err
+	}
+	id, _ := topology.ParseNode(name) // The scenario made the name.
+	n, _ := c.Node(id)
+	return o.Add(ctx, name, n.URL, n.PeerAddress)
+}
+
+// change fails the drill unless it is complete while the load still runs.
+func (r *run) change(ctx context.Context, step Step) error {
+	ctx, cancel := context.WithTimeout(ctx, r.Scenario.Source.Length()-r.history.Now())
+	defer cancel()
+	o := operate.Operator{
+		Surveyor: survey.Surveyor{Cluster: r.rig.Cluster(), Timeout: patience},
+		Report:   func(line string) { r.say("%6.1f s    %s", r.history.Now().Seconds(), line) },
+	}
+	if err := changes[step.Action](r, ctx, o, step.Target); ctx.Err() != nil {
+		return fmt.Errorf("%s %s was not complete when the load ended: give a longer --duration", step.Action, step.Target)
+	} else if err != nil {
+		return fmt.Errorf("%s %s: %w", step.Action, step.Target, err)
+	}
+	return nil
+}
+
+// changesAt is when the first change begins, whatever the duration: they need the rest.
+const changesAt = 3 * time.Second
+
+func rollingRestart(Plan, load.Workload) Scenario {
+	return Scenario{Faults: func(Layout) (steps []Step) {
+		for _, site := range sites {
+			steps = append(steps, Step{At: changesAt, Action: "restart", Target: site})
+		}
+		return steps
+	}}
+}
+
+func resize(p Plan, _ load.Workload) Scenario {
+	return Scenario{Spares: 1, Faults: func(l Layout) []Step {
+		members := slices.DeleteFunc(slices.Clone(l.Nodes), func(n string) bool { return history.SiteOf(n) != history.North })
+		north, south := fmt.Sprint("north-", len(members)+1), fmt.Sprint("south-", len(members)+1)
+		return []Step{
+			{At: changesAt, Action: "add", Target: north}, {At: changesAt, Action: "add", Target: south},
+			{At: p.Duration / 2, Action: "remove", Target: north}, {At: p.Duration / 2, Action: "remove", Target: south},
+		}
+	}}
+}
+
+func regionEmpty(p Plan, _ load.Workload) Scenario {
+	return Scenario{Faults: func(Layout) []Step {
+		return slices.Concat(
+			[]Step{{At: changesAt, Action: "empty", Target: p.Region}},
+			p.outage("kill", p.Region),
+			[]Step{{At: p.FaultAt + p.Outage, Action: "return", Target: p.Region}},
+		)
+	}}
+}

@@ -1,0 +1,47 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// checkTime is how long a program has to say whether it could serve.
+const checkTime = 5 * time.Second
+
+// A program that replaces itself from any thread but the first loses the signal
+// that ends it with its parent.
+func init() { runtime.LockOSThread() }
+
+// errRestart ends a run that an operator wants followed by another.
+var errRestart = errors.New("an operator asked for a restart")
+
+// checkRestart has the program that would take over try its configuration and
+// credentials, while this one can still carry on if they are wrong.
+func checkRestart() error {
+	ctx, cancel := context.WithTimeout(context.Background(), checkTime)
+	defer cancel()
+	said, err := exec.CommandContext(ctx, os.Args[0], slices.Concat(os.Args[1:], []string{"--check"})...).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("the node would not start again, so it has not stopped (%w): %s", err, strings.TrimSpace(string(said)))
+	}
+	return nil
+}
+
+// replaceProcess runs the program that is now at this one's path, in place. So a
+// restart needs nothing from whatever started the node, and keeps its process id.
+// It must be called on the main goroutine, and returns only if it fails.
+func replaceProcess() error {
+	path, err := exec.LookPath(os.Args[0])
+	if err == nil {
+		err = syscall.Exec(path, os.Args, os.Environ())
+	}
+	return fmt.Errorf("start %s again: %w", os.Args[0], err)
+}
