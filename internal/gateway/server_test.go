@@ -104,7 +104,7 @@ func TestGetStatus(t *testing.T) {
 		Peers: []node.Peer{{Node: south1, Heard: true, Silent: 3 * time.Second}},
 		Disk:  node.Disk{Incarnation: 1, Mark: 2, Found: "intact", LogBytes: 3, BudgetBytes: 4, Verified: true, VerifiedBytes: 5, VerifyBytes: 6},
 	})
-	const routing = `"node":"north-1","ready":true,"cluster":"c1","shardsPerHome":2,"copies":1,
+	const routing = `"node":"north-1","ready":true,"cluster":"c1","shardsPerHome":2,"copies":1,"release":"(devel)",
 		"nodes":[{"name":"north-1","site":"north","url":"http://n"},{"name":"south-1","site":"south","url":"http://s"},{"name":"witness-1","site":"witness","url":"http://w"}],
 		"routes":[{"shard":"north/1","epoch":"2","entrances":["north-1","south-1"]}]`
 	wantJSON(t, h.post("ClusterService/GetStatus", `{"routesOnly":true}`), `{`+routing+`}`)

@@ -1,0 +1,118 @@
+package e2e
+
+import (
+	"cmp"
+	"os"
+	"strings"
+	"testing"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/test/harness"
+)
+
+// operate runs an operator's command, which must succeed.
+func (c *cluster) operate(command string) string {
+	c.t.Helper()
+	out, err := c.tryOperate(command)
+	if err != nil {
+		c.t.Fatalf("homeward %s: %v\n%s", command, err, out)
+	}
+	return out
+}
+
+func (c *cluster) tryOperate(command string) (string, error) {
+	return harness.Homeward(c.t, append(strings.Fields(command), "--dir", c.options.Dir)...)
+}
+
+func (c *cluster) mustRefuse(command string, phrases ...string) {
+	c.t.Helper()
+	out, err := c.tryOperate(command)
+	must(c.t, cmp.Or(expect(err != nil, "homeward %s went ahead: %s", command, out), mentions(out, phrases...)))
+}
+
+func TestADeadFounderIsReplacedForGood(t *testing.T) {
+	c := start(t, rig.Options{Spares: 1})
+	stop := c.keepBetting()
+	c.mustRefuse("node drain north-1", "add one first")
+	c.fault("wipe", "north-1")
+	c.operate("node add north-3")
+	c.operate("node remove north-1")
+	must(t, mentions(c.operate("status"), "5 of 5 nodes answer", "north-3"))
+	stop()
+
+	// The new voters outlast a power cut, and an empty disk learns of them.
+	c.fault("kill", "north", "south", "witness")
+	c.fault("wipe", "north-2")
+	c.fault("start", "north-2", "north-3", "south", "witness")
+	c.acceptEverywhere("south-1")
+	c.awaitReady("north-2", "south", "witness")
+
+	// With north-1 still a voter, this would leave no majority.
+	await(t, "every copy", func() error { return mentions(c.operate("status"), "4 have every copy") })
+	c.fault("kill", "south")
+	c.acceptEverywhere("north-2")
+	c.audit("north-2")
+}
+
+func TestARegionDiesWhileShardsMoveAndTheyMoveBack(t *testing.T) {
+	c := start(t, rig.Options{Spares: 1})
+	stop := c.keepBetting()
+	c.operate("node add south-3")
+	c.fault("pause", "south-3") // It holds up the drain, half done.
+	insist(c, func() (*pb.DrainNodeResponse, error) {
+		return attempt[pb.DrainNodeResponse](c, "north-1", "NodeService/DrainNode", &pb.DrainNodeRequest{Name: "south-1"})
+	})
+	_, err := attempt[pb.RemoveNodeResponse](c, "north-1", "NodeService/RemoveNode", &pb.RemoveNodeRequest{Name: "south-1"})
+	must(t, refused(err, "failed_precondition", "have left south-1"))
+	c.fault("resume", "south-3")
+	c.fault("kill", "north")
+	c.acceptEverywhere("south-2")
+	c.operate("node drain south-1")
+	c.fault("start", "north")
+	c.operate("node add south-1")
+	c.operate("node remove south-3")
+	c.awaitHome()
+	stop()
+	c.audit("north", "south")
+	must(t, mentions(c.operate("actions"), "node added", "node drained", "node removed"))
+}
+
+func TestAnEmptiedRegionOwnsNothingUntilItReturns(t *testing.T) {
+	c := start(t, rig.Options{})
+	stop := c.keepBetting()
+	c.operate("region empty north")
+	c.mustRefuse("region empty south", "bring that back first")
+	status, err := c.status("north-1")
+	must(t, cmp.Or(err, expect(!status.GetReady(), "a load balancer would still send bets to an emptied region")))
+
+	// It is still the other's reserve.
+	c.fault("kill", "south")
+	c.acceptEverywhere("north-1")
+	c.fault("start", "south")
+	c.operate("region return north")
+	c.awaitHome()
+	stop()
+	c.audit("north", "south")
+}
+
+func TestARestartHandsOverAndLosesNoLease(t *testing.T) {
+	c := start(t, rig.Options{})
+	stop := c.keepBetting()
+	before, err := c.status("north-1")
+	must(t, err)
+
+	good, err := os.ReadFile(c.configFile())
+	must(t, cmp.Or(err, os.WriteFile(c.configFile(), append([]byte("typo = 1\n"), good...), 0o644)))
+	c.mustRefuse("node restart north-1", "has not stopped", "typo")
+	must(t, os.WriteFile(c.configFile(), good, 0o644))
+
+	c.operate("node restart north-1 witness")
+	after, err := c.status("north-1")
+	must(t, cmp.Or(err, expect(after.GetBoot() != before.Boot, "north-1 did not restart")))
+	leaving, _, _ := strings.Cut(c.log("north-1"), "msg=restarting")
+	_, leaving, _ = strings.Cut(leaving, "msg=stopping")
+	must(t, mentions(leaving, `msg="handed over"`))
+	stop()
+	c.audit("north", "south")
+}
