@@ -19,7 +19,7 @@ func (s *Shard) Steer(rank []topology.NodeID) { s.rank = rank }
 // never learn of it, and would look for an owner for ever. But while the driver
 // knows of no owner, it cannot tell that the move is over, or that it has no vote to give.
 func (s *Shard) Needed(now Time, ownerless bool) bool {
-	return slices.Contains(s.rank, s.cfg.Self) || s.reign != nil || s.waiting.calls.Len() > 0 ||
+	return slices.Contains(s.rank, s.cfg.Self) || s.reign != nil || len(s.arrivals)+s.waiting.calls.Len() > 0 ||
 		s.following.owner != 0 || now.Mono < s.renewedUntil ||
 		ownerless && (s.log.last > 0 || now.Mono < s.askedUntil)
 }
