@@ -19,6 +19,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [The baseline](baseline.md), and the same runs now.
 - [The near side](near-side.md): one round trip for a bet that enters away from its owner.
 - [The log](log-storage.md) in segment files, and [the key index](key-index.md) in sorted runs, both against Pebble.
+- [One hot market](one-hot-market.md): keys in groups, so that their cache misses overlap.
 - [Batching](batching.md): the cost is in events, not in bets.
 - [Sparing the witness](sparing-the-witness.md), [the length of the lease](lease-length.md) and [overload](overload.md).
 - [The API's cost](cost-of-the-api.md), [calls that travel alone](calls-that-travel-alone.md), [the client under

@@ -61,6 +61,8 @@ damage costs a replay from the damaged run rather than from the beginning.
 
 We had hoped for 0.5 µs of CPU a key, and have about 1. A replica that only applies does no lookups, which are over half of it.
 
+Since then lookups are [warmed in groups](one-hot-market.md), and `-bench Bets` has moved to `internal/shard`.
+
 ## An index beside the wrong log
 At first a replica checked only that its index was not ahead of its log. A review found the hole: put an index beside
 another log that is at least as long, and it is trusted, misses that log's keys, and lets their retries be charged again.

@@ -16,6 +16,8 @@ import (
 // shard, again and again if owners change. Nobody replies to it: the answer is
 // the record, when this replica applies it. So there is one way to be answered,
 // and it cannot show anything that was not released.
+//
+// Writes are looked up in groups, so even a retry may wait for the next Flush.
 func (s *Shard) Submit(now Time, c *Call) {
 	s.observe(now)
 	req := &c.Request
