@@ -41,6 +41,8 @@ var (
 	wrongToken = failure{code: connect.CodeUnauthenticated, detail: "this cluster does not accept that token: it is another's, or was revoked; ask for one from homeward token create"}
 	// A node on an old disk would refuse new tokens for good, and accept revoked ones.
 	tokensUnknown = undecided(connect.CodeUnavailable, "this node has just started, and cannot vouch for any token until it hears from its peers: send it again, in either region", 0)
+	// "Unauthenticated" is final, and the same bet may be committing through another node.
+	tokenUnheardOf = undecided(connect.CodeUnavailable, "this node does not know that token, but is out of touch and may have missed it: send it again, in either region", 0)
 )
 
 // authorize returns the token in an Authorization header, if it may call path now.
@@ -54,6 +56,8 @@ func (s *Server) authorize(authorization, path string) (*registry.Token, failure
 	switch {
 	case !current && (token == nil || !evenIfBehind[path]):
 		return nil, tokensUnknown
+	case token == nil && !evenIfBehind[path] && s.backend.Status().CutOff:
+		return nil, tokenUnheardOf
 	case token == nil:
 		return nil, wrongToken
 	case !role(token.Role).mayCall(path):

@@ -13,6 +13,7 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/internal/config"
+	"github.com/kestrel-odds/homeward/internal/node"
 )
 
 var initName = "init-" + config.HashToken(token)[:8]
@@ -100,4 +101,10 @@ func TestRecoverIsRecordedOnceTheRegistryIsBack(t *testing.T) {
 	if a := page.Actions[0]; a.By != initName || !strings.HasPrefix(a.Detail, "recover without [south-1], asked of north-1 at ") {
 		t.Errorf("got %v", a)
 	}
+}
+
+func TestACutOffNodeRefusesNoTokenForGood(t *testing.T) {
+	h := start(t, hold)
+	h.setStatus(node.Status{CutOff: true})
+	wantError(t, h.do(http.DefaultClient, "POST", homewardv1connect.BetServicePlaceBetProcedure, `{}`, "Authorization", "Bearer new"), "unavailable", "out of touch")
 }

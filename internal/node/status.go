@@ -15,7 +15,9 @@ type Status struct {
 	// Ready means that the node's replicas are vouched for, and that it knows an
 	// owner for every shard, or did so lately that a call would wait the gap out.
 	// A node that is leaving, draining or in an emptied region is not ready either.
-	Ready    bool
+	Ready bool
+	// CutOff means that it hears no owner of the registry, and so may have missed a change.
+	CutOff   bool
 	Boot     topology.Boot
 	Members  []Member
 	Emptied  topology.Site  // The region that should own nothing, if any.
@@ -72,6 +74,7 @@ func (n *Node) Status() Status {
 	if origin := n.origin.Load(); origin != nil {
 		st.Origin = *origin
 	}
+	st.CutOff = plan.routes[n.slotOfMarket(registry.Market)].Owner == 0
 	for _, r := range plan.routes {
 		st.Routes = append(st.Routes, r.Route)
 		st.Ready = st.Ready && r.writes != 0 && (r.Owner != 0 || time.Since(r.ownerLostAt) < shard.MaxWait)
