@@ -40,10 +40,15 @@ func compose(now time.Time, statuses []*pb.GetStatusResponse, plans *registry.Re
 		Sites: sites, Links: describeLinks(sites), Grants: s.Grants(),
 		Points: plot(now, diaries), Markets: busiestMarkets(s, diaries), Timeline: fold(events),
 	}
+	moving := onTheMove(now, s, events)
 	for _, shard := range s.Shards {
-		v.Shards = append(v.Shards, shardView{shard, shard.State()})
+		if moving && shard.Waiting != "" {
+			v.Shards = append(v.Shards, shardView{shard, "changing owner"})
+		} else {
+			v.Shards = append(v.Shards, shardView{shard, shard.State()})
+		}
 	}
-	v.Verdict = judge(situation{Survey: s, servedBy: v.ServedBy, sites: sites, links: v.Links, moving: onTheMove(now, s, events)})
+	v.Verdict = judge(situation{Survey: s, servedBy: v.ServedBy, sites: sites, links: v.Links, moving: moving})
 	return v
 }
 

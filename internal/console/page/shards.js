@@ -12,6 +12,7 @@ function group(items, keyOf) {
 
 function iconOf(shard) {
   if (shard.state === "unknown") return "blind";
+  if (shard.state === "changing owner") return "mending";
   if (shard.waiting) return "alarm";
   if (shard.stand_in) return "standIn";
   return shard.redundant ? "well" : "warning";
