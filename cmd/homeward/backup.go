@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/backup"
+	"github.com/kestrel-odds/homeward/internal/words"
 )
 
 func newBackup() *cobra.Command {
@@ -57,7 +58,7 @@ func describeOrigin(o *pb.Origin) string {
 		records += s.Records
 	}
 	return fmt.Sprintf("%s of cluster %s, with all that it acknowledged before %s",
-		counted(int(records), "record"), o.Cluster, o.CompleteBefore.AsTime().Format(recordTime))
+		words.Count(int(records), "record"), o.Cluster, o.CompleteBefore.AsTime().Format(recordTime))
 }
 
 func printRestoredShards(w io.Writer, o *pb.Origin) {

@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/config"
 	"github.com/kestrel-odds/homeward/internal/topology"
+	"github.com/kestrel-odds/homeward/internal/words"
 )
 
 const day = 24 * time.Hour
@@ -56,7 +57,7 @@ them up within a second, and drops no connection.`,
 				return err
 			}
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "Issued %s, good until %s.\n", counted(len(nodes), "certificate"), time.Now().Add(lifetime).Format(time.DateOnly))
+		fmt.Fprintf(cmd.OutOrStdout(), "Issued %s, good until %s.\n", words.Count(len(nodes), "certificate"), time.Now().Add(lifetime).Format(time.DateOnly))
 		printCopies(cmd.OutOrStdout(), nodes)
 		return nil
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/export"
+	"github.com/kestrel-odds/homeward/internal/words"
 )
 
 // exportFlags say where an export goes.
@@ -81,7 +82,7 @@ func (f *exportFlags) open(cmd *cobra.Command) (export.Sink, error) {
 }
 
 func (f *exportFlags) printEnd(cmd *cobra.Command, written int64, cursor string) {
-	if records := counted(int(written), "record"); f.out == "" && f.postgres == "" {
+	if records := words.Count(int(written), "record"); f.out == "" && f.postgres == "" {
 		cmd.PrintErrf("Exported %s. Carry on with --after %s\n", records, cursor)
 	} else {
 		cmd.PrintErrf("Exported %s.\n", records)

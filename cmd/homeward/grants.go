@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+
+	"github.com/kestrel-odds/homeward/internal/words"
 )
 
 func newGrants() *cobra.Command {
@@ -37,7 +39,7 @@ names the shard's owner, and the voters who elected it.`,
 			fmt.Fprintf(t, "%s\t%d\t%s\t%s\n", g.Shard, g.Epoch, g.Owner, strings.Join(g.Voters, ", "))
 		}
 		if missing := len(s.Shards) - len(grants); missing > 0 {
-			fmt.Fprintf(t, "\nNo witness node that answers holds a grant for %s.\n", counted(missing, "other shard"))
+			fmt.Fprintf(t, "\nNo witness node that answers holds a grant for %s.\n", words.Count(missing, "other shard"))
 		}
 		return t.Flush()
 	}

@@ -9,6 +9,7 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/words"
 )
 
 const recordTime = "2006-01-02 15:04:05.000 MST"
@@ -73,7 +74,7 @@ func describeRequest(r *client.Record) string {
 }
 
 func describeRules(r *pb.Rules) string {
-	s := counted(int(r.Selections), "selection")
+	s := words.Count(int(r.Selections), "selection")
 	if r.MinStake != 0 {
 		s += fmt.Sprintf(", stakes from %d", r.MinStake)
 	}
@@ -89,12 +90,4 @@ func describeRules(r *pb.Rules) string {
 // enumWords turns REASON_TOO_LATE into "too late".
 func enumWords(value fmt.Stringer, prefix string) string {
 	return strings.ToLower(strings.ReplaceAll(strings.TrimPrefix(value.String(), prefix), "_", " "))
-}
-
-// counted returns "1 shard" or "2 shards".
-func counted(n int, noun string) string {
-	if n != 1 {
-		noun += "s"
-	}
-	return fmt.Sprintf("%d %s", n, noun)
 }

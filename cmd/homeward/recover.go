@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-odds/homeward/internal/survey"
+	"github.com/kestrel-odds/homeward/internal/words"
 )
 
 // recoverSettle is how long a node that just died or started is given to show it.
@@ -145,7 +146,7 @@ func (f *recoverFlags) awaitOwners(cmd *cobra.Command, surveyor survey.Surveyor)
 	}
 	if waiting := s.Waiting(); len(waiting) > 0 {
 		printShards(cmd.OutOrStdout(), waiting)
-		return fmt.Errorf("%s still stopped after %v: bring back what they wait for, and watch homeward status", counted(len(waiting), "shard"), f.wait)
+		return fmt.Errorf("%s still stopped after %v: bring back what they wait for, and watch homeward status", words.Count(len(waiting), "shard"), f.wait)
 	}
 	fmt.Fprintln(cmd.OutOrStdout(), s.Summary())
 	return nil

@@ -26,7 +26,6 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/node"
-	"github.com/kestrel-odds/homeward/internal/registry"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
 
@@ -38,7 +37,6 @@ const freshFor = 500 * time.Millisecond
 
 // Node is what the console needs of a *node.Node.
 type Node interface {
-	Registry() (_ *registry.Registry, current bool)
 	TakeEvents() []node.Event
 	TakeSample() []node.Pick
 	SendNote(to topology.NodeID, note []byte)
@@ -140,8 +138,7 @@ func (c *Console) currentView() (_ []byte, err error) {
 	defer c.viewing.Unlock()
 	if time.Since(c.viewedAt) >= freshFor {
 		statuses := c.gather()
-		plans, _ := c.Node.Registry()
-		if c.view, err = json.Marshal(compose(time.Now(), statuses, plans, c.diaries)); err != nil {
+		if c.view, err = json.Marshal(compose(time.Now(), statuses, c.diaries)); err != nil {
 			return nil, err
 		}
 		c.viewedAt = time.Now()

@@ -13,7 +13,6 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/node"
-	"github.com/kestrel-odds/homeward/internal/registry"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
 
@@ -26,10 +25,9 @@ type fakeNode struct {
 	sent  atomic.Int64
 }
 
-func (n *fakeNode) Registry() (*registry.Registry, bool) { return n.plans, true }
-func (n *fakeNode) TakeEvents() []node.Event             { return nil }
-func (n *fakeNode) TakeSample() []node.Pick              { return []node.Pick{{Market: "north.final", Weight: 1}} }
-func (n *fakeNode) Notes() <-chan []byte                 { return n.notes }
+func (n *fakeNode) TakeEvents() []node.Event { return nil }
+func (n *fakeNode) TakeSample() []node.Pick  { return []node.Pick{{Market: "north.final", Weight: 1}} }
+func (n *fakeNode) Notes() <-chan []byte     { return n.notes }
 
 func (n *fakeNode) SendNote(to topology.NodeID, note []byte) {
 	if n.sent.Add(1); n.hears(to.String(), n.name) {
@@ -157,7 +155,7 @@ func FuzzNote(f *testing.F) {
 	f.Fuzz(func(_ *testing.T, raw []byte) {
 		n, err := decodeNote(raw)
 		if status := new(pb.GetStatusResponse); err == nil && status.UnmarshalVT(n.Status) == nil {
-			compose(now, []*pb.GetStatusResponse{w.status("south-1"), status}, w.plans, map[topology.NodeID]*diary{n.From: &n.Diary})
+			compose(now, []*pb.GetStatusResponse{w.status("south-1"), status}, map[topology.NodeID]*diary{n.From: &n.Diary})
 		}
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/registry"
 	"github.com/kestrel-odds/homeward/internal/survey"
 	"github.com/kestrel-odds/homeward/internal/topology"
 	"github.com/kestrel-odds/homeward/internal/words"
@@ -25,21 +24,20 @@ type site struct {
 type nodeView struct {
 	*survey.Node
 	Notes         []string `json:"notes"`
-	Draining      bool     `json:"draining"`
 	Slow          bool     `json:"slow"` // It is heard, but did not answer in time.
 	SilentSeconds int      `json:"silent_s"`
 	FullInSeconds int      `json:"full_in_s,omitempty"` // For a witness node whose log is growing.
 }
 
-func describeSites(s *survey.Survey, plans *registry.Registry, diaries map[topology.NodeID]*diary) (sites []site) {
+func describeSites(s *survey.Survey, diaries map[topology.NodeID]*diary) (sites []site) {
 	for id := topology.North; id <= topology.Witness; id++ {
-		st := site{id: id, Name: id.String(), Emptied: plans.Emptied == id}
+		st := site{id: id, Name: id.String(), Emptied: s.Emptied == id.String()}
 		for i := range s.Nodes {
 			n := nodeView{Node: &s.Nodes[i]}
 			if n.Site != st.Name {
 				continue
 			}
-			if n.Draining = plans.Node(idOf(n.Name)).State == registry.Draining; n.Answered() {
+			if n.Answered() {
 				n.Notes, n.FullInSeconds = n.Node.Notes(), fullIn(n.Node, diaries[idOf(n.Name)])
 			} else {
 				n.SilentSeconds = int(s.Silence(n.Name).Seconds())

@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -72,7 +73,8 @@ func (s situation) justCameBack(l link) bool {
 }
 
 func (s situation) nodesSilent() *verdict {
-	silent := s.named(isSilent)
+	// A node that has been drained is not missed.
+	silent := s.named(func(n nodeView) bool { return isSilent(n) && (!n.Draining || s.unplaced() > 0) })
 	if len(silent) == 0 {
 		return nil
 	}
@@ -134,29 +136,39 @@ func (s situation) catchingUp() *verdict {
 	return v
 }
 
-func (s situation) underMaintenance() *verdict {
+func (s situation) underMaintenance() *verdict { return cmp.Or(s.regionEmptied(), s.replicasMoving()) }
+
+func (s situation) regionEmptied() *verdict {
 	v := &verdict{Level: mending}
 	for _, st := range s.sites {
 		if !st.Emptied {
 			continue
 		}
 		v.Happened = answer{st.title() + " is emptied", "An operator has moved its shards to " + titles[st.id.Other()] + ". It still keeps its copies."}
-		v.Do = answer{"Bring " + st.title() + " back when its work is done", "Until then it owns nothing."}
+		v.Do = answer{"Return " + st.title() + " after the work", "Until homeward region return " + st.Name + " is run, it owns nothing."}
 		if len(st.named(func(n nodeView) bool { return n.Owns > 0 })) > 0 {
 			v.Happened = answer{st.title() + " is being emptied", "An operator is moving its shards to " + titles[st.id.Other()] + "."}
 			v.Do = answer{"Wait", "Stop none of its nodes until it owns nothing."}
 		}
 		return v
 	}
-	if names := s.named(func(n nodeView) bool { return n.Draining && n.Replicas > 0 }); len(names) > 0 {
-		v.Happened = answer{words.List(names) + words.Agree(len(names), " is draining", " are draining"), "Replicas are moving to the other nodes of the site."}
-		v.Do = answer{"Wait", "Stop no node until the replicas have moved."}
-		return v
-	}
-	if names := s.named(func(n nodeView) bool { return n.Draining }); len(names) > 0 {
-		v.Happened = answer{words.List(names) + words.Agree(len(names), " is drained", " are drained"), "Every shard has every copy elsewhere."}
-		v.Do = answer{"Remove " + words.List(names), "No shard needs it any more."}
-		return v
-	}
 	return nil
+}
+
+func (s situation) replicasMoving() *verdict {
+	draining := s.named(func(n nodeView) bool { return n.Draining })
+	are := words.List(draining) + words.Agree(len(draining), " is ", " are ")
+	v := &verdict{Level: mending, Do: answer{"Wait", "Stop no node until the replicas have moved."}}
+	switch unplaced := s.unplaced(); {
+	case unplaced > 0 && len(draining) > 0:
+		v.Happened = answer{are + "draining", words.Count(unplaced, "shard") + " must still move a replica."}
+	case unplaced > 0:
+		v.Happened = answer{"Replicas are moving", words.Count(unplaced, "shard") + " must still move one, since the nodes have changed."}
+	case len(draining) > 0:
+		v.Happened = answer{are + "drained", "The other nodes keep every replica."}
+		v.Do = answer{"Remove " + words.List(draining), "Run homeward node remove " + draining[0] + "."}
+	default:
+		return nil
+	}
+	return v
 }

@@ -143,6 +143,16 @@ func (s situation) takenOver(home topology.Site) (count int) {
 	return count
 }
 
+// unplaced counts the shards whose replicas are not yet where they should be.
+func (s situation) unplaced() (count int) {
+	for _, shard := range s.Shards {
+		if !shard.Placed {
+			count++
+		}
+	}
+	return count
+}
+
 func (s situation) site(id topology.Site) site { return s.sites[id-topology.North] }
 
 func (s situation) lostSites() []site {

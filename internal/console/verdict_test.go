@@ -7,7 +7,6 @@ import (
 	"time"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
-	"github.com/kestrel-odds/homeward/internal/registry"
 	"github.com/kestrel-odds/homeward/internal/shard"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
@@ -42,16 +41,16 @@ func TestVerdicts(t *testing.T) {
 		},
 		{func(w *world) { w.owners["north/0"] = "" }, "alarm | 1 shard stopped | Yes, but 1 of 2 shards take no new ones | See what they wait for"},
 		{func(w *world) { w.owners["north/0"] = "south-1" }, "mending | Shards are going home | Yes, and betting goes on | Wait"},
-		{func(w *world) { w.plans.Emptied = topology.North }, "mending | North is being emptied | Yes, and betting goes on | Wait"},
+		{func(w *world) { w.emptied = "north" }, "mending | North is being emptied | Yes, and betting goes on | Wait"},
 		{
-			func(w *world) { w.plans.Emptied, w.owners["north/0"] = topology.North, "south-1" },
-			"mending | North is emptied | Yes, and betting goes on | Bring North back when its work is done",
+			func(w *world) { w.emptied, w.owners["north/0"] = "north", "south-1" },
+			"mending | North is emptied | Yes, and betting goes on | Return North after the work",
 		},
-		{func(w *world) { w.plans.Nodes[1].State = registry.Draining }, "mending | north-2 is draining | Yes, and betting goes on | Wait"},
+		{func(w *world) { w.draining = "north-2" }, "mending | north-2 is draining | Yes, and betting goes on | Wait"},
 	} {
 		w := newWorld()
 		c.trouble(w)
-		v := compose(time.Now(), w.seenFrom("south-1"), w.plans, nil).Verdict
+		v := compose(time.Now(), w.seenFrom("south-1"), nil).Verdict
 		if got := strings.Join([]string{string(v.Level), v.Happened.Short, v.Bets.Short, v.Do.Short}, " | "); got != c.want {
 			t.Errorf("got  %s\nwant %s", got, c.want)
 		}
@@ -65,7 +64,7 @@ func TestAHandoverExcusesAWaitingShardOnlyForAMoment(t *testing.T) {
 		diaries := map[topology.NodeID]*diary{idOf("north-1"): {Events: []event{
 			{At: now.Add(-ago), Kind: shard.EventHandedOver, Shard: topology.Shard(topology.North, 0), Detail: "to north-2"},
 		}}}
-		if v := compose(now, w.seenFrom("south-1"), w.plans, diaries).Verdict; v.Level != want {
+		if v := compose(now, w.seenFrom("south-1"), diaries).Verdict; v.Level != want {
 			t.Errorf("%v after the handover: got %+v, want %s", ago, v, want)
 		}
 	}
@@ -76,7 +75,7 @@ func TestANodeThatKeepsRestartingExcusesNothing(t *testing.T) {
 	w.owners["north/0"] = ""
 	for i, want := range []level{mending, mending, alarm} {
 		d.Events = append(d.Events, event{At: now.Add(-2 * time.Second * time.Duration(i)), Kind: eventSilent, Detail: "north-1"})
-		if v := compose(now, w.seenFrom("south-1"), w.plans, map[topology.NodeID]*diary{idOf("south-1"): d}).Verdict; v.Level != want {
+		if v := compose(now, w.seenFrom("south-1"), map[topology.NodeID]*diary{idOf("south-1"): d}).Verdict; v.Level != want {
 			t.Errorf("after %d losses: got %+v, want %s", i+1, v, want)
 		}
 	}
@@ -85,7 +84,7 @@ func TestANodeThatKeepsRestartingExcusesNothing(t *testing.T) {
 func TestARegionThatIsHeardIsNotLost(t *testing.T) {
 	w := newWorld()
 	statuses := []*pb.GetStatusResponse{w.status("south-1"), w.status("south-2"), w.status("witness-1")}
-	if v := compose(time.Now(), statuses, w.plans, nil).Verdict; v.Happened.Short != "north-1 and north-2 did not answer in time" {
+	if v := compose(time.Now(), statuses, nil).Verdict; v.Happened.Short != "north-1 and north-2 did not answer in time" {
 		t.Errorf("got %+v", v)
 	}
 }

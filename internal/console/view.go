@@ -4,7 +4,6 @@ import (
 	"time"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
-	"github.com/kestrel-odds/homeward/internal/registry"
 	"github.com/kestrel-odds/homeward/internal/survey"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
@@ -32,9 +31,9 @@ type shardView struct {
 }
 
 // compose makes a view of the statuses, of which the serving node's is the first.
-func compose(now time.Time, statuses []*pb.GetStatusResponse, plans *registry.Registry, diaries map[topology.NodeID]*diary) *view {
+func compose(now time.Time, statuses []*pb.GetStatusResponse, diaries map[topology.NodeID]*diary) *view {
 	s, events := survey.Of(statuses...), merged(diaries)
-	sites := describeSites(s, plans, diaries)
+	sites := describeSites(s, diaries)
 	v := &view{
 		ServedBy: statuses[0].Node, At: now, Summary: s.Summary(),
 		Sites: sites, Links: describeLinks(sites), Grants: s.Grants(),

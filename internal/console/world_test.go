@@ -8,29 +8,23 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
-	"github.com/kestrel-odds/homeward/internal/registry"
-	"github.com/kestrel-odds/homeward/internal/topology"
 )
 
 var names = []string{"north-1", "north-2", "south-1", "south-2", "witness-1"}
 
 // world is a made-up cluster with one shard in each home. A target is a node or a site.
 type world struct {
-	plans    *registry.Registry
-	owners   map[string]string // By shard. Empty while it has none.
-	deaf     [][2]string       // Listeners, and whom they do not hear.
-	silence  time.Duration     // For how long.
-	standIn  bool
-	lostData []string
-	spent    int64 // Of the witness's budget, in percent.
+	emptied, draining string
+	owners            map[string]string // By shard. Empty while it has none.
+	deaf              [][2]string       // Listeners, and whom they do not hear.
+	silence           time.Duration     // For how long.
+	standIn           bool
+	lostData          []string
+	spent             int64 // Of the witness's budget, in percent.
 }
 
 func newWorld() *world {
-	var ids []topology.NodeID
-	for _, name := range names {
-		ids = append(ids, idOf(name))
-	}
-	return &world{plans: registry.Founding("test", ids), owners: map[string]string{"north/0": "north-1", "south/0": "south-1"}, silence: time.Minute}
+	return &world{owners: map[string]string{"north/0": "north-1", "south/0": "south-1"}, silence: time.Minute}
 }
 
 func (w *world) deafen(listener, speaker string) {
@@ -44,12 +38,12 @@ func (w *world) hears(listener, speaker string) bool {
 }
 
 func (w *world) status(self string) *pb.GetStatusResponse {
-	s := &pb.GetStatusResponse{Node: self, Disk: &pb.Disk{Found: "intact", Verified: true}}
+	s := &pb.GetStatusResponse{Node: self, Emptied: w.emptied, Disk: &pb.Disk{Found: "intact", Verified: true}}
 	if self == "witness-1" {
 		s.Disk.LogBytes, s.Disk.BudgetBytes = w.spent, 100
 	}
 	for _, name := range names {
-		s.Nodes = append(s.Nodes, &pb.Node{Name: name, Site: idOf(name).Site().String()})
+		s.Nodes = append(s.Nodes, &pb.Node{Name: name, Site: idOf(name).Site().String(), Draining: name == w.draining})
 		if name != self {
 			s.Peers = append(s.Peers, &pb.Peer{Node: name, Heard: w.hears(self, name), Silent: durationpb.New(w.silence)})
 		}
@@ -64,7 +58,7 @@ func (w *world) status(self string) *pb.GetStatusResponse {
 		case w.owners[shard] == "":
 			r.Role, r.Waiting = pb.Role_ROLE_OWNERLESS, "waiting for an owner"
 		}
-		s.Replicas, s.Routes = append(s.Replicas, r), append(s.Routes, &pb.Route{Shard: shard, Owner: w.owners[shard]})
+		s.Replicas, s.Routes = append(s.Replicas, r), append(s.Routes, &pb.Route{Shard: shard, Owner: w.owners[shard], Placed: w.draining == ""})
 	}
 	return s
 }

@@ -65,13 +65,15 @@ func (n *Node) Answered() bool { return n.status != nil }
 func Of(statuses ...*pb.GetStatusResponse) *Survey {
 	var nodes []Node
 	for _, listed := range statuses[0].Nodes {
-		n := Node{Name: listed.Name, Site: listed.Site, URL: listed.Url, Problem: "no answer"}
+		n := Node{Name: listed.Name, Site: listed.Site, URL: listed.Url, Draining: listed.Draining, Problem: "no answer"}
 		if i := slices.IndexFunc(statuses, func(s *pb.GetStatusResponse) bool { return s.Node == n.Name }); i >= 0 {
 			n.Problem, n.status = "", statuses[i]
 		}
 		nodes = append(nodes, n)
 	}
-	return summarize(nodes)
+	survey := summarize(nodes)
+	survey.notePlacement(statuses[0])
+	return survey
 }
 
 // Surveyor asks the nodes of one cluster.

@@ -142,6 +142,22 @@ func TestItIsHonestAboutWhatItCannotSee(t *testing.T) {
 	b.look("8-stopped")
 }
 
+func TestMaintenanceIsNotTrouble(t *testing.T) {
+	c := harness.Start(t, rig.Options{Nodes: 3})
+	b := open(t, c, "north-1")
+
+	homeward(t, c, "region", "empty", "north")
+	b.await("an emptied region", says{"#happened": {"North is emptied"}, "#do": {"homeward region return north"}, "#site-north": {"Emptied"}})
+	homeward(t, c, "region", "return", "north")
+	b.await("its return", allWell)
+
+	homeward(t, c, "node", "drain", "south-3")
+	b.await("a drained node", says{"#happened": {"south-3 is drained"}, "#do": {"homeward node remove south-3"}, "#site-south": {"drained"}})
+	b.look("9-drained")
+	homeward(t, c, "node", "remove", "south-3")
+	b.await("its removal", says{"#happened": {"All is well"}, "#site-south": {"2 of 2 up"}})
+}
+
 func TestNoTokenShowsNothing(t *testing.T) {
 	c := harness.Start(t, rig.Options{})
 	for _, n := range c.Nodes {
