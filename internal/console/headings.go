@@ -41,7 +41,7 @@ var headings = map[shard.EventKind]func(*run) (text, detail string){
 		return "The witness stood in briefly for " + titles[r.site.Other()], "on " + words.Count(r.shards(), "shard")
 	},
 	shard.EventMembers: func(r *run) (string, string) {
-		return fmt.Sprintf("The replicas of %s changed", words.Count(r.shards(), "shard")), "in " + titles[r.site]
+		return fmt.Sprintf("The replicas of %s changed", words.Count(r.shards(), "shard")), ""
 	},
 }
 

@@ -53,7 +53,7 @@ type topic struct {
 
 func (e placedEvent) topic() topic {
 	switch here := e.node.Site(); e.Kind {
-	case eventStarted:
+	case eventStarted, shard.EventMembers:
 		return topic{kind: e.Kind}
 	case eventSilent, eventHeard:
 		return topic{kind: e.Kind, other: idOf(e.Detail).Site()}
