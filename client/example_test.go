@@ -67,3 +67,24 @@ func ExampleClient_Send() {
 	}
 	open.Wait()
 }
+
+// Follow every record, from where this program last got to.
+func ExampleClient_ReadFeed() {
+	c, err := client.New(client.Cluster{Token: "TOKEN", Nodes: []client.Node{{URL: "http://127.0.0.1:7401"}}}, client.Options{})
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer c.Close()
+
+	cursor := "" // A real program loads this from where it keeps the escrows.
+	escrow := map[string]int64{}
+	for page, err := range c.ReadFeed(context.Background(), client.Feed{After: cursor, Follow: true}) {
+		if err != nil {
+			log.Fatal(err) // An outage is no error. This is a bad token, or a cursor that was refused.
+		}
+		for _, record := range page.Records {
+			escrow[record.Market] += record.Liability
+		}
+		cursor = page.Cursor // And saves this in the same transaction as they are.
+	}
+}
