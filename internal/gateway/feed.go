@@ -14,8 +14,15 @@ import (
 	"github.com/kestrel-odds/homeward/internal/registry"
 )
 
-// maxFeeds bounds a node's open feeds and backups. Each may hold a few megabytes.
-const maxFeeds = 32
+const (
+	// maxFeeds bounds a node's open feeds and backups. Each may hold a few megabytes.
+	maxFeeds = 32
+	// feedRecordsPerSecond bounds what a node encodes for all of its readers together.
+	// Readers of old history would otherwise take a core or more from bets.
+	feedRecordsPerSecond = 400_000
+	// feedBurst is more records than any page holds.
+	feedBurst = 32 << 10
+)
 
 var tooManyFeeds = undecided(connect.CodeResourceExhausted, "this node serves too many feeds: use another node", time.Second)
 
@@ -30,6 +37,9 @@ func (s feedService) ReadFeed(ctx context.Context, req *connect.Request[pb.ReadF
 			if err := ledger.Scan(b.Epoch, b.Records, page.add); err != nil {
 				return err
 			}
+		}
+		if err := s.feedPace.WaitN(ctx, len(page.records)); err != nil {
+			return err
 		}
 		return out.Send(&pb.ReadFeedResponse{Records: page.records, Cursor: cursor})
 	})

@@ -16,6 +16,7 @@ import (
 	"connectrpc.com/connect"
 	"connectrpc.com/grpcreflect"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/internal/config"
@@ -38,6 +39,7 @@ type Server struct {
 
 	limits    limits
 	admission admission
+	feedPace  *rate.Limiter
 	desk      desk
 	metrics   *metrics
 	keyring   atomic.Pointer[keyring]
@@ -81,15 +83,16 @@ type Options struct {
 // New returns a server that is ready to Serve.
 func New(o Options) *Server {
 	s := &Server{
-		config:  o.Config,
-		self:    o.Self,
-		backend: o.Backend,
-		tls:     o.TLS,
-		feed:    o.Feed,
-		restart: o.Restart,
-		log:     o.Log,
-		limits:  defaultLimits,
-		errors:  connect.NewErrorWriter(),
+		config:   o.Config,
+		self:     o.Self,
+		backend:  o.Backend,
+		tls:      o.TLS,
+		feed:     o.Feed,
+		restart:  o.Restart,
+		log:      o.Log,
+		limits:   defaultLimits,
+		errors:   connect.NewErrorWriter(),
+		feedPace: rate.NewLimiter(feedRecordsPerSecond, feedBurst),
 	}
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	s.cutOff, s.cut = context.WithCancel(context.Background())
