@@ -35,7 +35,6 @@ CREATE TABLE records (
     max_liability bigint,
     PRIMARY KEY (market, position)
 );
-CREATE INDEX ON records (account) WHERE liability > 0;
 
 -- The escrow's side of the books: for each market in each transaction, what
 -- the feed moved into its escrow, and the position that it reached.
@@ -56,6 +55,8 @@ LANGUAGE sql IMMUTABLE PARALLEL SAFE AS $$
 $$;
 
 -- What each account has put into escrow, bet by bet. Ask for one account at a time.
+-- An index makes that quick, but halves the speed of the export, so it is left to you:
+--   CREATE INDEX CONCURRENTLY ON records (account) WHERE liability > 0;
 CREATE VIEW statement AS
 SELECT account, decided_at, market, position, request_id, selection, side, price, stake,
        -liability AS amount,
