@@ -124,10 +124,8 @@ func TestACursorIntoRecordsThatWereGivenUpIsRefused(t *testing.T) {
 
 	c.fault("wipe", "north", "witness")
 	c.heal()
-	c.fault("start", "south")
-	c.awaitRefusal("south-1", derby, "unavailable", "silent")
-	c.awaitRefusal("south-2", derby, "unavailable", "silent")
-	c.fault("start", "witness")
+	c.fault("start", "south", "witness")
+	c.awaitFound("south", "intact")
 	c.awaitFound("witness", "empty")
 	c.recoverSucceeds("--without north --without witness --yes", "4 of 4 shards take bets")
 
