@@ -22,6 +22,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [The log](log-storage.md) in segment files, and [the key index](key-index.md) in sorted runs, both against Pebble.
 - [One hot market](one-hot-market.md): keys in groups, so that their cache misses overlap.
 - [Batching](batching.md): the cost is in events, not in bets.
+- [More than one core](more-than-one-core.md): a heavy turn's replicas are served side by side.
 - [Sparing the witness](sparing-the-witness.md), [the length of the lease](lease-length.md) and [overload](overload.md).
 - [The API's cost](cost-of-the-api.md), [calls that travel alone](calls-that-travel-alone.md), [the client under
   stress](client-under-stress.md) and [links between nodes](links-between-nodes.md).

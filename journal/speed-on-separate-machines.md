@@ -122,7 +122,8 @@ We tried 24, 48 and 96 shards, and none reached the 1,760,000 that 80% needs.
 
 In a profile of a node at 550,000, the loop spent 60% of its time applying batches, and 32% in one kind of map lookup.
 A faster lookup should raise all three capacities, but not their ratio. A second loop in a node would use the idle
-cores, and moving shards off a busy node would even them out. We built none of these.
+cores, and moving shards off a busy node would even them out. We had built none of these at the time. The loop has
+since got [helpers](more-than-one-core.md).
 
 **Twelve audits at once starved each other.** After the runs at 1,050,000 and 1,950,000, 15 of 17 audits gave up: some
 read had been refused as overload for a whole minute. None reported a broken promise. With `--patience 5m` the three
