@@ -17,8 +17,9 @@ import (
 // would take long it has helpers serve some of them meanwhile. It waits for those,
 // so that between turns there is nothing to lock or to reason about.
 const (
-	// workPerHelper is the work that pays for waking one more core.
-	workPerHelper = 1500 * time.Microsecond
+	// workPerHelper is the work that pays for waking one more core. A busy loop has
+	// longestPeriod for a turn, and gains little by finishing in less than half of it.
+	workPerHelper = 4 * time.Millisecond
 	maxHelpers    = 15
 
 	// No replica is begun after serveTime, so that renewals go out however far
