@@ -41,12 +41,25 @@ commits too, so not all of the difference is the ledger's.
 | 500,000/s on 200,000 markets, 15 s, twice | `00c85e1` | 69, 69 | 86, 84 | 93, 90 | 15.5, 14.7 |
 | The same | `cea6434` | 68, 68 | 82, 82 | 89, 88 | 13.0, 12.7 |
 | 250,000/s on one market, 120 s | `cea6434` | 71 | 110 | **548** | 12.3 |
+| The same | `04b9267` | 71 | 91 | **413** | 11.5 |
+
+**The market no longer falls behind, but both long runs missed the aim of 400 ms.** A thousandth of such a run is an eighth of
+a second of bets, so one hiccup decides it.
+
+- In the second run, the first two seconds had a p99.9 of 697 and 677 ms, and each of the other 118 was under 130. No turn of a
+  loop took over 64 ms, and no sync over 32. It was the first load on a VM that had just booted, and goes from nothing to the
+  full rate at once. We suspect [memory that is touched for the first time](batching.md), and have not shown it. On a VM that had
+  been up for hours, three starts had a first second of 99, 85 and 122 ms.
+- Of the first run we kept only every twelfth second, and those were all under 95 ms. Its slowest bet took 1.5 s, and the witness
+  stood in for 0.08% of the answers, so South was late at some point. We do not know when, or why.
 
 ## Wrong guesses, and what was left alone
 - **That a book's first cache line would bring the rest.** Finding and changing books, and finding calls, took 11.5 s of a profile
   of 10 million bets. Touching every line of each chain's first item made that 10.7 s, and every line of the item sought 9.5 s.
 - **That a short cut for one-byte varints would help.** Decoding took 2.2 s against 2.1 s.
 - **That huge pages would.** With `MADV_HUGEPAGE` on 3 GB of heap the owner took 1.7 to 2.2 µs, against 2.0 to 2.2 µs.
+- **That the index's largest merge made that hiccup.** Over 20 million keys the slowest 64 in a row took 3 ms. Deleting 600 MB
+  of files at once, on a file system that discards, held another file's syncs up for 8 and 17 ms. Truncating them in steps was worse: 27 and 32.
 - **That the filters had to become one.** With their misses overlapped, the owner meets its aim of 2 µs at 30 million keys. One
   filter for a shard would have to be rebuilt from every run as it grew, and at every boot. It was not built.
 - **That the owner should not decode its own batches.** That is 0.1 µs a bet, and it is how the owner checks what it wrote.
