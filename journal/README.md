@@ -8,6 +8,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [Ownership](ownership.md): leases over Raft, calls that wait where they arrive, and one cure for every bad disk.
 - [Changing the cluster](changing-the-cluster.md): a registry with no consensus of its own, and replicas that lie dormant.
 - [Security](security.md): tokens in the registry, certificates that change in place, and what TLS costs.
+- [The feed, and backups made from it](feed-and-backup.md): a cursor into every log, and what its readers cost the bettors.
 - [The console](console.md): how one node sees the whole cluster while part of it is dead, and says when it cannot.
 
 **Whether it keeps those promises**
