@@ -55,7 +55,8 @@ type cluster struct {
 
 	nodes    []*node // Each site has one more than the layout needs, to swap in.
 	layout   placement.Layout
-	referees []*referee // One for each shard.
+	emptied  topology.Site // The region that an operator has emptied, if any.
+	referees []*referee    // One for each shard.
 	network  network
 	client   client
 
@@ -116,8 +117,13 @@ func (c *cluster) site(site topology.Site) []*node {
 // placed reports whether the layout wants the node.
 func (c *cluster) placed(n *node) bool { return slices.Contains(c.layout.Nodes, n.id) }
 
-// swap has the layout replace a node with its site's spare. Each node hears of
-// it in its own time. The old node keeps running, as one that was forgotten would.
+// rank returns who should keep a shard, best owner first.
+func (c *cluster) rank(id topology.ShardID) []topology.NodeID {
+	return c.layout.Arrange([]topology.ShardID{id}, c.layout.Nodes, c.emptied)[0]
+}
+
+// swap has the layout replace a node with its site's spare. The old node keeps
+// running, as one that was forgotten would.
 func (c *cluster) swap(old *node) {
 	spare := c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n.id.Site() == old.id.Site() && !c.placed(n) })]
 	c.logf("%v is to replace %v", spare.id, old.id)
@@ -126,6 +132,21 @@ func (c *cluster) swap(old *node) {
 	if spare.replicas == nil {
 		spare.install()
 	}
+	c.announce()
+}
+
+// empty ranks a region after the other. Zero puts the ranks back.
+func (c *cluster) empty(region topology.Site) {
+	if c.emptied = region; region != 0 {
+		c.logf("an operator empties %v", region)
+	} else {
+		c.logf("an operator lets both regions own shards")
+	}
+	c.announce()
+}
+
+// announce lets each node hear of new ranks in its own time.
+func (c *cluster) announce() {
 	for _, n := range c.all() {
 		c.after(c.upTo(100*ms), func() { n.input(n.steer) })
 	}

@@ -15,6 +15,7 @@ var faults = []fault{
 	(*storm).isolate, (*storm).isolate, (*storm).split, (*storm).cutLinks, (*storm).flapLinks, (*storm).slowLinks, (*storm).loseMessages,
 	(*storm).slowDisks, (*storm).stallDisks, (*storm).damageDisks, (*storm).damageDisks, (*storm).fillWitness,
 	(*storm).upsetClock, (*storm).freezeApart, (*storm).swapNode, (*storm).abandonSite, (*storm).abandonHastily,
+	(*storm).restartNodes, (*storm).emptyRegion,
 }
 
 // kill crashes a node at some point in its unsynced writes.
@@ -196,6 +197,30 @@ func (s *storm) freezeApart(n *node) {
 func (s *storm) swapNode(n *node) {
 	if s.placed(n) {
 		s.swap(n)
+	}
+}
+
+// restartNodes gives notice, which may or may not be long enough for a handover.
+func (s *storm) restartNodes(n *node) {
+	for _, n := range s.around(n) {
+		boot := n.boot
+		n.leave()
+		s.until(s.awhile(), func() {
+			if n.up() && n.boot == boot {
+				s.kill(n)
+				n.start()
+			}
+		})
+	}
+}
+
+// emptyRegion sometimes leaves it so, and the cluster must then come to rest in the other.
+func (s *storm) emptyRegion(n *node) {
+	if !n.id.Site().IsRegion() {
+		return
+	}
+	if s.empty(n.id.Site()); !s.oneIn(3) {
+		s.until(2*s.awhile(), func() { s.empty(0) })
 	}
 }
 

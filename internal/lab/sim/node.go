@@ -30,6 +30,7 @@ type node struct {
 	paused   bool
 	backlog  []func(shard.Time) // What has arrived during the pause.
 	full     bool
+	leaving  bool // It has been asked to stop.
 
 	// What the faults have done to it, which it cannot know itself.
 	damaged     bool // Its disk lost synced writes, and has not been made whole.
@@ -119,7 +120,7 @@ func (r *replica) open(now shard.Time, budget *shard.Budget) {
 
 func (n *node) steer(shard.Time) {
 	for _, r := range n.replicas {
-		r.core.Steer(n.layout.Replicas(r.referee.shard))
+		r.core.Steer(n.rank(r.referee.shard))
 	}
 }
 
@@ -139,7 +140,19 @@ func (n *node) crash(keep int) {
 		r.core, r.index = nil, r.index.Crash()
 	}
 	n.boot, n.out, n.flushDue, n.paused, n.backlog = 0, shard.Effects{}, false, false, nil
+	n.leaving = false
 	n.client.hangUp(n)
+}
+
+// leave has the node get ready to be stopped.
+func (n *node) leave() {
+	n.input(func(shard.Time) {
+		n.logf("%v is about to stop", n.id)
+		n.leaving = true
+		for _, r := range n.replicas {
+			r.core.Leave()
+		}
+	})
 }
 
 func (n *node) pause() {

@@ -11,6 +11,8 @@ const (
 	UnanimousElection      State = "a later election was unanimous"
 	ChangedRegion          State = "a shard changed region"
 	HandedOver             State = "a shard was handed over"
+	HandedOverToStop       State = "an owner handed over in order to stop"
+	LeftEmptiedRegion      State = "an owner in an emptied region handed over"
 	TwoLeadersAtOnce       State = "a deposed leader did not know it"
 	MembersChanged         State = "the members changed"
 	CrashDuringElection    State = "a crash during an election"
@@ -39,6 +41,7 @@ var States = []State{
 	MembersChanged, CrashDuringElection, CrashDuringHandover, CrashDuringVouching, UnsyncedWritesLost, PowerCut,
 	DiskRolledBack, DiskWiped, SecondSiteDamaged, IndexAheadOfLog, LogTruncated, ReadFromDisk, FarBehind,
 	MessageFromEarlierBoot, BetRefused, Recovered, RecordGivenUp, DivergedAndWiped, GreyFailure,
+	HandedOverToStop, LeftEmptiedRegion,
 }
 
 // Reached counts the runs that reached each state.

@@ -170,6 +170,11 @@ func (ref *referee) sawEvent(r *replica, e shard.Event) {
 		r.leads, r.busy = false, CrashDuringHandover
 		ref.after(ref.regionRTT, func() { r.busy = "" })
 		ref.reach(HandedOver)
+		if r.leaving {
+			ref.reach(HandedOverToStop)
+		} else if r.id.Site() == ref.emptied {
+			ref.reach(LeftEmptiedRegion)
+		}
 	case shard.EventSeeded:
 		ref.reach(WitnessSeeded)
 	case shard.EventMembers:

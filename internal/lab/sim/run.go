@@ -128,10 +128,10 @@ func (c *cluster) unfinished() string {
 	return ""
 }
 
-// unfinished is empty once the shard is home, with the members that the layout
+// unfinished is empty once the shard has the owner and the members that the layout
 // wants, all vouched for and holding the same log.
 func (ref *referee) unfinished() string {
-	want := ref.layout.Replicas(ref.shard)
+	want := ref.rank(ref.shard)
 	home := ref.node(want[0]).replica(ref.shard)
 	for _, id := range want {
 		r := ref.node(id).replica(ref.shard)
@@ -159,7 +159,7 @@ func (ref *referee) unfinished() string {
 func (c *cluster) audit(markets []string) {
 	for _, market := range markets {
 		ref := c.refereeOf(market)
-		for i, id := range c.layout.Replicas(ref.shard)[:2*c.copies] {
+		for i, id := range c.rank(ref.shard)[:2*c.copies] {
 			r := c.node(id).replica(ref.shard)
 			c.readWhole(r, r.epoch, ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: market}, Limit: ledger.MaxPage, Local: i > 0})
 		}
