@@ -48,3 +48,16 @@ fresh promise from the heir, and otherwise the owner waits as before.
 
 `node remove` failed on a starved machine. The command had seen every shard in place, but the node that it then asked could
 not, because some shard was between owners. It now asks again.
+
+**Former voters began a second ledger.** A second reading asked what heals a dormant replica whose disk has been rolled
+back. Nothing did: no owner vouches for a replica that is not a member. An election by everyone is sound because old disks
+lie in one site at a time, and here they added up. On real processes, with one copy a region, we drained all three
+founders and rolled them back one by one, with a healthy cluster in between. After the next power cut they elected an owner
+among themselves. The true replicas then took their own logs for the ones that had parted, and the audit missed 219 acknowledged requests.
+
+The simulator had not seen it, because it counted such a node as damaged for ever, and so damaged no other site. Now a
+replica that is not vouched for **retires** when it hears that its shard is in place without it: it saves that it has lost
+data, which is what the election already asks about. The script `old-voters-on-old-disks` fails without that.
+
+The same reading found that a replica on its way in made its node unready. A drain sends replicas to all of a node's
+neighbours, so a load balancer would have dropped the whole region for as long as they copied.

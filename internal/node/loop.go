@@ -127,6 +127,9 @@ func (l *loop) tick(now shard.Time) {
 		if r.awake = r.Needed(now, routes[slot].Owner == 0); r.awake {
 			l.touch(r).Tick(now)
 		}
+		if routes[slot].left() && r.Retire() {
+			l.touch(r)
+		}
 		r.publishPost()
 	}
 	l.handOver(now)

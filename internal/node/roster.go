@@ -71,6 +71,9 @@ func (n *Node) follow(r *roster) {
 	n.eachShard(func(s *shard.Shard, _ shard.Time) { s.Steer(r.ranks[n.slot(s.ID())]) })
 }
 
+// keeps reports whether a node should keep a shard.
+func (r *roster) keeps(id topology.NodeID, slot int) bool { return slices.Contains(r.ranks[slot], id) }
+
 // resting reports whether an operator wants clients kept away from a node.
 func (r *roster) resting(id topology.NodeID) bool {
 	return r.Node(id).State != registry.Active || id.Site() == r.Emptied

@@ -27,7 +27,20 @@ type route struct {
 	localReads  topology.NodeID
 	ownerLostAt time.Time // When it last had an owner, if it has none.
 	why         string    // What to say if there is nowhere to go.
+	// outside is true from when this node should not keep the shard, until it
+	// should and the shard is in place.
+	outside bool
 }
+
+// readyAs reports whether the node may be ready while its replica has a role. Calls
+// avoid one that is moving in or out. If that counted, a drain would make all of a
+// node's neighbours unready at once, for as long as they took to copy its shards.
+func (r *route) readyAs(role shard.Role) bool {
+	return r.outside || role != shard.Unvouched && role != shard.Behind
+}
+
+// left reports whether the shard has gone on without this node's replica.
+func (r *route) left() bool { return r.outside && r.Placed }
 
 func (r *route) to(req *ledger.Request) topology.NodeID {
 	switch {
@@ -132,6 +145,7 @@ func (n *Node) replan() {
 			r.ownerLostAt = time.Now()
 		}
 		r.Preferred, r.why = next.roster.ranks[slot][0], whyNowhere(n.Self, id, silent, options)
+		r.outside = !next.roster.keeps(n.Self, slot) || before[slot].outside && !r.Placed
 		next.routes[slot] = r
 	}
 	n.router.plan.Store(next)
@@ -157,7 +171,7 @@ func (r *roster) options(slot int, heard []topology.NodeID, pulses map[topology.
 		}
 	}
 	for _, id := range heard {
-		if !slices.Contains(r.ranks[slot], id) {
+		if !r.keeps(id, slot) {
 			add(id, false)
 		}
 	}

@@ -12,8 +12,8 @@ import (
 // Status is one node's view of itself and of the cluster.
 type Status struct {
 	Node topology.NodeID
-	// Ready means that the node's replicas are vouched for, and that it knows an
-	// owner for every shard, or did so lately that a call would wait the gap out.
+	// Ready means that the replicas that the node keeps are vouched for, and that it
+	// knows an owner for every shard, or did so lately that a call would wait the gap out.
 	// A node that is leaving, draining or in an emptied region is not ready either.
 	Ready bool
 	// CutOff means that it hears no owner of the registry, and so may have missed a change.
@@ -81,7 +81,9 @@ func (n *Node) Status() Status {
 	}
 	for i, r := range st.Replicas {
 		st.Replicas[i].Redundant = r.Redundant && st.Disk.Verified && n.followersAgree(r)
-		st.Ready = st.Ready && r.Role != shard.Unvouched && r.Role != shard.Behind
+		// A replica that has retired is no loss of the node's.
+		st.Replicas[i].Amnesiac = r.Amnesiac && plan.roster.keeps(n.Self, n.slot(r.Shard))
+		st.Ready = st.Ready && plan.routes[n.slot(r.Shard)].readyAs(r.Role)
 	}
 	return st
 }

@@ -110,6 +110,19 @@ func (s *Shard) Reincarnate(incarnation topology.Incarnation) {
 	s.noteWhole()
 }
 
+// Retire says that an owner has the members that it should, and that this replica is
+// not among them. So nobody will vouch for its boot, and if its disk is old it stays
+// old. It owns up to that as a loss of data. Otherwise the old disks of former voters
+// would add up, one site at a time, until they could elect an owner among themselves.
+// It reports whether there is anything to flush.
+func (s *Shard) Retire() bool {
+	if s.trust == lease.Vouched || s.voter().Amnesiac {
+		return false
+	}
+	s.whole, s.saving.stateChanged = ^s.cfg.Incarnation, true
+	return true
+}
+
 func (s *Shard) noteWhole() {
 	if s.trust == lease.Vouched && s.whole != s.cfg.Incarnation {
 		s.whole, s.saving.stateChanged = s.cfg.Incarnation, true

@@ -216,6 +216,10 @@ func (n *node) keepTicking() {
 
 func (n *node) tick(now shard.Time) {
 	for _, r := range n.replicas {
+		if r.role == shard.Unvouched && !r.retired && r.leftBehind() {
+			r.core.Retire()
+			r.retired = true
+		}
 		if !r.core.Needed(now, !slices.ContainsFunc(r.referee.replicas, (*replica).owning)) {
 			continue
 		}
@@ -225,6 +229,13 @@ func (n *node) tick(now shard.Time) {
 		}
 		r.core.Seal(now)
 	}
+}
+
+// leftBehind reports whether an owner has the members that it should, without this replica.
+func (r *replica) leftBehind() bool {
+	return !r.placed(r.node) && slices.ContainsFunc(r.referee.replicas, func(owner *replica) bool {
+		return owner.owning() && slices.Equal(owner.core.Status().PlacedAs, r.rank(r.referee.shard))
+	})
 }
 
 // input lets the node's replicas act, if it is running, and sees to a flush.
@@ -309,6 +320,6 @@ func (n *node) flush(now shard.Time) {
 	out.Writes, out.Events, out.Sends, out.Replies = out.Writes[:0], out.Events[:0], out.Sends[:0], out.Replies[:0]
 	n.startSync()
 	if n.damaged && len(n.disk.pending) == 0 {
-		n.damaged = slices.ContainsFunc(n.replicas, func(r *replica) bool { return r.role == shard.Unvouched })
+		n.damaged = slices.ContainsFunc(n.replicas, func(r *replica) bool { return r.role == shard.Unvouched && !r.retired })
 	}
 }

@@ -42,6 +42,7 @@ type conduct struct {
 
 	admittedBy uint64 // The entry that ends its silence. Zero while it is suspect.
 	caughtUp   bool   // It has synced that entry.
+	retired    bool   // It has heard that the shard has gone on without it.
 
 	leads     bool
 	leaseEnds lease.Instant // By its own clock.
