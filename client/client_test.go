@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -33,6 +34,22 @@ func TestOneURLIsEnoughToFindEveryNode(t *testing.T) {
 		wantLatency(t, c, bet("north.m"), commit)
 		wantLatency(t, c, bet("south.m"), commit)
 		wantArrivals(t, f, map[string]int{"north-2": 1, "south-2": 1})
+	})
+}
+
+func TestANodeThatJoinsIsUsedAndOneThatWasLeftOutIsNot(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+		f.Nodes = slices.DeleteFunc(f.Nodes, func(n client.Node) bool { return strings.HasSuffix(n.Name, "-2") })
+		f.absent.Store(f.nodes["north-2"])
+		c := f.connect(o)
+		wantLatency(t, c, bet("north.m"), commit)
+		wantArrivals(t, f, map[string]int{"north-1": 1})
+
+		f.absent.Store(nil)
+		time.Sleep(time.Second)
+		wantLatency(t, c, bet("north.m"), commit)
+		must(t, (<-send(t, c, client.Call{Request: bet("south.m"), Via: "south"})).Err)
+		wantArrivals(t, f, map[string]int{"north-2": 1, "south-1": 1})
 	})
 }
 

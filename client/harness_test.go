@@ -40,7 +40,8 @@ type fakeCluster struct {
 	client.Cluster
 	nodes map[string]*fakeNode
 
-	firstServes atomic.Bool // Node 1 is the entrance of South's shards.
+	firstServes atomic.Bool              // Node 1 is the entrance of South's shards.
+	absent      atomic.Pointer[fakeNode] // It has yet to join.
 
 	mu      sync.Mutex
 	records map[ledger.Key]ledger.Record
@@ -181,7 +182,9 @@ func (n *fakeNode) Status() node.Status {
 	status := node.Status{Node: n.id, Ready: true}
 	if n.cluster != nil {
 		for name, other := range n.cluster.nodes {
-			status.Members = append(status.Members, node.Member{ID: other.id, URL: "http://" + name})
+			if other != n.cluster.absent.Load() {
+				status.Members = append(status.Members, node.Member{ID: other.id, URL: "http://" + name})
+			}
 		}
 	}
 	for _, id := range topology.Shards(shards) {

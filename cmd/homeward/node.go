@@ -75,10 +75,13 @@ nodes need no new file and no restart.`,
 	var f *surveyFlags
 	f = operates(cmd, func(ctx context.Context, o operate.Operator, args []string) (string, error) {
 		n, err := enlist(f.clusterFlags, plan, args[0], *host, o.Report)
-		if err != nil {
-			return "", err
+		if err == nil {
+			err = o.Add(ctx, args[0], n.URL, n.PeerAddress)
 		}
-		return args[0] + " has its share.", o.Add(ctx, args[0], n.URL, n.PeerAddress)
+		if dir, _, _ := f.configuration(); err == nil && rig.Exists(dir) {
+			err = rig.List(dir, n, true)
+		}
+		return args[0] + " has its share.", err
 	})
 	return cmd
 }
@@ -141,16 +144,24 @@ func newNodeRemove() *cobra.Command {
 		if err == nil {
 			err = o.Remove(ctx, args[0])
 		}
-		if err != nil {
-			return "", err
-		}
-		// A dev cluster keeps the machine, as a spare.
-		if dir, c, missing := f.configuration(); missing == nil && !rig.Exists(dir) {
-			err = bootstrap.Delist(dir, c, id)
+		if err == nil {
+			err = delist(f.clusterFlags, id)
 		}
 		return args[0] + " has been removed. Stop it, and erase its folder.", err
 	})
 	return cmd
+}
+
+// delist takes a node out of the cluster's files, if they are at hand.
+func delist(f *clusterFlags, id topology.NodeID) error {
+	dir, c, missing := f.configuration()
+	switch {
+	case missing != nil:
+		return nil
+	case rig.Exists(dir): // A dev cluster keeps the machine, as a spare.
+		return rig.List(dir, config.Node{ID: id}, false)
+	}
+	return bootstrap.Delist(dir, c, id)
 }
 
 func newNodeRestart() *cobra.Command {

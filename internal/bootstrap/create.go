@@ -89,7 +89,7 @@ func populate(dir string, c *config.Config, clientFile, token string) error {
 	if err := saveCertificates(filepath.Join(dir, credentials.CAFile), ca.certificate); err != nil {
 		return err
 	}
-	cluster := client.Cluster{Token: token, Nodes: clientNodes(c)}
+	cluster := client.Cluster{Token: token}
 	if slices.ContainsFunc(c.Nodes, config.Node.ServesTLS) {
 		cluster.CA = string(encodeCertificates(ca.certificate))
 	}
@@ -100,6 +100,7 @@ func populate(dir string, c *config.Config, clientFile, token string) error {
 		if !slices.Contains(c.FounderIDs(), n.ID) {
 			continue
 		}
+		cluster.Nodes = append(cluster.Nodes, clientNode(n))
 		if err := store.Format(n.DataDir, c.Charter(), n.ID); err != nil {
 			return err
 		}

@@ -36,7 +36,10 @@ func saveNodes(dir string, c *config.Config) error {
 	path := filepath.Join(dir, ClientFile)
 	cluster, err := client.LoadCluster(path)
 	if err == nil {
-		cluster.Nodes = clientNodes(c)
+		cluster.Nodes = nil
+		for _, n := range c.Nodes {
+			cluster.Nodes = append(cluster.Nodes, clientNode(n))
+		}
 		err = SaveSecret(path, cluster)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -45,11 +48,8 @@ func saveNodes(dir string, c *config.Config) error {
 	return SaveConfig(dir, c)
 }
 
-func clientNodes(c *config.Config) (nodes []client.Node) {
-	for _, n := range c.Nodes {
-		nodes = append(nodes, client.Node{Name: n.ID.String(), Site: n.ID.Site().String(), URL: n.URL})
-	}
-	return nodes
+func clientNode(n config.Node) client.Node {
+	return client.Node{Name: n.ID.String(), Site: n.ID.Site().String(), URL: n.URL}
 }
 
 func folders(dir string, id topology.NodeID) (data, credentials string) {

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/ledger"
 	"github.com/kestrel-odds/homeward/internal/registry"
 	"github.com/kestrel-odds/homeward/internal/shard"
+	"github.com/kestrel-odds/homeward/internal/topology"
 )
 
 const (
@@ -57,15 +58,36 @@ func (n *Node) Amend(ctx context.Context, c registry.Change) error {
 	}
 }
 
-// check adds to the registry's rules the one that only a running node can judge.
+// check adds to the registry's rules those that only a running node can judge.
 func (n *Node) check(r *registry.Registry, c registry.Change) error {
 	err := r.Check(c, registry.Shape{Copies: n.Config.Copies, Seats: n.Config.Seats, TokenHashes: n.Config.TokenHashes})
-	if err != nil || c.Kind != registry.NodeRemoved {
+	switch {
+	case err != nil:
 		return err
+	case c.Kind == registry.NodeAdded:
+		return n.checkAddress(c.Node)
+	case c.Kind == registry.NodeRemoved && r.Node(c.Node.ID).State == registry.Draining:
+		return n.checkDrained(r, c.Node.ID)
 	}
+	return nil
+}
+
+// checkAddress refuses a node that its peers would look for somewhere else, as
+// when a founder's name is used again on another host.
+func (n *Node) checkAddress(added registry.Node) error {
+	if listed, ok := n.Config.Node(added.ID); ok && listed.PeerAddress != added.PeerAddress {
+		return fmt.Errorf("%w: the configuration of %v has %v at %s: choose another name, or first give every node the new homeward.toml and restart it",
+			registry.ErrRefused, n.Self, added.ID, listed.PeerAddress)
+	}
+	return nil
+}
+
+// checkDrained goes only by routes that were planned under r. Older ones may tell
+// of an earlier drain, which has since been undone.
+func (n *Node) checkDrained(r *registry.Registry, id topology.NodeID) error {
 	plan := n.router.plan.Load()
-	if plan.roster.Node(c.Node.ID).State == registry.Active || slices.ContainsFunc(plan.routes, func(r route) bool { return !r.Placed }) {
-		return fmt.Errorf("%w: not every shard is known to have left %v: drain it, and wait until that is complete", registry.ErrRefused, c.Node.ID)
+	if plan.roster.Stamp != r.Stamp || slices.ContainsFunc(plan.routes, func(r route) bool { return !r.Placed }) {
+		return fmt.Errorf("%w: not every shard is known to have left %v: drain it, and wait until that is complete", registry.ErrRefused, id)
 	}
 	return nil
 }

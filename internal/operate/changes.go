@@ -80,21 +80,28 @@ func (o Operator) Drain(ctx context.Context, name string) error {
 
 // Remove drains a node, and then has the others stop talking to it.
 func (o Operator) Remove(ctx context.Context, name string) error {
+	var notYet bool
+	remove := func(ctx context.Context, nodes service) error {
+		_, err := nodes.RemoveNode(ctx, connect.NewRequest(&pb.RemoveNodeRequest{Name: name}))
+		notYet = connect.CodeOf(err) == connect.CodeFailedPrecondition
+		return err
+	}
+	s, err := o.Take(ctx)
+	if err != nil {
+		return err
+	} else if s.Node(name) == nil {
+		return o.ask(ctx, remove) // The cluster knows whether an earlier command did it, or the name is wrong.
+	}
 	if err := o.Drain(ctx, name); err != nil {
 		return err
 	}
 	// The node that is asked must see for itself that every shard is in place, and
 	// cannot while any is between owners.
-	var err error
-	_, interrupted := o.await(ctx, func(*survey.Survey) (pending string) {
-		err = o.ask(ctx, func(ctx context.Context, nodes service) error {
-			_, err := nodes.RemoveNode(ctx, connect.NewRequest(&pb.RemoveNodeRequest{Name: name}))
-			if connect.CodeOf(err) == connect.CodeFailedPrecondition {
-				pending = plain(err).Error()
-			}
-			return err
-		})
-		return pending
+	_, interrupted := o.await(ctx, func(*survey.Survey) string {
+		if err = o.ask(ctx, remove); notYet {
+			return err.Error()
+		}
+		return ""
 	})
 	return cmp.Or(interrupted, err)
 }

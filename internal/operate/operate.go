@@ -51,12 +51,19 @@ func (o Operator) ask(ctx context.Context, call func(context.Context, service) e
 			switch err = o.call(ctx, n, call); {
 			case err == nil:
 				return nil
-			case connect.CodeOf(err) != connect.CodeUnavailable && connect.CodeOf(err) != connect.CodeDeadlineExceeded:
+			case final(err):
 				return plain(err)
 			}
 		}
 	}
 	return fmt.Errorf("the change may or may not have been made, and is safe to repeat: %w", plain(err))
+}
+
+// final reports whether an error is a node's own refusal. After any other, such as
+// a connection that broke, the change may have been made.
+func final(err error) bool {
+	code := connect.CodeOf(err)
+	return connect.IsWireError(err) && code != connect.CodeUnavailable && code != connect.CodeDeadlineExceeded
 }
 
 func plain(err error) error {

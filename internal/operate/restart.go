@@ -43,7 +43,8 @@ func choose(s *survey.Survey, targets []string) (names []string, err error) {
 		}
 	}
 	for _, n := range s.Nodes {
-		if len(targets) == 0 || slices.Contains(targets, n.Name) || slices.Contains(targets, n.Site) {
+		stopped := n.Draining && !n.Answered() // A drain ends by saying that it may be.
+		if slices.Contains(targets, n.Name) || !stopped && (len(targets) == 0 || slices.Contains(targets, n.Site)) {
 			names = append(names, n.Name)
 		}
 	}

@@ -39,9 +39,7 @@ func (r *Registry) objection(c Change, shape Shape) string {
 	case NodeDrained:
 		return r.objectToDraining(c.Node.ID, shape)
 	case NodeRemoved:
-		if r.Node(c.Node.ID).State == Active {
-			return fmt.Sprintf("%v has not been drained", c.Node.ID)
-		}
+		return r.objectToRemoving(c.Node.ID)
 	case RegionEmptied, RegionReturned:
 		return r.objectToEmptying(c.Region)
 	case TokenCreated:
@@ -73,6 +71,17 @@ func (r *Registry) objectToDraining(id topology.NodeID, shape Shape) string {
 	left := slices.DeleteFunc(r.NodesIn(Active), func(n topology.NodeID) bool { return n == id || n.Site() != id.Site() })
 	if len(left) < needed {
 		return fmt.Sprintf("each shard needs %d node(s) in %v, and %d would be left: add one first", needed, id.Site(), len(left))
+	}
+	return ""
+}
+
+// objectToRemoving lets a node be removed again, so that the command can be repeated.
+func (r *Registry) objectToRemoving(id topology.NodeID) string {
+	switch _, known := r.findNode(id); {
+	case !known:
+		return fmt.Sprintf("the cluster has no node %v", id)
+	case r.Node(id).State == Active:
+		return fmt.Sprintf("%v has not been drained", id)
 	}
 	return ""
 }

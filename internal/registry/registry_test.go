@@ -30,10 +30,12 @@ func TestVotersNeverShrink(t *testing.T) {
 	}{
 		{NodeDrained, north1, true},
 		{NodeDrained, north2, true},
+		{NodeRemoved, north2, true},
 		{NodeAdded, north2, false},
 		{NodeRemoved, north1, true},
 		{NodeDrained, north1, false},
 		{NodeDrained, north2, true},
+		{NodeRemoved, north1, false},
 		{NodeRemoved, north1, false},
 	} {
 		c := Change{Kind: step.kind, Node: Node{ID: step.node}}

@@ -93,19 +93,29 @@ func (s Surveyor) Take(ctx context.Context) (*Survey, error) {
 	if first < 0 {
 		return nil, errNoAnswer(seeds)
 	}
-	for i, n := range seeds {
-		if n.status.GetCluster() == seeds[first].status.Cluster && n.status.RegistryPosition > seeds[first].status.RegistryPosition {
-			first = i
-		}
+	// The seeds may all be behind, and the members that they list know of others.
+	var listed *pb.GetStatusResponse
+	nodes := seeds
+	for next := newest(seeds[first].status, seeds); next != listed; next = newest(listed, nodes) {
+		listed, nodes = next, roster(next, nodes)
+		s.askAll(ctx, nodes)
 	}
-	nodes := roster(seeds[first].status, seeds)
-	s.askAll(ctx, nodes)
 	for i := range nodes {
-		nodes[i].checkIdentity(seeds[first].status.Cluster)
+		nodes[i].checkIdentity(listed.Cluster)
 	}
 	survey := summarize(nodes)
-	survey.notePlacement(seeds[first].status)
+	survey.notePlacement(listed)
 	return survey, nil
+}
+
+// newest returns the status with the newest registry of a cluster, given one of them.
+func newest(status *pb.GetStatusResponse, nodes []Node) *pb.GetStatusResponse {
+	for _, n := range nodes {
+		if n.Answered() && n.status.Cluster == status.Cluster && n.status.RegistryPosition > status.RegistryPosition {
+			status = n.status
+		}
+	}
+	return status
 }
 
 // roster lists the members, keeping what the seeds have already said.

@@ -181,3 +181,14 @@ func TestOneNodeLeadsToTheRest(t *testing.T) {
 		t.Errorf("a refusal became %v", err)
 	}
 }
+
+func TestASeedThatIsBehindDoesNotSayWhoTheMembersAre(t *testing.T) {
+	newcomer := &pb.Node{Name: "north-2", Url: serve(t, &pb.GetStatusResponse{Cluster: "ours", Node: "north-2", RegistryPosition: 5})}
+	south := &pb.Node{Name: "south-1"}
+	south.Url = serve(t, &pb.GetStatusResponse{Cluster: "ours", Node: "south-1", RegistryPosition: 5, Nodes: []*pb.Node{newcomer, {Name: "south-1"}}})
+	removed := serve(t, &pb.GetStatusResponse{Cluster: "ours", Node: "north-1", Nodes: []*pb.Node{{Name: "north-1"}, south}})
+	s, err := Surveyor{Cluster: client.Cluster{Nodes: []client.Node{{URL: removed}}}, Timeout: time.Minute}.Take(t.Context())
+	if err != nil || len(s.Nodes) != 2 || s.Node("north-2") == nil || s.Tally().Answered != 2 {
+		t.Errorf("got %+v, %v", s, err)
+	}
+}

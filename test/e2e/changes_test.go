@@ -38,7 +38,11 @@ func TestADeadFounderIsReplacedForGood(t *testing.T) {
 	c.fault("wipe", "north-1")
 	c.operate("node add north-3")
 	c.operate("node remove north-1")
+	c.operate("node remove north-1") // As after an interruption.
+	c.mustRefuse("node remove north-9", "no node north-9")
 	must(t, mentions(c.operate("status"), "5 of 5 nodes answer", "north-3"))
+	listed, err := os.ReadFile(rig.ClusterFile(c.options.Dir))
+	must(t, cmp.Or(err, mentions(string(listed), "north-3"), expect(!strings.Contains(string(listed), "north-1"), "clients still get north-1")))
 	stop()
 
 	// The new voters outlast a power cut, and an empty disk learns of them.

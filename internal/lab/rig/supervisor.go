@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -173,7 +174,7 @@ func (s *supervisor) awaitReady(ctx context.Context, summary Summary, events Eve
 			return errors.New(exits[0].String())
 		}
 		late := time.Since(began) > stragglerWait
-		if ready >= len(c.FounderIDs()) || late && ready > 0 {
+		if ready >= len(cluster.Nodes) || late && ready > 0 {
 			s.exits.startReporting()
 			return nil
 		}
@@ -222,9 +223,10 @@ func (s *supervisor) access(c *config.Config) (client.Cluster, error) {
 		}
 		cluster.CA = string(bundle)
 	}
-	for _, id := range c.FounderIDs() {
-		n, _ := c.Node(id)
-		cluster.Nodes = append(cluster.Nodes, client.Node{Name: n.ID.String(), Site: n.ID.Site().String(), URL: n.URL, DataDir: n.DataDir})
+	for _, n := range c.Nodes {
+		if slices.ContainsFunc(stored.Nodes, named(n)) {
+			cluster.Nodes = append(cluster.Nodes, forClients(n))
+		}
 	}
 	return cluster, nil
 }
