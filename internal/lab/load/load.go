@@ -76,7 +76,6 @@ func Prepare(ctx context.Context, options Options) (*Load, error) {
 func (l *Load) prepare(ctx context.Context) error {
 	o := &l.options
 	writes, reads := o.Source.rates()
-	l.collector = newCollector((writes + reads) / float64(o.Parts))
 	batched, single := writes+reads, 0.0
 	if o.Protocol == client.JSON {
 		batched, single = 0, writes+reads
@@ -101,10 +100,13 @@ func (l *Load) prepare(ctx context.Context) error {
 			return fmt.Errorf("reach the cluster: %w", err)
 		}
 	}
-	if o.SkipCreate {
-		return nil
+	if !o.SkipCreate {
+		if err := CreateMarkets(ctx, *o); err != nil {
+			return err
+		}
 	}
-	return CreateMarkets(ctx, *o)
+	l.collector = newCollector((writes + reads) / float64(o.Parts)) // Last, so that the run starts with no garbage.
+	return nil
 }
 
 // maxConnections keeps the senders within the limit on open files. Past it every
