@@ -19,8 +19,6 @@ const (
 	attemptTimeout = 10 * time.Second
 	// Creating thousands of markets is slow even when all is well.
 	creationHedgeAfter = 2 * time.Second
-	// maxHedgeQueue is the longest queue for a connection that a hedge will join.
-	maxHedgeQueue = 64
 )
 
 // flight is a call that has no result yet.
@@ -100,14 +98,15 @@ func (f *flight) advance(now instant) error {
 	return f.setAlarm(now + hedgeAfter)
 }
 
-// hedgeIsFutile reports whether hedges have been losing, or this one would only
-// join a queue for a connection, and make it longer for the requests behind.
+// hedgeIsFutile reports whether hedges have been losing, or this one would go to a
+// node that already has more than its share of lone calls open. That node is slow too,
+// and the hedge would take a connection, or open one, just when there are none to spare.
 func (f *flight) hedgeIsFutile() bool {
 	if f.client.waste.excessive() {
 		return true
 	}
 	l := f.client.router.pick(f.next, f.Request.key().Market)
-	return l != nil && l.session.Load().single.queued() > maxHedgeQueue
+	return l != nil && l.loneCalls() > int64(f.client.reservedWorkers())
 }
 
 func (f *flight) hedgeAfter() instant {

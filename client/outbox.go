@@ -47,13 +47,6 @@ func (o *outbox) put(a attempt) bool {
 	return true
 }
 
-// queued counts the attempts that are not yet sent.
-func (o *outbox) queued() int {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return len(o.queue)
-}
-
 // take fills batch from the queue, up to its capacity, and counts those attempts
 // as sent. It drops any whose flight has finished while it queued.
 func (o *outbox) take(batch []parcel) []parcel {
