@@ -254,7 +254,7 @@ func TestAHedgeDoesNotJoinALongQueueForConnections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const backlog = 300
 		f := newFakeCluster(t)
-		c := f.connect(client.Options{Protocol: client.JSON, MaxConnections: 16, HedgeAfter: time.Second})
+		c := f.connect(client.Options{Protocol: client.JSON, MaxConnections: 24, HedgeAfter: time.Second})
 		f.meddle("north", func(*ledger.Request) (*shard.Answer, time.Duration) { return nil, 5 * time.Second })
 		slow := send(t, c, client.Call{Request: bet("north.m")})
 		time.Sleep(900 * time.Millisecond)

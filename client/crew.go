@@ -151,12 +151,12 @@ func (c *crew) finish(p parcel, r Result) {
 	p.end(r)
 }
 
-// reservedWorkers is a node's even share of half of MaxConnections. No other node
+// reservedWorkers is a node's even share of three quarters of MaxConnections. No other node
 // can take these, so one that is silent holds up no call to the rest.
 func (c *Client) reservedWorkers() int {
 	nodes := len(c.router.links(north)) + len(c.router.links(south))
-	return max(c.options.MaxConnections/2/nodes, 1)
+	return max(c.options.MaxConnections*3/4/nodes, 1)
 }
 
-// lendable is the other half, which goes to whichever nodes are busiest.
-func (c *Client) lendable() int64 { return int64(c.options.MaxConnections / 2) }
+// lendable is the last quarter, which goes to whichever nodes are busiest.
+func (c *Client) lendable() int64 { return int64(c.options.MaxConnections / 4) }

@@ -124,7 +124,7 @@ func (l *Load) connections(writes, reads float64) int {
 	if l.options.Protocol != client.JSON {
 		return 0
 	}
-	return int(writes*0.1+reads*0.02) / max(len(l.options.Cluster.Nodes)-1, 2)
+	return int(writes*0.12+reads*0.02) / max(len(l.options.Cluster.Nodes)-1, 2)
 }
 
 // Run sends the load, whose clock is h's: make h just before the call. It returns
