@@ -82,3 +82,52 @@ lower. It is not the 1.5 µs that we hoped for. We did not try other window size
 
 Refusing a bet costs the handler what admitting one does, 1.1 µs, and nothing behind the gateway. It
 allocates only what decoding does.
+
+## The whole peak, a call at a time
+Published runs of `homeward drill peak --protocol json` had a p99.9 of 540 ms and of 127, against a goal of 150. Held to 20
+cores it never kept up, which made the causes easy to see. They were four, and each hid the next. A row is one run of 10 to
+15 s, with other work on the machine's remaining cores.
+
+| On 20 cores | p50 | p99.9 | The load's own lateness, p99.9 |
+| --- | ---: | ---: | ---: |
+| Before | 391 ms | 987 ms | 61 ms |
+| Calls spread over the region, heads compared (`1b7684c`) | 54 ms | 238 ms | 51 ms |
+| The load collects its garbage early (`22efc9d`) | 55 ms | 272 ms | 54 ms |
+| No allocation in a connection's goroutine (`522474e`) | 42 ms | 62 ms | 2 ms |
+
+**One node took the hot market's calls.** The two hot entrances used 1.7 cores of their two, and the others under one. A call
+costs a node some 40 µs, far more than passing a bet on does. So the SDK now goes to a neighbour once the entrance has 32 more
+calls open than that has. It chooses only among nodes that are some shard's entrance, because one that has just started
+refuses quickly, and would look idle.
+
+**Heads were parsed again and again,** for 0.57 of the 3.2 cores that the nodes' connections took. `net/http` still parses a
+connection's first. One that differs from the last only in the digits of its length is recognized, and its token checked
+again. A fuzz test holds that to the parser.
+
+**Every collection stopped the load.** Each bad second had one, of 36 to 62 ms. We first blamed the ballast, which makes the
+runtime start with a few megabytes to spare, and started earlier. That alone did nothing. The cause is that, during a
+collection, a goroutine that allocates at all must first do 64 KiB of its work. Three thousand goroutines owe more than there
+is, so all of them wait for the end. Now one goroutine decodes for all connections, in the node and in the SDK, and the rest
+allocate nothing. A collection in the load then took 7 to 10 ms, and helping with it 5 ms of CPU where it had taken 346 to 729.
+We kept the early start, and have not measured the cure without it. Giving the load and the relay 8 threads each, not 20,
+made no gain: 66 ms.
+
+**A short stall opened thousands of connections,** and that made it a long one. This shows on 17 cores, two runs a row:
+
+| On 17 cores | p50 | p99.9 |
+| --- | ---: | ---: |
+| As above | 154 ms, 62 ms | 291 ms, 354 ms |
+| No hedge to a node that is past its share of calls (`3e6d0e4`) | 66 ms, 70 ms | 374 ms, 350 ms |
+| Three quarters of the connections reserved and warm, not half (`e56f2ca`) | 53 ms, 54 ms | 107 ms, 99 ms |
+
+The hedge rule's gain is not proven by so few runs: all that we saw is that neither stayed slow. On 20 cores the last row's code
+had a p99.9 of 94 ms, and of 92 with `--tls`, which had 1,305 before it. The other work varied, and may explain some of that.
+
+### What is left
+- The run needs about 16 cores: 7 for the nodes, 5 for the relay and 4 for the load. The largest part of a call is the kernel's,
+  for four sends and four receives. On 14 cores, at `522474e`, it kept up, but at a p50 of 171 ms.
+- So a busy host shows. On a 32-core VM whose cores waited 120 to 240 s for the host's in each minute, we ran the code before
+  and after the first table alternately, for 15 s each. p99.9 was 6,713, 220 and 570 ms before, and 378, 395 and 2,214 after.
+  On 16 of its cores it was 3,844, 6,664 and 6,222 before, and 736, 680 and 934 after.
+- `crypto/tls` allocates once for each record that it reads, so with TLS a collection still holds up the connections.
+- Several calls in one write would cost far less. We left that alone, since it is not what a stock client sends.

@@ -65,3 +65,6 @@ a second for 3 s, two alternating runs each:
 It then kept up with 60,000 calls a second, at a p99.9 of 198 ms and some 170 µs of client CPU a
 call. That is still ten times a bet on a stream. [Later work](calls-that-travel-alone.md) made
 such calls cheaper, and put reads on a stream.
+
+Lone calls have since been spread over a region's nodes, so three quarters of the connections are now reserved, and a hedge
+waits while its node is past that share. [The runs](calls-that-travel-alone.md#the-whole-peak-a-call-at-a-time).

@@ -19,7 +19,8 @@ message. The two stream rows were run alternately, four times each.
 
 Four of the five allocations would go if strings pointed into the message and items came
 from a slab. But decoding is only a third of the profile, and a key that points into a
-message keeps the whole message alive for as long as anything holds the key. We did not try it.
+message keeps the whole message alive for as long as anything holds the key. We did not try it
+[until later](#at-500000-bets-a-second).
 
 About half of a JSON call is `protojson`. At 60,000 calls a second the handler needs under two
 cores across the cluster, so we kept the library rather than write a second JSON parser.
@@ -39,3 +40,29 @@ Connect answers an oversized message with `resource_exhausted`, which our API de
 Connect ignores JSON fields that it does not know, so a misspelt `notAfter` would place a bet
 with no deadline. The gateway refuses them. The price is that servers must be upgraded before
 JSON clients use a new field.
+
+## At 500,000 bets a second
+We had put the gateway and HTTP/2 at 6.5 µs a bet, from a run at a sixth of the rate. `perf` over the real run found 3.0, of
+which decoding was 0.5 and `net/http`'s own goroutines 1.2. `22efc9d` changed these together:
+
+- **A batch is decoded into the last one's items,** and an item's strings point into one copy of its own bytes. So a key keeps
+  alive its item and not its message. That is one allocation where there were five, and two for an answer in the SDK. Anything
+  unusual goes to the generated code, against which it is fuzzed.
+- **A message of answers is one frame.** `net/http` used to cut it at 4 KiB.
+- **Room on the node is claimed once for a batch,** not once for a bet.
+- **The load has three senders where it had six,** and lingers as long as before, so it sends half as many messages. The SDK
+  finds an answer's request in a slice and not a map, and each core keeps to one lane of the history.
+
+`homeward drill peak --copies 1 --rate 500000 --hot-rate 25000 --duration 12s`, on a quiet 32-core VM, alternately. The two
+sides differ only in the gateway, the SDK and the load:
+
+| | CPU seconds a million bets, all nodes | p50 | p99.9 |
+| --- | --- | --- | --- |
+| Before | 13.7, 12.1, 12.6 | 69, 67, 68 ms | 97, 87, 87 ms |
+| After | 10.3, 10.3, 11.6 | 68, 67, 68 ms | 88, 88, 90 ms |
+
+In profiles on 20 cores, which other changes also lay between, the gateway went from 3.0 µs a bet to 2.6, and the load from 5.1
+cores to 3.6. So the profile explains only part of the gain, and we have not traced the rest.
+
+We did not try grpc-go's transport. `net/http`'s goroutines now take 1.0 µs a bet, half of it in system calls, which any
+transport makes. And one HTTP/2 connection may carry gRPC and Connect calls alike, so a port cannot choose a server for it.
