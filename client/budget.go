@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
+
+	"github.com/kestrel-odds/homeward/internal/pause"
 )
 
 const (
@@ -39,7 +41,7 @@ func (b *budget) spend() bool {
 }
 
 func (b *budget) refill(ctx context.Context) {
-	for sleep(ctx, trickleEvery) {
+	for pause.For(ctx, trickleEvery) == nil {
 		b.earn(retryTrickle)
 	}
 }
@@ -73,15 +75,5 @@ func (w *hedgeWaste) count(hedged, byHedge bool) {
 	}
 	if debt := w.debt.Load() + change; debt >= 0 && debt <= 2*maxHedgeWaste {
 		w.debt.Add(change)
-	}
-}
-
-// sleep reports whether ctx outlasted the wait.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

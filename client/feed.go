@@ -13,6 +13,7 @@ import (
 	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/internal/codec"
+	"github.com/kestrel-odds/homeward/internal/pause"
 )
 
 const (
@@ -106,7 +107,7 @@ func readPages[M any, P page[M]](ctx context.Context, c *Client, feed Feed, open
 			if feed.Interrupted != nil {
 				feed.Interrupted(err)
 			}
-			sleep(ctx, feedPause)
+			pause.For(ctx, feedPause)
 		}
 	}
 }

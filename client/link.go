@@ -6,6 +6,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/kestrel-odds/homeward/internal/pause"
 )
 
 // A link counts silence in beats of its own ticker, not by the clock. A ticker
@@ -122,7 +124,7 @@ func (l *link) knock(ctx context.Context, opened chan<- *session) {
 	s := openSession(l.client, l.url)
 	probeCtx, cancel := context.WithTimeout(ctx, knockTimeout)
 	defer cancel()
-	if s.probe(probeCtx) == nil && sleep(ctx, lastChance) {
+	if s.probe(probeCtx) == nil && pause.For(ctx, lastChance) == nil {
 		select {
 		case opened <- s:
 			return

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/pause"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
 
@@ -153,7 +154,7 @@ func (r *router) trouble() error {
 func (r *router) keepFresh(ctx context.Context, region region) {
 	for turn := 0; ; turn++ {
 		r.refresh(ctx, region, turn)
-		if !sleep(ctx, refreshEvery) {
+		if pause.For(ctx, refreshEvery) != nil {
 			return
 		}
 	}

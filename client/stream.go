@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+
+	"github.com/kestrel-odds/homeward/internal/pause"
 )
 
 const (
@@ -34,7 +36,7 @@ func (s *stream[Req, Res]) run() {
 		for _, a := range s.outbox.settleAll() {
 			a.end(Result{Err: err})
 		}
-		sleep(s.ctx, minBackoff)
+		pause.For(s.ctx, minBackoff)
 	}
 }
 

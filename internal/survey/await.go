@@ -3,6 +3,8 @@ package survey
 import (
 	"context"
 	"time"
+
+	"github.com/kestrel-odds/homeward/internal/pause"
 )
 
 const (
@@ -19,7 +21,7 @@ func (s Surveyor) Await(ctx context.Context, patience time.Duration, done func(*
 		if err != nil || done(survey) || time.Since(began) > patience {
 			return survey, err
 		}
-		if err := sleep(ctx, pollEvery); err != nil {
+		if err := pause.For(ctx, pollEvery); err != nil {
 			return nil, err
 		}
 	}
@@ -29,7 +31,7 @@ func (s Surveyor) Await(ctx context.Context, patience time.Duration, done func(*
 // owner that has lost its majority says that all is well until then, so one
 // survey alone cannot show that a shard takes bets.
 func (s Surveyor) Outlast(ctx context.Context, earlier *Survey) (*Survey, error) {
-	if err := sleep(ctx, earlier.longestLease()+leaseMargin); err != nil {
+	if err := pause.For(ctx, earlier.longestLease()+leaseMargin); err != nil {
 		return nil, err
 	}
 	return s.Take(ctx)
@@ -57,13 +59,4 @@ func (s *Survey) longestLease() (longest time.Duration) {
 		}
 	}
 	return longest
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 	"github.com/kestrel-odds/homeward/internal/lab/load"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/internal/pause"
 )
 
 const (
@@ -137,7 +138,7 @@ func (r *run) placeIn(ctx context.Context, region history.Sites, e history.Entry
 			r.history.Add(&e)
 			return e, nil
 		}
-		if sleep(ctx, pollEvery) != nil {
+		if pause.For(ctx, pollEvery) != nil {
 			return e, fmt.Errorf("place a bet at %s: %w", node.Name, err)
 		}
 	}

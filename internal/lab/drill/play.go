@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 	"github.com/kestrel-odds/homeward/internal/lab/load"
+	"github.com/kestrel-odds/homeward/internal/pause"
 )
 
 // play takes the scenario's steps, each when it is due.
@@ -42,7 +43,7 @@ func (r *run) take(ctx context.Context, step Step) error {
 }
 
 func (r *run) until(ctx context.Context, at time.Duration) error {
-	return sleep(ctx, at-r.history.Now())
+	return pause.For(ctx, at-r.history.Now())
 }
 
 func (r *run) mend() error {

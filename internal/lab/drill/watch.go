@@ -11,6 +11,7 @@ import (
 	homewardv1 "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 	"github.com/kestrel-odds/homeward/internal/lab/probe"
+	"github.com/kestrel-odds/homeward/internal/pause"
 )
 
 const (
@@ -150,7 +151,7 @@ func (w *watcher) awaitRedundancy(ctx context.Context) error {
 		if _, ok := w.redundantAt(); ok {
 			return nil
 		}
-		if err := sleep(ctx, pollEvery); err != nil {
+		if err := pause.For(ctx, pollEvery); err != nil {
 			return err
 		}
 	}
@@ -190,13 +191,4 @@ func (w *watcher) owned(site history.Sites) (n int) {
 		}
 	}
 	return n
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/config"
 	"github.com/kestrel-odds/homeward/internal/lab/relay"
+	"github.com/kestrel-odds/homeward/internal/pause"
 )
 
 // A slow node runs for slowRun, is stopped for slowStop, and so on. Each stop
@@ -117,9 +118,9 @@ func (n *node) slow() error {
 		defer close(ended)
 		for ctx.Err() == nil {
 			process.signal(syscall.SIGSTOP)
-			sleep(ctx, slowStop)
+			pause.For(ctx, slowStop)
 			process.signal(syscall.SIGCONT)
-			sleep(ctx, slowRun)
+			pause.For(ctx, slowRun)
 		}
 	}(n.process)
 	return nil
@@ -129,12 +130,5 @@ func (n *node) fullSpeed() {
 	if n.endSlow != nil {
 		n.endSlow()
 		n.endSlow = nil
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
 	}
 }
