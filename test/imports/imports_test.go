@@ -1,108 +1,154 @@
-// Package imports keeps the layers apart. The simulator can stand for the server
-// only while the core does no I/O, and takes its time and randomness from its driver.
+// Package imports keeps the layers apart. Imports run down the table in
+// docs/architecture.md, and never up. The simulator can stand for the server only
+// while the core does no I/O, and takes its time and randomness from its driver.
 package imports
 
 import (
 	"go/ast"
 	"go/parser"
 	"go/token"
+	"io/fs"
+	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 )
 
-const module = "github.com/kestrel-odds/homeward/"
+const (
+	module       = "github.com/kestrel-odds/homeward/"
+	root         = "../.."
+	architecture = "docs/architecture.md"
+)
 
-// pure lists the core, and the packages that it is built on.
-var pure = []string{
-	"internal/ledger", "internal/lease", "internal/quorum", "internal/shard", "internal/placement",
-	"internal/topology", "internal/wire", "internal/keyed", "internal/invariant",
-}
-
-// harmless lists what else they may import. It is a list of what is allowed, so
-// that a new import has to be thought about.
-var harmless = []string{
-	"bytes", "cmp", "encoding/binary", "errors", "fmt", "iter", "maps", "math", "math/bits", "slices", "sort",
-	"strconv", "strings", "time", "unsafe",
-	"github.com/zeebo/xxh3", "go.etcd.io/raft/v3", "go.etcd.io/raft/v3/raftpb",
-}
-
-// exceptions are by file. Raft insists on a logger, and gets one that discards.
-var exceptions = map[string][]string{"internal/shard/raft.go": {"io", "log"}}
-
-// durations is all that the core may take from package time.
-var durations = []string{"Duration", "Nanosecond", "Microsecond", "Millisecond", "Second", "Minute", "Hour"}
-
-func TestTheCoreIsPure(t *testing.T) {
-	for _, dir := range pure {
+func TestImportsRunDownTheTable(t *testing.T) {
+	rows, all := tableRows(t), packages(t)
+	for dir := range rows {
+		if !slices.Contains(all, dir) {
+			t.Errorf("%s lists %s, which is not a package", architecture, dir)
+		}
+	}
+	for _, dir := range all {
+		if rows[dir] == 0 {
+			t.Errorf("%s is in no layer: give it a place in the table in %s", dir, architecture)
+			continue
+		}
 		for name, file := range parse(t, dir) {
 			for _, path := range importsOf(file) {
-				if !slices.Contains(slices.Concat(pure, harmless, exceptions[name]), strings.TrimPrefix(path, module)) {
-					t.Errorf("%s imports %s: leave that to the driver", name, path)
-				}
-			}
-			for node := range ast.Preorder(file) {
-				if what := impurity(node); what != "" {
-					t.Errorf("%s uses %s: leave that to the driver", name, what)
+				if other, ours := strings.CutPrefix(path, module); ours && rows[other] != 0 && rows[other] < rows[dir] {
+					t.Errorf("%s imports %s, which is above it in %s", name, other, architecture)
 				}
 			}
 		}
 	}
 }
 
-func impurity(node ast.Node) string {
-	switch node := node.(type) {
-	case *ast.GoStmt:
-		return "a goroutine"
-	case *ast.ChanType:
-		return "a channel"
-	case *ast.SelectorExpr:
-		x, _ := node.X.(*ast.Ident)
-		clock := x.String() == "time" && !slices.Contains(durations, node.Sel.Name)
-		if clock || x.String() == "fmt" && strings.HasPrefix(node.Sel.Name, "Print") {
-			return x.Name + "." + node.Sel.Name
-		}
-	}
-	return ""
-}
+// These two hold however the table is rearranged.
 
 func TestTheServerNeverImportsTheLab(t *testing.T) {
-	reached := []string{"internal/server"}
-	for i := 0; i < len(reached); i++ {
-		for name, file := range parse(t, reached[i]) {
-			for _, path := range importsOf(file) {
-				switch dir, ours := strings.CutPrefix(path, module); {
-				case strings.HasPrefix(dir, "internal/lab/") || dir == "internal/lab":
-					t.Errorf("%s is part of the server, and imports %s", name, dir)
-				case ours && !slices.Contains(reached, dir):
-					reached = append(reached, dir)
-				}
-			}
-		}
+	reached := reach(t, "internal/server")
+	if i := slices.IndexFunc(reached, func(path string) bool { return strings.HasPrefix(path, "internal/lab") }); i >= 0 {
+		t.Errorf("the server brings in %s", reached[i])
 	}
 	if !slices.Contains(reached, "internal/ledger") {
 		t.Errorf("the search stopped short, at %v", reached)
 	}
 }
 
-// parse returns a package's files for every platform, without its tests.
+func TestTheClientBringsNoneOfTheServer(t *testing.T) {
+	allowed := []string{
+		"client", "api/homeward/v1", "api/homeward/v1/homewardv1connect",
+		"internal/codec", "internal/pause", "internal/socket", "internal/topology",
+	}
+	for _, dir := range reach(t, "client") {
+		if !slices.Contains(allowed, dir) {
+			t.Errorf("every program that uses the SDK would have to build %s", dir)
+		}
+	}
+}
+
+// tableRows returns the row of each package in the table, counting from 1 at the top.
+func tableRows(t *testing.T) map[string]int {
+	t.Helper()
+	text, err := os.ReadFile(filepath.Join(root, architecture))
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, table, _ := strings.Cut(string(text), "| Layer | Package | Owns |\n")
+	table, _, _ = strings.Cut(table, "\n\n")
+	rows, quoted := map[string]int{}, regexp.MustCompile("`([^`]+)`")
+	for i, line := range strings.Split(table, "\n") {
+		cells := strings.Split(line, "|")
+		if len(cells) != 5 {
+			t.Fatalf("%s: want a layer, packages and what they own, got %q", architecture, line)
+		}
+		for _, name := range quoted.FindAllStringSubmatch(cells[2], -1) {
+			if rows[name[1]] != 0 {
+				t.Errorf("%s lists %s twice", architecture, name[1])
+			}
+			rows[name[1]] = i
+		}
+	}
+	return rows
+}
+
+// packages lists the folders of this module that hold more Go than tests.
+func packages(t *testing.T) (dirs []string) {
+	t.Helper()
+	err := fs.WalkDir(os.DirFS(root), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.IsDir() || path == "." {
+			return err
+		}
+		_, noModule := os.Stat(filepath.Join(root, path, "go.mod"))
+		if name := entry.Name(); noModule == nil || name[0] == '.' || name == "testdata" || name == "node_modules" {
+			return fs.SkipDir
+		}
+		if len(sources(path)) > 0 {
+			dirs = append(dirs, path)
+		}
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return dirs
+}
+
+// reach returns a package, and those of this module that it imports at any remove.
+func reach(t *testing.T, from string) []string {
+	t.Helper()
+	reached := []string{from}
+	for i := 0; i < len(reached); i++ {
+		for _, file := range parse(t, reached[i]) {
+			for _, path := range importsOf(file) {
+				if dir, ours := strings.CutPrefix(path, module); ours && !slices.Contains(reached, dir) {
+					reached = append(reached, dir)
+				}
+			}
+		}
+	}
+	return reached
+}
+
+// sources lists a package's files for every platform, without its tests.
+func sources(dir string) []string {
+	paths, _ := filepath.Glob(filepath.Join(root, dir, "*.go")) // It fails only on a bad pattern.
+	return slices.DeleteFunc(paths, func(path string) bool { return strings.HasSuffix(path, "_test.go") })
+}
+
 func parse(t *testing.T, dir string) map[string]*ast.File {
 	t.Helper()
-	paths, err := filepath.Glob(filepath.Join("../..", dir, "*.go"))
-	if err != nil || len(paths) == 0 {
-		t.Fatalf("found no Go files in %s (%v)", dir, err)
-	}
 	files := make(map[string]*ast.File)
-	for _, path := range paths {
-		if strings.HasSuffix(path, "_test.go") {
-			continue
-		}
+	for _, path := range sources(dir) {
 		file, err := parser.ParseFile(token.NewFileSet(), path, nil, parser.SkipObjectResolution)
 		if err != nil {
 			t.Fatal(err)
 		}
 		files[dir+"/"+filepath.Base(path)] = file
+	}
+	if len(files) == 0 {
+		t.Fatalf("found no Go files in %s", dir)
 	}
 	return files
 }

@@ -1,0 +1,61 @@
+package imports
+
+import (
+	"go/ast"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// pure lists the core, and the packages that it is built on.
+var pure = []string{
+	"internal/ledger", "internal/lease", "internal/quorum", "internal/shard", "internal/placement",
+	"internal/topology", "internal/wire", "internal/keyed", "internal/invariant",
+}
+
+// harmless lists what else they may import. It is a list of what is allowed, so
+// that a new import has to be thought about.
+var harmless = []string{
+	"bytes", "cmp", "encoding/binary", "errors", "fmt", "iter", "maps", "math", "math/bits", "slices", "sort",
+	"strconv", "strings", "time", "unsafe",
+	"github.com/zeebo/xxh3", "go.etcd.io/raft/v3", "go.etcd.io/raft/v3/raftpb",
+}
+
+// exceptions are by file. Raft insists on a logger, and gets one that discards.
+var exceptions = map[string][]string{"internal/shard/raft.go": {"io", "log"}}
+
+// durations is all that the core may take from package time.
+var durations = []string{"Duration", "Nanosecond", "Microsecond", "Millisecond", "Second", "Minute", "Hour"}
+
+func TestTheCoreIsPure(t *testing.T) {
+	for _, dir := range pure {
+		for name, file := range parse(t, dir) {
+			for _, path := range importsOf(file) {
+				if !slices.Contains(slices.Concat(pure, harmless, exceptions[name]), strings.TrimPrefix(path, module)) {
+					t.Errorf("%s imports %s: leave that to the driver", name, path)
+				}
+			}
+			for node := range ast.Preorder(file) {
+				if what := impurity(node); what != "" {
+					t.Errorf("%s uses %s: leave that to the driver", name, what)
+				}
+			}
+		}
+	}
+}
+
+func impurity(node ast.Node) string {
+	switch node := node.(type) {
+	case *ast.GoStmt:
+		return "a goroutine"
+	case *ast.ChanType:
+		return "a channel"
+	case *ast.SelectorExpr:
+		x, _ := node.X.(*ast.Ident)
+		clock := x.String() == "time" && !slices.Contains(durations, node.Sel.Name)
+		if clock || x.String() == "fmt" && strings.HasPrefix(node.Sel.Name, "Print") {
+			return x.Name + "." + node.Sel.Name
+		}
+	}
+	return ""
+}
