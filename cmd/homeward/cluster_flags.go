@@ -20,17 +20,29 @@ type clusterFlags struct {
 }
 
 // addClusterFlags gives a command and its subcommands the flags that name a
-// cluster. With none of them set, it is the one that homeward dev runs here.
+// cluster. With none of them set, it is the one in defaultDir.
 func addClusterFlags(cmd *cobra.Command) *clusterFlags {
 	f := new(clusterFlags)
 	flags := cmd.PersistentFlags()
-	flags.StringVar(&f.dir, "dir", ".homeward", "the `directory` of a cluster that homeward dev runs")
+	flags.StringVar(&f.dir, "dir", defaultDir(), "the `folder` that homeward dev or homeward init made (or set $HOMEWARD_DIR)")
 	flags.StringVar(&f.file, "cluster", "", "a cluster.json `file`, instead of --dir")
 	flags.StringSliceVar(&f.urls, "url", nil, "the `URL` of any node, instead of --dir; may be repeated")
-	flags.StringVar(&f.token, "token", "", "the bearer `token` (default $HOMEWARD_TOKEN with --url, otherwise the cluster file's)")
+	flags.StringVar(&f.token, "token", "", "the bearer `token` (default $HOMEWARD_TOKEN, or else the cluster file's)")
 	flags.StringVar(&f.ca, "ca", "", "a ca.crt `file` to trust (default the cluster file's, or $HOMEWARD_CA, or the system's)")
 	cmd.MarkFlagsMutuallyExclusive("dir", "cluster", "url")
 	return f
+}
+
+// defaultDir is where homeward dev puts its cluster, unless only init's is here.
+func defaultDir() string {
+	if dir := os.Getenv("HOMEWARD_DIR"); dir != "" {
+		return dir
+	}
+	dev := rig.Defaults().Dir
+	if _, err := os.Stat(initDir); err == nil && !rig.Exists(dev) {
+		return initDir
+	}
+	return dev
 }
 
 // cluster returns the cluster that the flags name.
@@ -43,13 +55,13 @@ func (f *clusterFlags) cluster() (client.Cluster, error) {
 		var err error
 		cluster, err = client.LoadCluster(cmp.Or(f.file, rig.ClusterFile(f.dir)))
 		if errors.Is(err, fs.ErrNotExist) && f.file == "" {
-			return cluster, fmt.Errorf("no cluster in %s: start one with `homeward dev`, or name another with --dir, --cluster or --url", f.dir)
+			return cluster, fmt.Errorf("no cluster in %s: name yours with --dir, --cluster or --url, or start one with `homeward dev`", f.dir)
 		}
 		if err != nil {
 			return cluster, err
 		}
 	}
-	cluster.Token = cmp.Or(f.token, cluster.Token, os.Getenv("HOMEWARD_TOKEN"))
+	cluster.Token = cmp.Or(f.token, os.Getenv("HOMEWARD_TOKEN"), cluster.Token)
 	if cluster.Token == "" {
 		return cluster, errors.New("no token: pass --token, or set HOMEWARD_TOKEN")
 	}

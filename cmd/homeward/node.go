@@ -17,8 +17,8 @@ import (
 )
 
 func newNode() *cobra.Command {
-	cmd := newNoun("node", "Add, drain, remove or restart nodes, while bets go on", `  homeward node add north-4 --host 10.0.1.4 --dir cluster
-  homeward node remove north-1 --dir cluster
+	cmd := newNoun("node", "Add, drain, remove or restart nodes, while bets go on", `  homeward node add north-4 --host 10.0.1.4
+  homeward node remove north-1
   homeward node restart --all`)
 	cmd.AddCommand(newNodeAdd(), newNodeDrain(), newNodeRemove(), newNodeRestart())
 	return cmd
@@ -65,7 +65,7 @@ func newNodeAdd() *cobra.Command {
 Run it on the folder that init made. For a new node it issues credentials, lists the
 node in homeward.toml and cluster.json, and waits for you to start it. The other
 nodes need no new file and no restart.`,
-		Example: "  homeward node add north-4 --host 10.0.1.4 --dir cluster",
+		Example: "  homeward node add north-4 --host 10.0.1.4",
 		Args:    wantArgs(1, 1),
 	}
 	var plan bootstrap.Plan
@@ -135,7 +135,7 @@ func newNodeRemove() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "remove NAME",
 		Short:   "Drain a node, and then take it out of the cluster",
-		Example: "  homeward node remove north-1 --dir cluster",
+		Example: "  homeward node remove north-1",
 		Args:    wantArgs(1, 1),
 	}
 	var f *surveyFlags

@@ -18,9 +18,9 @@ const recoverSettle = 3 * time.Second
 
 type recoverFlags struct {
 	*surveyFlags
-	without []string
-	yes     bool
-	wait    time.Duration
+	without         []string
+	yes, acceptLoss bool
+	wait            time.Duration
 }
 
 func newRecover() *cobra.Command {
@@ -44,6 +44,7 @@ nodes is the way on when most of a shard's disks were wiped, damaged or rolled b
 	f := &recoverFlags{surveyFlags: addSurveyFlags(cmd)}
 	cmd.Flags().StringSliceVar(&f.without, "without", nil, "a lost `site or node`; may be repeated (required)")
 	cmd.Flags().BoolVar(&f.yes, "yes", false, "go ahead without asking")
+	cmd.Flags().BoolVar(&f.acceptLoss, "accept-loss", false, "go ahead even if no remaining full replica of some shard is whole")
 	cmd.Flags().DurationVar(&f.wait, "wait", 30*time.Second, "how long to wait for the new owners")
 	cobra.CheckErr(cmd.MarkFlagRequired("without"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return f.run(cmd) }
@@ -77,7 +78,9 @@ func (f *recoverFlags) run(cmd *cobra.Command) error {
 		return nil
 	}
 	warning := recoverWarning
-	if plan.OneSite {
+	if len(plan.Ruined) > 0 {
+		warning = ruinedWarning
+	} else if plan.OneSite {
 		warning = oneSiteWarning
 	}
 	fmt.Fprintf(w, warning, strings.Join(plan.Without, ", "))
@@ -108,8 +111,20 @@ Only one site still has its data. This gives up every record that had not reache
 that site, and such bets may have been acknowledged.
 `
 
+const ruinedWarning = `
+The remaining nodes will elect owners without %s.
+
+Some shards have no whole copy left. They will go on from whatever remains of their
+logs, which may be nothing. Acknowledged bets are lost, and their keys can be used again.
+`
+
 func (f *recoverFlags) plan(s *survey.Survey) (survey.Recovery, error) {
 	plan, err := s.PlanRecovery(f.without)
+	if err == nil && len(plan.Ruined) > 0 && !f.acceptLoss {
+		err = fmt.Errorf("every remaining full replica of %s has lost data, such as %s, and LOG above shows how much each node has left.\n"+
+			"Copy the nodes' data/ folders. Then restore a backup into a new cluster, or add --accept-loss to go on with what is there",
+			words.Count(len(plan.Ruined), "shard"), plan.Ruined[0])
+	}
 	if err != nil {
 		return plan, fmt.Errorf("refusing to recover, and nothing was changed:\n%w", err)
 	}

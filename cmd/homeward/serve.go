@@ -6,7 +6,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-odds/homeward/internal/config"
 	"github.com/kestrel-odds/homeward/internal/server"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
@@ -24,7 +23,7 @@ func newServe() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			cfg, err := config.Load(file)
+			cfg, err := server.Load(file)
 			if err != nil {
 				return err
 			}

@@ -55,6 +55,9 @@ func Load(path string) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(text) == 0 {
+		return nil, fmt.Errorf("%s is empty: copy it again from where `homeward init` ran", path)
+	}
 	c, err := parse(string(text), dir)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)

@@ -14,6 +14,10 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-odds/homeward/internal/store/durable"
 )
 
 // The files of a node's folder.
@@ -62,6 +66,8 @@ func (f *Folder) Reload() (changed bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	// The old files are gone, so a power cut must not take these. The folder may be read-only.
+	_ = durable.Adopt(vfs.Default, f.dir)
 	f.current.Store(s)
 	return true, nil
 }

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
@@ -17,6 +19,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/node"
 	"github.com/kestrel-odds/homeward/internal/socket"
 	"github.com/kestrel-odds/homeward/internal/store"
+	"github.com/kestrel-odds/homeward/internal/store/durable"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
 
@@ -26,6 +29,15 @@ const (
 	// repairPause keeps a disk that is damaged again and again from making the node spin.
 	repairPause = 200 * time.Millisecond
 )
+
+// Load reads a node's configuration. It has probably just been copied there, and the
+// node must find it again after a power cut. It may be where nothing can be synced.
+func Load(path string) (*config.Config, error) {
+	if absolute, err := filepath.Abs(path); err == nil {
+		_ = durable.Adopt(vfs.Default, absolute)
+	}
+	return config.Load(path)
+}
 
 // Check returns what would keep a node from starting, as far as that can be told
 // while another process runs it.

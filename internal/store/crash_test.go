@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/kestrel-odds/homeward/internal/shard"
@@ -185,5 +186,43 @@ func TestTheIncarnationThatOpenReportsIsDurable(t *testing.T) {
 	reported := mustOpen(t, dir).Incarnation()
 	if kept := mustOpen(t, crashed(dir, 0, nil)).Incarnation(); kept != reported {
 		t.Fatalf("opened as %d, and a loss of power took it back to %d", reported, kept)
+	}
+}
+
+// An operator copies a node's first disk to its host, and cp syncs nothing.
+func TestACopyThatWasNeverSyncedOutlastsAPowerCut(t *testing.T) {
+	original, m := formatted(t), newModel(4, false)
+	d := mustOpen(t, original)
+	m.run(t, d, 50)
+	must(t, d.Close())
+	copied := original
+	copied.fs, copied.path = vfs.NewCrashableMem(), "/var/lib/homeward/north-1/data"
+	copyUnsynced(t, original, copied, "")
+
+	d = mustOpen(t, copied)
+	m.run(t, d, 5)
+	remains := crashed(copied, 0, m.rng)
+	must(t, d.Close())
+	d = mustOpen(t, remains)
+	defer d.Close()
+	if _, err := m.check(d); err != nil || d.Found() != Intact {
+		t.Fatalf("the disk is %v: %v", d.Found(), err)
+	}
+}
+
+func copyUnsynced(t *testing.T, from, to directory, name string) {
+	if info, _ := from.fs.Stat(from.join(name)); !info.IsDir() {
+		data, err := from.readFile(name)
+		must(t, err)
+		f, err := to.fs.Create(to.join(name), vfs.WriteCategoryUnspecified)
+		must(t, err)
+		_, err = f.Write(data)
+		must(t, errors.Join(err, f.Close()))
+		return
+	}
+	names, err := from.fs.List(from.join(name))
+	must(t, errors.Join(err, to.fs.MkdirAll(to.join(name), 0o700)))
+	for _, child := range names {
+		copyUnsynced(t, from, to, from.fs.PathJoin(name, child))
 	}
 }

@@ -101,8 +101,7 @@ func (d *Disk) load(id identity) error {
 	if err != nil {
 		return err
 	}
-	// A process that was killed may have left a new identity in the kernel's cache alone.
-	if err := durable.SyncDir(d.dir.fs, d.dir.path); err != nil {
+	if err := d.dir.adopt(c); err != nil {
 		return fmt.Errorf("cannot sync %s: %w; check the disk", d.dir.path, err)
 	}
 	d.identity.Store(&id)
@@ -125,6 +124,17 @@ func (d *Disk) load(id identity) error {
 		err = d.openLog()
 	}
 	return err
+}
+
+// adopt syncs what it finds. An operator's copy may be in the kernel's cache alone,
+// and so may a new identity that a killed process left. The index can be rebuilt.
+func (dir directory) adopt(c contents) (err error) {
+	for _, name := range c.own {
+		if name != indexName {
+			err = errors.Join(err, durable.Adopt(dir.fs, dir.join(name)))
+		}
+	}
+	return errors.Join(err, durable.SyncDir(dir.fs, dir.path))
 }
 
 func (d *Disk) openLog() error {

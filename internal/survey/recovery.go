@@ -19,6 +19,8 @@ type Recovery struct {
 	// OneSite means that only one site still has its data. A record that the
 	// other two alone had synced was acknowledged, and is gone.
 	OneSite bool
+	// Ruined names the shards of which every full replica that would remain has lost data.
+	Ruined []string
 }
 
 // PlanRecovery checks that exactly the named sites and nodes are lost. A node is
@@ -54,8 +56,15 @@ func (s *Survey) PlanRecovery(targets []string) (Recovery, error) {
 		objections = append(objections, errors.New("neither region would remain, and the witness keeps no ledger: bring back a region's disk"))
 	}
 	plan.OneSite = len(remaining) == 1
+	for _, shard := range s.Waiting() {
+		if !slices.ContainsFunc(s.replicas(shard.Name), func(r replica) bool { return r.keptLedger() && !slices.Contains(plan.Without, r.node.Name) }) {
+			plan.Ruined = append(plan.Ruined, shard.Name)
+		}
+	}
 	return plan, errors.Join(objections...)
 }
+
+func (r replica) keptLedger() bool { return r.node.Site != topology.Witness.String() && !r.LostData }
 
 // checkLost refuses a node that has its data and shows any sign of life. It may be
 // silent only toward the operator, and still be helping another owner to take bets.

@@ -56,3 +56,37 @@ func Replace(fs vfs.FS, path, scratch string, data []byte) error {
 	}
 	return SyncDir(fs, fs.PathDir(path))
 }
+
+// Adopt makes durable a file, or a directory and all that is in it, and the names
+// that lead there. It is for what somebody else wrote: cp does not sync, and a node
+// that built on such a copy would lose it, and its own writes with it, in a power cut.
+func Adopt(fs vfs.FS, path string) error {
+	if err := syncTree(fs, path); err != nil {
+		return err
+	}
+	for ; fs.PathDir(path) != path; path = fs.PathDir(path) {
+		// The way up may lead through directories that cannot be read, or are on
+		// file systems that cannot be synced. Nobody has just copied a node there.
+		_ = SyncDir(fs, fs.PathDir(path))
+	}
+	return nil
+}
+
+func syncTree(fs vfs.FS, path string) error {
+	info, err := fs.Stat(path)
+	if err != nil {
+		return err
+	}
+	if !info.IsDir() {
+		f, err := fs.Open(path)
+		if err != nil {
+			return err
+		}
+		return errors.Join(f.Sync(), f.Close())
+	}
+	names, err := fs.List(path)
+	for _, name := range names {
+		err = errors.Join(err, syncTree(fs, fs.PathJoin(path, name)))
+	}
+	return errors.Join(err, SyncDir(fs, path))
+}
