@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -36,7 +37,7 @@ func operates(cmd *cobra.Command, change func(context.Context, operate.Operator,
 		report := func(line string) { fmt.Fprintf(cmd.OutOrStdout(), "%5.0f s  %s\n", time.Since(began).Seconds(), line) }
 		done, err := change(cmd.Context(), operate.Operator{Surveyor: surveyor, Report: report}, args)
 		if cmd.Context().Err() != nil {
-			return errors.New("interrupted; what was begun goes on, and the same command takes it up again")
+			return errors.New("interrupted; any move that had begun goes on, and the same command takes it up again")
 		} else if err == nil {
 			report(done)
 		}
@@ -144,12 +145,18 @@ func newNodeRemove() *cobra.Command {
 		if err == nil {
 			err = o.Remove(ctx, args[0])
 		}
-		if err == nil {
+		if err == nil || errors.Is(err, operate.ErrNoMember) && listed(f.clusterFlags, id) {
 			err = delist(f.clusterFlags, id)
 		}
 		return args[0] + " has been removed. Stop it, and erase its folder.", err
 	})
 	return cmd
+}
+
+// listed reports whether the cluster's files have a node, as they do once its add has begun.
+func listed(f *clusterFlags, id topology.NodeID) bool {
+	_, c, missing := f.configuration()
+	return missing == nil && slices.Contains(c.NodeIDs(), id)
 }
 
 // delist takes a node out of the cluster's files, if they are at hand.

@@ -97,8 +97,10 @@ func (n *Node) followersAgree(owner shard.Status) bool {
 }
 
 func (n *Node) replicaStatuses() (statuses []shard.Status) {
-	for _, r := range n.replicas {
-		if status := r.status.Load(); status != nil {
+	roster := n.roster.Load()
+	for slot, r := range n.replicas {
+		// One that has moved out wakes for each election, and would seem to be catching up.
+		if status := r.status.Load(); status != nil && (status.Owner != 0 || roster.keeps(n.Self, slot)) {
 			statuses = append(statuses, *status)
 		}
 	}

@@ -3,6 +3,8 @@ package operate
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -10,6 +12,9 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/survey"
 )
+
+// ErrNoMember means that a node cannot be removed, because it was never added.
+var ErrNoMember = errors.New("it is not a member")
 
 // spreading is what is pending until a survey shows the change itself.
 const spreading = "waiting for the nodes to hear of the change"
@@ -90,7 +95,11 @@ func (o Operator) Remove(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	} else if s.Node(name) == nil {
-		return o.ask(ctx, remove) // The cluster knows whether an earlier command did it, or the name is wrong.
+		// The cluster knows whether an earlier command did it, or the name is wrong.
+		if err = o.ask(ctx, remove); notYet {
+			err = fmt.Errorf("%w: %w", ErrNoMember, err)
+		}
+		return err
 	}
 	if err := o.Drain(ctx, name); err != nil {
 		return err

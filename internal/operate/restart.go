@@ -25,7 +25,13 @@ func (o Operator) Restart(ctx context.Context, targets []string) error {
 		return err
 	}
 	for i, name := range names {
-		if s, err = o.await(ctx, whole); err != nil {
+		safe := func(s *survey.Survey) string {
+			if pending := whole(s); pending != "" {
+				return "not yet safe to restart " + name + ": " + pending
+			}
+			return ""
+		}
+		if s, err = o.await(ctx, safe); err != nil {
 			return err
 		}
 		o.Report(fmt.Sprintf("restarting %s (%d of %d)", name, i+1, len(names)))

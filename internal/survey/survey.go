@@ -181,6 +181,9 @@ func (s Surveyor) explain(err error) string {
 	if _, ok := errors.AsType[x509.UnknownAuthorityError](err); ok {
 		return "its certificate is from an unknown authority: use the cluster's own cluster.json, or pass --ca ca.crt"
 	}
+	if strings.Contains(err.Error(), "400 Bad Request") {
+		return "it refused plain HTTP: use https://"
+	}
 	if network, ok := errors.AsType[*net.OpError](err); ok {
 		return network.Err.Error()
 	}
