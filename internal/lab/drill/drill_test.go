@@ -4,23 +4,21 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/test/harness"
 )
+
+func TestMain(m *testing.M) { harness.Main(m) }
 
 // TestADrillOnRealProcesses replays a trace in which North dies for good, so
 // the drill has to bring it back before it can audit both regions.
 func TestADrillOnRealProcesses(t *testing.T) {
 	dir := t.TempDir()
-	binary := filepath.Join(dir, "homeward")
-	if out, err := exec.Command("go", "build", "-o", binary, "github.com/kestrel-odds/homeward/cmd/homeward").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
 	const keys = 200
 	var trace strings.Builder
 	for i := range keys {
@@ -39,7 +37,7 @@ func TestADrillOnRealProcesses(t *testing.T) {
 		t.Fatal(err)
 	}
 	cluster := rig.Defaults()
-	cluster.Binary, cluster.Dir, cluster.Port = binary, filepath.Join(dir, "cluster"), 0
+	cluster.Binary, cluster.Dir, cluster.Port = harness.Binary(t), filepath.Join(dir, "cluster"), 0
 	cluster.Nodes, cluster.Copies, cluster.Shards = 1, 1, 2
 	report, err := Run(t.Context(), Options{Rig: cluster, Scenario: scenario, Protocol: client.Stream, Out: t.Output()})
 	if err != nil {
