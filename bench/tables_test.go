@@ -50,6 +50,16 @@ func TestARunThatBrokeDownMeetsNoGoal(t *testing.T) {
 	}
 }
 
+// The steady figures would leave out the seconds after a region is switched off.
+func TestAChangeIsJudgedByEveryBet(t *testing.T) {
+	for _, name := range []string{"rolling-restart", "resize", "region-empty"} {
+		slow := drill.Report{Steady: &drill.Latency{P999: 50}, All: &drill.Latency{P999: 900}}
+		if text := rendered(t, &result{Experiment: name, report: report{Report: slow}}); !strings.Contains(text, "| 900.0 | at most 400 | **missed** |") {
+			t.Errorf("%s is flattered:\n%s", name, text)
+		}
+	}
+}
+
 func TestNumber(t *testing.T) {
 	for want, got := range map[string]string{"999": number(999, 0), "1,234,567.9": number(1234567.89, 1), "-100": number(-100, 0), "0.8": number(0.8, -1)} {
 		if got != want {

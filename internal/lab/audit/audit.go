@@ -6,6 +6,9 @@
 // the markets that it is told of, one at a time, so it needs memory for
 // the histories and the largest markets rather than for the whole ledger.
 //
+// It reads each page once from each region, from the nodes there in turn. So it
+// compares the regions whole, but only samples the copies within one.
+//
 // It assumes that the load has ended, and that the clocks of the machines that
 // made the histories differ by no more than the stated skew.
 package audit

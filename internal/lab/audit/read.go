@@ -21,7 +21,7 @@ const (
 )
 
 // openStream returns a client that knows one node, so that the audit still
-// chooses who answers, and hears from every copy.
+// chooses whom it asks.
 func openStream(access client.Cluster, n *probe.Node) (*client.Client, error) {
 	access.Nodes = []client.Node{{Name: n.Name, Site: history.SiteOf(n.Name).String(), URL: n.URL}}
 	return client.New(access, client.Options{NoResend: true, HedgeAfter: streamPatience})

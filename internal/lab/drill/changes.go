@@ -67,6 +67,8 @@ func rollingRestart(Plan, load.Workload) Scenario {
 	}}
 }
 
+// resize removes the nodes that it adds, because the watcher and the audit ask only
+// the founders. The audit holds the newcomers' answers against the founders' ledgers.
 func resize(p Plan, _ load.Workload) Scenario {
 	return Scenario{Spares: 1, Faults: func(l Layout) []Step {
 		members := slices.DeleteFunc(slices.Clone(l.Nodes), func(n string) bool { return history.SiteOf(n) != history.North })
@@ -78,6 +80,8 @@ func resize(p Plan, _ load.Workload) Scenario {
 	}}
 }
 
+// regionEmpty switches the region off with a kill. That is a fault, so the steady
+// figures leave out the next 10 s: judge this drill by all of its bets.
 func regionEmpty(p Plan, _ load.Workload) Scenario {
 	return Scenario{Faults: func(Layout) []Step {
 		return slices.Concat(

@@ -36,7 +36,8 @@ func (r *run) witnessMessages(ctx context.Context) (sum float64, err error) {
 // countWitnessMessages leaves the figure out if the witness may have restarted, and so lost count.
 func (r *run) countWitnessMessages(ctx context.Context, before float64) {
 	hit := func(f history.Fault) bool { return f.Disrupts() && history.SiteOf(f.Target) == history.Witness }
-	if slices.ContainsFunc(r.history.Faults(), hit) {
+	restarts := func(s Step) bool { return s.Action == "restart" && history.SiteOf(s.Target) == history.Witness }
+	if slices.ContainsFunc(r.history.Faults(), hit) || slices.ContainsFunc(r.steps, restarts) {
 		return
 	}
 	if after, err := r.witnessMessages(ctx); err == nil {

@@ -8,7 +8,9 @@ import (
 )
 
 // Usage is what the nodes have consumed since the cluster started. It leaves
-// out the relay. Where there is no /proc, only ended processes count.
+// out the relay. Where there is no /proc, only ended processes count. A node
+// that `homeward node restart` restarted keeps its process, and its CPU time, but
+// /proc forgets how large it was before.
 type Usage struct {
 	CPUSeconds  float64          // Of all nodes together, dead ones included.
 	MaxRSSBytes int64            // The highest that any one process reached.
