@@ -19,31 +19,31 @@ import (
 func TestABackupTakenUnderLoadIsRestoredIntoANewCluster(t *testing.T) {
 	old, folder := start(t, rig.Options{}), t.TempDir()
 	stop := old.keepBetting()
-	succeeds(t, "", "token", "create", "old-wallet", "--role", "bets", "--dir", old.options.Dir)
+	old.operate("token create old-wallet --role bets")
 	early := old.newBet(derby)
 	original := old.place("north-1", early).Record
 	aborted := old.newBet(markets[2])
 	abortion := old.resolve("south-1", aborted)
-	succeeds(t, "Added", "backup", folder, "--dir", old.options.Dir)
+	succeeds(t, []string{"backup", folder, "--dir", old.options.Dir}, "Added")
 
 	// The second run meets a new epoch, and has to do without the first node that it tries.
 	old.fault("kill", "north-1")
 	old.acceptEverywhere("south-1")
 	promised := old.shownSoFar()
-	succeeds(t, "Added", "backup", folder, "--dir", old.options.Dir)
+	succeeds(t, []string{"backup", folder, "--dir", old.options.Dir}, "Added")
 	late := old.newBet(derby)
 	lateEpoch := old.place("south-1", late).Record.Epoch
 	stop()
-	succeeds(t, "The backup is good", "backup", "--verify", folder)
+	succeeds(t, []string{"backup", "--verify", folder}, "The backup is good")
 
 	restored := initCluster(t, 3)
 	restore := []string{"restore", folder, "--config", restored.configFile()}
 	mend := spoil(t, filepath.Join(folder, "000002.part"))
-	fails(t, "the backup is damaged", "backup", "--verify", folder)
-	fails(t, "the backup is damaged", restore...)
+	fails(t, []string{"backup", "--verify", folder}, "the backup is damaged")
+	fails(t, restore, "the backup is damaged")
 	mend()
-	succeeds(t, "Restored", restore...)
-	fails(t, "has been used", restore...)
+	succeeds(t, restore, "Restored")
+	fails(t, restore, "has been used")
 
 	restored.launch()
 	t.Cleanup(restored.finish)
@@ -57,13 +57,13 @@ func TestABackupTakenUnderLoadIsRestoredIntoANewCluster(t *testing.T) {
 	if again := restored.place("north-1", late).Record; again.Epoch <= lateEpoch {
 		t.Errorf("a bet from after the backup got %v, and the old cluster had reached epoch %d", again, lateEpoch)
 	}
-	succeeds(t, "It was restored from a backup", "status", "--dir", restored.options.Dir)
-	fails(t, "a restored cluster is a new one", "backup", folder, "--dir", restored.options.Dir)
+	restored.operate("status", "It was restored from a backup")
+	fails(t, []string{"backup", folder, "--dir", restored.options.Dir}, "a restored cluster is a new one")
 
 	// It is a whole cluster: its registry is its own, and its witness votes and stands in.
-	succeeds(t, "", "token", "create", "new-wallet", "--role", "bets", "--dir", restored.options.Dir)
-	tokens, err := homeward(t, "token", "list", "--dir", restored.options.Dir)
-	must(t, cmp.Or(err, mentions(tokens, "new-wallet"), expect(!strings.Contains(tokens, "old-wallet"), "it has %s", tokens)))
+	restored.operate("token create new-wallet --role bets")
+	tokens := restored.operate("token list", "new-wallet")
+	must(t, expect(!strings.Contains(tokens, "old-wallet"), "it has %s", tokens))
 	restored.awaitReady("north", "south", "witness")
 	restored.fault("kill", "north")
 	restored.acceptEverywhere("south-1")
@@ -74,7 +74,7 @@ func TestABackupTakenUnderLoadIsRestoredIntoANewCluster(t *testing.T) {
 func initCluster(t *testing.T, nodes int) *cluster {
 	c := newCluster(t, rig.Options{Nodes: nodes})
 	args := []string{"init", "--dir", c.options.Dir, "--shards", fmt.Sprint(shardsPerHome), "--witness", "127.0.0.1"}
-	succeeds(t, "Created", append(args, slices.Repeat([]string{"--north=127.0.0.1", "--south=127.0.0.1"}, nodes)...)...)
+	succeeds(t, append(args, slices.Repeat([]string{"--north=127.0.0.1", "--south=127.0.0.1"}, nodes)...), "Created")
 	cfg, err := config.Load(c.configFile())
 	must(t, err)
 	for i := range cfg.Nodes {
@@ -114,16 +114,4 @@ func spoil(t *testing.T, path string) (mend func()) {
 	}
 	flip()
 	return flip
-}
-
-func succeeds(t *testing.T, phrase string, args ...string) {
-	t.Helper()
-	out, err := homeward(t, args...)
-	must(t, cmp.Or(mentions(out, phrase), err))
-}
-
-func fails(t *testing.T, phrase string, args ...string) {
-	t.Helper()
-	out, err := homeward(t, args...)
-	must(t, cmp.Or(mentions(out, phrase), expect(err != nil, "homeward %v succeeded", args)))
 }

@@ -8,28 +8,7 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
-	"github.com/kestrel-odds/homeward/test/harness"
 )
-
-// operate runs an operator's command, which must succeed.
-func (c *cluster) operate(command string) string {
-	c.t.Helper()
-	out, err := c.tryOperate(command)
-	if err != nil {
-		c.t.Fatalf("homeward %s: %v\n%s", command, err, out)
-	}
-	return out
-}
-
-func (c *cluster) tryOperate(command string) (string, error) {
-	return harness.Homeward(c.t, append(strings.Fields(command), "--dir", c.options.Dir)...)
-}
-
-func (c *cluster) mustRefuse(command string, phrases ...string) {
-	c.t.Helper()
-	out, err := c.tryOperate(command)
-	must(c.t, cmp.Or(expect(err != nil, "homeward %s went ahead: %s", command, out), mentions(out, phrases...)))
-}
 
 func TestADeadFounderIsReplacedForGood(t *testing.T) {
 	c := start(t, rig.Options{Spares: 1})
@@ -40,9 +19,10 @@ func TestADeadFounderIsReplacedForGood(t *testing.T) {
 	c.operate("node remove north-1")
 	c.operate("node remove north-1") // As after an interruption.
 	c.mustRefuse("node remove north-9", "no node north-9")
-	must(t, mentions(c.operate("status"), "5 of 5 nodes answer", "north-3"))
-	listed, err := os.ReadFile(rig.ClusterFile(c.options.Dir))
-	must(t, cmp.Or(err, mentions(string(listed), "north-3"), expect(!strings.Contains(string(listed), "north-1"), "clients still get north-1")))
+	c.operate("status", "5 of 5 nodes answer", "north-3")
+	c.learnMembers()
+	north := strings.Join(c.nodes("north"), " ")
+	must(t, expect(north == "north-2 north-3", "clients are told of %s", north))
 	stop()
 
 	// The new voters outlast a power cut, and an empty disk learns of them.
@@ -56,7 +36,7 @@ func TestADeadFounderIsReplacedForGood(t *testing.T) {
 	await(t, "every copy", func() error { return mentions(c.operate("status"), "4 have every copy") })
 	c.fault("kill", "south")
 	c.acceptEverywhere("north-2")
-	c.audit("north-2")
+	c.audit("north")
 }
 
 func TestARegionDiesWhileShardsMoveAndTheyMoveBack(t *testing.T) {
@@ -79,7 +59,7 @@ func TestARegionDiesWhileShardsMoveAndTheyMoveBack(t *testing.T) {
 	c.awaitHome()
 	stop()
 	c.audit("north", "south")
-	must(t, mentions(c.operate("actions"), "node added", "node drained", "node removed"))
+	c.operate("actions", "node added", "node drained", "node removed")
 }
 
 func TestAnEmptiedRegionOwnsNothingUntilItReturns(t *testing.T) {

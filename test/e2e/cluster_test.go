@@ -47,6 +47,7 @@ type cluster struct {
 	t       *testing.T
 	options rig.Options
 	rig     *rig.Rig
+	members []client.Node
 	http    *http.Client
 	keys    atomic.Int64
 	// mayExit is the one node, if any, that the test expects to stop by itself.
@@ -85,7 +86,15 @@ func (c *cluster) launch() {
 	c.t.Helper()
 	r, err := rig.Start(c.t.Context(), c.options)
 	must(c.t, err)
-	c.rig = r
+	c.rig, c.members = r, r.Cluster().Nodes
+}
+
+// learnMembers reads who the members are now, after a node was added or removed.
+func (c *cluster) learnMembers() {
+	c.t.Helper()
+	listed, err := client.LoadCluster(rig.ClusterFile(c.options.Dir))
+	must(c.t, err)
+	c.members = listed.Nodes
 }
 
 func (c *cluster) finish() { harness.Finish(c.t, c.rig, c.options.Dir, c.mayExit) }
@@ -102,13 +111,12 @@ func (c *cluster) fault(action string, targets ...string) {
 func (c *cluster) heal() { c.fault("heal", "") }
 
 func (c *cluster) node(name string) client.Node {
-	nodes := c.rig.Cluster().Nodes
-	return nodes[slices.IndexFunc(nodes, func(n client.Node) bool { return n.Name == name })]
+	return c.members[slices.IndexFunc(c.members, func(n client.Node) bool { return n.Name == name })]
 }
 
 // nodes returns the names of the nodes that the given sites and names cover.
 func (c *cluster) nodes(targets ...string) (names []string) {
-	for _, n := range c.rig.Cluster().Nodes {
+	for _, n := range c.members {
 		if slices.Contains(targets, n.Site) || slices.Contains(targets, n.Name) {
 			names = append(names, n.Name)
 		}

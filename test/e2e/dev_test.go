@@ -34,8 +34,6 @@ func TestDevExplainsShardsThatWaitAndCanBeRecovered(t *testing.T) {
 	if _, err := os.Stat(filepath.Join(dir, "cluster.json")); err == nil {
 		t.Error("cluster.json was written before every shard had an owner")
 	}
-	if out, err := homeward(t, "recover", "--dir", dir, "--without", "north,witness", "--yes"); err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
+	c.operate("recover --without north,witness --yes")
 	await(t, "dev to become ready", func() error { return mentions(c.log("again"), "Homeward is ready") })
 }

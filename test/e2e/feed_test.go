@@ -127,7 +127,7 @@ func TestACursorIntoRecordsThatWereGivenUpIsRefused(t *testing.T) {
 	c.fault("start", "south", "witness")
 	c.awaitFound("south", "intact")
 	c.awaitFound("witness", "empty")
-	c.recoverSucceeds("--without north --without witness --yes", "4 of 4 shards take bets")
+	c.operate("recover --without north --without witness --yes", "4 of 4 shards take bets")
 
 	c.awaitCursorRefused("south-1", lost, "a recovery has given up")
 	last := c.accept("south-1", derby).Record

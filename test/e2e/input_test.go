@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 	"github.com/kestrel-odds/homeward/internal/store"
 	"github.com/kestrel-odds/homeward/internal/topology"
+	"github.com/kestrel-odds/homeward/test/harness"
 )
 
 func TestBadRequestsAreNamedAndChangeNothing(t *testing.T) {
@@ -129,7 +130,7 @@ func TestBadStartsAreNamedAndChangeNothing(t *testing.T) {
 		file := filepath.Join(c.options.Dir, "bad.toml")
 		must(t, os.WriteFile(file, []byte(strings.Replace(string(text), bad.old, bad.new, 1)), 0o600))
 		before := disks()
-		out, err := homeward(t, "serve", "--config", file, "--node", "north-1")
+		out, err := harness.Homeward(t, "serve", "--config", file, "--node", "north-1")
 		if err := cmp.Or(expect(err != nil, "it started"), mentions(out, bad.problem, bad.nextStep), expect(reflect.DeepEqual(disks(), before), "a disk was changed")); err != nil {
 			t.Errorf("with %s: %v", bad.new, err)
 		}

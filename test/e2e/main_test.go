@@ -19,7 +19,6 @@ func TestMain(m *testing.M) { harness.Main(m) }
 const patience, pollEvery = harness.Patience, harness.PollEvery
 
 var (
-	homeward = harness.Homeward
 	await    = harness.Await
 	expect   = harness.Expect
 	must     = harness.Must

@@ -87,11 +87,11 @@ func TestRecoverWithoutTheDeadRegion(t *testing.T) {
 	c.loseNorthThenKillASouthNode()
 	c.fault("start", "south-1")
 	c.awaitRefusal("south-2", derby, "unavailable", "silent: north-1, north-2")
-	c.recoverFails("--without north --without south-2 --yes", "south-2 still answers", "nothing was changed")
-	c.recoverFails("--without north", "This gives up", "not confirmed")
+	c.mustRefuse("recover --without north --without south-2 --yes", "south-2 still answers", "nothing was changed")
+	c.mustRefuse("recover --without north", "This gives up", "not confirmed")
 	c.awaitRefusal("south-2", derby, "unavailable", "silent: north-1, north-2")
 
-	c.recoverSucceeds("--without north --yes", "4 of 4 shards take bets")
+	c.operate("recover --without north --yes", "4 of 4 shards take bets")
 	c.acceptEverywhere("south-1")
 	stop()
 	c.fault("start", "north")
@@ -108,7 +108,7 @@ func TestRecoverOutlastsOwnersThatHaveLostTheirMajority(t *testing.T) {
 	c.awaitReplica("north-1", derby, "to claim that nothing waits", func(r *pb.Replica) bool {
 		return r.Role == pb.Role_ROLE_OWNING && r.Waiting == ""
 	})
-	c.recoverSucceeds("--without witness --without north-2 --yes", "remaining nodes agreed", "4 of 4 shards take bets")
+	c.operate("recover --without witness --without north-2 --yes", "remaining nodes agreed", "4 of 4 shards take bets")
 	c.acceptEverywhere("south-1")
 	c.audit("north-1", "south")
 }
@@ -125,7 +125,7 @@ func TestRecoverWhenMostDisksAreKnownToBeLost(t *testing.T) {
 	c.fault("start", "witness")
 	c.awaitRefusal("south-1", derby, "unavailable", "lost their data: north-1, north-2, witness-1")
 
-	c.recoverSucceeds("--without north --without witness --yes", "Only one site still has its data", "4 of 4 shards take bets")
+	c.operate("recover --without north --without witness --yes", "Only one site still has its data", "4 of 4 shards take bets")
 	c.acceptEverywhere("north-1")
 	c.audit("north", "south")
 }
@@ -176,20 +176,4 @@ func (c *cluster) awaitRefusal(node, market, code string, phrases ...string) {
 		_, err := c.tryPlace(node, c.newBet(market))
 		return refused(err, code, phrases...)
 	})
-}
-
-func (c *cluster) recover(flags string) (string, error) {
-	return homeward(c.t, append([]string{"recover", "--dir", c.options.Dir}, strings.Fields(flags)...)...)
-}
-
-func (c *cluster) recoverSucceeds(flags string, phrases ...string) {
-	c.t.Helper()
-	out, err := c.recover(flags)
-	must(c.t, cmp.Or(mentions(out, phrases...), err))
-}
-
-func (c *cluster) recoverFails(flags string, phrases ...string) {
-	c.t.Helper()
-	out, err := c.recover(flags)
-	must(c.t, cmp.Or(mentions(out, phrases...), expect(err != nil, "recover %s succeeded", flags)))
 }

@@ -23,19 +23,9 @@ import (
 	"github.com/kestrel-odds/homeward/test/harness"
 )
 
-// operate runs a command on a cluster, and returns what it printed.
-func operate(t *testing.T, c *harness.Cluster, line string) string {
-	t.Helper()
-	out, err := harness.Homeward(t, append(strings.Fields(line), "--dir", c.Dir)...)
-	if err != nil {
-		t.Fatalf("homeward %s: %v\n%s", line, err, out)
-	}
-	return out
-}
-
 func createToken(t *testing.T, c *harness.Cluster, name, role string) string {
 	t.Helper()
-	words := strings.Fields(operate(t, c, "token create "+name+" --role "+role+" --timeout 5s"))
+	words := strings.Fields(succeeds(t, on(c.Dir, "token create "+name+" --role "+role+" --timeout 5s")))
 	return words[len(words)-1]
 }
 
@@ -77,13 +67,11 @@ func TestTokensComeAndGoWhileBetsDo(t *testing.T) {
 	for _, sdk := range bettors {
 		must(t, placeOne(t.Context(), sdk))
 	}
-	if out, _ := harness.Homeward(t, "market", "create", derby, "--dir", c.Dir, "--token", wallet); !strings.Contains(out, "has the role bets") {
-		t.Errorf("a bettor's token created a market: %s", out)
-	}
+	fails(t, on(c.Dir, "market create "+derby+" --token "+wallet), "has the role bets")
 
 	// This node sleeps through one revocation and one new token, and wakes on its old disk.
 	c.Fault("kill", "south-2")
-	must(t, mentions(operate(t, c, "token revoke wallet"), "have not confirmed", "south-2"))
+	succeeds(t, on(c.Dir, "token revoke wallet"), "have not confirmed", "south-2")
 	late := createToken(t, c, "late", "read")
 	for _, sdk := range bettors {
 		await(t, "the bettor to be refused", func() error {
@@ -100,13 +88,14 @@ func TestTokensComeAndGoWhileBetsDo(t *testing.T) {
 		return expect(revoked == connect.CodeUnauthenticated && created == admitted, "it answers %v and %v", revoked, created)
 	})
 	stop()
-	must(t, mentions(operate(t, c, "actions"), "init-", "token created  wallet with the role bets", "token revoked  wallet", "late with the role read"))
+	succeeds(t, on(c.Dir, "actions"), "init-", "token created  wallet with the role bets", "token revoked  wallet", "late with the role read")
 	wantNoSecrets(t, c, wallet, spare, late, c.Token)
 }
 
 // wantNoSecrets looks through every log and every node's data for the tokens, and for any line of a private key.
 func wantNoSecrets(t *testing.T, c *harness.Cluster, secrets ...string) {
 	keys, _ := filepath.Glob(filepath.Join(c.Dir, "*", "credentials", "*.key"))
+	must(t, expect(len(keys) >= len(c.Nodes), "found only the keys %v", keys))
 	for _, path := range append(keys, filepath.Join(c.Dir, "ca.key")) {
 		text, err := os.ReadFile(path)
 		must(t, err)
@@ -117,8 +106,10 @@ func wantNoSecrets(t *testing.T, c *harness.Cluster, secrets ...string) {
 		places = append(places, n.DataDir)
 	}
 	for _, place := range places {
+		searched := 0
 		must(t, filepath.WalkDir(place, func(path string, _ fs.DirEntry, _ error) error {
 			text, _ := os.ReadFile(path) // Folders hold no text, and files come and go.
+			searched += len(text)
 			for _, secret := range secrets {
 				if bytes.Contains(text, []byte(secret)) {
 					t.Errorf("%s holds a secret", path)
@@ -126,6 +117,7 @@ func wantNoSecrets(t *testing.T, c *harness.Cluster, secrets ...string) {
 			}
 			return nil
 		}))
+		must(t, expect(searched > 0, "there was nothing to search in %s", place))
 	}
 }
 
@@ -161,7 +153,7 @@ func TestCertificatesAndTheirAuthorityAreReplacedWhileBetsGoOn(t *testing.T) {
 		for _, n := range c.Nodes {
 			before[n.Name] = strings.Count(harness.Log(c.Dir, n.Name), news)
 		}
-		operate(t, c, line)
+		succeeds(t, on(c.Dir, line))
 		for _, n := range c.Nodes {
 			await(t, n.Name+" to take up "+line, func() error {
 				return expect(strings.Count(harness.Log(c.Dir, n.Name), news) > before[n.Name], "it has not said so")
@@ -191,7 +183,9 @@ func TestCertificatesAndTheirAuthorityAreReplacedWhileBetsGoOn(t *testing.T) {
 	// Only new links, under the new authority, can bring this node back.
 	c.Fault("kill", "south-1")
 	c.Fault("start", "south-1")
-	await(t, "every copy", func() error { return mentions(operate(t, c, "status"), "5 of 5 nodes answer", "4 have every copy") })
+	await(t, "every copy", func() error {
+		return mentions(succeeds(t, on(c.Dir, "status")), "5 of 5 nodes answer", "4 have every copy")
+	})
 	stop()
 	wantNoSecrets(t, c, c.Token)
 }
