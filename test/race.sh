@@ -1,5 +1,5 @@
 #!/bin/sh
-# Runs every test, and a short chaos drill, under the race detector. It needs a C compiler.
+# Runs the tests of `make test`, and a short chaos drill, under the race detector. It needs a C compiler.
 set -eu
 cd "$(dirname "$0")/.."
 
