@@ -76,7 +76,7 @@ replica. Every merge of the index folds those totals again. Here are 6 million b
 | Totals looked up again for each checkpoint and fold | 6.3 µs | 3.2 µs | 118 s |
 | Totals encoded as they change | 4.8 µs | 2.0 µs | 74 s |
 
-By those figures such a market can take the brief's 25,000 bets a second several times over, but not 250,000.
+By those figures such a market can take the peak's 25,000 bets a second several times over, but not 250,000.
 
 We found no cheap bound on that memory. A record does not carry its account's total, so a total that was dropped could only
 be found by reading all that account's bets. Refusing new accounts would turn away valid bets. The cure is a new batch
