@@ -83,10 +83,14 @@ func (c *crew) offer(p parcel, deadline time.Time) bool {
 		return true
 	default:
 	}
+	wait := time.Until(deadline)
+	if wait <= 0 {
+		return false
+	}
 	select {
 	case c.work <- p:
 		return true
-	case <-time.After(time.Until(deadline)):
+	case <-time.After(wait):
 		return false
 	}
 }

@@ -2,9 +2,9 @@
 //
 // A [Client] sends each request until it has a final answer. It batches bets
 // onto one stream for each node, enters at the node nearest to the market's
-// owner (or, under [JSON], at a less busy neighbour),
-// tries the other region after an error or 120 ms of silence, and steers
-// around a node that has stopped answering until it answers again.
+// owner (or, under [JSON], at a less busy neighbour), tries the other region
+// after an error or 120 ms of silence, and steers around a node that has stopped
+// answering until it answers again.
 //
 // # What an error means
 //

@@ -94,7 +94,7 @@ func (s *Server) divertPlainBets(next http.Handler) http.Handler {
 		if conn, buffers, err := hijacker.Hijack(); err == nil {
 			slips, leave := s.joinDesk()
 			defer leave()
-			e := &express{Server: s, conn: conn, in: buffers.Reader, slips: slips, slip: s.newSlip(), timeout: time.NewTimer(0)}
+			e := &express{Server: s, conn: conn, in: buffers.Reader, slips: slips, slip: s.newSlip()}
 			e.run(r)
 		}
 	})
@@ -184,6 +184,9 @@ func (e *express) place(r *http.Request) (err error) {
 	defer e.metrics.observeCall(ledger.Place, time.Now(), &err)
 	var expired <-chan time.Time // Nothing watches the client, but the backend answers within seconds.
 	if timeout, _ := timeoutOf(r); timeout > 0 {
+		if e.timeout == nil {
+			e.timeout = time.NewTimer(timeout)
+		}
 		e.timeout.Reset(timeout)
 		expired = e.timeout.C
 	}
