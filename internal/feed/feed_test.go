@@ -136,6 +136,22 @@ func TestAStuckShardEndsTheStreamButHoldsUpNoOther(t *testing.T) {
 	})
 }
 
+// A backup gives up once its cursor has stood still for long enough. The other shards go
+// on taking bets, so if the stream read them the cursor would move at every attempt.
+func TestAStreamThatCannotLearnItsEndGetsNoFurther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cursor, _ := Resume("", "c1", 1)
+		began := cursor.String()
+		stream := Stream{
+			Source: shakyReplicas{map[topology.ShardID]memoryLog{south: logOf(1, 1)}, rand.New(rand.NewPCG(1, 0))},
+			Cursor: cursor, Send: func([]Batch, string) error { return nil },
+		}
+		if err := stream.Run(t.Context()); !strings.Contains(fmt.Sprint(err), "north/0") || stream.Cursor.String() != began {
+			t.Errorf("got %v, at %v", err, stream.Cursor.Points)
+		}
+	})
+}
+
 var someCursor = Cursor{Cluster: "c1", Points: []shard.Point{{Index: 300, Epoch: 2}, {}}}
 
 func TestOnlyTheClustersOwnCursorIsResumed(t *testing.T) {

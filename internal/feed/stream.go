@@ -3,6 +3,7 @@ package feed
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/invariant"
@@ -83,11 +84,14 @@ func (s *Stream) Run(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// wants asks for no entries until every end is known. A reader gives up when it gets
+// no further, and the other shards' new bets must not hide one that has no owner.
 func (s *Stream) wants() (slots []int, wants []Want) {
+	ends := !s.Follow && slices.ContainsFunc(s.shards, func(p progress) bool { return p.end == 0 })
 	for slot, p := range s.shards {
-		if !p.done {
+		if ends && p.end == 0 || !ends && !p.done {
 			slots = append(slots, slot)
-			wants = append(wants, Want{Shard: p.id, After: s.Cursor.Points[slot], End: !s.Follow && p.end == 0})
+			wants = append(wants, Want{Shard: p.id, After: s.Cursor.Points[slot], End: ends})
 		}
 	}
 	return slots, wants
