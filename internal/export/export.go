@@ -17,8 +17,8 @@ const (
 	// maxQueuedPages bounds what is read while the sink is busy, and so what it gets
 	// at once. A full page holds a few thousand records.
 	maxQueuedPages = 32
-	// writeTimeout ends an export whose database has gone silent.
-	writeTimeout = time.Minute
+	// sinkTimeout ends an export whose database has gone silent.
+	sinkTimeout = time.Minute
 )
 
 // Sink is where records go.
@@ -69,7 +69,7 @@ func read(ctx context.Context, pages iter.Seq2[*client.FeedPage, error], queue c
 
 // write outlives ctx, so that an export which is asked to stop knows where it did.
 func write(ctx context.Context, sink Sink, records []*client.Record, cursor string) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), writeTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), sinkTimeout)
 	defer cancel()
 	return sink.Write(ctx, records, cursor)
 }

@@ -30,7 +30,17 @@ type postgres struct {
 // ToPostgres returns a sink that carries on from the cursor in a schema, which it
 // creates if need be. The address is a URL or a list of settings, as for psql.
 func ToPostgres(ctx context.Context, address, schema string) (Sink, error) {
-	conn, err := pgx.Connect(ctx, address)
+	settings, err := pgx.ParseConfig(address)
+	if err != nil {
+		return nil, err
+	}
+	return openPostgres(ctx, settings, schema)
+}
+
+func openPostgres(ctx context.Context, settings *pgx.ConnConfig, schema string) (Sink, error) {
+	ctx, cancel := context.WithTimeout(ctx, sinkTimeout)
+	defer cancel()
+	conn, err := pgx.ConnectConfig(ctx, settings)
 	if err != nil {
 		return nil, fmt.Errorf("cannot reach PostgreSQL: %w", err)
 	}
