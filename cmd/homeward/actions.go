@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"text/tabwriter"
 	"time"
 
 	"connectrpc.com/connect"
@@ -15,7 +14,7 @@ import (
 func newActions() *cobra.Command {
 	cmd := &cobra.Command{Use: "actions", Short: "Show every admin action, and who took it", Example: "  homeward actions", Args: cobra.NoArgs}
 	cmd.RunE = addSurveyFlags(cmd).withAccess(func(cmd *cobra.Command, access *survey.Access, _ []string) error {
-		table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+		table := newColumns(cmd.OutOrStdout())
 		fmt.Fprintln(table, "WHEN\tBY\tWHAT\tDETAIL")
 		for after := uint64(0); ; {
 			page, err := access.ListActions(cmd.Context(), connect.NewRequest(&pb.ListActionsRequest{After: after}))

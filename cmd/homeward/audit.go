@@ -1,10 +1,8 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -64,19 +62,4 @@ could not be read.`,
 		return errors.Join(report.Err(), saveReport(reportFile, report))
 	}
 	return cmd
-}
-
-// saveReport writes a report as JSON, if a file was named.
-func saveReport(file string, report any) error {
-	if file == "" {
-		return nil
-	}
-	text, err := json.MarshalIndent(report, "", "  ")
-	if err == nil {
-		err = os.WriteFile(file, append(text, '\n'), 0o644)
-	}
-	if err != nil {
-		return fmt.Errorf("write the report: %w", err)
-	}
-	return nil
 }

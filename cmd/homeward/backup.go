@@ -26,7 +26,7 @@ With --verify, read the whole folder back and check it instead. That needs no cl
 	}
 	target := addClusterFlags(cmd)
 	verify := cmd.Flags().Bool("verify", false, "check the backup, and say how far it reaches")
-	region := cmd.Flags().String("region", "", "the `region` to read from first (default north)")
+	region := cmd.Flags().String("via", "", "the `region` to read from first (default north)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		folder, w := backup.In(args[0]), cmd.OutOrStdout()
 		if *verify {

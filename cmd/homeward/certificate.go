@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -130,7 +129,7 @@ node before you take the next. A step may be repeated.
 
 func printCopies(w io.Writer, nodes []config.Node) {
 	fmt.Fprint(w, "Copy the files in each folder over those on its host. No node needs a restart.\n\n")
-	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	table := newColumns(w)
 	for _, n := range nodes {
 		fmt.Fprintf(table, "  %s\t%s\n", n.Host(), n.Credentials)
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -116,7 +115,7 @@ func printDevSummary(w io.Writer, s rig.Summary, o rig.Options) {
 	c := s.Config
 	fmt.Fprintf(w, "Homeward is ready: %d+%d+%d nodes, %v between the regions, %v to the witness.\n\n",
 		c.Count(topology.North), c.Count(topology.South), c.Count(topology.Witness), o.RTT, o.WitnessRTT)
-	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	table := newColumns(w)
 	for _, n := range c.Nodes {
 		fmt.Fprintf(table, "  %s\t%s\n", n.ID, n.URL)
 	}

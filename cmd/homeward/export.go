@@ -41,7 +41,7 @@ output, and ends by printing the cursor to give to --after next time.`,
 	flags.StringVar(&f.postgres, "postgres", "", "the `URL` of a database; the password may be in $PGPASSWORD or ~/.pgpass")
 	flags.StringVar(&f.schema, "schema", "homeward", "the `name` of the schema to use there")
 	follow := flags.Bool("follow", false, "go on until interrupted")
-	region := flags.String("region", "", "the `region` to read from first (default north)")
+	region := flags.String("via", "", "the `region` to read from first (default north)")
 	cmd.MarkFlagsMutuallyExclusive("out", "after", "postgres")
 	cmd.MarkFlagsMutuallyExclusive("format", "postgres")
 

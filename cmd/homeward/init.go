@@ -5,7 +5,6 @@ import (
 	"io"
 	"net"
 	"path/filepath"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -62,7 +61,7 @@ the next ports up.`,
 func printNextSteps(w io.Writer, dir string, c *config.Config) {
 	fmt.Fprintf(w, "Created cluster %s in %s. Each shard has %d+%[3]d+%d voters.\n\n", c.Cluster, dir, c.Copies, c.Seats)
 	fmt.Fprintf(w, "1. Copy %s and the node's own folder to each host, side by side, and run:\n\n", bootstrap.ConfigFile)
-	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	table := newColumns(w)
 	for _, n := range c.Nodes {
 		host, _, _ := net.SplitHostPort(n.PeerAddress)
 		fmt.Fprintf(table, "   %s\t%s/\thomeward serve --config %s --node %[2]s\n", host, n.ID, bootstrap.ConfigFile)

@@ -5,16 +5,11 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"text/tabwriter"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/words"
 )
-
-const recordTime = "2006-01-02 15:04:05.000 MST"
-
-func newColumns(w io.Writer) *tabwriter.Writer { return tabwriter.NewWriter(w, 0, 0, 2, ' ', 0) }
 
 // printReceipt prints the answer to any request that ends in a record.
 func (f *requestFlags) printReceipt(w io.Writer, r client.Receipt) error {

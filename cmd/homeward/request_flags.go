@@ -2,14 +2,11 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"time"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/kestrel-odds/homeward/client"
 )
@@ -47,39 +44,4 @@ func (f *requestFlags) run(do func(ctx context.Context, c *client.Client, w io.W
 		}
 		return do(ctx, c, cmd.OutOrStdout(), args)
 	}
-}
-
-// newNoun returns a command that only holds verbs, and refuses one it lacks.
-func newNoun(name, short, example string) *cobra.Command {
-	return &cobra.Command{
-		Use:     name,
-		Short:   short,
-		Example: example,
-		Args:    cobra.NoArgs,
-		RunE:    func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
-	}
-}
-
-// wantArgs is cobra.RangeArgs with an error that shows what to type.
-func wantArgs(least, most int) cobra.PositionalArgs {
-	return func(cmd *cobra.Command, args []string) error {
-		if len(args) < least || len(args) > most {
-			return fmt.Errorf("usage: %s\nfor example:\n%s", cmd.UseLine(), cmd.Example)
-		}
-		return nil
-	}
-}
-
-// printAsJSON prints an API message under the API's names, and anything else under its tags.
-func printAsJSON(w io.Writer, value any) error {
-	if message, ok := value.(proto.Message); ok {
-		b, err := protojson.Marshal(message)
-		if err != nil {
-			return err
-		}
-		value = json.RawMessage(b) // Indenting it again removes protojson's random spaces.
-	}
-	encoder := json.NewEncoder(w)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(value)
 }

@@ -6,40 +6,11 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-odds/homeward/internal/survey"
 )
-
-// surveyTimeout is how long a node has to give its status before it counts as silent.
-const surveyTimeout = time.Second
-
-// surveyFlags are shared by the commands that ask every node.
-type surveyFlags struct {
-	*clusterFlags
-	timeout time.Duration
-}
-
-func addSurveyFlags(cmd *cobra.Command) *surveyFlags {
-	f := &surveyFlags{clusterFlags: addClusterFlags(cmd)}
-	cmd.Flags().DurationVar(&f.timeout, "timeout", surveyTimeout, "how long to wait for each node")
-	return f
-}
-
-func (f *surveyFlags) surveyor() (survey.Surveyor, error) {
-	cluster, err := f.cluster()
-	return survey.Surveyor{Cluster: cluster, Timeout: f.timeout}, err
-}
-
-func (f *surveyFlags) take(cmd *cobra.Command) (*survey.Survey, error) {
-	surveyor, err := f.surveyor()
-	if err != nil {
-		return nil, err
-	}
-	return surveyor.Take(cmd.Context())
-}
 
 func newStatus() *cobra.Command {
 	cmd := &cobra.Command{
@@ -112,14 +83,6 @@ func describeLog(n *survey.Node) string {
 		return describeBytes(n.LogBytes)
 	}
 	return describeBytes(n.LogBytes) + " of " + describeBytes(n.BudgetBytes)
-}
-
-func describeBytes(n int64) string {
-	size, units := float64(n)/1024, []string{"KiB", "MiB", "GiB", "TiB"}
-	for size >= 1024 && len(units) > 1 {
-		size, units = size/1024, units[1:]
-	}
-	return fmt.Sprintf("%.1f %s", size, units[0])
 }
 
 // printShards gives one line to all the shards of a home that are in the same state.

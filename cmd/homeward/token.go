@@ -1,11 +1,8 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"strings"
-	"text/tabwriter"
-	"time"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
@@ -59,7 +56,7 @@ func newTokenList() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+		table := newColumns(cmd.OutOrStdout())
 		fmt.Fprintln(table, "NAME\tROLE")
 		for _, t := range listed.Msg.Tokens {
 			fmt.Fprintf(table, "%s\t%s\n", t.Name, t.Role)
@@ -84,24 +81,3 @@ func newTokenRevoke() *cobra.Command {
 	})
 	return cmd
 }
-
-// withAccess makes a command's RunE, which finds a node that is ready and then calls do.
-func (f *surveyFlags) withAccess(do func(*cobra.Command, *survey.Access, []string) error) func(*cobra.Command, []string) error {
-	return func(cmd *cobra.Command, args []string) error {
-		surveyor, err := f.surveyor()
-		if err != nil {
-			return err
-		}
-		ctx, cancel := context.WithTimeout(cmd.Context(), accessTimeout)
-		defer cancel()
-		cmd.SetContext(ctx)
-		access, err := surveyor.Access(ctx)
-		if err != nil {
-			return err
-		}
-		return do(cmd, access, args)
-	}
-}
-
-// accessTimeout is longer than a node waits for the registry, so that its reason is heard.
-const accessTimeout = 30 * time.Second

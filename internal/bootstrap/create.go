@@ -18,10 +18,13 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/config"
 	"github.com/kestrel-odds/homeward/internal/credentials"
 	"github.com/kestrel-odds/homeward/internal/store"
+	"github.com/kestrel-odds/homeward/internal/store/durable"
 )
 
 // What Create leaves beside the nodes' folders.
@@ -129,7 +132,8 @@ func SaveSecret(path string, value any) error {
 	return replaceFile(path, append(text, '\n'), 0o600)
 }
 
-// replaceFile never lets a reader see half of the file.
+// replaceFile is durable.Replace with a mode, which a vfs.FS cannot set. A secret
+// must have its mode from its first byte.
 func replaceFile(path string, content []byte, mode fs.FileMode) error {
 	if err := writeFile(path+".new", content, os.O_TRUNC, mode); err != nil {
 		return err
@@ -137,11 +141,7 @@ func replaceFile(path string, content []byte, mode fs.FileMode) error {
 	if err := os.Rename(path+".new", path); err != nil {
 		return err
 	}
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return durable.SyncDir(vfs.Default, filepath.Dir(path))
 }
 
 func writeFile(path string, content []byte, flag int, mode fs.FileMode) error {

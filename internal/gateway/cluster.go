@@ -157,3 +157,12 @@ func each[T, M any](values []T, encode func(T) M) []M {
 	}
 	return messages
 }
+
+// decodeOrigin returns nil unless a restore has left a note that this program can read.
+func decodeOrigin(note []byte) *pb.Origin {
+	origin := new(pb.Origin)
+	if len(note) == 0 || origin.UnmarshalVT(note) != nil {
+		return nil
+	}
+	return origin
+}

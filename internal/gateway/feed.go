@@ -107,12 +107,3 @@ func feedError(err error) error {
 	}
 	return undecided(connect.CodeUnavailable, err.Error(), 0).err()
 }
-
-// decodeOrigin returns nil unless a restore has left a note that this program can read.
-func decodeOrigin(note []byte) *pb.Origin {
-	origin := new(pb.Origin)
-	if len(note) == 0 || origin.UnmarshalVT(note) != nil {
-		return nil
-	}
-	return origin
-}

@@ -96,7 +96,7 @@ type exporter struct {
 
 func follow(t *testing.T, c *harness.Cluster, db *database) *exporter {
 	e := &exporter{exited: make(chan struct{})}
-	e.cmd = exec.Command(harness.Binary(t), "export", "--dir", c.Dir, "--region", "north", "--follow", "--postgres", db.url)
+	e.cmd = exec.Command(harness.Binary(t), "export", "--dir", c.Dir, "--via", "north", "--follow", "--postgres", db.url)
 	e.cmd.Stderr = &e.output
 	harness.Must(t, e.cmd.Start())
 	go func() {
