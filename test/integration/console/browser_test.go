@@ -34,6 +34,7 @@ type browser struct {
 func newBrowser(t *testing.T) *browser {
 	options := append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(harness.Need(t, "chromium", "chromium")), chromedp.DisableGPU,
+		chromedp.IgnoreCertErrors, // It does not know the cluster's authority.
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true))
 	if os.Geteuid() == 0 {
 		options = append(options, chromedp.NoSandbox) // Chromium has no sandbox for root.

@@ -112,7 +112,7 @@ func TestARegionIsLostAndReturns(t *testing.T) {
 }
 
 func TestItIsHonestAboutWhatItCannotSee(t *testing.T) {
-	c := harness.Start(t, rig.Options{})
+	c := harness.Start(t, rig.Options{TLS: true})
 	b := open(t, c, "south-1")
 
 	c.Fault("cut", "north:south")
