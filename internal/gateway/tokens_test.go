@@ -98,7 +98,7 @@ func TestRecoverIsRecordedOnceTheRegistryIsBack(t *testing.T) {
 		must(t, h.grpc.Invoke(authorized(t.Context()), homewardv1connect.AccessServiceListActionsProcedure, new(pb.ListActionsRequest), &page))
 		return len(page.Actions) > 0
 	})
-	if a := page.Actions[0]; a.By != initName || !strings.HasPrefix(a.Detail, "recover without [south-1], asked of north-1 at ") {
+	if a := page.Actions[0]; a.By != initName || a.Kind != "noted" || !strings.HasPrefix(a.Detail, "recover without [south-1], asked of north-1 at ") {
 		t.Errorf("got %v", a)
 	}
 }

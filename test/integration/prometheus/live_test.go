@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os/exec"
 	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -40,6 +41,9 @@ func TestEveryMetricThatIsNamedExistsAndEveryPanelHasData(t *testing.T) {
 	text := read(t, "docs/monitoring.md") + read(t, "docs/runbooks.md")
 	for _, r := range rules(t) {
 		text += " " + r.Expr
+		if slices.Contains(mayBePending, r.Alert) { // No other test sees whether it could fire.
+			s.awaitValue(regexp.MustCompile(` [<>] `).ReplaceAllString(r.Expr, "${0}bool "))
+		}
 	}
 	for _, query := range panelQueries(t) {
 		s.awaitValue(query)

@@ -73,13 +73,16 @@ func (s server) awaitValue(expr string) {
 	})
 }
 
+// mayBePending lists the alerts whose expressions can be true in a sound test, though
+// never for long enough to fire. The disk is the test machine's, and may really be slow or
+// nearly full. Moves are remembered for ten minutes, and it takes thirty to call them flapping.
+var mayBePending = []string{"HomewardDiskSlow", "HomewardDiskFillingUp", "HomewardOwnersFlapping"}
+
 // awaitAlerts waits until just these alerts' expressions are true. Give them in alphabetical order.
 func (s server) awaitAlerts(want ...string) {
 	s.t.Helper()
 	harness.Await(s.t, fmt.Sprint("the alerts to be ", want), func() error {
-		// The disk is the test machine's, and may really be slow or nearly full. Moves are
-		// remembered for ten minutes, and it takes thirty to call them flapping.
-		series, err := s.query(`count by (alertname) (ALERTS{alertname!~"Homeward(DiskSlow|DiskFillingUp|OwnersFlapping)"})`)
+		series, err := s.query(fmt.Sprintf(`count by (alertname) (ALERTS unless ALERTS{alertstate="pending", alertname=~%q})`, strings.Join(mayBePending, "|")))
 		var got []string
 		for _, labels := range series {
 			got = append(got, labels["alertname"])
