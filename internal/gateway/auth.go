@@ -40,7 +40,7 @@ var (
 	noToken    = failure{code: connect.CodeUnauthenticated, detail: `no bearer token: send the header "Authorization: Bearer TOKEN"`}
 	wrongToken = failure{code: connect.CodeUnauthenticated, detail: "this cluster does not accept that token: it is another's, or was revoked; ask for one from homeward token create"}
 	// A node on an old disk would refuse new tokens for good, and accept revoked ones.
-	tokensUnknown = undecided(connect.CodeUnavailable, "this node has just started, and cannot vouch for any token until it hears from its peers: send it again, in either region", 0)
+	tokensUnknown = undecided(connect.CodeUnavailable, "this node has just started, and cannot vouch for any token until it hears from its peers: send it again, in either region; if this lasts, homeward status says what it waits for", 0)
 	// "Unauthenticated" is final, and the same bet may be committing through another node.
 	tokenUnheardOf = undecided(connect.CodeUnavailable, "this node does not know that token, but is out of touch and may have missed it: send it again, in either region", 0)
 )
