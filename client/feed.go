@@ -82,11 +82,12 @@ type openPages[M any] func(ctx context.Context, t *transport, url, after string)
 func readPages[M any, P page[M]](ctx context.Context, c *Client, feed Feed, open openPages[M]) iter.Seq2[*M, error] {
 	return func(yield func(*M, error) bool) {
 		after, movedAt := feed.After, time.Now()
+		var why error // What a node last said is wrong, or else the last failure.
 		take := func(m *M) bool {
 			cursor := P(m).GetCursor()
 			more := yield(m, nil)
 			if cursor != after {
-				after, movedAt = cursor, time.Now()
+				after, movedAt, why = cursor, time.Now(), nil
 			}
 			return more
 		}
@@ -100,8 +101,11 @@ func readPages[M any, P page[M]](ctx context.Context, c *Client, feed Feed, open
 				yield(nil, final)
 				return
 			}
-			if err = fmt.Errorf("%s: %w", url, err); !feed.Follow && time.Since(movedAt) > c.options.Patience {
-				yield(nil, fmt.Errorf("no node has got any further for %v; the last was %w", c.options.Patience, err))
+			if err = fmt.Errorf("%s: %w", url, err); connect.IsWireError(err) || !connect.IsWireError(why) {
+				why = err
+			}
+			if !feed.Follow && time.Since(movedAt) > c.options.Patience {
+				yield(nil, fmt.Errorf("no node has got any further for %v: %w", c.options.Patience, why))
 				return
 			}
 			if feed.Interrupted != nil {

@@ -82,7 +82,7 @@ func newConfig(names ...string) *config.Config {
 }
 
 func serve(tb testing.TB, c *config.Config, id topology.NodeID, backend gateway.Backend, l net.Listener) {
-	server := gateway.New(gateway.Options{Config: c, Self: id, Backend: backend, Metrics: prometheus.NewRegistry(), Log: slog.New(slog.DiscardHandler)})
+	server := gateway.New(gateway.Options{Config: c, Self: id, Backend: backend, Feed: oneShardStopped{}, Metrics: prometheus.NewRegistry(), Log: slog.New(slog.DiscardHandler)})
 	go server.Serve(l)
 	tb.Cleanup(func() { server.Shutdown(tb.Context()) }) // That context has ended, so it does not wait.
 }
