@@ -20,7 +20,7 @@ to two thirds of that capacity, and changed owners 260 times in ten seconds. We 
   help, and refuses on the gateway's goroutine.
 - **Queues by kind and by shard** (`internal/node/admission.go`). Suspensions and resolves go first, and have room of their
   own. Shards take turns, so a hot market overflows only its own queue. Pages of reads have a thin slice.
-- **A time limit on each kind of work in a turn**, so renewals wait for at most their sum.
+- **A time limit on each kind of work, and on the turn** (`internal/node/serve.go`), so renewals wait for no more than that.
 - The SDK spends a budget on retries, and hedges later when its hedges keep losing. See [the client](client-under-stress.md).
 
 A fixed bound on waiting calls was the alternative. To ride out a failover on the hot market it must be above 25,000, and
@@ -28,7 +28,7 @@ that many is seconds of queue for a slow shard. We did not build it beyond the f
 
 We also chose not to have the SDK shed load by itself. It would flatter the test, and protect nobody from other clients.
 
-## Measured
+## Measured at first
 
 `homeward drill overload`, three times the capacity for 10 s, on a quiet 32-core VM with all seven nodes confined to a few
 cores. These runs had everything above but the time limits.
@@ -38,9 +38,32 @@ cores. These runs had everything above but the time limits.
 | 4 | 118,848 | 91,918 (77%) | 25 |
 | 2 | 56,444 | 39,493 (70%) | 73 |
 
-The full experiment, a surge of 30 s on the present code, has no audited result yet.
+## Why leases still lapsed
 
-## What is still weak
+These figures are from single surges of 8 to 10 s on four cores of a busy machine, not audited. The same run could differ
+twofold from one minute to the next, so they show causes, and are not results.
 
-A refusal is not free: the bet must be read, checked and answered. At three times the capacity, two bets are refused for
-each that is decided, on the same cores. And leases still lapse when seven nodes fight over two cores.
+**Refusing starved the loop.** Go has no priorities. A dozen streams that always have more to read each take their turn on a
+core, and the loop, once preempted, queues behind them all. We logged turns of 12 ms of work that took 100 to 240 ms, and at
+600,000 bets a second offered, the gateway had over half of the nodes' time and the loops under a fifth. Then a lease
+lapses, its shard holds every call, the heap grows, and the collector takes what was left. This is receive livelock, and it
+has the usual cure: stop reading. `Submit` now holds its caller while the loop is more than 20 ms from its last tick, and the
+excess waits in the client. With that, a congested replica also keeps its limit until a whole period has not needed it; one
+large batch of answers used to lift it.
+
+| 600,000 a second offered | Decided | Leases lost |
+| --- | ---: | ---: |
+| Before | 25,000 | 301 |
+| After (`29fe213`), two runs | 150,000 and 271,000 | 0 and 0 |
+
+**Sending renewals before the turn's bets** was our first guess. It takes a turn off each side of the exchange, and we kept
+it, but by itself it did not stop the lapses: the first row above already has it.
+
+**The drill counted decided bets as refused.** A bet that was let in and waited 120 ms was hedged, the other region refused
+the hedge, and the client, told not to send again, gave the bet up although its answer was on the way. It now waits for the
+region that let the bet in. That alone took the count from 71,000 a second to 135,000, so part of the gain since the first
+table is in the counting and not in the nodes.
+
+**The audit** resolved millions of refused bets through one client. It now uses up to eight, and settled 5.2 million keys in
+6 s. Reading the ledger back is the slow part, at about 250,000 records a second.
+
