@@ -54,6 +54,7 @@ func (s *Shard) takeArrivals() {
 			s.waiting.add(c, hash, s.now.Mono)
 		}
 	}
+	s.congestion.hold(s.waiting.calls.Len())
 	s.arrivals = slices.Delete(s.arrivals, 0, len(s.arrivals))
 	if s.deciding() {
 		s.decideWaiting()

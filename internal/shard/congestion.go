@@ -27,7 +27,7 @@ type congestion struct {
 	countedAt lease.Instant
 	window    int // The calls that were answered in the period before.
 	congested bool
-	needed    bool // The limit has been near, since countedAt.
+	needed    bool // A call has been late, or the limit all but reached, since countedAt.
 }
 
 // room returns how many calls the replica may hold.
@@ -36,6 +36,11 @@ func (c *congestion) room() int {
 		return min(max(c.window, c.answered, minWindow), maxWaiting)
 	}
 	return maxWaiting
+}
+
+// hold notes how many calls the replica holds, once new ones have come in.
+func (c *congestion) hold(calls int) {
+	c.needed = c.needed || c.congested && calls >= c.room()*7/8
 }
 
 // crawling reports whether the owner is slow, but working through this replica's calls.
@@ -58,5 +63,5 @@ func (s *Shard) judgeCongestion() {
 		c.window, c.answered, c.countedAt = c.answered, 0, now
 	}
 	c.congested = c.congested || late
-	c.needed = c.needed || c.congested && (late || calls.Len() >= c.room()/2)
+	c.needed = c.needed || late
 }
