@@ -33,6 +33,15 @@ So between turns one goroutine owns everything, as before, and a light turn star
 The replicas shared only one thing that was not already locked, the budget for catch-up. A drill that wipes a region
 passed under the race detector.
 
+Later, on a quiet 32-core VM at `404e163`, we ran the same code with and without helpers, once each and unaudited:
+
+| | No helpers | Helpers |
+| --- | --- | --- |
+| `--nodes 1 --copies 1 --rate 800000 --hot-rate 25000`, 6 s | 575,000 a second, p99.9 7.4 s | all of them, p99.9 163 ms |
+| A closed loop, all seven nodes on four cores | 169,000 a second | 300,000 |
+
+We had feared that helpers would do harm where cores are short. We did not find out why they did so much good there.
+
 ## How much work pays for a helper
 
 At 500,000 a second with one copy, after the ledger and the API had been made cheaper too. Three alternating runs each.

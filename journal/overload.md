@@ -67,3 +67,28 @@ table is in the counting and not in the nodes.
 **The audit** resolved millions of refused bets through one client. It now uses up to eight, and settled 5.2 million keys in
 6 s. Reading the ledger back is the slow part, at about 250,000 records a second.
 
+## Measured now
+
+On a quiet 32-core VM, at `404e163`, with all seven nodes on a few cores. Capacity is what the closed loop of
+`homeward drill peak --cores N --history BETS` placed. One run each.
+
+    homeward drill overload --cores 4 --rate 300041 --hot-rate 125017 --fault-at 5s --outage 30s --duration 45s
+
+| Cores | Capacity | Surge | Offered | Decided | Largest node | Changes of owner | Back to normal | Audit |
+| --- | ---: | --- | ---: | ---: | ---: | ---: | --- | --- |
+| 4 | 300,041 | 30 s | 900,046 | 304,520 (101%) | 773 MB | **16** | **8 s** | passed, 29 million requests |
+| 4 | 300,041 | 8 s | 899,294 | 356,853 (119%) | 645 MB | 0 | **not in 11 s** | skipped |
+| 4, no helpers | 168,604 | 8 s | 900,018 | 176,290 (105%) | 577 MB | 0 | **not in 11 s** | skipped |
+| 2, no helpers | 102,967 | 10 s | 309,117 | 132,130 (128%) | 425 MB | 0 | 1 s | skipped |
+
+More than 100% means that the closed loop understates what the nodes can take. It must place the hot market's share, while
+under overload that market is refused most. The best seconds decided about 420,000, and against that the 30 s run decided 73%.
+
+In the second row p99 was under 260 ms from the first second after the surge, and in the first row from the second. But
+"normal" also means that no bet is refused, and some were, at half of the capacity. We suspect that replicas stayed
+congested, because a queue of half the limit counted as needing it. Now it must be all but reached.
+
+## What is still weak
+
+A refusal is not free: the bet must be read, checked and answered, on the same cores. While streams give way, the excess waits
+in the client, and even a refusal can take a second or two. And leases can still lapse when seven nodes fight over a few cores.
