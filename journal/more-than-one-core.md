@@ -40,7 +40,8 @@ Later, on a quiet 32-core VM at `404e163`, we ran the same code with and without
 | `--nodes 1 --copies 1 --rate 800000 --hot-rate 25000`, 6 s | 575,000 a second, p99.9 7.4 s | all of them, p99.9 163 ms |
 | A closed loop, all seven nodes on four cores | 169,000 a second | 300,000 |
 
-We had feared that helpers would do harm where cores are short. We did not find out why they did so much good there.
+We had feared that helpers would do harm where cores are short. They did none, but do not trust the second row's
+ratio: the host was busier during the run without them.
 
 ## How much work pays for a helper
 
