@@ -197,6 +197,7 @@ func TestARemovedPeerIsCutOffAndTurnedAway(t *testing.T) {
 	p.eventually("South is heard", func() bool { return s.Send(north, Live, []byte("before")) && n.has("before") })
 	n.SetPeers(nil)
 	p.eventually("North says why", n.logged("south-1 is not a peer"))
+	p.eventually("South slows down, and says why", s.logged("may have been removed"))
 	if s.Send(north, Live, []byte("during")); n.Send(south, Live, nil) {
 		t.Error("North still sends to South")
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
 	"sync/atomic"
 	"time"
@@ -11,6 +12,12 @@ import (
 	"github.com/kestrel-odds/homeward/internal/socket"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
+
+// A peer that does not count this node as one says hello, and then hangs up. After
+// maxHangUps brief connections in a row, that is taken for a refusal.
+const maxHangUps = 5
+
+var errTurnedAway = fmt.Errorf("%w: it hangs up at once, and its log says why; this node may have been removed, or not yet added", errRefused)
 
 // The pauses before dialling again, after a mishap and after a refusal.
 const (
@@ -30,7 +37,7 @@ type outbound struct {
 
 func (o *outbound) maintain() {
 	m := o.mesh
-	for o.ctx.Err() == nil {
+	for hangUps := 0; o.ctx.Err() == nil; {
 		issuer := m.opts.Credentials.Issuer()
 		s, err := o.open()
 		if err != nil {
@@ -44,7 +51,13 @@ func (o *outbound) maintain() {
 		m.running.Go(s.readAcks)
 		m.running.Go(s.watch)
 		m.running.Go(func() { m.followTrust(s, issuer) })
+		opened := time.Now()
 		o.await(s)
+		if hangUps++; time.Since(opened) > retryRefusedAfter {
+			hangUps = 0
+		} else if hangUps >= maxHangUps {
+			o.backOff(errTurnedAway)
+		}
 	}
 	if s := o.current.Load(); s != nil {
 		s.close()
