@@ -55,7 +55,7 @@ func TestEachJSONLineIsTheAPIsRecord(t *testing.T) {
 	lines := strings.Split(out.String(), "\n")
 	for i, want := range records {
 		got := new(client.Record)
-		if must(t, protojson.Unmarshal([]byte(lines[i]), got)); !proto.Equal(got, want) {
+		if must(t, protojson.Unmarshal([]byte(lines[i]), got)); !proto.Equal(got, want) || strings.Contains(lines[i], " ") {
 			t.Errorf("got %s, want %v", lines[i], want)
 		}
 	}
