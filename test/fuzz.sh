@@ -18,13 +18,24 @@ share() {
 	esac
 }
 
+# fuzz INPUTS runs the target $name of $package, and sets $out and $ran.
+fuzz() {
+	# Go also minimizes each input that reaches new code, and by default spends up to a minute on it.
+	out=$(go test -C "$package" -run '^$' -fuzz "^$name\$" -fuzztime "$1x" -fuzzminimizetime 10x -parallel "$workers" 2>&1) ||
+		{ echo "$out"; exit 1; }
+	ran=$(echo "$out" | sed -n 's/.*execs: \([0-9]*\).*/\1/p' | tail -n 1)
+}
+
 count=0 total=0
 for target in $targets; do
 	package=$(dirname "${target%:*}") name=${target#*:}
-	# Go also minimizes each input that reaches new code, and by default spends up to a minute on it.
-	out=$(go test -C "$package" -run '^$' -fuzz "^$name\$" -fuzztime "$(share "$name")x" -fuzzminimizetime 10x -parallel "$workers" 2>&1) ||
-		{ echo "$out"; exit 1; }
-	ran=$(echo "$out" | sed -n 's/.*execs: \([0-9]*\).*/\1/p' | tail -n 1)
+	fuzz "$(share "$name")"
+	if [ -z "$ran" ]; then
+		# Go counts the inputs that it kept from earlier runs, and passes even if it got no further.
+		kept=$(echo "$out" | sed -n 's/.*baseline coverage: [0-9]*.\([0-9]*\) .*/\1/p' | tail -n 1)
+		fuzz $((${kept:-0} + $(share "$name")))
+	fi
+	[ "${ran:-0}" -gt 0 ] || { echo "$out"; echo "$name was given no new input." >&2; exit 1; }
 	printf 'ok  %-28s %-22s %9d inputs\n' "$package" "$name" "$ran"
 	count=$((count + 1)) total=$((total + ran))
 done
