@@ -81,35 +81,36 @@ Someone who had made none of these changes asked of each whether it removed only
   acknowledgement, so later in the log, and has the bytes again by then. The simulator checks each trim against the disks.
 
 ## Planted bugs
-`make mutants` builds the binary with one bug at a time, and searches from seed 1. The times are for the search alone, on
-eight cores of a shared machine.
+`make mutants` builds the binary with one bug at a time, and searches from seed 1. The times are for the search alone, at
+`a366188`, with six threads on a machine that was overloaded with other work.
 
 | Planted bug | Caught by | Seed | Time |
 | --- | --- | ---: | ---: |
-| Answer before sync: acknowledge unsynced entries | answers are durable in two sites | 2 | 0.1 s |
-| Release without the owner's disk | answers are durable in two sites | 11 | 0.1 s |
-| Release with one site | answers are durable in two sites | 1 | 0.0 s |
-| Release on any majority | answers are durable in two sites | 2 | 0.0 s |
-| Let the witness stand in for a healthy region | the witness stands in only when it may | 2 | 0.0 s |
-| Answer from the near side before the owner has synced | answers are durable in two sites | 11 | 0.1 s |
-| Vote during a promise | one lease at a time | 4 | 0.1 s |
-| Count the lease from the reply | one lease at a time | 5043 | 19.2 s |
-| Forget a promise in a restart | one lease at a time | 17 | 0.2 s |
-| Vote before sync | epochs never go back | 46 | 0.2 s |
-| Bid before sync | epochs never go back | 20 | 0.2 s |
-| Skip vouching | the unvouched stay silent | 2 | 0.1 s |
-| Admit before the vouching entry commits | the unvouched stay silent | 2 | 0.1 s |
-| Vote again before catching up | the unvouched stay silent | 2 | 0.1 s |
-| Elect by a majority of the unvouched | nothing acknowledged is lost | 55 | 0.3 s |
-| Believe what a restarted replica acknowledged | work stays bounded | 30 | 20.2 s |
-| Forget an abort | one record per key | 1 | 0.0 s |
-| Decide a forwarded retry again | one record per key | 1 | 0.0 s |
-| Decide before the old epoch's records are applied | no panic | 2 | 0.1 s |
-| Serve an owner read unconfirmed | owner reads are linearizable | 87 | 0.5 s |
-| Serve an owner read ahead of entries in flight | owner reads are linearizable | 7 | 0.1 s |
-| Lose the reads of an owner that steps down | progress once faults end | 5 | 0.1 s |
-| Let the witness forget whatever is committed | the witness forgets only what is safe | 1 | 0.0 s |
-| Keep an epoch in which nothing commits | progress once faults end | 362 | 1.7 s |
+| Answer before sync: acknowledge unsynced entries | answers are durable in two sites | 6 | 0.1 s |
+| Release without the owner's disk | answers are durable in two sites | 15 | 0.2 s |
+| Release with one site | answers are durable in two sites | 2 | 0.0 s |
+| Release on any majority | answers are durable in two sites | 2 | 0.1 s |
+| Let the witness stand in for a healthy region | progress once faults end | 2 | 0.0 s |
+| Answer from the near side before the owner has synced | answers are durable in two sites | 23 | 5.9 s |
+| Count a partner's copy without its word | no panic | 52 | 4.4 s |
+| Vote during a promise | one lease at a time | 1 | 0.1 s |
+| Count the lease from the reply | one lease at a time | 9486 | 126.9 s |
+| Forget a promise in a restart | one lease at a time | 43 | 0.3 s |
+| Vote before sync | epochs never go back | 48 | 0.2 s |
+| Bid before sync | epochs never go back | 7 | 0.1 s |
+| Skip vouching | the unvouched stay silent | 2 | 0.0 s |
+| Admit before the vouching entry commits | the unvouched stay silent | 2 | 0.0 s |
+| Vote again before catching up | the unvouched stay silent | 2 | 0.0 s |
+| Elect by a majority of the unvouched | one owner per epoch | 55 | 0.4 s |
+| Believe what a restarted replica acknowledged | progress once faults end | 15 | 8.2 s |
+| Forget an abort | owner reads are linearizable | 2 | 0.0 s |
+| Decide a forwarded retry again | one record per key | 2 | 0.0 s |
+| Decide before the old epoch's records are applied | no panic | 3 | 0.1 s |
+| Serve an owner read unconfirmed | owner reads are linearizable | 392 | 9.7 s |
+| Serve an owner read ahead of entries in flight | owner reads are linearizable | 2 | 0.1 s |
+| Lose the reads of an owner that steps down | progress once faults end | 3 | 0.1 s |
+| Let the witness forget whatever is committed | the witness forgets only what is safe | 2 | 0.0 s |
+| Keep an epoch in which nothing commits | bets resume under a lasting failure | 665 | 5.4 s |
 
 "Forget a promise in a restart" survived 8,000 seeds at first. A restarted replica can vote only in an election by everyone,
 and a live owner never votes, so that promise matters only when an operator gives up on an owner that is merely cut off.
