@@ -86,7 +86,9 @@ under overload that market is refused most. The best seconds decided about 420,0
 
 In the second row p99 was under 260 ms from the first second after the surge, and in the first row from the second. But
 "normal" also means that no bet is refused, and some were, at half of the capacity. We suspect that replicas stayed
-congested, because a queue of half the limit counted as needing it. Now it must be all but reached.
+congested, because a queue of half the limit counted as needing it. Now it must be all but reached. We ran that once, on
+the busy machine, with 750,000 a second offered for 12 s: 231,000 were decided, owners changed 10 times, and it was back to
+normal in 2 s.
 
 ## What is still weak
 
