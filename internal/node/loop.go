@@ -57,7 +57,7 @@ func (l *loop) run() {
 		ended := l.now().Mono
 		worked := ended.Since(began.Mono)
 		l.metrics.turns.Observe(worked.Seconds())
-		if l.restedAt = max(ended, began.Mono.Add(l.pace.period)); more {
+		if l.restedAt = max(ended, l.pace.turnAt(began.Mono)); more {
 			l.inbox.signal()
 		} else {
 			time.Sleep(l.restedAt.Since(ended))
