@@ -8,7 +8,7 @@ import (
 )
 
 // Confine makes the running nodes share a number of cores, so that a load from
-// this same machine can overwhelm them. Zero gives them every core back.
+// this same machine can overwhelm them. Zero gives them their own cores back.
 func (c *Control) Confine(cores int) error {
 	return c.call(http.MethodPost, "/confine?cores="+strconv.Itoa(cores), new(struct{}))
 }
@@ -21,8 +21,12 @@ func (s *supervisor) confine(count string) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, n := range s.nodes {
+		allowed := n.cores
+		if cores > 0 {
+			allowed = s.machine.cores[:min(cores, len(s.machine.cores))]
+		}
 		if n.running() {
-			err = errors.Join(err, confine(n.process.pid(), cores))
+			err = errors.Join(err, confine(n.process.pid(), allowed))
 		}
 	}
 	return err

@@ -25,7 +25,8 @@ const (
 type node struct {
 	config.Node
 	command []string
-	cores   int // Its share of the machine.
+	threads int   // Its share of the machine,
+	cores   []int // and where that lies.
 	log     string
 	power   *relay.Gate
 	exits   *exitLog
@@ -46,11 +47,12 @@ func (n *node) start() error {
 	}
 	n.fullSpeed()
 	cmd := exec.Command(n.command[0], n.command[1:]...)
-	cmd.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(n.cores)}, os.Environ()...) // The last setting wins.
+	cmd.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(n.threads)}, os.Environ()...) // The last setting wins.
 	process, err := startChild(cmd, n.log)
 	if err != nil {
 		return err
 	}
+	_ = confine(process.pid(), n.cores) // If it cannot be moved, it is only slower. If it has ended, that is reported below.
 	dismissed := new(atomic.Bool)
 	n.earlier, n.process, n.dismissed, n.paused = n.consumption(), process, dismissed, false
 	n.power.Open()

@@ -46,19 +46,25 @@ func bindShared(fd int) (port int, err error) {
 	return address.(*unix.SockaddrInet4).Port, nil
 }
 
-// confine ties a process to the first of the cores that this one may use, or
-// with zero to all of them. Go notices, and runs fewer threads.
-func confine(pid, cores int) error {
+// usableCores lists the cores that this process may use, or none if it cannot tell.
+func usableCores() (cores []int) {
 	var set unix.CPUSet
-	if err := unix.SchedGetaffinity(os.Getpid(), &set); err != nil {
-		return err
+	if unix.SchedGetaffinity(os.Getpid(), &set) != nil {
+		return nil
 	}
-	for cpu, kept := 0, 0; cores > 0 && set.Count() > cores; cpu++ {
-		if kept == cores {
-			set.Clear(cpu)
-		} else if set.IsSet(cpu) {
-			kept++
+	for core := 0; len(cores) < set.Count(); core++ {
+		if set.IsSet(core) {
+			cores = append(cores, core)
 		}
+	}
+	return cores
+}
+
+// confine ties a process to some cores.
+func confine(pid int, cores []int) error {
+	var set unix.CPUSet
+	for _, core := range cores {
+		set.Set(core)
 	}
 	for range 2 { // The second pass finds threads that were born during the first.
 		threads, err := procfs.AllThreads(pid)

@@ -24,6 +24,8 @@ func reservePort() (port int, release func(), err error) {
 	return listener.Addr().(*net.TCPAddr).Port, func() {}, listener.Close()
 }
 
-func confine(pid, cores int) error {
+func usableCores() []int { return nil }
+
+func confine(pid int, cores []int) error {
 	return errors.New("only Linux can confine the nodes: drop --cores")
 }

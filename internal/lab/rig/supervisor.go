@@ -49,6 +49,7 @@ type Summary struct {
 type supervisor struct {
 	opts    Options
 	network *network
+	machine machine
 	exits   exitLog
 
 	mu       sync.Mutex // Lets one fault at a time at the nodes.
@@ -130,12 +131,16 @@ func (s *supervisor) lock() (unlock func(), err error) {
 }
 
 func (s *supervisor) startNodes(c *config.Config) error {
-	// Nodes that each took the whole machine for theirs would collect garbage on
-	// every core at once, and stall one another as separate machines never would.
-	cores := max(2, runtime.GOMAXPROCS(0)/len(c.FounderIDs()))
+	s.machine = divide(usableCores(), runtime.GOMAXPROCS(0), c.FounderIDs())
+	if s.machine.divided() {
+		if err := confine(os.Getpid(), s.machine.rest); err != nil {
+			return fmt.Errorf("keep the relay off the nodes' cores: %w", err)
+		}
+	}
 	for _, n := range c.Nodes {
 		s.nodes[n.ID] = &node{
-			cores:   cores,
+			threads: s.machine.threads,
+			cores:   s.machine.coresOf(n.ID),
 			Node:    n,
 			command: []string{s.opts.Binary, "serve", "--config", s.path(bootstrap.ConfigFile), "--node", n.ID.String()},
 			log:     filepath.Join(s.path(logsDir), n.ID.String()+".log"),
