@@ -59,7 +59,7 @@ seven nodes on four cores of a shared machine, that took their capacity from 64,
 ## What it costs
 
 Above about 200,000 bets a second in a cluster of three nodes a region, latency is traded for CPU: 30 ms at the median, for
-roughly a fifth of the cores. Those rates are fixed in `internal/node/pace.go`, and were tuned on one kind of machine.
+roughly a fifth of the cores. Much of that wait was [later won back](the-tail-at-the-peak.md). The rates are fixed in `internal/node/pace.go`, and were tuned on one kind of machine.
 
 One loop was also a ceiling, of about 200,000 to 250,000 bets a second for a node, until it got
 [helpers](more-than-one-core.md).

@@ -40,4 +40,4 @@ CPU was the same within the noise: 454 to 506 against 449 to 491 µs a bet, at t
 With three witness seats a majority is four, so one copy in the far region is not enough. We knew, and expected it to
 matter only during outages. On separate machines it showed up in health, as a p50 of 51 to 74 ms against 41. The far
 region's two replicas now tell each other what they have synced whenever both are needed. That also covers the owner's
-neighbour being down.
+neighbour being down. Later they did so always, and took [whichever copy came first](the-tail-at-the-peak.md).
