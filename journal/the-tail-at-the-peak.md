@@ -67,7 +67,22 @@ At 300,000, with 125,000 on the hot market, three alternate runs each gave a p50
 same CPU. p99.9 was 98, 93 and 99 before, and 94, 87 and 305 after; we do not know what held up that last run. At 240,000 with
 two copies, where few nodes rest, the differences were within the noise.
 
-RESULTS
+## Before and after
+
+One program on a quiet machine, with the three changes switched off and on by turns, three times. The runs were not audited.
+
+| `homeward drill peak` | p50 before | after | p99.9 before | after | CPU |
+| --- | --- | --- | --- | --- | ---: |
+| 16 s | 42.8, 41.9, 42.1 | 40.4, 40.2, 40.6 | 64.6, 53.6, 56.4 | 47.6, 46.9, 47.9 | -5% |
+| 10 s, and no cores of their own | | 41.9, 41.7, 42.1 | | 53.2, 55.6, 59.6 | +1% |
+| 500,000 a second, one copy, 6 s | 70.1, 68.7, 68.9 | 55.9, 56.6, 56.0 | 107, 97, 95 | 76, 104, 75 | -2% |
+| All nodes on four cores, 6 s | 53.4, 51.0, 54.2 | 48.5, 48.7, 46.5 | 154, 106, 131 | 120, 114, 136 | +3% |
+| JSON, 5 s | 47.6, 46.5, 47.9 | 41.4, 41.7, 41.8 | 78, 64, 66 | 60, 54, 60 | +8% |
+
+So most of the gain at the peak is the rig's. The third copy shortens its own step, from 2.0 and 2.2 ms to 0.9 and 1.4 on a quiet
+machine, but by itself that is lost in the noise of the whole. It is meant for a cluster in which one disk is slow, and there
+only the simulator has shown it (`either-third-copy.txt`). Offered 180,000 bets a second on four cores, in one run each, the cluster decided
+148,000, against 147,000.
 
 ## Wrong guesses
 
