@@ -82,7 +82,8 @@ One program on a quiet machine, with the three changes switched off and on by tu
 So most of the gain at the peak is the rig's. The third copy shortens its own step, from 2.0 and 2.2 ms to 0.9 and 1.4 on a quiet
 machine, but by itself that is lost in the noise of the whole. It is meant for a cluster in which one disk is slow, and there
 only the simulator has shown it (`either-third-copy.txt`). Offered 180,000 bets a second on four cores, in one run each, the cluster decided
-148,000, against 147,000.
+148,000, against 147,000. On four cores of the shared machine, three pairs showed no gain: p99.9 was 89, 113 and 123 before,
+and 123, 101 and 128 after.
 
 ## Wrong guesses
 
