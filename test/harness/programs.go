@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/kestrel-odds/homeward/internal/socket"
+	"github.com/kestrel-odds/homeward/internal/lab/rig"
 )
 
 // Need returns the path of a program that is not ours, or ends the test saying
@@ -56,7 +56,7 @@ func Serve(t *testing.T, cmd *exec.Cmd) {
 // FreeAddress returns a loopback address that nothing listens on.
 func FreeAddress(t *testing.T) string {
 	t.Helper()
-	listener, err := socket.Listen("127.0.0.1:0")
+	listener, err := rig.ListenOnLowPort()
 	Must(t, err)
 	defer listener.Close()
 	return listener.Addr().String()

@@ -108,12 +108,16 @@ func (w *network) reserve() (string, error) {
 	return net.JoinHostPort(loopback, strconv.Itoa(port)), nil
 }
 
-// listenForClients picks a free port from below the range that the kernel hands
-// to outgoing connections, so that it is likely to be free on the next run too.
-func listenForClients(url string) (listener net.Listener, err error) {
+func listenForClients(url string) (net.Listener, error) {
 	if _, address, ok := strings.Cut(url, "://"); ok {
 		return socket.Listen(address)
 	}
+	return ListenOnLowPort()
+}
+
+// ListenOnLowPort picks a free port from below the range that the kernel hands out
+// unasked, so that it is likely to stay free once it is closed.
+func ListenOnLowPort() (listener net.Listener, err error) {
 	const low, high, tries = 10000, 32768, 100
 	for range tries {
 		listener, err = socket.Listen(net.JoinHostPort(loopback, strconv.Itoa(low+rand.IntN(high-low))))
