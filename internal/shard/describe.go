@@ -105,6 +105,11 @@ func (s *Shard) waitingForVotes() string {
 			restarted = append(restarted, n.String())
 		}
 	}
+	for _, n := range s.rank {
+		if asked && n != s.cfg.Self && !s.members.IsVoter(n) && !s.answering(s.peer(n)) {
+			silent = append(silent, n.String())
+		}
+	}
 	why := "waiting for an owner"
 	note := func(what string, nodes []string) {
 		if len(nodes) > 0 {

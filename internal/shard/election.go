@@ -91,6 +91,11 @@ func (s *Shard) tickElection() {
 		report := s.report()
 		report.Asking, e.canvassedAt = true, now
 		s.broadcast(report)
+		for _, n := range s.rank {
+			if !s.members.Has(n) && n != s.cfg.Self {
+				s.send(n, report) // See mayHaveBeenLeft.
+			}
+		}
 	}
 	if e.campaign == nil && now >= e.quietUntil && !s.promise.Binds(now, s.cfg.Self) {
 		s.considerStanding()
@@ -119,7 +124,7 @@ func (s *Shard) considerStanding() {
 	if !e.able {
 		e.ableSince = s.now.Mono
 	}
-	e.able = mandate != lease.NoMandate && !s.clockOff()
+	e.able = mandate != lease.NoMandate && !s.clockOff() && (mandate == lease.Majority || !s.mayHaveBeenLeft())
 	if !e.able {
 		return
 	}
@@ -133,6 +138,20 @@ func (s *Shard) considerStanding() {
 	if s.now.Mono.Since(e.ableSince) >= time.Duration(turns)*turnTime {
 		s.stand(mandate)
 	}
+}
+
+// mayHaveBeenLeft reports whether the shard may have moved to voters that this replica
+// does not know of. Its own voters cannot tell it, if those that saw the move have
+// since lost their disks. So before an election that takes nobody's word, it must also
+// hear from the nodes that placement wants, and lack no change of members that they have.
+func (s *Shard) mayHaveBeenLeft() bool {
+	return slices.ContainsFunc(s.rank, func(n topology.NodeID) bool {
+		if s.members.IsVoter(n) || slices.Contains(s.election.without, n) {
+			return false
+		}
+		p := s.peer(n)
+		return !s.answering(p) || !lease.LogEnd(s.log.end()).Covers(lease.LogEnd(p.settled))
+	})
 }
 
 // stand bids for an epoch that no replica within earshot has used.

@@ -20,6 +20,7 @@ type peer struct {
 	epoch      topology.Epoch
 	standing   lease.Standing
 	full       bool
+	settled    Point
 
 	progress
 }
@@ -133,7 +134,7 @@ func (s *Shard) onReport(p *peer, epoch topology.Epoch, m *Report) {
 		p.nudgeAt = s.now.Mono // It was deaf to entries until now.
 	}
 	p.pace.Compare(m.SentAt, s.now.Mono, s.cfg.silence())
-	p.reported, p.reportedAt, p.epoch, p.full = true, s.now.Mono, epoch, m.Full
+	p.reported, p.reportedAt, p.epoch, p.full, p.settled = true, s.now.Mono, epoch, m.Full, m.Settled
 	p.standing = lease.Standing{
 		Voter: lease.Voter{Node: p.node, Trust: m.Trust, Amnesiac: m.Amnesiac},
 		End:   lease.LogEnd(m.End), Hears: m.Hears, Stalled: m.Stalled, Behind: m.Behind, Resting: m.Resting,
