@@ -117,6 +117,18 @@ and a live owner never votes, so that promise matters only when an operator give
 The storm now has such an operator. "Believe what a restarted replica acknowledged" makes messages breed, and took 100 GB
 before it was stopped by hand; a run now has a bound on its steps.
 
+## A million seeds
+Bugs had twice turned up just beyond a clean 100,000, so we spread seeds 1 to 1,000,000 over twenty machines (`c351c96`).
+Each stopped at its first failure, and 890,000 were played. Four failed, and none of them lost a record.
+
+| Seed | What happened | Change |
+| --- | --- | --- |
+| 69198, 337533 | North's links flapped. Its first replica lost two leases and rested, and then its second did the same: six elections in 10 s | A replica counts its neighbour's lost lease as a setback of its own. With only that, both pass |
+| 400177 | A swap ended, and within 40 ms the owner, which alone knew that, lost its disk. The others still needed the leaver's vote, and it had retired. The shard waited for an operator | A shard is in place, and has every copy, only once its voters know of the last change |
+| 533231 | A paused candidate woke, won a stale election by everyone, admitted a replica by its grant, and was deposed before it wrote that grant | Nobody is admitted by a grant until its owner has synced it |
+
+The last two seeds take other paths since, so they do not show that their fixes work. A fresh search is the evidence for that.
+
 ## What it does not cover
 - The node's loop, the real disk format, torn writes and real connections. A simulated write is whole or absent, as the
   store promises.

@@ -35,7 +35,7 @@ func (s *Shard) Status() Status {
 	st.Role, st.Epoch = s.Role()
 	if r := s.reign; r != nil {
 		st.Owner, st.Lease, st.StandIn = s.cfg.Self, r.lease.Left(s.now.Mono), r.standIn.active
-		st.Redundant = r.draft != nil && !st.StandIn && s.members.Everyone(s.healthy)
+		st.Redundant = r.draft != nil && !st.StandIn && s.members.Everyone(s.healthy) && s.members.Everyone(s.knowsMembers)
 		if st.Replaceable = s.replaceable(); s.placed() {
 			st.PlacedAs = s.rank
 		}

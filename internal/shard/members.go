@@ -28,7 +28,14 @@ func (s *Shard) Needed(now Time, ownerless bool) bool {
 func (s *Shard) placed() bool {
 	r, m := s.reign, s.members
 	return s.committed >= max(r.grantAt, r.changeAt) && !m.Joint() && len(m.Learners) == 0 &&
-		m.Everyone(func(n topology.NodeID) bool { return slices.Contains(s.rank, n) })
+		m.Everyone(func(n topology.NodeID) bool { return slices.Contains(s.rank, n) }) &&
+		m.Majority(s.knowsMembers) && m.Everyone(func(n topology.NodeID) bool { return s.knowsMembers(n) || !s.answering(s.peer(n)) })
+}
+
+// knowsMembers reports whether a replica has heard that the last change committed.
+// Until then it would still need the former voters, were the owner to lose its disk.
+func (s *Shard) knowsMembers(node topology.NodeID) bool {
+	return node == s.cfg.Self || s.peer(node).settled.Index >= s.membersAt
 }
 
 // steerMembers proposes the next step, once the last has committed. Until its

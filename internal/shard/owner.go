@@ -54,8 +54,7 @@ func (s *Shard) proposeGrant(c *campaign, mandate lease.Mandate) {
 	if mandate != lease.Majority {
 		s.admit(Admission{Boot: s.cfg.Boot, Index: s.reign.grantAt})
 		for _, v := range c.votes {
-			p := s.peer(v.Node)
-			p.vouchAt, p.admit = s.reign.grantAt, true
+			s.peer(v.Node).vouchAt = s.reign.grantAt
 		}
 	}
 	s.renew()

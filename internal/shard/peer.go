@@ -142,6 +142,9 @@ func (s *Shard) onReport(p *peer, epoch topology.Epoch, m *Report) {
 		Promise: lease.Promise{Holder: m.Holder, Until: s.now.Mono.Add(m.BoundFor - renewEvery)},
 	}
 	if s.promise.WaivedBy(p.node, p.boot, epoch, m.Claims) {
+		if p.node == s.following.owner && m.Heir == 0 && p.node.Site() == s.cfg.Self.Site() {
+			s.setbacks.Add(s.now.Mono) // Its neighbour has lost the shard, over links that they share.
+		}
 		s.promise = lease.Promise{}
 		s.following.lose()
 	}

@@ -76,10 +76,12 @@ func (s *Shard) lengthenFor(p *peer) {
 }
 
 // admitVouched lets the replicas whose entries have committed be told so, and
-// reports whether there are new ones.
+// reports whether there are new ones. A grant that vouches cannot commit until they
+// are told, so it need only be on the owner's disk.
 func (s *Shard) admitVouched() (news bool) {
 	for _, p := range s.peers {
-		if p.vouchAt != 0 && p.vouchAt <= s.committed && !p.admit {
+		held := p.vouchAt <= s.committed || p.vouchAt == s.reign.grantAt && p.vouchAt <= s.self.match
+		if p.vouchAt != 0 && held && !p.admit {
 			p.admit, news = true, true
 		}
 	}

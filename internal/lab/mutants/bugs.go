@@ -71,8 +71,8 @@ var bugs = []bug{
 	},
 	{
 		"Admit before the vouching entry commits", "shard/vouch.go",
-		"p.vouchAt <= s.committed && ",
-		"",
+		"held := p.vouchAt <= s.committed ||",
+		"held := true ||",
 	},
 	{
 		"Vote again before catching up", "shard/vouch.go",
