@@ -56,6 +56,8 @@ At 500,000 a second with one copy, after the ledger and the API had been made ch
 A busy loop rests until 8 ms have passed anyway, so finishing in 2 ms rather than 4 buys nothing and wakes more cores. The
 longer rest saves 3% for 11 ms on every bet, and brings the tail to the clients' hedge at 120 ms.
 
+On a quiet VM at `e5eb5d4`, an audited run of 15 s cost 9.9 CPU seconds a million, with a p50 of 69 ms and a p99.9 of 92 ms.
+
 What is left between the nodes is spread thin. With the first setting, syncs and writes of the log were 7% of the nodes'
 time, reading frames 5%, sending them 2%, the scheduler 10%, allocation 6% and the whole witness 3.5%.
 

@@ -90,6 +90,18 @@ congested, because a queue of half the limit counted as needing it. Now it must 
 the busy machine, with 750,000 a second offered for 12 s: 231,000 were decided, owners changed 10 times, and it was back to
 normal in 2 s.
 
+Then three surges of 30 s with that change (`e5eb5d4`), at the rates above, on a VM whose host was at times short of cores:
+
+| Cores | Decided | Largest node | Changes of owner | Back to normal | The VM waited for its host | Audit |
+| --- | ---: | ---: | ---: | --- | ---: | --- |
+| 4 | **129,367 (43%)** | 947 MB | **140** | **not in 10 s** | 65 core-seconds in 72 s | skipped |
+| 4 | 307,328 (102%) | 740 MB | 0 | **not in 10 s** | 274 in 186 s, the audit included | passed |
+| 2 | 163,410 (159%) | 531 MB | **8** | 1 s | 0.1 | skipped |
+
+In the first, the nodes fell behind even at half of the capacity, before the surge. They could not refuse as fast as bets came, and
+four million waited in the clients. In the second, p99 was under 330 ms from the first second after the surge, but the run's last
+second decided 112,000 of 150,000, and one bad second undoes "normal".
+
 ## What is still weak
 
 A refusal is not free: the bet must be read, checked and answered, on the same cores. While streams give way, the excess waits
