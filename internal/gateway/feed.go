@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// maxFeeds bounds a node's open feeds and backups. Each may hold a few megabytes.
-	maxFeeds = 32
+	// maxFeeds bounds a node's open feeds. Each may hold a few megabytes. Backups
+	// are counted apart, so that the feed's readers cannot keep them out.
+	maxFeeds, maxBackups = 32, 8
 	// feedRecordsPerSecond bounds what a node encodes for all of its readers together.
 	// Readers of old history would otherwise take a core or more from bets.
 	feedRecordsPerSecond = 400_000
@@ -24,12 +25,19 @@ const (
 	feedBurst = 32 << 10
 )
 
-var tooManyFeeds = undecided(connect.CodeResourceExhausted, "this node serves too many feeds: use another node", time.Second)
+var (
+	tooManyFeeds   = undecided(connect.CodeResourceExhausted, "this node serves too many feeds: use another node", time.Second)
+	tooManyBackups = undecided(connect.CodeResourceExhausted, "this node serves too many backups: use another node", time.Second)
+)
 
 // feedService implements homeward.v1.FeedService and homeward.v1.BackupService.
 type feedService struct{ *Server }
 
 func (s feedService) ReadFeed(ctx context.Context, req *connect.Request[pb.ReadFeedRequest], out *connect.ServerStream[pb.ReadFeedResponse]) error {
+	if !s.admission.feeds.take(1, maxFeeds) {
+		return tooManyFeeds.err()
+	}
+	defer s.admission.feeds.release(1)
 	var page recordPage
 	return s.run(ctx, req.Msg.After, req.Msg.Follow, func(batches []feed.Batch, cursor string) error {
 		page.records = page.records[:0]
@@ -62,6 +70,10 @@ func (p *recordPage) add(r *ledger.Record) {
 }
 
 func (s feedService) ReadLog(ctx context.Context, req *connect.Request[pb.ReadLogRequest], out *connect.ServerStream[pb.ReadLogResponse]) error {
+	if !s.admission.backups.take(1, maxBackups) {
+		return tooManyBackups.err()
+	}
+	defer s.admission.backups.release(1)
 	return s.run(ctx, req.Msg.After, false, func(batches []feed.Batch, cursor string) error {
 		return out.Send(&pb.ReadLogResponse{Batches: each(batches, encodeBatch), Cursor: cursor})
 	})
@@ -76,11 +88,6 @@ func (s feedService) run(ctx context.Context, after string, follow bool, send fu
 	if err != nil {
 		return feedError(err)
 	}
-	if !s.admission.feeds.take(1, maxFeeds) {
-		return tooManyFeeds.err()
-	}
-	defer s.admission.feeds.release(1)
-
 	controller := ctx.Value(controllerKey{}).(*http.ResponseController)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -2,8 +2,16 @@ package gateway
 
 import (
 	"context"
+	"io"
 	"slices"
+	"testing"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/internal/feed"
 	"github.com/kestrel-odds/homeward/internal/shard"
 )
@@ -20,4 +28,32 @@ func (idleLogs) Fetch(_ context.Context, wants []feed.Want) []feed.Excerpt {
 		}
 	}
 	return excerpts
+}
+
+func TestReadersOfTheFeedCannotKeepABackupOut(t *testing.T) {
+	h := start(t, accept)
+	open := func(path string, request any) grpc.ClientStream {
+		s, err := h.grpc.NewStream(authorized(t.Context()), &grpc.StreamDesc{ServerStreams: true}, path)
+		must(t, err)
+		must(t, s.SendMsg(request))
+		must(t, s.CloseSend())
+		return s
+	}
+	follow := func() error {
+		return open(homewardv1connect.FeedServiceReadFeedProcedure, &pb.ReadFeedRequest{Follow: true}).RecvMsg(new(pb.ReadFeedResponse))
+	}
+	for range maxFeeds {
+		must(t, follow())
+	}
+	if err := follow(); status.Code(err) != codes.ResourceExhausted {
+		t.Fatalf("one reader too many got %v", err)
+	}
+	backup := open(homewardv1connect.BackupServiceReadLogProcedure, new(pb.ReadLogRequest))
+	var err error
+	for err == nil {
+		err = backup.RecvMsg(new(pb.ReadLogResponse))
+	}
+	if err != io.EOF {
+		t.Errorf("the backup ended with %v", err)
+	}
 }
