@@ -134,9 +134,25 @@ func (f *fetches) serve(from topology.NodeID, id uint64, wants []feed.Want) {
 		if excerpts := f.node.excerpts(ctx, wants); from == f.node.Self {
 			f.answered(id, excerpts)
 		} else {
-			f.send(from, itemExcerpts, feed.AppendExcerpts(wire.Word(nil, id), excerpts))
+			f.send(from, itemExcerpts, feed.AppendExcerpts(wire.Word(nil, id), fitFrame(excerpts)))
 		}
 	}()
+}
+
+// fitFrame drops the entries that would overfill a frame. Each shard gives at least
+// one, and hundreds of shards can add up to that. The reader sees from the
+// horizon that there is more, and asks again.
+func fitFrame(excerpts []feed.Excerpt) []feed.Excerpt {
+	size := 0
+	for i := range excerpts {
+		if size > peer.MaxPayload/2 {
+			excerpts[i].Entries = nil
+		}
+		for _, e := range excerpts[i].Entries {
+			size += len(e.Data)
+		}
+	}
+	return excerpts
 }
 
 func (f *fetches) send(to topology.NodeID, kind byte, item []byte) {

@@ -1,0 +1,22 @@
+package node
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/feed"
+	"github.com/kestrel-odds/homeward/internal/peer"
+	"github.com/kestrel-odds/homeward/internal/shard"
+)
+
+func TestExcerptsOfManyShardsFitOneFrame(t *testing.T) {
+	first := shard.Point{Index: 1, Epoch: 1}
+	full := feed.Excerpt{Entries: []shard.Entry{{Point: first, Data: make([]byte, 32<<10)}}, Horizon: first}
+	excerpts := fitFrame(slices.Repeat([]feed.Excerpt{full}, 2048))
+	if size := len(feed.AppendExcerpts(nil, excerpts)); size >= peer.MaxPayload {
+		t.Errorf("the answer takes %d bytes, which would stop the node", size)
+	}
+	if len(excerpts[0].Entries) != 1 || excerpts[2047].Horizon != first {
+		t.Error("the reader would get no further, or not know to ask again")
+	}
+}
