@@ -220,17 +220,3 @@ func (l *loop) answer(replies []shard.Reply) {
 		}
 	}
 }
-
-// channelOf keeps what holds a lease out of the way of data, and new bets out
-// of the way of catch-up.
-func channelOf(body shard.Body) peer.Channel {
-	switch body := body.(type) {
-	case *shard.Renewal, *shard.Report, *shard.VoteRequest, *shard.Vote:
-		return peer.Control
-	case *shard.Append:
-		if body.Bulk {
-			return peer.Bulk
-		}
-	}
-	return peer.Live
-}

@@ -6,20 +6,28 @@
 // reported as synced only when it is, and that a node whose storage fails or
 // whose invariants break stops at once.
 //
-//	router.go     from a call to a replica, here or on another node
+// A call's way, in order:
+//
+//	router.go     to a replica here, or to one on another node (away.go)
 //	routes.go     which replica that should be
-//	admission.go  which calls wait, which go first, and which are refused
-//	loop.go       the turns in which the replicas are driven
+//	inbox.go      where calls and messages wait for the loop
+//	admission.go  which calls go first, and which are refused
+//	loop.go       the turns in which the replicas (replica.go) are driven
 //	serve.go      the heavy part of a turn, on as many cores as it needs
-//	pulse.go      what nodes tell each other about themselves
+//	pace.go       how often it turns and seals
+//	outbox.go     gathering frames for other nodes; frames.go takes theirs apart
+//
+// Beside the loop:
+//
+//	watch.go      the chores
+//	pulse.go      what nodes say of themselves; neighbors.go keeps what was heard
 //	roster.go     who the nodes are, and which should keep each shard
 //	registrar.go  how a change to that spreads; amend.go makes one
 //	leave.go      stopping without anyone waiting for a lease
-//	watch.go      the chores beside the loop
-//	excerpts.go   reading the logs for the feed, beside the loop
-//	fetches.go    asking other nodes to do so
 //	repair.go     which failures a new Start can mend
-//	events.go     what lately happened here; with sampler.go and notes.go, it serves the console
+//	excerpts.go   reading the logs for the feed; fetches.go asks other nodes to
+//	status.go     what operators see, with origin.go, metrics.go and gauges.go
+//	events.go     what the console shows, with sampler.go and notes.go
 package node
 
 import (

@@ -2,7 +2,6 @@ package node
 
 import (
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,18 +17,6 @@ const remoteWait = shard.MaxWait + 500*time.Millisecond
 type router struct {
 	node *Node
 	plan atomic.Pointer[routePlan]
-}
-
-// awayCalls are those that one other node has yet to answer.
-type awayCalls struct {
-	mu     sync.Mutex
-	nextID uint64
-	calls  map[uint64]awayCall
-}
-
-type awayCall struct {
-	shard.Call
-	sentAt time.Time
 }
 
 func (r *router) init(n *Node) {
@@ -75,43 +62,6 @@ func unavailable(why string) *shard.Answer {
 	return &shard.Answer{Code: shard.Unavailable, Detail: why, RetryAfter: pulseEvery}
 }
 
-func (a *awayCalls) add(c *shard.Call, now time.Time) uint64 {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.nextID++
-	a.calls[a.nextID] = awayCall{*c, now}
-	return a.nextID
-}
-
-// takeSentBefore removes and returns the calls that are older than t.
-func (a *awayCalls) takeSentBefore(t time.Time) (taken []shard.Call) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for id, c := range a.calls {
-		if c.sentAt.Before(t) {
-			taken = append(taken, c.Call)
-			delete(a.calls, id)
-		}
-	}
-	return taken
-}
-
-// serve takes a call that another node has routed here. It goes no further, so
-// nodes whose routes disagree cannot pass it round for ever.
-func (r *router) serve(c *shard.Call, s *scratch) {
-	s.delivery.addCall(r.node.replicas[r.node.slotOfMarket(c.Request.Market)], c)
-}
-
-func (a *awayCalls) answered(id uint64, answer *shard.Answer) {
-	a.mu.Lock()
-	c, ok := a.calls[id]
-	delete(a.calls, id)
-	a.mu.Unlock()
-	if ok {
-		c.Caller.Answer(c.Tag, answer)
-	}
-}
-
 // reroute sends elsewhere the calls that went to a node which has since gone
 // silent or restarted. Sending a call twice is always safe.
 func (r *router) reroute(lost *neighbor) {
@@ -130,17 +80,4 @@ func (r *router) expire() {
 			c.Caller.Answer(c.Tag, answer)
 		}
 	}
-}
-
-// remoteCaller stands for another node that has routed calls here.
-type remoteCaller struct {
-	here *Node
-	node topology.NodeID
-}
-
-// Answer is the slow way. The loop puts its answers into its own frames.
-func (c remoteCaller) Answer(id uint64, a *shard.Answer) {
-	s := c.here.takeScratch()
-	s.addAnswer(c.node, id, a)
-	s.finish()
 }

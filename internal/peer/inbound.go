@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/kestrel-odds/homeward/internal/pause"
 )
 
 // maxHandshakes bounds the connections that have not yet proved who they are.
@@ -58,7 +60,7 @@ func (m *Mesh) accept() {
 		tcp, err := m.listener.Accept()
 		if err != nil {
 			m.complain("cannot accept peers", m.listener.Addr().String(), err)
-			m.sleep(retryAfter)
+			pause.For(m.ctx, retryAfter)
 			continue
 		}
 		handshakes <- struct{}{}

@@ -192,10 +192,3 @@ func (m *Mesh) closeWith(conn net.Conn) func() {
 		conn.Close()
 	}
 }
-
-func (m *Mesh) sleep(d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-m.ctx.Done():
-	}
-}

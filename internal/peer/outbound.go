@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/pause"
 	"github.com/kestrel-odds/homeward/internal/socket"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
@@ -72,7 +73,7 @@ func (o *outbound) await(s *stream) {
 		o.note("a peer went silent or restarted, or an authority changed; dialling again")
 	case <-s.closed:
 		o.note("lost the connection to a peer; dialling again")
-		o.mesh.sleep(retryAfter)
+		pause.For(o.mesh.ctx, retryAfter)
 	case <-o.ctx.Done():
 	}
 }
@@ -86,11 +87,11 @@ func (o *outbound) note(message string) {
 
 func (o *outbound) backOff(err error) {
 	if !isRefusal(err) {
-		o.mesh.sleep(retryAfter)
+		pause.For(o.mesh.ctx, retryAfter)
 		return
 	}
 	o.mesh.complain("cannot talk to a peer", o.to.String(), err)
-	o.mesh.sleep(retryRefusedAfter)
+	pause.For(o.mesh.ctx, retryRefusedAfter)
 }
 
 // sawBoot is told whenever the peer dials us. A connection to an earlier boot

@@ -15,6 +15,8 @@
 // is never ticked and never starts anything by itself. The rest is ours:
 //
 //	calls.go, reads.go    a request's way from Submit to its answer
+//	waiting.go            the calls that wait for a record under their key
+//	decide.go             an owner making records, and sealing them into entries
 //	congestion.go         turning bets away when the shard cannot keep up
 //	release.go            when an entry may be shown, and the witness standing in
 //	near.go               answering in the other region without waiting for the owner

@@ -95,7 +95,7 @@ var bugs = []bug{
 		"rec, ok = *found, found.Outcome != Aborted",
 	},
 	{
-		"Decide a forwarded retry again", "shard/calls.go",
+		"Decide a forwarded retry again", "shard/decide.go",
 		"if !found && !s.decide(req, &verdict)",
 		"if (!found || req.Op == ledger.Place) && !s.decide(req, &verdict)",
 	},
