@@ -127,7 +127,15 @@ Each stopped at its first failure, and 890,000 were played. Four failed, and non
 | 400177 | A swap ended, and within 40 ms the owner, which alone knew that, lost its disk. The others still needed the leaver's vote, and it had retired. The shard waited for an operator | A shard is in place, and has every copy, only once its voters know of the last change |
 | 533231 | A paused candidate woke, won a stale election by everyone, admitted a replica by its grant, and was deposed before it wrote that grant | Nobody is admitted by a grant until its owner has synced it |
 
-The last two seeds take other paths since, so they do not show that their fixes work. A fresh search is the evidence for that.
+The last two seeds take other paths since, so they do not show that their fixes work. The whole million was then played
+again (`aa7539c`), and eight failed, again with no record lost.
+
+| Seed | What happened | Change |
+| --- | --- | --- |
+| 53501, 123508, 420250, 985078 | The first fix had made things worse. With one node flapping in each region, all four rested, so rank chose the flapping one again | A neighbour's lost lease only uses up the setback that is free |
+| 57698, 846878 | After a power cut in the middle of a swap, the witness led for ever. It waited for a majority to be vouched for, and they needed entries that it had forgotten | It steps down when an election by everyone would succeed |
+| 480586 | The same, but the newcomer had been made a voter with an old log: a short log always counts as up to date | A newcomer must hold the entry that made it a learner |
+| 557224 | After a recovery, the log grew by one entry a round trip toward the one that would vouch for a replica | It grows by doubling |
 
 ## What it does not cover
 - The node's loop, the real disk format, torn writes and real connections. A simulated write is whole or absent, as the

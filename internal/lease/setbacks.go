@@ -24,8 +24,11 @@ func (s *Setbacks) Add(now Instant) {
 	if now < s.countsUntil {
 		s.restsUntil = now.Add(restTime)
 	}
-	s.countsUntil = now.Add(setbackMemory)
+	s.Warn(now)
 }
+
+// Warn uses up the setback that costs nothing.
+func (s *Setbacks) Warn(now Instant) { s.countsUntil = now.Add(setbackMemory) }
 
 // Resting reports whether the replica should leave the shard to others.
 func (s *Setbacks) Resting(now Instant) bool { return now < s.restsUntil }

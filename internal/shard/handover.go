@@ -111,10 +111,23 @@ func (s *Shard) passOn() {
 	switch {
 	case heir != nil && s.couldElect():
 		s.handTo(heir.node)
-	case !patient && s.ledger == nil && s.best(hasLog) != nil && s.members.Majority(s.vouched):
+	case !patient && s.ledger == nil && s.best(hasLog) != nil && (s.members.Majority(s.vouched) || s.betterElectAgain()):
 		s.stepDown("a full replica now has its log")
 		s.election.quietUntil = s.now.Mono.Add(s.cfg.Lease)
 	}
+}
+
+// betterElectAgain is for a witness that has waited in vain for a majority to be vouched
+// for. They may need old entries that it has forgotten. An election by everyone needs none.
+func (s *Shard) betterElectAgain() bool {
+	if s.now.Mono.Since(s.reign.since) < s.cfg.patience() {
+		return false
+	}
+	var voters []lease.Voter
+	for _, st := range s.poll().Standings {
+		voters = append(voters, st.Voter)
+	}
+	return lease.Electorate{Members: s.members}.Tally(s.cfg.Self, voters) == lease.Unanimous
 }
 
 // vouched reports whether a replica could vote in an ordinary election. Until a

@@ -72,7 +72,7 @@ func (s *Shard) nextMembers() (next quorum.Members, ok bool) {
 	leaver := slices.IndexFunc(m.Voters, func(n topology.NodeID) bool {
 		return n.Site() == newcomer.Site() && !slices.Contains(s.rank, n)
 	})
-	if leaver < 0 || !s.healthy(newcomer) {
+	if leaver < 0 || !s.healthy(newcomer) || s.match(newcomer) < s.membersAt {
 		return m, false
 	}
 	next = quorum.Members{Voters: slices.Clone(m.Voters), Outgoing: m.Voters}

@@ -33,6 +33,8 @@ type progress struct {
 	vouchAt uint64 // The entry that vouches for its boot,
 	admit   bool   // and whether it may be told so.
 
+	padding int // The entries that lengthenFor last added for it.
+
 	nudgeAt lease.Instant // When to ask after it, if it is still short.
 	probing bool          // Raft's next Append to it matters, even if it is empty.
 	bulk    bool          // It is catching up.
@@ -143,7 +145,7 @@ func (s *Shard) onReport(p *peer, epoch topology.Epoch, m *Report) {
 	}
 	if s.promise.WaivedBy(p.node, p.boot, epoch, m.Claims) {
 		if p.node == s.following.owner && m.Heir == 0 && p.node.Site() == s.cfg.Self.Site() {
-			s.setbacks.Add(s.now.Mono) // Its neighbour has lost the shard, over links that they share.
+			s.setbacks.Warn(s.now.Mono) // Its neighbour has lost the shard, perhaps by links that they share.
 		}
 		s.promise = lease.Promise{}
 		s.following.lose()

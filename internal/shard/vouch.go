@@ -71,7 +71,10 @@ func (s *Shard) proposeVouch(p *peer) uint64 {
 // replaced, and waits for an index that an idle log would never reach.
 func (s *Shard) lengthenFor(p *peer) {
 	if p.standing.Trust == lease.Admitted && p.match == s.log.last && s.committed == s.log.last && s.now.Mono >= p.nudgeAt {
-		s.proposeVouch(p)
+		p.padding = min(2*p.padding+1, behindEntries/2)
+		for range p.padding {
+			s.proposeVouch(p)
+		}
 	}
 }
 
