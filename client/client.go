@@ -15,6 +15,7 @@ import (
 type Client struct {
 	options       Options
 	authorization []string // The header, shared by every request.
+	witnesses     []string // Their URLs. Only the feed uses them.
 
 	router   router
 	timers   *wheel
@@ -38,7 +39,7 @@ func New(cluster Cluster, options Options) (*Client, error) {
 		return nil, err
 	}
 	options.TLS = cmp.Or(options.TLS, cluster.TLS())
-	c := &Client{options: options, authorization: []string{"Bearer " + cluster.Token}, timers: newWheel()}
+	c := &Client{witnesses: witnessURLs(cluster.Nodes), options: options, authorization: []string{"Bearer " + cluster.Token}, timers: newWheel()}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.budget.earn(maxRetryBudget)
 	c.background.Go(func() { c.timers.run(c.ctx) })

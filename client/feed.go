@@ -56,8 +56,9 @@ func (c *Client) ReadFeed(ctx context.Context, feed Feed) iter.Seq2[*FeedPage, e
 }
 
 // ReadLog is ReadFeed for backups: the records come as they are stored, and it never follows.
-func (c *Client) ReadLog(ctx context.Context, after string) iter.Seq2[*LogPage, error] {
-	return readPages(ctx, c, Feed{After: after}, func(ctx context.Context, t *transport, url, after string) (*connect.ServerStreamForClient[LogPage], error) {
+// If interrupted is not nil, it serves as Feed.Interrupted.
+func (c *Client) ReadLog(ctx context.Context, after string, interrupted func(error)) iter.Seq2[*LogPage, error] {
+	return readPages(ctx, c, Feed{After: after, Interrupted: interrupted}, func(ctx context.Context, t *transport, url, after string) (*connect.ServerStreamForClient[LogPage], error) {
 		service := homewardv1connect.NewBackupServiceClient(t, url, feedOptions())
 		return service.ReadLog(ctx, connect.NewRequest(&v1.ReadLogRequest{After: after}))
 	})
@@ -143,17 +144,31 @@ func readPagesAt[M any](ctx context.Context, c *Client, url, after string, open 
 }
 
 // feedNode starts in the client's own region, and changes region at every turn, so
-// that the loss of one costs a single silence.
+// that the loss of one costs a single silence. After both comes a witness, which keeps
+// no feed but reaches every owner while the regions cannot reach each other.
 func (c *Client) feedNode(turn int) string {
+	sites := len(regions) + min(len(c.witnesses), 1)
+	round, site := turn/sites, turn%sites
 	region, _ := parseRegion(cmp.Or(c.options.Region, north.String()))
-	if turn%2 == 1 {
+	if site == len(regions) {
+		return c.witnesses[round%len(c.witnesses)]
+	} else if site == 1 {
 		region = region.other()
 	}
 	links := c.router.links(region)
 	if len(links) == 0 {
 		links = c.router.links(region.other())
 	}
-	return links[turn/2%len(links)].url
+	return links[round%len(links)].url
+}
+
+func witnessURLs(nodes []Node) (urls []string) {
+	for _, n := range nodes {
+		if n.Site == "witness" {
+			urls = append(urls, n.URL)
+		}
+	}
+	return urls
 }
 
 // endOfFeed returns nil if err is worth a try at another node.

@@ -41,7 +41,7 @@ func TestABackupGivesUpOnAStoppedShardAndNamesIt(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			var last error
-			for _, last = range c.ReadLog(ctx, "") {
+			for _, last = range c.ReadLog(ctx, "", nil) {
 			}
 			if !strings.Contains(fmt.Sprint(last), "north/0: waiting for an owner") {
 				t.Errorf("with %s silent: %v", silent, last)

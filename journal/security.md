@@ -35,7 +35,8 @@ revocation.
 final. So it answers `unavailable` until it hears a peer that is vouched for, and none with a newer registry. It has no
 route for a bet before that anyway. We did not make a running node refuse tokens when it is cut off: it can commit nothing,
 and local reads are meant to outlast a cut. The price is that it may honour a revoked token for those. It used to call a new
-token `unauthenticated` too, while the same bet could be committing elsewhere. It now says `unavailable`.
+token `unauthenticated` too, while the same bet could be committing elsewhere. It now asks the registry's owner first: see
+[the second check](second-check.md).
 
 **A stream is checked every 200 ms,** and not for each message. That costs a bet nothing, and also ends a feed that only
 listens. It ends as `unavailable`: `unauthenticated` promises that nothing was recorded, and bets in flight may have been.

@@ -42,7 +42,7 @@ With --verify, read the whole folder back and check it instead. That needs no cl
 			return err
 		}
 		defer sdk.Close()
-		m, added, err := folder.Take(cmd.Context(), sdk)
+		m, added, err := folder.Take(cmd.Context(), sdk, printInterruption(cmd))
 		if err == nil {
 			fmt.Fprintf(w, "Added %s, making %s. It holds every record that cluster %s acknowledged before %s.\n",
 				describeBytes(added), describeBytes(m.Bytes()), m.Cluster, m.CompleteBefore.Format(recordTime))

@@ -55,7 +55,7 @@ output, and ends by printing the cursor to give to --after next time.`,
 		if err != nil {
 			return err
 		}
-		feed := client.Feed{After: sink.Cursor(), Follow: *follow, Interrupted: func(err error) { cmd.PrintErrln("Trying another node, after", err) }}
+		feed := client.Feed{After: sink.Cursor(), Follow: *follow, Interrupted: printInterruption(cmd)}
 		written, err := export.Run(cmd.Context(), func(ctx context.Context) iter.Seq2[*client.FeedPage, error] { return sdk.ReadFeed(ctx, feed) }, sink)
 		if *follow && errors.Is(err, context.Canceled) {
 			err = nil // That is how following ends.
@@ -68,6 +68,10 @@ output, and ends by printing the cursor to give to --after next time.`,
 	return cmd
 }
 
+func printInterruption(cmd *cobra.Command) func(error) {
+	return func(err error) { cmd.PrintErrln("Trying another node, after", err) }
+}
+
 func (f *exportFlags) open(cmd *cobra.Command) (export.Sink, error) {
 	switch format, err := export.ParseFormat(f.format); {
 	case err != nil:
@@ -77,7 +81,7 @@ func (f *exportFlags) open(cmd *cobra.Command) (export.Sink, error) {
 	case f.out != "":
 		return export.ToFile(f.out, format)
 	default:
-		return export.ToPipe(cmd.OutOrStdout(), format, f.after), nil
+		return export.ToPipe(cmd.Context(), cmd.OutOrStdout(), format, f.after), nil
 	}
 }
 

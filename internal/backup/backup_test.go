@@ -36,7 +36,7 @@ func withRecords(t testing.TB, n int) (batches oneMarket) {
 	return batches
 }
 
-func (m oneMarket) ReadLog(_ context.Context, after string) iter.Seq2[*client.LogPage, error] {
+func (m oneMarket) ReadLog(_ context.Context, after string, _ func(error)) iter.Seq2[*client.LogPage, error] {
 	return func(yield func(*client.LogPage, error) bool) {
 		cursor, _ := feed.Resume(after, "old", 1)
 		for _, batch := range m[cursor.Points[0].Index:] {
@@ -53,7 +53,7 @@ func on(fs vfs.FS) Folder { return Folder{fs: fs, path: "backup", partBytes: 64}
 
 func take(t testing.TB, f Folder, cluster oneMarket) *Manifest {
 	t.Helper()
-	m, _, err := f.Take(t.Context(), cluster)
+	m, _, err := f.Take(t.Context(), cluster, nil)
 	must(t, err)
 	return m
 }
@@ -114,7 +114,7 @@ func TestEveryChangedByteAndMissingFileIsFound(t *testing.T) {
 	}
 	must(t, f.fs.Remove(f.join(partName(0))))
 	_, verifying := f.Verify(t.Context())
-	if _, _, adding := f.Take(t.Context(), nil); !errors.Is(verifying, ErrDamaged) || !errors.Is(adding, ErrDamaged) {
+	if _, _, adding := f.Take(t.Context(), nil, nil); !errors.Is(verifying, ErrDamaged) || !errors.Is(adding, ErrDamaged) {
 		t.Errorf("without its first part: %v, and %v", verifying, adding)
 	}
 }

@@ -16,12 +16,13 @@ import (
 
 // Cluster is what is backed up. A *client.Client is one.
 type Cluster interface {
-	ReadLog(ctx context.Context, after string) iter.Seq2[*client.LogPage, error]
+	ReadLog(ctx context.Context, after string, interrupted func(error)) iter.Seq2[*client.LogPage, error]
 }
 
 // Take adds to the folder whatever the cluster has acknowledged since the last
-// backup there, and returns the manifest and how many bytes were new.
-func (f Folder) Take(ctx context.Context, cluster Cluster) (m *Manifest, added int64, err error) {
+// backup there, and returns the manifest and how many bytes were new. If
+// interrupted is not nil, it is told why each node that was tried could get no further.
+func (f Folder) Take(ctx context.Context, cluster Cluster, interrupted func(error)) (m *Manifest, added int64, err error) {
 	if err := durable.MakeDir(f.fs, f.path); err != nil {
 		return nil, 0, err
 	}
@@ -34,7 +35,7 @@ func (f Folder) Take(ctx context.Context, cluster Cluster) (m *Manifest, added i
 		return nil, 0, err
 	}
 	before, t := m.Bytes(), taking{Folder: f, manifest: m}
-	if err = t.run(ctx, cluster); errors.Is(err, client.ErrCursorRefused) {
+	if err = t.run(ctx, cluster, interrupted); errors.Is(err, client.ErrCursorRefused) {
 		err = fmt.Errorf("the backup in %s cannot be continued, so keep it and back up into a new folder: %w", f.path, err)
 	}
 	return m, m.Bytes() - before, err
@@ -69,14 +70,14 @@ type taking struct {
 }
 
 // run saves each part as it fills, so that a long first backup need not start again.
-func (t *taking) run(ctx context.Context, cluster Cluster) error {
+func (t *taking) run(ctx context.Context, cluster Cluster, interrupted func(error)) error {
 	defer func() {
 		if t.part != nil {
 			_ = t.part.file.Close() // No manifest names it.
 		}
 	}()
 	began, cursor := time.Now().UTC().Truncate(time.Millisecond), t.manifest.Cursor
-	for page, err := range cluster.ReadLog(ctx, cursor) {
+	for page, err := range cluster.ReadLog(ctx, cursor, interrupted) {
 		if err != nil {
 			return err
 		}

@@ -3,12 +3,14 @@ package export
 import (
 	"context"
 	"fmt"
+	"io"
 	"iter"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -51,7 +53,7 @@ func exportUpTo(t *testing.T, n int, sink Sink) {
 
 func TestEachJSONLineIsTheAPIsRecord(t *testing.T) {
 	var out strings.Builder
-	exportUpTo(t, len(records), ToPipe(&out, JSON, ""))
+	exportUpTo(t, len(records), ToPipe(t.Context(), &out, JSON, ""))
 	lines := strings.Split(out.String(), "\n")
 	for i, want := range records {
 		got := new(client.Record)
@@ -102,4 +104,17 @@ func must(t *testing.T, err error) {
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestAPipeWaitsForItsReaderUntilItIsAskedToStop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, w := io.Pipe()
+		defer r.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		sink := ToPipe(ctx, w, JSON, "before")
+		if err := write(ctx, sink, records, "after"); err != errPipeBlocked || ctx.Err() == nil || sink.Cursor() != "before" {
+			t.Errorf("it ended with %v, at the cursor %q", err, sink.Cursor())
+		}
+	})
 }

@@ -3,6 +3,7 @@ package export
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -70,13 +71,17 @@ func appendCSV(text []byte, row []any) []byte {
 
 // pipe is a sink that leaves it to its user to keep the cursor.
 type pipe struct {
+	stop   <-chan struct{}
 	w      io.Writer
 	format Format
 	cursor string
 }
 
-// ToPipe returns a sink that writes to w the records after a cursor.
-func ToPipe(w io.Writer, format Format, after string) Sink { return &pipe{w, format, after} }
+// ToPipe returns a sink that writes to w the records after a cursor. Once ctx has
+// ended, it does not wait long for a reader.
+func ToPipe(ctx context.Context, w io.Writer, format Format, after string) Sink {
+	return &pipe{ctx.Done(), w, format, after}
+}
 
 func (p *pipe) Cursor() string { return p.cursor }
 func (p *pipe) Close() error   { return nil }
@@ -86,9 +91,34 @@ func (p *pipe) Write(_ context.Context, records []*client.Record, cursor string)
 	if err != nil {
 		return err
 	}
-	if _, err := p.w.Write(text); err != nil {
+	if err := p.put(text); err != nil {
 		return err
 	}
 	p.cursor = cursor
 	return nil
+}
+
+// pipeGrace is how long a write may take after the export was asked to stop.
+const pipeGrace = 2 * time.Second
+
+var errPipeBlocked = errors.New("stopped while the output was not being read: it may end in part of a line, and with records that come after the cursor")
+
+// put leaves a blocked write behind, since nothing can interrupt one to standard output.
+func (p *pipe) put(text []byte) error {
+	written := make(chan error, 1)
+	go func() {
+		_, err := p.w.Write(text)
+		written <- err
+	}()
+	select {
+	case err := <-written:
+		return err
+	case <-p.stop:
+	}
+	select {
+	case err := <-written:
+		return err
+	case <-time.After(pipeGrace):
+		return errPipeBlocked
+	}
 }

@@ -8,10 +8,18 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/kestrel-odds/homeward/internal/registry"
+)
+
+const (
+	// maxDoubts bounds the requests that wait to learn whether their token is a new one.
+	maxDoubts = 1024
+	// doubtTime is how long each waits. It is less than homeward status waits for a node.
+	doubtTime = 750 * time.Millisecond
 )
 
 // keyring finds the tokens of one registry by their hashes. How long a search takes
@@ -46,6 +54,7 @@ var (
 )
 
 // authorize returns the token in an Authorization header, if it may call path now.
+// It goes by what the node knows, so its refusals are not for clients: see admit.
 func (s *Server) authorize(authorization, path string) (*registry.Token, failure) {
 	scheme, secret, _ := strings.Cut(authorization, " ")
 	if !strings.EqualFold(scheme, "Bearer") || secret == "" {
@@ -56,8 +65,6 @@ func (s *Server) authorize(authorization, path string) (*registry.Token, failure
 	switch {
 	case !current && (token == nil || !evenIfBehind[path]):
 		return nil, tokensUnknown
-	case token == nil && !evenIfBehind[path] && s.backend.Status().CutOff:
-		return nil, tokenUnheardOf
 	case token == nil:
 		return nil, wrongToken
 	case !role(token.Role).mayCall(path):
@@ -65,6 +72,27 @@ func (s *Server) authorize(authorization, path string) (*registry.Token, failure
 			"the token %q has the role %s, and this call needs one of %v", token.Name, token.Role, append(slices.Clip(access[path]), roleAdmin))}
 	}
 	return token, failure{}
+}
+
+// admit is authorize, but calls no token wrong until the registry's owner has been
+// asked, after the request arrived. The token may be newer than what this node knows.
+func (s *Server) admit(r *http.Request) (*registry.Token, failure) {
+	authorization, path := r.Header.Get("Authorization"), r.URL.Path
+	if token, refusal := s.authorize(authorization, path); refusal != wrongToken {
+		return token, refusal
+	}
+	if !s.admission.doubts.take(1, maxDoubts) {
+		return nil, tokenUnheardOf
+	}
+	defer s.admission.doubts.release(1)
+	ctx, cancel := context.WithTimeout(r.Context(), doubtTime)
+	defer cancel()
+	err := s.backend.ConfirmRegistry(ctx)
+	token, refusal := s.authorize(authorization, path)
+	if refusal == wrongToken && err != nil && !evenIfBehind[path] {
+		return nil, tokenUnheardOf
+	}
+	return token, refusal
 }
 
 // callerKey finds a request's *registry.Token in its context.
@@ -76,7 +104,7 @@ func callerOf(ctx context.Context) string { return ctx.Value(callerKey{}).(*regi
 // requireToken turns strangers away before any of their request's body is decoded.
 func (s *Server) requireToken(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		token, refusal := s.authorize(r.Header.Get("Authorization"), r.URL.Path)
+		token, refusal := s.admit(r)
 		if refusal.failed() {
 			s.turnAway(w, r, refusal)
 			return

@@ -71,7 +71,7 @@ func withHeadroom(bound int64, op ledger.Op) int64 {
 
 // admission counts what clients hold of the node now.
 type admission struct {
-	calls, streams, connections, reflections, feeds, backups, unrecorded quota
+	calls, streams, connections, reflections, feeds, backups, doubts, unrecorded quota
 }
 
 // quota counts things in use, up to a bound.

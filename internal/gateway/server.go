@@ -63,6 +63,8 @@ type Backend interface {
 
 	// Registry is called for every request, so it must be cheap.
 	Registry() (r *registry.Registry, current bool)
+	// ConfirmRegistry returns nil once Registry holds every change made before the call.
+	ConfirmRegistry(context.Context) error
 	Amend(context.Context, registry.Change) error
 	History(ctx context.Context, after uint64, limit int) ([]registry.Entry, error)
 }

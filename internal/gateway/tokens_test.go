@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"net/http"
 	"strings"
 	"testing"
@@ -13,7 +14,7 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/internal/config"
-	"github.com/kestrel-odds/homeward/internal/node"
+	"github.com/kestrel-odds/homeward/internal/registry"
 )
 
 var initName = "init-" + config.HashToken(token)[:8]
@@ -105,6 +106,33 @@ func TestRecoverIsRecordedOnceTheRegistryIsBack(t *testing.T) {
 
 func TestACutOffNodeRefusesNoTokenForGood(t *testing.T) {
 	h := start(t, hold)
-	h.setStatus(node.Status{CutOff: true})
-	wantError(t, h.do(http.DefaultClient, "POST", homewardv1connect.BetServicePlaceBetProcedure, `{}`, "Authorization", "Bearer new"), "unavailable", "out of touch")
+	h.Confirm.Store(new(func() error { return context.DeadlineExceeded }))
+	try := func(path string) response {
+		return h.do(http.DefaultClient, "POST", path, `{}`, "Authorization", "Bearer new")
+	}
+	wantError(t, try(homewardv1connect.BetServicePlaceBetProcedure), "unavailable", "out of touch")
+	wantError(t, try(homewardv1connect.ClusterServiceGetStatusProcedure), "unauthenticated", "does not accept")
+}
+
+func TestATokenThatTheNodeHadMissedWorksAtOnce(t *testing.T) {
+	h := start(t, accept)
+	missed := func(secret string) string {
+		h.Confirm.Store(new(func() error {
+			made := registry.Token{Name: secret, Role: string(roleBets), Hash: config.HashToken(secret)}
+			return h.Amend(t.Context(), registry.Change{Kind: registry.TokenCreated, Token: made})
+		}))
+		return secret
+	}
+	c := h.dial()
+	for _, secret := range []string{"first", "second"} {
+		c.send(rawBet(placeJSON, "")) // After this, the connection is on the fast path.
+		wantJSON(t, c.next(), placedOut)
+		c.send(strings.Replace(rawBet(placeJSON, ""), token, missed(secret), 1))
+		wantJSON(t, c.next(), placedOut)
+	}
+	ctx := metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+missed("third"))
+	s, err := h.grpc.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, homewardv1connect.BetServicePlaceBetsProcedure)
+	must(t, err)
+	must(t, s.SendMsg(items(0, 1)))
+	must(t, s.RecvMsg(new(pb.PlaceBetsResponse)))
 }

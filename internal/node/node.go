@@ -23,6 +23,7 @@
 //	pulse.go      what nodes say of themselves; neighbors.go keeps what was heard
 //	roster.go     who the nodes are, and which should keep each shard
 //	registrar.go  how a change to that spreads; amend.go makes one
+//	confirm.go    making sure that no such change has been missed
 //	leave.go      stopping without anyone waiting for a lease
 //	repair.go     which failures a new Start can mend
 //	excerpts.go   reading the logs for the feed; fetches.go asks other nodes to
@@ -89,6 +90,7 @@ type Node struct {
 	roster    atomic.Pointer[roster]
 	registrar registrar
 	leaving   atomic.Bool
+	wasReady  atomic.Bool // In this boot.
 	fetches   fetches
 	origin    atomic.Pointer[[]byte] // See Status.Origin.
 	metrics   metrics
@@ -106,7 +108,7 @@ type Node struct {
 func Start(o Options) (*Node, error) {
 	n := &Node{
 		Options: o, boot: topology.Boot(rand.Uint64() | 1), started: time.Now(),
-		registrar: registrar{offered: make(chan *registry.Registry, 1)},
+		registrar: registrar{offered: make(chan *registry.Registry, 1), doubts: make(chan chan<- error)},
 		shards:    topology.Shards(o.Config.Shards),
 		running:   make(chan struct{}),
 		notes:     make(chan []byte, maxNotes),
@@ -130,6 +132,7 @@ func Start(o Options) (*Node, error) {
 	n.spawn(n.watch)
 	n.spawn(n.tradeRegistries)
 	n.spawn(n.readRegistry)
+	n.spawn(func() { n.settleDoubts(n.confirmRegistry) })
 	n.spawn(n.learnOrigin)
 	return n, nil
 }

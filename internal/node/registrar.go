@@ -17,6 +17,7 @@ import (
 // peers that have less, which needs no owner and no route.
 type registrar struct {
 	offered chan *registry.Registry // By a peer, who will offer it again if it finds no room.
+	doubts  chan chan<- error       // From those who wait in ConfirmRegistry.
 	adopt   sync.Mutex
 	current atomic.Bool // See Registry.
 }

@@ -96,3 +96,24 @@ func TestANameIsNotGivenAnAddressThatTheConfigurationOverrules(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestANodeNeedsEveryOwnerToBecomeReadyAndOneToStaySo(t *testing.T) {
+	n := planner()
+	n.registrar.current.Store(true)
+	owned, ownerless := route{Route: Route{Owner: south1}, writes: south1}, route{writes: north1}
+	for i, step := range []struct {
+		routes []route
+		ready  bool
+	}{
+		{[]route{owned, ownerless}, false},
+		{[]route{owned, owned}, true},
+		{[]route{owned, ownerless}, true},
+		{[]route{ownerless, ownerless}, false},
+		{[]route{ownerless, owned}, true},
+	} {
+		plan := &routePlan{n.roster.Load(), step.routes}
+		if n.judgeReady(plan, nil) != step.ready || n.judgeReady(plan, []shard.Status{{Shard: n.shards[0], Role: shard.Behind}}) {
+			t.Errorf("step %d: it should be ready only with sound replicas, and then %v", i, step.ready)
+		}
+	}
+}

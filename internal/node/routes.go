@@ -39,6 +39,11 @@ func (r *route) readyAs(role shard.Role) bool {
 	return r.outside || role != shard.Unvouched && role != shard.Behind
 }
 
+// reachesOwner reports whether there is one, or was so lately that a call would wait the gap out.
+func (r route) reachesOwner() bool {
+	return r.writes != 0 && (r.Owner != 0 || time.Since(r.ownerLostAt) < shard.MaxWait)
+}
+
 // left reports whether the shard has gone on without this node's replica.
 func (r *route) left() bool { return r.outside && r.Placed }
 

@@ -12,12 +12,10 @@ import (
 // Status is one node's view of itself and of the cluster.
 type Status struct {
 	Node topology.NodeID
-	// Ready means that the replicas that the node keeps are vouched for, and that it
-	// knows an owner for every shard, or did so lately that a call would wait the gap out.
+	// Ready means that the replicas that the node keeps are vouched for, and that it reaches
+	// an owner: for every shard the first time in a boot, and after that for any.
 	// A node that is leaving, draining or in an emptied region is not ready either.
-	Ready bool
-	// CutOff means that it hears no owner of the registry, and so may have missed a change.
-	CutOff   bool
+	Ready    bool
 	Boot     topology.Boot
 	Members  []Member
 	Emptied  topology.Site  // The region that should own nothing, if any.
@@ -70,22 +68,32 @@ func (n *Node) Status() Status {
 		Node: n.Self, Boot: n.boot, Members: plan.roster.members, Emptied: plan.roster.Emptied, Registry: plan.roster.Stamp,
 		Replicas: n.replicaStatuses(), Peers: n.neighbors.describe(plan.roster.members), Disk: n.describeDisk(),
 	}
-	st.Ready = n.registrar.current.Load() && !n.leaving.Load() && !plan.roster.resting(n.Self)
+	st.Ready = n.judgeReady(plan, st.Replicas)
 	if origin := n.origin.Load(); origin != nil {
 		st.Origin = *origin
 	}
-	st.CutOff = plan.routes[n.slotOfMarket(registry.Market)].Owner == 0
 	for _, r := range plan.routes {
 		st.Routes = append(st.Routes, r.Route)
-		st.Ready = st.Ready && r.writes != 0 && (r.Owner != 0 || time.Since(r.ownerLostAt) < shard.MaxWait)
 	}
 	for i, r := range st.Replicas {
 		st.Replicas[i].Redundant = r.Redundant && st.Disk.Verified && n.followersAgree(r)
 		// A replica that has retired is no loss of the node's.
 		st.Replicas[i].Amnesiac = r.Amnesiac && plan.roster.keeps(n.Self, n.slot(r.Shard))
-		st.Ready = st.Ready && plan.routes[n.slot(r.Shard)].readyAs(r.Role)
 	}
 	return st
+}
+
+// judgeReady asks less of a node that has been ready. All nodes miss the same shards when
+// a few stop or the regions are cut apart, and a load balancer would drop every one.
+func (n *Node) judgeReady(plan *routePlan, replicas []shard.Status) bool {
+	if !n.registrar.current.Load() || n.leaving.Load() || plan.roster.resting(n.Self) ||
+		slices.ContainsFunc(replicas, func(r shard.Status) bool { return !plan.routes[n.slot(r.Shard)].readyAs(r.Role) }) {
+		return false
+	}
+	if !slices.ContainsFunc(plan.routes, func(r route) bool { return !r.reachesOwner() }) {
+		n.wasReady.Store(true)
+	}
+	return n.wasReady.Load() && slices.ContainsFunc(plan.routes, route.reachesOwner)
 }
 
 // followersAgree holds an owner's word on its followers against their own. The

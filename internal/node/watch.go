@@ -39,6 +39,9 @@ func (n *Node) watch() {
 		if due(&w.choresAt, choresEvery) {
 			n.router.expire()
 			w.checkBudget()
+			if !n.wasReady.Load() { // It must not depend on anyone's asking in time.
+				n.judgeReady(n.router.plan.Load(), n.replicaStatuses())
+			}
 		}
 		if due(&w.progressAt, progressEvery) {
 			w.showProgress()

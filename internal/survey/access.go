@@ -18,17 +18,23 @@ type Access struct {
 	nodes    []Node
 }
 
-// Access chooses a node that is ready, or else any that answers, which will say what it lacks.
+// Access chooses a node that is ready and hears every owner, or else any that answers,
+// which will say what it lacks.
 func (s Surveyor) Access(ctx context.Context) (*Access, error) {
 	found, err := s.Take(ctx)
 	if err != nil {
 		return nil, err
 	}
-	chosen := slices.IndexFunc(found.Nodes, func(n Node) bool { return n.Ready })
+	chosen := slices.IndexFunc(found.Nodes, func(n Node) bool { return n.Ready && HearsEveryOwner(n.status) })
 	if chosen < 0 {
 		chosen = max(0, slices.IndexFunc(found.Nodes, func(n Node) bool { return n.Answered() }))
 	}
 	return &Access{s.accessAt(found.Nodes[chosen]), s, found.Nodes}, nil
+}
+
+// HearsEveryOwner reports whether a node can serve every shard. One that is ready may not.
+func HearsEveryOwner(status *pb.GetStatusResponse) bool {
+	return !slices.ContainsFunc(status.GetRoutes(), func(r *pb.Route) bool { return r.GetOwner() == "" })
 }
 
 func (s Surveyor) accessAt(n Node) homewardv1connect.AccessServiceClient {

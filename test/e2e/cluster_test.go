@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/config"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/internal/survey"
 	"github.com/kestrel-odds/homeward/internal/topology"
 	"github.com/kestrel-odds/homeward/test/harness"
 )
@@ -159,7 +160,7 @@ func (c *cluster) awaitReady(targets ...string) {
 	for _, node := range c.nodes(targets...) {
 		await(c.t, node+" to be ready", func() error {
 			status, err := c.status(node)
-			return cmp.Or(err, expect(status.GetReady(), "it says %v", status))
+			return cmp.Or(err, expect(status.GetReady() && survey.HearsEveryOwner(status), "it says %v", status))
 		})
 	}
 }

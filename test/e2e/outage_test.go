@@ -130,6 +130,21 @@ func TestRecoverWhenMostDisksAreKnownToBeLost(t *testing.T) {
 	c.audit("north", "south")
 }
 
+func TestRegionsThatAreApartStayReadyAndCanBeBackedUp(t *testing.T) {
+	c := start(t, rig.Options{})
+	c.awaitHome()
+	c.acceptEverywhere("north-1")
+	c.fault("cut", "north:south")
+	// This first spends seconds on each region, which outlasts a node's patience with a silent owner.
+	c.operate("backup "+t.TempDir(), "Trying another node", "cannot read shard", "It holds every record")
+	for _, node := range c.nodes("north", "south") {
+		await(t, node+" to be ready without the other region", func() error {
+			status, err := c.status(node)
+			return cmp.Or(err, expect(status.GetReady(), "it says %v", status))
+		})
+	}
+}
+
 func TestBetsGoOnThroughCuts(t *testing.T) {
 	for name, cuts := range map[string][]string{
 		"the regions are apart":   {"north:south"},

@@ -139,8 +139,9 @@ type GetStatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node that answers.
 	Node string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	// Its replicas are vouched for, and it knows an owner for every shard. It is not
-	// stopping, draining, or in an emptied region.
+	// Its replicas are vouched for, and it reaches an owner: for every shard the first
+	// time in a boot, and after that for any. It is not stopping, draining, or in an
+	// emptied region.
 	Ready bool `protobuf:"varint,2,opt,name=ready,proto3" json:"ready,omitempty"`
 	// The cluster's id.
 	Cluster string `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`

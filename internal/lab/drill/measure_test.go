@@ -125,7 +125,7 @@ func TestRedundancyNeedsEveryNodeToSaySoAfterTheLastAction(t *testing.T) {
 	w := newWatcher(func() time.Duration { return now }, []string{"north-1", "south-1"})
 	status := func(role homewardv1.Role, redundant bool) *homewardv1.GetStatusResponse {
 		return &homewardv1.GetStatusResponse{
-			Ready: true, Routes: []*homewardv1.Route{{Shard: "north/0"}}, Disk: &homewardv1.Disk{Verified: true},
+			Ready: true, Routes: []*homewardv1.Route{{Shard: "north/0", Owner: "north-1"}}, Disk: &homewardv1.Disk{Verified: true},
 			Replicas: []*homewardv1.Replica{{Shard: "north/0", Role: role, Redundant: redundant}},
 		}
 	}

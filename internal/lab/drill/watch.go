@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 	"github.com/kestrel-odds/homeward/internal/lab/probe"
 	"github.com/kestrel-odds/homeward/internal/pause"
+	"github.com/kestrel-odds/homeward/internal/survey"
 )
 
 const (
@@ -84,13 +85,18 @@ func (w *watcher) observe(node string, asked time.Duration, status *homewardv1.G
 	}
 	if asked >= w.since {
 		w.statuses[node] = status
-		if w.ready == 0 && !slices.ContainsFunc(w.nodes, func(n string) bool { return !w.statuses[n].GetReady() }) {
+		if w.ready == 0 && !slices.ContainsFunc(w.nodes, func(n string) bool { return !servesAll(w.statuses[n]) }) {
 			w.ready = w.now()
 		}
 		if w.regained == 0 && w.lacks() == "" {
 			w.regained = w.now()
 		}
 	}
+}
+
+// servesAll asks more than /readyz, which is content with one owner once it has had all.
+func servesAll(status *homewardv1.GetStatusResponse) bool {
+	return status.GetReady() && survey.HearsEveryOwner(status)
 }
 
 // reset forgets what the nodes have said so far, because the rig has just acted.
@@ -117,7 +123,7 @@ func (w *watcher) lacks() string {
 				redundant[r.GetShard()] = true
 			}
 		}
-		if !status.GetReady() {
+		if !servesAll(status) {
 			return node + " is not ready"
 		}
 		if !status.GetDisk().GetVerified() {

@@ -17,6 +17,8 @@ import (
 type Memory struct {
 	Shape  registry.Shape
 	Behind atomic.Bool // While it is set, the registry is not current and cannot be changed.
+	// Confirm, if set, stands for the owner read that confirms the registry.
+	Confirm atomic.Pointer[func() error]
 
 	mu      sync.Mutex
 	entries []registry.Entry
@@ -28,6 +30,14 @@ var unchanged = new(registry.Registry)
 // Registry is as on a node.
 func (m *Memory) Registry() (r *registry.Registry, current bool) {
 	return cmp.Or(m.newest.Load(), unchanged), !m.Behind.Load()
+}
+
+// ConfirmRegistry is as on a node.
+func (m *Memory) ConfirmRegistry(context.Context) error {
+	if confirm := m.Confirm.Load(); confirm != nil {
+		return (*confirm)()
+	}
+	return nil
 }
 
 // Amend is as on a node.
