@@ -14,6 +14,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 **Whether it keeps those promises**
 - [The simulator](simulation.md): what it found, and the bugs planted to test it. The exhaustive model is in [model/](../model).
 - [An independent check](independent-check.md), made without the source. It found two ways to lose bets.
+- [A second one](second-check.md), of the feed, backups, tokens and changes. It found a good token refused for good.
 - [A new operator](a-new-operator.md), with only the documents, lost a bet to a copy that was never synced.
 - [Chaos](chaos.md), [faults on separate machines](faults-on-separate-machines.md) and [fuzzing](fuzzing.md).
 - [How a run is judged](audit-and-drill-figures.md): the audit, and the report's definitions.
