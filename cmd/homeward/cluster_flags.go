@@ -20,11 +20,11 @@ type clusterFlags struct {
 }
 
 // addClusterFlags gives a command and its subcommands the flags that name a
-// cluster. With none of them set, it is the one in defaultDir.
+// cluster. With none of them set, see folder.
 func addClusterFlags(cmd *cobra.Command) *clusterFlags {
 	f := new(clusterFlags)
 	flags := cmd.PersistentFlags()
-	flags.StringVar(&f.dir, "dir", defaultDir(), "the `folder` that homeward dev or homeward init made (or set $HOMEWARD_DIR)")
+	flags.StringVar(&f.dir, "dir", "", "the `folder` that homeward dev or homeward init made (default $HOMEWARD_DIR, or the one that is here)")
 	flags.StringVar(&f.file, "cluster", "", "a cluster.json `file`, instead of --dir")
 	flags.StringSliceVar(&f.urls, "url", nil, "the `URL` of any node, instead of --dir; may be repeated")
 	flags.StringVar(&f.token, "token", "", "the bearer `token` (default $HOMEWARD_TOKEN, or else the cluster file's)")
@@ -33,16 +33,36 @@ func addClusterFlags(cmd *cobra.Command) *clusterFlags {
 	return f
 }
 
-// defaultDir is where homeward dev puts its cluster, unless only init's is here.
-func defaultDir() string {
-	if dir := os.Getenv("HOMEWARD_DIR"); dir != "" {
-		return dir
+// folder returns the one that was named, or else dev's or init's, whichever is here.
+// It does not guess between them: the command might change the wrong cluster.
+func (f *clusterFlags) folder() (string, error) {
+	if named := cmp.Or(f.dir, os.Getenv("HOMEWARD_DIR")); named != "" {
+		return named, nil
 	}
 	dev := rig.Defaults().Dir
-	if _, err := os.Stat(initDir); err == nil && !rig.Exists(dev) {
-		return initDir
+	switch _, missing := os.Stat(initDir); {
+	case missing != nil:
+		return dev, nil
+	case rig.Exists(dev):
+		return "", fmt.Errorf("both %s and %s are here: choose one with --dir or HOMEWARD_DIR", dev, initDir)
 	}
-	return dev
+	return initDir, nil
+}
+
+// load reads the cluster file that the flags name.
+func (f *clusterFlags) load() (client.Cluster, error) {
+	if f.file != "" {
+		return client.LoadCluster(f.file)
+	}
+	dir, err := f.folder()
+	if err != nil {
+		return client.Cluster{}, err
+	}
+	cluster, err := client.LoadCluster(rig.ClusterFile(dir))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("no cluster in %s is running: name yours with --dir, --cluster or --url, or start one with `homeward dev`", dir)
+	}
+	return cluster, err
 }
 
 // cluster returns the cluster that the flags name.
@@ -53,11 +73,7 @@ func (f *clusterFlags) cluster() (client.Cluster, error) {
 	}
 	if len(f.urls) == 0 {
 		var err error
-		cluster, err = client.LoadCluster(cmp.Or(f.file, rig.ClusterFile(f.dir)))
-		if errors.Is(err, fs.ErrNotExist) && f.file == "" {
-			return cluster, fmt.Errorf("no cluster in %s: name yours with --dir, --cluster or --url, or start one with `homeward dev`", f.dir)
-		}
-		if err != nil {
+		if cluster, err = f.load(); err != nil {
 			return cluster, err
 		}
 	}

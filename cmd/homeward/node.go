@@ -48,8 +48,10 @@ func operates(cmd *cobra.Command, change func(context.Context, operate.Operator,
 
 // configuration loads the file that lies beside the cluster.json in use.
 func (f *clusterFlags) configuration() (dir string, c *config.Config, err error) {
-	if dir = f.dir; f.file != "" {
+	if f.file != "" {
 		dir = filepath.Dir(f.file)
+	} else if dir, err = f.folder(); err != nil {
+		return "", nil, err
 	}
 	if dir, err = filepath.Abs(dir); err == nil {
 		c, err = config.Load(filepath.Join(dir, bootstrap.ConfigFile))

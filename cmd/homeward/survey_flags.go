@@ -38,7 +38,13 @@ func (f *surveyFlags) take(cmd *cobra.Command) (*survey.Survey, error) {
 	if err != nil {
 		return nil, err
 	}
-	return surveyor.Take(cmd.Context())
+	began := time.Now()
+	s, err := surveyor.Take(cmd.Context())
+	if err == nil && time.Since(began) >= f.timeout {
+		// While it waited for silent nodes, the others may have taken over their shards.
+		return surveyor.Take(cmd.Context())
+	}
+	return s, err
 }
 
 // withAccess makes a command's RunE, which finds a node that is ready and then calls do.
