@@ -66,8 +66,9 @@ func (p *pulse) post(slot int) post {
 	return p.posts[slot]
 }
 
-func (p *pulse) anyVouched() bool {
-	return slices.ContainsFunc(p.posts, func(p post) bool { return p.role != shard.Unvouched })
+// inTouch reports whether the sender is under some shard's lease, and so is not cut off.
+func (p *pulse) inTouch() bool {
+	return slices.ContainsFunc(p.posts, func(p post) bool { return p.role >= shard.Following })
 }
 
 // routesAlike reports whether two pulses of one node lead to the same routes.

@@ -23,7 +23,7 @@ type registrar struct {
 }
 
 // Registry returns the newest that this node knows. It is not current until the
-// node has once, in this boot, heard a replica that is vouched for while no peer
+// node has once, in this boot, heard a replica that has an owner while no peer
 // had a newer registry. Before that it may come from an old disk.
 func (n *Node) Registry() (r *registry.Registry, current bool) {
 	current = n.registrar.current.Load()
@@ -114,14 +114,14 @@ func (n *Node) judgeRegistry() {
 	if n.registrar.current.Load() {
 		return
 	}
-	ours, vouched := n.roster.Load().Stamp, false
+	ours, inTouch := n.roster.Load().Stamp, false
 	for _, theirs := range n.neighbors.pulses() {
 		if theirs.registry.Newer(ours) {
 			return
 		}
-		vouched = vouched || theirs.anyVouched()
+		inTouch = inTouch || theirs.inTouch()
 	}
-	n.registrar.current.Store(vouched)
+	n.registrar.current.Store(inTouch)
 }
 
 // pause waits, and returns an error if ctx or the node ends first.
