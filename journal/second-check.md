@@ -62,6 +62,9 @@ A first try without the wrapper failed on that flag.
 | `empty` | The command failed in one run of two | Passed |
 | `stale-peer` | A revoked token taken 4 times | **Failed**: taken once |
 
+`stale-peer` was mended afterwards. Asking that the peer be under a lease failed twice more, since a lease outlasts a cut by a
+moment. A node now asks the registry's owner when it starts, and the unchanged scenario then passed three times of three.
+
 The first finding is a race, so a run that passes shows little. The argument above and its tests count for more.
 
 ## What it does not show

@@ -32,7 +32,8 @@ every admin token would be the loss of the cluster. Its name comes from its hash
 revocation.
 
 **A node on an old disk knows old tokens.** It would accept a revoked one, and tell a new one `unauthenticated`, which is
-final. So it answers `unavailable` until it hears a replica that has an owner, and none with a newer registry. It has no
+final. So it answers `unavailable` until it has asked the registry's owner. If that one shard is stopped, two seconds of
+agreement with peers that are under some lease will do. The word of one pulse was not enough: see [the second check](second-check.md). It has no
 route for a bet before that anyway. We did not make a running node refuse tokens when it is cut off: it can commit nothing,
 and local reads are meant to outlast a cut. The price is that it may honour a revoked token for those. It used to call a new
 token `unauthenticated` too, while the same bet could be committing elsewhere. It now asks the registry's owner first: see

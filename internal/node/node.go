@@ -132,6 +132,7 @@ func Start(o Options) (*Node, error) {
 	n.spawn(n.watch)
 	n.spawn(n.tradeRegistries)
 	n.spawn(n.readRegistry)
+	n.spawn(n.makeRegistryCurrent)
 	n.spawn(func() { n.settleDoubts(n.confirmRegistry) })
 	n.spawn(n.learnOrigin)
 	return n, nil

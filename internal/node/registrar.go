@@ -22,9 +22,8 @@ type registrar struct {
 	current atomic.Bool // See Registry.
 }
 
-// Registry returns the newest that this node knows. It is not current until the
-// node has once, in this boot, heard a replica that has an owner while no peer
-// had a newer registry. Before that it may come from an old disk.
+// Registry returns the newest that this node knows. Until it has been made current,
+// once in each boot, it may come from an old disk.
 func (n *Node) Registry() (r *registry.Registry, current bool) {
 	current = n.registrar.current.Load()
 	return n.roster.Load().Registry, current
@@ -109,19 +108,34 @@ func (n *Node) readRegistry() {
 	}
 }
 
-// judgeRegistry notices when the registry has become current.
-func (n *Node) judgeRegistry() {
-	if n.registrar.current.Load() {
-		return
+// makeRegistryCurrent asks the registry's owner. If that cannot be reached, the other
+// shards must not wait for it. It then takes the word of peers that have been under
+// some lease for so long that any change would have reached them.
+func (n *Node) makeRegistryCurrent() {
+	const hearsayAfter = 2 * confirmTime
+	for doubtedAt := time.Now(); n.confirmRegistry() != nil; {
+		if n.pause(n.ctx, confirmRest) != nil {
+			return
+		}
+		if !n.peersAgree() {
+			doubtedAt = time.Now()
+		} else if time.Since(doubtedAt) >= hearsayAfter {
+			break
+		}
 	}
-	ours, inTouch := n.roster.Load().Stamp, false
+	n.registrar.current.Store(true)
+}
+
+// peersAgree reports whether some node is in touch, and none has a newer registry.
+func (n *Node) peersAgree() (inTouch bool) {
+	ours := n.roster.Load().Stamp
 	for _, theirs := range n.neighbors.pulses() {
 		if theirs.registry.Newer(ours) {
-			return
+			return false
 		}
 		inTouch = inTouch || theirs.inTouch()
 	}
-	n.registrar.current.Store(inTouch)
+	return inTouch
 }
 
 // pause waits, and returns an error if ctx or the node ends first.

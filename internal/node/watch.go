@@ -30,7 +30,6 @@ func (n *Node) watch() {
 	defer ticker.Stop()
 	for {
 		w.pulse()
-		w.judgeRegistry()
 		w.refreshRoutes()
 		w.noticeOldDisk()
 		if err := n.disk.Damage(); err != nil {
