@@ -31,3 +31,25 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [The API's cost](cost-of-the-api.md), [calls that travel alone](calls-that-travel-alone.md), [the client under
   stress](client-under-stress.md) and [links between nodes](links-between-nodes.md).
 - [Speed on separate machines](speed-on-separate-machines.md).
+
+## What is still weak or unproven
+
+Worst first.
+
+1. **Changes of members under bad disks are young.** Two ways for former voters to begin a second ledger were found and closed
+   on the day that this was written. The guard rests on a registry that may be a pulse old. The Spin model has neither
+   retiring nor that guard, nor the near side's partners: only the simulator does.
+2. **The simulator still finds rare stalls.** Two searches of a million seeds found four and eight, none of which lost a record.
+   It does not run the node, the registry or the real disk format.
+3. **A starved cluster stops.** With ten runnable threads a core, leases of 400 ms ran out again and again, and thousands of
+   bets went unanswered until the load fell. No answer was wrong. The lease does not lengthen by itself.
+4. **Overload is borne, but not gracefully.** Owners still change in some surges, and the return to normal can take more than 5 s.
+5. **With one witness node, a restart during a region's outage needs an operator.** That is the price of trusting no disk.
+6. **Rot in a shard's last whole copy loses what follows it.** No command takes single entries from a damaged log.
+7. **History only grows.** There is no archive, a new replica replays everything, and a node keeps the logs of replicas that have
+   left it. We have run 100 million bets, and 650 million only on paper. A cold read of the index holds up a turn.
+8. **A market with `maxLiability`** costs three times the CPU a bet, and memory for each account until it is closed.
+9. **No upgrade across formats or protocols has been tried,** since there has been only one release. Nodes refuse a peer of another protocol.
+10. **A node that is cut off honours a revoked token** for local reads. Nothing is limited for each token or address.
+11. **Never run for real:** the unit under systemd, the dashboard in Grafana, and any network or disk but rented virtual ones.
+12. One JSON call for each bet needs about three times the cores of a stream, and has little room at the peak on 16.
