@@ -68,4 +68,5 @@ time, reading frames 5%, sending them 2%, the scheduler 10%, allocation 6% and t
   milliseconds and 16 calls, or one forwarded batch, and the others are served meanwhile. But their answers leave only
   when the turn ends. Letting a turn end without it would mean that the loop no longer owns its replicas between turns.
 - **Pages are read by the loop alone**, for a millisecond or one page a turn, which is what limits an audit.
-- We have not run it on separate machines, so the share of linear at twelve a region is not known to have improved.
+- **It does not even out slow machines.** On [separate machines](speed-on-separate-machines.md#again-with-helpers-and-cheaper-bets)
+  the share of linear at twelve a region went from 75% only to 76%.

@@ -4,7 +4,8 @@ On one machine the nodes share their cores and one disk, so it cannot show wheth
 measured that on rented VMs, and the peak and a region's loss with it.
 
 **Three 4-core machines a region carry the peak, and recover from a region's loss in 1.3 s at worst. Twelve 8-core
-machines a region carry 1,650,000 bets a second. That is 75% of linear, and misses our aim of 80%.**
+machines a region carried 1,650,000 bets a second at first, and [later](#again-with-helpers-and-cheaper-bets) 6,400,000
+in one unaudited run of two. That is 75% and 76% of linear, and misses our aim of 80%.**
 
 ## The setting
 - **Machines.** Rented VMs with 4 GiB a core. Their traffic passes through tunnels that use their cores. Their speed
@@ -133,3 +134,92 @@ of the smaller run passed. We stopped the other twelve after 200 s, and used tha
 **One round was spoilt by us.** The load machines started 10 s apart, and one machine of the largest cluster lacked
 the new build, so its load never began. The other two held 500,000 and 850,000 with p99.9 under 190 ms, and passed
 their audits. The first search, in audited steps of 12 s on `fc45f93`, only served to choose the rates above.
+
+## Again, with helpers and cheaper bets
+Commit `01a112b`, with the same setting, commands and rule for capacity. Since the runs above a node has got helpers, a
+bet costs about half the CPU, and clients use TLS. These were other VMs, so not all of the gain need be Homeward's.
+
+| Machines a region | Witness | Load machines | Markets | Capacity | Share of linear | Before |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 | one, 4 cores | 5 | 500,000 | 2,100,000 | | 550,000 |
+| 6 | one, 4 cores | 9 | 1,000,000 | 3,900,000 | 93% | 950,000 |
+| 12 | one, 8 cores | 16 | 2,000,000 | 6,400,000, in one run of two | **76%** | 1,650,000 |
+
+These are all the runs, in order for each size. The two smaller clusters had 24 shards a home, and the largest 48. Every
+bet got a final answer. An audit of this size takes 9 to 12 minutes, so **only two runs were audited to the end, and
+neither is of the largest cluster**. The audits that we stopped for lack of time gave no verdict.
+
+| Machines | Bets a second | Worst p50 | p99.9, best to worst | Over 400 ms | Held | Audit |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 | 1,000,000 | 58 ms | 92 to 133 ms | 0 | yes | |
+| 3 | 1,600,000 | 66 ms | 167 to 171 ms | 0 | yes | stopped by us |
+| 3 | 2,000,000 | 75 ms | 249 to 391 ms | 0.049% | yes | |
+| 3 | 2,200,000 | 80 ms | 1.0 to 1.2 s | 0.55% | no | |
+| 3 | 2,100,000 | 76 ms | 298 to 352 ms | 0.051% | yes | passed |
+| 6 | 1,700,000 | 57 ms | 93 to 112 ms | 0 | yes | |
+| 6 | 2,800,000 | 66 ms | 100 to 104 ms | 0 | yes | stopped by us |
+| 6 | 3,500,000 | 71 ms | 201 to 237 ms | 0.004% | yes | |
+| 6 | 3,900,000 | 78 ms | 353 to 401 ms | 0.079% | barely | passed |
+| 12 | 3,000,000 | 57 ms | 121 to 146 ms | 0.003% | yes | |
+| 12 | 4,800,000 | 68 ms | 1.8 to 2.2 s | 0.85% | no | |
+| 12, south-12 replaced | 5,800,000 | 80 ms | 28 to 33 s | 6.1% | no | |
+| 12 | 5,400,000 | 70 ms | 411 to 479 ms | 0.13% | no | |
+| 12, north-8 replaced | 6,400,000 | 76 ms | 225 to 327 ms | 0.007% | yes | |
+| 12 | 6,800,000 | 85 ms | 21 to 22 s | 5.5% | no | |
+| 12 | 6,400,000 | 75 ms | 1.4 to 1.6 s | 0.59% | no | stopped by us |
+
+We tried no higher rate on six machines. One shard changed owner with no fault of ours at 3,000,000, four did at
+2,200,000, and six at 6,800,000.
+
+### What limits twelve machines
+**The slowest machine, as before.** In the runs at 4,800,000, 5,800,000 and 5,400,000, one VM of the 24 had 11 to 22% of
+its time taken by its host (`steal` in `/proc/stat`). Its syncs took 10 to 29 ms against 1 to 5, and its loop never
+rested. We replaced those two VMs, as an operator would; no VM of the smaller clusters lost more than 1%. With the VMs
+as they were dealt, the highest rate that we saw hold was 3,000,000.
+
+After that the same few machines were the busiest in every run, at 64 to 74% of their cores while others were at 50 to
+55%. They did not hold more bets: at 6,400,000 every disk was 55 to 58% full. So it is the machines that differ, and not
+the shards. Nor is it the witness, which used under a fifth of its cores. The load machines used 41 to 61% of theirs at
+6,400,000, though one or two sent their latest thousandth of bets up to 180 ms late, which counts in the wait. Placement
+gives a slow machine as many shards as a fast one, and among 24 the slowest is slower than among six. We tried no other
+number of shards this time.
+
+### CPU
+From outside we could again read only the median and the five busiest of all the machines, load machines included.
+
+| Running | Median | The five busiest |
+| --- | --- | --- |
+| 2,200,000, 3,900,000 and 5,400,000 | 73% | 87, 87, 86% among the six; 86, 86% among the twelve |
+| 6,400,000 that held, beside two audits | 72% | 92, 87, 87, 86, 86%, all among the twelve |
+| 6,400,000 that did not, beside two audits | 72% | 93, 87, 86, 86, 85%, the same |
+
+From inside, over 30 s. A loop near 90% is not yet full, since a longer turn takes more helpers.
+
+| Run | | North | South | Witness |
+| --- | --- | --- | --- | --- |
+| 3, at 2,100,000 | cores | 50 48 50 | 48 66 44 | 10 |
+| | loop | 90 89 91 | 89 97 83 | 4 |
+| 6, at 3,900,000 | cores | 57 57 50 71 53 68 | 52 69 70 55 66 53 | 17 |
+| | loop | 91 91 84 97 89 96 | 89 96 97 90 96 88 | 5 |
+| 12, at 6,400,000, held | cores | 62 55 54 50 53 55 60 57 55 64 54 57 | 66 55 72 57 59 66 65 61 65 54 50 63 | 14 |
+| | loop | 94 88 84 75 81 83 91 87 81 94 82 87 | 94 86 97 91 91 96 95 94 95 82 75 94 | 9 |
+
+### A region's loss
+One run each. The cut took up to 1.1 s to reach every machine, and the power went up to 1.6 s after that. The small
+clusters ran 120 s of peak first, and the large one 62 s over 2 million markets. The storm was 40,000 a second.
+
+| Each region | Witness | Bets a second | p99.9 before | Recovery | Others' p99 | p99.9, South alone | Audit |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Three, 4 cores | one, 2 cores | 60,000 | 50 ms | 0.99 s | 179 ms | 63 ms | passed |
+| Three, 4 cores | three, 1 core | 60,000 | 78 ms | 1.12 s | 247 ms | 72 ms | passed |
+| The same, south-1 lost a minute later | | | | 1.03 s | 176 ms | 134 ms | passed |
+| Twelve, 8 cores, 96 shards | one, 8 cores | 600,000 | 194 ms | 1.20 s | 243 ms | **1.1 s** | passed |
+
+The 247 ms is just inside the aim of 250. Seen from outside, the busiest 4-core machines were at 92 to 96% at the peak
+(46 to 63% from inside), and two of the three 1-core witnesses were at 99 and 100% while they stood in for North.
+
+**The large cluster stalled again, 19 s after the loss.** South-8 went silent for about a second. We had not asked for
+that, and do not know why. With North gone and one seat at the witness, a shard needs all three of its remaining voters,
+so the ten shards with a copy there lost their leases and were elected again. Their bets took up to 1.7 s. Without that,
+South's p99.9 was at most 251 ms. We count the recovery to when North's 96 shards were back; counting these ten
+too makes it 20.6 s.
