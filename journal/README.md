@@ -25,6 +25,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [The log](log-storage.md) in segment files, and [the key index](key-index.md) in sorted runs, both against Pebble.
 - [One hot market](one-hot-market.md): keys in groups, so that their cache misses overlap.
 - [The tail at the peak](the-tail-at-the-peak.md): where each millisecond goes, and a disk that stops every ten seconds.
+- [When a cut heals](when-a-cut-heals.md): stale bets arrive all at once, and each costs a read of the log.
 - [Batching](batching.md): the cost is in events, not in bets.
 - [More than one core](more-than-one-core.md): a heavy turn's replicas are served side by side.
 - [Sparing the witness](sparing-the-witness.md), [the length of the lease](lease-length.md) and [overload](overload.md).

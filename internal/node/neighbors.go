@@ -31,7 +31,7 @@ type neighbor struct {
 	earlier  diskMark // From its boots before this one.
 	pulse    *pulse   // Nil while it is silent.
 	pulsedAt time.Time
-	lost     bool // It went silent or restarted, and its calls have yet to be rerouted.
+	lost     bool // It went silent or deaf, or restarted, and its calls have yet to be rerouted.
 }
 
 func (ns *neighbors) init(n *Node) {
@@ -86,6 +86,7 @@ func (ns *neighbors) pulsed(from topology.NodeID, p *pulse) {
 	if !p.routesAlike(nb.pulse) {
 		ns.changed.Store(true)
 	}
+	nb.lost = nb.lost || p.deaf && nb.pulse != nil && !nb.pulse.deaf
 	nb.pulse, nb.pulsedAt = p, time.Now()
 }
 
@@ -140,7 +141,7 @@ func (ns *neighbors) send(p pulse) {
 	for id, nb := range ns.all() {
 		if id != ns.node.Self {
 			nb.mu.Lock()
-			p.earlier = nb.earlier
+			p.earlier, p.deaf = nb.earlier, nb.pulse == nil
 			nb.mu.Unlock()
 			s.add(id, peer.Control, itemPulse, p.append)
 		}

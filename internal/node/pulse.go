@@ -27,6 +27,9 @@ type pulse struct {
 	// earlier is the highest mark that the sender saw from the receiver's disk
 	// before the receiver's present boot.
 	earlier diskMark
+	// deaf means that the sender does not hear the receiver. Calls sent to it would pile
+	// up on the way, and arrive all at once, stale, when the link healed.
+	deaf bool
 }
 
 // post is what other nodes need to know of a replica.
@@ -73,7 +76,7 @@ func (p *pulse) inTouch() bool {
 
 // routesAlike reports whether two pulses of one node lead to the same routes.
 func (p *pulse) routesAlike(q *pulse) bool {
-	return p != nil && q != nil && slices.Equal(p.posts, q.posts) && p.registry == q.registry && p.leaving == q.leaving
+	return p != nil && q != nil && slices.Equal(p.posts, q.posts) && p.registry == q.registry && p.leaving == q.leaving && p.deaf == q.deaf
 }
 
 func (p *pulse) append(b []byte) []byte {
@@ -82,7 +85,7 @@ func (p *pulse) append(b []byte) []byte {
 		b = wire.Uint(b, post.pack())
 	}
 	b = wire.Uint(wire.Uint(b, p.registry.Epoch), p.registry.Position)
-	return wire.Bool(wire.Bool(b, p.leaving), p.verified)
+	return wire.Bool(wire.Bool(wire.Bool(b, p.leaving), p.verified), p.deaf)
 }
 
 func readPulse(r *wire.Reader) *pulse {
@@ -92,6 +95,6 @@ func readPulse(r *wire.Reader) *pulse {
 		p.posts[i] = unpackPost(r.Uint())
 	}
 	p.registry = registry.Stamp{Epoch: topology.Epoch(r.Uint()), Position: r.Uint()}
-	p.leaving, p.verified = r.Bool(), r.Bool()
+	p.leaving, p.verified, p.deaf = r.Bool(), r.Bool(), r.Bool()
 	return p
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/peer"
+	"github.com/kestrel-odds/homeward/internal/registry"
+	"github.com/kestrel-odds/homeward/internal/shard"
 	"github.com/kestrel-odds/homeward/internal/topology"
 )
 
@@ -34,5 +36,19 @@ func TestStuckLoopGivesNoPulse(t *testing.T) {
 	w.pulse()
 	if w.neighbors.all()[north1].pulse != nil {
 		t.Error("a loop that has never ticked still draws calls")
+	}
+}
+
+func TestCallsAvoidANodeThatDoesNotHearThisOne(t *testing.T) {
+	n, south1 := lonelyNode(time.Now()), topology.Node(topology.South, 1)
+	n.shards = []topology.ShardID{topology.Shard(topology.South, 0)}
+	n.roster.Store(&roster{Registry: new(registry.Registry), ranks: [][]topology.NodeID{{south1}}})
+	n.router.init(n)
+	n.neighbors.meet(south1)
+	for deaf, want := range map[bool]topology.NodeID{false: south1, true: 0} {
+		n.neighbors.all()[south1].pulse = &pulse{posts: []post{{role: shard.Owning, epoch: 1}}, deaf: deaf}
+		if n.replan(); n.router.plan.Load().routes[0].writes != want {
+			t.Errorf("deaf %v: writes go to %v", deaf, n.router.plan.Load().routes[0].writes)
+		}
 	}
 }

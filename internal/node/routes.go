@@ -142,6 +142,7 @@ func pick(options []option, least shard.Role, merits func(option) []bool) (best 
 func (n *Node) replan() {
 	before, pulses := n.router.plan.Load().routes, n.neighbors.pulses()
 	next := &routePlan{roster: n.roster.Load(), routes: make([]route, len(n.shards))}
+	maps.DeleteFunc(pulses, func(_ topology.NodeID, p *pulse) bool { return p.deaf })
 	heard := slices.Sorted(maps.Keys(pulses))
 	for slot, id := range n.shards {
 		options, silent := next.roster.options(slot, heard, pulses)

@@ -116,7 +116,7 @@ func (s *Shard) dispatch() {
 	switch {
 	case s.deciding():
 		s.decideWaiting()
-	case s.following.serving:
+	case s.following.serving && !s.behind(): // Otherwise the answers may be in what it has yet to apply.
 		for c := s.waiting.next(); c != nil; {
 			m := &Forward{Requests: make([]ledger.Request, 0, min(maxForward, 1+s.waiting.calls.Newest()-s.waiting.dispatched))}
 			for ; c != nil && len(m.Requests) < maxForward; c = s.waiting.next() {

@@ -74,6 +74,11 @@ func (s *Shard) onForward(p *peer, m *Forward) {
 	if !s.deciding() {
 		return // The sender will try the next owner.
 	}
+	if max(p.match, p.standing.End.Index)+behindEntries < s.log.last {
+		// These waited out a cut, and most have since been decided by another way. To find
+		// each in the log would hold up new bets. The sender repeats those that it still lacks.
+		return
+	}
 	var verdict intake
 	var refused []ledger.Key
 	for group := range slices.Chunk(m.Requests, ledger.GroupSize) {
