@@ -17,4 +17,5 @@ did tens of thousands of those ahead of new bets.
 The second row left the calls of nodes that had no replica fit to hold them. Those nodes still heard North, and so kept routing
 there. Now they refuse at once, and the bettor tries the other region without waiting 120 ms: the p99 during that cut fell from 190 to 122 ms.
 
-**Left.** The 271 ms is still above the 250 that we promise for a region's death. We have not traced it.
+**Left.** The 271 ms is still above the 250 that we promise for a region's death. We have not traced it. A hedge at 120 ms, followed by
+a wait of up to 120 ms for a region that is nearly up to date, would come to about that.

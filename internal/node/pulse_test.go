@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/config"
 	"github.com/kestrel-odds/homeward/internal/peer"
 	"github.com/kestrel-odds/homeward/internal/registry"
 	"github.com/kestrel-odds/homeward/internal/shard"
@@ -49,6 +50,18 @@ func TestCallsAvoidANodeThatDoesNotHearThisOne(t *testing.T) {
 		n.neighbors.all()[south1].pulse = &pulse{posts: []post{{role: shard.Owning, epoch: 1}}, deaf: deaf}
 		if n.replan(); n.router.plan.Load().routes[0].writes != want {
 			t.Errorf("deaf %v: writes go to %v", deaf, n.router.plan.Load().routes[0].writes)
+		}
+	}
+}
+
+func TestARevocationDoesNotWaitForTheDisk(t *testing.T) {
+	n := lonelyNode(time.Now())
+	n.Config = &config.Config{Cluster: "c"}
+	n.roster.Store(&roster{Registry: &registry.Registry{Cluster: "c"}})
+	for _, position := range []uint64{7, 5} {
+		n.receiveRegistry((&registry.Registry{Cluster: "c", Stamp: registry.Stamp{Position: position}}).Encode())
+		if r, _ := n.Registry(); r.Position != 7 {
+			t.Errorf("after hearing of position %d, tokens are as of %d", position, r.Position)
 		}
 	}
 }

@@ -18,6 +18,8 @@ import (
 type registrar struct {
 	offered chan *registry.Registry // By a peer, who will offer it again if it finds no room.
 	doubts  chan chan<- error       // From those who wait in ConfirmRegistry.
+	// newest may be ahead of the roster, which waits for the disk. A revocation must not.
+	newest  atomic.Pointer[registry.Registry]
 	adopt   sync.Mutex
 	current atomic.Bool // See Registry.
 }
@@ -26,7 +28,24 @@ type registrar struct {
 // once in each boot, it may come from an old disk.
 func (n *Node) Registry() (r *registry.Registry, current bool) {
 	current = n.registrar.current.Load()
-	return n.roster.Load().Registry, current
+	return n.newestRegistry(), current
+}
+
+func (n *Node) newestRegistry() *registry.Registry {
+	saved := n.roster.Load().Registry
+	if heard := n.registrar.newest.Load(); heard != nil && heard.Newer(saved.Stamp) {
+		return heard
+	}
+	return saved
+}
+
+// hearOf puts a registry's tokens into effect at once, if it is the newest yet.
+func (r *registrar) hearOf(next *registry.Registry) {
+	for {
+		if old := r.newest.Load(); old != nil && !next.Newer(old.Stamp) || r.newest.CompareAndSwap(old, next) {
+			return
+		}
+	}
 }
 
 func (n *Node) foundingRegistry() *registry.Registry {
@@ -40,12 +59,13 @@ func (n *Node) savedRegistry() *registry.Registry {
 	return n.foundingRegistry()
 }
 
-// adoptRegistry saves a newer registry before it acts on it. Otherwise a shard
+// adoptRegistry saves a newer registry before it moves anything. Otherwise a shard
 // could move to a node whose address nobody knew after a power cut.
 func (n *Node) adoptRegistry(r *registry.Registry) {
+	n.registrar.hearOf(r)
 	n.registrar.adopt.Lock()
 	defer n.registrar.adopt.Unlock()
-	if n.ctx.Err() != nil || !r.Newer(n.roster.Load().Stamp) {
+	if r = n.newestRegistry(); n.ctx.Err() != nil || !r.Newer(n.roster.Load().Stamp) {
 		return
 	}
 	if err := n.disk.SaveRegistry(r.Encode()); err != nil {
@@ -88,6 +108,7 @@ func (n *Node) receiveRegistry(encoded []byte) {
 		n.Log.Error("dropped a registry from a peer", "error", err)
 		return
 	}
+	n.registrar.hearOf(r)
 	select {
 	case n.registrar.offered <- r:
 	default:
