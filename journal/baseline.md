@@ -6,7 +6,27 @@ waits for the owner to release it, and decisions are sealed after a fixed 2 ms.
 
 At that commit `make test` stops at the linter, on one unused function in the process tests. The next commits use it.
 
-## Against a later commit
+## Against the final code
+
+The baseline, `51ba0c2`, against `8fe2251`, on a 32-core AMD EPYC VM that ran nothing else: alternately, baseline first,
+three times each, with no warm-up. All six runs passed their audit, with no handover. The columns are explained in the next section.
+
+    bin/homeward drill peak --duration 15s
+
+| Commit | Turn | Bets/s | p50 | p99 | p99.9 | Hot p50 | Hot p99.9 | Away p50 | Away p99.9 | CPU | Memory, MB | Disk |
+| --- | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: | --: |
+| baseline | 1 | 59,697 | 77.4 | 170.6 | 204.3 | 79.4 | 206.5 | 82.0 | 209.5 | 204.6 | 448 | 154 |
+| baseline | 2 | 59,784 | 77.0 | 131.6 | 170.2 | 78.7 | 174.0 | 81.2 | 177.5 | 191.0 | 443 | 170 |
+| baseline | 3 | 59,736 | 76.1 | 124.2 | 208.1 | 77.6 | 213.1 | 80.7 | 215.2 | 189.5 | 476 | 169 |
+| `8fe2251` | 1 | 59,767 | 40.0 | 43.0 | 45.6 | 40.1 | 45.8 | 40.3 | 46.2 | 134.3 | 265 | 88 |
+| `8fe2251` | 2 | 59,774 | 40.2 | 43.7 | 46.7 | 40.3 | 47.2 | 40.4 | 47.0 | 134.3 | 268 | 88 |
+| `8fe2251` | 3 | 59,798 | 40.0 | 43.1 | 45.7 | 40.1 | 45.7 | 40.3 | 46.3 | 134.0 | 267 | 88 |
+
+By the medians p50 fell from 77 to 40 ms, p99.9 from 204 to 46 ms, and CPU by 30%. Two things flatter the tail's ratio. Each commit
+uses its own drill, and only the later one gives nodes cores of their own. And the baseline's p99.9 is worse in these short
+runs than in the 30 s ones below, where its median was 147 ms.
+
+## Against a commit in between
 
 The baseline is `51ba0c2`. It was timed against `d331156` on a 32-core AMD EPYC VM that ran nothing else, alternately,
 baseline first, three times each, with no warm-up. A turn was the three drills below, each commit using its own drill.

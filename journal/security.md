@@ -22,6 +22,24 @@ The cost in CPU is smaller than the noise: two of the three pairs came out cheap
 15 ms longer with it, which one pair cannot tell from noise either. We feared the last case most, since a failover makes
 clients open thousands of connections, each now with a handshake. It did not show.
 
+## With everything on
+
+At `8fe2251`, on a 32-core VM that ran nothing else: `homeward drill peak --duration 20s`, alternately plain and with
+everything on. That is `--tls`, the witness's console view fetched every second, every node's `/metrics` every five, and one
+`homeward export --follow`, which wrote all 1.4 million records in each run. All six passed their audit, with no handover.
+
+| | Turn | p50 ms | p99 ms | p99.9 ms | Nodes' CPU s a million bets |
+| --- | --: | --: | --: | --: | --: |
+| Plain | 1 | 40.4 | 45.6 | 53.0 | 137.8 |
+| | 2 | 40.4 | 44.2 | 46.9 | 135.8 |
+| | 3 | 40.2 | 43.9 | 46.8 | 135.1 |
+| Everything on | 1 | 40.6 | 44.9 | 48.3 | 138.5 |
+| | 2 | 40.4 | 44.4 | 47.0 | 136.8 |
+| | 3 | 40.3 | 44.3 | 47.0 | 136.8 |
+
+By the medians it costs nothing at p50, 0.1 ms at p99.9 and 0.7% of the nodes' CPU, all within the plain runs' range. The
+exporter's own CPU is not in that. At this rate nodes spend spare CPU on smaller batches, so a fuller cluster may show more.
+
 ## Tokens
 
 **They live in the registry,** and not in a file on each node. A file needs something to copy it, and nothing would say
