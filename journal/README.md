@@ -15,6 +15,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [The simulator](simulation.md): what it found, and the bugs planted to test it. The exhaustive model is in [model/](../model).
 - [An independent check](independent-check.md), made without the source. It found two ways to lose bets.
 - [A second one](second-check.md), of the feed, backups, tokens and changes. It found a good token refused for good.
+- [The final check](final-check.md), at the peak, on one machine and on several. No bet was lost; some limits on waiting were missed.
 - [A new operator](a-new-operator.md), with only the documents, lost a bet to a copy that was never synced.
 - [Chaos](chaos.md), [faults on separate machines](faults-on-separate-machines.md) and [fuzzing](fuzzing.md).
 - [How a run is judged](audit-and-drill-figures.md): the audit, and the report's definitions.
@@ -40,17 +41,20 @@ Worst first.
 1. **Changes of members under bad disks are young.** Two ways for former voters to begin a second ledger were found and closed
    on the day that this was written. The guard rests on a registry that may be a pulse old. The Spin model has neither
    retiring nor that guard, nor the near side's partners: only the simulator does.
-2. **The simulator still finds rare stalls.** Two searches of a million seeds found four and eight, none of which lost a record.
+2. **The simulator still finds rare stalls.** Three searches of a million seeds found four, eight and, on the final code, one.
+   None lost a record.
    It does not run the node, the registry or the real disk format.
 3. **A starved cluster stops.** With ten runnable threads a core, leases of 400 ms ran out again and again, and thousands of
    bets went unanswered until the load fell. No answer was wrong. The lease does not lengthen by itself.
-4. **Overload is borne, but not gracefully.** Owners still change in some surges, and the return to normal can take more than 5 s.
-5. **With one witness node, a restart during a region's outage needs an operator.** That is the price of trusting no disk.
-6. **Rot in a shard's last whole copy loses what follows it.** No command takes single entries from a damaged log.
-7. **History only grows.** There is no archive, a new replica replays everything, and a node keeps the logs of replicas that have
+4. **Overload is borne, but not gracefully.** Owners change in most surges, and after the last that we measured, waits rose
+   again to 6 s, for a reason that we do not know.
+5. **Markets that stay can pass 250 ms for a second:** when a cut heals (up to 308 ms), on busy machines whose clients do not route
+   (293), and most of all with one JSON call for each bet (607), which also needs far more cores than a stream.
+6. **With one witness node, a restart during a region's outage needs an operator.** That is the price of trusting no disk.
+7. **Rot in a shard's last whole copy loses what follows it.** No command takes single entries from a damaged log.
+8. **History only grows.** There is no archive, a new replica replays everything, and a node keeps the logs of replicas that have
    left it. We have run 100 million bets, and 650 million only on paper. A cold read of the index holds up a turn.
-8. **A market with `maxLiability`** costs three times the CPU a bet, and memory for each account until it is closed.
-9. **No upgrade across formats or protocols has been tried,** since there has been only one release. Nodes refuse a peer of another protocol.
-10. **A node that is cut off honours a revoked token** for local reads. Nothing is limited for each token or address.
-11. **Never run for real:** the unit under systemd, the dashboard in Grafana, and any network or disk but rented virtual ones.
-12. One JSON call for each bet needs about three times the cores of a stream, and has little room at the peak on 16.
+9. **A market with `maxLiability`** costs three times the CPU a bet, and memory for each account until it is closed.
+10. **No upgrade across formats or protocols has been tried,** since there has been only one release. Nodes refuse a peer of another protocol.
+11. **A node that is cut off honours a revoked token** for local reads. Nothing is limited for each token or address.
+12. **Never run for real:** the unit under systemd, the dashboard in Grafana, and any network or disk but rented virtual ones.

@@ -137,6 +137,9 @@ again (`aa7539c`), and eight failed, again with no record lost.
 | 480586 | The same, but the newcomer had been made a voter with an old log: a short log always counts as up to date | A newcomer must hold the entry that made it a learner |
 | 557224 | After a recovery, the log grew by one entry a round trip toward the one that would vouch for a replica | It grows by doubling |
 
+On the final code (`b146d87`) the million was played a third time: 763 million calls and 4.1 million elections. The first
+980,304 seeds are clean. **Seed 980305 fails**, with six elections in 10.5 s under a lasting failure, where five are allowed. It is not mended.
+
 ## What it does not cover
 - The node's loop, the real disk format, torn writes and real connections. A simulated write is whole or absent, as the
   store promises.
