@@ -46,8 +46,8 @@ Worst first.
    It does not run the node, the registry or the real disk format.
 3. **A starved cluster stops.** With ten runnable threads a core, leases of 400 ms ran out again and again, and thousands of
    bets went unanswered until the load fell. No answer was wrong. The lease does not lengthen by itself.
-4. **Overload is borne, but not gracefully.** Owners change in most surges, and after the last that we measured, waits rose
-   again to 6 s, for a reason that we do not know.
+4. **Overload is borne, but not gracefully.** Owners change in most surges, and after the hardest that we measured, waits rose
+   again to 6 s. Some bets of a surge were answered only when the load ended, 45 s late. We know the reason for neither.
 5. **Markets that stay can pass 250 ms for a second:** when a cut heals (up to 308 ms), on busy machines whose clients do not route
    (293), and most of all with one JSON call for each bet (607), which also needs far more cores than a stream.
 6. **With one witness node, a restart during a region's outage needs an operator.** That is the price of trusting no disk.

@@ -102,6 +102,22 @@ In the first, the nodes fell behind even at half of the capacity, before the sur
 four million waited in the clients. In the second, p99 was under 330 ms from the first second after the surge, but the run's last
 second decided 112,000 of 150,000, and one bad second undoes "normal".
 
+## On the final code
+
+Two runs of the benchmark's `overload`, on four cores of a quiet 32-core VM: a surge of 30 s, and 15 s after it. Both passed their audit.
+
+| Commit | Capacity | Offered | Decided | Largest node | Changes of owner | Back to normal |
+| --- | ---: | ---: | ---: | ---: | ---: | --- |
+| `387c2bf` | 339,062 | 1,017,126 | **237,631 (70%)** | 874 MB | **33** | **not in 15 s** |
+| `b146d87` | 137,406 | 412,101 | 280,916 (204%) | 583 MB | 0 | 1 s |
+
+The second does not cancel the first. Its closed loop found less than half of what the nodes then decided, so its surge was
+about one and a half times their capacity, and not three. We do not know why that loop varies so.
+
+In both, some bets of every second of the surge got their answer only when the load ended, up to 45 s late: more than one in a
+hundred of those answered, in the second run, although new bets took under 150 ms by then. "Back to normal" does not see them,
+since it judges a second by the bets due in it. We have not found whether they wait in the load, the client or a node.
+
 ## What is still weak
 
 A refusal is not free: the bet must be read, checked and answered, on the same cores. While streams give way, the excess waits
