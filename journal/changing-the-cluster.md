@@ -42,7 +42,8 @@ wait is a round trip, for every bet on the shard. Now it gives up as soon as it 
 
 The first version of this handed the shard to a node that could send and not hear, three times in ten seconds. The script
 `deaf-owner` caught it: the acknowledgement had also been the proof that the heir was listening. The short cut now needs a
-fresh promise from the heir, and otherwise the owner waits as before.
+fresh promise from the heir, and otherwise the owner waits as before. In the worst of ten returns of a region, the worst
+second's p99 was 247 ms before and 169 ms after, though other changes lie between the two.
 
 ## What went wrong
 
