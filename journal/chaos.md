@@ -53,3 +53,7 @@ retry now pays for two. After a 12 s outage at 20,000 bets a second, the backlog
 5.0 s, run alternately. We have not shown that this was the whole cause.
 
 After those two fixes, on `f9bfb03`, one short run at half the peak also passed: seed 1859192393, 90 s, 3,026,644 requests.
+
+## On the final code
+
+One run of 90 s at half the peak, at `b146d87`: 3,020,183 requests, 377 handovers, no promise broken and nothing unanswered.

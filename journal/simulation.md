@@ -139,6 +139,7 @@ again (`aa7539c`), and eight failed, again with no record lost.
 
 On the final code (`b146d87`) the million was played a third time: 763 million calls and 4.1 million elections. The first
 980,304 seeds are clean. **Seed 980305 fails**, with six elections in 10.5 s under a lasting failure, where five are allowed. It is not mended.
+All 25 planted bugs are still caught.
 
 ## What it does not cover
 - The node's loop, the real disk format, torn writes and real connections. A simulated write is whole or absent, as the
