@@ -24,7 +24,7 @@ var experiments = []experiment{
 	{"witness-loss", "The witness killed at peak", fault("witness-loss"), faultFigures},
 	{"handover", "What the loss of a region asks of the witness", handover, handoverFigures},
 	{"rebuild", "A wiped region rebuilt at peak", rebuild, rebuildFigures},
-	{"rolling-restart", "Every node restarted in turn, at peak", once("rolling-restart --duration %ds", 70, 55), p999Within(latencyLimit)},
+	{"rolling-restart", "Every node restarted in turn, at peak", once("rolling-restart --duration %ds", 60, 55), p999Within(latencyLimit)},
 	{"resize", "A node added to each region and removed again, at peak", once("resize --duration %ds", 60, 30), p999Within(latencyLimit)},
 	{"region-empty", "A region emptied, stopped and brought back, at peak", once("region-empty --duration %ds", 45, 35), p999Within(latencyLimit)},
 	{"throughput", "500,000 bets a second, with one copy in each region",

@@ -62,7 +62,7 @@ var Kinds = []Kind{
 	{"node-loss", "kill the node that owns the hot market, and start it again", 45 * time.Second, nodeLoss("kill")},
 	{"node-wipe", "the same, but the node comes back with an empty disk", 45 * time.Second, nodeLoss("wipe")},
 	{"witness-loss", "kill the witness, and start it again", 45 * time.Second, witnessLoss},
-	{"rolling-restart", "restart every node in turn, as for an upgrade", 70 * time.Second, rollingRestart},
+	{"rolling-restart", "restart every node in turn, as for an upgrade", time.Minute, rollingRestart},
 	{"resize", "add a node to each region, and remove them again", time.Minute, resize},
 	{"region-empty", "empty the hot market's region, switch it off and on, and bring it back", 45 * time.Second, regionEmpty},
 	{"overload", "send half of --rate, and during --outage three times --rate; see --cores", 45 * time.Second, overload},
