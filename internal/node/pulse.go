@@ -36,7 +36,6 @@ type pulse struct {
 type post struct {
 	role  shard.Role
 	epoch topology.Epoch
-	awake bool
 	// placed is an owner's word that the shard's voters are those that the
 	// pulse's registry asks for.
 	placed bool
@@ -44,9 +43,6 @@ type post struct {
 
 func (p post) pack() uint64 {
 	packed := uint64(p.epoch)<<5 | uint64(p.role)
-	if p.awake {
-		packed |= 1 << 3
-	}
 	if p.placed {
 		packed |= 1 << 4
 	}
@@ -54,7 +50,7 @@ func (p post) pack() uint64 {
 }
 
 func unpackPost(v uint64) post {
-	return post{role: min(shard.Role(v&7), shard.Owning), epoch: topology.Epoch(v >> 5), awake: v&(1<<3) != 0, placed: v&(1<<4) != 0}
+	return post{role: min(shard.Role(v&7), shard.Owning), epoch: topology.Epoch(v >> 5), placed: v&(1<<4) != 0}
 }
 
 type diskMark struct {

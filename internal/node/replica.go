@@ -29,7 +29,6 @@ type replica struct {
 func (r *replica) publishPost() {
 	var p post
 	if r.awake {
-		p.awake = true
 		p.role, p.epoch = r.Role()
 	}
 	r.post.Store(p.pack())

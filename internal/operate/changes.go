@@ -29,20 +29,15 @@ func (o Operator) Add(ctx context.Context, name, url, peerAddress string) error 
 	if err := o.awaitNewcomer(ctx, name, url); err != nil {
 		return err
 	}
-	err := o.ask(ctx, func(ctx context.Context, nodes service) error {
+	return o.change(ctx, func(ctx context.Context, nodes service) error {
 		_, err := nodes.AddNode(ctx, connect.NewRequest(&pb.AddNodeRequest{Name: name, Url: url, PeerAddress: peerAddress}))
 		return err
-	})
-	if err != nil {
-		return err
-	}
-	_, err = o.await(ctx, func(s *survey.Survey) string {
+	}, func(s *survey.Survey) string {
 		if n := s.Node(name); n == nil || n.Draining {
 			return spreading
 		}
 		return cmp.Or(placed(s), backOn(s, name))
 	})
-	return err
 }
 
 func (o Operator) awaitNewcomer(ctx context.Context, name, url string) error {
@@ -67,20 +62,15 @@ func backOn(s *survey.Survey, name string) string {
 
 // Drain moves a node's replicas to its neighbours, and waits until they have gone.
 func (o Operator) Drain(ctx context.Context, name string) error {
-	err := o.ask(ctx, func(ctx context.Context, nodes service) error {
+	return o.change(ctx, func(ctx context.Context, nodes service) error {
 		_, err := nodes.DrainNode(ctx, connect.NewRequest(&pb.DrainNodeRequest{Name: name}))
 		return err
-	})
-	if err != nil {
-		return err
-	}
-	_, err = o.await(ctx, func(s *survey.Survey) string {
+	}, func(s *survey.Survey) string {
 		if n := s.Node(name); n != nil && !n.Draining {
 			return spreading
 		}
 		return placed(s)
 	})
-	return err
 }
 
 // Remove drains a node, and then has the others stop talking to it.
@@ -117,33 +107,23 @@ func (o Operator) Remove(ctx context.Context, name string) error {
 
 // Empty hands a region's shards to the other, and waits until it owns none.
 func (o Operator) Empty(ctx context.Context, region string) error {
-	err := o.ask(ctx, func(ctx context.Context, nodes service) error {
+	return o.change(ctx, func(ctx context.Context, nodes service) error {
 		_, err := nodes.EmptyRegion(ctx, connect.NewRequest(&pb.EmptyRegionRequest{Region: region}))
 		return err
-	})
-	if err != nil {
-		return err
-	}
-	_, err = o.await(ctx, func(s *survey.Survey) string {
+	}, func(s *survey.Survey) string {
 		return unless(s, func(shard survey.Shard) bool { return shard.Owner != "" && !strings.HasPrefix(shard.Owner, region) }, "are owned outside "+region)
 	})
-	return err
 }
 
 // Return lets an emptied region own its shards, and waits until it does.
 func (o Operator) Return(ctx context.Context, region string) error {
-	err := o.ask(ctx, func(ctx context.Context, nodes service) error {
+	return o.change(ctx, func(ctx context.Context, nodes service) error {
 		_, err := nodes.ReturnRegion(ctx, connect.NewRequest(&pb.ReturnRegionRequest{Region: region}))
 		return err
-	})
-	if err != nil {
-		return err
-	}
-	_, err = o.await(ctx, func(s *survey.Survey) string {
+	}, func(s *survey.Survey) string {
 		return unless(s, func(shard survey.Shard) bool {
 			home, _, _ := strings.Cut(shard.Name, "/")
 			return strings.HasPrefix(shard.Owner, home)
 		}, "are owned in their home region")
 	})
-	return err
 }

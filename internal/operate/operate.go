@@ -40,6 +40,15 @@ func (o Operator) call(ctx context.Context, n *survey.Node, call func(context.Co
 	return call(ctx, homewardv1connect.NewNodeServiceClient(http, n.URL))
 }
 
+// change asks for a change, and then waits until nothing of it is pending.
+func (o Operator) change(ctx context.Context, call func(context.Context, service) error, pending func(*survey.Survey) string) error {
+	if err := o.ask(ctx, call); err != nil {
+		return err
+	}
+	_, err := o.await(ctx, pending)
+	return err
+}
+
 // ask tries one node after another, until one gives a final answer.
 func (o Operator) ask(ctx context.Context, call func(context.Context, service) error) error {
 	s, err := o.Take(ctx)

@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"time"
+
+	"github.com/kestrel-odds/homeward/internal/pause"
 )
 
 const (
@@ -40,7 +42,7 @@ func newCollector(rate float64) *collector {
 // have every goroutine that allocates stop and help.
 func (c *collector) run(ctx context.Context) {
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
-	for sleep(ctx, reviewEvery) {
+	for pause.For(ctx, reviewEvery) == nil {
 		metrics.Read(heap)
 		live, goal, used := heap[0].Value.Uint64(), heap[1].Value.Uint64(), heap[2].Value.Uint64()
 		if goal > live && used > live+(goal-live)*2/3 {

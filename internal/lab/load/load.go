@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
+	"github.com/kestrel-odds/homeward/internal/pause"
 )
 
 const (
@@ -146,7 +147,7 @@ func (l *Load) Run(ctx context.Context, h *history.History) (Progress, error) {
 		close(finished)
 	}()
 	total := l.watch(h, finished)
-	sleep(ctx, echoWait)
+	_ = pause.For(ctx, echoWait)
 	l.Close()
 	return total, ctx.Err()
 }
@@ -176,15 +177,5 @@ func (l *Load) watch(h *history.History, finished <-chan struct{}) Progress {
 func (l *Load) Close() {
 	for _, s := range l.senders {
 		s.client.Close()
-	}
-}
-
-// sleep reports whether ctx outlasted the wait.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

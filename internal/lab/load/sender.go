@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
+	"github.com/kestrel-odds/homeward/internal/pause"
 )
 
 // minWait makes rows that are due close together leave together, in one batch.
@@ -85,7 +86,7 @@ func (p *pacer) await(ctx context.Context, due time.Duration) bool {
 		return true
 	}
 	if p.now = p.history.Now(); due > p.now {
-		sleep(ctx, max(due-p.now, minWait))
+		_ = pause.For(ctx, max(due-p.now, minWait))
 		p.now = p.history.Now()
 	}
 	return ctx.Err() == nil
