@@ -1,7 +1,7 @@
 .PHONY: build test test-integration race fuzz lint demo bench generate mutants model
 
 build:
-	CGO_ENABLED=0 go build -trimpath -ldflags "-X github.com/kestrel-odds/homeward/internal/version.commit=$$(git describe --tags --always --dirty 2>/dev/null)" -o bin/homeward ./cmd/homeward
+	CGO_ENABLED=0 go build -trimpath -ldflags "-X github.com/kestrel-odds/homeward/internal/base/version.commit=$$(git describe --tags --always --dirty 2>/dev/null)" -o bin/homeward ./cmd/homeward
 
 # The tests of real processes mostly wait, so four at a time suit two cores as well as many.
 test: lint

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/pause"
+	"github.com/kestrel-odds/homeward/internal/base/pause"
 )
 
 const (

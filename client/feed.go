@@ -12,8 +12,8 @@ import (
 
 	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+	"github.com/kestrel-odds/homeward/internal/base/pause"
 	"github.com/kestrel-odds/homeward/internal/codec"
-	"github.com/kestrel-odds/homeward/internal/pause"
 )
 
 const (

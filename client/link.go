@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/pause"
+	"github.com/kestrel-odds/homeward/internal/base/pause"
 )
 
 // A link counts silence in beats of its own ticker, not by the clock. A ticker

@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/pause"
-	"github.com/kestrel-odds/homeward/internal/topology"
+	"github.com/kestrel-odds/homeward/internal/base/pause"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 )
 
 // Routes only save a hop, because any node takes any request. So it is enough to

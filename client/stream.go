@@ -8,7 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/kestrel-odds/homeward/internal/pause"
+	"github.com/kestrel-odds/homeward/internal/base/pause"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/socket"
+	"github.com/kestrel-odds/homeward/internal/transport/socket"
 )
 
 const (

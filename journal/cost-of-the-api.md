@@ -6,7 +6,7 @@ nodes. The design notes put one gRPC call at 22 to 64 µs, so a call for each be
 there, and even on a stream the gateway should take only a small part of the 12.
 
 ## Measured
-`go test -run '^$' -bench . ./internal/gateway` on one core of an AMD EPYC, on a machine that
+`go test -run '^$' -bench . ./internal/server/gateway` on one core of an AMD EPYC, on a machine that
 was busy with other work. It runs the whole handler (token, decoding, validation, admission,
 encoding, metrics) with no socket and a backend that costs nothing. Streams carry 100 bets a
 message. The two stream rows were run alternately, four times each.

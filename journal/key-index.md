@@ -17,7 +17,7 @@ price is that a page costs a lookup and a read of the log for each entry that it
 Markets are saved with the links, as changes since the last checkpoint, so a crash leaves one consistent earlier state.
 
 ## The two designs
-Only the runs remain. Commit `4aeb1e2` is the last that has both, as `internal/store/index` (Pebble) and `index2` (runs).
+Only the runs remain. Commit `4aeb1e2` is the last that has both, as `internal/storage/index` (Pebble) and `index2` (runs).
 
 - **Pebble.** One database a node: 16-bit Bloom filters, 64 MB memtables, a 512 MB cache, no compression and no sync. Each
   checkpoint is one sorted batch, committed in the background.
@@ -61,7 +61,7 @@ damage costs a replay from the damaged run rather than from the beginning.
 
 We had hoped for 0.5 µs of CPU a key, and have about 1. A replica that only applies does no lookups, which are over half of it.
 
-Since then lookups are [warmed in groups](one-hot-market.md), and `-bench Bets` has moved to `internal/shard`.
+Since then lookups are [warmed in groups](one-hot-market.md), and `-bench Bets` has moved to `internal/core/shard`.
 
 ## An index beside the wrong log
 At first a replica checked only that its index was not ahead of its log. A review found the hole: put an index beside

@@ -1,6 +1,6 @@
 # Links between nodes, and the relay that breaks them
 
-Measured on one shared 32-core VM, with the benchmarks in `internal/peer` and `internal/lab/relay`.
+Measured on one shared 32-core VM, with the benchmarks in `internal/transport/peer` and `internal/lab/relay`.
 
 ## Noticing a dead peer
 A machine that loses power sends no reset, and after a long cut TCP waits seconds before it resends. So each connection

@@ -30,7 +30,7 @@ Removing a file held up another file's sync by at most 1.7 ms at 4 MiB, 5.5 ms a
 segment is 64 MiB, a witness starts a new one once it has forgotten 8 MiB, and removals are paced.
 
 ## The two engines
-`go test ./internal/store -bench Write -benchtime 12000x`: each node writes 20 entries of 80 to 300 bytes every
+`go test ./internal/storage/store -bench Write -benchtime 12000x`: each node writes 20 entries of 80 to 300 bytes every
 millisecond, over 48 shards, in an open loop. The heavy load adds one entry of 32 KiB each time. Two runs, alternated.
 
 | | Pebble | Segments |

@@ -12,7 +12,7 @@ how far the log lacks nothing but its copy: the owner has synced it, and so have
 those entries itself as it syncs them. No rule changes, only where it is evaluated.
 
 Since a call already [waits where it arrived](ownership.md) and is answered when its record is applied, this is one more
-way for a cursor to advance. It took about fifty lines, in `internal/shard/near.go`.
+way for a cursor to advance. It took about fifty lines, in `internal/core/shard/near.go`.
 
 Two conditions keep it safe. The entry must be of the present epoch, since an older one can be on a majority and still be
 replaced. And an owner read must wait for all that was appended before it, since someone else may have answered from it.

@@ -20,7 +20,7 @@ so each table that a bet met was a cache miss, and it met a dozen, one after the
 - **The index chains new links only when a lookup needs them,** in one tight loop. A replica that only applies never does.
 
 ## Measured
-`go test ./internal/shard -run '^$' -bench Bets -benchtime Nx` drives three real replicas with real indexes, and times the owner
+`go test ./internal/core/shard -run '^$' -bench Bets -benchtime Nx` drives three real replicas with real indexes, and times the owner
 and the follower apart. Half the bets enter at each. The figures are µs for each bet of the cluster, from single runs on a
 32-core AMD EPYC VM with a load average of 20 to 45. Runs of one build differed by up to a quarter.
 

@@ -14,7 +14,7 @@ to two thirds of that capacity, and changed owners 260 times in ten seconds. We 
 
 ## What we do
 
-- **A window at the entrance** (`internal/shard/congestion.go`). If a replica's oldest call is 250 ms old although the owner
+- **A window at the entrance** (`internal/core/shard/congestion.go`). If a replica's oldest call is 250 ms old although the owner
   is alive, it holds only as many as it answered in the last 250 ms. That needs no knowledge of where the bottleneck is. A
   silent owner does not bring the window on, so a failover is waited out. The node reads the window without the loop's
   help, and refuses on the gateway's goroutine.

@@ -1,5 +1,5 @@
 /*
- * The epochs that recovery uses. It mirrors afterRecovery in internal/shard.
+ * The epochs that recovery uses. It mirrors afterRecovery in internal/core/shard.
  * That recovery loses nothing is checked by release.pml, with RECOVER.
  *
  * Here a remaining disk may be old, so an epoch may have begun that nobody who

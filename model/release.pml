@@ -1,7 +1,7 @@
 /*
  * Elections, vouching, release and trimming, with no clock at all. It mirrors
- * internal/lease/mandate.go, and election.go, vouch.go, release.go, near.go and
- * witness.go in internal/shard.
+ * internal/core/lease/mandate.go, and election.go, vouch.go, release.go, near.go and
+ * witness.go in internal/core/shard.
  *
  * Nothing that was sent is ever withdrawn. A bid, an append or an admission may
  * arrive at any later time, or never, or twice. A vote or an acknowledgement

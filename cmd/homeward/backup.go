@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
-	"github.com/kestrel-odds/homeward/internal/backup"
-	"github.com/kestrel-odds/homeward/internal/words"
+	"github.com/kestrel-odds/homeward/internal/base/words"
+	"github.com/kestrel-odds/homeward/internal/ops/backup"
 )
 
 func newBackup() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-odds/homeward/internal/words"
+	"github.com/kestrel-odds/homeward/internal/base/words"
 )
 
 func newGrants() *cobra.Command {

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-odds/homeward/internal/bootstrap"
-	"github.com/kestrel-odds/homeward/internal/config"
-	"github.com/kestrel-odds/homeward/internal/topology"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
+	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
 // initDir is where init creates a cluster unless it is told otherwise.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-odds/homeward/internal/version"
+	"github.com/kestrel-odds/homeward/internal/base/version"
 )
 
 func main() {

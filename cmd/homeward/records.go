@@ -8,7 +8,7 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
-	"github.com/kestrel-odds/homeward/internal/words"
+	"github.com/kestrel-odds/homeward/internal/base/words"
 )
 
 // printReceipt prints the answer to any request that ends in a record.

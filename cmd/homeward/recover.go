@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-odds/homeward/internal/survey"
-	"github.com/kestrel-odds/homeward/internal/words"
+	"github.com/kestrel-odds/homeward/internal/base/words"
+	"github.com/kestrel-odds/homeward/internal/ops/survey"
 )
 
 // recoverSettle is how long a node that just died or started is given to show it.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-odds/homeward/internal/operate"
+	"github.com/kestrel-odds/homeward/internal/ops/operate"
 )
 
 func newRegion() *cobra.Command {

@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-odds/homeward/internal/backup"
-	"github.com/kestrel-odds/homeward/internal/bootstrap"
-	"github.com/kestrel-odds/homeward/internal/config"
+	"github.com/kestrel-odds/homeward/internal/ops/backup"
+	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
+	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
 func newRestore() *cobra.Command {

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/server"
-	"github.com/kestrel-odds/homeward/internal/topology"
 )
 
 func newServe() *cobra.Command {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/registry"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // maxEvents bounds the events that wait to be taken. Further ones are only logged.

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/kestrel-odds/homeward/internal/feed"
-	"github.com/kestrel-odds/homeward/internal/peer"
-	"github.com/kestrel-odds/homeward/internal/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/server/feed"
+	"github.com/kestrel-odds/homeward/internal/transport/peer"
 )
 
 func TestExcerptsOfManyShardsFitOneFrame(t *testing.T) {

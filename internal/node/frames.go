@@ -4,13 +4,13 @@ import (
 	"math"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/feed"
-	"github.com/kestrel-odds/homeward/internal/ledger"
-	"github.com/kestrel-odds/homeward/internal/peer"
-	"github.com/kestrel-odds/homeward/internal/quorum"
-	"github.com/kestrel-odds/homeward/internal/shard"
-	"github.com/kestrel-odds/homeward/internal/topology"
-	"github.com/kestrel-odds/homeward/internal/wire"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/quorum"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/server/feed"
+	"github.com/kestrel-odds/homeward/internal/transport/peer"
 )
 
 // A frame between nodes is a run of items, each after a byte that says what it is.

@@ -3,9 +3,9 @@ package node
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/kestrel-odds/homeward/internal/shard"
-	"github.com/kestrel-odds/homeward/internal/topology"
-	"github.com/kestrel-odds/homeward/internal/version"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/version"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // gauges turns a Status into metrics at each scrape. So they agree with each other

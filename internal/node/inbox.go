@@ -3,7 +3,7 @@ package node
 import (
 	"sync"
 
-	"github.com/kestrel-odds/homeward/internal/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // maxMessages bounds the messages that wait for the loop. Further ones are

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 const (

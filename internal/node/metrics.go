@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/kestrel-odds/homeward/internal/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // metrics are what the loop counts as it goes. The rest are in gauges.go.

@@ -44,16 +44,16 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/kestrel-odds/homeward/internal/config"
-	"github.com/kestrel-odds/homeward/internal/credentials"
-	"github.com/kestrel-odds/homeward/internal/lease"
-	"github.com/kestrel-odds/homeward/internal/ledger"
-	"github.com/kestrel-odds/homeward/internal/peer"
-	"github.com/kestrel-odds/homeward/internal/registry"
-	"github.com/kestrel-odds/homeward/internal/shard"
-	"github.com/kestrel-odds/homeward/internal/store"
-	"github.com/kestrel-odds/homeward/internal/store/index"
-	"github.com/kestrel-odds/homeward/internal/topology"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/server/config"
+	"github.com/kestrel-odds/homeward/internal/storage/index"
+	"github.com/kestrel-odds/homeward/internal/storage/store"
+	"github.com/kestrel-odds/homeward/internal/transport/credentials"
+	"github.com/kestrel-odds/homeward/internal/transport/peer"
 )
 
 const (

@@ -3,9 +3,9 @@ package node
 import (
 	"bytes"
 
-	"github.com/kestrel-odds/homeward/internal/peer"
-	"github.com/kestrel-odds/homeward/internal/topology"
-	"github.com/kestrel-odds/homeward/internal/wire"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/transport/peer"
 )
 
 // maxNotes bounds the notes that wait to be read. Further ones are dropped.

@@ -1,8 +1,8 @@
 package node
 
 import (
-	"github.com/kestrel-odds/homeward/internal/feed"
-	"github.com/kestrel-odds/homeward/internal/shard"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/server/feed"
 )
 
 // learnOrigin waits until some replica can show its first entry, which is where a

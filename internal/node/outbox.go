@@ -3,11 +3,11 @@ package node
 import (
 	"sync"
 
-	"github.com/kestrel-odds/homeward/internal/ledger"
-	"github.com/kestrel-odds/homeward/internal/peer"
-	"github.com/kestrel-odds/homeward/internal/shard"
-	"github.com/kestrel-odds/homeward/internal/topology"
-	"github.com/kestrel-odds/homeward/internal/wire"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/transport/peer"
 )
 
 // fullFrame is the size at which a frame is sent without waiting for more.

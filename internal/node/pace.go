@@ -3,7 +3,7 @@ package node
 import (
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/lease"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
 )
 
 // Sealing costs much the same however little it carries: an entry for each shard, a

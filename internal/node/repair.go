@@ -3,9 +3,9 @@ package node
 import (
 	"errors"
 
-	"github.com/kestrel-odds/homeward/internal/shard"
-	"github.com/kestrel-odds/homeward/internal/store"
-	"github.com/kestrel-odds/homeward/internal/store/index"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/index"
+	"github.com/kestrel-odds/homeward/internal/storage/store"
 )
 
 // Repairable reports whether a node that stopped with err should be started

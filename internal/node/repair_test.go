@@ -8,10 +8,10 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/kestrel-odds/homeward/internal/shard"
-	"github.com/kestrel-odds/homeward/internal/store"
-	"github.com/kestrel-odds/homeward/internal/store/index"
-	"github.com/kestrel-odds/homeward/internal/topology"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/index"
+	"github.com/kestrel-odds/homeward/internal/storage/store"
 )
 
 func TestOneDamagedRunCostsNoOtherIndex(t *testing.T) {

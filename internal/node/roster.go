@@ -3,10 +3,10 @@ package node
 import (
 	"slices"
 
-	"github.com/kestrel-odds/homeward/internal/placement"
-	"github.com/kestrel-odds/homeward/internal/registry"
-	"github.com/kestrel-odds/homeward/internal/shard"
-	"github.com/kestrel-odds/homeward/internal/topology"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/placement"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // roster is a registry, and what follows from it. It never changes.

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/kestrel-odds/homeward/internal/config"
-	"github.com/kestrel-odds/homeward/internal/registry"
-	"github.com/kestrel-odds/homeward/internal/shard"
-	"github.com/kestrel-odds/homeward/internal/topology"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
 var (

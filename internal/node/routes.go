@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/ledger"
-	"github.com/kestrel-odds/homeward/internal/shard"
-	"github.com/kestrel-odds/homeward/internal/topology"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // routePlan is a node's routes, and the roster that they were planned under.

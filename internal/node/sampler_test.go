@@ -3,8 +3,8 @@ package node
 import (
 	"testing"
 
-	"github.com/kestrel-odds/homeward/internal/ledger"
-	"github.com/kestrel-odds/homeward/internal/shard"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // mixedCalls are half bets on one market, a quarter on another, and a quarter reads.

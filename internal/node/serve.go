@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/lease"
-	"github.com/kestrel-odds/homeward/internal/shard"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // Nearly all the time of a turn goes on deciding and applying bets, which is each

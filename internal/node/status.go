@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/registry"
-	"github.com/kestrel-odds/homeward/internal/shard"
-	"github.com/kestrel-odds/homeward/internal/topology"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // Status is one node's view of itself and of the cluster.

@@ -13,14 +13,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
-	"github.com/kestrel-odds/homeward/internal/config"
-	"github.com/kestrel-odds/homeward/internal/credentials"
-	"github.com/kestrel-odds/homeward/internal/gateway"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/node"
-	"github.com/kestrel-odds/homeward/internal/socket"
-	"github.com/kestrel-odds/homeward/internal/store"
-	"github.com/kestrel-odds/homeward/internal/store/durable"
-	"github.com/kestrel-odds/homeward/internal/topology"
+	"github.com/kestrel-odds/homeward/internal/server/config"
+	"github.com/kestrel-odds/homeward/internal/server/gateway"
+	"github.com/kestrel-odds/homeward/internal/storage/durable"
+	"github.com/kestrel-odds/homeward/internal/storage/store"
+	"github.com/kestrel-odds/homeward/internal/transport/credentials"
+	"github.com/kestrel-odds/homeward/internal/transport/socket"
 )
 
 const (

@@ -13,10 +13,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
-	"github.com/kestrel-odds/homeward/internal/config"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
-	"github.com/kestrel-odds/homeward/internal/store"
-	"github.com/kestrel-odds/homeward/internal/topology"
+	"github.com/kestrel-odds/homeward/internal/server/config"
+	"github.com/kestrel-odds/homeward/internal/storage/store"
 	"github.com/kestrel-odds/homeward/test/harness"
 )
 

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
-	"github.com/kestrel-odds/homeward/internal/config"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
 func TestNeverStandingInWaitsForTheDeadRegion(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 	"github.com/kestrel-odds/homeward/internal/lab/load"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
-	"github.com/kestrel-odds/homeward/internal/survey"
+	"github.com/kestrel-odds/homeward/internal/ops/survey"
 )
 
 // Cluster is a `homeward dev` that stops when its test ends.

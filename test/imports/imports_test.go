@@ -51,7 +51,7 @@ func TestTheServerNeverImportsTheLab(t *testing.T) {
 	if i := slices.IndexFunc(reached, func(path string) bool { return strings.HasPrefix(path, "internal/lab") }); i >= 0 {
 		t.Errorf("the server brings in %s", reached[i])
 	}
-	if !slices.Contains(reached, "internal/ledger") {
+	if !slices.Contains(reached, "internal/core/ledger") {
 		t.Errorf("the search stopped short, at %v", reached)
 	}
 }
@@ -59,7 +59,7 @@ func TestTheServerNeverImportsTheLab(t *testing.T) {
 func TestTheClientBringsNoneOfTheServer(t *testing.T) {
 	allowed := []string{
 		"client", "api/homeward/v1", "api/homeward/v1/homewardv1connect",
-		"internal/codec", "internal/pause", "internal/socket", "internal/topology",
+		"internal/codec", "internal/base/pause", "internal/transport/socket", "internal/base/topology",
 	}
 	for _, dir := range reach(t, "client") {
 		if !slices.Contains(allowed, dir) {

@@ -9,8 +9,8 @@ import (
 
 // pure lists the core, and the packages that it is built on.
 var pure = []string{
-	"internal/ledger", "internal/lease", "internal/quorum", "internal/shard", "internal/placement",
-	"internal/topology", "internal/wire", "internal/keyed", "internal/invariant",
+	"internal/core/ledger", "internal/core/lease", "internal/core/quorum", "internal/core/shard", "internal/core/placement",
+	"internal/base/topology", "internal/base/wire", "internal/core/keyed", "internal/base/invariant",
 }
 
 // harmless lists what else they may import. It is a list of what is allowed, so
@@ -22,7 +22,7 @@ var harmless = []string{
 }
 
 // exceptions are by file. Raft insists on a logger, and gets one that discards.
-var exceptions = map[string][]string{"internal/shard/raft.go": {"io", "log"}}
+var exceptions = map[string][]string{"internal/core/shard/raft.go": {"io", "log"}}
 
 // durations is all that the core may take from package time.
 var durations = []string{"Duration", "Nanosecond", "Microsecond", "Millisecond", "Second", "Minute", "Hour"}

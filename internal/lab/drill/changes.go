@@ -7,13 +7,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/bootstrap"
-	"github.com/kestrel-odds/homeward/internal/config"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 	"github.com/kestrel-odds/homeward/internal/lab/load"
-	"github.com/kestrel-odds/homeward/internal/operate"
-	"github.com/kestrel-odds/homeward/internal/survey"
-	"github.com/kestrel-odds/homeward/internal/topology"
+	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
+	"github.com/kestrel-odds/homeward/internal/ops/operate"
+	"github.com/kestrel-odds/homeward/internal/ops/survey"
+	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
 // changes are the steps that an operator takes on purpose. They are no faults, so

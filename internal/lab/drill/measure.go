@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
-	"github.com/kestrel-odds/homeward/internal/topology"
 )
 
 // aftermath is how long after a fault the cluster does not count as steady.

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/base/pause"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 	"github.com/kestrel-odds/homeward/internal/lab/load"
-	"github.com/kestrel-odds/homeward/internal/pause"
 )
 
 // play takes the scenario's steps, each when it is due.

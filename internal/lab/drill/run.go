@@ -10,12 +10,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/lab/audit"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 	"github.com/kestrel-odds/homeward/internal/lab/load"
 	"github.com/kestrel-odds/homeward/internal/lab/probe"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
-	"github.com/kestrel-odds/homeward/internal/topology"
 )
 
 // run is one drill in progress.

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
-	"github.com/kestrel-odds/homeward/internal/topology"
 )
 
 const never = time.Duration(math.MaxInt64)

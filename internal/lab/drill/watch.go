@@ -9,10 +9,10 @@ import (
 	"time"
 
 	homewardv1 "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/base/pause"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 	"github.com/kestrel-odds/homeward/internal/lab/probe"
-	"github.com/kestrel-odds/homeward/internal/pause"
-	"github.com/kestrel-odds/homeward/internal/survey"
+	"github.com/kestrel-odds/homeward/internal/ops/survey"
 )
 
 const (

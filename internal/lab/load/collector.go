@@ -7,7 +7,7 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/pause"
+	"github.com/kestrel-odds/homeward/internal/base/pause"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/base/pause"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
-	"github.com/kestrel-odds/homeward/internal/pause"
 )
 
 const (

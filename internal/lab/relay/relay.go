@@ -13,7 +13,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/socket"
+	"github.com/kestrel-odds/homeward/internal/transport/socket"
 )
 
 // acceptPause keeps a relay that is out of file descriptors from spinning.

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/socket"
+	"github.com/kestrel-odds/homeward/internal/transport/socket"
 )
 
 const testDelay = 10 * time.Millisecond

@@ -13,8 +13,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/kestrel-odds/homeward/internal/bootstrap"
-	"github.com/kestrel-odds/homeward/internal/socket"
+	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
+	"github.com/kestrel-odds/homeward/internal/transport/socket"
 )
 
 // Control gives orders to a running supervisor.

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/kestrel-odds/homeward/internal/topology"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 )
 
 // Action is something that Fault can do.

@@ -3,7 +3,7 @@ package rig
 import (
 	"slices"
 
-	"github.com/kestrel-odds/homeward/internal/topology"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 )
 
 // Nodes get cores of their own only if each can have leastOwnCores, with leastRest

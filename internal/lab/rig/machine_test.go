@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/kestrel-odds/homeward/internal/topology"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 )
 
 func TestOnlyALargeComputerIsDivided(t *testing.T) {

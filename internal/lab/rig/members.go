@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/kestrel-odds/homeward/client"
-	"github.com/kestrel-odds/homeward/internal/bootstrap"
-	"github.com/kestrel-odds/homeward/internal/config"
+	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
+	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
 // List tells the clients of the cluster in dir, in this run and in later ones,

@@ -9,9 +9,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/config"
+	"github.com/kestrel-odds/homeward/internal/base/pause"
 	"github.com/kestrel-odds/homeward/internal/lab/relay"
-	"github.com/kestrel-odds/homeward/internal/pause"
+	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
 // A slow node runs for slowRun, is stopped for slowStop, and so on. Each stop

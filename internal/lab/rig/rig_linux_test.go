@@ -19,8 +19,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/kestrel-odds/homeward/internal/config"
-	"github.com/kestrel-odds/homeward/internal/topology"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
 // TestMain lets the test binary play the supervisor, and a node that only says

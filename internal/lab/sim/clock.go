@@ -3,9 +3,9 @@ package sim
 import (
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/lease"
-	"github.com/kestrel-odds/homeward/internal/ledger"
-	"github.com/kestrel-odds/homeward/internal/shard"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // A clock's rate is in hundredths of true time. Honest clocks stay within the

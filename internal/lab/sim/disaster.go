@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/topology"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 )
 
 // disaster goes beyond the fault model, to the case that recover exists for. One

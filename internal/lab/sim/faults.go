@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/topology"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 )
 
 // fault does something to a node, or near it, and arranges for it to end.

@@ -3,9 +3,9 @@ package sim
 import (
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/shard"
-	"github.com/kestrel-odds/homeward/internal/topology"
-	"github.com/kestrel-odds/homeward/internal/wire"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // network carries encoded messages. Left alone, each link keeps their order.

@@ -3,8 +3,8 @@ package sim
 import (
 	"testing"
 
-	"github.com/kestrel-odds/homeward/internal/ledger"
-	"github.com/kestrel-odds/homeward/internal/shard"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // pageCounter is a caller that counts the records shown to it in each step.

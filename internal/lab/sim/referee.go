@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/ledger"
-	"github.com/kestrel-odds/homeward/internal/shard"
-	"github.com/kestrel-odds/homeward/internal/topology"
-	"github.com/kestrel-odds/homeward/internal/wire"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // referee watches one shard. This file has what it checks on the disks;

@@ -4,9 +4,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/lease"
-	"github.com/kestrel-odds/homeward/internal/shard"
-	"github.com/kestrel-odds/homeward/internal/topology"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // maxNodes is the size of 2+2+3, with a spare in each site.

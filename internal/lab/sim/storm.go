@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/shard"
-	"github.com/kestrel-odds/homeward/internal/topology"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // moment is a step of the protocol that takes a few milliseconds, and so would

@@ -1,0 +1,106 @@
+package lease
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/quorum"
+)
+
+var (
+	n1, n2 = topology.Node(topology.North, 1), topology.Node(topology.North, 2)
+	s1, s2 = topology.Node(topology.South, 1), topology.Node(topology.South, 2)
+	w1     = topology.Node(topology.Witness, 1)
+	five   = quorum.Members{Voters: []topology.NodeID{n1, n2, s1, s2, w1}}
+)
+
+func ms(n int) Instant { return Instant(time.Duration(n) * time.Millisecond) }
+
+func TestALeaseRunsFromWhenItsRenewalWasSent(t *testing.T) {
+	l := Begin(n1, time.Second, ms(0))
+	r := l.Renew(ms(500))
+	if l.Accept(five, n2, r); l.Left(ms(900)) != 0 || l.Confirmed(r.Round) {
+		t.Fatal("two of five renewed the lease")
+	}
+	if l.Accept(five, w1, r); l.Left(ms(900)) != 500*time.Millisecond || !l.Confirmed(r.Round) {
+		t.Fatalf("after a majority, %v is left", l.Left(ms(900)))
+	}
+	if next := l.Renew(ms(500)); l.Confirmed(next.Round) {
+		t.Fatal("a frozen clock let an old round confirm a new one")
+	}
+}
+
+func TestAPromiseBindsUntilItEndsOrItsHolderLetsGo(t *testing.T) {
+	p := Promise{Holder: n1, Boot: 7, Epoch: 3, Until: ms(600)}
+	if !p.Binds(ms(599), s1) || p.Binds(ms(600), s1) || p.Binds(ms(0), n1) {
+		t.Error("it should bind against others only, until it ends")
+	}
+	if p.WaivedBy(n1, 7, 3, true) || p.WaivedBy(n1, 7, 2, false) || p.WaivedBy(s1, 7, 4, false) {
+		t.Error("it was waived without the holder's consent")
+	}
+	if !p.WaivedBy(n1, 7, 3, false) || !p.WaivedBy(n1, 7, 4, true) {
+		t.Error("it outlived the holder's claim")
+	}
+	if p.WaivedBy(n1, 6, 3, false) || !p.BindsBoot(ms(0), n1, 6) || p.BindsBoot(ms(0), n1, 7) {
+		t.Error("another boot spoke for the holder")
+	}
+	if !AtBoot(ms(0), time.Second).Binds(ms(999), n1) {
+		t.Error("a restarted voter is free at once")
+	}
+}
+
+func TestMandates(t *testing.T) {
+	vouched := func(n topology.NodeID) Voter { return Voter{Node: n, Trust: Vouched} }
+	restarted := func(n topology.NodeID) Voter { return Voter{Node: n} }
+	wiped := func(n topology.NodeID) Voter { return Voter{Node: n, Amnesiac: true} }
+	for _, c := range []struct {
+		name    string
+		votes   []Voter // The first is the candidate's.
+		without []topology.NodeID
+		want    Mandate
+	}{
+		{"a region and the witness", []Voter{vouched(s1), vouched(s2), vouched(w1)}, nil, Majority},
+		{"a region alone", []Voter{vouched(s1), vouched(s2)}, nil, NoMandate},
+		{"one of them restarted", []Voter{vouched(s1), restarted(s2), vouched(w1)}, nil, NoMandate},
+		{"one of them is catching up", []Voter{vouched(s1), {Node: s2, Trust: Admitted}, vouched(w1)}, nil, NoMandate},
+		{"the candidate restarted", []Voter{restarted(n1), vouched(s1), vouched(s2), vouched(w1)}, nil, NoMandate},
+		{"a total power cut", []Voter{restarted(s1), restarted(s2), restarted(w1), wiped(n1), wiped(n2)}, nil, Unanimous},
+		{"most disks lost", []Voter{restarted(s1), restarted(s2), wiped(w1), wiped(n1), wiped(n2)}, nil, NoMandate},
+		{"and given up on", []Voter{restarted(s1), restarted(s2), wiped(w1), wiped(n1), wiped(n2)}, []topology.NodeID{w1}, Recovery},
+		{"north given up on", []Voter{vouched(s1), restarted(s2), vouched(w1)}, []topology.NodeID{n1, n2}, Recovery},
+		{"never a minority", []Voter{vouched(s1), vouched(s2)}, []topology.NodeID{n1, n2, w1}, NoMandate},
+	} {
+		if got := (Electorate{five, c.without}).Tally(c.votes[0].Node, c.votes); got != c.want {
+			t.Errorf("%s: got %v, want %v", c.name, got, c.want)
+		}
+	}
+}
+
+func TestOnlyWhoCanWinStands(t *testing.T) {
+	poll := func(ends ...uint64) Poll {
+		p := Poll{Electorate: Electorate{Members: five}, Rank: five.Voters}
+		for i, n := range []topology.NodeID{s1, s2, w1} {
+			p.Standings = append(p.Standings, Standing{Voter: Voter{Node: n, Trust: Vouched}, End: LogEnd{ends[i], 1}, Hears: []topology.NodeID{s1, s2, w1}})
+		}
+		return p
+	}
+	first := func(p Poll) (nodes []topology.NodeID) {
+		for _, c := range p.Standings {
+			if p.Prospect(c) != NoMandate && p.Ahead(c) == 0 {
+				nodes = append(nodes, c.Node)
+			}
+		}
+		return nodes
+	}
+	for want, p := range map[topology.NodeID]Poll{s1: poll(9, 9, 9), s2: poll(8, 9, 9), w1: poll(8, 8, 9)} {
+		if got := first(p); len(got) != 1 || got[0] != want {
+			t.Errorf("%v stand first, want only %v", got, want)
+		}
+	}
+	apart := poll(8, 8, 9)
+	apart.Standings[0].Hears = []topology.NodeID{w1}
+	if got := first(apart); got != nil {
+		t.Errorf("%v stands, though no successor could win", got)
+	}
+}

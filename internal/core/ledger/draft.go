@@ -1,0 +1,133 @@
+package ledger
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/kestrel-odds/homeward/internal/base/invariant"
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/keyed"
+)
+
+// Draft is an owner's view ahead of its ledger: the applied state plus the
+// records in flight, which are decided but not yet applied. Nothing in it shows
+// through Find or Read. The owner bounds it, by watching Size and InFlight.
+type Draft struct {
+	ledger *Ledger
+	number uint64 // Marks the books that it has drafted in.
+
+	inFlight keyed.Queue[[]byte] // The encoded keys, in the order of the log.
+	held     map[holder]int64    // Liability in flight, on capped markets.
+
+	// open is the batch being filled. Its memory is never written twice, so the
+	// keys can point into it, and a record needs no allocation of its own.
+	open []byte
+	base Micros // The open batch's time.
+}
+
+// draftChunk is how much room for batches a draft allocates at a time.
+const draftChunk = 32 << 10
+
+// BeginDraft starts deciding, in place of any earlier draft. Every record that
+// is in the log must have been applied: until DropDraft, the only batches to
+// come are the draft's own, in the order in which they were sealed.
+func (l *Ledger) BeginDraft() *Draft {
+	l.drafts++
+	l.draft = &Draft{ledger: l, number: l.drafts, held: map[holder]int64{}}
+	return l.draft
+}
+
+// DropDraft forgets the records in flight. Those that were committed after all
+// come back through Apply, like any other owner's.
+func (l *Ledger) DropDraft() { l.draft = nil }
+
+// Decide adds the record for a valid write to the open batch. The caller has
+// just seen Find miss its key. If the key is in flight, Decide does nothing and
+// returns false: the record will come through Apply. It keeps no part of req.
+func (d *Draft) Decide(req *Request, now Micros) (fresh bool) {
+	if d.ledger.draft != d || !req.Op.Writes() {
+		invariant.Fail("request of kind %d given to a draft that was dropped, or is not a write", req.Op)
+	}
+	var scratch [maxRecordSize]byte
+	key := appendKey(scratch[:0], &req.Key)
+	hash := d.ledger.hashKey(key)
+	for n := d.inFlight.Find(hash); n != 0; n = d.inFlight.Before(n) {
+		if bytes.Equal(*d.inFlight.At(n), key) {
+			return false
+		}
+	}
+	var rec stored
+	d.decide(req, now, &rec)
+	d.makeRoom(now)
+	encoded := appendStored(key, &rec, d.base)
+	d.open = wire.Bytes(d.open, encoded)
+	*d.inFlight.Push(hash) = d.open[len(d.open)-len(encoded):][:len(key)]
+	return true
+}
+
+// decide makes req's record, and moves the draft's market past it.
+func (d *Draft) decide(req *Request, now Micros, rec *stored) {
+	m := d.market(req.Market)
+	if req.Op == Create && m.status != 0 {
+		invariant.Fail("market %s exists, yet its creation was not found", req.Market)
+	}
+	if m.capped() {
+		h := holderOf(&req.Key)
+		if rec.Record = m.decide(req, d.ledger.heldBy(&h)+d.held[h], now); rec.Liability != 0 {
+			d.held[h] += rec.Liability
+		}
+	} else {
+		rec.Record = m.decide(req, 0, now)
+	}
+	m.add(&rec.Record)
+	rec.balance = checkDigit(m.escrow)
+}
+
+// market returns a market as the records in flight leave it. Once the draft has
+// its own copy, that never falls behind: all later records are the draft's.
+func (d *Draft) market(id string) *market {
+	l := d.ledger
+	b := l.books.At(l.openBook(l.hashMarket(id), id))
+	if b.draft != d.number {
+		b.draft, b.drafted = d.number, b.applied
+	}
+	return &b.drafted
+}
+
+// makeRoom readies the open batch for one more record.
+func (d *Draft) makeRoom(now Micros) {
+	if cap(d.open)-len(d.open) < 2*maxRecordSize {
+		d.open = append(make([]byte, 0, draftChunk+2*len(d.open)), d.open...)
+	}
+	if len(d.open) == 0 {
+		d.open, d.base = appendBatchHeader(d.open, now), now
+	}
+}
+
+// Size returns the number of bytes in the open batch: zero if it has no record.
+func (d *Draft) Size() int { return len(d.open) }
+
+// InFlight returns the number of records decided and not yet applied.
+func (d *Draft) InFlight() int { return d.inFlight.Len() }
+
+// Seal appends the open batch to prefix, and opens a new one.
+func (d *Draft) Seal(prefix []byte) []byte {
+	prefix = append(prefix, d.open...)
+	d.open = d.open[len(d.open):]
+	return prefix
+}
+
+// retire forgets a record that the ledger has just applied to m.
+func (d *Draft) retire(key []byte, m *market, rec *Record) error {
+	if q := &d.inFlight; q.Len() == 0 || !bytes.Equal(*q.At(q.Oldest()), key) {
+		return errors.New("the owner's draft did not make this record, so it has been deciding on stale state")
+	}
+	d.inFlight.Pop()
+	if m.capped() && rec.Liability != 0 {
+		h := holderOf(&rec.Key)
+		if d.held[h] -= rec.Liability; d.held[h] == 0 {
+			delete(d.held, h)
+		}
+	}
+	return nil
+}

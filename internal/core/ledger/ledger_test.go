@@ -1,0 +1,219 @@
+package ledger_test
+
+import (
+	"encoding/hex"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
+)
+
+func memDisk(*testing.T) ledgertest.Boot {
+	index := ledger.NewMemIndex()
+	return func() ledger.Index {
+		index = index.Crash()
+		return index
+	}
+}
+
+func TestMemIndex(t *testing.T) { ledgertest.Run(t, memDisk) }
+
+func TestBatchingAndRestartsChangeNoRecord(t *testing.T) {
+	met := map[ledger.Reason]bool{}
+	for seed := range uint64(4) {
+		single := ledgertest.Scenario{Seed: seed, Requests: 3000, MaxBatch: 1, HashMask: math.MaxUint64}
+		batched := single
+		batched.MaxBatch = 300
+		records := single.Run(t, memDisk(t))
+		if !maps.Equal(records, batched.Run(t, memDisk(t))) {
+			t.Errorf("seed %d: the records depend on the batching", seed)
+		}
+		for _, rec := range records {
+			met[rec.Reason] = true
+		}
+	}
+	for reason := ledger.UnknownMarket; reason <= ledger.EscrowFull; reason++ {
+		if !met[reason] {
+			t.Errorf("the workload never earned reason %d", reason)
+		}
+	}
+}
+
+func TestEveryHashTheSame(t *testing.T) {
+	ledgertest.Scenario{Requests: 400, MaxBatch: 5, HashMask: 0}.Run(t, memDisk(t))
+}
+
+const final = "north.final"
+
+var create = ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: final}, Rules: ledger.Rules{Selections: 3, MaxLiability: 100}}
+
+func place(id string, stake int64) ledger.Request {
+	return ledger.Request{
+		Op: ledger.Place, Key: ledger.Key{Market: final, Account: "ana", RequestID: id},
+		Bet: ledger.Bet{Selection: 1, Side: ledger.Back, Price: 250, Stake: stake},
+	}
+}
+
+func setStatus(id string, status ledger.Status) ledger.Request {
+	return ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: final, RequestID: id}, Status: status}
+}
+
+func resolve(id string) ledger.Request {
+	return ledger.Request{Op: ledger.Resolve, Key: place(id, 1).Key}
+}
+
+// replica is a ledger and its log.
+type replica struct {
+	*ledger.Ledger
+	log ledgertest.Log
+}
+
+func newReplica() *replica {
+	r := &replica{}
+	r.Ledger, _ = ledger.Load(ledger.NewMemIndex(), &r.log)
+	return r
+}
+
+func (r *replica) apply(batches ...[]byte) error {
+	for _, batch := range batches {
+		r.log = append(r.log, batch)
+		if err := r.Apply(uint64(len(r.log)), 3, batch, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func seal(d *ledger.Draft, requests ...ledger.Request) []byte {
+	for i := range requests {
+		d.Decide(&requests[i], 1_800_000_000_000_000-ledger.Micros(i))
+	}
+	return d.Seal(nil)
+}
+
+// everyKind returns a batch with each shape of record.
+func everyKind() []byte {
+	return seal(newReplica().BeginDraft(), create, place("a", 60), place("b", 60), resolve("c"), setStatus("d", ledger.Closed))
+}
+
+// Logs are kept for ever. If this test fails, add a format instead of changing it.
+func TestBatchFormatIsFixed(t *testing.T) {
+	const want = "018080e2c4f2a29903170b6e6f7274682e66696e616c00000101000101030000641a0b6e6f7274682e66696e616c03616e61016101020101f4033c3c190b6e6f7274682e66696e616c03616e61016226030301f4033c150b6e6f7274682e66696e616c03616e610163030405140b6e6f7274682e66696e616c0001640105070302"
+	if got := hex.EncodeToString(everyKind()); got != want {
+		t.Errorf("got  %s\nwant %s", got, want)
+	}
+}
+
+func TestRecordsInFlightAreInvisibleAndDroppable(t *testing.T) {
+	r := newReplica()
+	d := r.BeginDraft()
+	if err := r.apply(seal(d, create)); err != nil || d.InFlight() != 0 || d.Size() != 0 {
+		t.Fatalf("error %v, %d in flight, %d bytes open", err, d.InFlight(), d.Size())
+	}
+	lost, abort := place("lost", 100), resolve("lost")
+	if !d.Decide(&lost, 1) || d.Decide(&abort, 2) || d.InFlight() != 1 {
+		t.Fatal("a key in flight was decided again")
+	}
+	view, _ := r.Read(final, 0, 10)
+	if _, _, found, _ := r.Find(lost.Key); found || view.Position != 1 || view.Escrow != 0 {
+		t.Fatalf("a record in flight shows: %+v", view)
+	}
+
+	r.DropDraft()
+	next := place("next", 100)
+	if err := r.apply(seal(r.BeginDraft(), next)); err != nil {
+		t.Fatal(err)
+	}
+	if rec, entry, _, _ := r.Find(next.Key); rec.Outcome != ledger.Accepted || rec.Position != 2 || entry != 2 {
+		t.Fatalf("the dropped bet still holds its position or its share of the cap: %+v", rec)
+	}
+}
+
+func TestApplyRefusesALogThatDoesNotAddUp(t *testing.T) {
+	history := func(requests ...ledger.Request) (batches [][]byte) {
+		d := newReplica().BeginDraft()
+		for _, req := range requests {
+			batches = append(batches, seal(d, req))
+		}
+		return batches
+	}
+	a := history(create, place("a", 10), place("b", 10), setStatus("c", ledger.Open))
+	b := history(create, place("a", 11))
+	c := history(create, setStatus("s", ledger.Suspended))
+	d := history(create, setStatus("s", ledger.Open), resolve("r"))
+	for want, batches := range map[string][][]byte{
+		"position 1":  {a[0], a[2]},
+		"position 2":  {a[0], a[1], a[1]},
+		"balance":     {a[0], b[1], a[2]},
+		"not open":    {a[0], c[1], a[2]},
+		"version 2":   {a[0], d[1], d[2], a[3]},
+		"malformed":   {a[0][:len(a[0])-1]},
+		"newer build": {slices.Concat([]byte{2}, a[0][1:])},
+	} {
+		if err := newReplica().apply(batches...); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got error %v, want one that mentions %q", err, want)
+		}
+	}
+	if newReplica().Apply(2, 1, nil, nil) == nil {
+		t.Error("an entry was skipped")
+	}
+	owner := newReplica()
+	if owner.BeginDraft(); owner.apply(a[0]) == nil {
+		t.Error("an owner applied a record behind its draft's back")
+	}
+}
+
+// Whatever Apply accepts must read back.
+func FuzzBatch(f *testing.F) {
+	f.Add(everyKind())
+	f.Fuzz(func(t *testing.T, batch []byte) {
+		r := newReplica()
+		r.log = append(r.log, batch)
+		var records []ledger.Record
+		keep := func(group []*ledger.Record, _ []uint64) {
+			for _, rec := range group {
+				records = append(records, *rec)
+			}
+		}
+		if r.Apply(1, 3, batch, keep) != nil {
+			return
+		}
+		for _, rec := range records {
+			view, err := r.Read(rec.Market, rec.Position-1, 1)
+			if err != nil || view.Records[0] != rec {
+				t.Fatalf("applied %+v, read %+v, error %v", rec, view, err)
+			}
+		}
+	})
+}
+
+func FuzzFold(f *testing.F) {
+	f.Add([]byte("\x01\x01\x07north.m\x03\x00\x00\x64\x01\x01\x0a\x02\x02\x07north.m\x03ana\x0a"))
+	f.Fuzz(func(t *testing.T, state []byte) {
+		if folded, err := ledger.Fold(1, [][]byte{state}); err == nil {
+			if _, err := ledger.Fold(1, [][]byte{folded}); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
+}
+
+func TestAClosedMarketsHoldingsAreNotKept(t *testing.T) {
+	for status, wantKept := range map[ledger.Status]bool{ledger.Suspended: true, ledger.Closed: false} {
+		index, r := ledger.NewMemIndex(), &replica{}
+		r.Ledger, _ = ledger.Load(index, &r.log)
+		err := r.apply(seal(r.BeginDraft(), create, place("a", 60), setStatus("s", status)))
+		var saved ledger.Restored
+		for ; err == nil && saved.Applied == 0; saved, _ = index.Restore() {
+			err = r.apply(nil)
+		}
+		folded, foldErr := ledger.Fold(0, saved.States)
+		if err != nil || foldErr != nil || strings.Contains(string(folded), "ana") != wantKept {
+			t.Errorf("with status %d, the state is %q, and the errors %v and %v", status, folded, err, foldErr)
+		}
+	}
+}

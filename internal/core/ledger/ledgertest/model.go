@@ -1,0 +1,126 @@
+package ledgertest
+
+import (
+	"fmt"
+	"math"
+	"math/big"
+	"math/rand/v2"
+
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+// model is a ledger with no log, index, draft or running total. It works
+// everything out from its records, in numbers that cannot overflow.
+type model struct {
+	byKey    map[ledger.Key]ledger.Record
+	byMarket map[string][]ledger.Record
+}
+
+func newModel() *model {
+	return &model{byKey: map[ledger.Key]ledger.Record{}, byMarket: map[string][]ledger.Record{}}
+}
+
+// view returns a market with all its records, and one account's liability on it.
+func (m *model) view(market, account string) (view ledger.View, held int64) {
+	view.Records = m.byMarket[market]
+	for _, rec := range view.Records {
+		view.Position++
+		view.Escrow += rec.Liability
+		if rec.Account == account {
+			held += rec.Liability
+		}
+		if rec.Account == "" && rec.Outcome == ledger.Accepted {
+			view.Version++
+			view.Status = rec.Status
+			if rec.RequestID == "" {
+				view.Rules = rec.Rules
+			}
+		}
+	}
+	return view, held
+}
+
+// decide records a request, and returns false if its key is taken.
+func (m *model) decide(req *ledger.Request, now ledger.Micros) bool {
+	if _, taken := m.byKey[req.Key]; taken {
+		return false
+	}
+	view, held := m.view(req.Market, req.Account)
+	rec := ledger.Record{Key: req.Key, Position: view.Position + 1, Epoch: epoch, Outcome: ledger.Accepted, DecidedAt: now}
+	rejectIf := func(broken bool, reason ledger.Reason) {
+		if broken && rec.Outcome == ledger.Accepted {
+			rec.Outcome, rec.Reason, rec.Liability, rec.Version = ledger.Rejected, reason, 0, min(rec.Version, view.Version)
+		}
+	}
+	switch req.Op {
+	case ledger.Resolve:
+		rec.Outcome = ledger.Aborted
+	case ledger.Create:
+		rec.Status, rec.Rules, rec.Version = ledger.Open, req.Rules, 1
+	case ledger.SetStatus:
+		rec.Status, rec.Version = req.Status, view.Version+1
+		rejectIf(view.Version == 0, ledger.UnknownMarket)
+		rejectIf(view.Status == ledger.Closed, ledger.MarketClosed)
+	case ledger.Place:
+		rules := view.Rules
+		rec.Bet, rec.Liability = req.Bet, Liability(req.Bet).Int64()
+		rejectIf(view.Version == 0, ledger.UnknownMarket)
+		rejectIf(view.Status == ledger.Closed, ledger.MarketClosed)
+		rejectIf(view.Status == ledger.Suspended, ledger.MarketSuspended)
+		rejectIf(req.MarketVersion > 0 && req.MarketVersion != view.Version, ledger.VersionChanged)
+		rejectIf(req.NotAfter > 0 && req.NotAfter < now, ledger.TooLate)
+		rejectIf(req.Bet.Selection > rules.Selections, ledger.UnknownSelection)
+		rejectIf(req.Bet.Stake < rules.MinStake, ledger.BelowMinStake)
+		rejectIf(rules.MaxStake > 0 && req.Bet.Stake > rules.MaxStake, ledger.AboveMaxStake)
+		rejectIf(rules.MaxLiability > 0 && uint64(held)+uint64(rec.Liability) > uint64(rules.MaxLiability), ledger.OverLiabilityCap)
+		rejectIf(uint64(view.Escrow)+uint64(rec.Liability) > math.MaxInt64, ledger.EscrowFull)
+	}
+	m.byKey[req.Key] = rec
+	m.byMarket[req.Market] = append(m.byMarket[req.Market], rec)
+	return true
+}
+
+// Liability is the contract's formula, with no bound on the result.
+func Liability(bet ledger.Bet) *big.Int {
+	n := big.NewInt(bet.Stake)
+	if bet.Side == ledger.Lay {
+		n.Mul(n, big.NewInt(int64(bet.Price)-100)).Add(n, big.NewInt(99)).Div(n, big.NewInt(100))
+	}
+	return n
+}
+
+// RandomRequest returns a valid write. It draws from few enough markets,
+// accounts and ids that a few thousand requests meet every rule and repeat keys.
+func RandomRequest(r *rand.Rand, now ledger.Micros) ledger.Request {
+	market := r.IntN(1 + r.IntN(24))
+	req := ledger.Request{Op: ledger.Place, Key: ledger.Key{
+		Market: fmt.Sprint("north.m", market), Account: fmt.Sprint("a", r.IntN(4)), RequestID: fmt.Sprint("r", r.IntN(200)),
+	}}
+	switch roll := r.IntN(100); {
+	case roll < 8:
+		req.Op, req.Account, req.RequestID, req.Rules = ledger.Create, "", "", ledger.Rules{Selections: 7}
+		if market%2 == 1 {
+			req.Rules = ledger.Rules{Selections: 7, MinStake: 10, MaxStake: 90, MaxLiability: 900}
+		}
+	case roll < 14:
+		req.Op, req.Account, req.Status = ledger.SetStatus, "", ledger.Open
+		if roll == 8 {
+			req.Status = ledger.Suspended
+		} else if roll == 9 && market%4 > 1 {
+			req.Status = ledger.Closed
+		}
+	case roll < 20:
+		req.Op = ledger.Resolve
+	default:
+		req.Bet = ledger.Bet{Selection: 1 + r.Uint32N(8), Side: ledger.Back + ledger.Side(r.IntN(2)), Price: 101 + r.Uint32N(200), Stake: 1 + r.Int64N(100)}
+		switch {
+		case roll < 25:
+			req.MarketVersion = 1 + r.Uint64N(4)
+		case roll < 30:
+			req.NotAfter = now - 1 + ledger.Micros(r.IntN(3))
+		case roll < 35:
+			req.Bet.Stake = math.MaxInt64 / 3
+		}
+	}
+	return req
+}

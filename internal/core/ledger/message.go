@@ -1,0 +1,135 @@
+package ledger
+
+import (
+	"math"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+)
+
+// Requests, records and views travel between nodes in these encodings. The
+// frame that carries them has the version. Readers overwrite the whole value,
+// report bad input through the wire.Reader, and leave strings aliasing its buffer.
+
+// AppendRequest appends the fields that matter to req's kind.
+func AppendRequest(b []byte, req *Request) []byte {
+	b = appendKey(wire.Uint(b, req.Op), &req.Key)
+	switch req.Op {
+	case Place:
+		b = wire.Uint(wire.Uint(appendBet(b, req.Bet), req.MarketVersion), req.NotAfter)
+	case Create:
+		b = appendRules(b, req.Rules)
+	case SetStatus:
+		b = wire.Bytes(wire.Uint(wire.Uint(b, req.Status), req.MarketVersion), req.Note)
+	case Get:
+		b = wire.Bool(b, req.Local)
+	case Read:
+		b = wire.Bool(wire.Uint(wire.Uint(b, req.After), req.Limit), req.Local)
+	}
+	return b
+}
+
+// ReadRequest reads what AppendRequest wrote. It fails on a request that is not
+// valid, because whatever reaches a draft goes into the log for ever.
+func ReadRequest(r *wire.Reader, req *Request) {
+	*req = Request{Op: Op(readUint8(r)), Key: readKey(r)}
+	switch req.Op {
+	case Place:
+		req.Bet, req.MarketVersion, req.NotAfter = readBet(r), r.Uint(), Micros(r.Uint())
+	case Create:
+		req.Rules = readRules(r)
+	case SetStatus:
+		req.Status, req.MarketVersion, req.Note = Status(readUint8(r)), r.Uint(), r.String()
+	case Get:
+		req.Local = r.Bool()
+	case Read:
+		req.After, req.Limit, req.Local = r.Uint(), readUint32(r), r.Bool()
+	}
+	if req.validateFromNode() != nil {
+		r.Fail()
+	}
+}
+
+// AppendRecord appends rec.
+func AppendRecord(b []byte, rec *Record) []byte {
+	b = appendKey(b, &rec.Key)
+	b = wire.Uint(wire.Uint(b, rec.Position), rec.Epoch)
+	b = wire.Uint(wire.Uint(b, rec.Outcome), rec.Reason)
+	b = wire.Uint(b, rec.DecidedAt)
+	if rec.isChange() {
+		return wire.Bytes(appendRules(wire.Uint(wire.Uint(b, rec.Status), rec.Version), rec.Rules), rec.Note)
+	}
+	return wire.Uint(appendBet(b, rec.Bet), rec.Liability)
+}
+
+// ReadRecord reads what AppendRecord wrote.
+func ReadRecord(r *wire.Reader, rec *Record) {
+	*rec = Record{Key: readKey(r)}
+	rec.Position, rec.Epoch = r.Uint(), topology.Epoch(r.Uint())
+	rec.Outcome, rec.Reason = Outcome(r.UintUpTo(uint64(Aborted))), Reason(r.UintUpTo(uint64(EscrowFull)))
+	rec.DecidedAt = Micros(r.Uint())
+	if rec.isChange() {
+		rec.Status, rec.Version, rec.Rules = Status(r.UintUpTo(uint64(Closed))), r.Uint(), readRules(r)
+		rec.Note = r.String()
+	} else {
+		rec.Bet, rec.Liability = readBet(r), readAmount(r)
+	}
+}
+
+// AppendView appends v.
+func AppendView(b []byte, v *View) []byte {
+	b = appendRules(wire.Uint(b, v.Status), v.Rules)
+	b = wire.Uint(wire.Uint(wire.Uint(b, v.Version), v.Escrow), v.Position)
+	b = wire.Uint(b, len(v.Records))
+	for i := range v.Records {
+		b = AppendRecord(b, &v.Records[i])
+	}
+	return b
+}
+
+// ReadView reads what AppendView wrote.
+func ReadView(r *wire.Reader, v *View) {
+	*v = View{Status: Status(r.UintUpTo(uint64(Closed))), Rules: readRules(r)}
+	v.Version, v.Escrow, v.Position = r.Uint(), readAmount(r), r.Uint()
+	if n := r.UintUpTo(MaxPage); n > 0 {
+		v.Records = make([]Record, n)
+	}
+	for i := range v.Records {
+		ReadRecord(r, &v.Records[i])
+	}
+}
+
+func appendBet(b []byte, bet Bet) []byte {
+	return wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, bet.Selection), bet.Side), bet.Price), bet.Stake)
+}
+
+func readBet(r *wire.Reader) Bet {
+	return Bet{Selection: readUint32(r), Side: Side(r.UintUpTo(uint64(Lay))), Price: readUint32(r), Stake: readAmount(r)}
+}
+
+// Batches encode keys and rules as messages do, so the next four functions are
+// part of the permanent format.
+
+func appendKey(b []byte, k *Key) []byte {
+	return wire.Bytes(wire.Bytes(wire.Bytes(b, k.Market), k.Account), k.RequestID)
+}
+
+func readKey(r *wire.Reader) Key {
+	k := Key{Market: r.String(), Account: r.String(), RequestID: r.String()}
+	if len(k.Market) > maxMarketLength || len(k.Account) > MaxIDLength || len(k.RequestID) > MaxIDLength {
+		r.Fail()
+	}
+	return k
+}
+
+func appendRules(b []byte, rules Rules) []byte {
+	return wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, rules.Selections), rules.MinStake), rules.MaxStake), rules.MaxLiability)
+}
+
+func readRules(r *wire.Reader) Rules {
+	return Rules{Selections: readUint32(r), MinStake: readAmount(r), MaxStake: readAmount(r), MaxLiability: readAmount(r)}
+}
+
+func readUint8(r *wire.Reader) uint8   { return uint8(r.UintUpTo(math.MaxUint8)) }
+func readUint32(r *wire.Reader) uint32 { return uint32(r.UintUpTo(math.MaxUint32)) }
+func readAmount(r *wire.Reader) int64  { return int64(r.UintUpTo(math.MaxInt64)) }

@@ -1,0 +1,114 @@
+package registry
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+// Change is one thing that an operator did.
+type Change struct {
+	Kind Kind
+	By   string // The name of the token that asked.
+
+	Node   Node          `json:",omitzero"`
+	Token  Token         `json:",omitzero"`
+	Region topology.Site `json:",omitzero"`
+	Detail string        `json:",omitzero"` // For people.
+
+	// Cluster is set by Note. A cluster restored from a backup inherits the
+	// notes of the old one, and they must not bind it.
+	Cluster string
+}
+
+// Kind says what a change does. The words are stored.
+type Kind string
+
+// The kinds of change.
+const (
+	NodeAdded      Kind = "node added"
+	NodeDrained    Kind = "node drained"
+	NodeRemoved    Kind = "node removed"
+	RegionEmptied  Kind = "region emptied"
+	RegionReturned Kind = "region returned"
+	TokenCreated   Kind = "token created"
+	TokenRevoked   Kind = "token revoked"
+	Noted          Kind = "noted" // It changes nothing here, and is only for the record.
+)
+
+// Subject says, for people, what the change was made to. It leaves out a token's hash.
+func (c Change) Subject() string {
+	parts := []string{c.Token.Name}
+	if c.Token.Role != "" {
+		parts = append(parts, "with the role", c.Token.Role)
+	}
+	if c.Node.ID != 0 {
+		parts = append(parts, c.Node.ID.String(), c.Node.URL)
+	}
+	if c.Region != 0 {
+		parts = append(parts, c.Region.String())
+	}
+	return strings.Join(strings.Fields(strings.Join(append(parts, c.Detail), " ")), " ")
+}
+
+// Entry is a change that was made.
+type Entry struct {
+	Stamp
+	At time.Time
+	Change
+}
+
+// Note returns the text that records a change to r.
+func (r *Registry) Note(c Change) string {
+	c.Cluster = r.Cluster
+	return string(mustMarshal(c))
+}
+
+// EntryOf reads one of Market's records. Not every one is a change: the first
+// opens the market, and a note that lost a race with another is rejected.
+func EntryOf(rec *ledger.Record) (e Entry, ok bool, err error) {
+	if rec.Outcome != ledger.Accepted || rec.Note == "" {
+		return Entry{}, false, nil
+	}
+	e = Entry{Stamp: Stamp{rec.Epoch, rec.Position}, At: time.UnixMicro(int64(rec.DecidedAt))}
+	if err := json.Unmarshal([]byte(rec.Note), &e.Change); err != nil {
+		return Entry{}, false, fmt.Errorf("change %d to the registry cannot be read: %w; run the newest release on every node", rec.Position, err)
+	}
+	return e, true, nil
+}
+
+// After returns the registry as an entry leaves it. The change was checked
+// before it was written, and is not judged again.
+func (r *Registry) After(e Entry) *Registry {
+	next := *r
+	next.Stamp, next.Nodes, next.Tokens = e.Stamp, slices.Clone(r.Nodes), slices.Clone(r.Tokens)
+	if e.Cluster == r.Cluster {
+		next.apply(e.Change)
+	}
+	return &next
+}
+
+func (r *Registry) apply(c Change) {
+	switch node := r.Node(c.Node.ID); c.Kind {
+	case NodeAdded:
+		r.setNode(Node{ID: node.ID, URL: c.Node.URL, PeerAddress: c.Node.PeerAddress})
+	case NodeDrained:
+		node.State = Draining
+		r.setNode(node)
+	case NodeRemoved:
+		r.setNode(Node{ID: node.ID, State: Removed})
+	case RegionEmptied:
+		r.Emptied = c.Region
+	case RegionReturned:
+		r.Emptied = 0
+	case TokenCreated:
+		r.Tokens = append(r.Tokens, c.Token)
+	case TokenRevoked:
+		r.revoke(c.Token)
+	}
+}

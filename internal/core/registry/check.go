@@ -1,0 +1,97 @@
+package registry
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+// A registry travels whole, so it is kept small.
+const maxNodes, maxTokens = 512, 512
+
+// ErrRefused is wrapped by the error for a change that may not be made.
+var ErrRefused = errors.New("refused")
+
+// Shape is what the rules need to know of the configuration.
+type Shape struct {
+	Copies, Seats int // How many nodes a shard needs in a region, and at the witness.
+	TokenHashes   []string
+}
+
+// Check says why a change may not be made to r.
+func (r *Registry) Check(c Change, shape Shape) error {
+	if why := r.objection(c, shape); why != "" {
+		return fmt.Errorf("%w: %s", ErrRefused, why)
+	}
+	return nil
+}
+
+func (r *Registry) objection(c Change, shape Shape) string {
+	if len(r.Note(c)) > ledger.MaxNote {
+		return fmt.Sprintf("the change takes more than %d bytes: use shorter names", ledger.MaxNote)
+	}
+	switch c.Kind {
+	case NodeAdded:
+		return r.objectToAdding(c.Node)
+	case NodeDrained:
+		return r.objectToDraining(c.Node.ID, shape)
+	case NodeRemoved:
+		return r.objectToRemoving(c.Node.ID)
+	case RegionEmptied, RegionReturned:
+		return r.objectToEmptying(c.Region)
+	case TokenCreated:
+		return r.objectToCreating(c.Token)
+	case TokenRevoked:
+		return r.objectToRevoking(c.Token, shape.TokenHashes)
+	}
+	return ""
+}
+
+// objectToAdding lets a node be added again, so that the command can be repeated,
+// and a drain undone.
+func (r *Registry) objectToAdding(n Node) string {
+	if _, known := r.findNode(n.ID); !known && len(r.Nodes) >= maxNodes {
+		return fmt.Sprintf("the cluster has had %d nodes, which is the most: use the name of one that was removed", maxNodes)
+	}
+	return ""
+}
+
+// objectToDraining keeps the voters from shrinking.
+func (r *Registry) objectToDraining(id topology.NodeID, shape Shape) string {
+	if r.Node(id).State == Removed {
+		return fmt.Sprintf("the cluster has no node %v", id)
+	}
+	needed := shape.Copies
+	if id.Site() == topology.Witness {
+		needed = shape.Seats
+	}
+	left := slices.DeleteFunc(r.NodesIn(Active), func(n topology.NodeID) bool { return n == id || n.Site() != id.Site() })
+	if len(left) < needed {
+		return fmt.Sprintf("each shard needs %d node(s) in %v, and %d would be left: add one first", needed, id.Site(), len(left))
+	}
+	return ""
+}
+
+// objectToRemoving lets a node be removed again, so that the command can be repeated.
+func (r *Registry) objectToRemoving(id topology.NodeID) string {
+	switch _, known := r.findNode(id); {
+	case !known:
+		return fmt.Sprintf("the cluster has no node %v", id)
+	case r.Node(id).State == Active:
+		return fmt.Sprintf("%v has not been drained", id)
+	}
+	return ""
+}
+
+func (r *Registry) objectToEmptying(region topology.Site) string {
+	switch {
+	case !region.IsRegion():
+		return fmt.Sprintf("%v is not a region: choose north or south", region)
+	case r.Emptied == region.Other():
+		return fmt.Sprintf("it is %v that has been emptied: bring that back first", r.Emptied)
+	}
+	return ""
+}

@@ -1,0 +1,125 @@
+// Package registry is the cluster's record of itself: its nodes, its tokens, and
+// what its operators have done.
+//
+// It needs no consensus of its own. Each change is a note on one reserved market,
+// so it is as durable as a bet and survives the same failures. A Registry is the
+// sum of those notes, and any node may hand a newer one to any other.
+//
+// No answer about a bet depends on it. It says where shards should be, and a
+// shard's own log says where they are. The package does no I/O.
+package registry
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+// Market holds the changes. No client can name it.
+const Market = ledger.NotesMarket
+
+// Registry never changes once it is shared. After makes the next one.
+type Registry struct {
+	Cluster string
+	Stamp
+	Nodes   []Node // In ascending order, and including those that were removed.
+	Tokens  []Token
+	Revoked []string      `json:",omitzero"` // Names of tokens that the configuration has, or had.
+	Emptied topology.Site `json:",omitzero"` // A region that should own nothing.
+}
+
+// Stamp names the newest change in a Registry. It is zero before the first.
+type Stamp struct {
+	Epoch    topology.Epoch
+	Position uint64
+}
+
+// Newer goes by the epoch first, because a recovery may lose changes, and others
+// then take their positions.
+func (s Stamp) Newer(than Stamp) bool {
+	return cmp.Or(cmp.Compare(s.Epoch, than.Epoch), cmp.Compare(s.Position, than.Position)) > 0
+}
+
+// Node is a member of the cluster, or was one. A founder's addresses are only in the configuration.
+type Node struct {
+	ID          topology.NodeID
+	URL         string    `json:",omitzero"`
+	PeerAddress string    `json:",omitzero"`
+	State       NodeState `json:",omitzero"`
+}
+
+// NodeState says what part a node should play.
+type NodeState string
+
+// The states, in the order in which a node passes through them.
+const (
+	Active   NodeState = ""
+	Draining NodeState = "draining" // Its replicas are moving to its neighbours, or have moved.
+	Removed  NodeState = "removed"  // The others no longer talk to it.
+)
+
+// Founding returns the registry of a cluster that nobody has changed.
+func Founding(cluster string, founders []topology.NodeID) *Registry {
+	r := &Registry{Cluster: cluster}
+	for _, id := range founders {
+		r.setNode(Node{ID: id})
+	}
+	return r
+}
+
+// Node returns what is known of a node. One that never joined counts as removed.
+func (r *Registry) Node(id topology.NodeID) Node {
+	if i, found := r.findNode(id); found {
+		return r.Nodes[i]
+	}
+	return Node{ID: id, State: Removed}
+}
+
+// NodesIn lists the nodes that are in any of the states.
+func (r *Registry) NodesIn(states ...NodeState) (ids []topology.NodeID) {
+	for _, n := range r.Nodes {
+		if slices.Contains(states, n.State) {
+			ids = append(ids, n.ID)
+		}
+	}
+	return ids
+}
+
+func (r *Registry) findNode(id topology.NodeID) (int, bool) {
+	return slices.BinarySearchFunc(r.Nodes, id, func(n Node, id topology.NodeID) int { return cmp.Compare(n.ID, id) })
+}
+
+func (r *Registry) setNode(n Node) {
+	if i, found := r.findNode(n.ID); found {
+		r.Nodes[i] = n
+	} else {
+		r.Nodes = slices.Insert(r.Nodes, i, n)
+	}
+}
+
+// Encode returns the form in which a registry is saved and sent.
+func (r *Registry) Encode() []byte { return mustMarshal(r) }
+
+// Decode is the inverse of Encode. It refuses another cluster's registry.
+func Decode(encoded []byte, cluster string) (*Registry, error) {
+	r := new(Registry)
+	if err := json.Unmarshal(encoded, r); err != nil {
+		return nil, fmt.Errorf("the registry cannot be read: %w", err)
+	}
+	if r.Cluster != cluster {
+		return nil, fmt.Errorf("the registry is that of cluster %q", r.Cluster)
+	}
+	return r, nil
+}
+
+func mustMarshal(v any) []byte {
+	encoded, err := json.Marshal(v)
+	if err != nil {
+		panic(err) // Its types are all ours.
+	}
+	return encoded
+}

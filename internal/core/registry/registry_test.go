@@ -1,0 +1,69 @@
+package registry
+
+import (
+	"errors"
+	"reflect"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+var north1, north2 = topology.Node(topology.North, 1), topology.Node(topology.North, 2)
+
+// amend takes a change the whole way, through a record.
+func amend(t *testing.T, r, by *Registry, c Change) *Registry {
+	t.Helper()
+	e, ok, err := EntryOf(&ledger.Record{Outcome: ledger.Accepted, Epoch: 1, Position: r.Position + 1, Note: by.Note(c)})
+	if !ok || err != nil {
+		t.Fatal(ok, err)
+	}
+	return r.After(e)
+}
+
+func TestVotersNeverShrink(t *testing.T) {
+	r := Founding("c", []topology.NodeID{north1})
+	for _, step := range []struct {
+		kind    Kind
+		node    topology.NodeID
+		refused bool
+	}{
+		{NodeDrained, north1, true},
+		{NodeDrained, north2, true},
+		{NodeRemoved, north2, true},
+		{NodeAdded, north2, false},
+		{NodeRemoved, north1, true},
+		{NodeDrained, north1, false},
+		{NodeDrained, north2, true},
+		{NodeRemoved, north1, false},
+		{NodeRemoved, north1, false},
+	} {
+		c := Change{Kind: step.kind, Node: Node{ID: step.node}}
+		if err := r.Check(c, Shape{Copies: 1, Seats: 1}); errors.Is(err, ErrRefused) != step.refused {
+			t.Fatalf("%s, %v: %v", step.kind, step.node, err)
+		} else if err == nil {
+			r = amend(t, r, r, c)
+		}
+	}
+	if members := r.NodesIn(Active, Draining); !reflect.DeepEqual(members, []topology.NodeID{north2}) {
+		t.Errorf("the members are %v", members)
+	}
+}
+
+func TestAnotherClustersNotesBindNobody(t *testing.T) {
+	r := Founding("restored", []topology.NodeID{north1})
+	next := amend(t, r, Founding("lost", nil), Change{Kind: NodeRemoved, Node: Node{ID: north1}})
+	if !next.Newer(r.Stamp) || next.Node(north1).State != Active {
+		t.Errorf("got %+v", next)
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	f.Add(Founding("c", []topology.NodeID{north1, north2}).Encode(), `{"Kind":"node drained","Cluster":"c","Node":{"ID":"north-1"}}`)
+	f.Fuzz(func(t *testing.T, saved []byte, note string) {
+		r, err := Decode(saved, "c")
+		if e, ok, _ := EntryOf(&ledger.Record{Outcome: ledger.Accepted, Note: note}); ok && err == nil {
+			r.After(e).Encode()
+		}
+	})
+}

@@ -1,0 +1,66 @@
+// Package registrytest gives a fake node a registry.
+package registrytest
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+)
+
+// Memory keeps a registry by the real rules, on no disk. Its zero value is that
+// of a cluster that nobody has changed.
+type Memory struct {
+	Shape  registry.Shape
+	Behind atomic.Bool // While it is set, the registry is not current and cannot be changed.
+	// Confirm, if set, stands for the owner read that confirms the registry.
+	Confirm atomic.Pointer[func() error]
+
+	mu      sync.Mutex
+	entries []registry.Entry
+	newest  atomic.Pointer[registry.Registry]
+}
+
+var unchanged = new(registry.Registry)
+
+// Registry is as on a node.
+func (m *Memory) Registry() (r *registry.Registry, current bool) {
+	return cmp.Or(m.newest.Load(), unchanged), !m.Behind.Load()
+}
+
+// ConfirmRegistry is as on a node.
+func (m *Memory) ConfirmRegistry(context.Context) error {
+	if confirm := m.Confirm.Load(); confirm != nil {
+		return (*confirm)()
+	}
+	return nil
+}
+
+// Amend is as on a node.
+func (m *Memory) Amend(_ context.Context, c registry.Change) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	r, current := m.Registry()
+	if !current {
+		return context.DeadlineExceeded
+	}
+	if err := r.Check(c, m.Shape); err != nil {
+		return err
+	}
+	e := registry.Entry{Stamp: registry.Stamp{Position: r.Position + 1}, At: time.Now(), Change: c}
+	m.entries = append(m.entries, e)
+	m.newest.Store(r.After(e))
+	return nil
+}
+
+// History is as on a node.
+func (m *Memory) History(_ context.Context, after uint64, limit int) ([]registry.Entry, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	rest := m.entries[min(after, uint64(len(m.entries))):]
+	return slices.Clone(rest[:min(limit, len(rest))]), nil
+}

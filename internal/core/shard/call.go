@@ -1,0 +1,65 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+// Call is a valid request and the way back to whoever made it.
+type Call struct {
+	Request ledger.Request
+	Ticket
+}
+
+// Ticket says who gets a call's answer.
+type Ticket struct {
+	Caller Caller
+	Tag    uint64 // Means something only to Caller.
+}
+
+// Caller receives exactly one answer for each of its calls, within seconds.
+type Caller interface {
+	// Answer may be called from any goroutine, and must be quick and never
+	// block. It may copy *a, but not keep the pointer.
+	Answer(tag uint64, a *Answer)
+}
+
+// Answer is the result of a call.
+type Answer struct {
+	Code Code
+
+	// For OK, except to a Read.
+	Record    ledger.Record
+	DurableIn topology.Sites
+
+	// For OK to a Read.
+	Reading *Reading
+
+	// For the other codes: what is wrong, in words for people, and, if the
+	// call is undecided, how soon it is worth sending again.
+	Detail     string
+	RetryAfter time.Duration
+}
+
+// Code says which case an answer is in.
+type Code uint8
+
+// The codes. After Unavailable or Overloaded the request's fate is unknown,
+// and it is safe to send again, in either region.
+const (
+	OK          Code = iota
+	NotFound         // No such record or market yet. Never final.
+	Conflict         // The key was used with other terms. Final, and nothing was recorded.
+	Unavailable      // No owner could be reached in time.
+	Overloaded       // A queue was full.
+)
+
+// Reading is a view of a market, and where it came from.
+type Reading struct {
+	ledger.View
+	Epoch         topology.Epoch
+	ServedBy      topology.NodeID
+	Authoritative bool // The view includes every record acknowledged before the read was sent.
+}

@@ -1,0 +1,216 @@
+package shard
+
+import (
+	"math"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/quorum"
+)
+
+// The kinds of message on the wire. The frame around them carries the version.
+const (
+	kindRenewal byte = iota
+	kindNotice
+	kindReport
+	kindVoteRequest
+	kindVote
+	kindAppend
+	kindAck
+	kindForward
+	kindRefusal
+)
+
+var newBody = [...]func() Body{
+	kindRenewal:     func() Body { return new(Renewal) },
+	kindNotice:      func() Body { return new(Notice) },
+	kindReport:      func() Body { return new(Report) },
+	kindVoteRequest: func() Body { return new(VoteRequest) },
+	kindVote:        func() Body { return new(Vote) },
+	kindAppend:      func() Body { return new(Append) },
+	kindAck:         func() Body { return new(Ack) },
+	kindForward:     func() Body { return new(Forward) },
+	kindRefusal:     func() Body { return new(Refusal) },
+}
+
+// AppendMessage encodes m, less From, To and Boot, which the connection knows.
+func AppendMessage(b []byte, m *Message) []byte {
+	b = wire.Uint(wire.Uint(b, m.Shard), m.Epoch)
+	return m.Body.append(wire.Uint(b, m.Body.kind()))
+}
+
+// ReadMessage decodes what AppendMessage wrote. The result points into r's buffer.
+func ReadMessage(r *wire.Reader) Message {
+	m := Message{Shard: topology.ShardID(r.UintUpTo(math.MaxUint16)), Epoch: topology.Epoch(r.Uint())}
+	m.Body = newBody[r.UintUpTo(uint64(len(newBody)-1))]()
+	m.Body.read(r)
+	return m
+}
+
+func appendPoint(b []byte, p Point) []byte { return wire.Uint(wire.Uint(b, p.Index), p.Epoch) }
+func readPoint(r *wire.Reader) Point       { return Point{Index: r.Uint(), Epoch: topology.Epoch(r.Uint())} }
+
+func appendRenewal(b []byte, v lease.Renewal) []byte {
+	return wire.Uint(wire.Uint(b, v.Round), int64(v.SentAt))
+}
+
+func readRenewal(r *wire.Reader) lease.Renewal {
+	return lease.Renewal{Round: r.Uint(), SentAt: lease.Instant(r.UintUpTo(math.MaxInt64))}
+}
+
+func readTrust(r *wire.Reader) lease.Trust { return lease.Trust(r.UintUpTo(uint64(lease.Vouched))) }
+
+func appendCursors(b []byte, c Cursors) []byte {
+	b = wire.Uint(wire.Uint(wire.Uint(b, c.Committed), c.Released), c.InBoth)
+	return wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, c.Near), c.Paired), c.Partner), c.PartnerWaits)
+}
+
+func readCursors(r *wire.Reader) Cursors {
+	return Cursors{
+		Committed: r.Uint(), Released: r.Uint(), InBoth: r.Uint(),
+		Near: r.Uint(), Paired: r.Uint(), Partner: quorum.ReadNode(r), PartnerWaits: r.Bool(),
+	}
+}
+
+func appendGrant(b []byte, g Grant) []byte {
+	return quorum.AppendNodes(wire.Uint(wire.Uint(b, g.Epoch), g.Owner), g.Voters)
+}
+
+func readGrant(r *wire.Reader) Grant {
+	return Grant{Epoch: topology.Epoch(r.Uint()), Owner: quorum.ReadNode(r), Voters: quorum.ReadNodes(r)}
+}
+
+func appendSeed(b []byte, seed *Seed) []byte {
+	if b = wire.Bool(b, seed != nil); seed == nil {
+		return b
+	}
+	return appendGrant(seed.Members.Append(appendPoint(b, seed.Point)), seed.Grant)
+}
+
+func readSeed(r *wire.Reader) *Seed {
+	if !r.Bool() {
+		return nil
+	}
+	return &Seed{Point: readPoint(r), Members: quorum.Read(r), Grant: readGrant(r)}
+}
+
+func (*Renewal) kind() byte { return kindRenewal }
+
+func (m *Renewal) append(b []byte) []byte {
+	b = wire.Bool(appendCursors(appendRenewal(b, m.Renewal), m.Cursors), m.Serving)
+	return appendSeed(wire.Uint(wire.Uint(b, m.Admit.Boot), m.Admit.Index), m.Seed)
+}
+
+func (m *Renewal) read(r *wire.Reader) {
+	m.Renewal, m.Cursors, m.Serving = readRenewal(r), readCursors(r), r.Bool()
+	m.Admit = Admission{Boot: topology.Boot(r.Uint()), Index: r.Uint()}
+	m.Seed = readSeed(r)
+}
+
+func (*Notice) kind() byte               { return kindNotice }
+func (m *Notice) append(b []byte) []byte { return appendCursors(b, m.Cursors) }
+func (m *Notice) read(r *wire.Reader)    { m.Cursors = readCursors(r) }
+
+func (*Report) kind() byte { return kindReport }
+
+func (m *Report) flags() [7]*bool {
+	return [...]*bool{&m.Amnesiac, &m.Stalled, &m.Behind, &m.Resting, &m.Full, &m.Claims, &m.Asking}
+}
+
+func (m *Report) append(b []byte) []byte {
+	b = wire.Uint(b, int64(m.SentAt))
+	b = quorum.AppendNodes(appendPoint(appendPoint(wire.Uint(b, m.Trust), m.End), m.Settled), m.Hears)
+	b = wire.Uint(appendRenewal(wire.Uint(wire.Uint(b, m.Holder), m.BoundFor), m.Accepted), m.Heir)
+	for _, flag := range m.flags() {
+		b = wire.Bool(b, *flag)
+	}
+	return b
+}
+
+func (m *Report) read(r *wire.Reader) {
+	m.SentAt = lease.Instant(r.UintUpTo(math.MaxInt64))
+	m.Trust, m.End, m.Settled, m.Hears = readTrust(r), readPoint(r), readPoint(r), quorum.ReadNodes(r)
+	m.Holder, m.BoundFor = quorum.ReadNode(r), time.Duration(r.UintUpTo(uint64(time.Hour)))
+	m.Accepted, m.Heir = readRenewal(r), quorum.ReadNode(r)
+	for _, flag := range m.flags() {
+		*flag = r.Bool()
+	}
+}
+
+func (*VoteRequest) kind() byte               { return kindVoteRequest }
+func (m *VoteRequest) append(b []byte) []byte { return wire.Bool(appendPoint(b, m.End), m.Unanimous) }
+func (m *VoteRequest) read(r *wire.Reader)    { m.End, m.Unanimous = readPoint(r), r.Bool() }
+
+func (*Vote) kind() byte { return kindVote }
+
+func (m *Vote) append(b []byte) []byte {
+	return wire.Bool(wire.Uint(wire.Word(b, m.For), m.Trust), m.Amnesiac)
+}
+
+func (m *Vote) read(r *wire.Reader) {
+	m.For, m.Trust, m.Amnesiac = topology.Boot(r.Word()), readTrust(r), r.Bool()
+}
+
+func (*Append) kind() byte { return kindAppend }
+
+func (m *Append) append(b []byte) []byte {
+	b = wire.Uint(appendSeed(appendCursors(appendPoint(b, m.Prev), m.Cursors), m.Seed), len(m.Entries))
+	for _, e := range m.Entries {
+		b = wire.Bytes(wire.Uint(b, e.Epoch), e.Data)
+	}
+	return b
+}
+
+func (m *Append) read(r *wire.Reader) {
+	m.Prev, m.Cursors, m.Seed = readPoint(r), readCursors(r), readSeed(r)
+	m.Entries = make([]Entry, r.Count())
+	for i := range m.Entries {
+		m.Entries[i] = Entry{Point{m.Prev.Index + 1 + uint64(i), topology.Epoch(r.Uint())}, r.Bytes()}
+	}
+}
+
+func (*Ack) kind() byte { return kindAck }
+
+func (m *Ack) append(b []byte) []byte {
+	return appendPoint(wire.Bool(wire.Uint(b, m.Index), m.Rejected), m.Hint)
+}
+
+func (m *Ack) read(r *wire.Reader) { m.Index, m.Rejected, m.Hint = r.Uint(), r.Bool(), readPoint(r) }
+
+func (*Forward) kind() byte { return kindForward }
+
+func (m *Forward) append(b []byte) []byte {
+	b = wire.Uint(b, len(m.Requests))
+	for i := range m.Requests {
+		b = ledger.AppendRequest(b, &m.Requests[i])
+	}
+	return b
+}
+
+func (m *Forward) read(r *wire.Reader) {
+	m.Requests = make([]ledger.Request, r.UintUpTo(maxForward))
+	for i := range m.Requests {
+		ledger.ReadRequest(r, &m.Requests[i])
+	}
+}
+
+func (*Refusal) kind() byte { return kindRefusal }
+
+func (m *Refusal) append(b []byte) []byte {
+	b = wire.Uint(wire.Bytes(b, m.Detail), len(m.Keys))
+	for _, k := range m.Keys {
+		b = wire.Bytes(wire.Bytes(wire.Bytes(b, k.Market), k.Account), k.RequestID)
+	}
+	return b
+}
+
+func (m *Refusal) read(r *wire.Reader) {
+	m.Detail = r.String()
+	m.Keys = make([]ledger.Key, r.UintUpTo(maxForward))
+	for i := range m.Keys {
+		m.Keys[i] = ledger.Key{Market: r.String(), Account: r.String(), RequestID: r.String()}
+	}
+}

@@ -1,0 +1,72 @@
+package shard
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/quorum"
+)
+
+var (
+	someNodes   = []topology.NodeID{topology.Node(topology.North, 1), topology.Node(topology.Witness, 2)}
+	someMembers = quorum.Members{Voters: someNodes, Outgoing: someNodes[:1], Learners: someNodes[1:]}
+	someGrant   = Grant{Epoch: 4, Owner: someNodes[0], Voters: someNodes}
+	someKey     = ledger.Key{Market: "north.final", Account: "ana", RequestID: "b7"}
+	someCursors = Cursors{Committed: 9, Released: 8, InBoth: 7, Near: 10, Paired: 11, Partner: someNodes[0], PartnerWaits: true}
+	someBodies  = []Body{
+		&Renewal{lease.Renewal{Round: 1, SentAt: 2}, someCursors, true, Admission{3, 4}, &Seed{Point{5, 6}, someMembers, someGrant}},
+		&Notice{someCursors},
+		&Report{7, lease.Admitted, true, Point{1, 2}, Point{5, 2}, someNodes, true, true, false, true, someNodes[0], time.Second, lease.Renewal{Round: 3, SentAt: 4}, false, someNodes[1], true},
+		&VoteRequest{Point{1, 2}, true},
+		&Vote{7, lease.Vouched, true},
+		&Append{Prev: Point{1, 2}, Entries: []Entry{{Point{2, 3}, []byte("x")}}, Cursors: someCursors},
+		&Ack{1, true, Point{2, 3}},
+		&Forward{[]ledger.Request{{Op: ledger.Resolve, Key: someKey}}},
+		&Refusal{[]ledger.Key{someKey}, "full"},
+	}
+)
+
+func TestMessagesSurviveTheWire(t *testing.T) {
+	for _, body := range someBodies {
+		sent := Message{Shard: topology.Shard(topology.South, 3), Epoch: 5, Body: body}
+		r := wire.NewReader(AppendMessage(nil, &sent))
+		if got := ReadMessage(&r); r.Close() != nil || !reflect.DeepEqual(got, sent) {
+			t.Errorf("sent %+v, got %+v, %v", body, got.Body, r.Err())
+		}
+	}
+}
+
+func FuzzMessage(f *testing.F) {
+	for _, body := range someBodies {
+		f.Add(AppendMessage(nil, &Message{Body: body}))
+	}
+	f.Fuzz(func(t *testing.T, b []byte) {
+		r := wire.NewReader(b)
+		first := ReadMessage(&r)
+		if r.Err() != nil {
+			return
+		}
+		r = wire.NewReader(AppendMessage(nil, &first))
+		if second := ReadMessage(&r); r.Close() != nil || !reflect.DeepEqual(first, second) {
+			t.Fatalf("%+v came back as %+v", first.Body, second.Body)
+		}
+	})
+}
+
+func FuzzState(f *testing.F) {
+	f.Add((&state{1, someNodes[0], 2, 3, someMembers, 4, someGrant, 5}).encode())
+	f.Fuzz(func(t *testing.T, b []byte) {
+		first, err := decodeState(b)
+		if err != nil {
+			return
+		}
+		if second, err := decodeState(first.encode()); err != nil || !reflect.DeepEqual(first, second) {
+			t.Fatalf("%+v came back as %+v, %v", first, second, err)
+		}
+	})
+}

@@ -1,0 +1,124 @@
+package shard
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+)
+
+// Role returns what the replica can do for clients, and in which epoch.
+func (s *Shard) Role() (Role, topology.Epoch) {
+	switch {
+	case s.trust != lease.Vouched:
+		return Unvouched, s.epoch
+	case s.ledger == nil:
+		return Seat, s.epoch
+	case s.reign != nil && s.reign.draft != nil:
+		return Owning, s.epoch
+	case s.behind() || s.stalled():
+		return Behind, s.epoch
+	case s.following.serving:
+		return Following, s.epoch
+	}
+	return Ownerless, s.epoch
+}
+
+// Status describes the replica as of its last call.
+func (s *Shard) Status() Status {
+	st := Status{
+		Shard: s.cfg.Shard, Owner: s.following.owner, Grant: s.grant, Lease: s.promise.Left(s.now.Mono),
+		Last: s.log.last, Committed: s.committed, Released: s.released, Applied: s.applied(),
+		Horizon: s.horizon(), Waiting: s.waitingFor(), Amnesiac: s.voter().Amnesiac,
+	}
+	st.Role, st.Epoch = s.Role()
+	if r := s.reign; r != nil {
+		st.Owner, st.Lease, st.StandIn = s.cfg.Self, r.lease.Left(s.now.Mono), r.standIn.active
+		st.Redundant = r.draft != nil && !st.StandIn && s.members.Everyone(s.healthy) && s.members.Everyone(s.knowsMembers)
+		if st.Replaceable = s.replaceable(); s.placed() {
+			st.PlacedAs = s.rank
+		}
+		for _, p := range s.peers {
+			if s.members.Has(p.node) {
+				st.Followers = append(st.Followers, Follower{Node: p.node, Synced: p.match, Healthy: s.healthy(p.node)})
+			}
+		}
+	}
+	return st
+}
+
+// whyWaiting explains an Unavailable answer.
+func (s *Shard) whyWaiting() string {
+	why := s.waitingFor()
+	if why == "" {
+		why = "its owner has not answered in time"
+	}
+	return fmt.Sprintf("shard %v, as %v sees it: %s", s.cfg.Shard, s.cfg.Self, why)
+}
+
+func (s *Shard) waitingFor() string {
+	switch r := s.reign; {
+	case r != nil && s.cfg.StandInAfter == 0 && !s.anyHealthy(s.cfg.Self.Site().Other()):
+		return fmt.Sprintf("waiting for %v, because stand_in_after is never", s.cfg.Self.Site().Other())
+	case r != nil && r.draft == nil:
+		return "waiting for its grant to be released"
+	case r != nil && s.witnessFull() != 0:
+		return fmt.Sprintf("refusing bets, because %v has spent its disk budget", s.witnessFull())
+	case r != nil:
+		return ""
+	case s.following.owner == 0:
+		return s.waitingForVotes()
+	case s.trust != lease.Vouched:
+		return fmt.Sprintf("catching up after a restart, at entry %d of %d", s.log.synced, s.vouchedBy)
+	case !s.following.serving:
+		return fmt.Sprintf("waiting for %v to take over", s.following.owner)
+	}
+	return ""
+}
+
+func (s *Shard) anyHealthy(site topology.Site) bool {
+	return !s.members.Everyone(func(n topology.NodeID) bool { return n.Site() != site || !s.healthy(n) })
+}
+
+// waitingForVotes names the voters that stand between the shard and an election.
+func (s *Shard) waitingForVotes() string {
+	// A follower hears only its owner. The others are not silent until they have been asked.
+	asked := s.now.Mono.Since(s.election.contentAt) >= s.cfg.silence()
+	var silent, stalled, restarted, amnesiac []string
+	for _, n := range s.members.All() {
+		p, st := s.peer(n), s.standing()
+		if p != s.self {
+			st = p.standing
+		}
+		switch {
+		case !s.members.IsVoter(n):
+		case p != s.self && !s.answering(p):
+			if asked {
+				silent = append(silent, n.String())
+			}
+		case st.Stalled:
+			stalled = append(stalled, n.String())
+		case st.Amnesiac:
+			amnesiac = append(amnesiac, n.String())
+		case st.Trust != lease.Vouched:
+			restarted = append(restarted, n.String())
+		}
+	}
+	for _, n := range s.rank {
+		if asked && n != s.cfg.Self && !s.members.IsVoter(n) && !s.answering(s.peer(n)) {
+			silent = append(silent, n.String())
+		}
+	}
+	why := "waiting for an owner"
+	note := func(what string, nodes []string) {
+		if len(nodes) > 0 {
+			why += "; " + what + ": " + strings.Join(nodes, ", ")
+		}
+	}
+	note("silent", silent)
+	note("disk stalled", stalled)
+	note("restarted and not yet vouched for", restarted)
+	note("lost their data", amnesiac)
+	return why
+}

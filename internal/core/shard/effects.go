@@ -1,0 +1,68 @@
+package shard
+
+import (
+	"fmt"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+)
+
+// Effects is the work that shards leave for their driver, which empties it
+// after Flush.
+type Effects struct {
+	// Writes go to disk in order. Each is reported back with one call of Synced.
+	Writes []Write
+	// Sends are safe to send now: a message that needs a write waits for its Synced.
+	Sends   []Message
+	Replies []Reply
+	Events  []Event
+}
+
+// Reply is an answer and its address.
+type Reply struct {
+	Ticket
+	Answer Answer
+}
+
+// Event is something that an operator may want to know.
+type Event struct {
+	Shard  topology.ShardID
+	Epoch  topology.Epoch
+	Kind   EventKind
+	Detail string
+}
+
+// EventKind names an event, for logs and metrics.
+type EventKind string
+
+// The kinds of event.
+const (
+	EventStood       EventKind = "stood"
+	EventElected     EventKind = "elected"
+	EventServing     EventKind = "serving"
+	EventSteppedDown EventKind = "stepped down"
+	EventHandedOver  EventKind = "handed over"
+	EventStandIn     EventKind = "stand-in began"
+	EventStandInOver EventKind = "stand-in ended"
+	EventVouched     EventKind = "vouched for"
+	EventSeeded      EventKind = "seeded"
+	EventMembers     EventKind = "members changed"
+)
+
+func (s *Shard) event(kind EventKind, format string, args ...any) {
+	s.out.Events = append(s.out.Events, Event{s.cfg.Shard, s.epoch, kind, fmt.Sprintf(format, args...)})
+}
+
+func (s *Shard) message(to topology.NodeID, body Body) Message {
+	return Message{Shard: s.cfg.Shard, From: s.cfg.Self, Boot: s.cfg.Boot, To: to, Epoch: s.epoch, Body: body}
+}
+
+func (s *Shard) send(to topology.NodeID, body Body) {
+	s.out.Sends = append(s.out.Sends, s.message(to, body))
+}
+
+func (s *Shard) reply(t Ticket, a Answer) { s.out.Replies = append(s.out.Replies, Reply{t, a}) }
+
+// undecided tells a caller to send its request again.
+func (s *Shard) undecided(t Ticket, code Code, detail string) {
+	s.reply(t, Answer{Code: code, Detail: detail, RetryAfter: retryHint})
+}

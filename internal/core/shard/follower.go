@@ -1,0 +1,139 @@
+package shard
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kestrel-odds/homeward/internal/base/invariant"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+)
+
+// following is a replica's tie to the owner of the present epoch.
+type following struct {
+	owner     topology.NodeID // Zero unless this replica is under a promise to it.
+	serving   bool
+	renewedAt lease.Instant
+	matched   uint64 // This log is known to equal the owner's up to here.
+	near      near
+	legacy    Point // The end of the log that the owner has left to this replica, until that arrives.
+}
+
+func (f *following) lose() { f.owner, f.serving = 0, false }
+
+// follows reports whether the replica may take orders from the owner of epoch,
+// and if so moves into that epoch.
+func (s *Shard) follows(epoch topology.Epoch) bool {
+	if s.trust == lease.Suspect || epoch < s.epoch {
+		return false
+	}
+	s.adopt(epoch)
+	if s.reign != nil {
+		invariant.Fail("%v has two owners in epoch %d", s.cfg.Shard, epoch)
+	}
+	s.election.campaign = nil
+	return true
+}
+
+func (s *Shard) onRenewal(p *peer, epoch topology.Epoch, m *Renewal) {
+	s.renewedUntil = s.now.Mono.Add(s.cfg.Lease)
+	if epoch >= s.epoch {
+		s.admit(m.Admit)
+	}
+	if !s.follows(epoch) {
+		s.send(p.node, s.report()) // Asks to be vouched for, or shows a deposed owner the new epoch.
+		return
+	}
+	s.promise = lease.Promise{Holder: p.node, Boot: p.boot, Epoch: epoch, Until: s.now.Mono.Add(s.cfg.Lease)}
+	s.election.able = false
+	f := &s.following
+	if m.Serving && !f.serving {
+		s.onServing()
+	}
+	f.owner, f.serving, f.renewedAt = p.node, m.Serving, s.now.Mono
+	p.pace.Compare(m.SentAt, s.now.Mono, s.cfg.silence())
+	s.learn(p, m.Cursors)
+	s.onSeed(p, m.Seed)
+	report := s.report()
+	report.Accepted = m.Renewal
+	s.send(p.node, report)
+}
+
+func (s *Shard) onAppend(p *peer, epoch topology.Epoch, m *Append) {
+	if !s.follows(epoch) {
+		return
+	}
+	s.onSeed(p, m.Seed)
+	s.following.near.learn(m.Cursors) // They say whom to acknowledge these entries to.
+	prev, entries := m.Prev, m.Entries
+	s.mustAgree(prev)
+	for len(entries) > 0 && entries[0].Index <= s.committed {
+		prev, entries = entries[0].Point, entries[1:]
+		s.mustAgree(prev)
+	}
+	if prev.Index < s.committed {
+		s.acknowledge(p.node, &Ack{Index: max(prev.Index, s.log.base.Index)})
+	} else {
+		msg := s.fromPeer(pb.MsgApp, p.node, prev)
+		msg.Entries, msg.commit = toRaft(entries), m.Cursors.Committed
+		s.step(msg)
+	}
+	s.learn(p, m.Cursors)
+	s.inherit()
+}
+
+// mustAgree checks a point of the owner's log against what is committed here.
+// Raft takes that agreement for granted.
+func (s *Shard) mustAgree(p Point) {
+	if p.Index <= s.committed && s.log.knows(p.Index) && !s.log.holds(p) {
+		invariant.Must(ErrDiverged)
+	}
+}
+
+// replaceAfter makes way for a newer epoch's entries.
+func (s *Shard) replaceAfter(last uint64) {
+	if last < s.applied() {
+		invariant.Must(ErrDiverged)
+	}
+	s.log.truncate(last)
+	s.saving.unsync(last)
+}
+
+// acknowledge answers an Append, once what it brought is synced.
+func (s *Shard) acknowledge(to topology.NodeID, ack *Ack) {
+	if !ack.Rejected {
+		s.following.matched = max(s.following.matched, ack.Index)
+		if near := &s.following.near; near.partnerWaits {
+			s.sendWhenSynced(near.partner, ack)
+		}
+	}
+	s.sendWhenSynced(to, ack)
+}
+
+func (s *Shard) onNotice(p *peer, m *Notice) {
+	if s.following.owner == p.node {
+		s.learn(p, m.Cursors)
+	}
+}
+
+// learn takes in the owner's cursors.
+func (s *Shard) learn(owner *peer, c Cursors) {
+	s.released, s.inBoth = max(s.released, c.Released), max(s.inBoth, c.InBoth)
+	s.following.near.learn(c)
+	if committed := min(c.Committed, s.following.matched); committed > s.committed {
+		s.commitTo(owner, committed)
+	}
+}
+
+// commitTo tells Raft, on another replica's word, that this log is committed up to index.
+func (s *Shard) commitTo(from *peer, index uint64) {
+	m := s.fromPeer(pb.MsgHeartbeat, from.node, Point{})
+	m.commit = index
+	s.step(m)
+}
+
+func (s *Shard) tickFollower() {
+	if s.promise.Left(s.now.Mono) == 0 {
+		s.following.lose()
+	}
+	s.tickElection()
+}

@@ -1,0 +1,170 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+)
+
+// judgeFitness notes since when each replica could have taken the shard over.
+func (s *Shard) judgeFitness() {
+	for _, p := range s.peers {
+		fit := s.healthy(p.node) && p.standing.CanServe() && !p.standing.Resting && !p.pace.Off() && slices.Contains(s.members.Voters, p.node)
+		if fit && !p.fit {
+			p.fitSince = s.now.Mono
+		}
+		p.fit = fit
+	}
+}
+
+// best returns the preferred owner among the peers that pass, or nil.
+func (s *Shard) best(pass func(*peer) bool) *peer {
+	var best *peer
+	for _, p := range s.peers {
+		if pass(p) && (best == nil || (lease.Poll{Rank: s.rank}).Prefers(p.standing, best.standing)) {
+			best = p
+		}
+	}
+	return best
+}
+
+// Leave says that the replica is about to be stopped. From then on it prefers any
+// other owner to itself, and stands only if nobody else can win.
+func (s *Shard) Leave() { s.leaving = true }
+
+// replaceable reports whether the shard could go on without its owner.
+func (s *Shard) replaceable() bool {
+	return s.best(func(p *peer) bool { return p.fit }) != nil &&
+		s.members.Majority(func(n topology.NodeID) bool { return n != s.cfg.Self && s.healthy(n) })
+}
+
+// Heir returns the replica to which this owner would like to hand the shard, or
+// zero. The driver calls HandOver when it suits, so that few shards move at once.
+func (s *Shard) Heir() topology.NodeID {
+	if !s.deciding() {
+		return 0
+	}
+	p := s.best(func(p *peer) bool { return p.fit })
+	self := lease.Standing{Voter: s.voter(), Resting: s.leaving}
+	if p == nil || !(lease.Poll{Rank: s.rank}).Prefers(p.standing, self) ||
+		s.now.Mono.Since(p.fitSince) < s.cfg.Settle || !s.couldElect() {
+		return 0
+	}
+	return p.node
+}
+
+// couldElect reports whether an heir can be expected to gather a majority. The owner
+// cannot see the links between the others, so it goes by its own.
+func (s *Shard) couldElect() bool {
+	return s.members.Majority(func(n topology.NodeID) bool { return s.healthy(n) && s.vouched(n) })
+}
+
+// HandOver starts to hand the shard to its Heir. The owner stops deciding, and
+// calls wait until the heir has taken over.
+func (s *Shard) HandOver(now Time) {
+	s.observe(now)
+	if heir := s.Heir(); heir != 0 {
+		s.seal()
+		s.reign.heir, s.reign.heirSince = heir, now.Mono
+	}
+}
+
+// tryHandOver finishes a handover, or calls it off.
+func (s *Shard) tryHandOver() {
+	r := s.reign
+	switch {
+	case s.ledger == nil || r.draft == nil && s.behind():
+		s.passOn()
+	case r.heir == 0:
+	case s.match(r.heir) == s.log.last || s.logOnItsWay(s.peer(r.heir)):
+		s.handTo(r.heir)
+	case s.now.Mono.Since(r.heirSince) > s.cfg.electionTime():
+		s.peer(r.heir).fit = false
+		r.heir = 0
+	}
+}
+
+// logOnItsWay reports whether a replica that is keeping up has been sent the whole
+// log. To wait for its acknowledgement would add a round trip to every bet's wait.
+func (s *Shard) logOnItsWay(p *peer) bool {
+	hearsUs := p.standing.Promise.Holder == s.cfg.Self && p.standing.Promise.Left(s.now.Mono) > s.cfg.Lease/2
+	return p.sent == s.log.last && hearsUs && !p.bulk && p.match >= max(s.reign.grantAt, s.reign.standIn.overdue)
+}
+
+// passOn is for a leader that cannot serve: the witness, or a replica whose
+// ledger is far behind. It was elected for its log, and leads only until another
+// replica has that log. For a while it holds out for a region that is whole,
+// which keeps a majority even if the regions are cut apart.
+func (s *Shard) passOn() {
+	patient := s.now.Mono.Since(s.reign.since) < s.cfg.electionTime()
+	hasLog := func(p *peer) bool {
+		return p.match == s.log.last && s.answering(p) && !p.standing.Stalled && p.node.Site().IsRegion()
+	}
+	heir := s.best(func(p *peer) bool { return p.fit && s.isWhole(p.node.Site()) })
+	if heir != nil && !hasLog(heir) {
+		heir = nil // Another may have the log a moment sooner, but would only hand over again.
+	}
+	if heir == nil && !patient {
+		heir = s.best(func(p *peer) bool { return hasLog(p) && p.fit })
+	}
+	switch {
+	case heir != nil && s.couldElect():
+		s.handTo(heir.node)
+	case !patient && s.ledger == nil && s.best(hasLog) != nil && (s.members.Majority(s.vouched) || s.betterElectAgain()):
+		s.stepDown("a full replica now has its log")
+		s.election.quietUntil = s.now.Mono.Add(s.cfg.Lease)
+	}
+}
+
+// betterElectAgain is for a witness that has waited in vain for a majority to be vouched
+// for. They may need old entries that it has forgotten. An election by everyone needs none.
+func (s *Shard) betterElectAgain() bool {
+	if s.now.Mono.Since(s.reign.since) < s.cfg.patience() {
+		return false
+	}
+	var voters []lease.Voter
+	for _, st := range s.poll().Standings {
+		voters = append(voters, st.Voter)
+	}
+	return lease.Electorate{Members: s.members}.Tally(s.cfg.Self, voters) == lease.Unanimous
+}
+
+// vouched reports whether a replica could vote in an ordinary election. Until a
+// majority can, a leader that stepped down might need an operator to be replaced.
+func (s *Shard) vouched(node topology.NodeID) bool {
+	if p := s.peer(node); p != s.self {
+		return s.answering(p) && p.standing.Trust == lease.Vouched
+	}
+	return s.trust == lease.Vouched
+}
+
+func (s *Shard) isWhole(site topology.Site) bool {
+	return s.members.Everyone(func(n topology.NodeID) bool { return n.Site() != site || s.healthy(n) })
+}
+
+func (s *Shard) handTo(heir topology.NodeID) {
+	s.event(EventHandedOver, "to %v", heir)
+	s.abdicate(heir)
+	s.onHeirNamed(heir, s.log.end())
+}
+
+// onHeirNamed has the others keep out of the heir's way. The owner's log ran to end.
+func (s *Shard) onHeirNamed(heir topology.NodeID, end Point) {
+	if s.election.quietUntil = s.now.Mono.Add(s.cfg.electionTime()); heir == s.cfg.Self {
+		s.following.legacy = end
+		s.inherit()
+	}
+}
+
+// inherit has an heir stand as soon as it has the log. With less, it would lose.
+func (s *Shard) inherit() {
+	self, f := s.cfg.Self, &s.following
+	if f.legacy.Index == 0 || !s.log.holds(f.legacy) {
+		return
+	}
+	f.legacy, s.election.quietUntil = Point{}, 0
+	if s.trust == lease.Vouched && s.members.IsVoter(self) && !s.promise.Binds(s.now.Mono, self) {
+		s.stand(lease.Majority)
+	}
+}

@@ -1,0 +1,161 @@
+package shard
+
+import (
+	"sort"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kestrel-odds/homeward/internal/base/invariant"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+)
+
+// The first byte of an entry's data says what it is. Raft opens each epoch with
+// an entry that has no data at all.
+const (
+	entryBatch   byte = iota + 1 // Records, in the ledger's format.
+	entryGrant                   // The epoch's Grant.
+	entryVouch                   // A node and its boot.
+	entryMembers                 // The members from here on.
+	entryOrigin                  // The backup that the log was restored from. Only ever the first.
+)
+
+// batchOf returns the records in an entry's data, if it has any.
+func batchOf(data []byte) []byte {
+	if len(data) == 0 || data[0] != entryBatch {
+		return nil
+	}
+	return data[1:]
+}
+
+// The tail keeps this many entries that it no longer needs, for replicas that
+// are a little late, and gives up even unapplied ones beyond this many bytes.
+const (
+	tailEntries  = behindEntries
+	maxTailBytes = 16 << 20
+)
+
+// replicaLog is a replica's log: its newest entries in memory, and the rest on
+// disk. An entry leaves memory only once it is synced, so the disk is never
+// asked for anything that a write in progress could change.
+type replicaLog struct {
+	disk   Log
+	base   Point   // The log starts after this.
+	last   uint64  // Its last index.
+	epochs []Point // The first entry of each epoch. The oldest may lie before base.
+
+	tail      fifo[*pb.Entry] // Ends at last.
+	tailBytes int
+
+	written uint64 // Entries up to here have been handed to the disk,
+	synced  uint64 // and up to here the disk has confirmed them.
+	rebased bool   // The disk has yet to hear of base,
+	reset   bool   // and of dropping all that follows it.
+}
+
+func newReplicaLog(stored Stored, disk Log) replicaLog {
+	return replicaLog{disk: disk, base: stored.Base, last: stored.Last, epochs: stored.Epochs, written: stored.Last, synced: stored.Last}
+}
+
+func (l *replicaLog) end() Point        { return l.point(l.last) }
+func (l *replicaLog) tailStart() uint64 { return l.last + 1 - uint64(l.tail.len()) }
+
+// knows reports whether the epoch of the entry at index can be told.
+func (l *replicaLog) knows(index uint64) bool { return l.base.Index <= index && index <= l.last }
+
+// holds reports whether p lies on this log.
+func (l *replicaLog) holds(p Point) bool { return l.knows(p.Index) && l.point(p.Index) == p }
+
+// point returns the point at an index that the log knows.
+func (l *replicaLog) point(index uint64) Point {
+	if index == l.base.Index {
+		return l.base
+	}
+	i := len(l.epochs) - 1
+	if l.epochs[i].Index > index {
+		i = sort.Search(i, func(i int) bool { return l.epochs[i].Index > index }) - 1
+	}
+	return Point{index, l.epochs[i].Epoch}
+}
+
+func (l *replicaLog) append(e *pb.Entry) {
+	l.last++
+	if e.GetIndex() != l.last {
+		invariant.Fail("entry %d appended at %d", e.GetIndex(), l.last)
+	}
+	if epoch := topology.Epoch(e.GetTerm()); len(l.epochs) == 0 || l.epochs[len(l.epochs)-1].Epoch != epoch {
+		l.epochs = append(l.epochs, Point{l.last, epoch})
+	}
+	l.tail.push(e)
+	l.tailBytes += len(e.Data)
+}
+
+// truncate drops the entries after last, which a newer epoch is about to replace.
+func (l *replicaLog) truncate(last uint64) {
+	for ; l.last > last && l.tail.len() > 0; l.last-- {
+		l.tailBytes -= len(l.tail.popBack().Data)
+	}
+	for len(l.epochs) > 0 && l.epochs[len(l.epochs)-1].Index > last {
+		l.epochs = l.epochs[:len(l.epochs)-1]
+	}
+	l.last, l.written, l.synced = last, min(l.written, last), min(l.synced, last)
+}
+
+// forget drops the entries up to a synced index.
+func (l *replicaLog) forget(index uint64) {
+	l.base, l.rebased = l.point(index), true
+	for l.tail.len() > 0 && l.tailStart() <= index {
+		l.tailBytes -= len(l.tail.pop().Data)
+	}
+}
+
+// restart empties the log, and carries on after base.
+func (l *replicaLog) restart(base Point) {
+	*l = replicaLog{disk: l.disk, base: base, last: base.Index, written: base.Index, rebased: true, reset: true}
+}
+
+// evict frees the memory of synced entries, preferring those up to done.
+func (l *replicaLog) evict(done uint64) {
+	for l.tailStart() <= l.synced && (l.tailBytes > maxTailBytes || l.tail.len() > tailEntries && l.tailStart() <= done) {
+		l.tailBytes -= len(l.tail.pop().Data)
+	}
+}
+
+// takeWrite returns what the disk has yet to be told, if anything.
+func (l *replicaLog) takeWrite() (w Write, ok bool) {
+	if l.rebased {
+		w.Base, w.Reset = l.base, l.reset
+	}
+	if l.written < l.last {
+		w.Entries = make([]Entry, 0, l.last-l.written)
+		for i := l.written + 1; i <= l.last; i++ {
+			w.Entries = append(w.Entries, fromRaft(l.cached(i)))
+		}
+	}
+	ok = l.rebased || l.written < l.last
+	l.written, l.rebased, l.reset = l.last, false, false
+	return w, ok
+}
+
+func (l *replicaLog) cached(index uint64) *pb.Entry { return *l.tail.at(int(index - l.tailStart())) }
+
+// fromDisk reads entries from lo on, where lo lies before the tail.
+func (l *replicaLog) fromDisk(lo, hi uint64, maxBytes int) []Entry {
+	entries, err := l.disk.Entries(lo, min(hi, l.tailStart()), maxBytes)
+	invariant.Must(err)
+	for i, e := range entries {
+		if want := l.point(lo + uint64(i)); e.Point != want {
+			invariant.Fail("the disk returned entry %v for %v", e.Point, want)
+		}
+	}
+	return entries
+}
+
+// Batch gives the ledger back the records of an entry that it has applied.
+func (l *replicaLog) Batch(index uint64) (topology.Epoch, []byte, error) {
+	if index >= l.tailStart() {
+		e := l.cached(index)
+		return topology.Epoch(e.GetTerm()), batchOf(e.Data), nil
+	}
+	e := l.fromDisk(index, index+1, 0)[0]
+	return e.Epoch, batchOf(e.Data), nil
+}

@@ -1,0 +1,94 @@
+package shard
+
+import (
+	"math"
+	"slices"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/quorum"
+)
+
+// A bet that enters away from its owner would cross between the regions four
+// times: to the owner, back as an entry, on as an acknowledgement, and back as
+// news of its release. But the copy that completes its release is made in the
+// very region where it waits. So the owner tells that replica how far it lacks
+// nothing else, and the replica releases those entries itself as it syncs them.
+//
+// A majority takes one copy more, and either of two will do: the owner's neighbour's,
+// or that of the waiting replica's own neighbour, its partner. The owner vouches for
+// the first and the partner for itself, so a bet waits only for the quicker. With three
+// seats it takes them both.
+//
+// The rule is the same as the owner's. Only the place where it is evaluated moves.
+
+// near is what a replica knows, in one epoch, of the copies other than its own.
+type near struct {
+	alone        uint64 // The owner lacks only this replica's copy,
+	paired       uint64 // or only that and its partner's.
+	partner      topology.NodeID
+	partnerMatch uint64
+	partnerWaits bool
+}
+
+func (n *near) learn(c Cursors) {
+	if c.Partner != n.partner {
+		n.partner, n.paired, n.partnerMatch = c.Partner, 0, 0
+	}
+	n.alone, n.paired = max(n.alone, c.Near), max(n.paired, c.Paired)
+	n.partnerWaits = c.PartnerWaits && c.Partner != 0
+}
+
+func (n *near) onAck(from topology.NodeID, ack *Ack) {
+	if from == n.partner && !ack.Rejected {
+		n.partnerMatch = max(n.partnerMatch, ack.Index)
+	}
+}
+
+// othersHave returns the index up to which this replica's copy is the last one needed.
+func (n *near) othersHave() uint64 { return max(n.alone, min(n.paired, n.partnerMatch)) }
+
+// nearFor fills in how far p's copy would complete the release, without its
+// partner's and with it. While members change, the owner keeps the counting to itself.
+func (s *Shard) nearFor(p *peer, c *Cursors) {
+	if s.ledger == nil || p.node.Site() != s.cfg.Self.Site().Other() ||
+		s.members.Joint() || s.committed < s.reign.changeAt || !s.members.IsVoter(p.node) {
+		return
+	}
+	c.Near = s.completedBy(p.node)
+	if c.Partner = s.partnerOf(p); c.Partner != 0 {
+		c.Paired, c.PartnerWaits = s.completedBy(p.node, c.Partner), s.peer(c.Partner).wants > s.released
+	}
+}
+
+// completedBy returns the index up to which copies at these nodes are all that is lacking.
+func (s *Shard) completedBy(nodes ...topology.NodeID) uint64 {
+	return min(s.self.match, quorum.Agreed(s.members, func(n topology.NodeID) uint64 {
+		if slices.Contains(nodes, n) {
+			return math.MaxUint64
+		}
+		return s.match(n)
+	}))
+}
+
+// partnerOf returns the other voter in p's site, if it has one that can be counted on.
+func (s *Shard) partnerOf(p *peer) topology.NodeID {
+	for _, n := range s.members.Voters {
+		if n != p.node && n.Site() == p.node.Site() && s.healthy(n) {
+			return n
+		}
+	}
+	return 0
+}
+
+// releaseNear releases what this replica's own copy completes.
+func (s *Shard) releaseNear() {
+	f := &s.following
+	index := min(f.near.othersHave(), f.matched, s.log.synced)
+	// An entry from an earlier epoch can be on a majority and still be replaced,
+	// until one from the present epoch is too.
+	if f.owner == 0 || index <= s.released || !s.log.holds(Point{index, s.epoch}) {
+		return
+	}
+	s.commitTo(s.peer(f.owner), index)
+	s.released, s.inBoth = index, max(s.inBoth, index)
+}

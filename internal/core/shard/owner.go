@@ -1,0 +1,242 @@
+package shard
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/quorum"
+)
+
+// reign is what a replica holds only while it leads an epoch. Stepping down
+// drops it whole, so nothing that was in flight can leak into a later epoch.
+type reign struct {
+	since   lease.Instant
+	lease   *lease.Lease
+	grantAt uint64
+	draft   *ledger.Draft // Nil until the grant is released and applied.
+	scratch []byte        // For sealing batches.
+
+	copied   uint64 // How far a majority has the log,
+	copiedAt lease.Instant
+
+	standIn standIn
+	reads   fifo[ownerRead]
+
+	heir      topology.NodeID // It is handing over to this replica,
+	heirSince lease.Instant
+	changeAt  uint64 // The last change of members that it proposed.
+}
+
+func (s *Shard) beginReign(c *campaign) {
+	s.reign = &reign{since: s.now.Mono, copiedAt: s.now.Mono, lease: lease.Begin(s.cfg.Self, s.cfg.Lease, c.since)}
+	s.self.progress = progress{}
+	for _, p := range s.peers {
+		p.progress = progress{nudgeAt: s.now.Mono.Add(nudgeEvery)}
+	}
+}
+
+// proposeGrant writes the epoch's first record.
+func (s *Shard) proposeGrant(c *campaign, mandate lease.Mandate) {
+	grant := Grant{Epoch: s.epoch, Owner: s.cfg.Self}
+	for _, v := range c.votes {
+		grant.Voters = append(grant.Voters, v.Node)
+	}
+	slices.Sort(grant.Voters)
+	s.reign.grantAt = s.propose(appendGrant([]byte{entryGrant}, grant))
+	s.event(EventElected, "%v, by %v", mandate, grant.Voters)
+
+	// When every voter has voted, the good disks among them have all moved past
+	// whatever the others forgot. The grant then vouches for each that voted.
+	if mandate != lease.Majority {
+		s.admit(Admission{Boot: s.cfg.Boot, Index: s.reign.grantAt})
+		for _, v := range c.votes {
+			s.peer(v.Node).vouchAt = s.reign.grantAt
+		}
+	}
+	s.renew()
+	s.startFromReports()
+}
+
+// startFromReports saves a round trip. Raft's first append assumes that everyone
+// has the whole log, and it would wait to be refused. The reports have already
+// said who will refuse it, and where their logs end.
+func (s *Shard) startFromReports() {
+	assumed := s.reign.grantAt - 2 // Raft's own entry comes before the grant.
+	for _, p := range s.peers {
+		if end := Point(p.standing.End); s.answering(p) && end.Index < assumed && s.log.holds(end) {
+			s.onAck(p, &Ack{Index: assumed, Rejected: true, Hint: end})
+		}
+	}
+}
+
+// stepDown gives the epoch up for good, and says so, which frees the voters
+// from their promises.
+func (s *Shard) stepDown(why string) {
+	s.event(EventSteppedDown, "%s", why)
+	s.setbacks.Add(s.now.Mono)
+	s.abdicate(0)
+}
+
+func (s *Shard) abdicate(heir topology.NodeID) {
+	s.failReads()
+	if s.reign.draft != nil {
+		s.ledger.DropDraft()
+	}
+	s.reign = nil
+	s.demote()
+	report := s.report()
+	report.Heir = heir
+	s.broadcast(report)
+}
+
+func (s *Shard) renew() {
+	round, seed := s.reign.lease.Renew(s.now.Mono), s.seed()
+	for _, p := range s.peers {
+		if !s.members.Has(p.node) {
+			continue
+		}
+		m := &Renewal{Renewal: round, Cursors: s.cursors(p), Serving: s.reign.draft != nil}
+		if p.admit && p.standing.Trust == lease.Suspect {
+			m.Admit = Admission{Boot: p.boot, Index: p.vouchAt}
+		}
+		if p.node.Site() == topology.Witness {
+			m.Seed = seed
+		}
+		s.send(p.node, m)
+	}
+}
+
+func (s *Shard) onFollowerReport(p *peer, epoch topology.Epoch, m *Report) {
+	switch {
+	case epoch > s.epoch:
+		s.adopt(epoch) // It could never follow this epoch. The voters will grant us the next.
+	case m.Trust == lease.Suspect:
+		s.vouchFor(p)
+	case epoch == s.epoch:
+		s.reign.lease.Accept(s.members, p.node, m.Accepted)
+		s.lengthenFor(p)
+	}
+}
+
+func (s *Shard) match(node topology.NodeID) uint64 { return s.peer(node).match }
+
+func (s *Shard) onAck(p *peer, m *Ack) {
+	if s.reign == nil || !s.members.Has(p.node) {
+		return
+	}
+	if !m.Rejected && m.Index > p.match {
+		p.match, p.nudgeAt = m.Index, s.now.Mono.Add(nudgeEvery)
+	}
+	msg := s.fromPeer(pb.MsgAppResp, p.node, Point{m.Index, m.Hint.Epoch})
+	msg.reject, msg.rejectHint = m.Rejected, m.Hint.Index
+	p.probing = m.Rejected
+	s.step(msg)
+	p.probing = false
+}
+
+// sendAppend sends one of Raft's appends, or holds it back if it is for the witness.
+// Most have no entries, and only tell of a commit. Those are dropped: the next
+// message carries the cursors anyway.
+func (s *Shard) sendAppend(m *pb.Message) {
+	p := s.peer(topology.NodeID(m.GetTo()))
+	if len(m.Entries) == 0 && !p.probing {
+		return
+	}
+	// Catch-up has a connection of its own. Each change of connection may
+	// reorder messages, so the way back is narrower than the way in.
+	if m.GetIndex()+uint64(len(m.Entries))+behindEntries < s.log.last {
+		p.bulk = true
+	} else if p.match+behindEntries/2 >= s.log.last {
+		p.bulk = false
+	}
+	a := &Append{
+		Prev:    Point{m.GetIndex(), topology.Epoch(m.GetLogTerm())},
+		Entries: make([]Entry, len(m.Entries)), Cursors: s.cursors(p), Bulk: p.bulk,
+	}
+	// A follower must never hold two changes of members without knowing that
+	// the first is committed, so Raft's own figure goes with the entries.
+	a.Cursors.Committed = m.GetCommit()
+	for i, e := range m.Entries {
+		a.Entries[i] = fromRaft(e)
+	}
+	if p.node.Site() == topology.Witness && len(a.Entries) > 0 {
+		p.spare.held.push(heldAppend{a, s.now.Mono})
+	} else {
+		p.sent = a.Prev.Index + uint64(len(a.Entries))
+		s.send(p.node, a)
+	}
+}
+
+// nudge makes Raft ask after replicas that are short and have gone quiet, in
+// case a message was lost. It stands in for Raft's heartbeat.
+func (s *Shard) nudge() {
+	for _, p := range s.peers {
+		if p.match == s.log.last || s.now.Mono < p.nudgeAt || p.spare.held.len() > 0 || !s.answering(p) || p.standing.Trust == lease.Suspect {
+			continue
+		}
+		p.nudgeAt = s.now.Mono.Add(nudgeEvery)
+		if p.node.Site() == topology.Witness && p.match < s.seedIndex() {
+			// Whatever Raft sent would be dropped as covered, and go unanswered.
+			seed := s.seed()
+			s.send(p.node, &Append{Prev: seed.Point, Seed: seed, Cursors: s.cursors(p)})
+			continue
+		}
+		p.probing = true
+		s.step(s.fromPeer(pb.MsgHeartbeatResp, p.node, Point{}))
+		p.probing = false
+	}
+}
+
+func (s *Shard) tickOwner() {
+	if why := s.whyUnfit(); why != "" {
+		s.stepDown(why)
+		s.election.quietUntil = s.now.Mono.Add(s.cfg.Lease)
+		return
+	}
+	if s.onBeat(s.reign.lease.Newest().SentAt) {
+		s.renew()
+	}
+	s.nudge()
+	s.judgeFitness()
+	s.steerMembers()
+}
+
+// whyUnfit finds an owner that could renew for ever and get nothing done. It
+// looks at copying, not at releases: when releases must wait for a dead region,
+// another owner would do no better.
+func (s *Shard) whyUnfit() string {
+	r := s.reign
+	if copied := quorum.Agreed(s.members, s.match); copied > r.copied || s.committed == s.log.last {
+		r.copied, r.copiedAt = copied, s.now.Mono
+	}
+	switch {
+	case s.stalled():
+		return "its disk has stalled"
+	case s.now.Mono.Since(r.copiedAt) > s.cfg.patience():
+		return "no majority is taking its entries"
+	}
+	return ""
+}
+
+// flushOwner reports whether it left work for the next Flush.
+func (s *Shard) flushOwner() (more bool) {
+	r := s.reign
+	news := s.admitVouched()
+	if r.draft == nil && s.ledger != nil && s.applied() >= r.grantAt {
+		r.draft, news = s.ledger.BeginDraft(), true
+		s.onServing()
+		s.event(EventServing, "from entry %d", r.grantAt)
+	}
+	if news || s.readsNeedRound() {
+		s.renew()
+	}
+	more = s.answerReads()
+	s.notify()
+	s.spareWitnesses()
+	s.tryHandOver()
+	return more
+}

@@ -1,0 +1,169 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+)
+
+// peer is what a replica knows of another, in the boot that it last heard.
+type peer struct {
+	node    topology.NodeID
+	boot    topology.Boot // Zero if it was never heard.
+	heardAt lease.Instant
+	pace    lease.Pace
+
+	// From its last report.
+	reported   bool
+	reportedAt lease.Instant
+	epoch      topology.Epoch
+	standing   lease.Standing
+	full       bool
+	settled    Point
+
+	progress
+}
+
+// progress is what an owner knows of a replica. It starts afresh with each
+// epoch, and with each boot of that replica.
+type progress struct {
+	match   uint64 // It has synced the owner's log up to here.
+	sent    uint64 // The last entry of the latest Append to it.
+	vouchAt uint64 // The entry that vouches for its boot,
+	admit   bool   // and whether it may be told so.
+
+	padding int // The entries that lengthenFor last added for it.
+
+	nudgeAt lease.Instant // When to ask after it, if it is still short.
+	probing bool          // Raft's next Append to it matters, even if it is empty.
+	bulk    bool          // It is catching up.
+	spare   spare         // For the witness.
+
+	wants      uint64 // It holds calls whose records lie at or before this entry.
+	told       uint64 // It can release entries up to here by itself,
+	toldPaired uint64 // and up to here with its partner.
+
+	fit      bool // It could take the shard over,
+	fitSince lease.Instant
+}
+
+// peer returns the record of a node, making one if need be. A replica whose
+// members are out of date must still listen to an owner that it does not know.
+func (s *Shard) peer(node topology.NodeID) *peer {
+	if node == s.cfg.Self {
+		return s.self
+	}
+	for _, p := range s.peers {
+		if p.node == node {
+			return p
+		}
+	}
+	p := &peer{node: node}
+	s.peers = append(s.peers, p)
+	return p
+}
+
+func (s *Shard) meetMembers() {
+	for _, node := range s.members.All() {
+		s.peer(node)
+	}
+}
+
+func (s *Shard) heardWithin(p *peer, d time.Duration) bool {
+	return p == s.self || p.boot != 0 && s.now.Mono.Since(p.heardAt) < d
+}
+
+// answering reports whether p's last report is recent enough to act on.
+func (s *Shard) answering(p *peer) bool {
+	return p.reported && s.now.Mono.Since(p.reportedAt) < s.cfg.silence()
+}
+
+// healthy reports whether an owner can count on a replica.
+func (s *Shard) healthy(node topology.NodeID) bool {
+	p := s.peer(node)
+	return p == s.self || s.answering(p) && p.standing.Trust == lease.Vouched &&
+		!p.standing.Stalled && !p.standing.Behind && p.match+behindEntries >= s.log.last
+}
+
+// behind reports whether the ledger is too far back to give timely answers.
+func (s *Shard) behind() bool { return s.ledger != nil && s.applied()+behindEntries < s.released }
+
+// clockOff reports whether a majority's clocks disagree with this one. Only while
+// it canvasses does a replica hear enough of them to say.
+func (s *Shard) clockOff() bool {
+	return s.canvassing() && s.members.Majority(func(n topology.NodeID) bool { return s.peer(n).pace.Off() })
+}
+
+// standing is the replica's own.
+func (s *Shard) standing() lease.Standing {
+	st := lease.Standing{
+		Voter: s.voter(), End: lease.LogEnd(s.log.end()), Promise: s.promise,
+		Stalled: s.stalled(), Behind: s.behind(), Resting: s.leaving || s.setbacks.Resting(s.now.Mono) || s.clockOff(),
+	}
+	if s.reign != nil {
+		st.Promise = lease.Promise{Holder: s.cfg.Self, Until: s.now.Mono.Add(s.cfg.Lease)}
+	}
+	for _, p := range s.peers {
+		if s.heardWithin(p, s.cfg.silence()) {
+			st.Hears = append(st.Hears, p.node)
+		}
+	}
+	return st
+}
+
+func (s *Shard) report() *Report {
+	st := s.standing()
+	return &Report{
+		SentAt: s.now.Mono, Trust: st.Trust, Amnesiac: st.Amnesiac, End: Point(st.End), Hears: st.Hears,
+		Settled: s.log.point(max(s.membersAt, s.log.base.Index)),
+		Stalled: st.Stalled, Behind: st.Behind, Resting: st.Resting, Full: s.full,
+		Holder: st.Promise.Holder, BoundFor: st.Promise.Left(s.now.Mono),
+		Claims: s.reign != nil || s.election.campaign != nil,
+	}
+}
+
+func (s *Shard) broadcast(body Body) {
+	for _, p := range s.peers {
+		if s.members.Has(p.node) {
+			s.send(p.node, body)
+		}
+	}
+}
+
+func (s *Shard) onReport(p *peer, epoch topology.Epoch, m *Report) {
+	if m.Trust > p.standing.Trust {
+		p.nudgeAt = s.now.Mono // It was deaf to entries until now.
+	}
+	p.pace.Compare(m.SentAt, s.now.Mono, s.cfg.silence())
+	p.reported, p.reportedAt, p.epoch, p.full, p.settled = true, s.now.Mono, epoch, m.Full, m.Settled
+	p.standing = lease.Standing{
+		Voter: lease.Voter{Node: p.node, Trust: m.Trust, Amnesiac: m.Amnesiac},
+		End:   lease.LogEnd(m.End), Hears: m.Hears, Stalled: m.Stalled, Behind: m.Behind, Resting: m.Resting,
+		// A bid takes time to arrive, and then waits for the promise to run out.
+		Promise: lease.Promise{Holder: m.Holder, Until: s.now.Mono.Add(m.BoundFor - renewEvery)},
+	}
+	if s.promise.WaivedBy(p.node, p.boot, epoch, m.Claims) {
+		if p.node == s.following.owner && m.Heir == 0 && p.node.Site() == s.cfg.Self.Site() {
+			s.setbacks.Warn(s.now.Mono) // Its neighbour has lost the shard, perhaps by links that they share.
+		}
+		s.promise = lease.Promise{}
+		s.following.lose()
+	}
+	s.learnMembers(p, epoch, m.Settled)
+	if m.Heir != 0 && epoch == s.epoch {
+		s.onHeirNamed(m.Heir, m.End)
+	}
+	if s.reign != nil && s.members.Has(p.node) {
+		s.onFollowerReport(p, epoch, m)
+	}
+	if m.Asking {
+		s.askedUntil = s.now.Mono.Add(s.cfg.Lease)
+	}
+	if m.Asking && !(s.canvassing() && s.members.Has(p.node)) { // Otherwise it gets one every beat.
+		s.send(p.node, s.report())
+	}
+}
+
+// SetFull says whether this witness has spent its disk budget.
+func (s *Shard) SetFull(full bool) { s.full = full }

@@ -1,0 +1,127 @@
+package shard
+
+import (
+	"fmt"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/quorum"
+)
+
+// state is what a replica keeps on disk beside its log.
+type state struct {
+	epoch topology.Epoch
+	vote  topology.NodeID // In that epoch.
+
+	committed uint64 // May lag on disk, but never behind members.
+	inBoth    uint64 // Released entries up to here are in both regions. May lag on disk.
+	members   quorum.Members
+	membersAt uint64 // The entry that set members.
+	grant     Grant
+
+	// whole is the disk's incarnation when the replica was last vouched for.
+	whole topology.Incarnation
+}
+
+const stateVersion = 1
+
+func (st *state) encode() []byte {
+	b := wire.Uint(wire.Uint([]byte{stateVersion}, st.epoch), st.vote)
+	b = wire.Uint(wire.Uint(b, st.committed), st.inBoth)
+	b = wire.Uint(st.members.Append(b), st.membersAt)
+	return wire.Word(appendGrant(b, st.grant), st.whole)
+}
+
+func decodeState(b []byte) (state, error) {
+	r := wire.NewReader(b)
+	if version := r.Uint(); version != stateVersion {
+		return state{}, fmt.Errorf("its state has format %d, and this program reads format %d: run the version that wrote it", version, stateVersion)
+	}
+	st := state{
+		epoch: topology.Epoch(r.Uint()), vote: quorum.ReadNode(&r),
+		committed: r.Uint(), inBoth: r.Uint(),
+		members: quorum.Read(&r), membersAt: r.Uint(),
+		grant: readGrant(&r), whole: topology.Incarnation(r.Word()),
+	}
+	return st, r.Close()
+}
+
+// saving tracks the way from memory to disk.
+type saving struct {
+	stateChanged bool // In a way that must be on disk before the held messages leave.
+	stateAt      lease.Instant
+	held         []Message // Wait for the next write.
+	pending      fifo[pendingWrite]
+}
+
+// pendingWrite is a write that the disk has not confirmed.
+type pendingWrite struct {
+	last  uint64 // The log will be synced up to here.
+	since lease.Instant
+	held  []Message
+}
+
+// sendWhenSynced sends a message once everything that the replica now holds is
+// on disk. An acknowledgement or a vote that left earlier could be forgotten in
+// a power cut, and a bid could be made twice for the same epoch.
+func (s *Shard) sendWhenSynced(to topology.NodeID, body Body) {
+	s.saving.held = append(s.saving.held, s.message(to, body))
+}
+
+// save hands the disk whatever has changed.
+func (s *Shard) save() {
+	sv := &s.saving
+	w, changed := s.log.takeWrite()
+	if sv.stateChanged || w.Base.Index > 0 || changed && s.now.Mono.Since(sv.stateAt) >= checkpointEvery {
+		w.State, changed = s.state.encode(), true
+		sv.stateChanged, sv.stateAt = false, s.now.Mono
+	}
+	if changed {
+		w.Shard = s.cfg.Shard
+		s.out.Writes = append(s.out.Writes, w)
+		sv.pending.push(pendingWrite{last: s.log.last, since: s.now.Mono})
+	}
+	held := sv.held
+	sv.held = nil
+	if n := sv.pending.len(); n == 0 {
+		s.deliver(held)
+	} else if newest := sv.pending.at(n - 1); newest.held == nil {
+		newest.held = held
+	} else {
+		newest.held = append(newest.held, held...)
+	}
+}
+
+// Synced reports that the oldest outstanding Write is durable.
+func (s *Shard) Synced(now Time) {
+	s.observe(now)
+	w := s.saving.pending.pop()
+	s.log.synced = max(s.log.synced, w.last)
+	s.deliver(w.held)
+}
+
+// deliver sends held messages. A replica votes for itself and acknowledges its
+// own entries by the same road as any other.
+func (s *Shard) deliver(messages []Message) {
+	for _, m := range messages {
+		if m.To == s.cfg.Self {
+			s.handle(s.self, m)
+		} else {
+			s.out.Sends = append(s.out.Sends, m)
+		}
+	}
+}
+
+// unsync notes that writes under way no longer vouch for entries after last.
+func (sv *saving) unsync(last uint64) {
+	for i := range sv.pending.len() {
+		w := sv.pending.at(i)
+		w.last = min(w.last, last)
+	}
+}
+
+// stalled reports whether the disk has sat on a write for too long.
+func (s *Shard) stalled() bool {
+	return s.saving.pending.len() > 0 && s.now.Mono.Since(s.saving.pending.at(0).since) > s.cfg.patience()
+}

@@ -1,0 +1,66 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+)
+
+// Status is one replica's account of itself, for routing and for operators.
+type Status struct {
+	Shard topology.ShardID
+	Role  Role
+	Epoch topology.Epoch  // The newest that this replica has heard of.
+	Owner topology.NodeID // Zero if it knows of none.
+	Grant Grant           // The newest that it knows to be committed.
+	Lease time.Duration   // What is left of the owner's lease, or of this replica's promise.
+
+	Last, Committed, Released, Applied uint64 // Indexes in the log.
+	// Horizon is the last entry that may be read from its disk and shown. It is zero if none may.
+	Horizon Point
+
+	// Waiting is empty while the shard takes bets, as far as this replica can
+	// tell. Otherwise it says for what or whom the shard waits.
+	Waiting string
+	// Amnesiac is known to have lost data, and has not been vouched for since.
+	Amnesiac bool
+
+	// Only the owner knows the rest.
+	StandIn     bool // The witness is standing in for the other region.
+	Redundant   bool // Every voter is vouched for, answering and up to date.
+	Replaceable bool // The other voters could carry on without the owner.
+	Followers   []Follower
+	// PlacedAs is the last rank that it was steered to, once those are its only members.
+	PlacedAs []topology.NodeID
+}
+
+// Follower is what an owner knows of another replica.
+type Follower struct {
+	Node    topology.NodeID
+	Synced  uint64 // The index up to which it holds the owner's log.
+	Healthy bool   // Vouched for, answering and up to date.
+}
+
+// Role is what a replica can do for clients just now. Higher is better.
+type Role uint8
+
+// The roles.
+const (
+	Unvouched Role = iota // It has restarted, and neither votes nor answers yet.
+	Seat                  // A voter at the witness. It has no ledger.
+	Behind                // It is too far behind to give timely answers, or its disk has stalled.
+	Ownerless             // It knows of no owner, and holds calls until there is one.
+	Following             // It answers retries and local reads, and passes the rest on.
+	Owning                // It decides.
+)
+
+var roleNames = [...]string{"unvouched", "witness", "behind", "ownerless", "following", "owner"}
+
+func (r Role) String() string { return roleNames[r] }
+
+// Grant is the first record of an epoch: who owns the shard, and by whose votes.
+type Grant struct {
+	Epoch  topology.Epoch
+	Owner  topology.NodeID
+	Voters []topology.NodeID
+}

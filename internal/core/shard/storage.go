@@ -1,0 +1,55 @@
+package shard
+
+import "github.com/kestrel-odds/homeward/internal/base/topology"
+
+// Entry is one item of a shard's log. Data never changes once it is made.
+type Entry struct {
+	Point
+	Data []byte
+}
+
+// Point is a place in a log. Two logs that hold the same point hold the same
+// entries up to it.
+type Point struct {
+	Index uint64
+	Epoch topology.Epoch
+}
+
+// Write is a change to one replica's storage. Its parts take effect in the
+// order of the fields. After a crash a replica's storage must hold some prefix
+// of its writes, each whole or not at all, including all that were reported as
+// synced.
+type Write struct {
+	Shard topology.ShardID
+	// Base, unless zero, forgets the entries up to and including it. Only the
+	// witness ever forgets.
+	Base Point
+	// Reset forgets the entries after Base too. Base may then lie beyond them.
+	Reset bool
+	// Entries are consecutive, and replace everything from the first one's index on.
+	Entries []Entry
+	// State, unless nil, replaces the replica's small state. Storage does not look inside.
+	State []byte
+}
+
+// Stored is what a replica's storage holds at boot. The zero value is an empty log.
+type Stored struct {
+	State []byte
+	Base  Point  // The log starts after this point.
+	Last  uint64 // The last entry's index, or Base.Index if there are none.
+	// Epochs lists, in order, the first entry after Base of each epoch.
+	Epochs []Point
+	// CutBack means that damage has cost this one replica some of its writes, on a
+	// disk that has kept its incarnation. It lasts until State is next written.
+	CutBack bool
+}
+
+// Log reads back a replica's entries.
+type Log interface {
+	// Entries returns the entries from index lo up to but not including hi:
+	// always the first, and then as many as keep their data within maxBytes.
+	// It is asked only for entries that were synced and that no later Write
+	// has replaced or forgotten, but writes of later entries may be under way.
+	// The caller keeps the result.
+	Entries(lo, hi uint64, maxBytes int) ([]Entry, error)
+}

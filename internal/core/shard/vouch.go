@@ -1,0 +1,135 @@
+package shard
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+)
+
+// A restarted replica may be running on an old disk, and so may have forgotten
+// an acknowledgement or a vote that someone is still counting. It is silent
+// until an owner has committed, without it, an entry that names its boot.
+//
+// That entry fences off whatever it forgot. A majority of the others holds the
+// entry, so a bid from before the restart, which lacks it, can no longer win.
+// And the owner that wrote it holds every entry that the forgotten
+// acknowledgements could commit. Once the replica has synced the entry, it
+// holds them too, and may vote again.
+//
+// An empty disk is just the oldest disk there is, and needs nothing more.
+
+func (s *Shard) voter() lease.Voter {
+	return lease.Voter{Node: s.cfg.Self, Trust: s.trust, Amnesiac: s.whole != s.cfg.Incarnation}
+}
+
+// rebooted forgets all that was known of a peer's earlier boot.
+func (s *Shard) rebooted(p *peer, boot topology.Boot) {
+	credited := p.match > 0
+	*p = peer{node: p.node, boot: boot}
+	// An election by everyone is sound because all that the voters forgot is
+	// older than the bid. A boot that began since may have forgotten a newer epoch.
+	if c := s.election.campaign; c != nil && c.unanimous {
+		s.election.campaign = nil
+	}
+	if s.reign == nil || !credited || !s.members.Has(p.node) {
+		return
+	}
+	// Raft believes that a replica never loses what it acknowledged, and would
+	// not send those entries again. Removing the replica and adding it back,
+	// here only, clears that belief. In between, a majority takes as many voters
+	// as before, because their number is odd.
+	if s.members.Joint() {
+		s.stepDown(p.node.String() + " restarted during a swap") // Raft allows no such step just now.
+		return
+	}
+	add := pb.ConfChangeAddNode
+	if !s.members.IsVoter(p.node) {
+		add = pb.ConfChangeAddLearnerNode
+	}
+	for _, change := range []pb.ConfChangeType{pb.ConfChangeRemoveNode, add} {
+		s.raft.ApplyConfChange(&pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{confChange(change, p.node)}})
+	}
+	s.drain()
+}
+
+// vouchFor starts to vouch for a suspect replica. The entry cannot commit with
+// that replica's help, since a suspect acknowledges nothing.
+func (s *Shard) vouchFor(p *peer) {
+	if p.vouchAt == 0 {
+		p.vouchAt = s.proposeVouch(p)
+	}
+}
+
+func (s *Shard) proposeVouch(p *peer) uint64 {
+	return s.propose(wire.Word(wire.Uint([]byte{entryVouch}, p.node), p.boot))
+}
+
+// lengthenFor helps a replica that has had the whole committed log for a while,
+// and is still not vouched for. It was admitted by a grant that a later epoch
+// replaced, and waits for an index that an idle log would never reach.
+func (s *Shard) lengthenFor(p *peer) {
+	if p.standing.Trust == lease.Admitted && p.match == s.log.last && s.committed == s.log.last && s.now.Mono >= p.nudgeAt {
+		p.padding = min(2*p.padding+1, behindEntries/2)
+		for range p.padding {
+			s.proposeVouch(p)
+		}
+	}
+}
+
+// admitVouched lets the replicas whose entries have committed be told so, and
+// reports whether there are new ones. A grant that vouches cannot commit until they
+// are told, so it need only be on the owner's disk.
+func (s *Shard) admitVouched() (news bool) {
+	for _, p := range s.peers {
+		held := p.vouchAt <= s.committed || p.vouchAt == s.reign.grantAt && p.vouchAt <= s.self.match
+		if p.vouchAt != 0 && held && !p.admit {
+			p.admit, news = true, true
+		}
+	}
+	return news
+}
+
+// admit ends this replica's silence, if the admission is for this very boot.
+func (s *Shard) admit(a Admission) {
+	if s.trust == lease.Suspect && a.Boot == s.cfg.Boot {
+		s.trust, s.vouchedBy = lease.Admitted, a.Index
+	}
+}
+
+// checkVouched gives an admitted replica its vote back, once it has caught up.
+func (s *Shard) checkVouched() {
+	if s.trust != lease.Admitted || min(s.committed, s.following.matched, s.log.synced) < s.vouchedBy {
+		return
+	}
+	s.trust = lease.Vouched
+	s.noteWhole()
+	s.event(EventVouched, "by entry %d", s.vouchedBy)
+}
+
+// Reincarnate says that the disk has been found to be old, and has taken a new
+// incarnation. A replica that has been vouched for since boot is whole anyway.
+func (s *Shard) Reincarnate(incarnation topology.Incarnation) {
+	s.cfg.Incarnation = incarnation
+	s.noteWhole()
+}
+
+// Retire says that an owner has the members that it should, and that this replica is
+// not among them. So nobody will vouch for its boot, and if its disk is old it stays
+// old. It owns up to that as a loss of data. Otherwise the old disks of former voters
+// would add up, one site at a time, until they could elect an owner among themselves.
+// It reports whether there is anything to flush.
+func (s *Shard) Retire() bool {
+	if s.trust == lease.Vouched || s.voter().Amnesiac {
+		return false
+	}
+	s.whole, s.saving.stateChanged = ^s.cfg.Incarnation, true
+	return true
+}
+
+func (s *Shard) noteWhole() {
+	if s.trust == lease.Vouched && s.whole != s.cfg.Incarnation {
+		s.whole, s.saving.stateChanged = s.cfg.Incarnation, true
+	}
+}

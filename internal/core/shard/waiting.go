@@ -1,0 +1,77 @@
+package shard
+
+import (
+	"github.com/kestrel-odds/homeward/internal/core/keyed"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+// waiting holds calls until a record appears under their key.
+type waiting struct {
+	calls keyed.Queue[waiter] // Under the ledger's hash of their keys.
+	open  int                 // Those in calls that are unanswered.
+
+	dispatched uint64 // Calls up to this one have gone to the present owner.
+	rewoundAt  lease.Instant
+}
+
+type waiter struct {
+	Call
+	since    lease.Instant
+	answered bool
+}
+
+func (w *waiting) oldest() *waiter { return w.calls.At(w.calls.Oldest()) }
+
+func (w *waiting) add(c *Call, hash uint64, now lease.Instant) {
+	added := w.calls.Push(hash)
+	added.Call, added.since = *c, now
+	w.open++
+}
+
+// overtaken reports whether most calls have been answered ahead of the oldest. The
+// owner takes them in order, so that one was lost, and is not held up in a queue.
+func (w *waiting) overtaken() bool { return 2*w.open < w.calls.Len() }
+
+// take hands answer every call that waits on key.
+func (w *waiting) take(key *ledger.Key, hash uint64, answer func(*Call)) {
+	for n := w.calls.Find(hash); n != 0; n = w.calls.Before(n) {
+		c := w.calls.At(n)
+		if c.Request.Key != *key {
+			continue
+		} else if c.answered {
+			return // So were all before it.
+		}
+		answer(&c.Call)
+		c.answered = true
+		w.open--
+	}
+}
+
+// sweep drops answered calls from the front, and hands expire those that have
+// waited since before the deadline.
+func (w *waiting) sweep(deadline lease.Instant, expire func(*Call)) {
+	for ; w.calls.Len() > 0; w.calls.Pop() {
+		if c := w.oldest(); !c.answered {
+			if c.since >= deadline {
+				return
+			}
+			expire(&c.Call)
+			w.open--
+		}
+	}
+}
+
+// next returns the oldest call that has yet to go to the present owner, or nil.
+func (w *waiting) next() *Call {
+	for w.dispatched = max(w.dispatched, w.calls.Oldest()-1); w.dispatched < w.calls.Newest(); {
+		w.dispatched++
+		if c := w.calls.At(w.dispatched); !c.answered {
+			return &c.Call
+		}
+	}
+	return nil
+}
+
+// rewind has every call go to the owner again.
+func (w *waiting) rewind(now lease.Instant) { w.dispatched, w.rewoundAt = 0, now }

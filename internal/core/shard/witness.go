@@ -1,0 +1,86 @@
+package shard
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kestrel-odds/homeward/internal/base/invariant"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/quorum"
+)
+
+// seed returns the point up to which the witness need keep nothing: what a
+// majority of the voters holds without it. That is three full replicas of four
+// beside one seat, all four beside three seats, or both of two. Any majority of
+// voters then includes a full replica that has those entries.
+// With one replica in each region as the rule, those two could die and leave a
+// majority that cannot be repaired.
+func (s *Shard) seed() *Seed {
+	index := s.seedIndex()
+	if index == 0 {
+		return nil
+	}
+	return &Seed{Point: s.log.point(index), Members: s.members, Grant: s.grant}
+}
+
+// seedIndex may name an earlier epoch's entry, on this epoch's acknowledgements.
+// That is safe only because it is also committed, so no holder will replace it.
+func (s *Shard) seedIndex() uint64 {
+	held := quorum.Agreed(s.members, func(n topology.NodeID) uint64 {
+		if n.Site().IsRegion() {
+			return s.match(n)
+		}
+		return 0
+	})
+	// A witness that leads has already forgotten up to its base, by this same rule.
+	index := max(s.log.base.Index, min(s.committed, held))
+	if index < s.membersAt {
+		return 0
+	}
+	return index
+}
+
+// onSeed trims the witness's log, or restarts it at the seed if it falls short.
+func (s *Shard) onSeed(owner *peer, seed *Seed) {
+	if seed == nil || s.ledger != nil {
+		return
+	}
+	if seed.Grant.Epoch > s.grant.Epoch {
+		s.grant, s.saving.stateChanged = seed.Grant, true
+	}
+	if seed.Index > s.committed && !s.log.holds(seed.Point) && seed.Members.Has(s.cfg.Self) {
+		s.restartAt(owner, seed)
+	}
+	if index := min(seed.Index, s.committed, s.log.synced); index > s.log.base.Index {
+		s.log.forget(index)
+	}
+}
+
+// restartAt tells Raft of the seed as a snapshot with nothing in it.
+func (s *Shard) restartAt(owner *peer, seed *Seed) {
+	m := s.fromPeer(pb.MsgSnap, owner.node, Point{})
+	m.Snapshot = &pb.Snapshot{Metadata: &pb.SnapshotMetadata{
+		Index: new(seed.Index), Term: new(uint64(seed.Epoch)), ConfState: confState(seed.Members),
+	}}
+	invariant.Must(s.raft.Step(&m.Message))
+	if s.trust != lease.Vouched { // In health, this is how the witness moves on.
+		s.event(EventSeeded, "from entry %d to %d", s.log.last, seed.Index)
+	}
+	s.log.restart(seed.Point)
+	s.saving.unsync(0)
+	s.committed, s.members, s.membersAt = seed.Index, seed.Members, seed.Index
+	s.meetMembers()
+	s.drain()
+}
+
+// witnessFull returns a witness that has spent its disk budget, if this shard's
+// entries would pile up there.
+func (s *Shard) witnessFull() topology.NodeID {
+	keeps := func(n topology.NodeID) bool { return n.Site().IsRegion() && s.healthy(n) }
+	for _, p := range s.peers {
+		if p.full && s.answering(p) && !s.members.Majority(keeps) {
+			return p.node
+		}
+	}
+	return 0
+}

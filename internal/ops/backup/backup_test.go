@@ -1,0 +1,178 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"math/rand/v2"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
+	"github.com/kestrel-odds/homeward/internal/server/feed"
+	"github.com/kestrel-odds/homeward/internal/storage/durable"
+)
+
+// oneMarket is a cluster whose only records are resolves on one market, one to a batch.
+type oneMarket [][]byte
+
+func withRecords(t testing.TB, n int) (batches oneMarket) {
+	l, err := ledger.Load(ledger.NewMemIndex(), nil)
+	must(t, err)
+	draft := l.BeginDraft()
+	for i := range n {
+		draft.Decide(&ledger.Request{Op: ledger.Resolve, Key: ledger.Key{Market: "north.a", Account: "ana", RequestID: fmt.Sprint(i)}}, 1)
+		batches = append(batches, draft.Seal(nil))
+	}
+	return batches
+}
+
+func (m oneMarket) ReadLog(_ context.Context, after string, _ func(error)) iter.Seq2[*client.LogPage, error] {
+	return func(yield func(*client.LogPage, error) bool) {
+		cursor, _ := feed.Resume(after, "old", 1)
+		for _, batch := range m[cursor.Points[0].Index:] {
+			cursor.Points[0].Index++
+			if !yield(&client.LogPage{Batches: []*pb.LogBatch{{Epoch: 1, Records: batch}}, Cursor: cursor.String()}, nil) {
+				return
+			}
+		}
+	}
+}
+
+// on returns a folder whose parts hold three batches each.
+func on(fs vfs.FS) Folder { return Folder{fs: fs, path: "backup", partBytes: 64} }
+
+func take(t testing.TB, f Folder, cluster oneMarket) *Manifest {
+	t.Helper()
+	m, _, err := f.Take(t.Context(), cluster, nil)
+	must(t, err)
+	return m
+}
+
+func verified(t *testing.T, f Folder) (records uint64) {
+	t.Helper()
+	origin, err := f.Verify(t.Context())
+	must(t, err)
+	return origin.Shards[0].Records
+}
+
+func TestACrashAtAnyMomentLeavesTheLastBackupGood(t *testing.T) {
+	cluster, disk, luck := withRecords(t, 12), vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
+	first := take(t, on(disk), cluster[:4])
+	var crashes []vfs.FS
+	crash := func(errorfs.Op) error {
+		for _, percent := range []int{0, 50, 100} {
+			crashes = append(crashes, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: luck}))
+		}
+		return nil
+	}
+	take(t, on(errorfs.Wrap(disk, errorfs.InjectorFunc(crash))), cluster)
+	if got := verified(t, on(disk.CrashClone(vfs.CrashCloneCfg{}))); got != 12 {
+		t.Errorf("a backup that had finished kept %d records", got)
+	}
+	for i, fs := range crashes {
+		origin, err := on(fs).Verify(t.Context())
+		must(t, err)
+		want := uint64(4)
+		if origin.CompleteBefore.AsTime().After(first.CompleteBefore) {
+			want = 12
+		}
+		if got := origin.Shards[0].Records; got < want {
+			t.Errorf("crash %d left %d records, and claims %d", i, got, want)
+		}
+		if take(t, on(fs), cluster); verified(t, on(fs)) != 12 {
+			t.Errorf("the run after crash %d did not finish the job", i)
+		}
+	}
+}
+
+func TestEveryChangedByteAndMissingFileIsFound(t *testing.T) {
+	f := on(vfs.NewMem())
+	m := take(t, f, withRecords(t, 4))
+	for _, name := range []string{manifestName, partName(0), partName(len(m.Parts) - 1)} {
+		good := contents(t, f, name)
+		for i := range good {
+			flipped := []byte(string(good))
+			flipped[i] ^= 1
+			for _, bad := range [][]byte{flipped, good[:i]} {
+				overwrite(t, f, name, bad)
+				if _, err := f.Verify(t.Context()); !errors.Is(err, ErrDamaged) {
+					t.Fatalf("%s, spoilt at byte %d: %v", name, i, err)
+				}
+			}
+		}
+		overwrite(t, f, name, good)
+	}
+	must(t, f.fs.Remove(f.join(partName(0))))
+	_, verifying := f.Verify(t.Context())
+	if _, _, adding := f.Take(t.Context(), nil, nil); !errors.Is(verifying, ErrDamaged) || !errors.Is(adding, ErrDamaged) {
+		t.Errorf("without its first part: %v, and %v", verifying, adding)
+	}
+}
+
+func TestGoodChecksumsDoNotHideAGap(t *testing.T) {
+	f, cluster := on(vfs.NewMem()), withRecords(t, 3)
+	take(t, f, oneMarket{cluster[0], cluster[2]})
+	if _, err := f.Verify(t.Context()); !strings.Contains(fmt.Sprint(err), "position 3 where 2 should be") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestARestoreThatIsRefusedChangesNothing(t *testing.T) {
+	f, dir, host := on(vfs.NewMem()), t.TempDir(), []string{"127.0.0.1"}
+	take(t, f, withRecords(t, 4))
+	c, err := bootstrap.Plan{North: host, South: host, Witness: host, Shards: 2}.Config()
+	must(t, err)
+	must(t, bootstrap.Create(dir, c, bootstrap.ClientFile))
+	if _, err := f.Restore(t.Context(), c); !strings.Contains(fmt.Sprint(err), "--shards 1") {
+		t.Errorf("with other shards: %v", err)
+	}
+	for _, n := range c.Nodes {
+		must(t, checkUnused(c, n))
+	}
+	if left, _ := filepath.Glob(filepath.Join(dir, "*", "*"+stagedSuffix)); left != nil {
+		t.Errorf("it left %v", left)
+	}
+}
+
+func FuzzBackup(f *testing.F) {
+	folder := on(vfs.NewMem())
+	m := take(f, folder, withRecords(f, 2))
+	f.Add(m.encode(), contents(f, folder, partName(0)))
+	f.Fuzz(func(t *testing.T, manifest, part []byte) {
+		overwrite(t, folder, manifestName, manifest)
+		overwrite(t, folder, partName(0), part)
+		if origin, err := folder.Verify(t.Context()); err == nil && origin.Shards[0].Records != 2 {
+			t.Errorf("it passed, with %v", origin)
+		}
+	})
+}
+
+func contents(t testing.TB, f Folder, name string) []byte {
+	file, err := f.fs.Open(f.join(name))
+	must(t, err)
+	defer file.Close()
+	data, err := io.ReadAll(file)
+	must(t, err)
+	return data
+}
+
+func overwrite(t *testing.T, f Folder, name string, data []byte) {
+	must(t, durable.Replace(f.fs, f.join(name), f.join(scratchName), data))
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

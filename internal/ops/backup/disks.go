@@ -1,0 +1,124 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/server/config"
+	"github.com/kestrel-odds/homeward/internal/storage/durable"
+	"github.com/kestrel-odds/homeward/internal/storage/store"
+)
+
+const (
+	// stagedSuffix names the folder, beside a node's own, in which its disk is built.
+	stagedSuffix = ".restoring"
+	// syncBytes is how much a disk gathers for one write.
+	syncBytes = 4 << 20
+)
+
+var quiet = slog.New(slog.DiscardHandler)
+
+// checkUnused refuses any disk but one that is just as homeward init made it.
+func checkUnused(c *config.Config, n config.Node) error {
+	const advice = "a restore needs a new cluster, straight from homeward init, with every node's folder still on this machine"
+	if names, _ := os.ReadDir(n.DataDir); len(names) == 0 { // Open would format it.
+		return fmt.Errorf("%v has no data in %s: %s", n.ID, n.DataDir, advice)
+	}
+	disk, err := store.Open(n.DataDir, c.Charter(), n.ID, quiet)
+	if err != nil {
+		return fmt.Errorf("%w; %s", err, advice)
+	}
+	if disk.Incarnation() != 0 || disk.Mark() != 0 {
+		err = fmt.Errorf("%s has been used: %s", n.DataDir, advice)
+	}
+	return errors.Join(err, disk.Close())
+}
+
+// disks are the new nodes' data directories, while they are being built.
+type disks map[topology.NodeID]*stagedDisk
+
+type stagedDisk struct {
+	dataDir string
+	disk    *store.Disk // Nil if it could not be opened.
+	writes  []shard.Write
+	bytes   int
+}
+
+// stageDisks returns what it has made even if it fails.
+func stageDisks(c *config.Config) (ds disks, err error) {
+	ds = disks{}
+	for _, n := range c.Nodes {
+		d := &stagedDisk{dataDir: n.DataDir}
+		ds[n.ID] = d
+		if err := os.RemoveAll(d.path()); err != nil { // From a restore that was killed.
+			return ds, err
+		}
+		if err := store.Format(d.path(), c.Charter(), n.ID); err != nil {
+			return ds, err
+		}
+		if d.disk, err = store.Open(d.path(), c.Charter(), n.ID, quiet); err != nil {
+			return ds, err
+		}
+	}
+	return ds, nil
+}
+
+func (d *stagedDisk) path() string { return d.dataDir + stagedSuffix }
+
+func (d *stagedDisk) write(w shard.Write) error {
+	d.writes = append(d.writes, w)
+	for _, e := range w.Entries {
+		d.bytes += len(e.Data)
+	}
+	if d.bytes < syncBytes {
+		return nil
+	}
+	return d.sync()
+}
+
+func (d *stagedDisk) sync() error {
+	done := make(chan error, 1)
+	d.disk.Write(d.writes, func(err error) { done <- err })
+	d.writes, d.bytes = nil, 0
+	return <-done
+}
+
+func (ds disks) close() (err error) {
+	for _, d := range ds {
+		if d.disk != nil {
+			err = errors.Join(err, d.sync(), d.disk.Close())
+		}
+	}
+	return err
+}
+
+func (ds disks) discard() (err error) {
+	for _, d := range ds {
+		err = errors.Join(err, os.RemoveAll(d.path()))
+	}
+	return err
+}
+
+// install removes every blank disk before it puts the first restored one in place.
+// Blank disks can start a shard with no records, and missing ones never can. So no
+// crash leaves a cluster that has some of its history and would run without the rest.
+func (ds disks) install() error {
+	for _, step := range []func(*stagedDisk) error{
+		func(d *stagedDisk) error { return os.RemoveAll(d.dataDir) },
+		func(d *stagedDisk) error { return os.Rename(d.path(), d.dataDir) },
+	} {
+		for _, d := range ds {
+			if err := errors.Join(step(d), durable.SyncDir(vfs.Default, filepath.Dir(d.dataDir))); err != nil {
+				return fmt.Errorf("cannot put the restored data in %s: %w; remove this cluster, and begin again from homeward init", d.dataDir, err)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,104 @@
+package backup
+
+import (
+	"bufio"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/storage/durable"
+)
+
+const bufferBytes = 256 << 10
+
+func partName(place int) string { return fmt.Sprintf("%06d.part", place+1) }
+
+// partWriter is a part that no manifest names yet.
+type partWriter struct {
+	file  vfs.File
+	out   *bufio.Writer
+	sum   hash.Hash
+	bytes int64
+}
+
+func (f Folder) createPart(place int) (*partWriter, error) {
+	file, err := f.fs.Create(f.join(partName(place)), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	// Syncing as it grows spares a node that shares the disk one long wait at the end.
+	p := &partWriter{file: vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 4 * bufferBytes}), sum: sha256.New()}
+	p.out = bufio.NewWriterSize(io.MultiWriter(p.sum, p.file), bufferBytes)
+	return p, nil
+}
+
+func (p *partWriter) add(b *pb.LogBatch) error {
+	n, err := protodelim.MarshalTo(p.out, b)
+	p.bytes += int64(n)
+	return err
+}
+
+// finishPart makes a part durable, and its name too.
+func (f Folder) finishPart(p *partWriter) (Part, error) {
+	err := errors.Join(p.out.Flush(), p.file.Sync(), p.file.Close(), durable.SyncDir(f.fs, f.path))
+	return Part{Bytes: p.bytes, SHA256: fmt.Sprintf("%x", p.sum.Sum(nil))}, err
+}
+
+// eachBatch visits every batch of a backup in order. A part's checksum is known only
+// at its end, so nothing that visit did may be relied on until eachBatch has returned nil.
+func (f Folder) eachBatch(ctx context.Context, m *Manifest, visit func(*pb.LogBatch) error) error {
+	for place, part := range m.Parts {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		if err := f.readPart(partName(place), part, visit); err != nil {
+			return fmt.Errorf("%s: %w", partName(place), err)
+		}
+	}
+	return nil
+}
+
+func (f Folder) readPart(name string, part Part, visit func(*pb.LogBatch) error) error {
+	file, err := f.fs.Open(f.join(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return damaged("it is missing")
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	sum := sha256.New()
+	in := bufio.NewReaderSize(io.TeeReader(file, sum), bufferBytes)
+	for {
+		b := new(pb.LogBatch)
+		if err := protodelim.UnmarshalFrom(in, b); err == io.EOF {
+			break
+		} else if err != nil {
+			return damaged("it cannot be read (%v)", err)
+		}
+		if err := visit(b); err != nil {
+			return err
+		}
+	}
+	if fmt.Sprintf("%x", sum.Sum(nil)) != part.SHA256 {
+		return damaged("it fails its checksum")
+	}
+	return nil
+}
+
+// checkSizes finds the damage that can be seen without reading the parts.
+func (f Folder) checkSizes(m *Manifest) error {
+	for place, part := range m.Parts {
+		if info, err := f.fs.Stat(f.join(partName(place))); err != nil || info.Size() != part.Bytes {
+			return damaged("%s is missing, or not of the size that was written", partName(place))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,127 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/server/feed"
+	"github.com/kestrel-odds/homeward/internal/storage/durable"
+)
+
+// Cluster is what is backed up. A *client.Client is one.
+type Cluster interface {
+	ReadLog(ctx context.Context, after string, interrupted func(error)) iter.Seq2[*client.LogPage, error]
+}
+
+// Take adds to the folder whatever the cluster has acknowledged since the last
+// backup there, and returns the manifest and how many bytes were new. If
+// interrupted is not nil, it is told why each node that was tried could get no further.
+func (f Folder) Take(ctx context.Context, cluster Cluster, interrupted func(error)) (m *Manifest, added int64, err error) {
+	if err := durable.MakeDir(f.fs, f.path); err != nil {
+		return nil, 0, err
+	}
+	lock, err := f.fs.Lock(f.join(lockName))
+	if err != nil {
+		return nil, 0, fmt.Errorf("cannot lock %s (%w): wait for the backup that is running there", f.path, err)
+	}
+	defer lock.Close()
+	if m, err = f.resume(); err != nil {
+		return nil, 0, err
+	}
+	before, t := m.Bytes(), taking{Folder: f, manifest: m}
+	if err = t.run(ctx, cluster, interrupted); errors.Is(err, client.ErrCursorRefused) {
+		err = fmt.Errorf("the backup in %s cannot be continued, so keep it and back up into a new folder: %w", f.path, err)
+	}
+	return m, m.Bytes() - before, err
+}
+
+// resume returns the folder's manifest, or a blank one for a folder that holds nothing.
+func (f Folder) resume() (*Manifest, error) {
+	m, err := f.readManifest()
+	if err == nil {
+		return m, f.checkSizes(m)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	names, err := f.fs.List(f.path)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		if !slices.Contains([]string{lockName, scratchName, "lost+found"}, name) {
+			return nil, fmt.Errorf("%s holds %q, and no %s: choose an empty folder", f.path, name, manifestName)
+		}
+	}
+	m = &Manifest{Format: formatVersion}
+	return m, f.writeManifest(m)
+}
+
+// taking is one run of Take.
+type taking struct {
+	Folder
+	manifest *Manifest
+	part     *partWriter // Nil until there is something to put in it.
+}
+
+// run saves each part as it fills, so that a long first backup need not start again.
+func (t *taking) run(ctx context.Context, cluster Cluster, interrupted func(error)) error {
+	defer func() {
+		if t.part != nil {
+			_ = t.part.file.Close() // No manifest names it.
+		}
+	}()
+	began, cursor := time.Now().UTC().Truncate(time.Millisecond), t.manifest.Cursor
+	for page, err := range cluster.ReadLog(ctx, cursor, interrupted) {
+		if err != nil {
+			return err
+		}
+		if err := t.add(page); err != nil {
+			return err
+		}
+		if cursor = page.Cursor; t.part != nil && t.part.bytes >= t.partBytes {
+			if err := t.save(cursor); err != nil {
+				return err
+			}
+		}
+	}
+	t.manifest.CompleteBefore = began
+	return t.save(cursor)
+}
+
+func (t *taking) add(page *client.LogPage) (err error) {
+	for _, b := range page.Batches {
+		if t.part == nil {
+			if t.part, err = t.createPart(len(t.manifest.Parts)); err != nil {
+				return err
+			}
+		}
+		if err := t.part.add(b); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// save makes the backup reach the cursor.
+func (t *taking) save(cursor string) error {
+	at, err := feed.ParseCursor(cursor)
+	if err != nil {
+		return err
+	}
+	if open := t.part; open != nil {
+		t.part = nil
+		part, err := t.finishPart(open)
+		if err != nil {
+			return err
+		}
+		t.manifest.Parts = append(t.manifest.Parts, part)
+	}
+	t.manifest.Cluster, t.manifest.Cursor = at.Cluster, cursor
+	return t.writeManifest(t.manifest)
+}

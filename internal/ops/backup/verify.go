@@ -1,0 +1,118 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/server/feed"
+)
+
+// Verify reads a whole backup, and returns what a cluster that was restored from it
+// would hold. It needs no cluster.
+func (f Folder) Verify(ctx context.Context) (*pb.Origin, error) {
+	_, origin, err := f.verify(ctx)
+	return origin, err
+}
+
+func (f Folder) verify(ctx context.Context) (*Manifest, *pb.Origin, error) {
+	m, err := f.readManifest()
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, nil, fmt.Errorf("%s has no %s: name the folder that homeward backup wrote to", f.path, manifestName)
+	case err != nil:
+		return nil, nil, err
+	case m.CompleteBefore.IsZero():
+		return nil, nil, fmt.Errorf("the first backup into %s never finished: run it again, and it will carry on", f.path)
+	}
+	cursor, err := feed.ParseCursor(m.Cursor)
+	if err != nil {
+		return nil, nil, damaged("%s holds no cursor", manifestName)
+	}
+	t := newTally(cursor.ShardsPerHome())
+	if err := f.eachBatch(ctx, m, t.add); err != nil {
+		return nil, nil, err
+	}
+	return m, t.origin(m), nil
+}
+
+// tally counts a backup's records, and checks that they make up a ledger. Checksums
+// show only that the files are as they were written, and not that that was right.
+type tally struct {
+	shards    []shardTally
+	positions map[string]*uint64 // Of each market's newest record.
+}
+
+type shardTally struct {
+	id      topology.ShardID
+	records uint64
+	epoch   topology.Epoch
+	newest  ledger.Micros
+}
+
+func newTally(shardsPerHome int) *tally {
+	t := &tally{positions: map[string]*uint64{}}
+	for _, id := range topology.Shards(shardsPerHome) {
+		t.shards = append(t.shards, shardTally{id: id})
+	}
+	return t
+}
+
+func (t *tally) add(b *pb.LogBatch) error {
+	if int(b.Shard) >= len(t.shards) {
+		return damaged("it holds a batch of shard number %d, and there are %d shards", b.Shard, len(t.shards))
+	}
+	s, epoch := &t.shards[b.Shard], topology.Epoch(b.Epoch)
+	if epoch < max(s.epoch, 1) {
+		return damaged("shard %v goes from epoch %d to %d", s.id, s.epoch, epoch)
+	}
+	s.epoch = epoch
+	var flaw error
+	err := ledger.Scan(epoch, b.Records, func(r *ledger.Record) {
+		if flaw = cmp.Or(flaw, t.advance(s.id, r)); r.Market != registry.Market {
+			s.records, s.newest = s.records+1, r.DecidedAt
+		}
+	})
+	if err = cmp.Or(flaw, err); err != nil {
+		return damaged("shard %v: %v", s.id, err)
+	}
+	return nil
+}
+
+// advance checks that a record is the next of its market, and in its market's shard.
+func (t *tally) advance(id topology.ShardID, r *ledger.Record) error {
+	position := t.positions[r.Market]
+	if position == nil {
+		if home, _ := topology.ShardOf(r.Market, len(t.shards)/2); home != id {
+			return fmt.Errorf("market %q belongs in %v", r.Market, home)
+		}
+		position = new(uint64)
+		t.positions[strings.Clone(r.Market)] = position
+	}
+	if *position++; r.Position != *position {
+		return fmt.Errorf("market %q has position %d where %d should be", r.Market, r.Position, *position)
+	}
+	return nil
+}
+
+func (t *tally) origin(m *Manifest) *pb.Origin {
+	origin := &pb.Origin{Cluster: m.Cluster, CompleteBefore: timestamppb.New(m.CompleteBefore)}
+	for _, s := range t.shards {
+		restored := &pb.RestoredShard{Shard: s.id.String(), Records: s.records, Epoch: uint64(s.epoch)}
+		if s.records > 0 {
+			restored.LastDecidedAt = timestamppb.New(time.UnixMicro(int64(s.newest)))
+		}
+		origin.Shards = append(origin.Shards, restored)
+	}
+	return origin
+}

@@ -1,0 +1,57 @@
+package bootstrap
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/server/config"
+)
+
+// Enlist gives a new node its credentials, and its place in the files that Create
+// left in dir. It gets no disk: only a founder may start with one.
+func Enlist(dir string, c *config.Config, n config.Node) error {
+	n.DataDir, n.Credentials = folders(dir, n.ID)
+	c.Founders, c.Nodes = c.FounderIDs(), append(c.Nodes, n)
+	if err := c.Validate(); err != nil {
+		return err
+	}
+	if err := Issue(dir, c, n, DefaultLifetime); err != nil {
+		return err
+	}
+	return saveNodes(dir, c)
+}
+
+// Delist takes a node that has been removed out of the files in dir.
+func Delist(dir string, c *config.Config, id topology.NodeID) error {
+	c.Founders = c.FounderIDs()
+	c.Nodes = slices.DeleteFunc(c.Nodes, func(n config.Node) bool { return n.ID == id })
+	return saveNodes(dir, c)
+}
+
+func saveNodes(dir string, c *config.Config) error {
+	path := filepath.Join(dir, ClientFile)
+	cluster, err := client.LoadCluster(path)
+	if err == nil {
+		cluster.Nodes = nil
+		for _, n := range c.Nodes {
+			cluster.Nodes = append(cluster.Nodes, clientNode(n))
+		}
+		err = SaveSecret(path, cluster)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return SaveConfig(dir, c)
+}
+
+func clientNode(n config.Node) client.Node {
+	return client.Node{Name: n.ID.String(), Site: n.ID.Site().String(), URL: n.URL}
+}
+
+func folders(dir string, id topology.NodeID) (data, credentials string) {
+	return filepath.Join(dir, id.String(), "data"), filepath.Join(dir, id.String(), "credentials")
+}

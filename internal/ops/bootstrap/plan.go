@@ -1,0 +1,92 @@
+package bootstrap
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/server/config"
+)
+
+// Plan is an operator's choices for a new cluster. Zero asks for the default.
+type Plan struct {
+	// The host of each node. A host that is named again runs one more node,
+	// on the next ports up.
+	North, South, Witness []string
+	APIPort, PeerPort     int
+
+	Shards, Copies, Seats int
+	Lease                 time.Duration
+	StandInAfter          string // A duration, or "never".
+}
+
+// The ports of a host's first node.
+const (
+	DefaultAPIPort  = 7401
+	DefaultPeerPort = 7501
+)
+
+// Config lays the cluster out. The result is ready for Create, which checks it.
+func (p Plan) Config() (*config.Config, error) {
+	standIn, err := config.ParseStandIn(cmp.Or(p.StandInAfter, config.DefaultStandInAfter.String()))
+	if err != nil {
+		return nil, err
+	}
+	c := &config.Config{
+		Shards:        cmp.Or(p.Shards, config.DefaultShards),
+		Copies:        cmp.Or(p.Copies, min(2, len(p.North), len(p.South))),
+		Lease:         cmp.Or(p.Lease, config.DefaultLease),
+		StandInAfter:  standIn,
+		WitnessBudget: config.DefaultWitnessBudget,
+	}
+	c.Seats = cmp.Or(p.Seats, config.DefaultSeats(c.Copies, len(p.Witness)))
+
+	for i, hosts := range [][]string{p.North, p.South, p.Witness} {
+		site := topology.North + topology.Site(i)
+		if len(hosts) == 0 || len(hosts) > topology.MaxNumber {
+			return nil, fmt.Errorf("%s has %d hosts: name 1 to %d, as in --%[1]s 10.0.0.1,10.0.0.2", site, len(hosts), topology.MaxNumber)
+		}
+		for j, host := range hosts {
+			n, err := p.Node(c, topology.Node(site, j+1), host)
+			if err != nil {
+				return nil, err
+			}
+			c.Nodes = append(c.Nodes, n)
+		}
+	}
+	return c, nil
+}
+
+// Node lays out one more node of c, on a host that may already have some.
+func (p Plan) Node(c *config.Config, id topology.NodeID, host string) (config.Node, error) {
+	if _, _, err := net.SplitHostPort(host); err == nil || host == "" {
+		return config.Node{}, fmt.Errorf("%q is not a host: give a name or an IP address, and ports with --port and --peer-port", host)
+	}
+	for offset := 0; ; offset++ {
+		n := p.node(id, host, offset)
+		if !slices.ContainsFunc(c.Nodes, func(other config.Node) bool { return other.URL == n.URL || other.PeerAddress == n.PeerAddress }) {
+			return n, nil
+		}
+	}
+}
+
+func (p Plan) node(id topology.NodeID, host string, offset int) config.Node {
+	apiPort := strconv.Itoa(cmp.Or(p.APIPort, DefaultAPIPort) + offset)
+	peerPort := strconv.Itoa(cmp.Or(p.PeerPort, DefaultPeerPort) + offset)
+	// Behind NAT a machine does not own the address at which it is reached.
+	scheme, listen := "https://", "0.0.0.0"
+	if host == "localhost" || net.ParseIP(host).IsLoopback() {
+		scheme, listen = "http://", host
+	}
+	return config.Node{
+		ID:          id,
+		URL:         scheme + net.JoinHostPort(host, apiPort),
+		PeerAddress: net.JoinHostPort(host, peerPort),
+		APIListen:   net.JoinHostPort(listen, apiPort),
+		PeerListen:  net.JoinHostPort(listen, peerPort),
+	}
+}

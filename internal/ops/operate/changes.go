@@ -1,0 +1,129 @@
+package operate
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/ops/survey"
+)
+
+// ErrNoMember means that a node cannot be removed, because it was never added.
+var ErrNoMember = errors.New("it is not a member")
+
+// spreading is what is pending until a survey shows the change itself.
+const spreading = "waiting for the nodes to hear of the change"
+
+func placed(s *survey.Survey) string {
+	return unless(s, func(shard survey.Shard) bool { return shard.Placed }, "have their replicas where they should be")
+}
+
+// Add makes a node a member, and waits until it has its share of the shards.
+func (o Operator) Add(ctx context.Context, name, url, peerAddress string) error {
+	// Replicas that were sent to a node that is not there would cost their owners a handover for nothing.
+	if err := o.awaitNewcomer(ctx, name, url); err != nil {
+		return err
+	}
+	return o.change(ctx, func(ctx context.Context, nodes service) error {
+		_, err := nodes.AddNode(ctx, connect.NewRequest(&pb.AddNodeRequest{Name: name, Url: url, PeerAddress: peerAddress}))
+		return err
+	}, func(s *survey.Survey) string {
+		if n := s.Node(name); n == nil || n.Draining {
+			return spreading
+		}
+		return cmp.Or(placed(s), backOn(s, name))
+	})
+}
+
+func (o Operator) awaitNewcomer(ctx context.Context, name, url string) error {
+	web := o.Cluster.HTTPClient()
+	web.Timeout = o.Timeout
+	defer web.CloseIdleConnections()
+	_, err := o.await(ctx, func(*survey.Survey) string {
+		response, err := web.Get(url + "/healthz")
+		if err != nil {
+			return "waiting for " + name + " to start, at " + url
+		}
+		response.Body.Close()
+		return ""
+	})
+	return err
+}
+
+// backOn is pending until a node owns the shards that it should.
+func backOn(s *survey.Survey, name string) string {
+	return unless(s, func(shard survey.Shard) bool { return shard.Preferred != name || shard.Owner == name }, "have the owner that they should")
+}
+
+// Drain moves a node's replicas to its neighbours, and waits until they have gone.
+func (o Operator) Drain(ctx context.Context, name string) error {
+	return o.change(ctx, func(ctx context.Context, nodes service) error {
+		_, err := nodes.DrainNode(ctx, connect.NewRequest(&pb.DrainNodeRequest{Name: name}))
+		return err
+	}, func(s *survey.Survey) string {
+		if n := s.Node(name); n != nil && !n.Draining {
+			return spreading
+		}
+		return placed(s)
+	})
+}
+
+// Remove drains a node, and then has the others stop talking to it.
+func (o Operator) Remove(ctx context.Context, name string) error {
+	var notYet bool
+	remove := func(ctx context.Context, nodes service) error {
+		_, err := nodes.RemoveNode(ctx, connect.NewRequest(&pb.RemoveNodeRequest{Name: name}))
+		notYet = connect.CodeOf(err) == connect.CodeFailedPrecondition
+		return err
+	}
+	s, err := o.Take(ctx)
+	if err != nil {
+		return err
+	} else if s.Node(name) == nil {
+		// The cluster knows whether an earlier command did it, or the name is wrong.
+		if err = o.ask(ctx, remove); notYet {
+			err = fmt.Errorf("%w: %w", ErrNoMember, err)
+		}
+		return err
+	}
+	if err := o.Drain(ctx, name); err != nil {
+		return err
+	}
+	// The node that is asked must see for itself that every shard is in place, and
+	// cannot while any is between owners.
+	_, interrupted := o.await(ctx, func(*survey.Survey) string {
+		if err = o.ask(ctx, remove); notYet {
+			return err.Error()
+		}
+		return ""
+	})
+	return cmp.Or(interrupted, err)
+}
+
+// Empty hands a region's shards to the other, and waits until it owns none.
+func (o Operator) Empty(ctx context.Context, region string) error {
+	return o.change(ctx, func(ctx context.Context, nodes service) error {
+		_, err := nodes.EmptyRegion(ctx, connect.NewRequest(&pb.EmptyRegionRequest{Region: region}))
+		return err
+	}, func(s *survey.Survey) string {
+		return unless(s, func(shard survey.Shard) bool { return shard.Owner != "" && !strings.HasPrefix(shard.Owner, region) }, "are owned outside "+region)
+	})
+}
+
+// Return lets an emptied region own its shards, and waits until it does.
+func (o Operator) Return(ctx context.Context, region string) error {
+	return o.change(ctx, func(ctx context.Context, nodes service) error {
+		_, err := nodes.ReturnRegion(ctx, connect.NewRequest(&pb.ReturnRegionRequest{Region: region}))
+		return err
+	}, func(s *survey.Survey) string {
+		return unless(s, func(shard survey.Shard) bool {
+			home, _, _ := strings.Cut(shard.Name, "/")
+			return strings.HasPrefix(shard.Owner, home)
+		}, "are owned in their home region")
+	})
+}

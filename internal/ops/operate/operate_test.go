@@ -1,0 +1,65 @@
+package operate
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/ops/survey"
+)
+
+// fakeNode is in a cluster that has no shards, and so nothing to wait for.
+type fakeNode struct {
+	homewardv1connect.UnimplementedClusterServiceHandler
+	homewardv1connect.UnimplementedNodeServiceHandler
+	status *pb.GetStatusResponse
+	dies   bool
+	asked  atomic.Bool
+}
+
+func (n *fakeNode) GetStatus(context.Context, *connect.Request[pb.GetStatusRequest]) (*connect.Response[pb.GetStatusResponse], error) {
+	return connect.NewResponse(n.status), nil
+}
+
+func (n *fakeNode) EmptyRegion(context.Context, *connect.Request[pb.EmptyRegionRequest]) (*connect.Response[pb.EmptyRegionResponse], error) {
+	n.asked.Store(true)
+	return connect.NewResponse(new(pb.EmptyRegionResponse)), nil
+}
+
+func (n *fakeNode) serve(t *testing.T) client.Node {
+	mux := http.NewServeMux()
+	mux.Handle(homewardv1connect.NewClusterServiceHandler(n))
+	mux.Handle(homewardv1connect.NewNodeServiceHandler(n))
+	if n.dies {
+		mux.HandleFunc(homewardv1connect.NodeServiceEmptyRegionProcedure, func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
+	}
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	return client.Node{Name: n.status.Node, URL: server.URL}
+}
+
+func TestAChangeGoesToAnotherNodeIfOneDiesUnderIt(t *testing.T) {
+	members := []*pb.Node{{Name: "north-1"}, {Name: "south-1"}}
+	north := &fakeNode{status: &pb.GetStatusResponse{Node: "north-1", Nodes: members}, dies: true}
+	south := &fakeNode{status: &pb.GetStatusResponse{Node: "south-1", Nodes: members}}
+	o := Operator{Surveyor: survey.Surveyor{Cluster: client.Cluster{Nodes: []client.Node{north.serve(t), south.serve(t)}}, Timeout: time.Minute}}
+	if err := o.Empty(t.Context(), "north"); err != nil || !south.asked.Load() {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestARollingRestartPassesOverANodeThatWasDrainedAndStopped(t *testing.T) {
+	s := survey.Of(&pb.GetStatusResponse{Node: "north-1", Nodes: []*pb.Node{{Name: "north-1"}, {Name: "north-2", Draining: true}, {Name: "north-3"}}})
+	if names, err := choose(s, nil); err != nil || !slices.Equal(names, []string{"north-1", "north-3"}) {
+		t.Errorf("chose %v, %v", names, err)
+	}
+}

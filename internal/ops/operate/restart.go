@@ -1,0 +1,89 @@
+package operate
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/ops/survey"
+)
+
+// Restart restarts the named nodes or sites, or all if none is named, one node at a
+// time. It touches a node only while every shard has every copy, so a release
+// that cannot start or rejoin takes down one node, and no more.
+func (o Operator) Restart(ctx context.Context, targets []string) error {
+	s, err := o.Take(ctx)
+	if err != nil {
+		return err
+	}
+	names, err := choose(s, targets)
+	if err != nil {
+		return err
+	}
+	for i, name := range names {
+		safe := func(s *survey.Survey) string {
+			if pending := whole(s); pending != "" {
+				return "not yet safe to restart " + name + ": " + pending
+			}
+			return ""
+		}
+		if s, err = o.await(ctx, safe); err != nil {
+			return err
+		}
+		o.Report(fmt.Sprintf("restarting %s (%d of %d)", name, i+1, len(names)))
+		if err := o.restart(ctx, s, name); err != nil {
+			return fmt.Errorf("restart %s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+func choose(s *survey.Survey, targets []string) (names []string, err error) {
+	for _, target := range targets {
+		if !slices.ContainsFunc(s.Nodes, func(n survey.Node) bool { return n.Name == target || n.Site == target }) {
+			return nil, fmt.Errorf("this cluster has no site or node %q: homeward status lists those it has", target)
+		}
+	}
+	for _, n := range s.Nodes {
+		stopped := n.Draining && !n.Answered() // A drain ends by saying that it may be.
+		if slices.Contains(targets, n.Name) || !stopped && (len(targets) == 0 || slices.Contains(targets, n.Site)) {
+			names = append(names, n.Name)
+		}
+	}
+	return names, nil
+}
+
+func whole(s *survey.Survey) string {
+	return cmp.Or(placed(s), unless(s, func(shard survey.Shard) bool { return shard.Redundant }, "have every copy"))
+}
+
+func (o Operator) restart(ctx context.Context, s *survey.Survey, name string) error {
+	before := s.Node(name)
+	if before == nil || !before.Answered() {
+		return fmt.Errorf("it does not answer: start or remove it, and restart the others by name")
+	}
+	err := o.call(ctx, before, func(ctx context.Context, nodes service) error {
+		_, err := nodes.Restart(ctx, connect.NewRequest(&pb.RestartRequest{Boot: before.Boot}))
+		return err
+	})
+	if err != nil {
+		return plain(err)
+	}
+	s, err = o.await(ctx, func(s *survey.Survey) string {
+		switch n := s.Node(name); {
+		case n == nil || !n.Answered():
+			return "waiting for " + name + " to start; if this lasts, see its log"
+		case n.Boot == before.Boot:
+			return name + " is handing over its shards"
+		}
+		return cmp.Or(whole(s), backOn(s, name))
+	})
+	if err == nil {
+		o.Report(fmt.Sprintf("%s is back, and runs %s", name, s.Node(name).Release))
+	}
+	return err
+}

@@ -1,0 +1,105 @@
+package survey
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/base/words"
+)
+
+// Tally counts a survey's nodes and shards by their state.
+type Tally struct {
+	Answered                       int // Nodes.
+	TakingBets, StandIn, Redundant int // Shards.
+}
+
+// Tally returns the counts.
+func (s *Survey) Tally() (t Tally) {
+	for _, n := range s.Nodes {
+		if n.Answered() {
+			t.Answered++
+		}
+	}
+	for _, shard := range s.Shards {
+		if shard.StandIn {
+			t.StandIn++
+		}
+		if shard.Redundant {
+			t.Redundant++
+		}
+	}
+	t.TakingBets = len(s.Shards) - len(s.Waiting())
+	return t
+}
+
+// Summary puts the tally into a line.
+func (s *Survey) Summary() string {
+	t := s.Tally()
+	line := fmt.Sprintf("%d of %d nodes answer. %d of %d shards take bets, and %d have every copy.",
+		t.Answered, len(s.Nodes), t.TakingBets, len(s.Shards), t.Redundant)
+	if s.Emptied != "" {
+		line += fmt.Sprintf(" An operator has emptied %s.", s.Emptied)
+	}
+	if t.StandIn > 0 {
+		line += fmt.Sprintf(" The witness stands in for %d.", t.StandIn)
+	}
+	return line
+}
+
+// State says whether the shard takes bets, and on what terms.
+func (s Shard) State() string {
+	switch {
+	case s.Waiting != "":
+		return "stopped: " + s.Waiting
+	case s.StandIn:
+		return "taking bets, with the witness standing in"
+	case !s.Redundant:
+		return "taking bets, short of a copy"
+	default:
+		return "taking bets"
+	}
+}
+
+// Notes lists what is unusual about the replicas and the disk of a node that answered.
+func (n *Node) Notes() (notes []string) {
+	if n.Unvouched > 0 {
+		notes = append(notes, words.Count(n.Unvouched, "replica")+" not yet vouched for")
+	}
+	if c := n.CatchingUp; c != nil {
+		notes = append(notes, fmt.Sprintf("%s catching up, %d%% (%d of %d entries)", words.Count(c.Replicas, "replica"), 100*c.Have/c.Want, c.Have, c.Want))
+	}
+	if v := n.Verifying; v != nil {
+		notes = append(notes, fmt.Sprintf("verifying its disk, %d%%", 100*v.Bytes/max(v.Target, 1)))
+	}
+	if n.DiskFound != "intact" {
+		notes = append(notes, "disk was "+n.DiskFound+" at boot")
+	}
+	return notes
+}
+
+// FillingUp reports whether a witness node has spent half of its disk budget.
+func (n *Node) FillingUp() bool { return n.BudgetBytes > 0 && n.LogBytes >= n.BudgetBytes/2 }
+
+// Hears reports whether the node answered, and said that it hears the named one.
+func (n *Node) Hears(name string) bool {
+	return slices.ContainsFunc(n.status.GetPeers(), func(p *pb.Peer) bool { return p.Node == name && p.Heard })
+}
+
+// Silence returns how long ago any node that answered last heard the named one.
+// It is a lower bound: a node that has restarted counts from its boot.
+func (s *Survey) Silence(name string) time.Duration {
+	var silences []time.Duration
+	for _, n := range s.Nodes {
+		for _, p := range n.status.GetPeers() {
+			if p.Node == name {
+				silences = append(silences, p.Silent.AsDuration())
+			}
+		}
+	}
+	if len(silences) == 0 {
+		return 0
+	}
+	return slices.Min(silences)
+}

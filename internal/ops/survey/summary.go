@@ -1,0 +1,279 @@
+package survey
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+)
+
+// Shard is the newest that any node knows about a shard.
+type Shard struct {
+	Name      string `json:"name"`
+	Epoch     uint64 `json:"epoch"`
+	Owner     string `json:"owner,omitempty"`
+	Waiting   string `json:"waiting,omitempty"` // For what or whom. Empty while it takes bets.
+	StandIn   bool   `json:"stand_in"`
+	Redundant bool   `json:"redundant"`           // It has every copy.
+	Preferred string `json:"preferred,omitempty"` // The node that should own it.
+	Placed    bool   `json:"placed"`              // Its replicas are on the nodes where they should be.
+
+	// These are known only if the owner answered.
+	LeaseMillis int64 `json:"lease_ms"` // What is left of its lease.
+	// Lag is the entries that no replica in the other region has synced. It is nil
+	// if none has answered this owner yet.
+	Lag *uint64 `json:"lag,omitempty"`
+}
+
+// CatchUp sums the replicas of one node that are behind, in log entries.
+type CatchUp struct {
+	Replicas int    `json:"replicas"`
+	Have     uint64 `json:"have"`
+	Want     uint64 `json:"want"`
+}
+
+// Verifying is how much of its log a node has read back since it booted.
+type Verifying struct {
+	Bytes  int64 `json:"bytes"`
+	Target int64 `json:"target"`
+}
+
+// Grant is a row of the witness's table.
+type Grant struct {
+	Shard  string   `json:"shard"`
+	Epoch  uint64   `json:"epoch"`
+	Owner  string   `json:"owner"`
+	Voters []string `json:"voters"`
+}
+
+// Origin is the backup that a cluster was restored from.
+type Origin struct{ *pb.Origin }
+
+// MarshalJSON spells it as the API does, but with names like the survey's own.
+func (o Origin) MarshalJSON() ([]byte, error) {
+	return protojson.MarshalOptions{UseProtoNames: true}.Marshal(o.Origin)
+}
+
+// replica is a replica's account of itself, and the node that gave it.
+type replica struct {
+	*pb.Replica
+	node *Node
+}
+
+func summarize(nodes []Node) *Survey {
+	s := &Survey{Nodes: nodes}
+	for i := range nodes {
+		nodes[i].summarize()
+		if origin := nodes[i].status.GetOrigin(); origin != nil {
+			s.Origin = &Origin{origin}
+		}
+	}
+	for _, route := range s.routes() {
+		replicas := s.replicas(route.Shard)
+		owner := ownerOf(replicas)
+		shard := s.summarizeShard(route, owner, replicas)
+		if n := s.Node(shard.Owner); n != nil {
+			n.Owns++
+		}
+		s.Shards = append(s.Shards, shard)
+		addCatchUp(owner, replicas)
+	}
+	return s
+}
+
+func (n *Node) summarize() {
+	disk := n.status.GetDisk()
+	n.Ready, n.Replicas = n.status.GetReady(), len(n.status.GetReplicas())
+	n.Release, n.Boot = n.status.GetRelease(), n.status.GetBoot()
+	n.DiskFound, n.LogBytes, n.BudgetBytes = disk.GetFound(), disk.GetLogBytes(), disk.GetBudgetBytes()
+	if n.Answered() && !disk.GetVerified() {
+		n.Verifying = &Verifying{Bytes: disk.GetVerifiedBytes(), Target: disk.GetVerifyBytes()}
+	}
+	for _, r := range n.status.GetReplicas() {
+		if r.Role == pb.Role_ROLE_UNVOUCHED {
+			n.Unvouched++
+		}
+		n.LostData = n.LostData || r.LostData
+	}
+	for _, peer := range n.status.GetPeers() {
+		if !peer.Heard {
+			n.CannotHear = append(n.CannotHear, peer.Node)
+		}
+	}
+}
+
+// notePlacement heeds only the nodes that have the same registry as the one that
+// listed the members. To another, a shard may be in place that has yet to move.
+func (s *Survey) notePlacement(listed *pb.GetStatusResponse) {
+	s.Emptied = listed.Emptied
+	for _, n := range s.Nodes {
+		if n.status.GetRegistryPosition() != listed.RegistryPosition {
+			continue
+		}
+		for i, r := range n.status.GetRoutes() {
+			if i < len(s.Shards) && s.Shards[i].Name == r.Shard {
+				s.Shards[i].Preferred, s.Shards[i].Placed = r.Preferred, s.Shards[i].Placed || r.Placed
+			}
+		}
+	}
+}
+
+// Node returns the member with the given name, or nil.
+func (s *Survey) Node(name string) *Node {
+	if i := slices.IndexFunc(s.Nodes, func(n Node) bool { return n.Name == name }); i >= 0 {
+		return &s.Nodes[i]
+	}
+	return nil
+}
+
+// routes returns the newest route that any node has for each shard.
+func (s *Survey) routes() []*pb.Route {
+	var routes []*pb.Route
+	index := make(map[string]int)
+	for _, n := range s.Nodes {
+		for _, r := range n.status.GetRoutes() {
+			i, seen := index[r.Shard]
+			switch {
+			case !seen:
+				index[r.Shard] = len(routes)
+				routes = append(routes, r)
+			case r.Epoch > routes[i].Epoch, r.Epoch == routes[i].Epoch && r.Owner != "":
+				routes[i] = r
+			}
+		}
+	}
+	return routes
+}
+
+func (s *Survey) replicas(shard string) []replica {
+	var replicas []replica
+	for i := range s.Nodes {
+		for _, r := range s.Nodes[i].status.GetReplicas() {
+			if r.Shard == shard {
+				replicas = append(replicas, replica{r, &s.Nodes[i]})
+			}
+		}
+	}
+	return replicas
+}
+
+// ownerOf returns the replica that says it owns the shard, or the zero replica.
+// One that has been deposed may not know it, but a newer grant gives it away.
+func ownerOf(replicas []replica) (owner replica) {
+	var newest uint64
+	for _, r := range replicas {
+		newest = max(newest, r.Grant.GetEpoch())
+	}
+	for _, r := range replicas {
+		if r.Role == pb.Role_ROLE_OWNING && r.Epoch >= max(newest, owner.GetEpoch()) {
+			owner = r
+		}
+	}
+	return owner
+}
+
+func (s *Survey) summarizeShard(route *pb.Route, owner replica, replicas []replica) Shard {
+	if owner.Replica != nil {
+		return Shard{
+			Name: route.Shard, Epoch: owner.Epoch, Owner: owner.node.Name, Waiting: owner.Waiting, StandIn: owner.StandIn,
+			Redundant: hasEveryCopy(owner, replicas), LeaseMillis: owner.Lease.AsDuration().Milliseconds(), Lag: lagOf(owner),
+		}
+	}
+	shard := Shard{Name: route.Shard, Epoch: route.Epoch}
+	// The replica that can do the most knows best what is missing.
+	var role pb.Role
+	for _, r := range replicas {
+		if r.Waiting != "" && r.Role > role {
+			role, shard.Waiting = r.Role, r.Waiting
+		}
+	}
+	// Others may still hear an owner that does not answer us.
+	if n := s.Node(route.Owner); n != nil && !n.Answered() {
+		shard.Owner = route.Owner
+	} else {
+		shard.Waiting = cmp.Or(shard.Waiting, "no owner")
+	}
+	return shard
+}
+
+func lagOf(owner replica) *uint64 {
+	var synced uint64
+	for _, f := range owner.Followers {
+		if id, _ := topology.ParseNode(f.Node); id.Site().IsRegion() && id.Site().String() != owner.node.Site {
+			synced = max(synced, f.Synced)
+		}
+	}
+	if synced == 0 {
+		return nil
+	}
+	return new(owner.Last - min(synced, owner.Last))
+}
+
+// hasEveryCopy takes the owner's word only if each replica that the owner counts
+// bears it out. The owner may not have heard yet that one came back with an empty
+// disk, and an operator who believed it could wipe the last copy.
+func hasEveryCopy(owner replica, replicas []replica) bool {
+	for _, f := range owner.Followers {
+		if f.Healthy && !slices.ContainsFunc(replicas, func(r replica) bool { return r.node.Name == f.Node && r.isCopy() }) {
+			return false
+		}
+	}
+	return owner.Redundant && owner.isCopy()
+}
+
+// isCopy goes by what the replica's own node says, and so by its present boot.
+func (r replica) isCopy() bool {
+	return r.Role != pb.Role_ROLE_UNVOUCHED && r.Role != pb.Role_ROLE_BEHIND && !r.LostData && r.node.Verifying == nil
+}
+
+// addCatchUp counts each of a shard's lagging replicas toward its node's progress.
+func addCatchUp(owner replica, replicas []replica) {
+	var want uint64
+	for _, r := range replicas {
+		want = max(want, r.Committed)
+	}
+	for _, r := range replicas {
+		have := r.Applied
+		if r.node.Site == topology.Witness.String() {
+			have = r.Last // It has no ledger to apply entries to.
+		}
+		if have >= want || !lagging(r, owner) {
+			continue
+		}
+		c := cmp.Or(r.node.CatchingUp, new(CatchUp))
+		c.Replicas, c.Have, c.Want = c.Replicas+1, c.Have+have, c.Want+want
+		r.node.CatchingUp = c
+	}
+}
+
+// lagging goes by what the cluster says, because under load every replica is a
+// few entries behind some other.
+func lagging(r, owner replica) bool {
+	return r.Role == pb.Role_ROLE_BEHIND || r.Role == pb.Role_ROLE_UNVOUCHED ||
+		slices.ContainsFunc(owner.GetFollowers(), func(f *pb.Follower) bool { return f.Node == r.node.Name && !f.Healthy })
+}
+
+// Waiting returns the shards that take no bets.
+func (s *Survey) Waiting() []Shard {
+	return slices.DeleteFunc(slices.Clone(s.Shards), func(shard Shard) bool { return shard.Waiting == "" })
+}
+
+// Grants returns the newest grant that the witness holds for each shard.
+func (s *Survey) Grants() []Grant {
+	var grants []Grant
+	for _, shard := range s.Shards {
+		var newest *pb.Grant
+		for _, r := range s.replicas(shard.Name) {
+			if r.node.Site == topology.Witness.String() && r.Grant.GetEpoch() > newest.GetEpoch() {
+				newest = r.Grant
+			}
+		}
+		if newest != nil {
+			grants = append(grants, Grant{Shard: shard.Name, Epoch: newest.Epoch, Owner: newest.Owner, Voters: newest.Voters})
+		}
+	}
+	return grants
+}

@@ -1,0 +1,117 @@
+// Package config reads, checks and writes a cluster's configuration.
+//
+// A Config that Load returns is whole and consistent. Anything else, an unknown
+// key included, is an error that names the setting and what it may be.
+package config
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+)
+
+// What a new cluster gets unless its operator chooses otherwise.
+const (
+	DefaultShards        = 24
+	DefaultLease         = 400 * time.Millisecond
+	DefaultStandInAfter  = 120 * time.Millisecond
+	DefaultWitnessBudget = 64 << 30
+)
+
+// Config describes a whole cluster. Every node reads the same one.
+type Config struct {
+	Cluster string // A random id, which keeps one cluster's disks and nodes out of another.
+	Shards  int    // Shards for each home region. Fixed at init.
+	Copies  int    // Full replicas of a shard in each region: 1 or 2. Fixed at init.
+	Seats   int    // Voters of a shard at the witness: 1 or 3. Fixed at init.
+
+	Lease         time.Duration // How long a voter's promise to an owner lasts.
+	StandInAfter  time.Duration // Zero means never.
+	WitnessBudget int64         // Bytes of log that a witness node may keep.
+
+	TokenHashes []string // SHA-256, in hex, of the admin tokens that are not in the registry.
+	// Nodes says where the nodes are. Which of them are members is up to the registry.
+	Nodes []Node
+	// Founders are the nodes that the cluster was created with. Nil means Nodes.
+	Founders []topology.NodeID
+}
+
+// Node describes one process. Paths are absolute once loaded.
+type Node struct {
+	ID          topology.NodeID
+	URL         string // Where clients reach it.
+	PeerAddress string // Where other nodes reach it.
+	APIListen   string
+	PeerListen  string
+	DataDir     string
+	Credentials string // The folder that holds its certificate and key, and the cluster's CA.
+	// Via overrides the address that this node dials for a peer. The lab sends
+	// links through its relay this way.
+	Via map[topology.NodeID]string
+}
+
+// Node returns the node with the given id, or false if the cluster has none.
+func (c *Config) Node(id topology.NodeID) (Node, bool) {
+	for _, n := range c.Nodes {
+		if n.ID == id {
+			return n, true
+		}
+	}
+	return Node{}, false
+}
+
+// NodeIDs lists the cluster's nodes in ascending order, whatever the file's.
+func (c *Config) NodeIDs() []topology.NodeID {
+	ids := make([]topology.NodeID, len(c.Nodes))
+	for i, n := range c.Nodes {
+		ids[i] = n.ID
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// FounderIDs lists the founders in ascending order. Every shard's log begins with
+// them as its voters, so they matter even after they have all been removed.
+func (c *Config) FounderIDs() []topology.NodeID {
+	if c.Founders == nil {
+		return c.NodeIDs()
+	}
+	return slices.Sorted(slices.Values(c.Founders))
+}
+
+// Charter is all that was fixed when the cluster was created, and is what a disk
+// is bound to. Under another number of shards, a retry would be looked for in the
+// wrong log and charged again. Other voters could begin a second ledger.
+func (c *Config) Charter() string {
+	return fmt.Sprintf("%s: shards %d, copies %d, seats %d, nodes %v", c.Cluster, c.Shards, c.Copies, c.Seats, c.FounderIDs())
+}
+
+// Count returns the number of founders in a site.
+func (c *Config) Count(site topology.Site) int {
+	count := 0
+	for _, id := range c.FounderIDs() {
+		if id.Site() == site {
+			count++
+		}
+	}
+	return count
+}
+
+// DefaultSeats returns the most seats that the witness can fill without
+// holding a majority by itself.
+func DefaultSeats(copies, witnesses int) int {
+	if copies == 2 && witnesses >= 3 {
+		return 3
+	}
+	return 1
+}
+
+// HashToken returns what TokenHashes holds for a bearer token.
+func HashToken(token string) string {
+	sum := sha256.Sum256([]byte(token))
+	return hex.EncodeToString(sum[:])
+}

@@ -1,0 +1,38 @@
+package config
+
+import (
+	"net/url"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/transport/credentials"
+)
+
+// CertificateName returns the name that a node's certificate must carry for its
+// peers. It names no host, so they know the node wherever it runs.
+func (c *Config) CertificateName(id topology.NodeID) string {
+	return id.String() + "." + c.Cluster + ".homeward"
+}
+
+// OpenCredentials loads and checks a node's certificates.
+func (c *Config) OpenCredentials(n Node) (*credentials.Folder, error) {
+	subject := credentials.Subject{Name: c.CertificateName(n.ID)}
+	if n.ServesTLS() {
+		subject.Host = n.Host()
+	}
+	return credentials.Open(n.Credentials, subject)
+}
+
+// ServesTLS reports whether the node's client port speaks TLS. Its URL decides.
+func (n Node) ServesTLS() bool {
+	u, err := url.Parse(n.URL)
+	return err == nil && u.Scheme == "https"
+}
+
+// Host returns the name or address by which clients know the node.
+func (n Node) Host() string {
+	u, err := url.Parse(n.URL)
+	if err != nil {
+		return ""
+	}
+	return u.Hostname()
+}

@@ -1,0 +1,149 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/BurntSushi/toml"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+)
+
+// version numbers the file's format.
+const version = 1
+
+// file is the configuration as TOML spells it.
+type file struct {
+	Version       int               `toml:"version"`
+	Cluster       string            `toml:"cluster"`
+	Shards        int               `toml:"shards"`
+	Copies        int               `toml:"copies"`
+	Seats         int               `toml:"seats"`
+	Founders      []topology.NodeID `toml:"founders"`
+	Lease         string            `toml:"lease"`
+	StandInAfter  string            `toml:"stand_in_after"`
+	WitnessBudget string            `toml:"witness_budget"`
+	TokenHashes   []string          `toml:"token_hashes"`
+	Nodes         []fileNode        `toml:"node"`
+}
+
+type fileNode struct {
+	Name        string            `toml:"name"`
+	URL         string            `toml:"url"`
+	PeerAddress string            `toml:"peer_address"`
+	APIListen   string            `toml:"api_listen"`
+	PeerListen  string            `toml:"peer_listen"`
+	DataDir     string            `toml:"data_dir"`
+	Credentials string            `toml:"credentials"`
+	Via         map[string]string `toml:"via"`
+}
+
+// Load reads and checks a configuration file. Relative paths in it start from
+// the file's folder.
+func Load(path string) (*Config, error) {
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("no configuration: %w; check the path, or create a cluster with `homeward init`", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("read the configuration: %w", err)
+	}
+	dir, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return nil, err
+	}
+	if len(text) == 0 {
+		return nil, fmt.Errorf("%s is empty: copy it again from where `homeward init` ran", path)
+	}
+	c, err := parse(string(text), dir)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return c, nil
+}
+
+func parse(text, dir string) (*Config, error) {
+	f := file{
+		Lease:         DefaultLease.String(),
+		StandInAfter:  FormatStandIn(DefaultStandInAfter),
+		WitnessBudget: formatSize(DefaultWitnessBudget),
+	}
+	meta, err := toml.Decode(text, &f)
+	if err != nil {
+		return nil, err
+	}
+	if f.Version != version {
+		return nil, fmt.Errorf("version is %d, and this program reads version %d: use a file that its `homeward init` wrote", f.Version, version)
+	}
+	if unknown := meta.Undecoded(); len(unknown) > 0 {
+		return nil, fmt.Errorf("unknown key %q: correct its spelling, or remove it", unknown[0].String())
+	}
+	c, err := f.config(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.Validate(); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+func (f *file) config(dir string) (c *Config, err error) {
+	c = &Config{Cluster: f.Cluster, Shards: f.Shards, Copies: f.Copies, Seats: f.Seats, Founders: f.Founders, TokenHashes: f.TokenHashes}
+	if c.Lease, err = time.ParseDuration(f.Lease); err != nil {
+		return nil, fmt.Errorf(`lease is %q: use a duration, such as "400ms"`, f.Lease)
+	}
+	if c.StandInAfter, err = ParseStandIn(f.StandInAfter); err != nil {
+		return nil, err
+	}
+	if c.WitnessBudget, err = parseSize(f.WitnessBudget); err != nil {
+		return nil, fmt.Errorf("witness_budget: %w", err)
+	}
+	for _, entry := range f.Nodes {
+		n, err := entry.node(dir)
+		if err != nil {
+			return nil, err
+		}
+		c.Nodes = append(c.Nodes, n)
+	}
+	return c, nil
+}
+
+func (f *fileNode) node(dir string) (n Node, err error) {
+	n = Node{
+		URL:         f.URL,
+		PeerAddress: f.PeerAddress,
+		APIListen:   f.APIListen,
+		PeerListen:  f.PeerListen,
+		DataDir:     resolve(dir, f.DataDir),
+		Credentials: resolve(dir, f.Credentials),
+	}
+	if n.ID, err = topology.ParseNode(f.Name); err != nil {
+		return Node{}, err
+	}
+	if len(f.Via) > 0 {
+		n.Via = make(map[topology.NodeID]string, len(f.Via))
+	}
+	for name, address := range f.Via {
+		peer, err := topology.ParseNode(name)
+		if err != nil {
+			return Node{}, fmt.Errorf("node %s: via: %w", n.ID, err)
+		}
+		n.Via[peer] = address
+	}
+	return n, nil
+}
+
+// resolve leaves a missing path empty, so that Validate can say it is missing.
+func resolve(dir, path string) string {
+	switch {
+	case path == "":
+		return ""
+	case filepath.IsAbs(path):
+		return filepath.Clean(path)
+	}
+	return filepath.Join(dir, path)
+}

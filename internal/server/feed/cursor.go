@@ -1,0 +1,75 @@
+package feed
+
+import (
+	"encoding/base64"
+	"errors"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// Cursor is a place in the feed.
+type Cursor struct {
+	Cluster string
+	// Points holds the last entry that was read from each shard, in the order of
+	// topology.Shards. The epochs are what tell a log from one that has replaced it.
+	Points []shard.Point
+}
+
+const (
+	cursorVersion = 1
+	checksumBytes = 8
+)
+
+var (
+	// ErrMalformed means that a text is not a cursor at all.
+	ErrMalformed = errors.New("that is not a cursor: pass one exactly as the feed gave it, or none to start at the beginning")
+	// ErrRefused is wrapped by the error for a cursor that this cluster can never go on from.
+	ErrRefused = errors.New("read the feed again from its beginning, and set aside what was read before")
+)
+
+// Resume returns the cursor that a client's text stands for in a cluster. The empty
+// text is the beginning.
+func Resume(text, cluster string, shardsPerHome int) (Cursor, error) {
+	if text == "" {
+		return Cursor{Cluster: cluster, Points: make([]shard.Point, 2*shardsPerHome)}, nil
+	}
+	c, err := ParseCursor(text)
+	if err == nil && (c.Cluster != cluster || c.ShardsPerHome() != shardsPerHome) {
+		err = fmt.Errorf("it belongs to cluster %q, and this is %q (a restored cluster is a new one): %w", c.Cluster, cluster, ErrRefused)
+	}
+	return c, err
+}
+
+// ShardsPerHome returns the number that the cursor's cluster was made with.
+func (c Cursor) ShardsPerHome() int { return len(c.Points) / 2 }
+
+// String ends in a checksum, since one wrong letter could otherwise skip records unseen.
+func (c Cursor) String() string {
+	b := wire.Uint(wire.Bytes([]byte{cursorVersion}, c.Cluster), c.ShardsPerHome())
+	for _, p := range c.Points {
+		b = appendPoint(b, p)
+	}
+	return base64.RawURLEncoding.EncodeToString(wire.Word(b, xxh3.Hash(b)))
+}
+
+// ParseCursor is the inverse of String.
+func ParseCursor(text string) (Cursor, error) {
+	b, err := base64.RawURLEncoding.DecodeString(text)
+	if err != nil || len(b) <= checksumBytes || b[0] != cursorVersion {
+		return Cursor{}, ErrMalformed
+	}
+	r := wire.NewReader(b[1:])
+	c := Cursor{Cluster: r.String(), Points: make([]shard.Point, 2*r.UintUpTo(topology.MaxNumber+1))}
+	for i := range c.Points {
+		c.Points[i] = readPoint(&r)
+	}
+	if r.Word() != xxh3.Hash(b[:len(b)-checksumBytes]) || r.Close() != nil {
+		return Cursor{}, ErrMalformed
+	}
+	return c, nil
+}

@@ -1,0 +1,161 @@
+package feed
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/invariant"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+const (
+	// pollEvery is how soon a stream that has caught up looks for more.
+	pollEvery = 100 * time.Millisecond
+	// beatEvery is the longest that a stream goes without a page, but for a slow round.
+	beatEvery = 500 * time.Millisecond
+	// stuckAfter is how long a shard may give no answer before the stream ends, so
+	// that its reader tries another node. It outlasts a failover.
+	stuckAfter = 3 * time.Second
+	// fullPage is the size of batches at which a page is sent. Their records then stay
+	// under the 4 MiB that gRPC clients accept by default, even as JSON.
+	fullPage = 128 << 10
+)
+
+// Source reaches the replicas. Any goroutine may call it.
+type Source interface {
+	// Fetch answers each want, in order, within about a second.
+	Fetch(ctx context.Context, wants []Want) []Excerpt
+}
+
+// Batch is the records of one entry, in the ledger's format.
+type Batch struct {
+	Slot    int // The shard's place in topology.Shards.
+	Epoch   topology.Epoch
+	Records []byte
+}
+
+// Stream is one reader's pass over the feed.
+type Stream struct {
+	Source Source
+	Cursor Cursor // It moves as the stream runs.
+	// Follow never ends. Otherwise the stream ends once it has sent all that was
+	// acknowledged before it began.
+	Follow bool
+	// Send gets each page, and the cursor that follows it. It must not keep the slice.
+	Send func(page []Batch, cursor string) error
+
+	shards    []progress
+	page      []Batch
+	pageBytes int
+	sentAt    time.Time
+}
+
+// progress is what a stream knows of one shard, beside the cursor.
+type progress struct {
+	id         topology.ShardID
+	end        uint64 // Zero until the owner has said.
+	done       bool
+	answeredAt time.Time
+}
+
+// Run sends pages until the end. An error that does not wrap ErrRefused is worth
+// another try at any node.
+func (s *Stream) Run(ctx context.Context) error {
+	for _, id := range topology.Shards(s.Cursor.ShardsPerHome()) {
+		s.shards = append(s.shards, progress{id: id, answeredAt: time.Now()})
+	}
+	for ctx.Err() == nil {
+		slots, wants := s.wants()
+		if len(wants) == 0 {
+			return s.flush()
+		}
+		next := time.After(pollEvery)
+		more, err := s.round(ctx, slots, wants)
+		if err != nil {
+			return err
+		}
+		if !more {
+			<-next
+		}
+	}
+	return ctx.Err()
+}
+
+// wants asks for no entries until every end is known. A reader gives up when it gets
+// no further, and the other shards' new bets must not hide one that has no owner.
+func (s *Stream) wants() (slots []int, wants []Want) {
+	ends := !s.Follow && slices.ContainsFunc(s.shards, func(p progress) bool { return p.end == 0 })
+	for slot, p := range s.shards {
+		if ends && p.end == 0 || !ends && !p.done {
+			slots = append(slots, slot)
+			wants = append(wants, Want{Shard: p.id, After: s.Cursor.Points[slot], End: ends})
+		}
+	}
+	return slots, wants
+}
+
+// round asks once, sends what it gets, and reports whether more is known to be there.
+// A shard that is stuck ends the stream only after the others have had their turn.
+func (s *Stream) round(ctx context.Context, slots []int, wants []Want) (more bool, stuck error) {
+	excerpts := s.Source.Fetch(ctx, wants)
+	for i, x := range excerpts {
+		if x.Lost {
+			return false, fmt.Errorf("it names entry %d of shard %v in epoch %d, which a recovery has given up: %w",
+				wants[i].After.Index, wants[i].Shard, wants[i].After.Epoch, ErrRefused)
+		}
+	}
+	for i, x := range excerpts {
+		p, at := &s.shards[slots[i]], &s.Cursor.Points[slots[i]]
+		switch {
+		case x.Problem != "":
+			if time.Since(p.answeredAt) > stuckAfter {
+				stuck = fmt.Errorf("cannot read shard %v: %s", p.id, x.Problem)
+			}
+			continue
+		case wants[i].End:
+			p.end, more = x.Horizon.Index, true
+		default:
+			if err := s.take(slots[i], x.Entries); err != nil {
+				return false, err
+			}
+			p.done, more = !s.Follow && at.Index >= p.end, more || at.Index < x.Horizon.Index
+		}
+		p.answeredAt = time.Now()
+	}
+	if len(s.page) > 0 || time.Since(s.sentAt) >= beatEvery {
+		if err := s.flush(); err != nil {
+			return false, err
+		}
+	}
+	return more, stuck
+}
+
+// take moves the cursor past a shard's next entries, and their batches onto pages.
+func (s *Stream) take(slot int, entries []shard.Entry) error {
+	for _, e := range entries {
+		at := &s.Cursor.Points[slot]
+		if e.Index != at.Index+1 {
+			invariant.Fail("the feed got entry %d of %v after entry %d", e.Index, s.shards[slot].id, at.Index)
+		}
+		if *at = e.Point; len(e.Batch()) == 0 {
+			continue
+		}
+		s.page = append(s.page, Batch{Slot: slot, Epoch: e.Epoch, Records: e.Batch()})
+		if s.pageBytes += len(e.Data); s.pageBytes >= fullPage {
+			if err := s.flush(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Stream) flush() error {
+	err := s.Send(s.page, s.Cursor.String())
+	clear(s.page)
+	s.page, s.pageBytes, s.sentAt = s.page[:0], 0, time.Now()
+	return err
+}

@@ -1,0 +1,74 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+)
+
+const (
+	actionsPerPage = 500
+	// maxUnrecorded bounds the actions that wait for the registry to come back.
+	// More are only logged.
+	maxUnrecorded    = 64
+	recordAgainAfter = time.Second
+	maxNoteDetail    = 512
+)
+
+// amend changes the registry in the caller's name. The change is its own record.
+func (s *Server) amend(ctx context.Context, c registry.Change) error {
+	c.By = callerOf(ctx)
+	switch err := s.backend.Amend(ctx, c); {
+	case errors.Is(err, registry.ErrRefused):
+		return connect.NewError(connect.CodeFailedPrecondition, err)
+	case err != nil:
+		s.log.Warn("an admin action is in doubt", "by", c.By, "kind", c.Kind, "detail", c.Subject(), "error", err)
+		return undecided(connect.CodeUnavailable, fmt.Sprintf("%v; the change may yet be made: homeward actions shows whether it was", err), time.Second).err()
+	}
+	s.log.Info("admin action", "by", c.By, "kind", c.Kind, "detail", c.Subject())
+	return nil
+}
+
+// note records an action that has been taken, and must not wait for the registry:
+// it may be what brings the registry back. If this node stops first, only its log
+// has the action.
+func (s *Server) note(ctx context.Context, what string) {
+	c := registry.Change{Kind: registry.Noted, By: callerOf(ctx)}
+	c.Detail = fmt.Sprintf("%s, asked of %v at %s", clip(what, maxNoteDetail), s.self, time.Now().UTC().Format(time.RFC3339))
+	s.log.Warn("admin action", "by", c.By, "kind", c.Kind, "detail", c.Detail)
+	if !s.admission.unrecorded.take(1, maxUnrecorded) {
+		return
+	}
+	go func() {
+		defer s.admission.unrecorded.release(1)
+		for {
+			if err := s.backend.Amend(s.cutOff, c); err == nil || errors.Is(err, registry.ErrRefused) {
+				return
+			}
+			select {
+			case <-time.After(recordAgainAfter):
+			case <-s.cutOff.Done():
+				return
+			}
+		}
+	}()
+}
+
+func (s accessService) ListActions(ctx context.Context, req *connect.Request[pb.ListActionsRequest]) (*connect.Response[pb.ListActionsResponse], error) {
+	entries, err := s.backend.History(ctx, req.Msg.After, actionsPerPage)
+	if err != nil {
+		return nil, undecided(connect.CodeUnavailable, err.Error(), time.Second).err()
+	}
+	return connect.NewResponse(&pb.ListActionsResponse{Actions: each(entries, encodeAction)}), nil
+}
+
+func encodeAction(e registry.Entry) *pb.Action {
+	return &pb.Action{Position: e.Position, At: timestamppb.New(e.At), By: e.By, Kind: string(e.Kind), Detail: e.Subject()}
+}

@@ -1,0 +1,57 @@
+package gateway
+
+import (
+	"bytes"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// The benchmarks time the gateway alone: no socket, and a backend that costs nothing.
+
+type discard struct{ *httptest.ResponseRecorder }
+
+func (discard) Write(b []byte) (int, error) { return len(b), nil }
+
+func benchmark(b *testing.B, path, contentType string, body []byte, bets int, nodeCalls int64) {
+	answer := accept(&ledger.Request{Op: ledger.Place, Key: decodeKey(items(0, 1).Items[0]), Bet: ledger.Bet{Selection: 1, Side: ledger.Back, Price: 250, Stake: 30}})
+	s := newServer(instantBackend{answer: answer})
+	s.limits.nodeCalls = nodeCalls
+	b.ReportAllocs()
+	for b.Loop() {
+		req, _ := http.NewRequest("POST", path, bytes.NewReader(body))
+		req.ProtoMajor = 2
+		req.Header = http.Header{"Content-Type": {contentType}, "Authorization": {"Bearer " + token}}
+		s.http.Handler.ServeHTTP(discard{httptest.NewRecorder()}, req)
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*bets), "ns/bet")
+}
+
+type instantBackend struct {
+	Backend
+	answer *shard.Answer
+}
+
+func (b instantBackend) Submit(calls []shard.Call) {
+	for i := range calls {
+		calls[i].Caller.Answer(calls[i].Tag, b.answer)
+	}
+}
+
+func BenchmarkStream(b *testing.B) {
+	const batches, size = 2000, 100
+	body := bytes.Repeat(envelope(marshal(b, items(0, size))), batches)
+	for name, room := range map[string]int64{"admitted": defaultLimits.nodeCalls, "refused": 0} {
+		b.Run(name, func(b *testing.B) {
+			benchmark(b, homewardv1connect.BetServicePlaceBetsProcedure, "application/grpc", body, batches*size, room)
+		})
+	}
+}
+
+func BenchmarkJSONCall(b *testing.B) {
+	benchmark(b, homewardv1connect.BetServicePlaceBetProcedure, "application/json", []byte(placeJSON), 1, defaultLimits.nodeCalls)
+}

@@ -1,0 +1,284 @@
+package gateway
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"reflect"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+const (
+	keyJSON   = `"market":"north.final","account":"ana","requestId":"b7"`
+	betJSON   = `"bet":{"selection":1,"side":"SIDE_BACK","price":250,"stake":"30"}`
+	placeJSON = `{` + keyJSON + `,` + betJSON + `}`
+	commonOut = `"market":"north.final","position":"7","epoch":"3","decidedAt":"2027-01-15T08:00:00.000250Z"`
+	placedOut = `{"record":{` + commonOut + `,"account":"ana","requestId":"b7","outcome":"OUTCOME_ACCEPTED",` + betJSON + `,"liability":"30"},"durableIn":["north","south"]}`
+)
+
+func wantJSON(t *testing.T, r response, want string) {
+	t.Helper()
+	var got, wanted any
+	must(t, json.Unmarshal([]byte(want), &wanted))
+	if err := json.Unmarshal([]byte(r.body), &got); err != nil || !reflect.DeepEqual(got, wanted) {
+		t.Errorf("got %s %s\nwant %s", r.Status, r.body, want)
+	}
+}
+
+func wantError(t *testing.T, r response, code, mention string) {
+	t.Helper()
+	var got struct{ Code, Message string }
+	if err := json.Unmarshal([]byte(r.body), &got); err != nil || got.Code != code || !strings.Contains(got.Message, mention) {
+		t.Errorf("got %s %s, want %s that mentions %q", r.Status, r.body, code, mention)
+	}
+}
+
+func gzipped(s string) string {
+	var b bytes.Buffer
+	w := gzip.NewWriter(&b)
+	w.Write([]byte(s))
+	w.Close()
+	return b.String()
+}
+
+func TestJSONHasThePublishedNames(t *testing.T) {
+	h := start(t, accept)
+	wantJSON(t, h.post("BetService/PlaceBet", placeJSON), placedOut)
+	wantJSON(t, h.post("BetService/ResolveBet", `{`+keyJSON+`}`),
+		`{"record":{`+commonOut+`,"account":"ana","requestId":"b7","outcome":"OUTCOME_ABORTED"},"durableIn":["north","south"]}`)
+	wantJSON(t, h.post("MarketService/SetMarketStatus", `{"market":"north.final","requestId":"s1","status":"MARKET_STATUS_SUSPENDED"}`),
+		`{"record":{`+commonOut+`,"requestId":"s1","outcome":"OUTCOME_ACCEPTED","status":"MARKET_STATUS_SUSPENDED","version":"1"},"durableIn":["north","south"]}`)
+	wantJSON(t, h.post("MarketService/CreateMarkets", `{"markets":[{"id":"north.a","selections":2,"minStake":1,"maxStake":5,"maxLiability":9},{"id":"south.b","selections":3}]}`),
+		`{"markets":[{"id":"north.a","selections":2,"minStake":"1","maxStake":"5","maxLiability":"9","status":"MARKET_STATUS_OPEN","version":"1"},
+		{"id":"south.b","selections":3,"status":"MARKET_STATUS_OPEN","version":"1"}]}`)
+	wantError(t, h.post("MarketService/ReadMarket", `{"market":"north.none"}`), "not_found", "")
+}
+
+func TestJSONOverHTTP2AndCompressed(t *testing.T) {
+	h := start(t, accept)
+	var h2c http.Protocols
+	h2c.SetUnencryptedHTTP2(true)
+	r := h.do(&http.Client{Transport: &http.Transport{Protocols: &h2c}}, "POST", homewardv1connect.BetServicePlaceBetProcedure, gzipped(placeJSON),
+		"Authorization", "bearer "+token, "Content-Encoding", "gzip", "Content-Type", "application/json; charset=utf-8")
+	wantJSON(t, r, placedOut)
+	if r.ProtoMajor != 2 || r.Uncompressed {
+		t.Errorf("the answer came over %s, compressed: %v", r.Proto, r.Uncompressed)
+	}
+}
+
+func TestRequestsReachTheBackendWhole(t *testing.T) {
+	seen := make(chan ledger.Request, 1)
+	h := start(t, func(r *ledger.Request) *shard.Answer { seen <- *r; return accept(r) })
+	key := ledger.Key{Market: "north.final", Account: "ana", RequestID: "b7"}
+	bet := ledger.Bet{Selection: 1, Side: ledger.Back, Price: 250, Stake: 30}
+	market := ledger.Key{Market: "north.final"}
+	for _, c := range []struct {
+		method, body string
+		want         ledger.Request
+	}{
+		{"BetService/PlaceBet", keyJSON + `,` + betJSON + `,"marketVersion":4,"notAfter":"1970-01-01T00:00:02.5Z"`,
+			ledger.Request{Op: ledger.Place, Key: key, Bet: bet, MarketVersion: 4, NotAfter: 2_500_000}},
+		{"BetService/PlaceBet", keyJSON + `,` + betJSON + `,"notAfter":"1970-01-01T00:00:00Z"`,
+			ledger.Request{Op: ledger.Place, Key: key, Bet: bet, NotAfter: 1}},
+		{"MarketService/ReadMarket", `"market":"north.final","after":5,"limit":9`,
+			ledger.Request{Op: ledger.Read, Key: market, After: 5, Limit: 9}},
+		{"MarketService/ReadMarket", `"market":"north.final","consistency":"CONSISTENCY_LOCAL"`,
+			ledger.Request{Op: ledger.Read, Key: market, Local: true}},
+	} {
+		h.post(c.method, `{`+c.body+`}`)
+		if got := <-seen; got != c.want {
+			t.Errorf("%s became %+v, want %+v", c.body, got, c.want)
+		}
+	}
+}
+
+func TestReadMarket(t *testing.T) {
+	h := start(t, func(r *ledger.Request) *shard.Answer {
+		created := accept(&ledger.Request{Op: ledger.Create, Key: r.Key, Status: ledger.Open, Rules: ledger.Rules{Selections: 2}}).Record
+		view := ledger.View{Status: ledger.Suspended, Rules: created.Rules, Version: 2, Escrow: 30, Position: 9, Records: []ledger.Record{created}}
+		return &shard.Answer{Reading: &shard.Reading{View: view, Epoch: 4, ServedBy: south1, Authoritative: true}}
+	})
+	wantJSON(t, h.post("MarketService/ReadMarket", `{"market":"north.final","limit":1}`),
+		`{"status":"MARKET_STATUS_SUSPENDED","version":"2","escrow":"30","epoch":"4","position":"9","servedBy":"south-1","authoritative":true,"rules":{"selections":2},
+		"records":[{`+commonOut+`,"outcome":"OUTCOME_ACCEPTED","status":"MARKET_STATUS_OPEN","version":"1","rules":{"selections":2}}]}`)
+}
+
+func TestBadRequestsNeverReachTheBackend(t *testing.T) {
+	h := start(t, func(r *ledger.Request) *shard.Answer {
+		t.Errorf("the backend got %+v", r)
+		return accept(r)
+	})
+	place := func(old, new string) string { return strings.Replace(placeJSON, old, new, 1) }
+	const market = `{"id":"north.a","selections":2}`
+	for _, c := range []struct{ method, body, mention string }{
+		{"BetService/PlaceBet", `{`, "unmarshal"},
+		{"BetService/PlaceBet", `{` + keyJSON + `}`, "bet is missing"},
+		{"BetService/PlaceBet", place(`"bet"`, `"notafter":"2027-01-01T00:00:00Z","bet"`), "notafter"},
+		{"BetService/PlaceBet", place("north.", "west."), "west.final"},
+		{"BetService/PlaceBet", place("SIDE_BACK", "BACK"), "BACK"},
+		{"BetService/PlaceBet", place(`"SIDE_BACK"`, "257"), "side is 257"},
+		{"BetService/PlaceBet", place("250", "100"), "price"},
+		{"BetService/PlaceBet", place(`"30"`, "1.5"), "1.5"},
+		{"BetService/PlaceBet", place(`"SIDE_BACK","price":250,"stake":"30"`, `"SIDE_LAY","price":900,"stake":"9223372036854775807"`), "liability"},
+		{"BetService/PlaceBet", place("ana", strings.Repeat("a", maxSingleBytes)), "larger than"},
+		{"BetService/ResolveBet", `{"market":"north.final","requestId":"b7"}`, "account"},
+		{"BetService/GetBet", ``, "market"},
+		{"MarketService/SetMarketStatus", `{"market":"north.a","requestId":"s","status":258}`, "status is 258"},
+		{"MarketService/ReadMarket", `{"market":"north.a","limit":1001}`, "limit"},
+		{"MarketService/ReadMarket", `{"market":"north.a","consistency":3}`, "consistency"},
+		{"MarketService/CreateMarkets", `{}`, "from 1 to"},
+		{"MarketService/CreateMarkets", `{"markets":[` + market + `,{"id":"north.b"}]}`, "markets[1]"},
+		{"MarketService/CreateMarkets", `{"markets":[` + market + `,{"id":"north.a","selections":3}]}`, "twice"},
+		{"MarketService/CreateMarkets", `{"markets":[{"id":"north.a","selections":2,"status":3}]}`, "created open"},
+		{"MarketService/CreateMarkets", `{"markets":[` + strings.Repeat(market+",", maxBatch) + market + `]}`, "from 1 to"},
+		{"MarketService/CreateMarkets", `{"markets":[` + strings.Repeat("{},", 3*maxBatch) + `{}]}`, "split it"},
+	} {
+		wantError(t, h.post(c.method, c.body), "invalid_argument", c.mention)
+	}
+
+	bomb := gzipped(placeJSON + strings.Repeat(" ", maxBatchBytes))
+	wantError(t, h.do(http.DefaultClient, "POST", homewardv1connect.BetServicePlaceBetProcedure, bomb,
+		"Authorization", "Bearer "+token, "Content-Encoding", "gzip"), "invalid_argument", "larger than")
+
+	huge := &pb.GetBetRequest{Account: strings.Repeat("a", 2*maxSingleBytes)}
+	err := h.grpc.Invoke(authorized(t.Context()), homewardv1connect.BetServiceGetBetProcedure, huge, new(pb.GetBetResponse))
+	if status.Code(err) != codes.InvalidArgument {
+		t.Errorf("a huge gRPC request got %v", err)
+	}
+}
+
+func TestUndecidedErrorsSayWhenToComeBack(t *testing.T) {
+	for _, c := range []struct {
+		answer shard.Answer
+		code   codes.Code
+		hint   time.Duration
+		header string
+	}{
+		{shard.Answer{Code: shard.Unavailable, Detail: "waiting for south-1", RetryAfter: 1500 * time.Millisecond}, codes.Unavailable, 1500 * time.Millisecond, "2"},
+		{shard.Answer{Code: shard.Overloaded}, codes.ResourceExhausted, defaultRetryAfter, "1"},
+		{shard.Answer{Code: shard.Conflict}, codes.AlreadyExists, 0, ""},
+	} {
+		h := start(t, func(*ledger.Request) *shard.Answer { return &c.answer })
+		req := &pb.PlaceBetRequest{Market: "north.final", Account: "ana", RequestId: "b7", Bet: goodBet}
+		got := status.Convert(h.grpc.Invoke(authorized(t.Context()), homewardv1connect.BetServicePlaceBetProcedure, req, new(pb.PlaceBetResponse)))
+		var hint time.Duration
+		for _, detail := range got.Details() {
+			hint = detail.(*errdetails.RetryInfo).RetryDelay.AsDuration()
+		}
+		header := h.post("BetService/PlaceBet", placeJSON).Header.Get("Retry-After")
+		if got.Code() != c.code || hint != c.hint || header != c.header || !strings.Contains(got.Message(), c.answer.Detail) {
+			t.Errorf("%+v became %v, with hint %v and Retry-After %q", c.answer, got.Err(), hint, header)
+		}
+	}
+}
+
+func TestGetBetBelievesOnlyTheOwnersNotFound(t *testing.T) {
+	for _, c := range []struct {
+		local, owner shard.Code
+		status, asks int
+	}{
+		{shard.OK, shard.Unavailable, http.StatusOK, 1},
+		{shard.NotFound, shard.OK, http.StatusOK, 2},
+		{shard.Unavailable, shard.OK, http.StatusOK, 2},
+		{shard.NotFound, shard.NotFound, http.StatusNotFound, 2},
+		{shard.NotFound, shard.Unavailable, http.StatusServiceUnavailable, 2},
+		{shard.Overloaded, shard.OK, http.StatusTooManyRequests, 1},
+	} {
+		var asks atomic.Int32
+		h := start(t, func(r *ledger.Request) *shard.Answer {
+			asks.Add(1)
+			a := accept(r)
+			if a.Code = c.owner; r.Local {
+				a.Code = c.local
+			}
+			return a
+		})
+		if r := h.post("BetService/GetBet", `{`+keyJSON+`}`); r.StatusCode != c.status || int(asks.Load()) != c.asks {
+			t.Errorf("%+v: got %s after asking %d times", c, r.Status, asks.Load())
+		}
+	}
+}
+
+func TestCreateMarketsKeepsOrder(t *testing.T) {
+	h := start(t, accept)
+	var req pb.CreateMarketsRequest
+	for i := range maxBatch {
+		req.Markets = append(req.Markets, &pb.Market{Id: fmt.Sprint("south.m", i), Selections: 8})
+	}
+	var resp pb.CreateMarketsResponse
+	must(t, h.grpc.Invoke(authorized(t.Context()), homewardv1connect.MarketServiceCreateMarketsProcedure, &req, &resp))
+	if !slices.EqualFunc(req.Markets, resp.Markets, func(a, b *pb.Market) bool { return a.Id == b.Id }) {
+		t.Error("the markets came back in another order")
+	}
+}
+
+func TestCreateMarketsWithOtherRules(t *testing.T) {
+	const batch = `{"markets":[{"id":"north.new","selections":2},{"id":"north.old","selections":2}]}`
+	t.Run("creates nothing", func(t *testing.T) {
+		h := start(t, func(r *ledger.Request) *shard.Answer {
+			if r.Op != ledger.Read {
+				t.Errorf("the backend got %+v", r)
+			}
+			if r.Market == "north.old" {
+				return &shard.Answer{Reading: &shard.Reading{View: ledger.View{Status: ledger.Open, Rules: ledger.Rules{Selections: 3}}}}
+			}
+			return accept(r)
+		})
+		wantError(t, h.post("MarketService/CreateMarkets", batch), "already_exists", "north.old")
+	})
+	t.Run("outranks an undecided market", func(t *testing.T) {
+		h := start(t, func(r *ledger.Request) *shard.Answer {
+			if r.Op == ledger.Create && r.Market == "north.old" {
+				return &shard.Answer{Code: shard.Conflict}
+			}
+			return &shard.Answer{Code: shard.Unavailable}
+		})
+		wantError(t, h.post("MarketService/CreateMarkets", batch), "already_exists", "north.old")
+	})
+}
+
+func TestAFullNodeStillTakesResolvesAndSuspensions(t *testing.T) {
+	h := start(t, func(r *ledger.Request) *shard.Answer {
+		if r.Account == "slow" {
+			return nil
+		}
+		return accept(r)
+	}, func(l *limits) { l.nodeCalls = 4 })
+
+	// These clients leave, but their calls count until the backend is done with them.
+	ctx, leave := context.WithCancel(authorized(t.Context()))
+	for range 4 {
+		req := &pb.PlaceBetRequest{Market: "north.final", Account: "slow", RequestId: "b7", Bet: goodBet}
+		go h.grpc.Invoke(ctx, homewardv1connect.BetServicePlaceBetProcedure, req, new(pb.PlaceBetResponse))
+	}
+	held := h.takeHeld(4)
+	leave()
+
+	wantError(t, h.post("BetService/PlaceBet", placeJSON), "resource_exhausted", "send it again")
+	for method, body := range map[string]string{
+		"BetService/ResolveBet":         `{` + keyJSON + `}`,
+		"MarketService/SetMarketStatus": `{"market":"north.final","requestId":"s1","status":"MARKET_STATUS_SUSPENDED"}`,
+	} {
+		if r := h.post(method, body); r.StatusCode != http.StatusOK {
+			t.Errorf("%s got %s", method, r.body)
+		}
+	}
+	acceptHeld(held...)
+	wantJSON(t, h.post("BetService/PlaceBet", placeJSON), placedOut)
+}

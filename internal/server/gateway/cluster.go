@@ -1,0 +1,168 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/version"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/node"
+)
+
+// clusterService implements homeward.v1.ClusterService.
+type clusterService struct{ *Server }
+
+func (s clusterService) GetStatus(_ context.Context, req *connect.Request[pb.GetStatusRequest]) (*connect.Response[pb.GetStatusResponse], error) {
+	return connect.NewResponse(s.status(req.Msg.RoutesOnly)), nil
+}
+
+func (s *Server) status(routesOnly bool) *pb.GetStatusResponse {
+	status := s.backend.Status()
+	m := &pb.GetStatusResponse{
+		Node:          s.self.String(),
+		Ready:         status.Ready,
+		Cluster:       s.config.Cluster,
+		ShardsPerHome: uint32(s.config.Shards),
+		Copies:        uint32(s.config.Copies),
+		Routes:        each(status.Routes, encodeRoute),
+	}
+	m.RegistryPosition, m.Boot, m.Release = status.Registry.Position, uint64(status.Boot), version.String()
+	if status.Emptied != 0 {
+		m.Emptied = status.Emptied.String()
+	}
+	for _, n := range status.Members {
+		m.Nodes = append(m.Nodes, &pb.Node{Name: n.ID.String(), Site: n.ID.Site().String(), Url: n.URL, Draining: n.Draining})
+	}
+	if !routesOnly {
+		m.Replicas = each(status.Replicas, encodeReplica)
+		m.Peers = each(status.Peers, encodePeer)
+		m.Disk = encodeDisk(status.Disk)
+		m.Origin = decodeOrigin(status.Origin)
+	}
+	return m
+}
+
+func (s clusterService) Recover(ctx context.Context, req *connect.Request[pb.RecoverRequest]) (*connect.Response[pb.RecoverResponse], error) {
+	without, err := s.decodeWithout(req.Msg.Without)
+	if err != nil {
+		return nil, invalid(err)
+	}
+	if err := s.backend.Recover(without); err != nil {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	s.note(ctx, fmt.Sprintf("recover without %v", without))
+	return connect.NewResponse(&pb.RecoverResponse{}), nil
+}
+
+func (s clusterService) decodeWithout(names []string) ([]topology.NodeID, error) {
+	if len(names) == 0 {
+		return nil, errors.New("without is empty: name the nodes that are lost")
+	}
+	var without []topology.NodeID
+	for _, name := range names {
+		id, err := topology.ParseNode(name)
+		if err != nil {
+			return nil, err
+		}
+		if !slices.ContainsFunc(s.backend.Status().Members, func(m node.Member) bool { return m.ID == id }) {
+			return nil, fmt.Errorf("this cluster has no node %s: homeward status lists those it has", id)
+		}
+		if id == s.self {
+			return nil, fmt.Errorf("%s is the node that is answering you: name only nodes that are lost", id)
+		}
+		if !slices.Contains(without, id) {
+			without = append(without, id)
+		}
+	}
+	return without, nil
+}
+
+func encodeRoute(r node.Route) *pb.Route {
+	return &pb.Route{
+		Shard: r.Shard.String(), Epoch: uint64(r.Epoch), Owner: nodeName(r.Owner), Entrances: each(r.Entrances, nodeName),
+		Preferred: nodeName(r.Preferred), Placed: r.Placed,
+	}
+}
+
+var roles = [...]pb.Role{
+	shard.Unvouched: pb.Role_ROLE_UNVOUCHED,
+	shard.Seat:      pb.Role_ROLE_SEAT,
+	shard.Behind:    pb.Role_ROLE_BEHIND,
+	shard.Ownerless: pb.Role_ROLE_OWNERLESS,
+	shard.Following: pb.Role_ROLE_FOLLOWING,
+	shard.Owning:    pb.Role_ROLE_OWNING,
+}
+
+func encodeReplica(r shard.Status) *pb.Replica {
+	return &pb.Replica{
+		Shard:     r.Shard.String(),
+		Role:      roles[r.Role],
+		Epoch:     uint64(r.Epoch),
+		Owner:     nodeName(r.Owner),
+		Grant:     encodeGrant(r.Grant),
+		Lease:     durationpb.New(r.Lease),
+		Last:      r.Last,
+		Committed: r.Committed,
+		Released:  r.Released,
+		Applied:   r.Applied,
+		Waiting:   r.Waiting,
+		StandIn:   r.StandIn,
+		Redundant: r.Redundant,
+		Followers: each(r.Followers, encodeFollower),
+		LostData:  r.Amnesiac,
+	}
+}
+
+func encodeGrant(g shard.Grant) *pb.Grant {
+	if g.Epoch == 0 {
+		return nil
+	}
+	return &pb.Grant{Epoch: uint64(g.Epoch), Owner: nodeName(g.Owner), Voters: each(g.Voters, nodeName)}
+}
+
+func encodeFollower(f shard.Follower) *pb.Follower {
+	return &pb.Follower{Node: nodeName(f.Node), Synced: f.Synced, Healthy: f.Healthy}
+}
+
+func encodePeer(p node.Peer) *pb.Peer {
+	return &pb.Peer{Node: nodeName(p.Node), Heard: p.Heard, Silent: durationpb.New(p.Silent)}
+}
+
+func encodeDisk(d node.Disk) *pb.Disk {
+	return &pb.Disk{
+		Incarnation: uint64(d.Incarnation), Mark: uint64(d.Mark), Found: d.Found, LogBytes: d.LogBytes, BudgetBytes: d.BudgetBytes,
+		Verified: d.Verified, VerifiedBytes: d.VerifiedBytes, VerifyBytes: d.VerifyBytes,
+	}
+}
+
+// nodeName leaves no node empty, where a log would say "nobody".
+func nodeName(id topology.NodeID) string {
+	if id == 0 {
+		return ""
+	}
+	return id.String()
+}
+
+func each[T, M any](values []T, encode func(T) M) []M {
+	messages := make([]M, len(values))
+	for i, v := range values {
+		messages[i] = encode(v)
+	}
+	return messages
+}
+
+// decodeOrigin returns nil unless a restore has left a note that this program can read.
+func decodeOrigin(note []byte) *pb.Origin {
+	origin := new(pb.Origin)
+	if len(note) == 0 || origin.UnmarshalVT(note) != nil {
+		return nil
+	}
+	return origin
+}

@@ -1,0 +1,152 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+// The functions here turn messages into valid requests. They check only what
+// the conversion would hide, such as an enum too wide for its byte, and leave the
+// rest to the ledger's Validate.
+
+// keyed is any message that names a bet.
+type keyed interface {
+	GetMarket() string
+	GetAccount() string
+	GetRequestId() string
+}
+
+// placing is a PlaceBetRequest, or an item on a stream.
+type placing interface {
+	keyed
+	GetBet() *pb.Bet
+	GetMarketVersion() uint64
+	GetNotAfter() *timestamppb.Timestamp
+}
+
+// reading is a ReadMarketRequest, or an item on a stream of reads.
+type reading interface {
+	GetMarket() string
+	GetAfter() uint64
+	GetLimit() uint32
+	GetConsistency() pb.Consistency
+}
+
+func decodeKey(m keyed) ledger.Key {
+	return ledger.Key{Market: m.GetMarket(), Account: m.GetAccount(), RequestID: m.GetRequestId()}
+}
+
+func decodeLookup(r *ledger.Request, op ledger.Op, m keyed) error {
+	*r = ledger.Request{Op: op, Key: decodeKey(m)}
+	return r.Validate()
+}
+
+func decodePlace(r *ledger.Request, m placing) (err error) {
+	*r = ledger.Request{Op: ledger.Place, Key: decodeKey(m), MarketVersion: m.GetMarketVersion()}
+	if r.Bet, err = decodeBet(m.GetBet()); err != nil {
+		return err
+	}
+	if r.NotAfter, err = decodeDeadline(m.GetNotAfter()); err != nil {
+		return err
+	}
+	return r.Validate()
+}
+
+// decodeItem sets the request's op and key even if the item is invalid.
+func decodeItem(r *ledger.Request, m *pb.Item) error {
+	if !m.Resolve {
+		return decodePlace(r, m)
+	}
+	if err := decodeLookup(r, ledger.Resolve, m); err != nil {
+		return err
+	}
+	if m.Bet != nil || m.MarketVersion != 0 || m.NotAfter != nil {
+		return errors.New("a resolve takes only a key: leave out bet, marketVersion and notAfter")
+	}
+	return nil
+}
+
+func decodeBet(m *pb.Bet) (ledger.Bet, error) {
+	if m == nil {
+		return ledger.Bet{}, errors.New("bet is missing: give its selection, side, price and stake")
+	}
+	if m.Side != pb.Side_SIDE_BACK && m.Side != pb.Side_SIDE_LAY {
+		return ledger.Bet{}, fmt.Errorf("side is %v: use SIDE_BACK or SIDE_LAY", m.Side)
+	}
+	return ledger.Bet{Selection: m.Selection, Side: ledger.Side(m.Side), Price: m.Price, Stake: m.Stake}, nil
+}
+
+func decodeDeadline(t *timestamppb.Timestamp) (ledger.Micros, error) {
+	if t == nil {
+		return 0, nil
+	}
+	if !t.IsValid() {
+		return 0, errors.New("notAfter is not a time: give one between the years 1 and 9999, or leave it out")
+	}
+	// To the ledger zero is no deadline, but a deadline in 1970 has passed.
+	return max(1, ledger.Micros(t.AsTime().UnixMicro())), nil
+}
+
+func decodeSetStatus(r *ledger.Request, m *pb.SetMarketStatusRequest) error {
+	if m.Status < pb.MarketStatus_MARKET_STATUS_OPEN || m.Status > pb.MarketStatus_MARKET_STATUS_CLOSED {
+		return fmt.Errorf("status is %v: use MARKET_STATUS_OPEN, MARKET_STATUS_SUSPENDED or MARKET_STATUS_CLOSED", m.Status)
+	}
+	*r = ledger.Request{
+		Op:     ledger.SetStatus,
+		Key:    ledger.Key{Market: m.Market, RequestID: m.RequestId},
+		Status: ledger.Status(m.Status),
+	}
+	return r.Validate()
+}
+
+// decodeRead sets the request's op and key even if the read is invalid.
+func decodeRead(r *ledger.Request, m reading) error {
+	consistency := m.GetConsistency()
+	*r = ledger.Request{
+		Op:    ledger.Read,
+		Key:   ledger.Key{Market: m.GetMarket()},
+		After: m.GetAfter(),
+		Limit: m.GetLimit(),
+		Local: consistency == pb.Consistency_CONSISTENCY_LOCAL,
+	}
+	if consistency < pb.Consistency_CONSISTENCY_UNSPECIFIED || consistency > pb.Consistency_CONSISTENCY_LOCAL {
+		return fmt.Errorf("consistency is %v: use CONSISTENCY_OWNER or CONSISTENCY_LOCAL", consistency)
+	}
+	return r.Validate()
+}
+
+func decodeCreate(r *ledger.Request, m *pb.Market) error {
+	if m.Status != pb.MarketStatus_MARKET_STATUS_UNSPECIFIED && m.Status != pb.MarketStatus_MARKET_STATUS_OPEN {
+		return fmt.Errorf("status is %v, but a market is created open: leave it out, and call SetMarketStatus afterwards", m.Status)
+	}
+	*r = ledger.Request{
+		Op:    ledger.Create,
+		Key:   ledger.Key{Market: m.Id},
+		Rules: ledger.Rules{Selections: m.Selections, MinStake: m.MinStake, MaxStake: m.MaxStake, MaxLiability: m.MaxLiability},
+	}
+	return r.Validate()
+}
+
+func decodeCreates(m *pb.CreateMarketsRequest) ([]ledger.Request, error) {
+	if len(m.Markets) < 1 || len(m.Markets) > maxBatch {
+		return nil, fmt.Errorf("markets holds %d: give from 1 to %d", len(m.Markets), maxBatch)
+	}
+	requests := make([]ledger.Request, len(m.Markets))
+	seen := make(map[string]ledger.Rules, len(m.Markets))
+	for i, market := range m.Markets {
+		r := &requests[i]
+		if err := decodeCreate(r, market); err != nil {
+			return nil, fmt.Errorf("markets[%d]: %w", i, err)
+		}
+		if rules, ok := seen[r.Market]; ok && rules != r.Rules {
+			return nil, fmt.Errorf("markets[%d]: %s is listed twice with different rules: keep one", i, r.Market)
+		}
+		seen[r.Market] = r.Rules
+	}
+	return requests, nil
+}

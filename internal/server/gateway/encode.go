@@ -1,0 +1,91 @@
+package gateway
+
+import (
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// recordMessage holds a record and the messages that it points to, so that they
+// cost one allocation, or none when it is used again.
+type recordMessage struct {
+	record    pb.Record
+	bet       pb.Bet
+	decidedAt timestamppb.Timestamp
+}
+
+// encode relies on the API's enums having the ledger's numbers. A test holds them to it.
+func (m *recordMessage) encode(r *ledger.Record) *pb.Record {
+	m.decidedAt = timestamppb.Timestamp{Seconds: int64(r.DecidedAt / 1e6), Nanos: int32(r.DecidedAt%1e6) * 1e3}
+	m.record = pb.Record{
+		Market:    r.Market,
+		Position:  r.Position,
+		Epoch:     uint64(r.Epoch),
+		Account:   r.Account,
+		RequestId: r.RequestID,
+		Outcome:   pb.Outcome(r.Outcome),
+		Reason:    pb.Reason(r.Reason),
+		Liability: r.Liability,
+		DecidedAt: &m.decidedAt,
+		Status:    pb.MarketStatus(r.Status),
+		Version:   r.Version,
+		Rules:     encodeRules(r.Rules),
+	}
+	if r.Bet != (ledger.Bet{}) {
+		m.bet = pb.Bet{Selection: r.Bet.Selection, Side: pb.Side(r.Bet.Side), Price: r.Bet.Price, Stake: r.Bet.Stake}
+		m.record.Bet = &m.bet
+	}
+	return &m.record
+}
+
+func encodeRecord(r *ledger.Record) *pb.Record { return new(recordMessage).encode(r) }
+
+func encodeRules(r ledger.Rules) *pb.Rules {
+	if r == (ledger.Rules{}) {
+		return nil
+	}
+	return &pb.Rules{Selections: r.Selections, MinStake: r.MinStake, MaxStake: r.MaxStake, MaxLiability: r.MaxLiability}
+}
+
+// encodeMarket returns the market that a record created.
+func encodeMarket(r *ledger.Record) *pb.Market {
+	return &pb.Market{
+		Id:           r.Market,
+		Selections:   r.Rules.Selections,
+		MinStake:     r.Rules.MinStake,
+		MaxStake:     r.Rules.MaxStake,
+		MaxLiability: r.Rules.MaxLiability,
+		Status:       pb.MarketStatus_MARKET_STATUS_OPEN,
+		Version:      r.Version,
+	}
+}
+
+func encodeReading(r *shard.Reading) *pb.ReadMarketResponse {
+	messages := make([]recordMessage, len(r.Records))
+	records := make([]*pb.Record, len(r.Records))
+	for i := range r.Records {
+		records[i] = messages[i].encode(&r.Records[i])
+	}
+	return &pb.ReadMarketResponse{
+		Status:        pb.MarketStatus(r.Status),
+		Version:       r.Version,
+		Escrow:        r.Escrow,
+		Epoch:         uint64(r.Epoch),
+		Position:      r.Position,
+		ServedBy:      r.ServedBy.String(),
+		Authoritative: r.Authoritative,
+		Records:       records,
+		Rules:         encodeRules(r.Rules),
+	}
+}
+
+// siteNames lists every set of sites once, for all answers to share.
+var siteNames = func() (names [1 << (topology.Witness + 1)][]string) {
+	for set := range names {
+		names[set] = topology.Sites(set).Names()
+	}
+	return names
+}()

@@ -1,0 +1,121 @@
+package gateway
+
+import (
+	"cmp"
+	"errors"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"connectrpc.com/connect"
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// failure is why a request got no record, whether on a call or on a stream. The
+// zero value is success.
+type failure struct {
+	code       connect.Code
+	detail     string
+	retryAfter time.Duration // Not zero just if the request is undecided.
+}
+
+// defaultRetryAfter is about how long a full queue needs to make room.
+const defaultRetryAfter = 100 * time.Millisecond
+
+// The gateway's own refusals.
+var (
+	nodeFull       = undecided(connect.CodeResourceExhausted, "this node has too many requests in flight: send it again, in either region", 0)
+	streamFull     = undecided(connect.CodeResourceExhausted, "this stream has too many items in flight: send it again, in either region", 0)
+	tooManyStreams = undecided(connect.CodeResourceExhausted, "this node has too many open streams: share one, or use another node", time.Second)
+	shuttingDown   = undecided(connect.CodeUnavailable, "this node is shutting down: send whatever has no answer to another", 0)
+)
+
+func undecided(code connect.Code, detail string, retryAfter time.Duration) failure {
+	if retryAfter <= 0 {
+		retryAfter = defaultRetryAfter
+	}
+	return failure{code: code, detail: detail, retryAfter: retryAfter}
+}
+
+func malformed(err error) failure {
+	return failure{code: connect.CodeInvalidArgument, detail: err.Error()}
+}
+
+func invalid(err error) error { return malformed(err).err() }
+
+// failureOf reads an answer. A code that it does not know leaves the request
+// undecided, which is the one thing that is never wrong to say.
+func failureOf(a *shard.Answer) failure {
+	switch a.Code {
+	case shard.OK:
+		return failure{}
+	case shard.NotFound:
+		return failure{code: connect.CodeNotFound, detail: cmp.Or(a.Detail, "there is no such record yet")}
+	case shard.Conflict:
+		return failure{code: connect.CodeAlreadyExists, detail: cmp.Or(a.Detail, "the key was used with other terms: repeat those, or use a new request id")}
+	case shard.Overloaded:
+		return undecided(connect.CodeResourceExhausted, cmp.Or(a.Detail, "a queue was full: send it again, in either region"), a.RetryAfter)
+	default:
+		return undecided(connect.CodeUnavailable, cmp.Or(a.Detail, "no owner could be reached: send it again, in either region"), a.RetryAfter)
+	}
+}
+
+func (f failure) failed() bool { return f.code != 0 }
+
+// err returns the failure as a call's error, or nil. The hint goes in the
+// standard detail for gRPC clients, and in whole seconds for plain HTTP ones.
+func (f failure) err() error {
+	if !f.failed() {
+		return nil
+	}
+	err := connect.NewError(f.code, errors.New(clip(f.detail, maxDetailBytes)))
+	if f.retryAfter == 0 {
+		return err
+	}
+	err.Meta().Set("Retry-After", strconv.Itoa(int((f.retryAfter+time.Second-1)/time.Second)))
+	if hint, hintErr := connect.NewErrorDetail(&errdetails.RetryInfo{RetryDelay: durationpb.New(f.retryAfter)}); hintErr == nil {
+		err.AddDetail(hint)
+	}
+	return err
+}
+
+// errorMessage holds an item's error and its hint, so that a refusal allocates nothing.
+type errorMessage struct {
+	error      pb.ItemError
+	retryAfter durationpb.Duration
+}
+
+func (m *errorMessage) encode(f failure, key ledger.Key) *pb.ItemError {
+	m.error = pb.ItemError{
+		Code:      pb.ErrorCode(f.code),
+		Message:   clip(f.detail, maxDetailBytes),
+		Market:    clip(key.Market, maxEchoBytes),
+		Account:   clip(key.Account, maxEchoBytes),
+		RequestId: clip(key.RequestID, maxEchoBytes),
+	}
+	if f.retryAfter != 0 {
+		m.retryAfter = durationpb.Duration{Seconds: int64(f.retryAfter / time.Second), Nanos: int32(f.retryAfter % time.Second)}
+		m.error.RetryAfter = &m.retryAfter
+	}
+	return &m.error
+}
+
+const (
+	maxDetailBytes = 400
+	maxEchoBytes   = 128 // Longer than any part of a valid key.
+)
+
+// clip makes a client's own bytes safe to send back. One huge string, or one that
+// is not UTF-8, would make the client drop every answer in the same message.
+func clip(s string, bound int) string {
+	if s = s[:min(len(s), bound)]; utf8.ValidString(s) {
+		return s // Finding that out is many times quicker than cleaning.
+	}
+	return strings.ToValidUTF8(s, "?")
+}

@@ -1,0 +1,116 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/server/feed"
+)
+
+const (
+	// maxFeeds bounds a node's open feeds. Each may hold a few megabytes. Backups
+	// are counted apart, so that the feed's readers cannot keep them out.
+	maxFeeds, maxBackups = 32, 8
+	// feedRecordsPerSecond bounds what a node encodes for all of its readers together.
+	// Readers of old history would otherwise take a core or more from bets.
+	feedRecordsPerSecond = 400_000
+	// feedBurst is more records than any page holds.
+	feedBurst = 32 << 10
+)
+
+var (
+	tooManyFeeds   = undecided(connect.CodeResourceExhausted, "this node serves too many feeds: use another node", time.Second)
+	tooManyBackups = undecided(connect.CodeResourceExhausted, "this node serves too many backups: use another node", time.Second)
+)
+
+// feedService implements homeward.v1.FeedService and homeward.v1.BackupService.
+type feedService struct{ *Server }
+
+func (s feedService) ReadFeed(ctx context.Context, req *connect.Request[pb.ReadFeedRequest], out *connect.ServerStream[pb.ReadFeedResponse]) error {
+	if !s.admission.feeds.take(1, maxFeeds) {
+		return tooManyFeeds.err()
+	}
+	defer s.admission.feeds.release(1)
+	var page recordPage
+	return s.run(ctx, req.Msg.After, req.Msg.Follow, func(batches []feed.Batch, cursor string) error {
+		page.records = page.records[:0]
+		for _, b := range batches {
+			if err := ledger.Scan(b.Epoch, b.Records, page.add); err != nil {
+				return err
+			}
+		}
+		if err := s.feedPace.WaitN(ctx, len(page.records)); err != nil {
+			return err
+		}
+		return out.Send(&pb.ReadFeedResponse{Records: page.records, Cursor: cursor})
+	})
+}
+
+// recordPage uses its messages again for every page.
+type recordPage struct {
+	messages []*recordMessage
+	records  []*pb.Record
+}
+
+func (p *recordPage) add(r *ledger.Record) {
+	if r.Market == registry.Market {
+		return
+	}
+	if len(p.records) == len(p.messages) {
+		p.messages = append(p.messages, new(recordMessage))
+	}
+	p.records = append(p.records, p.messages[len(p.records)].encode(r))
+}
+
+func (s feedService) ReadLog(ctx context.Context, req *connect.Request[pb.ReadLogRequest], out *connect.ServerStream[pb.ReadLogResponse]) error {
+	if !s.admission.backups.take(1, maxBackups) {
+		return tooManyBackups.err()
+	}
+	defer s.admission.backups.release(1)
+	return s.run(ctx, req.Msg.After, false, func(batches []feed.Batch, cursor string) error {
+		return out.Send(&pb.ReadLogResponse{Batches: each(batches, encodeBatch), Cursor: cursor})
+	})
+}
+
+func encodeBatch(b feed.Batch) *pb.LogBatch {
+	return &pb.LogBatch{Shard: uint32(b.Slot), Epoch: uint64(b.Epoch), Records: b.Records}
+}
+
+func (s feedService) run(ctx context.Context, after string, follow bool, send func([]feed.Batch, string) error) error {
+	cursor, err := feed.Resume(after, s.config.Cluster, s.config.Shards)
+	if err != nil {
+		return feedError(err)
+	}
+	controller := ctx.Value(controllerKey{}).(*http.ResponseController)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.stopping, cancel)()
+	stream := feed.Stream{Source: s.feed, Cursor: cursor, Follow: follow, Send: func(batches []feed.Batch, cursor string) error {
+		// A reader that has stopped is cut off. It loses nothing, since it has its cursor.
+		_ = controller.SetWriteDeadline(time.Now().Add(s.limits.stall)) // If it is closed, send finds out.
+		return send(batches, cursor)
+	}}
+	if err = stream.Run(ctx); err != nil && s.stopping.Err() != nil {
+		return shuttingDown.err()
+	}
+	return feedError(err)
+}
+
+func feedError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, feed.ErrMalformed):
+		return invalid(err)
+	case errors.Is(err, feed.ErrRefused):
+		return connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	return undecided(connect.CodeUnavailable, err.Error(), 0).err()
+}

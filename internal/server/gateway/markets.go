@@ -1,0 +1,102 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// marketService implements homeward.v1.MarketService.
+type marketService struct{ *Server }
+
+func (s marketService) SetMarketStatus(ctx context.Context, req *connect.Request[pb.SetMarketStatusRequest]) (*connect.Response[pb.SetMarketStatusResponse], error) {
+	a, err := s.serve(ctx, ledger.SetStatus, func(r *ledger.Request) error { return decodeSetStatus(r, req.Msg) })
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&pb.SetMarketStatusResponse{Record: encodeRecord(&a.Record), DurableIn: siteNames[a.DurableIn]}), nil
+}
+
+func (s marketService) ReadMarket(ctx context.Context, req *connect.Request[pb.ReadMarketRequest]) (*connect.Response[pb.ReadMarketResponse], error) {
+	a, err := s.serve(ctx, ledger.Read, func(r *ledger.Request) error { return decodeRead(r, req.Msg) })
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(encodeReading(a.Reading)), nil
+}
+
+func (s marketService) ReadMarkets(ctx context.Context, conn *connect.BidiStream[pb.ReadMarketsRequest, pb.ReadMarketsResponse]) error {
+	return serveStream(ctx, s.Server, conn, new(readBatches))
+}
+
+func (s marketService) CreateMarkets(ctx context.Context, req *connect.Request[pb.CreateMarketsRequest]) (_ *connect.Response[pb.CreateMarketsResponse], err error) {
+	defer s.metrics.observeCall(ledger.Create, time.Now(), &err)
+	creates, err := decodeCreates(req.Msg)
+	if err != nil {
+		return nil, invalid(err)
+	}
+	if err := s.checkRules(ctx, creates); err != nil {
+		return nil, err
+	}
+	answers, err := s.submit(ctx, creates...)
+	if err != nil {
+		return nil, err
+	}
+	if err := worstOf(creates, answers); err != nil {
+		return nil, err
+	}
+	markets := make([]*pb.Market, len(answers))
+	for i := range answers {
+		markets[i] = encodeMarket(&answers[i].Record)
+	}
+	return connect.NewResponse(&pb.CreateMarketsResponse{Markets: markets}), nil
+}
+
+// checkRules looks for a market that exists with other rules, so that a batch
+// which is bound to fail creates nothing. Markets share no log, so this can miss
+// one that is being created just now. Its owner then refuses that one alone.
+func (s marketService) checkRules(ctx context.Context, creates []ledger.Request) error {
+	if len(creates) == 1 {
+		return nil
+	}
+	reads := make([]ledger.Request, len(creates))
+	for i := range creates {
+		reads[i] = ledger.Request{Op: ledger.Read, Key: creates[i].Key, Local: true}
+	}
+	answers, err := s.submit(ctx, reads...)
+	if err != nil {
+		return err
+	}
+	for i := range answers {
+		if a := &answers[i]; a.Code == shard.OK && a.Reading.Status != 0 && a.Reading.Rules != creates[i].Rules {
+			return otherRules(creates[i].Market)
+		}
+	}
+	return nil
+}
+
+// worstOf picks the error for a batch. A conflict comes first, because sending the
+// batch again would be in vain.
+func worstOf(creates []ledger.Request, answers []shard.Answer) error {
+	var first failure
+	for i := range answers {
+		if answers[i].Code == shard.Conflict {
+			return otherRules(creates[i].Market)
+		}
+		if !first.failed() {
+			first = failureOf(&answers[i])
+		}
+	}
+	return first.err()
+}
+
+func otherRules(market string) error {
+	return connect.NewError(connect.CodeAlreadyExists,
+		fmt.Errorf("market %s exists with other rules, and rules never change: repeat those, or use a new id", market))
+}

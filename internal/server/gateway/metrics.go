@@ -1,0 +1,123 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+// metrics looks its series up once, so that counting a request hashes no labels.
+type metrics struct {
+	requests           [numOps][numCodes]prometheus.Counter
+	seconds            [numOps]prometheus.Observer
+	unauthenticated    prometheus.Counter
+	denied             prometheus.Counter
+	connectionsRefused prometheus.Counter
+}
+
+const (
+	numOps   = ledger.Read + 1
+	numCodes = connect.CodeUnauthenticated + 1
+
+	// timeEvery is how many of a message's answers share one timing.
+	timeEvery = 64
+)
+
+var opNames = map[ledger.Op]string{
+	ledger.Place:     "place",
+	ledger.Resolve:   "resolve",
+	ledger.Create:    "create",
+	ledger.SetStatus: "set_status",
+	ledger.Get:       "get",
+	ledger.Read:      "read",
+}
+
+// failureCodes are all the ways in which a request that was decoded can fail.
+var failureCodes = []connect.Code{
+	connect.CodeInvalidArgument,
+	connect.CodeNotFound,
+	connect.CodeAlreadyExists,
+	connect.CodeResourceExhausted,
+	connect.CodeUnavailable,
+	connect.CodeCanceled,
+}
+
+func newMetrics(registry *prometheus.Registry, a *admission) *metrics {
+	auto := promauto.With(registry)
+	gauge := func(name, help string, q *quota) {
+		auto.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(q.used.Load()) })
+	}
+	gauge("homeward_api_calls_in_flight", "Calls that were admitted and are not yet answered.", &a.calls)
+	gauge("homeward_api_streams", "Open streams, of bets or of reads.", &a.streams)
+	gauge("homeward_api_connections", "Open connections to the client port.", &a.connections)
+
+	requests := auto.NewCounterVec(prometheus.CounterOpts{
+		Name: "homeward_api_requests_total",
+		Help: "Requests answered, counting each item on a stream. A rejected bet is a record, and so ok.",
+	}, []string{"op", "code"})
+	seconds := auto.NewHistogramVec(prometheus.HistogramOpts{
+		Name:    "homeward_api_request_seconds",
+		Help:    "Time from receiving a request to answering it. Items on streams are sampled.",
+		Buckets: []float64{.001, .005, .025, .04, .05, .06, .08, .12, .25, .4, 1, 2.5, 10},
+	}, []string{"op"})
+
+	m := &metrics{unauthenticated: auto.NewCounter(prometheus.CounterOpts{
+		Name: "homeward_api_unauthenticated_total",
+		Help: "Requests turned away for lack of an accepted token.",
+	})}
+	m.denied = auto.NewCounter(prometheus.CounterOpts{
+		Name: "homeward_api_permission_denied_total",
+		Help: "Requests turned away because their token's role does not allow them.",
+	})
+	m.connectionsRefused = auto.NewCounter(prometheus.CounterOpts{
+		Name: "homeward_api_connections_refused_total",
+		Help: "Connections that were closed at once, because the node had too many.",
+	})
+	for op, name := range opNames {
+		m.seconds[op] = seconds.WithLabelValues(name)
+		m.requests[op][0] = requests.WithLabelValues(name, "ok")
+		for _, code := range failureCodes {
+			m.requests[op][code] = requests.WithLabelValues(name, code.String())
+		}
+	}
+	return m
+}
+
+// observeCall counts a single call. It is made to be deferred.
+func (m *metrics) observeCall(op ledger.Op, start time.Time, err *error) {
+	var code connect.Code
+	switch {
+	case *err == nil:
+	case errors.Is(*err, context.Canceled), errors.Is(*err, context.DeadlineExceeded):
+		code = connect.CodeCanceled
+	default:
+		code = connect.CodeOf(*err)
+	}
+	m.requests[op][code].Inc()
+	m.seconds[op].Observe(time.Since(start).Seconds())
+}
+
+// observeReplies counts a message's answers, touching each shared counter once.
+func (m *metrics) observeReplies(replies []reply) {
+	var tally [numOps][numCodes]uint32
+	for i := range replies {
+		r := &replies[i]
+		tally[r.op][r.code]++
+		if i%timeEvery == 0 && !r.admitted.IsZero() {
+			m.seconds[r.op].Observe(time.Since(r.admitted).Seconds())
+		}
+	}
+	for op := range tally {
+		for code, n := range &tally[op] {
+			if n > 0 {
+				m.requests[op][code].Add(float64(n))
+			}
+		}
+	}
+}

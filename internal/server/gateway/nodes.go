@@ -1,0 +1,81 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/server/config"
+)
+
+// restartNoteTime is how long a restart waits to be recorded. It goes ahead anyway.
+const restartNoteTime = 2 * time.Second
+
+// nodeService implements homeward.v1.NodeService.
+type nodeService struct{ *Server }
+
+func (s nodeService) AddNode(ctx context.Context, req *connect.Request[pb.AddNodeRequest]) (*connect.Response[pb.AddNodeResponse], error) {
+	node := registry.Node{URL: req.Msg.Url, PeerAddress: req.Msg.PeerAddress}
+	if err := config.CheckAddresses(node.URL, node.PeerAddress); err != nil {
+		return nil, invalid(err)
+	}
+	return done[pb.AddNodeResponse](s.amendNode(ctx, registry.NodeAdded, req.Msg.Name, node))
+}
+
+func (s nodeService) DrainNode(ctx context.Context, req *connect.Request[pb.DrainNodeRequest]) (*connect.Response[pb.DrainNodeResponse], error) {
+	return done[pb.DrainNodeResponse](s.amendNode(ctx, registry.NodeDrained, req.Msg.Name, registry.Node{}))
+}
+
+func (s nodeService) RemoveNode(ctx context.Context, req *connect.Request[pb.RemoveNodeRequest]) (*connect.Response[pb.RemoveNodeResponse], error) {
+	return done[pb.RemoveNodeResponse](s.amendNode(ctx, registry.NodeRemoved, req.Msg.Name, registry.Node{}))
+}
+
+func (s nodeService) EmptyRegion(ctx context.Context, req *connect.Request[pb.EmptyRegionRequest]) (*connect.Response[pb.EmptyRegionResponse], error) {
+	return done[pb.EmptyRegionResponse](s.amendRegion(ctx, registry.RegionEmptied, req.Msg.Region))
+}
+
+func (s nodeService) ReturnRegion(ctx context.Context, req *connect.Request[pb.ReturnRegionRequest]) (*connect.Response[pb.ReturnRegionResponse], error) {
+	return done[pb.ReturnRegionResponse](s.amendRegion(ctx, registry.RegionReturned, req.Msg.Region))
+}
+
+func (s nodeService) Restart(ctx context.Context, req *connect.Request[pb.RestartRequest]) (*connect.Response[pb.RestartResponse], error) {
+	if topology.Boot(req.Msg.Boot) != s.backend.Status().Boot {
+		return done[pb.RestartResponse](nil)
+	}
+	err := s.restart(func() {
+		ctx, cancel := context.WithTimeout(ctx, restartNoteTime)
+		defer cancel()
+		_ = s.amend(ctx, registry.Change{Kind: registry.Noted, Detail: "restart " + s.self.String()}) // It logs a failure.
+	})
+	if err != nil {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	return done[pb.RestartResponse](nil)
+}
+
+func (s nodeService) amendNode(ctx context.Context, kind registry.Kind, name string, node registry.Node) (err error) {
+	if node.ID, err = topology.ParseNode(name); err != nil {
+		return invalid(err)
+	}
+	return s.amend(ctx, registry.Change{Kind: kind, Node: node})
+}
+
+func (s nodeService) amendRegion(ctx context.Context, kind registry.Kind, name string) error {
+	region, err := topology.ParseSite(name)
+	if err != nil {
+		return invalid(err)
+	}
+	return s.amend(ctx, registry.Change{Kind: kind, Region: region})
+}
+
+// done answers a call that has nothing to say but that it worked.
+func done[Response any](err error) (*connect.Response[Response], error) {
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(new(Response)), nil
+}

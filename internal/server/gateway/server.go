@@ -1,0 +1,211 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"connectrpc.com/grpcreflect"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/node"
+	"github.com/kestrel-odds/homeward/internal/server/config"
+	"github.com/kestrel-odds/homeward/internal/server/feed"
+)
+
+// Server serves one node's API.
+type Server struct {
+	config  *config.Config
+	self    topology.NodeID
+	backend Backend
+	tls     *tls.Config
+	feed    feed.Source
+	restart func(first func()) error
+	log     *slog.Logger
+
+	limits    limits
+	admission admission
+	feedPace  *rate.Limiter
+	desk      desk
+	metrics   *metrics
+	keyring   atomic.Pointer[keyring]
+	errors    *connect.ErrorWriter
+	mux       *http.ServeMux
+	http      *http.Server
+
+	stopping, cutOff context.Context // They end when Shutdown begins, and when it does.
+	stop, cut        context.CancelFunc
+	diverted         sync.WaitGroup // The connections that were taken over from net/http.
+}
+
+// Backend is the node behind the API. Any goroutine may call it.
+type Backend interface {
+	// Submit takes valid calls, and answers each exactly once, perhaps before it
+	// returns. It may hold its caller for a moment, to slow it down, but never waits
+	// for an answer. It does not keep the slice.
+	Submit(calls []shard.Call)
+	Status() node.Status
+	Recover(without []topology.NodeID) error
+
+	// Registry is called for every request, so it must be cheap.
+	Registry() (r *registry.Registry, current bool)
+	// ConfirmRegistry returns nil once Registry holds every change made before the call.
+	ConfirmRegistry(context.Context) error
+	Amend(context.Context, registry.Change) error
+	History(ctx context.Context, after uint64, limit int) ([]registry.Entry, error)
+}
+
+// Options are all required, but for TLS.
+type Options struct {
+	Config  *config.Config
+	Self    topology.NodeID
+	Backend Backend
+	TLS     *tls.Config // Nil serves plain HTTP.
+	Feed    feed.Source
+	// Restart refuses, or calls first and then begins to stop the node and start it again.
+	Restart func(first func()) error
+	Metrics *prometheus.Registry // The gateway adds its own, and serves them all.
+	Log     *slog.Logger
+}
+
+// New returns a server that is ready to Serve.
+func New(o Options) *Server {
+	s := &Server{
+		config:   o.Config,
+		self:     o.Self,
+		backend:  o.Backend,
+		tls:      o.TLS,
+		feed:     o.Feed,
+		restart:  o.Restart,
+		log:      o.Log,
+		limits:   defaultLimits,
+		errors:   connect.NewErrorWriter(),
+		feedPace: rate.NewLimiter(feedRecordsPerSecond, feedBurst),
+	}
+	s.stopping, s.stop = context.WithCancel(context.Background())
+	s.cutOff, s.cut = context.WithCancel(context.Background())
+	s.metrics = newMetrics(o.Metrics, &s.admission)
+
+	mux := http.NewServeMux()
+	s.mux = mux
+	s.routeAPI(mux)
+	s.routePages(mux, o.Metrics)
+	s.http = newHTTPServer(s.divertPlainBets(mux), o.Log)
+	return s
+}
+
+func (s *Server) routeAPI(mux *http.ServeMux) {
+	route := func(path string, service http.Handler) {
+		mux.Handle(path, s.requireToken(boundBodies(service)))
+	}
+	route(homewardv1connect.NewBetServiceHandler(betService{s}, handlerOptions()))
+	route(homewardv1connect.NewMarketServiceHandler(marketService{s}, handlerOptions()))
+	route(homewardv1connect.NewClusterServiceHandler(clusterService{s}, handlerOptions()))
+	route(homewardv1connect.NewNodeServiceHandler(nodeService{s}, handlerOptions()))
+	route(homewardv1connect.NewAccessServiceHandler(accessService{s}, handlerOptions()))
+	route(homewardv1connect.NewFeedServiceHandler(feedService{s}, handlerOptions()))
+	route(homewardv1connect.NewBackupServiceHandler(feedService{s}, handlerOptions()))
+
+	// Reflection tells only the published schema, and many stock clients cannot
+	// send it a token, so it asks for none.
+	reflector := grpcreflect.NewStaticReflector(
+		homewardv1connect.BetServiceName,
+		homewardv1connect.MarketServiceName,
+		homewardv1connect.ClusterServiceName,
+		homewardv1connect.AccessServiceName,
+		homewardv1connect.NodeServiceName,
+		homewardv1connect.FeedServiceName,
+		homewardv1connect.BackupServiceName,
+	)
+	small := connect.WithReadMaxBytes(maxSingleBytes)
+	describe := func(path string, service http.Handler) { mux.Handle(path, s.boundReflections(service)) }
+	describe(grpcreflect.NewHandlerV1(reflector, small))
+	describe(grpcreflect.NewHandlerV1Alpha(reflector, small))
+}
+
+// boundReflections keeps strangers from holding thousands of streams on each connection.
+func (s *Server) boundReflections(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !s.admission.reflections.take(1, s.limits.reflections) {
+			_ = s.errors.Write(w, r, tooManyStreams.err()) // If this fails, there is nobody left to tell.
+			return
+		}
+		defer s.admission.reflections.release(1)
+		next.ServeHTTP(w, r)
+	})
+}
+
+// idleTimeout is how long a connection may go without a request.
+const idleTimeout = 5 * time.Minute
+
+func newHTTPServer(handler http.Handler, logger *slog.Logger) *http.Server {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	return &http.Server{
+		Handler:        handler,
+		Protocols:      &protocols,
+		ErrorLog:       log.New(&complaints{log: logger}, "", 0),
+		MaxHeaderBytes: 32 << 10,
+		IdleTimeout:    idleTimeout,
+		HTTP2: &http.HTTP2Config{
+			// A call per bet at the peak keeps thousands open on one connection.
+			MaxConcurrentStreams: 8192,
+			// Pings find the clients that vanished without closing their streams.
+			SendPingTimeout:  30 * time.Second,
+			WriteByteTimeout: 30 * time.Second,
+		},
+	}
+}
+
+// Serve answers the connections to l. It returns nil once Shutdown has begun.
+func (s *Server) Serve(l net.Listener) error {
+	s.http.ReadHeaderTimeout, s.http.ReadTimeout, s.http.WriteTimeout = s.limits.head, s.limits.request, s.limits.call
+	if err := s.http.Serve(s.guard(l)); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("serve the API on %s: %w", l.Addr(), err)
+	}
+	return nil
+}
+
+// Shutdown takes no more requests, and waits until those it took are answered, so
+// the backend should still be running. When ctx ends, it cuts off whoever is left.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.stop()
+	defer s.cut()
+	if err := s.drain(ctx); err != nil {
+		return errors.Join(fmt.Errorf("wait for the API's last answers: %w", err), s.http.Close())
+	}
+	return nil
+}
+
+func (s *Server) drain(ctx context.Context) error {
+	if err := s.http.Shutdown(ctx); err != nil {
+		return err
+	}
+	drained := make(chan struct{})
+	go func() {
+		s.diverted.Wait()
+		close(drained)
+	}()
+	select {
+	case <-drained:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,131 @@
+package gateway
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	reflection "google.golang.org/grpc/reflection/grpc_reflection_v1"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/node"
+)
+
+// procedures returns the path of every method in the schema.
+func procedures() (paths []string) {
+	for _, service := range services() {
+		for i := range service.Methods().Len() {
+			paths = append(paths, "/"+string(service.FullName())+"/"+string(service.Methods().Get(i).Name()))
+		}
+	}
+	return paths
+}
+
+func TestEveryMethodNeedsTheToken(t *testing.T) {
+	h := start(t, hold)
+	for _, path := range append(procedures(), "/debug/pprof/heap", "/debug/pprof/profile", "/debug/pprof/trace") {
+		for _, authorization := range []string{"", "Bearer", token, "Basic " + token, "Bearer " + token + "x", "Bearer " + strings.Repeat("0", 64)} {
+			wantError(t, h.do(http.DefaultClient, "POST", path, "{}", "Authorization", authorization), "unauthenticated", "token")
+		}
+		if err := h.grpc.Invoke(t.Context(), path, new(pb.GetBetRequest), new(pb.GetBetResponse)); status.Code(err) != codes.Unauthenticated {
+			t.Errorf("%s over gRPC: %v", path, err)
+		}
+	}
+}
+
+func TestReflectionDescribesEveryService(t *testing.T) {
+	h := start(t, hold)
+	for _, version := range []string{"v1", "v1alpha"} { // Their messages are the same on the wire.
+		s, err := h.grpc.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true},
+			"/grpc.reflection."+version+".ServerReflection/ServerReflectionInfo")
+		must(t, err)
+		ask := func(req *reflection.ServerReflectionRequest) *reflection.ServerReflectionResponse {
+			resp := new(reflection.ServerReflectionResponse)
+			must(t, s.SendMsg(req))
+			must(t, s.RecvMsg(resp))
+			return resp
+		}
+		listed := ask(&reflection.ServerReflectionRequest{MessageRequest: &reflection.ServerReflectionRequest_ListServices{}}).GetListServicesResponse().GetService()
+		if len(listed) != len(services()) {
+			t.Errorf("%s lists %v", version, listed)
+		}
+		for _, service := range listed {
+			resp := ask(&reflection.ServerReflectionRequest{MessageRequest: &reflection.ServerReflectionRequest_FileContainingSymbol{FileContainingSymbol: service.Name}})
+			if resp.GetFileDescriptorResponse() == nil {
+				t.Errorf("%s describes %s as %v", version, service.Name, resp)
+			}
+		}
+	}
+}
+
+func TestPages(t *testing.T) {
+	h := start(t, accept)
+	want := func(path string, code int, mention string, headers ...string) {
+		t.Helper()
+		if r := h.do(http.DefaultClient, "GET", path, "", headers...); r.StatusCode != code || !strings.Contains(r.body, mention) {
+			t.Errorf("%s: got %s %s, want %d and %q", path, r.Status, r.body, code, mention)
+		}
+	}
+	want("/healthz", 200, "ok")
+	want("/readyz", 503, "not ready")
+	h.setStatus(node.Status{Ready: true})
+	want("/readyz", 200, "ready")
+	want("/nothing", 404, "")
+	want("/debug/pprof/", 200, "goroutine", "Authorization", "Bearer "+token)
+
+	h.post("BetService/PlaceBet", placeJSON)
+	h.post("BetService/ResolveBet", "{}")
+	s := h.openStream(t.Context())
+	must(t, s.Send(items(0, 3)))
+	receive(t, s, 3)
+	want("/metrics", 200, `homeward_api_requests_total{code="ok",op="place"} 4`)
+	want("/metrics", 200, `homeward_api_requests_total{code="invalid_argument",op="resolve"} 1`)
+	want("/metrics", 200, "homeward_api_streams 1")
+}
+
+func TestGetStatus(t *testing.T) {
+	h := start(t, hold)
+	id := topology.Shard(topology.North, 1)
+	h.setStatus(node.Status{
+		Ready:  true,
+		Routes: []node.Route{{Shard: id, Epoch: 2, Entrances: []topology.NodeID{north1, south1}}},
+		Replicas: []shard.Status{{
+			Shard: id, Role: shard.Owning, Epoch: 2, Owner: north1, Lease: time.Second, Last: 9, Committed: 8, Released: 7, Applied: 6,
+			Grant:   shard.Grant{Epoch: 2, Owner: north1, Voters: []topology.NodeID{north1, witness1}},
+			Waiting: "south-1", StandIn: true, Redundant: true, Followers: []shard.Follower{{Node: witness1, Synced: 8, Healthy: true}},
+		}},
+		Peers: []node.Peer{{Node: south1, Heard: true, Silent: 3 * time.Second}},
+		Disk:  node.Disk{Incarnation: 1, Mark: 2, Found: "intact", LogBytes: 3, BudgetBytes: 4, Verified: true, VerifiedBytes: 5, VerifyBytes: 6},
+	})
+	const routing = `"node":"north-1","ready":true,"cluster":"c1","shardsPerHome":2,"copies":1,"release":"(devel)",
+		"nodes":[{"name":"north-1","site":"north","url":"http://n"},{"name":"south-1","site":"south","url":"http://s"},{"name":"witness-1","site":"witness","url":"http://w"}],
+		"routes":[{"shard":"north/1","epoch":"2","entrances":["north-1","south-1"]}]`
+	wantJSON(t, h.post("ClusterService/GetStatus", `{"routesOnly":true}`), `{`+routing+`}`)
+	wantJSON(t, h.post("ClusterService/GetStatus", ``), `{`+routing+`,
+		"replicas":[{"shard":"north/1","role":"ROLE_OWNING","epoch":"2","owner":"north-1","lease":"1s","last":"9","committed":"8","released":"7","applied":"6",
+			"grant":{"epoch":"2","owner":"north-1","voters":["north-1","witness-1"]},
+			"waiting":"south-1","standIn":true,"redundant":true,"followers":[{"node":"witness-1","synced":"8","healthy":true}]}],
+		"peers":[{"node":"south-1","heard":true,"silent":"3s"}],
+		"disk":{"incarnation":"1","mark":"2","found":"intact","logBytes":"3","budgetBytes":"4","verified":true,"verifiedBytes":"5","verifyBytes":"6"}}`)
+}
+
+func TestRecover(t *testing.T) {
+	h := start(t, hold)
+	for without, mention := range map[string]string{``: "empty", `"south"`: "not a node name", `"south-2"`: "no node south-2", `"north-1"`: "answering you"} {
+		wantError(t, h.post("ClusterService/Recover", `{"without":[`+without+`]}`), "invalid_argument", mention)
+	}
+	wantJSON(t, h.post("ClusterService/Recover", `{"without":["south-1","south-1"]}`), `{}`)
+	wantError(t, h.post("ClusterService/Recover", `{"without":["witness-1"]}`), "failed_precondition", "already recovering")
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if !slices.Equal(h.recovered, []topology.NodeID{south1}) {
+		t.Errorf("the backend was told %v", h.recovered)
+	}
+}

@@ -1,0 +1,59 @@
+package gateway
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"regexp"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/server/config"
+)
+
+// accessService implements homeward.v1.AccessService.
+type accessService struct{ *Server }
+
+// tokenName has no capitals, so a token that is pasted in a name's place is never recorded.
+var tokenName = regexp.MustCompile(`^[a-z0-9_-]{1,48}$`)
+
+func checkTokenName(name string) error {
+	if !tokenName.MatchString(name) {
+		return invalid(fmt.Errorf("a token's name must match %v", tokenName))
+	}
+	return nil
+}
+
+func (s accessService) CreateToken(ctx context.Context, req *connect.Request[pb.CreateTokenRequest]) (*connect.Response[pb.CreateTokenResponse], error) {
+	secret := rand.Text()
+	token := registry.Token{Name: req.Msg.Token.GetName(), Role: req.Msg.Token.GetRole(), Hash: config.HashToken(secret)}
+	if err := checkTokenName(token.Name); err != nil {
+		return nil, err
+	}
+	if !slices.Contains(tokenRoles, role(token.Role)) {
+		return nil, invalid(fmt.Errorf("a token's role must be one of %v", tokenRoles))
+	}
+	if err := s.amend(ctx, registry.Change{Kind: registry.TokenCreated, Token: token}); err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&pb.CreateTokenResponse{Secret: secret}), nil
+}
+
+func (s accessService) ListTokens(context.Context, *connect.Request[pb.ListTokensRequest]) (*connect.Response[pb.ListTokensResponse], error) {
+	r, _ := s.backend.Registry()
+	describe := func(t registry.Token) *pb.Token { return &pb.Token{Name: t.Name, Role: t.Role} }
+	return connect.NewResponse(&pb.ListTokensResponse{Tokens: each(r.Accepted(s.config.TokenHashes), describe)}), nil
+}
+
+func (s accessService) RevokeToken(ctx context.Context, req *connect.Request[pb.RevokeTokenRequest]) (*connect.Response[pb.RevokeTokenResponse], error) {
+	if err := checkTokenName(req.Msg.Name); err != nil {
+		return nil, err
+	}
+	if err := s.amend(ctx, registry.Change{Kind: registry.TokenRevoked, Token: registry.Token{Name: req.Msg.Name}}); err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&pb.RevokeTokenResponse{}), nil
+}

@@ -1,0 +1,138 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/server/config"
+)
+
+var initName = "init-" + config.HashToken(token)[:8]
+
+func TestRevokingATokenEndsItsStreamsAndNoOthers(t *testing.T) {
+	for _, h := range []*harness{start(t, accept), startTLS(t, accept)} {
+		ctx := metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+h.createToken("wallet", roleAdmin))
+		open := func(path string, first, answer any) grpc.ClientStream {
+			s, err := h.grpc.NewStream(ctx, &grpc.StreamDesc{ClientStreams: path != homewardv1connect.FeedServiceReadFeedProcedure, ServerStreams: true}, path)
+			must(t, err)
+			must(t, s.SendMsg(first))
+			must(t, s.RecvMsg(answer))
+			return s
+		}
+		other, doomed := h.openStream(t.Context()), []grpc.ClientStream{
+			open(homewardv1connect.BetServicePlaceBetsProcedure, items(0, 1), new(pb.PlaceBetsResponse)),
+			open(homewardv1connect.MarketServiceReadMarketsProcedure, &pb.ReadMarketsRequest{Items: []*pb.ReadItem{{}}}, new(pb.ReadMarketsResponse)),
+			open(homewardv1connect.FeedServiceReadFeedProcedure, &pb.ReadFeedRequest{Follow: true}, new(pb.ReadFeedResponse)),
+		}
+		h.revokeToken("wallet")
+		h.createToken("wallet", roleAdmin) // The name is not the token.
+		for _, s := range doomed {
+			var err error
+			for err == nil {
+				err = s.RecvMsg(new(pb.ReadFeedResponse))
+			}
+			// Bets that were in flight may stand, so the end must not be a final answer.
+			if status.Code(err) != codes.Unavailable || !strings.Contains(err.Error(), "revoked") {
+				t.Errorf("a stream ended with %v", err)
+			}
+		}
+		must(t, other.Send(items(0, 1)))
+		receive(t, other, 1)
+	}
+}
+
+func TestRevokingATokenStopsItsPlainBetsAtOnce(t *testing.T) {
+	h := start(t, accept)
+	c, bet := h.dial(), strings.Replace(rawBet(placeJSON, ""), token, h.createToken("wallet", roleBets), 1)
+	for range 2 {
+		c.send(bet)
+		wantJSON(t, c.next(), placedOut)
+	}
+	h.revokeToken("wallet")
+	c.send(bet)
+	wantError(t, c.next(), "unauthenticated", "revoked")
+}
+
+func TestTokensThatMayNotBeMadeOrRevoked(t *testing.T) {
+	h := start(t, hold)
+	h.createToken("wallet", roleBets)
+	h.revokeToken("init-00000000")
+	for _, c := range []struct{ method, body, code, mention string }{
+		{"CreateToken", `{}`, "invalid_argument", "name"},
+		{"CreateToken", `{"token":{"name":"Two words","role":"read"}}`, "invalid_argument", "name"},
+		{"CreateToken", `{"token":{"name":"a","role":"root"}}`, "invalid_argument", "bets trading read admin"},
+		{"CreateToken", `{"token":{"name":"wallet","role":"admin"}}`, "failed_precondition", "already"},
+		{"CreateToken", `{"token":{"name":"init-1","role":"read"}}`, "failed_precondition", "configuration"},
+		{"RevokeToken", `{"name":"walet"}`, "failed_precondition", "no token"},
+		{"RevokeToken", `{"name":"init-00000000"}`, "failed_precondition", "no token"},
+		{"RevokeToken", `{"name":"` + initName + `"}`, "failed_precondition", "last admin"},
+	} {
+		wantError(t, h.manage(c.method, c.body), c.code, c.mention)
+	}
+	wantJSON(t, h.manage("ListTokens", `{}`), `{"tokens":[{"name":"`+initName+`","role":"admin"},{"name":"wallet","role":"bets"}]}`)
+
+	heir := h.createToken("heir", roleAdmin)
+	h.revokeToken(initName)
+	wantError(t, h.manage("ListTokens", `{}`), "unauthenticated", "revoked")
+	r := h.do(http.DefaultClient, "POST", homewardv1connect.AccessServiceRevokeTokenProcedure, `{"name":"heir"}`, "Authorization", "Bearer "+heir)
+	wantError(t, r, "failed_precondition", "last admin")
+}
+
+func TestRecoverIsRecordedOnceTheRegistryIsBack(t *testing.T) {
+	t.Parallel()
+	h := start(t, hold)
+	h.Behind.Store(true)
+	wantJSON(t, h.post("ClusterService/Recover", `{"without":["south-1"]}`), `{}`)
+	h.Behind.Store(false)
+	var page pb.ListActionsResponse
+	eventually(t, "it is recorded", func() bool {
+		must(t, h.grpc.Invoke(authorized(t.Context()), homewardv1connect.AccessServiceListActionsProcedure, new(pb.ListActionsRequest), &page))
+		return len(page.Actions) > 0
+	})
+	if a := page.Actions[0]; a.By != initName || a.Kind != "noted" || !strings.HasPrefix(a.Detail, "recover without [south-1], asked of north-1 at ") {
+		t.Errorf("got %v", a)
+	}
+}
+
+func TestACutOffNodeRefusesNoTokenForGood(t *testing.T) {
+	h := start(t, hold)
+	h.Confirm.Store(new(func() error { return context.DeadlineExceeded }))
+	try := func(path string) response {
+		return h.do(http.DefaultClient, "POST", path, `{}`, "Authorization", "Bearer new")
+	}
+	wantError(t, try(homewardv1connect.BetServicePlaceBetProcedure), "unavailable", "out of touch")
+	wantError(t, try(homewardv1connect.ClusterServiceGetStatusProcedure), "unauthenticated", "does not accept")
+}
+
+func TestATokenThatTheNodeHadMissedWorksAtOnce(t *testing.T) {
+	h := start(t, accept)
+	missed := func(secret string) string {
+		h.Confirm.Store(new(func() error {
+			made := registry.Token{Name: secret, Role: string(roleBets), Hash: config.HashToken(secret)}
+			return h.Amend(t.Context(), registry.Change{Kind: registry.TokenCreated, Token: made})
+		}))
+		return secret
+	}
+	c := h.dial()
+	for _, secret := range []string{"first", "second"} {
+		c.send(rawBet(placeJSON, "")) // After this, the connection is on the fast path.
+		wantJSON(t, c.next(), placedOut)
+		c.send(strings.Replace(rawBet(placeJSON, ""), token, missed(secret), 1))
+		wantJSON(t, c.next(), placedOut)
+	}
+	ctx := metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+missed("third"))
+	s, err := h.grpc.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, homewardv1connect.BetServicePlaceBetsProcedure)
+	must(t, err)
+	must(t, s.SendMsg(items(0, 1)))
+	must(t, s.RecvMsg(new(pb.PlaceBetsResponse)))
+}

@@ -1,0 +1,159 @@
+package segment
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// maxKeptBuffer bounds the memory that one large append leaves behind.
+const maxKeptBuffer = 8 << 20
+
+// Log holds the entries and states of all of a node's replicas. One goroutine
+// appends, while any number use the other methods. They share only mu, which is
+// never held across I/O, so neither waits for the other's turn at the disk.
+type Log struct {
+	dir    folder
+	tuning Tuning
+	files  *fileCache
+	mark   atomic.Uint64
+
+	rollMu sync.Mutex // Held by a roll. Taken before appendMu.
+
+	appendMu sync.Mutex // Held by an append, and by a change of tail. Taken before mu.
+	err      error      // The first failure to write. Nothing is appended after it.
+	frame    []byte
+
+	mu       sync.Mutex
+	tail     *tail      // To change it takes both locks.
+	replicas replicas   // So does a change of outline. They include an append that is under way.
+	older    []*segment // Those that the tail's head names.
+	unneeded []uint64   // Files that wait to be removed.
+
+	verification Verification // Guarded by mu too.
+
+	wakeRoller chan struct{}
+	wakeReaper chan struct{}
+	closing    chan struct{}
+	background sync.WaitGroup
+}
+
+// Append stores the writes, advances the mark by one, and syncs. A crash keeps
+// all of that or none. After one error, every later call gets the same.
+func (l *Log) Append(ws []shard.Write) error {
+	l.appendMu.Lock()
+	defer l.appendMu.Unlock()
+	if l.err == nil {
+		l.err = l.append(ws)
+	}
+	return l.err
+}
+
+func (l *Log) append(ws []shard.Write) error {
+	if err := l.encode(ws); err != nil {
+		return err
+	}
+	end, err := l.tail.append(l.frame)
+	if err != nil {
+		return err
+	}
+	l.mu.Lock()
+	l.tail.end = end
+	l.mu.Unlock()
+	l.mark.Add(1)
+	if end >= l.tuning.SegmentBytes || slices.ContainsFunc(ws, forgets) && l.rollDue() {
+		wake(l.wakeRoller)
+	}
+	if cap(l.frame) > maxKeptBuffer {
+		l.frame = nil
+	}
+	return nil
+}
+
+func forgets(w shard.Write) bool { return w.Reset || w.Base != shard.Point{} }
+
+// encode turns writes into the next frame, and applies them to the replicas.
+func (l *Log) encode(ws []shard.Write) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.frame = beginFrame(l.frame)
+	for i := range ws {
+		if err := l.encodeWrite(&ws[i]); err != nil {
+			return err
+		}
+	}
+	if l.tail.end+int64(len(l.frame)) > maxSegmentBytes {
+		return fmt.Errorf("segment %d has no room for %d bytes, and the next has not begun", l.tail.number, len(l.frame))
+	}
+	return nil
+}
+
+func (l *Log) encodeWrite(w *shard.Write) (err error) {
+	r := l.replicas.of(w.Shard)
+	add := func(rec record) {
+		if rec.shard = w.Shard; err == nil {
+			err = r.apply(&rec, l.tail.segment, l.tail.end+int64(len(l.frame)))
+			l.frame = appendRecord(l.frame, &rec)
+		}
+	}
+	if w.Reset {
+		add(record{kind: resetBase, point: w.Base})
+	} else if w.Base != (shard.Point{}) {
+		add(record{kind: newBase, point: w.Base})
+	}
+	for i, e := range w.Entries {
+		if e.Index != w.Entries[0].Index+uint64(i) {
+			return fmt.Errorf("shard %v: entry %d is out of order", w.Shard, e.Index)
+		}
+		kind := placedEntry
+		if e.Point == r.nextPoint() {
+			kind = nextEntry
+		}
+		add(record{kind: kind, point: e.Point, checksum: entryChecksum(w.Shard, e.Point, e.Data), data: e.Data})
+	}
+	if w.State != nil {
+		add(record{kind: newState, data: w.State})
+	}
+	return err
+}
+
+// Mark returns the number of appends that have been synced.
+func (l *Log) Mark() topology.Mark { return topology.Mark(l.mark.Load()) }
+
+// Stored describes one replica as of the last append.
+func (l *Log) Stored(id topology.ShardID) shard.Stored {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if r := l.replicas[id]; r != nil {
+		return r.stored()
+	}
+	return shard.Stored{}
+}
+
+// Bytes estimates the size of the entries that are still kept. It counts whole
+// segments once they are more than a couple: a few entries can keep a segment on
+// disk, and a witness's budget must see that.
+func (l *Log) Bytes() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	held := -2 * l.tuning.SegmentBytes
+	for _, s := range l.older {
+		if s.spans > 0 {
+			held += s.end
+		}
+	}
+	return max(l.replicas.bytes(), held)
+}
+
+// Close must be the last call, and overlap no other.
+// It writes nothing: the next Open has one way to start, whatever came before.
+func (l *Log) Close() error {
+	close(l.closing)
+	l.background.Wait()
+	l.files.close()
+	return l.tail.file.Close()
+}

@@ -1,0 +1,138 @@
+package segment
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-odds/homeward/internal/storage/durable"
+)
+
+// Create makes an empty log, durably, in a directory that does not exist yet.
+func Create(o Options) error {
+	if err := durable.MakeDir(o.FS, o.Dir); err != nil {
+		return err
+	}
+	return folder{o}.writeHead(1, newHead(0, nil, nil))
+}
+
+// writeHead durably makes a segment that has a head and nothing else.
+func (d folder) writeHead(number uint64, h head) error {
+	f, err := d.create(number)
+	if err != nil {
+		return err
+	}
+	_, err = beginSegment(f, d.Stamp, number, h)
+	return errors.Join(err, f.Close())
+}
+
+// Open returns ErrDamaged for a log that is missing or fails a check. A write
+// that a crash cut short is not damage. All that the log then holds is synced,
+// even what a killed process left in the kernel's cache.
+func Open(o Options) (*Log, error) {
+	d := folder{o}
+	numbers, _, err := d.list()
+	if err != nil {
+		return nil, classify(err)
+	}
+	p, err := d.load(numbers)
+	if err != nil {
+		return nil, err
+	}
+	t := o.Tuning.withDefaults()
+	l := &Log{
+		dir: d, tuning: t, replicas: p.replicas, older: p.older,
+		files:      &fileCache{dir: d, limit: t.OpenFiles, open: make(map[uint64]*sharedFile)},
+		wakeRoller: make(chan struct{}, 1),
+		wakeReaper: make(chan struct{}, 1),
+		closing:    make(chan struct{}),
+		unneeded:   slices.DeleteFunc(numbers, func(n uint64) bool { return n >= p.segment.number || names(p.older, n) }),
+	}
+	l.mark.Store(uint64(p.mark))
+	if err := l.start(p); err != nil {
+		return nil, err
+	}
+	return l, nil
+}
+
+func names(segments []*segment, number uint64) bool {
+	_, found := slices.BinarySearchFunc(segments, number, func(s *segment, n uint64) int { return cmp.Compare(s.number, n) })
+	return found
+}
+
+// load finds the state of the log, and the place of every entry.
+func (d folder) load(numbers []uint64) (*replayed, error) {
+	p, err := d.replayNewest(numbers)
+	if err != nil {
+		return nil, err
+	}
+	if err := d.checkEnd(p); err != nil {
+		return nil, err
+	}
+	// From here on an older segment may be sealed, which says that this head is durable.
+	if err := d.settle(p); err != nil {
+		return nil, err
+	}
+	var runs []run
+	for _, s := range p.older {
+		more, err := d.loadRuns(s)
+		if err != nil {
+			return nil, err
+		}
+		runs = append(runs, more...)
+	}
+	p.assemble(runs)
+	for id, r := range p.replicas {
+		if !r.whole() {
+			return nil, Damaged("entries of shard %v are in no segment", id)
+		}
+	}
+	return p, nil
+}
+
+// loadRuns reads an older segment's summary, and seals it first if need be.
+func (d folder) loadRuns(s *segment) ([]run, error) {
+	var sum summary
+	read := func(f vfs.File) (err error) {
+		sum, _, err = readSeal(f, s)
+		return err
+	}
+	err := d.read(s.number, read)
+	if errors.Is(err, errNoFrame) {
+		if err = d.reseal(s); err == nil {
+			err = d.read(s.number, read)
+		}
+	}
+	s.sealed = true
+	return sum.runs, err
+}
+
+func (d folder) reseal(s *segment) error {
+	p, err := d.replay(s.number, s.end)
+	if err != nil {
+		return err
+	}
+	if p.salt != s.salt || p.segment.end != s.end {
+		return d.readError(s.number, fmt.Errorf("its frames stop at byte %d of %d, or are from another history", p.segment.end, s.end))
+	}
+	return d.seal(s, p.replicas.runsIn(p.segment))
+}
+
+// start rolls at once, so that this run appends to a segment of its own.
+func (l *Log) start(p *replayed) error {
+	f, err := l.dir.FS.OpenReadWrite(l.dir.path(p.segment.number), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	l.tail = &tail{segment: p.segment, file: f}
+	if err := l.roll(); err != nil {
+		return errors.Join(err, l.Close())
+	}
+	l.background.Go(l.keepRolling)
+	l.background.Go(l.reap)
+	l.background.Go(l.scrub)
+	return nil
+}

@@ -1,0 +1,161 @@
+package segment
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// outline is all that is known of a replica's storage without reading its
+// entries. It is a value: applyWrite never changes what a copy can see.
+type outline struct {
+	shard.Stored
+	// Bytes estimates the data between Base and Last. Entries that go are taken
+	// to be of the average size, which saves reading them.
+	Bytes int64
+}
+
+// applyWrite makes the change that w describes, or refuses a write that would leave
+// a gap in the log. It keeps none of w's memory.
+func (o *outline) applyWrite(w *shard.Write) error {
+	if w.Reset {
+		o.cutAfter(o.Base.Index)
+	}
+	if w.Base != (shard.Point{}) && (w.Reset || w.Base.Index > o.Base.Index) {
+		o.forgetThrough(w.Base)
+	}
+	for i, e := range w.Entries {
+		if i == 0 && e.Index > o.Base.Index && e.Index <= o.Last {
+			o.cutAfter(e.Index - 1)
+		}
+		if e.Index != o.Last+1 || e.Index == 0 {
+			return fmt.Errorf("shard %v: entry %d does not continue a log that starts after %d and ends at %d", w.Shard, e.Index, o.Base.Index, o.Last)
+		}
+		if n := len(o.Epochs); n == 0 || o.Epochs[n-1].Epoch != e.Epoch {
+			o.Epochs = append(slices.Clip(o.Epochs), e.Point)
+		}
+		o.Last++
+		o.Bytes += int64(len(e.Data))
+	}
+	if w.State != nil {
+		o.State, o.CutBack = bytes.Clone(w.State), false
+	}
+	return nil
+}
+
+func (o *outline) cutAfter(last uint64) {
+	o.scaleBytes(last - o.Base.Index)
+	o.Epochs = o.Epochs[:o.epochsThrough(last)]
+	o.Last = last
+}
+
+func (o *outline) forgetThrough(base shard.Point) {
+	if base.Index >= o.Last || o.Last == o.Base.Index {
+		o.Base, o.Last, o.Epochs, o.Bytes = base, base.Index, nil, 0
+		return
+	}
+	first := shard.Point{Index: base.Index + 1, Epoch: o.epochAt(base.Index + 1)}
+	o.scaleBytes(o.Last - base.Index)
+	o.Epochs = append([]shard.Point{first}, o.Epochs[o.epochsThrough(first.Index):]...)
+	o.Base = base
+}
+
+func (o *outline) scaleBytes(kept uint64) {
+	if held := o.Last - o.Base.Index; kept < held {
+		o.Bytes = int64(float64(o.Bytes) * float64(kept) / float64(held))
+	}
+}
+
+// epochsThrough counts the epochs that begin at or before index.
+func (o *outline) epochsThrough(index uint64) int {
+	return sort.Search(len(o.Epochs), func(i int) bool { return o.Epochs[i].Index > index })
+}
+
+// epochAt returns the epoch of an entry that the log holds.
+func (o *outline) epochAt(index uint64) topology.Epoch {
+	return o.Epochs[o.epochsThrough(index)-1].Epoch
+}
+
+// covers returns an error unless the log holds the entries from lo up to hi.
+func (o *outline) covers(id topology.ShardID, lo, hi uint64) error {
+	if lo <= o.Base.Index || lo >= hi || hi-1 > o.Last {
+		return fmt.Errorf("shard %v: asked for entries [%d, %d) of a log that starts after %d and ends at %d", id, lo, hi, o.Base.Index, o.Last)
+	}
+	return nil
+}
+
+// stored returns the replica's description in memory of its own.
+func (o *outline) stored() shard.Stored {
+	return shard.Stored{State: bytes.Clone(o.State), Base: o.Base, Last: o.Last, Epochs: append([]shard.Point(nil), o.Epochs...), CutBack: o.CutBack}
+}
+
+// The flags of a stored outline.
+const (
+	hasState = 1 << iota
+	wasCutBack
+)
+
+// appendOutline encodes o.
+func appendOutline(b []byte, o *outline) []byte {
+	flags := 0
+	if o.State != nil {
+		flags |= hasState
+	}
+	if o.CutBack {
+		flags |= wasCutBack
+	}
+	b = wire.Bytes(wire.Uint(b, flags), o.State)
+	b = appendPoint(b, o.Base)
+	b = wire.Uint(wire.Uint(b, o.Last), o.Bytes)
+	b = wire.Uint(b, len(o.Epochs))
+	for _, p := range o.Epochs {
+		b = appendPoint(b, p)
+	}
+	return b
+}
+
+// readOutline is the inverse of appendOutline. It keeps none of r's memory.
+func readOutline(r *wire.Reader) (o outline) {
+	flags, state := r.UintUpTo(hasState|wasCutBack), r.Bytes()
+	if flags&hasState != 0 {
+		o.State = append([]byte{}, state...)
+	}
+	o.CutBack = flags&wasCutBack != 0
+	o.Base = readPoint(r)
+	o.Last, o.Bytes = r.Uint(), int64(r.UintUpTo(1<<62))
+	for range r.Count() {
+		o.Epochs = append(o.Epochs, readPoint(r))
+	}
+	if !o.consistent() {
+		r.Fail()
+	}
+	return o
+}
+
+// consistent reports whether every entry has exactly one epoch.
+func (o *outline) consistent() bool {
+	if len(o.Epochs) == 0 {
+		return o.Last == o.Base.Index
+	}
+	previous := o.Base.Index
+	for _, p := range o.Epochs {
+		if p.Index <= previous {
+			return false
+		}
+		previous = p.Index
+	}
+	return o.Epochs[0].Index == o.Base.Index+1 && previous <= o.Last
+}
+
+// appendPoint encodes p.
+func appendPoint(b []byte, p shard.Point) []byte { return wire.Uint(wire.Uint(b, p.Index), p.Epoch) }
+
+// readPoint is the inverse of appendPoint.
+func readPoint(r *wire.Reader) shard.Point {
+	return shard.Point{Index: r.Uint(), Epoch: topology.Epoch(r.Uint())}
+}

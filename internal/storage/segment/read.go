@@ -1,0 +1,136 @@
+package segment
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+const (
+	// maxStepEntries is how many entries are located at a time.
+	maxStepEntries = 1024
+	// guessBytes is the first read of a record, whose size is not known yet. Most fit.
+	guessBytes = 512
+)
+
+// reading is one call of Entries.
+type reading struct {
+	id      topology.ShardID
+	entries []shard.Entry
+	room    int // How much more data may be returned. Negative when the reading is full.
+	guess   [guessBytes]byte
+}
+
+// step is some consecutive entries of one segment, and all that is needed to
+// read them without the log's lock.
+type step struct {
+	span
+	outline outline
+	end     int64
+}
+
+// Entries is shard.Log's method, for any replica.
+func (l *Log) Entries(id topology.ShardID, lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
+	r := &reading{id: id, room: maxBytes}
+	for {
+		s, err := l.locate(id, lo, hi)
+		if err != nil {
+			return nil, err
+		}
+		if err := l.files.use(s.segment.number, func(f vfs.File) error { return r.readStep(f, s) }); err != nil {
+			if !l.needs(s.segment) {
+				return nil, fmt.Errorf("shard %v: entry %d was forgotten while it was being read", id, lo)
+			}
+			return nil, l.dir.readError(s.segment.number, err)
+		}
+		if lo = s.last + 1; lo == hi || r.room < 0 {
+			return r.entries, nil
+		}
+	}
+}
+
+func (l *Log) locate(id topology.ShardID, lo, hi uint64) (step, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	r := l.replicas[id]
+	if r == nil {
+		r = new(replica)
+	}
+	if err := r.covers(id, lo, hi); err != nil {
+		return step{}, err
+	}
+	s := r.find(lo).from(lo)
+	s = s.through(min(s.last, hi-1, lo+maxStepEntries-1))
+	if s.slots = bytes.Clone(s.slots); s.slots != nil && slot(s.slots[len(s.slots)-slotBytes:]) >= s.segment.end {
+		return step{}, fmt.Errorf("shard %v: asked for entry %d before it was synced", id, s.last)
+	}
+	return step{span: s, outline: r.outline, end: s.segment.end}, nil
+}
+
+// needs reports whether a segment still holds entries. If not, its file may be
+// gone, and a failure to read it is no sign of damage.
+func (l *Log) needs(s *segment) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return s.spans > 0
+}
+
+func slot(b []byte) int64 { return int64(binary.LittleEndian.Uint32(b)) }
+
+func (r *reading) readStep(f vfs.File, s step) error {
+	slots := s.slots
+	if slots == nil {
+		slots = make([]byte, s.tableBytes())
+		if _, err := f.ReadAt(slots, s.table); err != nil {
+			return err
+		}
+	}
+	r.entries = slices.Grow(r.entries, min(len(slots)/slotBytes, max(r.room, 0)/guessBytes+1))
+	for index := s.first; index <= s.last; index, slots = index+1, slots[slotBytes:] {
+		point := shard.Point{Index: index, Epoch: s.outline.epochAt(index)}
+		data, err := r.readEntry(f, point, slot(slots), s.end)
+		if err != nil {
+			return fmt.Errorf("entry %d of shard %v: %w", index, r.id, err)
+		}
+		if r.room -= len(data); r.room < 0 && len(r.entries) > 0 {
+			break
+		}
+		r.entries = append(r.entries, shard.Entry{Point: point, Data: data})
+	}
+	return nil
+}
+
+var errBadEntry = errors.New("it fails its checksum")
+
+// readEntry reads and checks the record at an offset, which must lie before end.
+func (r *reading) readEntry(f io.ReaderAt, point shard.Point, offset, end int64) ([]byte, error) {
+	b := r.guess[:max(0, min(guessBytes, end-offset))]
+	if _, err := f.ReadAt(b, offset); err != nil {
+		return nil, err
+	}
+	rec, size := parseRecord(b)
+	switch {
+	case size == 0 || int64(size) > end-offset || !rec.kind.isEntry():
+		return nil, errBadEntry
+	case size <= len(b):
+		rec.data = bytes.Clone(rec.data)
+	default:
+		b = make([]byte, size)
+		if _, err := f.ReadAt(b, offset); err != nil {
+			return nil, err
+		}
+		rec, _ = parseRecord(b)
+	}
+	if rec.checksum != entryChecksum(r.id, point, rec.data) {
+		return nil, errBadEntry
+	}
+	return rec.data, nil
+}

@@ -1,0 +1,149 @@
+package segment
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-odds/homeward/internal/storage/durable"
+)
+
+// Repair leaves a log that opens, in which each replica holds a prefix of its
+// writes. What it gives up goes into the directory aside. After a crash part way
+// through, it can be run again.
+//
+// It reads every frame, and takes the whole log back to just before the first
+// that is bad or missing. To keep anything later would leave a hole. Its result
+// is a new head, which names what is kept. Mending costs less, where it can be done.
+func Repair(o Options, aside string) error {
+	d := folder{o}
+	if err := durable.MakeDir(d.FS, d.Dir); err != nil {
+		return err
+	}
+	numbers, _, err := d.list()
+	if err != nil {
+		return err
+	}
+	h, err := d.salvage(numbers, aside)
+	if err != nil {
+		return err
+	}
+	return d.adopt(h, aside)
+}
+
+// adopt makes h the newest head, and moves every file that it does not name into aside.
+func (d folder) adopt(h head, aside string) error {
+	numbers, unwanted, err := d.list()
+	if err != nil {
+		return err
+	}
+	if err := d.writeHead(slices.Max(append(numbers, 0))+1, h); err != nil {
+		return err
+	}
+	for _, number := range numbers {
+		if !names(h.older, number) {
+			unwanted = append(unwanted, d.path(number))
+		}
+	}
+	for _, path := range unwanted {
+		if err := durable.Move(d.FS, path, aside); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d folder) copyTo(aside string, number uint64) error {
+	return vfs.Copy(d.FS, d.path(number), d.FS.PathJoin(aside, d.FS.PathBase(d.path(number))))
+}
+
+// salvage seals the segments that can be kept, and returns a head for them.
+func (d folder) salvage(numbers []uint64, aside string) (head, error) {
+	wanted, err := d.wanted(numbers)
+	if err != nil {
+		return head{}, err
+	}
+	var s salvaged
+	for _, want := range wanted {
+		p, err := d.replay(want.number, want.end)
+		if errors.Is(err, ErrDamaged) || err == nil && p.salt != want.salt {
+			break
+		} else if err != nil {
+			return head{}, err
+		}
+		// The new seal will overwrite what follows the good frames.
+		cut := p.segment.end < want.end
+		if cut {
+			if err := d.copyTo(aside, want.number); err != nil {
+				return head{}, err
+			}
+		}
+		if err := s.keep(d, p); err != nil {
+			return head{}, err
+		}
+		if cut {
+			break
+		}
+	}
+	return s.head(), nil
+}
+
+// wanted lists the segments of the log, according to the newest head that is good.
+func (d folder) wanted(numbers []uint64) ([]*segment, error) {
+	for _, number := range slices.Backward(numbers) {
+		if p, err := d.replay(number, maxSegmentBytes); err == nil {
+			return append(p.older, &segment{number: number, salt: p.salt, end: maxSegmentBytes}), nil
+		} else if !errors.Is(err, ErrDamaged) {
+			return nil, err
+		}
+	}
+	return nil, nil
+}
+
+// salvaged is a run of segments that have been checked in full.
+type salvaged struct {
+	segments []*segment
+	runs     []run
+	last     *replayed
+}
+
+func (s *salvaged) keep(d folder, p *replayed) error {
+	if err := d.settle(p); err != nil {
+		return err
+	}
+	runs := p.replicas.runsIn(p.segment)
+	if err := d.seal(p.segment, runs); err != nil {
+		return err
+	}
+	for _, r := range runs {
+		r.slots = nil
+		s.runs = append(s.runs, r)
+	}
+	s.segments, s.last = append(s.segments, p.segment), p
+	return nil
+}
+
+// head describes the log as it was at the end of the last segment kept. At that
+// time it may have needed segments that have since been removed. Those may have
+// replaced entries in the ones before them, so the ones before are of no use.
+// A replica that then lacks entries goes back to having no writes at all.
+func (s *salvaged) head() head {
+	if s.last == nil {
+		return newHead(0, nil, nil)
+	}
+	var gone uint64
+	for _, needed := range s.last.older {
+		if !names(s.segments, needed.number) {
+			gone = needed.number
+		}
+	}
+	s.last.assemble(slices.DeleteFunc(s.runs, func(r run) bool { return r.segment.number < gone }))
+	for id, r := range s.last.replicas {
+		if !r.whole() {
+			r.dropAfter(0)
+			delete(s.last.replicas, id)
+		}
+	}
+	return newHead(s.last.mark, slices.DeleteFunc(s.segments, func(s *segment) bool { return s.spans == 0 }), s.last.replicas)
+}

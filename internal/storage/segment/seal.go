@@ -1,0 +1,94 @@
+package segment
+
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+)
+
+const (
+	// sealStepBytes is how much of a table is written for one sync, so that no
+	// append has to wait for the disk behind all of it.
+	sealStepBytes = 128 << 10
+	// summaryReadBytes is enough for the summary of some 400 shards at one read.
+	summaryReadBytes = 4 << 10
+)
+
+// summary is the first part of a seal. It lies where the frames end.
+type summary struct {
+	tableChecksum uint64
+	runs          []run
+}
+
+func appendSummary(b []byte, s summary) []byte {
+	b = wire.Uint(wire.Word(b, s.tableChecksum), len(s.runs))
+	for _, r := range s.runs {
+		b = wire.Uint(wire.Uint(wire.Uint(b, r.shard), r.first), r.last-r.first)
+	}
+	return b
+}
+
+func parseSummary(b []byte, in *segment) (summary, error) {
+	r := wire.NewReader(b)
+	s := summary{tableChecksum: r.Word()}
+	for range r.Count() {
+		id, first := topology.ShardID(r.UintUpTo(1<<16-1)), r.Uint()
+		last := first + r.UintUpTo(maxSegmentBytes)
+		if first == 0 || last < first {
+			r.Fail()
+			break
+		}
+		s.runs = append(s.runs, run{id, span{segment: in, first: first, last: last}})
+	}
+	return s, r.Close()
+}
+
+// placeRuns lays out the table of a segment whose frames stop at end, and
+// returns where the table stops.
+func placeRuns(runs []run, end int64) int64 {
+	offset := end + frameHeaderBytes + int64(len(appendSummary(nil, summary{runs: runs})))
+	for i := range runs {
+		runs[i].table = offset
+		offset += runs[i].tableBytes()
+	}
+	return offset
+}
+
+// writeSeal syncs the table before it writes the summary, so that a summary is
+// proof of a whole table.
+func writeSeal(f vfs.File, s *segment, runs []run) error {
+	var table []byte
+	for _, r := range runs {
+		table = append(table, r.slots...)
+	}
+	frame := appendSummary(beginFrame(nil), summary{xxh3.Hash(table), runs})
+	for offset := s.end + int64(len(frame)); len(table) > 0; {
+		step := min(len(table), sealStepBytes)
+		if err := writeAndSync(f, table[:step], offset); err != nil {
+			return err
+		}
+		table, offset = table[step:], offset+int64(step)
+	}
+	return writeAndSync(f, finishFrame(frame, s.salt, summaryFrame), s.end)
+}
+
+// readSeal returns a segment's summary and where its table stops, or errNoFrame
+// unless the file is long enough for both.
+func readSeal(f vfs.File, s *segment) (summary, int64, error) {
+	size, err := fileSize(f)
+	if err != nil {
+		return summary{}, 0, err
+	}
+	body, err := newFrameReader(f, s.end, max(size, s.end), summaryReadBytes).next(s.salt, summaryFrame)
+	if err != nil {
+		return summary{}, 0, err
+	}
+	sum, err := parseSummary(body, s)
+	stop := placeRuns(sum.runs, s.end)
+	if err != nil || stop > size {
+		return summary{}, 0, errNoFrame
+	}
+	return sum, stop, nil
+}

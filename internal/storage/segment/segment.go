@@ -1,0 +1,116 @@
+package segment
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-odds/homeward/internal/storage/durable"
+)
+
+const (
+	// maxSegmentBytes is what a table's offsets can reach.
+	maxSegmentBytes = math.MaxUint32
+	// scanBytes is how much a pass over a whole segment reads at a time.
+	scanBytes = 128 << 10
+)
+
+// segment is one file of the log.
+type segment struct {
+	number uint64
+	salt   uint64
+	// scarred means that a frame is known to be bad, and that no entry which is
+	// still held has suffered.
+	scarred bool
+
+	// The log's mutex guards the rest.
+	end    int64 // Where the synced frames stop. It is fixed once the next segment begins.
+	spans  int   // How many replicas have entries here. At zero, the file can go.
+	sealed bool
+}
+
+// folder is the directory of segments.
+type folder struct{ Options }
+
+const suffix = ".segment"
+
+func (d folder) path(number uint64) string {
+	return d.FS.PathJoin(d.Dir, fmt.Sprintf("%012d%s", number, suffix))
+}
+
+// list returns the numbers of the segments in order, and the paths of any other files.
+func (d folder) list() (numbers []uint64, others []string, err error) {
+	names, err := d.FS.List(d.Dir)
+	for _, name := range names {
+		path := d.FS.PathJoin(d.Dir, name)
+		if n, err := strconv.ParseUint(strings.TrimSuffix(name, suffix), 10, 63); err == nil && d.path(n) == path {
+			numbers = append(numbers, n)
+		} else {
+			others = append(others, path)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, others, err
+}
+
+// create durably makes an empty file, in place of any that has its number.
+func (d folder) create(number uint64) (vfs.File, error) {
+	f, err := d.FS.Create(d.path(number), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(f.Sync(), durable.SyncDir(d.FS, d.Dir)); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
+}
+
+// read lends a segment's file to use, and says which segment an error is from.
+func (d folder) read(number uint64, use func(vfs.File) error) error {
+	f, err := d.FS.Open(d.path(number))
+	if err == nil {
+		defer f.Close()
+		err = use(f)
+	}
+	return d.readError(number, err)
+}
+
+func (d folder) readError(number uint64, err error) error {
+	if err == nil {
+		return nil
+	}
+	return classify(fmt.Errorf("segment %d: %w", number, err))
+}
+
+// change lends a segment's file to use, for writing.
+func (d folder) change(number uint64, use func(vfs.File) error) error {
+	f, err := d.FS.OpenReadWrite(d.path(number), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(f), f.Close())
+}
+
+func (d folder) seal(s *segment, runs []run) error {
+	return d.change(s.number, func(f vfs.File) error { return writeSeal(f, s, runs) })
+}
+
+func writeAndSync(f vfs.File, b []byte, offset int64) error {
+	if _, err := f.WriteAt(b, offset); err != nil {
+		return err
+	}
+	return f.SyncData()
+}
+
+func fileSize(f vfs.File) (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}

@@ -1,0 +1,164 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strconv"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-odds/homeward/internal/storage/durable"
+	"github.com/kestrel-odds/homeward/internal/storage/segment"
+)
+
+// The names are ones that nothing else would use, because a directory that has
+// lost its identity is recognised by them.
+const (
+	identityName = "homeward.id"
+	floorName    = "homeward.mark"
+	registryName = "homeward.registry"
+	lockName     = "homeward.lock"
+	scratchName  = "homeward.tmp"
+	logName      = "shard-log"
+	indexName    = "shard-index"
+	asideName    = "set-aside"
+)
+
+const (
+	// maxAsides bounds the repairs whose remains are kept. The oldest go first.
+	maxAsides = 2
+	// maxSmallFile bounds what is read of the identity, the floor or the registry.
+	maxSmallFile = 1 << 20
+)
+
+// directory is where a disk lives. Tests give it a file system that can crash.
+type directory struct {
+	fs     vfs.FS
+	path   string
+	tuning segment.Tuning
+}
+
+func (dir directory) join(name string) string { return dir.fs.PathJoin(dir.path, name) }
+
+// contents sorts a directory's names, leaving out those that hold no state.
+type contents struct{ own, foreign []string }
+
+func (dir directory) survey() (c contents, err error) {
+	names, err := dir.fs.List(dir.path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return c, fmt.Errorf("cannot read the data directory: %w; check data_dir and its permissions", err)
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		switch name {
+		case lockName, scratchName, registryName, asideName, "lost+found":
+		case identityName, floorName, logName, indexName:
+			c.own = append(c.own, name)
+		default:
+			c.foreign = append(c.foreign, name)
+		}
+	}
+	return c, nil
+}
+
+// claim locks a directory that is empty or Homeward's. It looks first, so as to
+// leave no lock file among somebody else's things.
+func (dir directory) claim() (io.Closer, error) {
+	c, err := dir.survey()
+	if err != nil {
+		return nil, err
+	}
+	if len(c.foreign) > 0 && len(c.own) == 0 {
+		return nil, fmt.Errorf("%s holds %q, and is not a Homeward data directory: set data_dir to this node's own directory, or to an empty one", dir.path, c.foreign[0])
+	}
+	return dir.lock()
+}
+
+func (dir directory) lock() (io.Closer, error) {
+	if err := durable.MakeDir(dir.fs, dir.path); err != nil {
+		return nil, fmt.Errorf("cannot make the data directory: %w; check data_dir and its permissions", err)
+	}
+	lock, err := dir.fs.Lock(dir.join(lockName))
+	if errors.As(err, new(*fs.PathError)) {
+		return nil, fmt.Errorf("cannot lock the data directory: %w; check data_dir and its permissions", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("%s is in use by another process (%w): stop that one, or give this node a directory of its own", dir.path, err)
+	}
+	return lock, nil
+}
+
+// readFile reads a small file that a whole directory must have.
+func (dir directory) readFile(name string) ([]byte, error) {
+	f, err := dir.fs.Open(dir.join(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, segment.Damaged("%s is missing", name)
+	} else if err != nil {
+		return nil, fmt.Errorf("cannot read the data directory: %w; check its permissions", err)
+	}
+	defer f.Close()
+	data, err := io.ReadAll(io.LimitReader(f, maxSmallFile))
+	if err != nil {
+		return nil, segment.Damaged("%w", err)
+	}
+	return data, nil
+}
+
+// replaceFile gives a file new contents, durably. A crash leaves the old or the new.
+func (dir directory) replaceFile(name string, data []byte) error {
+	return durable.Replace(dir.fs, dir.join(name), dir.join(scratchName), data)
+}
+
+// SetAside moves all of a closed directory's state into its set-aside folder,
+// so that the next Open finds it empty.
+func SetAside(dir string) error { return onDisk(dir).setAside() }
+
+func (dir directory) setAside() error {
+	lock, err := dir.claim()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	c, err := dir.survey()
+	if err != nil || len(c.own) == 0 {
+		return err
+	}
+	aside, err := dir.newAside()
+	if err != nil {
+		return err
+	}
+	// In order of name the log goes last, so a crash leaves either nothing, or a
+	// whole log that has lost its identity.
+	for _, name := range c.own {
+		if err := durable.Move(dir.fs, dir.join(name), aside); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// newAside makes a numbered folder for what is about to be given up.
+func (dir directory) newAside() (string, error) {
+	root := dir.join(asideName)
+	names, err := dir.fs.List(root)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return "", err
+	}
+	next := 1
+	for _, name := range names {
+		if n, err := strconv.Atoi(name); err == nil {
+			next = max(next, n+1)
+		}
+	}
+	for _, name := range names {
+		if n, err := strconv.Atoi(name); err == nil && n <= next-maxAsides {
+			if err := dir.fs.RemoveAll(dir.fs.PathJoin(root, name)); err != nil {
+				return "", err
+			}
+		}
+	}
+	aside := dir.fs.PathJoin(root, strconv.Itoa(next))
+	return aside, durable.MakeDir(dir.fs, aside)
+}

@@ -1,0 +1,181 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/segment"
+)
+
+var (
+	// ErrDamaged is wrapped by the error of a read that met damage, and of every
+	// write after it. Close the disk and open it again to repair it.
+	ErrDamaged = segment.ErrDamaged
+	// ErrClosed is the result of a read or write that came after Close.
+	ErrClosed = errors.New("the disk is closed")
+)
+
+// Disk is an open data directory. Its methods may be called from any goroutine.
+type Disk struct {
+	dir      directory
+	lock     io.Closer
+	logger   *slog.Logger
+	found    Condition
+	bootMark topology.Mark
+	log      *segment.Log
+	queue    *queue
+	floor    *floorKeeper
+
+	damage atomic.Pointer[error] // The first that was found since Open.
+
+	identityMu sync.Mutex // Held while the identity is being replaced.
+	identity   atomic.Pointer[identity]
+
+	closeMu sync.RWMutex // Close waits here for reads.
+	closed  bool
+}
+
+// Condition is the state in which Open found a directory.
+type Condition uint8
+
+// A directory that is empty or damaged has been given a new incarnation. One that
+// is partly damaged has kept its own, and the replicas that suffered are CutBack.
+const (
+	Intact Condition = iota
+	Empty
+	Damaged
+	PartlyDamaged
+)
+
+func (c Condition) String() string {
+	return [...]string{Intact: "intact", Empty: "empty", Damaged: "damaged", PartlyDamaged: "partly damaged"}[c]
+}
+
+// Replica returns what is stored for a shard, and a reader of its entries.
+func (d *Disk) Replica(id topology.ShardID) (shard.Stored, shard.Log) {
+	return d.log.Stored(id), replicaLog{d, id}
+}
+
+// Write queues ws, which it now owns, and returns at once. When they are synced,
+// or never will be, the disk's goroutine calls done, in the order of the calls
+// to Write. done holds up the next sync, so it must be quick. After one error,
+// every later write gets the same.
+func (d *Disk) Write(ws []shard.Write, done func(error)) { d.queue.add(ws, done) }
+
+// Incarnation returns the disk's present incarnation.
+func (d *Disk) Incarnation() topology.Incarnation { return d.identity.Load().Incarnation }
+
+// Mark returns the mark of the last sync. No crash can take it back.
+func (d *Disk) Mark() topology.Mark { return d.log.Mark() }
+
+// BootMark returns the mark that the disk had when it was opened.
+func (d *Disk) BootMark() topology.Mark { return d.bootMark }
+
+// Found returns the state in which Open found the directory.
+func (d *Disk) Found() Condition { return d.found }
+
+// Verification says how far the check of the whole log has come. It begins at
+// Open, and holds up nothing.
+type Verification = segment.Verification
+
+// Verification is never Done once damage has been found, by a check or a read.
+func (d *Disk) Verification() Verification {
+	v := d.log.Verification()
+	v.Done = v.Done && d.Damage() == nil
+	return v
+}
+
+// Damage returns the damage that has been found since Open, if any. Writes fail
+// with it too, but an idle node makes none.
+func (d *Disk) Damage() error {
+	if err := d.damage.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// LogBytes estimates the size of the entries that are still kept.
+func (d *Disk) LogBytes() int64 { return d.log.Bytes() }
+
+// Space returns the free bytes and the size of the directory's file system.
+func (d *Disk) Space() (free, size uint64, err error) {
+	usage, err := d.dir.fs.GetDiskUsage(d.dir.path)
+	return usage.AvailBytes, usage.TotalBytes, err
+}
+
+// IndexDir names the directory for data derived from the log. It may not exist
+// yet, and a repair of the whole disk erases it.
+func (d *Disk) IndexDir() string { return d.dir.join(indexName) }
+
+// Renew durably takes a new incarnation. The log and its mark carry on.
+func (d *Disk) Renew() error {
+	d.closeMu.RLock()
+	defer d.closeMu.RUnlock()
+	if d.closed {
+		return ErrClosed
+	}
+	return d.changeIdentity(func(id *identity) { id.Incarnation = drawIncarnation() })
+}
+
+func (d *Disk) changeIdentity(change func(*identity)) error {
+	d.identityMu.Lock()
+	defer d.identityMu.Unlock()
+	id := *d.identity.Load()
+	change(&id)
+	if err := d.dir.writeIdentity(id); err != nil {
+		return fmt.Errorf("cannot write to %s: %w; check the disk and its free space", d.dir.path, err)
+	}
+	d.identity.Store(&id)
+	return nil
+}
+
+// noteDamage makes the next Open repair the log, even if its own checks would
+// pass. It fails all writes, so that damage found in the background is acted on.
+func (d *Disk) noteDamage(cause error) {
+	if !d.identity.Load().NeedsRepair {
+		d.logger.Error("the log is damaged, and will be repaired when it is next opened", "dir", d.dir.path, "err", cause)
+		if err := d.changeIdentity(func(id *identity) { id.NeedsRepair = true }); err != nil {
+			d.logger.Error("cannot record the damage", "err", err)
+		}
+	}
+	d.queue.fail(cause)
+	d.damage.CompareAndSwap(nil, &cause)
+}
+
+// Close finishes the writes that are queued, and releases the directory. It
+// must not be called from a write's done.
+func (d *Disk) Close() error {
+	d.queue.close()
+	d.closeMu.Lock()
+	defer d.closeMu.Unlock()
+	if d.closed {
+		return nil
+	}
+	d.closed = true
+	return errors.Join(d.floor.close(), d.log.Close(), d.lock.Close())
+}
+
+type replicaLog struct {
+	disk *Disk
+	id   topology.ShardID
+}
+
+func (r replicaLog) Entries(lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
+	d := r.disk
+	d.closeMu.RLock()
+	defer d.closeMu.RUnlock()
+	if d.closed {
+		return nil, ErrClosed
+	}
+	entries, err := d.log.Entries(r.id, lo, hi, maxBytes)
+	if errors.Is(err, ErrDamaged) {
+		d.noteDamage(err)
+	}
+	return entries, err
+}

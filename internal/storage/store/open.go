@@ -1,0 +1,220 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/storage/durable"
+	"github.com/kestrel-odds/homeward/internal/storage/segment"
+)
+
+// onDisk returns a directory of the real file system.
+func onDisk(path string) directory { return directory{fs: vfs.Default, path: path} }
+
+// Format makes the data directory of a node of a new cluster, with incarnation
+// zero. It refuses a directory that holds anything.
+func Format(dir, cluster string, node topology.NodeID) error {
+	return onDisk(dir).format(identity{Format: formatVersion, Cluster: cluster, Node: node})
+}
+
+// Open takes a node's data directory. It formats one that is missing or empty,
+// and repairs one that is damaged; Found tells which. It refuses, and leaves as
+// it is, a directory that is not this node's or that another process is using.
+func Open(dir, cluster string, node topology.NodeID, log *slog.Logger) (*Disk, error) {
+	return onDisk(dir).open(identity{Format: formatVersion, Cluster: cluster, Node: node}, log)
+}
+
+// Check refuses a directory that Open would refuse as another node's, or as being
+// in another format. It changes nothing, and the directory may be in use.
+func Check(dir, cluster string, node topology.NodeID) error {
+	id, err := onDisk(dir).readIdentity()
+	if err != nil {
+		return nil // Open knows what to do about that.
+	}
+	return id.mustBe(identity{Format: formatVersion, Cluster: cluster, Node: node}, dir)
+}
+
+func (dir directory) format(id identity) error {
+	refuseContents := func() error {
+		c, err := dir.survey()
+		if err == nil && len(c.own)+len(c.foreign) > 0 {
+			err = fmt.Errorf("%s is not empty, and a new cluster must not start on old data: choose another directory, or remove this one", dir.path)
+		}
+		return err
+	}
+	if err := refuseContents(); err != nil {
+		return err
+	}
+	lock, err := dir.lock()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := refuseContents(); err != nil {
+		return err
+	}
+	return dir.create(id, segment.Options{
+		FS: dir.fs, Dir: dir.join(logName), Stamp: id.stamp(), OnDamage: func(error) {}, Log: slog.New(slog.DiscardHandler),
+	})
+}
+
+// create writes the identity last, so that a directory is never taken for
+// intact before it is whole.
+func (dir directory) create(id identity, o segment.Options) error {
+	err := segment.Create(o)
+	if err == nil {
+		err = dir.resetFloor()
+	}
+	if err == nil {
+		err = dir.writeIdentity(id)
+	}
+	if err != nil {
+		return fmt.Errorf("cannot format %s: %w; check the disk and its free space", dir.path, err)
+	}
+	return nil
+}
+
+func (dir directory) open(want identity, logger *slog.Logger) (*Disk, error) {
+	lock, err := dir.claim()
+	if err != nil {
+		return nil, err
+	}
+	d := &Disk{dir: dir, lock: lock, logger: logger, queue: newQueue()}
+	if err := d.load(want); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	d.bootMark = d.log.Mark()
+	if d.floor, err = dir.keepFloor(d.log.Mark); err != nil {
+		return nil, errors.Join(err, d.log.Close(), lock.Close())
+	}
+	go d.queue.run(d.log.Append)
+	return d, nil
+}
+
+// load opens the log, after formatting or repairing the directory if it must.
+func (d *Disk) load(id identity) error {
+	c, err := d.dir.survey()
+	if err != nil {
+		return err
+	}
+	if err := d.dir.adopt(c); err != nil {
+		return fmt.Errorf("cannot sync %s: %w; check the disk", d.dir.path, err)
+	}
+	d.identity.Store(&id)
+	if len(c.own) == 0 {
+		d.found, id.Incarnation = Empty, drawIncarnation()
+		if err := d.dir.create(id, d.logOptions(0)); err != nil {
+			return err
+		}
+	}
+	if err = d.openLog(); errors.Is(err, ErrDamaged) {
+		d.logger.Warn("repairing the data directory", "dir", d.dir.path, "err", err)
+		d.found, err = PartlyDamaged, d.mend()
+		if errors.Is(err, ErrDamaged) {
+			d.logger.Warn("the damage cannot be pinned down, so every replica goes back to before it", "err", err)
+			d.found, err = Damaged, d.repair()
+		}
+		if err != nil {
+			return fmt.Errorf("cannot repair %s: %w; check the disk, or empty the directory and let the node rebuild it", d.dir.path, err)
+		}
+		err = d.openLog()
+	}
+	return err
+}
+
+// adopt syncs what it finds. An operator's copy may be in the kernel's cache alone,
+// and so may a new identity that a killed process left. The index can be rebuilt.
+func (dir directory) adopt(c contents) (err error) {
+	for _, name := range c.own {
+		if name != indexName {
+			err = errors.Join(err, durable.Adopt(dir.fs, dir.join(name)))
+		}
+	}
+	return errors.Join(err, durable.SyncDir(dir.fs, dir.path))
+}
+
+func (d *Disk) openLog() error {
+	id, err := d.dir.readIdentity()
+	if err != nil {
+		return err
+	}
+	if err := id.mustBe(*d.identity.Load(), d.dir.path); err != nil {
+		return err
+	}
+	d.identity.Store(&id)
+	if id.NeedsRepair {
+		return segment.Damaged("found so by an earlier run")
+	}
+	floor, err := d.dir.readFloor()
+	if err != nil {
+		return err
+	}
+	if d.log, err = segment.Open(d.logOptions(floor)); err != nil {
+		return fmt.Errorf("cannot open the log in %s: %w", d.dir.path, err)
+	}
+	return nil
+}
+
+// mend cuts back only the replicas whose entries an earlier run found to be bad,
+// or returns ErrDamaged if that will not do. The index drops their runs by itself,
+// since those are then ahead of the log.
+func (d *Disk) mend() error {
+	if !d.identity.Load().NeedsRepair {
+		return segment.Damaged("it is in a part that all replicas depend on")
+	}
+	floor, err := d.dir.readFloor()
+	if err != nil {
+		return err
+	}
+	plan, err := segment.PlanMending(d.logOptions(floor))
+	if err != nil {
+		return err
+	}
+	aside, err := d.dir.newAside()
+	if err != nil {
+		return err
+	}
+	d.logger.Warn("only the replicas with bad entries go back to before them", "shards", plan.CutBack, "set_aside", aside)
+	// The note goes first. After a crash here the damage is found again, whereas a
+	// note that outlived the damage would cost a repair of the whole disk.
+	if err := d.changeIdentity(func(id *identity) { id.NeedsRepair = false }); err != nil {
+		return err
+	}
+	return plan.Apply(aside)
+}
+
+// repair takes the new incarnation before it gives anything up, so that no
+// crash can leave a shortened log under the old one. The index goes too, because
+// the same disk held it.
+func (d *Disk) repair() error {
+	err := d.changeIdentity(func(id *identity) { id.Incarnation, id.NeedsRepair = drawIncarnation(), true })
+	if err != nil {
+		return err
+	}
+	if err := d.dir.fs.RemoveAll(d.IndexDir()); err != nil {
+		return err
+	}
+	aside, err := d.dir.newAside()
+	if err != nil {
+		return err
+	}
+	if err := segment.Repair(d.logOptions(0), aside); err != nil {
+		return err
+	}
+	if err := d.dir.resetFloor(); err != nil {
+		return err
+	}
+	d.queue = newQueue() // The old one may have been failed by the damage.
+	return d.changeIdentity(func(id *identity) { id.NeedsRepair = false })
+}
+
+func (d *Disk) logOptions(floor topology.Mark) segment.Options {
+	return segment.Options{
+		FS: d.dir.fs, Dir: d.dir.join(logName), Stamp: d.identity.Load().stamp(), Floor: floor, OnDamage: d.noteDamage, Log: d.logger,
+		Tuning: d.dir.tuning,
+	}
+}

@@ -1,0 +1,96 @@
+package store
+
+import (
+	"encoding/json"
+	"maps"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+)
+
+func TestTheWrongDirectoryIsRefusedAndLeftAlone(t *testing.T) {
+	formatted := func(cluster string, node topology.NodeID) func(*testing.T, string) {
+		return func(t *testing.T, path string) { must(t, Format(path, cluster, node)) }
+	}
+	for want, prepare := range map[string]func(*testing.T, string){
+		`belongs to cluster "other"`: formatted("other", self.Node),
+		"belongs to north-2":         formatted(self.Cluster, self.Node+1),
+		"is in format 2": func(t *testing.T, path string) {
+			must(t, Format(path, self.Cluster, self.Node))
+			putFile(t, vfs.Default, filepath.Join(path, identityName), withChecksum([]byte(`{"format":2,"node":[]}`)))
+		},
+		"is not a Homeward data directory": func(t *testing.T, path string) {
+			putFile(t, vfs.Default, filepath.Join(path, "thesis.tex"), []byte("mine"))
+		},
+		"is in use": func(t *testing.T, path string) { mustOpen(t, onDisk(path)) },
+	} {
+		t.Run(want, func(t *testing.T) {
+			path := t.TempDir()
+			prepare(t, path)
+			before := files(t, vfs.Default, path)
+			if _, err := Open(path, self.Cluster, self.Node, quiet); err == nil || !strings.Contains(err.Error(), want) {
+				t.Errorf("Open: %v", err)
+			}
+			if err := Format(path, self.Cluster, self.Node); err == nil || !strings.Contains(err.Error(), "is not empty") {
+				t.Errorf("Format: %v", err)
+			}
+			if want != "is in use" && !maps.Equal(before, files(t, vfs.Default, path)) {
+				t.Error("the directory was changed")
+			}
+		})
+	}
+}
+
+func TestAMissingDirectoryGetsANewIncarnation(t *testing.T) {
+	dir := onDisk(filepath.Join(t.TempDir(), "new", "data"))
+	first := mustOpen(t, dir)
+	must(t, first.Close())
+	second := mustOpen(t, dir)
+	if first.Found() != Empty || first.Incarnation() == 0 || second.Found() != Intact || second.Incarnation() != first.Incarnation() {
+		t.Fatalf("found %v as %d, then %v as %d", first.Found(), first.Incarnation(), second.Found(), second.Incarnation())
+	}
+}
+
+func TestARestoredCopyIsIntactWithItsOldMark(t *testing.T) {
+	dir := directory{fs: vfs.Default, path: t.TempDir(), tuning: small}
+	d, m := mustOpen(t, dir), newModel(12, false)
+	m.run(t, d, 40)
+	must(t, d.Close())
+	restored := dir
+	restored.path = t.TempDir()
+	must(t, os.CopyFS(restored.path, os.DirFS(dir.path)))
+	d = mustOpen(t, restored)
+	m.adopt(t, d)
+	if d.Found() != Intact || d.BootMark() != 40 {
+		t.Fatalf("found %v at mark %d", d.Found(), d.BootMark())
+	}
+}
+
+func FuzzIdentity(f *testing.F) {
+	line, err := json.Marshal(self)
+	must(f, err)
+	f.Add(line)
+	f.Add([]byte(`{"format":2}`))
+	f.Fuzz(func(t *testing.T, line []byte) {
+		_, _ = decodeIdentity(line)
+		if id, err := decodeIdentity(withChecksum(line)); err == nil {
+			_ = id.mustBe(self, "data")
+		}
+	})
+}
+
+func FuzzFloor(f *testing.F) {
+	f.Add(encodeFloor(7))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if m, err := decodeFloor(data); err == nil {
+			if again, err := decodeFloor(encodeFloor(m)); err != nil || again != m {
+				t.Fatalf("%d came back as %d, %v", m, again, err)
+			}
+		}
+	})
+}

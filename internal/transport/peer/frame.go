@@ -1,0 +1,91 @@
+package peer
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+)
+
+// MaxPayload bounds what one Send may carry.
+const MaxPayload = 8 << 20
+
+// version numbers the protocol between nodes, payloads included.
+const version = 3
+
+// A frame is this header, little-endian, and then its payload. The checksum is
+// the CRC-32C of everything after it. TLS guards the wire; the checksum guards
+// against our own buffers and framing.
+const (
+	checksumAt    = 0
+	versionAt     = 4
+	kindAt        = 5
+	lengthAt      = 6
+	incarnationAt = 10
+	markAt        = 18
+	headerSize    = 26
+)
+
+type kind uint8
+
+const (
+	data kind = iota // Carries a payload for Receive.
+	ping             // Only gives the other end something to acknowledge.
+)
+
+type frame struct {
+	kind        kind
+	incarnation topology.Incarnation
+	mark        topology.Mark
+	payload     []byte
+}
+
+var (
+	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
+	errBadFrame = errors.New("bad frame")
+)
+
+func appendFrame(b []byte, f frame) []byte {
+	start := len(b)
+	b = append(b, 0, 0, 0, 0, version, byte(f.kind))
+	b = binary.LittleEndian.AppendUint32(b, uint32(len(f.payload)))
+	b = binary.LittleEndian.AppendUint64(b, uint64(f.incarnation))
+	b = binary.LittleEndian.AppendUint64(b, uint64(f.mark))
+	b = append(b, f.payload...)
+	binary.LittleEndian.PutUint32(b[start+checksumAt:], crc32.Checksum(b[start+versionAt:], castagnoli))
+	return b
+}
+
+// frameReader allocates nothing but each frame's payload.
+type frameReader struct {
+	from   io.Reader
+	header [headerSize]byte
+}
+
+func (r *frameReader) next() (frame, error) {
+	h := r.header[:]
+	if _, err := io.ReadFull(r.from, h); err != nil {
+		return frame{}, err
+	}
+	length := binary.LittleEndian.Uint32(h[lengthAt:])
+	if h[versionAt] != version || kind(h[kindAt]) > ping || length > MaxPayload {
+		return frame{}, fmt.Errorf("%w: version %d, kind %d, length %d", errBadFrame, h[versionAt], h[kindAt], length)
+	}
+	f := frame{
+		kind:        kind(h[kindAt]),
+		incarnation: topology.Incarnation(binary.LittleEndian.Uint64(h[incarnationAt:])),
+		mark:        topology.Mark(binary.LittleEndian.Uint64(h[markAt:])),
+		payload:     make([]byte, length),
+	}
+	if _, err := io.ReadFull(r.from, f.payload); err != nil {
+		return frame{}, err
+	}
+	sum := crc32.Update(crc32.Checksum(h[versionAt:], castagnoli), castagnoli, f.payload)
+	if sum != binary.LittleEndian.Uint32(h[checksumAt:]) {
+		return frame{}, fmt.Errorf("%w: wrong checksum", errBadFrame)
+	}
+	return f, nil
+}

@@ -1,0 +1,194 @@
+// Package peer carries frames between the nodes of a cluster, over mutual TLS.
+//
+// It promises that a frame which arrives is whole, and comes from the node it
+// names. On each channel, one sender's frames arrive at most once and in the
+// order sent. Any frame may be lost: senders repeat what matters. Nothing is
+// stored, so nothing survives a crash.
+//
+// Each node dials one connection for every peer and channel, and only sends on
+// it. The peer answers with nothing but signs of life. When those stop, the
+// node dials again, and keeps sending on the old connection until a new one is
+// up. So a link that is cut one way still works the other way.
+package peer
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/invariant"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/server/config"
+	"github.com/kestrel-odds/homeward/internal/transport/credentials"
+	"github.com/kestrel-odds/homeward/internal/transport/socket"
+)
+
+// Channel is a class of traffic. Each has a connection of its own, so that
+// none waits behind another.
+type Channel uint8
+
+// The channels.
+const (
+	Control Channel = iota // Renewals and votes.
+	Live                   // Requests, fresh entries and their acknowledgements.
+	Bulk                   // Catch-up.
+
+	channels = iota
+)
+
+func (c Channel) String() string { return [channels]string{"control", "live", "bulk"}[c] }
+
+const (
+	// beat is how often each end of a connection shows that it is alive.
+	beat = 250 * time.Millisecond
+	// silentBeats without a sign of life make a node dial again. Beats are
+	// counted, not timed, so a node that was itself paused blames nobody.
+	silentBeats = 4
+	// dialEvery spaces the overlapping attempts to reach a peer.
+	dialEvery = 100 * time.Millisecond
+	// openTimeout bounds one such attempt, and then the handshake.
+	openTimeout = 2 * time.Second
+	// stallTimeout closes a connection that moves no data at all.
+	stallTimeout = 30 * time.Second
+)
+
+// Sender says who sent a frame, and the state of its disk at that moment.
+type Sender struct {
+	Node        topology.NodeID
+	Boot        topology.Boot
+	Incarnation topology.Incarnation
+	Mark        topology.Mark
+}
+
+// Options configures a Mesh. Every field is required.
+type Options struct {
+	Config      *config.Config
+	Credentials *credentials.Folder
+	Self        topology.NodeID
+	Boot        topology.Boot
+	Peers       map[topology.NodeID]string // See SetPeers.
+	// Disk is called by every Send, so it must be cheap and never block.
+	Disk func() (topology.Incarnation, topology.Mark)
+	// Receive is called from many goroutines, but from one at a time for each
+	// peer and channel, and possibly before Listen returns. It owns payload.
+	// While it blocks, that peer's channel backs up, and Close waits.
+	Receive func(from Sender, ch Channel, payload []byte)
+	Log     *slog.Logger
+}
+
+// Mesh is one node's connections to all the others.
+type Mesh struct {
+	opts       Options
+	listener   net.Listener
+	peers      atomic.Pointer[map[topology.NodeID]*remote] // Replaced whole.
+	complaints complaints
+
+	ctx     context.Context
+	stop    context.CancelFunc
+	running sync.WaitGroup
+}
+
+// remote is both directions of every channel with one peer.
+type remote struct {
+	address string
+	ctx     context.Context // Ends when it is no longer a peer.
+	stop    context.CancelFunc
+
+	out [channels]*outbound
+	in  [channels]inbound
+}
+
+// Listen opens the node's peer port, and starts to dial its peers.
+func Listen(opts Options) (*Mesh, error) {
+	self, _ := opts.Config.Node(opts.Self)
+	listener, err := socket.Listen(self.PeerListen)
+	if err != nil {
+		return nil, fmt.Errorf("peer_listen of %s: %w", opts.Self, err)
+	}
+
+	m := &Mesh{opts: opts, listener: listener}
+	m.ctx, m.stop = context.WithCancel(context.Background())
+	m.peers.Store(&map[topology.NodeID]*remote{})
+	m.SetPeers(opts.Peers)
+	m.running.Go(m.accept)
+	return m, nil
+}
+
+// SetPeers says which nodes to talk to, and at what addresses. Any other is cut off
+// and turned away. It must not be called during another call of itself, or of Close.
+func (m *Mesh) SetPeers(addresses map[topology.NodeID]string) {
+	before, peers := *m.peers.Load(), map[topology.NodeID]*remote{}
+	for id, address := range addresses {
+		if r := before[id]; r != nil && r.address == address {
+			peers[id] = r
+		} else if id != m.opts.Self {
+			peers[id] = m.newRemote(id, address)
+		}
+	}
+	m.peers.Store(&peers)
+	for id, r := range before {
+		if peers[id] != r {
+			r.stop()
+		}
+	}
+	for id, r := range peers {
+		for _, out := range r.out {
+			if before[id] != r {
+				m.running.Go(out.maintain)
+			}
+		}
+	}
+}
+
+func (m *Mesh) peer(id topology.NodeID) *remote { return (*m.peers.Load())[id] }
+
+func (m *Mesh) newRemote(id topology.NodeID, address string) *remote {
+	r := &remote{address: address}
+	r.ctx, r.stop = context.WithCancel(m.ctx)
+	if self, _ := m.opts.Config.Node(m.opts.Self); self.Via[id] != "" {
+		address = self.Via[id]
+	}
+	for ch := range Channel(channels) {
+		r.out[ch] = &outbound{mesh: m, ctx: r.ctx, to: id, channel: ch, address: address}
+	}
+	return r
+}
+
+// Send copies payload into the channel's queue as one frame, and never blocks.
+// It returns false if it dropped the frame, because the peer is not connected
+// or the queue is full. True does not mean that the frame will arrive.
+func (m *Mesh) Send(to topology.NodeID, ch Channel, payload []byte) bool {
+	invariant.Check(len(payload) <= MaxPayload, "a frame is larger than peer.MaxPayload")
+	r := m.peer(to)
+	if r == nil {
+		return false
+	}
+	s := r.out[ch].current.Load()
+	if s == nil {
+		return false
+	}
+	incarnation, mark := m.opts.Disk()
+	return s.enqueue(frame{kind: data, incarnation: incarnation, mark: mark, payload: payload})
+}
+
+// Close drops every connection and whatever is queued. Once it returns,
+// Receive is not called again.
+func (m *Mesh) Close() {
+	m.stop()
+	m.listener.Close()
+	m.running.Wait()
+}
+
+// closeWith closes conn if the mesh closes first. Call the result when done
+// with conn, to close it now.
+func (m *Mesh) closeWith(conn net.Conn) func() {
+	forget := context.AfterFunc(m.ctx, func() { conn.Close() })
+	return func() {
+		forget()
+		conn.Close()
+	}
+}

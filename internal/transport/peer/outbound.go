@@ -1,0 +1,160 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/pause"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/transport/socket"
+)
+
+// A peer that does not count this node as one says hello, and then hangs up. After
+// maxHangUps brief connections in a row, that is taken for a refusal.
+const maxHangUps = 5
+
+var errTurnedAway = fmt.Errorf("%w: it hangs up at once, and its log says why; this node may have been removed, or not yet added", errRefused)
+
+// The pauses before dialling again, after a mishap and after a refusal.
+const (
+	retryAfter        = 50 * time.Millisecond
+	retryRefusedAfter = time.Second
+)
+
+// outbound keeps one channel to one peer connected.
+type outbound struct {
+	mesh    *Mesh
+	ctx     context.Context
+	to      topology.NodeID
+	channel Channel
+	address string
+	current atomic.Pointer[stream] // Nil until the first connection.
+}
+
+func (o *outbound) maintain() {
+	m := o.mesh
+	for hangUps := 0; o.ctx.Err() == nil; {
+		issuer := m.opts.Credentials.Issuer()
+		s, err := o.open()
+		if err != nil {
+			o.backOff(err)
+			continue
+		}
+		if old := o.current.Swap(s); old != nil {
+			old.close()
+		}
+		m.running.Go(s.write)
+		m.running.Go(s.readAcks)
+		m.running.Go(s.watch)
+		m.running.Go(func() { m.followTrust(s, issuer) })
+		opened := time.Now()
+		o.await(s)
+		if hangUps++; time.Since(opened) > retryRefusedAfter {
+			hangUps = 0
+		} else if hangUps >= maxHangUps {
+			o.backOff(errTurnedAway)
+		}
+	}
+	if s := o.current.Load(); s != nil {
+		s.close()
+	}
+}
+
+// await returns when s needs replacing, or is no longer wanted.
+func (o *outbound) await(s *stream) {
+	o.note("connected to a peer")
+	select {
+	case <-s.stale:
+		o.note("a peer went silent or restarted, or an authority changed; dialling again")
+	case <-s.closed:
+		o.note("lost the connection to a peer; dialling again")
+		pause.For(o.mesh.ctx, retryAfter)
+	case <-o.ctx.Done():
+	}
+}
+
+// note logs for one channel only, since all three nearly always share a fate.
+func (o *outbound) note(message string) {
+	if o.channel == Control {
+		o.mesh.opts.Log.Info(message, "peer", o.to)
+	}
+}
+
+func (o *outbound) backOff(err error) {
+	if !isRefusal(err) {
+		pause.For(o.mesh.ctx, retryAfter)
+		return
+	}
+	o.mesh.complain("cannot talk to a peer", o.to.String(), err)
+	pause.For(o.mesh.ctx, retryRefusedAfter)
+}
+
+// sawBoot is told whenever the peer dials us. A connection to an earlier boot
+// leads nowhere, so there is no need to wait for its silence.
+func (o *outbound) sawBoot(boot topology.Boot) {
+	if s := o.current.Load(); s != nil && s.boot != boot {
+		signal(s.stale)
+	}
+}
+
+func (o *outbound) open() (*stream, error) {
+	m := o.mesh
+	tcp, err := o.dial()
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(o.ctx, func() { tcp.Close() })()
+
+	credentials := m.opts.Credentials.ForPeer()
+	credentials.ServerName = m.opts.Config.CertificateName(o.to)
+	c := newConn(tcp, outboundBuffer, tls.Client, credentials)
+	theirs, err := m.greet(c, o.channel)
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	return newStream(c, o.channel, theirs.boot), nil
+}
+
+// dial starts an attempt every dialEvery, and returns the first to connect.
+// The kernel would repeat a lost SYN only after a second or more. Handshakes do
+// not overlap: a paused peer would wake to thousands of them.
+func (o *outbound) dial() (net.Conn, error) {
+	ctx, cancel := context.WithCancel(o.ctx)
+	defer cancel()
+	connected := make(chan net.Conn)
+	ticker := time.NewTicker(dialEvery)
+	defer ticker.Stop()
+	for {
+		o.mesh.running.Go(func() { o.attempt(ctx, connected) })
+		select {
+		case tcp := <-connected:
+			return tcp, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-ticker.C:
+		}
+	}
+}
+
+func (o *outbound) attempt(ctx context.Context, connected chan<- net.Conn) {
+	ctx, cancel := context.WithTimeout(ctx, openTimeout)
+	defer cancel()
+	tcp, err := socket.Dial(ctx, o.address)
+	if err != nil {
+		if !errors.Is(err, context.Canceled) {
+			o.mesh.complain("cannot reach a peer; still trying", o.to.String(), err)
+		}
+		return
+	}
+	select {
+	case connected <- tcp:
+	case <-ctx.Done():
+		tcp.Close()
+	}
+}
