@@ -1,0 +1,84 @@
+// Package files is the file system as Homeward's storage sees it. OS is the real
+// one. Package memfs is a simulated one, which can lose power and fail.
+//
+// A write is durable only after its file has been synced. A name that was
+// created, renamed or removed is durable only after its directory has been synced.
+package files
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+)
+
+// ErrLocked is wrapped by the error of a Lock that somebody else holds.
+var ErrLocked = errors.New("the lock is held")
+
+// FS is a file system. It is safe for concurrent use. Paths are those of package
+// filepath, and errors are those of package os, so errors.Is works with
+// fs.ErrNotExist and with a syscall.Errno.
+type FS interface {
+	// Create opens an empty file for reading and writing. It truncates one that exists.
+	Create(path string) (File, error)
+	// Open opens an existing file for reading.
+	Open(path string) (File, error)
+	// OpenReadWrite opens an existing file for reading and writing.
+	OpenReadWrite(path string) (File, error)
+
+	// Rename moves a file or a directory atomically, replacing any file at to.
+	Rename(from, to string) error
+	// Remove removes a file or an empty directory. An open file stays readable.
+	Remove(path string) error
+	// RemoveAll removes path and everything under it. A missing path is not an error.
+	RemoveAll(path string) error
+	// MkdirAll creates a directory and any missing parents.
+	MkdirAll(path string) error
+	// SyncDir makes the names in a directory durable.
+	SyncDir(path string) error
+
+	// List returns the names in a directory, sorted.
+	List(path string) ([]string, error)
+	// Stat describes a file or a directory. Only Name, Size and IsDir are meaningful.
+	Stat(path string) (fs.FileInfo, error)
+	// Space returns the free bytes and the size of the file system that holds path.
+	Space(path string) (free, size uint64, err error)
+
+	// Lock takes an exclusive lock on a file, which it creates if need be. It does
+	// not wait. The lock lasts until it is closed or the process ends.
+	Lock(path string) (io.Closer, error)
+}
+
+// File is an open file. ReadAt and WriteAt are safe for concurrent use.
+type File interface {
+	io.Reader
+	io.ReaderAt
+	io.Writer
+	io.WriterAt
+	io.Closer
+
+	// Size returns the file's length.
+	Size() (int64, error)
+	// Sync is fsync. After a failed sync the unsynced data may be lost even if a
+	// later sync succeeds, so a caller must write it again or give up.
+	Sync() error
+	// SyncData is fdatasync: like Sync, but it skips timestamps, and so is quicker.
+	SyncData() error
+	// WriteBack sends dirty pages to the disk and waits for them, so that a large
+	// write does not fill the disk's queue at its final sync. It makes nothing durable.
+	WriteBack() error
+}
+
+// Copy copies a file and syncs the copy, but not its directory.
+func Copy(fsys FS, from, to string) error {
+	in, err := fsys.Open(from)
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	out, err := fsys.Create(to)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(out, in)
+	return errors.Join(err, out.Sync(), out.Close())
+}

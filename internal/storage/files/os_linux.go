@@ -1,0 +1,41 @@
+package files
+
+import (
+	"errors"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+func (f osFile) SyncData() error {
+	return pathError("fdatasync", f.Name(), unix.Fdatasync(int(f.Fd())))
+}
+
+func (f osFile) WriteBack() error {
+	err := unix.SyncFileRange(int(f.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE|unix.SYNC_FILE_RANGE_WAIT_AFTER)
+	if errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return pathError("sync_file_range", f.Name(), err)
+}
+
+func (osFS) Space(path string) (free, size uint64, err error) {
+	var stat unix.Statfs_t
+	err = unix.Statfs(path, &stat)
+	return stat.Bavail * uint64(stat.Frsize), stat.Blocks * uint64(stat.Frsize), pathError("statfs", path, err)
+}
+
+// lock takes an open file description lock. Unlike flock, it conflicts with the
+// POSIX record lock that earlier versions of Homeward take. Unlike that lock, it
+// also excludes other callers in this process.
+func lock(f *os.File) error {
+	err := unix.FcntlFlock(f.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
+	if err == unix.EAGAIN || err == unix.EACCES {
+		return ErrLocked
+	}
+	return err
+}
+
+func unlock(f *os.File) error {
+	return unix.FcntlFlock(f.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_UNLCK})
+}

@@ -1,0 +1,28 @@
+//go:build unix && !linux
+
+package files
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+func (f osFile) SyncData() error  { return f.Sync() }
+func (f osFile) WriteBack() error { return nil }
+
+func (osFS) Space(path string) (free, size uint64, err error) {
+	var stat unix.Statfs_t
+	err = unix.Statfs(path, &stat)
+	return uint64(stat.Bavail) * uint64(stat.Bsize), uint64(stat.Blocks) * uint64(stat.Bsize), pathError("statfs", path, err)
+}
+
+func lock(f *os.File) error {
+	err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+	if err == unix.EWOULDBLOCK {
+		return ErrLocked
+	}
+	return err
+}
+
+func unlock(f *os.File) error { return unix.Flock(int(f.Fd()), unix.LOCK_UN) }
