@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"encoding/hex"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -90,7 +91,7 @@ func (r *replica) apply(batches ...[]byte) error {
 
 func seal(d *ledger.Draft, requests ...ledger.Request) []byte {
 	for i := range requests {
-		d.Decide(&requests[i], 1_800_000_000_000_000-ledger.Micros(i))
+		d.Decide(&requests[i], 1_800_000_000_000_000+ledger.Micros(i))
 	}
 	return d.Seal(nil)
 }
@@ -102,9 +103,53 @@ func everyKind() []byte {
 
 // Logs are kept for ever. If this test fails, add a format instead of changing it.
 func TestBatchFormatIsFixed(t *testing.T) {
-	const want = "018080e2c4f2a29903170b6e6f7274682e66696e616c00000101000101030000641a0b6e6f7274682e66696e616c03616e61016101020101f4033c3c190b6e6f7274682e66696e616c03616e61016226030301f4033c150b6e6f7274682e66696e616c03616e610163030405140b6e6f7274682e66696e616c0001640105070302"
+	const want = "018080e2c4f2a29903170b6e6f7274682e66696e616c00000101000101030000641a0b6e6f7274682e66696e616c03616e61016101020201f4033c3c190b6e6f7274682e66696e616c03616e61016226030401f4033c150b6e6f7274682e66696e616c03616e610163030406140b6e6f7274682e66696e616c0001640105080302"
 	if got := hex.EncodeToString(everyKind()); got != want {
 		t.Errorf("got  %s\nwant %s", got, want)
+	}
+}
+
+// decide applies a batch of one request, decided at a given time, and returns its record.
+func (r *replica) decide(t *testing.T, req ledger.Request, now ledger.Micros) (rec ledger.Record) {
+	t.Helper()
+	d := r.BeginDraft()
+	d.Decide(&req, now)
+	batch := d.Seal(nil)
+	if err := errors.Join(r.apply(batch), ledger.Scan(3, batch, func(got *ledger.Record) { rec = *got })); err != nil {
+		t.Fatal(err)
+	}
+	return rec
+}
+
+func TestAWildClockHoldsOneMarketsTimeAndNoDeadline(t *testing.T) {
+	const now, century ledger.Micros = 1_800_000_000_000_000, 100 * 365 * 86400e6
+	r := newReplica()
+	r.decide(t, create, now+century)
+
+	timely, late := place("timely", 1), place("late", 1)
+	timely.NotAfter, late.NotAfter = now+1, now-1
+	if rec := r.decide(t, timely, now); rec.Outcome != ledger.Accepted || rec.DecidedAt != now+century {
+		t.Errorf("a timely bet got %+v", rec)
+	}
+	if rec := r.decide(t, late, now); rec.Reason != ledger.TooLate || rec.DecidedAt != now+century {
+		t.Errorf("a late bet got %+v", rec)
+	}
+	other := create
+	other.Market = "north.other"
+	if rec := r.decide(t, other, now); rec.DecidedAt != now {
+		t.Errorf("another market's record got %+v", rec)
+	}
+}
+
+// The first release let time run backwards, as it does by 1 µs a record in this batch.
+func TestALogWhoseTimeDecreasesStillApplies(t *testing.T) {
+	batch, _ := hex.DecodeString("018080e2c4f2a29903170b6e6f7274682e66696e616c00000101000101030000641a0b6e6f7274682e66696e616c03616e61016101020101f4033c3c190b6e6f7274682e66696e616c03616e61016226030301f4033c150b6e6f7274682e66696e616c03616e610163030405140b6e6f7274682e66696e616c0001640105070302")
+	r := newReplica()
+	if err := r.apply(batch); err != nil {
+		t.Fatal(err)
+	}
+	if rec := r.decide(t, resolve("next"), 1); rec.Position != 6 || rec.DecidedAt != 1_800_000_000_000_000-4 {
+		t.Errorf("got %+v, want the time of the record before it", rec)
 	}
 }
 
@@ -192,7 +237,7 @@ func FuzzBatch(f *testing.F) {
 }
 
 func FuzzFold(f *testing.F) {
-	f.Add([]byte("\x01\x01\x07north.m\x03\x00\x00\x64\x01\x01\x0a\x02\x02\x07north.m\x03ana\x0a"))
+	f.Add([]byte("\x02\x01\x07north.m\x03\x00\x00\x64\x01\x01\x0a\x02\x02\x01\x07north.m\x03ana\x0a"))
 	f.Fuzz(func(t *testing.T, state []byte) {
 		if folded, err := ledger.Fold(1, [][]byte{state}); err == nil {
 			if _, err := ledger.Fold(1, [][]byte{folded}); err != nil {

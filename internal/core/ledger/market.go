@@ -14,6 +14,7 @@ type market struct {
 	escrow   int64
 	position uint64 // Of its newest record.
 	entry    uint64 // The entry that holds that record, once it is applied.
+	time     Micros // That record's DecidedAt.
 }
 
 // marketName is a market's id, padded with zeros. Tables that have it hold no
@@ -50,8 +51,12 @@ func (m *market) capped() bool { return m.rules.MaxLiability != 0 }
 
 // decide returns the record that req earns as the market's next. held is the
 // account's liability so far, and matters only on a capped market.
+//
+// If now is earlier than the market's newest record, the new one repeats that
+// record's time. Deadlines are still judged by now. Otherwise one owner with a
+// clock an hour fast would make every bet of the next hour too late.
 func (m *market) decide(req *Request, held int64, now Micros) Record {
-	rec := Record{Key: req.Key, Position: m.position + 1, Outcome: Accepted, DecidedAt: now}
+	rec := Record{Key: req.Key, Position: m.position + 1, Outcome: Accepted, DecidedAt: max(now, m.time)}
 	switch req.Op {
 	case Resolve:
 		rec.Outcome = Aborted
@@ -118,7 +123,7 @@ func (m *market) refuseBet(req *Request, liability, held int64, now Micros) Reas
 // add makes rec the market's newest record. The draft and the ledger share it,
 // so what the owner expects and what the replicas get cannot differ.
 func (m *market) add(rec *Record) {
-	m.position = rec.Position
+	m.position, m.time = rec.Position, rec.DecidedAt
 	m.escrow += rec.Liability
 	if rec.Outcome == Accepted && rec.isChange() {
 		m.status, m.version = rec.Status, rec.Version

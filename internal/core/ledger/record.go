@@ -12,7 +12,7 @@ type Record struct {
 	Reason    Reason // Why it was rejected.
 	Bet       Bet    // Zero for an aborted key and for a change to the market.
 	Liability int64  // What moved from the account to escrow. Zero unless accepted.
-	DecidedAt Micros
+	DecidedAt Micros // By the owner's clock, but never earlier than the market's record before it.
 
 	// A change to the market has no account, and says what was asked for.
 	Status  Status

@@ -35,7 +35,7 @@ func (b *book) id() []byte { return b.name[:b.length] }
 // several values for one holding, the last counts:
 //
 //	state = version count market* (market-id account liability)*
-const stateVersion = 1
+const stateVersion = 2
 
 func (s *state) hashMarket(id string) uint64 { return xxh3.HashStringSeed(id, s.seed) }
 
@@ -94,7 +94,7 @@ func (s *state) encodeBooks(books []uint64) []byte {
 		m := &s.books.At(n).applied
 		b = appendRules(wire.Bytes(b, s.books.At(n).id()), m.rules)
 		b = wire.Uint(wire.Uint(wire.Uint(b, m.status), m.version), m.escrow)
-		b = wire.Uint(wire.Uint(b, m.position), m.entry)
+		b = wire.Uint(wire.Uint(wire.Uint(b, m.position), m.entry), m.time)
 	}
 	return b
 }
@@ -115,7 +115,7 @@ func (s *state) merge(encoded []byte) error {
 		m := &b.applied
 		m.rules = readRules(&r)
 		m.status, m.version, m.escrow = Status(r.UintUpTo(uint64(Closed))), r.Uint(), readAmount(&r)
-		m.position, m.entry = r.Uint(), r.Uint()
+		m.position, m.entry, m.time = r.Uint(), r.Uint(), Micros(r.Uint())
 		s.releaseIfClosed(b)
 	}
 	for r.Len() > 0 {

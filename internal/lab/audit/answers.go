@@ -80,7 +80,8 @@ func (m *market) checkRequest(r *request, known progress, causes *origins) {
 		return
 	}
 	m.checkAnswer(r, &m.records[i])
-	if couldCause(r, &m.records[i], m.states[i]) {
+	held := i > 0 && m.records[i].DecidedAt == m.records[i-1].DecidedAt
+	if couldCause(r, &m.records[i], m.states[i], held) {
 		causes.add(i, known)
 	}
 }

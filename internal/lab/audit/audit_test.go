@@ -84,6 +84,8 @@ var plants = []struct {
 	}},
 	{"a bet placed ahead of an earlier one", Order, func(w *world) { w.named["back"].Sent, w.named["back"].Answered = w.now, w.now }},
 	{"an epoch going back", Epochs, func(w *world) { w.rewrite("last", func(r *history.Record) { r.Epoch = 1 }) }},
+	{"a time going back", Times, func(w *world) { w.rewrite("last", func(r *history.Record) { r.DecidedAt -= 2 }) }},
+	{"a bet accepted after its deadline", Asked, func(w *world) { w.named["last"].NotAfter = w.named["last"].Record.DecidedAt - 1 }},
 	{"a commit after a newer epoch served a read", Epochs, func(w *world) { w.named["owner read"].View.Epoch = 3 }},
 	{"a read from a deposed owner", Epochs, func(w *world) { w.again("deposed", "early read") }},
 	{"a stale owner read", FreshReads, func(w *world) { w.again("stale", "owner read") }},
@@ -111,6 +113,15 @@ func TestPlantedViolationsAreCaught(t *testing.T) {
 		if !planted[p] {
 			t.Errorf("no plant breaks the promise that %s", p)
 		}
+	}
+}
+
+func TestATimeThatWasHeldSaysNothingOfADeadline(t *testing.T) {
+	w := cleanWorld()
+	w.rewrite("last", func(r *history.Record) { r.DecidedAt-- })
+	w.named["last"].NotAfter = 1
+	if report := w.audit(t); report.Err() != nil {
+		t.Error(printed(report))
 	}
 }
 

@@ -51,6 +51,9 @@ func (m *market) checkPlace(i int) {
 	m.check(Epochs, rec.Epoch >= max(previous.Epoch, 1), func() string {
 		return fmt.Sprintf("%s follows a record of epoch %d", describe(rec), previous.Epoch)
 	})
+	m.check(Times, i == 0 || rec.DecidedAt >= previous.DecidedAt, func() string {
+		return fmt.Sprintf("%s follows a record decided at %d", describe(rec), previous.DecidedAt)
+	})
 	m.check(Once, !m.index.repeats[i], func() string {
 		first, _ := m.index.find(rec.Key)
 		return fmt.Sprintf("%s, and before that at position %d", describe(rec), m.records[first].Position)

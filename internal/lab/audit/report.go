@@ -31,6 +31,7 @@ const (
 	Suspension
 	Order
 	Epochs
+	Times
 	FreshReads
 	TrueReads
 	LocalReads
@@ -53,6 +54,7 @@ var wording = [promises]string{
 	Suspension: "no bet gets past an acknowledged suspension",
 	Order:      "a request comes after all that was answered before it",
 	Epochs:     "epochs never go back, by position or in time",
+	Times:      "decidedAt never decreases along a market's records",
 	FreshReads: "an owner read includes all that was answered before it",
 	TrueReads:  "every read's status and escrow are a prefix of the ledger",
 	LocalReads: "a local read is served in the region that received it",

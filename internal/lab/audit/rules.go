@@ -115,8 +115,10 @@ func conflicts(r *request, rec *history.Record) bool {
 }
 
 // couldCause reports whether deciding a request for the record's key, on a
-// market in the given state, could have produced that record.
-func couldCause(r *request, rec *history.Record, before state) bool {
+// market in the given state, could have produced that record. held says that
+// the record has the same time as the one before it. The owner's clock, by which
+// a deadline is judged, may then have shown any earlier time.
+func couldCause(r *request, rec *history.Record, before state, held bool) bool {
 	switch {
 	case r.Result != history.OK && r.Result != history.Unanswered:
 		return false // A final error records nothing.
@@ -127,7 +129,7 @@ func couldCause(r *request, rec *history.Record, before state) bool {
 	}
 	unmet := before.againstConditions(r, rec.DecidedAt)
 	if rec.Outcome == history.Accepted {
-		return unmet == 0
+		return unmet&^when(held, homewardv1.Reason_REASON_TOO_LATE) == 0
 	}
 	return !conditional.has(rec.Reason) || unmet.has(rec.Reason)
 }

@@ -69,7 +69,7 @@ func key(account, id string) history.Key {
 }
 
 func (w *world) append(rec history.Record) history.Record {
-	rec.Position, rec.Epoch = uint64(len(w.ledger)+1), w.epoch
+	rec.Position, rec.Epoch, rec.DecidedAt = uint64(len(w.ledger)+1), w.epoch, int64(len(w.ledger)+1)
 	w.ledger = append(w.ledger, rec)
 	return rec
 }

@@ -22,7 +22,7 @@ import (
 // covers which run the bytes belong to and where, so that a write that landed in
 // the wrong place, or never landed, cannot pass for sound.
 const (
-	formatVersion = 1
+	formatVersion = 2
 
 	wordSize     = 8
 	pageSize     = 4096

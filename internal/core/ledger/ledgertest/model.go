@@ -47,6 +47,9 @@ func (m *model) decide(req *ledger.Request, now ledger.Micros) bool {
 	}
 	view, held := m.view(req.Market, req.Account)
 	rec := ledger.Record{Key: req.Key, Position: view.Position + 1, Epoch: epoch, Outcome: ledger.Accepted, DecidedAt: now}
+	for _, earlier := range view.Records {
+		rec.DecidedAt = max(rec.DecidedAt, earlier.DecidedAt)
+	}
 	rejectIf := func(broken bool, reason ledger.Reason) {
 		if broken && rec.Outcome == ledger.Accepted {
 			rec.Outcome, rec.Reason, rec.Liability, rec.Version = ledger.Rejected, reason, 0, min(rec.Version, view.Version)

@@ -94,6 +94,9 @@ func (s Scenario) Run(t *testing.T, boot Boot) map[ledger.Key]ledger.Record {
 	o.restart()
 	for i := range s.Requests {
 		now := ledger.Micros(1_800_000_000_000_000 + 10*i - requests.IntN(50)) // Sometimes it steps back.
+		if requests.IntN(500) == 0 {
+			now += 3600e6 // Rarely it is an hour ahead.
+		}
 		o.submit(RandomRequest(requests, now), now)
 		if luck.IntN(s.MaxBatch) == 0 {
 			o.log = append(o.log, o.draft.Seal(nil)) // If it is empty, it plays a control entry.
