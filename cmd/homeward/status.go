@@ -54,7 +54,9 @@ func printSurvey(w io.Writer, s *survey.Survey) {
 	fmt.Fprintln(w)
 	printShards(w, s.Shards)
 	for _, n := range s.Nodes {
-		if n.FillingUp() {
+		if n.DiskFull && n.BudgetBytes == 0 {
+			fmt.Fprintf(w, "\nWarning: the disk of %s is full, with %s free, and bets that need it are refused. Make room on it.\n", n.Name, describeBytes(n.FreeBytes))
+		} else if n.FillingUp() {
 			fmt.Fprintf(w, "\nWarning: %s has spent %d%% of its disk budget, and bets stop when it is gone. Bring the missing replicas back.\n",
 				n.Name, 100*n.LogBytes/n.BudgetBytes)
 		}

@@ -153,6 +153,22 @@ groups:
           summary: "{{ $labels.node }} has {{ $value | humanizePercentage }} of its disk left."
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewarddiskfillingup
 
+      - alert: HomewardDiskFull
+        expr: homeward_disk_full == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.node }} is full, and bets that need it are refused."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewarddiskfull
+
+      - alert: HomewardDiskDamaged
+        expr: homeward_log_damaged_entries + homeward_index_damaged_runs > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} has found damage on its disk, and has yet to mend it."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewarddiskdamaged
+
       - alert: HomewardDiskWasRepaired
         expr: homeward_disk_found{condition!~"intact|empty"}
         labels: {severity: ticket}

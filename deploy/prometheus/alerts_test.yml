@@ -221,6 +221,10 @@ tests:
       - {series: 'homeward_disk_size_bytes{node="north-1", site="north"}', values: 100x9}
       - {series: 'homeward_disk_free_bytes{node="north-2", site="north"}', values: 99x9}
       - {series: 'homeward_disk_size_bytes{node="north-2", site="north"}', values: 100x9}
+      - {series: 'homeward_disk_full{node="north-1", site="north"}', values: 1x9}
+      - {series: 'homeward_disk_full{node="north-2", site="north"}', values: 0x9}
+      - {series: 'homeward_log_damaged_entries{node="north-1", site="north"}', values: 3x9}
+      - {series: 'homeward_index_damaged_runs{node="north-1", site="north"}', values: 0x9}
       - {series: 'homeward_disk_found{node="north-1", site="north", condition="partly damaged"}', values: 1x9}
       - {series: 'homeward_disk_found{node="north-2", site="north", condition="empty"}', values: 1x9}
     promql_expr_test:
@@ -228,6 +232,8 @@ tests:
         eval_time: 7m
         exp_samples:
           - {labels: '{alertname="HomewardDiskFillingUp", node="north-1"}', value: 1}
+          - {labels: '{alertname="HomewardDiskFull", node="north-1"}', value: 1}
+          - {labels: '{alertname="HomewardDiskDamaged", node="north-1"}', value: 1}
           - {labels: '{alertname="HomewardDiskSlow", node="north-1"}', value: 1}
           - {labels: '{alertname="HomewardDiskWasRepaired", node="north-1"}', value: 1}
 

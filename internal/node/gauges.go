@@ -23,10 +23,6 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	s.replicas(st.Replicas)
 	s.peers(st)
 	s.disk(st.Disk)
-	if free, size, err := g.node.disk.Space(); err == nil { // A disk that cannot say will fail its next write.
-		s.gauge("disk_free_bytes", "Room left on the file system of the data directory.", float64(free))
-		s.gauge("disk_size_bytes", "Size of the file system of the data directory.", float64(size))
-	}
 }
 
 type scrape struct{ out chan<- prometheus.Metric }
@@ -76,8 +72,16 @@ func (s scrape) peers(st Status) {
 
 func (s scrape) disk(d Disk) {
 	s.gauge("disk_found", "1, with the condition in which the disk was found at boot.", 1, "condition", d.Found)
+	if d.SizeBytes > 0 {
+		s.gauge("disk_free_bytes", "Room left on the file system of the data directory.", float64(d.FreeBytes))
+		s.gauge("disk_size_bytes", "Size of the file system of the data directory.", float64(d.SizeBytes))
+		s.gauge("disk_reserve_bytes", "The free space that bets may not use.", float64(d.ReserveBytes))
+	}
+	s.gauge("disk_full", "1 if only the reserve is left, or a witness has spent its budget.", flag(d.Full))
+	s.gauge("log_damaged_entries", "Entries of the log that are damaged, and wait for a copy from a peer.", float64(d.DamagedEntries))
+	s.gauge("index_damaged_runs", "Files of the index that are damaged, and are being rebuilt from the log.", float64(d.DamagedRuns))
 	s.gauge("log_bytes", "Bytes of log that this node keeps.", float64(d.LogBytes))
-	s.gauge("log_budget_bytes", "The most that a witness may keep. Zero in a region.", float64(d.BudgetBytes))
+	s.gauge("log_budget_bytes", "The most that a witness may keep, given its free space. Zero in a region.", float64(d.BudgetBytes))
 	s.gauge("log_verified", "1 if the whole log has been read back since boot, with no damage found. Until then the node is not counted as a copy.", flag(d.Verified))
 	s.gauge("log_unverified_bytes", "Bytes of log that have yet to be read back since boot.", float64(d.VerifyBytes-d.VerifiedBytes))
 }

@@ -25,6 +25,7 @@
 //	registrar.go  how a change to that spreads; amend.go makes one
 //	confirm.go    making sure that no such change has been missed
 //	leave.go      stopping without anyone waiting for a lease
+//	space.go      what a disk that fills up means for the replicas
 //	repair.go     which failures a new Start can mend
 //	excerpts.go   reading the logs for the feed; fetches.go asks other nodes to
 //	status.go     what operators see, with origin.go, metrics.go and gauges.go
@@ -91,6 +92,7 @@ type Node struct {
 	registrar registrar
 	leaving   atomic.Bool
 	wasReady  atomic.Bool // In this boot.
+	room      atomic.Pointer[room]
 	fetches   fetches
 	origin    atomic.Pointer[[]byte] // See Status.Origin.
 	metrics   metrics
@@ -127,6 +129,7 @@ func Start(o Options) (*Node, error) {
 	n.follow(n.roster.Load())
 	n.router.init(n)
 	n.metrics.init(n)
+	n.checkRoom()
 	close(n.running)
 	n.spawn(n.loop.run)
 	n.spawn(n.watch)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"syscall"
 
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/index"
@@ -9,11 +10,17 @@ import (
 )
 
 // Repairable reports whether a node that stopped with err should be started
-// again, to rebuild what it lost from its own log or from its peers. A full or
-// failing disk is not: nothing that the node could do would make it safe.
+// again, to rebuild what it lost from its own log or from its peers. So should one
+// whose disk something else has filled at a stroke, until there is room. A disk that
+// fails its writes is not: nothing that the node could do would make it safe.
 func Repairable(err error) bool {
 	return errors.Is(err, index.ErrDamaged) || errors.Is(err, shard.ErrIndexAhead) ||
-		errors.Is(err, store.ErrDamaged) || errors.Is(err, shard.ErrDiverged)
+		errors.Is(err, store.ErrDamaged) || errors.Is(err, shard.ErrDiverged) || OutOfSpace(err)
+}
+
+// OutOfSpace reports whether err comes from a write that found no room.
+func OutOfSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 // closeStorage closes whatever is open, and clears away what cause condemns. The

@@ -14,7 +14,7 @@ type Status struct {
 	Node topology.NodeID
 	// Ready means that the replicas that the node keeps are vouched for, and that it reaches
 	// an owner: for every shard the first time in a boot, and after that for any.
-	// A node that is leaving, draining or in an emptied region is not ready either.
+	// A node that is leaving, draining, out of disk or in an emptied region is not ready either.
 	Ready    bool
 	Boot     topology.Boot
 	Members  []Member
@@ -53,7 +53,14 @@ type Disk struct {
 	Mark        topology.Mark
 	Found       string // How it was found at boot: intact, empty, damaged, partly damaged or old.
 	LogBytes    int64  // The entries that it keeps.
-	BudgetBytes int64  // The most that a witness may keep. Zero in a region.
+	BudgetBytes int64  // The most that a witness may keep, given its free space. Zero in a region.
+
+	FreeBytes, SizeBytes int64 // Of the file system.
+	ReserveBytes         int64 // The free space that bets may not use.
+	Full                 bool  // Only the reserve is left, or a witness has spent its budget.
+
+	DamagedEntries int // Entries of the log that wait for a copy from a peer.
+	DamagedRuns    int // Files of the index that are being rebuilt from the log.
 
 	// Verified means that the whole log has been read back since boot, and that no
 	// damage has been found. Until then, none of the node's replicas counts as a copy.
@@ -86,7 +93,7 @@ func (n *Node) Status() Status {
 // judgeReady asks less of a node that has been ready. All nodes miss the same shards when
 // a few stop or the regions are cut apart, and a load balancer would drop every one.
 func (n *Node) judgeReady(plan *routePlan, replicas []shard.Status) bool {
-	if !n.registrar.current.Load() || n.leaving.Load() || plan.roster.resting(n.Self) ||
+	if !n.registrar.current.Load() || n.leaving.Load() || n.lastRoom().full() || plan.roster.resting(n.Self) ||
 		slices.ContainsFunc(replicas, func(r shard.Status) bool { return !plan.routes[n.slot(r.Shard)].readyAs(r.Role) }) {
 		return false
 	}
@@ -122,8 +129,7 @@ func (n *Node) describeDisk() Disk {
 	if n.neighbors.oldDisk.Load() {
 		d.Found = "old"
 	}
-	if n.Self.Site() == topology.Witness {
-		d.BudgetBytes = n.Config.WitnessBudget
-	}
+	r := n.lastRoom()
+	d.BudgetBytes, d.FreeBytes, d.SizeBytes, d.ReserveBytes, d.Full = r.budget, r.Free, r.Size, r.Reserve(), r.full()
 	return d
 }

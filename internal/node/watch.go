@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -12,8 +11,6 @@ const (
 	watchEvery    = 10 * time.Millisecond
 	choresEvery   = 250 * time.Millisecond
 	progressEvery = 2 * time.Second
-	// budgetWarning is the share of the witness's disk budget at which it starts to warn.
-	budgetWarning = 0.25
 )
 
 // watcher runs beside the loop. It sends pulses, keeps the routes fresh, and looks after the disk.
@@ -21,8 +18,8 @@ type watcher struct {
 	*Node
 	last                           *pulse
 	pulsedAt, choresAt, progressAt time.Time
-	full, renewed                  bool
-	warnedAt                       time.Time
+	renewed                        bool
+	warnedAt, roomAt               time.Time
 }
 
 func (n *Node) watch() {
@@ -35,9 +32,12 @@ func (n *Node) watch() {
 		if err := n.disk.Damage(); err != nil {
 			n.stop(err)
 		}
+		if due(&w.roomAt, spaceEvery) {
+			n.checkRoom()
+		}
 		if due(&w.choresAt, choresEvery) {
 			n.router.expire()
-			w.checkBudget()
+			w.warnOfBudget()
 			if !n.wasReady.Load() { // It must not depend on anyone's asking in time.
 				n.judgeReady(n.router.plan.Load(), n.replicaStatuses())
 			}
@@ -108,21 +108,6 @@ func (w *watcher) noticeOldDisk() {
 	}
 	incarnation := w.disk.Incarnation()
 	w.eachShard(func(s *shard.Shard, _ shard.Time) { s.Reincarnate(incarnation) })
-}
-
-func (w *watcher) checkBudget() {
-	if w.Self.Site() != topology.Witness {
-		return
-	}
-	used, budget := w.disk.LogBytes(), w.Config.WitnessBudget
-	if full := used >= budget; full != w.full {
-		w.full = full
-		w.eachShard(func(s *shard.Shard, _ shard.Time) { s.SetFull(full) })
-	}
-	if float64(used) >= budgetWarning*float64(budget) && due(&w.warnedAt, time.Minute) {
-		w.Log.Warn("the witness is filling up, and bets will be refused when it is full; bring the missing replicas back, or raise witness_budget",
-			"used_bytes", used, "budget_bytes", budget)
-	}
 }
 
 // showProgress logs how a rebuild is going.

@@ -28,6 +28,8 @@ const (
 	drainTime = time.Second
 	// repairPause keeps a disk that is damaged again and again from making the node spin.
 	repairPause = 200 * time.Millisecond
+	// fullPause is how often a node that could not write tries its disk again.
+	fullPause = 2 * time.Second
 )
 
 // Load reads a node's configuration. It has probably just been copied there, and the
@@ -84,8 +86,16 @@ func Run(ctx context.Context, cfg *config.Config, self topology.NodeID, log *slo
 		if !node.Repairable(err) || ctx.Err() != nil {
 			return err
 		}
-		log.Error("starting again, to repair the storage", "error", err)
-		time.Sleep(repairPause)
+		why, wait := "starting again, to repair the storage", repairPause
+		if node.OutOfSpace(err) {
+			why, wait = "the disk is full; the node will start again by itself once there is room", fullPause
+		}
+		log.Error(why, "error", err)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(wait):
+		}
 	}
 }
 

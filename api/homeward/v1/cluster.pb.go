@@ -837,7 +837,8 @@ type Disk struct {
 	Found string `protobuf:"bytes,3,opt,name=found,proto3" json:"found,omitempty"`
 	// The log entries that it keeps.
 	LogBytes int64 `protobuf:"varint,4,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
-	// The most that a witness may keep. Zero in a region.
+	// The most that a witness may keep: `witness_budget`, or less if its disk has
+	// no room for that. Zero in a region.
 	BudgetBytes int64 `protobuf:"varint,5,opt,name=budget_bytes,json=budgetBytes,proto3" json:"budget_bytes,omitempty"`
 	// The whole log has been read back since boot, and no damage has been found
 	// since. Until then, none of the node's replicas counts as a copy.
@@ -845,6 +846,19 @@ type Disk struct {
 	// How much of the log has been read back, out of how much.
 	VerifiedBytes int64 `protobuf:"varint,7,opt,name=verified_bytes,json=verifiedBytes,proto3" json:"verified_bytes,omitempty"`
 	VerifyBytes   int64 `protobuf:"varint,8,opt,name=verify_bytes,json=verifyBytes,proto3" json:"verify_bytes,omitempty"`
+	// The free space on the file system of the data directory.
+	FreeBytes int64 `protobuf:"varint,9,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	// The size of that file system.
+	SizeBytes int64 `protobuf:"varint,10,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// The free space that bets may not use.
+	ReserveBytes int64 `protobuf:"varint,11,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
+	// Only the reserve is left, or a witness has spent its budget. Bets that need
+	// this node are refused until there is room.
+	Full bool `protobuf:"varint,12,opt,name=full,proto3" json:"full,omitempty"`
+	// Entries of the log that are damaged, and wait for a copy from a peer.
+	DamagedEntries int64 `protobuf:"varint,13,opt,name=damaged_entries,json=damagedEntries,proto3" json:"damaged_entries,omitempty"`
+	// Files of the index that are damaged, and are being rebuilt from the log.
+	DamagedRuns   int64 `protobuf:"varint,14,opt,name=damaged_runs,json=damagedRuns,proto3" json:"damaged_runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -931,6 +945,48 @@ func (x *Disk) GetVerifiedBytes() int64 {
 func (x *Disk) GetVerifyBytes() int64 {
 	if x != nil {
 		return x.VerifyBytes
+	}
+	return 0
+}
+
+func (x *Disk) GetFreeBytes() int64 {
+	if x != nil {
+		return x.FreeBytes
+	}
+	return 0
+}
+
+func (x *Disk) GetSizeBytes() int64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *Disk) GetReserveBytes() int64 {
+	if x != nil {
+		return x.ReserveBytes
+	}
+	return 0
+}
+
+func (x *Disk) GetFull() bool {
+	if x != nil {
+		return x.Full
+	}
+	return false
+}
+
+func (x *Disk) GetDamagedEntries() int64 {
+	if x != nil {
+		return x.DamagedEntries
+	}
+	return 0
+}
+
+func (x *Disk) GetDamagedRuns() int64 {
+	if x != nil {
+		return x.DamagedRuns
 	}
 	return 0
 }
@@ -1081,7 +1137,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x04Peer\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\bR\x05heard\x121\n" +
-	"\x06silent\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x06silent\"\xf8\x01\n" +
+	"\x06silent\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x06silent\"\xbb\x03\n" +
 	"\x04Disk\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x12\n" +
 	"\x04mark\x18\x02 \x01(\x04R\x04mark\x12\x14\n" +
@@ -1090,7 +1146,16 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\fbudget_bytes\x18\x05 \x01(\x03R\vbudgetBytes\x12\x1a\n" +
 	"\bverified\x18\x06 \x01(\bR\bverified\x12%\n" +
 	"\x0everified_bytes\x18\a \x01(\x03R\rverifiedBytes\x12!\n" +
-	"\fverify_bytes\x18\b \x01(\x03R\vverifyBytes\"*\n" +
+	"\fverify_bytes\x18\b \x01(\x03R\vverifyBytes\x12\x1d\n" +
+	"\n" +
+	"free_bytes\x18\t \x01(\x03R\tfreeBytes\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\n" +
+	" \x01(\x03R\tsizeBytes\x12#\n" +
+	"\rreserve_bytes\x18\v \x01(\x03R\freserveBytes\x12\x12\n" +
+	"\x04full\x18\f \x01(\bR\x04full\x12'\n" +
+	"\x0fdamaged_entries\x18\r \x01(\x03R\x0edamagedEntries\x12!\n" +
+	"\fdamaged_runs\x18\x0e \x01(\x03R\vdamagedRuns\"*\n" +
 	"\x0eRecoverRequest\x12\x18\n" +
 	"\awithout\x18\x01 \x03(\tR\awithout\"\x11\n" +
 	"\x0fRecoverResponse*\x89\x01\n" +

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
@@ -31,8 +30,8 @@ type intake struct {
 func (s *Shard) decide(req *ledger.Request, in *intake) bool {
 	if !in.checked {
 		in.checked, in.why = true, "the market's owner has too many bets in flight"
-		if witness := s.witnessFull(); witness != 0 {
-			in.closed, in.why = true, fmt.Sprintf("%v has spent its disk budget: bring the missing replicas back, or raise witness_budget", witness)
+		if why := s.whyFull(); why != "" {
+			in.closed, in.why = true, why
 		}
 	}
 	draft := s.reign.draft

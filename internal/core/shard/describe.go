@@ -63,10 +63,12 @@ func (s *Shard) waitingFor() string {
 		return fmt.Sprintf("waiting for %v, because stand_in_after is never", s.cfg.Self.Site().Other())
 	case r != nil && r.draft == nil:
 		return "waiting for its grant to be released"
-	case r != nil && s.witnessFull() != 0:
-		return fmt.Sprintf("refusing bets, because %v has spent its disk budget", s.witnessFull())
+	case r != nil && s.whyFull() != "":
+		return "refusing bets, because " + s.whyFull()
 	case r != nil:
 		return ""
+	case s.exhausted:
+		return fmt.Sprintf("the disk of %v is full", s.cfg.Self)
 	case s.following.owner == 0:
 		return s.waitingForVotes()
 	case s.trust != lease.Vouched:
@@ -85,7 +87,7 @@ func (s *Shard) anyHealthy(site topology.Site) bool {
 func (s *Shard) waitingForVotes() string {
 	// A follower hears only its owner. The others are not silent until they have been asked.
 	asked := s.now.Mono.Since(s.election.contentAt) >= s.cfg.silence()
-	var silent, stalled, restarted, amnesiac []string
+	var silent, stalled, full, restarted, amnesiac []string
 	for _, n := range s.members.All() {
 		p, st := s.peer(n), s.standing()
 		if p != s.self {
@@ -97,6 +99,8 @@ func (s *Shard) waitingForVotes() string {
 			if asked {
 				silent = append(silent, n.String())
 			}
+		case st.Stalled && p.full:
+			full = append(full, n.String())
 		case st.Stalled:
 			stalled = append(stalled, n.String())
 		case st.Amnesiac:
@@ -118,6 +122,7 @@ func (s *Shard) waitingForVotes() string {
 	}
 	note("silent", silent)
 	note("disk stalled", stalled)
+	note("disk full", full)
 	note("restarted and not yet vouched for", restarted)
 	note("lost their data", amnesiac)
 	return why

@@ -63,6 +63,9 @@ func (s *Shard) onAppend(p *peer, epoch topology.Epoch, m *Append) {
 		return
 	}
 	s.onSeed(p, m.Seed)
+	if s.exhausted {
+		return // To the owner this is a lost message, and it will ask again.
+	}
 	s.following.near.learn(m.Cursors) // They say whom to acknowledge these entries to.
 	prev, entries := m.Prev, m.Entries
 	s.mustAgree(prev)

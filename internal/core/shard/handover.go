@@ -46,7 +46,7 @@ func (s *Shard) Heir() topology.NodeID {
 		return 0
 	}
 	p := s.best(func(p *peer) bool { return p.fit })
-	self := lease.Standing{Voter: s.voter(), Resting: s.leaving}
+	self := lease.Standing{Voter: s.voter(), Resting: s.unwilling()}
 	if p == nil || !(lease.Poll{Rank: s.rank}).Prefers(p.standing, self) ||
 		s.now.Mono.Since(p.fitSince) < s.cfg.Settle || !s.couldElect() {
 		return 0

@@ -78,7 +78,7 @@ type Report struct {
 	Stalled  bool
 	Behind   bool
 	Resting  bool
-	Full     bool // A witness that has spent its disk budget.
+	Full     bool // Its disk is nearly full, or it is a witness that has spent its budget.
 
 	Holder   topology.NodeID // Whom it has made a promise,
 	BoundFor time.Duration   // and for how much longer.

@@ -214,6 +214,8 @@ func (s *Shard) whyUnfit() string {
 		r.copied, r.copiedAt = copied, s.now.Mono
 	}
 	switch {
+	case s.exhausted:
+		return "its disk is full"
 	case s.stalled():
 		return "its disk has stalled"
 	case s.now.Mono.Since(r.copiedAt) > s.cfg.patience():

@@ -99,7 +99,7 @@ func (s *Shard) clockOff() bool {
 func (s *Shard) standing() lease.Standing {
 	st := lease.Standing{
 		Voter: s.voter(), End: lease.LogEnd(s.log.end()), Promise: s.promise,
-		Stalled: s.stalled(), Behind: s.behind(), Resting: s.leaving || s.setbacks.Resting(s.now.Mono) || s.clockOff(),
+		Stalled: s.stalled(), Behind: s.behind(), Resting: s.unwilling() || s.setbacks.Resting(s.now.Mono) || s.clockOff(),
 	}
 	if s.reign != nil {
 		st.Promise = lease.Promise{Holder: s.cfg.Self, Until: s.now.Mono.Add(s.cfg.Lease)}
@@ -117,7 +117,7 @@ func (s *Shard) report() *Report {
 	return &Report{
 		SentAt: s.now.Mono, Trust: st.Trust, Amnesiac: st.Amnesiac, End: Point(st.End), Hears: st.Hears,
 		Settled: s.log.point(max(s.membersAt, s.log.base.Index)),
-		Stalled: st.Stalled, Behind: st.Behind, Resting: st.Resting, Full: s.full,
+		Stalled: st.Stalled, Behind: st.Behind, Resting: st.Resting, Full: s.self.full,
 		Holder: st.Promise.Holder, BoundFor: st.Promise.Left(s.now.Mono),
 		Claims: s.reign != nil || s.election.campaign != nil,
 	}
@@ -164,6 +164,3 @@ func (s *Shard) onReport(p *peer, epoch topology.Epoch, m *Report) {
 		s.send(p.node, s.report())
 	}
 }
-
-// SetFull says whether this witness has spent its disk budget.
-func (s *Shard) SetFull(full bool) { s.full = full }

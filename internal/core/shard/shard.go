@@ -29,7 +29,7 @@ type Shard struct {
 	committing bool           // Raft is reading the log in order to commit, not to send.
 	ledger     *ledger.Ledger // Nil at the witness.
 	released   uint64         // May lie beyond this replica's log.
-	full       bool           // The witness's disk budget is spent.
+	exhausted  bool           // Its disk has no room for entries.
 
 	self  *peer
 	peers []*peer           // Every other replica that it knows of.

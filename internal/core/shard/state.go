@@ -123,5 +123,5 @@ func (sv *saving) unsync(last uint64) {
 
 // stalled reports whether the disk has sat on a write for too long.
 func (s *Shard) stalled() bool {
-	return s.saving.pending.len() > 0 && s.now.Mono.Since(s.saving.pending.at(0).since) > s.cfg.patience()
+	return s.exhausted || s.saving.pending.len() > 0 && s.now.Mono.Since(s.saving.pending.at(0).since) > s.cfg.patience()
 }

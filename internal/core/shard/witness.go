@@ -78,7 +78,7 @@ func (s *Shard) restartAt(owner *peer, seed *Seed) {
 func (s *Shard) witnessFull() topology.NodeID {
 	keeps := func(n topology.NodeID) bool { return n.Site().IsRegion() && s.healthy(n) }
 	for _, p := range s.peers {
-		if p.full && s.answering(p) && !s.members.Majority(keeps) {
+		if p.full && p.node.Site() == topology.Witness && s.answering(p) && !s.members.Majority(keeps) {
 			return p.node
 		}
 	}

@@ -70,8 +70,19 @@ func (n *Node) Notes() (notes []string) {
 	if c := n.CatchingUp; c != nil {
 		notes = append(notes, fmt.Sprintf("%s catching up, %d%% (%d of %d entries)", words.Count(c.Replicas, "replica"), 100*c.Have/c.Want, c.Have, c.Want))
 	}
-	if v := n.Verifying; v != nil {
+	disk := n.status.GetDisk()
+	if damaged := int(disk.GetDamagedEntries()); damaged > 0 {
+		notes = append(notes, fmt.Sprintf("fetching damaged entries from its peers, %d left", damaged))
+	} else if v := n.Verifying; v != nil {
 		notes = append(notes, fmt.Sprintf("verifying its disk, %d%%", 100*v.Bytes/max(v.Target, 1)))
+	}
+	if damaged := int(disk.GetDamagedRuns()); damaged > 0 {
+		notes = append(notes, "rebuilding "+words.Count(damaged, "damaged index file"))
+	}
+	if n.DiskFull {
+		notes = append(notes, "disk is full")
+	} else if disk.GetFreeBytes() < 2*disk.GetReserveBytes() {
+		notes = append(notes, "disk is nearly full")
 	}
 	if n.DiskFound != "intact" {
 		notes = append(notes, "disk was "+n.DiskFound+" at boot")

@@ -89,6 +89,7 @@ func (n *Node) summarize() {
 	n.Ready, n.Replicas = n.status.GetReady(), len(n.status.GetReplicas())
 	n.Release, n.Boot = n.status.GetRelease(), n.status.GetBoot()
 	n.DiskFound, n.LogBytes, n.BudgetBytes = disk.GetFound(), disk.GetLogBytes(), disk.GetBudgetBytes()
+	n.FreeBytes, n.DiskFull = disk.GetFreeBytes(), disk.GetFull()
 	if n.Answered() && !disk.GetVerified() {
 		n.Verifying = &Verifying{Bytes: disk.GetVerifiedBytes(), Target: disk.GetVerifyBytes()}
 	}

@@ -52,6 +52,8 @@ type Node struct {
 	Verifying   *Verifying `json:"verifying,omitempty"` // Nil once its disk is verified.
 	LogBytes    int64      `json:"log_bytes"`
 	BudgetBytes int64      `json:"budget_bytes,omitempty"`
+	FreeBytes   int64      `json:"free_bytes,omitempty"`
+	DiskFull    bool       `json:"disk_full,omitempty"`
 	CannotHear  []string   `json:"cannot_hear,omitempty"`
 
 	status *pb.GetStatusResponse // Nil if it did not answer.

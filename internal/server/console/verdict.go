@@ -57,6 +57,10 @@ func judge(s situation) verdict {
 	if waiting := s.Waiting(); len(waiting) > 0 && !s.moving {
 		v.Level, v.Do = alarm, s.unblock(waiting)
 	}
+	if full := s.named(func(n nodeView) bool { return n.DiskFull }); len(full) > 0 {
+		v.Level = alarm
+		v.Do = answer{"Make room on " + words.List(full), "A full disk takes no more bets. The node carries on by itself once there is room. " + v.Do.Detail}
+	}
 	if len(s.sitesInDoubt()) > 1 {
 		v.Level, v.Do.Detail = alarm, "Erase no disk, and copy every data folder before any recovery. "+v.Do.Detail
 	}

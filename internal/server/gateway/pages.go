@@ -22,7 +22,10 @@ func (s *Server) routePages(mux *http.ServeMux, registry *prometheus.Registry) {
 }
 
 func (s *Server) readyz(w http.ResponseWriter, _ *http.Request) {
-	if !s.backend.Status().Ready {
+	if status := s.backend.Status(); status.Disk.Full {
+		http.Error(w, "not ready: the disk is full", http.StatusServiceUnavailable)
+		return
+	} else if !status.Ready {
 		http.Error(w, "not ready: homeward status says what this node waits for", http.StatusServiceUnavailable)
 		return
 	}

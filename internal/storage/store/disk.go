@@ -103,12 +103,6 @@ func (d *Disk) Damage() error {
 // LogBytes estimates the size of the entries that are still kept.
 func (d *Disk) LogBytes() int64 { return d.log.Bytes() }
 
-// Space returns the free bytes and the size of the directory's file system.
-func (d *Disk) Space() (free, size uint64, err error) {
-	usage, err := d.dir.fs.GetDiskUsage(d.dir.path)
-	return usage.AvailBytes, usage.TotalBytes, err
-}
-
 // IndexDir names the directory for data derived from the log. It may not exist
 // yet, and a repair of the whole disk erases it.
 func (d *Disk) IndexDir() string { return d.dir.join(indexName) }

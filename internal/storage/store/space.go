@@ -1,0 +1,66 @@
+package store
+
+// maxReserve caps the reserve of a large disk. It is several seconds of writing
+// at full speed, and a node looks at its free space many times a second.
+const maxReserve = 1 << 30
+
+// Space is the room on the file system of a data directory, in bytes. The zero
+// value stands for a file system that cannot say, and is never short of room.
+//
+// The last part of a disk is its reserve, which bets may not use:
+//
+//	free < reserve      Full: the node asks for no more bets
+//	free < reserve / 2  Exhausted: it takes no entries at all
+//
+// The first half of the reserve is for bets that were in flight, elections and
+// suspensions. The second is for the node's own state, the index and repairs.
+type Space struct{ Free, Size int64 }
+
+// Space asks the file system. If that cannot say, the next write will fail anyway.
+func (d *Disk) Space() Space { return d.dir.space() }
+
+func (dir directory) space() Space {
+	usage, err := dir.fs.GetDiskUsage(dir.path)
+	if err != nil {
+		return Space{}
+	}
+	return Space{Free: int64(usage.AvailBytes), Size: int64(usage.TotalBytes)}
+}
+
+// Reserve is a tenth of the disk, up to maxReserve.
+func (s Space) Reserve() int64 { return min(s.Size/10, maxReserve) }
+
+// Fullness says how short of room a disk is. Higher is worse.
+type Fullness uint8
+
+// The levels, which Space explains.
+const (
+	Roomy Fullness = iota
+	Full
+	Exhausted
+)
+
+// Fullness returns the disk's level, given the level that it had before. It must
+// gain an eighth of its reserve beyond a threshold to count as better. Otherwise a
+// disk that hovers there would hand its shards back and forth.
+func (s Space) Fullness(before Fullness) Fullness {
+	level := func(free int64) Fullness {
+		switch {
+		case free < s.Reserve()/2:
+			return Exhausted
+		case free < s.Reserve():
+			return Full
+		}
+		return Roomy
+	}
+	return max(level(s.Free), min(before, level(s.Free-s.Reserve()/8)))
+}
+
+// Budget returns how large a log that now takes used bytes may grow: up to limit,
+// or until the disk is Full, whichever comes first. It is never zero.
+func (s Space) Budget(used, limit int64) int64 {
+	if s.Size == 0 {
+		return limit
+	}
+	return max(1, min(limit, used+max(0, s.Free-s.Reserve())))
+}
