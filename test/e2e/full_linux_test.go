@@ -2,6 +2,10 @@ package e2e
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -47,4 +51,40 @@ func (c *cluster) pid(node string) int {
 	})
 	must(c.t, expect(i >= 0, "%s is not running", node))
 	return processes[i].PID
+}
+
+// The disks are small file systems of their own, so the test needs the right to mount them.
+func TestFullDisksRefuseBetsUntilThereIsRoom(t *testing.T) {
+	const size = 64 << 20
+	c := start(t, rig.Options{})
+	c.fault("kill", "witness")
+	disk := t.TempDir()
+	if err := unix.Mount("tmpfs", disk, "tmpfs", 0, fmt.Sprint("size=", size)); err != nil {
+		t.Skipf("cannot mount a tmpfs: %v", err)
+	}
+	t.Cleanup(func() { must(t, unix.Unmount(disk, unix.MNT_DETACH)) })
+	data, moved, filler := c.node("witness-1").DataDir, filepath.Join(disk, "data"), filepath.Join(disk, "filler")
+	must(t, errors.Join(os.CopyFS(moved, os.DirFS(data)), os.RemoveAll(data), os.Symlink(moved, data)))
+
+	// With no room at all the node cannot open its log, and waits instead of exiting.
+	if err := os.WriteFile(filler, make([]byte, size), 0o600); !errors.Is(err, unix.ENOSPC) {
+		t.Fatalf("filling the disk gave %v", err)
+	}
+	c.fault("start", "witness")
+	await(t, "the witness to wait for room", func() error { return mentions(c.log("witness-1"), "will start again by itself") })
+	must(t, os.Truncate(filler, 0))
+	c.awaitReady("witness")
+	status, err := c.status("witness-1")
+	must(t, cmp.Or(err, expect(status.GetDisk().GetBudgetBytes() < size, "the budget is larger than the disk: %v", status.GetDisk())))
+
+	c.fault("kill", "north")
+	c.acceptEverywhere("south-1")
+	must(t, os.WriteFile(filler, make([]byte, size*91/100), 0o600))
+	c.awaitRefusal("south-1", derby, "resource_exhausted", "witness-1 has spent its disk budget")
+	status, err = c.status("witness-1")
+	must(t, cmp.Or(err, expect(status.GetDisk().GetFull() && !status.GetReady(), "the witness says %v", status.GetDisk())))
+
+	must(t, os.Remove(filler))
+	c.acceptEverywhere("south-1")
+	c.audit("south")
 }

@@ -52,6 +52,10 @@ var onNodes = map[string]func(*story, *node){
 	"backup":  func(s *story, n *node) { s.backups[n] = n.disk.backups[len(n.disk.backups)-1] },
 	"restore": func(s *story, n *node) { n.crash(0); n.restore(s.backups[n]) },
 	"swap":    func(s *story, n *node) { s.c.swap(n) },
+	"fill":    func(_ *story, n *node) { n.setFull(true) },
+	"exhaust": func(_ *story, n *node) { n.setFull(true); n.setExhausted(true) },
+	"enlarge": func(_ *story, n *node) { n.setFull(false); n.setExhausted(false) },
+	"logged":  func(s *story, n *node) { s.say("%v has %d entries", n.id, n.replicas[0].core.Status().Last) },
 	"role":    func(s *story, n *node) { s.say("%v: %v", n.id, n.replicas[0].role) },
 }
 
@@ -98,6 +102,11 @@ func (s *story) do(verb string, args []string) {
 	default:
 		s.Fatalf("unknown command %q", verb)
 	}
+}
+
+// setExhausted lasts until the node's next boot.
+func (n *node) setExhausted(exhausted bool) {
+	n.input(func(shard.Time) { n.replicas[0].core.SetExhausted(exhausted) })
 }
 
 func (s *story) must(err error) {

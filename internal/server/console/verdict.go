@@ -58,6 +58,9 @@ func judge(s situation) verdict {
 		v.Level, v.Do = alarm, s.unblock(waiting)
 	}
 	if full := s.named(func(n nodeView) bool { return n.DiskFull }); len(full) > 0 {
+		if v.Level == well {
+			v.Happened = answer{"The disk of " + full[0] + " is full", "It has reached the reserve that it keeps for elections and repairs."}
+		}
 		v.Level = alarm
 		v.Do = answer{"Make room on " + words.List(full), "A full disk takes no more bets. The node carries on by itself once there is room. " + v.Do.Detail}
 	}

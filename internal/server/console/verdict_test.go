@@ -31,6 +31,7 @@ func TestVerdicts(t *testing.T) {
 		{func(w *world) { loseNorth(w); w.lostData = []string{"south-1"}; w.owners["south/0"] = "south-2" }, "alarm | North is lost | Not certain | Bring North back"},
 		{func(w *world) { w.lostData = []string{"north-2"} }, "mending | north-2 is catching up | Yes, and betting goes on | Wait"},
 		{func(w *world) { w.lostData = []string{"north-2", "south-2"} }, "alarm | north-2 and south-2 are catching up | Not certain | Wait"},
+		{func(w *world) { w.full = "north-2" }, "alarm | The disk of north-2 is full | Yes, and betting goes on | Make room on north-2"},
 		{func(w *world) { w.kill("witness") }, "warning | The witness is lost | Yes, and betting goes on | Bring the witness back"},
 		{func(w *world) { w.kill("north-2") }, "warning | north-2 is silent | Yes, and betting goes on | Bring north-2 back"},
 		{func(w *world) { w.cut("north", "south") }, "warning | The link from North to South is down | Yes, and betting goes on | Mend the link"},

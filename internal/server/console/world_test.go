@@ -20,7 +20,8 @@ type world struct {
 	silence           time.Duration     // For how long.
 	standIn           bool
 	lostData          []string
-	spent             int64 // Of the witness's budget, in percent.
+	full              string // The node whose disk is.
+	spent             int64  // Of the witness's budget, in percent.
 }
 
 func newWorld() *world {
@@ -38,7 +39,7 @@ func (w *world) hears(listener, speaker string) bool {
 }
 
 func (w *world) status(self string) *pb.GetStatusResponse {
-	s := &pb.GetStatusResponse{Node: self, Emptied: w.emptied, Disk: &pb.Disk{Found: "intact", Verified: true}}
+	s := &pb.GetStatusResponse{Node: self, Emptied: w.emptied, Disk: &pb.Disk{Found: "intact", Verified: true, Full: self == w.full}}
 	if self == "witness-1" {
 		s.Disk.LogBytes, s.Disk.BudgetBytes = w.spent, 100
 	}

@@ -75,6 +75,8 @@ func TestPages(t *testing.T) {
 	}
 	want("/healthz", 200, "ok")
 	want("/readyz", 503, "not ready")
+	h.setStatus(node.Status{Disk: node.Disk{Full: true}})
+	want("/readyz", 503, "the disk is full")
 	h.setStatus(node.Status{Ready: true})
 	want("/readyz", 200, "ready")
 	want("/nothing", 404, "")
