@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
@@ -18,6 +17,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/server/gateway"
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 	"github.com/kestrel-odds/homeward/internal/storage/store"
 	"github.com/kestrel-odds/homeward/internal/transport/credentials"
 	"github.com/kestrel-odds/homeward/internal/transport/socket"
@@ -36,7 +36,7 @@ const (
 // node must find it again after a power cut. It may be where nothing can be synced.
 func Load(path string) (*config.Config, error) {
 	if absolute, err := filepath.Abs(path); err == nil {
-		_ = durable.Adopt(vfs.Default, absolute)
+		_ = durable.Adopt(files.OS, absolute)
 	}
 	return config.Load(path)
 }

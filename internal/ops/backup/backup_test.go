@@ -11,15 +11,14 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
+	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 )
 
 // oneMarket is a cluster whose only records are resolves on one market, one to a batch.
@@ -48,8 +47,10 @@ func (m oneMarket) ReadLog(_ context.Context, after string, _ func(error)) iter.
 	}
 }
 
+func newDisk() *memfs.FS { return memfs.New(rand.New(rand.NewPCG(1, 2))) }
+
 // on returns a folder whose parts hold three batches each.
-func on(fs vfs.FS) Folder { return Folder{fs: fs, path: "backup", partBytes: 64} }
+func on(fs files.FS) Folder { return Folder{fs: fs, path: "backup", partBytes: 64} }
 
 func take(t testing.TB, f Folder, cluster oneMarket) *Manifest {
 	t.Helper()
@@ -66,17 +67,17 @@ func verified(t *testing.T, f Folder) (records uint64) {
 }
 
 func TestACrashAtAnyMomentLeavesTheLastBackupGood(t *testing.T) {
-	cluster, disk, luck := withRecords(t, 12), vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
+	cluster, disk := withRecords(t, 12), newDisk()
 	first := take(t, on(disk), cluster[:4])
-	var crashes []vfs.FS
-	crash := func(errorfs.Op) error {
-		for _, percent := range []int{0, 50, 100} {
-			crashes = append(crashes, disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: luck}))
+	var crashes []files.FS
+	disk.Intercept(func(memfs.Op) error {
+		for _, chance := range []float64{0, 0.5, 1} {
+			crashes = append(crashes, disk.AfterPowerLoss(chance))
 		}
 		return nil
-	}
-	take(t, on(errorfs.Wrap(disk, errorfs.InjectorFunc(crash))), cluster)
-	if got := verified(t, on(disk.CrashClone(vfs.CrashCloneCfg{}))); got != 12 {
+	})
+	take(t, on(disk), cluster)
+	if got := verified(t, on(disk.Durable())); got != 12 {
 		t.Errorf("a backup that had finished kept %d records", got)
 	}
 	for i, fs := range crashes {
@@ -96,7 +97,7 @@ func TestACrashAtAnyMomentLeavesTheLastBackupGood(t *testing.T) {
 }
 
 func TestEveryChangedByteAndMissingFileIsFound(t *testing.T) {
-	f := on(vfs.NewMem())
+	f := on(newDisk())
 	m := take(t, f, withRecords(t, 4))
 	for _, name := range []string{manifestName, partName(0), partName(len(m.Parts) - 1)} {
 		good := contents(t, f, name)
@@ -120,7 +121,7 @@ func TestEveryChangedByteAndMissingFileIsFound(t *testing.T) {
 }
 
 func TestGoodChecksumsDoNotHideAGap(t *testing.T) {
-	f, cluster := on(vfs.NewMem()), withRecords(t, 3)
+	f, cluster := on(newDisk()), withRecords(t, 3)
 	take(t, f, oneMarket{cluster[0], cluster[2]})
 	if _, err := f.Verify(t.Context()); !strings.Contains(fmt.Sprint(err), "position 3 where 2 should be") {
 		t.Errorf("got %v", err)
@@ -128,7 +129,7 @@ func TestGoodChecksumsDoNotHideAGap(t *testing.T) {
 }
 
 func TestARestoreThatIsRefusedChangesNothing(t *testing.T) {
-	f, dir, host := on(vfs.NewMem()), t.TempDir(), []string{"127.0.0.1"}
+	f, dir, host := on(newDisk()), t.TempDir(), []string{"127.0.0.1"}
 	take(t, f, withRecords(t, 4))
 	c, err := bootstrap.Plan{North: host, South: host, Witness: host, Shards: 2}.Config()
 	must(t, err)
@@ -145,7 +146,7 @@ func TestARestoreThatIsRefusedChangesNothing(t *testing.T) {
 }
 
 func FuzzBackup(f *testing.F) {
-	folder := on(vfs.NewMem())
+	folder := on(newDisk())
 	m := take(f, folder, withRecords(f, 2))
 	f.Add(m.encode(), contents(f, folder, partName(0)))
 	f.Fuzz(func(t *testing.T, manifest, part []byte) {

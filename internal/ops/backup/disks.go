@@ -7,12 +7,10 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/server/config"
-	"github.com/kestrel-odds/homeward/internal/storage/durable"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 	"github.com/kestrel-odds/homeward/internal/storage/store"
 )
 
@@ -115,7 +113,7 @@ func (ds disks) install() error {
 		func(d *stagedDisk) error { return os.Rename(d.path(), d.dataDir) },
 	} {
 		for _, d := range ds {
-			if err := errors.Join(step(d), durable.SyncDir(vfs.Default, filepath.Dir(d.dataDir))); err != nil {
+			if err := errors.Join(step(d), files.OS.SyncDir(filepath.Dir(d.dataDir))); err != nil {
 				return fmt.Errorf("cannot put the restored data in %s: %w; remove this cluster, and begin again from homeward init", d.dataDir, err)
 			}
 		}

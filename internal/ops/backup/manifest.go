@@ -7,11 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
 const (
@@ -77,15 +77,15 @@ func decodeManifest(text []byte) (*Manifest, error) {
 
 // Folder is where a backup lives.
 type Folder struct {
-	fs        vfs.FS
+	fs        files.FS
 	path      string
 	partBytes int64 // The size at which a part is full.
 }
 
 // In returns the backup in a folder of the real file system, which need not exist yet.
-func In(path string) Folder { return Folder{fs: vfs.Default, path: path, partBytes: 256 << 20} }
+func In(path string) Folder { return Folder{fs: files.OS, path: path, partBytes: 256 << 20} }
 
-func (f Folder) join(name string) string { return f.fs.PathJoin(f.path, name) }
+func (f Folder) join(name string) string { return filepath.Join(f.path, name) }
 
 func (f Folder) readManifest() (*Manifest, error) {
 	file, err := f.fs.Open(f.join(manifestName))

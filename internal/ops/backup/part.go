@@ -10,11 +10,10 @@ import (
 	"io"
 	"io/fs"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
-	"github.com/kestrel-odds/homeward/internal/storage/durable"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
 const bufferBytes = 256 << 10
@@ -23,21 +22,32 @@ func partName(place int) string { return fmt.Sprintf("%06d.part", place+1) }
 
 // partWriter is a part that no manifest names yet.
 type partWriter struct {
-	file  vfs.File
+	file  files.File
 	out   *bufio.Writer
 	sum   hash.Hash
 	bytes int64
 }
 
 func (f Folder) createPart(place int) (*partWriter, error) {
-	file, err := f.fs.Create(f.join(partName(place)), vfs.WriteCategoryUnspecified)
+	file, err := f.fs.Create(f.join(partName(place)))
 	if err != nil {
 		return nil, err
 	}
-	// Syncing as it grows spares a node that shares the disk one long wait at the end.
-	p := &partWriter{file: vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 4 * bufferBytes}), sum: sha256.New()}
-	p.out = bufio.NewWriterSize(io.MultiWriter(p.sum, p.file), bufferBytes)
+	p := &partWriter{file: file, sum: sha256.New()}
+	p.out = bufio.NewWriterSize(io.MultiWriter(p.sum, writeThrough{file}), bufferBytes)
 	return p, nil
+}
+
+// writeThrough sends each write to the disk at once, so that a node which shares the
+// disk is not held up by one long sync at the end.
+type writeThrough struct{ file files.File }
+
+func (w writeThrough) Write(b []byte) (int, error) {
+	n, err := w.file.Write(b)
+	if err != nil {
+		return n, err
+	}
+	return n, w.file.WriteBack()
 }
 
 func (p *partWriter) add(b *pb.LogBatch) error {
@@ -48,7 +58,7 @@ func (p *partWriter) add(b *pb.LogBatch) error {
 
 // finishPart makes a part durable, and its name too.
 func (f Folder) finishPart(p *partWriter) (Part, error) {
-	err := errors.Join(p.out.Flush(), p.file.Sync(), p.file.Close(), durable.SyncDir(f.fs, f.path))
+	err := errors.Join(p.out.Flush(), p.file.Sync(), p.file.Close(), f.fs.SyncDir(f.path))
 	return Part{Bytes: p.bytes, SHA256: fmt.Sprintf("%x", p.sum.Sum(nil))}, err
 }
 

@@ -18,11 +18,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/server/config"
-	"github.com/kestrel-odds/homeward/internal/storage/durable"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 	"github.com/kestrel-odds/homeward/internal/storage/store"
 	"github.com/kestrel-odds/homeward/internal/transport/credentials"
 )
@@ -132,7 +130,7 @@ func SaveSecret(path string, value any) error {
 	return replaceFile(path, append(text, '\n'), 0o600)
 }
 
-// replaceFile is durable.Replace with a mode, which a vfs.FS cannot set. A secret
+// replaceFile is durable.Replace with a mode, which a files.FS cannot set. A secret
 // must have its mode from its first byte.
 func replaceFile(path string, content []byte, mode fs.FileMode) error {
 	if err := writeFile(path+".new", content, os.O_TRUNC, mode); err != nil {
@@ -141,7 +139,7 @@ func replaceFile(path string, content []byte, mode fs.FileMode) error {
 	if err := os.Rename(path+".new", path); err != nil {
 		return err
 	}
-	return durable.SyncDir(vfs.Default, filepath.Dir(path))
+	return files.OS.SyncDir(filepath.Dir(path))
 }
 
 func writeFile(path string, content []byte, flag int, mode fs.FileMode) error {

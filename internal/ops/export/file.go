@@ -9,10 +9,9 @@ import (
 	"io/fs"
 	"os"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
 // file is a sink that keeps a bookmark beside its output. The output is synced before
@@ -32,7 +31,7 @@ type bookmark struct {
 
 // ToFile returns a sink that carries on where the last export to path stopped.
 func ToFile(path string, format Format) (Sink, error) {
-	lock, err := vfs.Default.Lock(path + ".lock")
+	lock, err := files.OS.Lock(path + ".lock")
 	if err != nil {
 		return nil, fmt.Errorf("cannot lock %s (%w): check its folder, and that no other export writes to it", path, err)
 	}
@@ -91,7 +90,7 @@ func (f *file) save(b bookmark) error {
 	if err != nil {
 		return err
 	}
-	if err := durable.Replace(vfs.Default, f.bookmarkPath(), f.bookmarkPath()+".tmp", append(text, '\n')); err != nil {
+	if err := durable.Replace(files.OS, f.bookmarkPath(), f.bookmarkPath()+".tmp", append(text, '\n')); err != nil {
 		return err
 	}
 	f.bookmark = b

@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
 func must(t testing.TB, err error) {
@@ -119,8 +120,8 @@ func findAll(t *testing.T, x *shardIndex, last uint64) error {
 	return nil
 }
 
-// files returns a directory's contents by path.
-func files(t *testing.T, dir string) map[string][]byte {
+// contentsOf returns a directory's contents by path.
+func contentsOf(t *testing.T, dir string) map[string][]byte {
 	paths, err := filepath.Glob(filepath.Join(dir, "*"))
 	must(t, err)
 	contents := map[string][]byte{}
@@ -137,8 +138,8 @@ func TestMergesKeepEveryLinkAndFewRuns(t *testing.T) {
 	d.grow(x, 16+4, 3000) // The largest run takes several chunks.
 	d.grow(x, 1, itemsPerPage)
 	must(t, findAll(t, x, x.last))
-	if len(x.runs) != 3 || len(files(t, x.dir)) != 3 {
-		t.Fatalf("%d runs in %d files, want one of each tier", len(x.runs), len(files(t, x.dir)))
+	if len(x.runs) != 3 || len(contentsOf(t, x.dir)) != 3 {
+		t.Fatalf("%d runs in %d files, want one of each tier", len(x.runs), len(contentsOf(t, x.dir)))
 	}
 	x, last := d.start()
 	if last != 20*3000+itemsPerPage {
@@ -166,9 +167,9 @@ func TestAnySetOfFilesIsACheckpoint(t *testing.T) {
 	d := newDisk(t)
 	x, _ := d.start()
 	d.grow(x, 3, 100)
-	ever := files(t, x.dir)
+	ever := contentsOf(t, x.dir)
 	d.grow(x, 2, 100)
-	maps.Copy(ever, files(t, x.dir))
+	maps.Copy(ever, contentsOf(t, x.dir))
 	paths := slices.Sorted(maps.Keys(ever)) // 0-100, 0-400, 100-200, 200-300, 400-500.
 
 	for kept := range 1 << len(paths) {
@@ -185,7 +186,7 @@ func TestAnySetOfFilesIsACheckpoint(t *testing.T) {
 			}
 		}
 		x, last := d.start()
-		if last != want || len(files(t, x.dir)) != len(x.runs) {
+		if last != want || len(contentsOf(t, x.dir)) != len(x.runs) {
 			t.Fatalf("files %05b: restored entry %d, want %d, and no other file", kept, last, want)
 		}
 		must(t, findAll(t, x, last))
@@ -198,13 +199,13 @@ func TestDamageIsNeverAMiss(t *testing.T) {
 	x, _ := d.start()
 	d.grow(x, 2, perRun)
 	path := x.runs[1].path
-	sound := files(t, x.dir)[path]
+	sound := contentsOf(t, x.dir)[path]
 
 	damaged := [][]byte{
 		nil, sound[:len(sound)-1], sound[pageSize:],
 		slices.Concat(sound[pageSize:2*pageSize], sound[:pageSize], sound[2*pageSize:]),
-		slices.Concat(files(t, x.dir)[x.runs[0].path][:pageSize], sound[pageSize:]),
-		files(t, x.dir)[x.runs[0].path],
+		slices.Concat(contentsOf(t, x.dir)[x.runs[0].path][:pageSize], sound[pageSize:]),
+		contentsOf(t, x.dir)[x.runs[0].path],
 	}
 	for at := len(sound) - 1; at >= 0; at -= 1 + (len(sound)-at)/32 { // Densest in the small parts at the end.
 		flipped := slices.Clone(sound)
@@ -228,7 +229,7 @@ func TestAMergeDoesNotLaunderDamage(t *testing.T) {
 	x, _ := d.start()
 	d.grow(x, mergeWidth-1, 300)
 	path := x.runs[1].path
-	content := files(t, x.dir)[path]
+	content := contentsOf(t, x.dir)[path]
 	content[pageSize+3] ^= 1
 	must(t, os.WriteFile(path, content, 0o600))
 
@@ -315,7 +316,7 @@ func FuzzRun(f *testing.F) {
 	f.Fuzz(func(t *testing.T, content []byte) {
 		path := filepath.Join(t.TempDir(), "run")
 		must(t, os.WriteFile(path, content, 0o600))
-		r, _, err := openRun(path)
+		r, _, err := openRun(files.OS, path)
 		if err != nil {
 			return
 		}

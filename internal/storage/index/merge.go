@@ -2,14 +2,10 @@ package index
 
 import (
 	"errors"
-	"os"
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/storage/durable"
 )
 
 const (
@@ -62,10 +58,10 @@ func (x *shardIndex) replace(inputs []*run) {
 	}
 	// Were the deletions to reach the disk before the new name, a crash would
 	// cost a long replay.
-	err = durable.SyncDir(vfs.Default, x.dir)
+	err = x.store.fs.SyncDir(x.dir)
 	for _, r := range inputs {
 		if err = errors.Join(err, r.file.Close()); err == nil {
-			err = os.Remove(r.path)
+			err = r.fs.Remove(r.path)
 		}
 	}
 	if err != nil {
@@ -88,7 +84,7 @@ func (x *shardIndex) merge(inputs []*run) (*run, error) {
 	for _, r := range inputs {
 		f.items += r.items
 	}
-	w := newWriter(x.dir, f, func() error {
+	w := newWriter(x.store.fs, x.dir, f, func() error {
 		time.Sleep(mergePause)
 		return x.store.closing.Err()
 	})

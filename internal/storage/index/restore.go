@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -19,20 +18,20 @@ import (
 func (x *shardIndex) Restore() (ledger.Restored, error) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	files, err := os.ReadDir(x.dir)
+	names, err := x.store.fs.List(x.dir)
 	if err != nil {
 		return ledger.Restored{}, err
 	}
-	slices.SortFunc(files, func(a, b os.DirEntry) int {
-		first, _ := parseFileName(a.Name())
-		second, _ := parseFileName(b.Name())
+	slices.SortFunc(names, func(a, b string) int {
+		first, _ := parseFileName(a)
+		second, _ := parseFileName(b)
 		return cmp.Or(cmp.Compare(first.after, second.after), cmp.Compare(second.last, first.last))
 	})
 
 	var states [][]byte
-	for _, file := range files {
-		path := filepath.Join(x.dir, file.Name())
-		if s, ok := parseFileName(file.Name()); ok && s.after == x.last {
+	for _, name := range names {
+		path := filepath.Join(x.dir, name)
+		if s, ok := parseFileName(name); ok && s.after == x.last {
 			state, err := x.extend(path, s)
 			if err == nil {
 				states = append(states, state)
@@ -42,7 +41,7 @@ func (x *shardIndex) Restore() (ledger.Restored, error) {
 			}
 			x.store.log.Warn("dropping an index run, to rebuild it from the log", "file", path, "reason", err)
 		}
-		if err := os.RemoveAll(path); err != nil {
+		if err := x.store.fs.RemoveAll(path); err != nil {
 			return ledger.Restored{}, err
 		}
 	}
@@ -59,7 +58,7 @@ var errUnsound = errors.New("the run is unsound")
 
 // extend adds a run to the end of the chain, and returns its state.
 func (x *shardIndex) extend(path string, s span) ([]byte, error) {
-	r, state, err := openRun(path)
+	r, state, err := openRun(x.store.fs, path)
 	if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != syscall.EIO && errno != syscall.EISDIR {
 		return nil, err
 	} else if err != nil {

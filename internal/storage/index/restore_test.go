@@ -26,7 +26,7 @@ func TestOnlyRunsOfThisLogAreRestored(t *testing.T) {
 			d.grow(x, mergeWidth+2, 100)
 			d.log = c.log
 			x, last := d.start()
-			if last != c.want || len(files(t, x.dir)) != len(x.runs) {
+			if last != c.want || len(contentsOf(t, x.dir)) != len(x.runs) {
 				t.Fatalf("restored entry %d, want %d, and no other file", last, c.want)
 			}
 			must(t, findAll(t, x, last))

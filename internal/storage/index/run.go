@@ -4,11 +4,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"sort"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
 // run is an immutable file of the items of one span, in the order of their tags,
@@ -17,15 +17,16 @@ type run struct {
 	filter filter
 	fences []tag // The first tag of each page.
 	footer
-	file *os.File
+	fs   files.FS
+	file files.File
 	path string
 }
 
 // openRun reads and verifies all of a run but its pages, which are verified
 // whenever they are read. It returns the run's state too.
-func openRun(path string) (_ *run, state []byte, err error) {
-	r := &run{path: path}
-	if r.file, err = os.Open(path); err != nil {
+func openRun(fs files.FS, path string) (_ *run, state []byte, err error) {
+	r := &run{fs: fs, path: path}
+	if r.file, err = fs.Open(path); err != nil {
 		return nil, nil, err
 	}
 	if err = r.readFooter(); err == nil {
@@ -40,12 +41,12 @@ func openRun(path string) (_ *run, state []byte, err error) {
 }
 
 func (r *run) readFooter() error {
-	info, err := r.file.Stat()
+	size, err := r.file.Size()
 	if err != nil {
 		return err
 	}
 	var b [footerSize]byte
-	at := info.Size() - footerSize
+	at := size - footerSize
 	if _, err := r.file.ReadAt(b[:], max(at, 0)); err != nil {
 		return err
 	}
@@ -108,7 +109,7 @@ func (r *run) lookup(t tag, links []ledger.Link, buf *[pageSize]byte) ([]ledger.
 // condemn deletes a run that could not be read, and returns the error to report.
 // Should the deletion fail, the next boot meets the damage and tries again.
 func (r *run) condemn(cause error) error {
-	return fmt.Errorf("%w: %s: %w", ErrDamaged, r.path, errors.Join(cause, os.Remove(r.path)))
+	return fmt.Errorf("%w: %s: %w", ErrDamaged, r.path, errors.Join(cause, r.fs.Remove(r.path)))
 }
 
 // cursor reads a run's items in order, many pages at a time.

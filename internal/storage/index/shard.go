@@ -147,7 +147,7 @@ func (x *shardIndex) save(tb *table, f footer, state []byte) (_ *run, err error)
 	}
 	x.store.writing[0].Lock()
 	defer x.store.writing[0].Unlock()
-	w := newWriter(x.dir, f, func() error { return nil })
+	w := newWriter(x.store.fs, x.dir, f, func() error { return nil })
 	for _, it := range tb.sorted() {
 		w.add(it)
 	}

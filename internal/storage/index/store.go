@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -13,6 +12,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
 // ErrDamaged reports a run that failed while in use. The run has been deleted,
@@ -21,6 +21,7 @@ var ErrDamaged = errors.New("the index is damaged: restart the node, and it will
 
 // Store holds the indexes of one node, each shard's in a directory of its own.
 type Store struct {
+	fs  files.FS
 	dir string
 	log *slog.Logger
 
@@ -39,10 +40,11 @@ type Store struct {
 
 // Open returns the store in dir, which it creates if need be.
 func Open(dir string, log *slog.Logger) (*Store, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	fs := files.OS
+	if err := fs.MkdirAll(dir); err != nil {
 		return nil, fmt.Errorf("opening the index: %w", err)
 	}
-	s := &Store{dir: dir, log: log, shards: map[topology.ShardID]*shardIndex{}}
+	s := &Store{fs: fs, dir: dir, log: log, shards: map[topology.ShardID]*shardIndex{}}
 	s.closing, s.beginClose = context.WithCancel(context.Background())
 	return s, nil
 }
@@ -56,7 +58,7 @@ func (s *Store) Shard(id topology.ShardID, stored shard.Stored, log shard.Log) (
 		return nil, fmt.Errorf("the index of shard %s is already in use", id)
 	}
 	dir := filepath.Join(s.dir, strings.ReplaceAll(id.String(), "/", "-"))
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := s.fs.MkdirAll(dir); err != nil {
 		return nil, fmt.Errorf("opening the index of shard %s: %w", id, err)
 	}
 	s.shards[id] = newShardIndex(s, id, dir, source{log, stored})
@@ -82,4 +84,4 @@ func (s *Store) Close() error {
 
 // Erase removes the indexes in dir, which must not be open. A crash may leave
 // some of their files, and any set of those is an earlier checkpoint.
-func Erase(dir string) error { return os.RemoveAll(dir) }
+func Erase(dir string) error { return files.OS.RemoveAll(dir) }

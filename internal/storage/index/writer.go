@@ -3,12 +3,12 @@ package index
 import (
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
 // chunkSize is the most that a writer has on its way to the disk, and so the
@@ -27,12 +27,12 @@ type writer struct {
 }
 
 // newWriter starts the run that f describes, but for the size of its state.
-func newWriter(dir string, f footer, pause func() error) *writer {
-	r := &run{footer: f, path: filepath.Join(dir, f.fileName())}
+func newWriter(fs files.FS, dir string, f footer, pause func() error) *writer {
+	r := &run{footer: f, fs: fs, path: filepath.Join(dir, f.fileName())}
 	r.filter = make(filter, filterSize(f.items), f.stateAt()-f.summaryAt()) // With room to become the summary.
 	r.fences = make([]tag, 0, f.pages())
 	w := &writer{run: r, pause: pause, buf: make([]byte, 0, chunkSize)}
-	r.file, w.err = os.OpenFile(w.tempPath(), os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	r.file, w.err = fs.Create(w.tempPath())
 	return w
 }
 
@@ -72,7 +72,7 @@ func (w *writer) write(b []byte) {
 			_, w.err = w.file.Write(chunk)
 		}
 		if w.err == nil && len(chunk) == chunkSize {
-			w.err = errors.Join(writeBack(w.file), w.pause())
+			w.err = errors.Join(w.file.WriteBack(), w.pause())
 		}
 		w.written += uint64(len(chunk))
 	}
@@ -88,7 +88,7 @@ func (w *writer) finish(state []byte) (*run, error) {
 		w.err = w.file.Sync()
 	}
 	if w.err == nil {
-		w.err = os.Rename(w.tempPath(), w.path)
+		w.err = w.fs.Rename(w.tempPath(), w.path)
 	}
 	if w.err != nil {
 		w.abandon()
@@ -98,7 +98,11 @@ func (w *writer) finish(state []byte) (*run, error) {
 }
 
 // abandon gives the run's space back. Should that fail too, the next boot clears up.
-func (w *writer) abandon() { _, _ = w.file.Close(), os.Remove(w.tempPath()) }
+func (w *writer) abandon() {
+	if w.file != nil {
+		_, _ = w.file.Close(), w.fs.Remove(w.tempPath())
+	}
+}
 
 func (w *writer) writeTail(state []byte) {
 	w.stateSize = uint64(len(state))

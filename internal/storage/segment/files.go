@@ -3,7 +3,7 @@ package segment
 import (
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
 // fileCache keeps segments open for reading. When it is full it closes any one
@@ -18,11 +18,11 @@ type fileCache struct {
 
 // sharedFile is closed by the last of its users. The cache is one of them.
 type sharedFile struct {
-	vfs.File
+	files.File
 	users int
 }
 
-func (c *fileCache) use(number uint64, read func(vfs.File) error) error {
+func (c *fileCache) use(number uint64, read func(files.File) error) error {
 	f, err := c.acquire(number)
 	if err != nil {
 		return err

@@ -5,9 +5,8 @@ import (
 	"io"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
 // Mending is a repair that costs only the replicas whose entries are bad. It
@@ -39,9 +38,9 @@ func PlanMending(o Options) (*Mending, error) {
 		return nil, err
 	}
 	for _, s := range m.log.older {
-		err := m.dir.read(s.number, func(f vfs.File) error { return verify(f, s, m.log.replicas.holdingsIn(s), o.Stamp, unpaced) })
+		err := m.dir.read(s.number, func(f files.File) error { return verify(f, s, m.log.replicas.holdingsIn(s), o.Stamp, unpaced) })
 		if errors.Is(err, ErrDamaged) {
-			err = m.dir.read(s.number, func(f vfs.File) error { return m.scar(f, s) })
+			err = m.dir.read(s.number, func(f files.File) error { return m.scar(f, s) })
 		}
 		if err != nil {
 			return nil, err
@@ -56,7 +55,7 @@ func PlanMending(o Options) (*Mending, error) {
 func unpaced(int) error { return nil }
 
 // scar cuts back each replica that has a bad entry in a damaged segment.
-func (m *Mending) scar(f vfs.File, s *segment) error {
+func (m *Mending) scar(f files.File, s *segment) error {
 	if err := verifySeal(f, s); err != nil {
 		return err
 	}

@@ -6,9 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
 // Create makes an empty log, durably, in a directory that does not exist yet.
@@ -96,7 +95,7 @@ func (d folder) load(numbers []uint64) (*replayed, error) {
 // loadRuns reads an older segment's summary, and seals it first if need be.
 func (d folder) loadRuns(s *segment) ([]run, error) {
 	var sum summary
-	read := func(f vfs.File) (err error) {
+	read := func(f files.File) (err error) {
 		sum, _, err = readSeal(f, s)
 		return err
 	}
@@ -123,7 +122,7 @@ func (d folder) reseal(s *segment) error {
 
 // start rolls at once, so that this run appends to a segment of its own.
 func (l *Log) start(p *replayed) error {
-	f, err := l.dir.FS.OpenReadWrite(l.dir.path(p.segment.number), vfs.WriteCategoryUnspecified)
+	f, err := l.dir.FS.OpenReadWrite(l.dir.path(p.segment.number))
 	if err != nil {
 		return err
 	}

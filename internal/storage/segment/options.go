@@ -4,14 +4,13 @@ import (
 	"cmp"
 	"log/slog"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
 // Options says where a log is and what is known of it from outside.
 type Options struct {
-	FS  vfs.FS
+	FS  files.FS
 	Dir string
 	// Stamp is a hash of the cluster and the node. A log with another stamp is
 	// damaged, and nothing in it is kept.

@@ -8,10 +8,9 @@ import (
 	"io"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
 const (
@@ -45,7 +44,7 @@ func (l *Log) Entries(id topology.ShardID, lo, hi uint64, maxBytes int) ([]shard
 		if err != nil {
 			return nil, err
 		}
-		if err := l.files.use(s.segment.number, func(f vfs.File) error { return r.readStep(f, s) }); err != nil {
+		if err := l.files.use(s.segment.number, func(f files.File) error { return r.readStep(f, s) }); err != nil {
 			if !l.needs(s.segment) {
 				return nil, fmt.Errorf("shard %v: entry %d was forgotten while it was being read", id, lo)
 			}
@@ -85,7 +84,7 @@ func (l *Log) needs(s *segment) bool {
 
 func slot(b []byte) int64 { return int64(binary.LittleEndian.Uint32(b)) }
 
-func (r *reading) readStep(f vfs.File, s step) error {
+func (r *reading) readStep(f files.File, s step) error {
 	slots := s.slots
 	if slots == nil {
 		slots = make([]byte, s.tableBytes())

@@ -2,11 +2,11 @@ package segment
 
 import (
 	"errors"
+	"path/filepath"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
 // Repair leaves a log that opens, in which each replica holds a prefix of its
@@ -55,7 +55,7 @@ func (d folder) adopt(h head, aside string) error {
 }
 
 func (d folder) copyTo(aside string, number uint64) error {
-	return vfs.Copy(d.FS, d.path(number), d.FS.PathJoin(aside, d.FS.PathBase(d.path(number))))
+	return files.Copy(d.FS, d.path(number), filepath.Join(aside, filepath.Base(d.path(number))))
 }
 
 // salvage seals the segments that can be kept, and returns a head for them.

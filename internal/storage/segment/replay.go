@@ -5,9 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
 // replayed is what one segment says by itself: its head, brought up to date by
@@ -22,8 +21,8 @@ type replayed struct {
 // replay reads a segment until a frame is bad, or up to limit. It returns an
 // error that wraps errNoFrame if even the head is bad.
 func (d folder) replay(number uint64, limit int64) (p *replayed, err error) {
-	err = d.read(number, func(f vfs.File) error {
-		size, err := fileSize(f)
+	err = d.read(number, func(f files.File) error {
+		size, err := f.Size()
 		if err != nil {
 			return err
 		}
@@ -90,8 +89,8 @@ func (d folder) checkEnd(p *replayed) error {
 	if p.mark < d.Floor {
 		return Damaged("the log ends at mark %d, but had reached %d", p.mark, d.Floor)
 	}
-	return d.read(p.segment.number, func(f vfs.File) error {
-		size, err := fileSize(f)
+	return d.read(p.segment.number, func(f files.File) error {
+		size, err := f.Size()
 		if err != nil || size == p.segment.end {
 			return err
 		}
@@ -110,7 +109,7 @@ func (d folder) checkEnd(p *replayed) error {
 // from the kernel's cache alone, and if its sync failed, the kernel believes
 // it clean. So it is written again first.
 func (d folder) settle(p *replayed) error {
-	return d.change(p.segment.number, func(f vfs.File) error {
+	return d.change(p.segment.number, func(f files.File) error {
 		frame := make([]byte, p.segment.end-p.last)
 		if _, err := f.ReadAt(frame, p.last); err != nil {
 			return err

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"errors"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
 // keepRolling begins a new segment whenever one is due. Meanwhile the tail
@@ -64,7 +64,7 @@ func (l *Log) roll() error {
 
 // switchTail makes f the tail. If that fails, the head may yet be on the disk,
 // and it says where the old tail ends. So nothing more may be appended.
-func (l *Log) switchTail(f vfs.File) (retiring, error) {
+func (l *Log) switchTail(f files.File) (retiring, error) {
 	l.appendMu.Lock()
 	defer l.appendMu.Unlock()
 	if l.err != nil {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
 const (
@@ -96,7 +96,7 @@ func (l *Log) scrubSegment(s *segment, pace func(bytes int) error) error {
 	l.mu.Lock()
 	fixed, holdings := *s, l.replicas.holdingsIn(s) // The tail goes on growing.
 	l.mu.Unlock()
-	err := l.dir.read(s.number, func(f vfs.File) error { return verify(f, &fixed, holdings, l.dir.Stamp, pace) })
+	err := l.dir.read(s.number, func(f files.File) error { return verify(f, &fixed, holdings, l.dir.Stamp, pace) })
 
 	l.mu.Lock()
 	defer l.mu.Unlock()

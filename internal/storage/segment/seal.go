@@ -1,11 +1,11 @@
 package segment
 
 import (
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
 const (
@@ -58,7 +58,7 @@ func placeRuns(runs []run, end int64) int64 {
 
 // writeSeal syncs the table before it writes the summary, so that a summary is
 // proof of a whole table.
-func writeSeal(f vfs.File, s *segment, runs []run) error {
+func writeSeal(f files.File, s *segment, runs []run) error {
 	var table []byte
 	for _, r := range runs {
 		table = append(table, r.slots...)
@@ -76,8 +76,8 @@ func writeSeal(f vfs.File, s *segment, runs []run) error {
 
 // readSeal returns a segment's summary and where its table stops, or errNoFrame
 // unless the file is long enough for both.
-func readSeal(f vfs.File, s *segment) (summary, int64, error) {
-	size, err := fileSize(f)
+func readSeal(f files.File, s *segment) (summary, int64, error) {
+	size, err := f.Size()
 	if err != nil {
 		return summary{}, 0, err
 	}

@@ -4,13 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/kestrel-odds/homeward/internal/storage/durable"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
 const (
@@ -40,14 +39,14 @@ type folder struct{ Options }
 const suffix = ".segment"
 
 func (d folder) path(number uint64) string {
-	return d.FS.PathJoin(d.Dir, fmt.Sprintf("%012d%s", number, suffix))
+	return filepath.Join(d.Dir, fmt.Sprintf("%012d%s", number, suffix))
 }
 
 // list returns the numbers of the segments in order, and the paths of any other files.
 func (d folder) list() (numbers []uint64, others []string, err error) {
 	names, err := d.FS.List(d.Dir)
 	for _, name := range names {
-		path := d.FS.PathJoin(d.Dir, name)
+		path := filepath.Join(d.Dir, name)
 		if n, err := strconv.ParseUint(strings.TrimSuffix(name, suffix), 10, 63); err == nil && d.path(n) == path {
 			numbers = append(numbers, n)
 		} else {
@@ -59,19 +58,19 @@ func (d folder) list() (numbers []uint64, others []string, err error) {
 }
 
 // create durably makes an empty file, in place of any that has its number.
-func (d folder) create(number uint64) (vfs.File, error) {
-	f, err := d.FS.Create(d.path(number), vfs.WriteCategoryUnspecified)
+func (d folder) create(number uint64) (files.File, error) {
+	f, err := d.FS.Create(d.path(number))
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(f.Sync(), durable.SyncDir(d.FS, d.Dir)); err != nil {
+	if err := errors.Join(f.Sync(), d.FS.SyncDir(d.Dir)); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
 	return f, nil
 }
 
 // read lends a segment's file to use, and says which segment an error is from.
-func (d folder) read(number uint64, use func(vfs.File) error) error {
+func (d folder) read(number uint64, use func(files.File) error) error {
 	f, err := d.FS.Open(d.path(number))
 	if err == nil {
 		defer f.Close()
@@ -88,8 +87,8 @@ func (d folder) readError(number uint64, err error) error {
 }
 
 // change lends a segment's file to use, for writing.
-func (d folder) change(number uint64, use func(vfs.File) error) error {
-	f, err := d.FS.OpenReadWrite(d.path(number), vfs.WriteCategoryUnspecified)
+func (d folder) change(number uint64, use func(files.File) error) error {
+	f, err := d.FS.OpenReadWrite(d.path(number))
 	if err != nil {
 		return err
 	}
@@ -97,20 +96,12 @@ func (d folder) change(number uint64, use func(vfs.File) error) error {
 }
 
 func (d folder) seal(s *segment, runs []run) error {
-	return d.change(s.number, func(f vfs.File) error { return writeSeal(f, s, runs) })
+	return d.change(s.number, func(f files.File) error { return writeSeal(f, s, runs) })
 }
 
-func writeAndSync(f vfs.File, b []byte, offset int64) error {
+func writeAndSync(f files.File, b []byte, offset int64) error {
 	if _, err := f.WriteAt(b, offset); err != nil {
 		return err
 	}
 	return f.SyncData()
-}
-
-func fileSize(f vfs.File) (int64, error) {
-	info, err := f.Stat()
-	if err != nil {
-		return 0, err
-	}
-	return info.Size(), nil
 }

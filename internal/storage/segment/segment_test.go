@@ -5,15 +5,16 @@ import (
 	"errors"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
+	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 )
 
 // The store's suite holds the whole directory to its promises. These tests are of
@@ -34,7 +35,7 @@ type fixture struct {
 func newFixture(t testing.TB) *fixture {
 	f := &fixture{t: t, damage: make(chan error, 1)}
 	f.folder = folder{Options{
-		FS: vfs.NewMem(), Dir: "/log", Stamp: 7, OnDamage: func(err error) { f.damage <- err }, Log: slog.New(slog.DiscardHandler),
+		FS: memfs.New(rand.New(rand.NewPCG(1, 2))), Dir: "/log", Stamp: 7, OnDamage: func(err error) { f.damage <- err }, Log: slog.New(slog.DiscardHandler),
 		Tuning: Tuning{SegmentBytes: segmentBytes},
 	}}
 	f.must(Create(f.folder.Options))
@@ -72,7 +73,7 @@ func (f *fixture) expectDamageThenRepair() {
 	if err := f.reopen(); !errors.Is(err, ErrDamaged) {
 		f.t.Fatalf("got %v, want damage", err)
 	}
-	f.must(f.folder.FS.MkdirAll("/aside", 0o700))
+	f.must(f.folder.FS.MkdirAll("/aside"))
 	f.must(Repair(f.folder.Options, "/aside"))
 	f.must(f.reopen())
 }
@@ -117,8 +118,8 @@ func (f *fixture) expectEntries(id topology.ShardID, last uint64) {
 }
 
 func (f *fixture) contents(number uint64) (b []byte) {
-	f.must(f.folder.read(number, func(file vfs.File) error {
-		size, err := fileSize(file)
+	f.must(f.folder.read(number, func(file files.File) error {
+		size, err := file.Size()
 		b = make([]byte, size)
 		_, _ = file.ReadAt(b, 0)
 		return err

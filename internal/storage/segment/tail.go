@@ -1,7 +1,7 @@
 package segment
 
 import (
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
 // A sync that lengthens a file must also write where its new blocks are, and
@@ -20,7 +20,7 @@ var zeros [zeroBytes]byte
 // tail writes the frames of the newest segment.
 type tail struct {
 	*segment
-	file      vfs.File
+	file      files.File
 	headBytes int64
 	frames    uint32 // How many have been written, the head among them.
 	length    int64  // Of the file.
@@ -28,7 +28,7 @@ type tail struct {
 }
 
 // beginSegment writes a head to an empty file, and syncs it.
-func beginSegment(f vfs.File, stamp, number uint64, h head) (*tail, error) {
+func beginSegment(f files.File, stamp, number uint64, h head) (*tail, error) {
 	frame := finishFrame(appendHead(beginFrame(nil), h), headSalt(stamp, number), headFrame)
 	size := int64(len(frame))
 	t := &tail{segment: &segment{number: number, salt: h.salt, end: size}, file: f, headBytes: size, frames: 1, length: size}

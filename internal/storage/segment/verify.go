@@ -5,16 +5,16 @@ import (
 	"io"
 	"math"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
 // verify checks all that can still be read from a segment: every byte, or if it
 // is scarred, its seal and the entries that are held. It tells pace of what it
 // reads, and gives up if that returns an error.
-func verify(f vfs.File, s *segment, holdings []holding, stamp uint64, pace func(bytes int) error) error {
+func verify(f files.File, s *segment, holdings []holding, stamp uint64, pace func(bytes int) error) error {
 	if s.sealed {
 		if err := verifySeal(f, s); err != nil {
 			return err
@@ -31,7 +31,7 @@ func verify(f vfs.File, s *segment, holdings []holding, stamp uint64, pace func(
 	return nil
 }
 
-func verifyFrames(f vfs.File, s *segment, stamp uint64, pace func(bytes int) error) error {
+func verifyFrames(f files.File, s *segment, stamp uint64, pace func(bytes int) error) error {
 	frames := newFrameReader(f, 0, s.end, scanBytes)
 	for number, salt := uint32(headFrame), headSalt(stamp, s.number); frames.offset < s.end; number, salt = number+1, s.salt {
 		body, err := frames.next(salt, number)
@@ -45,7 +45,7 @@ func verifyFrames(f vfs.File, s *segment, stamp uint64, pace func(bytes int) err
 	return nil
 }
 
-func verifySeal(f vfs.File, s *segment) error {
+func verifySeal(f files.File, s *segment) error {
 	sum, stop, err := readSeal(f, s)
 	if err != nil || len(sum.runs) == 0 {
 		return err
@@ -79,7 +79,7 @@ func (rs replicas) holdingsIn(in *segment) (holdings []holding) {
 }
 
 // verify reads each entry just as a replica would.
-func (h holding) verify(f vfs.File, pace func(bytes int) error) error {
+func (h holding) verify(f files.File, pace func(bytes int) error) error {
 	for first := h.first; first <= h.last; first += maxStepEntries {
 		part, r := h.step, reading{id: h.id, room: math.MaxInt}
 		part.span = h.from(first).through(min(h.last, first+maxStepEntries-1))

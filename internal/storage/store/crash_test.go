@@ -3,16 +3,15 @@ package store
 import (
 	"errors"
 	"math/rand/v2"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 )
 
 // powerCut takes a crashed copy of a directory just before some later change to it.
@@ -22,20 +21,21 @@ type powerCut struct {
 	remains   *directory
 }
 
+// cutPowerAfter returns a copy of dir, unsynced changes and all, and the cut that awaits it.
 func cutPowerAfter(changes int, dir directory, rng *rand.Rand) (directory, *powerCut) {
-	cut, watched := &powerCut{countdown: changes}, dir
-	rng = rand.New(rand.NewPCG(rng.Uint64(), 0))
-	watched.fs = errorfs.Wrap(dir.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	cut, watched, percent := &powerCut{countdown: changes}, killed(dir), []int{0, 30, 70, 100}[rng.IntN(4)]
+	watched.mem().Reseed(rng)
+	watched.mem().Intercept(func(op memfs.Op) error {
 		cut.mu.Lock()
 		defer cut.mu.Unlock()
-		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+		if op.Kind.Changes() {
 			if cut.countdown--; cut.countdown == -1 {
-				remains := crashed(dir, []int{0, 30, 70, 100}[rng.IntN(4)], rng)
+				remains := crashed(watched, percent)
 				cut.remains = &remains
 			}
 		}
 		return nil
-	}))
+	})
 	return watched, cut
 }
 
@@ -78,22 +78,21 @@ func TestPowerLossKeepsEverySyncedWriteAndIsNotDamage(t *testing.T) {
 func TestAFailedWriteOrSyncIsFinal(t *testing.T) {
 	for name, fault := range map[string]struct {
 		err  error
-		hits func(errorfs.OpKind) bool
+		hits memfs.Kind
 	}{
-		"failed sync": {syscall.EIO, func(k errorfs.OpKind) bool { return k == errorfs.OpFileSyncData }},
-		"full disk":   {syscall.ENOSPC, func(k errorfs.OpKind) bool { return k == errorfs.OpFileWrite || k == errorfs.OpFileWriteAt }},
+		"failed sync": {syscall.EIO, memfs.OpSyncData},
+		"full disk":   {syscall.ENOSPC, memfs.OpWrite},
 	} {
 		t.Run(name, func(t *testing.T) {
 			dir := formatted(t)
 			var failing atomic.Bool
-			faulty := dir
-			faulty.fs = errorfs.Wrap(dir.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-				if failing.Load() && fault.hits(op.Kind) && strings.Contains(op.Path, logName) {
+			dir.mem().Intercept(func(op memfs.Op) error {
+				if failing.Load() && op.Kind == fault.hits && strings.Contains(op.Path, logName) {
 					return fault.err
 				}
 				return nil
-			}))
-			d, m := mustOpen(t, faulty), newModel(5, false)
+			})
+			d, m := mustOpen(t, dir), newModel(5, false)
 			m.run(t, d, 30)
 			failing.Store(true)
 			first := write(d, m.draw())
@@ -106,7 +105,7 @@ func TestAFailedWriteOrSyncIsFinal(t *testing.T) {
 			// What a restart reads from the kernel's cache must then survive a loss of power.
 			d = mustOpen(t, dir)
 			m.adopt(t, d)
-			after := mustOpen(t, crashed(dir, 0, nil))
+			after := mustOpen(t, crashed(dir, 0))
 			m.adopt(t, after)
 			if d.Found() != Intact || after.Found() != Intact {
 				t.Fatalf("found %v, then %v", d.Found(), after.Found())
@@ -115,27 +114,29 @@ func TestAFailedWriteOrSyncIsFinal(t *testing.T) {
 	}
 }
 
+// haltAt kills the process just before its next operation of a kind.
+func haltAt(dir directory, kind memfs.Kind) {
+	dir.mem().Intercept(func(op memfs.Op) error {
+		if op.Kind == kind {
+			dir.mem().Halt()
+		}
+		return nil
+	})
+}
+
 // A process dies with a write in the kernel's cache alone, and the power goes
 // while the next one is opening the log. The many entries make for a table of
 // several blocks, which a crash can tear.
 func TestPowerLossJustAfterAKillIsNotDamage(t *testing.T) {
 	fresh := formatted(t)
 	for trial := range 240 {
-		dir, m := crashed(fresh, 0, nil), newModel(uint64(trial), false)
-		var killed atomic.Bool
-		dying := dir
-		dying.fs = errorfs.Wrap(dir.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if killed.Load() && op.Kind == errorfs.OpFileSyncData {
-				return syscall.EIO
-			}
-			return nil
-		}))
-		d, w := mustOpen(t, dying), shard.Write{Shard: shards[0]}
+		dir, m := crashed(fresh, 0), newModel(uint64(trial), false)
+		d, w := mustOpen(t, dir), shard.Write{Shard: shards[0]}
 		for index := range uint64(1500) {
 			w.Entries = append(w.Entries, entry(index+1, 0)...)
 		}
 		m.history[w.Shard] = append(m.history[w.Shard], image{}.after(w))
-		killed.Store(true)
+		haltAt(dir, memfs.OpSyncData)
 		if write(d, w) == nil {
 			t.Fatal("the write was reported without a sync")
 		}
@@ -158,7 +159,7 @@ func TestRenewIsDurable(t *testing.T) {
 	d, m := mustOpen(t, dir), newModel(6, false)
 	m.run(t, d, 5)
 	must(t, d.Renew())
-	after := mustOpen(t, crashed(dir, 0, nil))
+	after := mustOpen(t, crashed(dir, 0))
 	m.adopt(t, after)
 	if d.Incarnation() == 0 || after.Incarnation() != d.Incarnation() || after.Found() != Intact {
 		t.Fatalf("renewed as %d, then found %v as %d", d.Incarnation(), after.Found(), after.Incarnation())
@@ -168,23 +169,16 @@ func TestRenewIsDurable(t *testing.T) {
 // A process dies between naming its new identity and syncing that name.
 func TestTheIncarnationThatOpenReportsIsDurable(t *testing.T) {
 	dir := formatted(t)
-	var killed atomic.Bool
-	dying := dir
-	dying.fs = errorfs.Wrap(dir.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if killed.Load() && op.Kind == errorfs.OpOpenDir {
-			return syscall.EIO
-		}
-		return nil
-	}))
-	d := mustOpen(t, dying)
-	killed.Store(true)
+	d := mustOpen(t, dir)
+	haltAt(dir, memfs.OpSyncDir)
 	if d.Renew() == nil {
 		t.Fatal("the renewal was reported without a sync")
 	}
-	must(t, d.Close())
+	_ = d.Close()
 
+	dir = killed(dir)
 	reported := mustOpen(t, dir).Incarnation()
-	if kept := mustOpen(t, crashed(dir, 0, nil)).Incarnation(); kept != reported {
+	if kept := mustOpen(t, crashed(dir, 0)).Incarnation(); kept != reported {
 		t.Fatalf("opened as %d, and a loss of power took it back to %d", reported, kept)
 	}
 }
@@ -196,12 +190,12 @@ func TestACopyThatWasNeverSyncedOutlastsAPowerCut(t *testing.T) {
 	m.run(t, d, 50)
 	must(t, d.Close())
 	copied := original
-	copied.fs, copied.path = vfs.NewCrashableMem(), "/var/lib/homeward/north-1/data"
+	copied.fs, copied.path = memfs.New(rand.New(rand.NewPCG(1, 2))), "/var/lib/homeward/north-1/data"
 	copyUnsynced(t, original, copied, "")
 
 	d = mustOpen(t, copied)
 	m.run(t, d, 5)
-	remains := crashed(copied, 0, m.rng)
+	remains := crashed(copied, 0)
 	must(t, d.Close())
 	d = mustOpen(t, remains)
 	defer d.Close()
@@ -214,15 +208,15 @@ func copyUnsynced(t *testing.T, from, to directory, name string) {
 	if info, _ := from.fs.Stat(from.join(name)); !info.IsDir() {
 		data, err := from.readFile(name)
 		must(t, err)
-		f, err := to.fs.Create(to.join(name), vfs.WriteCategoryUnspecified)
+		f, err := to.fs.Create(to.join(name))
 		must(t, err)
 		_, err = f.Write(data)
 		must(t, errors.Join(err, f.Close()))
 		return
 	}
 	names, err := from.fs.List(from.join(name))
-	must(t, errors.Join(err, to.fs.MkdirAll(to.join(name), 0o700)))
+	must(t, errors.Join(err, to.fs.MkdirAll(to.join(name))))
 	for _, child := range names {
-		copyUnsynced(t, from, to, from.fs.PathJoin(name, child))
+		copyUnsynced(t, from, to, filepath.Join(name, child))
 	}
 }

@@ -6,14 +6,14 @@ import (
 	"io"
 	"maps"
 	"math/rand/v2"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
 // harms maps a file's contents to what is left of them. Nil deletes the file.
@@ -39,8 +39,8 @@ func somewhere(b []byte, rng *rand.Rand) int {
 	return rng.IntN(used)
 }
 
-// files returns the contents of all the files under a path.
-func files(t testing.TB, fs vfs.FS, path string) map[string]string {
+// contentsOf returns the contents of all the files under a path.
+func contentsOf(t testing.TB, fs files.FS, path string) map[string]string {
 	info, err := fs.Stat(path)
 	must(t, err)
 	if !info.IsDir() {
@@ -55,24 +55,24 @@ func files(t testing.TB, fs vfs.FS, path string) map[string]string {
 	must(t, err)
 	all := make(map[string]string)
 	for _, name := range names {
-		for path, data := range files(t, fs, fs.PathJoin(path, name)) {
+		for path, data := range contentsOf(t, fs, filepath.Join(path, name)) {
 			all[path] = data
 		}
 	}
 	return all
 }
 
-func putFile(t testing.TB, fs vfs.FS, path string, data []byte) {
-	must(t, durable.MakeDir(fs, fs.PathDir(path)))
+func putFile(t testing.TB, fs files.FS, path string, data []byte) {
+	must(t, durable.MakeDir(fs, filepath.Dir(path)))
 	if data == nil {
 		must(t, fs.Remove(path))
 	} else {
-		f, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+		f, err := fs.Create(path)
 		must(t, err)
 		_, err = f.Write(data)
 		must(t, errors.Join(err, f.Sync(), f.Close()))
 	}
-	must(t, durable.SyncDir(fs, fs.PathDir(path)))
+	must(t, fs.SyncDir(filepath.Dir(path)))
 }
 
 // age gives a directory three lives and an index, and keeps their whole history.
@@ -83,7 +83,7 @@ func age(t *testing.T, dir directory, m *model) (mark topology.Mark) {
 		for range 20 {
 			must(t, write(d, m.drawGroup()...))
 		}
-		putFile(t, dir.fs, dir.fs.PathJoin(d.IndexDir(), "derived"), []byte{})
+		putFile(t, dir.fs, filepath.Join(d.IndexDir(), "derived"), []byte{})
 		mark = d.Mark()
 		must(t, d.Close())
 	}
@@ -96,13 +96,13 @@ func TestDamageToAnyFileLeavesAnOldDisk(t *testing.T) {
 			whole := formatted(t)
 			m := newModel(7, forgets)
 			mark := age(t, whole, m)
-			for path, data := range files(t, whole.fs, whole.path) {
+			for path, data := range contentsOf(t, whole.fs, whole.path) {
 				for name, harm := range harms {
 					if data == "" {
 						continue
 					}
-					t.Run(whole.fs.PathBase(path)+" "+name, func(t *testing.T) {
-						dir := crashed(whole, 100, m.rng)
+					t.Run(filepath.Base(path)+" "+name, func(t *testing.T) {
+						dir := crashed(whole, 100)
 						putFile(t, dir.fs, path, harm([]byte(data), m.rng))
 						survive(t, dir, *m, mark)
 					})
@@ -131,7 +131,7 @@ func survive(t *testing.T, dir directory, m model, mark topology.Mark) {
 			if err := write(d); !errors.Is(err, ErrDamaged) {
 				t.Fatalf("after damage was found, a write got %v", err)
 			}
-			dir = crashed(dir, 0, nil)
+			dir = crashed(dir, 0)
 			if d = mustOpen(t, dir); d.Found() == Intact {
 				t.Fatalf("after damage was found, found %v", d.Found())
 			}
@@ -145,7 +145,7 @@ func survive(t *testing.T, dir directory, m model, mark topology.Mark) {
 	m.adopt(t, d)
 	repaired := maps.Clone(m.history)
 	m.run(t, d, 5)
-	after := mustOpen(t, crashed(dir, 0, nil))
+	after := mustOpen(t, crashed(dir, 0))
 	m.adopt(t, after)
 	if !awaitVerdict(after) || after.Found() != Intact || after.Incarnation() != d.Incarnation() {
 		t.Fatalf("in the next life, found %v", after.Found())
@@ -218,7 +218,7 @@ func TestALogThatLosesItsLastSyncIsDamaged(t *testing.T) {
 	dir := formatted(t)
 	d, m := mustOpen(t, dir), newModel(13, false)
 	m.run(t, d, 5)
-	earlier := crashed(dir, 0, nil)
+	earlier := crashed(dir, 0)
 	must(t, write(d, m.draw()))
 	must(t, d.Close())
 	floor, err := dir.readFile(floorName)
@@ -249,7 +249,7 @@ func TestAnotherNodesLogIsNeverAdopted(t *testing.T) {
 	must(t, err)
 	defer d.Close()
 	newModel(0, false).adopt(t, d)
-	if len(files(t, dir.fs, dir.join(asideName))) == 0 {
+	if len(contentsOf(t, dir.fs, dir.join(asideName))) == 0 {
 		t.Fatal("nothing was set aside")
 	}
 }
@@ -259,14 +259,14 @@ func TestPowerLossDuringARepairNeverRevivesTheOldIncarnation(t *testing.T) {
 	m := newModel(10, false)
 	age(t, damaged, m)
 	var largest, contents string
-	for path, data := range files(t, damaged.fs, damaged.join(logName)) {
+	for path, data := range contentsOf(t, damaged.fs, damaged.join(logName)) {
 		if len(data) > len(contents) {
 			largest, contents = path, data
 		}
 	}
 	putFile(t, damaged.fs, largest, []byte(contents[:200]))
 	for step := 0; ; step += 1 + step/40 {
-		watched, cut := cutPowerAfter(step, crashed(damaged, 100, m.rng), m.rng)
+		watched, cut := cutPowerAfter(step, crashed(damaged, 100), m.rng)
 		must(t, mustOpen(t, watched).Close())
 		if cut.happened() == nil {
 			return

@@ -5,12 +5,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"slices"
+	"path/filepath"
 	"strconv"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
 )
 
@@ -36,12 +35,12 @@ const (
 
 // directory is where a disk lives. Tests give it a file system that can crash.
 type directory struct {
-	fs     vfs.FS
+	fs     files.FS
 	path   string
 	tuning segment.Tuning
 }
 
-func (dir directory) join(name string) string { return dir.fs.PathJoin(dir.path, name) }
+func (dir directory) join(name string) string { return filepath.Join(dir.path, name) }
 
 // contents sorts a directory's names, leaving out those that hold no state.
 type contents struct{ own, foreign []string }
@@ -51,7 +50,6 @@ func (dir directory) survey() (c contents, err error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return c, fmt.Errorf("cannot read the data directory: %w; check data_dir and its permissions", err)
 	}
-	slices.Sort(names)
 	for _, name := range names {
 		switch name {
 		case lockName, scratchName, registryName, asideName, "lost+found":
@@ -82,10 +80,10 @@ func (dir directory) lock() (io.Closer, error) {
 		return nil, fmt.Errorf("cannot make the data directory: %w; check data_dir and its permissions", err)
 	}
 	lock, err := dir.fs.Lock(dir.join(lockName))
-	if errors.As(err, new(*fs.PathError)) {
-		return nil, fmt.Errorf("cannot lock the data directory: %w; check data_dir and its permissions", err)
+	if errors.Is(err, files.ErrLocked) {
+		return nil, fmt.Errorf("%s is in use by another process: stop that one, or give this node a directory of its own", dir.path)
 	} else if err != nil {
-		return nil, fmt.Errorf("%s is in use by another process (%w): stop that one, or give this node a directory of its own", dir.path, err)
+		return nil, fmt.Errorf("cannot lock the data directory: %w; check data_dir and its permissions", err)
 	}
 	return lock, nil
 }
@@ -154,11 +152,11 @@ func (dir directory) newAside() (string, error) {
 	}
 	for _, name := range names {
 		if n, err := strconv.Atoi(name); err == nil && n <= next-maxAsides {
-			if err := dir.fs.RemoveAll(dir.fs.PathJoin(root, name)); err != nil {
+			if err := dir.fs.RemoveAll(filepath.Join(root, name)); err != nil {
 				return "", err
 			}
 		}
 	}
-	aside := dir.fs.PathJoin(root, strconv.Itoa(next))
+	aside := filepath.Join(root, strconv.Itoa(next))
 	return aside, durable.MakeDir(dir.fs, aside)
 }

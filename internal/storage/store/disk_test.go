@@ -9,9 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 )
 
 func entry(index uint64, size int) []shard.Entry {
@@ -96,13 +95,13 @@ func TestWritesDuringASyncShareTheNext(t *testing.T) {
 	dir := formatted(t)
 	var stall atomic.Bool
 	stalled, resume := make(chan struct{}), make(chan struct{})
-	dir.fs = errorfs.Wrap(dir.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileSyncData && stall.CompareAndSwap(true, false) {
+	dir.mem().Intercept(func(op memfs.Op) error {
+		if op.Kind == memfs.OpSyncData && stall.CompareAndSwap(true, false) {
 			close(stalled)
 			<-resume
 		}
 		return nil
-	}))
+	})
 	d := mustOpen(t, dir)
 	stall.Store(true)
 	var results []error

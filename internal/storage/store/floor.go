@@ -6,9 +6,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
 )
 
@@ -25,7 +24,7 @@ type floorKeeper struct {
 }
 
 func (dir directory) keepFloor(mark func() topology.Mark) (*floorKeeper, error) {
-	file, err := dir.fs.OpenReadWrite(dir.join(floorName), vfs.WriteCategoryUnspecified)
+	file, err := dir.fs.OpenReadWrite(dir.join(floorName))
 	if err != nil {
 		return nil, err
 	}
@@ -34,7 +33,7 @@ func (dir directory) keepFloor(mark func() topology.Mark) (*floorKeeper, error) 
 	return k, nil
 }
 
-func (k *floorKeeper) run(file vfs.File, mark func() topology.Mark) error {
+func (k *floorKeeper) run(file files.File, mark func() topology.Mark) error {
 	tick := time.NewTicker(floorInterval)
 	defer tick.Stop()
 	var floor topology.Mark

@@ -16,7 +16,7 @@ func rotEntry(t *testing.T, dir directory, e shard.Entry) bool {
 		return false
 	}
 	must(t, mustOpen(t, dir).Close()) // This seals the newest segment.
-	for path, data := range files(t, dir.fs, dir.join(logName)) {
+	for path, data := range contentsOf(t, dir.fs, dir.join(logName)) {
 		if at := strings.Index(data, string(e.Data)); at >= 0 {
 			rotten := []byte(data)
 			rotten[at+len(e.Data)/2] ^= 1
@@ -89,7 +89,7 @@ func TestACutBackReplicaKeepsWhatCameBeforeAndTheRestIsSetAside(t *testing.T) {
 		t.Fatalf("kept %d entries and state %v, with error %v", len(im.entries), im.state, err)
 	}
 	var aside strings.Builder
-	for _, data := range files(t, dir.fs, dir.join(asideName)) {
+	for _, data := range contentsOf(t, dir.fs, dir.join(asideName)) {
 		aside.WriteString(data)
 	}
 	for _, e := range entries[50:] {
@@ -106,7 +106,7 @@ func TestPowerLossWhileMendingCostsNoOtherReplica(t *testing.T) {
 	for i := len(entries) / 2; !rotEntry(t, damaged, entries[i]); i++ {
 	}
 	for step := 0; ; step++ {
-		watched, cut := cutPowerAfter(step, crashed(damaged, 100, m.rng), m.rng)
+		watched, cut := cutPowerAfter(step, crashed(damaged, 100), m.rng)
 		must(t, mustOpen(t, watched).Close())
 		if cut.happened() == nil {
 			return

@@ -10,10 +10,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
 )
 
@@ -26,7 +25,7 @@ var (
 
 // formatted returns a new directory in memory that can crash.
 func formatted(t *testing.T) directory {
-	dir := directory{fs: vfs.NewCrashableMem(), path: "/node/data", tuning: small}
+	dir := directory{fs: memfs.New(rand.New(rand.NewPCG(1, 2))), path: "/node/data", tuning: small}
 	must(t, dir.format(self))
 	return dir
 }
@@ -54,10 +53,18 @@ func write(d *Disk, ws ...shard.Write) error {
 
 // crashed returns what a loss of power would leave of a directory, if each
 // unsynced block had the given chance of being kept.
-func crashed(dir directory, percent int, rng *rand.Rand) directory {
-	dir.fs = vfs.Root(dir.fs).(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: rng})
+func crashed(dir directory, percent int) directory {
+	dir.fs = dir.mem().AfterPowerLoss(float64(percent) / 100)
 	return dir
 }
+
+// killed returns what the next process would find if this one died now.
+func killed(dir directory) directory {
+	dir.fs = dir.mem().Clone()
+	return dir
+}
+
+func (dir directory) mem() *memfs.FS { return dir.fs.(*memfs.FS) }
 
 // image is a replica's storage, kept in the most obvious way.
 type image struct {

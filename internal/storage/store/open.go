@@ -5,15 +5,14 @@ import (
 	"fmt"
 	"log/slog"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
 )
 
 // onDisk returns a directory of the real file system.
-func onDisk(path string) directory { return directory{fs: vfs.Default, path: path} }
+func onDisk(path string) directory { return directory{fs: files.OS, path: path} }
 
 // Format makes the data directory of a node of a new cluster, with incarnation
 // zero. It refuses a directory that holds anything.
@@ -134,7 +133,7 @@ func (dir directory) adopt(c contents) (err error) {
 			err = errors.Join(err, durable.Adopt(dir.fs, dir.join(name)))
 		}
 	}
-	return errors.Join(err, durable.SyncDir(dir.fs, dir.path))
+	return errors.Join(err, dir.fs.SyncDir(dir.path))
 }
 
 func (d *Disk) openLog() error {

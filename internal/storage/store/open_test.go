@@ -8,9 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
 func TestTheWrongDirectoryIsRefusedAndLeftAlone(t *testing.T) {
@@ -22,24 +21,24 @@ func TestTheWrongDirectoryIsRefusedAndLeftAlone(t *testing.T) {
 		"belongs to north-2":         formatted(self.Cluster, self.Node+1),
 		"is in format 2": func(t *testing.T, path string) {
 			must(t, Format(path, self.Cluster, self.Node))
-			putFile(t, vfs.Default, filepath.Join(path, identityName), withChecksum([]byte(`{"format":2,"node":[]}`)))
+			putFile(t, files.OS, filepath.Join(path, identityName), withChecksum([]byte(`{"format":2,"node":[]}`)))
 		},
 		"is not a Homeward data directory": func(t *testing.T, path string) {
-			putFile(t, vfs.Default, filepath.Join(path, "thesis.tex"), []byte("mine"))
+			putFile(t, files.OS, filepath.Join(path, "thesis.tex"), []byte("mine"))
 		},
 		"is in use": func(t *testing.T, path string) { mustOpen(t, onDisk(path)) },
 	} {
 		t.Run(want, func(t *testing.T) {
 			path := t.TempDir()
 			prepare(t, path)
-			before := files(t, vfs.Default, path)
+			before := contentsOf(t, files.OS, path)
 			if _, err := Open(path, self.Cluster, self.Node, quiet); err == nil || !strings.Contains(err.Error(), want) {
 				t.Errorf("Open: %v", err)
 			}
 			if err := Format(path, self.Cluster, self.Node); err == nil || !strings.Contains(err.Error(), "is not empty") {
 				t.Errorf("Format: %v", err)
 			}
-			if want != "is in use" && !maps.Equal(before, files(t, vfs.Default, path)) {
+			if want != "is in use" && !maps.Equal(before, contentsOf(t, files.OS, path)) {
 				t.Error("the directory was changed")
 			}
 		})
@@ -57,7 +56,7 @@ func TestAMissingDirectoryGetsANewIncarnation(t *testing.T) {
 }
 
 func TestARestoredCopyIsIntactWithItsOldMark(t *testing.T) {
-	dir := directory{fs: vfs.Default, path: t.TempDir(), tuning: small}
+	dir := directory{fs: files.OS, path: t.TempDir(), tuning: small}
 	d, m := mustOpen(t, dir), newModel(12, false)
 	m.run(t, d, 40)
 	must(t, d.Close())

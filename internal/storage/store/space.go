@@ -20,11 +20,11 @@ type Space struct{ Free, Size int64 }
 func (d *Disk) Space() Space { return d.dir.space() }
 
 func (dir directory) space() Space {
-	usage, err := dir.fs.GetDiskUsage(dir.path)
+	free, size, err := dir.fs.Space(dir.path)
 	if err != nil {
 		return Space{}
 	}
-	return Space{Free: int64(usage.AvailBytes), Size: int64(usage.TotalBytes)}
+	return Space{Free: int64(free), Size: int64(size)}
 }
 
 // Reserve is a tenth of the disk, up to maxReserve.

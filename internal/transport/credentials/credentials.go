@@ -15,9 +15,8 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
 // The files of a node's folder.
@@ -67,7 +66,7 @@ func (f *Folder) Reload() (changed bool, err error) {
 		return false, err
 	}
 	// The old files are gone, so a power cut must not take these. The folder may be read-only.
-	_ = durable.Adopt(vfs.Default, f.dir)
+	_ = durable.Adopt(files.OS, f.dir)
 	f.current.Store(s)
 	return true, nil
 }

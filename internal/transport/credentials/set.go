@@ -16,17 +16,17 @@ import (
 
 // set is the checked content of a folder. It never changes.
 type set struct {
-	files       files
+	files       folderText
 	node, api   tls.Certificate
 	issuer      *x509.Certificate // Of node.
 	authorities []*x509.Certificate
 	pool        *x509.CertPool
 }
 
-// files is the text of a folder. The last two are empty unless an operator added them.
-type files struct{ ca, certificate, key, apiCertificate, apiKey string }
+// folderText is the text of a folder. The last two are empty unless an operator added them.
+type folderText struct{ ca, certificate, key, apiCertificate, apiKey string }
 
-func readFiles(dir string) (files, error) {
+func readFiles(dir string) (folderText, error) {
 	var failures []error
 	read := func(name string, required bool) string {
 		text, err := os.ReadFile(filepath.Join(dir, name))
@@ -35,11 +35,11 @@ func readFiles(dir string) (files, error) {
 		}
 		return string(text)
 	}
-	found := files{read(CAFile, true), read(CertificateFile, true), read(KeyFile, true), read(APICertificateFile, false), read(APIKeyFile, false)}
+	found := folderText{read(CAFile, true), read(CertificateFile, true), read(KeyFile, true), read(APICertificateFile, false), read(APIKeyFile, false)}
 	return found, cmp.Or(failures...)
 }
 
-func (f files) check(subject Subject) (s *set, err error) {
+func (f folderText) check(subject Subject) (s *set, err error) {
 	s = &set{files: f, pool: x509.NewCertPool()}
 	if s.authorities, err = ParseAuthorities([]byte(f.ca)); err != nil {
 		return nil, fmt.Errorf("%s: %w", CAFile, err)
