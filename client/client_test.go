@@ -53,6 +53,45 @@ func TestANodeThatJoinsIsUsedAndOneThatWasLeftOutIsNot(t *testing.T) {
 	})
 }
 
+// The fake's market is at the version that is the number of its records.
+func TestAReopenKeepsTheVersionOfItsFirstAttempt(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+		c, ctx := f.connect(o), t.Context()
+		suspend, reopen := client.StatusChange{Market: "north.m", Status: client.Suspended}, client.StatusChange{Market: "north.m", Status: client.Open}
+		_, err := c.SetMarketStatus(ctx, suspend)
+		must(t, err)
+
+		attempts := 0
+		f.meddle("", func(r *ledger.Request) (*shard.Answer, time.Duration) {
+			if r.Status != ledger.Open {
+				return nil, commit
+			}
+			if attempts++; r.MarketVersion != 1 {
+				t.Errorf("attempt %d names version %d, want 1", attempts, r.MarketVersion)
+			}
+			f.records[ledger.Key{Market: r.Market, RequestID: fmt.Sprint("suspension-", attempts)}] = ledger.Record{}
+			return &shard.Answer{Code: shard.Unavailable}, commit
+		})
+		soon, cancel := context.WithTimeout(ctx, 2*time.Second)
+		defer cancel()
+		_, err = c.SetMarketStatus(soon, reopen)
+		f.meddle("", nil)
+		doubt, ok := errors.AsType[*client.InDoubtError](err)
+		if !ok || doubt.MarketVersion != 1 || attempts < 2 {
+			t.Fatalf("after %d attempts the error is %#v, want a doubt about version 1", attempts, err)
+		}
+
+		reopen.RequestID = doubt.Key.RequestID
+		if _, err := c.SetMarketStatus(ctx, reopen); !errors.Is(err, client.ErrInvalid) {
+			t.Errorf("a retry without the version got %v, want ErrInvalid", err)
+		}
+		reopen.MarketVersion = doubt.MarketVersion
+		if receipt, err := c.SetMarketStatus(ctx, reopen); err != nil || receipt.MarketVersion != 1 {
+			t.Errorf("a retry with the version got %v and error %v", receipt, err)
+		}
+	})
+}
+
 func TestTheLifeOfAKey(t *testing.T) {
 	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
 		c, ctx, b := f.open(o), t.Context(), bet("north.final")

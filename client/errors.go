@@ -38,6 +38,8 @@ var (
 type InDoubtError struct {
 	Key   Key
 	Cause error // Why the client stopped trying.
+	// MarketVersion is the version that a call of SetMarketStatus named. A retry must repeat it.
+	MarketVersion uint64
 }
 
 func (e *InDoubtError) Error() string {

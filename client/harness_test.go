@@ -163,13 +163,16 @@ func (n *fakeNode) decide(r *ledger.Request) *shard.Answer {
 	record, found := records[r.Key]
 	switch {
 	case r.Op == ledger.Read:
-		return &shard.Answer{Reading: &shard.Reading{View: ledger.View{Position: uint64(len(records))}, ServedBy: n.id, Authoritative: !r.Local}}
+		return &shard.Answer{Reading: &shard.Reading{View: ledger.View{Position: uint64(len(records)), Version: uint64(len(records))}, ServedBy: n.id, Authoritative: !r.Local}}
 	case found && r.Op.Writes() && r.Conflicts(&record):
 		return &shard.Answer{Code: shard.Conflict}
 	case !found && r.Op == ledger.Get:
 		return &shard.Answer{Code: shard.NotFound}
 	case !found:
 		record = ledger.Record{Key: r.Key, Position: uint64(len(records) + 1), Outcome: ledger.Accepted, Bet: r.Bet, Status: r.Status, Rules: r.Rules}
+		if r.Op == ledger.SetStatus {
+			record.MarketVersion = r.MarketVersion
+		}
 		if r.Op == ledger.Resolve {
 			record.Outcome = ledger.Aborted
 		}

@@ -48,9 +48,12 @@ type Lookup Key
 type StatusChange struct {
 	Market string
 	// RequestID is drawn by NewRequestID if it is empty. A retry repeats it,
-	// and so cannot undo a later change.
+	// with the same Status and MarketVersion.
 	RequestID string
 	Status    MarketStatus
+	// MarketVersion, if set, rejects the change unless the market is at this version.
+	// A reopen needs it: give the Version in the receipt of the suspension to end.
+	MarketVersion uint64
 }
 
 // Read asks for a market and one page of its records.

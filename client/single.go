@@ -38,7 +38,9 @@ func (s *session) invoke(ctx context.Context, request Request) (Result, error) {
 		m, err := unary(ctx, s.bets.GetBet, &v1.GetBetRequest{Market: r.Market, Account: r.Account, RequestId: r.RequestID})
 		return recordResult(m.GetRecord(), nil), err
 	case StatusChange:
-		m, err := unary(ctx, s.markets.SetMarketStatus, &v1.SetMarketStatusRequest{Market: r.Market, RequestId: r.RequestID, Status: r.Status})
+		m, err := unary(ctx, s.markets.SetMarketStatus, &v1.SetMarketStatusRequest{
+			Market: r.Market, RequestId: r.RequestID, Status: r.Status, MarketVersion: r.MarketVersion,
+		})
 		return recordResult(m.GetRecord(), m.GetDurableIn()), err
 	case Read:
 		m, err := unary(ctx, s.markets.ReadMarket, &v1.ReadMarketRequest{Market: r.Market, After: r.After, Limit: r.Limit, Consistency: r.consistency()})

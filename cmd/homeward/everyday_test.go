@@ -208,6 +208,24 @@ func TestTheLifeOfAMarketFromTheCommandLine(t *testing.T) {
 	c.expect("market raed", "", "error: unknown command")
 }
 
+func TestARepeatedReopenCommandCannotUndoALaterSuspension(t *testing.T) {
+	c := newTabletop(t)
+	c.expect("market reopen north.final", "", "error: there is no market")
+	c.expect("market create north.final", "", "created")
+	c.expect("market suspend north.final", "", "version after 2")
+	c.expect("market reopen north.final", "", "accepted: reopen the market", "named version 2")
+	c.expect("market suspend north.final", "", "version after 4")
+	c.expect("market suspend north.final", "", "version after 5")
+
+	// The reopen "lost" was meant for version 4, and never arrived.
+	c.expect("market reopen north.final --request-id lost", "", "error: a reopen with --request-id needs --market-version")
+	for range 2 {
+		c.expect("market reopen north.final --request-id lost --market-version 4", "", "rejected (version changed)", "position 6", "error: north.final did not change")
+	}
+	c.expect("market reopen north.final --request-id lost --market-version 5", "", "error: already exists")
+	c.expect("market read north.final", "", "is suspended, at version 5")
+}
+
 func TestStatusAndGrantsCommands(t *testing.T) {
 	c := newTabletop(t)
 	c.expect("grants", "", "north/0 2 south-1 south-1, witness-1")

@@ -79,7 +79,7 @@ func newMarketRead(f *requestFlags) *cobra.Command {
 			reading, err := c.ReadMarket(ctx, read)
 			switch {
 			case errors.Is(err, client.ErrNotFound):
-				return fmt.Errorf("there is no market %s: check its id, or run homeward market create %[1]s", read.Market)
+				return noSuchMarket(read.Market)
 			case err != nil:
 				return err
 			case f.json:
@@ -128,9 +128,13 @@ func newMarketChange(f *requestFlags, status client.MarketStatus, short string) 
 		Args:    wantArgs(1, 1),
 		RunE: f.run(func(ctx context.Context, c *client.Client, w io.Writer, args []string) error {
 			change.Market = args[0]
+			if status == client.Open && change.RequestID != "" && change.MarketVersion == 0 {
+				return errors.New("a reopen with --request-id needs --market-version too, or a repeat could undo a later suspension: " +
+					"give the version that the first attempt named, or leave out both to reopen the market as it is now")
+			}
 			receipt, err := c.SetMarketStatus(ctx, change)
 			if err != nil {
-				return err
+				return explainChange(verb, change.Market, err)
 			}
 			if err := f.printReceipt(w, receipt); err != nil {
 				return err
@@ -143,5 +147,30 @@ func newMarketChange(f *requestFlags, status client.MarketStatus, short string) 
 		}),
 	}
 	cmd.Flags().StringVar(&change.RequestID, "request-id", "", "repeat an earlier change's `id`, to learn its fate (default a new one)")
+	versionDefault := "any"
+	if status == client.Open {
+		versionDefault = "the version when the command starts"
+	}
+	cmd.Flags().Uint64Var(&change.MarketVersion, "market-version", 0, "change the market only if it is still at this `version` (default "+versionDefault+")")
 	return cmd
+}
+
+// explainChange adds the next step to the error of a change of status.
+func explainChange(verb, market string, err error) error {
+	if errors.Is(err, client.ErrNotFound) {
+		return noSuchMarket(market)
+	}
+	doubt, ok := errors.AsType[*client.InDoubtError](err)
+	if !ok {
+		return err
+	}
+	repeat := fmt.Sprintf("homeward market %s %s --request-id %s", verb, market, doubt.Key.RequestID)
+	if doubt.MarketVersion != 0 {
+		repeat += fmt.Sprintf(" --market-version %d", doubt.MarketVersion)
+	}
+	return fmt.Errorf("the change is in doubt, and may still take effect (%v): to learn its fate, run %s", doubt.Cause, repeat)
+}
+
+func noSuchMarket(id string) error {
+	return fmt.Errorf("there is no market %s: check its id, or run homeward market create %[1]s", id)
 }

@@ -24,6 +24,12 @@ func (f *requestFlags) printReceipt(w io.Writer, r client.Receipt) error {
 		fmt.Fprintf(t, "  account\t%s\n", r.Account)
 	}
 	fmt.Fprintf(t, "  request id\t%s\n", r.RequestId)
+	if r.MarketVersion != 0 {
+		fmt.Fprintf(t, "  named version\t%d\n", r.MarketVersion)
+	}
+	if r.Version != 0 {
+		fmt.Fprintf(t, "  version after\t%d\n", r.Version)
+	}
 	if r.Liability != 0 {
 		fmt.Fprintf(t, "  liability\t%d\n", r.Liability)
 	}

@@ -189,10 +189,10 @@ func (c *cluster) lookUp(node string, bet *pb.PlaceBetRequest) (*pb.Record, erro
 	return r.GetRecord(), err
 }
 
-func (c *cluster) setStatus(node, market, id string, status pb.MarketStatus) *pb.Record {
+func (c *cluster) setStatus(node, market, id string, status pb.MarketStatus, version uint64) *pb.Record {
 	c.t.Helper()
 	return insist(c, func() (*pb.SetMarketStatusResponse, error) {
-		return attempt[pb.SetMarketStatusResponse](c, node, setStatus, &pb.SetMarketStatusRequest{Market: market, RequestId: id, Status: status})
+		return attempt[pb.SetMarketStatusResponse](c, node, setStatus, &pb.SetMarketStatusRequest{Market: market, RequestId: id, Status: status, MarketVersion: version})
 	}).Record
 }
 

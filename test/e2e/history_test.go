@@ -24,7 +24,7 @@ const (
 
 func TestHistoryUnderFaultsIsLinearizable(t *testing.T) {
 	c := start(t, rig.Options{})
-	h := &recorder{cluster: c, began: time.Now(), replies: make(map[string]int)}
+	h := &recorder{cluster: c, began: time.Now(), replies: make(map[string]int), versions: make(map[string]uint64)}
 	running, cancel := context.WithCancel(t.Context())
 	var clients sync.WaitGroup
 	t.Cleanup(clients.Wait)
@@ -66,7 +66,8 @@ type recorder struct {
 
 	historyMu  sync.Mutex
 	operations []porcupine.Operation
-	replies    map[string]int // By market.
+	replies    map[string]int    // By market.
+	versions   map[string]uint64 // By market: the newest in any reply.
 }
 
 // runClient draws keys from a window that it shares with the market's other
@@ -76,8 +77,11 @@ func (h *recorder) runClient(running context.Context, market string, random *ran
 	for ; running.Err() == nil; time.Sleep(pollEvery) {
 		n := h.repliesFor(market)/2 + random.IntN(3)
 		r := request{market: market, verb: verbs[random.IntN(len(verbs))], key: fmt.Sprint("bet-", n), stake: int64(n + 1)}
+		if r.verb == verbReopen {
+			r.version = h.versionOf(market)
+		}
 		if r.verb == verbSuspend || r.verb == verbReopen {
-			r.key = fmt.Sprint("change-", r.verb, "-", n)
+			r.key = fmt.Sprint("change-", r.verb, "-", n, "-", r.version)
 		}
 		h.perform(r, random)
 	}
@@ -103,6 +107,7 @@ func (h *recorder) perform(r request, random *rand.Rand) {
 		h.historyMu.Lock()
 		h.operations = append(h.operations, porcupine.Operation{Input: r, Output: got, Call: called, Return: h.now()})
 		h.replies[r.market]++
+		h.versions[r.market] = max(h.versions[r.market], got.version)
 		h.historyMu.Unlock()
 		return
 	}
@@ -110,13 +115,14 @@ func (h *recorder) perform(r request, random *rand.Rand) {
 
 func (h *recorder) send(ctx context.Context, node string, r request) (reply, error) {
 	replyOf := func(answer interface{ GetRecord() *pb.Record }, err error) (reply, error) {
-		return reply{position: answer.GetRecord().GetPosition(), outcome: answer.GetRecord().GetOutcome()}, err
+		record := answer.GetRecord()
+		return reply{position: record.GetPosition(), outcome: record.GetOutcome(), version: record.GetVersion()}, err
 	}
 	bet := &pb.PlaceBetRequest{
 		Market: r.market, Account: "ana", RequestId: r.key,
 		Bet: &pb.Bet{Selection: 1, Side: pb.Side_SIDE_BACK, Price: 250, Stake: r.stake},
 	}
-	change := &pb.SetMarketStatusRequest{Market: r.market, RequestId: r.key, Status: pb.MarketStatus_MARKET_STATUS_OPEN}
+	change := &pb.SetMarketStatusRequest{Market: r.market, RequestId: r.key, Status: pb.MarketStatus_MARKET_STATUS_OPEN, MarketVersion: r.version}
 	switch r.verb {
 	case verbPlace:
 		return replyOf(call[pb.PlaceBetResponse](ctx, h.cluster, node, placeBet, bet))
@@ -129,7 +135,8 @@ func (h *recorder) send(ctx context.Context, node string, r request) (reply, err
 		return replyOf(call[pb.SetMarketStatusResponse](ctx, h.cluster, node, setStatus, change))
 	}
 	view, err := call[pb.ReadMarketResponse](ctx, h.cluster, node, readMarket, &pb.ReadMarketRequest{Market: r.market})
-	return reply{position: view.GetPosition(), escrow: view.GetEscrow(), suspended: view.GetStatus() == pb.MarketStatus_MARKET_STATUS_SUSPENDED}, err
+	suspended := view.GetStatus() == pb.MarketStatus_MARKET_STATUS_SUSPENDED
+	return reply{position: view.GetPosition(), escrow: view.GetEscrow(), suspended: suspended, version: view.GetVersion()}, err
 }
 
 func (h *recorder) now() int64 { return int64(time.Since(h.began)) }
@@ -138,6 +145,12 @@ func (h *recorder) repliesFor(market string) int {
 	h.historyMu.Lock()
 	defer h.historyMu.Unlock()
 	return h.replies[market]
+}
+
+func (h *recorder) versionOf(market string) uint64 {
+	h.historyMu.Lock()
+	defer h.historyMu.Unlock()
+	return max(h.versions[market], 1)
 }
 
 func (h *recorder) awaitProgress() {

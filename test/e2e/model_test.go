@@ -14,6 +14,7 @@ type request struct {
 	market, key string
 	verb        verb
 	stake       int64
+	version     uint64 // Of a reopen.
 }
 
 type verb int
@@ -31,6 +32,7 @@ type reply struct {
 	outcome   pb.Outcome // Of a write.
 	escrow    int64      // Of a read, as is suspended.
 	suspended bool
+	version   uint64 // Of a read, a suspension or a reopen.
 }
 
 // market is what one machine that never fails would hold. It shares no code with the ledger.
@@ -38,12 +40,13 @@ type market struct {
 	position  uint64
 	escrow    int64
 	suspended bool
+	version   uint64
 	records   map[string]reply
 }
 
 func (m market) step(r request) (market, reply) {
 	if r.verb == verbRead {
-		return m, reply{position: m.position, escrow: m.escrow, suspended: m.suspended}
+		return m, reply{position: m.position, escrow: m.escrow, suspended: m.suspended, version: m.version}
 	}
 	if record, ok := m.records[r.key]; ok {
 		return m, record
@@ -53,8 +56,12 @@ func (m market) step(r request) (market, reply) {
 	switch {
 	case r.verb == verbResolve:
 		record.outcome = pb.Outcome_OUTCOME_ABORTED
+	case r.verb == verbReopen && r.version != m.version:
+		record.outcome, record.version = pb.Outcome_OUTCOME_REJECTED, m.version
 	case r.verb != verbPlace:
 		m.suspended = r.verb == verbSuspend
+		m.version++
+		record.version = m.version
 	case m.suspended:
 		record.outcome = pb.Outcome_OUTCOME_REJECTED
 	default:
@@ -77,23 +84,27 @@ var marketModel = porcupine.Model{
 		}
 		return parts
 	},
-	Init: func() any { return market{position: 1, records: map[string]reply{}} }, // Its creation is its first record.
+	Init: func() any { return market{position: 1, version: 1, records: map[string]reply{}} }, // Its creation is its first record.
 	Step: func(state, input, output any) (bool, any) {
 		next, want := state.(market).step(input.(request))
 		return output == want, next
 	},
 	Equal: func(a, b any) bool {
 		x, y := a.(market), b.(market)
-		return x.escrow == y.escrow && x.suspended == y.suspended && maps.Equal(x.records, y.records)
+		return x.escrow == y.escrow && x.suspended == y.suspended && x.version == y.version && maps.Equal(x.records, y.records)
 	},
 }
 
 func TestModelCatchesPlantedFaults(t *testing.T) {
 	var (
-		bet      = request{key: "b", verb: verbPlace, stake: 10}
-		other    = request{key: "c", verb: verbPlace, stake: 10}
-		resolve  = request{key: "b", verb: verbResolve}
-		suspend  = request{key: "s", verb: verbSuspend}
+		bet     = request{key: "b", verb: verbPlace, stake: 10}
+		other   = request{key: "c", verb: verbPlace, stake: 10}
+		resolve = request{key: "b", verb: verbResolve}
+		suspend = request{key: "s", verb: verbSuspend}
+		reopen  = request{key: "r", verb: verbReopen, version: 1}
+		changed = func(position, version uint64) reply {
+			return reply{position: position, outcome: pb.Outcome_OUTCOME_ACCEPTED, version: version}
+		}
 		read     = request{verb: verbRead}
 		accepted = func(position uint64) reply { return reply{position: position, outcome: pb.Outcome_OUTCOME_ACCEPTED} }
 		aborted  = func(position uint64) reply { return reply{position: position, outcome: pb.Outcome_OUTCOME_ABORTED} }
@@ -107,8 +118,9 @@ func TestModelCatchesPlantedFaults(t *testing.T) {
 		"a bet is lost":                 {bet, other, accepted(2), accepted(3), accepted(2)},
 		"a placed bet is aborted":       {bet, resolve, accepted(2), accepted(2), aborted(3)},
 		"an aborted bet gets in":        {resolve, bet, aborted(2), aborted(2), accepted(3)},
-		"a bet gets past a suspension":  {suspend, bet, accepted(2), reply{position: 3, outcome: pb.Outcome_OUTCOME_REJECTED}, accepted(3)},
-		"an owner read misses a record": {bet, read, accepted(2), reply{position: 2, escrow: 10}, reply{position: 1}},
+		"a bet gets past a suspension":  {suspend, bet, changed(2, 2), reply{position: 3, outcome: pb.Outcome_OUTCOME_REJECTED}, accepted(3)},
+		"a stale reopen gets in":        {suspend, reopen, changed(2, 2), reply{position: 3, outcome: pb.Outcome_OUTCOME_REJECTED, version: 2}, changed(3, 3)},
+		"an owner read misses a record": {bet, read, accepted(2), reply{position: 2, escrow: 10, version: 1}, reply{position: 1, version: 1}},
 	} {
 		for second, want := range map[reply]bool{c.right: true, c.wrong: false} {
 			history := []porcupine.Operation{

@@ -148,15 +148,15 @@ func TestEveryProcessIsKilledAndRestarted(t *testing.T) {
 
 func TestSuspensionHoldsAcrossFailover(t *testing.T) {
 	c := start(t, rig.Options{})
-	suspension := c.setStatus("north-1", derby, "goal", pb.MarketStatus_MARKET_STATUS_SUSPENDED)
+	suspension := c.setStatus("north-1", derby, "goal", pb.MarketStatus_MARKET_STATUS_SUSPENDED, 0)
 	c.fault("kill", "north")
 	late := c.newBet(derby)
 	rejection := c.place("south-1", late).Record
 	if rejection.Reason != pb.Reason_REASON_MARKET_SUSPENDED || rejection.Epoch <= suspension.Epoch {
 		t.Fatalf("after %v, a bet got %v", suspension, rejection)
 	}
-	c.setStatus("south-2", derby, "kick-off", pb.MarketStatus_MARKET_STATUS_OPEN)
-	c.mustEqual(c.setStatus("south-2", derby, "goal", pb.MarketStatus_MARKET_STATUS_SUSPENDED), suspension)
+	c.setStatus("south-2", derby, "kick-off", pb.MarketStatus_MARKET_STATUS_OPEN, suspension.Version)
+	c.mustEqual(c.setStatus("south-2", derby, "goal", pb.MarketStatus_MARKET_STATUS_SUSPENDED, 0), suspension)
 	c.mustEqual(c.place("south-2", late).Record, rejection)
 	c.accept("south-1", derby) // The retried suspension has not undone the reopening.
 	c.audit("south")

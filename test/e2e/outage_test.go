@@ -50,7 +50,7 @@ func TestWitnessWarnsAndThenRefusesAtItsBudget(t *testing.T) {
 	c.accept("south-1", derby) // The warning left time to act.
 	stop := c.keepBetting()
 	c.awaitRefusal("south-1", derby, "resource_exhausted", "witness-1 has spent its disk budget", "raise witness_budget")
-	c.setStatus("south-1", derby, "still-possible", pb.MarketStatus_MARKET_STATUS_OPEN)
+	c.setStatus("south-1", derby, "still-possible", pb.MarketStatus_MARKET_STATUS_OPEN, 1)
 
 	c.fault("start", "north")
 	c.acceptEverywhere("south-1")

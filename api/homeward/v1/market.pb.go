@@ -267,9 +267,13 @@ func (x *Market) GetVersion() uint64 {
 type SetMarketStatusRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Market string                 `protobuf:"bytes,1,opt,name=market,proto3" json:"market,omitempty"`
-	// [A-Za-z0-9_-]{1,64}. A retry repeats it, and so cannot undo a later change.
-	RequestId     string       `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Status        MarketStatus `protobuf:"varint,3,opt,name=status,proto3,enum=homeward.v1.MarketStatus" json:"status,omitempty"`
+	// [A-Za-z0-9_-]{1,64}. A retry repeats it, with the same status and version.
+	RequestId string       `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Status    MarketStatus `protobuf:"varint,3,opt,name=status,proto3,enum=homeward.v1.MarketStatus" json:"status,omitempty"`
+	// The version to change. If the market is at any other, the change is rejected.
+	// A reopen without it is invalid_argument: give the version in the record of the
+	// suspension that you mean to end. A suspension or a close may leave it out.
+	MarketVersion uint64 `protobuf:"varint,4,opt,name=market_version,json=marketVersion,proto3" json:"market_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,9 +329,16 @@ func (x *SetMarketStatusRequest) GetStatus() MarketStatus {
 	return MarketStatus_MARKET_STATUS_UNSPECIFIED
 }
 
+func (x *SetMarketStatusRequest) GetMarketVersion() uint64 {
+	if x != nil {
+		return x.MarketVersion
+	}
+	return 0
+}
+
 type SetMarketStatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Rejected if the market is unknown or closed.
+	// Rejected if the market is unknown or closed, or its version has changed.
 	Record        *Record  `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
 	DurableIn     []string `protobuf:"bytes,2,rep,name=durable_in,json=durableIn,proto3" json:"durable_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -809,12 +820,13 @@ const file_homeward_v1_market_proto_rawDesc = "" +
 	"\tmax_stake\x18\x04 \x01(\x03R\bmaxStake\x12#\n" +
 	"\rmax_liability\x18\x05 \x01(\x03R\fmaxLiability\x121\n" +
 	"\x06status\x18\x06 \x01(\x0e2\x19.homeward.v1.MarketStatusR\x06status\x12\x18\n" +
-	"\aversion\x18\a \x01(\x04R\aversion\"\x82\x01\n" +
+	"\aversion\x18\a \x01(\x04R\aversion\"\xa9\x01\n" +
 	"\x16SetMarketStatusRequest\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x121\n" +
-	"\x06status\x18\x03 \x01(\x0e2\x19.homeward.v1.MarketStatusR\x06status\"e\n" +
+	"\x06status\x18\x03 \x01(\x0e2\x19.homeward.v1.MarketStatusR\x06status\x12%\n" +
+	"\x0emarket_version\x18\x04 \x01(\x04R\rmarketVersion\"e\n" +
 	"\x17SetMarketStatusResponse\x12+\n" +
 	"\x06record\x18\x01 \x01(\v2\x13.homeward.v1.RecordR\x06record\x12\x1d\n" +
 	"\n" +

@@ -208,6 +208,11 @@ func (m *SetMarketStatusRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MarketVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MarketVersion))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Status != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Status))
 		i--
@@ -722,6 +727,9 @@ func (m *SetMarketStatusRequest) SizeVT() (n int) {
 	}
 	if m.Status != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Status))
+	}
+	if m.MarketVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MarketVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1366,6 +1374,25 @@ func (m *SetMarketStatusRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Status |= MarketStatus(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarketVersion", wireType)
+			}
+			m.MarketVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MarketVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -288,7 +288,9 @@ type Record struct {
 	// For a change to the market: its version afterwards.
 	Version uint64 `protobuf:"varint,12,opt,name=version,proto3" json:"version,omitempty"`
 	// Only on the record that creates the market.
-	Rules         *Rules `protobuf:"bytes,13,opt,name=rules,proto3" json:"rules,omitempty"`
+	Rules *Rules `protobuf:"bytes,13,opt,name=rules,proto3" json:"rules,omitempty"`
+	// For a change of status: the version that its request named, if any.
+	MarketVersion uint64 `protobuf:"varint,14,opt,name=market_version,json=marketVersion,proto3" json:"market_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -412,6 +414,13 @@ func (x *Record) GetRules() *Rules {
 		return x.Rules
 	}
 	return nil
+}
+
+func (x *Record) GetMarketVersion() uint64 {
+	if x != nil {
+		return x.MarketVersion
+	}
+	return 0
 }
 
 // Bet holds a bet's terms. A retry must repeat them exactly.
@@ -561,7 +570,7 @@ var File_homeward_v1_record_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_record_proto_rawDesc = "" +
 	"\n" +
-	"\x18homeward/v1/record.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xdc\x03\n" +
+	"\x18homeward/v1/record.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x83\x04\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -578,7 +587,8 @@ const file_homeward_v1_record_proto_rawDesc = "" +
 	" \x01(\v2\x1a.google.protobuf.TimestampR\tdecidedAt\x121\n" +
 	"\x06status\x18\v \x01(\x0e2\x19.homeward.v1.MarketStatusR\x06status\x12\x18\n" +
 	"\aversion\x18\f \x01(\x04R\aversion\x12(\n" +
-	"\x05rules\x18\r \x01(\v2\x12.homeward.v1.RulesR\x05rules\"v\n" +
+	"\x05rules\x18\r \x01(\v2\x12.homeward.v1.RulesR\x05rules\x12%\n" +
+	"\x0emarket_version\x18\x0e \x01(\x04R\rmarketVersion\"v\n" +
 	"\x03Bet\x12\x1c\n" +
 	"\tselection\x18\x01 \x01(\rR\tselection\x12%\n" +
 	"\x04side\x18\x02 \x01(\x0e2\x11.homeward.v1.SideR\x04side\x12\x14\n" +

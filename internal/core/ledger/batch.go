@@ -18,14 +18,16 @@ import (
 //	body   = nothing                                 for an aborted key
 //	       | selection price<<1|lay stake            for a rejected bet
 //	       | selection price<<1|lay stake balance    for an accepted bet
-//	       | status version                          for a change of status
-//	       | status version note                     for one on the market of notes
+//	       | status version market-version?          for a change of status
+//	       | status version note market-version?     for one on the market of notes
 //	       | status version rules                    for a market's creation
 //
 // A record depends on no other, and starts with its length and key, so a search
-// steps over records without decoding them.
+// steps over records without decoding them. Format 2 added market-version, which
+// is left out if the request named none, so one decoder reads both formats.
 const (
-	batchVersion = 1
+	oldestBatchVersion = 1
+	batchVersion       = 2
 
 	// maxRecordSize is more than any record takes, but for a note.
 	maxRecordSize = 320
@@ -58,6 +60,9 @@ func appendStored(b []byte, s *stored, base Micros) []byte {
 		} else if s.Market == NotesMarket {
 			b = wire.Bytes(b, s.Note)
 		}
+		if s.MarketVersion != 0 {
+			b = wire.Uint(b, s.MarketVersion)
+		}
 	case s.Outcome != Aborted:
 		b = wire.Uint(b, s.Bet.Selection)
 		b = wire.Uint(b, s.Bet.Price<<1|uint32(s.Bet.Side-Back))
@@ -86,8 +91,8 @@ func readBatch(epoch topology.Epoch, batch []byte) (batchReader, error) {
 	if len(batch) == 0 {
 		return br, nil
 	}
-	if version := br.rest.Uint(); version != batchVersion {
-		return batchReader{}, fmt.Errorf("batch has format %d, and this build reads format %d: run a newer build", version, batchVersion)
+	if version := br.rest.Uint(); version < oldestBatchVersion || version > batchVersion {
+		return batchReader{}, fmt.Errorf("batch has format %d, and this build reads up to format %d: run a newer build", version, batchVersion)
 	}
 	br.base = Micros(br.rest.Uint())
 	return br, br.rest.Err()
@@ -135,6 +140,9 @@ func (s *stored) readChange(r *wire.Reader) {
 		s.Rules = readRules(r)
 	} else if s.Market == NotesMarket {
 		s.Note = r.String()
+	}
+	if !s.isCreation() && r.Len() > 0 {
+		s.MarketVersion = r.Uint()
 	}
 	if s.Status == 0 || s.Outcome == Aborted {
 		r.Fail()

@@ -63,6 +63,12 @@ func setStatus(id string, status ledger.Status) ledger.Request {
 	return ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: final, RequestID: id}, Status: status}
 }
 
+func reopen(id string, version uint64) ledger.Request {
+	req := setStatus(id, ledger.Open)
+	req.MarketVersion = version
+	return req
+}
+
 func resolve(id string) ledger.Request {
 	return ledger.Request{Op: ledger.Resolve, Key: place(id, 1).Key}
 }
@@ -98,12 +104,12 @@ func seal(d *ledger.Draft, requests ...ledger.Request) []byte {
 
 // everyKind returns a batch with each shape of record.
 func everyKind() []byte {
-	return seal(newReplica().BeginDraft(), create, place("a", 60), place("b", 60), resolve("c"), setStatus("d", ledger.Closed))
+	return seal(newReplica().BeginDraft(), create, place("a", 60), place("b", 60), resolve("c"), setStatus("d", ledger.Closed), reopen("e", 7))
 }
 
 // Logs are kept for ever. If this test fails, add a format instead of changing it.
 func TestBatchFormatIsFixed(t *testing.T) {
-	const want = "018080e2c4f2a29903170b6e6f7274682e66696e616c00000101000101030000641a0b6e6f7274682e66696e616c03616e61016101020201f4033c3c190b6e6f7274682e66696e616c03616e61016226030401f4033c150b6e6f7274682e66696e616c03616e610163030406140b6e6f7274682e66696e616c0001640105080302"
+	const want = "028080e2c4f2a29903170b6e6f7274682e66696e616c00000101000101030000641a0b6e6f7274682e66696e616c03616e61016101020201f4033c3c190b6e6f7274682e66696e616c03616e61016226030401f4033c150b6e6f7274682e66696e616c03616e610163030406140b6e6f7274682e66696e616c0001640105080302150b6e6f7274682e66696e616c0001650e060a010207"
 	if got := hex.EncodeToString(everyKind()); got != want {
 		t.Errorf("got  %s\nwant %s", got, want)
 	}
@@ -153,6 +159,44 @@ func TestALogWhoseTimeDecreasesStillApplies(t *testing.T) {
 	}
 }
 
+func TestBatchFormat1IsStillRead(t *testing.T) {
+	// A creation, two bets, a resolve, and a reopen that named no version.
+	batch, _ := hex.DecodeString("018080e2c4f2a29903170b6e6f7274682e66696e616c00000101000101030000641a0b6e6f7274682e66696e616c03616e61016101020101f4033c3c190b6e6f7274682e66696e616c03616e61016226030301f4033c150b6e6f7274682e66696e616c03616e610163030405140b6e6f7274682e66696e616c0001640105070102")
+	r := newReplica()
+	if err := r.apply(batch); err != nil {
+		t.Fatal(err)
+	}
+	if view, _ := r.Read(final, 0, 10); len(view.Records) != 5 || view.Escrow != 60 || view.Version != 2 {
+		t.Errorf("the market is %+v", view)
+	}
+	retry := reopen("d", 1)
+	if rec, _, found, _ := r.Find(retry.Key); !found || rec.Outcome != ledger.Accepted || retry.Conflicts(&rec) {
+		t.Errorf("a retry of the old reopen does not get its record, %+v", rec)
+	}
+}
+
+// outcomes decides the requests in order on a new replica, and returns each one's reason for rejection.
+func outcomes(t *testing.T, requests ...ledger.Request) (reasons []ledger.Reason) {
+	t.Helper()
+	r := newReplica()
+	if err := r.apply(seal(r.BeginDraft(), requests...)); err != nil {
+		t.Fatal(err)
+	}
+	for _, req := range requests {
+		rec, _, _, _ := r.Find(req.Key)
+		reasons = append(reasons, rec.Reason)
+	}
+	return reasons
+}
+
+func TestNothingDelayedUndoesALaterSuspension(t *testing.T) {
+	got := outcomes(t, create, setStatus("s1", ledger.Suspended), setStatus("s2", ledger.Suspended),
+		reopen("meant-for-s1", 2), create, place("a", 1), reopen("meant-for-s2", 3), place("b", 1))
+	if want := []ledger.Reason{0, 0, 0, ledger.VersionChanged, 0, ledger.MarketSuspended, 0, 0}; !slices.Equal(got, want) {
+		t.Errorf("the reasons are %v, want %v", got, want)
+	}
+}
+
 func TestRecordsInFlightAreInvisibleAndDroppable(t *testing.T) {
 	r := newReplica()
 	d := r.BeginDraft()
@@ -186,10 +230,10 @@ func TestApplyRefusesALogThatDoesNotAddUp(t *testing.T) {
 		}
 		return batches
 	}
-	a := history(create, place("a", 10), place("b", 10), setStatus("c", ledger.Open))
+	a := history(create, place("a", 10), place("b", 10), reopen("c", 1))
 	b := history(create, place("a", 11))
 	c := history(create, setStatus("s", ledger.Suspended))
-	d := history(create, setStatus("s", ledger.Open), resolve("r"))
+	d := history(create, reopen("s", 1), resolve("r"))
 	for want, batches := range map[string][][]byte{
 		"position 1":  {a[0], a[2]},
 		"position 2":  {a[0], a[1], a[1]},
@@ -197,7 +241,7 @@ func TestApplyRefusesALogThatDoesNotAddUp(t *testing.T) {
 		"not open":    {a[0], c[1], a[2]},
 		"version 2":   {a[0], d[1], d[2], a[3]},
 		"malformed":   {a[0][:len(a[0])-1]},
-		"newer build": {slices.Concat([]byte{2}, a[0][1:])},
+		"newer build": {slices.Concat([]byte{3}, a[0][1:])},
 	} {
 		if err := newReplica().apply(batches...); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got error %v, want one that mentions %q", err, want)

@@ -63,7 +63,7 @@ func (m *market) decide(req *Request, held int64, now Micros) Record {
 	case Create:
 		rec.Status, rec.Rules, rec.Version = Open, req.Rules, 1
 	case SetStatus:
-		rec.Status, rec.Version, rec.Note = req.Status, m.version, req.Note
+		rec.Status, rec.Version, rec.MarketVersion, rec.Note = req.Status, m.version, req.MarketVersion, req.Note
 		if rec.Reason = m.refuseChange(req); rec.Reason == 0 {
 			rec.Version++
 		}

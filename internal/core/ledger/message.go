@@ -57,7 +57,8 @@ func AppendRecord(b []byte, rec *Record) []byte {
 	b = wire.Uint(wire.Uint(b, rec.Outcome), rec.Reason)
 	b = wire.Uint(b, rec.DecidedAt)
 	if rec.isChange() {
-		return wire.Bytes(appendRules(wire.Uint(wire.Uint(b, rec.Status), rec.Version), rec.Rules), rec.Note)
+		b = appendRules(wire.Uint(wire.Uint(b, rec.Status), rec.Version), rec.Rules)
+		return wire.Uint(wire.Bytes(b, rec.Note), rec.MarketVersion)
 	}
 	return wire.Uint(appendBet(b, rec.Bet), rec.Liability)
 }
@@ -70,7 +71,7 @@ func ReadRecord(r *wire.Reader, rec *Record) {
 	rec.DecidedAt = Micros(r.Uint())
 	if rec.isChange() {
 		rec.Status, rec.Version, rec.Rules = Status(r.UintUpTo(uint64(Closed))), r.Uint(), readRules(r)
-		rec.Note = r.String()
+		rec.Note, rec.MarketVersion = r.String(), r.Uint()
 	} else {
 		rec.Bet, rec.Liability = readBet(r), readAmount(r)
 	}

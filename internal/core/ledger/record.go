@@ -19,6 +19,8 @@ type Record struct {
 	Rules   Rules  // Only on the record that creates the market.
 	Version uint64 // The market's version after the change.
 	Note    string // Only on NotesMarket.
+	// MarketVersion is the version that a change of status named, or zero if it named none.
+	MarketVersion uint64
 }
 
 // Key identifies a request for ever. A change of status has no account, and a

@@ -6,7 +6,7 @@ type Request struct {
 	Key
 
 	Bet           Bet    // Place.
-	MarketVersion uint64 // Place, SetStatus: if not zero, reject unless the market is at this version.
+	MarketVersion uint64 // Place, SetStatus: if not zero, reject unless the market is at this version. A reopen must set it.
 	NotAfter      Micros // Place: if not zero, reject if decided later than this.
 
 	Status Status // SetStatus.

@@ -26,6 +26,8 @@ func TestValidateNamesTheProblem(t *testing.T) {
 		{"market", place("a", 1), func(r *request) { r.Market = "north." + strings.Repeat("z", 49) }},
 		{"account", place("a", 1), func(r *request) { r.Account = "" }},
 		{"account", resolve("a"), func(r *request) { r.Account = "" }},
+		{"marketVersion", reopen("a", 1), func(r *request) { r.MarketVersion = 0 }},
+		{"", setStatus("a", ledger.Suspended), func(r *request) { r.MarketVersion = 0 }},
 		{"account", setStatus("a", ledger.Open), func(r *request) { r.Account = "ana" }},
 		{"requestId", place("a", 1), func(r *request) { r.RequestID = strings.Repeat("z", 65) }},
 		{"requestId", place("a", 1), func(r *request) { r.RequestID = "a\x00" }},
@@ -59,9 +61,11 @@ func TestConflicts(t *testing.T) {
 	otherRules, otherConditions := create, place("a", 60)
 	otherRules.Rules.MinStake = 1
 	otherConditions.MarketVersion, otherConditions.NotAfter = 9, 9
+	otherVersion := setStatus("d", ledger.Closed)
+	otherVersion.MarketVersion = 1
 	for want, requests := range map[bool][]ledger.Request{
-		false: {create, place("a", 60), otherConditions, resolve("a"), place("c", 5), setStatus("d", ledger.Closed)},
-		true:  {otherRules, place("a", 61), place("b", 1), setStatus("d", ledger.Open)},
+		false: {create, place("a", 60), otherConditions, resolve("a"), place("c", 5), setStatus("d", ledger.Closed), reopen("e", 7)},
+		true:  {otherRules, place("a", 61), place("b", 1), reopen("d", 1), reopen("e", 2), otherVersion},
 	} {
 		for _, req := range requests {
 			if rec, _, found, _ := r.Find(req.Key); !found || req.Conflicts(&rec) != want {

@@ -51,7 +51,7 @@ func (r *Request) validateOp() error {
 	case Create:
 		return cmp.Or(absent("account", r.Account), absent("requestId", r.RequestID), r.Rules.validate())
 	case SetStatus:
-		return cmp.Or(absent("account", r.Account), validateID("requestId", r.RequestID), r.Status.validate())
+		return cmp.Or(absent("account", r.Account), validateID("requestId", r.RequestID), r.validateChange())
 	case Read:
 		if r.Limit > MaxPage {
 			return fmt.Errorf("limit is %d: ask for at most %d records, and page on with after", r.Limit, MaxPage)
@@ -63,7 +63,8 @@ func (r *Request) validateOp() error {
 
 // Conflicts reports whether r reuses rec's key with other terms. If not, rec is
 // r's answer. A bet's market version and deadline are conditions, not terms: a
-// retry may change them, and still gets the first decision.
+// retry may change them, and still gets the first decision. A change's market
+// version is a term: "reopen version 2" and "reopen version 4" are different requests.
 func (r *Request) Conflicts(rec *Record) bool {
 	switch r.Op {
 	case Place:
@@ -71,7 +72,10 @@ func (r *Request) Conflicts(rec *Record) bool {
 	case Create:
 		return rec.Rules != r.Rules
 	case SetStatus:
-		return rec.Status != r.Status
+		// Batch format 1 has reopens that named no version. A retry of one now has
+		// to name some version, and must still get its record.
+		anyVersion := rec.Status == Open && rec.MarketVersion == 0
+		return rec.Status != r.Status || (rec.MarketVersion != r.MarketVersion && !anyVersion)
 	}
 	return false
 }
@@ -128,9 +132,14 @@ func (r Rules) validate() error {
 	return nil
 }
 
-func (s Status) validate() error {
-	if s < Open || s > Closed {
+// validateChange makes a reopen name the version that it reopens. Otherwise one
+// that was delayed could arrive after a later suspension, and undo it.
+func (r *Request) validateChange() error {
+	switch {
+	case r.Status < Open || r.Status > Closed:
 		return errors.New("status is not valid: choose open, suspended or closed")
+	case r.Status == Open && r.MarketVersion == 0:
+		return errors.New("a reopen has no marketVersion: give the version in the record of the suspension that it should end")
 	}
 	return nil
 }

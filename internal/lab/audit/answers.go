@@ -100,6 +100,9 @@ func (m *market) checkAnswer(r *request, rec *history.Record) {
 				return fmt.Sprintf("the answer was %s, but the ledger has %s", describe(answer), describe(rec))
 			})
 		}
+		if r.Op == history.Reopen {
+			m.check(Suspension, r.MarketVersion != 0, func() string { return fmt.Sprintf("%s named no version, and was not refused", r) })
+		}
 		m.check(Terms, !conflicts(r, answer), func() string {
 			return fmt.Sprintf("%s, with terms %+v, was answered with %s", r, r.Bet, describe(answer))
 		})

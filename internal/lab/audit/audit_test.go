@@ -78,6 +78,15 @@ var plants = []struct {
 	{"a bet on a suspended market", Suspension, func(w *world) {
 		w.rewrite("suspended", func(r *history.Record) { r.Outcome, r.Reason, r.Liability = history.Accepted, 0, 30 })
 	}},
+	{"a stale reopen accepted", Outcomes, func(w *world) {
+		w.named["reopen"].MarketVersion = 1
+		w.rewrite("reopen", func(r *history.Record) { r.MarketVersion = 1 })
+	}},
+	{"a reopen with no version accepted", Suspension, func(w *world) {
+		w.named["reopen"].MarketVersion = 0
+		w.rewrite("reopen", func(r *history.Record) { r.MarketVersion = 0 })
+	}},
+	{"a reopen of another version answered as a retry", Terms, func(w *world) { w.again("refreshed", "reopen").MarketVersion = 3 }},
 	{"a bet slipped in before a suspension", Suspension, func(w *world) {
 		w.named["lay"].Sent, w.named["lay"].Answered = w.named["suspended"].Sent, w.named["suspended"].Answered
 		w.forget("early read")

@@ -98,7 +98,8 @@ func (s state) explains(rec *history.Record, limits rules, atRisk int64) bool {
 	case creates(rec):
 		return accepted && s.status == 0 && rec.Status == history.Open && rec.Version == s.version+1
 	case rec.Account == "":
-		against := s.againstChange()
+		against := s.againstChange() |
+			when(rec.MarketVersion != 0 && rec.MarketVersion != s.version, homewardv1.Reason_REASON_VERSION_CHANGED)
 		return accepted && against == 0 && rec.Version == s.version+1 || rejected && against.has(rec.Reason)
 	case rec.Outcome == history.Aborted:
 		return rec.Bet == history.Bet{}
@@ -130,6 +131,9 @@ func describe(rec *history.Record) string {
 	}
 	if rec.Account == "" {
 		fmt.Fprintf(&b, "%s, version %d", rec.Status, rec.Version)
+		if rec.MarketVersion != 0 {
+			fmt.Fprintf(&b, ", naming version %d", rec.MarketVersion)
+		}
 	} else {
 		fmt.Fprintf(&b, "%+v, liability %d", rec.Bet, rec.Liability)
 	}

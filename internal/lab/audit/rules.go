@@ -23,6 +23,8 @@ func wellFormed(r *request) bool {
 		return fits && nameID.MatchString(r.Account) && nameID.MatchString(r.RequestID)
 	case history.Resolve:
 		return nameID.MatchString(r.Account) && nameID.MatchString(r.RequestID)
+	case history.Reopen:
+		return r.MarketVersion != 0 && nameID.MatchString(r.RequestID)
 	default:
 		return r.Op.Reads() || nameID.MatchString(r.RequestID)
 	}
@@ -110,7 +112,7 @@ func conflicts(r *request, rec *history.Record) bool {
 	case history.Resolve:
 		return false
 	default:
-		return rec.Status != statusAsked[r.Op]
+		return rec.Status != statusAsked[r.Op] || rec.MarketVersion != r.MarketVersion
 	}
 }
 

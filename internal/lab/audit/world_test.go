@@ -56,7 +56,8 @@ func cleanWorld() *world {
 	w.ask("suspend", history.Entry{Op: history.Suspend, Key: key("", "s1")}, history.Record{Outcome: history.Accepted, Status: history.Suspended, Version: 2})
 	w.place("suspended", back, history.Record{Outcome: history.Rejected, Reason: history.Reason(homewardv1.Reason_REASON_MARKET_SUSPENDED)})
 	w.read("local read", history.ReadLocal)
-	w.ask("reopen", history.Entry{Op: history.Reopen, Key: key("", "s2")}, history.Record{Outcome: history.Accepted, Status: history.Open, Version: 3})
+	w.ask("reopen", history.Entry{Op: history.Reopen, Key: key("", "s2"), MarketVersion: 2},
+		history.Record{Outcome: history.Accepted, Status: history.Open, Version: 3, MarketVersion: 2})
 	w.read("owner read", history.ReadOwner)
 	w.place("malformed", history.Bet{}, history.Record{}).Result = history.Refused
 	w.ledger = w.ledger[:len(w.ledger)-1]
@@ -229,5 +230,6 @@ func toAPI(r history.Record) *homewardv1.Record {
 		Outcome: homewardv1.Outcome(r.Outcome), Reason: homewardv1.Reason(r.Reason), Liability: r.Liability,
 		Bet:       &homewardv1.Bet{Selection: r.Bet.Selection, Side: homewardv1.Side(r.Bet.Side), Price: r.Bet.Price, Stake: r.Bet.Stake},
 		DecidedAt: timestamppb.New(time.UnixMicro(r.DecidedAt)), Status: homewardv1.MarketStatus(r.Status), Version: r.Version,
+		MarketVersion: r.MarketVersion,
 	}
 }

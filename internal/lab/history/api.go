@@ -18,6 +18,8 @@ func RecordOf(r *homewardv1.Record) Record {
 		DecidedAt: r.GetDecidedAt().AsTime().UnixMicro(),
 		Status:    Status(r.GetStatus()),
 		Version:   r.GetVersion(),
+
+		MarketVersion: r.GetMarketVersion(),
 	}
 }
 

@@ -11,7 +11,7 @@ type Entry struct {
 	Op Op
 	Key
 	Bet           Bet    // Place.
-	MarketVersion uint64 // Place: a condition, if not zero.
+	MarketVersion uint64 // Place: a condition, if not zero. A change of status: one of its terms.
 	NotAfter      int64  // Place: a condition, if not zero. Microseconds since 1970.
 
 	Via Sites // The region tried first.
@@ -49,6 +49,9 @@ const (
 
 // Reads reports whether the request is answered with a View, not a Record.
 func (op Op) Reads() bool { return op >= ReadOwner }
+
+// Changes reports whether the request sets a market's status.
+func (op Op) Changes() bool { return op >= Suspend && op <= Close }
 
 func (op Op) String() string {
 	return name(op, "", "place", "resolve", "suspend", "reopen", "close", "owner read", "local read")

@@ -35,6 +35,8 @@ func appendEntry(b []byte, e *Entry) []byte {
 	b = appendNumbers(b, uint64(e.Due), uint64(e.Sent-e.Due))
 	if e.Op == Place {
 		b = appendNumbers(appendBet(b, e.Bet), e.MarketVersion, uint64(e.NotAfter))
+	} else if e.Op.Changes() {
+		b = appendNumbers(b, e.MarketVersion)
 	}
 	if e.Result != Unanswered {
 		b = appendNumbers(b, uint64(e.Answered-e.Sent))
@@ -58,7 +60,7 @@ func appendRecord(b []byte, r *Record, flags byte) []byte {
 		b = appendBet(b, r.Bet)
 	}
 	b = append(b, byte(r.Outcome), byte(r.Reason), byte(r.Status))
-	return appendNumbers(b, r.Position, r.Epoch, uint64(r.Liability), uint64(r.DecidedAt), r.Version)
+	return appendNumbers(b, r.Position, r.Epoch, uint64(r.Liability), uint64(r.DecidedAt), r.Version, r.MarketVersion)
 }
 
 func appendKey(b []byte, k Key) []byte {
@@ -100,6 +102,8 @@ func (r *reader) entry(e *Entry) {
 	e.Sent = e.Due + time.Duration(r.number())
 	if e.Op == Place {
 		e.Bet, e.MarketVersion, e.NotAfter = r.bet(), r.number(), int64(r.number())
+	} else if e.Op.Changes() {
+		e.MarketVersion = r.number()
 	}
 	if e.Result != Unanswered {
 		e.Answered = e.Sent + time.Duration(r.number())
@@ -130,6 +134,7 @@ func (r *reader) record(rec *Record, flags byte) {
 	rec.Outcome, rec.Reason, rec.Status = Outcome(r.byte()), Reason(r.byte()), Status(r.byte())
 	rec.Position, rec.Epoch = r.number(), r.number()
 	rec.Liability, rec.DecidedAt, rec.Version = int64(r.number()), int64(r.number()), r.number()
+	rec.MarketVersion = r.number()
 }
 
 func (r *reader) key() Key { return Key{r.string(), r.string(), r.string()} }

@@ -18,6 +18,8 @@ type Record struct {
 	DecidedAt int64  // Microseconds since 1970.
 	Status    Status // On a change to the market: what was asked for.
 	Version   uint64 // On a change to the market: its version afterwards.
+
+	MarketVersion uint64 // On a change of status: the version that it named, if any.
 }
 
 // Key identifies a request. A change of status has no account.

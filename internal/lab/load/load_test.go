@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -26,7 +27,7 @@ import (
 )
 
 // backend stands behind the gateways of both regions. It accepts everything, but
-// leaves to bets the moment at which each bet is answered.
+// leaves to bets the moment at which each bet or change of status is answered.
 type backend struct {
 	*registrytest.Memory
 	bets func(shard.Call)
@@ -34,7 +35,7 @@ type backend struct {
 
 func (b backend) Submit(calls []shard.Call) {
 	for _, c := range calls {
-		if c.Request.Op == ledger.Place {
+		if c.Request.Op == ledger.Place || c.Request.Op == ledger.SetStatus {
 			b.bets(c)
 		} else {
 			accept(c)
@@ -155,6 +156,49 @@ func TestTheLoopIsOpenAndEveryAnswerIsKept(t *testing.T) {
 	}
 	if total.Bets != bets || echoes == 0 || total.Max < w.Duration/2 {
 		t.Errorf("%d bets gave %d echoes and %+v", bets, echoes, total)
+	}
+}
+
+func TestAReopenWaitsForEarlierChangesAndNamesTheirNewestVersion(t *testing.T) {
+	trace, err := parseTrace(strings.NewReader(`0,reopen,north,north.a,r0,,,,,
+1,suspend,north,north.a,slow,,,,,
+2,suspend,south,north.a,quick,,,,,
+3,reopen,north,north.a,r1,,,,,
+4,suspend,north,north.a,later,,,,,
+5,reopen,south,north.a,r1,,,,,
+6,reopen,south,north.a,r2,,,,,
+`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	versions := map[string]uint64{"r0": 2, "quick": 3, "slow": 4, "later": 5, "r1": 5, "r2": 6}
+	laterArrived := make(chan struct{})
+	arrive := sync.OnceFunc(func() { close(laterArrived) })
+	answer := func(c shard.Call) {
+		go func() {
+			switch c.Request.RequestID {
+			case "slow":
+				<-laterArrived // So the waiting reopen must not hold up the rows behind it.
+			case "later":
+				arrive()
+			}
+			record := ledger.Record{Key: c.Request.Key, Outcome: ledger.Accepted, Version: versions[c.Request.RequestID]}
+			c.Caller.Answer(c.Tag, &shard.Answer{Record: record})
+		}()
+	}
+	// Of two parts, the first must get all of the market's changes.
+	h, _ := run(t, prepare(t, answer, Options{Source: trace, Parts: 2}))
+	want, reopens := map[string]uint64{"r0": 1, "r1": 4, "r2": 5}, 0
+	for e := range h.All() {
+		if e.Result != history.OK || e.MarketVersion != want[e.RequestID] {
+			t.Errorf("%s named version %d and ended %s, want version %d", e.RequestID, e.MarketVersion, e.Result, want[e.RequestID])
+		}
+		if e.Op == history.Reopen && !e.Echo {
+			reopens++
+		}
+	}
+	if reopens != 4 {
+		t.Errorf("%d reopens were sent, want 4", reopens)
 	}
 }
 

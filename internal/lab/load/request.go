@@ -14,6 +14,7 @@ import (
 type request struct {
 	row
 	sender  *sender
+	change  *change      // Only on a change of status.
 	sent    atomic.Int64 // By the history's clock. Zero until the first attempt.
 	entered atomic.Bool  // It has its entry, so any further answer is an echo.
 }
@@ -39,6 +40,9 @@ func (r *request) done(result client.Result) {
 func (r *request) enter(e *history.Entry) {
 	r.sender.history.Add(e)
 	if !e.Echo {
+		if r.change != nil {
+			r.change.answered <- e.Record.Version
+		}
 		r.sender.meter.end(e)
 		r.sender.open.Done()
 	}
@@ -46,7 +50,7 @@ func (r *request) enter(e *history.Entry) {
 
 func (r *request) entry(result client.Result) history.Entry {
 	e := history.Entry{
-		Op: r.op, Key: r.Key, Bet: r.bet, Via: r.via, Retry: r.retry,
+		Op: r.op, Key: r.Key, Bet: r.bet, MarketVersion: r.change.version(), Via: r.via, Retry: r.retry,
 		Due: r.due, Sent: time.Duration(r.sent.Load()), Answered: r.sender.history.Now(),
 		Result: resultOf(result.Err), From: history.SiteOf(result.Region),
 	}
@@ -79,7 +83,8 @@ func resultOf(err error) history.Result {
 
 var statuses = [...]client.MarketStatus{history.Suspend: client.Suspended, history.Reopen: client.Open, history.Close: client.Closed}
 
-func (r *row) request() client.Request {
+// request takes the version that a change of status names.
+func (r *row) request(marketVersion uint64) client.Request {
 	switch r.op {
 	case history.Place:
 		return client.Bet{
@@ -91,5 +96,5 @@ func (r *row) request() client.Request {
 	case history.ReadOwner, history.ReadLocal:
 		return client.Read{Market: r.Market, Local: r.op == history.ReadLocal}
 	}
-	return client.StatusChange{Market: r.Market, RequestID: r.RequestID, Status: statuses[r.op]}
+	return client.StatusChange{Market: r.Market, RequestID: r.RequestID, Status: statuses[r.op], MarketVersion: marketVersion}
 }

@@ -21,6 +21,7 @@ type sender struct {
 	client      *client.Client
 	part, parts int
 	meter       meter
+	changes     changes
 	open        sync.WaitGroup // The requests that have no entry yet.
 
 	history  *history.History
@@ -28,7 +29,7 @@ type sender struct {
 }
 
 func newSender(c *client.Client, part, parts int) *sender {
-	return &sender{client: c, part: part, parts: parts, meter: meter{tally: newTally()}}
+	return &sender{client: c, part: part, parts: parts, meter: meter{tally: newTally()}, changes: newChanges()}
 }
 
 // run returns when every request that it sent has its entry.
@@ -57,9 +58,18 @@ func (s *sender) run(ctx context.Context, source Source, storm Storm) {
 // send blocks only while the client has all the requests in flight that it may.
 func (s *sender) send(row row) *request {
 	r := &request{row: row, sender: s}
-	call := client.Call{Request: row.request(), Via: regionNames[row.via], Deadline: s.deadline, Done: r.done, Observer: r}
 	s.open.Add(1)
 	s.meter.begin()
+	if row.op.Changes() {
+		s.changes.send(r, s.dispatch)
+	} else {
+		s.dispatch(r)
+	}
+	return r
+}
+
+func (s *sender) dispatch(r *request) {
+	call := client.Call{Request: r.request(r.change.version()), Via: regionNames[r.via], Deadline: s.deadline, Done: r.done, Observer: r}
 	err := s.client.Send(call)
 	for errors.Is(err, client.ErrBusy) {
 		time.Sleep(time.Millisecond)
@@ -68,7 +78,6 @@ func (s *sender) send(row row) *request {
 	if err != nil {
 		r.done(client.Result{Err: err})
 	}
-	return r
 }
 
 var regionNames = [...]string{history.North: "north", history.South: "south"}

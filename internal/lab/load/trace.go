@@ -46,19 +46,23 @@ func (t *Trace) rates() (writes, reads float64) {
 	return float64(t.writes) / seconds, float64(t.reads) / seconds
 }
 
-// rows deals the trace out like cards.
+// rows deals the trace out like cards, except that all of a market's changes go to
+// one part, because a reopen depends on the answers to the earlier ones.
 func (t *Trace) rows(part, parts int) iter.Seq[row] {
 	return func(yield func(row) bool) {
-		skip := part
+		dealt := 0
 		for _, b := range t.blocks {
 			text := b.text
 			for _, p := range b.rows {
 				account, id := text[:p.accountLen], text[p.accountLen:][:p.idLen]
 				text = text[len(account)+len(id):]
-				if skip--; skip >= 0 {
+				owner := dealt % parts
+				if dealt++; p.op.Changes() {
+					owner = int(p.market) % parts
+				}
+				if owner != part {
 					continue
 				}
-				skip = parts - 1
 				key := history.Key{Market: t.markets[p.market], Account: account, RequestID: id}
 				if !yield(row{Key: key, bet: p.bet, due: p.due, op: p.op, via: p.via}) {
 					return

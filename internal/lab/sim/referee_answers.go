@@ -23,6 +23,7 @@ type keyStory struct {
 type marketStory struct {
 	records map[uint64]*ledger.Record // By position.
 	newest  uint64
+	version uint64        // The highest in any record that was shown.
 	views   []ledger.View // Held against the records at the end, when all are known.
 }
 
@@ -119,12 +120,13 @@ func (ref *referee) sawRecord(r *replica, rec *ledger.Record) {
 		ref.fail("records follow what was acknowledged before them", "%v shows %+v, first sent after a client saw position %d", r, *rec, key.floor)
 	default:
 		key.record, m.records[rec.Position], m.newest = rec, rec, max(m.newest, rec.Position)
+		m.version = max(m.version, rec.Version)
 	}
 }
 
 func askedFor(req *ledger.Request, rec *ledger.Record) bool {
 	return (req.Op == ledger.Resolve) == (rec.Outcome == ledger.Aborted) && req.Bet == rec.Bet && req.Rules == rec.Rules &&
-		(req.Op != ledger.SetStatus || req.Status == rec.Status)
+		(req.Op != ledger.SetStatus || req.Status == rec.Status && req.MarketVersion == rec.MarketVersion)
 }
 
 // checkBooks adds a market up from its records, once a final read has shown them
@@ -142,6 +144,8 @@ func (ref *referee) checkBooks(market string) {
 		case position > 1 && rec.Epoch < m.records[position-1].Epoch:
 			ref.fail("epochs never go back", "%+v follows a record of a later epoch", *rec)
 		case rec.Outcome != ledger.Accepted:
+		case rec.MarketVersion != 0 && rec.MarketVersion != book.Version:
+			ref.fail("no bet gets into a suspended market", "%+v changed version %d", *rec, book.Version)
 		case rec.Account == "":
 			book.Status, book.Version = rec.Status, book.Version+1
 			if rec.RequestID == "" {
@@ -172,10 +176,10 @@ func (ref *referee) writeOff(heir *replica) {
 	}
 	ref.shown = slices.DeleteFunc(ref.shown, func(s shown) bool { return !heir.written.holds(s.Point) })
 	for _, m := range ref.markets {
-		m.newest = 0
+		m.newest, m.version = 0, 0
 		maps.DeleteFunc(m.records, func(position uint64, rec *ledger.Record) bool {
 			if heir.written.holds(ref.homes[decision{rec.Key, rec.Epoch}]) {
-				m.newest = max(m.newest, position)
+				m.newest, m.version = max(m.newest, position), max(m.version, rec.Version)
 				return false
 			}
 			ref.reach(RecordGivenUp)

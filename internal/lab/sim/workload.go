@@ -75,7 +75,11 @@ func (w *workload) request() {
 		w.after(w.between(ms, 500*ms), func() { w.write(bet) })
 	case roll < 17:
 		status := pick(w.dice, ledger.Suspended, ledger.Open, ledger.Open)
-		w.write(ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: pick(w.dice, w.markets...), RequestID: w.newID()}, Status: status})
+		change := ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: pick(w.dice, w.markets...), RequestID: w.newID()}, Status: status}
+		if status == ledger.Open { // It names the newest version that any client has seen, which may be stale by now.
+			change.MarketVersion = max(1, w.refereeOf(change.Market).market(change.Market).version)
+		}
+		w.write(change)
 	default:
 		w.read(w.entrance(), w.earlierBet().Key, w.oneIn(2))
 	}

@@ -140,6 +140,7 @@ func TestBadRequestsNeverReachTheBackend(t *testing.T) {
 		{"BetService/ResolveBet", `{"market":"north.final","requestId":"b7"}`, "account"},
 		{"BetService/GetBet", ``, "market"},
 		{"MarketService/SetMarketStatus", `{"market":"north.a","requestId":"s","status":258}`, "status is 258"},
+		{"MarketService/SetMarketStatus", `{"market":"north.a","requestId":"s","status":"MARKET_STATUS_OPEN"}`, "marketVersion"},
 		{"MarketService/ReadMarket", `{"market":"north.a","limit":1001}`, "limit"},
 		{"MarketService/ReadMarket", `{"market":"north.a","consistency":3}`, "consistency"},
 		{"MarketService/CreateMarkets", `{}`, "from 1 to"},

@@ -97,9 +97,10 @@ func decodeSetStatus(r *ledger.Request, m *pb.SetMarketStatusRequest) error {
 		return fmt.Errorf("status is %v: use MARKET_STATUS_OPEN, MARKET_STATUS_SUSPENDED or MARKET_STATUS_CLOSED", m.Status)
 	}
 	*r = ledger.Request{
-		Op:     ledger.SetStatus,
-		Key:    ledger.Key{Market: m.Market, RequestID: m.RequestId},
-		Status: ledger.Status(m.Status),
+		Op:            ledger.SetStatus,
+		Key:           ledger.Key{Market: m.Market, RequestID: m.RequestId},
+		Status:        ledger.Status(m.Status),
+		MarketVersion: m.MarketVersion,
 	}
 	return r.Validate()
 }

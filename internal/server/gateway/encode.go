@@ -21,18 +21,19 @@ type recordMessage struct {
 func (m *recordMessage) encode(r *ledger.Record) *pb.Record {
 	m.decidedAt = timestamppb.Timestamp{Seconds: int64(r.DecidedAt / 1e6), Nanos: int32(r.DecidedAt%1e6) * 1e3}
 	m.record = pb.Record{
-		Market:    r.Market,
-		Position:  r.Position,
-		Epoch:     uint64(r.Epoch),
-		Account:   r.Account,
-		RequestId: r.RequestID,
-		Outcome:   pb.Outcome(r.Outcome),
-		Reason:    pb.Reason(r.Reason),
-		Liability: r.Liability,
-		DecidedAt: &m.decidedAt,
-		Status:    pb.MarketStatus(r.Status),
-		Version:   r.Version,
-		Rules:     encodeRules(r.Rules),
+		Market:        r.Market,
+		Position:      r.Position,
+		Epoch:         uint64(r.Epoch),
+		Account:       r.Account,
+		RequestId:     r.RequestID,
+		Outcome:       pb.Outcome(r.Outcome),
+		Reason:        pb.Reason(r.Reason),
+		Liability:     r.Liability,
+		DecidedAt:     &m.decidedAt,
+		Status:        pb.MarketStatus(r.Status),
+		Version:       r.Version,
+		Rules:         encodeRules(r.Rules),
+		MarketVersion: r.MarketVersion,
 	}
 	if r.Bet != (ledger.Bet{}) {
 		m.bet = pb.Bet{Selection: r.Bet.Selection, Side: pb.Side(r.Bet.Side), Price: r.Bet.Price, Stake: r.Bet.Stake}

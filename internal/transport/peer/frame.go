@@ -14,7 +14,7 @@ import (
 const MaxPayload = 8 << 20
 
 // version numbers the protocol between nodes, payloads included.
-const version = 3
+const version = 4
 
 // A frame is this header, little-endian, and then its payload. The checksum is
 // the CRC-32C of everything after it. TLS guards the wire; the checksum guards

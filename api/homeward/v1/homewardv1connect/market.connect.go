@@ -55,6 +55,8 @@ type MarketServiceClient interface {
 	CreateMarkets(context.Context, *connect.Request[v1.CreateMarketsRequest]) (*connect.Response[v1.CreateMarketsResponse], error)
 	// SetMarketStatus suspends, reopens or closes a market, and bumps its version.
 	// Once a suspension is acknowledged, no later bet gets in until it is reopened.
+	// A reopen names the version that it reopens, so a delayed one cannot undo a
+	// later suspension.
 	SetMarketStatus(context.Context, *connect.Request[v1.SetMarketStatusRequest]) (*connect.Response[v1.SetMarketStatusResponse], error)
 	// ReadMarket returns a market and one page of its records, or not_found.
 	ReadMarket(context.Context, *connect.Request[v1.ReadMarketRequest]) (*connect.Response[v1.ReadMarketResponse], error)
@@ -142,6 +144,8 @@ type MarketServiceHandler interface {
 	CreateMarkets(context.Context, *connect.Request[v1.CreateMarketsRequest]) (*connect.Response[v1.CreateMarketsResponse], error)
 	// SetMarketStatus suspends, reopens or closes a market, and bumps its version.
 	// Once a suspension is acknowledged, no later bet gets in until it is reopened.
+	// A reopen names the version that it reopens, so a delayed one cannot undo a
+	// later suspension.
 	SetMarketStatus(context.Context, *connect.Request[v1.SetMarketStatusRequest]) (*connect.Response[v1.SetMarketStatusResponse], error)
 	// ReadMarket returns a market and one page of its records, or not_found.
 	ReadMarket(context.Context, *connect.Request[v1.ReadMarketRequest]) (*connect.Response[v1.ReadMarketResponse], error)

@@ -61,9 +61,10 @@ func (m *model) decide(req *ledger.Request, now ledger.Micros) bool {
 	case ledger.Create:
 		rec.Status, rec.Rules, rec.Version = ledger.Open, req.Rules, 1
 	case ledger.SetStatus:
-		rec.Status, rec.Version = req.Status, view.Version+1
+		rec.Status, rec.Version, rec.MarketVersion = req.Status, view.Version+1, req.MarketVersion
 		rejectIf(view.Version == 0, ledger.UnknownMarket)
 		rejectIf(view.Status == ledger.Closed, ledger.MarketClosed)
+		rejectIf(req.MarketVersion > 0 && req.MarketVersion != view.Version, ledger.VersionChanged)
 	case ledger.Place:
 		rules := view.Rules
 		rec.Bet, rec.Liability = req.Bet, Liability(req.Bet).Int64()
@@ -111,6 +112,9 @@ func RandomRequest(r *rand.Rand, now ledger.Micros) ledger.Request {
 			req.Status = ledger.Suspended
 		} else if roll == 9 && market%4 > 1 {
 			req.Status = ledger.Closed
+		}
+		if req.Status == ledger.Open || r.IntN(4) == 0 {
+			req.MarketVersion = 1 + r.Uint64N(4)
 		}
 	case roll < 20:
 		req.Op = ledger.Resolve

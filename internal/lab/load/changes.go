@@ -1,0 +1,71 @@
+package load
+
+import "github.com/kestrel-odds/homeward/internal/lab/history"
+
+// changes chooses the version that each of a sender's reopens names: the newest
+// among the answers to the market's earlier changes. Only the goroutine that
+// sends the rows uses it.
+type changes struct {
+	last map[string]*change // By market.
+	// reopens holds the change that preceded each reopen's first row. A row that
+	// repeats the key is a retry, so it names the same version.
+	reopens map[history.Key]*change
+}
+
+// change is a suspension, reopen or close on its way.
+type change struct {
+	named    uint64      // The version that its request names.
+	answered chan uint64 // Receives the version in its record, or zero if it got none.
+
+	settled chan struct{} // Closed once it and all of the market's earlier changes have ended.
+	newest  uint64        // The newest version among their records.
+}
+
+func newChanges() changes {
+	return changes{last: map[string]*change{}, reopens: map[history.Key]*change{}}
+}
+
+// send dispatches a suspension or a close at once. A reopen waits for the market's
+// earlier changes in a goroutine of its own, so that it holds up no other row.
+func (cs changes) send(r *request, dispatch func(*request)) {
+	earlier := cs.last[r.Market]
+	c := &change{answered: make(chan uint64, 1), settled: make(chan struct{})}
+	r.change, cs.last[r.Market] = c, c
+	settle := func() {
+		c.newest = max(<-c.answered, earlier.wait())
+		close(c.settled)
+	}
+	if r.op != history.Reopen {
+		dispatch(r)
+		go settle()
+		return
+	}
+	basis, retry := cs.reopens[r.Key]
+	if !retry {
+		basis, cs.reopens[r.Key] = earlier, earlier
+	}
+	go func() {
+		earlier.wait()
+		c.named = basis.wait()
+		dispatch(r)
+		settle()
+	}()
+}
+
+// version returns the version that c's request names, or zero if c is nil.
+func (c *change) version() uint64 {
+	if c == nil {
+		return 0
+	}
+	return c.named
+}
+
+// wait returns the market's newest version once c has settled. A nil change
+// stands for the market's creation, which is version 1.
+func (c *change) wait() uint64 {
+	if c == nil {
+		return 1
+	}
+	<-c.settled
+	return c.newest
+}
