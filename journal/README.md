@@ -7,6 +7,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [Durable in both regions](durable-in-both-regions.md): while one is dead, the witness holds the second copy.
 - [Ownership](ownership.md): leases over Raft, calls that wait where they arrive, and one cure for every bad disk.
 - [A reopen names its version](stale-reopen.md), so that a delayed one cannot undo a later suspension.
+- [Room in the escrow](escrow-reserve.md): half of it is reserved, so that one huge bet cannot block a market.
 - [Changing the cluster](changing-the-cluster.md): a registry with no consensus of its own, and replicas that lie dormant.
 - [Security](security.md): tokens in the registry, certificates that change in place, and what TLS costs.
 - [The feed, and backups made from it](feed-and-backup.md): a cursor into every log, and what its readers cost the bettors.

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -194,6 +195,32 @@ func TestNothingDelayedUndoesALaterSuspension(t *testing.T) {
 		reopen("meant-for-s1", 2), create, place("a", 1), reopen("meant-for-s2", 3), place("b", 1))
 	if want := []ledger.Reason{0, 0, 0, ledger.VersionChanged, 0, ledger.MarketSuspended, 0, 0}; !slices.Equal(got, want) {
 		t.Errorf("the reasons are %v, want %v", got, want)
+	}
+}
+
+func TestHugeBetsLeaveRoomForOrdinaryOnes(t *testing.T) {
+	for _, rules := range []ledger.Rules{{Selections: 1}, {Selections: 1, MaxStake: math.MaxInt64, MaxLiability: math.MaxInt64}} {
+		requests := []ledger.Request{{Op: ledger.Create, Key: create.Key, Rules: rules}, place("largest", math.MaxInt64)}
+		// Each power of two is tried twice, which would fill whatever room the larger ones left.
+		for stake := int64(1) << 62; stake > 0; stake /= 2 {
+			requests = append(requests, place(fmt.Sprint("a", stake), stake), place(fmt.Sprint("b", stake), stake))
+		}
+		lay := place("lay", 2_000_000_000) // The stake is ordinary, and the liability is not.
+		lay.Bet.Side, lay.Bet.Price = ledger.Lay, ledger.MaxPrice
+		requests = append(requests, lay, place("over", 1_000_000_000_001), place("at", 1_000_000_000_000))
+		for i := range requests {
+			requests[i].Account = requests[i].RequestID // So that no account meets the cap.
+		}
+		for i, reason := range outcomes(t, requests...) {
+			liability, _ := requests[i].Bet.Liability()
+			want := ledger.Reason(0)
+			if liability > 1_000_000_000_000 && i != 2 { // The first bet of 2^62 fits.
+				want = ledger.EscrowFull
+			}
+			if reason != want {
+				t.Fatalf("with rules %+v, a liability of %d got reason %d, want %d", rules, liability, reason, want)
+			}
+		}
 	}
 }
 

@@ -1,9 +1,6 @@
 package ledger
 
-import (
-	"bytes"
-	"math"
-)
+import "bytes"
 
 // market is the sum of one market's records. The zero value is a market never
 // heard of. One that has records but no status was bet on, and never created.
@@ -114,7 +111,7 @@ func (m *market) refuseBet(req *Request, liability, held int64, now Micros) Reas
 		return AboveMaxStake
 	case m.capped() && !fits(held, liability, m.rules.MaxLiability):
 		return OverLiabilityCap
-	case !fits(m.escrow, liability, math.MaxInt64):
+	case !fits(m.escrow, liability, escrowCeiling(liability)):
 		return EscrowFull
 	}
 	return 0

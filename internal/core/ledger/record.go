@@ -75,7 +75,7 @@ const (
 	BelowMinStake
 	AboveMaxStake
 	OverLiabilityCap
-	EscrowFull // The market's escrow would pass the largest 64-bit number.
+	EscrowFull // The market's escrow has no room for the bet: see escrowCeiling.
 )
 
 // Status says whether a market takes bets. Zero means that it was never created.

@@ -89,7 +89,7 @@ func (s state) againstBet(limits rules, bet history.Bet, atRisk int64) reasons {
 		when(bet.Stake < limits.minStake, homewardv1.Reason_REASON_BELOW_MIN_STAKE) |
 		when(limits.maxStake > 0 && bet.Stake > limits.maxStake, homewardv1.Reason_REASON_ABOVE_MAX_STAKE) |
 		when(limits.maxLiability > 0 && owed > limits.maxLiability-atRisk, homewardv1.Reason_REASON_OVER_LIABILITY_CAP) |
-		when(owed > math.MaxInt64-s.escrow, homewardv1.Reason_REASON_ESCROW_FULL)
+		when(owed > math.MaxInt64-s.escrow || owed > 1e12 && owed > 1<<62-s.escrow, homewardv1.Reason_REASON_ESCROW_FULL)
 }
 
 func (s state) againstConditions(r *request, decidedAt int64) reasons {

@@ -78,6 +78,7 @@ func (m *model) decide(req *ledger.Request, now ledger.Micros) bool {
 		rejectIf(rules.MaxStake > 0 && req.Bet.Stake > rules.MaxStake, ledger.AboveMaxStake)
 		rejectIf(rules.MaxLiability > 0 && uint64(held)+uint64(rec.Liability) > uint64(rules.MaxLiability), ledger.OverLiabilityCap)
 		rejectIf(uint64(view.Escrow)+uint64(rec.Liability) > math.MaxInt64, ledger.EscrowFull)
+		rejectIf(rec.Liability > 1e12 && uint64(view.Escrow)+uint64(rec.Liability) > 1<<62, ledger.EscrowFull)
 	}
 	m.byKey[req.Key] = rec
 	m.byMarket[req.Market] = append(m.byMarket[req.Market], rec)
