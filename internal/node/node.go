@@ -147,7 +147,7 @@ func (n *Node) open() (err error) {
 			err = n.asError(p)
 		}
 	}()
-	if n.disk, err = store.Open(n.dataDir(), n.Config.Charter(), n.Self, n.Log); err != nil {
+	if n.disk, err = store.Open(n.dataDir(), n.Config.Charter(), n.Self, store.Options{Log: n.Log}); err != nil {
 		return err
 	}
 	if found := n.disk.Found(); found != store.Intact {

@@ -39,7 +39,7 @@ func (n *Node) closeStorage(cause error) error {
 	}
 	errs = append(errs, n.disk.Close())
 	if errors.Is(cause, shard.ErrDiverged) {
-		errs = append(errs, store.SetAside(n.dataDir()))
+		errs = append(errs, store.SetAside(n.dataDir(), store.Options{}))
 	}
 	return errors.Join(errs...)
 }

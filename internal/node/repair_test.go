@@ -3,7 +3,6 @@ package node
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
@@ -17,10 +16,10 @@ import (
 func TestOneDamagedRunCostsNoOtherIndex(t *testing.T) {
 	for cause, wantKept := range map[error]bool{index.ErrDamaged: true, shard.ErrIndexAhead: false} {
 		dir, self := filepath.Join(t.TempDir(), "data"), topology.Node(topology.North, 1)
-		if err := store.Format(dir, "cluster", self); err != nil {
+		if err := store.Format(dir, "cluster", self, store.Options{}); err != nil {
 			t.Fatal(err)
 		}
-		disk, err := store.Open(dir, "cluster", self, slog.New(slog.DiscardHandler))
+		disk, err := store.Open(dir, "cluster", self, store.Options{})
 		if err != nil {
 			t.Fatal(err)
 		}

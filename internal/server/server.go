@@ -55,7 +55,7 @@ func prepare(cfg *config.Config, self topology.NodeID) (config.Node, *credential
 	}
 	folder, err := cfg.OpenCredentials(me)
 	if err == nil {
-		err = store.Check(me.DataDir, cfg.Charter(), self)
+		err = store.Check(me.DataDir, cfg.Charter(), self, store.Options{})
 	}
 	return me, folder, err
 }

@@ -101,7 +101,7 @@ func TestBadStartsAreNamedAndChangeNothing(t *testing.T) {
 	must(t, err)
 	defer taken.Close()
 	strangers, photos := t.TempDir(), t.TempDir()
-	must(t, store.Format(strangers, "another", north1.ID))
+	must(t, store.Format(strangers, "another", north1.ID, store.Options{}))
 	must(t, os.WriteFile(filepath.Join(photos, "cat.jpg"), []byte("meow"), 0o600))
 	disks := func() (all []map[string][]byte) {
 		for _, dir := range []string{north1.DataDir, c.node("north-2").DataDir, strangers, photos} {

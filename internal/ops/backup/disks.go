@@ -3,7 +3,6 @@ package backup
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 
@@ -21,15 +20,13 @@ const (
 	syncBytes = 4 << 20
 )
 
-var quiet = slog.New(slog.DiscardHandler)
-
 // checkUnused refuses any disk but one that is just as homeward init made it.
 func checkUnused(c *config.Config, n config.Node) error {
 	const advice = "a restore needs a new cluster, straight from homeward init, with every node's folder still on this machine"
 	if names, _ := os.ReadDir(n.DataDir); len(names) == 0 { // Open would format it.
 		return fmt.Errorf("%v has no data in %s: %s", n.ID, n.DataDir, advice)
 	}
-	disk, err := store.Open(n.DataDir, c.Charter(), n.ID, quiet)
+	disk, err := store.Open(n.DataDir, c.Charter(), n.ID, store.Options{})
 	if err != nil {
 		return fmt.Errorf("%w; %s", err, advice)
 	}
@@ -58,10 +55,10 @@ func stageDisks(c *config.Config) (ds disks, err error) {
 		if err := os.RemoveAll(d.path()); err != nil { // From a restore that was killed.
 			return ds, err
 		}
-		if err := store.Format(d.path(), c.Charter(), n.ID); err != nil {
+		if err := store.Format(d.path(), c.Charter(), n.ID, store.Options{}); err != nil {
 			return ds, err
 		}
-		if d.disk, err = store.Open(d.path(), c.Charter(), n.ID, quiet); err != nil {
+		if d.disk, err = store.Open(d.path(), c.Charter(), n.ID, store.Options{}); err != nil {
 			return ds, err
 		}
 	}

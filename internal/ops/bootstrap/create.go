@@ -102,7 +102,7 @@ func populate(dir string, c *config.Config, clientFile, token string) error {
 			continue
 		}
 		cluster.Nodes = append(cluster.Nodes, clientNode(n))
-		if err := store.Format(n.DataDir, c.Charter(), n.ID); err != nil {
+		if err := store.Format(n.DataDir, c.Charter(), n.ID, store.Options{}); err != nil {
 			return err
 		}
 	}

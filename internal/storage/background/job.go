@@ -14,9 +14,9 @@ type Job struct {
 	task  func() // The method value of run, made once.
 
 	mu        sync.Mutex
+	scheduled bool // A run is owed that has not started.
 	running   bool
-	scheduled bool          // A run is owed that has not started.
-	delay     time.Duration // Of a run that was scheduled while step was running.
+	overdue   bool // The run that is owed waits only for the present one to end.
 }
 
 // NewJob returns a job that is not scheduled.
@@ -27,26 +27,41 @@ func (g *Group) NewJob(step func()) *Job {
 }
 
 // Schedule makes sure that step starts once more after this call. If a run is
-// scheduled already, that run will do, and it keeps its own delay. If step is
-// running, the delay counts from when it returns.
+// scheduled already, that run will do, and it keeps its own delay.
+//
+// The delay counts from now. So a step that begins by scheduling its successor keeps
+// a steady rate, and one that ends by doing so rests in between.
 func (j *Job) Schedule(delay time.Duration) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if j.scheduled {
 		return
 	}
-	j.scheduled, j.delay = true, delay
-	if !j.running {
+	j.scheduled = true
+	if j.overdue = j.running && delay <= 0; !j.overdue {
 		j.group.runner.Run(delay, j.task)
 	}
 }
 
 func (j *Job) run() {
-	if !j.group.begin() {
-		return
+	for j.group.begin() && j.runOnce() {
+		// A busy job keeps its goroutine. Any other Runner decides when each step runs.
+		if _, ok := j.group.runner.(Goroutines); !ok {
+			j.group.runner.Run(0, j.task)
+			return
+		}
 	}
+}
+
+// runOnce reports whether another run is due already.
+func (j *Job) runOnce() (again bool) {
 	defer j.group.running.Done()
 	j.mu.Lock()
+	if j.running {
+		j.overdue = true
+		j.mu.Unlock()
+		return false
+	}
 	j.running, j.scheduled = true, false
 	j.mu.Unlock()
 
@@ -54,7 +69,6 @@ func (j *Job) run() {
 
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if j.running = false; j.scheduled {
-		j.group.runner.Run(j.delay, j.task)
-	}
+	again, j.running, j.overdue = j.overdue, false, false
+	return again
 }

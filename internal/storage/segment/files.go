@@ -1,19 +1,21 @@
 package segment
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
-// fileCache keeps segments open for reading. When it is full it closes any one
-// of them: to open a file again costs only microseconds.
+// fileCache keeps segments open for reading. When it is full it closes the one that
+// it opened first: to open a file again costs only microseconds.
 type fileCache struct {
 	dir   folder
 	limit int
 
-	mu   sync.Mutex
-	open map[uint64]*sharedFile
+	mu    sync.Mutex
+	open  map[uint64]*sharedFile
+	order []uint64 // The keys of open, oldest first.
 }
 
 // sharedFile is closed by the last of its users. The cache is one of them.
@@ -44,7 +46,7 @@ func (c *fileCache) acquire(number uint64) (*sharedFile, error) {
 		}
 		c.shrinkTo(c.limit - 1)
 		f = &sharedFile{File: file, users: 1}
-		c.open[number] = f
+		c.open[number], c.order = f, append(c.order, number)
 	}
 	f.users++
 	return f, nil
@@ -63,22 +65,24 @@ func (f *sharedFile) leave() {
 }
 
 func (c *fileCache) shrinkTo(n int) {
-	for number, f := range c.open {
-		if len(c.open) <= n {
-			return
-		}
-		delete(c.open, number)
-		f.leave()
+	for len(c.order) > n {
+		c.evict(0)
 	}
+}
+
+func (c *fileCache) evict(place int) {
+	number := c.order[place]
+	c.open[number].leave()
+	delete(c.open, number)
+	c.order = slices.Delete(c.order, place, place+1)
 }
 
 // drop lets go of a file that is to be removed, or its space would stay in use.
 func (c *fileCache) drop(number uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if f := c.open[number]; f != nil {
-		delete(c.open, number)
-		f.leave()
+	if place := slices.Index(c.order, number); place >= 0 {
+		c.evict(place)
 	}
 }
 

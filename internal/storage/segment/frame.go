@@ -53,6 +53,7 @@ type frameReader struct {
 }
 
 func newFrameReader(f io.ReaderAt, offset, limit int64, bufferBytes int) *frameReader {
+	bufferBytes = int(min(int64(bufferBytes), limit-offset))
 	return &frameReader{in: bufio.NewReaderSize(io.NewSectionReader(f, offset, limit-offset), bufferBytes), offset: offset, limit: limit}
 }
 

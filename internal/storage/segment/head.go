@@ -1,8 +1,6 @@
 package segment
 
 import (
-	"math/rand/v2"
-
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 )
@@ -18,8 +16,8 @@ type head struct {
 	replicas replicas   // Only their outlines are stored.
 }
 
-func newHead(mark topology.Mark, older []*segment, rs replicas) head {
-	return head{salt: rand.Uint64(), mark: mark, older: older, replicas: rs}
+func (d folder) newHead(mark topology.Mark, older []*segment, rs replicas) head {
+	return head{salt: d.Random(), mark: mark, older: older, replicas: rs}
 }
 
 // headSalt ties a head to its node and to the name of its file.

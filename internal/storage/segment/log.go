@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/background"
 )
 
 // maxKeptBuffer bounds the memory that one large append leaves behind.
@@ -22,7 +24,8 @@ type Log struct {
 	files  *fileCache
 	mark   atomic.Uint64
 
-	rollMu sync.Mutex // Held by a roll. Taken before appendMu.
+	rollMu   sync.Mutex // Held by each step of a roll. Taken before appendMu.
+	unsealed *retiring  // The previous tail, between the two steps.
 
 	appendMu sync.Mutex // Held by an append, and by a change of tail. Taken before mu.
 	err      error      // The first failure to write. Nothing is appended after it.
@@ -36,10 +39,9 @@ type Log struct {
 
 	verification Verification // Guarded by mu too.
 
-	wakeRoller chan struct{}
-	wakeReaper chan struct{}
-	closing    chan struct{}
-	background sync.WaitGroup
+	tasks          *background.Group
+	roller, reaper *background.Job
+	scrubber       *scrubber
 }
 
 // Append stores the writes, advances the mark by one, and syncs. A crash keeps
@@ -57,7 +59,7 @@ func (l *Log) append(ws []shard.Write) error {
 	if err := l.encode(ws); err != nil {
 		return err
 	}
-	end, err := l.tail.append(l.frame)
+	end, err := l.tail.append(l.frame, l.tuning.PreallocateBytes)
 	if err != nil {
 		return err
 	}
@@ -66,7 +68,7 @@ func (l *Log) append(ws []shard.Write) error {
 	l.mu.Unlock()
 	l.mark.Add(1)
 	if end >= l.tuning.SegmentBytes || slices.ContainsFunc(ws, forgets) && l.rollDue() {
-		wake(l.wakeRoller)
+		l.roller.Schedule(0)
 	}
 	if cap(l.frame) > maxKeptBuffer {
 		l.frame = nil
@@ -150,10 +152,10 @@ func (l *Log) Bytes() int64 {
 }
 
 // Close must be the last call, and overlap no other.
-// It writes nothing: the next Open has one way to start, whatever came before.
+// It writes no record of a clean shutdown, so Open always recovers as from a crash.
 func (l *Log) Close() error {
-	close(l.closing)
-	l.background.Wait()
+	l.tasks.Close()
+	l.scrubber.endPass()
 	l.files.close()
-	return l.tail.file.Close()
+	return errors.Join(l.finishRoll(), l.tail.file.Close())
 }

@@ -38,7 +38,7 @@ func PlanMending(o Options) (*Mending, error) {
 		return nil, err
 	}
 	for _, s := range m.log.older {
-		err := m.dir.read(s.number, func(f files.File) error { return verify(f, s, m.log.replicas.holdingsIn(s), o.Stamp, unpaced) })
+		err := m.dir.read(s.number, func(f files.File) error { return verify(f, s, m.log.replicas.holdingsIn(s), o.Stamp) })
 		if errors.Is(err, ErrDamaged) {
 			err = m.dir.read(s.number, func(f files.File) error { return m.scar(f, s) })
 		}
@@ -51,8 +51,6 @@ func PlanMending(o Options) (*Mending, error) {
 	}
 	return m, nil
 }
-
-func unpaced(int) error { return nil }
 
 // scar cuts back each replica that has a bad entry in a damaged segment.
 func (m *Mending) scar(f files.File, s *segment) error {
@@ -67,7 +65,7 @@ func (m *Mending) scar(f files.File, s *segment) error {
 		return err
 	}
 	for _, h := range m.log.replicas.holdingsIn(s) {
-		err := h.verify(f, unpaced)
+		err := h.verify(f)
 		if err == nil {
 			continue
 		} else if !errors.Is(classify(err), ErrDamaged) {
@@ -122,5 +120,5 @@ func (m *Mending) Apply(aside string) error {
 		}
 	}
 	needed := slices.DeleteFunc(append(m.log.older, m.log.segment), func(s *segment) bool { return s.spans == 0 })
-	return m.dir.adopt(newHead(m.log.mark, needed, m.log.replicas), aside)
+	return m.dir.adopt(m.dir.newHead(m.log.mark, needed, m.log.replicas), aside)
 }

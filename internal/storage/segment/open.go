@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
@@ -15,7 +16,8 @@ func Create(o Options) error {
 	if err := durable.MakeDir(o.FS, o.Dir); err != nil {
 		return err
 	}
-	return folder{o}.writeHead(1, newHead(0, nil, nil))
+	d := folder{o}
+	return d.writeHead(1, d.newHead(0, nil, nil))
 }
 
 // writeHead durably makes a segment that has a head and nothing else.
@@ -44,12 +46,11 @@ func Open(o Options) (*Log, error) {
 	t := o.Tuning.withDefaults()
 	l := &Log{
 		dir: d, tuning: t, replicas: p.replicas, older: p.older,
-		files:      &fileCache{dir: d, limit: t.OpenFiles, open: make(map[uint64]*sharedFile)},
-		wakeRoller: make(chan struct{}, 1),
-		wakeReaper: make(chan struct{}, 1),
-		closing:    make(chan struct{}),
-		unneeded:   slices.DeleteFunc(numbers, func(n uint64) bool { return n >= p.segment.number || names(p.older, n) }),
+		files:    &fileCache{dir: d, limit: t.OpenFiles, open: make(map[uint64]*sharedFile)},
+		tasks:    background.NewGroup(o.Runner),
+		unneeded: slices.DeleteFunc(numbers, func(n uint64) bool { return n >= p.segment.number || names(p.older, n) }),
 	}
+	l.roller, l.reaper, l.scrubber = l.tasks.NewJob(l.rollStep), l.tasks.NewJob(l.reapStep), newScrubber(l)
 	l.mark.Store(uint64(p.mark))
 	if err := l.start(p); err != nil {
 		return nil, err
@@ -84,8 +85,8 @@ func (d folder) load(numbers []uint64) (*replayed, error) {
 		runs = append(runs, more...)
 	}
 	p.assemble(runs)
-	for id, r := range p.replicas {
-		if !r.whole() {
+	for _, id := range p.replicas.ids() {
+		if !p.replicas[id].whole() {
 			return nil, Damaged("entries of shard %v are in no segment", id)
 		}
 	}
@@ -130,8 +131,6 @@ func (l *Log) start(p *replayed) error {
 	if err := l.roll(); err != nil {
 		return errors.Join(err, l.Close())
 	}
-	l.background.Go(l.keepRolling)
-	l.background.Go(l.reap)
-	l.background.Go(l.scrub)
+	l.scrubber.job.Schedule(0)
 	return nil
 }

@@ -3,14 +3,22 @@ package segment
 import (
 	"cmp"
 	"log/slog"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
 // Options says where a log is and what is known of it from outside.
 type Options struct {
-	FS  files.FS
+	FS     files.FS
+	Runner background.Runner
+	// Random draws the seeds of checksums. Background tasks call it.
+	Random func() uint64
+	Log    *slog.Logger
+	Tuning Tuning
+
 	Dir string
 	// Stamp is a hash of the cluster and the node. A log with another stamp is
 	// damaged, and nothing in it is kept.
@@ -20,21 +28,31 @@ type Options struct {
 	Floor topology.Mark
 	// OnDamage is told of damage that is found in the background.
 	OnDamage func(error)
-	Log      *slog.Logger
-	Tuning   Tuning
 }
 
-// Tuning is left at zero, except by tests, which reach in kilobytes what
-// otherwise takes gigabytes.
+// Tuning lets tests and the simulator reach in kilobytes what otherwise takes
+// gigabytes. A field that is zero gets the value that servers use. None of them
+// is part of the format, so a log may be reopened with other values.
 type Tuning struct {
 	// SegmentBytes is the size at which a segment is full. It bounds what Open replays.
 	SegmentBytes int64
+	// PreallocateBytes is how many zeros are written ahead of small appends, at most 128 KiB.
+	PreallocateBytes int64
 	// OpenFiles bounds the segments that are kept open for reading.
 	OpenFiles int
+	// ScrubStepBytes is how much one task of the scrubber reads.
+	ScrubStepBytes int
+	// ScrubPause is the wait between two passes of the scrubber.
+	ScrubPause time.Duration
 }
 
 func (t Tuning) withDefaults() Tuning {
-	return Tuning{SegmentBytes: cmp.Or(t.SegmentBytes, 64<<20), OpenFiles: cmp.Or(t.OpenFiles, 512)}
+	t.SegmentBytes = cmp.Or(t.SegmentBytes, 64<<20)
+	t.PreallocateBytes = min(cmp.Or(t.PreallocateBytes, maxPreallocateBytes), maxPreallocateBytes)
+	t.OpenFiles = cmp.Or(t.OpenFiles, 512)
+	t.ScrubStepBytes = cmp.Or(t.ScrubStepBytes, 1<<20)
+	t.ScrubPause = cmp.Or(t.ScrubPause, 2*time.Second)
+	return t
 }
 
 // reclaimBytes is how much must have been forgotten to be worth an early roll.

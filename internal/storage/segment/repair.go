@@ -86,7 +86,7 @@ func (d folder) salvage(numbers []uint64, aside string) (head, error) {
 			break
 		}
 	}
-	return s.head(), nil
+	return s.head(d), nil
 }
 
 // wanted lists the segments of the log, according to the newest head that is good.
@@ -128,9 +128,9 @@ func (s *salvaged) keep(d folder, p *replayed) error {
 // time it may have needed segments that have since been removed. Those may have
 // replaced entries in the ones before them, so the ones before are of no use.
 // A replica that then lacks entries goes back to having no writes at all.
-func (s *salvaged) head() head {
+func (s *salvaged) head(d folder) head {
 	if s.last == nil {
-		return newHead(0, nil, nil)
+		return d.newHead(0, nil, nil)
 	}
 	var gone uint64
 	for _, needed := range s.last.older {
@@ -145,5 +145,5 @@ func (s *salvaged) head() head {
 			delete(s.last.replicas, id)
 		}
 	}
-	return newHead(s.last.mark, slices.DeleteFunc(s.segments, func(s *segment) bool { return s.spans == 0 }), s.last.replicas)
+	return d.newHead(s.last.mark, slices.DeleteFunc(s.segments, func(s *segment) bool { return s.spans == 0 }), s.last.replicas)
 }

@@ -7,19 +7,27 @@ import (
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
-// keepRolling begins a new segment whenever one is due. Meanwhile the tail
-// simply grows, so an append waits for nothing but the sync of the new head.
-func (l *Log) keepRolling() {
-	for l.await(l.wakeRoller) {
-		if !l.rollDue() {
-			continue
-		}
-		if err := l.roll(); err != nil {
-			l.appendMu.Lock()
-			l.err = cmp.Or(l.err, err)
-			l.appendMu.Unlock()
-			return
-		}
+// rollStep replaces a full tail, in two steps: it begins a new segment, and then
+// seals the old one. Meanwhile the tail simply grows, so an append waits for
+// nothing but the sync of the new head.
+func (l *Log) rollStep() {
+	l.rollMu.Lock()
+	defer l.rollMu.Unlock()
+	var err error
+	switch {
+	case l.unsealed != nil:
+		err = l.finishRoll()
+	case l.rollDue():
+		err = l.beginRoll()
+	default:
+		return
+	}
+	if err != nil {
+		l.appendMu.Lock()
+		defer l.appendMu.Unlock()
+		l.err = cmp.Or(l.err, err)
+	} else if l.unsealed != nil || l.rollDue() {
+		l.roller.Schedule(0)
 	}
 }
 
@@ -44,9 +52,23 @@ type retiring struct {
 	unneeded []uint64 // The segments that the new head leaves out.
 }
 
+// roll replaces the tail and seals it at once, whether or not that is due.
 func (l *Log) roll() error {
 	l.rollMu.Lock()
 	defer l.rollMu.Unlock()
+	if err := l.finishRoll(); err != nil {
+		return err
+	}
+	if err := l.beginRoll(); err != nil {
+		return err
+	}
+	return l.finishRoll()
+}
+
+func (l *Log) beginRoll() error {
+	if err := l.failure(); err != nil {
+		return err // The last attempt may have left a head in the file that create would empty.
+	}
 	f, err := l.dir.create(l.tail.number + 1)
 	if err != nil {
 		return err
@@ -55,11 +77,28 @@ func (l *Log) roll() error {
 	if err != nil {
 		return errors.Join(err, f.Close())
 	}
+	l.unsealed = &old
+	return nil
+}
+
+// finishRoll seals the previous tail, if that has not been tried yet.
+func (l *Log) finishRoll() error {
+	old := l.unsealed
+	if old == nil {
+		return nil
+	}
+	l.unsealed = nil
 	if err := errors.Join(writeSeal(old.file, old.segment, old.runs), old.file.Close()); err != nil {
 		return err
 	}
-	l.markSealed(old)
+	l.markSealed(*old)
 	return nil
+}
+
+func (l *Log) failure() error {
+	l.appendMu.Lock()
+	defer l.appendMu.Unlock()
+	return l.err
 }
 
 // switchTail makes f the tail. If that fails, the head may yet be on the disk,
@@ -71,7 +110,7 @@ func (l *Log) switchTail(f files.File) (retiring, error) {
 		return retiring{}, l.err
 	}
 	old, needed := l.retireTail()
-	next, err := beginSegment(f, l.dir.Stamp, old.number+1, newHead(l.Mark(), needed, l.replicas))
+	next, err := beginSegment(f, l.dir.Stamp, old.number+1, l.dir.newHead(l.Mark(), needed, l.replicas))
 	if l.err = err; err != nil {
 		return retiring{}, err
 	}
@@ -105,6 +144,7 @@ func (l *Log) markSealed(old retiring) {
 			s.slots = nil
 		}
 	}
-	l.unneeded = append(l.unneeded, old.unneeded...)
-	wake(l.wakeReaper)
+	if l.unneeded = append(l.unneeded, old.unneeded...); len(l.unneeded) > 0 {
+		l.reaper.Schedule(0)
+	}
 }

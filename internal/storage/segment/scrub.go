@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/storage/files"
+	"github.com/kestrel-odds/homeward/internal/storage/background"
 )
 
 const (
@@ -15,13 +15,7 @@ const (
 	// scrubBytesPerSecond is the pace of the later ones. It reads 100 GB in 100
 	// minutes, and takes a few hundredths of a modest disk.
 	scrubBytesPerSecond = 16 << 20
-	// scrubStepBytes is how much is read between two rests.
-	scrubStepBytes = 1 << 20
-	// scrubPause is the wait between two passes.
-	scrubPause = 2 * time.Second
 )
-
-var errClosing = errors.New("the log is closing")
 
 // Verification says how far the check of the whole log has come since Open.
 type Verification struct {
@@ -42,81 +36,138 @@ func (l *Log) changeVerification(change func(*Verification)) {
 	change(&l.verification)
 }
 
-// scrub reads the whole log over and over. Old entries are needed when another
-// copy has just been lost, which is the worst time to find them rotten.
-func (l *Log) scrub() {
-	for {
-		switch err := l.scrubOnce(); {
-		case errors.Is(err, errClosing):
-			return
-		case errors.Is(err, ErrDamaged):
-			l.changeVerification(func(v *Verification) { v.Done = false })
-			// If it is in the tail, only memory knows where the later entries are.
-			// A seal passes that on to Mending.
-			l.dir.OnDamage(errors.Join(err, l.roll()))
-			return
-		case err != nil:
-			l.dir.Log.Warn("cannot check the log, and will try again", "err", err)
-		}
-		if !l.sleep(scrubPause) {
-			return
-		}
+// scrubber reads the whole log over and over. Old entries are needed when another
+// copy has just been lost, which is the worst time to find them rotten. A pass checks
+// all that was synced when it began. Only the scrubber's job touches its fields.
+type scrubber struct {
+	log *Log
+	job *background.Job
+
+	segments []*segment // What is left of this pass.
+	current  *verifier  // Of segments[0], once its file is open.
+	first    bool       // No pass has finished yet, so this one is quick and reports progress.
+	budget   int        // Bytes that may still be read. A large frame leaves a debt.
+	pauseDue bool       // A pass has ended, and the pause after it has not begun.
+	stopped  bool       // Damage has been found.
+}
+
+func newScrubber(l *Log) *scrubber {
+	sc := &scrubber{log: l, first: true}
+	sc.job = l.tasks.NewJob(sc.step)
+	return sc
+}
+
+func (sc *scrubber) step() {
+	l := sc.log
+	switch {
+	case sc.stopped:
+		return
+	case sc.pauseDue:
+		sc.pauseDue = false
+		sc.job.Schedule(l.tuning.ScrubPause)
+		return
+	case len(sc.segments) == 0:
+		sc.beginPass()
+	}
+	// Scheduling comes first, so that the time spent reading counts towards the pace.
+	sc.job.Schedule(time.Duration(l.tuning.ScrubStepBytes) * time.Second / sc.bytesPerSecond())
+	sc.budget += l.tuning.ScrubStepBytes
+	var err error
+	for err == nil && sc.budget > 0 && len(sc.segments) > 0 {
+		err = sc.checkSegment(sc.segments[0])
+	}
+	switch {
+	case errors.Is(err, ErrDamaged):
+		sc.stopped = true
+		l.changeVerification(func(v *Verification) { v.Done = false })
+		// If it is in the tail, only memory knows where the later entries are.
+		// A seal passes that on to Mending.
+		l.dir.OnDamage(errors.Join(err, l.roll()))
+	case err != nil:
+		l.dir.Log.Warn("cannot check the log, and will try again", "err", err)
+	case len(sc.segments) > 0:
+		return
+	default:
+		sc.report(func(v *Verification) { v.Done, v.Bytes = true, v.Target })
+		sc.first = false
+	}
+	sc.endPass()
+}
+
+func (sc *scrubber) bytesPerSecond() time.Duration {
+	if sc.first {
+		return verifyBytesPerSecond
+	}
+	return scrubBytesPerSecond
+}
+
+// report records the progress of the first pass.
+func (sc *scrubber) report(change func(*Verification)) {
+	if sc.first {
+		sc.log.changeVerification(change)
 	}
 }
 
-// scrubOnce checks all that was synced when it began.
-func (l *Log) scrubOnce() error {
-	segments, bytes := l.scrubList()
-	pace, progress := l.pacer(scrubBytesPerSecond), func(func(*Verification)) {}
-	if !l.Verification().Done {
-		pace, progress = l.pacer(verifyBytesPerSecond), l.changeVerification
+func (sc *scrubber) beginPass() {
+	l, bytes := sc.log, int64(0)
+	l.mu.Lock()
+	sc.segments = append(slices.Clone(l.older), l.tail.segment)
+	for _, s := range sc.segments {
+		bytes += s.end
 	}
-	progress(func(v *Verification) { *v = Verification{Target: bytes} })
-	for _, s := range segments {
-		if err := l.scrubSegment(s, pace); err != nil {
-			return err
+	l.mu.Unlock()
+	sc.report(func(v *Verification) { *v = Verification{Target: bytes} })
+}
+
+func (sc *scrubber) endPass() {
+	sc.closeSegment()
+	sc.segments, sc.budget, sc.pauseDue = nil, 0, true
+}
+
+// checkSegment reads on until the budget runs out, or s is finished and leaves the list.
+func (sc *scrubber) checkSegment(s *segment) (err error) {
+	if sc.current == nil {
+		err = sc.openSegment(s)
+	}
+	for err == nil && !sc.current.done() {
+		if sc.budget <= 0 {
+			return nil
 		}
-		progress(func(v *Verification) { v.Bytes = min(v.Bytes+s.end, v.Target) }) // The lock guards s.end too.
+		var bytes int
+		bytes, err = sc.current.next()
+		sc.budget -= bytes
 	}
-	progress(func(v *Verification) { v.Done, v.Bytes = true, v.Target })
+	if err != nil && sc.log.keeps(s) {
+		return sc.log.dir.readError(s.number, err)
+	}
+	sc.closeSegment()
+	sc.segments = sc.segments[1:]
+	sc.report(func(v *Verification) { v.Bytes = min(v.Bytes+s.end, v.Target) }) // The lock guards s.end too.
 	return nil
 }
 
-func (l *Log) scrubList() (segments []*segment, bytes int64) {
+func (sc *scrubber) openSegment(s *segment) error {
+	l := sc.log
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	segments = append(slices.Clone(l.older), l.tail.segment)
-	for _, s := range segments {
-		bytes += s.end
-	}
-	return segments, bytes
-}
-
-func (l *Log) scrubSegment(s *segment, pace func(bytes int) error) error {
-	l.mu.Lock()
-	fixed, holdings := *s, l.replicas.holdingsIn(s) // The tail goes on growing.
+	fixed, holdings := *s, l.replicas.holdingsIn(s)
 	l.mu.Unlock()
-	err := l.dir.read(s.number, func(f files.File) error { return verify(f, &fixed, holdings, l.dir.Stamp, pace) })
-
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if s.spans == 0 && s != l.tail.segment && !errors.Is(err, errClosing) {
-		return nil // Nothing in it is needed any more, and its file may be gone.
+	f, err := l.dir.FS.Open(l.dir.path(s.number))
+	if err == nil {
+		sc.current = newVerifier(f, fixed, holdings, l.dir.Stamp)
 	}
 	return err
 }
 
-// pacer returns a function that is told of bytes read, and rests after each step.
-func (l *Log) pacer(bytesPerSecond int) func(bytes int) error {
-	read, began := 0, time.Now()
-	return func(bytes int) error {
-		if read += bytes; read < scrubStepBytes {
-			return nil
-		}
-		if !l.sleep(time.Duration(read)*time.Second/time.Duration(bytesPerSecond) - time.Since(began)) {
-			return errClosing
-		}
-		read, began = 0, time.Now()
-		return nil
+func (sc *scrubber) closeSegment() {
+	if sc.current != nil {
+		_ = sc.current.file.Close() // It was only read.
+		sc.current = nil
 	}
+}
+
+// keeps reports whether s is still part of the log. If not, its file may be gone.
+func (l *Log) keeps(s *segment) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return s.spans > 0 || s == l.tail.segment
 }

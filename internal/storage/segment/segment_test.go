@@ -13,6 +13,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 )
@@ -35,7 +36,8 @@ type fixture struct {
 func newFixture(t testing.TB) *fixture {
 	f := &fixture{t: t, damage: make(chan error, 1)}
 	f.folder = folder{Options{
-		FS: memfs.New(rand.New(rand.NewPCG(1, 2))), Dir: "/log", Stamp: 7, OnDamage: func(err error) { f.damage <- err }, Log: slog.New(slog.DiscardHandler),
+		FS: memfs.New(rand.New(rand.NewPCG(1, 2))), Runner: background.Goroutines{}, Random: rand.Uint64,
+		Dir: "/log", Stamp: 7, OnDamage: func(err error) { f.damage <- err }, Log: slog.New(slog.DiscardHandler),
 		Tuning: Tuning{SegmentBytes: segmentBytes},
 	}}
 	f.must(Create(f.folder.Options))

@@ -9,13 +9,13 @@ import (
 // frames. That writes every byte twice, which is cheap beside the whole blocks
 // that small frames rewrite anyway, but would halve the disk for large ones.
 const (
-	blockBytes = 4 << 10
-	zeroBytes  = 128 << 10
+	blockBytes          = 4 << 10
+	maxPreallocateBytes = 128 << 10
 	// sizeMemory is roughly how many frames the typical size is averaged over.
 	sizeMemory = 64
 )
 
-var zeros [zeroBytes]byte
+var zeros [maxPreallocateBytes]byte
 
 // tail writes the frames of the newest segment.
 type tail struct {
@@ -37,7 +37,7 @@ func beginSegment(f files.File, stamp, number uint64, h head) (*tail, error) {
 
 // append finishes a frame, writes it and syncs. It returns the segment's new
 // end, which the caller must record.
-func (t *tail) append(frame []byte) (end int64, err error) {
+func (t *tail) append(frame []byte, preallocate int64) (end int64, err error) {
 	if _, err := t.file.WriteAt(finishFrame(frame, t.salt, t.frames), t.end); err != nil {
 		return 0, err
 	}
@@ -45,7 +45,8 @@ func (t *tail) append(frame []byte) (end int64, err error) {
 	t.frames++
 	t.typical += (int64(len(frame)) - t.typical) / sizeMemory
 	if end > t.length && t.typical < blockBytes {
-		t.length = (end + zeroBytes) / blockBytes * blockBytes
+		block := min(blockBytes, preallocate)
+		t.length = (end + preallocate) / block * block
 		if _, err := t.file.WriteAt(zeros[:t.length-end], end); err != nil {
 			return 0, err
 		}

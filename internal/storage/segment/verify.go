@@ -11,38 +11,58 @@ import (
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
-// verify checks all that can still be read from a segment: every byte, or if it
-// is scarred, its seal and the entries that are held. It tells pace of what it
-// reads, and gives up if that returns an error.
-func verify(f files.File, s *segment, holdings []holding, stamp uint64, pace func(bytes int) error) error {
-	if s.sealed {
-		if err := verifySeal(f, s); err != nil {
-			return err
-		}
-	}
-	if !s.scarred {
-		return verifyFrames(f, s, stamp, pace)
-	}
-	for _, h := range holdings {
-		if err := h.verify(f, pace); err != nil {
-			return err
-		}
-	}
-	return nil
+// verifier checks all that can still be read from a segment: every byte, or if it is
+// scarred, its seal and the entries that are held. It works a piece at a time.
+type verifier struct {
+	file    files.File
+	segment segment // A copy, because the tail goes on growing.
+
+	// What is left to check.
+	seal     bool
+	frames   *frameReader // Nil for a scarred segment.
+	number   uint32       // Of the next frame.
+	salt     uint64       // Of the next frame.
+	holdings []holding
 }
 
-func verifyFrames(f files.File, s *segment, stamp uint64, pace func(bytes int) error) error {
-	frames := newFrameReader(f, 0, s.end, scanBytes)
-	for number, salt := uint32(headFrame), headSalt(stamp, s.number); frames.offset < s.end; number, salt = number+1, s.salt {
-		body, err := frames.next(salt, number)
-		if err != nil {
-			return err
-		}
-		if err := pace(frameHeaderBytes + len(body)); err != nil {
-			return err
-		}
+func newVerifier(f files.File, s segment, holdings []holding, stamp uint64) *verifier {
+	v := &verifier{file: f, segment: s, seal: s.sealed, number: headFrame, salt: headSalt(stamp, s.number), holdings: holdings}
+	if !s.scarred {
+		v.frames = newFrameReader(f, 0, s.end, scanBytes)
 	}
-	return nil
+	return v
+}
+
+func (v *verifier) done() bool {
+	return !v.seal && len(v.holdings) == 0 && (v.frames == nil || v.frames.offset >= v.segment.end)
+}
+
+// next checks the seal, a frame or some entries, and returns roughly how much it read.
+func (v *verifier) next() (bytes int, err error) {
+	switch {
+	case v.seal:
+		v.seal = false
+		return 0, verifySeal(v.file, &v.segment)
+	case len(v.holdings) > 0:
+		h := &v.holdings[0]
+		bytes, err = h.verifySome(v.file)
+		if h.first > h.last {
+			v.holdings = v.holdings[1:]
+		}
+		return bytes, err
+	default:
+		body, err := v.frames.next(v.salt, v.number)
+		v.number, v.salt = v.number+1, v.segment.salt
+		return frameHeaderBytes + len(body), err
+	}
+}
+
+// verify checks a segment in one go.
+func verify(f files.File, s *segment, holdings []holding, stamp uint64) (err error) {
+	for v := newVerifier(f, *s, holdings, stamp); err == nil && !v.done(); {
+		_, err = v.next()
+	}
+	return err
 }
 
 func verifySeal(f files.File, s *segment) error {
@@ -51,7 +71,7 @@ func verifySeal(f files.File, s *segment) error {
 		return err
 	}
 	table, hash := sum.runs[0].table, xxh3.New()
-	if _, err := io.Copy(hash, io.NewSectionReader(f, table, stop-table)); err != nil {
+	if _, err := io.CopyN(hash, io.NewSectionReader(f, table, stop-table), stop-table); err != nil {
 		return err
 	}
 	if hash.Sum64() != sum.tableChecksum {
@@ -79,16 +99,18 @@ func (rs replicas) holdingsIn(in *segment) (holdings []holding) {
 }
 
 // verify reads each entry just as a replica would.
-func (h holding) verify(f files.File, pace func(bytes int) error) error {
-	for first := h.first; first <= h.last; first += maxStepEntries {
-		part, r := h.step, reading{id: h.id, room: math.MaxInt}
-		part.span = h.from(first).through(min(h.last, first+maxStepEntries-1))
-		if err := r.readStep(f, part); err != nil {
-			return err
-		}
-		if err := pace(math.MaxInt - r.room + len(r.entries)*guessBytes); err != nil {
-			return err
-		}
+func (h holding) verify(f files.File) (err error) {
+	for err == nil && h.first <= h.last {
+		_, err = h.verifySome(f)
 	}
-	return nil
+	return err
+}
+
+// verifySome reads the first entries of h and takes them off it.
+func (h *holding) verifySome(f files.File) (bytes int, err error) {
+	part, r := h.step, reading{id: h.id, room: math.MaxInt}
+	part.span = h.through(min(h.last, h.first+maxStepEntries-1))
+	err = r.readStep(f, part)
+	h.span = h.from(part.last + 1)
+	return math.MaxInt - r.room + len(r.entries)*guessBytes, err
 }

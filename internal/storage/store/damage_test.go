@@ -245,7 +245,7 @@ func TestAnotherNodesLogIsNeverAdopted(t *testing.T) {
 	putFile(t, dir.fs, dir.join(identityName), nil)
 	other := self
 	other.Node++
-	d, err := dir.open(other, quiet)
+	d, err := dir.open(other)
 	must(t, err)
 	defer d.Close()
 	newModel(0, false).adopt(t, d)

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"path/filepath"
 	"strconv"
 
+	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
@@ -33,11 +35,14 @@ const (
 	maxSmallFile = 1 << 20
 )
 
-// directory is where a disk lives. Tests give it a file system that can crash.
+// directory is where a disk lives, with the Options that it was given.
 type directory struct {
 	fs     files.FS
 	path   string
-	tuning segment.Tuning
+	runner background.Runner
+	random func() uint64
+	logger *slog.Logger
+	tuning Tuning
 }
 
 func (dir directory) join(name string) string { return filepath.Join(dir.path, name) }
@@ -111,7 +116,7 @@ func (dir directory) replaceFile(name string, data []byte) error {
 
 // SetAside moves all of a closed directory's state into its set-aside folder,
 // so that the next Open finds it empty.
-func SetAside(dir string) error { return onDisk(dir).setAside() }
+func SetAside(dir string, o Options) error { return o.at(dir).setAside() }
 
 func (dir directory) setAside() error {
 	lock, err := dir.claim()

@@ -63,10 +63,16 @@ func (d *Disk) Replica(id topology.ShardID) (shard.Stored, shard.Log) {
 }
 
 // Write queues ws, which it now owns, and returns at once. When they are synced,
-// or never will be, the disk's goroutine calls done, in the order of the calls
-// to Write. done holds up the next sync, so it must be quick. After one error,
+// or never will be, a background task (or Close) calls done, in the order of the
+// calls to Write. done holds up the next sync, so it must be quick. After one error,
 // every later write gets the same.
 func (d *Disk) Write(ws []shard.Write, done func(error)) { d.queue.add(ws, done) }
+
+// append stores one group of writes. Only the queue calls it.
+func (d *Disk) append(ws []shard.Write) error {
+	defer d.floor.schedule()
+	return d.log.Append(ws)
+}
 
 // Incarnation returns the disk's present incarnation.
 func (d *Disk) Incarnation() topology.Incarnation { return d.identity.Load().Incarnation }
@@ -114,7 +120,7 @@ func (d *Disk) Renew() error {
 	if d.closed {
 		return ErrClosed
 	}
-	return d.changeIdentity(func(id *identity) { id.Incarnation = drawIncarnation() })
+	return d.changeIdentity(func(id *identity) { id.Incarnation = d.dir.drawIncarnation() })
 }
 
 func (d *Disk) changeIdentity(change func(*identity)) error {

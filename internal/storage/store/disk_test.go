@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 )
 
@@ -138,13 +139,12 @@ func TestAWriteThatWouldLeaveAGapIsRefused(t *testing.T) {
 }
 
 func TestAQueueThatIsTooFarBehindFails(t *testing.T) {
-	q := newQueue()
+	q := newQueue(new(background.Manual), func([]shard.Write) error { return nil })
 	ws := []shard.Write{{Entries: slices.Repeat(entry(1, 1<<20), maxQueuedBytes>>20)}}
 	var results []error
 	for range 2 {
 		q.add(ws, func(err error) { results = append(results, err) })
 	}
-	go q.run(func([]shard.Write) error { return nil })
 	q.close()
 	if !slices.Equal(results, []error{errStalled, errStalled}) {
 		t.Fatalf("got %v", results)

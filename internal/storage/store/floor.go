@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
 )
@@ -19,8 +20,14 @@ const floorInterval = 50 * time.Millisecond
 // this floor tells them apart. Only marks that are already synced are copied,
 // so the file needs no sync of its own: any value that it ever held is true.
 type floorKeeper struct {
-	stop chan struct{}
-	done chan error
+	file  files.File
+	mark  func() topology.Mark
+	tasks *background.Group
+	job   *background.Job
+
+	// Only the job touches these, and close after it.
+	written topology.Mark
+	err     error
 }
 
 func (dir directory) keepFloor(mark func() topology.Mark) (*floorKeeper, error) {
@@ -28,34 +35,26 @@ func (dir directory) keepFloor(mark func() topology.Mark) (*floorKeeper, error) 
 	if err != nil {
 		return nil, err
 	}
-	k := &floorKeeper{stop: make(chan struct{}), done: make(chan error, 1)}
-	go func() { k.done <- errors.Join(k.run(file, mark), file.SyncData(), file.Close()) }()
+	k := &floorKeeper{file: file, mark: mark, tasks: background.NewGroup(dir.runner)}
+	k.job = k.tasks.NewJob(k.update)
+	k.schedule()
 	return k, nil
 }
 
-func (k *floorKeeper) run(file files.File, mark func() topology.Mark) error {
-	tick := time.NewTicker(floorInterval)
-	defer tick.Stop()
-	var floor topology.Mark
-	for stopping := false; !stopping; {
-		select {
-		case <-tick.C:
-		case <-k.stop:
-			stopping = true
-		}
-		if m := mark(); m > floor {
-			if _, err := file.WriteAt(encodeFloor(m), 0); err != nil {
-				return err
-			}
-			floor = m
-		}
+// schedule is called whenever the mark may have moved. An idle disk has no timer.
+func (k *floorKeeper) schedule() { k.job.Schedule(floorInterval) }
+
+func (k *floorKeeper) update() {
+	if m := k.mark(); m > k.written && k.err == nil {
+		_, k.err = k.file.WriteAt(encodeFloor(m), 0)
+		k.written = m
 	}
-	return nil
 }
 
 func (k *floorKeeper) close() error {
-	close(k.stop)
-	return <-k.done
+	k.tasks.Close()
+	k.update()
+	return errors.Join(k.err, k.file.SyncData(), k.file.Close())
 }
 
 func (dir directory) resetFloor() error { return dir.replaceFile(floorName, encodeFloor(0)) }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
 
 	"github.com/zeebo/xxh3"
 
@@ -45,8 +44,8 @@ func (id identity) mustBe(want identity, path string) error {
 }
 
 // drawIncarnation never returns zero, which only Format may give.
-func drawIncarnation() topology.Incarnation {
-	return topology.Incarnation(max(rand.Uint64(), 1))
+func (dir directory) drawIncarnation() topology.Incarnation {
+	return topology.Incarnation(max(dir.random(), 1))
 }
 
 func (dir directory) writeIdentity(id identity) error {

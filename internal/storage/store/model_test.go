@@ -20,15 +20,16 @@ var (
 	self   = identity{Format: formatVersion, Cluster: "test", Node: topology.Node(topology.North, 1)}
 	shards = topology.Shards(2)
 	small  = segment.Tuning{SegmentBytes: 16 << 10, OpenFiles: 3}
-	quiet  = slog.New(slog.DiscardHandler)
 )
 
 // formatted returns a new directory in memory that can crash.
 func formatted(t *testing.T) directory {
-	dir := directory{fs: memfs.New(rand.New(rand.NewPCG(1, 2))), path: "/node/data", tuning: small}
+	dir := Options{FS: memfs.New(rand.New(rand.NewPCG(1, 2))), Tuning: small}.at("/node/data")
 	must(t, dir.format(self))
 	return dir
 }
+
+func onDisk(path string) directory { return Options{}.at(path) }
 
 func must(t testing.TB, err error) {
 	t.Helper()
@@ -39,7 +40,8 @@ func must(t testing.TB, err error) {
 
 func mustOpen(t testing.TB, dir directory) *Disk {
 	t.Helper()
-	d, err := dir.open(self, slog.New(slog.NewTextHandler(t.Output(), nil)))
+	dir.logger = slog.New(slog.NewTextHandler(t.Output(), nil))
+	d, err := dir.open(self)
 	must(t, err)
 	t.Cleanup(func() { _ = d.Close() })
 	return d

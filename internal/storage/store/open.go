@@ -3,34 +3,29 @@ package store
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
-	"github.com/kestrel-odds/homeward/internal/storage/files"
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
 )
 
-// onDisk returns a directory of the real file system.
-func onDisk(path string) directory { return directory{fs: files.OS, path: path} }
-
 // Format makes the data directory of a node of a new cluster, with incarnation
 // zero. It refuses a directory that holds anything.
-func Format(dir, cluster string, node topology.NodeID) error {
-	return onDisk(dir).format(identity{Format: formatVersion, Cluster: cluster, Node: node})
+func Format(dir, cluster string, node topology.NodeID, o Options) error {
+	return o.at(dir).format(identity{Format: formatVersion, Cluster: cluster, Node: node})
 }
 
 // Open takes a node's data directory. It formats one that is missing or empty,
 // and repairs one that is damaged; Found tells which. It refuses, and leaves as
 // it is, a directory that is not this node's or that another process is using.
-func Open(dir, cluster string, node topology.NodeID, log *slog.Logger) (*Disk, error) {
-	return onDisk(dir).open(identity{Format: formatVersion, Cluster: cluster, Node: node}, log)
+func Open(dir, cluster string, node topology.NodeID, o Options) (*Disk, error) {
+	return o.at(dir).open(identity{Format: formatVersion, Cluster: cluster, Node: node})
 }
 
 // Check refuses a directory that Open would refuse as another node's, or as being
 // in another format. It changes nothing, and the directory may be in use.
-func Check(dir, cluster string, node topology.NodeID) error {
-	id, err := onDisk(dir).readIdentity()
+func Check(dir, cluster string, node topology.NodeID, o Options) error {
+	id, err := o.at(dir).readIdentity()
 	if err != nil {
 		return nil // Open knows what to do about that.
 	}
@@ -56,15 +51,13 @@ func (dir directory) format(id identity) error {
 	if err := refuseContents(); err != nil {
 		return err
 	}
-	return dir.create(id, segment.Options{
-		FS: dir.fs, Dir: dir.join(logName), Stamp: id.stamp(), OnDamage: func(error) {}, Log: slog.New(slog.DiscardHandler),
-	})
+	return dir.create(id)
 }
 
 // create writes the identity last, so that a directory is never taken for
 // intact before it is whole.
-func (dir directory) create(id identity, o segment.Options) error {
-	err := segment.Create(o)
+func (dir directory) create(id identity) error {
+	err := segment.Create(dir.logOptions(id))
 	if err == nil {
 		err = dir.resetFloor()
 	}
@@ -77,12 +70,13 @@ func (dir directory) create(id identity, o segment.Options) error {
 	return nil
 }
 
-func (dir directory) open(want identity, logger *slog.Logger) (*Disk, error) {
+func (dir directory) open(want identity) (*Disk, error) {
 	lock, err := dir.claim()
 	if err != nil {
 		return nil, err
 	}
-	d := &Disk{dir: dir, lock: lock, logger: logger, queue: newQueue()}
+	d := &Disk{dir: dir, lock: lock, logger: dir.logger}
+	d.queue = newQueue(dir.runner, d.append)
 	if err := d.load(want); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
@@ -90,7 +84,6 @@ func (dir directory) open(want identity, logger *slog.Logger) (*Disk, error) {
 	if d.floor, err = dir.keepFloor(d.log.Mark); err != nil {
 		return nil, errors.Join(err, d.log.Close(), lock.Close())
 	}
-	go d.queue.run(d.log.Append)
 	return d, nil
 }
 
@@ -105,8 +98,8 @@ func (d *Disk) load(id identity) error {
 	}
 	d.identity.Store(&id)
 	if len(c.own) == 0 {
-		d.found, id.Incarnation = Empty, drawIncarnation()
-		if err := d.dir.create(id, d.logOptions(0)); err != nil {
+		d.found, id.Incarnation = Empty, d.dir.drawIncarnation()
+		if err := d.dir.create(id); err != nil {
 			return err
 		}
 	}
@@ -190,7 +183,7 @@ func (d *Disk) mend() error {
 // crash can leave a shortened log under the old one. The index goes too, because
 // the same disk held it.
 func (d *Disk) repair() error {
-	err := d.changeIdentity(func(id *identity) { id.Incarnation, id.NeedsRepair = drawIncarnation(), true })
+	err := d.changeIdentity(func(id *identity) { id.Incarnation, id.NeedsRepair = d.dir.drawIncarnation(), true })
 	if err != nil {
 		return err
 	}
@@ -207,13 +200,18 @@ func (d *Disk) repair() error {
 	if err := d.dir.resetFloor(); err != nil {
 		return err
 	}
-	d.queue = newQueue() // The old one may have been failed by the damage.
 	return d.changeIdentity(func(id *identity) { id.NeedsRepair = false })
 }
 
 func (d *Disk) logOptions(floor topology.Mark) segment.Options {
+	o := d.dir.logOptions(*d.identity.Load())
+	o.Floor, o.OnDamage = floor, d.noteDamage
+	return o
+}
+
+func (dir directory) logOptions(id identity) segment.Options {
 	return segment.Options{
-		FS: d.dir.fs, Dir: d.dir.join(logName), Stamp: d.identity.Load().stamp(), Floor: floor, OnDamage: d.noteDamage, Log: d.logger,
-		Tuning: d.dir.tuning,
+		FS: dir.fs, Runner: dir.runner, Random: dir.random, Log: dir.logger, Tuning: dir.tuning,
+		Dir: dir.join(logName), Stamp: id.stamp(),
 	}
 }

@@ -14,13 +14,13 @@ import (
 
 func TestTheWrongDirectoryIsRefusedAndLeftAlone(t *testing.T) {
 	formatted := func(cluster string, node topology.NodeID) func(*testing.T, string) {
-		return func(t *testing.T, path string) { must(t, Format(path, cluster, node)) }
+		return func(t *testing.T, path string) { must(t, Format(path, cluster, node, Options{})) }
 	}
 	for want, prepare := range map[string]func(*testing.T, string){
 		`belongs to cluster "other"`: formatted("other", self.Node),
 		"belongs to north-2":         formatted(self.Cluster, self.Node+1),
 		"is in format 2": func(t *testing.T, path string) {
-			must(t, Format(path, self.Cluster, self.Node))
+			must(t, Format(path, self.Cluster, self.Node, Options{}))
 			putFile(t, files.OS, filepath.Join(path, identityName), withChecksum([]byte(`{"format":2,"node":[]}`)))
 		},
 		"is not a Homeward data directory": func(t *testing.T, path string) {
@@ -32,10 +32,10 @@ func TestTheWrongDirectoryIsRefusedAndLeftAlone(t *testing.T) {
 			path := t.TempDir()
 			prepare(t, path)
 			before := contentsOf(t, files.OS, path)
-			if _, err := Open(path, self.Cluster, self.Node, quiet); err == nil || !strings.Contains(err.Error(), want) {
+			if _, err := Open(path, self.Cluster, self.Node, Options{}); err == nil || !strings.Contains(err.Error(), want) {
 				t.Errorf("Open: %v", err)
 			}
-			if err := Format(path, self.Cluster, self.Node); err == nil || !strings.Contains(err.Error(), "is not empty") {
+			if err := Format(path, self.Cluster, self.Node, Options{}); err == nil || !strings.Contains(err.Error(), "is not empty") {
 				t.Errorf("Format: %v", err)
 			}
 			if want != "is in use" && !maps.Equal(before, contentsOf(t, files.OS, path)) {
@@ -56,7 +56,7 @@ func TestAMissingDirectoryGetsANewIncarnation(t *testing.T) {
 }
 
 func TestARestoredCopyIsIntactWithItsOldMark(t *testing.T) {
-	dir := directory{fs: files.OS, path: t.TempDir(), tuning: small}
+	dir := Options{Tuning: small}.at(t.TempDir())
 	d, m := mustOpen(t, dir), newModel(12, false)
 	m.run(t, d, 40)
 	must(t, d.Close())

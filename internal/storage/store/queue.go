@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/background"
 )
 
 // maxQueuedBytes bounds the data that waits for a sync. A disk that is so far
@@ -15,12 +16,17 @@ var errStalled = fmt.Errorf("the disk has fallen %d MiB behind: check it, then r
 
 // queue gathers the writes that arrive during one sync into the next.
 type queue struct {
+	store  func([]shard.Write) error
+	runner background.Runner
+	tasks  *background.Group
+	job    *background.Job
+	active group // Being stored. Only the job touches it, and close after it.
+	drain  sync.Once
+
 	mu      sync.Mutex
-	ready   sync.Cond
 	waiting group
 	err     error // The first failure. Nothing is written after it.
-	closing bool
-	stopped chan struct{} // Closed, with mu held, when run has finished.
+	closed  bool
 }
 
 // group is what shares a sync.
@@ -30,9 +36,9 @@ type group struct {
 	bytes  int
 }
 
-func newQueue() *queue {
-	q := &queue{stopped: make(chan struct{})}
-	q.ready.L = &q.mu
+func newQueue(runner background.Runner, store func([]shard.Write) error) *queue {
+	q := &queue{store: store, runner: runner, tasks: background.NewGroup(runner)}
+	q.job = q.tasks.NewJob(q.flush)
 	return q
 }
 
@@ -40,11 +46,9 @@ func (q *queue) add(ws []shard.Write, done func(error)) {
 	size := dataBytes(ws)
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	select {
-	case <-q.stopped:
-		go done(ErrClosed)
+	if q.closed {
+		q.runner.Run(0, func() { done(ErrClosed) })
 		return
-	default:
 	}
 	if q.err == nil && q.waiting.bytes+size > maxQueuedBytes {
 		q.err = errStalled
@@ -53,8 +57,9 @@ func (q *queue) add(ws []shard.Write, done func(error)) {
 		q.waiting.writes = append(q.waiting.writes, ws...)
 		q.waiting.bytes += size
 	}
-	q.waiting.dones = append(q.waiting.dones, done)
-	q.ready.Signal()
+	if q.waiting.dones = append(q.waiting.dones, done); len(q.waiting.dones) == 1 {
+		q.job.Schedule(0)
+	}
 }
 
 func dataBytes(ws []shard.Write) (n int) {
@@ -67,42 +72,23 @@ func dataBytes(ws []shard.Write) (n int) {
 	return n
 }
 
-// run stores one group after another, until the queue is closed and empty.
-func (q *queue) run(store func([]shard.Write) error) {
-	var g group
-	for {
-		err := q.swap(&g)
-		if len(g.dones) == 0 {
-			return
-		}
-		if err == nil {
-			if err = store(g.writes); err != nil {
-				err = q.fail(fmt.Errorf("cannot write the log: %w; check the disk and its free space, then restart the node", err))
-			}
-		}
-		for _, done := range g.dones {
-			done(err)
-		}
-		clear(g.writes)
-		clear(g.dones)
-		g = group{writes: g.writes[:0], dones: g.dones[:0]}
-	}
-}
-
-// swap waits for a group, and trades the empty g for it. It returns the error
-// that the group must get in place of a sync, if any.
-func (q *queue) swap(g *group) error {
+// flush stores all the writes that are waiting, with one sync, and answers them.
+func (q *queue) flush() {
 	q.mu.Lock()
-	defer q.mu.Unlock()
-	for len(q.waiting.dones) == 0 {
-		if q.closing {
-			close(q.stopped)
-			break
+	q.active, q.waiting = q.waiting, q.active
+	g, err := &q.active, q.err
+	q.mu.Unlock()
+	if err == nil && len(g.dones) > 0 {
+		if err = q.store(g.writes); err != nil {
+			err = q.fail(fmt.Errorf("cannot write the log: %w; check the disk and its free space, then restart the node", err))
 		}
-		q.ready.Wait()
 	}
-	*g, q.waiting = q.waiting, *g
-	return q.err
+	for _, done := range g.dones {
+		done(err)
+	}
+	clear(g.writes)
+	clear(g.dones)
+	*g = group{writes: g.writes[:0], dones: g.dones[:0]}
 }
 
 // fail refuses all writes that have not begun, and returns the first failure.
@@ -115,11 +101,19 @@ func (q *queue) fail(err error) error {
 	return q.err
 }
 
-// close returns when every queued write has been answered.
+// close stores what is still queued, on the caller's goroutine.
 func (q *queue) close() {
+	q.drain.Do(func() {
+		q.tasks.Close()
+		for !q.closeIfEmpty() {
+			q.flush()
+		}
+	})
+}
+
+func (q *queue) closeIfEmpty() bool {
 	q.mu.Lock()
-	q.closing = true
-	q.ready.Signal()
-	q.mu.Unlock()
-	<-q.stopped
+	defer q.mu.Unlock()
+	q.closed = len(q.waiting.dones) == 0
+	return q.closed
 }
