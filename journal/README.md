@@ -10,6 +10,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [Room in the escrow](escrow-reserve.md): half of it is reserved, so that one huge bet cannot block a market.
 - [Changing the cluster](changing-the-cluster.md): a registry with no consensus of its own, and replicas that lie dormant.
 - [Security](security.md): tokens in the registry, certificates that change in place, and what TLS costs.
+- [Floods on the peer port](peer-port-floods.md): stalled handshakes are evicted, and never make a peer wait for room.
 - [The feed, and backups made from it](feed-and-backup.md): a cursor into every log, and what its readers cost the bettors.
 - [The console](console.md): how one node sees the whole cluster while part of it is dead, and says when it cannot.
 

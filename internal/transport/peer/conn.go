@@ -1,8 +1,8 @@
 package peer
 
 import (
-	"bufio"
 	"crypto/tls"
+	"io"
 	"net"
 	"slices"
 	"sync"
@@ -13,9 +13,9 @@ import (
 const (
 	// maxWrite bounds the plain text that goes out in one system call.
 	maxWrite = 256 << 10
-	// An inbound connection takes this much from the kernel at a time. An
-	// outbound one reads only the handshake and acknowledgements.
-	inboundBuffer, outboundBuffer = 128 << 10, 4 << 10
+	// inboundBuffer is how much an inbound connection reads from the kernel at a time.
+	// An outbound one needs no buffer: it reads only the handshake and acknowledgements.
+	inboundBuffer = 128 << 10
 )
 
 // conn is a TLS connection that makes few system calls. Left alone, TLS makes
@@ -25,8 +25,8 @@ type conn struct {
 	under *batcher
 }
 
-func newConn(tcp net.Conn, readBuffer int, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *conn {
-	under := &batcher{Conn: tcp, reader: bufio.NewReaderSize(tcp, readBuffer)}
+func newConn(tcp net.Conn, reader io.Reader, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *conn {
+	under := &batcher{Conn: tcp, reader: reader}
 	return &conn{Conn: wrap(under, config), under: under}
 }
 
@@ -51,7 +51,7 @@ func (c *conn) Close() error { return c.under.Close() }
 // batcher lies between TLS and the socket.
 type batcher struct {
 	net.Conn
-	reader *bufio.Reader
+	reader io.Reader   // Reads from Conn.
 	heard  atomic.Bool // Set by every read, and cleared by whoever checks for life.
 
 	mu      sync.Mutex // TLS may write an alert from the goroutine that reads.

@@ -1,9 +1,12 @@
 package peer
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -11,10 +14,6 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/pause"
 )
-
-// maxHandshakes bounds the connections that have not yet proved who they are.
-// Further ones wait in the kernel's backlog.
-const maxHandshakes = 512
 
 // inbound lets only the newest connection of one peer and channel deliver.
 type inbound struct {
@@ -55,7 +54,7 @@ func (in *inbound) deliver(c *conn, receive func()) bool {
 }
 
 func (m *Mesh) accept() {
-	handshakes := make(chan struct{}, maxHandshakes)
+	pending := newHandshakes()
 	for serial := uint64(1); m.ctx.Err() == nil; serial++ {
 		tcp, err := m.listener.Accept()
 		if err != nil {
@@ -63,20 +62,46 @@ func (m *Mesh) accept() {
 			pause.For(m.ctx, retryAfter)
 			continue
 		}
-		handshakes <- struct{}{}
+		host, _, _ := net.SplitHostPort(tcp.RemoteAddr().String())
+		ctx, cancel := context.WithTimeout(m.ctx, openTimeout)
+		h := pending.begin(host, func() {
+			cancel()
+			tcp.Close()
+		})
 		m.running.Go(func() {
 			defer m.closeWith(tcp)()
-			c := newConn(tcp, inboundBuffer, tls.Server, m.opts.Credentials.ForPeer())
-			theirs, err := m.greet(c, Control)
-			<-handshakes
+			c, theirs, err := m.authenticate(tcp, func(hinted bool) error { return pending.awaitTurn(ctx, h, hinted) })
+			pending.end(h)
+			cancel()
 			if err == nil {
 				m.serve(c, theirs, serial)
 			} else if isRefusal(err) {
-				host, _, _ := net.SplitHostPort(tcp.RemoteAddr().String())
 				m.complain("turned a caller away from the peer port", host, err)
 			}
 		})
 	}
+}
+
+// authenticate runs the listener's side of a handshake. It calls awaitTurn once it
+// has read the ClientHello, before any costly cryptography.
+func (m *Mesh) authenticate(tcp net.Conn, awaitTurn func(hinted bool) error) (*conn, hello, error) {
+	limited := &io.LimitedReader{R: tcp, N: maxHandshakeBytes}
+	c := newConn(tcp, limited, tls.Server, &tls.Config{
+		GetConfigForClient: func(client *tls.ClientHelloInfo) (*tls.Config, error) {
+			if err := awaitTurn(m.opts.Credentials.HasHint(client.SupportedProtos)); err != nil {
+				return nil, err
+			}
+			return m.opts.Credentials.ForPeer(), nil
+		},
+	})
+	theirs, err := m.greet(c, Control)
+	if err != nil {
+		return nil, hello{}, err
+	}
+	// Only an authenticated peer may send without limit, and gets a large buffer.
+	limited.N = math.MaxInt64
+	c.under.reader = bufio.NewReaderSize(limited, inboundBuffer)
+	return c, theirs, nil
 }
 
 // serve delivers frames until the connection fails or is replaced.

@@ -119,7 +119,7 @@ func TestOrderHoldsAcrossAHeal(t *testing.T) {
 func TestOnlyTheNewestConnectionDelivers(t *testing.T) {
 	newConn := func() *conn {
 		end, _ := net.Pipe()
-		return newConn(end, outboundBuffer, tls.Server, nil)
+		return newConn(end, end, tls.Server, nil)
 	}
 	var in inbound
 	old, late, newest := newConn(), newConn(), newConn()

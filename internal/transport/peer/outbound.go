@@ -112,7 +112,8 @@ func (o *outbound) open() (*stream, error) {
 
 	credentials := m.opts.Credentials.ForPeer()
 	credentials.ServerName = m.opts.Config.CertificateName(o.to)
-	c := newConn(tcp, outboundBuffer, tls.Client, credentials)
+	credentials.NextProtos = []string{m.opts.Credentials.Hint()}
+	c := newConn(tcp, tcp, tls.Client, credentials)
 	theirs, err := m.greet(c, o.channel)
 	if err != nil {
 		c.Close()
