@@ -17,6 +17,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry/registrytest"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
@@ -200,7 +201,7 @@ func (n *fakeNode) Status() node.Status {
 	return status
 }
 
-func (*fakeNode) Recover([]topology.NodeID) error { return nil }
+func (*fakeNode) Recover(lease.Permission) error { return nil }
 
 func bet(market string) client.Bet {
 	return client.Bet{Market: market, Account: "ana", Selection: 1, Side: client.Back, Price: 250, Stake: 100}

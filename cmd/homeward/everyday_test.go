@@ -15,8 +15,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
+	"github.com/kestrel-odds/homeward/internal/core/quorum"
 	"github.com/kestrel-odds/homeward/internal/core/registry/registrytest"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/node"
@@ -132,7 +134,8 @@ func (n tabletopNode) Status() node.Status {
 	}
 	for _, id := range topology.Shards(1) {
 		r := shard.Status{Shard: id, Role: shard.Following, Epoch: 2, Owner: tabletopOwner, Redundant: true,
-			Grant: shard.Grant{Epoch: 2, Owner: tabletopOwner, Voters: []topology.NodeID{tabletopOwner, topology.Node(topology.Witness, 1)}}}
+			Members: quorum.Members{Voters: []topology.NodeID{topology.Node(topology.North, 1), tabletopOwner, topology.Node(topology.Witness, 1)}},
+			Grant:   shard.Grant{Epoch: 2, Owner: tabletopOwner, Voters: []topology.NodeID{tabletopOwner, topology.Node(topology.Witness, 1)}}}
 		if n.ownerless {
 			r.Role, r.Owner, r.Waiting = shard.Ownerless, 0, "waiting for north-1"
 		} else if n.id == tabletopOwner {
@@ -144,10 +147,10 @@ func (n tabletopNode) Status() node.Status {
 	return status
 }
 
-func (n tabletopNode) Recover(without []topology.NodeID) error {
+func (n tabletopNode) Recover(p lease.Permission) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.recovered = append(n.recovered, fmt.Sprint(without))
+	n.recovered = append(n.recovered, fmt.Sprint(p.Without))
 	n.ownerless = len(n.recovered) < 2
 	return nil
 }

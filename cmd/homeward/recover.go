@@ -33,10 +33,13 @@ A node that restarts cannot tell whether its disk was rolled back, so others mus
 vouch for it. When too few are left to do so, its shards wait. This command tells
 every remaining node, once, to trust the remaining disks and elect owners anyway.
 
+
+It first works out whether that can lose an acknowledged bet. If so, it says which
+shards are at risk, and refuses unless you add --accept-loss.
+
 It removes nobody: the named nodes may return later, and will catch up. Wipe them
-before they do. It refuses if any other node does not answer, or if a
-named node shows any sign of life, unless that node has lost its data. Naming such
-nodes is the way on when most of a shard's disks were wiped, damaged or rolled back.`,
+before they do. It refuses if any other node does not answer, or if a named node
+shows any sign of life, unless that node has lost its data.`,
 		Example: `  homeward recover --without north
   homeward recover --without north --without south-3 --yes`,
 		Args: cobra.NoArgs,
@@ -44,7 +47,7 @@ nodes is the way on when most of a shard's disks were wiped, damaged or rolled b
 	f := &recoverFlags{surveyFlags: addSurveyFlags(cmd)}
 	cmd.Flags().StringSliceVar(&f.without, "without", nil, "a lost `site or node`; may be repeated (required)")
 	cmd.Flags().BoolVar(&f.yes, "yes", false, "go ahead without asking")
-	cmd.Flags().BoolVar(&f.acceptLoss, "accept-loss", false, "go ahead even if no remaining full replica of some shard is whole")
+	cmd.Flags().BoolVar(&f.acceptLoss, "accept-loss", false, "go ahead even if acknowledged bets may be lost")
 	cmd.Flags().DurationVar(&f.wait, "wait", 30*time.Second, "how long to wait for the new owners")
 	cobra.CheckErr(cmd.MarkFlagRequired("without"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return f.run(cmd) }
@@ -77,53 +80,54 @@ func (f *recoverFlags) run(cmd *cobra.Command) error {
 		fmt.Fprintln(w, "\nEvery shard takes bets, so there is nothing to recover. Nothing was changed.")
 		return nil
 	}
-	warning := recoverWarning
-	if len(plan.Ruined) > 0 {
-		warning = ruinedWarning
-	} else if plan.OneSite {
-		warning = oneSiteWarning
+	if plan.MayLose() {
+		fmt.Fprintf(w, lossWarning, strings.Join(plan.Without, ", "), describeRisks(plan))
+	} else {
+		fmt.Fprintf(w, recoverWarning, strings.Join(plan.Without, ", "))
 	}
-	fmt.Fprintf(w, warning, strings.Join(plan.Without, ", "))
 	if !f.yes {
 		if plan, err = f.confirm(cmd, surveyor); err != nil {
 			return err
 		}
 	}
-	if err := surveyor.Recover(cmd.Context(), plan); err != nil {
+	if err := surveyor.Recover(cmd.Context(), plan, f.acceptLoss && plan.MayLose()); err != nil {
 		return err
 	}
-	fmt.Fprintf(w, "\nAll %d remaining nodes agreed. Waiting for owners.\n", len(plan.Remaining))
+	fmt.Fprintf(w, "\nAll %d remaining nodes agreed. Waiting for owners.\n", len(plan.Told))
 	return f.awaitOwners(cmd, surveyor)
 }
 
 const recoverWarning = `
 The remaining nodes will elect owners without %s.
-
-This gives up any record that is held only by those nodes and by a remaining disk
-that has since been rolled back, wiped or damaged. Such a bet may have been
-acknowledged. If every remaining disk is as its node left it, nothing is lost.
+Most of each shard's voters still have their data, so between them they hold every
+acknowledged bet. That rests on two things that only you can know:
+  - None of their disks has been put back to an earlier copy. Otherwise this
+    gives up whatever that disk forgot and only the lost nodes held.
+  - None of them has been removed from the cluster, and started again by mistake.
 `
 
-const oneSiteWarning = `
+const lossWarning = `
 The remaining nodes will elect owners without %s.
+%s`
 
-Only one site still has its data. This gives up every record that had not reached
-that site, and such bets may have been acknowledged.
-`
-
-const ruinedWarning = `
-The remaining nodes will elect owners without %s.
-
-Some shards have no whole copy left. They will go on from whatever remains of their
-logs, which may be nothing. Acknowledged bets are lost, and their keys can be used again.
-`
+// describeRisks says what a recovery may give up.
+func describeRisks(plan survey.Recovery) string {
+	var b strings.Builder
+	b.WriteString("This may give up acknowledged bets, whose keys could then be used again:\n")
+	for _, risk := range plan.Risks {
+		fmt.Fprintf(&b, "  %v\n", risk)
+	}
+	if len(plan.Unknown) > 0 {
+		fmt.Fprintf(&b, "  every shard: your cluster file lists %s, unknown to the nodes that answer, which may have been replaced long ago\n", words.List(plan.Unknown))
+	}
+	return b.String()
+}
 
 func (f *recoverFlags) plan(s *survey.Survey) (survey.Recovery, error) {
 	plan, err := s.PlanRecovery(f.without)
-	if err == nil && len(plan.Ruined) > 0 && !f.acceptLoss {
-		err = fmt.Errorf("every remaining full replica of %s has lost data, such as %s, and LOG above shows how much each node has left.\n"+
-			"Copy the nodes' data/ folders. Then restore a backup into a new cluster, or add --accept-loss to go on with what is there",
-			words.Count(len(plan.Ruined), "shard"), plan.Ruined[0])
+	if err == nil && plan.MayLose() && !f.acceptLoss {
+		err = errors.New(describeRisks(plan) + "Bring back a lost node with its disk if you can. If not, copy the nodes' data/ folders, and then\n" +
+			"restore a backup into a new cluster, or add --accept-loss to go on with what is there")
 	}
 	if err != nil {
 		return plan, fmt.Errorf("refusing to recover, and nothing was changed:\n%w", err)

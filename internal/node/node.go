@@ -204,14 +204,14 @@ func (n *Node) asError(panicked any) error {
 }
 
 // Recover lets those of this node's shards that have no owner elect one without the given nodes.
-func (n *Node) Recover(without []topology.NodeID) error {
-	for _, id := range without {
+func (n *Node) Recover(p lease.Permission) error {
+	for _, id := range p.Without {
 		if n.roster.Load().Node(id).State == registry.Removed {
 			return fmt.Errorf("the cluster has no node %v", id)
 		}
 	}
-	n.Log.Warn("an operator has given up on some nodes", "without", without)
-	n.eachShard(func(s *shard.Shard, now shard.Time) { s.Recover(now, without) })
+	n.Log.Warn("an operator has given up on some nodes", "without", p.Without, "accept_loss", p.AcceptLoss)
+	n.eachShard(func(s *shard.Shard, now shard.Time) { s.Recover(now, p) })
 	return nil
 }
 

@@ -34,6 +34,7 @@ func TestDevExplainsShardsThatWaitAndCanBeRecovered(t *testing.T) {
 	if _, err := os.Stat(filepath.Join(dir, "cluster.json")); err == nil {
 		t.Error("cluster.json was written before every shard had an owner")
 	}
-	c.operate("recover --without north,witness --yes")
+	c.mustRefuse("recover --without north,witness --yes", "may give up acknowledged bets", "--accept-loss")
+	c.operate("recover --without north,witness --yes --accept-loss")
 	await(t, "dev to become ready", func() error { return mentions(c.log("again"), "Homeward is ready") })
 }

@@ -130,7 +130,7 @@ func TestACursorIntoRecordsThatWereGivenUpIsRefused(t *testing.T) {
 	// No node can be sure of the tokens now, so it is the status that names who is missing.
 	c.awaitRefusal("south-1", derby, "unavailable", "homeward status")
 	c.awaitRefusal("south-2", derby, "unavailable", "homeward status")
-	c.operate("recover --without north --without witness --yes", "0 of 4 shards take bets", "silent: north-1, north-2", "4 of 4 shards take bets")
+	c.operate("recover --without north --without witness --yes --accept-loss", "0 of 4 shards take bets", "silent: north-1, north-2", "4 of 4 shards take bets")
 
 	c.awaitCursorRefused("south-1", lost, "a recovery has given up")
 	last := c.accept("south-1", derby).Record

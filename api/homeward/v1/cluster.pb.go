@@ -498,7 +498,16 @@ type Replica struct {
 	Followers []*Follower `protobuf:"bytes,14,rep,name=followers,proto3" json:"followers,omitempty"`
 	// Its disk was found empty, damaged or old, in this boot or an earlier one, and
 	// it has not been vouched for since.
-	LostData      bool `protobuf:"varint,15,opt,name=lost_data,json=lostData,proto3" json:"lost_data,omitempty"`
+	LostData bool `protobuf:"varint,15,opt,name=lost_data,json=lostData,proto3" json:"lost_data,omitempty"`
+	// Who votes, as far as it knows. While one voter is being swapped for another, a
+	// decision needs a majority of the outgoing voters too.
+	Voters         []string `protobuf:"bytes,16,rep,name=voters,proto3" json:"voters,omitempty"`
+	OutgoingVoters []string `protobuf:"bytes,17,rep,name=outgoing_voters,json=outgoingVoters,proto3" json:"outgoing_voters,omitempty"`
+	// Its log starts after this index. Only the witness forgets entries.
+	Base uint64 `protobuf:"varint,18,opt,name=base,proto3" json:"base,omitempty"`
+	// From the owner only: no majority agrees with its wall clock, so it leaves bets
+	// with not_after undecided.
+	ClockDisputed bool `protobuf:"varint,19,opt,name=clock_disputed,json=clockDisputed,proto3" json:"clock_disputed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -634,6 +643,34 @@ func (x *Replica) GetFollowers() []*Follower {
 func (x *Replica) GetLostData() bool {
 	if x != nil {
 		return x.LostData
+	}
+	return false
+}
+
+func (x *Replica) GetVoters() []string {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *Replica) GetOutgoingVoters() []string {
+	if x != nil {
+		return x.OutgoingVoters
+	}
+	return nil
+}
+
+func (x *Replica) GetBase() uint64 {
+	if x != nil {
+		return x.Base
+	}
+	return 0
+}
+
+func (x *Replica) GetClockDisputed() bool {
+	if x != nil {
+		return x.ClockDisputed
 	}
 	return false
 }
@@ -994,7 +1031,10 @@ func (x *Disk) GetDamagedRuns() int64 {
 type RecoverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The names of the nodes to do without.
-	Without       []string `protobuf:"bytes,1,rep,name=without,proto3" json:"without,omitempty"`
+	Without []string `protobuf:"bytes,1,rep,name=without,proto3" json:"without,omitempty"`
+	// Elect an owner even where most of a shard's voters are dead or have lost their
+	// data. Acknowledged records may then be lost. Without this, such shards go on waiting.
+	AcceptLoss    bool `protobuf:"varint,2,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1034,6 +1074,13 @@ func (x *RecoverRequest) GetWithout() []string {
 		return x.Without
 	}
 	return nil
+}
+
+func (x *RecoverRequest) GetAcceptLoss() bool {
+	if x != nil {
+		return x.AcceptLoss
+	}
+	return false
 }
 
 type RecoverResponse struct {
@@ -1108,7 +1155,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x1c\n" +
 	"\tentrances\x18\x04 \x03(\tR\tentrances\x12\x1c\n" +
 	"\tpreferred\x18\x05 \x01(\tR\tpreferred\x12\x16\n" +
-	"\x06placed\x18\x06 \x01(\bR\x06placed\"\xda\x03\n" +
+	"\x06placed\x18\x06 \x01(\bR\x06placed\"\xd6\x04\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12%\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x11.homeward.v1.RoleR\x04role\x12\x14\n" +
@@ -1125,7 +1172,11 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\bstand_in\x18\f \x01(\bR\astandIn\x12\x1c\n" +
 	"\tredundant\x18\r \x01(\bR\tredundant\x123\n" +
 	"\tfollowers\x18\x0e \x03(\v2\x15.homeward.v1.FollowerR\tfollowers\x12\x1b\n" +
-	"\tlost_data\x18\x0f \x01(\bR\blostData\"K\n" +
+	"\tlost_data\x18\x0f \x01(\bR\blostData\x12\x16\n" +
+	"\x06voters\x18\x10 \x03(\tR\x06voters\x12'\n" +
+	"\x0foutgoing_voters\x18\x11 \x03(\tR\x0eoutgoingVoters\x12\x12\n" +
+	"\x04base\x18\x12 \x01(\x04R\x04base\x12%\n" +
+	"\x0eclock_disputed\x18\x13 \x01(\bR\rclockDisputed\"K\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x16\n" +
@@ -1155,9 +1206,11 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\rreserve_bytes\x18\v \x01(\x03R\freserveBytes\x12\x12\n" +
 	"\x04full\x18\f \x01(\bR\x04full\x12'\n" +
 	"\x0fdamaged_entries\x18\r \x01(\x03R\x0edamagedEntries\x12!\n" +
-	"\fdamaged_runs\x18\x0e \x01(\x03R\vdamagedRuns\"*\n" +
+	"\fdamaged_runs\x18\x0e \x01(\x03R\vdamagedRuns\"K\n" +
 	"\x0eRecoverRequest\x12\x18\n" +
-	"\awithout\x18\x01 \x03(\tR\awithout\"\x11\n" +
+	"\awithout\x18\x01 \x03(\tR\awithout\x12\x1f\n" +
+	"\vaccept_loss\x18\x02 \x01(\bR\n" +
+	"acceptLoss\"\x11\n" +
 	"\x0fRecoverResponse*\x89\x01\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x12\n" +

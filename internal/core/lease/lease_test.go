@@ -54,24 +54,31 @@ func TestMandates(t *testing.T) {
 	vouched := func(n topology.NodeID) Voter { return Voter{Node: n, Trust: Vouched} }
 	restarted := func(n topology.NodeID) Voter { return Voter{Node: n} }
 	wiped := func(n topology.NodeID) Voter { return Voter{Node: n, Amnesiac: true} }
+	without := func(nodes ...topology.NodeID) Permission { return Permission{Without: nodes} }
+	losing := func(nodes ...topology.NodeID) Permission { return Permission{Without: nodes, AcceptLoss: true} }
+	var none Permission
 	for _, c := range []struct {
 		name    string
 		votes   []Voter // The first is the candidate's.
-		without []topology.NodeID
+		allowed Permission
 		want    Mandate
 	}{
-		{"a region and the witness", []Voter{vouched(s1), vouched(s2), vouched(w1)}, nil, Majority},
-		{"a region alone", []Voter{vouched(s1), vouched(s2)}, nil, NoMandate},
-		{"one of them restarted", []Voter{vouched(s1), restarted(s2), vouched(w1)}, nil, NoMandate},
-		{"one of them is catching up", []Voter{vouched(s1), {Node: s2, Trust: Admitted}, vouched(w1)}, nil, NoMandate},
-		{"the candidate restarted", []Voter{restarted(n1), vouched(s1), vouched(s2), vouched(w1)}, nil, NoMandate},
-		{"a total power cut", []Voter{restarted(s1), restarted(s2), restarted(w1), wiped(n1), wiped(n2)}, nil, Unanimous},
-		{"most disks lost", []Voter{restarted(s1), restarted(s2), wiped(w1), wiped(n1), wiped(n2)}, nil, NoMandate},
-		{"and given up on", []Voter{restarted(s1), restarted(s2), wiped(w1), wiped(n1), wiped(n2)}, []topology.NodeID{w1}, Recovery},
-		{"north given up on", []Voter{vouched(s1), restarted(s2), vouched(w1)}, []topology.NodeID{n1, n2}, Recovery},
-		{"never a minority", []Voter{vouched(s1), vouched(s2)}, []topology.NodeID{n1, n2, w1}, NoMandate},
+		{"a region and the witness", []Voter{vouched(s1), vouched(s2), vouched(w1)}, none, Majority},
+		{"a region alone", []Voter{vouched(s1), vouched(s2)}, none, NoMandate},
+		{"one of them restarted", []Voter{vouched(s1), restarted(s2), vouched(w1)}, none, NoMandate},
+		{"one of them is catching up", []Voter{vouched(s1), {Node: s2, Trust: Admitted}, vouched(w1)}, none, NoMandate},
+		{"the candidate restarted", []Voter{restarted(n1), vouched(s1), vouched(s2), vouched(w1)}, none, NoMandate},
+		{"a total power cut", []Voter{restarted(s1), restarted(s2), restarted(w1), restarted(n1), restarted(n2)}, none, Unanimous},
+		{"and one empty disk", []Voter{restarted(s1), restarted(s2), restarted(w1), restarted(n1), wiped(n2)}, none, NoMandate},
+		{"which is given up on", []Voter{restarted(s1), restarted(s2), restarted(w1), restarted(n1), wiped(n2)}, without(n2), Recovery},
+		{"most disks lost", []Voter{restarted(s1), restarted(s2), wiped(w1), wiped(n1), wiped(n2)}, none, NoMandate},
+		{"and given up on", []Voter{restarted(s1), restarted(s2), wiped(w1), wiped(n1), wiped(n2)}, without(w1, n1, n2), NoMandate},
+		{"with their records", []Voter{restarted(s1), restarted(s2), wiped(w1), wiped(n1), wiped(n2)}, losing(w1), Recovery},
+		{"north given up on", []Voter{vouched(s1), restarted(s2), vouched(w1)}, without(n1, n2), Recovery},
+		{"and a third copy gone", []Voter{vouched(s2), wiped(s1), vouched(w1)}, without(n1, n2, s1), NoMandate},
+		{"never a minority", []Voter{vouched(s1), vouched(s2)}, losing(n1, n2, w1), NoMandate},
 	} {
-		if got := (Electorate{five, c.without}).Tally(c.votes[0].Node, c.votes); got != c.want {
+		if got := (Electorate{five, c.allowed}).Tally(c.votes[0].Node, c.votes); got != c.want {
 			t.Errorf("%s: got %v, want %v", c.name, got, c.want)
 		}
 	}
@@ -102,5 +109,23 @@ func TestOnlyWhoCanWinStands(t *testing.T) {
 	apart.Standings[0].Hears = []topology.NodeID{w1}
 	if got := first(apart); got != nil {
 		t.Errorf("%v stands, though no successor could win", got)
+	}
+}
+
+func TestOnlyAClockThatAMajorityAgreesWithCounts(t *testing.T) {
+	clock := func(n topology.NodeID, offset time.Duration) WallClock { return WallClock{Node: n, Offset: offset} }
+	clocks := WallClocks{clock(n1, time.Hour), clock(n2, time.Hour), clock(s1, 0), clock(s2, ClockTolerance), clock(w1, ClockTolerance/2)}
+	if clocks.Agreed(five, n1) || !clocks.Outvoted(five, n1) || !clocks.Agreed(five, s1) || clocks.Outvoted(five, s2) {
+		t.Error("a whole region's clocks outweighed the other three")
+	}
+	if got := clocks.Median(5); got != ClockTolerance+5 {
+		t.Errorf("the median is %v", got)
+	}
+	if split := clocks[:4]; split.Agreed(five, s1) || split.Outvoted(five, n1) || split.Median(0) != ClockTolerance {
+		t.Error("two against two is no majority")
+	}
+	slow := WallClocks{clock(n1, 0), clock(n2, 0), {Node: s1, Offset: -time.Second, Delay: time.Second}}
+	if !slow.Agreed(five, n1) {
+		t.Error("a slow link passed for a wrong clock")
 	}
 }

@@ -36,20 +36,35 @@ type Mandate uint8
 // The mandates, from none to the ordinary one.
 const (
 	NoMandate Mandate = iota
-	// Recovery is Unanimous but for nodes that an operator has given up on.
+	// Recovery is what an operator permits: see Permission.
 	Recovery
-	// Unanimous needs every voter, and nobody's word for any of them. Old disks
-	// lie in one site at most, so the good ones among them are a majority.
+	// Unanimous needs every voter, and nobody's word for any of them, but none may be
+	// known to have lost data. Disks that are old without knowing it lie in one site
+	// at most, so every past majority still includes a good one.
 	Unanimous
 	// Majority needs a majority of voters that are vouched for.
 	Majority
 )
 
+// Permission is an operator's word that some nodes are lost, and that the others are
+// still the cluster's. The zero value permits nothing.
+type Permission struct {
+	Without []topology.NodeID
+	// AcceptLoss allows an election even if a majority of the voters is dead or has lost
+	// its data, and so may have held the only copies of acknowledged records.
+	AcceptLoss bool
+}
+
+// Given reports whether there is a permission at all.
+func (p Permission) Given() bool { return len(p.Without) > 0 }
+
+// GivesUp reports whether an election need not wait for a node.
+func (p Permission) GivesUp(n topology.NodeID) bool { return slices.Contains(p.Without, n) }
+
 // Electorate is who must vote.
 type Electorate struct {
 	Members quorum.Members
-	// Without are the nodes that an operator has given up on. Usually none.
-	Without []topology.NodeID
+	Permission
 }
 
 // Tally returns the best mandate that votes give to candidate.
@@ -59,14 +74,11 @@ func (e Electorate) Tally(candidate topology.NodeID, votes []Voter) Mandate {
 			return slices.ContainsFunc(votes, func(v Voter) bool { return v.Node == n && ok(v) })
 		}
 	}
-	orGivenUp := func(ok func(topology.NodeID) bool) func(topology.NodeID) bool {
-		return func(n topology.NodeID) bool { return ok(n) || slices.Contains(e.Without, n) }
-	}
 	voted := votedAnd(func(Voter) bool { return true })
 	vouched := votedAnd(func(v Voter) bool { return v.Trust == Vouched })
-	// If the replicas known to have lost data are a majority, they may have
-	// been the only ones to hold a record. In particular, empty disks never
-	// start a new ledger.
+	// A replica that has lost data may have been the only one present to know that
+	// these voters were replaced long ago. If it counted, former voters on an empty
+	// disk, a stale one and an old one could start a second ledger.
 	intact := votedAnd(func(v Voter) bool { return !v.Amnesiac })
 
 	switch m := e.Members; {
@@ -74,9 +86,10 @@ func (e Electorate) Tally(candidate topology.NodeID, votes []Voter) Mandate {
 		return NoMandate
 	case vouched(candidate) && m.Majority(vouched):
 		return Majority
-	case m.Everyone(voted) && m.Majority(intact):
+	case m.Everyone(intact):
 		return Unanimous
-	case m.Everyone(orGivenUp(voted)) && m.Majority(orGivenUp(intact)) && m.Majority(voted):
+	case e.Given() && m.Everyone(func(n topology.NodeID) bool { return voted(n) || e.GivesUp(n) }) &&
+		(m.Majority(intact) || e.AcceptLoss && m.Majority(voted)):
 		return Recovery
 	}
 	return NoMandate

@@ -107,7 +107,7 @@ func (s *Shard) serving() bool { return s.following.serving || s.reign != nil &&
 // onServing is for when a new owner starts to take requests.
 func (s *Shard) onServing() {
 	s.waiting.rewind(s.now.Mono)
-	s.congestion.servedSince, s.election.without = s.now.Mono, nil
+	s.congestion.servedSince, s.election.permission = s.now.Mono, lease.Permission{}
 }
 
 // dispatch takes new calls to the owner, if there is one.
@@ -129,12 +129,12 @@ func (s *Shard) dispatch() {
 
 func (s *Shard) onRefusal(m *Refusal) {
 	for i := 0; i < len(m.Keys) && s.waiting.open > 0; i++ {
-		s.refuse(&m.Keys[i], m.Detail)
+		s.refuse(&m.Keys[i], m)
 	}
 }
 
-func (s *Shard) refuse(key *ledger.Key, why string) {
-	s.waiting.take(key, s.ledger.Hash(key), func(c *Call) { s.undecided(c.Ticket, Overloaded, why) })
+func (s *Shard) refuse(key *ledger.Key, why *Refusal) {
+	s.waiting.take(key, s.ledger.Hash(key), func(c *Call) { s.undecided(c.Ticket, why.Code, why.Detail) })
 }
 
 func (s *Shard) tickCalls() {

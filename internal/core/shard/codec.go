@@ -121,7 +121,7 @@ func (m *Report) flags() [7]*bool {
 }
 
 func (m *Report) append(b []byte) []byte {
-	b = wire.Uint(b, int64(m.SentAt))
+	b = appendSeed(wire.Word(wire.Uint(b, int64(m.SentAt)), uint64(m.Wall)), m.Committed)
 	b = quorum.AppendNodes(appendPoint(appendPoint(wire.Uint(b, m.Trust), m.End), m.Settled), m.Hears)
 	b = wire.Uint(appendRenewal(wire.Uint(wire.Uint(b, m.Holder), m.BoundFor), m.Accepted), m.Heir)
 	for _, flag := range m.flags() {
@@ -131,7 +131,7 @@ func (m *Report) append(b []byte) []byte {
 }
 
 func (m *Report) read(r *wire.Reader) {
-	m.SentAt = lease.Instant(r.UintUpTo(math.MaxInt64))
+	m.SentAt, m.Wall, m.Committed = lease.Instant(r.UintUpTo(math.MaxInt64)), ledger.Micros(r.Word()), readSeed(r)
 	m.Trust, m.End, m.Settled, m.Hears = readTrust(r), readPoint(r), readPoint(r), quorum.ReadNodes(r)
 	m.Holder, m.BoundFor = quorum.ReadNode(r), time.Duration(r.UintUpTo(uint64(time.Hour)))
 	m.Accepted, m.Heir = readRenewal(r), quorum.ReadNode(r)
@@ -175,10 +175,12 @@ func (m *Append) read(r *wire.Reader) {
 func (*Ack) kind() byte { return kindAck }
 
 func (m *Ack) append(b []byte) []byte {
-	return appendPoint(wire.Bool(wire.Uint(b, m.Index), m.Rejected), m.Hint)
+	return appendPoint(wire.Bool(wire.Uint(wire.Uint(b, m.Index), m.Base), m.Rejected), m.Hint)
 }
 
-func (m *Ack) read(r *wire.Reader) { m.Index, m.Rejected, m.Hint = r.Uint(), r.Bool(), readPoint(r) }
+func (m *Ack) read(r *wire.Reader) {
+	m.Index, m.Base, m.Rejected, m.Hint = r.Uint(), r.Uint(), r.Bool(), readPoint(r)
+}
 
 func (*Forward) kind() byte { return kindForward }
 
@@ -200,7 +202,7 @@ func (m *Forward) read(r *wire.Reader) {
 func (*Refusal) kind() byte { return kindRefusal }
 
 func (m *Refusal) append(b []byte) []byte {
-	b = wire.Uint(wire.Bytes(b, m.Detail), len(m.Keys))
+	b = wire.Uint(wire.Bytes(wire.Uint(b, m.Code), m.Detail), len(m.Keys))
 	for _, k := range m.Keys {
 		b = wire.Bytes(wire.Bytes(wire.Bytes(b, k.Market), k.Account), k.RequestID)
 	}
@@ -208,7 +210,9 @@ func (m *Refusal) append(b []byte) []byte {
 }
 
 func (m *Refusal) read(r *wire.Reader) {
-	m.Detail = r.String()
+	if m.Code, m.Detail = Code(r.UintUpTo(uint64(Overloaded))), r.String(); m.Code < Unavailable {
+		r.Fail()
+	}
 	m.Keys = make([]ledger.Key, r.UintUpTo(maxForward))
 	for i := range m.Keys {
 		m.Keys[i] = ledger.Key{Market: r.String(), Account: r.String(), RequestID: r.String()}

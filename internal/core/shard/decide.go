@@ -11,38 +11,51 @@ import (
 func (s *Shard) deciding() bool { return s.reign != nil && s.reign.draft != nil && s.reign.heir == 0 }
 
 func (s *Shard) decideWaiting() {
-	var verdict intake
+	var in intake
 	for c := s.waiting.next(); c != nil; c = s.waiting.next() {
-		if !s.decide(&c.Request, &verdict) {
-			s.refuse(&c.Request.Key, verdict.why)
+		if refusal := s.decide(&c.Request, &in); refusal != nil {
+			s.refuse(&c.Request.Key, refusal)
 		}
 	}
 }
 
-// intake remembers, over a run of requests, why the owner refuses some.
+// intake holds what the owner works out once for a run of requests, and its reasons
+// for leaving some undecided.
 type intake struct {
-	checked, closed bool
-	why             string
+	checked         bool
+	now             ledger.Micros
+	agreed, closed  bool
+	noRoom, noClock Refusal
+}
+
+func (s *Shard) checkIntake(in *intake) {
+	in.checked = true
+	in.now, in.agreed = s.decisionTime()
+	in.noRoom = Refusal{Code: Overloaded, Detail: "the market's owner has too many bets in flight"}
+	in.noClock = Refusal{Code: Unavailable, Detail: "the market's owner cannot judge notAfter, because no majority agrees with its clock"}
+	if why := s.whyFull(); why != "" {
+		in.closed, in.noRoom.Detail = true, why
+	}
 }
 
 // decide makes a record for a request whose key is not in the ledger, unless one
-// is in flight already. It returns false if there is no room for it.
-func (s *Shard) decide(req *ledger.Request, in *intake) bool {
+// is in flight already. If it cannot just now, it returns why not.
+func (s *Shard) decide(req *ledger.Request, in *intake) *Refusal {
 	if !in.checked {
-		in.checked, in.why = true, "the market's owner has too many bets in flight"
-		if why := s.whyFull(); why != "" {
-			in.closed, in.why = true, why
-		}
+		s.checkIntake(in)
 	}
 	draft := s.reign.draft
-	if in.closed && req.Op == ledger.Place || !hasRoom(req, draft.InFlight(), maxInFlight) {
-		return false
+	switch {
+	case in.closed && req.Op == ledger.Place || !hasRoom(req, draft.InFlight(), maxInFlight):
+		return &in.noRoom
+	case req.NotAfter != 0 && !in.agreed:
+		return &in.noClock
 	}
-	draft.Decide(req, s.now.Wall)
+	draft.Decide(req, in.now)
 	if draft.Size() >= maxBatchBytes {
 		s.seal()
 	}
-	return true
+	return nil
 }
 
 // Unsealed reports whether there are decisions that wait for Seal.
@@ -78,8 +91,7 @@ func (s *Shard) onForward(p *peer, m *Forward) {
 		// each in the log would hold up new bets. The sender repeats those that it still lacks.
 		return
 	}
-	var verdict intake
-	var refused []ledger.Key
+	var in intake
 	for group := range slices.Chunk(m.Requests, ledger.GroupSize) {
 		keys := make([]*ledger.Key, 0, ledger.GroupSize)
 		for i := range group {
@@ -90,13 +102,18 @@ func (s *Shard) onForward(p *peer, m *Forward) {
 			req := &group[i]
 			_, _, found, err := s.ledger.Find(req.Key)
 			invariant.Must(err)
-			if !found && !s.decide(req, &verdict) {
-				refused = append(refused, req.Key)
+			if found {
+				continue
+			}
+			if refusal := s.decide(req, &in); refusal != nil {
+				refusal.Keys = append(refusal.Keys, req.Key)
 			}
 		}
 	}
 	p.wants = s.log.last + 1
-	if len(refused) > 0 {
-		s.send(p.node, &Refusal{Keys: refused, Detail: verdict.why})
+	for _, refusal := range []Refusal{in.noRoom, in.noClock} {
+		if len(refusal.Keys) > 0 {
+			s.send(p.node, new(refusal))
+		}
 	}
 }

@@ -29,12 +29,13 @@ func (s *Shard) Role() (Role, topology.Epoch) {
 func (s *Shard) Status() Status {
 	st := Status{
 		Shard: s.cfg.Shard, Owner: s.following.owner, Grant: s.grant, Lease: s.promise.Left(s.now.Mono),
-		Last: s.log.last, Committed: s.committed, Released: s.released, Applied: s.applied(),
+		Members: s.members, Base: s.log.base.Index, Last: s.log.last, Committed: s.committed, Released: s.released, Applied: s.applied(),
 		Horizon: s.horizon(), Waiting: s.waitingFor(), Amnesiac: s.voter().Amnesiac,
 	}
 	st.Role, st.Epoch = s.Role()
 	if r := s.reign; r != nil {
 		st.Owner, st.Lease, st.StandIn = s.cfg.Self, r.lease.Left(s.now.Mono), r.standIn.active
+		st.ClockDisputed = r.draft != nil && !s.wallClocks(s.cfg.Lease).Agreed(s.members, s.cfg.Self)
 		st.Redundant = r.draft != nil && !st.StandIn && s.members.Everyone(s.healthy) && s.members.Everyone(s.knowsMembers)
 		if st.Replaceable = s.replaceable(); s.placed() {
 			st.PlacedAs = s.rank
@@ -125,5 +126,12 @@ func (s *Shard) waitingForVotes() string {
 	note("disk full", full)
 	note("restarted and not yet vouched for", restarted)
 	note("lost their data", amnesiac)
+	switch {
+	case s.stranded():
+		why += "; no remaining replica has the entries before the witness's, so only recover --accept-loss can go on"
+	case asked && len(amnesiac) > 0 && len(silent)+len(stalled) == 0 && !s.members.Majority(s.vouched):
+		why += "; nobody is left to vouch for those, and the cluster may have moved on to other nodes: start any that are down, or else run homeward recover --without " +
+			strings.Join(amnesiac, ",")
+	}
 	return why
 }

@@ -45,6 +45,7 @@ const (
 	EventStandInOver EventKind = "stand-in ended"
 	EventVouched     EventKind = "vouched for"
 	EventSeeded      EventKind = "seeded"
+	EventRewound     EventKind = "gave up its log"
 	EventMembers     EventKind = "members changed"
 )
 

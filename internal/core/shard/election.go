@@ -10,17 +10,10 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
 
-const (
-	// turnTime is the head start that a candidate gives each one ahead of it.
-	turnTime = 3 * renewEvery
-	// recoveryTime is how long an operator's permission to recover lasts.
-	recoveryTime = 30 * time.Second
-	// recoveryEpochs is the least by which a recovery jumps. See afterRecovery.
-	recoveryEpochs = 1_000_000
-)
+// turnTime is the head start that a candidate gives each one ahead of it.
+const turnTime = 3 * renewEvery
 
 // election is a replica's part in finding the next owner.
 type election struct {
@@ -32,8 +25,8 @@ type election struct {
 	campaign    *campaign     // Its own bid.
 	bid         *bid          // Another's, waiting for a promise to run out.
 
-	without      []topology.NodeID // Given up on by an operator,
-	withoutUntil lease.Instant
+	permission     lease.Permission // From an operator,
+	permittedUntil lease.Instant
 }
 
 type campaign struct {
@@ -49,15 +42,6 @@ type bid struct {
 	boot  topology.Boot
 	epoch topology.Epoch
 	at    lease.Instant
-}
-
-// Recover permits elections without the given nodes, until the shard takes bets
-// again, if it cannot get an owner in the ordinary way. What only they held is given up.
-func (s *Shard) Recover(now Time, without []topology.NodeID) {
-	s.observe(now)
-	if !s.serving() {
-		s.election.without, s.election.withoutUntil = without, now.Mono.Add(recoveryTime)
-	}
 }
 
 // canvassing starts well before the promise runs out, so that by then the
@@ -80,8 +64,8 @@ func (s *Shard) tickElection() {
 		e.campaign, e.quietUntil = nil, now.Add(time.Duration(jitter))
 		s.setbacks.Add(now)
 	}
-	if now >= e.withoutUntil {
-		e.without = nil
+	if now >= e.permittedUntil {
+		e.permission = lease.Permission{}
 	}
 	if !s.canvassing() {
 		e.contentAt = now
@@ -97,16 +81,19 @@ func (s *Shard) tickElection() {
 			}
 		}
 	}
-	if e.campaign == nil && now >= e.quietUntil && !s.promise.Binds(now, s.cfg.Self) {
-		s.considerStanding()
-	} else {
+	switch {
+	case e.campaign != nil || now < e.quietUntil || s.promise.Binds(now, s.cfg.Self):
 		e.able = false
+	case !s.stranded():
+		s.considerStanding()
+	case e.permission.AcceptLoss:
+		s.rewind()
 	}
 }
 
 func (s *Shard) poll() lease.Poll {
 	poll := lease.Poll{
-		Electorate: lease.Electorate{Members: s.members, Without: s.election.without},
+		Electorate: lease.Electorate{Members: s.members, Permission: s.election.permission},
 		Now:        s.now.Mono, Rank: s.rank, Standings: []lease.Standing{s.standing()},
 	}
 	for _, p := range s.peers {
@@ -146,7 +133,7 @@ func (s *Shard) considerStanding() {
 // hear from the nodes that placement wants, and lack no change of members that they have.
 func (s *Shard) mayHaveBeenLeft() bool {
 	return slices.ContainsFunc(s.rank, func(n topology.NodeID) bool {
-		if s.members.IsVoter(n) || slices.Contains(s.election.without, n) {
+		if s.members.IsVoter(n) || s.election.permission.GivesUp(n) {
 			return false
 		}
 		p := s.peer(n)
@@ -162,7 +149,7 @@ func (s *Shard) stand(hope lease.Mandate) {
 		newest = max(newest, p.epoch)
 	}
 	if hope == lease.Recovery {
-		c.electorate.Without = s.election.without
+		c.electorate.Permission = s.election.permission
 		newest = afterRecovery(newest, s.now.Wall)
 	}
 	s.adopt(newest)
@@ -180,14 +167,6 @@ func (s *Shard) stand(hope lease.Mandate) {
 			s.sendWhenSynced(p.node, request)
 		}
 	}
-}
-
-// afterRecovery returns an epoch beyond any that the nodes given up on may have
-// begun. Nobody left remembers those, and no epoch may be used twice. They may
-// include an earlier recovery's, so the jump is to the wall clock's milliseconds,
-// which run far faster than elections can.
-func afterRecovery(newest topology.Epoch, wall ledger.Micros) topology.Epoch {
-	return max(newest+recoveryEpochs, topology.Epoch(max(wall, 0)/1000))
 }
 
 func (s *Shard) onVoteRequest(p *peer, epoch topology.Epoch, m *VoteRequest) {
@@ -236,7 +215,7 @@ func (s *Shard) onVote(p *peer, m *Vote) {
 	if mandate == lease.NoMandate {
 		return
 	}
-	s.election = election{without: s.election.without, withoutUntil: s.election.withoutUntil}
+	s.election = election{permission: s.election.permission, permittedUntil: s.election.permittedUntil}
 	s.beginReign(c)
 	for _, v := range c.votes {
 		s.step(s.fromPeer(pb.MsgVoteResp, v.Node, Point{}))

@@ -103,7 +103,7 @@ func (s *Shard) replaceAfter(last uint64) {
 
 // acknowledge answers an Append, once what it brought is synced.
 func (s *Shard) acknowledge(to topology.NodeID, ack *Ack) {
-	if !ack.Rejected {
+	if ack.Base = s.log.base.Index; !ack.Rejected {
 		s.following.matched = max(s.following.matched, ack.Index)
 		if near := &s.following.near; near.partnerWaits {
 			s.sendWhenSynced(near.partner, ack)

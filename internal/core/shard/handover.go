@@ -9,8 +9,13 @@ import (
 
 // judgeFitness notes since when each replica could have taken the shard over.
 func (s *Shard) judgeFitness() {
+	clocks := s.wallClocks(s.cfg.Lease)
+	if !clocks.Outvoted(s.members, s.cfg.Self) {
+		s.reign.clockAgreedAt = s.now.Mono
+	}
 	for _, p := range s.peers {
-		fit := s.healthy(p.node) && p.standing.CanServe() && !p.standing.Resting && !p.pace.Off() && slices.Contains(s.members.Voters, p.node)
+		fit := s.healthy(p.node) && p.standing.CanServe() && !p.standing.Resting && slices.Contains(s.members.Voters, p.node) &&
+			!p.pace.Off() && !clocks.Outvoted(s.members, p.node)
 		if fit && !p.fit {
 			p.fitSince = s.now.Mono
 		}
@@ -46,7 +51,7 @@ func (s *Shard) Heir() topology.NodeID {
 		return 0
 	}
 	p := s.best(func(p *peer) bool { return p.fit })
-	self := lease.Standing{Voter: s.voter(), Resting: s.unwilling()}
+	self := lease.Standing{Voter: s.voter(), Resting: s.unwilling() || s.now.Mono.Since(s.reign.clockAgreedAt) > s.cfg.Lease}
 	if p == nil || !(lease.Poll{Rank: s.rank}).Prefers(p.standing, self) ||
 		s.now.Mono.Since(p.fitSince) < s.cfg.Settle || !s.couldElect() {
 		return 0

@@ -70,15 +70,18 @@ type Notice struct{ Cursors Cursors }
 // while there is no owner.
 type Report struct {
 	SentAt   lease.Instant
+	Wall     ledger.Micros
 	Trust    lease.Trust
 	Amnesiac bool
 	End      Point
 	Settled  Point // Committed, and no earlier than its last change of members.
-	Hears    []topology.NodeID
-	Stalled  bool
-	Behind   bool
-	Resting  bool
-	Full     bool // Its disk is nearly full, or it is a witness that has spent its budget.
+	// Committed is sent only by a full replica, during a recovery that accepts loss. See rewind.
+	Committed *Seed
+	Hears     []topology.NodeID
+	Stalled   bool
+	Behind    bool
+	Resting   bool
+	Full      bool // Its disk is nearly full, or it is a witness that has spent its budget.
 
 	Holder   topology.NodeID // Whom it has made a promise,
 	BoundFor time.Duration   // and for how much longer.
@@ -116,7 +119,10 @@ type Append struct {
 // Ack says that the sender has synced the owner's log up to Index or, if
 // Rejected, that its log does not match there and may at Hint.
 type Ack struct {
-	Index    uint64
+	Index uint64
+	// Base is how much of that a witness does not hold, because a majority of the
+	// voters had it without the witness. It may never have been sent those entries.
+	Base     uint64
 	Rejected bool
 	Hint     Point
 }
@@ -124,8 +130,9 @@ type Ack struct {
 // Forward passes requests to the owner. Their answers come back in the log.
 type Forward struct{ Requests []ledger.Request }
 
-// Refusal says that the owner had no room for some forwarded requests.
+// Refusal says that the owner has left some forwarded requests undecided.
 type Refusal struct {
+	Code   Code
 	Keys   []ledger.Key
 	Detail string
 }

@@ -24,7 +24,10 @@ type reign struct {
 	copiedAt lease.Instant
 
 	standIn standIn
+	skipped uint64 // A witness has acknowledged up to here without holding the entries.
 	reads   fifo[ownerRead]
+
+	clockAgreedAt lease.Instant // When its wall clock was last not outvoted.
 
 	heir      topology.NodeID // It is handing over to this replica,
 	heirSince lease.Instant
@@ -32,7 +35,7 @@ type reign struct {
 }
 
 func (s *Shard) beginReign(c *campaign) {
-	s.reign = &reign{since: s.now.Mono, copiedAt: s.now.Mono, lease: lease.Begin(s.cfg.Self, s.cfg.Lease, c.since)}
+	s.reign = &reign{since: s.now.Mono, copiedAt: s.now.Mono, clockAgreedAt: s.now.Mono, lease: lease.Begin(s.cfg.Self, s.cfg.Lease, c.since)}
 	s.self.progress = progress{}
 	for _, p := range s.peers {
 		p.progress = progress{nudgeAt: s.now.Mono.Add(nudgeEvery)}
@@ -130,6 +133,9 @@ func (s *Shard) onAck(p *peer, m *Ack) {
 	}
 	if !m.Rejected && m.Index > p.match {
 		p.match, p.nudgeAt = m.Index, s.now.Mono.Add(nudgeEvery)
+	}
+	if !m.Rejected {
+		s.reign.skipped = max(s.reign.skipped, min(m.Base, m.Index))
 	}
 	msg := s.fromPeer(pb.MsgAppResp, p.node, Point{m.Index, m.Hint.Epoch})
 	msg.reject, msg.rejectHint = m.Rejected, m.Hint.Index

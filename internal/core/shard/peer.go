@@ -21,6 +21,8 @@ type peer struct {
 	standing   lease.Standing
 	full       bool
 	settled    Point
+	committed  *Seed
+	clock      lease.WallClock
 
 	progress
 }
@@ -103,6 +105,12 @@ func (s *Shard) standing() lease.Standing {
 	}
 	if s.reign != nil {
 		st.Promise = lease.Promise{Holder: s.cfg.Self, Until: s.now.Mono.Add(s.cfg.Lease)}
+	} else if c := s.election.campaign; c != nil {
+		// It may win at any moment. A rival that counted on its vote would only depose it.
+		st.Promise = lease.Promise{Holder: s.cfg.Self, Until: c.since.Add(s.cfg.electionTime())}
+	}
+	if s.canvassing() && s.wallClocks(s.cfg.Lease).Outvoted(s.members, s.cfg.Self) {
+		st.Resting = true
 	}
 	for _, p := range s.peers {
 		if s.heardWithin(p, s.cfg.silence()) {
@@ -114,8 +122,13 @@ func (s *Shard) standing() lease.Standing {
 
 func (s *Shard) report() *Report {
 	st := s.standing()
+	var committed *Seed
+	if s.ledger != nil && s.election.permission.AcceptLoss {
+		committed = &Seed{Point: s.log.point(s.committed), Members: s.members, Grant: s.grant}
+	}
 	return &Report{
-		SentAt: s.now.Mono, Trust: st.Trust, Amnesiac: st.Amnesiac, End: Point(st.End), Hears: st.Hears,
+		Committed: committed,
+		SentAt:    s.now.Mono, Wall: s.now.Wall, Trust: st.Trust, Amnesiac: st.Amnesiac, End: Point(st.End), Hears: st.Hears,
 		Settled: s.log.point(max(s.membersAt, s.log.base.Index)),
 		Stalled: st.Stalled, Behind: st.Behind, Resting: st.Resting, Full: s.self.full,
 		Holder: st.Promise.Holder, BoundFor: st.Promise.Left(s.now.Mono),
@@ -137,6 +150,11 @@ func (s *Shard) onReport(p *peer, epoch topology.Epoch, m *Report) {
 	}
 	p.pace.Compare(m.SentAt, s.now.Mono, s.cfg.silence())
 	p.reported, p.reportedAt, p.epoch, p.full, p.settled = true, s.now.Mono, epoch, m.Full, m.Settled
+	delay := s.cfg.silence()
+	if s.reign != nil && epoch == s.epoch && m.Accepted.Round > 0 {
+		delay = s.now.Mono.Since(m.Accepted.SentAt)
+	}
+	p.committed, p.clock = m.Committed, lease.ReadWallClock(p.node, sinceUnixEpoch(m.Wall), s.now.Mono, delay)
 	p.standing = lease.Standing{
 		Voter: lease.Voter{Node: p.node, Trust: m.Trust, Amnesiac: m.Amnesiac},
 		End:   lease.LogEnd(m.End), Hears: m.Hears, Stalled: m.Stalled, Behind: m.Behind, Resting: m.Resting,

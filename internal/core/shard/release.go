@@ -51,7 +51,8 @@ func (s *Shard) release() {
 	}
 	s.judgeStandIn(c.otherRegion, otherRegionHeard)
 	s.released = max(s.released, releasable(s.committed, c, s.reign.standIn.active))
-	s.inBoth = max(s.inBoth, releasable(s.committed, c, false))
+	// The witness skips only what both regions have synced, so durableIn must name those.
+	s.inBoth = max(s.inBoth, releasable(s.committed, c, false), min(s.released, s.reign.skipped))
 }
 
 // judgeStandIn lets the witness stand in only while the other region is silent or late.

@@ -41,6 +41,7 @@ type Shard struct {
 
 	trust     lease.Trust
 	vouchedBy uint64 // The entry that admitted this boot.
+	wholeAt   uint64 // The write that last saved state.whole.
 	promise   lease.Promise
 
 	following  following

@@ -53,6 +53,7 @@ type saving struct {
 	stateAt      lease.Instant
 	held         []Message // Wait for the next write.
 	pending      fifo[pendingWrite]
+	synced       uint64 // Counts the writes that the disk has confirmed in this boot.
 }
 
 // pendingWrite is a write that the disk has not confirmed.
@@ -73,7 +74,7 @@ func (s *Shard) sendWhenSynced(to topology.NodeID, body Body) {
 func (s *Shard) save() {
 	sv := &s.saving
 	w, changed := s.log.takeWrite()
-	if sv.stateChanged || w.Base.Index > 0 || changed && s.now.Mono.Since(sv.stateAt) >= checkpointEvery {
+	if sv.stateChanged || w.Reset || w.Base.Index > 0 || changed && s.now.Mono.Since(sv.stateAt) >= checkpointEvery {
 		w.State, changed = s.state.encode(), true
 		sv.stateChanged, sv.stateAt = false, s.now.Mono
 	}
@@ -97,6 +98,7 @@ func (s *Shard) save() {
 func (s *Shard) Synced(now Time) {
 	s.observe(now)
 	w := s.saving.pending.pop()
+	s.saving.synced++
 	s.log.synced = max(s.log.synced, w.last)
 	s.deliver(w.held)
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/quorum"
 )
 
 // Status is one replica's account of itself, for routing and for operators.
@@ -15,7 +16,9 @@ type Status struct {
 	Grant Grant           // The newest that it knows to be committed.
 	Lease time.Duration   // What is left of the owner's lease, or of this replica's promise.
 
-	Last, Committed, Released, Applied uint64 // Indexes in the log.
+	Members quorum.Members
+
+	Base, Last, Committed, Released, Applied uint64 // Indexes in the log. It starts after Base.
 	// Horizon is the last entry that may be read from its disk and shown. It is zero if none may.
 	Horizon Point
 
@@ -26,10 +29,11 @@ type Status struct {
 	Amnesiac bool
 
 	// Only the owner knows the rest.
-	StandIn     bool // The witness is standing in for the other region.
-	Redundant   bool // Every voter is vouched for, answering and up to date.
-	Replaceable bool // The other voters could carry on without the owner.
-	Followers   []Follower
+	ClockDisputed bool // No majority agrees with its wall clock, so bets with a deadline are left undecided.
+	StandIn       bool // The witness is standing in for the other region.
+	Redundant     bool // Every voter is vouched for, answering and up to date.
+	Replaceable   bool // The other voters could carry on without the owner.
+	Followers     []Follower
 	// PlacedAs is the last rank that it was steered to, once those are its only members.
 	PlacedAs []topology.NodeID
 }

@@ -24,7 +24,8 @@ type Write struct {
 	// Base, unless zero, forgets the entries up to and including it. Only the
 	// witness ever forgets.
 	Base Point
-	// Reset forgets the entries after Base too. Base may then lie beyond them.
+	// Reset forgets the entries after Base too. Base may then lie anywhere: beyond
+	// them, or before the old one, even at zero.
 	Reset bool
 	// Entries are consecutive, and replace everything from the first one's index on.
 	Entries []Entry

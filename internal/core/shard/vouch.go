@@ -18,7 +18,8 @@ import (
 // acknowledgements could commit. Once the replica has synced the entry, it
 // holds them too, and may vote again.
 //
-// An empty disk is just the oldest disk there is, and needs nothing more.
+// An empty disk is just the oldest disk there is. But a replica that knows that it has
+// lost data does not count even in an election by everyone: see lease.Electorate.Tally.
 
 func (s *Shard) voter() lease.Voter {
 	return lease.Voter{Node: s.cfg.Self, Trust: s.trust, Amnesiac: s.whole != s.cfg.Incarnation}
@@ -103,16 +104,23 @@ func (s *Shard) checkVouched() {
 	if s.trust != lease.Admitted || min(s.committed, s.following.matched, s.log.synced) < s.vouchedBy {
 		return
 	}
+	if s.voter().Amnesiac {
+		s.noteWhole()
+	}
+	// Until that is on disk, a power cut would leave the shard waiting for an operator.
+	if s.wholeAt > s.saving.synced {
+		return
+	}
 	s.trust = lease.Vouched
-	s.noteWhole()
 	s.event(EventVouched, "by entry %d", s.vouchedBy)
 }
 
 // Reincarnate says that the disk has been found to be old, and has taken a new
 // incarnation. A replica that has been vouched for since boot is whole anyway.
 func (s *Shard) Reincarnate(incarnation topology.Incarnation) {
-	s.cfg.Incarnation = incarnation
-	s.noteWhole()
+	if s.cfg.Incarnation = incarnation; s.trust == lease.Vouched {
+		s.noteWhole()
+	}
 }
 
 // Retire says that an owner has the members that it should, and that this replica is
@@ -129,7 +137,6 @@ func (s *Shard) Retire() bool {
 }
 
 func (s *Shard) noteWhole() {
-	if s.trust == lease.Vouched && s.whole != s.cfg.Incarnation {
-		s.whole, s.saving.stateChanged = s.cfg.Incarnation, true
-	}
+	s.whole, s.saving.stateChanged = s.cfg.Incarnation, true
+	s.wholeAt = s.saving.synced + uint64(s.saving.pending.len()) + 1
 }

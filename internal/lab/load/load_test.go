@@ -17,6 +17,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry/registrytest"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
@@ -43,8 +44,8 @@ func (b backend) Submit(calls []shard.Call) {
 	}
 }
 
-func (backend) Status() node.Status             { return node.Status{Ready: true} }
-func (backend) Recover([]topology.NodeID) error { return nil }
+func (backend) Status() node.Status            { return node.Status{Ready: true} }
+func (backend) Recover(lease.Permission) error { return nil }
 
 func accept(c shard.Call) {
 	r := &c.Request

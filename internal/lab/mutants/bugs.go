@@ -81,7 +81,7 @@ var bugs = []bug{
 	},
 	{
 		"Elect by a majority of the unvouched", "core/lease/mandate.go",
-		"case m.Everyone(voted) && m.Majority(intact):",
+		"case m.Everyone(intact):",
 		"case m.Majority(intact):",
 	},
 	{
@@ -96,8 +96,18 @@ var bugs = []bug{
 	},
 	{
 		"Decide a forwarded retry again", "core/shard/decide.go",
-		"if !found && !s.decide(req, &verdict)",
-		"if (!found || req.Op == ledger.Place) && !s.decide(req, &verdict)",
+		"if found {",
+		"if found && false {",
+	},
+	{
+		"Judge deadlines by any clock", "core/shard/decide.go",
+		"req.NotAfter != 0 && !in.agreed",
+		"req.NotAfter != 0 && !in.agreed && func() bool { in.now = s.now.Wall; return false }()",
+	},
+	{
+		"Name a witness that skipped the entry", "core/shard/release.go",
+		", min(s.released, s.reign.skipped))",
+		")",
 	},
 	{
 		"Decide before the old epoch's records are applied", "core/shard/owner.go",

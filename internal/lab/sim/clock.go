@@ -24,6 +24,7 @@ type clock struct {
 	reading time.Duration
 	rate    int64
 	skew    time.Duration // Of the wall clock.
+	wasWild bool          // That has been an hour out.
 }
 
 func (k *clock) read(now time.Duration) shard.Time {
@@ -42,7 +43,15 @@ func (n *node) setClock(jump time.Duration, rate int64) {
 	k.reading, k.since, k.rate = time.Duration(k.read(n.now).Mono)+jump, n.now, rate
 }
 
-func (n *node) mendClock() { n.setClock(0, slowestHonest+n.Int64N(fastestHonest-slowestHonest+1)) }
+func (n *node) skewClock(by time.Duration) {
+	n.logf("%v's wall clock is ahead by %v", n.id, by)
+	n.clock.skew, n.clock.wasWild = by, n.clock.wasWild || by.Abs() > clearMargin/2
+}
+
+func (n *node) mendClock() {
+	n.setClock(0, slowestHonest+n.Int64N(fastestHonest-slowestHonest+1))
+	n.clock.skew = 0
+}
 
 // clockSuspect reports whether a lease or promise that is still running could
 // have been measured by a lying clock.

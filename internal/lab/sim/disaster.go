@@ -42,7 +42,7 @@ func (s *storm) disaster() {
 	}
 	s.runFor(3*s.lease + s.upTo(time.Second)) // Only a shard without an owner takes the command.
 
-	s.recoverWithout(lost)
+	s.recoverWithout(lost, true)
 	for _, ref := range s.referees {
 		if what := s.await(patience, ref.missingOwner); what != "" {
 			s.fail("recovery finds an owner", "%s", what)

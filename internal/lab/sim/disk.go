@@ -79,7 +79,8 @@ type disk struct {
 
 type pendingWrite struct {
 	*replica
-	after image
+	after   image
+	entries []shard.Entry
 }
 
 type backup struct {
@@ -95,7 +96,7 @@ func (r *replica) write(w *shard.Write) {
 	}
 	r.referee.sawWrite(r, w)
 	r.written = after
-	r.disk.pending = append(r.disk.pending, pendingWrite{r, after})
+	r.disk.pending = append(r.disk.pending, pendingWrite{r, after, w.Entries})
 }
 
 // Entries implements shard.Log, and refuses what a real disk could not be trusted with.
@@ -146,6 +147,9 @@ func (n *node) persist(count int) []pendingWrite {
 	n.disk.pending = n.disk.pending[count:]
 	for _, w := range done {
 		w.synced = w.after
+		for _, e := range w.entries {
+			w.everHeld[e.Point] = true
+		}
 	}
 	b := backup{incarnation: n.disk.incarnation}
 	for i, r := range n.replicas {

@@ -181,7 +181,7 @@ func (s *storm) upsetClock(n *node) {
 	jump, rate := pick(s.dice, 0, 0, s.between(10*ms, time.Hour)), pick[int64](s.dice, 0, 30, 80, 100, 130, 300)
 	s.logf("%v's clock jumps by %v, and runs at %d%%", n.id, jump, rate)
 	n.setClock(jump, rate)
-	n.clock.skew = s.upTo(2*time.Second) - time.Second
+	n.skewClock(pick(s.dice, s.upTo(2*time.Second)-time.Second, time.Hour, -time.Hour))
 	s.until(s.awhile(), n.mendClock)
 }
 
@@ -240,7 +240,7 @@ func (s *storm) abandonSite(n *node) {
 	s.soon(s.upTo(time.Second), func() {
 		s.crashNodes(pick(s.dice, s.where(func(n *node) bool { return n.id.Site() != site })...))
 	})
-	s.soon(time.Second+s.upTo(time.Second), func() { s.recoverWithout(lost) })
+	s.soon(time.Second+s.upTo(time.Second), func() { s.recoverWithout(lost, false) })
 }
 
 // abandonHastily is an operator who gives up on a region that is only cut off,
@@ -259,6 +259,6 @@ func (s *storm) abandonHastily(n *node) {
 			s.kill(n)
 			n.start()
 		}
-		s.recoverWithout(lost)
+		s.recoverWithout(lost, false)
 	})
 }

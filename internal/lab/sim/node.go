@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
@@ -48,8 +49,9 @@ type replica struct {
 	index   *ledger.MemIndex
 
 	written, synced image
-	destroyed       []image        // What the disk held each time that a fault took it.
-	sworn           topology.Epoch // The newest in which it has bid, voted or acknowledged.
+	everHeld        map[shard.Point]bool // The entries themselves, unlike those that a witness skipped.
+	destroyed       []image              // What the disk held each time that a fault took it.
+	sworn           topology.Epoch       // The newest in which it has bid, voted or acknowledged.
 	conduct
 }
 
@@ -72,7 +74,7 @@ func (n *node) replica(id topology.ShardID) *replica {
 // install starts the node for the first time.
 func (n *node) install() {
 	for _, ref := range n.referees {
-		r := &replica{node: n, referee: ref, index: ledger.NewMemIndex()}
+		r := &replica{node: n, referee: ref, index: ledger.NewMemIndex(), everHeld: map[shard.Point]bool{}}
 		n.replicas, ref.replicas = append(n.replicas, r), append(ref.replicas, r)
 	}
 	n.start()
@@ -180,15 +182,20 @@ func (n *node) setFull(full bool) {
 }
 
 // recoverWithout is the operator's command.
-func (c *cluster) recoverWithout(lost []*node) {
-	c.logf("an operator recovers without %v", ids(lost))
-	for _, n := range c.allBut(lost) {
+func (c *cluster) recoverWithout(lost []*node, acceptLoss bool) {
+	c.logf("an operator recovers without %v, accepting loss: %v", ids(lost), acceptLoss)
+	for _, n := range c.where(func(n *node) bool { return !slices.Contains(lost, n) || n.lostData() }) {
 		n.input(func(now shard.Time) {
 			for _, r := range n.replicas {
-				r.core.Recover(now, ids(lost))
+				r.core.Recover(now, lease.Permission{Without: ids(lost), AcceptLoss: acceptLoss})
 			}
 		})
 	}
+}
+
+// lostData reports whether the node is up, and knows that it has.
+func (n *node) lostData() bool {
+	return n.up() && slices.ContainsFunc(n.replicas, func(r *replica) bool { return r.core.Status().Amnesiac })
 }
 
 func ids(nodes []*node) []topology.NodeID {

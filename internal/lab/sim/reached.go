@@ -30,6 +30,8 @@ const (
 	MessageFromEarlierBoot State = "a message outlived its sender's boot"
 	BetRefused             State = "a full witness refused a bet"
 	Recovered              State = "an operator recovered a shard"
+	OperatorNeeded         State = "a lost disk and restarts needed an operator"
+	ClockOutvoted          State = "a deadline waited for an agreed clock"
 	RecordGivenUp          State = "a recovery gave up a record"
 	DivergedAndWiped       State = "a node that was given up came back empty"
 	GreyFailure            State = "bets resumed under a lasting failure"
@@ -41,7 +43,7 @@ var States = []State{
 	MembersChanged, CrashDuringElection, CrashDuringHandover, CrashDuringVouching, UnsyncedWritesLost, PowerCut,
 	DiskRolledBack, DiskWiped, SecondSiteDamaged, IndexAheadOfLog, LogTruncated, ReadFromDisk, FarBehind,
 	MessageFromEarlierBoot, BetRefused, Recovered, RecordGivenUp, DivergedAndWiped, GreyFailure,
-	HandedOverToStop, LeftEmptiedRegion,
+	HandedOverToStop, LeftEmptiedRegion, OperatorNeeded, ClockOutvoted,
 }
 
 // Reached counts the runs that reached each state.

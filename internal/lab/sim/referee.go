@@ -63,7 +63,7 @@ func (ref *referee) sawWrite(r *replica, w *shard.Write) {
 	if ref.trace != nil {
 		ref.logf("%v writes %d entries to a log that ends at %d, base %v, reset %v, state %v", r, len(w.Entries), r.written.last(), w.Base, w.Reset, w.State != nil)
 	}
-	if w.Base.Index > 0 {
+	if w.Base.Index > 0 && w.Base.Index >= r.written.base.Index {
 		ref.checkForgetting(r, w.Base)
 	}
 	if len(w.Entries) > 0 && w.Entries[0].Index <= r.written.last() {
@@ -133,7 +133,7 @@ func (ref *referee) checkDurable(r *replica, rec *ledger.Record, claimed topolog
 	}
 	var sites topology.Sites
 	for _, holder := range ref.replicas {
-		if holder.hasSynced(p) {
+		if holder.everHeld[p] {
 			sites = sites.With(holder.id.Site())
 		}
 	}

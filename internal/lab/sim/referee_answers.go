@@ -3,6 +3,8 @@ package sim
 import (
 	"maps"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
@@ -54,6 +56,9 @@ func (ref *referee) sawAnswer(c *call, a *shard.Answer) {
 	const linearizable = "owner reads are linearizable"
 	if a.Code == shard.Overloaded {
 		ref.reach(BetRefused)
+	}
+	if strings.Contains(a.Detail, "notAfter") {
+		ref.reach(ClockOutvoted)
 	}
 	if a.Code == shard.Unavailable || a.Code == shard.Overloaded {
 		return
@@ -119,8 +124,25 @@ func (ref *referee) sawRecord(r *replica, rec *ledger.Record) {
 		// With checkBooks, this keeps out any bet sent after a suspension was acknowledged.
 		ref.fail("records follow what was acknowledged before them", "%v shows %+v, first sent after a client saw position %d", r, *rec, key.floor)
 	default:
+		ref.checkDeadline(r, key, rec)
 		key.record, m.records[rec.Position], m.newest = rec, rec, max(m.newest, rec.Position)
 		m.version = max(m.version, rec.Version)
+	}
+}
+
+// clearMargin is further than any deadline may be misjudged, and less than a wild clock is wrong.
+const clearMargin = 20 * time.Minute
+
+// checkDeadline holds a verdict on notAfter against true time, unless so many clocks
+// have been wild that they could have outvoted the rest.
+func (ref *referee) checkDeadline(r *replica, key *keyStory, rec *ledger.Record) {
+	i := slices.IndexFunc(key.sent, func(req ledger.Request) bool { return askedFor(&req, rec) })
+	if key.sent[i].NotAfter == 0 || len(ref.where(func(n *node) bool { return n.clock.wasWild })) > len(ref.founders)/2 {
+		return
+	}
+	left := time.Duration(key.sent[i].NotAfter-wallAtStart)*time.Microsecond - ref.now
+	if rec.Outcome == ledger.Accepted && left < -clearMargin/2 || rec.Reason == ledger.TooLate && left > clearMargin/2 {
+		ref.fail("deadlines are judged by an agreed clock", "%v shows %+v, with %v left", r, *rec, left)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -107,8 +108,35 @@ func drawShape(d dice) shape {
 
 // requireRest gives a cluster without faults a limited time to finish its work.
 func (c *cluster) requireRest() {
-	if what := c.await(patience, c.unfinished); what != "" {
+	began := c.now
+	what := c.await(patience, func() string {
+		if c.now-began >= time.Second { // Until then, the status may speak of earlier boots.
+			c.attend()
+		}
+		return c.unfinished()
+	})
+	if what != "" {
 		c.fail("progress once faults end", "after %v, %s", patience, what)
+	}
+}
+
+// attend is an operator who has started every node, and does as the status then asks.
+// That may be asked only where a voter has lost its data, and must never lose a record.
+func (c *cluster) attend() {
+	for _, ref := range c.referees {
+		for _, r := range ref.replicas {
+			if !r.up() || len(ref.leaders()) > 0 {
+				continue
+			}
+			if st := r.core.Status(); strings.Contains(st.Waiting, "homeward recover") {
+				lost := c.where(func(n *node) bool { return st.Members.IsVoter(n.id) && n.lostData() })
+				if !slices.ContainsFunc(lost, func(n *node) bool { return n.diskLied || n.swapped }) {
+					c.fail("progress once faults end", "%v asks for an operator, and no voter's disk has been bad: %s", r, st.Waiting)
+				}
+				c.reach(OperatorNeeded)
+				c.recoverWithout(lost, false)
+			}
+		}
 	}
 }
 

@@ -56,6 +56,9 @@ var onNodes = map[string]func(*story, *node){
 	"exhaust": func(_ *story, n *node) { n.setFull(true); n.setExhausted(true) },
 	"enlarge": func(_ *story, n *node) { n.setFull(false); n.setExhausted(false) },
 	"logged":  func(s *story, n *node) { s.say("%v has %d entries", n.id, n.replicas[0].core.Status().Last) },
+	"waiting": func(s *story, n *node) { s.say("%v: %s", n.id, n.replicas[0].core.Status().Waiting) },
+	"abandon": func(_ *story, n *node) { n.givenUp = true }, // Its records may be lost.
+	"mend":    func(s *story, n *node) { s.c.network.mend([]*node{n}, s.c.nodes) },
 	"role":    func(s *story, n *node) { s.say("%v: %v", n.id, n.replicas[0].role) },
 }
 
@@ -73,6 +76,12 @@ func (s *story) do(verb string, args []string) {
 		d, err := time.ParseDuration(args[0])
 		s.must(err)
 		c.runFor(d)
+	case "skew": // NODES by DURATION
+		d, err := time.ParseDuration(args[2])
+		s.must(err)
+		for _, n := range s.nodes(args[0]) {
+			n.skewClock(d)
+		}
 	case "until": // NODE MOMENT
 		clear(s.moments)
 		s.wait(func() bool { return s.moments[strings.Join(args, " ")] })
@@ -83,8 +92,8 @@ func (s *story) do(verb string, args []string) {
 		s.rules = append(s.rules, rule{args[0], s.nodes(args[2]), s.nodes(args[4]), verb == "hold"})
 	case "deliver": // Ends every drop and hold.
 		s.deliver()
-	case "recover": // without NODES
-		c.recoverWithout(s.nodes(args[1]))
+	case "recover": // without NODES [accepting loss]
+		c.recoverWithout(s.nodes(args[1]), len(args) > 2)
 	case "bet", "resolve", "get", "read": // ID at NODE [&], where & does not wait for the answer
 		s.ask(verb, args[0], s.nodes(args[2])[0], len(args) == 3)
 	case "bets": // COUNT at NODE
@@ -194,6 +203,11 @@ func storyRequest(verb, id string) ledger.Request {
 	switch req.Op {
 	case ledger.Place:
 		req.Bet = evens
+		if strings.HasPrefix(id, "timely") {
+			req.NotAfter = wallAtStart + ledger.Micros(clearMargin.Microseconds())
+		} else if strings.HasPrefix(id, "expired") {
+			req.NotAfter = wallAtStart - ledger.Micros(clearMargin.Microseconds())
+		}
 	case ledger.Read: // Its id is "owner" or "local".
 		req.Key, req.Local = ledger.Key{Market: storyMarket}, id == "local"
 	}

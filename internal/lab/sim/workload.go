@@ -101,8 +101,8 @@ func (w *workload) newBet(market string) ledger.Request {
 		Key: ledger.Key{Market: market, Account: pick(w.dice, "ana", "bo", "cy") + w.padding, RequestID: w.newID()},
 		Bet: ledger.Bet{Selection: 1 + w.Uint32N(3), Side: pick(w.dice, ledger.Back, ledger.Lay), Price: 150 + w.Uint32N(300), Stake: 1 + w.Int64N(99)},
 	}
-	if w.oneIn(10) {
-		req.NotAfter = wallAtStart + ledger.Micros((w.now + 200*ms).Microseconds())
+	if w.oneIn(5) {
+		req.NotAfter = wallAtStart + ledger.Micros((w.now + pick(w.dice, 200*ms, 200*ms, clearMargin, -clearMargin)).Microseconds())
 	}
 	w.sent = append(w.sent, req)
 	return req

@@ -14,13 +14,33 @@ import (
 
 // Recovery is a plan to elect owners without some lost nodes.
 type Recovery struct {
-	Without   []string // The names of the lost nodes.
-	Remaining []Node   // Every other node. Each must be told.
-	// OneSite means that only one site still has its data. A record that the
-	// other two alone had synced was acknowledged, and is gone.
-	OneSite bool
-	// Ruined names the shards of which every full replica that would remain has lost data.
-	Ruined []string
+	Without []string // The names of the lost nodes.
+	Told    []Node   // Every node that answers, including any that is named for its lost data.
+	// Risks is empty if the remaining disks must hold every acknowledged record.
+	Risks []Risk
+	// Unknown are nodes that the operator's cluster file lists, that do not answer, and
+	// that the others have never heard of. It is empty unless some node has lost its data.
+	Unknown []string
+}
+
+// MayLose reports whether the plan may give up acknowledged records.
+func (r Recovery) MayLose() bool { return len(r.Risks)+len(r.Unknown) > 0 }
+
+// Risk is a shard whose newest records may have been held only by lost nodes.
+type Risk struct {
+	Shard   string
+	Lost    []string // The voters that are dead or have lost their data.
+	Voters  int
+	Kept    uint64 // The longest log that any remaining full replica has.
+	Missing uint64 // Entries beyond that which the witness knows to have been committed, and does not hold.
+}
+
+func (r Risk) String() string {
+	s := fmt.Sprintf("%s: %d of its %d voters are lost (%s), and the remaining log ends at entry %d", r.Shard, len(r.Lost), r.Voters, strings.Join(r.Lost, ", "), r.Kept)
+	if r.Missing > 0 {
+		return s + fmt.Sprintf("; at least the next %d are certainly gone", r.Missing)
+	}
+	return s + "; any that followed may be gone"
 }
 
 // PlanRecovery checks that exactly the named sites and nodes are lost. A node is
@@ -39,11 +59,11 @@ func (s *Survey) PlanRecovery(targets []string) (Recovery, error) {
 			plan.Without = append(plan.Without, n.Name)
 			objections = append(objections, s.checkLost(&n))
 			if n.Answered() {
-				voting[n.Site] = true
+				voting[n.Site], plan.Told = true, append(plan.Told, n)
 			}
 			continue
 		}
-		plan.Remaining = append(plan.Remaining, n)
+		plan.Told = append(plan.Told, n)
 		voting[n.Site], remaining[n.Site] = true, true
 		if !n.Answered() {
 			objections = append(objections, fmt.Errorf("%s does not answer (%s): bring it back, or add --without %[1]s if it is lost too", n.Name, n.Problem))
@@ -55,16 +75,43 @@ func (s *Survey) PlanRecovery(targets []string) (Recovery, error) {
 	case !remaining[topology.North.String()] && !remaining[topology.South.String()]:
 		objections = append(objections, errors.New("neither region would remain, and the witness keeps no ledger: bring back a region's disk"))
 	}
-	plan.OneSite = len(remaining) == 1
 	for _, shard := range s.Waiting() {
-		if !slices.ContainsFunc(s.replicas(shard.Name), func(r replica) bool { return r.keptLedger() && !slices.Contains(plan.Without, r.node.Name) }) {
-			plan.Ruined = append(plan.Ruined, shard.Name)
+		if risk, ok := s.risk(shard.Name); ok {
+			plan.Risks = append(plan.Risks, risk)
 		}
+	}
+	if slices.ContainsFunc(s.Nodes, func(n Node) bool { return n.LostData }) {
+		plan.Unknown = s.unlisted
 	}
 	return plan, errors.Join(objections...)
 }
 
-func (r replica) keptLedger() bool { return r.node.Site != topology.Witness.String() && !r.LostData }
+// risk works out whether a shard may lose records. A record is acknowledged only once a
+// majority has it, so nothing is lost if the voters that still have their data are one
+// too. The nodes apply the same rule for themselves: see lease.Electorate.Tally.
+func (s *Survey) risk(shard string) (Risk, bool) {
+	risk, intact := Risk{Shard: shard}, map[string]bool{}
+	var newest replica // It knows best who votes.
+	var forgotten uint64
+	for _, r := range s.replicas(shard) {
+		intact[r.node.Name], forgotten = !r.LostData, max(forgotten, r.Base)
+		if r.node.Site != topology.Witness.String() {
+			risk.Kept = max(risk.Kept, r.Last)
+		}
+		if newest.Replica == nil || r.Committed > newest.Committed {
+			newest = r
+		}
+	}
+	risk.Missing = forgotten - min(forgotten, risk.Kept)
+	atRisk := risk.Missing > 0 || len(newest.GetVoters()) == 0
+	for _, voters := range [][]string{newest.GetVoters(), newest.GetOutgoingVoters()} {
+		lost := slices.DeleteFunc(slices.Clone(voters), func(name string) bool { return intact[name] })
+		if len(lost) >= len(risk.Lost) && len(voters) > 0 {
+			risk.Lost, risk.Voters = lost, len(voters)
+		}
+	}
+	return risk, atRisk || 2*len(risk.Lost) > risk.Voters
+}
 
 // checkLost refuses a node that has its data and shows any sign of life. It may be
 // silent only toward the operator, and still be helping another owner to take bets.
@@ -83,15 +130,16 @@ func (s *Survey) checkLost(lost *Node) error {
 	return nil
 }
 
-// Recover gives every remaining node its permission.
-func (s Surveyor) Recover(ctx context.Context, plan Recovery) error {
+// Recover gives every node that answers its permission. Unless acceptLoss, they refuse
+// any election that might lose a record, whatever has changed since the survey.
+func (s Surveyor) Recover(ctx context.Context, plan Recovery, acceptLoss bool) error {
 	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()
-	problems := make([]string, len(plan.Remaining))
+	problems := make([]string, len(plan.Told))
 	var wg sync.WaitGroup
-	for i, n := range plan.Remaining {
+	for i, n := range plan.Told {
 		wg.Go(func() {
-			if _, err := s.service(&n).Recover(ctx, request(&pb.RecoverRequest{Without: plan.Without})); err != nil {
+			if _, err := s.service(&n).Recover(ctx, request(&pb.RecoverRequest{Without: plan.Without, AcceptLoss: acceptLoss})); err != nil {
 				problems[i] = fmt.Sprintf("\n  %s: %s", n.Name, s.explain(err))
 			}
 		})

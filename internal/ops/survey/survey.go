@@ -30,6 +30,8 @@ type Survey struct {
 	Shards  []Shard `json:"shards"`
 	Emptied string  `json:"emptied,omitempty"` // A region that should own nothing.
 	Origin  *Origin `json:"origin,omitempty"`  // Nil unless it was restored from a backup.
+
+	unlisted []string // Nodes that the operator's file names, that are silent, and that are not among Nodes.
 }
 
 // Node is what one node said, or why it said nothing.
@@ -107,6 +109,11 @@ func (s Surveyor) Take(ctx context.Context) (*Survey, error) {
 	}
 	survey := summarize(nodes)
 	survey.notePlacement(listed)
+	for _, seed := range seeds {
+		if seed.Name != "" && !seed.Answered() && survey.Node(seed.Name) == nil {
+			survey.unlisted = append(survey.unlisted, seed.Name)
+		}
+	}
 	return survey, nil
 }
 

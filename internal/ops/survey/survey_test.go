@@ -3,6 +3,7 @@ package survey
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http/httptest"
 	"reflect"
 	"strings"
@@ -116,12 +117,12 @@ func TestRecoveryNeedsExactlyTheLostNodes(t *testing.T) {
 	northLost := []Node{silent("north-1"), silent("north-2"), up("south-1"), up("witness-1")}
 
 	plan, err := summarize(northLost).PlanRecovery([]string{"north", "north-1"})
-	if err != nil || strings.Join(plan.Without, " ") != "north-1 north-2" || len(plan.Remaining) != 2 {
+	if err != nil || strings.Join(plan.Without, " ") != "north-1 north-2" || len(plan.Told) != 2 {
 		t.Errorf("got %+v, %v", plan, err)
 	}
 	wiped := func(name string) Node { return answering(name, &pb.Replica{LostData: true}) }
 	plan, err = summarize([]Node{wiped("north-1"), up("south-1"), wiped("witness-1")}).PlanRecovery([]string{"north", "witness"})
-	if err != nil || !plan.OneSite || len(plan.Remaining) != 1 {
+	if err != nil || len(plan.Told) != 3 {
 		t.Errorf("with two sites wiped, got %+v, %v", plan, err)
 	}
 	for _, c := range []struct {
@@ -137,6 +138,31 @@ func TestRecoveryNeedsExactlyTheLostNodes(t *testing.T) {
 	} {
 		if _, err := summarize(c.nodes).PlanRecovery(strings.Fields(c.without)); err == nil || !strings.Contains(err.Error(), c.mention) {
 			t.Errorf("without %s: got %v, want %q", c.without, err, c.mention)
+		}
+	}
+}
+
+func TestRecoveryWorksOutWhatItMayLose(t *testing.T) {
+	voters := []string{"north-1", "north-2", "south-1", "south-2", "witness-1"}
+	holding := func(name string, base, last uint64, lostData bool) Node {
+		n := answering(name, &pb.Replica{Shard: "north/0", Voters: voters, Base: base, Last: last, Committed: last, LostData: lostData})
+		n.status.Routes = []*pb.Route{{Shard: "north/0"}}
+		return n
+	}
+	for name, c := range map[string]struct {
+		south1, witness Node
+		want            string
+	}{
+		"a majority has its data": {holding("south-1", 0, 9, false), holding("witness-1", 9, 9, false), "[]"},
+		"a third copy is wiped": {holding("south-1", 0, 0, true), holding("witness-1", 5, 5, false),
+			"[north/0: 3 of its 5 voters are lost (north-1, north-2, south-1), and the remaining log ends at entry 5; any that followed may be gone]"},
+		"the witness knows of more": {holding("south-1", 0, 7, false), holding("witness-1", 9, 9, false),
+			"[north/0: 2 of its 5 voters are lost (north-1, north-2), and the remaining log ends at entry 7; at least the next 2 are certainly gone]"},
+	} {
+		s := summarize([]Node{silent("north-1"), silent("north-2"), c.south1, holding("south-2", 0, 5, false), c.witness})
+		plan, err := s.PlanRecovery([]string{"north"})
+		if got := fmt.Sprint(plan.Risks); err != nil || got != c.want {
+			t.Errorf("%s: got %s, %v", name, got, err)
 		}
 	}
 }
@@ -176,7 +202,7 @@ func TestOneNodeLeadsToTheRest(t *testing.T) {
 			t.Errorf("%s: got problem %q, want %q", n.Name, n.Problem, mention)
 		}
 	}
-	err = surveyor.Recover(t.Context(), Recovery{Remaining: s.Nodes[1:2]})
+	err = surveyor.Recover(t.Context(), Recovery{Told: s.Nodes[1:2]}, false)
 	if err == nil || !strings.Contains(err.Error(), "south-1: failed_precondition: north-1 is heard") {
 		t.Errorf("a refusal became %v", err)
 	}

@@ -12,6 +12,7 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/version"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/node"
 )
@@ -54,10 +55,14 @@ func (s clusterService) Recover(ctx context.Context, req *connect.Request[pb.Rec
 	if err != nil {
 		return nil, invalid(err)
 	}
-	if err := s.backend.Recover(without); err != nil {
+	if err := s.backend.Recover(lease.Permission{Without: without, AcceptLoss: req.Msg.AcceptLoss}); err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
-	s.note(ctx, fmt.Sprintf("recover without %v", without))
+	action := fmt.Sprintf("recover without %v", without)
+	if req.Msg.AcceptLoss {
+		action += ", accepting loss"
+	}
+	s.note(ctx, action)
 	return connect.NewResponse(&pb.RecoverResponse{}), nil
 }
 
@@ -74,7 +79,7 @@ func (s clusterService) decodeWithout(names []string) ([]topology.NodeID, error)
 		if !slices.ContainsFunc(s.backend.Status().Members, func(m node.Member) bool { return m.ID == id }) {
 			return nil, fmt.Errorf("this cluster has no node %s: homeward status lists those it has", id)
 		}
-		if id == s.self {
+		if id == s.self && !slices.ContainsFunc(s.backend.Status().Replicas, func(r shard.Status) bool { return r.Amnesiac }) {
 			return nil, fmt.Errorf("%s is the node that is answering you: name only nodes that are lost", id)
 		}
 		if !slices.Contains(without, id) {
@@ -102,21 +107,25 @@ var roles = [...]pb.Role{
 
 func encodeReplica(r shard.Status) *pb.Replica {
 	return &pb.Replica{
-		Shard:     r.Shard.String(),
-		Role:      roles[r.Role],
-		Epoch:     uint64(r.Epoch),
-		Owner:     nodeName(r.Owner),
-		Grant:     encodeGrant(r.Grant),
-		Lease:     durationpb.New(r.Lease),
-		Last:      r.Last,
-		Committed: r.Committed,
-		Released:  r.Released,
-		Applied:   r.Applied,
-		Waiting:   r.Waiting,
-		StandIn:   r.StandIn,
-		Redundant: r.Redundant,
-		Followers: each(r.Followers, encodeFollower),
-		LostData:  r.Amnesiac,
+		Shard:          r.Shard.String(),
+		Role:           roles[r.Role],
+		Epoch:          uint64(r.Epoch),
+		Owner:          nodeName(r.Owner),
+		Grant:          encodeGrant(r.Grant),
+		Lease:          durationpb.New(r.Lease),
+		Last:           r.Last,
+		Committed:      r.Committed,
+		Released:       r.Released,
+		Applied:        r.Applied,
+		Waiting:        r.Waiting,
+		StandIn:        r.StandIn,
+		Redundant:      r.Redundant,
+		Followers:      each(r.Followers, encodeFollower),
+		LostData:       r.Amnesiac,
+		Voters:         each(r.Members.Voters, nodeName),
+		OutgoingVoters: each(r.Members.Outgoing, nodeName),
+		Base:           r.Base,
+		ClockDisputed:  r.ClockDisputed,
 	}
 }
 

@@ -26,6 +26,7 @@ import (
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry/registrytest"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
@@ -83,13 +84,13 @@ func (b *fakeBackend) setStatus(s node.Status) {
 	b.status = s
 }
 
-func (b *fakeBackend) Recover(without []topology.NodeID) error {
+func (b *fakeBackend) Recover(p lease.Permission) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.recovered != nil {
 		return errors.New("already recovering")
 	}
-	b.recovered = without
+	b.recovered = p.Without
 	return nil
 }
 

@@ -20,6 +20,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/node"
@@ -59,7 +60,7 @@ type Backend interface {
 	// for an answer. It does not keep the slice.
 	Submit(calls []shard.Call)
 	Status() node.Status
-	Recover(without []topology.NodeID) error
+	Recover(lease.Permission) error
 
 	// Registry is called for every request, so it must be cheap.
 	Registry() (r *registry.Registry, current bool)

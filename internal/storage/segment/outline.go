@@ -26,7 +26,7 @@ func (o *outline) applyWrite(w *shard.Write) error {
 	if w.Reset {
 		o.cutAfter(o.Base.Index)
 	}
-	if w.Base != (shard.Point{}) && (w.Reset || w.Base.Index > o.Base.Index) {
+	if w.Reset || w.Base.Index > o.Base.Index {
 		o.forgetThrough(w.Base)
 	}
 	for i, e := range w.Entries {

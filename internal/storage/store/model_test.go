@@ -83,7 +83,7 @@ func (im image) after(w shard.Write) image {
 		im.base = w.Base
 	}
 	if w.Reset {
-		im.entries = nil
+		im.base, im.entries = w.Base, nil
 	}
 	if len(w.Entries) > 0 {
 		im.entries = slices.Concat(im.entries[:w.Entries[0].Index-im.base.Index-1], w.Entries)

@@ -1,0 +1,70 @@
+package lease
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/quorum"
+)
+
+// ClockTolerance is how far two wall clocks may differ and still agree, beyond the
+// delay of the message that compared them.
+const ClockTolerance = 250 * time.Millisecond
+
+// WallClock is what is known of one node's wall clock: that it is ahead of our
+// monotonic clock by Offset, or by up to Delay more. Anchoring it to the monotonic
+// clock means that a jump of our own wall clock shows at once, with no new message.
+type WallClock struct {
+	Node   topology.NodeID
+	Offset time.Duration
+	Delay  time.Duration // The longest that the reading can have taken to arrive.
+}
+
+// ReadWallClock notes a wall clock's reading, as time since 1970, that arrived at now.
+func ReadWallClock(node topology.NodeID, wall time.Duration, now Instant, delay time.Duration) WallClock {
+	return WallClock{Node: node, Offset: wall - time.Duration(now), Delay: delay}
+}
+
+func (c WallClock) agrees(other WallClock) bool {
+	return c.Offset <= other.Offset+other.Delay+ClockTolerance && other.Offset <= c.Offset+c.Delay+ClockTolerance
+}
+
+// WallClocks holds at most one reading for each node.
+type WallClocks []WallClock
+
+// Agreed reports whether a majority of the voters agrees with a node's clock. Only
+// such a clock may judge a deadline, because the verdict is a record and never changes.
+func (cs WallClocks) Agreed(members quorum.Members, node topology.NodeID) bool {
+	c, ok := cs.of(node)
+	return ok && members.Majority(func(n topology.NodeID) bool {
+		other, ok := cs.of(n)
+		return ok && c.agrees(other)
+	})
+}
+
+// Outvoted reports whether a majority agrees with some other clock, and not with this
+// node's. If no clock has a majority, one owner is as good as another.
+func (cs WallClocks) Outvoted(members quorum.Members, node topology.NodeID) bool {
+	return !cs.Agreed(members, node) && slices.ContainsFunc(cs, func(c WallClock) bool { return cs.Agreed(members, c.Node) })
+}
+
+// Median returns the middle clock's time since 1970. Of two it takes the earlier: a
+// market's timestamps never decrease, so one that is too late would stay for good.
+func (cs WallClocks) Median(now Instant) time.Duration {
+	offsets := make([]time.Duration, len(cs))
+	for i, c := range cs {
+		offsets[i] = c.Offset
+	}
+	slices.Sort(offsets)
+	return offsets[(len(offsets)-1)/2] + time.Duration(now)
+}
+
+func (cs WallClocks) of(node topology.NodeID) (WallClock, bool) {
+	for _, c := range cs {
+		if c.Node == node {
+			return c, true
+		}
+	}
+	return WallClock{}, false
+}

@@ -1,0 +1,76 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/invariant"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+const (
+	// recoveryTime is how long an operator's permission to recover lasts.
+	recoveryTime = 30 * time.Second
+	// recoveryEpochs is the least by which a recovery jumps. See afterRecovery.
+	recoveryEpochs = 1_000_000
+)
+
+// Recover permits elections without some nodes, until the shard takes bets again, if
+// it cannot get an owner in the ordinary way.
+func (s *Shard) Recover(now Time, p lease.Permission) {
+	s.observe(now)
+	if !s.serving() {
+		s.election.permission, s.election.permittedUntil = p, now.Mono.Add(recoveryTime)
+	}
+}
+
+// afterRecovery returns an epoch beyond any that the nodes given up on may have
+// begun. Nobody left remembers those, and no epoch may be used twice. They may
+// include an earlier recovery's, so the jump is to the wall clock's milliseconds,
+// which run far faster than elections can.
+func afterRecovery(newest topology.Epoch, wall ledger.Micros) topology.Epoch {
+	return max(newest+recoveryEpochs, topology.Epoch(max(wall, 0)/1000))
+}
+
+// stranded reports whether this is a witness that has forgotten entries which no
+// remaining full replica has. Its log is the longest, so it would refuse every other
+// candidate, yet as leader it could not fill the gap in theirs.
+func (s *Shard) stranded() bool {
+	if s.ledger != nil || !s.election.permission.Given() {
+		return false
+	}
+	for _, p := range s.peers {
+		if !p.node.Site().IsRegion() || !s.members.IsVoter(p.node) {
+			continue
+		}
+		if s.answering(p) && p.standing.End.Covers(lease.LogEnd(s.log.base)) || !s.answering(p) && !s.election.permission.GivesUp(p.node) {
+			return false
+		}
+	}
+	return true
+}
+
+// rewind has a stranded witness give up its log, and start again from the furthest
+// point that a full replica knows to be committed. It keeps its epoch and its vote,
+// and counts as having lost its data.
+func (s *Shard) rewind() {
+	var best *Seed
+	for _, p := range s.peers {
+		if s.answering(p) && p.committed != nil && (best == nil || p.committed.Index > best.Index) {
+			best = p.committed
+		}
+	}
+	if best == nil {
+		return
+	}
+	s.event(EventRewound, "from entry %d to %d, because no remaining replica has those in between", s.log.last, best.Index)
+	s.log.restart(best.Point)
+	s.saving.unsync(0)
+	s.committed, s.members, s.membersAt, s.grant = best.Index, best.Members, best.Index, best.Grant
+	s.following, s.trust = following{}, lease.Suspect
+	s.whole, s.saving.stateChanged = ^s.cfg.Incarnation, true
+	s.released, s.inBoth = min(s.released, s.committed), min(s.inBoth, s.committed)
+	s.meetMembers()
+	invariant.Must(s.startRaft()) // The library cannot go back.
+}
