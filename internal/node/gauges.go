@@ -48,6 +48,7 @@ func (s scrape) shards(st Status) {
 	owned("shards_refusing", "Owned shards that take no bets, for want of a second site.", func(r shard.Status) bool { return r.Waiting != "" })
 	owned("shards_standing_in", "Owned shards for which the witness stands in.", func(r shard.Status) bool { return r.StandIn })
 	owned("shards_short_of_a_copy", "Owned shards that do not have every copy.", func(r shard.Status) bool { return !r.Redundant })
+	owned("shards_clock_disputed", "Owned shards in which no majority agrees with this node's wall clock, so bets with a deadline are left undecided.", func(r shard.Status) bool { return r.ClockDisputed })
 }
 
 func (s scrape) replicas(replicas []shard.Status) {
