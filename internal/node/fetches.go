@@ -119,9 +119,9 @@ func (f *fetches) answered(id uint64, excerpts []feed.Excerpt) {
 	}
 }
 
-// serve answers a fetch in the background. Close does not wait for that: a closed
-// disk refuses to read, and a closed mesh drops what it is given.
-func (f *fetches) serve(from topology.NodeID, id uint64, wants []feed.Want) {
+// inBackground drops work if too much is under way. Close does not wait for it: a
+// closed disk refuses to read, and a closed mesh drops what it is given.
+func (f *fetches) inBackground(work func()) {
 	select {
 	case f.serving <- struct{}{}:
 	default:
@@ -129,6 +129,12 @@ func (f *fetches) serve(from topology.NodeID, id uint64, wants []feed.Want) {
 	}
 	go func() {
 		defer func() { <-f.serving }()
+		work()
+	}()
+}
+
+func (f *fetches) serve(from topology.NodeID, id uint64, wants []feed.Want) {
+	f.inBackground(func() {
 		ctx, cancel := context.WithTimeout(f.node.ctx, fetchTimeout)
 		defer cancel()
 		if excerpts := f.node.excerpts(ctx, wants); from == f.node.Self {
@@ -136,7 +142,7 @@ func (f *fetches) serve(from topology.NodeID, id uint64, wants []feed.Want) {
 		} else {
 			f.send(from, itemExcerpts, feed.AppendExcerpts(wire.Word(nil, id), fitFrame(excerpts)))
 		}
-	}()
+	})
 }
 
 // fitFrame drops the entries that would overfill a frame. Each shard gives at least

@@ -23,6 +23,8 @@ const (
 	itemPulse
 	itemRegistry
 	itemNote
+	itemHole   // From a node with damaged entries to one that may have copies.
+	itemCopies // And back.
 )
 
 // receive takes a frame apart on the connection's goroutine, to spare the loop.
@@ -41,7 +43,7 @@ func (n *Node) receive(from peer.Sender, _ peer.Channel, payload []byte) {
 }
 
 func (n *Node) receiveItem(from peer.Sender, r *wire.Reader, s *scratch) {
-	switch byte(r.UintUpTo(uint64(itemNote))) {
+	switch byte(r.UintUpTo(uint64(itemCopies))) {
 	case itemMessage:
 		m := shard.ReadMessage(r)
 		m.From, m.To, m.Boot = from.Node, n.Self, from.Boot
@@ -66,6 +68,14 @@ func (n *Node) receiveItem(from peer.Sender, r *wire.Reader, s *scratch) {
 	case itemExcerpts:
 		if id, excerpts := r.Word(), feed.ReadExcerpts(r); r.Err() == nil {
 			n.fetches.answered(id, excerpts)
+		}
+	case itemHole:
+		if h := readHole(r); r.Err() == nil {
+			n.sendCopies(from.Node, h)
+		}
+	case itemCopies:
+		if id, entries := readCopies(r); r.Err() == nil {
+			n.disk.Fill(id, entries)
 		}
 	case itemPulse:
 		if p := readPulse(r); r.Err() == nil {

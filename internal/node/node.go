@@ -26,6 +26,7 @@
 //	confirm.go    making sure that no such change has been missed
 //	leave.go      stopping without anyone waiting for a lease
 //	space.go      what a disk that fills up means for the replicas
+//	heal.go       mending the disk while the node runs
 //	repair.go     which failures a new Start can mend
 //	excerpts.go   reading the logs for the feed; fetches.go asks other nodes to
 //	status.go     what operators see, with origin.go, metrics.go and gauges.go
@@ -133,6 +134,7 @@ func Start(o Options) (*Node, error) {
 	close(n.running)
 	n.spawn(n.loop.run)
 	n.spawn(n.watch)
+	n.spawn(n.healLog)
 	n.spawn(n.tradeRegistries)
 	n.spawn(n.readRegistry)
 	n.spawn(n.makeRegistryCurrent)

@@ -24,8 +24,8 @@ func OutOfSpace(err error) bool {
 }
 
 // closeStorage closes whatever is open, and clears away what cause condemns. The
-// store deals with a damaged log by itself, when it is next opened. A damaged index
-// has already deleted the one run at fault, so that only its shard replays.
+// store repairs a damaged log when it is next opened. A damaged index
+// deletes the runs at fault as it closes, so that only its shard replays.
 func (n *Node) closeStorage(cause error) error {
 	if n.disk == nil {
 		return nil
@@ -36,6 +36,9 @@ func (n *Node) closeStorage(cause error) error {
 	}
 	if errors.Is(cause, shard.ErrIndexAhead) {
 		errs = append(errs, index.Erase(n.disk.IndexDir()))
+	}
+	if errors.Is(cause, store.ErrDamaged) {
+		n.disk.GiveUp(cause) // A replica could not wait for the entry to be healed.
 	}
 	errs = append(errs, n.disk.Close())
 	if errors.Is(cause, shard.ErrDiverged) {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/storage/store"
+	"github.com/kestrel-odds/homeward/internal/storage/space"
 )
 
 const (
@@ -18,23 +18,23 @@ const (
 
 // room is a node's verdict on its disk space.
 type room struct {
-	store.Space
-	level  store.Fullness
+	space.Space
+	level  space.Fullness
 	used   int64 // By the log.
 	budget int64 // The most log that a witness may keep. Zero in a region.
 }
 
 // judgeRoom gives a witness the smaller of its configured budget and what its disk can hold.
-func judgeRoom(before room, site topology.Site, space store.Space, used, witnessBudget int64) room {
-	r := room{Space: space, level: space.Fullness(before.level), used: used}
+func judgeRoom(before room, site topology.Site, free space.Space, used, witnessBudget int64) room {
+	r := room{Space: free, level: free.Fullness(before.level), used: used}
 	if site == topology.Witness {
-		r.budget = space.Budget(used, witnessBudget)
+		r.budget = free.Budget(used, witnessBudget)
 	}
 	return r
 }
 
-func (r room) full() bool      { return r.level >= store.Full || r.budget > 0 && r.used >= r.budget }
-func (r room) exhausted() bool { return r.level == store.Exhausted }
+func (r room) full() bool      { return r.level >= space.Full || r.budget > 0 && r.used >= r.budget }
+func (r room) exhausted() bool { return r.level == space.Exhausted }
 
 // lastRoom does not ask the file system, which may hang.
 func (n *Node) lastRoom() room {

@@ -129,6 +129,9 @@ func (n *Node) describeDisk() Disk {
 	if n.neighbors.oldDisk.Load() {
 		d.Found = "old"
 	}
+	for _, h := range n.disk.Holes() {
+		d.DamagedEntries += int(h.Last - h.First + 1)
+	}
 	r := n.lastRoom()
 	d.BudgetBytes, d.FreeBytes, d.SizeBytes, d.ReserveBytes, d.Full = r.budget, r.Free, r.Size, r.Reserve(), r.full()
 	return d

@@ -1,6 +1,15 @@
 package ledger
 
-import "github.com/kestrel-odds/homeward/internal/base/topology"
+import (
+	"errors"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+)
+
+// ErrMending is wrapped by the error of a read of the log or the index that met damage
+// which is being mended. The same read will succeed later. If Find or Read returns
+// it, the ledger is unharmed and may still be used.
+var ErrMending = errors.New("a damaged part of the disk is being mended")
 
 // Batches reads a shard's log back.
 type Batches interface {

@@ -8,7 +8,7 @@ import (
 )
 
 // Ledger is one replica's applied state. After any of its methods returns an
-// error, it must not be used again.
+// error other than ErrMending, it must not be used again.
 type Ledger struct {
 	state
 	index   Index

@@ -3,7 +3,6 @@ package shard
 import (
 	"slices"
 
-	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
@@ -67,7 +66,10 @@ func hasRoom(req *ledger.Request, used, limit int) bool {
 
 func (s *Shard) answerFromLedger(c *Call) bool {
 	record, entry, found, err := s.ledger.Find(c.Request.Key)
-	invariant.Must(err)
+	if mending(err) {
+		s.undecided(c.Ticket, Unavailable, s.whyMending())
+		return true
+	}
 	if found && entry > s.released {
 		// It was applied before a restart, and where it is durable has been forgotten.
 		s.undecided(c.Ticket, Unavailable, s.whyWaiting())

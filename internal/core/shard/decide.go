@@ -3,7 +3,6 @@ package shard
 import (
 	"slices"
 
-	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
 
@@ -101,8 +100,7 @@ func (s *Shard) onForward(p *peer, m *Forward) {
 		for i := range group {
 			req := &group[i]
 			_, _, found, err := s.ledger.Find(req.Key)
-			invariant.Must(err)
-			if found {
+			if mending(err) || found { // In the first case, the sender will repeat it.
 				continue
 			}
 			if refusal := s.decide(req, &in); refusal != nil {

@@ -58,6 +58,10 @@ func (s *Shard) whyWaiting() string {
 	return fmt.Sprintf("shard %v, as %v sees it: %s", s.cfg.Shard, s.cfg.Self, why)
 }
 
+func (s *Shard) whyMending() string {
+	return fmt.Sprintf("%v is mending the part of its disk that this request needs", s.cfg.Self)
+}
+
 func (s *Shard) waitingFor() string {
 	switch r := s.reign; {
 	case r != nil && s.cfg.StandInAfter == 0 && !s.anyHealthy(s.cfg.Self.Site().Other()):

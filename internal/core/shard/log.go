@@ -1,12 +1,14 @@
 package shard
 
 import (
+	"errors"
 	"sort"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
 
 // The first byte of an entry's data says what it is. Raft opens each epoch with
@@ -138,16 +140,23 @@ func (l *replicaLog) takeWrite() (w Write, ok bool) {
 
 func (l *replicaLog) cached(index uint64) *pb.Entry { return *l.tail.at(int(index - l.tailStart())) }
 
+// mending reports whether a read must be tried again later. It panics on any other error.
+func mending(err error) bool {
+	if err != nil && !errors.Is(err, ledger.ErrMending) {
+		invariant.Must(err)
+	}
+	return err != nil
+}
+
 // fromDisk reads entries from lo on, where lo lies before the tail.
-func (l *replicaLog) fromDisk(lo, hi uint64, maxBytes int) []Entry {
+func (l *replicaLog) fromDisk(lo, hi uint64, maxBytes int) ([]Entry, error) {
 	entries, err := l.disk.Entries(lo, min(hi, l.tailStart()), maxBytes)
-	invariant.Must(err)
 	for i, e := range entries {
 		if want := l.point(lo + uint64(i)); e.Point != want {
 			invariant.Fail("the disk returned entry %v for %v", e.Point, want)
 		}
 	}
-	return entries
+	return entries, err
 }
 
 // Batch gives the ledger back the records of an entry that it has applied.
@@ -156,6 +165,9 @@ func (l *replicaLog) Batch(index uint64) (topology.Epoch, []byte, error) {
 		e := l.cached(index)
 		return topology.Epoch(e.GetTerm()), batchOf(e.Data), nil
 	}
-	e := l.fromDisk(index, index+1, 0)[0]
-	return e.Epoch, batchOf(e.Data), nil
+	entries, err := l.fromDisk(index, index+1, 0)
+	if err != nil {
+		return 0, nil, err
+	}
+	return entries[0].Epoch, batchOf(entries[0].Data), nil
 }

@@ -204,7 +204,12 @@ func (s raftStorage) oldEntries(lo, hi uint64) ([]*pb.Entry, error) {
 	if !s.committing && !s.cfg.CatchUp.Allows(s.now.Mono) {
 		return nil, raft.ErrCompacted
 	}
-	entries := s.log.fromDisk(lo, hi, maxReadBytes)
+	entries, err := s.log.fromDisk(lo, hi, maxReadBytes)
+	// Only a committed entry is sure to have a copy elsewhere, and so is worth waiting for.
+	if lo <= s.committed && !s.committing && mending(err) {
+		return nil, raft.ErrCompacted
+	}
+	invariant.Must(err)
 	for _, e := range entries {
 		s.cfg.CatchUp.Spend(len(e.Data))
 	}

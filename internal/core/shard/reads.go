@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
@@ -73,7 +72,10 @@ func (s *Shard) read(c *Call, authoritative bool) (records int) {
 		return 0
 	}
 	view, err := s.ledger.Read(req.Market, req.After, int(req.Limit))
-	invariant.Must(err)
+	if mending(err) {
+		s.undecided(c.Ticket, Unavailable, s.whyMending())
+		return 0
+	}
 	if view.Position == 0 {
 		s.reply(c.Ticket, Answer{Code: NotFound, Detail: "no market has this id yet; create it first"})
 		return 0

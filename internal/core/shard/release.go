@@ -109,7 +109,11 @@ func (s *Shard) apply() (more bool) {
 	}
 	limit := min(s.released, s.committed, s.log.synced)
 	if next := s.applied() + 1; next <= limit && next < s.log.tailStart() {
-		for _, e := range s.log.fromDisk(next, limit+1, maxReadBytes) {
+		entries, err := s.log.fromDisk(next, limit+1, maxReadBytes)
+		if mending(err) {
+			return false
+		}
+		for _, e := range entries {
 			s.applyEntry(e)
 		}
 		return s.applied() < limit

@@ -51,6 +51,7 @@ type Log interface {
 	// always the first, and then as many as keep their data within maxBytes.
 	// It is asked only for entries that were synced and that no later Write
 	// has replaced or forgotten, but writes of later entries may be under way.
-	// The caller keeps the result.
+	// The caller keeps the result. It stops short of a damaged entry, and if that
+	// is the first, returns an error that wraps ledger.ErrMending.
 	Entries(lo, hi uint64, maxBytes int) ([]Entry, error)
 }

@@ -5,6 +5,7 @@ package durable
 import (
 	"errors"
 	"path/filepath"
+	"syscall"
 
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
@@ -64,15 +65,24 @@ func Adopt(fs files.FS, path string) error {
 	return nil
 }
 
+// unlessUnreadable passes over a file that the disk cannot find or open. It has nothing
+// in the cache to sync, and whoever reads it will meet the damage.
+func unlessUnreadable(err error) error {
+	if errors.Is(err, syscall.EIO) {
+		return nil
+	}
+	return err
+}
+
 func syncTree(fs files.FS, path string) error {
 	info, err := fs.Stat(path)
 	if err != nil {
-		return err
+		return unlessUnreadable(err)
 	}
 	if !info.IsDir() {
 		f, err := fs.Open(path)
 		if err != nil {
-			return err
+			return unlessUnreadable(err)
 		}
 		return errors.Join(f.Sync(), f.Close())
 	}

@@ -29,8 +29,12 @@
 // # Damage
 //
 // Every frame and seal is read back at once after Open, and again and again after
-// that (scrub.go). Bad entries in a sealed segment cost only their own replicas
-// (mend.go). Other damage takes every replica back to before it (repair.go).
+// that (scrub.go). A read that fails with EIO counts as damage. There are three cures,
+// of which the first that can be applied is the cheapest:
+//
+//	heal.go    while the log is open, bad entries are overwritten with copies from peers
+//	mend.go    at Open, the replicas that have bad entries go back to before them
+//	repair.go  at Open, every replica goes back to before the first bad frame
 //
 // # Costs
 //

@@ -38,9 +38,11 @@ type Log struct {
 	unneeded []uint64   // Files that wait to be removed.
 
 	verification Verification // Guarded by mu too.
+	wounds       []*wound     // And so are the segments that wait to be healed.
 
 	tasks          *background.Group
 	roller, reaper *background.Job
+	healer         *background.Job
 	scrubber       *scrubber
 }
 

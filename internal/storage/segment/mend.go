@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
-// Mending is a repair that costs only the replicas whose entries are bad. It
+// Mending is for bad entries that cannot wait to be healed. It is a repair that costs only the replicas whose entries are bad. It
 // needs the newest segment, every seal and the floor to be sound. Those give
 // each replica's present outline and the place of each of its entries, and an
 // entry's own checksum proves the rest. The mark does not go back.
@@ -58,11 +58,13 @@ func (m *Mending) scar(f files.File, s *segment) error {
 		return err
 	}
 	s.scarred, m.damaged = true, append(m.damaged, s)
-	before, err := m.dir.replay(s.number, s.end)
-	if errors.Is(err, ErrDamaged) || err == nil && before.salt != s.salt {
-		before = &replayed{segment: new(segment)} // Even its head is bad.
-	} else if err != nil {
+	im, err := m.dir.readImage(s.number)
+	if err != nil {
 		return err
+	}
+	before, err := m.dir.replayFrom(im, s.number, s.end)
+	if err != nil || before.salt != s.salt {
+		before = &replayed{segment: new(segment)} // Even its head is bad.
 	}
 	for _, h := range m.log.replicas.holdingsIn(s) {
 		err := h.verify(f)
@@ -109,8 +111,9 @@ func earlierOutline(f io.ReaderAt, now, then *replica, s *segment, offset int64)
 	return then.outline, nil
 }
 
-// Apply takes effect at once, with a new head. The damaged segments, and any
-// that only the replicas which were cut back had needed, are left in aside.
+// Apply takes effect at once, with a new head. The segments that only the replicas
+// which were cut back had needed are moved to aside. The damaged ones that stay are
+// copied there, if there is room.
 func (m *Mending) Apply(aside string) error {
 	for _, s := range m.damaged {
 		if s.spans > 0 {

@@ -51,6 +51,7 @@ func Open(o Options) (*Log, error) {
 		unneeded: slices.DeleteFunc(numbers, func(n uint64) bool { return n >= p.segment.number || names(p.older, n) }),
 	}
 	l.roller, l.reaper, l.scrubber = l.tasks.NewJob(l.rollStep), l.tasks.NewJob(l.reapStep), newScrubber(l)
+	l.healer = l.tasks.NewJob(l.healStep)
 	l.mark.Store(uint64(p.mark))
 	if err := l.start(p); err != nil {
 		return nil, err

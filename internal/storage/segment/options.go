@@ -26,7 +26,10 @@ type Options struct {
 	// Floor is a mark that the log is known to have reached. A log that ends
 	// before it has lost synced writes, however much its end looks like a crash.
 	Floor topology.Mark
-	// OnDamage is told of damage that is found in the background.
+	// HasPeers means that the caller will fetch the entries that Holes lists.
+	// Otherwise no damage is healed.
+	HasPeers bool
+	// OnDamage is told of damage that will not be healed.
 	OnDamage func(error)
 }
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
@@ -36,24 +37,39 @@ type step struct {
 	end     int64
 }
 
-// Entries is shard.Log's method, for any replica.
+// Entries is shard.Log's method, for any replica. It stops short of a damaged
+// entry. If that is the first, the error wraps ErrDamaged and ledger.ErrMending.
 func (l *Log) Entries(id topology.ShardID, lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
 	r := &reading{id: id, room: maxBytes}
 	for {
 		s, err := l.locate(id, lo, hi)
+		if err == nil {
+			err = l.readFrom(s, r)
+		}
+		if errors.Is(err, ErrDamaged) {
+			if len(r.entries) > 0 {
+				return r.entries, nil
+			}
+			err = fmt.Errorf("%w: %w", ledger.ErrMending, err)
+		}
 		if err != nil {
 			return nil, err
-		}
-		if err := l.files.use(s.segment.number, func(f files.File) error { return r.readStep(f, s) }); err != nil {
-			if !l.needs(s.segment) {
-				return nil, fmt.Errorf("shard %v: entry %d was forgotten while it was being read", id, lo)
-			}
-			return nil, l.dir.readError(s.segment.number, err)
 		}
 		if lo = s.last + 1; lo == hi || r.room < 0 {
 			return r.entries, nil
 		}
 	}
+}
+
+func (l *Log) readFrom(s step, r *reading) error {
+	err := l.files.use(s.segment.number, func(f files.File) error { return r.readStep(f, s) })
+	if err != nil && !l.needs(s.segment) {
+		return fmt.Errorf("shard %v: entry %d was forgotten while it was being read", r.id, s.first)
+	}
+	if err = l.dir.readError(s.segment.number, err); errors.Is(err, ErrDamaged) {
+		l.noteWound(s.segment, err)
+	}
+	return err
 }
 
 func (l *Log) locate(id topology.ShardID, lo, hi uint64) (step, error) {
@@ -68,6 +84,10 @@ func (l *Log) locate(id topology.ShardID, lo, hi uint64) (step, error) {
 	}
 	s := r.find(lo).from(lo)
 	s = s.through(min(s.last, hi-1, lo+maxStepEntries-1))
+	if w := l.woundOf(s.segment); w != nil && w.find(id, lo) != nil {
+		// A disk can take seconds to fail each read of a bad sector.
+		return step{}, Damaged("entry %d of shard %v waits for a copy from a peer", lo, id)
+	}
 	if s.slots = bytes.Clone(s.slots); s.slots != nil && slot(s.slots[len(s.slots)-slotBytes:]) >= s.segment.end {
 		return step{}, fmt.Errorf("shard %v: asked for entry %d before it was synced", id, s.last)
 	}
@@ -84,7 +104,7 @@ func (l *Log) needs(s *segment) bool {
 
 func slot(b []byte) int64 { return int64(binary.LittleEndian.Uint32(b)) }
 
-func (r *reading) readStep(f files.File, s step) error {
+func (r *reading) readStep(f io.ReaderAt, s step) error {
 	slots := s.slots
 	if slots == nil {
 		slots = make([]byte, s.tableBytes())

@@ -54,28 +54,67 @@ func (d folder) adopt(h head, aside string) error {
 	return nil
 }
 
+// copyTo copies what can be read of a segment, unless the disk has no room to spare.
 func (d folder) copyTo(aside string, number uint64) error {
-	return files.Copy(d.FS, d.path(number), filepath.Join(aside, filepath.Base(d.path(number))))
+	im, err := d.readImage(number)
+	if err != nil || !d.space().Spares(int64(len(im.data))) {
+		return err
+	}
+	return d.writeFile(filepath.Join(aside, filepath.Base(d.path(number))), im.data)
+}
+
+// clearBadSectors puts zeros in place of every block that cannot be read. The frames
+// before it can then be kept, and no later read or write meets it.
+func (d folder) clearBadSectors(numbers []uint64, aside string) error {
+	for _, number := range numbers {
+		im, err := d.readImage(number)
+		if err == nil && im.unreadable {
+			err = d.store(im, aside)
+		}
+		if err != nil && !errors.Is(err, ErrDamaged) { // A file that will not even open is as good as missing.
+			return err
+		}
+	}
+	return nil
+}
+
+// cutOff leaves a segment with only its good frames, and moves the whole of it to aside.
+// If there is no room for that, it does nothing, and the new seal will overwrite
+// some of what follows those frames.
+func (d folder) cutOff(s *segment, aside string) error {
+	im, err := d.readImage(s.number)
+	if err != nil || !d.space().Fits(s.end) || !slices.ContainsFunc(im.data[s.end:], func(b byte) bool { return b != 0 }) {
+		return err
+	}
+	if _, err := d.FS.Stat(filepath.Join(aside, filepath.Base(d.path(s.number)))); err == nil {
+		aside = "" // The original is there already, with its bad sector.
+	}
+	return d.replace(s.number, im.data[:s.end], aside)
 }
 
 // salvage seals the segments that can be kept, and returns a head for them.
 func (d folder) salvage(numbers []uint64, aside string) (head, error) {
+	if err := d.clearBadSectors(numbers, aside); err != nil {
+		return head{}, err
+	}
 	wanted, err := d.wanted(numbers)
 	if err != nil {
 		return head{}, err
 	}
 	var s salvaged
 	for _, want := range wanted {
+		if want.scarred && s.passScarred(d, want) {
+			continue
+		}
 		p, err := d.replay(want.number, want.end)
 		if errors.Is(err, ErrDamaged) || err == nil && p.salt != want.salt {
 			break
 		} else if err != nil {
 			return head{}, err
 		}
-		// The new seal will overwrite what follows the good frames.
 		cut := p.segment.end < want.end
 		if cut {
-			if err := d.copyTo(aside, want.number); err != nil {
+			if err := d.cutOff(p.segment, aside); err != nil {
 				return head{}, err
 			}
 		}
@@ -106,6 +145,23 @@ type salvaged struct {
 	segments []*segment
 	runs     []run
 	last     *replayed
+
+	// Scarred segments after last. They cannot be replayed, so they are kept only if
+	// a later segment is, whose head says what they left.
+	scarred     []*segment
+	scarredRuns []run
+}
+
+// passScarred goes by the seal of a segment whose frames were known to be bad. Otherwise
+// an old scar would cost all that has been written since. It reports false if it cannot.
+func (s *salvaged) passScarred(d folder, seg *segment) bool {
+	return d.read(seg.number, func(f files.File) error {
+		sum, _, err := readSeal(f, seg)
+		if err = errors.Join(err, verifySeal(f, seg)); err == nil {
+			s.scarred, s.scarredRuns = append(s.scarred, seg), append(s.scarredRuns, sum.runs...)
+		}
+		return err
+	}) == nil
 }
 
 func (s *salvaged) keep(d folder, p *replayed) error {
@@ -116,6 +172,8 @@ func (s *salvaged) keep(d folder, p *replayed) error {
 	if err := d.seal(p.segment, runs); err != nil {
 		return err
 	}
+	s.segments, s.runs = append(s.segments, s.scarred...), append(s.runs, s.scarredRuns...)
+	s.scarred, s.scarredRuns = nil, nil
 	for _, r := range runs {
 		r.slots = nil
 		s.runs = append(s.runs, r)

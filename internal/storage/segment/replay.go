@@ -22,23 +22,28 @@ type replayed struct {
 // error that wraps errNoFrame if even the head is bad.
 func (d folder) replay(number uint64, limit int64) (p *replayed, err error) {
 	err = d.read(number, func(f files.File) error {
-		size, err := f.Size()
-		if err != nil {
-			return err
-		}
-		frames := newFrameReader(f, 0, min(size, limit), scanBytes)
-		body, err := frames.next(headSalt(d.Stamp, number), headFrame)
-		if err != nil {
-			return err
-		}
-		h, err := parseHead(body)
-		if err != nil {
-			return err
-		}
-		p = &replayed{head: h, segment: &segment{number: number, salt: h.salt, end: frames.offset}, frames: 1}
-		return p.applyFrames(frames)
+		p, err = d.replayFrom(f, number, limit)
+		return err
 	})
 	return p, err
+}
+
+func (d folder) replayFrom(f readable, number uint64, limit int64) (*replayed, error) {
+	size, err := f.Size()
+	if err != nil {
+		return nil, err
+	}
+	frames := newFrameReader(f, 0, min(size, limit), scanBytes)
+	body, err := frames.next(headSalt(d.Stamp, number), headFrame)
+	if err != nil {
+		return nil, err
+	}
+	h, err := parseHead(body)
+	if err != nil {
+		return nil, err
+	}
+	p := &replayed{head: h, segment: &segment{number: number, salt: h.salt, end: frames.offset}, frames: 1}
+	return p, p.applyFrames(frames)
 }
 
 func (p *replayed) applyFrames(frames *frameReader) error {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/storage/background"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 
 // Verification says how far the check of the whole log has come since Open.
 type Verification struct {
-	Done          bool  // All of it was sound, and no later pass has found otherwise.
+	Done          bool  // All of it was sound, or has been healed, and no later pass has found otherwise.
 	Bytes, Target int64 // Checked so far, and to check in all.
 }
 
@@ -27,7 +28,9 @@ type Verification struct {
 func (l *Log) Verification() Verification {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.verification
+	v := l.verification
+	v.Done = v.Done && len(l.wounds) == 0
+	return v
 }
 
 func (l *Log) changeVerification(change func(*Verification)) {
@@ -45,10 +48,10 @@ type scrubber struct {
 
 	segments []*segment // What is left of this pass.
 	current  *verifier  // Of segments[0], once its file is open.
+	file     files.File // That file.
 	first    bool       // No pass has finished yet, so this one is quick and reports progress.
 	budget   int        // Bytes that may still be read. A large frame leaves a debt.
 	pauseDue bool       // A pass has ended, and the pause after it has not begun.
-	stopped  bool       // Damage has been found.
 }
 
 func newScrubber(l *Log) *scrubber {
@@ -60,8 +63,6 @@ func newScrubber(l *Log) *scrubber {
 func (sc *scrubber) step() {
 	l := sc.log
 	switch {
-	case sc.stopped:
-		return
 	case sc.pauseDue:
 		sc.pauseDue = false
 		sc.job.Schedule(l.tuning.ScrubPause)
@@ -77,12 +78,6 @@ func (sc *scrubber) step() {
 		err = sc.checkSegment(sc.segments[0])
 	}
 	switch {
-	case errors.Is(err, ErrDamaged):
-		sc.stopped = true
-		l.changeVerification(func(v *Verification) { v.Done = false })
-		// If it is in the tail, only memory knows where the later entries are.
-		// A seal passes that on to Mending.
-		l.dir.OnDamage(errors.Join(err, l.roll()))
 	case err != nil:
 		l.dir.Log.Warn("cannot check the log, and will try again", "err", err)
 	case len(sc.segments) > 0:
@@ -126,10 +121,10 @@ func (sc *scrubber) endPass() {
 
 // checkSegment reads on until the budget runs out, or s is finished and leaves the list.
 func (sc *scrubber) checkSegment(s *segment) (err error) {
-	if sc.current == nil {
+	if sc.current == nil && !sc.log.wounded(s) {
 		err = sc.openSegment(s)
 	}
-	for err == nil && !sc.current.done() {
+	for err == nil && sc.current != nil && !sc.current.done() {
 		if sc.budget <= 0 {
 			return nil
 		}
@@ -137,8 +132,11 @@ func (sc *scrubber) checkSegment(s *segment) (err error) {
 		bytes, err = sc.current.next()
 		sc.budget -= bytes
 	}
-	if err != nil && sc.log.keeps(s) {
-		return sc.log.dir.readError(s.number, err)
+	if err = sc.log.dir.readError(s.number, err); err != nil && sc.log.keeps(s) {
+		if !errors.Is(err, ErrDamaged) {
+			return err
+		}
+		sc.log.noteWound(s, err)
 	}
 	sc.closeSegment()
 	sc.segments = sc.segments[1:]
@@ -149,18 +147,22 @@ func (sc *scrubber) checkSegment(s *segment) (err error) {
 func (sc *scrubber) openSegment(s *segment) error {
 	l := sc.log
 	l.mu.Lock()
-	fixed, holdings := *s, l.replicas.holdingsIn(s)
+	fixed, holdings := *s, []holding(nil)
+	if s.scarred {
+		holdings = l.replicas.holdingsIn(s)
+	}
 	l.mu.Unlock()
 	f, err := l.dir.FS.Open(l.dir.path(s.number))
 	if err == nil {
 		sc.current = newVerifier(f, fixed, holdings, l.dir.Stamp)
+		sc.file = f
 	}
 	return err
 }
 
 func (sc *scrubber) closeSegment() {
 	if sc.current != nil {
-		_ = sc.current.file.Close() // It was only read.
+		_ = sc.file.Close() // It was only read.
 		sc.current = nil
 	}
 }

@@ -59,10 +59,7 @@ func placeRuns(runs []run, end int64) int64 {
 // writeSeal syncs the table before it writes the summary, so that a summary is
 // proof of a whole table.
 func writeSeal(f files.File, s *segment, runs []run) error {
-	var table []byte
-	for _, r := range runs {
-		table = append(table, r.slots...)
-	}
+	table := tableOf(runs)
 	frame := appendSummary(beginFrame(nil), summary{xxh3.Hash(table), runs})
 	for offset := s.end + int64(len(frame)); len(table) > 0; {
 		step := min(len(table), sealStepBytes)
@@ -74,9 +71,16 @@ func writeSeal(f files.File, s *segment, runs []run) error {
 	return writeAndSync(f, finishFrame(frame, s.salt, summaryFrame), s.end)
 }
 
+func tableOf(runs []run) (table []byte) {
+	for _, r := range runs {
+		table = append(table, r.slots...)
+	}
+	return table
+}
+
 // readSeal returns a segment's summary and where its table stops, or errNoFrame
 // unless the file is long enough for both.
-func readSeal(f files.File, s *segment) (summary, int64, error) {
+func readSeal(f readable, s *segment) (summary, int64, error) {
 	size, err := f.Size()
 	if err != nil {
 		return summary{}, 0, err

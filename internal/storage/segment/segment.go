@@ -38,6 +38,9 @@ type folder struct{ Options }
 
 const suffix = ".segment"
 
+// IsFileName reports whether name is that of a segment's file.
+func IsFileName(name string) bool { return strings.HasSuffix(name, suffix) }
+
 func (d folder) path(number uint64) string {
 	return filepath.Join(d.Dir, fmt.Sprintf("%012d%s", number, suffix))
 }

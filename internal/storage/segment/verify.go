@@ -8,13 +8,12 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
 // verifier checks all that can still be read from a segment: every byte, or if it is
 // scarred, its seal and the entries that are held. It works a piece at a time.
 type verifier struct {
-	file    files.File
+	file    readable
 	segment segment // A copy, because the tail goes on growing.
 
 	// What is left to check.
@@ -25,9 +24,11 @@ type verifier struct {
 	holdings []holding
 }
 
-func newVerifier(f files.File, s segment, holdings []holding, stamp uint64) *verifier {
-	v := &verifier{file: f, segment: s, seal: s.sealed, number: headFrame, salt: headSalt(stamp, s.number), holdings: holdings}
-	if !s.scarred {
+func newVerifier(f readable, s segment, holdings []holding, stamp uint64) *verifier {
+	v := &verifier{file: f, segment: s, seal: s.sealed, number: headFrame, salt: headSalt(stamp, s.number)}
+	if s.scarred {
+		v.holdings = holdings
+	} else {
 		v.frames = newFrameReader(f, 0, s.end, scanBytes)
 	}
 	return v
@@ -58,14 +59,14 @@ func (v *verifier) next() (bytes int, err error) {
 }
 
 // verify checks a segment in one go.
-func verify(f files.File, s *segment, holdings []holding, stamp uint64) (err error) {
+func verify(f readable, s *segment, holdings []holding, stamp uint64) (err error) {
 	for v := newVerifier(f, *s, holdings, stamp); err == nil && !v.done(); {
 		_, err = v.next()
 	}
 	return err
 }
 
-func verifySeal(f files.File, s *segment) error {
+func verifySeal(f readable, s *segment) error {
 	sum, stop, err := readSeal(f, s)
 	if err != nil || len(sum.runs) == 0 {
 		return err
@@ -87,9 +88,6 @@ type holding struct {
 }
 
 func (rs replicas) holdingsIn(in *segment) (holdings []holding) {
-	if !in.scarred {
-		return nil // Its frames speak for all.
-	}
 	for _, id := range rs.ids() {
 		if s := rs[id].spanIn(in); s != nil {
 			holdings = append(holdings, holding{id, step{span: *s, outline: rs[id].outline, end: in.end}})
@@ -99,7 +97,7 @@ func (rs replicas) holdingsIn(in *segment) (holdings []holding) {
 }
 
 // verify reads each entry just as a replica would.
-func (h holding) verify(f files.File) (err error) {
+func (h holding) verify(f readable) (err error) {
 	for err == nil && h.first <= h.last {
 		_, err = h.verifySome(f)
 	}
@@ -107,7 +105,7 @@ func (h holding) verify(f files.File) (err error) {
 }
 
 // verifySome reads the first entries of h and takes them off it.
-func (h *holding) verifySome(f files.File) (bytes int, err error) {
+func (h *holding) verifySome(f readable) (bytes int, err error) {
 	part, r := h.step, reading{id: h.id, room: math.MaxInt}
 	part.span = h.through(min(h.last, h.first+maxStepEntries-1))
 	err = r.readStep(f, part)

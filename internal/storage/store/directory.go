@@ -7,7 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
-	"strconv"
+	"syscall"
 
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
@@ -28,12 +28,8 @@ const (
 	asideName    = "set-aside"
 )
 
-const (
-	// maxAsides bounds the repairs whose remains are kept. The oldest go first.
-	maxAsides = 2
-	// maxSmallFile bounds what is read of the identity, the floor or the registry.
-	maxSmallFile = 1 << 20
-)
+// maxSmallFile bounds what is read of the identity, the floor or the registry.
+const maxSmallFile = 1 << 20
 
 // directory is where a disk lives, with the Options that it was given.
 type directory struct {
@@ -43,6 +39,8 @@ type directory struct {
 	random func() uint64
 	logger *slog.Logger
 	tuning Tuning
+	// alone means that no peer will fill holes, so any damage is given up on at once.
+	alone bool
 }
 
 func (dir directory) join(name string) string { return filepath.Join(dir.path, name) }
@@ -98,6 +96,8 @@ func (dir directory) readFile(name string) ([]byte, error) {
 	f, err := dir.fs.Open(dir.join(name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, segment.Damaged("%s is missing", name)
+	} else if errors.Is(err, syscall.EIO) {
+		return nil, segment.Damaged("%w", err)
 	} else if err != nil {
 		return nil, fmt.Errorf("cannot read the data directory: %w; check its permissions", err)
 	}
@@ -139,29 +139,5 @@ func (dir directory) setAside() error {
 			return err
 		}
 	}
-	return nil
-}
-
-// newAside makes a numbered folder for what is about to be given up.
-func (dir directory) newAside() (string, error) {
-	root := dir.join(asideName)
-	names, err := dir.fs.List(root)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return "", err
-	}
-	next := 1
-	for _, name := range names {
-		if n, err := strconv.Atoi(name); err == nil {
-			next = max(next, n+1)
-		}
-	}
-	for _, name := range names {
-		if n, err := strconv.Atoi(name); err == nil && n <= next-maxAsides {
-			if err := dir.fs.RemoveAll(filepath.Join(root, name)); err != nil {
-				return "", err
-			}
-		}
-	}
-	aside := filepath.Join(root, strconv.Itoa(next))
-	return aside, durable.MakeDir(dir.fs, aside)
+	return dir.pruneAsides()
 }

@@ -11,11 +11,12 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
+	"github.com/kestrel-odds/homeward/internal/storage/space"
 )
 
 var (
 	// ErrDamaged is wrapped by the error of a read that met damage, and of every
-	// write after it. Close the disk and open it again to repair it.
+	// write after GiveUp. Then close the disk and open it again to repair it.
 	ErrDamaged = segment.ErrDamaged
 	// ErrClosed is the result of a read or write that came after Close.
 	ErrClosed = errors.New("the disk is closed")
@@ -32,7 +33,7 @@ type Disk struct {
 	queue    *queue
 	floor    *floorKeeper
 
-	damage atomic.Pointer[error] // The first that was found since Open.
+	damage atomic.Pointer[error] // The first that was given up on since Open.
 
 	identityMu sync.Mutex // Held while the identity is being replaced.
 	identity   atomic.Pointer[identity]
@@ -90,14 +91,14 @@ func (d *Disk) Found() Condition { return d.found }
 // Open, and holds up nothing.
 type Verification = segment.Verification
 
-// Verification is never Done once damage has been found, by a check or a read.
+// Verification is not Done from when damage is found, by a check or a read, until it is healed.
 func (d *Disk) Verification() Verification {
 	v := d.log.Verification()
 	v.Done = v.Done && d.Damage() == nil
 	return v
 }
 
-// Damage returns the damage that has been found since Open, if any. Writes fail
+// Damage returns the damage that has been given up on since Open, if any. Writes fail
 // with it too, but an idle node makes none.
 func (d *Disk) Damage() error {
 	if err := d.damage.Load(); err != nil {
@@ -108,6 +109,9 @@ func (d *Disk) Damage() error {
 
 // LogBytes estimates the size of the entries that are still kept.
 func (d *Disk) LogBytes() int64 { return d.log.Bytes() }
+
+// Space returns the room on the directory's file system.
+func (d *Disk) Space() space.Space { return space.Of(d.dir.fs, d.dir.path) }
 
 // IndexDir names the directory for data derived from the log. It may not exist
 // yet, and a repair of the whole disk erases it.
@@ -135,9 +139,9 @@ func (d *Disk) changeIdentity(change func(*identity)) error {
 	return nil
 }
 
-// noteDamage makes the next Open repair the log, even if its own checks would
-// pass. It fails all writes, so that damage found in the background is acted on.
-func (d *Disk) noteDamage(cause error) {
+// GiveUp is for damage that cannot be healed, or cannot wait for that. It fails all
+// writes, and makes the next Open repair the log by giving up what is damaged.
+func (d *Disk) GiveUp(cause error) {
 	if !d.identity.Load().NeedsRepair {
 		d.logger.Error("the log is damaged, and will be repaired when it is next opened", "dir", d.dir.path, "err", cause)
 		if err := d.changeIdentity(func(id *identity) { id.NeedsRepair = true }); err != nil {
@@ -173,9 +177,5 @@ func (r replicaLog) Entries(lo, hi uint64, maxBytes int) ([]shard.Entry, error) 
 	if d.closed {
 		return nil, ErrClosed
 	}
-	entries, err := d.log.Entries(r.id, lo, hi, maxBytes)
-	if errors.Is(err, ErrDamaged) {
-		d.noteDamage(err)
-	}
-	return entries, err
+	return d.log.Entries(r.id, lo, hi, maxBytes)
 }

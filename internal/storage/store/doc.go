@@ -16,7 +16,8 @@
 //
 // No read returns bytes other than those written, and the whole log is read back
 // after every Open and regularly after that, so that damage does not wait for a
-// read. Bad entries cost only their own replicas, which go back to a prefix of
+// read. Bad entries are healed in place, with copies from peers. If the node cannot
+// wait for that, they cost only their own replicas, which go back to a prefix of
 // their writes and are marked as cut back. After damage that cannot be pinned down
 // so, every replica goes back to a prefix, and the directory takes a new
 // incarnation. Either is an old disk, which the protocol tolerates.

@@ -25,6 +25,7 @@ var (
 // formatted returns a new directory in memory that can crash.
 func formatted(t *testing.T) directory {
 	dir := Options{FS: memfs.New(rand.New(rand.NewPCG(1, 2))), Tuning: small}.at("/node/data")
+	dir.alone = true // See heal_test.go for a disk that has peers.
 	must(t, dir.format(self))
 	return dir
 }

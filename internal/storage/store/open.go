@@ -205,7 +205,7 @@ func (d *Disk) repair() error {
 
 func (d *Disk) logOptions(floor topology.Mark) segment.Options {
 	o := d.dir.logOptions(*d.identity.Load())
-	o.Floor, o.OnDamage = floor, d.noteDamage
+	o.Floor, o.HasPeers, o.OnDamage = floor, !d.dir.alone, d.GiveUp
 	return o
 }
 

@@ -1,4 +1,7 @@
-package store
+// Package space says how the free room on a disk may be used.
+package space
+
+import "github.com/kestrel-odds/homeward/internal/storage/files"
 
 // maxReserve caps the reserve of a large disk. It is several seconds of writing
 // at full speed, and a node looks at its free space many times a second.
@@ -16,11 +19,9 @@ const maxReserve = 1 << 30
 // suspensions. The second is for the node's own state, the index and repairs.
 type Space struct{ Free, Size int64 }
 
-// Space asks the file system. If that cannot say, the next write will fail anyway.
-func (d *Disk) Space() Space { return d.dir.space() }
-
-func (dir directory) space() Space {
-	free, size, err := dir.fs.Space(dir.path)
+// Of asks the file system that holds path. If that cannot say, the next write will fail anyway.
+func Of(fs files.FS, path string) Space {
+	free, size, err := fs.Space(path)
 	if err != nil {
 		return Space{}
 	}
@@ -29,6 +30,19 @@ func (dir directory) space() Space {
 
 // Reserve is a tenth of the disk, up to maxReserve.
 func (s Space) Reserve() int64 { return min(s.Size/10, maxReserve) }
+
+// NearlyFull reports whether it is time to delete what can be done without.
+func (s Space) NearlyFull() bool { return s.Free < 2*s.Reserve() }
+
+// Spares reports whether optional work, such as a merge, may take this much room for
+// a while. It may not make the disk Full, unless it is small beside the reserve.
+func (s Space) Spares(bytes int64) bool {
+	return s.Free-bytes >= s.Reserve() || bytes <= s.Reserve()/8 && s.Fits(bytes) || s.Size == 0
+}
+
+// Fits reports whether a repair may take this much room for a while. It leaves
+// enough for the node's own state.
+func (s Space) Fits(bytes int64) bool { return s.Free-bytes >= s.Reserve()/4 || s.Size == 0 }
 
 // Fullness says how short of room a disk is. Higher is worse.
 type Fullness uint8

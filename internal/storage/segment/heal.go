@@ -1,0 +1,289 @@
+package segment
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// Healing mends a segment while the log is in use, and gives nothing up. Any log that
+// holds an entry of the same shard, index and epoch holds the same data. So a bad
+// entry is a hole that a peer can fill:
+//
+//  1. The scrub, or a read, finds a segment damaged.
+//  2. The healer checks each of its entries, and lists the bad ones in Holes.
+//  3. The node asks its peers, and passes their copies to Fill.
+//  4. Once it has them all, the healer writes them where they belong.
+//
+// Until then the file is not changed, and all of its other entries can be read.
+// None of this is recorded: after a restart, the scrub finds the damage again.
+
+const (
+	// healPause is the rest between two steps of the healer, and how often it looks for copies.
+	healPause = 100 * time.Millisecond
+	// healBackoff follows a step that failed, which may have read a whole segment.
+	healBackoff = 5 * time.Second
+)
+
+// Hole is a run of consecutive entries that cannot be read.
+type Hole struct {
+	Shard       topology.ShardID
+	First, Last uint64
+}
+
+// wound is a segment that is known to be damaged. The log's mutex guards it.
+type wound struct {
+	segment  *segment
+	examined bool
+	bad      []badEntry // Ordered by shard and index.
+}
+
+type badEntry struct {
+	shard topology.ShardID
+	shard.Point
+	offset, limit int64 // Its record starts at offset, and must end by limit.
+	filled        bool
+	data          []byte
+}
+
+func (w *wound) find(id topology.ShardID, index uint64) *badEntry {
+	i, found := slices.BinarySearchFunc(w.bad, index, func(e badEntry, index uint64) int {
+		return cmp.Or(cmp.Compare(e.shard, id), cmp.Compare(e.Index, index))
+	})
+	if !found {
+		return nil
+	}
+	return &w.bad[i]
+}
+
+// noteWound starts to heal a segment, unless that has begun already.
+func (l *Log) noteWound(s *segment, damage error) {
+	l.mu.Lock()
+	known := l.woundOf(s) != nil
+	if !known {
+		l.wounds = append(l.wounds, &wound{segment: s})
+	}
+	l.mu.Unlock()
+	switch {
+	case known:
+	case l.dir.HasPeers:
+		l.dir.Log.Error("the log is damaged, and will be mended with copies from peers", "err", damage)
+		l.healer.Schedule(0)
+	default:
+		// If it is in the tail, only memory knows where the later entries are.
+		// A seal passes that on to Mending.
+		l.dir.OnDamage(errors.Join(damage, l.retire(s)))
+	}
+}
+
+func (l *Log) wounded(s *segment) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.woundOf(s) != nil
+}
+
+// woundOf returns nil for a sound segment. The caller holds mu.
+func (l *Log) woundOf(s *segment) *wound {
+	if i := slices.IndexFunc(l.wounds, func(w *wound) bool { return w.segment == s }); i >= 0 {
+		return l.wounds[i]
+	}
+	return nil
+}
+
+// lacks reports whether a bad entry still needs a copy. One that has since been
+// replaced or forgotten does not. The caller holds mu.
+func (l *Log) lacks(w *wound, e *badEntry) bool {
+	r := l.replicas[e.shard]
+	return !e.filled && e.Index > r.Base.Index && e.Index <= r.Last && r.find(e.Index).segment == w.segment
+}
+
+// Holes lists the entries that the healer is waiting for. It waits for no I/O.
+func (l *Log) Holes() (holes []Hole) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, w := range l.wounds {
+		for i := range w.bad {
+			switch e, n := &w.bad[i], len(holes); {
+			case !l.lacks(w, e):
+			case n > 0 && holes[n-1].Shard == e.shard && holes[n-1].Last+1 == e.Index:
+				holes[n-1].Last++
+			default:
+				holes = append(holes, Hole{e.shard, e.Index, e.Index})
+			}
+		}
+	}
+	return holes
+}
+
+// Fill takes a peer's copies of some entries, and keeps their data. It ignores any
+// that fill no hole, such as one of the right index from another epoch.
+func (l *Log) Fill(id topology.ShardID, copies []shard.Entry) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, w := range l.wounds {
+		for _, c := range copies {
+			if e := w.find(id, c.Index); e != nil && e.Point == c.Point && e.offset+int64(len(e.record(c.Data))) <= e.limit {
+				e.data, e.filled = c.Data, true
+			}
+		}
+	}
+}
+
+// record always leaves the point out. That is never longer than what was first
+// written, and a read of an entry takes its point from the outline.
+func (e *badEntry) record(data []byte) []byte {
+	return appendRecord(nil, &record{shard: e.shard, kind: nextEntry, checksum: entryChecksum(e.shard, e.Point, data), data: data})
+}
+
+// healStep reads, and may write, one segment.
+func (l *Log) healStep() {
+	w, open := l.nextWound()
+	if !open {
+		return
+	}
+	var err error
+	if w != nil {
+		err = l.heal(w)
+	}
+	switch {
+	case err == nil || !l.keeps(w.segment):
+		l.healer.Schedule(healPause)
+	case errors.Is(err, ErrDamaged):
+		l.dir.OnDamage(fmt.Errorf("segment %d cannot be healed: %w", w.segment.number, err))
+	default:
+		l.dir.Log.Warn("cannot mend a segment, and will try again", "segment", w.segment.number, "err", err)
+		l.healer.Schedule(healBackoff)
+	}
+}
+
+// nextWound returns one that is not waiting for copies, or nil, and whether there are any at all.
+func (l *Log) nextWound() (next *wound, open bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.wounds = slices.DeleteFunc(l.wounds, func(w *wound) bool { return w.segment.spans == 0 && w.segment != l.tail.segment })
+	for _, w := range l.wounds {
+		if !w.examined || !slices.ContainsFunc(w.bad, func(e badEntry) bool { return l.lacks(w, &e) }) {
+			return w, true
+		}
+	}
+	return nil, len(l.wounds) > 0
+}
+
+func (l *Log) heal(w *wound) error {
+	s := w.segment
+	if err := l.retire(s); err != nil {
+		return err
+	}
+	im, err := l.dir.readImage(s.number)
+	if err != nil {
+		return err
+	}
+	if verifySeal(im, s) != nil {
+		if err := l.dir.resealImage(im, s); err != nil {
+			return err
+		}
+	}
+	l.mu.Lock()
+	holdings, known := l.replicas.holdingsIn(s), slices.Clone(w.bad)
+	l.mu.Unlock()
+	for _, e := range known {
+		if e.filled {
+			im.put(e.record(e.data), e.offset)
+		}
+	}
+	if bad := badEntries(im, s, holdings); len(bad) > 0 {
+		l.awaitCopies(w, bad)
+		return nil
+	}
+	if err := l.dir.store(im, ""); err != nil {
+		return err
+	}
+	l.files.drop(s.number)
+	// The entries are sound now, but the damage may also have hit a frame's header or a state.
+	if !s.scarred && verify(im, s, nil, l.dir.Stamp) != nil {
+		if err := l.scar(s); err != nil {
+			return err
+		}
+	}
+	l.dir.Log.Info("mended a damaged segment", "segment", s.number, "entries_fetched", len(known), "unreadable", im.unreadable)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.wounds = slices.DeleteFunc(l.wounds, func(other *wound) bool { return other == w })
+	return nil
+}
+
+// awaitCopies adds to a wound's bad entries. It keeps the copies that it already has.
+func (l *Log) awaitCopies(w *wound, bad []badEntry) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	bad = slices.DeleteFunc(bad, func(e badEntry) bool { return w.find(e.shard, e.Index) != nil })
+	w.bad, w.examined = append(w.bad, bad...), true
+	slices.SortFunc(w.bad, func(a, b badEntry) int { return cmp.Or(cmp.Compare(a.shard, b.shard), cmp.Compare(a.Index, b.Index)) })
+}
+
+// retire makes sure that a segment is sealed, so that nothing else writes to it.
+func (l *Log) retire(s *segment) error {
+	sealed := func() bool {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		return s.sealed
+	}
+	if sealed() {
+		return nil
+	}
+	if err := l.roll(); err != nil || !sealed() {
+		return errors.Join(Damaged("it cannot be sealed"), err)
+	}
+	return nil
+}
+
+// scar records, in a new head, that a segment's frames are no longer to be read.
+func (l *Log) scar(s *segment) error {
+	l.appendMu.Lock()
+	l.mu.Lock()
+	s.scarred = true
+	l.mu.Unlock()
+	l.appendMu.Unlock()
+	return l.roll()
+}
+
+// resealImage makes a damaged seal again from the frames.
+func (d folder) resealImage(im *image, s *segment) error {
+	p, err := d.replayFrom(im, s.number, s.end)
+	if err != nil || p.salt != s.salt || p.segment.end != s.end {
+		return Damaged("both its seal and its frames are bad")
+	}
+	runs := p.replicas.runsIn(p.segment)
+	table := tableOf(runs)
+	frame := finishFrame(appendSummary(beginFrame(nil), summary{xxh3.Hash(table), runs}), s.salt, summaryFrame)
+	im.put(append(frame, table...), s.end)
+	return nil
+}
+
+// badEntries checks each entry that is held in a segment whose seal is sound.
+func badEntries(im *image, s *segment, holdings []holding) (bad []badEntry) {
+	starts := []int64{s.end}
+	for _, h := range holdings {
+		r := reading{id: h.id}
+		for index := h.first; index <= h.last; index++ {
+			point, offset := shard.Point{Index: index, Epoch: h.outline.epochAt(index)}, slot(im.data[h.from(index).table:])
+			if _, err := r.readEntry(im, point, offset, s.end); err != nil {
+				bad = append(bad, badEntry{shard: h.id, Point: point, offset: offset})
+			}
+			starts = append(starts, offset)
+		}
+	}
+	slices.Sort(starts)
+	for i := range bad {
+		next, _ := slices.BinarySearch(starts, bad[i].offset+1)
+		bad[i].limit = starts[next]
+	}
+	return bad
+}

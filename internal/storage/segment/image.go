@@ -1,0 +1,135 @@
+package segment
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"path/filepath"
+	"slices"
+
+	"github.com/kestrel-odds/homeward/internal/storage/durable"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
+	"github.com/kestrel-odds/homeward/internal/storage/space"
+)
+
+// scratchName is the file that becomes a segment's replacement.
+const scratchName = "rewrite.tmp"
+
+// image is a damaged segment, read into memory. Blocks that the disk could not read
+// are zeros, so from here on a bad sector is just like any other wrong bytes.
+type image struct {
+	number     uint64
+	data       []byte
+	unreadable bool
+	dirty      map[int64]bool // The blocks that differ from the file's, by offset.
+}
+
+func (d folder) readImage(number uint64) (*image, error) {
+	im := &image{number: number, dirty: make(map[int64]bool)}
+	return im, d.read(number, func(f files.File) error {
+		size, err := f.Size()
+		if err != nil {
+			return err
+		}
+		im.data = make([]byte, size)
+		return im.load(f, 0, im.data, scanBytes)
+	})
+}
+
+// load fills b in pieces. It reads a piece that fails again, a block at a time.
+func (im *image) load(f io.ReaderAt, offset int64, b []byte, pieceBytes int) error {
+	for piece := range slices.Chunk(b, pieceBytes) {
+		switch _, err := f.ReadAt(piece, offset); {
+		case err == nil:
+		case !errors.Is(classify(err), ErrDamaged):
+			return err
+		case pieceBytes > blockBytes:
+			if err := im.load(f, offset, piece, blockBytes); err != nil {
+				return err
+			}
+		default:
+			clear(piece)
+			im.unreadable, im.dirty[offset] = true, true
+		}
+		offset += int64(len(piece))
+	}
+	return nil
+}
+
+func (im *image) ReadAt(b []byte, offset int64) (int, error) {
+	return bytes.NewReader(im.data).ReadAt(b, offset)
+}
+
+func (im *image) Size() (int64, error) { return int64(len(im.data)), nil }
+
+// put changes the image, and lengthens it if need be.
+func (im *image) put(b []byte, offset int64) {
+	end := offset + int64(len(b))
+	im.data = append(im.data, make([]byte, max(0, end-int64(len(im.data))))...)
+	copy(im.data[offset:], b)
+	for block := offset - offset%blockBytes; block < end; block += blockBytes {
+		im.dirty[block] = true
+	}
+}
+
+// store makes the file equal to the image. A bad sector is left behind, in a new
+// file, if the disk has room for one. Otherwise whole blocks are overwritten, which
+// needs no room and makes a disk remap them. Unless aside is empty, a file that
+// is replaced is moved there.
+func (d folder) store(im *image, aside string) error {
+	if im.unreadable && d.space().Spares(int64(len(im.data))) {
+		return d.replace(im.number, im.data, aside)
+	}
+	return d.change(im.number, func(f files.File) error {
+		for offset := int64(0); offset < int64(len(im.data)); offset += blockBytes {
+			if !im.dirty[offset] {
+				continue
+			}
+			if _, err := f.WriteAt(im.data[offset:min(offset+blockBytes, int64(len(im.data)))], offset); err != nil {
+				return err
+			}
+		}
+		return f.SyncData()
+	})
+}
+
+// replace gives a segment a new file. Unless aside is empty, the old one is moved there.
+func (d folder) replace(number uint64, data []byte, aside string) error {
+	scratch := filepath.Join(d.Dir, scratchName)
+	err := d.writeFile(scratch, data)
+	if err == nil && aside != "" {
+		err = durable.Move(d.FS, d.path(number), aside)
+	}
+	if err == nil {
+		err = d.FS.Rename(scratch, d.path(number))
+	}
+	if err != nil {
+		return errors.Join(err, d.FS.RemoveAll(scratch))
+	}
+	return d.FS.SyncDir(d.Dir)
+}
+
+// writeFile sends data to the disk in pieces, so that no append waits behind all of it.
+func (d folder) writeFile(path string, data []byte) error {
+	f, err := d.FS.Create(path)
+	if err != nil {
+		return err
+	}
+	for piece := range slices.Chunk(data, 8*scanBytes) {
+		if _, err = f.Write(piece); err == nil {
+			err = f.WriteBack()
+		}
+		if err != nil {
+			return errors.Join(err, f.Close())
+		}
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+func (d folder) space() space.Space { return space.Of(d.FS, d.Dir) }
+
+// readable is a segment's file, or its image.
+type readable interface {
+	io.ReaderAt
+	Size() (int64, error)
+}

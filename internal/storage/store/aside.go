@@ -1,0 +1,84 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"github.com/kestrel-odds/homeward/internal/storage/durable"
+	"github.com/kestrel-odds/homeward/internal/storage/segment"
+)
+
+// maxAsides bounds the repairs whose remains are kept. The oldest go first.
+const maxAsides = 2
+
+func (dir directory) aside(number int) string {
+	return filepath.Join(dir.join(asideName), strconv.Itoa(number))
+}
+
+// asides returns the numbers of the set-aside folders, in order.
+func (dir directory) asides() (numbers []int, err error) {
+	names, err := dir.fs.List(dir.join(asideName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, name := range names {
+		if n, err := strconv.Atoi(name); err == nil {
+			numbers = append(numbers, n)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, nil
+}
+
+// newAside makes a numbered folder for what is about to be given up. It deletes no
+// older one: a repair that crashes twice would delete what it first set aside.
+func (dir directory) newAside() (string, error) {
+	numbers, err := dir.asides()
+	if err != nil {
+		return "", err
+	}
+	aside := dir.aside(slices.Max(append(numbers, 0)) + 1)
+	return aside, durable.MakeDir(dir.fs, aside)
+}
+
+// pruneAsides deletes all but the newest few folders.
+func (dir directory) pruneAsides() error {
+	numbers, err := dir.asides()
+	for ; err == nil && len(numbers) > maxAsides; numbers = numbers[1:] {
+		err = dir.fs.RemoveAll(dir.aside(numbers[0]))
+	}
+	return err
+}
+
+// Reclaim deletes one segment that a repair set aside, if the disk is nearly full,
+// and reports whether it did. So the entries that come back from peers take the room of
+// those that were given up, and the disk never has to hold both. The oldest goes
+// first, because entries come back in that order.
+//
+// What is set aside may be a last copy. Call Reclaim only while other nodes are known
+// to hold every shard's log. It never takes segments from a directory that SetAside
+// moved whole, since that log had parted from the cluster's.
+func (d *Disk) Reclaim() (bool, error) {
+	if err := d.dir.pruneAsides(); err != nil || !d.Space().NearlyFull() {
+		return false, err
+	}
+	numbers, err := d.dir.asides()
+	if err != nil {
+		return false, err
+	}
+	for _, number := range numbers {
+		names, err := d.dir.fs.List(d.dir.aside(number))
+		if err != nil {
+			return false, err
+		}
+		if i := slices.IndexFunc(names, segment.IsFileName); i >= 0 {
+			path := filepath.Join(d.dir.aside(number), names[i])
+			d.logger.Warn("deleting a segment that a repair set aside, because the disk is nearly full and peers hold its entries", "file", path)
+			return true, d.dir.fs.Remove(path)
+		}
+	}
+	return false, nil
+}

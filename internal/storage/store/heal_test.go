@@ -1,0 +1,284 @@
+package store
+
+import (
+	"errors"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/background"
+	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
+)
+
+// patient is a disk on a clock of its own. The model plays its peers.
+type patient struct {
+	*Disk
+	t     *testing.T
+	dir   directory
+	clock *background.Manual
+	m     *model
+}
+
+// newPatient returns a closed disk with some history, whose replicas keep every entry.
+func newPatient(t *testing.T, seed uint64) *patient {
+	p := &patient{t: t, dir: formatted(t), m: newModel(seed, false)}
+	age(t, p.dir, p.m)
+	p.m.synced()
+	p.dir.alone = false
+	return p
+}
+
+func (p *patient) open() {
+	if p.Disk != nil {
+		must(p.t, p.Close())
+	}
+	p.clock = new(background.Manual)
+	p.dir.runner = p.clock
+	p.Disk = mustOpen(p.t, p.dir)
+	p.clock.Advance(time.Second)
+}
+
+// fetch gives the disk a copy of each entry that it asks for.
+func (p *patient) fetch() {
+	for range 10 {
+		for _, h := range p.Holes() {
+			p.Fill(h.Shard, p.m.now(h.Shard).entries[h.First-1:h.Last])
+		}
+		p.clock.Advance(time.Second)
+	}
+}
+
+func (p *patient) expectWhole() {
+	p.t.Helper()
+	if !p.Verification().Done || p.Incarnation() != 0 || p.Found() != Intact {
+		p.t.Fatalf("found %v, verified to %+v, with holes %v and damage %v", p.Found(), p.Verification(), p.Holes(), p.Damage())
+	}
+	if !readEach(p.t, p.Disk, p.m) {
+		p.t.Fatal("an entry is still damaged")
+	}
+}
+
+// locate returns a long entry from the first half of a shard's log, and where it is stored.
+func (p *patient) locate() (e shard.Entry, path string, offset int64) {
+	entries := p.m.now(shards[0]).entries
+	e = entries[slices.IndexFunc(entries, func(e shard.Entry) bool { return len(e.Data) > 100 })]
+	contents := contentsOf(p.t, p.dir.fs, p.dir.path)
+	for _, path := range p.segments() {
+		if at := strings.Index(contents[path], string(e.Data)); at >= 0 {
+			return e, path, int64(at)
+		}
+	}
+	p.t.Fatalf("entry %d is in no segment", e.Index)
+	return
+}
+
+func (p *patient) segments() []string { return p.dir.mem().Files(p.dir.join(logName)) }
+
+// fillTo sizes the disk so that the given share of it is in use.
+func (p *patient) fillTo(share float64) {
+	s := p.Space()
+	p.dir.mem().SetCapacity(int64(float64(s.Size-s.Free) / share))
+}
+
+func TestDamageIsHealedWhileTheDiskIsOpen(t *testing.T) {
+	for name, harm := range map[string]func(fs *memfs.FS, path string, offset int64) error{
+		"a flipped bit": func(fs *memfs.FS, path string, offset int64) error { return fs.FlipBit(path, offset, 3) },
+		"a bad sector":  func(fs *memfs.FS, path string, offset int64) error { return fs.FailReads(path, offset, 1) },
+	} {
+		for _, share := range []float64{0.1, 0.999} {
+			t.Run(name, func(t *testing.T) {
+				p := newPatient(t, 1)
+				p.open()
+				p.fillTo(share)
+				_, path, offset := p.locate()
+				must(t, harm(p.dir.mem(), path, offset+50))
+				p.clock.Advance(5 * time.Second)
+				if p.Verification().Done || len(p.Holes()) == 0 {
+					t.Fatalf("verified to %+v, with holes %v and damage %v", p.Verification(), p.Holes(), p.Damage())
+				}
+				p.fetch()
+				p.expectWhole()
+				p.dir.mem().SetCapacity(1 << 30)
+				p.dir.fs = p.dir.mem().Durable()
+				p.open()
+				p.expectWhole()
+			})
+		}
+	}
+}
+
+// Heads, frames' headers, states, seals and the open tail are hit too. A disk may give up
+// only if a seal and a frame go together, which one bit cannot bring about.
+func TestABitFlippedAnywhereIsHealed(t *testing.T) {
+	for seed := range uint64(60) {
+		p, rng := newPatient(t, seed%3), rand.New(rand.NewPCG(seed, 0))
+		p.open()
+		for range 3 {
+			p.Write(p.m.drawGroup(), func(err error) { must(t, err) })
+			p.clock.Advance(0)
+		}
+		segments := p.segments()
+		path := segments[rng.IntN(len(segments))]
+		data := []byte(contentsOf(p.t, p.dir.fs, p.dir.path)[path])
+		offset := []int{somewhere(data, rng), rng.IntN(60), len(data) - 1 - rng.IntN(60)}[seed%3]
+		must(t, p.dir.mem().FlipBit(path, int64(offset), 0))
+		p.fetch()
+		p.expectWhole()
+		p.open()
+		p.expectWhole()
+	}
+}
+
+func TestWithNoCopyToBeHadNothingIsGivenUp(t *testing.T) {
+	p := newPatient(t, 2)
+	p.open()
+	bad, path, offset := p.locate()
+	must(t, p.dir.mem().FlipBit(path, offset, 0))
+	p.open()
+	p.Fill(shards[0], []shard.Entry{{Point: shard.Point{Index: bad.Index, Epoch: bad.Epoch + 1}, Data: []byte("another history")}})
+	p.clock.Advance(time.Minute)
+	p.open()
+
+	if holes := p.Holes(); !slices.Equal(holes, []Hole{{Shard: shards[0], First: bad.Index, Last: bad.Index}}) || p.Verification().Done {
+		t.Fatalf("the holes are %v", holes)
+	}
+	readEach(t, p.Disk, p.m)
+	stored, log := p.Replica(shards[0])
+	if _, err := log.Entries(bad.Index, stored.Last+1, 1<<30); !errors.Is(err, ledger.ErrMending) {
+		t.Fatalf("reading the bad entry gave %v", err)
+	}
+	if rest, err := log.Entries(bad.Index+1, stored.Last+1, 1<<30); err != nil || !sameEntries(rest, p.m.now(shards[0]).entries[bad.Index:]) {
+		t.Fatalf("reading the entries after it gave %v", err)
+	}
+}
+
+func TestPowerLossWhileHealingLosesNothing(t *testing.T) {
+	damaged := newPatient(t, 3)
+	damaged.open()
+	_, path, offset := damaged.locate()
+	must(t, errors.Join(damaged.Close(), damaged.dir.mem().FailReads(path, offset, 1)))
+	for step := 0; ; step++ {
+		p := &patient{t: t, dir: crashed(damaged.dir, 100), m: damaged.m}
+		p.open()
+		p.dir.mem().HaltAfter(step)
+		p.fetch()
+		if !p.dir.mem().Halted() {
+			return
+		}
+		p.Disk, p.dir.fs = nil, p.dir.mem().PowerCut()
+		p.open()
+		p.fetch()
+		p.expectWhole()
+	}
+}
+
+// Every sector of every file goes bad in turn, while the node is down.
+func TestNoBadSectorKeepsADiskFromOpening(t *testing.T) {
+	sound := newPatient(t, 4)
+	for path, data := range contentsOf(t, sound.dir.fs, sound.dir.path) {
+		for _, offset := range []int{0, len(data) / 2, len(data) - 1} {
+			for _, alone := range []bool{false, true} {
+				if data == "" {
+					continue
+				}
+				p := &patient{t: t, dir: crashed(sound.dir, 100), m: sound.m}
+				p.dir.alone = alone
+				must(t, p.dir.mem().FailReads(path, int64(offset), 1))
+				for range 2 {
+					p.open()
+					p.fetch()
+				}
+				if !p.Verification().Done {
+					t.Fatalf("byte %d of %s: verified to %+v, with damage %v", offset, path, p.Verification(), p.Damage())
+				}
+				for _, id := range shards {
+					_, err := readImage(p.Disk, id)
+					must(t, err)
+				}
+				must(t, p.Close())
+			}
+		}
+	}
+}
+
+func TestASmallFileThatCannotBeOpenedIsDamage(t *testing.T) {
+	for _, name := range []string{identityName, floorName} {
+		p, broken := newPatient(t, 5), true
+		p.dir.mem().Intercept(func(op memfs.Op) error {
+			if filepath.Base(op.Path) == scratchName && op.Kind == memfs.OpCreate {
+				broken = false // It is about to be replaced.
+			}
+			if broken && op.Kind == memfs.OpOpen && filepath.Base(op.Path) == name {
+				return syscall.EIO
+			}
+			return nil
+		})
+		if p.open(); p.Found() != Damaged || !readEach(t, p.Disk, p.m) {
+			t.Fatalf("%s: found %v", name, p.Found())
+		}
+	}
+}
+
+func TestAnOldScarCostsALaterRepairNothing(t *testing.T) {
+	p := newPatient(t, 6)
+	p.open()
+	_, path, offset := p.locate()
+	must(t, p.dir.mem().FailReads(path, offset, 1))
+	p.fetch()
+	must(t, errors.Join(p.Close(), p.dir.fs.Remove(p.dir.join(floorName))))
+	if p.open(); p.Found() != Damaged || !readEach(t, p.Disk, p.m) {
+		t.Fatalf("found %v", p.Found())
+	}
+}
+
+// A segment is lost from early in the log, so the rest is set aside and comes back from peers.
+func TestARepairNeedsNoRoomForASecondLog(t *testing.T) {
+	p := &patient{t: t, dir: formatted(t)}
+	p.dir.alone = false
+	p.open()
+	const entries = 1000
+	catchUp := func() {
+		stored, _ := p.Replica(shards[0])
+		for index := stored.Last + 1; index <= entries; index++ {
+			_, err := p.Reclaim()
+			must(t, err)
+			p.Write([]shard.Write{{Shard: shards[0], Entries: entry(index, 4000)}}, func(err error) { must(t, err) })
+			p.clock.Advance(time.Millisecond)
+		}
+	}
+	catchUp()
+	p.fillTo(0.85)
+	must(t, errors.Join(p.Close(), p.dir.fs.Remove(p.segments()[3])))
+	p.open()
+	aside := len(p.dir.mem().Files(p.dir.join(asideName)))
+	if stored, _ := p.Replica(shards[0]); p.Found() != Damaged || stored.Last > entries/10 || aside == 0 {
+		t.Fatalf("found %v, with %d entries, and %d files set aside", p.Found(), stored.Last, aside)
+	}
+
+	p.dir.mem().SetCapacity(1 << 30)
+	if deleted, err := p.Reclaim(); deleted || err != nil {
+		t.Fatalf("with room to spare, something that was set aside was deleted, or %v", err)
+	}
+	p.fillTo(0.85)
+	catchUp()
+}
+
+func TestRepairsInARowKeepWhatTheFirstSetAside(t *testing.T) {
+	p := newPatient(t, 7)
+	must(t, p.dir.fs.Remove(p.segments()[1]))
+	p.open()
+	first := p.dir.mem().Files(p.dir.aside(1))
+	for range maxAsides {
+		must(t, errors.Join(p.Close(), p.dir.fs.Remove(p.dir.join(floorName))))
+		p.open()
+	}
+	if kept := p.dir.mem().Files(p.dir.aside(1)); len(first) == 0 || !slices.Equal(kept, first) {
+		t.Fatalf("of %v, only %v are left", first, kept)
+	}
+}
