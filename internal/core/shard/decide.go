@@ -100,7 +100,10 @@ func (s *Shard) onForward(p *peer, m *Forward) {
 		for i := range group {
 			req := &group[i]
 			_, _, found, err := s.ledger.Find(req.Key)
-			if mending(err) || found { // In the first case, the sender will repeat it.
+			if mending(err) {
+				continue // The sender will repeat it.
+			}
+			if found {
 				continue
 			}
 			if refusal := s.decide(req, &in); refusal != nil {
