@@ -37,6 +37,12 @@ func (n *Node) healLog() {
 	}
 }
 
+// scrubIndex is the thin loop around the index's steps.
+func (n *Node) scrubIndex() {
+	for n.indexes != nil && n.pause(n.ctx, n.indexes.Scrub()) == nil {
+	}
+}
+
 // askForCopies asks one peer for each hole, and takes the peers and the holes in turn.
 // Any node that is heard may have a copy, since a shard may have moved.
 func (n *Node) askForCopies(round int) {

@@ -135,6 +135,7 @@ func Start(o Options) (*Node, error) {
 	n.spawn(n.loop.run)
 	n.spawn(n.watch)
 	n.spawn(n.healLog)
+	n.spawn(n.scrubIndex)
 	n.spawn(n.tradeRegistries)
 	n.spawn(n.readRegistry)
 	n.spawn(n.makeRegistryCurrent)

@@ -132,6 +132,9 @@ func (n *Node) describeDisk() Disk {
 	for _, h := range n.disk.Holes() {
 		d.DamagedEntries += int(h.Last - h.First + 1)
 	}
+	if n.indexes != nil {
+		d.DamagedRuns = n.indexes.DamagedRuns()
+	}
 	r := n.lastRoom()
 	d.BudgetBytes, d.FreeBytes, d.SizeBytes, d.ReserveBytes, d.Full = r.budget, r.Free, r.Size, r.Reserve(), r.full()
 	return d

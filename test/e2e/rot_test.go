@@ -35,6 +35,35 @@ func TestRotInTheLogIsHealedDuringAnOutage(t *testing.T) {
 	c.audit("south")
 }
 
+func TestRotInTheIndexIsMendedDuringAnOutage(t *testing.T) {
+	c := start(t, rig.Options{})
+	bet := c.newBet(derby)
+	original := c.place("north-1", bet).Record
+	c.fillIndexes()
+	c.fault("kill", "north")
+	c.acceptEverywhere("south-1")
+
+	for _, node := range c.nodes("south") {
+		before := c.awaitStatus(node, "to answer", func(*pb.GetStatusResponse) bool { return true })
+		await(t, node+" to write a run", func() error {
+			runs, err := filepath.Glob(filepath.Join(c.indexDir(node), "*", "*.run"))
+			for _, run := range runs {
+				for page := range int64(len(filesUnder(t, run)[run]) / 4096 * 3 / 4) {
+					flipBit(t, run, page*4096)
+				}
+			}
+			return cmp.Or(err, expect(len(runs) > 0, "it has none"))
+		})
+		c.mustEqual(c.place(node, bet).Record, original) // Most likely this meets the rot before the scrub does.
+		await(t, node+" to rebuild the run", func() error { return mentions(c.log(node), "rebuilt a damaged index run") })
+		c.awaitStatus(node, "to be sound in the same boot", func(s *pb.GetStatusResponse) bool {
+			return s.GetDisk().GetDamagedRuns() == 0 && s.GetBoot() == before.GetBoot()
+		})
+	}
+	c.acceptEverywhere("south-1")
+	c.audit("south")
+}
+
 func (c *cluster) awaitStatus(node, what string, is func(*pb.GetStatusResponse) bool) (status *pb.GetStatusResponse) {
 	c.t.Helper()
 	await(c.t, node+" "+what, func() (err error) {

@@ -15,6 +15,12 @@
 // disk is checksummed. Sorting, writing and merging happen in the background. The
 // ledger waits for them only if they have fallen behind by maxWork.
 //
+// # Damage
+//
+// Scrub reads every run back, over and over. A damaged run is rebuilt from the log
+// while it is in use (rebuild.go). Meanwhile only the lookups that need one of its
+// bad pages fail, with ledger.ErrMending.
+//
 // # After a crash
 //
 // There is no manifest and no write-ahead log. A run is synced before it gets its

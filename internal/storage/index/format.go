@@ -65,14 +65,19 @@ func (f *footer) stateAt() uint64 {
 	return f.summaryAt() + filterSize(f.items) + f.pages()*wordSize + wordSize
 }
 func (f *footer) footerAt() uint64 { return f.stateAt() + f.stateSize + wordSize }
+func (f *footer) size() uint64     { return f.footerAt() + footerSize }
 
 // checksum returns the checksum of the part of the run that starts at offset.
 func (f *footer) checksum(part []byte, offset uint64) uint64 {
+	return xxh3.Hash(part) ^ f.place(offset)
+}
+
+func (f *footer) place(offset uint64) uint64 {
 	var place [4 * wordSize]byte
 	for i, word := range [...]uint64{f.seed, f.after, f.last, offset} {
 		binary.LittleEndian.PutUint64(place[i*wordSize:], word)
 	}
-	return xxh3.Hash(part) ^ xxh3.Hash(place[:])
+	return xxh3.Hash(place[:])
 }
 
 // verify checks a part that ends in its checksum, and returns it without.

@@ -234,7 +234,10 @@ func TestAMergeDoesNotLaunderDamage(t *testing.T) {
 	must(t, os.WriteFile(path, content, 0o600))
 
 	d.grow(x, 1, 300)
-	if _, err := x.Lookup(1, nil); !errors.Is(err, ErrDamaged) {
+	if len(x.runs) != mergeWidth || d.store.DamagedRuns() != 1 {
+		t.Fatalf("the merge left %d runs, of which %d are known to be damaged", len(x.runs), d.store.DamagedRuns())
+	}
+	if err := findAll(t, x, x.last); !errors.Is(err, ErrDamaged) {
 		t.Fatalf("got error %v, want ErrDamaged", err)
 	}
 	if _, last := d.start(); last != 300 {

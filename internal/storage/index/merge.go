@@ -36,22 +36,45 @@ func (x *shardIndex) startMerges() {
 	if x.err != nil || x.store.closing.Err() != nil {
 		return
 	}
+	x.heldUp = false
 	for tier := range uint64(topTier) {
-		if first, count := x.tier(tier); count >= mergeWidth && !x.merging[tier] {
-			x.merging[tier] = true
-			inputs := slices.Clone(x.runs[first : first+mergeWidth])
-			x.store.background.Go(func() { x.replace(inputs) })
+		first, count := x.tier(tier)
+		if count < mergeWidth || x.runs[first].merging {
+			continue
 		}
+		inputs := slices.Clone(x.runs[first : first+mergeWidth])
+		if slices.ContainsFunc(inputs, isDamaged) || !x.store.room.Load().Spares(sizeOf(inputs)) {
+			x.heldUp = true
+			continue
+		}
+		setMerging(inputs, true)
+		x.store.background.Go(func() { x.replace(inputs) })
+	}
+}
+
+func sizeOf(runs []*run) (bytes int64) {
+	for _, r := range runs {
+		bytes += int64(r.size())
+	}
+	return bytes
+}
+
+func setMerging(runs []*run, merging bool) {
+	for _, r := range runs {
+		r.merging = merging
 	}
 }
 
 // replace merges some runs, puts the result in their place, and deletes them.
 func (x *shardIndex) replace(inputs []*run) {
 	merged, err := x.merge(inputs)
+	if errors.Is(err, ErrDamaged) {
+		x.finish(nil, func() { setMerging(inputs, false) }) // It starts again once the run is rebuilt.
+		return
+	}
 	x.finish(err, func() {
 		first := slices.Index(x.runs, inputs[0])
 		x.runs = slices.Replace(x.runs, first, first+len(inputs), merged)
-		x.merging[inputs[0].tier] = false
 	})
 	if err != nil {
 		return

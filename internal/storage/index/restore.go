@@ -48,6 +48,7 @@ func (x *shardIndex) Restore() (ledger.Restored, error) {
 	if len(x.runs) == 0 {
 		x.seed = newSeed()
 	}
+	x.publish()
 	x.startMerges()
 	return ledger.Restored{Seed: x.seed, Applied: x.last, States: states}, nil
 }
@@ -77,7 +78,9 @@ func (x *shardIndex) admit(r *run, s span) error {
 	if r.shard != x.id || r.span != s || (n > 0 && (r.seed != x.seed || r.tier > x.runs[n-1].tier)) {
 		return fmt.Errorf("%w: it does not follow the runs before it", errUnsound)
 	}
-	if made, err := x.source.made(&r.footer); made || err != nil {
+	if made, err := x.source.made(&r.footer); errors.Is(err, ledger.ErrMending) {
+		return fmt.Errorf("%w: it cannot be held against the log: %v", errUnsound, err) // Replaying waits for the log to be mended.
+	} else if made || err != nil {
 		return err
 	}
 	return fmt.Errorf("%w: it is ahead of the log, or was made from another", errUnsound)

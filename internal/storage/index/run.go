@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
@@ -20,6 +21,12 @@ type run struct {
 	fs   files.FS
 	file files.File
 	path string
+
+	damaged atomic.Bool // It waits to be rebuilt. Its sound pages still serve.
+
+	// The shard's mutex guards the rest.
+	merging  bool
+	badPages map[uint64]error // Those that lookups have met. A disk can take seconds to fail each read.
 }
 
 // openRun reads and verifies all of a run but its pages, which are verified
@@ -93,7 +100,7 @@ func (r *run) lookup(t tag, links []ledger.Link, buf *[pageSize]byte) ([]ledger.
 	// The page before the first fence at or above t may end with t.
 	first, _ := slices.BinarySearch(r.fences, t)
 	for n := uint64(max(first-1, 0)); n < r.pages() && r.fences[n] <= t; n++ {
-		page, err := r.readPart(buf[:], n*pageSize)
+		page, err := r.readPage(n, buf)
 		if err != nil {
 			return nil, err
 		}
@@ -106,10 +113,24 @@ func (r *run) lookup(t tag, links []ledger.Link, buf *[pageSize]byte) ([]ledger.
 	return links, nil
 }
 
-// condemn deletes a run that could not be read, and returns the error to report.
-// Should the deletion fail, the next boot meets the damage and tries again.
+func (r *run) readPage(n uint64, buf *[pageSize]byte) ([]byte, error) {
+	if err := r.badPages[n]; err != nil {
+		return nil, err
+	}
+	page, err := r.readPart(buf[:], n*pageSize)
+	if err != nil {
+		if r.badPages == nil {
+			r.badPages = make(map[uint64]error)
+		}
+		r.badPages[n] = err
+	}
+	return page, err
+}
+
+// condemn has Scrub rebuild a run that could not be read, and returns the error to report.
 func (r *run) condemn(cause error) error {
-	return fmt.Errorf("%w: %s: %w", ErrDamaged, r.path, errors.Join(cause, r.fs.Remove(r.path)))
+	r.damaged.Store(true)
+	return fmt.Errorf("%w: %w: %s: %w", ledger.ErrMending, ErrDamaged, r.path, cause)
 }
 
 // cursor reads a run's items in order, many pages at a time.

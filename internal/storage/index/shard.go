@@ -2,7 +2,9 @@ package index
 
 import (
 	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -42,15 +44,20 @@ type shardIndex struct {
 	saving  *table // Being written as a run, or nil.
 	spare   *table // The last one written, for reuse.
 	runs    []*run // A chain from the start of the log. Tiers never rise along it.
-	merging [topTier]bool
-	err     error // The first failure, which is final.
+	heldUp  bool   // A merge waits for room, or for a run to be rebuilt.
+	err     error  // The first failure, which is final.
+
+	published atomic.Pointer[[]*run] // A copy of runs, for those who must not wait for mu.
 }
 
 func newShardIndex(store *Store, id topology.ShardID, dir string, from source) *shardIndex {
 	x := &shardIndex{store: store, id: id, dir: dir, source: from, recent: newTable()}
 	x.changed.L = &x.mu
+	x.publish()
 	return x
 }
+
+func (x *shardIndex) publish() { x.published.Store(new(slices.Clone(x.runs))) }
 
 // Add implements ledger.Index.
 func (x *shardIndex) Add(hash uint64, link ledger.Link) {
@@ -74,8 +81,7 @@ func (x *shardIndex) Lookup(hash uint64, links []ledger.Link) ([]ledger.Link, er
 		}
 		var err error
 		if links, err = r.lookup(t, links, &x.page); err != nil {
-			x.err = r.condemn(err)
-			return nil, x.err
+			return nil, r.condemn(err)
 		}
 	}
 	if x.saving != nil {
@@ -111,9 +117,10 @@ func (x *shardIndex) Due(work int) bool {
 }
 
 // behind reports whether a checkpoint would have to wait. One that would fail need not.
+// Nor does it wait for merges that are held up: slower lookups are better than none.
 func (x *shardIndex) behind() bool {
 	_, top := x.tier(topTier)
-	return x.err == nil && (x.saving != nil || len(x.runs)-top >= maxWaitingRuns)
+	return x.err == nil && (x.saving != nil || len(x.runs)-top >= maxWaitingRuns && !x.heldUp)
 }
 
 // Checkpoint implements ledger.Index.
@@ -161,6 +168,7 @@ func (x *shardIndex) finish(err error, install func()) {
 	defer x.mu.Unlock()
 	if err == nil {
 		install()
+		x.publish()
 		x.startMerges()
 	} else if x.err == nil {
 		x.err = fmt.Errorf("index of shard %s: %w", x.id, err)

@@ -8,16 +8,18 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
+	"github.com/kestrel-odds/homeward/internal/storage/space"
 )
 
-// ErrDamaged reports a run that failed while in use. The run has been deleted,
-// so the shard's next boot starts from before it.
-var ErrDamaged = errors.New("the index is damaged: restart the node, and it will be rebuilt from the log")
+// ErrDamaged reports a run that failed while in use. Scrub rebuilds it. If the store is
+// closed first, the run is deleted, and the shard's next boot starts from before it.
+var ErrDamaged = errors.New("the index is damaged, and will be rebuilt from the log")
 
 // Store holds the indexes of one node, each shard's in a directory of its own.
 type Store struct {
@@ -34,17 +36,24 @@ type Store struct {
 	// up the short ones, which keep the runs few.
 	writing [topTier + 1]sync.Mutex
 
+	room       atomic.Pointer[space.Space] // As of the last Scrub.
+	scrubber   scrubber
+	roundPages int // maxLostPages, except in tests.
+
 	mu     sync.Mutex
 	shards map[topology.ShardID]*shardIndex
 }
 
 // Open returns the store in dir, which it creates if need be.
-func Open(dir string, log *slog.Logger) (*Store, error) {
-	fs := files.OS
+func Open(dir string, log *slog.Logger) (*Store, error) { return openOn(files.OS, dir, log) }
+
+func openOn(fs files.FS, dir string, log *slog.Logger) (*Store, error) {
 	if err := fs.MkdirAll(dir); err != nil {
 		return nil, fmt.Errorf("opening the index: %w", err)
 	}
 	s := &Store{fs: fs, dir: dir, log: log, shards: map[topology.ShardID]*shardIndex{}}
+	s.roundPages = maxLostPages
+	s.room.Store(new(space.Of(fs, dir)))
 	s.closing, s.beginClose = context.WithCancel(context.Background())
 	return s, nil
 }
@@ -70,12 +79,16 @@ func (s *Store) Shard(id topology.ShardID, stored shard.Stored, log shard.Log) (
 func (s *Store) Close() error {
 	s.beginClose()
 	s.background.Wait()
+	s.scrubber.abandon()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var err error
 	for _, x := range s.shards {
 		for _, r := range x.runs {
 			err = errors.Join(err, r.file.Close())
+			if r.damaged.Load() {
+				err = errors.Join(err, s.fs.RemoveAll(r.path))
+			}
 		}
 	}
 	clear(s.shards)

@@ -1,0 +1,187 @@
+package index
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/storage/space"
+)
+
+// The rests between steps. A step of a check reads at most chunkSize, 256 KiB.
+const (
+	// quickRest holds the first pass after a boot, and any mending, below 128 MiB/s of
+	// the index and 256 MiB/s of the log.
+	quickRest = 2 * time.Millisecond
+	// scrubRest holds the later passes below 4 MiB/s. The index is a quarter of the
+	// size of the log, so they take about as long as the log's.
+	scrubRest = 64 * time.Millisecond
+	// retryRest follows a rebuild that could not go on.
+	retryRest = time.Second
+	// passRests is how many times scrubRest lies between two passes.
+	passRests = 32
+)
+
+// scrubber is the state of Scrub between its steps.
+type scrubber struct {
+	buf     []byte
+	pending []*check // What is left of this pass.
+	passes  int      // How many have begun.
+	idle    int      // Steps since the last one ended.
+
+	urgent  *check   // Of the run that is being mended,
+	rebuild *rebuild // and once that check is done, its rebuild.
+	warned  bool     // Of a rebuild that cannot go on.
+}
+
+// Scrub does one bounded step of the index's upkeep, and returns how long to rest before
+// the next. It reads every run over and over, and rebuilds those that it, a lookup or a
+// merge has found damaged. Old keys are needed most after a failover, which is the
+// worst time to find them rotten. Calls must overlap neither each other nor Close.
+func (s *Store) Scrub() (rest time.Duration) {
+	s.room.Store(new(space.Of(s.fs, s.dir)))
+	sc, shards := &s.scrubber, s.all()
+	if sc.buf == nil {
+		sc.buf = make([]byte, chunkSize)
+	}
+	for _, x := range shards {
+		if r := x.upkeep(); r != nil && sc.urgent == nil {
+			sc.urgent = newCheck(x, r)
+		}
+	}
+	switch {
+	case sc.urgent != nil:
+		return s.mendStep()
+	case len(sc.pending) > 0:
+		sc.scrubStep()
+	case sc.passes == 0 || sc.idle == passRests:
+		sc.beginPass(shards)
+	default:
+		sc.idle++
+	}
+	if sc.passes == 1 && len(sc.pending) > 0 {
+		return quickRest
+	}
+	return scrubRest
+}
+
+// DamagedRuns counts the runs that are known to be damaged, and have yet to be rebuilt.
+func (s *Store) DamagedRuns() (count int) {
+	for _, x := range s.all() {
+		for _, r := range x.chain() {
+			if r.damaged.Load() {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+func (s *Store) all() (shards []*shardIndex) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, id := range slices.Sorted(maps.Keys(s.shards)) {
+		shards = append(shards, s.shards[id])
+	}
+	return shards
+}
+
+// chain does not wait for a lookup, which may be waiting for the disk.
+func (x *shardIndex) chain() []*run { return *x.published.Load() }
+
+// upkeep starts any merges that were waiting for room. It returns the oldest damaged
+// run, since a rebuild needs the states of those before it, unless a merge is reading that.
+func (x *shardIndex) upkeep() *run {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.heldUp {
+		x.startMerges()
+	}
+	if i := slices.IndexFunc(x.runs, isDamaged); i >= 0 && x.err == nil && !x.runs[i].merging {
+		return x.runs[i]
+	}
+	return nil
+}
+
+func isDamaged(r *run) bool { return r.damaged.Load() }
+
+func (sc *scrubber) beginPass(shards []*shardIndex) {
+	for _, x := range shards {
+		for _, r := range x.chain() {
+			sc.pending = append(sc.pending, newCheck(x, r))
+		}
+	}
+	sc.passes, sc.idle = sc.passes+1, 0
+}
+
+// scrubStep reads about a chunk. A run that has been merged or rebuilt since the pass
+// began is skipped. If its file is closed under the read, condemning it does no harm.
+func (sc *scrubber) scrubStep() {
+	for read := uint64(0); read < chunkSize && len(sc.pending) > 0; {
+		c := sc.pending[0]
+		if c.done() || c.damaged() || !slices.Contains(c.shard.chain(), c.run) {
+			sc.pending[0], sc.pending = nil, sc.pending[1:]
+			continue
+		}
+		before := c.at
+		if c.step(sc.buf); c.damaged() {
+			c.run.damaged.Store(true)
+		}
+		read += max(c.at-before, pageSize)
+	}
+}
+
+// mendStep checks the whole of a damaged run, and then rebuilds it.
+func (s *Store) mendStep() (rest time.Duration) {
+	sc := &s.scrubber
+	x, old := sc.urgent.shard, sc.urgent.run
+	switch {
+	case sc.rebuild != nil:
+	case !s.room.Load().Fits(int64(old.size())):
+		s.warnOnce(old, errors.New("it waits for room on the disk"))
+		sc.urgent = nil
+		return retryRest
+	case !sc.urgent.done():
+		sc.urgent.step(sc.buf)
+		return quickRest
+	default:
+		s.log.Error("an index run is damaged, and will be rebuilt from the log", "file", old.path, "bad_pages", len(sc.urgent.badPages))
+		sc.rebuild = &rebuild{check: sc.urgent, roundPages: s.roundPages, out: newWriter(s.fs, x.dir, old.footer, func() error { return nil })}
+	}
+	mended, err := sc.rebuild.step(sc.buf)
+	switch {
+	case mended != nil:
+		x.finish(nil, func() { x.runs[slices.Index(x.runs, old)] = mended })
+		_ = old.file.Close() // It was only read.
+		s.log.Info("rebuilt a damaged index run", "file", old.path)
+		sc.urgent, sc.rebuild, sc.warned = nil, nil, false
+	case err == nil:
+	case errors.Is(err, ledger.ErrMending) && sc.rebuild.replay != nil:
+		return retryRest // The log has a hole, which a peer will fill.
+	case errors.Is(err, errNotFromLog):
+		sc.abandon()
+		x.finish(fmt.Errorf("%w: %s: %w", ErrDamaged, old.path, err), nil)
+	default:
+		sc.abandon()
+		s.warnOnce(old, err)
+		return retryRest
+	}
+	return quickRest
+}
+
+func (sc *scrubber) abandon() {
+	if sc.rebuild != nil {
+		sc.rebuild.out.abandon()
+	}
+	sc.urgent, sc.rebuild = nil, nil
+}
+
+func (s *Store) warnOnce(r *run, why error) {
+	if !s.scrubber.warned {
+		s.log.Warn("cannot rebuild a damaged index run yet, and will keep trying", "file", r.path, "reason", why)
+	}
+	s.scrubber.warned = true
+}

@@ -1,0 +1,256 @@
+package index
+
+import (
+	"errors"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
+)
+
+// replica is a real ledger, with its log in memory and its index on a simulated disk.
+type replica struct {
+	t      *testing.T
+	fs     *memfs.FS
+	store  *Store
+	index  *shardIndex
+	ledger *ledger.Ledger
+
+	entries []shard.Entry
+	logErr  error
+	rng     *rand.Rand
+	records map[ledger.Key]ledger.Record
+}
+
+// hasty checkpoints often, so that a few thousand records make runs of several tiers.
+type hasty struct{ ledger.Index }
+
+func (hasty) Due(work int) bool { return work >= 1500 }
+
+func newReplica(t *testing.T) *replica {
+	rng := rand.New(rand.NewPCG(1, 2))
+	r := &replica{t: t, fs: memfs.New(rng), rng: rng, records: map[ledger.Key]ledger.Record{}}
+	r.boot()
+	t.Cleanup(func() { must(t, r.store.Close()) })
+	return r
+}
+
+func (r *replica) boot() {
+	if r.store != nil {
+		must(r.t, r.store.Close())
+	}
+	var err error
+	r.store, err = openOn(r.fs, "/index", slog.New(slog.DiscardHandler))
+	must(r.t, err)
+	index, err := r.store.Shard(topology.Shard(topology.North, 0), shard.Stored{Last: uint64(len(r.entries))}, r)
+	must(r.t, err)
+	r.index = index.(*shardIndex)
+	r.ledger, err = ledger.Load(hasty{index}, r)
+	must(r.t, err)
+}
+
+func (r *replica) Entries(lo, hi uint64, _ int) ([]shard.Entry, error) {
+	if r.logErr != nil {
+		return nil, r.logErr
+	}
+	return r.entries[lo-1 : min(hi-1, lo+6)], nil
+}
+
+func (r *replica) Batch(entry uint64) (topology.Epoch, []byte, error) {
+	return 1, r.entries[entry-1].Batch(), nil
+}
+
+// grow applies entries of random requests.
+func (r *replica) grow(entries int) {
+	draft := r.ledger.BeginDraft()
+	defer r.ledger.DropDraft()
+	for range entries {
+		for range 100 {
+			req := ledgertest.RandomRequest(r.rng, 1e15)
+			if _, known := r.records[req.Key]; !known {
+				draft.Decide(&req, 1e15)
+			}
+		}
+		e := new(shard.Restoration).Add(1, draft.Seal(nil)).Entries[0]
+		e.Index = uint64(len(r.entries) + 1)
+		r.entries = append(r.entries, e)
+		must(r.t, r.ledger.Apply(e.Index, 1, e.Batch(), func(records []*ledger.Record, _ []uint64) {
+			for _, rec := range records {
+				r.records[rec.Key] = *rec
+			}
+		}))
+		r.store.background.Wait()
+	}
+}
+
+// scrubFor steps for as long as the rests add up to d.
+func (r *replica) scrubFor(d time.Duration) {
+	for d > 0 {
+		d -= r.store.Scrub()
+		r.store.background.Wait()
+	}
+}
+
+// findAll returns how many keys cannot be looked up just now. No other may be missed.
+func (r *replica) findAll() (undecided int) {
+	r.t.Helper()
+	for key, want := range r.records {
+		got, _, found, err := r.ledger.Find(key)
+		if errors.Is(err, ledger.ErrMending) {
+			undecided++
+		} else if err != nil || !found || !reflect.DeepEqual(got, want) {
+			r.t.Fatalf("key %v gave %+v, %t, %v", key, got, found, err)
+		}
+	}
+	return undecided
+}
+
+// itemsOf returns a run's items in a fixed order.
+func itemsOf(t *testing.T, r *run) (items [][2]uint64) {
+	for c := newCursor(r); ; items = append(items, [2]uint64{c.head.hi, c.head.lo}) {
+		more, err := c.advance()
+		if must(t, err); !more {
+			slices.SortFunc(items, func(a, b [2]uint64) int { return slices.Compare(a[:], b[:]) })
+			return items
+		}
+	}
+}
+
+func TestRotAnywhereInARunIsFoundAndRebuiltWithNoRestart(t *testing.T) {
+	for name, where := range map[string]func(*run) []uint64{
+		"first page": func(*run) []uint64 { return []uint64{0} },
+		"last page":  func(r *run) []uint64 { return []uint64{r.summaryAt() - 1} },
+		"summary":    func(r *run) []uint64 { return []uint64{r.summaryAt() + 5} },
+		"state":      func(r *run) []uint64 { return []uint64{r.stateAt() + 5} },
+		"footer":     func(r *run) []uint64 { return []uint64{r.size() - 1} },
+		"all over": func(r *run) (offsets []uint64) {
+			for at := uint64(0); at < r.size(); at += 2*pageSize - 700 {
+				offsets = append(offsets, at)
+			}
+			return append(offsets, r.stateAt())
+		},
+	} {
+		for _, unreadable := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				r := newReplica(t)
+				r.grow(90)
+				r.store.roundPages = 2
+				r.scrubFor(time.Second)
+				var before [][][2]uint64
+				for _, run := range r.index.runs {
+					before = append(before, itemsOf(t, run))
+					for _, at := range where(run) {
+						if unreadable {
+							must(t, r.fs.FailReads(run.path, int64(at), 1))
+						} else {
+							must(t, r.fs.FlipBit(run.path, int64(at), 0))
+						}
+					}
+				}
+				r.scrubFor(10 * time.Second)
+				for i, run := range r.index.runs {
+					if !slices.Equal(itemsOf(t, run), before[i]) {
+						t.Fatalf("run %d of %d has other items than before", i, len(before))
+					}
+				}
+				if len(before) < 2 || r.findAll() > 0 || r.store.DamagedRuns() > 0 {
+					t.Fatalf("%d of %d runs are still damaged", r.store.DamagedRuns(), len(before))
+				}
+
+				// The states are right if the ledger can carry on from them.
+				saved := r.index.last
+				if r.boot(); r.ledger.Applied() != saved {
+					t.Fatalf("restored entry %d, want %d", r.ledger.Applied(), saved)
+				}
+				for _, e := range r.entries[saved:] {
+					must(t, r.ledger.Apply(e.Index, 1, e.Batch(), nil))
+				}
+				r.grow(5)
+				r.findAll()
+			})
+		}
+	}
+}
+
+func TestWhileARunWaitsToBeRebuiltOnlyItsBadPagesFail(t *testing.T) {
+	r := newReplica(t)
+	r.grow(20)
+	newest := r.index.runs[len(r.index.runs)-1]
+	must(t, r.fs.FlipBit(newest.path, 7, 0))
+	if undecided := r.findAll(); undecided == 0 || undecided > 2*itemsPerPage {
+		t.Fatalf("%d of %d keys cannot be looked up", undecided, len(r.records))
+	}
+	r.grow(90) // Its tier cannot be merged meanwhile.
+
+	r.logErr = ledger.ErrMending
+	r.scrubFor(5 * time.Second)
+	if r.logErr = nil; r.findAll() == 0 {
+		t.Fatal("the run was rebuilt without the log")
+	}
+	r.scrubFor(5 * time.Second)
+	if _, count := r.index.tier(0); r.findAll() > 0 || count >= mergeWidth {
+		t.Fatalf("%d runs are damaged, and %d wait to be merged", r.store.DamagedRuns(), count)
+	}
+}
+
+// Items with one tag lie on both sides of a page's edge.
+func TestABadPageLosesTheTagsAtBothOfItsEdges(t *testing.T) {
+	r := &run{fences: []tag{5, 10, 10, 20}, footer: footer{items: 4 * itemsPerPage}}
+	for page, want := range [][]tag{{5, 9, 10}, {10}, {10, 11, 20}, {20, 21, math.MaxUint32}} {
+		b := rebuild{check: &check{run: r, badPages: []uint64{uint64(page)}}}
+		if got := slices.DeleteFunc([]tag{4, 5, 9, 10, 11, 20, 21, math.MaxUint32}, func(t tag) bool { return !b.lost(t) }); !slices.Equal(got, want) {
+			t.Errorf("with page %d bad, the lost tags are %v, want %v", page, got, want)
+		}
+	}
+}
+
+func TestAMergeWaitsForRoom(t *testing.T) {
+	r := newReplica(t)
+	for _, count := r.index.tier(0); count < mergeWidth-1; _, count = r.index.tier(0) {
+		r.grow(1)
+	}
+	used := sizeOf(r.index.runs)
+	r.fs.SetCapacity(2 * used) // Enough for the fourth run, and not for a copy of all four.
+	r.scrubFor(time.Second)
+	for len(r.index.runs) == mergeWidth-1 {
+		r.grow(1)
+	}
+	if r.findAll(); len(r.index.runs) != mergeWidth {
+		t.Fatalf("there are %d runs", len(r.index.runs))
+	}
+	r.fs.SetCapacity(10 * used)
+	if r.scrubFor(time.Second); len(r.index.runs) != 1 {
+		t.Fatalf("with room, there are still %d runs", len(r.index.runs))
+	}
+}
+
+func TestTheScrubKeepsToItsPace(t *testing.T) {
+	r, read := newReplica(t), 0
+	r.grow(900)
+	r.scrubFor(time.Second)
+	r.fs.Intercept(func(op memfs.Op) error {
+		if op.Kind == memfs.OpRead {
+			read += op.Length
+		}
+		return nil
+	})
+	total := 0
+	for range 200 {
+		if rest := r.store.Scrub(); read > 2*chunkSize || rest < scrubRest {
+			t.Fatalf("a step read %d bytes, and rested for %v", read, rest)
+		}
+		total, read = total+read, 0
+	}
+	if size := sizeOf(r.index.runs); int64(total) < size || size < chunkSize {
+		t.Fatalf("it read %d bytes of an index of %d", total, size)
+	}
+}
