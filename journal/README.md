@@ -9,6 +9,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [A reopen names its version](stale-reopen.md), so that a delayed one cannot undo a later suspension.
 - [Room in the escrow](escrow-reserve.md): half of it is reserved, so that one huge bet cannot block a market.
 - [Changing the cluster](changing-the-cluster.md): a registry with no consensus of its own, and replicas that lie dormant.
+- [Repairs and full disks](repairs.md): bad entries are fetched from peers, a bad index is rebuilt in use, and every disk has a reserve.
 - [Security](security.md): tokens in the registry, certificates that change in place, and what TLS costs.
 - [Floods on the peer port](peer-port-floods.md): stalled handshakes are evicted, and never make a peer wait for room.
 - [The feed, and backups made from it](feed-and-backup.md): a cursor into every log, and what its readers cost the bettors.
@@ -54,7 +55,7 @@ Worst first.
 5. **Markets that stay can pass 250 ms for a second:** when a cut heals (up to 308 ms), on busy machines whose clients do not route
    (293), and most of all with one JSON call for each bet (607), which also needs far more cores than a stream.
 6. **With one witness node, a restart during a region's outage needs an operator.** That is the price of trusting no disk.
-7. **Rot in a shard's last whole copy loses what follows it.** No command takes single entries from a damaged log.
+7. **An entry that has rotted in every copy stops catch-up there.** The log after it is kept, but no command skips the entry.
 8. **History only grows.** There is no archive, a new replica replays everything, and a node keeps the logs of replicas that have
    left it. We have run 100 million bets, and 650 million only on paper. A cold read of the index holds up a turn.
 9. **A market with `maxLiability`** costs three times the CPU a bet, and memory for each account until it is closed.

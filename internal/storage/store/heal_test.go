@@ -207,6 +207,23 @@ func TestNoBadSectorKeepsADiskFromOpening(t *testing.T) {
 	}
 }
 
+// The newest segment is read at Open, so its damage cannot wait for peers.
+func TestARepairKeepsWhatComesBeforeABadSector(t *testing.T) {
+	p := &patient{t: t, dir: formatted(t)}
+	p.dir.tuning.SegmentBytes = 1 << 20
+	p.open()
+	for index := range uint64(100) {
+		p.Write([]shard.Write{{Shard: shards[0], Entries: entry(index+1, 4000)}}, func(err error) { must(t, err) })
+		p.clock.Advance(0)
+	}
+	must(t, errors.Join(p.Close(), p.dir.mem().FailReads(slices.Max(p.segments()), 50*4000, 1)))
+	p.open()
+	im, err := readImage(p.Disk, shards[0])
+	if aside := p.dir.mem().Files(p.dir.aside(1)); err != nil || len(im.entries) < 45 || len(aside) == 0 {
+		t.Fatalf("kept %d entries and set aside %v, with error %v", len(im.entries), aside, err)
+	}
+}
+
 func TestASmallFileThatCannotBeOpenedIsDamage(t *testing.T) {
 	for _, name := range []string{identityName, floorName} {
 		p, broken := newPatient(t, 5), true
