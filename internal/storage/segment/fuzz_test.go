@@ -28,13 +28,13 @@ func seedRecords() (b []byte) {
 func FuzzHeadAndRecords(f *testing.F) {
 	rs := make(replicas)
 	f.Add(appendHead(nil, head{}), seedRecords())
-	if err := rs.applyRecords(seedRecords(), new(segment), 0); err != nil {
+	if err := rs.applyRecords(seedRecords(), new(segment), 0, nil); err != nil {
 		f.Fatal(err)
 	}
 	f.Add(appendHead(nil, head{mark: 9, older: []*segment{{number: 3, end: 100}}, replicas: rs}), seedRecords())
 	f.Fuzz(func(t *testing.T, headBytes, records []byte) {
 		h, err := parseHead(headBytes)
-		if err != nil || h.replicas.applyRecords(records, new(segment), 0) != nil {
+		if err != nil || h.replicas.applyRecords(records, new(segment), 0, nil) != nil {
 			return
 		}
 		encoded := appendHead(nil, h)

@@ -16,6 +16,8 @@ type replayed struct {
 	segment *segment
 	frames  uint32 // How many were good, the head among them.
 	last    int64  // Where the last of them starts.
+
+	applied func(record, *replica) // If not nil, it is told of each record once that is applied.
 }
 
 // replay reads a segment until a frame is bad, or up to limit. It returns an
@@ -54,7 +56,7 @@ func (p *replayed) applyFrames(frames *frameReader) error {
 		} else if err != nil {
 			return err
 		}
-		if err := p.replicas.applyRecords(body, p.segment, p.segment.end+frameHeaderBytes); err != nil {
+		if err := p.replicas.applyRecords(body, p.segment, p.segment.end+frameHeaderBytes, p.applied); err != nil {
 			return fmt.Errorf("frame %d: %w", p.frames, err)
 		}
 		p.last, p.segment.end = p.segment.end, frames.offset
@@ -63,14 +65,18 @@ func (p *replayed) applyFrames(frames *frameReader) error {
 	}
 }
 
-func (rs replicas) applyRecords(body []byte, in *segment, offset int64) error {
+func (rs replicas) applyRecords(body []byte, in *segment, offset int64, applied func(record, *replica)) error {
 	for len(body) > 0 {
 		rec, size := parseRecord(body)
 		if size == 0 || size > len(body) {
 			return wire.ErrMalformed
 		}
-		if err := rs.of(rec.shard).apply(&rec, in, offset); err != nil {
+		r := rs.of(rec.shard)
+		if err := r.apply(&rec, in, offset); err != nil {
 			return err
+		}
+		if applied != nil {
+			applied(rec, r)
 		}
 		body, offset = body[size:], offset+int64(size)
 	}

@@ -41,19 +41,24 @@ const suffix = ".segment"
 // IsFileName reports whether name is that of a segment's file.
 func IsFileName(name string) bool { return strings.HasSuffix(name, suffix) }
 
-func (d folder) path(number uint64) string {
-	return filepath.Join(d.Dir, fmt.Sprintf("%012d%s", number, suffix))
+func fileName(number uint64) string { return fmt.Sprintf("%012d%s", number, suffix) }
+
+// parseName is the inverse of fileName.
+func parseName(name string) (number uint64, ok bool) {
+	number, err := strconv.ParseUint(strings.TrimSuffix(name, suffix), 10, 63)
+	return number, err == nil && fileName(number) == name
 }
+
+func (d folder) path(number uint64) string { return filepath.Join(d.Dir, fileName(number)) }
 
 // list returns the numbers of the segments in order, and the paths of any other files.
 func (d folder) list() (numbers []uint64, others []string, err error) {
 	names, err := d.FS.List(d.Dir)
 	for _, name := range names {
-		path := filepath.Join(d.Dir, name)
-		if n, err := strconv.ParseUint(strings.TrimSuffix(name, suffix), 10, 63); err == nil && d.path(n) == path {
+		if n, ok := parseName(name); ok {
 			numbers = append(numbers, n)
 		} else {
-			others = append(others, path)
+			others = append(others, filepath.Join(d.Dir, name))
 		}
 	}
 	slices.Sort(numbers)

@@ -32,6 +32,11 @@ func Check(dir, cluster string, node topology.NodeID, o Options) error {
 	return id.mustBe(identity{Format: formatVersion, Cluster: cluster, Node: node}, dir)
 }
 
+// LogOptions locates the log in a node's data directory, for segment.Inspect.
+func LogOptions(dir, cluster string, node topology.NodeID, o Options) segment.Options {
+	return o.at(dir).logOptions(identity{Cluster: cluster, Node: node})
+}
+
 func (dir directory) format(id identity) error {
 	refuseContents := func() error {
 		c, err := dir.survey()

@@ -18,6 +18,13 @@ var (
 	badSector = new(sector)
 )
 
+func (s *sector) bytes() []byte {
+	if s == nil {
+		return zeros[:]
+	}
+	return s[:]
+}
+
 func sectorsFor(size int64) int { return int((size + SectorBytes - 1) / SectorBytes) }
 
 // content is one version of a file. Bytes beyond size in the last sector are zero.
@@ -78,10 +85,8 @@ func (c *content) read(b []byte, offset int64) (n int, bad bool) {
 		s := c.sectors[at/SectorBytes]
 		if s == badSector {
 			return n, true
-		} else if s == nil {
-			s = &zeros
 		}
-		n += copy(b[n:], s[at%SectorBytes:])
+		n += copy(b[n:], s.bytes()[at%SectorBytes:])
 	}
 	return n, false
 }

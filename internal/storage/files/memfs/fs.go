@@ -1,6 +1,7 @@
 package memfs
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -190,7 +191,7 @@ func (m *FS) Rename(from, to string) error {
 	return m.do(Op{Kind: OpRename, Path: from}, func() error {
 		fromDir, fromName, fromErr := m.parent(from)
 		toDir, toName, toErr := m.parent(to)
-		if err := errors.Join(fromErr, toErr); err != nil {
+		if err := cmp.Or(fromErr, toErr); err != nil {
 			return err
 		}
 		moved, replaced := fromDir.names.find(fromName), toDir.names.find(toName)

@@ -38,14 +38,8 @@ func (m *FS) Digest() uint64 {
 	m.root.walk("/", func(path string, n *inode) {
 		fmt.Fprintf(hash, "%q %t %d\n", path, n.isDir, n.cached.size)
 		for _, s := range n.cached.sectors {
-			switch s {
-			case badSector:
-				_, _ = hash.WriteString("bad")
-			case nil:
-				_, _ = hash.Write(zeros[:])
-			default:
-				_, _ = hash.Write(s[:])
-			}
+			fmt.Fprint(hash, s == badSector)
+			_, _ = hash.Write(s.bytes())
 		}
 	})
 	return hash.Sum64()

@@ -1,0 +1,59 @@
+// Package diskview tells a checker what a simulated disk durably holds. It goes by the
+// bytes that would survive a loss of power, and asks the store that wrote them nothing.
+package diskview
+
+import (
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
+	"github.com/kestrel-odds/homeward/internal/storage/segment"
+	"github.com/kestrel-odds/homeward/internal/storage/store"
+)
+
+// View follows the log in one node's data directory.
+type View struct {
+	log      segment.Options
+	contents *segment.Contents
+	seen     []memfs.Snapshot // The files that contents came from.
+	spare    []memfs.Snapshot
+}
+
+// New returns a view of the directory that store.Open would open with the same arguments.
+func New(dir, cluster string, node topology.NodeID) *View {
+	return &View{log: store.LogOptions(dir, cluster, node, store.Options{})}
+}
+
+// Look returns what disk durably holds now. The result is good until the next call,
+// and the images that it gives out are good for ever.
+//
+// Look changes nothing, draws no random numbers, and works on a disk that has halted.
+// It reads only what has changed, so it is cheap enough to call after every sync. disk
+// may be a different one each time, such as what a crash left or an earlier copy.
+func (v *View) Look(disk *memfs.FS) *segment.Contents {
+	now := disk.DurableFiles(v.spare[:0], v.log.Dir)
+	if v.contents == nil || !v.contents.Refresh(changes(v.seen, now)) {
+		v.log.FS = disk.Durable()
+		v.contents = segment.Inspect(v.log)
+	}
+	v.seen, v.spare = now, v.seen
+	return v.contents
+}
+
+// changes compares two lists of files that are sorted by name.
+func changes(before, after []memfs.Snapshot) (list []segment.Change) {
+	for len(before) > 0 || len(after) > 0 {
+		if len(after) == 0 || len(before) > 0 && before[0].Name < after[0].Name {
+			list, before = append(list, segment.Change{Name: before[0].Name}), before[1:]
+			continue
+		}
+		file, from, differ := &after[0], int64(0), true
+		if len(before) > 0 && before[0].Name == file.Name {
+			from, differ = file.Compare(&before[0])
+			before = before[1:]
+		}
+		if differ {
+			list = append(list, segment.Change{Name: file.Name, From: from, File: file, Size: file.Size()})
+		}
+		after = after[1:]
+	}
+	return list
+}

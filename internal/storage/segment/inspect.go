@@ -1,0 +1,204 @@
+package segment
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"io"
+	"math"
+	"slices"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
+)
+
+// Contents is a whole log, read into memory from its files by somebody other than its
+// writer. It is for checkers, which must go by the bytes on a disk.
+type Contents struct {
+	// Damage is not nil if the log's end or one of its entries cannot be read. Bad
+	// bytes that nothing needs, such as those of a replaced entry, may go unreported.
+	Damage error
+
+	dir     folder
+	log     *replayed
+	entries map[topology.ShardID][]shard.Entry
+	holes   map[topology.ShardID][]uint64
+}
+
+// Image is what a log holds for one replica. It stays as it is when the Contents
+// are refreshed, and must not be changed.
+type Image struct {
+	shard.Stored
+	// Entries runs from just after Base to Last.
+	Entries []shard.Entry
+	// Unreadable lists, in order, the indexes of the entries that are damaged. They have no Data.
+	Unreadable []uint64
+}
+
+// Inspect reads a log without changing it. It uses only FS, Dir and Stamp. A log
+// that is missing, or is another node's, is empty and damaged.
+func Inspect(o Options) *Contents {
+	c := &Contents{dir: folder{o}, entries: make(map[topology.ShardID][]shard.Entry), holes: make(map[topology.ShardID][]uint64)}
+	numbers, _, err := c.dir.list()
+	if err == nil {
+		c.log, err = c.dir.replayNewest(numbers)
+	}
+	if err != nil {
+		c.log, c.Damage = new(replayed), classify(err)
+		return c
+	}
+	c.Damage = c.dir.checkEnd(c.log)
+	var runs []run
+	for _, s := range c.log.older {
+		runs = append(runs, c.dir.inspectRuns(s)...)
+	}
+	c.log.assemble(runs)
+	for _, id := range c.log.replicas.ids() {
+		c.readEntries(id)
+	}
+	return c
+}
+
+// inspectRuns locates an older segment's entries from its frames, or if those are
+// damaged, from its seal. It sets s.sealed if the result depends on the seal.
+func (d folder) inspectRuns(s *segment) (runs []run) {
+	p, err := d.replay(s.number, s.end)
+	if err == nil && p.salt == s.salt {
+		runs = p.replicas.runsIn(p.segment)
+		for i := range runs {
+			runs[i].segment = s
+		}
+		if p.segment.end == s.end {
+			return runs
+		}
+	}
+	s.sealed = true
+	_ = d.read(s.number, func(f files.File) error { // What is not located becomes a hole.
+		sum, _, err := readSeal(f, s)
+		if err == nil {
+			runs = sum.runs
+		}
+		return err
+	})
+	return runs
+}
+
+// readEntries reads a replica's entries one by one, so that a bad one hides no other.
+func (c *Contents) readEntries(id topology.ShardID) {
+	r := c.log.replicas[id]
+	entries := make([]shard.Entry, r.Last-r.Base.Index)
+	sound := make([]bool, len(entries))
+	for _, s := range r.spans {
+		_ = c.dir.read(s.segment.number, func(f files.File) error { // A missing file leaves holes.
+			found := reading{id: id, room: math.MaxInt}
+			for index := s.first; index <= s.last; index++ {
+				found.entries = found.entries[:0]
+				if found.readStep(f, step{span: s.from(index).through(index), outline: r.outline, end: s.segment.end}) == nil {
+					entries[index-r.Base.Index-1], sound[index-r.Base.Index-1] = found.entries[0], true
+				}
+			}
+			return nil
+		})
+	}
+	for i := range entries {
+		if index := r.Base.Index + 1 + uint64(i); !sound[i] {
+			entries[i].Point = shard.Point{Index: index, Epoch: r.epochAt(index)}
+			c.holes[id] = append(c.holes[id], index)
+			c.Damage = cmp.Or(c.Damage, Damaged("entry %d of shard %v cannot be read", index, id))
+		}
+	}
+	c.entries[id] = entries
+}
+
+// Mark returns the number of appends that the log holds.
+func (c *Contents) Mark() topology.Mark { return c.log.mark }
+
+// Shards lists, in order, the shards that have been written.
+func (c *Contents) Shards() []topology.ShardID { return c.log.replicas.ids() }
+
+// Replica returns what the log holds for a shard.
+func (c *Contents) Replica(id topology.ShardID) Image {
+	if r := c.log.replicas[id]; r != nil {
+		return Image{r.Stored, slices.Clip(c.entries[id]), c.holes[id]}
+	}
+	return Image{}
+}
+
+// Change says that a file in the log's directory was created, changed or removed.
+type Change struct {
+	Name string
+	From int64       // The bytes before this offset are as they were.
+	File io.ReaderAt // Nil if it was removed.
+	Size int64
+}
+
+// Refresh follows appends and rolls, reading only what is new. changes must hold every
+// change since the last call, in order of name. If anything else has happened it
+// returns false, and the caller must drop c and call Inspect again.
+func (c *Contents) Refresh(changes []Change) bool {
+	if c.Damage != nil {
+		return len(changes) == 0
+	}
+	// Older files come last, because a new head may show that they are not needed.
+	tail := c.log.segment.number
+	var older []Change
+	for _, change := range changes {
+		number, ok := parseName(change.Name)
+		switch {
+		case !ok:
+		case number < tail || change.File == nil:
+			older = append(older, change)
+		case number == tail && (change.From < c.log.segment.end || !c.followAppends(change)):
+			return false
+		case number > tail && !c.followRoll(number, change):
+			return false
+		}
+	}
+	return !slices.ContainsFunc(older, c.isHarmedBy)
+}
+
+// isHarmedBy reports whether a change touches bytes that were read. A new seal does not.
+func (c *Contents) isHarmedBy(change Change) bool {
+	number, _ := parseName(change.Name)
+	return number == c.log.segment.number || slices.ContainsFunc(c.log.older, func(s *segment) bool {
+		return s.number == number && (s.sealed || change.From < s.end)
+	})
+}
+
+// followRoll moves on to a new segment, if its head says just what is known already.
+func (c *Contents) followRoll(number uint64, change Change) bool {
+	frames := newFrameReader(change.File, 0, change.Size, guessBytes)
+	body, err := frames.next(headSalt(c.dir.Stamp, number), headFrame)
+	if err != nil {
+		return errors.Is(err, errNoFrame) // It has no head yet.
+	}
+	h, err := parseHead(body)
+	p := c.log
+	p.salt = h.salt
+	p.older = slices.DeleteFunc(append(p.older, p.segment), func(s *segment) bool { return s.spans == 0 })
+	if err != nil || !bytes.Equal(body, appendHead(nil, p.head)) {
+		return false
+	}
+	p.segment, p.frames = &segment{number: number, salt: h.salt, end: frames.offset}, 1
+	return c.followAppends(change)
+}
+
+func (c *Contents) followAppends(change Change) bool {
+	c.log.applied = c.apply
+	return c.log.applyFrames(newFrameReader(change.File, c.log.segment.end, change.Size, guessBytes)) == nil
+}
+
+// apply brings a replica's entries into line with its outline, which a record has just changed.
+func (c *Contents) apply(rec record, r *replica) {
+	entries, held := c.entries[rec.shard], int(r.Last-r.Base.Index)
+	if !rec.kind.isEntry() {
+		c.entries[rec.shard] = entries[len(entries)-held:]
+		return
+	}
+	if held <= len(entries) {
+		entries = slices.Clip(entries[:held-1]) // Earlier images keep the entries that are replaced.
+	}
+	point := shard.Point{Index: r.Last, Epoch: r.epochAt(r.Last)}
+	c.entries[rec.shard] = append(entries, shard.Entry{Point: point, Data: bytes.Clone(rec.data)})
+}
