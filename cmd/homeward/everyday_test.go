@@ -101,14 +101,14 @@ func (c *tabletop) Submit(calls []shard.Call) {
 
 func (c *tabletop) answer(r *ledger.Request) *shard.Answer {
 	if r.Op == ledger.Read {
-		view, err := c.ledger.Read(r.Market, r.After, int(r.Limit))
+		view, err := ledgertest.Read(c.ledger, r.Market, r.After, int(r.Limit))
 		c.check(err)
 		if view.Position == 0 {
 			return &shard.Answer{Code: shard.NotFound}
 		}
 		return &shard.Answer{Reading: &shard.Reading{View: view, Epoch: 2, ServedBy: tabletopOwner, Authoritative: !r.Local}}
 	}
-	record, _, found, err := c.ledger.Find(r.Key)
+	record, _, found, err := ledgertest.Find(c.ledger, r.Key)
 	c.check(err)
 	switch {
 	case found && r.Conflicts(&record):
@@ -120,7 +120,7 @@ func (c *tabletop) answer(r *ledger.Request) *shard.Answer {
 	}
 	c.draft.Decide(r, 1_800_000_000_000_000)
 	c.log = append(c.log, c.draft.Seal(nil))
-	epoch, batch, _ := c.log.Batch(uint64(len(c.log)))
+	epoch, batch, _ := c.log.Read(uint64(len(c.log)))
 	c.check(c.ledger.Apply(uint64(len(c.log)), epoch, batch, nil))
 	return c.answer(r)
 }

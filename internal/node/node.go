@@ -157,7 +157,7 @@ func (n *Node) open() (err error) {
 		n.Log.Warn("this node will rebuild itself from its peers before it votes or answers", "disk", found.String())
 	}
 	if n.Self.Site().IsRegion() {
-		if n.indexes, err = index.Open(n.disk.IndexDir(), n.Log); err != nil {
+		if n.indexes, err = index.Open(n.disk.IndexDir(), index.Options{Log: n.Log, Shards: len(n.shards)}); err != nil {
 			return err
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"syscall"
 
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 	"github.com/kestrel-odds/homeward/internal/storage/index"
 	"github.com/kestrel-odds/homeward/internal/storage/store"
 )
@@ -35,7 +36,7 @@ func (n *Node) closeStorage(cause error) error {
 		errs = append(errs, n.indexes.Close())
 	}
 	if errors.Is(cause, shard.ErrIndexAhead) {
-		errs = append(errs, index.Erase(n.disk.IndexDir()))
+		errs = append(errs, index.Erase(files.OS, n.disk.IndexDir()))
 	}
 	if errors.Is(cause, store.ErrDamaged) {
 		n.disk.GiveUp(cause) // A replica could not wait for the entry to be healed.

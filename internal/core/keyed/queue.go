@@ -1,12 +1,3 @@
-// Package keyed holds the table that the core uses for what it must find by key
-// for every bet: waiting calls, records in flight, and markets.
-//
-// It differs from a map in three ways. The caller hashes a key, once for all the
-// tables that it will meet. Items leave only in the order in which they came,
-// which costs nothing. And the memory for a group of keys can be fetched at once.
-//
-// It assumes that hashes are keyed by a secret, so that a client cannot crowd one
-// chain. Nothing about a Queue but its speed depends on the secret.
 package keyed
 
 import "unsafe"

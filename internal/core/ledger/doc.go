@@ -5,18 +5,32 @@
 // turns them into batches of records. Every replica, the owner included, then
 // applies the released batches to its [Ledger], and decides nothing.
 //
+// # Memory and disk
+//
+// A market is live while it is open or suspended. Live markets are always in
+// memory, each with a Bloom filter of its keys. The others, which are closed or were
+// never created, pass through a bounded cache. So memory does not grow with history.
+//
+// No method of a Ledger or a Draft reads the disk or waits. What memory cannot
+// answer becomes a job, which any goroutine may run while the ledger carries on:
+//
+//	Find says Unknown:      s := l.Search(key);              s.Run();  l.Conclude(s)
+//	no Head, or a page:     q := l.Query(market, after, n);  q.Run();  l.ConcludeQuery(q)
+//
+// A new bet on a live market needs a job only if the filter gives a false positive.
+//
 // # Promises
 //
-// A key has at most one record. Each market's records have positions from 1,
-// with no gaps, and its escrow is the sum of its accepted liabilities. No sum
-// overflows. The records depend only on the requests, their order and their
-// times: not on how they were batched, nor on restarts.
+// A key has at most one record. Each market's records have positions from 1, with no
+// gaps, and times that never decrease. Its escrow is the sum of its accepted
+// liabilities. No sum overflows. The records depend only on the requests, their order
+// and their times: not on how they were batched, on restarts, or on what was in memory.
 //
 // # Assumptions
 //
 // Requests have passed [Request.Validate]. A Ledger and its Draft are used by
-// one goroutine. The package does no I/O of its own, reads no clock and draws
-// no random number: storage is reached through [Batches] and [Index].
+// one goroutine at a time. The package does no I/O of its own, reads no clock and
+// draws no random number: storage is reached through [Batches] and [Index].
 //
 // # After a crash
 //

@@ -11,7 +11,7 @@ import (
 
 // Draft is an owner's view ahead of its ledger: the applied state plus the
 // records in flight, which are decided but not yet applied. Nothing in it shows
-// through Find or Read. The owner bounds it, by watching Size and InFlight.
+// through Find, Head or a job. The owner bounds it, by watching Size and InFlight.
 type Draft struct {
 	ledger *Ledger
 	number uint64 // Marks the books that it has drafted in.
@@ -32,6 +32,7 @@ const draftChunk = 32 << 10
 // is in the log must have been applied: until DropDraft, the only batches to
 // come are the draft's own, in the order in which they were sealed.
 func (l *Ledger) BeginDraft() *Draft {
+	l.DropDraft()
 	l.drafts++
 	l.draft = &Draft{ledger: l, number: l.drafts, held: map[holder]int64{}}
 	return l.draft
@@ -39,10 +40,30 @@ func (l *Ledger) BeginDraft() *Draft {
 
 // DropDraft forgets the records in flight. Those that were committed after all
 // come back through Apply, like any other owner's.
-func (l *Ledger) DropDraft() { l.draft = nil }
+func (l *Ledger) DropDraft() {
+	if l.draft == nil {
+		return
+	}
+	for b := range l.books.table.All() {
+		if l.inFlight(b) {
+			l.books.enqueue(b)
+		}
+	}
+	l.draft = nil
+}
+
+// inFlight reports whether a market has records in flight. They keep it in memory.
+func (l *Ledger) inFlight(b *book) bool {
+	return l.draft != nil && b.draft == l.draft.number && b.drafted.position > b.applied.position
+}
+
+// CanDecide reports whether a market is in memory, as Decide needs it to be. A live
+// one always is. It is for a caller that saw a key Absent a while ago, and has watched
+// the records applied since. If it returns false, search for the key.
+func (l *Ledger) CanDecide(market string) bool { return l.book(l.hashMarket(market), market) != nil }
 
 // Decide adds the record for a valid write to the open batch. The caller has
-// just seen Find miss its key. If the key is in flight, Decide does nothing and
+// just seen that its key is Absent. If the key is in flight, Decide does nothing and
 // returns false: the record will come through Apply. It keeps no part of req.
 func (d *Draft) Decide(req *Request, now Micros) (fresh bool) {
 	if d.ledger.draft != d || !req.Op.Writes() {
@@ -67,13 +88,14 @@ func (d *Draft) Decide(req *Request, now Micros) (fresh bool) {
 
 // decide makes req's record, and moves the draft's market past it.
 func (d *Draft) decide(req *Request, now Micros, rec *stored) {
-	m := d.market(req.Market)
+	b := d.book(req.Market)
+	m := &b.drafted
 	if req.Op == Create && m.status != 0 {
 		invariant.Fail("market %s exists, yet its creation was not found", req.Market)
 	}
 	if m.capped() {
 		h := holderOf(&req.Key)
-		if rec.Record = m.decide(req, d.ledger.heldBy(&h)+d.held[h], now); rec.Liability != 0 {
+		if rec.Record = m.decide(req, b.held[h.account]+d.held[h], now); rec.Liability != 0 {
 			d.held[h] += rec.Liability
 		}
 	} else {
@@ -83,15 +105,17 @@ func (d *Draft) decide(req *Request, now Micros, rec *stored) {
 	rec.balance = checkDigit(m.escrow)
 }
 
-// market returns a market as the records in flight leave it. Once the draft has
-// its own copy, that never falls behind: all later records are the draft's.
-func (d *Draft) market(id string) *market {
-	l := d.ledger
-	b := l.books.At(l.openBook(l.hashMarket(id), id))
+// book returns a market's book, with its drafted copy up to date. Once made, that copy
+// never falls behind, because all later records are the draft's.
+func (d *Draft) book(id string) *book {
+	b := d.ledger.book(d.ledger.hashMarket(id), id)
+	if b == nil {
+		invariant.Fail("asked to decide on market %s, which is not in memory", id)
+	}
 	if b.draft != d.number {
 		b.draft, b.drafted = d.number, b.applied
 	}
-	return &b.drafted
+	return b
 }
 
 // makeRoom readies the open batch for one more record.

@@ -1,14 +1,14 @@
 package ledger
 
-import "github.com/zeebo/xxh3"
-
-// GroupSize is how many keys are best handled together. Keys are random, so each
-// table that one meets costs a wait for memory, and the waits of a group can overlap.
+// GroupSize is how many keys are best handled together. Keys are random, so every
+// table that one is looked up in costs a cache miss. A group's misses can overlap.
 const GroupSize = 32
 
 // group is scratch space for up to GroupSize keys.
 type group struct {
 	keyHashes, marketHashes [GroupSize]uint64
+	books                   [GroupSize]*book // Only for prefetching: see keyed.Table.Prefetch.
+	touched                 int              // Keeps the prefetching loads alive.
 
 	// The rest is for applying them.
 	stored  [GroupSize]stored
@@ -16,23 +16,51 @@ type group struct {
 	keys    [GroupSize][]byte // As encoded.
 }
 
-// Warm fetches the memory that Find and Decide will need for up to GroupSize
+// Warm prefetches the memory that Find and Decide will need for up to GroupSize
 // keys. They are right without it, only slower. It returns each key's Hash, in a
 // slice that is good until the next Warm or Apply.
 func (l *Ledger) Warm(keys []*Key) []uint64 {
-	hashes, markets := l.group.keyHashes[:len(keys)], l.group.marketHashes[:len(keys)]
+	g := &l.group
 	for i, key := range keys {
-		hashes[i] = l.Hash(key)
+		g.keyHashes[i], g.marketHashes[i] = l.Hash(key), l.hashMarket(key.Market)
 	}
-	l.index.Warm(hashes)
+	hashes := g.keyHashes[:len(keys)]
 	if l.draft != nil {
-		for i, key := range keys {
-			markets[i] = l.hashMarket(key.Market)
-		}
 		l.draft.inFlight.Warm(hashes)
-		l.books.WarmItems(markets)
 	}
+	l.prefetch(len(keys), maxPrefetchedLayers)
 	return hashes
+}
+
+// maxPrefetchedLayers is enough for a filter's large layers. One with more layers
+// belongs to a busy market, whose small layers are in the processor's cache already.
+const maxPrefetchedLayers = 8
+
+// prefetch loads the books of the group's first n keys, and the keys' blocks in
+// the newest layers of those books' filters. Each step needs the one before, so
+// each is a loop of its own.
+func (l *Ledger) prefetch(n, layers int) {
+	g, sum := &l.group, 0
+	l.books.table.Prefetch(g.marketHashes[:n], g.books[:n])
+	newest := func(b *book) []layer {
+		if b == nil {
+			return nil
+		}
+		return b.keys.layers[max(0, len(b.keys.layers)-layers):]
+	}
+	for _, b := range g.books[:n] {
+		for layers, j := newest(b), 0; j < len(layers); j++ {
+			sum += len(layers[j].bits)
+		}
+	}
+	for i, b := range g.books[:n] {
+		hash := l.tag(0, g.keyHashes[i]).KeyHash()
+		for layers, j := newest(b), 0; j < len(layers); j++ {
+			sum += int(layers[j].bits.Prefetch(hash))
+		}
+	}
+	g.touched = sum
+	clear(g.books[:n])
 }
 
 // readGroup decodes the next records of a batch, and returns how many there were.
@@ -45,20 +73,6 @@ func (l *Ledger) readGroup(br *batchReader) (n int, err error) {
 		}
 		g.records[n], g.keyHashes[n], g.marketHashes[n] = &rec.Record, l.hashKey(g.keys[n]), l.hashMarket(rec.Market)
 	}
-	l.books.WarmItems(g.marketHashes[:n])
+	l.prefetch(n, 1)
 	return n, br.err()
-}
-
-// Hash returns a hash of key that a client cannot foresee. It stays the same for the life of l.
-func (l *Ledger) Hash(key *Key) uint64 {
-	l.key = appendKey(l.key[:0], key)
-	return l.hashKey(l.key)
-}
-
-// hashKey hashes an encoded key. Indexes on disk depend on it, and on hashAnchor.
-func (l *Ledger) hashKey(key []byte) uint64 { return xxh3.HashSeed(key, l.seed) }
-
-func (l *Ledger) hashAnchor(market string, position uint64) uint64 {
-	const spread = 0x9e3779b97f4a7c15 // Odd, so each position gets its own seed.
-	return xxh3.HashStringSeed(market, l.seed+position*spread)
 }

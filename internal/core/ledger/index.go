@@ -7,64 +7,164 @@ import (
 )
 
 // ErrMending is wrapped by the error of a read of the log or the index that met damage
-// which is being mended. The same read will succeed later. If Find or Read returns
-// it, the ledger is unharmed and may still be used.
+// which is being mended. The same read will succeed later. If a job ends
+// with it, the ledger is unharmed and may still be used.
 var ErrMending = errors.New("a damaged part of the disk is being mended")
 
-// Batches reads a shard's log back.
+// Batches reads back the applied entries of a shard's log. The bytes that it
+// returns must never change afterwards.
 type Batches interface {
-	// Batch returns the epoch and batch of an applied entry. The bytes must
-	// never change afterwards.
-	Batch(entry uint64) (topology.Epoch, []byte, error)
+	// Cached returns an entry's epoch and batch if they are in memory. It is called
+	// on the ledger's goroutine.
+	Cached(entry uint64) (epoch topology.Epoch, batch []byte, ok bool)
+	// Read reads them from the disk, on any goroutine. An applied entry is always synced.
+	Read(entry uint64) (topology.Epoch, []byte, error)
 }
 
-// Index remembers where in a shard's log its records are, and saves the ledger
-// from replaying the whole log after a restart. It serves one Ledger, and is
-// called on that ledger's goroutine, so it leaves slow work to another.
+// Index stores what a ledger does not keep in memory: where each record is in the
+// log, and the markets that are not live. It also saves the ledger from replaying
+// the whole log after a restart. It serves one Ledger.
 //
-// It knows only hashes. The ledger checks every link against the record itself,
-// so a link too many costs a read of the log. A link too few would let a bet be
-// placed twice: an index that is in any doubt must return an error.
+// The ledger checks every link against the record itself, so an extra link only
+// costs a read of the log. A missing link would let a bet be placed twice, so an
+// index that is in any doubt must return an error.
+//
+// The methods listed here are called on the ledger's goroutine. Apart from Restore,
+// they must not touch the disk or wait for background work.
 type Index interface {
-	// Restore returns what the index held when it was opened. It is called
-	// once, before anything else.
+	IndexReader
+
+	// Restore returns the last checkpoint. It is called once, before anything else.
 	Restore() (Restored, error)
 
-	// Add files a link under a hash, beside any that are there.
-	Add(hash uint64, link Link)
+	// Add files a link under a tag, beside any that are there.
+	Add(tag Tag, link Link)
 
-	// Lookup appends to links, in any order, all that are filed under hash.
-	// It may append others too.
-	Lookup(hash uint64, links []Link) ([]Link, error)
+	// Publish makes the links added so far visible to Links.
+	Publish()
 
-	// Warm says that these hashes are about to be looked up. It may do nothing.
-	Warm(hashes []uint64)
+	// Recent appends the links under tag that are in memory. Those include all that
+	// point to entries after since.
+	Recent(tag Tag, links []Link) (_ []Link, since uint64)
 
-	// Due reports whether it is time for a checkpoint, given how much work a
-	// restart would now repeat. The unit is the work of applying one record.
+	// MayHaveRow returns false only if no saved checkpoint has a row with this hash.
+	MayHaveRow(hash uint64) bool
+
+	// Due reports whether to checkpoint now, given the work done since the last
+	// checkpoint. The unit is the work of applying one record.
 	Due(work int) bool
 
-	// Checkpoint starts to save, all or nothing, the links added so far, the
-	// entry that they reach, and one more piece of the ledger's state, which
-	// the index keeps. After a crash the index is as it was at some checkpoint.
-	Checkpoint(applied uint64, state []byte) error
+	// Full reports whether that much work is all that the index should hold in
+	// memory, and a checkpoint is not yet possible.
+	Full(work int) bool
+
+	// Checkpoint starts to save c and the links added so far, all or nothing. It is
+	// called only when it is due. After a crash the index is as it was at some checkpoint.
+	Checkpoint(c Checkpoint) error
 }
+
+// IndexReader is the part of an Index that any goroutine may call, at any time.
+// All but Saved may read the disk. A visitor returns false to stop early, and must
+// not keep the bytes that it is given.
+type IndexReader interface {
+	// Saved returns the entry of the newest checkpoint that Tags and Rows can see.
+	Saved() uint64
+
+	// Links visits the published links under tag that point into a span.
+	Links(tag Tag, within Span, visit func(Link) bool) error
+
+	// Tags visits the tags of the saved links that point into a span and belong to
+	// some markets, and may visit other tags of those markets too. markets holds
+	// values of Tag.Market, in increasing order.
+	Tags(markets []Tag, within Span, visit func(Tag) bool) error
+
+	// Rows visits the values that were saved for one market, newest first.
+	Rows(hash uint64, id string, visit func(value []byte) bool) error
+}
+
+// Tag is what an index knows of a key: 24 bits of its market's hash, and then 40
+// bits of its own. Sorting by tag puts each market's keys together.
+type Tag uint64
+
+const (
+	tagKeyBits = 40
+	tagKeyMask = 1<<tagKeyBits - 1
+)
+
+// Market returns the smallest tag that a key of the same market could have.
+func (t Tag) Market() Tag { return t &^ tagKeyMask }
+
+// KeyHash returns the key's part of the tag, moved to the high bits.
+func (t Tag) KeyHash() uint64 { return uint64(t) << (64 - tagKeyBits) }
 
 // Link points into a shard's log.
 type Link struct {
 	Entry uint64 // The entry that holds the record.
-	// Previous is the entry that holds the same market's record before it,
-	// or zero. Following it spares the index a second link for each position.
+	// Previous is the entry that holds the market's record before it. Following it
+	// saves the index a second link for each position. It is zero if there is no such
+	// record, or if the market was not in memory when this one was applied.
 	Previous uint64
 }
 
-// Restored is an index's last checkpoint.
+// Span is a range of entries, with both ends included. The zero value is empty.
+type Span struct{ First, Last uint64 }
+
+// Empty reports whether the span has no entry. Entries count from 1.
+func (s Span) Empty() bool { return s.Last == 0 || s.First > s.Last }
+
+// Contains reports whether entry is in the span.
+func (s Span) Contains(entry uint64) bool { return s.First <= entry && entry <= s.Last }
+
+// Intersect returns the entries that are in both spans.
+func (s Span) Intersect(t Span) Span { return Span{max(s.First, t.First), min(s.Last, t.Last)} }
+
+// extend returns the smallest span that contains both.
+func (s Span) extend(t Span) Span {
+	if s.Empty() {
+		return t
+	} else if t.Empty() {
+		return s
+	}
+	return Span{min(s.First, t.First), max(s.Last, t.Last)}
+}
+
+// Checkpoint is what has changed in a ledger since its last checkpoint.
+type Checkpoint struct {
+	Applied uint64
+	State   []byte // The live markets, which a restart loads.
+	Rows    []Row  // The other markets, which are loaded on demand. They are in no order.
+}
+
+// Row is the saved form of a market that is closed or was never created. The index
+// may replace two consecutive values for one market with their [FoldRow].
+type Row struct {
+	Hash  uint64
+	ID    string
+	Value []byte
+}
+
+// MaxRowSize is more than the ID and Value of any row take together.
+const MaxRowSize = 192
+
+// Restored is an index's last checkpoint, and the settings for its ledger.
 type Restored struct {
 	// Seed keys the hashes, so that a client cannot choose request ids that
 	// collide. It is a secret, drawn when the index is first made.
 	Seed    uint64
 	Applied uint64
 	// States holds the state of every checkpoint, oldest first. The index may
-	// replace any that are consecutive with their [Fold].
+	// replace any that are consecutive with their [FoldStates].
 	States [][]byte
+	Tuning Tuning
+}
+
+// Tuning trades a ledger's memory against its reads. It changes no answer.
+type Tuning struct {
+	// CacheBytes bounds the markets that stay in memory although they are not live
+	// and the index has saved them.
+	CacheBytes int
+	// KeysPerBlock is how many keys share 64 bytes of a market's filter. It must be positive.
+	KeysPerBlock int
+	// IgnoredHashBits are cleared in tags and in markets' hashes. Tests set them to cause collisions.
+	IgnoredHashBits uint64
 }

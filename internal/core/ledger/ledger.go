@@ -7,55 +7,26 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 )
 
-// Ledger is one replica's applied state. After any of its methods returns an
-// error other than ErrMending, it must not be used again.
+// Ledger is one replica's applied state. None of its methods reads the disk or
+// waits. After any of them returns an error other than ErrMending, it must not be
+// used again.
 type Ledger struct {
-	state
+	hasher
+	tuning  Tuning
 	index   Index
 	batches Batches
+
 	applied uint64
+	books   books
+	unsaved unsaved
 	draft   *Draft // Only on an owner.
 	drafts  uint64 // How many have been begun.
-	unsaved unsaved
 
 	// Scratch space, which keeps the hot path from allocating.
-	group  group
-	record stored
-	key    []byte
-	links  []Link
-}
-
-// unsaved is what has happened since the last checkpoint.
-type unsaved struct {
-	after    uint64 // The checkpoint's entry.
-	books    []uint64
-	holdings []byte // Encoded as they change: to look them up again would cost more.
-	work     int
-}
-
-// Work is counted in records. An entry counts for more because a replay must
-// read it. So does a changed market, because saving those is the one part of a
-// checkpoint that holds up the ledger's goroutine.
-const (
-	entryWork  = 8
-	changeWork = 8
-)
-
-// Load returns the ledger as of the index's last checkpoint. The caller then
-// applies its log from Applied()+1.
-func Load(index Index, batches Batches) (*Ledger, error) {
-	restored, err := index.Restore()
-	if err != nil {
-		return nil, err
-	}
-	s, err := restoreState(restored.Seed, restored.States)
-	if err != nil {
-		return nil, err
-	}
-	return &Ledger{
-		state: s, index: index, batches: batches,
-		applied: restored.Applied, unsaved: unsaved{after: restored.Applied},
-	}, nil
+	group group
+	found stored
+	key   []byte
+	links []Link
 }
 
 // Applied returns the last entry applied.
@@ -65,6 +36,11 @@ func (l *Ledger) Applied() uint64 { return l.applied }
 // of each one's key. It must not keep what it is given, nor call any method of the
 // ledger but Hash. The strings alias the batch.
 type Visitor func(records []*Record, hashes []uint64)
+
+// Ready reports whether the next entry may be applied. It is false while the index
+// is too far behind in saving checkpoints, and each Apply would only add to what is
+// held in memory. Nothing signals when that is over, so ask again a little later.
+func (l *Ledger) Ready() bool { return !l.index.Full(l.unsaved.work) }
 
 // Apply takes in the entry after the last. The batch is empty if the entry has
 // no records. Unless visit is nil, it is shown them all, in order.
@@ -76,6 +52,7 @@ func (l *Ledger) Apply(entry uint64, epoch topology.Epoch, batch []byte, visit V
 		return fmt.Errorf("applying entry %d: %w", entry, err)
 	}
 	l.applied = entry
+	l.evict()
 	if l.unsaved.work += entryWork; l.index.Due(l.unsaved.work) {
 		return l.checkpoint()
 	}
@@ -105,28 +82,38 @@ func (l *Ledger) applyBatch(entry uint64, epoch topology.Epoch, batch []byte, vi
 
 // applyRecord applies the i'th record of the group.
 func (l *Ledger) applyRecord(entry uint64, i int) error {
-	rec := &l.group.stored[i]
-	n := l.openBook(l.group.marketHashes[i], rec.Market)
-	b := l.books.At(n)
+	rec, hash := &l.group.stored[i], l.group.marketHashes[i]
+	b := l.books.find(hash, rec.Market)
+	if b == nil {
+		b = l.addBookFor(hash, &rec.Record)
+	}
 	m := &b.applied
-	if err := m.admit(rec); err != nil {
+	if err := m.check(rec); err != nil {
 		return err
 	}
-	if m.entry <= l.unsaved.after {
-		l.unsaved.books = append(l.unsaved.books, n)
+	link, wasLive := Link{Entry: entry, Previous: m.entry}, m.live()
+	m.add(&rec.Record)
+	if m.entry = entry; rec.Position == 1 {
+		m.first = entry
+	}
+
+	tag := l.tag(hash, l.group.keyHashes[i])
+	b.keys.add(tag, Span{entry, entry}, l.tuning.KeysPerBlock)
+	l.index.Add(tag, link)
+	if m.needsAnchor() {
+		l.index.Add(l.tag(hash, l.hashAnchor(rec.Market, rec.Position)), link)
+	}
+
+	l.unsaved.work++
+	wasSaved := link.Previous <= l.unsaved.after
+	if wasSaved {
+		l.unsaved.books = append(l.unsaved.books, b)
 		l.unsaved.work += changeWork
 	}
-	l.unsaved.work++
-
-	link := Link{Entry: entry, Previous: m.entry}
-	l.index.Add(l.group.keyHashes[i], link)
-	if rec.Position%anchorEvery == 0 {
-		l.index.Add(l.hashAnchor(rec.Market, rec.Position), link)
+	if !m.live() && (wasSaved || wasLive) {
+		b.held = nil
+		l.unsaved.work += rowWork + b.keys.size()/bytesPerWork
 	}
-
-	m.add(&rec.Record)
-	m.entry = entry
-	l.releaseIfClosed(b)
 	if m.capped() && rec.Liability != 0 {
 		l.hold(b, &rec.Record)
 	}
@@ -136,10 +123,23 @@ func (l *Ledger) applyRecord(entry uint64, i int) error {
 	return nil
 }
 
-// admit checks that rec can be the market's next record. It does not judge the
+// addBookFor makes a book for a record whose market has none. If the market has been
+// evicted, the book is partial: it starts from the position that the record implies.
+// That is enough, because the market is not live. The record is its creation, or else
+// changes nothing but its position and time.
+func (l *Ledger) addBookFor(hash uint64, rec *Record) *book {
+	if rec.Position <= 1 || !l.index.MayHaveRow(hash) {
+		return l.books.add(hash, rec.Market, market{})
+	}
+	b := l.books.add(hash, rec.Market, market{position: rec.Position - 1})
+	b.keys.missingUpTo = l.applied
+	return b
+}
+
+// check verifies that rec can be the market's next record. It does not judge the
 // decision again. It catches a log with a piece missing or repeated, and a
 // checkpoint that belongs to another log.
-func (m *market) admit(rec *stored) error {
+func (m *market) check(rec *stored) error {
 	switch {
 	case rec.Position != m.position+1:
 		return fmt.Errorf("the record before it has position %d", m.position)
@@ -158,16 +158,11 @@ func (m *market) admit(rec *stored) error {
 }
 
 // hold adds an accepted bet to its account's liability. That cannot overflow,
-// being a part of the escrow.
+// because it is a part of the escrow.
 func (l *Ledger) hold(b *book, rec *Record) {
-	accounts, account := l.accountsOf(b), accountOf(rec.Account)
-	accounts[account] += rec.Liability
-	l.unsaved.holdings = appendHolding(l.unsaved.holdings, b, &account, accounts[account])
+	account := accountOf(rec.Account)
+	liability := b.held[account] + rec.Liability
+	b.setHeld(account, liability)
+	l.unsaved.holdings = appendHolding(l.unsaved.holdings, rec.Market, rec.Account, liability)
 	l.unsaved.work++
-}
-
-func (l *Ledger) checkpoint() error {
-	changes := append(l.encodeBooks(l.unsaved.books), l.unsaved.holdings...)
-	l.unsaved = unsaved{after: l.applied, books: l.unsaved.books[:0], holdings: l.unsaved.holdings[:0]}
-	return l.index.Checkpoint(l.applied, changes)
 }

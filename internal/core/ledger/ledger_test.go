@@ -14,24 +14,30 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 )
 
-func memDisk(*testing.T) ledgertest.Boot {
-	index := ledger.NewMemIndex()
-	return func() ledger.Index {
-		index = index.Crash()
-		return index
-	}
+type memDisk struct{ index *ledger.MemIndex }
+
+func newMemDisk(_ *testing.T, seed, ignoredHashBits uint64) ledgertest.Disk {
+	tuning := ledger.Tuning{CacheBytes: int(seed % 3 * 1000), KeysPerBlock: int(24 + seed%2*200), IgnoredHashBits: ignoredHashBits}
+	return &memDisk{ledger.NewTunedMemIndex(tuning)}
 }
 
-func TestMemIndex(t *testing.T) { ledgertest.Run(t, memDisk) }
+func (d *memDisk) Boot() ledger.Index {
+	d.index = d.index.Crash()
+	return d.index
+}
+
+func (d *memDisk) Step() bool { return false }
+
+func TestMemIndex(t *testing.T) { ledgertest.Run(t, newMemDisk) }
 
 func TestBatchingAndRestartsChangeNoRecord(t *testing.T) {
 	met := map[ledger.Reason]bool{}
 	for seed := range uint64(4) {
-		single := ledgertest.Scenario{Seed: seed, Requests: 3000, MaxBatch: 1, HashMask: math.MaxUint64}
+		single := ledgertest.Scenario{Seed: seed, Requests: 3000, MaxBatch: 1}
 		batched := single
 		batched.MaxBatch = 300
-		records := single.Run(t, memDisk(t))
-		if !maps.Equal(records, batched.Run(t, memDisk(t))) {
+		records := single.Run(t, newMemDisk)
+		if !maps.Equal(records, batched.Run(t, newMemDisk)) {
 			t.Errorf("seed %d: the records depend on the batching", seed)
 		}
 		for _, rec := range records {
@@ -43,10 +49,6 @@ func TestBatchingAndRestartsChangeNoRecord(t *testing.T) {
 			t.Errorf("the workload never earned reason %d", reason)
 		}
 	}
-}
-
-func TestEveryHashTheSame(t *testing.T) {
-	ledgertest.Scenario{Requests: 400, MaxBatch: 5, HashMask: 0}.Run(t, memDisk(t))
 }
 
 const final = "north.final"
@@ -84,6 +86,16 @@ func newReplica() *replica {
 	r := &replica{}
 	r.Ledger, _ = ledger.Load(ledger.NewMemIndex(), &r.log)
 	return r
+}
+
+// Find and Read wait for their jobs.
+
+func (r *replica) Find(key ledger.Key) (ledger.Record, uint64, bool, error) {
+	return ledgertest.Find(r.Ledger, key)
+}
+
+func (r *replica) Read(market string, after uint64, limit int) (ledger.View, error) {
+	return ledgertest.Read(r.Ledger, market, after, limit)
 }
 
 func (r *replica) apply(batches ...[]byte) error {
@@ -308,10 +320,10 @@ func FuzzBatch(f *testing.F) {
 }
 
 func FuzzFold(f *testing.F) {
-	f.Add([]byte("\x02\x01\x07north.m\x03\x00\x00\x64\x01\x01\x0a\x02\x02\x01\x07north.m\x03ana\x0a"))
+	f.Add([]byte("\x01\x07north.m\x03\x00\x00\x64\x01\x01\x0a\x02\x02\x01\x01\x07north.m\x03ana\x0a"))
 	f.Fuzz(func(t *testing.T, state []byte) {
-		if folded, err := ledger.Fold(1, [][]byte{state}); err == nil {
-			if _, err := ledger.Fold(1, [][]byte{folded}); err != nil {
+		if folded, err := ledger.FoldStates(1, [][]byte{state}); err == nil {
+			if _, err := ledger.FoldStates(1, [][]byte{folded}); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -327,7 +339,7 @@ func TestAClosedMarketsHoldingsAreNotKept(t *testing.T) {
 		for ; err == nil && saved.Applied == 0; saved, _ = index.Restore() {
 			err = r.apply(nil)
 		}
-		folded, foldErr := ledger.Fold(0, saved.States)
+		folded, foldErr := ledger.FoldStates(0, saved.States)
 		if err != nil || foldErr != nil || strings.Contains(string(folded), "ana") != wantKept {
 			t.Errorf("with status %d, the state is %q, and the errors %v and %v", status, folded, err, foldErr)
 		}

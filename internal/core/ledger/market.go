@@ -1,7 +1,5 @@
 package ledger
 
-import "bytes"
-
 // market is the sum of one market's records. The zero value is a market never
 // heard of. One that has records but no status was bet on, and never created.
 type market struct {
@@ -12,10 +10,36 @@ type market struct {
 	position uint64 // Of its newest record.
 	entry    uint64 // The entry that holds that record, once it is applied.
 	time     Micros // That record's DecidedAt.
+	first    uint64 // The entry that holds its first record. None of its keys is in an earlier one.
 }
 
-// marketName is a market's id, padded with zeros. Tables that have it hold no
-// pointers, so the garbage collector skips them however many markets there are.
+// live reports whether the market is open or suspended. Only then can a bet be accepted, now or later.
+func (m *market) live() bool { return m.status == Open || m.status == Suspended }
+
+// partial reports whether m sums up only the records applied since the market was
+// last evicted. It then lacks its first entry. Unless its creation is among those
+// records, it also lacks its rules, status, version and escrow.
+func (m *market) partial() bool { return m.position > 0 && m.first == 0 }
+
+// over returns the later of two values of one market, completed from the earlier.
+func (m market) over(other market) market {
+	if m.position < other.position {
+		m, other = other, m
+	}
+	if m.partial() {
+		if m.first = other.first; m.status == 0 {
+			m.rules, m.status, m.version, m.escrow = other.rules, other.status, other.version, other.escrow
+		}
+	}
+	return m
+}
+
+func (m *market) view() View {
+	return View{Status: m.status, Rules: m.rules, Version: m.version, Escrow: m.escrow, Position: m.position}
+}
+
+// marketName is a market's id, padded with zeros. Unlike a string, it needs no
+// allocation and costs no cache miss of its own.
 type marketName [maxMarketLength]byte
 
 // accountName is the same for an account.
@@ -36,11 +60,6 @@ func holderOf(key *Key) (h holder) {
 	copy(h.market[:], key.Market)
 	copy(h.account[:], key.Account)
 	return h
-}
-
-func unpad(name []byte) []byte {
-	name, _, _ = bytes.Cut(name, []byte{0})
-	return name
 }
 
 // capped reports whether the market needs to know each account's liability.

@@ -1,12 +1,19 @@
 package ledger
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
-// MemIndex is an Index in memory, for tests and simulations. It is
-// deterministic, and checkpoints often so that short runs restore something.
+// MemIndex is an Index in memory, for tests on a single goroutine. It is
+// deterministic. It checkpoints often and lets its ledger cache little, so that
+// short tests restore, evict and search.
 type MemIndex struct {
-	links map[uint64][]Link
+	links map[Tag][]Link
+	tags  map[Tag][]Tag // By market: the keys of links, in the order in which they came.
+	rows  map[uint64][]Row
 	saved Restored
+	since uint64 // The checkpoint before the last. Recent returns only links after it.
 }
 
 const (
@@ -15,18 +22,22 @@ const (
 )
 
 // NewMemIndex returns an empty index.
-func NewMemIndex() *MemIndex { return &MemIndex{links: map[uint64][]Link{}} }
+func NewMemIndex() *MemIndex { return NewTunedMemIndex(Tuning{CacheBytes: 1024, KeysPerBlock: 64}) }
+
+// NewTunedMemIndex returns an empty index that gives its ledger a tuning.
+func NewTunedMemIndex(tuning Tuning) *MemIndex {
+	return &MemIndex{links: map[Tag][]Link{}, tags: map[Tag][]Tag{}, rows: map[uint64][]Row{}, saved: Restored{Tuning: tuning}}
+}
 
 // Crash returns the index that a restart would find: the last checkpoint, and
 // nothing added since. It leaves x as it is.
 func (x *MemIndex) Crash() *MemIndex {
-	after := NewMemIndex()
-	after.saved = x.saved
-	after.saved.States = slices.Clone(x.saved.States)
-	for hash, links := range x.links {
-		for _, link := range links {
+	after := NewTunedMemIndex(x.saved.Tuning)
+	after.saved, after.since, after.rows = x.saved, x.saved.Applied, maps.Clone(x.rows)
+	for _, tag := range slices.Sorted(maps.Keys(x.links)) {
+		for _, link := range x.links[tag] {
 			if link.Entry <= x.saved.Applied {
-				after.Add(hash, link)
+				after.Add(tag, link)
 			}
 		}
 	}
@@ -37,29 +48,83 @@ func (x *MemIndex) Crash() *MemIndex {
 func (x *MemIndex) Restore() (Restored, error) { return x.saved, nil }
 
 // Add implements Index.
-func (x *MemIndex) Add(hash uint64, link Link) { x.links[hash] = append(x.links[hash], link) }
-
-// Lookup implements Index.
-func (x *MemIndex) Lookup(hash uint64, links []Link) ([]Link, error) {
-	return append(links, x.links[hash]...), nil
+func (x *MemIndex) Add(tag Tag, link Link) {
+	if x.links[tag] = append(x.links[tag], link); len(x.links[tag]) == 1 {
+		x.tags[tag.Market()] = append(x.tags[tag.Market()], tag)
+	}
 }
 
-// Warm implements Index.
-func (x *MemIndex) Warm([]uint64) {}
+// Publish implements Index.
+func (x *MemIndex) Publish() {}
+
+// Recent implements Index.
+func (x *MemIndex) Recent(tag Tag, links []Link) ([]Link, uint64) {
+	for _, link := range x.links[tag] {
+		if link.Entry > x.since {
+			links = append(links, link)
+		}
+	}
+	return links, x.since
+}
+
+// MayHaveRow implements Index.
+func (x *MemIndex) MayHaveRow(hash uint64) bool { return len(x.rows[hash]) > 0 }
 
 // Due implements Index.
 func (x *MemIndex) Due(work int) bool { return work >= memCheckpointWork }
 
+// Full implements Index.
+func (x *MemIndex) Full(int) bool { return false }
+
 // Checkpoint implements Index.
-func (x *MemIndex) Checkpoint(applied uint64, state []byte) error {
-	states := append(x.saved.States, state)
+func (x *MemIndex) Checkpoint(c Checkpoint) error {
+	states := append(slices.Clip(x.saved.States), c.State)
 	if len(states) > memMaxStates {
-		folded, err := Fold(x.saved.Seed, states)
+		folded, err := FoldStates(0, states)
 		if err != nil {
 			return err
 		}
 		states = [][]byte{folded}
 	}
-	x.saved.Applied, x.saved.States = applied, states
+	for _, row := range c.Rows {
+		x.rows[row.Hash] = append(slices.Clip(x.rows[row.Hash]), row)
+	}
+	x.since, x.saved.Applied, x.saved.States = x.saved.Applied, c.Applied, states
+	return nil
+}
+
+// Saved implements IndexReader.
+func (x *MemIndex) Saved() uint64 { return x.saved.Applied }
+
+// Links implements IndexReader.
+func (x *MemIndex) Links(tag Tag, within Span, visit func(Link) bool) error {
+	for _, link := range x.links[tag] {
+		if within.Contains(link.Entry) && !visit(link) {
+			break
+		}
+	}
+	return nil
+}
+
+// Tags implements IndexReader.
+func (x *MemIndex) Tags(markets []Tag, within Span, visit func(Tag) bool) error {
+	isWanted := func(link Link) bool { return within.Contains(link.Entry) && link.Entry <= x.saved.Applied }
+	for _, market := range markets {
+		for _, tag := range x.tags[market] {
+			if slices.ContainsFunc(x.links[tag], isWanted) && !visit(tag) {
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
+// Rows implements IndexReader.
+func (x *MemIndex) Rows(hash uint64, id string, visit func(value []byte) bool) error {
+	for _, row := range slices.Backward(x.rows[hash]) {
+		if row.ID == id && !visit(row.Value) {
+			break
+		}
+	}
 	return nil
 }

@@ -3,7 +3,6 @@ package shard_test
 import (
 	"encoding/base64"
 	"fmt"
-	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -92,7 +91,7 @@ func newBenchCluster(b *testing.B, shards int) *benchCluster {
 	c := &benchCluster{b: b}
 	founders := []topology.NodeID{topology.Node(topology.North, 1), topology.Node(topology.South, 1), topology.Node(topology.Witness, 1)}
 	for _, id := range founders {
-		indexes, err := index.Open(b.TempDir(), slog.New(slog.DiscardHandler))
+		indexes, err := index.Open(b.TempDir(), index.Options{Shards: shards})
 		c.must(err)
 		b.Cleanup(func() { c.must(indexes.Close()) })
 		n := &benchNode{benchCluster: c, id: id, calls: make([][]shard.Call, shards)}

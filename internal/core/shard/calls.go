@@ -64,8 +64,19 @@ func hasRoom(req *ledger.Request, used, limit int) bool {
 	return used < limit || req.Op.Urgent() && used < limit+urgentRoom
 }
 
+// find looks for a key's record, and waits for the disk if it must.
+func (s *Shard) find(key ledger.Key) (record ledger.Record, entry uint64, found bool, err error) {
+	record, entry, presence, err := s.ledger.Find(key)
+	for presence == ledger.Unknown && err == nil {
+		search := s.ledger.Search(key)
+		search.Run()
+		record, entry, presence, err = s.ledger.Conclude(search)
+	}
+	return record, entry, presence == ledger.Present, err
+}
+
 func (s *Shard) answerFromLedger(c *Call) bool {
-	record, entry, found, err := s.ledger.Find(c.Request.Key)
+	record, entry, found, err := s.find(c.Request.Key)
 	if mending(err) {
 		s.undecided(c.Ticket, Unavailable, s.whyMending())
 		return true

@@ -50,6 +50,11 @@ func (s *Shard) decide(req *ledger.Request, in *intake) *Refusal {
 	case req.NotAfter != 0 && !in.agreed:
 		return &in.noClock
 	}
+	if !s.ledger.CanDecide(req.Market) { // It was evicted while the call waited.
+		if _, _, _, err := s.find(req.Key); mending(err) {
+			return &in.noRoom
+		}
+	}
 	draft.Decide(req, in.now)
 	if draft.Size() >= maxBatchBytes {
 		s.seal()
@@ -99,7 +104,7 @@ func (s *Shard) onForward(p *peer, m *Forward) {
 		s.ledger.Warm(keys)
 		for i := range group {
 			req := &group[i]
-			_, _, found, err := s.ledger.Find(req.Key)
+			_, _, found, err := s.find(req.Key)
 			if mending(err) {
 				continue // The sender will repeat it.
 			}

@@ -159,13 +159,18 @@ func (l *replicaLog) fromDisk(lo, hi uint64, maxBytes int) ([]Entry, error) {
 	return entries, err
 }
 
-// Batch gives the ledger back the records of an entry that it has applied.
-func (l *replicaLog) Batch(index uint64) (topology.Epoch, []byte, error) {
-	if index >= l.tailStart() {
-		e := l.cached(index)
-		return topology.Epoch(e.GetTerm()), batchOf(e.Data), nil
+// Cached implements ledger.Batches.
+func (l *replicaLog) Cached(index uint64) (topology.Epoch, []byte, bool) {
+	if index < l.tailStart() {
+		return 0, nil, false
 	}
-	entries, err := l.fromDisk(index, index+1, 0)
+	e := l.cached(index)
+	return topology.Epoch(e.GetTerm()), batchOf(e.Data), true
+}
+
+// Read implements ledger.Batches. It runs on any goroutine, so it uses nothing of l but its disk.
+func (l *replicaLog) Read(index uint64) (topology.Epoch, []byte, error) {
+	entries, err := l.disk.Entries(index, index+1, 0)
 	if err != nil {
 		return 0, nil, err
 	}

@@ -71,7 +71,7 @@ func (s *Shard) read(c *Call, authoritative bool) (records int) {
 		}
 		return 0
 	}
-	view, err := s.ledger.Read(req.Market, req.After, int(req.Limit))
+	view, err := s.view(req)
 	if mending(err) {
 		s.undecided(c.Ticket, Unavailable, s.whyMending())
 		return 0
@@ -83,4 +83,14 @@ func (s *Shard) read(c *Call, authoritative bool) (records int) {
 	epoch := s.log.point(s.applied()).Epoch
 	s.reply(c.Ticket, Answer{Reading: &Reading{View: view, Epoch: epoch, ServedBy: s.cfg.Self, Authoritative: authoritative}})
 	return len(view.Records)
+}
+
+// view reads a market, and waits for the disk if it must.
+func (s *Shard) view(req *ledger.Request) (ledger.View, error) {
+	if head, ok := s.ledger.Head(req.Market); ok && (req.Limit == 0 || req.After >= head.Position) {
+		return head, nil
+	}
+	query := s.ledger.Query(req.Market, req.After, int(req.Limit))
+	query.Run()
+	return s.ledger.ConcludeQuery(query)
 }

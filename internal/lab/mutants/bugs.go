@@ -91,8 +91,8 @@ var bugs = []bug{
 	},
 	{
 		"Forget an abort", "core/ledger/find.go",
-		"rec, ok = *found, true",
-		"rec, ok = *found, found.Outcome != Aborted",
+		"found = true",
+		"found = rec.Outcome != Aborted",
 	},
 	{
 		"Decide a forwarded retry again", "core/shard/decide.go",

@@ -1,24 +1,31 @@
 // Package index keeps the ledger indexes of a node's shards on disk.
 //
-// It is made for keys that are added once, never changed or removed, and nearly
-// always absent when looked up. A shard's new links collect in a table in memory.
-// Each checkpoint turns the table into a run: an immutable file, sorted by hash,
-// that covers a range of the log. A run's Bloom filter stays in memory, so a new
-// bet costs about one cache line for each run, and no I/O. Four runs of one tier
+// It is a log-structured merge tree for keys that are added once and never changed.
+// A shard's new links collect in a table in memory. Each checkpoint writes the table
+// as a run: an immutable file that covers a range of the log. Four runs of one tier
 // are merged into one of the next, which keeps their number logarithmic.
 //
-// A link takes 16 bytes of disk, and its filter 2 of both disk and memory.
+// A run holds two B-trees. One has the links, sorted by market and then by key. The
+// other has the rows of the markets that were closed or never created. The ledger
+// keeps a filter of each live market's keys, so a new bet does not come here at all.
 //
 // # Promises
 //
-// A lookup returns every link under its hash, or an error: each byte read from
-// disk is checksummed. Sorting, writing and merging happen in the background. The
-// ledger waits for them only if they have fallen behind by maxWork.
+// A lookup returns every link under its tag, or an error: each byte read from disk
+// is checksummed. No method that the ledger's goroutine calls touches the disk or
+// waits for a task.
+//
+// Memory does not grow with history. A run keeps only its footer in memory, the
+// trees' inner pages share one bounded cache, and runs are written and merged a
+// chunk at a time.
+//
+// All files go through a files.FS, and all background work through a
+// background.Runner. With the same Options, the same calls write the same bytes.
 //
 // # Damage
 //
 // Scrub reads every run back, over and over. A damaged run is rebuilt from the log
-// while it is in use (rebuild.go). Meanwhile only the lookups that need one of its
+// while it is in use (rebuild.go). Meanwhile only the jobs that need one of its
 // bad pages fail, with ledger.ErrMending.
 //
 // # After a crash
@@ -29,10 +36,9 @@
 // is deleted. So losing or damaging any set of files leaves an earlier
 // checkpoint, and the shard replays its log from there.
 //
-// An index trusts nothing about where its files came from. Each run carries a
-// fingerprint of the log at its last entry, and is sound only beside a log that
-// has the same. So a directory that was copied while in use, or put together from
-// the parts of several, also leaves an earlier checkpoint.
+// Each run carries a fingerprint of the log at its last entry, and is used only
+// beside a log that has the same. So a directory that was copied while in use, or
+// put together from the parts of several, also leaves an earlier checkpoint.
 //
 // # Assumptions
 //

@@ -9,32 +9,77 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
 
-// A run's file is its pages, its summary, its state and its footer:
+// A run's file is its tree of links, its tree of rows, the ledger's state and a footer:
 //
-//	page    = 255 items, padded with zeros to 4088 bytes; checksum
-//	summary = filter; the first tag of each page; checksum
-//	state   = the ledger's bytes; checksum
-//	footer  = version shard seed after last fingerprint tier items state-size; checksum
+//	tree   = page*, each after its children, so that the root is the last
+//	page   = level:1 size:2 item* zeros checksum:8
+//	item   = key:8 size:1 value
+//	state  = the ledger's bytes; checksum:8
+//	footer = version shard seed after last fingerprint tier page-size link-pages row-pages state-size; checksum
 //
-// Numbers are little-endian words. But for the footer's, each checksum also
-// covers which run the bytes belong to and where, so that a write that landed in
-// the wrong place, or never landed, cannot pass for sound.
+// Leaves have level 0. Items are sorted by key, and several may have the same:
+//
+//	           key                   value
+//	a link     its tag               entry, entry minus previous
+//	a row      its market's hash     the market's id after its length, the ledger's value
+//	a child    its first key         page:4; and for a leaf of rows, a Bloom filter of its keys
+//
+// Sizes after a colon are in bytes, little-endian. The footer's numbers take 8 each, and the
+// rest are varints. Except for the footer's, each checksum also covers which run the bytes
+// belong to and where. So a write that landed in the wrong place, or not at all, is noticed.
 const (
-	formatVersion = 2
+	formatVersion = 3
 
-	wordSize     = 8
-	pageSize     = 4096
-	itemsPerPage = (pageSize - wordSize) / itemSize
-	footerSize   = 10 * wordSize
+	wordSize       = 8
+	pageHeaderSize = 3
+	itemHeaderSize = wordSize + 1
+	childSize      = 4
+	footerSize     = 12 * wordSize
 
-	// maxItems and maxStateSize keep the sums below from overflowing.
-	maxItems     = 1 << 40
+	minPageBytes, maxPageBytes = 256, 32 << 10
+
+	// topTier's runs, of up to 270 million links, are never merged.
+	topTier = 6
+
+	maxPages     = 1 << 31 // In each tree, so that a page's number fits in childSize.
 	maxStateSize = 1 << 40
 )
 
 var errChecksum = errors.New("wrong checksum")
+
+// items is what is left to read of a page.
+type items []byte
+
+// parsePage splits a page whose checksum has been verified.
+func parsePage(page []byte) (level byte, _ items) {
+	return page[0], page[pageHeaderSize:][:binary.LittleEndian.Uint16(page[1:])]
+}
+
+func (it items) key() uint64   { return binary.LittleEndian.Uint64(it) }
+func (it items) value() []byte { return it[itemHeaderSize:][:it[wordSize]] }
+func (it items) next() items   { return it[itemHeaderSize+int(it[wordSize]):] }
+
+func appendLink(b []byte, link ledger.Link) []byte {
+	return wire.Uint(wire.Uint(b, link.Entry), link.Entry-link.Previous)
+}
+
+func readLink(value []byte) ledger.Link {
+	r := wire.NewReader(value)
+	entry := r.Uint()
+	return ledger.Link{Entry: entry, Previous: entry - r.Uint()}
+}
+
+func appendRow(b []byte, id string, value []byte) []byte { return append(wire.Bytes(b, id), value...) }
+
+// readRow returns two parts of row.
+func readRow(row []byte) (id string, value []byte) {
+	r := wire.NewReader(row)
+	id = r.String()
+	return id, row[len(row)-r.Len():]
+}
 
 // footer describes a run.
 type footer struct {
@@ -43,12 +88,18 @@ type footer struct {
 	span
 	fingerprint uint64 // Of the log, at the end of the span.
 	tier        uint64
-	items       uint64
+	pageSize    uint64
+	linkPages   uint64
+	rowPages    uint64
 	stateSize   uint64
 }
 
 // span is a range of a log: the entries after one, up to and including another.
 type span struct{ after, last uint64 }
+
+func (s span) overlaps(t ledger.Span) bool {
+	return !t.Intersect(ledger.Span{First: s.after + 1, Last: s.last}).Empty()
+}
 
 const runName = "%013d-%013d.run"
 
@@ -59,11 +110,13 @@ func parseFileName(name string) (s span, ok bool) {
 	return s, err == nil && s.after < s.last && name == s.fileName()
 }
 
-func (f *footer) pages() uint64     { return (f.items + itemsPerPage - 1) / itemsPerPage }
-func (f *footer) summaryAt() uint64 { return f.pages() * pageSize }
-func (f *footer) stateAt() uint64 {
-	return f.summaryAt() + filterSize(f.items) + f.pages()*wordSize + wordSize
-}
+// tree is a range of a run's pages: from first up to, but not including, end.
+type tree struct{ first, end uint64 }
+
+func (f *footer) links() tree      { return tree{0, f.linkPages} }
+func (f *footer) rows() tree       { return tree{f.linkPages, f.pages()} }
+func (f *footer) pages() uint64    { return f.linkPages + f.rowPages }
+func (f *footer) stateAt() uint64  { return f.pages() * f.pageSize }
 func (f *footer) footerAt() uint64 { return f.stateAt() + f.stateSize + wordSize }
 func (f *footer) size() uint64     { return f.footerAt() + footerSize }
 
@@ -90,7 +143,9 @@ func (f *footer) verify(part []byte, offset uint64) ([]byte, error) {
 }
 
 func (f *footer) encode() (b []byte) {
-	for _, word := range [...]uint64{formatVersion, uint64(f.shard), f.seed, f.after, f.last, f.fingerprint, f.tier, f.items, f.stateSize} {
+	for _, word := range [...]uint64{
+		formatVersion, uint64(f.shard), f.seed, f.after, f.last, f.fingerprint, f.tier, f.pageSize, f.linkPages, f.rowPages, f.stateSize,
+	} {
 		b = wire.Word(b, word)
 	}
 	return wire.Word(b, xxh3.Hash(b))
@@ -100,13 +155,15 @@ func decodeFooter(b *[footerSize]byte) (footer, error) {
 	r := wire.NewReader(b[:])
 	version := r.Word()
 	f := footer{shard: topology.ShardID(r.Word()), seed: r.Word(), span: span{r.Word(), r.Word()}}
-	f.fingerprint, f.tier, f.items, f.stateSize = r.Word(), r.Word(), r.Word(), r.Word()
+	f.fingerprint, f.tier, f.pageSize = r.Word(), r.Word(), r.Word()
+	f.linkPages, f.rowPages, f.stateSize = r.Word(), r.Word(), r.Word()
 	switch {
 	case r.Word() != xxh3.Hash(b[:footerSize-wordSize]):
-		return footer{}, fmt.Errorf("%w in the footer", errChecksum)
+		return footer{}, fmt.Errorf("%w in the footer, or an older format", errChecksum)
 	case version != formatVersion:
 		return footer{}, fmt.Errorf("it has format %d, and this build reads format %d", version, formatVersion)
-	case f.tier > topTier || f.items > maxItems || f.stateSize > maxStateSize:
+	case f.tier > topTier || f.pageSize < minPageBytes || f.pageSize > maxPageBytes ||
+		f.linkPages > maxPages || f.rowPages > maxPages || f.stateSize > maxStateSize:
 		return footer{}, errors.New("its footer is out of range")
 	}
 	return f, nil

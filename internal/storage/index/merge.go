@@ -1,159 +1,150 @@
 package index
 
 import (
+	"cmp"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
 
-const (
-	// mergeWidth runs of one tier make one of the next. More would mean fewer
-	// rewrites of each item, and more filters to try for each bet.
-	mergeWidth = 4
-	// topTier's runs, of up to 270 million items, are never merged.
-	topTier = 6
-	// mergePause follows each chunk, and holds a tier's merges below 130 MB/s.
-	// Half a million bets a second need about 10.
-	mergePause = 2 * time.Millisecond
-)
+// merge is the content of a run that replaces several consecutive ones.
+type merge struct {
+	index   *shardIndex
+	inputs  []*run // Oldest first.
+	tier    uint64
+	cursors []*cursor // In the same order: those that have items left in the tree being merged.
+	row     []byte    // Scratch space.
+}
 
-// tier returns where the runs of a tier start in the chain, and how many there are.
-func (x *shardIndex) tier(tier uint64) (first, count int) {
-	for _, r := range x.runs {
-		if r.tier > tier {
-			first++
-		} else if r.tier == tier {
-			count++
+func (m *merge) shard() *shardIndex { return m.index }
+
+func (m *merge) begin() (footer, error) {
+	oldest, newest := m.inputs[0], m.inputs[len(m.inputs)-1]
+	f := footer{shard: oldest.shard, seed: oldest.seed, span: span{oldest.after, newest.last}, fingerprint: newest.fingerprint, tier: m.tier}
+	return f, m.open((*footer).links)
+}
+
+func (m *merge) open(which func(*footer) tree) error {
+	for _, r := range m.inputs {
+		if c, err := newCursor(r, which(&r.footer)); err != nil {
+			return err
+		} else if len(c.items) > 0 {
+			m.cursors = append(m.cursors, c)
 		}
 	}
-	return first, count
+	return nil
 }
 
-// startMerges merges the oldest runs of each tier that has enough. The caller holds mu.
-func (x *shardIndex) startMerges() {
-	if x.err != nil || x.store.closing.Err() != nil {
-		return
-	}
-	x.heldUp = false
-	for tier := range uint64(topTier) {
-		first, count := x.tier(tier)
-		if count < mergeWidth || x.runs[first].merging {
-			continue
-		}
-		inputs := slices.Clone(x.runs[first : first+mergeWidth])
-		if slices.ContainsFunc(inputs, isDamaged) || !x.store.room.Load().Spares(sizeOf(inputs)) {
-			x.heldUp = true
-			continue
-		}
-		setMerging(inputs, true)
-		x.store.background.Go(func() { x.replace(inputs) })
-	}
-}
-
-func sizeOf(runs []*run) (bytes int64) {
-	for _, r := range runs {
-		bytes += int64(r.size())
-	}
-	return bytes
-}
-
-func setMerging(runs []*run, merging bool) {
-	for _, r := range runs {
-		r.merging = merging
-	}
-}
-
-// replace merges some runs, puts the result in their place, and deletes them.
-func (x *shardIndex) replace(inputs []*run) {
-	merged, err := x.merge(inputs)
-	if errors.Is(err, ErrDamaged) {
-		x.finish(nil, func() { setMerging(inputs, false) }) // It starts again once the run is rebuilt.
-		return
-	}
-	x.finish(err, func() {
-		first := slices.Index(x.runs, inputs[0])
-		x.runs = slices.Replace(x.runs, first, first+len(inputs), merged)
-	})
-	if err != nil {
-		return
-	}
-	// Were the deletions to reach the disk before the new name, a crash would
-	// cost a long replay.
-	err = x.store.fs.SyncDir(x.dir)
-	for _, r := range inputs {
-		if err = errors.Join(err, r.file.Close()); err == nil {
-			err = r.fs.Remove(r.path)
+func (m *merge) fill(w *writer) (done bool, err error) {
+	for !w.full() && err == nil {
+		switch {
+		case len(m.cursors) > 0 && !w.inRows:
+			err = m.copyLink(w)
+		case !w.inRows:
+			w.endLinks()
+			err = m.open((*footer).rows)
+		case len(m.cursors) > 0:
+			err = m.copyRow(w)
+		default:
+			return true, nil
 		}
 	}
-	if err != nil {
-		x.store.log.Warn("merged index runs stay on disk until the next restart", "shard", x.id, "error", err)
-	}
+	return false, err
 }
 
-func (x *shardIndex) merge(inputs []*run) (*run, error) {
-	oldest, newest := inputs[0], inputs[len(inputs)-1]
-	f := footer{shard: x.id, seed: x.seed, span: span{oldest.after, newest.last}, fingerprint: newest.fingerprint, tier: oldest.tier + 1}
-	x.store.writing[f.tier].Lock()
-	defer x.store.writing[f.tier].Unlock()
-	if err := x.store.closing.Err(); err != nil {
-		return nil, err
+// copyLink writes the least link. With so few runs, looking at each is quicker than keeping a heap.
+func (m *merge) copyLink(w *writer) error {
+	least := m.cursors[0]
+	for _, c := range m.cursors[1:] {
+		if c.items.key() < least.items.key() {
+			least = c
+		}
 	}
-	state, err := foldStates(inputs)
-	if err != nil {
-		return nil, err
-	}
-	for _, r := range inputs {
-		f.items += r.items
-	}
-	w := newWriter(x.store.fs, x.dir, f, func() error {
-		time.Sleep(mergePause)
-		return x.store.closing.Err()
-	})
-	if err := mergeItems(w, inputs); err != nil {
-		w.abandon()
-		return nil, err
-	}
-	return w.finish(state)
+	w.add(least.items.key(), least.items.value())
+	return m.advance(least)
 }
 
-func foldStates(runs []*run) ([]byte, error) {
-	states := make([][]byte, len(runs))
-	for i, r := range runs {
+// copyRow writes the least row, folded with the same market's rows in later runs.
+func (m *merge) copyRow(w *writer) error {
+	least := slices.MinFunc(m.cursors, compareRows) // Of equals, it returns the first.
+	key := least.items.key()
+	m.row = append(m.row[:0], least.items.value()...)
+	for {
+		if err := m.advance(least); err != nil {
+			return err
+		} else if len(m.cursors) == 0 {
+			break
+		}
+		least = slices.MinFunc(m.cursors, compareRows)
+		id, older := readRow(m.row)
+		nextID, newer := readRow(least.items.value())
+		if least.items.key() != key || nextID != id {
+			break
+		}
+		folded, err := ledger.FoldRow(older, newer)
+		if err != nil {
+			return err
+		}
+		m.row = appendRow(m.row[:0], nextID, folded)
+	}
+	w.add(key, m.row)
+	return nil
+}
+
+func compareRows(a, b *cursor) int {
+	if order := cmp.Compare(a.items.key(), b.items.key()); order != 0 {
+		return order
+	}
+	first, _ := readRow(a.items.value())
+	second, _ := readRow(b.items.value())
+	return cmp.Compare(first, second)
+}
+
+func (m *merge) advance(c *cursor) error {
+	err := c.advance()
+	if len(c.items) == 0 {
+		m.cursors = slices.DeleteFunc(m.cursors, func(other *cursor) bool { return other == c })
+	}
+	return err
+}
+
+// end folds the inputs' states. They hold only live markets, so they fit in memory.
+func (m *merge) end() ([]byte, error) {
+	states := make([][]byte, len(m.inputs))
+	for i, r := range m.inputs {
 		var err error
 		if states[i], err = r.readState(); err != nil {
 			return nil, r.condemn(err)
 		}
 	}
-	return ledger.Fold(runs[0].seed, states)
+	return ledger.FoldStates(m.inputs[0].after, states)
 }
 
-// mergeItems gives w the items of some runs, in order. With so few runs, looking
-// at each is quicker than keeping a heap.
-func mergeItems(w *writer, runs []*run) error {
-	var cursors []*cursor
-	for _, r := range runs {
-		c := newCursor(r)
-		if more, err := c.advance(); err != nil {
-			return err
-		} else if more {
-			cursors = append(cursors, c)
+func (m *merge) install(merged *run) {
+	x := m.index
+	x.install(merged, m.inputs)
+	// If the deletions reached the disk before the new name, a crash would cost a long replay.
+	err := x.store.FS.SyncDir(x.dir)
+	for _, r := range m.inputs {
+		if r.release(); err == nil {
+			err = x.store.FS.Remove(r.path)
 		}
 	}
-	for len(cursors) > 0 && w.err == nil {
-		least, lowest := 0, cursors[0].head.hi
-		for i, c := range cursors {
-			if hi := c.head.hi; hi < lowest {
-				least, lowest = i, hi
-			}
-		}
-		w.add(cursors[least].head)
-		if more, err := cursors[least].advance(); err != nil {
-			return err
-		} else if !more {
-			cursors = slices.Delete(cursors, least, least+1)
-		}
+	if err != nil {
+		x.store.Log.Warn("merged index runs stay on disk until the next restart", "shard", x.id, "error", err)
 	}
-	return nil
+}
+
+// fail lets a merge that met damage start again once the run has been rebuilt.
+func (m *merge) fail(err error) {
+	x := m.index
+	if !errors.Is(err, ErrDamaged) {
+		x.fail(err)
+		return
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	setMerging(m.inputs, false)
+	x.heldUp = true
 }

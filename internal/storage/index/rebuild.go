@@ -1,201 +1,151 @@
 package index
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"slices"
-	"sort"
+	"math"
+	"path/filepath"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
 
-const (
-	// replayStepBytes is how much of the log one step of a rebuild applies.
-	replayStepBytes = 512 << 10
-	// maxLostPages bounds the memory of a rebuild to some 64 MiB of items. A run with
-	// more bad pages is rebuilt in several rounds, each of which replays its span.
-	maxLostPages = 16 << 10
-	// maxReplayStates is how many states a replay keeps before it folds them.
-	maxReplayStates = 64
-)
+// replayStepBytes is how much of the log one step of a rebuild applies.
+const replayStepBytes = 512 << 10
 
-// rebuild writes a new copy of a damaged run, while the old one goes on serving its
-// sound pages. It takes those pages from the old file. It gets the rest from the log,
-// by applying the run's span to a ledger of its own.
-//
-// Items with equal tags can lie on both sides of a page's edge. So it goes by tags:
-// a tag is lost if a bad page could hold it, and all items with lost tags come from the log.
+// rebuild makes a damaged run again, while the old one goes on serving its sound pages.
+// It applies the run's span of the log to a ledger of its own, which has a scratch
+// index. Then it merges the scratch index's runs into one. So it needs no more memory
+// than a ledger does, and twice the run's size on disk.
 type rebuild struct {
-	*check
-	roundPages int // How many bad pages one round makes good.
-	out        *writer
-	state      []byte // The run's, once it is known.
+	index *shardIndex
+	old   *run
 
-	// A round covers the pages from page up to end, and the tags that they start.
-	page, end uint64
-	replay    *replay // Nil once the round's lost items have been found.
-	found     []item  // Those that have yet to be written, in order.
-}
+	scratch *scratchIndex
+	ledger  *ledger.Ledger
+	failure error // It is reported once the scratch index is idle, and can be deleted.
 
-// step does a bounded piece of the work, and returns the new run after the last.
-func (b *rebuild) step(buf []byte) (*run, error) {
-	switch {
-	case b.replay != nil:
-		return nil, b.replayStep()
-	case b.page < b.end:
-		return nil, b.copyStep(buf)
-	case b.page < b.run.pages() || b.state == nil:
-		return nil, b.beginRound()
-	case b.out.added != b.run.items:
-		return nil, fmt.Errorf("%w: the log gives it %d items, not %d", errNotFromLog, b.out.added, b.run.items)
-	}
-	return b.out.finish(b.state)
+	final *finalMerge // Nil until the replay is over.
+	lane  lane        // Writes final. It has no job: step drives it.
 }
 
 // errNotFromLog means that trying again would not help.
 var errNotFromLog = errors.New("the run cannot be made again from the log")
 
-func (b *rebuild) beginRound() (err error) {
-	if b.state == nil && !b.badState {
-		if b.state, err = b.run.readState(); err != nil {
-			return err
-		}
+// step does a bounded piece of the work. After an error from the log that wraps
+// ledger.ErrMending it may be called again.
+func (b *rebuild) step() (done bool, err error) {
+	switch {
+	case b.ledger == nil:
+		return false, b.begin()
+	case b.final != nil:
+		return b.lane.writeChunk(b.final)
+	case b.failure == nil && b.ledger.Applied() < b.old.last:
+		return false, b.replay()
 	}
-	first, _ := slices.BinarySearch(b.badPages, b.page)
-	if b.end = b.run.pages(); first+b.roundPages < len(b.badPages) {
-		b.end = b.badPages[first+b.roundPages]
+	x := b.scratch.shardIndex
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.writing > 0 {
+		return false, nil
+	} else if errors.Is(b.failure, errNotFromLog) {
+		return false, b.failure
+	} else if err := errors.Join(b.failure, x.err); err != nil {
+		return false, errors.New(err.Error()) // It is final, even if its cause was ErrMending.
 	}
-	if first == len(b.badPages) && b.state != nil {
-		return nil
-	}
-	b.replay, err = b.shard.newReplay(b.run, b.state == nil, func(t tag) bool {
-		return (b.page == 0 || t >= b.run.fences[b.page]) && (b.end == b.run.pages() || t < b.run.fences[b.end]) && b.lost(t)
-	})
-	return err
+	b.final = &finalMerge{merge{index: b.index, inputs: x.runs, tier: b.old.tier}, b.old}
+	return false, nil
 }
 
-// lost reports whether a bad page could hold t. A page's tags run from its fence up
-// to and including the next page's.
-func (b *rebuild) lost(t tag) bool {
-	fences := b.run.fences
-	i := sort.Search(len(b.badPages), func(i int) bool { return fences[b.badPages[i]] > t })
-	return i > 0 && (b.badPages[i-1]+1 == b.run.pages() || t <= fences[b.badPages[i-1]+1])
-}
-
-func (b *rebuild) replayStep() (err error) {
-	p := b.replay
-	if err := p.step(); err != nil || p.ledger.Applied() < p.last {
-		return err
+func (b *rebuild) begin() (err error) {
+	x, store := b.index, b.index.store
+	if !store.room.Load().Fits(2 * int64(b.old.size())) {
+		return errors.New("it waits for room on the disk")
 	}
-	if p.keepsState {
-		b.state, err = ledger.Fold(b.run.seed, p.states)
-	}
-	slices.SortFunc(p.items, func(a, b item) int { return cmp.Or(cmp.Compare(a.hi, b.hi), cmp.Compare(a.lo, b.lo)) })
-	b.found, b.replay = p.items, nil
-	return err
-}
-
-// copyStep merges some of the sound pages with the items that came from the log.
-func (b *rebuild) copyStep(buf []byte) error {
-	for stop := min(b.end, b.page+chunkSize/pageSize); b.page < stop; b.page++ {
-		if _, bad := slices.BinarySearch(b.badPages, b.page); bad {
-			b.writeFoundBelow(b.run.fences[b.page])
-			continue
-		}
-		page, err := b.run.readPart(buf[:pageSize], b.page*pageSize)
-		if err != nil {
-			return err
-		}
-		for stored := range slices.Chunk(b.run.itemsOf(page, b.page), itemSize) {
-			if it := readItem(stored); !b.lost(it.tag()) {
-				b.writeFoundBelow(it.tag())
-				b.out.add(it)
-			}
-		}
-	}
-	if b.page == b.end {
-		b.writeFoundBelow(1 << hashBits)
-	}
-	return b.out.err
-}
-
-func (b *rebuild) writeFoundBelow(t tag) {
-	for ; len(b.found) > 0 && b.found[0].tag() < t; b.found = b.found[1:] {
-		b.out.add(b.found[0])
-	}
-}
-
-// replay applies one run's span of the log again. It is the index of the ledger that
-// it drives, and keeps only the links that are wanted.
-type replay struct {
-	ledger *ledger.Ledger
-	source source
-	before ledger.Restored // The index as it was when the span began.
-	last   uint64
-
-	wants      func(tag) bool
-	items      []item
-	keepsState bool
-	states     [][]byte
-}
-
-func (x *shardIndex) newReplay(r *run, keepsState bool, wants func(tag) bool) (_ *replay, err error) {
-	p := &replay{source: x.source, before: ledger.Restored{Seed: r.seed, Applied: r.after}, last: r.last, wants: wants, keepsState: keepsState}
+	store.Log.Error("an index run is damaged, and will be rebuilt from the log", "file", b.old.path)
+	b.scratch = &scratchIndex{shardIndex: newShardIndex(store, x.id, filepath.Join(x.dir, "rebuild"), x.source)}
+	b.scratch.seed, b.scratch.saved, b.scratch.recent.after = x.seed, b.old.after, b.old.after
 	for _, earlier := range x.chain() {
-		if earlier.last > r.after {
+		if earlier.last > b.old.after {
 			break
 		}
 		state, err := earlier.readState()
 		if err != nil {
-			return nil, earlier.condemn(err)
+			return earlier.condemn(err)
 		}
-		p.before.States = append(p.before.States, state)
+		b.scratch.states = append(b.scratch.states, state)
 	}
-	p.ledger, err = ledger.Load(p, nil) // Applying reads no earlier batch.
-	p.before.States = nil
-	return p, err
-}
-
-func (p *replay) step() error {
-	entries, err := p.source.log.Entries(p.ledger.Applied()+1, p.last+1, replayStepBytes)
-	for _, e := range entries {
-		if err := p.ledger.Apply(e.Index, e.Epoch, e.Batch(), nil); err != nil {
-			return fmt.Errorf("%w: %w", errNotFromLog, err)
-		}
+	if err := store.FS.MkdirAll(b.scratch.dir); err != nil {
+		return err
 	}
+	b.ledger, err = ledger.Load(b.scratch, nil) // Applying reads no earlier batch.
+	b.scratch.states = nil
 	return err
 }
 
-// Restore implements ledger.Index.
-func (p *replay) Restore() (ledger.Restored, error) { return p.before, nil }
+func (b *rebuild) replay() error {
+	entries, err := b.index.source.log.Entries(b.ledger.Applied()+1, b.old.last+1, replayStepBytes)
+	if errors.Is(err, ledger.ErrMending) {
+		return err
+	}
+	b.failure = err
+	for _, e := range entries {
+		// The last entry must end in a checkpoint, so it waits until one is possible.
+		if !b.ledger.Ready() || e.Index == b.old.last && !b.scratch.shardIndex.Due(math.MaxInt) {
+			break
+		}
+		b.scratch.atEnd = e.Index == b.old.last
+		if err := b.ledger.Apply(e.Index, e.Epoch, e.Batch(), nil); err != nil {
+			if b.scratch.failed() {
+				b.failure = err
+			} else {
+				b.failure = fmt.Errorf("%w: %w", errNotFromLog, err)
+			}
+			break
+		}
+	}
+	return nil
+}
 
-// Add implements ledger.Index.
-func (p *replay) Add(hash uint64, link ledger.Link) {
-	if t := tagOf(hash); p.wants(t) {
-		p.items = append(p.items, newItem(t, link))
+// cleanUp deletes the scratch index, which must be idle. What it cannot delete, the next boot will.
+func (b *rebuild) cleanUp() {
+	b.lane.abandon()
+	if x := b.scratch; x != nil {
+		_, _ = x.close(), x.store.FS.RemoveAll(x.dir)
 	}
 }
 
-// Lookup implements ledger.Index.
-func (p *replay) Lookup(uint64, []ledger.Link) ([]ledger.Link, error) {
-	return nil, errors.New("a replay of the log looks nothing up")
+// scratchIndex is an index that starts in the middle of a log, for a ledger that only applies.
+type scratchIndex struct {
+	*shardIndex
+	states [][]byte // Of the runs before it.
+	atEnd  bool     // The entry being applied is its last.
 }
 
-// Warm implements ledger.Index.
-func (p *replay) Warm([]uint64) {}
+// Restore implements ledger.Index. Nothing is looked up, so the markets' filters need never grow.
+func (x *scratchIndex) Restore() (ledger.Restored, error) {
+	tuning := ledger.Tuning{KeysPerBlock: math.MaxInt32, IgnoredHashBits: x.store.Tuning.IgnoredHashBits}
+	return ledger.Restored{Seed: x.seed, Applied: x.saved, States: x.states, Tuning: tuning}, nil
+}
+
+// MayHaveRow implements ledger.Index. Any market may be in the runs before this index.
+func (x *scratchIndex) MayHaveRow(uint64) bool { return true }
 
 // Due implements ledger.Index.
-func (p *replay) Due(work int) bool { return work >= checkpointWork || p.ledger.Applied() == p.last }
+func (x *scratchIndex) Due(work int) bool { return x.atEnd || x.shardIndex.Due(work) }
 
-// Checkpoint implements ledger.Index.
-func (p *replay) Checkpoint(_ uint64, state []byte) (err error) {
-	if !p.keepsState {
-		return nil
-	}
-	if p.states = append(p.states, state); len(p.states) == maxReplayStates {
-		state, err = ledger.Fold(p.before.Seed, p.states)
-		p.states = [][]byte{state}
-	}
-	return err
+func (x *scratchIndex) failed() bool {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return x.err != nil
+}
+
+// finalMerge merges a scratch index into the run that replaces a damaged one, under the same name.
+type finalMerge struct {
+	merge
+	old *run
+}
+
+func (m *finalMerge) install(r *run) {
+	m.index.install(r, []*run{m.old})
+	m.old.release()
 }

@@ -2,8 +2,6 @@ package index
 
 import (
 	"cmp"
-	"crypto/rand"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -18,7 +16,7 @@ import (
 func (x *shardIndex) Restore() (ledger.Restored, error) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	names, err := x.store.fs.List(x.dir)
+	names, err := x.store.FS.List(x.dir)
 	if err != nil {
 		return ledger.Restored{}, err
 	}
@@ -31,7 +29,7 @@ func (x *shardIndex) Restore() (ledger.Restored, error) {
 	var states [][]byte
 	for _, name := range names {
 		path := filepath.Join(x.dir, name)
-		if s, ok := parseFileName(name); ok && s.after == x.last {
+		if s, ok := parseFileName(name); ok && s.after == x.saved {
 			state, err := x.extend(path, s)
 			if err == nil {
 				states = append(states, state)
@@ -39,18 +37,22 @@ func (x *shardIndex) Restore() (ledger.Restored, error) {
 			} else if !errors.Is(err, errUnsound) {
 				return ledger.Restored{}, fmt.Errorf("restoring the index: %w", err)
 			}
-			x.store.log.Warn("dropping an index run, to rebuild it from the log", "file", path, "reason", err)
+			x.store.Log.Warn("dropping an index run, to rebuild it from the log", "file", path, "reason", err)
 		}
-		if err := x.store.fs.RemoveAll(path); err != nil {
+		if err := x.store.FS.RemoveAll(path); err != nil {
 			return ledger.Restored{}, err
 		}
 	}
 	if len(x.runs) == 0 {
-		x.seed = newSeed()
+		x.seed = x.store.Random()
 	}
-	x.publish()
 	x.startMerges()
-	return ledger.Restored{Seed: x.seed, Applied: x.last, States: states}, nil
+	x.recent.after, x.previous.after = x.saved, x.saved
+	t := x.store.Tuning
+	return ledger.Restored{
+		Seed: x.seed, Applied: x.saved, States: states,
+		Tuning: ledger.Tuning{CacheBytes: t.MarketCacheBytes / x.store.Shards, KeysPerBlock: t.KeysPerBlock, IgnoredHashBits: t.IgnoredHashBits},
+	}, nil
 }
 
 // errUnsound blames a run itself. Any other failure, such as a lack of file
@@ -59,21 +61,22 @@ var errUnsound = errors.New("the run is unsound")
 
 // extend adds a run to the end of the chain, and returns its state.
 func (x *shardIndex) extend(path string, s span) ([]byte, error) {
-	r, state, err := openRun(x.store.fs, path)
+	r, state, err := openRun(x.store, path)
 	if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != syscall.EIO && errno != syscall.EISDIR {
 		return nil, err
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", errUnsound, err)
 	}
-	if err := x.admit(r, s); err != nil {
-		return nil, errors.Join(err, r.file.Close())
+	if err := x.checkNext(r, s); err != nil {
+		r.release()
+		return nil, err
 	}
-	x.runs, x.seed, x.last = append(x.runs, r), r.seed, r.last
+	x.runs, x.seed, x.saved = append(x.runs, r), r.seed, r.last
 	return state, nil
 }
 
-// admit checks that a run, whose name gives the span s, can be the next in the chain.
-func (x *shardIndex) admit(r *run, s span) error {
+// checkNext checks that a run, whose name gives the span s, can be the next in the chain.
+func (x *shardIndex) checkNext(r *run, s span) error {
 	n := len(x.runs)
 	if r.shard != x.id || r.span != s || (n > 0 && (r.seed != x.seed || r.tier > x.runs[n-1].tier)) {
 		return fmt.Errorf("%w: it does not follow the runs before it", errUnsound)
@@ -84,10 +87,4 @@ func (x *shardIndex) admit(r *run, s span) error {
 		return err
 	}
 	return fmt.Errorf("%w: it is ahead of the log, or was made from another", errUnsound)
-}
-
-func newSeed() uint64 {
-	var b [8]byte
-	rand.Read(b[:])
-	return binary.LittleEndian.Uint64(b[:])
 }

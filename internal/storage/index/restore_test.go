@@ -2,9 +2,11 @@ package index
 
 import (
 	"errors"
-	"os"
+	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 )
 
 func TestOnlyRunsOfThisLogAreRestored(t *testing.T) {
@@ -21,12 +23,12 @@ func TestOnlyRunsOfThisLogAreRestored(t *testing.T) {
 		"the log of another cluster": {fakeLog{last: 900, fork: 1, other: otherData}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			d := newDisk(t)
+			d := newDisk(t, 0)
 			x, _ := d.start()
 			d.grow(x, mergeWidth+2, 100)
 			d.log = c.log
 			x, last := d.start()
-			if last != c.want || len(contentsOf(t, x.dir)) != len(x.runs) {
+			if last != c.want || len(d.files()) != len(x.runs) {
 				t.Fatalf("restored entry %d, want %d, and no other file", last, c.want)
 			}
 			must(t, findAll(t, x, last))
@@ -35,34 +37,38 @@ func TestOnlyRunsOfThisLogAreRestored(t *testing.T) {
 }
 
 func TestARunOfAnotherIndexIsNotChained(t *testing.T) {
-	ours, theirs := newDisk(t), newDisk(t)
+	ours, theirs := newDisk(t, 0), newDisk(t, 1)
 	x, _ := ours.start()
 	y, _ := theirs.start()
 	ours.grow(x, 3, 100)
 	theirs.grow(y, 3, 100)
-	must(t, os.Rename(y.runs[1].path, x.runs[1].path))
+	ours.write(x.runs[1].path, theirs.files()[theirs.fs.Files(y.dir)[1]])
 	if _, last := ours.start(); last != 100 {
 		t.Fatalf("restored entry %d, past a run whose hashes have another seed", last)
 	}
 }
 
 func TestAFailureElsewhereCostsNoRun(t *testing.T) {
-	d := newDisk(t)
+	d := newDisk(t, 0)
 	x, _ := d.start()
 	d.grow(x, 2, 100)
 
 	d.log.err = errors.New("the log cannot be read")
-	if _, err := d.boot().Restore(); !errors.Is(err, d.log.err) {
+	if _, err := d.open().Restore(); !errors.Is(err, d.log.err) {
 		t.Fatalf("got %v, want the log's error", err)
 	}
 	d.log.err = nil
 
-	path, kept := x.runs[0].path, d.dir+".kept"
-	must(t, errors.Join(os.Rename(path, kept), os.Symlink(path, path)))
-	if _, err := d.boot().Restore(); !errors.Is(err, syscall.ELOOP) {
+	d.fs.Intercept(func(op memfs.Op) error {
+		if strings.HasSuffix(op.Path, ".run") {
+			return syscall.EMFILE
+		}
+		return nil
+	})
+	if _, err := d.open().Restore(); !errors.Is(err, syscall.EMFILE) {
 		t.Fatalf("got %v, want the system's error", err)
 	}
-	must(t, os.Rename(kept, path))
+	d.fs.Intercept(nil)
 
 	if _, last := d.start(); last != 200 {
 		t.Fatalf("restored entry %d, want all 200", last)

@@ -1,50 +1,58 @@
 package index
 
 import (
-	"encoding/binary"
-	"errors"
 	"fmt"
-	"slices"
-	"sort"
+	"sync"
 	"sync/atomic"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
-// run is an immutable file of the items of one span, in the order of their tags,
-// with the changes to the ledger's state over that span.
+// run is an immutable file with the links, rows and state of one span of the log.
 type run struct {
-	filter filter
-	fences []tag // The first tag of each page.
 	footer
-	fs   files.FS
-	file files.File
-	path string
+	store *Store
+	file  files.File
+	path  string
+	// users counts the shard's chain and each reader. The last to leave closes the
+	// file, so a search can go on reading a run that has been merged and deleted.
+	users atomic.Int32
 
-	damaged atomic.Bool // It waits to be rebuilt. Its sound pages still serve.
-
-	// The shard's mutex guards the rest.
-	merging  bool
-	badPages map[uint64]error // Those that lookups have met. A disk can take seconds to fail each read.
+	damaged  atomic.Bool // It waits to be rebuilt. Its sound pages still serve.
+	badPages sync.Map    // The errors that seeks have met, by page. A disk can take seconds to fail each read.
+	merging  bool        // The shard's mutex guards this.
 }
 
-// openRun reads and verifies all of a run but its pages, which are verified
-// whenever they are read. It returns the run's state too.
-func openRun(fs files.FS, path string) (_ *run, state []byte, err error) {
-	r := &run{fs: fs, path: path}
-	if r.file, err = fs.Open(path); err != nil {
+func newRun(store *Store, path string, file files.File, f footer) *run {
+	r := &run{footer: f, store: store, file: file, path: path}
+	r.users.Store(1)
+	return r
+}
+
+// openRun reads and verifies a run's footer and state. Its pages are verified
+// whenever they are read.
+func openRun(store *Store, path string) (_ *run, state []byte, err error) {
+	file, err := store.FS.Open(path)
+	if err != nil {
 		return nil, nil, err
 	}
+	r := newRun(store, path, file, footer{})
 	if err = r.readFooter(); err == nil {
-		if err = r.readSummary(); err == nil {
-			state, err = r.readState()
-		}
+		state, err = r.readState()
 	}
 	if err != nil {
-		return nil, nil, errors.Join(err, r.file.Close())
+		r.release()
+		return nil, nil, err
 	}
 	return r, state, nil
+}
+
+// release ends one use of the run. Nothing unsynced can be lost by closing it.
+func (r *run) release() {
+	if r.users.Add(-1) == 0 {
+		_ = r.file.Close()
+	}
 }
 
 func (r *run) readFooter() error {
@@ -66,18 +74,6 @@ func (r *run) readFooter() error {
 	return nil
 }
 
-func (r *run) readSummary() error {
-	summary, err := r.readPart(make([]byte, r.stateAt()-r.summaryAt()), r.summaryAt())
-	if err != nil {
-		return err
-	}
-	r.filter, r.fences = summary[:filterSize(r.items)], make([]tag, r.pages())
-	for i := range r.fences {
-		r.fences[i] = tag(binary.LittleEndian.Uint64(summary[len(r.filter)+i*wordSize:]))
-	}
-	return nil
-}
-
 func (r *run) readState() ([]byte, error) {
 	return r.readPart(make([]byte, r.footerAt()-r.stateAt()), r.stateAt())
 }
@@ -90,39 +86,13 @@ func (r *run) readPart(buf []byte, offset uint64) ([]byte, error) {
 	return r.verify(buf, offset)
 }
 
-// itemsOf returns a verified page without its padding.
-func (r *run) itemsOf(page []byte, n uint64) []byte {
-	return page[:min(itemsPerPage, r.items-n*itemsPerPage)*itemSize]
-}
-
-// lookup appends the links under t. It nearly always reads one page, into buf.
-func (r *run) lookup(t tag, links []ledger.Link, buf *[pageSize]byte) ([]ledger.Link, error) {
-	// The page before the first fence at or above t may end with t.
-	first, _ := slices.BinarySearch(r.fences, t)
-	for n := uint64(max(first-1, 0)); n < r.pages() && r.fences[n] <= t; n++ {
-		page, err := r.readPage(n, buf)
-		if err != nil {
-			return nil, err
-		}
-		items := r.itemsOf(page, n)
-		skip := sort.Search(len(items)/itemSize, func(i int) bool { return readItem(items[i*itemSize:]).tag() >= t })
-		for items = items[skip*itemSize:]; len(items) > 0 && readItem(items).tag() == t; items = items[itemSize:] {
-			links = append(links, readItem(items).link())
-		}
+func (r *run) readPage(number uint64, buf []byte) ([]byte, error) {
+	if err, bad := r.badPages.Load(number); bad {
+		return nil, err.(error)
 	}
-	return links, nil
-}
-
-func (r *run) readPage(n uint64, buf *[pageSize]byte) ([]byte, error) {
-	if err := r.badPages[n]; err != nil {
-		return nil, err
-	}
-	page, err := r.readPart(buf[:], n*pageSize)
+	page, err := r.readPart(buf, number*r.pageSize)
 	if err != nil {
-		if r.badPages == nil {
-			r.badPages = make(map[uint64]error)
-		}
-		r.badPages[n] = err
+		r.badPages.Store(number, err)
 	}
 	return page, err
 }
@@ -133,45 +103,47 @@ func (r *run) condemn(cause error) error {
 	return fmt.Errorf("%w: %w: %s: %w", ledger.ErrMending, ErrDamaged, r.path, cause)
 }
 
-// cursor reads a run's items in order, many pages at a time.
+func isDamaged(r *run) bool { return r.damaged.Load() }
+
+// cursor reads all of a tree's items in order, a chunk at a time.
 type cursor struct {
-	run   *run
-	next  uint64 // The page after the one in items.
-	buf   []byte
-	pages []byte // Read, and not yet verified.
-	items []byte // Verified, and not yet taken.
-	head  item
+	run    *run
+	unread tree
+	buf    []byte
+	pages  []byte // Read, and not yet verified.
+	items  items  // Verified. The first is the current one. There are none at the end.
 }
 
-func newCursor(r *run) *cursor { return &cursor{run: r, buf: make([]byte, chunkSize)} }
-
-// advance moves head to the next item, and returns false if there is none.
-func (c *cursor) advance() (bool, error) {
-	if len(c.items) == 0 {
-		if c.next == c.run.pages() {
-			return false, nil
-		}
-		if err := c.turnPage(); err != nil {
-			return false, c.run.condemn(err)
-		}
-	}
-	c.head, c.items = readItem(c.items), c.items[itemSize:]
-	return true, nil
+func newCursor(r *run, t tree) (*cursor, error) {
+	pages := min(t.end-t.first, max(1, uint64(r.store.Tuning.ChunkBytes)/r.pageSize))
+	c := &cursor{run: r, unread: t, buf: make([]byte, pages*r.pageSize)}
+	return c, c.nextLeaf()
 }
 
-func (c *cursor) turnPage() error {
-	offset := c.next * pageSize
-	if len(c.pages) == 0 {
-		c.pages = c.buf[:min(chunkSize, c.run.summaryAt()-offset)]
-		if _, err := c.run.file.ReadAt(c.pages, int64(offset)); err != nil {
-			return err
+func (c *cursor) advance() error {
+	if c.items = c.items.next(); len(c.items) > 0 {
+		return nil
+	}
+	return c.nextLeaf()
+}
+
+func (c *cursor) nextLeaf() error {
+	for size := c.run.pageSize; len(c.items) == 0 && c.unread.first < c.unread.end; c.unread.first++ {
+		offset := c.unread.first * size
+		if len(c.pages) == 0 {
+			c.pages = c.buf[:min(uint64(len(c.buf)), c.unread.end*size-offset)]
+			if _, err := c.run.file.ReadAt(c.pages, int64(offset)); err != nil {
+				return c.run.condemn(err)
+			}
 		}
+		page, err := c.run.verify(c.pages[:size], offset)
+		if err != nil {
+			return c.run.condemn(err)
+		}
+		if level, items := parsePage(page); level == 0 {
+			c.items = items
+		}
+		c.pages = c.pages[size:]
 	}
-	page, err := c.run.verify(c.pages[:pageSize], offset)
-	if err != nil {
-		return err
-	}
-	c.items, c.pages = c.run.itemsOf(page, c.next), c.pages[pageSize:]
-	c.next++
 	return nil
 }

@@ -3,7 +3,6 @@ package index
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -11,7 +10,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/storage/space"
 )
 
-// The rests between steps. A step of a check reads at most chunkSize, 256 KiB.
+// The rests between steps. A step of a check reads one chunk: 256 KiB by default.
 const (
 	// quickRest holds the first pass after a boot, and any mending, below 128 MiB/s of
 	// the index and 256 MiB/s of the log.
@@ -32,8 +31,7 @@ type scrubber struct {
 	passes  int      // How many have begun.
 	idle    int      // Steps since the last one ended.
 
-	urgent  *check   // Of the run that is being mended,
-	rebuild *rebuild // and once that check is done, its rebuild.
+	rebuild *rebuild // The one under way, or nil.
 	warned  bool     // Of a rebuild that cannot go on.
 }
 
@@ -42,19 +40,19 @@ type scrubber struct {
 // merge has found damaged. Old keys are needed most after a failover, which is the
 // worst time to find them rotten. Calls must overlap neither each other nor Close.
 func (s *Store) Scrub() (rest time.Duration) {
-	s.room.Store(new(space.Of(s.fs, s.dir)))
+	s.room.Store(new(space.Of(s.FS, s.dir)))
 	sc, shards := &s.scrubber, s.all()
 	if sc.buf == nil {
-		sc.buf = make([]byte, chunkSize)
+		sc.buf = make([]byte, max(s.Tuning.ChunkBytes, maxPageBytes))
 	}
 	for _, x := range shards {
-		if r := x.upkeep(); r != nil && sc.urgent == nil {
-			sc.urgent = newCheck(x, r)
+		if r := x.upkeep(); r != nil && sc.rebuild == nil {
+			sc.rebuild = &rebuild{index: x, old: r}
 		}
 	}
 	switch {
-	case sc.urgent != nil:
-		return s.mendStep()
+	case sc.rebuild != nil:
+		return s.rebuildStep()
 	case len(sc.pending) > 0:
 		sc.scrubStep()
 	case sc.passes == 0 || sc.idle == passRests:
@@ -80,17 +78,11 @@ func (s *Store) DamagedRuns() (count int) {
 	return count
 }
 
-func (s *Store) all() (shards []*shardIndex) {
+func (s *Store) all() []*shardIndex {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, id := range slices.Sorted(maps.Keys(s.shards)) {
-		shards = append(shards, s.shards[id])
-	}
-	return shards
+	return s.shards
 }
-
-// chain does not wait for a lookup, which may be waiting for the disk.
-func (x *shardIndex) chain() []*run { return *x.published.Load() }
 
 // upkeep starts any merges that were waiting for room. It returns the oldest damaged
 // run, since a rebuild needs the states of those before it, unless a merge is reading that.
@@ -106,8 +98,6 @@ func (x *shardIndex) upkeep() *run {
 	return nil
 }
 
-func isDamaged(r *run) bool { return r.damaged.Load() }
-
 func (sc *scrubber) beginPass(shards []*shardIndex) {
 	for _, x := range shards {
 		for _, r := range x.chain() {
@@ -120,53 +110,37 @@ func (sc *scrubber) beginPass(shards []*shardIndex) {
 // scrubStep reads about a chunk. A run that has been merged or rebuilt since the pass
 // began is skipped. If its file is closed under the read, condemning it does no harm.
 func (sc *scrubber) scrubStep() {
-	for read := uint64(0); read < chunkSize && len(sc.pending) > 0; {
+	for read := uint64(0); read < uint64(len(sc.buf)) && len(sc.pending) > 0; {
 		c := sc.pending[0]
-		if c.done() || c.damaged() || !slices.Contains(c.shard.chain(), c.run) {
+		if c.done() || isDamaged(c.run) || !slices.Contains(c.shard.chain(), c.run) {
 			sc.pending[0], sc.pending = nil, sc.pending[1:]
 			continue
 		}
 		before := c.at
-		if c.step(sc.buf); c.damaged() {
+		if !c.step(sc.buf) {
 			c.run.damaged.Store(true)
 		}
-		read += max(c.at-before, pageSize)
+		read += max(c.at-before, c.run.pageSize)
 	}
 }
 
-// mendStep checks the whole of a damaged run, and then rebuilds it.
-func (s *Store) mendStep() (rest time.Duration) {
+func (s *Store) rebuildStep() (rest time.Duration) {
 	sc := &s.scrubber
-	x, old := sc.urgent.shard, sc.urgent.run
-	switch {
-	case sc.rebuild != nil:
-	case !s.room.Load().Fits(int64(old.size())):
-		s.warnOnce(old, errors.New("it waits for room on the disk"))
-		sc.urgent = nil
-		return retryRest
-	case !sc.urgent.done():
-		sc.urgent.step(sc.buf)
-		return quickRest
-	default:
-		s.log.Error("an index run is damaged, and will be rebuilt from the log", "file", old.path, "bad_pages", len(sc.urgent.badPages))
-		sc.rebuild = &rebuild{check: sc.urgent, roundPages: s.roundPages, out: newWriter(s.fs, x.dir, old.footer, func() error { return nil })}
-	}
-	mended, err := sc.rebuild.step(sc.buf)
-	switch {
-	case mended != nil:
-		x.finish(nil, func() { x.runs[slices.Index(x.runs, old)] = mended })
-		_ = old.file.Close() // It was only read.
-		s.log.Info("rebuilt a damaged index run", "file", old.path)
-		sc.urgent, sc.rebuild, sc.warned = nil, nil, false
+	b := sc.rebuild
+	switch done, err := b.step(); {
+	case done:
+		s.Log.Info("rebuilt a damaged index run", "file", b.old.path)
+		sc.abandon()
+		sc.warned = false
 	case err == nil:
-	case errors.Is(err, ledger.ErrMending) && sc.rebuild.replay != nil:
+	case errors.Is(err, ledger.ErrMending) && !errors.Is(err, ErrDamaged):
 		return retryRest // The log has a hole, which a peer will fill.
 	case errors.Is(err, errNotFromLog):
 		sc.abandon()
-		x.finish(fmt.Errorf("%w: %s: %w", ErrDamaged, old.path, err), nil)
+		b.index.fail(fmt.Errorf("%w: %s: %w", ErrDamaged, b.old.path, err))
 	default:
 		sc.abandon()
-		s.warnOnce(old, err)
+		s.warnOnce(b.old, err)
 		return retryRest
 	}
 	return quickRest
@@ -174,14 +148,14 @@ func (s *Store) mendStep() (rest time.Duration) {
 
 func (sc *scrubber) abandon() {
 	if sc.rebuild != nil {
-		sc.rebuild.out.abandon()
+		sc.rebuild.cleanUp()
+		sc.rebuild = nil
 	}
-	sc.urgent, sc.rebuild = nil, nil
 }
 
 func (s *Store) warnOnce(r *run, why error) {
 	if !s.scrubber.warned {
-		s.log.Warn("cannot rebuild a damaged index run yet, and will keep trying", "file", r.path, "reason", why)
+		s.Log.Warn("cannot rebuild a damaged index run yet, and will keep trying", "file", r.path, "reason", why)
 	}
 	s.scrubber.warned = true
 }

@@ -2,8 +2,6 @@ package index
 
 import (
 	"errors"
-	"log/slog"
-	"math"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -14,6 +12,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 )
 
@@ -21,6 +20,7 @@ import (
 type replica struct {
 	t      *testing.T
 	fs     *memfs.FS
+	tasks  background.Manual
 	store  *Store
 	index  *shardIndex
 	ledger *ledger.Ledger
@@ -31,10 +31,10 @@ type replica struct {
 	records map[ledger.Key]ledger.Record
 }
 
-// hasty checkpoints often, so that a few thousand records make runs of several tiers.
-type hasty struct{ ledger.Index }
+const pageSize = 4096
 
-func (hasty) Due(work int) bool { return work >= 1500 }
+// scrubTuning checkpoints often, so that a few thousand records make runs of several tiers.
+var scrubTuning = Tuning{CheckpointWork: 1500, PageBytes: pageSize, ChunkBytes: 64 * pageSize, PageCacheBytes: 1, MarketCacheBytes: 1}
 
 func newReplica(t *testing.T) *replica {
 	rng := rand.New(rand.NewPCG(1, 2))
@@ -49,12 +49,12 @@ func (r *replica) boot() {
 		must(r.t, r.store.Close())
 	}
 	var err error
-	r.store, err = openOn(r.fs, "/index", slog.New(slog.DiscardHandler))
+	r.store, err = Open("/index", Options{FS: r.fs, Runner: &r.tasks, Random: r.rng.Uint64, Tuning: scrubTuning})
 	must(r.t, err)
 	index, err := r.store.Shard(topology.Shard(topology.North, 0), shard.Stored{Last: uint64(len(r.entries))}, r)
 	must(r.t, err)
 	r.index = index.(*shardIndex)
-	r.ledger, err = ledger.Load(hasty{index}, r)
+	r.ledger, err = ledger.Load(index, r)
 	must(r.t, err)
 }
 
@@ -65,7 +65,9 @@ func (r *replica) Entries(lo, hi uint64, _ int) ([]shard.Entry, error) {
 	return r.entries[lo-1 : min(hi-1, lo+6)], nil
 }
 
-func (r *replica) Batch(entry uint64) (topology.Epoch, []byte, error) {
+func (r *replica) Cached(uint64) (topology.Epoch, []byte, bool) { return 0, nil, false }
+
+func (r *replica) Read(entry uint64) (topology.Epoch, []byte, error) {
 	return 1, r.entries[entry-1].Batch(), nil
 }
 
@@ -76,7 +78,15 @@ func (r *replica) grow(entries int) {
 	for range entries {
 		for range 100 {
 			req := ledgertest.RandomRequest(r.rng, 1e15)
+			if r.rng.IntN(4) == 0 {
+				req = ledgertest.OnShortLivedMarket(r.rng, req, 20*len(r.entries))
+			}
 			if _, known := r.records[req.Key]; !known {
+				if !r.ledger.CanDecide(req.Market) {
+					if _, _, _, err := ledgertest.Find(r.ledger, req.Key); errors.Is(err, ledger.ErrMending) {
+						continue
+					}
+				}
 				draft.Decide(&req, 1e15)
 			}
 		}
@@ -88,7 +98,7 @@ func (r *replica) grow(entries int) {
 				r.records[rec.Key] = *rec
 			}
 		}))
-		r.store.background.Wait()
+		r.tasks.Advance(time.Minute)
 	}
 }
 
@@ -96,7 +106,7 @@ func (r *replica) grow(entries int) {
 func (r *replica) scrubFor(d time.Duration) {
 	for d > 0 {
 		d -= r.store.Scrub()
-		r.store.background.Wait()
+		r.tasks.Advance(time.Minute)
 	}
 }
 
@@ -104,7 +114,7 @@ func (r *replica) scrubFor(d time.Duration) {
 func (r *replica) findAll() (undecided int) {
 	r.t.Helper()
 	for key, want := range r.records {
-		got, _, found, err := r.ledger.Find(key)
+		got, _, found, err := ledgertest.Find(r.ledger, key)
 		if errors.Is(err, ledger.ErrMending) {
 			undecided++
 		} else if err != nil || !found || !reflect.DeepEqual(got, want) {
@@ -114,24 +124,47 @@ func (r *replica) findAll() (undecided int) {
 	return undecided
 }
 
-// itemsOf returns a run's items in a fixed order.
-func itemsOf(t *testing.T, r *run) (items [][2]uint64) {
-	for c := newCursor(r); ; items = append(items, [2]uint64{c.head.hi, c.head.lo}) {
-		more, err := c.advance()
-		if must(t, err); !more {
-			slices.SortFunc(items, func(a, b [2]uint64) int { return slices.Compare(a[:], b[:]) })
-			return items
+// readAll reads every market from its end to its start.
+func (r *replica) readAll() {
+	counts := map[string]int{}
+	for key := range r.records {
+		counts[key.Market]++
+	}
+	for market, count := range counts {
+		view, err := ledgertest.Read(r.ledger, market, 0, count)
+		must(r.t, err)
+		var escrow int64
+		for _, rec := range view.Records {
+			if escrow += rec.Liability; rec != r.records[rec.Key] {
+				r.t.Fatalf("read %+v", rec)
+			}
+		}
+		if int(view.Position) != count || view.Escrow != escrow {
+			r.t.Fatalf("%s is at position %d with escrow %d, want %d and %d", market, view.Position, view.Escrow, count, escrow)
 		}
 	}
 }
 
+// itemsOf returns the tag and entry of each of a run's links, in a fixed order. Whether a
+// link knows its previous entry depends on what was in memory: readAll checks those.
+func itemsOf(t *testing.T, r *run) (links [][2]uint64) {
+	c, err := newCursor(r, r.links())
+	for ; err == nil && len(c.items) > 0; err = c.advance() {
+		links = append(links, [2]uint64{c.items.key(), readLink(c.items.value()).Entry})
+	}
+	must(t, err)
+	slices.SortFunc(links, func(a, b [2]uint64) int { return slices.Compare(a[:], b[:]) })
+	return links
+}
+
 func TestRotAnywhereInARunIsFoundAndRebuiltWithNoRestart(t *testing.T) {
 	for name, where := range map[string]func(*run) []uint64{
-		"first page": func(*run) []uint64 { return []uint64{0} },
-		"last page":  func(r *run) []uint64 { return []uint64{r.summaryAt() - 1} },
-		"summary":    func(r *run) []uint64 { return []uint64{r.summaryAt() + 5} },
-		"state":      func(r *run) []uint64 { return []uint64{r.stateAt() + 5} },
-		"footer":     func(r *run) []uint64 { return []uint64{r.size() - 1} },
+		"first page":         func(*run) []uint64 { return []uint64{0} },
+		"root of the links":  func(r *run) []uint64 { return []uint64{r.linkPages*pageSize - 1} },
+		"first page of rows": func(r *run) []uint64 { return []uint64{r.linkPages*pageSize + 5} },
+		"last page":          func(r *run) []uint64 { return []uint64{r.stateAt() - 1} },
+		"state":              func(r *run) []uint64 { return []uint64{r.stateAt() + 5} },
+		"footer":             func(r *run) []uint64 { return []uint64{r.size() - 1} },
 		"all over": func(r *run) (offsets []uint64) {
 			for at := uint64(0); at < r.size(); at += 2*pageSize - 700 {
 				offsets = append(offsets, at)
@@ -143,7 +176,6 @@ func TestRotAnywhereInARunIsFoundAndRebuiltWithNoRestart(t *testing.T) {
 			t.Run(name, func(t *testing.T) {
 				r := newReplica(t)
 				r.grow(90)
-				r.store.roundPages = 2
 				r.scrubFor(time.Second)
 				var before [][][2]uint64
 				for _, run := range r.index.runs {
@@ -167,7 +199,7 @@ func TestRotAnywhereInARunIsFoundAndRebuiltWithNoRestart(t *testing.T) {
 				}
 
 				// The states are right if the ledger can carry on from them.
-				saved := r.index.last
+				saved := r.index.saved
 				if r.boot(); r.ledger.Applied() != saved {
 					t.Fatalf("restored entry %d, want %d", r.ledger.Applied(), saved)
 				}
@@ -176,6 +208,7 @@ func TestRotAnywhereInARunIsFoundAndRebuiltWithNoRestart(t *testing.T) {
 				}
 				r.grow(5)
 				r.findAll()
+				r.readAll()
 			})
 		}
 	}
@@ -186,7 +219,7 @@ func TestWhileARunWaitsToBeRebuiltOnlyItsBadPagesFail(t *testing.T) {
 	r.grow(20)
 	newest := r.index.runs[len(r.index.runs)-1]
 	must(t, r.fs.FlipBit(newest.path, 7, 0))
-	if undecided := r.findAll(); undecided == 0 || undecided > 2*itemsPerPage {
+	if undecided := r.findAll(); undecided == 0 || undecided > pageSize/8 {
 		t.Fatalf("%d of %d keys cannot be looked up", undecided, len(r.records))
 	}
 	r.grow(90) // Its tier cannot be merged meanwhile.
@@ -202,14 +235,29 @@ func TestWhileARunWaitsToBeRebuiltOnlyItsBadPagesFail(t *testing.T) {
 	}
 }
 
-// Items with one tag lie on both sides of a page's edge.
-func TestABadPageLosesTheTagsAtBothOfItsEdges(t *testing.T) {
-	r := &run{fences: []tag{5, 10, 10, 20}, footer: footer{items: 4 * itemsPerPage}}
-	for page, want := range [][]tag{{5, 9, 10}, {10}, {10, 11, 20}, {20, 21, math.MaxUint32}} {
-		b := rebuild{check: &check{run: r, badPages: []uint64{uint64(page)}}}
-		if got := slices.DeleteFunc([]tag{4, 5, 9, 10, 11, 20, 21, math.MaxUint32}, func(t tag) bool { return !b.lost(t) }); !slices.Equal(got, want) {
-			t.Errorf("with page %d bad, the lost tags are %v, want %v", page, got, want)
-		}
+func TestDamageThatIsMetAtBootCostsNoRunAndNoFilter(t *testing.T) {
+	r := newReplica(t)
+	r.grow(90)
+	saved, damaged := r.index.saved, r.index.runs[0]
+	for page := range damaged.linkPages {
+		must(t, r.fs.FlipBit(damaged.path, int64(page*pageSize), 0))
+	}
+	if r.boot(); r.ledger.Applied() != saved || r.store.DamagedRuns() != 1 {
+		t.Fatalf("restored entry %d of %d, with %d damaged runs", r.ledger.Applied(), saved, r.store.DamagedRuns())
+	}
+	for _, e := range r.entries[saved:] {
+		must(t, r.ledger.Apply(e.Index, 1, e.Batch(), nil))
+	}
+	if r.findAll() == 0 {
+		t.Fatal("no key met the damage")
+	}
+	r.scrubFor(10 * time.Second)
+	if _, _, p, err := r.ledger.Find(ledger.Key{Market: "north.m0", Account: "new"}); p != ledger.Unknown || err != nil {
+		t.Fatalf("without its filter, a market gave presence %d and error %v", p, err)
+	}
+	undecided := r.findAll()
+	if _, _, p, err := r.ledger.Find(ledger.Key{Market: "north.m0", Account: "new"}); undecided > 0 || p != ledger.Absent || err != nil {
+		t.Fatalf("after the rebuild, %d keys are undecided, and a new one has presence %d and error %v", undecided, p, err)
 	}
 }
 
@@ -245,12 +293,12 @@ func TestTheScrubKeepsToItsPace(t *testing.T) {
 	})
 	total := 0
 	for range 200 {
-		if rest := r.store.Scrub(); read > 2*chunkSize || rest < scrubRest {
+		if rest := r.store.Scrub(); read > 2*scrubTuning.ChunkBytes || rest < scrubRest {
 			t.Fatalf("a step read %d bytes, and rested for %v", read, rest)
 		}
 		total, read = total+read, 0
 	}
-	if size := sizeOf(r.index.runs); int64(total) < size || size < chunkSize {
+	if size := sizeOf(r.index.runs); int64(total) < size || size < int64(scrubTuning.ChunkBytes) {
 		t.Fatalf("it read %d bytes of an index of %d", total, size)
 	}
 }

@@ -1,30 +1,18 @@
 package index
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
 
-const (
-	// checkpointWork is the work after which a checkpoint is due. It bounds the
-	// replay after a crash.
-	checkpointWork = 1 << bucketBits
-	// maxWork bounds the table. While the background is behind, checkpoints are
-	// put off until there is this much work. Then the ledger waits.
-	maxWork = 8 * checkpointWork
-	// maxWaitingRuns bounds the runs that are still to be merged, and so the
-	// cost of a lookup. With this many, the background counts as behind.
-	maxWaitingRuns = 48
-)
-
-// shardIndex implements ledger.Index. Every link is in exactly one of recent,
-// saving and runs.
+// shardIndex implements ledger.Index.
 type shardIndex struct {
 	store  *Store
 	id     topology.ShardID
@@ -32,146 +20,171 @@ type shardIndex struct {
 	source source
 	seed   uint64
 
-	// These belong to the ledger's goroutine.
-	recent  *table
-	last    uint64 // The entry of the last checkpoint begun.
-	page    [pageSize]byte
-	touched byte // See Warm.
-
-	// The background takes mu only to swap in its results, never across I/O.
-	mu      sync.Mutex
-	changed sync.Cond
-	saving  *table // Being written as a run, or nil.
-	spare   *table // The last one written, for reuse.
-	runs    []*run // A chain from the start of the log. Tiers never rise along it.
-	heldUp  bool   // A merge waits for room, or for a run to be rebuilt.
-	err     error  // The first failure, which is final.
-
-	published atomic.Pointer[[]*run] // A copy of runs, for those who must not wait for mu.
+	// mu is never held across I/O, so the ledger's goroutine may take it.
+	mu sync.Mutex
+	// recent has the links since the last checkpoint, and previous has that checkpoint's.
+	// Those stay after they are saved, so that a recent retry always finds its link in
+	// memory. Only the ledger's goroutine changes the tables.
+	recent, previous *table
+	// runs is a chain from the start of the log to the entry saved. Tiers never rise
+	// along it. The slice is replaced, never changed, so readers may keep it.
+	runs    []*run
+	saved   uint64
+	writing int   // Runs that are in the lanes.
+	heldUp  bool  // A merge waits for room, or for a run to be rebuilt.
+	err     error // The first failure, which is final.
 }
 
 func newShardIndex(store *Store, id topology.ShardID, dir string, from source) *shardIndex {
-	x := &shardIndex{store: store, id: id, dir: dir, source: from, recent: newTable()}
-	x.changed.L = &x.mu
-	x.publish()
-	return x
+	return &shardIndex{store: store, id: id, dir: dir, source: from, recent: new(table), previous: new(table)}
 }
-
-func (x *shardIndex) publish() { x.published.Store(new(slices.Clone(x.runs))) }
 
 // Add implements ledger.Index.
-func (x *shardIndex) Add(hash uint64, link ledger.Link) {
-	if link.Entry > maxEntry {
-		invariant.Fail("shard %s has outgrown its index at entry %d", x.id, link.Entry)
-	}
-	x.recent.add(newItem(tagOf(hash), link))
-}
+func (x *shardIndex) Add(tag ledger.Tag, link ledger.Link) { x.recent.add(tag, link) }
 
-// Lookup implements ledger.Index.
-func (x *shardIndex) Lookup(hash uint64, links []ledger.Link) ([]ledger.Link, error) {
+// Publish implements ledger.Index.
+func (x *shardIndex) Publish() {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if x.err != nil {
-		return nil, x.err
-	}
-	t := tagOf(hash)
-	for _, r := range x.runs {
-		if !r.filter.mayHold(t) {
-			continue
-		}
-		var err error
-		if links, err = r.lookup(t, links, &x.page); err != nil {
-			return nil, r.condemn(err)
-		}
-	}
-	if x.saving != nil {
-		links = x.saving.lookup(t, links)
-	}
-	return x.recent.lookup(t, links), nil
+	x.recent.publish(x.store.Tuning.CheckpointWork)
+	x.previous.publish(x.store.Tuning.CheckpointWork)
 }
 
-// Warm implements ledger.Index. It touches every cache line that a miss will need.
-// The loops are short enough for the processor to wait for many at once. Go has no
-// prefetch instruction, so the loads are kept alive by storing their sum.
-func (x *shardIndex) Warm(hashes []uint64) {
+// Recent implements ledger.Index.
+func (x *shardIndex) Recent(tag ledger.Tag, links []ledger.Link) ([]ledger.Link, uint64) {
+	x.Publish()
+	return x.previous.lookup(tag, x.recent.lookup(tag, links)), x.previous.after
+}
+
+// MayHaveRow implements ledger.Index. It asks the filters in the cached pages.
+func (x *shardIndex) MayHaveRow(hash uint64) bool {
 	x.mu.Lock()
-	defer x.mu.Unlock()
-	sum := x.recent.warm(hashes)
-	if x.saving != nil {
-		sum += x.saving.warm(hashes)
+	runs := x.runs
+	x.mu.Unlock()
+	for _, r := range slices.Backward(runs) {
+		s := seek{run: r, starts: []uint64{hash}}
+		if err := s.through(r.rows()); err != nil || s.stopped {
+			return true
+		}
 	}
-	for _, r := range x.runs {
-		sum += r.filter.warm(hashes)
-	}
-	x.touched = sum
+	return false
 }
 
-// Due implements ledger.Index.
+// Due implements ledger.Index. After a failure it is always true, so that Checkpoint reports it.
 func (x *shardIndex) Due(work int) bool {
-	if work < checkpointWork {
-		return false
-	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	return work >= maxWork || !x.behind()
+	return x.err != nil || work >= x.store.Tuning.CheckpointWork && !x.behind()
 }
 
-// behind reports whether a checkpoint would have to wait. One that would fail need not.
-// Nor does it wait for merges that are held up: slower lookups are better than none.
+// Full implements ledger.Index.
+func (x *shardIndex) Full(work int) bool { return work >= x.store.Tuning.MaxWork && !x.Due(work) }
+
+// behind reports whether the last checkpoint is still being saved, or too many runs wait to be merged.
+// Merges that are held up do not count: slower searches are better than no bets.
 func (x *shardIndex) behind() bool {
 	_, top := x.tier(topTier)
-	return x.err == nil && (x.saving != nil || len(x.runs)-top >= maxWaitingRuns && !x.heldUp)
+	return x.saved < x.recent.after || len(x.runs)-top >= x.store.Tuning.MaxWaitingRuns && !x.heldUp
 }
 
 // Checkpoint implements ledger.Index.
-func (x *shardIndex) Checkpoint(applied uint64, state []byte) error {
+func (x *shardIndex) Checkpoint(c ledger.Checkpoint) error {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	for x.behind() {
-		x.changed.Wait()
-	}
 	if x.err != nil {
 		return x.err
 	}
-	full := x.recent
-	f := footer{shard: x.id, seed: x.seed, span: span{x.last, applied}, items: uint64(len(full.items))}
-	if x.spare == nil {
-		x.spare = newTable()
-	}
-	x.spare.reset()
-	x.recent, x.saving, x.spare, x.last = x.spare, full, nil, applied
-	x.store.background.Go(func() {
-		r, err := x.save(full, f, state)
-		x.finish(err, func() { x.runs, x.saving, x.spare = append(x.runs, r), nil, full })
-	})
+	invariant.Check(x.saved == x.recent.after, "shard %s began a checkpoint while it was saving another", x.id)
+	x.previous.reset(c.Applied)
+	x.recent, x.previous = x.previous, x.recent
+	x.writing++
+	x.store.lanes[0].add(&checkpoint{index: x, span: span{x.saved, c.Applied}, links: x.previous.added, Checkpoint: c})
 	return nil
 }
 
-// save writes a table as a run. It never pauses: the ledger may be waiting.
-func (x *shardIndex) save(tb *table, f footer, state []byte) (_ *run, err error) {
-	if f.fingerprint, err = x.source.fingerprint(f.last); err != nil {
-		return nil, err
+// tier returns where the runs of a tier start in the chain, and how many there are.
+func (x *shardIndex) tier(tier uint64) (first, count int) {
+	for _, r := range x.runs {
+		if r.tier > tier {
+			first++
+		} else if r.tier == tier {
+			count++
+		}
 	}
-	x.store.writing[0].Lock()
-	defer x.store.writing[0].Unlock()
-	w := newWriter(x.store.fs, x.dir, f, func() error { return nil })
-	for _, it := range tb.sorted() {
-		w.add(it)
-	}
-	return w.finish(state)
+	return first, count
 }
 
-// finish ends a piece of background work: it installs the result and starts
-// whatever merges that allows, or it fails the index.
-func (x *shardIndex) finish(err error, install func()) {
+// startMerges merges the oldest runs of each tier that has enough. The caller holds mu.
+func (x *shardIndex) startMerges() {
+	width := x.store.Tuning.MergeWidth
+	x.heldUp = false
+	for tier := range uint64(topTier) {
+		first, count := x.tier(tier)
+		if count < width || x.runs[first].merging || x.err != nil {
+			continue
+		}
+		inputs := x.runs[first : first+width]
+		if slices.ContainsFunc(inputs, isDamaged) || !x.store.room.Load().Spares(sizeOf(inputs)) {
+			x.heldUp = true
+			continue
+		}
+		setMerging(inputs, true)
+		x.writing++
+		x.store.lanes[tier+1].add(&merge{index: x, inputs: inputs, tier: tier + 1})
+	}
+}
+
+func sizeOf(runs []*run) (bytes int64) {
+	for _, r := range runs {
+		bytes += int64(r.size())
+	}
+	return bytes
+}
+
+func setMerging(runs []*run, merging bool) {
+	for _, r := range runs {
+		r.merging = merging
+	}
+}
+
+// install puts a new run into the chain: in place of some runs that cover the same
+// span, or at the end if there are none.
+func (x *shardIndex) install(r *run, replaced []*run) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if err == nil {
-		install()
-		x.publish()
-		x.startMerges()
-	} else if x.err == nil {
+	first := len(x.runs)
+	if len(replaced) > 0 {
+		first = slices.Index(x.runs, replaced[0])
+	}
+	x.runs = slices.Concat(x.runs[:first], []*run{r}, x.runs[first+len(replaced):])
+	x.saved = max(x.saved, r.last)
+	x.startMerges()
+}
+
+// chain returns the runs as they are now. Any of them may be merged and closed at any time.
+func (x *shardIndex) chain() []*run {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return x.runs
+}
+
+// fail stops the index for good. The ledger hears of it at its next job or entry.
+func (x *shardIndex) fail(err error) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.err == nil {
 		x.err = fmt.Errorf("index of shard %s: %w", x.id, err)
 	}
-	x.changed.Broadcast()
+}
+
+// close deletes the damaged runs, so that the next boot replays the log in their place.
+// No run may be being written.
+func (x *shardIndex) close() (err error) {
+	x.fail(fs.ErrClosed) // So no reader pins a run from here on.
+	for _, r := range x.chain() {
+		if r.release(); isDamaged(r) {
+			err = errors.Join(err, x.store.FS.RemoveAll(r.path))
+		}
+	}
+	return err
 }

@@ -1,18 +1,20 @@
 package index
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 	"github.com/kestrel-odds/homeward/internal/storage/space"
 )
@@ -23,38 +25,41 @@ var ErrDamaged = errors.New("the index is damaged, and will be rebuilt from the 
 
 // Store holds the indexes of one node, each shard's in a directory of its own.
 type Store struct {
-	fs  files.FS
-	dir string
-	log *slog.Logger
+	Options
+	dir   string
+	pages *lru.Cache[pageID, []byte] // Inner pages.
 
-	closing    context.Context
-	beginClose context.CancelFunc
-	background sync.WaitGroup
+	tasks  *background.Group
+	lanes  [topTier + 1]lane
+	sorter sorter // Only the first lane uses it.
 
-	// The log syncs on the same disk, and every bet waits for it. So the whole
-	// node writes one run of each tier at a time. A long merge then never holds
-	// up the short ones, which keep the runs few.
-	writing [topTier + 1]sync.Mutex
-
-	room       atomic.Pointer[space.Space] // As of the last Scrub.
-	scrubber   scrubber
-	roundPages int // maxLostPages, except in tests.
+	room     atomic.Pointer[space.Space] // As of the last Scrub.
+	scrubber scrubber
 
 	mu     sync.Mutex
-	shards map[topology.ShardID]*shardIndex
+	shards []*shardIndex
 }
 
 // Open returns the store in dir, which it creates if need be.
-func Open(dir string, log *slog.Logger) (*Store, error) { return openOn(files.OS, dir, log) }
-
-func openOn(fs files.FS, dir string, log *slog.Logger) (*Store, error) {
-	if err := fs.MkdirAll(dir); err != nil {
+func Open(dir string, o Options) (*Store, error) {
+	o = o.withDefaults()
+	pages, err := lru.New[pageID, []byte](max(1, o.Tuning.PageCacheBytes/o.Tuning.PageBytes))
+	if err = errors.Join(err, o.FS.MkdirAll(dir)); err != nil {
 		return nil, fmt.Errorf("opening the index: %w", err)
 	}
-	s := &Store{fs: fs, dir: dir, log: log, shards: map[topology.ShardID]*shardIndex{}}
-	s.roundPages = maxLostPages
-	s.room.Store(new(space.Of(fs, dir)))
-	s.closing, s.beginClose = context.WithCancel(context.Background())
+	s := &Store{Options: o, dir: dir, pages: pages, tasks: background.NewGroup(o.Runner)}
+	s.room.Store(new(space.Of(o.FS, dir)))
+	for tier := range s.lanes {
+		l := &s.lanes[tier]
+		if tier > 0 { // A checkpoint never pauses: its ledger may be waiting for it.
+			l.pause = o.Tuning.MergePause
+		}
+		l.job = s.tasks.NewJob(func() {
+			if l.step() {
+				l.job.Schedule(l.pause)
+			}
+		})
+	}
 	return s, nil
 }
 
@@ -63,38 +68,38 @@ func openOn(fs files.FS, dir string, log *slog.Logger) (*Store, error) {
 func (s *Store) Shard(id topology.ShardID, stored shard.Stored, log shard.Log) (ledger.Index, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.shards[id] != nil {
+	if slices.ContainsFunc(s.shards, func(x *shardIndex) bool { return x.id == id }) {
 		return nil, fmt.Errorf("the index of shard %s is already in use", id)
 	}
 	dir := filepath.Join(s.dir, strings.ReplaceAll(id.String(), "/", "-"))
-	if err := s.fs.MkdirAll(dir); err != nil {
+	if err := s.FS.MkdirAll(dir); err != nil {
 		return nil, fmt.Errorf("opening the index of shard %s: %w", id, err)
 	}
-	s.shards[id] = newShardIndex(s, id, dir, source{log, stored})
-	return s.shards[id], nil
+	x := newShardIndex(s, id, dir, source{log, stored})
+	s.shards = append(s.shards, x)
+	return x, nil
 }
 
-// Close finishes the checkpoints under way, and abandons the merges. No shard's
-// index may be in use.
+// Close finishes the checkpoints under way, and abandons the merges. No ledger may be
+// in use, but its jobs may: they either finish or fail with fs.ErrClosed.
 func (s *Store) Close() error {
-	s.beginClose()
-	s.background.Wait()
+	s.tasks.Close()
+	for s.lanes[0].step() {
+	}
+	for tier := range s.lanes {
+		s.lanes[tier].abandon()
+	}
 	s.scrubber.abandon()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var err error
 	for _, x := range s.shards {
-		for _, r := range x.runs {
-			err = errors.Join(err, r.file.Close())
-			if r.damaged.Load() {
-				err = errors.Join(err, s.fs.RemoveAll(r.path))
-			}
-		}
+		err = errors.Join(err, x.close())
 	}
-	clear(s.shards)
+	s.shards = nil
 	return err
 }
 
 // Erase removes the indexes in dir, which must not be open. A crash may leave
 // some of their files, and any set of those is an earlier checkpoint.
-func Erase(dir string) error { return files.OS.RemoveAll(dir) }
+func Erase(fs files.FS, dir string) error { return fs.RemoveAll(dir) }

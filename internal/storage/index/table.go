@@ -1,94 +1,106 @@
 package index
 
-import "github.com/kestrel-odds/homeward/internal/core/ledger"
+import (
+	"math/bits"
 
-// table holds the items since the last checkpoint. It is a chained hash table
-// with no pointers, and it never rehashes. Its buckets are in the order of their
-// tags, which makes it cheap to sort.
+	"github.com/kestrel-odds/homeward/internal/base/invariant"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+// table holds the links of one checkpoint in memory. It is a chained hash table
+// with no pointers, and it never rehashes.
 //
-// Items join their chains only when a lookup needs them. That overlaps the waits
-// for their buckets, and a replica that only applies never waits at all.
+// Adding a link only appends it, and needs no lock. Links join their chains when
+// they are published, many at a time, so that the cache misses overlap. publish and
+// lookup need the shard's lock, and lookup sees only what has been published.
 type table struct {
-	items   []item
-	buckets []bucket
-	next    []uint32 // For each item that is chained: the next one's index plus one, or zero.
+	after uint64 // The links point to entries after this one.
+	added []packedLink
+
+	published []packedLink // A prefix of added.
+	buckets   []uint32     // The index plus one of a chain's first link, or zero.
+	next      []uint32     // The same for the link after each published one.
 }
 
-// There is a bucket for each item of a usual checkpoint.
-const bucketBits = 16
-
-type bucket struct {
-	first uint32 // An item's index plus one, or zero.
-	// hints has one bit set for each item, picked by its tag. Most lookups are
-	// for absent tags, and end here without visiting an item.
-	hints uint32
+// packedLink is a tag and a link in two words.
+type packedLink struct {
+	tag     ledger.Tag
+	entries uint64 // Previous, above Entry minus the table's after.
 }
 
-func newTable() *table { return &table{buckets: make([]bucket, 1<<bucketBits)} }
+// offsetBits is far more than the entries that fit in Tuning.MaxWork. The other 40
+// bits count a thousand entries a second for 34 years.
+const offsetBits = 24
 
-func (t tag) bucket() uint64 { return uint64(t) >> (hashBits - bucketBits) }
-func (t tag) hint() uint32   { return 1 << (t % 32) }
-
-func (tb *table) add(it item) { tb.items = append(tb.items, it) }
-
-// chain puts the items that were added since it last ran into their buckets.
-func (tb *table) chain() {
-	for _, it := range tb.items[len(tb.next):] {
-		b := &tb.buckets[it.tag().bucket()]
-		tb.next = append(tb.next, b.first)
-		b.first = uint32(len(tb.next))
-		b.hints |= it.tag().hint()
+func (tb *table) add(tag ledger.Tag, link ledger.Link) {
+	if link.Entry>>(64-offsetBits) != 0 || (link.Entry-tb.after)>>offsetBits != 0 {
+		invariant.Fail("entry %d does not fit in an index table that starts after entry %d", link.Entry, tb.after)
 	}
+	tb.added = append(tb.added, packedLink{tag, link.Previous<<offsetBits | (link.Entry - tb.after)})
 }
 
-func (tb *table) warm(hashes []uint64) (sum byte) {
-	for _, hash := range hashes {
-		sum += byte(tb.buckets[tagOf(hash).bucket()].hints)
+func (p packedLink) unpack(after uint64) ledger.Link {
+	return ledger.Link{Entry: after + p.entries%(1<<offsetBits), Previous: p.entries >> offsetBits}
+}
+
+func (tb *table) bucket(tag ledger.Tag) *uint32 {
+	n, _ := bits.Mul64(tag.KeyHash(), uint64(len(tb.buckets)))
+	return &tb.buckets[n]
+}
+
+func (tb *table) publish(buckets int) {
+	if tb.buckets == nil && len(tb.added) > 0 {
+		tb.buckets = make([]uint32, buckets)
 	}
-	return sum
+	for _, p := range tb.added[len(tb.published):] {
+		first := tb.bucket(p.tag)
+		tb.next = append(tb.next, *first)
+		*first = uint32(len(tb.next))
+	}
+	tb.published = tb.added
 }
 
-func (tb *table) lookup(t tag, links []ledger.Link) []ledger.Link {
-	tb.chain()
-	b := tb.buckets[t.bucket()]
-	if b.hints&t.hint() == 0 {
+func (tb *table) lookup(tag ledger.Tag, links []ledger.Link) []ledger.Link {
+	if len(tb.published) == 0 {
 		return links
 	}
-	for i := b.first; i != 0; i = tb.next[i-1] {
-		if it := tb.items[i-1]; it.tag() == t {
-			links = append(links, it.link())
+	for i := *tb.bucket(tag); i != 0; i = tb.next[i-1] {
+		if p := tb.published[i-1]; p.tag == tag {
+			links = append(links, p.unpack(tb.after))
 		}
 	}
 	return links
 }
 
-// sorted returns the items in the order of their tags. It reads only what lookups
-// leave alone, so they can go on meanwhile. It deals the items into their buckets
-// afresh, because following the chains would wait for memory at every step.
-func (tb *table) sorted() []item {
-	starts := make([]uint32, len(tb.buckets)+1)
-	for i := range tb.items {
-		starts[tb.items[i].tag().bucket()+1]++
+// reset empties the table, and keeps its memory.
+func (tb *table) reset(after uint64) {
+	if len(tb.published) > 0 {
+		clear(tb.buckets)
 	}
-	for b := range tb.buckets {
-		starts[b+1] += starts[b]
-	}
-	items := make([]item, len(tb.items))
-	for i := range tb.items {
-		next := &starts[tb.items[i].tag().bucket()]
-		items[*next] = tb.items[i]
-		*next++
-	}
-	// A bucket has an item or two, which is what an insertion sort is good at.
-	for i := range items {
-		for j := i; j > 0 && items[j-1].tag() > items[j].tag(); j-- {
-			items[j-1], items[j] = items[j], items[j-1]
-		}
-	}
-	return items
+	tb.after, tb.added, tb.published, tb.next = after, tb.added[:0], nil, tb.next[:0]
 }
 
-func (tb *table) reset() {
-	clear(tb.buckets)
-	tb.items, tb.next = tb.items[:0], tb.next[:0]
+// sorter sorts links by tag. It is a radix sort, and reuses its memory.
+type sorter struct{ from, to []packedLink }
+
+// sort leaves links as they are. Its result is good until the next call.
+func (s *sorter) sort(links []packedLink) []packedLink {
+	s.from, s.to = append(s.from[:0], links...), append(s.to[:0], links...)
+	for shift := 0; shift < 64; shift += 8 {
+		var places [256]int
+		for i := range s.from {
+			places[byte(s.from[i].tag>>shift)]++
+		}
+		sum := 0
+		for digit, count := range places {
+			places[digit], sum = sum, sum+count
+		}
+		for _, p := range s.from {
+			place := &places[byte(p.tag>>shift)]
+			s.to[*place] = p
+			*place++
+		}
+		s.from, s.to = s.to, s.from
+	}
+	return s.from
 }

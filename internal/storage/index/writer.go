@@ -1,117 +1,162 @@
 package index
 
 import (
-	"errors"
+	"encoding/binary"
 	"fmt"
 	"path/filepath"
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
-	"github.com/kestrel-odds/homeward/internal/storage/files"
+	"github.com/kestrel-odds/homeward/internal/core/keyed"
 )
 
-// chunkSize is the most that a writer has on its way to the disk, and so the
-// most that a sync of the log can find queued ahead of it, for each tier.
-const chunkSize = 64 * pageSize
+// A leaf of rows has a filter of 16 bits a row, up to what fits in an item's value.
+const rowsPerBlock, maxFilterBlocks = 32, 3
 
-// writer makes a run. After its first error it does nothing, and finish reports it.
+// writer makes a run: its links in order, endLinks, its rows in order, and finish. It
+// holds one page for each level of the tree and one chunk, however large the run is.
+// After its first error it does nothing, and finish reports it.
 type writer struct {
 	*run
-	pause   func() error // Called after each chunk. An error abandons the run.
-	buf     []byte       // Not yet written. It starts at a page.
-	written uint64
-	added   uint64
-	newest  tag
+	inRows  bool
+	levels  [][]byte // The items of each level's unfinished page, from the leaves up.
+	lastKey uint64
+	ended   uint64 // Pages.
+	chunk   []byte // Ended pages that are not yet written.
 	err     error
 }
 
-// newWriter starts the run that f describes, but for the size of its state.
-func newWriter(fs files.FS, dir string, f footer, pause func() error) *writer {
-	r := &run{footer: f, fs: fs, path: filepath.Join(dir, f.fileName())}
-	r.filter = make(filter, filterSize(f.items), f.stateAt()-f.summaryAt()) // With room to become the summary.
-	r.fences = make([]tag, 0, f.pages())
-	w := &writer{run: r, pause: pause, buf: make([]byte, 0, chunkSize)}
-	r.file, w.err = fs.Create(w.tempPath())
-	return w
+// newWriter starts the run that f describes, but for its sizes.
+func newWriter(store *Store, dir string, f footer) (*writer, error) {
+	f.pageSize = uint64(store.Tuning.PageBytes)
+	path := filepath.Join(dir, f.fileName())
+	file, err := store.FS.Create(tempPath(path))
+	if err != nil {
+		return nil, writeError(err)
+	}
+	return &writer{run: newRun(store, path, file, f)}, nil
 }
 
-func (w *writer) tempPath() string { return w.path + ".tmp" }
+func tempPath(path string) string { return path + ".tmp" }
 
-// add appends an item, which must not sort before the last.
-func (w *writer) add(it item) {
-	t := it.tag()
-	if t < w.newest {
+func writeError(err error) error {
+	return fmt.Errorf("%w; check the disk and its free space, then restart the node", err)
+}
+
+// add appends an item to the tree that is being written.
+func (w *writer) add(key uint64, value []byte) {
+	if key < w.lastKey {
 		invariant.Fail("%s is out of order, and lookups would miss its links", w.path)
 	}
-	if len(w.buf)%pageSize == 0 {
-		w.fences = append(w.fences, t)
-	}
-	w.filter.add(t)
-	w.buf, w.newest = appendItem(w.buf, it), t
-	if w.added++; len(w.buf)%pageSize == itemsPerPage*itemSize || w.added == w.items {
-		w.endPage()
-	}
+	w.lastKey = key
+	w.addAt(0, key, value)
 }
 
-func (w *writer) endPage() {
-	start := len(w.buf) / pageSize * pageSize
-	w.buf = append(w.buf, make([]byte, start+pageSize-wordSize-len(w.buf))...)
-	w.buf = wire.Word(w.buf, w.checksum(w.buf[start:], w.written+uint64(start)))
-	if len(w.buf) == chunkSize {
-		w.write(w.buf)
-		w.buf = w.buf[:0]
+func (w *writer) addAt(level int, key uint64, value []byte) {
+	if level == len(w.levels) {
+		w.levels = append(w.levels, nil)
 	}
+	if pageHeaderSize+len(w.levels[level])+itemHeaderSize+len(value)+wordSize > int(w.pageSize) {
+		w.endPage(level)
+	}
+	w.levels[level] = append(append(wire.Word(w.levels[level], key), byte(len(value))), value...)
+}
+
+// endPage moves a level's page to the chunk, and lists it in its parent.
+func (w *writer) endPage(level int) {
+	page := items(w.levels[level])
+	child := binary.LittleEndian.AppendUint32(nil, uint32(w.ended))
+	if level == 0 && w.inRows {
+		child = append(child, filterOf(page)...)
+	}
+	w.appendPage(level)
+	w.addAt(level+1, page.key(), child)
+}
+
+func (w *writer) appendPage(level int) {
+	start, page := len(w.chunk), w.levels[level]
+	w.chunk = append(binary.LittleEndian.AppendUint16(append(w.chunk, byte(level)), uint16(len(page))), page...)
+	w.chunk = append(w.chunk, make([]byte, start+int(w.pageSize)-wordSize-len(w.chunk))...)
+	w.chunk = wire.Word(w.chunk, w.checksum(w.chunk[start:], w.ended*w.pageSize))
+	w.levels[level], w.ended = page[:0], w.ended+1
+}
+
+func filterOf(leaf items) keyed.Filter {
+	rows := 0
+	for it := leaf; len(it) > 0; it = it.next() {
+		rows++
+	}
+	filter := make(keyed.Filter, min(1+rows/rowsPerBlock, maxFilterBlocks)*keyed.BlockSize)
+	for it := leaf; len(it) > 0; it = it.next() {
+		filter.Add(filterHash(it.key()))
+	}
+	return filter
+}
+
+// endTree ends the pages that are unfinished. The root is never a leaf, so every leaf of rows has a filter.
+func (w *writer) endTree() {
+	for level := 0; level < len(w.levels); level++ {
+		if level == 0 || level < len(w.levels)-1 {
+			w.endPage(level)
+		} else {
+			w.appendPage(level)
+		}
+	}
+	w.levels, w.lastKey = nil, 0
+}
+
+func (w *writer) endLinks() {
+	w.endTree()
+	w.linkPages, w.inRows = w.ended, true
+}
+
+// full reports whether there is a chunk to flush.
+func (w *writer) full() bool { return len(w.chunk) >= w.store.Tuning.ChunkBytes }
+
+func (w *writer) flush() error {
+	w.write(w.chunk)
+	w.chunk = w.chunk[:0]
+	if w.err != nil {
+		return writeError(w.err)
+	}
+	return nil
 }
 
 // write sends b to the disk a chunk at a time. Left to itself the kernel would
 // hold it all back, and then fill the disk's queue with it at the final sync.
 func (w *writer) write(b []byte) {
-	for chunk := range slices.Chunk(b, chunkSize) {
+	for chunk := range slices.Chunk(b, w.store.Tuning.ChunkBytes) {
 		if w.err == nil {
 			_, w.err = w.file.Write(chunk)
 		}
-		if w.err == nil && len(chunk) == chunkSize {
-			w.err = errors.Join(w.file.WriteBack(), w.pause())
+		if w.err == nil && len(chunk) == w.store.Tuning.ChunkBytes {
+			w.err = w.file.WriteBack()
 		}
-		w.written += uint64(len(chunk))
 	}
 }
 
-// finish completes the run and gives it its name, or removes what there is of it.
+// finish completes the run and gives it its name.
 func (w *writer) finish(state []byte) (*run, error) {
-	if w.err == nil {
-		invariant.Check(w.added == w.items, "%s has %d items, not %d", w.path, w.added, w.items)
-		w.writeTail(state)
-	}
+	w.endTree()
+	w.rowPages, w.stateSize = w.ended-w.linkPages, uint64(len(state))
+	w.write(w.chunk)
+	w.write(state)
+	w.write(append(wire.Word(nil, w.checksum(state, w.stateAt())), w.encode()...))
 	if w.err == nil {
 		w.err = w.file.Sync()
 	}
 	if w.err == nil {
-		w.err = w.fs.Rename(w.tempPath(), w.path)
+		w.err = w.store.FS.Rename(tempPath(w.path), w.path)
 	}
 	if w.err != nil {
-		w.abandon()
-		return nil, fmt.Errorf("%w; check the disk and its free space, then restart the node", w.err)
+		return nil, writeError(w.err)
 	}
 	return w.run, nil
 }
 
-// abandon gives the run's space back. Should that fail too, the next boot clears up.
+// abandon gives an unfinished run's space back. If that fails, the next boot does it.
 func (w *writer) abandon() {
-	if w.file != nil {
-		_, _ = w.file.Close(), w.fs.Remove(w.tempPath())
-	}
-}
-
-func (w *writer) writeTail(state []byte) {
-	w.stateSize = uint64(len(state))
-	summary := []byte(w.filter)
-	for _, fence := range w.fences {
-		summary = wire.Word(summary, fence)
-	}
-	w.write(w.buf)
-	w.write(wire.Word(summary, w.checksum(summary, w.summaryAt())))
-	w.write(state)
-	w.write(append(wire.Word(nil, w.checksum(state, w.stateAt())), w.encode()...))
+	w.release()
+	_ = w.store.FS.Remove(tempPath(w.path))
 }

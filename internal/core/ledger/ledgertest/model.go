@@ -20,9 +20,9 @@ func newModel() *model {
 	return &model{byKey: map[ledger.Key]ledger.Record{}, byMarket: map[string][]ledger.Record{}}
 }
 
-// view returns a market with all its records, and one account's liability on it.
-func (m *model) view(market, account string) (view ledger.View, held int64) {
-	view.Records = m.byMarket[market]
+// viewOf returns the market that has these records, and one account's liability on it.
+func viewOf(records []ledger.Record, account string) (view ledger.View, held int64) {
+	view.Records = records
 	for _, rec := range view.Records {
 		view.Position++
 		view.Escrow += rec.Liability
@@ -45,8 +45,8 @@ func (m *model) decide(req *ledger.Request, now ledger.Micros) bool {
 	if _, taken := m.byKey[req.Key]; taken {
 		return false
 	}
-	view, held := m.view(req.Market, req.Account)
-	rec := ledger.Record{Key: req.Key, Position: view.Position + 1, Epoch: epoch, Outcome: ledger.Accepted, DecidedAt: now}
+	view, held := viewOf(m.byMarket[req.Market], req.Account)
+	rec := ledger.Record{Key: req.Key, Position: view.Position + 1, Epoch: Epoch, Outcome: ledger.Accepted, DecidedAt: now}
 	for _, earlier := range view.Records {
 		rec.DecidedAt = max(rec.DecidedAt, earlier.DecidedAt)
 	}
@@ -129,6 +129,23 @@ func RandomRequest(r *rand.Rand, now ledger.Micros) ledger.Request {
 		case roll < 35:
 			req.Bet.Stake = math.MaxInt64 / 3
 		}
+	}
+	return req
+}
+
+// OnShortLivedMarket moves the i'th request to one of a stream of markets. Those are
+// bet on before they are created and after they close, some of them long after.
+func OnShortLivedMarket(r *rand.Rand, req ledger.Request, i int) ledger.Request {
+	market := max(0, i/40-r.IntN(4))
+	if r.IntN(2) == 0 {
+		market = r.IntN(market + 1)
+	}
+	req.Market = fmt.Sprint("north.s", market)
+	switch {
+	case req.Op == ledger.SetStatus:
+		req.Status, req.MarketVersion = ledger.Closed, 0
+	case req.Account != "":
+		req.RequestID = fmt.Sprint("r", r.IntN(8))
 	}
 	return req
 }

@@ -1,0 +1,112 @@
+package keyed
+
+import "iter"
+
+// Table is a hash table of pointers, for items that leave in any order. It uses
+// linear probing, and grows and shrinks with its contents. The zero value is empty.
+type Table[T any] struct {
+	cells   []cell[T] // Its length is zero or a power of two, and at most half are in use.
+	used    int
+	touched uint64 // See Queue.Warm.
+}
+
+type cell[T any] struct {
+	hash uint64
+	item *T // Nil in an empty cell.
+}
+
+const smallestTable = 8
+
+// Len returns the number of items.
+func (t *Table[T]) Len() int { return t.used }
+
+func (t *Table[T]) wrap(i uint64) uint64 { return i & uint64(len(t.cells)-1) }
+
+// Find returns an item under hash for which is returns true, or nil.
+func (t *Table[T]) Find(hash uint64, is func(*T) bool) *T {
+	if t.used == 0 {
+		return nil
+	}
+	for i := t.wrap(hash); t.cells[i].item != nil; i = t.wrap(i + 1) {
+		if c := &t.cells[i]; c.hash == hash && is(c.item) {
+			return c.item
+		}
+	}
+	return nil
+}
+
+// Add puts an item under hash, beside any that are there.
+func (t *Table[T]) Add(hash uint64, item *T) {
+	if t.used++; 2*t.used > len(t.cells) {
+		t.resize(max(smallestTable, 2*len(t.cells)))
+	}
+	t.place(cell[T]{hash, item})
+}
+
+func (t *Table[T]) place(c cell[T]) {
+	i := t.wrap(c.hash)
+	for t.cells[i].item != nil {
+		i = t.wrap(i + 1)
+	}
+	t.cells[i] = c
+}
+
+func (t *Table[T]) resize(size int) {
+	old := t.cells
+	t.cells = make([]cell[T], size)
+	for _, c := range old {
+		if c.item != nil {
+			t.place(c)
+		}
+	}
+}
+
+// Remove takes out an item, which must have been added under hash.
+func (t *Table[T]) Remove(hash uint64, item *T) {
+	i := t.wrap(hash)
+	for t.cells[i].item != item {
+		i = t.wrap(i + 1)
+	}
+	t.cells[i] = cell[T]{}
+	// Find stops at the first empty cell, so the items after the gap are placed again.
+	for i = t.wrap(i + 1); t.cells[i].item != nil; i = t.wrap(i + 1) {
+		c := t.cells[i]
+		t.cells[i] = cell[T]{}
+		t.place(c)
+	}
+	if t.used--; 8*t.used < len(t.cells) && len(t.cells) > smallestTable {
+		t.resize(len(t.cells) / 2)
+	}
+}
+
+// All yields the items, in an order that depends only on their hashes and on the
+// calls made so far. The table must not change meanwhile.
+func (t *Table[T]) All() iter.Seq[*T] {
+	return func(yield func(*T) bool) {
+		for _, c := range t.cells {
+			if c.item != nil && !yield(c.item) {
+				return
+			}
+		}
+	}
+}
+
+// Prefetch loads into the processor's cache the first item under each hash, and
+// stores it in items, or nil if there is none. Hashes may collide, so these are
+// only likely to be the items that Find will return.
+func (t *Table[T]) Prefetch(hashes []uint64, items []*T) {
+	if t.used == 0 {
+		clear(items)
+		return
+	}
+	var sum uint64
+	for _, hash := range hashes {
+		sum += t.cells[t.wrap(hash)].hash
+	}
+	for i, hash := range hashes {
+		if items[i] = t.Find(hash, func(*T) bool { return true }); items[i] != nil {
+			sum += touch(items[i])
+		}
+	}
+	t.touched = sum
+}

@@ -1,0 +1,51 @@
+package keyed
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func TestTableMatchesAMap(t *testing.T) {
+	var table Table[int]
+	want, random := map[int]*int{}, rand.New(rand.NewPCG(1, 2))
+	hashOf := func(n int) uint64 { return uint64(-n / 3) } // Collisions, in clusters that wrap around.
+	for step := range 20_000 {
+		n, growing := random.IntN(200), step/2000%2 == 0
+		got := table.Find(hashOf(n), func(item *int) bool { return *item == n })
+		switch {
+		case got != want[n] || table.Len() != len(want):
+			t.Fatalf("step %d: found %v for %d among %d items, want %v among %d", step, got, n, table.Len(), want[n], len(want))
+		case got == nil && growing:
+			want[n] = &n
+			table.Add(hashOf(n), &n)
+		case got != nil && (!growing || n%2 == 0):
+			delete(want, n)
+			table.Remove(hashOf(n), got)
+		}
+	}
+	if all := slices.Collect(table.All()); len(all) != len(want) || len(table.cells) > 8*(len(want)+1) {
+		t.Errorf("%d items in %d cells, want %d in a table that has shrunk", len(all), len(table.cells), len(want))
+	}
+}
+
+func TestFilterHoldsWhatWasAddedAndLittleElse(t *testing.T) {
+	const blocks, perBlock, probes = 4096, 24, 500_000
+	for _, unusedBits := range []int{0, 24} {
+		f, random, passed := make(Filter, blocks*BlockSize), rand.NewPCG(1, 2), 0
+		for range blocks * perBlock {
+			hash := random.Uint64() << unusedBits
+			if f.Add(hash); !f.MayHold(hash) {
+				t.Fatalf("%#x is missing", hash)
+			}
+		}
+		for range probes {
+			if f.MayHold(random.Uint64() << unusedBits) {
+				passed++
+			}
+		}
+		if t.Logf("%d of %d absent hashes passed", passed, probes); passed > probes/3500 {
+			t.Error("want about one in 5,000")
+		}
+	}
+}

@@ -1,0 +1,142 @@
+package ledger
+
+import (
+	"unsafe"
+
+	"github.com/kestrel-odds/homeward/internal/core/keyed"
+)
+
+// book is all that is kept in memory of one market.
+type book struct {
+	name   marketName
+	length uint8 // Of the id.
+	// inState is set while the index's checkpoints list the market as live.
+	inState bool
+	queued  bool // It is in the eviction queue.
+	used    bool // It has been looked up since it joined that queue.
+
+	applied market
+	keys    keyFilter
+	// held has each account's liability, if the market caps it and is live.
+	held map[accountName]int64
+
+	// drafted is the market as the records in flight leave it, if the present
+	// draft is the one with this number.
+	draft   uint64
+	drafted market
+
+	hash uint64
+}
+
+func (b *book) id() []byte { return b.name[:b.length] }
+
+func (b *book) setHeld(account accountName, liability int64) {
+	if b.held == nil {
+		b.held = map[accountName]int64{}
+	}
+	b.held[account] = liability
+}
+
+// missing returns the entries that may hold keys which the market's filter lacks.
+func (b *book) missing() Span { return Span{b.applied.first, b.keys.missingUpTo} }
+
+// books holds the markets that are in memory: every live one, and a cache of the rest.
+//
+// A market that is not live is evicted only after the index has saved it. So if a
+// market has no book, the index has all that there is to know about it.
+type books struct {
+	table keyed.Table[book]
+
+	// The eviction queue is a FIFO with a second chance for books that were used.
+	queue       []queuedBook
+	queuedBytes int
+
+	// saving holds the books that join the queue when the index has saved entry savingUpTo.
+	saving     []*book
+	savingUpTo uint64
+
+	// evictedUpTo is the newest entry that holds a record of any evicted market.
+	evictedUpTo uint64
+}
+
+type queuedBook struct {
+	*book
+	bytes int // What it added to queuedBytes.
+}
+
+func (bs *books) find(hash uint64, id string) *book {
+	return bs.table.Find(hash, func(b *book) bool { return string(b.id()) == id })
+}
+
+// add gives a market that has no book one whose filter is empty.
+func (bs *books) add(hash uint64, id string, m market) *book {
+	b := &book{hash: hash, applied: m, keys: keyFilter{missingKeys: m.position, missingUpTo: m.entry}}
+	b.length = uint8(copy(b.name[:], id))
+	bs.table.Add(hash, b)
+	return b
+}
+
+// enqueue makes a book a candidate for eviction.
+func (bs *books) enqueue(b *book) {
+	if !b.queued && !b.applied.live() {
+		bytes := int(unsafe.Sizeof(*b)) + cap(b.keys.layers)*int(unsafe.Sizeof(layer{})) + b.keys.size()
+		bs.queue, bs.queuedBytes = append(bs.queue, queuedBook{b, bytes}), bs.queuedBytes+bytes
+		b.queued, b.used = true, false
+	}
+}
+
+func (bs *books) dequeue() *book {
+	q := bs.queue[0]
+	bs.queue[0] = queuedBook{}
+	bs.queue, bs.queuedBytes, q.queued = bs.queue[1:], bs.queuedBytes-q.bytes, false
+	return q.book
+}
+
+// evict shrinks the cache to its bound.
+func (l *Ledger) evict() {
+	bs := &l.books
+	if len(bs.saving) == 0 && bs.queuedBytes <= l.tuning.CacheBytes {
+		return
+	}
+	saved := l.index.Saved()
+	if saved >= bs.savingUpTo {
+		for _, b := range bs.saving {
+			bs.enqueue(b)
+		}
+		bs.saving = nil
+	}
+	for bs.queuedBytes > l.tuning.CacheBytes {
+		switch b := bs.dequeue(); {
+		case b.applied.live() || b.applied.entry > saved || l.inFlight(b):
+			// It is needed. A checkpoint, or the end of the draft, will queue it again.
+		case b.used:
+			bs.enqueue(b)
+		default:
+			bs.table.Remove(b.hash, b)
+			b.queued = true // It may still be listed in saving, and must not be queued again.
+			bs.evictedUpTo = max(bs.evictedUpTo, b.applied.entry)
+		}
+	}
+}
+
+// cache adds a book for a market as the index has it. Room is made first, so the new
+// book stays at least until the next call of the ledger.
+func (l *Ledger) cache(hash uint64, id string, m market) *book {
+	l.evict()
+	b := l.books.add(hash, id, m)
+	l.books.enqueue(b)
+	return b
+}
+
+// book returns a market's book, or nil if it would take the disk to make it
+// complete. A market that is known to have no records gets an empty one.
+func (l *Ledger) book(hash uint64, id string) *book {
+	switch b := l.books.find(hash, id); {
+	case b != nil && !b.applied.partial():
+		b.used = true
+		return b
+	case b == nil && !l.index.MayHaveRow(hash):
+		return l.cache(hash, id, market{})
+	}
+	return nil
+}

@@ -1,0 +1,175 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+)
+
+// A checkpoint saves only what has changed since the last. Live markets go into its
+// state, and the others into rows. A market that was live in an earlier state and has
+// closed goes into both: in the state it is a tombstone. Of several values for one
+// market or holding, the last counts. The index's format version covers this format.
+//
+//	state   = count (market-id market)* holding*
+//	holding = market-id account liability
+//	row     = market
+//	market  = rules status version escrow position entry time first
+
+// unsaved is what has happened since the last checkpoint.
+type unsaved struct {
+	after    uint64 // The checkpoint's entry.
+	books    []*book
+	holdings []byte // Encoded as they change, which is cheaper than looking them up again.
+	work     int
+}
+
+// Work decides when to checkpoint, and is counted in records.
+const (
+	// entryWork is for an entry, which a replay would have to read.
+	entryWork = 8
+	// changeWork is for a changed market, which a checkpoint encodes on the ledger's goroutine.
+	changeWork = 8
+	// A changed market that is not live cannot be evicted until it is saved, so it
+	// adds work for its memory too: one unit for each bytesPerWork of its filter.
+	rowWork, bytesPerWork = 24, 64
+)
+
+func (l *Ledger) checkpoint() error {
+	c := Checkpoint{Applied: l.applied}
+	var listed int
+	var markets []byte
+	for _, b := range l.unsaved.books {
+		live := b.applied.live()
+		if live || b.inState {
+			listed, markets = listed+1, appendMarket(wire.Bytes(markets, b.id()), &b.applied)
+		}
+		if b.inState = live; !live {
+			c.Rows = append(c.Rows, Row{Hash: b.hash, ID: string(b.id()), Value: encodeRow(&b.applied)})
+			l.books.saving = append(l.books.saving, b)
+		}
+	}
+	c.State = slices.Concat(wire.Uint(nil, listed), markets, l.unsaved.holdings)
+	clear(l.unsaved.books)
+	l.unsaved = unsaved{after: l.applied, books: l.unsaved.books[:0], holdings: l.unsaved.holdings[:0]}
+	l.books.savingUpTo = l.applied
+	return l.index.Checkpoint(c)
+}
+
+func appendMarket(b []byte, m *market) []byte {
+	b = wire.Uint(wire.Uint(wire.Uint(appendRules(b, m.rules), m.status), m.version), m.escrow)
+	return wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, m.position), m.entry), m.time), m.first)
+}
+
+func readMarket(r *wire.Reader) (m market) {
+	m.rules = readRules(r)
+	m.status, m.version, m.escrow = Status(r.UintUpTo(uint64(Closed))), r.Uint(), readAmount(r)
+	m.position, m.entry, m.time, m.first = r.Uint(), r.Uint(), Micros(r.Uint()), r.Uint()
+	return m
+}
+
+func appendHolding(b []byte, market, account string, liability int64) []byte {
+	return wire.Uint(wire.Bytes(wire.Bytes(b, market), account), liability)
+}
+
+func encodeRow(m *market) []byte {
+	const usualSize = 48
+	return appendMarket(make([]byte, 0, usualSize), m)
+}
+
+func decodeRow(value []byte) (market, error) {
+	r := wire.NewReader(value)
+	m := readMarket(&r)
+	if err := r.Close(); err != nil {
+		return market{}, fmt.Errorf("reading a market from the index: %w", err)
+	}
+	return m, nil
+}
+
+// FoldRow returns one value that says the same as two consecutive values of a
+// market's row. It may run on any goroutine.
+func FoldRow(older, newer []byte) ([]byte, error) {
+	was, err1 := decodeRow(older)
+	is, err2 := decodeRow(newer)
+	is = is.over(was)
+	return encodeRow(&is), cmp.Or(err1, err2)
+}
+
+// savedMarket is a market of some states, with its holdings. Its strings point into the states.
+type savedMarket struct {
+	id string
+	market
+	holdings  []holding
+	byAccount map[string]int // Indexes holdings.
+}
+
+type holding struct {
+	account   string
+	liability int64
+}
+
+func (s *savedMarket) hold(h holding) {
+	if i, ok := s.byAccount[h.account]; ok {
+		s.holdings[i] = h
+		return
+	} else if s.byAccount == nil {
+		s.byAccount = map[string]int{}
+	}
+	s.byAccount[h.account], s.holdings = len(s.holdings), append(s.holdings, h)
+}
+
+// readStates combines consecutive states, the first of which began after a given
+// entry. It keeps only the tombstones of markets that an earlier state may list.
+func readStates(after uint64, states [][]byte) ([]*savedMarket, error) {
+	var all []*savedMarket
+	byID := map[string]*savedMarket{}
+	for _, state := range states {
+		r := wire.NewReader(state)
+		for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+			id := r.String()
+			if len(id) > maxMarketLength {
+				r.Fail()
+			} else if byID[id] == nil {
+				byID[id] = &savedMarket{id: id}
+				all = append(all, byID[id])
+			}
+			if m := readMarket(&r); m.live() {
+				byID[id].market = m
+			} else if r.Err() == nil {
+				*byID[id] = savedMarket{id: id, market: m}
+			}
+		}
+		for r.Len() > 0 {
+			id, h := r.String(), holding{r.String(), readAmount(&r)}
+			if s := byID[id]; s != nil && s.live() {
+				s.hold(h)
+			}
+		}
+		if err := r.Err(); err != nil {
+			return nil, fmt.Errorf("reading the markets in the index's checkpoint: %w", err)
+		}
+	}
+	return slices.DeleteFunc(all, func(s *savedMarket) bool { return !s.live() && (after == 0 || s.first > after) }), nil
+}
+
+// FoldStates returns one state that says the same as several consecutive ones, the
+// first of which began after a given entry. It may run on any goroutine. The result
+// holds only markets that were live at its beginning or at its end.
+func FoldStates(after uint64, states [][]byte) ([]byte, error) {
+	markets, err := readStates(after, states)
+	if err != nil {
+		return nil, err
+	}
+	folded := wire.Uint(nil, len(markets))
+	for _, s := range markets {
+		folded = appendMarket(wire.Bytes(folded, s.id), &s.market)
+	}
+	for _, s := range markets {
+		for _, h := range s.holdings {
+			folded = appendHolding(folded, s.id, h.account, h.liability)
+		}
+	}
+	return folded, nil
+}

@@ -1,0 +1,30 @@
+package ledger
+
+import "github.com/zeebo/xxh3"
+
+// hasher makes a ledger's hashes. Indexes on disk depend on all of them.
+type hasher struct {
+	seed    uint64
+	ignored uint64 // Tuning.IgnoredHashBits.
+}
+
+func (h hasher) hashMarket(id string) uint64 { return xxh3.HashStringSeed(id, h.seed) &^ h.ignored }
+
+// hashKey hashes an encoded key.
+func (h hasher) hashKey(key []byte) uint64 { return xxh3.HashSeed(key, h.seed) }
+
+func (h hasher) hashAnchor(market string, position uint64) uint64 {
+	const spread = 0x9e3779b97f4a7c15 // Odd, so each position gets its own seed.
+	return xxh3.HashStringSeed(market, h.seed+position*spread)
+}
+
+// tag combines the hash of a market with that of one of its keys or anchors.
+func (h hasher) tag(market, key uint64) Tag {
+	return Tag(market).Market() | Tag(key&^h.ignored)&tagKeyMask
+}
+
+// Hash returns a hash of key that a client cannot predict. It stays the same for the life of l.
+func (l *Ledger) Hash(key *Key) uint64 {
+	l.key = appendKey(l.key[:0], key)
+	return l.hashKey(l.key)
+}

@@ -1,0 +1,75 @@
+package ledger
+
+import "github.com/kestrel-odds/homeward/internal/core/keyed"
+
+// keyFilter is a Bloom filter of one market's keys. It is what lets a new bet be
+// decided without reading the disk. It leaves memory with its market, so the cost
+// of a market's bets ends soon after it closes.
+//
+// A Bloom filter cannot grow, so this one is a series of layers. When the newest is
+// full, another is added that doubles the total size.
+type keyFilter struct {
+	layers []layer
+	// A market that has been evicted comes back with an empty filter, as does one whose
+	// part of the index was damaged at boot. The filter then lacks the market's first
+	// missingKeys keys, which are in entries up to missingUpTo.
+	missingKeys, missingUpTo uint64
+	refillIn                 uint64 // How many more searches are made before one tries to load those keys.
+}
+
+type layer struct {
+	bits    keyed.Filter
+	room    int  // For more keys.
+	entries Span // Where its keys are. After a false positive, only these are searched.
+}
+
+// firstLayerBlocks is small because a client can name any number of markets.
+const firstLayerBlocks = 2
+
+// add takes in a key that lies somewhere in a span.
+func (f *keyFilter) add(tag Tag, within Span, keysPerBlock int) {
+	if len(f.layers) == 0 || f.newest().room == 0 {
+		f.addLayer(f.size()/keyed.BlockSize, keysPerBlock)
+	}
+	l := f.newest()
+	l.bits.Add(tag.KeyHash())
+	l.room, l.entries = l.room-1, l.entries.extend(within)
+}
+
+func (f *keyFilter) addLayer(blocks, keysPerBlock int) {
+	blocks = max(blocks, firstLayerBlocks)
+	f.layers = append(f.layers, layer{bits: make(keyed.Filter, blocks*keyed.BlockSize), room: blocks * keysPerBlock})
+}
+
+// newKeyFilter returns a filter whose first layer has room for the keys and anchors of
+// a number of records, and an eighth more.
+func newKeyFilter(records uint64, keysPerBlock int) (f keyFilter) {
+	keys := int(records + records/anchorEvery)
+	f.addLayer(1+(keys+keys/8)/keysPerBlock, keysPerBlock)
+	return f
+}
+
+// complete takes in a filter of the keys that f lacks.
+func (f *keyFilter) complete(missing keyFilter) {
+	*f = keyFilter{layers: append(missing.layers, f.layers...)}
+}
+
+func (f *keyFilter) newest() *layer { return &f.layers[len(f.layers)-1] }
+
+// size returns the filter's size in bytes.
+func (f *keyFilter) size() (n int) {
+	for i := range f.layers {
+		n += len(f.layers[i].bits)
+	}
+	return n
+}
+
+// where returns the entries that may hold a key, if it is one that was added.
+func (f *keyFilter) where(tag Tag) (entries Span) {
+	for i := range f.layers {
+		if l := &f.layers[i]; l.bits.MayHold(tag.KeyHash()) {
+			entries = entries.extend(l.entries)
+		}
+	}
+	return entries
+}

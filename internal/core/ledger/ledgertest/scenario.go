@@ -1,0 +1,289 @@
+package ledgertest
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+// Scenario gives the same random requests to the model and to a shard of two
+// replicas. The owner batches them and keeps some in flight, and the follower lags.
+// Both are read from, and now and then one restarts or they change places.
+type Scenario struct {
+	Seed            uint64
+	Requests        int
+	MaxBatch        int // In records.
+	IgnoredHashBits uint64
+	// MaxJobs is how many searches and queries may be unfinished. They are run, and
+	// later concluded, in random order. With zero, requests are decided in order.
+	MaxJobs int
+}
+
+// Run fails unless the model and the replicas agree on every record and page. It returns the records.
+func (s Scenario) Run(t *testing.T, newDisk NewDisk) map[ledger.Key]ledger.Record {
+	requests := rand.New(rand.NewPCG(s.Seed, 1))
+	c := &cluster{t: t, luck: rand.New(rand.NewPCG(s.Seed, 2)), model: newModel(), entryOf: map[ledger.Key]uint64{}}
+	for i := range c.replicas {
+		c.replicas[i] = &replica{cluster: c, disk: newDisk(t, 2*s.Seed+uint64(i), s.IgnoredHashBits)}
+		c.replicas[i].restart()
+	}
+	c.elect(c.replicas[0])
+	for i := range s.Requests {
+		c.now = ledger.Micros(1_800_000_000_000_000 + 10*i - requests.IntN(50)) // Sometimes it steps back.
+		if requests.IntN(500) == 0 {
+			c.now += 3600e6 // Rarely it is an hour ahead.
+		}
+		req := RandomRequest(requests, c.now)
+		if requests.IntN(2) == 0 {
+			req = OnShortLivedMarket(requests, req, i)
+		}
+		must(t, req.Validate())
+		c.owner.submit(req)
+		c.any().submit(ledger.Request{Op: ledger.Get, Key: req.Key})
+		if c.luck.IntN(4) == 0 {
+			c.any().read(req.Market, c.luck.IntN(len(c.model.byMarket[req.Market])+1), c.luck.IntN(20))
+		}
+		c.finishJobs(c.luck.IntN(s.MaxJobs + 1))
+		c.letTimePass(s.MaxBatch)
+	}
+	c.finishJobs(0)
+	c.seal()
+	c.owner.restart()
+	for _, r := range c.replicas {
+		r.applyUpTo(len(c.log))
+		r.compare()
+	}
+	return c.model.byKey
+}
+
+// cluster drives two ledgers as a shard would.
+type cluster struct {
+	t     *testing.T
+	luck  *rand.Rand
+	now   ledger.Micros
+	model *model
+
+	log      Log
+	entryOf  map[ledger.Key]uint64 // For every record that has been decided.
+	replicas [2]*replica
+	owner    *replica
+	draft    *ledger.Draft
+	jobs     []*job
+}
+
+// job is a search or a query. Its run is nil once it has run.
+type job struct {
+	ledger        *ledger.Ledger
+	run, conclude func()
+}
+
+func (c *cluster) any() *replica { return c.replicas[c.luck.IntN(len(c.replicas))] }
+
+// seal appends the open batch. If that is empty, it stands for a control entry.
+func (c *cluster) seal() { c.log = append(c.log, c.draft.Seal(nil)) }
+
+func (c *cluster) elect(r *replica) {
+	if c.owner != nil {
+		c.owner.ledger.DropDraft()
+	}
+	r.applyUpTo(len(c.log))
+	c.owner, c.draft = r, r.ledger.BeginDraft()
+}
+
+func (c *cluster) letTimePass(maxBatch int) {
+	if c.luck.IntN(maxBatch) == 0 {
+		c.seal()
+		c.owner.applyUpTo(len(c.log) - c.luck.IntN(4))
+		c.any().applyUpTo(len(c.log) - c.luck.IntN(20))
+	}
+	for range c.luck.IntN(12) {
+		c.any().disk.Step()
+	}
+	if c.luck.IntN(150) == 0 {
+		c.seal()
+		if c.luck.IntN(2) == 0 {
+			c.any().restart()
+		}
+		c.elect(c.any())
+	}
+}
+
+// finishJobs advances random jobs until only some are left.
+func (c *cluster) finishJobs(left int) {
+	for len(c.jobs) > left {
+		i := c.luck.IntN(len(c.jobs))
+		if j := c.jobs[i]; j.run != nil {
+			c.reading(j.run)
+			j.run = nil
+		} else {
+			c.jobs = slices.Delete(c.jobs, i, i+1)
+			j.conclude()
+		}
+	}
+}
+
+// reading calls f with the disks available. Anywhere else, a read of one fails the test.
+func (c *cluster) reading(f func()) {
+	for _, r := range c.replicas {
+		if r != nil {
+			r.mayRead = true
+			defer func() { r.mayRead = false }()
+		}
+	}
+	f()
+}
+
+// replica stands between its ledger and the storage, to see that the ledger reads only in jobs.
+type replica struct {
+	*cluster
+	ledger.Index
+	disk    Disk
+	ledger  *ledger.Ledger
+	mayRead bool
+}
+
+func (r *replica) checkRead() {
+	if !r.mayRead {
+		r.t.Fatal("the ledger read the disk on its own goroutine")
+	}
+}
+
+func (r *replica) Cached(entry uint64) (topology.Epoch, []byte, bool) { return r.log.Cached(entry) }
+
+func (r *replica) Read(entry uint64) (topology.Epoch, []byte, error) {
+	r.checkRead()
+	return r.log.Read(entry)
+}
+
+func (r *replica) Links(tag ledger.Tag, within ledger.Span, visit func(ledger.Link) bool) error {
+	r.checkRead()
+	return r.Index.Links(tag, within, visit)
+}
+
+func (r *replica) Tags(markets []ledger.Tag, within ledger.Span, visit func(ledger.Tag) bool) error {
+	r.checkRead()
+	return r.Index.Tags(markets, within, visit)
+}
+
+func (r *replica) Rows(hash uint64, id string, visit func([]byte) bool) error {
+	r.checkRead()
+	return r.Index.Rows(hash, id, visit)
+}
+
+// restart drops the replica's jobs, whether they have run or not.
+func (r *replica) restart() {
+	r.jobs = slices.DeleteFunc(r.jobs, func(j *job) bool { return j.ledger == r.ledger })
+	r.Index = r.disk.Boot()
+	r.reading(func() {
+		var err error
+		r.ledger, err = ledger.Load(r, r)
+		must(r.t, err)
+	})
+}
+
+func (r *replica) applyUpTo(last int) {
+	for entry := r.ledger.Applied() + 1; int(entry) <= last; entry++ {
+		for !r.ledger.Ready() {
+			if !r.disk.Step() {
+				r.t.Fatal("the index is behind, and has nothing to do")
+			}
+		}
+		must(r.t, r.ledger.Apply(entry, Epoch, r.log[entry-1], func(records []*ledger.Record, hashes []uint64) {
+			for i, rec := range records {
+				if r.expect(rec, entry); hashes[i] != r.ledger.Hash(&rec.Key) {
+					r.t.Fatalf("%+v came with another key's hash", rec.Key)
+				}
+			}
+		}))
+	}
+}
+
+func (r *replica) expect(rec *ledger.Record, entry uint64) {
+	if want := r.model.byKey[rec.Key]; *rec != want || entry != r.entryOf[rec.Key] {
+		r.t.Fatalf("got  %+v in entry %d\nwant %+v in entry %d", *rec, entry, want, r.entryOf[rec.Key])
+	}
+}
+
+func (r *replica) has(key ledger.Key) bool {
+	entry, decided := r.entryOf[key]
+	return decided && entry <= r.ledger.Applied()
+}
+
+func (r *replica) submit(req ledger.Request) {
+	r.ledger.Warm([]*ledger.Key{&req.Key})
+	rec, entry, p, err := r.ledger.Find(req.Key)
+	r.answer(&req, &rec, entry, p, err)
+}
+
+func (r *replica) answer(req *ledger.Request, rec *ledger.Record, entry uint64, p ledger.Presence, err error) {
+	switch must(r.t, err); {
+	case p == ledger.Unknown:
+		s := r.ledger.Search(req.Key)
+		r.jobs = append(r.jobs, &job{r.ledger, s.Run, func() {
+			rec, entry, p, err := r.ledger.Conclude(s)
+			r.answer(req, &rec, entry, p, err)
+		}})
+	case (p == ledger.Present) != r.has(req.Key):
+		r.t.Fatalf("%+v has presence %d at entry %d, and its record is in entry %d", req.Key, p, r.ledger.Applied(), r.entryOf[req.Key])
+	case p == ledger.Present:
+		r.expect(rec, entry)
+	case r == r.owner && req.Op.Writes():
+		fresh := r.draft.Decide(req, r.now)
+		if fresh != r.model.decide(req, r.now) {
+			r.t.Fatalf("%+v: decided anew is %t", req, fresh)
+		} else if fresh {
+			r.entryOf[req.Key] = uint64(len(r.log) + 1)
+		}
+	}
+}
+
+// position returns how many of a market's records the replica has applied.
+func (r *replica) position(market string) uint64 {
+	records := r.model.byMarket[market]
+	return uint64(sort.Search(len(records), func(i int) bool { return !r.has(records[i].Key) }))
+}
+
+func (r *replica) read(market string, after, limit int) {
+	oldest := r.position(market)
+	if head, ok := r.ledger.Head(market); ok {
+		r.expectView(market, head, oldest, 0, 0)
+	}
+	q := r.ledger.Query(market, uint64(after), limit)
+	r.jobs = append(r.jobs, &job{r.ledger, q.Run, func() {
+		view, err := r.ledger.ConcludeQuery(q)
+		must(r.t, err)
+		r.expectView(market, view, oldest, after, limit)
+	}})
+}
+
+// expectView checks that a view shows a market as it was at some position from oldest on.
+func (r *replica) expectView(market string, got ledger.View, oldest uint64, after, limit int) {
+	if newest := r.position(market); got.Position < oldest || got.Position > newest {
+		r.t.Fatalf("%s was read at position %d, not between %d and %d", market, got.Position, oldest, newest)
+	}
+	want, _ := viewOf(r.model.byMarket[market][:got.Position], "")
+	page := want.Records[min(after, len(want.Records)):min(after+limit, len(want.Records))]
+	if !slices.Equal(got.Records, page) || got.Status != want.Status || got.Rules != want.Rules ||
+		got.Version != want.Version || got.Escrow != want.Escrow {
+		r.t.Fatalf("%s after %d, limit %d:\ngot  %+v\nwant %+v", market, after, limit, got, want)
+	}
+}
+
+// compare looks up every record, and reads every market.
+func (r *replica) compare() {
+	for _, market := range slices.Sorted(maps.Keys(r.model.byMarket)) {
+		records := r.model.byMarket[market]
+		for _, rec := range records {
+			r.submit(ledger.Request{Op: ledger.Get, Key: rec.Key})
+		}
+		for after := 0; after <= len(records)+1; after += 1 + r.luck.IntN(19) {
+			r.read(market, after, r.luck.IntN(40))
+		}
+		r.finishJobs(0)
+	}
+}

@@ -1,0 +1,73 @@
+package ledger
+
+import (
+	"errors"
+	"maps"
+	"slices"
+)
+
+// Load returns the ledger as of the index's last checkpoint. The caller then
+// applies its log from Applied()+1. Load reads the disk, in proportion to the live
+// markets and their records.
+func Load(index Index, batches Batches) (*Ledger, error) {
+	restored, err := index.Restore()
+	if err != nil {
+		return nil, err
+	}
+	markets, err := readStates(0, restored.States)
+	if err != nil {
+		return nil, err
+	}
+	l := &Ledger{
+		hasher: hasher{restored.Seed, restored.Tuning.IgnoredHashBits}, tuning: restored.Tuning,
+		index: index, batches: batches,
+		applied: restored.Applied, unsaved: unsaved{after: restored.Applied},
+	}
+	for _, s := range markets {
+		b := l.books.add(l.hashMarket(s.id), s.id, s.market)
+		b.inState = true
+		for _, h := range s.holdings {
+			b.setHeld(accountOf(h.account), h.liability)
+		}
+	}
+	// If the index is damaged, searches take the filters' place until it has been rebuilt.
+	if err := l.loadFilters(); err != nil && !errors.Is(err, ErrMending) {
+		return nil, err
+	}
+	return l, nil
+}
+
+// loadFilters rebuilds every market's filter from the index, in one pass.
+func (l *Ledger) loadFilters() error {
+	type loading struct {
+		*book
+		filter keyFilter
+	}
+	var entries Span
+	byTag := map[Tag][]loading{} // Markets may share their part of a tag.
+	for b := range l.books.table.All() {
+		tag := Tag(b.hash).Market()
+		byTag[tag] = append(byTag[tag], loading{b, newKeyFilter(b.applied.position, l.tuning.KeysPerBlock)})
+		entries = entries.extend(b.missing())
+	}
+	tags, current := slices.Sorted(maps.Keys(byTag)), Tag(0)
+	markets := byTag[current]
+	err := l.index.Tags(tags, entries, func(tag Tag) bool {
+		if tag.Market() != current {
+			current, markets = tag.Market(), byTag[tag.Market()]
+		}
+		for i := range markets {
+			markets[i].filter.add(tag, markets[i].missing(), l.tuning.KeysPerBlock)
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	for _, tag := range tags {
+		for _, m := range byTag[tag] {
+			m.keys.complete(m.filter)
+		}
+	}
+	return nil
+}

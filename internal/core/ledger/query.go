@@ -1,0 +1,175 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+)
+
+// An anchor is a link filed under a market and a position, not under a key. To
+// save space only every sixteenth position has one. A query starts at the first
+// anchor at or after the end of its page, or at the market's newest record, and
+// walks back through Link.Previous.
+//
+// A record that leaves its market not live has an anchor too. The market may then be
+// evicted, and its next record's link would not know the previous entry.
+const anchorEvery = 16
+
+func (m *market) needsAnchor() bool { return m.position%anchorEvery == 0 || !m.live() }
+
+// Head returns a market as applied, without records, if that is in memory.
+// Otherwise use a [Query]. The view's Position is zero if the market has no records.
+func (l *Ledger) Head(market string) (View, bool) {
+	b := l.book(l.hashMarket(market), market)
+	if b == nil {
+		return View{}, false
+	}
+	return b.applied.view(), true
+}
+
+// Query is a job that reads a market and a page of its records. [Ledger.Query]
+// makes it, [Query.Run] does the reading, and [Ledger.ConcludeQuery] gives the
+// result. It holds nothing but memory, so it may be dropped at any point.
+//
+// A page costs a lookup in the index and a read of the log for each entry that it spans.
+type Query struct {
+	job
+	hasher
+	head  market // As it was in memory when the query was made. Run completes it.
+	after uint64
+	limit int
+	page  []Record
+}
+
+// Query returns a job that reads a market, with up to limit of its records after a position.
+func (l *Ledger) Query(market string, after uint64, limit int) *Query {
+	q := &Query{hasher: l.hasher, after: after, limit: limit}
+	var b *book
+	if q.job, b = l.newJob(strings.Clone(market)); b != nil {
+		q.head = b.applied
+	}
+	return q
+}
+
+// Run reads the disk. It may be called on any goroutine, once, while the ledger
+// carries on. ConcludeQuery reports its errors.
+func (q *Query) Run() {
+	if err := q.run(); err != nil {
+		q.err = fmt.Errorf("reading market %s: %w", q.id, err)
+	}
+	q.ran = true
+}
+
+func (q *Query) run() error {
+	if q.load {
+		if err := q.loadMarket(); err != nil {
+			return err
+		}
+		if q.head = q.head.over(q.stored); q.head.partial() {
+			return errNoFirstRecord(q.id)
+		}
+	}
+	if q.after >= q.head.position || q.limit <= 0 {
+		return nil
+	}
+	q.page = make([]Record, min(q.head.position-q.after, uint64(q.limit)))
+	w := walk{Query: q, prefix: wire.Bytes(nil, q.id)}
+	return w.fillPage()
+}
+
+// ConcludeQuery returns the result of a query that has run: the market as it was at
+// one moment since the query was made. The view's Position is zero if the market had no records.
+func (l *Ledger) ConcludeQuery(q *Query) (View, error) {
+	if _, err := l.finish(&q.job); err != nil {
+		return View{}, err
+	}
+	view := q.head.view()
+	view.Records = q.page
+	return view, nil
+}
+
+// walk goes back through one market's records, an entry at a time.
+type walk struct {
+	*Query
+	prefix []byte // What the market's stored records start with.
+	record stored // Scratch space.
+
+	position uint64 // The newest position still to be read.
+	entry    uint64 // The entry read last,
+	oldest   Key    // and the key of the market's oldest record in it.
+}
+
+func (w *walk) fillPage() (err error) {
+	last := w.after + uint64(len(w.page))
+	w.position = (last + anchorEvery - 1) / anchorEvery * anchorEvery
+	found := false
+	if w.position >= w.head.position {
+		w.position = w.head.position
+		found, err = w.read(w.head.entry)
+	} else {
+		found, err = w.followAnchor(w.head.entry)
+	}
+	for found && err == nil && w.position > w.after {
+		tag := w.tag(w.hash, w.hashKey(appendKey(nil, &w.oldest)))
+		found, err = w.follow(tag, Span{w.entry, w.entry}, func(link Link) uint64 { return link.Previous })
+		if !found && err == nil {
+			found, err = w.followAnchor(w.entry)
+		}
+	}
+	if !found && err == nil {
+		return fmt.Errorf("the index has no way to position %d: erase it, and it will be rebuilt from the log", w.position)
+	}
+	return err
+}
+
+// followAnchor reads the entry that holds w.position, if that has an anchor up to a given entry.
+func (w *walk) followAnchor(last uint64) (bool, error) {
+	tag := w.tag(w.hash, w.hashAnchor(w.id, w.position))
+	return w.follow(tag, Span{w.head.first, last}, func(link Link) uint64 { return link.Entry })
+}
+
+// follow reads the entries at one end of a tag's links, until one holds w.position.
+func (w *walk) follow(tag Tag, within Span, end func(Link) uint64) (found bool, err error) {
+	var failed error
+	err = w.index.Links(tag, within, func(link Link) bool {
+		if entry := end(link); entry != 0 {
+			found, failed = w.read(entry)
+		}
+		return !found && failed == nil
+	})
+	return found, cmp.Or(err, failed)
+}
+
+// read copies an entry's records into the page. If the entry holds w.position, the
+// walk moves to just before that entry.
+func (w *walk) read(entry uint64) (found bool, err error) {
+	epoch, batch, err := w.batches.Read(entry)
+	if err != nil {
+		return false, err
+	}
+	var oldest Record
+	err = scanBatch(entry, epoch, batch, w.prefix, &w.record, func() bool {
+		rec := &w.record.Record
+		if oldest.Position == 0 {
+			oldest = *rec
+		}
+		w.keep(rec)
+		found = rec.Position == w.position
+		return !found
+	})
+	if found {
+		w.position, w.entry, w.oldest = oldest.Position-1, entry, oldest.Key
+	}
+	return found, err
+}
+
+// keep copies rec to its place in the page, if it has one.
+func (w *walk) keep(rec *Record) {
+	if rec.Position > w.after && rec.Position-w.after <= uint64(len(w.page)) {
+		kept := &w.page[rec.Position-w.after-1]
+		*kept = *rec
+		kept.Key = Key{Market: w.id, Account: strings.Clone(rec.Account), RequestID: strings.Clone(rec.RequestID)}
+	}
+}

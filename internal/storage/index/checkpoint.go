@@ -1,0 +1,53 @@
+package index
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+// checkpoint is the content of a run of tier 0.
+type checkpoint struct {
+	ledger.Checkpoint
+	index *shardIndex
+	span  span
+	links []packedLink // Those not yet written. Until begin, they are the table's own.
+	value []byte       // Scratch space.
+}
+
+func (c *checkpoint) shard() *shardIndex { return c.index }
+
+func (c *checkpoint) begin() (footer, error) {
+	x := c.index
+	c.links = x.store.sorter.sort(c.links)
+	slices.SortFunc(c.Rows, func(a, b ledger.Row) int { return cmp.Or(cmp.Compare(a.Hash, b.Hash), cmp.Compare(a.ID, b.ID)) })
+	fingerprint, err := x.source.fingerprint(c.span.last)
+	return footer{shard: x.id, seed: x.seed, span: c.span, fingerprint: fingerprint}, err
+}
+
+func (c *checkpoint) fill(w *writer) (done bool, err error) {
+	for !w.full() {
+		switch {
+		case len(c.links) > 0:
+			c.value = appendLink(c.value[:0], c.links[0].unpack(c.span.after))
+			w.add(uint64(c.links[0].tag), c.value)
+			c.links = c.links[1:]
+		case !w.inRows:
+			w.endLinks()
+		case len(c.Rows) > 0:
+			c.value = appendRow(c.value[:0], c.Rows[0].ID, c.Rows[0].Value)
+			w.add(c.Rows[0].Hash, c.value)
+			c.Rows = c.Rows[1:]
+		default:
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+func (c *checkpoint) end() ([]byte, error) { return c.State, nil }
+
+func (c *checkpoint) install(r *run) { c.index.install(r, nil) }
+
+func (c *checkpoint) fail(err error) { c.index.fail(err) }

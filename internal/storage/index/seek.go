@@ -1,0 +1,106 @@
+package index
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"sync"
+
+	"github.com/kestrel-odds/homeward/internal/core/keyed"
+)
+
+// seek is one descent of a tree, for the items whose keys lie in some ranges.
+type seek struct {
+	run *run
+	// Each range goes from one of starts to that plus width. They are in increasing
+	// order, and are dropped as the seek passes them.
+	starts []uint64
+	width  uint64
+	// visit returns false to end the seek. If it is nil, the seek reads nothing: it
+	// stops at the first page that it would have to read.
+	visit   func(key uint64, value []byte) bool
+	stopped bool
+}
+
+// pageID names a page in the store's cache.
+type pageID struct {
+	run    *run
+	number uint64
+}
+
+var leafBuffers = sync.Pool{New: func() any { return new([maxPageBytes]byte) }}
+
+// filterHash is what a leaf's filter has for a key. The keys of one leaf have nearly
+// the same high bits, and those would all choose the same block.
+func filterHash(key uint64) uint64 { return bits.RotateLeft64(key, 32) }
+
+func (s *seek) through(t tree) error {
+	if t.first == t.end {
+		return nil
+	}
+	return s.inner(t.end - 1)
+}
+
+// passed drops the ranges that end before key, and reports whether the seek is over.
+func (s *seek) passed(key uint64) bool {
+	for len(s.starts) > 0 && s.starts[0]+s.width < key {
+		s.starts = s.starts[1:]
+	}
+	return s.stopped || len(s.starts) == 0
+}
+
+func (s *seek) inner(number uint64) error {
+	page, cached := s.run.store.pages.Get(pageID{s.run, number})
+	if !cached {
+		var err error
+		if page, err = s.read(number, nil); page == nil {
+			return err
+		}
+		s.run.store.pages.Add(pageID{s.run, number}, page)
+	}
+	level, children := parsePage(page)
+	for len(children) > 0 && !s.passed(children.key()) {
+		child := children
+		// Keys can repeat, so a child may end with the key that the next one starts with.
+		if children = children.next(); len(children) > 0 && children.key() < s.starts[0] {
+			continue
+		}
+		number, filter := uint64(binary.LittleEndian.Uint32(child.value())), keyed.Filter(child.value()[childSize:])
+		var err error
+		if level > 1 {
+			err = s.inner(number)
+		} else if len(filter) == 0 || filter.MayHold(filterHash(s.starts[0])) { // Rows are sought one at a time.
+			err = s.leaf(number)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// leaf visits the wanted items of a leaf. Leaves are left to the kernel to cache.
+func (s *seek) leaf(number uint64) error {
+	buf := leafBuffers.Get().(*[maxPageBytes]byte)
+	defer leafBuffers.Put(buf)
+	page, err := s.read(number, buf[:s.run.pageSize])
+	if page == nil {
+		return err
+	}
+	for _, items := parsePage(page); len(items) > 0 && !s.passed(items.key()); items = items.next() {
+		if items.key() >= s.starts[0] {
+			s.stopped = !s.visit(items.key(), items.value())
+		}
+	}
+	return nil
+}
+
+// read reads a page into buf, or into new memory if that is nil. It returns nil if the seek may not read.
+func (s *seek) read(number uint64, buf []byte) ([]byte, error) {
+	if s.stopped = s.visit == nil; s.stopped {
+		return nil, nil
+	}
+	if buf == nil {
+		buf = make([]byte, s.run.pageSize)
+	}
+	return s.run.readPage(number, buf)
+}
