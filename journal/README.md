@@ -11,6 +11,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [Changing the cluster](changing-the-cluster.md): a registry with no consensus of its own, and replicas that lie dormant.
 - [Repairs and full disks](repairs.md): bad entries are fetched from peers, a bad index is rebuilt in use, and every disk has a reserve.
 - [Security](security.md): tokens in the registry, certificates that change in place, and what TLS costs.
+- [Hostile clients](hostile-clients.md): every byte that a client holds is charged to its token, which may hold only as much as it leaves free.
 - [Floods on the peer port](peer-port-floods.md): stalled handshakes are evicted, and never make a peer wait for room.
 - [The feed, and backups made from it](feed-and-backup.md): a cursor into every log, and what its readers cost the bettors.
 - [The console](console.md): how one node sees the whole cluster while part of it is dead, and says when it cannot.
@@ -36,6 +37,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [Sparing the witness](sparing-the-witness.md), [the length of the lease](lease-length.md) and [overload](overload.md).
 - [The API's cost](cost-of-the-api.md), [calls that travel alone](calls-that-travel-alone.md), [the client under
   stress](client-under-stress.md) and [links between nodes](links-between-nodes.md).
+- [The HTTP shortcut](http-shortcut.md) saved 1 ms, recorded bets that it should have refused, and is gone.
 - [Speed on separate machines](speed-on-separate-machines.md).
 
 ## What is still weak or unproven
@@ -60,5 +62,5 @@ Worst first.
    left it. We have run 100 million bets, and 650 million only on paper. A cold read of the index holds up a turn.
 9. **A market with `maxLiability`** costs three times the CPU a bet, and memory for each account until it is closed.
 10. **No upgrade across formats or protocols has been tried,** since there has been only one release. Nodes refuse a peer of another protocol.
-11. **A node that is cut off honours a revoked token** for local reads. Nothing is limited for each token or address.
+11. **A node that is cut off honours a revoked token** for local reads. CPU is not limited for each token, and nothing is by address.
 12. **Never run for real:** the unit under systemd, the dashboard in Grafana, and any network or disk but rented virtual ones.

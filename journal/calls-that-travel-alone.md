@@ -1,5 +1,7 @@
 # Calls that travel alone
 
+The express loop that this page describes has since been [removed](http-shortcut.md).
+
 ## Problem
 We want the peak as one JSON call per bet, and the peak on streams beside 100,000 reads a
 second. [A lone call](client-under-stress.md) cost the client some 170 µs, and the server more.

@@ -3,8 +3,8 @@
 //
 // It promises to read and write just what the protobuf libraries would, except
 // that the binary format does not check strings for UTF-8. Fuzz tests hold it to
-// that. It also spares both sides the parsing of an HTTP/1.1 head that they have
-// seen before. It bounds nothing: that is for whoever reads the bytes from outside.
+// that. It also spares the SDK the parsing of the usual head of an HTTP/1.1
+// answer. It bounds nothing: that is for whoever reads the bytes from outside.
 //
 // Each format has a door and a shortcut behind it: binary.go and wire.go for
 // protobuf's own, and json.go with reader.go and writer.go for JSON.

@@ -1,39 +1,17 @@
 package codec
 
-import (
-	"bytes"
-	"strconv"
-)
+import "strconv"
 
 // Head is the head of an HTTP/1.1 message, all but the digits of its Content-Length.
 // The calls on one connection mostly differ in nothing else, and comparing a head
 // is far cheaper than parsing it. The zero Head matches nothing.
 type Head struct{ before, after string }
 
-// AnswerHead begins a node's answer to a plain bet.
-var AnswerHead = NewHead("HTTP/1.1 200 OK\r\nContent-Type: application/json\r\n")
+// AnswerHead begins a node's answer to a bet in JSON.
+var AnswerHead = Head{"HTTP/1.1 200 OK\r\nAccept-Encoding: gzip\r\nContent-Length: ", "\r\nContent-Type: application/json\r\n\r\n"}
 
 // NewHead returns the head that has these lines, each ending in CRLF, and then a length.
 func NewHead(lines string) Head { return Head{lines + "Content-Length: ", "\r\n\r\n"} }
-
-// HeadOf takes the whole text of a head that net/http has parsed, and the length
-// that it found there. Unless that is spelled plainly, and once, it returns the zero Head.
-func HeadOf(text []byte, length int64) Head {
-	lower := bytes.Clone(text)
-	for i, c := range lower { // Unlike bytes.ToLower, this moves no byte.
-		if 'A' <= c && c <= 'Z' {
-			lower[i] += 'a' - 'A'
-		}
-	}
-	const name = "\r\ncontent-length: "
-	digits := strconv.FormatInt(length, 10)
-	at := bytes.Index(lower, []byte(name+digits+"\r\n"))
-	if at < 0 || bytes.Count(lower, []byte("content-length")) > 1 {
-		return Head{}
-	}
-	at += len(name)
-	return Head{string(text[:at]), string(text[at+len(digits):])}
-}
 
 // Append appends a whole message.
 func (h Head) Append(b, body []byte) []byte {

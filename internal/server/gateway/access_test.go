@@ -88,7 +88,7 @@ func (h *harness) overConnect(web *http.Client, options ...connect.ClientOption)
 	return func(t *testing.T, path, authorization string) connect.Code {
 		c, request := connect.NewClient[emptypb.Empty, emptypb.Empty](web, h.url+path, options...), connect.NewRequest(&emptypb.Empty{})
 		request.Header().Set("Authorization", authorization)
-		if !streams[path] {
+		if streams[path] == nil {
 			_, err := c.CallUnary(t.Context(), request)
 			return connect.CodeOf(err)
 		}

@@ -43,18 +43,18 @@ func (s *Server) note(ctx context.Context, what string) {
 	c := registry.Change{Kind: registry.Noted, By: callerOf(ctx)}
 	c.Detail = fmt.Sprintf("%s, asked of %v at %s", clip(what, maxNoteDetail), s.self, time.Now().UTC().Format(time.RFC3339))
 	s.log.Warn("admin action", "by", c.By, "kind", c.Kind, "detail", c.Detail)
-	if !s.admission.unrecorded.take(1, maxUnrecorded) {
+	if !s.usage.unrecordedActions.tryAcquire(maxUnrecorded) {
 		return
 	}
 	go func() {
-		defer s.admission.unrecorded.release(1)
+		defer s.usage.unrecordedActions.release()
 		for {
-			if err := s.backend.Amend(s.cutOff, c); err == nil || errors.Is(err, registry.ErrRefused) {
+			if err := s.backend.Amend(s.stopped, c); err == nil || errors.Is(err, registry.ErrRefused) {
 				return
 			}
 			select {
 			case <-time.After(recordAgainAfter):
-			case <-s.cutOff.Done():
+			case <-s.stopped.Done():
 				return
 			}
 		}

@@ -16,14 +16,14 @@ import (
 )
 
 const (
-	// maxDoubts bounds the requests that wait to learn whether their token is a new one.
-	maxDoubts = 1024
-	// doubtTime is how long each waits. It is less than homeward status waits for a node.
-	doubtTime = 750 * time.Millisecond
+	// maxTokenChecks bounds the requests that wait to learn whether their token is a new one.
+	maxTokenChecks = 1024
+	// tokenCheckTimeout is how long each waits. It is less than homeward status waits for a node.
+	tokenCheckTimeout = 750 * time.Millisecond
 )
 
-// keyring finds the tokens of one registry by their hashes. How long a search takes
-// tells a stranger something about a hash, and so nothing about a token.
+// keyring finds the tokens of one registry by their hashes. The time that a lookup takes
+// can leak something about a hash, which says nothing about a token.
 type keyring struct {
 	registry *registry.Registry
 	tokens   map[[sha256.Size]byte]*registry.Token
@@ -53,15 +53,32 @@ var (
 	tokenUnheardOf = undecided(connect.CodeUnavailable, "this node does not know that token, but is out of touch and may have missed it: send it again, in either region", 0)
 )
 
-// authorize returns the token in an Authorization header, if it may call path now.
-// It goes by what the node knows, so its refusals are not for clients: see admit.
+// bearer returns the secret in an Authorization header, or "".
+func bearer(authorization string) string {
+	if scheme, secret, _ := strings.Cut(authorization, " "); strings.EqualFold(scheme, "Bearer") {
+		return secret
+	}
+	return ""
+}
+
+// findToken looks an Authorization header up in this node's registry, and says whether
+// that registry is known to be current.
+func (s *Server) findToken(authorization string) (_ *registry.Token, current bool) {
+	r, current := s.backend.Registry()
+	secret := bearer(authorization)
+	if secret == "" {
+		return nil, current
+	}
+	return s.keyringOf(r).tokens[sha256.Sum256([]byte(secret))], current
+}
+
+// authorize returns the token in an Authorization header, if it may call path now. It uses
+// only this node's registry, so its refusals are not for clients: see checkToken.
 func (s *Server) authorize(authorization, path string) (*registry.Token, failure) {
-	scheme, secret, _ := strings.Cut(authorization, " ")
-	if !strings.EqualFold(scheme, "Bearer") || secret == "" {
+	if bearer(authorization) == "" {
 		return nil, noToken
 	}
-	r, current := s.backend.Registry()
-	token := s.keyringOf(r).tokens[sha256.Sum256([]byte(secret))]
+	token, current := s.findToken(authorization)
 	switch {
 	case !current && (token == nil || !evenIfBehind[path]):
 		return nil, tokensUnknown
@@ -74,18 +91,26 @@ func (s *Server) authorize(authorization, path string) (*registry.Token, failure
 	return token, failure{}
 }
 
-// admit is authorize, but calls no token wrong until the registry's owner has been
-// asked, after the request arrived. The token may be newer than what this node knows.
-func (s *Server) admit(r *http.Request) (*registry.Token, failure) {
+// checkToken is authorize, except that before it calls a token wrong, it asks the registry's
+// owner for the latest changes. The token may have been created a moment ago.
+func (s *Server) checkToken(x *exchange) (*registry.Token, failure) {
+	r := x.request
 	authorization, path := r.Header.Get("Authorization"), r.URL.Path
 	if token, refusal := s.authorize(authorization, path); refusal != wrongToken {
 		return token, refusal
 	}
-	if !s.admission.doubts.take(1, maxDoubts) {
+	if !s.usage.tokenChecks.tryAcquire(maxTokenChecks) {
 		return nil, tokenUnheardOf
 	}
-	defer s.admission.doubts.release(1)
-	ctx, cancel := context.WithTimeout(r.Context(), doubtTime)
+	defer s.usage.tokenChecks.release()
+	// HTTP/2 buffers the body meanwhile, up to the receive window.
+	if r.ProtoMajor == 2 && (r.ContentLength < 0 || r.ContentLength > maxFrameBytes) {
+		if !x.take(receiveWindowBytes, forRequests) {
+			return nil, tokenUnheardOf
+		}
+		defer x.release(receiveWindowBytes)
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), tokenCheckTimeout)
 	defer cancel()
 	err := s.backend.ConfirmRegistry(ctx)
 	token, refusal := s.authorize(authorization, path)
@@ -95,36 +120,35 @@ func (s *Server) admit(r *http.Request) (*registry.Token, failure) {
 	return token, refusal
 }
 
-// callerKey finds a request's *registry.Token in its context.
-type callerKey struct{}
-
 // callerOf returns the name of the token that made a request.
-func callerOf(ctx context.Context) string { return ctx.Value(callerKey{}).(*registry.Token).Name }
+func callerOf(ctx context.Context) string { return exchangeOf(ctx).token.Name }
 
-// requireToken turns strangers away before any of their request's body is decoded.
+// requireToken refuses a request without a suitable token before any of its body is read.
 func (s *Server) requireToken(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		token, refusal := s.admit(r)
-		if refusal.failed() {
-			s.turnAway(w, r, refusal)
-			return
+	return http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		x := exchangeOf(r.Context())
+		token, refusal := s.checkToken(x)
+		if !refusal.failed() && x.account == nil && !x.chargeTo(s.usage.accountOf(token)) {
+			refusal = memoryFull
 		}
-		r = r.WithContext(context.WithValue(r.Context(), callerKey{}, token))
-		if streams[r.URL.Path] {
-			s.serveUntilRevoked(w, r, next)
-		} else {
-			next.ServeHTTP(w, r)
+		switch x.token = token; {
+		case refusal.failed():
+			s.deny(x, refusal)
+		case streams[r.URL.Path] != nil:
+			s.serveUntilRevoked(x, r, next)
+		default:
+			next.ServeHTTP(x, r)
 		}
 	})
 }
 
-func (s *Server) turnAway(w http.ResponseWriter, r *http.Request, refusal failure) {
+func (s *Server) deny(x *exchange, refusal failure) {
 	switch refusal.code {
 	case connect.CodeUnauthenticated:
 		s.metrics.unauthenticated.Inc()
-		w.Header().Set("WWW-Authenticate", "Bearer")
+		x.Header().Set("WWW-Authenticate", "Bearer")
 	case connect.CodePermissionDenied:
 		s.metrics.denied.Inc()
 	}
-	_ = s.errors.Write(w, r, refusal.err()) // If this fails, there is nobody left to tell.
+	x.refuse(refusal)
 }

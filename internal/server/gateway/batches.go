@@ -1,106 +1,111 @@
 package gateway
 
 import (
+	"sync"
+
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
-// batches is all that differs between a stream of bets and one of reads.
+// batches is all that differs between a stream of bets and a stream of reads.
 type batches[Req, Res any] interface {
-	// blank returns an empty message to receive into. It may reuse the last.
-	blank() *Req
+	// get returns an empty message to receive into, and put takes it back.
+	get() *Req
+	put(*Req)
 	count(*Req) int
 	// decode sets the call's tag, op and key even if item i is invalid.
 	decode(call *shard.Call, batch *Req, i int) error
-	// encode returns a message that is good until the next call.
-	encode([]reply) *Res
+	// send encodes replies as one message, which is valid only until write returns.
+	send(replies []reply, write func(*Res) error) error
 }
 
-// betBatches is the messages of PlaceBets.
-type betBatches struct {
-	slab     slab[betAnswer]
-	request  pb.PlaceBetsRequest
-	response pb.PlaceBetsResponse
-}
+// betBatches handles the messages of PlaceBets.
+type betBatches struct{}
 
+// betAnswer holds an answer and the messages that it points to, so that it needs no allocation.
 type betAnswer struct {
 	answer pb.Answer
 	record recordMessage
 	error  errorMessage
 }
 
-func (b *betBatches) blank() *pb.PlaceBetsRequest {
-	spare := b.request.Items[:0]
-	if cap(spare) > 2*weightPerSubmit {
-		spare = nil // One long batch should not cost memory for the life of the stream.
+var (
+	betRequestPool = sync.Pool{New: func() any { return new(pb.PlaceBetsRequest) }}
+	betAnswerPool  slicePool[betAnswer]
+)
+
+func (betBatches) get() *pb.PlaceBetsRequest { return betRequestPool.Get().(*pb.PlaceBetsRequest) }
+
+// put keeps the items, for the codec to decode into again, but not their strings.
+func (betBatches) put(batch *pb.PlaceBetsRequest) {
+	if cap(batch.Items) > 2*recordsPerSubmit {
+		return
 	}
-	b.request = pb.PlaceBetsRequest{Items: spare}
-	return &b.request
+	for _, item := range batch.Items {
+		bet := item.Bet
+		if bet != nil {
+			*bet = pb.Bet{}
+		}
+		*item = pb.Item{Bet: bet}
+	}
+	*batch = pb.PlaceBetsRequest{Items: batch.Items[:0]}
+	betRequestPool.Put(batch)
 }
 
-func (*betBatches) count(batch *pb.PlaceBetsRequest) int { return len(batch.Items) }
+func (betBatches) count(batch *pb.PlaceBetsRequest) int { return len(batch.Items) }
 
-func (*betBatches) decode(call *shard.Call, batch *pb.PlaceBetsRequest, i int) error {
+func (betBatches) decode(call *shard.Call, batch *pb.PlaceBetsRequest, i int) error {
 	call.Tag = batch.Items[i].Tag
 	return decodeItem(&call.Request, batch.Items[i])
 }
 
-func (b *betBatches) encode(replies []reply) *pb.PlaceBetsResponse {
-	b.slab.reserve(len(replies))
-	b.response.Answers = b.response.Answers[:0]
+func (betBatches) send(replies []reply, write func(*pb.PlaceBetsResponse) error) error {
+	messages, answers := betAnswerPool.get(len(replies))[:len(replies)], make([]*pb.Answer, len(replies))
+	defer betAnswerPool.put(messages)
 	for i := range replies {
-		r, m := &replies[i], &b.slab[i]
+		r, m := &replies[i], &messages[i]
 		if r.failed() {
 			m.answer = pb.Answer{Tag: r.tag, Error: m.error.encode(r.failure, r.record.Key)}
 		} else {
 			m.answer = pb.Answer{Tag: r.tag, Record: m.record.encode(&r.record), DurableIn: siteNames[r.durableIn]}
 		}
-		b.response.Answers = append(b.response.Answers, &m.answer)
+		answers[i] = &m.answer
 	}
-	return &b.response
+	return write(&pb.PlaceBetsResponse{Answers: answers})
 }
 
-// readBatches is the messages of ReadMarkets.
-type readBatches struct {
-	slab     slab[readAnswer]
-	response pb.ReadMarketsResponse
-}
+// readBatches handles the messages of ReadMarkets.
+type readBatches struct{}
 
 type readAnswer struct {
 	answer pb.ReadAnswer
 	error  errorMessage
 }
 
-func (*readBatches) blank() *pb.ReadMarketsRequest { return new(pb.ReadMarketsRequest) }
+var readAnswerPool slicePool[readAnswer]
 
-func (*readBatches) count(batch *pb.ReadMarketsRequest) int { return len(batch.Items) }
+func (readBatches) get() *pb.ReadMarketsRequest { return new(pb.ReadMarketsRequest) }
 
-func (*readBatches) decode(call *shard.Call, batch *pb.ReadMarketsRequest, i int) error {
+func (readBatches) put(*pb.ReadMarketsRequest) {}
+
+func (readBatches) count(batch *pb.ReadMarketsRequest) int { return len(batch.Items) }
+
+func (readBatches) decode(call *shard.Call, batch *pb.ReadMarketsRequest, i int) error {
 	call.Tag = batch.Items[i].Tag
 	return decodeRead(&call.Request, batch.Items[i])
 }
 
-func (b *readBatches) encode(replies []reply) *pb.ReadMarketsResponse {
-	clear(b.slab[:len(b.response.Answers)]) // Or old pages would pile up in it.
-	b.slab.reserve(len(replies))
-	b.response.Answers = b.response.Answers[:0]
+func (readBatches) send(replies []reply, write func(*pb.ReadMarketsResponse) error) error {
+	messages, answers := readAnswerPool.get(len(replies))[:len(replies)], make([]*pb.ReadAnswer, len(replies))
+	defer readAnswerPool.put(messages)
 	for i := range replies {
-		r, m := &replies[i], &b.slab[i]
+		r, m := &replies[i], &messages[i]
 		if r.failed() {
 			m.answer = pb.ReadAnswer{Tag: r.tag, Error: m.error.encode(r.failure, r.record.Key)}
 		} else {
 			m.answer = pb.ReadAnswer{Tag: r.tag, Reading: encodeReading(r.reading)}
 		}
-		b.response.Answers = append(b.response.Answers, &m.answer)
+		answers[i] = &m.answer
 	}
-	return &b.response
-}
-
-// slab is room for the answers of one message, which is used again for the next.
-type slab[T any] []T
-
-func (s *slab[T]) reserve(n int) {
-	if len(*s) < n {
-		*s = make([]T, min(2*n, weightPerMessage))
-	}
+	return write(&pb.ReadMarketsResponse{Answers: answers})
 }

@@ -17,22 +17,22 @@ type discard struct{ *httptest.ResponseRecorder }
 
 func (discard) Write(b []byte) (int, error) { return len(b), nil }
 
-func benchmark(b *testing.B, path, contentType string, body []byte, bets int, nodeCalls int64) {
+func benchmark(b *testing.B, path, contentType string, body []byte, bets int, room int) {
 	answer := accept(&ledger.Request{Op: ledger.Place, Key: decodeKey(items(0, 1).Items[0]), Bet: ledger.Bet{Selection: 1, Side: ledger.Back, Price: 250, Stake: 30}})
-	s := newServer(instantBackend{answer: answer})
-	s.limits.nodeCalls = nodeCalls
+	s := newServer(instantBackend{new(fakeBackend), answer})
+	roomForBets(room)(&s.limits)
 	b.ReportAllocs()
 	for b.Loop() {
 		req, _ := http.NewRequest("POST", path, bytes.NewReader(body))
 		req.ProtoMajor = 2
 		req.Header = http.Header{"Content-Type": {contentType}, "Authorization": {"Bearer " + token}}
-		s.http.Handler.ServeHTTP(discard{httptest.NewRecorder()}, req)
+		serveDirectly(s, discard{httptest.NewRecorder()}, req)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*bets), "ns/bet")
 }
 
 type instantBackend struct {
-	Backend
+	*fakeBackend
 	answer *shard.Answer
 }
 
@@ -45,7 +45,7 @@ func (b instantBackend) Submit(calls []shard.Call) {
 func BenchmarkStream(b *testing.B) {
 	const batches, size = 2000, 100
 	body := bytes.Repeat(envelope(marshal(b, items(0, size))), batches)
-	for name, room := range map[string]int64{"admitted": defaultLimits.nodeCalls, "refused": 0} {
+	for name, room := range map[string]int{"admitted": 1 << 18, "refused": 0} {
 		b.Run(name, func(b *testing.B) {
 			benchmark(b, homewardv1connect.BetServicePlaceBetsProcedure, "application/grpc", body, batches*size, room)
 		})
@@ -53,5 +53,5 @@ func BenchmarkStream(b *testing.B) {
 }
 
 func BenchmarkJSONCall(b *testing.B) {
-	benchmark(b, homewardv1connect.BetServicePlaceBetProcedure, "application/json", []byte(placeJSON), 1, defaultLimits.nodeCalls)
+	benchmark(b, homewardv1connect.BetServicePlaceBetProcedure, "application/json", []byte(placeJSON), 1, 1<<18)
 }

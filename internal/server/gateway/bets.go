@@ -22,7 +22,7 @@ func (s betService) PlaceBet(ctx context.Context, req *connect.Request[pb.PlaceB
 }
 
 func (s betService) PlaceBets(ctx context.Context, conn *connect.BidiStream[pb.PlaceBetsRequest, pb.PlaceBetsResponse]) error {
-	return serveStream(ctx, s.Server, conn, new(betBatches))
+	return serveStream(ctx, s.Server, conn, betBatches{})
 }
 
 func (s betService) ResolveBet(ctx context.Context, req *connect.Request[pb.ResolveBetRequest]) (*connect.Response[pb.ResolveBetResponse], error) {

@@ -1,126 +1,186 @@
 package gateway
 
 import (
+	"bytes"
 	"compress/gzip"
-	"context"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
-	"math"
-	"net/http"
+	"os"
+	"sync"
 	"time"
-
-	"connectrpc.com/connect"
-	"google.golang.org/protobuf/reflect/protoreflect"
-	"google.golang.org/protobuf/reflect/protoregistry"
-
-	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 )
 
-// Connect answers an oversized message with resource_exhausted, which to our
-// clients means "send it again". So the gateway bounds requests itself, and calls
-// them invalid. Only a stream uses Connect's bound, and translates its error.
-
-func handlerOptions() connect.HandlerOption {
-	return connect.WithHandlerOptions(
-		connect.WithCodec(binaryCodec{}),
-		connect.WithCodec(jsonCodec{name: "json"}),
-		connect.WithCodec(jsonCodec{name: "json; charset=utf-8"}),
-		// Requests may be compressed. Answers never are: it costs more than a bet.
-		connect.WithCompression("gzip",
-			func() connect.Decompressor { return new(boundedGzip) },
-			func() connect.Compressor { return gzip.NewWriter(nil) }),
-		connect.WithCompressMinBytes(math.MaxInt),
-		connect.WithConditionalHandlerOptions(func(spec connect.Spec) []connect.HandlerOption {
-			if spec.StreamType == connect.StreamTypeUnary {
-				return nil
-			}
-			return []connect.HandlerOption{connect.WithReadMaxBytes(maxBatchBytes), connect.WithInterceptors(explainRevocation{})}
-		}),
-	)
+// requestBody is what Connect reads in place of a request's real body: the whole of a
+// single call's, or one message at a time of a stream's.
+//
+// Connect must never wait for the client itself. It would hold a buffer of unknown size
+// from its own pool meanwhile, with no deadline. It would also answer an oversized message
+// with resource_exhausted, which to our clients means "send it again".
+type requestBody struct {
+	io.Closer        // The real body.
+	limit     int    // On the size of one message.
+	buffer    []byte // From bytePool.
+	unread    []byte // The part of buffer that Connect has yet to read.
+	cost      int64  // What a stream's latest message is charged.
 }
 
-// streams holds the path of each method that streams, in either direction.
-var streams = findStreams()
-
-func findStreams() map[string]bool {
-	found := make(map[string]bool)
-	protoregistry.GlobalFiles.RangeFilesByPackage("homeward.v1", func(file protoreflect.FileDescriptor) bool {
-		for i := range file.Services().Len() {
-			service := file.Services().Get(i)
-			for j := range service.Methods().Len() {
-				if m := service.Methods().Get(j); m.IsStreamingClient() || m.IsStreamingServer() {
-					found[fmt.Sprintf("/%s/%s", service.FullName(), m.Name())] = true
-				}
-			}
-		}
-		return true
-	})
-	return found
-}
-
-// controllerKey finds a stream's *http.ResponseController in its context.
-type controllerKey struct{}
-
-// boundBodies bounds the body of each single call. A stream's body has no end, so
-// it is freed of the time limits, and its handler is given the means to cut it off.
-func boundBodies(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch path := r.URL.Path; {
-		case streams[path]:
-			controller := http.NewResponseController(w)
-			_, _ = controller.SetReadDeadline(time.Time{}), controller.SetWriteDeadline(time.Time{}) // If it is closed, the handler finds out.
-			r = r.WithContext(context.WithValue(r.Context(), controllerKey{}, controller))
-			whole := &wholeMessages{ResponseWriter: w}
-			defer whole.release()
-			w = whole
-		case path == homewardv1connect.MarketServiceCreateMarketsProcedure:
-			r = withBoundedBody(r, maxBatchBytes)
-		default:
-			r = withBoundedBody(r, maxSingleBytes)
-		}
-		next.ServeHTTP(w, r)
-	})
-}
-
-// withBoundedBody copies r, because net/http looks at the original's body to
-// decide whether the connection can be used again.
-func withBoundedBody(r *http.Request, bound int) *http.Request {
-	bounded := *r
-	bounded.Body = &boundedReader{ReadCloser: r.Body, bound: bound}
-	return &bounded
-}
-
-// maxDrainBytes is how much more of an oversized message is read and dropped.
-// Closing a connection with bytes unread resets it, and a client that is still
-// sending would then never see the error.
-const maxDrainBytes = 16 << 20
-
-// boundedReader fails with invalid_argument once it has read more than bound.
-type boundedReader struct {
-	io.ReadCloser
-	read, bound int
-}
-
-func (b *boundedReader) Read(p []byte) (int, error) {
-	n, err := b.ReadCloser.Read(p)
-	if b.read += n; b.read > b.bound {
-		_, _ = io.CopyN(io.Discard, b.ReadCloser, maxDrainBytes) // The answer is the same if this fails.
-		return 0, invalid(errTooLarge(b.bound))
+func (b *requestBody) Read(p []byte) (int, error) {
+	if len(b.unread) == 0 {
+		return 0, io.EOF
 	}
-	return n, err
+	n := copy(p, b.unread)
+	if b.unread = b.unread[n:]; len(b.unread) == 0 {
+		bytePool.put(b.buffer)
+		b.buffer, b.unread = nil, nil
+	}
+	return n, nil
 }
 
-func errTooLarge(bound int) error {
-	return fmt.Errorf("the message is larger than %d KiB: send less in each", bound>>10)
+const (
+	// prefixBytes is the size of the flags and the length that begin a message in gRPC.
+	prefixBytes = 5
+	// maxDrainBytes is how much more of an oversized body is read and dropped. Closing a
+	// connection with bytes unread resets it, and the client would never see the error.
+	maxDrainBytes = 16 << 20
+)
+
+func tooLarge(limit int) failure {
+	return malformed(fmt.Errorf("the message is larger than %d KiB: send less in each", limit>>10))
 }
 
-// boundedGzip keeps a small message from inflating into a huge one.
-type boundedGzip struct {
-	boundedReader
-	gzip gzip.Reader
+// readBody buffers the whole body of a request. net/http's ReadTimeout limits the wait.
+func (x *exchange) readBody() failure {
+	limit := x.body.limit
+	var body []byte
+	for err := error(nil); err != io.EOF; {
+		if len(body) > limit || x.request.ContentLength > int64(limit) {
+			_, _ = io.CopyN(io.Discard, x.request.Body, maxDrainBytes) // The answer is the same if this fails.
+			return tooLarge(limit)
+		}
+		if len(body) == cap(body) {
+			more := max(len(body), 256)
+			if !x.take(messageFactor*int64(more), forRequests) {
+				return memoryFull
+			}
+			body = bytePool.grow(body, more)
+		}
+		var n int
+		n, err = x.request.Body.Read(body[len(body):cap(body)])
+		if body = body[:len(body)+n]; err != nil && err != io.EOF {
+			return readFailure(err)
+		}
+	}
+	x.body.buffer, x.body.unread = body, body
+
+	if isGzip(body) {
+		return x.chargeDecompression(body)
+	}
+	// In gRPC each message has a prefix, and is compressed by itself.
+	// Connect reads a second message too, to check that there is none.
+	for range 2 {
+		if len(body) < prefixBytes {
+			break
+		}
+		end := min(len(body), prefixBytes+messageSize(body))
+		if refusal := x.chargeDecompression(body[prefixBytes:end]); refusal.failed() {
+			return refusal
+		}
+		body = body[end:]
+	}
+	return failure{}
 }
 
-func (g *boundedGzip) Reset(r io.Reader) error {
-	g.boundedReader = boundedReader{ReadCloser: &g.gzip, bound: maxBatchBytes}
-	return g.gzip.Reset(r)
+func messageSize(prefix []byte) int { return int(binary.BigEndian.Uint32(prefix[1:])) }
+
+// awaitMessage buffers a stream's next message, unless it is buffered already. It returns
+// io.EOF if the client has closed its side. A stream may be idle between messages for
+// any time, but a message that has begun must arrive within receiveTimeout.
+func (x *exchange) awaitMessage() error {
+	if len(x.body.unread) > 0 {
+		return nil
+	}
+	x.release(x.body.cost)
+	x.body.cost = 0
+
+	var prefix [prefixBytes]byte
+	if _, err := io.ReadFull(x.request.Body, prefix[:1]); err == io.EOF {
+		return io.EOF
+	} else if err != nil {
+		return readFailure(err).err()
+	}
+	watchdog := time.AfterFunc(x.server.limits.receiveTimeout, x.interruptRead)
+	defer watchdog.Stop()
+	if _, err := io.ReadFull(x.request.Body, prefix[1:]); err != nil {
+		return readFailure(err).err()
+	}
+	size := messageSize(prefix[:])
+	if size > x.body.limit {
+		return tooLarge(x.body.limit).err()
+	}
+	if !x.chargeMessage(messageFactor * int64(prefixBytes+size)) {
+		return memoryFull.err()
+	}
+	message := append(bytePool.get(prefixBytes+size), prefix[:]...)[:prefixBytes+size]
+	if _, err := io.ReadFull(x.request.Body, message[prefixBytes:]); err != nil {
+		return readFailure(err).err()
+	}
+	x.body.buffer, x.body.unread = message, message
+	return x.chargeDecompression(message[prefixBytes:]).err()
+}
+
+// chargeMessage charges for something that lasts until the next message is awaited.
+func (x *exchange) chargeMessage(bytes int64) bool {
+	ok := x.take(bytes, forRequests)
+	if ok {
+		x.body.cost += bytes
+	}
+	return ok
+}
+
+func readFailure(err error) failure {
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return messageTooSlow
+	}
+	return messageCutShort
+}
+
+var gzipReaders = sync.Pool{New: func() any { return new(gzip.Reader) }}
+
+// isGzip looks for gzip's magic number, which no valid protobuf or JSON begins with. Going
+// by the bytes, not the headers, leaves no way to have Connect read the headers otherwise.
+func isGzip(b []byte) bool { return bytes.HasPrefix(b, []byte{0x1f, 0x8b}) }
+
+// chargeDecompression finds how large a compressed message really is, by inflating it
+// into io.Discard before Connect inflates it into memory.
+func (x *exchange) chargeDecompression(message []byte) failure {
+	limit := x.body.limit
+	if !isGzip(message) {
+		return failure{}
+	}
+	r := gzipReaders.Get().(*gzip.Reader)
+	defer gzipReaders.Put(r)
+	if r.Reset(bytes.NewReader(message)) != nil {
+		return failure{} // Connect explains what is wrong with it.
+	}
+	// Each step is charged first, which also bounds how much a token can inflate at once.
+	for size := 0; size <= limit; {
+		step := int64(max(size, 4<<10))
+		if !x.chargeMessage(messageFactor * step) {
+			return memoryFull
+		}
+		n, err := io.CopyN(io.Discard, r, min(step, int64(limit+1-size)))
+		if size += int(n); err != nil {
+			return failure{}
+		}
+	}
+	return tooLarge(limit)
+}
+
+// discardBody stops HTTP/2 from buffering a body that nobody will read.
+func (x *exchange) discardBody() {
+	if x.request.ProtoMajor == 2 {
+		_ = x.request.Body.Close() // This cannot fail.
+	}
 }

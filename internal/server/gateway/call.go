@@ -9,37 +9,43 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
-// waiter collects the answers to the calls of one API request. Each call's tag is
-// its index, so answers never contend, and a client that left holds nobody up.
+// waiter collects the answers to the calls of one API request. Each call's tag is its
+// index, so answers need no lock, and a client that has left blocks nobody.
 type waiter struct {
-	calls   *quota
-	answers []shard.Answer
-	left    atomic.Int64
-	done    chan struct{}
+	exchange *exchange
+	answers  []shard.Answer
+	left     atomic.Int64
+	done     chan struct{}
 }
 
 // Answer implements shard.Caller.
 func (w *waiter) Answer(tag uint64, a *shard.Answer) {
 	w.answers[tag] = *a
-	w.calls.release(1)
 	if w.left.Add(-1) == 0 {
+		w.exchange.server.usage.calls.Add(-int64(len(w.answers)))
+		w.exchange.unref()
 		close(w.done)
 	}
 }
 
+// costOf is what a valid request is charged: room for every record that its answer may hold.
+func (s *Server) costOf(r *ledger.Request) int64 { return s.limits.recordCost * (1 + int64(r.Limit)) }
+
 // submit sends valid requests of one kind to the backend, all or none, and waits
 // for their answers.
 func (s *Server) submit(ctx context.Context, requests ...ledger.Request) ([]shard.Answer, error) {
-	op, n := requests[0].Op, int64(len(requests))
-	if !s.admission.calls.take(n, withHeadroom(s.limits.nodeCalls, op)) {
-		return nil, nodeFull.err()
+	x, n := exchangeOf(ctx), int64(len(requests))
+	if !x.take(n*s.costOf(&requests[0]), ratioFor(requests[0].Op)) {
+		return nil, memoryFull.err()
 	}
-	w := &waiter{calls: &s.admission.calls, answers: make([]shard.Answer, n), done: make(chan struct{})}
+	w := &waiter{exchange: x, answers: make([]shard.Answer, n), done: make(chan struct{})}
 	w.left.Store(n)
 	calls := make([]shard.Call, n)
 	for i := range requests {
 		calls[i] = shard.Call{Request: requests[i], Ticket: shard.Ticket{Caller: w, Tag: uint64(i)}}
 	}
+	x.ref()
+	s.usage.calls.Add(n)
 	s.backend.Submit(calls)
 	select {
 	case <-w.done:
@@ -61,7 +67,7 @@ func (s *Server) ask(ctx context.Context, r ledger.Request) (*shard.Answer, erro
 	return &answers[0], nil
 }
 
-// serve is the whole of most API calls: decode one request, ask, and keep count.
+// serve is the whole of most API calls: decode one request, ask, and update the metrics.
 func (s *Server) serve(ctx context.Context, op ledger.Op, decode func(*ledger.Request) error) (a *shard.Answer, err error) {
 	defer s.metrics.observeCall(op, time.Now(), &err)
 	var r ledger.Request

@@ -260,7 +260,7 @@ func TestAFullNodeStillTakesResolvesAndSuspensions(t *testing.T) {
 			return nil
 		}
 		return accept(r)
-	}, func(l *limits) { l.nodeCalls = 4 })
+	}, roomForBets(4))
 
 	// These clients leave, but their calls count until the backend is done with them.
 	ctx, leave := context.WithCancel(authorized(t.Context()))

@@ -62,7 +62,8 @@ func (jsonCodec) Unmarshal(b []byte, message any) error {
 		return nil // As in the binary format, no bytes are an empty message.
 	}
 	if err := codec.ReadJSON(b, message.(proto.Message), protojson.UnmarshalOptions{}); err != nil {
-		return fmt.Errorf("the body is not JSON for a %s: %w", proto.MessageName(message.(proto.Message)), err)
+		// The error quotes the token that was wrong, which may be most of the body.
+		return fmt.Errorf("the body is not JSON for a %s: %s", proto.MessageName(message.(proto.Message)), clip(err.Error(), maxDetailBytes))
 	}
 	return nil
 }

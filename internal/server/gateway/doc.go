@@ -1,21 +1,27 @@
 // Package gateway serves a node's API: gRPC and Connect JSON on one port, beside
 // its health checks and metrics.
 //
-// It promises that the backend sees only valid requests, each from a token whose
-// role allows it, that every request gets one answer unless its client leaves, and
-// that no client can block the backend or make the node's memory grow without bound.
-// A request that it refuses for lack of room is undecided, and is told when to come back.
+// It promises that the backend sees only valid requests, each from a token whose role
+// allows it, and that every request gets one answer unless its client leaves or is cut off.
+// No client can block the backend, or take the memory that other clients need.
 //
-// It assumes that the backend answers every call exactly once, within seconds. It
-// decides nothing and keeps nothing, so a crash costs only the connections: their
-// clients send again, and get the original records.
+// It decides nothing about a bet, and has no queue in front of the node: the goroutine that
+// decodes a call submits it. Whether the node has time for the call is the node's to judge.
+// The gateway only counts bytes, and what it refuses for lack of them is undecided.
 //
-// A bet comes in by one of three ways, which share decode.go, encode.go and limits.go:
+// It assumes that the backend answers every call exactly once, within seconds. It stores
+// nothing, so a crash costs only the connections: their clients send again, and get the
+// original records.
 //
-//	call.go     a call of its own, through Connect
-//	stream.go   an item on a stream: outbox.go follows it, and batches.go has the messages
-//	express.go  plain JSON over HTTP/1.1, past Connect: desk.go submits it, and
-//	            giveback.go returns the connection to net/http
+// A request passes through these files, in order:
 //
-// Before any of them come listen.go, and then auth.go with its table in access.go.
+//	listen.go, conn.go  the connection
+//	exchange.go         every request: who pays for it, and the buffer for its answer
+//	auth.go             the token; access.go says which roles may call what
+//	rpc.go, body.go     whole messages, for Connect to decode with codec.go
+//	call.go             a call of its own: bets.go, markets.go and the other services
+//	stream.go           or an item on a stream: batches.go, and outbox.go for the answers
+//
+// limits.go has the limits and costs, budget.go shares them among the tokens, and
+// anonymous.go bounds the callers that have none.
 package gateway

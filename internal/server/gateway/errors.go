@@ -30,10 +30,10 @@ const defaultRetryAfter = 100 * time.Millisecond
 
 // The gateway's own refusals.
 var (
-	nodeFull       = undecided(connect.CodeResourceExhausted, "this node has too many requests in flight: send it again, in either region", 0)
-	streamFull     = undecided(connect.CodeResourceExhausted, "this stream has too many items in flight: send it again, in either region", 0)
-	tooManyStreams = undecided(connect.CodeResourceExhausted, "this node has too many open streams: share one, or use another node", time.Second)
-	shuttingDown   = undecided(connect.CodeUnavailable, "this node is shutting down: send whatever has no answer to another", 0)
+	memoryFull      = undecided(connect.CodeResourceExhausted, "this token has too much in flight or unread on this node: send it again, in either region", 0)
+	messageTooSlow  = undecided(connect.CodeUnavailable, "a message took too long to arrive: send whatever has no answer again", 0)
+	messageCutShort = undecided(connect.CodeUnavailable, "the request ended in the middle of a message: send whatever has no answer again", 0)
+	shuttingDown    = undecided(connect.CodeUnavailable, "this node is shutting down: send whatever has no answer to another", 0)
 )
 
 func undecided(code connect.Code, detail string, retryAfter time.Duration) failure {
@@ -44,7 +44,7 @@ func undecided(code connect.Code, detail string, retryAfter time.Duration) failu
 }
 
 func malformed(err error) failure {
-	return failure{code: connect.CodeInvalidArgument, detail: err.Error()}
+	return failure{code: connect.CodeInvalidArgument, detail: strings.Clone(clip(err.Error(), maxDetailBytes))}
 }
 
 func invalid(err error) error { return malformed(err).err() }

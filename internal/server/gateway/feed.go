@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"net/http"
 	"time"
 
 	"connectrpc.com/connect"
@@ -15,9 +14,6 @@ import (
 )
 
 const (
-	// maxFeeds bounds a node's open feeds. Each may hold a few megabytes. Backups
-	// are counted apart, so that the feed's readers cannot keep them out.
-	maxFeeds, maxBackups = 32, 8
 	// feedRecordsPerSecond bounds what a node encodes for all of its readers together.
 	// Readers of old history would otherwise take a core or more from bets.
 	feedRecordsPerSecond = 400_000
@@ -26,18 +22,19 @@ const (
 )
 
 var (
-	tooManyFeeds   = undecided(connect.CodeResourceExhausted, "this node serves too many feeds: use another node", time.Second)
-	tooManyBackups = undecided(connect.CodeResourceExhausted, "this node serves too many backups: use another node", time.Second)
+	tooManyFeeds   = undecided(connect.CodeResourceExhausted, "this node serves too many feeds to this token: use another node", time.Second)
+	tooManyBackups = undecided(connect.CodeResourceExhausted, "this node serves too many backups to this token: use another node", time.Second)
 )
 
 // feedService implements homeward.v1.FeedService and homeward.v1.BackupService.
 type feedService struct{ *Server }
 
 func (s feedService) ReadFeed(ctx context.Context, req *connect.Request[pb.ReadFeedRequest], out *connect.ServerStream[pb.ReadFeedResponse]) error {
-	if !s.admission.feeds.take(1, maxFeeds) {
+	feeds := &exchangeOf(ctx).account.feeds
+	if !feeds.take(1, forFeeds) {
 		return tooManyFeeds.err()
 	}
-	defer s.admission.feeds.release(1)
+	defer feeds.release(1)
 	var page recordPage
 	return s.run(ctx, req.Msg.After, req.Msg.Follow, func(batches []feed.Batch, cursor string) error {
 		page.records = page.records[:0]
@@ -70,10 +67,12 @@ func (p *recordPage) add(r *ledger.Record) {
 }
 
 func (s feedService) ReadLog(ctx context.Context, req *connect.Request[pb.ReadLogRequest], out *connect.ServerStream[pb.ReadLogResponse]) error {
-	if !s.admission.backups.take(1, maxBackups) {
+	// Backups are counted apart, so that readers of the feed cannot keep them out.
+	backups := &exchangeOf(ctx).account.backups
+	if !backups.take(1, forFeeds) {
 		return tooManyBackups.err()
 	}
-	defer s.admission.backups.release(1)
+	defer backups.release(1)
 	return s.run(ctx, req.Msg.After, false, func(batches []feed.Batch, cursor string) error {
 		return out.Send(&pb.ReadLogResponse{Batches: each(batches, encodeBatch), Cursor: cursor})
 	})
@@ -88,15 +87,13 @@ func (s feedService) run(ctx context.Context, after string, follow bool, send fu
 	if err != nil {
 		return feedError(err)
 	}
-	controller := ctx.Value(controllerKey{}).(*http.ResponseController)
+	if !exchangeOf(ctx).take(feedCost, forRequests) {
+		return memoryFull.err()
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.stopping, cancel)()
-	stream := feed.Stream{Source: s.feed, Cursor: cursor, Follow: follow, Send: func(batches []feed.Batch, cursor string) error {
-		// A reader that has stopped is cut off. It loses nothing, since it has its cursor.
-		_ = controller.SetWriteDeadline(time.Now().Add(s.limits.stall)) // If it is closed, send finds out.
-		return send(batches, cursor)
-	}}
+	stream := feed.Stream{Source: s.feed, Cursor: cursor, Follow: follow, Send: send}
 	if err = stream.Run(ctx); err != nil && s.stopping.Err() != nil {
 		return shuttingDown.err()
 	}

@@ -42,7 +42,7 @@ func TestReadersOfTheFeedCannotKeepABackupOut(t *testing.T) {
 	follow := func() error {
 		return open(homewardv1connect.FeedServiceReadFeedProcedure, &pb.ReadFeedRequest{Follow: true}).RecvMsg(new(pb.ReadFeedResponse))
 	}
-	for range maxFeeds {
+	for range defaultLimits.feeds / 2 {
 		must(t, follow())
 	}
 	if err := follow(); status.Code(err) != codes.ResourceExhausted {

@@ -30,7 +30,7 @@ func serveBytes(s *Server, path, contentType string, body []byte) *httptest.Resp
 	req.Header.Set("Content-Type", contentType)
 	req.Header.Set("Authorization", "Bearer "+token)
 	w := httptest.NewRecorder()
-	s.http.Handler.ServeHTTP(w, req)
+	serveDirectly(s, w, req)
 	return w
 }
 
@@ -52,7 +52,7 @@ func FuzzCalls(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte) {
 		backend.t = t
 		for _, path := range procedures() {
-			if streams[path] {
+			if streams[path] != nil {
 				continue
 			}
 			for _, format := range []string{"application/json", "application/proto"} {

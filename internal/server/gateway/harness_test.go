@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -122,10 +123,12 @@ func acceptHeld(calls ...shard.Call) {
 // harness is a real server on loopback, and stock clients for it.
 type harness struct {
 	*fakeBackend
-	server *Server
-	url    string
-	tls    *tls.Config // For clients. Nil if the port is plain.
-	grpc   *grpc.ClientConn
+	server  *Server
+	metrics *prometheus.Registry
+	served  atomic.Int64 // Requests whose handlers have returned.
+	url     string
+	tls     *tls.Config // For clients. Nil if the port is plain.
+	grpc    *grpc.ClientConn
 }
 
 func start(t testing.TB, decide func(*ledger.Request) *shard.Answer, adjust ...func(*limits)) *harness {
@@ -153,12 +156,19 @@ func startWith(t testing.TB, serverTLS, clientTLS *tls.Config, decide func(*ledg
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	h := &harness{fakeBackend: &fakeBackend{t: t, decide: decide, held: make(chan shard.Call, 1000)}, url: "http://" + l.Addr().String()}
-	h.server = newServer(h.fakeBackend)
+	h.metrics = prometheus.NewRegistry()
+	h.server = newServerWith(h.fakeBackend, h.metrics)
+	handler := h.server.http.Handler
+	h.server.http.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		defer h.served.Add(1)
+		handler.ServeHTTP(w, r)
+	})
 	h.Shape.TokenHashes = h.server.config.TokenHashes
 	h.server.tls = serverTLS
 	for _, f := range adjust {
 		f(&h.server.limits)
 	}
+	h.server.usage.setLimits(h.server.limits)
 	served := make(chan error, 1)
 	go func() { served <- h.server.Serve(l) }()
 
@@ -171,11 +181,28 @@ func startWith(t testing.TB, serverTLS, clientTLS *tls.Config, decide func(*ledg
 		grpc.WithStaticStreamWindowSize(1<<20), grpc.WithStaticConnWindowSize(4<<20))
 	must(t, err)
 	t.Cleanup(func() { must(t, errors.Join(h.grpc.Close(), h.server.http.Close(), <-served)) })
-	t.Cleanup(h.server.cut)
+	t.Cleanup(h.server.endStop)
 	return h
 }
 
-func newServer(backend Backend) *Server {
+// roomForBets raises the cost of a record until one token has room for just n bets.
+func roomForBets(n int) func(*limits) {
+	return func(l *limits) {
+		l.recordCost = int64(float64(l.memory) * float64(forBets/(1+forBets)) / (float64(n) + 0.5))
+	}
+}
+
+// serveDirectly calls the handler with no socket.
+func serveDirectly(s *Server, w http.ResponseWriter, r *http.Request) {
+	socket, _ := net.Pipe()
+	c := s.newConn(socket)
+	defer c.Close()
+	s.http.Handler.ServeHTTP(w, r.WithContext(withConn(r.Context(), c)))
+}
+
+func newServer(backend Backend) *Server { return newServerWith(backend, prometheus.NewRegistry()) }
+
+func newServerWith(backend Backend, metrics *prometheus.Registry) *Server {
 	hash := sha256.Sum256([]byte(token))
 	return New(Options{
 		Feed:    idleLogs{},
@@ -187,7 +214,7 @@ func newServer(backend Backend) *Server {
 		},
 		Self:    north1,
 		Backend: backend,
-		Metrics: prometheus.NewRegistry(),
+		Metrics: metrics,
 		Log:     slog.New(slog.DiscardHandler),
 	})
 }

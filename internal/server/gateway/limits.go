@@ -1,90 +1,76 @@
 package gateway
 
-import (
-	"sync/atomic"
-	"time"
+import "time"
 
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-)
-
-// A request over one of these bounds is invalid, since sending it again cannot help.
+// A request over one of these limits is invalid, since sending it again cannot help.
 const (
-	maxBatch       = 10_000   // Items in a stream's message, or markets in a CreateMarkets.
-	maxBatchBytes  = 4 << 20  // One such message.
-	maxSingleBytes = 64 << 10 // Any other request.
+	maxBatch           = 10_000   // Items in a stream's message, or markets in a CreateMarkets.
+	maxBatchBytes      = 4 << 20  // One such message, before and after decompression.
+	maxSingleBytes     = 64 << 10 // Any other request to the API.
+	maxReflectionBytes = 2 << 10  // A request for reflection, which its answer repeats.
+	maxHeaderBytes     = 32 << 10 // A request's line and headers.
 )
 
-// limits bound what clients can hold of a node at once. Items on streams are
-// counted by their weight.
+// What HTTP/2 may buffer for one connection before a handler reads it.
+const (
+	receiveWindowBytes = 1 << 20
+	maxFrameBytes      = 32 << 10
+)
+
+// What each thing that a client can hold is charged against its budget, in bytes.
+// These are estimates of resident memory: see journal/hostile-clients.md.
+const (
+	connectionCost = 24 << 10 // A goroutine and its buffers.
+	http2Cost      = 64 << 10 // More for HTTP/2: two goroutines, a frame, and the header tables.
+	requestCost    = 8 << 10  // The request, its context, and a deeper stack.
+	handlerCost    = 16 << 10 // More for HTTP/2, where each request has a goroutine and a buffer.
+	headerCost     = 128      // A header field's entry in the map, on top of its text.
+	streamCost     = 48 << 10 // More for a stream: its receiver, and the watch on its token.
+	// A paused stream holds a decoded batch, and lets its connection's receive window fill.
+	pausedCost = receiveWindowBytes + 2<<20
+	// A feed holds what one round fetched from each node, and a page.
+	feedCost    = 8 << 20
+	itemCost    = 256     // One decoded item of a batch, on top of its text.
+	refusalCost = 1 << 10 // One item's error, until it has been sent.
+
+	// These multiply a size on the wire.
+	messageFactor = 8  // Our buffer, Connect's copy, the decoded strings, and their garbage.
+	answerFactor  = 2  // A buffer's size is rounded up to a power of two.
+	headerFactor  = 24 // In HTTP/1.1, five bytes can make an entry in the map.
+)
+
+// limits bound what clients can hold of a node, and for how long. Tests change them.
 type limits struct {
-	// Calls that the backend has yet to answer. More are refused as undecided. The
-	// node's bound holds four seconds of the peak, which outlasts a takeover, and
-	// no one stream can take all of it.
-	nodeCalls, streamCalls int64
-	// Open connections. More are closed at once.
-	connections int64
-	// Open streams of reflection, which needs no token. More are refused.
-	reflections int64
-	// Open streams. More are refused.
-	streams int64
-	// Answers that wait for a stream's client to read. At this many, the stream's
-	// requests are left unread too: even a refusal needs room for its answer.
+	// Bytes for all tokens together, and for all callers without a token.
+	memory, anonymousMemory int64
+	// recordCost is what a call is charged for each record that its answer may hold,
+	// from when it is submitted until that answer has been sent.
+	recordCost int64
+	// Open connections, feeds and backups. Tokens share them as they share memory.
+	connections, feeds, backups int64
+	// A stream is paused while this many records wait for its client to read them.
 	unread int64
-	// How long a stream's client may take over one message before it is cut off.
-	stall time.Duration
-	// How long a client may take over its handshake, and over a request's head.
-	head time.Duration
-	// How long it may take over the whole of a single call's request, and over
-	// that and the reading of its answer.
-	request, call time.Duration
+
+	// How long a client may take over a handshake, and over a request's headers.
+	headerTimeout time.Duration
+	// How long it may take to send one message, once it has begun.
+	receiveTimeout time.Duration
+	// How long it may take to read one message.
+	sendTimeout time.Duration
+	// How long any request may last, except a stream of the API.
+	callTimeout time.Duration
 }
 
 var defaultLimits = limits{
-	nodeCalls:   1 << 18,
-	streamCalls: 1 << 17,
-	connections: maxConnections(),
-	reflections: 256,
-	streams:     4096,
-	unread:      8192,
-	stall:       10 * time.Second,
-	head:        10 * time.Second,
-	request:     30 * time.Second,
-	call:        2 * time.Minute,
+	memory:          768 << 20,
+	anonymousMemory: 128 << 20,
+	recordCost:      1 << 10,
+	connections:     maxConnections(),
+	feeds:           64,
+	backups:         16,
+	unread:          8192,
+	headerTimeout:   10 * time.Second,
+	receiveTimeout:  10 * time.Second,
+	sendTimeout:     10 * time.Second,
+	callTimeout:     2 * time.Minute,
 }
-
-// weightOf measures a valid request by the records that its answer may hold, so
-// that a bound on weight is a bound on bytes. A bet weighs one.
-func weightOf(r *ledger.Request) int64 { return 1 + int64(r.Limit) }
-
-// withHeadroom raises a bound on calls by a quarter for the requests that end
-// doubt or stop bets. Those matter most just when bets have filled the node. It
-// lowers it by as much for reads, so that readers cannot keep bets out.
-func withHeadroom(bound int64, op ledger.Op) int64 {
-	switch op {
-	case ledger.Resolve, ledger.SetStatus:
-		return bound + bound/4
-	case ledger.Read:
-		return bound - bound/4
-	}
-	return bound
-}
-
-// admission counts what clients hold of the node now.
-type admission struct {
-	calls, streams, connections, reflections, feeds, backups, doubts, unrecorded quota
-}
-
-// quota counts things in use, up to a bound.
-type quota struct{ used atomic.Int64 }
-
-// take claims n if they all fit. Two takers at the bound may both be refused,
-// which costs a retry, and is cheaper than a loop of compare and swap.
-func (q *quota) take(n, bound int64) bool {
-	if q.used.Add(n) > bound {
-		q.used.Add(-n)
-		return false
-	}
-	return true
-}
-
-func (q *quota) release(n int64) { q.used.Add(-n) }

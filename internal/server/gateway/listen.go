@@ -2,10 +2,8 @@ package gateway
 
 import (
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"net"
-	"sync"
 	"syscall"
 
 	"github.com/kestrel-odds/homeward/internal/server/config"
@@ -19,7 +17,7 @@ func Listen(n config.Node) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The socket is asked, since a name in api_listen could stand for anything.
+	// Check the socket's own address, since a name in api_listen could resolve to anything.
 	if !n.ServesTLS() && !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
 		_ = listener.Close()
 		return nil, fmt.Errorf("%s would take tokens in plain HTTP on %s, and only loopback may go without TLS: "+
@@ -28,8 +26,8 @@ func Listen(n config.Node) (net.Listener, error) {
 	return listener, nil
 }
 
-// guard puts the bound on connections in front of l, and then TLS if the node serves it.
-func (s *Server) guard(l net.Listener) net.Listener {
+// wrapListener adds the limit on connections, and then TLS if the node serves it.
+func (s *Server) wrapListener(l net.Listener) net.Listener {
 	l = boundedListener{l, s}
 	if s.tls == nil {
 		return l
@@ -39,7 +37,7 @@ func (s *Server) guard(l net.Listener) net.Listener {
 	return tls.NewListener(l, settings)
 }
 
-// maxConnections leaves a quarter of the process's files to the disk and the
+// maxConnections leaves a quarter of the process's file descriptors to the disk and the
 // peers. A node that cannot open a segment has to stop.
 func maxConnections() int64 {
 	const most = 1 << 16
@@ -50,8 +48,9 @@ func maxConnections() int64 {
 	return int64(min(files.Cur/4*3, most))
 }
 
-// boundedListener closes connections beyond the bound at once. Left in the kernel's
-// backlog, their clients would wait there instead of trying another node.
+// boundedListener keeps the number of connections within its limit. At the limit it evicts
+// an anonymous connection, or if there is none, closes the new one at once. Left in the
+// kernel's backlog, its client would wait there instead of trying another node.
 type boundedListener struct {
 	net.Listener
 	*Server
@@ -59,35 +58,16 @@ type boundedListener struct {
 
 func (l boundedListener) Accept() (net.Conn, error) {
 	for {
-		conn, err := l.Listener.Accept()
+		socket, err := l.Listener.Accept()
 		if err != nil {
 			return nil, err
 		}
-		if l.admission.connections.take(1, l.limits.connections) {
-			return &countedConn{Conn: conn, release: sync.OnceFunc(func() { l.admission.connections.release(1) })}, nil
+		if l.usage.openConnections.Load() >= l.limits.connections && !l.usage.anonymous.evictOne() {
+			l.metrics.connectionsRefused.Inc()
+			_ = socket.Close()
+		} else if c := l.newConn(socket); c != nil {
+			c.atStart = l.tls == nil
+			return c, nil
 		}
-		l.metrics.connectionsRefused.Inc()
-		_ = conn.Close()
 	}
-}
-
-type countedConn struct {
-	net.Conn
-	release func()
-}
-
-func (c *countedConn) Close() error {
-	c.release()
-	return c.Conn.Close()
-}
-
-func (c *countedConn) CloseWrite() error { return closeWrite(c.Conn) }
-
-// closeWrite lets net/http refuse a long request without a reset that would
-// swallow its answer.
-func closeWrite(conn net.Conn) error {
-	if half, ok := conn.(interface{ CloseWrite() error }); ok {
-		return half.CloseWrite()
-	}
-	return errors.ErrUnsupported
 }

@@ -40,13 +40,12 @@ func TestOnlyLoopbackMayGoWithoutTLS(t *testing.T) {
 	}
 }
 
-func TestPlainBetsAndEverythingElseShareATLSConnection(t *testing.T) {
+func TestBetsAndHealthChecksShareATLSConnection(t *testing.T) {
 	h := startTLS(t, accept)
 	c := h.dial()
 	for range 2 {
 		c.send(rawBet(placeJSON, ""))
-		// Only net/http adds the date, so its absence shows that the connection was taken over.
-		if r := c.next(); r.StatusCode != http.StatusOK || r.Header.Get("Date") != "" {
+		if r := c.next(); r.StatusCode != http.StatusOK {
 			t.Fatalf("got %s %v %s", r.Status, r.Header, r.body)
 		}
 		c.send(rawHealth)
@@ -67,22 +66,44 @@ func TestATLSPortTakesNoPlainHTTP(t *testing.T) {
 }
 
 func TestExcessConnectionsAreClosedUntilThereIsRoom(t *testing.T) {
-	h := start(t, accept, func(l *limits) { l.connections = 1 })
-	first := h.dial()
-	first.send(rawBet(placeJSON, ""))
-	first.next()
-	if _, err := h.dial().Read(make([]byte, 1)); err != io.EOF {
-		t.Errorf("the second connection got %v", err)
+	h := start(t, accept, func(l *limits) { l.connections = 4 })
+	var held []*rawConn
+	for range 3 {
+		c := h.dial()
+		c.send(rawBet(placeJSON, ""))
+		c.next()
+		held = append(held, c)
 	}
-	first.Close()
-	eventually(t, "there is room", func() bool { return h.server.admission.connections.used.Load() == 0 })
-	third := h.dial()
-	third.send(rawHealth)
-	third.next()
+	// The token has had its share. The last place goes to whoever came last.
+	idle := h.dial()
+	idle.send(rawHealth)
+	idle.next()
+	newcomer := h.dial()
+	newcomer.send(rawHealth)
+	newcomer.next()
+	if _, err := idle.Read(make([]byte, 1)); err != io.EOF {
+		t.Errorf("the anonymous connection got %v", err)
+	}
+	for _, c := range held {
+		c.send(rawBet(placeJSON, ""))
+		wantJSON(t, c.next(), placedOut)
+	}
+
+	// If the other places are all held by tokens, a new connection is closed at once.
+	newcomer.Close()
+	eventually(t, "there is room", func() bool { return h.server.usage.openConnections.Load() == 3 })
+	h.server.usage.openConnections.Add(1)
+	if _, err := h.dial().Read(make([]byte, 1)); err != io.EOF {
+		t.Errorf("a connection beyond the limit got %v", err)
+	}
+	h.server.usage.openConnections.Add(-1)
+	last := h.dial()
+	last.send(rawHealth)
+	last.next()
 }
 
 func TestSlowClientsAreCutOff(t *testing.T) {
-	h := start(t, accept, func(l *limits) { l.head, l.request = 20*time.Millisecond, 20*time.Millisecond })
+	h := start(t, accept, func(l *limits) { l.headerTimeout, l.receiveTimeout = 20*time.Millisecond, 20*time.Millisecond })
 	const head = "POST /homeward.v1.BetService/GetBet HTTP/1.1\r\nHost: n\r\nContent-Type: application/json\r\nContent-Length: 99\r\n"
 	for _, unfinished := range []string{"", head, head + "\r\n{", head + "Authorization: Bearer " + token + "\r\n\r\n{"} {
 		c := h.dial()
@@ -97,7 +118,7 @@ func TestSlowClientsAreCutOff(t *testing.T) {
 func TestAStreamOutlivesTheLimitsOfACall(t *testing.T) {
 	t.Parallel()
 	const limit = 2 * time.Second
-	shorten := func(l *limits) { l.head, l.request, l.call = limit, limit, limit }
+	shorten := func(l *limits) { l.headerTimeout, l.receiveTimeout, l.callTimeout = limit, limit, limit }
 	open := []*betStream{start(t, accept, shorten).openStream(t.Context()), startTLS(t, accept, shorten).openStream(t.Context())}
 	for began, ticks := time.Now(), time.Tick(limit/10); time.Since(began) < limit+limit/4; <-ticks {
 		for _, s := range open {
@@ -108,8 +129,8 @@ func TestAStreamOutlivesTheLimitsOfACall(t *testing.T) {
 }
 
 func TestStrangersCannotHoldManyReflections(t *testing.T) {
-	h := start(t, hold, func(l *limits) { l.reflections = 1 })
-	for _, want := range []codes.Code{codes.OK, codes.ResourceExhausted} {
+	h := start(t, hold, func(l *limits) { l.anonymousMemory = receiveWindowBytes * 3 / 2 })
+	for _, want := range []codes.Code{codes.OK, codes.Unavailable} {
 		s, err := h.grpc.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, reflection.ServerReflection_ServerReflectionInfo_FullMethodName)
 		must(t, err)
 		s.SendMsg(&reflection.ServerReflectionRequest{MessageRequest: &reflection.ServerReflectionRequest_ListServices{}})
@@ -121,7 +142,7 @@ func TestStrangersCannotHoldManyReflections(t *testing.T) {
 
 func TestStrangersCannotFillTheLog(t *testing.T) {
 	var log strings.Builder
-	c := &complaints{log: slog.New(slog.NewTextHandler(&log, nil))}
+	c := &errorLog{log: slog.New(slog.NewTextHandler(&log, nil))}
 	for range 100 {
 		io.WriteString(c, "http: TLS handshake error from 10.0.0.9:1: tls: no cipher suite\n")
 	}

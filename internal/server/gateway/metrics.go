@@ -19,6 +19,7 @@ type metrics struct {
 	unauthenticated    prometheus.Counter
 	denied             prometheus.Counter
 	connectionsRefused prometheus.Counter
+	cutOff             prometheus.Counter
 }
 
 const (
@@ -48,14 +49,16 @@ var failureCodes = []connect.Code{
 	connect.CodeCanceled,
 }
 
-func newMetrics(registry *prometheus.Registry, a *admission) *metrics {
+func newMetrics(registry *prometheus.Registry, u *usage) *metrics {
 	auto := promauto.With(registry)
-	gauge := func(name, help string, q *quota) {
-		auto.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(q.used.Load()) })
+	gauge := func(name, help string, read func() int64) {
+		auto.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
 	}
-	gauge("homeward_api_calls_in_flight", "Calls that were admitted and are not yet answered.", &a.calls)
-	gauge("homeward_api_streams", "Open streams, of bets or of reads.", &a.streams)
-	gauge("homeward_api_connections", "Open connections to the client port.", &a.connections)
+	gauge("homeward_api_calls_in_flight", "Calls that were passed to the node and are not yet answered.", u.calls.Load)
+	gauge("homeward_api_streams", "Open streams, of bets or of reads.", u.streams.Load)
+	gauge("homeward_api_connections", "Open connections to the client port.", u.openConnections.Load)
+	gauge("homeward_api_memory_bytes", "Memory charged to tokens, for their connections, messages, calls and unread answers.", u.memory.inUse)
+	gauge("homeward_api_anonymous_memory_bytes", "Memory charged to callers that have not shown a valid token.", u.anonymous.inUse)
 
 	requests := auto.NewCounterVec(prometheus.CounterOpts{
 		Name: "homeward_api_requests_total",
@@ -78,6 +81,10 @@ func newMetrics(registry *prometheus.Registry, a *admission) *metrics {
 	m.connectionsRefused = auto.NewCounter(prometheus.CounterOpts{
 		Name: "homeward_api_connections_refused_total",
 		Help: "Connections that were closed at once, because the node had too many.",
+	})
+	m.cutOff = auto.NewCounter(prometheus.CounterOpts{
+		Name: "homeward_api_cut_off_total",
+		Help: "Connections and streams that were closed because they held too much, or stopped reading.",
 	})
 	for op, name := range opNames {
 		m.seconds[op] = seconds.WithLabelValues(name)
@@ -109,8 +116,8 @@ func (m *metrics) observeReplies(replies []reply) {
 	for i := range replies {
 		r := &replies[i]
 		tally[r.op][r.code]++
-		if i%timeEvery == 0 && !r.admitted.IsZero() {
-			m.seconds[r.op].Observe(time.Since(r.admitted).Seconds())
+		if i%timeEvery == 0 && !r.submitted.IsZero() {
+			m.seconds[r.op].Observe(time.Since(r.submitted).Seconds())
 		}
 	}
 	for op := range tally {

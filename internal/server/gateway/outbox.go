@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"strings"
 	"sync"
 	"time"
 
@@ -9,33 +10,20 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
-// outbox follows a stream's items from admission until the sender takes their
-// answers. It is all that the backend sees of the stream, and it never waits for
-// the client.
+// outbox holds a stream's answers until the sender takes them. Adding one never waits
+// for the client, so a slow client cannot block the node.
 type outbox struct {
-	limits    *limits
-	nodeCalls *quota
-	changed   chan struct{} // Tells the sender to call take.
+	exchange *exchange
+	changed  chan struct{} // Tells the sender to call take.
 
 	mu        sync.Mutex
-	room      sync.Cond // Wakes the receiver.
-	slots     []slot    // The calls in flight. The backend's tag is an index here.
-	free      []uint32  // The slots that are not in use.
-	inFlight  int64     // The weight of the calls in the slots.
-	replies   []reply
-	unread    int64 // The weight of the replies.
-	sealed    bool  // No more items are admitted.
-	end       error // Why it was sealed.
-	abandoned bool  // The sender has gone.
-}
-
-// slot remembers what the backend's answer will not say.
-type slot struct {
-	tag      uint64 // The client's, which need not be unique.
-	op       ledger.Op
-	weight   int64
-	key      ledger.Key
-	admitted time.Time
+	drained   sync.Cond // Wakes a paused receiver.
+	inFlight  int       // Calls that the node has yet to answer.
+	replies   []reply   // From replyPool.
+	unread    int64     // The records in the replies.
+	closed    bool      // No more items are submitted.
+	closeErr  error     // What the stream ends with.
+	abandoned bool      // The sender has gone.
 }
 
 // reply is an answer on its way to the client.
@@ -44,104 +32,136 @@ type reply struct {
 	tag       uint64
 	op        ledger.Op
 	durableIn topology.Sites
-	admitted  time.Time      // Zero if the item was refused.
+	cost      int64          // To be released once the reply has been sent.
+	submitted time.Time      // Zero if the gateway refused the item.
 	record    ledger.Record  // After a failure, only its key is set.
 	reading   *shard.Reading // For a read that succeeded.
 }
 
-func (r *reply) weight() int64 {
+var replyPool slicePool[reply]
+
+// records counts a reply itself, and its page if it has one.
+func (r *reply) records() int64 {
 	if r.reading == nil {
 		return 1
 	}
 	return 1 + int64(len(r.reading.Records))
 }
 
-func newOutbox(limits *limits, nodeCalls *quota) *outbox {
-	o := &outbox{limits: limits, nodeCalls: nodeCalls, changed: make(chan struct{}, 1)}
-	o.room.L = &o.mu
+// submission is a group of calls that went to the node together. The node sees each call's
+// index here as its tag, because the client's tags need not be unique.
+type submission struct {
+	outbox *outbox
+	at     time.Time
+	calls  []pendingCall
+	left   int // Guarded by the outbox's lock.
+}
+
+// pendingCall remembers what the node's answer will not say.
+type pendingCall struct {
+	tag  uint64
+	op   ledger.Op
+	cost int64
+	key  ledger.Key
+}
+
+func newOutbox(x *exchange) *outbox {
+	o := &outbox{exchange: x, changed: make(chan struct{}, 1)}
+	o.drained.L = &o.mu
 	return o
 }
 
-// admit takes calls that bear the client's tags. It refuses those that do not
-// fit, and returns the rest in the same slice, addressed to itself.
-func (o *outbox) admit(calls []shard.Call) []shard.Call {
-	now := time.Now()
+// track charges for calls that bear the client's tags, and refuses those that do not fit.
+// It returns the rest in the same slice, addressed so that their answers come back here.
+func (o *outbox) track(calls []shard.Call) []shard.Call {
+	x, s := o.exchange, o.exchange.server
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	// Every stream and every answer touches the node's count, so room is claimed for
-	// all the calls at once, and what they do not use is given back.
-	var unused int64
+	// As a rule all of them fit, and the budget's lock is taken once.
+	total, strictest := int64(0), forRequests
 	for i := range calls {
-		unused += weightOf(&calls[i].Request)
+		total, strictest = total+s.costOf(&calls[i].Request), min(strictest, ratioFor(calls[i].Request.Op))
 	}
-	claimed := o.nodeCalls.used.Add(unused)
-	n := 0
+	allFit := !o.closed && x.take(total, strictest)
+
+	group, tracked := &submission{outbox: o, at: time.Now(), calls: make([]pendingCall, 0, len(calls))}, calls[:0]
 	for i := range calls {
 		c := &calls[i]
-		switch op, weight := c.Request.Op, weightOf(&c.Request); {
-		case o.sealed:
-			o.push(refusal(c, shuttingDown))
-		case o.inFlight+weight > withHeadroom(o.limits.streamCalls, op):
-			o.push(refusal(c, streamFull))
-		case claimed-unused+weight > withHeadroom(o.limits.nodeCalls, op):
-			o.push(refusal(c, nodeFull))
+		switch op, cost := c.Request.Op, s.costOf(&c.Request); {
+		case allFit || !o.closed && x.take(cost, ratioFor(op)):
+			group.calls = append(group.calls, pendingCall{c.Tag, op, cost, c.Request.Key})
+			c.Ticket = shard.Ticket{Caller: group, Tag: uint64(len(tracked))}
+			tracked = append(tracked, *c)
+		case o.closed:
+			o.refuseLocked(c, shuttingDown)
 		default:
-			c.Ticket = shard.Ticket{Caller: o, Tag: o.occupy(slot{c.Tag, op, weight, c.Request.Key, now})}
-			if n != i {
-				calls[n] = *c
-			}
-			n, unused = n+1, unused-weight
+			o.refuseLocked(c, memoryFull)
 		}
 	}
-	o.nodeCalls.release(unused)
-	return calls[:n]
-}
-
-func (o *outbox) occupy(s slot) uint64 {
-	o.inFlight += s.weight
-	if len(o.free) == 0 {
-		o.slots = append(o.slots, s)
-		return uint64(len(o.slots) - 1)
+	if group.left = len(tracked); group.left > 0 {
+		o.inFlight += group.left
+		s.usage.calls.Add(int64(group.left))
+		x.ref()
 	}
-	i := o.free[len(o.free)-1]
-	o.free = o.free[:len(o.free)-1]
-	o.slots[i] = s
-	return uint64(i)
-}
-
-// refuse answers a call that was never admitted.
-func (o *outbox) refuse(c *shard.Call, why failure) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.push(refusal(c, why))
-}
-
-func refusal(c *shard.Call, why failure) reply {
-	return reply{failure: why, tag: c.Tag, op: c.Request.Op, record: ledger.Record{Key: c.Request.Key}}
+	return tracked
 }
 
 // Answer implements shard.Caller.
-func (o *outbox) Answer(tag uint64, a *shard.Answer) {
+func (g *submission) Answer(tag uint64, a *shard.Answer) {
+	o, c := g.outbox, &g.calls[tag]
+	r := reply{failure: failureOf(a), tag: c.tag, op: c.op, durableIn: a.DurableIn, cost: c.cost, submitted: g.at, record: a.Record, reading: a.Reading}
+	if r.failed() {
+		r.record = ledger.Record{Key: c.key}
+	}
+	o.exchange.server.usage.calls.Add(-1)
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	s := &o.slots[tag]
-	o.nodeCalls.release(s.weight)
-	o.inFlight -= s.weight
-	r := reply{failure: failureOf(a), tag: s.tag, op: s.op, durableIn: a.DurableIn, admitted: s.admitted, record: a.Record, reading: a.Reading}
-	if r.failed() {
-		r.record = ledger.Record{Key: s.key}
+	o.inFlight--
+	o.push(&r)
+	if g.left--; g.left == 0 {
+		o.exchange.unref()
 	}
-	o.free = append(o.free, uint32(tag))
-	o.push(r)
+}
+
+// refuse answers a call that was not submitted.
+func (o *outbox) refuse(c *shard.Call, why failure) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.refuseLocked(c, why)
+}
+
+// refuseLocked ends the stream if there is no room even for a refusal.
+func (o *outbox) refuseLocked(c *shard.Call, why failure) {
+	if !o.exchange.take(refusalCost, forAnswers) {
+		o.closeLocked(memoryFull.err())
+		return
+	}
+	r := refusal(c, why)
+	o.push(&r)
+}
+
+// refusal copies the start of each string. An invalid item's strings may be megabytes
+// long, and a substring would keep all of that alive until the client reads the reply.
+func refusal(c *shard.Call, why failure) reply {
+	key := c.Request.Key
+	if why.retryAfter == 0 {
+		shorten := func(s string) string { return strings.Clone(clip(s, maxEchoBytes)) }
+		key = ledger.Key{Market: shorten(key.Market), Account: shorten(key.Account), RequestID: shorten(key.RequestID)}
+	}
+	return reply{failure: why, tag: c.Tag, op: c.Request.Op, cost: refusalCost, record: ledger.Record{Key: key}}
 }
 
 // push wakes the sender only for the first reply since it last took them.
-func (o *outbox) push(r reply) {
+func (o *outbox) push(r *reply) {
 	if o.abandoned {
 		return
 	}
-	o.unread += r.weight()
-	if o.replies = append(o.replies, r); len(o.replies) == 1 {
+	const usual = 64 // Starting smaller would only mean more copying.
+	if len(o.replies) == cap(o.replies) {
+		o.replies = replyPool.grow(o.replies, usual)
+	}
+	o.unread += r.records()
+	if o.replies = append(o.replies, *r); len(o.replies) == 1 {
 		o.wakeSender()
 	}
 }
@@ -153,48 +173,58 @@ func (o *outbox) wakeSender() {
 	}
 }
 
-// take trades the sender's last slice for the replies that are ready, and says
-// whether they are the stream's last.
-func (o *outbox) take(spent []reply) (replies []reply, last bool) {
-	clear(spent) // Or it would keep their pages alive.
-	if int64(cap(spent)) > 2*o.limits.unread {
-		spent = nil // One burst should not cost memory for the life of the stream.
-	}
+// take returns the replies that are ready, which the caller puts back in replyPool, and
+// says whether they are the stream's last.
+func (o *outbox) take() (replies []reply, last bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	replies, o.replies, o.unread = o.replies, spent[:0], 0
-	o.room.Signal()
-	return replies, o.sealed && o.inFlight == 0
+	replies, o.replies, o.unread = o.replies, nil, 0
+	o.drained.Signal()
+	return replies, o.closed && o.inFlight == 0
 }
 
-// awaitRoom holds the receiver while the client is behind with its reading. It
-// reports whether to go on.
+// awaitRoom is the stream's back-pressure: it pauses the receiver while the client is
+// behind with its reading. It reports whether the stream is still open.
 func (o *outbox) awaitRoom() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for o.unread >= o.limits.unread && !o.sealed {
-		o.room.Wait()
+	behind := func() bool { return o.unread >= o.exchange.server.limits.unread && !o.closed }
+	if !behind() {
+		return !o.closed
 	}
-	return !o.sealed
+	if !o.exchange.take(pausedCost, forAnswers) {
+		o.exchange.discardBody()
+		o.closeLocked(memoryFull.err())
+		return false
+	}
+	defer o.exchange.release(pausedCost)
+	for behind() {
+		o.drained.Wait()
+	}
+	return !o.closed
 }
 
-// seal admits no more. The stream will end with the first seal's error, once the
-// calls in flight are answered.
-func (o *outbox) seal(end error) {
+// close stops new items. Once the calls in flight are answered, the stream ends with the
+// error from the first close.
+func (o *outbox) close(err error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if !o.sealed {
-		o.sealed, o.end = true, end
+	o.closeLocked(err)
+}
+
+func (o *outbox) closeLocked(err error) {
+	if !o.closed {
+		o.closed, o.closeErr = true, err
 	}
-	o.room.Signal()
+	o.drained.Signal()
 	o.wakeSender()
 }
 
-// ending returns the error that the outbox was sealed with.
-func (o *outbox) ending() error {
+// err returns the error that the outbox was closed with.
+func (o *outbox) err() error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.end
+	return o.closeErr
 }
 
 // abandon drops every answer, now and to come. Their records stand, and a client
@@ -202,6 +232,6 @@ func (o *outbox) ending() error {
 func (o *outbox) abandon() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.sealed, o.abandoned, o.replies = true, true, nil
-	o.room.Signal()
+	o.closed, o.abandoned, o.replies = true, true, nil
+	o.drained.Signal()
 }

@@ -6,7 +6,6 @@ import (
 	"net/http/pprof"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 )
 
 // routePages adds everything that is not the API. Only the profiles need a token:
@@ -14,7 +13,7 @@ import (
 func (s *Server) routePages(mux *http.ServeMux, registry *prometheus.Registry) {
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", s.readyz)
-	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	mux.Handle("GET /metrics", &scraper{gatherer: registry})
 
 	mux.Handle("/debug/pprof/", s.requireToken(http.HandlerFunc(pprof.Index)))
 	mux.Handle("/debug/pprof/profile", s.requireToken(http.HandlerFunc(pprof.Profile)))

@@ -74,24 +74,24 @@ func TestManyFullPagesFitStockClients(t *testing.T) {
 }
 
 func TestReadsTakeRoomByTheirLimitAndLeaveSomeForBets(t *testing.T) {
-	h := start(t, hold, func(l *limits) { l.nodeCalls = 4004 })
+	h := start(t, hold, roomForBets(4100))
 	if a := receiveReads(t, h.sendReads(longReads(4)...), 1)[0]; a.Error.GetCode() != pb.ErrorCode_ERROR_CODE_RESOURCE_EXHAUSTED {
 		t.Fatalf("the fourth read got %v", a)
 	}
 	reads := h.takeHeld(3)
 	must(t, h.openStream(t.Context()).Send(items(0, 1000)))
 	acceptHeld(append(reads, h.takeHeld(1000)...)...)
-	if used := h.server.admission.calls.used.Load(); used != 0 {
-		t.Errorf("a weight of %d still counts against the node", used)
+	if used := h.server.usage.calls.Load(); used != 0 {
+		t.Errorf("%d calls still count against the node", used)
 	}
 }
 
 func TestOneMessageCannotPileUpPagesThatNobodyReads(t *testing.T) {
 	var taken atomic.Int64
-	h := start(t, func(r *ledger.Request) *shard.Answer { taken.Add(1); return fullPage(r) }, func(l *limits) { l.stall = time.Second })
+	h := start(t, func(r *ledger.Request) *shard.Answer { taken.Add(1); return fullPage(r) }, func(l *limits) { l.sendTimeout = time.Second })
 	_, err := h.sendReads(longReads(maxBatch)...).Header()
 	must(t, err)
-	eventually(t, "the stream ends", func() bool { return h.server.admission.streams.used.Load() == 0 })
+	eventually(t, "the stream ends", func() bool { return h.server.usage.streams.Load() == 0 })
 	// The client's window holds about 15 pages, and the outbox and the sender 10 each.
 	if taken.Load() > 50 {
 		t.Errorf("the gateway read %d pages for a client that took none", taken.Load())

@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -38,19 +37,17 @@ type Server struct {
 	restart func(first func()) error
 	log     *slog.Logger
 
-	limits    limits
-	admission admission
-	feedPace  *rate.Limiter
-	desk      desk
-	metrics   *metrics
-	keyring   atomic.Pointer[keyring]
-	errors    *connect.ErrorWriter
-	mux       *http.ServeMux
-	http      *http.Server
+	limits   limits
+	usage    usage
+	feedPace *rate.Limiter
+	metrics  *metrics
+	keyring  atomic.Pointer[keyring]
+	errors   *connect.ErrorWriter
+	mux      *http.ServeMux
+	http     *http.Server
 
-	stopping, cutOff context.Context // They end when Shutdown begins, and when it does.
-	stop, cut        context.CancelFunc
-	diverted         sync.WaitGroup // The connections that were taken over from net/http.
+	stopping, stopped  context.Context // Cancelled when Shutdown begins, and when it returns.
+	beginStop, endStop context.CancelFunc
 }
 
 // Backend is the node behind the API. Any goroutine may call it.
@@ -97,21 +94,22 @@ func New(o Options) *Server {
 		errors:   connect.NewErrorWriter(),
 		feedPace: rate.NewLimiter(feedRecordsPerSecond, feedBurst),
 	}
-	s.stopping, s.stop = context.WithCancel(context.Background())
-	s.cutOff, s.cut = context.WithCancel(context.Background())
-	s.metrics = newMetrics(o.Metrics, &s.admission)
+	s.stopping, s.beginStop = context.WithCancel(context.Background())
+	s.stopped, s.endStop = context.WithCancel(context.Background())
+	s.usage.setLimits(s.limits)
+	s.metrics = newMetrics(o.Metrics, &s.usage)
 
 	mux := http.NewServeMux()
 	s.mux = mux
 	s.routeAPI(mux)
 	s.routePages(mux, o.Metrics)
-	s.http = newHTTPServer(s.divertPlainBets(mux), o.Log)
+	s.http = newHTTPServer(http.HandlerFunc(s.serveHTTP), o.Log)
 	return s
 }
 
 func (s *Server) routeAPI(mux *http.ServeMux) {
 	route := func(path string, service http.Handler) {
-		mux.Handle(path, s.requireToken(boundBodies(service)))
+		mux.Handle(path, s.requireToken(serveRPC(service)))
 	}
 	route(homewardv1connect.NewBetServiceHandler(betService{s}, handlerOptions()))
 	route(homewardv1connect.NewMarketServiceHandler(marketService{s}, handlerOptions()))
@@ -132,22 +130,9 @@ func (s *Server) routeAPI(mux *http.ServeMux) {
 		homewardv1connect.FeedServiceName,
 		homewardv1connect.BackupServiceName,
 	)
-	small := connect.WithReadMaxBytes(maxSingleBytes)
-	describe := func(path string, service http.Handler) { mux.Handle(path, s.boundReflections(service)) }
-	describe(grpcreflect.NewHandlerV1(reflector, small))
-	describe(grpcreflect.NewHandlerV1Alpha(reflector, small))
-}
-
-// boundReflections keeps strangers from holding thousands of streams on each connection.
-func (s *Server) boundReflections(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !s.admission.reflections.take(1, s.limits.reflections) {
-			_ = s.errors.Write(w, r, tooManyStreams.err()) // If this fails, there is nobody left to tell.
-			return
-		}
-		defer s.admission.reflections.release(1)
-		next.ServeHTTP(w, r)
-	})
+	route = func(path string, service http.Handler) { mux.Handle(path, serveRPC(service)) }
+	route(grpcreflect.NewHandlerV1(reflector, handlerOptions()))
+	route(grpcreflect.NewHandlerV1Alpha(reflector, handlerOptions()))
 }
 
 // idleTimeout is how long a connection may go without a request.
@@ -161,23 +146,27 @@ func newHTTPServer(handler http.Handler, logger *slog.Logger) *http.Server {
 	return &http.Server{
 		Handler:        handler,
 		Protocols:      &protocols,
-		ErrorLog:       log.New(&complaints{log: logger}, "", 0),
-		MaxHeaderBytes: 32 << 10,
+		ErrorLog:       log.New(&errorLog{log: logger}, "", 0),
+		MaxHeaderBytes: maxHeaderBytes,
+		ConnContext:    withConn,
 		IdleTimeout:    idleTimeout,
 		HTTP2: &http.HTTP2Config{
 			// A call per bet at the peak keeps thousands open on one connection.
-			MaxConcurrentStreams: 8192,
+			MaxConcurrentStreams:          8192,
+			MaxReceiveBufferPerConnection: receiveWindowBytes,
+			MaxReceiveBufferPerStream:     receiveWindowBytes,
+			MaxReadFrameSize:              maxFrameBytes,
 			// Pings find the clients that vanished without closing their streams.
 			SendPingTimeout:  30 * time.Second,
-			WriteByteTimeout: 30 * time.Second,
+			WriteByteTimeout: 10 * time.Second,
 		},
 	}
 }
 
 // Serve answers the connections to l. It returns nil once Shutdown has begun.
 func (s *Server) Serve(l net.Listener) error {
-	s.http.ReadHeaderTimeout, s.http.ReadTimeout, s.http.WriteTimeout = s.limits.head, s.limits.request, s.limits.call
-	if err := s.http.Serve(s.guard(l)); !errors.Is(err, http.ErrServerClosed) {
+	s.http.ReadHeaderTimeout, s.http.ReadTimeout, s.http.WriteTimeout = s.limits.headerTimeout, s.limits.receiveTimeout, s.limits.callTimeout
+	if err := s.http.Serve(s.wrapListener(l)); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serve the API on %s: %w", l.Addr(), err)
 	}
 	return nil
@@ -186,27 +175,10 @@ func (s *Server) Serve(l net.Listener) error {
 // Shutdown takes no more requests, and waits until those it took are answered, so
 // the backend should still be running. When ctx ends, it cuts off whoever is left.
 func (s *Server) Shutdown(ctx context.Context) error {
-	s.stop()
-	defer s.cut()
-	if err := s.drain(ctx); err != nil {
+	s.beginStop()
+	defer s.endStop()
+	if err := s.http.Shutdown(ctx); err != nil {
 		return errors.Join(fmt.Errorf("wait for the API's last answers: %w", err), s.http.Close())
 	}
 	return nil
-}
-
-func (s *Server) drain(ctx context.Context) error {
-	if err := s.http.Shutdown(ctx); err != nil {
-		return err
-	}
-	drained := make(chan struct{})
-	go func() {
-		s.diverted.Wait()
-		close(drained)
-	}()
-	select {
-	case <-drained:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

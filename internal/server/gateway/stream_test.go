@@ -103,7 +103,7 @@ func TestEveryItemIsAnsweredOnce(t *testing.T) {
 	if len(seen) != batches*size || end != codes.OK {
 		t.Errorf("got %d answers and then %v", len(seen), end)
 	}
-	if used := h.server.admission.calls.used.Load(); used != 0 {
+	if used := h.server.usage.calls.Load(); used != 0 {
 		t.Errorf("%d calls still count against the node", used)
 	}
 }
@@ -161,7 +161,7 @@ func TestAnswersOutliveTheEndOfRequests(t *testing.T) {
 			must(t, s.Send(items(0, 2)))
 			held := h.takeHeld(2)
 			c.end(h, s)
-			o := held[0].Caller.(*outbox)
+			o := held[0].Caller.(*submission).outbox
 			eventually(t, "the stream takes no more", func() bool { return !o.awaitRoom() })
 			acceptHeld(held...)
 
@@ -175,31 +175,26 @@ func TestAnswersOutliveTheEndOfRequests(t *testing.T) {
 }
 
 func TestExcessItemsAreRefusedAtOnce(t *testing.T) {
-	for name, bound := range map[string]func(*limits){
-		"stream": func(l *limits) { l.streamCalls = 4 },
-		"node":   func(l *limits) { l.nodeCalls = 4 },
-	} {
-		t.Run(name, func(t *testing.T) {
-			h := start(t, hold, bound)
-			s := h.openStream(t.Context())
-			batch := items(0, 7)
-			for _, item := range batch.Items[5:] {
-				item.Bet, item.Resolve = nil, true
-			}
-			must(t, s.Send(batch))
-			wantAnswers(t, receive(t, s, 2), "b4 ResourceExhausted retry=true", "b6 ResourceExhausted retry=true")
-
-			acceptHeld(h.takeHeld(5)...)
-			receive(t, s, 5)
-			must(t, s.Send(items(4, 1)))
-			acceptHeld(<-h.held)
-			wantAnswers(t, receive(t, s, 1), "b4"+accepted)
-		})
+	h := start(t, hold, roomForBets(4))
+	s := h.openStream(t.Context())
+	batch := items(0, 7)
+	for _, item := range batch.Items[5:] {
+		item.Bet, item.Resolve = nil, true
 	}
+	must(t, s.Send(batch))
+	wantAnswers(t, receive(t, s, 2), "b4 ResourceExhausted retry=true", "b6 ResourceExhausted retry=true")
+
+	acceptHeld(h.takeHeld(5)...)
+	receive(t, s, 5)
+	eventually(t, "the answers are released", func() bool { return h.server.usage.memory.inUse() < h.server.limits.recordCost })
+	must(t, s.Send(items(4, 1)))
+	acceptHeld(<-h.held)
+	wantAnswers(t, receive(t, s, 1), "b4"+accepted)
 }
 
 func TestExcessStreamsAreRefused(t *testing.T) {
-	h := start(t, accept, func(l *limits) { l.streams = 1 })
+	const oneStream = connectionCost + http2Cost + requestCost + handlerCost + streamCost
+	h := start(t, accept, func(l *limits) { l.memory = 2 * (oneStream + streamCost) })
 	_, err := h.openStream(t.Context()).Header()
 	must(t, err)
 	if _, end := drain(h.openStream(t.Context())); end != codes.ResourceExhausted {
@@ -213,10 +208,10 @@ func TestAVanishedClientLeavesNothingBehind(t *testing.T) {
 	must(t, h.openStream(ctx).Send(items(0, 100)))
 	held := h.takeHeld(100)
 	vanish()
-	eventually(t, "the stream ends", func() bool { return h.server.admission.streams.used.Load() == 0 })
+	eventually(t, "the stream ends", func() bool { return h.server.usage.streams.Load() == 0 })
 
 	acceptHeld(held...)
-	if used, kept := h.server.admission.calls.used.Load(), len(held[0].Caller.(*outbox).replies); used != 0 || kept != 0 {
+	if used, kept := h.server.usage.calls.Load(), len(held[0].Caller.(*submission).outbox.replies); used != 0 || kept != 0 {
 		t.Errorf("%d calls still count against the node, and %d answers are kept", used, kept)
 	}
 }
@@ -224,7 +219,7 @@ func TestAVanishedClientLeavesNothingBehind(t *testing.T) {
 func TestAClientThatNeverReadsIsHeldBackAndCutOff(t *testing.T) {
 	var taken atomic.Int64
 	h := start(t, func(r *ledger.Request) *shard.Answer { taken.Add(1); return accept(r) },
-		func(l *limits) { l.unread, l.stall = 1000, time.Second })
+		func(l *limits) { l.unread, l.sendTimeout = 1000, time.Second })
 	s := h.openStream(t.Context())
 
 	// The client's window holds about 15,000 answers, and the outbox 2,000 more.
@@ -234,14 +229,17 @@ func TestAClientThatNeverReadsIsHeldBackAndCutOff(t *testing.T) {
 			t.Fatalf("the gateway took over %d items from a client that read no answer", bound)
 		}
 	}
-	eventually(t, "the stream ends", func() bool { return h.server.admission.streams.used.Load() == 0 })
+	eventually(t, "the stream ends", func() bool { return h.server.usage.streams.Load() == 0 })
 }
 
 func TestAMessageOfTheLongestErrorsFitsStockClients(t *testing.T) {
 	long := strings.Repeat("x", 1000)
 	worst := refusal(&shard.Call{Request: ledger.Request{Key: ledger.Key{Market: long, Account: long, RequestID: long}}}, undecided(14, long, time.Hour))
 	worst.tag = 1 << 63
-	if size := new(betBatches).encode(slices.Repeat([]reply{worst}, weightPerMessage)).SizeVT(); size > 4<<20 {
-		t.Errorf("the message has %d bytes", size)
-	}
+	must(t, betBatches{}.send(slices.Repeat([]reply{worst}, recordsPerMessage), func(m *pb.PlaceBetsResponse) error {
+		if size := m.SizeVT(); size > 4<<20 {
+			t.Errorf("the message has %d bytes", size)
+		}
+		return nil
+	}))
 }

@@ -10,7 +10,10 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-	"time"
+
+	"github.com/kestrel-odds/homeward/internal/codec"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // rawConn is one HTTP/1.1 connection, whose bytes the test chooses.
@@ -122,21 +125,53 @@ func TestShutdownAnswersPlainBetsAndClosesIdleConnections(t *testing.T) {
 	must(t, <-stopped)
 }
 
-// FuzzAfterAPlainBet gives any bytes to a connection that has been taken over. The
-// backend checks that whatever reaches it is valid, and the connection must end.
-func FuzzAfterAPlainBet(f *testing.F) {
-	f.Add(rawBet(placeJSON, "") + rawHealth)
-	f.Add(rawBet(placeJSON, "Expect: 100-continue\r\n"))
-	f.Add(rawBet(placeJSON, "")[:170])
-	f.Fuzz(func(t *testing.T, rest string) {
-		c := start(t, accept).dial()
-		must(t, c.SetDeadline(time.Now().Add(time.Minute)))
-		c.send(rawBet(placeJSON, ""))
-		wantJSON(t, c.next(), placedOut)
-		io.WriteString(c, rest)
-		c.Conn.(*net.TCPConn).CloseWrite()
-		if _, err := io.Copy(io.Discard, c.in); err != nil && err.(net.Error).Timeout() {
-			t.Error("the connection outlived its client")
-		}
+// The SDK recognises this head without parsing it. Were it to change, only speed would show it.
+func TestAnAnswerBeginsAsTheSDKExpects(t *testing.T) {
+	c := start(t, accept).dial()
+	c.send(rawBet(placeJSON, ""))
+	_, err := c.in.Peek(1)
+	must(t, err)
+	answer, _ := c.in.Peek(c.in.Buffered())
+	if _, _, ok := codec.AnswerHead.Match(answer); !ok {
+		t.Errorf("got %q", answer)
+	}
+}
+
+// These were once recorded, by a hand-written HTTP/1.1 server that has since been removed.
+func TestABetThatHTTPOrConnectRefusesIsNotRecorded(t *testing.T) {
+	h := start(t, func(r *ledger.Request) *shard.Answer {
+		t.Errorf("the backend got %+v", r)
+		return accept(r)
 	})
+	for _, request := range []string{
+		strings.Replace(rawBet(placeJSON, ""), "Host: n", "Host: a b/<c>", 1),
+		rawBet(placeJSON, "Connect-Timeout-Ms: 0\r\n"),
+		rawBet(placeJSON, "Connect-Timeout-Ms: 00000005000\r\n"),
+	} {
+		c := h.dial()
+		c.send(request)
+		if r := c.next(); r.StatusCode == http.StatusOK {
+			t.Errorf("%q got %s", request, r.Status)
+		}
+	}
+}
+
+func TestARequestIsJudgedAlikeWhetherOrNotItComesFirst(t *testing.T) {
+	h := start(t, accept)
+	for request, want := range map[string]int{
+		"\r\n" + rawBet(placeJSON, ""):                              http.StatusOK,
+		rawBet(placeJSON, "X: "+strings.Repeat("a", 40_000)+"\r\n"): http.StatusRequestHeaderFieldsTooLarge,
+	} {
+		for earlier := range 2 {
+			c := h.dial()
+			for range earlier {
+				c.send(rawBet(placeJSON, ""))
+				c.next()
+			}
+			c.send(request)
+			if r, err := http.ReadResponse(c.in, nil); err != nil || r.StatusCode != want {
+				t.Errorf("after %d requests, %.40q got %v, %v", earlier, request, r, err)
+			}
+		}
+	}
 }

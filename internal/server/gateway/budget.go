@@ -1,0 +1,140 @@
+package gateway
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+)
+
+// budget divides one resource, such as memory, among the tokens.
+//
+// A token may hold only as much as it leaves free for the others, times a ratio. With a
+// ratio of 1, one greedy token gets half of the budget and two get a third each, so
+// there is always room for one more. Network switches share their buffers this way
+// (Choudhury and Hahne's dynamic thresholds). It needs no quota for each token.
+type budget struct {
+	limit int64
+
+	mu   sync.Mutex // Also guards every share of this budget.
+	used int64
+}
+
+// share is what one token holds of a budget.
+type share struct {
+	budget *budget
+	held   int64
+}
+
+// ratio is the most that a token may hold for each unit that is left free.
+type ratio float64
+
+// As a token fills its share of memory, its requests are refused in this order. So its idle
+// connections and its reads cannot keep its bets out, its bets cannot keep a resolve or a
+// suspension out, and there is still room to tell it why. If that fills too, it is cut off.
+const (
+	forSockets  ratio = 0.35 // The memory of connections. Further ones work, but stay anonymous.
+	forReads    ratio = 0.5
+	forBets     ratio = 0.75
+	forRequests ratio = 1 // Requests, messages, resolves and suspensions.
+	forAnswers  ratio = 1.25
+
+	forConnections ratio = 3 // Of the number of connections. One token may have three quarters.
+	forFeeds       ratio = 1 // Of the number of feeds, or of backups.
+)
+
+func ratioFor(op ledger.Op) ratio {
+	switch {
+	case op.Urgent():
+		return forRequests
+	case op == ledger.Read:
+		return forReads
+	}
+	return forBets
+}
+
+// take claims n, or nothing if that does not fit.
+func (s *share) take(n int64, r ratio) bool {
+	b := s.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if float64(s.held+n) > float64(r)*float64(b.limit-b.used-n) {
+		return false
+	}
+	s.held, b.used = s.held+n, b.used+n
+	return true
+}
+
+func (s *share) release(n int64) {
+	b := s.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	s.held, b.used = s.held-n, b.used-n
+}
+
+func (b *budget) inUse() int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.used
+}
+
+// payer is whoever is charged for memory: a token's share, or an anonymous connection.
+type payer interface {
+	take(bytes int64, r ratio) bool
+	release(bytes int64)
+}
+
+// usage is what clients hold of the node now.
+type usage struct {
+	memory, connections, feeds, backups budget
+	accounts                            sync.Map // From a token's hash to its *account.
+	anonymous                           anonymousPool
+
+	calls, streams, openConnections atomic.Int64
+	tokenChecks, unrecordedActions  semaphore
+}
+
+// account is one token's share of each budget.
+type account struct{ memory, connections, feeds, backups share }
+
+// takeConnection claims one connection and its memory, or neither.
+func (a *account) takeConnection(bytes int64) bool {
+	if !a.connections.take(1, forConnections) {
+		return false
+	}
+	if !a.memory.take(bytes, forSockets) {
+		a.connections.release(1)
+		return false
+	}
+	return true
+}
+
+func (u *usage) setLimits(l limits) {
+	u.memory.limit, u.anonymous.limit = l.memory, l.anonymousMemory
+	u.connections.limit, u.feeds.limit, u.backups.limit = l.connections, l.feeds, l.backups
+}
+
+func (u *usage) accountOf(t *registry.Token) *account {
+	a, ok := u.accounts.Load(t.Hash)
+	if !ok {
+		a, _ = u.accounts.LoadOrStore(t.Hash, &account{
+			memory: share{budget: &u.memory}, connections: share{budget: &u.connections},
+			feeds: share{budget: &u.feeds}, backups: share{budget: &u.backups},
+		})
+	}
+	return a.(*account)
+}
+
+// semaphore counts things in use, and never blocks.
+type semaphore struct{ used atomic.Int64 }
+
+func (s *semaphore) tryAcquire(limit int64) bool {
+	if s.used.Add(1) > limit {
+		s.release()
+		return false
+	}
+	return true
+}
+
+func (s *semaphore) release() { s.used.Add(-1) }

@@ -1,0 +1,254 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// attacker is a client that never reads an answer, and never ends a stream.
+type attacker struct {
+	*harness
+	ctx   context.Context
+	token string
+	deaf  *http.Transport
+	begun sync.WaitGroup
+}
+
+func (h *harness) newAttacker(ctx context.Context) *attacker {
+	deaf := &http.Transport{Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 1, MaxReadFrameSize: 16 << 10}}
+	// Cancelling a request does not wake it while it waits for flow control, but this does.
+	deaf.DialContext = func(_ context.Context, network, address string) (net.Conn, error) {
+		c, err := net.Dial(network, address)
+		if err == nil {
+			context.AfterFunc(ctx, func() { c.Close() })
+		}
+		return c, err
+	}
+	deaf.Protocols.SetUnencryptedHTTP2(true)
+	return &attacker{harness: h, ctx: ctx, token: h.createToken("hostile", roleAdmin), deaf: deaf}
+}
+
+// send starts a request. Headers are pairs of name and value.
+func (a *attacker) send(method, path string, body io.Reader, headers ...string) {
+	a.begun.Add(1)
+	begun := sync.OnceFunc(a.begun.Done)
+	r, err := http.NewRequestWithContext(httptrace.WithClientTrace(a.ctx, &httptrace.ClientTrace{WroteHeaders: begun}), method, a.url+path, body)
+	must(a.t, err)
+	for i := 0; i < len(headers); i += 2 {
+		r.Header.Set(headers[i], headers[i+1])
+	}
+	go func() {
+		defer begun()
+		a.deaf.RoundTrip(r)
+	}()
+	a.begun.Wait() // So that all of them share a connection, while it lasts.
+}
+
+func (a *attacker) call(path, body string, headers ...string) {
+	a.send("POST", path, strings.NewReader(body), append(headers, "Content-Type", "application/json", "Authorization", "Bearer "+a.token)...)
+}
+
+func (a *attacker) stream(path string, messages ...[]byte) {
+	r, w := io.Pipe()
+	context.AfterFunc(a.ctx, func() { r.Close() })
+	go func() {
+		for _, m := range messages {
+			w.Write(m)
+		}
+	}()
+	a.send("POST", path, r, "Content-Type", "application/grpc", "Grpc-Encoding", "gzip", "Authorization", "Bearer "+a.token)
+}
+
+func (a *attacker) raw(text string) {
+	c := a.dial()
+	context.AfterFunc(a.ctx, func() { c.Close() })
+	io.WriteString(c, text) // The node may have closed it already.
+}
+
+func liveHeap() int64 {
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.GC() // The second collection empties every sync.Pool.
+	runtime.ReadMemStats(&m)
+	return int64(m.HeapAlloc + m.StackInuse)
+}
+
+// awaitQuiet returns once the gateway has stopped reading and the heap has stopped growing.
+func awaitQuiet() (heap int64) {
+	for last := int64(0); ; last = heap {
+		time.Sleep(100 * time.Millisecond)
+		if heap = liveHeap(); heap < last+256<<10 {
+			return heap
+		}
+	}
+}
+
+// The test measures the real heap, so it does not depend on the gateway's own estimates.
+// Unbounded, each attack holds several times what is allowed here.
+func TestAHostileClientHoldsLittleAndKeepsNobodyOut(t *testing.T) {
+	const (
+		memory, anonymousMemory = 24 << 20, 4 << 20
+		allowed                 = 32 << 20 // The attacker's own memory is in the same heap.
+		reads                   = homewardv1connect.MarketServiceReadMarketsProcedure
+		megabyte                = 1 << 20
+	)
+	hugeName := marshal(t, &pb.ReadMarketsRequest{Items: []*pb.ReadItem{{Market: strings.Repeat("A", megabyte)}}})
+	zippedName := slices.Concat([]byte{1}, envelope([]byte(gzipped(string(hugeName))))[1:])
+	padding := envelope(protowire.AppendBytes(protowire.AppendTag(nil, 15, protowire.BytesType), make([]byte, megabyte)))
+	emptyItems := envelope(bytes.Repeat([]byte{0x0a, 0}, maxBatch))
+	pages := envelope(marshal(t, &pb.ReadMarketsRequest{Items: longReads(100)}))
+	hugeField := gzipped(`{"` + strings.Repeat("A", megabyte) + `":1}`)
+	tinyHeaders := "GET /healthz HTTP/1.1\r\nHost: n\r\n"
+	for i := 0; len(tinyHeaders) < maxHeaderBytes; i++ {
+		tinyHeaders += fmt.Sprintf("%x:\n", i)
+	}
+
+	for name, c := range map[string]struct {
+		times  int
+		attack func(*attacker)
+	}{
+		"unread metrics":               {400, func(a *attacker) { a.send("GET", "/metrics", nil) }},
+		"unfinished headers":           {200, func(a *attacker) { a.raw(tinyHeaders) }},
+		"half-sent messages":           {100, func(a *attacker) { a.stream(reads, padding[:len(padding)-1]) }},
+		"idle after one message":       {100, func(a *attacker) { a.stream(reads, padding); time.Sleep(2 * time.Millisecond) }},
+		"unread errors for huge names": {1, func(a *attacker) { a.stream(reads, slices.Repeat([][]byte{zippedName}, 100)...) }},
+		"unread refusals":              {30, func(a *attacker) { a.stream(reads, emptyItems, emptyItems) }},
+		"unread pages on streams":      {50, func(a *attacker) { a.stream(reads, pages) }},
+		"unread pages, a call each": {300, func(a *attacker) {
+			a.call(homewardv1connect.MarketServiceReadMarketProcedure, `{"market":"north.final","limit":1000}`)
+		}},
+		"errors that quote the body": {50, func(a *attacker) {
+			a.call(homewardv1connect.MarketServiceCreateMarketsProcedure, hugeField, "Content-Encoding", "gzip")
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := start(t, func(r *ledger.Request) *shard.Answer {
+				if r.Op == ledger.Read {
+					return fullPage(r)
+				}
+				return accept(r)
+			}, func(l *limits) {
+				l.memory, l.anonymousMemory = memory, anonymousMemory
+				l.headerTimeout, l.receiveTimeout, l.sendTimeout = time.Hour, time.Hour, time.Hour
+			})
+			series := prometheus.NewGaugeVec(prometheus.GaugeOpts{Name: "as_many_as_a_node_has"}, []string{"n"})
+			for i := range 2000 {
+				series.WithLabelValues(fmt.Sprint(i))
+			}
+			h.metrics.MustRegister(series)
+			ctx, leave := context.WithCancel(t.Context())
+			a, before := h.newAttacker(ctx), liveHeap()
+			for range c.times {
+				c.attack(a)
+			}
+			if grown := awaitQuiet() - before; grown > allowed {
+				t.Errorf("the heap grew by %d MiB", grown>>20)
+			}
+
+			bystander := h.dial()
+			bystander.send(rawBet(placeJSON, "") + rawHealth)
+			wantJSON(t, bystander.next(), placedOut)
+			if r := bystander.next(); r.StatusCode != http.StatusOK {
+				t.Errorf("a health check got %s", r.Status)
+			}
+
+			leave()
+			u := &h.server.usage
+			eventually(t, "everything is released", func() bool {
+				bystander.Close()
+				http.DefaultClient.CloseIdleConnections()
+				return u.memory.inUse() == 0 && u.anonymous.inUse() == 0 && u.connections.inUse() == 0
+			})
+		})
+	}
+}
+
+func TestHalfSentMessagesAndUnreadAnswersAreCutOff(t *testing.T) {
+	message := envelope(marshal(t, items(0, 1)))
+	for name, attack := range map[string]func(*attacker){
+		"half a prefix":               func(a *attacker) { a.stream(homewardv1connect.BetServicePlaceBetsProcedure, message[:2]) },
+		"half a message":              func(a *attacker) { a.stream(homewardv1connect.BetServicePlaceBetsProcedure, message[:len(message)-1]) },
+		"half a call":                 func(a *attacker) { a.stream(homewardv1connect.BetServicePlaceBetProcedure, message[:len(message)-1]) },
+		"half a request for the feed": func(a *attacker) { a.stream(homewardv1connect.FeedServiceReadFeedProcedure, message[:2]) },
+		"an unread call":              func(a *attacker) { a.call(homewardv1connect.BetServicePlaceBetProcedure, placeJSON) },
+		"an unread stream":            func(a *attacker) { a.stream(homewardv1connect.BetServicePlaceBetsProcedure, message) },
+		"an unread page":              func(a *attacker) { a.send("GET", "/healthz", nil) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := start(t, accept, func(l *limits) {
+				l.receiveTimeout, l.sendTimeout, l.callTimeout = 200*time.Millisecond, 200*time.Millisecond, time.Hour
+			})
+			attack(h.newAttacker(t.Context()))
+			// The first request made the attacker's token.
+			eventually(t, "the handler returns", func() bool { return h.served.Load() == 2 })
+		})
+	}
+}
+
+func TestCallsStayChargedAfterTheirClientHangsUp(t *testing.T) {
+	h := start(t, hold, roomForBets(4))
+	ctx, hangUp := context.WithCancel(t.Context())
+	must(t, h.openStream(ctx).Send(items(0, 4)))
+	held := h.takeHeld(4)
+	hangUp()
+	eventually(t, "the stream ends", func() bool { return h.server.usage.streams.Load() == 0 })
+
+	wantError(t, h.post("BetService/PlaceBet", placeJSON), "resource_exhausted", "send it again")
+	acceptHeld(held...)
+	eventually(t, "the calls are released", func() bool { return h.server.usage.memory.inUse() < h.server.limits.recordCost })
+}
+
+func TestOneTokenLeavesRoomForTheNext(t *testing.T) {
+	b := budget{limit: 1 << 20}
+	for i, want := range []int64{512, 256, 128} {
+		s := share{budget: &b}
+		for s.take(1<<10, forRequests) {
+		}
+		if s.held != want<<10 {
+			t.Errorf("token %d got %d KiB, want %d", i, s.held>>10, want)
+		}
+	}
+}
+
+func TestErrorsQuoteLittleOfTheRequest(t *testing.T) {
+	h := start(t, accept)
+	long := strings.Repeat("a", maxSingleBytes/2)
+	for _, path := range procedures() {
+		for _, body := range []string{`{"` + long + `":1}`, `{"market":"` + long + `"}`, `{"name":"` + long + `"}`, `{"region":"` + long + `"}`, `{"without":["` + long + `"]}`} {
+			if r := h.post(strings.TrimPrefix(path, "/homeward.v1."), body); len(r.body) > 1<<10 {
+				t.Errorf("%s answered %.20s with %d bytes", path, body, len(r.body))
+			}
+		}
+	}
+}
+
+func TestACompressedMessageIsMeasuredWhateverItsHeadersSay(t *testing.T) {
+	h := start(t, accept)
+	zipped := []byte(gzipped(placeJSON + strings.Repeat(" ", maxSingleBytes)))
+	body := string(append(binary.BigEndian.AppendUint32([]byte{1}, uint32(len(zipped))), zipped...))
+	r := h.do(http.DefaultClient, "POST", homewardv1connect.BetServicePlaceBetProcedure, body,
+		"Authorization", "Bearer "+token, "Content-Type", "Application/GRPC-Web+JSON", "Grpc-Encoding", "gzip")
+	if !strings.Contains(fmt.Sprint(r.Header, r.body), "larger") {
+		t.Errorf("got %s %v %q", r.Status, r.Header, r.body)
+	}
+}

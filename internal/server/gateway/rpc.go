@@ -1,0 +1,149 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+
+	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+)
+
+// handlerOptions configures Connect for every service.
+func handlerOptions() connect.HandlerOption {
+	return connect.WithHandlerOptions(
+		connect.WithCodec(binaryCodec{}),
+		connect.WithCodec(jsonCodec{name: "json"}),
+		connect.WithCodec(jsonCodec{name: "json; charset=utf-8"}),
+		// Requests may be compressed. Answers never are: that costs more CPU than a bet.
+		connect.WithCompressMinBytes(math.MaxInt),
+		connect.WithReadMaxBytes(maxBatchBytes), // A second line of defence, behind body.go.
+		connect.WithConditionalHandlerOptions(func(spec connect.Spec) []connect.HandlerOption {
+			if spec.StreamType == connect.StreamTypeUnary {
+				return nil
+			}
+			return []connect.HandlerOption{connect.WithInterceptors(streamInterceptor{})}
+		}),
+	)
+}
+
+// streams holds each method that streams, in either direction, by its path.
+var streams = findStreams()
+
+func findStreams() map[string]protoreflect.MethodDescriptor {
+	found := make(map[string]protoreflect.MethodDescriptor)
+	protoregistry.GlobalFiles.RangeFilesByPackage("homeward.v1", func(file protoreflect.FileDescriptor) bool {
+		for i := range file.Services().Len() {
+			service := file.Services().Get(i)
+			for j := range service.Methods().Len() {
+				if m := service.Methods().Get(j); m.IsStreamingClient() || m.IsStreamingServer() {
+					found[fmt.Sprintf("/%s/%s", service.FullName(), m.Name())] = m
+				}
+			}
+		}
+		return true
+	})
+	return found
+}
+
+// serveRPC hands a request to Connect, with a body that never waits for the client.
+func serveRPC(service http.Handler) http.Handler {
+	return http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		x := exchangeOf(r.Context())
+		limit, messageAtATime := bodyOf(r.URL.Path)
+		x.body = requestBody{Closer: r.Body, limit: limit}
+		if !messageAtATime {
+			if refusal := x.readBody(); refusal.failed() {
+				x.refuse(refusal)
+				return
+			}
+		}
+		r.Body = &x.body         // r is a copy. net/http still has the original, with the real body.
+		x.Header()["Date"] = nil // So that the heads of answers differ only in length: see codec.AnswerHead.
+		service.ServeHTTP(x, r)
+	})
+}
+
+// bodyOf says how large a method's messages may be, and whether its client streams them.
+func bodyOf(path string) (limit int, streamed bool) {
+	switch stream := streams[path]; {
+	case stream != nil && stream.IsStreamingClient():
+		return maxBatchBytes, true
+	case strings.HasPrefix(path, "/grpc.reflection."):
+		return maxReflectionBytes, true
+	case path == homewardv1connect.MarketServiceCreateMarketsProcedure:
+		return maxBatchBytes, false
+	}
+	return maxSingleBytes, false
+}
+
+// beginStream frees a stream from the time limits of a single call. From here on,
+// each message has its own.
+func (x *exchange) beginStream() failure {
+	cost, deadline := int64(streamCost), time.Time{}
+	if x.token == nil { // Reflection, whose handler stops reading whenever it waits to send.
+		cost, deadline = receiveWindowBytes, time.Now().Add(x.server.limits.callTimeout)
+	}
+	if !x.take(cost, forRequests) {
+		return memoryFull
+	}
+	x.streaming = true
+	x.control(func(c *http.ResponseController) error {
+		return errors.Join(c.SetReadDeadline(deadline), c.SetWriteDeadline(deadline))
+	})
+	return failure{}
+}
+
+// streamInterceptor connects a stream to its exchange, and tells the client if the stream
+// was ended because its token was revoked.
+type streamInterceptor struct{}
+
+func (streamInterceptor) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, conn connect.StreamingHandlerConn) error {
+		x := exchangeOf(ctx)
+		if refusal := x.beginStream(); refusal.failed() {
+			return refusal.err()
+		}
+		err := next(ctx, bufferedStream{conn, x})
+		if context.Cause(ctx) == errRevoked {
+			return tokenRevoked.err()
+		}
+		return err
+	}
+}
+
+func (streamInterceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc { return next }
+
+func (streamInterceptor) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+	return next
+}
+
+// bufferedStream has the exchange buffer each message before Connect reads it.
+type bufferedStream struct {
+	connect.StreamingHandlerConn
+	exchange *exchange
+}
+
+func (s bufferedStream) Receive(message any) error {
+	if s.Spec().StreamType&connect.StreamTypeClient != 0 {
+		if err := s.exchange.awaitMessage(); err != nil {
+			return err
+		}
+	}
+	return s.StreamingHandlerConn.Receive(message)
+}
+
+// Send also reports a failed flush, which http.Flusher cannot.
+func (s bufferedStream) Send(message any) error {
+	if err := s.StreamingHandlerConn.Send(message); err != nil {
+		return err
+	}
+	return s.exchange.sendErr
+}
