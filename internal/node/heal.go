@@ -2,12 +2,14 @@ package node
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/index"
 	"github.com/kestrel-odds/homeward/internal/storage/store"
 )
 
@@ -37,10 +39,21 @@ func (n *Node) healLog() {
 	}
 }
 
-// scrubIndex is the thin loop around the index's steps.
+// scrubIndex is the thin loop around the index's steps. A restart costs the node its
+// vote until it is vouched for, so it is a last resort, and never taken during an outage.
 func (n *Node) scrubIndex() {
 	for n.indexes != nil && n.pause(n.ctx, n.indexes.Scrub()) == nil {
+		if n.indexes.NeedsRoom() && n.everyNodeIsSound() {
+			n.stop(fmt.Errorf("the disk has no room to mend it while the node runs: %w", index.ErrDamaged))
+		}
 	}
+}
+
+func (n *Node) everyNodeIsSound() bool {
+	return !slices.ContainsFunc(n.roster.Load().members, func(m Member) bool {
+		p := n.neighbors.all()[m.ID].lastPulse()
+		return p == nil || !p.verified
+	})
 }
 
 // askForCopies asks one peer for each hole, and takes the peers and the holes in turn.

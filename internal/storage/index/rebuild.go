@@ -31,6 +31,8 @@ type rebuild struct {
 // errNotFromLog means that trying again would not help.
 var errNotFromLog = errors.New("the run cannot be made again from the log")
 
+var errNoRoom = errors.New("it waits for room on the disk")
+
 // step does a bounded piece of the work. After an error from the log that wraps
 // ledger.ErrMending it may be called again.
 func (b *rebuild) step() (done bool, err error) {
@@ -59,7 +61,7 @@ func (b *rebuild) step() (done bool, err error) {
 func (b *rebuild) begin() (err error) {
 	x, store := b.index, b.index.store
 	if !store.room.Load().Fits(2 * int64(b.old.size())) {
-		return errors.New("it waits for room on the disk")
+		return errNoRoom
 	}
 	store.Log.Error("an index run is damaged, and will be rebuilt from the log", "file", b.old.path)
 	b.scratch = &scratchIndex{shardIndex: newShardIndex(store, x.id, filepath.Join(x.dir, "rebuild"), x.source)}

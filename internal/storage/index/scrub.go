@@ -32,6 +32,7 @@ type scrubber struct {
 	idle    int      // Steps since the last one ended.
 
 	rebuild *rebuild // The one under way, or nil.
+	noRoom  bool     // The last step found no room for one.
 	warned  bool     // Of a rebuild that cannot go on.
 }
 
@@ -42,6 +43,7 @@ type scrubber struct {
 func (s *Store) Scrub() (rest time.Duration) {
 	s.room.Store(new(space.Of(s.FS, s.dir)))
 	sc, shards := &s.scrubber, s.all()
+	sc.noRoom = false
 	if sc.buf == nil {
 		sc.buf = make([]byte, max(s.Tuning.ChunkBytes, maxPageBytes))
 	}
@@ -65,6 +67,11 @@ func (s *Store) Scrub() (rest time.Duration) {
 	}
 	return scrubRest
 }
+
+// NeedsRoom reports whether the last Scrub had no room to rebuild a run beside the
+// damaged one. A restart needs none: Close deletes that run, and the shard replays its
+// log from there. Only the caller of Scrub may call it.
+func (s *Store) NeedsRoom() bool { return s.scrubber.noRoom }
 
 // DamagedRuns counts the runs that are known to be damaged, and have yet to be rebuilt.
 func (s *Store) DamagedRuns() (count int) {
@@ -140,6 +147,7 @@ func (s *Store) rebuildStep() (rest time.Duration) {
 		b.index.fail(fmt.Errorf("%w: %s: %w", ErrDamaged, b.old.path, err))
 	default:
 		sc.abandon()
+		sc.noRoom = errors.Is(err, errNoRoom)
 		s.warnOnce(b.old, err)
 		return retryRest
 	}

@@ -261,6 +261,24 @@ func TestDamageThatIsMetAtBootCostsNoRunAndNoFilter(t *testing.T) {
 	}
 }
 
+func TestWithNoRoomToRebuildARunARestartWillDo(t *testing.T) {
+	r := newReplica(t)
+	r.grow(90)
+	r.fs.SetCapacity(sizeOf(r.index.runs) * 100 / 85)
+	must(t, r.fs.FlipBit(r.index.runs[0].path, 7, 0))
+	if r.scrubFor(5 * time.Second); !r.store.NeedsRoom() {
+		t.Fatalf("it asks for no room, with %d damaged runs", r.store.DamagedRuns())
+	}
+	r.boot()
+	for _, e := range r.entries[r.ledger.Applied():] {
+		must(t, r.ledger.Apply(e.Index, 1, e.Batch(), nil))
+		r.scrubFor(time.Millisecond)
+	}
+	if r.findAll() > 0 || r.store.NeedsRoom() {
+		t.Fatal("the index is still damaged")
+	}
+}
+
 func TestAMergeWaitsForRoom(t *testing.T) {
 	r := newReplica(t)
 	for _, count := r.index.tier(0); count < mergeWidth-1; _, count = r.index.tier(0) {
