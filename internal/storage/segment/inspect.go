@@ -186,7 +186,8 @@ func (c *Contents) followRoll(number uint64, change Change) bool {
 
 func (c *Contents) followAppends(change Change) bool {
 	c.log.applied = c.apply
-	return c.log.applyFrames(newFrameReader(change.File, c.log.segment.end, change.Size, guessBytes)) == nil
+	err := c.log.applyFrames(newFrameReader(change.File, c.log.segment.end, change.Size, guessBytes))
+	return err == nil && c.log.checkRest(change.File, change.Size) == nil
 }
 
 // apply brings a replica's entries into line with its outline, which a record has just changed.

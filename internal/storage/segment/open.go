@@ -119,7 +119,28 @@ func (d folder) reseal(s *segment) error {
 	if p.salt != s.salt || p.segment.end != s.end {
 		return d.readError(s.number, fmt.Errorf("its frames stop at byte %d of %d, or are from another history", p.segment.end, s.end))
 	}
+	if err := d.clearBadSectorsAfterFrames(s); err != nil {
+		return err
+	}
 	return d.seal(s, p.replicas.runsIn(p.segment))
+}
+
+// clearBadSectorsAfterFrames makes room for a seal in a segment whose frames are sound.
+// A write to part of a bad sector fails, because the rest of it cannot be read.
+func (d folder) clearBadSectorsAfterFrames(s *segment) error {
+	im, err := d.readImage(s.number)
+	if err != nil || !im.unreadable {
+		return err
+	}
+	// The image has lost the whole of each bad block, and the last frame may share one.
+	err = d.read(s.number, func(f files.File) error {
+		_, err := f.ReadAt(im.data[:s.end], 0)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return d.store(im, "")
 }
 
 // start rolls at once, so that this run appends to a segment of its own.

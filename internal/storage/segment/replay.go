@@ -1,8 +1,10 @@
 package segment
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/wire"
@@ -102,18 +104,26 @@ func (d folder) checkEnd(p *replayed) error {
 	}
 	return d.read(p.segment.number, func(f files.File) error {
 		size, err := f.Size()
-		if err != nil || size == p.segment.end {
+		if err != nil {
 			return err
 		}
-		rest := make([]byte, size-p.segment.end)
-		if _, err := f.ReadAt(rest, p.segment.end); err != nil {
-			return err
-		}
-		if holdsFrameAfter(rest, p.salt, p.frames) {
-			return fmt.Errorf("the log stops after frame %d, but had gone on", p.frames-1)
-		}
-		return nil
+		return p.checkRest(f, size)
 	})
+}
+
+// checkRest returns an error if a good frame lies beyond where the replay stopped.
+func (p *replayed) checkRest(f io.ReaderAt, size int64) error {
+	if size == p.segment.end {
+		return nil
+	}
+	rest := make([]byte, size-p.segment.end)
+	if _, err := f.ReadAt(rest, p.segment.end); err != nil {
+		return err
+	}
+	if allZero := bytes.Count(rest, []byte{0}) == len(rest); !allZero && holdsFrameAfter(rest, p.salt, p.frames) {
+		return fmt.Errorf("the log stops after frame %d, but had gone on", p.frames-1)
+	}
+	return nil
 }
 
 // settle makes durable what a replay has read. The last frame may have come

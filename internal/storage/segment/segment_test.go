@@ -218,6 +218,23 @@ func TestALostSealIsMadeAgain(t *testing.T) {
 	})
 }
 
+// A crash leaves a segment unsealed, and a sector goes bad where its seal belongs.
+// Writing part of that sector would fail at every start.
+func TestABadSectorWhereASealBelongsCostsNothing(t *testing.T) {
+	inBubble(t, func(t *testing.T, f *fixture) {
+		f.add(busy, 100)
+		s := f.older[1]
+		f.close()
+		f.replace(s.number, append(f.contents(s.number)[:s.end], make([]byte, 2*blockBytes)...))
+		f.must(f.folder.FS.(*memfs.FS).FailReads(f.folder.path(s.number), s.end+memfs.SectorBytes+frameHeaderBytes, blockBytes))
+		f.must(f.reopen())
+		f.expectEntries(busy, 1000)
+		if time.Sleep(time.Second); !f.Verification().Done {
+			t.Fatal("the log is not sound")
+		}
+	})
+}
+
 func TestScrubFindsRotAnywhere(t *testing.T) {
 	for name, where := range map[string]func(span) int64{
 		"head":    func(span) int64 { return frameHeaderBytes + 3 },
