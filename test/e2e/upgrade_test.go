@@ -1,0 +1,148 @@
+package e2e
+
+import (
+	"archive/zip"
+	"cmp"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
+	"github.com/kestrel-odds/homeward/internal/server/config"
+	"github.com/kestrel-odds/homeward/test/harness"
+)
+
+// oldVersions names the archives in testdata, which record-cluster.sh made.
+var oldVersions = []string{"0ee9350"}
+
+func TestTheDisksOfAnOldVersionOpenWithEveryRecord(t *testing.T) {
+	forEachOldVersion(t, func(t *testing.T, old recording) {
+		c := old.cluster(t)
+		c.launch()
+		t.Cleanup(c.finish)
+		c.awaitReady("north", "south", "witness")
+		for _, node := range c.nodes("north", "south") {
+			old.expectEveryRecordAt(c, node)
+		}
+		// A node that gave up on its disk would get every record back from its peers.
+		for _, node := range c.nodes("north", "south", "witness") {
+			before, err := os.ReadFile(filepath.Join(old.dir, "data", node, "homeward.id"))
+			must(t, err)
+			after, err := os.ReadFile(filepath.Join(c.options.Dir, node, "data", "homeward.id"))
+			must(t, err)
+			_, noAside := os.Stat(filepath.Join(c.options.Dir, node, "data", "set-aside"))
+			must(t, expect(string(before) == string(after) && noAside != nil, "%s repaired or replaced its disk", node))
+		}
+		old.expectToCarryOn(c)
+		c.operate("token list", "old-wallet")
+	})
+}
+
+func TestTheBackupOfAnOldVersionIsRestoredWithEveryRecord(t *testing.T) {
+	forEachOldVersion(t, func(t *testing.T, old recording) {
+		c, folder := initCluster(t, 2), filepath.Join(old.dir, "backup")
+		succeeds(t, []string{"backup", "--verify", folder}, "The backup is good")
+		succeeds(t, []string{"restore", folder, "--config", c.configFile()}, "Restored")
+		c.launch()
+		t.Cleanup(c.finish)
+		old.expectEveryRecordAt(c, "north-2")
+		old.expectEveryRecordAt(c, "south-1")
+		old.expectToCarryOn(c)
+	})
+}
+
+// recording is an archive that has been unpacked.
+type recording struct {
+	dir     string
+	ledgers map[string][]*pb.Record // By market, as the old version exported them.
+}
+
+func forEachOldVersion(t *testing.T, test func(*testing.T, recording)) {
+	t.Parallel()
+	for _, version := range oldVersions {
+		t.Run(version, func(t *testing.T) {
+			archive, err := zip.OpenReader(filepath.Join("testdata", version+".zip"))
+			must(t, err)
+			defer archive.Close()
+			old := recording{dir: t.TempDir(), ledgers: make(map[string][]*pb.Record)}
+			must(t, os.CopyFS(old.dir, archive))
+			text, err := os.ReadFile(filepath.Join(old.dir, "records.jsonl"))
+			must(t, err)
+			for line := range strings.Lines(string(text)) {
+				r := new(pb.Record)
+				must(t, protojson.Unmarshal([]byte(line), r))
+				old.ledgers[r.Market] = append(old.ledgers[r.Market], r)
+			}
+			must(t, expect(len(old.ledgers) > 10, "the archive has only %d markets", len(old.ledgers)))
+			test(t, old)
+		})
+	}
+}
+
+// cluster gives the old configuration and disks new ports, certificates and an admin token.
+func (old recording) cluster(t *testing.T) *cluster {
+	c := newCluster(t, rig.Options{})
+	cfg, err := config.Load(filepath.Join(old.dir, bootstrap.ConfigFile))
+	must(t, err)
+	for i := range cfg.Nodes {
+		cfg.Nodes[i].URL = "http://" + harness.FreeAddress(t)
+	}
+	id := cfg.Cluster
+	must(t, bootstrap.Create(c.options.Dir, cfg, "dev.json"))
+	cfg.Cluster = id
+	for _, n := range cfg.Nodes {
+		must(t, bootstrap.Issue(c.options.Dir, cfg, n, bootstrap.DefaultLifetime))
+		must(t, os.RemoveAll(n.DataDir))
+		must(t, os.CopyFS(n.DataDir, os.DirFS(filepath.Join(old.dir, "data", n.ID.String()))))
+	}
+	must(t, bootstrap.SaveConfig(c.options.Dir, cfg))
+	return c
+}
+
+func (old recording) expectEveryRecordAt(c *cluster, node string) {
+	c.t.Helper()
+	for market, want := range old.ledgers {
+		var got []*pb.Record
+		var escrow int64
+		await(c.t, node+" to hold just the old records of "+market, func() (err error) {
+			got, escrow, err = c.ledgerOf(node, market)
+			return cmp.Or(err, expect(len(got) == len(want), "it has %d records, want %d", len(got), len(want)))
+		})
+		must(c.t, checkLedger(got, escrow))
+		for i := range want {
+			c.mustEqual(got[i], want[i])
+		}
+	}
+}
+
+// expectToCarryOn requires that old keys get their old records, and new ones meet the old rules.
+func (old recording) expectToCarryOn(c *cluster) {
+	c.t.Helper()
+	for _, ledger := range old.ledgers {
+		for i, r := range ledger {
+			if r.Account == "" || i > 10 && i%500 != 0 && i != len(ledger)-1 {
+				continue
+			}
+			retry := &pb.PlaceBetRequest{Market: r.Market, Account: r.Account, RequestId: r.RequestId, Bet: cmp.Or(r.Bet, c.newBet(r.Market).Bet)}
+			c.mustEqual(c.place("south-2", retry).Record, r)
+		}
+	}
+	for market, want := range map[string]pb.Reason{
+		"north.busy":      pb.Reason_REASON_UNSPECIFIED,
+		"south.reopened":  pb.Reason_REASON_UNSPECIFIED,
+		"south.suspended": pb.Reason_REASON_MARKET_SUSPENDED,
+		"north.closed":    pb.Reason_REASON_MARKET_CLOSED,
+		"north.capped":    pb.Reason_REASON_OVER_LIABILITY_CAP, // ana has used 1,400 of 1,500.
+		"north.unknown":   pb.Reason_REASON_UNKNOWN_MARKET,
+	} {
+		bet := c.newBet(market)
+		bet.Bet.Stake = 101
+		got := c.place("north-1", bet).Record
+		must(c.t, expect(got.Reason == want && got.Position == uint64(len(old.ledgers[market])+1), "a new bet got %v", got))
+	}
+}
