@@ -27,6 +27,7 @@ type replica struct {
 
 	entries []shard.Entry
 	logErr  error
+	tuning  Tuning
 	rng     *rand.Rand
 	records map[ledger.Key]ledger.Record
 }
@@ -38,7 +39,7 @@ var scrubTuning = Tuning{CheckpointWork: 1500, PageBytes: pageSize, ChunkBytes: 
 
 func newReplica(t *testing.T) *replica {
 	rng := rand.New(rand.NewPCG(1, 2))
-	r := &replica{t: t, fs: memfs.New(rng), rng: rng, records: map[ledger.Key]ledger.Record{}}
+	r := &replica{t: t, fs: memfs.New(rng), rng: rng, tuning: scrubTuning, records: map[ledger.Key]ledger.Record{}}
 	r.boot()
 	t.Cleanup(func() { must(t, r.store.Close()) })
 	return r
@@ -49,7 +50,7 @@ func (r *replica) boot() {
 		must(r.t, r.store.Close())
 	}
 	var err error
-	r.store, err = Open("/index", Options{FS: r.fs, Runner: &r.tasks, Random: r.rng.Uint64, Tuning: scrubTuning})
+	r.store, err = Open("/index", Options{FS: r.fs, Runner: &r.tasks, Random: r.rng.Uint64, Tuning: r.tuning})
 	must(r.t, err)
 	index, err := r.store.Shard(topology.Shard(topology.North, 0), shard.Stored{Last: uint64(len(r.entries))}, r)
 	must(r.t, err)
@@ -261,10 +262,18 @@ func TestDamageThatIsMetAtBootCostsNoRunAndNoFilter(t *testing.T) {
 	}
 }
 
+// The runs are large enough to be mostly links, as real ones are. Tiny ones are mostly
+// padding, so unmerged they would not fit on this disk at all.
 func TestWithNoRoomToRebuildARunARestartWillDo(t *testing.T) {
 	r := newReplica(t)
-	r.grow(90)
-	r.fs.SetCapacity(sizeOf(r.index.runs) * 100 / 85)
+	r.tuning.CheckpointWork = 20_000
+	r.boot()
+	r.grow(1000)
+	used, log := sizeOf(r.index.runs), int64(0)
+	for _, e := range r.entries {
+		log += int64(len(e.Data))
+	}
+	r.fs.SetCapacity((used+log)*100/85 - log)
 	must(t, r.fs.FlipBit(r.index.runs[0].path, 7, 0))
 	if r.scrubFor(5 * time.Second); !r.store.NeedsRoom() {
 		t.Fatalf("it asks for no room, with %d damaged runs", r.store.DamagedRuns())
