@@ -18,10 +18,10 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
+	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 	"github.com/kestrel-odds/homeward/internal/core/registry/registrytest"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/node"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/server/gateway"
 )
@@ -128,7 +128,7 @@ func (c *tabletop) answer(r *ledger.Request) *shard.Answer {
 func (n tabletopNode) Status() node.Status {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	status := node.Status{Members: n.members, Node: n.id, Ready: !n.ownerless, Disk: node.Disk{Found: "intact", LogBytes: 3 << 20, Verified: true}}
+	status := node.Status{Members: n.members, Node: n.id, Ready: !n.ownerless, Disk: node.DiskStatus{Found: "intact", LogBytes: 3 << 20, Verified: true}}
 	if n.id.Site() == topology.Witness {
 		status.Disk.BudgetBytes = 4 << 20
 	}

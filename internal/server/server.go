@@ -13,9 +13,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/node"
 	"github.com/kestrel-odds/homeward/internal/server/config"
+	"github.com/kestrel-odds/homeward/internal/server/driver"
 	"github.com/kestrel-odds/homeward/internal/server/gateway"
+	"github.com/kestrel-odds/homeward/internal/server/host"
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 	"github.com/kestrel-odds/homeward/internal/storage/store"
@@ -83,11 +84,11 @@ func Run(ctx context.Context, cfg *config.Config, self topology.NodeID, log *slo
 			log.Info("restarting")
 			return replaceProcess()
 		}
-		if !node.Repairable(err) || ctx.Err() != nil {
+		if !host.Repairable(err) || ctx.Err() != nil {
 			return err
 		}
 		why, wait := "starting again, to repair the storage", repairPause
-		if node.OutOfSpace(err) {
+		if host.OutOfSpace(err) {
 			why, wait = "the disk is full; the node will start again by itself once there is room", fullPause
 		}
 		log.Error(why, "error", err)
@@ -119,13 +120,13 @@ func runOnce(ctx context.Context, cfg *config.Config, me config.Node, folder *cr
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	folder.Register(metrics)
-	n, err := node.Start(node.Options{Config: cfg, Credentials: folder, Self: me.ID, Metrics: metrics, Log: log})
+	n, err := driver.Start(driver.Options{Config: cfg, Credentials: folder, Self: me.ID, Metrics: metrics, Log: log})
 	if err != nil {
 		return err
 	}
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	options := gateway.Options{Config: cfg, Self: me.ID, Backend: n, Feed: n, Metrics: metrics, Log: log}
+	options := gateway.Options{Config: cfg, Self: me.ID, Backend: n, Feed: n.Feed, Metrics: metrics, Log: log}
 	options.Restart = func(first func()) error {
 		err := checkRestart()
 		if err == nil {

@@ -10,7 +10,8 @@ import (
 // pure lists the core, and the packages that it is built on.
 var pure = []string{
 	"internal/core/ledger", "internal/core/lease", "internal/core/quorum", "internal/core/shard", "internal/core/placement",
-	"internal/base/topology", "internal/base/wire", "internal/core/keyed", "internal/base/invariant",
+	"internal/base/topology", "internal/base/wire", "internal/core/keyed", "internal/base/invariant", "internal/base/fifo",
+	"internal/core/node", "internal/core/registry",
 }
 
 // harmless lists what else they may import. It is a list of what is allowed, so
@@ -22,7 +23,10 @@ var harmless = []string{
 }
 
 // exceptions are by file. Raft insists on a logger, and gets one that discards.
-var exceptions = map[string][]string{"internal/core/shard/raft.go": {"io", "log"}}
+var exceptions = map[string][]string{
+	"internal/core/shard/raft.go":        {"io", "log"},
+	"internal/core/registry/registry.go": {"encoding/json"}, "internal/core/registry/change.go": {"encoding/json"},
+}
 
 // durations is all that the core may take from package time.
 var durations = []string{"Duration", "Nanosecond", "Microsecond", "Millisecond", "Second", "Minute", "Hour"}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
@@ -59,7 +58,7 @@ func (c Change) Subject() string {
 // Entry is a change that was made.
 type Entry struct {
 	Stamp
-	At time.Time
+	At ledger.Micros
 	Change
 }
 
@@ -75,7 +74,7 @@ func EntryOf(rec *ledger.Record) (e Entry, ok bool, err error) {
 	if rec.Outcome != ledger.Accepted || rec.Note == "" {
 		return Entry{}, false, nil
 	}
-	e = Entry{Stamp: Stamp{rec.Epoch, rec.Position}, At: time.UnixMicro(int64(rec.DecidedAt))}
+	e = Entry{Stamp: Stamp{rec.Epoch, rec.Position}, At: rec.DecidedAt}
 	if err := json.Unmarshal([]byte(rec.Note), &e.Change); err != nil {
 		return Entry{}, false, fmt.Errorf("change %d to the registry cannot be read: %w; run the newest release on every node", rec.Position, err)
 	}

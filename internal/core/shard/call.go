@@ -56,10 +56,14 @@ const (
 	Overloaded       // A queue was full.
 )
 
+// Undecided reports whether the request should be sent again.
+func (c Code) Undecided() bool { return c == Unavailable || c == Overloaded }
+
 // Reading is a view of a market, and where it came from.
 type Reading struct {
 	ledger.View
 	Epoch         topology.Epoch
 	ServedBy      topology.NodeID
-	Authoritative bool // The view includes every record acknowledged before the read was sent.
+	Authoritative bool  // The view includes every record acknowledged before the read was sent.
+	Horizon       Point // See Status.Horizon. It is set only for a read of no market, and is never relayed.
 }

@@ -83,31 +83,31 @@ func readGrant(r *wire.Reader) Grant {
 	return Grant{Epoch: topology.Epoch(r.Uint()), Owner: quorum.ReadNode(r), Voters: quorum.ReadNodes(r)}
 }
 
-func appendSeed(b []byte, seed *Seed) []byte {
-	if b = wire.Bool(b, seed != nil); seed == nil {
+func appendTrimPoint(b []byte, trim *TrimPoint) []byte {
+	if b = wire.Bool(b, trim != nil); trim == nil {
 		return b
 	}
-	return appendGrant(seed.Members.Append(appendPoint(b, seed.Point)), seed.Grant)
+	return appendGrant(trim.Members.Append(appendPoint(b, trim.Point)), trim.Grant)
 }
 
-func readSeed(r *wire.Reader) *Seed {
+func readTrimPoint(r *wire.Reader) *TrimPoint {
 	if !r.Bool() {
 		return nil
 	}
-	return &Seed{Point: readPoint(r), Members: quorum.Read(r), Grant: readGrant(r)}
+	return &TrimPoint{Point: readPoint(r), Members: quorum.Read(r), Grant: readGrant(r)}
 }
 
 func (*Renewal) kind() byte { return kindRenewal }
 
 func (m *Renewal) append(b []byte) []byte {
 	b = wire.Bool(appendCursors(appendRenewal(b, m.Renewal), m.Cursors), m.Serving)
-	return appendSeed(wire.Uint(wire.Uint(b, m.Admit.Boot), m.Admit.Index), m.Seed)
+	return appendTrimPoint(wire.Uint(wire.Uint(b, m.Admit.Boot), m.Admit.Index), m.Trim)
 }
 
 func (m *Renewal) read(r *wire.Reader) {
 	m.Renewal, m.Cursors, m.Serving = readRenewal(r), readCursors(r), r.Bool()
 	m.Admit = Admission{Boot: topology.Boot(r.Uint()), Index: r.Uint()}
-	m.Seed = readSeed(r)
+	m.Trim = readTrimPoint(r)
 }
 
 func (*Notice) kind() byte               { return kindNotice }
@@ -121,7 +121,7 @@ func (m *Report) flags() [7]*bool {
 }
 
 func (m *Report) append(b []byte) []byte {
-	b = appendSeed(wire.Word(wire.Uint(b, int64(m.SentAt)), uint64(m.Wall)), m.Committed)
+	b = appendTrimPoint(wire.Word(wire.Uint(b, int64(m.SentAt)), uint64(m.Wall)), m.Committed)
 	b = quorum.AppendNodes(appendPoint(appendPoint(wire.Uint(b, m.Trust), m.End), m.Settled), m.Hears)
 	b = wire.Uint(appendRenewal(wire.Uint(wire.Uint(b, m.Holder), m.BoundFor), m.Accepted), m.Heir)
 	for _, flag := range m.flags() {
@@ -131,7 +131,7 @@ func (m *Report) append(b []byte) []byte {
 }
 
 func (m *Report) read(r *wire.Reader) {
-	m.SentAt, m.Wall, m.Committed = lease.Instant(r.UintUpTo(math.MaxInt64)), ledger.Micros(r.Word()), readSeed(r)
+	m.SentAt, m.Wall, m.Committed = lease.Instant(r.UintUpTo(math.MaxInt64)), ledger.Micros(r.Word()), readTrimPoint(r)
 	m.Trust, m.End, m.Settled, m.Hears = readTrust(r), readPoint(r), readPoint(r), quorum.ReadNodes(r)
 	m.Holder, m.BoundFor = quorum.ReadNode(r), time.Duration(r.UintUpTo(uint64(time.Hour)))
 	m.Accepted, m.Heir = readRenewal(r), quorum.ReadNode(r)
@@ -157,7 +157,7 @@ func (m *Vote) read(r *wire.Reader) {
 func (*Append) kind() byte { return kindAppend }
 
 func (m *Append) append(b []byte) []byte {
-	b = wire.Uint(appendSeed(appendCursors(appendPoint(b, m.Prev), m.Cursors), m.Seed), len(m.Entries))
+	b = wire.Uint(appendTrimPoint(appendCursors(appendPoint(b, m.Prev), m.Cursors), m.Trim), len(m.Entries))
 	for _, e := range m.Entries {
 		b = wire.Bytes(wire.Uint(b, e.Epoch), e.Data)
 	}
@@ -165,7 +165,7 @@ func (m *Append) append(b []byte) []byte {
 }
 
 func (m *Append) read(r *wire.Reader) {
-	m.Prev, m.Cursors, m.Seed = readPoint(r), readCursors(r), readSeed(r)
+	m.Prev, m.Cursors, m.Trim = readPoint(r), readCursors(r), readTrimPoint(r)
 	m.Entries = make([]Entry, r.Count())
 	for i := range m.Entries {
 		m.Entries[i] = Entry{Point{m.Prev.Index + 1 + uint64(i), topology.Epoch(r.Uint())}, r.Bytes()}

@@ -35,8 +35,8 @@ type Time struct {
 }
 
 const (
-	// renewEvery is the beat of renewals, and of reports while there is no owner.
-	renewEvery = 50 * time.Millisecond
+	// RenewEvery is the beat of renewals, and of reports while there is no owner.
+	RenewEvery = 50 * time.Millisecond
 	// readRoundEvery is the shortest gap between the extra rounds that owner reads ask for.
 	readRoundEvery = 10 * time.Millisecond
 	// nudgeEvery is how soon an owner asks again after a replica that owes it an acknowledgement.
@@ -71,13 +71,13 @@ const (
 )
 
 // silence is how long a replica goes unheard before it no longer counts as answering.
-func (c *Config) silence() time.Duration { return max(c.Lease/3, 4*renewEvery) }
+func (c *Config) silence() time.Duration { return max(c.Lease/3, 4*RenewEvery) }
 
 // patience is how long an owner waits for a commit, or anyone for their own disk.
 func (c *Config) patience() time.Duration { return max(2*c.Lease, 1200*time.Millisecond) }
 
 // electionTime is how long a bid for ownership, or a handover, may take.
-func (c *Config) electionTime() time.Duration { return max(c.Lease/2, 6*renewEvery) }
+func (c *Config) electionTime() time.Duration { return max(c.Lease/2, 6*RenewEvery) }
 
 // Allowance says how much may be read, and when.
 type Allowance interface {

@@ -15,7 +15,39 @@ type Effects struct {
 	Sends   []Message
 	Replies []Reply
 	Events  []Event
+	// Reads may run in any order, and at once. Each is handed back with one call of Finish.
+	Reads []*Read
 }
+
+// Read is work that waits for the disk, which a replica never does itself.
+type Read struct {
+	Kind  ReadKind
+	Run   func() // Any goroutine may call it, once.
+	Bytes int    // Set by Run, for a read of old entries.
+	then  func()
+}
+
+// ReadKind lets the driver keep one kind of read from waiting behind another.
+type ReadKind uint8
+
+// The kinds of read.
+const (
+	ReadKey     ReadKind = iota // A key on a market that is open or suspended.
+	ReadColdKey                 // A key on any other market.
+	ReadPage                    // A page of a market's records.
+	ReadReplay                  // Old entries, for this replica to apply,
+	ReadCatchUp                 // or to send to one that lags.
+	ReadKinds
+)
+
+// Finish hands back a read that has run.
+func (s *Shard) Finish(now Time, r *Read) {
+	s.observe(now)
+	r.then()
+}
+
+func (s *Shard) TakeCalls(Time) int { return 0 }
+func (s *Shard) HasCalls() bool     { return false }
 
 // Reply is an answer and its address.
 type Reply struct {
@@ -44,7 +76,7 @@ const (
 	EventStandIn     EventKind = "stand-in began"
 	EventStandInOver EventKind = "stand-in ended"
 	EventVouched     EventKind = "vouched for"
-	EventSeeded      EventKind = "seeded"
+	EventSkipped     EventKind = "skipped ahead"
 	EventRewound     EventKind = "gave up its log"
 	EventMembers     EventKind = "members changed"
 )

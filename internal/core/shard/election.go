@@ -13,7 +13,7 @@ import (
 )
 
 // turnTime is the head start that a candidate gives each one ahead of it.
-const turnTime = 3 * renewEvery
+const turnTime = 3 * RenewEvery
 
 // election is a replica's part in finding the next owner.
 type election struct {
@@ -53,7 +53,7 @@ func (s *Shard) canvassing() bool {
 // onBeat reports whether a beat has begun since last. Shards that share a clock
 // share the beat, so their messages share a frame.
 func (s *Shard) onBeat(last lease.Instant) bool {
-	return s.now.Mono/lease.Instant(renewEvery) != last/lease.Instant(renewEvery)
+	return s.now.Mono/lease.Instant(RenewEvery) != last/lease.Instant(RenewEvery)
 }
 
 func (s *Shard) tickElection() {

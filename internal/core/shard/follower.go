@@ -52,7 +52,7 @@ func (s *Shard) onRenewal(p *peer, epoch topology.Epoch, m *Renewal) {
 	f.owner, f.serving, f.renewedAt = p.node, m.Serving, s.now.Mono
 	p.pace.Compare(m.SentAt, s.now.Mono, s.cfg.silence())
 	s.learn(p, m.Cursors)
-	s.onSeed(p, m.Seed)
+	s.onTrimPoint(p, m.Trim)
 	report := s.report()
 	report.Accepted = m.Renewal
 	s.send(p.node, report)
@@ -62,7 +62,7 @@ func (s *Shard) onAppend(p *peer, epoch topology.Epoch, m *Append) {
 	if !s.follows(epoch) {
 		return
 	}
-	s.onSeed(p, m.Seed)
+	s.onTrimPoint(p, m.Trim)
 	if s.exhausted {
 		return // To the owner this is a lost message, and it will ask again.
 	}

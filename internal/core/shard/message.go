@@ -32,9 +32,9 @@ type Body interface {
 type Renewal struct {
 	lease.Renewal
 	Cursors Cursors
-	Serving bool      // The owner's grant is released, and it takes requests.
-	Admit   Admission // Zero unless the receiver is waiting to be vouched for.
-	Seed    *Seed     // For the witness only.
+	Serving bool       // The owner's grant is released, and it takes requests.
+	Admit   Admission  // Zero unless the receiver is waiting to be vouched for.
+	Trim    *TrimPoint // For the witness only.
 }
 
 // Admission tells a restarted replica which entry vouches for it.
@@ -43,9 +43,9 @@ type Admission struct {
 	Index uint64
 }
 
-// Seed is a point that a majority of the voters holds without the witness. The
+// TrimPoint is a point that a majority of the voters holds without the witness. The
 // witness may forget what comes before it, or start from it if it never had that much.
-type Seed struct {
+type TrimPoint struct {
 	Point
 	Members quorum.Members // As of that point.
 	Grant   Grant
@@ -76,7 +76,7 @@ type Report struct {
 	End      Point
 	Settled  Point // Committed, and no earlier than its last change of members.
 	// Committed is sent only by a full replica, during a recovery that accepts loss. See rewind.
-	Committed *Seed
+	Committed *TrimPoint
 	Hears     []topology.NodeID
 	Stalled   bool
 	Behind    bool
@@ -111,7 +111,7 @@ type Append struct {
 	Prev    Point
 	Entries []Entry
 	Cursors Cursors
-	Seed    *Seed // For the witness, if it was spared the entries before these.
+	Trim    *TrimPoint // For the witness, if it was spared the entries before these.
 	// Bulk marks catch-up, which must not queue ahead of new bets. It is not sent.
 	Bulk bool
 }

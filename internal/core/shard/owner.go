@@ -97,7 +97,7 @@ func (s *Shard) abdicate(heir topology.NodeID) {
 }
 
 func (s *Shard) renew() {
-	round, seed := s.reign.lease.Renew(s.now.Mono), s.seed()
+	round, trim := s.reign.lease.Renew(s.now.Mono), s.trimPoint()
 	for _, p := range s.peers {
 		if !s.members.Has(p.node) {
 			continue
@@ -107,7 +107,7 @@ func (s *Shard) renew() {
 			m.Admit = Admission{Boot: p.boot, Index: p.vouchAt}
 		}
 		if p.node.Site() == topology.Witness {
-			m.Seed = seed
+			m.Trim = trim
 		}
 		s.send(p.node, m)
 	}
@@ -185,10 +185,10 @@ func (s *Shard) nudge() {
 			continue
 		}
 		p.nudgeAt = s.now.Mono.Add(nudgeEvery)
-		if p.node.Site() == topology.Witness && p.match < s.seedIndex() {
+		if p.node.Site() == topology.Witness && p.match < s.trimIndex() {
 			// Whatever Raft sent would be dropped as covered, and go unanswered.
-			seed := s.seed()
-			s.send(p.node, &Append{Prev: seed.Point, Seed: seed, Cursors: s.cursors(p)})
+			trim := s.trimPoint()
+			s.send(p.node, &Append{Prev: trim.Point, Trim: trim, Cursors: s.cursors(p)})
 			continue
 		}
 		p.probing = true

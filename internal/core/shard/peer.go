@@ -21,7 +21,7 @@ type peer struct {
 	standing   lease.Standing
 	full       bool
 	settled    Point
-	committed  *Seed
+	committed  *TrimPoint
 	clock      lease.WallClock
 
 	progress
@@ -122,9 +122,9 @@ func (s *Shard) standing() lease.Standing {
 
 func (s *Shard) report() *Report {
 	st := s.standing()
-	var committed *Seed
+	var committed *TrimPoint
 	if s.ledger != nil && s.election.permission.AcceptLoss {
-		committed = &Seed{Point: s.log.point(s.committed), Members: s.members, Grant: s.grant}
+		committed = &TrimPoint{Point: s.log.point(s.committed), Members: s.members, Grant: s.grant}
 	}
 	return &Report{
 		Committed: committed,
@@ -159,7 +159,7 @@ func (s *Shard) onReport(p *peer, epoch topology.Epoch, m *Report) {
 		Voter: lease.Voter{Node: p.node, Trust: m.Trust, Amnesiac: m.Amnesiac},
 		End:   lease.LogEnd(m.End), Hears: m.Hears, Stalled: m.Stalled, Behind: m.Behind, Resting: m.Resting,
 		// A bid takes time to arrive, and then waits for the promise to run out.
-		Promise: lease.Promise{Holder: m.Holder, Until: s.now.Mono.Add(m.BoundFor - renewEvery)},
+		Promise: lease.Promise{Holder: m.Holder, Until: s.now.Mono.Add(m.BoundFor - RenewEvery)},
 	}
 	if s.promise.WaivedBy(p.node, p.boot, epoch, m.Claims) {
 		if p.node == s.following.owner && m.Heir == 0 && p.node.Site() == s.cfg.Self.Site() {

@@ -201,7 +201,7 @@ func (s raftStorage) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
 // oldEntries reads from the disk. Catch-up that is over its budget is told that
 // the entries are gone, upon which Raft sends nothing and tries again later.
 func (s raftStorage) oldEntries(lo, hi uint64) ([]*pb.Entry, error) {
-	if !s.committing && !s.cfg.CatchUp.Allows(s.now.Mono) {
+	if !s.committing && s.cfg.CatchUp != nil && !s.cfg.CatchUp.Allows(s.now.Mono) {
 		return nil, raft.ErrCompacted
 	}
 	entries, err := s.log.fromDisk(lo, hi, maxReadBytes)
@@ -211,7 +211,9 @@ func (s raftStorage) oldEntries(lo, hi uint64) ([]*pb.Entry, error) {
 	}
 	invariant.Must(err)
 	for _, e := range entries {
-		s.cfg.CatchUp.Spend(len(e.Data))
+		if s.cfg.CatchUp != nil {
+			s.cfg.CatchUp.Spend(len(e.Data))
+		}
 	}
 	return toRaft(entries), nil
 }

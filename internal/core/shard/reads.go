@@ -71,6 +71,10 @@ func (s *Shard) read(c *Call, authoritative bool) (records int) {
 		}
 		return 0
 	}
+	if req.Market == "" {
+		s.reply(c.Ticket, Answer{Reading: &Reading{Horizon: s.horizon()}})
+		return 0
+	}
 	view, err := s.view(req)
 	if mending(err) {
 		s.undecided(c.Ticket, Unavailable, s.whyMending())

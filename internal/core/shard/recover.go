@@ -55,7 +55,7 @@ func (s *Shard) stranded() bool {
 // point that a full replica knows to be committed. It keeps its epoch and its vote,
 // and counts as having lost its data.
 func (s *Shard) rewind() {
-	var best *Seed
+	var best *TrimPoint
 	for _, p := range s.peers {
 		if s.answering(p) && p.committed != nil && (best == nil || p.committed.Index > best.Index) {
 			best = p.committed

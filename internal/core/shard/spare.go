@@ -9,7 +9,7 @@ import (
 
 // In health the witness would forget each entry as soon as it had synced it. So
 // the owner holds its appends back for a while, and drops those that the regions
-// turn out to have. The witness then moves on by seeds alone.
+// turn out to have. The witness then moves on by trim points alone.
 //
 // To Raft this is only a slow and lossy link, so no safety rule depends on it.
 
@@ -20,7 +20,7 @@ const spareFor = 60 * time.Millisecond
 // spare is what an owner holds back from one witness.
 type spare struct {
 	held    fifo[heldAppend] // Bounded by Raft's limit on what is in flight.
-	skipped *Seed            // Covers what was dropped since the last that was sent.
+	skipped *TrimPoint       // Covers what was dropped since the last that was sent.
 }
 
 type heldAppend struct {
@@ -38,19 +38,19 @@ func (s *Shard) spareWitnesses() {
 }
 
 func (s *Shard) spareWitness(p *peer) {
-	held, covered, dropped := &p.spare.held, s.seedIndex(), false
+	held, covered, dropped := &p.spare.held, s.trimIndex(), false
 	for held.len() > 0 && held.at(0).Prev.Index+uint64(len(held.at(0).Entries)) <= covered {
 		held.pop()
 		dropped = true
 	}
 	if dropped {
-		// The next renewal brings the seed, and the witness acknowledges that.
-		p.spare.skipped, p.nudgeAt = s.seed(), s.now.Mono.Add(2*nudgeEvery)
+		// The next renewal brings the trim point, and the witness acknowledges that.
+		p.spare.skipped, p.nudgeAt = s.trimPoint(), s.now.Mono.Add(2*nudgeEvery)
 	}
 	needed := s.reign.draft == nil || s.reign.standIn.active || !s.isWhole(topology.North) || !s.isWhole(topology.South)
 	for held.len() > 0 && (needed || s.now.Mono.Since(held.at(0).since) >= spareFor) {
 		m := held.pop().Append
-		m.Seed, p.spare.skipped = p.spare.skipped, nil
+		m.Trim, p.spare.skipped = p.spare.skipped, nil
 		s.send(p.node, m)
 	}
 }

@@ -60,6 +60,9 @@ const (
 
 var roleNames = [...]string{"unvouched", "witness", "behind", "ownerless", "following", "owner"}
 
+// Current reports whether the replica is vouched for and keeping up.
+func (r Role) Current() bool { return r != Unvouched && r != Behind }
+
 func (r Role) String() string { return roleNames[r] }
 
 // Grant is the first record of an epoch: who owns the shard, and by whose votes.

@@ -9,23 +9,23 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 )
 
-// seed returns the point up to which the witness need keep nothing: what a
+// trimPoint returns the point up to which the witness need keep nothing: what a
 // majority of the voters holds without it. That is three full replicas of four
 // beside one seat, all four beside three seats, or both of two. Any majority of
 // voters then includes a full replica that has those entries.
 // With one replica in each region as the rule, those two could die and leave a
 // majority that cannot be repaired.
-func (s *Shard) seed() *Seed {
-	index := s.seedIndex()
+func (s *Shard) trimPoint() *TrimPoint {
+	index := s.trimIndex()
 	if index == 0 {
 		return nil
 	}
-	return &Seed{Point: s.log.point(index), Members: s.members, Grant: s.grant}
+	return &TrimPoint{Point: s.log.point(index), Members: s.members, Grant: s.grant}
 }
 
-// seedIndex may name an earlier epoch's entry, on this epoch's acknowledgements.
+// trimIndex may name an earlier epoch's entry, on this epoch's acknowledgements.
 // That is safe only because it is also committed, so no holder will replace it.
-func (s *Shard) seedIndex() uint64 {
+func (s *Shard) trimIndex() uint64 {
 	held := quorum.Agreed(s.members, func(n topology.NodeID) uint64 {
 		if n.Site().IsRegion() {
 			return s.match(n)
@@ -40,35 +40,35 @@ func (s *Shard) seedIndex() uint64 {
 	return index
 }
 
-// onSeed trims the witness's log, or restarts it at the seed if it falls short.
-func (s *Shard) onSeed(owner *peer, seed *Seed) {
-	if seed == nil || s.ledger != nil {
+// onTrimPoint trims the witness's log, or restarts it at the trim point if it falls short.
+func (s *Shard) onTrimPoint(owner *peer, trim *TrimPoint) {
+	if trim == nil || s.ledger != nil {
 		return
 	}
-	if seed.Grant.Epoch > s.grant.Epoch {
-		s.grant, s.saving.stateChanged = seed.Grant, true
+	if trim.Grant.Epoch > s.grant.Epoch {
+		s.grant, s.saving.stateChanged = trim.Grant, true
 	}
-	if seed.Index > s.committed && !s.log.holds(seed.Point) && seed.Members.Has(s.cfg.Self) {
-		s.restartAt(owner, seed)
+	if trim.Index > s.committed && !s.log.holds(trim.Point) && trim.Members.Has(s.cfg.Self) {
+		s.restartAt(owner, trim)
 	}
-	if index := min(seed.Index, s.committed, s.log.synced); index > s.log.base.Index {
+	if index := min(trim.Index, s.committed, s.log.synced); index > s.log.base.Index {
 		s.log.forget(index)
 	}
 }
 
-// restartAt tells Raft of the seed as a snapshot with nothing in it.
-func (s *Shard) restartAt(owner *peer, seed *Seed) {
+// restartAt tells Raft of the trim point as a snapshot with nothing in it.
+func (s *Shard) restartAt(owner *peer, trim *TrimPoint) {
 	m := s.fromPeer(pb.MsgSnap, owner.node, Point{})
 	m.Snapshot = &pb.Snapshot{Metadata: &pb.SnapshotMetadata{
-		Index: new(seed.Index), Term: new(uint64(seed.Epoch)), ConfState: confState(seed.Members),
+		Index: new(trim.Index), Term: new(uint64(trim.Epoch)), ConfState: confState(trim.Members),
 	}}
 	invariant.Must(s.raft.Step(&m.Message))
 	if s.trust != lease.Vouched { // In health, this is how the witness moves on.
-		s.event(EventSeeded, "from entry %d to %d", s.log.last, seed.Index)
+		s.event(EventSkipped, "from entry %d to %d", s.log.last, trim.Index)
 	}
-	s.log.restart(seed.Point)
+	s.log.restart(trim.Point)
 	s.saving.unsync(0)
-	s.committed, s.members, s.membersAt = seed.Index, seed.Members, seed.Index
+	s.committed, s.members, s.membersAt = trim.Index, trim.Members, trim.Index
 	s.meetMembers()
 	s.drain()
 }

@@ -19,10 +19,10 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry/registrytest"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
-	"github.com/kestrel-odds/homeward/internal/node"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/server/gateway"
 )

@@ -6,7 +6,7 @@ type State string
 // The rare states.
 const (
 	WitnessLed             State = "the witness led"
-	WitnessSeeded          State = "the witness was seeded"
+	WitnessSkipped         State = "the witness skipped ahead"
 	WitnessStoodIn         State = "the witness stood in"
 	UnanimousElection      State = "a later election was unanimous"
 	ChangedRegion          State = "a shard changed region"
@@ -39,7 +39,7 @@ const (
 
 // States lists them all.
 var States = []State{
-	WitnessLed, WitnessSeeded, WitnessStoodIn, UnanimousElection, ChangedRegion, HandedOver, TwoLeadersAtOnce,
+	WitnessLed, WitnessSkipped, WitnessStoodIn, UnanimousElection, ChangedRegion, HandedOver, TwoLeadersAtOnce,
 	MembersChanged, CrashDuringElection, CrashDuringHandover, CrashDuringVouching, UnsyncedWritesLost, PowerCut,
 	DiskRolledBack, DiskWiped, SecondSiteDamaged, IndexAheadOfLog, LogTruncated, ReadFromDisk, FarBehind,
 	MessageFromEarlierBoot, BetRefused, Recovered, RecordGivenUp, DivergedAndWiped, GreyFailure,

@@ -176,8 +176,8 @@ func (ref *referee) sawEvent(r *replica, e shard.Event) {
 		} else if r.id.Site() == ref.emptied {
 			ref.reach(LeftEmptiedRegion)
 		}
-	case shard.EventSeeded:
-		ref.reach(WitnessSeeded)
+	case shard.EventSkipped:
+		ref.reach(WitnessSkipped)
 	case shard.EventMembers:
 		ref.reach(MembersChanged)
 	}

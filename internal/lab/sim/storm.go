@@ -21,7 +21,7 @@ const (
 var moments = []moment{
 	voted, admitted, answered,
 	moment(shard.EventStood), moment(shard.EventElected), moment(shard.EventServing), moment(shard.EventHandedOver),
-	moment(shard.EventVouched), moment(shard.EventSeeded), moment(shard.EventMembers), moment(shard.EventStandIn),
+	moment(shard.EventVouched), moment(shard.EventSkipped), moment(shard.EventMembers), moment(shard.EventStandIn),
 }
 
 func (c *cluster) moment(n *node, m moment) {

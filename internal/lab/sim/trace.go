@@ -17,8 +17,8 @@ func describe(body shard.Body) string {
 		return fmt.Sprintf("Forward %d requests", len(m.Requests))
 	case *shard.Renewal:
 		line := fmt.Sprintf("Renewal %d %+v serving %v admit %v", m.Round, m.Cursors, m.Serving, m.Admit)
-		if m.Seed != nil {
-			line += fmt.Sprintf(" seed %v", m.Seed.Point)
+		if m.Trim != nil {
+			line += fmt.Sprintf(" seed %v", m.Trim.Point)
 		}
 		return line
 	}

@@ -26,7 +26,7 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/node"
+	"github.com/kestrel-odds/homeward/internal/server/driver"
 )
 
 // ViewPath is where the page asks for what it shows.
@@ -37,8 +37,8 @@ const freshFor = 500 * time.Millisecond
 
 // Node is what the console needs of a *node.Node.
 type Node interface {
-	TakeEvents() []node.Event
-	TakeSample() []node.Pick
+	TakeEvents() []driver.Event
+	TakeSample() []driver.Pick
 	SendNote(to topology.NodeID, note []byte)
 	Notes() <-chan []byte
 }

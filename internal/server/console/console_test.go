@@ -13,7 +13,7 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/node"
+	"github.com/kestrel-odds/homeward/internal/server/driver"
 )
 
 // fakeNode carries notes wherever its world lets one node hear another.
@@ -25,9 +25,11 @@ type fakeNode struct {
 	sent  atomic.Int64
 }
 
-func (n *fakeNode) TakeEvents() []node.Event { return nil }
-func (n *fakeNode) TakeSample() []node.Pick  { return []node.Pick{{Market: "north.final", Weight: 1}} }
-func (n *fakeNode) Notes() <-chan []byte     { return n.notes }
+func (n *fakeNode) TakeEvents() []driver.Event { return nil }
+func (n *fakeNode) TakeSample() []driver.Pick {
+	return []driver.Pick{{Market: "north.final", Weight: 1}}
+}
+func (n *fakeNode) Notes() <-chan []byte { return n.notes }
 
 func (n *fakeNode) SendNote(to topology.NodeID, note []byte) {
 	if n.sent.Add(1); n.hears(to.String(), n.name) {

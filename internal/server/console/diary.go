@@ -9,7 +9,7 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/node"
+	"github.com/kestrel-odds/homeward/internal/server/driver"
 )
 
 // A diary forgets its oldest seconds and events beyond these bounds.
@@ -89,7 +89,7 @@ func newest[T any](items []T, limit int) []T { return items[max(len(items)-limit
 type diarist struct {
 	diary
 	bets    Bets
-	samples [][]node.Pick   // One for each of the last marketSeconds.
+	samples [][]driver.Pick // One for each of the last marketSeconds.
 	heard   map[string]bool // By peer. One that was never heard is missing.
 }
 
@@ -98,12 +98,12 @@ func (d *diarist) begin(now time.Time) {
 	d.Events = []event{{At: now, Written: now, Kind: eventStarted}}
 }
 
-func (d *diarist) writeSecond(now time.Time, bets Bets, sample []node.Pick, logBytes int64) {
+func (d *diarist) writeSecond(now time.Time, bets Bets, sample []driver.Pick, logBytes int64) {
 	d.Seconds = newest(append(d.Seconds, second{now, bets.minus(d.bets), logBytes}), maxSeconds)
 	d.bets, d.samples = bets, newest(append(d.samples, sample), marketSeconds)
 }
 
-func (d *diarist) writeEvents(now time.Time, events []node.Event, peers []*pb.Peer) {
+func (d *diarist) writeEvents(now time.Time, events []driver.Event, peers []*pb.Peer) {
 	for _, e := range events {
 		if headings[e.Kind] != nil {
 			d.Events = append(d.Events, event{e.At, now, e.Kind, e.Shard, e.Detail})
@@ -145,7 +145,7 @@ func (d *diarist) after(t time.Time) diary {
 	return part
 }
 
-func busiest(sample []node.Pick) map[string]int {
+func busiest(sample []driver.Pick) map[string]int {
 	bets, picks := make(map[string]int), make(map[string]int)
 	for _, p := range sample {
 		bets[p.Market] += p.Weight

@@ -8,8 +8,8 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
-// AppendWants encodes what one node asks of another.
-func AppendWants(b []byte, wants []Want) []byte {
+// appendWants encodes what one node asks of another.
+func appendWants(b []byte, wants []Want) []byte {
 	b = wire.Uint(b, len(wants))
 	for _, w := range wants {
 		b = wire.Bool(appendPoint(wire.Uint(b, w.Shard), w.After), w.End)
@@ -17,8 +17,8 @@ func AppendWants(b []byte, wants []Want) []byte {
 	return b
 }
 
-// ReadWants decodes what AppendWants wrote.
-func ReadWants(r *wire.Reader) []Want {
+// readWants decodes what appendWants wrote.
+func readWants(r *wire.Reader) []Want {
 	wants := make([]Want, r.Count())
 	for i := range wants {
 		wants[i] = Want{Shard: topology.ShardID(r.UintUpTo(math.MaxUint16)), After: readPoint(r), End: r.Bool()}
@@ -26,8 +26,8 @@ func ReadWants(r *wire.Reader) []Want {
 	return wants
 }
 
-// AppendExcerpts encodes the answers.
-func AppendExcerpts(b []byte, excerpts []Excerpt) []byte {
+// appendExcerpts encodes the answers.
+func appendExcerpts(b []byte, excerpts []Excerpt) []byte {
 	b = wire.Uint(b, len(excerpts))
 	for _, x := range excerpts {
 		b = wire.Uint(wire.Bool(wire.Bytes(appendPoint(b, x.Horizon), x.Problem), x.Lost), len(x.Entries))
@@ -38,8 +38,8 @@ func AppendExcerpts(b []byte, excerpts []Excerpt) []byte {
 	return b
 }
 
-// ReadExcerpts decodes what AppendExcerpts wrote. The result points into r's buffer.
-func ReadExcerpts(r *wire.Reader) []Excerpt {
+// readExcerpts decodes what appendExcerpts wrote. The result points into r's buffer.
+func readExcerpts(r *wire.Reader) []Excerpt {
 	excerpts := make([]Excerpt, r.Count())
 	for i := range excerpts {
 		x := Excerpt{Horizon: readPoint(r), Problem: r.String(), Lost: r.Bool(), Entries: make([]shard.Entry, r.Count())}

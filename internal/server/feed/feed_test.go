@@ -183,11 +183,11 @@ func FuzzCursor(f *testing.F) {
 }
 
 func FuzzFetch(f *testing.F) {
-	f.Add(AppendWants(nil, []Want{{Shard: south, After: shard.Point{Index: 3, Epoch: 1}, End: true}}))
-	f.Add(AppendExcerpts(nil, []Excerpt{{Entries: logOf(), Horizon: shard.Point{Index: 9, Epoch: 2}}, {Problem: "late", Lost: true}}))
+	f.Add(appendWants(nil, []Want{{Shard: south, After: shard.Point{Index: 3, Epoch: 1}, End: true}}))
+	f.Add(appendExcerpts(nil, []Excerpt{{Entries: logOf(), Horizon: shard.Point{Index: 9, Epoch: 2}}, {Problem: "late", Lost: true}}))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		roundTrip(t, b, ReadWants, AppendWants)
-		roundTrip(t, b, ReadExcerpts, AppendExcerpts)
+		roundTrip(t, b, readWants, appendWants)
+		roundTrip(t, b, readExcerpts, appendExcerpts)
 	})
 }
 

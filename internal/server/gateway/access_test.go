@@ -18,8 +18,8 @@ import (
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/registry/registrytest"
-	"github.com/kestrel-odds/homeward/internal/node"
 	"github.com/kestrel-odds/homeward/internal/server/console"
+	"github.com/kestrel-odds/homeward/internal/server/driver"
 )
 
 func TestEveryMethodHasItsRoles(t *testing.T) {
@@ -152,8 +152,8 @@ func TestEveryHolderAgainstAConnectionOfPlainBets(t *testing.T) {
 // loneNode has nothing to tell a console.
 type loneNode struct{ *registrytest.Memory }
 
-func (loneNode) TakeEvents() []node.Event         { return nil }
-func (loneNode) TakeSample() []node.Pick          { return nil }
+func (loneNode) TakeEvents() []driver.Event       { return nil }
+func (loneNode) TakeSample() []driver.Pick        { return nil }
 func (loneNode) SendNote(topology.NodeID, []byte) {}
 func (loneNode) Notes() <-chan []byte             { return nil }
 

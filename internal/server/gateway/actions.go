@@ -70,5 +70,5 @@ func (s accessService) ListActions(ctx context.Context, req *connect.Request[pb.
 }
 
 func encodeAction(e registry.Entry) *pb.Action {
-	return &pb.Action{Position: e.Position, At: timestamppb.New(e.At), By: e.By, Kind: string(e.Kind), Detail: e.Subject()}
+	return &pb.Action{Position: e.Position, At: timestamppb.New(time.UnixMicro(int64(e.At))), By: e.By, Kind: string(e.Kind), Detail: e.Subject()}
 }

@@ -13,8 +13,8 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/version"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/node"
 )
 
 // clusterService implements homeward.v1.ClusterService.
@@ -144,7 +144,7 @@ func encodePeer(p node.Peer) *pb.Peer {
 	return &pb.Peer{Node: nodeName(p.Node), Heard: p.Heard, Silent: durationpb.New(p.Silent)}
 }
 
-func encodeDisk(d node.Disk) *pb.Disk {
+func encodeDisk(d node.DiskStatus) *pb.Disk {
 	return &pb.Disk{
 		Incarnation: uint64(d.Incarnation), Mark: uint64(d.Mark), Found: d.Found, LogBytes: d.LogBytes, BudgetBytes: d.BudgetBytes,
 		Verified: d.Verified, VerifiedBytes: d.VerifiedBytes, VerifyBytes: d.VerifyBytes,

@@ -29,9 +29,9 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry/registrytest"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/node"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )

@@ -20,9 +20,9 @@ import (
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/node"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
 )

@@ -14,8 +14,8 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/node"
 )
 
 // procedures returns the path of every method in the schema.
@@ -75,7 +75,7 @@ func TestPages(t *testing.T) {
 	}
 	want("/healthz", 200, "ok")
 	want("/readyz", 503, "not ready")
-	h.setStatus(node.Status{Disk: node.Disk{Full: true}})
+	h.setStatus(node.Status{Disk: node.DiskStatus{Full: true}})
 	want("/readyz", 503, "the disk is full")
 	h.setStatus(node.Status{Ready: true})
 	want("/readyz", 200, "ready")
@@ -104,7 +104,7 @@ func TestGetStatus(t *testing.T) {
 			Waiting: "south-1", StandIn: true, Redundant: true, Followers: []shard.Follower{{Node: witness1, Synced: 8, Healthy: true}},
 		}},
 		Peers: []node.Peer{{Node: south1, Heard: true, Silent: 3 * time.Second}},
-		Disk:  node.Disk{Incarnation: 1, Mark: 2, Found: "intact", LogBytes: 3, BudgetBytes: 4, Verified: true, VerifiedBytes: 5, VerifyBytes: 6},
+		Disk:  node.DiskStatus{Incarnation: 1, Mark: 2, Found: "intact", LogBytes: 3, BudgetBytes: 4, Verified: true, VerifiedBytes: 5, VerifyBytes: 6},
 	})
 	const routing = `"node":"north-1","ready":true,"cluster":"c1","shardsPerHome":2,"copies":1,"release":"(devel)",
 		"nodes":[{"name":"north-1","site":"north","url":"http://n"},{"name":"south-1","site":"south","url":"http://s"},{"name":"witness-1","site":"witness","url":"http://w"}],

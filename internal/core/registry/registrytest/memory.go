@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 )
 
@@ -51,7 +52,7 @@ func (m *Memory) Amend(_ context.Context, c registry.Change) error {
 	if err := r.Check(c, m.Shape); err != nil {
 		return err
 	}
-	e := registry.Entry{Stamp: registry.Stamp{Position: r.Position + 1}, At: time.Now(), Change: c}
+	e := registry.Entry{Stamp: registry.Stamp{Position: r.Position + 1}, At: ledger.Micros(time.Now().UnixMicro()), Change: c}
 	m.entries = append(m.entries, e)
 	m.newest.Store(r.After(e))
 	return nil

@@ -1,0 +1,44 @@
+package node
+
+import (
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/placement"
+)
+
+// Config says which node this is, and in what cluster.
+type Config struct {
+	Cluster string
+	Self    topology.NodeID
+	Boot    topology.Boot // Random, and never zero.
+
+	ShardsPerRegion int
+	Founding        placement.Layout // The layout with which every shard's log begins.
+	// Addresses are those in the configuration file. They overrule the registry, so
+	// that a node can be given another machine even while the cluster is down.
+	Addresses   map[topology.NodeID]Address
+	TokenHashes []string // The configuration's own tokens.
+
+	Lease        time.Duration
+	StandInAfter time.Duration // Zero means never.
+
+	// The rest may be left at zero, for the defaults in timing.go.
+	Settle                time.Duration // See shard.Config.
+	CatchUpBytesPerSecond int64         // What the node may read for replicas that lag.
+}
+
+// Address says where clients and peers find a node.
+type Address struct{ URL, Peer string }
+
+// slot numbers the cluster's shards from zero, in the order of topology.Shards.
+func (c *Config) slot(id topology.ShardID) (slot int, ok bool) {
+	return int(id.Home()-topology.North)*c.ShardsPerRegion + id.Number(), id.Home().IsRegion() && id.Number() < c.ShardsPerRegion
+}
+
+// slotOfMarket takes a valid market id.
+func (c *Config) slotOfMarket(market string) int {
+	id, _ := topology.ShardOf(market, c.ShardsPerRegion)
+	slot, _ := c.slot(id)
+	return slot
+}

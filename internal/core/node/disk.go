@@ -1,0 +1,226 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/kestrel-odds/homeward/internal/base/invariant"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// Disk is the node's storage, apart from the writing of its log. Its methods may wait, so
+// after New the node calls them only inside a Job.
+type Disk interface {
+	// Replica opens one shard's storage, once. At the witness the index is nil.
+	Replica(topology.ShardID) (shard.Stored, shard.Log, ledger.Index, error)
+	// Entries reads whatever the log has of a range, with shard.Log's limit on bytes.
+	Entries(id topology.ShardID, first, last uint64, maxBytes int) ([]shard.Entry, error)
+	// Registry returns what SaveRegistry last saved, or nil.
+	Registry() []byte
+	SaveRegistry([]byte) error
+	// Inspect is never called twice at once.
+	Inspect() DiskState
+	// Renew durably takes a new incarnation.
+	Renew() (topology.Incarnation, error)
+	// Fill offers copies of damaged entries.
+	Fill(topology.ShardID, []shard.Entry)
+	// Reclaim deletes some of what earlier repairs set aside, if the disk needs the room.
+	Reclaim() error
+}
+
+// DiskState is what Disk.Inspect finds.
+type DiskState struct {
+	DiskStatus
+	BootMark  topology.Mark // The mark that the disk had when it was opened.
+	Exhausted bool          // It has no room even for entries.
+	Holes     []Hole
+	Failure   error // The node must stop now.
+	Postponed error // Only a restart can mend this, but it can wait for a good moment.
+}
+
+// Hole is a range of one shard's entries that cannot be read.
+type Hole struct {
+	Shard       topology.ShardID
+	First, Last uint64
+}
+
+type copies struct {
+	shard   topology.ShardID
+	entries []shard.Entry
+}
+
+const (
+	// maxAskedHoles and maxCopyBytes bound one round of asking for copies, and each answer.
+	maxAskedHoles = 16
+	maxCopyBytes  = 256 << 10
+	// maxCopyJobs bounds the requests and answers that are being worked on. More are dropped.
+	maxCopyJobs = 64
+	// A witness warns once it has spent one part in budgetWarning of its disk budget.
+	budgetWarning = 4
+)
+
+// diskWatch looks after the disk: it notices one that is old or full, and mends holes in
+// the log with copies from peers.
+//
+// It asks for copies until it has them, and a peer answers from its disk, whatever its
+// role. Neither keeps any state about the exchange, and neither needs to trust the other's
+// log: a copy is used only if its index and epoch are those of the hole.
+type diskWatch struct {
+	disk  Disk
+	jobs  *jobs
+	out   *Effects
+	state DiskState
+
+	old                      bool // A peer has seen this disk further on than it booted.
+	renewed                  bool
+	inspecting, reclaiming   bool
+	copyJobs, round          int
+	inspections, heals, warn every
+}
+
+func newDiskWatch(disk Disk, j *jobs, out *Effects) diskWatch {
+	return diskWatch{disk: disk, jobs: j, out: out, state: disk.Inspect()}
+}
+
+// watchDisk connects the diskWatch to the replicas and the neighbours. It runs on every tick.
+func (n *Node) watchDisk() {
+	d := &n.disk
+	d.inspect(n.now.Mono)
+	d.renewIfOld(func(incarnation topology.Incarnation) {
+		n.eachShard(func(s *shard.Shard) { s.Reincarnate(incarnation) })
+	})
+	for _, r := range n.replicas {
+		r.SetFull(d.state.Full)
+		r.SetExhausted(d.state.Exhausted)
+	}
+	if !d.heals.dueOnBeat(n.now.Mono, healEvery) {
+		return
+	}
+	// A restart costs the node its vote until it is vouched for, so never during an outage.
+	if d.state.Postponed != nil && n.everyNodeIsSound() {
+		invariant.Must(d.state.Postponed)
+	}
+	// Any node that is heard may have a copy, since a shard may have moved.
+	d.askForCopies(slices.DeleteFunc(slices.Clone(n.roster.contacts), func(id topology.NodeID) bool { return n.neighbors.last(id) == nil }))
+	if !d.reclaiming && n.othersHoldEveryShard() {
+		d.reclaim(n.now.Mono)
+	}
+}
+
+func (n *Node) everyNodeIsSound() bool {
+	return !slices.ContainsFunc(n.roster.members, func(m Member) bool {
+		h := n.neighbors.last(m.ID)
+		return h == nil || !h.verified
+	})
+}
+
+// othersHoldEveryShard reports whether nothing that a repair set aside can be a last
+// copy: each of this node's shards has an owner in a region, whose disk is verified.
+func (n *Node) othersHoldEveryShard() bool {
+	for _, st := range n.replicaStatuses() {
+		if h := n.neighbors.last(st.Owner); !st.Owner.Site().IsRegion() || h == nil || !h.verified {
+			return false
+		}
+	}
+	return true
+}
+
+// compare takes a peer's word for how far this disk had come before this boot.
+func (d *diskWatch) compare(earlier diskMark) {
+	d.old = d.old || earlier.incarnation == d.state.Incarnation && earlier.mark > d.state.BootMark
+}
+
+// renewIfOld gives a disk that was rolled back a new incarnation. Safety does not wait for
+// this, since every boot is suspect. It tells the operator, and it keeps a replica that is
+// known to have lost data out of an election by everyone.
+func (d *diskWatch) renewIfOld(then func(topology.Incarnation)) {
+	if !d.old || d.renewed {
+		return
+	}
+	d.renewed = true
+	d.out.log(Warn, "this disk is older than its peers remember; the node will rebuild what it lost from them")
+	var incarnation topology.Incarnation
+	var err error
+	d.jobs.start(identityLane, func() { incarnation, err = d.disk.Renew() }, func() {
+		invariant.Must(err)
+		then(incarnation)
+	})
+}
+
+func (d *diskWatch) inspect(now lease.Instant) {
+	if d.inspecting || !d.inspections.dueOnBeat(now, inspectEvery) {
+		return
+	}
+	d.inspecting = true
+	var state DiskState
+	d.jobs.start(inspectLane, func() { state = d.disk.Inspect() }, func() {
+		invariant.Must(state.Failure)
+		d.logSpace(&state, now)
+		d.state, d.inspecting = state, false
+	})
+}
+
+func (d *diskWatch) logSpace(next *DiskState, now lease.Instant) {
+	log := func(level Level, message string) {
+		d.out.log(level, message, "free_bytes", next.FreeBytes, "reserve_bytes", next.ReserveBytes, "log_bytes", next.LogBytes, "budget_bytes", next.BudgetBytes)
+	}
+	switch {
+	case next.Full == d.state.Full && next.Exhausted == d.state.Exhausted:
+	case next.Exhausted:
+		log(Error, "the disk is full, and this node takes no more entries; it will catch up by itself once there is room")
+	case next.Full:
+		log(Error, "the disk is full, and bets that need this node are refused; it will carry on by itself once there is room")
+	default:
+		log(Info, "the disk has room again")
+	}
+	if next.BudgetBytes > 0 && next.LogBytes >= next.BudgetBytes/budgetWarning && d.warn.due(now, warnEvery) {
+		log(Warn, "the witness is filling up, and bets will be refused when it is full; bring the missing replicas back, or give it more disk and raise witness_budget")
+	}
+}
+
+// askForCopies asks one peer for some of the holes, taking the peers and the holes in turn.
+func (d *diskWatch) askForCopies(peers []topology.NodeID) {
+	holes := d.state.Holes
+	for i := 0; len(peers) > 0 && i < min(len(holes), maxAskedHoles); i++ {
+		d.out.Outbox.addHole(peers[d.round%len(peers)], holes[(d.round/len(peers)*maxAskedHoles+i)%len(holes)])
+	}
+	d.round++
+}
+
+func (d *diskWatch) reclaim(now lease.Instant) {
+	d.reclaiming = true
+	var err error
+	d.jobs.start(reclaimLane, func() { err = d.disk.Reclaim() }, func() {
+		if d.reclaiming = false; err != nil && d.warn.due(now, warnEvery) {
+			d.out.log(Warn, "cannot delete what a repair set aside", "error", err)
+		}
+	})
+}
+
+// receive takes a frame's requests for copies, and its copies.
+func (d *diskWatch) receive(f *Frame) {
+	for _, h := range f.holes {
+		var entries []shard.Entry
+		d.copyJob(func() { entries, _ = d.disk.Entries(h.Shard, h.First, h.Last, maxCopyBytes) }, func() {
+			if len(entries) > 0 {
+				d.out.Outbox.addCopies(f.From.Node, copies{h.Shard, entries})
+			}
+		})
+	}
+	for _, c := range f.copies {
+		d.copyJob(func() { d.disk.Fill(c.shard, c.entries) }, func() {})
+	}
+}
+
+func (d *diskWatch) copyJob(run, then func()) {
+	if d.copyJobs == maxCopyJobs {
+		return
+	}
+	d.copyJobs++
+	d.jobs.start(copyLane, run, func() {
+		d.copyJobs--
+		then()
+	})
+}

@@ -1,0 +1,37 @@
+// Package node is everything that one member of a cluster decides: where each call
+// goes, which replica works when, who the other members are, and what to do about a
+// disk that is old, damaged or full.
+//
+// A Node is a deterministic state machine, with no goroutine, lock, socket or clock.
+// Its host gathers [Events], calls [Node.Step] and then [Node.Serve], and carries out
+// the [Effects]. The server and the simulator use the same host.
+//
+//	calls, frames, syncs,  ┌──────────────────────────────┐  writes, jobs,
+//	finished jobs ───────▶ │ Step:  take in, route, tick  │ ──────────────▶
+//	                       │ Serve: decide, apply, answer │  frames, replies
+//	                       └──────────────────────────────┘
+//
+// A step never waits for a disk. Whatever needs one is a [Job], which the host runs
+// elsewhere and hands back as an event.
+//
+// The node adds no rule of its own about which answers are safe: that is the work of
+// package shard. Routes and heartbeats are hearsay, and a wrong one only costs time.
+//
+// The parts, in the order in which a bet meets them:
+//
+//	router     routes.go      which replica should take each shard's calls
+//	relay      relay.go       the calls that went to a replica on another node
+//	scheduler  scheduler.go   which replicas work in a turn, and for how long
+//	pacer      pacer.go       how often to take a turn, and to seal batches
+//	outbox     frames.go      gathering messages into one frame for each peer
+//
+// And those beside it:
+//
+//	neighbors  neighbors.go   what the other nodes last said of themselves
+//	registrar  registrar.go   who the members are; amend.go changes that
+//	asker      asker.go       the node's own requests, and its timers
+//	jobs       jobs.go        work for the disk, and its bounds
+//	diskWatch  disk.go        noticing an old, damaged or full disk, and mending it
+//
+// Only the log, the registry and the disk's incarnation survive a crash.
+package node

@@ -1,0 +1,98 @@
+package node
+
+import (
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// Events is all that has happened since the last Step.
+type Events struct {
+	// Synced counts the turns whose Effects.Writes have become durable, oldest first.
+	Synced   int
+	Finished []*Job
+	Frames   []*Frame
+	Calls    []shard.Call // From clients. They are valid.
+	// Commands call the node's exported methods, on behalf of an operator.
+	Commands []func(*Node)
+}
+
+// Reset empties e, and keeps its memory.
+func (e *Events) Reset() {
+	*e = Events{Finished: emptied(e.Finished), Frames: emptied(e.Frames), Calls: emptied(e.Calls), Commands: emptied(e.Commands)}
+}
+
+// Effects is the work that a turn leaves for the host, which then calls Reset.
+type Effects struct {
+	// Writes go to disk together, after those of earlier turns.
+	Writes  []shard.Write
+	Jobs    []*Job
+	Outbox  Outbox
+	Replies []shard.Reply // To clients.
+	Events  []shard.Event
+	Logs    []Log
+
+	// These are nil unless they have changed.
+	Status   *Status
+	Registry *RegistryView
+	Contacts map[topology.NodeID]string // The nodes to talk to, and their addresses. All others are to be turned away.
+}
+
+// Reset empties e, and keeps its memory. The host keeps Writes.
+func (e *Effects) Reset() {
+	*e = Effects{Jobs: emptied(e.Jobs), Outbox: e.Outbox, Replies: emptied(e.Replies)}
+}
+
+// RegistryView is the registry that tokens are to be checked against.
+type RegistryView struct {
+	*registry.Registry
+	// Current is false from boot until the registry is known not to come from an old disk.
+	Current bool
+}
+
+// Log is a line for the node's log.
+type Log struct {
+	Level   Level
+	Message string
+	Attrs   []any // Names and values, in turn.
+}
+
+// Level says how much a Log matters. The values are those of log/slog.
+type Level int
+
+// The levels.
+const (
+	Info  Level = 0
+	Warn  Level = 4
+	Error Level = 8
+)
+
+func (e *Effects) log(level Level, message string, attrs ...any) {
+	e.Logs = append(e.Logs, Log{level, message, attrs})
+}
+
+// NextTurn says when the node wants its next turn.
+type NextTurn struct {
+	// NotBefore holds back even new events, so that a busy node takes them in batches.
+	NotBefore lease.Instant
+	// Due is when it needs a turn although nothing has happened.
+	Due lease.Instant
+}
+
+// Workers lends the node several cores for the heavy part of a turn.
+type Workers interface {
+	// Each calls do(0) to do(n-1), about in that order, on up to workers goroutines
+	// including the caller's. It returns when all have returned.
+	Each(n, workers int, do func(i int))
+	// Elapsed returns the time since the turn began. Any of those goroutines may call it.
+	Elapsed() time.Duration
+}
+
+// emptied readies a slice for reuse, without keeping alive what it pointed to.
+func emptied[T any](s []T) []T {
+	clear(s)
+	return s[:0]
+}

@@ -1,0 +1,86 @@
+package node
+
+import (
+	"math"
+	"slices"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// heartbeat is what each node tells each other one, on a beat and on any change.
+type heartbeat struct {
+	replicas []replicaState // By slot. Zero where the sender's replica is dormant.
+	registry registry.Stamp // Of the newest that the sender has saved.
+	leaving  bool
+	// verified means that the sender has checked its whole log since it booted.
+	verified bool
+	// earlier is the highest mark that the sender saw from the receiver's disk
+	// before the receiver's present boot.
+	earlier diskMark
+	// deaf means that the sender does not hear the receiver. Calls sent to it would pile
+	// up on the way, and arrive all at once, stale, when the link healed.
+	deaf bool
+}
+
+// replicaState is what other nodes need to know of a replica.
+type replicaState struct {
+	role  shard.Role
+	epoch topology.Epoch
+	// placed is an owner's word that the shard's voters are those that the
+	// heartbeat's registry asks for.
+	placed bool
+}
+
+// diskMark says how far one incarnation of a disk had come.
+type diskMark struct {
+	incarnation topology.Incarnation
+	mark        topology.Mark
+}
+
+func (h *heartbeat) state(slot int) replicaState {
+	if slot >= len(h.replicas) {
+		return replicaState{}
+	}
+	return h.replicas[slot]
+}
+
+// underLease reports whether the sender owns or follows some shard, and so is not cut off.
+func (h *heartbeat) underLease() bool {
+	return slices.ContainsFunc(h.replicas, func(r replicaState) bool { return r.role >= shard.Following })
+}
+
+// routesAlike reports whether two heartbeats of one node lead to the same routes.
+func (h *heartbeat) routesAlike(other *heartbeat) bool {
+	return other != nil && slices.Equal(h.replicas, other.replicas) && h.registry == other.registry && h.leaving == other.leaving && h.deaf == other.deaf
+}
+
+// A replica's state is packed into one number: its role, then this bit, then its epoch.
+const placedBit, epochShift = 1 << 4, 5
+
+func (h *heartbeat) append(b []byte) []byte {
+	b = wire.Uint(wire.Uint(wire.Word(b, h.earlier.incarnation), h.earlier.mark), len(h.replicas))
+	for _, r := range h.replicas {
+		packed := uint64(r.epoch)<<epochShift | uint64(r.role)
+		if r.placed {
+			packed |= placedBit
+		}
+		b = wire.Uint(b, packed)
+	}
+	b = wire.Uint(wire.Uint(b, h.registry.Epoch), h.registry.Position)
+	return wire.Bool(wire.Bool(wire.Bool(b, h.leaving), h.verified), h.deaf)
+}
+
+func readHeartbeat(r *wire.Reader) *heartbeat {
+	h := &heartbeat{earlier: diskMark{topology.Incarnation(r.Word()), topology.Mark(r.Uint())}}
+	h.replicas = make([]replicaState, min(r.Count(), math.MaxUint16))
+	for i := range h.replicas {
+		packed := r.Uint()
+		h.replicas[i] = replicaState{role: min(shard.Role(packed%placedBit), shard.Owning), epoch: topology.Epoch(packed >> epochShift), placed: packed&placedBit != 0}
+	}
+	h.registry = registry.Stamp{Epoch: topology.Epoch(r.Uint()), Position: r.Uint()}
+	h.leaving, h.verified, h.deaf = r.Bool(), r.Bool(), r.Bool()
+	return h
+}

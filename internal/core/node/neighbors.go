@@ -1,0 +1,118 @@
+package node
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+)
+
+// neighbors is what a node has heard from all the nodes, itself included.
+type neighbors struct {
+	all   []*neighbor // In order of id. It only grows: a removed node just goes silent.
+	beats every
+
+	// Since takeChanges was last called.
+	changed bool
+	lost    []topology.NodeID // They went silent or deaf, or restarted.
+}
+
+type neighbor struct {
+	id             topology.NodeID
+	boot, lastBoot topology.Boot
+	latest         diskMark
+	earlier        diskMark   // From its boots before this one.
+	heartbeat      *heartbeat // Nil while it is silent.
+	beatAt         lease.Instant
+}
+
+// get returns the record of a node, making one if need be.
+func (ns *neighbors) get(id topology.NodeID, now lease.Instant) *neighbor {
+	i, found := slices.BinarySearchFunc(ns.all, id, func(nb *neighbor, id topology.NodeID) int { return cmp.Compare(nb.id, id) })
+	if !found {
+		ns.all = slices.Insert(ns.all, i, &neighbor{id: id, beatAt: now})
+	}
+	return ns.all[i]
+}
+
+// heard notes the boot and the mark that came with a frame.
+func (ns *neighbors) heard(from Sender, now lease.Instant) {
+	nb := ns.get(from.Node, now)
+	if from.Boot == nb.lastBoot {
+		// A frame from an old connection. Taken for a restart, it would make the
+		// present boot's marks pass for earlier ones, and a good disk for old.
+		return
+	}
+	if nb.boot != from.Boot {
+		nb.boot, nb.lastBoot, nb.earlier = from.Boot, nb.boot, nb.latest
+		ns.lose(nb)
+	}
+	if from.Incarnation != nb.latest.incarnation || from.Mark > nb.latest.mark {
+		nb.latest = diskMark{from.Incarnation, from.Mark}
+	}
+}
+
+func (ns *neighbors) lose(nb *neighbor) {
+	nb.heartbeat, ns.changed, ns.lost = nil, true, append(ns.lost, nb.id)
+}
+
+func (ns *neighbors) heardBeat(from topology.NodeID, h *heartbeat, now lease.Instant) {
+	nb := ns.get(from, now)
+	if h.deaf && nb.heartbeat != nil && !nb.heartbeat.deaf {
+		ns.lose(nb)
+	}
+	ns.changed = ns.changed || !h.routesAlike(nb.heartbeat)
+	nb.heartbeat, nb.beatAt = h, now
+}
+
+// beat notices silent nodes, and sends this node's heartbeat to its contacts if it has
+// changed, or a beat has begun. It reports the latter.
+func (ns *neighbors) beat(self topology.NodeID, own *heartbeat, contacts []topology.NodeID, now lease.Instant, out *Outbox) (onBeat bool) {
+	news := !own.routesAlike(ns.last(self))
+	ns.heardBeat(self, own, now)
+	for _, nb := range ns.all {
+		if nb.heartbeat != nil && now.Since(nb.beatAt) > silentAfter {
+			ns.lose(nb)
+		}
+	}
+	if onBeat = ns.beats.dueOnBeat(now, heartbeatEvery); !onBeat && !news {
+		return false
+	}
+	for _, id := range contacts {
+		nb, h := ns.get(id, now), *own
+		h.earlier, h.deaf = nb.earlier, nb.heartbeat == nil
+		out.addHeartbeat(id, &h)
+	}
+	return onBeat
+}
+
+// takeChanges reports whether routes may have changed, and which nodes will not answer
+// the calls that they were sent.
+func (ns *neighbors) takeChanges() (changed bool, lost []topology.NodeID) {
+	changed, lost = ns.changed, ns.lost
+	ns.changed, ns.lost = false, nil
+	return changed, lost
+}
+
+// last returns a node's latest heartbeat, or nil if it is silent.
+func (ns *neighbors) last(id topology.NodeID) *heartbeat {
+	for _, nb := range ns.all {
+		if nb.id == id {
+			return nb.heartbeat
+		}
+	}
+	return nil
+}
+
+// beating yields the latest heartbeat of each node that is being heard, in order of id.
+func (ns *neighbors) beating() iter.Seq2[topology.NodeID, *heartbeat] {
+	return func(yield func(topology.NodeID, *heartbeat) bool) {
+		for _, nb := range ns.all {
+			if nb.heartbeat != nil && !yield(nb.id, nb.heartbeat) {
+				return
+			}
+		}
+	}
+}

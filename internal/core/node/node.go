@@ -1,0 +1,327 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-odds/homeward/internal/base/fifo"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// Node is one member of a cluster. Its methods panic with an error if storage fails
+// or an invariant breaks, and the host must then stop it.
+type Node struct {
+	cfg *Config
+	out *Effects
+	now shard.Time
+
+	replicas []*replica             // By slot. Those that the node does not keep are dormant.
+	writers  fifo.Queue[[]*replica] // For each turn whose writes are not synced, who made each.
+	roster   *roster                // The last that was put into effect.
+	leaving  bool
+
+	router    router
+	relay     relay
+	scheduler scheduler
+	pacer     pacer
+	neighbors neighbors
+	registrar registrar
+	asker     asker
+	jobs      jobs
+	disk      diskWatch
+	reporter  reporter
+
+	ticks, handovers every
+}
+
+// replica is this node's part in a shard.
+type replica struct {
+	*shard.Shard
+	effects shard.Effects
+	awake   bool          // A dormant replica is not ticked.
+	status  *shard.Status // Up to statusEvery old, and nil if it was then dormant.
+	turn    turnState
+}
+
+// New starts a node from its disk. This is the one time that it reads the disk itself.
+//
+// It starts a replica of every shard. Those that the node does not keep lie dormant, and
+// cost next to nothing. So moving a shard is wholly its owner's affair: wherever it sends
+// a message, a replica is there to take it.
+func New(cfg Config, disk Disk, now shard.Time, out *Effects) (*Node, error) {
+	cfg.Settle = cmp.Or(cfg.Settle, defaultSettle)
+	n := &Node{cfg: &cfg, out: out, now: now}
+	n.jobs = newJobs(out, cfg.CatchUpBytesPerSecond)
+	n.disk = newDiskWatch(disk, &n.jobs, out)
+	n.router = newRouter(cfg.Self, topology.Shards(cfg.ShardsPerRegion))
+	n.relay = relay{firstID: uint64(cfg.Boot), outbox: &out.Outbox}
+	n.asker.now = now.Mono
+	n.registrar = newRegistrar(n.cfg, disk, &n.asker, &n.jobs, &n.neighbors, out)
+	for _, id := range topology.Shards(cfg.ShardsPerRegion) {
+		r, err := n.openReplica(id, disk)
+		if err != nil {
+			return nil, err
+		}
+		n.replicas = append(n.replicas, r)
+	}
+	n.follow(newRoster(n.cfg, n.registrar.saved))
+	n.registrar.start()
+	n.tick()
+	n.publishStatus()
+	return n, nil
+}
+
+func (n *Node) openReplica(id topology.ShardID, disk Disk) (*replica, error) {
+	stored, log, index, err := disk.Replica(id)
+	if err != nil {
+		return nil, err
+	}
+	r := new(replica)
+	r.Shard, err = shard.New(shard.Config{
+		Shard: id, Self: n.cfg.Self, Boot: n.cfg.Boot, Incarnation: n.disk.state.Incarnation, Founders: n.cfg.Founding.Replicas(id),
+		Lease: n.cfg.Lease, StandInAfter: n.cfg.StandInAfter, Settle: n.cfg.Settle,
+	}, stored, log, index, n.now, &r.effects)
+	return r, err
+}
+
+// Step takes in what has happened, and lets time act. It is the light half of a turn.
+// The host should then send the outbox's Control frames at once: a lease has to last from
+// one renewal until the next is accepted, so neither may wait for bets.
+func (n *Node) Step(now shard.Time, in *Events) {
+	n.now, n.asker.now = now, now.Mono
+	for range in.Synced {
+		for _, r := range n.writers.Pop() {
+			n.wake(r).Synced(now)
+		}
+	}
+	for _, job := range in.Finished {
+		job.then()
+	}
+	for _, f := range in.Frames {
+		n.receive(f)
+	}
+	for _, command := range in.Commands {
+		command(n)
+	}
+	if n.registrar.saved != n.roster.Registry {
+		n.follow(newRoster(n.cfg, n.registrar.saved))
+	}
+	if late := now.Mono.Since(n.ticks.next); n.ticks.due(now.Mono, tickEvery) {
+		n.pacer.woke(now.Mono, late)
+		n.tick()
+	}
+	n.reroute()
+	n.asker.fireTimers()
+	n.route(n.asker.takeCalls())
+	n.route(in.Calls)
+	for _, r := range n.scheduler.dirty {
+		n.frameSends(r)
+	}
+}
+
+// Serve is the heavy half of a turn: the replicas decide, apply and answer.
+func (n *Node) Serve(workers Workers) NextTurn {
+	served := n.scheduler.serve(n.now, n.replicas, n.pacer.maySeal(n.now.Mono), workers)
+	var writers []*replica
+	for _, r := range n.scheduler.dirty {
+		for range r.effects.Writes {
+			writers = append(writers, r)
+		}
+		n.collect(r)
+	}
+	if len(writers) > 0 {
+		n.writers.Push(writers)
+	}
+	n.jobs.startCatchUp(n.now.Mono)
+	n.publishStatus()
+
+	ended := n.now.Mono.Add(workers.Elapsed())
+	next := n.pacer.plan(n.now.Mono, ended, served, n.ticks.next)
+	if n.scheduler.tidy() || n.asker.hasWork() {
+		return NextTurn{NotBefore: ended, Due: ended}
+	}
+	return next
+}
+
+// wake notes that a replica must be served in this turn.
+func (n *Node) wake(r *replica) *shard.Shard {
+	n.scheduler.add(r)
+	return r.Shard
+}
+
+func (n *Node) eachShard(do func(*shard.Shard)) {
+	for _, r := range n.replicas {
+		do(n.wake(r))
+	}
+}
+
+// route takes each call to a replica that can answer it, here or on another node.
+func (n *Node) route(calls []shard.Call) {
+	for i := range calls {
+		c := &calls[i]
+		slot := n.cfg.slotOfMarket(c.Request.Market)
+		switch route := &n.router.routes[slot]; route.to(&c.Request) {
+		case n.cfg.Self:
+			n.wake(n.replicas[slot]).Submit(n.now, c)
+		case 0:
+			n.reply(&shard.Reply{Ticket: c.Ticket, Answer: unavailable(route.Why)})
+		default:
+			n.relay.send(route.to(&c.Request), c, n.now.Mono)
+		}
+	}
+}
+
+func unavailable(why string) shard.Answer {
+	return shard.Answer{Code: shard.Unavailable, Detail: why, RetryAfter: heartbeatEvery}
+}
+
+// reply sends an answer back the way that its call came.
+func (n *Node) reply(r *shard.Reply) {
+	switch caller := r.Caller.(type) {
+	case remoteCaller:
+		n.out.Outbox.addAnswer(topology.NodeID(caller), r.Tag, &r.Answer)
+	case *asker:
+		caller.Answer(r.Tag, &r.Answer)
+	default:
+		n.out.Replies = append(n.out.Replies, *r)
+	}
+}
+
+// receive takes in one frame from another node.
+func (n *Node) receive(f *Frame) {
+	n.neighbors.heard(f.From, n.now.Mono)
+	for i := range f.Messages {
+		if slot, ok := n.cfg.slot(f.Messages[i].Shard); ok {
+			n.wake(n.replicas[slot]).Receive(n.now, f.Messages[i])
+		}
+	}
+	for i := range f.Calls {
+		// It goes no further, so nodes whose routes disagree cannot pass it round for ever.
+		n.wake(n.replicas[n.cfg.slotOfMarket(f.Calls[i].Request.Market)]).Submit(n.now, &f.Calls[i])
+	}
+	for i := range f.Answers {
+		if r := &f.Answers[i]; n.relay.answered(f.From.Node, &r.Ticket) {
+			n.reply(r)
+		}
+	}
+	if f.heartbeat != nil {
+		n.neighbors.heardBeat(f.From.Node, f.heartbeat, n.now.Mono)
+		n.disk.compare(f.heartbeat.earlier)
+	}
+	if f.registry != nil {
+		n.registrar.receive(f.registry)
+	}
+	n.disk.receive(f)
+}
+
+// collect moves a replica's effects into the node's.
+func (n *Node) collect(r *replica) {
+	e := &r.effects
+	n.out.Writes, n.out.Events = append(n.out.Writes, e.Writes...), append(n.out.Events, e.Events...)
+	n.frameSends(r)
+	for i := range e.Replies {
+		n.reply(&e.Replies[i])
+	}
+	for _, read := range e.Reads {
+		n.jobs.read(read, func() { n.wake(r).Finish(n.now, read) })
+	}
+	*e = shard.Effects{Writes: emptied(e.Writes), Sends: e.Sends, Replies: emptied(e.Replies), Reads: emptied(e.Reads)}
+}
+
+func (n *Node) frameSends(r *replica) {
+	for i := range r.effects.Sends {
+		n.out.Outbox.addMessage(&r.effects.Sends[i])
+	}
+	r.effects.Sends = emptied(r.effects.Sends)
+}
+
+func (n *Node) tick() {
+	now := n.now.Mono
+	for slot, r := range n.replicas {
+		route := &n.router.routes[slot]
+		if r.awake = r.Needed(n.now, route.Owner == 0); r.awake {
+			n.wake(r).Tick(n.now)
+		}
+		if route.left() && r.Retire() {
+			n.wake(r)
+		}
+		// Shards move one at a time, unless the node is about to stop.
+		if r.Heir() != 0 && (n.leaving || n.handovers.due(now, handoverEvery)) {
+			n.wake(r).HandOver(n.now)
+		}
+	}
+	n.refreshStatuses()
+	n.beat()
+	n.relay.expire(now, n.reply)
+	n.watchDisk()
+}
+
+// beat tells the other nodes how this one stands, on the beat and on any change.
+func (n *Node) beat() {
+	own := &heartbeat{replicas: make([]replicaState, len(n.replicas)), registry: n.roster.Stamp, leaving: n.leaving, verified: n.disk.state.Verified}
+	for slot, r := range n.replicas {
+		if r.awake {
+			state := &own.replicas[slot]
+			state.role, state.epoch = r.Role()
+			state.placed = r.status != nil && slices.Equal(r.status.PlacedAs, n.roster.ranks[slot])
+		}
+	}
+	if onBeat := n.neighbors.beat(n.cfg.Self, own, n.roster.contacts, n.now.Mono, &n.out.Outbox); onBeat {
+		n.registrar.gossip(own.state(n.cfg.slotOfMarket(registry.Market)).role >= shard.Ownerless)
+	}
+}
+
+// reroute brings the routes up to date, and sends elsewhere the calls that went to a node
+// which has since gone silent or restarted. Sending a call twice is always safe.
+func (n *Node) reroute() {
+	changed, lost := n.neighbors.takeChanges()
+	if changed || n.router.roster != n.roster {
+		n.router.replan(n.roster, &n.neighbors, n.now.Mono)
+		n.reporter.stale = true
+	}
+	if len(lost) > 0 {
+		n.route(n.relay.takeBack(lost))
+	}
+}
+
+// follow puts a roster into effect. The shards' owners do the rest.
+func (n *Node) follow(r *roster) {
+	n.roster, n.out.Contacts = r, r.addresses
+	for slot, replica := range n.replicas {
+		n.wake(replica).Steer(r.ranks[slot])
+	}
+	n.reroute()
+}
+
+// Recover lets those of this node's shards that have no owner elect one without some nodes.
+func (n *Node) Recover(p lease.Permission) error {
+	for _, id := range p.Without {
+		if n.roster.Node(id).State == registry.Removed {
+			return fmt.Errorf("the cluster has no node %v", id)
+		}
+	}
+	n.out.log(Warn, "an operator has given up on some nodes", "without", p.Without, "accept_loss", p.AcceptLoss)
+	n.eachShard(func(s *shard.Shard) { s.Recover(n.now, p) })
+	return nil
+}
+
+// AskHorizon makes an owner read of no market in particular, at this node's replica of a
+// shard. The answer's Reading has a horizon that covers every record acknowledged before now.
+func (n *Node) AskHorizon(id topology.ShardID, t shard.Ticket) {
+	if slot, ok := n.cfg.slot(id); ok {
+		n.wake(n.replicas[slot]).Submit(n.now, &shard.Call{Request: ledger.Request{Op: ledger.Read}, Ticket: t})
+	} else {
+		n.reply(&shard.Reply{Ticket: t, Answer: unavailable("the cluster has no such shard")})
+	}
+}
+
+// Replica is for the simulator's referee, which must only look.
+func (n *Node) Replica(id topology.ShardID) *shard.Shard {
+	slot, _ := n.cfg.slot(id)
+	return n.replicas[slot].Shard
+}

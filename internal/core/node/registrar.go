@@ -1,0 +1,223 @@
+package node
+
+import (
+	"github.com/kestrel-odds/homeward/internal/base/invariant"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// registrar keeps the node's registry up to date. A node that has a replica of the
+// registry's market reads the changes there. Nodes also gossip the result, which needs no
+// owner and no route.
+type registrar struct {
+	cfg       *Config
+	disk      Disk
+	asker     *asker
+	jobs      *jobs
+	neighbors *neighbors
+	out       *Effects
+
+	// newest decides which tokens are valid, since a revocation must not wait for the disk.
+	newest *registry.Registry
+	// saved decides where shards go. Otherwise one could move to a node whose address
+	// nobody knew after a power cut.
+	saved   *registry.Registry
+	saving  bool
+	current bool // See RegistryView.
+
+	local        *registry.Registry // The sum of the changes read from this node's own replica.
+	readingLocal bool
+
+	doubters   []func(error) // They wait for the next confirmation.
+	confirming bool
+}
+
+func newRegistrar(cfg *Config, disk Disk, a *asker, j *jobs, ns *neighbors, out *Effects) registrar {
+	g := registrar{cfg: cfg, disk: disk, asker: a, jobs: j, neighbors: ns, out: out}
+	g.local = g.founding()
+	saved, err := registry.Decode(disk.Registry(), cfg.Cluster)
+	if err != nil {
+		saved = g.founding() // It was only a copy, and peers will send another.
+	}
+	g.newest, g.saved = saved, saved
+	return g
+}
+
+func (g *registrar) founding() *registry.Registry {
+	return registry.Founding(g.cfg.Cluster, g.cfg.Founding.Nodes)
+}
+
+func (g *registrar) start() {
+	g.publish()
+	g.makeCurrent(g.asker.now)
+}
+
+func (g *registrar) publish() { g.out.Registry = &RegistryView{g.newest, g.current} }
+
+// adopt takes a registry, if it is the newest yet.
+func (g *registrar) adopt(r *registry.Registry) {
+	if r.Newer(g.newest.Stamp) {
+		g.newest = r
+		g.publish()
+	}
+	if g.saving || g.newest == g.saved {
+		return
+	}
+	var err error
+	r, g.saving = g.newest, true
+	g.jobs.start(identityLane, func() { err = g.disk.SaveRegistry(r.Encode()) }, func() {
+		invariant.Must(err)
+		g.saved, g.saving = r, false
+		g.out.log(Info, "the registry has changed", "position", r.Position, "nodes", r.NodesIn(registry.Active))
+		g.adopt(g.newest)
+	})
+}
+
+func (g *registrar) receive(encoded []byte) {
+	if r, err := registry.Decode(encoded, g.cfg.Cluster); err != nil {
+		g.out.log(Error, "dropped a registry from a peer", "error", err)
+	} else {
+		g.adopt(r)
+	}
+}
+
+// gossip offers the registry to the peers that have an older one, and looks for new
+// changes on this node's own replica, if it has one that can be read.
+func (g *registrar) gossip(hasReplica bool) {
+	for id, theirs := range g.neighbors.beating() {
+		if id != g.cfg.Self && g.saved.Newer(theirs.registry) {
+			g.out.Outbox.addRegistry(id, g.saved.Encode())
+		}
+	}
+	if !hasReplica || g.readingLocal {
+		return
+	}
+	g.readingLocal = true
+	g.catchUp(g.local, reading{local: true, deadline: g.asker.now}, func(r *registry.Registry, _ uint64, err error) {
+		if g.readingLocal = false; err == nil {
+			g.local = r
+			g.adopt(r)
+		}
+	})
+}
+
+// makeCurrent asks the registry's owner. If that cannot be reached, the other shards must
+// not wait for it. The node then takes the word of peers that have been under some lease
+// for so long that any change would have reached them.
+func (g *registrar) makeCurrent(agreedSince lease.Instant) {
+	g.confirm(func(err error) {
+		if !g.peersAgree() {
+			agreedSince = g.asker.now
+		}
+		if err != nil && g.asker.now.Since(agreedSince) < hearsayAfter {
+			g.makeCurrent(agreedSince)
+			return
+		}
+		g.current = true
+		g.publish()
+	})
+}
+
+// peersAgree reports whether some node is under a lease, and none has a newer registry.
+func (g *registrar) peersAgree() (underLease bool) {
+	for _, theirs := range g.neighbors.beating() {
+		if theirs.registry.Newer(g.saved.Stamp) {
+			return false
+		}
+		underLease = underLease || theirs.underLease()
+	}
+	return underLease
+}
+
+// ConfirmRegistry calls done with nil once the node's RegistryView holds every change that
+// was made before now. Heartbeats cannot show that: they may have waited out a pause or a cut.
+func (n *Node) ConfirmRegistry(done func(error)) { n.registrar.confirm(done) }
+
+// confirm makes one owner read at a time, for all who asked before it began.
+func (g *registrar) confirm(done func(error)) {
+	if g.doubters = append(g.doubters, done); !g.confirming {
+		g.confirmForDoubters()
+	}
+}
+
+func (g *registrar) confirmForDoubters() {
+	doubters := g.doubters
+	if g.doubters, g.confirming = nil, len(doubters) > 0; !g.confirming {
+		return
+	}
+	g.readFromOwner(func(r *registry.Registry, _ uint64, err error) {
+		if err == nil {
+			g.adopt(r)
+		}
+		// The host publishes the new view at the end of this turn, so the doubters wait for a later one.
+		g.asker.after(confirmGap, func() {
+			for _, done := range doubters {
+				done(err)
+			}
+			g.confirmForDoubters()
+		})
+	})
+}
+
+// readFromOwner brings the registry up to date. It reads the node's own last change
+// again, since a recovery may have given that up, and others taken its place.
+func (g *registrar) readFromOwner(done caughtUp) {
+	r, how := g.saved, reading{deadline: g.asker.now.Add(confirmTimeout)}
+	stands := r.Position == 0
+	g.readChanges(max(r.Position, 1)-1, how, func(e registry.Entry) bool {
+		if stands {
+			r = r.After(e)
+		} else {
+			stands = e.Stamp == r.Stamp
+		}
+		return stands
+	}, func(version uint64, err error) {
+		if err == nil && !stands {
+			g.catchUp(g.founding(), how, done)
+		} else {
+			done(r, version, err)
+		}
+	})
+}
+
+// reading says how to read the registry's market.
+type reading struct {
+	local    bool
+	deadline lease.Instant
+}
+
+// caughtUp receives a registry, and the version of the market that it was read from.
+type caughtUp func(r *registry.Registry, version uint64, err error)
+
+// catchUp applies the changes that r lacks.
+func (g *registrar) catchUp(r *registry.Registry, how reading, done caughtUp) {
+	g.readChanges(r.Position, how, func(e registry.Entry) bool {
+		r = r.After(e)
+		return true
+	}, func(version uint64, err error) { done(r, version, err) })
+}
+
+// readChanges visits the changes after a position, until there are no more or visit returns false.
+func (g *registrar) readChanges(after uint64, how reading, visit func(registry.Entry) bool, done func(version uint64, err error)) {
+	const page = 100
+	req := ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: registry.Market}, After: after, Limit: page, Local: how.local}
+	g.asker.ask(req, how.deadline, func(a *shard.Answer, err error) {
+		if err != nil || a.Code == shard.NotFound {
+			done(0, err)
+			return
+		}
+		for i := range a.Reading.Records {
+			if entry, ok, err := registry.EntryOf(&a.Reading.Records[i]); err != nil || ok && !visit(entry) {
+				done(0, err)
+				return
+			}
+		}
+		if after+page >= a.Reading.Position {
+			done(a.Reading.Version, nil)
+		} else {
+			g.readChanges(after+page, how, visit, done)
+		}
+	})
+}

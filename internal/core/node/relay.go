@@ -1,0 +1,72 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/kestrel-odds/homeward/internal/base/fifo"
+	"github.com/kestrel-odds/homeward/internal/base/invariant"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// relay holds the calls that went to another node, because this one has no fit replica of
+// their shard. The gateway bounds how many there are.
+type relay struct {
+	outbox *Outbox
+	calls  fifo.Queue[relayed]
+	// firstID is that of the oldest call. Ids start at the boot's random number, so that
+	// a late answer to an earlier boot matches nothing.
+	firstID uint64
+}
+
+type relayed struct {
+	shard.Call
+	to     topology.NodeID // Zero once it has been answered or taken back.
+	sentAt lease.Instant
+}
+
+func (r *relay) send(to topology.NodeID, c *shard.Call, now lease.Instant) {
+	r.outbox.addCall(to, r.firstID+uint64(r.calls.Len()), &c.Request)
+	r.calls.Push(relayed{*c, to, now})
+}
+
+// answered takes the ticket of an answer, whose tag is a relayed call's id. If that call
+// is still waiting, it replaces the ticket with the call's own, and returns true.
+func (r *relay) answered(from topology.NodeID, t *shard.Ticket) bool {
+	i := t.Tag - r.firstID
+	if i >= uint64(r.calls.Len()) || r.calls.At(int(i)).to != from {
+		return false
+	}
+	c := r.calls.At(int(i))
+	*t, *c = c.Ticket, relayed{}
+	return true
+}
+
+// takeBack returns the calls that wait for any of some nodes.
+func (r *relay) takeBack(nodes []topology.NodeID) (calls []shard.Call) {
+	for i := range r.calls.Len() {
+		if c := r.calls.At(i); slices.Contains(nodes, c.to) {
+			calls, *c = append(calls, c.Call), relayed{}
+		}
+	}
+	return calls
+}
+
+// expire gives up on calls whose frame or answer was lost.
+func (r *relay) expire(now lease.Instant, reply func(*shard.Reply)) {
+	for r.calls.Len() > 0 && (r.calls.At(0).to == 0 || now.Since(r.calls.At(0).sentAt) > relayTimeout) {
+		c := r.calls.Pop()
+		if r.firstID++; c.to != 0 {
+			reply(&shard.Reply{Ticket: c.Ticket, Answer: unavailable(c.to.String() + " did not answer in time")})
+		}
+	}
+}
+
+// remoteCaller marks a call that another node has relayed here.
+type remoteCaller topology.NodeID
+
+// Answer implements shard.Caller. Node.reply puts such answers into a frame instead.
+func (remoteCaller) Answer(uint64, *shard.Answer) {
+	invariant.Fail("an answer for a peer left the node")
+}

@@ -1,0 +1,165 @@
+package node
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/placement"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+var (
+	n1, n2, n3 = topology.Node(topology.North, 1), topology.Node(topology.North, 2), topology.Node(topology.North, 3)
+	s1, s2, s3 = topology.Node(topology.South, 1), topology.Node(topology.South, 2), topology.Node(topology.South, 3)
+	w1         = topology.Node(topology.Witness, 1)
+)
+
+func TestRoutes(t *testing.T) {
+	at := func(n topology.NodeID, role shard.Role, epoch topology.Epoch) option {
+		return option{node: n, replicaState: replicaState{role: role, epoch: epoch}, staying: true}
+	}
+	healthy := func() []option {
+		return []option{at(n1, shard.Owning, 1), at(n2, shard.Following, 1), at(s1, shard.Following, 1), at(s2, shard.Following, 1), at(w1, shard.Seat, 1)}
+	}
+	for _, c := range []struct {
+		name                      string
+		self                      topology.NodeID
+		options                   []option
+		writes, localReads, owner topology.NodeID
+	}{
+		{"its own replica", s2, healthy(), s2, s2, n1},
+		{"the owner next door", n3, healthy(), n1, n1, n1},
+		{"a replica in its region", s3, healthy(), s1, s1, n1},
+		{"the witness goes to the owner", w1, healthy(), n1, n1, n1},
+		{"past its own, while that catches up", s1, []option{at(n1, shard.Owning, 1), at(s1, shard.Behind, 1)}, n1, s1, n1},
+		{"never to one that restarted", s1, []option{at(s1, shard.Unvouched, 1)}, 0, 0, 0},
+		{"calls wait out a failover", s3, []option{at(s1, shard.Ownerless, 1), at(w1, shard.Seat, 1)}, s1, s1, 0},
+		{"away from a deposed owner", n1, []option{at(n1, shard.Owning, 1), at(s1, shard.Owning, 2)}, s1, n1, s1},
+		{"past its own, once that is on its way out", s1, []option{at(n1, shard.Owning, 1), {node: s1, replicaState: replicaState{role: shard.Following, epoch: 1}}, at(s2, shard.Following, 1)}, s2, s2, n1},
+		{"past a stray whose bid failed", s3, []option{at(n1, shard.Owning, 1), at(s1, shard.Ownerless, 2), at(s2, shard.Following, 1)}, s2, s2, n1},
+	} {
+		if r := plan(c.self, 0, c.options); r.Nearest != c.writes || r.localReads != c.localReads || r.Owner != c.owner {
+			t.Errorf("%s: writes go to %v, local reads to %v and owner reads to %v", c.name, r.Nearest, r.localReads, r.Owner)
+		}
+	}
+}
+
+// planner is as much of north-2 as plans routes. Shard north/0 starts on north-1.
+type planner struct {
+	cfg   *Config
+	heard neighbors
+	router
+}
+
+func newPlanner() *planner {
+	cfg := &Config{Cluster: "c", Self: n2, ShardsPerRegion: 1, Addresses: map[topology.NodeID]Address{}}
+	cfg.Founding = placement.Layout{Nodes: []topology.NodeID{n1, n2, s1, w1}, Copies: 1, Seats: 1}
+	for _, id := range cfg.Founding.Nodes {
+		cfg.Addresses[id] = Address{Peer: id.String() + ":7501"}
+	}
+	return &planner{cfg: cfg, router: newRouter(n2, topology.Shards(1)[:1])}
+}
+
+func (p *planner) founding() *registry.Registry { return registry.Founding("c", p.cfg.Founding.Nodes) }
+
+// under plans under r, on the word of an owner that has r too.
+func (p *planner) under(r *registry.Registry, h heartbeat) *route {
+	h.registry = r.Stamp
+	p.heard.heardBeat(s1, &h, 0)
+	p.replan(newRoster(p.cfg, r), &p.heard, 0)
+	return &p.routes[0]
+}
+
+func owning(placed bool) heartbeat {
+	return heartbeat{replicas: []replicaState{{role: shard.Owning, epoch: 1, placed: placed}}}
+}
+
+func after(r *registry.Registry, kind registry.Kind, id topology.NodeID) *registry.Registry {
+	change := registry.Change{Kind: kind, Node: registry.Node{ID: id}, Cluster: r.Cluster}
+	return r.After(registry.Entry{Stamp: registry.Stamp{Epoch: 1, Position: r.Position + 1}, Change: change})
+}
+
+func TestCallsAvoidANodeThatDoesNotHearThisOne(t *testing.T) {
+	p, h := newPlanner(), owning(true)
+	if r := p.under(p.founding(), h); r.Nearest != s1 {
+		t.Errorf("writes go to %v", r.Nearest)
+	}
+	h.deaf = true
+	if r := p.under(p.founding(), h); r.Nearest != 0 {
+		t.Errorf("writes go to %v, which is deaf", r.Nearest)
+	}
+}
+
+func TestARouteKnowsWhenItsReplicaIsMovingInOrOut(t *testing.T) {
+	p := newPlanner()
+	drained := after(p.founding(), registry.NodeDrained, n1)
+	back := after(drained, registry.NodeAdded, n1)
+	for _, step := range []struct {
+		name                  string
+		registry              *registry.Registry
+		placed, outside, left bool
+	}{
+		{"elsewhere", p.founding(), true, true, true},
+		{"moving in", drained, false, true, false},
+		{"kept", drained, true, false, false},
+		{"kept, and between owners", drained, false, false, false},
+		{"moving out", back, false, true, false},
+		{"gone", back, true, true, true},
+	} {
+		if r := p.under(step.registry, owning(step.placed)); r.outside != step.outside || r.left() != step.left {
+			t.Errorf("%s: outside %v, left %v", step.name, r.outside, r.left())
+		}
+	}
+}
+
+func TestAnEarlierDrainDoesNotPermitARemoval(t *testing.T) {
+	p, remove := newPlanner(), registry.Change{Kind: registry.NodeRemoved, Node: registry.Node{ID: n1}}
+	drained := after(p.founding(), registry.NodeDrained, n1)
+	again := after(after(drained, registry.NodeAdded, n1), registry.NodeDrained, n1)
+	p.under(drained, owning(true))
+	if err := checkChange(p.cfg, &p.router, again, remove); !errors.Is(err, registry.ErrRefused) {
+		t.Errorf("a node that had missed the shard's return said %v", err)
+	}
+	p.under(again, owning(true))
+	if err := checkChange(p.cfg, &p.router, again, remove); err != nil {
+		t.Error(err)
+	}
+	p.under(again, owning(false))
+	if err := checkChange(p.cfg, &p.router, after(again, registry.NodeRemoved, n1), remove); err != nil {
+		t.Errorf("a removal cannot be repeated: %v", err)
+	}
+}
+
+func TestANameIsNotGivenAnAddressThatTheConfigurationOverrules(t *testing.T) {
+	p := newPlanner()
+	add := registry.Change{Kind: registry.NodeAdded, Node: registry.Node{ID: n1, PeerAddress: "elsewhere:7501"}}
+	removed := after(p.founding(), registry.NodeRemoved, n1)
+	if err := checkChange(p.cfg, &p.router, removed, add); !errors.Is(err, registry.ErrRefused) {
+		t.Errorf("got %v", err)
+	}
+	delete(p.cfg.Addresses, n1)
+	if err := checkChange(p.cfg, &p.router, removed, add); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestANodeNeedsEveryOwnerToBecomeReadyAndOneToStaySo(t *testing.T) {
+	var r reporter
+	owned, ownerless := route{Route: Route{Owner: s1, Nearest: s1}}, route{Route: Route{Nearest: n1}}
+	for i, step := range []struct {
+		routes []route
+		ready  bool
+	}{
+		{[]route{owned, ownerless}, false},
+		{[]route{owned, owned}, true},
+		{[]route{owned, ownerless}, true},
+		{[]route{ownerless, ownerless}, false},
+		{[]route{ownerless, owned}, true},
+	} {
+		if r.reachesEnough(step.routes, 0) != step.ready {
+			t.Errorf("step %d: want %v", i, step.ready)
+		}
+	}
+}

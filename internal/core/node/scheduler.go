@@ -1,0 +1,97 @@
+package node
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// scheduler shares out the heavy half of a turn.
+//
+// Nearly all of that time goes on deciding and applying bets, which is each replica's
+// own affair. So when it would take long, several workers serve replicas side by side.
+// The turn waits for them all, so there is nothing to lock.
+type scheduler struct {
+	dirty []*replica // They have work to do, or effects to collect.
+}
+
+// turnState is what the scheduler knows of one replica.
+type turnState struct {
+	dirty      bool
+	passedOver int           // Turns in a row.
+	cost       time.Duration // A moving average of the time that serving it takes.
+	served     served        // In this turn.
+}
+
+// served says what a turn did, for the pacer.
+type served struct {
+	calls    int
+	sealed   bool
+	unsealed bool // Decisions are waiting for a later turn to seal them.
+}
+
+func (s *scheduler) add(r *replica) {
+	if !r.turn.dirty {
+		r.turn.dirty, s.dirty = true, append(s.dirty, r)
+	}
+}
+
+// serve has the dirty replicas do their work. If seal is set, every replica closes its
+// batch in this same turn, so that they share their frames and a sync.
+func (s *scheduler) serve(now shard.Time, all []*replica, seal bool, workers Workers) (total served) {
+	for _, r := range all {
+		if seal && r.Unsealed() {
+			s.add(r)
+		}
+	}
+	// The costliest go early, so that the workers finish together.
+	slices.SortStableFunc(s.dirty, func(a, b *replica) int {
+		return cmp.Or(cmp.Compare(b.turn.passedOver, a.turn.passedOver), cmp.Compare(b.turn.cost, a.turn.cost))
+	})
+	deadline := workers.Elapsed() + serveTime
+	workers.Each(len(s.dirty), workersFor(s.dirty), func(i int) { s.dirty[i].serve(now, seal, deadline, workers) })
+	for _, r := range s.dirty {
+		total.calls, total.sealed = total.calls+r.turn.served.calls, total.sealed || r.turn.served.sealed
+	}
+	total.unsealed = slices.ContainsFunc(all, (*replica).Unsealed)
+	return total
+}
+
+// workersFor goes by what the replicas have cost lately.
+func workersFor(due []*replica) int {
+	var work, longest time.Duration
+	for _, r := range due {
+		work, longest = work+r.turn.cost, max(longest, r.turn.cost)
+	}
+	// However many there are, the turn lasts as long as its costliest replica.
+	return max(1, min(1+int(work/max(workPerWorker, longest)), len(due)))
+}
+
+// serve gives the replica its share of a turn. It stays dirty if it has work left.
+func (r *replica) serve(now shard.Time, seal bool, deadline time.Duration, clock Workers) {
+	t, began := &r.turn, clock.Elapsed()
+	if t.served = (served{}); began > deadline {
+		t.passedOver++
+		return
+	}
+	for t.served.calls += r.TakeCalls(now); r.HasCalls() && clock.Elapsed()-began < startTime; {
+		t.served.calls += r.TakeCalls(now)
+	}
+	t.served.sealed = seal && r.Seal(now)
+	more := r.Flush(now)
+	if more {
+		for finishBy := clock.Elapsed() + finishTime; more && clock.Elapsed() < finishBy; {
+			more = r.Flush(now)
+		}
+	}
+	t.dirty, t.passedOver = more || r.HasCalls(), 0
+	t.cost += (clock.Elapsed() - began - t.cost) / 4
+}
+
+// tidy forgets the replicas that have done all their work, and reports whether any has not.
+func (s *scheduler) tidy() (more bool) {
+	s.dirty = slices.DeleteFunc(s.dirty, func(r *replica) bool { return !r.turn.dirty })
+	return len(s.dirty) > 0
+}

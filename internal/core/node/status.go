@@ -1,0 +1,224 @@
+package node
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// Status is one node's view of itself and of the cluster. It never changes once it is published.
+type Status struct {
+	Node topology.NodeID
+	// Ready means that the replicas that the node keeps are vouched for, and that it reaches
+	// an owner: for every shard the first time in a boot, and after that for any.
+	// A node that is leaving, draining, out of disk or in an emptied region is not ready either.
+	Ready    bool
+	Boot     topology.Boot
+	Members  []Member
+	Emptied  topology.Site  // The region that should own nothing, if any.
+	Registry registry.Stamp // Members, Emptied and Routes are as of this.
+	Routes   []Route        // One for every shard of the cluster.
+	Replicas []shard.Status // This node's own. At the witness, this is the table of grants.
+	Peers    []Peer
+	Disk     DiskStatus
+	Origin   []byte // What a restore noted of its backup, if the cluster began with one.
+}
+
+// Route says where a shard is.
+type Route struct {
+	Shard topology.ShardID
+	Epoch topology.Epoch
+	Owner topology.NodeID // Zero if this node hears none.
+	// Preferred is the node that should own it. Placed means that its owner says that it has the voters that it should.
+	Preferred topology.NodeID
+	Placed    bool
+	// Entrances holds, for each region that has one, the node to which a
+	// client in that region had best send the shard's requests.
+	Entrances []topology.NodeID
+	// Nearest is where this node sends the shard's writes: the nearest replica that hears an owner.
+	Nearest topology.NodeID
+	Why     string // What to say if a call has nowhere to go.
+}
+
+// Route returns the zero Route if the cluster has no such shard.
+func (s *Status) Route(id topology.ShardID) Route {
+	if i, ok := slices.BinarySearchFunc(s.Routes, id, func(r Route, id topology.ShardID) int { return cmp.Compare(r.Shard, id) }); ok {
+		return s.Routes[i]
+	}
+	return Route{}
+}
+
+// Replica returns nil unless the node keeps the shard.
+func (s *Status) Replica(id topology.ShardID) *shard.Status {
+	if i, ok := slices.BinarySearchFunc(s.Replicas, id, func(r shard.Status, id topology.ShardID) int { return cmp.Compare(r.Shard, id) }); ok {
+		return &s.Replicas[i]
+	}
+	return nil
+}
+
+// Peer is another node, as heard from here.
+type Peer struct {
+	Node   topology.NodeID
+	Heard  bool          // It is being heard now.
+	Silent time.Duration // Since it was last heard, or since this node started.
+}
+
+// DiskStatus describes a node's storage.
+type DiskStatus struct {
+	Incarnation topology.Incarnation
+	Mark        topology.Mark
+	Found       string // How it was found at boot: intact, empty, damaged, partly damaged or old.
+	LogBytes    int64  // The entries that it keeps.
+	BudgetBytes int64  // The most that a witness may keep, given its free space. Zero in a region.
+
+	FreeBytes, SizeBytes int64 // Of the file system.
+	ReserveBytes         int64 // The free space that bets may not use.
+	Full                 bool  // Only the reserve is left, or a witness has spent its budget.
+
+	DamagedEntries int // Entries of the log that wait for a copy from a peer.
+	DamagedRuns    int // Files of the index that are being rebuilt from the log.
+
+	// Verified means that the whole log has been read back since boot, and that no
+	// damage has been found. Until then, none of the node's replicas counts as a copy.
+	Verified                   bool
+	VerifiedBytes, VerifyBytes int64 // How far that has come, and has to go in all.
+}
+
+// Member is a node of the cluster.
+type Member struct {
+	ID       topology.NodeID
+	URL      string
+	Draining bool
+}
+
+// reporter is what the node remembers in order to describe itself.
+type reporter struct {
+	stale          bool // Something has changed since the last Status.
+	wasReady       bool // In this boot.
+	origin         []byte
+	askedForOrigin bool
+
+	statuses, progress every
+}
+
+// refreshStatuses has the replicas describe themselves, if it is time.
+func (n *Node) refreshStatuses() {
+	if !n.reporter.statuses.due(n.now.Mono, statusEvery) {
+		return
+	}
+	n.reporter.stale = true
+	for _, r := range n.replicas {
+		if r.status = nil; r.awake {
+			r.status = new(r.Status())
+			n.learnOrigin(r.status)
+		}
+	}
+	if n.reporter.progress.due(n.now.Mono, progressEvery) {
+		n.logProgress()
+	}
+}
+
+// learnOrigin reads the first entry of the first replica that may show one. That is where
+// a restore leaves its note.
+func (n *Node) learnOrigin(st *shard.Status) {
+	if n.reporter.askedForOrigin || st.Horizon.Index == 0 {
+		return
+	}
+	n.reporter.askedForOrigin = true
+	var first []shard.Entry
+	n.jobs.start(copyLane, func() { first, _ = n.disk.disk.Entries(st.Shard, 1, 1, 0) }, func() {
+		if n.reporter.askedForOrigin = len(first) > 0; len(first) > 0 {
+			n.reporter.origin = first[0].Origin()
+		}
+	})
+}
+
+// logProgress says how a rebuild is going.
+func (n *Node) logProgress() {
+	var lagging int
+	var applied, released uint64
+	for _, st := range n.replicaStatuses() {
+		if st.Owner != 0 && !st.Role.Current() {
+			lagging++
+		}
+		applied, released = applied+st.Applied, released+max(st.Applied, st.Released)
+	}
+	if lagging > 0 {
+		n.out.log(Info, "catching up", "shards", lagging, "entries", applied, "of", released)
+	}
+}
+
+// replicaStatuses leaves out a replica that has moved away. It wakes for each election,
+// and would seem to be catching up.
+func (n *Node) replicaStatuses() (statuses []*shard.Status) {
+	for slot, r := range n.replicas {
+		if r.status != nil && (r.status.Owner != 0 || n.roster.keeps(n.cfg.Self, slot)) {
+			statuses = append(statuses, r.status)
+		}
+	}
+	return statuses
+}
+
+func (n *Node) publishStatus() {
+	if !n.reporter.stale {
+		return
+	}
+	n.reporter.stale = false
+	st := &Status{
+		Node: n.cfg.Self, Boot: n.cfg.Boot, Members: n.roster.members, Emptied: n.roster.Emptied, Registry: n.roster.Stamp,
+		Disk: n.disk.state.DiskStatus, Origin: n.reporter.origin, Routes: make([]Route, len(n.router.routes)),
+	}
+	if n.disk.old {
+		st.Disk.Found = "old"
+	}
+	for _, m := range n.roster.members {
+		if m.ID != n.cfg.Self {
+			nb := n.neighbors.get(m.ID, n.now.Mono)
+			st.Peers = append(st.Peers, Peer{Node: m.ID, Heard: nb.heartbeat != nil, Silent: n.now.Mono.Since(nb.beatAt)})
+		}
+	}
+	for slot := range st.Routes {
+		st.Routes[slot] = n.router.routes[slot].Route
+	}
+	willing := n.registrar.current && !n.leaving && !st.Disk.Full && !n.roster.outOfService(n.cfg.Self)
+	for _, status := range n.replicaStatuses() {
+		r := *status
+		slot, _ := n.cfg.slot(r.Shard)
+		r.Redundant = r.Redundant && st.Disk.Verified && n.followersAgree(&r, slot)
+		r.Amnesiac = r.Amnesiac && n.roster.keeps(n.cfg.Self, slot) // A replica that has retired is no loss of the node's.
+		st.Replicas = append(st.Replicas, r)
+		// Calls avoid a replica that is moving in or out. If that counted, a drain would make
+		// all of a node's neighbours unready at once, while they copied its shards.
+		willing = willing && (r.Role.Current() || n.router.routes[slot].outside)
+	}
+	st.Ready = willing && n.reporter.reachesEnough(n.router.routes, n.now.Mono)
+	n.out.Status = st
+}
+
+// reachesEnough asks for an owner of every shard the first time, and after that of any.
+// All nodes miss the same shards when a few stop or the regions are cut apart, and a load
+// balancer would drop every node. A call would wait out a short gap between owners.
+func (r *reporter) reachesEnough(routes []route, now lease.Instant) bool {
+	reached := 0
+	for i := range routes {
+		if routes[i].Nearest != 0 && routes[i].hadOwnerWithin(shard.MaxWait, now) {
+			reached++
+		}
+	}
+	r.wasReady = r.wasReady || reached == len(routes)
+	return r.wasReady && reached > 0
+}
+
+// followersAgree holds an owner's word on its followers against their own heartbeats. The
+// owner knows nothing of their disks, and its status may be older than their boots.
+func (n *Node) followersAgree(owner *shard.Status, slot int) bool {
+	return !slices.ContainsFunc(owner.Followers, func(f shard.Follower) bool {
+		h := n.neighbors.last(f.Node)
+		return f.Healthy && (h == nil || !h.verified || !h.state(slot).role.Current())
+	})
+}

@@ -1,0 +1,114 @@
+package node
+
+import (
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// Every duration of the package is here.
+
+// The node's clock.
+const (
+	tickEvery = 10 * time.Millisecond
+	// statusEvery is how stale the replicas' statuses may be.
+	statusEvery = 100 * time.Millisecond
+	// progressEvery is how often a node that is catching up logs how far it has come.
+	progressEvery = 2 * time.Second
+)
+
+// Other nodes.
+const (
+	// heartbeatEvery is also the period of the shards' renewals, so the two share frames.
+	heartbeatEvery = shard.RenewEvery
+	// silentAfter is how long a node may go without a heartbeat before calls avoid it.
+	silentAfter = 200 * time.Millisecond
+	// relayTimeout is how long a call waits for another node, which should have
+	// answered one way or another well before.
+	relayTimeout = shard.MaxWait + 500*time.Millisecond
+)
+
+// One turn.
+const (
+	// No replica is begun after serveTime, so that renewals go out however far behind
+	// the node is. Those that are passed over go first in the next turn.
+	serveTime = 12 * time.Millisecond
+	// What one replica may spend in a turn on starting calls, and on finishing them.
+	// Finishing gets more, so that work is not begun only to pile up.
+	startTime, finishTime = 4 * time.Millisecond, 5 * time.Millisecond
+	// workPerWorker is the work that pays for waking one more core.
+	workPerWorker = 4 * time.Millisecond
+
+	// A calm node seals its batches at most once in shortestPeriod, and a busy one once
+	// in longestPeriod. See pacer.
+	shortestPeriod, longestPeriod = 2500 * time.Microsecond, 8 * time.Millisecond
+	// timerSlack is how late a timer may fire on an idle machine.
+	timerSlack = time.Millisecond
+	// rateWindow is the time over which the pacer counts calls.
+	rateWindow = 50 * time.Millisecond
+)
+
+// Moving shards.
+const (
+	// defaultSettle is how long a returning replica must stay healthy before it gets a shard back.
+	defaultSettle = 3 * time.Second
+	// handoverEvery lets a node give away one shard at a time.
+	handoverEvery = 150 * time.Millisecond
+	// leaveNotice lets peers and clients learn new routes before a node stops.
+	leaveNotice = 300 * time.Millisecond
+	// leaveSlack is how much longer than Settle a stopping node waits for its heirs,
+	// which may themselves have just restarted.
+	leaveSlack = 2 * time.Second
+)
+
+// The registry.
+const (
+	// amendTimeout is how long a change, or a read of past changes, waits for the registry's shard.
+	amendTimeout = 10 * time.Second
+	// spreadTimeout is how long a change then waits for the other nodes to have it.
+	spreadTimeout = time.Second
+	// confirmTimeout is how long one confirmation goes on trying to reach the owner.
+	confirmTimeout = time.Second
+	// confirmGap comes between two confirmations, since strangers can ask for them.
+	confirmGap = 10 * time.Millisecond
+	// hearsayAfter is how long peers must agree on the registry before a node that cannot
+	// reach its owner takes their word.
+	hearsayAfter = 2 * confirmTimeout
+)
+
+// The disk.
+const (
+	// inspectEvery is short because a small disk's reserve lasts only a fraction of a
+	// second while a replica catches up.
+	inspectEvery = 50 * time.Millisecond
+	healEvery    = 100 * time.Millisecond
+	// warnEvery spaces the warnings of a trouble that lasts.
+	warnEvery = time.Minute
+)
+
+// These do not compile if a relation that the code relies on is broken.
+const (
+	_ = uint(silentAfter - 3*heartbeatEvery)                                    // One late heartbeat is not silence.
+	_ = uint(heartbeatEvery - (serveTime + startTime + finishTime) - tickEvery) // The longest turn skips no renewal.
+	_ = uint(relayTimeout - shard.MaxWait - silentAfter)                        // A replica gives up on a call before its relay does.
+	_ = uint(leaveNotice - statusEvery - heartbeatEvery)                        // Peers have heard before the node checks.
+	_ = uint(tickEvery - longestPeriod)                                         // Pacing delays no tick.
+)
+
+// every spaces something that is done again and again. It is due at once the first time.
+type every struct{ next lease.Instant }
+
+// due reports whether it is time, and if so starts the next period.
+func (e *every) due(now lease.Instant, period time.Duration) bool {
+	if now < e.next {
+		return false
+	}
+	e.next = now.Add(period)
+	return true
+}
+
+// dueOnBeat is due, with periods that begin at multiples of their length.
+func (e *every) dueOnBeat(now lease.Instant, period time.Duration) bool {
+	return e.due(now, period-time.Duration(now)%period)
+}

@@ -1,0 +1,81 @@
+package driver
+
+import (
+	"context"
+	"errors"
+
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/node"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+var errStopping = errors.New("the node is stopping")
+
+// Submit takes valid calls, and sees that each is answered once. If a great many are
+// waiting, it holds its caller until the node's next turn has taken them in.
+func (d *Driver) Submit(calls []shard.Call) {
+	d.sampler.offer(calls)
+	if taken := d.host.Submit(calls); taken != nil {
+		select {
+		case <-taken:
+		case <-d.stopped:
+		}
+	}
+}
+
+// Status is never more than a moment old, and does not wait for anything. The caller
+// must not change what it points to.
+func (d *Driver) Status() node.Status { return *d.host.Status() }
+
+// Registry returns the newest that this node knows. See node.RegistryView.
+func (d *Driver) Registry() (r *registry.Registry, current bool) {
+	view := d.host.Registry()
+	return view.Registry, view.Current
+}
+
+// ask runs a command in the node, and waits until that calls done.
+func (d *Driver) ask(ctx context.Context, command func(n *node.Node, done func(error))) error {
+	outcome := make(chan error, 1)
+	d.host.Do(func(n *node.Node) { command(n, func(err error) { outcome <- err }) })
+	select {
+	case err := <-outcome:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-d.stopped:
+		return errStopping
+	}
+}
+
+// The rest wait for the node's methods of the same names.
+
+func (d *Driver) Recover(p lease.Permission) error {
+	return d.ask(context.Background(), func(n *node.Node, done func(error)) { done(n.Recover(p)) })
+}
+
+func (d *Driver) ConfirmRegistry(ctx context.Context) error {
+	return d.ask(ctx, (*node.Node).ConfirmRegistry)
+}
+
+func (d *Driver) Amend(ctx context.Context, c registry.Change) error {
+	return d.ask(ctx, func(n *node.Node, done func(error)) { n.Amend(c, done) })
+}
+
+func (d *Driver) History(ctx context.Context, after uint64, limit int) ([]registry.Entry, error) {
+	var found []registry.Entry
+	err := d.ask(ctx, func(n *node.Node, done func(error)) {
+		n.History(after, limit, func(entries []registry.Entry, err error) {
+			found = entries
+			done(err)
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return found, nil
+}
+
+func (d *Driver) Leave() {
+	_ = d.ask(context.Background(), func(n *node.Node, done func(error)) { n.Leave(func() { done(nil) }) }) // A node that has stopped has left.
+}

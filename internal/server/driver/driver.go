@@ -1,0 +1,155 @@
+// Package driver runs a node on a real machine. It owns the goroutines, the sockets and
+// the clock, and decides nothing: that is package node's work, which it reaches through
+// package host.
+//
+//	driver.go    starting, the loop, and stopping
+//	calls.go     what the gateway asks of the node
+//	network.go   frames to and from other nodes
+//	workers.go   more cores for a heavy turn
+//	metrics.go, gauges.go, events.go, sampler.go   what operators see
+package driver
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/node"
+	"github.com/kestrel-odds/homeward/internal/core/placement"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/server/config"
+	"github.com/kestrel-odds/homeward/internal/server/feed"
+	"github.com/kestrel-odds/homeward/internal/server/host"
+	"github.com/kestrel-odds/homeward/internal/storage/background"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
+	"github.com/kestrel-odds/homeward/internal/transport/credentials"
+	"github.com/kestrel-odds/homeward/internal/transport/peer"
+)
+
+// Options are all required.
+type Options struct {
+	Config      *config.Config
+	Credentials *credentials.Folder
+	Self        topology.NodeID
+	Metrics     prometheus.Registerer
+	Log         *slog.Logger
+}
+
+// Driver is one running member of a cluster. Any goroutine may call it.
+type Driver struct {
+	Options
+	Feed *feed.Fetcher
+
+	started time.Time
+	host    *host.Host
+	mesh    *peer.Mesh
+	workers workers
+	wake    chan struct{}
+
+	metrics metrics
+	events  events
+	sampler sampler
+	notes   chan []byte
+
+	stopping context.Context
+	stop     context.CancelFunc
+	stopped  chan struct{} // Closed when the loop has ended.
+}
+
+// Start opens the node's storage and joins the cluster.
+func Start(o Options) (_ *Driver, err error) {
+	d := &Driver{Options: o, started: time.Now(), wake: make(chan struct{}, 1), notes: make(chan []byte, maxNotes), stopped: make(chan struct{})}
+	self, _ := o.Config.Node(o.Self)
+	cfg := nodeConfig(o.Config, o.Self)
+	d.host, err = host.Open(host.Options{
+		Node: cfg, Network: network{d}, Clock: d.now, Workers: &d.workers, Wake: d.signal,
+		Observe: d.observe, OnSync: d.metrics.timeSync, Log: o.Log,
+		Storage: host.StorageOptions{
+			Dir: self.DataDir, Charter: o.Config.Charter(), WitnessBudget: o.Config.WitnessBudget,
+			FS: files.OS, Runner: background.Goroutines{}, Random: rand.Uint64,
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	d.stopping, d.stop = context.WithCancel(context.Background())
+	d.Feed = feed.NewFetcher(d.stopping, feedNode{d}, uint64(cfg.Boot))
+	d.metrics.init(d)
+	d.mesh, err = peer.Listen(peer.Options{
+		Config: o.Config, Credentials: o.Credentials, Self: o.Self, Boot: cfg.Boot, Disk: d.host.Disk.Mark, Receive: d.receive, Log: o.Log,
+	})
+	if err != nil {
+		d.stop()
+		_ = d.host.Close()
+		return nil, err
+	}
+	go d.loop()
+	return d, nil
+}
+
+func nodeConfig(c *config.Config, self topology.NodeID) node.Config {
+	addresses := map[topology.NodeID]node.Address{}
+	for _, n := range c.Nodes {
+		addresses[n.ID] = node.Address{URL: n.URL, Peer: n.PeerAddress}
+	}
+	return node.Config{
+		Cluster: c.Cluster, Self: self, Boot: topology.Boot(rand.Uint64() | 1), ShardsPerRegion: c.Shards,
+		Founding:  placement.Layout{Nodes: c.FounderIDs(), Copies: c.Copies, Seats: c.Seats},
+		Addresses: addresses, TokenHashes: c.TokenHashes, Lease: c.Lease, StandInAfter: c.StandInAfter,
+	}
+}
+
+func (d *Driver) now() shard.Time {
+	t := time.Now()
+	return shard.Time{Mono: lease.Instant(t.Sub(d.started)), Wall: ledger.Micros(t.UnixMicro())}
+}
+
+func (d *Driver) until(t lease.Instant) time.Duration {
+	return time.Duration(t) - time.Since(d.started)
+}
+
+func (d *Driver) signal() {
+	select {
+	case d.wake <- struct{}{}:
+	default:
+	}
+}
+
+// loop takes the node's turns, each when the one before asked for it.
+func (d *Driver) loop() {
+	defer close(d.stopped)
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for d.stopping.Err() == nil {
+		d.workers.began = time.Now()
+		next, err := d.host.Turn()
+		if err != nil {
+			return
+		}
+		d.metrics.turns.Observe(d.workers.Elapsed().Seconds())
+		time.Sleep(d.until(next.NotBefore))
+		timer.Reset(d.until(next.Due))
+		select {
+		case <-d.wake:
+		case <-timer.C:
+		}
+	}
+}
+
+// Failed is closed when the node has stopped by itself. Close then says why.
+func (d *Driver) Failed() <-chan struct{} { return d.stopped }
+
+// Close stops the node, and returns what made it fail, if anything did. See host.Repairable.
+func (d *Driver) Close() error {
+	d.stop()
+	d.signal()
+	<-d.stopped
+	d.mesh.Close()
+	return d.host.Close()
+}

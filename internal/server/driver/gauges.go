@@ -1,0 +1,103 @@
+package driver
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/version"
+	"github.com/kestrel-odds/homeward/internal/core/node"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// gauges turns a Status into metrics at each scrape. So they agree with each other
+// and with `homeward status`, and cost the loop nothing.
+type gauges struct{ driver *Driver }
+
+// Describe says nothing, which lets peers come and go between scrapes.
+func (gauges) Describe(chan<- *prometheus.Desc) {}
+
+func (g gauges) Collect(out chan<- prometheus.Metric) {
+	s, st := scrape{out}, g.driver.Status()
+	s.gauge("build_info", "1, with the build that this node runs.", 1, "version", version.String())
+	s.gauge("ready", "1 if /readyz says so.", flag(st.Ready))
+	s.shards(st)
+	s.replicas(st.Replicas)
+	s.peers(st)
+	s.disk(st.Disk)
+}
+
+type scrape struct{ out chan<- prometheus.Metric }
+
+// gauge reports one series. Its labels come as name, value, name, value.
+func (s scrape) gauge(name, help string, value float64, labels ...string) {
+	named := prometheus.Labels{}
+	for i := 0; i < len(labels); i += 2 {
+		named[labels[i]] = labels[i+1]
+	}
+	s.out <- prometheus.MustNewConstMetric(prometheus.NewDesc("homeward_"+name, help, nil, named), prometheus.GaugeValue, value)
+}
+
+// shards leaves most counts to the owners, so that a sum over the nodes counts each shard once.
+func (s scrape) shards(st node.Status) {
+	owned := func(name, help string, is func(shard.Status) bool) {
+		s.gauge(name, help, count(st.Replicas, func(r shard.Status) bool { return r.Role == shard.Owning && is(r) }))
+	}
+	s.gauge("shards", "Shards in the cluster.", float64(len(st.Routes)))
+	s.gauge("shards_ownerless", "Shards of the cluster for which this node hears no owner.", count(st.Routes, func(r node.Route) bool { return r.Owner == 0 }))
+	owned("shards_owned", "Shards that this node owns.", func(shard.Status) bool { return true })
+	owned("shards_away", "Owned shards whose home is the other region.", func(r shard.Status) bool { return r.Shard.Home() != st.Node.Site() })
+	owned("shards_refusing", "Owned shards that take no bets, for want of a second site.", func(r shard.Status) bool { return r.Waiting != "" })
+	owned("shards_standing_in", "Owned shards for which the witness stands in.", func(r shard.Status) bool { return r.StandIn })
+	owned("shards_short_of_a_copy", "Owned shards that do not have every copy.", func(r shard.Status) bool { return !r.Redundant })
+	owned("shards_clock_disputed", "Owned shards in which no majority agrees with this node's wall clock, so bets with a deadline are left undecided.", func(r shard.Status) bool { return r.ClockDisputed })
+}
+
+func (s scrape) replicas(replicas []shard.Status) {
+	for role := shard.Unvouched; role <= shard.Owning; role++ {
+		s.gauge("replicas", "This node's replicas, by role.", count(replicas, func(r shard.Status) bool { return r.Role == role }), "role", role.String())
+	}
+}
+
+func (s scrape) peers(st node.Status) {
+	lag := map[topology.NodeID]uint64{}
+	for _, r := range st.Replicas {
+		for _, f := range r.Followers {
+			lag[f.Node] += r.Last - min(f.Synced, r.Last)
+		}
+	}
+	for _, p := range st.Peers {
+		labels := []string{"peer", p.Node.String(), "peer_site", p.Node.Site().String()}
+		s.gauge("peer_heard", "1 if this node hears the peer now.", flag(p.Heard), labels...)
+		s.gauge("peer_lag_entries", "Log entries of the shards that this node owns which the peer has yet to sync.", float64(lag[p.Node]), labels...)
+	}
+}
+
+func (s scrape) disk(d node.DiskStatus) {
+	s.gauge("disk_found", "1, with the condition in which the disk was found at boot.", 1, "condition", d.Found)
+	if d.SizeBytes > 0 {
+		s.gauge("disk_free_bytes", "Room left on the file system of the data directory.", float64(d.FreeBytes))
+		s.gauge("disk_size_bytes", "Size of the file system of the data directory.", float64(d.SizeBytes))
+		s.gauge("disk_reserve_bytes", "The free space that bets may not use.", float64(d.ReserveBytes))
+	}
+	s.gauge("disk_full", "1 if only the reserve is left, or a witness has spent its budget.", flag(d.Full))
+	s.gauge("log_damaged_entries", "Entries of the log that are damaged, and wait for a copy from a peer.", float64(d.DamagedEntries))
+	s.gauge("index_damaged_runs", "Files of the index that are damaged, and are being rebuilt from the log.", float64(d.DamagedRuns))
+	s.gauge("log_bytes", "Bytes of log that this node keeps.", float64(d.LogBytes))
+	s.gauge("log_budget_bytes", "The most that a witness may keep, given its free space. Zero in a region.", float64(d.BudgetBytes))
+	s.gauge("log_verified", "1 if the whole log has been read back since boot, with no damage found. Until then the node is not counted as a copy.", flag(d.Verified))
+	s.gauge("log_unverified_bytes", "Bytes of log that have yet to be read back since boot.", float64(d.VerifyBytes-d.VerifiedBytes))
+}
+
+func count[T any](items []T, is func(T) bool) (n float64) {
+	for _, item := range items {
+		n += flag(is(item))
+	}
+	return n
+}
+
+func flag(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,67 @@
+package driver
+
+import (
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/node"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/transport/peer"
+)
+
+// Frames that start with one of these bytes bypass the node.
+const (
+	feedFrame = node.FirstForeignItem + iota
+	noteFrame
+)
+
+// maxNotes bounds the notes that wait to be read. Further ones are dropped.
+const maxNotes = 64
+
+var channels = [...]peer.Channel{node.Control: peer.Control, node.Live: peer.Live, node.Bulk: peer.Bulk}
+
+// network implements host.Network.
+type network struct{ *Driver }
+
+func (n network) Send(to topology.NodeID, ch node.Channel, payload []byte) {
+	n.mesh.Send(to, channels[ch], payload)
+}
+func (n network) SetPeers(addresses map[topology.NodeID]string) { n.mesh.SetPeers(addresses) }
+
+// receive runs on the connection's goroutine.
+func (d *Driver) receive(from peer.Sender, _ peer.Channel, payload []byte) {
+	switch {
+	case len(payload) == 0:
+	case payload[0] == feedFrame:
+		d.Feed.Receive(from.Node, payload[1:])
+	case payload[0] == noteFrame:
+		select {
+		case d.notes <- payload[1:]:
+		default:
+		}
+	default:
+		d.metrics.received(d.host.Receive(node.Sender(from), payload))
+	}
+}
+
+// SendNote passes a few kilobytes to whoever reads another node's Notes. It never
+// blocks, and the note may be lost. Notes travel beside bets: the channel for
+// catch-up is slowest just when an operator most wants to see.
+func (d *Driver) SendNote(to topology.NodeID, note []byte) {
+	d.mesh.Send(to, peer.Live, append([]byte{noteFrame}, note...))
+}
+
+// Notes delivers what other nodes send with SendNote.
+func (d *Driver) Notes() <-chan []byte { return d.notes }
+
+// feedNode implements feed.Node.
+type feedNode struct{ d *Driver }
+
+func (f feedNode) Status() *node.Status              { return f.d.host.Status() }
+func (f feedNode) Log(id topology.ShardID) shard.Log { return f.d.host.Disk.Reader(id) }
+
+func (f feedNode) AskHorizon(id topology.ShardID, t shard.Ticket) {
+	f.d.host.Do(func(n *node.Node) { n.AskHorizon(id, t) })
+}
+
+func (f feedNode) Send(to topology.NodeID, payload []byte) {
+	f.d.mesh.Send(to, peer.Bulk, append([]byte{feedFrame}, payload...))
+}

@@ -1,0 +1,51 @@
+package driver
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const maxWorkers = 16
+
+// workers implements node.Workers, with goroutines that last for one turn.
+type workers struct{ began time.Time }
+
+func (w *workers) Elapsed() time.Duration { return time.Since(w.began) }
+
+// Each leaves a core for the connections and the disk. Every goroutine takes tasks until
+// none is left, so one that is slow to start holds nothing up. If a task panics, so does
+// Each, once the others have ended.
+func (w *workers) Each(n, count int, do func(i int)) {
+	if count > 1 {
+		count = min(count, runtime.GOMAXPROCS(0)-1, maxWorkers)
+	}
+	if count <= 1 {
+		for i := range n {
+			do(i)
+		}
+		return
+	}
+	var next atomic.Int64
+	var panicked atomic.Pointer[any]
+	work := func() {
+		defer func() {
+			if p := recover(); p != nil {
+				panicked.CompareAndSwap(nil, &p)
+			}
+		}()
+		for i := next.Add(1) - 1; int(i) < n; i = next.Add(1) - 1 {
+			do(int(i))
+		}
+	}
+	var others sync.WaitGroup
+	for range count - 1 {
+		others.Go(work)
+	}
+	work()
+	others.Wait()
+	if p := panicked.Load(); p != nil {
+		panic(*p)
+	}
+}

@@ -1,0 +1,179 @@
+package feed
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/node"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/transport/peer"
+)
+
+const (
+	// fetchTimeout is how long a node waits for excerpts, its own included.
+	fetchTimeout = time.Second
+	// maxServedFetches bounds those that a node works on at once. More are dropped.
+	maxServedFetches = 64
+)
+
+// Node is what a Fetcher needs of the node that it runs beside. No method waits.
+type Node interface {
+	Status() *node.Status
+	Log(topology.ShardID) shard.Log
+	AskHorizon(topology.ShardID, shard.Ticket)
+	// Send takes a message to another node's Fetcher.Receive. It may be lost.
+	Send(to topology.NodeID, payload []byte)
+}
+
+// Fetcher is a Source. It lets any node serve the whole feed, although it keeps only
+// some of the shards. The gateway bounds how many fetches are open.
+type Fetcher struct {
+	node    Node
+	running context.Context
+	reader  *reader
+	serving chan struct{} // Holds one for each fetch that is being served.
+
+	mu     sync.Mutex
+	nextID uint64
+	open   map[uint64]chan []Excerpt
+}
+
+// NewFetcher returns a Fetcher that works until ctx ends. Its ids start at firstID,
+// which must be random, so that a late answer to an earlier boot matches nothing.
+func NewFetcher(ctx context.Context, n Node, firstID uint64) *Fetcher {
+	return &Fetcher{
+		node: n, running: ctx, reader: newReader(n), serving: make(chan struct{}, maxServedFetches),
+		nextID: firstID, open: map[uint64]chan []Excerpt{},
+	}
+}
+
+// Fetch implements Source. A want goes where a bet would: to the nearest replica that
+// hears an owner.
+func (f *Fetcher) Fetch(ctx context.Context, wants []Want) []Excerpt {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	excerpts, shares, status := make([]Excerpt, len(wants)), map[topology.NodeID][]int{}, f.node.Status()
+	for i, w := range wants {
+		r := status.Route(w.Shard)
+		to := r.Nearest
+		if w.End {
+			to = r.Owner
+		}
+		if to == 0 {
+			excerpts[i].Problem = r.Why
+		} else {
+			shares[to] = append(shares[to], i)
+		}
+	}
+	var asking sync.WaitGroup
+	for to, share := range shares {
+		asking.Go(func() {
+			asked := make([]Want, len(share))
+			for j, i := range share {
+				asked[j] = wants[i]
+			}
+			for j, x := range f.ask(ctx, to, asked) {
+				excerpts[share[j]] = x
+			}
+		})
+	}
+	asking.Wait()
+	return excerpts
+}
+
+// ask waits for this node as it does for any other, since its own disk may hang too.
+func (f *Fetcher) ask(ctx context.Context, to topology.NodeID, wants []Want) []Excerpt {
+	id, answer := f.begin()
+	defer f.end(id)
+	if to == f.node.Status().Node {
+		f.serve(wants, func(excerpts []Excerpt) { f.answered(id, excerpts) })
+	} else {
+		f.node.Send(to, appendWants(wire.Word(wire.Bool(nil, true), id), wants))
+	}
+	select {
+	case excerpts := <-answer:
+		if len(excerpts) == len(wants) {
+			return excerpts
+		}
+	case <-ctx.Done():
+	}
+	return unanswered(len(wants), to.String()+" did not answer in time")
+}
+
+// Receive takes another Fetcher's message: whether it asks or answers, the fetch's id,
+// and the wants or the excerpts.
+func (f *Fetcher) Receive(from topology.NodeID, payload []byte) {
+	r := wire.NewReader(payload)
+	if asks, id := r.Bool(), r.Word(); !asks {
+		if excerpts := readExcerpts(&r); r.Close() == nil {
+			f.answered(id, excerpts)
+		}
+	} else if wants := readWants(&r); r.Close() == nil {
+		f.serve(wants, func(excerpts []Excerpt) {
+			f.node.Send(from, appendExcerpts(wire.Word(wire.Bool(nil, false), id), fitFrame(excerpts)))
+		})
+	}
+}
+
+// serve answers a fetch in the background. Nobody waits for that when the node stops: a
+// closed disk refuses to read, and a closed network drops what it is given.
+func (f *Fetcher) serve(wants []Want, answer func([]Excerpt)) {
+	select {
+	case f.serving <- struct{}{}:
+	default:
+		return
+	}
+	go func() {
+		defer func() { <-f.serving }()
+		ctx, cancel := context.WithTimeout(f.running, fetchTimeout)
+		defer cancel()
+		answer(f.reader.excerpts(ctx, wants))
+	}()
+}
+
+func unanswered(wants int, why string) []Excerpt {
+	return slices.Repeat([]Excerpt{{Problem: why}}, wants)
+}
+
+func (f *Fetcher) begin() (id uint64, answer chan []Excerpt) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.nextID++
+	f.open[f.nextID] = make(chan []Excerpt, 1)
+	return f.nextID, f.open[f.nextID]
+}
+
+// end returns where the fetch's answer should go, or nil if it has ended already.
+func (f *Fetcher) end(id uint64) chan []Excerpt {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	answer := f.open[id]
+	delete(f.open, id)
+	return answer
+}
+
+func (f *Fetcher) answered(id uint64, excerpts []Excerpt) {
+	if answer := f.end(id); answer != nil {
+		answer <- excerpts
+	}
+}
+
+// fitFrame drops the entries that would overfill a frame. Each shard gives at least
+// one, and hundreds of shards can add up to that. The reader sees from the
+// horizon that there is more, and asks again.
+func fitFrame(excerpts []Excerpt) []Excerpt {
+	size := 0
+	for i := range excerpts {
+		if size > peer.MaxPayload/2 {
+			excerpts[i].Entries = nil
+		}
+		for _, e := range excerpts[i].Entries {
+			size += len(e.Data)
+		}
+	}
+	return excerpts
+}

@@ -1,0 +1,69 @@
+package host
+
+import (
+	"sync"
+
+	"github.com/kestrel-odds/homeward/internal/core/node"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+const (
+	// Whoever brings the calls that wait for one turn to crowdedCalls is asked to wait for
+	// that turn. Even a refusal costs something, and Go has no priorities: left alone, enough
+	// streams would take the cores from the node, and it would lose its leases.
+	crowdedCalls = 8 << 10
+	// maxFrameBytes bounds the frames that wait for one turn. Further ones are dropped, as
+	// the network might have dropped them.
+	maxFrameBytes = 64 << 20
+)
+
+// inbox is where other goroutines leave events. It is a hand-off and not a queue: each
+// turn takes all of it, and it refuses no call.
+type inbox struct {
+	wake func()
+
+	mu         sync.Mutex
+	events     node.Events
+	frameBytes int
+	taken      chan struct{} // Closed by the next swap. Nil unless somebody waits for that.
+}
+
+func (in *inbox) add(fill func(*node.Events)) {
+	in.mu.Lock()
+	fill(&in.events)
+	in.mu.Unlock()
+	in.wake()
+}
+
+func (in *inbox) addCalls(calls []shard.Call) (taken <-chan struct{}) {
+	in.add(func(e *node.Events) {
+		if e.Calls = append(e.Calls, calls...); len(e.Calls) < crowdedCalls {
+			return
+		}
+		if in.taken == nil {
+			in.taken = make(chan struct{})
+		}
+		taken = in.taken
+	})
+	return taken
+}
+
+func (in *inbox) addFrame(f *node.Frame, size int) {
+	in.add(func(e *node.Events) {
+		if in.frameBytes < maxFrameBytes {
+			e.Frames, in.frameBytes = append(e.Frames, f), in.frameBytes+size
+		}
+	})
+}
+
+// swap trades the last turn's events for the new ones.
+func (in *inbox) swap(e *node.Events) {
+	e.Reset()
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	*e, in.events, in.frameBytes = in.events, *e, 0
+	if in.taken != nil {
+		close(in.taken)
+		in.taken = nil
+	}
+}

@@ -1,0 +1,179 @@
+package host
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/node"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/background"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
+	"github.com/kestrel-odds/homeward/internal/storage/index"
+	"github.com/kestrel-odds/homeward/internal/storage/space"
+	"github.com/kestrel-odds/homeward/internal/storage/store"
+)
+
+// StorageOptions say where a node's data is, and what it is kept on.
+type StorageOptions struct {
+	Dir     string
+	Charter string // What binds the directory to its cluster.
+	// WitnessBudget is the most log that a witness may keep.
+	WitnessBudget int64
+
+	FS     files.FS
+	Runner background.Runner // Also runs the node's jobs.
+	Random func() uint64
+	// These are left at zero, except by tests and the simulator.
+	LogTuning   store.Tuning
+	IndexTuning index.Tuning
+}
+
+// Storage is a node's log and index. It implements node.Disk.
+type Storage struct {
+	dir     string
+	options store.Options
+	disk    *store.Disk
+	indexes *index.Store // Nil at the witness.
+	budget  int64        // Zero in a region.
+	level   space.Fullness
+}
+
+func openStorage(o *Options, tasks background.Runner) (_ *Storage, err error) {
+	so := o.Storage
+	s := &Storage{dir: so.Dir, options: store.Options{FS: so.FS, Runner: so.Runner, Random: so.Random, Log: o.Log, Tuning: so.LogTuning}}
+	if s.disk, err = store.Open(so.Dir, so.Charter, o.Node.Self, s.options); err != nil {
+		return nil, err
+	}
+	if found := s.disk.Found(); found != store.Intact {
+		o.Log.Warn("this node will rebuild itself from its peers before it votes or answers", "disk", found.String())
+	}
+	if !o.Node.Self.Site().IsRegion() {
+		s.budget = so.WitnessBudget
+		return s, nil
+	}
+	s.indexes, err = index.Open(s.disk.IndexDir(), index.Options{
+		FS: so.FS, Runner: so.Runner, Random: so.Random, Log: o.Log, Shards: 2 * o.Node.ShardsPerRegion, Tuning: so.IndexTuning,
+	})
+	if err != nil {
+		return nil, errors.Join(err, s.disk.Close())
+	}
+	var scrub func()
+	scrub = func() { tasks.Run(s.indexes.Scrub(), scrub) }
+	tasks.Run(0, scrub)
+	return s, nil
+}
+
+// Replica implements node.Disk.
+func (s *Storage) Replica(id topology.ShardID) (stored shard.Stored, log shard.Log, keys ledger.Index, err error) {
+	if stored, log = s.disk.Replica(id); s.indexes != nil {
+		keys, err = s.indexes.Shard(id, stored, log)
+	}
+	return stored, log, keys, err
+}
+
+// Reader returns a reader of a shard's log.
+func (s *Storage) Reader(id topology.ShardID) shard.Log {
+	_, log := s.disk.Replica(id)
+	return log
+}
+
+// Entries implements node.Disk.
+func (s *Storage) Entries(id topology.ShardID, first, last uint64, maxBytes int) ([]shard.Entry, error) {
+	stored, log := s.disk.Replica(id)
+	return log.Entries(first, min(last, stored.Last)+1, maxBytes)
+}
+
+// Registry implements node.Disk.
+func (s *Storage) Registry() []byte { return s.disk.Registry() }
+
+// SaveRegistry implements node.Disk.
+func (s *Storage) SaveRegistry(line []byte) error { return s.disk.SaveRegistry(line) }
+
+// Renew implements node.Disk.
+func (s *Storage) Renew() (topology.Incarnation, error) {
+	err := s.disk.Renew()
+	return s.disk.Incarnation(), err
+}
+
+// Fill implements node.Disk.
+func (s *Storage) Fill(id topology.ShardID, copies []shard.Entry) { s.disk.Fill(id, copies) }
+
+// Reclaim implements node.Disk.
+func (s *Storage) Reclaim() error {
+	_, err := s.disk.Reclaim()
+	return err
+}
+
+// Mark returns what every frame says of this disk. It is cheap, and never waits.
+func (s *Storage) Mark() (topology.Incarnation, topology.Mark) {
+	return s.disk.Incarnation(), s.disk.Mark()
+}
+
+// Inspect implements node.Disk.
+func (s *Storage) Inspect() node.DiskState {
+	state := node.DiskState{BootMark: s.disk.BootMark(), Failure: s.disk.Damage()}
+	state.Incarnation, state.Mark = s.Mark()
+	state.Found, state.LogBytes = s.disk.Found().String(), s.disk.LogBytes()
+	v := s.disk.Verification()
+	state.Verified, state.VerifiedBytes, state.VerifyBytes = v.Done, v.Bytes, v.Target
+	for _, h := range s.disk.Holes() {
+		state.Holes = append(state.Holes, node.Hole(h))
+		state.DamagedEntries += int(h.Last - h.First + 1)
+	}
+	if s.indexes != nil {
+		if state.DamagedRuns = s.indexes.DamagedRuns(); s.indexes.NeedsRoom() {
+			state.Postponed = fmt.Errorf("the disk has no room to mend it while the node runs: %w", index.ErrDamaged)
+		}
+	}
+	s.describeSpace(s.disk.Space(), &state)
+	return state
+}
+
+// describeSpace gives a witness the smaller of its configured budget and what its disk can hold.
+func (s *Storage) describeSpace(free space.Space, state *node.DiskState) {
+	s.level = free.Fullness(s.level)
+	state.FreeBytes, state.SizeBytes, state.ReserveBytes = free.Free, free.Size, free.Reserve()
+	state.Full, state.Exhausted = s.level >= space.Full, s.level == space.Exhausted
+	if s.budget > 0 {
+		state.BudgetBytes = free.Budget(state.LogBytes, s.budget)
+		state.Full = state.Full || state.LogBytes >= state.BudgetBytes
+	}
+}
+
+// Repairable reports whether a node that stopped with err should be started
+// again, to rebuild what it lost from its own log or from its peers. So should one
+// whose disk something else has filled at a stroke, until there is room. A disk that
+// fails its writes is not: nothing that the node could do would make it safe.
+func Repairable(err error) bool {
+	return errors.Is(err, index.ErrDamaged) || errors.Is(err, shard.ErrIndexAhead) ||
+		errors.Is(err, store.ErrDamaged) || errors.Is(err, shard.ErrDiverged) || OutOfSpace(err)
+}
+
+// OutOfSpace reports whether err comes from a write that found no room.
+func OutOfSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// close also clears away what cause condemns. The store repairs a damaged log when it is
+// next opened. A damaged index deletes the runs at fault as it closes, so that only
+// their shard replays.
+func (s *Storage) close(cause error) error {
+	var errs []error
+	if s.indexes != nil {
+		errs = append(errs, s.indexes.Close())
+	}
+	if errors.Is(cause, shard.ErrIndexAhead) {
+		errs = append(errs, index.Erase(s.options.FS, s.disk.IndexDir()))
+	}
+	if errors.Is(cause, store.ErrDamaged) {
+		s.disk.GiveUp(cause) // A replica could not wait for the entry to be healed.
+	}
+	errs = append(errs, s.disk.Close())
+	if errors.Is(cause, shard.ErrDiverged) {
+		errs = append(errs, store.SetAside(s.dir, s.options))
+	}
+	return errors.Join(errs...)
+}
