@@ -45,6 +45,5 @@ func (f Filter) MayHold(hash uint64) bool {
 	return word(0)&word(1)&word(2)&word(3)&1 == 1 && word(4)&word(5)&word(6)&word(7)&1 == 1
 }
 
-// Prefetch loads the block of a hash into the processor's cache. The caller must
-// store the result somewhere, or the compiler will drop the load.
-func (f Filter) Prefetch(hash uint64) byte { return f.block(hash)[0] }
+// Line returns an address in the cache line that a probe for hash will read.
+func (f Filter) Line(hash uint64) *byte { return &f.block(hash)[0] }

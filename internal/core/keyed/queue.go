@@ -142,7 +142,6 @@ func (q *Queue[T]) WarmItems(hashes []uint64) {
 
 // touch reads a byte from each cache line of *p.
 func touch[T any](p *T) uint64 {
-	const cacheLine = 64
 	bytes := unsafe.Slice((*byte)(unsafe.Pointer(p)), unsafe.Sizeof(*p))
 	sum := bytes[len(bytes)-1]
 	for i := 0; i < len(bytes); i += cacheLine {

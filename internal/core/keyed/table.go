@@ -91,10 +91,10 @@ func (t *Table[T]) All() iter.Seq[*T] {
 	}
 }
 
-// Prefetch loads into the processor's cache the first item under each hash, and
-// stores it in items, or nil if there is none. Hashes may collide, so these are
-// only likely to be the items that Find will return.
-func (t *Table[T]) Prefetch(hashes []uint64, items []*T) {
+// Guess stores in items the first item under each hash, or nil if there is none.
+// Hashes may collide, so these are only likely to be what Find will return. That is
+// enough for prefetching them.
+func (t *Table[T]) Guess(hashes []uint64, items []*T) {
 	if t.used == 0 {
 		clear(items)
 		return
@@ -103,10 +103,12 @@ func (t *Table[T]) Prefetch(hashes []uint64, items []*T) {
 	for _, hash := range hashes {
 		sum += t.cells[t.wrap(hash)].hash
 	}
-	for i, hash := range hashes {
-		if items[i] = t.Find(hash, func(*T) bool { return true }); items[i] != nil {
-			sum += touch(items[i])
-		}
-	}
 	t.touched = sum
+	for n, hash := range hashes {
+		i := t.wrap(hash)
+		for t.cells[i].hash != hash && t.cells[i].item != nil {
+			i = t.wrap(i + 1)
+		}
+		items[n] = t.cells[i].item
+	}
 }

@@ -6,7 +6,8 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/keyed"
 )
 
-// book is all that is kept in memory of one market.
+// book is all that is kept in memory of one market. What every record needs comes
+// first, and fits in three cache lines.
 type book struct {
 	name   marketName
 	length uint8 // Of the id.
@@ -17,15 +18,17 @@ type book struct {
 
 	applied market
 	keys    keyFilter
-	// held has each account's liability, if the market caps it and is live.
-	held map[accountName]int64
 
 	// drafted is the market as the records in flight leave it, if the present
 	// draft is the one with this number.
 	draft   uint64
 	drafted market
 
+	// held has each account's liability, if the market caps it and is live.
+	held map[accountName]int64
 	hash uint64
+	// refillIn is how many more searches are made before one tries to complete the filter.
+	refillIn uint64
 }
 
 func (b *book) id() []byte { return b.name[:b.length] }
@@ -133,7 +136,9 @@ func (l *Ledger) cache(hash uint64, id string, m market) *book {
 func (l *Ledger) book(hash uint64, id string) *book {
 	switch b := l.books.find(hash, id); {
 	case b != nil && !b.applied.partial():
-		b.used = true
+		if !b.used { // A store would dirty the cache line for every bet.
+			b.used = true
+		}
 		return b
 	case b == nil && !l.index.MayHaveRow(hash):
 		return l.cache(hash, id, market{})

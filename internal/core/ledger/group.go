@@ -1,5 +1,12 @@
 package ledger
 
+import (
+	"math"
+	"unsafe"
+
+	"github.com/kestrel-odds/homeward/internal/core/keyed"
+)
+
 // GroupSize is how many keys are best handled together. Keys are random, so every
 // table that one is looked up in costs a cache miss. A group's misses can overlap.
 const GroupSize = 32
@@ -7,8 +14,8 @@ const GroupSize = 32
 // group is scratch space for up to GroupSize keys.
 type group struct {
 	keyHashes, marketHashes [GroupSize]uint64
-	books                   [GroupSize]*book // Only for prefetching: see keyed.Table.Prefetch.
-	touched                 int              // Keeps the prefetching loads alive.
+	books                   [GroupSize]*book // Only for prefetching: see keyed.Table.Guess.
+	prefetcher              keyed.Prefetcher
 
 	// The rest is for applying them.
 	stored  [GroupSize]stored
@@ -28,39 +35,44 @@ func (l *Ledger) Warm(keys []*Key) []uint64 {
 	if l.draft != nil {
 		l.draft.inFlight.Warm(hashes)
 	}
-	l.prefetch(len(keys), maxPrefetchedLayers)
+	bookBytes := unsafe.Offsetof(book{}.draft)
+	if l.draft != nil {
+		bookBytes = unsafe.Sizeof(book{})
+	}
+	l.prefetch(len(keys), bookBytes, math.MaxInt)
 	return hashes
 }
 
-// maxPrefetchedLayers is enough for a filter's large layers. One with more layers
-// belongs to a busy market, whose small layers are in the processor's cache already.
-const maxPrefetchedLayers = 8
-
-// prefetch loads the books of the group's first n keys, and the keys' blocks in
-// the newest layers of those books' filters. Each step needs the one before, so
-// each is a loop of its own.
-func (l *Ledger) prefetch(n, layers int) {
-	g, sum := &l.group, 0
-	l.books.table.Prefetch(g.marketHashes[:n], g.books[:n])
-	newest := func(b *book) []layer {
-		if b == nil {
-			return nil
-		}
-		return b.keys.layers[max(0, len(b.keys.layers)-layers):]
-	}
-	for _, b := range g.books[:n] {
-		for layers, j := newest(b), 0; j < len(layers); j++ {
-			sum += len(layers[j].bits)
+// prefetch loads the start of the books of the group's first n keys, and the keys' blocks
+// in the newest layers of those books' filters. Each step needs the one before.
+func (l *Ledger) prefetch(n int, bookBytes uintptr, layers int) {
+	g, p := &l.group, &l.group.prefetcher
+	books := g.books[:n]
+	l.books.table.Guess(g.marketHashes[:n], books)
+	for i, b := range books {
+		if b != nil && (i == 0 || b != books[i-1]) {
+			keyed.AddFirst(p, b, bookBytes)
 		}
 	}
-	for i, b := range g.books[:n] {
-		hash := l.tag(0, g.keyHashes[i]).KeyHash()
-		for layers, j := newest(b), 0; j < len(layers); j++ {
-			sum += int(layers[j].bits.Prefetch(hash))
+	p.Load()
+	for i, b := range books {
+		if b != nil && (i == 0 || b != books[i-1]) {
+			for j := max(0, len(b.keys.layers)-layers); j < len(b.keys.layers); j++ {
+				keyed.AddFirst(p, &b.keys.layers[j], 1)
+			}
 		}
 	}
-	g.touched = sum
-	clear(g.books[:n])
+	p.Load()
+	for i, b := range books {
+		if b != nil {
+			hash := l.tag(0, g.keyHashes[i]).KeyHash()
+			for j := max(0, len(b.keys.layers)-layers); j < len(b.keys.layers); j++ {
+				p.Add(b.keys.layers[j].bits.Line(hash))
+			}
+		}
+	}
+	p.Load()
+	clear(books)
 }
 
 // readGroup decodes the next records of a batch, and returns how many there were.
@@ -73,6 +85,6 @@ func (l *Ledger) readGroup(br *batchReader) (n int, err error) {
 		}
 		g.records[n], g.keyHashes[n], g.marketHashes[n] = &rec.Record, l.hashKey(g.keys[n]), l.hashMarket(rec.Market)
 	}
-	l.prefetch(n, 1)
+	l.prefetch(n, unsafe.Offsetof(book{}.draft), 1)
 	return n, br.err()
 }

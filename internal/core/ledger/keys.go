@@ -7,14 +7,13 @@ import "github.com/kestrel-odds/homeward/internal/core/keyed"
 // of a market's bets ends soon after it closes.
 //
 // A Bloom filter cannot grow, so this one is a series of layers. When the newest is
-// full, another is added that doubles the total size.
+// full, another is added that at least doubles the total size.
 type keyFilter struct {
 	layers []layer
 	// A market that has been evicted comes back with an empty filter, as does one whose
 	// part of the index was damaged at boot. The filter then lacks the market's first
 	// missingKeys keys, which are in entries up to missingUpTo.
 	missingKeys, missingUpTo uint64
-	refillIn                 uint64 // How many more searches are made before one tries to load those keys.
 }
 
 type layer struct {
@@ -23,13 +22,22 @@ type layer struct {
 	entries Span // Where its keys are. After a false positive, only these are searched.
 }
 
-// firstLayerBlocks is small because a client can name any number of markets.
-const firstLayerBlocks = 2
+const (
+	// firstLayerBlocks is small because a client can name any number of markets.
+	firstLayerBlocks = 2
+	// Each layer costs every bet a probe, so a filter grows fourfold until it has
+	// smallFilterBlocks. From there on, unused room matters more.
+	smallFilterBlocks = 8192
+)
 
 // add takes in a key that lies somewhere in a span.
 func (f *keyFilter) add(tag Tag, within Span, keysPerBlock int) {
 	if len(f.layers) == 0 || f.newest().room == 0 {
-		f.addLayer(f.size()/keyed.BlockSize, keysPerBlock)
+		blocks := f.size() / keyed.BlockSize
+		if blocks < smallFilterBlocks {
+			blocks *= 3
+		}
+		f.addLayer(blocks, keysPerBlock)
 	}
 	l := f.newest()
 	l.bits.Add(tag.KeyHash())

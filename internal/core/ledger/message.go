@@ -112,6 +112,11 @@ func readBet(r *wire.Reader) Bet {
 // part of the permanent format.
 
 func appendKey(b []byte, k *Key) []byte {
+	if len(k.Market)|len(k.Account)|len(k.RequestID) < 0x80 { // As in every valid key. Each length is then one byte.
+		b = append(append(b, byte(len(k.Market))), k.Market...)
+		b = append(append(b, byte(len(k.Account))), k.Account...)
+		return append(append(b, byte(len(k.RequestID))), k.RequestID...)
+	}
 	return wire.Bytes(wire.Bytes(wire.Bytes(b, k.Market), k.Account), k.RequestID)
 }
 

@@ -117,10 +117,10 @@ func (l *Ledger) Search(key Key) *Search {
 	s.tag = l.tag(s.hash, l.hashKey(s.encoded))
 	if b != nil {
 		s.matched, s.missing = b.keys.where(s.tag), b.missing()
-		if f := &b.keys; f.refillIn > 0 {
-			f.refillIn--
+		if f := &b.keys; b.refillIn > 0 {
+			b.refillIn--
 		} else if b.applied.live() {
-			s.refill, s.keysPerBlock, f.refillIn = f.missingKeys, l.tuning.KeysPerBlock, f.missingKeys/refillKeysPerSearch
+			s.refill, s.keysPerBlock, b.refillIn = f.missingKeys, l.tuning.KeysPerBlock, f.missingKeys/refillKeysPerSearch
 		}
 	}
 	return s

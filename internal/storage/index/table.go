@@ -83,10 +83,14 @@ func (tb *table) reset(after uint64) {
 // sorter sorts links by tag. It is a radix sort, and reuses its memory.
 type sorter struct{ from, to []packedLink }
 
+// sortedBits covers the market and 16 bits of the key. Few links agree on all of those,
+// so an insertion sort finishes the job sooner than three more passes would.
+const sortedBits = 40
+
 // sort leaves links as they are. Its result is good until the next call.
 func (s *sorter) sort(links []packedLink) []packedLink {
 	s.from, s.to = append(s.from[:0], links...), append(s.to[:0], links...)
-	for shift := 0; shift < 64; shift += 8 {
+	for shift := 64 - sortedBits; shift < 64; shift += 8 {
 		var places [256]int
 		for i := range s.from {
 			places[byte(s.from[i].tag>>shift)]++
@@ -101,6 +105,11 @@ func (s *sorter) sort(links []packedLink) []packedLink {
 			*place++
 		}
 		s.from, s.to = s.to, s.from
+	}
+	for i := range s.from {
+		for j := i; j > 0 && s.from[j-1].tag > s.from[j].tag; j-- {
+			s.from[j-1], s.from[j] = s.from[j], s.from[j-1]
+		}
 	}
 	return s.from
 }
