@@ -39,15 +39,16 @@ byte restarts;
 /* On disk. */
 byte epoch[VOTERS] = 1;
 byte log[VOTERS];
+byte amnesiac; /* The replicas that know that they lost data. Empty without EMPTY_ANYWHERE. */
 
 /* In memory. A replica that is neither suspect nor vouched is Admitted. */
 byte suspect, vouched = EVERYONE, owners = ONE(0); /* Sets of replicas. */
 byte vouchedBy[VOTERS];                            /* An index. */
 
 typedef Campaign {
-	byte votes;  /* Empty unless the replica is standing. */
-	byte intact; /* The votes that are not amnesiac. */
-	byte boots   /* For a unanimous bid: who has not restarted since it was made. */
+	byte votes;    /* Empty unless the replica is standing. */
+	byte amnesiac; /* Those of them that said that they had lost data. */
+	byte boots     /* For a unanimous bid: who has not restarted since it was made. */
 }
 Campaign campaign[VOTERS];
 
@@ -60,7 +61,7 @@ byte ownerOf[5];
 /* Known to the checker alone. */
 byte released, trimmed; /* Each grows as early as anyone could know it. */
 byte committed;         /* By a majority in the entry's own epoch. */
-byte old;               /* The replicas that lost data, and are not yet Vouched again. */
+byte old;               /* The replicas that lost data unawares, and are not yet Vouched again. */
 
 hidden byte i, n, some, prefix;
 
@@ -89,7 +90,7 @@ inline checkReleased() {
 inline enter(r, e) {
 	epoch[r] = e;
 	owners = owners & ~ONE(r);
-	campaign[r].votes = 0; campaign[r].intact = 0; campaign[r].boots = 0
+	campaign[r].votes = 0; campaign[r].amnesiac = 0; campaign[r].boots = 0
 }
 
 /* Any entry that is written during a suspect's boot may be the one that names it. */
@@ -113,15 +114,19 @@ inline win(c) {
 	checkReleased()
 }
 
+#define INTACT(c) (campaign[c].votes & ~campaign[c].amnesiac)
+
 /* With RECOVER, the operator gives up on whoever has not voted, dead or not. */
 #if defined(NO_REMAINING_MAJORITY)
 #define ALL_VOTED(c) (COUNT(campaign[c].votes) >= COPIES)
-#elif defined(RECOVER) || defined(NO_UNANIMITY)
+#elif defined(NO_UNANIMITY) || defined(NO_INTACT_MAJORITY)
 #define ALL_VOTED(c) MAJORITY(campaign[c].votes)
-#elif defined(EMPTY_ANYWHERE) && !defined(NO_AMNESIAC)
-#define ALL_VOTED(c) (campaign[c].votes == EVERYONE && MAJORITY(campaign[c].intact))
+#elif defined(RECOVER)
+#define ALL_VOTED(c) MAJORITY(INTACT(c))
+#elif defined(NO_INTACT)
+#define ALL_VOTED(c) (campaign[c].votes == EVERYONE && MAJORITY(INTACT(c)))
 #else
-#define ALL_VOTED(c) (campaign[c].votes == EVERYONE)
+#define ALL_VOTED(c) (INTACT(c) == EVERYONE)
 #endif
 #define MANDATE(c) (UNANIMOUS(c) -> ALL_VOTED(c) : MAJORITY(campaign[c].votes))
 
@@ -160,9 +165,7 @@ inline castVote(c) {
 	enter(me, epoch[c]);
 	join(campaign[c].votes);
 	campaign[c].boots = campaign[c].boots | UNANIMOUS(c) << me;
-#ifdef EMPTY_ANYWHERE
-	campaign[c].intact = campaign[c].intact | (ONE(me) | ONE(c)) & ~old;
-#endif
+	campaign[c].amnesiac = campaign[c].amnesiac | (ONE(me) | ONE(c)) & amnesiac;
 	if
 	:: MANDATE(c) && ENTRY_LEFT -> win(c)
 	:: else
@@ -272,7 +275,7 @@ inline append(e, entry) {
 	if
 	:: vouchedBy[me] && COUNT(prefix & released) >= vouchedBy[me] ->
 		printf("%d is vouched for\n", me);
-		join(vouched); leave(old); vouchedBy[me] = 0
+		join(vouched); leave(old); leave(amnesiac); vouchedBy[me] = 0
 	:: else
 	fi;
 	checkReleased()
@@ -307,28 +310,24 @@ inline boot(e, kept) {
 	for (i : 0 .. VOTERS - 1) { leave(campaign[i].boots) }
 }
 
-#ifdef EMPTY_ANYWHERE
-/* Beyond the fault model: any disks may be lost, but each knows that it was. */
-#define MAY_BE_EMPTY true
-#define MAY_BE_OLD   false
-#else
 /* Nobody notices an old disk, or even an empty one. */
-#define MAY_BE_EMPTY WITHIN(old, SITE(me))
-#define MAY_BE_OLD   WITHIN(old, SITE(me))
-#endif
+#define MAY_BE_OLD WITHIN(old, SITE(me))
 
 /* A restart that loses nothing only takes choices away, so most searches leave it out. */
 inline restart() { RESTART_LEFT -> boot(epoch[me], log[me]) }
 
 #define LOSES(e, kept) (e < epoch[me] || !WITHIN(log[me], kept))
 
-inline restartEmpty() { RESTART_LEFT && LOSES(1, 0) && MAY_BE_EMPTY -> join(old); boot(1, 0) }
+inline restartEmpty() { RESTART_LEFT && LOSES(1, 0) && MAY_BE_OLD -> join(old); leave(amnesiac); boot(1, 0) }
+
+/* Beyond the fault model: any disks may be lost as well, if each knows that it was. */
+inline restartAmnesiac() { RESTART_LEFT && LOSES(1, 0) -> join(amnesiac); leave(old); boot(1, 0) }
 
 /* An old disk holds any log of its past, and has forgotten every later vote. */
 inline restartOld(entry) {
 	RESTART_LEFT && HAS(ALL_ENTRIES, entry) && EPOCH_OF(entry) <= epoch[me] &&
 	LOSES(EPOCH_OF(entry), LOG_AT(entry)) && MAY_BE_OLD ->
-	join(old); boot(EPOCH_OF(entry), LOG_AT(entry))
+	join(old); leave(amnesiac); boot(EPOCH_OF(entry), LOG_AT(entry))
 }
 
 #ifdef READS
@@ -347,6 +346,9 @@ end:
 	either(restart())
 #endif
 	either(restartEmpty())
+#ifdef EMPTY_ANYWHERE
+	either(restartAmnesiac())
+#endif
 	any_entry(restartOld)
 #ifdef READS
 	either(beginRead())
