@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-odds/homeward/internal/base/words"
 	"github.com/kestrel-odds/homeward/internal/ops/survey"
 )
 
@@ -53,6 +54,10 @@ func printSurvey(w io.Writer, s *survey.Survey) {
 	t.Flush()
 	fmt.Fprintln(w)
 	printShards(w, s.Shards)
+	if owners := s.DisputedClocks(); len(owners) > 0 {
+		fmt.Fprintf(w, "\nWarning: no majority agrees with the wall clock of %s, so bets with notAfter are left undecided there. Check the time on every node, the witness too.\n",
+			words.List(owners))
+	}
 	for _, n := range s.Nodes {
 		if n.DiskFull && n.BudgetBytes == 0 {
 			fmt.Fprintf(w, "\nWarning: the disk of %s is full, with %s free, and bets that need it are refused. Make room on it.\n", n.Name, describeBytes(n.FreeBytes))

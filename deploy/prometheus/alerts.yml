@@ -65,6 +65,15 @@ groups:
           summary: "{{ $value | humanizePercentage }} of bets wait more than 400 ms."
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardbetsslow
 
+      # An owner that is outvoted hands over within seconds. This is for when none can.
+      - alert: HomewardClockDisputed
+        expr: homeward_shards_clock_disputed > 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "No majority agrees with the clock of {{ $labels.node }}, so bets with a deadline are undecided on {{ $value }} shards."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardclockdisputed
+
       - alert: HomewardUnwatched
         expr: absent(up{job="homeward"} == 1)
         for: 1m

@@ -84,6 +84,18 @@ tests:
           - {labels: '{alertname="HomewardNodeDown", node="north-1"}', value: 1}
           - {labels: '{alertname="HomewardShortOfACopy"}', value: 1}
 
+  - name: One owner's clock is disputed.
+    interval: 1m
+    input_series:
+      - {series: 'up{job="homeward", node="south-1", site="south"}', values: 1x5}
+      - {series: 'homeward_shards_clock_disputed{node="south-1", site="south"}', values: 0 24x4}
+      - {series: 'homeward_shards_clock_disputed{node="south-2", site="south"}', values: 0x5}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="HomewardClockDisputed", node="south-1"}', value: 1}
+
   - name: The witness dies.
     interval: 1m
     input_series:

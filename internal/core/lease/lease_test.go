@@ -129,3 +129,12 @@ func TestOnlyAClockThatAMajorityAgreesWithCounts(t *testing.T) {
 		t.Error("a slow link passed for a wrong clock")
 	}
 }
+
+func TestTheClockToleranceIsTheOneThatWePromise(t *testing.T) {
+	for ahead, want := range map[time.Duration]bool{-251: false, -250: true, 250: true, 251: false} {
+		clocks := WallClocks{{Node: n1, Offset: ahead * time.Millisecond}, {Node: s1}, {Node: s2}, {Node: w1}}
+		if got := clocks.Agreed(five, n1); got != want {
+			t.Errorf("a clock %d ms ahead: agreed is %v", int(ahead), got)
+		}
+	}
+}

@@ -53,6 +53,8 @@ func (s Shard) State() string {
 	switch {
 	case s.Waiting != "":
 		return "stopped: " + s.Waiting
+	case s.ClockDisputed:
+		return "taking only bets without a deadline: its owner's clock is disputed"
 	case s.StandIn:
 		return "taking bets, with the witness standing in"
 	case !s.Redundant:

@@ -26,6 +26,9 @@ type Shard struct {
 	// Lag is the entries that no replica in the other region has synced. It is nil
 	// if none has answered this owner yet.
 	Lag *uint64 `json:"lag,omitempty"`
+	// ClockDisputed means that no majority agrees with the owner's wall clock, so bets
+	// with a deadline are left undecided.
+	ClockDisputed bool `json:"clock_disputed,omitempty"`
 }
 
 // CatchUp sums the replicas of one node that are behind, in log entries.
@@ -181,14 +184,16 @@ func (s *Survey) summarizeShard(route *pb.Route, owner replica, replicas []repli
 		return Shard{
 			Name: route.Shard, Epoch: owner.Epoch, Owner: owner.node.Name, Waiting: owner.Waiting, StandIn: owner.StandIn,
 			Redundant: hasEveryCopy(owner, replicas), LeaseMillis: owner.Lease.AsDuration().Milliseconds(), Lag: lagOf(owner),
+			ClockDisputed: owner.ClockDisputed,
 		}
 	}
 	shard := Shard{Name: route.Shard, Epoch: route.Epoch}
-	// The replica that can do the most knows best what is missing.
-	var role pb.Role
+	// The replica that can do the most knows best what is missing. Of two alike, take the
+	// longer log: an empty disk knows only the founders, and may wait for a node that has left.
+	var best replica
 	for _, r := range replicas {
-		if r.Waiting != "" && r.Role > role {
-			role, shard.Waiting = r.Role, r.Waiting
+		if r.Waiting != "" && cmp.Or(cmp.Compare(r.Role, best.GetRole()), cmp.Compare(r.Committed, best.GetCommitted())) > 0 {
+			best, shard.Waiting = r, r.Waiting
 		}
 	}
 	// Others may still hear an owner that does not answer us.
@@ -260,6 +265,17 @@ func lagging(r, owner replica) bool {
 // Waiting returns the shards that take no bets.
 func (s *Survey) Waiting() []Shard {
 	return slices.DeleteFunc(slices.Clone(s.Shards), func(shard Shard) bool { return shard.Waiting == "" })
+}
+
+// DisputedClocks names the owners whose wall clocks no majority agrees with.
+func (s *Survey) DisputedClocks() (owners []string) {
+	for _, shard := range s.Shards {
+		if shard.ClockDisputed {
+			owners = append(owners, shard.Owner)
+		}
+	}
+	slices.Sort(owners)
+	return slices.Compact(owners)
 }
 
 // Grants returns the newest grant that the witness holds for each shard.

@@ -54,6 +54,14 @@ func judge(s situation) verdict {
 		v.Level = alarm
 		v.Do.Detail = fmt.Sprintf("%s has spent half or more of its disk budget, and bets stop when it is gone. %s", filling[0], v.Do.Detail)
 	}
+	if owners := s.DisputedClocks(); len(owners) > 0 {
+		if v.Level == well {
+			v.Happened = answer{"The clocks disagree", "A deadline is judged only by a wall clock that a majority agrees with."}
+			v.Do.Detail = ""
+		}
+		v.Level = alarm
+		v.Do = answer{"Check the time on every node", fmt.Sprintf("No majority agrees with the clock of %s. Setting a clock needs no restart. %s", words.List(owners), v.Do.Detail)}
+	}
 	if waiting := s.Waiting(); len(waiting) > 0 && !s.moving {
 		v.Level, v.Do = alarm, s.unblock(waiting)
 	}
@@ -101,6 +109,8 @@ func (s situation) safety() answer {
 			fmt.Sprintf("Yes, but %d of %d shards take no new ones", waiting, all),
 			"No answered bet is lost. New bets on those shards are left undecided, and are safe to send again.",
 		}
+	case len(s.DisputedClocks()) > 0:
+		return answer{"Yes, but some bets with a deadline wait", "No answered bet is lost. Where the owner's clock is disputed, bets with notAfter are left undecided, and the others go on."}
 	case t.StandIn > 0:
 		return answer{"Yes, and betting goes on", fmt.Sprintf(
 			"No answered bet is lost, and all %d shards take bets. The witness holds the second copy of new ones, on %s.", all, words.Count(t.StandIn, "shard"))}

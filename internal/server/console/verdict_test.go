@@ -32,6 +32,8 @@ func TestVerdicts(t *testing.T) {
 		{func(w *world) { w.lostData = []string{"north-2"} }, "mending | north-2 is catching up | Yes, and betting goes on | Wait"},
 		{func(w *world) { w.lostData = []string{"north-2", "south-2"} }, "alarm | north-2 and south-2 are catching up | Not certain | Wait"},
 		{func(w *world) { w.full = "north-2" }, "alarm | The disk of north-2 is full | Yes, and betting goes on | Make room on north-2"},
+		{func(w *world) { w.disputed = "north-1" }, "alarm | The clocks disagree | Yes, but some bets with a deadline wait | Check the time on every node"},
+		{func(w *world) { loseNorth(w); w.disputed = "south-1" }, "alarm | North is lost | Yes, but some bets with a deadline wait | Check the time on every node"},
 		{func(w *world) { w.kill("witness") }, "warning | The witness is lost | Yes, and betting goes on | Bring the witness back"},
 		{func(w *world) { w.kill("north-2") }, "warning | north-2 is silent | Yes, and betting goes on | Bring north-2 back"},
 		{func(w *world) { w.cut("north", "south") }, "warning | The link from North to South is down | Yes, and betting goes on | Mend the link"},

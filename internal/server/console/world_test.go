@@ -21,6 +21,7 @@ type world struct {
 	standIn           bool
 	lostData          []string
 	full              string // The node whose disk is.
+	disputed          string // The node whose clock is.
 	spent             int64  // Of the witness's budget, in percent.
 }
 
@@ -56,6 +57,7 @@ func (w *world) status(self string) *pb.GetStatusResponse {
 			r.Role, r.LostData = pb.Role_ROLE_UNVOUCHED, true
 		case w.owners[shard] == self:
 			r.Role, r.StandIn, r.Redundant = pb.Role_ROLE_OWNING, w.standIn, len(w.deaf)+len(w.lostData) == 0
+			r.ClockDisputed = self == w.disputed
 		case w.owners[shard] == "":
 			r.Role, r.Waiting = pb.Role_ROLE_OWNERLESS, "waiting for an owner"
 		}

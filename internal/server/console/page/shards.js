@@ -13,7 +13,7 @@ function group(items, keyOf) {
 function iconOf(shard) {
   if (shard.state === "unknown") return "blind";
   if (shard.state === "changing owner") return "mending";
-  if (shard.waiting) return "alarm";
+  if (shard.waiting || shard.clock_disputed) return "alarm";
   if (shard.stand_in) return "standIn";
   return shard.redundant ? "well" : "warning";
 }
