@@ -29,11 +29,12 @@ func TestADeadFounderIsReplacedForGood(t *testing.T) {
 	c.fault("kill", "north", "south", "witness")
 	c.fault("wipe", "north-2")
 	c.fault("start", "north-2", "north-3", "south", "witness")
+	c.recoverAsAsked("north-2")
 	c.acceptEverywhere("south-1")
 	c.awaitReady("north-2", "south", "witness")
 
 	// With north-1 still a voter, this would leave no majority.
-	await(t, "every copy", func() error { return mentions(c.operate("status"), "4 have every copy") })
+	c.awaitEveryCopy()
 	c.fault("kill", "south")
 	c.acceptEverywhere("north-2")
 	c.audit("north")

@@ -66,6 +66,13 @@ func start(t *testing.T, o rig.Options) *cluster {
 	c := newCluster(t, o)
 	c.launch()
 	t.Cleanup(c.finish)
+	c.createMarkets()
+	c.awaitHome()
+	return c
+}
+
+func (c *cluster) createMarkets() {
+	c.t.Helper()
 	create := new(pb.CreateMarketsRequest)
 	for _, id := range markets {
 		create.Markets = append(create.Markets, &pb.Market{Id: id, Selections: 8})
@@ -73,8 +80,6 @@ func start(t *testing.T, o rig.Options) *cluster {
 	insist(c, func() (*pb.CreateMarketsResponse, error) {
 		return attempt[pb.CreateMarketsResponse](c, "north-1", createMarkets, create)
 	})
-	c.awaitHome()
-	return c
 }
 
 // newCluster returns one that has yet to be launched.

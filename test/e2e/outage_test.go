@@ -88,7 +88,7 @@ func TestRecoverWithoutTheDeadRegion(t *testing.T) {
 	c.fault("start", "south-1")
 	c.awaitRefusal("south-2", derby, "unavailable", "silent: north-1, north-2")
 	c.mustRefuse("recover --without north --without south-2 --yes", "south-2 still answers", "nothing was changed")
-	c.mustRefuse("recover --without north", "This gives up", "not confirmed")
+	c.mustRefuse("recover --without north", "hold every\nacknowledged bet", "put back to an earlier copy", "not confirmed")
 	c.awaitRefusal("south-2", derby, "unavailable", "silent: north-1, north-2")
 
 	c.operate("recover --without north --yes", "4 of 4 shards take bets")
@@ -125,7 +125,8 @@ func TestRecoverWhenMostDisksAreKnownToBeLost(t *testing.T) {
 	c.fault("start", "witness")
 	c.awaitRefusal("south-1", derby, "unavailable", "lost their data: north-1, north-2, witness-1")
 
-	c.operate("recover --without north --without witness --yes", "Only one site still has its data", "4 of 4 shards take bets")
+	c.mustRefuse("recover --without north --without witness --yes", "3 of its 5 voters are lost", "--accept-loss", "nothing was changed")
+	c.operate("recover --without north --without witness --yes --accept-loss", "may give up acknowledged bets", "4 of 4 shards take bets")
 	c.acceptEverywhere("north-1")
 	c.audit("north", "south")
 }

@@ -17,6 +17,8 @@ const (
 	cleanStart = 2 * time.Second
 )
 
+var diskFaults = []string{"wipe", "rollback", "damage"}
+
 // storyteller draws episodes. Each begins and ends with nothing broken.
 type storyteller struct {
 	rand  *rand.Rand
@@ -104,7 +106,7 @@ func (s *storyteller) blackout() {
 
 // badDisk waits until the last bad disk has been made good.
 func (s *storyteller) badDisk() {
-	action, target, first := pick(s, "wipe", "rollback", "damage"), s.target(), len(s.steps)
+	action, target, first := pick(s, diskFaults...), s.target(), len(s.steps)
 	if action == "rollback" {
 		s.do("snapshot", target)
 		s.wait(shortestOutage, longestOutage)

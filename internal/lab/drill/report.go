@@ -46,6 +46,7 @@ type Report struct {
 	Restart      *float64 `json:"restart_s"`      // From the same start until every node was ready to serve.
 	StandInShare *float64 `json:"stand_in_share"` // Of the answers, those whose second copy was the witness's.
 	Handovers    int      `json:"handovers"`      // Changes of epoch during the load.
+	Recoveries   int      `json:"recoveries"`     // How often the drill had to run homeward recover.
 	// The bids, votes and requests for a report that the witness received.
 	WitnessMessages *float64     `json:"witness_handover_messages"`
 	Surge           *SurgeReport `json:"surge"`

@@ -129,6 +129,9 @@ func (r *run) exercise(ctx context.Context) error {
 	var stop func()
 	r.watcher, stop = watch(ctx, r.nodes, r.history.Now)
 	defer stop()
+	if r.Scenario.Attended {
+		defer r.attend(ctx)()
+	}
 
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.script(r, running) })

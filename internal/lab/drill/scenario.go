@@ -23,6 +23,8 @@ type Scenario struct {
 	Spares int
 	// Faults, if set, returns the schedule once the cluster is up.
 	Faults func(Layout) []Step
+	// Attended has an operator run the recoveries that the nodes ask for.
+	Attended bool
 }
 
 // Layout describes a cluster that is about to be drilled.
@@ -155,9 +157,10 @@ func chaotic(p Plan, w load.Workload) Scenario {
 		w.Reads = w.Rate / 20
 	}
 	return Scenario{
-		Source: w,
-		Storm:  load.Storm{Rate: w.Rate / 20, For: w.Duration},
-		Faults: func(l Layout) []Step { return chaos(p.Seed, l.Nodes, w.Duration) },
+		Source:   w,
+		Storm:    load.Storm{Rate: w.Rate / 20, For: w.Duration},
+		Faults:   func(l Layout) []Step { return chaos(p.Seed, l.Nodes, w.Duration) },
+		Attended: true,
 	}
 }
 

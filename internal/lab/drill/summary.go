@@ -19,6 +19,9 @@ func (r *Report) Print(out io.Writer) {
 	}
 	row("Bets", "%d decided, %.0f a second", r.Bets, r.BetsPerS)
 	row("Handovers", "%d, and the witness stood in for %s of the answers", r.Handovers, figure("%.3f%%", r.StandInShare, 100))
+	if r.Recoveries > 0 {
+		row("Recoveries", "%d, by an operator, because a bad disk met too many restarts", r.Recoveries)
+	}
 	if r.History > 0 {
 		row("History", "%d bets before that, %.0f a second", r.History, *r.HistoryPerS)
 	}

@@ -1,0 +1,111 @@
+package e2e
+
+import (
+	"slices"
+	"testing"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/test/harness"
+)
+
+// North-1 is replaced while it is down, and south-1 is replaced and then wiped. Beside an
+// old disk at the witness, the two look just like the founders after a power cut.
+func TestReplacedNodesDoNotStartASecondLedger(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, rig.Options{Nodes: 1, Copies: 1, Spares: 1})
+	c.launch()
+	t.Cleanup(c.finish)
+	c.createMarkets()
+	c.awaitEveryCopy()
+	c.fault("snapshot", "witness")
+	c.fault("kill", "north-1")
+	for _, change := range []string{"add north-2", "remove north-1", "add south-2", "remove south-1"} {
+		c.operate("node " + change)
+	}
+	c.fault("wipe", "south-1")
+	former := slices.Clone(c.members)
+	c.learnMembers()
+	c.members = append(c.members, former[:2]...)
+	bet := c.newBet(derby)
+	original := c.place("north-2", bet).Record
+
+	c.fault("kill", "north", "south")
+	c.fault("rollback", "witness")
+	c.fault("start", "north-1", "south-1", "witness")
+	c.awaitAsked("south-1")
+	for _, node := range []string{"north-1", "south-1", "witness-1"} {
+		_, err := attempt[pb.ResolveBetResponse](c, node, resolveBet, resolveOf(bet))
+		must(t, expect(undecided(err), "%s answered a resolve, with error %v", node, err))
+	}
+	// The nodes cannot tell that they are not the cluster, but the operator's file can.
+	c.mustRefuse("recover --without south-1 --yes", "lists north-2 and south-2", "replaced long ago")
+
+	c.fault("start", "north-2", "south-2")
+	c.mustEqual(c.place("north-2", bet).Record, original)
+	c.audit("north-2", "south-2")
+}
+
+func TestAPowerCutAndAnEmptyDiskWaitForAnOperator(t *testing.T) {
+	c := start(t, rig.Options{})
+	stop := c.keepBetting()
+	c.acceptEverywhere("north-1")
+	c.fault("kill", "north", "south", "witness")
+	c.fault("wipe", "north-1")
+	c.fault("start", "north", "south", "witness")
+
+	c.recoverAsAsked("north-1")
+	c.acceptEverywhere("north-1")
+	stop()
+	c.audit("north", "south")
+}
+
+// All three replicas that hold a bet are lost. The witness was in touch, so it has the
+// longest log, but it skipped the bet itself and cannot give it to anyone.
+func TestRecoverRefusesToLoseABetUnlessToldTo(t *testing.T) {
+	c := start(t, rig.Options{})
+	kept := c.accept("north-1", derby).Record
+	c.audit("south")
+	c.fault("cut", "north:south-2")
+	lost := c.newBet(derby)
+	c.place("north-1", lost)
+	behind := c.awaitReplica("south-2", derby, "to miss its owner", func(r *pb.Replica) bool { return r.Role == pb.Role_ROLE_OWNERLESS })
+	c.awaitReplica("witness-1", derby, "to forget the bet", func(r *pb.Replica) bool { return r.Base > behind.Last })
+	c.fault("kill", "north")
+	c.fault("wipe", "south-1")
+	c.fault("start", "south-1")
+	c.awaitFound("south-1", "empty")
+
+	const command = "recover --without north --without south-1 --yes"
+	c.mustRefuse(command, "may give up acknowledged bets", "3 of its 5 voters are lost", "certainly gone", "--accept-loss")
+	c.operate("status", "0 of 4 shards take bets")
+	c.operate(command+" --accept-loss", "certainly gone", "4 of 4 shards take bets")
+
+	c.shown = []*pb.Record{kept}
+	if r := c.resolve("south-2", lost); r.Outcome != pb.Outcome_OUTCOME_ABORTED {
+		t.Fatalf("the bet was never in danger: %v", r)
+	}
+	c.acceptEverywhere("south-1")
+	c.audit("south")
+}
+
+// awaitAsked waits until the status says that only an operator can start the shards again.
+func (c *cluster) awaitAsked(without string) {
+	c.t.Helper()
+	await(c.t, "the status to ask for an operator", func() error {
+		out, _ := harness.Homeward(c.t, on(c.options.Dir, "status")...) // It fails until some node is up.
+		return mentions(out, "0 of 4 shards take bets", "run homeward recover --without "+without+"\n")
+	})
+}
+
+// recoverAsAsked runs the recovery that the status asks for, which must be free of risk.
+func (c *cluster) recoverAsAsked(without string) {
+	c.t.Helper()
+	c.awaitAsked(without)
+	c.operate("recover --yes --without "+without, "Most of each shard's voters still have their data", "4 of 4 shards take bets")
+}
+
+func (c *cluster) awaitEveryCopy() {
+	c.t.Helper()
+	await(c.t, "every copy", func() error { return mentions(c.operate("status"), "4 have every copy") })
+}
