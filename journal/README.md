@@ -6,6 +6,8 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 **What it promises**
 - [Durable in both regions](durable-in-both-regions.md): while one is dead, the witness holds the second copy.
 - [Ownership](ownership.md): leases over Raft, calls that wait where they arrive, and one cure for every bad disk.
+- [A second ledger](a-second-ledger.md): a disk that has lost data does not count after a power cut, and `recover` says what it may lose.
+- [Wall clocks](wall-clocks.md): a deadline is judged only by a clock that a majority agrees with.
 - [A reopen names its version](stale-reopen.md), so that a delayed one cannot undo a later suspension.
 - [Room in the escrow](escrow-reserve.md): half of it is reserved, so that one huge bet cannot block a market.
 - [Changing the cluster](changing-the-cluster.md): a registry with no consensus of its own, and replicas that lie dormant.
@@ -44,9 +46,8 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 
 Worst first.
 
-1. **Changes of members under bad disks are young.** Two ways for former voters to begin a second ledger were found and closed
-   on the day that this was written. The guard rests on a registry that may be a pulse old. The Spin model has neither
-   retiring nor that guard, nor the near side's partners: only the simulator does.
+1. **Changes of members under bad disks are young.** Three ways for former voters to begin [a second ledger](a-second-ledger.md) were found
+   and closed. Spin now covers that guard and retiring, but with each election as one step, and not the near side's partners.
 2. **The simulator still finds rare stalls.** Three searches of a million seeds found four, eight and, on the final code, one.
    None lost a record.
    It does not run the node, the registry or the real disk format.
@@ -56,7 +57,7 @@ Worst first.
    again to 6 s. Some bets of a surge were answered only when the load ended, 45 s late. We know the reason for neither.
 5. **Markets that stay can pass 250 ms for a second:** when a cut heals (up to 308 ms), on busy machines whose clients do not route
    (293), and most of all with one JSON call for each bet (607), which also needs far more cores than a stream.
-6. **With one witness node, a restart during a region's outage needs an operator.** That is the price of trusting no disk.
+6. **With one witness node, a restart during a region's outage needs an operator.** So does a bad disk that meets a power cut. That is the price of trusting no disk.
 7. **An entry that has rotted in every copy stops catch-up there.** The log after it is kept, but no command skips the entry.
 8. **History only grows.** There is no archive, a new replica replays everything, and a node keeps the logs of replicas that have
    left it. We have run 100 million bets, and 650 million only on paper. A cold read of the index holds up a turn.

@@ -33,3 +33,19 @@ so that ordinary jitter does not call on the witness.
 
 While a region is dead the witness keeps everything that is written. It has a budget, warns at a quarter of it, and
 refuses bets when it is spent rather than break a promise.
+
+## `durableIn` named a witness that never had the record
+
+2027-01-04, from the review of 0ee9350.
+
+In health the witness [skips](sparing-the-witness.md) the entries that both regions have, and acknowledges them all the same. Suppose that
+North and South have synced a bet, and North is lost before South hears that it was released. South takes over, and releases the bet on
+its own copy and the witness's acknowledgement. A retry was then told `south, witness`. The bet had been in two sites, but not those two.
+
+An acknowledgement now carries the witness's base, the point below which it holds nothing. The witness skips only what both regions have
+synced, so the owner counts those entries as in both, and the answer is `north, south`. That settles what the field means: *has been synced
+there*. A disk that was destroyed since is the one bad site that the fault model allows.
+
+**Why the checks missed it.** The simulator's referee counted every entry below the witness's base as held by it, which is the same mistake as the
+code's. It now goes by the entries that each disk has really been given. The script is `durable-in-a-witness-that-skipped`. The audit cannot
+see disks, and the Spin model does not cover `durableIn`.

@@ -1,5 +1,13 @@
 # Ownership: leases over Raft, and one cure for every bad disk
 
+2027-01-04
+
+- **Decision.** Each shard has a lease of our own over a log that Raft copies. Every boot is suspect until a majority vouches for it.
+  Failing that, an election needs every voter, with none known to have lost data, or else an operator.
+- **The number.** 24 leases move when a region dies, instead of 100,000.
+- **Price.** Homeward waits where a system that trusts its disks would go on: after a restart during a region's outage, and
+  after [a bad disk and a power cut](a-second-ledger.md).
+
 ## The problem
 
 One owner at a time for each of 200,000 markets, a takeover in about a second, and no wrong answer when a clock freezes
@@ -50,7 +58,8 @@ must make Raft forget what the earlier boot acknowledged. And a voter never gran
 same node, since that node may have forgotten winning it.
 
 Marks and incarnations remain, to *notice* a bad disk. A replica known to have lost data is amnesiac until it is vouched
-for, and an election by all voters fails if the amnesiacs are a majority. That is why empty disks never start a ledger.
+for, and an election by all voters fails if any of them is. At first it failed only if the amnesiacs were a majority, and that
+allowed [a second ledger](a-second-ledger.md).
 
 `recover` became a permission to elect without the named nodes, good until the shard takes bets again. Voters never
 shrink, and a node that was given up on may come back. The epoch jumps to the wall clock's milliseconds, in case those
@@ -75,7 +84,3 @@ A more general election rule: accept any votes that still make a majority after 
 one site. It is safe if old disks lie in one site at a time, and would elect in some cases where we now wait, such as one
 node dead and one restarted in each region. But it leans on the fault model with no slack: two rolled-back disks in
 different sites would lose bets silently, where the present rule waits.
-
-## Left for later
-
-The system shard, which would hold the node list. Until nodes can be added, the list is the configuration file.

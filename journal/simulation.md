@@ -138,8 +138,25 @@ again (`aa7539c`), and eight failed, again with no record lost.
 | 557224 | After a recovery, the log grew by one entry a round trip toward the one that would vouch for a replica | It grows by doubling |
 
 On the final code (`b146d87`) the million was played a third time: 763 million calls and 4.1 million elections. The first
-980,304 seeds are clean. **Seed 980305 fails**, with six elections in 10.5 s under a lasting failure, where five are allowed. It is not mended.
+980,304 seeds are clean. **Seed 980305 fails**, with six elections in 10.5 s under a lasting failure, where five are allowed. It is mended [below](#what-a-review-found-that-it-had-not).
 All 25 planted bugs are still caught.
+
+## What a review found that it had not
+2027-01-04. A review of 0ee9350 got four wrong answers out of a core that had passed a million seeds. In each case the simulator knew
+too much, or looked at too little.
+
+| Wrong answer | Why no seed found it | Now |
+| --- | --- | --- |
+| [A second ledger](a-second-ledger.md) | It handed each node the true placement. A real node reads that from its own disk, which may be old | The rule no longer rests on placement. Spin gives a candidate a registry of any age |
+| [`recover` lost a bet, or hung](a-second-ledger.md#recover) | Its disaster always destroyed the witness's disk too, and it never ran the command | The script `recover-a-stranded-witness`, and tests of the command on real processes |
+| [`durableIn` named the witness wrongly](durable-in-both-regions.md#durablein-named-a-witness-that-never-had-the-record) | The referee took all below the witness's base as held | It goes by the entries that each disk was given |
+| [A wrong clock judged deadlines](wall-clocks.md) | Clocks were out by a second at most, and no verdict was checked | They may be an hour out, and verdicts are held against true time |
+
+**Seed 980305.** A candidate's report said that its vote was free. A rival counted on that vote, and made a bid that could not win but did
+depose the winner. A candidate now reports its vote as taken. The script is `no-bid-against-a-winner`.
+
+**The simulator now has an operator.** A bad disk and enough restarts make a shard wait for one. Once the faults have ended, this operator runs the
+recovery that the status asks for, never with `--accept-loss`. The run fails if a shard asks when no voter's disk was ever bad or swapped.
 
 ## What it does not cover
 - The node's loop, the real disk format, torn writes and real connections. A simulated write is whole or absent, as the
