@@ -166,7 +166,7 @@ func (x *exchange) chargeDecompression(message []byte) failure {
 	}
 	// Each step is charged first, which also bounds how much a token can inflate at once.
 	for size := 0; size <= limit; {
-		step := int64(max(size, 4<<10))
+		step := int64(max(size, 256))
 		if !x.chargeMessage(messageFactor * step) {
 			return memoryFull
 		}

@@ -26,11 +26,12 @@ type exchange struct {
 	body    requestBody
 
 	// Only the handler's goroutine uses these.
-	streaming bool // Each message is sent when it is flushed, not when the handler returns.
-	status    int  // From WriteHeader, until it is passed on.
-	started   bool // The status has been passed on.
-	answer    []byte
-	sendErr   error
+	streaming  bool // Each message is sent when it is flushed, not when the handler returns.
+	status     int  // From WriteHeader, until it is passed on.
+	started    bool // The status has been passed on.
+	answer     []byte
+	answerCost int64
+	sendErr    error
 
 	mu       sync.Mutex
 	payer    payer
@@ -191,7 +192,7 @@ var errAnswersUnread = errors.New("the client has left too many answers unread")
 // Write only buffers. This also joins a message to its prefix, which Connect writes
 // apart and net/http would send as two frames.
 func (x *exchange) Write(b []byte) (int, error) {
-	if x.sendErr == nil && len(b) > 0 && !x.take(answerFactor*int64(len(b)), forAnswers) {
+	if x.sendErr == nil && !x.chargeAnswer(len(b)) {
 		x.sendErr = errAnswersUnread
 		x.conn.cutOff()
 	}
@@ -200,6 +201,19 @@ func (x *exchange) Write(b []byte) (int, error) {
 	}
 	x.answer = append(bytePool.grow(x.answer, len(b)), b...)
 	return len(b), nil
+}
+
+// chargeAnswer charges for n more bytes of answer. A token's share shrinks when other tokens
+// get busy, and that must not lose the answers to calls that were already taken. So an
+// answer that does not fit is still sent, if it is smaller than what the exchange has paid.
+func (x *exchange) chargeAnswer(n int) bool {
+	if cost := answerFactor * int64(n); x.take(cost, forAnswers) {
+		x.answerCost += cost
+		return true
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return answerFactor*int64(len(x.answer)+n) <= x.held
 }
 
 // Flush implements http.Flusher. Connect calls it after each message.
@@ -237,8 +251,8 @@ func (x *exchange) send() {
 		x.sendErr = http.NewResponseController(x.ResponseWriter).Flush()
 	}
 	if x.sendErr == nil { // After a failed write, net/http may still be reading the buffer.
-		x.release(answerFactor * int64(len(x.answer)))
+		x.release(x.answerCost)
 		bytePool.put(x.answer)
-		x.answer = nil
+		x.answer, x.answerCost = nil, 0
 	}
 }

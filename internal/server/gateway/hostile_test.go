@@ -252,3 +252,18 @@ func TestACompressedMessageIsMeasuredWhateverItsHeadersSay(t *testing.T) {
 		t.Errorf("got %s %v %q", r.Status, r.Header, r.body)
 	}
 }
+
+func TestACallThatWasTakenIsAnsweredThoughOtherTokensFillTheBudget(t *testing.T) {
+	h := start(t, hold)
+	c, s := h.dial(), h.openStream(t.Context())
+	c.send(rawBet(placeJSON, ""))
+	must(t, s.Send(items(0, 1000)))
+	held := h.takeHeld(1001)
+	for range 20 {
+		for other := (share{budget: &h.server.usage.memory}); other.take(16<<10, forAnswers); {
+		}
+	}
+	acceptHeld(held...)
+	wantJSON(t, c.next(), placedOut)
+	receive(t, s, 1000)
+}
