@@ -20,16 +20,16 @@ const (
 
 var tokenRoles = []role{roleBets, roleTrading, roleRead, roleAdmin}
 
-// Admin may call everything, and so is in none of these. What shows the whole
-// ledger or the whole cluster at once is for the role read.
+// Admin may call everything, so these lists leave it out. The feed and the console show
+// the whole ledger or the whole cluster at once, so they need the role read.
 var (
-	bettors    = []role{roleBets}
-	traders    = []role{roleTrading}
-	everyone   = []role{roleBets, roleTrading, roleRead}
-	adminAlone = []role{}
+	bettors   = []role{roleBets}
+	traders   = []role{roleTrading}
+	everyone  = []role{roleBets, roleTrading, roleRead}
+	adminOnly = []role{}
 )
 
-// access says who may call each method. A path that is missing is for admin alone.
+// access says who may call each method. A path that is missing is for admin only.
 var access = map[string][]role{
 	homewardv1connect.BetServicePlaceBetProcedure:   bettors,
 	homewardv1connect.BetServicePlaceBetsProcedure:  bettors,
@@ -42,29 +42,29 @@ var access = map[string][]role{
 	homewardv1connect.MarketServiceReadMarketsProcedure:     everyone,
 
 	homewardv1connect.ClusterServiceGetStatusProcedure: everyone, // The SDK routes by it.
-	homewardv1connect.ClusterServiceRecoverProcedure:   adminAlone,
+	homewardv1connect.ClusterServiceRecoverProcedure:   adminOnly,
 
-	homewardv1connect.NodeServiceAddNodeProcedure:      adminAlone,
-	homewardv1connect.NodeServiceDrainNodeProcedure:    adminAlone,
-	homewardv1connect.NodeServiceRemoveNodeProcedure:   adminAlone,
-	homewardv1connect.NodeServiceEmptyRegionProcedure:  adminAlone,
-	homewardv1connect.NodeServiceReturnRegionProcedure: adminAlone,
-	homewardv1connect.NodeServiceRestartProcedure:      adminAlone,
+	homewardv1connect.NodeServiceAddNodeProcedure:      adminOnly,
+	homewardv1connect.NodeServiceDrainNodeProcedure:    adminOnly,
+	homewardv1connect.NodeServiceRemoveNodeProcedure:   adminOnly,
+	homewardv1connect.NodeServiceEmptyRegionProcedure:  adminOnly,
+	homewardv1connect.NodeServiceReturnRegionProcedure: adminOnly,
+	homewardv1connect.NodeServiceRestartProcedure:      adminOnly,
 
-	homewardv1connect.AccessServiceCreateTokenProcedure: adminAlone,
-	homewardv1connect.AccessServiceListTokensProcedure:  adminAlone,
-	homewardv1connect.AccessServiceRevokeTokenProcedure: adminAlone,
-	homewardv1connect.AccessServiceListActionsProcedure: adminAlone,
+	homewardv1connect.AccessServiceCreateTokenProcedure: adminOnly,
+	homewardv1connect.AccessServiceListTokensProcedure:  adminOnly,
+	homewardv1connect.AccessServiceRevokeTokenProcedure: adminOnly,
+	homewardv1connect.AccessServiceListActionsProcedure: adminOnly,
 
 	homewardv1connect.FeedServiceReadFeedProcedure:  {roleRead},
-	homewardv1connect.BackupServiceReadLogProcedure: adminAlone,
+	homewardv1connect.BackupServiceReadLogProcedure: adminOnly,
 	console.ViewPath: {roleRead},
 }
 
-// evenIfBehind holds the methods that go by the tokens on the node's own disk, while
-// it cannot tell whether those are the newest. They are how a stopped cluster is
-// seen and started, and they show and place no bet.
-var evenIfBehind = map[string]bool{
+// allowStaleTokens holds the methods that accept the tokens on the node's own disk, even
+// while the node cannot tell whether those are current. An operator needs them to inspect
+// and restart a stopped cluster, and they neither show nor place a bet.
+var allowStaleTokens = map[string]bool{
 	homewardv1connect.ClusterServiceGetStatusProcedure: true,
 	homewardv1connect.ClusterServiceRecoverProcedure:   true,
 	console.ViewPath: true,

@@ -41,7 +41,7 @@ var granted = map[role]string{
 // holder is one way of presenting oneself, and what it should get for a path.
 type holder struct {
 	authorization string
-	want          func(path string) connect.Code // Zero if it gets past the door.
+	want          func(path string) connect.Code // Zero if it is authorized.
 }
 
 func (h *harness) holders() map[string]holder {
@@ -77,7 +77,7 @@ func (h *harness) protocols() map[string]protocol {
 	for version, protocols := range map[string]*http.Protocols{"HTTP/1.1": &first, "HTTP/2": &second} {
 		web := &http.Client{Transport: &http.Transport{Protocols: protocols, TLSClientConfig: h.tls.Clone()}}
 		h.t.Cleanup(web.CloseIdleConnections)
-		all["JSON over "+version] = h.overConnect(web, connect.WithProtoJSON()) // Its bets are the plain ones.
+		all["JSON over "+version] = h.overConnect(web, connect.WithProtoJSON())
 		all["Connect over "+version] = h.overConnect(web)
 		all["gRPC-Web over "+version] = h.overConnect(web, connect.WithGRPCWeb())
 	}
@@ -109,8 +109,8 @@ func (h *harness) overGRPC(t *testing.T, path, authorization string) connect.Cod
 	return connect.Code(status.Code(s.RecvMsg(&emptypb.Empty{})))
 }
 
-// atTheDoor keeps only the codes with which a caller is turned away.
-func atTheDoor(code connect.Code) connect.Code {
+// authCode keeps only the codes that refuse a token.
+func authCode(code connect.Code) connect.Code {
 	if code == connect.CodeUnauthenticated || code == connect.CodePermissionDenied || code == connect.CodeUnimplemented {
 		return code
 	}
@@ -123,7 +123,7 @@ func TestEveryMethodAgainstEveryHolderOnEveryProtocol(t *testing.T) {
 		for protocol, call := range h.protocols() {
 			for name, holder := range holders {
 				for _, path := range procedures() {
-					if got, want := atTheDoor(call(t, path, holder.authorization)), holder.want(path); got != want {
+					if got, want := authCode(call(t, path, holder.authorization)), holder.want(path); got != want {
 						t.Errorf("%s%s, %s, %s: got %v, want %v", h.url, path, protocol, name, got, want)
 					}
 				}
@@ -134,7 +134,7 @@ func TestEveryMethodAgainstEveryHolderOnEveryProtocol(t *testing.T) {
 
 // The holder of a good token has the connection taken over from net/http. That
 // must vouch for nobody who follows, as the clients of a proxy do.
-func TestEveryHolderAgainstAConnectionOfPlainBets(t *testing.T) {
+func TestEveryHolderAgainstAConnectionOfBets(t *testing.T) {
 	h := start(t, accept)
 	c := h.dial()
 	for _, holder := range h.holders() {
@@ -177,7 +177,7 @@ func TestANodeThatMayBeBehindGivesNoFinalAnswerAboutAToken(t *testing.T) {
 	for _, path := range procedures() {
 		for _, name := range []string{"admin", "unknown token", "revoked token"} {
 			got := h.overGRPC(t, path, holders[name].authorization)
-			if refused := got == connect.CodeUnavailable; refused == (name == "admin" && evenIfBehind[path]) {
+			if refused := got == connect.CodeUnavailable; refused == (name == "admin" && allowStaleTokens[path]) {
 				t.Errorf("%s, %s: got %v", path, name, got)
 			}
 		}

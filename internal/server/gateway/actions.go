@@ -15,14 +15,14 @@ import (
 
 const (
 	actionsPerPage = 500
-	// maxUnrecorded bounds the actions that wait for the registry to come back.
-	// More are only logged.
+	// maxUnrecorded bounds the audit entries that wait for the registry to be available again.
+	// Further ones are only logged.
 	maxUnrecorded    = 64
-	recordAgainAfter = time.Second
+	recordRetryDelay = time.Second
 	maxNoteDetail    = 512
 )
 
-// amend changes the registry in the caller's name. The change is its own record.
+// amend changes the registry in the caller's name. The change is also its own audit entry.
 func (s *Server) amend(ctx context.Context, c registry.Change) error {
 	c.By = callerOf(ctx)
 	switch err := s.backend.Amend(ctx, c); {
@@ -36,12 +36,12 @@ func (s *Server) amend(ctx context.Context, c registry.Change) error {
 	return nil
 }
 
-// note records an action that has been taken, and must not wait for the registry:
-// it may be what brings the registry back. If this node stops first, only its log
-// has the action.
+// note adds an audit entry, in the background, for an action that has already been taken.
+// It must not wait for the registry: the action may be the recover that brings the registry
+// back. If this node stops first, only its log file has the action.
 func (s *Server) note(ctx context.Context, what string) {
 	c := registry.Change{Kind: registry.Noted, By: callerOf(ctx)}
-	c.Detail = fmt.Sprintf("%s, asked of %v at %s", clip(what, maxNoteDetail), s.self, time.Now().UTC().Format(time.RFC3339))
+	c.Detail = fmt.Sprintf("%s, asked of %v at %s", truncate(what, maxNoteDetail), s.self, time.Now().UTC().Format(time.RFC3339))
 	s.log.Warn("admin action", "by", c.By, "kind", c.Kind, "detail", c.Detail)
 	if !s.usage.unrecordedActions.tryAcquire(maxUnrecorded) {
 		return
@@ -53,7 +53,7 @@ func (s *Server) note(ctx context.Context, what string) {
 				return
 			}
 			select {
-			case <-time.After(recordAgainAfter):
+			case <-time.After(recordRetryDelay):
 			case <-s.stopped.Done():
 				return
 			}

@@ -47,10 +47,10 @@ func (s *Server) keyringOf(r *registry.Registry) *keyring {
 var (
 	noToken    = failure{code: connect.CodeUnauthenticated, detail: `no bearer token: send the header "Authorization: Bearer TOKEN"`}
 	wrongToken = failure{code: connect.CodeUnauthenticated, detail: "this cluster does not accept that token: it is another's, or was revoked; ask for one from homeward token create"}
-	// A node on an old disk would refuse new tokens for good, and accept revoked ones.
-	tokensUnknown = undecided(connect.CodeUnavailable, "this node has just started, and cannot vouch for any token until it hears from its peers: send it again, in either region; if this lasts, homeward status says what it waits for", 0)
-	// "Unauthenticated" is final, and the same bet may be committing through another node.
-	tokenUnheardOf = undecided(connect.CodeUnavailable, "this node does not know that token, but is out of touch and may have missed it: send it again, in either region", 0)
+	// A node that has just started may be on an old disk, whose registry lacks new tokens and still has revoked ones.
+	registryStale = undecided(connect.CodeUnavailable, "this node has just started, and cannot vouch for any token until it hears from its peers: send it again, in either region; if this lasts, homeward status says what it waits for", 0)
+	// This is not "unauthenticated", which is final: the same bet may be committing through another node.
+	tokenUnconfirmed = undecided(connect.CodeUnavailable, "this node does not know that token, but is out of touch and may have missed it: send it again, in either region", 0)
 )
 
 // bearer returns the secret in an Authorization header, or "".
@@ -80,8 +80,8 @@ func (s *Server) authorize(authorization, path string) (*registry.Token, failure
 	}
 	token, current := s.findToken(authorization)
 	switch {
-	case !current && (token == nil || !evenIfBehind[path]):
-		return nil, tokensUnknown
+	case !current && (token == nil || !allowStaleTokens[path]):
+		return nil, registryStale
 	case token == nil:
 		return nil, wrongToken
 	case !role(token.Role).mayCall(path):
@@ -100,13 +100,13 @@ func (s *Server) checkToken(x *exchange) (*registry.Token, failure) {
 		return token, refusal
 	}
 	if !s.usage.tokenChecks.tryAcquire(maxTokenChecks) {
-		return nil, tokenUnheardOf
+		return nil, tokenUnconfirmed
 	}
 	defer s.usage.tokenChecks.release()
 	// HTTP/2 buffers the body meanwhile, up to the receive window.
 	if r.ProtoMajor == 2 && (r.ContentLength < 0 || r.ContentLength > maxFrameBytes) {
 		if !x.take(receiveWindowBytes, forRequests) {
-			return nil, tokenUnheardOf
+			return nil, tokenUnconfirmed
 		}
 		defer x.release(receiveWindowBytes)
 	}
@@ -114,8 +114,8 @@ func (s *Server) checkToken(x *exchange) (*registry.Token, failure) {
 	defer cancel()
 	err := s.backend.ConfirmRegistry(ctx)
 	token, refusal := s.authorize(authorization, path)
-	if refusal == wrongToken && err != nil && !evenIfBehind[path] {
-		return nil, tokenUnheardOf
+	if refusal == wrongToken && err != nil && !allowStaleTokens[path] {
+		return nil, tokenUnconfirmed
 	}
 	return token, refusal
 }

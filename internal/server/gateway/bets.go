@@ -34,7 +34,7 @@ func (s betService) ResolveBet(ctx context.Context, req *connect.Request[pb.Reso
 }
 
 // GetBet asks a nearby replica first, since a record never changes. That replica
-// may lag, so only the owner is believed when it finds nothing.
+// may lag, so if it finds nothing, the owner is asked.
 func (s betService) GetBet(ctx context.Context, req *connect.Request[pb.GetBetRequest]) (_ *connect.Response[pb.GetBetResponse], err error) {
 	defer s.metrics.observeCall(ledger.Get, time.Now(), &err)
 	var r ledger.Request

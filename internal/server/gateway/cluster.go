@@ -153,7 +153,7 @@ func encodeDisk(d node.DiskStatus) *pb.Disk {
 	}
 }
 
-// nodeName leaves no node empty, where a log would say "nobody".
+// nodeName returns "" for the zero id, which String would print as "nobody".
 func nodeName(id topology.NodeID) string {
 	if id == 0 {
 		return ""
@@ -169,7 +169,7 @@ func each[T, M any](values []T, encode func(T) M) []M {
 	return messages
 }
 
-// decodeOrigin returns nil unless a restore has left a note that this program can read.
+// decodeOrigin reads the note that a restore leaves about its backup. It returns nil if there is none, or it is unreadable.
 func decodeOrigin(note []byte) *pb.Origin {
 	origin := new(pb.Origin)
 	if len(note) == 0 || origin.UnmarshalVT(note) != nil {

@@ -40,30 +40,30 @@ func checkFieldCount(b []byte) error {
 	return nil
 }
 
-// jsonCodec is protobuf's JSON. Unlike Connect's own, it refuses a name that it
-// does not know: a misspelt "notAfter" must not place a bet with no deadline.
+// jsonCodec is protobuf's JSON. Unlike Connect's own, it refuses an unknown
+// field: a misspelt "notAfter" must not place a bet with no deadline.
 type jsonCodec struct{ name string }
 
 func (c jsonCodec) Name() string { return c.name }
 
 func (c jsonCodec) Marshal(message any) ([]byte, error) { return c.MarshalAppend(nil, message) }
 
-// MarshalAppend lets Connect lend its pooled buffers.
+// MarshalAppend lets Connect reuse its pooled buffers.
 func (jsonCodec) MarshalAppend(b []byte, message any) ([]byte, error) {
 	return codec.AppendJSON(b, message.(proto.Message))
 }
 
 func (jsonCodec) Unmarshal(b []byte, message any) error {
-	// The fullest valid batch has an object for itself, each item and each bet.
+	// The largest valid batch has one JSON object for itself, and two for each item.
 	if bytes.Count(b, []byte("{")) > 1+2*maxBatch {
 		return errBatchTooLong
 	}
 	if len(b) == 0 {
-		return nil // As in the binary format, no bytes are an empty message.
+		return nil // As in the binary format, an empty body is an empty message.
 	}
 	if err := codec.ReadJSON(b, message.(proto.Message), protojson.UnmarshalOptions{}); err != nil {
 		// The error quotes the token that was wrong, which may be most of the body.
-		return fmt.Errorf("the body is not JSON for a %s: %s", proto.MessageName(message.(proto.Message)), clip(err.Error(), maxDetailBytes))
+		return fmt.Errorf("the body is not JSON for a %s: %s", proto.MessageName(message.(proto.Message)), truncate(err.Error(), maxDetailBytes))
 	}
 	return nil
 }

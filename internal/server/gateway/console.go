@@ -13,7 +13,7 @@ import (
 )
 
 // OpenConsole starts the node's console, which the caller must close, and serves it.
-// The page is the same in every cluster, so only what it shows needs a token.
+// The page is the same in every cluster, so only the data that it fetches needs a token.
 func (s *Server) OpenConsole(n console.Node) *console.Console {
 	c := console.Open(console.Options{
 		Self: s.self, Node: n, Log: s.log,
@@ -26,7 +26,7 @@ func (s *Server) OpenConsole(n console.Node) *console.Console {
 	return c
 }
 
-// bets reads the series that are kept anyway, so the console's charts cost a bet nothing.
+// bets reads the existing Prometheus series, so the console's charts add no work to a bet.
 func (m *metrics) bets() console.Bets {
 	count := func(code connect.Code) uint64 { return uint64(read(m.requests[ledger.Place][code]).Counter.GetValue()) }
 	b := console.Bets{Answered: count(0), Undecided: count(connect.CodeUnavailable) + count(connect.CodeResourceExhausted)}

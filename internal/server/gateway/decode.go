@@ -88,7 +88,7 @@ func decodeDeadline(t *timestamppb.Timestamp) (ledger.Micros, error) {
 	if !t.IsValid() {
 		return 0, errors.New("notAfter is not a time: give one between the years 1 and 9999, or leave it out")
 	}
-	// To the ledger zero is no deadline, but a deadline in 1970 has passed.
+	// The ledger takes zero to mean no deadline, so a time in 1970 or earlier becomes 1.
 	return max(1, ledger.Micros(t.AsTime().UnixMicro())), nil
 }
 

@@ -10,14 +10,14 @@ import (
 )
 
 // recordMessage holds a record and the messages that it points to, so that they
-// cost one allocation, or none when it is used again.
+// cost one allocation, or none when it is reused.
 type recordMessage struct {
 	record    pb.Record
 	bet       pb.Bet
 	decidedAt timestamppb.Timestamp
 }
 
-// encode relies on the API's enums having the ledger's numbers. A test holds them to it.
+// encode relies on the API's enums having the ledger's numbers. A test checks that.
 func (m *recordMessage) encode(r *ledger.Record) *pb.Record {
 	m.decidedAt = timestamppb.Timestamp{Seconds: int64(r.DecidedAt / 1e6), Nanos: int32(r.DecidedAt%1e6) * 1e3}
 	m.record = pb.Record{
@@ -83,7 +83,7 @@ func encodeReading(r *shard.Reading) *pb.ReadMarketResponse {
 	}
 }
 
-// siteNames lists every set of sites once, for all answers to share.
+// siteNames has the names for every set of sites, so that answers need not allocate them.
 var siteNames = func() (names [1 << (topology.Witness + 1)][]string) {
 	for set := range names {
 		names[set] = topology.Sites(set).Names()

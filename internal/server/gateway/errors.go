@@ -22,7 +22,7 @@ import (
 type failure struct {
 	code       connect.Code
 	detail     string
-	retryAfter time.Duration // Not zero just if the request is undecided.
+	retryAfter time.Duration // Set if and only if the request is undecided.
 }
 
 // defaultRetryAfter is about how long a full queue needs to make room.
@@ -44,13 +44,13 @@ func undecided(code connect.Code, detail string, retryAfter time.Duration) failu
 }
 
 func malformed(err error) failure {
-	return failure{code: connect.CodeInvalidArgument, detail: strings.Clone(clip(err.Error(), maxDetailBytes))}
+	return failure{code: connect.CodeInvalidArgument, detail: strings.Clone(truncate(err.Error(), maxDetailBytes))}
 }
 
 func invalid(err error) error { return malformed(err).err() }
 
-// failureOf reads an answer. A code that it does not know leaves the request
-// undecided, which is the one thing that is never wrong to say.
+// failureOf converts the node's answer. An unknown code is reported as undecided,
+// which is always safe: the client sends the request again.
 func failureOf(a *shard.Answer) failure {
 	switch a.Code {
 	case shard.OK:
@@ -68,13 +68,13 @@ func failureOf(a *shard.Answer) failure {
 
 func (f failure) failed() bool { return f.code != 0 }
 
-// err returns the failure as a call's error, or nil. The hint goes in the
-// standard detail for gRPC clients, and in whole seconds for plain HTTP ones.
+// err returns the failure as a call's error, or nil. The retry delay goes in a
+// RetryInfo detail for gRPC clients, and in a Retry-After header for plain HTTP ones.
 func (f failure) err() error {
 	if !f.failed() {
 		return nil
 	}
-	err := connect.NewError(f.code, errors.New(clip(f.detail, maxDetailBytes)))
+	err := connect.NewError(f.code, errors.New(truncate(f.detail, maxDetailBytes)))
 	if f.retryAfter == 0 {
 		return err
 	}
@@ -94,10 +94,10 @@ type errorMessage struct {
 func (m *errorMessage) encode(f failure, key ledger.Key) *pb.ItemError {
 	m.error = pb.ItemError{
 		Code:      pb.ErrorCode(f.code),
-		Message:   clip(f.detail, maxDetailBytes),
-		Market:    clip(key.Market, maxEchoBytes),
-		Account:   clip(key.Account, maxEchoBytes),
-		RequestId: clip(key.RequestID, maxEchoBytes),
+		Message:   truncate(f.detail, maxDetailBytes),
+		Market:    truncate(key.Market, maxEchoBytes),
+		Account:   truncate(key.Account, maxEchoBytes),
+		RequestId: truncate(key.RequestID, maxEchoBytes),
 	}
 	if f.retryAfter != 0 {
 		m.retryAfter = durationpb.Duration{Seconds: int64(f.retryAfter / time.Second), Nanos: int32(f.retryAfter % time.Second)}
@@ -111,11 +111,11 @@ const (
 	maxEchoBytes   = 128 // Longer than any part of a valid key.
 )
 
-// clip makes a client's own bytes safe to send back. One huge string, or one that
+// truncate makes a client's own bytes safe to send back. One huge string, or one that
 // is not UTF-8, would make the client drop every answer in the same message.
-func clip(s string, bound int) string {
+func truncate(s string, bound int) string {
 	if s = s[:min(len(s), bound)]; utf8.ValidString(s) {
-		return s // Finding that out is many times quicker than cleaning.
+		return s // Checking is many times faster than ToValidUTF8.
 	}
 	return strings.ToValidUTF8(s, "?")
 }

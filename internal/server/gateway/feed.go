@@ -43,14 +43,14 @@ func (s feedService) ReadFeed(ctx context.Context, req *connect.Request[pb.ReadF
 				return err
 			}
 		}
-		if err := s.feedPace.WaitN(ctx, len(page.records)); err != nil {
+		if err := s.feedLimiter.WaitN(ctx, len(page.records)); err != nil {
 			return err
 		}
 		return out.Send(&pb.ReadFeedResponse{Records: page.records, Cursor: cursor})
 	})
 }
 
-// recordPage uses its messages again for every page.
+// recordPage reuses its messages for every page.
 type recordPage struct {
 	messages []*recordMessage
 	records  []*pb.Record

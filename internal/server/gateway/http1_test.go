@@ -58,7 +58,7 @@ func rawBet(body, extra string) string {
 
 const rawHealth = "GET /healthz HTTP/1.1\r\nHost: n\r\n\r\n"
 
-func TestOneConnectionCarriesPlainBetsAndEverythingElse(t *testing.T) {
+func TestOneConnectionCarriesBetsAndEverythingElse(t *testing.T) {
 	plain := rawBet(placeJSON, "")
 	chunked := strings.Replace(rawBet("", ""), "Content-Length: 0", "Transfer-Encoding: chunked", 1) + fmt.Sprintf("%x\r\n%s\r\n0\r\n\r\n", len(placeJSON), placeJSON)
 	script := strings.Repeat(plain+plain+rawHealth+plain+chunked+plain+rawBet("{", "")+
@@ -83,7 +83,7 @@ func TestOneConnectionCarriesPlainBetsAndEverythingElse(t *testing.T) {
 	}
 }
 
-func TestAHeadThatCouldSmuggleIsRefusedAfterAPlainBetToo(t *testing.T) {
+func TestAHeadThatCouldSmuggleIsRefusedAfterABetToo(t *testing.T) {
 	h := start(t, accept)
 	for _, extra := range []string{"Transfer-Encoding : chunked\r\n", "Content-Length: 1\r\n", "Host: other\r\n"} {
 		c := h.dial()
@@ -94,7 +94,7 @@ func TestAHeadThatCouldSmuggleIsRefusedAfterAPlainBetToo(t *testing.T) {
 	}
 }
 
-func TestAPlainBetKeepsItsTimeout(t *testing.T) {
+func TestABetKeepsItsTimeout(t *testing.T) {
 	h := start(t, hold)
 	c := h.dial()
 	c.send(rawBet(strings.Replace(placeJSON, "ana", "bob", 1), "Connect-Timeout-Ms: 1\r\n"))
@@ -106,7 +106,7 @@ func TestAPlainBetKeepsItsTimeout(t *testing.T) {
 	wantJSON(t, c.next(), placedOut)
 }
 
-func TestShutdownAnswersPlainBetsAndClosesIdleConnections(t *testing.T) {
+func TestShutdownAnswersBetsAndClosesIdleConnections(t *testing.T) {
 	h := start(t, hold)
 	idle, busy := h.dial(), h.dial()
 	idle.send(rawBet(placeJSON, ""))

@@ -128,7 +128,7 @@ func TestAStreamOutlivesTheLimitsOfACall(t *testing.T) {
 	}
 }
 
-func TestStrangersCannotHoldManyReflections(t *testing.T) {
+func TestAnonymousCallersCannotHoldManyReflections(t *testing.T) {
 	h := start(t, hold, func(l *limits) { l.anonymousMemory = receiveWindowBytes * 3 / 2 })
 	for _, want := range []codes.Code{codes.OK, codes.Unavailable} {
 		s, err := h.grpc.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, reflection.ServerReflection_ServerReflectionInfo_FullMethodName)
@@ -140,7 +140,7 @@ func TestStrangersCannotHoldManyReflections(t *testing.T) {
 	}
 }
 
-func TestStrangersCannotFillTheLog(t *testing.T) {
+func TestAnonymousCallersCannotFillTheLog(t *testing.T) {
 	var log strings.Builder
 	c := &errorLog{log: slog.New(slog.NewTextHandler(&log, nil))}
 	for range 100 {

@@ -48,7 +48,7 @@ func (s marketService) CreateMarkets(ctx context.Context, req *connect.Request[p
 	if err != nil {
 		return nil, err
 	}
-	if err := worstOf(creates, answers); err != nil {
+	if err := batchError(creates, answers); err != nil {
 		return nil, err
 	}
 	markets := make([]*pb.Market, len(answers))
@@ -59,8 +59,8 @@ func (s marketService) CreateMarkets(ctx context.Context, req *connect.Request[p
 }
 
 // checkRules looks for a market that exists with other rules, so that a batch
-// which is bound to fail creates nothing. Markets share no log, so this can miss
-// one that is being created just now. Its owner then refuses that one alone.
+// that must fail creates nothing. A batch spans shards and is not atomic, so this can miss a
+// market that is being created concurrently. Only that market is then refused, by its owner.
 func (s marketService) checkRules(ctx context.Context, creates []ledger.Request) error {
 	if len(creates) == 1 {
 		return nil
@@ -81,9 +81,9 @@ func (s marketService) checkRules(ctx context.Context, creates []ledger.Request)
 	return nil
 }
 
-// worstOf picks the error for a batch. A conflict comes first, because sending the
-// batch again would be in vain.
-func worstOf(creates []ledger.Request, answers []shard.Answer) error {
+// batchError picks the error for a batch. A conflict comes first, because sending the
+// batch again could not succeed.
+func batchError(creates []ledger.Request, answers []shard.Answer) error {
 	var first failure
 	for i := range answers {
 		if answers[i].Code == shard.Conflict {

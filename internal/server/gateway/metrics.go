@@ -26,8 +26,8 @@ const (
 	numOps   = ledger.Read + 1
 	numCodes = connect.CodeUnauthenticated + 1
 
-	// timeEvery is how many of a message's answers share one timing.
-	timeEvery = 64
+	// sampleEvery says how often an answer on a stream is timed: one in this many.
+	sampleEvery = 64
 )
 
 var opNames = map[ledger.Op]string{
@@ -72,11 +72,11 @@ func newMetrics(registry *prometheus.Registry, u *usage) *metrics {
 
 	m := &metrics{unauthenticated: auto.NewCounter(prometheus.CounterOpts{
 		Name: "homeward_api_unauthenticated_total",
-		Help: "Requests turned away for lack of an accepted token.",
+		Help: "Requests refused for lack of an accepted token.",
 	})}
 	m.denied = auto.NewCounter(prometheus.CounterOpts{
 		Name: "homeward_api_permission_denied_total",
-		Help: "Requests turned away because their token's role does not allow them.",
+		Help: "Requests refused because their token's role does not allow them.",
 	})
 	m.connectionsRefused = auto.NewCounter(prometheus.CounterOpts{
 		Name: "homeward_api_connections_refused_total",
@@ -96,7 +96,7 @@ func newMetrics(registry *prometheus.Registry, u *usage) *metrics {
 	return m
 }
 
-// observeCall counts a single call. It is made to be deferred.
+// observeCall counts a single call. Call it with defer.
 func (m *metrics) observeCall(op ledger.Op, start time.Time, err *error) {
 	var code connect.Code
 	switch {
@@ -116,7 +116,7 @@ func (m *metrics) observeReplies(replies []reply) {
 	for i := range replies {
 		r := &replies[i]
 		tally[r.op][r.code]++
-		if i%timeEvery == 0 && !r.submitted.IsZero() {
+		if i%sampleEvery == 0 && !r.submitted.IsZero() {
 			m.seconds[r.op].Observe(time.Since(r.submitted).Seconds())
 		}
 	}

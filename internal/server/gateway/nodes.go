@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
-// restartNoteTime is how long a restart waits to be recorded. It goes ahead anyway.
+// restartNoteTime is how long a restart waits for its audit entry. After that it goes ahead without one.
 const restartNoteTime = 2 * time.Second
 
 // nodeService implements homeward.v1.NodeService.
@@ -72,7 +72,7 @@ func (s nodeService) amendRegion(ctx context.Context, kind registry.Kind, name s
 	return s.amend(ctx, registry.Change{Kind: kind, Region: region})
 }
 
-// done answers a call that has nothing to say but that it worked.
+// done returns the error, or else an empty response.
 func done[Response any](err error) (*connect.Response[Response], error) {
 	if err != nil {
 		return nil, err

@@ -145,7 +145,7 @@ func (o *outbox) refuseLocked(c *shard.Call, why failure) {
 func refusal(c *shard.Call, why failure) reply {
 	key := c.Request.Key
 	if why.retryAfter == 0 {
-		shorten := func(s string) string { return strings.Clone(clip(s, maxEchoBytes)) }
+		shorten := func(s string) string { return strings.Clone(truncate(s, maxEchoBytes)) }
 		key = ledger.Key{Market: shorten(key.Market), Account: shorten(key.Account), RequestID: shorten(key.RequestID)}
 	}
 	return reply{failure: why, tag: c.Tag, op: c.Request.Op, cost: refusalCost, record: ledger.Record{Key: key}}

@@ -9,7 +9,7 @@ import (
 )
 
 // routePages adds everything that is not the API. Only the profiles need a token:
-// the rest tell nothing about any bet, and load balancers and scrapers have none.
+// the other pages reveal no bet, and load balancers and scrapers have no token.
 func (s *Server) routePages(mux *http.ServeMux, registry *prometheus.Registry) {
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", s.readyz)

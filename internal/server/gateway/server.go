@@ -37,14 +37,14 @@ type Server struct {
 	restart func(first func()) error
 	log     *slog.Logger
 
-	limits   limits
-	usage    usage
-	feedPace *rate.Limiter
-	metrics  *metrics
-	keyring  atomic.Pointer[keyring]
-	errors   *connect.ErrorWriter
-	mux      *http.ServeMux
-	http     *http.Server
+	limits      limits
+	usage       usage
+	feedLimiter *rate.Limiter
+	metrics     *metrics
+	keyring     atomic.Pointer[keyring]
+	errors      *connect.ErrorWriter
+	mux         *http.ServeMux
+	http        *http.Server
 
 	stopping, stopped  context.Context // Cancelled when Shutdown begins, and when it returns.
 	beginStop, endStop context.CancelFunc
@@ -53,7 +53,7 @@ type Server struct {
 // Backend is the node behind the API. Any goroutine may call it.
 type Backend interface {
 	// Submit takes valid calls, and answers each exactly once, perhaps before it
-	// returns. It may hold its caller for a moment, to slow it down, but never waits
+	// returns. It may block briefly, as back-pressure, but never waits
 	// for an answer. It does not keep the slice.
 	Submit(calls []shard.Call)
 	Status() node.Status
@@ -67,14 +67,14 @@ type Backend interface {
 	History(ctx context.Context, after uint64, limit int) ([]registry.Entry, error)
 }
 
-// Options are all required, but for TLS.
+// Options are all required, except TLS.
 type Options struct {
 	Config  *config.Config
 	Self    topology.NodeID
 	Backend Backend
 	TLS     *tls.Config // Nil serves plain HTTP.
 	Feed    feed.Source
-	// Restart refuses, or calls first and then begins to stop the node and start it again.
+	// Restart either returns an error, or calls first and then restarts the node in the background.
 	Restart func(first func()) error
 	Metrics *prometheus.Registry // The gateway adds its own, and serves them all.
 	Log     *slog.Logger
@@ -83,16 +83,16 @@ type Options struct {
 // New returns a server that is ready to Serve.
 func New(o Options) *Server {
 	s := &Server{
-		config:   o.Config,
-		self:     o.Self,
-		backend:  o.Backend,
-		tls:      o.TLS,
-		feed:     o.Feed,
-		restart:  o.Restart,
-		log:      o.Log,
-		limits:   defaultLimits,
-		errors:   connect.NewErrorWriter(),
-		feedPace: rate.NewLimiter(feedRecordsPerSecond, feedBurst),
+		config:      o.Config,
+		self:        o.Self,
+		backend:     o.Backend,
+		tls:         o.TLS,
+		feed:        o.Feed,
+		restart:     o.Restart,
+		log:         o.Log,
+		limits:      defaultLimits,
+		errors:      connect.NewErrorWriter(),
+		feedLimiter: rate.NewLimiter(feedRecordsPerSecond, feedBurst),
 	}
 	s.stopping, s.beginStop = context.WithCancel(context.Background())
 	s.stopped, s.endStop = context.WithCancel(context.Background())
@@ -119,7 +119,7 @@ func (s *Server) routeAPI(mux *http.ServeMux) {
 	route(homewardv1connect.NewFeedServiceHandler(feedService{s}, handlerOptions()))
 	route(homewardv1connect.NewBackupServiceHandler(feedService{s}, handlerOptions()))
 
-	// Reflection tells only the published schema, and many stock clients cannot
+	// Reflection reveals only the published schema, and many stock clients cannot
 	// send it a token, so it asks for none.
 	reflector := grpcreflect.NewStaticReflector(
 		homewardv1connect.BetServiceName,
@@ -173,7 +173,7 @@ func (s *Server) Serve(l net.Listener) error {
 }
 
 // Shutdown takes no more requests, and waits until those it took are answered, so
-// the backend should still be running. When ctx ends, it cuts off whoever is left.
+// the backend should still be running. When ctx ends, it closes the remaining connections.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.beginStop()
 	defer s.endStop()

@@ -51,7 +51,7 @@ func TestRevokingATokenEndsItsStreamsAndNoOthers(t *testing.T) {
 	}
 }
 
-func TestRevokingATokenStopsItsPlainBetsAtOnce(t *testing.T) {
+func TestRevokingATokenStopsItsBetsAtOnce(t *testing.T) {
 	h := start(t, accept)
 	c, bet := h.dial(), strings.Replace(rawBet(placeJSON, ""), token, h.createToken("wallet", roleBets), 1)
 	for range 2 {
