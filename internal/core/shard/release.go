@@ -104,7 +104,7 @@ func (s *Shard) durableIn(entry uint64) topology.Sites {
 // apply moves released entries into the ledger, where they become visible, and
 // answers the calls that wait for them. It reports whether more are ready.
 func (s *Shard) apply() (more bool) {
-	if s.ledger == nil || !s.ledger.Ready() {
+	if s.ledger == nil || !s.ledger.Ready() || s.exhausted { // Applying makes the index grow.
 		return false
 	}
 	limit := min(s.released, s.committed, s.log.synced)

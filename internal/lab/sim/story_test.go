@@ -59,6 +59,7 @@ var onNodes = map[string]func(*story, *node){
 	"waiting": func(s *story, n *node) { s.say("%v: %s", n.id, n.replicas[0].core.Status().Waiting) },
 	"abandon": func(_ *story, n *node) { n.givenUp = true }, // Its records may be lost.
 	"mend":    func(s *story, n *node) { s.c.network.mend([]*node{n}, s.c.nodes) },
+	"applied": func(s *story, n *node) { s.say("%v has applied %d", n.id, n.replicas[0].core.Status().Applied) },
 	"role":    func(s *story, n *node) { s.say("%v: %v", n.id, n.replicas[0].role) },
 }
 

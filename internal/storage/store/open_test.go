@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
@@ -26,7 +27,9 @@ func TestTheWrongDirectoryIsRefusedAndLeftAlone(t *testing.T) {
 		"is not a Homeward data directory": func(t *testing.T, path string) {
 			putFile(t, files.OS, filepath.Join(path, "thesis.tex"), []byte("mine"))
 		},
-		"is in use": func(t *testing.T, path string) { mustOpen(t, onDisk(path)) },
+		"is in use": func(t *testing.T, path string) {
+			mustOpen(t, Options{Runner: new(background.Manual)}.at(path)) // It must delete no file while they are being listed.
+		},
 	} {
 		t.Run(want, func(t *testing.T) {
 			path := t.TempDir()
