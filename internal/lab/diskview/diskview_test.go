@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -132,29 +133,34 @@ func (m *machine) draw() shard.Write {
 }
 
 // live boots, writes, and dies at some operation, which may be part of the boot.
-// synced is told of each write that the store reports as durable, with the
-// replica's images from that write on.
 func (m *machine) live(synced func(topology.ShardID, []image)) {
 	m.disk.HaltAfter(m.rng.IntN(150))
 	if err := m.boot(); err != nil && !errors.Is(err, memfs.ErrHalted) && !errors.Is(err, store.ErrDamaged) {
 		m.t.Fatal(err)
 	} else if err == nil {
-		unanswered, failed := make(map[topology.ShardID][]image), false
-		for ; !failed; m.runner.Advance(time.Duration(m.rng.IntN(4000)) * time.Microsecond) {
-			w := m.draw()
-			unanswered[w.Shard] = append(unanswered[w.Shard], m.written[w.Shard])
-			m.store.Write([]shard.Write{w}, func(err error) {
-				if failed = err != nil; !failed {
-					synced(w.Shard, unanswered[w.Shard])
-				}
-				unanswered[w.Shard] = unanswered[w.Shard][1:]
-			})
-		}
+		m.writeUntilFailure(synced)
 	}
 	if m.rng.IntN(3) == 0 {
 		m.disk = m.disk.Kill()
 	} else {
 		m.disk = m.disk.PowerCut()
+	}
+}
+
+// writeUntilFailure tells synced of each write that the store reports as durable,
+// with the replica's images from that write on.
+func (m *machine) writeUntilFailure(synced func(topology.ShardID, []image)) {
+	unanswered, failed := make(map[topology.ShardID][]image), false
+	for !failed {
+		w := m.draw()
+		unanswered[w.Shard] = append(unanswered[w.Shard], m.written[w.Shard])
+		m.store.Write([]shard.Write{w}, func(err error) {
+			if failed = err != nil; !failed {
+				synced(w.Shard, unanswered[w.Shard])
+			}
+			unanswered[w.Shard] = unanswered[w.Shard][1:]
+		})
+		m.runner.Advance(time.Duration(m.rng.IntN(4000)) * time.Microsecond)
 	}
 }
 
@@ -220,6 +226,41 @@ func TestTheViewAgreesWithTheWriterAndWithRecovery(t *testing.T) {
 				if got := view.Look(m.disk); !want.equal(imageOf(got.Replica(id))) || got.Mark() != recovered.Mark() || recovered.Found() != store.Intact {
 					t.Fatalf("seed %d, life %d: the view of %v differs from the store, which found the disk %v", seed, life, id, recovered.Found())
 				}
+			}
+		}
+	}
+}
+
+// A write or a sync fails now and then, and the disk is sometimes full. The process
+// restarts with the cache intact, where a failed sync has left data that is not on
+// the disk. Whatever an answer or a boot has shown must stay durable.
+func TestFailedWritesAndSyncsLoseNothingThatWasShown(t *testing.T) {
+	for seed := range uint64(15) {
+		m, view := newMachine(t, seed), New(dir, cluster, self)
+		for life := range 30 {
+			m.disk.SetCapacity([]int64{1 << 30, 1 << 30, m.rng.Int64N(100 << 10)}[m.rng.IntN(3)])
+			m.disk.Intercept(func(op memfs.Op) error {
+				if op.Kind.Changes() && m.rng.IntN(40) == 0 {
+					return syscall.EIO
+				}
+				return nil
+			})
+			expectDurable := func(id topology.ShardID, allowed ...image) {
+				if got := view.Look(m.disk); got.Damage != nil || !slices.ContainsFunc(allowed, imageOf(got.Replica(id)).equal) {
+					t.Fatalf("seed %d, life %d: %v has shown what is not durable (%v)", seed, life, id, got.Damage)
+				}
+			}
+			if m.boot() == nil {
+				if m.store.Found() != store.Intact {
+					t.Fatalf("seed %d, life %d: found the disk %v", seed, life, m.store.Found())
+				}
+				for _, id := range shards {
+					expectDurable(id, m.written[id])
+				}
+				m.writeUntilFailure(func(id topology.ShardID, allowed []image) { expectDurable(id, allowed...) })
+			}
+			if m.disk = m.disk.Kill(); m.rng.IntN(3) == 0 {
+				m.disk = m.disk.PowerCut()
 			}
 		}
 	}
