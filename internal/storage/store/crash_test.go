@@ -9,8 +9,10 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 )
 
@@ -150,6 +152,50 @@ func TestPowerLossJustAfterAKillIsNotDamage(t *testing.T) {
 				t.Fatalf("trial %d: found %v, %v", trial, d.Found(), err)
 			}
 			must(t, d.Close())
+		}
+	}
+}
+
+// Open seals the last segment, with a table of many sectors. The power goes before
+// every one of its operations, and tears what is unsynced in many ways.
+func TestPowerLossAtEveryStepOfOpenIsNotDamage(t *testing.T) {
+	dir, m, w := formatted(t), newModel(1, false), shard.Write{Shard: shards[0]}
+	for index := range uint64(600) {
+		w.Entries = append(w.Entries, entry(index+1, 0)...)
+	}
+	d := mustOpen(t, dir)
+	must(t, errors.Join(write(d, w), d.Close()))
+	m.history[w.Shard] = []image{image{}.after(w)}
+
+	var remains []directory
+	dir.runner = new(background.Manual)
+	dir.mem().Intercept(func(op memfs.Op) error {
+		for percent := 10; percent < 100 && op.Kind.Changes(); percent += 10 {
+			remains = append(remains, crashed(dir, percent))
+		}
+		return nil
+	})
+	must(t, mustOpen(t, dir).Close())
+	for i, dir := range remains {
+		d := mustOpen(t, dir)
+		if _, err := m.check(d); err != nil || d.Found() != Intact {
+			t.Fatalf("crash %d: found %v, %v", i, d.Found(), err)
+		}
+		must(t, d.Close())
+	}
+}
+
+// If only Close wrote it, a log that was cut short after a kill would pass for intact.
+func TestTheFloorFollowsTheLogWithinItsInterval(t *testing.T) {
+	dir, tasks := formatted(t), new(background.Manual)
+	dir.runner = tasks
+	d := mustOpen(t, dir)
+	for range 3 {
+		tasks.Advance(time.Second)
+		d.Write(nil, func(err error) { must(t, err) })
+		tasks.Advance(floorInterval)
+		if floor, err := dir.readFloor(); err != nil || floor == 0 || floor != d.Mark() {
+			t.Fatalf("the floor is %d at mark %d (%v)", floor, d.Mark(), err)
 		}
 	}
 }
