@@ -33,6 +33,7 @@ var experiments = []experiment{
 		once("peak --copies 1 --rate 250000 --hot-rate 250000 --markets 2 --duration %ds", 120, 20), p999Within(latencyLimit)},
 	{"overload", "Three times what it can take", overload, overloadFigures},
 	{"stored", "The peak on top of a long history", stored, storedFigures},
+	{"cold-history", "The peak on ten times the history, with a cold page cache", coldHistory, coldHistoryFigures},
 	{name: "ladder", title: "Homeward", run: climb(homewardRung)},
 	{name: "postgres", title: "PostgreSQL", run: climb(postgresRung)},
 	{name: "etcd", title: "etcd", run: climb(etcdRung)},
@@ -126,6 +127,16 @@ func stored(t *trial) error {
 	for _, history := range []int{0, t.history(100_000_000)} {
 		_, err := t.drill("node-loss --copies 1 --history %d --fault-at %ds --outage 3s --duration %ds", history, steady, steady+10)
 		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// coldHistory needs about 50 GB of disk at full size.
+func coldHistory(t *trial) error {
+	for _, bets := range []int{30_000_000, 300_000_000} {
+		if _, err := t.drill("cold-history --copies 1 --history %d --duration %ds", t.history(bets), t.either(60, 15)); err != nil {
 			return err
 		}
 	}

@@ -119,3 +119,21 @@ var storedFigures = []figure{
 	{"A killed node is ready again, s", second(func(r *result) float64 { return value(r.Restart) }), 1, atMost(5)},
 	{name: "And has caught up, s", of: second(func(r *result) float64 { return value(r.Redundancy) }), digits: 1},
 }
+
+func loadMemory(r *result) float64 {
+	if r.Cold == nil {
+		return math.NaN()
+	}
+	return r.Cold.LoadRSS
+}
+
+var coldHistoryFigures = []figure{
+	{name: "Bets of history", of: second(func(r *result) float64 { return float64(r.History) })},
+	{name: "Largest node on a tenth of that, MiB", of: first(memory)},
+	{name: "Largest node on all of it, MiB", of: second(memory)},
+	{"The second over the first", ratio(second(memory), first(memory)), 2, atMost(1.25)},
+	{"The same, during the peak alone", ratio(second(loadMemory), first(loadMemory)), 2, atMost(1.25)},
+	{"p99.9, ms", second(calmP999), 1, atMost(80)},
+	{name: "A retry of the oldest bets: p99, ms", of: second(func(r *result) float64 { return latency(r.Retries).P99 }), digits: 1},
+	{name: "An old page: p99, ms", of: second(func(r *result) float64 { return latency(r.Reads).P99 }), digits: 1},
+}

@@ -55,8 +55,8 @@ func conduct(ctx context.Context, o Options, script func(*run, context.Context) 
 	case err != nil && !rig.Exists(dir):
 		return nil, errors.Join(err, remove())
 	}
-	if r.preloaded != nil {
-		err = errors.Join(err, r.preloaded.Save(filepath.Join(dir, "preload.history")))
+	for i, h := range r.preloaded {
+		err = errors.Join(err, h.Save(filepath.Join(dir, fmt.Sprintf("preload-%d.history", i+1))))
 	}
 	if r.history != nil {
 		err = errors.Join(err, r.history.Save(filepath.Join(dir, "load.history")))

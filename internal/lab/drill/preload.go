@@ -18,8 +18,7 @@ const (
 	preloadLineEvery = 10 * time.Second
 )
 
-// preload stores the scenario's history, and aims retries at its oldest bets
-// unless the scenario has a storm of its own.
+// preload stores the scenario's history.
 func (r *run) preload(ctx context.Context) error {
 	s := &r.Scenario
 	if s.History == 0 {
@@ -30,25 +29,33 @@ func (r *run) preload(ctx context.Context) error {
 		return errors.New("a history goes with a scenario, not with a trace")
 	}
 	r.say("Placing %d bets of history.", s.History)
-	placed := 0
-	progress := func(p load.Progress) {
+	options, clock := load.Options{Cluster: r.rig.Cluster(), Protocol: client.Stream}, history.New()
+	place := r.placeOnOpenMarkets
+	if s.Cold {
+		place = r.placeArchive
+	}
+	err := place(ctx, options, w)
+	r.report.History, r.report.HistoryPerS = int64(s.History), new(math.Round(float64(s.History)/clock.Now().Seconds()))
+	return err
+}
+
+// placeOnOpenMarkets aims retries at the oldest bets, unless the scenario has a storm of its own.
+func (r *run) placeOnOpenMarkets(ctx context.Context, options load.Options, w load.Workload) error {
+	s, placed := &r.Scenario, 0
+	options.Progress = func(p load.Progress) {
 		if placed += p.Bets; p.Elapsed%preloadLineEvery == 0 {
 			r.say("%6.0f s %9d", p.Elapsed.Seconds(), placed)
 		}
 	}
-	r.preloaded = history.New()
-	oldest, err := load.Preload(ctx, load.Options{Cluster: r.rig.Cluster(), Protocol: client.Stream, Progress: progress}, w, s.History, r.preloaded)
-	r.report.History, r.report.HistoryPerS = int64(s.History), new(math.Round(float64(s.History)/r.preloaded.Now().Seconds()))
+	r.preloaded, r.preloadedBets = []*history.History{history.New()}, int64(s.History)
+	oldest, err := load.Preload(ctx, options, w, s.History, r.preloaded[0])
 	if s.Storm.Rate == 0 {
 		s.Storm = load.Storm{Rate: oldRetryRate, For: w.Duration, Of: oldest}
 	}
 	return err
 }
 
-// histories returns everything that was sent to the cluster.
+// histories returns what the audit covers.
 func (r *run) histories() []*history.History {
-	if r.preloaded == nil {
-		return []*history.History{r.history}
-	}
-	return []*history.History{r.history, r.preloaded}
+	return append([]*history.History{r.history}, r.preloaded...)
 }

@@ -20,8 +20,9 @@ type Report struct {
 	Bets     int64   `json:"bets"`       // Distinct keys decided during the load.
 	BetsPerS float64 `json:"bets_per_s"` // From the start of the load to its last answer.
 
-	History     int64    `json:"history_bets"`       // Placed before the clock started.
-	HistoryPerS *float64 `json:"history_bets_per_s"` // As fast as the cluster took them.
+	History     int64       `json:"history_bets"`       // Placed before the clock started.
+	HistoryPerS *float64    `json:"history_bets_per_s"` // As fast as the cluster took them.
+	Cold        *ColdReport `json:"cold,omitempty"`
 
 	All *Latency `json:"all"` // Of every bet of the load, through any faults.
 	// Of the bets, and the retries, that were due at least a second before the first fault.

@@ -32,11 +32,12 @@ type run struct {
 	load                  *load.Load
 	steps                 []Step
 
-	preloaded *history.History // Nil unless the scenario has a history.
-	history   *history.History
-	watcher   *watcher
-	loadEnd   time.Duration
-	mended    *history.Fault // The last start or heal, until redundancy has been timed from it.
+	preloaded     []*history.History // What the audit covers of the scenario's history,
+	preloadedBets int64              // and how many bets that is.
+	history       *history.History
+	watcher       *watcher
+	loadEnd       time.Duration
+	mended        *history.Fault // The last start or heal, until redundancy has been timed from it.
 }
 
 func (r *run) all(ctx context.Context) (err error) {
@@ -124,6 +125,11 @@ func (r *run) exercise(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if r.Scenario.Cold {
+		if err := r.evict(); err != nil {
+			return err
+		}
+	}
 	r.showHeading()
 	r.history = history.New()
 	var stop func()
@@ -135,6 +141,9 @@ func (r *run) exercise(ctx context.Context) error {
 
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.script(r, running) })
+	if r.Scenario.Cold {
+		group.Go(func() error { return r.keepCold(running) })
+	}
 	group.Go(func() error {
 		if _, err := r.load.Run(running, r.history); err != nil {
 			return err
@@ -190,7 +199,7 @@ func (r *run) judge(ctx context.Context) error {
 		return fmt.Errorf("audit: %w", err)
 	}
 	report := r.report
-	report.Audit, report.Violations, report.Unanswered, report.Bets = audited, audited.Violations(), audited.Unanswered, audited.Bets-report.History-audited.Resolved
+	report.Audit, report.Violations, report.Unanswered, report.Bets = audited, audited.Violations(), audited.Unanswered, audited.Bets-r.preloadedBets-audited.Resolved
 	(<-measured).fill(report)
 	report.Surge = surgeReport(r.Scenario.Surge, report.Seconds)
 	report.addCosts(usage, r.copies)
@@ -214,5 +223,5 @@ func (r *Report) addCosts(usage rig.Usage, copies int) {
 	}
 	r.DiskBytesPerBet = ratio(float64(onDisk)/float64(2*copies), r.Bets+r.History)
 	r.CPUPerMillion = ratio(r.ServerCPU*1e6, r.Bets)
-	r.MaxRSS = math.Round(float64(usage.MaxRSSBytes) / (1 << 20))
+	r.MaxRSS = megabytes(usage.MaxRSSBytes)
 }

@@ -19,6 +19,9 @@ type Scenario struct {
 	Surge load.Surge
 	// History is how many bets are placed before the clock starts.
 	History int
+	// Cold puts those bets on markets of their own, which are then closed, and keeps
+	// the nodes' files out of the page cache during the load.
+	Cold bool
 	// Spares is how many machines it needs in each region besides the members.
 	Spares int
 	// Faults, if set, returns the schedule once the cluster is up.
@@ -68,6 +71,7 @@ var Kinds = []Kind{
 	{"resize", "add a node to each region, and remove them again", time.Minute, resize},
 	{"region-empty", "empty the hot market's region, switch it off and on, and bring it back", 45 * time.Second, regionEmpty},
 	{"overload", "send half of --rate, and during --outage three times --rate; see --cores", 45 * time.Second, overload},
+	{"cold-history", "the peak, old retries and old pages, on a --history of closed markets and a cold disk", time.Minute, coldHistory},
 	{"chaos", "random faults from a seed, with resolves, reads, suspensions and conflicts", time.Minute, chaotic},
 }
 
@@ -109,7 +113,7 @@ func (k Kind) scenario(p Plan) (Scenario, error) {
 	if s.Source == nil {
 		s.Source = w
 	}
-	s.History = p.History
+	s.History = cmp.Or(p.History, s.History)
 	s.Title = fmt.Sprintf("%s, seed %d: %.0f bets/s on %d markets for %s", k.Name, p.Seed, w.Rate, w.Markets, w.Duration)
 	return s, nil
 }

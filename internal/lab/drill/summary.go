@@ -25,6 +25,9 @@ func (r *Report) Print(out io.Writer) {
 	if r.History > 0 {
 		row("History", "%d bets before that, %.0f a second", r.History, *r.HistoryPerS)
 	}
+	if c := r.Cold; c != nil {
+		row("Cold", "%d closed markets; during the load, %.0f MB in the largest node and %.0f MB read from disk", c.ClosedMarkets, c.LoadRSS, c.DiskRead)
+	}
 	if s := r.Surge; s != nil {
 		row("Surge", "%.0f bets a second offered and %.0f decided; back to normal after %s s", s.OfferedPerS, s.DecidedPerS, figure("%.0f", s.BackToNormal, 1))
 	}

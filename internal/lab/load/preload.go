@@ -12,7 +12,8 @@ import (
 
 const (
 	// preloadRate is more than one machine reaches. It sets the number of senders.
-	preloadRate = 700_000
+	preloadRate    = 700_000
+	preloadSenders = 1 + preloadRate/batchedPerSender
 	// preloadWindow bounds the bets that each sender has in flight. Together they
 	// fill the link between the regions, and stay short of an overload.
 	preloadWindow = 16_000
@@ -30,16 +31,23 @@ type Oldest struct{ rows []row }
 // is good for an audit and for a rate, and says nothing about latency.
 func Preload(ctx context.Context, options Options, w Workload, bets int, h *history.History) (Oldest, error) {
 	source := &preload{Workload: w, bets: bets}
-	options.Source, options.SkipCreate, options.window = source, true, preloadWindow
+	options.Source = source
+	err := sendAll(ctx, options, preloadWindow, h)
+	return source.oldest, err
+}
+
+// sendAll sends a source in a closed loop, and fails unless every row is answered.
+func sendAll(ctx context.Context, options Options, window int, h *history.History) error {
+	options.SkipCreate, options.window = true, window
 	l, err := Prepare(ctx, options)
 	if err != nil {
-		return Oldest{}, err
+		return err
 	}
 	total, err := l.Run(ctx, h)
 	if err == nil && total.Unanswered > 0 {
-		err = fmt.Errorf("%d of the %d bets of the history got no answer in %s", total.Unanswered, bets, total.Elapsed.Round(time.Second))
+		err = fmt.Errorf("%d requests of the history got no answer in %s", total.Unanswered, total.Elapsed.Round(time.Second))
 	}
-	return source.oldest, err
+	return err
 }
 
 // preload is a source whose rows are all due at once.
@@ -47,6 +55,7 @@ type preload struct {
 	Workload
 	bets   int
 	oldest Oldest // Part 0 fills it.
+	skip   int    // How many of its bets are left out between two that it remembers.
 }
 
 func (p *preload) Length() time.Duration {
@@ -63,7 +72,7 @@ func (p *preload) rows(part, parts int) iter.Seq[row] {
 		var one []row
 		for n := part; n < p.bets; n += parts {
 			one = g.appendBet(one[:0], 0)
-			if part == 0 && len(p.oldest.rows) < maxOldest {
+			if part == 0 && n/parts%(p.skip+1) == 0 && len(p.oldest.rows) < maxOldest {
 				p.oldest.rows = append(p.oldest.rows, one[0])
 			}
 			if !yield(one[0]) {

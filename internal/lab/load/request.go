@@ -94,7 +94,7 @@ func (r *row) request(marketVersion uint64) client.Request {
 	case history.Resolve:
 		return client.Resolve(r.Key)
 	case history.ReadOwner, history.ReadLocal:
-		return client.Read{Market: r.Market, Local: r.op == history.ReadLocal}
+		return client.Read{Market: r.Market, Limit: uint32(r.limit), Local: r.op == history.ReadLocal}
 	}
 	return client.StatusChange{Market: r.Market, RequestID: r.RequestID, Status: statuses[r.op], MarketVersion: marketVersion}
 }

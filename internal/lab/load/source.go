@@ -29,6 +29,7 @@ type row struct {
 	op    history.Op
 	via   history.Sites
 	retry bool
+	limit uint16 // Of a read's page.
 }
 
 // selections is how many each market has.

@@ -16,8 +16,9 @@ import (
 type Storm struct {
 	Rate    float64 // Retries a second.
 	At, For time.Duration
-	Via     string // north or south. If empty, each retry draws one.
-	Of      Oldest // If set, it repeats these instead.
+	Via     string  // north or south. If empty, each retry draws one.
+	Of      Oldest  // If set, it repeats these instead.
+	Pages   float64 // With Of: reads a second of the first page of those bets' markets.
 }
 
 func (s Storm) validate() error {
@@ -44,7 +45,7 @@ const doubtAfter = 120 * time.Millisecond
 func (s *sender) storm(ctx context.Context, storm Storm, bets *recentBets) {
 	pace := pacer{history: s.history}
 	for seconds := 0.0; ; {
-		seconds += rand.ExpFloat64() * float64(s.parts) / storm.Rate
+		seconds += rand.ExpFloat64() * float64(s.parts) / (storm.Rate + storm.Pages)
 		due := storm.At + time.Duration(seconds*float64(time.Second))
 		if seconds >= storm.For.Seconds() || !pace.await(ctx, due) {
 			return
@@ -57,11 +58,20 @@ func (s *sender) storm(ctx context.Context, storm Storm, bets *recentBets) {
 			continue
 		}
 		row.due, row.retry, row.via = due, true, history.SiteOf(storm.Via)
+		if rand.Float64()*(storm.Rate+storm.Pages) < storm.Pages {
+			row = pageOf(row.Market, due)
+		}
 		if row.via == 0 {
 			row.via = history.North << rand.N(2)
 		}
 		s.send(row)
 	}
+}
+
+// pageOf returns a read of a market's first page, as long as a page may be.
+func pageOf(market string, due time.Duration) row {
+	const maxPage = 1000
+	return row{Key: history.Key{Market: market}, due: due, op: readOp(rand.N(10)), limit: maxPage}
 }
 
 // maxRecentBets is about the last second of a sender's bets at peak.

@@ -14,6 +14,8 @@ import (
 type Usage struct {
 	CPUSeconds  float64          // Of all nodes together, dead ones included.
 	MaxRSSBytes int64            // The highest that any one process reached.
+	RSSBytes    int64            // The largest process now.
+	ReadBytes   int64            // Fetched from the disk, by the processes that are running.
 	DiskBytes   map[string]int64 // The length of each node's files, by its name.
 }
 
@@ -30,16 +32,17 @@ func (s *supervisor) usage() Usage {
 		}
 		disks[id.String()] = size
 	}
-	return Usage{CPUSeconds: total.cpu.Seconds(), MaxRSSBytes: total.maxRSS, DiskBytes: disks}
+	return Usage{CPUSeconds: total.cpu.Seconds(), MaxRSSBytes: total.maxRSS, RSSBytes: total.rss, ReadBytes: total.read, DiskBytes: disks}
 }
 
 type consumption struct {
-	cpu    time.Duration
-	maxRSS int64
+	cpu       time.Duration
+	maxRSS    int64
+	rss, read int64 // Only of a running process.
 }
 
 func (a consumption) plus(b consumption) consumption {
-	return consumption{a.cpu + b.cpu, max(a.maxRSS, b.maxRSS)}
+	return consumption{a.cpu + b.cpu, max(a.maxRSS, b.maxRSS), max(a.rss, b.rss), a.read + b.read}
 }
 
 // consumption covers all the runs of the node.
@@ -67,7 +70,10 @@ func liveConsumption(pid int) (c consumption) {
 		c.cpu = time.Duration(stat.CPUTime() * float64(time.Second))
 	}
 	if status, err := process.NewStatus(); err == nil {
-		c.maxRSS = int64(status.VmHWM)
+		c.maxRSS, c.rss = int64(status.VmHWM), int64(status.VmRSS)
+	}
+	if io, err := process.IO(); err == nil {
+		c.read = int64(io.ReadBytes)
 	}
 	return c
 }
