@@ -2,11 +2,11 @@
 
 2027-01-04
 
-- **Decision.** A replica that knows that it has lost data never counts in an election by everyone. The shard waits, and says which
+- **Decision.** A replica that is empty, damaged or retired never counts in an election by everyone. The shard waits, and says which
   `recover` to run. `recover` refuses without `--accept-loss` if most of any shard's voters are dead or have lost their data.
 - **The number.** One old disk was enough to start a second ledger. It now takes two, in different sites, that are both old unawares.
   Spin finds no other way in 6.0 million states of 2+2+1, and finds the old one as soon as the rule is taken out.
-- **Price.** A bad disk now needs an operator if a power cut, or enough restarts, come before it has caught up.
+- **Price.** An empty or damaged disk now needs an operator if a power cut, or enough restarts, come before it has caught up.
 
 ## The problem
 
@@ -33,18 +33,20 @@ old, and no majority is left.
 | A change of members waits until all but one voter know of it | A dead region could never be replaced |
 | Only empty disks stop counting, and those that are damaged or found old still vote | A removed node's rot is invisible to `status`, so it would not stay within one site |
 | Count vouched voters as known to be good, and go on if that is enough | It helps in few cases, and is one more rule to get right |
-| **No replica that knows of a loss counts, whether empty, damaged, found old or retired** | Chosen. It is a shorter rule than the one that it replaces |
+| No replica that knows of a loss counts, whether empty, damaged, retired or found old | Our first fix (`b7f13aa`). A region that was rolled back while the other restarted then needed an operator if a peer had told it, and none if nobody had |
+| **The same, but disks that this boot found to be old still count, in one site** | Chosen. Had no peer told them, they would have counted anyway, so this allows no state that the rule above forbids |
 
 One thing followed. A replica becomes vouched only once the note that it is whole again has been synced. Otherwise a power cut at
 that moment would need an operator, although `status` had shown every copy.
 
 ## What it costs
 
-We measured this by what broke. Two tests of real processes had gone on by themselves, and now need an operator: a power cut with an erased
-disk, and a region that is rolled back while the other restarts. Both now check that `status` asks for the right recovery, and that it loses nothing.
+We measured this by what broke. Two tests of real processes had gone on by themselves. A power cut with an erased disk now needs an operator, and its
+test checks that `status` asks for the right recovery, and that it loses nothing. The other, a region that is rolled back while the other restarts, made us change
+the rule, and is as it was.
 
 It is not rare in chaos, whose faults come seconds apart. The first run that we made (`drill chaos --scale 0.1 --duration 90s`, seed
-539761805) rolled the witness back, and killed South 0.1 s after the witness had started. Shards then stood still for the rest of the run. So the drill now plays the operator, never with
+539761805) met the first fix: it rolled the witness back, and killed South 0.1 s after the witness had started. Shards then stood still for the rest of the run. So the drill now plays the operator, never with
 `--accept-loss`, and counts its `recoveries`. With that, the run needed one, broke no promise, and left nothing unanswered.
 
 That change also showed a defect in `status`. It quoted the first replica that was waiting, which could be the erased one. That one knows only the
@@ -59,6 +61,9 @@ It had counted sites, and should have counted voters. A record is acknowledged o
 when the voters that are dead or have lost their data are a majority. Loss is certain if the witness has skipped entries beyond the end of every remaining
 log. The command now says which it is for each shard, and refuses. The nodes apply the same rule, in case things have changed since it looked.
 
+At first `--accept-loss` was one permission for all stopped shards. Spin showed (`NAMED_YET_INTACT`) that a node which had lost only some shards' data was
+then not waited for in the others, which could lose a record unannounced. The permission now names the shards that the command listed.
+
 In a second variant the command hung. The witness had the longest log, so it refused every other candidate, but it had skipped the entries and
 could give them to nobody. With `--accept-loss` such a witness now gives up its log, and keeps its epoch and its vote.
 
@@ -72,7 +77,7 @@ could give them to nobody. With `--accept-loss` such a witness now gives up its 
 | Retiring | Former voters' old disks add up, one site at a time, to a second ledger |
 | A replica that holds a change of members knows that the one before has committed | A second ledger. Raft gives us this, and we had not known that we leaned on it here |
 | Recovery needs a majority with its data | A loss with no warning |
-| Asking the nodes that placement wants (`mayHaveBeenLeft`) | Nothing, in an election by everyone or a plain recovery: a replica whose registry is as old as its log asks nobody anyway. But `--accept-loss` reaches every stopped shard, and former voters could then use it while the true ones are up |
+| Asking the nodes that placement wants (`mayHaveBeenLeft`) | Nothing, in an election by everyone or a plain recovery: a replica whose registry is as old as its log asks nobody anyway. But former voters could use a permission to accept loss while the true ones are up |
 
 ## Why the earlier checks missed it
 
@@ -87,5 +92,3 @@ could give them to nobody. With `--accept-loss` such a witness now gives up its 
 - Disks that are old without knowing it, in two sites at once. A former voter's disk counts until it has retired or been erased, and a removed node cannot retire.
 - In the review's case, `status` on the former voters asks for a recovery, and that would start the second ledger. Only the operator can know better.
   The command helps: it refuses if `cluster.json` lists nodes that these have never heard of. With `--url` alone it cannot.
-- `--accept-loss` is one permission for all stopped shards. If a named node has lost only some shards' data, the others do not wait for its vote
-  either, and could lose a record although the command did not list them. Spin shows this (`NAMED_YET_INTACT`).

@@ -90,7 +90,7 @@ func (f *recoverFlags) run(cmd *cobra.Command) error {
 			return err
 		}
 	}
-	if err := surveyor.Recover(cmd.Context(), plan, f.acceptLoss && plan.MayLose()); err != nil {
+	if err := surveyor.Recover(cmd.Context(), plan, f.acceptLoss); err != nil {
 		return err
 	}
 	fmt.Fprintf(w, "\nAll %d remaining nodes agreed. Waiting for owners.\n", len(plan.Told))

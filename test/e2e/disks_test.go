@@ -43,8 +43,7 @@ func TestRuinedDisksAreNoticedAndRebuilt(t *testing.T) {
 	}
 }
 
-// North acknowledges bets that only the witness has a copy of, and loses them. South
-// has restarted too, so nobody is left to vouch for North, and it takes an operator.
+// North acknowledges bets that only the witness has a copy of, and loses them.
 func TestWitnessKeepsWhatARolledBackRegionForgot(t *testing.T) {
 	c := start(t, rig.Options{})
 	c.fault("snapshot", "north")
@@ -52,9 +51,8 @@ func TestWitnessKeepsWhatARolledBackRegionForgot(t *testing.T) {
 	c.acceptEverywhere("north-1")
 	c.fault("rollback", "north")
 	c.fault("start", "north", "south")
-	c.awaitFound("north", "old")
-	c.recoverAsAsked("north-1,north-2")
 	c.acceptEverywhere("south-1")
+	c.awaitFound("north", "old")
 	c.audit("north", "south")
 }
 

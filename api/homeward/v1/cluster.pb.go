@@ -1034,7 +1034,9 @@ type RecoverRequest struct {
 	Without []string `protobuf:"bytes,1,rep,name=without,proto3" json:"without,omitempty"`
 	// Elect an owner even where most of a shard's voters are dead or have lost their
 	// data. Acknowledged records may then be lost. Without this, such shards go on waiting.
-	AcceptLoss    bool `protobuf:"varint,2,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
+	AcceptLoss bool `protobuf:"varint,2,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
+	// Unless it is empty, loss is accepted only in these shards.
+	OnlyIn        []string `protobuf:"bytes,3,rep,name=only_in,json=onlyIn,proto3" json:"only_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1081,6 +1083,13 @@ func (x *RecoverRequest) GetAcceptLoss() bool {
 		return x.AcceptLoss
 	}
 	return false
+}
+
+func (x *RecoverRequest) GetOnlyIn() []string {
+	if x != nil {
+		return x.OnlyIn
+	}
+	return nil
 }
 
 type RecoverResponse struct {
@@ -1206,11 +1215,12 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\rreserve_bytes\x18\v \x01(\x03R\freserveBytes\x12\x12\n" +
 	"\x04full\x18\f \x01(\bR\x04full\x12'\n" +
 	"\x0fdamaged_entries\x18\r \x01(\x03R\x0edamagedEntries\x12!\n" +
-	"\fdamaged_runs\x18\x0e \x01(\x03R\vdamagedRuns\"K\n" +
+	"\fdamaged_runs\x18\x0e \x01(\x03R\vdamagedRuns\"d\n" +
 	"\x0eRecoverRequest\x12\x18\n" +
 	"\awithout\x18\x01 \x03(\tR\awithout\x12\x1f\n" +
 	"\vaccept_loss\x18\x02 \x01(\bR\n" +
-	"acceptLoss\"\x11\n" +
+	"acceptLoss\x12\x17\n" +
+	"\aonly_in\x18\x03 \x03(\tR\x06onlyIn\"\x11\n" +
 	"\x0fRecoverResponse*\x89\x01\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x12\n" +

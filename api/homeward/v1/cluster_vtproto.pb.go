@@ -867,6 +867,15 @@ func (m *RecoverRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.OnlyIn) > 0 {
+		for iNdEx := len(m.OnlyIn) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OnlyIn[iNdEx])
+			copy(dAtA[i:], m.OnlyIn[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OnlyIn[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if m.AcceptLoss {
 		i--
 		if m.AcceptLoss {
@@ -1279,6 +1288,12 @@ func (m *RecoverRequest) SizeVT() (n int) {
 	}
 	if m.AcceptLoss {
 		n += 2
+	}
+	if len(m.OnlyIn) > 0 {
+		for _, s := range m.OnlyIn {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3562,6 +3577,38 @@ func (m *RecoverRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptLoss = bool(v != 0)
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyIn", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OnlyIn = append(m.OnlyIn, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -53,7 +53,8 @@ func TestAPromiseBindsUntilItEndsOrItsHolderLetsGo(t *testing.T) {
 func TestMandates(t *testing.T) {
 	vouched := func(n topology.NodeID) Voter { return Voter{Node: n, Trust: Vouched} }
 	restarted := func(n topology.NodeID) Voter { return Voter{Node: n} }
-	wiped := func(n topology.NodeID) Voter { return Voter{Node: n, Amnesiac: true} }
+	wiped := func(n topology.NodeID) Voter { return Voter{Node: n, Memory: Lost} }
+	old := func(n topology.NodeID) Voter { return Voter{Node: n, Memory: Old} }
 	without := func(nodes ...topology.NodeID) Permission { return Permission{Without: nodes} }
 	losing := func(nodes ...topology.NodeID) Permission { return Permission{Without: nodes, AcceptLoss: true} }
 	var none Permission
@@ -69,6 +70,8 @@ func TestMandates(t *testing.T) {
 		{"one of them is catching up", []Voter{vouched(s1), {Node: s2, Trust: Admitted}, vouched(w1)}, none, NoMandate},
 		{"the candidate restarted", []Voter{restarted(n1), vouched(s1), vouched(s2), vouched(w1)}, none, NoMandate},
 		{"a total power cut", []Voter{restarted(s1), restarted(s2), restarted(w1), restarted(n1), restarted(n2)}, none, Unanimous},
+		{"and a region's old disks", []Voter{restarted(s1), restarted(s2), restarted(w1), old(n1), old(n2)}, none, Unanimous},
+		{"and old disks in two sites", []Voter{restarted(s1), restarted(s2), old(w1), old(n1), restarted(n2)}, none, NoMandate},
 		{"and one empty disk", []Voter{restarted(s1), restarted(s2), restarted(w1), restarted(n1), wiped(n2)}, none, NoMandate},
 		{"which is given up on", []Voter{restarted(s1), restarted(s2), restarted(w1), restarted(n1), wiped(n2)}, without(n2), Recovery},
 		{"most disks lost", []Voter{restarted(s1), restarted(s2), wiped(w1), wiped(n1), wiped(n2)}, none, NoMandate},
@@ -136,5 +139,12 @@ func TestTheClockToleranceIsTheOneThatWePromise(t *testing.T) {
 		if got := clocks.Agreed(five, n1); got != want {
 			t.Errorf("a clock %d ms ahead: agreed is %v", int(ahead), got)
 		}
+	}
+}
+
+func TestLossIsAcceptedOnlyWhereTheOperatorWasWarned(t *testing.T) {
+	p := Permission{Without: []topology.NodeID{n1}, AcceptLoss: true, OnlyIn: []topology.ShardID{7}}
+	if !p.For(7).AcceptLoss || p.For(8).AcceptLoss || !p.For(8).GivesUp(n1) {
+		t.Errorf("got %+v and %+v", p.For(7), p.For(8))
 	}
 }

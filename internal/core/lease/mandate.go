@@ -24,11 +24,26 @@ const (
 
 // Voter is what counts about a replica when votes are tallied.
 type Voter struct {
-	Node  topology.NodeID
-	Trust Trust
-	// Amnesiac is known to have lost data, and has not been vouched for since.
-	Amnesiac bool
+	Node   topology.NodeID
+	Trust  Trust
+	Memory Memory
 }
+
+// Memory is what a replica knows of its own data, since it was last vouched for.
+type Memory uint8
+
+// The kinds of memory, from the best.
+const (
+	Intact Memory = iota // As far as it can tell.
+	// Old has been told by a peer that its disk was rolled back. It is no worse than
+	// a replica that has not been told.
+	Old
+	// Lost was found empty or damaged, or has retired.
+	Lost
+)
+
+// Amnesiac reports whether the replica is known to lack data that it once had.
+func (v Voter) Amnesiac() bool { return v.Memory != Intact }
 
 // Mandate says on what grounds a set of votes elects a candidate.
 type Mandate uint8
@@ -38,9 +53,9 @@ const (
 	NoMandate Mandate = iota
 	// Recovery is what an operator permits: see Permission.
 	Recovery
-	// Unanimous needs every voter, and nobody's word for any of them, but none may be
-	// known to have lost data. Disks that are old without knowing it lie in one site
-	// at most, so every past majority still includes a good one.
+	// Unanimous needs every voter, and nobody's word for any of them, but none may have
+	// lost its data. Old disks lie in one site at most, so every past majority still
+	// includes a good one.
 	Unanimous
 	// Majority needs a majority of voters that are vouched for.
 	Majority
@@ -53,6 +68,13 @@ type Permission struct {
 	// AcceptLoss allows an election even if a majority of the voters is dead or has lost
 	// its data, and so may have held the only copies of acknowledged records.
 	AcceptLoss bool
+	// OnlyIn, unless it is empty, limits AcceptLoss to the shards that the operator was warned of.
+	OnlyIn []topology.ShardID
+}
+
+// For returns the permission as it applies to one shard.
+func (p Permission) For(shard topology.ShardID) Permission {
+	return Permission{Without: p.Without, AcceptLoss: p.AcceptLoss && (len(p.OnlyIn) == 0 || slices.Contains(p.OnlyIn, shard))}
 }
 
 // Given reports whether there is a permission at all.
@@ -76,17 +98,24 @@ func (e Electorate) Tally(candidate topology.NodeID, votes []Voter) Mandate {
 	}
 	voted := votedAnd(func(Voter) bool { return true })
 	vouched := votedAnd(func(v Voter) bool { return v.Trust == Vouched })
-	// A replica that has lost data may have been the only one present to know that
+	intact := votedAnd(func(v Voter) bool { return !v.Amnesiac() })
+	// A replica that has lost its data may have been the only one present to know that
 	// these voters were replaced long ago. If it counted, former voters on an empty
 	// disk, a stale one and an old one could start a second ledger.
-	intact := votedAnd(func(v Voter) bool { return !v.Amnesiac })
+	notLost := votedAnd(func(v Voter) bool { return v.Memory != Lost })
+	var old topology.Sites
+	for _, v := range votes {
+		if v.Memory == Old {
+			old = old.With(v.Node.Site())
+		}
+	}
 
 	switch m := e.Members; {
 	case !voted(candidate) || !m.IsVoter(candidate):
 		return NoMandate
 	case vouched(candidate) && m.Majority(vouched):
 		return Majority
-	case m.Everyone(intact):
+	case m.Everyone(notLost) && old.Len() <= 1:
 		return Unanimous
 	case e.Given() && m.Everyone(func(n topology.NodeID) bool { return voted(n) || e.GivesUp(n) }) &&
 		(m.Majority(intact) || e.AcceptLoss && m.Majority(voted)):

@@ -155,6 +155,9 @@ func (n *benchNode) work(now shard.Time) {
 	}
 	for _, r := range n.replicas {
 		r.Tick(now)
+		for r.HasCalls() {
+			r.TakeCalls(now)
+		}
 		r.Seal(now)
 		for r.Flush(now) {
 		}

@@ -65,5 +65,5 @@ type Reading struct {
 	Epoch         topology.Epoch
 	ServedBy      topology.NodeID
 	Authoritative bool  // The view includes every record acknowledged before the read was sent.
-	Horizon       Point // See Status.Horizon. It is set only for a read of no market, and is never relayed.
+	Horizon       Point // See Status.Horizon. It is not relayed to other nodes.
 }

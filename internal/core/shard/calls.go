@@ -1,166 +1,315 @@
 package shard
 
 import (
-	"slices"
+	"time"
 
+	"github.com/kestrel-odds/homeward/internal/base/fifo"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
 
-// Submit takes a call for one of this shard's markets.
+// callsPerTake is how many calls leave the queue between two looks at the clock.
+const callsPerTake = 8 * ledger.GroupSize
+
+// calls takes each call from its arrival to its answer.
 //
-// Any replica takes a write. If its ledger has the key, that record is the
-// answer. Otherwise the call waits here for one, and goes to whoever owns the
-// shard, again and again if owners change. Nobody replies to it: the answer is
-// the record, when this replica applies it. So there is one way to be answered,
-// and it cannot show anything that was not released.
+//	submit ─▶ limiter ─▶ queue ─▶ is its key in the ledger? ─ yes ─▶ answered
+//	                                 │ no            ▲ │ only the disk knows
+//	                                 ▼               │ ▼
+//	   decided, or forwarded ◀─── waiting            lookups
+//	                                 │ its record is applied
+//	                                 ▼
+//	                              answered
 //
-// Writes are looked up in groups, so even a retry may wait for the next Flush.
-func (s *Shard) Submit(now Time, c *Call) {
-	s.observe(now)
-	req := &c.Request
-	switch {
-	case s.ledger == nil || s.trust != lease.Vouched:
-		s.undecided(c.Ticket, Unavailable, s.whyWaiting())
-	case req.Op.Writes():
-		if s.arrivals = append(s.arrivals, *c); len(s.arrivals) == ledger.GroupSize {
-			s.takeArrivals()
-		}
-	case req.Op == ledger.Read || !s.answerFromLedger(c):
-		s.submitRead(c)
+// Any replica takes a write. If its ledger has the key, that record is the answer.
+// Otherwise the call waits here for one, and its request goes to whoever owns the shard,
+// again and again if owners change. Nobody replies to it: the answer is the record, when
+// this replica applies it. So there is one way to be answered, and it cannot show
+// anything that was not released.
+type calls struct {
+	self    topology.NodeID
+	replica callHost
+	ledger  *ledger.Ledger
+	out     *Effects
+	now     lease.Instant
+
+	limiter limiter
+	// The queue has two lanes, so that suspensions and resolves go ahead of bets.
+	urgent, ordinary fifo.Queue[queued]
+	waiting          waiting
+	servedSince      lease.Instant // When the present owner began to take requests.
+	lookups          [ReadPage + 1]lookups
+	ownerReads       fifo.Queue[ownerRead]
+	refusals         []refusal // Yet to be sent.
+}
+
+// callHost is what calls needs to know of the rest of the replica.
+type callHost interface {
+	// deciding reports whether decide may be called.
+	deciding() bool
+	// decide makes a record for a request whose key is absent, or says why it cannot just
+	// now. The record is for the replica at from to apply and answer.
+	decide(req *ledger.Request, from topology.NodeID) *Refusal
+	// inFlight counts the records that are decided and not yet applied.
+	inFlight() int
+	// forwardTo returns the owner to pass requests to, if they should be passed on now.
+	forwardTo() topology.NodeID
+	// ownerAlive reports whether an owner that takes requests has been heard lately.
+	ownerAlive() bool
+	// leadership returns this replica's lease, or nil, and the end of its log.
+	leadership() (*lease.Lease, uint64)
+	// durableIn names the sites that hold an applied entry, or none if that is not known.
+	durableIn(entry uint64) topology.Sites
+	// reading describes the ledger as it stands, with no market in view.
+	reading() *Reading
+	whyWaiting() string
+	send(to topology.NodeID, body Body)
+}
+
+// queued is a call that has been let in.
+type queued struct {
+	Call
+	since lease.Instant
+	// from is zero for a call that this replica answers. Otherwise there is no ticket, and
+	// the call waits at that replica for its record.
+	from      topology.NodeID
+	confirmed bool // It is an owner read, and may now be answered.
+}
+
+type refusal struct {
+	to topology.NodeID
+	*Refusal
+}
+
+func (c *calls) queued() int { return c.urgent.Len() + c.ordinary.Len() }
+
+// idle reports whether it holds no call at all.
+func (c *calls) idle() bool {
+	return c.queued()+c.waiting.calls.Len()+c.ownerReads.Len() == 0 && c.lookupsIdle()
+}
+
+func (c *calls) submit(call *Call, from topology.NodeID) {
+	q := queued{Call: *call, since: c.now, from: from}
+	var delay time.Duration
+	if c.ordinary.Len() > 0 {
+		delay = c.now.Since(c.ordinary.At(0).since)
+	}
+	// An owner's waiting calls are among its records in flight.
+	switch held := c.queued() + max(c.waiting.calls.Len(), c.replica.inFlight()); {
+	case !c.limiter.admits(call.Request.Op, held, delay):
+		c.refuse(&q, Overloaded, "too many requests are waiting for this market's shard")
+	case call.Request.Op.Urgent():
+		c.urgent.Push(q)
+	default:
+		c.ordinary.Push(q)
 	}
 }
 
-// takeArrivals looks up the writes that have gathered, all together. An owner
-// decides them too, while what it fetched for them is still in its cache.
-func (s *Shard) takeArrivals() {
-	if len(s.arrivals) == 0 {
+// take starts on up to callsPerTake of the queue. It goes a group at a time, so that
+// the cache misses of a group's keys overlap.
+func (c *calls) take() (taken int) {
+	for taken < callsPerTake && c.queued() > 0 {
+		lane := &c.ordinary
+		if c.urgent.Len() > 0 {
+			lane = &c.urgent
+		}
+		keys := make([]*ledger.Key, 0, ledger.GroupSize)
+		for i := range min(lane.Len(), ledger.GroupSize) {
+			keys = append(keys, &lane.At(i).Request.Key)
+		}
+		hashes := c.ledger.Warm(keys)
+		c.waiting.calls.Warm(hashes)
+		for _, hash := range hashes {
+			c.start(lane.At(0), hash)
+			lane.Pop()
+		}
+		taken += len(hashes)
+	}
+	return taken
+}
+
+// start takes a call as far as memory allows. hash is that of its key, if it is a write.
+func (c *calls) start(q *queued, hash uint64) {
+	if q.Request.Op == ledger.Read {
+		c.startRead(q)
 		return
 	}
-	keys := make([]*ledger.Key, 0, ledger.GroupSize)
-	for i := range s.arrivals {
-		keys = append(keys, &s.arrivals[i].Request.Key)
-	}
-	hashes := s.ledger.Warm(keys)
-	s.waiting.calls.Warm(hashes)
-	for i, hash := range hashes {
-		switch c := &s.arrivals[i]; {
-		case s.answerFromLedger(c):
-		case !hasRoom(&c.Request, s.waiting.calls.Len(), s.congestion.room()):
-			s.undecided(c.Ticket, Overloaded, "too many requests are waiting for this market's shard")
-		default:
-			s.waiting.add(c, hash, s.now.Mono)
+	var f finding
+	f.record, f.entry, f.presence, f.err = c.ledger.Find(q.Request.Key)
+	c.proceed(q, hash, &f)
+}
+
+// finding is what the ledger says of a key.
+type finding struct {
+	record   ledger.Record
+	entry    uint64
+	presence ledger.Presence
+	err      error
+}
+
+// proceed acts on a finding, which must be as of now.
+func (c *calls) proceed(q *queued, hash uint64, f *finding) {
+	switch req := &q.Request; {
+	case mending(f.err):
+		c.refuseMending(q)
+	case f.presence == ledger.Present && q.from != 0: // The call's own replica will apply it too.
+	case f.presence == ledger.Present:
+		c.answer(&q.Call, &f.record, f.entry)
+	case req.Op == ledger.Get && !req.Local && !q.confirmed:
+		c.awaitConfirmation(q)
+	case f.presence == ledger.Unknown:
+		c.lookUp(q)
+	case req.Op == ledger.Get:
+		c.reply(q.Ticket, Answer{Code: NotFound, Detail: "no record has this key yet; to make that final, resolve it"})
+	case q.from != 0:
+		c.limiter.finished++
+		if c.replica.deciding() { // Otherwise the call's own replica will try the next owner.
+			c.decide(req, q.from)
+		}
+	default:
+		first := c.waiting.allDispatched()
+		c.waiting.add(&q.Call, hash, q.since)
+		if first && c.replica.deciding() {
+			c.decide(&c.waiting.next().Request, c.self)
 		}
 	}
-	s.congestion.hold(s.waiting.calls.Len())
-	s.arrivals = slices.Delete(s.arrivals, 0, len(s.arrivals))
-	if s.deciding() {
-		s.decideWaiting()
+}
+
+func (c *calls) decide(req *ledger.Request, from topology.NodeID) {
+	if why := c.replica.decide(req, from); why != nil {
+		c.refuse(&queued{Call: Call{Request: *req}, from: from}, why.Code, why.Detail)
 	}
 }
 
-// hasRoom lets urgent requests into a queue when bets no longer fit.
-func hasRoom(req *ledger.Request, used, limit int) bool {
-	return used < limit || req.Op.Urgent() && used < limit+urgentRoom
-}
-
-// find looks for a key's record, and waits for the disk if it must.
-func (s *Shard) find(key ledger.Key) (record ledger.Record, entry uint64, found bool, err error) {
-	record, entry, presence, err := s.ledger.Find(key)
-	for presence == ledger.Unknown && err == nil {
-		search := s.ledger.Search(key)
-		search.Run()
-		record, entry, presence, err = s.ledger.Conclude(search)
+func (c *calls) answer(call *Call, record *ledger.Record, entry uint64) {
+	switch sites := c.replica.durableIn(entry); {
+	case sites == 0:
+		c.undecided(call.Ticket, Unavailable, c.replica.whyWaiting())
+	case call.Request.Op.Writes() && call.Request.Conflicts(record):
+		c.reply(call.Ticket, Answer{Code: Conflict, Detail: "this key was already used with other terms"})
+	default:
+		c.reply(call.Ticket, Answer{Record: *record, DurableIn: sites})
 	}
-	return record, entry, presence == ledger.Present, err
-}
-
-func (s *Shard) answerFromLedger(c *Call) bool {
-	record, entry, found, err := s.find(c.Request.Key)
-	if mending(err) {
-		s.undecided(c.Ticket, Unavailable, s.whyMending())
-		return true
-	}
-	if found && entry > s.released {
-		// It was applied before a restart, and where it is durable has been forgotten.
-		s.undecided(c.Ticket, Unavailable, s.whyWaiting())
-	} else if found {
-		s.answer(c, &record, entry)
-	}
-	return found
-}
-
-func (s *Shard) answer(c *Call, record *ledger.Record, entry uint64) {
-	if c.Request.Op.Writes() && c.Request.Conflicts(record) {
-		s.reply(c.Ticket, Answer{Code: Conflict, Detail: "this key was already used with other terms"})
-		return
-	}
-	s.reply(c.Ticket, Answer{Record: *record, DurableIn: s.durableIn(entry)})
 }
 
 // answerer returns what to do with the records of an entry as they are applied.
-func (s *Shard) answerer(entry uint64) ledger.Visitor {
-	if s.waiting.open == 0 {
+func (c *calls) answerer(entry uint64) ledger.Visitor {
+	if c.waiting.open == 0 {
 		return nil
 	}
 	return func(records []*ledger.Record, hashes []uint64) {
-		s.waiting.calls.WarmItems(hashes)
+		c.waiting.calls.WarmItems(hashes)
 		for i, record := range records {
-			s.waiting.take(&record.Key, hashes[i], func(c *Call) {
-				s.congestion.answered++
-				s.answer(c, record, entry)
+			c.waiting.take(&record.Key, hashes[i], func(call *Call) {
+				c.limiter.finished++
+				c.answer(call, record, entry)
 			})
 		}
 	}
 }
 
-// serving reports whether the shard has an owner that takes requests.
-func (s *Shard) serving() bool { return s.following.serving || s.reign != nil && s.reign.draft != nil }
-
 // onServing is for when a new owner starts to take requests.
-func (s *Shard) onServing() {
-	s.waiting.rewind(s.now.Mono)
-	s.congestion.servedSince, s.election.permission = s.now.Mono, lease.Permission{}
+func (c *calls) onServing() {
+	c.waiting.rewind(c.now)
+	c.servedSince = c.now
 }
 
-// dispatch takes new calls to the owner, if there is one.
-func (s *Shard) dispatch() {
-	s.takeArrivals()
-	switch {
-	case s.deciding():
-		s.decideWaiting()
-	case s.following.serving && !s.behind(): // Otherwise the answers may be in what it has yet to apply.
-		for c := s.waiting.next(); c != nil; {
-			m := &Forward{Requests: make([]ledger.Request, 0, min(maxForward, 1+s.waiting.calls.Newest()-s.waiting.dispatched))}
-			for ; c != nil && len(m.Requests) < maxForward; c = s.waiting.next() {
-				m.Requests = append(m.Requests, c.Request)
-			}
-			s.send(s.following.owner, m)
+// dispatch takes the waiting calls to the owner, if there is one and they have not been there.
+func (c *calls) dispatch() {
+	if c.replica.deciding() {
+		c.decideWaiting()
+	} else if owner := c.replica.forwardTo(); owner != 0 {
+		c.forwardWaiting(owner)
+	}
+}
+
+// decideWaiting is for the calls that were waiting when this replica became the owner. Their
+// keys are still absent, or they would have been answered, but a market may have left memory.
+func (c *calls) decideWaiting() {
+	for call := c.waiting.next(); call != nil; call = c.waiting.next() {
+		if c.ledger.CanDecide(call.Request.Market) {
+			c.decide(&call.Request, c.self)
+		} else {
+			c.lookUp(&queued{Call: Call{Request: call.Request}, since: c.now, from: c.self})
 		}
 	}
 }
 
-func (s *Shard) onRefusal(m *Refusal) {
-	for i := 0; i < len(m.Keys) && s.waiting.open > 0; i++ {
-		s.refuse(&m.Keys[i], m)
+func (c *calls) forwardWaiting(owner topology.NodeID) {
+	for call := c.waiting.next(); call != nil; {
+		m := &Forward{Requests: make([]ledger.Request, 0, min(maxForward, 1+c.waiting.calls.Newest()-c.waiting.dispatched))}
+		for ; call != nil && len(m.Requests) < maxForward; call = c.waiting.next() {
+			m.Requests = append(m.Requests, call.Request)
+		}
+		c.replica.send(owner, m)
 	}
 }
 
-func (s *Shard) refuse(key *ledger.Key, why *Refusal) {
-	s.waiting.take(key, s.ledger.Hash(key), func(c *Call) { s.undecided(c.Ticket, why.Code, why.Detail) })
+// flush sends and starts whatever has gathered.
+func (c *calls) flush() {
+	c.dispatch()
+	c.startLookups()
+	for _, r := range c.refusals {
+		c.replica.send(r.to, r.Refusal)
+	}
+	c.refusals = nil
 }
 
-func (s *Shard) tickCalls() {
-	w, now, why := &s.waiting, s.now.Mono, ""
-	w.sweep(now.Add(-MaxWait), func(c *Call) {
+func (c *calls) tick() {
+	w, why := &c.waiting, ""
+	w.sweep(c.now.Add(-MaxWait), func(call *Call) {
 		if why == "" {
-			why = s.whyWaiting()
+			why = c.replica.whyWaiting()
 		}
-		s.undecided(c.Ticket, Unavailable, why)
+		c.undecided(call.Ticket, Unavailable, why)
 	})
-	s.judgeCongestion()
-	// An owner that is slow, but answering, would only be made slower.
-	if s.following.serving && w.calls.Len() > 0 && !s.crawling() && now.Since(max(w.oldest().since, w.rewoundAt)) > forwardAgainAfter {
-		w.rewind(now)
+	c.expireLookups()
+	waited := func(since lease.Instant) time.Duration {
+		if w.calls.Len() == 0 {
+			return 0
+		}
+		return c.now.Since(max(w.oldest().since, since))
 	}
+	c.limiter.judge(c.now, waited(c.servedSince) > congestedAfter && !w.overtaken() && c.replica.ownerAlive())
+	// An owner that is slow, but working through these calls, would only be made slower.
+	crawling := c.limiter.congested && c.limiter.window > 0 && !w.overtaken()
+	if waited(w.rewoundAt) > forwardAgainAfter && !crawling && c.replica.forwardTo() != 0 {
+		w.rewind(c.now)
+	}
+}
+
+// refuse leaves a call undecided, and says so wherever it waits.
+func (c *calls) refuse(q *queued, code Code, why string) {
+	switch q.from {
+	case 0:
+		c.undecided(q.Ticket, code, why)
+	case c.self:
+		c.onRefusal(&Refusal{code, []ledger.Key{q.Request.Key}, why})
+	default:
+		for _, r := range c.refusals {
+			if r.to == q.from && r.Detail == why && len(r.Keys) < maxForward {
+				r.Keys = append(r.Keys, q.Request.Key)
+				return
+			}
+		}
+		c.refusals = append(c.refusals, refusal{q.from, &Refusal{code, []ledger.Key{q.Request.Key}, why}})
+	}
+}
+
+func (c *calls) refuseMending(q *queued) {
+	c.refuse(q, Unavailable, c.self.String()+" is mending the part of its disk that this request needs")
+}
+
+func (c *calls) onRefusal(m *Refusal) {
+	for i := 0; i < len(m.Keys) && c.waiting.open > 0; i++ {
+		c.waiting.take(&m.Keys[i], c.ledger.Hash(&m.Keys[i]), func(call *Call) { c.undecided(call.Ticket, m.Code, m.Detail) })
+	}
+}
+
+func (c *calls) reply(t Ticket, a Answer) { c.out.Replies = append(c.out.Replies, Reply{t, a}) }
+
+// undecided tells a caller to send its request again.
+func (c *calls) undecided(t Ticket, code Code, detail string) {
+	c.reply(t, Answer{Code: code, Detail: detail, RetryAfter: retryHint})
 }

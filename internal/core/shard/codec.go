@@ -63,6 +63,8 @@ func readRenewal(r *wire.Reader) lease.Renewal {
 
 func readTrust(r *wire.Reader) lease.Trust { return lease.Trust(r.UintUpTo(uint64(lease.Vouched))) }
 
+func readMemory(r *wire.Reader) lease.Memory { return lease.Memory(r.UintUpTo(uint64(lease.Lost))) }
+
 func appendCursors(b []byte, c Cursors) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(b, c.Committed), c.Released), c.InBoth)
 	return wire.Bool(wire.Uint(wire.Uint(wire.Uint(b, c.Near), c.Paired), c.Partner), c.PartnerWaits)
@@ -116,13 +118,13 @@ func (m *Notice) read(r *wire.Reader)    { m.Cursors = readCursors(r) }
 
 func (*Report) kind() byte { return kindReport }
 
-func (m *Report) flags() [7]*bool {
-	return [...]*bool{&m.Amnesiac, &m.Stalled, &m.Behind, &m.Resting, &m.Full, &m.Claims, &m.Asking}
+func (m *Report) flags() [6]*bool {
+	return [...]*bool{&m.Stalled, &m.Behind, &m.Resting, &m.Full, &m.Claims, &m.Asking}
 }
 
 func (m *Report) append(b []byte) []byte {
 	b = appendTrimPoint(wire.Word(wire.Uint(b, int64(m.SentAt)), uint64(m.Wall)), m.Committed)
-	b = quorum.AppendNodes(appendPoint(appendPoint(wire.Uint(b, m.Trust), m.End), m.Settled), m.Hears)
+	b = quorum.AppendNodes(appendPoint(appendPoint(wire.Uint(wire.Uint(b, m.Trust), m.Memory), m.End), m.Settled), m.Hears)
 	b = wire.Uint(appendRenewal(wire.Uint(wire.Uint(b, m.Holder), m.BoundFor), m.Accepted), m.Heir)
 	for _, flag := range m.flags() {
 		b = wire.Bool(b, *flag)
@@ -132,7 +134,7 @@ func (m *Report) append(b []byte) []byte {
 
 func (m *Report) read(r *wire.Reader) {
 	m.SentAt, m.Wall, m.Committed = lease.Instant(r.UintUpTo(math.MaxInt64)), ledger.Micros(r.Word()), readTrimPoint(r)
-	m.Trust, m.End, m.Settled, m.Hears = readTrust(r), readPoint(r), readPoint(r), quorum.ReadNodes(r)
+	m.Trust, m.Memory, m.End, m.Settled, m.Hears = readTrust(r), readMemory(r), readPoint(r), readPoint(r), quorum.ReadNodes(r)
 	m.Holder, m.BoundFor = quorum.ReadNode(r), time.Duration(r.UintUpTo(uint64(time.Hour)))
 	m.Accepted, m.Heir = readRenewal(r), quorum.ReadNode(r)
 	for _, flag := range m.flags() {
@@ -147,11 +149,11 @@ func (m *VoteRequest) read(r *wire.Reader)    { m.End, m.Unanimous = readPoint(r
 func (*Vote) kind() byte { return kindVote }
 
 func (m *Vote) append(b []byte) []byte {
-	return wire.Bool(wire.Uint(wire.Word(b, m.For), m.Trust), m.Amnesiac)
+	return wire.Uint(wire.Uint(wire.Word(b, m.For), m.Trust), m.Memory)
 }
 
 func (m *Vote) read(r *wire.Reader) {
-	m.For, m.Trust, m.Amnesiac = topology.Boot(r.Word()), readTrust(r), r.Bool()
+	m.For, m.Trust, m.Memory = topology.Boot(r.Word()), readTrust(r), readMemory(r)
 }
 
 func (*Append) kind() byte { return kindAppend }

@@ -21,9 +21,9 @@ var (
 	someBodies  = []Body{
 		&Renewal{lease.Renewal{Round: 1, SentAt: 2}, someCursors, true, Admission{3, 4}, &TrimPoint{Point{5, 6}, someMembers, someGrant}},
 		&Notice{someCursors},
-		&Report{7, 8, lease.Admitted, true, Point{1, 2}, Point{5, 2}, &TrimPoint{Point{5, 6}, someMembers, someGrant}, someNodes, true, true, false, true, someNodes[0], time.Second, lease.Renewal{Round: 3, SentAt: 4}, false, someNodes[1], true},
+		&Report{7, 8, lease.Admitted, lease.Old, Point{1, 2}, Point{5, 2}, &TrimPoint{Point{5, 6}, someMembers, someGrant}, someNodes, true, true, false, true, someNodes[0], time.Second, lease.Renewal{Round: 3, SentAt: 4}, false, someNodes[1], true},
 		&VoteRequest{Point{1, 2}, true},
-		&Vote{7, lease.Vouched, true},
+		&Vote{7, lease.Vouched, lease.Lost},
 		&Append{Prev: Point{1, 2}, Entries: []Entry{{Point{2, 3}, []byte("x")}}, Cursors: someCursors},
 		&Ack{2, 1, true, Point{2, 3}},
 		&Forward{[]ledger.Request{{Op: ledger.Resolve, Key: someKey}}},

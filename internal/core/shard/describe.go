@@ -30,7 +30,7 @@ func (s *Shard) Status() Status {
 	st := Status{
 		Shard: s.cfg.Shard, Owner: s.following.owner, Grant: s.grant, Lease: s.promise.Left(s.now.Mono),
 		Members: s.members, Base: s.log.base.Index, Last: s.log.last, Committed: s.committed, Released: s.released, Applied: s.applied(),
-		Horizon: s.horizon(), Waiting: s.waitingFor(), Amnesiac: s.voter().Amnesiac,
+		Horizon: s.horizon(), Waiting: s.waitingFor(), Amnesiac: s.voter().Amnesiac(),
 	}
 	st.Role, st.Epoch = s.Role()
 	if r := s.reign; r != nil {
@@ -56,10 +56,6 @@ func (s *Shard) whyWaiting() string {
 		why = "its owner has not answered in time"
 	}
 	return fmt.Sprintf("shard %v, as %v sees it: %s", s.cfg.Shard, s.cfg.Self, why)
-}
-
-func (s *Shard) whyMending() string {
-	return fmt.Sprintf("%v is mending the part of its disk that this request needs", s.cfg.Self)
 }
 
 func (s *Shard) waitingFor() string {
@@ -91,7 +87,7 @@ func (s *Shard) anyHealthy(site topology.Site) bool {
 // waitingForVotes names the voters that stand between the shard and an election.
 func (s *Shard) waitingForVotes() string {
 	// A follower hears only its owner. The others are not silent until they have been asked.
-	asked := s.now.Mono.Since(s.election.contentAt) >= s.cfg.silence()
+	asked := s.now.Mono.Since(s.contentAt) >= s.cfg.silence()
 	var silent, stalled, full, restarted, amnesiac []string
 	for _, n := range s.members.All() {
 		p, st := s.peer(n), s.standing()
@@ -108,7 +104,7 @@ func (s *Shard) waitingForVotes() string {
 			full = append(full, n.String())
 		case st.Stalled:
 			stalled = append(stalled, n.String())
-		case st.Amnesiac:
+		case st.Amnesiac():
 			amnesiac = append(amnesiac, n.String())
 		case st.Trust != lease.Vouched:
 			restarted = append(restarted, n.String())
@@ -133,7 +129,7 @@ func (s *Shard) waitingForVotes() string {
 	switch {
 	case s.stranded():
 		why += "; no remaining replica has the entries before the witness's, so only recover --accept-loss can go on"
-	case asked && len(amnesiac) > 0 && len(silent)+len(stalled) == 0 && !s.members.Majority(s.vouched):
+	case asked && len(amnesiac) > 0 && len(silent)+len(stalled) == 0 && !s.members.Majority(s.vouched) && !s.everyoneCouldElect():
 		why += "; nobody is left to vouch for those, and the cluster may have moved on to other nodes: start any that are down, or else run homeward recover --without " +
 			strings.Join(amnesiac, ",")
 	}

@@ -40,15 +40,6 @@ const (
 	ReadKinds
 )
 
-// Finish hands back a read that has run.
-func (s *Shard) Finish(now Time, r *Read) {
-	s.observe(now)
-	r.then()
-}
-
-func (s *Shard) TakeCalls(Time) int { return 0 }
-func (s *Shard) HasCalls() bool     { return false }
-
 // Reply is an answer and its address.
 type Reply struct {
 	Ticket
@@ -91,11 +82,4 @@ func (s *Shard) message(to topology.NodeID, body Body) Message {
 
 func (s *Shard) send(to topology.NodeID, body Body) {
 	s.out.Sends = append(s.out.Sends, s.message(to, body))
-}
-
-func (s *Shard) reply(t Ticket, a Answer) { s.out.Replies = append(s.out.Replies, Reply{t, a}) }
-
-// undecided tells a caller to send its request again.
-func (s *Shard) undecided(t Ticket, code Code, detail string) {
-	s.reply(t, Answer{Code: code, Detail: detail, RetryAfter: retryHint})
 }

@@ -1,8 +1,6 @@
 package shard
 
 import (
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
@@ -74,11 +72,9 @@ func (s *Shard) onAppend(p *peer, epoch topology.Epoch, m *Append) {
 		s.mustAgree(prev)
 	}
 	if prev.Index < s.committed {
-		s.acknowledge(p.node, &Ack{Index: max(prev.Index, s.log.base.Index)})
+		s.onStored(p.node, &Ack{Index: max(prev.Index, s.log.base.Index)})
 	} else {
-		msg := s.fromPeer(pb.MsgApp, p.node, prev)
-		msg.Entries, msg.commit = toRaft(entries), m.Cursors.Committed
-		s.step(msg)
+		s.raft.onAppend(p.node, prev, entries, m.Cursors.Committed)
 	}
 	s.learn(p, m.Cursors)
 	s.inherit()
@@ -92,17 +88,16 @@ func (s *Shard) mustAgree(p Point) {
 	}
 }
 
-// replaceAfter makes way for a newer epoch's entries.
-func (s *Shard) replaceAfter(last uint64) {
+// onReplacing makes way for a newer epoch's entries.
+func (s *Shard) onReplacing(last uint64) {
 	if last < s.applied() {
 		invariant.Must(ErrDiverged)
 	}
-	s.log.truncate(last)
 	s.saving.unsync(last)
 }
 
-// acknowledge answers an Append, once what it brought is synced.
-func (s *Shard) acknowledge(to topology.NodeID, ack *Ack) {
+// onStored answers an Append, once what it brought is synced.
+func (s *Shard) onStored(to topology.NodeID, ack *Ack) {
 	if ack.Base = s.log.base.Index; !ack.Rejected {
 		s.following.matched = max(s.following.matched, ack.Index)
 		if near := &s.following.near; near.partnerWaits {
@@ -123,15 +118,8 @@ func (s *Shard) learn(owner *peer, c Cursors) {
 	s.released, s.inBoth = max(s.released, c.Released), max(s.inBoth, c.InBoth)
 	s.following.near.learn(c)
 	if committed := min(c.Committed, s.following.matched); committed > s.committed {
-		s.commitTo(owner, committed)
+		s.raft.commitTo(owner.node, committed)
 	}
-}
-
-// commitTo tells Raft, on another replica's word, that this log is committed up to index.
-func (s *Shard) commitTo(from *peer, index uint64) {
-	m := s.fromPeer(pb.MsgHeartbeat, from.node, Point{})
-	m.commit = index
-	s.step(m)
 }
 
 func (s *Shard) tickFollower() {

@@ -125,9 +125,11 @@ func (s *Shard) passOn() {
 // betterElectAgain is for a witness that has waited in vain for a majority to be vouched
 // for. They may need old entries that it has forgotten. An election by everyone needs none.
 func (s *Shard) betterElectAgain() bool {
-	if s.now.Mono.Since(s.reign.since) < s.cfg.patience() {
-		return false
-	}
+	return s.now.Mono.Since(s.reign.since) >= s.cfg.patience() && s.everyoneCouldElect()
+}
+
+// everyoneCouldElect reports whether the replicas that answer would make a unanimous mandate.
+func (s *Shard) everyoneCouldElect() bool {
 	var voters []lease.Voter
 	for _, st := range s.poll().Standings {
 		voters = append(voters, st.Voter)

@@ -2,10 +2,12 @@ package shard
 
 import (
 	"errors"
+	"slices"
 	"sort"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kestrel-odds/homeward/internal/base/fifo"
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
@@ -20,6 +22,9 @@ const (
 	entryMembers                 // The members from here on.
 	entryOrigin                  // The backup that the log was restored from. Only ever the first.
 )
+
+// Batch returns the entry's records, in the ledger's format, if it has any.
+func (e Entry) Batch() []byte { return batchOf(e.Data) }
 
 // batchOf returns the records in an entry's data, if it has any.
 func batchOf(data []byte) []byte {
@@ -45,8 +50,13 @@ type replicaLog struct {
 	last   uint64  // Its last index.
 	epochs []Point // The first entry of each epoch. The oldest may lie before base.
 
-	tail      fifo[*pb.Entry] // Ends at last.
+	tail      fifo.Queue[*pb.Entry] // Ends at last.
 	tailBytes int
+
+	// affairs holds the entries other than batches that have left the tail before they
+	// were committed. A commit must act on them, and cannot wait for the disk.
+	affairs []Entry
+	cuts    uint64 // Counts the times that entries have been dropped from the end.
 
 	written uint64 // Entries up to here have been handed to the disk,
 	synced  uint64 // and up to here the disk has confirmed them.
@@ -59,7 +69,7 @@ func newReplicaLog(stored Stored, disk Log) replicaLog {
 }
 
 func (l *replicaLog) end() Point        { return l.point(l.last) }
-func (l *replicaLog) tailStart() uint64 { return l.last + 1 - uint64(l.tail.len()) }
+func (l *replicaLog) tailStart() uint64 { return l.last + 1 - uint64(l.tail.Len()) }
 
 // knows reports whether the epoch of the entry at index can be told.
 func (l *replicaLog) knows(index uint64) bool { return l.base.Index <= index && index <= l.last }
@@ -87,39 +97,83 @@ func (l *replicaLog) append(e *pb.Entry) {
 	if epoch := topology.Epoch(e.GetTerm()); len(l.epochs) == 0 || l.epochs[len(l.epochs)-1].Epoch != epoch {
 		l.epochs = append(l.epochs, Point{l.last, epoch})
 	}
-	l.tail.push(e)
+	l.tail.Push(e)
 	l.tailBytes += len(e.Data)
 }
 
 // truncate drops the entries after last, which a newer epoch is about to replace.
 func (l *replicaLog) truncate(last uint64) {
-	for ; l.last > last && l.tail.len() > 0; l.last-- {
-		l.tailBytes -= len(l.tail.popBack().Data)
+	for ; l.last > last && l.tail.Len() > 0; l.last-- {
+		l.tailBytes -= len(l.tail.PopBack().Data)
 	}
 	for len(l.epochs) > 0 && l.epochs[len(l.epochs)-1].Index > last {
 		l.epochs = l.epochs[:len(l.epochs)-1]
 	}
+	l.affairs = slices.DeleteFunc(l.affairs, func(e Entry) bool { return e.Index > last })
+	l.cuts++
 	l.last, l.written, l.synced = last, min(l.written, last), min(l.synced, last)
 }
 
 // forget drops the entries up to a synced index.
 func (l *replicaLog) forget(index uint64) {
 	l.base, l.rebased = l.point(index), true
-	for l.tail.len() > 0 && l.tailStart() <= index {
-		l.tailBytes -= len(l.tail.pop().Data)
+	for l.tail.Len() > 0 && l.tailStart() <= index {
+		l.tailBytes -= len(l.tail.Pop().Data)
 	}
 }
 
 // restart empties the log, and carries on after base.
 func (l *replicaLog) restart(base Point) {
-	*l = replicaLog{disk: l.disk, base: base, last: base.Index, written: base.Index, rebased: true, reset: true}
+	*l = replicaLog{disk: l.disk, cuts: l.cuts + 1, base: base, last: base.Index, written: base.Index, rebased: true, reset: true}
 }
 
 // evict frees the memory of synced entries, preferring those up to done.
-func (l *replicaLog) evict(done uint64) {
-	for l.tailStart() <= l.synced && (l.tailBytes > maxTailBytes || l.tail.len() > tailEntries && l.tailStart() <= done) {
-		l.tailBytes -= len(l.tail.pop().Data)
+func (l *replicaLog) evict(done, committed uint64) {
+	for l.tailStart() <= l.synced && (l.tailBytes > maxTailBytes || l.tail.Len() > tailEntries && l.tailStart() <= done) {
+		e := fromRaft(l.tail.Pop())
+		l.tailBytes -= len(e.Data)
+		l.keepIfAffair(e)
 	}
+	l.affairs = slices.DeleteFunc(l.affairs, func(e Entry) bool { return e.Index <= committed })
+}
+
+func (l *replicaLog) keepIfAffair(e Entry) {
+	if len(e.Data) > 0 && e.Data[0] != entryBatch {
+		l.affairs = append(l.affairs, e)
+	}
+}
+
+// loadOutline finds the affairs among the entries that are not known to be committed. It
+// reads the disk, and so is only for a boot. They are seldom more than a second's worth.
+func (l *replicaLog) loadOutline(committed uint64) error {
+	for next := committed + 1; next <= l.last; {
+		entries, err := l.disk.Entries(next, l.last+1, replayBytes)
+		if err != nil {
+			return err
+		}
+		l.mustHold(next, entries)
+		for _, e := range entries {
+			l.keepIfAffair(e)
+		}
+		next += uint64(len(entries))
+	}
+	return nil
+}
+
+// outline returns some uncommitted entries from lo on, where lo lies before the tail.
+// Batches come without their data.
+func (l *replicaLog) outline(lo, hi uint64) []Entry {
+	const most = 4096
+	entries := make([]Entry, min(hi, l.tailStart(), lo+most)-lo)
+	for i := range entries {
+		entries[i].Point = l.point(lo + uint64(i))
+	}
+	for _, e := range l.affairs {
+		if i := e.Index - lo; i < uint64(len(entries)) {
+			entries[i] = e
+		}
+	}
+	return entries
 }
 
 // takeWrite returns what the disk has yet to be told, if anything.
@@ -138,7 +192,7 @@ func (l *replicaLog) takeWrite() (w Write, ok bool) {
 	return w, ok
 }
 
-func (l *replicaLog) cached(index uint64) *pb.Entry { return *l.tail.at(int(index - l.tailStart())) }
+func (l *replicaLog) cached(index uint64) *pb.Entry { return *l.tail.At(int(index - l.tailStart())) }
 
 // mending reports whether a read must be tried again later. It panics on any other error.
 func mending(err error) bool {
@@ -148,15 +202,25 @@ func mending(err error) bool {
 	return err != nil
 }
 
-// fromDisk reads entries from lo on, where lo lies before the tail.
-func (l *replicaLog) fromDisk(lo, hi uint64, maxBytes int) ([]Entry, error) {
-	entries, err := l.disk.Entries(lo, min(hi, l.tailStart()), maxBytes)
+// fromTail returns entries from lo up to hi: always the first, and then as many as fit in maxBytes.
+func (l *replicaLog) fromTail(lo, hi, maxBytes uint64) (entries []*pb.Entry) {
+	for i, size := lo, uint64(0); i < hi; i++ {
+		e := l.cached(i)
+		if size += uint64(len(e.Data)); size > maxBytes && i > lo {
+			break
+		}
+		entries = append(entries, e)
+	}
+	return entries
+}
+
+// mustHold checks entries that were read from the disk, starting at lo.
+func (l *replicaLog) mustHold(lo uint64, entries []Entry) {
 	for i, e := range entries {
 		if want := l.point(lo + uint64(i)); e.Point != want {
 			invariant.Fail("the disk returned entry %v for %v", e.Point, want)
 		}
 	}
-	return entries, err
 }
 
 // Cached implements ledger.Batches.

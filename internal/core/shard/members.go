@@ -3,8 +3,6 @@ package shard
 import (
 	"slices"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 )
@@ -19,7 +17,7 @@ func (s *Shard) Steer(rank []topology.NodeID) { s.rank = rank }
 // never learn of it, and would look for an owner for ever. But while the driver
 // knows of no owner, it cannot tell that the move is over, or that it has no vote to give.
 func (s *Shard) Needed(now Time, ownerless bool) bool {
-	return slices.Contains(s.rank, s.cfg.Self) || s.reign != nil || len(s.arrivals)+s.waiting.calls.Len() > 0 ||
+	return slices.Contains(s.rank, s.cfg.Self) || s.reign != nil || !s.calls.idle() ||
 		s.following.owner != 0 || now.Mono < s.renewedUntil ||
 		ownerless && (s.log.last > 0 || now.Mono < s.askedUntil)
 }
@@ -93,34 +91,17 @@ func (s *Shard) stillJoining(node topology.NodeID) bool {
 func (s *Shard) learnMembers(from *peer, epoch topology.Epoch, settled Point) {
 	if settled.Index > s.committed && s.log.holds(settled) && s.canvassing() && s.election.campaign == nil {
 		s.adopt(epoch) // An owner from before the commit may not know of it, and must not be heard again.
-		s.commitTo(from, settled.Index)
+		s.raft.commitTo(from.node, settled.Index)
 	}
 }
 
 // changeMembers puts a committed step into effect.
 func (s *Shard) changeMembers(next quorum.Members) {
-	change := &pb.ConfChangeV2{} // With no changes in it, this ends a swap.
-	for _, n := range s.members.All() {
-		if !s.members.Joint() && !slices.Contains(next.Voters, n) && !slices.Contains(next.Learners, n) {
-			change.Changes = append(change.Changes, confChange(pb.ConfChangeRemoveNode, n))
-		}
-	}
 	for _, n := range next.Learners {
-		change.Changes = append(change.Changes, confChange(pb.ConfChangeAddLearnerNode, n))
 		s.peer(n).progress = progress{}
 	}
-	if next.Joint() {
-		change.Transition = pb.ConfChangeTransitionJointExplicit.Enum()
-		for _, n := range next.Voters {
-			change.Changes = append(change.Changes, confChange(pb.ConfChangeAddNode, n))
-		}
-	}
-	s.raft.ApplyConfChange(change)
+	s.raft.changeMembers(s.members, next)
 	s.members, s.membersAt, s.saving.stateChanged = next, s.committed, true
 	s.meetMembers()
 	s.event(EventMembers, "%+v", next)
-}
-
-func confChange(typ pb.ConfChangeType, node topology.NodeID) *pb.ConfChangeSingle {
-	return &pb.ConfChangeSingle{Type: typ.Enum(), NodeId: new(uint64(node))}
 }

@@ -69,12 +69,12 @@ type Notice struct{ Cursors Cursors }
 // Report is a replica's standing. It answers a renewal, and goes to all members
 // while there is no owner.
 type Report struct {
-	SentAt   lease.Instant
-	Wall     ledger.Micros
-	Trust    lease.Trust
-	Amnesiac bool
-	End      Point
-	Settled  Point // Committed, and no earlier than its last change of members.
+	SentAt  lease.Instant
+	Wall    ledger.Micros
+	Trust   lease.Trust
+	Memory  lease.Memory
+	End     Point
+	Settled Point // Committed, and no earlier than its last change of members.
 	// Committed is sent only by a full replica, during a recovery that accepts loss. See rewind.
 	Committed *TrimPoint
 	Hears     []topology.NodeID
@@ -101,9 +101,9 @@ type VoteRequest struct {
 
 // Vote grants a VoteRequest. A refusal is silence.
 type Vote struct {
-	For      topology.Boot // So that a candidate's next boot cannot use it.
-	Trust    lease.Trust
-	Amnesiac bool
+	For    topology.Boot // So that a candidate's next boot cannot use it.
+	Trust  lease.Trust
+	Memory lease.Memory
 }
 
 // Append carries the entries that follow Prev.

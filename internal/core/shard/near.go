@@ -89,6 +89,6 @@ func (s *Shard) releaseNear() {
 	if f.owner == 0 || index <= s.released || !s.log.holds(Point{index, s.epoch}) {
 		return
 	}
-	s.commitTo(s.peer(f.owner), index)
+	s.raft.commitTo(f.owner, index)
 	s.released, s.inBoth = index, max(s.inBoth, index)
 }

@@ -1,10 +1,6 @@
 package shard
 
 import (
-	"slices"
-
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
@@ -18,14 +14,14 @@ type reign struct {
 	lease   *lease.Lease
 	grantAt uint64
 	draft   *ledger.Draft // Nil until the grant is released and applied.
-	scratch []byte        // For sealing batches.
+	intake  intake
+	scratch []byte // For sealing batches.
 
 	copied   uint64 // How far a majority has the log,
 	copiedAt lease.Instant
 
 	standIn standIn
 	skipped uint64 // A witness has acknowledged up to here without holding the entries.
-	reads   fifo[ownerRead]
 
 	clockAgreedAt lease.Instant // When its wall clock was last not outvoted.
 
@@ -43,12 +39,7 @@ func (s *Shard) beginReign(c *campaign) {
 }
 
 // proposeGrant writes the epoch's first record.
-func (s *Shard) proposeGrant(c *campaign, mandate lease.Mandate) {
-	grant := Grant{Epoch: s.epoch, Owner: s.cfg.Self}
-	for _, v := range c.votes {
-		grant.Voters = append(grant.Voters, v.Node)
-	}
-	slices.Sort(grant.Voters)
+func (s *Shard) proposeGrant(grant Grant, mandate lease.Mandate) {
 	s.reign.grantAt = s.propose(appendGrant([]byte{entryGrant}, grant))
 	s.event(EventElected, "%v, by %v", mandate, grant.Voters)
 
@@ -56,8 +47,8 @@ func (s *Shard) proposeGrant(c *campaign, mandate lease.Mandate) {
 	// whatever the others forgot. The grant then vouches for each that voted.
 	if mandate != lease.Majority {
 		s.admit(Admission{Boot: s.cfg.Boot, Index: s.reign.grantAt})
-		for _, v := range c.votes {
-			s.peer(v.Node).vouchAt = s.reign.grantAt
+		for _, n := range grant.Voters {
+			s.peer(n).vouchAt = s.reign.grantAt
 		}
 	}
 	s.renew()
@@ -80,17 +71,17 @@ func (s *Shard) startFromReports() {
 // from their promises.
 func (s *Shard) stepDown(why string) {
 	s.event(EventSteppedDown, "%s", why)
-	s.setbacks.Add(s.now.Mono)
+	s.election.setbacks.Add(s.now.Mono)
 	s.abdicate(0)
 }
 
 func (s *Shard) abdicate(heir topology.NodeID) {
-	s.failReads()
+	s.calls.failReads()
 	if s.reign.draft != nil {
 		s.ledger.DropDraft()
 	}
 	s.reign = nil
-	s.demote()
+	s.raft.demote()
 	report := s.report()
 	report.Heir = heir
 	s.broadcast(report)
@@ -137,40 +128,41 @@ func (s *Shard) onAck(p *peer, m *Ack) {
 	if !m.Rejected {
 		s.reign.skipped = max(s.reign.skipped, min(m.Base, m.Index))
 	}
-	msg := s.fromPeer(pb.MsgAppResp, p.node, Point{m.Index, m.Hint.Epoch})
-	msg.reject, msg.rejectHint = m.Rejected, m.Hint.Index
 	p.probing = m.Rejected
-	s.step(msg)
+	s.raft.onAck(p.node, m)
 	p.probing = false
 }
 
-// sendAppend sends one of Raft's appends, or holds it back if it is for the witness.
+// propose appends an entry to the owner's log, and returns its index. It copies data.
+func (s *Shard) propose(data []byte) uint64 {
+	s.raft.propose(data)
+	s.reign.stamp(s.log.last, s.now.Mono)
+	return s.log.last
+}
+
+// onAppendReady sends one of Raft's appends, or holds it back if it is for the witness.
 // Most have no entries, and only tell of a commit. Those are dropped: the next
 // message carries the cursors anyway.
-func (s *Shard) sendAppend(m *pb.Message) {
-	p := s.peer(topology.NodeID(m.GetTo()))
-	if len(m.Entries) == 0 && !p.probing {
+func (s *Shard) onAppendReady(to topology.NodeID, a *Append) {
+	p := s.peer(to)
+	if len(a.Entries) == 0 && !p.probing {
 		return
 	}
-	// Catch-up has a connection of its own. Each change of connection may
-	// reorder messages, so the way back is narrower than the way in.
-	if m.GetIndex()+uint64(len(m.Entries))+behindEntries < s.log.last {
+	// Catch-up has a connection of its own, and each change of connection may reorder
+	// messages. So there is hysteresis: a replica must be closer to leave that connection
+	// than it was when it joined it.
+	if a.Prev.Index+uint64(len(a.Entries))+behindEntries < s.log.last {
 		p.bulk = true
 	} else if p.match+behindEntries/2 >= s.log.last {
 		p.bulk = false
 	}
-	a := &Append{
-		Prev:    Point{m.GetIndex(), topology.Epoch(m.GetLogTerm())},
-		Entries: make([]Entry, len(m.Entries)), Cursors: s.cursors(p), Bulk: p.bulk,
-	}
 	// A follower must never hold two changes of members without knowing that
 	// the first is committed, so Raft's own figure goes with the entries.
-	a.Cursors.Committed = m.GetCommit()
-	for i, e := range m.Entries {
-		a.Entries[i] = fromRaft(e)
-	}
+	committed := a.Cursors.Committed
+	a.Cursors, a.Bulk = s.cursors(p), p.bulk
+	a.Cursors.Committed = committed
 	if p.node.Site() == topology.Witness && len(a.Entries) > 0 {
-		p.spare.held.push(heldAppend{a, s.now.Mono})
+		p.holdBack.held.Push(heldAppend{a, s.now.Mono})
 	} else {
 		p.sent = a.Prev.Index + uint64(len(a.Entries))
 		s.send(p.node, a)
@@ -181,7 +173,7 @@ func (s *Shard) sendAppend(m *pb.Message) {
 // case a message was lost. It stands in for Raft's heartbeat.
 func (s *Shard) nudge() {
 	for _, p := range s.peers {
-		if p.match == s.log.last || s.now.Mono < p.nudgeAt || p.spare.held.len() > 0 || !s.answering(p) || p.standing.Trust == lease.Suspect {
+		if p.match == s.log.last || s.now.Mono < p.nudgeAt || p.holdBack.held.Len() > 0 || !s.answering(p) || p.standing.Trust == lease.Suspect {
 			continue
 		}
 		p.nudgeAt = s.now.Mono.Add(nudgeEvery)
@@ -192,7 +184,7 @@ func (s *Shard) nudge() {
 			continue
 		}
 		p.probing = true
-		s.step(s.fromPeer(pb.MsgHeartbeatResp, p.node, Point{}))
+		s.raft.nudge(p.node)
 		p.probing = false
 	}
 }
@@ -239,12 +231,12 @@ func (s *Shard) flushOwner() (more bool) {
 		s.onServing()
 		s.event(EventServing, "from entry %d", r.grantAt)
 	}
-	if news || s.readsNeedRound() {
+	if news || s.calls.readsNeedRound() {
 		s.renew()
 	}
-	more = s.answerReads()
+	more = s.calls.confirmReads()
 	s.notify()
-	s.spareWitnesses()
+	s.flushHeldBack()
 	s.tryHandOver()
 	return more
 }

@@ -37,10 +37,10 @@ type progress struct {
 
 	padding int // The entries that lengthenFor last added for it.
 
-	nudgeAt lease.Instant // When to ask after it, if it is still short.
-	probing bool          // Raft's next Append to it matters, even if it is empty.
-	bulk    bool          // It is catching up.
-	spare   spare         // For the witness.
+	nudgeAt  lease.Instant // When to ask after it, if it is still short.
+	probing  bool          // Raft's next Append to it matters, even if it is empty.
+	bulk     bool          // It is catching up.
+	holdBack holdBack      // For the witness.
 
 	wants      uint64 // It holds calls whose records lie at or before this entry.
 	told       uint64 // It can release entries up to here by itself,
@@ -101,7 +101,7 @@ func (s *Shard) clockOff() bool {
 func (s *Shard) standing() lease.Standing {
 	st := lease.Standing{
 		Voter: s.voter(), End: lease.LogEnd(s.log.end()), Promise: s.promise,
-		Stalled: s.stalled(), Behind: s.behind(), Resting: s.unwilling() || s.setbacks.Resting(s.now.Mono) || s.clockOff(),
+		Stalled: s.stalled(), Behind: s.behind(), Resting: s.unwilling() || s.election.setbacks.Resting(s.now.Mono) || s.clockOff(),
 	}
 	if s.reign != nil {
 		st.Promise = lease.Promise{Holder: s.cfg.Self, Until: s.now.Mono.Add(s.cfg.Lease)}
@@ -128,7 +128,7 @@ func (s *Shard) report() *Report {
 	}
 	return &Report{
 		Committed: committed,
-		SentAt:    s.now.Mono, Wall: s.now.Wall, Trust: st.Trust, Amnesiac: st.Amnesiac, End: Point(st.End), Hears: st.Hears,
+		SentAt:    s.now.Mono, Wall: s.now.Wall, Trust: st.Trust, Memory: st.Memory, End: Point(st.End), Hears: st.Hears,
 		Settled: s.log.point(max(s.membersAt, s.log.base.Index)),
 		Stalled: st.Stalled, Behind: st.Behind, Resting: st.Resting, Full: s.self.full,
 		Holder: st.Promise.Holder, BoundFor: st.Promise.Left(s.now.Mono),
@@ -152,18 +152,18 @@ func (s *Shard) onReport(p *peer, epoch topology.Epoch, m *Report) {
 	p.reported, p.reportedAt, p.epoch, p.full, p.settled = true, s.now.Mono, epoch, m.Full, m.Settled
 	delay := s.cfg.silence()
 	if s.reign != nil && epoch == s.epoch && m.Accepted.Round > 0 {
-		delay = s.now.Mono.Since(m.Accepted.SentAt)
+		delay = min(s.now.Mono.Since(m.Accepted.SentAt), s.cfg.Lease)
 	}
 	p.committed, p.clock = m.Committed, lease.ReadWallClock(p.node, sinceUnixEpoch(m.Wall), s.now.Mono, delay)
 	p.standing = lease.Standing{
-		Voter: lease.Voter{Node: p.node, Trust: m.Trust, Amnesiac: m.Amnesiac},
+		Voter: lease.Voter{Node: p.node, Trust: m.Trust, Memory: m.Memory},
 		End:   lease.LogEnd(m.End), Hears: m.Hears, Stalled: m.Stalled, Behind: m.Behind, Resting: m.Resting,
 		// A bid takes time to arrive, and then waits for the promise to run out.
 		Promise: lease.Promise{Holder: m.Holder, Until: s.now.Mono.Add(m.BoundFor - RenewEvery)},
 	}
 	if s.promise.WaivedBy(p.node, p.boot, epoch, m.Claims) {
 		if p.node == s.following.owner && m.Heir == 0 && p.node.Site() == s.cfg.Self.Site() {
-			s.setbacks.Warn(s.now.Mono) // Its neighbour has lost the shard, perhaps by links that they share.
+			s.election.setbacks.Warn(s.now.Mono) // Its neighbour has lost the shard, perhaps by links that they share.
 		}
 		s.promise = lease.Promise{}
 		s.following.lose()

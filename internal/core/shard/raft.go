@@ -4,35 +4,65 @@ import (
 	"io"
 	"log"
 	"math"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 )
 
-// An owner stops sending to a replica that has this much unacknowledged.
 const (
+	// An owner stops sending to a replica that has this much unacknowledged.
 	maxInflightMessages = 512
 	maxInflightBytes    = 4 << 20
+	// maxAppendBytes bounds the entries of one Append. After an election only one is
+	// in flight to each replica, so it should cover what a busy shard's replica lacks.
+	maxAppendBytes = 1 << 20
 )
 
-// maxAppendBytes bounds the entries of one Append. After an election only one is
-// in flight to each replica, so it should cover what a busy shard's replica lacks.
-const maxAppendBytes = 1 << 20
+// replicator copies and repairs the log, by way of etcd's Raft library. No other file
+// sees the library's messages.
+//
+// A replica's Raft id is its node's id, and an epoch is a term. The library is never
+// ticked, so it changes term or role only when a method here tells it to. Several of
+// those lean on behaviour that the library does not promise, and raft_test.go pins each.
+type replicator struct {
+	self    topology.NodeID
+	log     *replicaLog
+	history *history
+	host    raftHost
 
-// startRaft starts the library on the replica's log. A replica's Raft id is its
-// node's id, and an epoch is a term. Since the library is never ticked, it
-// changes term or role only when this package tells it to.
-func (s *Shard) startRaft() (err error) {
-	s.raft, err = raft.NewRawNode(&raft.Config{
-		ID:                        uint64(s.cfg.Self),
+	node       *raft.RawNode
+	epoch      topology.Epoch
+	committing bool // The library is reading the log in order to commit, not to send.
+}
+
+// raftHost hears what follows from a call of the replicator, before that returns.
+type raftHost interface {
+	onVoted(topology.NodeID)
+	// onReplacing comes before a newer epoch's entries replace those after last.
+	onReplacing(last uint64)
+	// onCommitted gets every entry in order. A batch may come without its data.
+	onCommitted(Entry)
+	// onAppendReady gets an append for a follower, with only Cursors.Committed set.
+	onAppendReady(to topology.NodeID, a *Append)
+	// onStored gets the answer to an append. It must not be sent until the log is synced.
+	onStored(to topology.NodeID, a *Ack)
+}
+
+// start starts the library on the log, afresh.
+func (r *replicator) start(st *state) (err error) {
+	r.epoch = st.epoch
+	r.node, err = raft.NewRawNode(&raft.Config{
+		ID:                        uint64(r.self),
 		ElectionTick:              2, // Required, and unused.
 		HeartbeatTick:             1,
-		Storage:                   raftStorage{s},
-		Applied:                   s.committed,
+		Storage:                   raftStorage{r, st},
+		Applied:                   st.committed,
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             maxAppendBytes,
 		MaxCommittedSizePerReady:  math.MaxInt32,
@@ -49,6 +79,141 @@ type quietLogger struct{ *raft.DefaultLogger }
 
 func (quietLogger) Infof(string, ...any) {}
 
+// enter moves to a newer epoch, with a message that carries only its term.
+func (r *replicator) enter(epoch topology.Epoch) {
+	r.epoch = epoch
+	r.step(r.message(pb.MsgForgetLeader, r.self, Point{}))
+}
+
+// campaign moves to the next epoch, and votes for this replica.
+func (r *replicator) campaign() {
+	r.epoch++
+	invariant.Must(r.node.Campaign())
+	r.drain()
+}
+
+// vote votes for a candidate whose log ends at end.
+func (r *replicator) vote(candidate topology.NodeID, end Point) {
+	r.step(r.message(pb.MsgVote, candidate, end))
+}
+
+// win shows the library a campaign's votes. It would settle for any majority, so it
+// sees none until they make a mandate.
+func (r *replicator) win(voters []topology.NodeID) {
+	for _, n := range voters {
+		r.step(r.message(pb.MsgVoteResp, n, Point{}))
+	}
+	invariant.Check(r.leads(), "Raft does not accept %v as a majority", voters)
+}
+
+func (r *replicator) leads() bool { return r.node.BasicStatus().RaftState == raft.StateLeader }
+
+// demote turns a leader into a follower in the same term. The library has no call
+// for that, but it does so when two checks in a row find no quorum.
+func (r *replicator) demote() {
+	for range 2 {
+		invariant.Must(r.node.Step(&pb.Message{Type: pb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)}))
+	}
+	r.drain()
+	invariant.Check(!r.leads(), "Raft still leads after stepping down")
+}
+
+// propose appends an entry to a leader's log. Raft copies data.
+func (r *replicator) propose(data []byte) {
+	invariant.Must(r.node.Propose(data))
+	r.drain()
+}
+
+// onAppend takes a leader's entries.
+func (r *replicator) onAppend(from topology.NodeID, prev Point, entries []Entry, committed uint64) {
+	m := r.message(pb.MsgApp, from, prev)
+	m.Entries, m.commit = toRaft(entries), committed
+	r.step(m)
+}
+
+// onAck takes a follower's answer.
+func (r *replicator) onAck(from topology.NodeID, ack *Ack) {
+	m := r.message(pb.MsgAppResp, from, Point{ack.Index, ack.Hint.Epoch})
+	m.reject, m.rejectHint = ack.Rejected, ack.Hint.Index
+	r.step(m)
+}
+
+// commitTo says, on another replica's word, that this log is committed up to index.
+func (r *replicator) commitTo(from topology.NodeID, index uint64) {
+	m := r.message(pb.MsgHeartbeat, from, Point{})
+	m.commit = index
+	r.step(m)
+}
+
+// nudge has a leader send a follower one more append, even if it is waiting for an answer.
+func (r *replicator) nudge(follower topology.NodeID) {
+	r.step(r.message(pb.MsgHeartbeatResp, follower, Point{}))
+}
+
+// resume sends old entries, which have just been read, to the followers that wait for
+// some. A second nudge has the next ones read meanwhile.
+func (r *replicator) resume() {
+	for round := 0; round < 2 && r.leads(); round++ {
+		var starved []topology.NodeID
+		r.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+			// The library leaves out Inflights here, but marks a follower as paused when they are full.
+			if !p.MsgAppFlowPaused && p.Next < r.log.tailStart() && topology.NodeID(id) != r.self {
+				starved = append(starved, topology.NodeID(id))
+			}
+		})
+		for _, n := range starved {
+			r.nudge(n)
+		}
+	}
+}
+
+// forgetProgress makes a leader forget what a follower has acknowledged. Raft believes that
+// a replica never loses that, and would not send those entries again. Removing the replica
+// and adding it back, here only, clears the belief. In between, a majority takes as many
+// voters as before, because their number is odd. It cannot be done during a swap.
+func (r *replicator) forgetProgress(follower topology.NodeID, voter bool) {
+	add := pb.ConfChangeAddNode
+	if !voter {
+		add = pb.ConfChangeAddLearnerNode
+	}
+	for _, change := range []pb.ConfChangeType{pb.ConfChangeRemoveNode, add} {
+		r.node.ApplyConfChange(&pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{confChange(change, follower)}})
+	}
+	r.drain()
+}
+
+// changeMembers puts one committed step of a swap into effect. It is called from onCommitted.
+func (r *replicator) changeMembers(before, next quorum.Members) {
+	change := &pb.ConfChangeV2{} // With no changes in it, this ends a swap.
+	for _, n := range before.All() {
+		if !before.Joint() && !slices.Contains(next.Voters, n) && !slices.Contains(next.Learners, n) {
+			change.Changes = append(change.Changes, confChange(pb.ConfChangeRemoveNode, n))
+		}
+	}
+	for _, n := range next.Learners {
+		change.Changes = append(change.Changes, confChange(pb.ConfChangeAddLearnerNode, n))
+	}
+	if next.Joint() {
+		change.Transition = pb.ConfChangeTransitionJointExplicit.Enum()
+		for _, n := range next.Voters {
+			change.Changes = append(change.Changes, confChange(pb.ConfChangeAddNode, n))
+		}
+	}
+	r.node.ApplyConfChange(change)
+}
+
+// skipTo empties a witness's log, and carries on after a trim point. To the library that
+// is a snapshot with nothing in it.
+func (r *replicator) skipTo(from topology.NodeID, trim *TrimPoint) {
+	m := r.message(pb.MsgSnap, from, Point{})
+	m.Snapshot = &pb.Snapshot{Metadata: &pb.SnapshotMetadata{
+		Index: new(trim.Index), Term: new(uint64(trim.Epoch)), ConfState: confState(trim.Members),
+	}}
+	invariant.Must(r.node.Step(&m.Message))
+	r.log.restart(trim.Point)
+	r.drain()
+}
+
 // raftMessage is a message and everything that it points to, in one allocation.
 type raftMessage struct {
 	pb.Message
@@ -57,53 +222,37 @@ type raftMessage struct {
 	reject                                         bool
 }
 
-// fromPeer returns a message of the present epoch, with p as its index and log term.
-func (s *Shard) fromPeer(typ pb.MessageType, from topology.NodeID, p Point) *raftMessage {
-	m := &raftMessage{typ: typ, from: uint64(from), term: uint64(s.epoch), index: p.Index, logTerm: uint64(p.Epoch)}
+// message returns one of the present epoch, with p as its index and log term.
+func (r *replicator) message(typ pb.MessageType, from topology.NodeID, p Point) *raftMessage {
+	m := &raftMessage{typ: typ, from: uint64(from), term: uint64(r.epoch), index: p.Index, logTerm: uint64(p.Epoch)}
 	m.Type, m.From, m.Term, m.Index, m.LogTerm = &m.typ, &m.from, &m.term, &m.index, &m.logTerm
 	m.Commit, m.RejectHint, m.Reject = &m.commit, &m.rejectHint, &m.reject
 	return m
 }
 
-// step gives Raft a message, and takes in all that follows from it.
-func (s *Shard) step(m *raftMessage) {
-	_ = s.raft.Step(&m.Message) // It refuses only answers from nodes that are no longer members.
-	s.drain()
+// step gives the library a message, and takes in all that follows from it.
+func (r *replicator) step(m *raftMessage) {
+	_ = r.node.Step(&m.Message) // It refuses only answers from nodes that are no longer members.
+	r.drain()
 }
 
-// propose appends an entry to the owner's log, and returns its index. Raft copies data.
-func (s *Shard) propose(data []byte) uint64 {
-	invariant.Must(s.raft.Propose(data))
-	s.drain()
-	s.reign.stamp(s.log.last, s.now.Mono)
-	return s.log.last
-}
-
-// demote turns a Raft leader into a follower in the same term. The library has
-// no call for that, but it does so when two checks in a row find no quorum.
-func (s *Shard) demote() {
-	for range 2 {
-		invariant.Must(s.raft.Step(&pb.Message{Type: pb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)}))
-	}
-	s.drain()
-	invariant.Check(s.raft.BasicStatus().RaftState == raft.StateFollower, "%v still leads after stepping down", s.cfg.Shard)
-}
-
-// drain carries out what Raft has asked for.
-func (s *Shard) drain() {
-	for s.raft.HasReady() {
-		s.committing = true
-		ready := s.raft.Ready()
-		s.committing = false
+// drain carries out what the library has asked for.
+func (r *replicator) drain() {
+	for r.node.HasReady() {
+		r.committing = true
+		ready := r.node.Ready()
+		r.committing = false
 		for _, m := range ready.Messages {
 			switch m.GetType() {
 			case pb.MsgStorageAppend:
-				s.store(m)
+				r.store(m)
 			case pb.MsgStorageApply:
-				s.commit(m.Entries)
-				invariant.Must(s.raft.Step(m.Responses[0]))
+				for _, e := range m.Entries {
+					r.host.onCommitted(fromRaft(e))
+				}
+				invariant.Must(r.node.Step(m.Responses[0]))
 			case pb.MsgApp:
-				s.sendAppend(m)
+				r.host.onAppendReady(topology.NodeID(m.GetTo()), appendOf(m))
 			default:
 				// Bids and renewals travel in our own messages.
 			}
@@ -111,48 +260,41 @@ func (s *Shard) drain() {
 	}
 }
 
-// store takes Raft's changes into the log. Raft hears at once that they are
-// stored, since it can read them back. What must wait for the disk, its own
-// acknowledgement included, is held until Synced.
-func (s *Shard) store(m *pb.Message) {
+// store takes the library's changes into the log. It hears at once that they are stored,
+// since it can read them back. What must wait for the disk, a leader's own acknowledgement
+// included, goes to onStored.
+func (r *replicator) store(m *pb.Message) {
 	if m.Term != nil {
-		vote := topology.NodeID(m.GetVote())
-		s.saving.stateChanged = s.saving.stateChanged || vote != s.vote
-		s.vote = vote
+		r.host.onVoted(topology.NodeID(m.GetVote()))
 	}
-	if len(m.Entries) > 0 && m.Entries[0].GetIndex() <= s.log.last {
-		s.replaceAfter(m.Entries[0].GetIndex() - 1)
+	if len(m.Entries) > 0 && m.Entries[0].GetIndex() <= r.log.last {
+		r.host.onReplacing(m.Entries[0].GetIndex() - 1)
+		r.log.truncate(m.Entries[0].GetIndex() - 1)
 	}
 	for _, e := range m.Entries {
-		s.log.append(e)
+		r.log.append(e)
 	}
-	for _, r := range m.Responses {
-		switch to := topology.NodeID(r.GetTo()); r.GetType() {
+	for _, resp := range m.Responses {
+		switch resp.GetType() {
 		case pb.MsgStorageAppendResp:
-			invariant.Must(s.raft.Step(r))
+			invariant.Must(r.node.Step(resp))
 		case pb.MsgAppResp:
-			s.acknowledge(to, &Ack{Index: r.GetIndex(), Rejected: r.GetReject(), Hint: Point{r.GetRejectHint(), topology.Epoch(r.GetLogTerm())}})
+			hint := Point{resp.GetRejectHint(), topology.Epoch(resp.GetLogTerm())}
+			r.host.onStored(topology.NodeID(resp.GetTo()), &Ack{Index: resp.GetIndex(), Rejected: resp.GetReject(), Hint: hint})
 		}
 	}
 }
 
-func fromRaft(e *pb.Entry) Entry {
-	return Entry{Point{e.GetIndex(), topology.Epoch(e.GetTerm())}, e.Data}
+func appendOf(m *pb.Message) *Append {
+	a := &Append{Prev: Point{m.GetIndex(), topology.Epoch(m.GetLogTerm())}, Entries: make([]Entry, len(m.Entries)), Cursors: Cursors{Committed: m.GetCommit()}}
+	for i, e := range m.Entries {
+		a.Entries[i] = fromRaft(e)
+	}
+	return a
 }
 
-func toRaft(entries []Entry) []*pb.Entry {
-	type boxed struct {
-		pb.Entry
-		index, term uint64
-	}
-	boxes, result := make([]boxed, len(entries)), make([]*pb.Entry, len(entries))
-	for i, e := range entries {
-		b := &boxes[i]
-		b.index, b.term = e.Index, uint64(e.Epoch)
-		b.Index, b.Term, b.Data = &b.index, &b.term, e.Data
-		result[i] = &b.Entry
-	}
-	return result
+func confChange(typ pb.ConfChangeType, node topology.NodeID) *pb.ConfChangeSingle {
+	return &pb.ConfChangeSingle{Type: typ.Enum(), NodeId: new(uint64(node))}
 }
 
 func confState(m quorum.Members) *pb.ConfState {
@@ -163,63 +305,4 @@ func confState(m quorum.Members) *pb.ConfState {
 		return ids
 	}
 	return &pb.ConfState{Voters: ids(m.Voters), VotersOutgoing: ids(m.Outgoing), Learners: ids(m.Learners), AutoLeave: new(false)}
-}
-
-// raftStorage shows Raft the replica's log.
-type raftStorage struct{ *Shard }
-
-func (s raftStorage) InitialState() (*pb.HardState, *pb.ConfState, error) {
-	hard := &pb.HardState{Term: new(uint64(s.epoch)), Vote: new(uint64(s.vote)), Commit: new(s.committed)}
-	return hard, confState(s.members), nil
-}
-
-func (s raftStorage) FirstIndex() (uint64, error) { return s.log.base.Index + 1, nil }
-func (s raftStorage) LastIndex() (uint64, error)  { return s.log.last, nil }
-
-func (s raftStorage) Term(index uint64) (uint64, error) {
-	if !s.log.knows(index) {
-		return 0, raft.ErrCompacted
-	}
-	return uint64(s.log.point(index).Epoch), nil
-}
-
-func (s raftStorage) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
-	if lo < s.log.tailStart() {
-		return s.oldEntries(lo, hi)
-	}
-	var entries []*pb.Entry
-	for i, size := lo, uint64(0); i < hi; i++ {
-		e := s.log.cached(i)
-		if size += uint64(len(e.Data)); size > maxBytes && i > lo {
-			break
-		}
-		entries = append(entries, e)
-	}
-	return entries, nil
-}
-
-// oldEntries reads from the disk. Catch-up that is over its budget is told that
-// the entries are gone, upon which Raft sends nothing and tries again later.
-func (s raftStorage) oldEntries(lo, hi uint64) ([]*pb.Entry, error) {
-	if !s.committing && s.cfg.CatchUp != nil && !s.cfg.CatchUp.Allows(s.now.Mono) {
-		return nil, raft.ErrCompacted
-	}
-	entries, err := s.log.fromDisk(lo, hi, maxReadBytes)
-	// Only a committed entry is sure to have a copy elsewhere, and so is worth waiting for.
-	if lo <= s.committed && !s.committing && mending(err) {
-		return nil, raft.ErrCompacted
-	}
-	invariant.Must(err)
-	for _, e := range entries {
-		if s.cfg.CatchUp != nil {
-			s.cfg.CatchUp.Spend(len(e.Data))
-		}
-	}
-	return toRaft(entries), nil
-}
-
-// Snapshot never has one. The witness has no ledger, so a snapshot from it
-// would wipe the replica that received it.
-func (raftStorage) Snapshot() (*pb.Snapshot, error) {
-	return nil, raft.ErrSnapshotTemporarilyUnavailable
 }

@@ -1,14 +1,16 @@
 package shard
 
 import (
-	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
 
+// maxConfirmed bounds the owner reads that one Flush goes on with. One round of renewals
+// frees all that were waiting, and to serve them all at once could take longer than the lease.
+const maxConfirmed = 1024
+
 // ownerRead is a read that must include every record acknowledged before it arrived.
 type ownerRead struct {
-	Call
-	since lease.Instant
+	queued
 	// It waits for the entries appended before it arrived, since another
 	// replica may have answered from them already,
 	after uint64
@@ -17,84 +19,76 @@ type ownerRead struct {
 	round uint64
 }
 
-func (s *Shard) submitRead(c *Call) {
-	switch r := s.reign; {
-	case c.Request.Local:
-		s.read(c, false)
-	case r == nil:
-		s.undecided(c.Ticket, Unavailable, s.cfg.Self.String()+" does not own the market just now")
-	case r.reads.len() >= maxWaiting:
-		s.undecided(c.Ticket, Overloaded, "too many reads are waiting for this market's owner")
+// startRead answers a read of a market from memory, if it may and can.
+func (c *calls) startRead(q *queued) {
+	switch req := &q.Request; {
+	case !req.Local && !q.confirmed:
+		c.awaitConfirmation(q)
+	case req.Market == "":
+		c.reply(q.Ticket, Answer{Reading: c.replica.reading()})
 	default:
-		r.reads.push(ownerRead{Call: *c, since: s.now.Mono, after: s.log.last, round: r.lease.Newest().Round + 1})
+		if view, ok := c.ledger.Head(req.Market); ok && (req.Limit == 0 || req.After >= view.Position) {
+			c.answerRead(q, view, nil)
+		} else {
+			c.lookUp(q)
+		}
 	}
 }
 
-// readsNeedRound reports whether to begin a round early, for reads to share.
-func (s *Shard) readsNeedRound() bool {
-	reads, newest := &s.reign.reads, s.reign.lease.Newest()
-	return reads.len() > 0 && reads.at(reads.len()-1).round > newest.Round && s.now.Mono.Since(newest.SentAt) >= readRoundEvery
+func (c *calls) answerRead(q *queued, view ledger.View, err error) {
+	switch {
+	case mending(err):
+		c.refuseMending(q)
+	case view.Position == 0:
+		c.reply(q.Ticket, Answer{Code: NotFound, Detail: "no market has this id yet; create it first"})
+	default:
+		reading := c.replica.reading()
+		reading.View, reading.Authoritative = view, q.confirmed
+		c.reply(q.Ticket, Answer{Reading: reading})
+	}
 }
 
-// answerReads reports whether it left reads that are ready. One round frees all
-// that were waiting, and to serve them all at once could take longer than the lease.
-func (s *Shard) answerReads() (more bool) {
-	for r, work := s.reign, 0; r.reads.len() > 0; r.reads.pop() {
-		read := r.reads.at(0)
-		ready := s.applied() >= read.after && r.lease.Confirmed(read.round)
-		switch {
-		case s.now.Mono.Since(read.since) > MaxWait:
-			s.undecided(read.Ticket, Unavailable, s.whyWaiting())
-		case !ready:
+func (c *calls) awaitConfirmation(q *queued) {
+	switch lease, last := c.replica.leadership(); {
+	case lease == nil:
+		c.refuse(q, Unavailable, c.self.String()+" does not own the market just now")
+	case c.ownerReads.Len() >= maxHeld:
+		c.refuse(q, Overloaded, "too many reads are waiting for this market's owner")
+	default:
+		c.ownerReads.Push(ownerRead{queued: *q, after: last, round: lease.Newest().Round + 1})
+	}
+}
+
+// readsNeedRound reports whether to begin a round of renewals early, for reads to share.
+func (c *calls) readsNeedRound() bool {
+	lease, _ := c.replica.leadership()
+	reads, newest := &c.ownerReads, lease.Newest()
+	return reads.Len() > 0 && reads.At(reads.Len()-1).round > newest.Round && c.now.Since(newest.SentAt) >= readRoundEvery
+}
+
+// confirmReads goes on with the owner reads that have waited for enough, and reports whether it left any.
+func (c *calls) confirmReads() (more bool) {
+	lease, _ := c.replica.leadership()
+	for n := 0; c.ownerReads.Len() > 0; n++ {
+		switch read := c.ownerReads.At(0); {
+		case c.now.Since(read.since) > MaxWait:
+			c.refuse(&read.queued, Unavailable, c.replica.whyWaiting())
+		case c.ledger.Applied() < read.after || !lease.Confirmed(read.round):
 			return false
-		case work >= maxReadRecords:
+		case n >= maxConfirmed:
 			return true
 		default:
-			work += 1 + s.read(&read.Call, true)
+			read.confirmed = true
+			c.start(&read.queued, 0)
 		}
+		c.ownerReads.Pop()
 	}
 	return false
 }
 
-func (s *Shard) failReads() {
-	for reads := &s.reign.reads; reads.len() > 0; {
-		s.undecided(reads.pop().Ticket, Unavailable, "the market is moving to another owner")
+// failReads is for an owner that steps down.
+func (c *calls) failReads() {
+	for c.ownerReads.Len() > 0 {
+		c.undecided(c.ownerReads.Pop().Ticket, Unavailable, "the market is moving to another owner")
 	}
-}
-
-// read answers from the ledger as it stands, and returns the length of the page, if any.
-func (s *Shard) read(c *Call, authoritative bool) (records int) {
-	req := &c.Request
-	if req.Op == ledger.Get {
-		if !authoritative || !s.answerFromLedger(c) { // Submit has just looked for a local one.
-			s.reply(c.Ticket, Answer{Code: NotFound, Detail: "no record has this key yet; to make that final, resolve it"})
-		}
-		return 0
-	}
-	if req.Market == "" {
-		s.reply(c.Ticket, Answer{Reading: &Reading{Horizon: s.horizon()}})
-		return 0
-	}
-	view, err := s.view(req)
-	if mending(err) {
-		s.undecided(c.Ticket, Unavailable, s.whyMending())
-		return 0
-	}
-	if view.Position == 0 {
-		s.reply(c.Ticket, Answer{Code: NotFound, Detail: "no market has this id yet; create it first"})
-		return 0
-	}
-	epoch := s.log.point(s.applied()).Epoch
-	s.reply(c.Ticket, Answer{Reading: &Reading{View: view, Epoch: epoch, ServedBy: s.cfg.Self, Authoritative: authoritative}})
-	return len(view.Records)
-}
-
-// view reads a market, and waits for the disk if it must.
-func (s *Shard) view(req *ledger.Request) (ledger.View, error) {
-	if head, ok := s.ledger.Head(req.Market); ok && (req.Limit == 0 || req.After >= head.Position) {
-		return head, nil
-	}
-	query := s.ledger.Query(req.Market, req.After, int(req.Limit))
-	query.Run()
-	return s.ledger.ConcludeQuery(query)
 }

@@ -1,27 +1,21 @@
 package shard
 
 import (
-	"time"
-
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
 
-const (
-	// recoveryTime is how long an operator's permission to recover lasts.
-	recoveryTime = 30 * time.Second
-	// recoveryEpochs is the least by which a recovery jumps. See afterRecovery.
-	recoveryEpochs = 1_000_000
-)
+// recoveryEpochs is the least by which a recovery jumps. See afterRecovery.
+const recoveryEpochs = 1_000_000
 
 // Recover permits elections without some nodes, until the shard takes bets again, if
 // it cannot get an owner in the ordinary way.
 func (s *Shard) Recover(now Time, p lease.Permission) {
 	s.observe(now)
 	if !s.serving() {
-		s.election.permission, s.election.permittedUntil = p, now.Mono.Add(recoveryTime)
+		s.election.permission, s.election.permittedUntil = p.For(s.cfg.Shard), now.Mono.Add(recoveryTime)
 	}
 }
 
@@ -69,8 +63,8 @@ func (s *Shard) rewind() {
 	s.saving.unsync(0)
 	s.committed, s.members, s.membersAt, s.grant = best.Index, best.Members, best.Index, best.Grant
 	s.following, s.trust = following{}, lease.Suspect
-	s.whole, s.saving.stateChanged = ^s.cfg.Incarnation, true
+	s.noteLoss()
 	s.released, s.inBoth = min(s.released, s.committed), min(s.inBoth, s.committed)
 	s.meetMembers()
-	invariant.Must(s.startRaft()) // The library cannot go back.
+	invariant.Must(s.raft.start(&s.state)) // The library cannot go back.
 }

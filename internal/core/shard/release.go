@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"github.com/kestrel-odds/homeward/internal/base/fifo"
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
@@ -9,8 +10,8 @@ import (
 // standIn decides whether the witness's copy may count in place of the other region's.
 type standIn struct {
 	active  bool
-	recent  fifo[stamp] // Entries younger than StandInAfter.
-	overdue uint64      // The newest entry that is older.
+	recent  fifo.Queue[stamp] // Entries younger than StandInAfter.
+	overdue uint64            // The newest entry that is older.
 }
 
 type stamp struct {
@@ -18,7 +19,7 @@ type stamp struct {
 	at    lease.Instant
 }
 
-func (r *reign) stamp(index uint64, now lease.Instant) { r.standIn.recent.push(stamp{index, now}) }
+func (r *reign) stamp(index uint64, now lease.Instant) { r.standIn.recent.Push(stamp{index, now}) }
 
 // copies says how far each site has synced the owner's log.
 type copies struct{ owner, otherRegion, witness uint64 }
@@ -58,8 +59,8 @@ func (s *Shard) release() {
 // judgeStandIn lets the witness stand in only while the other region is silent or late.
 func (s *Shard) judgeStandIn(otherRegion uint64, heard bool) {
 	in := &s.reign.standIn
-	for in.recent.len() > 0 && s.now.Mono.Since(in.recent.at(0).at) >= s.cfg.StandInAfter {
-		in.overdue = in.recent.pop().index
+	for in.recent.Len() > 0 && s.now.Mono.Since(in.recent.At(0).at) >= s.cfg.StandInAfter {
+		in.overdue = in.recent.Pop().index
 	}
 	active := s.cfg.StandInAfter > 0 && (!heard || otherRegion < in.overdue)
 	if active && !in.active {
@@ -93,6 +94,9 @@ func (s *Shard) notify() {
 
 // durableIn names the sites that hold an entry which this replica has applied.
 func (s *Shard) durableIn(entry uint64) topology.Sites {
+	if entry > s.released {
+		return 0 // It was applied before a restart, and where it is durable has been forgotten.
+	}
 	here := s.cfg.Self.Site()
 	// An owner syncs what it releases, so under an owner in the other region, both have it.
 	if owner := s.following.owner.Site(); entry <= s.inBoth || owner == here.Other() && s.following.serving {
@@ -104,28 +108,43 @@ func (s *Shard) durableIn(entry uint64) topology.Sites {
 // apply moves released entries into the ledger, where they become visible, and
 // answers the calls that wait for them. It reports whether more are ready.
 func (s *Shard) apply() (more bool) {
-	if s.ledger == nil || !s.ledger.Ready() || s.exhausted { // Applying makes the index grow.
+	if s.ledger == nil || s.exhausted || !s.ledger.Ready() { // With no room on the disk, the index must not grow.
 		return false
 	}
 	limit := min(s.released, s.committed, s.log.synced)
-	if next := s.applied() + 1; next <= limit && next < s.log.tailStart() {
-		entries, err := s.log.fromDisk(next, limit+1, maxReadBytes)
-		if mending(err) {
+	for size := 0; s.applied() < limit && size < maxApplyBytes; {
+		e, ok := s.entryAt(s.applied() + 1)
+		if !ok {
 			return false
 		}
-		for _, e := range entries {
-			s.applyEntry(e)
-		}
-		return s.applied() < limit
-	}
-	for size := 0; s.applied() < limit && size < maxReadBytes; {
-		e := fromRaft(s.log.cached(s.applied() + 1))
-		s.applyEntry(e)
+		invariant.Must(s.ledger.Apply(e.Index, e.Epoch, e.Batch(), s.calls.answerer(e.Index)))
 		size += len(e.Data)
 	}
 	return s.applied() < limit
 }
 
-func (s *Shard) applyEntry(e Entry) {
-	invariant.Must(s.ledger.Apply(e.Index, e.Epoch, batchOf(e.Data), s.answerer(e.Index)))
+// entryAt returns a synced entry, unless it has yet to be read from the disk.
+func (s *Shard) entryAt(index uint64) (Entry, bool) {
+	if index >= s.log.tailStart() {
+		return fromRaft(s.log.cached(index)), true
+	}
+	entries := s.history.get(ReadReplay, index, s.log.tailStart())
+	if len(entries) == 0 {
+		return Entry{}, false
+	}
+	if next := index + uint64(len(entries)); next < s.log.tailStart() {
+		s.history.get(ReadReplay, next, next+1) // Reads ahead.
+	}
+	return entries[0], true
+}
+
+// horizon returns the last entry that others may read straight from the disk.
+// Entries up to it are synced and released, so no write will touch them, and they
+// are the same on every replica. One that is not vouched for has no horizon: its
+// disk may hold entries that a recovery has given up.
+func (s *Shard) horizon() Point {
+	if s.ledger == nil || s.trust != lease.Vouched {
+		return Point{}
+	}
+	return s.log.point(min(s.applied(), s.released))
 }

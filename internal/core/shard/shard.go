@@ -4,9 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
@@ -23,13 +20,13 @@ type Shard struct {
 	now Time
 
 	state
-	log        replicaLog
-	saving     saving
-	raft       *raft.RawNode
-	committing bool           // Raft is reading the log in order to commit, not to send.
-	ledger     *ledger.Ledger // Nil at the witness.
-	released   uint64         // May lie beyond this replica's log.
-	exhausted  bool           // Its disk has no room for entries.
+	log       replicaLog
+	history   history
+	saving    saving
+	raft      replicator
+	ledger    *ledger.Ledger // Nil at the witness.
+	released  uint64         // May lie beyond this replica's log.
+	exhausted bool           // Its disk has no room for entries.
 
 	self  *peer
 	peers []*peer           // Every other replica that it knows of.
@@ -41,16 +38,16 @@ type Shard struct {
 
 	trust     lease.Trust
 	vouchedBy uint64 // The entry that admitted this boot.
+	onlyOld   bool   // All that is wrong with its disk is that this boot found it to be old.
 	wholeAt   uint64 // The write that last saved state.whole.
 	promise   lease.Promise
 
-	following  following
-	election   election
-	setbacks   lease.Setbacks
-	reign      *reign // Nil unless it leads the present epoch.
-	arrivals   []Call // Writes that have yet to be looked up: less than a group.
-	waiting    waiting
-	congestion congestion
+	following following
+	reign     *reign // Nil unless it leads the present epoch.
+	election  election
+	// When it last had no need to canvass, and when it last did so.
+	contentAt, canvassedAt lease.Instant
+	calls                  calls
 }
 
 var (
@@ -61,7 +58,8 @@ var (
 	ErrDiverged = errors.New("this node's log has parted from the cluster's")
 )
 
-// New starts a replica from its storage. The witness has no index.
+// New starts a replica from its storage. The witness has no index. This is the one time
+// that a replica reads the disk itself.
 func New(cfg Config, stored Stored, disk Log, index ledger.Index, now Time, out *Effects) (*Shard, error) {
 	s := &Shard{
 		cfg: cfg, out: out, now: now,
@@ -71,9 +69,13 @@ func New(cfg Config, stored Stored, disk Log, index ledger.Index, now Time, out 
 		rank:    cfg.Founders,
 		promise: lease.AtBoot(now.Mono, cfg.Lease),
 	}
+	s.history = history{log: &s.log, out: out, committed: func() uint64 { return s.committed }, loaded: s.raft.resume}
+	s.raft = replicator{self: cfg.Self, log: &s.log, history: &s.history, host: s}
+	s.election.cfg = &s.cfg
 	if err := s.load(stored, index); err != nil {
 		return nil, fmt.Errorf("shard %v: %w", cfg.Shard, err)
 	}
+	s.calls = calls{self: cfg.Self, replica: s, ledger: s.ledger, out: out}
 	s.meetMembers()
 	return s, nil
 }
@@ -99,7 +101,10 @@ func (s *Shard) load(stored Stored, index ledger.Index) (err error) {
 		}
 		s.released = s.inBoth
 	}
-	return s.startRaft()
+	if err := s.log.loadOutline(s.committed); err != nil {
+		return err
+	}
+	return s.raft.start(&s.state)
 }
 
 // ID names the shard.
@@ -108,7 +113,7 @@ func (s *Shard) ID() topology.ShardID { return s.cfg.Shard }
 // observe moves the clock. It comes before anything else, so that an owner that
 // wakes from a pause, or has just been swapped out, gives up before it acts.
 func (s *Shard) observe(now Time) {
-	s.now = now
+	s.now, s.calls.now, s.history.now = now, now.Mono, now.Mono
 	switch {
 	case s.reign == nil:
 	case s.reign.lease.Left(now.Mono) == 0:
@@ -158,7 +163,7 @@ func (s *Shard) handleInEpoch(p *peer, body Body) {
 	case *Forward:
 		s.onForward(p, body)
 	case *Refusal:
-		s.onRefusal(body)
+		s.calls.onRefusal(body)
 	}
 }
 
@@ -170,7 +175,8 @@ func (s *Shard) Tick(now Time) {
 	} else {
 		s.tickFollower()
 	}
-	s.tickCalls()
+	s.calls.tick()
+	s.history.tick()
 }
 
 // Flush works out the consequences of the calls before it, and completes the
@@ -188,9 +194,9 @@ func (s *Shard) Flush(now Time) (more bool) {
 	if s.reign != nil {
 		more = s.flushOwner() || more
 	}
-	s.dispatch()
+	s.calls.flush()
 	s.save()
-	s.log.evict(s.applied())
+	s.log.evict(s.applied(), s.committed)
 	return more || len(s.saving.held) > 0 || s.saving.stateChanged || s.log.written < s.log.last
 }
 
@@ -203,7 +209,7 @@ func (s *Shard) adopt(epoch topology.Epoch) {
 		s.stepDown(fmt.Sprintf("it heard of epoch %d", epoch))
 	}
 	s.enter(epoch)
-	s.step(s.fromPeer(pb.MsgForgetLeader, s.cfg.Self, Point{})) // A message that carries only its term.
+	s.raft.enter(epoch)
 }
 
 func (s *Shard) enter(epoch topology.Epoch) {
@@ -214,28 +220,31 @@ func (s *Shard) enter(epoch topology.Epoch) {
 	s.released, s.inBoth = min(s.released, s.committed), min(s.inBoth, s.committed)
 }
 
-// commit takes in entries that a majority holds. Records must wait to be
+// onCommitted takes in an entry that a majority holds. Records must wait to be
 // released, but the shard's own affairs take effect here: a shard that cannot
 // release must still be able to elect, vouch and change its members.
-func (s *Shard) commit(entries []*pb.Entry) {
-	for _, e := range entries {
-		s.committed = e.GetIndex()
-		if len(e.Data) == 0 {
-			continue
-		}
-		switch r := wire.NewReader(e.Data[1:]); e.Data[0] {
-		case entryBatch, entryVouch, entryOrigin:
-		case entryGrant:
-			s.grant, s.saving.stateChanged = readGrant(&r), true
-			invariant.Must(r.Close())
-		case entryMembers:
-			members := quorum.Read(&r)
-			invariant.Must(r.Close())
-			s.changeMembers(members)
-		default:
-			invariant.Fail("entry %d of %v is of kind %d, which needs a newer program", s.committed, s.cfg.Shard, e.Data[0])
-		}
+func (s *Shard) onCommitted(e Entry) {
+	if s.committed = e.Index; len(e.Data) == 0 {
+		return
 	}
+	switch r := wire.NewReader(e.Data[1:]); e.Data[0] {
+	case entryBatch, entryVouch, entryOrigin:
+	case entryGrant:
+		s.grant, s.saving.stateChanged = readGrant(&r), true
+		invariant.Must(r.Close())
+	case entryMembers:
+		members := quorum.Read(&r)
+		invariant.Must(r.Close())
+		s.changeMembers(members)
+	default:
+		invariant.Fail("entry %d of %v is of kind %d, which needs a newer program", s.committed, s.cfg.Shard, e.Data[0])
+	}
+}
+
+// Finish hands back a read that has run.
+func (s *Shard) Finish(now Time, r *Read) {
+	s.observe(now)
+	r.then()
 }
 
 // applied returns the last entry that the replica has finished with.

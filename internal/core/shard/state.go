@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 
+	"github.com/kestrel-odds/homeward/internal/base/fifo"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
@@ -52,7 +53,7 @@ type saving struct {
 	stateChanged bool // In a way that must be on disk before the held messages leave.
 	stateAt      lease.Instant
 	held         []Message // Wait for the next write.
-	pending      fifo[pendingWrite]
+	pending      fifo.Queue[pendingWrite]
 	synced       uint64 // Counts the writes that the disk has confirmed in this boot.
 }
 
@@ -81,13 +82,13 @@ func (s *Shard) save() {
 	if changed {
 		w.Shard = s.cfg.Shard
 		s.out.Writes = append(s.out.Writes, w)
-		sv.pending.push(pendingWrite{last: s.log.last, since: s.now.Mono})
+		sv.pending.Push(pendingWrite{last: s.log.last, since: s.now.Mono})
 	}
 	held := sv.held
 	sv.held = nil
-	if n := sv.pending.len(); n == 0 {
+	if n := sv.pending.Len(); n == 0 {
 		s.deliver(held)
-	} else if newest := sv.pending.at(n - 1); newest.held == nil {
+	} else if newest := sv.pending.At(n - 1); newest.held == nil {
 		newest.held = held
 	} else {
 		newest.held = append(newest.held, held...)
@@ -97,7 +98,7 @@ func (s *Shard) save() {
 // Synced reports that the oldest outstanding Write is durable.
 func (s *Shard) Synced(now Time) {
 	s.observe(now)
-	w := s.saving.pending.pop()
+	w := s.saving.pending.Pop()
 	s.saving.synced++
 	s.log.synced = max(s.log.synced, w.last)
 	s.deliver(w.held)
@@ -117,13 +118,13 @@ func (s *Shard) deliver(messages []Message) {
 
 // unsync notes that writes under way no longer vouch for entries after last.
 func (sv *saving) unsync(last uint64) {
-	for i := range sv.pending.len() {
-		w := sv.pending.at(i)
+	for i := range sv.pending.Len() {
+		w := sv.pending.At(i)
 		w.last = min(w.last, last)
 	}
 }
 
 // stalled reports whether the disk has sat on a write for too long.
 func (s *Shard) stalled() bool {
-	return s.exhausted || s.saving.pending.len() > 0 && s.now.Mono.Since(s.saving.pending.at(0).since) > s.cfg.patience()
+	return s.exhausted || s.saving.pending.Len() > 0 && s.now.Mono.Since(s.saving.pending.At(0).since) > s.cfg.patience()
 }

@@ -49,8 +49,8 @@ type Stored struct {
 type Log interface {
 	// Entries returns the entries from index lo up to but not including hi:
 	// always the first, and then as many as keep their data within maxBytes.
-	// It is asked only for entries that were synced and that no later Write
-	// has replaced or forgotten, but writes of later entries may be under way.
+	// It is asked only for entries that were synced, but on any goroutine. If a Write
+	// replaces or forgets them meanwhile, it may return the old ones or an error.
 	// The caller keeps the result. It stops short of a damaged entry, and if that
 	// is the first, returns an error that wraps ledger.ErrMending.
 	Entries(lo, hi uint64, maxBytes int) ([]Entry, error)

@@ -1,8 +1,6 @@
 package shard
 
 import (
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
@@ -19,40 +17,34 @@ import (
 // holds them too, and may vote again.
 //
 // An empty disk is just the oldest disk there is. But a replica that knows that it has
-// lost data does not count even in an election by everyone: see lease.Electorate.Tally.
+// lost its data does not count even in an election by everyone: see lease.Electorate.Tally.
 
 func (s *Shard) voter() lease.Voter {
-	return lease.Voter{Node: s.cfg.Self, Trust: s.trust, Amnesiac: s.whole != s.cfg.Incarnation}
+	v := lease.Voter{Node: s.cfg.Self, Trust: s.trust}
+	switch {
+	case s.whole == s.cfg.Incarnation:
+	case s.onlyOld:
+		v.Memory = lease.Old
+	default:
+		v.Memory = lease.Lost
+	}
+	return v
 }
 
 // rebooted forgets all that was known of a peer's earlier boot.
 func (s *Shard) rebooted(p *peer, boot topology.Boot) {
 	credited := p.match > 0
 	*p = peer{node: p.node, boot: boot}
-	// An election by everyone is sound because all that the voters forgot is
-	// older than the bid. A boot that began since may have forgotten a newer epoch.
-	if c := s.election.campaign; c != nil && c.unanimous {
-		s.election.campaign = nil
-	}
+	s.election.onReboot()
 	if s.reign == nil || !credited || !s.members.Has(p.node) {
 		return
 	}
-	// Raft believes that a replica never loses what it acknowledged, and would
-	// not send those entries again. Removing the replica and adding it back,
-	// here only, clears that belief. In between, a majority takes as many voters
-	// as before, because their number is odd.
+	// The new boot may lack what the old one acknowledged.
 	if s.members.Joint() {
-		s.stepDown(p.node.String() + " restarted during a swap") // Raft allows no such step just now.
-		return
+		s.stepDown(p.node.String() + " restarted during a swap")
+	} else {
+		s.raft.forgetProgress(p.node, s.members.IsVoter(p.node))
 	}
-	add := pb.ConfChangeAddNode
-	if !s.members.IsVoter(p.node) {
-		add = pb.ConfChangeAddLearnerNode
-	}
-	for _, change := range []pb.ConfChangeType{pb.ConfChangeRemoveNode, add} {
-		s.raft.ApplyConfChange(&pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{confChange(change, p.node)}})
-	}
-	s.drain()
 }
 
 // vouchFor starts to vouch for a suspect replica. The entry cannot commit with
@@ -104,7 +96,7 @@ func (s *Shard) checkVouched() {
 	if s.trust != lease.Admitted || min(s.committed, s.following.matched, s.log.synced) < s.vouchedBy {
 		return
 	}
-	if s.voter().Amnesiac {
+	if s.voter().Amnesiac() {
 		s.noteWhole()
 	}
 	// Until that is on disk, a power cut would leave the shard waiting for an operator.
@@ -118,6 +110,7 @@ func (s *Shard) checkVouched() {
 // Reincarnate says that the disk has been found to be old, and has taken a new
 // incarnation. A replica that has been vouched for since boot is whole anyway.
 func (s *Shard) Reincarnate(incarnation topology.Incarnation) {
+	s.onlyOld = !s.voter().Amnesiac()
 	if s.cfg.Incarnation = incarnation; s.trust == lease.Vouched {
 		s.noteWhole()
 	}
@@ -129,14 +122,19 @@ func (s *Shard) Reincarnate(incarnation topology.Incarnation) {
 // would add up, one site at a time, until they could elect an owner among themselves.
 // It reports whether there is anything to flush.
 func (s *Shard) Retire() bool {
-	if s.trust == lease.Vouched || s.voter().Amnesiac {
+	if s.trust == lease.Vouched || s.voter().Memory == lease.Lost {
 		return false
 	}
-	s.whole, s.saving.stateChanged = ^s.cfg.Incarnation, true
+	s.noteLoss()
 	return true
+}
+
+// noteLoss makes the replica count as having lost its data, until it is next vouched for.
+func (s *Shard) noteLoss() {
+	s.whole, s.onlyOld, s.saving.stateChanged = ^s.cfg.Incarnation, false, true
 }
 
 func (s *Shard) noteWhole() {
 	s.whole, s.saving.stateChanged = s.cfg.Incarnation, true
-	s.wholeAt = s.saving.synced + uint64(s.saving.pending.len()) + 1
+	s.wholeAt = s.saving.synced + uint64(s.saving.pending.Len()) + 1
 }

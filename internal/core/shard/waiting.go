@@ -62,6 +62,11 @@ func (w *waiting) sweep(deadline lease.Instant, expire func(*Call)) {
 	}
 }
 
+// allDispatched reports whether every call has gone to the present owner.
+func (w *waiting) allDispatched() bool {
+	return max(w.dispatched, w.calls.Oldest()-1) == w.calls.Newest()
+}
+
 // next returns the oldest call that has yet to go to the present owner, or nil.
 func (w *waiting) next() *Call {
 	for w.dispatched = max(w.dispatched, w.calls.Oldest()-1); w.dispatched < w.calls.Newest(); {

@@ -1,9 +1,6 @@
 package shard
 
 import (
-	pb "go.etcd.io/raft/v3/raftpb"
-
-	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
@@ -49,28 +46,22 @@ func (s *Shard) onTrimPoint(owner *peer, trim *TrimPoint) {
 		s.grant, s.saving.stateChanged = trim.Grant, true
 	}
 	if trim.Index > s.committed && !s.log.holds(trim.Point) && trim.Members.Has(s.cfg.Self) {
-		s.restartAt(owner, trim)
+		s.skipTo(owner, trim)
 	}
 	if index := min(trim.Index, s.committed, s.log.synced); index > s.log.base.Index {
 		s.log.forget(index)
 	}
 }
 
-// restartAt tells Raft of the trim point as a snapshot with nothing in it.
-func (s *Shard) restartAt(owner *peer, trim *TrimPoint) {
-	m := s.fromPeer(pb.MsgSnap, owner.node, Point{})
-	m.Snapshot = &pb.Snapshot{Metadata: &pb.SnapshotMetadata{
-		Index: new(trim.Index), Term: new(uint64(trim.Epoch)), ConfState: confState(trim.Members),
-	}}
-	invariant.Must(s.raft.Step(&m.Message))
+// skipTo empties the log of a witness that falls short of the trim point, and carries on from there.
+func (s *Shard) skipTo(owner *peer, trim *TrimPoint) {
 	if s.trust != lease.Vouched { // In health, this is how the witness moves on.
 		s.event(EventSkipped, "from entry %d to %d", s.log.last, trim.Index)
 	}
-	s.log.restart(trim.Point)
 	s.saving.unsync(0)
 	s.committed, s.members, s.membersAt = trim.Index, trim.Members, trim.Index
 	s.meetMembers()
-	s.drain()
+	s.raft.skipTo(owner.node, trim)
 }
 
 // witnessFull returns a witness that has spent its disk budget, if this shard's

@@ -55,12 +55,12 @@ var bugs = []bug{
 		"return Promise{}",
 	},
 	{
-		"Vote before sync", "core/shard/election.go",
+		"Vote before sync", "core/shard/succession.go",
 		"s.sendWhenSynced(candidate, &Vote{",
 		"send := s.send; if candidate == s.cfg.Self { send = s.sendWhenSynced }; send(candidate, &Vote{",
 	},
 	{
-		"Bid before sync", "core/shard/election.go",
+		"Bid before sync", "core/shard/succession.go",
 		"s.sendWhenSynced(p.node, request)",
 		"s.send(p.node, request)",
 	},
@@ -81,8 +81,8 @@ var bugs = []bug{
 	},
 	{
 		"Elect by a majority of the unvouched", "core/lease/mandate.go",
-		"case m.Everyone(intact):",
-		"case m.Majority(intact):",
+		"case m.Everyone(notLost) &&",
+		"case m.Majority(notLost) &&",
 	},
 	{
 		"Believe what a restarted replica acknowledged", "core/shard/vouch.go",
@@ -95,12 +95,12 @@ var bugs = []bug{
 		"found = rec.Outcome != Aborted",
 	},
 	{
-		"Decide a forwarded retry again", "core/shard/decide.go",
-		"if found {",
-		"if found && false {",
+		"Decide a forwarded retry again", "core/shard/calls.go",
+		"case f.presence == ledger.Present && q.from != 0:",
+		"case f.presence == ledger.Present && q.from != 0: if c.replica.deciding() && req.Op == ledger.Place && c.ledger.CanDecide(req.Market) { c.decide(req, q.from) }",
 	},
 	{
-		"Judge deadlines by any clock", "core/shard/decide.go",
+		"Judge deadlines by any clock", "core/shard/serve.go",
 		"req.NotAfter != 0 && !in.agreed",
 		"req.NotAfter != 0 && !in.agreed && func() bool { in.now = s.now.Wall; return false }()",
 	},
@@ -116,17 +116,17 @@ var bugs = []bug{
 	},
 	{
 		"Serve an owner read unconfirmed", "core/shard/reads.go",
-		" && r.lease.Confirmed(read.round)",
-		"",
+		"!lease.Confirmed(read.round)",
+		"lease == nil",
 	},
 	{
 		"Serve an owner read ahead of entries in flight", "core/shard/reads.go",
-		"s.applied() >= read.after && ",
+		"c.ledger.Applied() < read.after || ",
 		"",
 	},
 	{
 		"Lose the reads of an owner that steps down", "core/shard/owner.go",
-		"	s.failReads()\n",
+		"	s.calls.failReads()\n",
 		"",
 	},
 	{

@@ -51,6 +51,7 @@ func (cl *client) call(n *node, req ledger.Request, then func(*shard.Answer)) {
 	n.input(func(now shard.Time) {
 		c.to.core.Submit(now, &shard.Call{Request: req, Ticket: shard.Ticket{Caller: cl, Tag: tag}})
 		if cl.oneIn(2) {
+			c.to.core.TakeCalls(now)
 			c.to.core.Seal(now)
 		}
 	})

@@ -87,23 +87,19 @@ func (n *node) start() {
 	n.boot = topology.Boot(n.Uint64() | 1)
 	n.logf("%v starts, as boot %d", n.id, n.boot)
 	n.clock.reading, n.clock.since = pick(n.dice, 0, n.upTo(time.Hour)), n.now
-	var budget *shard.Budget
-	if n.catchUp > 0 {
-		budget = &shard.Budget{BytesPerSecond: n.catchUp}
-	}
 	n.input(func(now shard.Time) {
 		for _, r := range n.replicas {
-			r.open(now, budget)
+			r.open(now)
 		}
 		n.steer(now)
 	})
 	n.keepTicking()
 }
 
-func (r *replica) open(now shard.Time, budget *shard.Budget) {
+func (r *replica) open(now shard.Time) {
 	cfg := shard.Config{
 		Shard: r.referee.shard, Self: r.id, Boot: r.boot, Incarnation: r.disk.incarnation, Founders: r.referee.founders,
-		Lease: r.lease, StandInAfter: r.standInAfter, Settle: r.settle, CatchUp: budget,
+		Lease: r.lease, StandInAfter: r.standInAfter, Settle: r.settle,
 	}
 	r.written, r.conduct = r.synced, conduct{}
 	r.written.entries = slices.Clip(r.written.entries) // Backups share what lies beyond.
@@ -299,9 +295,27 @@ func (n *node) flushSoon() {
 // flush carries out the replicas' effects, under the referee's eye.
 func (n *node) flush(now shard.Time) {
 	for _, r := range n.replicas {
-		if r.core.Flush(now) {
+		if r.core.TakeCalls(now); r.core.Flush(now) || r.core.HasCalls() {
 			n.flushSoon()
 		}
+		for _, read := range n.out.Reads {
+			core := r.core
+			n.after(n.upTo(5*ms), func() {
+				if r.core == core {
+					read.Run()
+					var paced time.Duration
+					if read.Kind == shard.ReadCatchUp && n.catchUp > 0 {
+						paced = time.Duration(read.Bytes) * time.Second / time.Duration(n.catchUp)
+					}
+					n.after(paced/4, func() {
+						if r.core == core {
+							n.input(func(now shard.Time) { core.Finish(now, read) })
+						}
+					})
+				}
+			})
+		}
+		n.out.Reads = nil
 	}
 	out := &n.out
 	for i := range out.Writes {

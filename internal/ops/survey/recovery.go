@@ -130,16 +130,22 @@ func (s *Survey) checkLost(lost *Node) error {
 	return nil
 }
 
-// Recover gives every node that answers its permission. Unless acceptLoss, they refuse
-// any election that might lose a record, whatever has changed since the survey.
+// Recover gives every node that answers its permission. But for the risks that the plan
+// lists, and only if acceptLoss, they refuse any election that might lose a record, whatever has changed since the survey.
 func (s Surveyor) Recover(ctx context.Context, plan Recovery, acceptLoss bool) error {
 	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()
+	permission := &pb.RecoverRequest{Without: plan.Without, AcceptLoss: acceptLoss && plan.MayLose()}
+	if len(plan.Unknown) == 0 { // Otherwise every shard is at risk.
+		for _, risk := range plan.Risks {
+			permission.OnlyIn = append(permission.OnlyIn, risk.Shard)
+		}
+	}
 	problems := make([]string, len(plan.Told))
 	var wg sync.WaitGroup
 	for i, n := range plan.Told {
 		wg.Go(func() {
-			if _, err := s.service(&n).Recover(ctx, request(&pb.RecoverRequest{Without: plan.Without, AcceptLoss: acceptLoss})); err != nil {
+			if _, err := s.service(&n).Recover(ctx, request(permission)); err != nil {
 				problems[i] = fmt.Sprintf("\n  %s: %s", n.Name, s.explain(err))
 			}
 		})

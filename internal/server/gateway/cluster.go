@@ -55,7 +55,15 @@ func (s clusterService) Recover(ctx context.Context, req *connect.Request[pb.Rec
 	if err != nil {
 		return nil, invalid(err)
 	}
-	if err := s.backend.Recover(lease.Permission{Without: without, AcceptLoss: req.Msg.AcceptLoss}); err != nil {
+	permission, routes := lease.Permission{Without: without, AcceptLoss: req.Msg.AcceptLoss}, s.backend.Status().Routes
+	for _, name := range req.Msg.OnlyIn {
+		i := slices.IndexFunc(routes, func(r node.Route) bool { return r.Shard.String() == name })
+		if i < 0 {
+			return nil, invalid(fmt.Errorf("this cluster has no shard %.20q", name))
+		}
+		permission.OnlyIn = append(permission.OnlyIn, routes[i].Shard)
+	}
+	if err := s.backend.Recover(permission); err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
 	action := fmt.Sprintf("recover without %v", without)

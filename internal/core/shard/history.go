@@ -1,0 +1,113 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/kestrel-odds/homeward/internal/base/invariant"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+)
+
+const (
+	// These bound the entries of one read. One for catch-up becomes one message.
+	catchUpBytes, replayBytes = 64 << 10, 256 << 10
+	// maxChunks lets every follower lag at a different place, while the ledger replays too.
+	maxChunks = 8
+)
+
+// history gives out entries that have left the log's tail, for a ledger that replays and
+// for followers that lag. It never waits for the disk: asked for entries that it lacks, it
+// starts a read, and the caller asks again when that has finished.
+type history struct {
+	log *replicaLog
+	out *Effects
+	// committed says how far the log is committed, and loaded is told of each read that succeeds.
+	committed func() uint64
+	loaded    func()
+
+	now    lease.Instant
+	chunks []*chunk
+}
+
+// chunk is the entries of one read.
+type chunk struct {
+	first   uint64
+	cuts    uint64  // See replicaLog.cuts.
+	entries []Entry // Nil while it is loading, or if they are damaged.
+	loading bool
+	usedAt  lease.Instant
+}
+
+// get returns some of the entries from lo up to hi, starting at lo, or none if they have
+// yet to be read. lo must lie before the tail.
+func (h *history) get(kind ReadKind, lo, hi uint64) []Entry {
+	asked := false
+	for _, c := range h.chunks {
+		if c.cuts != h.log.cuts || lo < c.first {
+			continue
+		}
+		if skip := lo - c.first; skip < uint64(len(c.entries)) {
+			c.usedAt = h.now
+			return c.entries[skip:min(uint64(len(c.entries)), hi-c.first)]
+		}
+		asked = asked || lo == c.first
+	}
+	if !asked && h.makeRoom() {
+		h.load(kind, lo)
+	}
+	return nil
+}
+
+// makeRoom drops the chunk that was used longest ago, if it must and can.
+func (h *history) makeRoom() bool {
+	if len(h.chunks) < maxChunks {
+		return true
+	}
+	oldest := -1
+	for i, c := range h.chunks {
+		if !c.loading && (oldest < 0 || c.usedAt < h.chunks[oldest].usedAt) {
+			oldest = i
+		}
+	}
+	if oldest >= 0 {
+		h.chunks = slices.Delete(h.chunks, oldest, oldest+1)
+	}
+	return oldest >= 0
+}
+
+func (h *history) load(kind ReadKind, lo uint64) {
+	c, disk, hi := &chunk{first: lo, cuts: h.log.cuts, loading: true}, h.log.disk, h.log.tailStart()
+	h.chunks = append(h.chunks, c)
+	maxBytes := replayBytes
+	if kind == ReadCatchUp {
+		maxBytes = catchUpBytes
+	}
+	var entries []Entry
+	var err error
+	read := &Read{Kind: kind}
+	read.Run = func() {
+		entries, err = disk.Entries(lo, hi, maxBytes)
+		for _, e := range entries {
+			read.Bytes += len(e.Data)
+		}
+	}
+	read.then = func() {
+		c.loading, c.usedAt = false, h.now
+		if c.cuts != h.log.cuts || lo <= h.log.base.Index {
+			return // They were replaced or forgotten meanwhile, so even an error means nothing.
+		}
+		// Only a committed entry is sure to have a copy elsewhere, and so is worth waiting for.
+		if lo <= h.committed() && mending(err) {
+			return
+		}
+		invariant.Must(err)
+		h.log.mustHold(lo, entries)
+		c.entries = entries
+		h.loaded()
+	}
+	h.out.Reads = append(h.out.Reads, read)
+}
+
+// tick frees the chunks that are no longer used. One that was damaged will then be read again.
+func (h *history) tick() {
+	h.chunks = slices.DeleteFunc(h.chunks, func(c *chunk) bool { return !c.loading && h.now.Since(c.usedAt) > keepChunkFor })
+}

@@ -1,0 +1,58 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+const (
+	// maxHeld bounds the calls that one replica holds. Urgent ones have urgentRoom more.
+	maxHeld    = 128 << 10
+	urgentRoom = 32 << 10
+	// minWindow is how many bets a congested replica may always hold.
+	minWindow = 64
+)
+
+// limiter is a replica's admission control. Every call passes it once, as it enters the
+// queue, whether it comes from a client, from another node or from another replica.
+//
+// The bottleneck may be the owner's core, a disk or a link, and a replica need not know
+// which. If bets are growing old although the owner is alive, the replica is congested, and
+// holds only as many as were lately finished in congestedAfter. That keeps the bottleneck
+// busy and the wait short. A silent owner does not count, so calls wait out a failover.
+type limiter struct {
+	finished  int // Writes, since countedAt.
+	countedAt lease.Instant
+	window    int // Those that were finished in the period before.
+	congested bool
+	needed    bool // A call has been late, or the limit all but reached, since countedAt.
+}
+
+// admits is the one admission rule. held is how many calls the replica has, and
+// queueDelay how long the oldest in its queue has waited.
+func (l *limiter) admits(op ledger.Op, held int, queueDelay time.Duration) bool {
+	switch {
+	case op.Urgent():
+		return held < maxHeld+urgentRoom
+	case queueDelay > maxQueueDelay:
+		return false
+	case op == ledger.Place && l.congested:
+		room := min(max(l.window, l.finished, minWindow), maxHeld)
+		l.needed = l.needed || held >= room*7/8
+		return held < room
+	}
+	return held < maxHeld
+}
+
+// judge is called on every tick, with whether the oldest bet is overdue.
+func (l *limiter) judge(now lease.Instant, late bool) {
+	if now.Since(l.countedAt) >= congestedAfter {
+		// The limit lifts only after a whole period in which it was not needed, or the
+		// queue would swing from empty to huge.
+		l.congested, l.needed = l.congested && l.needed, false
+		l.window, l.finished, l.countedAt = l.finished, 0, now
+	}
+	l.congested, l.needed = l.congested || late, l.needed || late
+}

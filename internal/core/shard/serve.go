@@ -1,0 +1,138 @@
+package shard
+
+import (
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+// This file joins a replica's calls to the rest of it. Its unexported methods implement callHost.
+
+// Submit takes a call for one of this shard's markets, into the queue that TakeCalls works through.
+func (s *Shard) Submit(now Time, c *Call) {
+	s.observe(now)
+	if s.ledger == nil || s.trust != lease.Vouched {
+		s.calls.undecided(c.Ticket, Unavailable, s.whyWaiting())
+	} else {
+		s.calls.submit(c, 0)
+	}
+}
+
+func (s *Shard) onForward(p *peer, m *Forward) {
+	if !s.deciding() {
+		return // The sender will try the next owner.
+	}
+	if max(p.match, p.standing.End.Index)+behindEntries < s.log.last {
+		// These waited out a cut, and most have since been decided by another way. To find
+		// each in the log would hold up new bets. The sender repeats those that it still lacks.
+		return
+	}
+	for i := range m.Requests {
+		s.calls.submit(&Call{Request: m.Requests[i]}, p.node)
+	}
+	p.wants = s.log.last + 1
+}
+
+// HasCalls reports whether any are queued.
+func (s *Shard) HasCalls() bool { return s.calls.queued() > 0 }
+
+// TakeCalls starts on a few hundred of the queued calls, and returns how many. An owner decides them.
+func (s *Shard) TakeCalls(now Time) int {
+	s.observe(now)
+	return s.calls.take()
+}
+
+// Unsealed reports whether there are decisions that wait for Seal.
+func (s *Shard) Unsealed() bool {
+	return s.reign != nil && s.reign.draft != nil && s.reign.draft.Size() > 0
+}
+
+// Seal appends the decisions made since the last Seal to the log, as one entry.
+// The node chooses when, so that many shards can share a frame and a sync.
+// It reports whether there were any.
+func (s *Shard) Seal(now Time) (sealed bool) {
+	s.observe(now)
+	s.calls.dispatch()
+	sealed = s.Unsealed()
+	s.seal()
+	return sealed
+}
+
+func (s *Shard) seal() {
+	if s.Unsealed() {
+		r := s.reign
+		r.scratch = r.draft.Seal(append(r.scratch[:0], entryBatch))
+		s.propose(r.scratch)
+	}
+}
+
+// intake is what an owner works out once for all the requests that it decides at one moment.
+type intake struct {
+	at     Time
+	now    ledger.Micros
+	agreed bool   // A majority agrees with now.
+	full   string // Why there is no disk for more bets, if there is none.
+}
+
+var noAgreedClock = &Refusal{Code: Unavailable, Detail: "the market's owner cannot judge notAfter, because no majority agrees with its clock"}
+
+func (s *Shard) deciding() bool { return s.reign != nil && s.reign.draft != nil && s.reign.heir == 0 }
+
+// decide does nothing for a key that is in flight already.
+func (s *Shard) decide(req *ledger.Request, from topology.NodeID) *Refusal {
+	in, draft := &s.reign.intake, s.reign.draft
+	if in.at != s.now {
+		in.at, in.full = s.now, s.whyFull()
+		in.now, in.agreed = s.decisionTime()
+	}
+	switch {
+	case in.full != "" && req.Op == ledger.Place:
+		return &Refusal{Code: Overloaded, Detail: in.full}
+	case req.NotAfter != 0 && !in.agreed:
+		return noAgreedClock
+	}
+	draft.Decide(req, in.now)
+	s.peer(from).wants = s.log.last + 1
+	if draft.Size() >= maxBatchBytes {
+		s.seal()
+	}
+	return nil
+}
+
+func (s *Shard) inFlight() int {
+	if s.reign == nil || s.reign.draft == nil {
+		return 0
+	}
+	return s.reign.draft.InFlight()
+}
+
+func (s *Shard) forwardTo() topology.NodeID {
+	if !s.following.serving || s.behind() { // If it is behind, the answers may be in what it has yet to apply.
+		return 0
+	}
+	return s.following.owner
+}
+
+func (s *Shard) ownerAlive() bool {
+	return s.deciding() || s.following.serving && s.now.Mono.Since(s.following.renewedAt) < s.cfg.silence()
+}
+
+func (s *Shard) leadership() (*lease.Lease, uint64) {
+	if s.reign == nil {
+		return nil, s.log.last
+	}
+	return s.reign.lease, s.log.last
+}
+
+func (s *Shard) reading() *Reading {
+	return &Reading{Epoch: s.log.point(s.applied()).Epoch, ServedBy: s.cfg.Self, Horizon: s.horizon()}
+}
+
+// serving reports whether the shard has an owner that takes requests.
+func (s *Shard) serving() bool { return s.following.serving || s.reign != nil && s.reign.draft != nil }
+
+// onServing is for when a new owner starts to take requests.
+func (s *Shard) onServing() {
+	s.calls.onServing()
+	s.election.permission = lease.Permission{}
+}

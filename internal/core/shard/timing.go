@@ -1,0 +1,62 @@
+package shard
+
+import "time"
+
+// Every duration of the package is here, but for those in Config.
+
+// Leases and elections.
+const (
+	// RenewEvery is the beat of renewals, and of reports while there is no owner.
+	RenewEvery = 50 * time.Millisecond
+	// readRoundEvery is the shortest gap between the extra rounds that owner reads ask for.
+	readRoundEvery = 10 * time.Millisecond
+	// turnTime is the head start that a candidate gives each one ahead of it.
+	turnTime = 3 * RenewEvery
+	// recoveryTime is how long an operator's permission to recover lasts.
+	recoveryTime = 30 * time.Second
+)
+
+// silence is how long a replica goes unheard before it no longer counts as answering.
+func (c *Config) silence() time.Duration { return max(c.Lease/3, 4*RenewEvery) }
+
+// patience is how long an owner waits for a commit, or anyone for their own disk.
+func (c *Config) patience() time.Duration { return max(2*c.Lease, 1200*time.Millisecond) }
+
+// electionTime is how long a bid for ownership, or a handover, may take.
+func (c *Config) electionTime() time.Duration { return max(c.Lease/2, 6*RenewEvery) }
+
+// The log.
+const (
+	// nudgeEvery is how soon an owner asks again after a replica that owes it an acknowledgement.
+	nudgeEvery = 100 * time.Millisecond
+	// holdBackFor is how long an append for the witness is held back. It is over the round
+	// trip between the regions, and leaves the witness time to sync before it may stand in.
+	holdBackFor = 60 * time.Millisecond
+	// checkpointEvery is how stale the commit index on disk may grow.
+	checkpointEvery = time.Second
+	// keepChunkFor is how long old entries stay in memory after they were last used.
+	keepChunkFor = 250 * time.Millisecond
+)
+
+// Calls.
+const (
+	// MaxWait is how long a call is held before it is answered Unavailable.
+	// It outlasts a failover, so that calls wait one out instead of bouncing.
+	MaxWait = 2 * time.Second
+	// forwardAgainAfter is how soon calls are passed to the same owner again, in case they were lost.
+	forwardAgainAfter = 500 * time.Millisecond
+	// congestedAfter is longer than any wait that a live owner should cause, a stand-in included.
+	congestedAfter = 250 * time.Millisecond
+	// maxQueueDelay tells a queue that only adds delay from one that is absorbing a burst.
+	maxQueueDelay = 100 * time.Millisecond
+	// retryHint is what an undecided answer advises.
+	retryHint = 50 * time.Millisecond
+)
+
+// These do not compile if a relation that the code relies on is broken.
+const (
+	_ = uint(nudgeEvery - holdBackFor)             // Holding an append back does not look like losing it.
+	_ = uint(forwardAgainAfter - 2*congestedAfter) // A slow owner is known to be slow before calls are sent to it again.
+	_ = uint(congestedAfter - 2*maxQueueDelay)     // A wait in the queues at both ends is not yet congestion.
+	_ = uint(MaxWait - 3*forwardAgainAfter)        // A call outlasts a few lost forwards.
+)
