@@ -37,7 +37,7 @@ const (
 // node must find it again after a power cut. It may be where nothing can be synced.
 func Load(path string) (*config.Config, error) {
 	if absolute, err := filepath.Abs(path); err == nil {
-		_ = durable.Adopt(files.OS, absolute)
+		_ = durable.SyncAll(files.OS, absolute)
 	}
 	return config.Load(path)
 }

@@ -1,5 +1,5 @@
-// Package durable changes the names in a directory in ways that survive a loss
-// of power. A sync of a file covers its bytes, and says nothing of its name.
+// Package durable creates, moves and replaces files in ways that survive a loss of power.
+// Syncing a file covers its data. Its name is durable only once its directory is synced.
 package durable
 
 import (
@@ -33,8 +33,8 @@ func Move(fs files.FS, path, into string) error {
 	return errors.Join(fs.SyncDir(into), fs.SyncDir(filepath.Dir(path)))
 }
 
-// Replace gives a file new contents by way of a scratch file beside it. A crash
-// leaves the old or the new.
+// Replace atomically replaces a file, by writing and renaming a scratch file in the same
+// directory. A crash leaves the old contents or the new.
 func Replace(fs files.FS, path, scratch string, data []byte) error {
 	f, err := fs.Create(scratch)
 	if err != nil {
@@ -50,16 +50,16 @@ func Replace(fs files.FS, path, scratch string, data []byte) error {
 	return fs.SyncDir(filepath.Dir(path))
 }
 
-// Adopt makes durable a file, or a directory and all that is in it, and the names
-// that lead there. It is for what somebody else wrote: cp does not sync, and a node
-// that built on such a copy would lose it, and its own writes with it, in a power cut.
-func Adopt(fs files.FS, path string) error {
+// SyncAll syncs a file, or a directory and everything in it, and all of its parents. It is
+// for files that another program wrote. cp does not sync, so a node that started on a
+// fresh copy could lose the copy, and its own writes with it, in a power cut.
+func SyncAll(fs files.FS, path string) error {
 	if err := syncTree(fs, path); err != nil {
 		return err
 	}
 	for ; filepath.Dir(path) != path; path = filepath.Dir(path) {
-		// The way up may lead through directories that cannot be read, or are on
-		// file systems that cannot be synced. Nobody has just copied a node there.
+		// Errors are ignored: a parent may be unreadable, or on a file system that cannot
+		// be synced. Such a parent was not just created by a copy.
 		_ = fs.SyncDir(filepath.Dir(path))
 	}
 	return nil

@@ -14,8 +14,8 @@ func Damaged(format string, args ...any) error {
 	return fmt.Errorf("%w: "+format, append([]any{ErrDamaged}, args...)...)
 }
 
-// classify takes every failure to read for damage, except one that the system
-// reports about itself, such as a lack of permission or of file descriptors.
+// classify treats a failed read as damage, unless the error is about the system rather
+// than the data, such as a lack of permission or of file descriptors.
 func classify(err error) error {
 	var errno syscall.Errno
 	if errors.As(err, &errno) && errno != syscall.ENOENT && errno != syscall.EIO {

@@ -1,40 +1,45 @@
-// Package segment keeps a node's log in append-only files that all of its
-// shards share, so that one write and one sync serve them all.
+// Package segment is a node's write-ahead log. All of the node's shards share its
+// append-only files, called segments, so one write and one fsync serve them all.
 //
-// A segment is laid out as follows. Everything but the table is a frame.
+// Appends go to the newest segment, the tail. When it is full the log rolls: it starts
+// a new tail, and seals the old one by writing a footer. A segment's layout is:
 //
-//	head     the mark, each replica's outline, and the older segments still needed
-//	frames   one for each append, holding records: entries, states and new bases
-//	summary  which run of entries each shard has here, and the table's checksum
-//	table    for each run, four bytes an entry: the offset of its record
+//	manifest  the mark, each replica's metadata, and the older segments still needed
+//	frames    one for each append, holding records: entries, states and new bases
+//	footer    a summary: which range of entries each shard has here, and a checksum of
+//	          a table: for each of those entries, the 4-byte offset of its record
 //
-// The last two are the seal, written in the background once the next segment
-// has begun. A seal says nothing new, and one that is missing is made again.
+// A frame is a checksummed block of bytes. The manifest and the summary are frames too.
+// The mark counts the appends since the log was created. The footer is only an index
+// into the frames, so a missing one is rebuilt from them.
+//
+// To follow a write, read log.go, tail.go and roll.go. For a read, see read.go. For
+// recovery after a crash, see open.go and replay.go.
 //
 // # Invariants
 //
 //   - An append is one frame with one checksum, and is synced before the next is
-//     written. So a crash can tear only the last frame, and a bad frame that has
-//     a good one after it is damage.
-//   - Only the process that began a segment appends to it, and its checksums are
-//     seeded at random. So no frame is ever written over the remains of a torn
-//     one, and no block from another file or another run can pass for a frame.
-//   - The newest head alone says which files make up the log. A segment is
-//     removed only after a head that leaves it out has been synced.
-//   - A segment is sealed only after the next head has been synced. So a newest
-//     segment that has a seal has lost its successor.
-//   - An entry's own checksum covers its shard, index and epoch. So a read checks
-//     the table and the outline along with the data, and needs no whole frame.
+//     written. So a crash can tear only the last frame. A bad frame with a good one
+//     after it is damage.
+//   - Only the process that created a segment appends to it, and its checksums have a
+//     random salt. So no frame is written over the remains of a torn one, and a stale
+//     block from another file cannot pass for a frame.
+//   - The newest manifest alone says which files make up the log. A segment is removed
+//     only after a manifest that leaves it out has been synced.
+//   - A segment is sealed only after the next manifest has been synced. So if the newest
+//     segment on the disk has a footer, a later segment has been lost.
+//   - Each entry has its own checksum, which also covers its shard, index and epoch. So
+//     a read can verify one entry, and the offset that led to it, without its frame.
 //
 // # Damage
 //
-// Every frame and seal is read back at once after Open, and again and again after
-// that (scrub.go). A read that fails with EIO counts as damage. There are three cures,
-// of which the first that can be applied is the cheapest:
+// The scrubber reads back every frame and footer after Open, and then continually
+// (scrub.go). A read that fails with EIO counts as damage. There are three remedies,
+// from the cheapest to the dearest:
 //
-//	heal.go    while the log is open, bad entries are overwritten with copies from peers
-//	mend.go    at Open, the replicas that have bad entries go back to before them
-//	repair.go  at Open, every replica goes back to before the first bad frame
+//	heal.go     while the log is open, bad entries are overwritten with copies from peers
+//	cutback.go  at Open, each replica with a bad entry is truncated to before it
+//	repair.go   at Open, the whole log is truncated to before the first bad frame
 //
 // # Costs
 //

@@ -16,8 +16,8 @@ import (
 const (
 	frameHeaderBytes = 4 + 4 + 8
 
-	headFrame    = 0
-	summaryFrame = math.MaxUint32
+	manifestFrame = 0
+	summaryFrame  = math.MaxUint32
 )
 
 // errNoFrame reports bytes that are not the frame that was expected. Only the

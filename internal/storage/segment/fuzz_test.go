@@ -23,40 +23,40 @@ func seedRecords() (b []byte) {
 	return b
 }
 
-// FuzzHeadAndRecords replays any records over any head. Whatever is accepted
-// must make a head that is accepted in its turn.
-func FuzzHeadAndRecords(f *testing.F) {
+// FuzzManifestAndRecords replays any records over any manifest. Whatever is accepted
+// must make a manifest that is accepted in its turn.
+func FuzzManifestAndRecords(f *testing.F) {
 	rs := make(replicas)
-	f.Add(appendHead(nil, head{}), seedRecords())
+	f.Add(appendManifest(nil, manifest{}), seedRecords())
 	if err := rs.applyRecords(seedRecords(), new(segment), 0, nil); err != nil {
 		f.Fatal(err)
 	}
-	f.Add(appendHead(nil, head{mark: 9, older: []*segment{{number: 3, end: 100}}, replicas: rs}), seedRecords())
-	f.Fuzz(func(t *testing.T, headBytes, records []byte) {
-		h, err := parseHead(headBytes)
+	f.Add(appendManifest(nil, manifest{mark: 9, older: []*segment{{number: 3, end: 100}}, replicas: rs}), seedRecords())
+	f.Fuzz(func(t *testing.T, manifestBytes, records []byte) {
+		h, err := parseManifest(manifestBytes)
 		if err != nil || h.replicas.applyRecords(records, new(segment), 0, nil) != nil {
 			return
 		}
-		encoded := appendHead(nil, h)
-		if again, err := parseHead(encoded); err != nil || !bytes.Equal(appendHead(nil, again), encoded) {
-			t.Fatalf("the head does not survive being stored: %v", err)
+		encoded := appendManifest(nil, h)
+		if again, err := parseManifest(encoded); err != nil || !bytes.Equal(appendManifest(nil, again), encoded) {
+			t.Fatalf("the manifest does not survive being stored: %v", err)
 		}
 	})
 }
 
 func FuzzSummary(f *testing.F) {
-	f.Add(appendSummary(nil, summary{runs: []run{{busy, span{first: 1, last: 20}}, {busy, span{first: 5, last: 9}}}}))
+	f.Add(appendSummary(nil, summary{extents: []extent{{busy, span{first: 1, last: 20}}, {busy, span{first: 5, last: 9}}}}))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		in := new(segment)
 		s, err := parseSummary(b, in)
 		if err != nil {
 			return
 		}
-		placeRuns(s.runs, 0)
-		p := replayed{head: head{replicas: make(replicas)}, segment: new(segment)}
-		p.assemble(s.runs)
+		placeExtents(s.extents, 0)
+		p := replayed{manifest: manifest{replicas: make(replicas)}, segment: new(segment)}
+		p.assemble(s.extents)
 		if in.spans != 0 {
-			t.Fatalf("%d spans lie outside every outline", in.spans)
+			t.Fatalf("%d spans lie outside every replica's log", in.spans)
 		}
 	})
 }
@@ -74,11 +74,11 @@ func FuzzFrames(f *testing.F) {
 
 func FuzzEntry(f *testing.F) {
 	point := shard.Point{Index: 1, Epoch: 1}
-	for _, data := range [][]byte{nil, make([]byte, guessBytes)} {
+	for _, data := range [][]byte{nil, make([]byte, firstReadBytes)} {
 		f.Add(appendRecord(nil, &record{checksum: entryChecksum(0, point, data), data: data}), uint16(0))
 	}
 	f.Fuzz(func(t *testing.T, file []byte, offset uint16) {
-		data, err := new(reading).readEntry(bytes.NewReader(file), point, int64(offset), int64(len(file)))
+		data, err := new(entryReader).readEntry(bytes.NewReader(file), point, int64(offset), int64(len(file)))
 		if err == nil && !bytes.Contains(file[offset:], data) {
 			t.Fatal("returned data that the file does not hold")
 		}

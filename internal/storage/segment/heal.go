@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
-// Healing mends a segment while the log is in use, and gives nothing up. Any log that
+// Healing repairs a segment while the log is in use, and discards nothing. Any log that
 // holds an entry of the same shard, index and epoch holds the same data. So a bad
 // entry is a hole that a peer can fill:
 //
@@ -26,7 +26,7 @@ import (
 // None of this is recorded: after a restart, the scrub finds the damage again.
 
 const (
-	// healPause is the rest between two steps of the healer, and how often it looks for copies.
+	// healPause is the pause between two steps of the healer, and how often it looks for copies.
 	healPause = 100 * time.Millisecond
 	// healBackoff follows a step that failed, which may have read a whole segment.
 	healBackoff = 5 * time.Second
@@ -38,8 +38,8 @@ type Hole struct {
 	First, Last uint64
 }
 
-// wound is a segment that is known to be damaged. The log's mutex guards it.
-type wound struct {
+// damagedSegment is a segment that is known to be damaged. The log's mutex guards it.
+type damagedSegment struct {
 	segment  *segment
 	examined bool
 	bad      []badEntry // Ordered by shard and index.
@@ -53,7 +53,7 @@ type badEntry struct {
 	data          []byte
 }
 
-func (w *wound) find(id topology.ShardID, index uint64) *badEntry {
+func (w *damagedSegment) find(id topology.ShardID, index uint64) *badEntry {
 	i, found := slices.BinarySearchFunc(w.bad, index, func(e badEntry, index uint64) int {
 		return cmp.Or(cmp.Compare(e.shard, id), cmp.Compare(e.Index, index))
 	})
@@ -63,12 +63,12 @@ func (w *wound) find(id topology.ShardID, index uint64) *badEntry {
 	return &w.bad[i]
 }
 
-// noteWound starts to heal a segment, unless that has begun already.
-func (l *Log) noteWound(s *segment, damage error) {
+// noteDamage starts to heal a segment, unless that has begun already.
+func (l *Log) noteDamage(s *segment, damage error) {
 	l.mu.Lock()
-	known := l.woundOf(s) != nil
+	known := l.damageOf(s) != nil
 	if !known {
-		l.wounds = append(l.wounds, &wound{segment: s})
+		l.damaged = append(l.damaged, &damagedSegment{segment: s})
 	}
 	l.mu.Unlock()
 	switch {
@@ -77,29 +77,29 @@ func (l *Log) noteWound(s *segment, damage error) {
 		l.dir.Log.Error("the log is damaged, and will be mended with copies from peers", "err", damage)
 		l.healer.Schedule(0)
 	default:
-		// If it is in the tail, only memory knows where the later entries are.
-		// A seal passes that on to Mending.
-		l.dir.OnDamage(errors.Join(damage, l.retire(s)))
+		// If the damage is in the tail, only memory knows where the entries after it are.
+		// Sealing the tail saves those offsets for PlanCutBack.
+		l.dir.OnDamage(errors.Join(damage, l.ensureSealed(s)))
 	}
 }
 
-func (l *Log) wounded(s *segment) bool {
+func (l *Log) isDamaged(s *segment) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.woundOf(s) != nil
+	return l.damageOf(s) != nil
 }
 
-// woundOf returns nil for a sound segment. The caller holds mu.
-func (l *Log) woundOf(s *segment) *wound {
-	if i := slices.IndexFunc(l.wounds, func(w *wound) bool { return w.segment == s }); i >= 0 {
-		return l.wounds[i]
+// damageOf returns nil for a sound segment. The caller holds mu.
+func (l *Log) damageOf(s *segment) *damagedSegment {
+	if i := slices.IndexFunc(l.damaged, func(w *damagedSegment) bool { return w.segment == s }); i >= 0 {
+		return l.damaged[i]
 	}
 	return nil
 }
 
-// lacks reports whether a bad entry still needs a copy. One that has since been
-// replaced or forgotten does not. The caller holds mu.
-func (l *Log) lacks(w *wound, e *badEntry) bool {
+// needsCopy reports whether a bad entry still needs a copy. One that has since been
+// replaced or trimmed does not. The caller holds mu.
+func (l *Log) needsCopy(w *damagedSegment, e *badEntry) bool {
 	r := l.replicas[e.shard]
 	return !e.filled && e.Index > r.Base.Index && e.Index <= r.Last && r.find(e.Index).segment == w.segment
 }
@@ -108,10 +108,10 @@ func (l *Log) lacks(w *wound, e *badEntry) bool {
 func (l *Log) Holes() (holes []Hole) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, w := range l.wounds {
+	for _, w := range l.damaged {
 		for i := range w.bad {
 			switch e, n := &w.bad[i], len(holes); {
-			case !l.lacks(w, e):
+			case !l.needsCopy(w, e):
 			case n > 0 && holes[n-1].Shard == e.shard && holes[n-1].Last+1 == e.Index:
 				holes[n-1].Last++
 			default:
@@ -127,7 +127,7 @@ func (l *Log) Holes() (holes []Hole) {
 func (l *Log) Fill(id topology.ShardID, copies []shard.Entry) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, w := range l.wounds {
+	for _, w := range l.damaged {
 		for _, c := range copies {
 			if e := w.find(id, c.Index); e != nil && e.Point == c.Point && e.offset+int64(len(e.record(c.Data))) <= e.limit {
 				e.data, e.filled = c.Data, true
@@ -136,15 +136,15 @@ func (l *Log) Fill(id topology.ShardID, copies []shard.Entry) {
 	}
 }
 
-// record always leaves the point out. That is never longer than what was first
-// written, and a read of an entry takes its point from the outline.
+// record encodes a healed entry without its index and epoch, so it is never longer than
+// the original. A read takes those from the replica's metadata.
 func (e *badEntry) record(data []byte) []byte {
 	return appendRecord(nil, &record{shard: e.shard, kind: nextEntry, checksum: entryChecksum(e.shard, e.Point, data), data: data})
 }
 
 // healStep reads, and may write, one segment.
 func (l *Log) healStep() {
-	w, open := l.nextWound()
+	w, open := l.nextToHeal()
 	if !open {
 		return
 	}
@@ -163,42 +163,43 @@ func (l *Log) healStep() {
 	}
 }
 
-// nextWound returns one that is not waiting for copies, or nil, and whether there are any at all.
-func (l *Log) nextWound() (next *wound, open bool) {
+// nextToHeal returns a damaged segment that is not waiting for copies, or nil. open is
+// false if no segment is damaged.
+func (l *Log) nextToHeal() (next *damagedSegment, open bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.wounds = slices.DeleteFunc(l.wounds, func(w *wound) bool { return w.segment.spans == 0 && w.segment != l.tail.segment })
-	for _, w := range l.wounds {
-		if !w.examined || !slices.ContainsFunc(w.bad, func(e badEntry) bool { return l.lacks(w, &e) }) {
+	l.damaged = slices.DeleteFunc(l.damaged, func(w *damagedSegment) bool { return w.segment.spans == 0 && w.segment != l.tail.segment })
+	for _, w := range l.damaged {
+		if !w.examined || !slices.ContainsFunc(w.bad, func(e badEntry) bool { return l.needsCopy(w, &e) }) {
 			return w, true
 		}
 	}
-	return nil, len(l.wounds) > 0
+	return nil, len(l.damaged) > 0
 }
 
-func (l *Log) heal(w *wound) error {
+func (l *Log) heal(w *damagedSegment) error {
 	s := w.segment
-	if err := l.retire(s); err != nil {
+	if err := l.ensureSealed(s); err != nil {
 		return err
 	}
 	im, err := l.dir.readImage(s.number)
 	if err != nil {
 		return err
 	}
-	if verifySeal(im, s) != nil {
-		if err := l.dir.resealImage(im, s); err != nil {
+	if verifyFooter(im, s) != nil {
+		if err := l.dir.rebuildFooter(im, s); err != nil {
 			return err
 		}
 	}
 	l.mu.Lock()
-	holdings, known := l.replicas.holdingsIn(s), slices.Clone(w.bad)
+	held, known := l.replicas.heldIn(s), slices.Clone(w.bad)
 	l.mu.Unlock()
 	for _, e := range known {
 		if e.filled {
 			im.put(e.record(e.data), e.offset)
 		}
 	}
-	if bad := badEntries(im, s, holdings); len(bad) > 0 {
+	if bad := badEntries(im, s, held); len(bad) > 0 {
 		l.awaitCopies(w, bad)
 		return nil
 	}
@@ -207,20 +208,20 @@ func (l *Log) heal(w *wound) error {
 	}
 	l.files.drop(s.number)
 	// The entries are sound now, but the damage may also have hit a frame's header or a state.
-	if !s.scarred && verify(im, s, nil, l.dir.Stamp) != nil {
-		if err := l.scar(s); err != nil {
+	if !s.badFrames && verify(im, s, nil, l.dir.NodeHash) != nil {
+		if err := l.markBadFrames(s); err != nil {
 			return err
 		}
 	}
 	l.dir.Log.Info("mended a damaged segment", "segment", s.number, "entries_fetched", len(known), "unreadable", im.unreadable)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.wounds = slices.DeleteFunc(l.wounds, func(other *wound) bool { return other == w })
+	l.damaged = slices.DeleteFunc(l.damaged, func(other *damagedSegment) bool { return other == w })
 	return nil
 }
 
-// awaitCopies adds to a wound's bad entries. It keeps the copies that it already has.
-func (l *Log) awaitCopies(w *wound, bad []badEntry) {
+// awaitCopies adds to a segment's bad entries. It keeps the copies that it already has.
+func (l *Log) awaitCopies(w *damagedSegment, bad []badEntry) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	bad = slices.DeleteFunc(bad, func(e badEntry) bool { return w.find(e.shard, e.Index) != nil })
@@ -228,8 +229,8 @@ func (l *Log) awaitCopies(w *wound, bad []badEntry) {
 	slices.SortFunc(w.bad, func(a, b badEntry) int { return cmp.Or(cmp.Compare(a.shard, b.shard), cmp.Compare(a.Index, b.Index)) })
 }
 
-// retire makes sure that a segment is sealed, so that nothing else writes to it.
-func (l *Log) retire(s *segment) error {
+// ensureSealed makes sure that a segment is sealed, so that nothing else writes to it.
+func (l *Log) ensureSealed(s *segment) error {
 	sealed := func() bool {
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -244,36 +245,36 @@ func (l *Log) retire(s *segment) error {
 	return nil
 }
 
-// scar records, in a new head, that a segment's frames are no longer to be read.
-func (l *Log) scar(s *segment) error {
+// markBadFrames records, in a new manifest, that a segment's frames are no longer to be read.
+func (l *Log) markBadFrames(s *segment) error {
 	l.appendMu.Lock()
 	l.mu.Lock()
-	s.scarred = true
+	s.badFrames = true
 	l.mu.Unlock()
 	l.appendMu.Unlock()
 	return l.roll()
 }
 
-// resealImage makes a damaged seal again from the frames.
-func (d folder) resealImage(im *image, s *segment) error {
+// rebuildFooter makes a damaged footer again from the frames.
+func (d directory) rebuildFooter(im *fileImage, s *segment) error {
 	p, err := d.replayFrom(im, s.number, s.end)
 	if err != nil || p.salt != s.salt || p.segment.end != s.end {
-		return Damaged("both its seal and its frames are bad")
+		return Damaged("both its footer and its frames are bad")
 	}
-	runs := p.replicas.runsIn(p.segment)
-	table := tableOf(runs)
-	frame := finishFrame(appendSummary(beginFrame(nil), summary{xxh3.Hash(table), runs}), s.salt, summaryFrame)
+	extents := p.replicas.extentsIn(p.segment)
+	table := tableOf(extents)
+	frame := finishFrame(appendSummary(beginFrame(nil), summary{xxh3.Hash(table), extents}), s.salt, summaryFrame)
 	im.put(append(frame, table...), s.end)
 	return nil
 }
 
-// badEntries checks each entry that is held in a segment whose seal is sound.
-func badEntries(im *image, s *segment, holdings []holding) (bad []badEntry) {
+// badEntries checks each entry that is held in a segment whose footer is sound.
+func badEntries(im *fileImage, s *segment, held []heldEntries) (bad []badEntry) {
 	starts := []int64{s.end}
-	for _, h := range holdings {
-		r := reading{id: h.id}
+	for _, h := range held {
+		r := entryReader{id: h.id}
 		for index := h.first; index <= h.last; index++ {
-			point, offset := shard.Point{Index: index, Epoch: h.outline.epochAt(index)}, slot(im.data[h.from(index).table:])
+			point, offset := shard.Point{Index: index, Epoch: h.metadata.epochAt(index)}, slot(im.data[h.from(index).table:])
 			if _, err := r.readEntry(im, point, offset, s.end); err != nil {
 				bad = append(bad, badEntry{shard: h.id, Point: point, offset: offset})
 			}

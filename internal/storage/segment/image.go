@@ -15,17 +15,17 @@ import (
 // scratchName is the file that becomes a segment's replacement.
 const scratchName = "rewrite.tmp"
 
-// image is a damaged segment, read into memory. Blocks that the disk could not read
+// fileImage is a damaged segment, read into memory. Blocks that the disk could not read
 // are zeros, so from here on a bad sector is just like any other wrong bytes.
-type image struct {
+type fileImage struct {
 	number     uint64
 	data       []byte
 	unreadable bool
 	dirty      map[int64]bool // The blocks that differ from the file's, by offset.
 }
 
-func (d folder) readImage(number uint64) (*image, error) {
-	im := &image{number: number, dirty: make(map[int64]bool)}
+func (d directory) readImage(number uint64) (*fileImage, error) {
+	im := &fileImage{number: number, dirty: make(map[int64]bool)}
 	return im, d.read(number, func(f files.File) error {
 		size, err := f.Size()
 		if err != nil {
@@ -37,7 +37,7 @@ func (d folder) readImage(number uint64) (*image, error) {
 }
 
 // load fills b in pieces. It reads a piece that fails again, a block at a time.
-func (im *image) load(f io.ReaderAt, offset int64, b []byte, pieceBytes int) error {
+func (im *fileImage) load(f io.ReaderAt, offset int64, b []byte, pieceBytes int) error {
 	for piece := range slices.Chunk(b, pieceBytes) {
 		switch _, err := f.ReadAt(piece, offset); {
 		case err == nil:
@@ -56,14 +56,14 @@ func (im *image) load(f io.ReaderAt, offset int64, b []byte, pieceBytes int) err
 	return nil
 }
 
-func (im *image) ReadAt(b []byte, offset int64) (int, error) {
+func (im *fileImage) ReadAt(b []byte, offset int64) (int, error) {
 	return bytes.NewReader(im.data).ReadAt(b, offset)
 }
 
-func (im *image) Size() (int64, error) { return int64(len(im.data)), nil }
+func (im *fileImage) Size() (int64, error) { return int64(len(im.data)), nil }
 
 // put changes the image, and lengthens it if need be.
-func (im *image) put(b []byte, offset int64) {
+func (im *fileImage) put(b []byte, offset int64) {
 	end := offset + int64(len(b))
 	im.data = append(im.data, make([]byte, max(0, end-int64(len(im.data))))...)
 	copy(im.data[offset:], b)
@@ -76,7 +76,7 @@ func (im *image) put(b []byte, offset int64) {
 // file, if the disk has room for one. Otherwise whole blocks are overwritten, which
 // needs no room and makes a disk remap them. Unless aside is empty, a file that
 // is replaced is moved there.
-func (d folder) store(im *image, aside string) error {
+func (d directory) store(im *fileImage, aside string) error {
 	if im.unreadable && d.space().Spares(int64(len(im.data))) {
 		return d.replace(im.number, im.data, aside)
 	}
@@ -94,7 +94,7 @@ func (d folder) store(im *image, aside string) error {
 }
 
 // replace gives a segment a new file. Unless aside is empty, the old one is moved there.
-func (d folder) replace(number uint64, data []byte, aside string) error {
+func (d directory) replace(number uint64, data []byte, aside string) error {
 	scratch := filepath.Join(d.Dir, scratchName)
 	err := d.writeFile(scratch, data)
 	if err == nil && aside != "" {
@@ -110,7 +110,7 @@ func (d folder) replace(number uint64, data []byte, aside string) error {
 }
 
 // writeFile sends data to the disk in pieces, so that no append waits behind all of it.
-func (d folder) writeFile(path string, data []byte) error {
+func (d directory) writeFile(path string, data []byte) error {
 	f, err := d.FS.Create(path)
 	if err != nil {
 		return err
@@ -126,7 +126,7 @@ func (d folder) writeFile(path string, data []byte) error {
 	return errors.Join(f.Sync(), f.Close())
 }
 
-func (d folder) space() space.Space { return space.Of(d.FS, d.Dir) }
+func (d directory) space() space.Space { return space.Of(d.FS, d.Dir) }
 
 // readable is a segment's file, or its image.
 type readable interface {

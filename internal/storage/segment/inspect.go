@@ -20,7 +20,7 @@ type Contents struct {
 	// bytes that nothing needs, such as those of a replaced entry, may go unreported.
 	Damage error
 
-	dir     folder
+	dir     directory
 	log     *replayed
 	entries map[topology.ShardID][]shard.Entry
 	holes   map[topology.ShardID][]uint64
@@ -36,10 +36,10 @@ type Image struct {
 	Unreadable []uint64
 }
 
-// Inspect reads a log without changing it. It uses only FS, Dir and Stamp. A log
+// Inspect reads a log without changing it. It uses only FS, Dir and NodeHash. A log
 // that is missing, or is another node's, is empty and damaged.
 func Inspect(o Options) *Contents {
-	c := &Contents{dir: folder{o}, entries: make(map[topology.ShardID][]shard.Entry), holes: make(map[topology.ShardID][]uint64)}
+	c := &Contents{dir: directory{o}, entries: make(map[topology.ShardID][]shard.Entry), holes: make(map[topology.ShardID][]uint64)}
 	numbers, _, err := c.dir.list()
 	if err == nil {
 		c.log, err = c.dir.replayNewest(numbers)
@@ -49,39 +49,39 @@ func Inspect(o Options) *Contents {
 		return c
 	}
 	c.Damage = c.dir.checkEnd(c.log)
-	var runs []run
+	var extents []extent
 	for _, s := range c.log.older {
-		runs = append(runs, c.dir.inspectRuns(s)...)
+		extents = append(extents, c.dir.inspectExtents(s)...)
 	}
-	c.log.assemble(runs)
+	c.log.assemble(extents)
 	for _, id := range c.log.replicas.ids() {
 		c.readEntries(id)
 	}
 	return c
 }
 
-// inspectRuns locates an older segment's entries from its frames, or if those are
-// damaged, from its seal. It sets s.sealed if the result depends on the seal.
-func (d folder) inspectRuns(s *segment) (runs []run) {
+// inspectExtents locates an older segment's entries from its frames, or if those are
+// damaged, from its footer. It sets s.sealed if the result depends on the footer.
+func (d directory) inspectExtents(s *segment) (extents []extent) {
 	p, err := d.replay(s.number, s.end)
 	if err == nil && p.salt == s.salt {
-		runs = p.replicas.runsIn(p.segment)
-		for i := range runs {
-			runs[i].segment = s
+		extents = p.replicas.extentsIn(p.segment)
+		for i := range extents {
+			extents[i].segment = s
 		}
 		if p.segment.end == s.end {
-			return runs
+			return extents
 		}
 	}
 	s.sealed = true
 	_ = d.read(s.number, func(f files.File) error { // What is not located becomes a hole.
-		sum, _, err := readSeal(f, s)
+		sum, _, err := readFooter(f, s)
 		if err == nil {
-			runs = sum.runs
+			extents = sum.extents
 		}
 		return err
 	})
-	return runs
+	return extents
 }
 
 // readEntries reads a replica's entries one by one, so that a bad one hides no other.
@@ -91,10 +91,10 @@ func (c *Contents) readEntries(id topology.ShardID) {
 	sound := make([]bool, len(entries))
 	for _, s := range r.spans {
 		_ = c.dir.read(s.segment.number, func(f files.File) error { // A missing file leaves holes.
-			found := reading{id: id, room: math.MaxInt}
+			found := entryReader{id: id, room: math.MaxInt}
 			for index := s.first; index <= s.last; index++ {
 				found.entries = found.entries[:0]
-				if found.readStep(f, step{span: s.from(index).through(index), outline: r.outline, end: s.segment.end}) == nil {
+				if found.readAll(f, location{span: s.from(index).through(index), metadata: r.metadata, end: s.segment.end}) == nil {
 					entries[index-r.Base.Index-1], sound[index-r.Base.Index-1] = found.entries[0], true
 				}
 			}
@@ -140,7 +140,7 @@ func (c *Contents) Refresh(changes []Change) bool {
 	if c.Damage != nil {
 		return len(changes) == 0
 	}
-	// Older files come last, because a new head may show that they are not needed.
+	// Older files come last, because a new manifest may show that they are not needed.
 	tail := c.log.segment.number
 	var older []Change
 	for _, change := range changes {
@@ -158,7 +158,7 @@ func (c *Contents) Refresh(changes []Change) bool {
 	return !slices.ContainsFunc(older, c.isHarmedBy)
 }
 
-// isHarmedBy reports whether a change touches bytes that were read. A new seal does not.
+// isHarmedBy reports whether a change touches bytes that were read. A new footer does not.
 func (c *Contents) isHarmedBy(change Change) bool {
 	number, _ := parseName(change.Name)
 	return number == c.log.segment.number || slices.ContainsFunc(c.log.older, func(s *segment) bool {
@@ -166,18 +166,18 @@ func (c *Contents) isHarmedBy(change Change) bool {
 	})
 }
 
-// followRoll moves on to a new segment, if its head says just what is known already.
+// followRoll moves on to a new segment, if its manifest says just what is known already.
 func (c *Contents) followRoll(number uint64, change Change) bool {
-	frames := newFrameReader(change.File, 0, change.Size, guessBytes)
-	body, err := frames.next(headSalt(c.dir.Stamp, number), headFrame)
+	frames := newFrameReader(change.File, 0, change.Size, firstReadBytes)
+	body, err := frames.next(manifestSalt(c.dir.NodeHash, number), manifestFrame)
 	if err != nil {
-		return errors.Is(err, errNoFrame) // It has no head yet.
+		return errors.Is(err, errNoFrame) // It has no manifest yet.
 	}
-	h, err := parseHead(body)
+	h, err := parseManifest(body)
 	p := c.log
 	p.salt = h.salt
 	p.older = slices.DeleteFunc(append(p.older, p.segment), func(s *segment) bool { return s.spans == 0 })
-	if err != nil || !bytes.Equal(body, appendHead(nil, p.head)) {
+	if err != nil || !bytes.Equal(body, appendManifest(nil, p.manifest)) {
 		return false
 	}
 	p.segment, p.frames = &segment{number: number, salt: h.salt, end: frames.offset}, 1
@@ -186,11 +186,11 @@ func (c *Contents) followRoll(number uint64, change Change) bool {
 
 func (c *Contents) followAppends(change Change) bool {
 	c.log.applied = c.apply
-	err := c.log.applyFrames(newFrameReader(change.File, c.log.segment.end, change.Size, guessBytes))
+	err := c.log.applyFrames(newFrameReader(change.File, c.log.segment.end, change.Size, firstReadBytes))
 	return err == nil && c.log.checkRest(change.File, change.Size) == nil
 }
 
-// apply brings a replica's entries into line with its outline, which a record has just changed.
+// apply brings a replica's entries into line with its metadata, which a record has just changed.
 func (c *Contents) apply(rec record, r *replica) {
 	entries, held := c.entries[rec.shard], int(r.Last-r.Base.Index)
 	if !rec.kind.isEntry() {

@@ -15,30 +15,30 @@ import (
 // maxKeptBuffer bounds the memory that one large append leaves behind.
 const maxKeptBuffer = 8 << 20
 
-// Log holds the entries and states of all of a node's replicas. One goroutine
-// appends, while any number use the other methods. They share only mu, which is
-// never held across I/O, so neither waits for the other's turn at the disk.
+// Log holds the entries and states of all of a node's replicas. One caller at a time
+// appends, while any number use the other methods. They share only mu, which is never held
+// across I/O, so reads and appends do not wait for each other's I/O.
 type Log struct {
-	dir    folder
+	dir    directory
 	tuning Tuning
 	files  *fileCache
 	mark   atomic.Uint64
 
-	rollMu   sync.Mutex // Held by each step of a roll. Taken before appendMu.
-	unsealed *retiring  // The previous tail, between the two steps.
+	rollMu   sync.Mutex    // Held by each step of a roll. Taken before appendMu.
+	unsealed *previousTail // The previous tail, between the two steps.
 
 	appendMu sync.Mutex // Held by an append, and by a change of tail. Taken before mu.
 	err      error      // The first failure to write. Nothing is appended after it.
 	frame    []byte
 
 	mu       sync.Mutex
-	tail     *tail      // To change it takes both locks.
-	replicas replicas   // So does a change of outline. They include an append that is under way.
-	older    []*segment // Those that the tail's head names.
+	tail     *tail      // Changing it takes both appendMu and mu.
+	replicas replicas   // Changing their metadata takes both too. It includes an append in progress.
+	older    []*segment // The segments that the tail's manifest lists.
 	unneeded []uint64   // Files that wait to be removed.
 
-	verification Verification // Guarded by mu too.
-	wounds       []*wound     // And so are the segments that wait to be healed.
+	verification Verification      // Guarded by mu too.
+	damaged      []*damagedSegment // The segments that wait to be healed. Guarded by mu too.
 
 	tasks          *background.Group
 	roller, reaper *background.Job
@@ -69,7 +69,7 @@ func (l *Log) append(ws []shard.Write) error {
 	l.tail.end = end
 	l.mu.Unlock()
 	l.mark.Add(1)
-	if end >= l.tuning.SegmentBytes || slices.ContainsFunc(ws, forgets) && l.rollDue() {
+	if end >= l.tuning.SegmentBytes || slices.ContainsFunc(ws, trimsLog) && l.rollDue() {
 		l.roller.Schedule(0)
 	}
 	if cap(l.frame) > maxKeptBuffer {
@@ -78,7 +78,7 @@ func (l *Log) append(ws []shard.Write) error {
 	return nil
 }
 
-func forgets(w shard.Write) bool { return w.Reset || w.Base != shard.Point{} }
+func trimsLog(w shard.Write) bool { return w.Reset || w.Base != shard.Point{} }
 
 // encode turns writes into the next frame, and applies them to the replicas.
 func (l *Log) encode(ws []shard.Write) error {
@@ -138,9 +138,9 @@ func (l *Log) Stored(id topology.ShardID) shard.Stored {
 	return shard.Stored{}
 }
 
-// Bytes estimates the size of the entries that are still kept. It counts whole
-// segments once they are more than a couple: a few entries can keep a segment on
-// disk, and a witness's budget must see that.
+// Bytes estimates the size of the entries that are still kept. Beyond two segments it
+// counts whole files, because a few entries can keep a segment on disk, and a witness's
+// budget must allow for that.
 func (l *Log) Bytes() int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -16,17 +16,17 @@ func Create(o Options) error {
 	if err := durable.MakeDir(o.FS, o.Dir); err != nil {
 		return err
 	}
-	d := folder{o}
-	return d.writeHead(1, d.newHead(0, nil, nil))
+	d := directory{o}
+	return d.writeManifest(1, d.newManifest(0, nil, nil))
 }
 
-// writeHead durably makes a segment that has a head and nothing else.
-func (d folder) writeHead(number uint64, h head) error {
+// writeManifest durably makes a segment that has a manifest and nothing else.
+func (d directory) writeManifest(number uint64, h manifest) error {
 	f, err := d.create(number)
 	if err != nil {
 		return err
 	}
-	_, err = beginSegment(f, d.Stamp, number, h)
+	_, err = beginSegment(f, d.NodeHash, number, h)
 	return errors.Join(err, f.Close())
 }
 
@@ -34,7 +34,7 @@ func (d folder) writeHead(number uint64, h head) error {
 // that a crash cut short is not damage. All that the log then holds is synced,
 // even what a killed process left in the kernel's cache.
 func Open(o Options) (*Log, error) {
-	d := folder{o}
+	d := directory{o}
 	numbers, _, err := d.list()
 	if err != nil {
 		return nil, classify(err)
@@ -48,7 +48,7 @@ func Open(o Options) (*Log, error) {
 		dir: d, tuning: t, replicas: p.replicas, older: p.older,
 		files:    &fileCache{dir: d, limit: t.OpenFiles, open: make(map[uint64]*sharedFile)},
 		tasks:    background.NewGroup(o.Runner),
-		unneeded: slices.DeleteFunc(numbers, func(n uint64) bool { return n >= p.segment.number || names(p.older, n) }),
+		unneeded: slices.DeleteFunc(numbers, func(n uint64) bool { return n >= p.segment.number || containsSegment(p.older, n) }),
 	}
 	l.roller, l.reaper, l.scrubber = l.tasks.NewJob(l.rollStep), l.tasks.NewJob(l.reapStep), newScrubber(l)
 	l.healer = l.tasks.NewJob(l.healStep)
@@ -59,13 +59,13 @@ func Open(o Options) (*Log, error) {
 	return l, nil
 }
 
-func names(segments []*segment, number uint64) bool {
+func containsSegment(segments []*segment, number uint64) bool {
 	_, found := slices.BinarySearchFunc(segments, number, func(s *segment, n uint64) int { return cmp.Compare(s.number, n) })
 	return found
 }
 
-// load finds the state of the log, and the place of every entry.
-func (d folder) load(numbers []uint64) (*replayed, error) {
+// load recovers the state of the log, and the location of every entry.
+func (d directory) load(numbers []uint64) (*replayed, error) {
 	p, err := d.replayNewest(numbers)
 	if err != nil {
 		return nil, err
@@ -73,32 +73,33 @@ func (d folder) load(numbers []uint64) (*replayed, error) {
 	if err := d.checkEnd(p); err != nil {
 		return nil, err
 	}
-	// From here on an older segment may be sealed, which says that this head is durable.
-	if err := d.settle(p); err != nil {
+	// An older segment may be sealed below, and a footer implies that the next manifest is
+	// durable.
+	if err := d.resyncLastFrame(p); err != nil {
 		return nil, err
 	}
-	var runs []run
+	var extents []extent
 	for _, s := range p.older {
-		more, err := d.loadRuns(s)
+		more, err := d.loadExtents(s)
 		if err != nil {
 			return nil, err
 		}
-		runs = append(runs, more...)
+		extents = append(extents, more...)
 	}
-	p.assemble(runs)
+	p.assemble(extents)
 	for _, id := range p.replicas.ids() {
-		if !p.replicas[id].whole() {
+		if !p.replicas[id].hasAllEntries() {
 			return nil, Damaged("entries of shard %v are in no segment", id)
 		}
 	}
 	return p, nil
 }
 
-// loadRuns reads an older segment's summary, and seals it first if need be.
-func (d folder) loadRuns(s *segment) ([]run, error) {
+// loadExtents reads an older segment's summary, and seals it first if need be.
+func (d directory) loadExtents(s *segment) ([]extent, error) {
 	var sum summary
 	read := func(f files.File) (err error) {
-		sum, _, err = readSeal(f, s)
+		sum, _, err = readFooter(f, s)
 		return err
 	}
 	err := d.read(s.number, read)
@@ -108,10 +109,10 @@ func (d folder) loadRuns(s *segment) ([]run, error) {
 		}
 	}
 	s.sealed = true
-	return sum.runs, err
+	return sum.extents, err
 }
 
-func (d folder) reseal(s *segment) error {
+func (d directory) reseal(s *segment) error {
 	p, err := d.replay(s.number, s.end)
 	if err != nil {
 		return err
@@ -122,12 +123,12 @@ func (d folder) reseal(s *segment) error {
 	if err := d.clearBadSectorsAfterFrames(s); err != nil {
 		return err
 	}
-	return d.seal(s, p.replicas.runsIn(p.segment))
+	return d.seal(s, p.replicas.extentsIn(p.segment))
 }
 
-// clearBadSectorsAfterFrames makes room for a seal in a segment whose frames are sound.
+// clearBadSectorsAfterFrames makes room for a footer in a segment whose frames are sound.
 // A write to part of a bad sector fails, because the rest of it cannot be read.
-func (d folder) clearBadSectorsAfterFrames(s *segment) error {
+func (d directory) clearBadSectorsAfterFrames(s *segment) error {
 	im, err := d.readImage(s.number)
 	if err != nil || !im.unreadable {
 		return err
@@ -143,7 +144,7 @@ func (d folder) clearBadSectorsAfterFrames(s *segment) error {
 	return d.store(im, "")
 }
 
-// start rolls at once, so that this run appends to a segment of its own.
+// start rolls at once, so that this process appends to a segment of its own.
 func (l *Log) start(p *replayed) error {
 	f, err := l.dir.FS.OpenReadWrite(l.dir.path(p.segment.number))
 	if err != nil {

@@ -20,12 +20,12 @@ type Options struct {
 	Tuning Tuning
 
 	Dir string
-	// Stamp is a hash of the cluster and the node. A log with another stamp is
+	// NodeHash is a hash of the cluster and the node. A log with another hash is
 	// damaged, and nothing in it is kept.
-	Stamp uint64
-	// Floor is a mark that the log is known to have reached. A log that ends
-	// before it has lost synced writes, however much its end looks like a crash.
-	Floor topology.Mark
+	NodeHash uint64
+	// MinMark is a mark that the log is known to have reached. A log that ends before it
+	// has lost synced writes, even if its end looks like a torn write.
+	MinMark topology.Mark
 	// HasPeers means that the caller will fetch the entries that Holes lists.
 	// Otherwise no damage is healed.
 	HasPeers bool
@@ -58,5 +58,5 @@ func (t Tuning) withDefaults() Tuning {
 	return t
 }
 
-// reclaimBytes is how much must have been forgotten to be worth an early roll.
+// reclaimBytes is how much must have been trimmed to be worth an early roll.
 func (t Tuning) reclaimBytes() int64 { return t.SegmentBytes / 8 }

@@ -15,32 +15,33 @@ import (
 )
 
 const (
-	// maxStepEntries is how many entries are located at a time.
-	maxStepEntries = 1024
-	// guessBytes is the first read of a record, whose size is not known yet. Most fit.
-	guessBytes = 512
+	// maxLocatedEntries is how many entries are located at a time.
+	maxLocatedEntries = 1024
+	// firstReadBytes is how much is read of a record before its size is known. Most fit in
+	// it.
+	firstReadBytes = 512
 )
 
-// reading is one call of Entries.
-type reading struct {
+// entryReader collects the result of one call of Entries.
+type entryReader struct {
 	id      topology.ShardID
 	entries []shard.Entry
 	room    int // How much more data may be returned. Negative when the reading is full.
-	guess   [guessBytes]byte
+	buffer  [firstReadBytes]byte
 }
 
-// step is some consecutive entries of one segment, and all that is needed to
-// read them without the log's lock.
-type step struct {
+// location is a range of entries in one segment, with all that is needed to read them
+// without the log's lock.
+type location struct {
 	span
-	outline outline
-	end     int64
+	metadata metadata
+	end      int64
 }
 
 // Entries is shard.Log's method, for any replica. It stops short of a damaged
 // entry. If that is the first, the error wraps ErrDamaged and ledger.ErrMending.
 func (l *Log) Entries(id topology.ShardID, lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
-	r := &reading{id: id, room: maxBytes}
+	r := &entryReader{id: id, room: maxBytes}
 	for {
 		s, err := l.locate(id, lo, hi)
 		if err == nil {
@@ -61,18 +62,18 @@ func (l *Log) Entries(id topology.ShardID, lo, hi uint64, maxBytes int) ([]shard
 	}
 }
 
-func (l *Log) readFrom(s step, r *reading) error {
-	err := l.files.use(s.segment.number, func(f files.File) error { return r.readStep(f, s) })
+func (l *Log) readFrom(s location, r *entryReader) error {
+	err := l.files.use(s.segment.number, func(f files.File) error { return r.readAll(f, s) })
 	if err != nil && !l.needs(s.segment) {
 		return fmt.Errorf("shard %v: entry %d was forgotten while it was being read", r.id, s.first)
 	}
 	if err = l.dir.readError(s.segment.number, err); errors.Is(err, ErrDamaged) {
-		l.noteWound(s.segment, err)
+		l.noteDamage(s.segment, err)
 	}
 	return err
 }
 
-func (l *Log) locate(id topology.ShardID, lo, hi uint64) (step, error) {
+func (l *Log) locate(id topology.ShardID, lo, hi uint64) (location, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	r := l.replicas[id]
@@ -80,18 +81,18 @@ func (l *Log) locate(id topology.ShardID, lo, hi uint64) (step, error) {
 		r = new(replica)
 	}
 	if err := r.covers(id, lo, hi); err != nil {
-		return step{}, err
+		return location{}, err
 	}
 	s := r.find(lo).from(lo)
-	s = s.through(min(s.last, hi-1, lo+maxStepEntries-1))
-	if w := l.woundOf(s.segment); w != nil && w.find(id, lo) != nil {
+	s = s.through(min(s.last, hi-1, lo+maxLocatedEntries-1))
+	if w := l.damageOf(s.segment); w != nil && w.find(id, lo) != nil {
 		// A disk can take seconds to fail each read of a bad sector.
-		return step{}, Damaged("entry %d of shard %v waits for a copy from a peer", lo, id)
+		return location{}, Damaged("entry %d of shard %v waits for a copy from a peer", lo, id)
 	}
 	if s.slots = bytes.Clone(s.slots); s.slots != nil && slot(s.slots[len(s.slots)-slotBytes:]) >= s.segment.end {
-		return step{}, fmt.Errorf("shard %v: asked for entry %d before it was synced", id, s.last)
+		return location{}, fmt.Errorf("shard %v: asked for entry %d before it was synced", id, s.last)
 	}
-	return step{span: s, outline: r.outline, end: s.segment.end}, nil
+	return location{span: s, metadata: r.metadata, end: s.segment.end}, nil
 }
 
 // needs reports whether a segment still holds entries. If not, its file may be
@@ -104,7 +105,7 @@ func (l *Log) needs(s *segment) bool {
 
 func slot(b []byte) int64 { return int64(binary.LittleEndian.Uint32(b)) }
 
-func (r *reading) readStep(f io.ReaderAt, s step) error {
+func (r *entryReader) readAll(f io.ReaderAt, s location) error {
 	slots := s.slots
 	if slots == nil {
 		slots = make([]byte, s.tableBytes())
@@ -112,9 +113,9 @@ func (r *reading) readStep(f io.ReaderAt, s step) error {
 			return err
 		}
 	}
-	r.entries = slices.Grow(r.entries, min(len(slots)/slotBytes, max(r.room, 0)/guessBytes+1))
+	r.entries = slices.Grow(r.entries, min(len(slots)/slotBytes, max(r.room, 0)/firstReadBytes+1))
 	for index := s.first; index <= s.last; index, slots = index+1, slots[slotBytes:] {
-		point := shard.Point{Index: index, Epoch: s.outline.epochAt(index)}
+		point := shard.Point{Index: index, Epoch: s.metadata.epochAt(index)}
 		data, err := r.readEntry(f, point, slot(slots), s.end)
 		if err != nil {
 			return fmt.Errorf("entry %d of shard %v: %w", index, r.id, err)
@@ -130,8 +131,8 @@ func (r *reading) readStep(f io.ReaderAt, s step) error {
 var errBadEntry = errors.New("it fails its checksum")
 
 // readEntry reads and checks the record at an offset, which must lie before end.
-func (r *reading) readEntry(f io.ReaderAt, point shard.Point, offset, end int64) ([]byte, error) {
-	b := r.guess[:max(0, min(guessBytes, end-offset))]
+func (r *entryReader) readEntry(f io.ReaderAt, point shard.Point, offset, end int64) ([]byte, error) {
+	b := r.buffer[:max(0, min(firstReadBytes, end-offset))]
 	if _, err := f.ReadAt(b, offset); err != nil {
 		return nil, err
 	}

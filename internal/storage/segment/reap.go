@@ -10,7 +10,7 @@ import (
 // freed blocks holds up every sync for some milliseconds for each.
 const reapBytesPerSecond = 256 << 20
 
-// reapStep removes one file that no head needs. Any that are left over by a crash
+// reapStep removes one file that no manifest needs. Any that are left over by a crash
 // or a failure are found again by the next Open.
 func (l *Log) reapStep() {
 	l.mu.Lock()

@@ -23,8 +23,8 @@ type record struct {
 type kind uint8
 
 const (
-	// nextEntry follows the shard's last entry, in the same epoch. Nearly every
-	// record is one, and saves its point.
+	// nextEntry follows the shard's last entry, in the same epoch. Nearly every record is
+	// of this kind, which omits the index and the epoch.
 	nextEntry kind = iota
 	placedEntry
 	newState
@@ -79,8 +79,8 @@ func parseRecord(b []byte) (r record, size int) {
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// entryChecksum is seeded with where the entry belongs, so that a sound entry
-// read in place of another fails too. The factors are arbitrary odd numbers.
+// entryChecksum is seeded with the entry's shard, index and epoch, so that reading an
+// intact entry in place of another fails too. The factors are arbitrary odd numbers.
 func entryChecksum(id topology.ShardID, p shard.Point, data []byte) uint32 {
 	place := p.Index*0x9e3779b97f4a7c15 + uint64(p.Epoch)*0xc2b2ae3d27d4eb4f + uint64(id)*0x165667b19e3779f9
 	return crc32.Update(uint32(place>>32), castagnoli, data)

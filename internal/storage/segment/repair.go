@@ -9,15 +9,15 @@ import (
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
-// Repair leaves a log that opens, in which each replica holds a prefix of its
-// writes. What it gives up goes into the directory aside. After a crash part way
-// through, it can be run again.
+// Repair turns a damaged log into one that opens, in which each replica holds a prefix of
+// its writes. What it discards goes into the directory aside. If a crash interrupts it, it
+// can be run again.
 //
-// It reads every frame, and takes the whole log back to just before the first
-// that is bad or missing. To keep anything later would leave a hole. Its result
-// is a new head, which names what is kept. Mending costs less, where it can be done.
+// It reads every frame, and truncates the whole log just before the first that is bad or
+// missing. Keeping anything later would leave a gap. It finishes by writing a new
+// manifest, which lists what is kept. PlanCutBack loses less, where it applies.
 func Repair(o Options, aside string) error {
-	d := folder{o}
+	d := directory{o}
 	if err := durable.MakeDir(d.FS, d.Dir); err != nil {
 		return err
 	}
@@ -29,20 +29,20 @@ func Repair(o Options, aside string) error {
 	if err != nil {
 		return err
 	}
-	return d.adopt(h, aside)
+	return d.installManifest(h, aside)
 }
 
-// adopt makes h the newest head, and moves every file that it does not name into aside.
-func (d folder) adopt(h head, aside string) error {
+// installManifest makes h the newest manifest, and moves every file that it does not name into aside.
+func (d directory) installManifest(h manifest, aside string) error {
 	numbers, unwanted, err := d.list()
 	if err != nil {
 		return err
 	}
-	if err := d.writeHead(slices.Max(append(numbers, 0))+1, h); err != nil {
+	if err := d.writeManifest(slices.Max(append(numbers, 0))+1, h); err != nil {
 		return err
 	}
 	for _, number := range numbers {
-		if !names(h.older, number) {
+		if !containsSegment(h.older, number) {
 			unwanted = append(unwanted, d.path(number))
 		}
 	}
@@ -55,7 +55,7 @@ func (d folder) adopt(h head, aside string) error {
 }
 
 // copyTo copies what can be read of a segment, unless the disk has no room to spare.
-func (d folder) copyTo(aside string, number uint64) error {
+func (d directory) copyTo(aside string, number uint64) error {
 	im, err := d.readImage(number)
 	if err != nil || !d.space().Spares(int64(len(im.data))) {
 		return err
@@ -65,7 +65,7 @@ func (d folder) copyTo(aside string, number uint64) error {
 
 // clearBadSectors puts zeros in place of every block that cannot be read. The frames
 // before it can then be kept, and no later read or write meets it.
-func (d folder) clearBadSectors(numbers []uint64, aside string) error {
+func (d directory) clearBadSectors(numbers []uint64, aside string) error {
 	for _, number := range numbers {
 		im, err := d.readImage(number)
 		if err == nil && im.unreadable {
@@ -79,9 +79,9 @@ func (d folder) clearBadSectors(numbers []uint64, aside string) error {
 }
 
 // cutOff leaves a segment with only its good frames, and moves the whole of it to aside.
-// If there is no room for that, it does nothing, and the new seal will overwrite
+// If there is no room for that, it does nothing, and the new footer will overwrite
 // some of what follows those frames.
-func (d folder) cutOff(s *segment, aside string) error {
+func (d directory) cutOff(s *segment, aside string) error {
 	im, err := d.readImage(s.number)
 	if err != nil || !d.space().Fits(s.end) || !slices.ContainsFunc(im.data[s.end:], func(b byte) bool { return b != 0 }) {
 		return err
@@ -92,44 +92,44 @@ func (d folder) cutOff(s *segment, aside string) error {
 	return d.replace(s.number, im.data[:s.end], aside)
 }
 
-// salvage seals the segments that can be kept, and returns a head for them.
-func (d folder) salvage(numbers []uint64, aside string) (head, error) {
+// salvage seals the segments that can be kept, and returns a manifest for them.
+func (d directory) salvage(numbers []uint64, aside string) (manifest, error) {
 	if err := d.clearBadSectors(numbers, aside); err != nil {
-		return head{}, err
+		return manifest{}, err
 	}
 	wanted, err := d.wanted(numbers)
 	if err != nil {
-		return head{}, err
+		return manifest{}, err
 	}
 	var s salvaged
 	for _, want := range wanted {
-		if want.scarred && s.passScarred(d, want) {
+		if want.badFrames && s.skipBadFrames(d, want) {
 			continue
 		}
 		p, err := d.replay(want.number, want.end)
 		if errors.Is(err, ErrDamaged) || err == nil && p.salt != want.salt {
 			break
 		} else if err != nil {
-			return head{}, err
+			return manifest{}, err
 		}
 		cut := p.segment.end < want.end
 		if cut {
 			if err := d.cutOff(p.segment, aside); err != nil {
-				return head{}, err
+				return manifest{}, err
 			}
 		}
 		if err := s.keep(d, p); err != nil {
-			return head{}, err
+			return manifest{}, err
 		}
 		if cut {
 			break
 		}
 	}
-	return s.head(d), nil
+	return s.manifest(d), nil
 }
 
-// wanted lists the segments of the log, according to the newest head that is good.
-func (d folder) wanted(numbers []uint64) ([]*segment, error) {
+// wanted lists the segments of the log, according to the newest manifest that is good.
+func (d directory) wanted(numbers []uint64) ([]*segment, error) {
 	for _, number := range slices.Backward(numbers) {
 		if p, err := d.replay(number, maxSegmentBytes); err == nil {
 			return append(p.older, &segment{number: number, salt: p.salt, end: maxSegmentBytes}), nil
@@ -140,68 +140,69 @@ func (d folder) wanted(numbers []uint64) ([]*segment, error) {
 	return nil, nil
 }
 
-// salvaged is a run of segments that have been checked in full.
+// salvaged is a sequence of segments that have been checked in full.
 type salvaged struct {
 	segments []*segment
-	runs     []run
+	extents  []extent
 	last     *replayed
 
-	// Scarred segments after last. They cannot be replayed, so they are kept only if
-	// a later segment is, whose head says what they left.
-	scarred     []*segment
-	scarredRuns []run
+	// The segments after last that have bad frames. They cannot be replayed, so they are
+	// kept only if a later segment is: its manifest gives the state at their end.
+	skipped        []*segment
+	skippedExtents []extent
 }
 
-// passScarred goes by the seal of a segment whose frames were known to be bad. Otherwise
-// an old scar would cost all that has been written since. It reports false if it cannot.
-func (s *salvaged) passScarred(d folder, seg *segment) bool {
+// skipBadFrames locates the entries of a segment with known bad frames from its footer.
+// Otherwise old damage, long since dealt with, would cost everything written after it. It
+// returns false if the footer is bad too.
+func (s *salvaged) skipBadFrames(d directory, seg *segment) bool {
 	return d.read(seg.number, func(f files.File) error {
-		sum, _, err := readSeal(f, seg)
-		if err = errors.Join(err, verifySeal(f, seg)); err == nil {
-			s.scarred, s.scarredRuns = append(s.scarred, seg), append(s.scarredRuns, sum.runs...)
+		sum, _, err := readFooter(f, seg)
+		if err = errors.Join(err, verifyFooter(f, seg)); err == nil {
+			s.skipped, s.skippedExtents = append(s.skipped, seg), append(s.skippedExtents, sum.extents...)
 		}
 		return err
 	}) == nil
 }
 
-func (s *salvaged) keep(d folder, p *replayed) error {
-	if err := d.settle(p); err != nil {
+func (s *salvaged) keep(d directory, p *replayed) error {
+	if err := d.resyncLastFrame(p); err != nil {
 		return err
 	}
-	runs := p.replicas.runsIn(p.segment)
-	if err := d.seal(p.segment, runs); err != nil {
+	extents := p.replicas.extentsIn(p.segment)
+	if err := d.seal(p.segment, extents); err != nil {
 		return err
 	}
-	s.segments, s.runs = append(s.segments, s.scarred...), append(s.runs, s.scarredRuns...)
-	s.scarred, s.scarredRuns = nil, nil
-	for _, r := range runs {
+	s.segments, s.extents = append(s.segments, s.skipped...), append(s.extents, s.skippedExtents...)
+	s.skipped, s.skippedExtents = nil, nil
+	for _, r := range extents {
 		r.slots = nil
-		s.runs = append(s.runs, r)
+		s.extents = append(s.extents, r)
 	}
 	s.segments, s.last = append(s.segments, p.segment), p
 	return nil
 }
 
-// head describes the log as it was at the end of the last segment kept. At that
-// time it may have needed segments that have since been removed. Those may have
-// replaced entries in the ones before them, so the ones before are of no use.
-// A replica that then lacks entries goes back to having no writes at all.
-func (s *salvaged) head(d folder) head {
+// manifest describes the log as it was at the end of the last segment kept. The log of
+// that time may have included segments that have since been removed. Those may have
+// replaced entries in still older segments, so the older ones cannot be trusted either. A
+// replica that is left with missing entries goes back to empty.
+func (s *salvaged) manifest(d directory) manifest {
 	if s.last == nil {
-		return d.newHead(0, nil, nil)
+		return d.newManifest(0, nil, nil)
 	}
 	var gone uint64
 	for _, needed := range s.last.older {
-		if !names(s.segments, needed.number) {
+		if !containsSegment(s.segments, needed.number) {
 			gone = needed.number
 		}
 	}
-	s.last.assemble(slices.DeleteFunc(s.runs, func(r run) bool { return r.segment.number < gone }))
+	s.last.assemble(slices.DeleteFunc(s.extents, func(r extent) bool { return r.segment.number < gone }))
 	for id, r := range s.last.replicas {
-		if !r.whole() {
+		if !r.hasAllEntries() {
 			r.dropAfter(0)
 			delete(s.last.replicas, id)
 		}
 	}
-	return d.newHead(s.last.mark, slices.DeleteFunc(s.segments, func(s *segment) bool { return s.spans == 0 }), s.last.replicas)
+	return d.newManifest(s.last.mark, slices.DeleteFunc(s.segments, func(s *segment) bool { return s.spans == 0 }), s.last.replicas)
 }

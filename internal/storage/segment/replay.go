@@ -11,20 +11,20 @@ import (
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
-// replayed is what one segment says by itself: its head, brought up to date by
-// its frames. The replicas have spans in this segment only.
+// replayed is the result of replaying one segment: its manifest, updated by its frames.
+// The replicas have spans in this segment only.
 type replayed struct {
-	head
+	manifest
 	segment *segment
-	frames  uint32 // How many were good, the head among them.
+	frames  uint32 // How many were good, the manifest among them.
 	last    int64  // Where the last of them starts.
 
 	applied func(record, *replica) // If not nil, it is told of each record once that is applied.
 }
 
 // replay reads a segment until a frame is bad, or up to limit. It returns an
-// error that wraps errNoFrame if even the head is bad.
-func (d folder) replay(number uint64, limit int64) (p *replayed, err error) {
+// error that wraps errNoFrame if even the manifest is bad.
+func (d directory) replay(number uint64, limit int64) (p *replayed, err error) {
 	err = d.read(number, func(f files.File) error {
 		p, err = d.replayFrom(f, number, limit)
 		return err
@@ -32,21 +32,21 @@ func (d folder) replay(number uint64, limit int64) (p *replayed, err error) {
 	return p, err
 }
 
-func (d folder) replayFrom(f readable, number uint64, limit int64) (*replayed, error) {
+func (d directory) replayFrom(f readable, number uint64, limit int64) (*replayed, error) {
 	size, err := f.Size()
 	if err != nil {
 		return nil, err
 	}
 	frames := newFrameReader(f, 0, min(size, limit), scanBytes)
-	body, err := frames.next(headSalt(d.Stamp, number), headFrame)
+	body, err := frames.next(manifestSalt(d.NodeHash, number), manifestFrame)
 	if err != nil {
 		return nil, err
 	}
-	h, err := parseHead(body)
+	h, err := parseManifest(body)
 	if err != nil {
 		return nil, err
 	}
-	p := &replayed{head: h, segment: &segment{number: number, salt: h.salt, end: frames.offset}, frames: 1}
+	p := &replayed{manifest: h, segment: &segment{number: number, salt: h.salt, end: frames.offset}, frames: 1}
 	return p, p.applyFrames(frames)
 }
 
@@ -85,22 +85,23 @@ func (rs replicas) applyRecords(body []byte, in *segment, offset int64, applied 
 	return nil
 }
 
-// replayNewest passes over a file that has no head, because a crash can leave
-// one. If it once had a head, the seal of the segment before it gives that away.
-func (d folder) replayNewest(numbers []uint64) (*replayed, error) {
+// replayNewest replays the newest segment that has a manifest. A crash can leave a newer
+// file without one. If that file lost its manifest to damage instead, checkEnd notices,
+// because the segment before it has a footer.
+func (d directory) replayNewest(numbers []uint64) (*replayed, error) {
 	for _, number := range slices.Backward(numbers) {
 		if p, err := d.replay(number, maxSegmentBytes); !errors.Is(err, errNoFrame) {
 			return p, err
 		}
 	}
-	return nil, Damaged("no segment of this node's has a head")
+	return nil, Damaged("no segment of this node's has a manifest")
 }
 
-// checkEnd returns an error unless a crash can explain where the newest
-// segment's frames stop.
-func (d folder) checkEnd(p *replayed) error {
-	if p.mark < d.Floor {
-		return Damaged("the log ends at mark %d, but had reached %d", p.mark, d.Floor)
+// checkEnd returns an error if the newest segment's frames stop at a point that a crash
+// cannot explain.
+func (d directory) checkEnd(p *replayed) error {
+	if p.mark < d.MinMark {
+		return Damaged("the log ends at mark %d, but had reached %d", p.mark, d.MinMark)
 	}
 	return d.read(p.segment.number, func(f files.File) error {
 		size, err := f.Size()
@@ -126,10 +127,10 @@ func (p *replayed) checkRest(f io.ReaderAt, size int64) error {
 	return nil
 }
 
-// settle makes durable what a replay has read. The last frame may have come
-// from the kernel's cache alone, and if its sync failed, the kernel believes
-// it clean. So it is written again first.
-func (d folder) settle(p *replayed) error {
+// resyncLastFrame makes durable what a replay has read. The last frame may exist only in
+// the page cache. If its fsync failed, the kernel has marked those pages clean, and
+// another fsync would skip them. So the frame is written again first.
+func (d directory) resyncLastFrame(p *replayed) error {
 	return d.change(p.segment.number, func(f files.File) error {
 		frame := make([]byte, p.segment.end-p.last)
 		if _, err := f.ReadAt(frame, p.last); err != nil {
@@ -139,17 +140,17 @@ func (d folder) settle(p *replayed) error {
 	})
 }
 
-// assemble gives p's replicas their spans in older segments too. runs must be
-// in the order of their segments, so that later entries replace earlier ones.
-func (p *replayed) assemble(runs []run) {
-	runs = append(runs, p.replicas.runsIn(p.segment)...)
+// assemble gives p's replicas their spans in older segments too. extents must be in the
+// order of their segments, so that later entries replace earlier ones.
+func (p *replayed) assemble(extents []extent) {
+	extents = append(extents, p.replicas.extentsIn(p.segment)...)
 	for _, r := range p.replicas {
 		r.dropAfter(0)
 	}
-	for _, run := range runs {
-		p.replicas.of(run.shard).addSpan(run.span)
+	for _, extent := range extents {
+		p.replicas.of(extent.shard).addSpan(extent.span)
 	}
 	for _, r := range p.replicas {
-		r.clip()
+		r.trimSpans()
 	}
 }

@@ -14,13 +14,13 @@ import (
 const slotBytes = 4
 
 // replica knows where one shard's entries are. Its spans are in order, and
-// cover exactly the entries of its outline.
+// cover exactly the entries of its metadata.
 type replica struct {
-	outline
+	metadata
 	spans []span
 }
 
-// span is a run of consecutive entries that one segment holds.
+// span is a range of consecutive entries that one segment holds.
 type span struct {
 	segment     *segment
 	first, last uint64
@@ -50,8 +50,8 @@ func (s span) through(index uint64) span {
 
 func (s span) tableBytes() int64 { return int64(s.last-s.first+1) * slotBytes }
 
-// apply makes the change of a record that lies at an offset of a segment. It is
-// the one path by which appends and replays change a replica.
+// apply updates the replica for a record at an offset of a segment. Appends and replays
+// both go through it, so they cannot disagree.
 func (r *replica) apply(rec *record, in *segment, offset int64) error {
 	w := shard.Write{Shard: rec.shard}
 	switch rec.kind {
@@ -70,7 +70,7 @@ func (r *replica) apply(rec *record, in *segment, offset int64) error {
 	if rec.kind.isEntry() {
 		r.place(r.Last, in, offset)
 	} else {
-		r.clip()
+		r.trimSpans()
 	}
 	return nil
 }
@@ -99,8 +99,8 @@ func (r *replica) addSpan(s span) {
 	s.segment.spans++
 }
 
-// clip drops what lies outside the outline.
-func (r *replica) clip() {
+// trimSpans drops the parts of spans that lie before Base or after Last.
+func (r *replica) trimSpans() {
 	r.dropAfter(r.Last)
 	for len(r.spans) > 0 && r.spans[0].first <= r.Base.Index {
 		if s := &r.spans[0]; s.last > r.Base.Index {
@@ -123,8 +123,8 @@ func (r *replica) dropAfter(last uint64) {
 	}
 }
 
-// whole reports whether every entry of the outline has been located.
-func (r *replica) whole() bool {
+// hasAllEntries reports whether every entry of the metadata has been located.
+func (r *replica) hasAllEntries() bool {
 	last := r.Base.Index
 	for _, s := range r.spans {
 		if s.first != last+1 {
@@ -165,25 +165,25 @@ func (rs replicas) of(id topology.ShardID) *replica {
 
 func (rs replicas) ids() []topology.ShardID { return slices.Sorted(maps.Keys(rs)) }
 
-// run is a span, and whose it is.
-type run struct {
+// extent is a span together with its shard.
+type extent struct {
 	shard topology.ShardID
 	span
 }
 
-// runsIn lists the spans in a segment whose frames are complete, and gives each
-// its place in that segment's table.
-func (rs replicas) runsIn(in *segment) (runs []run) {
+// extentsIn lists the spans in a segment that takes no more appends, and sets each one's
+// offset in that segment's table.
+func (rs replicas) extentsIn(in *segment) (extents []extent) {
 	for _, id := range rs.ids() {
 		if s := rs[id].spanIn(in); s != nil {
-			runs = append(runs, run{id, *s})
+			extents = append(extents, extent{id, *s})
 		}
 	}
-	placeRuns(runs, in.end)
-	for _, r := range runs {
+	placeExtents(extents, in.end)
+	for _, r := range extents {
 		rs[r.shard].spanIn(in).table = r.table
 	}
-	return runs
+	return extents
 }
 
 func (rs replicas) bytes() (total int64) {

@@ -9,7 +9,7 @@ import (
 
 // rollStep replaces a full tail, in two steps: it begins a new segment, and then
 // seals the old one. Meanwhile the tail simply grows, so an append waits for
-// nothing but the sync of the new head.
+// nothing but the sync of the new manifest.
 func (l *Log) rollStep() {
 	l.rollMu.Lock()
 	defer l.rollMu.Unlock()
@@ -31,25 +31,25 @@ func (l *Log) rollStep() {
 	}
 }
 
-// rollDue is true of a full tail, and sooner if much of the log has been
-// forgotten, as at a witness: only a new head can give space back.
+// rollDue reports whether the tail is full, or much of the log has been trimmed, as
+// happens at a witness. Only a new manifest lets files be removed.
 func (l *Log) rollDue() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	forgotten := max(0, l.tail.end-l.tail.headBytes-2*l.replicas.bytes())
+	forgotten := max(0, l.tail.end-l.tail.manifestBytes-2*l.replicas.bytes())
 	for _, s := range l.older {
 		if s.spans == 0 {
 			forgotten += s.end
 		}
 	}
-	return l.tail.end-l.tail.headBytes >= l.tuning.SegmentBytes || forgotten >= l.tuning.reclaimBytes()
+	return l.tail.end-l.tail.manifestBytes >= l.tuning.SegmentBytes || forgotten >= l.tuning.reclaimBytes()
 }
 
-// retiring is a segment that has just ceased to be the tail.
-type retiring struct {
+// previousTail is a segment that has stopped being the tail, and is not yet sealed.
+type previousTail struct {
 	*tail
-	runs     []run
-	unneeded []uint64 // The segments that the new head leaves out.
+	extents  []extent
+	unneeded []uint64 // The segments that the new manifest leaves out.
 }
 
 // roll replaces the tail and seals it at once, whether or not that is due.
@@ -67,7 +67,7 @@ func (l *Log) roll() error {
 
 func (l *Log) beginRoll() error {
 	if err := l.failure(); err != nil {
-		return err // The last attempt may have left a head in the file that create would empty.
+		return err // The last attempt may have left a manifest in the file that create would empty.
 	}
 	f, err := l.dir.create(l.tail.number + 1)
 	if err != nil {
@@ -88,7 +88,7 @@ func (l *Log) finishRoll() error {
 		return nil
 	}
 	l.unsealed = nil
-	if err := errors.Join(writeSeal(old.file, old.segment, old.runs), old.file.Close()); err != nil {
+	if err := errors.Join(writeFooter(old.file, old.segment, old.extents), old.file.Close()); err != nil {
 		return err
 	}
 	l.markSealed(*old)
@@ -101,18 +101,18 @@ func (l *Log) failure() error {
 	return l.err
 }
 
-// switchTail makes f the tail. If that fails, the head may yet be on the disk,
-// and it says where the old tail ends. So nothing more may be appended.
-func (l *Log) switchTail(f files.File) (retiring, error) {
+// switchTail makes f the tail. If that fails, the new manifest may still have reached the
+// disk, and it records where the old tail ends. So nothing more may be appended.
+func (l *Log) switchTail(f files.File) (previousTail, error) {
 	l.appendMu.Lock()
 	defer l.appendMu.Unlock()
 	if l.err != nil {
-		return retiring{}, l.err
+		return previousTail{}, l.err
 	}
-	old, needed := l.retireTail()
-	next, err := beginSegment(f, l.dir.Stamp, old.number+1, l.dir.newHead(l.Mark(), needed, l.replicas))
+	old, needed := l.describeTail()
+	next, err := beginSegment(f, l.dir.NodeHash, old.number+1, l.dir.newManifest(l.Mark(), needed, l.replicas))
 	if l.err = err; err != nil {
-		return retiring{}, err
+		return previousTail{}, err
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -120,10 +120,10 @@ func (l *Log) switchTail(f files.File) (retiring, error) {
 	return old, nil
 }
 
-func (l *Log) retireTail() (old retiring, needed []*segment) {
+func (l *Log) describeTail() (old previousTail, needed []*segment) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	old = retiring{tail: l.tail, runs: l.replicas.runsIn(l.tail.segment)}
+	old = previousTail{tail: l.tail, extents: l.replicas.extentsIn(l.tail.segment)}
 	for _, s := range append(l.older, l.tail.segment) {
 		if s.spans > 0 {
 			needed = append(needed, s)
@@ -134,13 +134,13 @@ func (l *Log) retireTail() (old retiring, needed []*segment) {
 	return old, needed
 }
 
-// markSealed sends readers to the table, and lets the offsets in memory go.
-func (l *Log) markSealed(old retiring) {
+// markSealed makes readers use the footer's table, and frees the offsets in memory.
+func (l *Log) markSealed(old previousTail) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	old.sealed = true
-	for _, run := range old.runs {
-		if s := l.replicas[run.shard].spanIn(old.segment); s != nil {
+	for _, extent := range old.extents {
+		if s := l.replicas[extent.shard].spanIn(old.segment); s != nil {
 			s.slots = nil
 		}
 	}

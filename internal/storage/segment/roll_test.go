@@ -9,12 +9,12 @@ import (
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 )
 
-// The head may be on the disk although its sync failed. It says where the old tail
+// The manifest may be on the disk although its sync failed. It says where the old tail
 // ends, so the next boot would ignore anything that was appended there afterwards.
 func TestNothingIsAppendedAfterANewHeadFails(t *testing.T) {
 	inBubble(t, func(t *testing.T, f *fixture) {
 		f.add(busy, 1)
-		fs, next := f.folder.FS.(*memfs.FS), f.folder.path(f.tail.number+1)
+		fs, next := f.directory.FS.(*memfs.FS), f.directory.path(f.tail.number+1)
 		fs.Intercept(func(op memfs.Op) error {
 			if op.Path == next && op.Kind == memfs.OpSyncData {
 				return syscall.EIO

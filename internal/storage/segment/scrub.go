@@ -29,7 +29,7 @@ func (l *Log) Verification() Verification {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	v := l.verification
-	v.Done = v.Done && len(l.wounds) == 0
+	v.Done = v.Done && len(l.damaged) == 0
 	return v
 }
 
@@ -121,7 +121,7 @@ func (sc *scrubber) endPass() {
 
 // checkSegment reads on until the budget runs out, or s is finished and leaves the list.
 func (sc *scrubber) checkSegment(s *segment) (err error) {
-	if sc.current == nil && !sc.log.wounded(s) {
+	if sc.current == nil && !sc.log.isDamaged(s) {
 		err = sc.openSegment(s)
 	}
 	for err == nil && sc.current != nil && !sc.current.done() {
@@ -136,7 +136,7 @@ func (sc *scrubber) checkSegment(s *segment) (err error) {
 		if !errors.Is(err, ErrDamaged) {
 			return err
 		}
-		sc.log.noteWound(s, err)
+		sc.log.noteDamage(s, err)
 	}
 	sc.closeSegment()
 	sc.segments = sc.segments[1:]
@@ -147,14 +147,14 @@ func (sc *scrubber) checkSegment(s *segment) (err error) {
 func (sc *scrubber) openSegment(s *segment) error {
 	l := sc.log
 	l.mu.Lock()
-	fixed, holdings := *s, []holding(nil)
-	if s.scarred {
-		holdings = l.replicas.holdingsIn(s)
+	fixed, held := *s, []heldEntries(nil)
+	if s.badFrames {
+		held = l.replicas.heldIn(s)
 	}
 	l.mu.Unlock()
 	f, err := l.dir.FS.Open(l.dir.path(s.number))
 	if err == nil {
-		sc.current = newVerifier(f, fixed, holdings, l.dir.Stamp)
+		sc.current = newVerifier(f, fixed, held, l.dir.NodeHash)
 		sc.file = f
 	}
 	return err

@@ -23,9 +23,9 @@ const (
 type segment struct {
 	number uint64
 	salt   uint64
-	// scarred means that a frame is known to be bad, and that no entry which is
-	// still held has suffered.
-	scarred bool
+	// badFrames means that some frame is known to be bad, although every entry that is
+	// still held is good. Such a segment is read only through its footer.
+	badFrames bool
 
 	// The log's mutex guards the rest.
 	end    int64 // Where the synced frames stop. It is fixed once the next segment begins.
@@ -33,8 +33,8 @@ type segment struct {
 	sealed bool
 }
 
-// folder is the directory of segments.
-type folder struct{ Options }
+// directory is the directory of segments.
+type directory struct{ Options }
 
 const suffix = ".segment"
 
@@ -49,10 +49,10 @@ func parseName(name string) (number uint64, ok bool) {
 	return number, err == nil && fileName(number) == name
 }
 
-func (d folder) path(number uint64) string { return filepath.Join(d.Dir, fileName(number)) }
+func (d directory) path(number uint64) string { return filepath.Join(d.Dir, fileName(number)) }
 
 // list returns the numbers of the segments in order, and the paths of any other files.
-func (d folder) list() (numbers []uint64, others []string, err error) {
+func (d directory) list() (numbers []uint64, others []string, err error) {
 	names, err := d.FS.List(d.Dir)
 	for _, name := range names {
 		if n, ok := parseName(name); ok {
@@ -66,7 +66,7 @@ func (d folder) list() (numbers []uint64, others []string, err error) {
 }
 
 // create durably makes an empty file, in place of any that has its number.
-func (d folder) create(number uint64) (files.File, error) {
+func (d directory) create(number uint64) (files.File, error) {
 	f, err := d.FS.Create(d.path(number))
 	if err != nil {
 		return nil, err
@@ -77,8 +77,8 @@ func (d folder) create(number uint64) (files.File, error) {
 	return f, nil
 }
 
-// read lends a segment's file to use, and says which segment an error is from.
-func (d folder) read(number uint64, use func(files.File) error) error {
+// read opens a segment's file, calls use, and adds the segment's number to any error.
+func (d directory) read(number uint64, use func(files.File) error) error {
 	f, err := d.FS.Open(d.path(number))
 	if err == nil {
 		defer f.Close()
@@ -87,15 +87,15 @@ func (d folder) read(number uint64, use func(files.File) error) error {
 	return d.readError(number, err)
 }
 
-func (d folder) readError(number uint64, err error) error {
+func (d directory) readError(number uint64, err error) error {
 	if err == nil {
 		return nil
 	}
 	return classify(fmt.Errorf("segment %d: %w", number, err))
 }
 
-// change lends a segment's file to use, for writing.
-func (d folder) change(number uint64, use func(files.File) error) error {
+// change opens a segment's file for writing, and calls use.
+func (d directory) change(number uint64, use func(files.File) error) error {
 	f, err := d.FS.OpenReadWrite(d.path(number))
 	if err != nil {
 		return err
@@ -103,8 +103,8 @@ func (d folder) change(number uint64, use func(files.File) error) error {
 	return errors.Join(use(f), f.Close())
 }
 
-func (d folder) seal(s *segment, runs []run) error {
-	return d.change(s.number, func(f files.File) error { return writeSeal(f, s, runs) })
+func (d directory) seal(s *segment, extents []extent) error {
+	return d.change(s.number, func(f files.File) error { return writeFooter(f, s, extents) })
 }
 
 func writeAndSync(f files.File, b []byte, offset int64) error {

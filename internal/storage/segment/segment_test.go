@@ -19,7 +19,7 @@ import (
 )
 
 // The store's suite holds the whole directory to its promises. These tests are of
-// the files themselves. They run on synctest's clock, and with no floor, so that
+// the files themselves. They run on synctest's clock, and with no MinMark, so that
 // the segments must speak for themselves.
 
 const segmentBytes = 64 << 10
@@ -28,19 +28,19 @@ var busy, idle = topology.Shard(topology.North, 0), topology.Shard(topology.Sout
 
 type fixture struct {
 	*Log
-	t      testing.TB
-	folder folder
-	damage chan error
+	t         testing.TB
+	directory directory
+	damage    chan error
 }
 
 func newFixture(t testing.TB) *fixture {
 	f := &fixture{t: t, damage: make(chan error, 1)}
-	f.folder = folder{Options{
+	f.directory = directory{Options{
 		FS: memfs.New(rand.New(rand.NewPCG(1, 2))), Runner: background.Goroutines{}, Random: rand.Uint64,
-		Dir: "/log", Stamp: 7, OnDamage: func(err error) { f.damage <- err }, Log: slog.New(slog.DiscardHandler),
+		Dir: "/log", NodeHash: 7, OnDamage: func(err error) { f.damage <- err }, Log: slog.New(slog.DiscardHandler),
 		Tuning: Tuning{SegmentBytes: segmentBytes},
 	}}
-	f.must(Create(f.folder.Options))
+	f.must(Create(f.directory.Options))
 	f.must(f.reopen())
 	t.Cleanup(f.close)
 	return f
@@ -66,7 +66,7 @@ func (f *fixture) close() {
 
 func (f *fixture) reopen() (err error) {
 	f.close()
-	f.Log, err = Open(f.folder.Options)
+	f.Log, err = Open(f.directory.Options)
 	return err
 }
 
@@ -75,8 +75,8 @@ func (f *fixture) expectDamageThenRepair() {
 	if err := f.reopen(); !errors.Is(err, ErrDamaged) {
 		f.t.Fatalf("got %v, want damage", err)
 	}
-	f.must(f.folder.FS.MkdirAll("/aside"))
-	f.must(Repair(f.folder.Options, "/aside"))
+	f.must(f.directory.FS.MkdirAll("/aside"))
+	f.must(Repair(f.directory.Options, "/aside"))
 	f.must(f.reopen())
 }
 
@@ -120,7 +120,7 @@ func (f *fixture) expectEntries(id topology.ShardID, last uint64) {
 }
 
 func (f *fixture) contents(number uint64) (b []byte) {
-	f.must(f.folder.read(number, func(file files.File) error {
+	f.must(f.directory.read(number, func(file files.File) error {
 		size, err := file.Size()
 		b = make([]byte, size)
 		_, _ = file.ReadAt(b, 0)
@@ -130,7 +130,7 @@ func (f *fixture) contents(number uint64) (b []byte) {
 }
 
 func (f *fixture) replace(number uint64, b []byte) {
-	file, err := f.folder.create(number)
+	file, err := f.directory.create(number)
 	f.must(err)
 	f.must(errors.Join(writeAndSync(file, b, 0), file.Close()))
 }
@@ -142,7 +142,7 @@ func (f *fixture) flip(number uint64, offset int64) {
 }
 
 func (f *fixture) fileCount() int {
-	numbers, _, err := f.folder.list()
+	numbers, _, err := f.directory.list()
 	f.must(err)
 	return len(numbers)
 }
@@ -182,7 +182,7 @@ func TestHalvesOfTwoTornFramesNeverJoin(t *testing.T) {
 
 func TestOpenNoticesALostOrShortSegment(t *testing.T) {
 	for name, harm := range map[string]func(*fixture, *segment){
-		"missing":   func(f *fixture, s *segment) { f.must(f.folder.FS.Remove(f.folder.path(s.number))) },
+		"missing":   func(f *fixture, s *segment) { f.must(f.directory.FS.Remove(f.directory.path(s.number))) },
 		"truncated": func(f *fixture, s *segment) { f.replace(s.number, f.contents(s.number)[:s.end/2]) },
 		"swapped":   func(f *fixture, s *segment) { f.replace(s.number, f.contents(s.number-1)) },
 	} {
@@ -192,7 +192,7 @@ func TestOpenNoticesALostOrShortSegment(t *testing.T) {
 					f.add(busy, 200)
 					lost := f.replicas[busy].spans[len(f.replicas[busy].spans)-fromEnd]
 					if name == "truncated" && fromEnd == 1 {
-						lost = f.replicas[busy].find(lost.first - 1) // Only the floor can tell a short tail from a crash.
+						lost = f.replicas[busy].find(lost.first - 1) // Only MinMark can tell a short tail from a crash.
 					}
 					f.close()
 					harm(f, lost.segment)
@@ -208,7 +208,7 @@ func TestOpenNoticesALostOrShortSegment(t *testing.T) {
 	}
 }
 
-func TestALostSealIsMadeAgain(t *testing.T) {
+func TestALostFooterIsMadeAgain(t *testing.T) {
 	inBubble(t, func(t *testing.T, f *fixture) {
 		f.add(busy, 100)
 		s := f.older[1]
@@ -218,15 +218,15 @@ func TestALostSealIsMadeAgain(t *testing.T) {
 	})
 }
 
-// A crash leaves a segment unsealed, and a sector goes bad where its seal belongs.
+// A crash leaves a segment unsealed, and a sector goes bad where its footer belongs.
 // Writing part of that sector would fail at every start.
-func TestABadSectorWhereASealBelongsCostsNothing(t *testing.T) {
+func TestABadSectorWhereAFooterBelongsCostsNothing(t *testing.T) {
 	inBubble(t, func(t *testing.T, f *fixture) {
 		f.add(busy, 100)
 		s := f.older[1]
 		f.close()
 		f.replace(s.number, append(f.contents(s.number)[:s.end], make([]byte, 2*blockBytes)...))
-		f.must(f.folder.FS.(*memfs.FS).FailReads(f.folder.path(s.number), s.end+memfs.SectorBytes+frameHeaderBytes, blockBytes))
+		f.must(f.directory.FS.(*memfs.FS).FailReads(f.directory.path(s.number), s.end+memfs.SectorBytes+frameHeaderBytes, blockBytes))
 		f.must(f.reopen())
 		f.expectEntries(busy, 1000)
 		if time.Sleep(time.Second); !f.Verification().Done {
@@ -237,10 +237,10 @@ func TestABadSectorWhereASealBelongsCostsNothing(t *testing.T) {
 
 func TestScrubFindsRotAnywhere(t *testing.T) {
 	for name, where := range map[string]func(span) int64{
-		"head":    func(span) int64 { return frameHeaderBytes + 3 },
-		"frame":   func(s span) int64 { return s.segment.end / 2 },
-		"summary": func(s span) int64 { return s.table - 1 },
-		"table":   func(s span) int64 { return s.table + s.tableBytes() - 1 },
+		"manifest": func(span) int64 { return frameHeaderBytes + 3 },
+		"frame":    func(s span) int64 { return s.segment.end / 2 },
+		"summary":  func(s span) int64 { return s.table - 1 },
+		"table":    func(s span) int64 { return s.table + s.tableBytes() - 1 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T, f *fixture) {
@@ -379,7 +379,7 @@ func TestAnEntryCostsTwelveBytes(t *testing.T) {
 
 func TestMoreSegmentsThanOpenFiles(t *testing.T) {
 	inBubble(t, func(t *testing.T, f *fixture) {
-		f.folder.Tuning.OpenFiles = 2
+		f.directory.Tuning.OpenFiles = 2
 		f.must(f.reopen())
 		f.add(busy, 200)
 		f.expectEntries(busy, 2000)

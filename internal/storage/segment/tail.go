@@ -4,10 +4,10 @@ import (
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
-// A sync that lengthens a file must also write where its new blocks are, and
-// takes twice as long as one that does not. So zeros are written ahead of small
-// frames. That writes every byte twice, which is cheap beside the whole blocks
-// that small frames rewrite anyway, but would halve the disk for large ones.
+// An fsync that extends a file must also write its metadata, and takes twice as long as
+// one that does not. So the tail preallocates, by writing zeros ahead of small frames.
+// Every byte is then written twice. That is cheap for small frames, which rewrite whole
+// blocks anyway, but would halve the throughput of large ones.
 const (
 	blockBytes          = 4 << 10
 	maxPreallocateBytes = 128 << 10
@@ -20,18 +20,18 @@ var zeros [maxPreallocateBytes]byte
 // tail writes the frames of the newest segment.
 type tail struct {
 	*segment
-	file      files.File
-	headBytes int64
-	frames    uint32 // How many have been written, the head among them.
-	length    int64  // Of the file.
-	typical   int64  // The size of recent frames.
+	file          files.File
+	manifestBytes int64
+	frames        uint32 // How many have been written, the manifest among them.
+	length        int64  // Of the file.
+	typical       int64  // The size of recent frames.
 }
 
-// beginSegment writes a head to an empty file, and syncs it.
-func beginSegment(f files.File, stamp, number uint64, h head) (*tail, error) {
-	frame := finishFrame(appendHead(beginFrame(nil), h), headSalt(stamp, number), headFrame)
+// beginSegment writes a manifest to an empty file, and syncs it.
+func beginSegment(f files.File, nodeHash, number uint64, h manifest) (*tail, error) {
+	frame := finishFrame(appendManifest(beginFrame(nil), h), manifestSalt(nodeHash, number), manifestFrame)
 	size := int64(len(frame))
-	t := &tail{segment: &segment{number: number, salt: h.salt, end: size}, file: f, headBytes: size, frames: 1, length: size}
+	t := &tail{segment: &segment{number: number, salt: h.salt, end: size}, file: f, manifestBytes: size, frames: 1, length: size}
 	return t, writeAndSync(f, frame, 0)
 }
 

@@ -10,24 +10,24 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 )
 
-// verifier checks all that can still be read from a segment: every byte, or if it is
-// scarred, its seal and the entries that are held. It works a piece at a time.
+// verifier checks a segment, a piece at a time: every byte, or if its frames are known to
+// be bad, its footer and the entries that are still held.
 type verifier struct {
 	file    readable
 	segment segment // A copy, because the tail goes on growing.
 
 	// What is left to check.
-	seal     bool
-	frames   *frameReader // Nil for a scarred segment.
-	number   uint32       // Of the next frame.
-	salt     uint64       // Of the next frame.
-	holdings []holding
+	footer bool
+	frames *frameReader // Nil if the frames are known to be bad.
+	number uint32       // Of the next frame.
+	salt   uint64       // Of the next frame.
+	held   []heldEntries
 }
 
-func newVerifier(f readable, s segment, holdings []holding, stamp uint64) *verifier {
-	v := &verifier{file: f, segment: s, seal: s.sealed, number: headFrame, salt: headSalt(stamp, s.number)}
-	if s.scarred {
-		v.holdings = holdings
+func newVerifier(f readable, s segment, held []heldEntries, nodeHash uint64) *verifier {
+	v := &verifier{file: f, segment: s, footer: s.sealed, number: manifestFrame, salt: manifestSalt(nodeHash, s.number)}
+	if s.badFrames {
+		v.held = held
 	} else {
 		v.frames = newFrameReader(f, 0, s.end, scanBytes)
 	}
@@ -35,20 +35,20 @@ func newVerifier(f readable, s segment, holdings []holding, stamp uint64) *verif
 }
 
 func (v *verifier) done() bool {
-	return !v.seal && len(v.holdings) == 0 && (v.frames == nil || v.frames.offset >= v.segment.end)
+	return !v.footer && len(v.held) == 0 && (v.frames == nil || v.frames.offset >= v.segment.end)
 }
 
-// next checks the seal, a frame or some entries, and returns roughly how much it read.
+// next checks the footer, a frame or some entries, and returns roughly how much it read.
 func (v *verifier) next() (bytes int, err error) {
 	switch {
-	case v.seal:
-		v.seal = false
-		return 0, verifySeal(v.file, &v.segment)
-	case len(v.holdings) > 0:
-		h := &v.holdings[0]
+	case v.footer:
+		v.footer = false
+		return 0, verifyFooter(v.file, &v.segment)
+	case len(v.held) > 0:
+		h := &v.held[0]
 		bytes, err = h.verifySome(v.file)
 		if h.first > h.last {
-			v.holdings = v.holdings[1:]
+			v.held = v.held[1:]
 		}
 		return bytes, err
 	default:
@@ -59,19 +59,19 @@ func (v *verifier) next() (bytes int, err error) {
 }
 
 // verify checks a segment in one go.
-func verify(f readable, s *segment, holdings []holding, stamp uint64) (err error) {
-	for v := newVerifier(f, *s, holdings, stamp); err == nil && !v.done(); {
+func verify(f readable, s *segment, held []heldEntries, nodeHash uint64) (err error) {
+	for v := newVerifier(f, *s, held, nodeHash); err == nil && !v.done(); {
 		_, err = v.next()
 	}
 	return err
 }
 
-func verifySeal(f readable, s *segment) error {
-	sum, stop, err := readSeal(f, s)
-	if err != nil || len(sum.runs) == 0 {
+func verifyFooter(f readable, s *segment) error {
+	sum, stop, err := readFooter(f, s)
+	if err != nil || len(sum.extents) == 0 {
 		return err
 	}
-	table, hash := sum.runs[0].table, xxh3.New()
+	table, hash := sum.extents[0].table, xxh3.New()
 	if _, err := io.CopyN(hash, io.NewSectionReader(f, table, stop-table), stop-table); err != nil {
 		return err
 	}
@@ -81,23 +81,23 @@ func verifySeal(f readable, s *segment) error {
 	return nil
 }
 
-// holding is the entries that one replica has in a sealed segment.
-type holding struct {
+// heldEntries is the entries that one replica has in a sealed segment.
+type heldEntries struct {
 	id topology.ShardID
-	step
+	location
 }
 
-func (rs replicas) holdingsIn(in *segment) (holdings []holding) {
+func (rs replicas) heldIn(in *segment) (held []heldEntries) {
 	for _, id := range rs.ids() {
 		if s := rs[id].spanIn(in); s != nil {
-			holdings = append(holdings, holding{id, step{span: *s, outline: rs[id].outline, end: in.end}})
+			held = append(held, heldEntries{id, location{span: *s, metadata: rs[id].metadata, end: in.end}})
 		}
 	}
-	return holdings
+	return held
 }
 
 // verify reads each entry just as a replica would.
-func (h holding) verify(f readable) (err error) {
+func (h heldEntries) verify(f readable) (err error) {
 	for err == nil && h.first <= h.last {
 		_, err = h.verifySome(f)
 	}
@@ -105,10 +105,10 @@ func (h holding) verify(f readable) (err error) {
 }
 
 // verifySome reads the first entries of h and takes them off it.
-func (h *holding) verifySome(f readable) (bytes int, err error) {
-	part, r := h.step, reading{id: h.id, room: math.MaxInt}
-	part.span = h.through(min(h.last, h.first+maxStepEntries-1))
-	err = r.readStep(f, part)
+func (h *heldEntries) verifySome(f readable) (bytes int, err error) {
+	part, r := h.location, entryReader{id: h.id, room: math.MaxInt}
+	part.span = h.through(min(h.last, h.first+maxLocatedEntries-1))
+	err = r.readAll(f, part)
 	h.span = h.from(part.last + 1)
-	return math.MaxInt - r.room + len(r.entries)*guessBytes, err
+	return math.MaxInt - r.room + len(r.entries)*firstReadBytes, err
 }

@@ -186,16 +186,16 @@ func TestPowerLossAtEveryStepOfOpenIsNotDamage(t *testing.T) {
 }
 
 // If only Close wrote it, a log that was cut short after a kill would pass for intact.
-func TestTheFloorFollowsTheLogWithinItsInterval(t *testing.T) {
+func TestTheMarkFileFollowsTheLogWithinItsInterval(t *testing.T) {
 	dir, tasks := formatted(t), new(background.Manual)
 	dir.runner = tasks
 	d := mustOpen(t, dir)
 	for range 3 {
 		tasks.Advance(time.Second)
 		d.Write(nil, func(err error) { must(t, err) })
-		tasks.Advance(floorInterval)
-		if floor, err := dir.readFloor(); err != nil || floor == 0 || floor != d.Mark() {
-			t.Fatalf("the floor is %d at mark %d (%v)", floor, d.Mark(), err)
+		tasks.Advance(markFileInterval)
+		if minMark, err := dir.readMarkFile(); err != nil || minMark == 0 || minMark != d.Mark() {
+			t.Fatalf("the mark file holds %d at mark %d (%v)", minMark, d.Mark(), err)
 		}
 	}
 }

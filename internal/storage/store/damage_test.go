@@ -221,9 +221,9 @@ func TestALogThatLosesItsLastSyncIsDamaged(t *testing.T) {
 	earlier := crashed(dir, 0)
 	must(t, write(d, m.draw()))
 	must(t, d.Close())
-	floor, err := dir.readFile(floorName)
+	minMark, err := dir.readFile(markName)
 	must(t, err)
-	putFile(t, earlier.fs, earlier.join(floorName), floor)
+	putFile(t, earlier.fs, earlier.join(markName), minMark)
 	d = mustOpen(t, earlier)
 	if m.adopt(t, d); d.Found() != Damaged {
 		t.Fatalf("found %v", d.Found())

@@ -15,11 +15,11 @@ import (
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
 )
 
-// The names are ones that nothing else would use, because a directory that has
-// lost its identity is recognised by them.
+// The names are distinctive, because they are how a directory that has lost its identity
+// file is recognised as ours.
 const (
 	identityName = "homeward.id"
-	floorName    = "homeward.mark"
+	markName     = "homeward.mark"
 	registryName = "homeward.registry"
 	lockName     = "homeward.lock"
 	scratchName  = "homeward.tmp"
@@ -28,7 +28,7 @@ const (
 	asideName    = "set-aside"
 )
 
-// maxSmallFile bounds what is read of the identity, the floor or the registry.
+// maxSmallFile bounds what is read of the identity, the mark file or the registry.
 const maxSmallFile = 1 << 20
 
 // directory is where a disk lives, with the Options that it was given.
@@ -45,10 +45,11 @@ type directory struct {
 
 func (dir directory) join(name string) string { return filepath.Join(dir.path, name) }
 
-// contents sorts a directory's names, leaving out those that hold no state.
+// contents divides a directory's names into Homeward's and others. It leaves out those
+// that hold no state.
 type contents struct{ own, foreign []string }
 
-func (dir directory) survey() (c contents, err error) {
+func (dir directory) listContents() (c contents, err error) {
 	names, err := dir.fs.List(dir.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return c, fmt.Errorf("cannot read the data directory: %w; check data_dir and its permissions", err)
@@ -56,7 +57,7 @@ func (dir directory) survey() (c contents, err error) {
 	for _, name := range names {
 		switch name {
 		case lockName, scratchName, registryName, asideName, "lost+found":
-		case identityName, floorName, logName, indexName:
+		case identityName, markName, logName, indexName:
 			c.own = append(c.own, name)
 		default:
 			c.foreign = append(c.foreign, name)
@@ -65,10 +66,10 @@ func (dir directory) survey() (c contents, err error) {
 	return c, nil
 }
 
-// claim locks a directory that is empty or Homeward's. It looks first, so as to
-// leave no lock file among somebody else's things.
-func (dir directory) claim() (io.Closer, error) {
-	c, err := dir.survey()
+// lockIfOurs locks a directory that is empty or Homeward's. It checks first, so that it
+// leaves no lock file in somebody else's directory.
+func (dir directory) lockIfOurs() (io.Closer, error) {
+	c, err := dir.listContents()
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +92,7 @@ func (dir directory) lock() (io.Closer, error) {
 	return lock, nil
 }
 
-// readFile reads a small file that a whole directory must have.
+// readFile reads a small file. A missing one is damage.
 func (dir directory) readFile(name string) ([]byte, error) {
 	f, err := dir.fs.Open(dir.join(name))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -119,12 +120,12 @@ func (dir directory) replaceFile(name string, data []byte) error {
 func SetAside(dir string, o Options) error { return o.at(dir).setAside() }
 
 func (dir directory) setAside() error {
-	lock, err := dir.claim()
+	lock, err := dir.lockIfOurs()
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	c, err := dir.survey()
+	c, err := dir.listContents()
 	if err != nil || len(c.own) == 0 {
 		return err
 	}
@@ -132,8 +133,8 @@ func (dir directory) setAside() error {
 	if err != nil {
 		return err
 	}
-	// In order of name the log goes last, so a crash leaves either nothing, or a
-	// whole log that has lost its identity.
+	// The names are sorted, so the log moves last. A crash then leaves either nothing, or
+	// a complete log without its identity file.
 	for _, name := range c.own {
 		if err := durable.Move(dir.fs, dir.join(name), aside); err != nil {
 			return err

@@ -31,7 +31,7 @@ type Disk struct {
 	bootMark topology.Mark
 	log      *segment.Log
 	queue    *queue
-	floor    *floorKeeper
+	markFile *markFile
 
 	damage atomic.Pointer[error] // The first that was given up on since Open.
 
@@ -45,8 +45,8 @@ type Disk struct {
 // Condition is the state in which Open found a directory.
 type Condition uint8
 
-// A directory that is empty or damaged has been given a new incarnation. One that
-// is partly damaged has kept its own, and the replicas that suffered are CutBack.
+// An Empty or Damaged directory has been given a new incarnation. A PartlyDamaged one
+// keeps its incarnation, and the replicas that lost entries are marked CutBack.
 const (
 	Intact Condition = iota
 	Empty
@@ -71,7 +71,7 @@ func (d *Disk) Write(ws []shard.Write, done func(error)) { d.queue.add(ws, done)
 
 // append stores one group of writes. Only the queue calls it.
 func (d *Disk) append(ws []shard.Write) error {
-	defer d.floor.schedule()
+	defer d.markFile.schedule()
 	return d.log.Append(ws)
 }
 
@@ -87,8 +87,8 @@ func (d *Disk) BootMark() topology.Mark { return d.bootMark }
 // Found returns the state in which Open found the directory.
 func (d *Disk) Found() Condition { return d.found }
 
-// Verification says how far the check of the whole log has come. It begins at
-// Open, and holds up nothing.
+// Verification says how far the first scrub of the log has come. The scrub begins at Open,
+// and blocks nothing.
 type Verification = segment.Verification
 
 // Verification is not Done from when damage is found, by a check or a read, until it is healed.
@@ -124,7 +124,7 @@ func (d *Disk) Renew() error {
 	if d.closed {
 		return ErrClosed
 	}
-	return d.changeIdentity(func(id *identity) { id.Incarnation = d.dir.drawIncarnation() })
+	return d.changeIdentity(func(id *identity) { id.Incarnation = d.dir.newIncarnation() })
 }
 
 func (d *Disk) changeIdentity(change func(*identity)) error {
@@ -162,7 +162,7 @@ func (d *Disk) Close() error {
 		return nil
 	}
 	d.closed = true
-	return errors.Join(d.floor.close(), d.log.Close(), d.lock.Close())
+	return errors.Join(d.markFile.close(), d.log.Close(), d.lock.Close())
 }
 
 type replicaLog struct {

@@ -7,6 +7,11 @@
 //	shard-index/   what the ledger derives from the log; it can be rebuilt
 //	set-aside/     what the last two repairs gave up, for an operator to inspect
 //
+// Two numbers identify a disk's history. Its incarnation is random, and changes whenever
+// the directory is found empty or is repaired as a whole. Its mark counts the log's syncs.
+//
+// The package uses no goroutine, clock or randomness but those in its Options.
+//
 // # Promises
 //
 // Writes take effect in the order of the calls, and share syncs across shards.
@@ -17,10 +22,10 @@
 // No read returns bytes other than those written, and the whole log is read back
 // after every Open and regularly after that, so that damage does not wait for a
 // read. Bad entries are healed in place, with copies from peers. If the node cannot
-// wait for that, they cost only their own replicas, which go back to a prefix of
-// their writes and are marked as cut back. After damage that cannot be pinned down
-// so, every replica goes back to a prefix, and the directory takes a new
-// incarnation. Either is an old disk, which the protocol tolerates.
+// wait for that, each replica with a bad entry goes back to a prefix of its writes, and
+// is marked as cut back. If the damage cannot be traced to particular entries, every
+// replica goes back to a prefix, and the directory takes a new incarnation. To the
+// protocol both look like a disk restored from an old copy, which it tolerates.
 //
 // # Assumptions
 //

@@ -114,7 +114,7 @@ func TestDamageIsHealedWhileTheDiskIsOpen(t *testing.T) {
 }
 
 // Heads, frames' headers, states, seals and the open tail are hit too. A disk may give up
-// only if a seal and a frame go together, which one bit cannot bring about.
+// only if a footer and a frame go together, which one bit cannot bring about.
 func TestABitFlippedAnywhereIsHealed(t *testing.T) {
 	for seed := range uint64(60) {
 		p, rng := newPatient(t, seed%3), rand.New(rand.NewPCG(seed, 0))
@@ -225,7 +225,7 @@ func TestARepairKeepsWhatComesBeforeABadSector(t *testing.T) {
 }
 
 func TestASmallFileThatCannotBeOpenedIsDamage(t *testing.T) {
-	for _, name := range []string{identityName, floorName} {
+	for _, name := range []string{identityName, markName} {
 		p, broken := newPatient(t, 5), true
 		p.dir.mem().Intercept(func(op memfs.Op) error {
 			if filepath.Base(op.Path) == scratchName && op.Kind == memfs.OpCreate {
@@ -242,13 +242,13 @@ func TestASmallFileThatCannotBeOpenedIsDamage(t *testing.T) {
 	}
 }
 
-func TestAnOldScarCostsALaterRepairNothing(t *testing.T) {
+func TestOldBadFramesCostALaterRepairNothing(t *testing.T) {
 	p := newPatient(t, 6)
 	p.open()
 	_, path, offset := p.locate()
 	must(t, p.dir.mem().FailReads(path, offset, 1))
 	p.fetch()
-	must(t, errors.Join(p.Close(), p.dir.fs.Remove(p.dir.join(floorName))))
+	must(t, errors.Join(p.Close(), p.dir.fs.Remove(p.dir.join(markName))))
 	if p.open(); p.Found() != Damaged || !readEach(t, p.Disk, p.m) {
 		t.Fatalf("found %v", p.Found())
 	}
@@ -292,7 +292,7 @@ func TestRepairsInARowKeepWhatTheFirstSetAside(t *testing.T) {
 	p.open()
 	first := p.dir.mem().Files(p.dir.aside(1))
 	for range maxAsides {
-		must(t, errors.Join(p.Close(), p.dir.fs.Remove(p.dir.join(floorName))))
+		must(t, errors.Join(p.Close(), p.dir.fs.Remove(p.dir.join(markName))))
 		p.open()
 	}
 	if kept := p.dir.mem().Files(p.dir.aside(1)); len(first) == 0 || !slices.Equal(kept, first) {

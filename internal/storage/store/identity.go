@@ -26,12 +26,12 @@ type identity struct {
 	NeedsRepair bool `json:"needs_repair,omitempty"`
 }
 
-// stamp is kept in the log, so that losing the identity cannot make one node
-// adopt the log of another.
-func (id identity) stamp() uint64 { return xxh3.HashStringSeed(id.Cluster, uint64(id.Node)) }
+// nodeHash salts the log's checksums, so that a node whose identity file is lost cannot
+// take another node's log for its own.
+func (id identity) nodeHash() uint64 { return xxh3.HashStringSeed(id.Cluster, uint64(id.Node)) }
 
-// mustBe refuses the directory of any other node.
-func (id identity) mustBe(want identity, path string) error {
+// checkMatches refuses the directory of any other node.
+func (id identity) checkMatches(want identity, path string) error {
 	switch {
 	case id.Format != want.Format:
 		return fmt.Errorf("%s is in format %d, and this homeward reads only format %d: run the version that wrote it", path, id.Format, want.Format)
@@ -43,8 +43,8 @@ func (id identity) mustBe(want identity, path string) error {
 	return nil
 }
 
-// drawIncarnation never returns zero, which only Format may give.
-func (dir directory) drawIncarnation() topology.Incarnation {
+// newIncarnation never returns zero, which is reserved for the first disks of a cluster.
+func (dir directory) newIncarnation() topology.Incarnation {
 	return topology.Incarnation(max(dir.random(), 1))
 }
 

@@ -29,7 +29,7 @@ func Check(dir, cluster string, node topology.NodeID, o Options) error {
 	if err != nil {
 		return nil // Open knows what to do about that.
 	}
-	return id.mustBe(identity{Format: formatVersion, Cluster: cluster, Node: node}, dir)
+	return id.checkMatches(identity{Format: formatVersion, Cluster: cluster, Node: node}, dir)
 }
 
 // LogOptions locates the log in a node's data directory, for segment.Inspect.
@@ -39,7 +39,7 @@ func LogOptions(dir, cluster string, node topology.NodeID, o Options) segment.Op
 
 func (dir directory) format(id identity) error {
 	refuseContents := func() error {
-		c, err := dir.survey()
+		c, err := dir.listContents()
 		if err == nil && len(c.own)+len(c.foreign) > 0 {
 			err = fmt.Errorf("%s is not empty, and a new cluster must not start on old data: choose another directory, or remove this one", dir.path)
 		}
@@ -59,12 +59,12 @@ func (dir directory) format(id identity) error {
 	return dir.create(id)
 }
 
-// create writes the identity last, so that a directory is never taken for
-// intact before it is whole.
+// create writes the identity last, so that a half-made directory is never taken for
+// intact.
 func (dir directory) create(id identity) error {
 	err := segment.Create(dir.logOptions(id))
 	if err == nil {
-		err = dir.resetFloor()
+		err = dir.resetMarkFile()
 	}
 	if err == nil {
 		err = dir.writeIdentity(id)
@@ -76,7 +76,7 @@ func (dir directory) create(id identity) error {
 }
 
 func (dir directory) open(want identity) (*Disk, error) {
-	lock, err := dir.claim()
+	lock, err := dir.lockIfOurs()
 	if err != nil {
 		return nil, err
 	}
@@ -86,7 +86,7 @@ func (dir directory) open(want identity) (*Disk, error) {
 		return nil, errors.Join(err, lock.Close())
 	}
 	d.bootMark = d.log.Mark()
-	if d.floor, err = dir.keepFloor(d.log.Mark); err != nil {
+	if d.markFile, err = dir.openMarkFile(d.log.Mark); err != nil {
 		return nil, errors.Join(err, d.log.Close(), lock.Close())
 	}
 	return d, nil
@@ -94,23 +94,23 @@ func (dir directory) open(want identity) (*Disk, error) {
 
 // load opens the log, after formatting or repairing the directory if it must.
 func (d *Disk) load(id identity) error {
-	c, err := d.dir.survey()
+	c, err := d.dir.listContents()
 	if err != nil {
 		return err
 	}
-	if err := d.dir.adopt(c); err != nil {
+	if err := d.dir.syncExisting(c); err != nil {
 		return fmt.Errorf("cannot sync %s: %w; check the disk", d.dir.path, err)
 	}
 	d.identity.Store(&id)
 	if len(c.own) == 0 {
-		d.found, id.Incarnation = Empty, d.dir.drawIncarnation()
+		d.found, id.Incarnation = Empty, d.dir.newIncarnation()
 		if err := d.dir.create(id); err != nil {
 			return err
 		}
 	}
 	if err = d.openLog(); errors.Is(err, ErrDamaged) {
 		d.logger.Warn("repairing the data directory", "dir", d.dir.path, "err", err)
-		d.found, err = PartlyDamaged, d.mend()
+		d.found, err = PartlyDamaged, d.cutBack()
 		if errors.Is(err, ErrDamaged) {
 			d.logger.Warn("the damage cannot be pinned down, so every replica goes back to before it", "err", err)
 			d.found, err = Damaged, d.repair()
@@ -123,12 +123,13 @@ func (d *Disk) load(id identity) error {
 	return err
 }
 
-// adopt syncs what it finds. An operator's copy may be in the kernel's cache alone,
-// and so may a new identity that a killed process left. The index can be rebuilt.
-func (dir directory) adopt(c contents) (err error) {
+// syncExisting syncs what Open finds. An operator's copy may be only in the page cache,
+// and so may a new identity that a killed process wrote. It skips the index, which can be
+// rebuilt.
+func (dir directory) syncExisting(c contents) (err error) {
 	for _, name := range c.own {
 		if name != indexName {
-			err = errors.Join(err, durable.Adopt(dir.fs, dir.join(name)))
+			err = errors.Join(err, durable.SyncAll(dir.fs, dir.join(name)))
 		}
 	}
 	return errors.Join(err, dir.fs.SyncDir(dir.path))
@@ -139,35 +140,35 @@ func (d *Disk) openLog() error {
 	if err != nil {
 		return err
 	}
-	if err := id.mustBe(*d.identity.Load(), d.dir.path); err != nil {
+	if err := id.checkMatches(*d.identity.Load(), d.dir.path); err != nil {
 		return err
 	}
 	d.identity.Store(&id)
 	if id.NeedsRepair {
 		return segment.Damaged("found so by an earlier run")
 	}
-	floor, err := d.dir.readFloor()
+	minMark, err := d.dir.readMarkFile()
 	if err != nil {
 		return err
 	}
-	if d.log, err = segment.Open(d.logOptions(floor)); err != nil {
+	if d.log, err = segment.Open(d.logOptions(minMark)); err != nil {
 		return fmt.Errorf("cannot open the log in %s: %w", d.dir.path, err)
 	}
 	return nil
 }
 
-// mend cuts back only the replicas whose entries an earlier run found to be bad,
-// or returns ErrDamaged if that will not do. The index drops their runs by itself,
-// since those are then ahead of the log.
-func (d *Disk) mend() error {
+// cutBack truncates only the replicas whose entries an earlier process found to be bad, or
+// returns ErrDamaged if that is not enough. The index drops their runs by itself, because
+// those are then ahead of the log.
+func (d *Disk) cutBack() error {
 	if !d.identity.Load().NeedsRepair {
 		return segment.Damaged("it is in a part that all replicas depend on")
 	}
-	floor, err := d.dir.readFloor()
+	minMark, err := d.dir.readMarkFile()
 	if err != nil {
 		return err
 	}
-	plan, err := segment.PlanMending(d.logOptions(floor))
+	plan, err := segment.PlanCutBack(d.logOptions(minMark))
 	if err != nil {
 		return err
 	}
@@ -175,20 +176,20 @@ func (d *Disk) mend() error {
 	if err != nil {
 		return err
 	}
-	d.logger.Warn("only the replicas with bad entries go back to before them", "shards", plan.CutBack, "set_aside", aside)
-	// The note goes first. After a crash here the damage is found again, whereas a
-	// note that outlived the damage would cost a repair of the whole disk.
+	d.logger.Warn("only the replicas with bad entries go back to before them", "shards", plan.Shards, "set_aside", aside)
+	// NeedsRepair is cleared first. After a crash here the damage is simply found again,
+	// whereas a flag that outlived the damage would force a repair of the whole disk.
 	if err := d.changeIdentity(func(id *identity) { id.NeedsRepair = false }); err != nil {
 		return err
 	}
 	return plan.Apply(aside)
 }
 
-// repair takes the new incarnation before it gives anything up, so that no
-// crash can leave a shortened log under the old one. The index goes too, because
-// the same disk held it.
+// repair takes the new incarnation before it discards anything, so that no crash can leave
+// a shortened log under the old one. It removes the index too, because that was on the
+// same failing disk.
 func (d *Disk) repair() error {
-	err := d.changeIdentity(func(id *identity) { id.Incarnation, id.NeedsRepair = d.dir.drawIncarnation(), true })
+	err := d.changeIdentity(func(id *identity) { id.Incarnation, id.NeedsRepair = d.dir.newIncarnation(), true })
 	if err != nil {
 		return err
 	}
@@ -202,21 +203,21 @@ func (d *Disk) repair() error {
 	if err := segment.Repair(d.logOptions(0), aside); err != nil {
 		return err
 	}
-	if err := d.dir.resetFloor(); err != nil {
+	if err := d.dir.resetMarkFile(); err != nil {
 		return err
 	}
 	return d.changeIdentity(func(id *identity) { id.NeedsRepair = false })
 }
 
-func (d *Disk) logOptions(floor topology.Mark) segment.Options {
+func (d *Disk) logOptions(minMark topology.Mark) segment.Options {
 	o := d.dir.logOptions(*d.identity.Load())
-	o.Floor, o.HasPeers, o.OnDamage = floor, !d.dir.alone, d.GiveUp
+	o.MinMark, o.HasPeers, o.OnDamage = minMark, !d.dir.alone, d.GiveUp
 	return o
 }
 
 func (dir directory) logOptions(id identity) segment.Options {
 	return segment.Options{
 		FS: dir.fs, Runner: dir.runner, Random: dir.random, Log: dir.logger, Tuning: dir.tuning,
-		Dir: dir.join(logName), Stamp: id.stamp(),
+		Dir: dir.join(logName), NodeHash: id.nodeHash(),
 	}
 }

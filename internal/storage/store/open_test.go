@@ -81,16 +81,16 @@ func FuzzIdentity(f *testing.F) {
 	f.Fuzz(func(t *testing.T, line []byte) {
 		_, _ = decodeIdentity(line)
 		if id, err := decodeIdentity(withChecksum(line)); err == nil {
-			_ = id.mustBe(self, "data")
+			_ = id.checkMatches(self, "data")
 		}
 	})
 }
 
-func FuzzFloor(f *testing.F) {
-	f.Add(encodeFloor(7))
+func FuzzMarkFile(f *testing.F) {
+	f.Add(encodeMark(7))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if m, err := decodeFloor(data); err == nil {
-			if again, err := decodeFloor(encodeFloor(m)); err != nil || again != m {
+		if m, err := decodeMark(data); err == nil {
+			if again, err := decodeMark(encodeMark(m)); err != nil || again != m {
 				t.Fatalf("%d came back as %d, %v", m, again, err)
 			}
 		}

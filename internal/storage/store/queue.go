@@ -14,7 +14,7 @@ const maxQueuedBytes = 1 << 30
 
 var errStalled = fmt.Errorf("the disk has fallen %d MiB behind: check it, then restart the node", maxQueuedBytes>>20)
 
-// queue gathers the writes that arrive during one sync into the next.
+// queue does group commit: the writes that arrive during one sync share the next.
 type queue struct {
 	store  func([]shard.Write) error
 	runner background.Runner
@@ -29,7 +29,7 @@ type queue struct {
 	closed  bool
 }
 
-// group is what shares a sync.
+// group is the writes that share one sync, and their callbacks.
 type group struct {
 	writes []shard.Write
 	dones  []func(error)

@@ -66,7 +66,7 @@ func (f *Folder) Reload() (changed bool, err error) {
 		return false, err
 	}
 	// The old files are gone, so a power cut must not take these. The folder may be read-only.
-	_ = durable.Adopt(files.OS, f.dir)
+	_ = durable.SyncAll(files.OS, f.dir)
 	f.current.Store(s)
 	return true, nil
 }

@@ -10,7 +10,7 @@ import (
 // fileCache keeps segments open for reading. When it is full it closes the one that
 // it opened first: to open a file again costs only microseconds.
 type fileCache struct {
-	dir   folder
+	dir   directory
 	limit int
 
 	mu    sync.Mutex
@@ -18,7 +18,7 @@ type fileCache struct {
 	order []uint64 // The keys of open, oldest first.
 }
 
-// sharedFile is closed by the last of its users. The cache is one of them.
+// sharedFile is reference-counted. The cache holds one of the references.
 type sharedFile struct {
 	files.File
 	users int
@@ -77,7 +77,8 @@ func (c *fileCache) evict(place int) {
 	c.order = slices.Delete(c.order, place, place+1)
 }
 
-// drop lets go of a file that is to be removed, or its space would stay in use.
+// drop closes a file that is about to be removed or replaced. An open file would keep its
+// space.
 func (c *fileCache) drop(number uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -31,7 +31,7 @@ func rotEntry(t *testing.T, dir directory, e shard.Entry) bool {
 	return true
 }
 
-// Each round rots one entry of a disk that the rounds before have scarred.
+// Each round rots one entry of a disk that the rounds before have left with bad frames.
 func TestABadEntryCostsOnlyItsOwnReplica(t *testing.T) {
 	for seed := range uint64(12) {
 		dir, m := formatted(t), newModel(seed, seed%3 == 2)
@@ -99,7 +99,7 @@ func TestACutBackReplicaKeepsWhatCameBeforeAndTheRestIsSetAside(t *testing.T) {
 	}
 }
 
-func TestPowerLossWhileMendingCostsNoOtherReplica(t *testing.T) {
+func TestPowerLossWhileCuttingBackCostsNoOtherReplica(t *testing.T) {
 	damaged, m := formatted(t), newModel(3, false)
 	mark := age(t, damaged, m)
 	entries := m.now(shards[0]).entries

@@ -11,18 +11,19 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
-// outline is all that is known of a replica's storage without reading its
-// entries. It is a value: applyWrite never changes what a copy can see.
-type outline struct {
+// metadata describes a replica's log without its entries: its state, its first and last
+// index, and where each epoch starts. Copies are safe to keep, because applyWrite never
+// modifies memory that a copy shares.
+type metadata struct {
 	shard.Stored
-	// Bytes estimates the data between Base and Last. Entries that go are taken
-	// to be of the average size, which saves reading them.
+	// Bytes estimates the size of the entries between Base and Last. Removed entries are
+	// assumed to be of average size, which saves reading them.
 	Bytes int64
 }
 
 // applyWrite makes the change that w describes, or refuses a write that would leave
 // a gap in the log. It keeps none of w's memory.
-func (o *outline) applyWrite(w *shard.Write) error {
+func (o *metadata) applyWrite(w *shard.Write) error {
 	if w.Reset {
 		o.cutAfter(o.Base.Index)
 	}
@@ -48,13 +49,13 @@ func (o *outline) applyWrite(w *shard.Write) error {
 	return nil
 }
 
-func (o *outline) cutAfter(last uint64) {
+func (o *metadata) cutAfter(last uint64) {
 	o.scaleBytes(last - o.Base.Index)
 	o.Epochs = o.Epochs[:o.epochsThrough(last)]
 	o.Last = last
 }
 
-func (o *outline) forgetThrough(base shard.Point) {
+func (o *metadata) forgetThrough(base shard.Point) {
 	if base.Index >= o.Last || o.Last == o.Base.Index {
 		o.Base, o.Last, o.Epochs, o.Bytes = base, base.Index, nil, 0
 		return
@@ -65,43 +66,43 @@ func (o *outline) forgetThrough(base shard.Point) {
 	o.Base = base
 }
 
-func (o *outline) scaleBytes(kept uint64) {
+func (o *metadata) scaleBytes(kept uint64) {
 	if held := o.Last - o.Base.Index; kept < held {
 		o.Bytes = int64(float64(o.Bytes) * float64(kept) / float64(held))
 	}
 }
 
 // epochsThrough counts the epochs that begin at or before index.
-func (o *outline) epochsThrough(index uint64) int {
+func (o *metadata) epochsThrough(index uint64) int {
 	return sort.Search(len(o.Epochs), func(i int) bool { return o.Epochs[i].Index > index })
 }
 
 // epochAt returns the epoch of an entry that the log holds.
-func (o *outline) epochAt(index uint64) topology.Epoch {
+func (o *metadata) epochAt(index uint64) topology.Epoch {
 	return o.Epochs[o.epochsThrough(index)-1].Epoch
 }
 
 // covers returns an error unless the log holds the entries from lo up to hi.
-func (o *outline) covers(id topology.ShardID, lo, hi uint64) error {
+func (o *metadata) covers(id topology.ShardID, lo, hi uint64) error {
 	if lo <= o.Base.Index || lo >= hi || hi-1 > o.Last {
 		return fmt.Errorf("shard %v: asked for entries [%d, %d) of a log that starts after %d and ends at %d", id, lo, hi, o.Base.Index, o.Last)
 	}
 	return nil
 }
 
-// stored returns the replica's description in memory of its own.
-func (o *outline) stored() shard.Stored {
+// stored returns a deep copy of the replica's description.
+func (o *metadata) stored() shard.Stored {
 	return shard.Stored{State: bytes.Clone(o.State), Base: o.Base, Last: o.Last, Epochs: append([]shard.Point(nil), o.Epochs...), CutBack: o.CutBack}
 }
 
-// The flags of a stored outline.
+// The flags in encoded metadata.
 const (
 	hasState = 1 << iota
 	wasCutBack
 )
 
-// appendOutline encodes o.
-func appendOutline(b []byte, o *outline) []byte {
+// appendMetadata encodes o.
+func appendMetadata(b []byte, o *metadata) []byte {
 	flags := 0
 	if o.State != nil {
 		flags |= hasState
@@ -119,8 +120,8 @@ func appendOutline(b []byte, o *outline) []byte {
 	return b
 }
 
-// readOutline is the inverse of appendOutline. It keeps none of r's memory.
-func readOutline(r *wire.Reader) (o outline) {
+// readMetadata is the inverse of appendMetadata. It keeps none of r's memory.
+func readMetadata(r *wire.Reader) (o metadata) {
 	flags, state := r.UintUpTo(hasState|wasCutBack), r.Bytes()
 	if flags&hasState != 0 {
 		o.State = append([]byte{}, state...)
@@ -138,7 +139,7 @@ func readOutline(r *wire.Reader) (o outline) {
 }
 
 // consistent reports whether every entry has exactly one epoch.
-func (o *outline) consistent() bool {
+func (o *metadata) consistent() bool {
 	if len(o.Epochs) == 0 {
 		return o.Last == o.Base.Index
 	}

@@ -9,22 +9,22 @@ import (
 )
 
 const (
-	// sealStepBytes is how much of a table is written for one sync, so that no
+	// footerStepBytes is how much of a table is written for one sync, so that no
 	// append has to wait for the disk behind all of it.
-	sealStepBytes = 128 << 10
+	footerStepBytes = 128 << 10
 	// summaryReadBytes is enough for the summary of some 400 shards at one read.
 	summaryReadBytes = 4 << 10
 )
 
-// summary is the first part of a seal. It lies where the frames end.
+// summary is the first part of a footer. It lies where the frames end.
 type summary struct {
 	tableChecksum uint64
-	runs          []run
+	extents       []extent
 }
 
 func appendSummary(b []byte, s summary) []byte {
-	b = wire.Uint(wire.Word(b, s.tableChecksum), len(s.runs))
-	for _, r := range s.runs {
+	b = wire.Uint(wire.Word(b, s.tableChecksum), len(s.extents))
+	for _, r := range s.extents {
 		b = wire.Uint(wire.Uint(wire.Uint(b, r.shard), r.first), r.last-r.first)
 	}
 	return b
@@ -40,29 +40,29 @@ func parseSummary(b []byte, in *segment) (summary, error) {
 			r.Fail()
 			break
 		}
-		s.runs = append(s.runs, run{id, span{segment: in, first: first, last: last}})
+		s.extents = append(s.extents, extent{id, span{segment: in, first: first, last: last}})
 	}
 	return s, r.Close()
 }
 
-// placeRuns lays out the table of a segment whose frames stop at end, and
+// placeExtents lays out the table of a segment whose frames stop at end, and
 // returns where the table stops.
-func placeRuns(runs []run, end int64) int64 {
-	offset := end + frameHeaderBytes + int64(len(appendSummary(nil, summary{runs: runs})))
-	for i := range runs {
-		runs[i].table = offset
-		offset += runs[i].tableBytes()
+func placeExtents(extents []extent, end int64) int64 {
+	offset := end + frameHeaderBytes + int64(len(appendSummary(nil, summary{extents: extents})))
+	for i := range extents {
+		extents[i].table = offset
+		offset += extents[i].tableBytes()
 	}
 	return offset
 }
 
-// writeSeal syncs the table before it writes the summary, so that a summary is
-// proof of a whole table.
-func writeSeal(f files.File, s *segment, runs []run) error {
-	table := tableOf(runs)
-	frame := appendSummary(beginFrame(nil), summary{xxh3.Hash(table), runs})
+// writeFooter syncs the table before it writes the summary, so that a valid summary proves
+// that the table is complete.
+func writeFooter(f files.File, s *segment, extents []extent) error {
+	table := tableOf(extents)
+	frame := appendSummary(beginFrame(nil), summary{xxh3.Hash(table), extents})
 	for offset := s.end + int64(len(frame)); len(table) > 0; {
-		step := min(len(table), sealStepBytes)
+		step := min(len(table), footerStepBytes)
 		if err := writeAndSync(f, table[:step], offset); err != nil {
 			return err
 		}
@@ -71,16 +71,16 @@ func writeSeal(f files.File, s *segment, runs []run) error {
 	return writeAndSync(f, finishFrame(frame, s.salt, summaryFrame), s.end)
 }
 
-func tableOf(runs []run) (table []byte) {
-	for _, r := range runs {
+func tableOf(extents []extent) (table []byte) {
+	for _, r := range extents {
 		table = append(table, r.slots...)
 	}
 	return table
 }
 
-// readSeal returns a segment's summary and where its table stops, or errNoFrame
+// readFooter returns a segment's summary and where its table stops, or errNoFrame
 // unless the file is long enough for both.
-func readSeal(f readable, s *segment) (summary, int64, error) {
+func readFooter(f readable, s *segment) (summary, int64, error) {
 	size, err := f.Size()
 	if err != nil {
 		return summary{}, 0, err
@@ -90,7 +90,7 @@ func readSeal(f readable, s *segment) (summary, int64, error) {
 		return summary{}, 0, err
 	}
 	sum, err := parseSummary(body, s)
-	stop := placeRuns(sum.runs, s.end)
+	stop := placeExtents(sum.extents, s.end)
 	if err != nil || stop > size {
 		return summary{}, 0, errNoFrame
 	}

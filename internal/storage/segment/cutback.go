@@ -1,0 +1,128 @@
+package segment
+
+import (
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
+)
+
+// CutBackPlan is a repair that truncates only the replicas whose entries are bad. It is
+// for damage that cannot wait to be healed. It needs the newest segment, every footer and
+// the caller's MinMark to be intact: those give each replica's metadata and the location
+// of each entry, and each entry's own checksum shows whether it is good. The mark does not
+// go back.
+//
+// A damaged segment is not rewritten. The new manifest flags it as having bad frames, and
+// from then on it is read only entry by entry, through its footer.
+type CutBackPlan struct {
+	// Shards lists the replicas that go back to a prefix of their writes. It is empty if
+	// the damage hit no entry that is still needed.
+	Shards []topology.ShardID
+
+	dir     directory
+	log     *replayed
+	damaged []*segment
+}
+
+// PlanCutBack reads the whole log, and discards nothing. It returns ErrDamaged if it
+// cannot tell which entries are bad. Then only Repair will do.
+func PlanCutBack(o Options) (*CutBackPlan, error) {
+	m := &CutBackPlan{dir: directory{o}}
+	numbers, _, err := m.dir.list()
+	if err != nil {
+		return nil, classify(err)
+	}
+	if m.log, err = m.dir.load(numbers); err != nil {
+		return nil, err
+	}
+	for _, s := range m.log.older {
+		err := m.dir.read(s.number, func(f files.File) error { return verify(f, s, m.log.replicas.heldIn(s), o.NodeHash) })
+		if errors.Is(err, ErrDamaged) {
+			err = m.dir.read(s.number, func(f files.File) error { return m.cutBackIn(f, s) })
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if len(m.damaged) == 0 {
+		return nil, Damaged("what was found is in no sealed segment")
+	}
+	return m, nil
+}
+
+// cutBackIn cuts back each replica that has a bad entry in a damaged segment.
+func (m *CutBackPlan) cutBackIn(f files.File, s *segment) error {
+	if err := verifyFooter(f, s); err != nil {
+		return err
+	}
+	s.badFrames, m.damaged = true, append(m.damaged, s)
+	im, err := m.dir.readImage(s.number)
+	if err != nil {
+		return err
+	}
+	before, err := m.dir.replayFrom(im, s.number, s.end)
+	if err != nil || before.salt != s.salt {
+		before = &replayed{segment: new(segment)} // Even its manifest is bad.
+	}
+	for _, h := range m.log.replicas.heldIn(s) {
+		err := h.verify(f)
+		if err == nil {
+			continue
+		} else if !errors.Is(classify(err), ErrDamaged) {
+			return err
+		}
+		r := m.log.replicas[h.id]
+		if r.metadata, err = earlierMetadata(f, r, before.replicas[h.id], s, before.segment.end); err != nil {
+			return err
+		}
+		r.CutBack = true
+		r.trimSpans()
+		m.Shards = append(m.Shards, h.id)
+	}
+	return nil
+}
+
+// earlierMetadata returns a replica's metadata as it was before the bad frame at an offset
+// of s. The state goes back too, so that it cannot refer to entries that are gone. If any
+// entry of that time has since been replaced or trimmed, that moment cannot be restored,
+// and the replica goes back to empty.
+func earlierMetadata(f io.ReaderAt, now, then *replica, s *segment, offset int64) (metadata, error) {
+	if then == nil || then.Base != now.Base || then.Last > now.Last {
+		return metadata{}, nil
+	}
+	if then.Last == then.Base.Index {
+		return then.metadata, nil
+	}
+	// Replacing an entry also drops all later ones, so it is enough to check the last.
+	last := now.find(then.Last).from(then.Last)
+	kept := last.segment.number < s.number
+	if last.segment == s {
+		var b [slotBytes]byte
+		if _, err := f.ReadAt(b[:], last.table); err != nil {
+			return metadata{}, err
+		}
+		kept = slot(b[:]) < offset
+	}
+	if !kept {
+		return metadata{}, nil
+	}
+	return then.metadata, nil
+}
+
+// Apply carries out the plan atomically, by writing a new manifest. Segments that are no
+// longer needed move to the directory aside. Damaged ones that stay in the log are copied
+// there, if there is room.
+func (m *CutBackPlan) Apply(aside string) error {
+	for _, s := range m.damaged {
+		if s.spans > 0 {
+			if err := m.dir.copyTo(aside, s.number); err != nil {
+				return err
+			}
+		}
+	}
+	needed := slices.DeleteFunc(append(m.log.older, m.log.segment), func(s *segment) bool { return s.spans == 0 })
+	return m.dir.installManifest(m.dir.newManifest(m.log.mark, needed, m.log.replicas), aside)
+}
