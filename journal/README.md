@@ -31,6 +31,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [The baseline](baseline.md), and the same runs now.
 - [The near side](near-side.md): one round trip for a bet that enters away from its owner.
 - [The log](log-storage.md) in segment files, and [the key index](key-index.md) in sorted runs, both against Pebble.
+- [Real storage on a simulated disk](simulated-disk.md): one file interface, one task runner, and no Pebble.
 - [One hot market](one-hot-market.md): keys in groups, so that their cache misses overlap.
 - [The tail at the peak](the-tail-at-the-peak.md): where each millisecond goes, and a disk that stops every ten seconds.
 - [When a cut heals](when-a-cut-heals.md): stale bets arrive all at once, and each costs a read of the log.
