@@ -18,7 +18,7 @@ type Client struct {
 	witnesses     []string // Their URLs. Only the feed uses them.
 
 	router   router
-	timers   *wheel
+	timers   *timers
 	budget   budget
 	waste    hedgeWaste
 	inFlight atomic.Int64
@@ -39,7 +39,7 @@ func New(cluster Cluster, options Options) (*Client, error) {
 		return nil, err
 	}
 	options.TLS = cmp.Or(options.TLS, cluster.TLS())
-	c := &Client{witnesses: witnessURLs(cluster.Nodes), options: options, authorization: []string{"Bearer " + cluster.Token}, timers: newWheel()}
+	c := &Client{witnesses: witnessURLs(cluster.Nodes), options: options, authorization: []string{"Bearer " + cluster.Token}, timers: newTimers()}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.budget.earn(maxRetryBudget)
 	c.background.Go(func() { c.timers.run(c.ctx) })

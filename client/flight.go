@@ -1,6 +1,7 @@
 package client
 
 import (
+	"container/list"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -43,6 +44,8 @@ type flight struct {
 	resend   bool    // The next attempt follows an error, and so needs budget.
 	cause    error   // The latest setback.
 	alarm    instant // An alarm that was set for any other time is void.
+	timer    *time.Timer
+	listed   *list.Element
 }
 
 func takeOff(c *Client, call Call, via region) *flight {
@@ -145,13 +148,13 @@ func (f *flight) backoff() instant {
 
 func (f *flight) setAlarm(at instant) error {
 	f.alarm = min(at, f.deadline)
-	return f.client.timers.add(alarm{f, f.alarm})
+	return f.client.timers.set(f)
 }
 
-// ring is called by the wheel, no earlier than at.
-func (f *flight) ring(at, now instant) {
+// ring is called by the timer, which may have been set again meanwhile.
+func (f *flight) ring(now instant) {
 	f.step(func() error {
-		if at != f.alarm {
+		if now < f.alarm {
 			return nil
 		}
 		return f.advance(now)
@@ -197,6 +200,7 @@ func (f *flight) finish(r Result) {
 }
 
 func (f *flight) deliver(r Result) {
+	f.client.timers.stop(f)
 	f.client.inFlight.Add(-1)
 	f.Done(r)
 }
