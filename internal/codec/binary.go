@@ -4,8 +4,6 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/proto"
-
-	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 )
 
 // Binary is a Connect codec for protobuf's wire format. It uses the generated
@@ -36,20 +34,8 @@ func (Binary) MarshalAppend(b []byte, message any) ([]byte, error) {
 	return b, err
 }
 
-// Unmarshal implements connect.Codec. The message must be empty. If it is a batch of
-// PlaceBets, the items in its list's spare capacity are overwritten, bets included.
-// An answer's record and sites never are.
+// Unmarshal implements connect.Codec. The message must be empty.
 func (Binary) Unmarshal(b []byte, message any) error {
-	var done bool
-	switch m := message.(type) {
-	case *pb.PlaceBetsRequest:
-		m.Items, done = readBatch(b, m.Items, readItem)
-	case *pb.PlaceBetsResponse:
-		m.Answers, done = readBatch(b, m.Answers, readAnswer)
-	}
-	if done {
-		return nil
-	}
 	if m, ok := message.(generated); ok {
 		return m.UnmarshalVT(b)
 	}
