@@ -12,9 +12,7 @@ import (
 // batches is all that differs between a stream of bets and one of reads.
 type batches[Req, Res any] interface {
 	// encode returns a message that is good until the next call.
-	encode([]parcel) *Req
-	// blank returns an empty message to receive into. It may reuse the last.
-	blank() *Res
+	encode([]taggedAttempt) *Req
 	// decode yields each answer's tag and result.
 	decode(*Res) iter.Seq2[uint64, Result]
 }
@@ -24,7 +22,6 @@ type betBatches struct {
 	items   []*v1.Item // Reused from one message to the next, as are terms.
 	terms   []*betTerms
 	message v1.PlaceBetsRequest
-	answers v1.PlaceBetsResponse
 }
 
 // betTerms is the messages that a bet points to.
@@ -33,7 +30,7 @@ type betTerms struct {
 	notAfter timestamppb.Timestamp
 }
 
-func (b *betBatches) encode(batch []parcel) *v1.PlaceBetsRequest {
+func (b *betBatches) encode(batch []taggedAttempt) *v1.PlaceBetsRequest {
 	for len(b.items) < len(batch) {
 		b.items, b.terms = append(b.items, new(v1.Item)), append(b.terms, new(betTerms))
 	}
@@ -50,11 +47,6 @@ func (b *betBatches) encode(batch []parcel) *v1.PlaceBetsRequest {
 	return &b.message
 }
 
-func (b *betBatches) blank() *v1.PlaceBetsResponse {
-	b.answers = v1.PlaceBetsResponse{Answers: b.answers.Answers[:0]}
-	return &b.answers
-}
-
 func (*betBatches) decode(message *v1.PlaceBetsResponse) iter.Seq2[uint64, Result] {
 	return results(message.Answers, func(a *v1.Answer) Result { return recordResult(a.Record, a.DurableIn) })
 }
@@ -65,7 +57,7 @@ type readBatches struct {
 	message v1.ReadMarketsRequest
 }
 
-func (b *readBatches) encode(batch []parcel) *v1.ReadMarketsRequest {
+func (b *readBatches) encode(batch []taggedAttempt) *v1.ReadMarketsRequest {
 	for len(b.items) < len(batch) {
 		b.items = append(b.items, new(v1.ReadItem))
 	}
@@ -76,8 +68,6 @@ func (b *readBatches) encode(batch []parcel) *v1.ReadMarketsRequest {
 	b.message.Items = b.items[:len(batch)]
 	return &b.message
 }
-
-func (*readBatches) blank() *v1.ReadMarketsResponse { return new(v1.ReadMarketsResponse) }
 
 func (*readBatches) decode(message *v1.ReadMarketsResponse) iter.Seq2[uint64, Result] {
 	return results(message.Answers, func(a *v1.ReadAnswer) Result {

@@ -4,8 +4,6 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
-
-	"github.com/kestrel-odds/homeward/internal/base/pause"
 )
 
 const (
@@ -41,7 +39,7 @@ func (b *budget) spend() bool {
 }
 
 func (b *budget) refill(ctx context.Context) {
-	for pause.For(ctx, trickleEvery) == nil {
+	for sleep(ctx, trickleEvery) == nil {
 		b.earn(retryTrickle)
 	}
 }

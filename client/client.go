@@ -22,7 +22,6 @@ type Client struct {
 	budget   budget
 	waste    hedgeWaste
 	inFlight atomic.Int64
-	lent     atomic.Int64 // Workers that nodes have beyond their reserve.
 
 	ctx        context.Context // Ends when the Client is closed.
 	cancel     context.CancelFunc
@@ -89,8 +88,8 @@ func (c *Client) Send(call Call) error {
 }
 
 func (c *Client) start(call Call) (*flight, error) {
-	if call.Request == nil || call.Done == nil {
-		return nil, fmt.Errorf("%w: a call needs a Request and a Done", ErrInvalid)
+	if !isValue(call.Request) || call.Done == nil {
+		return nil, fmt.Errorf("%w: a call needs a Request, passed by value, and a Done", ErrInvalid)
 	}
 	call.Request = withRequestID(call.Request)
 	key := call.Request.key()

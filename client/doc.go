@@ -2,7 +2,7 @@
 //
 // A [Client] sends each request until it has a final answer. It batches bets
 // onto one stream for each node, enters at the node nearest to the market's
-// owner (or, under [JSON], at a less busy neighbour), tries the other region
+// owner, tries the other region
 // after an error or 120 ms of silence, and steers around a node that has stopped
 // answering until it answers again.
 //
@@ -24,6 +24,5 @@
 // # High rates
 //
 // The blocking methods are safe for any number of goroutines, and share batches.
-// [Client.Send] does the same work with no goroutine and no runtime timer for
-// each bet.
+// [Client.Send] does the same work with a callback, and no goroutine for each bet.
 package client

@@ -10,10 +10,9 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/kestrel-odds/homeward/api/codec"
 	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
-	"github.com/kestrel-odds/homeward/internal/base/pause"
-	"github.com/kestrel-odds/homeward/internal/codec"
 )
 
 const (
@@ -49,7 +48,7 @@ type (
 // For exactly once across a crash of your own, save each page's cursor in the same
 // transaction as whatever its records cause.
 func (c *Client) ReadFeed(ctx context.Context, feed Feed) iter.Seq2[*FeedPage, error] {
-	return readPages(ctx, c, feed, func(ctx context.Context, t *transport, url, after string) (*connect.ServerStreamForClient[FeedPage], error) {
+	return readPages(ctx, c, feed, func(ctx context.Context, t *http2Client, url, after string) (*connect.ServerStreamForClient[FeedPage], error) {
 		service := homewardv1connect.NewFeedServiceClient(t, url, feedOptions())
 		return service.ReadFeed(ctx, connect.NewRequest(&v1.ReadFeedRequest{After: after, Follow: feed.Follow}))
 	})
@@ -58,7 +57,7 @@ func (c *Client) ReadFeed(ctx context.Context, feed Feed) iter.Seq2[*FeedPage, e
 // ReadLog is ReadFeed for backups: the records come as they are stored, and it never follows.
 // If interrupted is not nil, it serves as Feed.Interrupted.
 func (c *Client) ReadLog(ctx context.Context, after string, interrupted func(error)) iter.Seq2[*LogPage, error] {
-	return readPages(ctx, c, Feed{After: after, Interrupted: interrupted}, func(ctx context.Context, t *transport, url, after string) (*connect.ServerStreamForClient[LogPage], error) {
+	return readPages(ctx, c, Feed{After: after, Interrupted: interrupted}, func(ctx context.Context, t *http2Client, url, after string) (*connect.ServerStreamForClient[LogPage], error) {
 		service := homewardv1connect.NewBackupServiceClient(t, url, feedOptions())
 		return service.ReadLog(ctx, connect.NewRequest(&v1.ReadLogRequest{After: after}))
 	})
@@ -77,7 +76,7 @@ type page[M any] interface {
 	GetCursor() string
 }
 
-type openPages[M any] func(ctx context.Context, t *transport, url, after string) (*connect.ServerStreamForClient[M], error)
+type openPages[M any] func(ctx context.Context, t *http2Client, url, after string) (*connect.ServerStreamForClient[M], error)
 
 // readPages goes from node to node, each time after the last cursor that it yielded.
 func readPages[M any, P page[M]](ctx context.Context, c *Client, feed Feed, open openPages[M]) iter.Seq2[*M, error] {
@@ -112,7 +111,7 @@ func readPages[M any, P page[M]](ctx context.Context, c *Client, feed Feed, open
 			if feed.Interrupted != nil {
 				feed.Interrupted(err)
 			}
-			pause.For(ctx, feedPause)
+			sleep(ctx, feedPause)
 		}
 	}
 }
@@ -128,7 +127,7 @@ func readPagesAt[M any](ctx context.Context, c *Client, url, after string, open 
 	silence := time.AfterFunc(feedSilence, func() { cancel(errFeedSilent) })
 	defer silence.Stop()
 
-	stream, err := open(ctx, newTransport(ctx, c), url, after)
+	stream, err := open(ctx, newHTTP2Client(ctx, c), url, after)
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}

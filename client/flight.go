@@ -102,14 +102,14 @@ func (f *flight) advance(now instant) error {
 }
 
 // hedgeIsFutile reports whether hedges have been losing, or this one would go to a
-// node that already has more than its share of lone calls open. That node is slow too,
+// saturated node. That node is slow too,
 // and the hedge would take a connection, or open one, just when there are none to spare.
 func (f *flight) hedgeIsFutile() bool {
 	if f.client.waste.excessive() {
 		return true
 	}
 	l := f.client.router.pick(f.next, f.Request.key().Market)
-	return l != nil && l.loneCalls() > int64(f.client.reservedWorkers())
+	return l != nil && l.saturated()
 }
 
 func (f *flight) hedgeAfter() instant {

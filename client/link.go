@@ -6,8 +6,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
-
-	"github.com/kestrel-odds/homeward/internal/base/pause"
 )
 
 // A link counts silence in beats of its own ticker, not by the clock. A ticker
@@ -53,8 +51,14 @@ func openLink(c *Client, url string) *link {
 
 func (l *link) answers() bool { return l.trouble.Load() == nil }
 
-// loneCalls counts the attempts that have or wait for a connection of their own.
-func (l *link) loneCalls() int64 { return l.session.Load().single.held.Load() }
+// backlog counts the attempts that Options.Transport is sending to the node, or has yet to take.
+func (l *link) backlog() int64 { return l.session.Load().custom.held.Load() }
+
+// saturated reports whether a further attempt might have to wait for Options.Transport.
+func (l *link) saturated() bool {
+	t := l.session.Load().transport
+	return t != nil && l.backlog() > int64(t.Capacity())
+}
 
 // awaitFailure watches a node that answers, and returns why it no longer does.
 // It probes only while the client has requests in flight.
@@ -124,7 +128,7 @@ func (l *link) knock(ctx context.Context, opened chan<- *session) {
 	s := openSession(l.client, l.url)
 	probeCtx, cancel := context.WithTimeout(ctx, knockTimeout)
 	defer cancel()
-	if s.probe(probeCtx) == nil && pause.For(ctx, lastChance) == nil {
+	if s.probe(probeCtx) == nil && sleep(ctx, lastChance) == nil {
 		select {
 		case opened <- s:
 			return

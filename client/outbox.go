@@ -25,11 +25,11 @@ type outbox struct {
 	sentMu sync.Mutex
 	// A tag is the number of a slot, plus maxOutbox for each time that the slot was
 	// used before. So a repeated answer cannot be taken for another attempt's.
-	slots []parcel // With no flight, unless it is sent and not yet answered.
+	slots []taggedAttempt // With no flight, unless it is sent and not yet answered.
 	free  []uint32
 }
 
-type parcel struct {
+type taggedAttempt struct {
 	attempt
 	tag uint64
 }
@@ -49,7 +49,7 @@ func (o *outbox) put(a attempt) bool {
 
 // take fills batch from the queue, up to its capacity, and counts those attempts
 // as sent. It drops any whose flight has finished while it queued.
-func (o *outbox) take(batch []parcel) []parcel {
+func (o *outbox) take(batch []taggedAttempt) []taggedAttempt {
 	o.sentMu.Lock()
 	defer o.sentMu.Unlock()
 	batch = o.dequeue(batch[:0])
@@ -62,22 +62,22 @@ func (o *outbox) take(batch []parcel) []parcel {
 func (o *outbox) occupy(a attempt) (tag uint64) {
 	if len(o.free) == 0 {
 		tag = uint64(len(o.slots))
-		o.slots = append(o.slots, parcel{a, tag})
+		o.slots = append(o.slots, taggedAttempt{a, tag})
 		return tag
 	}
 	slot := &o.slots[o.free[len(o.free)-1]]
 	o.free = o.free[:len(o.free)-1]
-	*slot = parcel{a, slot.tag + maxOutbox}
+	*slot = taggedAttempt{a, slot.tag + maxOutbox}
 	return slot.tag
 }
 
-func (o *outbox) dequeue(batch []parcel) []parcel {
+func (o *outbox) dequeue(batch []taggedAttempt) []taggedAttempt {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	n := 0
 	for ; n < len(o.queue) && len(batch) < cap(batch); n++ {
 		if a := o.queue[n]; !a.flight.finished.Load() {
-			batch = append(batch, parcel{attempt: a})
+			batch = append(batch, taggedAttempt{attempt: a})
 		}
 	}
 	o.held.Add(int64(len(batch) - n))

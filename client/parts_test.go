@@ -62,7 +62,7 @@ func TestAFullOutboxRefusesUntilAnAnswerMakesRoom(t *testing.T) {
 	for range maxOutbox {
 		o.put(a)
 	}
-	batch := o.take(make([]parcel, 0, 1))
+	batch := o.take(make([]taggedAttempt, 0, 1))
 	if o.put(a) {
 		t.Fatal("an attempt that was sent takes no room")
 	}
@@ -75,7 +75,7 @@ func TestARepeatedAnswerIsNotTakenForTheNextAttemptInItsSlot(t *testing.T) {
 	var o outbox
 	send := func() uint64 {
 		o.put(attempt{flight: new(flight)})
-		return o.take(make([]parcel, 0, 1))[0].tag
+		return o.take(make([]taggedAttempt, 0, 1))[0].tag
 	}
 	settles := func(tag uint64) bool { _, ok := o.settle(tag); return ok }
 	first := send()

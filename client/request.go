@@ -98,6 +98,24 @@ func withRequestID(request Request) Request {
 	return request
 }
 
+// isValue rules out nil, and pointers to requests, which satisfy the interface too.
+func isValue(request Request) bool {
+	switch request.(type) {
+	case Bet, Resolve, Lookup, StatusChange, Read:
+		return true
+	}
+	return isAdministrative(request)
+}
+
+// isAdministrative reports whether the request is one that only the SDK itself can send.
+func isAdministrative(request Request) bool {
+	switch request.(type) {
+	case creation, statusQuery:
+		return true
+	}
+	return false
+}
+
 // writes reports whether the request ends in a record under its key.
 func writes(request Request) bool {
 	switch request.(type) {

@@ -8,9 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/kestrel-odds/homeward/internal/base/pause"
-	"github.com/kestrel-odds/homeward/internal/base/topology"
 )
 
 // Routes only save a hop, because any node takes any request. So it is enough to
@@ -61,7 +58,7 @@ type table struct {
 	links     [2][]*link
 	named     map[string]*link
 	perHome   int // Zero until a node has said.
-	entrances [2]map[topology.ShardID]*link
+	entrances [2]map[shard]*link
 	serving   [2][]*link // The nodes that are some shard's entrance, and so are known to work.
 }
 
@@ -100,14 +97,14 @@ func (r *router) links(region region) []*link { return r.table.Load().links[regi
 // that answers, or nil.
 func (r *router) pick(region region, market string) *link {
 	t := r.table.Load()
-	shard, _ := topology.ShardOf(market, max(t.perHome, 1))
+	shard := shardOf(market, max(t.perHome, 1))
 	if l := t.entrances[region][shard]; l != nil && l.answers() {
-		if r.client.options.Protocol == JSON {
+		if r.client.options.Transport != nil {
 			return relieve(l, t.serving[region])
 		}
 		return l
 	}
-	return firstToAnswer(t.links[region], shard.Number())
+	return firstToAnswer(t.links[region], shard.number)
 }
 
 // spareCalls is how many more lone calls an entrance may have open than a neighbour.
@@ -117,12 +114,12 @@ const spareCalls = 32
 // has. Such a call costs a node several times what passing it on does, so a hot
 // market's calls would fill one node's cores and connections while the others idled.
 func relieve(entrance *link, neighbours []*link) *link {
-	best, fewest := entrance, entrance.loneCalls()-spareCalls
+	best, fewest := entrance, entrance.backlog()-spareCalls
 	if fewest <= 0 {
 		return entrance
 	}
 	for _, l := range neighbours {
-		if calls := l.loneCalls(); calls < fewest && l.answers() {
+		if calls := l.backlog(); calls < fewest && l.answers() {
 			best, fewest = l, calls
 		}
 	}
@@ -154,7 +151,7 @@ func (r *router) trouble() error {
 func (r *router) keepFresh(ctx context.Context, region region) {
 	for turn := 0; ; turn++ {
 		r.refresh(ctx, region, turn)
-		if pause.For(ctx, refreshEvery) != nil {
+		if sleep(ctx, refreshEvery) != nil {
 			return
 		}
 	}
@@ -222,19 +219,16 @@ func (r *router) welcome(t *table, status *Status) {
 }
 
 func (t *table) learn(region region, status *Status) {
-	if status.ShardsPerHome == 0 || status.ShardsPerHome > topology.MaxNumber {
+	if status.ShardsPerHome == 0 {
 		return
 	}
 	t.perHome = int(status.ShardsPerHome)
-	offered := make(map[string][]string, len(status.Routes))
-	for _, route := range status.Routes {
-		offered[route.Shard] = route.Entrances
-	}
-	entrances := make(map[topology.ShardID]*link, len(status.Routes))
+	entrances := make(map[shard]*link, len(status.Routes))
 	maps.Copy(entrances, t.entrances[region]) // A node that has just started knows none.
-	for _, shard := range topology.Shards(t.perHome) {
-		for _, name := range offered[shard.String()] {
-			if l := t.named[name]; slices.Contains(t.links[region], l) {
+	for _, route := range status.Routes {
+		shard, ok := parseShard(route.Shard)
+		for _, name := range route.Entrances {
+			if l := t.named[name]; ok && slices.Contains(t.links[region], l) {
 				entrances[shard] = l
 			}
 		}

@@ -5,37 +5,35 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"sync/atomic"
 
 	"connectrpc.com/connect"
 
+	"github.com/kestrel-odds/homeward/api/codec"
 	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
-	"github.com/kestrel-odds/homeward/internal/codec"
 )
 
 // maxResponseBytes is far above the largest page or batch that a node sends.
 const maxResponseBytes = 64 << 20
 
-// session is a set of connections to one node, which live and die together: one
-// HTTP/2 connection for the streams and the probes, and a pool of HTTP/1.1
-// connections for calls that travel alone.
+// session is a set of connections to one node, which are opened and closed together.
+// One HTTP/2 connection carries the streams and the health probes. Another carries
+// unary calls, so that a suspension never queues behind bets.
 type session struct {
 	client *Client
 	url    string
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	multiplexed *transport
-	pooled      *pool
-	plain       *plainBets
-	bets        homewardv1connect.BetServiceClient
-	markets     homewardv1connect.MarketServiceClient
-	cluster     homewardv1connect.ClusterServiceClient
+	streams   *http2Client
+	transport Transport // Nil unless Options.Transport is set.
+	bets      homewardv1connect.BetServiceClient
+	markets   homewardv1connect.MarketServiceClient
+	cluster   homewardv1connect.ClusterServiceClient
 
-	writes, reads, single outbox
-	warmed                atomic.Int64 // Pooled connections that Warm opened.
+	// There is an outbox for each way to the node: the two streams, unary calls and the transport.
+	writes, reads, unary, custom outbox
 
 	heard       atomic.Bool // Set by every answer, and cleared by the link.
 	probing     atomic.Bool
@@ -45,7 +43,7 @@ type session struct {
 func openSession(c *Client, url string) *session {
 	s := &session{client: c, url: url, probeFailed: make(chan error, 1)}
 	s.ctx, s.cancel = context.WithCancel(c.ctx)
-	s.multiplexed, s.pooled = newTransport(s.ctx, c), &pool{client: c, life: s.ctx}
+	s.streams = newHTTP2Client(s.ctx, c)
 
 	common := connect.WithClientOptions(
 		connect.WithCodec(codec.Binary{}),
@@ -53,45 +51,48 @@ func openSession(c *Client, url string) *session {
 		// Offering gzip would have the node spend its CPU on compression.
 		connect.WithAcceptCompression("gzip", nil, nil),
 	)
-	single := common
-	if c.options.Protocol == JSON {
-		single = connect.WithClientOptions(common, connect.WithProtoJSON())
-	}
-	s.plain = newPlainBets(s.pooled, url)
-	s.bets = homewardv1connect.NewBetServiceClient(s.pooled, url, single)
-	s.markets = homewardv1connect.NewMarketServiceClient(s.pooled, url, single)
-	s.cluster = homewardv1connect.NewClusterServiceClient(s.pooled, url, common)
+	calls := newHTTP2Client(s.ctx, c)
+	s.bets = homewardv1connect.NewBetServiceClient(calls, url, common)
+	s.markets = homewardv1connect.NewMarketServiceClient(calls, url, common)
+	s.cluster = homewardv1connect.NewClusterServiceClient(calls, url, common)
 
 	for _, o := range s.outboxes() {
 		o.wake = make(chan struct{}, 1)
 	}
-	place := homewardv1connect.NewBetServiceClient(s.multiplexed, url, common, connect.WithGRPC()).PlaceBets
-	read := homewardv1connect.NewMarketServiceClient(s.multiplexed, url, common, connect.WithGRPC()).ReadMarkets
+	place := homewardv1connect.NewBetServiceClient(s.streams, url, common, connect.WithGRPC()).PlaceBets
+	read := homewardv1connect.NewMarketServiceClient(s.streams, url, common, connect.WithGRPC()).ReadMarkets
 	c.background.Go((&stream[v1.PlaceBetsRequest, v1.PlaceBetsResponse]{s, &s.writes, place, new(betBatches)}).run)
 	c.background.Go((&stream[v1.ReadMarketsRequest, v1.ReadMarketsResponse]{s, &s.reads, read, new(readBatches)}).run)
-	c.background.Go(s.runSingles)
+	c.background.Go(func() { s.serve(&s.unary, s.runUnary) })
+	if c.options.Transport != nil {
+		s.transport = c.options.Transport(s.ctx, url)
+		c.background.Go(func() { s.serve(&s.custom, s.transport.Run) })
+	}
 	return s
 }
 
-func (s *session) outboxes() []*outbox { return []*outbox{&s.writes, &s.reads, &s.single} }
+func (s *session) outboxes() []*outbox { return []*outbox{&s.writes, &s.reads, &s.unary, &s.custom} }
 
 // enqueue never blocks. It returns false if the session is full or closed.
 func (s *session) enqueue(a attempt) bool {
-	if s.client.options.Protocol == Stream {
-		switch a.flight.Request.(type) {
-		case Bet, Resolve:
-			return s.writes.put(a)
-		case Read:
-			return s.reads.put(a)
-		}
+	if s.transport != nil && !isAdministrative(a.flight.Request) {
+		return s.custom.put(a)
 	}
-	return s.single.put(a)
+	switch a.flight.Request.(type) {
+	case Bet, Resolve:
+		return s.writes.put(a)
+	case Read:
+		return s.reads.put(a)
+	}
+	return s.unary.put(a)
 }
 
 // strandAll moves every flight on, but goes on listening for their answers.
 func (s *session) strandAll(cause error) {
-	for _, a := range slices.Concat(s.writes.waiting(), s.reads.waiting(), s.single.waiting()) {
-		a.strand(cause)
+	for _, o := range s.outboxes() {
+		for _, a := range o.waiting() {
+			a.strand(cause)
+		}
 	}
 }
 
@@ -121,28 +122,19 @@ func (s *session) startProbe() {
 
 // probe shares the stream's connection, so that it vouches for the same path.
 func (s *session) probe(ctx context.Context) error {
-	response, err := s.getHealth(ctx, s.multiplexed)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.url+"/healthz", nil)
+	if err != nil {
+		return err
+	}
+	response, err := s.streams.Do(request)
 	if err != nil {
 		return fmt.Errorf("cannot reach %s: %w", s.url, err)
 	}
-	discard(response)
+	defer response.Body.Close()
+	_, _ = io.CopyN(io.Discard, response.Body, 4096) // Or closing it would reset the HTTP/2 stream.
 	if response.StatusCode != http.StatusOK {
 		return fmt.Errorf("%s/healthz says %s", s.url, response.Status)
 	}
 	s.heard.Store(true)
 	return nil
-}
-
-func (s *session) getHealth(ctx context.Context, t connect.HTTPClient) (*http.Response, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.url+"/healthz", nil)
-	if err != nil {
-		return nil, err
-	}
-	return t.Do(request)
-}
-
-// discard reads a short response to its end, so that its connection can be reused.
-func discard(response *http.Response) {
-	_, _ = io.CopyN(io.Discard, response.Body, 4096)
-	_ = response.Body.Close()
 }

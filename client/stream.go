@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-
-	"github.com/kestrel-odds/homeward/internal/base/pause"
 )
 
 const (
@@ -36,7 +34,7 @@ func (s *stream[Req, Res]) run() {
 		for _, a := range s.outbox.settleAll() {
 			a.end(Result{Err: err})
 		}
-		pause.For(s.ctx, minBackoff)
+		sleep(s.ctx, minBackoff)
 	}
 }
 
@@ -65,7 +63,7 @@ func (s *stream[Req, Res]) runOnce() error {
 }
 
 func (s *stream[Req, Res]) sendBatches(ctx context.Context, conn *connect.BidiStreamForClient[Req, Res]) {
-	batch := make([]parcel, 0, maxBatch)
+	batch := make([]taggedAttempt, 0, maxBatch)
 	var last, beforeLast time.Time
 	for await(ctx, s.outbox.wake) {
 		if len(batch) < maxBatch {
@@ -84,13 +82,9 @@ func (s *stream[Req, Res]) sendBatches(ctx context.Context, conn *connect.BidiSt
 }
 
 func (s *stream[Req, Res]) receiveAnswers(conn *connect.BidiStreamForClient[Req, Res]) (answered bool, _ error) {
-	raw, err := conn.Conn()
-	if err != nil {
-		return false, err
-	}
 	for {
-		message := s.batches.blank()
-		if err := raw.Receive(message); err != nil {
+		message, err := conn.Receive()
+		if err != nil {
 			return answered, err
 		}
 		answered = true

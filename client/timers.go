@@ -83,3 +83,13 @@ func signal(c chan struct{}) {
 	default:
 	}
 }
+
+// sleep returns nil after d, or ctx's error if that ends first.
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -2,96 +2,58 @@ package client
 
 import (
 	"context"
-	"encoding/binary"
-	"io"
-	"net"
-	"net/http"
-	"time"
 
-	"github.com/kestrel-odds/homeward/internal/transport/socket"
+	"connectrpc.com/connect"
 )
 
-const (
-	dialTimeout = 5 * time.Second
-	// maxFrameBytes lets a batch of answers be one frame, and so one write.
-	maxFrameBytes = 256 << 10
-)
-
-// transport speaks HTTP/2, with or without TLS, and adds the token to each request.
-type transport struct {
-	http.Transport
-	authorization []string
+// Transport carries attempts to one node as separate calls. Set [Options.Transport]
+// to use one in place of the SDK's streams. The Client still routes, hedges and
+// retries, and watches the node's health.
+type Transport interface {
+	// Run sends each attempt and finishes it. It returns once the channel is closed
+	// and every attempt is finished. Until it receives them, attempts wait in the Client.
+	Run(attempts <-chan Attempt)
+	// Capacity returns how many attempts it can always have open at once. The Client
+	// delays a hedge to a node that has more than that waiting.
+	Capacity() int
+	// Warm opens connections ahead of the first attempts. See [Client.Warm].
+	Warm(ctx context.Context)
 }
 
-func newTransport(life context.Context, c *Client) *transport {
-	t := &transport{authorization: c.authorization}
-	t.Protocols = new(http.Protocols)
-	t.Protocols.SetHTTP2(true)
-	t.Protocols.SetUnencryptedHTTP2(true)
-	// Pings find a connection that has died alone, while the pool still works.
-	t.HTTP2 = &http.HTTP2Config{SendPingTimeout: 5 * time.Second, MaxReadFrameSize: maxFrameBytes}
-	t.TLSClientConfig, t.TLSHandshakeTimeout = c.options.TLS.Clone(), dialTimeout
-	t.DisableCompression = true
-	t.DialContext = func(_ context.Context, network, address string) (net.Conn, error) {
-		return c.dial(life, network, address)
+// Attempt is one try at a request, for a [Transport] to send.
+type Attempt struct {
+	session *session
+	outbox  *outbox
+	tagged  taggedAttempt
+}
+
+// Request returns what to send.
+func (a Attempt) Request() Request { return a.tagged.flight.Request }
+
+// Finish reports the node's answer, and must be called exactly once. It takes a
+// Receipt, a Reading or an Err. Only a Connect error that came from the node can
+// be final: after any other, the request is sent again.
+func (a Attempt) Finish(r Result) {
+	if r.Err == nil || connect.IsWireError(r.Err) {
+		a.session.heard.Store(true)
 	}
-	return t
-}
-
-// Do implements connect.HTTPClient.
-func (t *transport) Do(request *http.Request) (*http.Response, error) {
-	request.Header["Authorization"] = t.authorization
-	if request.Body != nil && request.ContentLength <= 0 { // One of known length is whole already.
-		request.Body = &wholeMessages{ReadCloser: request.Body}
+	if r.Err != nil {
+		r = Result{Err: classify(r.Err)}
+	} else if r.Receipt.Record == nil && r.Reading == nil && !isAdministrative(a.Request()) {
+		r = Result{Err: errEmptyAnswer}
 	}
-	return t.RoundTrip(request)
+	a.outbox.settle(a.tagged.tag)
+	a.tagged.end(r)
 }
 
-// wholeMessages reads each gRPC message together with its prefix. Connect writes
-// the two apart, and net/http would make a frame and a system call of each.
-type wholeMessages struct {
-	io.ReadCloser
-	left int // Of the message that was begun.
-}
-
-func (w *wholeMessages) Read(p []byte) (n int, err error) {
-	const prefixBytes = 5
-	if w.left == 0 {
-		if len(p) < prefixBytes {
-			return 0, io.ErrShortBuffer
+// serve hands an outbox's attempts to run, until the session ends.
+func (s *session) serve(o *outbox, run func(<-chan Attempt)) {
+	attempts := make(chan Attempt)
+	defer close(attempts)
+	s.client.background.Go(func() { run(attempts) })
+	for batch := make([]taggedAttempt, 0, 64); await(s.ctx, o.wake); {
+		for _, tagged := range o.take(batch) {
+			attempts <- Attempt{s, o, tagged}
 		}
-		if n, err = io.ReadFull(w.ReadCloser, p[:prefixBytes]); err != nil {
-			return n, err
-		}
-		w.left = int(binary.BigEndian.Uint32(p[1:]))
 	}
-	more, err := io.ReadFull(w.ReadCloser, p[n:min(len(p), n+w.left)])
-	w.left -= more
-	return n + more, err
-}
-
-func dialTuned(ctx context.Context, _, address string) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	return socket.Dial(ctx, address)
-}
-
-// dial opens a connection that is closed when life ends. Cancelling requests is
-// not enough, because it does not free a write that is stuck on a silent node.
-func (c *Client) dial(life context.Context, network, address string) (net.Conn, error) {
-	conn, err := c.options.Dial(life, network, address)
-	if err != nil {
-		return nil, err
-	}
-	return mortalConn{conn, context.AfterFunc(life, func() { _ = conn.Close() })}, nil
-}
-
-type mortalConn struct {
-	net.Conn
-	forget func() bool
-}
-
-func (c mortalConn) Close() error {
-	c.forget()
-	return c.Conn.Close()
 }

@@ -9,10 +9,9 @@ import (
 // warmTimeout keeps a silent node from holding Warm up for long.
 const warmTimeout = 2 * time.Second
 
-// Warm spares the first requests the cost of learning routes and connecting. It
-// also opens about the given number of connections to each node for calls that
-// travel alone, as all do under JSON. It fails if no node answers, or the token is refused.
-func (c *Client) Warm(ctx context.Context, connections int) error {
+// Warm spares the first requests the cost of learning routes and connecting.
+// It fails if no node answers, or the token is refused.
+func (c *Client) Warm(ctx context.Context) error {
 	if _, err := c.Status(ctx); err != nil {
 		return err
 	}
@@ -25,7 +24,7 @@ func (c *Client) Warm(ctx context.Context, connections int) error {
 	wg.Wait()
 	for _, region := range regions {
 		for _, l := range c.router.links(region) {
-			wg.Go(func() { l.session.Load().warm(ctx, min(connections, c.reservedWorkers())) })
+			wg.Go(func() { l.session.Load().warm(ctx) })
 		}
 	}
 	wg.Wait()
@@ -33,16 +32,9 @@ func (c *Client) Warm(ctx context.Context, connections int) error {
 }
 
 // warm ignores errors, because the link's own watch deals with a failed node.
-func (s *session) warm(ctx context.Context, connections int) {
+func (s *session) warm(ctx context.Context) {
 	_ = s.probe(ctx)
-	for range connections {
-		// A connection stays taken until its response is closed, so that each
-		// of these requests has to open another.
-		response, err := s.getHealth(ctx, s.pooled)
-		if err != nil {
-			return
-		}
-		defer discard(response)
-		s.warmed.Add(1)
+	if s.transport != nil {
+		s.transport.Warm(ctx)
 	}
 }

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/lab/drill"
+	"github.com/kestrel-odds/homeward/internal/lab/load"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 )
 
@@ -54,7 +54,7 @@ func (f *drillFlags) addFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.Float64Var(&f.plan.Scale, "scale", 1, "multiply a scenario's rates, accounts and markets by this")
-	flags.StringVar(&f.protocol, "protocol", string(client.Stream), "stream, or json for one call per bet")
+	flags.StringVar(&f.protocol, "protocol", string(load.Stream), "stream, or json for one call per bet")
 	flags.StringVar(&f.report, "report", "", "also write the figures to this `file`, as JSON")
 	flags.StringVar(&f.trace, "trace", "", "replay this trace.csv `file` instead of a scenario")
 	flags.StringVar(&f.faults, "faults", "", "with --trace: apply the actions in this faults.csv `file`")
@@ -82,8 +82,8 @@ func (f *drillFlags) addFlags(cmd *cobra.Command) {
 }
 
 func (f *drillFlags) run(cmd *cobra.Command, args []string) error {
-	protocol := client.Protocol(f.protocol)
-	if protocol != client.Stream && protocol != client.JSON {
+	protocol := load.Protocol(f.protocol)
+	if protocol != load.Stream && protocol != load.JSON {
 		return fmt.Errorf("--protocol is %q: use stream or json", f.protocol)
 	}
 	scenario, err := f.scenario(cmd, args)

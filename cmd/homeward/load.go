@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 	"github.com/kestrel-odds/homeward/internal/lab/load"
 )
@@ -91,7 +90,7 @@ func (f *loadFlags) addRunFlags(cmd *cobra.Command) {
 	flags.DurationVar(&o.Storm.At, "storm-at", 0, "when the storm begins")
 	flags.DurationVar(&o.Storm.For, "storm-for", 10*time.Second, "how long the storm lasts")
 	flags.StringVar(&o.Storm.Via, "storm-via", "", "the `region` that the storm tries first (default either)")
-	flags.StringVar(&f.protocol, "protocol", string(client.Stream), "stream, or json for one call per bet")
+	flags.StringVar(&f.protocol, "protocol", string(load.Stream), "stream, or json for one call per bet")
 	flags.BoolVar(&o.NoResend, "no-resend", false, "leave refused requests unanswered, for an overload test")
 	flags.StringVar(&f.part, "part", "1/1", "send only part `I/N` of the traffic, as one of N machines")
 	flags.StringVar(&f.start, "start", "", "start the clock at this `time`: RFC 3339, or seconds since 1970 (default when ready)")
@@ -132,7 +131,7 @@ func (f *loadFlags) run(ctx context.Context, out io.Writer) error {
 // completeOptions fills in what the flags do not set directly.
 func (f *loadFlags) completeOptions() (err error) {
 	o := &f.options
-	o.Protocol = client.Protocol(f.protocol)
+	o.Protocol = load.Protocol(f.protocol)
 	if _, err := fmt.Sscanf(f.part, "%d/%d\n", &o.Part, &o.Parts); err != nil || o.Part < 1 || o.Part > o.Parts {
 		return fmt.Errorf("--part is %q: use 1/3, 2/3 and 3/3 on three machines, say", f.part)
 	}

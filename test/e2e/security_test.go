@@ -19,6 +19,8 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/lab/jsoncall"
+	"github.com/kestrel-odds/homeward/internal/lab/load"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 	"github.com/kestrel-odds/homeward/test/harness"
 )
@@ -29,10 +31,14 @@ func createToken(t *testing.T, c *harness.Cluster, name, role string) string {
 	return words[len(words)-1]
 }
 
-func connectAs(t *testing.T, cluster client.Cluster, token string, protocol client.Protocol) *client.Client {
+func connectAs(t *testing.T, cluster client.Cluster, token string, protocol load.Protocol) *client.Client {
 	t.Helper()
 	cluster.Token = token
-	sdk, err := client.New(cluster, client.Options{Protocol: protocol, Patience: 2 * harness.Patience})
+	options := client.Options{Patience: 2 * harness.Patience}
+	if protocol == load.JSON {
+		options.Transport = jsoncall.New(cluster, jsoncall.Options{})
+	}
+	sdk, err := client.New(cluster, options)
 	must(t, err)
 	t.Cleanup(sdk.Close)
 	return sdk
@@ -62,8 +68,8 @@ func TestTokensComeAndGoWhileBetsDo(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, rig.Options{TLS: true})
 	wallet, spare := createToken(t, c, "wallet", "bets"), createToken(t, c, "spare", "bets")
-	bettors := []*client.Client{connectAs(t, c.Cluster, wallet, client.Stream), connectAs(t, c.Cluster, wallet, client.JSON)}
-	stop := keepPlacing(t, connectAs(t, c.Cluster, spare, client.Stream))
+	bettors := []*client.Client{connectAs(t, c.Cluster, wallet, load.Stream), connectAs(t, c.Cluster, wallet, load.JSON)}
+	stop := keepPlacing(t, connectAs(t, c.Cluster, spare, load.Stream))
 	for _, sdk := range bettors {
 		must(t, placeOne(t.Context(), sdk))
 	}

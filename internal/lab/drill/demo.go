@@ -11,7 +11,6 @@ import (
 	"connectrpc.com/connect"
 
 	homewardv1 "github.com/kestrel-odds/homeward/api/homeward/v1"
-	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/pause"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 	"github.com/kestrel-odds/homeward/internal/lab/load"
@@ -47,7 +46,7 @@ with %s between the regions. It takes %.0f bets a second on %d markets, and
 half of the bets arrive in the region that does not own their market.
 
 `, cluster.Nodes, cluster.Nodes, cluster.Witnesses, cluster.RTT, w.Rate, w.Markets)
-	o := Options{Rig: cluster, Scenario: Scenario{Source: w}, Protocol: client.Stream, Out: out}
+	o := Options{Rig: cluster, Scenario: Scenario{Source: w}, Protocol: load.Stream, Out: out}
 	return conduct(ctx, o, func(r *run, ctx context.Context) error { return r.narrate(ctx, w.HotMarket()) })
 }
 

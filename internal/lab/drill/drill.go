@@ -15,7 +15,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/lab/load"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 )
 
@@ -25,7 +25,7 @@ type Options struct {
 	// folder inside it. If Dir is not set, in a new one among the temporary files.
 	Rig      rig.Options
 	Scenario Scenario
-	Protocol client.Protocol
+	Protocol load.Protocol
 	Cores    int       // If set, the nodes share this many until the load is over.
 	Out      io.Writer // Gets live progress.
 }

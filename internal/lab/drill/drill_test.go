@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/lab/load"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 	"github.com/kestrel-odds/homeward/test/harness"
 )
@@ -39,7 +39,7 @@ func TestADrillOnRealProcesses(t *testing.T) {
 	cluster := rig.Defaults()
 	cluster.Binary, cluster.Dir, cluster.Port = harness.Binary(t), filepath.Join(dir, "cluster"), 0
 	cluster.Nodes, cluster.Copies, cluster.Shards = 1, 1, 2
-	report, err := Run(t.Context(), Options{Rig: cluster, Scenario: scenario, Protocol: client.Stream, Out: t.Output()})
+	report, err := Run(t.Context(), Options{Rig: cluster, Scenario: scenario, Protocol: load.Stream, Out: t.Output()})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -6,7 +6,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 	"github.com/kestrel-odds/homeward/internal/lab/load"
 )
@@ -29,7 +28,7 @@ func (r *run) preload(ctx context.Context) error {
 		return errors.New("a history goes with a scenario, not with a trace")
 	}
 	r.say("Placing %d bets of history.", s.History)
-	options, clock := load.Options{Cluster: r.rig.Cluster(), Protocol: client.Stream}, history.New()
+	options, clock := load.Options{Cluster: r.rig.Cluster(), Protocol: load.Stream}, history.New()
 	place := r.placeOnOpenMarkets
 	if s.Cold {
 		place = r.placeArchive

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/pause"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
+	"github.com/kestrel-odds/homeward/internal/lab/jsoncall"
 )
 
 const (
@@ -28,10 +29,20 @@ const (
 	maxLinger     = 6 * time.Millisecond
 )
 
+// Protocol says how a load's requests travel.
+type Protocol string
+
+const (
+	// Stream is the SDK's own way: batches on gRPC streams. It is the default.
+	Stream Protocol = "stream"
+	// JSON makes one Connect JSON call for each request, which costs both sides many times the CPU.
+	JSON Protocol = "json"
+)
+
 // Options describe a load.
 type Options struct {
 	Cluster  client.Cluster
-	Protocol client.Protocol
+	Protocol Protocol
 	Source   Source
 	Storm    Storm
 
@@ -63,6 +74,9 @@ func Prepare(ctx context.Context, options Options) (*Load, error) {
 	if options.Part < 0 || options.Part >= options.Parts {
 		return nil, fmt.Errorf("there is no such part: choose one of the %d", options.Parts)
 	}
+	if p := options.Protocol; p != "" && p != Stream && p != JSON {
+		return nil, fmt.Errorf("unknown protocol %q: use %s or %s", p, Stream, JSON)
+	}
 	if err := errors.Join(options.Source.validate(), options.Storm.validate()); err != nil {
 		return nil, err
 	}
@@ -78,12 +92,17 @@ func (l *Load) prepare(ctx context.Context) error {
 	o := &l.options
 	writes, reads := o.Source.rates()
 	batched, single := writes+reads, 0.0
-	if o.Protocol == client.JSON {
+	if o.Protocol == JSON {
 		batched, single = 0, writes+reads
 	}
 	count := 1 + int((batched/batchedPerSender+single/singlePerSender)/float64(o.Parts))
 	for i := range count {
-		options := client.Options{Protocol: o.Protocol, NoResend: o.NoResend, MaxConnections: max(maxConnections()/count, 1)}
+		options := client.Options{NoResend: o.NoResend}
+		if o.Protocol == JSON {
+			options.Transport = jsoncall.New(o.Cluster, jsoncall.Options{
+				MaxConnections: max(maxConnections()/count, 1), WarmConnections: l.connections(writes, reads) / (o.Parts * count),
+			})
+		}
 		options.Linger = min(time.Duration(batched/lingerPerRate)*time.Millisecond, maxLinger)
 		if o.window > 0 {
 			// A full window waits in queues on purpose, so a hedge would only add work.
@@ -97,7 +116,7 @@ func (l *Load) prepare(ctx context.Context) error {
 	}
 	// Reaching the cluster comes first, because its errors are the plainest.
 	for _, s := range l.senders {
-		if err := s.client.Warm(ctx, l.connections(writes, reads)/s.parts); err != nil {
+		if err := s.client.Warm(ctx); err != nil {
 			return fmt.Errorf("reach the cluster: %w", err)
 		}
 	}
@@ -120,11 +139,8 @@ func maxConnections() int {
 }
 
 // connections estimates how many calls each node has open at a time, from the
-// rate of those that travel alone and a generous guess at their latency.
+// rate of requests and a generous guess at their latency.
 func (l *Load) connections(writes, reads float64) int {
-	if l.options.Protocol != client.JSON {
-		return 0
-	}
 	return int(writes*0.12+reads*0.02) / max(len(l.options.Cluster.Nodes)-1, 2)
 }
 

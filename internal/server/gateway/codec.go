@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	apicodec "github.com/kestrel-odds/homeward/api/codec"
 	"github.com/kestrel-odds/homeward/internal/codec"
 )
 
@@ -15,7 +16,7 @@ var errBatchTooLong = fmt.Errorf("the message holds more than %d items: split it
 
 // binaryCodec is protobuf's wire format. It does not check that strings are UTF-8,
 // but no valid request holds anything but ASCII.
-type binaryCodec struct{ codec.Binary }
+type binaryCodec struct{ apicodec.Binary }
 
 func (c binaryCodec) Unmarshal(b []byte, message any) error {
 	if err := checkFieldCount(b); err != nil {

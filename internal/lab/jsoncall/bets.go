@@ -1,4 +1,4 @@
-package client
+package jsoncall
 
 import (
 	"bufio"
@@ -12,52 +12,55 @@ import (
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/codec"
 )
 
-// maxPlainAnswer is several times the longest answer to a bet.
-const maxPlainAnswer = 4 << 10
+// maxBetAnswer is several times the longest answer to a bet.
+const maxBetAnswer = 4 << 10
 
-// plainBets places each bet as curl would: one POST of JSON, and one answer. All
+// betPlacer places each bet as curl would: one POST of JSON, and one answer. All
 // its requests have the same head, so it writes that out once.
-type plainBets struct {
-	pool *pool
+type betPlacer struct {
+	pool *connPool
 	url  *url.URL
 	head codec.Head
 	err  error // If the node's URL is not one.
 }
 
-func newPlainBets(p *pool, node string) *plainBets {
+func newBetPlacer(p *connPool, node string) *betPlacer {
 	u, err := url.Parse(node + homewardv1connect.BetServicePlaceBetProcedure)
 	if err != nil {
-		return &plainBets{err: err}
+		return &betPlacer{err: err}
 	}
 	head := bytes.NewBufferString(fmt.Sprintf("POST %s HTTP/1.1\r\nHost: %s\r\n", u.RequestURI(), u.Host))
-	err = http.Header{"Authorization": p.client.authorization, "Content-Type": {"application/json"}}.Write(head)
-	return &plainBets{pool: p, url: u, head: codec.NewHead(head.String()), err: err}
+	err = http.Header{"Authorization": p.authorization, "Content-Type": {"application/json"}}.Write(head)
+	return &betPlacer{pool: p, url: u, head: codec.NewHead(head.String()), err: err}
 }
 
 // betScratch is what a worker uses again for each bet.
 type betScratch struct {
 	request v1.PlaceBetRequest
-	terms   betTerms
+	bet     v1.Bet
 	body    []byte
 }
 
-func (s *betScratch) encode(b *Bet) (err error) {
-	s.request = v1.PlaceBetRequest{
-		Market: b.Market, Account: b.Account, RequestId: b.RequestID,
-		Bet: b.terms(&s.terms.bet), MarketVersion: b.MarketVersion, NotAfter: b.notAfter(&s.terms.notAfter),
+func (s *betScratch) encode(b *client.Bet) (err error) {
+	s.bet = v1.Bet{Selection: b.Selection, Side: b.Side, Price: b.Price, Stake: b.Stake}
+	s.request = v1.PlaceBetRequest{Market: b.Market, Account: b.Account, RequestId: b.RequestID, Bet: &s.bet, MarketVersion: b.MarketVersion}
+	if !b.NotAfter.IsZero() {
+		s.request.NotAfter = timestamppb.New(b.NotAfter)
 	}
 	s.body, err = codec.AppendJSON(s.body[:0], &s.request)
 	return err
 }
 
 // place leaves the JSON of the answer in the scratch's body. As a rule it allocates nothing.
-func (p *plainBets) place(ctx context.Context, bet *Bet, s *betScratch) error {
+func (p *betPlacer) place(ctx context.Context, bet *client.Bet, s *betScratch) error {
 	if err := cmp.Or(p.err, s.encode(bet)); err != nil {
 		return err
 	}
@@ -91,7 +94,7 @@ func takeUsualAnswer(in *bufio.Reader) (body []byte, ok bool) {
 }
 
 // receive reads any other response.
-func (p *plainBets) receive(ctx context.Context, conn *pooledConn, s *betScratch) error {
+func (p *betPlacer) receive(ctx context.Context, conn *pooledConn, s *betScratch) error {
 	response, err := p.pool.receive(conn)
 	if err != nil {
 		return err
@@ -103,16 +106,14 @@ func (p *plainBets) receive(ctx context.Context, conn *pooledConn, s *betScratch
 		_, err := unary(ctx, reader.PlaceBet, &s.request)
 		return err
 	}
-	s.body, err = io.ReadAll(io.LimitReader(response.Body, maxPlainAnswer))
+	s.body, err = io.ReadAll(io.LimitReader(response.Body, maxBetAnswer))
 	return err
 }
 
-func readAnswer(body []byte) Result {
+func decodeAnswer(body []byte) client.Result {
 	var answer v1.PlaceBetResponse
-	if err := codec.ReadJSON(body, &answer, protojson.UnmarshalOptions{DiscardUnknown: true}); err != nil {
-		return Result{Err: classify(err)}
-	}
-	return recordResult(answer.Record, answer.DurableIn)
+	err := codec.ReadJSON(body, &answer, protojson.UnmarshalOptions{DiscardUnknown: true})
+	return client.Result{Receipt: client.Receipt{Record: answer.Record, DurableIn: answer.DurableIn}, Err: err}
 }
 
 // received is a connect.HTTPClient that sends nothing, because it has the response.

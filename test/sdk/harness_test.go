@@ -1,4 +1,6 @@
-package client_test
+// Package sdk tests the Go SDK against real gateways. These tests live in the server's
+// module, so that the SDK's own has none of the server's dependencies.
+package sdk
 
 import (
 	"context"
@@ -22,6 +24,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry/registrytest"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/lab/jsoncall"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/server/gateway"
 )
@@ -40,9 +43,10 @@ type fakeCluster struct {
 	t *testing.T
 	client.Cluster
 	nodes map[string]*fakeNode
+	json  *jsoncall.Options // If set, clients make one JSON call for each request.
 
-	firstServes atomic.Bool              // Node 1 is the entrance of South's shards.
-	absent      atomic.Pointer[fakeNode] // It has yet to join.
+	firstServes atomic.Pointer[topology.ShardID] // Node 1 is the entrance of this shard.
+	absent      atomic.Pointer[fakeNode]         // It has yet to join.
 
 	mu      sync.Mutex
 	records map[ledger.Key]ledger.Record
@@ -63,10 +67,14 @@ type fakeNode struct {
 
 // simulate runs a test against a new cluster, once for each protocol.
 func simulate(t *testing.T, test func(*testing.T, *fakeCluster, client.Options)) {
-	for _, protocol := range []client.Protocol{client.Stream, client.JSON} {
-		t.Run(string(protocol), func(t *testing.T) {
+	for _, protocol := range []string{"stream", "json"} {
+		t.Run(protocol, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				test(t, newFakeCluster(t), client.Options{Protocol: protocol, Region: "north"})
+				f := newFakeCluster(t)
+				if protocol == "json" {
+					f.json = new(jsoncall.Options)
+				}
+				test(t, f, client.Options{Region: "north"})
 			})
 		})
 	}
@@ -102,10 +110,21 @@ func newFakeCluster(t *testing.T) *fakeCluster {
 	return f
 }
 
+// limitConnections applies to JSON calls. Streams need only a few.
+func (f *fakeCluster) limitConnections(n int) {
+	if f.json != nil {
+		f.json.MaxConnections = n
+	}
+}
+
 // open returns a client that has not yet reached any node.
 func (f *fakeCluster) open(options client.Options) *client.Client {
 	options.Dial = func(ctx context.Context, _, address string) (net.Conn, error) {
 		return f.nodes[strings.TrimSuffix(address, ":80")].dial(ctx)
+	}
+	if f.json != nil {
+		f.json.Dial, f.json.WarmConnections = options.Dial, 2
+		options.Transport = jsoncall.New(f.Cluster, *f.json)
 	}
 	c, err := client.New(f.Cluster, options)
 	must(f.t, err)
@@ -115,7 +134,7 @@ func (f *fakeCluster) open(options client.Options) *client.Client {
 
 func (f *fakeCluster) connect(options client.Options) *client.Client {
 	c := f.open(options)
-	must(f.t, c.Warm(f.t.Context(), 2))
+	must(f.t, c.Warm(f.t.Context()))
 	return c
 }
 
@@ -193,7 +212,7 @@ func (n *fakeNode) Status() node.Status {
 	}
 	for _, id := range topology.Shards(shards) {
 		entrances := []topology.NodeID{topology.Node(topology.North, 2), topology.Node(topology.South, 2)}
-		if n.cluster != nil && n.cluster.firstServes.Load() && id.Home() == topology.South {
+		if n.cluster != nil && n.cluster.firstServes.Load() != nil && *n.cluster.firstServes.Load() == id {
 			entrances = []topology.NodeID{topology.Node(topology.North, 1), topology.Node(topology.South, 1)}
 		}
 		status.Routes = append(status.Routes, node.Route{Shard: id, Entrances: entrances})

@@ -1,4 +1,4 @@
-package client_test
+package sdk
 
 import (
 	"context"
@@ -11,8 +11,10 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/lab/jsoncall"
 )
 
 func TestABetEntersAtItsEntranceAndOnlyThere(t *testing.T) {
@@ -24,6 +26,23 @@ func TestABetEntersAtItsEntranceAndOnlyThere(t *testing.T) {
 		must(t, (<-send(t, c, client.Call{Request: bet("north.m"), Via: "south"})).Err)
 		time.Sleep(time.Second)
 		wantArrivals(t, f, map[string]int{"north-2": 10, "south-2": 1})
+	})
+}
+
+// The SDK has its own copy of the hash that gives a market's shard.
+func TestTheSDKAndTheClusterAgreeOnEachMarketsShard(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+		special := topology.Shard(topology.South, 1)
+		f.firstServes.Store(&special)
+		c := f.connect(o)
+		for i := range 40 {
+			market, entrance := fmt.Sprint([]string{"north", "south"}[i%2], ".m", i/2), "north-2"
+			if id, _ := topology.ShardOf(market, shards); id == special {
+				entrance = "north-1"
+			}
+			wantLatency(t, c, bet(market), commit)
+			wantArrivals(t, f, map[string]int{entrance: 1})
+		}
 	})
 }
 
@@ -148,6 +167,9 @@ func TestABadBetFailsAlone(t *testing.T) {
 				t.Errorf("got %v, want ErrInvalid", err)
 			}
 		}
+		if err := c.Send(client.Call{Request: &cheap, Done: func(client.Result) {}}); !errors.Is(err, client.ErrInvalid) {
+			t.Errorf("a pointer to a bet got %v, want ErrInvalid", err)
+		}
 		must(t, (<-good).Err)
 	})
 }
@@ -212,7 +234,7 @@ func TestInFlightIsBoundedAndCloseEndsEveryCall(t *testing.T) {
 
 func TestARefusalIsRetriedInTheOtherRegionAfterItsHint(t *testing.T) {
 	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
-		const hint = 1500 * time.Millisecond // More than a turn of the wheel.
+		const hint = 1500 * time.Millisecond
 		c, start := f.connect(o), time.Now()
 		f.meddle("north", refuse(hint))
 		_, err := c.PlaceBet(t.Context(), bet("north.m"))
@@ -274,8 +296,10 @@ func TestLoneCallsForAHotMarketSpreadOverTheNodesThatServe(t *testing.T) {
 	for _, alsoServes := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFakeCluster(t)
-			f.firstServes.Store(alsoServes)
-			c := f.connect(client.Options{Protocol: client.JSON, Region: "north"})
+			if f.json = new(jsoncall.Options); alsoServes {
+				f.firstServes.Store(new(topology.Shard(topology.South, 0)))
+			}
+			c := f.connect(client.Options{Region: "north"})
 			for range calls {
 				send(t, c, client.Call{Request: bet("north.m")})
 			}
@@ -293,7 +317,8 @@ func TestAHedgeDoesNotJoinALongQueueForConnections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const backlog = 300
 		f := newFakeCluster(t)
-		c := f.connect(client.Options{Protocol: client.JSON, MaxConnections: 24, HedgeAfter: time.Second})
+		f.json = &jsoncall.Options{MaxConnections: 24}
+		c := f.connect(client.Options{HedgeAfter: time.Second})
 		f.meddle("north", func(*ledger.Request) (*shard.Answer, time.Duration) { return nil, 5 * time.Second })
 		slow := send(t, c, client.Call{Request: bet("north.m")})
 		time.Sleep(900 * time.Millisecond)

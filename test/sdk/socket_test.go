@@ -1,4 +1,4 @@
-package client_test
+package sdk
 
 import (
 	"crypto/tls"
@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/lab/jsoncall"
 )
 
 // eagerNode accepts everything at once, and remembers nothing.
@@ -61,7 +62,7 @@ func TestTLSThroughAProxy(t *testing.T) {
 	c, err := client.New(client.Cluster{Token: token, Nodes: []client.Node{node}}, client.Options{TLS: &tls.Config{RootCAs: roots}})
 	must(t, err)
 	defer c.Close()
-	must(t, c.Warm(t.Context(), 1))
+	must(t, c.Warm(t.Context()))
 	_, err = c.PlaceBet(t.Context(), bet("north.m"))
 	must(t, err)
 }
@@ -69,10 +70,14 @@ func TestTLSThroughAProxy(t *testing.T) {
 // BenchmarkSend times a bet through a client and the gateways of two nodes, all
 // in this process.
 func BenchmarkSend(b *testing.B) {
-	for protocol, window := range map[client.Protocol]int{client.Stream: 16_384, client.JSON: 512} {
-		b.Run(string(protocol), func(b *testing.B) {
+	for protocol, window := range map[string]int{"stream": 16_384, "json": 512} {
+		b.Run(protocol, func(b *testing.B) {
 			cluster := client.Cluster{Token: token, Nodes: []client.Node{listen(b, "north-1"), listen(b, "south-1")}}
-			c, err := client.New(cluster, client.Options{Protocol: protocol})
+			var options client.Options
+			if protocol == "json" {
+				options.Transport = jsoncall.New(cluster, jsoncall.Options{})
+			}
+			c, err := client.New(cluster, options)
 			must(b, err)
 			defer c.Close()
 			var open sync.WaitGroup

@@ -1,4 +1,4 @@
-package client_test
+package sdk
 
 import (
 	"strings"
@@ -146,7 +146,9 @@ func TestAnAttemptThatIsNeverAnsweredIsRepeated(t *testing.T) {
 
 func TestASilentNodeCannotTakeEveryConnection(t *testing.T) {
 	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
-		o.MaxConnections, o.HedgeAfter = 16, time.Second
+		const maxConnections = 16
+		f.limitConnections(maxConnections)
+		o.HedgeAfter = time.Second
 		c := f.connect(o)
 		f.nodes["north-2"].pause()
 		for range 100 {
@@ -155,7 +157,7 @@ func TestASilentNodeCannotTakeEveryConnection(t *testing.T) {
 		time.Sleep(commit)
 		start := time.Now()
 		must(t, (<-send(t, c, client.Call{Request: client.Read{Market: "south.m"}, Via: "south"})).Err)
-		if took, open := time.Since(start), f.nodes["north-2"].connections(); took > commit+promptly || open > o.MaxConnections {
+		if took, open := time.Since(start), f.nodes["north-2"].connections(); took > commit+promptly || open > maxConnections {
 			t.Errorf("a read elsewhere took %v, and the silent node has %d connections", took, open)
 		}
 	})
@@ -163,7 +165,8 @@ func TestASilentNodeCannotTakeEveryConnection(t *testing.T) {
 
 func TestConnectionsThatOneNodeBorrowedGoToTheNextThatNeedsThem(t *testing.T) {
 	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
-		o.MaxConnections, o.HedgeAfter = 64, time.Second
+		f.limitConnections(64)
+		o.HedgeAfter = time.Second
 		c := f.connect(o)
 		burst := func(via string, calls int) time.Duration {
 			start := time.Now()

@@ -1,3 +1,5 @@
+// Package codec lets Connect use the API's generated marshalling code, which needs no
+// reflection. Unlike the protobuf library, that code does not check strings for UTF-8.
 package codec
 
 import (

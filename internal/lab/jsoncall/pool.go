@@ -1,4 +1,4 @@
-package client
+package jsoncall
 
 import (
 	"bufio"
@@ -14,22 +14,24 @@ import (
 )
 
 const (
-	// maxIdle is how long a connection may rest and still be used. It is far below
+	// maxIdle is how long a connection may be idle and still be used. It is far below
 	// the time after which a node closes one.
 	maxIdle = 30 * time.Second
-	// deadlineSlack is how much longer than attemptTimeout a call may last.
+	// callTimeout is when the SDK takes an attempt to be lost.
+	callTimeout = 10 * time.Second
+	// deadlineSlack is how much longer than callTimeout a call may last.
 	deadlineSlack = 2 * time.Second
 )
 
-// pool makes HTTP/1.1 calls to one node on keep-alive connections, in the caller's
+// connPool makes HTTP/1.1 calls to one node on keep-alive connections, in the caller's
 // own goroutine. net/http's Transport passes each call through two more, and wakes
 // each of them. The pool need not watch an idle connection as those do: if the node
 // has closed one, the attempt fails and is made again.
 //
 // It holds no more connections than it has had callers at once.
-type pool struct {
-	client *Client
-	life   context.Context
+type connPool struct {
+	*shared
+	ctx context.Context // When it ends, every connection is closed.
 
 	mu   sync.Mutex
 	idle []*pooledConn // The last to be used comes last.
@@ -37,17 +39,23 @@ type pool struct {
 
 type pooledConn struct {
 	net.Conn
-	buffers *bufio.ReadWriter
-	rested  time.Time
+	forget    func() bool // Stops the pool's context from closing it.
+	buffers   *bufio.ReadWriter
+	idleSince time.Time
 
 	deadline time.Time
 	unsent   error // Why the last request could not be written whole.
 }
 
+func (c *pooledConn) Close() error {
+	c.forget()
+	return c.Conn.Close()
+}
+
 // Do implements connect.HTTPClient. The call ends by its context's deadline, or
-// else soon after attemptTimeout, or with the pool's life.
-func (p *pool) Do(request *http.Request) (*http.Response, error) {
-	request.Header["Authorization"] = p.client.authorization
+// else soon after callTimeout, or when the pool's context ends.
+func (p *connPool) Do(request *http.Request) (*http.Response, error) {
+	request.Header["Authorization"] = p.authorization
 	conn, err := p.take(request.URL)
 	if err != nil {
 		return nil, err
@@ -57,7 +65,7 @@ func (p *pool) Do(request *http.Request) (*http.Response, error) {
 }
 
 // take returns a connection for one call, which must end in receive or putBack.
-func (p *pool) take(to *url.URL) (*pooledConn, error) {
+func (p *connPool) take(to *url.URL) (*pooledConn, error) {
 	if conn := p.takeIdle(); conn != nil {
 		return conn, nil
 	}
@@ -70,8 +78,8 @@ func (c *pooledConn) send(ctx context.Context, write func(*bufio.Writer) error) 
 	deadline, ok := ctx.Deadline()
 	if !ok {
 		// Moving a deadline moves a timer, so one is made to last for many calls.
-		if deadline = c.deadline; time.Until(deadline) < attemptTimeout {
-			deadline = time.Now().Add(attemptTimeout + deadlineSlack)
+		if deadline = c.deadline; time.Until(deadline) < callTimeout {
+			deadline = time.Now().Add(callTimeout + deadlineSlack)
 		}
 	}
 	if !deadline.Equal(c.deadline) {
@@ -82,7 +90,7 @@ func (c *pooledConn) send(ctx context.Context, write func(*bufio.Writer) error) 
 }
 
 // receive reads the head of a response. Closing its body puts the connection back.
-func (p *pool) receive(conn *pooledConn) (*http.Response, error) {
+func (p *connPool) receive(conn *pooledConn) (*http.Response, error) {
 	response, err := http.ReadResponse(conn.buffers.Reader, nil)
 	if err != nil {
 		_ = conn.Close()
@@ -93,20 +101,20 @@ func (p *pool) receive(conn *pooledConn) (*http.Response, error) {
 	return response, nil
 }
 
-func (p *pool) putBack(conn *pooledConn) {
-	conn.rested = time.Now()
+func (p *connPool) putBack(conn *pooledConn) {
+	conn.idleSince = time.Now()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.idle = append(p.idle, conn)
 }
 
-func (p *pool) takeIdle() *pooledConn {
+func (p *connPool) takeIdle() *pooledConn {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for len(p.idle) > 0 {
 		conn := p.idle[len(p.idle)-1]
 		p.idle = p.idle[:len(p.idle)-1]
-		if time.Since(conn.rested) < maxIdle {
+		if time.Since(conn.idleSince) < maxIdle {
 			return conn
 		}
 		_ = conn.Close()
@@ -114,10 +122,10 @@ func (p *pool) takeIdle() *pooledConn {
 	return nil
 }
 
-// dropOne closes a connection that has rested for some time, if there is one.
-func (p *pool) dropOne(rested time.Duration) bool {
+// closeOneIdle closes a connection that has been idle for at least d, if there is one.
+func (p *connPool) closeOneIdle(d time.Duration) bool {
 	p.mu.Lock()
-	if len(p.idle) == 0 || time.Since(p.idle[0].rested) < rested {
+	if len(p.idle) == 0 || time.Since(p.idle[0].idleSince) < d {
 		p.mu.Unlock()
 		return false
 	}
@@ -128,7 +136,7 @@ func (p *pool) dropOne(rested time.Duration) bool {
 	return true
 }
 
-func (p *pool) closeIdle() {
+func (p *connPool) closeIdle() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, conn := range p.idle {
@@ -137,24 +145,26 @@ func (p *pool) closeIdle() {
 	p.idle = nil
 }
 
-func (p *pool) dial(u *url.URL) (*pooledConn, error) {
+func (p *connPool) dial(u *url.URL) (*pooledConn, error) {
 	port := cmp.Or(u.Port(), map[string]string{"http": "80", "https": "443"}[u.Scheme])
-	conn, err := p.client.dial(p.life, "tcp", net.JoinHostPort(u.Hostname(), port))
+	conn, err := p.Dial(p.ctx, "tcp", net.JoinHostPort(u.Hostname(), port))
 	if err != nil {
 		return nil, err
 	}
+	tcp := conn
+	forget := context.AfterFunc(p.ctx, func() { _ = tcp.Close() })
 	if u.Scheme == "https" {
-		config := p.client.options.TLS.Clone()
+		config := p.tls.Clone()
 		config.ServerName, config.NextProtos = cmp.Or(config.ServerName, u.Hostname()), []string{"http/1.1"}
 		conn = tls.Client(conn, config)
 	}
-	return &pooledConn{Conn: conn, buffers: bufio.NewReadWriter(bufio.NewReader(conn), bufio.NewWriter(conn))}, nil
+	return &pooledConn{Conn: conn, forget: forget, buffers: bufio.NewReadWriter(bufio.NewReader(conn), bufio.NewWriter(conn))}, nil
 }
 
 // pooledBody keeps its connection until it is closed.
 type pooledBody struct {
 	io.Reader
-	pool             *pool
+	pool             *connPool
 	conn             *pooledConn
 	keepAlive, ended bool
 }

@@ -9,50 +9,41 @@ import (
 	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
 )
 
-// call sends by itself any request but a bet.
-func (s *session) call(request Request) Result {
-	r, err := s.invoke(s.ctx, request)
-	if err := s.judge(err); err != nil {
-		return Result{Err: err}
+// maxUnaryCalls bounds the unary calls that are open to one node. More wait in the outbox.
+const maxUnaryCalls = 1024
+
+// runUnary makes one call for each attempt that is not sent on a stream.
+func (s *session) runUnary(attempts <-chan Attempt) {
+	slots := make(chan struct{}, maxUnaryCalls)
+	for a := range attempts {
+		slots <- struct{}{}
+		s.client.background.Go(func() {
+			defer func() { <-slots }()
+			ctx, cancel := context.WithTimeout(s.ctx, attemptTimeout)
+			defer cancel()
+			a.Finish(s.invoke(ctx, a.Request()))
+		})
 	}
-	return r
 }
 
-// judge notes whether the node was heard from, and classifies a call's error, if it has one.
-func (s *session) judge(err error) error {
-	if err == nil || connect.IsWireError(err) {
-		s.heard.Store(true)
-	}
-	if err != nil {
-		return classify(err)
-	}
-	return nil
-}
-
-func (s *session) invoke(ctx context.Context, request Request) (Result, error) {
+func (s *session) invoke(ctx context.Context, request Request) Result {
 	switch r := request.(type) {
-	case Resolve:
-		m, err := unary(ctx, s.bets.ResolveBet, &v1.ResolveBetRequest{Market: r.Market, Account: r.Account, RequestId: r.RequestID})
-		return recordResult(m.GetRecord(), m.GetDurableIn()), err
 	case Lookup:
 		m, err := unary(ctx, s.bets.GetBet, &v1.GetBetRequest{Market: r.Market, Account: r.Account, RequestId: r.RequestID})
-		return recordResult(m.GetRecord(), nil), err
+		return Result{Receipt: Receipt{Record: m.GetRecord()}, Err: err}
 	case StatusChange:
 		m, err := unary(ctx, s.markets.SetMarketStatus, &v1.SetMarketStatusRequest{
 			Market: r.Market, RequestId: r.RequestID, Status: r.Status, MarketVersion: r.MarketVersion,
 		})
-		return recordResult(m.GetRecord(), m.GetDurableIn()), err
-	case Read:
-		m, err := unary(ctx, s.markets.ReadMarket, &v1.ReadMarketRequest{Market: r.Market, After: r.After, Limit: r.Limit, Consistency: r.consistency()})
-		return Result{Reading: m}, err
+		return Result{Receipt: Receipt{m.GetRecord(), m.GetDurableIn()}, Err: err}
 	case creation:
 		_, err := unary(ctx, s.markets.CreateMarkets, &v1.CreateMarketsRequest{Markets: r})
-		return Result{}, err
+		return Result{Err: err}
 	case statusQuery:
 		m, err := unary(ctx, s.cluster.GetStatus, &v1.GetStatusRequest{})
-		return Result{status: m}, err
+		return Result{status: m, Err: err}
 	}
-	return Result{Err: fmt.Errorf("%w: pass %T by value", ErrInvalid, request)}, nil
+	panic(fmt.Sprintf("%T belongs on a stream", request))
 }
 
 func (r Read) consistency() v1.Consistency {

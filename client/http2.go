@@ -1,0 +1,92 @@
+package client
+
+import (
+	"context"
+	"encoding/binary"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+)
+
+const (
+	dialTimeout = 5 * time.Second
+	// maxIdle is far below the time after which a node closes an idle connection.
+	maxIdle = 30 * time.Second
+	// maxFrameBytes lets a batch of answers be one frame, and so one write.
+	maxFrameBytes = 256 << 10
+)
+
+// http2Client speaks HTTP/2, with or without TLS, and adds the token to each request.
+type http2Client struct {
+	http.Transport
+	authorization []string
+}
+
+func newHTTP2Client(life context.Context, c *Client) *http2Client {
+	t := &http2Client{authorization: c.authorization}
+	t.Protocols = new(http.Protocols)
+	t.Protocols.SetHTTP2(true)
+	t.Protocols.SetUnencryptedHTTP2(true)
+	// Pings find a connection that has died alone, while the pool still works.
+	t.HTTP2 = &http.HTTP2Config{SendPingTimeout: 5 * time.Second, MaxReadFrameSize: maxFrameBytes}
+	t.TLSClientConfig, t.TLSHandshakeTimeout = c.options.TLS.Clone(), dialTimeout
+	t.DisableCompression = true
+	t.DialContext = func(_ context.Context, network, address string) (net.Conn, error) {
+		return c.dial(life, network, address)
+	}
+	return t
+}
+
+// Do implements connect.HTTPClient.
+func (t *http2Client) Do(request *http.Request) (*http.Response, error) {
+	request.Header["Authorization"] = t.authorization
+	if request.ContentLength <= 0 && strings.HasPrefix(request.Header.Get("Content-Type"), "application/grpc") {
+		request.Body = &wholeMessages{ReadCloser: request.Body}
+	}
+	return t.RoundTrip(request)
+}
+
+// wholeMessages reads each gRPC message together with its prefix. Connect writes
+// the two apart, and net/http would make a frame and a system call of each.
+type wholeMessages struct {
+	io.ReadCloser
+	left int // Of the message that was begun.
+}
+
+func (w *wholeMessages) Read(p []byte) (n int, err error) {
+	const prefixBytes = 5
+	if w.left == 0 {
+		if len(p) < prefixBytes {
+			return 0, io.ErrShortBuffer
+		}
+		if n, err = io.ReadFull(w.ReadCloser, p[:prefixBytes]); err != nil {
+			return n, err
+		}
+		w.left = int(binary.BigEndian.Uint32(p[1:]))
+	}
+	more, err := io.ReadFull(w.ReadCloser, p[n:min(len(p), n+w.left)])
+	w.left -= more
+	return n + more, err
+}
+
+// dial opens a connection that is closed when life ends. Cancelling requests is
+// not enough, because it does not free a write that is stuck on a silent node.
+func (c *Client) dial(life context.Context, network, address string) (net.Conn, error) {
+	conn, err := c.options.Dial(life, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return mortalConn{conn, context.AfterFunc(life, func() { _ = conn.Close() })}, nil
+}
+
+type mortalConn struct {
+	net.Conn
+	forget func() bool
+}
+
+func (c mortalConn) Close() error {
+	c.forget()
+	return c.Conn.Close()
+}

@@ -1,0 +1,30 @@
+package client
+
+import (
+	"strconv"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+)
+
+// shard is a group of markets that share an owner, and so an entrance.
+type shard struct {
+	home   region
+	number int
+}
+
+// shardOf repeats the cluster's own hash, which is part of its stored format and
+// cannot change. A wrong result would cost only a hop: any node takes any request.
+func shardOf(market string, shardsPerHome int) shard {
+	home, name, _ := strings.Cut(market, ".")
+	region, _ := parseRegion(home)
+	return shard{region, int(xxh3.HashString(name) % uint64(shardsPerHome))}
+}
+
+// parseShard reads a name such as north/7.
+func parseShard(name string) (shard, bool) {
+	home, digits, _ := strings.Cut(name, "/")
+	region, ok := parseRegion(home)
+	number, err := strconv.Atoi(digits)
+	return shard{region, number}, ok && err == nil
+}
