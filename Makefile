@@ -1,11 +1,14 @@
 .PHONY: build test test-integration race fuzz lint demo bench generate mutants model
 
+# The server's module and the SDK's two, api and client. The pattern ./... would leave those out.
+PACKAGES = github.com/kestrel-odds/homeward/...
+
 build:
 	CGO_ENABLED=0 go build -trimpath -ldflags "-X github.com/kestrel-odds/homeward/internal/base/version.commit=$$(git describe --tags --always --dirty 2>/dev/null)" -o bin/homeward ./cmd/homeward
 
 # The tests of real processes mostly wait, so four at a time suit two cores as well as many.
 test: lint
-	go test -timeout 9m -parallel 4 ./...
+	go test -timeout 9m -parallel 4 $(PACKAGES)
 
 # Homeward beside the real PostgreSQL, Chromium, Prometheus and Node.js; see test/integration/doc.go.
 # It also checks the modules that the server does not depend on, which take long to fetch and build.
@@ -24,8 +27,10 @@ fuzz:
 
 lint:
 	@test -z "$$(gofmt -l .)" || { echo "run gofmt -w on:"; gofmt -l .; exit 1; }
-	go vet ./...
-	go tool staticcheck ./...
+	go vet $(PACKAGES)
+	go tool staticcheck $(PACKAGES)
+	go build -C api ./...
+	go build -C client ./...
 
 demo: build
 	bin/homeward demo

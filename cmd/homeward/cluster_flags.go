@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-odds/homeward/client"
-	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/internal/ops/devdir"
 )
 
 // clusterFlags say which cluster a command talks to.
@@ -39,11 +39,11 @@ func (f *clusterFlags) folder() (string, error) {
 	if named := cmp.Or(f.dir, os.Getenv("HOMEWARD_DIR")); named != "" {
 		return named, nil
 	}
-	dev := rig.Defaults().Dir
+	dev := devdir.Default
 	switch _, missing := os.Stat(initDir); {
 	case missing != nil:
 		return dev, nil
-	case rig.Exists(dev):
+	case devdir.Exists(dev):
 		return "", fmt.Errorf("both %s and %s are here: choose one with --dir or HOMEWARD_DIR", dev, initDir)
 	}
 	return initDir, nil
@@ -58,7 +58,7 @@ func (f *clusterFlags) load() (client.Cluster, error) {
 	if err != nil {
 		return client.Cluster{}, err
 	}
-	cluster, err := client.LoadCluster(rig.ClusterFile(dir))
+	cluster, err := client.LoadCluster(devdir.ClusterFile(dir))
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("no cluster in %s is running: name yours with --dir, --cluster or --url, or start one with `homeward dev`", dir)
 	}

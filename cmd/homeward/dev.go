@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/internal/ops/devdir"
 	"github.com/kestrel-odds/homeward/internal/ops/survey"
 )
 
@@ -53,7 +54,7 @@ func explainWait(cmd *cobra.Command) func(rig.Summary) {
 
 func describeWait(ctx context.Context, s rig.Summary) string {
 	starting := fmt.Sprintf("The nodes are still starting. Their logs are in %s.\n", s.Logs)
-	cluster, err := client.LoadCluster(rig.ClusterFile(s.Dir))
+	cluster, err := client.LoadCluster(devdir.ClusterFile(s.Dir))
 	if err != nil {
 		return starting
 	}
@@ -105,7 +106,7 @@ func givenRigOptions(cmd *cobra.Command, o rig.Options) rig.Options {
 	if !given("stand-in-after") {
 		o.StandInAfter = ""
 	}
-	if !given("port") && rig.Exists(o.Dir) {
+	if !given("port") && devdir.Exists(o.Dir) {
 		o.Port = 0
 	}
 	return o

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/internal/ops/devdir"
 )
 
 func newFault() *cobra.Command {
@@ -32,7 +33,7 @@ func newFault() *cobra.Command {
 			return control.Fault(action, target)
 		},
 	}
-	cmd.Flags().StringVar(&dir, "dir", rig.Defaults().Dir, "folder of the running cluster")
+	cmd.Flags().StringVar(&dir, "dir", devdir.Default, "folder of the running cluster")
 	return cmd
 }
 

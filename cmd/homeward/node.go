@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/lab/rig"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
+	"github.com/kestrel-odds/homeward/internal/ops/devdir"
 	"github.com/kestrel-odds/homeward/internal/ops/operate"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )
@@ -81,8 +81,8 @@ nodes need no new file and no restart.`,
 		if err == nil {
 			err = o.Add(ctx, args[0], n.URL, n.PeerAddress)
 		}
-		if dir, _, _ := f.configuration(); err == nil && rig.Exists(dir) {
-			err = rig.List(dir, n, true)
+		if dir, _, _ := f.configuration(); err == nil && devdir.Exists(dir) {
+			err = devdir.SetMember(dir, n, true)
 		}
 		return args[0] + " has its share.", err
 	})
@@ -104,7 +104,7 @@ func enlist(f *clusterFlags, plan bootstrap.Plan, name, host string, report func
 		return n, fmt.Errorf("%s is already on %s: choose another name", name, n.Host())
 	case listed:
 		return n, nil
-	case rig.Exists(dir):
+	case devdir.Exists(dir):
 		return n, fmt.Errorf("this cluster has no machine for %s: make it with `homeward dev --spares 1`", name)
 	case host == "":
 		return n, fmt.Errorf("%s is new: say where it will run, with --host", name)
@@ -167,8 +167,8 @@ func delist(f *clusterFlags, id topology.NodeID) error {
 	switch {
 	case missing != nil:
 		return nil
-	case rig.Exists(dir): // A dev cluster keeps the machine, as a spare.
-		return rig.List(dir, config.Node{ID: id}, false)
+	case devdir.Exists(dir): // A dev cluster keeps the machine, as a spare.
+		return devdir.SetMember(dir, config.Node{ID: id}, false)
 	}
 	return bootstrap.Delist(dir, c, id)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
+	"github.com/kestrel-odds/homeward/internal/ops/devdir"
 	"github.com/kestrel-odds/homeward/internal/ops/survey"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/test/harness"
@@ -98,7 +99,7 @@ func (c *cluster) launch() {
 // learnMembers reads who the members are now, after a node was added or removed.
 func (c *cluster) learnMembers() {
 	c.t.Helper()
-	listed, err := client.LoadCluster(rig.ClusterFile(c.options.Dir))
+	listed, err := client.LoadCluster(devdir.ClusterFile(c.options.Dir))
 	must(c.t, err)
 	c.members = listed.Nodes
 }

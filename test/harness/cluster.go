@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 	"github.com/kestrel-odds/homeward/internal/lab/load"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/internal/ops/devdir"
 	"github.com/kestrel-odds/homeward/internal/ops/survey"
 )
 
@@ -79,7 +80,7 @@ func lastLines(text string) string {
 }
 
 // File returns the path of the cluster's cluster.json.
-func (c *Cluster) File() string { return rig.ClusterFile(c.Dir) }
+func (c *Cluster) File() string { return devdir.ClusterFile(c.Dir) }
 
 // URL returns where a node serves.
 func (c *Cluster) URL(node string) string {

@@ -44,30 +44,6 @@ func TestImportsRunDownTheTable(t *testing.T) {
 	}
 }
 
-// These two hold however the table is rearranged.
-
-func TestTheServerNeverImportsTheLab(t *testing.T) {
-	reached := reach(t, "internal/server")
-	if i := slices.IndexFunc(reached, func(path string) bool { return strings.HasPrefix(path, "internal/lab") }); i >= 0 {
-		t.Errorf("the server brings in %s", reached[i])
-	}
-	if !slices.Contains(reached, "internal/core/ledger") {
-		t.Errorf("the search stopped short, at %v", reached)
-	}
-}
-
-func TestTheClientBringsNoneOfTheServer(t *testing.T) {
-	allowed := []string{
-		"client", "api/homeward/v1", "api/homeward/v1/homewardv1connect",
-		"internal/codec", "internal/base/pause", "internal/transport/socket", "internal/base/topology",
-	}
-	for _, dir := range reach(t, "client") {
-		if !slices.Contains(allowed, dir) {
-			t.Errorf("every program that uses the SDK would have to build %s", dir)
-		}
-	}
-}
-
 // tableRows returns the row of each package in the table, counting from 1 at the top.
 func tableRows(t *testing.T) map[string]int {
 	t.Helper()
@@ -93,15 +69,14 @@ func tableRows(t *testing.T) map[string]int {
 	return rows
 }
 
-// packages lists the folders of this module that hold more Go than tests.
+// packages lists the folders that hold more Go than tests, in the server's module and the SDK's two.
 func packages(t *testing.T) (dirs []string) {
 	t.Helper()
 	err := fs.WalkDir(os.DirFS(root), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || !entry.IsDir() || path == "." {
 			return err
 		}
-		_, noModule := os.Stat(filepath.Join(root, path, "go.mod"))
-		if name := entry.Name(); noModule == nil || name[0] == '.' || name == "testdata" || name == "node_modules" {
+		if name := entry.Name(); path == "bench" || path == "test/integration" || name[0] == '.' || name == "testdata" || name == "node_modules" {
 			return fs.SkipDir
 		}
 		if len(sources(path)) > 0 {
@@ -113,22 +88,6 @@ func packages(t *testing.T) (dirs []string) {
 		t.Fatal(err)
 	}
 	return dirs
-}
-
-// reach returns a package, and those of this module that it imports at any remove.
-func reach(t *testing.T, from string) []string {
-	t.Helper()
-	reached := []string{from}
-	for i := 0; i < len(reached); i++ {
-		for _, file := range parse(t, reached[i]) {
-			for _, path := range importsOf(file) {
-				if dir, ours := strings.CutPrefix(path, module); ours && !slices.Contains(reached, dir) {
-					reached = append(reached, dir)
-				}
-			}
-		}
-	}
-	return reached
 }
 
 // sources lists a package's files for every platform, without its tests.

@@ -20,6 +20,8 @@ require (
 	github.com/go-json-experiment/json v0.0.0-20260213210345-44df1a37e875 // indirect
 	github.com/jackc/pgpassfile v1.0.0 // indirect
 	github.com/jackc/pgservicefile v0.0.0-20240606120523-5a60cdf6a761 // indirect
+	github.com/kestrel-odds/homeward/api v0.1.0
+	github.com/kestrel-odds/homeward/client v0.1.0
 	github.com/klauspost/cpuid/v2 v2.2.10 // indirect
 	github.com/munnerz/goautoneg v0.0.0-20191010083416-a7dc8b61c822 // indirect
 	github.com/planetscale/vtprotobuf v0.6.1-0.20240319094008-0393e58bdf10 // indirect
@@ -35,4 +37,8 @@ require (
 	google.golang.org/genproto/googleapis/rpc v0.0.0-20261214173527-5f09e1c32006 // indirect
 )
 
-replace github.com/kestrel-odds/homeward => ../..
+replace (
+	github.com/kestrel-odds/homeward => ../..
+	github.com/kestrel-odds/homeward/api => ../../api
+	github.com/kestrel-odds/homeward/client => ../../client
+)

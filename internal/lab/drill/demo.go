@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 	"github.com/kestrel-odds/homeward/internal/lab/load"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/internal/ops/devdir"
 )
 
 const (
@@ -59,7 +60,7 @@ func (r *run) narrate(ctx context.Context, market string) error {
 		Bet: history.Bet{Selection: 1, Side: history.Back, Price: 250, Stake: 1000},
 	}
 	var first history.Entry
-	r.tell(nil, "Watch it in the console: "+rig.ConsoleAddress(r.rig.Cluster(), r.Out), "Its token is in "+rig.ClusterFile(r.Rig.Dir)+".")
+	r.tell(nil, "Watch it in the console: "+rig.ConsoleAddress(r.rig.Cluster(), r.Out), "Its token is in "+devdir.ClusterFile(r.Rig.Dir)+".")
 	for _, scene := range []struct {
 		at  time.Duration
 		act func() error

@@ -17,6 +17,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/lab/load"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/internal/ops/devdir"
 )
 
 // Options describe a drill.
@@ -52,7 +53,7 @@ func conduct(ctx context.Context, o Options, script func(*run, context.Context) 
 		return nil, errors.Join(errors.New("the drill was interrupted"), remove())
 	case err == nil && r.report.Err() == nil:
 		return r.report, remove()
-	case err != nil && !rig.Exists(dir):
+	case err != nil && !devdir.Exists(dir):
 		return nil, errors.Join(err, remove())
 	}
 	for i, h := range r.preloaded {

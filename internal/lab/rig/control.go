@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
+	"github.com/kestrel-odds/homeward/internal/ops/devdir"
 	"github.com/kestrel-odds/homeward/internal/transport/socket"
 )
 
@@ -35,14 +36,14 @@ type access struct {
 // Attach finds the supervisor of the cluster in dir.
 func Attach(dir string) (*Control, error) {
 	c := &Control{dir: dir}
-	text, err := os.ReadFile(filepath.Join(dir, controlFile))
+	text, err := os.ReadFile(filepath.Join(dir, devdir.ControlFile))
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, c.notRunning()
 	} else if err != nil {
 		return nil, err
 	}
 	if err := json.Unmarshal(text, &c.access); err != nil {
-		return nil, fmt.Errorf("%s in %s: %w; restart `homeward dev`", controlFile, dir, err)
+		return nil, fmt.Errorf("%s in %s: %w; restart `homeward dev`", devdir.ControlFile, dir, err)
 	}
 	return c, nil
 }
@@ -100,7 +101,7 @@ func (s *supervisor) serveControl() (*http.Server, error) {
 		return nil, err
 	}
 	a := access{PID: os.Getpid(), URL: "http://" + listener.Addr().String(), Secret: rand.Text()}
-	if err := bootstrap.SaveSecret(s.path(controlFile), a); err != nil {
+	if err := bootstrap.SaveSecret(s.path(devdir.ControlFile), a); err != nil {
 		listener.Close()
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
+	"github.com/kestrel-odds/homeward/internal/ops/devdir"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
@@ -41,7 +42,7 @@ type Options struct {
 // Defaults returns the options of a bare `homeward dev`.
 func Defaults() Options {
 	return Options{
-		Dir:          ".homeward",
+		Dir:          devdir.Default,
 		Nodes:        3,
 		Copies:       2,
 		Witnesses:    1,

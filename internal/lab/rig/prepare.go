@@ -10,13 +10,14 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
+	"github.com/kestrel-odds/homeward/internal/ops/devdir"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
 // prepare creates or reuses the cluster in the folder, opens the network, and
 // writes the configuration for this run. Only the URLs outlive a run.
 func (s *supervisor) prepare() (*config.Config, error) {
-	if Exists(s.opts.Dir) {
+	if devdir.Exists(s.opts.Dir) {
 		return s.reuse()
 	}
 	return s.create()
@@ -51,7 +52,7 @@ func (s *supervisor) create() (*config.Config, error) {
 	if err := s.network.open(c, o); err != nil {
 		return nil, err
 	}
-	return c, bootstrap.Create(o.Dir, c, storedFile)
+	return c, bootstrap.Create(o.Dir, c, devdir.StoredFile)
 }
 
 func addSpares(c *config.Config, plan bootstrap.Plan, count int) error {
@@ -96,7 +97,7 @@ func (s *supervisor) storeAccess(c *config.Config) error {
 	if err != nil {
 		return err
 	}
-	return bootstrap.SaveSecret(s.path(storedFile), cluster)
+	return bootstrap.SaveSecret(s.path(devdir.StoredFile), cluster)
 }
 
 // agreeWith refuses options that a stored cluster cannot honour.

@@ -11,9 +11,7 @@ package rig
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -22,15 +20,13 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/ops/devdir"
 )
 
-// What the rig keeps in its folder, beside the configuration and the nodes.
+// What the rig keeps in its folder, beside the files that package devdir names.
 const (
-	clusterFile = "cluster.json" // For clients. It is there from when every shard has an owner until the end.
-	storedFile  = "dev.json"     // The token and URLs, between runs.
-	controlFile = "control.json" // How to reach the supervisor.
-	lockFile    = "dev.lock"
-	logsDir     = "logs"
+	lockFile = "dev.lock"
+	logsDir  = "logs"
 )
 
 const (
@@ -89,7 +85,7 @@ func (r *Rig) attachIfReady(dir string) bool {
 		return false
 	}
 	r.Control = control
-	r.cluster, err = client.LoadCluster(filepath.Join(dir, clusterFile))
+	r.cluster, err = client.LoadCluster(filepath.Join(dir, devdir.ReadyFile))
 	return err == nil
 }
 
@@ -106,22 +102,4 @@ func (r *Rig) stop() error {
 		return fmt.Errorf("the supervisor ended with %v; see %s", state, r.log)
 	}
 	return nil
-}
-
-// ClusterFile returns the file that says how to reach the cluster in dir. While
-// shards wait for their first owners there is no cluster.json, and that is just
-// when an operator needs status and recover.
-func ClusterFile(dir string) string {
-	if exists(dir, controlFile) && !exists(dir, clusterFile) {
-		return filepath.Join(dir, storedFile)
-	}
-	return filepath.Join(dir, clusterFile)
-}
-
-// Exists reports whether dir holds a cluster that the rig made.
-func Exists(dir string) bool { return exists(dir, storedFile) }
-
-func exists(dir, name string) bool {
-	_, err := os.Stat(filepath.Join(dir, name))
-	return !errors.Is(err, os.ErrNotExist)
 }

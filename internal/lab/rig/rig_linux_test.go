@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/ops/devdir"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
@@ -209,7 +210,7 @@ func TestAFolderIsReused(test *testing.T) {
 	pid := t.northPID()
 	t.must(t.Fault("pause", "north"))
 	t.must(t.Close())
-	if _, err := os.Stat(filepath.Join(t.dir, clusterFile)); !errors.Is(err, os.ErrNotExist) || !isGone(pid) {
+	if _, err := os.Stat(filepath.Join(t.dir, devdir.ReadyFile)); !errors.Is(err, os.ErrNotExist) || !isGone(pid) {
 		t.Errorf("Close left a node or cluster.json behind: %v", err)
 	}
 	refused(Options{Dir: t.dir, Nodes: 2}, "made with --nodes 1, not 2")

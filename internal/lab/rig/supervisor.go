@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
+	"github.com/kestrel-odds/homeward/internal/ops/devdir"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/transport/credentials"
 )
@@ -71,7 +72,7 @@ func Supervise(ctx context.Context, o Options, events Events) error {
 	}
 	defer unlock()
 
-	summary := Summary{Dir: o.Dir, Logs: s.path(logsDir), ClusterFile: s.path(clusterFile), Reused: Exists(o.Dir)}
+	summary := Summary{Dir: o.Dir, Logs: s.path(logsDir), ClusterFile: s.path(devdir.ReadyFile), Reused: devdir.Exists(o.Dir)}
 	if summary.Config, err = s.prepare(); err != nil {
 		return err
 	}
@@ -103,7 +104,7 @@ func (s *supervisor) path(name string) string { return filepath.Join(s.opts.Dir,
 // lock keeps a second supervisor out of the folder. It removes the files that
 // say that a cluster is running, both now and at the end.
 func (s *supervisor) lock() (unlock func(), err error) {
-	if !Exists(s.opts.Dir) {
+	if !devdir.Exists(s.opts.Dir) {
 		if _, err := os.Stat(s.path(bootstrap.ConfigFile)); err == nil {
 			return nil, fmt.Errorf("%s holds a cluster that `homeward dev` did not make: run that one with `homeward serve`, or choose another --dir", s.opts.Dir)
 		}
@@ -120,8 +121,8 @@ func (s *supervisor) lock() (unlock func(), err error) {
 		return nil, fmt.Errorf("a cluster is already running in %s: stop it, or choose another --dir", s.opts.Dir)
 	}
 	withdraw := func() {
-		os.Remove(s.path(clusterFile))
-		os.Remove(s.path(controlFile))
+		os.Remove(s.path(devdir.ReadyFile))
+		os.Remove(s.path(devdir.ControlFile))
 	}
 	withdraw()
 	return func() {
@@ -211,12 +212,12 @@ func (s *supervisor) publish(c *config.Config) error {
 	if err != nil {
 		return err
 	}
-	return bootstrap.SaveSecret(s.path(clusterFile), cluster)
+	return bootstrap.SaveSecret(s.path(devdir.ReadyFile), cluster)
 }
 
 // access returns how clients reach the cluster in this run.
 func (s *supervisor) access(c *config.Config) (client.Cluster, error) {
-	stored, err := client.LoadCluster(s.path(storedFile))
+	stored, err := client.LoadCluster(s.path(devdir.StoredFile))
 	if err != nil {
 		return client.Cluster{}, err
 	}
@@ -229,8 +230,8 @@ func (s *supervisor) access(c *config.Config) (client.Cluster, error) {
 		cluster.CA = string(bundle)
 	}
 	for _, n := range c.Nodes {
-		if slices.ContainsFunc(stored.Nodes, named(n)) {
-			cluster.Nodes = append(cluster.Nodes, forClients(n))
+		if slices.ContainsFunc(stored.Nodes, devdir.Named(n)) {
+			cluster.Nodes = append(cluster.Nodes, devdir.ClientNode(n))
 		}
 	}
 	return cluster, nil
