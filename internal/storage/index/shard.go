@@ -58,11 +58,9 @@ func (x *shardIndex) Recent(tag ledger.Tag, links []ledger.Link) ([]ledger.Link,
 
 // MayHaveRow implements ledger.Index. It asks the filters in the cached pages.
 func (x *shardIndex) MayHaveRow(hash uint64) bool {
-	x.mu.Lock()
-	runs := x.runs
-	x.mu.Unlock()
-	for _, r := range slices.Backward(runs) {
-		s := seek{run: r, starts: []uint64{hash}}
+	starts := []uint64{hash}
+	for _, r := range slices.Backward(x.chain()) {
+		s := seek{run: r, starts: starts}
 		if err := s.through(r.rows()); err != nil || s.stopped {
 			return true
 		}
