@@ -2,40 +2,39 @@ package client
 
 import "errors"
 
-// attempt is one sending of a flight to one node.
+// attempt is one sending of a call to one node.
 type attempt struct {
-	flight *flight
+	call   *pendingCall
 	leg    region
 	number uint32
 }
 
 // end takes an attempt's result, which is final unless its error is *undecided.
 func (a attempt) end(r Result) {
-	f := a.flight
+	p := a.call
 	if u, ok := r.Err.(*undecided); ok {
 		a.fail(u)
 		return
 	}
-	f.client.budget.earn(a.earnings())
+	p.client.budget.deposit(a.retriesEarned())
 	if errors.Is(r.Err, ErrDenied) {
-		f.deny(r.Err)
+		p.deny(r.Err)
 		return
 	}
-	if hedge := f.hedge.Load(); !f.finished.Load() {
-		f.client.waste.count(hedge != 0, hedge == a.number)
+	if hedge := p.hedge.Load(); !p.finished.Load() {
+		p.client.waste.count(hedge != 0, hedge == a.number)
 	}
 	r.Region = a.leg.String()
-	if f.Observer != nil {
-		f.Observer.Answered(r)
+	if p.Observer != nil {
+		p.Observer.Answered(r)
 	}
-	f.finish(r)
+	p.finish(r)
 }
 
-// earnings returns the retries that an answer to the attempt pays for. One that
-// came after both regions had been tried shows that an outage is over, and pays
-// double, so that the backlog goes out in a few round trips even if no new
-// requests are coming to earn its way.
-func (a attempt) earnings() int64 {
+// retriesEarned returns what an answer to the attempt adds to the retry budget. An answer
+// to a third or later attempt suggests that an outage has ended. It counts double, so
+// that the backlog of retries drains in a few round trips even with no new traffic.
+func (a attempt) retriesEarned() int64 {
 	if a.number > 2 {
 		return 2
 	}
@@ -44,55 +43,55 @@ func (a attempt) earnings() int64 {
 
 // fail frees the attempt's leg, and plans a retry that starts in the other region.
 func (a attempt) fail(u *undecided) {
-	f := a.flight
-	f.step(func() error {
-		if !a.vacate(u) {
+	p := a.call
+	p.step(func() error {
+		if !a.freeLeg(u) {
 			return nil
 		}
-		if f.client.options.NoResend {
-			return f.awaitOtherLeg()
+		if p.client.options.NoResend {
+			return p.awaitOtherLeg()
 		}
-		f.next, f.resend = a.leg.other(), true
-		return f.setAlarm(f.client.timers.now() + instant(u.retryAfter) + f.backoff())
+		p.next, p.resend = a.leg.other(), true
+		return p.setTimer(p.client.timers.now() + instant(u.retryAfter) + p.backoff())
 	})
 }
 
-// awaitOtherLeg ends a flight that may not be sent again, unless the other region
-// still holds it. A refused hedge says nothing of the attempt that was let in.
-func (f *flight) awaitOtherLeg() error {
-	if f.legs == [2]uint32{} {
+// awaitOtherLeg ends a call that may not be sent again, unless its attempt in the
+// other region is still open: that one may yet be answered.
+func (p *pendingCall) awaitOtherLeg() error {
+	if p.legs == [2]uint32{} {
 		return errRefused
 	}
-	f.deadline = min(f.deadline, f.lastSent+instant(attemptTimeout))
-	return f.setAlarm(f.deadline)
+	p.deadline = min(p.deadline, p.lastSent+instant(attemptTimeout))
+	return p.setTimer(p.deadline)
 }
 
 var errRefused = errors.New("refused, and not sent again")
 
-// strand gives up waiting for an attempt whose node has failed. Its answer still
-// counts if it comes after all.
-func (a attempt) strand(cause error) {
-	f := a.flight
-	f.step(func() error {
-		if !a.vacate(cause) {
+// reroute stops waiting for an attempt whose node has failed, and sends the call
+// elsewhere. If the node answers after all, that answer still counts.
+func (a attempt) reroute(cause error) {
+	p := a.call
+	p.step(func() error {
+		if !a.freeLeg(cause) {
 			return nil
 		}
-		if f.legs[a.leg.other()] != 0 {
-			// The other region has its turn first. If a whole region has died,
-			// this node's neighbours are about to be found silent too.
-			return f.setAlarm(f.lastSent + f.hedgeAfter())
+		if p.legs[a.leg.other()] != 0 {
+			// Wait for the attempt in the other region before trying this node's neighbours.
+			// If the whole region has died, they are about to be found silent too.
+			return p.setTimer(p.lastSent + p.hedgeAfter())
 		}
-		f.next = a.leg.other()
-		return f.advance(f.client.timers.now())
+		p.next = a.leg.other()
+		return p.advance(p.client.timers.now())
 	})
 }
 
-// vacate frees the attempt's leg, and reports whether the leg was still its own.
-func (a attempt) vacate(cause error) bool {
-	f := a.flight
-	if f.legs[a.leg] != a.number {
+// freeLeg reports whether the leg still carried this attempt, and if so empties it.
+func (a attempt) freeLeg(cause error) bool {
+	p := a.call
+	if p.legs[a.leg] != a.number {
 		return false
 	}
-	f.legs[a.leg], f.cause = 0, cause
+	p.legs[a.leg], p.cause = 0, cause
 	return true
 }

@@ -35,9 +35,9 @@ func (b *betBatches) encode(batch []taggedAttempt) *v1.PlaceBetsRequest {
 		b.items, b.terms = append(b.items, new(v1.Item)), append(b.terms, new(betTerms))
 	}
 	for i, p := range batch {
-		key, item := p.flight.Request.key(), b.items[i]
+		key, item := p.call.Request.key(), b.items[i]
 		*item = v1.Item{Market: key.Market, Account: key.Account, RequestId: key.RequestID, Tag: p.tag}
-		if bet, ok := p.flight.Request.(Bet); ok {
+		if bet, ok := p.call.Request.(Bet); ok {
 			item.Bet, item.MarketVersion, item.NotAfter = bet.terms(&b.terms[i].bet), bet.MarketVersion, bet.notAfter(&b.terms[i].notAfter)
 		} else {
 			item.Resolve = true
@@ -62,7 +62,7 @@ func (b *readBatches) encode(batch []taggedAttempt) *v1.ReadMarketsRequest {
 		b.items = append(b.items, new(v1.ReadItem))
 	}
 	for i, p := range batch {
-		r := p.flight.Request.(Read)
+		r := p.call.Request.(Read)
 		*b.items[i] = v1.ReadItem{Market: r.Market, After: r.After, Limit: r.Limit, Consistency: r.consistency(), Tag: p.tag}
 	}
 	b.message.Items = b.items[:len(batch)]

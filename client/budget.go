@@ -9,28 +9,27 @@ import (
 const (
 	// maxRetryBudget covers what a busy client has in flight when a region fails.
 	maxRetryBudget = 100_000
-	// The budget grows by retryTrickle every trickleEvery whatever happens, so
+	// The budget grows by refillRetries every refillEvery whatever happens, so
 	// that a client finds out when an outage is over.
-	retryTrickle = 100
-	trickleEvery = 100 * time.Millisecond
+	refillRetries = 100
+	refillEvery   = 100 * time.Millisecond
 )
 
-// budget keeps retries from burying a cluster that is refusing work. Each answer
-// earns one retry. So retries shrink to a trickle while nothing gets through, and
-// pay for each other once they succeed. A request without budget waits: it does
-// not fail.
-type budget struct {
+// retryBudget keeps retries from overloading a cluster that is refusing work. Each
+// answer deposits one retry, and each retry withdraws one. So retries slow down while
+// nothing succeeds. A call that finds the budget empty waits: it does not fail.
+type retryBudget struct {
 	retries atomic.Int64
 }
 
-// earn may overshoot the bound by a little when it races with itself.
-func (b *budget) earn(n int64) {
+// deposit may overshoot the bound by a little when it races with itself.
+func (b *retryBudget) deposit(n int64) {
 	if b.retries.Load() < maxRetryBudget {
 		b.retries.Add(n)
 	}
 }
 
-func (b *budget) spend() bool {
+func (b *retryBudget) withdraw() bool {
 	if b.retries.Add(-1) < 0 {
 		b.retries.Add(1)
 		return false
@@ -38,14 +37,15 @@ func (b *budget) spend() bool {
 	return true
 }
 
-func (b *budget) refill(ctx context.Context) {
-	for sleep(ctx, trickleEvery) == nil {
-		b.earn(retryTrickle)
+func (b *retryBudget) refill(ctx context.Context) {
+	for sleep(ctx, refillEvery) == nil {
+		b.deposit(refillRetries)
 	}
 }
 
 const (
-	// A hedge that loses its race costs as much as hedgeCost answers earn.
+	// A hedge that loses its race adds hedgeCost to the waste, and one that wins takes as
+	// much away. An answer that needed no hedge takes away one.
 	hedgeCost = 10
 	// maxHedgeWaste allows for the hedges that lose while a region's shards move.
 	maxHedgeWaste = 50_000 * hedgeCost
@@ -63,7 +63,7 @@ type hedgeWaste struct {
 
 func (w *hedgeWaste) excessive() bool { return w.debt.Load() > maxHedgeWaste }
 
-// count notes the first answer to a flight.
+// count notes the first answer to a call.
 func (w *hedgeWaste) count(hedged, byHedge bool) {
 	change := int64(-1)
 	if byHedge {

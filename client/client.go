@@ -19,7 +19,7 @@ type Client struct {
 
 	router   router
 	timers   *timers
-	budget   budget
+	budget   retryBudget
 	waste    hedgeWaste
 	inFlight atomic.Int64
 
@@ -40,7 +40,7 @@ func New(cluster Cluster, options Options) (*Client, error) {
 	options.TLS = cmp.Or(options.TLS, cluster.TLS())
 	c := &Client{witnesses: witnessURLs(cluster.Nodes), options: options, authorization: []string{"Bearer " + cluster.Token}, timers: newTimers()}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.budget.earn(maxRetryBudget)
+	c.budget.deposit(maxRetryBudget)
 	c.background.Go(func() { c.timers.run(c.ctx) })
 	c.background.Go(func() { c.budget.refill(c.ctx) })
 	c.router.start(c, cluster.Nodes)
@@ -87,7 +87,7 @@ func (c *Client) Send(call Call) error {
 	return err
 }
 
-func (c *Client) start(call Call) (*flight, error) {
+func (c *Client) start(call Call) (*pendingCall, error) {
 	if !isValue(call.Request) || call.Done == nil {
 		return nil, fmt.Errorf("%w: a call needs a Request, passed by value, and a Done", ErrInvalid)
 	}
@@ -107,7 +107,7 @@ func (c *Client) start(call Call) (*flight, error) {
 		c.inFlight.Add(-1)
 		return nil, ErrBusy
 	}
-	return takeOff(c, call, via), nil
+	return startCall(c, call, via), nil
 }
 
 // fitsInBatch keeps out a key that could break a whole stream message, and with
@@ -124,10 +124,10 @@ func (c *Client) await(ctx context.Context, request Request) Result {
 	}
 	result := make(chan Result, 1)
 	deadline, _ := ctx.Deadline()
-	f, err := c.start(Call{Request: request, Deadline: deadline, Done: func(r Result) { result <- r }})
+	p, err := c.start(Call{Request: request, Deadline: deadline, Done: func(r Result) { result <- r }})
 	if err != nil {
 		return Result{Err: err}
 	}
-	defer context.AfterFunc(ctx, func() { f.giveUp(ctx.Err()) })()
+	defer context.AfterFunc(ctx, func() { p.giveUp(ctx.Err()) })()
 	return <-result
 }

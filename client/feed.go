@@ -142,9 +142,9 @@ func readPagesAt[M any](ctx context.Context, c *Client, url, after string, open 
 	return cmp.Or(context.Cause(ctx), stream.Err())
 }
 
-// feedNode starts in the client's own region, and changes region at every turn, so
-// that the loss of one costs a single silence. After both comes a witness, which keeps
-// no feed but reaches every owner while the regions cannot reach each other.
+// feedNode returns the node for each try. It starts in the client's own region and then
+// alternates, so that a dead region costs one time-out. After both it tries a witness,
+// which stores no feed but can reach every owner while the regions are cut apart.
 func (c *Client) feedNode(turn int) string {
 	sites := len(regions) + min(len(c.witnesses), 1)
 	round, site := turn/sites, turn%sites
@@ -154,11 +154,11 @@ func (c *Client) feedNode(turn int) string {
 	} else if site == 1 {
 		region = region.other()
 	}
-	links := c.router.links(region)
-	if len(links) == 0 {
-		links = c.router.links(region.other())
+	endpoints := c.router.endpoints(region)
+	if len(endpoints) == 0 {
+		endpoints = c.router.endpoints(region.other())
 	}
-	return links[round%len(links)].url
+	return endpoints[round%len(endpoints)].url
 }
 
 func witnessURLs(nodes []Node) (urls []string) {

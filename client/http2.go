@@ -24,17 +24,17 @@ type http2Client struct {
 	authorization []string
 }
 
-func newHTTP2Client(life context.Context, c *Client) *http2Client {
+func newHTTP2Client(ctx context.Context, c *Client) *http2Client {
 	t := &http2Client{authorization: c.authorization}
 	t.Protocols = new(http.Protocols)
 	t.Protocols.SetHTTP2(true)
 	t.Protocols.SetUnencryptedHTTP2(true)
-	// Pings find a connection that has died alone, while the pool still works.
+	// Pings find a dead connection that no health probe uses, such as that of unary calls.
 	t.HTTP2 = &http.HTTP2Config{SendPingTimeout: 5 * time.Second, MaxReadFrameSize: maxFrameBytes}
 	t.TLSClientConfig, t.TLSHandshakeTimeout = c.options.TLS.Clone(), dialTimeout
 	t.DisableCompression = true
 	t.DialContext = func(_ context.Context, network, address string) (net.Conn, error) {
-		return c.dial(life, network, address)
+		return c.dial(ctx, network, address)
 	}
 	return t
 }
@@ -71,22 +71,22 @@ func (w *wholeMessages) Read(p []byte) (n int, err error) {
 	return n + more, err
 }
 
-// dial opens a connection that is closed when life ends. Cancelling requests is
+// dial opens a connection that is closed when ctx ends. Cancelling requests is
 // not enough, because it does not free a write that is stuck on a silent node.
-func (c *Client) dial(life context.Context, network, address string) (net.Conn, error) {
-	conn, err := c.options.Dial(life, network, address)
+func (c *Client) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := c.options.Dial(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
-	return mortalConn{conn, context.AfterFunc(life, func() { _ = conn.Close() })}, nil
+	return scopedConn{conn, context.AfterFunc(ctx, func() { _ = conn.Close() })}, nil
 }
 
-type mortalConn struct {
+type scopedConn struct {
 	net.Conn
 	forget func() bool
 }
 
-func (c mortalConn) Close() error {
+func (c scopedConn) Close() error {
 	c.forget()
 	return c.Conn.Close()
 }

@@ -6,7 +6,7 @@ import (
 )
 
 // maxOutbox bounds the attempts that wait to be sent to one node or answered by
-// it. A flight that finds an outbox full tries the other region, or waits.
+// it. A call that finds an outbox full tries the other region, or waits.
 const maxOutbox = 1 << 18
 
 // outbox holds attempts from when they are made until they are answered. Each has
@@ -25,7 +25,7 @@ type outbox struct {
 	sentMu sync.Mutex
 	// A tag is the number of a slot, plus maxOutbox for each time that the slot was
 	// used before. So a repeated answer cannot be taken for another attempt's.
-	slots []taggedAttempt // With no flight, unless it is sent and not yet answered.
+	slots []taggedAttempt // With no call, unless it is sent and not yet answered.
 	free  []uint32
 }
 
@@ -48,18 +48,18 @@ func (o *outbox) put(a attempt) bool {
 }
 
 // take fills batch from the queue, up to its capacity, and counts those attempts
-// as sent. It drops any whose flight has finished while it queued.
+// as sent. It drops any whose call has finished while it queued.
 func (o *outbox) take(batch []taggedAttempt) []taggedAttempt {
 	o.sentMu.Lock()
 	defer o.sentMu.Unlock()
 	batch = o.dequeue(batch[:0])
 	for i := range batch {
-		batch[i].tag = o.occupy(batch[i].attempt)
+		batch[i].tag = o.takeSlot(batch[i].attempt)
 	}
 	return batch
 }
 
-func (o *outbox) occupy(a attempt) (tag uint64) {
+func (o *outbox) takeSlot(a attempt) (tag uint64) {
 	if len(o.free) == 0 {
 		tag = uint64(len(o.slots))
 		o.slots = append(o.slots, taggedAttempt{a, tag})
@@ -76,7 +76,7 @@ func (o *outbox) dequeue(batch []taggedAttempt) []taggedAttempt {
 	defer o.mu.Unlock()
 	n := 0
 	for ; n < len(o.queue) && len(batch) < cap(batch); n++ {
-		if a := o.queue[n]; !a.flight.finished.Load() {
+		if a := o.queue[n]; !a.call.finished.Load() {
 			batch = append(batch, taggedAttempt{attempt: a})
 		}
 	}
@@ -91,31 +91,31 @@ func (o *outbox) dequeue(batch []taggedAttempt) []taggedAttempt {
 	return batch
 }
 
-// settle removes the sent attempt that has a tag.
-func (o *outbox) settle(tag uint64) (attempt, bool) {
+// remove removes the sent attempt that has a tag.
+func (o *outbox) remove(tag uint64) (attempt, bool) {
 	o.sentMu.Lock()
 	defer o.sentMu.Unlock()
 	i := tag % maxOutbox
-	if i >= uint64(len(o.slots)) || o.slots[i].tag != tag || o.slots[i].flight == nil {
+	if i >= uint64(len(o.slots)) || o.slots[i].tag != tag || o.slots[i].call == nil {
 		return attempt{}, false
 	}
-	return o.vacate(uint32(i)), true
+	return o.freeSlot(uint32(i)), true
 }
 
-func (o *outbox) vacate(i uint32) attempt {
+func (o *outbox) freeSlot(i uint32) attempt {
 	a := o.slots[i].attempt
 	o.slots[i].attempt, o.free = attempt{}, append(o.free, i)
 	o.held.Add(-1)
 	return a
 }
 
-// settleAll removes every sent attempt.
-func (o *outbox) settleAll() (all []attempt) {
+// removeSent removes every sent attempt.
+func (o *outbox) removeSent() (all []attempt) {
 	o.sentMu.Lock()
 	defer o.sentMu.Unlock()
 	for i, p := range o.slots {
-		if p.flight != nil {
-			all = append(all, o.vacate(uint32(i)))
+		if p.call != nil {
+			all = append(all, o.freeSlot(uint32(i)))
 		}
 	}
 	return all
@@ -126,7 +126,7 @@ func (o *outbox) waiting() (all []attempt) {
 	o.sentMu.Lock()
 	defer o.sentMu.Unlock()
 	for _, p := range o.slots {
-		if p.flight != nil {
+		if p.call != nil {
 			all = append(all, p.attempt)
 		}
 	}

@@ -22,15 +22,15 @@ func TestRequestIDsSortByTime(t *testing.T) {
 }
 
 func TestTheBudgetPaysForOneRetryPerAnswer(t *testing.T) {
-	var b budget
-	b.earn(maxRetryBudget)
-	b.earn(1)
+	var b retryBudget
+	b.deposit(maxRetryBudget)
+	b.deposit(1)
 	spent := 0
-	for b.spend() {
+	for b.withdraw() {
 		spent++
 	}
-	b.earn(1)
-	if first, second := b.spend(), b.spend(); spent != maxRetryBudget || !first || second {
+	b.deposit(1)
+	if first, second := b.withdraw(), b.withdraw(); spent != maxRetryBudget || !first || second {
 		t.Errorf("spent %d, and after one answer got %v and %v", spent, first, second)
 	}
 }
@@ -58,7 +58,7 @@ func TestOnlyHedgesThatLoseAreWaste(t *testing.T) {
 
 func TestAFullOutboxRefusesUntilAnAnswerMakesRoom(t *testing.T) {
 	var o outbox
-	a := attempt{flight: new(flight)}
+	a := attempt{call: new(pendingCall)}
 	for range maxOutbox {
 		o.put(a)
 	}
@@ -66,7 +66,7 @@ func TestAFullOutboxRefusesUntilAnAnswerMakesRoom(t *testing.T) {
 	if o.put(a) {
 		t.Fatal("an attempt that was sent takes no room")
 	}
-	if o.settle(batch[0].tag); !o.put(a) {
+	if o.remove(batch[0].tag); !o.put(a) {
 		t.Fatal("an attempt that was answered still takes room")
 	}
 }
@@ -74,15 +74,15 @@ func TestAFullOutboxRefusesUntilAnAnswerMakesRoom(t *testing.T) {
 func TestARepeatedAnswerIsNotTakenForTheNextAttemptInItsSlot(t *testing.T) {
 	var o outbox
 	send := func() uint64 {
-		o.put(attempt{flight: new(flight)})
+		o.put(attempt{call: new(pendingCall)})
 		return o.take(make([]taggedAttempt, 0, 1))[0].tag
 	}
-	settles := func(tag uint64) bool { _, ok := o.settle(tag); return ok }
+	removes := func(tag uint64) bool { _, ok := o.remove(tag); return ok }
 	first := send()
-	if !settles(first) || settles(first) || settles(first+1) {
+	if !removes(first) || removes(first) || removes(first+1) {
 		t.Fatal("a tag should settle once, and no other at all")
 	}
-	if second := send(); settles(first) || !settles(second) {
+	if second := send(); removes(first) || !removes(second) {
 		t.Fatal("an old tag settled a new attempt")
 	}
 }

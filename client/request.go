@@ -74,7 +74,7 @@ type (
 
 func (b Bet) key() Key          { return Key{b.Market, b.Account, b.RequestID} }
 func (r Resolve) key() Key      { return Key(r) }
-func (l Lookup) key() Key       { return Key(l) }
+func (e Lookup) key() Key       { return Key(e) }
 func (s StatusChange) key() Key { return Key{Market: s.Market, RequestID: s.RequestID} }
 func (r Read) key() Key         { return Key{Market: r.Market} }
 func (c creation) key() Key     { return Key{Market: c[0].GetId()} }
@@ -131,7 +131,7 @@ type Receipt struct {
 	DurableIn []string
 }
 
-// Result is the end of a request.
+// Result is how a request ended.
 type Result struct {
 	Receipt Receipt  // For all but a Read. A Lookup does not learn DurableIn.
 	Reading *Reading // For a Read.

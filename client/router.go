@@ -47,100 +47,101 @@ type router struct {
 	client *Client
 	table  atomic.Pointer[table]
 
-	mu    sync.Mutex       // Held to replace the table.
-	seeds map[string]*link // By URL. Not nil until the nodes are known.
-	// met has every node that a status has listed. Nil until the first.
-	met map[string]bool
+	mu    sync.Mutex           // Held to replace the table.
+	seeds map[string]*endpoint // By URL. Not nil until the nodes are known.
+	// seen has every node that a status has listed. Nil until the first.
+	seen map[string]bool
 }
 
-// table never changes once it is published.
+// table holds the routes. A shard's entrance in a region is the node there that is
+// nearest to its owner. A table never changes once it is published.
 type table struct {
-	links     [2][]*link
-	named     map[string]*link
+	endpoints [2][]*endpoint
+	named     map[string]*endpoint
 	perHome   int // Zero until a node has said.
-	entrances [2]map[shard]*link
-	serving   [2][]*link // The nodes that are some shard's entrance, and so are known to work.
+	entrances [2]map[shard]*endpoint
+	serving   [2][]*endpoint // The nodes that are some shard's entrance, and so are known to work.
 }
 
-// start uses exactly the nodes that are listed in a region. If there are none,
-// the URLs are seeds, which stand for both regions until one says who is who.
+// start uses exactly the nodes that are listed with a region. If there are none, the
+// URLs are seed nodes, which serve both regions until one returns the list of nodes.
 func (r *router) start(c *Client, nodes []Node) {
 	r.client = c
-	t := &table{named: make(map[string]*link)}
+	t := &table{named: make(map[string]*endpoint)}
 	for _, n := range nodes {
 		if region, ok := parseRegion(n.Site); ok {
-			t.add(region, n.Name, openLink(c, n.URL))
+			t.add(region, n.Name, openEndpoint(c, n.URL))
 		}
 	}
 	if len(t.named) == 0 {
-		r.seeds = make(map[string]*link)
+		r.seeds = make(map[string]*endpoint)
 		for _, n := range nodes {
-			r.seeds[n.URL] = openLink(c, n.URL)
-			t.links[north] = append(t.links[north], r.seeds[n.URL])
+			r.seeds[n.URL] = openEndpoint(c, n.URL)
+			t.endpoints[north] = append(t.endpoints[north], r.seeds[n.URL])
 		}
-		t.links[south] = t.links[north]
+		t.endpoints[south] = t.endpoints[north]
 	}
 	r.table.Store(t)
 	for _, region := range regions {
-		c.background.Go(func() { r.keepFresh(c.ctx, region) })
+		c.background.Go(func() { r.refreshRoutes(c.ctx, region) })
 	}
 }
 
-func (t *table) add(region region, name string, l *link) {
-	t.named[name] = l
-	t.links[region] = append(t.links[region], l)
+func (t *table) add(region region, name string, e *endpoint) {
+	t.named[name] = e
+	t.endpoints[region] = append(t.endpoints[region], e)
 }
 
-func (r *router) links(region region) []*link { return r.table.Load().links[region] }
+func (r *router) endpoints(region region) []*endpoint { return r.table.Load().endpoints[region] }
 
 // pick returns the market's entrance in a region, or else another node there
 // that answers, or nil.
-func (r *router) pick(region region, market string) *link {
+func (r *router) pick(region region, market string) *endpoint {
 	t := r.table.Load()
 	shard := shardOf(market, max(t.perHome, 1))
-	if l := t.entrances[region][shard]; l != nil && l.answers() {
+	if e := t.entrances[region][shard]; e != nil && e.healthy() {
 		if r.client.options.Transport != nil {
-			return relieve(l, t.serving[region])
+			return leastLoaded(e, t.serving[region])
 		}
-		return l
+		return e
 	}
-	return firstToAnswer(t.links[region], shard.number)
+	return firstHealthy(t.endpoints[region], shard.number)
 }
 
-// spareCalls is how many more lone calls an entrance may have open than a neighbour.
-const spareCalls = 32
+// maxImbalance is how much longer an entrance's backlog may be than a neighbour's.
+const maxImbalance = 32
 
-// relieve passes over an entrance that has far more lone calls open than a neighbour
-// has. Such a call costs a node several times what passing it on does, so a hot
-// market's calls would fill one node's cores and connections while the others idled.
-func relieve(entrance *link, neighbours []*link) *link {
-	best, fewest := entrance, entrance.backlog()-spareCalls
+// leastLoaded prefers a neighbour to an entrance whose backlog is much longer. Serving a
+// separate call costs a node several times what forwarding it does, so a hot market's
+// calls would otherwise fill one node's cores and connections while the others idled.
+func leastLoaded(entrance *endpoint, neighbours []*endpoint) *endpoint {
+	best, fewest := entrance, entrance.backlog()-maxImbalance
 	if fewest <= 0 {
 		return entrance
 	}
-	for _, l := range neighbours {
-		if calls := l.backlog(); calls < fewest && l.answers() {
-			best, fewest = l, calls
+	for _, e := range neighbours {
+		if calls := e.backlog(); calls < fewest && e.healthy() {
+			best, fewest = e, calls
 		}
 	}
 	return best
 }
 
-func firstToAnswer(links []*link, from int) *link {
-	for i := range links {
-		if l := links[(from+i)%len(links)]; l.answers() {
-			return l
+func firstHealthy(endpoints []*endpoint, from int) *endpoint {
+	for i := range endpoints {
+		if e := endpoints[(from+i)%len(endpoints)]; e.healthy() {
+			return e
 		}
 	}
 	return nil
 }
 
-// trouble returns what is wrong with some node, to explain why a request that
+// failure returns what is wrong with some node, to explain why a request that
 // never reached one was given up.
-func (r *router) trouble() error {
+func (r *router) failure() error {
 	for _, region := range regions {
-		for _, l := range r.links(region) {
-			if err := l.trouble.Load(); err != nil {
+		for _, e := range r.endpoints(region) {
+			if err := e.failure.Load(); err != nil {
 				return *err
 			}
 		}
@@ -148,7 +149,7 @@ func (r *router) trouble() error {
 	return nil
 }
 
-func (r *router) keepFresh(ctx context.Context, region region) {
+func (r *router) refreshRoutes(ctx context.Context, region region) {
 	for turn := 0; ; turn++ {
 		r.refresh(ctx, region, turn)
 		if sleep(ctx, refreshEvery) != nil {
@@ -160,13 +161,13 @@ func (r *router) keepFresh(ctx context.Context, region region) {
 // refresh learns a region's entrances from one of its own nodes, which know them
 // even when the regions are cut apart.
 func (r *router) refresh(ctx context.Context, region region, turn int) {
-	l := firstToAnswer(r.links(region), turn)
-	if l == nil {
+	e := firstHealthy(r.endpoints(region), turn)
+	if e == nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	status, err := l.session.Load().routes(ctx)
+	status, err := e.session.Load().routes(ctx)
 	if err != nil {
 		return
 	}
@@ -174,17 +175,17 @@ func (r *router) refresh(ctx context.Context, region region, turn int) {
 	defer r.mu.Unlock()
 	t := *r.table.Load()
 	if r.seeds != nil {
-		r.discover(&t, status, l)
+		r.discover(&t, status, e)
 	}
-	r.welcome(&t, status)
-	t.learn(region, status)
+	r.addNewNodes(&t, status)
+	t.updateEntrances(region, status)
 	r.table.Store(&t)
 }
 
 // discover replaces the seeds with the nodes that a status lists. The node that
 // answered keeps the URL that is known to work.
-func (r *router) discover(t *table, status *Status, answered *link) {
-	found := table{named: make(map[string]*link)}
+func (r *router) discover(t *table, status *Status, answered *endpoint) {
+	found := table{named: make(map[string]*endpoint)}
 	for _, n := range status.Nodes {
 		region, ok := parseRegion(n.Site)
 		switch {
@@ -194,7 +195,7 @@ func (r *router) discover(t *table, status *Status, answered *link) {
 		case r.seeds[n.Url] != nil:
 			found.add(region, n.Name, r.seeds[n.Url])
 		default:
-			found.add(region, n.Name, openLink(r.client, n.Url))
+			found.add(region, n.Name, openEndpoint(r.client, n.Url))
 		}
 	}
 	if len(found.named) > 0 {
@@ -202,38 +203,38 @@ func (r *router) discover(t *table, status *Status, answered *link) {
 	}
 }
 
-// welcome adds the nodes that join the cluster while the client runs. Those that
-// were there before it, and that it was not given, it is meant to leave alone.
-func (r *router) welcome(t *table, status *Status) {
-	first := r.met == nil
+// addNewNodes adds the nodes that join the cluster while the client runs. A node that
+// was a member at the start, but that the caller left out, stays out.
+func (r *router) addNewNodes(t *table, status *Status) {
+	first := r.seen == nil
 	if first {
-		r.met = make(map[string]bool)
+		r.seen = make(map[string]bool)
 	}
 	for _, n := range status.Nodes {
-		if region, ok := parseRegion(n.Site); ok && !first && !r.met[n.Name] && t.named[n.Name] == nil && r.seeds == nil {
-			t.named, t.links[region] = maps.Clone(t.named), slices.Clip(t.links[region])
-			t.add(region, n.Name, openLink(r.client, n.Url))
+		if region, ok := parseRegion(n.Site); ok && !first && !r.seen[n.Name] && t.named[n.Name] == nil && r.seeds == nil {
+			t.named, t.endpoints[region] = maps.Clone(t.named), slices.Clip(t.endpoints[region])
+			t.add(region, n.Name, openEndpoint(r.client, n.Url))
 		}
-		r.met[n.Name] = true
+		r.seen[n.Name] = true
 	}
 }
 
-func (t *table) learn(region region, status *Status) {
+func (t *table) updateEntrances(region region, status *Status) {
 	if status.ShardsPerHome == 0 {
 		return
 	}
 	t.perHome = int(status.ShardsPerHome)
-	entrances := make(map[shard]*link, len(status.Routes))
+	entrances := make(map[shard]*endpoint, len(status.Routes))
 	maps.Copy(entrances, t.entrances[region]) // A node that has just started knows none.
 	for _, route := range status.Routes {
 		shard, ok := parseShard(route.Shard)
 		for _, name := range route.Entrances {
-			if l := t.named[name]; ok && slices.Contains(t.links[region], l) {
-				entrances[shard] = l
+			if e := t.named[name]; ok && slices.Contains(t.endpoints[region], e) {
+				entrances[shard] = e
 			}
 		}
 	}
 	t.entrances[region] = entrances
 	used := slices.Collect(maps.Values(entrances))
-	t.serving[region] = slices.DeleteFunc(slices.Clone(t.links[region]), func(l *link) bool { return !slices.Contains(used, l) })
+	t.serving[region] = slices.DeleteFunc(slices.Clone(t.endpoints[region]), func(e *endpoint) bool { return !slices.Contains(used, e) })
 }

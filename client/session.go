@@ -35,7 +35,7 @@ type session struct {
 	// There is an outbox for each way to the node: the two streams, unary calls and the transport.
 	writes, reads, unary, custom outbox
 
-	heard       atomic.Bool // Set by every answer, and cleared by the link.
+	heard       atomic.Bool // Set by every answer, and cleared by the health check.
 	probing     atomic.Bool
 	probeFailed chan error
 }
@@ -75,10 +75,10 @@ func (s *session) outboxes() []*outbox { return []*outbox{&s.writes, &s.reads, &
 
 // enqueue never blocks. It returns false if the session is full or closed.
 func (s *session) enqueue(a attempt) bool {
-	if s.transport != nil && !isAdministrative(a.flight.Request) {
+	if s.transport != nil && !isAdministrative(a.call.Request) {
 		return s.custom.put(a)
 	}
-	switch a.flight.Request.(type) {
+	switch a.call.Request.(type) {
 	case Bet, Resolve:
 		return s.writes.put(a)
 	case Read:
@@ -87,11 +87,11 @@ func (s *session) enqueue(a attempt) bool {
 	return s.unary.put(a)
 }
 
-// strandAll moves every flight on, but goes on listening for their answers.
-func (s *session) strandAll(cause error) {
+// rerouteAll sends every call elsewhere, but still listens for this node's answers.
+func (s *session) rerouteAll(cause error) {
 	for _, o := range s.outboxes() {
 		for _, a := range o.waiting() {
-			a.strand(cause)
+			a.reroute(cause)
 		}
 	}
 }
@@ -100,7 +100,7 @@ func (s *session) close() {
 	for _, o := range s.outboxes() {
 		o.close()
 	}
-	s.strandAll(fmt.Errorf("the connection to %s was replaced", s.url))
+	s.rerouteAll(fmt.Errorf("the connection to %s was replaced", s.url))
 	s.cancel()
 }
 
@@ -120,7 +120,7 @@ func (s *session) startProbe() {
 	})
 }
 
-// probe shares the stream's connection, so that it vouches for the same path.
+// probe uses the streams' connection, so that it tests the path that bets take.
 func (s *session) probe(ctx context.Context) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.url+"/healthz", nil)
 	if err != nil {

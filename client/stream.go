@@ -29,9 +29,9 @@ type stream[Req, Res any] struct {
 // run opens the stream whenever there is something to send and it is not open.
 func (s *stream[Req, Res]) run() {
 	for await(s.ctx, s.outbox.wake) {
-		signal(s.outbox.wake) // Pass the token on to the stream's sender.
+		signal(s.outbox.wake) // Put the signal back, for sendBatches.
 		err := s.runOnce()
-		for _, a := range s.outbox.settleAll() {
+		for _, a := range s.outbox.removeSent() {
 			a.end(Result{Err: err})
 		}
 		sleep(s.ctx, minBackoff)
@@ -54,8 +54,8 @@ func (s *stream[Req, Res]) runOnce() error {
 	<-sent
 	_ = conn.CloseResponse()
 
-	// A stream that was refused at the door carried nothing. Any other end says
-	// nothing about its items, whatever the code.
+	// If the token was refused before any answer, no item was processed. After any other
+	// error the items are undecided, whatever its code.
 	if refusal := classify(err); !answered && errors.Is(refusal, ErrDenied) {
 		return refusal
 	}
@@ -90,14 +90,14 @@ func (s *stream[Req, Res]) receiveAnswers(conn *connect.BidiStreamForClient[Req,
 		answered = true
 		s.heard.Store(true)
 		for tag, result := range s.batches.decode(message) {
-			if a, ok := s.outbox.settle(tag); ok {
+			if a, ok := s.outbox.remove(tag); ok {
 				a.end(result)
 			}
 		}
 	}
 }
 
-// await takes a token from wake, unless ctx ends first.
+// await waits for a signal on wake. It returns false if ctx ends first.
 func await(ctx context.Context, wake <-chan struct{}) bool {
 	select {
 	case <-wake:

@@ -10,14 +10,14 @@ import (
 // instant is the time since a Client began, by the monotonic clock.
 type instant time.Duration
 
-// timers gives each unfinished flight a runtime timer, and ends them all when the Client closes.
+// timers gives each unfinished call a runtime timer, and ends them all when the Client closes.
 type timers struct {
 	began  time.Time
 	firing sync.RWMutex // Held for reading while a timer's function runs.
 
-	mu      sync.Mutex
-	flights list.List
-	closed  bool
+	mu     sync.Mutex
+	calls  list.List
+	closed bool
 }
 
 func newTimers() *timers { return &timers{began: time.Now()} }
@@ -25,11 +25,11 @@ func newTimers() *timers { return &timers{began: time.Now()} }
 func (t *timers) now() instant                   { return instant(time.Since(t.began)) }
 func (t *timers) instantOf(at time.Time) instant { return instant(at.Sub(t.began)) }
 
-// set is called with the flight's lock held.
-func (t *timers) set(f *flight) error {
-	wait := time.Duration(f.alarm - t.now())
-	if f.timer != nil {
-		f.timer.Reset(wait)
+// set starts or resets a call's timer. The call's lock must be held.
+func (t *timers) set(p *pendingCall) error {
+	wait := time.Duration(p.timerAt - t.now())
+	if p.timer != nil {
+		p.timer.Reset(wait)
 		return nil
 	}
 	t.mu.Lock()
@@ -37,46 +37,46 @@ func (t *timers) set(f *flight) error {
 		t.mu.Unlock()
 		return ErrClosed
 	}
-	f.listed = t.flights.PushBack(f)
+	p.element = t.calls.PushBack(p)
 	t.mu.Unlock()
-	f.timer = time.AfterFunc(wait, func() {
+	p.timer = time.AfterFunc(wait, func() {
 		t.firing.RLock()
 		defer t.firing.RUnlock()
-		f.ring(t.now())
+		p.onTimer(t.now())
 	})
 	return nil
 }
 
-func (t *timers) stop(f *flight) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.timer == nil {
+func (t *timers) stop(p *pendingCall) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.timer == nil {
 		return
 	}
-	f.timer.Stop()
+	p.timer.Stop()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.flights.Remove(f.listed)
+	t.calls.Remove(p.element)
 }
 
-// run gives up every unfinished flight once ctx ends.
+// run gives up every unfinished call once ctx ends.
 func (t *timers) run(ctx context.Context) {
 	<-ctx.Done()
 	t.firing.Lock()
 	defer t.firing.Unlock()
 	t.mu.Lock()
 	t.closed = true
-	var open []*flight
-	for e := t.flights.Front(); e != nil; e = e.Next() {
-		open = append(open, e.Value.(*flight))
+	var open []*pendingCall
+	for e := t.calls.Front(); e != nil; e = e.Next() {
+		open = append(open, e.Value.(*pendingCall))
 	}
 	t.mu.Unlock()
-	for _, f := range open {
-		f.giveUp(ErrClosed)
+	for _, p := range open {
+		p.giveUp(ErrClosed)
 	}
 }
 
-// signal leaves a token in a channel that has room for one.
+// signal sends on a channel with a buffer of one, unless a signal is already waiting.
 func signal(c chan struct{}) {
 	select {
 	case c <- struct{}{}:

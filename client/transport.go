@@ -28,7 +28,7 @@ type Attempt struct {
 }
 
 // Request returns what to send.
-func (a Attempt) Request() Request { return a.tagged.flight.Request }
+func (a Attempt) Request() Request { return a.tagged.call.Request }
 
 // Finish reports the node's answer, and must be called exactly once. It takes a
 // Receipt, a Reading or an Err. Only a Connect error that came from the node can
@@ -42,7 +42,7 @@ func (a Attempt) Finish(r Result) {
 	} else if r.Receipt.Record == nil && r.Reading == nil && !isAdministrative(a.Request()) {
 		r = Result{Err: errEmptyAnswer}
 	}
-	a.outbox.settle(a.tagged.tag)
+	a.outbox.remove(a.tagged.tag)
 	a.tagged.end(r)
 }
 

@@ -9,7 +9,7 @@ import (
 // warmTimeout keeps a silent node from holding Warm up for long.
 const warmTimeout = 2 * time.Second
 
-// Warm spares the first requests the cost of learning routes and connecting.
+// Warm learns the routes and connects to the nodes, so that the first requests need not.
 // It fails if no node answers, or the token is refused.
 func (c *Client) Warm(ctx context.Context) error {
 	if _, err := c.Status(ctx); err != nil {
@@ -23,15 +23,15 @@ func (c *Client) Warm(ctx context.Context) error {
 	}
 	wg.Wait()
 	for _, region := range regions {
-		for _, l := range c.router.links(region) {
-			wg.Go(func() { l.session.Load().warm(ctx) })
+		for _, e := range c.router.endpoints(region) {
+			wg.Go(func() { e.session.Load().warm(ctx) })
 		}
 	}
 	wg.Wait()
 	return nil
 }
 
-// warm ignores errors, because the link's own watch deals with a failed node.
+// warm ignores errors, because the endpoint's health check deals with a failed node.
 func (s *session) warm(ctx context.Context) {
 	_ = s.probe(ctx)
 	if s.transport != nil {

@@ -77,7 +77,7 @@ nodes need no new file and no restart.`,
 	cmd.Flags().IntVar(&plan.PeerPort, "peer-port", bootstrap.DefaultPeerPort, "its port for other nodes")
 	var f *surveyFlags
 	f = operates(cmd, func(ctx context.Context, o operate.Operator, args []string) (string, error) {
-		n, err := enlist(f.clusterFlags, plan, args[0], *host, o.Report)
+		n, err := configureNode(f.clusterFlags, plan, args[0], *host, o.Report)
 		if err == nil {
 			err = o.Add(ctx, args[0], n.URL, n.PeerAddress)
 		}
@@ -89,8 +89,8 @@ nodes need no new file and no restart.`,
 	return cmd
 }
 
-// enlist returns a node's configuration, which it makes if there is none.
-func enlist(f *clusterFlags, plan bootstrap.Plan, name, host string, report func(string)) (n config.Node, err error) {
+// configureNode returns a node's configuration, which it makes if there is none.
+func configureNode(f *clusterFlags, plan bootstrap.Plan, name, host string, report func(string)) (n config.Node, err error) {
 	id, err := topology.ParseNode(name)
 	if err != nil {
 		return n, err
@@ -110,7 +110,7 @@ func enlist(f *clusterFlags, plan bootstrap.Plan, name, host string, report func
 		return n, fmt.Errorf("%s is new: say where it will run, with --host", name)
 	}
 	if n, err = plan.Node(c, id, host); err == nil {
-		err = bootstrap.Enlist(dir, c, n)
+		err = bootstrap.AddNode(dir, c, n)
 	}
 	if err == nil {
 		report(fmt.Sprintf("Copy %s and %s/ from %s to %s, and there run:\n           homeward serve --config %[1]s --node %[2]s", bootstrap.ConfigFile, name, dir, host))
@@ -148,7 +148,7 @@ func newNodeRemove() *cobra.Command {
 			err = o.Remove(ctx, args[0])
 		}
 		if err == nil || errors.Is(err, operate.ErrNoMember) && listed(f.clusterFlags, id) {
-			err = delist(f.clusterFlags, id)
+			err = unconfigureNode(f.clusterFlags, id)
 		}
 		return args[0] + " has been removed. Stop it, and erase its folder.", err
 	})
@@ -161,8 +161,8 @@ func listed(f *clusterFlags, id topology.NodeID) bool {
 	return missing == nil && slices.Contains(c.NodeIDs(), id)
 }
 
-// delist takes a node out of the cluster's files, if they are at hand.
-func delist(f *clusterFlags, id topology.NodeID) error {
+// unconfigureNode takes a node out of the cluster's files, if they are at hand.
+func unconfigureNode(f *clusterFlags, id topology.NodeID) error {
 	dir, c, missing := f.configuration()
 	switch {
 	case missing != nil:
@@ -170,7 +170,7 @@ func delist(f *clusterFlags, id topology.NodeID) error {
 	case devdir.Exists(dir): // A dev cluster keeps the machine, as a spare.
 		return devdir.SetMember(dir, config.Node{ID: id}, false)
 	}
-	return bootstrap.Delist(dir, c, id)
+	return bootstrap.RemoveNode(dir, c, id)
 }
 
 func newNodeRestart() *cobra.Command {

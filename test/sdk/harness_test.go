@@ -34,7 +34,7 @@ const (
 	shards   = 4
 	commit   = 50 * time.Millisecond // How long a fake node takes to answer.
 	hedge    = 120 * time.Millisecond
-	promptly = 3 * time.Millisecond // How late an alarm may be.
+	promptly = 3 * time.Millisecond // How late a timer may be.
 )
 
 // fakeCluster is real gateways over one map of records. Its time is synctest's,

@@ -101,9 +101,9 @@ func (ds disks) discard() (err error) {
 	return err
 }
 
-// install removes every blank disk before it puts the first restored one in place.
-// Blank disks can start a shard with no records, and missing ones never can. So no
-// crash leaves a cluster that has some of its history and would run without the rest.
+// install removes every blank disk before it puts the first restored one in place. A node
+// on a blank disk can start a shard with no records, but a node with no disk cannot. So
+// after a crash here, the cluster cannot start with only part of its history.
 func (ds disks) install() error {
 	for _, step := range []func(*stagedDisk) error{
 		func(d *stagedDisk) error { return os.RemoveAll(d.dataDir) },

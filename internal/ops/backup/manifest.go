@@ -39,7 +39,7 @@ type Manifest struct {
 	Checksum       string    `json:"checksum,omitempty"` // The SHA-256 of the file as it would be without this.
 }
 
-// Part describes one file of batches. Its name follows from its place in the list.
+// Part describes one file of batches. Its name follows from its index in the list.
 type Part struct {
 	Bytes  int64  `json:"bytes"`
 	SHA256 string `json:"sha256"`

@@ -18,7 +18,7 @@ import (
 
 const bufferBytes = 256 << 10
 
-func partName(place int) string { return fmt.Sprintf("%06d.part", place+1) }
+func partName(index int) string { return fmt.Sprintf("%06d.part", index+1) }
 
 // partWriter is a part that no manifest names yet.
 type partWriter struct {
@@ -28,8 +28,8 @@ type partWriter struct {
 	bytes int64
 }
 
-func (f Folder) createPart(place int) (*partWriter, error) {
-	file, err := f.fs.Create(f.join(partName(place)))
+func (f Folder) createPart(index int) (*partWriter, error) {
+	file, err := f.fs.Create(f.join(partName(index)))
 	if err != nil {
 		return nil, err
 	}
@@ -65,12 +65,12 @@ func (f Folder) finishPart(p *partWriter) (Part, error) {
 // eachBatch visits every batch of a backup in order. A part's checksum is known only
 // at its end, so nothing that visit did may be relied on until eachBatch has returned nil.
 func (f Folder) eachBatch(ctx context.Context, m *Manifest, visit func(*pb.LogBatch) error) error {
-	for place, part := range m.Parts {
+	for index, part := range m.Parts {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if err := f.readPart(partName(place), part, visit); err != nil {
-			return fmt.Errorf("%s: %w", partName(place), err)
+		if err := f.readPart(partName(index), part, visit); err != nil {
+			return fmt.Errorf("%s: %w", partName(index), err)
 		}
 	}
 	return nil
@@ -105,9 +105,9 @@ func (f Folder) readPart(name string, part Part, visit func(*pb.LogBatch) error)
 
 // checkSizes finds the damage that can be seen without reading the parts.
 func (f Folder) checkSizes(m *Manifest) error {
-	for place, part := range m.Parts {
-		if info, err := f.fs.Stat(f.join(partName(place))); err != nil || info.Size() != part.Bytes {
-			return damaged("%s is missing, or not of the size that was written", partName(place))
+	for index, part := range m.Parts {
+		if info, err := f.fs.Stat(f.join(partName(index))); err != nil || info.Size() != part.Bytes {
+			return damaged("%s is missing, or not of the size that was written", partName(index))
 		}
 	}
 	return nil

@@ -34,7 +34,7 @@ func (f Folder) Take(ctx context.Context, cluster Cluster, interrupted func(erro
 	if m, err = f.resume(); err != nil {
 		return nil, 0, err
 	}
-	before, t := m.Bytes(), taking{Folder: f, manifest: m}
+	before, t := m.Bytes(), backupRun{Folder: f, manifest: m}
 	if err = t.run(ctx, cluster, interrupted); errors.Is(err, client.ErrCursorRefused) {
 		err = fmt.Errorf("the backup in %s cannot be continued, so keep it and back up into a new folder: %w", f.path, err)
 	}
@@ -62,15 +62,15 @@ func (f Folder) resume() (*Manifest, error) {
 	return m, f.writeManifest(m)
 }
 
-// taking is one run of Take.
-type taking struct {
+// backupRun is one run of Take.
+type backupRun struct {
 	Folder
 	manifest *Manifest
 	part     *partWriter // Nil until there is something to put in it.
 }
 
 // run saves each part as it fills, so that a long first backup need not start again.
-func (t *taking) run(ctx context.Context, cluster Cluster, interrupted func(error)) error {
+func (t *backupRun) run(ctx context.Context, cluster Cluster, interrupted func(error)) error {
 	defer func() {
 		if t.part != nil {
 			_ = t.part.file.Close() // No manifest names it.
@@ -94,7 +94,7 @@ func (t *taking) run(ctx context.Context, cluster Cluster, interrupted func(erro
 	return t.save(cursor)
 }
 
-func (t *taking) add(page *client.LogPage) (err error) {
+func (t *backupRun) add(page *client.LogPage) (err error) {
 	for _, b := range page.Batches {
 		if t.part == nil {
 			if t.part, err = t.createPart(len(t.manifest.Parts)); err != nil {
@@ -108,8 +108,8 @@ func (t *taking) add(page *client.LogPage) (err error) {
 	return nil
 }
 
-// save makes the backup reach the cursor.
-func (t *taking) save(cursor string) error {
+// save finishes the open part, and records the cursor in the manifest.
+func (t *backupRun) save(cursor string) error {
 	at, err := feed.ParseCursor(cursor)
 	if err != nil {
 		return err

@@ -46,8 +46,8 @@ func (f Folder) verify(ctx context.Context) (*Manifest, *pb.Origin, error) {
 	return m, t.origin(m), nil
 }
 
-// tally counts a backup's records, and checks that they make up a ledger. Checksums
-// show only that the files are as they were written, and not that that was right.
+// tally counts a backup's records, and checks that they form a valid ledger. Checksums
+// show only that the files are unchanged, not that what was written was correct.
 type tally struct {
 	shards    []shardTally
 	positions map[string]*uint64 // Of each market's newest record.

@@ -1,8 +1,8 @@
 // Package export copies the feed into a file, a pipe or PostgreSQL.
 //
-// A sink saves each cursor together with the records before it, or neither. So an
-// export that is killed at any moment, and run again, ends with every record once.
-// A pipe cannot take anything back, so it promises that only if it is stopped in good order.
+// A sink saves each cursor atomically with the records before it. So an export that is
+// killed at any moment, and run again, ends with every record exactly once. A pipe cannot
+// undo a write, so it promises that only after a clean stop.
 package export
 
 import (
@@ -67,7 +67,7 @@ func read(ctx context.Context, pages iter.Seq2[*client.FeedPage, error], queue c
 	return nil
 }
 
-// write outlives ctx, so that an export which is asked to stop knows where it did.
+// write ignores the end of ctx, so that an export which is asked to stop finishes its last write.
 func write(ctx context.Context, sink Sink, records []*client.Record, cursor string) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), sinkTimeout)
 	defer cancel()

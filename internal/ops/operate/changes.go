@@ -16,17 +16,17 @@ import (
 // ErrNoMember means that a node cannot be removed, because it was never added.
 var ErrNoMember = errors.New("it is not a member")
 
-// spreading is what is pending until a survey shows the change itself.
-const spreading = "waiting for the nodes to hear of the change"
+// propagating is the line of progress until a survey shows the change.
+const propagating = "waiting for the nodes to hear of the change"
 
-func placed(s *survey.Survey) string {
-	return unless(s, func(shard survey.Shard) bool { return shard.Placed }, "have their replicas where they should be")
+func pendingPlacement(s *survey.Survey) string {
+	return pendingUntilAll(s, func(shard survey.Shard) bool { return shard.Placed }, "have their replicas where they should be")
 }
 
 // Add makes a node a member, and waits until it has its share of the shards.
 func (o Operator) Add(ctx context.Context, name, url, peerAddress string) error {
-	// Replicas that were sent to a node that is not there would cost their owners a handover for nothing.
-	if err := o.awaitNewcomer(ctx, name, url); err != nil {
+	// Wait for the node first: moving replicas to one that is down would cause needless handovers.
+	if err := o.awaitNewNode(ctx, name, url); err != nil {
 		return err
 	}
 	return o.change(ctx, func(ctx context.Context, nodes service) error {
@@ -34,13 +34,13 @@ func (o Operator) Add(ctx context.Context, name, url, peerAddress string) error 
 		return err
 	}, func(s *survey.Survey) string {
 		if n := s.Node(name); n == nil || n.Draining {
-			return spreading
+			return propagating
 		}
-		return cmp.Or(placed(s), backOn(s, name))
+		return cmp.Or(pendingPlacement(s), pendingOwnership(s, name))
 	})
 }
 
-func (o Operator) awaitNewcomer(ctx context.Context, name, url string) error {
+func (o Operator) awaitNewNode(ctx context.Context, name, url string) error {
 	web := o.Cluster.HTTPClient()
 	web.Timeout = o.Timeout
 	defer web.CloseIdleConnections()
@@ -55,9 +55,9 @@ func (o Operator) awaitNewcomer(ctx context.Context, name, url string) error {
 	return err
 }
 
-// backOn is pending until a node owns the shards that it should.
-func backOn(s *survey.Survey, name string) string {
-	return unless(s, func(shard survey.Shard) bool { return shard.Preferred != name || shard.Owner == name }, "have the owner that they should")
+// pendingOwnership waits for a node to own the shards that it should.
+func pendingOwnership(s *survey.Survey, name string) string {
+	return pendingUntilAll(s, func(shard survey.Shard) bool { return shard.Preferred != name || shard.Owner == name }, "have the owner that they should")
 }
 
 // Drain moves a node's replicas to its neighbours, and waits until they have gone.
@@ -67,9 +67,9 @@ func (o Operator) Drain(ctx context.Context, name string) error {
 		return err
 	}, func(s *survey.Survey) string {
 		if n := s.Node(name); n != nil && !n.Draining {
-			return spreading
+			return propagating
 		}
-		return placed(s)
+		return pendingPlacement(s)
 	})
 }
 
@@ -85,7 +85,7 @@ func (o Operator) Remove(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	} else if s.Node(name) == nil {
-		// The cluster knows whether an earlier command did it, or the name is wrong.
+		// Only the cluster can tell a node that was already removed from a wrong name.
 		if err = o.ask(ctx, remove); notYet {
 			err = fmt.Errorf("%w: %w", ErrNoMember, err)
 		}
@@ -111,7 +111,7 @@ func (o Operator) Empty(ctx context.Context, region string) error {
 		_, err := nodes.EmptyRegion(ctx, connect.NewRequest(&pb.EmptyRegionRequest{Region: region}))
 		return err
 	}, func(s *survey.Survey) string {
-		return unless(s, func(shard survey.Shard) bool { return shard.Owner != "" && !strings.HasPrefix(shard.Owner, region) }, "are owned outside "+region)
+		return pendingUntilAll(s, func(shard survey.Shard) bool { return shard.Owner != "" && !strings.HasPrefix(shard.Owner, region) }, "are owned outside "+region)
 	})
 }
 
@@ -121,7 +121,7 @@ func (o Operator) Return(ctx context.Context, region string) error {
 		_, err := nodes.ReturnRegion(ctx, connect.NewRequest(&pb.ReturnRegionRequest{Region: region}))
 		return err
 	}, func(s *survey.Survey) string {
-		return unless(s, func(shard survey.Shard) bool {
+		return pendingUntilAll(s, func(shard survey.Shard) bool {
 			home, _, _ := strings.Cut(shard.Name, "/")
 			return strings.HasPrefix(shard.Owner, home)
 		}, "are owned in their home region")

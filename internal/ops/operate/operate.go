@@ -1,8 +1,8 @@
-// Package operate carries out changes to a running cluster, each to its end.
+// Package operate changes a running cluster, and waits until each change is complete.
 //
-// It uses only the public API. The cluster does the moving, so a change goes on
-// if its command is interrupted, and the same command takes up the watch again.
-// Only a rolling restart is driven from here, and it stops between two nodes.
+// It uses only the public API. The cluster itself moves the replicas, so a change goes
+// on if its command is interrupted, and running the command again resumes the wait.
+// Only a rolling restart is driven from here. If interrupted, it stops between two nodes.
 package operate
 
 import (
@@ -20,8 +20,8 @@ import (
 const (
 	// reportEvery spaces the reports of progress.
 	reportEvery = time.Second
-	// callTime is longer than a node takes to give up on the registry.
-	callTime = 15 * time.Second
+	// callTimeout is longer than a node takes to give up on the registry.
+	callTimeout = 15 * time.Second
 )
 
 // Operator changes one cluster.
@@ -33,7 +33,7 @@ type Operator struct {
 type service = homewardv1connect.NodeServiceClient
 
 func (o Operator) call(ctx context.Context, n *survey.Node, call func(context.Context, service) error) error {
-	ctx, cancel := context.WithTimeout(ctx, callTime)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	http := o.Cluster.HTTPClient()
 	defer http.CloseIdleConnections()
@@ -60,22 +60,22 @@ func (o Operator) ask(ctx context.Context, call func(context.Context, service) e
 			switch err = o.call(ctx, n, call); {
 			case err == nil:
 				return nil
-			case final(err):
-				return plain(err)
+			case isFinal(err):
+				return withoutCode(err)
 			}
 		}
 	}
-	return fmt.Errorf("the change may or may not have been made, and is safe to repeat: %w", plain(err))
+	return fmt.Errorf("the change may or may not have been made, and is safe to repeat: %w", withoutCode(err))
 }
 
-// final reports whether an error is a node's own refusal. After any other, such as
+// isFinal reports whether an error is a node's own refusal. After any other, such as
 // a connection that broke, the change may have been made.
-func final(err error) bool {
+func isFinal(err error) bool {
 	code := connect.CodeOf(err)
 	return connect.IsWireError(err) && code != connect.CodeUnavailable && code != connect.CodeDeadlineExceeded
 }
 
-func plain(err error) error {
+func withoutCode(err error) error {
 	if refusal, ok := errors.AsType[*connect.Error](err); ok {
 		return errors.New(refusal.Message())
 	}
@@ -85,21 +85,22 @@ func plain(err error) error {
 // await reports what is still to happen, until nothing is. It has no time limit:
 // a long history takes long to copy, and the report says what it is waiting for.
 func (o Operator) await(ctx context.Context, pending func(*survey.Survey) string) (*survey.Survey, error) {
-	var said string
-	var saidAt time.Time
+	var reported string
+	var reportedAt time.Time
 	const forever = 1<<63 - 1
 	return o.Await(ctx, forever, func(s *survey.Survey) bool {
 		line := pending(s)
-		if line != "" && line != said && time.Since(saidAt) >= reportEvery {
-			said, saidAt = line, time.Now()
+		if line != "" && line != reported && time.Since(reportedAt) >= reportEvery {
+			reported, reportedAt = line, time.Now()
 			o.Report(line)
 		}
 		return line == ""
 	})
 }
 
-// unless says how many shards pass a test, or nothing once all do.
-func unless(s *survey.Survey, passes func(survey.Shard) bool, what string) string {
+// pendingUntilAll returns a line of progress, or the empty string once every shard
+// passes the test. The other pending functions return the same.
+func pendingUntilAll(s *survey.Survey, passes func(survey.Shard) bool, what string) string {
 	passed := 0
 	for _, shard := range s.Shards {
 		if passes(shard) {
@@ -109,10 +110,10 @@ func unless(s *survey.Survey, passes func(survey.Shard) bool, what string) strin
 	if passed == len(s.Shards) {
 		return ""
 	}
-	return fmt.Sprintf("%d of %d shards %s%s", passed, len(s.Shards), what, hindrances(s))
+	return fmt.Sprintf("%d of %d shards %s%s", passed, len(s.Shards), what, describeDelays(s))
 }
 
-func hindrances(s *survey.Survey) (text string) {
+func describeDelays(s *survey.Survey) (text string) {
 	for _, n := range s.Nodes {
 		switch c := n.CatchingUp; {
 		case !n.Answered():

@@ -59,7 +59,7 @@ func TestAChangeGoesToAnotherNodeIfOneDiesUnderIt(t *testing.T) {
 
 func TestARollingRestartPassesOverANodeThatWasDrainedAndStopped(t *testing.T) {
 	s := survey.Of(&pb.GetStatusResponse{Node: "north-1", Nodes: []*pb.Node{{Name: "north-1"}, {Name: "north-2", Draining: true}, {Name: "north-3"}}})
-	if names, err := choose(s, nil); err != nil || !slices.Equal(names, []string{"north-1", "north-3"}) {
+	if names, err := nodesNamed(s, nil); err != nil || !slices.Equal(names, []string{"north-1", "north-3"}) {
 		t.Errorf("chose %v, %v", names, err)
 	}
 }

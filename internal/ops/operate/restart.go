@@ -20,13 +20,13 @@ func (o Operator) Restart(ctx context.Context, targets []string) error {
 	if err != nil {
 		return err
 	}
-	names, err := choose(s, targets)
+	names, err := nodesNamed(s, targets)
 	if err != nil {
 		return err
 	}
 	for i, name := range names {
 		safe := func(s *survey.Survey) string {
-			if pending := whole(s); pending != "" {
+			if pending := pendingRedundancy(s); pending != "" {
 				return "not yet safe to restart " + name + ": " + pending
 			}
 			return ""
@@ -42,7 +42,7 @@ func (o Operator) Restart(ctx context.Context, targets []string) error {
 	return nil
 }
 
-func choose(s *survey.Survey, targets []string) (names []string, err error) {
+func nodesNamed(s *survey.Survey, targets []string) (names []string, err error) {
 	for _, target := range targets {
 		if !slices.ContainsFunc(s.Nodes, func(n survey.Node) bool { return n.Name == target || n.Site == target }) {
 			return nil, fmt.Errorf("this cluster has no site or node %q: homeward status lists those it has", target)
@@ -57,8 +57,8 @@ func choose(s *survey.Survey, targets []string) (names []string, err error) {
 	return names, nil
 }
 
-func whole(s *survey.Survey) string {
-	return cmp.Or(placed(s), unless(s, func(shard survey.Shard) bool { return shard.Redundant }, "have every copy"))
+func pendingRedundancy(s *survey.Survey) string {
+	return cmp.Or(pendingPlacement(s), pendingUntilAll(s, func(shard survey.Shard) bool { return shard.Redundant }, "have every copy"))
 }
 
 func (o Operator) restart(ctx context.Context, s *survey.Survey, name string) error {
@@ -71,7 +71,7 @@ func (o Operator) restart(ctx context.Context, s *survey.Survey, name string) er
 		return err
 	})
 	if err != nil {
-		return plain(err)
+		return withoutCode(err)
 	}
 	s, err = o.await(ctx, func(s *survey.Survey) string {
 		switch n := s.Node(name); {
@@ -80,7 +80,7 @@ func (o Operator) restart(ctx context.Context, s *survey.Survey, name string) er
 		case n.Boot == before.Boot:
 			return name + " is handing over its shards"
 		}
-		return cmp.Or(whole(s), backOn(s, name))
+		return cmp.Or(pendingRedundancy(s), pendingOwnership(s, name))
 	})
 	if err == nil {
 		o.Report(fmt.Sprintf("%s is back, and runs %s", name, s.Node(name).Release))

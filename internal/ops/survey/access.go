@@ -41,8 +41,8 @@ func (s Surveyor) accessAt(n Node) homewardv1connect.AccessServiceClient {
 	return homewardv1connect.NewAccessServiceClient(s.Cluster.HTTPClient(), n.URL)
 }
 
-// MayAccept names the nodes that do not confirm that a token is gone. One that
-// refuses the surveyor's own has confirmed it: that was the token.
+// MayAccept names the nodes that do not confirm that a token is revoked. If a node
+// refuses the surveyor's own token, that is the revoked one, and counts as confirmation.
 func (a *Access) MayAccept(ctx context.Context, token string) []string {
 	ctx, cancel := context.WithTimeout(ctx, a.surveyor.Timeout)
 	defer cancel()

@@ -60,7 +60,7 @@ func (o Origin) MarshalJSON() ([]byte, error) {
 	return protojson.MarshalOptions{UseProtoNames: true}.Marshal(o.Origin)
 }
 
-// replica is a replica's account of itself, and the node that gave it.
+// replica is what a replica reported about itself, and the node that it is on.
 type replica struct {
 	*pb.Replica
 	node *Node
@@ -109,8 +109,8 @@ func (n *Node) summarize() {
 	}
 }
 
-// notePlacement heeds only the nodes that have the same registry as the one that
-// listed the members. To another, a shard may be in place that has yet to move.
+// notePlacement uses only the nodes whose registry matches the one that listed the
+// members. A node with an older registry may report as in place a shard that has yet to move.
 func (s *Survey) notePlacement(listed *pb.GetStatusResponse) {
 	s.Emptied = listed.Emptied
 	for _, n := range s.Nodes {
@@ -164,8 +164,8 @@ func (s *Survey) replicas(shard string) []replica {
 	return replicas
 }
 
-// ownerOf returns the replica that says it owns the shard, or the zero replica.
-// One that has been deposed may not know it, but a newer grant gives it away.
+// ownerOf returns the replica that says it owns the shard, or the zero replica. It
+// ignores a deposed owner that has not noticed, if any replica has a newer grant.
 func ownerOf(replicas []replica) (owner replica) {
 	var newest uint64
 	for _, r := range replicas {
@@ -218,9 +218,9 @@ func lagOf(owner replica) *uint64 {
 	return new(owner.Last - min(synced, owner.Last))
 }
 
-// hasEveryCopy takes the owner's word only if each replica that the owner counts
-// bears it out. The owner may not have heard yet that one came back with an empty
-// disk, and an operator who believed it could wipe the last copy.
+// hasEveryCopy believes the owner only if each replica that the owner counts confirms
+// it. The owner may not have heard yet that one came back with an empty disk, and an
+// operator who believed it could wipe the last copy.
 func hasEveryCopy(owner replica, replicas []replica) bool {
 	for _, f := range owner.Followers {
 		if f.Healthy && !slices.ContainsFunc(replicas, func(r replica) bool { return r.node.Name == f.Node && r.isCopy() }) {
@@ -230,7 +230,7 @@ func hasEveryCopy(owner replica, replicas []replica) bool {
 	return owner.Redundant && owner.isCopy()
 }
 
-// isCopy goes by what the replica's own node says, and so by its present boot.
+// isCopy uses the report of the replica's own node, which is about its present boot.
 func (r replica) isCopy() bool {
 	return r.Role != pb.Role_ROLE_UNVOUCHED && r.Role != pb.Role_ROLE_BEHIND && !r.LostData && r.node.Verifying == nil
 }
@@ -255,8 +255,8 @@ func addCatchUp(owner replica, replicas []replica) {
 	}
 }
 
-// lagging goes by what the cluster says, because under load every replica is a
-// few entries behind some other.
+// lagging uses the cluster's own verdict and not a count of entries, because under
+// load every replica is a few entries behind some other.
 func lagging(r, owner replica) bool {
 	return r.Role == pb.Role_ROLE_BEHIND || r.Role == pb.Role_ROLE_UNVOUCHED ||
 		slices.ContainsFunc(owner.GetFollowers(), func(f *pb.Follower) bool { return f.Node == r.node.Name && !f.Healthy })

@@ -97,11 +97,11 @@ func (s Surveyor) Take(ctx context.Context) (*Survey, error) {
 	if first < 0 {
 		return nil, errNoAnswer(seeds)
 	}
-	// The seeds may all be behind, and the members that they list know of others.
+	// The seed nodes may all have an old registry, so ask the members that they list for a newer one.
 	var listed *pb.GetStatusResponse
 	nodes := seeds
 	for next := newest(seeds[first].status, seeds); next != listed; next = newest(listed, nodes) {
-		listed, nodes = next, roster(next, nodes)
+		listed, nodes = next, listMembers(next, nodes)
 		s.askAll(ctx, nodes)
 	}
 	for i := range nodes {
@@ -127,8 +127,8 @@ func newest(status *pb.GetStatusResponse, nodes []Node) *pb.GetStatusResponse {
 	return status
 }
 
-// roster lists the members, keeping what the seeds have already said.
-func roster(status *pb.GetStatusResponse, seeds []Node) []Node {
+// listMembers lists the members, keeping what the seeds have already said.
+func listMembers(status *pb.GetStatusResponse, seeds []Node) []Node {
 	var nodes []Node
 	for _, listed := range status.Nodes {
 		n := Node{URL: listed.Url}
@@ -163,7 +163,7 @@ func (s Surveyor) askAll(ctx context.Context, nodes []Node) {
 	wg.Wait()
 }
 
-// checkIdentity sets aside the answer of a stranger at the node's address.
+// checkIdentity discards the answer if some other node or cluster is at the node's address.
 func (n *Node) checkIdentity(cluster string) {
 	if n.Answered() && (n.status.Cluster != cluster || n.status.Node != n.Name) {
 		n.Problem = fmt.Sprintf("its address is taken by %s of cluster %s", n.status.Node, n.status.Cluster)

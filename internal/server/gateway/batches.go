@@ -1,17 +1,12 @@
 package gateway
 
 import (
-	"sync"
-
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // batches is all that differs between a stream of bets and a stream of reads.
 type batches[Req, Res any] interface {
-	// get returns an empty message to receive into, and put takes it back.
-	get() *Req
-	put(*Req)
 	count(*Req) int
 	// decode sets the call's tag, op and key even if item i is invalid.
 	decode(call *shard.Call, batch *Req, i int) error
@@ -29,28 +24,7 @@ type betAnswer struct {
 	error  errorMessage
 }
 
-var (
-	betRequestPool = sync.Pool{New: func() any { return new(pb.PlaceBetsRequest) }}
-	betAnswerPool  slicePool[betAnswer]
-)
-
-func (betBatches) get() *pb.PlaceBetsRequest { return betRequestPool.Get().(*pb.PlaceBetsRequest) }
-
-// put keeps the items, for the codec to decode into again, but not their strings.
-func (betBatches) put(batch *pb.PlaceBetsRequest) {
-	if cap(batch.Items) > 2*recordsPerSubmit {
-		return
-	}
-	for _, item := range batch.Items {
-		bet := item.Bet
-		if bet != nil {
-			*bet = pb.Bet{}
-		}
-		*item = pb.Item{Bet: bet}
-	}
-	*batch = pb.PlaceBetsRequest{Items: batch.Items[:0]}
-	betRequestPool.Put(batch)
-}
+var betAnswerPool slicePool[betAnswer]
 
 func (betBatches) count(batch *pb.PlaceBetsRequest) int { return len(batch.Items) }
 
@@ -83,10 +57,6 @@ type readAnswer struct {
 }
 
 var readAnswerPool slicePool[readAnswer]
-
-func (readBatches) get() *pb.ReadMarketsRequest { return new(pb.ReadMarketsRequest) }
-
-func (readBatches) put(*pb.ReadMarketsRequest) {}
 
 func (readBatches) count(batch *pb.ReadMarketsRequest) int { return len(batch.Items) }
 

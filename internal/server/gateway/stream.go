@@ -67,8 +67,7 @@ func (s *stream[Req, Res]) receive() error {
 }
 
 func (s *stream[Req, Res]) submitMessage() error {
-	batch := s.batches.get()
-	defer s.batches.put(batch)
+	batch := new(Req)
 	if err := s.conn.Conn().Receive(batch); err != nil {
 		return err
 	}

@@ -52,7 +52,7 @@ func Open(dir string, subject Subject) (*Folder, error) {
 	return f, nil
 }
 
-// Reload takes up the folder's files, if they have changed and are good.
+// Reload switches to the folder's files, if they have changed and are valid.
 func (f *Folder) Reload() (changed bool, err error) {
 	found, err := readFiles(f.dir)
 	if err != nil {
@@ -86,7 +86,7 @@ func (f *Folder) ForPeer() *tls.Config {
 	}
 }
 
-// ForClients returns the settings of the client port. They follow the folder.
+// ForClients returns the settings of the client port. Each handshake uses the newest certificate.
 func (f *Folder) ForClients() *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
@@ -98,9 +98,8 @@ func (f *Folder) ForClients() *tls.Config {
 // Issuer returns the authority that signed the node's certificate.
 func (f *Folder) Issuer() *x509.Certificate { return f.current.Load().issuer }
 
-// Trusts reports whether the authority that vouched for a connection's other end
-// is still among the node's. Dates are left out: a certificate that runs out must
-// not cut a link that works.
+// Trusts reports whether the authority that signed the other end's certificate is
+// still among the node's. It ignores dates: an expiry must not cut a link that works.
 func (f *Folder) Trusts(peer tls.ConnectionState) bool {
 	authorities := f.current.Load().authorities
 	return slices.ContainsFunc(peer.VerifiedChains, func(chain []*x509.Certificate) bool {

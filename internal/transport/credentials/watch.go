@@ -14,11 +14,11 @@ const (
 	// reloadEvery is how often the files are read. Comparing their text works on
 	// any file system, and through the links that secret stores swap.
 	reloadEvery = time.Second
-	// A certificate's end is announced once a day, from this long before.
+	// A warning is logged once a day, from this long before a certificate expires.
 	warnBefore, warnEvery = 30 * 24 * time.Hour, 24 * time.Hour
 )
 
-// inUse finds each certificate whose end would hurt, by its label in the metric.
+// inUse finds each certificate that must not expire, by its label in the metric.
 var inUse = map[string]func(*set) *x509.Certificate{
 	"node": func(s *set) *x509.Certificate { return s.node.Leaf },
 	"api":  func(s *set) *x509.Certificate { return s.api.Leaf },
@@ -39,9 +39,9 @@ func (f *Folder) Register(metrics prometheus.Registerer) {
 		nil, func(s *set) int64 { return int64(len(s.authorities)) })
 }
 
-// Watch follows the folder until ctx ends.
+// Watch reloads the folder's files until ctx ends.
 func (f *Folder) Watch(ctx context.Context, log *slog.Logger) {
-	var complaint string
+	var lastError string
 	var warned time.Time
 	for ticks := time.Tick(reloadEvery); ; {
 		select {
@@ -49,7 +49,7 @@ func (f *Folder) Watch(ctx context.Context, log *slog.Logger) {
 			return
 		case <-ticks:
 		}
-		complaint = f.reloadAndTell(log, complaint)
+		lastError = f.reloadAndLog(log, lastError)
 		if time.Since(warned) >= warnEvery {
 			f.warnOfExpiry(log)
 			warned = time.Now()
@@ -57,11 +57,11 @@ func (f *Folder) Watch(ctx context.Context, log *slog.Logger) {
 	}
 }
 
-// reloadAndTell returns what is wrong with the files, and logs that only if it is news.
-func (f *Folder) reloadAndTell(log *slog.Logger, told string) string {
+// reloadAndLog returns what is wrong with the files, and logs it if it differs from lastError.
+func (f *Folder) reloadAndLog(log *slog.Logger, lastError string) string {
 	changed, err := f.Reload()
 	if err != nil {
-		if err.Error() != told {
+		if err.Error() != lastError {
 			log.Warn("keeping the credentials in use, because the files are no good; the node could not start with them", "dir", f.dir, "error", err)
 		}
 		return err.Error()

@@ -37,7 +37,7 @@ func BenchmarkReturn(b *testing.B) {
 		b.StopTimer()
 		p.power[south].Shut()
 		s.Close()
-		time.Sleep(2 * silentBeats * beat)
+		time.Sleep(2 * maxMissedHeartbeats * heartbeatEvery)
 		b.StartTimer()
 		p.power[south].Open()
 		s = p.start(south, s.opts.Boot+1)

@@ -22,50 +22,50 @@ const (
 // one for each record of 16 KB.
 type conn struct {
 	*tls.Conn
-	under *batcher
+	raw *bufferedConn
 }
 
 func newConn(tcp net.Conn, reader io.Reader, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *conn {
-	under := &batcher{Conn: tcp, reader: reader}
-	return &conn{Conn: wrap(under, config), under: under}
+	raw := &bufferedConn{Conn: tcp, reader: reader}
+	return &conn{Conn: wrap(raw, config), raw: raw}
 }
 
 // send encrypts and writes b.
 func (c *conn) send(b []byte) error {
 	for part := range slices.Chunk(b, maxWrite) {
 		c.SetWriteDeadline(time.Now().Add(stallTimeout))
-		c.under.hold()
+		c.raw.hold()
 		if _, err := c.Write(part); err != nil {
 			return err
 		}
-		if err := c.under.flush(); err != nil {
+		if err := c.raw.flush(); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// Close skips the farewell of TLS, which could block on a dead peer.
-func (c *conn) Close() error { return c.under.Close() }
+// Close skips TLS's close_notify alert, whose write could block on a dead peer.
+func (c *conn) Close() error { return c.raw.Close() }
 
-// batcher lies between TLS and the socket.
-type batcher struct {
+// bufferedConn lies between TLS and the socket, and gathers reads and writes.
+type bufferedConn struct {
 	net.Conn
 	reader io.Reader   // Reads from Conn.
-	heard  atomic.Bool // Set by every read, and cleared by whoever checks for life.
+	heard  atomic.Bool // Set by every read, and cleared by the heartbeat.
 
 	mu      sync.Mutex // TLS may write an alert from the goroutine that reads.
 	holding bool
 	held    []byte
 }
 
-func (b *batcher) Read(p []byte) (int, error) {
+func (b *bufferedConn) Read(p []byte) (int, error) {
 	n, err := b.reader.Read(p)
 	b.heard.Store(true)
 	return n, err
 }
 
-func (b *batcher) Write(p []byte) (int, error) {
+func (b *bufferedConn) Write(p []byte) (int, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if !b.holding {
@@ -76,13 +76,13 @@ func (b *batcher) Write(p []byte) (int, error) {
 }
 
 // hold keeps writes back until flush.
-func (b *batcher) hold() {
+func (b *bufferedConn) hold() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.holding = true
 }
 
-func (b *batcher) flush() error {
+func (b *bufferedConn) flush() error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	_, err := b.Conn.Write(b.held)

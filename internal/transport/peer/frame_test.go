@@ -27,10 +27,10 @@ func TestAnotherVersionIsRefused(t *testing.T) {
 	}
 }
 
-func TestComplaintsAreRationed(t *testing.T) {
-	var c complaints
-	now, what := time.Now(), complaint{"cannot reach", "south-1"}
-	if !c.isNew(what, now) || c.isNew(what, now.Add(time.Second)) || !c.isNew(what, now.Add(complaintPeriod)) {
+func TestWarningsAreRateLimited(t *testing.T) {
+	var c warnings
+	now, what := time.Now(), warning{"cannot reach", "south-1"}
+	if !c.isNew(what, now) || c.isNew(what, now.Add(time.Second)) || !c.isNew(what, now.Add(warningPeriod)) {
 		t.Error("want one complaint in each period")
 	}
 }

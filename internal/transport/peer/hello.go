@@ -12,8 +12,8 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 )
 
-// hello is the first thing that each end sends once TLS is up. Each judges the
-// other's, so both can tell their operator why they will not talk.
+// hello is the first thing that each end sends once TLS is up. Each checks the
+// other's, so both can log why they refuse to talk.
 type hello struct {
 	node    topology.NodeID
 	boot    topology.Boot
@@ -83,9 +83,9 @@ func readHello(from io.Reader) (hello, error) {
 	return h, nil
 }
 
-// greet finishes the TLS handshake, swaps hellos and judges the peer's. Only
-// the dialler's choice of channel counts.
-func (m *Mesh) greet(c *conn, ch Channel) (hello, error) {
+// exchangeHellos finishes the TLS handshake, sends our hello and checks the peer's.
+// Only the dialler's choice of channel counts.
+func (m *Mesh) exchangeHellos(c *conn, ch Channel) (hello, error) {
 	c.SetDeadline(time.Now().Add(openTimeout))
 	defer c.SetDeadline(time.Time{})
 	if _, err := c.Write(m.hello(ch).encode()); err != nil {

@@ -21,13 +21,13 @@ type inbound struct {
 
 	mu      sync.Mutex // Held while Receive runs.
 	current *conn
-	// serial is the place of current in the order of accepting. A peer dials
-	// again only after its last handshake, so a higher one is newer.
+	// serial numbers current in the order of accepting. A peer dials again only after
+	// its last handshake has ended, so a higher number is a newer connection.
 	serial uint64
 }
 
-// adopt makes c the current connection, unless a newer one already is.
-func (in *inbound) adopt(c *conn, serial uint64) bool {
+// replace makes c the current connection, unless a newer one already is.
+func (in *inbound) replace(c *conn, serial uint64) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if serial < in.serial {
@@ -58,7 +58,7 @@ func (m *Mesh) accept() {
 	for serial := uint64(1); m.ctx.Err() == nil; serial++ {
 		tcp, err := m.listener.Accept()
 		if err != nil {
-			m.complain("cannot accept peers", m.listener.Addr().String(), err)
+			m.warn("cannot accept peers", m.listener.Addr().String(), err)
 			pause.For(m.ctx, retryAfter)
 			continue
 		}
@@ -76,7 +76,7 @@ func (m *Mesh) accept() {
 			if err == nil {
 				m.serve(c, theirs, serial)
 			} else if isRefusal(err) {
-				m.complain("turned a caller away from the peer port", host, err)
+				m.warn("turned a caller away from the peer port", host, err)
 			}
 		})
 	}
@@ -94,13 +94,13 @@ func (m *Mesh) authenticate(tcp net.Conn, awaitTurn func(hinted bool) error) (*c
 			return m.opts.Credentials.ForPeer(), nil
 		},
 	})
-	theirs, err := m.greet(c, Control)
+	theirs, err := m.exchangeHellos(c, Control)
 	if err != nil {
 		return nil, hello{}, err
 	}
 	// Only an authenticated peer may send without limit, and gets a large buffer.
 	limited.N = math.MaxInt64
-	c.under.reader = bufio.NewReaderSize(limited, inboundBuffer)
+	c.raw.reader = bufio.NewReaderSize(limited, inboundBuffer)
 	return c, theirs, nil
 }
 
@@ -112,7 +112,7 @@ func (m *Mesh) serve(c *conn, theirs hello, serial uint64) {
 	}
 	defer context.AfterFunc(peer.ctx, func() { c.Close() })()
 	in := &peer.in[theirs.channel]
-	if !in.adopt(c, serial) {
+	if !in.replace(c, serial) {
 		return
 	}
 	for _, out := range peer.out {
@@ -127,7 +127,7 @@ func (m *Mesh) serve(c *conn, theirs hello, serial uint64) {
 		f, err := frames.next()
 		if err != nil {
 			if errors.Is(err, errBadFrame) {
-				m.complain("dropped the connection from a peer", theirs.node.String(), err)
+				m.warn("dropped the connection from a peer", theirs.node.String(), err)
 			}
 			return
 		}
@@ -138,21 +138,21 @@ func (m *Mesh) serve(c *conn, theirs hello, serial uint64) {
 	}
 }
 
-// acknowledge answers with a byte for each beat in which any bytes came, or in
-// which we were too busy to look. Thus neither a long frame on a thin link nor
-// a slow Receive is taken for a dead connection.
+// acknowledge sends a heartbeat, one byte, for each interval in which any bytes
+// arrived or Receive was running. So the sender mistakes neither a long frame on a
+// slow link nor a slow Receive for a dead connection.
 func (in *inbound) acknowledge(c *conn, trusted func(*conn) bool, done <-chan struct{}) {
 	defer c.Close()
-	ticker := time.NewTicker(beat)
+	ticker := time.NewTicker(heartbeatEvery)
 	defer ticker.Stop()
 	ack := []byte{version}
-	for silence := time.Duration(0); silence < stallTimeout && trusted(c); silence += beat {
+	for silence := time.Duration(0); silence < stallTimeout && trusted(c); silence += heartbeatEvery {
 		select {
 		case <-ticker.C:
 		case <-done:
 			return
 		}
-		if c.under.heard.Swap(false) || in.delivering.Load() {
+		if c.raw.heard.Swap(false) || in.delivering.Load() {
 			silence = 0
 			if c.send(ack) != nil {
 				return

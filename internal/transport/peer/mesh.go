@@ -6,9 +6,9 @@
 // stored, so nothing survives a crash.
 //
 // Each node dials one connection for every peer and channel, and only sends on
-// it. The peer answers with nothing but signs of life. When those stop, the
-// node dials again, and keeps sending on the old connection until a new one is
-// up. So a link that is cut one way still works the other way.
+// it. The peer replies only with heartbeats. When those stop, the node dials
+// again, and keeps sending on the old connection until a new one is up. So a
+// link that is cut one way still works the other way.
 package peer
 
 import (
@@ -43,11 +43,11 @@ const (
 func (c Channel) String() string { return [channels]string{"control", "live", "bulk"}[c] }
 
 const (
-	// beat is how often each end of a connection shows that it is alive.
-	beat = 250 * time.Millisecond
-	// silentBeats without a sign of life make a node dial again. Beats are
-	// counted, not timed, so a node that was itself paused blames nobody.
-	silentBeats = 4
+	// heartbeatEvery is how often each end of a connection sends a heartbeat.
+	heartbeatEvery = 250 * time.Millisecond
+	// After maxMissedHeartbeats a node dials again. They are counted, not timed, so a
+	// node that was itself paused does not take its peers for dead.
+	maxMissedHeartbeats = 4
 	// dialEvery spaces the overlapping attempts to reach a peer.
 	dialEvery = 100 * time.Millisecond
 	// openTimeout bounds one such attempt, and then the handshake.
@@ -82,10 +82,10 @@ type Options struct {
 
 // Mesh is one node's connections to all the others.
 type Mesh struct {
-	opts       Options
-	listener   net.Listener
-	peers      atomic.Pointer[map[topology.NodeID]*remote] // Replaced whole.
-	complaints complaints
+	opts     Options
+	listener net.Listener
+	peers    atomic.Pointer[map[topology.NodeID]*remote] // Replaced whole.
+	warnings warnings
 
 	ctx     context.Context
 	stop    context.CancelFunc

@@ -123,7 +123,7 @@ func TestOnlyTheNewestConnectionDelivers(t *testing.T) {
 	}
 	var in inbound
 	old, late, newest := newConn(), newConn(), newConn()
-	if !in.adopt(old, 1) || !in.adopt(newest, 3) || in.adopt(late, 2) {
+	if !in.replace(old, 1) || !in.replace(newest, 3) || in.replace(late, 2) {
 		t.Error("want connections adopted in the order of their accepting")
 	}
 	if nothing := func() {}; in.deliver(old, nothing) || in.deliver(late, nothing) || !in.deliver(newest, nothing) {

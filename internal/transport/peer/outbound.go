@@ -20,7 +20,7 @@ const maxHangUps = 5
 
 var errTurnedAway = fmt.Errorf("%w: it hangs up at once, and its log says why; this node may have been removed, or not yet added", errRefused)
 
-// The pauses before dialling again, after a mishap and after a refusal.
+// The back-off before dialling again, after a network error and after a refusal.
 const (
 	retryAfter        = 50 * time.Millisecond
 	retryRefusedAfter = time.Second
@@ -50,8 +50,8 @@ func (o *outbound) maintain() {
 		}
 		m.running.Go(s.write)
 		m.running.Go(s.readAcks)
-		m.running.Go(s.watch)
-		m.running.Go(func() { m.followTrust(s, issuer) })
+		m.running.Go(s.heartbeat)
+		m.running.Go(func() { m.redialOnRotation(s, issuer) })
 		opened := time.Now()
 		o.await(s)
 		if hangUps++; time.Since(opened) > retryRefusedAfter {
@@ -67,19 +67,19 @@ func (o *outbound) maintain() {
 
 // await returns when s needs replacing, or is no longer wanted.
 func (o *outbound) await(s *stream) {
-	o.note("connected to a peer")
+	o.logState("connected to a peer")
 	select {
 	case <-s.stale:
-		o.note("a peer went silent or restarted, or an authority changed; dialling again")
+		o.logState("a peer went silent or restarted, or an authority changed; dialling again")
 	case <-s.closed:
-		o.note("lost the connection to a peer; dialling again")
+		o.logState("lost the connection to a peer; dialling again")
 		pause.For(o.mesh.ctx, retryAfter)
 	case <-o.ctx.Done():
 	}
 }
 
-// note logs for one channel only, since all three nearly always share a fate.
-func (o *outbound) note(message string) {
+// logState logs for one channel only, since all three nearly always fail together.
+func (o *outbound) logState(message string) {
 	if o.channel == Control {
 		o.mesh.opts.Log.Info(message, "peer", o.to)
 	}
@@ -90,12 +90,12 @@ func (o *outbound) backOff(err error) {
 		pause.For(o.mesh.ctx, retryAfter)
 		return
 	}
-	o.mesh.complain("cannot talk to a peer", o.to.String(), err)
+	o.mesh.warn("cannot talk to a peer", o.to.String(), err)
 	pause.For(o.mesh.ctx, retryRefusedAfter)
 }
 
-// sawBoot is told whenever the peer dials us. A connection to an earlier boot
-// leads nowhere, so there is no need to wait for its silence.
+// sawBoot is called whenever the peer dials us. If it has restarted, our connection
+// to it is dead, and is replaced without waiting for missed heartbeats.
 func (o *outbound) sawBoot(boot topology.Boot) {
 	if s := o.current.Load(); s != nil && s.boot != boot {
 		signal(s.stale)
@@ -114,7 +114,7 @@ func (o *outbound) open() (*stream, error) {
 	credentials.ServerName = m.opts.Config.CertificateName(o.to)
 	credentials.NextProtos = []string{m.opts.Credentials.Hint()}
 	c := newConn(tcp, tcp, tls.Client, credentials)
-	theirs, err := m.greet(c, o.channel)
+	theirs, err := m.exchangeHellos(c, o.channel)
 	if err != nil {
 		c.Close()
 		return nil, err
@@ -149,7 +149,7 @@ func (o *outbound) attempt(ctx context.Context, connected chan<- net.Conn) {
 	tcp, err := socket.Dial(ctx, o.address)
 	if err != nil {
 		if !errors.Is(err, context.Canceled) {
-			o.mesh.complain("cannot reach a peer; still trying", o.to.String(), err)
+			o.mesh.warn("cannot reach a peer; still trying", o.to.String(), err)
 		}
 		return
 	}

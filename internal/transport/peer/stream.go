@@ -13,11 +13,11 @@ import (
 // one of any size fits an empty queue.
 var maxQueued = [channels]int{Control: 1 << 20, Live: 16 << 20, Bulk: 16 << 20}
 
-// maxSpare bounds a buffer that is kept for reuse once a burst is over.
-const maxSpare = 2 << 20
+// maxRetainedBuffer bounds a buffer that is kept for reuse once a burst is over.
+const maxRetainedBuffer = 2 << 20
 
-// stream is one outbound connection and the frames queued for it. They die
-// with it, which is what keeps an old frame from following a newer one.
+// stream is one outbound connection and the frames queued for it. The queue is dropped
+// with the connection, so an old frame never arrives after a newer one.
 type stream struct {
 	conn  *conn
 	boot  topology.Boot // Of the peer.
@@ -82,21 +82,21 @@ func (s *stream) write() {
 		if s.conn.send(batch) != nil {
 			return
 		}
-		if cap(batch) > maxSpare && len(batch) < cap(batch)/8 {
+		if cap(batch) > maxRetainedBuffer && len(batch) < cap(batch)/8 {
 			batch = nil
 		}
 	}
 }
 
-// readAcks reads for the sake of batcher.heard, and to notice a close at once.
+// readAcks discards the peer's heartbeats. Reading sets bufferedConn.heard, and notices a close at once.
 func (s *stream) readAcks() {
 	defer s.close()
 	io.Copy(io.Discard, s.conn)
 }
 
-// watch pings the peer, and reports when it has stopped acknowledging.
-func (s *stream) watch() {
-	ticker := time.NewTicker(beat)
+// heartbeat pings the peer, and reports when it has stopped acknowledging.
+func (s *stream) heartbeat() {
+	ticker := time.NewTicker(heartbeatEvery)
 	defer ticker.Stop()
 	for silent := 0; ; {
 		select {
@@ -105,9 +105,9 @@ func (s *stream) watch() {
 			return
 		}
 		s.enqueue(frame{kind: ping})
-		if s.conn.under.heard.Swap(false) {
+		if s.conn.raw.heard.Swap(false) {
 			silent = 0
-		} else if silent++; silent == silentBeats {
+		} else if silent++; silent == maxMissedHeartbeats {
 			signal(s.stale)
 		}
 	}

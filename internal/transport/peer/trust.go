@@ -5,19 +5,19 @@ import (
 	"time"
 )
 
-// TLS judges a certificate once, and a connection can last for years. So both ends
-// look again at every beat, and dropping an authority cuts off whoever depends on it.
+// TLS verifies a certificate once, and a connection can last for years. So both ends
+// check again at every heartbeat: dropping an authority disconnects the nodes that it signed.
 
 // trusts reports whether the other end's certificate would still be accepted.
 func (m *Mesh) trusts(c *conn) bool { return m.opts.Credentials.Trusts(c.ConnectionState()) }
 
-// followTrust has a stream replaced, while it still works, once either end of it
-// depends on an authority that is on its way out. issuer signed our certificate
-// when it was dialled. A mere renewal replaces nothing.
-func (m *Mesh) followTrust(s *stream, issuer *x509.Certificate) {
-	ticker := time.NewTicker(beat)
+// redialOnRotation has a stream replaced, while it still works, once the certificate at
+// either end comes from an authority that is being rotated out. issuer signed our
+// certificate when the stream was dialled. A renewal under the same authority changes nothing.
+func (m *Mesh) redialOnRotation(s *stream, issuer *x509.Certificate) {
+	ticker := time.NewTicker(heartbeatEvery)
 	defer ticker.Stop()
-	for distrusted := 0; distrusted < silentBeats; {
+	for distrusted := 0; distrusted < maxMissedHeartbeats; {
 		select {
 		case <-ticker.C:
 		case <-s.closed:

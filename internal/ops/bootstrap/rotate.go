@@ -15,9 +15,9 @@ import (
 	"github.com/kestrel-odds/homeward/internal/transport/credentials"
 )
 
-// An authority is replaced in three steps, so that at no moment does a node show a
-// certificate that another does not trust. Each step changes only files in dir, may
-// be repeated, and must reach every node before the next begins.
+// An authority is rotated in three steps, so that no node ever shows a certificate
+// that another does not trust. Each step changes only files in dir, may be repeated,
+// and must reach every node before the next begins.
 
 // nextKeyFile holds the new authority's key between the first step and the second.
 const nextKeyFile = "next-ca.key"
@@ -65,7 +65,7 @@ func SwitchAuthority(dir string, c *config.Config) error {
 	return nil
 }
 
-// DropAuthority leaves only the authority that signs trusted.
+// DropAuthority stops trusting the old authority.
 func DropAuthority(dir string, c *config.Config) error {
 	signer, _, err := loadAuthority(dir, CAKeyFile)
 	if err != nil {
@@ -77,8 +77,8 @@ func DropAuthority(dir string, c *config.Config) error {
 	return trust(dir, c, signer.certificate)
 }
 
-// trust puts a bundle wherever dir has one. Its own goes first, since that is what
-// a repeated step goes by.
+// trust writes a bundle of authorities to every ca.crt under dir. It writes dir's own
+// first, because a step that is repeated after a crash starts from that file.
 func trust(dir string, c *config.Config, bundle ...*x509.Certificate) error {
 	if err := saveCertificates(filepath.Join(dir, credentials.CAFile), bundle...); err != nil {
 		return err

@@ -11,9 +11,9 @@ import (
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
-// Enlist gives a new node its credentials, and its place in the files that Create
+// AddNode gives a new node its credentials, and its place in the files that Create
 // left in dir. It gets no disk: only a founder may start with one.
-func Enlist(dir string, c *config.Config, n config.Node) error {
+func AddNode(dir string, c *config.Config, n config.Node) error {
 	n.DataDir, n.Credentials = folders(dir, n.ID)
 	c.Founders, c.Nodes = c.FounderIDs(), append(c.Nodes, n)
 	if err := c.Validate(); err != nil {
@@ -25,8 +25,8 @@ func Enlist(dir string, c *config.Config, n config.Node) error {
 	return saveNodes(dir, c)
 }
 
-// Delist takes a node that has been removed out of the files in dir.
-func Delist(dir string, c *config.Config, id topology.NodeID) error {
+// RemoveNode takes a node that has been removed out of the files in dir.
+func RemoveNode(dir string, c *config.Config, id topology.NodeID) error {
 	c.Founders = c.FounderIDs()
 	c.Nodes = slices.DeleteFunc(c.Nodes, func(n config.Node) bool { return n.ID == id })
 	return saveNodes(dir, c)

@@ -1,0 +1,205 @@
+package client
+
+import (
+	"container/list"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A failed attempt is repeated after the node's hint plus a random wait,
+	// whose range doubles with each failure between these bounds.
+	minBackoff = 10 * time.Millisecond
+	maxBackoff = 320 * time.Millisecond
+	// A node answers every request within a few seconds, so an attempt that is
+	// older than attemptTimeout has been lost.
+	attemptTimeout = 10 * time.Second
+	// Creating thousands of markets is slow even when all is well.
+	creationHedgeAfter = 2 * time.Second
+)
+
+// pendingCall is a call that has no result yet.
+//
+// It has one leg for each region, and a leg carries at most one attempt. So a slow
+// shard gets at most two copies of a request, however long it holds them. Until the
+// call finishes its timer is always set, and runs advance to hedge, retry or give up.
+type pendingCall struct {
+	Call
+	client   *Client
+	deadline instant
+	finished atomic.Bool
+	hedge    atomic.Uint32 // The number of the latest attempt that was a hedge, if any.
+
+	mu       sync.Mutex
+	legs     [2]uint32 // The number of the attempt in each region, or zero.
+	next     region    // The leg to try first.
+	attempts uint32
+	lastSent instant
+	failures int     // Failed attempts, and tries that found no node or no budget.
+	resend   bool    // The next attempt follows an error, and so needs budget.
+	cause    error   // The latest failure.
+	timerAt  instant // When the timer is due.
+	timer    *time.Timer
+	// element is its place in the list of unfinished calls.
+	element *list.Element
+}
+
+func startCall(c *Client, call Call, via region) *pendingCall {
+	now := c.timers.now()
+	p := &pendingCall{Call: call, client: c, next: via, deadline: now + instant(c.options.Patience)}
+	if !call.Deadline.IsZero() {
+		p.deadline = c.timers.instantOf(call.Deadline)
+	}
+	p.step(func() error { return p.advance(now) })
+	return p
+}
+
+// step makes one change to an unfinished call, and gives up if that fails.
+func (p *pendingCall) step(change func() error) {
+	var err error
+	p.mu.Lock()
+	if !p.finished.Load() {
+		err = change()
+	}
+	p.mu.Unlock()
+	if err != nil {
+		p.giveUp(err)
+	}
+}
+
+// advance makes the next attempt, if a leg is free for one, and sets the timer.
+func (p *pendingCall) advance(now instant) error {
+	if now >= p.deadline {
+		return context.DeadlineExceeded
+	}
+	if now >= p.lastSent+instant(attemptTimeout) {
+		p.legs = [2]uint32{}
+	}
+	if p.legs[north] != 0 && p.legs[south] != 0 {
+		return p.setTimer(p.lastSent + instant(attemptTimeout))
+	}
+	hedgeAfter := p.hedgeAfter()
+	hedging := !p.resend && p.legs != [2]uint32{}
+	if hedging && now < p.lastSent+wastefulHedgeDelay*hedgeAfter && p.hedgeIsFutile() {
+		return p.setTimer(now + hedgeAfter)
+	}
+	if p.resend && !p.client.budget.withdraw() {
+		return p.setTimer(now + p.backoff())
+	}
+	p.resend = false
+	if !p.send(p.next) && !p.send(p.next.other()) {
+		return p.setTimer(now + p.backoff())
+	}
+	if hedging {
+		p.hedge.Store(p.attempts)
+	}
+	p.lastSent = now
+	return p.setTimer(now + hedgeAfter)
+}
+
+// hedgeIsFutile reports whether most recent hedges have lost their race, or this one
+// would go to a saturated node, where it would only lengthen the queue.
+func (p *pendingCall) hedgeIsFutile() bool {
+	if p.client.waste.excessive() {
+		return true
+	}
+	e := p.client.router.pick(p.next, p.Request.key().Market)
+	return e != nil && e.saturated()
+}
+
+func (p *pendingCall) hedgeAfter() instant {
+	if _, slow := p.Request.(creation); slow {
+		return instant(creationHedgeAfter)
+	}
+	return instant(p.client.options.HedgeAfter)
+}
+
+// send starts an attempt in a region, unless one is there or no node can take it.
+func (p *pendingCall) send(leg region) bool {
+	if p.legs[leg] != 0 {
+		return false
+	}
+	e := p.client.router.pick(leg, p.Request.key().Market)
+	if e == nil {
+		return false
+	}
+	// Tell the observer first, or it could see the answer before it sees the sending.
+	if p.Observer != nil && p.attempts == 0 {
+		p.Observer.Sent()
+	}
+	p.attempts++
+	if !e.session.Load().enqueue(attempt{p, leg, p.attempts}) {
+		return false
+	}
+	p.legs[leg], p.next = p.attempts, leg.other()
+	return true
+}
+
+func (p *pendingCall) backoff() instant {
+	limit := min(minBackoff<<min(p.failures, 8), maxBackoff)
+	p.failures++
+	return instant(limit/2 + rand.N(limit/2))
+}
+
+func (p *pendingCall) setTimer(at instant) error {
+	p.timerAt = min(at, p.deadline)
+	return p.client.timers.set(p)
+}
+
+// onTimer is called by the timer, which may have been set again meanwhile.
+func (p *pendingCall) onTimer(now instant) {
+	p.step(func() error {
+		if now < p.timerAt {
+			return nil
+		}
+		return p.advance(now)
+	})
+}
+
+// deny ends a call whose token was refused. If there were other attempts, a write is
+// in doubt: one may have been accepted earlier, or by a node that still takes the token.
+func (p *pendingCall) deny(err error) {
+	p.mu.Lock()
+	if p.attempts > 1 && writes(p.Request) {
+		err = &InDoubtError{Key: p.Request.key(), Cause: err}
+	}
+	// Finish under the lock, so that no hedge is sent after the attempts were counted.
+	first := p.finished.CompareAndSwap(false, true)
+	p.mu.Unlock()
+	if first {
+		p.deliver(Result{Err: err})
+	}
+}
+
+// giveUp ends a call that has no final answer.
+func (p *pendingCall) giveUp(reason error) {
+	p.mu.Lock()
+	cause := p.cause
+	p.mu.Unlock()
+	if cause == nil {
+		cause = p.client.router.failure()
+	}
+	if cause != nil {
+		reason = fmt.Errorf("%w; last error: %w", reason, cause)
+	}
+	if writes(p.Request) {
+		reason = &InDoubtError{Key: p.Request.key(), Cause: reason}
+	}
+	p.finish(Result{Err: reason})
+}
+
+func (p *pendingCall) finish(r Result) {
+	if p.finished.CompareAndSwap(false, true) {
+		p.deliver(r)
+	}
+}
+
+func (p *pendingCall) deliver(r Result) {
+	p.client.timers.stop(p)
+	p.client.inFlight.Add(-1)
+	p.Done(r)
+}
