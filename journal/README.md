@@ -16,6 +16,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [Hostile clients](hostile-clients.md): every byte that a client holds is charged to its token, which may hold only as much as it leaves free.
 - [Floods on the peer port](peer-port-floods.md): stalled handshakes are evicted, and never make a peer wait for room.
 - [The feed, and backups made from it](feed-and-backup.md): a cursor into every log, and what its readers cost the bettors.
+- [The SDK as a module](sdk-module.md), with none of the server's dependencies and none of the load's transports.
 - [The console](console.md): how one node sees the whole cluster while part of it is dead, and says when it cannot.
 
 **Whether it keeps those promises**
@@ -41,6 +42,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [The API's cost](cost-of-the-api.md), [calls that travel alone](calls-that-travel-alone.md), [the client under
   stress](client-under-stress.md) and [links between nodes](links-between-nodes.md).
 - [The HTTP shortcut](http-shortcut.md) saved 1 ms, recorded bets that it should have refused, and is gone.
+- [The timer wheel and the protobuf shortcut](timer-wheel-and-protobuf-shortcut.md) gained nothing that a user would notice, and are gone.
 - [Speed on separate machines](speed-on-separate-machines.md).
 
 ## What is still weak or unproven

@@ -14,7 +14,7 @@ shard that is moving, and send 600,000 bets a second for `homeward load`.
   never reset the old ones. The old ones are kept if they speak first, so the audit still
   sees what a paused owner says on waking.
 - **Alarms sit in a wheel of 1 ms slots and are never cancelled.** Nearly all are hedges that
-  will not be needed.
+  will not be needed. The wheel has since been [timed and deleted](timer-wheel-and-protobuf-shortcut.md).
 
 The tests run real gateways on `testing/synctest`'s clock, so they check these times exactly.
 One of them showed that a bet stranded on a dead node was passed at once to that node's
