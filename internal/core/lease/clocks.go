@@ -12,9 +12,9 @@ import (
 // delay of the message that compared them.
 const ClockTolerance = 250 * time.Millisecond
 
-// WallClock is what is known of one node's wall clock: that it is ahead of our
-// monotonic clock by Offset, or by up to Delay more. Anchoring it to the monotonic
-// clock means that a jump of our own wall clock shows at once, with no new message.
+// WallClock is what is known of one node's wall clock: it is ahead of our monotonic clock by
+// between Offset and Offset+Delay. Because it is measured against the monotonic clock, a jump
+// of our own wall clock shows at once, with no new message.
 type WallClock struct {
 	Node   topology.NodeID
 	Offset time.Duration
@@ -33,8 +33,9 @@ func (c WallClock) agrees(other WallClock) bool {
 // WallClocks holds at most one reading for each node.
 type WallClocks []WallClock
 
-// Agreed reports whether a majority of the voters agrees with a node's clock. Only
-// such a clock may judge a deadline, because the verdict is a record and never changes.
+// Agreed reports whether a majority of the voters agrees with a node's clock. Only such a
+// clock may judge notAfter. Otherwise an owner whose clock was an hour fast would reject
+// timely bets as too late, and a rejection is final.
 func (cs WallClocks) Agreed(members quorum.Members, node topology.NodeID) bool {
 	c, ok := cs.of(node)
 	return ok && members.Majority(func(n topology.NodeID) bool {
@@ -49,8 +50,9 @@ func (cs WallClocks) Outvoted(members quorum.Members, node topology.NodeID) bool
 	return !cs.Agreed(members, node) && slices.ContainsFunc(cs, func(c WallClock) bool { return cs.Agreed(members, c.Node) })
 }
 
-// Median returns the middle clock's time since 1970. Of two it takes the earlier: a
-// market's timestamps never decrease, so one that is too late would stay for good.
+// Median returns the middle clock's time since 1970. Of two middle ones it takes the earlier:
+// a market's timestamps never decrease, so one from the future would be repeated on every
+// later record.
 func (cs WallClocks) Median(now Instant) time.Duration {
 	offsets := make([]time.Duration, len(cs))
 	for i, c := range cs {

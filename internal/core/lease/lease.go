@@ -9,8 +9,8 @@
 // about 10% of each other. No answer to a client rests on it: a clock that
 // freezes or jumps can only cost time.
 //
-// The package is pure. Nothing in it survives a crash, which is why a voter
-// starts each boot under a promise to nobody.
+// The package is pure, and nothing in it survives a crash. So for one lease after it boots, a
+// voter votes for nobody: see AtBoot.
 package lease
 
 import (
@@ -37,7 +37,7 @@ type Renewal struct {
 	SentAt Instant
 }
 
-// Lease is an owner's side of the bargain, for one epoch.
+// Lease tracks, for the owner of one epoch, which renewals the voters have accepted.
 type Lease struct {
 	owner     topology.NodeID
 	length    time.Duration

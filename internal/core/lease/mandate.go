@@ -11,14 +11,15 @@ import (
 // node cannot tell by itself that its disk is old, so every boot starts Suspect.
 type Trust uint8
 
-// The steps from a restart back to full standing.
+// The steps from a restart to voting again.
 const (
 	// Suspect may have forgotten a vote or an acknowledgement. It gives neither.
 	Suspect Trust = iota
-	// Admitted knows that the others have moved past anything it forgot. It
-	// follows an owner, but its log may still be too short to judge a candidate.
+	// Admitted has been told of an entry that vouches for its boot, so nothing that it forgot
+	// can matter. It follows an owner, but does not vote: its log may still be so short that it
+	// would accept a candidate that lacks committed entries.
 	Admitted
-	// Vouched has synced the entry that admitted it.
+	// Vouched has synced the entry that vouches for its boot, and votes.
 	Vouched
 )
 
@@ -29,14 +30,14 @@ type Voter struct {
 	Memory Memory
 }
 
-// Memory is what a replica knows of its own data, since it was last vouched for.
+// Memory says whether a replica is known to have lost data since it was last vouched for.
 type Memory uint8
 
-// The kinds of memory, from the best.
+// The kinds of memory, best first.
 const (
 	Intact Memory = iota // As far as it can tell.
-	// Old has been told by a peer that its disk was rolled back. It is no worse than
-	// a replica that has not been told.
+	// Old has been told by a peer that its disk was rolled back. It may still vote in a
+	// unanimous election, as it would have if nobody had noticed.
 	Old
 	// Lost was found empty or damaged, or has retired.
 	Lost
@@ -53,16 +54,16 @@ const (
 	NoMandate Mandate = iota
 	// Recovery is what an operator permits: see Permission.
 	Recovery
-	// Unanimous needs every voter, and nobody's word for any of them, but none may have
-	// lost its data. Old disks lie in one site at most, so every past majority still
-	// includes a good one.
+	// Unanimous needs every voter's vote. None has to be vouched for, so it works after all have
+	// restarted, but none may have lost its data. Rolled-back disks are assumed to lie in one
+	// site at most, so every past majority still includes a good disk.
 	Unanimous
 	// Majority needs a majority of voters that are vouched for.
 	Majority
 )
 
-// Permission is an operator's word that some nodes are lost, and that the others are
-// still the cluster's. The zero value permits nothing.
+// Permission is an operator's statement, by homeward recover, that some nodes are lost for
+// good, and that the others are still the cluster's members. The zero value permits nothing.
 type Permission struct {
 	Without []topology.NodeID
 	// AcceptLoss allows an election even if a majority of the voters is dead or has lost
@@ -83,7 +84,7 @@ func (p Permission) Given() bool { return len(p.Without) > 0 }
 // GivesUp reports whether an election need not wait for a node.
 func (p Permission) GivesUp(n topology.NodeID) bool { return slices.Contains(p.Without, n) }
 
-// Electorate is who must vote.
+// Electorate is a shard's voters, and any permission to do without some of them.
 type Electorate struct {
 	Members quorum.Members
 	Permission
@@ -99,9 +100,10 @@ func (e Electorate) Tally(candidate topology.NodeID, votes []Voter) Mandate {
 	voted := votedAnd(func(Voter) bool { return true })
 	vouched := votedAnd(func(v Voter) bool { return v.Trust == Vouched })
 	intact := votedAnd(func(v Voter) bool { return !v.Amnesiac() })
-	// A replica that has lost its data may have been the only one present to know that
-	// these voters were replaced long ago. If it counted, former voters on an empty
-	// disk, a stale one and an old one could start a second ledger.
+	// A replica that has lost its data cannot be part of a unanimous election. It may have been
+	// the only one of these voters to know that all were replaced long ago. If it counted, three
+	// former voters (one wiped, one that missed the change, and one rolled back) could elect an
+	// owner beside the real one, and start a second ledger.
 	notLost := votedAnd(func(v Voter) bool { return v.Memory != Lost })
 	var old topology.Sites
 	for _, v := range votes {

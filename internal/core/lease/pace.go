@@ -6,19 +6,19 @@ import "time"
 // off. It is far beyond drift, so that uneven delays seldom trip it.
 const paceRatio = 3
 
-// Pace compares this node's clock with one peer's.
+// Pace compares the rate of this node's monotonic clock with one peer's.
 //
-// A replica whose clock races or has stopped follows perfectly well, and cannot
-// keep a lease: it gives each up at once, or never renews. Setbacks cannot hold
-// it back, since it would time its own rest.
+// A replica whose clock races or has stopped is a good follower, but cannot keep a lease: it
+// gives each one up at once, or never renews. The back-off of Setbacks does not stop it from
+// standing again, since it would time that on the same bad clock.
 type Pace struct {
 	started      bool
 	theirs, ours Instant
 	off          bool
 }
 
-// Compare takes the time on a message from the peer, and the time at which it
-// arrived. It judges afresh whenever either clock has gone on by span.
+// Compare takes the sender's time on a message from the peer, and our time when it arrived. It
+// compares the rates again whenever either clock has advanced by span.
 func (p *Pace) Compare(theirs, ours Instant, span time.Duration) {
 	a, b := theirs.Since(p.theirs), ours.Since(p.ours)
 	if !p.started || max(a, b) >= span {

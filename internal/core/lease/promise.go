@@ -6,22 +6,23 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 )
 
-// Promise is a voter's side of the bargain: until it runs out, the voter will
-// neither stand nor vote for anyone but the holder.
+// Promise is what a voter gives in accepting a renewal or casting a vote: until it runs out,
+// the voter will neither stand nor vote for anyone but the holder.
 type Promise struct {
 	Holder topology.NodeID
-	Boot   topology.Boot // The holder's. A late message from an earlier boot cannot speak for this one.
+	Boot   topology.Boot // The holder's boot. A late message from an earlier one cannot waive the promise.
 	Epoch  topology.Epoch
 	Until  Instant
 }
 
-// AtBoot is the promise that a voter starts with. It may have made one just
-// before it crashed, and cannot know to whom.
+// AtBoot is the promise that a voter starts with, which binds it against every candidate. It
+// may have made a promise just before it crashed, and to vote at once could elect a second
+// owner while the first one's lease holds.
 func AtBoot(now Instant, length time.Duration) Promise { return Promise{Until: now.Add(length)} }
 
-// Binds reports whether the promise forbids helping candidate. It does not bind
-// against its own holder. Otherwise a node that turned up with a higher epoch
-// would cost a healthy owner a whole lease of silence.
+// Binds reports whether the promise forbids voting for candidate. It never forbids voting for
+// its own holder. Otherwise a healthy owner that had to stand again, because some node turned
+// up with a higher epoch, would wait a whole lease for its votes.
 func (p Promise) Binds(now Instant, candidate topology.NodeID) bool {
 	return now < p.Until && candidate != p.Holder
 }
@@ -31,10 +32,10 @@ func (p Promise) BindsBoot(now Instant, candidate topology.NodeID, boot topology
 	return p.Binds(now, candidate) || now < p.Until && boot != p.Boot
 }
 
-// WaivedBy reports whether the promise is void, now that a node has said which
-// epoch it is in and whether it claims that epoch. A boot claims an epoch at
-// most once, so a holder that has let go has let go for good. This is the old
-// owner's consent in a planned handover.
+// WaivedBy reports whether the holder has freed the voter from its promise, by reporting that
+// it is in a later epoch or no longer claims this one. A boot claims an epoch at most once, so
+// the holder cannot take it back. This is why a planned handover need not wait for the lease
+// to run out.
 func (p Promise) WaivedBy(node topology.NodeID, boot topology.Boot, epoch topology.Epoch, claims bool) bool {
 	return node == p.Holder && boot == p.Boot && (epoch > p.Epoch || epoch == p.Epoch && !claims)
 }

@@ -11,13 +11,13 @@ func TestOnlyARepeatedSetbackBringsRest(t *testing.T) {
 	if s.Add(now); s.Resting(now) {
 		t.Error("it rests after its first setback")
 	}
-	now = now.Add(setbackMemory)
+	now = now.Add(setbackWindow)
 	if s.Add(now); s.Resting(now) {
 		t.Error("it rests because of a setback that should be forgotten")
 	}
 	now = now.Add(time.Second)
-	if s.Add(now); !s.Resting(now) || s.Resting(now.Add(restTime)) {
-		t.Errorf("it should rest for %v", restTime)
+	if s.Add(now); !s.Resting(now) || s.Resting(now.Add(backOffTime)) {
+		t.Errorf("it should rest for %v", backOffTime)
 	}
 }
 

@@ -12,30 +12,33 @@ type LogEnd struct {
 	Epoch topology.Epoch
 }
 
-// Covers reports whether a log that ends at e may replace one that ends at other.
+// Covers reports whether a log that ends at e is at least as up to date, in Raft's sense, as
+// one that ends at other.
 func (e LogEnd) Covers(other LogEnd) bool {
 	return e.Epoch > other.Epoch || e.Epoch == other.Epoch && e.Index >= other.Index
 }
 
-// Standing is what a replica tells the others about its prospects.
+// Standing is what a replica reports about itself, so that all can work out who should be the
+// next owner.
 type Standing struct {
 	Voter
 	End     LogEnd
-	Promise Promise           // On the clock of whoever holds this value.
+	Promise Promise           // Until is on the local clock, not the reporting replica's.
 	Hears   []topology.NodeID // The replicas that it has heard lately.
 	Stalled bool              // Its disk has stopped finishing writes.
 	Behind  bool              // Its ledger is far behind the log.
-	Resting bool              // See Setbacks.
+	Resting bool              // It should own the shard only if nobody else can. See Setbacks.
 }
 
 // CanServe reports whether the replica could take bets soon after winning.
 func (s Standing) CanServe() bool { return s.Node.Site().IsRegion() && !s.Stalled && !s.Behind }
 
-// Poll is one replica's picture of those that it hears, itself included.
+// Poll holds the latest standings of the replicas that one replica hears, its own included. It
+// does the job of Raft's pre-vote.
 //
-// Replicas compare notes while they wait for their promises to run out. By then
-// each knows who can win, so normally one stands, once, and an epoch is never
-// spent on a hopeless bid. A wrong picture costs time, never safety: votes decide.
+// Replicas exchange reports while they wait for their promises to run out. By then each knows
+// who can win, so normally one stands, once, and no epoch is spent on a hopeless campaign. A
+// stale poll can delay an election, but cannot make it unsafe: only votes elect.
 type Poll struct {
 	Electorate
 	Now       Instant
@@ -48,8 +51,9 @@ func (p Poll) Prospect(c Standing) Mandate {
 	mandate := p.tally(c, func(v Standing) bool {
 		return inTouch(c, v) && c.End.Covers(v.End) && !v.Promise.Binds(p.Now, c.Node)
 	})
-	// The witness leads only to pass its log on, or to vouch for everyone. Until it
-	// has, the others may not even know of each other as members.
+	// The witness cannot take bets, so it stands only if a replica in a region could take over
+	// from it. A unanimous election is the exception: the others may not even know of each other
+	// as members until they have the witness's log.
 	if !c.Node.Site().IsRegion() && mandate != Unanimous && !p.hasSuccessor() {
 		return NoMandate
 	}
@@ -111,7 +115,8 @@ func (p Poll) tally(c Standing, wouldVote func(Standing) bool) Mandate {
 	return p.Tally(c.Node, votes)
 }
 
-// inTouch needs both directions, or a node behind a one-way cut would stand for ever.
+// inTouch reports whether each of two replicas hears the other. If one direction were enough,
+// a node behind a one-way cut would stand, and lose, for ever.
 func inTouch(a, b Standing) bool {
 	return a.Node == b.Node || slices.Contains(a.Hears, b.Node) && slices.Contains(b.Hears, a.Node)
 }

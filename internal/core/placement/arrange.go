@@ -11,28 +11,28 @@ import (
 // was founded as l and now has the active nodes. An emptied region keeps its
 // copies, but ranks after the other.
 //
-// Moving a replica means copying its whole history, so the founding deal is
-// adjusted rather than dealt again: a newcomer takes its share and nothing else
-// moves. The result depends only on who is active. So when the newcomer goes,
-// each replica returns to the node that still has most of its log.
+// Moving a replica means copying its whole history, so Arrange starts from the founding layout
+// and changes as little as it can: a new node takes its share, and nothing else moves. The
+// result depends only on which nodes are active. So if the new node is drained again, each
+// replica returns to the node that still has most of its log.
 func (l Layout) Arrange(shards []topology.ShardID, active []topology.NodeID, emptied topology.Site) [][]topology.NodeID {
 	table := make([][]topology.NodeID, len(shards))
-	var places []place
+	var slots []slot
 	for i, id := range shards {
 		table[i] = l.Replicas(id)
 		for rank := range table[i] {
-			places = append(places, place{table[i], job{id.Home(), rank}})
+			slots = append(slots, slot{table[i], role{id.Home(), rank}})
 		}
 	}
 	active = slices.Sorted(slices.Values(active))
 	for _, n := range active {
 		if !slices.Contains(l.Nodes, n) {
-			welcome(n, inSite(places, n.Site()))
+			rebalance(n, inSite(slots, n.Site()))
 		}
 	}
-	for _, p := range places {
-		if !slices.Contains(active, p.holder()) {
-			p.refill(active, places)
+	for _, s := range slots {
+		if !slices.Contains(active, s.holder()) {
+			s.refill(active, slots)
 		}
 	}
 	for i, id := range shards {
@@ -43,77 +43,79 @@ func (l Layout) Arrange(shards []topology.ShardID, active []topology.NodeID, emp
 	return table
 }
 
-// place is one voter of one shard.
-type place struct {
+// slot is one position in one shard's list of voters.
+type slot struct {
 	voters []topology.NodeID
-	job
+	role
 }
 
-// job tells places apart by what they cost: owning is more work than following.
-type job struct {
+// role groups the slots that cost the same: for example, those that own North's shards. Owning
+// is more work than following.
+type role struct {
 	home topology.Site
 	rank int
 }
 
-func (p place) holder() topology.NodeID { return p.voters[p.rank] }
+func (s slot) holder() topology.NodeID { return s.voters[s.rank] }
 
-func inSite(places []place, site topology.Site) []place {
-	return those(places, func(p place) bool { return p.holder().Site() == site })
+func inSite(slots []slot, site topology.Site) []slot {
+	return filter(slots, func(s slot) bool { return s.holder().Site() == site })
 }
 
-func doing(places []place, j job) []place {
-	return those(places, func(p place) bool { return p.job == j })
+func withRole(slots []slot, r role) []slot {
+	return filter(slots, func(s slot) bool { return s.role == r })
 }
 
-func those(places []place, keep func(place) bool) []place {
-	return slices.DeleteFunc(slices.Clone(places), func(p place) bool { return !keep(p) })
+func filter(slots []slot, keep func(slot) bool) []slot {
+	return slices.DeleteFunc(slices.Clone(slots), func(s slot) bool { return !keep(s) })
 }
 
-func loads(places []place) map[topology.NodeID]int {
+func loads(slots []slot) map[topology.NodeID]int {
 	load := map[topology.NodeID]int{}
-	for _, p := range places {
-		load[p.holder()]++
+	for _, s := range slots {
+		load[s.holder()]++
 	}
 	return load
 }
 
-// welcome gives a newcomer its share of each job, and then of what that leaves uneven.
-func welcome(newcomer topology.NodeID, places []place) {
-	done := map[job]bool{}
-	for _, p := range places {
-		if !done[p.job] {
-			done[p.job] = true
-			takeShare(newcomer, doing(places, p.job))
+// rebalance gives a new node its share of each role, and then evens out the totals.
+func rebalance(newcomer topology.NodeID, slots []slot) {
+	done := map[role]bool{}
+	for _, s := range slots {
+		if !done[s.role] {
+			done[s.role] = true
+			takeShare(newcomer, withRole(slots, s.role))
 		}
 	}
-	takeShare(newcomer, places)
+	takeShare(newcomer, slots)
 }
 
-// takeShare takes places from whoever has most, for as long as that makes things more even.
-func takeShare(newcomer topology.NodeID, places []place) {
-	for load := loads(places); ; load[newcomer]++ {
-		open := those(places, func(p place) bool {
-			return load[p.holder()] > load[newcomer]+1 && !slices.Contains(p.voters, newcomer)
+// takeShare moves slots to a new node from whichever node has most, for as long as that makes
+// the loads more even.
+func takeShare(newcomer topology.NodeID, slots []slot) {
+	for load := loads(slots); ; load[newcomer]++ {
+		open := filter(slots, func(s slot) bool {
+			return load[s.holder()] > load[newcomer]+1 && !slices.Contains(s.voters, newcomer)
 		})
 		if len(open) == 0 {
 			return
 		}
-		p := slices.MaxFunc(open, func(a, b place) int { return cmp.Compare(load[a.holder()], load[b.holder()]) })
-		load[p.holder()]--
-		p.voters[p.rank] = newcomer
+		s := slices.MaxFunc(open, func(a, b slot) int { return cmp.Compare(load[a.holder()], load[b.holder()]) })
+		load[s.holder()]--
+		s.voters[s.rank] = newcomer
 	}
 }
 
-// refill gives a place to the neighbour of its holder that has least to do.
-func (p place) refill(active []topology.NodeID, places []place) {
+// refill moves a slot from an inactive node to the least loaded active one in the same site.
+func (s slot) refill(active []topology.NodeID, slots []slot) {
 	free := slices.DeleteFunc(slices.Clone(active), func(n topology.NodeID) bool {
-		return n.Site() != p.holder().Site() || slices.Contains(p.voters, n)
+		return n.Site() != s.holder().Site() || slices.Contains(s.voters, n)
 	})
 	if len(free) == 0 {
-		return // Voters never shrink.
+		return // No node can take it. Keep the old one, since a site's voters never shrink.
 	}
-	ofJob, inAll := loads(doing(places, p.job)), loads(places)
-	p.voters[p.rank] = slices.MinFunc(free, func(a, b topology.NodeID) int {
-		return cmp.Or(cmp.Compare(ofJob[a], ofJob[b]), cmp.Compare(inAll[a], inAll[b]))
+	inRole, inAll := loads(withRole(slots, s.role)), loads(slots)
+	s.voters[s.rank] = slices.MinFunc(free, func(a, b topology.NodeID) int {
+		return cmp.Or(cmp.Compare(inRole[a], inRole[b]), cmp.Compare(inAll[a], inAll[b]))
 	})
 }

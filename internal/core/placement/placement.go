@@ -19,23 +19,23 @@ type Layout struct {
 // Replicas lists a shard's voters in the order in which they should own it: the
 // home region's, then the other region's, then the witness's.
 //
-// Shards are dealt round each site's nodes like cards, so each node owns an
-// equal share. The second copies are dealt at varying distances from the first,
-// so a dead node's shards spread over all of its neighbours.
+// Shards go round-robin over each site's nodes, so each node owns an equal share. The second
+// copies lie at varying distances from the first, so a dead node's shards spread over all the
+// other nodes of its site.
 func (l Layout) Replicas(shard topology.ShardID) []topology.NodeID {
 	home, n := shard.Home(), shard.Number()
 	return slices.Concat(
-		l.deal(home, n, l.Copies),
-		l.deal(home.Other(), n, l.Copies),
-		l.deal(topology.Witness, 2*n+int(home), l.Seats),
+		l.pick(home, n, l.Copies),
+		l.pick(home.Other(), n, l.Copies),
+		l.pick(topology.Witness, 2*n+int(home), l.Seats),
 	)
 }
 
-// deal picks count of a site's nodes for the given turn.
-func (l Layout) deal(site topology.Site, turn, count int) []topology.NodeID {
+// pick returns count of a site's nodes for the nth shard of the round-robin.
+func (l Layout) pick(site topology.Site, nth, count int) []topology.NodeID {
 	nodes := slices.DeleteFunc(slices.Clone(l.Nodes), func(n topology.NodeID) bool { return n.Site() != site })
 	slices.Sort(nodes)
-	first, lap := turn%len(nodes), turn/len(nodes)
+	first, lap := nth%len(nodes), nth/len(nodes)
 	others := slices.Concat(nodes[first+1:], nodes[:first])
 	picked := []topology.NodeID{nodes[first]}
 	for i := range count - 1 {

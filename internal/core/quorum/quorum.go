@@ -17,10 +17,10 @@ import (
 // Members are the nodes that keep a shard. The slices are never changed in place.
 type Members struct {
 	Voters []topology.NodeID
-	// Outgoing are the voters from before a swap that is under way. Until it
-	// ends, a majority means a majority of these and one of Voters.
+	// Outgoing are the voters from before a swap that is under way (Raft's joint consensus).
+	// Until it ends, a majority means a majority of these and also a majority of Voters.
 	Outgoing []topology.NodeID
-	// Learners get the log, and count for nothing.
+	// Learners get the log, but do not vote or count towards a majority.
 	Learners []topology.NodeID
 }
 
@@ -58,7 +58,8 @@ func (m Members) Everyone(yes func(topology.NodeID) bool) bool {
 	return !slices.ContainsFunc(m.Voters, no) && !slices.ContainsFunc(m.Outgoing, no)
 }
 
-// Agreed returns the highest value that a majority has reached.
+// Agreed returns the highest value that a majority has reached. If five voters have synced up
+// to 9, 9, 7, 4 and 2, that is 7.
 func Agreed[T cmp.Ordered](m Members, reached func(topology.NodeID) T) T {
 	agreed := agreedBy(m.Voters, reached)
 	if m.Joint() {

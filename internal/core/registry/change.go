@@ -20,8 +20,8 @@ type Change struct {
 	Region topology.Site `json:",omitzero"`
 	Detail string        `json:",omitzero"` // For people.
 
-	// Cluster is set by Note. A cluster restored from a backup inherits the
-	// notes of the old one, and they must not bind it.
+	// Cluster is set by Note. A cluster restored from a backup inherits the old one's notes, and
+	// must ignore them, or it would take on the old nodes and tokens.
 	Cluster string
 }
 
@@ -81,8 +81,8 @@ func EntryOf(rec *ledger.Record) (e Entry, ok bool, err error) {
 	return e, true, nil
 }
 
-// After returns the registry as an entry leaves it. The change was checked
-// before it was written, and is not judged again.
+// After returns a copy of the registry with an entry applied. The change was checked before it
+// was written, and is not checked again.
 func (r *Registry) After(e Entry) *Registry {
 	next := *r
 	next.Stamp, next.Nodes, next.Tokens = e.Stamp, slices.Clone(r.Nodes), slices.Clone(r.Tokens)

@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
 
-// A registry travels whole, so it is kept small.
+// Nodes gossip the whole registry, so it is kept small.
 const maxNodes, maxTokens = 512, 512
 
 // ErrRefused is wrapped by the error for a change that may not be made.
@@ -59,7 +59,8 @@ func (r *Registry) objectToAdding(n Node) string {
 	return ""
 }
 
-// objectToDraining keeps the voters from shrinking.
+// objectToDraining refuses a drain that would leave a site with too few nodes for a shard's
+// voters there.
 func (r *Registry) objectToDraining(id topology.NodeID, shape Shape) string {
 	if r.Node(id).State == Removed {
 		return fmt.Sprintf("the cluster has no node %v", id)

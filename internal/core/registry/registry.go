@@ -1,9 +1,9 @@
 // Package registry is the cluster's record of itself: its nodes, its tokens, and
 // what its operators have done.
 //
-// It needs no consensus of its own. Each change is a note on one reserved market,
-// so it is as durable as a bet and survives the same failures. A Registry is the
-// sum of those notes, and any node may hand a newer one to any other.
+// It needs no consensus of its own. Each change is stored as a note, which is a record on one
+// reserved market, so it is as durable as a bet and survives the same failures. A Registry is
+// the result of applying those notes in order. Nodes gossip it, and keep the newest.
 //
 // No answer about a bet depends on it. It says where shards should be, and a
 // shard's own log says where they are. The package does no I/O.
@@ -38,13 +38,14 @@ type Stamp struct {
 	Position uint64
 }
 
-// Newer goes by the epoch first, because a recovery may lose changes, and others
-// then take their positions.
+// Newer reports whether s is the later stamp. It compares epochs first, because a recovery may
+// lose changes, and new ones then reuse their positions.
 func (s Stamp) Newer(than Stamp) bool {
 	return cmp.Or(cmp.Compare(s.Epoch, than.Epoch), cmp.Compare(s.Position, than.Position)) > 0
 }
 
-// Node is a member of the cluster, or was one. A founder's addresses are only in the configuration.
+// Node is a member of the cluster, or was one. The founding nodes have no addresses here, only
+// in the configuration.
 type Node struct {
 	ID          topology.NodeID
 	URL         string    `json:",omitzero"`

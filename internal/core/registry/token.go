@@ -20,10 +20,11 @@ const Admin = "admin"
 // stay out of the registry, so that whoever runs the machines can always add one.
 const configuredPrefix = "init-"
 
-// Accepted returns every token that is good, given the hashes in the configuration.
+// Accepted returns every valid token, given the hashes in the configuration.
 func (r *Registry) Accepted(configured []string) (tokens []Token) {
 	for _, hash := range configured {
-		// The name follows the hash, so that no edit to the list can undo a revocation.
+		// The name is derived from the hash, so that reordering the configuration's list cannot
+		// undo a revocation.
 		if name := fmt.Sprintf("%s%.8s", configuredPrefix, hash); !slices.Contains(r.Revoked, name) {
 			tokens = append(tokens, Token{Name: name, Role: Admin, Hash: hash})
 		}

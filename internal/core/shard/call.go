@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
 
-// Call is a valid request and the way back to whoever made it.
+// Call is a validated request, with the ticket that says where its answer goes.
 type Call struct {
 	Request ledger.Request
 	Ticket
@@ -16,7 +16,7 @@ type Call struct {
 // Ticket says who gets a call's answer.
 type Ticket struct {
 	Caller Caller
-	Tag    uint64 // Means something only to Caller.
+	Tag    uint64 // Chosen by Caller, to match the answer to its call.
 }
 
 // Caller receives exactly one answer for each of its calls, within seconds.
@@ -43,7 +43,7 @@ type Answer struct {
 	RetryAfter time.Duration
 }
 
-// Code says which case an answer is in.
+// Code is the outcome of a call. A rejected bet is OK, since a rejection is a record too.
 type Code uint8
 
 // The codes. After Unavailable or Overloaded the request's fate is unknown,

@@ -9,7 +9,8 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
 
-// callsPerTake is how many calls leave the queue between two looks at the clock.
+// callsPerTake is how many calls one TakeCalls starts. The node checks its deadline in
+// between.
 const callsPerTake = 8 * ledger.GroupSize
 
 // calls takes each call from its arrival to its answer.
@@ -22,11 +23,10 @@ const callsPerTake = 8 * ledger.GroupSize
 //	                                 ▼
 //	                              answered
 //
-// Any replica takes a write. If its ledger has the key, that record is the answer.
-// Otherwise the call waits here for one, and its request goes to whoever owns the shard,
-// again and again if owners change. Nobody replies to it: the answer is the record, when
-// this replica applies it. So there is one way to be answered, and it cannot show
-// anything that was not released.
+// Any replica takes a write. If its ledger has the key, that record is the answer. Otherwise
+// the call waits here, and its request goes to the shard's owner, and again to each new owner.
+// The owner sends no reply: the call is answered when this replica applies the record. Only
+// released entries are applied, so no answer can show an unreleased record.
 type calls struct {
 	self    topology.NodeID
 	replica callHost
@@ -41,15 +41,15 @@ type calls struct {
 	servedSince      lease.Instant // When the present owner began to take requests.
 	lookups          [ReadPage + 1]lookups
 	ownerReads       fifo.Queue[ownerRead]
-	refusals         []refusal // Yet to be sent.
+	refusals         []refusal // Refusals of forwarded requests, which the next flush sends.
 }
 
 // callHost is what calls needs to know of the rest of the replica.
 type callHost interface {
 	// deciding reports whether decide may be called.
 	deciding() bool
-	// decide makes a record for a request whose key is absent, or says why it cannot just
-	// now. The record is for the replica at from to apply and answer.
+	// decide makes a record for a request whose key is not in the ledger, or says why it cannot
+	// just now. from is the replica at which the call waits.
 	decide(req *ledger.Request, from topology.NodeID) *Refusal
 	// inFlight counts the records that are decided and not yet applied.
 	inFlight() int
@@ -61,20 +61,20 @@ type callHost interface {
 	leadership() (*lease.Lease, uint64)
 	// durableIn names the sites that hold an applied entry, or none if that is not known.
 	durableIn(entry uint64) topology.Sites
-	// reading describes the ledger as it stands, with no market in view.
+	// reading returns a Reading with the ledger's epoch and horizon, and an empty View.
 	reading() *Reading
 	whyWaiting() string
 	send(to topology.NodeID, body Body)
 }
 
-// queued is a call that has been let in.
+// queued is a call that the limiter has admitted.
 type queued struct {
 	Call
 	since lease.Instant
-	// from is zero for a call that this replica answers. Otherwise there is no ticket, and
-	// the call waits at that replica for its record.
+	// from is the replica that forwarded the request, where its call waits. Such a call has no
+	// ticket here. It is zero for a call that this replica answers.
 	from      topology.NodeID
-	confirmed bool // It is an owner read, and may now be answered.
+	confirmed bool // It is an owner read that has finished its wait. See ownerRead.
 }
 
 type refusal struct {
@@ -106,8 +106,8 @@ func (c *calls) submit(call *Call, from topology.NodeID) {
 	}
 }
 
-// take starts on up to callsPerTake of the queue. It goes a group at a time, so that
-// the cache misses of a group's keys overlap.
+// take starts up to callsPerTake queued calls, urgent ones first. It prefetches the keys of a
+// group of calls together, so that their CPU cache misses overlap.
 func (c *calls) take() (taken int) {
 	for taken < callsPerTake && c.queued() > 0 {
 		lane := &c.ordinary
@@ -129,7 +129,8 @@ func (c *calls) take() (taken int) {
 	return taken
 }
 
-// start takes a call as far as memory allows. hash is that of its key, if it is a write.
+// start looks a call up in memory, and acts on the result. hash is that of its key, if it is a
+// write.
 func (c *calls) start(q *queued, hash uint64) {
 	if q.Request.Op == ledger.Read {
 		c.startRead(q)
@@ -148,12 +149,13 @@ type finding struct {
 	err      error
 }
 
-// proceed acts on a finding, which must be as of now.
+// proceed answers a call, or moves it on to its next step. f must reflect every entry applied
+// so far: a stale "absent" would have the key decided twice.
 func (c *calls) proceed(q *queued, hash uint64, f *finding) {
 	switch req := &q.Request; {
 	case mending(f.err):
 		c.refuseMending(q)
-	case f.presence == ledger.Present && q.from != 0: // The call's own replica will apply it too.
+	case f.presence == ledger.Present && q.from != 0: // The forwarding replica will answer when it applies the record.
 	case f.presence == ledger.Present:
 		c.answer(&q.Call, &f.record, f.entry)
 	case req.Op == ledger.Get && !req.Local && !q.confirmed:
@@ -164,7 +166,7 @@ func (c *calls) proceed(q *queued, hash uint64, f *finding) {
 		c.reply(q.Ticket, Answer{Code: NotFound, Detail: "no record has this key yet; to make that final, resolve it"})
 	case q.from != 0:
 		c.limiter.finished++
-		if c.replica.deciding() { // Otherwise the call's own replica will try the next owner.
+		if c.replica.deciding() { // Otherwise the forwarding replica will try the next owner.
 			c.decide(req, q.from)
 		}
 	default:
@@ -193,7 +195,8 @@ func (c *calls) answer(call *Call, record *ledger.Record, entry uint64) {
 	}
 }
 
-// answerer returns what to do with the records of an entry as they are applied.
+// answerer returns the visitor that answers waiting calls as the records of an entry are
+// applied.
 func (c *calls) answerer(entry uint64) ledger.Visitor {
 	if c.waiting.open == 0 {
 		return nil
@@ -209,13 +212,13 @@ func (c *calls) answerer(entry uint64) ledger.Visitor {
 	}
 }
 
-// onServing is for when a new owner starts to take requests.
+// onServing is called when a new owner starts to take requests. Every waiting call goes to it.
 func (c *calls) onServing() {
 	c.waiting.rewind(c.now)
 	c.servedSince = c.now
 }
 
-// dispatch takes the waiting calls to the owner, if there is one and they have not been there.
+// dispatch gives the owner, if there is one, the waiting calls that it has not had yet.
 func (c *calls) dispatch() {
 	if c.replica.deciding() {
 		c.decideWaiting()
@@ -224,8 +227,9 @@ func (c *calls) dispatch() {
 	}
 }
 
-// decideWaiting is for the calls that were waiting when this replica became the owner. Their
-// keys are still absent, or they would have been answered, but a market may have left memory.
+// decideWaiting decides the calls that were waiting when this replica became the owner. Their
+// keys are still absent, or they would have been answered. But a market may have been evicted
+// from memory meanwhile, and must then be read back first.
 func (c *calls) decideWaiting() {
 	for call := c.waiting.next(); call != nil; call = c.waiting.next() {
 		if c.ledger.CanDecide(call.Request.Market) {
@@ -246,7 +250,7 @@ func (c *calls) forwardWaiting(owner topology.NodeID) {
 	}
 }
 
-// flush sends and starts whatever has gathered.
+// flush dispatches waiting calls, starts disk lookups, and sends refusals.
 func (c *calls) flush() {
 	c.dispatch()
 	c.startLookups()
@@ -272,14 +276,16 @@ func (c *calls) tick() {
 		return c.now.Since(max(w.oldest().since, since))
 	}
 	c.limiter.judge(c.now, waited(c.servedSince) > congestedAfter && !w.overtaken() && c.replica.ownerAlive())
-	// An owner that is slow, but working through these calls, would only be made slower.
+	// Calls that have waited long are forwarded again, in case they were lost. But not to an
+	// owner that is slowly working through them: duplicates would only slow it further.
 	crawling := c.limiter.congested && c.limiter.window > 0 && !w.overtaken()
 	if waited(w.rewoundAt) > forwardAgainAfter && !crawling && c.replica.forwardTo() != 0 {
 		w.rewind(c.now)
 	}
 }
 
-// refuse leaves a call undecided, and says so wherever it waits.
+// refuse answers a call as undecided. If it was forwarded, the replica that holds it is sent a
+// Refusal.
 func (c *calls) refuse(q *queued, code Code, why string) {
 	switch q.from {
 	case 0:

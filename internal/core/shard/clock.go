@@ -22,8 +22,9 @@ func (s *Shard) wallClocks(maxAge time.Duration) lease.WallClocks {
 
 func sinceUnixEpoch(t ledger.Micros) time.Duration { return time.Duration(t) * time.Microsecond }
 
-// decisionTime returns the time to put on records, and whether it may also judge
-// their deadlines. If this node's clock is in dispute, it goes by everyone's.
+// decisionTime returns the time to put on records, and whether it may be used to judge
+// notAfter. If no majority agrees with this node's clock, it returns the median of the
+// replicas' clocks, so that one wrong clock cannot stamp records with a wild time.
 func (s *Shard) decisionTime() (now ledger.Micros, agreed bool) {
 	if s.wallClocks(s.cfg.Lease).Agreed(s.members, s.cfg.Self) {
 		return s.now.Wall, true

@@ -20,8 +20,8 @@ type Config struct {
 
 	Lease        time.Duration
 	StandInAfter time.Duration // Zero means never.
-	// Settle is how long a better-placed replica must stay healthy before it
-	// is handed the shard. It keeps a flapping node from taking shards down with it.
+	// Settle is how long a better-placed replica must stay healthy before it is handed the
+	// shard. Otherwise a flapping node would cause a failover each time that it went down.
 	Settle time.Duration
 }
 
@@ -32,7 +32,8 @@ type Time struct {
 }
 
 const (
-	// maxBatchBytes seals a batch early. Looking up a record reads its whole batch.
+	// maxBatchBytes is the size at which a batch is sealed early. It is small because looking up
+	// one record reads its whole batch.
 	maxBatchBytes = 32 << 10
 	// maxApplyBytes bounds the entries applied in one Flush.
 	maxApplyBytes = 64 << 10

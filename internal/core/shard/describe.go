@@ -15,7 +15,7 @@ func (s *Shard) Role() (Role, topology.Epoch) {
 		return Unvouched, s.epoch
 	case s.ledger == nil:
 		return Seat, s.epoch
-	case s.reign != nil && s.reign.draft != nil:
+	case s.leader != nil && s.leader.draft != nil:
 		return Owning, s.epoch
 	case s.behind() || s.stalled():
 		return Behind, s.epoch
@@ -33,7 +33,7 @@ func (s *Shard) Status() Status {
 		Horizon: s.horizon(), Waiting: s.waitingFor(), Amnesiac: s.voter().Amnesiac(),
 	}
 	st.Role, st.Epoch = s.Role()
-	if r := s.reign; r != nil {
+	if r := s.leader; r != nil {
 		st.Owner, st.Lease, st.StandIn = s.cfg.Self, r.lease.Left(s.now.Mono), r.standIn.active
 		st.ClockDisputed = r.draft != nil && !s.wallClocks(s.cfg.Lease).Agreed(s.members, s.cfg.Self)
 		st.Redundant = r.draft != nil && !st.StandIn && s.members.Everyone(s.healthy) && s.members.Everyone(s.knowsMembers)
@@ -59,7 +59,7 @@ func (s *Shard) whyWaiting() string {
 }
 
 func (s *Shard) waitingFor() string {
-	switch r := s.reign; {
+	switch r := s.leader; {
 	case r != nil && s.cfg.StandInAfter == 0 && !s.anyHealthy(s.cfg.Self.Site().Other()):
 		return fmt.Sprintf("waiting for %v, because stand_in_after is never", s.cfg.Self.Site().Other())
 	case r != nil && r.draft == nil:
@@ -87,7 +87,7 @@ func (s *Shard) anyHealthy(site topology.Site) bool {
 // waitingForVotes names the voters that stand between the shard and an election.
 func (s *Shard) waitingForVotes() string {
 	// A follower hears only its owner. The others are not silent until they have been asked.
-	asked := s.now.Mono.Since(s.contentAt) >= s.cfg.silence()
+	asked := s.now.Mono.Since(s.hadOwnerAt) >= s.cfg.silence()
 	var silent, stalled, full, restarted, amnesiac []string
 	for _, n := range s.members.All() {
 		p, st := s.peer(n), s.standing()

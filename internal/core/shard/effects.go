@@ -6,8 +6,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 )
 
-// Effects is the work that shards leave for their driver, which empties it
-// after Flush.
+// Effects is the I/O that a replica asks for. Its node collects and empties it after Flush.
 type Effects struct {
 	// Writes go to disk in order. Each is reported back with one call of Synced.
 	Writes []Write
@@ -19,7 +18,7 @@ type Effects struct {
 	Reads []*Read
 }
 
-// Read is work that waits for the disk, which a replica never does itself.
+// Read is a disk read that runs in the background, so that a replica never blocks on the disk.
 type Read struct {
 	Kind  ReadKind
 	Run   func() // Any goroutine may call it, once.
@@ -27,7 +26,8 @@ type Read struct {
 	then  func()
 }
 
-// ReadKind lets the driver keep one kind of read from waiting behind another.
+// ReadKind lets the node queue each kind of read apart, so that a flood of one does not delay
+// the others.
 type ReadKind uint8
 
 // The kinds of read.
@@ -35,8 +35,8 @@ const (
 	ReadKey     ReadKind = iota // A key on a market that is open or suspended.
 	ReadColdKey                 // A key on any other market.
 	ReadPage                    // A page of a market's records.
-	ReadReplay                  // Old entries, for this replica to apply,
-	ReadCatchUp                 // or to send to one that lags.
+	ReadReplay                  // Old entries, for this replica to apply.
+	ReadCatchUp                 // Old entries, to send to a follower that lags.
 	ReadKinds
 )
 

@@ -9,19 +9,20 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 )
 
-// election makes a replica's decisions in finding the next owner: when to stand, whom to
-// vote for, and whether it has won. It sends and stores nothing: see succession.go.
+// election makes a replica's decisions in finding the next owner: when to stand as a
+// candidate, whom to vote for, and whether it has won. It sends and stores nothing:
+// succession.go does that.
 type election struct {
 	cfg *Config
 
-	able       bool // It could win,
+	able       bool // It has been able to win since ableSince.
 	ableSince  lease.Instant
-	quietUntil lease.Instant // It leaves the field to others until then.
-	campaign   *campaign     // Its own bid.
-	bid        *bid          // Another's, waiting for a promise to run out.
+	quietUntil lease.Instant // It does not stand before then, to give another candidate time.
+	campaign   *campaign     // Its own candidacy, if it is standing.
+	bid        *bid          // Another's request for a vote, held until this replica's promise runs out.
 	setbacks   lease.Setbacks
 
-	permission     lease.Permission // From an operator,
+	permission     lease.Permission // From homeward recover. It lapses at permittedUntil.
 	permittedUntil lease.Instant
 }
 
@@ -40,10 +41,10 @@ type bid struct {
 	at    lease.Instant
 }
 
-// expire ends a campaign in epoch that has taken too long, and a permission that is too old.
+// expire times out the campaign, and an operator's permission.
 func (e *election) expire(now lease.Instant, epoch topology.Epoch) {
 	if e.campaign != nil && now.Since(e.campaign.since) > e.cfg.electionTime() {
-		// Rivals that each think themselves first must not keep in step.
+		// Jitter, so that two candidates that split the vote do not stand together again.
 		jitter := (uint64(e.cfg.Boot) ^ uint64(epoch)*0x9e3779b97f4a7c15) % uint64(turnTime)
 		e.campaign, e.quietUntil = nil, now.Add(time.Duration(jitter))
 		e.setbacks.Add(now)
@@ -53,7 +54,8 @@ func (e *election) expire(now lease.Instant, epoch topology.Epoch) {
 	}
 }
 
-// free reports whether the replica may think of standing.
+// free reports whether the replica may stand: it is not standing already, backing off, or
+// bound by a promise.
 func (e *election) free(now lease.Instant, promise lease.Promise) bool {
 	free := e.campaign == nil && now >= e.quietUntil && !promise.Binds(now, e.cfg.Self)
 	e.able = e.able && free
@@ -61,7 +63,8 @@ func (e *election) free(now lease.Instant, promise lease.Promise) bool {
 }
 
 // turnHasCome reports whether to stand now. The replica's own standing comes first in poll,
-// and able says whether it could win. Each better candidate gets a head start.
+// and able says whether it could win. It waits one turnTime for each better candidate, so that
+// normally only the best stands and the vote is not split.
 func (e *election) turnHasCome(poll lease.Poll, able bool) bool {
 	if !e.able {
 		e.ableSince = poll.Now
@@ -75,12 +78,12 @@ func (e *election) turnHasCome(poll lease.Poll, able bool) bool {
 		if turns > 0 {
 			return false
 		}
-		turns = 1 // If it has just been cut off, it has yet to hear from some of its rivals.
+		turns = 1 // It sees no better candidate, but after a network cut it may not have heard one yet.
 	}
 	return poll.Now.Since(e.ableSince) >= time.Duration(turns)*turnTime
 }
 
-// begin starts a campaign for the mandate that the replica hopes for.
+// begin starts a campaign. hope is the mandate that the replica expects to get.
 func (e *election) begin(now lease.Instant, members quorum.Members, hope lease.Mandate) *campaign {
 	e.campaign, e.able = &campaign{since: now, electorate: lease.Electorate{Members: members}, unanimous: hope != lease.Majority}, false
 	if hope == lease.Recovery {
@@ -89,10 +92,12 @@ func (e *election) begin(now lease.Instant, members quorum.Members, hope lease.M
 	return e.campaign
 }
 
-// count takes a vote in the campaign's epoch. If that wins, it ends the campaign and returns it.
+// count adds a vote to the campaign. If the votes now make a mandate, it ends the campaign and
+// returns it.
 func (e *election) count(from topology.NodeID, v *Vote) (*campaign, lease.Mandate) {
 	c := e.campaign
-	// A vote for an earlier boot was a promise to that boot, and dates from before this campaign.
+	// A vote for an earlier boot of this node does not count. Its promise began before this
+	// campaign did, so it could run out before the lease that the campaign wins.
 	if c == nil || v.For != e.cfg.Boot || slices.ContainsFunc(c.votes, func(v lease.Voter) bool { return v.Node == from }) {
 		return nil, lease.NoMandate
 	}
@@ -105,16 +110,17 @@ func (e *election) count(from topology.NodeID, v *Vote) (*campaign, lease.Mandat
 	return c, mandate
 }
 
-// onReboot is for when any other replica has restarted. An election by everyone is sound
-// because all that the voters forgot is older than the bid. A boot that began since may
-// have forgotten a newer epoch.
+// onReboot is called when another replica has restarted, and abandons a unanimous campaign.
+// Such a campaign counts voters that may have forgotten things, which is safe only if they
+// forgot them before it began. A replica that restarted since may have forgotten a newer
+// epoch.
 func (e *election) onReboot() {
 	if e.campaign != nil && e.campaign.unanimous {
 		e.campaign = nil
 	}
 }
 
-// ballot is what a voter goes by.
+// ballot is the voter's own state, against which it judges a request for its vote.
 type ballot struct {
 	epoch   topology.Epoch
 	trust   lease.Trust
@@ -123,12 +129,12 @@ type ballot struct {
 	promise lease.Promise
 }
 
-// choose returns the waiting bid, once the replica may vote for it. A bid that is refused
-// changes nothing, not even the epoch, so it cannot unseat a healthy owner.
+// choose returns the held request for a vote, once the replica may grant it. A refused request
+// changes nothing, not even the epoch, so a stray candidate cannot unseat a healthy owner.
 func (e *election) choose(now lease.Instant, voter ballot) *bid {
 	b := e.bid
 	switch {
-	case b.epoch <= voter.epoch: // Not even twice for the same node: its disk may have forgotten winning.
+	case b.epoch <= voter.epoch: // One vote an epoch, even for the same node: a rolled-back disk may have forgotten winning it.
 	case now.Since(b.at) > e.cfg.electionTime():
 	case voter.trust != lease.Vouched && !b.Unanimous:
 	case !lease.LogEnd(b.End).Covers(lease.LogEnd(voter.end)):

@@ -6,26 +6,26 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 )
 
-// following is a replica's tie to the owner of the present epoch.
+// following is a follower's state for the present epoch.
 type following struct {
-	owner     topology.NodeID // Zero unless this replica is under a promise to it.
-	serving   bool
-	renewedAt lease.Instant
-	matched   uint64 // This log is known to equal the owner's up to here.
-	near      near
-	legacy    Point // The end of the log that the owner has left to this replica, until that arrives.
+	owner       topology.NodeID // Zero unless this replica is under a promise to it.
+	serving     bool
+	renewedAt   lease.Instant
+	matched     uint64 // This log is known to equal the owner's up to here.
+	near        near
+	handoverEnd Point // If this replica was named heir, the end of the old owner's log. See standAsHeir.
 }
 
 func (f *following) lose() { f.owner, f.serving = 0, false }
 
-// follows reports whether the replica may take orders from the owner of epoch,
+// follows reports whether the replica may accept renewals and entries from the owner of epoch,
 // and if so moves into that epoch.
 func (s *Shard) follows(epoch topology.Epoch) bool {
 	if s.trust == lease.Suspect || epoch < s.epoch {
 		return false
 	}
 	s.adopt(epoch)
-	if s.reign != nil {
+	if s.leader != nil {
 		invariant.Fail("%v has two owners in epoch %d", s.cfg.Shard, epoch)
 	}
 	s.election.campaign = nil
@@ -35,10 +35,10 @@ func (s *Shard) follows(epoch topology.Epoch) bool {
 func (s *Shard) onRenewal(p *peer, epoch topology.Epoch, m *Renewal) {
 	s.renewedUntil = s.now.Mono.Add(s.cfg.Lease)
 	if epoch >= s.epoch {
-		s.admit(m.Admit)
+		s.rejoin(m.Admit)
 	}
 	if !s.follows(epoch) {
-		s.send(p.node, s.report()) // Asks to be vouched for, or shows a deposed owner the new epoch.
+		s.send(p.node, s.report()) // The report asks to be vouched for, or tells a deposed owner of the new epoch.
 		return
 	}
 	s.promise = lease.Promise{Holder: p.node, Boot: p.boot, Epoch: epoch, Until: s.now.Mono.Add(s.cfg.Lease)}
@@ -64,7 +64,7 @@ func (s *Shard) onAppend(p *peer, epoch topology.Epoch, m *Append) {
 	if s.exhausted {
 		return // To the owner this is a lost message, and it will ask again.
 	}
-	s.following.near.learn(m.Cursors) // They say whom to acknowledge these entries to.
+	s.following.near.learn(m.Cursors) // The cursors name the partner that also needs the acknowledgement.
 	prev, entries := m.Prev, m.Entries
 	s.mustAgree(prev)
 	for len(entries) > 0 && entries[0].Index <= s.committed {
@@ -77,18 +77,19 @@ func (s *Shard) onAppend(p *peer, epoch topology.Epoch, m *Append) {
 		s.raft.onAppend(p.node, prev, entries, m.Cursors.Committed)
 	}
 	s.learn(p, m.Cursors)
-	s.inherit()
+	s.standAsHeir()
 }
 
-// mustAgree checks a point of the owner's log against what is committed here.
-// Raft takes that agreement for granted.
+// mustAgree stops the node if the owner's log differs at p from what is committed here. Raft
+// assumes that this never happens, but it can after a recovery that gave this node up. To
+// carry on would mix two histories in one ledger.
 func (s *Shard) mustAgree(p Point) {
 	if p.Index <= s.committed && s.log.knows(p.Index) && !s.log.holds(p) {
 		invariant.Must(ErrDiverged)
 	}
 }
 
-// onReplacing makes way for a newer epoch's entries.
+// onReplacing is called before a newer epoch's entries overwrite those after last.
 func (s *Shard) onReplacing(last uint64) {
 	if last < s.applied() {
 		invariant.Must(ErrDiverged)
@@ -96,7 +97,7 @@ func (s *Shard) onReplacing(last uint64) {
 	s.saving.unsync(last)
 }
 
-// onStored answers an Append, once what it brought is synced.
+// onStored queues the answer to an Append, to be sent once its entries are synced.
 func (s *Shard) onStored(to topology.NodeID, ack *Ack) {
 	if ack.Base = s.log.base.Index; !ack.Rejected {
 		s.following.matched = max(s.following.matched, ack.Index)

@@ -7,11 +7,11 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 )
 
-// judgeFitness notes since when each replica could have taken the shard over.
+// judgeFitness notes which peers are fit to take the shard over, and since when.
 func (s *Shard) judgeFitness() {
 	clocks := s.wallClocks(s.cfg.Lease)
 	if !clocks.Outvoted(s.members, s.cfg.Self) {
-		s.reign.clockAgreedAt = s.now.Mono
+		s.leader.clockAgreedAt = s.now.Mono
 	}
 	for _, p := range s.peers {
 		fit := s.healthy(p.node) && p.standing.CanServe() && !p.standing.Resting && slices.Contains(s.members.Voters, p.node) &&
@@ -44,14 +44,14 @@ func (s *Shard) replaceable() bool {
 		s.members.Majority(func(n topology.NodeID) bool { return n != s.cfg.Self && s.healthy(n) })
 }
 
-// Heir returns the replica to which this owner would like to hand the shard, or
-// zero. The driver calls HandOver when it suits, so that few shards move at once.
+// Heir returns the replica to which this owner would like to hand the shard, or zero. The node
+// chooses when to call HandOver, so that few shards move at once.
 func (s *Shard) Heir() topology.NodeID {
 	if !s.deciding() {
 		return 0
 	}
 	p := s.best(func(p *peer) bool { return p.fit })
-	self := lease.Standing{Voter: s.voter(), Resting: s.unwilling() || s.now.Mono.Since(s.reign.clockAgreedAt) > s.cfg.Lease}
+	self := lease.Standing{Voter: s.voter(), Resting: s.unwilling() || s.now.Mono.Since(s.leader.clockAgreedAt) > s.cfg.Lease}
 	if p == nil || !(lease.Poll{Rank: s.rank}).Prefers(p.standing, self) ||
 		s.now.Mono.Since(p.fitSince) < s.cfg.Settle || !s.couldElect() {
 		return 0
@@ -71,16 +71,16 @@ func (s *Shard) HandOver(now Time) {
 	s.observe(now)
 	if heir := s.Heir(); heir != 0 {
 		s.seal()
-		s.reign.heir, s.reign.heirSince = heir, now.Mono
+		s.leader.heir, s.leader.heirSince = heir, now.Mono
 	}
 }
 
 // tryHandOver finishes a handover, or calls it off.
 func (s *Shard) tryHandOver() {
-	r := s.reign
+	r := s.leader
 	switch {
 	case s.ledger == nil || r.draft == nil && s.behind():
-		s.passOn()
+		s.handOverLog()
 	case r.heir == 0:
 	case s.match(r.heir) == s.log.last || s.logOnItsWay(s.peer(r.heir)):
 		s.handTo(r.heir)
@@ -94,19 +94,19 @@ func (s *Shard) tryHandOver() {
 // log. To wait for its acknowledgement would add a round trip to every bet's wait.
 func (s *Shard) logOnItsWay(p *peer) bool {
 	hearsUs := p.standing.Promise.Holder == s.cfg.Self && p.standing.Promise.Left(s.now.Mono) > s.cfg.Lease/2
-	return p.sent == s.log.last && hearsUs && !p.bulk && p.match >= max(s.reign.grantAt, s.reign.standIn.overdue)
+	return p.sent == s.log.last && hearsUs && !p.bulk && p.match >= max(s.leader.grantAt, s.leader.standIn.overdue)
 }
 
-// passOn is for a leader that cannot serve: the witness, or a replica whose
-// ledger is far behind. It was elected for its log, and leads only until another
-// replica has that log. For a while it holds out for a region that is whole,
-// which keeps a majority even if the regions are cut apart.
-func (s *Shard) passOn() {
-	patient := s.now.Mono.Since(s.reign.since) < s.cfg.electionTime()
+// handOverLog is for a leader that cannot take bets: the witness, or a replica whose ledger is
+// far behind. It was elected only because it had the longest log, and hands over as soon as
+// another replica has that log. At first it waits for an heir in a region whose voters are all
+// healthy, since that heir keeps a majority even if the link between the regions is cut.
+func (s *Shard) handOverLog() {
+	patient := s.now.Mono.Since(s.leader.since) < s.cfg.electionTime()
 	hasLog := func(p *peer) bool {
 		return p.match == s.log.last && s.answering(p) && !p.standing.Stalled && p.node.Site().IsRegion()
 	}
-	heir := s.best(func(p *peer) bool { return p.fit && s.isWhole(p.node.Site()) })
+	heir := s.best(func(p *peer) bool { return p.fit && s.siteHealthy(p.node.Site()) })
 	if heir != nil && !hasLog(heir) {
 		heir = nil // Another may have the log a moment sooner, but would only hand over again.
 	}
@@ -122,10 +122,11 @@ func (s *Shard) passOn() {
 	}
 }
 
-// betterElectAgain is for a witness that has waited in vain for a majority to be vouched
-// for. They may need old entries that it has forgotten. An election by everyone needs none.
+// betterElectAgain reports whether a witness that leads should give up waiting for a majority
+// to be vouched for. They may need old entries that it has trimmed, and then they never will
+// be. A unanimous election works without those entries.
 func (s *Shard) betterElectAgain() bool {
-	return s.now.Mono.Since(s.reign.since) >= s.cfg.patience() && s.everyoneCouldElect()
+	return s.now.Mono.Since(s.leader.since) >= s.cfg.stallTimeout() && s.everyoneCouldElect()
 }
 
 // everyoneCouldElect reports whether the replicas that answer would make a unanimous mandate.
@@ -137,8 +138,9 @@ func (s *Shard) everyoneCouldElect() bool {
 	return lease.Electorate{Members: s.members}.Tally(s.cfg.Self, voters) == lease.Unanimous
 }
 
-// vouched reports whether a replica could vote in an ordinary election. Until a
-// majority can, a leader that stepped down might need an operator to be replaced.
+// vouched reports whether a replica could vote in an ordinary election. A leader does not step
+// down by choice until a majority can, or the shard might be left with no owner until an
+// operator steps in.
 func (s *Shard) vouched(node topology.NodeID) bool {
 	if p := s.peer(node); p != s.self {
 		return s.answering(p) && p.standing.Trust == lease.Vouched
@@ -146,7 +148,7 @@ func (s *Shard) vouched(node topology.NodeID) bool {
 	return s.trust == lease.Vouched
 }
 
-func (s *Shard) isWhole(site topology.Site) bool {
+func (s *Shard) siteHealthy(site topology.Site) bool {
 	return s.members.Everyone(func(n topology.NodeID) bool { return n.Site() != site || s.healthy(n) })
 }
 
@@ -156,21 +158,23 @@ func (s *Shard) handTo(heir topology.NodeID) {
 	s.onHeirNamed(heir, s.log.end())
 }
 
-// onHeirNamed has the others keep out of the heir's way. The owner's log ran to end.
+// onHeirNamed is called when the owner has handed over, with its log ending at end. The heir
+// stands, and the other replicas hold back so that they do not split its vote.
 func (s *Shard) onHeirNamed(heir topology.NodeID, end Point) {
 	if s.election.quietUntil = s.now.Mono.Add(s.cfg.electionTime()); heir == s.cfg.Self {
-		s.following.legacy = end
-		s.inherit()
+		s.following.handoverEnd = end
+		s.standAsHeir()
 	}
 }
 
-// inherit has an heir stand as soon as it has the log. With less, it would lose.
-func (s *Shard) inherit() {
+// standAsHeir starts an heir's campaign once it has the old owner's whole log. With a shorter
+// log it would be refused the votes.
+func (s *Shard) standAsHeir() {
 	self, f := s.cfg.Self, &s.following
-	if f.legacy.Index == 0 || !s.log.holds(f.legacy) {
+	if f.handoverEnd.Index == 0 || !s.log.holds(f.handoverEnd) {
 		return
 	}
-	f.legacy, s.election.quietUntil = Point{}, 0
+	f.handoverEnd, s.election.quietUntil = Point{}, 0
 	if s.trust == lease.Vouched && s.members.IsVoter(self) && !s.promise.Binds(s.now.Mono, self) {
 		s.stand(lease.Majority)
 	}

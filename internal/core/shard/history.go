@@ -14,9 +14,9 @@ const (
 	maxChunks = 8
 )
 
-// history gives out entries that have left the log's tail, for a ledger that replays and
-// for followers that lag. It never waits for the disk: asked for entries that it lacks, it
-// starts a read, and the caller asks again when that has finished.
+// history is a small cache of entries that are no longer in the log's in-memory tail. It
+// serves a ledger that is replaying, and followers that lag. It never blocks on the disk: on a
+// miss it starts a Read, and the caller asks again when that has finished.
 type history struct {
 	log *replicaLog
 	out *Effects
@@ -57,7 +57,8 @@ func (h *history) get(kind ReadKind, lo, hi uint64) []Entry {
 	return nil
 }
 
-// makeRoom drops the chunk that was used longest ago, if it must and can.
+// makeRoom evicts the least recently used chunk if the cache is full. It fails if all are
+// still loading.
 func (h *history) makeRoom() bool {
 	if len(h.chunks) < maxChunks {
 		return true
@@ -93,9 +94,10 @@ func (h *history) load(kind ReadKind, lo uint64) {
 	read.then = func() {
 		c.loading, c.usedAt = false, h.now
 		if c.cuts != h.log.cuts || lo <= h.log.base.Index {
-			return // They were replaced or forgotten meanwhile, so even an error means nothing.
+			return // The entries were overwritten or trimmed during the read, so ignore even an error.
 		}
-		// Only a committed entry is sure to have a copy elsewhere, and so is worth waiting for.
+		// A damaged entry that is committed has a copy on a peer, so wait for it to be healed. Any
+		// other error stops the node.
 		if lo <= h.committed() && mending(err) {
 			return
 		}

@@ -6,16 +6,16 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 )
 
-// In health the witness would forget each entry as soon as it had synced it. So
-// the owner holds its appends back for a while, and drops those that the regions
-// turn out to have. The witness then moves on by trim points alone.
+// While both regions are healthy, the witness would trim each entry as soon as it had synced
+// it. To save that traffic, the owner delays its appends to the witness, and drops those that
+// the regions have synced by then. The witness then advances by trim points alone.
 //
 // To Raft this is only a slow and lossy link, so no safety rule depends on it.
 
 // holdBack is what an owner holds back from one witness.
 type holdBack struct {
 	held    fifo.Queue[heldAppend] // Bounded by Raft's limit on what is in flight.
-	skipped *TrimPoint             // Covers what was dropped since the last that was sent.
+	skipped *TrimPoint             // Covers the dropped entries. It goes with the next append that is sent.
 }
 
 type heldAppend struct {
@@ -40,9 +40,9 @@ func (s *Shard) flushHeldBackTo(p *peer) {
 	}
 	if dropped {
 		// The next renewal brings the trim point, and the witness acknowledges that.
-		p.holdBack.skipped, p.nudgeAt = s.trimPoint(), s.now.Mono.Add(2*nudgeEvery)
+		p.holdBack.skipped, p.probeAt = s.trimPoint(), s.now.Mono.Add(2*probeEvery)
 	}
-	needed := s.reign.draft == nil || s.reign.standIn.active || !s.isWhole(topology.North) || !s.isWhole(topology.South)
+	needed := s.leader.draft == nil || s.leader.standIn.active || !s.siteHealthy(topology.North) || !s.siteHealthy(topology.South)
 	for held.Len() > 0 && (needed || s.now.Mono.Since(held.At(0).since) >= holdBackFor) {
 		m := held.Pop().Append
 		m.Trim, p.holdBack.skipped = p.holdBack.skipped, nil

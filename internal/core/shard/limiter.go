@@ -18,16 +18,17 @@ const (
 // limiter is a replica's admission control. Every call passes it once, as it enters the
 // queue, whether it comes from a client, from another node or from another replica.
 //
-// The bottleneck may be the owner's core, a disk or a link, and a replica need not know
-// which. If bets are growing old although the owner is alive, the replica is congested, and
-// holds only as many as were lately finished in congestedAfter. That keeps the bottleneck
-// busy and the wait short. A silent owner does not count, so calls wait out a failover.
+// The bottleneck may be the owner's CPU, a disk or a link, and a replica need not know which.
+// If bets wait longer than congestedAfter although the owner is alive, the replica is
+// congested. It then holds only as many calls as it finished in the last congestedAfter: at
+// 40,000 a second, that is 10,000. This keeps the bottleneck busy and the wait short. A silent
+// owner does not count as congestion, so calls wait out a failover.
 type limiter struct {
-	finished  int // Writes, since countedAt.
+	finished  int // Writes that were finished since countedAt.
 	countedAt lease.Instant
-	window    int // Those that were finished in the period before.
+	window    int // Writes that were finished in the period before that.
 	congested bool
-	needed    bool // A call has been late, or the limit all but reached, since countedAt.
+	needed    bool // Since countedAt, a call was late or the limit was nearly reached.
 }
 
 // admits is the one admission rule. held is how many calls the replica has, and
@@ -46,7 +47,8 @@ func (l *limiter) admits(op ledger.Op, held int, queueDelay time.Duration) bool 
 	return held < maxHeld
 }
 
-// judge is called on every tick, with whether the oldest bet is overdue.
+// judge updates the congestion state on every tick. late says whether the oldest bet is
+// overdue.
 func (l *limiter) judge(now lease.Instant, late bool) {
 	if now.Since(l.countedAt) >= congestedAfter {
 		// The limit lifts only after a whole period in which it was not needed, or the

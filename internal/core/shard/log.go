@@ -34,8 +34,8 @@ func batchOf(data []byte) []byte {
 	return data[1:]
 }
 
-// The tail keeps this many entries that it no longer needs, for replicas that
-// are a little late, and gives up even unapplied ones beyond this many bytes.
+// The in-memory tail keeps tailEntries entries that are already applied, for followers that
+// lag a little. Beyond maxTailBytes it evicts even entries that are not yet applied.
 const (
 	tailEntries  = behindEntries
 	maxTailBytes = 16 << 20
@@ -53,15 +53,15 @@ type replicaLog struct {
 	tail      fifo.Queue[*pb.Entry] // Ends at last.
 	tailBytes int
 
-	// affairs holds the entries other than batches that have left the tail before they
-	// were committed. A commit must act on them, and cannot wait for the disk.
-	affairs []Entry
-	cuts    uint64 // Counts the times that entries have been dropped from the end.
+	// control holds the control entries (all but batches) that left the tail before they were
+	// committed. Committing one changes the replica's state, and must not wait for a disk read.
+	control []Entry
+	cuts    uint64 // Counts truncations, so that a read which overlapped one can be discarded.
 
-	written uint64 // Entries up to here have been handed to the disk,
-	synced  uint64 // and up to here the disk has confirmed them.
-	rebased bool   // The disk has yet to hear of base,
-	reset   bool   // and of dropping all that follows it.
+	written uint64 // Entries up to here have been handed to the disk.
+	synced  uint64 // Entries up to here are fsynced.
+	rebased bool   // The next write must carry base.
+	reset   bool   // The next write must also drop everything after base.
 }
 
 func newReplicaLog(stored Stored, disk Log) replicaLog {
@@ -71,7 +71,7 @@ func newReplicaLog(stored Stored, disk Log) replicaLog {
 func (l *replicaLog) end() Point        { return l.point(l.last) }
 func (l *replicaLog) tailStart() uint64 { return l.last + 1 - uint64(l.tail.Len()) }
 
-// knows reports whether the epoch of the entry at index can be told.
+// knows reports whether index is in the log or is its base, so that its epoch is known.
 func (l *replicaLog) knows(index uint64) bool { return l.base.Index <= index && index <= l.last }
 
 // holds reports whether p lies on this log.
@@ -109,7 +109,7 @@ func (l *replicaLog) truncate(last uint64) {
 	for len(l.epochs) > 0 && l.epochs[len(l.epochs)-1].Index > last {
 		l.epochs = l.epochs[:len(l.epochs)-1]
 	}
-	l.affairs = slices.DeleteFunc(l.affairs, func(e Entry) bool { return e.Index > last })
+	l.control = slices.DeleteFunc(l.control, func(e Entry) bool { return e.Index > last })
 	l.cuts++
 	l.last, l.written, l.synced = last, min(l.written, last), min(l.synced, last)
 }
@@ -132,20 +132,21 @@ func (l *replicaLog) evict(done, committed uint64) {
 	for l.tailStart() <= l.synced && (l.tailBytes > maxTailBytes || l.tail.Len() > tailEntries && l.tailStart() <= done) {
 		e := fromRaft(l.tail.Pop())
 		l.tailBytes -= len(e.Data)
-		l.keepIfAffair(e)
+		l.keepIfControl(e)
 	}
-	l.affairs = slices.DeleteFunc(l.affairs, func(e Entry) bool { return e.Index <= committed })
+	l.control = slices.DeleteFunc(l.control, func(e Entry) bool { return e.Index <= committed })
 }
 
-func (l *replicaLog) keepIfAffair(e Entry) {
+func (l *replicaLog) keepIfControl(e Entry) {
 	if len(e.Data) > 0 && e.Data[0] != entryBatch {
-		l.affairs = append(l.affairs, e)
+		l.control = append(l.control, e)
 	}
 }
 
-// loadOutline finds the affairs among the entries that are not known to be committed. It
-// reads the disk, and so is only for a boot. They are seldom more than a second's worth.
-func (l *replicaLog) loadOutline(committed uint64) error {
+// loadControlEntries finds the control entries among those that are not known to be committed,
+// which are seldom more than a second's worth. It reads the disk, so it is called only at
+// boot.
+func (l *replicaLog) loadControlEntries(committed uint64) error {
 	for next := committed + 1; next <= l.last; {
 		entries, err := l.disk.Entries(next, l.last+1, replayBytes)
 		if err != nil {
@@ -153,22 +154,22 @@ func (l *replicaLog) loadOutline(committed uint64) error {
 		}
 		l.mustHold(next, entries)
 		for _, e := range entries {
-			l.keepIfAffair(e)
+			l.keepIfControl(e)
 		}
 		next += uint64(len(entries))
 	}
 	return nil
 }
 
-// outline returns some uncommitted entries from lo on, where lo lies before the tail.
-// Batches come without their data.
-func (l *replicaLog) outline(lo, hi uint64) []Entry {
+// forCommit returns some uncommitted entries from lo on, where lo lies before the tail,
+// without reading the disk. Batches come without their data, which committing does not need.
+func (l *replicaLog) forCommit(lo, hi uint64) []Entry {
 	const most = 4096
 	entries := make([]Entry, min(hi, l.tailStart(), lo+most)-lo)
 	for i := range entries {
 		entries[i].Point = l.point(lo + uint64(i))
 	}
-	for _, e := range l.affairs {
+	for _, e := range l.control {
 		if i := e.Index - lo; i < uint64(len(entries)) {
 			entries[i] = e
 		}
@@ -176,7 +177,7 @@ func (l *replicaLog) outline(lo, hi uint64) []Entry {
 	return entries
 }
 
-// takeWrite returns what the disk has yet to be told, if anything.
+// takeWrite returns the changes that have not been handed to the disk yet, if there are any.
 func (l *replicaLog) takeWrite() (w Write, ok bool) {
 	if l.rebased {
 		w.Base, w.Reset = l.base, l.reset
@@ -194,7 +195,8 @@ func (l *replicaLog) takeWrite() (w Write, ok bool) {
 
 func (l *replicaLog) cached(index uint64) *pb.Entry { return *l.tail.At(int(index - l.tailStart())) }
 
-// mending reports whether a read must be tried again later. It panics on any other error.
+// mending reports whether a read hit damage that is being healed, and should be retried later.
+// It panics on any other error.
 func mending(err error) bool {
 	if err != nil && !errors.Is(err, ledger.ErrMending) {
 		invariant.Must(err)
@@ -214,7 +216,8 @@ func (l *replicaLog) fromTail(lo, hi, maxBytes uint64) (entries []*pb.Entry) {
 	return entries
 }
 
-// mustHold checks entries that were read from the disk, starting at lo.
+// mustHold stops the node unless entries read from the disk, starting at lo, have the expected
+// indexes and epochs.
 func (l *replicaLog) mustHold(lo uint64, entries []Entry) {
 	for i, e := range entries {
 		if want := l.point(lo + uint64(i)); e.Point != want {

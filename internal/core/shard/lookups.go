@@ -14,7 +14,8 @@ type lookups struct {
 	running []*lookup
 }
 
-// lookup is the calls of one Read. They are nil if it took so long that they were refused.
+// lookup is the calls that share one Read. calls is set to nil if they time out before it
+// finishes.
 type lookup struct{ calls []queued }
 
 // lookupBounds say how many calls may wait, how many share a Read, and how many Reads run at once.

@@ -12,34 +12,38 @@ import (
 // owns the shard moves it there, one replica at a time.
 func (s *Shard) Steer(rank []topology.NodeID) { s.rank = rank }
 
-// Needed reports whether the replica has a part to play. If not, it need not be
-// ticked, though it must still get its messages. A replica that was moved out may
-// never learn of it, and would look for an owner for ever. But while the driver
-// knows of no owner, it cannot tell that the move is over, or that it has no vote to give.
+// Needed reports whether the replica should be ticked. If not it is dormant, but must still
+// get its messages.
+//
+// A replica that was moved out of the shard may never be told, and would seek an owner for
+// ever, so it goes dormant. It wakes while its node knows of no owner (ownerless), because the
+// move may be unfinished and the election may need its vote.
 func (s *Shard) Needed(now Time, ownerless bool) bool {
-	return slices.Contains(s.rank, s.cfg.Self) || s.reign != nil || !s.calls.idle() ||
+	return slices.Contains(s.rank, s.cfg.Self) || s.leader != nil || !s.calls.idle() ||
 		s.following.owner != 0 || now.Mono < s.renewedUntil ||
 		ownerless && (s.log.last > 0 || now.Mono < s.askedUntil)
 }
 
-// placed reports whether an owner has nothing left to do about its members.
+// placed reports whether the shard's members are those that placement wants, and all that
+// answer know it.
 func (s *Shard) placed() bool {
-	r, m := s.reign, s.members
+	r, m := s.leader, s.members
 	return s.committed >= max(r.grantAt, r.changeAt) && !m.Joint() && len(m.Learners) == 0 &&
 		m.Everyone(func(n topology.NodeID) bool { return slices.Contains(s.rank, n) }) &&
 		m.Majority(s.knowsMembers) && m.Everyone(func(n topology.NodeID) bool { return s.knowsMembers(n) || !s.answering(s.peer(n)) })
 }
 
-// knowsMembers reports whether a replica has heard that the last change committed.
-// Until then it would still need the former voters, were the owner to lose its disk.
+// knowsMembers reports whether a replica knows that the last change of members committed.
+// Until it does, it would still need the former voters' votes if the owner lost its disk.
 func (s *Shard) knowsMembers(node topology.NodeID) bool {
 	return node == s.cfg.Self || s.peer(node).settled.Index >= s.membersAt
 }
 
-// steerMembers proposes the next step, once the last has committed. Until its
-// own grant commits, an owner cannot know whether an earlier one left a step open.
+// steerMembers proposes the next change of members, once the previous one has committed. It
+// also waits for this epoch's grant to commit: until then, an earlier owner's change may still
+// be pending, and two changes at once could make majorities that do not overlap.
 func (s *Shard) steerMembers() {
-	r := s.reign
+	r := s.leader
 	if s.committed < max(r.grantAt, r.changeAt) || r.heir != 0 {
 		return
 	}
@@ -48,9 +52,10 @@ func (s *Shard) steerMembers() {
 	}
 }
 
-// nextMembers swaps one voter for another in the same site: the newcomer learns
-// the log, both vote for a moment, and the other leaves. Adding one and then
-// removing one would pass through 3+2+1, which does not survive the loss of the 3.
+// nextMembers returns the next step in swapping one voter for another in the same site: the
+// newcomer becomes a learner, then both vote (Raft's joint consensus), and then the other
+// leaves. Adding one voter and then removing one would pass through 3+2+1, which has no
+// majority if the site with 3 is lost.
 func (s *Shard) nextMembers() (next quorum.Members, ok bool) {
 	m := s.members
 	if m.Joint() {
@@ -78,19 +83,22 @@ func (s *Shard) nextMembers() (next quorum.Members, ok bool) {
 	return next, next.Majority(s.healthy)
 }
 
-// stillJoining holds a swap open until the newcomer has all that the witness may
-// have forgotten on the strength of the leaver's copy, unless it is gone for good.
+// stillJoining reports whether a swap must wait for a newcomer to catch up. The witness may
+// have trimmed entries because the leaving voter had them, so removing that voter too early
+// could leave a majority with no copy. A newcomer that is silent and no longer wanted is not
+// waited for.
 func (s *Shard) stillJoining(node topology.NodeID) bool {
 	gone := !slices.Contains(s.rank, node) && !s.answering(s.peer(node))
 	return !slices.Contains(s.members.Outgoing, node) && s.match(node) < s.membersAt && !gone
 }
 
-// learnMembers lets replicas without an owner agree on who votes. Otherwise the
-// one with the longest log may believe that it is no voter, and never stand,
-// while the others believe that they need its vote, and can never get it.
+// learnMembers commits a change of members that another replica reports as committed, while
+// there is no owner to say so. Otherwise the election could deadlock: the replica with the
+// longest log believes that it is no voter and never stands, while the others need its vote
+// and can never get it.
 func (s *Shard) learnMembers(from *peer, epoch topology.Epoch, settled Point) {
-	if settled.Index > s.committed && s.log.holds(settled) && s.canvassing() && s.election.campaign == nil {
-		s.adopt(epoch) // An owner from before the commit may not know of it, and must not be heard again.
+	if settled.Index > s.committed && s.log.holds(settled) && s.seekingOwner() && s.election.campaign == nil {
+		s.adopt(epoch) // Shuts out an earlier owner, which may not know of the change.
 		s.raft.commitTo(from.node, settled.Index)
 	}
 }

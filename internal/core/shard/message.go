@@ -28,7 +28,8 @@ type Body interface {
 	read(r *wire.Reader)
 }
 
-// Renewal asks a voter for a fresh promise, and keeps it informed.
+// Renewal is the owner's heartbeat. It asks a voter for a fresh promise, and carries the
+// cursors.
 type Renewal struct {
 	lease.Renewal
 	Cursors Cursors
@@ -37,7 +38,8 @@ type Renewal struct {
 	Trim    *TrimPoint // For the witness only.
 }
 
-// Admission tells a restarted replica which entry vouches for it.
+// Admission tells a restarted replica which entry vouches for its boot. It may then follow the
+// log again.
 type Admission struct {
 	Boot  topology.Boot
 	Index uint64
@@ -56,25 +58,26 @@ type Cursors struct {
 	Committed uint64
 	Released  uint64
 	InBoth    uint64 // Released, and held in both regions.
-	// Near is released as soon as the receiver has synced it, and Paired as soon as
-	// Partner has too. See near.go.
+	// The receiver may release entries up to Near once it has synced them, and up to Paired once
+	// Partner has synced them too. See near.go.
 	Near, Paired uint64
 	Partner      topology.NodeID
-	PartnerWaits bool // It holds calls, so acknowledgements go to it as well.
+	PartnerWaits bool // Partner has calls waiting, so the receiver should acknowledge to it as well.
 }
 
-// Notice brings a replica that waits for a record the news that it is released.
+// Notice sends the cursors at once to a replica that has calls waiting, instead of with the
+// next renewal.
 type Notice struct{ Cursors Cursors }
 
-// Report is a replica's standing. It answers a renewal, and goes to all members
-// while there is no owner.
+// Report describes a replica's log, health and promise. It is the reply to a renewal. While
+// there is no owner, the members send it to each other, in place of Raft's pre-vote.
 type Report struct {
 	SentAt  lease.Instant
 	Wall    ledger.Micros
 	Trust   lease.Trust
 	Memory  lease.Memory
 	End     Point
-	Settled Point // Committed, and no earlier than its last change of members.
+	Settled Point // A committed point, no earlier than the sender's last change of members.
 	// Committed is sent only by a full replica, during a recovery that accepts loss. See rewind.
 	Committed *TrimPoint
 	Hears     []topology.NodeID
@@ -83,8 +86,8 @@ type Report struct {
 	Resting   bool
 	Full      bool // Its disk is nearly full, or it is a witness that has spent its budget.
 
-	Holder   topology.NodeID // Whom it has made a promise,
-	BoundFor time.Duration   // and for how much longer.
+	Holder   topology.NodeID // The node to which the sender has made a promise.
+	BoundFor time.Duration   // How much longer that promise lasts.
 	Accepted lease.Renewal   // The renewal that this answers, if it was accepted.
 
 	Claims bool            // It owns the message's epoch, or stands for it.
@@ -92,16 +95,16 @@ type Report struct {
 	Asking bool            // It wants a report in return.
 }
 
-// VoteRequest is a bid for the message's epoch.
+// VoteRequest asks for a vote in the message's epoch. End is the end of the candidate's log.
 type VoteRequest struct {
 	End Point
 	// Unanimous invites replicas that nobody has vouched for to vote too.
 	Unanimous bool
 }
 
-// Vote grants a VoteRequest. A refusal is silence.
+// Vote grants a VoteRequest. A voter that refuses sends nothing.
 type Vote struct {
-	For    topology.Boot // So that a candidate's next boot cannot use it.
+	For    topology.Boot // The candidate's boot, so that it cannot use the vote after a restart.
 	Trust  lease.Trust
 	Memory lease.Memory
 }
@@ -111,17 +114,18 @@ type Append struct {
 	Prev    Point
 	Entries []Entry
 	Cursors Cursors
-	Trim    *TrimPoint // For the witness, if it was spared the entries before these.
-	// Bulk marks catch-up, which must not queue ahead of new bets. It is not sent.
+	Trim    *TrimPoint // For the witness, if it was never sent the entries before these. See holdback.go.
+	// Bulk marks catch-up, which uses a connection of its own so that it does not delay new
+	// bets. The flag is not encoded.
 	Bulk bool
 }
 
-// Ack says that the sender has synced the owner's log up to Index or, if
-// Rejected, that its log does not match there and may at Hint.
+// Ack says that the sender has synced the owner's log up to Index. If Rejected, its log does
+// not match at Index, and the owner should retry from Hint.
 type Ack struct {
 	Index uint64
-	// Base is how much of that a witness does not hold, because a majority of the
-	// voters had it without the witness. It may never have been sent those entries.
+	// Base is where a witness's log starts. It does not hold the entries up to there, and may
+	// never have been sent them, because a majority of the voters had them without it.
 	Base     uint64
 	Rejected bool
 	Hint     Point

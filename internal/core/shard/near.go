@@ -8,23 +8,23 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 )
 
-// A bet that enters away from its owner would cross between the regions four
-// times: to the owner, back as an entry, on as an acknowledgement, and back as
-// news of its release. But the copy that completes its release is made in the
-// very region where it waits. So the owner tells that replica how far it lacks
-// nothing else, and the replica releases those entries itself as it syncs them.
+// A bet that enters at South for a shard owned in North would cross between the regions four
+// times: to the owner, back as an entry, to the owner as an acknowledgement, and back as news
+// of its release. But the last copy that its release needs is made in South, where the call
+// waits. So the owner tells the replicas there up to which index only their copy is missing,
+// and they release those entries themselves as they sync them. That saves two crossings.
 //
-// A majority takes one copy more, and either of two will do: the owner's neighbour's,
-// or that of the waiting replica's own neighbour, its partner. The owner vouches for
-// the first and the partner for itself, so a bet waits only for the quicker. With three
-// seats it takes them both.
+// A majority of five needs a third copy, beside the owner's and the waiting replica's. It can
+// be the other one in North, which the owner reports, or the other one in South (the partner),
+// which acknowledges directly. The bet waits only for the faster. With three witness seats a
+// majority is four, and needs both.
 //
 // The rule is the same as the owner's. Only the place where it is evaluated moves.
 
 // near is what a replica knows, in one epoch, of the copies other than its own.
 type near struct {
-	alone        uint64 // The owner lacks only this replica's copy,
-	paired       uint64 // or only that and its partner's.
+	alone        uint64 // Up to here, only this replica's copy is missing.
+	paired       uint64 // Up to here, only this replica's copy and its partner's are missing.
 	partner      topology.NodeID
 	partnerMatch uint64
 	partnerWaits bool
@@ -47,11 +47,11 @@ func (n *near) onAck(from topology.NodeID, ack *Ack) {
 // othersHave returns the index up to which this replica's copy is the last one needed.
 func (n *near) othersHave() uint64 { return max(n.alone, min(n.paired, n.partnerMatch)) }
 
-// nearFor fills in how far p's copy would complete the release, without its
-// partner's and with it. While members change, the owner keeps the counting to itself.
+// nearFor fills in how far p's copy would complete the release, alone and with its partner's.
+// It offers nothing during a change of members, when the majority that is needed may change.
 func (s *Shard) nearFor(p *peer, c *Cursors) {
 	if s.ledger == nil || p.node.Site() != s.cfg.Self.Site().Other() ||
-		s.members.Joint() || s.committed < s.reign.changeAt || !s.members.IsVoter(p.node) {
+		s.members.Joint() || s.committed < s.leader.changeAt || !s.members.IsVoter(p.node) {
 		return
 	}
 	c.Near = s.completedBy(p.node)
@@ -80,7 +80,8 @@ func (s *Shard) partnerOf(p *peer) topology.NodeID {
 	return 0
 }
 
-// releaseNear releases what this replica's own copy completes.
+// releaseNear releases the entries for which this replica's synced copy was the last one
+// missing.
 func (s *Shard) releaseNear() {
 	f := &s.following
 	index := min(f.near.othersHave(), f.matched, s.log.synced)

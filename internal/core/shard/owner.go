@@ -7,9 +7,9 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 )
 
-// reign is what a replica holds only while it leads an epoch. Stepping down
-// drops it whole, so nothing that was in flight can leak into a later epoch.
-type reign struct {
+// leaderState exists only while a replica leads an epoch. Stepping down drops all of it, so
+// nothing that was in flight can leak into a later epoch.
+type leaderState struct {
 	since   lease.Instant
 	lease   *lease.Lease
 	grantAt uint64
@@ -17,38 +17,38 @@ type reign struct {
 	intake  intake
 	scratch []byte // For sealing batches.
 
-	copied   uint64 // How far a majority has the log,
+	copied   uint64 // How far a majority has the log. It last advanced at copiedAt.
 	copiedAt lease.Instant
 
 	standIn standIn
 	skipped uint64 // A witness has acknowledged up to here without holding the entries.
 
-	clockAgreedAt lease.Instant // When its wall clock was last not outvoted.
+	clockAgreedAt lease.Instant // When its wall clock was last acceptable. See lease.WallClocks.Outvoted.
 
-	heir      topology.NodeID // It is handing over to this replica,
+	heir      topology.NodeID // The replica that it has been handing over to since heirSince, or zero.
 	heirSince lease.Instant
 	changeAt  uint64 // The last change of members that it proposed.
 }
 
-func (s *Shard) beginReign(c *campaign) {
-	s.reign = &reign{since: s.now.Mono, copiedAt: s.now.Mono, clockAgreedAt: s.now.Mono, lease: lease.Begin(s.cfg.Self, s.cfg.Lease, c.since)}
+func (s *Shard) becomeLeader(c *campaign) {
+	s.leader = &leaderState{since: s.now.Mono, copiedAt: s.now.Mono, clockAgreedAt: s.now.Mono, lease: lease.Begin(s.cfg.Self, s.cfg.Lease, c.since)}
 	s.self.progress = progress{}
 	for _, p := range s.peers {
-		p.progress = progress{nudgeAt: s.now.Mono.Add(nudgeEvery)}
+		p.progress = progress{probeAt: s.now.Mono.Add(probeEvery)}
 	}
 }
 
-// proposeGrant writes the epoch's first record.
+// proposeGrant appends the epoch's grant, which names the owner and who voted for it.
 func (s *Shard) proposeGrant(grant Grant, mandate lease.Mandate) {
-	s.reign.grantAt = s.propose(appendGrant([]byte{entryGrant}, grant))
+	s.leader.grantAt = s.propose(appendGrant([]byte{entryGrant}, grant))
 	s.event(EventElected, "%v, by %v", mandate, grant.Voters)
 
-	// When every voter has voted, the good disks among them have all moved past
-	// whatever the others forgot. The grant then vouches for each that voted.
+	// In a unanimous election or a recovery, the voters with good disks have moved past anything
+	// that the others forgot. So the grant itself vouches for every replica that voted.
 	if mandate != lease.Majority {
-		s.admit(Admission{Boot: s.cfg.Boot, Index: s.reign.grantAt})
+		s.rejoin(Admission{Boot: s.cfg.Boot, Index: s.leader.grantAt})
 		for _, n := range grant.Voters {
-			s.peer(n).vouchAt = s.reign.grantAt
+			s.peer(n).vouchAt = s.leader.grantAt
 		}
 	}
 	s.renew()
@@ -59,7 +59,7 @@ func (s *Shard) proposeGrant(grant Grant, mandate lease.Mandate) {
 // has the whole log, and it would wait to be refused. The reports have already
 // said who will refuse it, and where their logs end.
 func (s *Shard) startFromReports() {
-	assumed := s.reign.grantAt - 2 // Raft's own entry comes before the grant.
+	assumed := s.leader.grantAt - 2 // Raft's own entry comes before the grant.
 	for _, p := range s.peers {
 		if end := Point(p.standing.End); s.answering(p) && end.Index < assumed && s.log.holds(end) {
 			s.onAck(p, &Ack{Index: assumed, Rejected: true, Hint: end})
@@ -67,8 +67,8 @@ func (s *Shard) startFromReports() {
 	}
 }
 
-// stepDown gives the epoch up for good, and says so, which frees the voters
-// from their promises.
+// stepDown gives the epoch up for good. It tells the voters, which frees them from their
+// promises.
 func (s *Shard) stepDown(why string) {
 	s.event(EventSteppedDown, "%s", why)
 	s.election.setbacks.Add(s.now.Mono)
@@ -77,10 +77,10 @@ func (s *Shard) stepDown(why string) {
 
 func (s *Shard) abdicate(heir topology.NodeID) {
 	s.calls.failReads()
-	if s.reign.draft != nil {
+	if s.leader.draft != nil {
 		s.ledger.DropDraft()
 	}
-	s.reign = nil
+	s.leader = nil
 	s.raft.demote()
 	report := s.report()
 	report.Heir = heir
@@ -88,13 +88,13 @@ func (s *Shard) abdicate(heir topology.NodeID) {
 }
 
 func (s *Shard) renew() {
-	round, trim := s.reign.lease.Renew(s.now.Mono), s.trimPoint()
+	round, trim := s.leader.lease.Renew(s.now.Mono), s.trimPoint()
 	for _, p := range s.peers {
 		if !s.members.Has(p.node) {
 			continue
 		}
-		m := &Renewal{Renewal: round, Cursors: s.cursors(p), Serving: s.reign.draft != nil}
-		if p.admit && p.standing.Trust == lease.Suspect {
+		m := &Renewal{Renewal: round, Cursors: s.cursors(p), Serving: s.leader.draft != nil}
+		if p.mayRejoin && p.standing.Trust == lease.Suspect {
 			m.Admit = Admission{Boot: p.boot, Index: p.vouchAt}
 		}
 		if p.node.Site() == topology.Witness {
@@ -107,26 +107,26 @@ func (s *Shard) renew() {
 func (s *Shard) onFollowerReport(p *peer, epoch topology.Epoch, m *Report) {
 	switch {
 	case epoch > s.epoch:
-		s.adopt(epoch) // It could never follow this epoch. The voters will grant us the next.
+		s.adopt(epoch) // p is in a newer epoch and cannot follow us. Step down, and stand again after it.
 	case m.Trust == lease.Suspect:
 		s.vouchFor(p)
 	case epoch == s.epoch:
-		s.reign.lease.Accept(s.members, p.node, m.Accepted)
-		s.lengthenFor(p)
+		s.leader.lease.Accept(s.members, p.node, m.Accepted)
+		s.padLogFor(p)
 	}
 }
 
 func (s *Shard) match(node topology.NodeID) uint64 { return s.peer(node).match }
 
 func (s *Shard) onAck(p *peer, m *Ack) {
-	if s.reign == nil || !s.members.Has(p.node) {
+	if s.leader == nil || !s.members.Has(p.node) {
 		return
 	}
 	if !m.Rejected && m.Index > p.match {
-		p.match, p.nudgeAt = m.Index, s.now.Mono.Add(nudgeEvery)
+		p.match, p.probeAt = m.Index, s.now.Mono.Add(probeEvery)
 	}
 	if !m.Rejected {
-		s.reign.skipped = max(s.reign.skipped, min(m.Base, m.Index))
+		s.leader.skipped = max(s.leader.skipped, min(m.Base, m.Index))
 	}
 	p.probing = m.Rejected
 	s.raft.onAck(p.node, m)
@@ -136,7 +136,7 @@ func (s *Shard) onAck(p *peer, m *Ack) {
 // propose appends an entry to the owner's log, and returns its index. It copies data.
 func (s *Shard) propose(data []byte) uint64 {
 	s.raft.propose(data)
-	s.reign.stamp(s.log.last, s.now.Mono)
+	s.leader.stamp(s.log.last, s.now.Mono)
 	return s.log.last
 }
 
@@ -156,8 +156,9 @@ func (s *Shard) onAppendReady(to topology.NodeID, a *Append) {
 	} else if p.match+behindEntries/2 >= s.log.last {
 		p.bulk = false
 	}
-	// A follower must never hold two changes of members without knowing that
-	// the first is committed, so Raft's own figure goes with the entries.
+	// Send the commit index that Raft chose for these entries. A follower must never hold two
+	// changes of members without knowing that the first is committed, or it could campaign among
+	// voters that are two changes out of date.
 	committed := a.Cursors.Committed
 	a.Cursors, a.Bulk = s.cursors(p), p.bulk
 	a.Cursors.Committed = committed
@@ -169,16 +170,18 @@ func (s *Shard) onAppendReady(to topology.NodeID, a *Append) {
 	}
 }
 
-// nudge makes Raft ask after replicas that are short and have gone quiet, in
-// case a message was lost. It stands in for Raft's heartbeat.
-func (s *Shard) nudge() {
+// probeLagging makes Raft probe the followers that lack entries and have not acknowledged any
+// lately, in case a message was lost. Raft's heartbeat would do this, but Raft is never
+// ticked.
+func (s *Shard) probeLagging() {
 	for _, p := range s.peers {
-		if p.match == s.log.last || s.now.Mono < p.nudgeAt || p.holdBack.held.Len() > 0 || !s.answering(p) || p.standing.Trust == lease.Suspect {
+		if p.match == s.log.last || s.now.Mono < p.probeAt || p.holdBack.held.Len() > 0 || !s.answering(p) || p.standing.Trust == lease.Suspect {
 			continue
 		}
-		p.nudgeAt = s.now.Mono.Add(nudgeEvery)
+		p.probeAt = s.now.Mono.Add(probeEvery)
 		if p.node.Site() == topology.Witness && p.match < s.trimIndex() {
-			// Whatever Raft sent would be dropped as covered, and go unanswered.
+			// holdback.go would drop Raft's append, since the regions have those entries. Send the
+			// trim point instead.
 			trim := s.trimPoint()
 			s.send(p.node, &Append{Prev: trim.Point, Trim: trim, Cursors: s.cursors(p)})
 			continue
@@ -195,19 +198,20 @@ func (s *Shard) tickOwner() {
 		s.election.quietUntil = s.now.Mono.Add(s.cfg.Lease)
 		return
 	}
-	if s.onBeat(s.reign.lease.Newest().SentAt) {
+	if s.heartbeatDue(s.leader.lease.Newest().SentAt) {
 		s.renew()
 	}
-	s.nudge()
+	s.probeLagging()
 	s.judgeFitness()
 	s.steerMembers()
 }
 
-// whyUnfit finds an owner that could renew for ever and get nothing done. It
-// looks at copying, not at releases: when releases must wait for a dead region,
-// another owner would do no better.
+// whyUnfit says why the owner should step down although its lease holds, or is empty.
+// Otherwise an owner with a stuck disk could renew for ever and answer no bet. It watches
+// replication, not releases: when releases must wait for a dead region, another owner would do
+// no better.
 func (s *Shard) whyUnfit() string {
-	r := s.reign
+	r := s.leader
 	if copied := quorum.Agreed(s.members, s.match); copied > r.copied || s.committed == s.log.last {
 		r.copied, r.copiedAt = copied, s.now.Mono
 	}
@@ -216,7 +220,7 @@ func (s *Shard) whyUnfit() string {
 		return "its disk is full"
 	case s.stalled():
 		return "its disk has stalled"
-	case s.now.Mono.Since(r.copiedAt) > s.cfg.patience():
+	case s.now.Mono.Since(r.copiedAt) > s.cfg.stallTimeout():
 		return "no majority is taking its entries"
 	}
 	return ""
@@ -224,8 +228,8 @@ func (s *Shard) whyUnfit() string {
 
 // flushOwner reports whether it left work for the next Flush.
 func (s *Shard) flushOwner() (more bool) {
-	r := s.reign
-	news := s.admitVouched()
+	r := s.leader
+	news := s.allowRejoins()
 	if r.draft == nil && s.ledger != nil && s.applied() >= r.grantAt {
 		r.draft, news = s.ledger.BeginDraft(), true
 		s.onServing()

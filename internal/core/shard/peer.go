@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 )
 
-// peer is what a replica knows of another, in the boot that it last heard.
+// peer is what a replica knows of another. It is reset when that one restarts.
 type peer struct {
 	node    topology.NodeID
 	boot    topology.Boot // Zero if it was never heard.
@@ -30,23 +30,23 @@ type peer struct {
 // progress is what an owner knows of a replica. It starts afresh with each
 // epoch, and with each boot of that replica.
 type progress struct {
-	match   uint64 // It has synced the owner's log up to here.
-	sent    uint64 // The last entry of the latest Append to it.
-	vouchAt uint64 // The entry that vouches for its boot,
-	admit   bool   // and whether it may be told so.
+	match     uint64 // It has synced the owner's log up to here.
+	sent      uint64 // The last entry of the latest Append to it.
+	vouchAt   uint64 // The entry that vouches for its boot.
+	mayRejoin bool   // It may be told of that entry. See allowRejoins.
 
-	padding int // The entries that lengthenFor last added for it.
+	padding int // How many entries padLogFor last added for it.
 
-	nudgeAt  lease.Instant // When to ask after it, if it is still short.
-	probing  bool          // Raft's next Append to it matters, even if it is empty.
+	probeAt  lease.Instant // When to probe it, if it still lacks entries.
+	probing  bool          // Send Raft's next Append to it, even if that is empty.
 	bulk     bool          // It is catching up.
 	holdBack holdBack      // For the witness.
 
 	wants      uint64 // It holds calls whose records lie at or before this entry.
-	told       uint64 // It can release entries up to here by itself,
-	toldPaired uint64 // and up to here with its partner.
+	told       uint64 // It has been told that it can release up to here by itself.
+	toldPaired uint64 // It has been told that it can release up to here with its partner.
 
-	fit      bool // It could take the shard over,
+	fit      bool // It has been fit to take the shard over since fitSince.
 	fitSince lease.Instant
 }
 
@@ -91,25 +91,27 @@ func (s *Shard) healthy(node topology.NodeID) bool {
 // behind reports whether the ledger is too far back to give timely answers.
 func (s *Shard) behind() bool { return s.ledger != nil && s.applied()+behindEntries < s.released }
 
-// clockOff reports whether a majority's clocks disagree with this one. Only while
-// it canvasses does a replica hear enough of them to say.
+// clockOff reports whether this replica's monotonic clock runs at a rate that a majority
+// disagrees with. It can tell only while it seeks an owner, because a follower hears no one
+// but the owner.
 func (s *Shard) clockOff() bool {
-	return s.canvassing() && s.members.Majority(func(n topology.NodeID) bool { return s.peer(n).pace.Off() })
+	return s.seekingOwner() && s.members.Majority(func(n topology.NodeID) bool { return s.peer(n).pace.Off() })
 }
 
-// standing is the replica's own.
+// standing describes this replica, for its reports and for its own poll.
 func (s *Shard) standing() lease.Standing {
 	st := lease.Standing{
 		Voter: s.voter(), End: lease.LogEnd(s.log.end()), Promise: s.promise,
 		Stalled: s.stalled(), Behind: s.behind(), Resting: s.unwilling() || s.election.setbacks.Resting(s.now.Mono) || s.clockOff(),
 	}
-	if s.reign != nil {
+	if s.leader != nil {
 		st.Promise = lease.Promise{Holder: s.cfg.Self, Until: s.now.Mono.Add(s.cfg.Lease)}
 	} else if c := s.election.campaign; c != nil {
-		// It may win at any moment. A rival that counted on its vote would only depose it.
+		// A candidate reports itself as promised to itself. It may win at any moment, and a rival
+		// that stood in the hope of its vote would only depose it.
 		st.Promise = lease.Promise{Holder: s.cfg.Self, Until: c.since.Add(s.cfg.electionTime())}
 	}
-	if s.canvassing() && s.wallClocks(s.cfg.Lease).Outvoted(s.members, s.cfg.Self) {
+	if s.seekingOwner() && s.wallClocks(s.cfg.Lease).Outvoted(s.members, s.cfg.Self) {
 		st.Resting = true
 	}
 	for _, p := range s.peers {
@@ -132,7 +134,7 @@ func (s *Shard) report() *Report {
 		Settled: s.log.point(max(s.membersAt, s.log.base.Index)),
 		Stalled: st.Stalled, Behind: st.Behind, Resting: st.Resting, Full: s.self.full,
 		Holder: st.Promise.Holder, BoundFor: st.Promise.Left(s.now.Mono),
-		Claims: s.reign != nil || s.election.campaign != nil,
+		Claims: s.leader != nil || s.election.campaign != nil,
 	}
 }
 
@@ -146,24 +148,25 @@ func (s *Shard) broadcast(body Body) {
 
 func (s *Shard) onReport(p *peer, epoch topology.Epoch, m *Report) {
 	if m.Trust > p.standing.Trust {
-		p.nudgeAt = s.now.Mono // It was deaf to entries until now.
+		p.probeAt = s.now.Mono // It was ignoring entries until now.
 	}
 	p.pace.Compare(m.SentAt, s.now.Mono, s.cfg.silence())
 	p.reported, p.reportedAt, p.epoch, p.full, p.settled = true, s.now.Mono, epoch, m.Full, m.Settled
 	delay := s.cfg.silence()
-	if s.reign != nil && epoch == s.epoch && m.Accepted.Round > 0 {
+	if s.leader != nil && epoch == s.epoch && m.Accepted.Round > 0 {
 		delay = min(s.now.Mono.Since(m.Accepted.SentAt), s.cfg.Lease)
 	}
 	p.committed, p.clock = m.Committed, lease.ReadWallClock(p.node, sinceUnixEpoch(m.Wall), s.now.Mono, delay)
 	p.standing = lease.Standing{
 		Voter: lease.Voter{Node: p.node, Trust: m.Trust, Memory: m.Memory},
 		End:   lease.LogEnd(m.End), Hears: m.Hears, Stalled: m.Stalled, Behind: m.Behind, Resting: m.Resting,
-		// A bid takes time to arrive, and then waits for the promise to run out.
+		// Count the promise as ending one heartbeat early: a request for a vote takes time to
+		// arrive, and the voter holds it until the promise runs out.
 		Promise: lease.Promise{Holder: m.Holder, Until: s.now.Mono.Add(m.BoundFor - RenewEvery)},
 	}
 	if s.promise.WaivedBy(p.node, p.boot, epoch, m.Claims) {
 		if p.node == s.following.owner && m.Heir == 0 && p.node.Site() == s.cfg.Self.Site() {
-			s.election.setbacks.Warn(s.now.Mono) // Its neighbour has lost the shard, perhaps by links that they share.
+			s.election.setbacks.Warn(s.now.Mono) // An owner in this site lost the shard, perhaps to a bad link that we share.
 		}
 		s.promise = lease.Promise{}
 		s.following.lose()
@@ -172,13 +175,13 @@ func (s *Shard) onReport(p *peer, epoch topology.Epoch, m *Report) {
 	if m.Heir != 0 && epoch == s.epoch {
 		s.onHeirNamed(m.Heir, m.End)
 	}
-	if s.reign != nil && s.members.Has(p.node) {
+	if s.leader != nil && s.members.Has(p.node) {
 		s.onFollowerReport(p, epoch, m)
 	}
 	if m.Asking {
 		s.askedUntil = s.now.Mono.Add(s.cfg.Lease)
 	}
-	if m.Asking && !(s.canvassing() && s.members.Has(p.node)) { // Otherwise it gets one every beat.
+	if m.Asking && !(s.seekingOwner() && s.members.Has(p.node)) { // Otherwise it gets one every heartbeat anyway.
 		s.send(p.node, s.report())
 	}
 }

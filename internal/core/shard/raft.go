@@ -41,7 +41,8 @@ type replicator struct {
 	committing bool // The library is reading the log in order to commit, not to send.
 }
 
-// raftHost hears what follows from a call of the replicator, before that returns.
+// raftHost receives the replicator's callbacks, which run before the call that caused them
+// returns.
 type raftHost interface {
 	onVoted(topology.NodeID)
 	// onReplacing comes before a newer epoch's entries replace those after last.
@@ -54,7 +55,8 @@ type raftHost interface {
 	onStored(to topology.NodeID, a *Ack)
 }
 
-// start starts the library on the log, afresh.
+// start creates the library's node from the log and the saved state, in place of any earlier
+// one.
 func (r *replicator) start(st *state) (err error) {
 	r.epoch = st.epoch
 	r.node, err = raft.NewRawNode(&raft.Config{
@@ -97,8 +99,8 @@ func (r *replicator) vote(candidate topology.NodeID, end Point) {
 	r.step(r.message(pb.MsgVote, candidate, end))
 }
 
-// win shows the library a campaign's votes. It would settle for any majority, so it
-// sees none until they make a mandate.
+// win gives the library a campaign's votes. It would accept any majority, even of voters that
+// are not vouched for, so it gets no votes until they make a mandate.
 func (r *replicator) win(voters []topology.NodeID) {
 	for _, n := range voters {
 		r.step(r.message(pb.MsgVoteResp, n, Point{}))
@@ -138,7 +140,7 @@ func (r *replicator) onAck(from topology.NodeID, ack *Ack) {
 	r.step(m)
 }
 
-// commitTo says, on another replica's word, that this log is committed up to index.
+// commitTo raises the commit index, because another replica has said that index is committed.
 func (r *replicator) commitTo(from topology.NodeID, index uint64) {
 	m := r.message(pb.MsgHeartbeat, from, Point{})
 	m.commit = index
@@ -260,9 +262,9 @@ func (r *replicator) drain() {
 	}
 }
 
-// store takes the library's changes into the log. It hears at once that they are stored,
-// since it can read them back. What must wait for the disk, a leader's own acknowledgement
-// included, goes to onStored.
+// store moves the library's new entries and vote into the in-memory log. The library is told
+// at once that they are stored, since it can read them back. Acknowledgements, a leader's own
+// included, go to onStored, which holds them until the disk has synced.
 func (r *replicator) store(m *pb.Message) {
 	if m.Term != nil {
 		r.host.onVoted(topology.NodeID(m.GetVote()))

@@ -33,7 +33,7 @@ func (s raftStorage) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
 	case lo >= s.log.tailStart():
 		return s.log.fromTail(lo, hi, maxBytes), nil
 	case s.committing:
-		return toRaft(s.log.outline(lo, hi)), nil
+		return toRaft(s.log.forCommit(lo, hi)), nil
 	}
 	if entries := s.history.get(ReadCatchUp, lo, hi); len(entries) > 0 {
 		return toRaft(entries), nil

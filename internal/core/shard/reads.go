@@ -11,11 +11,12 @@ const maxConfirmed = 1024
 // ownerRead is a read that must include every record acknowledged before it arrived.
 type ownerRead struct {
 	queued
-	// It waits for the entries appended before it arrived, since another
-	// replica may have answered from them already,
+	// after is the end of the log when the read arrived. The read waits until that is applied,
+	// since a replica in the other region may already have answered a bet from it (see near.go).
 	after uint64
-	// and for a round begun after it arrived, since a newer owner may have. The
-	// lease alone would not do: a frozen machine's clock freezes too.
+	// round is the first round of renewals begun after the read arrived. The read waits until a
+	// majority accepts it, which proves that no newer owner has answered a bet. This is Raft's
+	// ReadIndex. The lease alone would not do: a frozen machine's clock freezes too.
 	round uint64
 }
 
@@ -86,7 +87,7 @@ func (c *calls) confirmReads() (more bool) {
 	return false
 }
 
-// failReads is for an owner that steps down.
+// failReads answers the waiting owner reads as undecided, when the owner steps down.
 func (c *calls) failReads() {
 	for c.ownerReads.Len() > 0 {
 		c.undecided(c.ownerReads.Pop().Ticket, Unavailable, "the market is moving to another owner")

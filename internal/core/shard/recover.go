@@ -10,8 +10,9 @@ import (
 // recoveryEpochs is the least by which a recovery jumps. See afterRecovery.
 const recoveryEpochs = 1_000_000
 
-// Recover permits elections without some nodes, until the shard takes bets again, if
-// it cannot get an owner in the ordinary way.
+// Recover passes on an operator's permission to hold elections without some nodes. It has no
+// effect on a shard that takes bets, and lapses when the shard does again or after
+// recoveryTime.
 func (s *Shard) Recover(now Time, p lease.Permission) {
 	s.observe(now)
 	if !s.serving() {
@@ -19,10 +20,10 @@ func (s *Shard) Recover(now Time, p lease.Permission) {
 	}
 }
 
-// afterRecovery returns an epoch beyond any that the nodes given up on may have
-// begun. Nobody left remembers those, and no epoch may be used twice. They may
-// include an earlier recovery's, so the jump is to the wall clock's milliseconds,
-// which run far faster than elections can.
+// afterRecovery returns an epoch beyond any that the lost nodes may have begun. No remaining
+// node remembers those, and an epoch that was used twice would have two owners. The lost nodes
+// may have been through an earlier recovery's jump, so this one goes at least to the wall
+// clock's milliseconds, which grow far faster than elections can use epochs.
 func afterRecovery(newest topology.Epoch, wall ledger.Micros) topology.Epoch {
 	return max(newest+recoveryEpochs, topology.Epoch(max(wall, 0)/1000))
 }

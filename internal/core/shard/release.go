@@ -11,7 +11,7 @@ import (
 type standIn struct {
 	active  bool
 	recent  fifo.Queue[stamp] // Entries younger than StandInAfter.
-	overdue uint64            // The newest entry that is older.
+	overdue uint64            // The newest entry older than StandInAfter. The other region is late if it lacks this.
 }
 
 type stamp struct {
@@ -19,13 +19,18 @@ type stamp struct {
 	at    lease.Instant
 }
 
-func (r *reign) stamp(index uint64, now lease.Instant) { r.standIn.recent.Push(stamp{index, now}) }
+func (r *leaderState) stamp(index uint64, now lease.Instant) {
+	r.standIn.recent.Push(stamp{index, now})
+}
 
 // copies says how far each site has synced the owner's log.
 type copies struct{ owner, otherRegion, witness uint64 }
 
-// releasable is the release rule. Commitment alone is not enough: a majority
-// may leave out the owner's own disk, or the other region.
+// releasable is the release rule: an entry must be committed, synced by the owner, and synced
+// in the other region or, during a stand-in, at the witness. Commitment alone is not enough. A
+// majority may leave out the owner's disk, and an answer would then name a copy that does not
+// exist. Or it may be North and the witness, and leave South with no copy although it is
+// healthy.
 func releasable(committed uint64, c copies, standIn bool) uint64 {
 	second := c.otherRegion
 	if standIn {
@@ -34,7 +39,7 @@ func releasable(committed uint64, c copies, standIn bool) uint64 {
 	return min(committed, c.owner, second)
 }
 
-// release advances the owner's cursors.
+// release applies the release rule at the owner, to advance released and inBoth.
 func (s *Shard) release() {
 	if s.ledger == nil {
 		return // The witness leads only to pass its log on.
@@ -51,14 +56,14 @@ func (s *Shard) release() {
 		}
 	}
 	s.judgeStandIn(c.otherRegion, otherRegionHeard)
-	s.released = max(s.released, releasable(s.committed, c, s.reign.standIn.active))
+	s.released = max(s.released, releasable(s.committed, c, s.leader.standIn.active))
 	// The witness skips only what both regions have synced, so durableIn must name those.
-	s.inBoth = max(s.inBoth, releasable(s.committed, c, false), min(s.released, s.reign.skipped))
+	s.inBoth = max(s.inBoth, releasable(s.committed, c, false), min(s.released, s.leader.skipped))
 }
 
 // judgeStandIn lets the witness stand in only while the other region is silent or late.
 func (s *Shard) judgeStandIn(otherRegion uint64, heard bool) {
-	in := &s.reign.standIn
+	in := &s.leader.standIn
 	for in.recent.Len() > 0 && s.now.Mono.Since(in.recent.At(0).at) >= s.cfg.StandInAfter {
 		in.overdue = in.recent.Pop().index
 	}
@@ -95,7 +100,7 @@ func (s *Shard) notify() {
 // durableIn names the sites that hold an entry which this replica has applied.
 func (s *Shard) durableIn(entry uint64) topology.Sites {
 	if entry > s.released {
-		return 0 // It was applied before a restart, and where it is durable has been forgotten.
+		return 0 // It was applied before a restart, and no owner has said since that it is released.
 	}
 	here := s.cfg.Self.Site()
 	// An owner syncs what it releases, so under an owner in the other region, both have it.
@@ -138,10 +143,10 @@ func (s *Shard) entryAt(index uint64) (Entry, bool) {
 	return entries[0], true
 }
 
-// horizon returns the last entry that others may read straight from the disk.
-// Entries up to it are synced and released, so no write will touch them, and they
-// are the same on every replica. One that is not vouched for has no horizon: its
-// disk may hold entries that a recovery has given up.
+// horizon returns the last entry that the feed and backups may read straight from the disk.
+// Entries up to it are synced and released, so no write will touch them, and they are the same
+// on every replica. A replica that is not vouched for has no horizon: its disk may hold
+// entries that a recovery has given up.
 func (s *Shard) horizon() Point {
 	if s.ledger == nil || s.trust != lease.Vouched {
 		return Point{}

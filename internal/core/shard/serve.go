@@ -23,8 +23,9 @@ func (s *Shard) onForward(p *peer, m *Forward) {
 		return // The sender will try the next owner.
 	}
 	if max(p.match, p.standing.End.Index)+behindEntries < s.log.last {
-		// These waited out a cut, and most have since been decided by another way. To find
-		// each in the log would hold up new bets. The sender repeats those that it still lacks.
+		// The sender is far behind, so these requests were probably delayed by a network cut, and
+		// most have since been retried elsewhere and decided. Looking each one up would delay new
+		// bets. The sender forwards again any that are still unanswered once it has caught up.
 		return
 	}
 	for i := range m.Requests {
@@ -44,7 +45,7 @@ func (s *Shard) TakeCalls(now Time) int {
 
 // Unsealed reports whether there are decisions that wait for Seal.
 func (s *Shard) Unsealed() bool {
-	return s.reign != nil && s.reign.draft != nil && s.reign.draft.Size() > 0
+	return s.leader != nil && s.leader.draft != nil && s.leader.draft.Size() > 0
 }
 
 // Seal appends the decisions made since the last Seal to the log, as one entry.
@@ -60,13 +61,14 @@ func (s *Shard) Seal(now Time) (sealed bool) {
 
 func (s *Shard) seal() {
 	if s.Unsealed() {
-		r := s.reign
+		r := s.leader
 		r.scratch = r.draft.Seal(append(r.scratch[:0], entryBatch))
 		s.propose(r.scratch)
 	}
 }
 
-// intake is what an owner works out once for all the requests that it decides at one moment.
+// intake caches the checks of clock and disk that all requests decided at the same instant
+// share.
 type intake struct {
 	at     Time
 	now    ledger.Micros
@@ -76,11 +78,14 @@ type intake struct {
 
 var noAgreedClock = &Refusal{Code: Unavailable, Detail: "the market's owner cannot judge notAfter, because no majority agrees with its clock"}
 
-func (s *Shard) deciding() bool { return s.reign != nil && s.reign.draft != nil && s.reign.heir == 0 }
+func (s *Shard) deciding() bool {
+	return s.leader != nil && s.leader.draft != nil && s.leader.heir == 0
+}
 
-// decide does nothing for a key that is in flight already.
+// decide adds the request's record to the open batch. It adds none if the key is already in
+// flight.
 func (s *Shard) decide(req *ledger.Request, from topology.NodeID) *Refusal {
-	in, draft := &s.reign.intake, s.reign.draft
+	in, draft := &s.leader.intake, s.leader.draft
 	if in.at != s.now {
 		in.at, in.full = s.now, s.whyFull()
 		in.now, in.agreed = s.decisionTime()
@@ -100,10 +105,10 @@ func (s *Shard) decide(req *ledger.Request, from topology.NodeID) *Refusal {
 }
 
 func (s *Shard) inFlight() int {
-	if s.reign == nil || s.reign.draft == nil {
+	if s.leader == nil || s.leader.draft == nil {
 		return 0
 	}
-	return s.reign.draft.InFlight()
+	return s.leader.draft.InFlight()
 }
 
 func (s *Shard) forwardTo() topology.NodeID {
@@ -118,10 +123,10 @@ func (s *Shard) ownerAlive() bool {
 }
 
 func (s *Shard) leadership() (*lease.Lease, uint64) {
-	if s.reign == nil {
+	if s.leader == nil {
 		return nil, s.log.last
 	}
-	return s.reign.lease, s.log.last
+	return s.leader.lease, s.log.last
 }
 
 func (s *Shard) reading() *Reading {
@@ -129,9 +134,11 @@ func (s *Shard) reading() *Reading {
 }
 
 // serving reports whether the shard has an owner that takes requests.
-func (s *Shard) serving() bool { return s.following.serving || s.reign != nil && s.reign.draft != nil }
+func (s *Shard) serving() bool {
+	return s.following.serving || s.leader != nil && s.leader.draft != nil
+}
 
-// onServing is for when a new owner starts to take requests.
+// onServing is called when a new owner, here or elsewhere, starts to take requests.
 func (s *Shard) onServing() {
 	s.calls.onServing()
 	s.election.permission = lease.Permission{}

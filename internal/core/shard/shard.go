@@ -25,29 +25,30 @@ type Shard struct {
 	saving    saving
 	raft      replicator
 	ledger    *ledger.Ledger // Nil at the witness.
-	released  uint64         // May lie beyond this replica's log.
-	exhausted bool           // Its disk has no room for entries.
+	released  uint64         // The last entry known to be released. It may lie beyond this replica's log.
+	exhausted bool           // The disk has no room for entries. See SetExhausted.
 
 	self  *peer
 	peers []*peer           // Every other replica that it knows of.
 	rank  []topology.NodeID // Where placement wants the shard, best owner first.
 
 	leaving bool // Its node is about to stop.
-	// When it was last treated as a member, by an owner and by a replica in search of one.
+	// These keep a replica awake for one lease after an owner sent it a renewal, or another
+	// replica asked it for a report. See Needed.
 	renewedUntil, askedUntil lease.Instant
 
 	trust     lease.Trust
-	vouchedBy uint64 // The entry that admitted this boot.
-	onlyOld   bool   // All that is wrong with its disk is that this boot found it to be old.
-	wholeAt   uint64 // The write that last saved state.whole.
+	vouchedBy uint64 // The entry that it must sync before it may vote again. See vouch.go.
+	onlyOld   bool   // Its disk was found to be rolled back, but not empty or damaged.
+	intactAt  uint64 // The number of the write that last saved state.vouchedIncarnation.
 	promise   lease.Promise
 
 	following following
-	reign     *reign // Nil unless it leads the present epoch.
+	leader    *leaderState // Nil unless it leads the present epoch.
 	election  election
-	// When it last had no need to canvass, and when it last did so.
-	contentAt, canvassedAt lease.Instant
-	calls                  calls
+	// When it was last not seeking an owner, and when it last asked the others for reports.
+	hadOwnerAt, soughtAt lease.Instant
+	calls                calls
 }
 
 var (
@@ -87,7 +88,7 @@ func (s *Shard) load(stored Stored, index ledger.Index) (err error) {
 		}
 	}
 	if stored.CutBack {
-		s.whole = ^s.cfg.Incarnation // Any other makes it amnesiac until it is vouched for.
+		s.vouchedIncarnation = ^s.cfg.Incarnation // Any mismatch marks the data as lost until it is vouched for.
 	}
 	if !s.log.knows(s.committed) {
 		return fmt.Errorf("entry %d is committed, but the log runs from %d to %d", s.committed, s.log.base.Index, s.log.last)
@@ -101,7 +102,7 @@ func (s *Shard) load(stored Stored, index ledger.Index) (err error) {
 		}
 		s.released = s.inBoth
 	}
-	if err := s.log.loadOutline(s.committed); err != nil {
+	if err := s.log.loadControlEntries(s.committed); err != nil {
 		return err
 	}
 	return s.raft.start(&s.state)
@@ -110,13 +111,14 @@ func (s *Shard) load(stored Stored, index ledger.Index) (err error) {
 // ID names the shard.
 func (s *Shard) ID() topology.ShardID { return s.cfg.Shard }
 
-// observe moves the clock. It comes before anything else, so that an owner that
-// wakes from a pause, or has just been swapped out, gives up before it acts.
+// observe sets the time, and steps down if the lease has run out. Every entry point calls it
+// first. Otherwise an owner that wakes from a pause, or has just been removed from the voters,
+// could decide bets after another has taken over.
 func (s *Shard) observe(now Time) {
 	s.now, s.calls.now, s.history.now = now, now.Mono, now.Mono
 	switch {
-	case s.reign == nil:
-	case s.reign.lease.Left(now.Mono) == 0:
+	case s.leader == nil:
+	case s.leader.lease.Left(now.Mono) == 0:
 		s.stepDown("its lease ran out")
 	case !s.members.IsVoter(s.cfg.Self):
 		s.stepDown("it is no longer a voter")
@@ -145,7 +147,7 @@ func (s *Shard) handle(p *peer, m Message) {
 	case *Append:
 		s.onAppend(p, m.Epoch, body)
 	default:
-		if m.Epoch == s.epoch { // A deposed owner's correspondents may still be talking.
+		if m.Epoch == s.epoch { // Late messages from an earlier epoch are ignored.
 			s.handleInEpoch(p, body)
 		}
 	}
@@ -167,10 +169,11 @@ func (s *Shard) handleInEpoch(p *peer, body Body) {
 	}
 }
 
-// Tick lets time act. It should come every few milliseconds.
+// Tick runs the timers: renewals, elections and the expiry of calls. Call it every few
+// milliseconds.
 func (s *Shard) Tick(now Time) {
 	s.observe(now)
-	if s.reign != nil {
+	if s.leader != nil {
 		s.tickOwner()
 	} else {
 		s.tickFollower()
@@ -179,19 +182,19 @@ func (s *Shard) Tick(now Time) {
 	s.history.tick()
 }
 
-// Flush works out the consequences of the calls before it, and completes the
-// Effects. It does a bounded amount of work, and reports whether more is left.
+// Flush releases and applies what it can, and adds the resulting writes, messages and replies
+// to the Effects. It does a bounded amount of work, and reports whether more is left.
 func (s *Shard) Flush(now Time) (more bool) {
 	s.observe(now)
 	s.considerBid()
 	s.checkVouched()
-	if s.reign != nil {
+	if s.leader != nil {
 		s.release()
 	} else {
 		s.releaseNear()
 	}
 	more = s.apply()
-	if s.reign != nil {
+	if s.leader != nil {
 		more = s.flushOwner() || more
 	}
 	s.calls.flush()
@@ -205,7 +208,7 @@ func (s *Shard) adopt(epoch topology.Epoch) {
 	if epoch <= s.epoch {
 		return
 	}
-	if s.reign != nil {
+	if s.leader != nil {
 		s.stepDown(fmt.Sprintf("it heard of epoch %d", epoch))
 	}
 	s.enter(epoch)
@@ -220,9 +223,9 @@ func (s *Shard) enter(epoch topology.Epoch) {
 	s.released, s.inBoth = min(s.released, s.committed), min(s.inBoth, s.committed)
 }
 
-// onCommitted takes in an entry that a majority holds. Records must wait to be
-// released, but the shard's own affairs take effect here: a shard that cannot
-// release must still be able to elect, vouch and change its members.
+// onCommitted handles an entry that a majority holds. A batch of records must wait to be
+// released, but a control entry takes effect now: a shard that cannot release, say with a
+// region down, must still be able to elect, vouch and change its members.
 func (s *Shard) onCommitted(e Entry) {
 	if s.committed = e.Index; len(e.Data) == 0 {
 		return
@@ -241,13 +244,14 @@ func (s *Shard) onCommitted(e Entry) {
 	}
 }
 
-// Finish hands back a read that has run.
+// Finish continues the work that was waiting for a Read, after its Run has returned.
 func (s *Shard) Finish(now Time, r *Read) {
 	s.observe(now)
 	r.then()
 }
 
-// applied returns the last entry that the replica has finished with.
+// applied returns the last entry in the ledger. The witness has no ledger, so there it is the
+// last committed one.
 func (s *Shard) applied() uint64 {
 	if s.ledger == nil {
 		return s.committed

@@ -16,7 +16,8 @@ func (s *Shard) SetFull(full bool) { s.self.full = full }
 // stalled, and catches up once there is room.
 func (s *Shard) SetExhausted(exhausted bool) { s.exhausted = exhausted }
 
-// unwilling reports whether the replica would rather that another owned the shard.
+// unwilling reports whether the replica should avoid owning the shard: its node is stopping,
+// or its disk is nearly full.
 func (s *Shard) unwilling() bool { return s.leaving || s.self.full && s.ledger != nil }
 
 // whyFull explains why the owner must refuse bets for lack of disk, or is empty.

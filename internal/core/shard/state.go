@@ -15,14 +15,15 @@ type state struct {
 	epoch topology.Epoch
 	vote  topology.NodeID // In that epoch.
 
-	committed uint64 // May lag on disk, but never behind members.
+	committed uint64 // The saved value may lag, but is never before membersAt.
 	inBoth    uint64 // Released entries up to here are in both regions. May lag on disk.
 	members   quorum.Members
 	membersAt uint64 // The entry that set members.
 	grant     Grant
 
-	// whole is the disk's incarnation when the replica was last vouched for.
-	whole topology.Incarnation
+	// vouchedIncarnation is the disk's incarnation when the replica was last vouched for. If the
+	// disk has another now, the replica has lost data since.
+	vouchedIncarnation topology.Incarnation
 }
 
 const stateVersion = 1
@@ -31,7 +32,7 @@ func (st *state) encode() []byte {
 	b := wire.Uint(wire.Uint([]byte{stateVersion}, st.epoch), st.vote)
 	b = wire.Uint(wire.Uint(b, st.committed), st.inBoth)
 	b = wire.Uint(st.members.Append(b), st.membersAt)
-	return wire.Word(appendGrant(b, st.grant), st.whole)
+	return wire.Word(appendGrant(b, st.grant), st.vouchedIncarnation)
 }
 
 func decodeState(b []byte) (state, error) {
@@ -43,16 +44,16 @@ func decodeState(b []byte) (state, error) {
 		epoch: topology.Epoch(r.Uint()), vote: quorum.ReadNode(&r),
 		committed: r.Uint(), inBoth: r.Uint(),
 		members: quorum.Read(&r), membersAt: r.Uint(),
-		grant: readGrant(&r), whole: topology.Incarnation(r.Word()),
+		grant: readGrant(&r), vouchedIncarnation: topology.Incarnation(r.Word()),
 	}
 	return st, r.Close()
 }
 
-// saving tracks the way from memory to disk.
+// saving tracks the writes in progress, and the messages that must wait for them.
 type saving struct {
-	stateChanged bool // In a way that must be on disk before the held messages leave.
+	stateChanged bool // The next write must include the state, before the held messages leave.
 	stateAt      lease.Instant
-	held         []Message // Wait for the next write.
+	held         []Message // Messages that wait for the next write.
 	pending      fifo.Queue[pendingWrite]
 	synced       uint64 // Counts the writes that the disk has confirmed in this boot.
 }
@@ -64,9 +65,10 @@ type pendingWrite struct {
 	held  []Message
 }
 
-// sendWhenSynced sends a message once everything that the replica now holds is
-// on disk. An acknowledgement or a vote that left earlier could be forgotten in
-// a power cut, and a bid could be made twice for the same epoch.
+// sendWhenSynced sends a message once everything that the replica now holds is fsynced. If an
+// acknowledgement left earlier, a power cut could lose a bet that had been answered. If a vote
+// or a request for votes did, the replica could forget it, and vote or stand twice in one
+// epoch.
 func (s *Shard) sendWhenSynced(to topology.NodeID, body Body) {
 	s.saving.held = append(s.saving.held, s.message(to, body))
 }
@@ -104,8 +106,8 @@ func (s *Shard) Synced(now Time) {
 	s.deliver(w.held)
 }
 
-// deliver sends held messages. A replica votes for itself and acknowledges its
-// own entries by the same road as any other.
+// deliver sends messages whose write has been synced. A replica's vote for itself and its
+// acknowledgement of its own entries come this way too, so they also wait for the disk.
 func (s *Shard) deliver(messages []Message) {
 	for _, m := range messages {
 		if m.To == s.cfg.Self {
@@ -116,7 +118,8 @@ func (s *Shard) deliver(messages []Message) {
 	}
 }
 
-// unsync notes that writes under way no longer vouch for entries after last.
+// unsync is called when the entries after last are dropped. The writes in progress hold the
+// old entries, and must not mark the new ones at those indexes as synced.
 func (sv *saving) unsync(last uint64) {
 	for i := range sv.pending.Len() {
 		w := sv.pending.At(i)
@@ -124,7 +127,7 @@ func (sv *saving) unsync(last uint64) {
 	}
 }
 
-// stalled reports whether the disk has sat on a write for too long.
+// stalled reports whether the disk is out of room, or has left a write unsynced for too long.
 func (s *Shard) stalled() bool {
-	return s.exhausted || s.saving.pending.Len() > 0 && s.now.Mono.Since(s.saving.pending.At(0).since) > s.cfg.patience()
+	return s.exhausted || s.saving.pending.Len() > 0 && s.now.Mono.Since(s.saving.pending.At(0).since) > s.cfg.stallTimeout()
 }

@@ -25,7 +25,8 @@ type Status struct {
 	// Waiting is empty while the shard takes bets, as far as this replica can
 	// tell. Otherwise it says for what or whom the shard waits.
 	Waiting string
-	// Amnesiac is known to have lost data, and has not been vouched for since.
+	// Amnesiac means that the replica is known to have lost data, and has not been vouched for
+	// since.
 	Amnesiac bool
 
 	// Only the owner knows the rest.
@@ -34,7 +35,7 @@ type Status struct {
 	Redundant     bool // Every voter is vouched for, answering and up to date.
 	Replaceable   bool // The other voters could carry on without the owner.
 	Followers     []Follower
-	// PlacedAs is the last rank that it was steered to, once those are its only members.
+	// PlacedAs is the rank from the last Steer, once those nodes are the shard's only members.
 	PlacedAs []topology.NodeID
 }
 

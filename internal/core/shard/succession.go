@@ -8,30 +8,31 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 )
 
-// This file carries out a replica's election: it gathers the facts, and sends the reports,
-// bids and votes.
+// This file acts on the decisions of election.go: it gathers the facts for them, and sends the
+// reports, requests for votes, and votes.
 
-// canvassing starts well before the promise runs out, so that by then the
-// replicas know who should stand.
-func (s *Shard) canvassing() bool {
-	return s.reign == nil && (s.following.owner == 0 || s.now.Mono.Since(s.following.renewedAt) >= s.cfg.silence())
+// seekingOwner reports whether the replica has no owner, or one that has gone silent. That
+// starts well before the promise runs out, so that by then the replicas have exchanged reports
+// and know who should stand.
+func (s *Shard) seekingOwner() bool {
+	return s.leader == nil && (s.following.owner == 0 || s.now.Mono.Since(s.following.renewedAt) >= s.cfg.silence())
 }
 
-// onBeat reports whether a beat has begun since last. Shards that share a clock
-// share the beat, so their messages share a frame.
-func (s *Shard) onBeat(last lease.Instant) bool {
+// heartbeatDue reports whether a new period of RenewEvery has begun since last. The periods
+// are aligned to the node's clock, so the heartbeats of all its shards share a frame.
+func (s *Shard) heartbeatDue(last lease.Instant) bool {
 	return s.now.Mono/lease.Instant(RenewEvery) != last/lease.Instant(RenewEvery)
 }
 
 func (s *Shard) tickElection() {
 	now := s.now.Mono
 	s.election.expire(now, s.epoch)
-	if !s.canvassing() {
-		s.contentAt = now
+	if !s.seekingOwner() {
+		s.hadOwnerAt = now
 		return
 	}
-	if s.onBeat(s.canvassedAt) {
-		s.canvass()
+	if s.heartbeatDue(s.soughtAt) {
+		s.requestReports()
 	}
 	switch {
 	case !s.election.free(now, s.promise):
@@ -42,14 +43,15 @@ func (s *Shard) tickElection() {
 	}
 }
 
-// canvass trades reports with the other members, and with any node that the shard is moving to.
-func (s *Shard) canvass() {
+// requestReports sends this replica's report, and asks for one back, from the other members
+// and from any node that the shard is moving to.
+func (s *Shard) requestReports() {
 	report := s.report()
-	report.Asking, s.canvassedAt = true, s.now.Mono
+	report.Asking, s.soughtAt = true, s.now.Mono
 	s.broadcast(report)
 	for _, n := range s.rank {
 		if !s.members.Has(n) && n != s.cfg.Self {
-			s.send(n, report) // See mayHaveBeenLeft.
+			s.send(n, report) // See mayHaveMoved.
 		}
 	}
 }
@@ -70,17 +72,18 @@ func (s *Shard) poll() lease.Poll {
 func (s *Shard) considerStanding() {
 	poll := s.poll()
 	mandate := poll.Prospect(poll.Standings[0])
-	able := mandate != lease.NoMandate && !s.clockOff() && (mandate == lease.Majority || !s.mayHaveBeenLeft())
+	able := mandate != lease.NoMandate && !s.clockOff() && (mandate == lease.Majority || !s.mayHaveMoved())
 	if s.election.turnHasCome(poll, able) {
 		s.stand(mandate)
 	}
 }
 
-// mayHaveBeenLeft reports whether the shard may have moved to voters that this replica
-// does not know of. Its own voters cannot tell it, if those that saw the move have
-// since lost their disks. So before an election that takes nobody's word, it must also
-// hear from the nodes that placement wants, and lack no change of members that they have.
-func (s *Shard) mayHaveBeenLeft() bool {
+// mayHaveMoved reports whether the shard may have moved to voters that this replica does not
+// know of. The voters that it knows cannot tell it, if those that saw the move have since lost
+// their disks, and electing an owner among them would start a second ledger. So before a
+// unanimous election or a recovery, it must hear from every node that placement wants, and its
+// log must include every change of members that they have committed.
+func (s *Shard) mayHaveMoved() bool {
 	return slices.ContainsFunc(s.rank, func(n topology.NodeID) bool {
 		if s.members.IsVoter(n) || s.election.permission.GivesUp(n) {
 			return false
@@ -90,7 +93,7 @@ func (s *Shard) mayHaveBeenLeft() bool {
 	})
 }
 
-// stand bids for an epoch that no replica within earshot has used.
+// stand starts a campaign, in an epoch newer than any that this replica has heard of.
 func (s *Shard) stand(hope lease.Mandate) {
 	newest := s.epoch
 	for _, p := range s.peers {
@@ -120,12 +123,12 @@ func (s *Shard) onVoteRequest(p *peer, epoch topology.Epoch, m *VoteRequest) {
 	s.considerBid()
 }
 
-// considerBid votes for the waiting bid as soon as it may.
+// considerBid grants the held request for a vote, as soon as election.choose allows it.
 func (s *Shard) considerBid() {
 	if s.election.bid == nil {
 		return
 	}
-	b := s.election.choose(s.now.Mono, ballot{epoch: s.epoch, trust: s.trust, end: s.log.end(), leads: s.reign != nil, promise: s.promise})
+	b := s.election.choose(s.now.Mono, ballot{epoch: s.epoch, trust: s.trust, end: s.log.end(), leads: s.leader != nil, promise: s.promise})
 	if b == nil {
 		return
 	}
@@ -156,7 +159,7 @@ func (s *Shard) onVote(p *peer, m *Vote) {
 		grant.Voters = append(grant.Voters, v.Node)
 	}
 	slices.Sort(grant.Voters)
-	s.beginReign(won)
+	s.becomeLeader(won)
 	s.raft.win(grant.Voters)
 	s.proposeGrant(grant, mandate)
 }

@@ -6,7 +6,7 @@ import "time"
 
 // Leases and elections.
 const (
-	// RenewEvery is the beat of renewals, and of reports while there is no owner.
+	// RenewEvery is the heartbeat interval: of renewals, and of reports while there is no owner.
 	RenewEvery = 50 * time.Millisecond
 	// readRoundEvery is the shortest gap between the extra rounds that owner reads ask for.
 	readRoundEvery = 10 * time.Millisecond
@@ -19,16 +19,17 @@ const (
 // silence is how long a replica goes unheard before it no longer counts as answering.
 func (c *Config) silence() time.Duration { return max(c.Lease/3, 4*RenewEvery) }
 
-// patience is how long an owner waits for a commit, or anyone for their own disk.
-func (c *Config) patience() time.Duration { return max(2*c.Lease, 1200*time.Millisecond) }
+// stallTimeout is how long an owner waits for a commit, or any replica for a write to its own
+// disk.
+func (c *Config) stallTimeout() time.Duration { return max(2*c.Lease, 1200*time.Millisecond) }
 
-// electionTime is how long a bid for ownership, or a handover, may take.
+// electionTime is how long a campaign, or a handover, may take.
 func (c *Config) electionTime() time.Duration { return max(c.Lease/2, 6*RenewEvery) }
 
 // The log.
 const (
-	// nudgeEvery is how soon an owner asks again after a replica that owes it an acknowledgement.
-	nudgeEvery = 100 * time.Millisecond
+	// probeEvery is how soon an owner probes a follower that owes it an acknowledgement.
+	probeEvery = 100 * time.Millisecond
 	// holdBackFor is how long an append for the witness is held back. It is over the round
 	// trip between the regions, and leaves the witness time to sync before it may stand in.
 	holdBackFor = 60 * time.Millisecond
@@ -47,7 +48,8 @@ const (
 	forwardAgainAfter = 500 * time.Millisecond
 	// congestedAfter is longer than any wait that a live owner should cause, a stand-in included.
 	congestedAfter = 250 * time.Millisecond
-	// maxQueueDelay tells a queue that only adds delay from one that is absorbing a burst.
+	// maxQueueDelay is the wait in the queue beyond which new calls are refused. A shorter queue
+	// is absorbing a burst, and a longer one only adds delay.
 	maxQueueDelay = 100 * time.Millisecond
 	// retryHint is what an undecided answer advises.
 	retryHint = 50 * time.Millisecond
@@ -55,7 +57,7 @@ const (
 
 // These do not compile if a relation that the code relies on is broken.
 const (
-	_ = uint(nudgeEvery - holdBackFor)             // Holding an append back does not look like losing it.
+	_ = uint(probeEvery - holdBackFor)             // Holding an append back does not look like losing it.
 	_ = uint(forwardAgainAfter - 2*congestedAfter) // A slow owner is known to be slow before calls are sent to it again.
 	_ = uint(congestedAfter - 2*maxQueueDelay)     // A wait in the queues at both ends is not yet congestion.
 	_ = uint(MaxWait - 3*forwardAgainAfter)        // A call outlasts a few lost forwards.

@@ -29,18 +29,18 @@ func (w *waiting) add(c *Call, hash uint64, now lease.Instant) {
 	w.open++
 }
 
-// overtaken reports whether most calls have been answered ahead of the oldest. The
-// owner takes them in order, so that one was lost, and is not held up in a queue.
+// overtaken reports whether most calls have been answered ahead of the oldest. The owner takes
+// requests in order, so the oldest was lost on the way, and its wait is no sign of congestion.
 func (w *waiting) overtaken() bool { return 2*w.open < w.calls.Len() }
 
-// take hands answer every call that waits on key.
+// take calls answer for every call that waits on key, and marks it answered.
 func (w *waiting) take(key *ledger.Key, hash uint64, answer func(*Call)) {
 	for n := w.calls.Find(hash); n != 0; n = w.calls.Before(n) {
 		c := w.calls.At(n)
 		if c.Request.Key != *key {
 			continue
 		} else if c.answered {
-			return // So were all before it.
+			return // Every older call with this key is answered too.
 		}
 		answer(&c.Call)
 		c.answered = true
@@ -48,8 +48,8 @@ func (w *waiting) take(key *ledger.Key, hash uint64, answer func(*Call)) {
 	}
 }
 
-// sweep drops answered calls from the front, and hands expire those that have
-// waited since before the deadline.
+// sweep drops answered calls from the front of the queue, and calls expire for those that
+// arrived before deadline.
 func (w *waiting) sweep(deadline lease.Instant, expire func(*Call)) {
 	for ; w.calls.Len() > 0; w.calls.Pop() {
 		if c := w.oldest(); !c.answered {
@@ -78,5 +78,5 @@ func (w *waiting) next() *Call {
 	return nil
 }
 
-// rewind has every call go to the owner again.
+// rewind marks every call as not yet dispatched, so that all go to the owner again.
 func (w *waiting) rewind(now lease.Instant) { w.dispatched, w.rewoundAt = 0, now }

@@ -6,12 +6,13 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 )
 
-// trimPoint returns the point up to which the witness need keep nothing: what a
-// majority of the voters holds without it. That is three full replicas of four
-// beside one seat, all four beside three seats, or both of two. Any majority of
-// voters then includes a full replica that has those entries.
-// With one replica in each region as the rule, those two could die and leave a
-// majority that cannot be repaired.
+// trimPoint returns the point up to which the witness may trim its log: what a majority of the
+// voters holds without it. That is three full replicas of four beside one seat, all four
+// beside three seats, or both of two. Any majority of voters then includes a full replica that
+// has those entries.
+//
+// One copy in each region would not be enough. Those two replicas could die, and leave a
+// majority in which nobody has the entries.
 func (s *Shard) trimPoint() *TrimPoint {
 	index := s.trimIndex()
 	if index == 0 {
@@ -55,7 +56,7 @@ func (s *Shard) onTrimPoint(owner *peer, trim *TrimPoint) {
 
 // skipTo empties the log of a witness that falls short of the trim point, and carries on from there.
 func (s *Shard) skipTo(owner *peer, trim *TrimPoint) {
-	if s.trust != lease.Vouched { // In health, this is how the witness moves on.
+	if s.trust != lease.Vouched { // A healthy witness skips all the time, which is not worth an event.
 		s.event(EventSkipped, "from entry %d to %d", s.log.last, trim.Index)
 	}
 	s.saving.unsync(0)

@@ -46,8 +46,8 @@ var bugs = []bug{
 	},
 	{
 		"Count the lease from the reply", "core/shard/owner.go",
-		"s.reign.lease.Accept(s.members, p.node, m.Accepted)",
-		"m.Accepted.SentAt = s.now.Mono; s.reign.lease.Accept(s.members, p.node, m.Accepted)",
+		"s.leader.lease.Accept(s.members, p.node, m.Accepted)",
+		"m.Accepted.SentAt = s.now.Mono; s.leader.lease.Accept(s.members, p.node, m.Accepted)",
 	},
 	{
 		"Forget a promise in a restart", "core/lease/promise.go",
@@ -106,7 +106,7 @@ var bugs = []bug{
 	},
 	{
 		"Name a witness that skipped the entry", "core/shard/release.go",
-		", min(s.released, s.reign.skipped))",
+		", min(s.released, s.leader.skipped))",
 		")",
 	},
 	{
@@ -136,7 +136,7 @@ var bugs = []bug{
 	},
 	{
 		"Keep an epoch in which nothing commits", "core/shard/owner.go",
-		"s.now.Mono.Since(r.copiedAt) > s.cfg.patience()",
+		"s.now.Mono.Since(r.copiedAt) > s.cfg.stallTimeout()",
 		"false",
 	},
 }
