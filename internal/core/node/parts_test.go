@@ -1,0 +1,203 @@
+package node
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+var someBet = ledger.Request{Op: ledger.Resolve, Key: ledger.Key{Market: "north.a", Account: "ana", RequestID: "b7"}}
+
+// drain decodes the frames of one channel, as their receivers would.
+func drain(t *testing.T, o *Outbox, channel Channel) (frames []*Frame) {
+	t.Helper()
+	o.Drain(channel, func(to topology.NodeID, payload []byte) {
+		f, err := DecodeFrame(Sender{Node: n1}, to, append([]byte(nil), payload...))
+		if err != nil {
+			t.Fatal(err)
+		}
+		frames = append(frames, f)
+	})
+	return frames
+}
+
+func TestARelayedCallIsAnsweredOnceAndOnlyByItsNode(t *testing.T) {
+	r := relay{firstID: 100, outbox: new(Outbox)}
+	for tag, to := range []topology.NodeID{s1, s1, s2} {
+		r.send(to, &shard.Call{Request: someBet, Ticket: shard.Ticket{Tag: uint64(tag)}}, 0)
+	}
+	id := drain(t, r.outbox, Live)[0].Calls[1].Tag
+	for _, c := range []struct {
+		from topology.NodeID
+		id   uint64
+		want bool
+	}{{s2, id, false}, {s1, 1, false}, {s1, id + 9, false}, {s1, id, true}, {s1, id, false}} {
+		if ticket := (shard.Ticket{Tag: c.id}); r.answered(c.from, &ticket) != c.want || c.want && ticket.Tag != 1 {
+			t.Errorf("%+v gave %+v", c, ticket)
+		}
+	}
+	if back := r.takeBack([]topology.NodeID{s2}); len(back) != 1 || back[0].Tag != 2 {
+		t.Errorf("took back %+v", back)
+	}
+	var expired []uint64
+	for _, now := range []time.Duration{relayTimeout, relayTimeout + 1, 2 * relayTimeout} {
+		r.expire(lease.Instant(now), func(reply *shard.Reply) { expired = append(expired, reply.Tag, uint64(now-relayTimeout)) })
+	}
+	if fmt.Sprint(expired) != "[0 1]" || r.calls.Len() != 0 {
+		t.Errorf("expired %v, and %d are left", expired, r.calls.Len())
+	}
+}
+
+func TestAnAnswerIsRelayedWhole(t *testing.T) {
+	record := ledger.Record{Key: someBet.Key, Position: 1, Outcome: ledger.Aborted}
+	for _, a := range []shard.Answer{
+		{Record: record, DurableIn: topology.Sites(0).With(topology.South).With(topology.Witness)},
+		{Reading: &shard.Reading{View: ledger.View{Position: 1, Records: []ledger.Record{record}}, Epoch: 3, ServedBy: s1}},
+		{Reading: &shard.Reading{View: ledger.View{Position: 1, Records: []ledger.Record{record}}, Authoritative: true}},
+		unavailable("because"),
+	} {
+		var o Outbox
+		o.addAnswer(s1, 7, &a)
+		got := drain(t, &o, Live)[0].Answers[0].Answer
+		if fmt.Sprintf("%+v", got.Reading) != fmt.Sprintf("%+v", a.Reading) {
+			t.Errorf("%+v became %+v", a.Reading, got.Reading)
+		}
+		if got.Reading = a.Reading; got != a {
+			t.Errorf("%+v became %+v", a, got)
+		}
+	}
+}
+
+func TestALargeTurnIsSplitIntoFramesInOrder(t *testing.T) {
+	var o Outbox
+	const calls = fullFrame / 8
+	for round := range 2 {
+		for id := range uint64(calls) {
+			o.addCall(s1, id, &someBet)
+		}
+		frames, next := drain(t, &o, Live), uint64(0)
+		for _, f := range frames {
+			for _, c := range f.Calls {
+				if next++; c.Tag != next-1 {
+					t.Fatalf("round %d: call %d came in place %d", round, c.Tag, next-1)
+				}
+			}
+		}
+		if len(frames) < 2 || next != calls {
+			t.Errorf("round %d: %d calls in %d frames", round, next, len(frames))
+		}
+	}
+}
+
+func FuzzFrames(f *testing.F) {
+	var o Outbox
+	o.addCall(s1, 1, &someBet)
+	o.addAnswer(s1, 1, new(unavailable("because")))
+	o.addHeartbeat(s1, &heartbeat{replicas: []replicaState{{role: shard.Owning, epoch: 3}}})
+	o.addCopies(s1, copies{entries: []shard.Entry{{Data: []byte("x")}}})
+	for channel := range Bulk + 1 {
+		o.Drain(channel, func(_ topology.NodeID, payload []byte) { f.Add(append([]byte(nil), payload...)) })
+	}
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		frame, _ := DecodeFrame(Sender{}, s1, payload)
+		for i := range frame.Answers {
+			appendAnswer(nil, &frame.Answers[i].Answer)
+		}
+		if frame.heartbeat != nil {
+			_ = frame.heartbeat.state(0).role.String()
+		}
+	})
+}
+
+func TestALateFrameDoesNotMakeADiskLookOld(t *testing.T) {
+	var ns neighbors
+	for _, from := range []Sender{{Boot: 1, Mark: 10}, {Boot: 3, Mark: 15}, {Boot: 1, Mark: 10}, {Boot: 3, Mark: 16}} {
+		from.Node = s1
+		ns.heard(from, 0)
+	}
+	if mark := ns.get(s1, 0).earlier.mark; mark != 10 {
+		t.Errorf("the first boot is said to have reached mark %d", mark)
+	}
+}
+
+func TestANodeIsLostWhenItGoesSilentOrDeafOrRestarts(t *testing.T) {
+	for name, harm := range map[string]func(*neighbors){
+		"silent":    func(ns *neighbors) { ns.beat(n1, new(heartbeat), nil, lease.Instant(silentAfter+1), new(Outbox)) },
+		"deaf":      func(ns *neighbors) { ns.heardBeat(s1, &heartbeat{deaf: true}, 0) },
+		"restarted": func(ns *neighbors) { ns.heard(Sender{Node: s1, Boot: 3}, 0) },
+	} {
+		var ns neighbors
+		ns.heard(Sender{Node: s1, Boot: 1}, 0)
+		ns.heardBeat(s1, new(heartbeat), 0)
+		ns.takeChanges()
+		harm(&ns)
+		if changed, lost := ns.takeChanges(); !changed || len(lost) != 1 || lost[0] != s1 {
+			t.Errorf("%s: changed %v, lost %v", name, changed, lost)
+		}
+	}
+}
+
+func TestHeartbeatsGoOnTheBeatAndOnAnyChange(t *testing.T) {
+	var ns neighbors
+	var o Outbox
+	for _, step := range []struct {
+		at      time.Duration
+		leaving bool
+		want    int
+	}{{0, false, 1}, {tickEvery, false, 0}, {2 * tickEvery, true, 1}, {3 * tickEvery, true, 0}, {heartbeatEvery, true, 1}} {
+		ns.beat(n1, &heartbeat{leaving: step.leaving}, []topology.NodeID{s1}, lease.Instant(step.at), &o)
+		if frames := drain(t, &o, Control); len(frames) != step.want || len(frames) > 0 && !frames[0].heartbeat.deaf {
+			t.Errorf("at %v: %d frames", step.at, len(frames))
+		}
+	}
+}
+
+func TestThePacerBatchesOnlyWhenBusyOrStarved(t *testing.T) {
+	for name, c := range map[string]struct {
+		rate         int
+		late, period time.Duration
+	}{
+		"calm":    {calmRate, 0, shortestPeriod},
+		"busy":    {2 * busyRate, 0, longestPeriod},
+		"starved": {0, longestPeriod, longestPeriod},
+	} {
+		var p pacer
+		var now lease.Instant
+		for range 100 {
+			now = now.Add(rateWindow)
+			p.woke(now, c.late)
+			p.plan(now, now, served{calls: c.rate / int(time.Second/rateWindow), sealed: true}, now.Add(tickEvery))
+		}
+		next := p.plan(now, now, served{unsealed: true}, now.Add(tickEvery))
+		if got := next.Due.Since(now); (got-c.period).Abs() > time.Microsecond || p.maySeal(now) {
+			t.Errorf("%s: it seals again after %v", name, got)
+		}
+	}
+}
+
+func TestCatchUpKeepsToItsRateAndHoldsUpNoOtherRead(t *testing.T) {
+	const rate, size = 1 << 20, 64 << 10
+	var out Effects
+	j, read := newJobs(&out, rate), 0
+	for range 100 {
+		j.read(&shard.Read{Kind: shard.ReadCatchUp, Bytes: size}, func() { read += size })
+	}
+	if j.read(&shard.Read{Kind: shard.ReadKey}, func() {}); len(out.Jobs) != 1 {
+		t.Fatalf("%d jobs started", len(out.Jobs))
+	}
+	for now := time.Duration(0); now < 2*time.Second; now += tickEvery {
+		j.startCatchUp(lease.Instant(now))
+		for _, job := range out.Jobs {
+			job.then()
+		}
+		out.Reset()
+	}
+	if read < 2*rate*9/10 || read > 2*rate+4*size {
+		t.Errorf("it read %d bytes in two seconds", read)
+	}
+}

@@ -1,0 +1,237 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+// callsRig is a replica's calls, on a real ledger whose log is never in memory. Its
+// replica is an owner, unless the test gives it one.
+type callsRig struct {
+	*testing.T
+	calls
+	effects Effects
+	draft   *ledger.Draft
+	batches [][]byte
+	owner   topology.NodeID
+	lease   *lease.Lease
+	sent    []Body
+	decided []string
+}
+
+func newCallsRig(t *testing.T) *callsRig {
+	r := &callsRig{T: t, lease: lease.Begin(north, time.Second, 0)}
+	l, err := ledger.Load(ledger.NewMemIndex(), r)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.calls, r.draft = calls{self: north, replica: r, ledger: l, out: &r.effects}, l.BeginDraft()
+	r.ask(ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: "north.m"}, Rules: ledger.Rules{Selections: 1}})
+	r.release()
+	r.answers()
+	r.decided = nil
+	return r
+}
+
+func (r *callsRig) Cached(uint64) (topology.Epoch, []byte, bool)  { return 0, nil, false }
+func (r *callsRig) Read(i uint64) (topology.Epoch, []byte, error) { return 1, r.batches[i-1], nil }
+func (r *callsRig) deciding() bool                                { return r.owner == 0 }
+func (r *callsRig) inFlight() int                                 { return r.draft.InFlight() }
+func (r *callsRig) forwardTo() topology.NodeID                    { return r.owner }
+func (r *callsRig) ownerAlive() bool                              { return true }
+func (r *callsRig) leadership() (*lease.Lease, uint64)            { return r.lease, uint64(len(r.batches)) }
+func (r *callsRig) durableIn(uint64) topology.Sites               { return topology.BothRegions }
+func (r *callsRig) reading() *Reading                             { return new(Reading) }
+func (r *callsRig) whyWaiting() string                            { return "waiting" }
+func (r *callsRig) send(_ topology.NodeID, body Body)             { r.sent = append(r.sent, body) }
+func (r *callsRig) decide(req *ledger.Request, _ topology.NodeID) *Refusal {
+	if r.draft.Decide(req, 1) {
+		r.decided = append(r.decided, req.RequestID)
+	}
+	return nil
+}
+
+func bet(id string) ledger.Request {
+	return ledger.Request{Op: ledger.Place, Key: ledger.Key{Market: "north.m", Account: "ana", RequestID: id}, Bet: ledger.Bet{Selection: 1, Side: ledger.Back, Price: 200, Stake: 1}}
+}
+
+func as(op ledger.Op, id string) ledger.Request { return ledger.Request{Op: op, Key: bet(id).Key} }
+
+// ask submits requests, and works through the queue.
+func (r *callsRig) ask(reqs ...ledger.Request) {
+	for _, req := range reqs {
+		r.submit(&Call{Request: req}, 0)
+	}
+	for r.take() > 0 {
+	}
+	r.flush()
+}
+
+// release applies what has been decided.
+func (r *callsRig) release() {
+	r.batches = append(r.batches, r.draft.Seal(nil))
+	entry := uint64(len(r.batches))
+	if err := r.ledger.Apply(entry, 1, r.batches[entry-1], r.answerer(entry)); err != nil {
+		r.Fatal(err)
+	}
+}
+
+func (r *callsRig) pass(d time.Duration) {
+	r.now = r.now.Add(d)
+	r.tick()
+	r.flush()
+}
+
+// answers describes those given since it was last called.
+func (r *callsRig) answers() (said []string) {
+	for _, reply := range r.effects.Replies {
+		switch a := reply.Answer; {
+		case a.Code != OK:
+			said = append(said, [...]string{NotFound: "not-found", Conflict: "conflict", Unavailable: "unavailable", Overloaded: "overloaded"}[a.Code])
+		case a.Reading != nil:
+			said = append(said, fmt.Sprint("page-of-", len(a.Reading.Records)))
+		default:
+			said = append(said, fmt.Sprint(a.Record.RequestID, "@", a.Record.Position))
+		}
+	}
+	r.effects.Replies = nil
+	return said
+}
+
+func (r *callsRig) want(got any, want string) {
+	r.Helper()
+	if fmt.Sprint(got) != want {
+		r.Fatalf("got %v, want %s", got, want)
+	}
+}
+
+func TestABetIsDecidedOnceAndAnsweredOnlyByItsRecord(t *testing.T) {
+	r, other := newCallsRig(t), bet("a")
+	other.Bet.Stake++
+	r.ask(bet("a"), bet("a"), other)
+	r.want(r.decided, "[a]")
+	r.want(r.answers(), "[]")
+	r.release()
+	r.want(r.answers(), "[conflict a@2 a@2]")
+}
+
+func TestAResolveGoesAheadOfBets(t *testing.T) {
+	r := newCallsRig(t)
+	r.ask(bet("a"), as(ledger.Resolve, "b"))
+	r.want(r.decided, "[b a]")
+}
+
+func TestANewBetDoesNotWaitForAnOldKeyOrAPage(t *testing.T) {
+	r := newCallsRig(t)
+	r.ask(bet("old"))
+	r.release()
+	r.answers()
+	r.ask(bet("old"), ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: "north.m"}, Limit: 9, Local: true}, bet("new"))
+	r.release()
+	r.want(r.answers(), "[new@3]")
+	r.want(finishReads(&r.effects), "2")
+	r.want(r.answers(), "[old@2 page-of-2]")
+	r.want(r.decided, "[old new]")
+}
+
+func TestAForwardedRetryIsNotDecidedAgain(t *testing.T) {
+	r := newCallsRig(t)
+	r.ask(bet("old"))
+	r.release()
+	r.answers()
+	r.submit(&Call{Request: bet("old")}, south)
+	r.ask()
+	finishReads(&r.effects)
+	r.want(r.decided, "[old]")
+	r.want(r.answers(), "[]")
+}
+
+func TestADiskThatHangsCostsOneUndecidedAnswer(t *testing.T) {
+	r := newCallsRig(t)
+	r.ask(bet("old"))
+	r.release()
+	r.answers()
+	for range lookupBounds[ReadKey].reads + 1 { // The last must wait for a read of its own.
+		r.ask(bet("old"))
+	}
+	r.pass(MaxWait + 1)
+	r.want(len(r.answers()), fmt.Sprint(lookupBounds[ReadKey].reads+1))
+	finishReads(&r.effects)
+	r.want(r.answers(), "[]")
+	r.want(r.idle(), "true")
+}
+
+func TestWaitingCallsGoToEachNewOwner(t *testing.T) {
+	r := newCallsRig(t)
+	r.owner = south
+	r.ask(bet("a"))
+	r.pass(forwardAgainAfter / 4)
+	r.want(len(r.sent), "1")
+	r.onServing()
+	r.flush()
+	r.want(len(r.sent), "2")
+	r.owner = 0
+	r.onServing()
+	r.ask(bet("b"))
+	r.want(r.decided, "[a b]")
+}
+
+func TestACallThatNobodyDecidesIsForwardedAgainAndThenGivenUp(t *testing.T) {
+	r := newCallsRig(t)
+	r.owner = south
+	r.ask(bet("a"))
+	r.pass(forwardAgainAfter / 2)
+	r.pass(forwardAgainAfter)
+	r.want(len(r.sent), "2")
+	r.pass(MaxWait)
+	r.want(r.answers(), "[unavailable]")
+}
+
+func TestAnOwnerReadWaitsForARoundThatBeganAfterIt(t *testing.T) {
+	r := newCallsRig(t)
+	before := r.lease.Renew(0)
+	r.ask(as(ledger.Get, "a"))
+	r.lease.Accept(three, south, before)
+	r.confirmReads()
+	r.want(r.answers(), "[]")
+	r.lease.Accept(three, south, r.lease.Renew(0))
+	r.confirmReads()
+	r.want(r.answers(), "[not-found]")
+
+	r.ask(as(ledger.Get, "a"))
+	r.failReads()
+	r.want(r.answers(), "[unavailable]")
+}
+
+func TestEveryEntranceMeetsTheSameRule(t *testing.T) {
+	r := newCallsRig(t)
+	r.submit(&Call{Request: bet("first")}, 0)
+	r.now = r.now.Add(maxQueueDelay + 1)
+	r.submit(&Call{Request: bet("local")}, 0)
+	r.submit(&Call{Request: bet("forwarded")}, south)
+	r.ask(as(ledger.Resolve, "urgent"))
+	r.want(r.answers(), "[overloaded]")
+	r.want(r.sent[0].(*Refusal).Keys[0].RequestID, "forwarded")
+	r.want(r.decided, "[urgent first]")
+}
+
+func TestACongestedReplicaHoldsWhatItLatelyFinished(t *testing.T) {
+	var l limiter
+	now := lease.Instant(congestedAfter)
+	l.finished = 1000
+	l.judge(now, true)
+	if !l.admits(ledger.Place, 999, 0) || l.admits(ledger.Place, 1000, 0) || !l.admits(ledger.Read, 1000, 0) || !l.admits(ledger.SetStatus, maxHeld, time.Hour) {
+		t.Error("the limit is not for bets alone, or is not the last period's count")
+	}
+	if l.judge(2*now, false); !l.congested {
+		t.Error("the limit lifted although it had been needed")
+	}
+	if l.judge(3*now, false); !l.admits(ledger.Place, maxHeld-1, 0) || l.admits(ledger.Place, maxHeld, 0) {
+		t.Error("after a calm period, only the fixed bound should be left")
+	}
+}

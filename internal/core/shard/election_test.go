@@ -1,0 +1,100 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+)
+
+func newElection(self topology.NodeID) *election {
+	return &election{cfg: &Config{Self: self, Boot: 3, Lease: 400 * time.Millisecond}}
+}
+
+func TestAVoteCountsOnceAndOnlyForThisBoot(t *testing.T) {
+	e := newElection(north)
+	e.begin(0, three, lease.Majority)
+	for _, c := range []struct {
+		from topology.NodeID
+		boot topology.Boot
+		want lease.Mandate
+	}{{north, 3, lease.NoMandate}, {north, 3, lease.NoMandate}, {south, 1, lease.NoMandate}, {south, 3, lease.Majority}, {witness, 3, lease.NoMandate}} {
+		if _, got := e.count(c.from, &Vote{For: c.boot, Trust: lease.Vouched}); got != c.want {
+			t.Fatalf("a vote from %v for boot %d gave %v", c.from, c.boot, got)
+		}
+	}
+}
+
+func TestARestartEndsOnlyACampaignThatTakesNobodysWord(t *testing.T) {
+	for hope, ends := range map[lease.Mandate]bool{lease.Majority: false, lease.Unanimous: true, lease.Recovery: true} {
+		e := newElection(north)
+		e.begin(0, three, hope)
+		if e.onReboot(); (e.campaign == nil) != ends {
+			t.Errorf("hoping for %v, the campaign is %v", hope, e.campaign)
+		}
+	}
+}
+
+func TestAPermissionServesOnlyARecoveryAndRunsOut(t *testing.T) {
+	e := newElection(south)
+	e.permission, e.permittedUntil = lease.Permission{Without: []topology.NodeID{north}}, 100
+	if e.begin(0, three, lease.Unanimous).electorate.Given() || !e.begin(0, three, lease.Recovery).electorate.Given() {
+		t.Error("a campaign that does not jump the epoch could do without a node")
+	}
+	if e.expire(100, 1); e.permission.Given() {
+		t.Error("the permission lasts for ever")
+	}
+}
+
+func TestWhomAReplicaVotesFor(t *testing.T) {
+	const now = lease.Instant(time.Second)
+	promised := func(to topology.NodeID, boot topology.Boot) lease.Promise {
+		return lease.Promise{Holder: to, Boot: boot, Until: now + 1}
+	}
+	for name, c := range map[string]struct {
+		change func(*ballot, *bid)
+		want   string
+	}{
+		"a good bid":                   {func(*ballot, *bid) {}, "granted"},
+		"an epoch that it has seen":    {func(v *ballot, _ *bid) { v.epoch = 5 }, "refused"},
+		"a shorter log":                {func(v *ballot, _ *bid) { v.end.Index++ }, "refused"},
+		"a longer log, but older":      {func(_ *ballot, b *bid) { b.End = Point{99, 3} }, "refused"},
+		"a stale bid":                  {func(_ *ballot, b *bid) { b.at = 0 }, "refused"},
+		"it is still catching up":      {func(v *ballot, _ *bid) { v.trust = lease.Admitted }, "refused"},
+		"everyone is asked":            {func(v *ballot, b *bid) { v.trust, b.Unanimous = lease.Suspect, true }, "granted"},
+		"it leads":                     {func(v *ballot, _ *bid) { v.leads = true }, "waiting"},
+		"a promise to another":         {func(v *ballot, _ *bid) { v.promise = promised(north, 7) }, "waiting"},
+		"a promise to the candidate":   {func(v *ballot, _ *bid) { v.promise = promised(south, 7) }, "granted"},
+		"a promise to an earlier boot": {func(v *ballot, _ *bid) { v.promise = promised(south, 5) }, "waiting"},
+	} {
+		e, voter := newElection(witness), ballot{epoch: 4, trust: lease.Vouched, end: Point{9, 4}}
+		e.bid = &bid{VoteRequest: &VoteRequest{End: Point{9, 4}}, from: south, boot: 7, epoch: 5, at: now}
+		c.change(&voter, e.bid)
+		got := "refused"
+		if e.choose(now, voter) != nil {
+			got = "granted"
+		} else if e.bid != nil {
+			got = "waiting"
+		}
+		if got != c.want {
+			t.Errorf("%s: %s", name, got)
+		}
+	}
+}
+
+func TestABetterCandidateGetsAHeadStart(t *testing.T) {
+	standing := func(n topology.NodeID) lease.Standing {
+		return lease.Standing{Voter: lease.Voter{Node: n, Trust: lease.Vouched}, Hears: three.Voters}
+	}
+	poll := lease.Poll{Electorate: lease.Electorate{Members: three}, Rank: three.Voters, Standings: []lease.Standing{standing(south), standing(north)}}
+	e := newElection(south)
+	for _, step := range []struct {
+		at         time.Duration
+		able, want bool
+	}{{0, true, false}, {turnTime - 1, false, false}, {turnTime, true, false}, {2 * turnTime, true, true}} {
+		if poll.Now = lease.Instant(step.at); e.turnHasCome(poll, step.able) != step.want {
+			t.Fatalf("at %v, want %v", step.at, step.want)
+		}
+	}
+}
