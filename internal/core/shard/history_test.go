@@ -75,10 +75,10 @@ func TestABootFindsTheUncommittedChangesOfMembers(t *testing.T) {
 	disk := &fakeLog{entries: entriesOf(1, 1, 4)}
 	disk.entries[0].Data, disk.entries[2].Data = []byte{entryMembers}, []byte{entryMembers}
 	log := newReplicaLog(Stored{Last: 4, Epochs: []Point{{1, 1}}}, disk)
-	if err := log.loadOutline(1); err != nil || len(log.affairs) != 1 || log.outline(2, 5)[1].Data == nil {
-		t.Errorf("got %v, %v", log.affairs, err)
+	if err := log.loadControlEntries(1); err != nil || len(log.control) != 1 || log.forCommit(2, 5)[1].Data == nil {
+		t.Errorf("got %v, %v", log.control, err)
 	}
-	if log.truncate(2); len(log.affairs) != 0 {
+	if log.truncate(2); len(log.control) != 0 {
 		t.Error("a change outlived its entry")
 	}
 }
