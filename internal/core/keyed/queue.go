@@ -5,8 +5,8 @@ import "unsafe"
 // Queue is a queue whose items can also be found by hash. They are numbered from 1
 // in order of arrival. The zero value is empty. It grows as needed, and its users bound it.
 //
-// Items whose hashes end alike are chained from the newest to the oldest. A chain is
-// never mended: it simply ends at the first number that has left the queue.
+// Items whose hashes have the same low bits are chained from the newest to the oldest.
+// Pop never unlinks an item: a chain simply ends at the first number that has left the queue.
 type Queue[T any] struct {
 	ring           []slot[T] // Its length is zero or a power of two.
 	heads          []head    // headsPerSlot for each of those.
@@ -110,7 +110,7 @@ func (q *Queue[T]) follow(n, hash uint64) uint64 {
 }
 
 // Warm brings into the processor's cache the heads that Push and Find will need for
-// some hashes. The loop is short enough for it to wait for many at once. Go has no
+// some hashes. The loop is short enough for many cache misses to overlap. Go has no
 // prefetch instruction, so the loads are kept alive by storing their sum.
 func (q *Queue[T]) Warm(hashes []uint64) {
 	if len(q.heads) == 0 {

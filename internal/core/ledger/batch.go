@@ -29,7 +29,7 @@ const (
 	oldestBatchVersion = 1
 	batchVersion       = 2
 
-	// maxRecordSize is more than any record takes, but for a note.
+	// maxRecordSize is more than any record takes, apart from its note.
 	maxRecordSize = 320
 )
 
@@ -37,7 +37,7 @@ const (
 type stored struct {
 	Record
 	// balance is the check digit of the escrow that the owner expected after an
-	// accepted bet. A replica whose own sum has drifted notices by it.
+	// accepted bet. A replica whose own sum has drifted notices the mismatch.
 	balance uint8
 }
 
@@ -74,7 +74,7 @@ func appendStored(b []byte, s *stored, base Micros) []byte {
 	return b
 }
 
-// The wall clock may step back within a batch, so the difference has a sign.
+// A record's time can be earlier than its batch's, so the difference has a sign.
 func zigzag(d Micros) uint64   { return uint64(d<<1 ^ d>>63) }
 func unzigzag(u uint64) Micros { return Micros(u>>1) ^ -Micros(u&1) }
 

@@ -88,6 +88,14 @@ func (bs *books) enqueue(b *book) {
 	}
 }
 
+// enqueueSaved is called once the index has saved the last checkpoint.
+func (bs *books) enqueueSaved() {
+	for _, b := range bs.saving {
+		bs.enqueue(b)
+	}
+	bs.saving = nil
+}
+
 func (bs *books) dequeue() *book {
 	q := bs.queue[0]
 	bs.queue[0] = queuedBook{}
@@ -103,10 +111,7 @@ func (l *Ledger) evict() {
 	}
 	saved := l.index.Saved()
 	if saved >= bs.savingUpTo {
-		for _, b := range bs.saving {
-			bs.enqueue(b)
-		}
-		bs.saving = nil
+		bs.enqueueSaved()
 	}
 	for bs.queuedBytes > l.tuning.CacheBytes {
 		switch b := bs.dequeue(); {
@@ -116,7 +121,6 @@ func (l *Ledger) evict() {
 			bs.enqueue(b)
 		default:
 			bs.table.Remove(b.hash, b)
-			b.queued = true // It may still be listed in saving, and must not be queued again.
 			bs.evictedUpTo = max(bs.evictedUpTo, b.applied.entry)
 		}
 	}

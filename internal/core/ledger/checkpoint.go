@@ -38,6 +38,7 @@ const (
 )
 
 func (l *Ledger) checkpoint() error {
+	l.books.enqueueSaved() // No checkpoint is due until the one before it has been saved.
 	c := Checkpoint{Applied: l.applied}
 	var listed int
 	var markets []byte

@@ -14,7 +14,7 @@ import (
 // through Find, Head or a job. The owner bounds it, by watching Size and InFlight.
 type Draft struct {
 	ledger *Ledger
-	number uint64 // Marks the books that it has drafted in.
+	number uint64 // Tells its own book.drafted values from those of earlier drafts.
 
 	inFlight keyed.Queue[[]byte] // The encoded keys, in the order of the log.
 	held     map[holder]int64    // Liability in flight, on capped markets.
@@ -86,7 +86,7 @@ func (d *Draft) Decide(req *Request, now Micros) (fresh bool) {
 	return true
 }
 
-// decide makes req's record, and moves the draft's market past it.
+// decide makes req's record, and adds it to the draft's copy of the market.
 func (d *Draft) decide(req *Request, now Micros, rec *stored) {
 	b := d.book(req.Market)
 	m := &b.drafted
@@ -141,8 +141,8 @@ func (d *Draft) Seal(prefix []byte) []byte {
 	return prefix
 }
 
-// retire forgets a record that the ledger has just applied to m.
-func (d *Draft) retire(key []byte, m *market, rec *Record) error {
+// forget drops a record that the ledger has just applied to m.
+func (d *Draft) forget(key []byte, m *market, rec *Record) error {
 	if q := &d.inFlight; q.Len() == 0 || !bytes.Equal(*q.At(q.Oldest()), key) {
 		return errors.New("the owner's draft did not make this record, so it has been deciding on stale state")
 	}

@@ -51,7 +51,8 @@ type Index interface {
 	MayHaveRow(hash uint64) bool
 
 	// Due reports whether to checkpoint now, given the work done since the last
-	// checkpoint. The unit is the work of applying one record.
+	// checkpoint. The unit is the work of applying one record. It is false until the last
+	// checkpoint has been saved, unless the index has failed.
 	Due(work int) bool
 
 	// Full reports whether that much work is all that the index should hold in

@@ -118,7 +118,7 @@ func (l *Ledger) applyRecord(entry uint64, i int) error {
 		l.hold(b, &rec.Record)
 	}
 	if l.draft != nil {
-		return l.draft.retire(l.group.keys[i], m, &rec.Record)
+		return l.draft.forget(l.group.keys[i], m, &rec.Record)
 	}
 	return nil
 }

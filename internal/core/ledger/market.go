@@ -1,7 +1,7 @@
 package ledger
 
-// market is the sum of one market's records. The zero value is a market never
-// heard of. One that has records but no status was bet on, and never created.
+// market is the sum of one market's records. The zero value is a market with
+// no records. One that has records but no status was bet on, and never created.
 type market struct {
 	rules    Rules
 	status   Status
@@ -65,7 +65,7 @@ func holderOf(key *Key) (h holder) {
 // capped reports whether the market needs to know each account's liability.
 func (m *market) capped() bool { return m.rules.MaxLiability != 0 }
 
-// decide returns the record that req earns as the market's next. held is the
+// decide returns the market's next record, for req. held is the
 // account's liability so far, and matters only on a capped market.
 //
 // If now is earlier than the market's newest record, the new one repeats that

@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// NotesMarket is where the cluster keeps its own affairs. A change of its status
+// NotesMarket is where the cluster keeps its registry of nodes and tokens. A change of its status
 // carries a note, which means nothing to the ledger. Validate refuses its name.
 const NotesMarket = "north.$notes"
 
@@ -82,7 +82,7 @@ func (r *Request) Conflicts(rec *Record) bool {
 
 func validateMarket(id string) error {
 	home, name, _ := strings.Cut(id, ".")
-	if (home != "north" && home != "south") || !nameCharset.spells(name, MaxNameLength) {
+	if (home != "north" && home != "south") || !nameCharset.matches(name, MaxNameLength) {
 		return fmt.Errorf("market %.80q is not valid: use north.NAME or south.NAME, where NAME is 1 to %d of a-z, 0-9, _ and -",
 			id, MaxNameLength)
 	}
@@ -90,7 +90,7 @@ func validateMarket(id string) error {
 }
 
 func validateID(field, id string) error {
-	if !idCharset.spells(id, MaxIDLength) {
+	if !idCharset.matches(id, MaxIDLength) {
 		return fmt.Errorf("%s %.80q is not valid: use 1 to %d of A-Z, a-z, 0-9, _ and -", field, id, MaxIDLength)
 	}
 	return nil
@@ -160,8 +160,8 @@ func newCharset(members string) *charset {
 	return &set
 }
 
-// spells reports whether s is from 1 to maxLength of the set's bytes.
-func (set *charset) spells(s string, maxLength int) bool {
+// matches reports whether s is from 1 to maxLength of the set's bytes.
+func (set *charset) matches(s string, maxLength int) bool {
 	if s == "" || len(s) > maxLength {
 		return false
 	}

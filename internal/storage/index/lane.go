@@ -24,7 +24,7 @@ type lane struct {
 // content is what goes into a new run: a checkpoint or a merge.
 type content interface {
 	shard() *shardIndex
-	// begin returns the run's footer, but for its sizes.
+	// begin returns the run's footer, except for its sizes.
 	begin() (footer, error)
 	// fill adds links, and then rows, until the writer is full or there are no more.
 	fill(w *writer) (done bool, err error)

@@ -115,7 +115,7 @@ func (m *merge) end() ([]byte, error) {
 	for i, r := range m.inputs {
 		var err error
 		if states[i], err = r.readState(); err != nil {
-			return nil, r.condemn(err)
+			return nil, r.markDamaged(err)
 		}
 	}
 	return ledger.FoldStates(m.inputs[0].after, states)

@@ -89,7 +89,7 @@ func (x *shardIndex) seekIn(runs []*run, within ledger.Span, which func(*footer)
 		}
 		s.run, s.starts = r, starts
 		if err := s.through(which(&r.footer)); err != nil {
-			return r.condemn(err)
+			return r.markDamaged(err)
 		}
 	}
 	return nil

@@ -72,7 +72,7 @@ func (b *rebuild) begin() (err error) {
 		}
 		state, err := earlier.readState()
 		if err != nil {
-			return earlier.condemn(err)
+			return earlier.markDamaged(err)
 		}
 		b.scratch.states = append(b.scratch.states, state)
 	}

@@ -55,7 +55,7 @@ func (x *shardIndex) Restore() (ledger.Restored, error) {
 	}, nil
 }
 
-// errUnsound blames a run itself. Any other failure, such as a lack of file
+// errUnsound means that the run itself is damaged or foreign. Any other failure, such as a lack of file
 // descriptors, is no reason to throw away what may take minutes to rebuild.
 var errUnsound = errors.New("the run is unsound")
 
@@ -81,8 +81,8 @@ func (x *shardIndex) checkNext(r *run, s span) error {
 	if r.shard != x.id || r.span != s || (n > 0 && (r.seed != x.seed || r.tier > x.runs[n-1].tier)) {
 		return fmt.Errorf("%w: it does not follow the runs before it", errUnsound)
 	}
-	if made, err := x.source.made(&r.footer); errors.Is(err, ledger.ErrMending) {
-		return fmt.Errorf("%w: it cannot be held against the log: %v", errUnsound, err) // Replaying waits for the log to be mended.
+	if made, err := x.source.produced(&r.footer); errors.Is(err, ledger.ErrMending) {
+		return fmt.Errorf("%w: it cannot be checked against the log: %v", errUnsound, err) // Replaying waits for the log to be mended.
 	} else if made || err != nil {
 		return err
 	}

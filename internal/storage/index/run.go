@@ -97,8 +97,8 @@ func (r *run) readPage(number uint64, buf []byte) ([]byte, error) {
 	return page, err
 }
 
-// condemn has Scrub rebuild a run that could not be read, and returns the error to report.
-func (r *run) condemn(cause error) error {
+// markDamaged has Scrub rebuild a run that could not be read, and returns the error to report.
+func (r *run) markDamaged(cause error) error {
 	r.damaged.Store(true)
 	return fmt.Errorf("%w: %w: %s: %w", ledger.ErrMending, ErrDamaged, r.path, cause)
 }
@@ -133,12 +133,12 @@ func (c *cursor) nextLeaf() error {
 		if len(c.pages) == 0 {
 			c.pages = c.buf[:min(uint64(len(c.buf)), c.unread.end*size-offset)]
 			if _, err := c.run.file.ReadAt(c.pages, int64(offset)); err != nil {
-				return c.run.condemn(err)
+				return c.run.markDamaged(err)
 			}
 		}
 		page, err := c.run.verify(c.pages[:size], offset)
 		if err != nil {
-			return c.run.condemn(err)
+			return c.run.markDamaged(err)
 		}
 		if level, items := parsePage(page); level == 0 {
 			c.items = items

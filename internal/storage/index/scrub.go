@@ -10,18 +10,18 @@ import (
 	"github.com/kestrel-odds/homeward/internal/storage/space"
 )
 
-// The rests between steps. A step of a check reads one chunk: 256 KiB by default.
+// The pauses between steps. A step of a check reads one chunk: 256 KiB by default.
 const (
-	// quickRest holds the first pass after a boot, and any mending, below 128 MiB/s of
+	// quickPause holds the first pass after a boot, and any rebuild, below 128 MiB/s of
 	// the index and 256 MiB/s of the log.
-	quickRest = 2 * time.Millisecond
-	// scrubRest holds the later passes below 4 MiB/s. The index is a quarter of the
+	quickPause = 2 * time.Millisecond
+	// scrubPause holds the later passes below 4 MiB/s. The index is a quarter of the
 	// size of the log, so they take about as long as the log's.
-	scrubRest = 64 * time.Millisecond
-	// retryRest follows a rebuild that could not go on.
-	retryRest = time.Second
-	// passRests is how many times scrubRest lies between two passes.
-	passRests = 32
+	scrubPause = 64 * time.Millisecond
+	// retryPause follows a rebuild that could not go on.
+	retryPause = time.Second
+	// pausesBetweenPasses is how many times scrubPause lies between two passes.
+	pausesBetweenPasses = 32
 )
 
 // scrubber is the state of Scrub between its steps.
@@ -36,11 +36,11 @@ type scrubber struct {
 	warned  bool     // Of a rebuild that cannot go on.
 }
 
-// Scrub does one bounded step of the index's upkeep, and returns how long to rest before
+// Scrub does one bounded step of the index's maintenance, and returns how long to pause before
 // the next. It reads every run over and over, and rebuilds those that it, a lookup or a
 // merge has found damaged. Old keys are needed most after a failover, which is the
 // worst time to find them rotten. Calls must overlap neither each other nor Close.
-func (s *Store) Scrub() (rest time.Duration) {
+func (s *Store) Scrub() (pause time.Duration) {
 	s.room.Store(new(space.Of(s.FS, s.dir)))
 	sc, shards := &s.scrubber, s.all()
 	sc.noRoom = false
@@ -48,7 +48,7 @@ func (s *Store) Scrub() (rest time.Duration) {
 		sc.buf = make([]byte, max(s.Tuning.ChunkBytes, maxPageBytes))
 	}
 	for _, x := range shards {
-		if r := x.upkeep(); r != nil && sc.rebuild == nil {
+		if r := x.maintain(); r != nil && sc.rebuild == nil {
 			sc.rebuild = &rebuild{index: x, old: r}
 		}
 	}
@@ -57,15 +57,15 @@ func (s *Store) Scrub() (rest time.Duration) {
 		return s.rebuildStep()
 	case len(sc.pending) > 0:
 		sc.scrubStep()
-	case sc.passes == 0 || sc.idle == passRests:
+	case sc.passes == 0 || sc.idle == pausesBetweenPasses:
 		sc.beginPass(shards)
 	default:
 		sc.idle++
 	}
 	if sc.passes == 1 && len(sc.pending) > 0 {
-		return quickRest
+		return quickPause
 	}
-	return scrubRest
+	return scrubPause
 }
 
 // NeedsRoom reports whether the last Scrub had no room to rebuild a run beside the
@@ -91,9 +91,9 @@ func (s *Store) all() []*shardIndex {
 	return s.shards
 }
 
-// upkeep starts any merges that were waiting for room. It returns the oldest damaged
+// maintain starts any merges that were waiting for room. It returns the oldest damaged
 // run, since a rebuild needs the states of those before it, unless a merge is reading that.
-func (x *shardIndex) upkeep() *run {
+func (x *shardIndex) maintain() *run {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if x.heldUp {
@@ -115,7 +115,7 @@ func (sc *scrubber) beginPass(shards []*shardIndex) {
 }
 
 // scrubStep reads about a chunk. A run that has been merged or rebuilt since the pass
-// began is skipped. If its file is closed under the read, condemning it does no harm.
+// began is skipped. If its file is closed under the read, marking it damaged does no harm.
 func (sc *scrubber) scrubStep() {
 	for read := uint64(0); read < uint64(len(sc.buf)) && len(sc.pending) > 0; {
 		c := sc.pending[0]
@@ -131,7 +131,7 @@ func (sc *scrubber) scrubStep() {
 	}
 }
 
-func (s *Store) rebuildStep() (rest time.Duration) {
+func (s *Store) rebuildStep() (pause time.Duration) {
 	sc := &s.scrubber
 	b := sc.rebuild
 	switch done, err := b.step(); {
@@ -141,7 +141,7 @@ func (s *Store) rebuildStep() (rest time.Duration) {
 		sc.warned = false
 	case err == nil:
 	case errors.Is(err, ledger.ErrMending) && !errors.Is(err, ErrDamaged):
-		return retryRest // The log has a hole, which a peer will fill.
+		return retryPause // The log has a hole, which a peer will fill.
 	case errors.Is(err, errNotFromLog):
 		sc.abandon()
 		b.index.fail(fmt.Errorf("%w: %s: %w", ErrDamaged, b.old.path, err))
@@ -149,9 +149,9 @@ func (s *Store) rebuildStep() (rest time.Duration) {
 		sc.abandon()
 		sc.noRoom = errors.Is(err, errNoRoom)
 		s.warnOnce(b.old, err)
-		return retryRest
+		return retryPause
 	}
-	return quickRest
+	return quickPause
 }
 
 func (sc *scrubber) abandon() {

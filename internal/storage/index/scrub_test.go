@@ -320,7 +320,7 @@ func TestTheScrubKeepsToItsPace(t *testing.T) {
 	})
 	total := 0
 	for range 200 {
-		if rest := r.store.Scrub(); read > 2*scrubTuning.ChunkBytes || rest < scrubRest {
+		if rest := r.store.Scrub(); read > 2*scrubTuning.ChunkBytes || rest < scrubPause {
 			t.Fatalf("a step read %d bytes, and rested for %v", read, rest)
 		}
 		total, read = total+read, 0

@@ -23,9 +23,9 @@ func (s source) fingerprint(entry uint64) (uint64, error) {
 	return xxh3.HashSeed(entries[0].Data, uint64(entries[0].Epoch)), nil
 }
 
-// made reports whether a run that was found at boot was made from this log. One
+// produced reports whether a run that was found at boot was made from this log. One
 // that was not would miss keys that the log holds, and they would be charged again.
-func (s source) made(f *footer) (bool, error) {
+func (s source) produced(f *footer) (bool, error) {
 	if f.last <= s.atBoot.Base.Index || f.last > s.atBoot.Last {
 		return false, nil
 	}

@@ -27,7 +27,7 @@ type writer struct {
 	err     error
 }
 
-// newWriter starts the run that f describes, but for its sizes.
+// newWriter starts the run that f describes, except for its sizes.
 func newWriter(store *Store, dir string, f footer) (*writer, error) {
 	f.pageSize = uint64(store.Tuning.PageBytes)
 	path := filepath.Join(dir, f.fileName())

@@ -151,6 +151,23 @@ func (r *replica) checkRead() {
 	if !r.mayRead {
 		r.t.Fatal("the ledger read the disk on its own goroutine")
 	}
+	r.interleave()
+}
+
+// interleave lets background work happen in the middle of a call, as it can on real goroutines.
+func (r *replica) interleave() {
+	for r.luck.IntN(8) == 0 && r.disk.Step() {
+	}
+}
+
+func (r *replica) Due(work int) bool {
+	r.interleave()
+	return r.Index.Due(work)
+}
+
+func (r *replica) Saved() uint64 {
+	defer r.interleave()
+	return r.Index.Saved()
 }
 
 func (r *replica) Cached(entry uint64) (topology.Epoch, []byte, bool) { return r.log.Cached(entry) }

@@ -1,0 +1,80 @@
+package ledger_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+func on(market string, req ledger.Request) ledger.Request {
+	req.Market = market
+	return req
+}
+
+// checkpoint applies empty entries until the index has saved all that came before them.
+func (r *replica) checkpoint(t *testing.T, index *ledger.MemIndex) {
+	t.Helper()
+	for upTo := r.Applied(); index.Saved() <= upTo; {
+		if err := r.apply(nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestTheMarketsOfADroppedDraftAreEvicted(t *testing.T) {
+	r := newReplica()
+	d := r.BeginDraft()
+	for i := range 100 {
+		seal(d, on(fmt.Sprint("north.m", i), place("a", 1)))
+	}
+	r.DropDraft()
+	if err := r.apply(nil); err != nil || r.MarketsInMemory() > 10 {
+		t.Errorf("%d markets are in memory, with error %v", r.MarketsInMemory(), err)
+	}
+}
+
+func TestAFoldKeepsATombstoneOnlyWhileAnEarlierStateMayListTheMarket(t *testing.T) {
+	index, r := ledger.NewMemIndex(), &replica{}
+	r.Ledger, _ = ledger.Load(index, &r.log)
+	r.decide(t, on("north.early", create), 1)
+	r.checkpoint(t, index)
+	after := index.Saved()
+	r.decide(t, on("north.late", create), 1)
+	r.checkpoint(t, index)
+	r.decide(t, on("north.early", setStatus("s", ledger.Closed)), 1)
+	r.decide(t, on("north.late", setStatus("s", ledger.Closed)), 1)
+	r.checkpoint(t, index)
+
+	saved, _ := index.Restore()
+	if folded, err := ledger.FoldStates(after, saved.States[1:]); !strings.Contains(string(folded), "early") || strings.Contains(string(folded), "late") {
+		t.Errorf("the later states fold to %q, with error %v", folded, err)
+	}
+	if folded, err := ledger.FoldStates(0, saved.States); strings.Contains(string(folded), "north") || err != nil {
+		t.Errorf("all the states fold to %q, with error %v", folded, err)
+	}
+}
+
+// A hot market may well get bets before it is created. It must not need the disk for ever after.
+func TestAMarketThatWasEvictedBeforeItsCreationGetsItsFilterBack(t *testing.T) {
+	index, r := ledger.NewTunedMemIndex(ledger.Tuning{KeysPerBlock: 24}), &replica{}
+	r.Ledger, _ = ledger.Load(index, &r.log)
+	early := place("early", 1)
+	r.decide(t, early, 1)
+	r.checkpoint(t, index)
+	r.checkpoint(t, index)
+	if _, _, p, _ := r.Ledger.Find(create.Key); p != ledger.Unknown {
+		t.Fatalf("the market was not evicted: presence %d", p)
+	}
+	r.Find(create.Key)
+	r.decide(t, create, 1)
+	r.Find(place("first", 1).Key)
+
+	if _, _, p, err := r.Ledger.Find(place("second", 1).Key); p != ledger.Absent {
+		t.Errorf("a new bet has presence %d, with error %v", p, err)
+	}
+	if rec, _, _, err := r.Find(early.Key); rec.Reason != ledger.UnknownMarket {
+		t.Errorf("the early bet is %+v, with error %v", rec, err)
+	}
+}
