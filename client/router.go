@@ -47,8 +47,8 @@ type router struct {
 	client *Client
 	table  atomic.Pointer[table]
 
-	mu    sync.Mutex           // Held to replace the table.
-	seeds map[string]*endpoint // By URL. Not nil until the nodes are known.
+	mu       sync.Mutex           // Held to replace the table.
+	contacts map[string]*endpoint // By URL. Not nil until the nodes are known.
 	// seen has every node that a status has listed. Nil until the first.
 	seen map[string]bool
 }
@@ -64,7 +64,7 @@ type table struct {
 }
 
 // start uses exactly the nodes that are listed with a region. If there are none, the
-// URLs are seed nodes, which serve both regions until one returns the list of nodes.
+// URLs are contact points, which serve both regions until one returns the list of nodes.
 func (r *router) start(c *Client, nodes []Node) {
 	r.client = c
 	t := &table{named: make(map[string]*endpoint)}
@@ -74,10 +74,10 @@ func (r *router) start(c *Client, nodes []Node) {
 		}
 	}
 	if len(t.named) == 0 {
-		r.seeds = make(map[string]*endpoint)
+		r.contacts = make(map[string]*endpoint)
 		for _, n := range nodes {
-			r.seeds[n.URL] = openEndpoint(c, n.URL)
-			t.endpoints[north] = append(t.endpoints[north], r.seeds[n.URL])
+			r.contacts[n.URL] = openEndpoint(c, n.URL)
+			t.endpoints[north] = append(t.endpoints[north], r.contacts[n.URL])
 		}
 		t.endpoints[south] = t.endpoints[north]
 	}
@@ -174,7 +174,7 @@ func (r *router) refresh(ctx context.Context, region region, turn int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	t := *r.table.Load()
-	if r.seeds != nil {
+	if r.contacts != nil {
 		r.discover(&t, status, e)
 	}
 	r.addNewNodes(&t, status)
@@ -182,7 +182,7 @@ func (r *router) refresh(ctx context.Context, region region, turn int) {
 	r.table.Store(&t)
 }
 
-// discover replaces the seeds with the nodes that a status lists. The node that
+// discover replaces the contact points with the nodes that a status lists. The node that
 // answered keeps the URL that is known to work.
 func (r *router) discover(t *table, status *Status, answered *endpoint) {
 	found := table{named: make(map[string]*endpoint)}
@@ -192,14 +192,14 @@ func (r *router) discover(t *table, status *Status, answered *endpoint) {
 		case !ok:
 		case n.Name == status.Node:
 			found.add(region, n.Name, answered)
-		case r.seeds[n.Url] != nil:
-			found.add(region, n.Name, r.seeds[n.Url])
+		case r.contacts[n.Url] != nil:
+			found.add(region, n.Name, r.contacts[n.Url])
 		default:
 			found.add(region, n.Name, openEndpoint(r.client, n.Url))
 		}
 	}
 	if len(found.named) > 0 {
-		*t, r.seeds = found, nil
+		*t, r.contacts = found, nil
 	}
 }
 
@@ -211,7 +211,7 @@ func (r *router) addNewNodes(t *table, status *Status) {
 		r.seen = make(map[string]bool)
 	}
 	for _, n := range status.Nodes {
-		if region, ok := parseRegion(n.Site); ok && !first && !r.seen[n.Name] && t.named[n.Name] == nil && r.seeds == nil {
+		if region, ok := parseRegion(n.Site); ok && !first && !r.seen[n.Name] && t.named[n.Name] == nil && r.contacts == nil {
 			t.named, t.endpoints[region] = maps.Clone(t.named), slices.Clip(t.endpoints[region])
 			t.add(region, n.Name, openEndpoint(r.client, n.Url))
 		}

@@ -19,7 +19,7 @@ const postgresWriters = 17
 
 // postgresSettings give it room for the whole run in memory, and no checkpoint
 // during it. A server that has run for long recycles its log files, so a new one
-// is spared from zeroing them. Durability is left at its defaults.
+// does not have to zero them. Durability is left at its defaults.
 var postgresSettings = []string{
 	"listen_addresses=127.0.0.1", "unix_socket_directories=",
 	"shared_buffers=8GB", "wal_buffers=256MB", "work_mem=64MB", "max_wal_size=32GB", "checkpoint_timeout=30min",

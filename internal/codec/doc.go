@@ -3,6 +3,6 @@
 //
 // It promises to read and write just what protojson would, and fuzz tests hold it
 // to that. Start at json.go, which falls back to protojson for anything unusual.
-// It also spares the load the parsing of the usual head of an HTTP/1.1 answer.
+// head.go lets the load match the usual head of an HTTP/1.1 answer without parsing it.
 // It bounds nothing: that is for whoever reads the bytes from outside.
 package codec

@@ -4,18 +4,18 @@ import "github.com/zeebo/xxh3"
 
 // hasher makes a ledger's hashes. Indexes on disk depend on all of them.
 type hasher struct {
-	seed    uint64
+	salt    uint64
 	ignored uint64 // Tuning.IgnoredHashBits.
 }
 
-func (h hasher) hashMarket(id string) uint64 { return xxh3.HashStringSeed(id, h.seed) &^ h.ignored }
+func (h hasher) hashMarket(id string) uint64 { return xxh3.HashStringSeed(id, h.salt) &^ h.ignored }
 
 // hashKey hashes an encoded key.
-func (h hasher) hashKey(key []byte) uint64 { return xxh3.HashSeed(key, h.seed) }
+func (h hasher) hashKey(key []byte) uint64 { return xxh3.HashSeed(key, h.salt) }
 
 func (h hasher) hashAnchor(market string, position uint64) uint64 {
-	const spread = 0x9e3779b97f4a7c15 // Odd, so each position gets its own seed.
-	return xxh3.HashStringSeed(market, h.seed+position*spread)
+	const spread = 0x9e3779b97f4a7c15 // Odd, so each position gets its own salt.
+	return xxh3.HashStringSeed(market, h.salt+position*spread)
 }
 
 // tag combines the hash of a market with that of one of its keys or anchors.

@@ -149,9 +149,9 @@ const MaxRowSize = 192
 
 // Restored is an index's last checkpoint, and the settings for its ledger.
 type Restored struct {
-	// Seed keys the hashes, so that a client cannot choose request ids that
+	// Salt goes into every hash, so that a client cannot choose request ids that
 	// collide. It is a secret, drawn when the index is first made.
-	Seed    uint64
+	Salt    uint64
 	Applied uint64
 	// States holds the state of every checkpoint, oldest first. The index may
 	// replace any that are consecutive with their [FoldStates].

@@ -19,7 +19,7 @@ func Load(index Index, batches Batches) (*Ledger, error) {
 		return nil, err
 	}
 	l := &Ledger{
-		hasher: hasher{restored.Seed, restored.Tuning.IgnoredHashBits}, tuning: restored.Tuning,
+		hasher: hasher{restored.Salt, restored.Tuning.IgnoredHashBits}, tuning: restored.Tuning,
 		index: index, batches: batches,
 		applied: restored.Applied, unsaved: unsaved{after: restored.Applied},
 	}

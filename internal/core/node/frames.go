@@ -57,7 +57,7 @@ type Frame struct {
 	copies    []copies
 }
 
-// DecodeFrame needs no Node, so a connection's own goroutine can spare the node the work.
+// DecodeFrame needs no Node, so a connection's own goroutine can save the node the work.
 // The result points into payload. With an error, it holds the items before the bad one.
 func DecodeFrame(from Sender, to topology.NodeID, payload []byte) (*Frame, error) {
 	f, r := &Frame{From: from}, wire.NewReader(payload)

@@ -322,7 +322,7 @@ func TestTheViewGoesByTheDurableBytes(t *testing.T) {
 	m.store.Write([]shard.Write{w}, m.must)
 	m.runner.Advance(10 * time.Millisecond)
 	m.disk = m.disk.Kill()
-	m.must(m.boot()) // This seals the segment, so its entries can be read one by one.
+	m.must(m.boot()) // This finalizes the segment, so its entries can be read one by one.
 	if held() != 3 {
 		t.Fatalf("%d entries are shown, want 3", held())
 	}

@@ -88,19 +88,19 @@ type Surveyor struct {
 
 // Take asks every node at once. It fails only if none answers.
 func (s Surveyor) Take(ctx context.Context) (*Survey, error) {
-	var seeds []Node
+	var contacts []Node
 	for _, n := range s.Cluster.Nodes {
-		seeds = append(seeds, Node{Name: n.Name, URL: n.URL})
+		contacts = append(contacts, Node{Name: n.Name, URL: n.URL})
 	}
-	s.askAll(ctx, seeds)
-	first := slices.IndexFunc(seeds, func(n Node) bool { return n.Answered() })
+	s.askAll(ctx, contacts)
+	first := slices.IndexFunc(contacts, func(n Node) bool { return n.Answered() })
 	if first < 0 {
-		return nil, errNoAnswer(seeds)
+		return nil, errNoAnswer(contacts)
 	}
-	// The seed nodes may all have an old registry, so ask the members that they list for a newer one.
+	// The contact points may all have an old registry, so ask the members that they list for a newer one.
 	var listed *pb.GetStatusResponse
-	nodes := seeds
-	for next := newest(seeds[first].status, seeds); next != listed; next = newest(listed, nodes) {
+	nodes := contacts
+	for next := newest(contacts[first].status, contacts); next != listed; next = newest(listed, nodes) {
 		listed, nodes = next, listMembers(next, nodes)
 		s.askAll(ctx, nodes)
 	}
@@ -109,9 +109,9 @@ func (s Surveyor) Take(ctx context.Context) (*Survey, error) {
 	}
 	survey := summarize(nodes)
 	survey.notePlacement(listed)
-	for _, seed := range seeds {
-		if seed.Name != "" && !seed.Answered() && survey.Node(seed.Name) == nil {
-			survey.unlisted = append(survey.unlisted, seed.Name)
+	for _, contact := range contacts {
+		if contact.Name != "" && !contact.Answered() && survey.Node(contact.Name) == nil {
+			survey.unlisted = append(survey.unlisted, contact.Name)
 		}
 	}
 	return survey, nil
@@ -127,14 +127,14 @@ func newest(status *pb.GetStatusResponse, nodes []Node) *pb.GetStatusResponse {
 	return status
 }
 
-// listMembers lists the members, keeping what the seeds have already said.
-func listMembers(status *pb.GetStatusResponse, seeds []Node) []Node {
+// listMembers lists the members, keeping what the contact points have already said.
+func listMembers(status *pb.GetStatusResponse, contacts []Node) []Node {
 	var nodes []Node
 	for _, listed := range status.Nodes {
 		n := Node{URL: listed.Url}
-		for _, seed := range seeds {
-			if !n.Answered() && (seed.status.GetNode() == listed.Name || seed.Name == listed.Name || seed.URL == listed.Url) {
-				n = seed
+		for _, contact := range contacts {
+			if !n.Answered() && (contact.status.GetNode() == listed.Name || contact.Name == listed.Name || contact.URL == listed.Url) {
+				n = contact
 			}
 		}
 		n.Name, n.Site, n.Draining = listed.Name, listed.Site, listed.Draining
@@ -199,9 +199,9 @@ func (s Surveyor) explain(err error) string {
 	return err.Error()
 }
 
-func errNoAnswer(seeds []Node) error {
+func errNoAnswer(contacts []Node) error {
 	var problems strings.Builder
-	for _, n := range seeds {
+	for _, n := range contacts {
 		fmt.Fprintf(&problems, "\n  %s: %s", n.URL, n.Problem)
 	}
 	return fmt.Errorf("no node gave its status: check that the cluster is running, and that the token is its own%s", &problems)

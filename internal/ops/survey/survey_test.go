@@ -186,13 +186,13 @@ func serve(t *testing.T, status *pb.GetStatusResponse) string {
 }
 
 func TestOneNodeLeadsToTheRest(t *testing.T) {
-	seed := serve(t, &pb.GetStatusResponse{Cluster: "ours", Node: "north-1", Nodes: []*pb.Node{
+	contact := serve(t, &pb.GetStatusResponse{Cluster: "ours", Node: "north-1", Nodes: []*pb.Node{
 		{Name: "north-1", Url: "http://127.0.0.1:1"}, // The operator reaches it by another address.
 		{Name: "south-1", Url: serve(t, &pb.GetStatusResponse{Cluster: "ours", Node: "south-1"})},
 		{Name: "south-2", Url: serve(t, &pb.GetStatusResponse{Cluster: "theirs", Node: "south-2"})},
 		{Name: "witness-1", Url: "http://127.0.0.1:1"},
 	}})
-	surveyor := Surveyor{Cluster: client.Cluster{Nodes: []client.Node{{URL: seed}}}, Timeout: time.Minute}
+	surveyor := Surveyor{Cluster: client.Cluster{Nodes: []client.Node{{URL: contact}}}, Timeout: time.Minute}
 	s, err := surveyor.Take(t.Context())
 	if err != nil {
 		t.Fatal(err)
@@ -208,7 +208,7 @@ func TestOneNodeLeadsToTheRest(t *testing.T) {
 	}
 }
 
-func TestASeedThatIsBehindDoesNotSayWhoTheMembersAre(t *testing.T) {
+func TestAContactThatIsBehindDoesNotSayWhoTheMembersAre(t *testing.T) {
 	newcomer := &pb.Node{Name: "north-2", Url: serve(t, &pb.GetStatusResponse{Cluster: "ours", Node: "north-2", RegistryPosition: 5})}
 	south := &pb.Node{Name: "south-1"}
 	south.Url = serve(t, &pb.GetStatusResponse{Cluster: "ours", Node: "south-1", RegistryPosition: 5, Nodes: []*pb.Node{newcomer, {Name: "south-1"}}})

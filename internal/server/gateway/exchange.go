@@ -223,7 +223,7 @@ func (x *exchange) Flush() {
 	}
 }
 
-// setContentLength spares an answer that is sent in one piece the chunked encoding.
+// setContentLength lets an answer that is sent in one piece do without the chunked encoding.
 func (x *exchange) setContentLength() {
 	h := x.Header()
 	hasTrailers := strings.HasPrefix(h.Get("Content-Type"), "application/grpc")

@@ -23,7 +23,7 @@ func (c *checkpoint) begin() (footer, error) {
 	c.links = x.store.sorter.sort(c.links)
 	slices.SortFunc(c.Rows, func(a, b ledger.Row) int { return cmp.Or(cmp.Compare(a.Hash, b.Hash), cmp.Compare(a.ID, b.ID)) })
 	fingerprint, err := x.source.fingerprint(c.span.last)
-	return footer{shard: x.id, seed: x.seed, span: c.span, fingerprint: fingerprint}, err
+	return footer{shard: x.id, salt: x.salt, span: c.span, fingerprint: fingerprint}, err
 }
 
 func (c *checkpoint) fill(w *writer) (done bool, err error) {

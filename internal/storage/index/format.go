@@ -18,7 +18,7 @@ import (
 //	page   = level:1 size:2 item* zeros checksum:8
 //	item   = key:8 size:1 value
 //	state  = the ledger's bytes; checksum:8
-//	footer = version shard seed after last fingerprint tier page-size link-pages row-pages state-size; checksum
+//	footer = version shard salt after last fingerprint tier page-size link-pages row-pages state-size; checksum
 //
 // Leaves have level 0. Items are sorted by key, and several may have the same:
 //
@@ -84,7 +84,7 @@ func readRow(row []byte) (id string, value []byte) {
 // footer describes a run.
 type footer struct {
 	shard topology.ShardID
-	seed  uint64
+	salt  uint64
 	span
 	fingerprint uint64 // Of the log, at the end of the span.
 	tier        uint64
@@ -127,7 +127,7 @@ func (f *footer) checksum(part []byte, offset uint64) uint64 {
 
 func (f *footer) place(offset uint64) uint64 {
 	var place [4 * wordSize]byte
-	for i, word := range [...]uint64{f.seed, f.after, f.last, offset} {
+	for i, word := range [...]uint64{f.salt, f.after, f.last, offset} {
 		binary.LittleEndian.PutUint64(place[i*wordSize:], word)
 	}
 	return xxh3.Hash(place[:])
@@ -144,7 +144,7 @@ func (f *footer) verify(part []byte, offset uint64) ([]byte, error) {
 
 func (f *footer) encode() (b []byte) {
 	for _, word := range [...]uint64{
-		formatVersion, uint64(f.shard), f.seed, f.after, f.last, f.fingerprint, f.tier, f.pageSize, f.linkPages, f.rowPages, f.stateSize,
+		formatVersion, uint64(f.shard), f.salt, f.after, f.last, f.fingerprint, f.tier, f.pageSize, f.linkPages, f.rowPages, f.stateSize,
 	} {
 		b = wire.Word(b, word)
 	}
@@ -154,7 +154,7 @@ func (f *footer) encode() (b []byte) {
 func decodeFooter(b *[footerSize]byte) (footer, error) {
 	r := wire.NewReader(b[:])
 	version := r.Word()
-	f := footer{shard: topology.ShardID(r.Word()), seed: r.Word(), span: span{r.Word(), r.Word()}}
+	f := footer{shard: topology.ShardID(r.Word()), salt: r.Word(), span: span{r.Word(), r.Word()}}
 	f.fingerprint, f.tier, f.pageSize = r.Word(), r.Word(), r.Word()
 	f.linkPages, f.rowPages, f.stateSize = r.Word(), r.Word(), r.Word()
 	switch {

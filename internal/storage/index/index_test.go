@@ -418,8 +418,8 @@ func TestErase(t *testing.T) {
 	d.grow(x, 1, 10)
 	d.close()
 	must(t, errors.Join(Erase(d.fs, "index"), Erase(d.fs, "index")))
-	if after, last := d.start(); last != 0 || after.seed == x.seed {
-		t.Fatalf("restored entry %d, want an empty index with a new seed", last)
+	if after, last := d.start(); last != 0 || after.salt == x.salt {
+		t.Fatalf("restored entry %d, want an empty index with a new salt", last)
 	}
 }
 

@@ -21,7 +21,7 @@ func (m *merge) shard() *shardIndex { return m.index }
 
 func (m *merge) begin() (footer, error) {
 	oldest, newest := m.inputs[0], m.inputs[len(m.inputs)-1]
-	f := footer{shard: oldest.shard, seed: oldest.seed, span: span{oldest.after, newest.last}, fingerprint: newest.fingerprint, tier: m.tier}
+	f := footer{shard: oldest.shard, salt: oldest.salt, span: span{oldest.after, newest.last}, fingerprint: newest.fingerprint, tier: m.tier}
 	return f, m.open((*footer).links)
 }
 

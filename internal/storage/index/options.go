@@ -16,7 +16,7 @@ import (
 type Options struct {
 	FS     files.FS
 	Runner background.Runner
-	// Random draws the secret seeds of hashes. It is called only by Restore.
+	// Random draws the secret salts of hashes. It is called only by Restore.
 	Random func() uint64
 	Log    *slog.Logger // Nil discards.
 	// Shards is how many shards the node has. Each gets an equal part of MarketCacheBytes.

@@ -65,7 +65,7 @@ func (b *rebuild) begin() (err error) {
 	}
 	store.Log.Error("an index run is damaged, and will be rebuilt from the log", "file", b.old.path)
 	b.scratch = &scratchIndex{shardIndex: newShardIndex(store, x.id, filepath.Join(x.dir, "rebuild"), x.source)}
-	b.scratch.seed, b.scratch.saved, b.scratch.recent.after = x.seed, b.old.after, b.old.after
+	b.scratch.salt, b.scratch.saved, b.scratch.recent.after = x.salt, b.old.after, b.old.after
 	for _, earlier := range x.chain() {
 		if earlier.last > b.old.after {
 			break
@@ -126,7 +126,7 @@ type scratchIndex struct {
 // Restore implements ledger.Index. Nothing is looked up, so the markets' filters need never grow.
 func (x *scratchIndex) Restore() (ledger.Restored, error) {
 	tuning := ledger.Tuning{KeysPerBlock: math.MaxInt32, IgnoredHashBits: x.store.Tuning.IgnoredHashBits}
-	return ledger.Restored{Seed: x.seed, Applied: x.saved, States: x.states, Tuning: tuning}, nil
+	return ledger.Restored{Salt: x.salt, Applied: x.saved, States: x.states, Tuning: tuning}, nil
 }
 
 // MayHaveRow implements ledger.Index. Any market may be in the runs before this index.

@@ -44,13 +44,13 @@ func (x *shardIndex) Restore() (ledger.Restored, error) {
 		}
 	}
 	if len(x.runs) == 0 {
-		x.seed = x.store.Random()
+		x.salt = x.store.Random()
 	}
 	x.startMerges()
 	x.recent.after, x.previous.after = x.saved, x.saved
 	t := x.store.Tuning
 	return ledger.Restored{
-		Seed: x.seed, Applied: x.saved, States: states,
+		Salt: x.salt, Applied: x.saved, States: states,
 		Tuning: ledger.Tuning{CacheBytes: t.MarketCacheBytes / x.store.Shards, KeysPerBlock: t.KeysPerBlock, IgnoredHashBits: t.IgnoredHashBits},
 	}, nil
 }
@@ -71,14 +71,14 @@ func (x *shardIndex) extend(path string, s span) ([]byte, error) {
 		r.release()
 		return nil, err
 	}
-	x.runs, x.seed, x.saved = append(x.runs, r), r.seed, r.last
+	x.runs, x.salt, x.saved = append(x.runs, r), r.salt, r.last
 	return state, nil
 }
 
 // checkNext checks that a run, whose name gives the span s, can be the next in the chain.
 func (x *shardIndex) checkNext(r *run, s span) error {
 	n := len(x.runs)
-	if r.shard != x.id || r.span != s || (n > 0 && (r.seed != x.seed || r.tier > x.runs[n-1].tier)) {
+	if r.shard != x.id || r.span != s || (n > 0 && (r.salt != x.salt || r.tier > x.runs[n-1].tier)) {
 		return fmt.Errorf("%w: it does not follow the runs before it", errUnsound)
 	}
 	if made, err := x.source.produced(&r.footer); errors.Is(err, ledger.ErrMending) {

@@ -44,7 +44,7 @@ func TestARunOfAnotherIndexIsNotChained(t *testing.T) {
 	theirs.grow(y, 3, 100)
 	ours.write(x.runs[1].path, theirs.files()[theirs.fs.Files(y.dir)[1]])
 	if _, last := ours.start(); last != 100 {
-		t.Fatalf("restored entry %d, past a run whose hashes have another seed", last)
+		t.Fatalf("restored entry %d, past a run whose hashes have another salt", last)
 	}
 }
 

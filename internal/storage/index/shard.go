@@ -18,7 +18,7 @@ type shardIndex struct {
 	id     topology.ShardID
 	dir    string
 	source source
-	seed   uint64
+	salt   uint64
 
 	// mu is never held across I/O, so the ledger's goroutine may take it.
 	mu sync.Mutex
@@ -122,7 +122,7 @@ func (x *shardIndex) startMerges() {
 			continue
 		}
 		inputs := x.runs[first : first+width]
-		if slices.ContainsFunc(inputs, isDamaged) || !x.store.room.Load().Spares(sizeOf(inputs)) {
+		if slices.ContainsFunc(inputs, isDamaged) || !x.store.room.Load().Affords(sizeOf(inputs)) {
 			x.heldUp = true
 			continue
 		}

@@ -48,7 +48,7 @@ func PlanCutBack(o Options) (*CutBackPlan, error) {
 		}
 	}
 	if len(m.damaged) == 0 {
-		return nil, Damaged("what was found is in no sealed segment")
+		return nil, Damaged("what was found is in no finalized segment")
 	}
 	return m, nil
 }

@@ -2,7 +2,7 @@
 // append-only files, called segments, so one write and one fsync serve them all.
 //
 // Appends go to the newest segment, the tail. When it is full the log rolls: it starts
-// a new tail, and seals the old one by writing a footer. A segment's layout is:
+// a new tail, and finalizes the old one by writing a footer. A segment's layout is:
 //
 //	manifest  the mark, each replica's metadata, and the older segments still needed
 //	frames    one for each append, holding records: entries, states and new bases
@@ -26,7 +26,7 @@
 //     block from another file cannot pass for a frame.
 //   - The newest manifest alone says which files make up the log. A segment is removed
 //     only after a manifest that leaves it out has been synced.
-//   - A segment is sealed only after the next manifest has been synced. So if the newest
+//   - A segment is finalized only after the next manifest has been synced. So if the newest
 //     segment on the disk has a footer, a later segment has been lost.
 //   - Each entry has its own checksum, which also covers its shard, index and epoch. So
 //     a read can verify one entry, and the offset that led to it, without its frame.
@@ -45,6 +45,6 @@
 //
 // An entry takes 12 bytes beyond its data, and an append 16. Reading one old
 // entry takes two small reads, with no cache but the kernel's. Memory holds the
-// offsets of unsealed segments, and 56 bytes for each shard in each other one.
+// offsets of unfinalized segments, and 56 bytes for each shard in each other one.
 // Opening reads the newest segment, and the summary of each of the others.
 package segment

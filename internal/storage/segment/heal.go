@@ -78,8 +78,8 @@ func (l *Log) noteDamage(s *segment, damage error) {
 		l.healer.Schedule(0)
 	default:
 		// If the damage is in the tail, only memory knows where the entries after it are.
-		// Sealing the tail saves those offsets for PlanCutBack.
-		l.dir.OnDamage(errors.Join(damage, l.ensureSealed(s)))
+		// Finalizing the tail saves those offsets for PlanCutBack.
+		l.dir.OnDamage(errors.Join(damage, l.ensureFinalized(s)))
 	}
 }
 
@@ -179,7 +179,7 @@ func (l *Log) nextToHeal() (next *damagedSegment, open bool) {
 
 func (l *Log) heal(w *damagedSegment) error {
 	s := w.segment
-	if err := l.ensureSealed(s); err != nil {
+	if err := l.ensureFinalized(s); err != nil {
 		return err
 	}
 	im, err := l.dir.readImage(s.number)
@@ -229,18 +229,18 @@ func (l *Log) awaitCopies(w *damagedSegment, bad []badEntry) {
 	slices.SortFunc(w.bad, func(a, b badEntry) int { return cmp.Or(cmp.Compare(a.shard, b.shard), cmp.Compare(a.Index, b.Index)) })
 }
 
-// ensureSealed makes sure that a segment is sealed, so that nothing else writes to it.
-func (l *Log) ensureSealed(s *segment) error {
-	sealed := func() bool {
+// ensureFinalized makes sure that a segment is finalized, so that nothing else writes to it.
+func (l *Log) ensureFinalized(s *segment) error {
+	finalized := func() bool {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		return s.sealed
+		return s.finalized
 	}
-	if sealed() {
+	if finalized() {
 		return nil
 	}
-	if err := l.roll(); err != nil || !sealed() {
-		return errors.Join(Damaged("it cannot be sealed"), err)
+	if err := l.roll(); err != nil || !finalized() {
+		return errors.Join(Damaged("it cannot be finalized"), err)
 	}
 	return nil
 }

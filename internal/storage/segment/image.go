@@ -77,7 +77,7 @@ func (im *fileImage) put(b []byte, offset int64) {
 // needs no room and makes a disk remap them. Unless aside is empty, a file that
 // is replaced is moved there.
 func (d directory) store(im *fileImage, aside string) error {
-	if im.unreadable && d.space().Spares(int64(len(im.data))) {
+	if im.unreadable && d.space().Affords(int64(len(im.data))) {
 		return d.replace(im.number, im.data, aside)
 	}
 	return d.change(im.number, func(f files.File) error {

@@ -61,7 +61,7 @@ func Inspect(o Options) *Contents {
 }
 
 // inspectExtents locates an older segment's entries from its frames, or if those are
-// damaged, from its footer. It sets s.sealed if the result depends on the footer.
+// damaged, from its footer. It sets s.finalized if the result depends on the footer.
 func (d directory) inspectExtents(s *segment) (extents []extent) {
 	p, err := d.replay(s.number, s.end)
 	if err == nil && p.salt == s.salt {
@@ -73,7 +73,7 @@ func (d directory) inspectExtents(s *segment) (extents []extent) {
 			return extents
 		}
 	}
-	s.sealed = true
+	s.finalized = true
 	_ = d.read(s.number, func(f files.File) error { // What is not located becomes a hole.
 		sum, _, err := readFooter(f, s)
 		if err == nil {
@@ -162,7 +162,7 @@ func (c *Contents) Refresh(changes []Change) bool {
 func (c *Contents) isHarmedBy(change Change) bool {
 	number, _ := parseName(change.Name)
 	return number == c.log.segment.number || slices.ContainsFunc(c.log.older, func(s *segment) bool {
-		return s.number == number && (s.sealed || change.From < s.end)
+		return s.number == number && (s.finalized || change.From < s.end)
 	})
 }
 

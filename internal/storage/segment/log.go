@@ -24,8 +24,8 @@ type Log struct {
 	files  *fileCache
 	mark   atomic.Uint64
 
-	rollMu   sync.Mutex    // Held by each step of a roll. Taken before appendMu.
-	unsealed *previousTail // The previous tail, between the two steps.
+	rollMu      sync.Mutex    // Held by each step of a roll. Taken before appendMu.
+	unfinalized *previousTail // The previous tail, between the two steps.
 
 	appendMu sync.Mutex // Held by an append, and by a change of tail. Taken before mu.
 	err      error      // The first failure to write. Nothing is appended after it.

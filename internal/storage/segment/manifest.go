@@ -10,7 +10,7 @@ const formatVersion = 1
 // manifest is the first frame of a segment. It holds the whole state of the log at the
 // moment when the segment was created, except for the entries' locations.
 type manifest struct {
-	salt     uint64 // Seeds the checksums of the segment's other frames.
+	salt     uint64 // Goes into the checksums of the segment's other frames.
 	mark     topology.Mark
 	older    []*segment // In order. Only their numbers, salts, ends and badFrames are stored.
 	replicas replicas   // Only their metadata is stored.

@@ -73,7 +73,7 @@ func (d directory) load(numbers []uint64) (*replayed, error) {
 	if err := d.checkEnd(p); err != nil {
 		return nil, err
 	}
-	// An older segment may be sealed below, and a footer implies that the next manifest is
+	// An older segment may be finalized below, and a footer implies that the next manifest is
 	// durable.
 	if err := d.resyncLastFrame(p); err != nil {
 		return nil, err
@@ -95,7 +95,7 @@ func (d directory) load(numbers []uint64) (*replayed, error) {
 	return p, nil
 }
 
-// loadExtents reads an older segment's summary, and seals it first if need be.
+// loadExtents reads an older segment's summary, and finalizes it first if need be.
 func (d directory) loadExtents(s *segment) ([]extent, error) {
 	var sum summary
 	read := func(f files.File) (err error) {
@@ -104,15 +104,15 @@ func (d directory) loadExtents(s *segment) ([]extent, error) {
 	}
 	err := d.read(s.number, read)
 	if errors.Is(err, errNoFrame) {
-		if err = d.reseal(s); err == nil {
+		if err = d.refinalize(s); err == nil {
 			err = d.read(s.number, read)
 		}
 	}
-	s.sealed = true
+	s.finalized = true
 	return sum.extents, err
 }
 
-func (d directory) reseal(s *segment) error {
+func (d directory) refinalize(s *segment) error {
 	p, err := d.replay(s.number, s.end)
 	if err != nil {
 		return err
@@ -123,7 +123,7 @@ func (d directory) reseal(s *segment) error {
 	if err := d.clearBadSectorsAfterFrames(s); err != nil {
 		return err
 	}
-	return d.seal(s, p.replicas.extentsIn(p.segment))
+	return d.finalize(s, p.replicas.extentsIn(p.segment))
 }
 
 // clearBadSectorsAfterFrames makes room for a footer in a segment whose frames are sound.

@@ -14,7 +14,7 @@ import (
 type Options struct {
 	FS     files.FS
 	Runner background.Runner
-	// Random draws the seeds of checksums. Background tasks call it.
+	// Random draws the salts of checksums. Background tasks call it.
 	Random func() uint64
 	Log    *slog.Logger
 	Tuning Tuning

@@ -79,7 +79,7 @@ func parseRecord(b []byte) (r record, size int) {
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// entryChecksum is seeded with the entry's shard, index and epoch, so that reading an
+// entryChecksum also covers the entry's shard, index and epoch, so that reading an
 // intact entry in place of another fails too. The factors are arbitrary odd numbers.
 func entryChecksum(id topology.ShardID, p shard.Point, data []byte) uint32 {
 	place := p.Index*0x9e3779b97f4a7c15 + uint64(p.Epoch)*0xc2b2ae3d27d4eb4f + uint64(id)*0x165667b19e3779f9

@@ -54,10 +54,10 @@ func (d directory) installManifest(h manifest, aside string) error {
 	return nil
 }
 
-// copyTo copies what can be read of a segment, unless the disk has no room to spare.
+// copyTo copies what can be read of a segment, unless the disk is short of room.
 func (d directory) copyTo(aside string, number uint64) error {
 	im, err := d.readImage(number)
-	if err != nil || !d.space().Spares(int64(len(im.data))) {
+	if err != nil || !d.space().Affords(int64(len(im.data))) {
 		return err
 	}
 	return d.writeFile(filepath.Join(aside, filepath.Base(d.path(number))), im.data)
@@ -92,7 +92,7 @@ func (d directory) cutOff(s *segment, aside string) error {
 	return d.replace(s.number, im.data[:s.end], aside)
 }
 
-// salvage seals the segments that can be kept, and returns a manifest for them.
+// salvage finalizes the segments that can be kept, and returns a manifest for them.
 func (d directory) salvage(numbers []uint64, aside string) (manifest, error) {
 	if err := d.clearBadSectors(numbers, aside); err != nil {
 		return manifest{}, err
@@ -170,7 +170,7 @@ func (s *salvaged) keep(d directory, p *replayed) error {
 		return err
 	}
 	extents := p.replicas.extentsIn(p.segment)
-	if err := d.seal(p.segment, extents); err != nil {
+	if err := d.finalize(p.segment, extents); err != nil {
 		return err
 	}
 	s.segments, s.extents = append(s.segments, s.skipped...), append(s.extents, s.skippedExtents...)

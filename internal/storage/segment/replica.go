@@ -24,7 +24,7 @@ type replica struct {
 type span struct {
 	segment     *segment
 	first, last uint64
-	// The entries' offsets are in slots until the segment is sealed, and after
+	// The entries' offsets are in slots until the segment is finalized, and after
 	// that in its file, from table on.
 	slots []byte
 	table int64

@@ -8,14 +8,14 @@ import (
 )
 
 // rollStep replaces a full tail, in two steps: it begins a new segment, and then
-// seals the old one. Meanwhile the tail simply grows, so an append waits for
+// finalizes the old one. Meanwhile the tail simply grows, so an append waits for
 // nothing but the sync of the new manifest.
 func (l *Log) rollStep() {
 	l.rollMu.Lock()
 	defer l.rollMu.Unlock()
 	var err error
 	switch {
-	case l.unsealed != nil:
+	case l.unfinalized != nil:
 		err = l.finishRoll()
 	case l.rollDue():
 		err = l.beginRoll()
@@ -26,7 +26,7 @@ func (l *Log) rollStep() {
 		l.appendMu.Lock()
 		defer l.appendMu.Unlock()
 		l.err = cmp.Or(l.err, err)
-	} else if l.unsealed != nil || l.rollDue() {
+	} else if l.unfinalized != nil || l.rollDue() {
 		l.roller.Schedule(0)
 	}
 }
@@ -45,14 +45,14 @@ func (l *Log) rollDue() bool {
 	return l.tail.end-l.tail.manifestBytes >= l.tuning.SegmentBytes || forgotten >= l.tuning.reclaimBytes()
 }
 
-// previousTail is a segment that has stopped being the tail, and is not yet sealed.
+// previousTail is a segment that has stopped being the tail, and is not yet finalized.
 type previousTail struct {
 	*tail
 	extents  []extent
 	unneeded []uint64 // The segments that the new manifest leaves out.
 }
 
-// roll replaces the tail and seals it at once, whether or not that is due.
+// roll replaces the tail and finalizes it at once, whether or not that is due.
 func (l *Log) roll() error {
 	l.rollMu.Lock()
 	defer l.rollMu.Unlock()
@@ -77,21 +77,21 @@ func (l *Log) beginRoll() error {
 	if err != nil {
 		return errors.Join(err, f.Close())
 	}
-	l.unsealed = &old
+	l.unfinalized = &old
 	return nil
 }
 
-// finishRoll seals the previous tail, if that has not been tried yet.
+// finishRoll finalizes the previous tail, if that has not been tried yet.
 func (l *Log) finishRoll() error {
-	old := l.unsealed
+	old := l.unfinalized
 	if old == nil {
 		return nil
 	}
-	l.unsealed = nil
+	l.unfinalized = nil
 	if err := errors.Join(writeFooter(old.file, old.segment, old.extents), old.file.Close()); err != nil {
 		return err
 	}
-	l.markSealed(*old)
+	l.markFinalized(*old)
 	return nil
 }
 
@@ -134,11 +134,11 @@ func (l *Log) describeTail() (old previousTail, needed []*segment) {
 	return old, needed
 }
 
-// markSealed makes readers use the footer's table, and frees the offsets in memory.
-func (l *Log) markSealed(old previousTail) {
+// markFinalized makes readers use the footer's table, and frees the offsets in memory.
+func (l *Log) markFinalized(old previousTail) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	old.sealed = true
+	old.finalized = true
 	for _, extent := range old.extents {
 		if s := l.replicas[extent.shard].spanIn(old.segment); s != nil {
 			s.slots = nil

@@ -28,9 +28,9 @@ type segment struct {
 	badFrames bool
 
 	// The log's mutex guards the rest.
-	end    int64 // Where the synced frames stop. It is fixed once the next segment begins.
-	spans  int   // How many replicas have entries here. At zero, the file can go.
-	sealed bool
+	end       int64 // Where the synced frames stop. It is fixed once the next segment begins.
+	spans     int   // How many replicas have entries here. At zero, the file can go.
+	finalized bool
 }
 
 // directory is the directory of segments.
@@ -103,7 +103,7 @@ func (d directory) change(number uint64, use func(files.File) error) error {
 	return errors.Join(use(f), f.Close())
 }
 
-func (d directory) seal(s *segment, extents []extent) error {
+func (d directory) finalize(s *segment, extents []extent) error {
 	return d.change(s.number, func(f files.File) error { return writeFooter(f, s, extents) })
 }
 

@@ -218,7 +218,7 @@ func TestALostFooterIsMadeAgain(t *testing.T) {
 	})
 }
 
-// A crash leaves a segment unsealed, and a sector goes bad where its footer belongs.
+// A crash leaves a segment unfinalized, and a sector goes bad where its footer belongs.
 // Writing part of that sector would fail at every start.
 func TestABadSectorWhereAFooterBelongsCostsNothing(t *testing.T) {
 	inBubble(t, func(t *testing.T, f *fixture) {

@@ -25,7 +25,7 @@ type verifier struct {
 }
 
 func newVerifier(f readable, s segment, held []heldEntries, nodeHash uint64) *verifier {
-	v := &verifier{file: f, segment: s, footer: s.sealed, number: manifestFrame, salt: manifestSalt(nodeHash, s.number)}
+	v := &verifier{file: f, segment: s, footer: s.finalized, number: manifestFrame, salt: manifestSalt(nodeHash, s.number)}
 	if s.badFrames {
 		v.held = held
 	} else {
@@ -81,7 +81,7 @@ func verifyFooter(f readable, s *segment) error {
 	return nil
 }
 
-// heldEntries is the entries that one replica has in a sealed segment.
+// heldEntries is the entries that one replica has in a finalized segment.
 type heldEntries struct {
 	id topology.ShardID
 	location

@@ -34,9 +34,9 @@ func (s Space) Reserve() int64 { return min(s.Size/10, maxReserve) }
 // NearlyFull reports whether it is time to delete what can be done without.
 func (s Space) NearlyFull() bool { return s.Free < 2*s.Reserve() }
 
-// Spares reports whether optional work, such as a merge, may take this much room for
+// Affords reports whether optional work, such as a merge, may take this much room for
 // a while. It may not make the disk Full, unless it is small beside the reserve.
-func (s Space) Spares(bytes int64) bool {
+func (s Space) Affords(bytes int64) bool {
 	return s.Free-bytes >= s.Reserve() || bytes <= s.Reserve()/8 && s.Fits(bytes) || s.Size == 0
 }
 

@@ -156,7 +156,7 @@ func TestPowerLossJustAfterAKillIsNotDamage(t *testing.T) {
 	}
 }
 
-// Open seals the last segment, with a table of many sectors. The power goes before
+// Open finalizes the last segment, with a table of many sectors. The power goes before
 // every one of its operations, and tears what is unsynced in many ways.
 func TestPowerLossAtEveryStepOfOpenIsNotDamage(t *testing.T) {
 	dir, m, w := formatted(t), newModel(1, false), shard.Write{Shard: shards[0]}

@@ -15,7 +15,7 @@ func rotEntry(t *testing.T, dir directory, e shard.Entry) bool {
 	if len(e.Data) < 16 {
 		return false
 	}
-	must(t, mustOpen(t, dir).Close()) // This seals the newest segment.
+	must(t, mustOpen(t, dir).Close()) // This finalizes the newest segment.
 	for path, data := range contentsOf(t, dir.fs, dir.join(logName)) {
 		if at := strings.Index(data, string(e.Data)); at >= 0 {
 			rotten := []byte(data)

@@ -113,7 +113,7 @@ func TestDamageIsHealedWhileTheDiskIsOpen(t *testing.T) {
 	}
 }
 
-// Heads, frames' headers, states, seals and the open tail are hit too. A disk may give up
+// Manifests, frames' headers, states, footers and the open tail are hit too. A disk may give up
 // only if a footer and a frame go together, which one bit cannot bring about.
 func TestABitFlippedAnywhereIsHealed(t *testing.T) {
 	for seed := range uint64(60) {

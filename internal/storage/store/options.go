@@ -16,7 +16,7 @@ import (
 type Options struct {
 	FS     files.FS
 	Runner background.Runner
-	// Random draws incarnations and the seeds of checksums. It must be safe for
+	// Random draws incarnations and the salts of checksums. It must be safe for
 	// concurrent use if the Runner is concurrent.
 	Random func() uint64
 	Log    *slog.Logger // Nil discards.

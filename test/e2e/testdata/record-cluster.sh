@@ -42,7 +42,7 @@ homeward fault kill north --dir "$HOMEWARD_DIR"
 bet north.derby ana during-outage 100 --via south
 stop
 
-# Each boot seals a segment. Bets that are sent one by one each take an entry, and so
+# Each boot finalizes a segment. Bets that are sent one by one each take an entry, and so
 # reach a checkpoint of the index in few bytes.
 start
 homeward market create north.busy
