@@ -119,7 +119,7 @@ func (br *batchReader) decode(s *stored) (key []byte, err error) {
 	s.Key, s.Epoch = readKey(&r), br.epoch
 	key = br.raw[:len(br.raw)-r.Len()]
 
-	verdict := r.UintUpTo(uint64(EscrowFull)<<2 | 3)
+	verdict := r.UintUpTo(uint64(lastReason)<<2 | 3)
 	s.Outcome, s.Reason = Outcome(verdict&3), Reason(verdict>>2)
 	s.Position = r.Uint()
 	s.DecidedAt = br.base + unzigzag(r.Uint())

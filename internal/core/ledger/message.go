@@ -67,7 +67,7 @@ func AppendRecord(b []byte, rec *Record) []byte {
 func ReadRecord(r *wire.Reader, rec *Record) {
 	*rec = Record{Key: readKey(r)}
 	rec.Position, rec.Epoch = r.Uint(), topology.Epoch(r.Uint())
-	rec.Outcome, rec.Reason = Outcome(r.UintUpTo(uint64(Aborted))), Reason(r.UintUpTo(uint64(EscrowFull)))
+	rec.Outcome, rec.Reason = Outcome(r.UintUpTo(uint64(Aborted))), Reason(r.UintUpTo(uint64(lastReason)))
 	rec.DecidedAt = Micros(r.Uint())
 	if rec.isChange() {
 		rec.Status, rec.Version, rec.Rules = Status(r.UintUpTo(uint64(Closed))), r.Uint(), readRules(r)

@@ -65,6 +65,7 @@ const (
 type Reason uint8
 
 // The reasons. Their numbers are stored, so new ones go at the end.
+// docs/architecture.md lists the other steps in adding one.
 const (
 	UnknownMarket Reason = iota + 1
 	MarketSuspended
@@ -76,6 +77,9 @@ const (
 	AboveMaxStake
 	OverLiabilityCap
 	EscrowFull // The market's escrow has no room for the bet: see escrowCeiling.
+
+	// lastReason is the highest that a decoder accepts. It follows the list above by itself.
+	lastReason = Reason(iota)
 )
 
 // Status says whether a market takes bets. Zero means that it was never created.
