@@ -4,7 +4,7 @@
 
 - **Decision:** it is deleted. Every request goes through `net/http` and Connect. `386dcee` still has it, in the gateway's `express.go`, `desk.go` and `giveback.go`.
 - **The number:** at the peak as one JSON call a bet, it saved 1.0 ms at p50 and 6 ms at p99.9, against a promise of 400 ms.
-- **Price:** such a load costs the nodes 19% more CPU, which is 2 cores in all at 60,000 calls a second. Streams never used it.
+- **Price:** such a load costs the nodes 19% more CPU, which is 2 cores in all at 60,000 calls a second. On a busy host p99.9 was 116 ms, not 73. Streams never used it.
 
 ## The problem
 The shortcut took an HTTP/1.1 connection over at its first JSON bet, and read later requests itself. The review of `0ee9350` sent
@@ -31,8 +31,13 @@ The run with 320 ms was the first on a fresh machine, and only its first second 
 recognises the usual head of an answer without parsing it, so we gave it the library's head for the runs without the shortcut.
 Otherwise the load would have paid for the change too.
 
-A bettor cannot notice 1 ms in 42. An operator who is short of CPU gains far more from streams. We did not time a machine with too few
-cores, where [the earlier figures](calls-that-travel-alone.md) suggest that the shortcut mattered more.
+A later comparison, of `cf19998` with `dea5f7f`, ran on a machine whose cores waited several times as long for their host's. There the gap
+was wider: p50 was 44.4 ms with the shortcut and 49.9 without, and p99.9 was 73 (66 to 94) and 116 (102 to 117). The second commit also has the
+bounds on hostile clients, which made no such difference when timed alone.
+
+A bettor cannot notice 1 ms in 42, or even 5, and every run without the shortcut kept p99.9 within our goal of 150 ms. An operator who is short
+of CPU gains far more from streams. We did not time a machine with too few cores, where [the earlier figures](calls-that-travel-alone.md)
+suggest that the shortcut mattered more.
 
 The other option was to keep it for one strict spelling of a request. That would still be a second HTTP server, with its own deadlines,
 shutdown and queue, and every [bound on hostile clients](hostile-clients.md) would have had to be built twice.
