@@ -59,7 +59,8 @@ func measure(ev evidence) *meter {
 		m.lives[shard] = new(lifeOf(ev.reigns[shard.String()]))
 	}
 	for e := range ev.history.All() {
-		if e.Op == history.Place && e.Result == history.OK {
+		// A retry of the scenario's history returns a record from an epoch that may be long over.
+		if e.Op == history.Place && e.Result == history.OK && e.Record.DecidedAt >= ev.history.Start().UnixMicro() {
 			m.lives[m.shardOf(e)].note(e, ev.history.Start())
 		}
 	}
