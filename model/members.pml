@@ -1,6 +1,6 @@
 /*
  * Replacing voters, and what the former ones can do afterwards. It mirrors Tally in
- * internal/core/lease/mandate.go; members.go, Retire and mayHaveBeenLeft in
+ * internal/core/lease/mandate.go; members.go, Retire and mayHaveMoved in
  * internal/core/shard; and the warning in internal/ops/survey/recovery.go.
  *
  * The shard swaps one voter in North, then one in South, then the witness, up to SWAPS
@@ -168,7 +168,7 @@ inline retire() {
 #define RECOVERY (WITHIN(VOTING(known), votes | GIVEN_UP) && QUORUM(INTACT, known))
 #endif
 
-/* mayHaveBeenLeft: those that the candidate's registry wants, and that are not its voters,
+/* mayHaveMoved: those that the candidate's registry wants, and that are not its voters,
  * must know of no change of members that it lacks. */
 inline ask() {
 	needed = 0;

@@ -1,7 +1,7 @@
 /*
  * Elections, vouching, release and trimming, with no clock at all. It mirrors
- * internal/core/lease/mandate.go, and election.go, vouch.go, release.go, near.go and
- * witness.go in internal/core/shard.
+ * internal/core/lease/mandate.go, and election.go, succession.go, vouch.go, release.go,
+ * near.go and witness.go in internal/core/shard.
  *
  * Nothing that was sent is ever withdrawn. A bid, an append or an admission may
  * arrive at any later time, or never, or twice. A vote or an acknowledgement
@@ -264,7 +264,7 @@ inline follow(e) {
 }
 
 /* Syncs the log of epoch e's owner, up to an entry. The owner syncs its own
- * entries by the same road, and a seed has the same effect on the witness. */
+ * entries by the same road, and skipping to a trim point has the same effect on the witness. */
 inline append(e, entry) {
 	HAS(written[e], entry) && FOLLOWS(e) ->
 	printf("%d syncs up to entry %d in epoch %d\n", me, entry, e);

@@ -2,3 +2,6 @@ package ledger
 
 // MarketsInMemory returns the number of books.
 func (l *Ledger) MarketsInMemory() int { return l.books.table.Len() }
+
+// LastReason lets a test go through every reason, including any that is added later.
+const LastReason = lastReason

@@ -44,7 +44,7 @@ func TestBatchingAndRestartsChangeNoRecord(t *testing.T) {
 			met[rec.Reason] = true
 		}
 	}
-	for reason := ledger.UnknownMarket; reason <= ledger.EscrowFull; reason++ {
+	for reason := ledger.UnknownMarket; reason <= ledger.LastReason; reason++ {
 		if !met[reason] {
 			t.Errorf("the workload never earned reason %d", reason)
 		}
