@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
 	"github.com/kestrel-odds/homeward/internal/storage/space"
 )
@@ -32,6 +33,8 @@ type Disk struct {
 	log      *segment.Log
 	queue    *queue
 	markFile *markFile
+	tasks    *background.Group
+	scrubber *background.Job // Of the small files. The log has its own.
 
 	damage atomic.Pointer[error] // The first that was given up on since Open.
 
@@ -156,6 +159,7 @@ func (d *Disk) GiveUp(cause error) {
 // must not be called from a write's done.
 func (d *Disk) Close() error {
 	d.queue.close()
+	d.tasks.Close()
 	d.closeMu.Lock()
 	defer d.closeMu.Unlock()
 	if d.closed {

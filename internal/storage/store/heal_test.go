@@ -299,3 +299,32 @@ func TestRepairsInARowKeepWhatTheFirstSetAside(t *testing.T) {
 		t.Fatalf("of %v, only %v are left", first, kept)
 	}
 }
+
+// Only Open needs these two files. Rot that lay unseen in them until then would make the
+// node count as having lost its data, perhaps in two sites after the same power cut.
+func TestRotInTheIdentityOrTheMarkFileIsHealed(t *testing.T) {
+	for _, name := range []string{identityName, markName} {
+		for kind, harm := range map[string]func(fs *memfs.FS, path string) error{
+			"a flipped bit": func(fs *memfs.FS, path string) error { return fs.FlipBit(path, 5, 0) },
+			"a bad sector":  func(fs *memfs.FS, path string) error { return fs.FailReads(path, 5, 1) },
+			"a lost file":   func(fs *memfs.FS, path string) error { return fs.Remove(path) },
+		} {
+			t.Run(kind+" in "+name, func(t *testing.T) {
+				p := newPatient(t, 1)
+				p.open()
+				for range 3 { // An odd number, or the flips would cancel out.
+					must(t, harm(p.dir.mem(), p.dir.join(name)))
+					p.clock.Advance(5 * time.Second)
+				}
+				p.Write(p.m.drawGroup(), func(err error) { must(t, err) })
+				p.clock.Advance(time.Second)
+				if mark, err := p.dir.readMarkFile(); mark != p.Mark() {
+					t.Fatalf("the mark file has %d and error %v, and the log %d", mark, err, p.Mark())
+				}
+				p.Disk, p.dir.fs = nil, p.dir.mem().PowerCut()
+				p.open()
+				p.expectWhole()
+			})
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -20,12 +21,13 @@ const markFileInterval = 50 * time.Millisecond
 // mark, it has lost synced data. Only marks that are already synced are copied, so the
 // file needs no fsync of its own: any value that it ever held is a valid lower bound.
 type markFile struct {
-	file  files.File
+	dir   directory
 	mark  func() topology.Mark
 	tasks *background.Group
 	job   *background.Job
 
-	// Only the job touches these, and close after it.
+	mu      sync.Mutex // Held across I/O. An append never takes it.
+	file    files.File
 	written topology.Mark
 	err     error
 }
@@ -35,20 +37,47 @@ func (dir directory) openMarkFile(mark func() topology.Mark) (*markFile, error) 
 	if err != nil {
 		return nil, err
 	}
-	k := &markFile{file: file, mark: mark, tasks: background.NewGroup(dir.runner)}
+	k := &markFile{dir: dir, file: file, mark: mark, tasks: background.NewGroup(dir.runner)}
 	k.job = k.tasks.NewJob(k.update)
 	k.schedule()
 	return k, nil
 }
 
-// schedule is called whenever the mark may have moved. An idle disk has no timer.
+// schedule is called whenever the mark may have moved.
 func (k *markFile) schedule() { k.job.Schedule(markFileInterval) }
 
 func (k *markFile) update() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
 	if m := k.mark(); m > k.written && k.err == nil {
 		_, k.err = k.file.WriteAt(encodeMark(m), 0)
 		k.written = m
 	}
+}
+
+// check reads the file back. It takes the lock so as not to see half of a write.
+func (k *markFile) check() error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	_, err := k.dir.readMarkFile()
+	return err
+}
+
+// rewrite puts a new file in place of a damaged one, which may be on a bad sector.
+func (k *markFile) rewrite() error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	mark := k.mark()
+	if err := k.dir.replaceFile(markName, encodeMark(mark)); err != nil {
+		return err
+	}
+	file, err := k.dir.fs.OpenReadWrite(k.dir.join(markName))
+	if err != nil {
+		return err
+	}
+	_ = k.file.Close() // Its contents no longer matter.
+	k.file, k.written, k.err = file, mark, nil
+	return nil
 }
 
 func (k *markFile) close() error {

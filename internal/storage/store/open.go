@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
 )
@@ -89,6 +90,9 @@ func (dir directory) open(want identity) (*Disk, error) {
 	if d.markFile, err = dir.openMarkFile(d.log.Mark); err != nil {
 		return nil, errors.Join(err, d.log.Close(), lock.Close())
 	}
+	d.tasks = background.NewGroup(dir.runner)
+	d.scrubber = d.tasks.NewJob(d.scrubSmallFiles)
+	d.scrubber.Schedule(smallFileScrubInterval)
 	return d, nil
 }
 
