@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
@@ -31,9 +32,9 @@ type scrubber struct {
 	passes  int      // How many have begun.
 	idle    int      // Steps since the last one ended.
 
-	rebuild *rebuild // The one under way, or nil.
-	noRoom  bool     // The last step found no room for one.
-	warned  bool     // Of a rebuild that cannot go on.
+	rebuild *rebuild    // The one under way, or nil.
+	noRoom  atomic.Bool // The last step found no room for one.
+	warned  bool        // Of a rebuild that cannot go on.
 }
 
 // Scrub does one bounded step of the index's maintenance, and returns how long to pause before
@@ -43,7 +44,7 @@ type scrubber struct {
 func (s *Store) Scrub() (pause time.Duration) {
 	s.room.Store(new(space.Of(s.FS, s.dir)))
 	sc, shards := &s.scrubber, s.all()
-	sc.noRoom = false
+	sc.noRoom.Store(false)
 	if sc.buf == nil {
 		sc.buf = make([]byte, max(s.Tuning.ChunkBytes, maxPageBytes))
 	}
@@ -70,8 +71,8 @@ func (s *Store) Scrub() (pause time.Duration) {
 
 // NeedsRoom reports whether the last Scrub had no room to rebuild a run beside the
 // damaged one. A restart needs none: Close deletes that run, and the shard replays its
-// log from there. Only the caller of Scrub may call it.
-func (s *Store) NeedsRoom() bool { return s.scrubber.noRoom }
+// log from there. Any goroutine may call it.
+func (s *Store) NeedsRoom() bool { return s.scrubber.noRoom.Load() }
 
 // DamagedRuns counts the runs that are known to be damaged, and have yet to be rebuilt.
 func (s *Store) DamagedRuns() (count int) {
@@ -147,7 +148,7 @@ func (s *Store) rebuildStep() (pause time.Duration) {
 		b.index.fail(fmt.Errorf("%w: %s: %w", ErrDamaged, b.old.path, err))
 	default:
 		sc.abandon()
-		sc.noRoom = errors.Is(err, errNoRoom)
+		sc.noRoom.Store(errors.Is(err, errNoRoom))
 		s.warnOnce(b.old, err)
 		return retryPause
 	}

@@ -329,3 +329,13 @@ func TestTheScrubKeepsToItsPace(t *testing.T) {
 		t.Fatalf("it read %d bytes of an index of %d", total, size)
 	}
 }
+
+// The node inspects its disk on one goroutine, and scrubs on another.
+func TestNeedsRoomMayBeAskedDuringAScrub(t *testing.T) {
+	r := newReplica(t)
+	asked := make(chan bool)
+	go func() { asked <- r.store.NeedsRoom() }()
+	if r.store.Scrub(); <-asked {
+		t.Error("a sound index asks for room")
+	}
+}
