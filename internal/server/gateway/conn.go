@@ -49,17 +49,40 @@ func (c *conn) Read(p []byte) (int, error) {
 	if n == 0 || c.requests.Load() > 0 {
 		return n, err
 	}
-	c.mu.Lock()
-	var more int64
-	if !c.closed {
-		more = unparsedCost(c.headerBytes+int64(n)) - unparsedCost(c.headerBytes)
-		c.headerBytes += int64(n)
-	}
-	c.mu.Unlock()
-	if more > 0 && !c.anonymous().take(more, forRequests) {
+	if !c.chargeHeaders(int64(n)) {
 		return 0, net.ErrClosed
 	}
 	return n, err
+}
+
+// chargeHeaders closes the connection if its payer has no room for n more bytes. One that
+// has an owner must stay out of the anonymous pool, where a flood could have it evicted.
+func (c *conn) chargeHeaders(n int64) bool {
+	c.mu.Lock()
+	if c.closed {
+		c.mu.Unlock()
+		return true // The next read fails.
+	}
+	owner, more := c.owner, unparsedCost(c.headerBytes+n)-unparsedCost(c.headerBytes)
+	fits := owner == nil || more == 0 || owner.memory.take(more, forAnswers)
+	if fits {
+		c.headerBytes += n
+	}
+	c.mu.Unlock()
+
+	if !fits {
+		c.cutOff()
+		return false
+	}
+	return owner != nil || more == 0 || c.anonymous().take(more, forRequests)
+}
+
+// payer returns whoever is charged for the connection. The caller holds mu.
+func (c *conn) payer() payer {
+	if c.owner != nil {
+		return &c.owner.memory
+	}
+	return c.anonymous()
 }
 
 // readPastEmptyLines ignores empty lines before the first request, as RFC 9112 (2.2) advises.
@@ -111,7 +134,7 @@ func (c *conn) endRequest() { c.requests.Add(-1) }
 
 func (c *conn) releaseHeaders() {
 	if cost := unparsedCost(c.headerBytes); cost > 0 {
-		c.anonymous().release(cost)
+		c.payer().release(cost)
 	}
 	c.headerBytes = 0
 }

@@ -175,3 +175,15 @@ func TestARequestIsJudgedAlikeWhetherOrNotItComesFirst(t *testing.T) {
 		}
 	}
 }
+
+// An old connection is the costliest in the anonymous pool, so it would be the first to be evicted.
+func TestAFullAnonymousPoolDoesNotCutOffAConnectionThatHasAToken(t *testing.T) {
+	h := start(t, accept, func(l *limits) { l.anonymousMemory = connectionCost })
+	c := h.dial()
+	c.send(rawBet(placeJSON, ""))
+	c.next()
+	c.send(rawBet(placeJSON, "X: "+strings.Repeat("a", 3000)+"\r\n"))
+	wantJSON(t, c.next(), placedOut)
+	c.Close()
+	eventually(t, "nothing is charged", func() bool { return h.server.usage.memory.inUse() == 0 && h.server.usage.anonymous.inUse() == 0 })
+}
