@@ -13,6 +13,10 @@ import (
 // between.
 const callsPerTake = 8 * ledger.GroupSize
 
+// urgentPerTake is how many of those go to the urgent lane while bets wait, so that a
+// flood of resolves cannot stop all bets.
+const urgentPerTake = callsPerTake * 3 / 4
+
 // calls takes each call from its arrival to its answer.
 //
 //	submit ─▶ limiter ─▶ queue ─▶ is its key in the ledger? ─ yes ─▶ answered
@@ -97,7 +101,7 @@ func (c *calls) submit(call *Call, from topology.NodeID) {
 	}
 	// An owner's waiting calls are among its records in flight.
 	switch held := c.queued() + max(c.waiting.calls.Len(), c.replica.inFlight()); {
-	case !c.limiter.admits(call.Request.Op, held, delay):
+	case !c.limiter.admits(call.Request.Op, held, c.urgent.Len(), delay):
 		c.refuse(&q, Overloaded, "too many requests are waiting for this market's shard")
 	case call.Request.Op.Urgent():
 		c.urgent.Push(q)
@@ -111,7 +115,7 @@ func (c *calls) submit(call *Call, from topology.NodeID) {
 func (c *calls) take() (taken int) {
 	for taken < callsPerTake && c.queued() > 0 {
 		lane := &c.ordinary
-		if c.urgent.Len() > 0 {
+		if c.urgent.Len() > 0 && (taken < urgentPerTake || c.ordinary.Len() == 0) {
 			lane = &c.urgent
 		}
 		keys := make([]*ledger.Key, 0, ledger.GroupSize)

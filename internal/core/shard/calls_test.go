@@ -225,13 +225,13 @@ func TestACongestedReplicaHoldsWhatItLatelyFinished(t *testing.T) {
 	now := lease.Instant(congestedAfter)
 	l.finished = 1000
 	l.judge(now, true)
-	if !l.admits(ledger.Place, 999, 0) || l.admits(ledger.Place, 1000, 0) || !l.admits(ledger.Read, 1000, 0) || !l.admits(ledger.SetStatus, maxHeld, time.Hour) {
+	if !l.admits(ledger.Place, 999, 0, 0) || l.admits(ledger.Place, 1000, 0, 0) || !l.admits(ledger.Read, 1000, 0, 0) || !l.admits(ledger.SetStatus, maxHeld, 0, time.Hour) {
 		t.Error("the limit is not for bets alone, or is not the last period's count")
 	}
 	if l.judge(2*now, false); !l.congested {
 		t.Error("the limit lifted although it had been needed")
 	}
-	if l.judge(3*now, false); !l.admits(ledger.Place, maxHeld-1, 0) || l.admits(ledger.Place, maxHeld, 0) {
+	if l.judge(3*now, false); !l.admits(ledger.Place, maxHeld-1, 0, 0) || l.admits(ledger.Place, maxHeld, 0, 0) {
 		t.Error("after a calm period, only the fixed bound should be left")
 	}
 }

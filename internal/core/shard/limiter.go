@@ -8,9 +8,14 @@ import (
 )
 
 const (
-	// maxHeld bounds the calls that one replica holds. Urgent ones have urgentRoom more.
+	// maxHeld bounds the calls that one replica holds. Resolves have urgentRoom more, and
+	// changes of status have changeRoom on top of that.
 	maxHeld    = 128 << 10
 	urgentRoom = 32 << 10
+	changeRoom = 4 << 10
+	// maxUrgentQueue is how many urgent calls may be queued before resolves are refused. Any
+	// bettor can send those, and a flood must not fill the replica or delay a suspension for long.
+	maxUrgentQueue = 16 << 10
 	// minWindow is how many bets a congested replica may always hold.
 	minWindow = 64
 )
@@ -31,12 +36,14 @@ type limiter struct {
 	needed    bool // Since countedAt, a call was late or the limit was nearly reached.
 }
 
-// admits is the one admission rule. held is how many calls the replica has, and
-// queueDelay how long the oldest in its queue has waited.
-func (l *limiter) admits(op ledger.Op, held int, queueDelay time.Duration) bool {
+// admits is the one admission rule. held is how many calls the replica has, urgent how many
+// are in the urgent lane, and queueDelay how long the oldest in the other lane has waited.
+func (l *limiter) admits(op ledger.Op, held, urgent int, queueDelay time.Duration) bool {
 	switch {
-	case op.Urgent():
-		return held < maxHeld+urgentRoom
+	case op == ledger.SetStatus:
+		return held < maxHeld+urgentRoom+changeRoom
+	case op == ledger.Resolve:
+		return held < maxHeld+urgentRoom && urgent < maxUrgentQueue
 	case queueDelay > maxQueueDelay:
 		return false
 	case op == ledger.Place && l.congested:
