@@ -11,7 +11,7 @@ type Queue[T any] struct {
 	ring           []slot[T] // Its length is zero or a power of two.
 	heads          []head    // headsPerSlot for each of those.
 	popped, pushed uint64
-	touched        uint64 // See Warm.
+	touched        uint64 // See Prefetch.
 }
 
 type slot[T any] struct {
@@ -109,10 +109,10 @@ func (q *Queue[T]) follow(n, hash uint64) uint64 {
 	return 0
 }
 
-// Warm brings into the processor's cache the heads that Push and Find will need for
+// Prefetch brings into the processor's cache the heads that Push and Find will need for
 // some hashes. The loop is short enough for many cache misses to overlap. Go has no
 // prefetch instruction, so the loads are kept alive by storing their sum.
-func (q *Queue[T]) Warm(hashes []uint64) {
+func (q *Queue[T]) Prefetch(hashes []uint64) {
 	if len(q.heads) == 0 {
 		return
 	}
@@ -123,13 +123,13 @@ func (q *Queue[T]) Warm(hashes []uint64) {
 	q.touched = uint64(sum)
 }
 
-// WarmItems is Warm for hashes that are likely to be found. It fetches their items
+// PrefetchItems is Prefetch for hashes that are likely to be found. It fetches their items
 // too: first the start of each chain, and then the whole of what Find will return.
-func (q *Queue[T]) WarmItems(hashes []uint64) {
+func (q *Queue[T]) PrefetchItems(hashes []uint64) {
 	if q.Len() == 0 {
 		return
 	}
-	q.Warm(hashes)
+	q.Prefetch(hashes)
 	var sum uint64
 	for _, hash := range hashes {
 		sum += q.slot(q.head(hash).newest()).hash

@@ -7,7 +7,7 @@ import "iter"
 type Table[T any] struct {
 	cells   []cell[T] // Its length is zero or a power of two, and at most half are in use.
 	used    int
-	touched uint64 // See Queue.Warm.
+	touched uint64 // See Queue.Prefetch.
 }
 
 type cell[T any] struct {

@@ -21,23 +21,28 @@ const (
 
 // Find looks for the applied record under a key, in memory only.
 func (l *Ledger) Find(key Key) (rec Record, entry uint64, p Presence, err error) {
-	hash := l.hashMarket(key.Market)
-	b := l.book(hash, key.Market)
-	if b == nil {
-		return Record{}, 0, Unknown, nil
-	}
-	l.key = appendKey(l.key[:0], &key)
-	entry, p, err = l.findAfter(0, b, l.key, l.tag(hash, l.hashKey(l.key)))
-	if p == Present {
-		rec = l.found.Record
-		rec.Key = key // Equal, and does not pin the batch.
-	}
+	entry, p, err = l.find(&key, l.hashMarket(key.Market), l.Hash(&key), &rec)
 	return rec, entry, p, err
 }
 
-// findAfter looks in memory for an encoded key among the entries after a given one.
-// If the key is present, it leaves the record in l.found.
-func (l *Ledger) findAfter(after uint64, b *book, key []byte, tag Tag) (entry uint64, p Presence, err error) {
+// FindPrefetched is Find for the i'th key of the last Prefetch. The key must not have changed,
+// and Apply must not have been called since. It does not hash the key again, and it writes
+// to rec only if the key is Present.
+func (l *Ledger) FindPrefetched(i int, rec *Record) (entry uint64, p Presence, err error) {
+	g := &l.group
+	return l.find(g.prefetched[:g.prefetchedLen][i], g.marketHashes[i], g.keyHashes[i], rec)
+}
+
+func (l *Ledger) find(key *Key, marketHash, keyHash uint64, rec *Record) (entry uint64, p Presence, err error) {
+	b := l.book(marketHash, key.Market)
+	if b == nil {
+		return 0, Unknown, nil
+	}
+	return l.findAfter(0, b, key, l.tag(marketHash, keyHash), rec)
+}
+
+// findAfter looks in memory for a key among the entries after a given one.
+func (l *Ledger) findAfter(after uint64, b *book, key *Key, tag Tag, rec *Record) (entry uint64, p Presence, err error) {
 	suspects := b.keys.where(tag).extend(b.missing()).Intersect(Span{after + 1, b.applied.entry})
 	if suspects.Empty() {
 		return 0, Absent, nil
@@ -46,6 +51,7 @@ func (l *Ledger) findAfter(after uint64, b *book, key []byte, tag Tag) (entry ui
 	if l.links, since = l.index.Recent(tag, l.links[:0]); since < suspects.First {
 		p = Absent
 	}
+	l.key = appendKey(l.key[:0], key)
 	for _, link := range l.links {
 		if !suspects.Contains(link.Entry) {
 			continue
@@ -53,9 +59,11 @@ func (l *Ledger) findAfter(after uint64, b *book, key []byte, tag Tag) (entry ui
 		epoch, batch, ok := l.batches.Cached(link.Entry)
 		if !ok {
 			p = Unknown
-		} else if found, err := findInBatch(link.Entry, epoch, batch, key, &l.found); err != nil {
+		} else if found, err := findInBatch(link.Entry, epoch, batch, l.key, &l.found); err != nil {
 			return 0, Unknown, err
 		} else if found {
+			*rec = l.found.Record
+			rec.Key = *key // Equal, and does not pin the batch.
 			return link.Entry, Present, nil
 		}
 	}

@@ -17,23 +17,28 @@ type group struct {
 	books                   [GroupSize]*book // Only for prefetching: see keyed.Table.Guess.
 	prefetcher              keyed.Prefetcher
 
+	prefetched    [GroupSize]*Key // The keys that the hashes belong to, if they came from Prefetch.
+	prefetchedLen int
+
 	// The rest is for applying them.
 	stored  [GroupSize]stored
 	records [GroupSize]*Record
 	keys    [GroupSize][]byte // As encoded.
 }
 
-// Warm prefetches the memory that Find and Decide will need for up to GroupSize
-// keys. They are right without it, only slower. It returns each key's Hash, in a
-// slice that is good until the next Warm or Apply.
-func (l *Ledger) Warm(keys []*Key) []uint64 {
+// Prefetch loads into the processor's cache the memory that Find and Decide will need for up
+// to GroupSize keys. They are right without it, only slower. It returns each key's Hash, in
+// a slice that is good until the next Prefetch or Apply.
+func (l *Ledger) Prefetch(keys []*Key) []uint64 {
 	g := &l.group
 	for i, key := range keys {
 		g.keyHashes[i], g.marketHashes[i] = l.Hash(key), l.hashMarket(key.Market)
+		g.prefetched[i] = key
 	}
+	g.prefetchedLen = len(keys)
 	hashes := g.keyHashes[:len(keys)]
 	if l.draft != nil {
-		l.draft.inFlight.Warm(hashes)
+		l.draft.inFlight.Prefetch(hashes)
 	}
 	bookBytes := unsafe.Offsetof(book{}.draft)
 	if l.draft != nil {
@@ -78,6 +83,7 @@ func (l *Ledger) prefetch(n int, bookBytes uintptr, layers int) {
 // readGroup decodes the next records of a batch, and returns how many there were.
 func (l *Ledger) readGroup(br *batchReader) (n int, err error) {
 	g := &l.group
+	g.prefetchedLen = 0
 	for ; n < GroupSize && br.next(nil); n++ {
 		rec := &g.stored[n]
 		if g.keys[n], err = br.decode(rec); err != nil {

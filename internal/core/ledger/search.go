@@ -194,14 +194,11 @@ func (l *Ledger) Conclude(s *Search) (rec Record, entry uint64, p Presence, err 
 	case err != nil:
 		return Record{}, 0, Unknown, err
 	case s.entry != 0:
-		rec, entry, p = s.record.Record, s.entry, Present
-	case b != nil:
-		if entry, p, err = l.findAfter(s.asked, b, s.encoded, s.tag); p == Present {
-			rec = l.found.Record
-		}
-	}
-	if p == Present {
+		rec = s.record.Record
 		rec.Key = s.key // Equal, and does not pin the batch.
+		return rec, s.entry, Present, nil
+	case b != nil:
+		entry, p, err = l.findAfter(s.asked, b, &s.key, s.tag, &rec)
 	}
 	return rec, entry, p, err
 }

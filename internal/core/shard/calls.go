@@ -122,10 +122,16 @@ func (c *calls) take() (taken int) {
 		for i := range min(lane.Len(), ledger.GroupSize) {
 			keys = append(keys, &lane.At(i).Request.Key)
 		}
-		hashes := c.ledger.Warm(keys)
-		c.waiting.calls.Warm(hashes)
-		for _, hash := range hashes {
-			c.start(lane.At(0), hash)
+		hashes := c.ledger.Prefetch(keys)
+		c.waiting.calls.Prefetch(hashes)
+		var f finding
+		for i, hash := range hashes {
+			if q := lane.At(0); q.Request.Op == ledger.Read {
+				c.startRead(q)
+			} else {
+				f.entry, f.presence, f.err = c.ledger.FindPrefetched(i, &f.record)
+				c.proceed(q, hash, &f)
+			}
 			lane.Pop()
 		}
 		taken += len(hashes)
@@ -133,16 +139,15 @@ func (c *calls) take() (taken int) {
 	return taken
 }
 
-// start looks a call up in memory, and acts on the result. hash is that of its key, if it is a
-// write.
-func (c *calls) start(q *queued, hash uint64) {
+// start looks a confirmed Get or Read up in memory, and acts on the result.
+func (c *calls) start(q *queued) {
 	if q.Request.Op == ledger.Read {
 		c.startRead(q)
 		return
 	}
 	var f finding
 	f.record, f.entry, f.presence, f.err = c.ledger.Find(q.Request.Key)
-	c.proceed(q, hash, &f)
+	c.proceed(q, 0, &f)
 }
 
 // finding is what the ledger says of a key.
@@ -206,7 +211,7 @@ func (c *calls) answerer(entry uint64) ledger.Visitor {
 		return nil
 	}
 	return func(records []*ledger.Record, hashes []uint64) {
-		c.waiting.calls.WarmItems(hashes)
+		c.waiting.calls.PrefetchItems(hashes)
 		for i, record := range records {
 			c.waiting.take(&record.Key, hashes[i], func(call *Call) {
 				c.limiter.finished++

@@ -80,7 +80,7 @@ func (c *calls) confirmReads() (more bool) {
 			return true
 		default:
 			read.confirmed = true
-			c.start(&read.queued, 0)
+			c.start(&read.queued)
 		}
 		c.ownerReads.Pop()
 	}

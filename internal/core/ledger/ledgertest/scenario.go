@@ -232,8 +232,9 @@ func (r *replica) has(key ledger.Key) bool {
 }
 
 func (r *replica) submit(req ledger.Request) {
-	r.ledger.Warm([]*ledger.Key{&req.Key})
-	rec, entry, p, err := r.ledger.Find(req.Key)
+	r.ledger.Prefetch([]*ledger.Key{{Market: "north.m0"}, &req.Key})
+	var rec ledger.Record
+	entry, p, err := r.ledger.FindPrefetched(1, &rec)
 	r.answer(&req, &rec, entry, p, err)
 }
 
