@@ -127,9 +127,10 @@ func (n *Node) othersHoldEveryShard() bool {
 	return true
 }
 
-// compare takes a peer's word for how far this disk had come before this boot.
-func (d *diskWatch) compare(earlier diskMark) {
-	d.old = d.old || earlier.incarnation == d.state.Incarnation && earlier.mark > d.state.BootMark
+// compare takes a peer's word for how far this disk had come before this boot. A late
+// frame from an old boot looks like a restart to the peer, so the mark may be this boot's own.
+func (d *diskWatch) compare(earlier diskMark, boot topology.Boot) {
+	d.old = d.old || earlier.boot != boot && earlier.incarnation == d.state.Incarnation && earlier.mark > d.state.BootMark
 }
 
 // renewIfOld gives a disk that was rolled back a new incarnation. Safety does not wait for

@@ -18,7 +18,7 @@ type heartbeat struct {
 	// verified means that the sender has checked its whole log since it booted.
 	verified bool
 	// earlier is the highest mark that the sender saw from the receiver's disk
-	// before the receiver's present boot.
+	// before the receiver last seemed to restart.
 	earlier diskMark
 	// deaf means that the sender does not hear the receiver. Calls sent to it would pile
 	// up on the way, and arrive all at once, stale, when the link healed.
@@ -36,6 +36,7 @@ type replicaState struct {
 
 // diskMark says how far one incarnation of a disk had come.
 type diskMark struct {
+	boot        topology.Boot // That showed it.
 	incarnation topology.Incarnation
 	mark        topology.Mark
 }
@@ -61,7 +62,7 @@ func (h *heartbeat) routesAlike(other *heartbeat) bool {
 const placedBit, epochShift = 1 << 4, 5
 
 func (h *heartbeat) append(b []byte) []byte {
-	b = wire.Uint(wire.Uint(wire.Word(b, h.earlier.incarnation), h.earlier.mark), len(h.replicas))
+	b = wire.Uint(wire.Uint(wire.Word(wire.Word(b, h.earlier.boot), h.earlier.incarnation), h.earlier.mark), len(h.replicas))
 	for _, r := range h.replicas {
 		packed := uint64(r.epoch)<<epochShift | uint64(r.role)
 		if r.placed {
@@ -74,7 +75,7 @@ func (h *heartbeat) append(b []byte) []byte {
 }
 
 func readHeartbeat(r *wire.Reader) *heartbeat {
-	h := &heartbeat{earlier: diskMark{topology.Incarnation(r.Word()), topology.Mark(r.Uint())}}
+	h := &heartbeat{earlier: diskMark{topology.Boot(r.Word()), topology.Incarnation(r.Word()), topology.Mark(r.Uint())}}
 	h.replicas = make([]replicaState, min(r.Count(), math.MaxUint16))
 	for i := range h.replicas {
 		packed := r.Uint()

@@ -20,12 +20,12 @@ type neighbors struct {
 }
 
 type neighbor struct {
-	id             topology.NodeID
-	boot, lastBoot topology.Boot
-	latest         diskMark
-	earlier        diskMark   // From its boots before this one.
-	heartbeat      *heartbeat // Nil while it is silent.
-	beatAt         lease.Instant
+	id        topology.NodeID
+	boot      topology.Boot
+	latest    diskMark
+	earlier   diskMark   // The latest as of when its boot last seemed to change.
+	heartbeat *heartbeat // Nil while it is silent.
+	beatAt    lease.Instant
 }
 
 // get returns the record of a node, making one if need be.
@@ -40,17 +40,12 @@ func (ns *neighbors) get(id topology.NodeID, now lease.Instant) *neighbor {
 // heard notes the boot and the mark that came with a frame.
 func (ns *neighbors) heard(from Sender, now lease.Instant) {
 	nb := ns.get(from.Node, now)
-	if from.Boot == nb.lastBoot {
-		// A frame from an old connection. Taken for a restart, it would make the
-		// present boot's marks pass for earlier ones, and a good disk for old.
-		return
-	}
 	if nb.boot != from.Boot {
-		nb.boot, nb.lastBoot, nb.earlier = from.Boot, nb.boot, nb.latest
+		nb.boot, nb.earlier = from.Boot, nb.latest
 		ns.lose(nb)
 	}
 	if from.Incarnation != nb.latest.incarnation || from.Mark > nb.latest.mark {
-		nb.latest = diskMark{from.Incarnation, from.Mark}
+		nb.latest = diskMark{from.Boot, from.Incarnation, from.Mark}
 	}
 }
 

@@ -160,19 +160,22 @@ func (n *Node) eachShard(do func(*shard.Shard)) {
 	}
 }
 
-// route takes each call to a replica that can answer it, here or on another node.
 func (n *Node) route(calls []shard.Call) {
 	for i := range calls {
-		c := &calls[i]
-		slot := n.cfg.slotOfMarket(c.Request.Market)
-		switch route := &n.router.routes[slot]; route.to(&c.Request) {
-		case n.cfg.Self:
-			n.wake(n.replicas[slot]).Submit(n.now, c)
-		case 0:
-			n.reply(&shard.Reply{Ticket: c.Ticket, Answer: unavailable(route.Why)})
-		default:
-			n.relay.send(route.to(&c.Request), c, n.now.Mono)
-		}
+		n.routeOne(&calls[i], n.now.Mono)
+	}
+}
+
+// routeOne takes a call to a replica that can answer it, here or on another node.
+func (n *Node) routeOne(c *shard.Call, arrivedAt lease.Instant) {
+	slot := n.cfg.slotOfMarket(c.Request.Market)
+	switch route := &n.router.routes[slot]; route.to(&c.Request) {
+	case n.cfg.Self:
+		n.wake(n.replicas[slot]).Submit(n.now, c)
+	case 0:
+		n.reply(&shard.Reply{Ticket: c.Ticket, Answer: unavailable(route.Why)})
+	default:
+		n.relay.send(route.to(&c.Request), c, arrivedAt, n.now.Mono)
 	}
 }
 
@@ -211,7 +214,7 @@ func (n *Node) receive(f *Frame) {
 	}
 	if f.heartbeat != nil {
 		n.neighbors.heardBeat(f.From.Node, f.heartbeat, n.now.Mono)
-		n.disk.compare(f.heartbeat.earlier)
+		n.disk.compare(f.heartbeat.earlier, n.cfg.Boot)
 	}
 	if f.registry != nil {
 		n.registrar.receive(f.registry)
@@ -284,8 +287,13 @@ func (n *Node) reroute() {
 		n.router.replan(n.roster, &n.neighbors, n.now.Mono)
 		n.reporter.stale = true
 	}
-	if len(lost) > 0 {
-		n.route(n.relay.takeBack(lost))
+	for _, c := range n.relay.takeBack(lost) {
+		// Without this limit, links that flap could pass a call from node to node for ever.
+		if n.now.Mono.Since(c.arrivedAt) < shard.MaxWait {
+			n.routeOne(&c.Call, c.arrivedAt)
+		} else {
+			n.reply(&shard.Reply{Ticket: c.Ticket, Answer: unavailable(c.to.String() + " did not answer in time")})
+		}
 	}
 }
 

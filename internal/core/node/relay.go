@@ -22,13 +22,13 @@ type relay struct {
 
 type relayed struct {
 	shard.Call
-	to     topology.NodeID // Zero once it has been answered or taken back.
-	sentAt lease.Instant
+	to                topology.NodeID // Zero once it has been answered or taken back.
+	arrivedAt, sentAt lease.Instant
 }
 
-func (r *relay) send(to topology.NodeID, c *shard.Call, now lease.Instant) {
+func (r *relay) send(to topology.NodeID, c *shard.Call, arrivedAt, now lease.Instant) {
 	r.outbox.addCall(to, r.firstID+uint64(r.calls.Len()), &c.Request)
-	r.calls.Push(relayed{*c, to, now})
+	r.calls.Push(relayed{*c, to, arrivedAt, now})
 }
 
 // answered takes the ticket of an answer, whose tag is a relayed call's id. If that call
@@ -44,10 +44,10 @@ func (r *relay) answered(from topology.NodeID, t *shard.Ticket) bool {
 }
 
 // takeBack returns the calls that wait for any of some nodes.
-func (r *relay) takeBack(nodes []topology.NodeID) (calls []shard.Call) {
-	for i := range r.calls.Len() {
+func (r *relay) takeBack(nodes []topology.NodeID) (calls []relayed) {
+	for i := 0; len(nodes) > 0 && i < r.calls.Len(); i++ {
 		if c := r.calls.At(i); slices.Contains(nodes, c.to) {
-			calls, *c = append(calls, c.Call), relayed{}
+			calls, *c = append(calls, *c), relayed{}
 		}
 	}
 	return calls

@@ -4,6 +4,7 @@ package diskview
 
 import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
 	"github.com/kestrel-odds/homeward/internal/storage/store"
@@ -11,6 +12,9 @@ import (
 
 // View follows the log in one node's data directory.
 type View struct {
+	// Saw is that of segment.Contents. Set it before the first Look.
+	Saw func(topology.ShardID, shard.Entry)
+
 	log      segment.Options
 	contents *segment.Contents
 	seen     []memfs.Snapshot // The files that contents came from.
@@ -33,6 +37,7 @@ func (v *View) Look(disk *memfs.FS) *segment.Contents {
 	if v.contents == nil || !v.contents.Refresh(changes(v.seen, now)) {
 		v.log.FS = disk.Durable()
 		v.contents = segment.Inspect(v.log)
+		v.contents.Saw = v.Saw
 	}
 	v.seen, v.spare = now, v.seen
 	return v.contents

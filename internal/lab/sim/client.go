@@ -1,74 +1,117 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
+
+// How long a running node may leave a call, or an operator's command, without an answer.
+const (
+	callLimit    = 5 * time.Second
+	commandLimit = 25 * time.Second
+)
+
+var errHungUp = errors.New("the node is down")
 
 // client makes calls, and shows every answer to the referee.
 type client struct {
 	*cluster
 	calls     []*call // Every call of the run. A call's tag is its place here.
-	open      []*call // Those that may still be waiting for an answer.
 	undecided int     // Requests that are being sent until they get a final answer.
 }
 
-// call is one request, sent once, to one replica.
+// call is one request, sent once, to one node.
 type call struct {
-	ledger.Request
-	to   *replica
-	then func(*shard.Answer)
-	done bool
+	ledger.Request          // Zero unless it went through Submit.
+	name           string   // Of a command.
+	at             *machine // Where it entered.
+	referee        *referee
+	then           func(*shard.Answer)
+	done           bool
+	deadline       time.Duration // As process.ranFor.
 
 	// What clients had been told when it was sent.
-	floor    uint64 // The market's newest position.
+	floor    uint64 // The market's newest position, or for a horizon the shard's newest entry.
 	keyKnown bool
 }
 
 // refereeOf returns the referee of a market's shard.
 func (c *cluster) refereeOf(market string) *referee {
-	id, _ := topology.ShardOf(market, 1)
-	return c.referees[slices.IndexFunc(c.referees, func(ref *referee) bool { return ref.shard == id })]
+	id, _ := topology.ShardOf(market, c.shardsPerRegion)
+	return c.referees[c.slot(id)]
 }
 
 // call sends a request to a node. If the node is down, or crashes before it
 // answers, the answer is Unavailable.
-func (cl *client) call(n *node, req ledger.Request, then func(*shard.Answer)) {
+func (cl *client) call(n *machine, req ledger.Request, then func(*shard.Answer)) {
 	if err := req.Validate(); err != nil {
 		panic(err)
 	}
-	ref := cl.refereeOf(req.Market)
-	c, tag := &call{Request: req, to: n.replica(ref.shard), then: then}, uint64(len(cl.calls))
-	cl.calls, cl.open = append(cl.calls, c), append(cl.open, c)
-	ref.sawCall(c)
-	if !n.up() {
-		cl.hangUp(n)
+	c := &call{Request: req, at: n, referee: cl.refereeOf(req.Market), then: then}
+	c.referee.sawCall(c)
+	if ticket, ok := cl.open(c, callLimit); ok {
+		n.process.host.Submit([]shard.Call{{Request: req, Ticket: ticket}})
 	}
-	n.input(func(now shard.Time) {
-		c.to.core.Submit(now, &shard.Call{Request: req, Ticket: shard.Ticket{Caller: cl, Tag: tag}})
-		if cl.oneIn(2) {
-			c.to.core.TakeCalls(now)
-			c.to.core.Seal(now)
-		}
+}
+
+// askHorizon does what a backup does first.
+func (cl *client) askHorizon(n *machine, ref *referee, then func(*shard.Answer)) {
+	c := &call{name: "horizon of " + ref.shard.String(), at: n, referee: ref, then: then, floor: ref.newestShown()}
+	if ticket, ok := cl.open(c, callLimit); ok {
+		n.process.host.Do(func(core *node.Node) { core.AskHorizon(ref.shard, ticket) })
+	}
+}
+
+// command runs an operator's command on a node. then is called at the very moment
+// at which the node says that it is done, or with errHungUp.
+func (cl *client) command(n *machine, name string, run func(core *node.Node, done func(error)), then func(error)) {
+	c := &call{name: name, at: n, then: func(*shard.Answer) { then(errHungUp) }}
+	if _, ok := cl.open(c, commandLimit); !ok {
+		return
+	}
+	n.process.host.Do(func(core *node.Node) {
+		run(core, func(err error) {
+			cl.logf("%v has done %q: %v", n.id, name, err)
+			if c.done {
+				cl.fail("one answer for each call", "%v answered %v twice", n.id, c)
+			}
+			c.done = true
+			then(err)
+		})
 	})
+}
+
+// open registers a call. If its node is down, it fails the call and returns false.
+func (cl *client) open(c *call, limit time.Duration) (shard.Ticket, bool) {
+	cl.calls = append(cl.calls, c)
+	p := c.at.process
+	if p == nil {
+		cl.finish(c, shard.Answer{Code: shard.Unavailable})
+		return shard.Ticket{}, false
+	}
+	c.deadline, p.calls = p.ranFor+limit, append(p.calls, c)
+	return shard.Ticket{Caller: cl, Tag: uint64(len(cl.calls) - 1)}, true
 }
 
 // Answer implements shard.Caller.
 func (cl *client) Answer(tag uint64, a *shard.Answer) {
 	c := cl.calls[tag]
 	if cl.trace != nil {
-		cl.logf("%v answers %v: %s %s", c.to, c, outcome(a), a.Detail)
+		cl.logf("%v answers %v: %s %s", c.at.id, c, outcome(a), a.Detail)
 	}
 	if c.done {
-		cl.fail("one answer for each call", "%v answered %v twice", c.to, c)
+		cl.fail("one answer for each call", "%v answered %v twice", c.at.id, c)
 		return
 	}
 	cl.digest([]byte{byte(tag), byte(a.Code), byte(a.Record.Position), byte(a.DurableIn)})
-	c.to.referee.sawAnswer(c, a)
+	c.referee.sawAnswer(c, a)
 	cl.finish(c, *a)
 }
 
@@ -78,18 +121,16 @@ func (cl *client) finish(c *call, a shard.Answer) {
 	}
 }
 
-// hangUp fails the calls that a node took with it.
-func (cl *client) hangUp(n *node) {
-	for _, c := range cl.unanswered() {
-		if c.to.node == n {
-			cl.finish(c, shard.Answer{Code: shard.Unavailable})
-		}
+// hangUp fails the calls that a process took with it.
+func (cl *client) hangUp(p *process) {
+	for _, c := range p.unanswered() {
+		cl.finish(c, shard.Answer{Code: shard.Unavailable})
 	}
 }
 
-func (cl *client) unanswered() []*call {
-	cl.open = slices.DeleteFunc(cl.open, func(c *call) bool { return c.done })
-	return cl.open
+func (p *process) unanswered() []*call {
+	p.calls = slices.DeleteFunc(p.calls, func(c *call) bool { return c.done })
+	return p.calls
 }
 
 // insist sends a write, to one node after another, until its fate is known.
@@ -98,7 +139,7 @@ func (cl *client) insist(req ledger.Request, then func(*shard.Answer)) {
 	var try func()
 	try = func() {
 		cl.call(cl.entrance(), req, func(a *shard.Answer) {
-			if a.Code == shard.Unavailable || a.Code == shard.Overloaded {
+			if a.Code.Undecided() {
 				cl.after(cl.between(50*ms, 400*ms), try)
 				return
 			}
@@ -109,11 +150,12 @@ func (cl *client) insist(req ledger.Request, then func(*shard.Answer)) {
 	try()
 }
 
-// entrance picks a node as the SDK would, roughly: one of the layout's, in either region.
-func (cl *client) entrance() *node {
-	return cl.node(cl.layout.Nodes[cl.IntN(2*cl.copies)])
-}
+// entrance picks any node at all: a witness, one that keeps no replica, or one that was removed.
+func (cl *client) entrance() *machine { return pick(cl.dice, cl.installed...) }
 
 func (c *call) String() string {
+	if c.name != "" {
+		return c.name
+	}
 	return fmt.Sprintf("%s %s/%.8s/%.8s", opNames[c.Op], c.Market, c.Account, c.RequestID)
 }

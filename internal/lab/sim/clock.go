@@ -35,7 +35,7 @@ func (k *clock) read(now time.Duration) shard.Time {
 func (k *clock) honest() bool { return slowestHonest <= k.rate && k.rate <= fastestHonest }
 
 // setClock makes the node's clock jump ahead, and run on at a new rate.
-func (n *node) setClock(jump time.Duration, rate int64) {
+func (n *machine) setClock(jump time.Duration, rate int64) {
 	k := &n.clock
 	if jump > 0 || !k.honest() {
 		n.clockLiedAt = n.now
@@ -43,18 +43,18 @@ func (n *node) setClock(jump time.Duration, rate int64) {
 	k.reading, k.since, k.rate = time.Duration(k.read(n.now).Mono)+jump, n.now, rate
 }
 
-func (n *node) skewClock(by time.Duration) {
+func (n *machine) skewClock(by time.Duration) {
 	n.logf("%v's wall clock is ahead by %v", n.id, by)
 	n.clock.skew, n.clock.wasWild = by, n.clock.wasWild || by.Abs() > clearMargin/2
 }
 
-func (n *node) mendClock() {
+func (n *machine) mendClock() {
 	n.setClock(0, slowestHonest+n.Int64N(fastestHonest-slowestHonest+1))
 	n.clock.skew = 0
 }
 
 // clockSuspect reports whether a lease or promise that is still running could
 // have been measured by a lying clock.
-func (n *node) clockSuspect() bool {
+func (n *machine) clockSuspect() bool {
 	return !n.clock.honest() || n.clockLiedAt > 0 && n.now-n.clockLiedAt < 2*n.lease
 }

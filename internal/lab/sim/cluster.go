@@ -12,39 +12,18 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/placement"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 )
 
 const (
-	ms = time.Millisecond
-	// maxShards is enough to have one homed in each region, sharing the nodes' disks.
-	maxShards = 2
+	ms          = time.Millisecond
+	clusterName = "sim"
 	// A run that passes either of these has a message that breeds, or a loop that
 	// never rests. It is stopped before it can use up the machine.
 	maxAgenda = 100_000
 	maxSteps  = 5_000_000
 )
-
-// shape is what stays fixed about a cluster through a run.
-type shape struct {
-	plot                  plot
-	copies, seats, shards int
-
-	lease, standInAfter, settle time.Duration
-	catchUp                     float64 // Bytes a second, or zero for no limit.
-
-	regionRTT, witnessRTT time.Duration
-	sync                  time.Duration // What a healthy disk takes, at most.
-	flushLag              time.Duration // How long a node may gather input before it flushes.
-}
-
-func (s shape) String() string {
-	standIn := "never"
-	if s.standInAfter > 0 {
-		standIn = "after " + s.standInAfter.String()
-	}
-	return fmt.Sprintf("%d+%[1]d+%d, %d shard(s), lease %v, stand-in %s, round trips %v and %v to the witness",
-		s.copies, s.seats, s.shards, s.lease, standIn, s.regionRTT, s.witnessRTT)
-}
 
 // cluster is a simulated world. Nothing happens in it but through its agenda.
 type cluster struct {
@@ -52,16 +31,24 @@ type cluster struct {
 	dice
 	now    time.Duration // True time, which no node can read.
 	agenda agenda
+	calmAt time.Duration // When the faults ended.
 
-	nodes    []*node // Each site has one more than the layout needs, to swap in.
-	layout   placement.Layout
-	emptied  topology.Site // The region that an operator has emptied, if any.
-	referees []*referee    // One for each shard.
-	network  network
-	client   client
+	nodes     []*machine // Each site has one more than it was founded with, for an operator to add.
+	installed []*machine // Those that have ever been started.
+	founding  placement.Layout
+	shards    []topology.ShardID
+	network   network
+	client    client
+	operator  operator
+
+	referees []*referee         // One for each shard.
+	registry *registry.Registry // The newest that any node has.
+	registryKnowledge
 
 	// onMoment, unless nil, hears of the moments at which a fault would hurt most.
-	onMoment func(*node, moment)
+	onMoment func(*replica, moment)
+	// keepsCopies is set if a fault may roll a disk back. Each sync then leaves a copy.
+	keepsCopies bool
 
 	reached   Reached
 	trace     io.Writer
@@ -71,85 +58,59 @@ type cluster struct {
 
 // newCluster starts every node of a freshly made cluster.
 func newCluster(s shape, d dice, trace io.Writer) *cluster {
-	c := &cluster{shape: s, dice: d, trace: trace, reached: Reached{}}
-	c.layout = placement.Layout{Copies: s.copies, Seats: s.seats}
-	for site, count := range []int{topology.North: s.copies, topology.South: s.copies, topology.Witness: s.seats} {
+	c := &cluster{shape: s, dice: d, trace: trace, reached: Reached{}, shards: topology.Shards(s.shardsPerRegion)}
+	c.founding = placement.Layout{Copies: s.copies, Seats: s.seats}
+	for site, count := range []int{topology.North: s.copies + s.extra, topology.South: s.copies + s.extra, topology.Witness: s.seats} {
 		for number := 1; count > 0 && number <= count+1; number++ {
 			id := topology.Node(topology.Site(site), number)
-			c.nodes = append(c.nodes, newNode(c, id))
+			c.nodes = append(c.nodes, newMachine(c, id))
 			if number <= count {
-				c.layout.Nodes = append(c.layout.Nodes, id)
+				c.founding.Nodes = append(c.founding.Nodes, id)
 			}
 		}
 	}
-	for _, id := range topology.Shards(1)[:s.shards] {
+	for _, id := range c.shards {
 		c.referees = append(c.referees, newReferee(c, id))
 	}
+	c.sawRegistry(registry.Founding(clusterName, c.founding.Nodes))
 	c.network.init(c)
-	c.client.cluster = c
-	for _, id := range c.layout.Nodes {
-		c.node(id).install()
+	c.client.cluster, c.operator.cluster = c, c
+	for _, id := range c.founding.Nodes {
+		c.install(c.node(id))
 	}
 	return c
 }
 
-func (c *cluster) node(id topology.NodeID) *node {
-	return c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n.id == id })]
-}
-
-// where returns the installed nodes that pass.
-func (c *cluster) where(pass func(*node) bool) []*node {
-	var nodes []*node
-	for _, n := range c.nodes {
-		if n.replicas != nil && pass(n) {
-			nodes = append(nodes, n)
-		}
+// install starts a machine for the first time. Only a founder is given a data directory.
+func (c *cluster) install(n *machine) {
+	c.installed = append(c.installed, n)
+	for _, ref := range c.referees {
+		r := newReplica(n, ref)
+		n.replicas, ref.replicas = append(n.replicas, r), append(ref.replicas, r)
 	}
-	return nodes
-}
-
-func (c *cluster) all() []*node { return c.where(func(*node) bool { return true }) }
-
-func (c *cluster) site(site topology.Site) []*node {
-	return c.where(func(n *node) bool { return n.id.Site() == site })
-}
-
-// placed reports whether the layout wants the node.
-func (c *cluster) placed(n *node) bool { return slices.Contains(c.layout.Nodes, n.id) }
-
-// rank returns who should keep a shard, best owner first.
-func (c *cluster) rank(id topology.ShardID) []topology.NodeID {
-	return c.layout.Arrange([]topology.ShardID{id}, c.layout.Nodes, c.emptied)[0]
-}
-
-// swap has the layout replace a node with its site's spare. The old node keeps
-// running, as one that was forgotten would.
-func (c *cluster) swap(old *node) {
-	spare := c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n.id.Site() == old.id.Site() && !c.placed(n) })]
-	c.logf("%v is to replace %v", spare.id, old.id)
-	c.layout.Nodes[slices.Index(c.layout.Nodes, old.id)] = spare.id
-	old.swapped, spare.swapped = true, true
-	if spare.replicas == nil {
-		spare.install()
-	}
-	c.announce()
-}
-
-// empty ranks a region after the other. Zero puts the ranks back.
-func (c *cluster) empty(region topology.Site) {
-	if c.emptied = region; region != 0 {
-		c.logf("an operator empties %v", region)
+	if slices.Contains(c.founding.Nodes, n.id) {
+		n.format()
 	} else {
-		c.logf("an operator lets both regions own shards")
+		n.mount(memfs.New(c.Rand))
 	}
-	c.announce()
+	n.keepCopy()
+	n.start()
 }
 
-// announce lets each node hear of new ranks in its own time.
-func (c *cluster) announce() {
-	for _, n := range c.all() {
-		c.after(c.upTo(100*ms), func() { n.input(n.steer) })
-	}
+func (c *cluster) node(id topology.NodeID) *machine {
+	return c.nodes[slices.IndexFunc(c.nodes, func(n *machine) bool { return n.id == id })]
+}
+
+// slot returns a shard's place in shards, referees and each machine's replicas.
+func (c *cluster) slot(id topology.ShardID) int { return slices.Index(c.shards, id) }
+
+// where returns the installed machines that pass.
+func (c *cluster) where(pass func(*machine) bool) []*machine {
+	return slices.DeleteFunc(slices.Clone(c.installed), func(n *machine) bool { return !pass(n) })
+}
+
+func (c *cluster) site(site topology.Site) []*machine {
+	return c.where(func(n *machine) bool { return n.id.Site() == site })
 }
 
 func (c *cluster) after(d time.Duration, do func()) { c.agenda.push(c.now+d, do) }

@@ -18,8 +18,8 @@ func TestAHandoverCallsNobodySilent(t *testing.T) {
 	s.elected = nil
 	end := s.c.now + 10_000*ms
 	s.wait(func() bool {
-		for _, n := range s.c.all() {
-			if why := n.replicas[0].core.Status().Waiting; strings.Contains(why, "silent") {
+		for _, n := range s.c.installed {
+			if why := n.replicas[0].core().Status().Waiting; strings.Contains(why, "silent") {
 				t.Fatalf("every node is up, and %v says: %s", n.id, why)
 			}
 		}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -42,7 +43,7 @@ func (s *storm) disaster() {
 	}
 	s.runFor(3*s.lease + s.upTo(time.Second)) // Only a shard without an owner takes the command.
 
-	s.recoverWithout(lost, true)
+	s.operator.recoverWithout(lost, true)
 	for _, ref := range s.referees {
 		if what := s.await(patience, ref.missingOwner); what != "" {
 			s.fail("recovery finds an owner", "%s", what)
@@ -56,11 +57,11 @@ func (s *storm) disaster() {
 	s.calm()
 }
 
-// missingOwner is empty once a replica has an owner that has vouched for every node that is up.
+// missingOwner is empty once a replica has an owner that has vouched for every voter that is up.
 func (ref *referee) missingOwner() string {
 	for _, r := range ref.replicas {
-		if r.up() && (!r.vouchedFor() || len(ref.leaders()) == 0) {
-			return r.String() + ": " + r.core.Status().Waiting
+		if r.up() && slices.Contains(ref.rank, r.id) && (!r.vouchedFor() || len(ref.leaders()) == 0) {
+			return r.String() + ": " + r.core().Status().Waiting
 		}
 	}
 	return ""

@@ -1,212 +1,235 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
-	"slices"
+	"io/fs"
+	"path/filepath"
+	"strings"
+	"syscall"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/base/invariant"
+	"github.com/kestrel-odds/homeward/internal/lab/diskview"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
+	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
+	"github.com/kestrel-odds/homeward/internal/storage/store"
 )
 
-// image is one replica's storage at one moment. A write makes a new image and
-// leaves the old one whole, so every past state of a disk is there to go back to.
-type image struct {
-	state   []byte
-	base    shard.Point
-	entries []shard.Entry
-}
+// Where a node keeps its data. See package store.
+const (
+	dataDir  = "/data"
+	logDir   = dataDir + "/shard-log"
+	indexDir = dataDir + "/shard-index"
+)
 
-func (im image) last() uint64 { return im.base.Index + uint64(len(im.entries)) }
+// A disk's reserve is a tenth of its size. These amounts of free space put a node in each
+// of the states of package space.
+const (
+	diskBytes     = 64 << 20
+	roomy         = diskBytes
+	nearlyFull    = diskBytes / 11
+	onlyForRepair = diskBytes / 25
+)
 
-// point returns the point at an index, or zero if the image has no such entry.
-func (im image) point(index uint64) shard.Point {
-	if index <= im.base.Index || index > im.last() {
-		return shard.Point{}
-	}
-	return im.entries[index-im.base.Index-1].Point
-}
+// errInjected is what a write or a sync returns when a fault makes it fail.
+var errInjected = fmt.Errorf("injected fault: %w", syscall.EIO)
 
-// holds counts what the witness has forgotten as held. That it may forget is checked when it does.
-func (im image) holds(p shard.Point) bool { return p.Index <= im.base.Index || im.point(p.Index) == p }
-
-func (im image) with(w *shard.Write) (image, error) {
-	switch {
-	case w.Reset:
-		im.base, im.entries = w.Base, nil
-	case w.Base == shard.Point{} || w.Base == im.base:
-	case im.point(w.Base.Index) != w.Base:
-		return im, fmt.Errorf("it forgets up to %v, which the log does not hold", w.Base)
-	default:
-		im.base, im.entries = w.Base, im.entries[w.Base.Index-im.base.Index:]
-	}
-	if len(w.Entries) > 0 {
-		first := w.Entries[0].Index
-		if first <= im.base.Index || first > im.last()+1 {
-			return im, fmt.Errorf("it puts entry %d in a log that runs from %d to %d", first, im.base.Index, im.last())
-		}
-		if first <= im.last() {
-			im.entries = slices.Clip(im.entries[:first-im.base.Index-1])
-		}
-		im.entries = append(im.entries, w.Entries...)
-	}
-	if w.State != nil {
-		im.state = w.State
-	}
-	return im, nil
-}
-
-func (im image) stored() shard.Stored {
-	s := shard.Stored{State: im.state, Base: im.base, Last: im.last()}
-	for i, e := range im.entries {
-		if i == 0 || e.Epoch != im.entries[i-1].Epoch {
-			s.Epochs = append(s.Epochs, e.Point)
-		}
-	}
-	return s
-}
-
-// disk syncs a node's writes in order, several at a time.
+// disk is a machine's file system, and what faults have done to it.
 type disk struct {
-	incarnation topology.Incarnation
-	pending     []pendingWrite
-	syncing     bool
-	slowBy      time.Duration
-	stalled     bool
-	backups     []backup // One for every sync that it has ever done.
+	fs     *memfs.FS
+	view   *diskview.View
+	copies []*memfs.FS // Earlier states to roll back to, oldest first.
+	synced bool        // The log's files were synced since the referee last looked.
+
+	slowBy   time.Duration // Added to every task.
+	stickyIn int           // One task in so many takes seconds, as a cold or failing sector would.
+	stalled  bool
+	free     int64 // The space that was left when something else last filled or emptied the disk.
+
+	// Each of these counts down the operations that change something, and is off at zero.
+	haltIn int // The machine dies instead of making that one.
+	failIn int // That one fails.
+
+	rotten     bool   // Bytes outside the index have gone bad, and may not have been repaired yet.
+	rottenTail string // The newest segment, if it is among them. The rest of that file cannot be parsed.
+	rotted     bool   // At some time, bytes have gone bad.
+	harmed     bool   // That, or an operation has failed.
 }
 
-type pendingWrite struct {
-	*replica
-	after   image
-	entries []shard.Entry
+// sizedFS is a file system that claims to be diskBytes large, whatever its capacity.
+// So it can be nearly full although the files on it are tiny.
+type sizedFS struct{ *memfs.FS }
+
+func (s sizedFS) Space(path string) (free, size uint64, err error) {
+	free, _, err = s.FS.Space(path)
+	return min(free, diskBytes), diskBytes, err
 }
 
-type backup struct {
-	incarnation topology.Incarnation
-	images      [maxShards]image
+// mount makes fs the machine's disk, and shows it to the referee.
+func (n *machine) mount(fs *memfs.FS) {
+	n.disk.fs = fs
+	n.leaveFree(n.disk.free)
+	fs.Intercept(n.beforeOperation)
+	n.lookAtDisk()
 }
 
-func (r *replica) write(w *shard.Write) {
-	after, err := r.written.with(w)
-	if err != nil {
-		r.fail("storage is used as agreed", "%v made a bad write: %v", r, err)
-		return
-	}
-	r.referee.sawWrite(r, w)
-	r.written = after
-	r.disk.pending = append(r.disk.pending, pendingWrite{r, after, w.Entries})
-}
-
-// Entries implements shard.Log, and refuses what a real disk could not be trusted with.
-func (r *replica) Entries(lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
-	r.reach(ReadFromDisk)
-	var entries []shard.Entry
-	for i := lo; i < hi || i == lo; i++ {
-		if p := r.synced.point(i); p.Index == 0 || p != r.written.point(i) {
-			return nil, fmt.Errorf("entry %d was read, but is not synced or is being replaced", i)
-		}
-		e := r.synced.entries[i-r.synced.base.Index-1]
-		if maxBytes -= len(e.Data); maxBytes < 0 && i > lo {
-			break
-		}
-		entries = append(entries, e)
-	}
-	return entries, nil
-}
-
-// startSync syncs the writes that are waiting now. Later ones wait for the next sync.
-func (n *node) startSync() {
+// beforeOperation sees every operation on the disk, and may make it fail.
+func (n *machine) beforeOperation(op memfs.Op) error {
 	d := &n.disk
-	if d.syncing || d.stalled || len(d.pending) == 0 {
+	if n.process != nil && n.process.inTurn {
+		n.fail("a turn never waits for the disk", "%v does %+v in a turn", n.id, op)
+	}
+	if !op.Kind.Changes() {
+		return nil
+	}
+	if op.Kind == memfs.OpSyncData || op.Kind == memfs.OpSync || op.Kind == memfs.OpSyncDir {
+		d.synced = d.synced || !strings.HasPrefix(op.Path, indexDir)
+	}
+	if countDown(&d.haltIn) {
+		n.logf("%v dies at %+v", n.id, op)
+		n.reach(DiedInATask)
+		d.fs.Halt()
+	} else if countDown(&d.failIn) {
+		n.logf("%v's disk fails %+v", n.id, op)
+		d.harmed = true
+		return errInjected
+	}
+	return nil
+}
+
+// countDown reports whether a counter has just reached zero.
+func countDown(counter *int) bool {
+	if *counter == 0 {
+		return false
+	}
+	*counter--
+	return *counter == 0
+}
+
+// latency draws how long the disk makes a task wait.
+func (n *machine) latency() time.Duration {
+	if n.oneIn(n.disk.stickyIn) {
+		return n.between(50*ms, 3*time.Second)
+	}
+	return n.upTo(n.sync) + n.disk.slowBy
+}
+
+func (n *machine) stallDisk(stalled bool) {
+	if n.disk.stalled = stalled; !stalled && n.up() {
+		n.process.resumeTasks()
+	}
+}
+
+// leaveFree has something else take all of the disk but so many bytes.
+func (n *machine) leaveFree(bytes int64) {
+	const unlimited = 1 << 40
+	d := &n.disk
+	d.free = bytes
+	d.fs.SetCapacity(unlimited)
+	if free, _, err := d.fs.Space("/"); err == nil && bytes < roomy {
+		d.fs.SetCapacity(unlimited - int64(free) + bytes)
+	}
+}
+
+// format makes a founder's data directory, as homeward init does.
+func (n *machine) format() {
+	fs := memfs.New(n.Rand)
+	invariant.Must(store.Format(dataDir, clusterName, n.id, store.Options{FS: fs, Random: n.Uint64}))
+	n.mount(fs)
+}
+
+// replaceDisk gives a stopped machine a disk that lacks some of what it had synced.
+func (n *machine) replaceDisk(fs *memfs.FS) {
+	n.noteLoss()
+	n.disk.rotten = false
+	fs.Reseed(n.Rand)
+	n.mount(fs)
+}
+
+// noteLoss tells the referee that a fault is about to take what the disk holds.
+func (n *machine) noteLoss() {
+	n.damaged, n.diskLied, n.actedOn = true, true, nil
+	for _, r := range n.replicas {
+		r.destroyed, r.sworn = append(r.destroyed, r.synced), 0
+	}
+}
+
+func (n *machine) wipe() {
+	n.logf("%v loses its disk", n.id)
+	n.replaceDisk(memfs.New(n.Rand))
+}
+
+// keepCopy remembers the disk as it is, unless it is rotten: the referee could not tell
+// later what that copy should hold.
+func (n *machine) keepCopy() {
+	if d := &n.disk; !d.rotten {
+		d.copies = append(d.copies, d.fs.Clone())
+	}
+}
+
+// rollBack puts back an earlier copy of a stopped machine's disk. With keepIndex, the
+// index stays as it is, and so may be ahead of the log.
+func (n *machine) rollBack(copies int, keepIndex bool) {
+	d := &n.disk
+	earlier := d.copies[max(0, len(d.copies)-1-copies)].Clone()
+	n.logf("%v's disk goes back by %d of %d copies; keeps its index: %v", n.id, copies, len(d.copies), keepIndex)
+	if runs := d.fs.Files(indexDir); keepIndex && len(runs) > 0 {
+		n.reach(IndexAheadOfLog)
+		earlier.SetCapacity(1 << 40)
+		for _, path := range runs {
+			invariant.Must(earlier.MkdirAll(filepath.Dir(path)))
+			_ = copyFile(d.fs.Clone(), earlier, path) // A bad sector leaves a short file.
+		}
+	}
+	n.replaceDisk(earlier)
+}
+
+func copyFile(from, to files.FS, path string) error {
+	in, err := from.Open(path)
+	if err != nil {
+		return err
+	}
+	size, _ := in.Size()
+	data := make([]byte, size)
+	read, readErr := in.ReadAt(data, 0)
+	out, err := to.Create(path)
+	if err != nil {
+		return err
+	}
+	_, err = out.Write(data[:read])
+	return errors.Join(readErr, err, out.Close())
+}
+
+// eraseIndex is for a stopped machine.
+func (n *machine) eraseIndex() {
+	fs := n.disk.fs.Clone()
+	invariant.Must(fs.RemoveAll(indexDir))
+	n.mount(fs)
+}
+
+// rot spoils one place in a file: it flips a bit, or makes a sector unreadable.
+func (n *machine) rot(path string, where func(size int64) int64, unreadable bool) {
+	d := &n.disk
+	info, err := d.fs.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() == 0 {
 		return
 	}
-	d.syncing = true
-	boot, count := n.boot, len(d.pending)
-	n.after(n.upTo(n.sync)+d.slowBy, func() {
-		if n.boot != boot {
-			return
-		}
-		if d.syncing = false; d.stalled {
-			return
-		}
-		done := n.persist(count)
-		n.input(func(now shard.Time) {
-			for _, w := range done {
-				w.core.Synced(now)
-			}
-		})
-		n.startSync()
-	})
-}
-
-// persist makes the oldest pending writes durable, and returns them.
-func (n *node) persist(count int) []pendingWrite {
-	done := n.disk.pending[:count]
-	n.disk.pending = n.disk.pending[count:]
-	for _, w := range done {
-		w.synced = w.after
-		for _, e := range w.entries {
-			w.everHeld[e.Point] = true
+	invariant.Must(err)
+	offset := where(info.Size())
+	n.logf("%v's disk rots at byte %d of %s; unreadable: %v", n.id, offset, path, unreadable)
+	if d.rotted, d.harmed = true, true; !strings.HasPrefix(path, indexDir) {
+		d.rotten = true
+		if segments := d.fs.Files(logDir); len(segments) > 0 && path == segments[len(segments)-1] && n.up() {
+			d.rottenTail = path
 		}
 	}
-	b := backup{incarnation: n.disk.incarnation}
-	for i, r := range n.replicas {
-		b.images[i] = r.synced
+	if unreadable {
+		invariant.Must(d.fs.FailReads(path, offset, 1))
+	} else {
+		invariant.Must(d.fs.FlipBit(path, offset, n.IntN(8)))
 	}
-	n.disk.backups = append(n.disk.backups, b)
-	return done
-}
-
-func (n *node) stallDisk(stalled bool) {
-	n.disk.stalled = stalled
-	n.startSync()
-}
-
-// restore gives a stopped node an earlier disk, or with the zero backup an empty one.
-func (n *node) restore(b backup) {
-	n.disk.incarnation, n.damaged, n.diskLied = b.incarnation, true, true
-	for i, r := range n.replicas {
-		r.destroyed = append(r.destroyed, r.synced)
-		// An index that outlived its log is for the replica to notice. One that
-		// describes other entries than the log's is beyond the fault model.
-		if saved, _ := r.index.Restore(); saved.Applied <= b.images[i].last() && b.images[i].point(saved.Applied) != r.synced.point(saved.Applied) {
-			r.index = ledger.NewMemIndex()
-		}
-		r.synced, r.sworn = b.images[i], 0
+	if d.rotten && !n.up() {
+		n.noteLoss()
 	}
-}
-
-func (n *node) wipe() {
-	n.logf("%v loses its disk", n.id)
-	n.restore(backup{incarnation: topology.Incarnation(n.Uint64())})
-	n.eraseIndex()
-}
-
-func (n *node) eraseIndex() {
-	for _, r := range n.replicas {
-		r.index = ledger.NewMemIndex()
-	}
-}
-
-// rollBack undoes a stopped node's last syncs.
-func (n *node) rollBack(syncs int) {
-	n.logf("%v's disk forgets its last %d syncs", n.id, syncs)
-	var b backup // As init left it.
-	if i := len(n.disk.backups) - 1 - syncs; i >= 0 {
-		b = n.disk.backups[i]
-	}
-	n.restore(b)
-}
-
-// noticeOldDisk is what happens when a peer has seen a higher mark than the disk's.
-func (n *node) noticeOldDisk() {
-	n.logf("%v finds that its disk is old", n.id)
-	n.disk.incarnation = topology.Incarnation(n.Uint64())
-	n.input(func(shard.Time) {
-		for _, r := range n.replicas {
-			r.core.Reincarnate(n.disk.incarnation)
-		}
-	})
 }

@@ -4,39 +4,48 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/node"
 )
 
 // fault does something to a node, or near it, and arranges for it to end.
-type fault func(*storm, *node)
+type fault func(*storm, *machine)
 
 // Those that matter most are listed twice.
 var faults = []fault{
-	(*storm).crashNodes, (*storm).crashNodes, (*storm).powerCut, (*storm).pauseNodes,
-	(*storm).isolate, (*storm).isolate, (*storm).split, (*storm).cutLinks, (*storm).flapLinks, (*storm).slowLinks, (*storm).loseMessages,
-	(*storm).slowDisks, (*storm).stallDisks, (*storm).damageDisks, (*storm).damageDisks, (*storm).fillWitness,
-	(*storm).upsetClock, (*storm).freezeApart, (*storm).swapNode, (*storm).abandonSite, (*storm).abandonHastily,
-	(*storm).restartNodes, (*storm).emptyRegion,
+	(*storm).crashNodes, (*storm).crashNodes, (*storm).pauseNodes, (*storm).starveNodes,
+	(*storm).isolate, (*storm).isolate, (*storm).split, (*storm).cutLinks, (*storm).flapLinks,
+	(*storm).slowLinks, (*storm).thinLinks, (*storm).stallChannel, (*storm).loseMessages,
+	(*storm).slowDisks, (*storm).stallDisks, (*storm).tearWrite, (*storm).failWrite, (*storm).rotDisks, (*storm).fillDisks, (*storm).fillWitness,
+	(*storm).upsetClock, (*storm).freezeApart,
+	(*storm).replaceNode, (*storm).replaceNode, (*storm).abandonSite, (*storm).abandonHastily, (*storm).restartNodes, (*storm).emptyRegion,
 }
 
-// kill crashes a node at some point in its unsynced writes.
-func (s *storm) kill(n *node) {
-	n.crash(pick(s.dice, 0, s.IntN(len(n.disk.pending)+1)))
-	if s.oneIn(8) {
+// rollBacks are the faults that need earlier copies of disks, which take time to make.
+var rollBacks = []fault{(*storm).damageDisks, (*storm).damageDisks, (*storm).powerCut}
+
+func (s *storm) kill(n *machine) { s.crash(n, pick(s.dice, killed, powerLost, powerLost)) }
+
+// crash often strikes in the middle of what the disk is doing.
+func (s *storm) crash(n *machine, how ending) {
+	if n.up() && s.oneIn(2) {
+		n.process.dieInTasks(s.IntN(4))
+	}
+	if n.crash(how); s.oneIn(8) {
 		n.eraseIndex()
 	}
 }
 
-func (s *storm) crashNodes(n *node) {
+func (s *storm) crashNodes(n *machine) {
 	for _, n := range s.around(n) {
 		s.kill(n)
 		s.until(s.awhile(), n.start)
 	}
 }
 
-func (s *storm) powerCut(n *node) {
+func (s *storm) powerCut(n *machine) {
 	s.reach(PowerCut)
-	for _, n := range s.all() {
-		s.kill(n)
+	for _, n := range s.installed {
+		s.crash(n, powerLost)
 		s.until(s.between(10*ms, 500*ms), n.start)
 	}
 	if s.oneIn(3) {
@@ -44,7 +53,7 @@ func (s *storm) powerCut(n *node) {
 	}
 }
 
-func (s *storm) pauseNodes(n *node) {
+func (s *storm) pauseNodes(n *machine) {
 	for _, n := range s.around(n) {
 		s.logf("%v pauses", n.id)
 		n.pause()
@@ -59,8 +68,17 @@ func (s *storm) pauseNodes(n *node) {
 	}
 }
 
+// starveNodes makes turns take so long that some replicas are passed over.
+func (s *storm) starveNodes(n *machine) {
+	for _, n := range s.around(n) {
+		n.busyFor = s.between(ms/2, 20*ms)
+		s.logf("%v is short of cores, by %v", n.id, n.busyFor)
+		s.until(2*s.awhile(), func() { n.busyFor = 0 })
+	}
+}
+
 // sever cuts a from b, and unless oneWay b from a.
-func (s *storm) sever(a, b []*node, oneWay bool, d time.Duration) {
+func (s *storm) sever(a, b []*machine, oneWay bool, d time.Duration) {
 	parks := s.oneIn(3)
 	s.logf("%v is cut from %v for %v: one way %v, messages held back %v", ids(a), ids(b), d, oneWay, parks)
 	if s.network.cut(a, b, parks); !oneWay {
@@ -69,115 +87,81 @@ func (s *storm) sever(a, b []*node, oneWay bool, d time.Duration) {
 	s.until(d, func() { s.network.mend(a, b) })
 }
 
-func (s *storm) severEitherWay(a, b []*node) {
+func (s *storm) severEitherWay(a, b []*machine) {
 	if s.oneIn(2) {
 		a, b = b, a
 	}
 	s.sever(a, b, s.oneIn(3), s.awhile())
 }
 
-func (s *storm) isolate(n *node) {
+func (s *storm) isolate(n *machine) {
 	nodes := s.around(n)
 	s.severEitherWay(nodes, s.allBut(nodes))
 }
 
+// leaveBehind cuts off one node for long enough that a busy shard gets far ahead of it.
+func (s *storm) leaveBehind() {
+	s.sever([]*machine{pick(s.dice, s.installed...)}, s.nodes, false, 2*time.Second+s.upTo(2*time.Second))
+}
+
 // split parts the cluster without regard to sites.
-func (s *storm) split(n *node) {
-	side := s.where(func(other *node) bool { return other == n || s.oneIn(3) })
+func (s *storm) split(n *machine) {
+	side := s.where(func(other *machine) bool { return other == n || s.oneIn(3) })
 	s.severEitherWay(side, s.allBut(side))
 }
 
 // cutLinks leaves others able to talk to both sides.
-func (s *storm) cutLinks(n *node) {
+func (s *storm) cutLinks(n *machine) {
 	s.severEitherWay(s.around(n), s.site(pick(s.dice, topology.North, topology.South, topology.Witness)))
 }
 
-func (s *storm) flapLinks(n *node) {
+func (s *storm) flapLinks(n *machine) {
 	nodes := s.around(n)
 	s.flap(nodes, s.allBut(nodes), s.between(20*ms, s.lease), s.now+2*s.awhile())
 }
 
-func (s *storm) flap(a, b []*node, period, end time.Duration) {
+func (s *storm) flap(a, b []*machine, period, end time.Duration) {
 	if s.now < end {
 		s.sever(a, b, false, period)
 		s.soon(2*period, func() { s.flap(a, b, period, end) })
 	}
 }
 
-func (s *storm) slowLinks(n *node) {
+func (s *storm) slowLinks(n *machine) {
 	nodes, by := s.around(n), s.between(20*ms, time.Second)
 	s.logf("what %v sends is delayed by %v", ids(nodes), by)
 	s.network.each(nodes, s.nodes, func(l *link) { l.slowBy = by })
 	s.until(s.awhile(), func() { s.network.each(nodes, s.nodes, func(l *link) { l.slowBy = 0 }) })
 }
 
-func (s *storm) loseMessages(*node) {
+func (s *storm) thinLinks(n *machine) {
+	from, to, rate := s.around(n), s.nodes, pick[int64](s.dice, 5e3, 20e3, 100e3)
+	if s.oneIn(2) {
+		from, to = to, from
+	}
+	s.logf("the links from %v to %v carry %d bytes a second", ids(from), ids(to), rate)
+	s.network.each(from, to, func(l *link) { l.thinTo = rate })
+	s.until(2*s.awhile(), func() { s.network.each(from, to, func(l *link) { l.thinTo = 0 }) })
+}
+
+// stallChannel holds up one kind of traffic, and lets the others overtake it.
+func (s *storm) stallChannel(n *machine) {
+	from, to, which := s.around(n), s.nodes, pick(s.dice, node.Control, node.Live, node.Live, node.Bulk)
+	if s.oneIn(2) {
+		from, to = to, from
+	}
+	s.logf("channel %d stalls from %v to %v", which, ids(from), ids(to))
+	s.network.stall(from, to, which, true)
+	s.until(s.awhile(), func() { s.network.stall(from, to, which, false) })
+}
+
+func (s *storm) loseMessages(*machine) {
 	s.network.loss = 2 + s.IntN(4)
 	s.logf("one message in %d is lost", s.network.loss)
 	s.until(s.awhile(), func() { s.network.loss = 0 })
 }
 
-func (s *storm) slowDisks(n *node) {
-	for _, n := range s.around(n) {
-		n.disk.slowBy = s.between(10*ms, 500*ms)
-		s.logf("%v's disk slows by %v", n.id, n.disk.slowBy)
-		s.until(2*s.awhile(), func() { n.disk.slowBy = 0 })
-	}
-}
-
-// stallDisks sometimes ends in a crash, which then has much to lose.
-func (s *storm) stallDisks(n *node) {
-	for _, n := range s.around(n) {
-		s.logf("%v's disk stalls", n.id)
-		n.stallDisk(true)
-		d := s.awhile()
-		if s.oneIn(3) {
-			s.soon(d, func() { s.crashNodes(n) })
-		}
-		s.until(d, func() { n.stallDisk(false) })
-	}
-}
-
-func (s *storm) damageDisks(n *node) {
-	site := n.id.Site()
-	if !s.mayDamage(site) {
-		return
-	}
-	if s.lastDamaged != 0 && s.lastDamaged != site {
-		s.reach(SecondSiteDamaged)
-	}
-	s.lastDamaged = site
-	for _, n := range s.around(n) {
-		s.damage(n)
-		s.until(pick(s.dice, s.upTo(20*ms), s.awhile()), n.start)
-	}
-}
-
-func (s *storm) damage(n *node) {
-	if s.kill(n); s.oneIn(3) {
-		s.reach(DiskWiped)
-		n.wipe()
-		return
-	}
-	s.reach(DiskRolledBack)
-	n.rollBack(1 + s.IntN(pick(s.dice, 3, 20, len(n.disk.backups)+1)))
-	if s.oneIn(2) { // Otherwise no peer that saw its mark is left to tell it.
-		s.soon(s.between(ms, time.Second), func() {
-			if n.damaged {
-				n.noticeOldDisk()
-			}
-		})
-	}
-}
-
-func (s *storm) fillWitness(*node) {
-	n := pick(s.dice, s.site(topology.Witness)...)
-	s.logf("%v has spent its disk budget", n.id)
-	n.setFull(true)
-	s.until(3*s.awhile(), func() { n.setFull(false) })
-}
-
-func (s *storm) upsetClock(n *node) {
+func (s *storm) upsetClock(n *machine) {
 	jump, rate := pick(s.dice, 0, 0, s.between(10*ms, time.Hour)), pick[int64](s.dice, 0, 30, 80, 100, 130, 300)
 	s.logf("%v's clock jumps by %v, and runs at %d%%", n.id, jump, rate)
 	n.setClock(jump, rate)
@@ -186,27 +170,57 @@ func (s *storm) upsetClock(n *node) {
 }
 
 // freezeApart leaves a node running, and unable to tell that its lease has run out.
-func (s *storm) freezeApart(n *node) {
+func (s *storm) freezeApart(n *machine) {
 	d := 2*s.lease + s.awhile()
 	s.logf("%v's clock freezes", n.id)
 	n.setClock(0, 0)
 	s.until(d, n.mendClock)
-	s.sever([]*node{n}, s.nodes, false, d)
+	s.sever([]*machine{n}, s.nodes, false, d)
 }
 
-func (s *storm) swapNode(n *node) {
-	if s.placed(n) {
-		s.swap(n)
+// replaceNode adds a node, or drains one, or both. It may go on to remove that one.
+func (s *storm) replaceNode(n *machine) {
+	drained := func(made bool) {
+		if made && s.oneIn(2) {
+			s.removeNode(n)
+		}
+	}
+	switch standby := s.operator.standby(n.id.Site()); {
+	case !n.active():
+		s.removeNode(n)
+	case standby != nil && s.oneIn(6):
+		s.operator.add(standby, func(bool) {})
+	case s.extra > 0 && s.oneIn(2):
+		s.operator.drain(n, drained)
+	default:
+		s.operator.replace(n, drained)
 	}
 }
 
+// removeNode keeps trying for as long as the storm lasts. Nobody looks after the machine
+// from then on: it runs on, restarts, or is erased, whatever has befallen other sites.
+func (s *storm) removeNode(n *machine) {
+	s.soon(s.between(50*ms, 500*ms), func() {
+		switch {
+		case n.active():
+		case n.member():
+			s.operator.remove(n, func(bool) { s.removeNode(n) })
+		case s.oneIn(2):
+			s.kill(n)
+			n.wipe()
+			n.damaged = false
+			s.until(s.awhile(), n.start)
+		}
+	})
+}
+
 // restartNodes gives notice, which may or may not be long enough for a handover.
-func (s *storm) restartNodes(n *node) {
+func (s *storm) restartNodes(n *machine) {
 	for _, n := range s.around(n) {
-		boot := n.boot
+		boot := n.boot()
 		n.leave()
 		s.until(s.awhile(), func() {
-			if n.up() && n.boot == boot {
+			if n.up() && n.boot() == boot {
 				s.kill(n)
 				n.start()
 			}
@@ -215,18 +229,21 @@ func (s *storm) restartNodes(n *node) {
 }
 
 // emptyRegion sometimes leaves it so, and the cluster must then come to rest in the other.
-func (s *storm) emptyRegion(n *node) {
-	if !n.id.Site().IsRegion() {
+func (s *storm) emptyRegion(n *machine) {
+	region := n.id.Site()
+	if !region.IsRegion() {
 		return
 	}
-	if s.empty(n.id.Site()); !s.oneIn(3) {
-		s.until(2*s.awhile(), func() { s.empty(0) })
-	}
+	s.operator.empty(region, true, func(made bool) {
+		if made && !s.oneIn(3) {
+			s.soon(2*s.awhile(), func() { s.operator.empty(region, false, func(bool) {}) })
+		}
+	})
 }
 
 // abandonSite is the outage that needs an operator: a site is lost, and then a
 // survivor restarts. The survivors' disks are good, so nothing may be lost.
-func (s *storm) abandonSite(n *node) {
+func (s *storm) abandonSite(n *machine) {
 	site := n.id.Site()
 	if !s.mayDamage(site) {
 		return
@@ -238,14 +255,14 @@ func (s *storm) abandonSite(n *node) {
 		s.until(2*time.Second+s.awhile(), n.start)
 	}
 	s.soon(s.upTo(time.Second), func() {
-		s.crashNodes(pick(s.dice, s.where(func(n *node) bool { return n.id.Site() != site })...))
+		s.crashNodes(pick(s.dice, s.where(func(n *machine) bool { return n.id.Site() != site })...))
 	})
-	s.soon(time.Second+s.upTo(time.Second), func() { s.recoverWithout(lost, false) })
+	s.soon(time.Second+s.upTo(time.Second), func() { s.operator.recoverWithout(lost, false) })
 }
 
 // abandonHastily is an operator who gives up on a region that is only cut off,
 // and whose owner has been getting by with the witness until this very moment.
-func (s *storm) abandonHastily(n *node) {
+func (s *storm) abandonHastily(n *machine) {
 	site := n.id.Site()
 	if !site.IsRegion() || !s.mayDamage(site) {
 		return
@@ -259,6 +276,6 @@ func (s *storm) abandonHastily(n *node) {
 			s.kill(n)
 			n.start()
 		}
-		s.recoverWithout(lost, false)
+		s.operator.recoverWithout(lost, false)
 	})
 }

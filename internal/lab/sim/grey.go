@@ -51,7 +51,7 @@ func (s *storm) endure(w *workload) {
 func (s *storm) requireBet(w *workload, deadline time.Duration) {
 	var bets []ledger.Request
 	for _, ref := range s.referees {
-		key := ledger.Key{Market: ref.shard.Home().String() + ".probe", Account: "probe", RequestID: w.newID()}
+		key := ledger.Key{Market: ref.marketNamed("probe"), Account: "probe", RequestID: w.newID()}
 		bets = append(bets, ledger.Request{Op: ledger.Place, Key: key, Bet: evens})
 	}
 	market := s.await(deadline-s.now, func() string {
@@ -85,11 +85,11 @@ func (s *storm) lastingFailure() {
 	}
 	if s.copies > 1 || s.standInAfter > 0 {
 		failures = append(failures,
-			func() { s.afflict([]*node{s.node(home)}) },
-			func() { s.afflict([]*node{pick(s.dice, s.all()...)}) })
+			func() { s.afflict([]*machine{s.node(home)}) },
+			func() { s.afflict([]*machine{pick(s.dice, s.installed...)}) })
 	}
 	if s.copies > 1 {
-		failures = append(failures, func() { s.afflict([]*node{pick(s.dice, north...), pick(s.dice, south...)}) })
+		failures = append(failures, func() { s.afflict([]*machine{pick(s.dice, north...), pick(s.dice, south...)}) })
 	}
 	if s.standInAfter > 0 {
 		failures = append(failures, func() { s.afflict(region) }, func() { s.estrange(region, other) })
@@ -107,7 +107,7 @@ func (s *storm) lastingFailure() {
 }
 
 // estrange spoils the links between two groups, and no others.
-func (s *storm) estrange(a, b []*node) {
+func (s *storm) estrange(a, b []*machine) {
 	switch s.IntN(4) {
 	case 0:
 		s.sever(a, b, false, forever)
@@ -121,7 +121,7 @@ func (s *storm) estrange(a, b []*node) {
 }
 
 // afflict makes some nodes useless, or nearly so, all in the same way.
-func (s *storm) afflict(nodes []*node) {
+func (s *storm) afflict(nodes []*machine) {
 	if s.oneIn(3) {
 		s.estrange(nodes, s.allBut(nodes))
 		return
@@ -140,20 +140,10 @@ func (s *storm) afflict(nodes []*node) {
 		case "slow to sync":
 			n.disk.slowBy = slowBy
 		case "slow to send":
-			s.network.each([]*node{n}, s.nodes, func(l *link) { l.slowBy = slowBy })
+			s.network.each([]*machine{n}, s.nodes, func(l *link) { l.slowBy = slowBy })
 		case "wrong about time":
 			n.setClock(0, rate)
 		}
 		s.until(forever, n.heal)
 	}
-}
-
-// heal ends whatever is wrong with a node and its links.
-func (n *node) heal() {
-	n.network.mend([]*node{n}, n.nodes)
-	n.disk.slowBy = 0
-	n.stallDisk(false)
-	n.mendClock()
-	n.resume()
-	n.start()
 }

@@ -4,42 +4,62 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/base/wire"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/core/node"
 )
 
-// network carries encoded messages. Left alone, each link keeps their order.
+// network carries frames. Left alone, each channel of each link keeps their order.
 type network struct {
 	*cluster
 	links [][]link // By sender and receiver.
 	weather
-	// intercept, unless nil, may take a message off the network.
-	intercept func(*packet) (taken bool)
-	scratch   []byte
+	// intercept, unless nil, returns what is to be sent of a frame, or nil.
+	intercept func(*packet) *packet
 }
 
-// weather is what befalls messages on every link. Each chance is one in so many.
+// weather is what befalls frames on every link. Each chance is one in so many.
 type weather struct {
 	loss, duplication, reordering int
 	// A straggler is a copy that arrives seconds later, perhaps after both ends have restarted.
 	stragglers int
 }
 
+// link is one direction between two machines.
 type link struct {
 	cut    bool
-	parks  bool // The cut holds messages back, as TCP would, and does not lose them.
+	parks  bool // The cut holds frames back, as TCP would, and does not lose them.
 	parked []*packet
 	slowBy time.Duration
-	busyTo time.Duration // When its last message arrives.
+	thinTo int64 // Bytes a second, if a fault has taken most of its bandwidth.
+
+	channels [node.Bulk + 1]channel
 }
 
-// maxParked is how many messages a cut link holds back before it loses the rest.
-const maxParked = 256
+// channel is one connection of a link, with a queue of its own.
+type channel struct {
+	queue     []*packet // The first is being transmitted.
+	bytes     int
+	stalled   bool
+	sending   bool          // The end of a transmission is on the agenda.
+	arrivesAt time.Duration // That of the last frame to have left.
+}
 
+const (
+	// maxParked is how many frames a cut link holds back before it loses the rest.
+	maxParked = 256
+	// maxQueuedBytes is where a channel's queue starts to drop frames. The real ones are
+	// larger, and so is their traffic.
+	maxQueuedBytes = 32 << 10
+	// frameOverhead is the header of package peer, and those of TLS, TCP and IP.
+	frameOverhead = 100
+	// negligible is a time of transmission that is not worth a step of its own.
+	negligible = 200 * time.Microsecond
+)
+
+// packet is a frame on its way.
 type packet struct {
-	from, to *node
-	boot     topology.Boot
-	body     shard.Body // Only to choose by. The receiver gets what payload decodes to.
+	sender   node.Sender
+	from, to *machine
+	channel  node.Channel
 	payload  []byte
 }
 
@@ -50,14 +70,13 @@ func (w *network) init(c *cluster) {
 	}
 }
 
-func (w *network) link(from, to *node) *link { return &w.links[from.number][to.number] }
+func (w *network) link(from, to *machine) *link { return &w.links[from.number][to.number] }
 
-func (w *network) send(from *node, m *shard.Message) {
-	w.scratch = shard.AppendMessage(w.scratch[:0], m)
-	w.digest(w.scratch)
-	p := &packet{from: from, to: w.node(m.To), boot: m.Boot, body: m.Body, payload: append([]byte(nil), w.scratch...)}
-	if w.intercept != nil && w.intercept(p) {
-		return
+func (w *network) send(p *packet) {
+	if w.intercept != nil {
+		if p = w.intercept(p); p == nil {
+			return
+		}
 	}
 	if w.oneIn(w.stragglers) {
 		w.after(w.between(100*ms, 6*time.Second), func() {
@@ -74,21 +93,61 @@ func (w *network) send(from *node, m *shard.Message) {
 	}
 }
 
+// carry puts a frame in its channel's queue.
 func (w *network) carry(p *packet) {
 	l := w.link(p.from, p.to)
-	if l.cut {
+	switch ch := &l.channels[p.channel]; {
+	case l.cut:
 		if l.parks && len(l.parked) < maxParked {
 			l.parked = append(l.parked, p)
 		}
+	case len(ch.queue) == 0 && !ch.stalled && w.transmissionTime(l, p) < negligible:
+		w.propagate(l, p)
+	case ch.bytes >= maxQueuedBytes:
+		w.reach(QueueOverflowed)
+	default:
+		ch.queue, ch.bytes = append(ch.queue, p), ch.bytes+len(p.payload)+frameOverhead
+		w.transmit(l, ch)
+	}
+}
+
+// transmissionTime shares the link's bandwidth equally between the channels that are busy.
+func (w *network) transmissionTime(l *link, p *packet) time.Duration {
+	rate, sharers := w.bandwidth, 1
+	if l.thinTo > 0 {
+		rate = l.thinTo
+	}
+	for i := range l.channels {
+		if l.channels[i].sending {
+			sharers++
+		}
+	}
+	return time.Duration(sharers*(len(p.payload)+frameOverhead)) * time.Second / time.Duration(rate)
+}
+
+// transmit starts on the first frame in a queue, unless one is under way.
+func (w *network) transmit(l *link, ch *channel) {
+	if ch.sending || ch.stalled || len(ch.queue) == 0 {
 		return
 	}
+	p := ch.queue[0]
+	w.after(w.transmissionTime(l, p), func() {
+		ch.queue, ch.bytes, ch.sending = ch.queue[1:], ch.bytes-len(p.payload)-frameOverhead, false
+		w.propagate(l, p)
+		w.transmit(l, ch)
+	})
+	ch.sending = true
+}
+
+// propagate takes a frame that has been transmitted to the other end.
+func (w *network) propagate(l *link, p *packet) {
 	delay := w.oneWay(p.from.id.Site(), p.to.id.Site())
 	delay += w.upTo(delay/8) + l.slowBy
-	if w.oneIn(w.reordering) {
+	if ch := &l.channels[p.channel]; w.oneIn(w.reordering) {
 		delay += w.between(ms, 100*ms)
 	} else {
-		delay = max(delay, l.busyTo-w.now)
-		l.busyTo = w.now + delay
+		delay = max(delay, ch.arrivesAt-w.now)
+		ch.arrivesAt = w.now + delay
 	}
 	w.after(delay, func() { w.arrive(p) })
 }
@@ -104,28 +163,13 @@ func (w *network) oneWay(from, to topology.Site) time.Duration {
 }
 
 func (w *network) arrive(p *packet) {
-	p.to.input(func(now shard.Time) {
-		r := wire.NewReader(p.payload)
-		m := shard.ReadMessage(&r)
-		if err := r.Close(); err != nil {
-			w.fail("messages decode", "a %T from %v: %v", p.body, p.from.id, err)
-			return
-		}
-		m.From, m.To, m.Boot = p.from.id, p.to.id, p.boot
-		if p.from.boot != 0 && p.from.boot != p.boot {
-			w.reach(MessageFromEarlierBoot)
-		}
-		to := p.to.replica(m.Shard)
-		if w.trace != nil {
-			w.logf("%v <- %v epoch %d %s", to, m.From, m.Epoch, describe(m.Body))
-		}
-		to.referee.sawArrival(to, &m)
-		to.core.Receive(now, m)
-	})
+	if p.to.up() {
+		p.to.process.receive(p)
+	}
 }
 
-// each visits the links from some nodes to others.
-func (w *network) each(from, to []*node, visit func(*link)) {
+// each visits the links from some machines to others.
+func (w *network) each(from, to []*machine, visit func(*link)) {
 	for _, a := range from {
 		for _, b := range to {
 			if a != b {
@@ -135,16 +179,24 @@ func (w *network) each(from, to []*node, visit func(*link)) {
 	}
 }
 
-// cut stops messages in one direction.
-func (w *network) cut(from, to []*node, parks bool) {
+// cut stops frames in one direction.
+func (w *network) cut(from, to []*machine, parks bool) {
 	w.each(from, to, func(l *link) { l.cut, l.parks = true, parks })
 }
 
-// mend makes links whole and fast again, in both directions.
-func (w *network) mend(a, b []*node) {
+// stall holds up one channel, as a lost packet holds up one connection, or lets it go on.
+func (w *network) stall(from, to []*machine, which node.Channel, stalled bool) {
+	w.each(from, to, func(l *link) {
+		l.channels[which].stalled = stalled
+		w.transmit(l, &l.channels[which])
+	})
+}
+
+// mend ends the cuts and delays between machines, in both directions.
+func (w *network) mend(a, b []*machine) {
 	mend := func(l *link) {
 		parked := l.parked
-		*l = link{busyTo: l.busyTo}
+		l.cut, l.parked, l.slowBy = false, nil, 0
 		for _, p := range parked {
 			w.carry(p)
 		}

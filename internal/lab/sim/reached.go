@@ -28,13 +28,25 @@ const (
 	ReadFromDisk           State = "entries were read back from disk"
 	FarBehind              State = "a replica fell far behind"
 	MessageFromEarlierBoot State = "a message outlived its sender's boot"
-	BetRefused             State = "a full witness refused a bet"
+	BetRefused             State = "a full disk refused a bet"
 	Recovered              State = "an operator recovered a shard"
 	OperatorNeeded         State = "a lost disk and restarts needed an operator"
 	ClockOutvoted          State = "a deadline waited for an agreed clock"
 	RecordGivenUp          State = "a recovery gave up a record"
 	DivergedAndWiped       State = "a node that was given up came back empty"
 	GreyFailure            State = "bets resumed under a lasting failure"
+	Relayed                State = "a call was relayed"
+	DiedInATask            State = "a node died in the middle of a task"
+	StoppedByItsDisk       State = "a failed write or sync stopped a node"
+	OutOfSpace             State = "a node ran out of space"
+	EntriesFetched         State = "rotten entries were fetched from peers"
+	IndexRebuilt           State = "a rotten index was rebuilt in use"
+	RestartedToRepair      State = "a node restarted to repair its storage"
+	DiskRepaired           State = "a boot gave up part of a damaged log"
+	FoundOld               State = "peers told a node that its disk was old"
+	QueueOverflowed        State = "a link's queue overflowed"
+	NodeRemoved            State = "a node was removed"
+	RemovedNodeStarted     State = "a removed node was started"
 )
 
 // States lists them all.
@@ -44,6 +56,8 @@ var States = []State{
 	DiskRolledBack, DiskWiped, SecondSiteDamaged, IndexAheadOfLog, LogTruncated, ReadFromDisk, FarBehind,
 	MessageFromEarlierBoot, BetRefused, Recovered, RecordGivenUp, DivergedAndWiped, GreyFailure,
 	HandedOverToStop, LeftEmptiedRegion, OperatorNeeded, ClockOutvoted,
+	Relayed, DiedInATask, StoppedByItsDisk, OutOfSpace, EntriesFetched, IndexRebuilt,
+	RestartedToRepair, DiskRepaired, FoundOld, QueueOverflowed, NodeRemoved, RemovedNodeStarted,
 }
 
 // Reached counts the runs that reached each state.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
@@ -32,11 +33,7 @@ func TestOwnerReadsAreServedALittleAtATime(t *testing.T) {
 	owner, caller := s.nodes("north-1")[0], &pageCounter{cluster: s.c, records: map[int]int{}}
 	call := shard.Call{Request: storyRequest("read", "owner"), Ticket: shard.Ticket{Caller: caller}}
 	call.Request.Limit = page
-	owner.input(func(now shard.Time) {
-		for range reads {
-			owner.replicas[0].core.Submit(now, &call)
-		}
-	})
+	owner.process.host.Submit(slices.Repeat([]shard.Call{call}, reads))
 	s.wait(func() bool { return caller.pages == reads })
 	for _, records := range caller.records {
 		if records > ledger.MaxPage+page {

@@ -17,6 +17,7 @@ type referee struct {
 	*cluster
 	shard    topology.ShardID
 	founders []topology.NodeID
+	rank     []topology.NodeID // Where the newest registry wants the shard, best owner first.
 	replicas []*replica
 
 	entries map[shard.Point]written
@@ -52,7 +53,7 @@ const (
 
 func newReferee(c *cluster, id topology.ShardID) *referee {
 	return &referee{
-		cluster: c, shard: id, founders: c.layout.Replicas(id),
+		cluster: c, shard: id, founders: c.founding.Replicas(id),
 		entries: map[shard.Point]written{}, homes: map[decision]shard.Point{},
 		ownership: ownership{owners: map[topology.Epoch]tenure{}, bids: map[bid]shard.VoteRequest{}},
 		knowledge: knowledge{keys: map[ledger.Key]*keyStory{}, markets: map[string]*marketStory{}},
@@ -69,12 +70,21 @@ func (ref *referee) sawWrite(r *replica, w *shard.Write) {
 	if len(w.Entries) > 0 && w.Entries[0].Index <= r.written.last() {
 		ref.reach(LogTruncated)
 	}
-	for _, e := range w.Entries {
+	ref.noteEntries(r, w.Entries)
+	var err error
+	if r.written, err = r.written.with(w); err != nil {
+		ref.fail("storage is used as agreed", "%v made a bad write: %v", r, err)
+	}
+}
+
+// noteEntries is shown every entry that a replica writes or sends.
+func (ref *referee) noteEntries(r *replica, entries []shard.Entry) {
+	for _, e := range entries {
 		if first, ok := ref.entries[e.Point]; !ok {
 			ref.entries[e.Point] = written{e.Data, ref.now}
 			ref.noteRecords(e)
 		} else if !bytes.Equal(first.data, e.Data) {
-			ref.fail("one owner per epoch", "%v writes a second version of entry %v", r, e.Point)
+			ref.fail("one owner per epoch", "%v has a second version of entry %v", r, e.Point)
 		}
 	}
 }
@@ -93,16 +103,6 @@ func (ref *referee) noteRecords(e shard.Entry) {
 		}
 		ref.homes[d] = e.Point
 	}
-}
-
-// hasSynced reports whether a replica's disk holds an entry, or did when a fault destroyed it.
-func (r *replica) hasSynced(p shard.Point) bool {
-	for _, im := range r.destroyed {
-		if im.holds(p) {
-			return true
-		}
-	}
-	return r.synced.holds(p)
 }
 
 // copiesOf counts the replicas that pass and have synced an entry.
@@ -131,6 +131,11 @@ func (ref *referee) checkDurable(r *replica, rec *ledger.Record, claimed topolog
 		ref.fail(check, "%v shows %v, which no replica has written", r, rec.Key)
 		return
 	}
+	ref.checkReleased(r, p, claimed)
+}
+
+func (ref *referee) checkReleased(r *replica, p shard.Point, claimed topology.Sites) {
+	const check = "answers are durable in two sites"
 	var sites topology.Sites
 	for _, holder := range ref.replicas {
 		if holder.everHeld[p] {
@@ -143,9 +148,20 @@ func (ref *referee) checkDurable(r *replica, rec *ledger.Record, claimed topolog
 	case claimed.Has(topology.Witness) || sites&topology.BothRegions != topology.BothRegions:
 		ref.checkStandIn(r, p)
 	}
-	if n := len(ref.shown); n == 0 || ref.shown[n-1].Index < p.Index {
+}
+
+// noteShown is for an entry that a replica has let out, to a client or to another node.
+func (ref *referee) noteShown(r *replica, p shard.Point) {
+	if ref.newestShown() < p.Index {
 		ref.shown = append(ref.shown, shown{p, r.epoch})
 	}
+}
+
+func (ref *referee) newestShown() uint64 {
+	if len(ref.shown) == 0 {
+		return 0
+	}
+	return ref.shown[len(ref.shown)-1].Index
 }
 
 func (ref *referee) checkStandIn(r *replica, p shard.Point) {
@@ -172,7 +188,7 @@ func (ref *referee) otherRegionLate(leader *replica) bool {
 	}
 	var newest contact
 	for _, r := range ref.replicas {
-		if r.id.Site() == leader.id.Site().Other() && !r.swapped {
+		if r.id.Site() == leader.id.Site().Other() && r.steady {
 			c := leader.contacts[r.number]
 			newest.at, newest.acked = max(newest.at, c.at), max(newest.acked, c.acked)
 		}
@@ -184,7 +200,7 @@ func (ref *referee) otherRegionLate(leader *replica) bool {
 // checkInherits requires of a new leader everything that clients saw in earlier epochs.
 func (ref *referee) checkInherits(r *replica, epoch topology.Epoch) {
 	for _, s := range ref.shown {
-		if s.in < epoch && !r.written.holds(s.Point) {
+		if s.in < epoch && !r.synced.holds(s.Point) {
 			ref.fail("nothing acknowledged is lost", "%v leads epoch %d without entry %v", r, epoch, s.Point)
 		}
 	}

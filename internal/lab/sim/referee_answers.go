@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
@@ -52,56 +53,97 @@ func (ref *referee) sawCall(c *call) {
 	}
 }
 
-func (ref *referee) sawAnswer(c *call, a *shard.Answer) {
-	const linearizable = "owner reads are linearizable"
+// sawServed checks an answer where it is made, which need not be where its call entered.
+func (ref *referee) sawServed(r *replica, a *shard.Answer) {
 	if a.Code == shard.Overloaded {
 		ref.reach(BetRefused)
 	}
 	if strings.Contains(a.Detail, "notAfter") {
 		ref.reach(ClockOutvoted)
 	}
-	if a.Code == shard.Unavailable || a.Code == shard.Overloaded {
+	if a.Code.Undecided() {
 		return
 	}
-	if !c.to.vouchedFor() {
-		ref.fail("the unvouched stay silent", "%v answers %v", c.to, c)
+	if !r.vouchedFor() {
+		ref.fail("the unvouched stay silent", "%v gives the answer %s", r, outcome(a))
+	}
+	show := func(rec *ledger.Record, claimed topology.Sites) {
+		ref.checkDurable(r, rec, claimed)
+		ref.noteShown(r, ref.homes[decision{rec.Key, rec.Epoch}])
 	}
 	switch {
-	case a.Code == shard.Conflict:
-		if !slices.ContainsFunc(ref.keys[c.Key].sent, func(other ledger.Request) bool { return other.Op == c.Op && other.Bet != c.Bet }) {
-			ref.fail("answers fit their calls", "%v finds a conflict for %v, which was never sent with other terms", c.to, c)
-		}
-	case a.Code == shard.NotFound:
-		if c.Op.Writes() || !c.Local && (c.keyKnown || c.Op == ledger.Read && c.floor > 0) {
-			ref.fail(linearizable, "%v finds nothing for %v", c.to, c)
-		}
-	case c.Op == ledger.Read:
-		if !c.Local && (!a.Reading.Authoritative || a.Reading.Position < c.floor) {
-			ref.fail(linearizable, "%v shows %s at position %d, after a client saw %d", c.to, c.Market, a.Reading.Position, c.floor)
-		}
-		ref.sawView(c, a.Reading.View)
+	case a.Code != shard.OK:
+	case a.Reading == nil:
+		show(&a.Record, a.DurableIn)
+		ref.moment(r, answered)
 	default:
-		rec := a.Record
-		if rec.Key != c.Key || a.DurableIn == 0 || c.Op == ledger.Place && rec.Outcome != ledger.Aborted && rec.Bet != c.Bet {
-			ref.fail("answers fit their calls", "%v answers %v with %+v", c.to, c, rec)
+		for i := range a.Reading.Records {
+			show(&a.Reading.Records[i], 0)
 		}
-		ref.checkDurable(c.to, &rec, a.DurableIn)
-		ref.sawRecord(c.to, &rec)
-		ref.moment(c.to.node, answered)
 	}
 }
 
-func (ref *referee) sawView(c *call, view ledger.View) {
+// sawHorizon checks the answer to AskHorizon. A backup ends there, and reads up to there from the disk.
+func (ref *referee) sawHorizon(r *replica, c *call, horizon shard.Point) {
+	if horizon.Index < c.floor || !r.synced.holds(horizon) {
+		ref.fail("a horizon covers all that was acknowledged", "%v gives %v, after entry %d was shown; its disk has %d entries", r, horizon, c.floor, r.synced.last())
+	}
+	ref.checkReleased(r, horizon, 0)
+	ref.noteShown(r, horizon)
+}
+
+// sawAnswer checks an answer as its client gets it.
+func (ref *referee) sawAnswer(c *call, a *shard.Answer) {
+	const linearizable = "owner reads are linearizable"
+	r := c.at.replica(ref.shard)
+	if server := c.at.process.relayedTo(a); server != nil {
+		ref.reach(Relayed)
+		r = server.replica(ref.shard)
+	} else {
+		ref.sawServed(r, a)
+	}
+	switch {
+	case a.Code.Undecided():
+	case c.Op == 0:
+		ref.sawHorizon(r, c, a.Reading.Horizon)
+	case a.Code == shard.Conflict:
+		if !slices.ContainsFunc(ref.keys[c.Key].sent, func(other ledger.Request) bool { return other.Op == c.Op && other.Bet != c.Bet }) {
+			ref.fail("answers fit their calls", "%v finds a conflict for %v, which was never sent with other terms", r, c)
+		}
+	case a.Code == shard.NotFound:
+		if c.Op.Writes() || !c.Local && (c.keyKnown || c.Op == ledger.Read && c.floor > 0) {
+			ref.fail(linearizable, "%v finds nothing for %v", r, c)
+		}
+	case (c.Op == ledger.Read) != (a.Reading != nil):
+		ref.fail("answers fit their calls", "%v answers %v with %s", r, c, outcome(a))
+	case c.Op == ledger.Read:
+		if site := c.at.id.Site(); a.Reading.ServedBy != r.id || c.Local && site.IsRegion() && r.id.Site() != site {
+			ref.fail("a local read stays in its region", "%v serves %v for %v, and says that %v did", r, c, c.at.id, a.Reading.ServedBy)
+		}
+		if !c.Local && (!a.Reading.Authoritative || a.Reading.Position < c.floor) {
+			ref.fail(linearizable, "%v shows %s at position %d, after a client saw %d", r, c.Market, a.Reading.Position, c.floor)
+		}
+		ref.sawView(r, c, a.Reading.View)
+	default:
+		rec := a.Record
+		if rec.Key != c.Key || a.DurableIn == 0 || c.Op == ledger.Place && rec.Outcome != ledger.Aborted && rec.Bet != c.Bet {
+			ref.fail("answers fit their calls", "%v answers %v with %+v", r, c, rec)
+		}
+		ref.checkDurable(r, &rec, a.DurableIn)
+		ref.sawRecord(r, &rec)
+	}
+}
+
+func (ref *referee) sawView(r *replica, c *call, view ledger.View) {
 	if want := min(view.Position-min(view.Position, c.After), uint64(c.Limit)); uint64(len(view.Records)) != want {
-		ref.fail("answers fit their calls", "%v gives %d records for %v, not %d", c.to, len(view.Records), c, want)
+		ref.fail("answers fit their calls", "%v gives %d records for %v, not %d", r, len(view.Records), c, want)
 	}
 	for i := range view.Records {
 		rec := &view.Records[i]
 		if rec.Market != c.Market || rec.Position != c.After+1+uint64(i) {
-			ref.fail("answers fit their calls", "%v gives %+v as record %d after %d", c.to, *rec, i+1, c.After)
+			ref.fail("answers fit their calls", "%v gives %+v as record %d after %d", r, *rec, i+1, c.After)
 		}
-		ref.checkDurable(c.to, rec, 0)
-		ref.sawRecord(c.to, rec)
+		ref.sawRecord(r, rec)
 	}
 	m := ref.market(c.Market)
 	view.Records = nil
@@ -137,7 +179,7 @@ const clearMargin = 20 * time.Minute
 // have been wild that they could have outvoted the rest.
 func (ref *referee) checkDeadline(r *replica, key *keyStory, rec *ledger.Record) {
 	i := slices.IndexFunc(key.sent, func(req ledger.Request) bool { return askedFor(&req, rec) })
-	if key.sent[i].NotAfter == 0 || len(ref.where(func(n *node) bool { return n.clock.wasWild })) > len(ref.founders)/2 {
+	if key.sent[i].NotAfter == 0 || len(ref.where(func(n *machine) bool { return n.clock.wasWild })) > len(ref.founders)/2 {
 		return
 	}
 	left := time.Duration(key.sent[i].NotAfter-wallAtStart)*time.Microsecond - ref.now
@@ -165,6 +207,8 @@ func (ref *referee) checkBooks(market string) {
 			return
 		case position > 1 && rec.Epoch < m.records[position-1].Epoch:
 			ref.fail("epochs never go back", "%+v follows a record of a later epoch", *rec)
+		case position > 1 && rec.DecidedAt < m.records[position-1].DecidedAt:
+			ref.fail("decidedAt never decreases", "%+v follows %+v", *rec, *m.records[position-1])
 		case rec.Outcome != ledger.Accepted:
 		case rec.MarketVersion != 0 && rec.MarketVersion != book.Version:
 			ref.fail("no bet gets into a suspended market", "%+v changed version %d", *rec, book.Version)
@@ -193,14 +237,15 @@ func (ref *referee) checkBooks(market string) {
 // writeOff forgets what a recovery gave up, in the runs in which an operator
 // knowingly goes on without the only nodes that hold some records.
 func (ref *referee) writeOff(heir *replica) {
-	if !slices.ContainsFunc(ref.nodes, func(n *node) bool { return n.givenUp }) {
+	if !slices.ContainsFunc(ref.nodes, func(n *machine) bool { return n.givenUp }) {
 		return
 	}
-	ref.shown = slices.DeleteFunc(ref.shown, func(s shown) bool { return !heir.written.holds(s.Point) })
+	ref.registryKnowledge = registryKnowledge{losses: ref.losses + 1}
+	ref.shown = slices.DeleteFunc(ref.shown, func(s shown) bool { return !heir.synced.holds(s.Point) })
 	for _, m := range ref.markets {
 		m.newest, m.version = 0, 0
 		maps.DeleteFunc(m.records, func(position uint64, rec *ledger.Record) bool {
-			if heir.written.holds(ref.homes[decision{rec.Key, rec.Epoch}]) {
+			if heir.synced.holds(ref.homes[decision{rec.Key, rec.Epoch}]) {
 				m.newest, m.version = max(m.newest, position), max(m.version, rec.Version)
 				return false
 			}

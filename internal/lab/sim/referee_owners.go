@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -9,8 +10,8 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
-// maxNodes is the size of 2+2+3, with a spare in each site.
-const maxNodes = 10
+// maxNodes is the most machines that a shape has: three founders in each site, and one to add.
+const maxNodes = 12
 
 // farBehind is how many entries a ledger must lack to reach FarBehind.
 const farBehind = 256
@@ -21,6 +22,7 @@ type ownership struct {
 	bids      map[bid]shard.VoteRequest
 	last      *replica // The last full replica to be elected.
 	elections int
+	ledAt     time.Duration // When it last had a leader.
 }
 
 // tenure names one boot of one node. A later boot has forgotten its decisions.
@@ -42,9 +44,9 @@ type conduct struct {
 
 	admittedBy uint64 // The entry that ends its silence. Zero while it is suspect.
 	caughtUp   bool   // It has synced that entry.
-	retired    bool   // It has heard that the shard has gone on without it.
 
 	leads     bool
+	renewed   bool          // The present turn may have lengthened its lease.
 	leaseEnds lease.Instant // By its own clock.
 	busy      State         // The rare state that a crash would be just now, if any.
 }
@@ -68,12 +70,19 @@ func (ref *referee) leaders() []*replica {
 }
 
 func (ref *referee) sawStart(r *replica) {
-	if _, r.epoch = r.core.Role(); r.epoch < r.sworn {
+	r.written = image{r.synced.state, r.synced.base, slices.Clip(r.synced.entries)}
+	if st := r.core().Status(); st.Base != r.synced.base.Index || st.Last != r.synced.last() {
+		ref.fail("a node starts from what its disk holds", "%v has entries after %d up to %d, and its disk after %d up to %d", r, st.Base, st.Last, r.synced.base.Index, r.synced.last())
+	}
+	if _, r.epoch = r.core().Role(); r.epoch < r.sworn {
 		ref.fail("epochs never go back", "%v restarts in epoch %d, after giving its word in epoch %d", r, r.epoch, r.sworn)
 	}
 }
 
 func (ref *referee) sawCrash(r *replica) {
+	if r.synced.last() < r.written.last() {
+		ref.reach(UnsyncedWritesLost)
+	}
 	if r.busy != "" {
 		ref.reach(r.busy)
 	}
@@ -83,8 +92,8 @@ func (ref *referee) sawCrash(r *replica) {
 	r.conduct = conduct{}
 }
 
-func (ref *referee) sawArrival(r *replica, m *shard.Message) {
-	c := &r.contacts[ref.node(m.From).number]
+func (ref *referee) sawArrival(r *replica, from *machine, m *shard.Message) {
+	c := &r.contacts[from.number]
 	if c.boot != m.Boot {
 		c.boot, c.acked = m.Boot, 0
 	}
@@ -94,12 +103,14 @@ func (ref *referee) sawArrival(r *replica, m *shard.Message) {
 		if !body.Rejected && m.Epoch == r.epoch {
 			c.acked = max(c.acked, body.Index)
 		}
+	case *shard.Report:
+		r.renewed = true
 	case *shard.Vote:
-		if body.For == r.boot {
+		if body.For == r.boot() {
 			c.vote = max(c.vote, m.Epoch)
 		}
 	case *shard.Renewal:
-		if body.Admit.Boot == r.boot && r.admittedBy == 0 {
+		if body.Admit.Boot == r.boot() && r.admittedBy == 0 {
 			ref.admit(r, shard.Point{Index: body.Admit.Index, Epoch: m.Epoch})
 		}
 	}
@@ -109,7 +120,7 @@ func (ref *referee) sawArrival(r *replica, m *shard.Message) {
 // without it, or by the grant of an election that needed nobody's word.
 func (ref *referee) admit(r *replica, p shard.Point) {
 	r.admittedBy = p.Index
-	ref.moment(r.node, admitted)
+	ref.moment(r, admitted)
 	if data := ref.entries[p].data; len(data) > 0 && data[0] == grantEntry {
 		return
 	}
@@ -125,17 +136,20 @@ func (r *replica) vouchedFor() bool {
 
 func (ref *referee) sawSend(r *replica, m *shard.Message) {
 	switch body := m.Body.(type) {
-	case *shard.Renewal, *shard.Append:
+	case *shard.Renewal:
 		ref.checkOwner(r, m.Epoch)
+	case *shard.Append:
+		ref.checkOwner(r, m.Epoch)
+		ref.noteEntries(r, body.Entries)
 	case *shard.VoteRequest:
 		r.sworn = max(r.sworn, m.Epoch)
-		ref.bids[bid{r.boot, m.Epoch}] = *body
+		ref.bids[bid{r.boot(), m.Epoch}] = *body
 	case *shard.Vote:
 		r.sworn = max(r.sworn, m.Epoch)
 		if !ref.bids[bid{body.For, m.Epoch}].Unanimous && !r.vouchedFor() {
 			ref.fail("the unvouched stay silent", "%v votes in epoch %d", r, m.Epoch)
 		}
-		ref.moment(r.node, voted)
+		ref.moment(r, voted)
 	case *shard.Ack:
 		r.sworn = max(r.sworn, m.Epoch)
 		if r.admittedBy == 0 {
@@ -145,7 +159,7 @@ func (ref *referee) sawSend(r *replica, m *shard.Message) {
 }
 
 func (ref *referee) checkOwner(r *replica, epoch topology.Epoch) {
-	self := tenure{r.id, r.boot}
+	self := tenure{r.id, r.boot()}
 	if first, ok := ref.owners[epoch]; !ok {
 		ref.owners[epoch] = self
 	} else if first != self {
@@ -167,13 +181,13 @@ func (ref *referee) sawEvent(r *replica, e shard.Event) {
 	case shard.EventSteppedDown:
 		r.leads, r.busy = false, ""
 	case shard.EventHandedOver:
-		ref.noteLateness(r) // It may have released entries earlier in this same flush.
+		ref.noteLateness(r) // It may have released entries earlier in this same turn.
 		r.leads, r.busy = false, CrashDuringHandover
 		ref.after(ref.regionRTT, func() { r.busy = "" })
 		ref.reach(HandedOver)
-		if r.leaving {
+		if r.process.leaving {
 			ref.reach(HandedOverToStop)
-		} else if r.id.Site() == ref.emptied {
+		} else if r.id.Site() == ref.registry.Emptied {
 			ref.reach(LeftEmptiedRegion)
 		}
 	case shard.EventSkipped:
@@ -181,7 +195,7 @@ func (ref *referee) sawEvent(r *replica, e shard.Event) {
 	case shard.EventMembers:
 		ref.reach(MembersChanged)
 	}
-	ref.moment(r.node, moment(e.Kind))
+	ref.moment(r, moment(e.Kind))
 }
 
 func (ref *referee) sawElection(r *replica, e shard.Event) {
@@ -217,45 +231,48 @@ func (ref *referee) sawElection(r *replica, e shard.Event) {
 	}
 	ref.checkOwner(r, e.Epoch)
 	ref.checkInherits(r, e.Epoch)
-	r.leads = true
+	r.leads, r.renewed = true, true
 	ref.elections++
 }
 
 // checkUnanimous lets a suspect lead only if it asked for every vote. Its grant admits it.
 func (ref *referee) checkUnanimous(r *replica, epoch topology.Epoch) {
-	asked := ref.bids[bid{r.boot, epoch}]
+	asked := ref.bids[bid{r.boot(), epoch}]
 	if !asked.Unanimous {
 		ref.fail("the unvouched stay silent", "%v wins epoch %d by an ordinary election", r, epoch)
 	}
 	r.admittedBy = asked.End.Index + 2 // Raft's own entry comes first. A newer epoch may replace both before they are written.
 }
 
-// sawStep follows every flush.
+// sawStep follows every turn.
 func (ref *referee) sawStep(r *replica) {
-	role, epoch := r.core.Role()
+	role, epoch := r.core().Role()
 	if epoch < r.epoch {
 		ref.fail("epochs never go back", "%v goes from epoch %d to %d", r, r.epoch, epoch)
 	}
 	if role == shard.Behind { // So is a replica whose disk has only stalled.
-		if st := r.core.Status(); st.Applied+farBehind < st.Released {
+		if st := r.core().Status(); st.Applied+farBehind < st.Released {
 			ref.reach(FarBehind)
 		}
 	}
 	r.role, r.epoch = role, epoch
 	if r.leads {
+		ref.ledAt = ref.now
 		ref.checkLease(r)
 		ref.noteLateness(r)
 	}
 }
 
 func (ref *referee) checkLease(r *replica) {
-	r.leaseEnds = r.clock.read(ref.now).Mono.Add(r.core.Status().Lease)
+	if r.renewed {
+		r.leaseEnds, r.renewed = r.clock.read(ref.now).Mono.Add(r.core().Status().Lease), false
+	}
 	for _, other := range ref.replicas {
 		if other == r || !other.leads {
 			continue
 		}
 		ref.reach(TwoLeadersAtOnce)
-		if left := other.leaseEnds.Since(other.clock.read(ref.now).Mono); left > 0 && len(ref.where((*node).clockSuspect)) == 0 {
+		if left := other.leaseEnds.Since(other.clock.read(ref.now).Mono); left > 0 && len(ref.where((*machine).clockSuspect)) == 0 {
 			ref.fail("one lease at a time", "%v leads epoch %d while %v has %v left of epoch %d", r, r.epoch, other.id, left, other.epoch)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -14,6 +13,9 @@ import (
 
 // patience is how long a cluster gets to make progress.
 const patience = 10 * time.Second
+
+// scrubTime is how long a node may take to read all of a small log and its index again.
+const scrubTime = 3 * time.Second
 
 // Result describes one run.
 type Result struct {
@@ -57,12 +59,16 @@ func Run(seed uint64, trace io.Writer) Result {
 // play takes a new cluster through its faults, and audits it once they are over.
 func (c *cluster) play() {
 	w, s := newWorkload(c), newStorm(c)
+	c.keepsCopies = s.rollsBack
 	if c.plot != storms || !c.oneIn(10) { // Otherwise the storm meets a cluster that has never had an owner.
 		c.requireRest()
 	}
 	w.run()
 	switch c.plot {
 	case storms:
+		if w.gap <= 5*ms && c.oneIn(2) {
+			s.leaveBehind()
+		}
 		s.rage(2*time.Second + c.upTo(10*time.Second))
 	case greyFailure:
 		s.endure(w)
@@ -74,69 +80,17 @@ func (c *cluster) play() {
 	c.audit(w.markets)
 }
 
-// plot is the kind of trouble that a run has.
-type plot int
-
-const (
-	storms plot = iota
-	greyFailure
-	disaster
-)
-
-func drawShape(d dice) shape {
-	s := shape{
-		copies: 2, seats: 1, shards: pick(d, 1, 1, 1, 2),
-		lease: pick(d, 400*ms, 600*ms, 600*ms, 800*ms), standInAfter: pick(d, 120*ms, 120*ms, 120*ms, 0),
-		settle: pick(d, 200*ms, time.Second), catchUp: pick(d, 0, 200e3),
-		regionRTT: pick(d, 4*ms, 35*ms, 35*ms, 70*ms), witnessRTT: pick(d, 10*ms, 50*ms, 50*ms, 80*ms),
-		sync: pick(d, ms, 2*ms, 15*ms), flushLag: pick(d, 0, 0, 2*ms),
-	}
-	switch d.IntN(6) {
-	case 0, 1:
-		s.copies = 1
-	case 2:
-		s.seats = 3
-	}
-	switch d.IntN(24) {
-	case 0, 1, 2, 3:
-		s.plot, s.settle = greyFailure, greySettle
-	case 4:
-		s.plot = disaster
-	}
-	return s
-}
-
 // requireRest gives a cluster without faults a limited time to finish its work.
 func (c *cluster) requireRest() {
 	began := c.now
 	what := c.await(patience, func() string {
 		if c.now-began >= time.Second { // Until then, the status may speak of earlier boots.
-			c.attend()
+			c.operator.attend()
 		}
 		return c.unfinished()
 	})
 	if what != "" {
 		c.fail("progress once faults end", "after %v, %s", patience, what)
-	}
-}
-
-// attend is an operator who has started every node, and does as the status then asks.
-// That may be asked only where a voter has lost its data, and must never lose a record.
-func (c *cluster) attend() {
-	for _, ref := range c.referees {
-		for _, r := range ref.replicas {
-			if !r.up() || len(ref.leaders()) > 0 {
-				continue
-			}
-			if st := r.core.Status(); strings.Contains(st.Waiting, "homeward recover") {
-				lost := c.where(func(n *node) bool { return st.Members.IsVoter(n.id) && n.lostData() })
-				if !slices.ContainsFunc(lost, func(n *node) bool { return n.diskLied || n.swapped }) {
-					c.fail("progress once faults end", "%v asks for an operator, and no voter's disk has been bad: %s", r, st.Waiting)
-				}
-				c.reach(OperatorNeeded)
-				c.recoverWithout(lost, false)
-			}
-		}
 	}
 }
 
@@ -147,8 +101,13 @@ func (c *cluster) unfinished() string {
 			return what
 		}
 	}
-	if open := c.client.unanswered(); len(open) > 0 {
-		return fmt.Sprintf("%v has not answered %v", open[0].to, open[0])
+	for _, n := range c.members() {
+		if what := n.unfinished(); what != "" {
+			return fmt.Sprintf("%v %s", n.id, what)
+		}
+	}
+	if c.operator.changing > 0 {
+		return fmt.Sprintf("%d changes to the registry are undecided", c.operator.changing)
 	}
 	if c.client.undecided > 0 {
 		return fmt.Sprintf("%d requests are undecided", c.client.undecided)
@@ -156,17 +115,54 @@ func (c *cluster) unfinished() string {
 	return ""
 }
 
-// unfinished is empty once the shard has the owner and the members that the layout
+// unfinished is empty once a member has the newest registry, a sound disk, a route to each
+// shard's owner, and no call to answer.
+func (n *machine) unfinished() string {
+	if !n.up() {
+		return "is down"
+	} else if open := n.process.unanswered(); len(open) > 0 {
+		return fmt.Sprintf("has not answered %v", open[0])
+	}
+	st := n.process.host.Status()
+	switch inService := n.active() && n.id.Site() != n.registry.Emptied; {
+	case n.process.leaving:
+		return "is about to stop"
+	case st.Registry != n.registry.Stamp:
+		return fmt.Sprintf("follows the registry at %+v, and not %+v", st.Registry, n.registry.Stamp)
+	case n.disk.rotted && n.now < n.calmAt+scrubTime:
+		return "may not have found its rot yet"
+	case !st.Disk.Verified || st.Disk.DamagedRuns > 0 || n.hidesWrites():
+		return fmt.Sprintf("has not mended its disk: %+v", st.Disk)
+	case st.Ready != inService:
+		return fmt.Sprintf("is ready: %v, and in service: %v", st.Ready, inService)
+	}
+	for slot, r := range n.replicas {
+		if route := st.Routes[slot]; route.Owner != r.referee.rank[0] || !route.Placed {
+			return fmt.Sprintf("has the route %+v", route)
+		} else if r.role == shard.Unvouched && !r.lostData() {
+			return fmt.Sprintf("has a replica of %v that is neither vouched for nor retired", r.referee.shard)
+		}
+	}
+	return ""
+}
+
+// hidesWrites reports whether the next boot would find damage, or less than the node has written.
+func (n *machine) hidesWrites() bool {
+	contents := n.disk.view.Look(n.disk.fs)
+	return contents.Damage != nil || slices.ContainsFunc(n.replicas, func(r *replica) bool { return contents.Replica(r.referee.shard).Last != r.written.last() })
+}
+
+// unfinished is empty once the shard has the owner and the members that placement
 // wants, all vouched for and holding the same log.
 func (ref *referee) unfinished() string {
-	want := ref.rank(ref.shard)
+	want := ref.rank
 	home := ref.node(want[0]).replica(ref.shard)
 	for _, id := range want {
 		r := ref.node(id).replica(ref.shard)
 		if !r.up() {
 			return fmt.Sprintf("%v is down", r)
 		}
-		st, last := r.core.Status(), home.written.last()
+		st, last := r.core().Status(), home.written.last()
 		if st.Role == shard.Unvouched || st.Owner != home.id || st.Applied != last || r.synced.last() != last {
 			return fmt.Sprintf("%v is %v under %v in epoch %d, has applied %d and synced %d of %v's %d: %s",
 				r, st.Role, st.Owner, st.Epoch, st.Applied, r.synced.last(), home.id, last, st.Waiting)
@@ -175,7 +171,7 @@ func (ref *referee) unfinished() string {
 			return fmt.Sprintf("%v has another log than %v", r, home.id)
 		}
 	}
-	st := home.core.Status()
+	st := home.core().Status()
 	if !st.Redundant || slices.ContainsFunc(st.Followers, func(f shard.Follower) bool { return !slices.Contains(want, f.Node) }) {
 		return fmt.Sprintf("%v has followers %v, and should have %v", home, st.Followers, want[1:])
 	}
@@ -187,7 +183,7 @@ func (ref *referee) unfinished() string {
 func (c *cluster) audit(markets []string) {
 	for _, market := range markets {
 		ref := c.refereeOf(market)
-		for i, id := range c.rank(ref.shard)[:2*c.copies] {
+		for i, id := range ref.rank[:2*c.copies] {
 			r := c.node(id).replica(ref.shard)
 			c.readWhole(r, r.epoch, ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: market}, Limit: ledger.MaxPage, Local: i > 0})
 		}
@@ -203,7 +199,7 @@ func (c *cluster) audit(markets []string) {
 func (c *cluster) readWhole(r *replica, epoch topology.Epoch, req ledger.Request) {
 	newest := r.referee.market(req.Market).newest
 	c.client.undecided++
-	c.client.call(r.node, req, func(a *shard.Answer) {
+	c.client.call(r.machine, req, func(a *shard.Answer) {
 		c.client.undecided--
 		switch {
 		case a.Code == shard.NotFound && newest == 0:

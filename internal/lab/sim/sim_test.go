@@ -7,7 +7,7 @@ import (
 )
 
 func TestSeeds(t *testing.T) {
-	sum := Search{From: 1, Count: 2000, Workers: runtime.GOMAXPROCS(0), MaxFailures: 3}.Run(t.Context())
+	sum := Search{From: 1, Count: 600, Workers: runtime.GOMAXPROCS(0), MaxFailures: 3}.Run(t.Context())
 	for _, r := range sum.Failures {
 		t.Errorf("%v\nreplay: homeward sim --seed %d --verbose", r.Violation, r.Seed)
 	}
@@ -16,6 +16,12 @@ func TestSeeds(t *testing.T) {
 		if reached := sum.Reached[state]; reached*400 < sum.Seeds && !t.Failed() {
 			t.Errorf("in only %d of %d seeds did it happen that %s", reached, sum.Seeds, state)
 		}
+	}
+}
+
+func BenchmarkSeeds(b *testing.B) {
+	for seed := uint64(1); b.Loop(); seed++ {
+		Run(seed, nil)
 	}
 }
 

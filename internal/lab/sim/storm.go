@@ -24,9 +24,9 @@ var moments = []moment{
 	moment(shard.EventVouched), moment(shard.EventSkipped), moment(shard.EventMembers), moment(shard.EventStandIn),
 }
 
-func (c *cluster) moment(n *node, m moment) {
+func (c *cluster) moment(r *replica, m moment) {
 	if c.onMoment != nil {
-		c.onMoment(n, m)
+		c.onMoment(r, m)
 	}
 }
 
@@ -41,6 +41,8 @@ type storm struct {
 	shots   int // Aimed faults that are left.
 	undo    []func()
 	over    bool
+	// rollsBack is set if some of its faults need earlier copies of disks.
+	rollsBack bool
 
 	lastDamaged topology.Site
 	// abandoned, once an operator has recovered, is the only site whose disks may go bad.
@@ -55,7 +57,13 @@ func newStorm(c *cluster) *storm {
 				s.kinds = append(s.kinds, f)
 			}
 		}
+		for _, f := range rollBacks {
+			if c.oneIn(3) {
+				s.kinds, s.rollsBack = append(s.kinds, f), c.plot == storms
+			}
+		}
 	}
+	s.rollsBack = s.rollsBack || c.plot == disaster
 	for range 3 {
 		s.aims = append(s.aims, pick(c.dice, moments...))
 	}
@@ -77,7 +85,7 @@ func (s *storm) rage(d time.Duration) {
 
 func (s *storm) calm() {
 	s.logf("the faults end")
-	s.over, s.onMoment, s.network.weather = true, nil, weather{}
+	s.over, s.calmAt, s.onMoment, s.network.weather = true, s.now, nil, weather{}
 	for _, undo := range s.undo {
 		undo()
 	}
@@ -90,8 +98,8 @@ func (s *storm) keepStriking() {
 	})
 }
 
-func (s *storm) aim(n *node, m moment) {
-	odds := 2
+func (s *storm) aim(r *replica, m moment) {
+	n, odds := r.machine, 2
 	if m == answered {
 		odds = 30
 	}
@@ -106,14 +114,14 @@ func (s *storm) aim(n *node, m moment) {
 }
 
 // anyVictim favours leaders.
-func (s *storm) anyVictim() *node {
+func (s *storm) anyVictim() *machine {
 	if leaders := pick(s.dice, s.referees...).leaders(); len(leaders) > 0 && s.oneIn(3) {
-		return pick(s.dice, leaders...).node
+		return pick(s.dice, leaders...).machine
 	}
-	return pick(s.dice, s.all()...)
+	return pick(s.dice, s.installed...)
 }
 
-func (s *storm) strike(n *node) { pick(s.dice, s.kinds...)(s, n) }
+func (s *storm) strike(n *machine) { pick(s.dice, s.kinds...)(s, n) }
 
 // soon does something later, unless the storm is over by then.
 func (s *storm) soon(d time.Duration, do func()) {
@@ -143,19 +151,19 @@ func (s *storm) awhile() time.Duration {
 }
 
 // around returns a node, or its whole site.
-func (s *storm) around(n *node) []*node {
+func (s *storm) around(n *machine) []*machine {
 	if s.oneIn(3) {
 		return s.site(n.id.Site())
 	}
-	return []*node{n}
+	return []*machine{n}
 }
 
-func (c *cluster) allBut(nodes []*node) []*node {
-	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return slices.Contains(nodes, n) })
+func (c *cluster) allBut(nodes []*machine) []*machine {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *machine) bool { return slices.Contains(nodes, n) })
 }
 
 // mayDamage keeps to the fault model: bad disks in one site at a time.
 func (s *storm) mayDamage(site topology.Site) bool {
 	return (s.abandoned == 0 || s.abandoned == site) &&
-		len(s.where(func(n *node) bool { return n.damaged && n.id.Site() != site })) == 0
+		len(s.where(func(n *machine) bool { return n.id.Site() != site && n.hasBadDisk() })) == 0
 }

@@ -12,10 +12,14 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
+	"github.com/kestrel-odds/homeward/internal/storage/store"
 )
 
-// storyMarket is the one market of a story. Its home is north-1.
+// storyMarket is the one market of a story. Its shard's home is north-1, and also keeps
+// the registry. Commands that speak of a shard mean that one.
 const storyMarket = "north.derby"
 
 // story is a cluster that does only what a script says. NODES, below, are names
@@ -30,38 +34,49 @@ type story struct {
 	sent    map[string]bool // Kinds of message and their senders, since the script last asked.
 	rules   []rule          // Messages to drop or hold.
 	held    []*packet
-	backups map[*node]backup
+	backups map[*machine]*memfs.FS
 	serial  int
 }
 
 type rule struct {
 	kind     string
-	from, to []*node
+	from, to []*machine
 	hold     bool
 }
 
 // onNodes are the commands of the form VERB NODES.
-var onNodes = map[string]func(*story, *node){
-	"crash":   func(_ *story, n *node) { n.crash(0) }, // Loses every unsynced write.
-	"start":   func(_ *story, n *node) { n.start() },
-	"pause":   func(_ *story, n *node) { n.pause() },
-	"stall":   func(_ *story, n *node) { n.stallDisk(true) },
-	"freeze":  func(_ *story, n *node) { n.setClock(0, 0) },
-	"heal":    func(_ *story, n *node) { n.heal() }, // Undoes all of the above, and mends its links.
-	"wipe":    func(_ *story, n *node) { n.crash(0); n.wipe() },
-	"backup":  func(s *story, n *node) { s.backups[n] = n.disk.backups[len(n.disk.backups)-1] },
-	"restore": func(s *story, n *node) { n.crash(0); n.restore(s.backups[n]) },
-	"swap":    func(s *story, n *node) { s.c.swap(n) },
-	"fill":    func(_ *story, n *node) { n.setFull(true) },
-	"exhaust": func(_ *story, n *node) { n.setFull(true); n.setExhausted(true) },
-	"enlarge": func(_ *story, n *node) { n.setFull(false); n.setExhausted(false) },
-	"logged":  func(s *story, n *node) { s.say("%v has %d entries", n.id, n.replicas[0].core.Status().Last) },
-	"waiting": func(s *story, n *node) { s.say("%v: %s", n.id, n.replicas[0].core.Status().Waiting) },
-	"abandon": func(_ *story, n *node) { n.givenUp = true }, // Its records may be lost.
-	"mend":    func(s *story, n *node) { s.c.network.mend([]*node{n}, s.c.nodes) },
-	"applied": func(s *story, n *node) { s.say("%v has applied %d", n.id, n.replicas[0].core.Status().Applied) },
-	"role":    func(s *story, n *node) { s.say("%v: %v", n.id, n.replicas[0].role) },
+var onNodes = map[string]func(*story, *machine){
+	// Faults.
+	"crash":   func(_ *story, n *machine) { n.crash(powerLost) }, // Loses every write that is not synced.
+	"start":   func(_ *story, n *machine) { n.start() },
+	"pause":   func(_ *story, n *machine) { n.pause() },
+	"stall":   func(_ *story, n *machine) { n.stallDisk(true) },
+	"freeze":  func(_ *story, n *machine) { n.setClock(0, 0) },
+	"heal":    func(_ *story, n *machine) { n.heal() }, // Undoes all of the above, and mends its links.
+	"mend":    func(s *story, n *machine) { s.c.network.mend([]*machine{n}, s.c.nodes) },
+	"wipe":    func(_ *story, n *machine) { n.crash(powerLost); n.wipe() },
+	"backup":  func(s *story, n *machine) { s.backups[n] = n.disk.fs.Clone() },
+	"restore": func(s *story, n *machine) { n.crash(powerLost); n.replaceDisk(s.backups[n].Clone()) },
+	"fill":    func(_ *story, n *machine) { n.leaveFree(nearlyFull) },
+	"exhaust": func(_ *story, n *machine) { n.leaveFree(onlyForRepair) },
+	"enlarge": func(_ *story, n *machine) { n.leaveFree(roomy) },
+	"abandon": func(_ *story, n *machine) { n.givenUp = true }, // Its records may be lost.
+
+	// An operator's changes. Each waits until it is in the registry, but not for the shards to move.
+	"add":    func(s *story, n *machine) { s.change(s.c.operator.add, n) },
+	"drain":  func(s *story, n *machine) { s.change(s.c.operator.drain, n) },
+	"remove": func(s *story, n *machine) { s.change(s.c.operator.remove, n) },
+	"swap":   func(s *story, n *machine) { s.change(s.c.operator.replace, n) }, // Adds the site's next node, and drains this one.
+
+	// Questions.
+	"logged":  func(s *story, n *machine) { s.say("%v has %d entries", n.id, statusOf(n).Last) },
+	"applied": func(s *story, n *machine) { s.say("%v has applied %d", n.id, statusOf(n).Applied) },
+	"waiting": func(s *story, n *machine) { s.say("%v: %s", n.id, statusOf(n).Waiting) },
+	"role":    func(s *story, n *machine) { s.say("%v: %v", n.id, n.replicas[0].role) },
+	"disk":    func(s *story, n *machine) { s.sayDisk(n) },
 }
+
+func statusOf(n *machine) shard.Status { return n.replicas[0].core().Status() }
 
 func (s *story) do(verb string, args []string) {
 	if do, ok := onNodes[verb]; ok {
@@ -71,7 +86,7 @@ func (s *story) do(verb string, args []string) {
 		return
 	}
 	switch c := s.c; verb {
-	case "cluster": // 2+2+1 [never]
+	case "cluster": // 2+2+1 [never] [extra], where extra founds each region with a node that keeps nothing
 		s.begin(args)
 	case "run": // DURATION
 		d, err := time.ParseDuration(args[0])
@@ -89,12 +104,12 @@ func (s *story) do(verb string, args []string) {
 	case "cut": // NODES from NODES
 		c.network.cut(s.nodes(args[0]), s.nodes(args[2]), false)
 		c.network.cut(s.nodes(args[2]), s.nodes(args[0]), false)
-	case "drop", "hold": // KIND from NODES to NODES, where KIND may be "everything"
+	case "drop", "hold": // KIND from NODES to NODES, where KIND is a type of shard.Body, "Call", "Answer" or "everything"
 		s.rules = append(s.rules, rule{args[0], s.nodes(args[2]), s.nodes(args[4]), verb == "hold"})
 	case "deliver": // Ends every drop and hold.
 		s.deliver()
 	case "recover": // without NODES [accepting loss]
-		c.recoverWithout(s.nodes(args[1]), len(args) > 2)
+		c.operator.recoverWithout(s.nodes(args[1]), len(args) > 2)
 	case "bet", "resolve", "get", "read": // ID at NODE [&], where & does not wait for the answer
 		s.ask(verb, args[0], s.nodes(args[2])[0], len(args) == 3)
 	case "bets": // COUNT at NODE
@@ -114,9 +129,23 @@ func (s *story) do(verb string, args []string) {
 	}
 }
 
-// setExhausted lasts until the node's next boot.
-func (n *node) setExhausted(exhausted bool) {
-	n.input(func(shard.Time) { n.replicas[0].core.SetExhausted(exhausted) })
+func (s *story) change(do func(*machine, func(made bool)), n *machine) {
+	done := false
+	do(n, func(made bool) {
+		if done = true; !made {
+			s.say("%v: refused", n.id)
+		}
+	})
+	s.wait(func() bool { return done })
+}
+
+func (s *story) sayDisk(n *machine) {
+	if !n.up() {
+		s.say("%v is down", n.id)
+		return
+	}
+	disk := n.process.host.Status().Disk
+	s.say("%v: found %s; verified: %v; lost data: %v", n.id, disk.Found, disk.Verified, statusOf(n).Amnesiac)
 }
 
 func (s *story) must(err error) {
@@ -128,24 +157,31 @@ func (s *story) must(err error) {
 // begin makes a cluster with the server's settings, and creates the market.
 func (s *story) begin(args []string) {
 	sh := shape{
-		shards: 1, lease: 600 * ms, standInAfter: 120 * ms, settle: greySettle, catchUp: 50e3,
-		regionRTT: 35 * ms, witnessRTT: 50 * ms, sync: ms,
+		shardsPerRegion: 1, lease: 600 * ms, standInAfter: 120 * ms, settle: greySettle, catchUp: 50e3,
+		regionRTT: 35 * ms, witnessRTT: 50 * ms, sync: ms, bandwidth: 100e6, witnessBudget: 1 << 30,
+		logTuning: store.Tuning{SegmentBytes: 64 << 10, PreallocateBytes: 1 << 10},
 	}
 	_, err := fmt.Sscanf(args[0], "%d+%d+%d", &sh.copies, &sh.copies, &sh.seats)
 	s.must(err)
 	if slices.Contains(args, "never") {
 		sh.standInAfter = 0
 	}
+	if slices.Contains(args, "extra") {
+		sh.extra = 1
+	}
 	var trace io.Writer
 	if *traced {
 		trace = os.Stdout
 	}
 	s.c = newCluster(sh, newDice(1), trace)
-	s.moments, s.sent, s.backups = map[string]bool{}, map[string]bool{}, map[*node]backup{}
+	s.moments, s.sent, s.backups = map[string]bool{}, map[string]bool{}, map[*machine]*memfs.FS{}
 	s.c.network.intercept = s.intercept
-	s.c.onMoment = func(n *node, m moment) {
-		if s.moments[n.id.String()+" "+string(m)] = true; m == moment(shard.EventElected) {
-			s.elected = append(s.elected, n.id.String())
+	s.c.onMoment = func(r *replica, m moment) {
+		if r.referee != s.c.referees[0] {
+			return
+		}
+		if s.moments[r.id.String()+" "+string(m)] = true; m == moment(shard.EventElected) {
+			s.elected = append(s.elected, r.id.String())
 		}
 	}
 	create := ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: storyMarket}, Rules: ledger.Rules{Selections: 2}}
@@ -155,10 +191,14 @@ func (s *story) begin(args []string) {
 	clear(s.sent)
 }
 
-func (s *story) nodes(names string) []*node {
-	var nodes []*node
+// nodes takes a site, or "all", to mean the machines that have been started.
+func (s *story) nodes(names string) []*machine {
+	var nodes []*machine
 	for name := range strings.SplitSeq(names, ",") {
-		named := s.c.where(func(n *node) bool { return name == "all" || name == n.id.String() || name == n.id.Site().String() })
+		named := s.c.where(func(n *machine) bool { return name == "all" || name == n.id.Site().String() })
+		if id, err := topology.ParseNode(name); err == nil {
+			named = append(named, s.c.node(id))
+		}
 		if nodes = append(nodes, named...); len(named) == 0 {
 			s.Fatalf("no node is called %q", name)
 		}
@@ -175,21 +215,51 @@ func (s *story) wait(done func() bool) {
 	}
 }
 
-func (s *story) intercept(p *packet) bool {
-	kind := kindOf(p.body)
-	s.sent[kind+p.from.id.String()] = true
-	if m, ok := p.body.(*shard.Append); ok && m.Bulk {
-		s.sent["bulk"+p.from.id.String()] = true
-	}
-	for _, r := range s.rules {
-		if (r.kind == kind || r.kind == "everything") && slices.Contains(r.from, p.from) && slices.Contains(r.to, p.to) {
-			if r.hold {
-				s.held = append(s.held, p)
-			}
-			return true
+// intercept applies the rules to each item of a frame.
+func (s *story) intercept(p *packet) *packet {
+	passed := *p
+	passed.payload = nil
+	for _, payload := range node.SplitFrame(p.payload) {
+		item := *p
+		item.payload = payload
+		if kind := s.kindOf(&item); s.passes(kind, &item) {
+			passed.payload = append(passed.payload, payload...)
 		}
 	}
-	return false
+	if passed.payload == nil {
+		return nil
+	}
+	return &passed
+}
+
+// kindOf names an item, and notes that it was sent. The other shard's messages have no name.
+func (s *story) kindOf(item *packet) (kind string) {
+	f, err := node.DecodeFrame(item.sender, item.to.id, item.payload)
+	s.must(err)
+	switch {
+	case len(f.Calls) > 0:
+		kind = "Call"
+	case len(f.Answers) > 0:
+		kind = "Answer"
+	case len(f.Messages) > 0 && f.Messages[0].Shard == s.c.shards[0]:
+		if kind = kindOf(f.Messages[0].Body); item.channel == node.Bulk {
+			s.sent["bulk"+item.from.id.String()] = true
+		}
+	}
+	s.sent[kind+item.from.id.String()] = true
+	return kind
+}
+
+func (s *story) passes(kind string, item *packet) bool {
+	for _, r := range s.rules {
+		if (r.kind == kind || r.kind == "everything") && slices.Contains(r.from, item.from) && slices.Contains(r.to, item.to) {
+			if r.hold {
+				s.held = append(s.held, item)
+			}
+			return false
+		}
+	}
+	return true
 }
 
 func (s *story) deliver() {
@@ -215,7 +285,7 @@ func storyRequest(verb, id string) ledger.Request {
 	return req
 }
 
-func (s *story) ask(verb, id string, n *node, wait bool) {
+func (s *story) ask(verb, id string, n *machine, wait bool) {
 	done := !wait
 	s.c.client.call(n, storyRequest(verb, id), func(a *shard.Answer) {
 		done = true
@@ -225,7 +295,7 @@ func (s *story) ask(verb, id string, n *node, wait bool) {
 }
 
 // bets places many, each in an entry of its own.
-func (s *story) bets(count string, at *node) {
+func (s *story) bets(count string, at *machine) {
 	n, err := strconv.Atoi(count)
 	s.must(err)
 	answers, accepted := 0, 0
@@ -236,7 +306,7 @@ func (s *story) bets(count string, at *node) {
 				accepted++
 			}
 		})
-		s.c.runFor(2 * tickEvery)
+		s.c.runFor(20 * ms)
 	}
 	s.wait(func() bool { return answers == n })
 	s.say("%d of %d bets accepted", accepted, n)
@@ -249,7 +319,7 @@ func (s *story) sayLeaders() {
 	}
 	for _, r := range leaders {
 		var followers []topology.NodeID
-		for _, f := range r.core.Status().Followers {
+		for _, f := range r.core().Status().Followers {
 			followers = append(followers, f.Node)
 		}
 		slices.Sort(followers)
@@ -259,7 +329,7 @@ func (s *story) sayLeaders() {
 
 func (s *story) rest() {
 	s.deliver()
-	for _, n := range s.c.all() {
+	for _, n := range s.c.installed {
 		n.heal()
 	}
 	s.c.requireRest()

@@ -1,12 +1,49 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
+	"log/slog"
 	"strings"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
+
+// logger puts a node's own log into the trace.
+func (n *machine) logger() *slog.Logger {
+	if n.trace == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	withoutTime := func(_ []string, a slog.Attr) slog.Attr {
+		if a.Key == slog.TimeKey {
+			return slog.Attr{}
+		}
+		return a
+	}
+	return slog.New(slog.NewTextHandler(logWriter{n}, &slog.HandlerOptions{ReplaceAttr: withoutTime}))
+}
+
+type logWriter struct{ *machine }
+
+func (w logWriter) Write(line []byte) (int, error) {
+	w.logf("%v logs %s", w.id, bytes.TrimSpace(line))
+	return len(line), nil
+}
+
+// traceFrame leaves out heartbeats, which would be most of the trace.
+func (p *process) traceFrame(f *node.Frame) {
+	for _, m := range f.Messages {
+		p.logf("%v <- %v epoch %d %s", p.replica(m.Shard), m.From, m.Epoch, describe(m.Body))
+	}
+	for _, c := range f.Calls {
+		p.logf("%v <- %v call %x: %v", p.id, f.From.Node, c.Tag, &call{Request: c.Request})
+	}
+	for _, a := range f.Answers {
+		p.logf("%v <- %v answer %x: %s %s", p.id, f.From.Node, a.Tag, outcome(&a.Answer), a.Answer.Detail)
+	}
+}
 
 // describe puts a message on one line of a trace.
 func describe(body shard.Body) string {

@@ -19,6 +19,7 @@ type workload struct {
 	burst   int           // Bets that arrive together.
 	padding string        // Makes records large.
 	left    int           // Requests still to make.
+	tokens  bool          // An operator is at work on them.
 
 	markets []string
 	sent    []ledger.Request // The bets so far.
@@ -26,21 +27,30 @@ type workload struct {
 }
 
 func newWorkload(c *cluster) *workload {
-	w := &workload{cluster: c, gap: c.between(20*ms, 200*ms), burst: 1, left: 300}
+	w := &workload{cluster: c, gap: c.between(20*ms, 200*ms), burst: 1, left: 300, tokens: c.oneIn(4)}
 	switch c.IntN(32) {
 	case 0: // Enough bytes that catching up takes many messages.
 		w.gap, w.burst, w.padding, w.left = 20*ms, 12, strings.Repeat("x", 56), 250
 	case 1, 2, 3: // Enough entries that old ones leave memory.
 		w.gap, w.left = 5*ms, 1200
 	}
-	for _, ref := range c.referees {
+	for _, ref := range c.referees[:pick(c.dice, 1, 1, len(c.referees))] {
 		for _, rules := range []ledger.Rules{{Selections: 3}, {Selections: 2, MinStake: 5, MaxLiability: 2000}} {
-			market := ref.shard.Home().String() + ".m" + strconv.Itoa(len(w.markets))
+			market := ref.marketNamed("m" + strconv.Itoa(len(w.markets)))
 			w.markets = append(w.markets, market)
 			w.write(ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: market}, Rules: rules})
 		}
 	}
 	return w
+}
+
+// marketNamed returns the id of a market of the referee's shard.
+func (ref *referee) marketNamed(name string) string {
+	market := ref.shard.Home().String() + "." + name
+	for ref.refereeOf(market) != ref {
+		market += "x"
+	}
+	return market
 }
 
 // run makes requests until none are left.
@@ -51,8 +61,20 @@ func (w *workload) run() {
 	if w.client.undecided < maxUndecided {
 		w.left--
 		w.request()
+		w.administer()
 	}
 	w.after(w.upTo(2*w.gap), w.run)
+}
+
+// administer now and then revokes a token, or asks a node to confirm that it knows of that.
+func (w *workload) administer() {
+	switch {
+	case !w.tokens:
+	case w.oneIn(30) && w.operator.changing < 3:
+		w.operator.leakToken()
+	case w.oneIn(5):
+		w.operator.confirm(w.client.entrance(), func(error) {})
+	}
 }
 
 func (w *workload) request() {
@@ -81,13 +103,8 @@ func (w *workload) request() {
 		}
 		w.write(change)
 	default:
-		w.read(w.entrance(), w.earlierBet().Key, w.oneIn(2))
+		w.read(w.client.entrance(), w.earlierBet().Key, w.oneIn(2))
 	}
-}
-
-// entrance may be any regional node, even one that has left the layout.
-func (w *workload) entrance() *node {
-	return pick(w.dice, w.where(func(n *node) bool { return n.id.Site().IsRegion() })...)
 }
 
 func (w *workload) newID() string {
@@ -120,13 +137,17 @@ func (w *workload) write(req ledger.Request) {
 		ref := w.refereeOf(req.Market)
 		if leaders := ref.leaders(); w.left > 0 && (len(leaders) > 1 || w.oneIn(8*w.burst)) {
 			for _, r := range leaders {
-				w.read(r.node, req.Key, false)
+				if w.oneIn(4) {
+					w.client.askHorizon(r.machine, ref, nil)
+				} else {
+					w.read(r.machine, req.Key, false)
+				}
 			}
 		}
 	})
 }
 
-func (w *workload) read(n *node, key ledger.Key, local bool) {
+func (w *workload) read(n *machine, key ledger.Key, local bool) {
 	req := ledger.Request{Op: ledger.Get, Key: key, Local: local}
 	if key.Account == "" || w.oneIn(2) {
 		newest := w.refereeOf(key.Market).market(key.Market).newest

@@ -19,6 +19,9 @@ type Contents struct {
 	// Damage is not nil if the log's end or one of its entries cannot be read. Bad
 	// bytes that nothing needs, such as those of a replaced entry, may go unreported.
 	Damage error
+	// Saw, unless nil, is told of each entry that Refresh reads, even one that a later
+	// record of the same append replaces or forgets.
+	Saw func(topology.ShardID, shard.Entry)
 
 	dir     directory
 	log     *replayed
@@ -114,6 +117,14 @@ func (c *Contents) readEntries(id topology.ShardID) {
 // Mark returns the number of appends that the log holds.
 func (c *Contents) Mark() topology.Mark { return c.log.mark }
 
+// Newest returns the path of the newest segment that has a head, or nothing.
+func (c *Contents) Newest() string {
+	if c.log.segment == nil {
+		return ""
+	}
+	return c.dir.path(c.log.segment.number)
+}
+
 // Shards lists, in order, the shards that have been written.
 func (c *Contents) Shards() []topology.ShardID { return c.log.replicas.ids() }
 
@@ -200,6 +211,8 @@ func (c *Contents) apply(rec record, r *replica) {
 	if held <= len(entries) {
 		entries = slices.Clip(entries[:held-1]) // Earlier images keep the entries that are replaced.
 	}
-	point := shard.Point{Index: r.Last, Epoch: r.epochAt(r.Last)}
-	c.entries[rec.shard] = append(entries, shard.Entry{Point: point, Data: bytes.Clone(rec.data)})
+	e := shard.Entry{Point: shard.Point{Index: r.Last, Epoch: r.epochAt(r.Last)}, Data: bytes.Clone(rec.data)}
+	if c.entries[rec.shard] = append(entries, e); c.Saw != nil {
+		c.Saw(rec.shard, e)
+	}
 }

@@ -1,0 +1,189 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/node"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+)
+
+// operatorTimeout is how long an operator waits for one node before asking another.
+// The first may still make the change later.
+const operatorTimeout = 2 * time.Second
+
+// operator changes the cluster, by the same commands as a real one. Several of its
+// changes may be under way at once.
+type operator struct {
+	*cluster
+	joining  []topology.NodeID // Started, and not yet added.
+	changing int               // Changes that it has yet to hear the outcome of.
+	tokens   int               // How many it has created.
+}
+
+// listed returns the nodes in the operator's copy of the configuration file.
+func (o *operator) listed() []topology.NodeID {
+	return append(o.registry.NodesIn(registry.Active, registry.Draining), o.joining...)
+}
+
+func (c *cluster) members() []*machine { return c.where((*machine).member) }
+
+func (n *machine) member() bool { return n.registry.Node(n.id).State != registry.Removed }
+func (n *machine) active() bool { return n.registry.Node(n.id).State == registry.Active }
+
+// ask has one node make a change.
+func (o *operator) ask(n *machine, change registry.Change, then func(error)) {
+	o.logf("an operator asks %v for: %s %s", n.id, change.Kind, change.Subject())
+	losses := o.losses
+	o.client.command(n, string(change.Kind), func(core *node.Node, done func(error)) { core.Amend(change, done) }, func(err error) {
+		if err == nil && losses == o.losses {
+			o.sawAmended(n, change)
+		}
+		o.after(0, func() { then(err) })
+	})
+}
+
+// amend asks one member after another for a change, until one makes it or refuses.
+func (o *operator) amend(change registry.Change, then func(made bool)) {
+	o.changing++
+	over, attempts := false, 0
+	var try func()
+	try = func() {
+		attempts++
+		attempt := attempts
+		again := func() {
+			if !over && attempt == attempts {
+				try()
+			}
+		}
+		o.after(operatorTimeout, again)
+		o.ask(pick(o.dice, o.members()...), change, func(err error) {
+			if err != nil && !errors.Is(err, registry.ErrRefused) {
+				o.after(100*ms, again)
+			} else if !over {
+				over = true
+				o.changing--
+				then(err == nil)
+			}
+		})
+	}
+	try()
+}
+
+// add starts a machine, and makes it a member. One that was drained or removed comes
+// back with whatever its disk holds.
+func (o *operator) add(n *machine, then func(made bool)) {
+	o.joining = append(o.joining, n.id)
+	if n.replicas == nil {
+		o.install(n)
+	}
+	address := addressOf(n.id)
+	o.amend(registry.Change{Kind: registry.NodeAdded, Node: registry.Node{ID: n.id, URL: address.URL, PeerAddress: address.Peer}}, func(made bool) {
+		i := slices.Index(o.joining, n.id)
+		o.joining = slices.Delete(o.joining, i, i+1)
+		then(made)
+	})
+}
+
+func (o *operator) drain(n *machine, then func(made bool)) {
+	o.amend(registry.Change{Kind: registry.NodeDrained, Node: registry.Node{ID: n.id}}, then)
+}
+
+// remove is refused until every shard has left the node.
+func (o *operator) remove(n *machine, then func(made bool)) {
+	o.amend(registry.Change{Kind: registry.NodeRemoved, Node: registry.Node{ID: n.id}}, then)
+}
+
+// standby returns a machine of a site that is not in service, or nil.
+func (o *operator) standby(site topology.Site) *machine {
+	for _, n := range o.nodes {
+		if n.id.Site() == site && !n.active() {
+			return n
+		}
+	}
+	return nil
+}
+
+// replace adds another machine to a node's site, if there is one left, and drains the node.
+func (o *operator) replace(old *machine, then func(made bool)) {
+	if standby := o.standby(old.id.Site()); standby != nil {
+		o.add(standby, func(bool) { o.drain(old, then) })
+	} else {
+		o.drain(old, then)
+	}
+}
+
+// empty has a region own nothing, or with false own its shards again.
+func (o *operator) empty(region topology.Site, emptied bool, then func(made bool)) {
+	change := registry.Change{Kind: registry.RegionReturned, Region: region}
+	if emptied {
+		change.Kind = registry.RegionEmptied
+	}
+	o.amend(change, then)
+}
+
+// leakToken creates a token, and revokes it. It asks for each token only once: a second
+// attempt that was slow could create it again after it had been revoked.
+func (o *operator) leakToken() {
+	o.tokens++
+	token := registry.Token{Name: "t" + strconv.Itoa(o.tokens), Role: "bettor"}
+	o.ask(pick(o.dice, o.members()...), registry.Change{Kind: registry.TokenCreated, Token: token}, func(err error) {
+		if err == nil {
+			o.amend(registry.Change{Kind: registry.TokenRevoked, Token: token}, func(bool) {})
+		}
+	})
+}
+
+// confirm does what the gateway does before it trusts the registry with something that matters.
+func (o *operator) confirm(n *machine, then func(error)) {
+	known := o.registryKnowledge
+	o.client.command(n, "confirm the registry", (*node.Node).ConfirmRegistry, func(err error) {
+		if err == nil {
+			o.sawConfirmed(n, known)
+		}
+		then(err)
+	})
+}
+
+// recoverWithout tells the remaining nodes to go on without some others. A node that is
+// named for its lost data is told too.
+func (o *operator) recoverWithout(lost []*machine, acceptLoss bool) {
+	permission := lease.Permission{Without: ids(slices.DeleteFunc(slices.Clone(lost), func(n *machine) bool { return !n.member() })), AcceptLoss: acceptLoss}
+	o.logf("an operator recovers without %v, accepting loss: %v", permission.Without, acceptLoss)
+	for _, n := range o.members() {
+		if !slices.Contains(lost, n) || slices.ContainsFunc(n.replicas, (*replica).lostData) {
+			o.client.command(n, "recover", func(core *node.Node, done func(error)) { done(core.Recover(permission)) }, func(error) {})
+		}
+	}
+}
+
+// lostData reports whether the replica is up, and knows that it has.
+func (r *replica) lostData() bool { return r.up() && r.core().Status().Amnesiac }
+
+// attend is an operator who has started every node, and does as the status then asks.
+// That may be asked only where a voter has lost its data, and must never lose a record.
+func (o *operator) attend() {
+	for _, ref := range o.referees {
+		if o.now-ref.ledAt < time.Second { // It may only be between owners.
+			continue
+		}
+		for _, r := range ref.replicas {
+			if !r.up() || !r.member() {
+				continue
+			}
+			if st := r.core().Status(); strings.Contains(st.Waiting, "homeward recover") {
+				lost := o.where(func(n *machine) bool { return st.Members.IsVoter(n.id) && n.replica(ref.shard).lostData() })
+				if !slices.ContainsFunc(lost, func(n *machine) bool { return n.diskLied || !n.replica(ref.shard).steady }) {
+					o.fail("progress once faults end", "%v asks for an operator, and no voter's disk has been bad: %s", r, st.Waiting)
+				}
+				o.reach(OperatorNeeded)
+				o.recoverWithout(lost, false)
+			}
+		}
+	}
+}

@@ -1,0 +1,219 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/node"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/server/host"
+)
+
+// longestTimer bounds a timer in true time, so that one set on a frozen clock fires after it is mended.
+const longestTimer = 20 * ms
+
+// process is one boot of a node. It is to a host.Host what package driver is in a
+// server: the loop that takes its turns, and its goroutines, cores and sockets.
+type process struct {
+	*machine
+	host  *host.Host
+	boot  topology.Boot
+	peers map[topology.NodeID]string
+
+	paused, inTurn bool
+	leaving, left  bool // It has been asked to stop, and has handed over its shards.
+	wasFull        bool // Its disk has been short of room.
+
+	// The loop. The instants are by the node's clock, and the rest is in true time.
+	woken            bool // A turn is on the agenda.
+	restUntil        time.Duration
+	due              lease.Instant
+	timerAt          time.Duration // Zero unless a timer is set for due.
+	turnFunc, onRing func()        // Method values, made once.
+
+	elapsed time.Duration // In the present turn.
+	order   []int         // Scratch space for Each.
+	tasks   []*task       // Those that wait for the disk, oldest first.
+
+	arrived []*node.Frame // For the next turn, or the present one.
+	turnAt  lease.Instant
+	ranFor  time.Duration        // By its own clock, less any pauses and jumps.
+	calls   []*call              // Those that may be unanswered.
+	relayed map[relayID]*referee // The calls that other nodes have sent it.
+}
+
+type relayID struct {
+	from topology.NodeID
+	id   uint64
+}
+
+func newProcess(n *machine) *process {
+	p := &process{machine: n, boot: topology.Boot(n.Uint64() | 1), wasFull: n.disk.free < roomy, relayed: map[relayID]*referee{}}
+	p.turnFunc, p.onRing = p.turn, p.ring
+	return p
+}
+
+func (p *process) options() host.Options {
+	return host.Options{
+		Node: p.config(p.boot), Network: p, Workers: p, Wake: p.wake, Observe: p.sawTurn, Log: p.logger(),
+		Clock: func() shard.Time { return p.clock.read(p.now) },
+		Storage: host.StorageOptions{
+			Dir: dataDir, Charter: clusterName, WitnessBudget: p.witnessBudget,
+			FS: sizedFS{p.disk.fs}, Runner: p, Random: p.Uint64, LogTuning: p.logTuning, IndexTuning: p.indexTuning,
+		},
+	}
+}
+
+func (p *process) alive() bool { return p.machine.process == p }
+
+// wake puts a turn on the agenda.
+func (p *process) wake() {
+	if !p.woken {
+		p.woken = true
+		p.after(max(0, p.restUntil-p.now)+p.upTo(p.wakeLag), p.turnFunc)
+	}
+}
+
+func (p *process) turn() {
+	if p.woken = false; !p.alive() || p.paused {
+		return
+	}
+	p.beforeTurn()
+	p.inTurn, p.elapsed = true, 0
+	next, err := p.host.Turn()
+	p.inTurn, p.arrived = false, p.arrived[:0]
+	if err != nil {
+		p.shutDown()
+		return
+	}
+	p.restUntil = p.now + p.until(next.NotBefore)
+	if p.timerAt == 0 || next.Due != p.due {
+		wait := p.until(next.Due)
+		p.due, p.timerAt = next.Due, p.now+wait
+		p.after(wait, p.onRing)
+	}
+}
+
+// until returns the true time that the node's clock will take to reach t.
+func (p *process) until(t lease.Instant) time.Duration {
+	left := t.Since(p.clock.read(p.now).Mono)
+	if left <= 0 {
+		return 0
+	}
+	return min(left*100/time.Duration(max(1, p.clock.rate))+time.Microsecond, longestTimer)
+}
+
+// ring does nothing for a timer that a later turn has replaced.
+func (p *process) ring() {
+	if p.now == p.timerAt {
+		p.timerAt = 0
+		p.wake()
+	}
+}
+
+// Each implements node.Workers. It serves the replicas one after another, in a seeded order.
+func (p *process) Each(count, _ int, do func(int)) {
+	p.order = p.order[:0]
+	for i := range count {
+		p.order = append(p.order, i)
+		if i > 0 {
+			j := p.IntN(i + 1)
+			p.order[i], p.order[j] = p.order[j], i
+		}
+	}
+	for _, i := range p.order {
+		do(i)
+	}
+}
+
+// Elapsed implements node.Workers. Time passes a little with each look, or a lot if the cores are short.
+func (p *process) Elapsed() time.Duration {
+	if p.elapsed += time.Microsecond; p.busyFor > 0 {
+		p.elapsed += p.upTo(p.busyFor)
+	}
+	return p.elapsed
+}
+
+// task is work that storage or the host has given to the Runner. It runs in one piece, after
+// all the time that the disk would have taken.
+type task struct {
+	run  func()
+	done bool
+	held bool // It fell due while the disk was stalled.
+}
+
+// Run implements background.Runner.
+func (p *process) Run(delay time.Duration, run func()) {
+	t := &task{run: run}
+	if delay <= 0 {
+		p.tasks = append(p.tasks, t)
+	}
+	p.after(max(delay, 0)+p.latency(), func() { p.runTask(t) })
+}
+
+func (p *process) runTask(t *task) {
+	if !p.alive() || t.done {
+		return
+	}
+	p.tasks = slices.DeleteFunc(p.tasks, func(other *task) bool { return other == t })
+	if t.held = p.disk.stalled; t.held {
+		p.tasks = append(p.tasks, t)
+		return
+	}
+	t.done = true
+	p.guard(t.run)
+	if p.disk.fs.Halted() {
+		p.stopped(nil)
+	} else if p.disk.synced {
+		p.lookAtDisk()
+		if p.keepsCopies {
+			p.keepCopy()
+		}
+	}
+}
+
+func (p *process) resumeTasks() {
+	for _, t := range p.tasks {
+		if t.held {
+			t.held = false
+			p.after(p.latency(), func() { p.runTask(t) })
+		}
+	}
+}
+
+// dieInTasks runs the tasks that are under way for at most so many operations on the
+// disk. The caller must then crash the machine.
+func (p *process) dieInTasks(operations int) {
+	p.disk.haltIn = operations + 1
+	for _, t := range slices.Clone(p.tasks) {
+		if !p.disk.fs.Halted() {
+			p.guard(t.run)
+			p.lookAtDisk()
+		}
+	}
+	p.disk.haltIn = 0
+}
+
+// SetPeers implements host.Network.
+func (p *process) SetPeers(addresses map[topology.NodeID]string) { p.peers = addresses }
+
+// Send implements host.Network.
+func (p *process) Send(to topology.NodeID, ch node.Channel, payload []byte) {
+	from := node.Sender{Node: p.id, Boot: p.boot}
+	from.Incarnation, from.Mark = p.host.Disk.Mark()
+	pk := &packet{sender: from, from: p.machine, to: p.node(to), channel: ch, payload: slices.Clone(payload)}
+	p.digest(payload)
+	p.sawFrameSent(pk)
+	if p.peers[to] != "" {
+		p.network.send(pk)
+	}
+}
+
+// receive takes a frame off the network, unless its sender is not one of this node's peers.
+func (p *process) receive(pk *packet) {
+	if p.peers[pk.from.id] != "" {
+		p.arrived = append(p.arrived, p.host.Receive(pk.sender, pk.payload))
+	}
+}

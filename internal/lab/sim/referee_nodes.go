@@ -1,0 +1,174 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/kestrel-odds/homeward/internal/core/node"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/background"
+	"github.com/kestrel-odds/homeward/internal/storage/store"
+)
+
+// This file is where the referees get their evidence: a node's boots, turns and frames,
+// and its disk. It also has the checks that concern a whole node.
+
+// longestStep is the most that the gap between two turns counts towards a call's time limit.
+const longestStep = 50 * ms
+
+func (n *machine) sawStart() {
+	status := n.process.host.Status()
+	if found := status.Disk.Found; found == "damaged" || found == "partly damaged" {
+		if n.reach(DiskRepaired); !n.disk.harmed && !n.diskLied && slices.Contains(n.founding.Nodes, n.id) {
+			n.fail("a crash damages nothing", "%v finds its disk %s", n.id, found)
+		}
+		n.damaged, n.diskLied = true, true
+	}
+	if n.actedOn != nil && n.actedOn.Newer(status.Registry) {
+		n.fail("a node saves a registry before it acts on it", "%v starts with %+v, after it had followed %+v", n.id, status.Registry, *n.actedOn)
+	}
+	for _, r := range n.replicas {
+		r.referee.sawStart(r)
+	}
+}
+
+// beforeTurn shows the referees the frames that the node is about to take in.
+func (p *process) beforeTurn() {
+	now := p.clock.read(p.now).Mono
+	ranFor := p.ranFor + min(now.Since(p.turnAt), longestStep)
+	if ranFor/longestStep != p.ranFor/longestStep {
+		p.checkDeadlines()
+	}
+	p.ranFor, p.turnAt = ranFor, now
+	for _, f := range p.arrived {
+		from := p.node(f.From.Node)
+		if from.up() && from.boot() != f.From.Boot {
+			p.reach(MessageFromEarlierBoot)
+		}
+		for i := range f.Messages {
+			r := p.replica(f.Messages[i].Shard)
+			r.referee.sawArrival(r, from, &f.Messages[i])
+		}
+		for i := range f.Calls {
+			p.relayed[relayID{from.id, f.Calls[i].Tag}] = p.refereeOf(f.Calls[i].Request.Market)
+		}
+		if p.trace != nil {
+			p.traceFrame(f)
+		}
+	}
+}
+
+func (p *process) checkDeadlines() {
+	for _, c := range p.unanswered() {
+		if p.ranFor > c.deadline {
+			p.fail("every call is answered within seconds", "%v has left %v unanswered", p.id, c)
+		}
+	}
+}
+
+// sawTurn is shown each turn's effects, before the host carries them out.
+func (p *process) sawTurn(e *node.Effects) {
+	for i := range e.Writes {
+		r := p.replica(e.Writes[i].Shard)
+		r.referee.sawWrite(r, &e.Writes[i])
+	}
+	for _, event := range e.Events {
+		r := p.replica(event.Shard)
+		r.referee.sawEvent(r, event)
+	}
+	for _, r := range p.replicas {
+		r.referee.sawStep(r)
+	}
+	if slices.ContainsFunc(e.Jobs, func(j *node.Job) bool { return j.Lane < node.Lane(shard.ReadKinds) }) {
+		p.reach(ReadFromDisk)
+	}
+	if e.Registry != nil {
+		p.sawRegistry(e.Registry.Registry)
+	}
+	if e.Status != nil {
+		p.sawStatus(e.Status)
+	}
+}
+
+func (p *process) sawStatus(st *node.Status) {
+	p.actedOn = &st.Registry
+	if st.Disk.Found == "old" {
+		if p.reach(FoundOld); !p.diskLied {
+			p.fail("a good disk is never taken for old", "%v was told that its disk is old", p.id)
+		}
+	}
+	if st.Disk.DamagedEntries > 0 {
+		p.reach(EntriesFetched)
+	}
+	if st.Disk.DamagedRuns > 0 {
+		p.reach(IndexRebuilt)
+	}
+	p.damaged = p.damaged && slices.ContainsFunc(p.replicas, func(r *replica) bool { return !r.madeGood(st) })
+}
+
+// madeGood reports whether a replica whose disk lost writes has since been vouched for, or
+// has retired from a shard that went on without it, and has that on its disk.
+func (r *replica) madeGood(st *node.Status) bool {
+	ref := r.referee
+	retired := !slices.Contains(ref.rank, r.id) && st.Registry == ref.registry.Stamp && st.Route(ref.shard).Placed && r.lostData()
+	return (r.role != shard.Unvouched || retired) && bytes.Equal(r.synced.state, r.written.state)
+}
+
+// sawFrameSent decodes a frame for itself, whether or not it will arrive.
+func (p *process) sawFrameSent(pk *packet) {
+	f, err := node.DecodeFrame(pk.sender, pk.to.id, pk.payload)
+	if err != nil {
+		p.fail("messages decode", "a frame from %v: %v", p.id, err)
+	}
+	for i := range f.Messages {
+		r := p.replica(f.Messages[i].Shard)
+		r.referee.sawSend(r, &f.Messages[i])
+	}
+	for i := range f.Answers {
+		if ref := p.relayed[relayID{pk.to.id, f.Answers[i].Tag}]; ref != nil {
+			ref.sawServed(p.replica(ref.shard), &f.Answers[i].Answer)
+		} else {
+			p.fail("answers fit their calls", "%v answers a call that %v never sent it", p.id, pk.to.id)
+		}
+	}
+}
+
+// relayedTo returns the node from which the present turn has got an answer, if it has.
+func (p *process) relayedTo(a *shard.Answer) *machine {
+	for _, f := range p.arrived {
+		if slices.ContainsFunc(f.Answers, func(r shard.Reply) bool { return r.Answer == *a }) {
+			return p.node(f.From.Node)
+		}
+	}
+	return nil
+}
+
+// lookAtDisk reads what the machine's disk durably holds.
+//
+// Rot in the newest segment hides all that is appended after it. Until the node has begun
+// another, the referee gives it the benefit of the doubt, and counts the disk as bad.
+func (n *machine) lookAtDisk() {
+	d := &n.disk
+	d.synced = false
+	contents := d.view.Look(d.fs)
+	if d.rottenTail != "" && contents.Newest() > d.rottenTail {
+		d.rottenTail = ""
+	}
+	for _, r := range n.replicas {
+		found := contents.Replica(r.referee.shard)
+		if d.rottenTail != "" {
+			r.sawImage(r.written, nil)
+		} else {
+			r.sawImage(image{found.State, found.Base, found.Entries}, found.Unreadable)
+		}
+	}
+}
+
+// hasBadDisk reports whether the fault model counts the machine against its site.
+func (n *machine) hasBadDisk() bool {
+	if d := &n.disk; d.rotten && d.rottenTail == "" && n.up() && d.view.Look(d.fs).Damage == nil {
+		reopened, err := store.Open(dataDir, clusterName, n.id, store.Options{FS: d.fs.Durable(), Runner: new(background.Manual), Random: n.Uint64})
+		d.rotten = err != nil || reopened.Found() != store.Intact
+	}
+	return n.damaged || n.disk.rotten
+}

@@ -1,0 +1,64 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+)
+
+// registryKnowledge is what operators have been told of the registry.
+type registryKnowledge struct {
+	confirmed registry.Stamp // The newest that any command has shown.
+	revoked   []string       // The names of tokens. None is used twice.
+	losses    int            // Counts the recoveries that may have given changes up.
+}
+
+// sawRegistry follows the newest registry that any node has. Where it says that
+// each shard should be is what the cluster must come to rest at.
+func (c *cluster) sawRegistry(r *registry.Registry) {
+	if c.registry != nil && !r.Newer(c.registry.Stamp) {
+		return
+	}
+	c.registry = r
+	ranks := c.founding.Arrange(c.shards, r.NodesIn(registry.Active), r.Emptied)
+	for slot, ref := range c.referees {
+		ref.rank = ranks[slot]
+		for _, replica := range ref.replicas {
+			replica.steady = replica.steady && slices.Contains(ref.rank, replica.id)
+		}
+	}
+	if len(r.NodesIn(registry.Removed)) > 0 {
+		c.reach(NodeRemoved)
+	}
+}
+
+// sawAmended is called when a node says that it has made a change.
+func (c *cluster) sawAmended(n *machine, change registry.Change) {
+	if change.Kind == registry.TokenRevoked {
+		c.revoked = append(slices.Clip(c.revoked), change.Token.Name)
+		c.sawConfirmed(n, registryKnowledge{revoked: []string{change.Token.Name}, losses: c.losses})
+	} else {
+		c.sawConfirmed(n, registryKnowledge{losses: c.losses})
+	}
+}
+
+// sawConfirmed holds the registry that a node checks tokens against to what was known
+// before it was asked to confirm it.
+func (c *cluster) sawConfirmed(n *machine, known registryKnowledge) {
+	const check = "a confirmed registry is never stale"
+	if known.losses != c.losses {
+		return
+	}
+	view := n.process.host.Registry()
+	if known.confirmed.Newer(view.Stamp) {
+		c.fail(check, "%v confirms the registry at %+v, after an operator saw %+v", n.id, view.Stamp, known.confirmed)
+	}
+	for _, token := range view.Tokens {
+		if slices.Contains(known.revoked, token.Name) {
+			c.fail(check, "%v still accepts token %s, which was revoked", n.id, token.Name)
+		}
+	}
+	if view.Newer(c.confirmed) && c.losses == 0 {
+		c.confirmed = view.Stamp
+	}
+}

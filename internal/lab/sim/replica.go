@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// replica is what the referee knows of one shard on one machine.
+type replica struct {
+	*machine
+	referee *referee
+
+	// synced is what the disk durably holds, read from its bytes.
+	synced    image
+	everHeld  map[shard.Point]bool // The entries themselves, unlike those that a witness skipped.
+	destroyed []image              // What the disk held each time that a fault took it.
+	// written is the log as the node would have it. It dates entries and shows bad
+	// writes, and is no evidence that anything is durable.
+	written image
+
+	steady bool           // Placement has wanted it all along.
+	sworn  topology.Epoch // The newest in which it has bid, voted or acknowledged.
+	conduct
+}
+
+func newReplica(n *machine, ref *referee) *replica {
+	return &replica{machine: n, referee: ref, everHeld: map[shard.Point]bool{}, steady: slices.Contains(ref.founders, n.id)}
+}
+
+func (n *machine) replica(id topology.ShardID) *replica { return n.replicas[n.slot(id)] }
+
+// core is only to be looked at, and only while the machine is up.
+func (r *replica) core() *shard.Shard { return r.process.host.Replica(r.referee.shard) }
+
+func (r *replica) String() string { return fmt.Sprintf("%v[%v]", r.id, r.referee.shard) }
+
+// sawImage takes what the disk now holds. Unreadable entries count as held if rot explains them.
+func (r *replica) sawImage(now image, unreadable []uint64) {
+	if len(unreadable) > 0 && !r.disk.harmed {
+		r.fail("a crash damages nothing", "%v cannot read entries %v", r, unreadable)
+	}
+	for _, e := range slices.Backward(now.entries) {
+		if r.synced.point(e.Index) == e.Point {
+			break
+		} else if slices.Contains(unreadable, e.Index) {
+			r.everHeld[e.Point] = true
+		} else {
+			r.sawOnDisk(e)
+		}
+	}
+	r.synced = now
+}
+
+func (r *replica) sawOnDisk(e shard.Entry) {
+	if first, ok := r.referee.entries[e.Point]; !ok || !bytes.Equal(first.data, e.Data) {
+		r.fail("disks hold only what was written", "%v has other bytes for entry %v", r, e.Point)
+	}
+	r.everHeld[e.Point] = true
+}
+
+// hasSynced reports whether the disk holds an entry, or did when a fault destroyed it.
+func (r *replica) hasSynced(p shard.Point) bool {
+	return r.synced.holds(p) || slices.ContainsFunc(r.destroyed, func(im image) bool { return im.holds(p) })
+}
