@@ -20,12 +20,12 @@ type neighbors struct {
 }
 
 type neighbor struct {
-	id        topology.NodeID
-	boot      topology.Boot
-	latest    diskMark
-	earlier   diskMark   // The latest as of when its boot last seemed to change.
-	heartbeat *heartbeat // Nil while it is silent.
-	beatAt    lease.Instant
+	id             topology.NodeID
+	boot, lastBoot topology.Boot
+	latest         diskMark
+	earlier        diskMark   // The latest as of when its boot last seemed to change.
+	heartbeat      *heartbeat // Nil while it is silent.
+	beatAt         lease.Instant
 }
 
 // get returns the record of a node, making one if need be.
@@ -40,11 +40,14 @@ func (ns *neighbors) get(id topology.NodeID, now lease.Instant) *neighbor {
 // heard notes the boot and the mark that came with a frame.
 func (ns *neighbors) heard(from Sender, now lease.Instant) {
 	nb := ns.get(from.Node, now)
-	if nb.boot != from.Boot {
-		nb.boot, nb.earlier = from.Boot, nb.latest
+	// A frame from the boot before is probably from an old connection, and is no restart.
+	// But boots have no order, so an even older frame can put the present one there.
+	late := from.Boot == nb.lastBoot
+	if nb.boot != from.Boot && !late {
+		nb.boot, nb.lastBoot, nb.earlier = from.Boot, nb.boot, nb.latest
 		ns.lose(nb)
 	}
-	if from.Incarnation != nb.latest.incarnation || from.Mark > nb.latest.mark {
+	if same := from.Incarnation == nb.latest.incarnation; same && from.Mark > nb.latest.mark || !same && !late {
 		nb.latest = diskMark{from.Boot, from.Incarnation, from.Mark}
 	}
 }

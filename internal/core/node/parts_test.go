@@ -29,7 +29,7 @@ func drain(t *testing.T, o *Outbox, channel Channel) (frames []*Frame) {
 func TestARelayedCallIsAnsweredOnceAndOnlyByItsNode(t *testing.T) {
 	r := relay{firstID: 100, outbox: new(Outbox)}
 	for tag, to := range []topology.NodeID{s1, s1, s2} {
-		r.send(to, &shard.Call{Request: someBet, Ticket: shard.Ticket{Tag: uint64(tag)}}, 0)
+		r.send(to, &shard.Call{Request: someBet, Ticket: shard.Ticket{Tag: uint64(tag)}}, 0, 0)
 	}
 	id := drain(t, r.outbox, Live)[0].Calls[1].Tag
 	for _, c := range []struct {

@@ -108,11 +108,12 @@ func TestWithoutItsOwnerARegistryIsCurrentOnlyOnTheLastingWordOfAPeerUnderALease
 }
 
 func TestADiskIsOldOnlyIfAPeerSawThisIncarnationFurtherOn(t *testing.T) {
-	for earlier, want := range map[diskMark]topology.Incarnation{{7, 10}: 0, {8, 11}: 0, {7, 11}: 99} {
+	const thisBoot = 2
+	for earlier, want := range map[diskMark]topology.Incarnation{{1, 7, 10}: 0, {1, 8, 11}: 0, {1, 7, 11}: 99, {thisBoot, 7, 11}: 0} {
 		var out Effects
 		var renewed topology.Incarnation
 		d := newDiskWatch(&fakeDisk{state: DiskState{DiskStatus: DiskStatus{Incarnation: 7}, BootMark: 10}}, new(newJobs(&out, 0)), &out)
-		d.compare(earlier)
+		d.compare(earlier, thisBoot)
 		for range 2 {
 			d.renewIfOld(func(i topology.Incarnation) { renewed += i })
 		}

@@ -3,11 +3,13 @@ package sim
 import (
 	"io"
 	"runtime"
+	"runtime/debug"
 	"testing"
 )
 
 func TestSeeds(t *testing.T) {
-	sum := Search{From: 1, Count: 600, Workers: runtime.GOMAXPROCS(0), MaxFailures: 3}.Run(t.Context())
+	defer debug.SetGCPercent(debug.SetGCPercent(1000))
+	sum := Search{From: 1, Count: 1000, Workers: runtime.GOMAXPROCS(0), MaxFailures: 3}.Run(t.Context())
 	for _, r := range sum.Failures {
 		t.Errorf("%v\nreplay: homeward sim --seed %d --verbose", r.Violation, r.Seed)
 	}

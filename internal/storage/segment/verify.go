@@ -18,6 +18,7 @@ type verifier struct {
 
 	// What is left to check.
 	footer bool
+	zeros  bool         // Those written ahead of the tail.
 	frames *frameReader // Nil if the frames are known to be bad.
 	number uint32       // Of the next frame.
 	salt   uint64       // Of the next frame.
@@ -25,7 +26,7 @@ type verifier struct {
 }
 
 func newVerifier(f readable, s segment, held []heldEntries, nodeHash uint64) *verifier {
-	v := &verifier{file: f, segment: s, footer: s.finalized, number: manifestFrame, salt: manifestSalt(nodeHash, s.number)}
+	v := &verifier{file: f, segment: s, footer: s.finalized, zeros: !s.finalized, number: manifestFrame, salt: manifestSalt(nodeHash, s.number)}
 	if s.badFrames {
 		v.held = held
 	} else {
@@ -35,7 +36,7 @@ func newVerifier(f readable, s segment, held []heldEntries, nodeHash uint64) *ve
 }
 
 func (v *verifier) done() bool {
-	return !v.footer && len(v.held) == 0 && (v.frames == nil || v.frames.offset >= v.segment.end)
+	return !v.footer && !v.zeros && len(v.held) == 0 && (v.frames == nil || v.frames.offset >= v.segment.end)
 }
 
 // next checks the footer, a frame or some entries, and returns roughly how much it read.
@@ -44,6 +45,11 @@ func (v *verifier) next() (bytes int, err error) {
 	case v.footer:
 		v.footer = false
 		return 0, verifyFooter(v.file, &v.segment)
+	case v.zeros:
+		// Appends may be overwriting them, so they need only be readable. Open reads them too.
+		v.zeros = false
+		read, err := io.Copy(io.Discard, io.NewSectionReader(v.file, v.segment.end, maxPreallocateBytes))
+		return int(read), err
 	case len(v.held) > 0:
 		h := &v.held[0]
 		bytes, err = h.verifySome(v.file)

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
@@ -326,5 +327,25 @@ func TestRotInTheIdentityOrTheMarkFileIsHealed(t *testing.T) {
 				p.expectWhole()
 			})
 		}
+	}
+}
+
+// The next Open reads the zeros after the last frame too, and would find the disk damaged.
+// Until then it must not pass for a sound copy.
+func TestABadSectorAheadOfTheTailIsFound(t *testing.T) {
+	p := newPatient(t, 1)
+	p.open()
+	p.Write([]shard.Write{{Shard: topology.Shard(topology.South, 99), State: []byte("a few bytes")}}, func(err error) { must(t, err) })
+	p.clock.Advance(0)
+	tail := p.segments()[len(p.segments())-1]
+	info, err := p.dir.fs.Stat(tail)
+	must(t, err)
+	must(t, p.dir.mem().FailReads(tail, info.Size()-1, 1))
+	if p.clock.Advance(5 * time.Second); !p.Verification().Done {
+		t.Fatalf("not healed: %v", p.Damage())
+	}
+	p.dir.fs = p.dir.mem().Durable()
+	if p.open(); p.Found() != Intact {
+		t.Errorf("it was verified, and then found %v", p.Found())
 	}
 }
