@@ -10,10 +10,12 @@ import (
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
-// MakeDir makes a directory, and any missing parents, durably.
+// MakeDir makes a directory, and any missing parents, durably. One that exists already
+// may have been made a moment ago by somebody who did not sync it.
 func MakeDir(fs files.FS, dir string) error {
 	parent := filepath.Dir(dir)
 	if _, err := fs.Stat(dir); err == nil || parent == dir {
+		syncParents(fs, dir)
 		return nil
 	}
 	if err := MakeDir(fs, parent); err != nil {
@@ -57,12 +59,16 @@ func SyncAll(fs files.FS, path string) error {
 	if err := syncTree(fs, path); err != nil {
 		return err
 	}
+	syncParents(fs, path)
+	return nil
+}
+
+func syncParents(fs files.FS, path string) {
 	for ; filepath.Dir(path) != path; path = filepath.Dir(path) {
 		// Errors are ignored: a parent may be unreadable, or on a file system that cannot
-		// be synced. Such a parent was not just created by a copy.
+		// be synced. Such a parent was not just created.
 		_ = fs.SyncDir(filepath.Dir(path))
 	}
-	return nil
 }
 
 // unlessUnreadable passes over a file that the disk cannot find or open. It has nothing

@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/json"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
+	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 )
 
 func TestTheWrongDirectoryIsRefusedAndLeftAlone(t *testing.T) {
@@ -95,4 +97,14 @@ func FuzzMarkFile(f *testing.F) {
 			}
 		}
 	})
+}
+
+// An operator's mkdir does not sync, and nor does a process that is killed just after its own.
+func TestADirectoryThatSomebodyElseMadeSurvivesAPowerCut(t *testing.T) {
+	fs := memfs.New(rand.New(rand.NewPCG(1, 2)))
+	must(t, fs.MkdirAll("/node/data"))
+	mustOpen(t, Options{FS: fs, Tuning: small}.at("/node/data"))
+	if d := mustOpen(t, Options{FS: fs.Durable(), Tuning: small}.at("/node/data")); d.Found() != Intact {
+		t.Errorf("found %v", d.Found())
+	}
 }
