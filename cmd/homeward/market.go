@@ -149,7 +149,7 @@ func newMarketChange(f *requestFlags, status client.MarketStatus, short string) 
 	cmd.Flags().StringVar(&change.RequestID, "request-id", "", "repeat an earlier change's `id`, to learn its fate (default a new one)")
 	versionDefault := "any"
 	if status == client.Open {
-		versionDefault = "the version when the command starts"
+		versionDefault = "the version that the command first reads"
 	}
 	cmd.Flags().Uint64Var(&change.MarketVersion, "market-version", 0, "change the market only if it is still at this `version` (default "+versionDefault+")")
 	return cmd
