@@ -60,6 +60,30 @@ func TestAPowerCutAndAnEmptyDiskWaitForAnOperator(t *testing.T) {
 	c.audit("north", "south")
 }
 
+// Placement no longer wants south-1, but it votes until its shards have moved. The status
+// must not hide its replicas, or recover would neither count them nor give them up.
+func TestRecoverSeesTheVotersOnADrainingNode(t *testing.T) {
+	c := start(t, rig.Options{Spares: 1})
+	c.acceptEverywhere("north-1")
+	c.operate("node add south-3")
+	c.awaitEveryCopy()
+	c.fault("kill", "south-3") // It holds up the drain.
+	insist(c, func() (*pb.DrainNodeResponse, error) {
+		return attempt[pb.DrainNodeResponse](c, "north-1", "NodeService/DrainNode", &pb.DrainNodeRequest{Name: "south-1"})
+	})
+	c.fault("kill", "north", "south", "witness")
+	c.fault("wipe", "south-1")
+	c.fault("start", "north", "south", "witness")
+
+	await(t, "the status to ask for an operator", func() error {
+		out, _ := harness.Homeward(t, on(c.options.Dir, "status")...) // It fails until some node is up.
+		return mentions(out, "6 of 6 nodes answer", "run homeward recover --without south-1\n")
+	})
+	c.operate("recover --yes --without south-1", "Most of each shard's voters still have their data", "4 of 4 shards take bets")
+	c.acceptEverywhere("north-1")
+	c.audit("north")
+}
+
 // All three replicas that hold a bet are lost. The witness was in touch, so it has the
 // longest log, but it skipped the bet itself and cannot give it to anyone.
 func TestRecoverRefusesToLoseABetUnlessToldTo(t *testing.T) {

@@ -154,10 +154,11 @@ func (n *Node) logProgress() {
 }
 
 // replicaStatuses leaves out a replica that has moved away. It wakes for each election,
-// and would seem to be catching up.
+// and would seem to be catching up. One that is still asked for its vote has not moved yet,
+// although its node may be draining, and `homeward recover` must know what it holds.
 func (n *Node) replicaStatuses() (statuses []*shard.Status) {
 	for slot, r := range n.replicas {
-		if r.status != nil && (r.status.Owner != 0 || n.roster.keeps(n.cfg.Self, slot)) {
+		if r.status != nil && (r.status.Owner != 0 || r.status.Asked || n.roster.keeps(n.cfg.Self, slot)) {
 			statuses = append(statuses, r.status)
 		}
 	}
@@ -190,7 +191,7 @@ func (n *Node) publishStatus() {
 		r := *status
 		slot, _ := n.cfg.slot(r.Shard)
 		r.Redundant = r.Redundant && st.Disk.Verified && n.followersAgree(&r, slot)
-		r.Amnesiac = r.Amnesiac && n.roster.keeps(n.cfg.Self, slot) // A replica that has retired is no loss of the node's.
+		r.Amnesiac = r.Amnesiac && (r.Asked || n.roster.keeps(n.cfg.Self, slot)) // A replica that has retired is no loss of the node's.
 		st.Replicas = append(st.Replicas, r)
 		// Calls avoid a replica that is moving in or out. If that counted, a drain would make
 		// all of a node's neighbours unready at once, while they copied its shards.

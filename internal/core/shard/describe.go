@@ -30,7 +30,7 @@ func (s *Shard) Status() Status {
 	st := Status{
 		Shard: s.cfg.Shard, Owner: s.following.owner, Grant: s.grant, Lease: s.promise.Left(s.now.Mono),
 		Members: s.members, Base: s.log.base.Index, Last: s.log.last, Committed: s.committed, Released: s.released, Applied: s.applied(),
-		Horizon: s.horizon(), Waiting: s.waitingFor(), Amnesiac: s.voter().Amnesiac(),
+		Horizon: s.horizon(), Waiting: s.waitingFor(), Amnesiac: s.voter().Amnesiac(), Asked: s.now.Mono < s.askedUntil,
 	}
 	st.Role, st.Epoch = s.Role()
 	if r := s.leader; r != nil {

@@ -28,6 +28,8 @@ type Status struct {
 	// Amnesiac means that the replica is known to have lost data, and has not been vouched for
 	// since.
 	Amnesiac bool
+	// Asked means that a replica in search of an owner has just counted on this one.
+	Asked bool
 
 	// Only the owner knows the rest.
 	ClockDisputed bool // No majority agrees with its wall clock, so bets with a deadline are left undecided.

@@ -95,11 +95,15 @@ func (s *Survey) risk(shard string) (Risk, bool) {
 	var forgotten uint64
 	for _, r := range s.replicas(shard) {
 		intact[r.node.Name], forgotten = !r.LostData, max(forgotten, r.Base)
-		if r.node.Site != topology.Witness.String() {
-			risk.Kept = max(risk.Kept, r.Last)
-		}
 		if newest.Replica == nil || r.Committed > newest.Committed {
 			newest = r
+		}
+	}
+	for _, r := range s.replicas(shard) {
+		// Only a voter's log can win an election.
+		votes := slices.Contains(newest.Voters, r.node.Name) || slices.Contains(newest.OutgoingVoters, r.node.Name)
+		if votes && r.node.Site != topology.Witness.String() {
+			risk.Kept = max(risk.Kept, r.Last)
 		}
 	}
 	risk.Missing = forgotten - min(forgotten, risk.Kept)

@@ -159,7 +159,8 @@ func TestRecoveryWorksOutWhatItMayLose(t *testing.T) {
 		"the witness knows of more": {holding("south-1", 0, 7, false), holding("witness-1", 9, 9, false),
 			"[north/0: 2 of its 5 voters are lost (north-1, north-2), and the remaining log ends at entry 7; at least the next 2 are certainly gone]"},
 	} {
-		s := summarize([]Node{silent("north-1"), silent("north-2"), c.south1, holding("south-2", 0, 5, false), c.witness})
+		// South-9 is no voter, so its log does not count.
+		s := summarize([]Node{silent("north-1"), silent("north-2"), c.south1, holding("south-2", 0, 5, false), holding("south-9", 0, 6, false), c.witness})
 		plan, err := s.PlanRecovery([]string{"north"})
 		if got := fmt.Sprint(plan.Risks); err != nil || got != c.want {
 			t.Errorf("%s: got %s, %v", name, got, err)
