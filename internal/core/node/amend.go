@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
@@ -48,8 +49,10 @@ func (a *amendment) write(r *registry.Registry, version uint64, err error) {
 			a.done(err)
 		} else if entry, made, _ := registry.EntryOf(&answer.Record); made {
 			a.spread(r.After(entry))
-		} else {
+		} else if a.asker.now < a.how.deadline {
 			a.catchUp(r, a.how, a.write) // Another change got there first.
+		} else {
+			a.done(errors.New("other changes to the registry kept getting there first: try again"))
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
@@ -120,5 +121,19 @@ func TestADiskIsOldOnlyIfAPeerSawThisIncarnationFurtherOn(t *testing.T) {
 		if finishJobs(&out); renewed != want {
 			t.Errorf("%+v gave incarnation %d", earlier, renewed)
 		}
+	}
+}
+
+// Its operator has long since been told that it timed out, and may have done something else instead.
+func TestAChangeThatKeepsLosingItsRaceIsGivenUp(t *testing.T) {
+	g := newTestRegistrar(new(fakeDisk))
+	var outcome error
+	a := &amendment{registrar: g, change: registry.Change{Kind: registry.Noted}, how: reading{deadline: g.asker.now.Add(amendTimeout)}, done: func(err error) { outcome = err }}
+	a.write(g.founding(), 1, nil)
+	for range 2 * amendTimeout / time.Second {
+		g.answer(shard.Answer{Record: ledger.Record{Outcome: ledger.Rejected}, Reading: new(shard.Reading)}, time.Second)
+	}
+	if outcome == nil || len(g.asker.calls) > 0 {
+		t.Errorf("it is still trying after %v", g.asker.now.Since(0))
 	}
 }

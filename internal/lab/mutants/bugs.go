@@ -3,6 +3,14 @@ package main
 // bug replaces one piece of text in one file under internal.
 type bug struct{ name, file, old, new string }
 
+// tests names some tests of a package under internal.
+type tests struct{ pkg, pattern string }
+
+func script(name string) tests { return tests{"lab/sim", "TestScripts/^" + name + "$"} }
+
+// caughtBy lists the bugs that take too many rare steps in a row for seeds to find soon.
+var caughtBy = map[string]tests{}
+
 var bugs = []bug{
 	{
 		"Answer before sync: acknowledge unsynced entries", "core/shard/follower.go",
@@ -138,5 +146,100 @@ var bugs = []bug{
 		"Keep an epoch in which nothing commits", "core/shard/owner.go",
 		"s.now.Mono.Since(r.copiedAt) > s.cfg.stallTimeout()",
 		"false",
+	},
+	{
+		"Release an earlier epoch's entry from the near side", "core/shard/near.go",
+		" || !s.log.holds(Point{index, s.epoch})",
+		"",
+	},
+	{
+		"Release from the near side while the members change", "core/shard/near.go",
+		"s.members.Joint() || s.committed < s.leader.changeAt || ",
+		"",
+	},
+	{
+		"Keep a unanimous bid going after a voter restarts", "core/shard/vouch.go",
+		"\ts.election.onReboot()\n",
+		"",
+	},
+	{
+		"Count a vote for an earlier boot", "core/shard/election.go",
+		" || v.For != e.cfg.Boot",
+		"",
+	},
+	{
+		"Renew the lease on a report from an older epoch", "core/shard/owner.go",
+		"\tcase epoch == s.epoch:\n",
+		"\tdefault:\n",
+	},
+	{
+		"Report a write as synced when it is queued", "server/host/host.go",
+		"\t\th.inbox.add(func(e *node.Events) { e.Synced++ })\n\t\tsynced()\n\t})\n",
+		"\t\tsynced()\n\t})\n\th.inbox.add(func(e *node.Events) { e.Synced++ })\n",
+	},
+	{
+		"Number relayed calls from zero at each boot", "core/node/node.go",
+		"firstID: uint64(cfg.Boot), ",
+		"",
+	},
+	{
+		"Never retire a replica that its shard has left", "core/node/node.go",
+		"route.left() && r.Retire()",
+		"false && r.Retire()",
+	},
+	{
+		"Keep an old disk's new incarnation from the replicas", "core/node/disk.go",
+		"s.Reincarnate(incarnation)",
+		"",
+	},
+	{
+		"Relay every answer as durable in both regions", "core/node/frames.go",
+		"a.DurableIn = topology.Sites(r.UintUpTo(math.MaxUint8))",
+		"a.DurableIn, _ = topology.BothRegions, r.UintUpTo(math.MaxUint8)",
+	},
+	{
+		"Never save a newer registry", "core/node/registrar.go",
+		"err = g.disk.SaveRegistry(r.Encode())",
+		"err = nil",
+	},
+	{
+		"Give a horizon without confirming it", "core/node/node.go",
+		"ledger.Request{Op: ledger.Read}",
+		"ledger.Request{Op: ledger.Read, Local: true}",
+	},
+	{
+		"Go on appending after a new manifest has failed", "storage/segment/roll.go",
+		"if l.err = err; err != nil {",
+		"if err != nil {",
+	},
+	{
+		"Confirm the registry from a local read", "core/node/registrar.go",
+		"reading{deadline: g.asker.now.Add(confirmTimeout)}",
+		"reading{local: true, deadline: g.asker.now.Add(confirmTimeout)}",
+	},
+	{
+		"Append without a sync", "storage/segment/tail.go",
+		"return end, t.file.SyncData()",
+		"return end, nil",
+	},
+	{
+		"Take this boot's own mark for an earlier one's", "core/node/disk.go",
+		"earlier.boot != boot && ",
+		"",
+	},
+	{
+		"Relay a call again for ever", "core/node/node.go",
+		"n.now.Mono.Since(c.arrivedAt) < shard.MaxWait",
+		"true",
+	},
+	{
+		"Read the disk in a turn", "core/node/jobs.go",
+		"\t\tj.start(Lane(r.Kind), r.Run, then)\n",
+		"\t\tr.Run()\n\t\tj.start(Lane(r.Kind), func() {}, then)\n",
+	},
+	{
+		"Let decidedAt go back with the clock", "core/ledger/market.go",
+		"DecidedAt: max(now, m.time)",
+		"DecidedAt: now",
 	},
 }

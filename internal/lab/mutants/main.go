@@ -1,6 +1,6 @@
-// Mutants plants bugs in the core, one at a time, and requires the simulator to
-// catch each. A bug is a small replacement of text, given to the compiler as an
-// overlay: no file changes, and the shipped binary has no switch for it.
+// Mutants plants bugs, one at a time, and requires each to be caught: by the simulator's
+// seeds, or by the tests that the bug names. A bug is a small replacement of text, given to
+// the compiler as an overlay: no file changes, and the shipped binary has no switch for it.
 //
 // Run it from the root of the repository, as "make mutants".
 package main
@@ -19,8 +19,9 @@ import (
 )
 
 var (
-	seeds = flag.String("seeds", "100000", "how many seeds a bug may survive")
-	only  = flag.String("only", "", "plant only the bugs whose names contain this")
+	seeds  = flag.String("seeds", "100000", "how many seeds a bug may survive")
+	only   = flag.String("only", "", "plant only the bugs whose names match this regular expression")
+	search = flag.Bool("search", false, "hunt every bug with seeds, even if it names tests")
 )
 
 func main() {
@@ -32,6 +33,10 @@ func main() {
 }
 
 func run() error {
+	wanted, err := regexp.Compile(*only)
+	if err != nil {
+		return err
+	}
 	dir, err := os.MkdirTemp("", "homeward-mutants-")
 	if err != nil {
 		return err
@@ -42,12 +47,12 @@ func run() error {
 		return err
 	}
 
-	const row = "| %-54s | %-40s | %6s | %6s |\n"
+	const row = "| %-60s | %-60s | %6s | %6s |\n"
 	fmt.Printf(row, "Planted bug", "Caught by", "Seed", "Time")
 	fmt.Printf(row, "---", "---", "---:", "---:")
 	var problems []error
 	for _, b := range bugs {
-		if !strings.Contains(b.name, *only) {
+		if !wanted.MatchString(b.name) {
 			continue
 		}
 		c, err := hunt(b, dir, clean)
@@ -73,6 +78,9 @@ func hunt(b bug, dir, clean string) (catch, error) {
 	if err != nil {
 		return catch{}, err
 	}
+	if tests, ok := caughtBy[b.name]; ok && !*search {
+		return runTests(tests, overlay)
+	}
 	mutant := filepath.Join(dir, "mutant")
 	if err := build(mutant, "-overlay", overlay); err != nil {
 		return catch{}, err
@@ -89,6 +97,26 @@ func hunt(b bug, dir, clean string) (catch, error) {
 	c.seed, c.check = found[1], found[2]
 	if exec.Command(clean, "sim", "--seed", c.seed).Run() != nil {
 		return c, fmt.Errorf("seed %s fails without the bug too: fix that first", c.seed)
+	}
+	return c, nil
+}
+
+var failedTest = regexp.MustCompile(`--- FAIL: (\S+)`)
+
+// runTests requires some tests to fail with the bug, and to pass without.
+func runTests(tests tests, overlay string) (catch, error) {
+	run := func(flags ...string) ([]byte, error) {
+		return exec.Command("go", append([]string{"test", "./internal/" + tests.pkg, "-run", tests.pattern}, flags...)...).CombinedOutput()
+	}
+	began := time.Now()
+	out, _ := run("-overlay", overlay)
+	c, failed := catch{took: time.Since(began)}, failedTest.FindAllSubmatch(out, -1)
+	if failed == nil {
+		return c, fmt.Errorf("no test failed:\n%s", out)
+	}
+	c.check = string(failed[len(failed)-1][1])
+	if out, err := run(); err != nil {
+		return c, fmt.Errorf("the tests fail without the bug too:\n%s", out)
 	}
 	return c, nil
 }

@@ -116,8 +116,16 @@ func (n *machine) latency() time.Duration {
 }
 
 func (n *machine) stallDisk(stalled bool) {
-	if n.disk.stalled = stalled; !stalled && n.up() {
-		n.process.resumeTasks()
+	n.disk.stalled = stalled
+	n.hurryDisk()
+}
+
+// hurryDisk lets the waiting tasks go as fast as the disk now is.
+func (n *machine) hurryDisk() {
+	if p := n.process; p != nil {
+		for _, t := range p.tasks {
+			p.schedule(t)
+		}
 	}
 }
 

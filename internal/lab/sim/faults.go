@@ -186,6 +186,7 @@ func (s *storm) replaceNode(n *machine) {
 		}
 	}
 	switch standby := s.operator.standby(n.id.Site()); {
+	case s.operator.busy():
 	case !n.active():
 		s.removeNode(n)
 	case standby != nil && s.oneIn(6):
@@ -203,6 +204,8 @@ func (s *storm) removeNode(n *machine) {
 	s.soon(s.between(50*ms, 500*ms), func() {
 		switch {
 		case n.active():
+		case n.member() && s.operator.busy():
+			s.removeNode(n)
 		case n.member():
 			s.operator.remove(n, func(bool) { s.removeNode(n) })
 		case s.oneIn(2):
@@ -231,7 +234,7 @@ func (s *storm) restartNodes(n *machine) {
 // emptyRegion sometimes leaves it so, and the cluster must then come to rest in the other.
 func (s *storm) emptyRegion(n *machine) {
 	region := n.id.Site()
-	if !region.IsRegion() {
+	if !region.IsRegion() || s.operator.busy() {
 		return
 	}
 	s.operator.empty(region, true, func(made bool) {

@@ -15,7 +15,10 @@ func (s *storm) slowDisks(n *machine) {
 			d.slowBy = s.between(10*ms, 500*ms)
 		}
 		s.logf("%v's disk slows by %v, and sticks once in %d", n.id, n.disk.slowBy, n.disk.stickyIn)
-		s.until(2*s.awhile(), func() { n.disk.slowBy, n.disk.stickyIn = 0, 0 })
+		s.until(2*s.awhile(), func() {
+			n.disk.slowBy, n.disk.stickyIn = 0, 0
+			n.hurryDisk()
+		})
 	}
 }
 

@@ -81,6 +81,7 @@ func (n *machine) start() {
 	var err error
 	n.guard(func() { p.host, err = host.Open(p.options()) })
 	if p.host == nil || n.disk.fs.Halted() {
+		p.dead = true
 		n.stopped(err)
 		return
 	}
@@ -145,6 +146,7 @@ func (n *machine) end(how ending) {
 		n.mount(d.fs.Kill())
 	}
 	if p != nil {
+		p.dead = true
 		for _, r := range n.replicas {
 			r.referee.sawCrash(r)
 		}
@@ -249,8 +251,8 @@ func (n *machine) resume() {
 // heal ends whatever is wrong with a machine and its links.
 func (n *machine) heal() {
 	n.network.mend([]*machine{n}, n.nodes)
-	n.disk.slowBy = 0
-	n.stallDisk(false)
+	n.disk.slowBy, n.disk.stalled = 0, false
+	n.hurryDisk()
 	n.mendClock()
 	n.resume()
 	n.start()

@@ -22,9 +22,9 @@ type process struct {
 	boot  topology.Boot
 	peers map[topology.NodeID]string
 
-	paused, inTurn bool
-	leaving, left  bool // It has been asked to stop, and has handed over its shards.
-	wasFull        bool // Its disk has been short of room.
+	dead, paused, inTurn bool
+	leaving, left        bool // It has been asked to stop, and has handed over its shards.
+	wasFull              bool // Its disk has been short of room.
 
 	// The loop. The instants are by the node's clock, and the rest is in true time.
 	woken            bool // A turn is on the agenda.
@@ -66,8 +66,6 @@ func (p *process) options() host.Options {
 	}
 }
 
-func (p *process) alive() bool { return p.machine.process == p }
-
 // wake puts a turn on the agenda.
 func (p *process) wake() {
 	if !p.woken {
@@ -77,7 +75,7 @@ func (p *process) wake() {
 }
 
 func (p *process) turn() {
-	if p.woken = false; !p.alive() || p.paused {
+	if p.woken = false; p.dead || p.paused {
 		return
 	}
 	p.beforeTurn()
@@ -138,31 +136,28 @@ func (p *process) Elapsed() time.Duration {
 
 // task is work that storage or the host has given to the Runner. It runs in one piece, after
 // all the time that the disk would have taken.
-type task struct {
-	run  func()
-	done bool
-	held bool // It fell due while the disk was stalled.
-}
+type task struct{ run func() }
 
 // Run implements background.Runner.
 func (p *process) Run(delay time.Duration, run func()) {
-	t := &task{run: run}
-	if delay <= 0 {
+	if delay > 0 {
+		p.after(delay, func() { p.Run(0, run) })
+	} else if !p.dead {
+		t := &task{run}
 		p.tasks = append(p.tasks, t)
+		p.schedule(t)
 	}
-	p.after(max(delay, 0)+p.latency(), func() { p.runTask(t) })
 }
 
+func (p *process) schedule(t *task) { p.after(p.latency(), func() { p.runTask(t) }) }
+
+// runTask does nothing for a task that has run already.
 func (p *process) runTask(t *task) {
-	if !p.alive() || t.done {
+	i := slices.Index(p.tasks, t)
+	if p.dead || i < 0 || p.disk.stalled {
 		return
 	}
-	p.tasks = slices.DeleteFunc(p.tasks, func(other *task) bool { return other == t })
-	if t.held = p.disk.stalled; t.held {
-		p.tasks = append(p.tasks, t)
-		return
-	}
-	t.done = true
+	p.tasks = slices.Delete(p.tasks, i, i+1)
 	p.guard(t.run)
 	if p.disk.fs.Halted() {
 		p.stopped(nil)
@@ -170,15 +165,6 @@ func (p *process) runTask(t *task) {
 		p.lookAtDisk()
 		if p.keepsCopies {
 			p.keepCopy()
-		}
-	}
-}
-
-func (p *process) resumeTasks() {
-	for _, t := range p.tasks {
-		if t.held {
-			t.held = false
-			p.after(p.latency(), func() { p.runTask(t) })
 		}
 	}
 }

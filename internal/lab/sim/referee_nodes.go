@@ -164,11 +164,14 @@ func (n *machine) lookAtDisk() {
 	}
 }
 
-// hasBadDisk reports whether the fault model counts the machine against its site.
+// hasBadDisk reports whether the fault model counts the machine against its site. Rot counts
+// until a copy of the disk would open intact, and pass a whole scrub.
 func (n *machine) hasBadDisk() bool {
 	if d := &n.disk; d.rotten && d.rottenTail == "" && n.up() && d.view.Look(d.fs).Damage == nil {
-		reopened, err := store.Open(dataDir, clusterName, n.id, store.Options{FS: d.fs.Durable(), Runner: new(background.Manual), Random: n.Uint64})
-		d.rotten = err != nil || reopened.Found() != store.Intact
+		var tasks background.Manual
+		reopened, err := store.Open(dataDir, clusterName, n.id, store.Options{FS: d.fs.Durable(), Runner: &tasks, Random: n.Uint64})
+		tasks.Advance(10 * ms)
+		d.rotten = err != nil || reopened.Found() != store.Intact || !reopened.Verification().Done
 	}
 	return n.damaged || n.disk.rotten
 }

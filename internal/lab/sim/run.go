@@ -139,6 +139,8 @@ func (n *machine) unfinished() string {
 	for slot, r := range n.replicas {
 		if route := st.Routes[slot]; route.Owner != r.referee.rank[0] || !route.Placed {
 			return fmt.Sprintf("has the route %+v", route)
+		} else if r.core().HasCalls() {
+			return "is behind with its calls"
 		} else if r.role == shard.Unvouched && !r.lostData() {
 			return fmt.Sprintf("has a replica of %v that is neither vouched for nor retired", r.referee.shard)
 		}

@@ -70,7 +70,7 @@ func (w *workload) run() {
 func (w *workload) administer() {
 	switch {
 	case !w.tokens:
-	case w.oneIn(30) && w.operator.changing < 3:
+	case w.oneIn(30) && !w.operator.busy():
 		w.operator.leakToken()
 	case w.oneIn(5):
 		w.operator.confirm(w.client.entrance(), func(error) {})

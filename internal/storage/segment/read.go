@@ -133,11 +133,11 @@ var errBadEntry = errors.New("it fails its checksum")
 // readEntry reads and checks the record at an offset, which must lie before end.
 func (r *entryReader) readEntry(f io.ReaderAt, point shard.Point, offset, end int64) ([]byte, error) {
 	b := r.buffer[:max(0, min(firstReadBytes, end-offset))]
-	if _, err := f.ReadAt(b, offset); err != nil {
-		return nil, err
-	}
-	rec, size := parseRecord(b)
+	n, err := f.ReadAt(b, offset)
+	rec, size := parseRecord(b[:n])
 	switch {
+	case err != nil && (size == 0 || size > n): // A bad sector beyond the record does it no harm.
+		return nil, err
 	case size == 0 || int64(size) > end-offset || !rec.kind.isEntry():
 		return nil, errBadEntry
 	case size <= len(b):

@@ -349,3 +349,25 @@ func TestABadSectorAheadOfTheTailIsFound(t *testing.T) {
 		t.Errorf("it was verified, and then found %v", p.Found())
 	}
 }
+
+// A read takes in some bytes beyond its entry. If a bad sector there failed it, a replica that
+// was cut back to just before that sector would be found damaged again at every boot.
+func TestAnEntryBesideABadSectorCanBeRead(t *testing.T) {
+	p, id := newPatient(t, 1), topology.Shard(topology.South, 99)
+	p.open()
+	w := shard.Write{Shard: id}
+	for i, data := range []string{"the first entry", strings.Repeat("the second entry", 100)} {
+		w.Entries = append(w.Entries, shard.Entry{Point: shard.Point{Index: uint64(i + 1), Epoch: 1}, Data: []byte(data)})
+	}
+	p.Write([]shard.Write{w}, func(err error) { must(t, err) })
+	p.clock.Advance(0)
+	for path, data := range contentsOf(t, p.dir.fs, p.dir.join(logName)) {
+		if at := strings.Index(data, "the second entry"); at >= 0 {
+			must(t, p.dir.mem().FailReads(path, int64(at/memfs.SectorBytes+1)*memfs.SectorBytes, 1))
+		}
+	}
+	_, log := p.Replica(id)
+	if entries, err := log.Entries(1, 3, 1<<20); len(entries) != 1 {
+		t.Errorf("read %d entries: %v", len(entries), err)
+	}
+}
