@@ -71,3 +71,6 @@ showed every copy.
 - A log that parted from the cluster's is never deleted from `set-aside/`, so that node needs room for two, or an operator.
 - A write that meets ENOSPC is final, like any failed write. If another program takes the whole reserve at a stroke, the node restarts once there is room.
 - Damage that is mended within five minutes is in the node's log, and raises no alert.
+- `homeward.id` and `homeward.mark` were at first not scrubbed, since every test damaged them while the node was down. With one bit flipped in
+  each region's identity, `status` showed every copy, and after a power cut only `--accept-loss` could go on. They are now read every 2 s and
+  written again from memory. On a disk with no free byte that has to wait.
