@@ -9,7 +9,16 @@ type tests struct{ pkg, pattern string }
 func script(name string) tests { return tests{"lab/sim", "TestScripts/^" + name + "$"} }
 
 // caughtBy lists the bugs that take too many rare steps in a row for seeds to find soon.
-var caughtBy = map[string]tests{}
+var caughtBy = map[string]tests{
+	"Release an earlier epoch's entry from the near side":  {"core/shard", "TestTheNearSide"},
+	"Release from the near side while the members change":  {"core/shard", "TestTheNearSide"},
+	"Keep a unanimous bid going after a voter restarts":    script("restart-during-an-election-by-everyone"),
+	"Elect among old voters without asking the new ones":   script("old-voters-ask-the-new"),
+	"Count a vote for an earlier boot":                     {"core/shard", "TestAVoteCounts"},
+	"Renew the lease on a report from an older epoch":      script("reports-from-an-earlier-epoch"),
+	"Keep an old disk's new incarnation from the replicas": script("an-old-disk-is-made-whole"),
+	"Go on appending after a new manifest has failed":      {"storage/segment", "TestNothingIsAppendedAfter"},
+}
 
 var bugs = []bug{
 	{
@@ -241,5 +250,15 @@ var bugs = []bug{
 		"Let decidedAt go back with the clock", "core/ledger/market.go",
 		"DecidedAt: max(now, m.time)",
 		"DecidedAt: now",
+	},
+	{
+		"Count a voter that lost its data in an election by everyone", "core/lease/mandate.go",
+		"return v.Memory != Lost",
+		"return true",
+	},
+	{
+		"Elect among old voters without asking the new ones", "core/shard/succession.go",
+		"mandate == lease.Majority || !s.mayHaveMoved()",
+		"true",
 	},
 }

@@ -25,6 +25,8 @@ const (
 	maxSteps  = 5_000_000
 )
 
+var allSites = []topology.Site{topology.North, topology.South, topology.Witness}
+
 // cluster is a simulated world. Nothing happens in it but through its agenda.
 type cluster struct {
 	shape

@@ -112,7 +112,7 @@ func (s *storm) split(n *machine) {
 
 // cutLinks leaves others able to talk to both sides.
 func (s *storm) cutLinks(n *machine) {
-	s.severEitherWay(s.around(n), s.site(pick(s.dice, topology.North, topology.South, topology.Witness)))
+	s.severEitherWay(s.around(n), s.site(pick(s.dice, allSites...)))
 }
 
 func (s *storm) flapLinks(n *machine) {
@@ -209,12 +209,17 @@ func (s *storm) removeNode(n *machine) {
 		case n.member():
 			s.operator.remove(n, func(bool) { s.removeNode(n) })
 		case s.oneIn(2):
-			s.kill(n)
-			n.wipe()
-			n.damaged = false
-			s.until(s.awhile(), n.start)
+			s.eraseRemoved(n)
 		}
 	})
+}
+
+// eraseRemoved does not count against the node's site. It is no longer part of the cluster.
+func (s *storm) eraseRemoved(n *machine) {
+	s.kill(n)
+	n.wipe()
+	n.damaged = false
+	s.until(s.awhile(), n.start)
 }
 
 // restartNodes gives notice, which may or may not be long enough for a handover.

@@ -70,8 +70,9 @@ func (n *machine) start() {
 		return
 	}
 	if listed := n.operator.listed(); slices.Contains(listed, n.id) {
-		n.listed = listed // Nobody gives a node that was removed a new file.
-	} else {
+		n.listed = listed
+	}
+	if n.registry.Node(n.id).State == registry.Removed && slices.Contains(n.founding.Nodes, n.id) {
 		n.reach(RemovedNodeStarted)
 	}
 	n.stops++

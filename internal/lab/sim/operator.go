@@ -32,6 +32,9 @@ func (o *operator) busy() bool { return o.changing >= 4 }
 
 // listed returns the nodes in the operator's copy of the configuration file.
 func (o *operator) listed() []topology.NodeID {
+	if !o.tidyFiles {
+		return slices.Concat(o.founding.Nodes, ids(o.installed))
+	}
 	return append(o.registry.NodesIn(registry.Active, registry.Draining), o.joining...)
 }
 

@@ -47,6 +47,7 @@ const (
 	QueueOverflowed        State = "a link's queue overflowed"
 	NodeRemoved            State = "a node was removed"
 	RemovedNodeStarted     State = "a removed node was started"
+	FoundersLeftAlone      State = "replaced founders ran without their heirs"
 )
 
 // States lists them all.
@@ -57,7 +58,7 @@ var States = []State{
 	MessageFromEarlierBoot, BetRefused, Recovered, RecordGivenUp, DivergedAndWiped, GreyFailure,
 	HandedOverToStop, LeftEmptiedRegion, OperatorNeeded, ClockOutvoted,
 	Relayed, DiedInATask, StoppedByItsDisk, OutOfSpace, EntriesFetched, IndexRebuilt,
-	RestartedToRepair, DiskRepaired, FoundOld, QueueOverflowed, NodeRemoved, RemovedNodeStarted,
+	RestartedToRepair, DiskRepaired, FoundOld, QueueOverflowed, NodeRemoved, RemovedNodeStarted, FoundersLeftAlone,
 }
 
 // Reached counts the runs that reached each state.

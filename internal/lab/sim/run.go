@@ -74,6 +74,8 @@ func (c *cluster) play() {
 		s.endure(w)
 	case disaster:
 		s.disaster()
+	case exodus:
+		s.exodus()
 	}
 	w.left = 0
 	c.requireRest()

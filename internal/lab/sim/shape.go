@@ -17,6 +17,7 @@ type shape struct {
 
 	lease, standInAfter, settle time.Duration
 	catchUp                     int64 // Bytes a second, or zero for the server's default.
+	tidyFiles                   bool  // Removed nodes are taken out of the configuration files, and given no new ones.
 	witnessBudget               int64
 	logTuning                   store.Tuning
 	indexTuning                 index.Tuning
@@ -34,13 +35,14 @@ const (
 	storms plot = iota
 	greyFailure
 	disaster
+	exodus
 )
 
 func drawShape(d dice) shape {
 	s := shape{
 		copies: 2, seats: 1, extra: pick(d, 0, 0, 0, 0, 1), shardsPerRegion: pick(d, 1, 1, 1, 1, 1, 1, 1, 2),
 		lease: pick(d, 400*ms, 600*ms, 600*ms, 800*ms), standInAfter: pick(d, 120*ms, 120*ms, 120*ms, 0),
-		settle: pick(d, 200*ms, time.Second), catchUp: pick[int64](d, 0, 200e3), witnessBudget: 1 << 30,
+		settle: pick(d, 200*ms, time.Second), catchUp: pick[int64](d, 0, 200e3), witnessBudget: 1 << 30, tidyFiles: d.oneIn(3),
 		regionRTT: pick(d, 4*ms, 35*ms, 35*ms, 70*ms), witnessRTT: pick(d, 10*ms, 50*ms, 50*ms, 80*ms),
 		bandwidth: pick[int64](d, 2e6, 10e6, 100e6), sync: pick(d, ms, 2*ms, 15*ms), wakeLag: pick(d, 0, ms/4, 2*ms),
 		// Files are tiny, so that a few hundred bets roll segments and merge runs.
@@ -61,6 +63,8 @@ func drawShape(d dice) shape {
 		s.plot = disaster
 	case 5, 6:
 		s.witnessBudget = 4 << 10
+	case 7:
+		s.plot, s.copies, s.seats, s.extra = exodus, pick(d, 1, 1, 1, 2), 1, 0
 	}
 	return s
 }

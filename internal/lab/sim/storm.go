@@ -63,7 +63,7 @@ func newStorm(c *cluster) *storm {
 			}
 		}
 	}
-	s.rollsBack = s.rollsBack || c.plot == disaster
+	s.rollsBack = s.rollsBack || c.plot == disaster || c.plot == exodus
 	for range 3 {
 		s.aims = append(s.aims, pick(c.dice, moments...))
 	}

@@ -36,6 +36,7 @@ type story struct {
 	held    []*packet
 	backups map[*machine]*memfs.FS
 	serial  int
+	waits   bool // The present command did not end in &.
 }
 
 type rule struct {
@@ -62,7 +63,7 @@ var onNodes = map[string]func(*story, *machine){
 	"enlarge": func(_ *story, n *machine) { n.leaveFree(roomy) },
 	"abandon": func(_ *story, n *machine) { n.givenUp = true }, // Its records may be lost.
 
-	// An operator's changes. Each waits until it is in the registry, but not for the shards to move.
+	// An operator's changes. Unless followed by &, each waits until it is in the registry, but not for the shards to move.
 	"add":    func(s *story, n *machine) { s.change(s.c.operator.add, n) },
 	"drain":  func(s *story, n *machine) { s.change(s.c.operator.drain, n) },
 	"remove": func(s *story, n *machine) { s.change(s.c.operator.remove, n) },
@@ -73,6 +74,7 @@ var onNodes = map[string]func(*story, *machine){
 	"applied": func(s *story, n *machine) { s.say("%v has applied %d", n.id, statusOf(n).Applied) },
 	"waiting": func(s *story, n *machine) { s.say("%v: %s", n.id, statusOf(n).Waiting) },
 	"role":    func(s *story, n *machine) { s.say("%v: %v", n.id, n.replicas[0].role) },
+	"members": func(s *story, n *machine) { s.say("%v: %+v", n.id, statusOf(n).Members) },
 	"disk":    func(s *story, n *machine) { s.sayDisk(n) },
 }
 
@@ -80,6 +82,7 @@ func statusOf(n *machine) shard.Status { return n.replicas[0].core().Status() }
 
 func (s *story) do(verb string, args []string) {
 	if do, ok := onNodes[verb]; ok {
+		s.waits = len(args) == 1
 		for _, n := range s.nodes(args[0]) {
 			do(s, n)
 		}
@@ -106,7 +109,9 @@ func (s *story) do(verb string, args []string) {
 		c.network.cut(s.nodes(args[2]), s.nodes(args[0]), false)
 	case "drop", "hold": // KIND from NODES to NODES, where KIND is a type of shard.Body, "Call", "Answer" or "everything"
 		s.rules = append(s.rules, rule{args[0], s.nodes(args[2]), s.nodes(args[4]), verb == "hold"})
-	case "deliver": // Ends every drop and hold.
+	case "stop": // holding. Ends every drop and hold, and keeps what is held.
+		s.rules = nil
+	case "deliver": // Ends every drop and hold, and sends what is held.
 		s.deliver()
 	case "recover": // without NODES [accepting loss]
 		c.operator.recoverWithout(s.nodes(args[1]), len(args) > 2)
@@ -130,7 +135,7 @@ func (s *story) do(verb string, args []string) {
 }
 
 func (s *story) change(do func(*machine, func(made bool)), n *machine) {
-	done := false
+	done := !s.waits
 	do(n, func(made bool) {
 		if done = true; !made {
 			s.say("%v: refused", n.id)

@@ -66,9 +66,11 @@ func (w *workload) run() {
 	w.after(w.upTo(2*w.gap), w.run)
 }
 
-// administer now and then revokes a token, or asks a node to confirm that it knows of that.
+// administer now and then starts a backup, revokes a token, or asks a node to confirm that it knows of that.
 func (w *workload) administer() {
 	switch {
+	case w.oneIn(50):
+		w.client.askHorizon(w.client.entrance(), pick(w.dice, w.referees...), nil)
 	case !w.tokens:
 	case w.oneIn(30) && !w.operator.busy():
 		w.operator.leakToken()

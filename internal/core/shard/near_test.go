@@ -1,0 +1,56 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/quorum"
+)
+
+// nearShard returns a replica of a 1+1+1 shard, in epoch 2. Its entries 1 and 2 are from epoch 1.
+func nearShard(t *testing.T, site topology.Site) *Shard {
+	var voters []topology.NodeID
+	for _, site := range []topology.Site{topology.North, topology.South, topology.Witness} {
+		voters = append(voters, topology.Node(site, 1))
+	}
+	saved := state{epoch: 2, committed: 3, members: quorum.Members{Voters: voters}}
+	stored := Stored{State: saved.encode(), Last: 3, Epochs: []Point{{1, 1}, {3, 2}}}
+	s, err := New(Config{Self: topology.Node(site, 1), Lease: time.Second, Founders: voters}, stored, nil, ledger.NewMemIndex(), Time{}, new(Effects))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+// This is figure 8 of the Raft paper. It takes a catch-up that ends just before the present
+// epoch, and then two more elections, which is too rare for the simulator.
+func TestTheNearSideReleasesAnOldEntryOnlyWithOneOfThisEpoch(t *testing.T) {
+	for synced, want := range map[uint64]uint64{2: 0, 3: 3} {
+		s := nearShard(t, topology.South)
+		s.following = following{owner: topology.Node(topology.North, 1), matched: 3, near: near{alone: 3}}
+		s.log.synced = synced
+		if s.releaseNear(); s.released != want {
+			t.Errorf("with %d entries synced, it released %d", synced, s.released)
+		}
+	}
+}
+
+func TestTheNearSideIsOfferedNothingWhileTheMembersChange(t *testing.T) {
+	for name, c := range map[string]struct {
+		changeAt uint64
+		joint    bool
+		want     uint64
+	}{"settled": {3, false, 3}, "a change is proposed": {4, false, 0}, "in a swap": {3, true, 0}} {
+		s := nearShard(t, topology.North)
+		s.leader, s.self.match = &leaderState{changeAt: c.changeAt}, 3
+		if c.joint {
+			s.members.Outgoing = s.members.Voters
+		}
+		var cursors Cursors
+		if s.nearFor(s.peer(topology.Node(topology.South, 1)), &cursors); cursors.Near != c.want {
+			t.Errorf("%s: offered %d", name, cursors.Near)
+		}
+	}
+}
