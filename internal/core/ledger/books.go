@@ -7,7 +7,7 @@ import (
 )
 
 // book is all that is kept in memory of one market. What every record needs comes
-// first, and fits in three cache lines.
+// first, so that a replica which does not decide need not prefetch the rest.
 type book struct {
 	name   marketName
 	length uint8 // Of the id.
@@ -18,6 +18,9 @@ type book struct {
 
 	applied market
 	keys    keyFilter
+	// firstLayers backs keys.layers until that outgrows it, which few markets do. It
+	// saves each bet a cache miss that could not overlap with the book's own.
+	firstLayers [2]layer
 
 	// drafted is the market as the records in flight leave it, if the present
 	// draft is the one with this number.
@@ -74,6 +77,7 @@ func (bs *books) find(hash uint64, id string) *book {
 // add gives a market that has no book one whose filter is empty.
 func (bs *books) add(hash uint64, id string, m market) *book {
 	b := &book{hash: hash, applied: m, keys: keyFilter{missingKeys: m.position, missingUpTo: m.entry}}
+	b.keys.layers = b.firstLayers[:0]
 	b.length = uint8(copy(b.name[:], id))
 	bs.table.Add(hash, b)
 	return b

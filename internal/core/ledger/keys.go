@@ -1,6 +1,10 @@
 package ledger
 
-import "github.com/kestrel-odds/homeward/internal/core/keyed"
+import (
+	"slices"
+
+	"github.com/kestrel-odds/homeward/internal/core/keyed"
+)
 
 // keyFilter is a Bloom filter of one market's keys. It is what lets a new bet be
 // decided without reading the disk. It leaves memory with its market, so the cost
@@ -59,7 +63,7 @@ func newKeyFilter(records uint64, keysPerBlock int) (f keyFilter) {
 
 // complete takes in a filter of the keys that f lacks.
 func (f *keyFilter) complete(missing keyFilter) {
-	*f = keyFilter{layers: append(missing.layers, f.layers...)}
+	*f = keyFilter{layers: slices.Insert(f.layers, 0, missing.layers...)}
 }
 
 func (f *keyFilter) newest() *layer { return &f.layers[len(f.layers)-1] }
