@@ -79,6 +79,8 @@ func TestMandates(t *testing.T) {
 		{"with their records", []Voter{restarted(s1), restarted(s2), wiped(w1), wiped(n1), wiped(n2)}, losing(w1), Recovery},
 		{"north given up on", []Voter{vouched(s1), restarted(s2), vouched(w1)}, without(n1, n2), Recovery},
 		{"and a third copy gone", []Voter{vouched(s2), wiped(s1), vouched(w1)}, without(n1, n2, s1), NoMandate},
+		{"or rolled back", []Voter{vouched(s2), old(s1), vouched(w1)}, without(n1, n2), NoMandate},
+		{"and its records given up", []Voter{vouched(s2), old(s1), vouched(w1)}, losing(n1, n2), Recovery},
 		{"never a minority", []Voter{vouched(s1), vouched(s2)}, losing(n1, n2, w1), NoMandate},
 	} {
 		if got := (Electorate{five, c.allowed}).Tally(c.votes[0].Node, c.votes); got != c.want {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -104,6 +105,27 @@ func TestWithoutItsOwnerARegistryIsCurrentOnlyOnTheLastingWordOfAPeerUnderALease
 		}
 		if g.out.Registry.Current != c.want {
 			t.Errorf("%s: current is %v", name, !c.want)
+		}
+	}
+}
+
+func TestEveryChangeIsReadHoweverManyPagesThereAre(t *testing.T) {
+	for _, length := range []uint64{1, 99, 100, 101, 200, 201, 350} {
+		g := newTestRegistrar(new(fakeDisk))
+		var market []ledger.Record
+		for i := range length {
+			note := g.founding().Note(registry.Change{Kind: registry.TokenCreated, Token: registry.Token{Name: fmt.Sprint("token-", i)}})
+			market = append(market, ledger.Record{Position: i + 1, Outcome: ledger.Accepted, Note: note})
+		}
+		got := g.founding()
+		g.catchUp(got, reading{}, func(r *registry.Registry, _ uint64, _ error) { got = r })
+		for len(g.asker.calls) > 0 {
+			req := g.asker.calls[0].Request
+			page := market[min(req.After, length):min(req.After+uint64(req.Limit), length)]
+			g.answer(shard.Answer{Reading: &shard.Reading{View: ledger.View{Position: length, Records: page}}}, 0)
+		}
+		if got.Position != length || uint64(len(got.Tokens)) != length {
+			t.Errorf("%d changes gave %d tokens, as of position %d", length, len(got.Tokens), got.Position)
 		}
 	}
 }

@@ -47,6 +47,20 @@ func TestAPermissionServesOnlyARecoveryAndRunsOut(t *testing.T) {
 	}
 }
 
+func TestAReplicaAcceptsLossOnlyIfTheOperatorWasWarnedOfItsShard(t *testing.T) {
+	shards := topology.Shards(1)
+	for i, id := range shards {
+		s, err := New(Config{Shard: id, Self: witness, Lease: time.Second, Founders: three.Voters}, Stored{}, nil, nil, Time{}, new(Effects))
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.Recover(Time{}, lease.Permission{Without: []topology.NodeID{north}, AcceptLoss: true, OnlyIn: shards[:1]})
+		if got := s.poll().Permission; !got.GivesUp(north) || got.AcceptLoss != (i == 0) {
+			t.Errorf("with a warning of %v alone, %v would elect under %+v", shards[0], id, got)
+		}
+	}
+}
+
 func TestWhomAReplicaVotesFor(t *testing.T) {
 	const now = lease.Instant(time.Second)
 	promised := func(to topology.NodeID, boot topology.Boot) lease.Promise {

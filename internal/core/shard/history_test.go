@@ -50,6 +50,19 @@ func TestEntriesThatWereReplacedDuringTheirReadAreNotUsed(t *testing.T) {
 	}
 }
 
+func TestEntriesThatWereReplacedAfterTheirReadAreNotUsed(t *testing.T) {
+	r := newHistory(t)
+	r.history.get(ReadCatchUp, 6, 11)
+	finishReads(&r.out)
+	r.enter(2)
+	r.onAppend(witness, Point{7, 1}, entriesOf(2, 8, 10), 5)
+	r.disk.entries = r.disk.entries[:7]
+	r.evictAll()
+	r.want("before a new read", r.history.get(ReadReplay, 8, 11), []Entry{})
+	finishReads(&r.out)
+	r.want("after it", r.history.get(ReadReplay, 8, 11), entriesOf(2, 8, 10))
+}
+
 func TestOnlyACommittedEntryIsWaitedForWhileItIsMended(t *testing.T) {
 	r := newHistory(t)
 	r.disk.err = ledger.ErrMending

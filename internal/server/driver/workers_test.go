@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestWorkersDoEachTaskOnceAndPassAPanicOn(t *testing.T) {
@@ -24,4 +26,25 @@ func TestWorkersDoEachTaskOnceAndPassAPanicOn(t *testing.T) {
 			panic("broken")
 		}
 	})
+}
+
+// Each task gets a goroutine of its own, so in most rounds the one that panics is not the caller's.
+func TestAPanicIsPassedOnEvenFromTheLastWorkerToEnd(t *testing.T) {
+	const tasks = 4
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(tasks + 1))
+	for last := range tasks {
+		synctest.Test(t, func(t *testing.T) {
+			defer func() {
+				if recover() != "broken" {
+					t.Errorf("the node would carry on after task %d", last)
+				}
+			}()
+			new(workers).Each(tasks, tasks, func(i int) {
+				if time.Sleep(time.Second); i == last {
+					time.Sleep(time.Second)
+					panic("broken")
+				}
+			})
+		})
+	}
 }

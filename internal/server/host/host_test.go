@@ -88,6 +88,18 @@ func TestACrowdWaitsForTheNextTurn(t *testing.T) {
 	}
 }
 
+func TestTheBoundOnFramesStartsAfreshWithEachTurn(t *testing.T) {
+	in, events := inbox{wake: func() {}}, new(node.Events)
+	for turn := range 3 {
+		for range 5 {
+			in.addFrame(new(node.Frame), maxFrameBytes/4)
+		}
+		if in.swap(events); len(events.Frames) != 4 {
+			t.Fatalf("turn %d got %d frames, want the 4 that fit", turn, len(events.Frames))
+		}
+	}
+}
+
 func TestAWitnessBudgetFollowsItsDisk(t *testing.T) {
 	for name, c := range map[string]struct {
 		space        space.Space

@@ -151,6 +151,20 @@ func TestAQueueThatIsTooFarBehindFails(t *testing.T) {
 	}
 }
 
+func TestAQueueThatKeepsUpNeverFails(t *testing.T) {
+	runner := new(background.Manual)
+	q := newQueue(runner, func([]shard.Write) error { return nil })
+	ws := []shard.Write{{Entries: slices.Repeat(entry(1, 1<<20), maxQueuedBytes>>20)}}
+	var results []error
+	for range 5 {
+		q.add(ws, func(err error) { results = append(results, err) })
+		runner.Advance(0)
+	}
+	if !slices.Equal(results, make([]error, 5)) {
+		t.Fatalf("got %v", results)
+	}
+}
+
 func TestLogBytesFollowsWhatIsKept(t *testing.T) {
 	dir := formatted(t)
 	d := mustOpen(t, dir)

@@ -1,0 +1,68 @@
+package node
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// copyingDisk has a copy of any entry, and counts the copies that it is offered.
+type copyingDisk struct {
+	fakeDisk
+	filled int
+}
+
+func (d *copyingDisk) Entries(_ topology.ShardID, first, _ uint64, _ int) ([]shard.Entry, error) {
+	return []shard.Entry{{Point: shard.Point{Index: first, Epoch: 1}}}, nil
+}
+
+func (d *copyingDisk) Fill(topology.ShardID, []shard.Entry) { d.filled++ }
+
+func TestCopyJobsAreBoundedAndGiveTheirPlacesBack(t *testing.T) {
+	var out Effects
+	disk := new(copyingDisk)
+	d := newDiskWatch(disk, new(newJobs(&out, 0)), &out)
+	for round := range 3 {
+		d.receive(&Frame{From: Sender{Node: s1}, holes: make([]Hole, maxCopyJobs/2), copies: make([]copies, maxCopyJobs)})
+		disk.filled = 0
+		finishJobs(&out)
+		sent := 0
+		for _, f := range drain(t, &out.Outbox, Bulk) {
+			sent += len(f.copies)
+		}
+		if sent != maxCopyJobs/2 || disk.filled != maxCopyJobs/2 {
+			t.Fatalf("round %d: it sent %d copies and took %d, want %d of each", round, sent, disk.filled, maxCopyJobs/2)
+		}
+	}
+}
+
+// A restart costs the node its vote. While a region is dead, that would stop the shards.
+func TestARestartThatCanWaitIsTakenOnlyWhileEveryNodeIsSound(t *testing.T) {
+	postponed := errors.New("the index needs room")
+	for name, c := range map[string]struct {
+		peer *heartbeat
+		want any
+	}{
+		"the peer is sound":               {&heartbeat{verified: true}, postponed},
+		"it has yet to read its log back": {new(heartbeat), nil},
+		"it is silent":                    {nil, nil},
+	} {
+		n := &Node{out: new(Effects), roster: &roster{members: []Member{{ID: n1}, {ID: s1}}}}
+		n.jobs = newJobs(n.out, 0)
+		n.disk = newDiskWatch(&fakeDisk{state: DiskState{Postponed: postponed}}, &n.jobs, n.out)
+		n.neighbors.heardBeat(n1, &heartbeat{verified: true}, 0)
+		if c.peer != nil {
+			n.neighbors.heardBeat(s1, c.peer, 0)
+		}
+		func() {
+			defer func() {
+				if got := recover(); got != c.want {
+					t.Errorf("%s: the node stopped with %v, want %v", name, got, c.want)
+				}
+			}()
+			n.watchDisk()
+		}()
+	}
+}
