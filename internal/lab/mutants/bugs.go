@@ -18,6 +18,23 @@ var caughtBy = map[string]tests{
 	"Renew the lease on a report from an older epoch":      script("reports-from-an-earlier-epoch"),
 	"Keep an old disk's new incarnation from the replicas": script("an-old-disk-is-made-whole"),
 	"Go on appending after a new manifest has failed":      {"storage/segment", "TestNothingIsAppendedAfter"},
+
+	"Count the inbox's frames from boot":                  {"server/host", "TestTheBoundOnFrames"},
+	"Never give a copy job's place back":                  {"core/node", "TestCopyJobs"},
+	"Confirm the registry by a read begun earlier":        {"core/node", "TestAConfirmationServes"},
+	"Skip a change between two pages of the registry":     {"core/node", "TestEveryChangeIsRead"},
+	"Take a postponed restart during an outage":           {"core/node", "TestARestartThatCanWait"},
+	"Lose the panic of the last worker":                   {"server/driver", "TestAPanicIsPassedOn"},
+	"Trust a second sync of the last frame":               {"storage/store", "TestAFailedWriteOrSyncIsFinal"},
+	"Heal a hole with another epoch's entry":              {"storage/store", "TestWithNoCopyToBeHad"},
+	"Miss a link whose tag repeats across pages":          {"storage/index", "TestConformance"},
+	"Never unpin a run":                                   {"storage/index", "TestAReaderOutlivesAMerge"},
+	"Count the queued writes from boot":                   {"storage/store", "TestAQueueThatKeepsUp"},
+	"Answer a lookup again after it has expired":          {"core/shard", "TestADiskThatHangs"},
+	"Keep a change of members that was replaced":          {"core/shard", "TestABootFindsThe"},
+	"Use old entries that were replaced after their read": {"core/shard", "TestEntriesThatWereReplacedAfter"},
+	"Accept loss in shards that nobody was warned of":     {"core/shard", "TestAReplicaAcceptsLoss"},
+	"Count an old disk as intact in a recovery":           {"core/lease", "TestMandates"},
 }
 
 var bugs = []bug{
@@ -260,5 +277,90 @@ var bugs = []bug{
 		"Elect among old voters without asking the new ones", "core/shard/succession.go",
 		"mandate == lease.Majority || !s.mayHaveMoved()",
 		"true",
+	},
+	{
+		"Count the inbox's frames from boot", "server/host/inbox.go",
+		"*e, in.events, in.frameBytes = in.events, *e, 0",
+		"*e, in.events = in.events, *e",
+	},
+	{
+		"Never give a copy job's place back", "core/node/disk.go",
+		"\t\td.copyJobs--\n\t\tthen()\n",
+		"\t\tthen()\n",
+	},
+	{
+		"Confirm the registry by a read begun earlier", "core/node/registrar.go",
+		"\t\t\tfor _, done := range doubters {\n",
+		"\t\t\tdoubters, g.doubters = append(doubters, g.doubters...), nil\n\t\t\tfor _, done := range doubters {\n",
+	},
+	{
+		"Skip a change between two pages of the registry", "core/node/registrar.go",
+		"g.readChanges(after+page, how, visit, done)",
+		"g.readChanges(after+page+1, how, visit, done)",
+	},
+	{
+		"Take a postponed restart during an outage", "core/node/disk.go",
+		"return h == nil || !h.verified\n\t})",
+		"return h != nil && !h.verified\n\t})",
+	},
+	{
+		"Lose the panic of the last worker", "server/driver/workers.go",
+		"\tothers.Wait()\n\tif p := panicked.Load(); p != nil {",
+		"\tdefer others.Wait()\n\tif p := panicked.Load(); p != nil {",
+	},
+	{
+		"Trust a second sync of the last frame", "storage/segment/replay.go",
+		"return writeAndSync(f, frame, p.last)",
+		"return f.SyncData()",
+	},
+	{
+		"Heal a hole with another epoch's entry", "storage/segment/heal.go",
+		"e != nil && e.Point == c.Point &&",
+		"e != nil && e.Index == c.Index &&",
+	},
+	{
+		"Miss a link whose tag repeats across pages", "storage/index/seek.go",
+		"children.key() < s.starts[0] {",
+		"children.key() <= s.starts[0] {",
+	},
+	{
+		"Never unpin a run", "storage/index/read.go",
+		"\tdefer unpin(runs, within)\n\treturn x.seekIn(runs, within, which, s)",
+		"\treturn x.seekIn(runs, within, which, s)",
+	},
+	{
+		"Count the queued writes from boot", "storage/store/queue.go",
+		"*g = group{writes: g.writes[:0], dones: g.dones[:0]}",
+		"g.writes, g.dones = g.writes[:0], g.dones[:0]",
+	},
+	{
+		"Have an owner read wait only for what is committed", "core/shard/serve.go",
+		"return s.leader.lease, s.log.last",
+		"return s.leader.lease, s.committed",
+	},
+	{
+		"Answer a lookup again after it has expired", "core/shard/lookups.go",
+		"\t\t\t\tbatch.calls = nil\n",
+		"",
+	},
+	{
+		"Keep a change of members that was replaced", "core/shard/log.go",
+		"\tl.control = slices.DeleteFunc(l.control, func(e Entry) bool { return e.Index > last })\n",
+		"",
+	},
+	{
+		"Use old entries that were replaced after their read", "core/shard/history.go",
+		"if c.cuts != h.log.cuts || lo < c.first {",
+		"if lo < c.first {",
+	},
+	{
+		"Accept loss in shards that nobody was warned of", "core/shard/recover.go",
+		"= p.For(s.cfg.Shard), now",
+		"= p, now",
+	},
+	{
+		"Count an old disk as intact in a recovery", "core/lease/mandate.go",
+		"func(v Voter) bool { return !v.Amnesiac() }",
+		"func(v Voter) bool { return v.Memory != Lost }",
 	},
 }
