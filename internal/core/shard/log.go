@@ -130,9 +130,12 @@ func (l *replicaLog) restart(base Point) {
 // evict frees the memory of synced entries, preferring those up to done.
 func (l *replicaLog) evict(done, committed uint64) {
 	for l.tailStart() <= l.synced && (l.tailBytes > maxTailBytes || l.tail.Len() > tailEntries && l.tailStart() <= done) {
-		e := fromRaft(l.tail.Pop())
+		index := l.tailStart()
+		e := l.tail.Pop()
 		l.tailBytes -= len(e.Data)
-		l.keepIfControl(e)
+		if index > committed { // Seldom true, which spares the cache misses of looking into an old entry.
+			l.keepIfControl(fromRaft(e))
+		}
 	}
 	l.control = slices.DeleteFunc(l.control, func(e Entry) bool { return e.Index <= committed })
 }
