@@ -38,7 +38,7 @@ const (
 	// Finishing gets more, so that work is not begun only to pile up.
 	startTime, finishTime = 4 * time.Millisecond, 5 * time.Millisecond
 	// workPerWorker is the work that pays for waking one more core.
-	workPerWorker = 4 * time.Millisecond
+	workPerWorker = 2 * time.Millisecond
 
 	// A calm node seals its batches at most once in shortestPeriod, and a busy one once
 	// in longestPeriod. See pacer.
