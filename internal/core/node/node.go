@@ -171,6 +171,7 @@ func (n *Node) routeOne(c *shard.Call, arrivedAt lease.Instant) {
 	slot := n.cfg.slotOfMarket(c.Request.Market)
 	switch route := &n.router.routes[slot]; route.to(&c.Request) {
 	case n.cfg.Self:
+		n.pacer.count(1)
 		n.wake(n.replicas[slot]).Submit(n.now, c)
 	case 0:
 		n.reply(&shard.Reply{Ticket: c.Ticket, Answer: unavailable(route.Why)})
@@ -203,6 +204,7 @@ func (n *Node) receive(f *Frame) {
 			n.wake(n.replicas[slot]).Receive(n.now, f.Messages[i])
 		}
 	}
+	n.pacer.count(len(f.Calls))
 	for i := range f.Calls {
 		// It goes no further, so nodes whose routes disagree cannot pass it round for ever.
 		n.wake(n.replicas[n.cfg.slotOfMarket(f.Calls[i].Request.Market)]).Submit(n.now, &f.Calls[i])

@@ -34,6 +34,10 @@ type pacer struct {
 
 func (p *pacer) maySeal(now lease.Instant) bool { return now >= p.sealAt }
 
+// count notes calls that were submitted to the node's replicas. Requests that replicas forward
+// to their owner are not among them: the rates above count each bet once, where it is answered.
+func (p *pacer) count(calls int) { p.calls += calls }
+
 // woke notes how late a tick is. The node's own rest is no sign that cores are short.
 func (p *pacer) woke(now lease.Instant, late time.Duration) {
 	p.lateness += (max(0, min(late, now.Since(p.restedAt), longestPeriod)) - p.lateness) / 8
@@ -41,7 +45,6 @@ func (p *pacer) woke(now lease.Instant, late time.Duration) {
 
 // plan notes what a turn did, and says when the next should be.
 func (p *pacer) plan(began, ended lease.Instant, turn served, tickAt lease.Instant) NextTurn {
-	p.calls += turn.calls
 	if window := began.Since(p.windowAt); window >= rateWindow {
 		// In thousandths, since floating point may round differently between machines.
 		load := time.Duration(min(max(int64(p.calls)*int64(time.Second)/int64(window)-calmRate, 0)*1000/(busyRate-calmRate), 1000))

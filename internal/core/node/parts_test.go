@@ -171,7 +171,8 @@ func TestThePacerBatchesOnlyWhenBusyOrStarved(t *testing.T) {
 		for range 100 {
 			now = now.Add(rateWindow)
 			p.woke(now, c.late)
-			p.plan(now, now, served{calls: c.rate / int(time.Second/rateWindow), sealed: true}, now.Add(tickEvery))
+			p.count(c.rate / int(time.Second/rateWindow))
+			p.plan(now, now, served{sealed: true}, now.Add(tickEvery))
 		}
 		next := p.plan(now, now, served{unsealed: true}, now.Add(tickEvery))
 		if got := next.Due.Since(now); (got-c.period).Abs() > time.Microsecond || p.maySeal(now) {

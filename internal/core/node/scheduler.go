@@ -22,12 +22,11 @@ type turnState struct {
 	dirty      bool
 	passedOver int           // Turns in a row.
 	cost       time.Duration // A moving average of the time that serving it takes.
-	served     served        // In this turn.
+	sealed     bool          // In this turn.
 }
 
 // served says what a turn did, for the pacer.
 type served struct {
-	calls    int
 	sealed   bool
 	unsealed bool // Decisions are waiting for a later turn to seal them.
 }
@@ -53,7 +52,7 @@ func (s *scheduler) serve(now shard.Time, all []*replica, seal bool, workers Wor
 	deadline := workers.Elapsed() + serveTime
 	workers.Each(len(s.dirty), workersFor(s.dirty), func(i int) { s.dirty[i].serve(now, seal, deadline, workers) })
 	for _, r := range s.dirty {
-		total.calls, total.sealed = total.calls+r.turn.served.calls, total.sealed || r.turn.served.sealed
+		total.sealed = total.sealed || r.turn.sealed
 	}
 	total.unsealed = slices.ContainsFunc(all, (*replica).Unsealed)
 	return total
@@ -72,14 +71,14 @@ func workersFor(due []*replica) int {
 // serve gives the replica its share of a turn. It stays dirty if it has work left.
 func (r *replica) serve(now shard.Time, seal bool, deadline time.Duration, clock Workers) {
 	t, began := &r.turn, clock.Elapsed()
-	if t.served = (served{}); began > deadline {
+	if t.sealed = false; began > deadline {
 		t.passedOver++
 		return
 	}
-	for t.served.calls += r.TakeCalls(now); r.HasCalls() && clock.Elapsed()-began < startTime; {
-		t.served.calls += r.TakeCalls(now)
+	for r.TakeCalls(now); r.HasCalls() && clock.Elapsed()-began < startTime; {
+		r.TakeCalls(now)
 	}
-	t.served.sealed = seal && r.Seal(now)
+	t.sealed = seal && r.Seal(now)
 	more := r.Flush(now)
 	if more {
 		for finishBy := clock.Elapsed() + finishTime; more && clock.Elapsed() < finishBy; {

@@ -37,10 +37,10 @@ func (s *Shard) onForward(p *peer, m *Forward) {
 // HasCalls reports whether any are queued.
 func (s *Shard) HasCalls() bool { return s.calls.queued() > 0 }
 
-// TakeCalls starts on a few hundred of the queued calls, and returns how many. An owner decides them.
-func (s *Shard) TakeCalls(now Time) int {
+// TakeCalls starts on a few hundred of the queued calls. An owner decides them.
+func (s *Shard) TakeCalls(now Time) {
 	s.observe(now)
-	return s.calls.take()
+	s.calls.take()
 }
 
 // Unsealed reports whether there are decisions that wait for Seal.
