@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/transport/socket"
 )
 
 // maxQueued bounds the bytes that wait behind the write in progress. Send drops
@@ -105,6 +106,7 @@ func (s *stream) heartbeat() {
 			return
 		}
 		s.enqueue(frame{kind: ping})
+		socket.AdaptToLoss(s.conn.raw.Conn)
 		if s.conn.raw.heard.Swap(false) {
 			silent = 0
 		} else if silent++; silent == maxMissedHeartbeats {
