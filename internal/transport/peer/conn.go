@@ -4,10 +4,11 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/kestrel-odds/homeward/internal/transport/socket"
 )
 
 const (
@@ -23,6 +24,10 @@ const (
 type conn struct {
 	*tls.Conn
 	raw *bufferedConn
+
+	// Only an outbound connection uses these.
+	measure func(net.Conn) socket.Stats
+	header  [chunkHeaderSize]byte
 }
 
 func newConn(tcp net.Conn, reader io.Reader, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *conn {
@@ -30,20 +35,24 @@ func newConn(tcp net.Conn, reader io.Reader, wrap func(net.Conn, *tls.Config) *t
 	return &conn{Conn: wrap(raw, config), raw: raw}
 }
 
-// send encrypts and writes b.
-func (c *conn) send(b []byte) error {
-	for part := range slices.Chunk(b, maxWrite) {
-		c.SetWriteDeadline(time.Now().Add(stallTimeout))
-		c.raw.hold()
+// send encrypts the parts, and writes them in one system call.
+func (c *conn) send(parts ...[]byte) error {
+	c.SetWriteDeadline(time.Now().Add(stallTimeout))
+	c.raw.hold()
+	for _, part := range parts {
 		if _, err := c.Write(part); err != nil {
 			return err
 		}
-		if err := c.raw.flush(); err != nil {
-			return err
-		}
 	}
-	return nil
+	return c.raw.flush()
 }
+
+func (c *conn) sendChunk(offset uint64, data []byte) (end uint64, err error) {
+	err = c.send(appendChunkHeader(c.header[:0], offset, len(data)), data)
+	return c.raw.written.Load(), err
+}
+
+func (c *conn) stats() socket.Stats { return c.measure(c.raw.Conn) }
 
 // Close skips TLS's close_notify alert, whose write could block on a dead peer.
 func (c *conn) Close() error { return c.raw.Close() }
@@ -51,8 +60,9 @@ func (c *conn) Close() error { return c.raw.Close() }
 // bufferedConn lies between TLS and the socket, and gathers reads and writes.
 type bufferedConn struct {
 	net.Conn
-	reader io.Reader   // Reads from Conn.
-	heard  atomic.Bool // Set by every read, and cleared by the heartbeat.
+	reader  io.Reader     // Reads from Conn.
+	heard   atomic.Bool   // Set by every read, and cleared by the heartbeat.
+	written atomic.Uint64 // Bytes given to Write.
 
 	mu      sync.Mutex // TLS may write an alert from the goroutine that reads.
 	holding bool
@@ -66,6 +76,7 @@ func (b *bufferedConn) Read(p []byte) (int, error) {
 }
 
 func (b *bufferedConn) Write(p []byte) (int, error) {
+	b.written.Add(uint64(len(p)))
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if !b.holding {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 )
@@ -14,7 +13,7 @@ import (
 const MaxPayload = 8 << 20
 
 // version numbers the protocol between nodes, payloads included.
-const version = 4
+const version = 5
 
 // A frame is this header, little-endian, and then its payload. The checksum is
 // the CRC-32C of everything after it. TLS guards the wire; the checksum guards
@@ -59,30 +58,58 @@ func appendFrame(b []byte, f frame) []byte {
 	return b
 }
 
-// frameReader allocates nothing but each frame's payload.
-type frameReader struct {
-	from   io.Reader
-	header [headerSize]byte
+// frameParser finds the frames in a stream that comes in pieces of any size. It
+// allocates nothing but each frame's payload.
+type frameParser struct {
+	header     [headerSize]byte
+	headerSeen int
+	payload    []byte // Its capacity is the length that the header gives.
 }
 
-func (r *frameReader) next() (frame, error) {
-	h := r.header[:]
-	if _, err := io.ReadFull(r.from, h); err != nil {
-		return frame{}, err
+// feed calls deliver with each frame that b completes. After an error, feed no more.
+func (p *frameParser) feed(b []byte, deliver func(frame)) error {
+	for len(b) > 0 {
+		if p.headerSeen < headerSize {
+			n := copy(p.header[p.headerSeen:], b)
+			if b, p.headerSeen = b[n:], p.headerSeen+n; p.headerSeen < headerSize {
+				return nil
+			}
+			if err := p.begin(); err != nil {
+				return err
+			}
+		}
+		n := min(len(b), cap(p.payload)-len(p.payload))
+		if p.payload, b = append(p.payload, b[:n]...), b[n:]; len(p.payload) < cap(p.payload) {
+			return nil
+		}
+		f, err := p.finish()
+		if err != nil {
+			return err
+		}
+		deliver(f)
 	}
+	return nil
+}
+
+func (p *frameParser) begin() error {
+	h := p.header[:]
 	length := binary.LittleEndian.Uint32(h[lengthAt:])
 	if h[versionAt] != version || kind(h[kindAt]) > ping || length > MaxPayload {
-		return frame{}, fmt.Errorf("%w: version %d, kind %d, length %d", errBadFrame, h[versionAt], h[kindAt], length)
+		return fmt.Errorf("%w: version %d, kind %d, length %d", errBadFrame, h[versionAt], h[kindAt], length)
 	}
+	p.payload = make([]byte, 0, length)
+	return nil
+}
+
+func (p *frameParser) finish() (frame, error) {
+	h := p.header[:]
 	f := frame{
 		kind:        kind(h[kindAt]),
 		incarnation: topology.Incarnation(binary.LittleEndian.Uint64(h[incarnationAt:])),
 		mark:        topology.Mark(binary.LittleEndian.Uint64(h[markAt:])),
-		payload:     make([]byte, length),
+		payload:     p.payload,
 	}
-	if _, err := io.ReadFull(r.from, f.payload); err != nil {
-		return frame{}, err
-	}
+	p.headerSeen, p.payload = 0, nil
 	sum := crc32.Update(crc32.Checksum(h[versionAt:], castagnoli), castagnoli, f.payload)
 	if sum != binary.LittleEndian.Uint32(h[checksumAt:]) {
 		return frame{}, fmt.Errorf("%w: wrong checksum", errBadFrame)

@@ -8,13 +8,18 @@ import (
 	"time"
 )
 
+// parse returns the frames in b, up to the first bad one.
+func parse(b []byte) (frames []frame) {
+	_ = new(frameParser).feed(b, func(f frame) { frames = append(frames, f) })
+	return frames
+}
+
 func TestEveryFlippedBitIsCaught(t *testing.T) {
 	whole := appendFrame(nil, frame{kind: data, incarnation: 7, mark: 9, payload: []byte("a bet")})
 	for bit := range 8 * len(whole) {
 		damaged := bytes.Clone(whole)
 		damaged[bit/8] ^= 1 << (bit % 8)
-		r := frameReader{from: bytes.NewReader(damaged)}
-		if f, err := r.next(); err == nil {
+		for _, f := range parse(damaged) {
 			t.Errorf("with bit %d flipped, read %+v", bit, f)
 		}
 	}
@@ -39,15 +44,14 @@ func FuzzFrame(f *testing.F) {
 	f.Add(appendFrame(nil, frame{kind: ping}))
 	f.Add(appendFrame(nil, frame{kind: data, incarnation: 7, mark: 9, payload: []byte("a bet")}))
 	f.Fuzz(func(t *testing.T, input []byte) {
-		r := frameReader{from: bytes.NewReader(input)}
-		if got, err := r.next(); err == nil && !bytes.HasPrefix(input, appendFrame(nil, got)) {
+		if got := parse(input); len(got) > 0 && !bytes.HasPrefix(input, appendFrame(nil, got[0])) {
 			t.Fatalf("%x was read as %+v", input, got)
 		}
 	})
 }
 
 func FuzzHello(f *testing.F) {
-	f.Add(hello{north, 42, Bulk, settings{24, 2, 1, time.Second}}.encode())
+	f.Add(hello{north, 42, purpose{Bulk, 5, true}, settings{24, 2, 1, time.Second}}.encode())
 	f.Fuzz(func(t *testing.T, input []byte) {
 		first, err := readHello(bytes.NewReader(input))
 		if err != nil {

@@ -15,10 +15,17 @@ import (
 // hello is the first thing that each end sends once TLS is up. Each checks the
 // other's, so both can log why they refuse to talk.
 type hello struct {
-	node    topology.NodeID
-	boot    topology.Boot
-	channel Channel
+	node topology.NodeID
+	boot topology.Boot
+	purpose
 	settings
+}
+
+// purpose says what a connection is for. Only the dialler's counts.
+type purpose struct {
+	channel Channel
+	stream  streamID
+	joins   bool // It is a further subflow of a stream that has begun.
 }
 
 // settings are those on which nodes must agree. Two nodes that differed would
@@ -35,9 +42,9 @@ func (s settings) String() string {
 // errRefused marks a failed handshake that will fail again until someone acts.
 var errRefused = errors.New("refused")
 
-func (m *Mesh) hello(ch Channel) hello {
+func (m *Mesh) hello(p purpose) hello {
 	c := m.opts.Config
-	return hello{m.opts.Self, m.opts.Boot, ch, settings{c.Shards, c.Copies, c.Seats, c.Lease}}
+	return hello{m.opts.Self, m.opts.Boot, p, settings{c.Shards, c.Copies, c.Seats, c.Lease}}
 }
 
 // encode returns a version byte, a two-byte length and a body. Every version
@@ -46,6 +53,8 @@ func (h hello) encode() []byte {
 	body := wire.Uint(nil, h.node)
 	body = wire.Word(body, h.boot)
 	body = wire.Uint(body, h.channel)
+	body = wire.Word(body, h.stream)
+	body = wire.Bool(body, h.joins)
 	body = wire.Uint(body, h.shards)
 	body = wire.Uint(body, h.copies)
 	body = wire.Uint(body, h.seats)
@@ -69,7 +78,7 @@ func readHello(from io.Reader) (hello, error) {
 	h := hello{
 		node:    topology.NodeID(r.UintUpTo(math.MaxUint16)),
 		boot:    topology.Boot(r.Word()),
-		channel: Channel(r.UintUpTo(channels - 1)),
+		purpose: purpose{channel: Channel(r.UintUpTo(channels - 1)), stream: streamID(r.Word()), joins: r.Bool()},
 		settings: settings{
 			shards: int(r.UintUpTo(math.MaxUint16)),
 			copies: int(r.UintUpTo(math.MaxUint16)),
@@ -84,11 +93,10 @@ func readHello(from io.Reader) (hello, error) {
 }
 
 // exchangeHellos finishes the TLS handshake, sends our hello and checks the peer's.
-// Only the dialler's choice of channel counts.
-func (m *Mesh) exchangeHellos(c *conn, ch Channel) (hello, error) {
+func (m *Mesh) exchangeHellos(c *conn, p purpose) (hello, error) {
 	c.SetDeadline(time.Now().Add(openTimeout))
 	defer c.SetDeadline(time.Time{})
-	if _, err := c.Write(m.hello(ch).encode()); err != nil {
+	if _, err := c.Write(m.hello(p).encode()); err != nil {
 		return hello{}, err
 	}
 	theirs, err := readHello(c)
@@ -102,7 +110,7 @@ func (m *Mesh) exchangeHellos(c *conn, ch Channel) (hello, error) {
 	if err := certificate.VerifyHostname(m.opts.Config.CertificateName(theirs.node)); err != nil {
 		return hello{}, fmt.Errorf("%w: it claims to be %s, but: %w", errRefused, theirs.node, err)
 	}
-	if ours := m.hello(ch).settings; theirs.settings != ours {
+	if ours := m.hello(p).settings; theirs.settings != ours {
 		return hello{}, fmt.Errorf("%w: %s has %v, and this node has %v; give every node the same file", errRefused, theirs.node, theirs.settings, ours)
 	}
 	return theirs, nil

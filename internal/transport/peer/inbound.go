@@ -15,42 +15,65 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/pause"
 )
 
-// inbound lets only the newest connection of one peer and channel deliver.
+// inbound lets only the newest stream of one peer and channel deliver.
 type inbound struct {
-	delivering atomic.Bool // Receive is running.
+	delivering atomic.Bool // Receive may be running.
 
 	mu      sync.Mutex // Held while Receive runs.
-	current *conn
-	// serial numbers current in the order of accepting. A peer dials again only after
-	// its last handshake has ended, so a higher number is a newer connection.
+	current *inboundStream
+	// serial numbers current's first subflow in the order of accepting. A peer begins a
+	// stream only after its last handshake has ended, so a higher number is a newer stream.
 	serial uint64
 }
 
-// replace makes c the current connection, unless a newer one already is.
-func (in *inbound) replace(c *conn, serial uint64) bool {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	if serial < in.serial {
-		return false
-	}
-	if in.current != nil {
-		in.current.Close()
-	}
-	in.current, in.serial = c, serial
-	return true
+// inboundStream is the receiving end of a stream.
+type inboundStream struct {
+	id    streamID
+	ctx   context.Context // Ends when it is replaced, or broken.
+	close context.CancelFunc
+
+	// inbound.mu guards these.
+	bytes  reassembly
+	frames frameParser
+
+	// These copy the state of bytes, for acknowledge.
+	received atomic.Uint64
+	hasGap   atomic.Bool
 }
 
-// deliver calls receive if c is still current.
-func (in *inbound) deliver(c *conn, receive func()) bool {
+// attach returns the stream of a new connection, or nil if that stream has been replaced.
+func (in *inbound) attach(ctx context.Context, p purpose, serial uint64) *inboundStream {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if in.current != c {
-		return false
+	if !p.joins && serial > in.serial {
+		if in.current != nil {
+			in.current.close()
+		}
+		in.current, in.serial = &inboundStream{id: p.stream}, serial
+		in.current.ctx, in.current.close = context.WithCancel(ctx)
+	}
+	if in.current == nil || in.current.id != p.stream {
+		return nil
+	}
+	return in.current
+}
+
+// add gives s a piece of its bytes, and delivers the frames that this completes.
+func (in *inbound) add(s *inboundStream, p piece, deliver func(frame)) error {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if err := s.ctx.Err(); err != nil {
+		return err
 	}
 	in.delivering.Store(true)
-	receive()
-	in.delivering.Store(false)
-	return true
+	defer in.delivering.Store(false)
+	err := s.bytes.add(p, func(data []byte) error { return s.frames.feed(data, deliver) })
+	s.received.Store(s.bytes.next)
+	s.hasGap.Store(len(s.bytes.early) > 0)
+	if err != nil {
+		s.close()
+	}
+	return err
 }
 
 func (m *Mesh) accept() {
@@ -94,7 +117,7 @@ func (m *Mesh) authenticate(tcp net.Conn, awaitTurn func(hinted bool) error) (*c
 			return m.opts.Credentials.ForPeer(), nil
 		},
 	})
-	theirs, err := m.exchangeHellos(c, Control)
+	theirs, err := m.exchangeHellos(c, purpose{})
 	if err != nil {
 		return nil, hello{}, err
 	}
@@ -104,55 +127,57 @@ func (m *Mesh) authenticate(tcp net.Conn, awaitTurn func(hinted bool) error) (*c
 	return c, theirs, nil
 }
 
-// serve delivers frames until the connection fails or is replaced.
+// serve reads one subflow until it fails, or its stream is replaced.
 func (m *Mesh) serve(c *conn, theirs hello, serial uint64) {
 	peer := m.peer(theirs.node)
 	if peer == nil {
 		return
 	}
-	defer context.AfterFunc(peer.ctx, func() { c.Close() })()
 	in := &peer.in[theirs.channel]
-	if !in.replace(c, serial) {
+	s := in.attach(peer.ctx, theirs.purpose, serial)
+	if s == nil {
 		return
 	}
+	defer context.AfterFunc(s.ctx, func() { c.Close() })()
 	for _, out := range peer.out {
 		out.sawBoot(theirs.boot)
 	}
 	done := make(chan struct{})
 	defer close(done)
-	m.running.Go(func() { in.acknowledge(c, m.trusts, done) })
+	m.running.Go(func() { in.acknowledge(s, c, m.trusts, done) })
 
-	frames := frameReader{from: c}
-	for {
-		f, err := frames.next()
-		if err != nil {
-			if errors.Is(err, errBadFrame) {
-				m.warn("dropped the connection from a peer", theirs.node.String(), err)
-			}
-			return
+	deliver := func(f frame) {
+		if f.kind == data {
+			m.opts.Receive(Sender{theirs.node, theirs.boot, f.incarnation, f.mark}, theirs.channel, f.payload)
 		}
-		from := Sender{theirs.node, theirs.boot, f.incarnation, f.mark}
-		if f.kind == data && !in.deliver(c, func() { m.opts.Receive(from, theirs.channel, f.payload) }) {
-			return
-		}
+	}
+	err := readChunks(c, func(offset uint64, data []byte) error { return in.add(s, piece{offset, data}, deliver) })
+	if errors.Is(err, errBadFrame) {
+		m.warn("dropped the connection from a peer", theirs.node.String(), err)
 	}
 }
 
-// acknowledge sends a heartbeat, one byte, for each interval in which any bytes
-// arrived or Receive was running. So the sender mistakes neither a long frame on a
-// slow link nor a slow Receive for a dead connection.
-func (in *inbound) acknowledge(c *conn, trusted func(*conn) bool, done <-chan struct{}) {
+// acknowledge sends a heartbeat, one byte, for each interval in which any bytes arrived
+// on a subflow or Receive was running. So the sender mistakes neither a long frame on a
+// slow link nor a slow Receive for a dead connection. Bytes that only pile up behind a
+// gap do not count, so the sender replaces a stream that is stuck.
+func (in *inbound) acknowledge(s *inboundStream, c *conn, trusted func(*conn) bool, done <-chan struct{}) {
 	defer c.Close()
 	ticker := time.NewTicker(heartbeatEvery)
 	defer ticker.Stop()
 	ack := []byte{version}
 	for silence := time.Duration(0); silence < stallTimeout && trusted(c); silence += heartbeatEvery {
+		before := s.received.Load()
 		select {
 		case <-ticker.C:
 		case <-done:
 			return
 		}
-		if c.raw.heard.Swap(false) || in.delivering.Load() {
+		advanced := s.received.Load() > before
+		if advanced {
+			silence = 0 // An idle subflow lasts as long as its stream.
+		}
+		if c.raw.heard.Swap(false) && (advanced || !s.hasGap.Load()) || in.delivering.Load() {
 			silence = 0
 			if c.send(ack) != nil {
 				return

@@ -5,10 +5,13 @@
 // order sent. Any frame may be lost: senders repeat what matters. Nothing is
 // stored, so nothing survives a crash.
 //
-// Each node dials one connection for every peer and channel, and only sends on
-// it. The peer replies only with heartbeats. When those stop, the node dials
-// again, and keeps sending on the old connection until a new one is up. So a
-// link that is cut one way still works the other way.
+// Each node opens one stream for every peer and channel, and only sends on it.
+// The peer replies only with heartbeats. When those stop, the node dials again,
+// and keeps sending on the old stream until a new one is up. So a link that is
+// cut one way still works the other way.
+//
+// A stream starts as one TCP connection. If its path loses packets, it is striped
+// over several, called subflows: see striper.go and reassembly.go.
 package peer
 
 import (
@@ -27,7 +30,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/transport/socket"
 )
 
-// Channel is a class of traffic. Each has a connection of its own, so that
+// Channel is a class of traffic. Each has a stream of its own, so that
 // none waits behind another.
 type Channel uint8
 
@@ -78,6 +81,8 @@ type Options struct {
 	// While it blocks, that peer's channel backs up, and Close waits.
 	Receive func(from Sender, ch Channel, payload []byte)
 	Log     *slog.Logger
+
+	measure func(net.Conn) socket.Stats // Tests replace socket.Measure.
 }
 
 // Mesh is one node's connections to all the others.
@@ -110,6 +115,9 @@ func Listen(opts Options) (*Mesh, error) {
 		return nil, fmt.Errorf("peer_listen of %s: %w", opts.Self, err)
 	}
 
+	if opts.measure == nil {
+		opts.measure = socket.Measure
+	}
 	m := &Mesh{opts: opts, listener: listener}
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	m.peers.Store(&map[topology.NodeID]*remote{})

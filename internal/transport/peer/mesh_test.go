@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"strings"
 	"sync"
 	"syscall"
@@ -116,17 +115,23 @@ func TestOrderHoldsAcrossAHeal(t *testing.T) {
 	}
 }
 
-func TestOnlyTheNewestConnectionDelivers(t *testing.T) {
-	newConn := func() *conn {
-		end, _ := net.Pipe()
-		return newConn(end, end, tls.Server, nil)
-	}
+func TestOnlyTheNewestStreamDelivers(t *testing.T) {
 	var in inbound
-	old, late, newest := newConn(), newConn(), newConn()
-	if !in.replace(old, 1) || !in.replace(newest, 3) || in.replace(late, 2) {
-		t.Error("want connections adopted in the order of their accepting")
+	attach := func(id streamID, joins bool, serial uint64) *inboundStream {
+		return in.attach(t.Context(), purpose{stream: id, joins: joins}, serial)
 	}
-	if nothing := func() {}; in.deliver(old, nothing) || in.deliver(late, nothing) || !in.deliver(newest, nothing) {
+	old, newest := attach(10, false, 1), attach(30, false, 3)
+	if old == nil || newest == nil || attach(20, false, 2) != nil {
+		t.Fatal("want streams attached in the order of their accepting")
+	}
+	if attach(10, true, 4) != nil || attach(30, true, 5) != newest {
+		t.Error("want a subflow to join only the newest, and to replace nothing")
+	}
+	delivers := func(s *inboundStream) (delivered bool) {
+		_ = in.add(s, piece{0, appendFrame(nil, frame{})}, func(frame) { delivered = true })
+		return delivered
+	}
+	if delivers(old) || !delivers(newest) {
 		t.Error("want only the newest to deliver")
 	}
 }
@@ -175,9 +180,9 @@ func TestANodeCannotClaimAnotherName(t *testing.T) {
 	c, err := tls.Dial("tcp", p.config.Nodes[0].PeerListen, credentials)
 	p.must(err)
 	defer c.Close()
-	claim := n.hello(Control)
+	claim := n.hello(purpose{})
 	claim.node = south
-	c.Write(appendFrame(claim.encode(), frame{payload: []byte("forged")}))
+	c.Write(withForgedFrame(claim.encode()))
 	p.eventually("North says why", n.logged("claims to be south-1"))
 	if n.has("forged") {
 		t.Error("the frame was delivered")

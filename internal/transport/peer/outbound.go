@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"sync/atomic"
 	"time"
@@ -49,7 +50,6 @@ func (o *outbound) maintain() {
 			old.close()
 		}
 		m.running.Go(s.write)
-		m.running.Go(s.readAcks)
 		m.running.Go(s.heartbeat)
 		m.running.Go(func() { m.redialOnRotation(s, issuer) })
 		opened := time.Now()
@@ -60,9 +60,6 @@ func (o *outbound) maintain() {
 			o.backOff(errTurnedAway)
 		}
 	}
-	if s := o.current.Load(); s != nil {
-		s.close()
-	}
 }
 
 // await returns when s needs replacing, or is no longer wanted.
@@ -71,10 +68,11 @@ func (o *outbound) await(s *stream) {
 	select {
 	case <-s.stale:
 		o.logState("a peer went silent or restarted, or an authority changed; dialling again")
-	case <-s.closed:
-		o.logState("lost the connection to a peer; dialling again")
-		pause.For(o.mesh.ctx, retryAfter)
-	case <-o.ctx.Done():
+	case <-s.ctx.Done():
+		if o.ctx.Err() == nil {
+			o.logState("lost the connection to a peer; dialling again")
+			pause.For(o.ctx, retryAfter)
+		}
 	}
 }
 
@@ -102,24 +100,48 @@ func (o *outbound) sawBoot(boot topology.Boot) {
 	}
 }
 
+// open begins a stream, with one subflow.
 func (o *outbound) open() (*stream, error) {
-	m := o.mesh
 	tcp, err := o.dial()
 	if err != nil {
 		return nil, err
 	}
+	id := streamID(rand.Uint64())
+	c, theirs, err := o.handshake(tcp, purpose{channel: o.channel, stream: id})
+	if err != nil {
+		return nil, err
+	}
+	return newStream(o, id, c, theirs.boot), nil
+}
+
+// join opens a further subflow for s.
+func (o *outbound) join(s *stream) (*conn, error) {
+	ctx, cancel := context.WithTimeout(s.ctx, openTimeout)
+	defer cancel()
+	tcp, err := socket.Dial(ctx, o.address)
+	if err != nil {
+		return nil, err
+	}
+	c, _, err := o.handshake(tcp, purpose{channel: o.channel, stream: s.id, joins: true})
+	return c, err
+}
+
+// handshake closes tcp if it fails.
+func (o *outbound) handshake(tcp net.Conn, p purpose) (*conn, hello, error) {
+	m := o.mesh
 	defer context.AfterFunc(o.ctx, func() { tcp.Close() })()
 
 	credentials := m.opts.Credentials.ForPeer()
 	credentials.ServerName = m.opts.Config.CertificateName(o.to)
 	credentials.NextProtos = []string{m.opts.Credentials.Hint()}
 	c := newConn(tcp, tcp, tls.Client, credentials)
-	theirs, err := m.exchangeHellos(c, o.channel)
+	c.measure = m.opts.measure
+	theirs, err := m.exchangeHellos(c, p)
 	if err != nil {
 		c.Close()
-		return nil, err
+		return nil, hello{}, err
 	}
-	return newStream(c, o.channel, theirs.boot), nil
+	return c, theirs, nil
 }
 
 // dial starts an attempt every dialEvery, and returns the first to connect.

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"crypto/x509"
+	"slices"
 	"time"
 )
 
@@ -20,10 +21,10 @@ func (m *Mesh) redialOnRotation(s *stream, issuer *x509.Certificate) {
 	for distrusted := 0; distrusted < maxMissedHeartbeats; {
 		select {
 		case <-ticker.C:
-		case <-s.closed:
+		case <-s.ctx.Done():
 			return
 		}
-		if !m.trusts(s.conn) {
+		if slices.ContainsFunc(s.currentSubflows(), func(c *conn) bool { return !m.trusts(c) }) {
 			distrusted++
 		}
 		if distrusted > 0 || !issuer.Equal(m.opts.Credentials.Issuer()) {

@@ -16,12 +16,17 @@ func (p *pair) intrude(credentials *tls.Config, hello []byte) {
 	c, err := tls.Dial("tcp", p.config.Nodes[0].PeerListen, credentials)
 	p.must(err)
 	defer c.Close()
-	c.Write(appendFrame(hello, frame{payload: []byte("forged")}))
+	c.Write(withForgedFrame(hello))
 	io.Copy(io.Discard, c)
 }
 
+func withForgedFrame(hello []byte) []byte {
+	forged := appendFrame(nil, frame{payload: []byte("forged")})
+	return append(appendChunkHeader(hello, 0, len(forged)), forged...)
+}
+
 func (m *member) helloAsSouth() []byte {
-	claim := m.hello(Control)
+	claim := m.hello(purpose{})
 	claim.node = south
 	return claim.encode()
 }

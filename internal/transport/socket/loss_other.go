@@ -1,8 +1,0 @@
-//go:build !linux
-
-package socket
-
-import "net"
-
-// AdaptToLoss has nothing to do where there is no BBR.
-func AdaptToLoss(net.Conn) {}

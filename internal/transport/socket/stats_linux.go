@@ -1,0 +1,46 @@
+package socket
+
+import (
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	stateOpen     = 0  // TCP_CA_Open: no packet is missing.
+	initialWindow = 10 // In packets. A connection that was idle starts from here again.
+)
+
+// Measure returns the statistics of c, at the cost of one system call.
+func Measure(c net.Conn) Stats {
+	info := tcpInfo(c)
+	if info == nil {
+		return Stats{}
+	}
+	s := Stats{
+		Acked: info.Bytes_acked, Sent: info.Data_segs_out, Retransmitted: info.Total_retrans, PacketSize: int(info.Snd_mss),
+		RTT: micros(info.Rtt), RTTDeviation: micros(info.Rttvar), MinRTT: micros(info.Min_rtt),
+	}
+	window := int(info.Snd_cwnd)
+	if time.Duration(info.Last_data_sent)*time.Millisecond > micros(info.Rto) {
+		window = min(window, initialWindow)
+	}
+	if info.Ca_state == stateOpen && info.Notsent_bytes == 0 {
+		s.Room = max(window-int(info.Unacked), 0)
+	}
+	return s
+}
+
+func tcpInfo(c net.Conn) (info *unix.TCPInfo) {
+	tcp, ok := c.(*net.TCPConn)
+	if !ok {
+		return nil
+	}
+	if raw, err := tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { info, _ = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO) })
+	}
+	return info
+}
+
+func micros(n uint32) time.Duration { return time.Duration(n) * time.Microsecond }
