@@ -19,6 +19,7 @@ func newFault() *cobra.Command {
 		Example: `  homeward fault kill north
   homeward fault start north
   homeward fault cut 'south-2>witness'
+  homeward fault thin north:south@50
   homeward fault heal`,
 		Args: cobra.RangeArgs(1, 2),
 		RunE: func(_ *cobra.Command, args []string) error {
@@ -44,8 +45,11 @@ func faultHelp() string {
 		fmt.Fprintf(&help, "  %-10s%s\n", action.Name, action.Help)
 	}
 	help.WriteString(`
-A target is a site (north) or a node (south-2). For cut and heal it may be a
-link between two of those: a:b both ways, or 'a>b' for what a sends to b. Cuts
-never affect clients, or the links inside a cut site.`)
+A target is a site (north) or a node (south-2). For cut, thin and heal it may
+be a link between two of those: a:b both ways, or 'a>b' for what a sends to b.
+These never affect clients, or the links inside a site that is named.
+
+For thin, end the target with @ and the Mbit/s, or get 25. The nodes that it
+names share that rate, in each direction.`)
 	return help.String()
 }

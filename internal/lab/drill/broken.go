@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-odds/homeward/internal/lab/history"
+	"github.com/kestrel-odds/homeward/internal/lab/rig"
 )
 
 // broken reports whether the actions leave a node down or stalled, or a link cut.
@@ -33,13 +34,17 @@ func broken(actions []history.Fault, nodes []string) bool {
 // cures names the action that undoes each fault.
 var cures = map[string]string{
 	"kill": "start", "wipe": "start", "rollback": "start", "damage": "start",
-	"pause": "resume", "slow": "resume", "cut": "heal",
+	"pause": "resume", "slow": "resume", "cut": "heal", "thin": "heal",
 }
 
 // touches reports whether an action bears on the link from a to b, or if they
 // are the same, on that node.
 func touches(f history.Fault, a, b string) bool {
 	in := func(target, node string) bool { return target == node || strings.HasPrefix(node, target+"-") }
+	if f.Action == "thin" { // It bears on the links that a cut would.
+		f.Action = "cut"
+		f.Target, _, _ = rig.SplitRate(f.Target)
+	}
 	if f.Action != "cut" && f.Action != "heal" {
 		return a == b && in(f.Target, a)
 	}

@@ -87,7 +87,14 @@ var sites = []string{"north", "south", "witness"}
 // checkTargets finds a misspelt target before the load, rather than in the middle of it.
 func checkTargets(steps []Step, nodes []string) error {
 	for _, step := range steps {
-		for end := range strings.FieldsFuncSeq(step.Target, func(r rune) bool { return r == ':' || r == '>' }) {
+		target := step.Target
+		if step.Action == "thin" {
+			var err error
+			if target, _, err = rig.SplitRate(target); err != nil {
+				return err
+			}
+		}
+		for end := range strings.FieldsFuncSeq(target, func(r rune) bool { return r == ':' || r == '>' }) {
 			if changes[step.Action] == nil && !slices.Contains(sites, end) && !slices.Contains(nodes, end) {
 				return fmt.Errorf("cannot %s %s: name north, south, witness, or one of %v", step.Action, step.Target, nodes)
 			}

@@ -99,6 +99,8 @@ func TestWhatIsLeftBroken(t *testing.T) {
 		"cut north, heal north:south":              true,
 		"cut south-1, cut north>south, heal south": false,
 		"cut witness, heal":                        false,
+		"thin north@5":                             true,
+		"thin north>south@5, heal north:south":     false,
 	} {
 		var actions []history.Fault
 		for step := range strings.SplitSeq(story, ", ") {
@@ -125,6 +127,9 @@ func TestEveryBuiltinScenarioFitsItsCluster(t *testing.T) {
 		if err := checkTargets(steps, layout.Nodes); err != nil || steps[len(steps)-1].At > s.Source.Length() {
 			t.Errorf("%s: %v, with steps %v", kind.Name, err, steps)
 		}
+	}
+	if err := checkTargets([]Step{{Action: "thin", Target: "north:south@50"}}, layout.Nodes); err != nil {
+		t.Error(err)
 	}
 	if checkTargets([]Step{{Action: "cut", Target: "north>south-2"}}, layout.Nodes) == nil {
 		t.Error("a node that does not exist was accepted as a target")

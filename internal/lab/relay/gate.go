@@ -8,7 +8,20 @@ import (
 // Gate is a switch that traffic waits for. The zero Gate is open, and a nil
 // one stays open for ever.
 type Gate struct {
-	opened atomic.Pointer[chan struct{}] // Nil while open.
+	opened    atomic.Pointer[chan struct{}] // Nil while open.
+	bandwidth atomic.Pointer[Bandwidth]
+}
+
+// Limit caps what passes the gate of a link. Nil lifts the cap.
+func (g *Gate) Limit(b *Bandwidth) { g.bandwidth.Store(b) }
+
+// pass waits until some of n bytes may pass, or ctx has ended, and returns how many.
+func (g *Gate) pass(ctx context.Context, n int) int {
+	if g != nil {
+		n = g.bandwidth.Load().take(ctx, n)
+	}
+	g.wait(ctx)
+	return n
 }
 
 // Shut closes the gate, if it is open.

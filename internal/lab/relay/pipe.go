@@ -68,13 +68,16 @@ func (p *pipe) copyDirect() error {
 	}
 }
 
-// deliver writes b once the link is up. If the receiver is gone it drops b,
+// deliver writes b as the link allows. If the receiver is gone it drops b,
 // and leaves it to the reverse pipe to decide when the sender may find out.
 func (p *pipe) deliver(b []byte) {
-	p.link.wait(p.ctx)
-	if !p.broken && p.ctx.Err() == nil {
-		_, err := p.to.Write(b)
-		p.broken = err != nil
+	for len(b) > 0 {
+		n := p.link.pass(p.ctx, len(b))
+		if p.broken || p.ctx.Err() != nil {
+			break
+		}
+		_, err := p.to.Write(b[:n])
+		b, p.broken = b[n:], err != nil
 	}
 	if p.broken {
 		select {

@@ -1,6 +1,6 @@
 // Package relay stands in for the network between two programs on one machine.
-// It forwards TCP connections, and can delay them, cut them, and hide the death
-// of either end, with no need for root.
+// It forwards TCP connections, and can delay them, cut them, cap their bandwidth,
+// and hide the death of either end, with no need for root.
 //
 // Bytes that arrive are never changed, reordered or early. Under a cut they are
 // held, as TCP would hold and resend them, and the sender is slowed once the

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -192,5 +193,30 @@ func TestADeadCallerIsSilentToo(t *testing.T) {
 		b.hearSilence(callee)
 		b.Caller.Open()
 		b.hearReset(callee)
+	})
+}
+
+func TestConnectionsShareACapUntilItIsLifted(t *testing.T) {
+	eachDelay(t, func(b *bench) {
+		text := strings.Repeat("0123456789", 10_000)
+		firstCaller, firstCallee := b.connect()
+		secondCaller, secondCallee := b.connect()
+		b.Forward.Limit(NewBandwidth(8e6))
+		began := time.Now()
+		go io.WriteString(firstCaller, text)
+		go io.WriteString(secondCaller, text)
+		b.hear(firstCallee, text)
+		b.hear(secondCallee, text)
+		if took := time.Since(began); took < 190*time.Millisecond { // 200 KB at 1 MB/s, less the burst.
+			b.Errorf("both arrived after %v", took)
+		}
+
+		// At this rate, hear would give up long before the text had arrived.
+		b.Forward.Limit(NewBandwidth(8))
+		go io.WriteString(firstCallee, text)
+		b.hear(firstCaller, text)
+		b.Forward.Limit(nil)
+		go io.WriteString(firstCaller, text)
+		b.hear(firstCallee, text)
 	})
 }

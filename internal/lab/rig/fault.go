@@ -26,7 +26,8 @@ var Actions = []Action{
 	{"slow", "run only a tenth of the time", (*node).slow},
 	{"resume", "end a pause or a slowing", (*node).resume},
 	{"cut", "cut a link, or isolate a site or node from the rest", nil},
-	{"heal", "undo cuts; with no target, all of them", nil},
+	{"thin", "cap the bandwidth of a link, or between a site or node and the rest", nil},
+	{"heal", "undo cut and thin; with no target, everywhere", nil},
 	{"snapshot", "copy the disk, pausing the node meanwhile", (*node).snapshot},
 	{"rollback", "kill, and put the disk back as it was at the last snapshot", (*node).rollback},
 	{"damage", "kill, and corrupt a few bytes of the disk's files", (*node).damage},
@@ -43,6 +44,9 @@ func (s *supervisor) fault(name, target string) error {
 		return errors.New("the cluster is stopping")
 	}
 	all := roster(slices.Sorted(maps.Keys(s.nodes)))
+	if name == "thin" {
+		return s.thinLinks(all, target)
+	}
 	if Actions[i].onNode == nil {
 		return s.switchLinks(all, target, name == "cut")
 	}
@@ -71,6 +75,7 @@ func (s *supervisor) switchLinks(all roster, target string, cut bool) error {
 			s.network.links[l].Shut()
 		} else {
 			s.network.links[l].Open()
+			s.network.links[l].Limit(nil)
 		}
 	}
 	return err
@@ -96,14 +101,20 @@ func (r roster) nodes(target string) ([]topology.NodeID, error) {
 	return found, nil
 }
 
-// linksToCut reads a:b, a>b, or a alone, which means a and the rest.
-func (r roster) linksToCut(target string) ([]link, error) {
+// directions reads a:b, a>b, or a alone, which means a and the rest. It returns
+// the links of each direction.
+func (r roster) directions(target string) ([][]link, error) {
 	if strings.ContainsAny(target, ":>") {
-		return r.namedLinks(target)
+		return r.namedDirections(target)
 	}
 	inside, err := r.nodes(target)
 	rest := slices.DeleteFunc(slices.Clone(r), func(id topology.NodeID) bool { return slices.Contains(inside, id) })
 	return bothWays(inside, rest), err
+}
+
+func (r roster) linksToCut(target string) ([]link, error) {
+	directions, err := r.directions(target)
+	return slices.Concat(directions...), err
 }
 
 // linksToHeal differs in that a alone means all of a's links, those inside it
@@ -113,13 +124,13 @@ func (r roster) linksToHeal(target string) ([]link, error) {
 		return oneWay(r, r), nil
 	}
 	if strings.ContainsAny(target, ":>") {
-		return r.namedLinks(target)
+		return r.linksToCut(target)
 	}
 	inside, err := r.nodes(target)
-	return bothWays(inside, r), err
+	return slices.Concat(bothWays(inside, r)...), err
 }
 
-func (r roster) namedLinks(target string) ([]link, error) {
+func (r roster) namedDirections(target string) ([][]link, error) {
 	at := strings.IndexAny(target, ":>")
 	a, err := r.nodes(target[:at])
 	if err != nil {
@@ -133,7 +144,7 @@ func (r roster) namedLinks(target string) ([]link, error) {
 		return nil, fmt.Errorf("the ends of %q overlap: name two different sites or nodes", target)
 	}
 	if target[at] == '>' {
-		return oneWay(a, b), nil
+		return [][]link{oneWay(a, b)}, nil
 	}
 	return bothWays(a, b), nil
 }
@@ -149,4 +160,4 @@ func oneWay(senders, receivers []topology.NodeID) (links []link) {
 	return links
 }
 
-func bothWays(a, b []topology.NodeID) []link { return append(oneWay(a, b), oneWay(b, a)...) }
+func bothWays(a, b []topology.NodeID) [][]link { return [][]link{oneWay(a, b), oneWay(b, a)} }
