@@ -91,6 +91,8 @@ func (n *Node) watchDisk() {
 	d.renewIfOld(func(incarnation topology.Incarnation) {
 		n.eachShard(func(s *shard.Shard) { s.Reincarnate(incarnation) })
 	})
+	// The status must not say that there is room once bets are refused for want of it.
+	n.reporter.stale = n.reporter.stale || d.state.Full != n.reporter.diskFull
 	for _, r := range n.replicas {
 		r.SetFull(d.state.Full)
 		r.SetExhausted(d.state.Exhausted)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -64,5 +65,22 @@ func TestARestartThatCanWaitIsTakenOnlyWhileEveryNodeIsSound(t *testing.T) {
 			}()
 			n.watchDisk()
 		}()
+	}
+}
+
+// Otherwise a bettor is told that this disk is full while its node says that it has room, and is ready.
+func TestTheStatusSaysThatTheDiskIsFullAsSoonAsTheReplicasKnow(t *testing.T) {
+	disk := new(fakeDisk)
+	n := &Node{cfg: new(Config), out: new(Effects), roster: &roster{Registry: new(registry.Registry)}}
+	n.jobs = newJobs(n.out, 0)
+	n.disk = newDiskWatch(disk, &n.jobs, n.out)
+	for _, full := range []bool{true, false} {
+		disk.state.Full, n.now.Mono = full, n.now.Mono.Add(inspectEvery)
+		n.watchDisk()
+		finishJobs(n.out)
+		n.watchDisk()
+		if n.publishStatus(); n.out.Status == nil || n.out.Status.Disk.Full != full {
+			t.Fatalf("full is %t, and the status is %+v", full, n.out.Status)
+		}
 	}
 }

@@ -99,6 +99,7 @@ type Member struct {
 // reporter is what the node remembers in order to describe itself.
 type reporter struct {
 	stale          bool // Something has changed since the last Status.
+	diskFull       bool // As the last Status gave it.
 	wasReady       bool // In this boot.
 	origin         []byte
 	askedForOrigin bool
@@ -169,7 +170,7 @@ func (n *Node) publishStatus() {
 	if !n.reporter.stale {
 		return
 	}
-	n.reporter.stale = false
+	n.reporter.stale, n.reporter.diskFull = false, n.disk.state.Full
 	st := &Status{
 		Node: n.cfg.Self, Boot: n.cfg.Boot, Members: n.roster.members, Emptied: n.roster.Emptied, Registry: n.roster.Stamp,
 		Disk: n.disk.state.DiskStatus, Origin: n.reporter.origin, Routes: make([]Route, len(n.router.routes)),
