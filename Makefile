@@ -44,7 +44,7 @@ bench: build
 generate:
 	go run github.com/bufbuild/buf/cmd/buf@v1.75.0 generate proto --template proto/buf.gen.yaml
 
-# Plants bugs in the core, one at a time. The simulator must catch each.
+# Plants bugs, one at a time. The simulator, or the test that a bug names, must catch each.
 mutants:
 	go run ./internal/lab/mutants
 

@@ -23,7 +23,7 @@ func newSim() *cobra.Command {
 	)
 	cmd := &cobra.Command{
 		Use:   "sim (--seed N | --seeds COUNT)",
-		Short: "Run the real core under simulated faults, and check every promise at every step",
+		Short: "Run whole nodes under simulated faults, and check every promise at every step",
 		Example: `  homeward sim --seeds 1000
   homeward sim --seed 42 --verbose`,
 		Args: cobra.NoArgs,

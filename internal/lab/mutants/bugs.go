@@ -8,7 +8,8 @@ type tests struct{ pkg, pattern string }
 
 func script(name string) tests { return tests{"lab/sim", "TestScripts/^" + name + "$"} }
 
-// caughtBy lists the bugs that take too many rare steps in a row for seeds to find soon.
+// caughtBy lists the bugs that seeds would not find soon, or whose harm the referee cannot
+// tell from a fault's.
 var caughtBy = map[string]tests{
 	"Release an earlier epoch's entry from the near side":  {"core/shard", "TestTheNearSide"},
 	"Release from the near side while the members change":  {"core/shard", "TestTheNearSide"},

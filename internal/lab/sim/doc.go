@@ -1,22 +1,42 @@
-// Package sim runs the real shard, lease, ledger and placement code under a
-// seeded clock, network and disk, and holds it to its promises at every step.
+// Package sim runs whole nodes under a seeded clock, network and disk, and holds them to
+// their promises at every step. Everything from host.Host down is the server's own code:
+// routing, frames, replicas, ledgers, segments and the index.
 //
-// A seed draws a cluster, a workload and a storm of faults. When the storm ends
-// the cluster has ten seconds to finish all its work. A seed and a commit replay
-// the same run, to the same hash, on any machine.
+// A seed draws a cluster, a workload and a plot, which is usually a storm of faults. When
+// the faults end, the cluster has ten seconds to finish all its work. A seed and a commit
+// replay the same run, to the same hash, on any machine. Start at Run.
 //
-//	cluster.go, node.go            the world, and the driver of one node
-//	clock.go, network.go, disk.go  what a node runs on
-//	client.go, workload.go         calls, their retries, and who makes them
-//	storm.go, faults.go            many short faults at once
-//	grey.go, disaster.go           one that lasts, and one that needs an operator
-//	referee*.go                    the checks
+//	cluster.go, shape.go, agenda.go   the world, its settings, and its queue of things to do
+//	machine.go, process.go            starting and stopping a node, and the loop of one boot
+//	clock.go, network.go, disk.go     what a node runs on
+//	client.go, workload.go            calls, their retries, and who makes them
+//	operator.go                       changes to the cluster, and recoveries
+//	storm.go, faults*.go              many short faults at once
+//	grey.go, disaster.go, exodus.go   the other plots
+//	referee*.go, replica.go           the checks, and the evidence for them
+//	testdata/                         scripts, one story each; see story_test.go
 //
-// The referee shares no logic with the core, and believes none of its cursors.
-// It goes by what is on the simulated disks, what crossed the simulated network,
-// and what clients were told.
+// # What a node knows
 //
-// Faults stay within the model that the promises assume: anything may happen to
-// processes, links and clocks, but disks come back old or empty in only one site
-// at a time.
+// Only what a real one could: its configuration file, its disk, its clock, and the frames
+// of those nodes that both ends count as peers. Clients and operators reach it by the same
+// methods as the gateway does.
+//
+// # What the referee believes
+//
+// It shares no logic with the core. An entry is durable only if the referee can read it
+// from the bytes that a loss of power would leave. A node's own account of its writes and
+// events can accuse it, but never shows that anything is safe. The one exception is a
+// disk whose newest segment has rotted: see lookAtDisk.
+//
+// # The fault model
+//
+// Anything may happen to processes, links and clocks. Any disk may be slow, full or failing,
+// and any index may rot. But logs come back old, empty or damaged in only one site at a time.
+//
+// # Time
+//
+// A turn and a background task each happen at one instant. A task waits first for as long as
+// the disk would have taken, and a turn is followed by the time that it claims to have used.
+// So two tasks never overlap, although a crash can stop one at any operation.
 package sim

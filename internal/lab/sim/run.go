@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"io"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -25,7 +26,7 @@ type Result struct {
 	Calls     int
 	Elections int
 	Reached   Reached
-	Hash      uint64     // Of every message and answer, and when each happened.
+	Hash      uint64     // Of every frame and answer, when each happened, and the disks at the end.
 	Violation *Violation // Nil if every promise held.
 }
 
@@ -45,6 +46,9 @@ func Run(seed uint64, trace io.Writer) Result {
 	d := newDice(seed)
 	c := newCluster(drawShape(d), d, trace)
 	c.play()
+	for _, n := range c.installed {
+		c.hash ^= bits.RotateLeft64(n.disk.fs.Digest(), n.number)
+	}
 
 	result := Result{
 		Seed: seed, Shape: c.shape.String(), Simulated: c.now, Calls: len(c.client.calls),
