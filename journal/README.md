@@ -53,7 +53,7 @@ Worst first.
    and closed. Spin now covers that guard and retiring, but with each election as one step, and not the near side's partners.
 2. **The simulator still finds rare stalls.** Three searches of a million seeds found four, eight and, on the final code, one.
    None lost a record.
-   It does not run the node, the registry or the real disk format.
+   That was before it ran whole nodes. It still does not run the gateway, the feed or real connections.
 3. **A starved cluster stops.** With ten runnable threads a core, leases of 400 ms ran out again and again, and thousands of
    bets went unanswered until the load fell. No answer was wrong. The lease does not lengthen by itself.
 4. **Overload is borne, but not gracefully.** Owners change in most surges, and after the hardest that we measured, waits rose

@@ -2,6 +2,7 @@ package index
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
@@ -23,6 +24,11 @@ func (c *checkpoint) begin() (footer, error) {
 	c.links = x.store.sorter.sort(c.links)
 	slices.SortFunc(c.Rows, func(a, b ledger.Row) int { return cmp.Or(cmp.Compare(a.Hash, b.Hash), cmp.Compare(a.ID, b.ID)) })
 	fingerprint, err := x.source.fingerprint(c.span.last)
+	if errors.Is(err, ledger.ErrMending) {
+		// The entry has rotted, and waits for a peer's copy. The run is good all the same. If it
+		// has not been merged with a later one by the next boot, that will replay the log instead.
+		fingerprint, err = 0, nil
+	}
 	return footer{shard: x.id, salt: x.salt, span: c.span, fingerprint: fingerprint}, err
 }
 

@@ -339,3 +339,17 @@ func TestNeedsRoomMayBeAskedDuringAScrub(t *testing.T) {
 		t.Error("a sound index asks for room")
 	}
 }
+
+// A checkpoint reads its last entry back. If rot there failed the index, the node would restart.
+func TestAHoleInTheLogDoesNotFailACheckpoint(t *testing.T) {
+	r := newReplica(t)
+	r.grow(20)
+	r.logErr = ledger.ErrMending
+	r.grow(40)
+	if r.logErr = nil; r.findAll() > 0 {
+		t.Fatal("some keys cannot be looked up")
+	}
+	if r.boot(); r.ledger.Applied() > 20 {
+		t.Errorf("it restored %d entries, from runs that it could not hold against the log", r.ledger.Applied())
+	}
+}
