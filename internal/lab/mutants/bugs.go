@@ -240,9 +240,9 @@ var bugs = []bug{
 		"if err != nil {",
 	},
 	{
-		"Confirm the registry from a local read", "core/node/registrar.go",
-		"reading{deadline: g.asker.now.Add(confirmTimeout)}",
-		"reading{local: true, deadline: g.asker.now.Add(confirmTimeout)}",
+		"Confirm the registry without taking in what was read", "core/node/registrar.go",
+		"		if err == nil {\n			g.adopt(r)\n		}\n		// The host",
+		"		// The host",
 	},
 	{
 		"Append without a sync", "storage/segment/tail.go",

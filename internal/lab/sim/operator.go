@@ -175,22 +175,34 @@ func (r *replica) lostData() bool { return r.up() && r.core().Status().Amnesiac 
 // attend is an operator who has started every node, and does as the status then asks.
 // That may be asked only where a voter has lost its data, and must never lose a record.
 func (o *operator) attend() {
+	members := o.members()
+	if slices.ContainsFunc(members, func(n *machine) bool { return !n.up() }) {
+		return // One has stopped by itself, and will be started again.
+	}
+	var named []*machine
 	for _, ref := range o.referees {
 		if o.now-ref.ledAt < time.Second { // It may only be between owners.
 			continue
 		}
-		for _, r := range ref.replicas {
-			if !r.up() || !r.member() {
-				continue
-			}
-			if st := r.core().Status(); strings.Contains(st.Waiting, "homeward recover") {
-				lost := o.where(func(n *machine) bool { return st.Members.IsVoter(n.id) && n.replica(ref.shard).lostData() })
-				if !slices.ContainsFunc(lost, func(n *machine) bool { return n.diskLied || !n.replica(ref.shard).steady }) {
-					o.fail("progress once faults end", "%v asks for an operator, and no voter's disk has been bad: %s", r, st.Waiting)
-				}
+		for _, n := range members {
+			if lost := n.replica(ref.shard).asksToRecoverWithout(); lost != nil && !slices.Equal(lost, named) {
 				o.reach(OperatorNeeded)
 				o.recoverWithout(lost, false)
+				named = lost
 			}
 		}
 	}
+}
+
+// asksToRecoverWithout returns the voters that have lost their data, if the replica's status calls for recover.
+func (r *replica) asksToRecoverWithout() []*machine {
+	st, id := r.core().Status(), r.referee.shard
+	if !strings.Contains(st.Waiting, "homeward recover") {
+		return nil
+	}
+	lost := r.where(func(n *machine) bool { return st.Members.IsVoter(n.id) && n.replica(id).lostData() })
+	if !slices.ContainsFunc(lost, func(n *machine) bool { return n.diskLied || !n.replica(id).steady }) {
+		r.fail("progress once faults end", "%v asks for an operator, and no voter's disk has been bad: %s", r, st.Waiting)
+	}
+	return lost
 }
