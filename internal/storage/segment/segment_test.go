@@ -235,6 +235,21 @@ func TestABadSectorWhereAFooterBelongsCostsNothing(t *testing.T) {
 	})
 }
 
+// Otherwise a repair would keep the entry, and the node would stop on it at every start.
+func TestAnEntryJustBeforeABadSectorCanBeRead(t *testing.T) {
+	inBubble(t, func(t *testing.T, f *fixture) {
+		f.add(busy, 1)
+		s := f.replicas[busy].spans[0]
+		last := uint64(1) // The last entry that ends before the second sector.
+		for ; slot(s.from(last+2).slots) <= memfs.SectorBytes; last++ {
+		}
+		f.must(f.directory.FS.(*memfs.FS).FailReads(f.directory.path(s.segment.number), memfs.SectorBytes, 1))
+		if _, err := f.Entries(busy, last, last+1, 1<<10); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
 func TestScrubFindsRotAnywhere(t *testing.T) {
 	for name, where := range map[string]func(span) int64{
 		"manifest": func(span) int64 { return frameHeaderBytes + 3 },
