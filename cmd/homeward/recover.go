@@ -94,7 +94,7 @@ func (f *recoverFlags) run(cmd *cobra.Command) error {
 		return err
 	}
 	fmt.Fprintf(w, "\nAll %d remaining nodes agreed. Waiting for owners.\n", len(plan.Told))
-	return f.awaitOwners(cmd, surveyor)
+	return f.awaitOwners(cmd, surveyor, plan)
 }
 
 const recoverWarning = `
@@ -158,8 +158,16 @@ func (f *recoverFlags) confirm(cmd *cobra.Command, surveyor survey.Surveyor) (su
 	return f.plan(s)
 }
 
-func (f *recoverFlags) awaitOwners(cmd *cobra.Command, surveyor survey.Surveyor) error {
-	s, err := surveyor.AwaitBets(cmd.Context(), f.wait)
+// awaitOwners repeats the permission while shards wait, because an owner that still hopes
+// to get its lease back ignores it, and so do its followers.
+func (f *recoverFlags) awaitOwners(cmd *cobra.Command, surveyor survey.Surveyor, plan survey.Recovery) error {
+	ctx, deadline := cmd.Context(), time.Now().Add(f.wait)
+	s, err := surveyor.AwaitBets(ctx, min(f.wait, recoverSettle))
+	for err == nil && len(s.Waiting()) > 0 && time.Now().Before(deadline) {
+		if err = surveyor.Recover(ctx, plan, f.acceptLoss); err == nil {
+			s, err = surveyor.AwaitBets(ctx, min(time.Until(deadline), recoverSettle))
+		}
+	}
 	if err != nil {
 		return err
 	}

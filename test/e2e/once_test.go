@@ -14,7 +14,7 @@ import (
 func TestOwnerDiesAfterCommitAndBeforeReply(t *testing.T) {
 	c := start(t, rig.Options{StandInAfter: "never"})
 	before := c.accept("north-1", derby).Record
-	c.fault("cut", "south>north")
+	c.fault("cut", "south>north", "south>witness") // Nor by way of the witness.
 	bet := c.newBet(derby)
 	first := inBackground[pb.PlaceBetResponse](c, "north-1", placeBet, bet)
 	owner := c.awaitReplica("north-1", derby, "to commit the bet and not release it", func(r *pb.Replica) bool {

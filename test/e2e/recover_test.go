@@ -91,12 +91,14 @@ func TestRecoverRefusesToLoseABetUnlessToldTo(t *testing.T) {
 	kept := c.accept("north-1", derby).Record
 	c.audit("south")
 	c.fault("cut", "north:south-2")
+	c.fault("cut", "witness:south-2") // Or the log would go round that way.
 	lost := c.newBet(derby)
 	c.place("north-1", lost)
 	behind := c.awaitReplica("south-2", derby, "to miss its owner", func(r *pb.Replica) bool { return r.Role == pb.Role_ROLE_OWNERLESS })
 	c.awaitReplica("witness-1", derby, "to forget the bet", func(r *pb.Replica) bool { return r.Base > behind.Last })
 	c.fault("kill", "north")
 	c.fault("wipe", "south-1")
+	c.fault("heal", "witness:south-2")
 	c.fault("start", "south-1")
 	c.awaitFound("south-1", "empty")
 

@@ -9,6 +9,10 @@
 // about 10% of each other. No answer to a client rests on it: a clock that
 // freezes or jumps can only cost time.
 //
+// The length follows what is measured: each renewal asks for twice the longest that the owner
+// has lately had to wait from one confirmed renewal to the next. So slow links and starved
+// machines cost a longer failover, and not an election each time that a round is late.
+//
 // The package is pure, and nothing in it survives a crash. So for one lease after it boots, a
 // voter votes for nobody: see AtBoot.
 package lease
@@ -35,41 +39,63 @@ type Renewal struct {
 	// that began after it arrived even on a machine whose clock has frozen.
 	Round  uint64
 	SentAt Instant
+	Length time.Duration // Of the promise that it asks for.
 }
+
+// Longest bounds how far a lease grows. It is also how long a failover may then take to begin.
+const Longest = 2 * time.Second
+
+// memory is about how long one late round goes on lengthening the lease.
+const memory = 8 * time.Second
+
+// ends returns when the owner must stop relying on a renewal. That is a tenth early.
+// Otherwise an owner with a slow clock could still be deciding when the voters grant the next epoch.
+func (r Renewal) ends() Instant { return r.SentAt.Add(r.Length - r.Length/10) }
 
 // Lease tracks, for the owner of one epoch, which renewals the voters have accepted.
 type Lease struct {
 	owner     topology.NodeID
-	length    time.Duration
+	shortest  time.Duration
 	newest    Renewal
 	accepted  map[topology.NodeID]Renewal
-	confirmed Renewal // The newest that a majority accepted.
+	confirmed Renewal // The round and time of the newest that a majority accepted.
+	ends      Instant
+	needed    time.Duration // A decaying maximum of how long a confirmed renewal has had to last.
 }
 
-// Begin starts the lease of an election's winner. Each vote was a promise, so
-// the lease runs from when the votes were asked for.
-func Begin(owner topology.NodeID, length time.Duration, asked Instant) *Lease {
-	first := Renewal{SentAt: asked}
-	return &Lease{owner: owner, length: length, newest: first, confirmed: first, accepted: map[topology.NodeID]Renewal{}}
+// Begin starts the lease of an election's winner. Each vote was a promise, so the request for
+// votes counts as the first renewal. Later ones ask for at least shortest.
+func Begin(owner topology.NodeID, shortest time.Duration, asked Renewal, now Instant) *Lease {
+	return &Lease{
+		owner: owner, shortest: shortest, newest: asked, confirmed: asked, accepted: map[topology.NodeID]Renewal{},
+		ends: asked.ends(), needed: now.Since(asked.SentAt),
+	}
 }
 
-// Renew begins a round.
+// Renew begins a round. Its promise never ends before that of the round before. So a voter
+// that has restarted, and forgotten a long promise, is bound as long by the next that it makes.
 func (l *Lease) Renew(now Instant) Renewal {
-	l.newest = Renewal{Round: l.newest.Round + 1, SentAt: now}
+	elapsed := now.Since(l.newest.SentAt)
+	l.needed = min(l.needed, Longest)
+	l.needed -= l.needed * (min(elapsed, memory) / time.Millisecond) / (memory / time.Millisecond)
+	length := max(l.shortest, min(2*l.needed, Longest), l.newest.Length-elapsed)
+	l.newest = Renewal{Round: l.newest.Round + 1, SentAt: now, Length: length}
 	l.accepted[l.owner] = l.newest
 	return l.newest
 }
 
-// Accept notes that a voter accepted a renewal of this epoch.
-func (l *Lease) Accept(members quorum.Members, voter topology.NodeID, r Renewal) {
+// Accept notes that a voter accepted a renewal of this epoch. That may revive a lease that had
+// run out: a voter that had helped to begin a newer epoch would not have accepted.
+func (l *Lease) Accept(members quorum.Members, voter topology.NodeID, r Renewal, now Instant) {
 	if r.Round <= l.accepted[voter].Round {
 		return
 	}
 	l.accepted[voter] = r
 	round := quorum.Agreed(members, func(n topology.NodeID) uint64 { return l.accepted[n].Round })
 	if round > l.confirmed.Round {
-		sentAt := quorum.Agreed(members, func(n topology.NodeID) Instant { return l.accepted[n].SentAt })
-		l.confirmed = Renewal{Round: round, SentAt: sentAt}
+		l.needed = max(l.needed, now.Since(l.confirmed.SentAt))
+		l.confirmed = Renewal{Round: round, SentAt: quorum.Agreed(members, func(n topology.NodeID) Instant { return l.accepted[n].SentAt })}
+		l.ends = max(l.ends, quorum.Agreed(members, func(n topology.NodeID) Instant { return l.accepted[n].ends() }))
 	}
 }
 
@@ -80,9 +106,5 @@ func (l *Lease) Newest() Renewal { return l.newest }
 // If so, no newer epoch had begun when that round did.
 func (l *Lease) Confirmed(round uint64) bool { return l.confirmed.Round >= round }
 
-// Left returns how much longer the lease holds. It ends a tenth early.
-// Otherwise an owner with a slow clock could still be deciding when the voters
-// grant the next epoch.
-func (l *Lease) Left(now Instant) time.Duration {
-	return max(0, l.length-l.length/10-now.Since(l.confirmed.SentAt))
-}
+// Left returns how much longer the lease holds.
+func (l *Lease) Left(now Instant) time.Duration { return max(0, l.ends.Since(now)) }

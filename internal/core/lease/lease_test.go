@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -18,16 +19,54 @@ var (
 func ms(n int) Instant { return Instant(time.Duration(n) * time.Millisecond) }
 
 func TestALeaseRunsFromWhenItsRenewalWasSent(t *testing.T) {
-	l := Begin(n1, time.Second, ms(0))
+	l := Begin(n1, time.Second, Renewal{Length: time.Second}, ms(0))
 	r := l.Renew(ms(500))
-	if l.Accept(five, n2, r); l.Left(ms(900)) != 0 || l.Confirmed(r.Round) {
+	if l.Accept(five, n2, r, ms(510)); l.Left(ms(900)) != 0 || l.Confirmed(r.Round) {
 		t.Fatal("two of five renewed the lease")
 	}
-	if l.Accept(five, w1, r); l.Left(ms(900)) != 500*time.Millisecond || !l.Confirmed(r.Round) {
+	if l.Accept(five, w1, r, ms(550)); l.Left(ms(900)) != 500*time.Millisecond || !l.Confirmed(r.Round) {
 		t.Fatalf("after a majority, %v is left", l.Left(ms(900)))
 	}
 	if next := l.Renew(ms(500)); l.Confirmed(next.Round) {
 		t.Fatal("a frozen clock let an old round confirm a new one")
+	}
+}
+
+func TestALeaseFollowsItsSlowestRecentRoundAndNeverEndsEarlier(t *testing.T) {
+	const shortest = 400 * time.Millisecond
+	l := Begin(n1, shortest, Renewal{Length: shortest}, ms(50))
+	var last Renewal
+	round := func(sent, took int) time.Duration {
+		r := l.Renew(ms(sent))
+		if r.SentAt.Add(r.Length) < last.SentAt.Add(last.Length) {
+			t.Fatalf("%+v ends before %+v", r, last)
+		}
+		last = r
+		l.Accept(five, n2, r, ms(sent+took))
+		l.Accept(five, w1, r, ms(sent+took))
+		return r.Length
+	}
+	if round(50, 50) != shortest || round(100, 550) != shortest || l.Left(ms(650)) != 0 {
+		t.Fatal("a round that took longer than its promise gave a lease")
+	}
+	if length := round(650, 50); length < time.Second || length > 1200*time.Millisecond || l.Left(ms(700)) == 0 {
+		t.Fatalf("after a wait of 600 ms, it asked for %v and has %v", length, l.Left(ms(700)))
+	}
+	if round(700, 9000); round(9700, 50) > Longest {
+		t.Fatal("it asks for more than a restarted voter allows for")
+	}
+	for sent := 9750; sent < 40_000; sent += 50 {
+		round(sent, 50)
+	}
+	if last.Length != shortest {
+		t.Errorf("half a minute later it still asks for %v", last.Length)
+	}
+}
+
+func TestALateRenewalDoesNotShortenAPromise(t *testing.T) {
+	p := Promise{Holder: n1, Boot: 7, Epoch: 3, Until: ms(900)}
+	if p.Extend(n1, 7, 3, ms(500)).Until != ms(900) || p.Extend(s1, 7, 4, ms(500)).Until != ms(500) {
+		t.Error("it should last as long as any renewal of the same owner asks")
 	}
 }
 
@@ -104,6 +143,10 @@ func TestOnlyWhoCanWinStands(t *testing.T) {
 			}
 		}
 		return nodes
+	}
+	resting := poll(8, 9, 9)
+	if resting.Standings[1].Resting = true; !slices.Equal(first(resting), []topology.NodeID{s2}) {
+		t.Errorf("%v stand first, and the witness should leave it to a resting replica", first(resting))
 	}
 	for want, p := range map[topology.NodeID]Poll{s1: poll(9, 9, 9), s2: poll(8, 9, 9), w1: poll(8, 8, 9)} {
 		if got := first(p); len(got) != 1 || got[0] != want {

@@ -40,5 +40,14 @@ func (p Promise) WaivedBy(node topology.NodeID, boot topology.Boot, epoch topolo
 	return node == p.Holder && boot == p.Boot && (epoch > p.Epoch || epoch == p.Epoch && !claims)
 }
 
+// Extend returns the promise after accepting a renewal. One that arrives late may ask for less
+// than a newer one already has, and must not shorten that.
+func (p Promise) Extend(holder topology.NodeID, boot topology.Boot, epoch topology.Epoch, until Instant) Promise {
+	if p.Holder == holder && p.Boot == boot {
+		until = max(until, p.Until)
+	}
+	return Promise{Holder: holder, Boot: boot, Epoch: epoch, Until: until}
+}
+
 // Left returns how much longer the promise lasts.
 func (p Promise) Left(now Instant) time.Duration { return max(0, p.Until.Since(now)) }

@@ -86,6 +86,11 @@ func (p Poll) Ahead(c Standing) int {
 
 // Prefers reports whether a would make a better owner than b.
 func (p Poll) Prefers(a, b Standing) bool {
+	// A witness could only pass the shard on, and may no longer have the entries that a
+	// majority needs. So even a resting replica in a region comes before it.
+	if regional := a.Node.Site().IsRegion(); regional != b.Node.Site().IsRegion() {
+		return regional
+	}
 	if a.Resting != b.Resting {
 		return b.Resting
 	}

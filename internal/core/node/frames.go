@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
@@ -19,8 +20,11 @@ const (
 	itemAnswer              // and back.
 	itemHeartbeat
 	itemRegistry
-	itemHole   // From a node with damaged entries to one that may have copies,
-	itemCopies // and back.
+	itemHole     // From a node with damaged entries to one that may have copies,
+	itemCopies   // and back.
+	itemDetour   // A message for a witness to pass on,
+	itemDetoured // and one that it passes on.
+	itemProbe
 
 	// FirstForeignItem and above are free for frames that the host keeps to itself.
 	FirstForeignItem byte = 64
@@ -47,11 +51,12 @@ type Sender struct {
 // Frame is one that has arrived.
 type Frame struct {
 	From     Sender
-	Messages []shard.Message
+	Messages []shard.Message // Those on a detour are from, or to, a third node.
 	Calls    []shard.Call
 	Answers  []shard.Reply // To relayed calls. Each one's tag is its call's id.
 
 	heartbeat *heartbeat // The last, if there were several.
+	probe     lease.Instant
 	registry  []byte
 	holes     []Hole
 	copies    []copies
@@ -79,12 +84,25 @@ func SplitFrame(payload []byte) (items [][]byte) {
 }
 
 func (f *Frame) readItem(r *wire.Reader, to topology.NodeID) {
-	switch byte(r.UintUpTo(uint64(itemCopies))) {
-	case itemMessage:
+	switch kind := byte(r.UintUpTo(uint64(itemProbe))); kind {
+	case itemMessage, itemDetour, itemDetoured:
+		from, boot := f.From.Node, f.From.Boot
+		if kind == itemDetour {
+			to = quorum.ReadNode(r)
+		} else if kind == itemDetoured {
+			from, boot = quorum.ReadNode(r), topology.Boot(r.Word())
+		}
+		bulk := kind == itemDetour && r.Bool()
 		m := shard.ReadMessage(r)
-		if m.From, m.To, m.Boot = f.From.Node, to, f.From.Boot; r.Err() == nil {
+		m.Detoured = kind == itemDetoured
+		if a, ok := m.Body.(*shard.Append); ok {
+			a.Bulk = bulk
+		}
+		if m.From, m.To, m.Boot = from, to, boot; r.Err() == nil {
 			f.Messages = append(f.Messages, m)
 		}
+	case itemProbe:
+		f.probe = readInstant(r)
 	case itemCall:
 		c := shard.Call{Ticket: shard.Ticket{Caller: remoteCaller(f.From.Node), Tag: r.Word()}}
 		if ledger.ReadRequest(r, &c.Request); r.Err() == nil {
@@ -155,6 +173,21 @@ func (o *Outbox) addMessage(m *shard.Message) {
 	*b = shard.AppendMessage(*b, m)
 }
 
+func (o *Outbox) addDetour(via topology.NodeID, m *shard.Message) {
+	b := o.begin(via, channelOf(m.Body), itemDetour)
+	*b = shard.AppendMessage(wire.Bool(wire.Uint(*b, m.To), channelOf(m.Body) == Bulk), m)
+}
+
+func (o *Outbox) addDetoured(m *shard.Message) {
+	b := o.begin(m.To, channelOf(m.Body), itemDetoured)
+	*b = shard.AppendMessage(wire.Word(wire.Uint(*b, m.From), m.Boot), m)
+}
+
+func (o *Outbox) addProbe(to topology.NodeID, sentAt lease.Instant) {
+	b := o.begin(to, Live, itemProbe)
+	*b = wire.Uint(*b, int64(sentAt))
+}
+
 // channelOf keeps what holds a lease out of the way of data, and new bets out of the way of catch-up.
 func channelOf(body shard.Body) Channel {
 	switch body := body.(type) {
@@ -200,6 +233,8 @@ func (o *Outbox) addCopies(to topology.NodeID, c copies) {
 		*b = wire.Bytes(wire.Uint(wire.Uint(*b, e.Index), e.Epoch), e.Data)
 	}
 }
+
+func readInstant(r *wire.Reader) lease.Instant { return lease.Instant(r.UintUpTo(math.MaxInt64)) }
 
 func readShard(r *wire.Reader) topology.ShardID { return topology.ShardID(r.UintUpTo(math.MaxUint16)) }
 

@@ -3,9 +3,12 @@ package node
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/quorum"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
@@ -23,6 +26,14 @@ type heartbeat struct {
 	// deaf means that the sender does not hear the receiver. Calls sent to it would pile
 	// up on the way, and arrive all at once, stale, when the link healed.
 	deaf bool
+
+	// See slowness.
+	slow     bool
+	syncTime time.Duration
+	// See detour.
+	echo    lease.Instant     // The receiver's last probe.
+	stalled bool              // The sender has lately been paused or starved.
+	reaches []topology.NodeID // From a witness: the nodes that it hears, and that hear it.
 }
 
 // replicaState is what other nodes need to know of a replica.
@@ -55,7 +66,7 @@ func (h *heartbeat) underLease() bool {
 
 // routesAlike reports whether two heartbeats of one node lead to the same routes.
 func (h *heartbeat) routesAlike(other *heartbeat) bool {
-	return other != nil && slices.Equal(h.replicas, other.replicas) && h.registry == other.registry && h.leaving == other.leaving && h.deaf == other.deaf
+	return other != nil && slices.Equal(h.replicas, other.replicas) && h.registry == other.registry && h.leaving == other.leaving && h.deaf == other.deaf && h.slow == other.slow
 }
 
 // A replica's state is packed into one number: its role, then this bit, then its epoch.
@@ -71,7 +82,15 @@ func (h *heartbeat) append(b []byte) []byte {
 		b = wire.Uint(b, packed)
 	}
 	b = wire.Uint(wire.Uint(b, h.registry.Epoch), h.registry.Position)
-	return wire.Bool(wire.Bool(wire.Bool(b, h.leaving), h.verified), h.deaf)
+	b = quorum.AppendNodes(wire.Uint(wire.Uint(b, h.syncTime), int64(h.echo)), h.reaches)
+	for _, flag := range h.flags() {
+		b = wire.Bool(b, *flag)
+	}
+	return b
+}
+
+func (h *heartbeat) flags() [5]*bool {
+	return [...]*bool{&h.leaving, &h.verified, &h.deaf, &h.slow, &h.stalled}
 }
 
 func readHeartbeat(r *wire.Reader) *heartbeat {
@@ -82,6 +101,9 @@ func readHeartbeat(r *wire.Reader) *heartbeat {
 		h.replicas[i] = replicaState{role: min(shard.Role(packed%placedBit), shard.Owning), epoch: topology.Epoch(packed >> epochShift), placed: packed&placedBit != 0}
 	}
 	h.registry = registry.Stamp{Epoch: topology.Epoch(r.Uint()), Position: r.Uint()}
-	h.leaving, h.verified, h.deaf = r.Bool(), r.Bool(), r.Bool()
+	h.syncTime, h.echo, h.reaches = time.Duration(r.UintUpTo(math.MaxInt64/slowFactor)), readInstant(r), quorum.ReadNodes(r)
+	for _, flag := range h.flags() {
+		*flag = r.Bool()
+	}
 	return h
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // neighbors is what a node has heard from all the nodes, itself included.
@@ -23,9 +24,11 @@ type neighbor struct {
 	id             topology.NodeID
 	boot, lastBoot topology.Boot
 	latest         diskMark
-	earlier        diskMark   // The latest as of when its boot last seemed to change.
-	heartbeat      *heartbeat // Nil while it is silent.
-	beatAt         lease.Instant
+	earlier        diskMark      // The latest as of when its boot last seemed to change.
+	heartbeat      *heartbeat    // Nil while it is silent.
+	beatAt         lease.Instant // By shard.Time.Awake.
+	echo           lease.Instant // Its last probe.
+	detour         detour
 }
 
 // get returns the record of a node, making one if need be.
@@ -44,7 +47,7 @@ func (ns *neighbors) heard(from Sender, now lease.Instant) {
 	// But boots have no order, so an even older frame can put the present one there.
 	late := from.Boot == nb.lastBoot
 	if nb.boot != from.Boot && !late {
-		nb.boot, nb.lastBoot, nb.earlier = from.Boot, nb.boot, nb.latest
+		nb.boot, nb.lastBoot, nb.earlier, nb.echo = from.Boot, nb.boot, nb.latest, 0
 		ns.lose(nb)
 	}
 	if same := from.Incarnation == nb.latest.incarnation; same && from.Mark > nb.latest.mark || !same && !late {
@@ -67,23 +70,36 @@ func (ns *neighbors) heardBeat(from topology.NodeID, h *heartbeat, now lease.Ins
 
 // beat notices silent nodes, and sends this node's heartbeat to its contacts if it has
 // changed, or a beat has begun. It reports the latter.
-func (ns *neighbors) beat(self topology.NodeID, own *heartbeat, contacts []topology.NodeID, now lease.Instant, out *Outbox) (onBeat bool) {
+func (ns *neighbors) beat(self topology.NodeID, own *heartbeat, contacts []topology.NodeID, now shard.Time, out *Outbox) (onBeat bool) {
 	news := !own.routesAlike(ns.last(self))
-	ns.heardBeat(self, own, now)
+	ns.heardBeat(self, own, now.Awake)
 	for _, nb := range ns.all {
-		if nb.heartbeat != nil && now.Since(nb.beatAt) > silentAfter {
+		if nb.heartbeat != nil && now.Awake.Since(nb.beatAt) > silentAfter {
 			ns.lose(nb)
 		}
+		if !self.Site().IsRegion() && nb.heartbeat != nil && !nb.heartbeat.deaf {
+			own.reaches = append(own.reaches, nb.id)
+		}
 	}
-	if onBeat = ns.beats.dueOnBeat(now, heartbeatEvery); !onBeat && !news {
+	if onBeat = ns.beats.dueOnBeat(now.Mono, heartbeatEvery); !onBeat && !news {
 		return false
 	}
 	for _, id := range contacts {
-		nb, h := ns.get(id, now), *own
-		h.earlier, h.deaf = nb.earlier, nb.heartbeat == nil
+		nb, h := ns.get(id, now.Awake), *own
+		h.earlier, h.deaf, h.echo = nb.earlier, nb.heartbeat == nil, nb.echo
 		out.addHeartbeat(id, &h)
 	}
 	return onBeat
+}
+
+// witnessesThatReach lists the witnesses that are in touch, both ways, with this node and with another.
+func (ns *neighbors) witnessesThatReach(other topology.NodeID) (witnesses []topology.NodeID) {
+	for id, h := range ns.beating() {
+		if !h.deaf && slices.Contains(h.reaches, other) {
+			witnesses = append(witnesses, id)
+		}
+	}
+	return witnesses
 }
 
 // takeChanges reports whether routes may have changed, and which nodes will not answer

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/fifo"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -20,11 +21,16 @@ type Node struct {
 	out *Effects
 	now shard.Time
 
-	replicas []*replica             // By slot. Those that the node does not keep are dormant.
-	writers  fifo.Queue[[]*replica] // For each turn whose writes are not synced, who made each.
-	roster   *roster                // The last that was put into effect.
+	replicas []*replica // By slot. Those that the node does not keep are dormant.
+	roster   *roster    // The last that was put into effect.
 	leaving  bool
 
+	writes    fifo.Queue[turnWrites] // Those that are not yet synced.
+	syncedAt  lease.Instant
+	syncTook  time.Duration
+	stalledAt lease.Instant // When the node last found that it had been paused or starved.
+
+	slowness  slowness
 	router    router
 	relay     relay
 	scheduler scheduler
@@ -37,6 +43,12 @@ type Node struct {
 	reporter  reporter
 
 	ticks, handovers every
+}
+
+// turnWrites says who made each of one turn's writes.
+type turnWrites struct {
+	by []*replica
+	at lease.Instant
 }
 
 // replica is this node's part in a shard.
@@ -55,7 +67,9 @@ type replica struct {
 // a message, a replica is there to take it.
 func New(cfg Config, disk Disk, now shard.Time, out *Effects) (*Node, error) {
 	cfg.Settle = cmp.Or(cfg.Settle, defaultSettle)
-	n := &Node{cfg: &cfg, out: out, now: now}
+	now.Awake = now.Mono
+	n := &Node{cfg: &cfg, out: out, now: now, stalledAt: now.Mono.Add(-stallMemory)}
+	n.slowness.wellAt = now.Awake
 	n.jobs = newJobs(out, cfg.CatchUpBytesPerSecond)
 	n.disk = newDiskWatch(disk, &n.jobs, out)
 	n.router = newRouter(cfg.Self, topology.Shards(cfg.ShardsPerRegion))
@@ -93,10 +107,12 @@ func (n *Node) openReplica(id topology.ShardID, disk Disk) (*replica, error) {
 // The host should then send the outbox's Control frames at once: a lease has to last from
 // one renewal until the next is accepted, so neither may wait for bets.
 func (n *Node) Step(now shard.Time, in *Events) {
-	n.now, n.asker.now = now, now.Mono
+	n.observe(now)
 	for range in.Synced {
-		for _, r := range n.writers.Pop() {
-			n.wake(r).Synced(now)
+		w := n.writes.Pop()
+		n.syncedAt, n.syncTook = n.now.Awake, n.now.Awake.Since(w.at)
+		for _, r := range w.by {
+			n.wake(r).Synced(n.now)
 		}
 	}
 	for _, job := range in.Finished {
@@ -124,6 +140,17 @@ func (n *Node) Step(now shard.Time, in *Events) {
 	}
 }
 
+// observe sets the time. The host leaves now.Awake to the node, which can tell from the gaps
+// between its turns when it has not been running.
+func (n *Node) observe(now shard.Time) {
+	gap := now.Mono.Since(n.now.Mono)
+	if gap > stallAfter {
+		gap, n.stalledAt = stallCounts, now.Mono
+	}
+	now.Awake = n.now.Awake.Add(gap)
+	n.now, n.asker.now = now, now.Mono
+}
+
 // Serve is the heavy half of a turn: the replicas decide, apply and answer.
 func (n *Node) Serve(workers Workers) NextTurn {
 	served := n.scheduler.serve(n.now, n.replicas, n.pacer.maySeal(n.now.Mono), workers)
@@ -135,7 +162,7 @@ func (n *Node) Serve(workers Workers) NextTurn {
 		n.collect(r)
 	}
 	if len(writers) > 0 {
-		n.writers.Push(writers)
+		n.writes.Push(turnWrites{writers, n.now.Awake})
 	}
 	n.jobs.startCatchUp(n.now.Mono)
 	n.publishStatus()
@@ -198,13 +225,21 @@ func (n *Node) reply(r *shard.Reply) {
 
 // receive takes in one frame from another node.
 func (n *Node) receive(f *Frame) {
-	n.neighbors.heard(f.From, n.now.Mono)
+	n.neighbors.heard(f.From, n.now.Awake)
 	for i := range f.Messages {
-		if slot, ok := n.cfg.slot(f.Messages[i].Shard); ok {
-			n.wake(n.replicas[slot]).Receive(n.now, f.Messages[i])
+		m := &f.Messages[i]
+		if slot, ok := n.cfg.slot(m.Shard); !ok || !slices.Contains(n.roster.contacts, m.From) && m.From != f.From.Node {
+			continue // A witness may still talk to a node that this one knows to have been removed.
+		} else if m.To == n.cfg.Self {
+			n.wake(n.replicas[slot]).Receive(n.now, *m)
+		} else {
+			n.out.Outbox.addDetoured(m)
 		}
 	}
 	n.pacer.count(len(f.Calls))
+	if f.probe != 0 {
+		n.neighbors.get(f.From.Node, n.now.Awake).echo = f.probe
+	}
 	for i := range f.Calls {
 		// It goes no further, so nodes whose routes disagree cannot pass it round for ever.
 		n.wake(n.replicas[n.cfg.slotOfMarket(f.Calls[i].Request.Market)]).Submit(n.now, &f.Calls[i])
@@ -215,7 +250,7 @@ func (n *Node) receive(f *Frame) {
 		}
 	}
 	if f.heartbeat != nil {
-		n.neighbors.heardBeat(f.From.Node, f.heartbeat, n.now.Mono)
+		n.neighbors.heardBeat(f.From.Node, f.heartbeat, n.now.Awake)
 		n.disk.compare(f.heartbeat.earlier, n.cfg.Boot)
 	}
 	if f.registry != nil {
@@ -240,9 +275,27 @@ func (n *Node) collect(r *replica) {
 
 func (n *Node) frameSends(r *replica) {
 	for i := range r.effects.Sends {
-		n.out.Outbox.addMessage(&r.effects.Sends[i])
+		n.send(&r.effects.Sends[i])
 	}
 	r.effects.Sends = emptied(r.effects.Sends)
+}
+
+// send puts a message into the outbox, on its detour if it has one.
+func (n *Node) send(m *shard.Message) {
+	_, isAck := m.Body.(*shard.Ack)
+	a, isAppend := m.Body.(*shard.Append)
+	if !isAck && !isAppend || !m.From.Site().IsRegion() || m.To.Site() != m.From.Site().Other() {
+		n.out.Outbox.addMessage(m)
+		return
+	}
+	d := &n.neighbors.get(m.To, n.now.Awake).detour
+	if d.via != 0 {
+		n.out.Outbox.addDetour(d.via, m)
+		return
+	}
+	if n.out.Outbox.addMessage(m); isAppend && !a.Bulk && d.probe(n.now.Awake) {
+		n.out.Outbox.addProbe(m.To, n.now.Awake)
+	}
 }
 
 func (n *Node) tick() {
@@ -255,13 +308,15 @@ func (n *Node) tick() {
 		if route.left() && r.Retire() {
 			n.wake(r)
 		}
-		// Shards move one at a time, unless the node is about to stop.
-		if r.Heir() != 0 && (n.leaving || n.handovers.due(now, handoverEvery)) {
+		// Shards move one at a time, unless they are worse off here for every moment that they stay.
+		if r.Heir() != 0 && (n.leaving || n.slowness.slow || n.handovers.due(now, handoverEvery)) {
 			n.wake(r).HandOver(n.now)
 		}
 	}
 	n.refreshStatuses()
+	n.watchSlowness()
 	n.beat()
+	n.planDetours()
 	n.relay.expire(now, n.reply)
 	n.watchDisk()
 }
@@ -269,6 +324,7 @@ func (n *Node) tick() {
 // beat tells the other nodes how this one stands, on the beat and on any change.
 func (n *Node) beat() {
 	own := &heartbeat{replicas: make([]replicaState, len(n.replicas)), registry: n.roster.Stamp, leaving: n.leaving, verified: n.disk.state.Verified}
+	own.slow, own.syncTime, own.stalled = n.slowness.slow, n.slowness.syncTime, n.now.Mono.Since(n.stalledAt) < stallMemory
 	for slot, r := range n.replicas {
 		if r.awake {
 			state := &own.replicas[slot]
@@ -276,7 +332,7 @@ func (n *Node) beat() {
 			state.placed = r.status != nil && slices.Equal(r.status.PlacedAs, n.roster.ranks[slot])
 		}
 	}
-	if onBeat := n.neighbors.beat(n.cfg.Self, own, n.roster.contacts, n.now.Mono, &n.out.Outbox); onBeat {
+	if onBeat := n.neighbors.beat(n.cfg.Self, own, n.roster.contacts, n.now, &n.out.Outbox); onBeat {
 		n.registrar.gossip(own.state(n.cfg.slotOfMarket(registry.Market)).role >= shard.Ownerless)
 	}
 }

@@ -127,7 +127,9 @@ func TestALateFrameDoesNotMakeADiskLookOld(t *testing.T) {
 
 func TestANodeIsLostWhenItGoesSilentOrDeafOrRestarts(t *testing.T) {
 	for name, harm := range map[string]func(*neighbors){
-		"silent":    func(ns *neighbors) { ns.beat(n1, new(heartbeat), nil, lease.Instant(silentAfter+1), new(Outbox)) },
+		"silent": func(ns *neighbors) {
+			ns.beat(n1, new(heartbeat), nil, shard.Time{Awake: lease.Instant(silentAfter + 1)}, new(Outbox))
+		},
 		"deaf":      func(ns *neighbors) { ns.heardBeat(s1, &heartbeat{deaf: true}, 0) },
 		"restarted": func(ns *neighbors) { ns.heard(Sender{Node: s1, Boot: 3}, 0) },
 	} {
@@ -150,7 +152,7 @@ func TestHeartbeatsGoOnTheBeatAndOnAnyChange(t *testing.T) {
 		leaving bool
 		want    int
 	}{{0, false, 1}, {tickEvery, false, 0}, {2 * tickEvery, true, 1}, {3 * tickEvery, true, 0}, {heartbeatEvery, true, 1}} {
-		ns.beat(n1, &heartbeat{leaving: step.leaving}, []topology.NodeID{s1}, lease.Instant(step.at), &o)
+		ns.beat(n1, &heartbeat{leaving: step.leaving}, []topology.NodeID{s1}, shard.Time{Mono: lease.Instant(step.at)}, &o)
 		if frames := drain(t, &o, Control); len(frames) != step.want || len(frames) > 0 && !frames[0].heartbeat.deaf {
 			t.Errorf("at %v: %d frames", step.at, len(frames))
 		}

@@ -88,7 +88,7 @@ func (rt *router) allPlaced(under registry.Stamp) bool {
 // an owner that will never speak to it again. So those count only while they follow one.
 func (r *roster) options(slot int, heard *neighbors) (options []option, silent []string) {
 	add := func(id topology.NodeID, h *heartbeat, wanted bool) {
-		o := option{node: id, replicaState: h.state(slot), staying: wanted && !h.leaving}
+		o := option{node: id, replicaState: h.state(slot), staying: wanted && !h.leaving, slow: h.slow}
 		o.placed = o.placed && h.registry == r.Stamp
 		if wanted || o.role >= shard.Following {
 			options = append(options, o)
@@ -116,6 +116,7 @@ type option struct {
 	// staying is false for a replica that is about to be stopped or moved, after
 	// which the calls that it held would have to be sent again.
 	staying bool
+	slow    bool // Its disk is. Even the other region would answer sooner.
 }
 
 // plan works out self's route to a shard. The options come in placement's order.
@@ -130,14 +131,14 @@ func plan(self topology.NodeID, id topology.ShardID, options []option) route {
 		}
 	}
 	r.Nearest = pick(options, shard.Ownerless, func(o option) []bool {
-		return []bool{o.role >= shard.Following, o.node.Site() == self.Site(), o.staying, o.node == self, o.role == shard.Owning}
+		return []bool{o.role >= shard.Following, !o.slow, o.node.Site() == self.Site(), o.staying, o.node == self, o.role == shard.Owning}
 	})
 	r.localReads = pick(inSite(options, self.Site()), shard.Behind, func(o option) []bool {
-		return []bool{o.role >= shard.Following, o.role > shard.Behind, o.staying, o.node == self}
+		return []bool{o.role >= shard.Following, o.role > shard.Behind, !o.slow, o.staying, o.node == self}
 	})
 	for _, region := range []topology.Site{topology.North, topology.South} {
 		entrance := pick(inSite(options, region), shard.Ownerless, func(o option) []bool {
-			return []bool{o.role >= shard.Following, o.staying, o.role == shard.Owning}
+			return []bool{o.role >= shard.Following, !o.slow, o.staying, o.role == shard.Owning}
 		})
 		if entrance != 0 {
 			r.Entrances = append(r.Entrances, entrance)

@@ -38,6 +38,7 @@ func TestRoutes(t *testing.T) {
 		{"calls wait out a failover", s3, []option{at(s1, shard.Ownerless, 1), at(w1, shard.Seat, 1)}, s1, s1, 0},
 		{"away from a deposed owner", n1, []option{at(n1, shard.Owning, 1), at(s1, shard.Owning, 2)}, s1, n1, s1},
 		{"past its own, once that is on its way out", s1, []option{at(n1, shard.Owning, 1), {node: s1, replicaState: replicaState{role: shard.Following, epoch: 1}}, at(s2, shard.Following, 1)}, s2, s2, n1},
+		{"past its own, while its disk is slow", s1, []option{at(n1, shard.Owning, 1), {node: s1, replicaState: replicaState{role: shard.Following, epoch: 1}, staying: true, slow: true}}, n1, s1, n1},
 		{"past a stray whose bid failed", s3, []option{at(n1, shard.Owning, 1), at(s1, shard.Ownerless, 2), at(s2, shard.Following, 1)}, s2, s2, n1},
 	} {
 		if r := plan(c.self, 0, c.options); r.Nearest != c.writes || r.localReads != c.localReads || r.Owner != c.owner {

@@ -14,9 +14,10 @@ import (
 // Status is one node's view of itself and of the cluster. It never changes once it is published.
 type Status struct {
 	Node topology.NodeID
-	// Ready means that the replicas that the node keeps are vouched for, and that it reaches
-	// an owner: for every shard the first time in a boot, and after that for any.
-	// A node that is leaving, draining, out of disk or in an emptied region is not ready either.
+	// Ready means that a bet sent here will be answered. The first time in a boot, the replicas
+	// that the node keeps must have caught up, and it must reach an owner for every shard. After
+	// that it must reach some. A node that is leaving, draining, out of disk or in an emptied
+	// region is not ready.
 	Ready    bool
 	Boot     topology.Boot
 	Members  []Member
@@ -64,8 +65,9 @@ func (s *Status) Replica(id topology.ShardID) *shard.Status {
 // Peer is another node, as heard from here.
 type Peer struct {
 	Node   topology.NodeID
-	Heard  bool          // It is being heard now.
-	Silent time.Duration // Since it was last heard, or since this node started.
+	Heard  bool            // It is being heard now.
+	Silent time.Duration   // Since it was last heard, or since this node started.
+	Via    topology.NodeID // The witness by way of which the log goes to it, if any.
 }
 
 // DiskStatus describes a node's storage.
@@ -79,6 +81,9 @@ type DiskStatus struct {
 	FreeBytes, SizeBytes int64 // Of the file system.
 	ReserveBytes         int64 // The free space that bets may not use.
 	Full                 bool  // Only the reserve is left, or a witness has spent its budget.
+
+	SyncTime time.Duration // What a write takes.
+	Slow     bool          // It is so much slower than its peers' that the node has given up its shards and calls.
 
 	DamagedEntries int // Entries of the log that wait for a copy from a peer.
 	DamagedRuns    int // Files of the index that are being rebuilt from the log.
@@ -175,13 +180,14 @@ func (n *Node) publishStatus() {
 		Node: n.cfg.Self, Boot: n.cfg.Boot, Members: n.roster.members, Emptied: n.roster.Emptied, Registry: n.roster.Stamp,
 		Disk: n.disk.state.DiskStatus, Origin: n.reporter.origin, Routes: make([]Route, len(n.router.routes)),
 	}
+	st.Disk.SyncTime, st.Disk.Slow = n.slowness.syncTime, n.slowness.slow
 	if n.disk.old {
 		st.Disk.Found = "old"
 	}
 	for _, m := range n.roster.members {
 		if m.ID != n.cfg.Self {
-			nb := n.neighbors.get(m.ID, n.now.Mono)
-			st.Peers = append(st.Peers, Peer{Node: m.ID, Heard: nb.heartbeat != nil, Silent: n.now.Mono.Since(nb.beatAt)})
+			nb := n.neighbors.get(m.ID, n.now.Awake)
+			st.Peers = append(st.Peers, Peer{Node: m.ID, Heard: nb.heartbeat != nil, Silent: n.now.Awake.Since(nb.beatAt), Via: nb.detour.via})
 		}
 	}
 	for slot := range st.Routes {
@@ -194,9 +200,9 @@ func (n *Node) publishStatus() {
 		r.Redundant = r.Redundant && st.Disk.Verified && n.followersAgree(&r, slot)
 		r.Amnesiac = r.Amnesiac && (r.Asked || n.roster.keeps(n.cfg.Self, slot)) // A replica that has retired is no loss of the node's.
 		st.Replicas = append(st.Replicas, r)
-		// Calls avoid a replica that is moving in or out. If that counted, a drain would make
-		// all of a node's neighbours unready at once, while they copied its shards.
-		willing = willing && (r.Role.Current() || n.router.routes[slot].outside)
+		// Calls avoid a replica that is behind or moving, so it does not stop a bet from being
+		// answered. But a node that has just started is not ready until it has caught up.
+		willing = willing && (n.reporter.wasReady || r.Role.Current() || n.router.routes[slot].outside)
 	}
 	st.Ready = willing && n.reporter.reachesEnough(n.router.routes, n.now.Mono)
 	n.out.Status = st

@@ -12,6 +12,9 @@ import (
 // The node's clock.
 const (
 	tickEvery = 10 * time.Millisecond
+	// A gap of over stallAfter between two turns means that the node was paused or starved. It
+	// counts as only stallCounts of shard.Time.Awake, and peers are told of it for stallMemory.
+	stallAfter, stallCounts, stallMemory = 60 * time.Millisecond, 2 * tickEvery, time.Second
 	// statusEvery is how stale the replicas' statuses may be.
 	statusEvery = 100 * time.Millisecond
 	// progressEvery is how often a node that is catching up logs how far it has come.
@@ -24,6 +27,11 @@ const (
 	heartbeatEvery = shard.RenewEvery
 	// silentAfter is how long a node may go without a heartbeat before calls avoid it.
 	silentAfter = 200 * time.Millisecond
+	// thinLinkAfter is how long a probe may go without an echo before the log takes a detour.
+	// It outlasts one retransmission time-out of TCP.
+	thinLinkAfter = 350 * time.Millisecond
+	// A thin link is then avoided for between these.
+	shortestDetour, longestDetour = 10 * time.Second, 160 * time.Second
 	// relayTimeout is how long a call waits for another node, which should have
 	// answered one way or another well before.
 	relayTimeout = shard.MaxWait + 500*time.Millisecond
@@ -82,7 +90,10 @@ const (
 	// inspectEvery is short because a small disk's reserve lasts only a fraction of a
 	// second while a replica catches up.
 	inspectEvery = 50 * time.Millisecond
-	healEvery    = 100 * time.Millisecond
+	// A disk is slow once its syncs have taken over slowSync, and far longer than its peers', for
+	// slowAfter. It is well once they have not for wellAfter, and gets its shards back after Settle more.
+	slowSync, slowAfter, wellAfter = 40 * time.Millisecond, 2 * time.Second, 3 * time.Second
+	healEvery                      = 100 * time.Millisecond
 	// warnEvery spaces the warnings of a trouble that lasts.
 	warnEvery = time.Minute
 )
@@ -93,6 +104,7 @@ const (
 	_ = uint(heartbeatEvery - (serveTime + startTime + finishTime) - tickEvery) // The longest turn skips no renewal.
 	_ = uint(relayTimeout - shard.MaxWait - silentAfter)                        // A replica gives up on a call before its relay does.
 	_ = uint(leaveNotice - statusEvery - heartbeatEvery)                        // Peers have heard before the node checks.
+	_ = uint(stallAfter - (serveTime + startTime + finishTime) - tickEvery)     // The longest turn is not a stall.
 	_ = uint(tickEvery - longestPeriod)                                         // Pacing delays no tick.
 )
 

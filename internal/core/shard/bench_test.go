@@ -128,6 +128,7 @@ func (c *benchCluster) turn() {
 	c.turns++
 	var now shard.Time
 	now.Mono = now.Mono.Add(time.Duration(c.turns) * turnEvery)
+	now.Awake = now.Mono
 	for _, n := range c.nodes {
 		began := time.Now()
 		n.work(now)

@@ -25,7 +25,7 @@ type callsRig struct {
 }
 
 func newCallsRig(t *testing.T) *callsRig {
-	r := &callsRig{T: t, lease: lease.Begin(north, time.Second, 0)}
+	r := &callsRig{T: t, lease: lease.Begin(north, time.Second, lease.Renewal{}, 0)}
 	l, err := ledger.Load(ledger.NewMemIndex(), r)
 	if err != nil {
 		t.Fatal(err)
@@ -196,10 +196,10 @@ func TestAnOwnerReadWaitsForARoundThatBeganAfterIt(t *testing.T) {
 	r := newCallsRig(t)
 	before := r.lease.Renew(0)
 	r.ask(as(ledger.Get, "a"))
-	r.lease.Accept(three, south, before)
+	r.lease.Accept(three, south, before, 0)
 	r.confirmReads()
 	r.want(r.answers(), "[]")
-	r.lease.Accept(three, south, r.lease.Renew(0))
+	r.lease.Accept(three, south, r.lease.Renew(0), 0)
 	r.confirmReads()
 	r.want(r.answers(), "[not-found]")
 

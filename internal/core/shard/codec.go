@@ -54,12 +54,14 @@ func appendPoint(b []byte, p Point) []byte { return wire.Uint(wire.Uint(b, p.Ind
 func readPoint(r *wire.Reader) Point       { return Point{Index: r.Uint(), Epoch: topology.Epoch(r.Uint())} }
 
 func appendRenewal(b []byte, v lease.Renewal) []byte {
-	return wire.Uint(wire.Uint(b, v.Round), int64(v.SentAt))
+	return wire.Uint(wire.Uint(wire.Uint(b, v.Round), int64(v.SentAt)), v.Length)
 }
 
 func readRenewal(r *wire.Reader) lease.Renewal {
-	return lease.Renewal{Round: r.Uint(), SentAt: lease.Instant(r.UintUpTo(math.MaxInt64))}
+	return lease.Renewal{Round: r.Uint(), SentAt: lease.Instant(r.UintUpTo(math.MaxInt64)), Length: readDuration(r)}
 }
+
+func readDuration(r *wire.Reader) time.Duration { return time.Duration(r.UintUpTo(uint64(time.Hour))) }
 
 func readTrust(r *wire.Reader) lease.Trust { return lease.Trust(r.UintUpTo(uint64(lease.Vouched))) }
 
@@ -126,6 +128,7 @@ func (m *Report) append(b []byte) []byte {
 	b = appendTrimPoint(wire.Word(wire.Uint(b, int64(m.SentAt)), uint64(m.Wall)), m.Committed)
 	b = quorum.AppendNodes(appendPoint(appendPoint(wire.Uint(wire.Uint(b, m.Trust), m.Memory), m.End), m.Settled), m.Hears)
 	b = wire.Uint(appendRenewal(wire.Uint(wire.Uint(b, m.Holder), m.BoundFor), m.Accepted), m.Heir)
+	b = wire.Uint(b, min(m.SyncTime, time.Hour))
 	for _, flag := range m.flags() {
 		b = wire.Bool(b, *flag)
 	}
@@ -135,16 +138,21 @@ func (m *Report) append(b []byte) []byte {
 func (m *Report) read(r *wire.Reader) {
 	m.SentAt, m.Wall, m.Committed = lease.Instant(r.UintUpTo(math.MaxInt64)), ledger.Micros(r.Word()), readTrimPoint(r)
 	m.Trust, m.Memory, m.End, m.Settled, m.Hears = readTrust(r), readMemory(r), readPoint(r), readPoint(r), quorum.ReadNodes(r)
-	m.Holder, m.BoundFor = quorum.ReadNode(r), time.Duration(r.UintUpTo(uint64(time.Hour)))
-	m.Accepted, m.Heir = readRenewal(r), quorum.ReadNode(r)
+	m.Holder, m.BoundFor = quorum.ReadNode(r), readDuration(r)
+	m.Accepted, m.Heir, m.SyncTime = readRenewal(r), quorum.ReadNode(r), readDuration(r)
 	for _, flag := range m.flags() {
 		*flag = r.Bool()
 	}
 }
 
-func (*VoteRequest) kind() byte               { return kindVoteRequest }
-func (m *VoteRequest) append(b []byte) []byte { return wire.Bool(appendPoint(b, m.End), m.Unanimous) }
-func (m *VoteRequest) read(r *wire.Reader)    { m.End, m.Unanimous = readPoint(r), r.Bool() }
+func (*VoteRequest) kind() byte { return kindVoteRequest }
+func (m *VoteRequest) append(b []byte) []byte {
+	return wire.Bool(wire.Bool(wire.Uint(appendPoint(b, m.End), m.Length), m.Unanimous), m.Recovery)
+}
+
+func (m *VoteRequest) read(r *wire.Reader) {
+	m.End, m.Length, m.Unanimous, m.Recovery = readPoint(r), readDuration(r), r.Bool(), r.Bool()
+}
 
 func (*Vote) kind() byte { return kindVote }
 

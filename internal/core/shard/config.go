@@ -25,10 +25,13 @@ type Config struct {
 	Settle time.Duration
 }
 
-// Time is the driver's two clocks, read together.
+// Time is the node's clocks, read together.
 type Time struct {
-	Mono lease.Instant
-	Wall ledger.Micros // Only stamps records, and judges their notAfter.
+	Mono lease.Instant // Leases and promises go by this.
+	// Awake leaves out the times when the node was paused or starved, and could hear nothing.
+	// Impatience with others goes by this, so that a node does not blame them for its own stalls.
+	Awake lease.Instant
+	Wall  ledger.Micros // Only stamps records, and judges their notAfter.
 }
 
 const (

@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
@@ -34,9 +35,10 @@ func (s *Shard) Status() Status {
 	}
 	st.Role, st.Epoch = s.Role()
 	if r := s.leader; r != nil {
-		st.Owner, st.Lease, st.StandIn = s.cfg.Self, r.lease.Left(s.now.Mono), r.standIn.active
+		st.Owner, st.Lease, st.StandIn = s.cfg.Self, r.lease.Left(s.now.Mono), r.lag.standIn
 		st.ClockDisputed = r.draft != nil && !s.wallClocks(s.cfg.Lease).Agreed(s.members, s.cfg.Self)
 		st.Redundant = r.draft != nil && !st.StandIn && s.members.Everyone(s.healthy) && s.members.Everyone(s.knowsMembers)
+		st.Takeover = s.takeoverTime()
 		if st.Replaceable = s.replaceable(); s.placed() {
 			st.PlacedAs = s.rank
 		}
@@ -47,6 +49,14 @@ func (s *Shard) Status() Status {
 		}
 	}
 	return st
+}
+
+// takeoverTime estimates how long the other region would need if this one died now: the
+// lease, an election, and fetching from the witness what it lacks.
+func (s *Shard) takeoverTime() time.Duration {
+	const bytesPerSecond = 32 << 20 // Measured on healthy links. See journal/a-region-that-lags.md.
+	lacks := float64(s.log.last-min(s.log.last, max(s.leader.lag.synced, s.inBoth))) * float64(s.log.tailBytes) / float64(max(s.log.tail.Len(), 1))
+	return s.leader.lease.Newest().Length + s.cfg.electionTime() + time.Duration(lacks/bytesPerSecond*float64(time.Second))
 }
 
 // whyWaiting explains an Unavailable answer.
@@ -62,10 +72,12 @@ func (s *Shard) waitingFor() string {
 	switch r := s.leader; {
 	case r != nil && s.cfg.StandInAfter == 0 && !s.anyHealthy(s.cfg.Self.Site().Other()):
 		return fmt.Sprintf("waiting for %v, because stand_in_after is never", s.cfg.Self.Site().Other())
+	case s.lapsed():
+		return "waiting for a majority to renew its lease"
 	case r != nil && r.draft == nil:
 		return "waiting for its grant to be released"
-	case r != nil && s.whyFull() != "":
-		return "refusing bets, because " + s.whyFull()
+	case r != nil && s.whyRefusing() != "":
+		return "refusing bets, because " + s.whyRefusing()
 	case r != nil:
 		return ""
 	case s.exhausted:
@@ -87,7 +99,7 @@ func (s *Shard) anyHealthy(site topology.Site) bool {
 // waitingForVotes names the voters that stand between the shard and an election.
 func (s *Shard) waitingForVotes() string {
 	// A follower hears only its owner. The others are not silent until they have been asked.
-	asked := s.now.Mono.Since(s.hadOwnerAt) >= s.cfg.silence()
+	asked := s.now.Mono.Since(s.hadOwnerAt) >= s.silence
 	var silent, stalled, full, restarted, amnesiac []string
 	for _, n := range s.members.All() {
 		p, st := s.peer(n), s.standing()

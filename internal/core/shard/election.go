@@ -20,6 +20,7 @@ type election struct {
 	quietUntil lease.Instant // It does not stand before then, to give another candidate time.
 	campaign   *campaign     // Its own candidacy, if it is standing.
 	bid        *bid          // Another's request for a vote, held until this replica's promise runs out.
+	failures   int           // Campaigns and epochs that have timed out since the shard last took bets.
 	setbacks   lease.Setbacks
 
 	permission     lease.Permission // From homeward recover. It lapses at permittedUntil.
@@ -28,6 +29,8 @@ type election struct {
 
 type campaign struct {
 	since      lease.Instant
+	timeout    time.Duration
+	promise    time.Duration // What it asks of each voter.
 	electorate lease.Electorate
 	unanimous  bool // It asks for the votes of replicas that are not vouched for.
 	votes      []lease.Voter
@@ -43,7 +46,8 @@ type bid struct {
 
 // expire times out the campaign, and an operator's permission.
 func (e *election) expire(now lease.Instant, epoch topology.Epoch) {
-	if e.campaign != nil && now.Since(e.campaign.since) > e.cfg.electionTime() {
+	if e.campaign != nil && now.Since(e.campaign.since) > e.campaign.timeout {
+		e.failures++
 		// Jitter, so that two candidates that split the vote do not stand together again.
 		jitter := (uint64(e.cfg.Boot) ^ uint64(epoch)*0x9e3779b97f4a7c15) % uint64(turnTime)
 		e.campaign, e.quietUntil = nil, now.Add(time.Duration(jitter))
@@ -83,9 +87,20 @@ func (e *election) turnHasCome(poll lease.Poll, able bool) bool {
 	return poll.Now.Since(e.ableSince) >= time.Duration(turns)*turnTime
 }
 
-// begin starts a campaign. hope is the mandate that the replica expects to get.
-func (e *election) begin(now lease.Instant, members quorum.Members, hope lease.Mandate) *campaign {
-	e.campaign, e.able = &campaign{since: now, electorate: lease.Electorate{Members: members}, unanimous: hope != lease.Majority}, false
+// backedOff doubles a time-out for each that has expired lately, up to four times. Whatever
+// made it too short last time may well do so again.
+func (e *election) backedOff(timeout time.Duration) time.Duration {
+	return timeout << min(e.failures, 2)
+}
+
+// begin starts a campaign for the mandate that the replica hopes for. It must wait for its own
+// disk and then for the voters', which together take syncs.
+func (e *election) begin(now lease.Instant, members quorum.Members, hope lease.Mandate, syncs time.Duration) *campaign {
+	timeout := e.backedOff(e.cfg.electionTime() + 2*syncs)
+	e.able, e.campaign = false, &campaign{
+		since: now, timeout: timeout, promise: max(e.cfg.Lease, min(timeout, lease.Longest)),
+		electorate: lease.Electorate{Members: members}, unanimous: hope != lease.Majority,
+	}
 	if hope == lease.Recovery {
 		e.campaign.electorate.Permission = e.permission
 	}
@@ -122,11 +137,12 @@ func (e *election) onReboot() {
 
 // ballot is the voter's own state, against which it judges a request for its vote.
 type ballot struct {
-	epoch   topology.Epoch
-	trust   lease.Trust
-	end     Point
-	leads   bool
-	promise lease.Promise
+	epoch      topology.Epoch
+	trust      lease.Trust
+	end        Point
+	leads      bool
+	promise    lease.Promise
+	justBooted bool // It may be bound by a longer promise than the one that it boots with.
 }
 
 // choose returns the held request for a vote, once the replica may grant it. A refused request
@@ -135,9 +151,11 @@ func (e *election) choose(now lease.Instant, voter ballot) *bid {
 	b := e.bid
 	switch {
 	case b.epoch <= voter.epoch: // One vote an epoch, even for the same node: a rolled-back disk may have forgotten winning it.
-	case now.Since(b.at) > e.cfg.electionTime():
+	case now.Since(b.at) > b.Length*3/4:
 	case voter.trust != lease.Vouched && !b.Unanimous:
 	case !lease.LogEnd(b.End).Covers(lease.LogEnd(voter.end)):
+	case b.Recovery && voter.justBooted: // Every other election includes the old owner, or a voter that remembers.
+		return nil
 	case voter.leads || voter.promise.BindsBoot(now, b.from, b.boot):
 		return nil
 	default:

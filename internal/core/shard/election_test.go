@@ -14,7 +14,7 @@ func newElection(self topology.NodeID) *election {
 
 func TestAVoteCountsOnceAndOnlyForThisBoot(t *testing.T) {
 	e := newElection(north)
-	e.begin(0, three, lease.Majority)
+	e.begin(0, three, lease.Majority, 0)
 	for _, c := range []struct {
 		from topology.NodeID
 		boot topology.Boot
@@ -29,7 +29,7 @@ func TestAVoteCountsOnceAndOnlyForThisBoot(t *testing.T) {
 func TestARestartEndsOnlyACampaignThatTakesNobodysWord(t *testing.T) {
 	for hope, ends := range map[lease.Mandate]bool{lease.Majority: false, lease.Unanimous: true, lease.Recovery: true} {
 		e := newElection(north)
-		e.begin(0, three, hope)
+		e.begin(0, three, hope, 0)
 		if e.onReboot(); (e.campaign == nil) != ends {
 			t.Errorf("hoping for %v, the campaign is %v", hope, e.campaign)
 		}
@@ -39,7 +39,7 @@ func TestARestartEndsOnlyACampaignThatTakesNobodysWord(t *testing.T) {
 func TestAPermissionServesOnlyARecoveryAndRunsOut(t *testing.T) {
 	e := newElection(south)
 	e.permission, e.permittedUntil = lease.Permission{Without: []topology.NodeID{north}}, 100
-	if e.begin(0, three, lease.Unanimous).electorate.Given() || !e.begin(0, three, lease.Recovery).electorate.Given() {
+	if e.begin(0, three, lease.Unanimous, 0).electorate.Given() || !e.begin(0, three, lease.Recovery, 0).electorate.Given() {
 		t.Error("a campaign that does not jump the epoch could do without a node")
 	}
 	if e.expire(100, 1); e.permission.Given() {
@@ -70,20 +70,21 @@ func TestWhomAReplicaVotesFor(t *testing.T) {
 		change func(*ballot, *bid)
 		want   string
 	}{
-		"a good bid":                   {func(*ballot, *bid) {}, "granted"},
-		"an epoch that it has seen":    {func(v *ballot, _ *bid) { v.epoch = 5 }, "refused"},
-		"a shorter log":                {func(v *ballot, _ *bid) { v.end.Index++ }, "refused"},
-		"a longer log, but older":      {func(_ *ballot, b *bid) { b.End = Point{99, 3} }, "refused"},
-		"a stale bid":                  {func(_ *ballot, b *bid) { b.at = 0 }, "refused"},
-		"it is still catching up":      {func(v *ballot, _ *bid) { v.trust = lease.Admitted }, "refused"},
-		"everyone is asked":            {func(v *ballot, b *bid) { v.trust, b.Unanimous = lease.Suspect, true }, "granted"},
-		"it leads":                     {func(v *ballot, _ *bid) { v.leads = true }, "waiting"},
-		"a promise to another":         {func(v *ballot, _ *bid) { v.promise = promised(north, 7) }, "waiting"},
-		"a promise to the candidate":   {func(v *ballot, _ *bid) { v.promise = promised(south, 7) }, "granted"},
-		"a promise to an earlier boot": {func(v *ballot, _ *bid) { v.promise = promised(south, 5) }, "waiting"},
+		"a good bid":                     {func(*ballot, *bid) {}, "granted"},
+		"an epoch that it has seen":      {func(v *ballot, _ *bid) { v.epoch = 5 }, "refused"},
+		"a shorter log":                  {func(v *ballot, _ *bid) { v.end.Index++ }, "refused"},
+		"a longer log, but older":        {func(_ *ballot, b *bid) { b.End = Point{99, 3} }, "refused"},
+		"a stale bid":                    {func(_ *ballot, b *bid) { b.at = 0 }, "refused"},
+		"it is still catching up":        {func(v *ballot, _ *bid) { v.trust = lease.Admitted }, "refused"},
+		"everyone is asked":              {func(v *ballot, b *bid) { v.trust, b.Unanimous = lease.Suspect, true }, "granted"},
+		"a recovery just after its boot": {func(v *ballot, b *bid) { v.justBooted, b.Recovery = true, true }, "waiting"},
+		"it leads":                       {func(v *ballot, _ *bid) { v.leads = true }, "waiting"},
+		"a promise to another":           {func(v *ballot, _ *bid) { v.promise = promised(north, 7) }, "waiting"},
+		"a promise to the candidate":     {func(v *ballot, _ *bid) { v.promise = promised(south, 7) }, "granted"},
+		"a promise to an earlier boot":   {func(v *ballot, _ *bid) { v.promise = promised(south, 5) }, "waiting"},
 	} {
 		e, voter := newElection(witness), ballot{epoch: 4, trust: lease.Vouched, end: Point{9, 4}}
-		e.bid = &bid{VoteRequest: &VoteRequest{End: Point{9, 4}}, from: south, boot: 7, epoch: 5, at: now}
+		e.bid = &bid{VoteRequest: &VoteRequest{End: Point{9, 4}, Length: time.Second}, from: south, boot: 7, epoch: 5, at: now}
 		c.change(&voter, e.bid)
 		got := "refused"
 		if e.choose(now, voter) != nil {
@@ -110,5 +111,20 @@ func TestABetterCandidateGetsAHeadStart(t *testing.T) {
 		if poll.Now = lease.Instant(step.at); e.turnHasCome(poll, step.able) != step.want {
 			t.Fatalf("at %v, want %v", step.at, step.want)
 		}
+	}
+}
+
+func TestACampaignWaitsForSlowDisksAndLongerAfterEachFailure(t *testing.T) {
+	e, now := newElection(south), lease.Instant(0)
+	if c := e.begin(now, three, lease.Majority, 0); c.timeout != e.cfg.electionTime() || c.promise != e.cfg.Lease {
+		t.Fatalf("among fast disks: %+v", c)
+	}
+	for _, want := range []time.Duration{800, 1600, 3200, 3200} {
+		c := e.begin(now, three, lease.Majority, 250*time.Millisecond)
+		if want *= time.Millisecond; c.timeout != want || c.promise != min(want, lease.Longest) {
+			t.Fatalf("got %+v, want %v", c, want)
+		}
+		now = now.Add(c.timeout + 1)
+		e.expire(now, 1)
 	}
 }

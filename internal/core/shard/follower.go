@@ -10,8 +10,8 @@ import (
 type following struct {
 	owner       topology.NodeID // Zero unless this replica is under a promise to it.
 	serving     bool
-	renewedAt   lease.Instant
-	matched     uint64 // This log is known to equal the owner's up to here.
+	renewedAt   lease.Instant // By Time.Awake.
+	matched     uint64        // This log is known to equal the owner's up to here.
 	near        near
 	handoverEnd Point // If this replica was named heir, the end of the old owner's log. See standAsHeir.
 }
@@ -33,7 +33,7 @@ func (s *Shard) follows(epoch topology.Epoch) bool {
 }
 
 func (s *Shard) onRenewal(p *peer, epoch topology.Epoch, m *Renewal) {
-	s.renewedUntil = s.now.Mono.Add(s.cfg.Lease)
+	s.renewedUntil = s.now.Mono.Add(m.Length)
 	if epoch >= s.epoch {
 		s.rejoin(m.Admit)
 	}
@@ -41,14 +41,14 @@ func (s *Shard) onRenewal(p *peer, epoch topology.Epoch, m *Renewal) {
 		s.send(p.node, s.report()) // The report asks to be vouched for, or tells a deposed owner of the new epoch.
 		return
 	}
-	s.promise = lease.Promise{Holder: p.node, Boot: p.boot, Epoch: epoch, Until: s.now.Mono.Add(s.cfg.Lease)}
+	s.promise = s.promise.Extend(p.node, p.boot, epoch, s.now.Mono.Add(m.Length))
 	s.election.able = false
 	f := &s.following
 	if m.Serving && !f.serving {
 		s.onServing()
 	}
-	f.owner, f.serving, f.renewedAt = p.node, m.Serving, s.now.Mono
-	p.pace.Compare(m.SentAt, s.now.Mono, s.cfg.silence())
+	f.owner, f.serving, f.renewedAt = p.node, m.Serving, s.now.Awake
+	p.pace.Compare(m.SentAt, s.now.Mono, s.silence)
 	s.learn(p, m.Cursors)
 	s.onTrimPoint(p, m.Trim)
 	report := s.report()

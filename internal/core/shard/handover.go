@@ -23,24 +23,13 @@ func (s *Shard) judgeFitness() {
 	}
 }
 
-// best returns the preferred owner among the peers that pass, or nil.
-func (s *Shard) best(pass func(*peer) bool) *peer {
-	var best *peer
-	for _, p := range s.peers {
-		if pass(p) && (best == nil || (lease.Poll{Rank: s.rank}).Prefers(p.standing, best.standing)) {
-			best = p
-		}
-	}
-	return best
-}
-
 // Leave says that the replica is about to be stopped. From then on it prefers any
 // other owner to itself, and stands only if nobody else can win.
 func (s *Shard) Leave() { s.leaving = true }
 
 // replaceable reports whether the shard could go on without its owner.
 func (s *Shard) replaceable() bool {
-	return s.best(func(p *peer) bool { return p.fit }) != nil &&
+	return s.best(s.rank, func(p *peer) bool { return p.fit }) != nil &&
 		s.members.Majority(func(n topology.NodeID) bool { return n != s.cfg.Self && s.healthy(n) })
 }
 
@@ -50,7 +39,7 @@ func (s *Shard) Heir() topology.NodeID {
 	if !s.deciding() {
 		return 0
 	}
-	p := s.best(func(p *peer) bool { return p.fit })
+	p := s.best(s.rank, func(p *peer) bool { return p.fit })
 	self := lease.Standing{Voter: s.voter(), Resting: s.unwilling() || s.now.Mono.Since(s.leader.clockAgreedAt) > s.cfg.Lease}
 	if p == nil || !(lease.Poll{Rank: s.rank}).Prefers(p.standing, self) ||
 		s.now.Mono.Since(p.fitSince) < s.cfg.Settle || !s.couldElect() {
@@ -94,7 +83,7 @@ func (s *Shard) tryHandOver() {
 // log. To wait for its acknowledgement would add a round trip to every bet's wait.
 func (s *Shard) logOnItsWay(p *peer) bool {
 	hearsUs := p.standing.Promise.Holder == s.cfg.Self && p.standing.Promise.Left(s.now.Mono) > s.cfg.Lease/2
-	return p.sent == s.log.last && hearsUs && !p.bulk && p.match >= max(s.leader.grantAt, s.leader.standIn.overdue)
+	return p.sent == s.log.last && hearsUs && !p.bulk && p.match >= max(s.leader.grantAt, s.leader.lag.overdue)
 }
 
 // handOverLog is for a leader that cannot take bets: the witness, or a replica whose ledger is
@@ -106,17 +95,17 @@ func (s *Shard) handOverLog() {
 	hasLog := func(p *peer) bool {
 		return p.match == s.log.last && s.answering(p) && !p.standing.Stalled && p.node.Site().IsRegion()
 	}
-	heir := s.best(func(p *peer) bool { return p.fit && s.siteHealthy(p.node.Site()) })
+	heir := s.best(s.rank, func(p *peer) bool { return p.fit && s.siteHealthy(p.node.Site()) })
 	if heir != nil && !hasLog(heir) {
 		heir = nil // Another may have the log a moment sooner, but would only hand over again.
 	}
 	if heir == nil && !patient {
-		heir = s.best(func(p *peer) bool { return hasLog(p) && p.fit })
+		heir = s.best(s.rank, func(p *peer) bool { return hasLog(p) && p.fit })
 	}
 	switch {
 	case heir != nil && s.couldElect():
 		s.handTo(heir.node)
-	case !patient && s.ledger == nil && s.best(hasLog) != nil && (s.members.Majority(s.vouched) || s.betterElectAgain()):
+	case !patient && s.ledger == nil && s.best(s.rank, hasLog) != nil && (s.members.Majority(s.vouched) || s.betterElectAgain()):
 		s.stepDown("a full replica now has its log")
 		s.election.quietUntil = s.now.Mono.Add(s.cfg.Lease)
 	}

@@ -42,7 +42,7 @@ func (s *Shard) flushHeldBackTo(p *peer) {
 		// The next renewal brings the trim point, and the witness acknowledges that.
 		p.holdBack.skipped, p.probeAt = s.trimPoint(), s.now.Mono.Add(2*probeEvery)
 	}
-	needed := s.leader.draft == nil || s.leader.standIn.active || !s.siteHealthy(topology.North) || !s.siteHealthy(topology.South)
+	needed := s.leader.draft == nil || s.leader.lag.standIn || !s.siteHealthy(topology.North) || !s.siteHealthy(topology.South)
 	for held.Len() > 0 && (needed || s.now.Mono.Since(held.At(0).since) >= holdBackFor) {
 		m := held.Pop().Append
 		m.Trim, p.holdBack.skipped = p.holdBack.skipped, nil

@@ -110,6 +110,6 @@ func (s *Shard) changeMembers(next quorum.Members) {
 	}
 	s.raft.changeMembers(s.members, next)
 	s.members, s.membersAt, s.saving.stateChanged = next, s.committed, true
-	s.meetMembers()
+	s.meet(s.members)
 	s.event(EventMembers, "%+v", next)
 }

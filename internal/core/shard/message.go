@@ -18,6 +18,7 @@ type Message struct {
 	Boot     topology.Boot  // The sender's.
 	Epoch    topology.Epoch // The sender's.
 	Body     Body
+	Detoured bool // It came by way of a witness.
 }
 
 // Body is one of the types below. There is no way to send Raft a snapshot, a
@@ -84,7 +85,8 @@ type Report struct {
 	Stalled   bool
 	Behind    bool
 	Resting   bool
-	Full      bool // Its disk is nearly full, or it is a witness that has spent its budget.
+	Full      bool          // Its disk is nearly full, or it is a witness that has spent its budget.
+	SyncTime  time.Duration // What a write to its disk takes.
 
 	Holder   topology.NodeID // The node to which the sender has made a promise.
 	BoundFor time.Duration   // How much longer that promise lasts.
@@ -97,9 +99,11 @@ type Report struct {
 
 // VoteRequest asks for a vote in the message's epoch. End is the end of the candidate's log.
 type VoteRequest struct {
-	End Point
+	End    Point
+	Length time.Duration // Of the promise that goes with the vote.
 	// Unanimous invites replicas that nobody has vouched for to vote too.
 	Unanimous bool
+	Recovery  bool // It means to do without some voters.
 }
 
 // Vote grants a VoteRequest. A voter that refuses sends nothing.

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
@@ -10,17 +12,18 @@ import (
 // leaderState exists only while a replica leads an epoch. Stepping down drops all of it, so
 // nothing that was in flight can leak into a later epoch.
 type leaderState struct {
-	since   lease.Instant
-	lease   *lease.Lease
-	grantAt uint64
-	draft   *ledger.Draft // Nil until the grant is released and applied.
-	intake  intake
-	scratch []byte // For sealing batches.
+	since    lease.Instant
+	lease    *lease.Lease
+	leasedAt lease.Instant // When it last had a lease, by Time.Awake.
+	grantAt  uint64
+	draft    *ledger.Draft // Nil until the grant is released and applied.
+	intake   intake
+	scratch  []byte // For sealing batches.
 
-	copied   uint64 // How far a majority has the log. It last advanced at copiedAt.
+	copied   uint64 // How far a majority has the log. It last advanced at copiedAt, by Time.Awake.
 	copiedAt lease.Instant
 
-	standIn standIn
+	lag     regionLag
 	skipped uint64 // A witness has acknowledged up to here without holding the entries.
 
 	clockAgreedAt lease.Instant // When its wall clock was last acceptable. See lease.WallClocks.Outvoted.
@@ -31,7 +34,8 @@ type leaderState struct {
 }
 
 func (s *Shard) becomeLeader(c *campaign) {
-	s.leader = &leaderState{since: s.now.Mono, copiedAt: s.now.Mono, clockAgreedAt: s.now.Mono, lease: lease.Begin(s.cfg.Self, s.cfg.Lease, c.since)}
+	s.leader = &leaderState{since: s.now.Mono, leasedAt: s.now.Awake, copiedAt: s.now.Awake, clockAgreedAt: s.now.Mono}
+	s.leader.lease = lease.Begin(s.cfg.Self, s.cfg.Lease, lease.Renewal{SentAt: c.since, Length: c.promise}, s.now.Mono)
 	s.self.progress = progress{}
 	for _, p := range s.peers {
 		p.progress = progress{probeAt: s.now.Mono.Add(probeEvery)}
@@ -111,19 +115,17 @@ func (s *Shard) onFollowerReport(p *peer, epoch topology.Epoch, m *Report) {
 	case m.Trust == lease.Suspect:
 		s.vouchFor(p)
 	case epoch == s.epoch:
-		s.leader.lease.Accept(s.members, p.node, m.Accepted)
+		s.leader.lease.Accept(s.members, p.node, m.Accepted, s.now.Mono)
 		s.padLogFor(p)
 	}
 }
-
-func (s *Shard) match(node topology.NodeID) uint64 { return s.peer(node).match }
 
 func (s *Shard) onAck(p *peer, m *Ack) {
 	if s.leader == nil || !s.members.Has(p.node) {
 		return
 	}
 	if !m.Rejected && m.Index > p.match {
-		p.match, p.probeAt = m.Index, s.now.Mono.Add(probeEvery)
+		p.match, p.probeAt, p.probes = m.Index, s.now.Mono.Add(probeEvery), 0
 	}
 	if !m.Rejected {
 		s.leader.skipped = max(s.leader.skipped, min(m.Base, m.Index))
@@ -136,7 +138,7 @@ func (s *Shard) onAck(p *peer, m *Ack) {
 // propose appends an entry to the owner's log, and returns its index. It copies data.
 func (s *Shard) propose(data []byte) uint64 {
 	s.raft.propose(data)
-	s.leader.stamp(s.log.last, s.now.Mono)
+	s.leader.lag.appended(s.log.last, s.now.Awake)
 	return s.log.last
 }
 
@@ -170,15 +172,21 @@ func (s *Shard) onAppendReady(to topology.NodeID, a *Append) {
 	}
 }
 
+// SetDetoured says to which nodes the log is going by way of the witness. They may be worth
+// probing although their reports do not arrive.
+func (s *Shard) SetDetoured(nodes []topology.NodeID) { s.detoured = nodes }
+
 // probeLagging makes Raft probe the followers that lack entries and have not acknowledged any
 // lately, in case a message was lost. Raft's heartbeat would do this, but Raft is never
 // ticked.
 func (s *Shard) probeLagging() {
 	for _, p := range s.peers {
-		if p.match == s.log.last || s.now.Mono < p.probeAt || p.holdBack.held.Len() > 0 || !s.answering(p) || p.standing.Trust == lease.Suspect {
+		listening := s.answering(p) && p.standing.Trust != lease.Suspect || !s.answering(p) && slices.Contains(s.detoured, p.node)
+		if p.match == s.log.last || s.now.Mono < p.probeAt || p.holdBack.held.Len() > 0 || !listening {
 			continue
 		}
-		p.probeAt = s.now.Mono.Add(probeEvery)
+		// A probe may carry a megabyte, and must not pile up on a link that is only slow.
+		p.probeAt, p.probes = s.now.Mono.Add(probeEvery<<min(p.probes, 2)), p.probes+1
 		if p.node.Site() == topology.Witness && p.match < s.trimIndex() {
 			// holdback.go would drop Raft's append, since the regions have those entries. Send the
 			// trim point instead.
@@ -213,14 +221,15 @@ func (s *Shard) tickOwner() {
 func (s *Shard) whyUnfit() string {
 	r := s.leader
 	if copied := quorum.Agreed(s.members, s.match); copied > r.copied || s.committed == s.log.last {
-		r.copied, r.copiedAt = copied, s.now.Mono
+		r.copied, r.copiedAt = copied, s.now.Awake
 	}
 	switch {
 	case s.exhausted:
 		return "its disk is full"
 	case s.stalled():
 		return "its disk has stalled"
-	case s.now.Mono.Since(r.copiedAt) > s.cfg.stallTimeout():
+	case s.now.Awake.Since(r.copiedAt) > s.election.backedOff(s.cfg.stallTimeout()):
+		s.election.failures++
 		return "no majority is taking its entries"
 	}
 	return ""

@@ -18,7 +18,7 @@ import (
 const (
 	// An owner stops sending to a replica that has this much unacknowledged.
 	maxInflightMessages = 512
-	maxInflightBytes    = 4 << 20
+	maxInflightBytes    = 8 << 20
 	// maxAppendBytes bounds the entries of one Append. After an election only one is
 	// in flight to each replica, so it should cover what a busy shard's replica lacks.
 	maxAppendBytes = 1 << 20
@@ -53,6 +53,8 @@ type raftHost interface {
 	onAppendReady(to topology.NodeID, a *Append)
 	// onStored gets the answer to an append. It must not be sent until the log is synced.
 	onStored(to topology.NodeID, a *Ack)
+	// serving is false while bets wait for this leader's followers to catch up.
+	serving() bool
 }
 
 // start creates the library's node from the log and the saved state, in place of any earlier

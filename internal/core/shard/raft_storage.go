@@ -35,7 +35,11 @@ func (s raftStorage) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
 	case s.committing:
 		return toRaft(s.log.forCommit(lo, hi)), nil
 	}
-	if entries := s.history.get(ReadCatchUp, lo, hi); len(entries) > 0 {
+	kind := ReadCatchUp
+	if !s.host.serving() {
+		kind = ReadReplay // It is not paced: there are no new bets to leave room for.
+	}
+	if entries := s.history.get(kind, lo, hi); len(entries) > 0 {
 		return toRaft(entries), nil
 	}
 	// They are being read. Told that they are gone, the library sends nothing until it is nudged.

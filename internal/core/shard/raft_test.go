@@ -61,6 +61,7 @@ func newRaftRig(t *testing.T, self topology.NodeID) *raftRig {
 	return r
 }
 
+func (r *raftRig) serving() bool             { return true }
 func (r *raftRig) onVoted(n topology.NodeID) { r.voted = n }
 func (r *raftRig) onReplacing(last uint64)   { r.replaced = append(r.replaced, last) }
 func (r *raftRig) onCommitted(e Entry)       { r.committed = append(r.committed, e) }

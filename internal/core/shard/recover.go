@@ -15,7 +15,7 @@ const recoveryEpochs = 1_000_000
 // recoveryTime.
 func (s *Shard) Recover(now Time, p lease.Permission) {
 	s.observe(now)
-	if !s.serving() {
+	if !s.serving() || s.seekingOwner() {
 		s.election.permission, s.election.permittedUntil = p.For(s.cfg.Shard), now.Mono.Add(recoveryTime)
 	}
 }
@@ -66,6 +66,6 @@ func (s *Shard) rewind() {
 	s.following, s.trust = following{}, lease.Suspect
 	s.noteLoss()
 	s.released, s.inBoth = min(s.released, s.committed), min(s.inBoth, s.committed)
-	s.meetMembers()
+	s.meet(s.members)
 	invariant.Must(s.raft.start(&s.state)) // The library cannot go back.
 }

@@ -1,27 +1,10 @@
 package shard
 
 import (
-	"github.com/kestrel-odds/homeward/internal/base/fifo"
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 )
-
-// standIn decides whether the witness's copy may count in place of the other region's.
-type standIn struct {
-	active  bool
-	recent  fifo.Queue[stamp] // Entries younger than StandInAfter.
-	overdue uint64            // The newest entry older than StandInAfter. The other region is late if it lacks this.
-}
-
-type stamp struct {
-	index uint64
-	at    lease.Instant
-}
-
-func (r *leaderState) stamp(index uint64, now lease.Instant) {
-	r.standIn.recent.Push(stamp{index, now})
-}
 
 // copies says how far each site has synced the owner's log.
 type copies struct{ owner, otherRegion, witness uint64 }
@@ -52,28 +35,20 @@ func (s *Shard) release() {
 			c.witness = max(c.witness, p.match)
 		case site != s.cfg.Self.Site():
 			c.otherRegion = max(c.otherRegion, p.match)
-			otherRegionHeard = otherRegionHeard || s.heardWithin(p, s.cfg.StandInAfter)
+			// Bets do not wait for a detour, which takes twice as long as the witness.
+			otherRegionHeard = otherRegionHeard || s.heardWithin(p, s.cfg.StandInAfter) && s.now.Awake >= p.detouredUntil
 		}
 	}
-	s.judgeStandIn(c.otherRegion, otherRegionHeard)
-	s.released = max(s.released, releasable(s.committed, c, s.leader.standIn.active))
+	lag, other := &s.leader.lag, s.cfg.Self.Site().Other()
+	stoodIn := lag.standIn
+	if lag.observe(c.otherRegion, otherRegionHeard, s.cfg.StandInAfter, s.now.Awake); lag.standIn && !stoodIn {
+		s.event(EventStandIn, "for %v", other)
+	} else if stoodIn && !lag.standIn {
+		s.event(EventStandInOver, "%v is up to date", other)
+	}
+	s.released = max(s.released, releasable(s.committed, c, lag.standIn))
 	// The witness skips only what both regions have synced, so durableIn must name those.
 	s.inBoth = max(s.inBoth, releasable(s.committed, c, false), min(s.released, s.leader.skipped))
-}
-
-// judgeStandIn lets the witness stand in only while the other region is silent or late.
-func (s *Shard) judgeStandIn(otherRegion uint64, heard bool) {
-	in := &s.leader.standIn
-	for in.recent.Len() > 0 && s.now.Mono.Since(in.recent.At(0).at) >= s.cfg.StandInAfter {
-		in.overdue = in.recent.Pop().index
-	}
-	active := s.cfg.StandInAfter > 0 && (!heard || otherRegion < in.overdue)
-	if active && !in.active {
-		s.event(EventStandIn, "for %v", s.cfg.Self.Site().Other())
-	} else if in.active && !active {
-		s.event(EventStandInOver, "%v is up to date", s.cfg.Self.Site().Other())
-	}
-	in.active = active
 }
 
 func (s *Shard) cursors(to *peer) Cursors {

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"fmt"
+
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
@@ -19,7 +21,7 @@ func (s *Shard) Submit(now Time, c *Call) {
 }
 
 func (s *Shard) onForward(p *peer, m *Forward) {
-	if !s.deciding() {
+	if s.leader == nil || s.leader.draft == nil || s.leader.heir != 0 {
 		return // The sender will try the next owner.
 	}
 	if max(p.match, p.standing.End.Index)+behindEntries < s.log.last {
@@ -34,13 +36,14 @@ func (s *Shard) onForward(p *peer, m *Forward) {
 	p.wants = s.log.last + 1
 }
 
-// HasCalls reports whether any are queued.
-func (s *Shard) HasCalls() bool { return s.calls.queued() > 0 }
+// HasCalls reports whether TakeCalls has anything to do.
+func (s *Shard) HasCalls() bool { return s.calls.queued() > 0 && !s.lapsed() }
 
 // TakeCalls starts on a few hundred of the queued calls. An owner decides them.
 func (s *Shard) TakeCalls(now Time) {
-	s.observe(now)
-	s.calls.take()
+	if s.observe(now); s.HasCalls() {
+		s.calls.take()
+	}
 }
 
 // Unsealed reports whether there are decisions that wait for Seal.
@@ -73,26 +76,38 @@ type intake struct {
 	at     Time
 	now    ledger.Micros
 	agreed bool   // A majority agrees with now.
-	full   string // Why there is no disk for more bets, if there is none.
+	closed string // Why it takes no bets, if it does not.
+}
+
+// whyRefusing says why an owner takes no new bets, or is empty.
+func (s *Shard) whyRefusing() string {
+	if s.leader.lag.tooFarBehind(s.now.Awake) {
+		return fmt.Sprintf("%v is more than %v behind, and could not take over in time", s.cfg.Self.Site().Other(), maxLag)
+	}
+	return s.whyFull()
 }
 
 var noAgreedClock = &Refusal{Code: Unavailable, Detail: "the market's owner cannot judge notAfter, because no majority agrees with its clock"}
 
+// deciding is false for an owner that wakes from a pause without its lease, since another may have taken over.
 func (s *Shard) deciding() bool {
-	return s.leader != nil && s.leader.draft != nil && s.leader.heir == 0
+	return s.leader != nil && s.leader.draft != nil && s.leader.heir == 0 && !s.lapsed()
 }
+
+// lapsed reports whether it leads, and is waiting for its lease to be renewed. Calls stay in the queue meanwhile.
+func (s *Shard) lapsed() bool { return s.leader != nil && s.leader.lease.Left(s.now.Mono) == 0 }
 
 // decide adds the request's record to the open batch. It adds none if the key is already in
 // flight.
 func (s *Shard) decide(req *ledger.Request, from topology.NodeID) *Refusal {
 	in, draft := &s.leader.intake, s.leader.draft
 	if in.at != s.now {
-		in.at, in.full = s.now, s.whyFull()
-		in.now, in.agreed = s.decisionTime()
+		in.at, in.closed = s.now, s.whyRefusing()
+		in.now, in.agreed = s.decisionTime(s.members, s.cfg.Lease)
 	}
 	switch {
-	case in.full != "" && req.Op == ledger.Place:
-		return &Refusal{Code: Overloaded, Detail: in.full}
+	case in.closed != "" && req.Op == ledger.Place:
+		return &Refusal{Code: Overloaded, Detail: in.closed}
 	case req.NotAfter != 0 && !in.agreed:
 		return noAgreedClock
 	}
@@ -119,7 +134,7 @@ func (s *Shard) forwardTo() topology.NodeID {
 }
 
 func (s *Shard) ownerAlive() bool {
-	return s.deciding() || s.following.serving && s.now.Mono.Since(s.following.renewedAt) < s.cfg.silence()
+	return s.deciding() || s.following.serving && s.now.Awake.Since(s.following.renewedAt) < s.silence
 }
 
 func (s *Shard) leadership() (*lease.Lease, uint64) {
@@ -141,5 +156,5 @@ func (s *Shard) serving() bool {
 // onServing is called when a new owner, here or elsewhere, starts to take requests.
 func (s *Shard) onServing() {
 	s.calls.onServing()
-	s.election.permission = lease.Permission{}
+	s.election.permission, s.election.failures = lease.Permission{}, 0
 }

@@ -17,22 +17,24 @@ import (
 type Shard struct {
 	cfg Config
 	out *Effects
-	now Time
 
 	state
 	log       replicaLog
 	history   history
-	saving    saving
+	saving    saver
 	raft      replicator
 	ledger    *ledger.Ledger // Nil at the witness.
 	released  uint64         // The last entry known to be released. It may lie beyond this replica's log.
 	exhausted bool           // The disk has no room for entries. See SetExhausted.
 
-	self  *peer
-	peers []*peer           // Every other replica that it knows of.
-	rank  []topology.NodeID // Where placement wants the shard, best owner first.
+	peerSet                   // It also has the time.
+	rank    []topology.NodeID // Where placement wants the shard, best owner first.
 
-	leaving bool // Its node is about to stop.
+	detoured []topology.NodeID // See SetDetoured.
+
+	bootedAt lease.Instant
+	leaving  bool // Its node is about to stop.
+	slow     bool // See SetSlow.
 	// These keep a replica awake for one lease after an owner sent it a renewal, or another
 	// replica asked it for a report. See Needed.
 	renewedUntil, askedUntil lease.Instant
@@ -63,10 +65,10 @@ var (
 // that a replica reads the disk itself.
 func New(cfg Config, stored Stored, disk Log, index ledger.Index, now Time, out *Effects) (*Shard, error) {
 	s := &Shard{
-		cfg: cfg, out: out, now: now,
+		cfg: cfg, out: out, bootedAt: now.Mono,
 		state:   state{members: quorum.Members{Voters: cfg.Founders}},
 		log:     newReplicaLog(stored, disk),
-		self:    &peer{node: cfg.Self, boot: cfg.Boot},
+		peerSet: peerSet{self: &peer{node: cfg.Self, boot: cfg.Boot}, now: now, silence: cfg.silence()},
 		rank:    cfg.Founders,
 		promise: lease.AtBoot(now.Mono, cfg.Lease),
 	}
@@ -77,7 +79,7 @@ func New(cfg Config, stored Stored, disk Log, index ledger.Index, now Time, out 
 		return nil, fmt.Errorf("shard %v: %w", cfg.Shard, err)
 	}
 	s.calls = calls{self: cfg.Self, replica: s, ledger: s.ledger, out: out}
-	s.meetMembers()
+	s.meet(s.members)
 	return s, nil
 }
 
@@ -111,17 +113,23 @@ func (s *Shard) load(stored Stored, index ledger.Index) (err error) {
 // ID names the shard.
 func (s *Shard) ID() topology.ShardID { return s.cfg.Shard }
 
-// observe sets the time, and steps down if the lease has run out. Every entry point calls it
-// first. Otherwise an owner that wakes from a pause, or has just been removed from the voters,
-// could decide bets after another has taken over.
+// observe sets the time. Every entry point calls it first.
 func (s *Shard) observe(now Time) {
+	// A follower that has stalled has had no chance to hear its owner, so it promises for longer.
+	if stall := now.Mono.Since(s.now.Mono) - now.Awake.Since(s.now.Awake); stall > 0 && s.following.owner != 0 {
+		s.promise.Until = max(s.promise.Until, min(s.promise.Until.Add(stall), now.Mono.Add(s.cfg.Lease)))
+	}
 	s.now, s.calls.now, s.history.now = now, now.Mono, now.Mono
-	switch {
-	case s.leader == nil:
-	case s.leader.lease.Left(now.Mono) == 0:
-		s.stepDown("its lease ran out")
+	// An owner without a lease decides nothing: see deciding. But it keeps the epoch for a little
+	// longer, since a renewal that is only late is much cheaper than an election.
+	switch r := s.leader; {
+	case r == nil:
 	case !s.members.IsVoter(s.cfg.Self):
 		s.stepDown("it is no longer a voter")
+	case r.lease.Left(now.Mono) > 0:
+		r.leasedAt = now.Awake
+	case now.Awake.Since(r.leasedAt) > r.lease.Newest().Length/2:
+		s.stepDown("its lease ran out")
 	}
 }
 
@@ -132,7 +140,11 @@ func (s *Shard) Receive(now Time, m Message) {
 	if p.boot != m.Boot {
 		s.rebooted(p, m.Boot)
 	}
-	p.heardAt = now.Mono
+	if m.Detoured {
+		p.detouredUntil = now.Awake.Add(s.cfg.StandInAfter)
+	} else {
+		p.heardAt = now.Awake
+	}
 	s.handle(p, m)
 }
 

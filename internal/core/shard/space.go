@@ -16,9 +16,12 @@ func (s *Shard) SetFull(full bool) { s.self.full = full }
 // stalled, and catches up once there is room.
 func (s *Shard) SetExhausted(exhausted bool) { s.exhausted = exhausted }
 
+// SetSlow says that the replica's disk is much slower than the others'. It hands the shard over if it can.
+func (s *Shard) SetSlow(slow bool) { s.slow = slow }
+
 // unwilling reports whether the replica should avoid owning the shard: its node is stopping,
-// or its disk is nearly full.
-func (s *Shard) unwilling() bool { return s.leaving || s.self.full && s.ledger != nil }
+// or its disk is slow or nearly full.
+func (s *Shard) unwilling() bool { return s.leaving || s.slow || s.self.full && s.ledger != nil }
 
 // whyFull explains why the owner must refuse bets for lack of disk, or is empty.
 func (s *Shard) whyFull() string {

@@ -3,10 +3,8 @@ package shard
 import (
 	"fmt"
 
-	"github.com/kestrel-odds/homeward/internal/base/fifo"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
-	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 )
 
@@ -49,22 +47,6 @@ func decodeState(b []byte) (state, error) {
 	return st, r.Close()
 }
 
-// saving tracks the writes in progress, and the messages that must wait for them.
-type saving struct {
-	stateChanged bool // The next write must include the state, before the held messages leave.
-	stateAt      lease.Instant
-	held         []Message // Messages that wait for the next write.
-	pending      fifo.Queue[pendingWrite]
-	synced       uint64 // Counts the writes that the disk has confirmed in this boot.
-}
-
-// pendingWrite is a write that the disk has not confirmed.
-type pendingWrite struct {
-	last  uint64 // The log will be synced up to here.
-	since lease.Instant
-	held  []Message
-}
-
 // sendWhenSynced sends a message once everything that the replica now holds is fsynced. If an
 // acknowledgement left earlier, a power cut could lose a bet that had been answered. If a vote
 // or a request for votes did, the replica could forget it, and vote or stand twice in one
@@ -77,31 +59,22 @@ func (s *Shard) sendWhenSynced(to topology.NodeID, body Body) {
 func (s *Shard) save() {
 	sv := &s.saving
 	w, changed := s.log.takeWrite()
-	if sv.stateChanged || w.Reset || w.Base.Index > 0 || changed && s.now.Mono.Since(sv.stateAt) >= checkpointEvery {
+	if sv.stateChanged || w.Reset || w.Base.Index > 0 || changed && s.now.Awake.Since(sv.stateAt) >= checkpointEvery {
 		w.State, changed = s.state.encode(), true
-		sv.stateChanged, sv.stateAt = false, s.now.Mono
+		sv.stateChanged, sv.stateAt = false, s.now.Awake
 	}
 	if changed {
 		w.Shard = s.cfg.Shard
 		s.out.Writes = append(s.out.Writes, w)
-		sv.pending.Push(pendingWrite{last: s.log.last, since: s.now.Mono})
+		sv.began(s.log.last, s.now.Awake)
 	}
-	held := sv.held
-	sv.held = nil
-	if n := sv.pending.Len(); n == 0 {
-		s.deliver(held)
-	} else if newest := sv.pending.At(n - 1); newest.held == nil {
-		newest.held = held
-	} else {
-		newest.held = append(newest.held, held...)
-	}
+	s.deliver(sv.unheld())
 }
 
 // Synced reports that the oldest outstanding Write is durable.
 func (s *Shard) Synced(now Time) {
 	s.observe(now)
-	w := s.saving.pending.Pop()
-	s.saving.synced++
+	w := s.saving.ended(now.Awake)
 	s.log.synced = max(s.log.synced, w.last)
 	s.deliver(w.held)
 }
@@ -118,16 +91,7 @@ func (s *Shard) deliver(messages []Message) {
 	}
 }
 
-// unsync is called when the entries after last are dropped. The writes in progress hold the
-// old entries, and must not mark the new ones at those indexes as synced.
-func (sv *saving) unsync(last uint64) {
-	for i := range sv.pending.Len() {
-		w := sv.pending.At(i)
-		w.last = min(w.last, last)
-	}
-}
-
-// stalled reports whether the disk is out of room, or has left a write unsynced for too long.
+// stalled reports whether the disk is out of room, or has stopped finishing writes.
 func (s *Shard) stalled() bool {
-	return s.exhausted || s.saving.pending.Len() > 0 && s.now.Mono.Since(s.saving.pending.At(0).since) > s.cfg.stallTimeout()
+	return s.exhausted || s.saving.stuckFor(s.now.Awake) > s.cfg.stallTimeout()
 }

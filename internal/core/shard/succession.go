@@ -15,7 +15,7 @@ import (
 // starts well before the promise runs out, so that by then the replicas have exchanged reports
 // and know who should stand.
 func (s *Shard) seekingOwner() bool {
-	return s.leader == nil && (s.following.owner == 0 || s.now.Mono.Since(s.following.renewedAt) >= s.cfg.silence())
+	return s.leader == nil && (s.following.owner == 0 || s.now.Awake.Since(s.following.renewedAt) >= s.silence)
 }
 
 // heartbeatDue reports whether a new period of RenewEvery has begun since last. The periods
@@ -72,11 +72,14 @@ func (s *Shard) poll() lease.Poll {
 func (s *Shard) considerStanding() {
 	poll := s.poll()
 	mandate := poll.Prospect(poll.Standings[0])
-	able := mandate != lease.NoMandate && !s.clockOff() && (mandate == lease.Majority || !s.mayHaveMoved())
+	able := mandate != lease.NoMandate && !s.clockOff() && (mandate == lease.Majority || !s.mayHaveMoved()) &&
+		!(mandate == lease.Recovery && s.justBooted())
 	if s.election.turnHasCome(poll, able) {
 		s.stand(mandate)
 	}
 }
+
+func (s *Shard) justBooted() bool { return s.now.Mono.Since(s.bootedAt) < lease.Longest }
 
 // mayHaveMoved reports whether the shard may have moved to voters that this replica does not
 // know of. The voters that it knows cannot tell it, if those that saw the move have since lost
@@ -106,11 +109,11 @@ func (s *Shard) stand(hope lease.Mandate) {
 	s.enter(newest + 1)
 	s.raft.campaign()
 	invariant.Check(s.vote == s.cfg.Self, "%v could not stand in epoch %d", s.cfg.Shard, s.epoch)
-	c := s.election.begin(s.now.Mono, s.members, hope)
+	c := s.election.begin(s.now.Mono, s.members, hope, s.saving.syncTime(s.now.Awake)+s.slowestSync())
 	s.event(EventStood, "with its log at %d", s.log.last)
 
 	s.castVote(s.cfg.Self, s.cfg.Boot)
-	request := &VoteRequest{End: s.log.end(), Unanimous: c.unanimous}
+	request := &VoteRequest{End: s.log.end(), Length: c.promise, Unanimous: c.unanimous, Recovery: hope == lease.Recovery}
 	for _, p := range s.peers {
 		if s.members.IsVoter(p.node) {
 			s.sendWhenSynced(p.node, request)
@@ -128,14 +131,14 @@ func (s *Shard) considerBid() {
 	if s.election.bid == nil {
 		return
 	}
-	b := s.election.choose(s.now.Mono, ballot{epoch: s.epoch, trust: s.trust, end: s.log.end(), leads: s.leader != nil, promise: s.promise})
+	b := s.election.choose(s.now.Mono, ballot{epoch: s.epoch, trust: s.trust, end: s.log.end(), leads: s.leader != nil, promise: s.promise, justBooted: s.justBooted()})
 	if b == nil {
 		return
 	}
 	s.adopt(b.epoch)
 	s.raft.vote(b.from, b.End)
 	invariant.Check(s.vote == b.from, "%v: Raft refused %v its vote in epoch %d", s.cfg.Shard, b.from, b.epoch)
-	s.promise = lease.Promise{Holder: b.from, Boot: b.boot, Epoch: b.epoch, Until: s.now.Mono.Add(s.cfg.Lease)}
+	s.promise = lease.Promise{Holder: b.from, Boot: b.boot, Epoch: b.epoch, Until: s.now.Mono.Add(b.Length)}
 	s.castVote(b.from, b.boot)
 }
 

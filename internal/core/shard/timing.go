@@ -23,7 +23,7 @@ func (c *Config) silence() time.Duration { return max(c.Lease/3, 4*RenewEvery) }
 // disk.
 func (c *Config) stallTimeout() time.Duration { return max(2*c.Lease, 1200*time.Millisecond) }
 
-// electionTime is how long a campaign, or a handover, may take.
+// electionTime is how long a handover may take, or a campaign among fast disks.
 func (c *Config) electionTime() time.Duration { return max(c.Lease/2, 6*RenewEvery) }
 
 // The log.
@@ -33,6 +33,13 @@ const (
 	// holdBackFor is how long an append for the witness is held back. It is over the round
 	// trip between the regions, and leaves the witness time to sync before it may stand in.
 	holdBackFor = 60 * time.Millisecond
+	// maxLag is how far behind a living region may fall. Catching up is at least about as quick
+	// as betting, so it can then take over well within ten seconds. See regionLag.
+	maxLag = 3 * time.Second
+	// downAfter is how long a region must acknowledge nothing to count as down.
+	downAfter = time.Second
+	// lagStep is the precision with which the lag is measured.
+	lagStep = 100 * time.Millisecond
 	// checkpointEvery is how stale the commit index on disk may grow.
 	checkpointEvery = time.Second
 	// keepChunkFor is how long old entries stay in memory after they were last used.
@@ -57,6 +64,7 @@ const (
 
 // These do not compile if a relation that the code relies on is broken.
 const (
+	_ = uint(maxLag - 2*downAfter)                 // A region that dies is known to be down before any bet is refused for it.
 	_ = uint(probeEvery - holdBackFor)             // Holding an append back does not look like losing it.
 	_ = uint(forwardAgainAfter - 2*congestedAfter) // A slow owner is known to be slow before calls are sent to it again.
 	_ = uint(congestedAfter - 2*maxQueueDelay)     // A wait in the queues at both ends is not yet congestion.

@@ -141,5 +141,5 @@ func (s *Shard) noteLoss() {
 
 func (s *Shard) noteIntact() {
 	s.vouchedIncarnation, s.saving.stateChanged = s.cfg.Incarnation, true
-	s.intactAt = s.saving.synced + uint64(s.saving.pending.Len()) + 1
+	s.intactAt = s.saving.nextWrite()
 }

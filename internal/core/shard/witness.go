@@ -61,7 +61,7 @@ func (s *Shard) skipTo(owner *peer, trim *TrimPoint) {
 	}
 	s.saving.unsync(0)
 	s.committed, s.members, s.membersAt = trim.Index, trim.Members, trim.Index
-	s.meetMembers()
+	s.meet(s.members)
 	s.raft.skipTo(owner.node, trim)
 }
 

@@ -60,8 +60,8 @@ var bugs = []bug{
 		"return min(committed, c.owner, max(second, c.witness))",
 	},
 	{
-		"Let the witness stand in for a healthy region", "core/shard/release.go",
-		"(!heard || otherRegion < in.overdue)",
+		"Let the witness stand in for a healthy region", "core/shard/lag.go",
+		"(!heard || synced < l.overdue)",
 		"true",
 	},
 	{
@@ -81,8 +81,8 @@ var bugs = []bug{
 	},
 	{
 		"Count the lease from the reply", "core/shard/owner.go",
-		"s.leader.lease.Accept(s.members, p.node, m.Accepted)",
-		"m.Accepted.SentAt = s.now.Mono; s.leader.lease.Accept(s.members, p.node, m.Accepted)",
+		"s.leader.lease.Accept(s.members, p.node, m.Accepted, s.now.Mono)",
+		"m.Accepted.SentAt = s.now.Mono; s.leader.lease.Accept(s.members, p.node, m.Accepted, s.now.Mono)",
 	},
 	{
 		"Forget a promise in a restart", "core/lease/promise.go",
@@ -101,8 +101,8 @@ var bugs = []bug{
 	},
 	{
 		"Skip vouching", "core/shard/shard.go",
-		"	s.meetMembers()\n	return s, nil",
-		"	s.meetMembers()\n	if s.epoch > 0 { s.trust = lease.Vouched }\n	return s, nil",
+		"	s.meet(s.members)\n	return s, nil",
+		"	s.meet(s.members)\n	if s.epoch > 0 { s.trust = lease.Vouched }\n	return s, nil",
 	},
 	{
 		"Admit before the vouching entry commits", "core/shard/vouch.go",
@@ -171,7 +171,7 @@ var bugs = []bug{
 	},
 	{
 		"Keep an epoch in which nothing commits", "core/shard/owner.go",
-		"s.now.Mono.Since(r.copiedAt) > s.cfg.stallTimeout()",
+		"s.now.Awake.Since(r.copiedAt) > s.election.backedOff(s.cfg.stallTimeout())",
 		"false",
 	},
 	{

@@ -14,6 +14,7 @@ type network struct {
 	weather
 	// intercept, unless nil, returns what is to be sent of a frame, or nil.
 	intercept func(*packet) *packet
+	roomy     bool // See realQueuedBytes.
 }
 
 // weather is what befalls frames on every link. Each chance is one in so many.
@@ -49,6 +50,8 @@ const (
 	// maxQueuedBytes is where a channel's queue starts to drop frames. The real ones are
 	// larger, and so is their traffic.
 	maxQueuedBytes = 32 << 10
+	// realQueuedBytes applies once the faults end, since the audit reads pages of a real size.
+	realQueuedBytes = 1 << 20
 	// frameOverhead is the header of package peer, and those of TLS, TCP and IP.
 	frameOverhead = 100
 	// negligible is a time of transmission that is not worth a step of its own.
@@ -103,7 +106,7 @@ func (w *network) carry(p *packet) {
 		}
 	case len(ch.queue) == 0 && !ch.stalled && w.transmissionTime(l, p) < negligible:
 		w.propagate(l, p)
-	case ch.bytes >= maxQueuedBytes:
+	case ch.bytes >= maxQueuedBytes && !w.roomy || ch.bytes >= realQueuedBytes:
 		w.reach(QueueOverflowed)
 	default:
 		ch.queue, ch.bytes = append(ch.queue, p), ch.bytes+len(p.payload)+frameOverhead

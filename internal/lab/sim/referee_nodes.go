@@ -46,8 +46,12 @@ func (p *process) beforeTurn() {
 			p.reach(MessageFromEarlierBoot)
 		}
 		for i := range f.Messages {
-			r := p.replica(f.Messages[i].Shard)
-			r.referee.sawArrival(r, from, &f.Messages[i])
+			if m := &f.Messages[i]; m.To == p.id {
+				r := p.replica(m.Shard)
+				r.referee.sawArrival(r, p.node(m.From), m)
+			} else {
+				p.reach(TookADetour)
+			}
 		}
 		for i := range f.Calls {
 			p.relayed[relayID{from.id, f.Calls[i].Tag}] = p.refereeOf(f.Calls[i].Request.Market)
@@ -121,8 +125,10 @@ func (p *process) sawFrameSent(pk *packet) {
 		p.fail("messages decode", "a frame from %v: %v", p.id, err)
 	}
 	for i := range f.Messages {
-		r := p.replica(f.Messages[i].Shard)
-		r.referee.sawSend(r, &f.Messages[i])
+		if m := &f.Messages[i]; m.From == p.id { // Otherwise it is only passing the message on.
+			r := p.replica(m.Shard)
+			r.referee.sawSend(r, m)
+		}
 	}
 	for i := range f.Answers {
 		if ref := p.relayed[relayID{pk.to.id, f.Answers[i].Tag}]; ref != nil {

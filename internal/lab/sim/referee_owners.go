@@ -53,10 +53,10 @@ type conduct struct {
 
 // contact is what has reached a replica from one other.
 type contact struct {
-	boot  topology.Boot
-	at    time.Duration
-	acked uint64         // Since the replica last stood.
-	vote  topology.Epoch // The newest for this boot.
+	boot           topology.Boot
+	at, detouredAt time.Duration  // When a message last came directly, and by way of a witness.
+	acked          uint64         // Since the replica last stood.
+	vote           topology.Epoch // The newest for this boot.
 }
 
 func (ref *referee) leaders() []*replica {
@@ -97,7 +97,11 @@ func (ref *referee) sawArrival(r *replica, from *machine, m *shard.Message) {
 	if c.boot != m.Boot {
 		c.boot, c.acked = m.Boot, 0
 	}
-	c.at = ref.now
+	if m.Detoured {
+		c.detouredAt = ref.now
+	} else {
+		c.at = ref.now
+	}
 	switch body := m.Body.(type) {
 	case *shard.Ack:
 		if !body.Rejected && m.Epoch == r.epoch {
@@ -263,6 +267,8 @@ func (ref *referee) sawStep(r *replica) {
 	}
 }
 
+// checkLease requires that nobody leads a newer epoch, with or without a lease, while an older
+// epoch's lease holds. A leader whose lease has lapsed may linger, but must not get it back.
 func (ref *referee) checkLease(r *replica) {
 	if r.renewed {
 		r.leaseEnds, r.renewed = r.clock.read(ref.now).Mono.Add(r.core().Status().Lease), false
@@ -272,8 +278,12 @@ func (ref *referee) checkLease(r *replica) {
 			continue
 		}
 		ref.reach(TwoLeadersAtOnce)
-		if left := other.leaseEnds.Since(other.clock.read(ref.now).Mono); left > 0 && len(ref.where((*machine).clockSuspect)) == 0 {
-			ref.fail("one lease at a time", "%v leads epoch %d while %v has %v left of epoch %d", r, r.epoch, other.id, left, other.epoch)
+		older, newer := other, r
+		if older.epoch > newer.epoch {
+			older, newer = newer, older
+		}
+		if left := older.leaseEnds.Since(older.clock.read(ref.now).Mono); left > 0 && len(ref.where((*machine).clockSuspect)) == 0 {
+			ref.fail("one lease at a time", "%v leads epoch %d while %v has %v left of epoch %d", newer, newer.epoch, older.id, left, older.epoch)
 		}
 	}
 }

@@ -107,7 +107,7 @@ func (s *story) do(verb string, args []string) {
 	case "cut": // NODES from NODES
 		c.network.cut(s.nodes(args[0]), s.nodes(args[2]), false)
 		c.network.cut(s.nodes(args[2]), s.nodes(args[0]), false)
-	case "drop", "hold": // KIND from NODES to NODES, where KIND is a type of shard.Body, "Call", "Answer" or "everything"
+	case "drop", "hold": // KIND from NODES to NODES, where KIND is a type of shard.Body, "Call", "Answer", "Detour" (what a witness passes on) or "everything"
 		s.rules = append(s.rules, rule{args[0], s.nodes(args[2]), s.nodes(args[4]), verb == "hold"})
 	case "stop": // holding. Ends every drop and hold, and keeps what is held.
 		s.rules = nil
@@ -249,6 +249,9 @@ func (s *story) kindOf(item *packet) (kind string) {
 	case len(f.Messages) > 0 && f.Messages[0].Shard == s.c.shards[0]:
 		if kind = kindOf(f.Messages[0].Body); item.channel == node.Bulk {
 			s.sent["bulk"+item.from.id.String()] = true
+		}
+		if f.Messages[0].From != item.from.id {
+			kind = "Detour"
 		}
 	}
 	s.sent[kind+item.from.id.String()] = true

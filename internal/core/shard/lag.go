@@ -1,0 +1,77 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/fifo"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+)
+
+// regionLag is an owner's watch on how far the other region is behind. Its times are those
+// of Time.Awake. It decides two things:
+//
+//   - Whether the witness stands in: only while the other region is silent, or a little late.
+//   - Whether to refuse bets: if that region is alive and has been keeping up, it may not fall
+//     more than maxLag behind, or it could not take over in time. A region that was down is
+//     far behind anyway, and bets do not wait for it.
+type regionLag struct {
+	standIn bool
+	recent  fifo.Queue[stamp] // Entries younger than StandInAfter.
+	overdue uint64            // The newest entry older than that. The region is late if it lacks this.
+
+	// unsynced has a stamp for each lagStep of entries that the region lacks. Each has the
+	// index of its last entry, and the time of its first.
+	unsynced   fifo.Queue[stamp]
+	synced     uint64
+	advancedAt lease.Instant
+	keepingUp  bool
+}
+
+type stamp struct {
+	index uint64
+	at    lease.Instant
+}
+
+// maxLagStamps bounds unsynced during a long outage. It spans more than maxLag.
+const maxLagStamps = int(2 * maxLag / lagStep)
+
+func (l *regionLag) appended(index uint64, now lease.Instant) {
+	l.recent.Push(stamp{index, now})
+	if n := l.unsynced.Len(); n == maxLagStamps || n > 0 && now.Since(l.unsynced.At(n-1).at) < lagStep {
+		l.unsynced.At(n - 1).index = index
+	} else {
+		l.unsynced.Push(stamp{index, now})
+	}
+}
+
+// observe takes how far the region has synced the log, and whether it has been heard within
+// standInAfter, which is zero for never.
+func (l *regionLag) observe(synced uint64, heard bool, standInAfter time.Duration, now lease.Instant) {
+	for l.recent.Len() > 0 && now.Since(l.recent.At(0).at) >= standInAfter {
+		l.overdue = l.recent.Pop().index
+	}
+	l.standIn = standInAfter > 0 && (!heard || synced < l.overdue)
+
+	for l.unsynced.Len() > 0 && l.unsynced.At(0).index <= synced {
+		l.unsynced.Pop()
+	}
+	if synced > l.synced || l.unsynced.Len() == 0 {
+		l.advancedAt = now
+	}
+	l.synced = synced
+	alive := now.Since(l.advancedAt) < downAfter
+	l.keepingUp = alive && (l.keepingUp || synced > 0 && l.behindBy(now) < 2*lagStep+standInAfter)
+}
+
+// behindBy returns about how old the oldest entry is that the region lacks.
+func (l *regionLag) behindBy(now lease.Instant) time.Duration {
+	if l.unsynced.Len() == 0 {
+		return 0
+	}
+	return now.Since(l.unsynced.At(0).at)
+}
+
+// tooFarBehind reports whether bets must be refused until the region has caught up a little.
+func (l *regionLag) tooFarBehind(now lease.Instant) bool {
+	return l.keepingUp && l.behindBy(now) > maxLag
+}

@@ -1,0 +1,73 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+)
+
+// lagRig appends an entry every 10 ms.
+type lagRig struct {
+	regionLag
+	now          lease.Instant
+	last, synced uint64
+}
+
+// run has the region sync percent of the entries meanwhile. It reports whether bets were ever refused.
+func (r *lagRig) run(d time.Duration, percent uint64) (refused bool) {
+	from, start := r.synced, r.last
+	for end := r.now.Add(d); r.now < end; r.now = r.now.Add(10 * time.Millisecond) {
+		r.last++
+		r.appended(r.last, r.now)
+		r.synced = min(r.last, from+(r.last-start)*percent/100)
+		r.observe(r.synced, true, 120*time.Millisecond, r.now)
+		refused = refused || r.tooFarBehind(r.now)
+	}
+	return refused
+}
+
+func TestALivingRegionMayFallOnlySoFarBehind(t *testing.T) {
+	var r lagRig
+	if r.run(time.Second, 100) || r.standIn {
+		t.Fatal("a region that keeps up is doubted")
+	}
+	if r.run(2*maxLag-time.Second, 50) || !r.standIn {
+		t.Fatal("the witness does not stand in for a region that is a little behind")
+	}
+	if !r.run(2*time.Second, 50) {
+		t.Fatal("it falls behind without limit")
+	}
+	if r.run(time.Second, 1000); r.run(time.Second, 100) {
+		t.Fatal("bets are still refused")
+	}
+}
+
+func TestBetsDoNotWaitForARegionThatIsOrWasDown(t *testing.T) {
+	var r lagRig
+	if r.run(time.Second, 100) || r.run(time.Minute, 0) || r.run(30*time.Second, 200) {
+		t.Fatal("bets were refused")
+	}
+	if r.unsynced.Len() > maxLagStamps {
+		t.Fatalf("it keeps %d stamps", r.unsynced.Len())
+	}
+	if r.run(time.Minute, 200); !r.run(3*maxLag, 50) {
+		t.Fatal("once it had caught up, it fell behind without limit")
+	}
+}
+
+func TestADiskThatFinishesWritesIsNotStuck(t *testing.T) {
+	var sv saver
+	sv.began(1, 0)
+	sv.began(2, 1)
+	sv.held = []Message{{To: south}}
+	if sv.unheld() != nil || len(sv.ended(100).held) != 0 || sv.stuckFor(150) != 50 || sv.syncTime(150) != 100 {
+		t.Fatalf("after the first write: %+v", sv)
+	}
+	if sv.unsync(1); sv.nextWrite() != 3 {
+		t.Fatalf("the next write is number %d", sv.nextWrite())
+	}
+	if w := sv.ended(200); len(w.held) != 1 || w.last != 1 || sv.stuckFor(999) != 0 {
+		t.Fatalf("the second write is %+v", w)
+	}
+}
