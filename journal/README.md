@@ -8,6 +8,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [Ownership](ownership.md): leases over Raft, calls that wait where they arrive, and one cure for every bad disk.
 - [A second ledger](a-second-ledger.md): a disk that has lost data does not count after a power cut, and `recover` says what it may lose.
 - [Wall clocks](wall-clocks.md): a deadline is judged only by a clock that a majority agrees with.
+- [A market's time](decided-at.md) never runs backwards, and one wild clock harms little.
 - [A reopen names its version](stale-reopen.md), so that a delayed one cannot undo a later suspension.
 - [Room in the escrow](escrow-reserve.md): half of it is reserved, so that one huge bet cannot block a market.
 - [Changing the cluster](changing-the-cluster.md): a registry with no consensus of its own, and replicas that lie dormant.
@@ -32,6 +33,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [The baseline](baseline.md), and the same runs now.
 - [The near side](near-side.md): one round trip for a bet that enters away from its owner.
 - [The log](log-storage.md) in segment files, and [the key index](key-index.md) in sorted runs, both against Pebble.
+- [Memory and history](memory-and-history.md): a filter for each open market, and reads that run beside the ledger.
 - [Real storage on a simulated disk](simulated-disk.md): one file interface, one task runner, and no Pebble.
 - [One hot market](one-hot-market.md): keys in groups, so that their cache misses overlap.
 - [The tail at the peak](the-tail-at-the-peak.md): where each millisecond goes, and a disk that stops every ten seconds.
@@ -63,7 +65,7 @@ Worst first.
 6. **With one witness node, a restart during a region's outage needs an operator.** So does a bad disk that meets a power cut. That is the price of trusting no disk.
 7. **An entry that has rotted in every copy stops catch-up there.** The log after it is kept, but no command skips the entry.
 8. **History only grows.** There is no archive, a new replica replays everything, and a node keeps the logs of replicas that have
-   left it. We have run 100 million bets, and 650 million only on paper. A cold read of the index holds up a turn.
+   left it. We have run 300 million bets. A market that is never closed keeps about 4.5 bytes of memory for each of its bets.
 9. **A market with `maxLiability`** costs three times the CPU a bet, and memory for each account until it is closed.
 10. **No upgrade across formats or protocols has been tried,** since there has been only one release. Nodes refuse a peer of another protocol.
 11. **A node that is cut off honours a revoked token** for local reads. CPU is not limited for each token, and nothing is by address.

@@ -1,5 +1,7 @@
 # The key index: Pebble, or runs made for keys that are added once
 
+This page chose the runs. Their filters and their layout have changed since: see [memory and history](memory-and-history.md).
+
 ## The problem
 A key is kept for ever. So before a new bet is decided, its shard must prove that the key is absent from all of history,
 and every full replica must then add it. The aim for a whole cluster is 12 CPU µs a bet and 150 bytes of disk a copy. Request ids are
