@@ -158,6 +158,46 @@ depose the winner. A candidate now reports its vote as taken. The script is `no-
 **The simulator now has an operator.** A bad disk and enough restarts make a shard wait for one. Once the faults have ended, this operator runs the
 recovery that the status asks for, never with `--accept-loss`. The run fails if a shard asks when no voter's disk was ever bad or swapped.
 
+## Twenty bugs, planted blind
+2027-01-04. Someone who had read the production code, and none of the tests, wrote twenty harmful bugs, and fixed the list before running anything.
+**At `997db8f`, `make test` caught 11 of the 20:** 2 of 7 in the node, 5 of 6 in storage, and 4 of 7 in the shard and its lease. Unit tests ran first
+and caught eight, and the simulator caught three of the other twelve. The tests of real processes caught none of the last nine.
+
+| Planted bug | Harm | First try | Test that was added |
+| --- | --- | --- | --- |
+| Number relayed calls from zero at each boot | A client gets another's record | `TestSeeds` | |
+| Count the inbox's frames from boot | After 64 MiB the node hears nobody | **Survived** | `TestTheBoundOnFramesStartsAfreshWithEachTurn` |
+| Never give a copy job's place back | After 64 jobs nothing is healed | **Survived** | `TestCopyJobsAreBoundedAndGiveTheirPlacesBack` |
+| Confirm the registry by a read begun earlier | A token is judged by a stale registry | `TestAConfirmationServesAllWhoAskedBeforeItBeganAndNoOthers` | |
+| Skip a change between two pages of the registry | A revocation is lost | **Survived** | `TestEveryChangeIsReadHoweverManyPagesThereAre` |
+| Take a postponed restart during an outage | Shards wait for the dead region | **Survived** | `TestARestartThatCanWaitIsTakenOnlyWhileEveryNodeIsSound` |
+| Lose the panic of the last worker | The node runs on past a broken invariant | **Survived** | `TestAPanicIsPassedOnEvenFromTheLastWorkerToEnd` |
+| Trust a second sync of the last frame | A frame that is only in the page cache counts as durable | `TestAFailedWriteOrSyncIsFinal` | |
+| Heal a hole with another epoch's entry | One replica has another ledger | `TestWithNoCopyToBeHadNothingIsGivenUp` | |
+| Miss a link whose tag repeats across pages | A retry is decided again | The index's `TestConformance` | |
+| Never unpin a run | Descriptors and disk run out | `TestAReaderOutlivesAMergeAndNotTheStore` | |
+| Go on appending after a new manifest has failed | Confirmed writes are lost | `TestNothingIsAppendedAfterANewHeadFails` | |
+| Count the queued writes from boot | After 2 GiB a sound disk is failed | **Survived** | `TestAQueueThatKeepsUpNeverFails` |
+| Have an owner read wait only for what is committed | It misses an acknowledged bet | `TestSeeds` | |
+| Answer a lookup again after it has expired | One call gets many answers | `TestADiskThatHangsCostsOneUndecidedAnswer` | |
+| Keep a change of members that was replaced | Replicas disagree on the voters | `TestABootFindsTheUncommittedChangesOfMembers` | |
+| Use old entries that were replaced after their read | A deposed owner's entries are sent or applied | **Survived** | `TestEntriesThatWereReplacedAfterTheirReadAreNotUsed` |
+| Accept loss in shards that nobody was warned of | `recover` gives up records without a warning | **Survived** | `TestAReplicaAcceptsLossOnlyIfTheOperatorWasWarnedOfItsShard` |
+| Answer from the near side before the owner has synced | `durableIn` is false | The script `commit-without-the-owners-disk` | |
+| Count an old disk as intact in a recovery | `recover` loses records without `--accept-loss` | **Survived** | Two cases in `TestMandates` |
+
+Each new test fails with its bug and passes without, and all twenty are in `make mutants`. Three of the eleven that were caught turned out to be
+there already, or on their way. The harms are argued from the code: for the survivors, no run of a cluster has shown them.
+
+**Why nine survived.** Four need more than any test does in one boot: 64 MiB of frames, 64 copy jobs, 2 GiB of writes, or 101 changes to the registry.
+The simulator shrinks segments and runs, but not those bounds. Four lie beside a case that was tested: a panic, but not on the last
+worker; entries replaced during a read, but not after it; `Permission.For`, but not its caller; a wiped disk in a recovery, but not an old one.
+And nothing checked that a postponed restart waits. The new tests close these nine, so another blind twenty would be the only fair measure of the gain.
+
+**A real defect.** Two of the nine full runs failed `TestFullDisksRefuseBetsUntilThereIsRoom`, for a reason that had nothing to do with their bugs. Replicas
+learnt of a full disk at the next tick, and the node's status up to 100 ms later. So a bet was refused for a witness that still said it had room.
+The status now changes in the same turn. With that fix alone added, both bugs passed all of `make test`, and they count as survivors.
+
 ## What it does not cover
 - The node's loop, the real disk format, torn writes and real connections. A simulated write is whole or absent, as the
   store promises.
