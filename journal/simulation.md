@@ -99,7 +99,7 @@ Someone who had made none of these changes asked of each whether it removed only
 | Vote before sync | epochs never go back | 48 | 0.2 s |
 | Bid before sync | epochs never go back | 7 | 0.1 s |
 | Skip vouching | the unvouched stay silent | 2 | 0.0 s |
-| Admit before the vouching entry commits | the unvouched stay silent | 2 | 0.0 s |
+| Rejoin before the vouching entry commits | the unvouched stay silent | 2 | 0.0 s |
 | Vote again before catching up | the unvouched stay silent | 2 | 0.0 s |
 | Elect by a majority of the unvouched | one owner per epoch | 55 | 0.4 s |
 | Believe what a restarted replica acknowledged | progress once faults end | 15 | 8.2 s |

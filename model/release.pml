@@ -3,7 +3,7 @@
  * internal/core/lease/mandate.go, and election.go, succession.go, vouch.go, release.go,
  * near.go and witness.go in internal/core/shard.
  *
- * Nothing that was sent is ever withdrawn. A bid, an append or an admission may
+ * Nothing that was sent is ever withdrawn. A bid, an append or a vouch may
  * arrive at any later time, or never, or twice. A vote or an acknowledgement
  * goes on counting after its sender has forgotten it.
  *
@@ -41,7 +41,7 @@ byte epoch[VOTERS] = 1;
 byte log[VOTERS];
 byte amnesiac; /* The replicas that know that they lost data. Empty without EMPTY_ANYWHERE. */
 
-/* In memory. A replica that is neither suspect nor vouched is Admitted. */
+/* In memory. A replica that is neither suspect nor vouched is Rejoining. */
 byte suspect, vouched = EVERYONE, owners = ONE(0); /* Sets of replicas. */
 byte vouchedBy[VOTERS];                            /* An index. */
 
@@ -284,16 +284,16 @@ inline append(e, entry) {
 /* ---- Restarts and vouching ---- */
 
 #if defined(NO_COMMIT)
-#define ADMITTING (granted[me] | naming[me])
+#define VOUCHING (granted[me] | naming[me])
 #elif defined(NO_NAMED_BOOT)
-#define ADMITTING (granted[me] | committed)
+#define VOUCHING (granted[me] | committed)
 #else
-#define ADMITTING (granted[me] | naming[me] & committed)
+#define VOUCHING (granted[me] | naming[me] & committed)
 #endif
 
-inline admit(entry) {
-	HAS(suspect, me) && HAS(ADMITTING, entry) && epoch[me] <= EPOCH_OF(entry) ->
-	printf("%d is admitted by entry %d\n", me, entry);
+inline rejoin(entry) {
+	HAS(suspect, me) && HAS(VOUCHING, entry) && epoch[me] <= EPOCH_OF(entry) ->
+	printf("%d rejoins by entry %d\n", me, entry);
 	follow(EPOCH_OF(entry));
 	leave(suspect);
 	vouchedBy[me] = COUNT(LOG_AT(entry));
@@ -341,7 +341,7 @@ end:
 	any_voter(laterVote)
 	either(propose())
 	any_epoch_and_entry(append)
-	any_entry(admit)
+	any_entry(rejoin)
 #ifdef CRASHES
 	either(restart())
 #endif

@@ -106,7 +106,7 @@ func TestMandates(t *testing.T) {
 		{"a region and the witness", []Voter{vouched(s1), vouched(s2), vouched(w1)}, none, Majority},
 		{"a region alone", []Voter{vouched(s1), vouched(s2)}, none, NoMandate},
 		{"one of them restarted", []Voter{vouched(s1), restarted(s2), vouched(w1)}, none, NoMandate},
-		{"one of them is catching up", []Voter{vouched(s1), {Node: s2, Trust: Admitted}, vouched(w1)}, none, NoMandate},
+		{"one of them is catching up", []Voter{vouched(s1), {Node: s2, Trust: Rejoining}, vouched(w1)}, none, NoMandate},
 		{"the candidate restarted", []Voter{restarted(n1), vouched(s1), vouched(s2), vouched(w1)}, none, NoMandate},
 		{"a total power cut", []Voter{restarted(s1), restarted(s2), restarted(w1), restarted(n1), restarted(n2)}, none, Unanimous},
 		{"and a region's old disks", []Voter{restarted(s1), restarted(s2), restarted(w1), old(n1), old(n2)}, none, Unanimous},

@@ -15,10 +15,10 @@ type Trust uint8
 const (
 	// Suspect may have forgotten a vote or an acknowledgement. It gives neither.
 	Suspect Trust = iota
-	// Admitted has been told of an entry that vouches for its boot, so nothing that it forgot
+	// Rejoining has been told of an entry that vouches for its boot, so nothing that it forgot
 	// can matter. It follows an owner, but does not vote: its log may still be so short that it
 	// would accept a candidate that lacks committed entries.
-	Admitted
+	Rejoining
 	// Vouched has synced the entry that vouches for its boot, and votes.
 	Vouched
 )

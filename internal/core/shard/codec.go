@@ -105,12 +105,12 @@ func (*Renewal) kind() byte { return kindRenewal }
 
 func (m *Renewal) append(b []byte) []byte {
 	b = wire.Bool(appendCursors(appendRenewal(b, m.Renewal), m.Cursors), m.Serving)
-	return appendTrimPoint(wire.Uint(wire.Uint(b, m.Admit.Boot), m.Admit.Index), m.Trim)
+	return appendTrimPoint(wire.Uint(wire.Uint(b, m.Vouch.Boot), m.Vouch.Index), m.Trim)
 }
 
 func (m *Renewal) read(r *wire.Reader) {
 	m.Renewal, m.Cursors, m.Serving = readRenewal(r), readCursors(r), r.Bool()
-	m.Admit = Admission{Boot: topology.Boot(r.Uint()), Index: r.Uint()}
+	m.Vouch = Vouch{Boot: topology.Boot(r.Uint()), Index: r.Uint()}
 	m.Trim = readTrimPoint(r)
 }
 

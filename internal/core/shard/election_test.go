@@ -75,7 +75,7 @@ func TestWhomAReplicaVotesFor(t *testing.T) {
 		"a shorter log":                  {func(v *ballot, _ *bid) { v.end.Index++ }, "refused"},
 		"a longer log, but older":        {func(_ *ballot, b *bid) { b.End = Point{99, 3} }, "refused"},
 		"a stale bid":                    {func(_ *ballot, b *bid) { b.at = 0 }, "refused"},
-		"it is still catching up":        {func(v *ballot, _ *bid) { v.trust = lease.Admitted }, "refused"},
+		"it is still catching up":        {func(v *ballot, _ *bid) { v.trust = lease.Rejoining }, "refused"},
 		"everyone is asked":              {func(v *ballot, b *bid) { v.trust, b.Unanimous = lease.Suspect, true }, "granted"},
 		"a recovery just after its boot": {func(v *ballot, b *bid) { v.justBooted, b.Recovery = true, true }, "waiting"},
 		"it leads":                       {func(v *ballot, _ *bid) { v.leads = true }, "waiting"},

@@ -35,7 +35,7 @@ func (s *Shard) follows(epoch topology.Epoch) bool {
 func (s *Shard) onRenewal(p *peer, epoch topology.Epoch, m *Renewal) {
 	s.renewedUntil = s.now.Mono.Add(m.Length)
 	if epoch >= s.epoch {
-		s.rejoin(m.Admit)
+		s.rejoin(m.Vouch)
 	}
 	if !s.follows(epoch) {
 		s.send(p.node, s.report()) // The report asks to be vouched for, or tells a deposed owner of the new epoch.

@@ -35,13 +35,13 @@ type Renewal struct {
 	lease.Renewal
 	Cursors Cursors
 	Serving bool       // The owner's grant is released, and it takes requests.
-	Admit   Admission  // Zero unless the receiver is waiting to be vouched for.
+	Vouch   Vouch      // Zero unless the receiver is waiting to be vouched for.
 	Trim    *TrimPoint // For the witness only.
 }
 
-// Admission tells a restarted replica which entry vouches for its boot. It may then follow the
+// Vouch tells a restarted replica which entry vouches for its boot. It may then follow the
 // log again.
-type Admission struct {
+type Vouch struct {
 	Boot  topology.Boot
 	Index uint64
 }

@@ -50,7 +50,7 @@ func (s *Shard) proposeGrant(grant Grant, mandate lease.Mandate) {
 	// In a unanimous election or a recovery, the voters with good disks have moved past anything
 	// that the others forgot. So the grant itself vouches for every replica that voted.
 	if mandate != lease.Majority {
-		s.rejoin(Admission{Boot: s.cfg.Boot, Index: s.leader.grantAt})
+		s.rejoin(Vouch{Boot: s.cfg.Boot, Index: s.leader.grantAt})
 		for _, n := range grant.Voters {
 			s.peer(n).vouchAt = s.leader.grantAt
 		}
@@ -99,7 +99,7 @@ func (s *Shard) renew() {
 		}
 		m := &Renewal{Renewal: round, Cursors: s.cursors(p), Serving: s.leader.draft != nil}
 		if p.mayRejoin && p.standing.Trust == lease.Suspect {
-			m.Admit = Admission{Boot: p.boot, Index: p.vouchAt}
+			m.Vouch = Vouch{Boot: p.boot, Index: p.vouchAt}
 		}
 		if p.node.Site() == topology.Witness {
 			m.Trim = trim

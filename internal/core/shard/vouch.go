@@ -64,7 +64,7 @@ func (s *Shard) proposeVouch(p *peer) uint64 {
 // while, and is still not vouched for. That happens when it was told to wait for a grant at,
 // say, index 100, and a later epoch cut the log back to 90. An idle log would never reach 100.
 func (s *Shard) padLogFor(p *peer) {
-	if p.standing.Trust == lease.Admitted && p.match == s.log.last && s.committed == s.log.last && s.now.Mono >= p.probeAt {
+	if p.standing.Trust == lease.Rejoining && p.match == s.log.last && s.committed == s.log.last && s.now.Mono >= p.probeAt {
 		p.padding = min(2*p.padding+1, behindEntries/2)
 		for range p.padding {
 			s.proposeVouch(p)
@@ -87,16 +87,16 @@ func (s *Shard) allowRejoins() (news bool) {
 }
 
 // rejoin lets this replica follow the log again, if the entry vouches for its present boot.
-func (s *Shard) rejoin(a Admission) {
-	if s.trust == lease.Suspect && a.Boot == s.cfg.Boot {
-		s.trust, s.vouchedBy = lease.Admitted, a.Index
+func (s *Shard) rejoin(v Vouch) {
+	if s.trust == lease.Suspect && v.Boot == s.cfg.Boot {
+		s.trust, s.vouchedBy = lease.Rejoining, v.Index
 	}
 }
 
 // checkVouched gives a replica that has rejoined its vote back, once it has synced the entry
 // that vouches for it.
 func (s *Shard) checkVouched() {
-	if s.trust != lease.Admitted || min(s.committed, s.following.matched, s.log.synced) < s.vouchedBy {
+	if s.trust != lease.Rejoining || min(s.committed, s.following.matched, s.log.synced) < s.vouchedBy {
 		return
 	}
 	if s.voter().Amnesiac() {

@@ -105,7 +105,7 @@ var bugs = []bug{
 		"	s.meet(s.members)\n	if s.epoch > 0 { s.trust = lease.Vouched }\n	return s, nil",
 	},
 	{
-		"Admit before the vouching entry commits", "core/shard/vouch.go",
+		"Rejoin before the vouching entry commits", "core/shard/vouch.go",
 		"held := p.vouchAt <= s.committed ||",
 		"held := true ||",
 	},

@@ -42,7 +42,7 @@ type conduct struct {
 	epoch    topology.Epoch
 	contacts [maxNodes]contact
 
-	admittedBy uint64 // The entry that ends its silence. Zero while it is suspect.
+	rejoinedBy uint64 // The entry that ends its silence. Zero while it is suspect.
 	caughtUp   bool   // It has synced that entry.
 
 	leads     bool
@@ -86,7 +86,7 @@ func (ref *referee) sawCrash(r *replica) {
 	if r.busy != "" {
 		ref.reach(r.busy)
 	}
-	if r.admittedBy != 0 && !r.caughtUp {
+	if r.rejoinedBy != 0 && !r.caughtUp {
 		ref.reach(CrashDuringVouching)
 	}
 	r.conduct = conduct{}
@@ -114,27 +114,27 @@ func (ref *referee) sawArrival(r *replica, from *machine, m *shard.Message) {
 			c.vote = max(c.vote, m.Epoch)
 		}
 	case *shard.Renewal:
-		if body.Admit.Boot == r.boot() && r.admittedBy == 0 {
-			ref.admit(r, shard.Point{Index: body.Admit.Index, Epoch: m.Epoch})
+		if body.Vouch.Boot == r.boot() && r.rejoinedBy == 0 {
+			ref.rejoin(r, shard.Point{Index: body.Vouch.Index, Epoch: m.Epoch})
 		}
 	}
 }
 
-// admit checks that a replica is let back in by an entry that a majority holds
+// rejoin checks that a replica is let back in by an entry that a majority holds
 // without it, or by the grant of an election that needed nobody's word.
-func (ref *referee) admit(r *replica, p shard.Point) {
-	r.admittedBy = p.Index
-	ref.moment(r, admitted)
+func (ref *referee) rejoin(r *replica, p shard.Point) {
+	r.rejoinedBy = p.Index
+	ref.moment(r, rejoined)
 	if data := ref.entries[p].data; len(data) > 0 && data[0] == grantEntry {
 		return
 	}
 	if others := ref.copiesOf(p, func(other *replica) bool { return other != r }); others <= len(ref.founders)/2 {
-		ref.fail("the unvouched stay silent", "%v is admitted by entry %v, which only %d others hold", r, p, others)
+		ref.fail("the unvouched stay silent", "%v rejoins by entry %v, which only %d others hold", r, p, others)
 	}
 }
 
 func (r *replica) vouchedFor() bool {
-	r.caughtUp = r.caughtUp || r.admittedBy != 0 && r.synced.last() >= r.admittedBy
+	r.caughtUp = r.caughtUp || r.rejoinedBy != 0 && r.synced.last() >= r.rejoinedBy
 	return r.caughtUp
 }
 
@@ -156,7 +156,7 @@ func (ref *referee) sawSend(r *replica, m *shard.Message) {
 		ref.moment(r, voted)
 	case *shard.Ack:
 		r.sworn = max(r.sworn, m.Epoch)
-		if r.admittedBy == 0 {
+		if r.rejoinedBy == 0 {
 			ref.fail("the unvouched stay silent", "%v acknowledges entry %d", r, body.Index)
 		}
 	}
@@ -230,7 +230,7 @@ func (ref *referee) sawElection(r *replica, e shard.Event) {
 	} else {
 		ref.reach(WitnessLed)
 	}
-	if r.admittedBy == 0 {
+	if r.rejoinedBy == 0 {
 		ref.checkUnanimous(r, e.Epoch)
 	}
 	ref.checkOwner(r, e.Epoch)
@@ -239,13 +239,13 @@ func (ref *referee) sawElection(r *replica, e shard.Event) {
 	ref.elections++
 }
 
-// checkUnanimous lets a suspect lead only if it asked for every vote. Its grant admits it.
+// checkUnanimous lets a suspect lead only if it asked for every vote. Its grant vouches for it.
 func (ref *referee) checkUnanimous(r *replica, epoch topology.Epoch) {
 	asked := ref.bids[bid{r.boot(), epoch}]
 	if !asked.Unanimous {
 		ref.fail("the unvouched stay silent", "%v wins epoch %d by an ordinary election", r, epoch)
 	}
-	r.admittedBy = asked.End.Index + 2 // Raft's own entry comes first. A newer epoch may replace both before they are written.
+	r.rejoinedBy = asked.End.Index + 2 // Raft's own entry comes first. A newer epoch may replace both before they are written.
 }
 
 // sawStep follows every turn.

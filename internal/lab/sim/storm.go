@@ -14,12 +14,12 @@ type moment string
 
 const (
 	voted    moment = "voted"
-	admitted moment = "admitted"
+	rejoined moment = "rejoined"
 	answered moment = "answered"
 )
 
 var moments = []moment{
-	voted, admitted, answered,
+	voted, rejoined, answered,
 	moment(shard.EventStood), moment(shard.EventElected), moment(shard.EventServing), moment(shard.EventHandedOver),
 	moment(shard.EventVouched), moment(shard.EventSkipped), moment(shard.EventMembers), moment(shard.EventStandIn),
 }
