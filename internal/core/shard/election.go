@@ -49,7 +49,7 @@ func (e *election) expire(now lease.Instant, epoch topology.Epoch) {
 	if e.campaign != nil && now.Since(e.campaign.since) > e.campaign.timeout {
 		e.failures++
 		// Jitter, so that two candidates that split the vote do not stand together again.
-		jitter := (uint64(e.cfg.Boot) ^ uint64(epoch)*0x9e3779b97f4a7c15) % uint64(turnTime)
+		jitter := (uint64(e.cfg.Boot) ^ uint64(epoch)*0x9e3779b97f4a7c15) % uint64(headStart)
 		e.campaign, e.quietUntil = nil, now.Add(time.Duration(jitter))
 		e.setbacks.Add(now)
 	}
@@ -66,10 +66,10 @@ func (e *election) free(now lease.Instant, promise lease.Promise) bool {
 	return free
 }
 
-// turnHasCome reports whether to stand now. The replica's own standing comes first in poll,
-// and able says whether it could win. It waits one turnTime for each better candidate, so that
+// mayStand reports whether to stand now. The replica's own standing comes first in poll,
+// and able says whether it could win. It waits one headStart for each better candidate, so that
 // normally only the best stands and the vote is not split.
-func (e *election) turnHasCome(poll lease.Poll, able bool) bool {
+func (e *election) mayStand(poll lease.Poll, able bool) bool {
 	if !e.able {
 		e.ableSince = poll.Now
 	}
@@ -77,14 +77,14 @@ func (e *election) turnHasCome(poll lease.Poll, able bool) bool {
 		return false
 	}
 	self := poll.Standings[0]
-	turns := poll.Ahead(self)
+	ahead := poll.Ahead(self)
 	if self.Resting {
-		if turns > 0 {
+		if ahead > 0 {
 			return false
 		}
-		turns = 1 // It sees no better candidate, but after a network cut it may not have heard one yet.
+		ahead = 1 // It sees no better candidate, but after a network cut it may not have heard one yet.
 	}
-	return poll.Now.Since(e.ableSince) >= time.Duration(turns)*turnTime
+	return poll.Now.Since(e.ableSince) >= time.Duration(ahead)*headStart
 }
 
 // backedOff doubles a time-out for each that has expired lately, up to four times. Whatever

@@ -107,8 +107,8 @@ func TestABetterCandidateGetsAHeadStart(t *testing.T) {
 	for _, step := range []struct {
 		at         time.Duration
 		able, want bool
-	}{{0, true, false}, {turnTime - 1, false, false}, {turnTime, true, false}, {2 * turnTime, true, true}} {
-		if poll.Now = lease.Instant(step.at); e.turnHasCome(poll, step.able) != step.want {
+	}{{0, true, false}, {headStart - 1, false, false}, {headStart, true, false}, {2 * headStart, true, true}} {
+		if poll.Now = lease.Instant(step.at); e.mayStand(poll, step.able) != step.want {
 			t.Fatalf("at %v, want %v", step.at, step.want)
 		}
 	}

@@ -74,7 +74,7 @@ func (s *Shard) considerStanding() {
 	mandate := poll.Prospect(poll.Standings[0])
 	able := mandate != lease.NoMandate && !s.clockOff() && (mandate == lease.Majority || !s.mayHaveMoved()) &&
 		!(mandate == lease.Recovery && s.justBooted())
-	if s.election.turnHasCome(poll, able) {
+	if s.election.mayStand(poll, able) {
 		s.stand(mandate)
 	}
 }

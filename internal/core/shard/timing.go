@@ -10,8 +10,8 @@ const (
 	RenewEvery = 50 * time.Millisecond
 	// readRoundEvery is the shortest gap between the extra rounds that owner reads ask for.
 	readRoundEvery = 10 * time.Millisecond
-	// turnTime is the head start that a candidate gives each one ahead of it.
-	turnTime = 3 * RenewEvery
+	// headStart is how long a candidate waits for each better one to stand first.
+	headStart = 3 * RenewEvery
 	// recoveryTime is how long an operator's permission to recover lasts.
 	recoveryTime = 30 * time.Second
 )
