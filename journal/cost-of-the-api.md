@@ -51,7 +51,7 @@ which decoding was 0.5 and `net/http`'s own goroutines 1.2. `22efc9d` changed th
 - **A message of answers is one frame.** `net/http` used to cut it at 4 KiB.
 - **Room on the node is claimed once for a batch,** not once for a bet.
 - **The load has three senders where it had six,** and lingers as long as before, so it sends half as many messages. The SDK
-  finds an answer's request in a slice and not a map, and each core keeps to one lane of the history.
+  finds an answer's request in a slice and not a map, and each core keeps to one buffer of the history.
 
 `homeward drill peak --copies 1 --rate 500000 --hot-rate 25000 --duration 12s`, on a quiet 32-core VM, alternately. The two
 sides differ only in the gateway, the SDK and the load:

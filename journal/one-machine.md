@@ -21,7 +21,7 @@ Counted by hand from the code, for a bet that enters at its owner.
 | --- | --- | --- |
 | Goroutines of a node that decide something | 7, and one for each connection | 1, with workers that it waits for |
 | Locks and atomics around those decisions | 19 | none |
-| Queues before a decision | 4: the inbox's queue, the replica's backlog, the arrivals, the waiting calls. Forwarded bets had a fifth | 1, with a lane for urgent calls |
+| Queues before a decision | 4: the inbox's queue, the replica's backlog, the arrivals, the waiting calls. Forwarded bets had a fifth | 1, in which urgent calls go first |
 | Admission rules | 3: the inbox's, the replica's window, the owner's bound on records in flight. Forwards were dropped by a fourth | 1: `limiter.admits` |
 | Hand-offs between goroutines | 4: gateway to loop, loop to disk, disk to loop, loop to gateway | The same 4. An old key or a page adds 2 |
 | Disk reads inside a turn | Old keys, pages, catch-up, replay, commits; and a wait for the index | none |

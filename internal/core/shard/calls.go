@@ -13,7 +13,7 @@ import (
 // between.
 const callsPerTake = 8 * ledger.GroupSize
 
-// urgentPerTake is how many of those go to the urgent lane while bets wait, so that a
+// urgentPerTake is how many of those go to urgent calls while bets wait, so that a
 // flood of resolves cannot stop all bets.
 const urgentPerTake = callsPerTake * 3 / 4
 
@@ -39,7 +39,7 @@ type calls struct {
 	now     lease.Instant
 
 	limiter limiter
-	// The queue has two lanes, so that suspensions and resolves go ahead of bets.
+	// The queue has two priorities, so that suspensions and resolves go ahead of bets.
 	urgent, ordinary fifo.Queue[queued]
 	waiting          waiting
 	servedSince      lease.Instant // When the present owner began to take requests.
@@ -114,25 +114,25 @@ func (c *calls) submit(call *Call, from topology.NodeID) {
 // group of calls together, so that their CPU cache misses overlap.
 func (c *calls) take() (taken int) {
 	for taken < callsPerTake && c.queued() > 0 {
-		lane := &c.ordinary
+		next := &c.ordinary
 		if c.urgent.Len() > 0 && (taken < urgentPerTake || c.ordinary.Len() == 0) {
-			lane = &c.urgent
+			next = &c.urgent
 		}
 		keys := make([]*ledger.Key, 0, ledger.GroupSize)
-		for i := range min(lane.Len(), ledger.GroupSize) {
-			keys = append(keys, &lane.At(i).Request.Key)
+		for i := range min(next.Len(), ledger.GroupSize) {
+			keys = append(keys, &next.At(i).Request.Key)
 		}
 		hashes := c.ledger.Prefetch(keys)
 		c.waiting.calls.Prefetch(hashes)
 		var f finding
 		for i, hash := range hashes {
-			if q := lane.At(0); q.Request.Op == ledger.Read {
+			if q := next.At(0); q.Request.Op == ledger.Read {
 				c.startRead(q)
 			} else {
 				f.entry, f.presence, f.err = c.ledger.FindPrefetched(i, &f.record)
 				c.proceed(q, hash, &f)
 			}
-			lane.Pop()
+			next.Pop()
 		}
 		taken += len(hashes)
 	}

@@ -37,7 +37,7 @@ type limiter struct {
 }
 
 // admits is the one admission rule. held is how many calls the replica has, urgent how many
-// are in the urgent lane, and queueDelay how long the oldest in the other lane has waited.
+// urgent ones are queued, and queueDelay how long the oldest ordinary one has waited.
 func (l *limiter) admits(op ledger.Op, held, urgent int, queueDelay time.Duration) bool {
 	switch {
 	case op == ledger.SetStatus:

@@ -21,26 +21,26 @@ const (
 	chunkBytes = 256 << 10
 	// maxEntryBytes exceeds any packed entry, given that strings are cut at maxString.
 	maxEntryBytes = 4 << 10
-	// lanes is how many chunks fill at once, so that writers seldom meet.
-	lanes = 32
+	// buffers is how many chunks fill at once, so that writers seldom meet.
+	buffers = 32
 )
 
 // History is what the clients of one machine saw, timed by one monotonic
 // clock. It is safe for concurrent use.
 type History struct {
-	start  time.Time
-	lanes  [lanes]lane
-	lately sync.Pool // The lane that each core last wrote to, and so has in its cache.
+	start   time.Time
+	buffers [buffers]buffer
+	lately  sync.Pool // The buffer that each core last wrote to, and so has in its cache.
 
 	mu     sync.Mutex
 	full   []Chunk
 	faults []Fault
 }
 
-type lane struct {
+type buffer struct {
 	mu   sync.Mutex
 	open []byte
-	_    [96]byte // Keeps lanes off each other's cache lines.
+	_    [96]byte // Keeps buffers off each other's cache lines.
 }
 
 // New returns an empty history whose clock starts now.
@@ -55,31 +55,31 @@ func (h *History) Now() time.Duration { return time.Since(h.start) }
 // Add copies an entry into the history. Add each request once, when its answer
 // is final or the client gives up on it. It allocates only when a chunk fills.
 func (h *History) Add(e *Entry) {
-	l := h.lockLane()
-	defer h.lately.Put(l)
-	defer l.mu.Unlock()
-	if cap(l.open)-len(l.open) < maxEntryBytes {
-		if len(l.open) > 0 {
+	buf := h.lockBuffer()
+	defer h.lately.Put(buf)
+	defer buf.mu.Unlock()
+	if cap(buf.open)-len(buf.open) < maxEntryBytes {
+		if len(buf.open) > 0 {
 			h.mu.Lock()
-			h.full = append(h.full, Chunk{l.open})
+			h.full = append(h.full, Chunk{buf.open})
 			h.mu.Unlock()
 		}
-		l.open = make([]byte, 0, chunkBytes)
+		buf.open = make([]byte, 0, chunkBytes)
 	}
-	l.open = appendEntry(l.open, e)
+	buf.open = appendEntry(buf.open, e)
 }
 
-func (h *History) lockLane() *lane {
-	if l, ok := h.lately.Get().(*lane); ok && l.mu.TryLock() {
-		return l
+func (h *History) lockBuffer() *buffer {
+	if buf, ok := h.lately.Get().(*buffer); ok && buf.mu.TryLock() {
+		return buf
 	}
-	for range lanes {
-		if l := &h.lanes[rand.N(lanes)]; l.mu.TryLock() {
-			return l
+	for range buffers {
+		if buf := &h.buffers[rand.N(buffers)]; buf.mu.TryLock() {
+			return buf
 		}
 	}
-	h.lanes[0].mu.Lock()
-	return &h.lanes[0]
+	h.buffers[0].mu.Lock()
+	return &h.buffers[0]
 }
 
 // AddFault notes an action of the rig.
@@ -99,12 +99,12 @@ func (h *History) Faults() []Fault {
 // Chunks returns every entry added so far, in pieces that can be read in parallel.
 func (h *History) Chunks() []Chunk {
 	var chunks []Chunk
-	for i := range h.lanes {
-		l := &h.lanes[i]
-		l.mu.Lock()
-		defer l.mu.Unlock() // All are held, or a chunk that filled meanwhile would be seen twice.
-		if len(l.open) > 0 {
-			chunks = append(chunks, Chunk{l.open})
+	for i := range h.buffers {
+		buf := &h.buffers[i]
+		buf.mu.Lock()
+		defer buf.mu.Unlock() // All are held, or a chunk that filled meanwhile would be seen twice.
+		if len(buf.open) > 0 {
+			chunks = append(chunks, Chunk{buf.open})
 		}
 	}
 	h.mu.Lock()

@@ -25,7 +25,7 @@ type rebuild struct {
 	failure error // It is reported once the scratch index is idle, and can be deleted.
 
 	final *finalMerge // Nil until the replay is over.
-	lane  lane        // Writes final. It has no job: step drives it.
+	queue runQueue    // Writes final. It has no job: step drives it.
 }
 
 // errNotFromLog means that trying again would not help.
@@ -40,7 +40,7 @@ func (b *rebuild) step() (done bool, err error) {
 	case b.ledger == nil:
 		return false, b.begin()
 	case b.final != nil:
-		return b.lane.writeChunk(b.final)
+		return b.queue.writeChunk(b.final)
 	case b.failure == nil && b.ledger.Applied() < b.old.last:
 		return false, b.replay()
 	}
@@ -110,7 +110,7 @@ func (b *rebuild) replay() error {
 
 // cleanUp deletes the scratch index, which must be idle. What it cannot delete, the next boot will.
 func (b *rebuild) cleanUp() {
-	b.lane.abandon()
+	b.queue.abandon()
 	if x := b.scratch; x != nil {
 		_, _ = x.close(), x.store.FS.RemoveAll(x.dir)
 	}

@@ -30,7 +30,7 @@ type shardIndex struct {
 	// along it. The slice is replaced, never changed, so readers may keep it.
 	runs    []*run
 	saved   uint64
-	writing int   // Runs that are in the lanes.
+	writing int   // Runs that are in the queues.
 	heldUp  bool  // A merge waits for room, or for a run to be rebuilt.
 	err     error // The first failure, which is final.
 }
@@ -96,7 +96,7 @@ func (x *shardIndex) Checkpoint(c ledger.Checkpoint) error {
 	x.previous.reset(c.Applied)
 	x.recent, x.previous = x.previous, x.recent
 	x.writing++
-	x.store.lanes[0].add(&checkpoint{index: x, span: span{x.saved, c.Applied}, links: x.previous.added, Checkpoint: c})
+	x.store.queues[0].add(&checkpoint{index: x, span: span{x.saved, c.Applied}, links: x.previous.added, Checkpoint: c})
 	return nil
 }
 
@@ -128,7 +128,7 @@ func (x *shardIndex) startMerges() {
 		}
 		setMerging(inputs, true)
 		x.writing++
-		x.store.lanes[tier+1].add(&merge{index: x, inputs: inputs, tier: tier + 1})
+		x.store.queues[tier+1].add(&merge{index: x, inputs: inputs, tier: tier + 1})
 	}
 }
 

@@ -30,8 +30,8 @@ type Store struct {
 	pages *lru.Cache[pageID, []byte] // Inner pages.
 
 	tasks  *background.Group
-	lanes  [topTier + 1]lane
-	sorter sorter // Only the first lane uses it.
+	queues [topTier + 1]runQueue
+	sorter sorter // Only the first queue uses it.
 
 	room     atomic.Pointer[space.Space] // As of the last Scrub.
 	scrubber scrubber
@@ -49,14 +49,14 @@ func Open(dir string, o Options) (*Store, error) {
 	}
 	s := &Store{Options: o, dir: dir, pages: pages, tasks: background.NewGroup(o.Runner)}
 	s.room.Store(new(space.Of(o.FS, dir)))
-	for tier := range s.lanes {
-		l := &s.lanes[tier]
+	for tier := range s.queues {
+		q := &s.queues[tier]
 		if tier > 0 { // A checkpoint never pauses: its ledger may be waiting for it.
-			l.pause = o.Tuning.MergePause
+			q.pause = o.Tuning.MergePause
 		}
-		l.job = s.tasks.NewJob(func() {
-			if l.step() {
-				l.job.Schedule(l.pause)
+		q.job = s.tasks.NewJob(func() {
+			if q.step() {
+				q.job.Schedule(q.pause)
 			}
 		})
 	}
@@ -84,10 +84,10 @@ func (s *Store) Shard(id topology.ShardID, stored shard.Stored, log shard.Log) (
 // in use, but its jobs may: they either finish or fail with fs.ErrClosed.
 func (s *Store) Close() error {
 	s.tasks.Close()
-	for s.lanes[0].step() {
+	for s.queues[0].step() {
 	}
-	for tier := range s.lanes {
-		s.lanes[tier].abandon()
+	for tier := range s.queues {
+		s.queues[tier].abandon()
 	}
 	s.scrubber.abandon()
 	s.mu.Lock()

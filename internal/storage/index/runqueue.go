@@ -7,18 +7,18 @@ import (
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 )
 
-// lane writes the runs of one tier for the whole node, one run at a time and one
+// runQueue writes the runs of one tier for the whole node, one run at a time and one
 // chunk to a task. The log syncs on the same disk, and every bet waits for that, so
-// the index keeps little in the disk's queue. Each tier has its own lane so that a
+// the index keeps little in the disk's queue. Each tier has its own queue so that a
 // long merge never holds up the short ones, which keep the runs few.
-type lane struct {
+type runQueue struct {
 	job   *background.Job
 	pause time.Duration // After each chunk.
 
 	writer *writer // For the first in the queue, once that has begun. Only step uses it.
 
-	mu    sync.Mutex
-	queue []content
+	mu      sync.Mutex
+	waiting []content
 }
 
 // content is what goes into a new run: a checkpoint or a merge.
@@ -36,30 +36,30 @@ type content interface {
 	fail(err error)
 }
 
-func (l *lane) add(c content) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.queue = append(l.queue, c)
-	l.job.Schedule(l.pause)
+func (q *runQueue) add(c content) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.waiting = append(q.waiting, c)
+	q.job.Schedule(q.pause)
 }
 
-func (l *lane) first() content {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if len(l.queue) == 0 {
+func (q *runQueue) first() content {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.waiting) == 0 {
 		return nil
 	}
-	return l.queue[0]
+	return q.waiting[0]
 }
 
 // step writes one chunk, and reports whether there is more to do.
-func (l *lane) step() (more bool) {
-	c := l.first()
+func (q *runQueue) step() (more bool) {
+	c := q.first()
 	if c == nil {
 		return false
 	}
-	if done, err := l.writeChunk(c); err != nil {
-		l.abandon()
+	if done, err := q.writeChunk(c); err != nil {
+		q.abandon()
 		c.fail(err)
 	} else if !done {
 		return true
@@ -69,43 +69,43 @@ func (l *lane) step() (more bool) {
 	x.writing--
 	x.mu.Unlock()
 
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.queue[0], l.queue = nil, l.queue[1:]
-	return len(l.queue) > 0
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.waiting[0], q.waiting = nil, q.waiting[1:]
+	return len(q.waiting) > 0
 }
 
-func (l *lane) writeChunk(c content) (done bool, err error) {
-	if l.writer == nil {
+func (q *runQueue) writeChunk(c content) (done bool, err error) {
+	if q.writer == nil {
 		f, err := c.begin()
 		if err != nil {
 			return false, err
 		}
-		if l.writer, err = newWriter(c.shard().store, c.shard().dir, f); err != nil {
+		if q.writer, err = newWriter(c.shard().store, c.shard().dir, f); err != nil {
 			return false, err
 		}
 	}
-	if done, err = c.fill(l.writer); err != nil {
+	if done, err = c.fill(q.writer); err != nil {
 		return false, err
 	} else if !done {
-		return false, l.writer.flush()
+		return false, q.writer.flush()
 	}
 	state, err := c.end()
 	if err != nil {
 		return false, err
 	}
-	r, err := l.writer.finish(state)
+	r, err := q.writer.finish(state)
 	if err != nil {
 		return false, err
 	}
-	l.writer = nil
+	q.writer = nil
 	c.install(r)
 	return true, nil
 }
 
-func (l *lane) abandon() {
-	if l.writer != nil {
-		l.writer.abandon()
-		l.writer = nil
+func (q *runQueue) abandon() {
+	if q.writer != nil {
+		q.writer.abandon()
+		q.writer = nil
 	}
 }
