@@ -1,10 +1,87 @@
 # What the simulator found
 
-`homeward sim` runs the real shard, lease, ledger and placement code under a seeded clock, network and disk. This page
-lists what it found in the core, what was wrong in the simulator itself, and how we know that its checks can see.
+2027-01-04
 
-A seed replays only on the commit on which it was played: any change to the core or to the faults deals a new run. The
-seeds below belong to the parent of the commit that names them.
+- **Decision:** `homeward sim` runs whole nodes: `host.Host`, with the real frames, segments and index, on disks whose durable bytes the referee reads for itself.
+- **The number that settled it:** of 20 bugs planted in the review of `0ee9350`, 11 passed the tests, most of them in code that the simulator did not run. Its first 30,000 seeds of whole nodes found seven real ones.
+- **Price:** a seed takes about 105 ms of one core on a quiet machine. On a busy one it takes 170 to 190, where it took 80, and `make test` plays 1,000 seeds where it played 2,000.
+
+A seed replays only on the commit on which it was played: any change to the node or to the faults deals a new run. Every figure
+here was measured, except that of the review.
+
+## Whole nodes
+
+The simulator used to drive bare replicas. It had a driver of its own, handed each replica the true placement, and kept logs
+in slices whose writes were whole or absent. So it could say nothing of routing, relaying, the registry, repairs or the formats,
+and it could not have found [the second ledger](a-second-ledger.md), which began with a node that read an old placement from its own disk.
+
+[Its doc.go](../internal/lab/sim/doc.go) says how it works now. These were the choices.
+
+- **A background task is one event, after the time that its disk would have taken.** The alternative was a coroutine for each task,
+  suspended at each operation. Tasks hold locks across I/O, so only one could run at a time, and every read would have queued behind
+  every sync. We did not build it. The price is that two tasks never overlap, which leaves their races to the race detector. A crash can still stop a task at any operation.
+- **The referee keeps two images of each log.** One is read from the durable bytes after each sync, and is the only evidence
+  that anything is safe. The other is built from the node's writes. It dates entries and exposes bad writes, so it can only accuse.
+- **With one exception.** Rot in the newest segment hides everything appended after it, from any reader. Until the node has begun
+  another segment, the referee credits that disk with what was handed to it, and counts its site as the one with a bad disk.
+- **An answer is checked twice:** where a replica makes it, and where its client gets it, after any relay.
+- **The second ledger is a plot of its own** (`exodus.go`, one seed in 24). It takes two removals, an erasure, a power cut and a rollback
+  in the right order, which no storm would stumble on. With its guard taken out, seed 266 finds it.
+- **We profiled it, and left it alone.** The node's turns are 60% of the time, and storage's tasks 15%. The largest costs of the simulator's own
+  are decoding each frame a second time (7%) and copying disks for rollbacks (5%, and only in runs that may need them).
+
+The new checks: `decidedAt` never decreases; a confirmed registry is never stale, and a registry is saved before it is acted on; a horizon covers
+all that was acknowledged; every call is answered once, within 5 s of its node's running time; a turn never touches the disk; a node stops
+only for a fault that was injected; a crash damages nothing; a good disk is never taken for old; a local read stays in its region. At rest, every member must
+be ready, have the newest registry and a sound disk, and have retired from the shards that left it.
+
+### What it found
+
+None lost a record in the run that found it. Each has a test, or a planted bug, that fails without its fix.
+
+| | What went wrong | Fix | Why earlier checks missed it |
+| --- | --- | --- | --- |
+| 1 | **A data directory that somebody else had made could vanish in a power cut,** with all that the node had synced in it. The node synced the directory's name only if it had made it, or found files there. A fresh `mkdir data` is neither. | `durable.MakeDir` always syncs the parents. | The tests of crashes let the store make its own directory. |
+| 2 | **A node restarted for ever after one bad sector.** A read takes in 512 bytes, whatever the entry's size, so a sound entry just before the sector could not be read. The repair cut the log back to just after that entry, and the next boot found it "damaged" again. | A read that fails beyond its record is good. | They put bad sectors under entries, and did not boot a replica afterwards. |
+| 3 | A bad sector in the zeros ahead of the log's tail left the node verified. Its next boot found the disk damaged, and so it had counted as a copy that it was not. | The scrub reads those zeros. | Only an idle node leaves them unwritten for long. |
+| 4 | Rot in the entry at which an index checkpoint ended failed the index, and restarted the node. | The run is written without a fingerprint. At worst the next boot replays the log. | The index's tests and the log's each used a fake of the other. |
+| 5 | A late frame from two boots ago made a peer take the present boot's marks for an earlier one's. A good disk was told that it was old, and took a new incarnation. It showed in 46 of the first 300 seeds. | A mark carries the boot that showed it. | The test had one earlier boot. Real connections make this far rarer than the simulator's stragglers do. |
+| 6 | A relayed call got a new time limit each time that its node was lost. Under flapping links it was never answered. | The limit runs from its arrival. | Relaying was not simulated. |
+| 7 | A change to the registry that lost a race tried again with no deadline, and could take effect long after its operator had been told that it timed out. | It gives up at its deadline. | No test had more than two at once. |
+
+One thing is noted and not mended. A bad sector that takes both the end of a segment's frames and its footer cannot be healed in use, so the node restarts
+and gives up the log from there. With the simulator's tiny segments that is the commonest cause of a restart for repair. A real segment has some 16,000 blocks, and one of them is such a place.
+
+### Wrong in the port
+Each of these reported a violation that was none.
+- It took an old disk for made good as soon as placement no longer wanted it, although it still voted, and so damaged a second site. It now waits until the replica has retired.
+- It took rot for repaired once a disk would open, while a bad sector lay unread in a footer. A copy of the disk must now pass a scrub.
+- The audit began while rot was still to be found, or a starved node was still in its last slow turn. Rest now includes both.
+- Its operator ran `recover` in the middle of a handover, and while a node was down. It retried the creation of a token that it had since revoked.
+  And it piled up dozens of changes at once, which the registry takes one at a time. It now starts none while four are under way.
+
+### The bugs that had survived
+All thirteen from the review are in `make mutants`. Six are caught by seeds.
+
+| Planted bug | Caught by | Seed |
+| --- | --- | ---: |
+| Report a write as synced when it is queued | a node stops only for a fault | 1 |
+| Number relayed calls from zero at each boot | answers are durable in two sites; the script `answer-for-an-earlier-boot` | 5 |
+| Never retire a replica that its shard has left | progress once faults end | 1 |
+| Relay every answer as durable in both regions | answers are durable in two sites | 5 |
+| Never save a newer registry | a node saves a registry before it acts on it | 2 |
+| Give a horizon without confirming it | a horizon covers all that was acknowledged | 1 |
+| Keep an old disk's new incarnation from the replicas | The script `an-old-disk-is-made-whole` | |
+| Keep a unanimous bid going after a voter restarts | The script `restart-during-an-election-by-everyone` | |
+| Renew the lease on a report from an older epoch | The script `reports-from-an-earlier-epoch` | |
+| Count a vote for an earlier boot | A unit test | |
+| Release an earlier epoch's entry from the near side | A unit test. It survived 1,500 seeds: it needs a catch-up that ends just short of the present epoch, and two more elections | |
+| Release from the near side while the members change | A unit test, which pins the rule. We found no run in which it does harm | |
+| Go on appending after a new manifest has failed | A unit test. It needs two tasks to overlap | |
+
+## Bare replicas
+
+The rest of this page is from before, when the simulator ran only the shard, lease, ledger and placement code. The seeds belong to the parent of the commit that names them.
 
 The first search of 100,000 seeds took 6 min 32 s on eight cores: 272 simulated hours, 75 million calls and 396,720
 elections. Two seeds failed. They are finding 12 and the last of the simulator's own errors.
@@ -14,7 +91,7 @@ With both mended, those two and 55,000 fresh seeds passed.
 elections. Four rented 8-core VMs each ran `homeward sim --seeds 25000 --from N`, in 52, 68, 76 and 56 s. Seed 42 gave the same
 hash, `f5da466f72187e5c`, on two of them.
 
-## Why it is built this way
+### Why it is built this way
 - **The referee believes no cursor.** It decodes the stored batches itself, and holds each answer against what is synced
   on the simulated disks at that moment. Answering from the near side, and sparing the witness, were both added later and
   needed no change to it.
@@ -25,7 +102,7 @@ hash, `f5da466f72187e5c`, on two of them.
 - **Failures that last are a plot of their own.** A storm ends, so it forgives a cluster that makes no progress during it.
   Findings 7, 10 and 11 appeared only once one seed in six kept a single failure in place for ten seconds.
 
-## Found in the core
+### Found in the core
 | | Seed | What went wrong | Fix |
 | --- | --- | --- | --- |
 | 1 | 8993 | **With three seats, the witness forgot too much.** It dropped what three of four full replicas held, but three seats and the fourth replica are a majority. Had the other three died, acknowledged records would have been on no live disk. The run showed it as witnesses that elected each other for ever. | It forgets only what a majority of the voters holds without it: all four, beside three seats. While any one full replica is down, such a witness now keeps everything. |
@@ -52,7 +129,7 @@ Two first attempts failed. Resting for 600 ms, doubling each time, let two repli
 (7 elections in 10 s), so the rest is now a flat four seconds. And resting alone did nothing for a wrong clock, which timed
 its own rest: 7 seeds of 60,000 still failed, up to 23 elections in 10 s, most of them with a clock that raced or stood still.
 
-## Wrong in the simulator
+### Wrong in the simulator
 Each of these reported a violation that was none.
 - It took a witness that had led for a moment to be "the old region". It now goes by the last full replica to lead.
 - It turned a lease into true time while the clock was frozen, and kept that after the clock was mended. It now reads the
@@ -64,7 +141,7 @@ Each of these reported a violation that was none.
 - It looked for a unanimous winner's grant on the disk, and a newer epoch had replaced the grant before it was written.
 - It missed that the other region was late, when an owner released entries and handed over in one flush.
 
-## A second reading of the changed checks
+### A second reading of the changed checks
 Someone who had made none of these changes asked of each whether it removed only a false alarm.
 - **Six of the seven above did.** The operator's wait of three leases is what `homeward recover` itself sees to, and a
   hasty operator is still a fault of its own.
@@ -80,7 +157,7 @@ Someone who had made none of these changes asked of each whether it removed only
   owner has it and no holder replaces it. A holder that loses its disk is vouched for by an entry written after its
   acknowledgement, so later in the log, and has the bytes again by then. The simulator checks each trim against the disks.
 
-## Planted bugs
+### Planted bugs
 `make mutants` builds the binary with one bug at a time, and searches from seed 1. The times are for the search alone, at
 `a366188`, with six threads on a machine that was overloaded with other work.
 
@@ -117,7 +194,7 @@ and a live owner never votes, so that promise matters only when an operator give
 The storm now has such an operator. "Believe what a restarted replica acknowledged" makes messages breed, and took 100 GB
 before it was stopped by hand; a run now has a bound on its steps.
 
-## A million seeds
+### A million seeds
 Bugs had twice turned up just beyond a clean 100,000, so we spread seeds 1 to 1,000,000 over twenty machines (`c351c96`).
 Each stopped at its first failure, and 890,000 were played. Four failed, and none of them lost a record.
 
@@ -141,7 +218,7 @@ On the final code (`b146d87`) the million was played a third time: 763 million c
 980,304 seeds are clean. **Seed 980305 fails**, with six elections in 10.5 s under a lasting failure, where five are allowed. It is mended [below](#what-a-review-found-that-it-had-not).
 All 25 planted bugs are still caught.
 
-## What a review found that it had not
+### What a review found that it had not
 2027-01-04. A review of 0ee9350 got four wrong answers out of a core that had passed a million seeds. In each case the simulator knew
 too much, or looked at too little.
 
@@ -199,8 +276,9 @@ learnt of a full disk at the next tick, and the node's status up to 100 ms later
 The status now changes in the same turn. With that fix alone added, both bugs passed all of `make test`, and they count as survivors.
 
 ## What it does not cover
-- The node's loop, the real disk format, torn writes and real connections. A simulated write is whole or absent, as the
-  store promises.
-- Bandwidth. A link has delay but no capacity, so catch-up cannot crowd out renewals here.
+- The gateway, the feed, and real connections, goroutines and timers.
+- Two background tasks at the same moment, or a turn in the middle of one.
+- A slow disk on most voters, or a thin link, as a failure that lasts. They occur only within storms, because fixed time-outs can then defeat every election.
+- Load. A run has a few thousand calls, so only full disks and slow turns make a node refuse any.
 - Disks going bad in two sites at once, except for one story: a region dies and the witness loses its disk.
 - The exhaustive model found holes in elections that need several rare steps in a row. Some 70,000 seeds had passed over them.
