@@ -80,13 +80,13 @@ func (m *market) decide(req *Request, held int64, now Micros) Record {
 		rec.Status, rec.Rules, rec.Version = Open, req.Rules, 1
 	case SetStatus:
 		rec.Status, rec.Version, rec.MarketVersion, rec.Note = req.Status, m.version, req.MarketVersion, req.Note
-		if rec.Reason = m.refuseChange(req); rec.Reason == 0 {
+		if rec.Reason = m.rejectChange(req); rec.Reason == 0 {
 			rec.Version++
 		}
 	case Place:
 		liability, _ := req.Bet.Liability()
 		rec.Bet = req.Bet
-		if rec.Reason = m.refuseBet(req, liability, held, now); rec.Reason == 0 {
+		if rec.Reason = m.rejectBet(req, liability, held, now); rec.Reason == 0 {
 			rec.Liability = liability
 		}
 	}
@@ -96,8 +96,8 @@ func (m *market) decide(req *Request, held int64, now Micros) Record {
 	return rec
 }
 
-// refuseChange returns why the market's status cannot be set, or zero.
-func (m *market) refuseChange(req *Request) Reason {
+// rejectChange returns why the market's status cannot be set, or zero.
+func (m *market) rejectChange(req *Request) Reason {
 	switch {
 	case m.status == 0:
 		return UnknownMarket
@@ -109,8 +109,8 @@ func (m *market) refuseChange(req *Request) Reason {
 	return 0
 }
 
-// refuseBet returns the first reason not to take a bet, or zero.
-func (m *market) refuseBet(req *Request, liability, held int64, now Micros) Reason {
+// rejectBet returns the first reason not to take a bet, or zero.
+func (m *market) rejectBet(req *Request, liability, held int64, now Micros) Reason {
 	switch {
 	case m.status == 0:
 		return UnknownMarket
