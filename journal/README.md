@@ -7,6 +7,8 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [Durable in both regions](durable-in-both-regions.md): while one is dead, the witness holds the second copy.
 - [Ownership](ownership.md): leases over Raft, calls that wait where they arrive, and one cure for every bad disk.
 - [A second ledger](a-second-ledger.md): a disk that has lost data does not count after a power cut, and `recover` says what it may lose.
+- [Slow is not dead](slow-is-not-dead.md): leases and time-outs follow what is measured, and a node with a slow disk steps aside.
+- [A region that lags](a-region-that-lags.md) gets the log by way of the witness, and may fall only 3 s behind.
 - [Wall clocks](wall-clocks.md): a deadline is judged only by a clock that a majority agrees with.
 - [A market's time](decided-at.md) never runs backwards, and one wild clock harms little.
 - [A reopen names its version](stale-reopen.md), so that a delayed one cannot undo a later suspension.
@@ -21,6 +23,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [The console](console.md): how one node sees the whole cluster while part of it is dead, and says when it cannot.
 
 **Whether it keeps those promises**
+- [The node as one machine](one-machine.md), so that the simulator can run all of it, and no turn reads a disk.
 - [The simulator](simulation.md): what it found, and the bugs planted to test it. The exhaustive model is in [model/](../model).
 - [An independent check](independent-check.md), made without the source. It found two ways to lose bets.
 - [A second one](second-check.md), of the feed, backups, tokens and changes. It found a good token refused for good.

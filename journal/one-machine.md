@@ -20,14 +20,17 @@ Counted by hand from the code, for a bet that enters at its owner.
 | | 0ee9350 | Now |
 | --- | --- | --- |
 | Goroutines of a node that decide something | 7, and one for each connection | 1, with workers that it waits for |
-| Locks and atomics around those decisions | 19 | none |
+| Locks and atomics around those decisions | 22 | none |
 | Queues before a decision | 4: the inbox's queue, the replica's backlog, the arrivals, the waiting calls. Forwarded bets had a fifth | 1, in which urgent calls go first |
 | Admission rules | 3: the inbox's, the replica's window, the owner's bound on records in flight. Forwards were dropped by a fourth | 1: `limiter.admits` |
 | Hand-offs between goroutines | 4: gateway to loop, loop to disk, disk to loop, loop to gateway | The same 4. An old key or a page adds 2 |
 | Disk reads inside a turn | Old keys, pages, catch-up, replay, commits; and a wait for the index | none |
-| Methods of `Node`, of `Shard` | 74, 164 | METHODS |
-| Lines of the node, without tests | NODELINES |
-| Lines of the shard, without tests | SHARDLINES |
+| Methods of `Node`, of `Shard` | 74, 164 | 36, 156 |
+| Lines of the node, without tests | 3,291 | 2,855 pure, 537 in the host, and 621 in the driver |
+| Lines of the shard, without tests | 3,810 | 5,070 |
+
+The code grew. About 540 of those lines are for [slow things](slow-is-not-dead.md), and much of the rest is the comments and boundaries of parts that now have tests of
+their own. `Shard` is still large: its state has moved into parts, but the methods that join them have not.
 
 The inbox is still there, but as a hand-off: each turn takes all of it, and it refuses nothing. Calls that need the disk step aside into `lookups`,
 which has bounds of its own, because a flood of old keys must not fill the room that new bets need.

@@ -54,7 +54,7 @@ func (s *Shard) Status() Status {
 // takeoverTime estimates how long the other region would need if this one died now: the
 // lease, an election, and fetching from the witness what it lacks.
 func (s *Shard) takeoverTime() time.Duration {
-	const bytesPerSecond = 32 << 20 // Measured on healthy links. See journal/a-region-that-lags.md.
+	const bytesPerSecond = 32 << 20 // A cautious guess. See journal/a-region-that-lags.md.
 	lacks := float64(s.log.last-min(s.log.last, max(s.leader.lag.synced, s.inBoth))) * float64(s.log.tailBytes) / float64(max(s.log.tail.Len(), 1))
 	return s.leader.lease.Newest().Length + s.cfg.electionTime() + time.Duration(lacks/bytesPerSecond*float64(time.Second))
 }

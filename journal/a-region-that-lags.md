@@ -1,0 +1,48 @@
+# A region that lags
+
+2027-01-04
+
+- **Decision.** While the link between the regions is cut or too thin, the log goes by way of the witness. If a living region still falls 3 s behind, its
+  shard's owner refuses bets.
+- **The number.** After a long cut and then the loss of North, the hot market was down for 19 s. It is now down for 0.5 s.
+- **Price.** The witness's links carry the log once for each replica beyond the cut, besides its own copy. A region with very slow disks slows the other.
+
+The 19 s is from the review of 0ee9350, on separate machines. The 0.5 s is ours: one run, on one machine.
+
+## The problem
+
+While the witness stood in, nothing limited how far the other region fell behind. Every answer was right, and durable in two sites. But when the owner's
+region then died, the witness had to lead and send the whole backlog, at the pace meant for catching up beside live bets. A cut of one minute was
+enough to break the promise of 10 s.
+
+## The options
+
+We built the last two, and only reasoned about the others.
+
+| Option | Why, or why not |
+| --- | --- |
+| Only catch up faster | Needed anyway, and done: a leader that takes no bets is not paced, and keeps 8 MiB in flight. But the time still grows with the cut. |
+| The witness serves its own log to the region behind | Each entry would cross the owner's link to the witness only once. But it is a second way to replicate, beside Raft's, with its own rules for epochs and trimming. |
+| **The witness passes the owner's messages on** | To Raft this is only a slower link, so no safety rule changes. It is about a hundred lines. |
+| **Refuse bets** | The only thing that bounds the lag when no path is good enough. Alone, it would turn every cut into an outage. |
+
+Only appends and acknowledgements go round. If renewals and votes did too, there would be a second notion of "in touch", and ownership would depend on it.
+
+## Telling a thin link
+
+A cut shows as silence. A thin link does not: heartbeats have a connection of their own, and get through while the log queues. So a probe rides with the
+appends, and heartbeats echo it. After 350 ms without an echo the log takes the detour. The link then looks healthy, since it is empty, so it is avoided
+for 10 s, doubling to 160 s. Each return to a link that is still thin costs the region 350 ms of lag, and bettors a wait for the stand-in.
+
+## Which region may hold bets up
+
+Only one that is alive and *was* keeping up. One that has been down for an hour would otherwise stop the shard by coming back. A region counts as down
+after a second without progress, which is well before the 3 s. The status estimates the takeover from the bytes that it lacks, at 32 MiB a second. That is the
+rate at which catch-up is paced, and not a measurement of any link.
+
+## What we got wrong
+
+**Bets waited for the detour.** It made the other region "up to date" within the 120 ms, so the stand-in ended, and bets waited two trips to the witness and
+not one. An old test noticed that the witness never stood in. A region that answers by detour now counts as not heard.
+
+Five tests had used a cut to keep a record from a region. They now cut the way round too.
