@@ -1,0 +1,48 @@
+package audit
+
+import (
+	"math"
+	"testing"
+
+	homewardv1 "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/lab/history"
+)
+
+// An audit that lacks a rule fails a sound cluster when a bet is rejected by it, and passes one
+// that ignores it. So every reason in the API needs a bet here that earns that reason alone.
+func TestTheAuditHasARuleForEveryReason(t *testing.T) {
+	const decidedAt = 1000
+	type situation struct {
+		state
+		request
+		atRisk int64
+	}
+	limits := rules{selections: 3, minStake: 10, maxStake: 100, maxLiability: 500}
+	against := func(change func(*situation)) reasons {
+		s := situation{state: state{status: history.Open, version: 1}}
+		s.Bet = history.Bet{Selection: 1, Side: history.Back, Price: 250, Stake: 50}
+		change(&s)
+		return s.againstBet(limits, s.Bet, s.atRisk) | s.againstConditions(&s.request, decidedAt)
+	}
+	earns := map[homewardv1.Reason]func(*situation){
+		homewardv1.Reason_REASON_UNSPECIFIED:        func(*situation) {},
+		homewardv1.Reason_REASON_UNKNOWN_MARKET:     func(s *situation) { s.status = 0 },
+		homewardv1.Reason_REASON_MARKET_SUSPENDED:   func(s *situation) { s.status = history.Suspended },
+		homewardv1.Reason_REASON_MARKET_CLOSED:      func(s *situation) { s.status = history.Closed },
+		homewardv1.Reason_REASON_VERSION_CHANGED:    func(s *situation) { s.MarketVersion = 2 },
+		homewardv1.Reason_REASON_TOO_LATE:           func(s *situation) { s.NotAfter = decidedAt - 1 },
+		homewardv1.Reason_REASON_UNKNOWN_SELECTION:  func(s *situation) { s.Bet.Selection = 4 },
+		homewardv1.Reason_REASON_BELOW_MIN_STAKE:    func(s *situation) { s.Bet.Stake = 9 },
+		homewardv1.Reason_REASON_ABOVE_MAX_STAKE:    func(s *situation) { s.Bet.Stake = 101 },
+		homewardv1.Reason_REASON_OVER_LIABILITY_CAP: func(s *situation) { s.atRisk = 451 },
+		homewardv1.Reason_REASON_ESCROW_FULL:        func(s *situation) { s.escrow = math.MaxInt64 - 49 },
+	}
+	for number := range homewardv1.Reason_name {
+		reason := homewardv1.Reason(number)
+		if change := earns[reason]; change == nil {
+			t.Errorf("no bet here earns %v: add its rule to rules.go, and a bet to this test", reason)
+		} else if got := against(change); got != when(reason != 0, reason) || reason != 0 && got == 0 {
+			t.Errorf("the bet that should earn only %v has the grounds %b", reason, got)
+		}
+	}
+}
