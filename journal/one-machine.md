@@ -60,3 +60,19 @@ returns the horizon itself, so that step, and the planted bug in it, are gone.
 
 **Holding callers back.** `Submit` used to sleep while the loop was late. It now waits for the next turn if 8,192 calls are waiting for that turn, which needs no clock.
 
+
+## A newcomer's trial
+
+Someone new to the code followed a bet by [the architecture page](../docs/architecture.md), and then added a rejection reason and threw it away.
+
+**The path.** Every file and function that the page named was there, and the 4 hand-offs above are right for the owner's own node. With the follower's copy,
+a bet waits for 8 in a row, through either region. But the page left the other region's path in two bullets, did not show the queues to the disk's and the
+peers' goroutines, and did not say that a bet goes to the nearest replica and not to the owner. It now does.
+
+**The reason** needs six files changed by hand, a test, and two generated files. Two steps could be skipped with the tests of the ledger, the gateway and the audit
+still passing: the schema, and the audit's copy of the rule. `TestTheAPINamesEveryReason` and `TestTheAuditHasARuleForEveryReason` now fail for those.
+A rule that needs a new field in `Rules` was not tried.
+
+**Names.** *Admit* now means only the entry of calls: a restarted replica is `Rejoining`, by a `Vouch`. *Lane* had four meanings, and keeps that of the host's jobs.
+A candidate's `turnTime` is its `headStart`. `refuseBet` made a rejection and not a refusal, so it is `rejectBet`. *Outbox* and *stream* still mean one thing in the
+gateway and another between nodes.

@@ -5,6 +5,9 @@
 // turns them into batches of records. Every replica, the owner included, then
 // applies the released batches to its [Ledger], and decides nothing.
 //
+// The rules of betting are in market.go. To add one, follow "Adding a rejection reason" in
+// docs/architecture.md.
+//
 // # Memory and disk
 //
 // A market is live while it is open or suspended. Live markets are always in
