@@ -14,6 +14,8 @@ import (
 const (
 	// maxWrite bounds the plain text that goes out in one system call.
 	maxWrite = 256 << 10
+	// maxRecord is the most plain text that one TLS record holds.
+	maxRecord = 16 << 10
 	// inboundBuffer is how much an inbound connection reads from the kernel at a time.
 	// An outbound one needs no buffer: it reads only the handshake and acknowledgements.
 	inboundBuffer = 128 << 10
@@ -27,7 +29,7 @@ type conn struct {
 
 	// Only an outbound connection uses these.
 	measure func(net.Conn) socket.Stats
-	header  [chunkHeaderSize]byte
+	record  []byte // For a chunk's first TLS record.
 }
 
 func newConn(tcp net.Conn, reader io.Reader, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *conn {
@@ -47,8 +49,12 @@ func (c *conn) send(parts ...[]byte) error {
 	return c.raw.flush()
 }
 
+// sendChunk puts the header in the same TLS record as the data after it. Most chunks are
+// small, and a record of its own would double their cost.
 func (c *conn) sendChunk(offset uint64, data []byte) (end uint64, err error) {
-	err = c.send(appendChunkHeader(c.header[:0], offset, len(data)), data)
+	first := min(len(data), maxRecord-chunkHeaderSize)
+	c.record = append(appendChunkHeader(c.record[:0], offset, len(data)), data[:first]...)
+	err = c.send(c.record, data[first:])
 	return c.raw.written.Load(), err
 }
 

@@ -20,9 +20,6 @@ const (
 // that passes it is closed.
 const maxEarly = 32 << 20
 
-// readSize is the most that TLS returns from one read.
-const readSize = 16 << 10
-
 func appendChunkHeader(b []byte, offset uint64, length int) []byte {
 	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(b, offset), uint32(length))
 }
@@ -30,14 +27,14 @@ func appendChunkHeader(b []byte, offset uint64, length int) []byte {
 // readChunks passes on a subflow's bytes as they arrive, until either side fails.
 // add must not keep data.
 func readChunks(from io.Reader, add func(offset uint64, data []byte) error) error {
-	buffer := make([]byte, readSize)
+	buffer := make([]byte, maxRecord)
 	for {
 		if _, err := io.ReadFull(from, buffer[:chunkHeaderSize]); err != nil {
 			return err
 		}
 		offset := binary.LittleEndian.Uint64(buffer[chunkOffsetAt:])
 		for end := offset + uint64(binary.LittleEndian.Uint32(buffer[chunkLengthAt:])); offset < end; {
-			n, err := io.ReadAtLeast(from, buffer[:min(end-offset, readSize)], 1)
+			n, err := io.ReadAtLeast(from, buffer[:min(end-offset, maxRecord)], 1)
 			if err != nil {
 				return err
 			}
