@@ -46,6 +46,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [Sparing the witness](sparing-the-witness.md), [the length of the lease](lease-length.md) and [overload](overload.md).
 - [The API's cost](cost-of-the-api.md), [calls that travel alone](calls-that-travel-alone.md), [the client under
   stress](client-under-stress.md) and [links between nodes](links-between-nodes.md).
+- [Packet loss](packet-loss.md): a lossy link is striped over many connections. BBR was nearly as good.
 - [The HTTP shortcut](http-shortcut.md) saved 1 ms, recorded bets that it should have refused, and is gone.
 - [The timer wheel and the protobuf shortcut](timer-wheel-and-protobuf-shortcut.md) gained nothing that a user would notice, and are gone.
 - [Speed on separate machines](speed-on-separate-machines.md).
