@@ -58,7 +58,13 @@ func printSurvey(w io.Writer, s *survey.Survey) {
 		fmt.Fprintf(w, "\nWarning: no majority agrees with the wall clock of %s, so bets with notAfter are left undecided there. Check the time on every node, the witness too.\n",
 			words.List(owners))
 	}
+	for _, takeover := range s.LongTakeovers() {
+		fmt.Fprintf(w, "\n%v Stop nothing in %v meanwhile.\n", takeover, takeover.From)
+	}
 	for _, n := range s.Nodes {
+		if n.DiskSlow {
+			fmt.Fprintf(w, "\nWarning: the disk of %s is much slower than its peers', so it gives up its shards and its calls. It gets them back once the disk is well.\n", n.Name)
+		}
 		if n.DiskFull && n.BudgetBytes == 0 {
 			fmt.Fprintf(w, "\nWarning: the disk of %s is full, with %s free, and bets that need it are refused. Make room on it.\n", n.Name, describeBytes(n.FreeBytes))
 		} else if n.FillingUp() {

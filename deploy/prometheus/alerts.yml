@@ -74,6 +74,17 @@ groups:
           summary: "No majority agrees with the clock of {{ $labels.node }}, so bets with a deadline are undecided on {{ $value }} shards."
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardclockdisputed
 
+      # A region that is lost has an alert of its own, and could not take over at all.
+      - alert: HomewardTakeoverSlow
+        expr: |
+          max by (site) (homeward_takeover_seconds) > 10
+            unless on () peer_site:homeward_peer_heard:max{peer_site!="witness"} == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "If {{ $labels.site }} failed now, the other region would need {{ $value | humanizeDuration }} to take over."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardtakeoverslow
+
       - alert: HomewardUnwatched
         expr: absent(up{job="homeward"} == 1)
         for: 1m
@@ -110,6 +121,17 @@ groups:
         annotations:
           summary: "{{ $labels.node }} cannot hear {{ $labels.peer }}, which is running."
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardlinkdown
+
+      # A node tries the direct link again now and then, so look back over those moments.
+      # A link that was cut has the alert above.
+      - alert: HomewardLinkThin
+        expr: |
+          count by (site) (avg_over_time(homeward_peer_detoured[3m]) > 0.5 and max_over_time(homeward_peer_heard[3m]) == 1)
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The log of {{ $labels.site }} goes by way of the witness, because the link between the regions cannot carry it."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardlinkthin
 
       - alert: HomewardWitnessStandingIn
         expr: |
@@ -153,6 +175,14 @@ groups:
         annotations:
           summary: "One in a hundred syncs on {{ $labels.node }} takes more than 100 ms."
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewarddiskslow
+
+      - alert: HomewardNodeSidelined
+        expr: homeward_disk_slow == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.node }} is much slower than its peers', so it has given up its shards and its calls."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardnodesidelined
 
       - alert: HomewardDiskFillingUp
         expr: homeward_disk_free_bytes / homeward_disk_size_bytes < 0.2

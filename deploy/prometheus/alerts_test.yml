@@ -116,6 +116,7 @@ tests:
       - {series: 'homeward_peer_heard{node="south-1", site="south", peer="north-1", peer_site="north"}', values: 0x9}
       - {series: 'homeward_peer_heard{node="witness-1", site="witness", peer="north-1", peer_site="north"}', values: 1x9}
       - {series: 'homeward_peer_heard{node="witness-1", site="witness", peer="south-1", peer_site="south"}', values: 1x9}
+      - {series: 'homeward_peer_detoured{node="south-1", site="south", peer="north-1", peer_site="north"}', values: 1x9}
       - {series: 'homeward_shards_standing_in{node="south-1", site="south"}', values: 24x9}
     promql_expr_test:
       - expr: *firing
@@ -127,6 +128,52 @@ tests:
         exp_samples:
           - {labels: '{alertname="HomewardLinkDown", node="south-1", peer_site="north"}', value: 1}
           - {labels: '{alertname="HomewardWitnessStandingIn"}', value: 1}
+
+  - name: The link between the regions is thin. The direct way is tried again at minute 3.
+    interval: 1m
+    input_series:
+      - {series: 'up{job="homeward", node="north-1", site="north"}', values: 1x15}
+      - {series: 'homeward_peer_heard{node="north-1", site="north", peer="south-1", peer_site="south"}', values: 1x15}
+      - {series: 'homeward_peer_detoured{node="north-1", site="north", peer="south-1", peer_site="south"}', values: 1 1 1 0 1 1 1 0x8}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="HomewardLinkThin"}', value: 1}
+      - expr: *firing
+        eval_time: 10m
+        exp_samples: []
+
+  - name: South is dead for five minutes, and then needs five more to catch up.
+    interval: 1m
+    input_series:
+      - {series: 'up{job="homeward", node="north-1", site="north"}', values: 1x12}
+      - {series: 'homeward_peer_heard{node="north-1", site="north", peer="south-1", peer_site="south"}', values: 0x4 1x7}
+      - {series: 'homeward_takeover_seconds{node="north-1", site="north"}', values: 1+10x5 41-10x4 1 1}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="HomewardRegionLost", peer_site="south"}', value: 1}
+      - expr: *firing
+        eval_time: 7m
+        exp_samples:
+          - {labels: '{alertname="HomewardTakeoverSlow"}', value: 1}
+      - expr: *firing
+        eval_time: 11m
+        exp_samples: []
+
+  - name: One disk is slow for a moment, and another stays so.
+    interval: 1m
+    input_series:
+      - {series: 'up{job="homeward", node="north-1", site="north"}', values: 1x5}
+      - {series: 'homeward_disk_slow{node="north-1", site="north"}', values: 0 0 0 1 0 0}
+      - {series: 'homeward_disk_slow{node="south-2", site="south"}', values: 0 1x4}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="HomewardNodeSidelined", node="south-2"}', value: 1}
 
   - name: Prometheus reaches nobody.
     interval: 1m

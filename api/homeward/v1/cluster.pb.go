@@ -139,9 +139,9 @@ type GetStatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node that answers.
 	Node string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	// Its replicas are vouched for, and it reaches an owner: for every shard the first
-	// time in a boot, and after that for any. It is not stopping, draining, or in an
-	// emptied region.
+	// What /readyz says: send bets here. The first time in a boot, its replicas must have
+	// caught up, and it must reach an owner for every shard. After that it must reach
+	// some. It is not stopping, draining, out of disk, or in an emptied region.
 	Ready bool `protobuf:"varint,2,opt,name=ready,proto3" json:"ready,omitempty"`
 	// The cluster's id.
 	Cluster string `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -508,6 +508,9 @@ type Replica struct {
 	// From the owner only: no majority agrees with its wall clock, so it leaves bets
 	// with not_after undecided.
 	ClockDisputed bool `protobuf:"varint,19,opt,name=clock_disputed,json=clockDisputed,proto3" json:"clock_disputed,omitempty"`
+	// From the owner only: an estimate of how long the other region would need to take
+	// bets, if the owner's died now. It assumes that the other region is running.
+	Takeover      *durationpb.Duration `protobuf:"bytes,20,opt,name=takeover,proto3" json:"takeover,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -675,6 +678,13 @@ func (x *Replica) GetClockDisputed() bool {
 	return false
 }
 
+func (x *Replica) GetTakeover() *durationpb.Duration {
+	if x != nil {
+		return x.Takeover
+	}
+	return nil
+}
+
 // Grant is the first record of an epoch: who owns the shard, and by whose votes.
 type Grant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -806,7 +816,10 @@ type Peer struct {
 	// It is being heard now.
 	Heard bool `protobuf:"varint,2,opt,name=heard,proto3" json:"heard,omitempty"`
 	// Since it was last heard, or since this node started.
-	Silent        *durationpb.Duration `protobuf:"bytes,3,opt,name=silent,proto3" json:"silent,omitempty"`
+	Silent *durationpb.Duration `protobuf:"bytes,3,opt,name=silent,proto3" json:"silent,omitempty"`
+	// The witness by way of which the log goes to it, while the direct link is cut or
+	// too thin. Otherwise empty.
+	Via           string `protobuf:"bytes,4,opt,name=via,proto3" json:"via,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -862,6 +875,13 @@ func (x *Peer) GetSilent() *durationpb.Duration {
 	return nil
 }
 
+func (x *Peer) GetVia() string {
+	if x != nil {
+		return x.Via
+	}
+	return ""
+}
+
 // Disk describes a node's storage.
 type Disk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -895,7 +915,12 @@ type Disk struct {
 	// Entries of the log that are damaged, and wait for a copy from a peer.
 	DamagedEntries int64 `protobuf:"varint,13,opt,name=damaged_entries,json=damagedEntries,proto3" json:"damaged_entries,omitempty"`
 	// Files of the index that are damaged, and are being rebuilt from the log.
-	DamagedRuns   int64 `protobuf:"varint,14,opt,name=damaged_runs,json=damagedRuns,proto3" json:"damaged_runs,omitempty"`
+	DamagedRuns int64 `protobuf:"varint,14,opt,name=damaged_runs,json=damagedRuns,proto3" json:"damaged_runs,omitempty"`
+	// From a write to its sync, on average over the last moments.
+	SyncTime *durationpb.Duration `protobuf:"bytes,15,opt,name=sync_time,json=syncTime,proto3" json:"sync_time,omitempty"`
+	// It is so much slower than its peers' disks that the node hands its shards over,
+	// and passes its calls to its neighbours.
+	Slow          bool `protobuf:"varint,16,opt,name=slow,proto3" json:"slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1026,6 +1051,20 @@ func (x *Disk) GetDamagedRuns() int64 {
 		return x.DamagedRuns
 	}
 	return 0
+}
+
+func (x *Disk) GetSyncTime() *durationpb.Duration {
+	if x != nil {
+		return x.SyncTime
+	}
+	return nil
+}
+
+func (x *Disk) GetSlow() bool {
+	if x != nil {
+		return x.Slow
+	}
+	return false
 }
 
 type RecoverRequest struct {
@@ -1164,7 +1203,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x1c\n" +
 	"\tentrances\x18\x04 \x03(\tR\tentrances\x12\x1c\n" +
 	"\tpreferred\x18\x05 \x01(\tR\tpreferred\x12\x16\n" +
-	"\x06placed\x18\x06 \x01(\bR\x06placed\"\xd6\x04\n" +
+	"\x06placed\x18\x06 \x01(\bR\x06placed\"\x8d\x05\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12%\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x11.homeward.v1.RoleR\x04role\x12\x14\n" +
@@ -1185,7 +1224,8 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x06voters\x18\x10 \x03(\tR\x06voters\x12'\n" +
 	"\x0foutgoing_voters\x18\x11 \x03(\tR\x0eoutgoingVoters\x12\x12\n" +
 	"\x04base\x18\x12 \x01(\x04R\x04base\x12%\n" +
-	"\x0eclock_disputed\x18\x13 \x01(\bR\rclockDisputed\"K\n" +
+	"\x0eclock_disputed\x18\x13 \x01(\bR\rclockDisputed\x125\n" +
+	"\btakeover\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\btakeover\"K\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x16\n" +
@@ -1193,11 +1233,12 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\bFollower\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06synced\x18\x02 \x01(\x04R\x06synced\x12\x18\n" +
-	"\ahealthy\x18\x03 \x01(\bR\ahealthy\"c\n" +
+	"\ahealthy\x18\x03 \x01(\bR\ahealthy\"u\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\bR\x05heard\x121\n" +
-	"\x06silent\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x06silent\"\xbb\x03\n" +
+	"\x06silent\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x06silent\x12\x10\n" +
+	"\x03via\x18\x04 \x01(\tR\x03via\"\x87\x04\n" +
 	"\x04Disk\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x12\n" +
 	"\x04mark\x18\x02 \x01(\x04R\x04mark\x12\x14\n" +
@@ -1215,7 +1256,9 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\rreserve_bytes\x18\v \x01(\x03R\freserveBytes\x12\x12\n" +
 	"\x04full\x18\f \x01(\bR\x04full\x12'\n" +
 	"\x0fdamaged_entries\x18\r \x01(\x03R\x0edamagedEntries\x12!\n" +
-	"\fdamaged_runs\x18\x0e \x01(\x03R\vdamagedRuns\"d\n" +
+	"\fdamaged_runs\x18\x0e \x01(\x03R\vdamagedRuns\x126\n" +
+	"\tsync_time\x18\x0f \x01(\v2\x19.google.protobuf.DurationR\bsyncTime\x12\x12\n" +
+	"\x04slow\x18\x10 \x01(\bR\x04slow\"d\n" +
 	"\x0eRecoverRequest\x12\x18\n" +
 	"\awithout\x18\x01 \x03(\tR\awithout\x12\x1f\n" +
 	"\vaccept_loss\x18\x02 \x01(\bR\n" +
@@ -1275,16 +1318,18 @@ var file_homeward_v1_cluster_proto_depIdxs = []int32{
 	6,  // 7: homeward.v1.Replica.grant:type_name -> homeward.v1.Grant
 	13, // 8: homeward.v1.Replica.lease:type_name -> google.protobuf.Duration
 	7,  // 9: homeward.v1.Replica.followers:type_name -> homeward.v1.Follower
-	13, // 10: homeward.v1.Peer.silent:type_name -> google.protobuf.Duration
-	1,  // 11: homeward.v1.ClusterService.GetStatus:input_type -> homeward.v1.GetStatusRequest
-	10, // 12: homeward.v1.ClusterService.Recover:input_type -> homeward.v1.RecoverRequest
-	2,  // 13: homeward.v1.ClusterService.GetStatus:output_type -> homeward.v1.GetStatusResponse
-	11, // 14: homeward.v1.ClusterService.Recover:output_type -> homeward.v1.RecoverResponse
-	13, // [13:15] is the sub-list for method output_type
-	11, // [11:13] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	13, // 10: homeward.v1.Replica.takeover:type_name -> google.protobuf.Duration
+	13, // 11: homeward.v1.Peer.silent:type_name -> google.protobuf.Duration
+	13, // 12: homeward.v1.Disk.sync_time:type_name -> google.protobuf.Duration
+	1,  // 13: homeward.v1.ClusterService.GetStatus:input_type -> homeward.v1.GetStatusRequest
+	10, // 14: homeward.v1.ClusterService.Recover:input_type -> homeward.v1.RecoverRequest
+	2,  // 15: homeward.v1.ClusterService.GetStatus:output_type -> homeward.v1.GetStatusResponse
+	11, // 16: homeward.v1.ClusterService.Recover:output_type -> homeward.v1.RecoverResponse
+	15, // [15:17] is the sub-list for method output_type
+	13, // [13:15] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_homeward_v1_cluster_proto_init() }

@@ -2,6 +2,7 @@ package survey
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -64,7 +65,7 @@ func (s Shard) State() string {
 	}
 }
 
-// Notes lists what is unusual about the replicas and the disk of a node that answered.
+// Notes lists what is unusual about the replicas, the disk and the log of a node that answered.
 func (n *Node) Notes() (notes []string) {
 	if n.Unvouched > 0 {
 		notes = append(notes, words.Count(n.Unvouched, "replica")+" not yet vouched for")
@@ -86,8 +87,14 @@ func (n *Node) Notes() (notes []string) {
 	} else if disk.GetFreeBytes() < 2*disk.GetReserveBytes() {
 		notes = append(notes, "disk is nearly full")
 	}
+	if n.DiskSlow {
+		notes = append(notes, fmt.Sprintf("disk is slow, %d ms a sync", n.SyncMillis))
+	}
 	if n.DiskFound != "intact" {
 		notes = append(notes, "disk was "+n.DiskFound+" at boot")
+	}
+	for _, witness := range slices.Sorted(maps.Keys(n.Detours)) {
+		notes = append(notes, fmt.Sprintf("its log goes to %s by way of %s", words.List(n.Detours[witness]), witness))
 	}
 	return notes
 }

@@ -23,6 +23,8 @@ type Shard struct {
 
 	// These are known only if the owner answered.
 	LeaseMillis int64 `json:"lease_ms"` // What is left of its lease.
+	// TakeoverMillis estimates how long the other region would need, if the owner's died now.
+	TakeoverMillis int64 `json:"takeover_ms,omitempty"`
 	// Lag is the entries that no replica in the other region has synced. It is nil
 	// if none has answered this owner yet.
 	Lag *uint64 `json:"lag,omitempty"`
@@ -93,6 +95,7 @@ func (n *Node) summarize() {
 	n.Release, n.Boot = n.status.GetRelease(), n.status.GetBoot()
 	n.DiskFound, n.LogBytes, n.BudgetBytes = disk.GetFound(), disk.GetLogBytes(), disk.GetBudgetBytes()
 	n.FreeBytes, n.DiskFull = disk.GetFreeBytes(), disk.GetFull()
+	n.DiskSlow, n.SyncMillis = disk.GetSlow(), disk.GetSyncTime().AsDuration().Milliseconds()
 	if n.Answered() && !disk.GetVerified() {
 		n.Verifying = &Verifying{Bytes: disk.GetVerifiedBytes(), Target: disk.GetVerifyBytes()}
 	}
@@ -105,6 +108,12 @@ func (n *Node) summarize() {
 	for _, peer := range n.status.GetPeers() {
 		if !peer.Heard {
 			n.CannotHear = append(n.CannotHear, peer.Node)
+		}
+		if peer.Via != "" {
+			if n.Detours == nil {
+				n.Detours = make(map[string][]string)
+			}
+			n.Detours[peer.Via] = append(n.Detours[peer.Via], peer.Node)
 		}
 	}
 }
@@ -184,7 +193,7 @@ func (s *Survey) summarizeShard(route *pb.Route, owner replica, replicas []repli
 		return Shard{
 			Name: route.Shard, Epoch: owner.Epoch, Owner: owner.node.Name, Waiting: owner.Waiting, StandIn: owner.StandIn,
 			Redundant: hasEveryCopy(owner, replicas), LeaseMillis: owner.Lease.AsDuration().Milliseconds(), Lag: lagOf(owner),
-			ClockDisputed: owner.ClockDisputed,
+			ClockDisputed: owner.ClockDisputed, TakeoverMillis: owner.Takeover.AsDuration().Milliseconds(),
 		}
 	}
 	shard := Shard{Name: route.Shard, Epoch: route.Epoch}

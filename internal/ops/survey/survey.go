@@ -56,7 +56,11 @@ type Node struct {
 	BudgetBytes int64      `json:"budget_bytes,omitempty"`
 	FreeBytes   int64      `json:"free_bytes,omitempty"`
 	DiskFull    bool       `json:"disk_full,omitempty"`
+	DiskSlow    bool       `json:"disk_slow,omitempty"` // So it gives up its shards and its calls.
+	SyncMillis  int64      `json:"sync_ms"`
 	CannotHear  []string   `json:"cannot_hear,omitempty"`
+	// Detours lists, for each witness, the peers to which this node's log goes by way of it.
+	Detours map[string][]string `json:"detours,omitempty"`
 
 	status *pb.GetStatusResponse // Nil if it did not answer.
 }

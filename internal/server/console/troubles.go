@@ -11,7 +11,7 @@ import (
 
 // gravestTrouble asks after each kind of trouble in turn. One that is absent gives nil.
 func (s situation) gravestTrouble() verdict {
-	for _, trouble := range []func() *verdict{s.siteLost, s.linkCut, s.nodesSilent, s.nodesSlow, s.shardsStopped, s.catchingUp, s.underMaintenance} {
+	for _, trouble := range []func() *verdict{s.siteLost, s.linkCut, s.nodesSilent, s.nodesSlow, s.shardsStopped, s.disksSlow, s.linkThin, s.catchingUp, s.underMaintenance} {
 		if v := trouble(); v != nil {
 			return *v
 		}
@@ -107,6 +107,33 @@ func (s situation) shardsStopped() *verdict {
 		return nil
 	}
 	return &verdict{Happened: answer{words.Count(len(waiting), "shard") + " stopped", "Every node answers, but that is not enough."}}
+}
+
+func (s situation) disksSlow() *verdict {
+	slow := s.named(func(n nodeView) bool { return n.DiskSlow })
+	if len(slow) == 0 {
+		return nil
+	}
+	return &verdict{
+		Level: warning,
+		Happened: answer{
+			words.List(slow) + words.Agree(len(slow), " has a slow disk", " have slow disks"),
+			"A node whose disk is much slower than its peers' gives up its shards and its calls.",
+		},
+		Do: answer{"Look at the disk of " + words.List(slow), "The node gets its shards back by itself once the disk is well."},
+	}
+}
+
+// linkThin comes after linkCut, so the nodes that take a detour do hear each other.
+func (s situation) linkThin() *verdict {
+	if len(s.named(isDetouring)) == 0 {
+		return nil
+	}
+	return &verdict{
+		Level:    warning,
+		Happened: answer{"The link from North to South is thin", "It has lately been too slow for the log, which goes by way of the witness."},
+		Do:       answer{"Look for loss or a full link", "Do not stop the witness. The direct link is tried again within three minutes."},
+	}
 }
 
 func (s situation) catchingUp() *verdict {

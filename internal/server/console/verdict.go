@@ -50,6 +50,12 @@ func judge(s situation) verdict {
 	}
 	v := s.gravestTrouble()
 	v.Happened.Short, v.Bets = sentence(v.Happened.Short), s.safety()
+	for _, takeover := range s.LongTakeovers() {
+		v.Happened.Detail += " " + takeover.String()
+		if takeover.Needs > survey.PromisedTakeover && (v.Level == well || v.Level == mending) {
+			v.Level, v.Do = warning, answer{"Stop nothing in " + titles[takeover.From], "If the time does not fall, read “HomewardTakeoverSlow” in docs/runbooks.md."}
+		}
+	}
 	if filling := s.named(nodeView.FillingUp); len(filling) > 0 {
 		v.Level = alarm
 		v.Do.Detail = fmt.Sprintf("%s has spent half or more of its disk budget, and bets stop when it is gone. %s", filling[0], v.Do.Detail)
@@ -177,6 +183,8 @@ func (s situation) lostSites() []site {
 }
 
 func isSilent(n nodeView) bool { return !n.Answered() && !n.Slow }
+
+func isDetouring(n nodeView) bool { return len(n.Detours) > 0 }
 
 func (s situation) named(is func(nodeView) bool) (names []string) {
 	for _, st := range s.sites {

@@ -34,6 +34,13 @@ func TestVerdicts(t *testing.T) {
 		{func(w *world) { w.full = "north-2" }, "alarm | The disk of north-2 is full | Yes, and betting goes on | Make room on north-2"},
 		{func(w *world) { w.disputed = "north-1" }, "alarm | The clocks disagree | Yes, but some bets with a deadline wait | Check the time on every node"},
 		{func(w *world) { loseNorth(w); w.disputed = "south-1" }, "alarm | North is lost | Yes, but some bets with a deadline wait | Check the time on every node"},
+		{func(w *world) { w.slowDisk = "north-2" }, "warning | north-2 has a slow disk | Yes, and betting goes on | Look at the disk of north-2"},
+		{func(w *world) { w.detour = true }, "warning | The link from North to South is thin | Yes, and betting goes on | Look for loss or a full link"},
+		{func(w *world) { w.cut("north", "south"); w.detour = true }, "warning | The link from North to South is down | Yes, and betting goes on | Mend the link"},
+		{
+			func(w *world) { w.lostData, w.takeover = []string{"south-2"}, time.Minute },
+			"warning | south-2 is catching up | Yes, and betting goes on | Stop nothing in North",
+		},
 		{func(w *world) { w.kill("witness") }, "warning | The witness is lost | Yes, and betting goes on | Bring the witness back"},
 		{func(w *world) { w.kill("north-2") }, "warning | north-2 is silent | Yes, and betting goes on | Bring north-2 back"},
 		{func(w *world) { w.cut("north", "south") }, "warning | The link from North to South is down | Yes, and betting goes on | Mend the link"},
@@ -56,6 +63,26 @@ func TestVerdicts(t *testing.T) {
 		v := compose(time.Now(), w.seenFrom("south-1"), nil).Verdict
 		if got := strings.Join([]string{string(v.Level), v.Happened.Short, v.Bets.Short, v.Do.Short}, " | "); got != c.want {
 			t.Errorf("got  %s\nwant %s", got, c.want)
+		}
+	}
+}
+
+func TestATakeoverIsMentionedOnlyIfItIsLongAndCouldHappen(t *testing.T) {
+	for _, c := range []struct {
+		takeover  time.Duration
+		southDead bool
+		want      string
+	}{
+		{700 * time.Millisecond, false, ""},
+		{4200 * time.Millisecond, false, " north failed now, south would need about 4s to take over."},
+		{time.Minute, true, ""},
+	} {
+		w := newWorld()
+		if w.takeover = c.takeover; c.southDead {
+			w.kill("south")
+		}
+		if _, got, _ := strings.Cut(compose(time.Now(), w.seenFrom("north-1"), nil).Verdict.Happened.Detail, " If"); got != c.want {
+			t.Errorf("%+v: got %q", c, got)
 		}
 	}
 }

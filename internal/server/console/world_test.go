@@ -20,9 +20,12 @@ type world struct {
 	silence           time.Duration     // For how long.
 	standIn           bool
 	lostData          []string
-	full              string // The node whose disk is.
-	disputed          string // The node whose clock is.
-	spent             int64  // Of the witness's budget, in percent.
+	full              string        // The node whose disk is.
+	slowDisk          string        // The node whose disk is.
+	detour            bool          // North's log goes to South by way of the witness.
+	takeover          time.Duration // Of North's shards.
+	disputed          string        // The node whose clock is.
+	spent             int64         // Of the witness's budget, in percent.
 }
 
 func newWorld() *world {
@@ -40,7 +43,7 @@ func (w *world) hears(listener, speaker string) bool {
 }
 
 func (w *world) status(self string) *pb.GetStatusResponse {
-	s := &pb.GetStatusResponse{Node: self, Emptied: w.emptied, Disk: &pb.Disk{Found: "intact", Verified: true, Full: self == w.full}}
+	s := &pb.GetStatusResponse{Node: self, Emptied: w.emptied, Disk: &pb.Disk{Found: "intact", Verified: true, Full: self == w.full, Slow: self == w.slowDisk}}
 	if self == "witness-1" {
 		s.Disk.LogBytes, s.Disk.BudgetBytes = w.spent, 100
 	}
@@ -48,6 +51,9 @@ func (w *world) status(self string) *pb.GetStatusResponse {
 		s.Nodes = append(s.Nodes, &pb.Node{Name: name, Site: idOf(name).Site().String(), Draining: name == w.draining})
 		if name != self {
 			s.Peers = append(s.Peers, &pb.Peer{Node: name, Heard: w.hears(self, name), Silent: durationpb.New(w.silence)})
+			if w.detour && self == "north-1" && name == "south-1" {
+				s.Peers[len(s.Peers)-1].Via = "witness-1"
+			}
 		}
 	}
 	for _, shard := range []string{"north/0", "south/0"} {
@@ -58,6 +64,9 @@ func (w *world) status(self string) *pb.GetStatusResponse {
 		case w.owners[shard] == self:
 			r.Role, r.StandIn, r.Redundant = pb.Role_ROLE_OWNING, w.standIn, len(w.deaf)+len(w.lostData) == 0
 			r.ClockDisputed = self == w.disputed
+			if strings.HasPrefix(self, "north") {
+				r.Takeover = durationpb.New(w.takeover)
+			}
 		case w.owners[shard] == "":
 			r.Role, r.Waiting = pb.Role_ROLE_OWNERLESS, "waiting for an owner"
 		}

@@ -1,6 +1,8 @@
 package driver
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -21,6 +23,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	s.gauge("build_info", "1, with the build that this node runs.", 1, "version", version.String())
 	s.gauge("ready", "1 if /readyz says so.", flag(st.Ready))
 	s.shards(st)
+	s.takeover(st.Replicas)
 	s.replicas(st.Replicas)
 	s.peers(st)
 	s.disk(st.Disk)
@@ -46,10 +49,18 @@ func (s scrape) shards(st node.Status) {
 	s.gauge("shards_ownerless", "Shards of the cluster for which this node hears no owner.", count(st.Routes, func(r node.Route) bool { return r.Owner == 0 }))
 	owned("shards_owned", "Shards that this node owns.", func(shard.Status) bool { return true })
 	owned("shards_away", "Owned shards whose home is the other region.", func(r shard.Status) bool { return r.Shard.Home() != st.Node.Site() })
-	owned("shards_refusing", "Owned shards that take no bets, for want of a second site.", func(r shard.Status) bool { return r.Waiting != "" })
+	owned("shards_refusing", "Owned shards that take no bets. The status says why.", func(r shard.Status) bool { return r.Waiting != "" })
 	owned("shards_standing_in", "Owned shards for which the witness stands in.", func(r shard.Status) bool { return r.StandIn })
 	owned("shards_short_of_a_copy", "Owned shards that do not have every copy.", func(r shard.Status) bool { return !r.Redundant })
 	owned("shards_clock_disputed", "Owned shards in which no majority agrees with this node's wall clock, so bets with a deadline are left undecided.", func(r shard.Status) bool { return r.ClockDisputed })
+}
+
+func (s scrape) takeover(replicas []shard.Status) {
+	var longest time.Duration
+	for _, r := range replicas {
+		longest = max(longest, r.Takeover)
+	}
+	s.gauge("takeover_seconds", "An estimate of how long the other region would need to take over this node's shards, if this region died now.", longest.Seconds())
 }
 
 func (s scrape) replicas(replicas []shard.Status) {
@@ -68,6 +79,7 @@ func (s scrape) peers(st node.Status) {
 	for _, p := range st.Peers {
 		labels := []string{"peer", p.Node.String(), "peer_site", p.Node.Site().String()}
 		s.gauge("peer_heard", "1 if this node hears the peer now.", flag(p.Heard), labels...)
+		s.gauge("peer_detoured", "1 if the log goes to the peer by way of a witness, because the direct link is cut or too thin.", flag(p.Via != 0), labels...)
 		s.gauge("peer_lag_entries", "Log entries of the shards that this node owns which the peer has yet to sync.", float64(lag[p.Node]), labels...)
 	}
 }
@@ -80,6 +92,8 @@ func (s scrape) disk(d node.DiskStatus) {
 		s.gauge("disk_reserve_bytes", "The free space that bets may not use.", float64(d.ReserveBytes))
 	}
 	s.gauge("disk_full", "1 if only the reserve is left, or a witness has spent its budget.", flag(d.Full))
+	s.gauge("disk_slow", "1 if the disk is so much slower than its peers' that the node gives up its shards and its calls.", flag(d.Slow))
+	s.gauge("disk_sync_average_seconds", "The moving average of the time from a write to its sync, which nodes compare to find a slow disk.", d.SyncTime.Seconds())
 	s.gauge("log_damaged_entries", "Entries of the log that are damaged, and wait for a copy from a peer.", float64(d.DamagedEntries))
 	s.gauge("index_damaged_runs", "Files of the index that are damaged, and are being rebuilt from the log.", float64(d.DamagedRuns))
 	s.gauge("log_bytes", "Bytes of log that this node keeps.", float64(d.LogBytes))

@@ -114,7 +114,7 @@ var roles = [...]pb.Role{
 }
 
 func encodeReplica(r shard.Status) *pb.Replica {
-	return &pb.Replica{
+	m := &pb.Replica{
 		Shard:          r.Shard.String(),
 		Role:           roles[r.Role],
 		Epoch:          uint64(r.Epoch),
@@ -135,6 +135,10 @@ func encodeReplica(r shard.Status) *pb.Replica {
 		Base:           r.Base,
 		ClockDisputed:  r.ClockDisputed,
 	}
+	if r.Takeover > 0 {
+		m.Takeover = durationpb.New(r.Takeover)
+	}
+	return m
 }
 
 func encodeGrant(g shard.Grant) *pb.Grant {
@@ -149,7 +153,7 @@ func encodeFollower(f shard.Follower) *pb.Follower {
 }
 
 func encodePeer(p node.Peer) *pb.Peer {
-	return &pb.Peer{Node: nodeName(p.Node), Heard: p.Heard, Silent: durationpb.New(p.Silent)}
+	return &pb.Peer{Node: nodeName(p.Node), Heard: p.Heard, Silent: durationpb.New(p.Silent), Via: nodeName(p.Via)}
 }
 
 func encodeDisk(d node.DiskStatus) *pb.Disk {
@@ -158,6 +162,7 @@ func encodeDisk(d node.DiskStatus) *pb.Disk {
 		Verified: d.Verified, VerifiedBytes: d.VerifiedBytes, VerifyBytes: d.VerifyBytes,
 		FreeBytes: d.FreeBytes, SizeBytes: d.SizeBytes, ReserveBytes: d.ReserveBytes, Full: d.Full,
 		DamagedEntries: int64(d.DamagedEntries), DamagedRuns: int64(d.DamagedRuns),
+		SyncTime: durationpb.New(d.SyncTime), Slow: d.Slow,
 	}
 }
 

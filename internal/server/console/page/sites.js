@@ -6,7 +6,7 @@ function nodeRow(node, unseen) {
   const busy = !node.ready || node.unvouched || node.catching_up || node.verifying;
   const role = node.site === "witness" ? `votes on ${node.replicas}` : `owns ${node.owns}`;
   return html("li", {},
-    node.problem ? icon(unseen || node.slow ? "blind" : "alarm") : busy ? icon("mending", "not ready") : icon("well", "ready"),
+    node.problem ? icon(unseen || node.slow ? "blind" : "alarm") : node.disk_slow ? icon("warning", "slow disk") : busy ? icon("mending", "not ready") : icon("well", "ready"),
     html("b", {}, node.name),
     html("span", {}, node.slow ? "slow to answer" : node.problem ? `silent ${duration(node.silent_s)}` : role),
     node.draining && html("small", {}, node.problem ? "draining" : node.replicas > 0 ? `draining: ${node.replicas} left to move` : "drained"),

@@ -1,0 +1,43 @@
+package survey
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+)
+
+const (
+	// usualTakeover is well over the lease and the election, which are all that a takeover needs in health.
+	usualTakeover = 2 * time.Second
+	// PromisedTakeover is how soon bets must be taken again after a region fails.
+	PromisedTakeover = 10 * time.Second
+)
+
+// Takeover is an estimate of how long the other region would need, if one failed now.
+type Takeover struct {
+	From  topology.Site
+	Needs time.Duration // For its slowest shard.
+}
+
+func (t Takeover) String() string {
+	return fmt.Sprintf("If %v failed now, %v would need about %v to take over.", t.From, t.From.Other(), t.Needs.Round(time.Second))
+}
+
+// LongTakeovers returns those that would need longer than usual. It leaves out a takeover
+// by a region in which no node answers, since that would not happen at all.
+func (s *Survey) LongTakeovers() (long []Takeover) {
+	for _, region := range []topology.Site{topology.North, topology.South} {
+		t := Takeover{From: region}
+		for _, shard := range s.Shards {
+			if owner := s.Node(shard.Owner); owner != nil && owner.Site == region.String() {
+				t.Needs = max(t.Needs, time.Duration(shard.TakeoverMillis)*time.Millisecond)
+			}
+		}
+		if t.Needs > usualTakeover && slices.ContainsFunc(s.Nodes, func(n Node) bool { return n.Site == region.Other().String() && n.Answered() }) {
+			long = append(long, t)
+		}
+	}
+	return long
+}
