@@ -1,10 +1,13 @@
 package drill
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/kestrel-odds/homeward/internal/ops/survey"
 )
 
 // An outage may be over before a lease runs out, or last several leases. Even a
@@ -28,10 +31,10 @@ type storyteller struct {
 }
 
 // chaos returns random faults that fill a duration. They keep to the fault
-// model: any crashes, pauses and cuts, but bad disks in one site at a time.
+// model: any crashes, pauses, cuts and thin links, but bad disks in one site at a time.
 func chaos(seed uint64, nodes []string, duration time.Duration) []Step {
 	s := &storyteller{rand: rand.New(rand.NewPCG(seed, 0)), nodes: nodes, now: cleanStart}
-	episodes := []func(){s.single, s.single, s.single, s.overlap, s.overlap, s.flap, s.crashLoop, s.blackout, s.badDisk, s.badDisk}
+	episodes := []func(){s.single, s.single, s.single, s.overlap, s.overlap, s.flap, s.crashLoop, s.blackout, s.badDisk, s.badDisk, s.grey, s.grey}
 	for {
 		told := len(s.steps)
 		pick(s, episodes...)()
@@ -63,13 +66,48 @@ func (s *storyteller) overlap() {
 // outage breaks one thing, and returns the way to mend it.
 func (s *storyteller) outage() (mend func()) {
 	kind := pick(s, [2]string{"kill", "start"}, [2]string{"kill", "start"}, [2]string{"pause", "resume"},
-		[2]string{"slow", "resume"}, [2]string{"cut", "heal"}, [2]string{"cut", "heal"}, [2]string{"cut", "heal"})
+		[2]string{"slow", "resume"}, [2]string{"cut", "heal"}, [2]string{"cut", "heal"}, [2]string{"cut", "heal"}, [2]string{"thin", "heal"})
 	target := s.target()
-	if kind[0] == "cut" {
+	switch kind[0] {
+	case "thin":
+		return s.thin(s.link())
+	case "cut":
 		target = s.link()
 	}
 	s.do(kind[0], target)
 	return func() { s.do(kind[1], target) }
+}
+
+// thin caps a link. The peak needs more than any of these rates, and a small drill less.
+func (s *storyteller) thin(link string) (mend func()) {
+	s.do("thin", fmt.Sprintf("%s@%d", link, pick(s, 5, 10, 25)))
+	return func() { s.do("heal", link) }
+}
+
+func (s *storyteller) starve(target string) (mend func()) {
+	s.do("slow", target)
+	return func() { s.do("resume", target) }
+}
+
+// grey thins a link or starves some nodes of a whole cluster, and may then kill a site too. A
+// majority is left, so every shard must take bets. Nothing is mended until the time for that is up.
+func (s *storyteller) grey() {
+	first := len(s.steps)
+	mend := pick(s,
+		func() func() { return s.thin("north:south") },
+		func() func() { return s.thin(s.link()) },
+		func() func() { return s.starve(s.target()) },
+	)()
+	s.steps[first].WhenRedundant = true
+	if s.rand.IntN(3) > 0 {
+		site := pick(s, sites...)
+		s.wait(time.Second, longestOutage)
+		s.do("kill", site)
+		defer s.do("start", site)
+	}
+	s.steps[len(s.steps)-1].MustServe = true
+	s.now += survey.PromisedTakeover
+	mend()
 }
 
 func (s *storyteller) flap() {

@@ -2,6 +2,7 @@ package drill
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -69,6 +70,38 @@ func TestARunWithoutFaultsIsAllSteady(t *testing.T) {
 	near(t, "steady p99.9", r.SteadyP999, 70)
 	near(t, "latency of a bet sent late", &r.SteadyRest.Max, 30)
 	near(t, "lateness", &r.Lateness.Max, 20)
+}
+
+func TestAShardThatTakesNoBetForTenSecondsHasStalled(t *testing.T) {
+	const second = time.Second
+	for _, c := range []struct {
+		name      string
+		due, took time.Duration // Of North's only bet after the fault.
+		change    func(*history.Entry)
+		stalled   bool
+	}{
+		{name: "in time", due: 2 * second, took: 8 * second},
+		{name: "late", due: 2 * second, took: 10 * second, stalled: true},
+		{name: "never answered", due: 2 * second, change: func(e *history.Entry) { e.Result = history.Unanswered }, stalled: true},
+		{name: "sent at the last moment", due: 10_990 * ms, took: 50 * ms},
+	} {
+		s := newStory()
+		s.act(second, "kill")
+		s.bet("south.derby", 1, 2*second, 50*ms)
+		s.bet("north.final", 1, 990*ms, 50*ms)                                           // Decided before the fault.
+		s.bet("north.final", 1, 2*second, ms, func(e *history.Entry) { e.Retry = true }) // Any replica answers this.
+		if c.change == nil {
+			c.change = func(*history.Entry) {}
+		}
+		s.bet("north.final", 2, c.due, c.took, c.change)
+		var want []string
+		if c.stalled {
+			want = []string{"north/0 took no bet within 10s of kill north, at 1.0 s"}
+		}
+		if got := measure(s.evidence).stalls(s.history.Faults()); !slices.Equal(got, want) {
+			t.Errorf("%s: got %q", c.name, got)
+		}
+	}
 }
 
 func TestFiguresOfARegionLoss(t *testing.T) {

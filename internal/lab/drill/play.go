@@ -31,6 +31,9 @@ func (r *run) play(ctx context.Context) error {
 		if err := r.take(ctx, step); err != nil {
 			return err
 		}
+		if faults := r.history.Faults(); step.MustServe {
+			r.mustServe = append(r.mustServe, faults[len(faults)-1])
+		}
 	}
 	return nil
 }

@@ -37,7 +37,8 @@ type run struct {
 	history       *history.History
 	watcher       *watcher
 	loadEnd       time.Duration
-	mended        *history.Fault // The last start or heal, until redundancy has been timed from it.
+	mended        *history.Fault  // The last start or heal, until redundancy has been timed from it.
+	mustServe     []history.Fault // The steps marked MustServe, as they were taken.
 }
 
 func (r *run) all(ctx context.Context) (err error) {
@@ -200,7 +201,9 @@ func (r *run) judge(ctx context.Context) error {
 	}
 	report := r.report
 	report.Audit, report.Violations, report.Unanswered, report.Bets = audited, audited.Violations(), audited.Unanswered, audited.Bets-r.preloadedBets-audited.Resolved
-	(<-measured).fill(report)
+	meter := <-measured
+	meter.fill(report)
+	report.Failures = append(report.Failures, meter.stalls(r.mustServe)...)
 	report.Surge = surgeReport(r.Scenario.Surge, report.Seconds)
 	report.addCosts(usage, r.copies)
 	return r.noteExits()

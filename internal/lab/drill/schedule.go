@@ -22,6 +22,8 @@ type Step struct {
 	// every replica is up to date. Steps that this pushes past the end of the
 	// load are dropped, and everything is mended instead.
 	WhenRedundant bool
+	// MustServe fails the drill unless every shard takes bets within the promised time of this fault.
+	MustServe bool
 }
 
 // loadFaults reads a faults.csv, whose rows are at_ms,action,target.

@@ -53,8 +53,9 @@ func TestChaosKeepsToTheFaultModel(t *testing.T) {
 		}
 		owed := map[[2]string]time.Duration{} // Mends, and since when.
 		disksGood := false
-		for _, step := range steps {
+		for i, step := range steps {
 			drawn[step.Action] = true
+			step.Target, _, _ = strings.Cut(step.Target, "@") // A heal names no rate.
 			if step.WhenRedundant {
 				if disksGood = true; len(owed) > 0 {
 					t.Fatalf("seed %d waits for redundancy at %s while %v are owed", seed, step.At, owed)
@@ -74,6 +75,14 @@ func TestChaosKeepsToTheFaultModel(t *testing.T) {
 			delete(owed, [2]string{step.Action, step.Target})
 			if mend, breaks := cures[step.Action]; breaks {
 				owed[[2]string{mend, step.Target}] = step.At
+			}
+			if step.MustServe { // Its faults last for exactly the promised time more. A mend any sooner would hide a stall.
+				if steps[i+1].At != step.At+10*time.Second {
+					t.Fatalf("seed %d: %v is followed by %v", seed, step, steps[i+1])
+				}
+				for mend := range owed {
+					owed[mend] = step.At
+				}
 			}
 		}
 		if len(owed) > 0 {
