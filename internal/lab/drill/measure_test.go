@@ -96,7 +96,7 @@ func TestAShardThatTakesNoBetForTenSecondsHasStalled(t *testing.T) {
 		s.bet("north.final", 2, c.due, c.took, c.change)
 		var want []string
 		if c.stalled {
-			want = []string{"north/0 took no bet within 10s of kill north, at 1.0 s"}
+			want = []string{"1 shard, such as north/0, took no bet within 10s of kill north, at 1.0 s"}
 		}
 		if got := measure(s.evidence).stalls(s.history.Faults()); !slices.Equal(got, want) {
 			t.Errorf("%s: got %q", c.name, got)

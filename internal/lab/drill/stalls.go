@@ -3,10 +3,10 @@ package drill
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/words"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 	"github.com/kestrel-odds/homeward/internal/ops/survey"
 )
@@ -39,8 +39,8 @@ func (m *meter) stalls(faults []history.Fault) (failures []string) {
 			}
 		}
 		if slices.Sort(stalled); len(stalled) > 0 {
-			failures = append(failures, fmt.Sprintf("%s took no bet within %v of %s %s, at %.1f s",
-				strings.Join(stalled, ", "), survey.PromisedTakeover, f.Action, f.Target, f.Began.Seconds()))
+			failures = append(failures, fmt.Sprintf("%s, such as %s, took no bet within %v of %s %s, at %.1f s",
+				words.Count(len(stalled), "shard"), stalled[0], survey.PromisedTakeover, f.Action, f.Target, f.Began.Seconds()))
 		}
 	}
 	return failures
