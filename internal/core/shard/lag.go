@@ -22,6 +22,7 @@ type regionLag struct {
 	// unsynced has a stamp for each lagStep of entries that the region lacks. Each has the
 	// index of its last entry, and the time of its first.
 	unsynced   fifo.Queue[stamp]
+	unstamped  uint64 // Entries up to here have no stamp, and may be of any age.
 	synced     uint64
 	advancedAt lease.Instant
 	keepingUp  bool
@@ -35,8 +36,14 @@ type stamp struct {
 // maxLagStamps bounds unsynced during a long outage. It spans more than maxLag.
 const maxLagStamps = int(2 * maxLag / lagStep)
 
+// maxLagEntries is about the most entries that a busy shard makes in maxLag.
+const maxLagEntries = 4096
+
 func (l *regionLag) appended(index uint64, now lease.Instant) {
 	l.recent.Push(stamp{index, now})
+	if l.unsynced.Len() == 0 {
+		l.unstamped = index - 1
+	}
 	if n := l.unsynced.Len(); n == maxLagStamps || n > 0 && now.Since(l.unsynced.At(n-1).at) < lagStep {
 		l.unsynced.At(n - 1).index = index
 	} else {
@@ -53,14 +60,16 @@ func (l *regionLag) observe(synced uint64, heard bool, standInAfter time.Duratio
 	l.standIn = standInAfter > 0 && (!heard || synced < l.overdue)
 
 	for l.unsynced.Len() > 0 && l.unsynced.At(0).index <= synced {
-		l.unsynced.Pop()
+		l.unstamped = l.unsynced.Pop().index
 	}
 	if synced > l.synced || l.unsynced.Len() == 0 {
 		l.advancedAt = now
 	}
 	l.synced = synced
 	alive := now.Since(l.advancedAt) < downAfter
-	l.keepingUp = alive && (l.keepingUp || synced > 0 && l.behindBy(now) < 2*lagStep+standInAfter)
+	// A region that lacks many unstamped entries was down before this epoch, or has lost a disk.
+	near := synced+maxLagEntries >= l.unstamped
+	l.keepingUp = alive && near && (l.keepingUp || synced > 0 && l.behindBy(now) < 2*lagStep+standInAfter)
 }
 
 // behindBy returns about how old the oldest entry is that the region lacks.

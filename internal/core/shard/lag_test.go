@@ -71,3 +71,28 @@ func TestADiskThatFinishesWritesIsNotStuck(t *testing.T) {
 		t.Fatalf("the second write is %+v", w)
 	}
 }
+
+// Such a region acknowledges old entries all the time, and the newest may be only a moment old.
+func TestBetsDoNotWaitForARegionThatLacksOldEntries(t *testing.T) {
+	const history = 1_000_000
+	t.Run("under a new owner", func(t *testing.T) {
+		r := lagRig{last: history, synced: 1000}
+		if r.run(time.Minute, 500) {
+			t.Fatal("bets were refused")
+		}
+	})
+	t.Run("after losing its disk while the shard was idle", func(t *testing.T) {
+		r := lagRig{last: history, synced: history}
+		r.run(time.Second, 100)
+		if r.synced = 0; r.run(time.Minute, 500) {
+			t.Fatal("bets were refused")
+		}
+	})
+}
+
+func TestANewOwnerStillWaitsForARegionThatWasALittleBehind(t *testing.T) {
+	r := lagRig{last: 1_000_000, synced: 1_000_000 - 200}
+	if !r.run(3*maxLag, 50) {
+		t.Fatal("it falls behind without limit")
+	}
+}
