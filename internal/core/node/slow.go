@@ -43,7 +43,7 @@ func (s *slowness) judge(others []time.Duration, now lease.Instant) {
 func (n *Node) watchSlowness() {
 	now := n.now.Awake
 	var took time.Duration
-	if now.Since(n.syncedAt) < slowAfter { // An idle disk has nothing against it.
+	if now.Since(n.syncedAt) < idleAfter { // An idle disk has nothing against it.
 		took = n.syncTook
 	}
 	if n.writes.Len() > 0 {

@@ -93,7 +93,9 @@ const (
 	// A disk is slow once its syncs have taken over slowSync, and far longer than its peers', for
 	// slowAfter. It is well once they have not for wellAfter, and gets its shards back after Settle more.
 	slowSync, slowAfter, wellAfter = 40 * time.Millisecond, 2 * time.Second, 3 * time.Second
-	healEvery                      = 100 * time.Millisecond
+	// idleAfter is how long a sync is held against a disk that has had nothing to do since.
+	idleAfter = 500 * time.Millisecond
+	healEvery = 100 * time.Millisecond
 	// warnEvery spaces the warnings of a trouble that lasts.
 	warnEvery = time.Minute
 )
@@ -105,6 +107,7 @@ const (
 	_ = uint(relayTimeout - shard.MaxWait - silentAfter)                        // A replica gives up on a call before its relay does.
 	_ = uint(leaveNotice - statusEvery - heartbeatEvery)                        // Peers have heard before the node checks.
 	_ = uint(stallAfter - (serveTime + startTime + finishTime) - tickEvery)     // The longest turn is not a stall.
+	_ = uint(slowAfter - 4*idleAfter)                                           // One slow sync does not make a slow disk.
 	_ = uint(tickEvery - longestPeriod)                                         // Pacing delays no tick.
 )
 
