@@ -85,6 +85,11 @@ var bugs = []bug{
 		"m.Accepted.SentAt = s.now.Mono; s.leader.lease.Accept(s.members, p.node, m.Accepted, s.now.Mono)",
 	},
 	{
+		"Decide with a lapsed lease", "core/shard/serve.go",
+		"return s.leader != nil && s.leader.lease.Left(s.now.Mono) == 0",
+		"return false",
+	},
+	{
 		"Forget a promise in a restart", "core/lease/promise.go",
 		"return Promise{Until: now.Add(length)}",
 		"return Promise{}",

@@ -83,6 +83,7 @@ func (ref *referee) noteEntries(r *replica, entries []shard.Entry) {
 		if first, ok := ref.entries[e.Point]; !ok {
 			ref.entries[e.Point] = written{e.Data, ref.now}
 			ref.noteRecords(e)
+			r.sealed = r.sealed || len(e.Batch()) > 0
 		} else if !bytes.Equal(first.data, e.Data) {
 			ref.fail("one owner per epoch", "%v has a second version of entry %v", r, e.Point)
 		}
@@ -191,7 +192,7 @@ func (ref *referee) otherRegionLate(leader *replica) bool {
 		if r.id.Site() == leader.id.Site().Other() && r.steady {
 			c := leader.contacts[r.number]
 			if c.detouredAt > 0 && ref.now-c.detouredAt < ref.standInAfter*5/4 {
-				continue // Its answers are coming by way of the witness, so it does not count as heard.
+				c.at = 0 // Its answers are coming by way of the witness, so it does not count as heard.
 			}
 			newest.at, newest.acked = max(newest.at, c.at), max(newest.acked, c.acked)
 		}

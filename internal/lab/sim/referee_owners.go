@@ -48,6 +48,8 @@ type conduct struct {
 	leads     bool
 	renewed   bool          // The present turn may have lengthened its lease.
 	leaseEnds lease.Instant // By its own clock.
+	unsealed  bool          // Its last turn left decisions that were in no entry yet.
+	sealed    bool          // The present turn has made an entry of records.
 	busy      State         // The rare state that a crash would be just now, if any.
 }
 
@@ -263,7 +265,18 @@ func (ref *referee) sawStep(r *replica) {
 	if r.leads {
 		ref.ledAt = ref.now
 		ref.checkLease(r)
+		ref.checkLapsed(r)
 		ref.noteLateness(r)
+	}
+	r.unsealed, r.sealed = r.core().Unsealed(), false
+}
+
+// checkLapsed requires that a leader without a lease decides nothing. It may still seal what it
+// decided earlier.
+func (ref *referee) checkLapsed(r *replica) {
+	decided := !r.unsealed && (r.sealed || r.core().Unsealed())
+	if decided && r.leaseEnds <= r.clock.read(ref.now).Mono && r.core().Status().Lease == 0 {
+		ref.fail("one lease at a time", "%v decides in epoch %d without a lease", r, r.epoch)
 	}
 }
 
