@@ -46,11 +46,11 @@ const (
 	// Finishing gets more, so that work is not begun only to pile up.
 	startTime, finishTime = 4 * time.Millisecond, 5 * time.Millisecond
 	// workPerWorker is the work that pays for waking one more core.
-	workPerWorker = 2 * time.Millisecond
+	workPerWorker = time.Millisecond
 
 	// A calm node seals its batches at most once in shortestPeriod, and a busy one once
 	// in longestPeriod. See pacer.
-	shortestPeriod, longestPeriod = 2500 * time.Microsecond, 8 * time.Millisecond
+	shortestPeriod, longestPeriod = 2500 * time.Microsecond, 7 * time.Millisecond
 	// timerSlack is how late a timer may fire on an idle machine.
 	timerSlack = time.Millisecond
 	// rateWindow is the time over which the pacer counts calls.

@@ -158,7 +158,7 @@ func (s *stream[Req, Res]) sendMessage(replies []reply) error {
 // A message costs as much CPU as dozens of bets do, so a node with very many calls in
 // flight trades a few milliseconds for fuller messages. At 60,000 bets a second it does not.
 func lingerTime(inFlight int64) time.Duration {
-	const threshold, perCall, longest = 1500, 4 * time.Microsecond, 6 * time.Millisecond
+	const threshold, perCall, longest = 1500, 4 * time.Microsecond, 3 * time.Millisecond
 	return min(time.Duration(max(inFlight-threshold, 0))*perCall, longest)
 }
 
