@@ -43,7 +43,7 @@ busy node loses its leases ([overload](overload.md)). So `Step` takes in the eve
 **Time limits, not counts.** We first meant to bound a turn by counts of calls, which needs no clock. But a count takes five times as long on starved cores, which is
 just when the bound matters. The node is lent a stopwatch with its workers instead, and the simulator's is seeded.
 
-**Jobs run in the host's lanes.** If the node started each read only when another had finished, every read would wait for a turn, and a busy node turns only every 2 to 8 ms. So the node
+**Jobs run in the host's lanes.** If the node started each read only when another had finished, every read would wait for a turn, and a busy node turns only every 2 to 7 ms. So the node
 bounds how many are open, and the host runs them a few at a time, in a lane for each kind.
 
 **No read that might not block.** `preadv2` with `RWF_NOWAIT` would let a turn read what is already cached, and save two hand-offs on most old keys. It is a second path to the same
@@ -60,6 +60,60 @@ returns the horizon itself, so that step, and the planted bug in it, are gone.
 
 **Holding callers back.** `Submit` used to sleep while the loop was late. It now waits for the next turn if 8,192 calls are waiting for that turn, which needs no clock.
 
+## Speed
+
+The rewrite is not free. Median latency and bystanders are as they were, and redundancy returns sooner. But the nodes use 4 to 12% more CPU, p99.9 is a few milliseconds
+longer, and a region's loss takes about 50 ms longer to recover from.
+
+Each benchmark ran 0ee9350 and a newer commit alternately, three times, on an otherwise idle machine with 32 cores. Each commit ran its own drill, so the changes to the ledger,
+the gateway and the SDK are in these figures too. Every run is shown. CPU is the nodes' seconds for a million bets, and memory is the largest node's.
+
+    homeward drill peak --duration 20s
+    homeward drill region-loss --duration 26s --fault-at 4s --outage 11s
+    homeward drill peak --copies 1 --rate 500000 --hot-rate 25000 --duration 15s
+
+| | 0ee9350 | Rewritten (`2c7b0fc`) | 0ee9350 again | With the first fixes |
+| --- | --- | --- | --- | --- |
+| The peak: p50, ms | 40.8, 40.3, 40.2 | 40.6, 40.3, 40.4 | 40.9, 40.0, 40.1 | 40.3, 40.3, 40.1 |
+| p99.9, ms | 59.5, 46.5, 47.0 | 50.7, 51.8, 82.1 | 53.8, 46.4, 106.9 | 50.8, 50.1, 50.0 |
+| CPU | 139, 136, 135 | 144, 141, 143 | 142, 133, 135 | 140, 141, 138 |
+| Memory, MB | 277, 267, 275 | 274, 271, 280 | 274, 268, 272 | 284, 287, 291 |
+| A region's loss: recovery, ms | 626, 631, 661 | 712, 744, 682 | 620, 622, 667 | 672, 711, 671 |
+| Bystanders' p99, ms | 178, 179, 179 | 178, 186, 177 | 178, 178, 176 | 177, 178, 178 |
+| Redundant again, s | 1.9, 1.9, 1.9 | 1.2, 1.2, 1.2 | 1.9, 1.8, 1.9 | 1.2, 1.2, 1.2 |
+| Handovers | 48, 48, 48 | 55, 48, 48 | 48, 48, 48 | 48, 48, 48 |
+| CPU | 106, 106, 105 | 112, 114, 113 | 106, 103, 105 | 109, 108, 109 |
+| Memory, MB | 340, 339, 340 | 363, 358, 345 | 339, 342, 349 | 368, 358, 369 |
+| 500,000 a second: p50, ms | 55.9, 55.9, 55.6 | 58.7, 57.8, 58.3 | 55.5, 55.4, 54.8 | 56.9, 56.5, 56.9 |
+| p99.9, ms | 75.3, 74.3, 73.0 | 90.5, 84.0, 84.5 | 77.9, 72.1, 70.5 | 80.1, 83.6, 83.1 |
+| CPU | 10.5, 10.4, 10.2 | 11.2, 10.4, 11.0 | 9.9, 10.1, 9.5 | 10.7, 10.4, 10.8 |
+| Memory, MB | 299, 293, 294 | 318, 316, 308 | 301, 290, 303 | 312, 317, 316 |
+
+**The first fixes** were timed only together. The pacer had begun to count a forwarded bet at its owner as well, so nodes batched at half of the intended load. The log looked into
+each entry that it evicted. A market's filter layers moved into its book. And a turn was shared between cores from 2 ms of work, not 4.
+
+**Batching less** closed most of what was left at 500,000 a second. These ran beside the last two columns above. We kept the last row, and have not timed it on few cores.
+
+| | p50, ms | p99, ms | p99.9, ms | CPU |
+| --- | --- | --- | --- | --- |
+| 0ee9350 | 55.5, 55.4, 54.8 | 69.1, 66.9, 65.7 | 77.9, 72.1, 70.5 | 9.9, 10.1, 9.5 |
+| With the first fixes | 56.9, 56.5, 56.9 | 71.0, 72.3, 72.1 | 80.1, 83.6, 83.1 | 10.7, 10.4, 10.8 |
+| A stream lingers at most 3 ms, not 6 | 54.6, 54.3, 55.7 | 69.2, 69.2, 71.8 | 79.8, 80.7, 82.9 | 10.8, 10.6, 11.7 |
+| Also a seal every 7 ms, not 8, and a worker for each 1 ms | 52.7, 53.5, 53.4 | 65.2, 67.9, 67.1 | 72.8, 76.4, 75.5 | 10.5, 11.3, 11.1 |
+
+**Other loads** ran for 4 to 8 s, on a noisier host, before the change to batching. That build kept a filter's first bits in the book too, which showed no clear gain and was dropped.
+
+| | 0ee9350 | Rewritten |
+| --- | --- | --- |
+| One market at 250,000 a second: p50, ms | 51.8, 50.2, 51.6 | 51.6, 51.6, 52.7 |
+| p99.9, ms | 68.6, 68.7, 70.9 | 75.1, 95.1, 74.0 |
+| `--reads 100000`: a read's p50, ms | 2.4, 2.2, 3.7 | 2.4, 2.4, 2.7 |
+| A bet's p99.9, ms | 53.9, 48.4, 62.6 | 55.5, 50.0, 53.3 |
+| `region-wipe --history 1000000`: redundant again, s | 3.4, 3.4, 3.3 | 2.2, 1.9, 1.8 |
+| Recovery, ms | 722, 682, 679 | 705, 698, 720 |
+
+**Where the rest goes,** from profiles on a busy machine. The collector marks for 1.5 to 4 times as long, probably because each market is now objects with pointers. A retry of an old key
+costs a goroutine and often a turn. We did not find the 50 ms of recovery. In the runs of `region-wipe`, a shard took 100 to 130 ms from standing to serving in both versions.
 
 ## A newcomer's trial
 
