@@ -17,9 +17,10 @@ func (s *Shard) Steer(rank []topology.NodeID) { s.rank = rank }
 //
 // A replica that was moved out of the shard may never be told, and would seek an owner for
 // ever, so it goes dormant. It wakes while its node knows of no owner (ownerless), because the
-// move may be unfinished and the election may need its vote.
+// move may be unfinished and the election may need its vote. Only a tick expires calls and frees
+// chunks of old entries, so it stays awake while it holds any.
 func (s *Shard) Needed(now Time, ownerless bool) bool {
-	return slices.Contains(s.rank, s.cfg.Self) || s.leader != nil || !s.calls.idle() ||
+	return slices.Contains(s.rank, s.cfg.Self) || s.leader != nil || !s.calls.idle() || len(s.history.chunks) > 0 ||
 		s.following.owner != 0 || now.Mono < s.renewedUntil ||
 		ownerless && (s.log.last > 0 || now.Mono < s.askedUntil)
 }

@@ -200,6 +200,7 @@ func (c *cluster) audit(markets []string) {
 	for _, market := range markets {
 		c.refereeOf(market).checkBooks(market)
 	}
+	c.requireNoLeaks()
 }
 
 // readWhole reads a market from a replica that was at rest in epoch. A fault's last

@@ -116,6 +116,16 @@ func (h *Host) Registry() *node.RegistryView { return h.registry.Load() }
 // Replica is for the simulator's referee, between turns.
 func (h *Host) Replica(id topology.ShardID) *shard.Shard { return h.node.Replica(id) }
 
+// Backlog is node.Node.Backlog with the host's and the disk's own counts. Call it between turns.
+func (h *Host) Backlog(count func(what string, n int)) {
+	h.node.Backlog(count)
+	count("bytes of frames in the inbox", h.inbox.backlog())
+	count("bytes that wait for a sync", h.Disk.disk.QueuedBytes())
+	for i := range h.lanes {
+		count("jobs in lanes", h.lanes[i].backlog())
+	}
+}
+
 // Turn gives the node all that has happened, and carries out what follows. After an
 // error, only Close may be called.
 func (h *Host) Turn() (next node.NextTurn, err error) {

@@ -67,3 +67,9 @@ func (in *inbox) swap(e *node.Events) {
 		in.taken = nil
 	}
 }
+
+func (in *inbox) backlog() int {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.frameBytes
+}

@@ -41,3 +41,9 @@ func (l *lane) startNext() {
 		l.startNext()
 	})
 }
+
+func (l *lane) backlog() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.running + l.waiting.Len()
+}

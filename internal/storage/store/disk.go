@@ -72,6 +72,13 @@ func (d *Disk) Replica(id topology.ShardID) (shard.Stored, shard.Log) {
 // every later write gets the same.
 func (d *Disk) Write(ws []shard.Write, done func(error)) { d.queue.add(ws, done) }
 
+// QueuedBytes returns the size of the writes that wait for the next sync.
+func (d *Disk) QueuedBytes() int {
+	d.queue.mu.Lock()
+	defer d.queue.mu.Unlock()
+	return d.queue.waiting.bytes
+}
+
 // append stores one group of writes. Only the queue calls it.
 func (d *Disk) append(ws []shard.Write) error {
 	defer d.markFile.schedule()

@@ -1,0 +1,30 @@
+package node
+
+// Backlog is shard.Shard.Backlog for a whole node. Even an idle node looks at its disk and its
+// registry on every beat, so the counts need not all be zero at the same moment.
+func (n *Node) Backlog(count func(what string, n int)) {
+	count("turns whose writes are not synced", n.writes.Len())
+	count("relayed calls", n.relay.calls.Len())
+	count("replicas to serve", len(n.scheduler.dirty))
+	count("calls that the pacer has counted", n.pacer.calls)
+	count("timers", len(n.asker.timers))
+	count("calls of its own", len(n.asker.calls)+len(n.asker.open))
+	count("reads for catch-up", n.jobs.catchUp.Len()+n.jobs.catchingUp)
+	count("copy jobs", n.disk.copyJobs)
+	count("lost neighbors", len(n.neighbors.lost))
+	count("callers that wait for the registry", len(n.registrar.doubters))
+	for what, busy := range map[string]bool{
+		"inspections of the disk": n.disk.inspecting, "reclaims": n.disk.reclaiming, "saves of the registry": n.registrar.saving,
+		"local reads of the registry": n.registrar.readingLocal, "confirmations of the registry": n.registrar.confirming,
+	} {
+		if busy {
+			count(what, 1)
+		}
+	}
+	for _, nb := range n.neighbors.all {
+		count("probes", nb.detour.probes.Len())
+	}
+	for _, r := range n.replicas {
+		r.Backlog(count)
+	}
+}

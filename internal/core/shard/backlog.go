@@ -1,0 +1,37 @@
+package shard
+
+// Backlog counts, by name, the work that the replica holds and the places that this takes up.
+// Every count returns to zero once the shard has an owner and nobody calls. One that does not is
+// a leak, which would go unnoticed until it reached its bound. The simulator checks them all.
+func (s *Shard) Backlog(count func(what string, n int)) {
+	c := &s.calls
+	count("queued calls", c.queued())
+	count("places for waiting calls", c.waiting.calls.Len())
+	count("unanswered calls", c.waiting.open)
+	count("owner reads", c.ownerReads.Len())
+	count("unsent refusals", len(c.refusals))
+	for i := range c.lookups {
+		count("lookups", c.lookups[i].waiting.Len()+len(c.lookups[i].running))
+	}
+	count("writes in progress", s.saving.pending.Len())
+	count("messages that wait for a write", len(s.saving.held))
+	count("chunks of old entries", len(s.history.chunks))
+	count("spare entries in the tail", max(0, s.log.tail.Len()-tailEntries))
+	stray := s.log.tailBytes
+	for i := range s.log.tail.Len() {
+		stray -= len((*s.log.tail.At(i)).Data)
+	}
+	count("miscounted bytes of the tail", stray)
+	if s.serving() { // A replica that has moved out may never learn that its last entry committed.
+		count("uncommitted control entries", len(s.log.control))
+	}
+	if s.leader == nil {
+		return
+	}
+	count("records in flight", s.inFlight())
+	count("stamps of the other region's lag", s.leader.lag.recent.Len()+s.leader.lag.unsynced.Len())
+	count("failed elections", s.election.failures)
+	for _, p := range s.peers {
+		count("appends held back", p.holdBack.held.Len())
+	}
+}
