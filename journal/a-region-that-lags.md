@@ -26,13 +26,23 @@ We built the last two, and only reasoned about the others.
 | **The witness passes the owner's messages on** | To Raft this is only a slower link, so no safety rule changes. It is about a hundred lines. |
 | **Refuse bets** | The only thing that bounds the lag when no path is good enough. Alone, it would turn every cut into an outage. |
 
-Only appends and acknowledgements go round. If renewals and votes did too, there would be a second notion of "in touch", and ownership would depend on it.
+Renewals, reports and votes never go round. If they did, there would be a second notion of "in touch", and ownership would depend on it.
 
 ## Telling a thin link
 
 A cut shows as silence. A thin link does not: heartbeats have a connection of their own, and get through while the log queues. So a probe rides with the
-appends, and heartbeats echo it. After 350 ms without an echo the log takes the detour. The link then looks healthy, since it is empty, so it is avoided
-for 10 s, doubling to 160 s. Each return to a link that is still thin costs the region 350 ms of lag, and bettors a wait for the stand-in.
+log, and heartbeats echo it. The harder question is when to go back, because the link looks healthy as soon as the log has left it.
+
+We built two answers. Each row is one run of 30,000 bets a second over a link of 12 Mbit/s, on one very busy machine, where the healthy p99.9 was 90 to 220 ms.
+
+| Design | p99, ms | p99.9, ms |
+| --- | ---: | ---: |
+| Leave after 350 ms without an echo, and go back after 10 s, doubling. Only appends and acknowledgements go round (96f936f) | 773 | 1,387 |
+| **Leave also for a queue of 100 ms that stays. Go back only after a trial with padding. Forwarded bets go round too** | 240 | 313 |
+
+The first design had two faults. The pairs of nodes with least to send stayed on the link and kept it full, just under the threshold, and a bet from the other
+region stood in that queue twice. And every return to a link that was still thin was tried out on real bets. Now the traffic stays on the detour while
+the link carries padding of the same size for 2 s. Pairs go back one by one, for as long as there is room. The price is up to 14 s on the detour after the link has mended.
 
 ## Which region may hold bets up
 

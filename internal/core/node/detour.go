@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,23 +15,26 @@ import (
 // ends. Otherwise that region would fall behind for as long as that lasted, and could not
 // take over in time if this one died.
 //
-// Only appends and their acknowledgements go round. Leases, elections and calls never do,
-// so to them a cut is still a cut. To Raft a detour is only a slower link, which reorders
-// messages when it begins and ends. No safety rule depends on it.
+// Everything on the live and bulk channels goes round, but no renewal, report or vote. So to
+// leases and elections a cut is still a cut. To Raft a detour is only a slower link, which
+// reorders messages when it begins and ends. No safety rule depends on it.
 //
 // Its times are those of shard.Time.Awake.
 type detour struct {
 	via topology.NodeID // Zero while the log goes directly.
 
-	// A probe rides along with the appends now and then, and the peer's heartbeats echo the
-	// last that arrived. These are the times of the probes that are still on their way.
+	// A probe rides on the direct link now and then, and the peer's heartbeats echo the last
+	// that arrived. These are the times of the probes that are still on their way.
 	probes  fifo.Queue[lease.Instant]
 	probing every
+	fastest time.Duration // The quickest echo ever, which stands for the link's round trip.
+	clearAt lease.Instant // When probes last met no queue.
 
-	// A thin link looks healthy as soon as the log has left it. So it is avoided for a time,
-	// which doubles whenever the link fails again soon after.
-	avoidUntil lease.Instant
-	avoidFor   time.Duration
+	// A thin link looks healthy as soon as the log has left it. So after a rest it gets a
+	// trial, in which it carries padding as large as the traffic that is going round.
+	thin    bool
+	trialAt lease.Instant
+	rest    time.Duration // It doubles with each trial that fails.
 }
 
 // probe reports whether to send one now.
@@ -42,26 +46,44 @@ func (d *detour) probe(now lease.Instant) bool {
 	return true
 }
 
+func (d *detour) onTrial(now lease.Instant) bool { return d.thin && now >= d.trialAt }
+
 // judge takes the peer's latest heartbeat, or nil if it is silent, and the witnesses that reach it.
 func (d *detour) judge(h *heartbeat, witnesses []topology.NodeID, now lease.Instant) {
 	cut := h == nil || h.deaf
-	// A peer that is short of CPU is late over any link.
-	for d.probes.Len() > 0 && (cut || h.stalled || *d.probes.At(0) <= h.echo) {
-		d.probes.Pop()
+	if cut || h.stalled { // A peer that is short of CPU is late over any link.
+		d.probes = fifo.Queue[lease.Instant]{}
 	}
-	if d.probes.Len() > 0 && now.Since(*d.probes.At(0)) > thinLinkAfter {
-		if now.Since(d.avoidUntil) > longestDetour {
-			d.avoidFor = 0
+	for d.probes.Len() > 0 && *d.probes.At(0) <= h.echo {
+		d.fastest = min(cmp.Or(d.fastest, thinLinkAfter), now.Since(d.probes.Pop()))
+	}
+	if d.congested(now) {
+		if !d.thin {
+			d.rest = 0
 		}
-		d.avoidFor = min(max(2*d.avoidFor, shortestDetour), longestDetour)
-		d.avoidUntil, d.probes = now.Add(d.avoidFor), fifo.Queue[lease.Instant]{}
+		d.rest = min(max(2*d.rest, shortestRest), longestRest)
+		d.thin, d.trialAt, d.probes = true, now.Add(d.rest), fifo.Queue[lease.Instant]{}
+	} else if now.Since(d.trialAt) >= trialTime {
+		d.thin = false
 	}
 	switch {
-	case len(witnesses) == 0 || !cut && now >= d.avoidUntil:
+	case len(witnesses) == 0 || !cut && !d.thin:
 		d.via = 0
 	case !slices.Contains(witnesses, d.via):
 		d.via = witnesses[0]
 	}
+}
+
+// congested reports whether the direct link has a long queue, or a shorter one that stays.
+func (d *detour) congested(now lease.Instant) bool {
+	var late time.Duration
+	if d.probes.Len() > 0 {
+		late = now.Since(*d.probes.At(0)) - d.fastest
+	}
+	if late < queuedAfter {
+		d.clearAt = now
+	}
+	return late > thinLinkAfter || now.Since(d.clearAt) > queuedFor
 }
 
 // planDetours runs on every tick.

@@ -24,6 +24,7 @@ const (
 	itemCopies   // and back.
 	itemDetour   // A message for a witness to pass on,
 	itemDetoured // and one that it passes on.
+	itemPadding  // Only loads a link that is on trial.
 	itemProbe
 
 	// FirstForeignItem and above are free for frames that the host keeps to itself.
@@ -101,6 +102,8 @@ func (f *Frame) readItem(r *wire.Reader, to topology.NodeID) {
 		if m.From, m.To, m.Boot = from, to, boot; r.Err() == nil {
 			f.Messages = append(f.Messages, m)
 		}
+	case itemPadding:
+		r.Bytes()
 	case itemProbe:
 		f.probe = readInstant(r)
 	case itemCall:
@@ -173,9 +176,17 @@ func (o *Outbox) addMessage(m *shard.Message) {
 	*b = shard.AppendMessage(*b, m)
 }
 
-func (o *Outbox) addDetour(via topology.NodeID, m *shard.Message) {
+// addDetour returns the size of the item.
+func (o *Outbox) addDetour(via topology.NodeID, m *shard.Message) int {
 	b := o.begin(via, channelOf(m.Body), itemDetour)
+	before := len(*b)
 	*b = shard.AppendMessage(wire.Bool(wire.Uint(*b, m.To), channelOf(m.Body) == Bulk), m)
+	return len(*b) - before
+}
+
+func (o *Outbox) addPadding(to topology.NodeID, size int) {
+	b := o.begin(to, Live, itemPadding)
+	*b = append(wire.Uint(*b, uint64(size)), make([]byte, size)...)
 }
 
 func (o *Outbox) addDetoured(m *shard.Message) {

@@ -25,22 +25,52 @@ func TestTheLogGoesRoundACutOnlyWhileAWitnessReachesBothEnds(t *testing.T) {
 	}
 }
 
-func TestAThinLinkIsAvoidedForLongerEachTime(t *testing.T) {
-	var d detour
-	now, witness := lease.Instant(1), []topology.NodeID{w1}
-	after := func(wait time.Duration, h heartbeat) topology.NodeID {
-		now = now.Add(wait)
-		d.judge(&h, witness, now)
-		return d.via
-	}
-	for _, h := range []heartbeat{{echo: now}, {stalled: true}} {
-		if d.probe(now); after(thinLinkAfter+1, h) != 0 {
-			t.Fatalf("the link was blamed, with %+v", h)
+// probedLink is a link whose echoes take as long as a test says.
+type probedLink struct {
+	detour
+	now  lease.Instant
+	sent []lease.Instant
+}
+
+// run passes some time, and reports whether the log then goes round.
+func (l *probedLink) run(d, roundTrip time.Duration, stalled bool) bool {
+	for end := l.now.Add(d); l.now < end; l.now = l.now.Add(tickEvery) {
+		if (l.via == 0 || l.onTrial(l.now)) && l.probe(l.now) {
+			l.sent = append(l.sent, l.now)
 		}
+		h := heartbeat{stalled: stalled}
+		for _, at := range l.sent {
+			if l.now.Since(at) >= roundTrip {
+				h.echo = at
+			}
+		}
+		l.judge(&h, []topology.NodeID{w1}, l.now)
 	}
-	for _, avoided := range []time.Duration{shortestDetour, 2 * shortestDetour} {
-		if d.probe(now); after(thinLinkAfter, heartbeat{}) != 0 || after(1, heartbeat{}) != w1 || after(avoided-1, heartbeat{}) != w1 || after(1, heartbeat{}) != 0 {
-			t.Fatalf("it was not avoided for %v", avoided)
+	return l.via != 0
+}
+
+func TestAThinLinkIsAvoidedUntilItPassesATrial(t *testing.T) {
+	const ms = time.Millisecond
+	l := probedLink{now: lease.Instant(time.Hour)}
+	for i, step := range []struct {
+		lasts, roundTrip time.Duration
+		stalled, detour  bool
+	}{
+		{time.Second, 40 * ms, false, false},
+		{time.Second, 130 * ms, false, false}, // A short queue.
+		{250 * ms, time.Hour, false, false},   // One retransmission.
+		{time.Second, 40 * ms, false, false},
+		{time.Second, time.Hour, true, false}, // The peer is starved.
+		{time.Second, 40 * ms, false, false},
+		{time.Second, 250 * ms, false, true}, // A queue that stays.
+		{shortestRest + trialTime, 250 * ms, false, true},
+		{shortestRest + time.Second, 40 * ms, false, true}, // It rests for twice as long.
+		{shortestRest, 40 * ms, false, false},
+		{450 * ms, time.Hour, false, true},
+		{shortestRest + trialTime, 40 * ms, false, false},
+	} {
+		if got := l.run(step.lasts, step.roundTrip, step.stalled); got != step.detour {
+			t.Fatalf("step %d: detour is %v", i, got)
 		}
 	}
 }

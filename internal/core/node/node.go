@@ -282,19 +282,21 @@ func (n *Node) frameSends(r *replica) {
 
 // send puts a message into the outbox, on its detour if it has one.
 func (n *Node) send(m *shard.Message) {
-	_, isAck := m.Body.(*shard.Ack)
-	a, isAppend := m.Body.(*shard.Append)
-	if !isAck && !isAppend || !m.From.Site().IsRegion() || m.To.Site() != m.From.Site().Other() {
-		n.out.Outbox.addMessage(m)
+	out, channel, now := &n.out.Outbox, channelOf(m.Body), n.now.Awake
+	if channel == Control || !m.From.Site().IsRegion() || m.To.Site() != m.From.Site().Other() {
+		out.addMessage(m)
 		return
 	}
-	d := &n.neighbors.get(m.To, n.now.Awake).detour
-	if d.via != 0 {
-		n.out.Outbox.addDetour(d.via, m)
+	d := &n.neighbors.get(m.To, now).detour
+	if d.via == 0 {
+		out.addMessage(m)
+	} else if size := out.addDetour(d.via, m); channel == Live && d.onTrial(now) {
+		out.addPadding(m.To, size)
+	} else {
 		return
 	}
-	if n.out.Outbox.addMessage(m); isAppend && !a.Bulk && d.probe(n.now.Awake) {
-		n.out.Outbox.addProbe(m.To, n.now.Awake)
+	if channel == Live && d.probe(now) {
+		out.addProbe(m.To, now)
 	}
 }
 

@@ -27,11 +27,11 @@ const (
 	heartbeatEvery = shard.RenewEvery
 	// silentAfter is how long a node may go without a heartbeat before calls avoid it.
 	silentAfter = 200 * time.Millisecond
-	// thinLinkAfter is how long a probe may go without an echo before the log takes a detour.
-	// It outlasts one retransmission time-out of TCP.
-	thinLinkAfter = 350 * time.Millisecond
-	// A thin link is then avoided for between these.
-	shortestDetour, longestDetour = 10 * time.Second, 160 * time.Second
+	// A link is thin if an echo is thinLinkAfter late, which outlasts one retransmission time-out
+	// of TCP, or if echoes stay queuedAfter late for queuedFor.
+	thinLinkAfter, queuedAfter, queuedFor = 320 * time.Millisecond, 2 * heartbeatEvery, 300 * time.Millisecond
+	// A thin link then rests for between these, and must pass a trial of trialTime.
+	shortestRest, longestRest, trialTime = 3 * time.Second, 12 * time.Second, 2 * time.Second
 	// relayTimeout is how long a call waits for another node, which should have
 	// answered one way or another well before.
 	relayTimeout = shard.MaxWait + 500*time.Millisecond
