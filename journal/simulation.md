@@ -4,7 +4,7 @@
 
 - **Decision:** `homeward sim` runs whole nodes: `host.Host`, with the real frames, segments and index, on disks whose durable bytes the referee reads for itself.
 - **The number that settled it:** of 20 bugs planted in the review of `0ee9350`, 11 passed the tests, most of them in code that the simulator did not run. Its first 30,000 seeds of whole nodes found seven real ones.
-- **Price:** a seed takes about 105 ms of one core on a quiet machine. On a busy one it takes 170 to 190, where it took 80, and `make test` plays 1,000 seeds where it played 2,000.
+- **Price:** a seed takes 105 ms of one core at best. With 32 at once on a busy machine it takes 170 to 220, where it took 80, and `make test` plays 800 seeds where it played 2,000.
 
 A seed replays only on the commit on which it was played: any change to the node or to the faults deals a new run. Every figure
 here was measured, except that of the review.
@@ -55,7 +55,7 @@ and gives up the log from there. With the simulator's tiny segments that is the 
 ### Wrong in the port
 Each of these reported a violation that was none.
 - It took an old disk for made good as soon as placement no longer wanted it, although it still voted, and so damaged a second site. It now waits until the replica has retired.
-- It took rot for repaired once a disk would open, while a bad sector lay unread in a footer. A copy of the disk must now pass a scrub.
+- It took rot for repaired once a disk would open, while a bad sector lay unread in a footer. A copy of the disk must now pass a scrub, and still have its registry.
 - The audit began while rot was still to be found, or a starved node was still in its last slow turn. Rest now includes both.
 - Its operator ran `recover` in the middle of a handover, and while a node was down. It retried the creation of a token that it had since revoked.
   And it piled up dozens of changes at once, which the registry takes one at a time. It now starts none while four are under way.

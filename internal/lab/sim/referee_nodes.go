@@ -171,13 +171,14 @@ func (n *machine) lookAtDisk() {
 }
 
 // hasBadDisk reports whether the fault model counts the machine against its site. Rot counts
-// until a copy of the disk would open intact, and pass a whole scrub.
+// until a copy of the disk would open intact, with its registry, and pass a whole scrub.
 func (n *machine) hasBadDisk() bool {
 	if d := &n.disk; d.rotten && d.rottenTail == "" && n.up() && d.view.Look(d.fs).Damage == nil {
 		var tasks background.Manual
 		reopened, err := store.Open(dataDir, clusterName, n.id, store.Options{FS: d.fs.Durable(), Runner: &tasks, Random: n.Uint64})
 		tasks.Advance(10 * ms)
-		d.rotten = err != nil || reopened.Found() != store.Intact || !reopened.Verification().Done
+		d.rotten = err != nil || reopened.Found() != store.Intact || !reopened.Verification().Done ||
+			reopened.Registry() == nil && n.actedOn != nil && n.actedOn.Position > 0
 	}
 	return n.damaged || n.disk.rotten
 }
