@@ -13,6 +13,8 @@ type book struct {
 	length uint8 // Of the id.
 	// inState is set while the index's checkpoints list the market as live.
 	inState bool
+	// owesRow is set from a creation that followed other records until the next checkpoint.
+	owesRow bool
 	queued  bool // It is in the eviction queue.
 	used    bool // It has been looked up since it joined that queue.
 

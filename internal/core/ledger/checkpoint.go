@@ -13,6 +13,10 @@ import (
 // closed goes into both: in the state it is a tombstone. Of several values for one
 // market or holding, the last counts. The index's format version covers this format.
 //
+// A market that was created after its first record gets a row too, although it is live. A
+// ledger that evicted it in between has only a partial book, and needs a row to complete
+// that. Its run may since have been rebuilt, with checkpoints at other entries.
+//
 //	state   = count (market-id market)* holding*
 //	holding = market-id account liability
 //	row     = market
@@ -47,8 +51,10 @@ func (l *Ledger) checkpoint() error {
 		if live || b.inState {
 			listed, markets = listed+1, appendMarket(wire.Bytes(markets, b.id()), &b.applied)
 		}
-		if b.inState = live; !live {
+		if !live || b.owesRow {
 			c.Rows = append(c.Rows, Row{Hash: b.hash, ID: string(b.id()), Value: encodeRow(&b.applied)})
+		}
+		if b.inState, b.owesRow = live, false; !live {
 			l.books.saving = append(l.books.saving, b)
 		}
 	}

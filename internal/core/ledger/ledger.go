@@ -95,6 +95,8 @@ func (l *Ledger) applyRecord(entry uint64, i int) error {
 	m.add(&rec.Record)
 	if m.entry = entry; rec.Position == 1 {
 		m.first = entry
+	} else if !wasLive && m.live() {
+		b.owesRow = true
 	}
 
 	tag := l.tag(hash, l.group.keyHashes[i])

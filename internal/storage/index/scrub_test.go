@@ -353,3 +353,33 @@ func TestAHoleInTheLogDoesNotFailACheckpoint(t *testing.T) {
 		t.Errorf("it restored %d entries, from runs that it could not hold against the log", r.ledger.Applied())
 	}
 }
+
+// A market that was evicted and then created needs its old row, to know its first entry. A
+// rebuild checkpoints elsewhere, and may never see the market saved before it is live.
+func TestARebuiltRunKeepsTheRowOfAMarketThatWasCreatedLate(t *testing.T) {
+	owner, follower := newReplica(t), newReplica(t)
+	follower.tuning.CheckpointWork = 1
+	follower.boot()
+	early := ledger.Request{Op: ledger.Resolve, Key: ledger.Key{Market: "north.late", Account: "ana", RequestID: "early"}}
+	create := func(market string) ledger.Request {
+		return ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: market}, Rules: ledger.Rules{Selections: 2}}
+	}
+	draft := owner.ledger.BeginDraft()
+	for i, req := range []ledger.Request{early, create("north.a"), create("north.b"), create("north.late")} {
+		owner.ledger.CanDecide(req.Market)
+		draft.Decide(&req, 1e15)
+		e := new(shard.Restoration).Add(1, draft.Seal(nil)).Entries[0]
+		e.Index = uint64(i + 1)
+		for _, r := range []*replica{owner, follower} {
+			r.entries = append(r.entries, e)
+			must(t, r.ledger.Apply(e.Index, 1, e.Batch(), nil))
+			r.tasks.Advance(time.Minute)
+		}
+	}
+	follower.store.Tuning.CheckpointWork, follower.store.Tuning.MaxWork = 1000, 1000
+	must(t, follower.fs.FlipBit(follower.index.runs[0].path, 7, 0))
+	follower.scrubFor(5 * time.Second)
+	if _, _, found, err := ledgertest.Find(follower.ledger, early.Key); !found || err != nil {
+		t.Errorf("found: %v, %v", found, err)
+	}
+}
