@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -202,5 +203,113 @@ func TestCatchUpKeepsToItsRateAndHoldsUpNoOtherRead(t *testing.T) {
 	}
 	if read < 2*rate*9/10 || read > 2*rate+4*size {
 		t.Errorf("it read %d bytes in two seconds", read)
+	}
+}
+
+func TestCatchUpSavesUpOnlyAShortBurst(t *testing.T) {
+	const rate, size = 1 << 20, 8 << 10
+	var out Effects
+	j, read := newJobs(&out, rate), 0
+	for range 100 {
+		j.read(&shard.Read{Kind: shard.ReadCatchUp, Bytes: size}, func() { read += size })
+	}
+	for range 100 {
+		j.startCatchUp(lease.Instant(time.Hour))
+		if len(out.Jobs) > Lane(shard.ReadCatchUp).Width() {
+			t.Fatalf("%d reads run at once", len(out.Jobs))
+		}
+		for _, job := range out.Jobs {
+			job.then()
+		}
+		out.Reset()
+	}
+	if read == 0 || read > rate/10 {
+		t.Errorf("after an idle hour it read %d bytes at once", read)
+	}
+}
+
+// A renewal must not wait behind bets, nor a bet behind catch-up.
+func TestEachKindOfMessageHasItsChannel(t *testing.T) {
+	var o Outbox
+	bodies := map[Channel][]shard.Body{
+		Control: {new(shard.Renewal), new(shard.Report), new(shard.VoteRequest), new(shard.Vote)},
+		Live:    {new(shard.Append), new(shard.Ack), new(shard.Forward)},
+		Bulk:    {&shard.Append{Bulk: true}},
+	}
+	for range 2 {
+		for _, some := range bodies {
+			for _, body := range some {
+				o.addMessage(&shard.Message{To: s1, Body: body})
+			}
+		}
+		for channel, some := range bodies {
+			if frames := drain(t, &o, channel); len(frames) != 1 || len(frames[0].Messages) != len(some) {
+				t.Errorf("channel %d has %d frames, or the wrong messages", channel, len(frames))
+			}
+		}
+	}
+	if len(o.frames) != len(bodies) {
+		t.Errorf("the outbox has grown to %d buffers", len(o.frames))
+	}
+}
+
+func TestEveryPartOfAHeartbeatArrivesAndOnlySomeChangeRoutes(t *testing.T) {
+	for _, c := range []struct {
+		h       heartbeat
+		reroute bool
+	}{
+		{heartbeat{replicas: []replicaState{{role: shard.Owning, epoch: 3}, {placed: true}}}, true},
+		{heartbeat{registry: registry.Stamp{Epoch: 1, Position: 2}}, true},
+		{heartbeat{leaving: true}, true},
+		{heartbeat{deaf: true}, true},
+		{heartbeat{slow: true}, true},
+		{heartbeat{verified: true, earlier: diskMark{1, 2, 3}, syncTime: 4}, false},
+		{heartbeat{stalled: true, echo: 5, reaches: []topology.NodeID{n1}}, false},
+	} {
+		var o Outbox
+		o.addHeartbeat(s1, &c.h)
+		got := drain(t, &o, Control)[0].heartbeat
+		if fmt.Sprint(*got) != fmt.Sprint(c.h) || got.routesAlike(new(heartbeat)) == c.reroute {
+			t.Errorf("%+v became %+v, or is wrong about routes", c.h, *got)
+		}
+	}
+}
+
+func TestAPeerIsToldTheFurthestThatItsLastDiskWasSeenToCome(t *testing.T) {
+	for name, c := range map[string]struct {
+		frames []Sender
+		want   diskMark
+	}{
+		"out of order":      {[]Sender{{Boot: 1, Mark: 9}, {Boot: 1, Mark: 8}}, diskMark{1, 0, 9}},
+		"a new incarnation": {[]Sender{{Boot: 1, Mark: 9}, {Boot: 2, Incarnation: 7, Mark: 3}}, diskMark{2, 7, 3}},
+		"a late frame":      {[]Sender{{Boot: 1, Mark: 9}, {Boot: 2, Incarnation: 7, Mark: 3}, {Boot: 1, Mark: 10}}, diskMark{2, 7, 3}},
+	} {
+		var ns neighbors
+		var o Outbox
+		for _, from := range append(c.frames, Sender{Boot: 5}) {
+			from.Node = s1
+			ns.heard(from, 0)
+		}
+		ns.beat(n1, new(heartbeat), []topology.NodeID{s1}, shard.Time{}, &o)
+		if got := drain(t, &o, Control)[0].heartbeat.earlier; got != c.want {
+			t.Errorf("%s: got %+v", name, got)
+		}
+	}
+}
+
+func TestABusyPacerRestsButNeverPastATickAndDoesNotBlameItsOwnRest(t *testing.T) {
+	p := pacer{period: longestPeriod}
+	const rest = lease.Instant(longestPeriod / turnsPerPeriod)
+	if next := p.plan(0, 1, served{}, 9*rest); next.NotBefore != rest || !p.maySeal(0) {
+		t.Errorf("after a short turn that sealed nothing: %+v", next)
+	}
+	if next := p.plan(0, 2*rest, served{sealed: true, unsealed: true}, 3*rest); next != (NextTurn{2 * rest, 3 * rest}) {
+		t.Errorf("after a long turn: %+v", next)
+	}
+	if p.woke(2*rest, time.Second); p.lateness != 0 {
+		t.Errorf("its own rest made it %v late", p.lateness)
+	}
+	if p.woke(lease.Instant(time.Hour), time.Hour); p.lateness > longestPeriod {
+		t.Errorf("one pause made it %v late", p.lateness)
 	}
 }

@@ -1,7 +1,9 @@
 package node
 
 import (
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -158,5 +160,158 @@ func TestAChangeThatKeepsLosingItsRaceIsGivenUp(t *testing.T) {
 	}
 	if outcome == nil || len(g.asker.calls) > 0 {
 		t.Errorf("it is still trying after %v", g.asker.now.Since(0))
+	}
+}
+
+// serve answers the registrar's reads from a market of changes, until it asks no more.
+func (g *registrar) serve(market []ledger.Record) {
+	length := uint64(len(market))
+	for len(g.asker.calls) > 0 {
+		req := g.asker.calls[0].Request
+		page := market[min(req.After, length):min(req.After+uint64(req.Limit), length)]
+		g.answer(shard.Answer{Reading: &shard.Reading{View: ledger.View{Position: length, Records: page}}}, 0)
+	}
+}
+
+// creating returns a market in which each change creates a token. Each name is a letter and the
+// epoch of its record, such as "a1". The name "-" is a change that lost its race.
+func creating(names string) (market []ledger.Record) {
+	for i, name := range strings.Fields(names) {
+		record := ledger.Record{Position: uint64(i + 1), Outcome: ledger.Rejected}
+		if name != "-" {
+			record.Outcome, record.Epoch = ledger.Accepted, topology.Epoch(name[1]-'0')
+			record.Note = registry.Founding("c", nil).Note(registry.Change{Kind: registry.TokenCreated, Token: registry.Token{Name: name}})
+		}
+		market = append(market, record)
+	}
+	return market
+}
+
+func tokensIn(r *registry.Registry) string {
+	var names []string
+	for _, token := range r.Tokens {
+		names = append(names, token.Name)
+	}
+	return strings.Join(names, " ")
+}
+
+func TestAConfirmationDropsTheChangesThatARecoveryGaveUp(t *testing.T) {
+	for market, want := range map[string]string{
+		"a1 b1":         "a1 b1",
+		"a1 b1 - c1 d2": "a1 b1 c1 d2",
+		"a1 x2":         "a1 x2",
+		"a1 x2 y2":      "a1 x2 y2",
+		"x2":            "x2",
+	} {
+		g := newTestRegistrar(new(fakeDisk))
+		for _, market := range []string{"a1 b1", market} {
+			g.confirm(func(error) {})
+			g.serve(creating(market))
+			finishJobs(g.out)
+			g.answer(shard.Answer{}, confirmGap)
+		}
+		if got := tokensIn(g.out.Registry.Registry); got != want {
+			t.Errorf("the market %q gave the tokens %q", market, got)
+		}
+	}
+}
+
+func TestAChangeThatCannotBeReadIsNotSkipped(t *testing.T) {
+	g, market := newTestRegistrar(new(fakeDisk)), creating("a1 b1 c1")
+	market[1].Note = "from a newer release"
+	var outcome error
+	g.confirm(func(err error) { outcome = err })
+	g.serve(market)
+	if g.answer(shard.Answer{}, confirmGap); outcome == nil || g.newest.Position != 0 {
+		t.Errorf("it was confirmed with %v, as of position %d", outcome, g.newest.Position)
+	}
+}
+
+func TestANodeReadsChangesFromItsOwnReplicaOneReadAtATime(t *testing.T) {
+	g := newTestRegistrar(new(fakeDisk))
+	if g.gossip(false); len(g.asker.calls) > 0 {
+		t.Fatal("it read a replica that it does not have")
+	}
+	g.gossip(true)
+	g.answer(unavailable("mending"), 0)
+	for read, market := range []string{"a1", "a1 b1"} {
+		g.gossip(true)
+		g.gossip(true)
+		if calls := g.asker.calls; len(calls) != 1 || !calls[0].Request.Local || calls[0].Request.After != uint64(read) {
+			t.Fatalf("with %d changes read, it asked for %+v", read, calls)
+		}
+		if g.serve(creating(market)); tokensIn(g.newest) != market {
+			t.Errorf("the market %q gave the tokens %q", market, tokensIn(g.newest))
+		}
+	}
+}
+
+func TestTheRegistryIsSavedOneVersionAtATimeAndAGarbledOneNever(t *testing.T) {
+	g := newTestRegistrar(new(fakeDisk))
+	for _, encoded := range [][]byte{[]byte("garbled"), atPosition(1), atPosition(2), atPosition(3)} {
+		g.receive(encoded)
+	}
+	if len(g.out.Jobs) != 1 {
+		t.Errorf("%d saves were begun", len(g.out.Jobs))
+	}
+}
+
+func TestHistoryStopsAtItsLimit(t *testing.T) {
+	n := &Node{registrar: *newTestRegistrar(new(fakeDisk))}
+	var got []string
+	n.History(1, 2, func(entries []registry.Entry, _ error) {
+		for _, e := range entries {
+			got = append(got, e.Token.Name)
+		}
+	})
+	if n.registrar.serve(creating("a1 b1 - c1 d1")); fmt.Sprint(got) != "[b1 c1]" {
+		t.Errorf("got %v", got)
+	}
+}
+
+// Otherwise a token could work at another node after its revocation had been acknowledged.
+func TestAChangeIsAcknowledgedOnceThePeersHaveItOrHaveHadTime(t *testing.T) {
+	for peerHasItAt, want := range map[time.Duration]time.Duration{100 * time.Millisecond: 100 * time.Millisecond, time.Hour: spreadTimeout} {
+		g, done := newTestRegistrar(new(fakeDisk)), false
+		g.neighbors.heardBeat(s1, new(heartbeat), 0)
+		changed := after(g.founding(), registry.Noted, 0)
+		(&amendment{registrar: g, done: func(error) { done = true }}).spread(changed)
+		for ; !done && g.asker.now.Since(0) < time.Minute; g.answer(shard.Answer{}, tickEvery) {
+			if g.asker.now.Since(0) >= peerHasItAt {
+				g.neighbors.heardBeat(s1, &heartbeat{registry: changed.Stamp}, 0)
+			}
+		}
+		if took := g.asker.now.Since(0); took < want || took > want+2*tickEvery || g.newest != changed {
+			t.Errorf("it took %v, want %v; the node itself is at position %d", took, want, g.newest.Position)
+		}
+	}
+}
+
+func TestAChangeIsNotWrittenUnlessItPassesItsCheck(t *testing.T) {
+	p := newPlanner()
+	drained := after(p.founding(), registry.NodeDrained, n1)
+	p.under(drained, owning(false))
+	for name, change := range map[string]registry.Change{
+		"the registry's own rule": {Kind: registry.NodeDrained, Node: registry.Node{ID: s3}},
+		"a shard has yet to move": {Kind: registry.NodeRemoved, Node: registry.Node{ID: n1}},
+	} {
+		g := newTestRegistrar(new(fakeDisk))
+		g.cfg = p.cfg
+		var outcome error
+		(&amendment{registrar: g, router: &p.router, change: change, done: func(err error) { outcome = err }}).write(drained, 1, nil)
+		if !errors.Is(outcome, registry.ErrRefused) || len(g.asker.calls) > 0 {
+			t.Errorf("%s: got %v", name, outcome)
+		}
+	}
+}
+
+func TestAChangeThatLosesOneRaceIsCheckedAndWrittenAgain(t *testing.T) {
+	g := newTestRegistrar(new(fakeDisk))
+	a := &amendment{registrar: g, change: registry.Change{Kind: registry.Noted}, how: reading{deadline: 1}, done: func(err error) { t.Errorf("it ended with %v", err) }}
+	a.write(g.founding(), 1, nil)
+	g.answer(shard.Answer{Record: ledger.Record{Outcome: ledger.Rejected}}, 0)
+	g.answer(shard.Answer{Reading: &shard.Reading{View: ledger.View{Version: 2}}}, 0)
+	if calls := g.asker.calls; len(calls) != 1 || calls[0].Request.MarketVersion != 2 {
+		t.Errorf("it went on with %+v", calls)
 	}
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -163,4 +164,60 @@ func TestANodeNeedsEveryOwnerToBecomeReadyAndOneToStaySo(t *testing.T) {
 			t.Errorf("step %d: want %v", i, step.ready)
 		}
 	}
+}
+
+func TestAShardIsPlacedOnlyOnTheWordOfAnOwnerWithTheSameRegistry(t *testing.T) {
+	p := newPlanner()
+	p.under(p.founding(), owning(true))
+	if p.replan(newRoster(p.cfg, after(p.founding(), registry.NodeDrained, n1)), &p.heard, 0); p.routes[0].Placed {
+		t.Error("a drain is complete before the owner has heard of it")
+	}
+}
+
+func TestARouteRemembersWhenItLostItsOwner(t *testing.T) {
+	p := newPlanner()
+	roster, r := newRoster(p.cfg, p.founding()), &p.routes[0]
+	for range 2 {
+		if p.replan(roster, &p.heard, 0); r.hadOwnerWithin(10, 0) {
+			t.Fatal("it never had one")
+		}
+	}
+	p.under(p.founding(), owning(true))
+	p.heard.heardBeat(s1, new(heartbeat), 0)
+	p.replan(roster, &p.heard, 100)
+	if p.replan(roster, &p.heard, 105); !r.hadOwnerWithin(10, 109) || r.hadOwnerWithin(10, 110) {
+		t.Errorf("it lost its owner at 100, and says %+v", r)
+	}
+}
+
+func TestWhichEntranceARegionHas(t *testing.T) {
+	following := heartbeat{replicas: []replicaState{{role: shard.Following, epoch: 1}}}
+	leaving, deaf := following, following
+	leaving.leaving, deaf.deaf = true, true
+	ownerless := heartbeat{replicas: []replicaState{{role: shard.Ownerless, epoch: 1}}}
+	for name, c := range map[string]struct {
+		keeper, former heartbeat // north-1 should keep the shard, and north-3 should not.
+		want           string
+	}{
+		"the keeper":                      {following, following, "[north-1 south-1]"},
+		"the former, while it follows":    {heartbeat{}, following, "[north-3 south-1]"},
+		"not once it has no owner":        {heartbeat{}, ownerless, "[south-1]"},
+		"nor while it is deaf":            {heartbeat{}, deaf, "[south-1]"},
+		"a keeper that leaves is no less": {leaving, following, "[north-1 south-1]"},
+	} {
+		p := newPlanner()
+		p.heard.heardBeat(n1, &c.keeper, 0)
+		p.heard.heardBeat(n3, &c.former, 0)
+		if got := p.under(p.founding(), owning(true)).Entrances; fmt.Sprint(got) != c.want {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}
+
+func TestCallsAvoidANodeThatIsLeaving(t *testing.T) {
+	r, leaving := newNodeRig(t, n1), inRole(shard.Owning)
+	leaving.leaving = true
+	r.peers[s1], r.peers[s2] = leaving, inRole(shard.Following)
+	r.run(tickEvery)
+	r.want("bets go to", r.status.Routes[0].Nearest, s2)
 }

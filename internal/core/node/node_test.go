@@ -1,0 +1,521 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/placement"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// These test how a node joins its parts together. The parts have tests of their own.
+
+// nodeRig is one whole node of a 2+2+1 cluster. Its peers send heartbeats and nothing else, so
+// its own replicas never get an owner.
+type nodeRig struct {
+	*testing.T
+	*Node
+	store   rigDisk
+	effects Effects
+	events  Events                        // For the next turn.
+	peers   map[topology.NodeID]heartbeat // A node that is not here is silent.
+
+	sent    map[topology.NodeID][]*Frame
+	status  *Status
+	replies []shard.Reply
+	logs    []Log
+	hung    bool // The disk finishes no job.
+	waiting []*Job
+}
+
+// rigDisk has empty logs.
+type rigDisk struct {
+	fakeDisk
+	err      error // Of every write.
+	reclaims int
+}
+
+func (*rigDisk) Replica(topology.ShardID) (shard.Stored, shard.Log, ledger.Index, error) {
+	return shard.Stored{}, nil, ledger.NewMemIndex(), nil
+}
+func (d *rigDisk) SaveRegistry([]byte) error            { return d.err }
+func (d *rigDisk) Renew() (topology.Incarnation, error) { return 99, d.err }
+func (d *rigDisk) Reclaim() error                       { d.reclaims++; return d.err }
+
+func newNodeRig(t *testing.T, self topology.NodeID) *nodeRig {
+	r := &nodeRig{T: t, peers: map[topology.NodeID]heartbeat{}, sent: map[topology.NodeID][]*Frame{}}
+	cfg := Config{Cluster: "c", Self: self, Boot: 1, ShardsPerRegion: 1, Lease: 400 * time.Millisecond, Addresses: map[topology.NodeID]Address{}}
+	cfg.Founding = placement.Layout{Nodes: []topology.NodeID{n1, n2, s1, s2, w1}, Copies: 2, Seats: 1}
+	for _, id := range cfg.Founding.Nodes {
+		if cfg.Addresses[id] = (Address{Peer: id.String()}); id != self {
+			r.peers[id] = heartbeat{}
+		}
+	}
+	var err error
+	if r.Node, err = New(cfg, &r.store, shard.Time{Mono: lease.Instant(time.Hour)}, &r.effects); err != nil {
+		t.Fatal(err)
+	}
+	r.run(tickEvery)
+	return r
+}
+
+// inRole is the heartbeat of a node that has one role in both shards.
+func inRole(role shard.Role) heartbeat {
+	return heartbeat{replicas: []replicaState{{role: role, epoch: 1}, {role: role, epoch: 1}}, verified: true}
+}
+
+// run takes a turn at every tick, and forgets what was sent before.
+func (r *nodeRig) run(d time.Duration) {
+	clear(r.sent)
+	for end := r.now.Mono.Add(d); r.now.Mono < end; {
+		r.turn(tickEvery)
+	}
+}
+
+func (r *nodeRig) turn(after time.Duration) NextTurn {
+	for id, h := range r.peers {
+		r.events.Frames = append(r.events.Frames, &Frame{From: Sender{Node: id}, heartbeat: &h})
+	}
+	r.Step(shard.Time{Mono: r.now.Mono.Add(after)}, &r.events)
+	next := r.Serve(new(slowWorkers))
+	r.events = Events{}
+	e := &r.effects
+	if r.waiting = append(r.waiting, e.Jobs...); !r.hung {
+		for _, job := range r.waiting {
+			job.Run()
+		}
+		r.events.Finished, r.waiting = r.waiting, nil
+	}
+	for channel := range Bulk + 1 {
+		e.Outbox.Drain(channel, func(to topology.NodeID, payload []byte) {
+			f, _ := DecodeFrame(Sender{Node: r.cfg.Self}, to, slices.Clone(payload))
+			r.sent[to] = append(r.sent[to], f)
+		})
+	}
+	if r.replies, r.logs = append(r.replies, e.Replies...), append(r.logs, e.Logs...); e.Status != nil {
+		r.status = e.Status
+	}
+	e.Reset()
+	return next
+}
+
+// told returns the node's next heartbeat to a peer.
+func (r *nodeRig) told(peer topology.NodeID) (h *heartbeat) {
+	r.run(heartbeatEvery)
+	for _, f := range r.sent[peer] {
+		if f.heartbeat != nil {
+			h = f.heartbeat
+		}
+	}
+	return h
+}
+
+// gotOne lists the peers that were sent a frame which passes, in order.
+func (r *nodeRig) gotOne(pass func(*Frame) bool) (peers []topology.NodeID) {
+	for id, frames := range r.sent {
+		if slices.ContainsFunc(frames, pass) {
+			peers = append(peers, id)
+		}
+	}
+	slices.Sort(peers)
+	return peers
+}
+
+// firstHop returns the peer to which the node gives a message for another.
+func (r *nodeRig) firstHop(to topology.NodeID, body shard.Body) []topology.NodeID {
+	const marked = 77
+	r.send(&shard.Message{From: r.cfg.Self, To: to, Epoch: marked, Body: body})
+	r.run(tickEvery)
+	return r.gotOne(func(f *Frame) bool {
+		return slices.ContainsFunc(f.Messages, func(m shard.Message) bool { return m.Epoch == marked })
+	})
+}
+
+func (r *nodeRig) logged(text string) (lines int) {
+	for _, line := range r.logs {
+		if strings.Contains(line.Message, text) {
+			lines++
+		}
+	}
+	return lines
+}
+
+func (r *nodeRig) want(what string, got, want any) {
+	r.Helper()
+	if fmt.Sprint(got) != fmt.Sprint(want) {
+		r.Errorf("%s: got %v, want %v", what, got, want)
+	}
+}
+
+func TestOnlyTheLogBetweenTheRegionsTakesADetour(t *testing.T) {
+	r := newNodeRig(t, n1)
+	r.want("an append over a sound link", r.firstHop(s1, new(shard.Append)), "[south-1]")
+	r.peers = map[topology.NodeID]heartbeat{w1: {reaches: []topology.NodeID{n1, n2, s1}}}
+	r.run(2 * silentAfter)
+	r.want("an append", r.firstHop(s1, new(shard.Append)), "[witness-1]")
+	r.want("an acknowledgement", r.firstHop(s1, new(shard.Ack)), "[witness-1]")
+	r.want("a renewal", r.firstHop(s1, new(shard.Renewal)), "[south-1]")
+	r.want("an append within the region", r.firstHop(n2, new(shard.Append)), "[north-2]")
+	r.want("an append to a node that the witness does not reach", r.firstHop(s2, new(shard.Append)), "[south-2]")
+	for _, p := range r.status.Peers {
+		r.want(p.Node.String()+" is on a detour", p.Via == w1, p.Node == s1)
+		r.want(p.Node.String()+" is heard", p.Heard, p.Node == w1)
+	}
+	r.want("peers in the status", len(r.status.Peers), 4)
+	r.want("lines in the log", r.logged("another way"), 1)
+
+	r.peers[w1] = heartbeat{reaches: []topology.NodeID{s1}, deaf: true}
+	r.run(tickEvery)
+	r.want("an append while the witness is deaf", r.firstHop(s1, new(shard.Append)), "[south-1]")
+}
+
+func TestAProbeRidesWithLiveTrafficAndIsEchoed(t *testing.T) {
+	r := newNodeRig(t, n1)
+	for i, step := range []struct {
+		to   topology.NodeID
+		body shard.Body
+		want string
+	}{{s1, &shard.Append{Bulk: true}, "[]"}, {s1, new(shard.Renewal), "[]"}, {n2, new(shard.Append), "[]"}, {s1, new(shard.Append), "[south-1]"}, {s1, new(shard.Append), "[]"}} {
+		r.firstHop(step.to, step.body)
+		r.want(fmt.Sprint("probed in step ", i), r.gotOne(func(f *Frame) bool { return f.probe != 0 }), step.want)
+	}
+	r.events.Frames = []*Frame{{From: Sender{Node: s1}, probe: 5}}
+	r.want("the echo", r.told(s1).echo, 5)
+	r.events.Frames = []*Frame{{From: Sender{Node: s1, Boot: 9}}}
+	r.want("the echo to a new boot, which has a new clock", r.told(s1).echo, 0)
+
+	r.want("stalled", r.told(s1).stalled, false)
+	r.turn(stallAfter + 1)
+	r.want("stalled, after a pause", r.told(s1).stalled, true)
+	r.run(stallMemory)
+	r.want("stalled, long after it", r.told(s1).stalled, false)
+}
+
+func TestTheWitnessPassesOnOnlyWhatItsPeersSend(t *testing.T) {
+	r := newNodeRig(t, w1)
+	r.peers[n2] = heartbeat{deaf: true}
+	delete(r.peers, s2)
+	r.run(2 * silentAfter)
+	r.want("it reaches", r.told(n1).reaches, "[north-1 south-1 witness-1]")
+
+	id := topology.Shards(1)[0]
+	for name, c := range map[string]struct {
+		m    shard.Message
+		want string
+	}{
+		"a peer's message":           {shard.Message{Shard: id, From: n1}, "[south-1]"},
+		"a stranger's":               {shard.Message{Shard: id, From: n3}, "[]"},
+		"one for an unknown shard":   {shard.Message{Shard: topology.Shards(2)[1], From: n1}, "[]"},
+		"one for a shard of nowhere": {shard.Message{From: n1, Shard: 0xff00}, "[]"},
+	} {
+		c.m.To, c.m.Body = s1, new(shard.Append)
+		r.events.Frames = []*Frame{{From: Sender{Node: n1}, Messages: []shard.Message{c.m}}}
+		r.run(tickEvery)
+		r.want(name, r.gotOne(func(f *Frame) bool {
+			return slices.ContainsFunc(f.Messages, func(m shard.Message) bool { return m.Detoured })
+		}), c.want)
+	}
+}
+
+// syncIn has the node write for a while, to a disk on which each write takes so long.
+func (r *nodeRig) syncIn(took, lasts time.Duration) {
+	for range lasts / took {
+		r.writes.Push(turnWrites{at: r.now.Awake})
+		r.run(took - tickEvery)
+		r.events.Synced++
+		r.run(tickEvery)
+	}
+}
+
+func TestANodeIsSlowOnlyBesideRegionalPeersThatAreFastAndAtWork(t *testing.T) {
+	slowToo := inRole(shard.Following)
+	slowToo.syncTime = slowSync
+	for name, c := range map[string]struct {
+		self, peer topology.NodeID
+		h          heartbeat
+		want       bool
+	}{
+		"the peer is fast":        {n1, s1, inRole(shard.Following), true},
+		"it is nearly as slow":    {n1, s1, slowToo, false},
+		"it is cut off, and idle": {n1, s1, inRole(shard.Ownerless), false},
+		"it is the witness":       {n1, w1, inRole(shard.Following), false},
+		"this is the witness":     {w1, s1, inRole(shard.Following), false},
+	} {
+		r := newNodeRig(t, c.self)
+		r.peers[c.peer] = c.h
+		r.syncIn(slowSync+2*tickEvery, 2*slowAfter)
+		h := r.told(n2)
+		r.want(name, []bool{h.slow, r.status.Disk.Slow, r.logged("much slower") == 1}, []bool{c.want, c.want, c.want})
+		r.want(name+": it tells of its syncs", min(h.syncTime, r.status.Disk.SyncTime) > slowSync, true)
+		r.run(2 * wellAfter)
+		r.want(name+": slow once it is idle", r.told(n2).slow, false)
+	}
+
+	r := newNodeRig(t, n1)
+	r.peers[s1] = inRole(shard.Following)
+	r.writes.Push(turnWrites{at: r.now.Awake})
+	r.run(2 * slowAfter)
+	r.want("slow with a write that never ends", r.told(s1).slow, true)
+}
+
+func TestARelayedCallIsAnsweredInTimeWhateverItsNodeDoes(t *testing.T) {
+	hasBet := func(f *Frame) bool {
+		return slices.ContainsFunc(f.Calls, func(c shard.Call) bool { return c.Request.Key == someBet.Key })
+	}
+	for name, c := range map[string]struct {
+		silentAt, answeredBy time.Duration
+		sentAgain            string
+	}{
+		"it goes silent soon": {0, relayTimeout + 2*silentAfter, "[south-2]"},
+		"it goes silent late": {shard.MaxWait, shard.MaxWait + 2*silentAfter, "[]"},
+	} {
+		r := newNodeRig(t, n1)
+		r.peers[s1], r.peers[s2] = inRole(shard.Owning), inRole(shard.Following)
+		r.events.Calls = []shard.Call{{Request: someBet}}
+		r.run(tickEvery + c.silentAt)
+		r.want(name+": sent to", r.gotOne(hasBet), "[south-1]")
+		delete(r.peers, s1)
+		r.run(c.answeredBy - c.silentAt)
+		r.want(name+": sent again to", r.gotOne(hasBet), c.sentAgain)
+		r.want(name+": answers", len(r.replies), 1)
+	}
+}
+
+func TestACallWithNowhereToGoIsToldWhy(t *testing.T) {
+	r := newNodeRig(t, n1)
+	r.peers = map[topology.NodeID]heartbeat{n2: inRole(shard.Behind), s1: inRole(shard.Ownerless), w1: inRole(shard.Seat)}
+	r.run(2 * silentAfter)
+	r.events.Calls = []shard.Call{{Request: ledger.Request{Op: ledger.Get, Key: someBet.Key}}}
+	r.run(tickEvery)
+	for _, part := range []string{"north/0", "; silent: south-2;", "vouched for: north-1;", "catching up: north-2;", "waiting for an owner: south-1;"} {
+		if why := r.replies[0].Answer.Detail; !strings.Contains(why, part) {
+			t.Errorf("%q lacks %q", why, part)
+		}
+	}
+}
+
+func TestANodeRefusesShardsAndNodesThatTheClusterLacks(t *testing.T) {
+	r := newNodeRig(t, n1)
+	r.AskHorizon(topology.Shards(2)[1], shard.Ticket{})
+	r.want("the horizon", r.effects.Replies[0].Answer.Detail, "the cluster has no such shard")
+	r.want("a recovery", r.Recover(lease.Permission{Without: []topology.NodeID{s1, s3}}), "the cluster has no node south-3")
+	r.want("a route", r.status.Route(topology.Shards(2)[1]), Route{})
+	r.want("a replica", r.status.Replica(topology.Shards(2)[1]), (*shard.Status)(nil))
+	last := topology.Shards(1)[1]
+	r.want("a shard that it has", []any{r.status.Route(last).Preferred.Site(), r.status.Replica(last).Shard}, []any{topology.South, last})
+}
+
+func TestALeavingNodeGivesNoticeAndWaitsOnlySoLong(t *testing.T) {
+	for name, c := range map[string]struct {
+		stuck bool
+		takes time.Duration
+		says  string
+	}{"it owns nothing": {false, leaveNotice, "handed over"}, "no heir takes over": {true, defaultSettle + leaveSlack, "stopping before"}} {
+		r, left := newNodeRig(t, n1), 0
+		if c.stuck {
+			r.reporter.statuses.next = r.now.Mono.Add(time.Hour)
+			r.replicas[0].status = &shard.Status{Owner: n1, Replaceable: true}
+		}
+		r.Leave(func() { left++ })
+		r.run(c.takes - tickEvery)
+		r.want(name+": left early", left, 0)
+		r.want(name+": its peers know", r.told(s1).leaving, true)
+		r.want(name+": left, and said so", []int{left, r.logged(c.says)}, "[1 1]")
+	}
+}
+
+func TestWhenAShardCountsAsHandedOver(t *testing.T) {
+	r := newNodeRig(t, n1)
+	lost := func(ago time.Duration) route { return route{hadOwner: true, ownerLostAt: r.now.Mono.Add(-ago)} }
+	for name, c := range map[string]struct {
+		route  route
+		status *shard.Status
+		want   bool
+	}{
+		"another owns it":             {route{Route: Route{Owner: n2}}, &shard.Status{Owner: n2}, true},
+		"it has an heir":              {route{Route: Route{Owner: n1}}, &shard.Status{Owner: n1, Replaceable: true}, false},
+		"it has just won":             {route{}, &shard.Status{Owner: n1, Replaceable: true}, false},
+		"nobody else could own it":    {route{Route: Route{Owner: n1}}, &shard.Status{Owner: n1}, true},
+		"the heir may need this vote": {lost(r.cfg.Lease - 1), nil, false},
+		"it has long had no owner":    {lost(r.cfg.Lease), nil, true},
+	} {
+		r.router.routes[0], r.replicas[0].status = c.route, c.status
+		r.want(name, r.handedOver(), c.want)
+	}
+}
+
+// What a repair set aside may be the last copy of a record.
+func TestNothingIsReclaimedUnlessAVerifiedOwnerHoldsEveryShard(t *testing.T) {
+	for name, c := range map[string]struct {
+		owner topology.NodeID
+		want  int
+	}{"a verified owner": {s1, 1}, "no owner": {0, 0}, "the witness": {w1, 0}, "an unverified owner": {s2, 0}, "a silent one": {n3, 0}} {
+		r := newNodeRig(t, n1)
+		r.peers[s1], r.peers[w1] = inRole(shard.Owning), inRole(shard.Seat)
+		r.reporter.statuses.next = r.now.Mono.Add(time.Hour)
+		r.replicas[0].status, r.replicas[1].status = &shard.Status{Owner: s1}, &shard.Status{Shard: topology.Shards(1)[1], Owner: c.owner}
+		for round := 1; round <= 2; round++ {
+			r.hung = true
+			r.run(3 * healEvery)
+			r.want(name+": jobs on a disk that hangs", len(r.waiting), 1+c.want) // One is the inspection.
+			r.hung = false
+			r.run(tickEvery)
+			r.want(name, r.store.reclaims, round*c.want)
+		}
+	}
+}
+
+func TestANodeStopsIfItsDiskFailsAJob(t *testing.T) {
+	broken := errors.New("broken")
+	for name, begin := range map[string]func(*nodeRig){
+		"an inspection":     func(r *nodeRig) { r.store.state.Failure = broken },
+		"a new registry":    func(r *nodeRig) { r.registrar.adopt(after(r.roster.Registry, registry.Noted, 0)) },
+		"a new incarnation": func(r *nodeRig) { r.peers[s1] = heartbeat{earlier: diskMark{boot: 9, mark: 1}} },
+	} {
+		r := newNodeRig(t, n1)
+		r.store.err = broken
+		func() {
+			defer func() { r.want(name, recover(), broken) }()
+			begin(r)
+			r.run(2 * inspectEvery)
+		}()
+	}
+}
+
+func TestEveryHoleIsAskedOfEveryPeerThatIsHeard(t *testing.T) {
+	r := newNodeRig(t, n1)
+	delete(r.peers, s2)
+	r.run(2 * silentAfter)
+	const holes = 2*maxAskedHoles + 1
+	for i := range uint64(holes) {
+		r.store.state.Holes = append(r.store.state.Holes, Hole{First: i, Last: i})
+	}
+	r.run(healEvery)
+	r.run(3 * 3 * healEvery) // Three rounds for each of three peers.
+	for peer, want := range map[topology.NodeID]int{n2: holes, s1: holes, w1: holes, s2: 0} {
+		asked, times := map[Hole]bool{}, 0
+		for _, f := range r.sent[peer] {
+			for _, h := range f.holes {
+				asked[h], times = true, times+1
+			}
+		}
+		r.want("holes asked of "+peer.String(), len(asked), want)
+		r.want("within the bound", times <= 3*maxAskedHoles, true)
+	}
+	clear(r.peers)
+	r.run(2 * silentAfter) // With nobody to ask, it waits.
+}
+
+func TestEachChangeOfRoomOnTheDiskIsLoggedOnce(t *testing.T) {
+	r := newNodeRig(t, w1)
+	for says, state := range map[string]DiskState{
+		"bets that need this node": {DiskStatus: DiskStatus{Full: true}},
+		"takes no more entries":    {DiskStatus: DiskStatus{Full: true}, Exhausted: true},
+		"filling up":               {DiskStatus: DiskStatus{BudgetBytes: 100 * budgetWarning, LogBytes: 100}},
+	} {
+		r.store.state = DiskState{DiskStatus: DiskStatus{BudgetBytes: 100 * budgetWarning, LogBytes: 99}}
+		r.run(3 * inspectEvery)
+		r.store.state, r.logs = state, nil
+		r.run(3 * inspectEvery)
+		r.want(says, []int{r.logged(says), len(r.logs)}, "[1 1]")
+	}
+}
+
+func TestWhatKeepsANodeFromBeingReady(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(*nodeRig)
+		want   bool
+	}{
+		"nothing":                    {func(*nodeRig) {}, true},
+		"its registry may be old":    {func(r *nodeRig) { r.registrar.current = false }, false},
+		"it is leaving":              {func(r *nodeRig) { r.leaving = true }, false},
+		"its disk is full":           {func(r *nodeRig) { r.disk.state.Full = true }, false},
+		"it is draining":             {func(r *nodeRig) { r.roster.Registry = after(r.roster.Registry, registry.NodeDrained, n1) }, false},
+		"a shard has no owner":       {func(r *nodeRig) { r.router.routes[0].Owner, r.router.routes[0].hadOwner = 0, false }, false},
+		"a shard is out of reach":    {func(r *nodeRig) { r.router.routes[0].Nearest = 0 }, false},
+		"a replica is behind":        {func(r *nodeRig) { r.replicas[0].status.Role = shard.Behind }, false},
+		"one fell behind later":      {func(r *nodeRig) { r.replicas[0].status.Role, r.reporter.wasReady = shard.Behind, true }, true},
+		"one is behind, moving in":   {func(r *nodeRig) { r.replicas[0].status.Role, r.router.routes[0].outside = shard.Behind, true }, true},
+		"the last replica restarted": {func(r *nodeRig) { r.replicas[1].status.Role = shard.Unvouched }, false},
+	} {
+		r := newNodeRig(t, n1)
+		r.peers[s1] = inRole(shard.Owning)
+		r.run(tickEvery)
+		r.registrar.current, r.reporter = true, reporter{stale: true}
+		r.replicas[0].status.Role, r.replicas[1].status.Role = shard.Following, shard.Following
+		c.change(r)
+		r.publishStatus()
+		r.want(name, r.effects.Status.Ready, c.want)
+	}
+}
+
+// An operator stops the next node on this word.
+func TestAShardIsRedundantOnlyIfEveryDiskIsVerifiedAndEveryFollowerAgrees(t *testing.T) {
+	unverified := inRole(shard.Following)
+	unverified.verified = false
+	for name, c := range map[string]struct {
+		ownerSays, ownDisk bool
+		follower           heartbeat
+		want               bool
+	}{
+		"all is well":                {true, true, inRole(shard.Following), true},
+		"the owner says not":         {false, true, inRole(shard.Following), false},
+		"its own disk is unverified": {true, false, inRole(shard.Following), false},
+		"the follower's is":          {true, true, unverified, false},
+		"the follower has restarted": {true, true, inRole(shard.Unvouched), false},
+	} {
+		r := newNodeRig(t, n1)
+		r.peers[s1] = c.follower
+		r.run(tickEvery)
+		st := r.replicas[0].status
+		st.Redundant, st.Followers = c.ownerSays, []shard.Follower{{Node: s1, Healthy: true}, {Node: s3}}
+		r.disk.state.Verified, r.reporter.stale = c.ownDisk, true
+		r.publishStatus()
+		r.want(name, r.effects.Status.Replicas[0].Redundant, c.want)
+	}
+}
+
+// homeward recover goes by the status to say what would be lost.
+func TestAReplicaThatHasMovedAwayIsInTheStatusOnlyWhileItMatters(t *testing.T) {
+	for name, c := range map[string]struct {
+		kept   bool
+		status shard.Status
+		want   string
+	}{
+		"it is kept":              {true, shard.Status{Amnesiac: true}, "[true]"},
+		"it is kept, and intact":  {true, shard.Status{}, "[false]"},
+		"it has moved away":       {false, shard.Status{Amnesiac: true}, "[]"},
+		"it is asked to vote":     {false, shard.Status{Amnesiac: true, Asked: true}, "[true]"},
+		"it still hears an owner": {false, shard.Status{Amnesiac: true, Owner: s1}, "[false]"},
+	} {
+		r := newNodeRig(t, n1)
+		if !c.kept {
+			r.roster.ranks[0] = []topology.NodeID{n2}
+		}
+		c.status.Shard = topology.Shards(1)[0]
+		r.replicas[0].status, r.replicas[1].status, r.reporter.stale = &c.status, nil, true
+		r.publishStatus()
+		var amnesiac []bool
+		for _, st := range r.effects.Status.Replicas {
+			amnesiac = append(amnesiac, st.Amnesiac)
+		}
+		r.want(name, amnesiac, c.want)
+	}
+}
+
+func TestANodeRestsUntilItsNextTickUnlessItHasWork(t *testing.T) {
+	r := newNodeRig(t, n1)
+	r.want("idle", r.turn(tickEvery/2).Due.Since(r.now.Mono), tickEvery/2)
+	r.events.Commands = []func(*Node){func(n *Node) {
+		n.asker.ask(someBet, 0, func(*shard.Answer, error) {})
+	}}
+	r.want("with an answer to its own call", r.turn(0).Due.Since(r.now.Mono), time.Duration(0))
+}
