@@ -14,6 +14,12 @@ groups:
             or homeward_peer_heard{peer_site="witness", site!="witness"}
           )
 
+      # How long the other region would need if this one failed now. Elections run side by
+      # side, but all shards fetch their logs from the witness.
+      - record: site:takeover_seconds:sum
+        expr: |
+          max by (site) (homeward_takeover_election_seconds{site!="witness"}) + sum by (site) (homeward_takeover_catch_up_seconds)
+
       # The least count is the one to believe: a node that is cut off hears no owner at all.
       - alert: HomewardShardsStopped
         expr: min(homeward_shards_ownerless) + sum(homeward_shards_refusing) > 0
@@ -77,7 +83,7 @@ groups:
       # A region that is lost has an alert of its own, and could not take over at all.
       - alert: HomewardTakeoverSlow
         expr: |
-          max by (site) (homeward_takeover_seconds) > 10
+          site:takeover_seconds:sum > 10
             unless on () peer_site:homeward_peer_heard:max{peer_site!="witness"} == 0
         for: 1m
         labels: {severity: page}
@@ -122,7 +128,7 @@ groups:
           summary: "{{ $labels.node }} cannot hear {{ $labels.peer }}, which is running."
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardlinkdown
 
-      # A node tries the direct link again now and then, so look back over those moments.
+      # Nodes may come and go on a link that carries only some of them, so look back a little.
       # A link that was cut has the alert above.
       - alert: HomewardLinkThin
         expr: |

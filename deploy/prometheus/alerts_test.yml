@@ -149,7 +149,9 @@ tests:
     input_series:
       - {series: 'up{job="homeward", node="north-1", site="north"}', values: 1x12}
       - {series: 'homeward_peer_heard{node="north-1", site="north", peer="south-1", peer_site="south"}', values: 0x4 1x7}
-      - {series: 'homeward_takeover_seconds{node="north-1", site="north"}', values: 1+10x5 41-10x4 1 1}
+      - {series: 'homeward_takeover_election_seconds{node="north-1", site="north"}', values: 0.7x12}
+      - {series: 'homeward_takeover_catch_up_seconds{node="north-1", site="north"}', values: 0+3x5 12-3x4 0 0}
+      - {series: 'homeward_takeover_catch_up_seconds{node="north-2", site="north"}', values: 0+3x5 12-3x4 0 0}
     promql_expr_test:
       - expr: *firing
         eval_time: 4m

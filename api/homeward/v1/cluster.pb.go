@@ -510,7 +510,10 @@ type Replica struct {
 	ClockDisputed bool `protobuf:"varint,19,opt,name=clock_disputed,json=clockDisputed,proto3" json:"clock_disputed,omitempty"`
 	// From the owner only: an estimate of how long the other region would need to take
 	// bets, if the owner's died now. It assumes that the other region is running.
-	Takeover      *durationpb.Duration `protobuf:"bytes,20,opt,name=takeover,proto3" json:"takeover,omitempty"`
+	Takeover *durationpb.Duration `protobuf:"bytes,20,opt,name=takeover,proto3" json:"takeover,omitempty"`
+	// The part of takeover that is spent fetching the log from the witness. Shards share
+	// the witness's links, so for a whole region add these up.
+	CatchUp       *durationpb.Duration `protobuf:"bytes,21,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -681,6 +684,13 @@ func (x *Replica) GetClockDisputed() bool {
 func (x *Replica) GetTakeover() *durationpb.Duration {
 	if x != nil {
 		return x.Takeover
+	}
+	return nil
+}
+
+func (x *Replica) GetCatchUp() *durationpb.Duration {
+	if x != nil {
+		return x.CatchUp
 	}
 	return nil
 }
@@ -1203,7 +1213,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x1c\n" +
 	"\tentrances\x18\x04 \x03(\tR\tentrances\x12\x1c\n" +
 	"\tpreferred\x18\x05 \x01(\tR\tpreferred\x12\x16\n" +
-	"\x06placed\x18\x06 \x01(\bR\x06placed\"\x8d\x05\n" +
+	"\x06placed\x18\x06 \x01(\bR\x06placed\"\xc3\x05\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12%\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x11.homeward.v1.RoleR\x04role\x12\x14\n" +
@@ -1225,7 +1235,8 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x0foutgoing_voters\x18\x11 \x03(\tR\x0eoutgoingVoters\x12\x12\n" +
 	"\x04base\x18\x12 \x01(\x04R\x04base\x12%\n" +
 	"\x0eclock_disputed\x18\x13 \x01(\bR\rclockDisputed\x125\n" +
-	"\btakeover\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\btakeover\"K\n" +
+	"\btakeover\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\btakeover\x124\n" +
+	"\bcatch_up\x18\x15 \x01(\v2\x19.google.protobuf.DurationR\acatchUp\"K\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x16\n" +
@@ -1319,17 +1330,18 @@ var file_homeward_v1_cluster_proto_depIdxs = []int32{
 	13, // 8: homeward.v1.Replica.lease:type_name -> google.protobuf.Duration
 	7,  // 9: homeward.v1.Replica.followers:type_name -> homeward.v1.Follower
 	13, // 10: homeward.v1.Replica.takeover:type_name -> google.protobuf.Duration
-	13, // 11: homeward.v1.Peer.silent:type_name -> google.protobuf.Duration
-	13, // 12: homeward.v1.Disk.sync_time:type_name -> google.protobuf.Duration
-	1,  // 13: homeward.v1.ClusterService.GetStatus:input_type -> homeward.v1.GetStatusRequest
-	10, // 14: homeward.v1.ClusterService.Recover:input_type -> homeward.v1.RecoverRequest
-	2,  // 15: homeward.v1.ClusterService.GetStatus:output_type -> homeward.v1.GetStatusResponse
-	11, // 16: homeward.v1.ClusterService.Recover:output_type -> homeward.v1.RecoverResponse
-	15, // [15:17] is the sub-list for method output_type
-	13, // [13:15] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 11: homeward.v1.Replica.catch_up:type_name -> google.protobuf.Duration
+	13, // 12: homeward.v1.Peer.silent:type_name -> google.protobuf.Duration
+	13, // 13: homeward.v1.Disk.sync_time:type_name -> google.protobuf.Duration
+	1,  // 14: homeward.v1.ClusterService.GetStatus:input_type -> homeward.v1.GetStatusRequest
+	10, // 15: homeward.v1.ClusterService.Recover:input_type -> homeward.v1.RecoverRequest
+	2,  // 16: homeward.v1.ClusterService.GetStatus:output_type -> homeward.v1.GetStatusResponse
+	11, // 17: homeward.v1.ClusterService.Recover:output_type -> homeward.v1.RecoverResponse
+	16, // [16:18] is the sub-list for method output_type
+	14, // [14:16] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_homeward_v1_cluster_proto_init() }

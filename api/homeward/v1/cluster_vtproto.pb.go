@@ -396,6 +396,18 @@ func (m *Replica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CatchUp != nil {
+		size, err := (*durationpb.Duration)(m.CatchUp).MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
+	}
 	if m.Takeover != nil {
 		size, err := (*durationpb.Duration)(m.Takeover).MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1196,6 +1208,10 @@ func (m *Replica) SizeVT() (n int) {
 	}
 	if m.Takeover != nil {
 		l = (*durationpb.Duration)(m.Takeover).SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CatchUp != nil {
+		l = (*durationpb.Duration)(m.CatchUp).SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2836,6 +2852,42 @@ func (m *Replica) UnmarshalVT(dAtA []byte) error {
 				m.Takeover = &durationpb1.Duration{}
 			}
 			if err := (*durationpb.Duration)(m.Takeover).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CatchUp", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CatchUp == nil {
+				m.CatchUp = &durationpb1.Duration{}
+			}
+			if err := (*durationpb.Duration)(m.CatchUp).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

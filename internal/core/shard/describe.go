@@ -38,7 +38,8 @@ func (s *Shard) Status() Status {
 		st.Owner, st.Lease, st.StandIn = s.cfg.Self, r.lease.Left(s.now.Mono), r.lag.standIn
 		st.ClockDisputed = r.draft != nil && !s.wallClocks(s.cfg.Lease).Agreed(s.members, s.cfg.Self)
 		st.Redundant = r.draft != nil && !st.StandIn && s.members.Everyone(s.healthy) && s.members.Everyone(s.knowsMembers)
-		st.Takeover = s.takeoverTime()
+		st.CatchUp = s.catchUpTime()
+		st.Takeover = r.lease.Newest().Length + s.cfg.electionTime() + st.CatchUp
 		if st.Replaceable = s.replaceable(); s.placed() {
 			st.PlacedAs = s.rank
 		}
@@ -51,12 +52,11 @@ func (s *Shard) Status() Status {
 	return st
 }
 
-// takeoverTime estimates how long the other region would need if this one died now: the
-// lease, an election, and fetching from the witness what it lacks.
-func (s *Shard) takeoverTime() time.Duration {
+// catchUpTime estimates how long the other region would need to fetch from the witness what it lacks.
+func (s *Shard) catchUpTime() time.Duration {
 	const bytesPerSecond = 32 << 20 // A cautious guess. See journal/a-region-that-lags.md.
 	lacks := float64(s.log.last-min(s.log.last, max(s.leader.lag.synced, s.inBoth))) * float64(s.log.tailBytes) / float64(max(s.log.tail.Len(), 1))
-	return s.leader.lease.Newest().Length + s.cfg.electionTime() + time.Duration(lacks/bytesPerSecond*float64(time.Second))
+	return time.Duration(lacks / bytesPerSecond * float64(time.Second))
 }
 
 // whyWaiting explains an Unavailable answer.

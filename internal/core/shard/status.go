@@ -36,9 +36,10 @@ type Status struct {
 	StandIn       bool // The witness is standing in for the other region.
 	Redundant     bool // Every voter is vouched for, answering and up to date.
 	Replaceable   bool // The other voters could carry on without the owner.
-	// Takeover estimates how long the other region would need to take bets, if this one died now.
-	Takeover  time.Duration
-	Followers []Follower
+	// Takeover estimates how long the other region would need to take bets, if this one died now: the
+	// lease, an election and CatchUp. Shards catch up over the same links, so their CatchUps add up.
+	Takeover, CatchUp time.Duration
+	Followers         []Follower
 	// PlacedAs is the rank from the last Steer, once those nodes are the shard's only members.
 	PlacedAs []topology.NodeID
 }

@@ -24,7 +24,9 @@ type Shard struct {
 	// These are known only if the owner answered.
 	LeaseMillis int64 `json:"lease_ms"` // What is left of its lease.
 	// TakeoverMillis estimates how long the other region would need, if the owner's died now.
+	// CatchUpMillis is the part of that in which it would fetch the log.
 	TakeoverMillis int64 `json:"takeover_ms,omitempty"`
+	CatchUpMillis  int64 `json:"catch_up_ms,omitempty"`
 	// Lag is the entries that no replica in the other region has synced. It is nil
 	// if none has answered this owner yet.
 	Lag *uint64 `json:"lag,omitempty"`
@@ -193,7 +195,8 @@ func (s *Survey) summarizeShard(route *pb.Route, owner replica, replicas []repli
 		return Shard{
 			Name: route.Shard, Epoch: owner.Epoch, Owner: owner.node.Name, Waiting: owner.Waiting, StandIn: owner.StandIn,
 			Redundant: hasEveryCopy(owner, replicas), LeaseMillis: owner.Lease.AsDuration().Milliseconds(), Lag: lagOf(owner),
-			ClockDisputed: owner.ClockDisputed, TakeoverMillis: owner.Takeover.AsDuration().Milliseconds(),
+			ClockDisputed:  owner.ClockDisputed,
+			TakeoverMillis: owner.Takeover.AsDuration().Milliseconds(), CatchUpMillis: owner.CatchUp.AsDuration().Milliseconds(),
 		}
 	}
 	shard := Shard{Name: route.Shard, Epoch: route.Epoch}

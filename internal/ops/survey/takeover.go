@@ -18,7 +18,7 @@ const (
 // Takeover is an estimate of how long the other region would need, if one failed now.
 type Takeover struct {
 	From  topology.Site
-	Needs time.Duration // For its slowest shard.
+	Needs time.Duration // Until its last shard took bets.
 }
 
 func (t Takeover) String() string {
@@ -29,15 +29,22 @@ func (t Takeover) String() string {
 // by a region in which no node answers, since that would not happen at all.
 func (s *Survey) LongTakeovers() (long []Takeover) {
 	for _, region := range []topology.Site{topology.North, topology.South} {
-		t := Takeover{From: region}
-		for _, shard := range s.Shards {
-			if owner := s.Node(shard.Owner); owner != nil && owner.Site == region.String() {
-				t.Needs = max(t.Needs, time.Duration(shard.TakeoverMillis)*time.Millisecond)
-			}
-		}
+		t := s.takeover(region)
 		if t.Needs > usualTakeover && slices.ContainsFunc(s.Nodes, func(n Node) bool { return n.Site == region.Other().String() && n.Answered() }) {
 			long = append(long, t)
 		}
 	}
 	return long
+}
+
+// takeover counts the elections once, since they run side by side. But the shards all fetch
+// their logs from the witness, so those times add up.
+func (s *Survey) takeover(from topology.Site) Takeover {
+	var election, catchUp int64
+	for _, shard := range s.Shards {
+		if owner := s.Node(shard.Owner); owner != nil && owner.Site == from.String() {
+			election, catchUp = max(election, shard.TakeoverMillis-shard.CatchUpMillis), catchUp+shard.CatchUpMillis
+		}
+	}
+	return Takeover{From: from, Needs: time.Duration(election+catchUp) * time.Millisecond}
 }

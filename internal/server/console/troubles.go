@@ -132,7 +132,7 @@ func (s situation) linkThin() *verdict {
 	return &verdict{
 		Level:    warning,
 		Happened: answer{"The link from North to South is thin", "It has lately been too slow for the log, which goes by way of the witness."},
-		Do:       answer{"Look for loss or a full link", "Do not stop the witness. The direct link is tried again within three minutes."},
+		Do:       answer{"Look for loss or a full link", "Do not stop the witness. The log returns to the direct link by itself, once that can carry it."},
 	}
 }
 

@@ -56,11 +56,12 @@ func (s scrape) shards(st node.Status) {
 }
 
 func (s scrape) takeover(replicas []shard.Status) {
-	var longest time.Duration
+	var election, catchUp time.Duration
 	for _, r := range replicas {
-		longest = max(longest, r.Takeover)
+		election, catchUp = max(election, r.Takeover-r.CatchUp), catchUp+r.CatchUp
 	}
-	s.gauge("takeover_seconds", "An estimate of how long the other region would need to take over this node's shards, if this region died now.", longest.Seconds())
+	s.gauge("takeover_election_seconds", "If this region died now, how long this node's shards would need for their leases to end and for elections.", election.Seconds())
+	s.gauge("takeover_catch_up_seconds", "An estimate of how long the other region would then need to fetch what it lacks of them. Add it up over a region.", catchUp.Seconds())
 }
 
 func (s scrape) replicas(replicas []shard.Status) {

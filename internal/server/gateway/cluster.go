@@ -136,7 +136,7 @@ func encodeReplica(r shard.Status) *pb.Replica {
 		ClockDisputed:  r.ClockDisputed,
 	}
 	if r.Takeover > 0 {
-		m.Takeover = durationpb.New(r.Takeover)
+		m.Takeover, m.CatchUp = durationpb.New(r.Takeover), durationpb.New(r.CatchUp)
 	}
 	return m
 }

@@ -101,7 +101,7 @@ func TestGetStatus(t *testing.T) {
 		Replicas: []shard.Status{{
 			Shard: id, Role: shard.Owning, Epoch: 2, Owner: north1, Lease: time.Second, Last: 9, Committed: 8, Released: 7, Applied: 6,
 			Grant:   shard.Grant{Epoch: 2, Owner: north1, Voters: []topology.NodeID{north1, witness1}},
-			Waiting: "south-1", StandIn: true, Redundant: true, Takeover: 12 * time.Second, Followers: []shard.Follower{{Node: witness1, Synced: 8, Healthy: true}},
+			Waiting: "south-1", StandIn: true, Redundant: true, Takeover: 12 * time.Second, CatchUp: 11 * time.Second, Followers: []shard.Follower{{Node: witness1, Synced: 8, Healthy: true}},
 		}},
 		Peers: []node.Peer{{Node: south1, Heard: true, Silent: 3 * time.Second, Via: witness1}},
 		Disk:  node.DiskStatus{Incarnation: 1, Mark: 2, Found: "intact", LogBytes: 3, BudgetBytes: 4, Verified: true, VerifiedBytes: 5, VerifyBytes: 6, SyncTime: 2 * time.Second, Slow: true},
@@ -113,7 +113,7 @@ func TestGetStatus(t *testing.T) {
 	wantJSON(t, h.post("ClusterService/GetStatus", ``), `{`+routing+`,
 		"replicas":[{"shard":"north/1","role":"ROLE_OWNING","epoch":"2","owner":"north-1","lease":"1s","last":"9","committed":"8","released":"7","applied":"6",
 			"grant":{"epoch":"2","owner":"north-1","voters":["north-1","witness-1"]},
-			"waiting":"south-1","standIn":true,"redundant":true,"takeover":"12s","followers":[{"node":"witness-1","synced":"8","healthy":true}]}],
+			"waiting":"south-1","standIn":true,"redundant":true,"takeover":"12s","catchUp":"11s","followers":[{"node":"witness-1","synced":"8","healthy":true}]}],
 		"peers":[{"node":"south-1","heard":true,"silent":"3s","via":"witness-1"}],
 		"disk":{"incarnation":"1","mark":"2","found":"intact","logBytes":"3","budgetBytes":"4","verified":true,"verifiedBytes":"5","verifyBytes":"6","syncTime":"2s","slow":true}}`)
 }
