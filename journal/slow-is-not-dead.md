@@ -51,6 +51,7 @@ forbids a leader of a *newer* epoch beside an older epoch's valid lease. What it
 
 - **One second was too soon to call a disk slow.** On a machine with 300 runnable threads and one shared disk, a healthy node gave its shards away. It is now 2 s.
 - **Thirty seconds was too long to stay slow.** The simulator requires shards to be home within ten of the last fault.
+- **A campaign had no longest time.** After a stall of seconds, a split vote lasted for over ten. Two seeds in 8,000 found it. It is now at most 2.7 s.
 - **`recover` said its piece once.** An owner that hopes for its lease ignores the permission, and so do its followers, for as long as 1.5 leases. The command now repeats it.
 - **The witness stood before a resting replica.** Elected with a trimmed log, it could give a majority nothing, twice in a row. A replica in a region now always comes first.
 

@@ -94,9 +94,10 @@ func (e *election) backedOff(timeout time.Duration) time.Duration {
 }
 
 // begin starts a campaign for the mandate that the replica hopes for. It must wait for its own
-// disk and then for the voters', which together take syncs.
+// disk and then for the voters', which together take syncs. It never waits longer than
+// two disks could take without counting as stalled: syncs may tell of a stall that is over.
 func (e *election) begin(now lease.Instant, members quorum.Members, hope lease.Mandate, syncs time.Duration) *campaign {
-	timeout := e.backedOff(e.cfg.electionTime() + 2*syncs)
+	timeout := min(e.backedOff(e.cfg.electionTime()+2*syncs), e.cfg.electionTime()+2*e.cfg.stallTimeout())
 	e.able, e.campaign = false, &campaign{
 		since: now, timeout: timeout, promise: max(e.cfg.Lease, min(timeout, lease.Longest)),
 		electorate: lease.Electorate{Members: members}, unanimous: hope != lease.Majority,

@@ -119,12 +119,19 @@ func TestACampaignWaitsForSlowDisksAndLongerAfterEachFailure(t *testing.T) {
 	if c := e.begin(now, three, lease.Majority, 0); c.timeout != e.cfg.electionTime() || c.promise != e.cfg.Lease {
 		t.Fatalf("among fast disks: %+v", c)
 	}
-	for _, want := range []time.Duration{800, 1600, 3200, 3200} {
+	for _, want := range []time.Duration{800, 1600, 2700, 2700} {
 		c := e.begin(now, three, lease.Majority, 250*time.Millisecond)
 		if want *= time.Millisecond; c.timeout != want || c.promise != min(want, lease.Longest) {
 			t.Fatalf("got %+v, want %v", c, want)
 		}
 		now = now.Add(c.timeout + 1)
 		e.expire(now, 1)
+	}
+}
+
+func TestAStallThatIsOverDoesNotMakeASplitVoteLast(t *testing.T) {
+	e := election{cfg: &Config{Self: north, Lease: 400 * time.Millisecond}, failures: 2}
+	if c := e.begin(0, three, lease.Majority, 5*time.Second); c.timeout > 3*time.Second {
+		t.Errorf("it waits for %v", c.timeout)
 	}
 }
