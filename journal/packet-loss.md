@@ -3,7 +3,7 @@
 2027-01-04
 
 - **Decision:** a stream that sees a retransmission is striped over up to 32 TCP connections, and sends late bytes again on another of them. While the link is full it goes back to one.
-- **The number:** at the peak, the worst p99.9 was 144 ms at 0.1% loss, where it had been 41 s, and 234 ms at 1% loss with 20 ms of jitter.
+- **The number:** at the peak, the worst p99.9 was 144 ms at 0.1% loss, where it had been 41 s, and 237 ms at 1% loss with 20 ms of jitter.
 - **Price:** at 1% loss, about 14% more CPU and 14% more bytes between the regions. About 500 lines, which work only on Linux. Protocol version 5.
 
 ## The problem
@@ -66,15 +66,29 @@ capped link, p99.9 was 230, 236 and 245 ms, as with one connection, and no strea
 bad second was held against it for all that time. `TestARenewalDoesNotWaitForATimeOut` caught it. A sample now lasts 2 s at most.
 
 ## As it stands
-Three runs each, all audited. No shard changed owner but by North's death.
+Every run is here, and passed its audit. No shard changed owner under load, but by North's death. The first figures of the first two
+rows, and the last two rows, are from the transport of `e055230`. The second figures are from `ca2f22f`.
 
 | Link | p50 | p99.9 | Answers on the witness | The probe's longest gap |
 | --- | --- | --- | --- | --- |
-| 0.1% on all links | 46 to 48 ms | 123, 143, 144 ms | none | 113 ms |
-| 1% and 20 ms of jitter on all links | 103 to 109 ms | 207, 218, 234 ms | 0.2 to 0.4% | 68 ms |
+| 0.1% on all links | 46 to 49 ms | 123, 143, 144; 109, 110, 129 ms | none | 113 ms |
+| 1% and 20 ms of jitter on all links | 103 to 109 ms | 207, 218, 234; 205, 210, 237 ms | 0.2 to 0.4% | 68 ms |
 | 1% between the regions for five minutes, then the witness dies | 66 to 67 ms | 152, 153, 159 ms | 0.03% at most | 78 ms |
+| The same, then North dies. The slowest bets took 0.82, 0.99 and 1.07 s | 63 to 65 ms | 292, 302, 399 ms over the whole run | | |
 
-After the witness died, the worst second had a p99.9 of 201 ms. In the second when the loss began, it was 167 ms.
+After the witness died, the worst second had a p99.9 of 201 ms. In the second when the loss began, it was 167 ms. Before North died, it was 208 ms at worst.
+
+**Without loss** we compared it with the code just before, in runs of 30 s, swapping the two between the three clusters. Each cell lists the clusters in order.
+
+| | Before | `e055230` | Before, again | With `6c5ce9b` |
+| --- | --- | --- | --- | --- |
+| The peak: p99.9, ms | 70, 93, 66 | 63, 113, 95 | 66, 118, 81 | 76, 123, 90 |
+| The peak: cores | 6.36, 6.39, 6.27 | 6.59, 6.56, 6.27 | 6.29, 6.18, 6.60 | 6.34, 6.16, 6.58 |
+| 500,000 bets/s: p99.9, ms | 226, 2,689, 215 | 223, 10,581, 222 | | |
+
+`e055230` cost about 2% more CPU, and `6c5ce9b`, which saves a TLS record for each write, took that back. The peak's p99.9 was higher in five
+pairs of six, by 11 ms on average over all six. The old code alone varied by up to 25 ms on one cluster, so we can neither confirm nor rule out a small loss.
+At 500,000 the second cluster held with neither build: its load machine sent bets seconds late. We did not wait for those two audits.
 
 ## Bandwidth
 Mbit/s of TCP payload at the peak, with the hot market in North, at `e055230`. Packet headers come on top.
