@@ -235,3 +235,150 @@ func TestACongestedReplicaHoldsWhatItLatelyFinished(t *testing.T) {
 		t.Error("after a calm period, only the fixed bound should be left")
 	}
 }
+
+// A replica tells congestion from a lost forward and from a failover. See limiter.
+func TestOnlyAnOwnerThatIsAliveAndSlowCongestsAReplica(t *testing.T) {
+	renewed := func(r *replicaRig, d time.Duration) {
+		r.pass(d)
+		r.hear(r.following.owner, r.renewal(Cursors{}))
+	}
+	outcomes(t, newSouthRig, func(r *replicaRig) any { r.Tick(r.now); return r.calls.limiter.congested }, map[string]func(*replicaRig){
+		"a bet waits long: true":     func(r *replicaRig) { r.place("a"); renewed(r, congestedAfter+1) },
+		"a new bet waits: false":     func(r *replicaRig) { renewed(r, congestedAfter); r.place("a"); renewed(r, congestedAfter) },
+		"the owner is silent: false": func(r *replicaRig) { r.place("a"); r.pass(congestedAfter + 1) },
+		"the owner is new: false": func(r *replicaRig) {
+			r.place("a")
+			r.pass(time.Second)
+			r.hearIn(2, north2, r.renewal(Cursors{}))
+		},
+		"later bets were answered: false": func(r *replicaRig) {
+			for _, id := range []string{"a", "b", "c"} {
+				r.place(id)
+			}
+			r.hear(north, &Refusal{Code: Overloaded, Keys: []ledger.Key{bet("b").Key, bet("c").Key}})
+			renewed(r, congestedAfter+1)
+		},
+	})
+	r := newOwnerRig(t)
+	r.place("a")
+	r.run(congestedAfter + RenewEvery)
+	r.want("an owner whose own bets wait", r.calls.limiter.congested, true)
+}
+
+func TestCallsAreNotForwardedAgainToAnOwnerThatIsWorkingThroughThem(t *testing.T) {
+	for finished, want := range []string{"2", "1"} {
+		r := newCallsRig(t)
+		r.owner = south
+		r.ask(bet("a"))
+		r.limiter.finished = finished
+		r.pass(forwardAgainAfter + 1)
+		r.pass(1)
+		r.want(len(r.sent), want)
+	}
+}
+
+func TestTheWindowIsOfCallsFinishedInOnePeriod(t *testing.T) {
+	r := newCallsRig(t)
+	r.pass(congestedAfter)
+	r.ask(bet("local"))
+	r.submit(&Call{Request: bet("forwarded")}, south)
+	r.ask()
+	r.pass(congestedAfter - 1)
+	r.release()
+	r.pass(1)
+	r.want(r.limiter.window, "2")
+
+	for l, room := range map[limiter]int{{}: minWindow, {finished: 100}: 100, {window: 2 * maxHeld}: maxHeld} {
+		l.congested = true
+		r.want([]bool{l.admits(ledger.Place, room-1, 0, 0), l.admits(ledger.Place, room, 0, 0)}, "[true false]")
+		l.admits(ledger.Place, 0, 0, 0)
+		l.judge(lease.Instant(congestedAfter), false)
+		r.want(l.congested, "true") // The limit was needed.
+	}
+}
+
+func TestForwardedBetsInFlightCountAgainstTheLimit(t *testing.T) {
+	r := newCallsRig(t)
+	r.limiter.congested = true
+	for i := range minWindow + 1 {
+		r.submit(&Call{Request: bet(fmt.Sprint(i))}, south)
+		r.ask()
+		r.limiter.finished = 0
+	}
+	r.want(len(r.decided), fmt.Sprint(minWindow))
+}
+
+func TestOneTakeAndOneMessageAreBounded(t *testing.T) {
+	r := newCallsRig(t)
+	r.owner = south
+	for i := range maxForward + 1 {
+		r.submit(&Call{Request: bet(fmt.Sprint(i))}, 0)
+		r.refuse(&queued{from: south}, Overloaded, "busy")
+	}
+	r.refuse(&queued{from: south}, Unavailable, "mending")
+	r.refuse(&queued{from: south2}, Unavailable, "mending")
+	r.want(r.take(), fmt.Sprint(callsPerTake))
+	r.ask()
+	r.flush()
+	var sizes []int
+	for _, body := range r.sent {
+		switch m := body.(type) {
+		case *Forward:
+			sizes = append(sizes, len(m.Requests))
+		case *Refusal:
+			sizes = append(sizes, -len(m.Keys))
+		}
+	}
+	r.want(sizes, fmt.Sprint([]int{maxForward, 1, -maxForward, -1, -1, -1}))
+}
+
+func TestKeysThatShareAHashDoNotShareAnAnswer(t *testing.T) {
+	var w waiting
+	w.add(&Call{Request: bet("a")}, 7, 0)
+	w.add(&Call{Request: bet("b")}, 7, 0)
+	var answered []string
+	w.take(new(bet("a").Key), 7, func(c *Call) { answered = append(answered, c.Request.RequestID) })
+	if fmt.Sprint(answered, w.open) != "[a] 1" {
+		t.Errorf("answered %v, and %d are open", answered, w.open)
+	}
+}
+
+func TestEachKindOfLookupHasBoundsOfItsOwn(t *testing.T) {
+	for kind, req := range map[ReadKind]ledger.Request{
+		ReadKey: bet("a"), ReadColdKey: {Op: ledger.Place, Key: ledger.Key{Market: "north.old"}}, ReadPage: as(ledger.Read, ""),
+	} {
+		r := newCallsRig(t)
+		bounds, l := lookupBounds[kind], &r.lookups[kind]
+		for range bounds.waiting + 1 {
+			r.lookUp(&queued{Call: Call{Request: req}})
+		}
+		r.pass(MaxWait)
+		r.want(r.answers(), "[overloaded]")
+		r.want([]int{len(l.running), len(l.running[0].calls)}, fmt.Sprint([]int{bounds.reads, bounds.perRead}))
+	}
+}
+
+func TestOwnerReadsAreBounded(t *testing.T) {
+	r := newCallsRig(t)
+	for range maxHeld + 1 {
+		r.awaitConfirmation(new(queued))
+	}
+	r.want(r.answers(), "[overloaded]")
+}
+
+func TestAKeyThatCannotBeReadIsNotTakenForAbsent(t *testing.T) {
+	r := newCallsRig(t)
+	r.proceed(&queued{Call: Call{Request: bet("a")}}, 0, &finding{presence: ledger.Absent, err: ledger.ErrMending})
+	r.want([]any{r.answers(), r.decided}, "[[unavailable] []]")
+}
+
+func TestWhichReadsNeedNeitherTheOwnerNorTheDisk(t *testing.T) {
+	r, market := newCallsRig(t), ledger.Key{Market: "north.m"}
+	r.ask(ledger.Request{Op: ledger.Get, Key: bet("a").Key, Local: true},
+		ledger.Request{Op: ledger.Read, Key: market, Local: true},
+		ledger.Request{Op: ledger.Read, Key: market, Local: true, After: 1, Limit: 9})
+	r.want(r.answers(), "[not-found page-of-0 page-of-0]")
+	r.ask(ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: "north.none"}, Local: true})
+	finishReads(&r.effects)
+	r.want(r.answers(), "[not-found]")
+}

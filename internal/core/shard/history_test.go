@@ -95,3 +95,65 @@ func TestABootFindsTheUncommittedChangesOfMembers(t *testing.T) {
 		t.Error("a change outlived its entry")
 	}
 }
+
+func TestTheLeastRecentlyUsedChunkMakesRoomButNeverOneThatIsLoading(t *testing.T) {
+	r := newHistory(t)
+	h := r.history
+	for lo := uint64(10); lo > 1; lo-- {
+		h.get(ReadCatchUp, lo, lo+1)
+	}
+	h.now = h.now.Add(keepChunkFor + 1)
+	h.tick()
+	r.want("chunks that are loading", len(h.chunks), maxChunks)
+	r.out.Reads[0].Run()
+	r.want("bytes, for the limit on catch-up", r.out.Reads[0].Bytes, 1)
+	r.want("reads", finishReads(&r.out), maxChunks)
+	h.now++
+	h.tick()
+	r.want("the last entry", h.get(ReadCatchUp, 10, 11), entriesOf(1, 10, 10))
+	h.get(ReadCatchUp, 1, 2)
+	r.want("chunks", len(h.chunks), maxChunks)
+	r.want("the first two begin at", []uint64{h.chunks[0].first, h.chunks[1].first}, "[10 8]")
+}
+
+func TestANodeStopsIfItsDiskReturnsAnotherEpochsEntry(t *testing.T) {
+	for name, read := range map[string]func(*raftRig){
+		"in use":  func(r *raftRig) { r.history.get(ReadReplay, 1, 11); finishReads(&r.out) },
+		"at boot": func(r *raftRig) { _ = r.log.loadControlEntries(0) },
+	} {
+		r := newHistory(t)
+		r.disk.entries[3].Epoch = 2
+		func() {
+			defer func() { r.want(name+", it stops", recover() != nil, true) }()
+			read(r)
+		}()
+	}
+}
+
+func TestWhatStaysInTheTail(t *testing.T) {
+	const large = maxTailBytes / 4
+	for name, c := range map[string]struct {
+		entries, size int
+		synced, done  uint64
+		want          int
+	}{
+		"a few that are applied":     {2 * tailEntries, 1, 2 * tailEntries, 2 * tailEntries, tailEntries},
+		"all that are not":           {2 * tailEntries, 1, 2 * tailEntries, 1, 2*tailEntries - 1},
+		"unless they are too large":  {9, large, 9, 0, 4},
+		"and all that are unwritten": {9, large, 1, 0, 8},
+	} {
+		log, data := newReplicaLog(Stored{}, nil), make([]byte, c.size)
+		for i := range uint64(c.entries) {
+			log.append(toRaft([]Entry{{Point{i + 1, 1}, data}})[0])
+		}
+		log.synced = c.synced
+		if log.evict(c.done, log.last); log.tail.Len() != c.want || log.tailBytes != c.want*c.size {
+			t.Errorf("%s: %d entries, of %d bytes", name, log.tail.Len(), log.tailBytes)
+		}
+		for maxBytes, want := range map[int]int{0: 1, 2 * c.size: 2} {
+			if got := len(log.fromTail(log.tailStart(), log.last+1, uint64(maxBytes))); got != want {
+				t.Errorf("%s: %d entries fit in %d bytes", name, got, maxBytes)
+			}
+		}
+	}
+}

@@ -1,0 +1,466 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/quorum"
+)
+
+func stalled(m *Report)   { m.Stalled = true }
+func full(m *Report)      { m.Full = true }
+func restarted(m *Report) { m.Trust = lease.Suspect }
+
+func TestWhichReplicasAnOwnerCountsOn(t *testing.T) {
+	outcomes(t, newOwnerRig, func(r *replicaRig) any { return r.healthy(south) }, map[string]func(*replicaRig){
+		"all is well: true":           func(*replicaRig) {},
+		"silent: false":               func(r *replicaRig) { r.silent(south) },
+		"restarted: false":            func(r *replicaRig) { r.reports(only(restarted, south), south) },
+		"stalled: false":              func(r *replicaRig) { r.reports(only(stalled, south), south) },
+		"its ledger is behind: false": func(r *replicaRig) { r.reports(only(func(m *Report) { m.Behind = true }, south), south) },
+		"its log is behind: false":    func(r *replicaRig) { r.log.last += behindEntries + 1 },
+	})
+}
+
+func TestWhenAnEntryIsReleasedAndWhereItIsDurable(t *testing.T) {
+	withBet := func(t *testing.T) *replicaRig {
+		r := newOwnerRig(t)
+		r.place("a")
+		return r
+	}
+	outcomes(t, withBet, func(r *replicaRig) any { return fmt.Sprint(r.released, r.inBoth) }, map[string]func(*replicaRig){
+		"a majority, in both regions: 3 3":   func(r *replicaRig) { r.acks(north2, south) },
+		"both regions, no majority: 2 2":     func(r *replicaRig) { r.acks(south) },
+		"a majority without South: 2 2":      func(r *replicaRig) { r.acks(north2, witness) },
+		"one replica in South is heard: 2 2": func(r *replicaRig) { r.silent(south2); r.acks(north2, witness) },
+		"South is silent: 3 2":               func(r *replicaRig) { r.silent(south, south2); r.acks(north2, witness) },
+		"South is late: 3 2":                 func(r *replicaRig) { r.acks(north2, witness); r.run(3 * RenewEvery) },
+		"South is on a detour: 3 2": func(r *replicaRig) {
+			r.silent(south2)
+			r.Receive(r.now, Message{From: south, Boot: 1, Epoch: 1, Body: &Ack{Index: 2}, Detoured: true})
+			r.acks(north2, witness)
+		},
+		"South is back, and behind: 3 2": func(r *replicaRig) {
+			r.silent(south, south2)
+			r.acks(north2, witness)
+			r.run(RenewEvery)
+		},
+		"only a learner in South has it: 2 2": func(r *replicaRig) {
+			r.peer(south3).match = 3
+			r.acks(north2, witness)
+		},
+	})
+}
+
+func TestAStandInBeginsAndEndsWithOneEventEach(t *testing.T) {
+	r := newOwnerRig(t)
+	r.place("a")
+	r.acks(north2, witness)
+	r.run(5 * RenewEvery)
+	r.acks(south)
+	r.run(5 * RenewEvery)
+	var kinds []EventKind
+	for _, e := range r.effects.Events {
+		kinds = append(kinds, e.Kind)
+	}
+	r.want("events", kinds, []EventKind{EventStandIn, EventStandInOver})
+}
+
+func TestAReplicaWithCallsIsToldOnceThatItsCopyIsTheLastOneMissing(t *testing.T) {
+	r := newOwnerRig(t)
+	r.hear(south, &Forward{Requests: []ledger.Request{bet("a")}})
+	r.TakeCalls(r.now)
+	r.Seal(r.now)
+	r.sync()
+	to, notice := sentTo[*Notice](r)
+	r.want("once the owner has synced", slices.Compact(to), "[south-1]")
+	r.want("it is told", notice.Cursors, Cursors{Committed: 2, Released: 2, InBoth: 2, Near: 2, Paired: 3, Partner: south2})
+	r.want("its partner is told that it waits", r.cursors(r.peer(south2)).PartnerWaits, true)
+	r.want("North is offered", r.cursors(r.peer(north2)).Near, 0)
+	r.want("a learner is offered", r.cursors(r.peer(south3)).Near, 0)
+	r.sync()
+	r.want("with no news", receivers[*Notice](r), "[]")
+	r.acks(north2)
+	to, notice = sentTo[*Notice](r)
+	r.want("once north-2 has synced", []any{to, notice.Cursors.Near}, "[[south-1] 3]")
+	r.acks(south)
+	r.want("after that", receivers[*Notice](r), "[]")
+	r.silent(south2)
+	r.want("with no partner", r.cursors(r.peer(south)).Partner, topology.NodeID(0))
+}
+
+func TestTheWitnessIsSentAnEntryOnlyIfTheRegionsMayNeedIt(t *testing.T) {
+	outcomes(t, newOwnerRig, func(r *replicaRig) any { return slices.Contains(receivers[*Append](r), witness) }, map[string]func(*replicaRig){
+		"at once: false":               func(r *replicaRig) { r.place("a") },
+		"the regions have it: false":   func(r *replicaRig) { r.place("a"); r.acks(north2, south); r.run(3 * RenewEvery) },
+		"the regions are late: true":   func(r *replicaRig) { r.place("a"); r.pass(holdBackFor); r.sync() },
+		"one in South is silent: true": func(r *replicaRig) { r.silent(south2); r.place("a") },
+		"one in North is silent: true": func(r *replicaRig) { r.silent(north2); r.place("a") },
+	})
+
+	r := newOwnerRig(t)
+	r.place("a")
+	r.acks(north2, south)
+	r.silent(south2)
+	for _, want := range []bool{true, false} {
+		r.place(fmt.Sprint(want))
+		_, last := sentTo[*Append](r)
+		r.want("the append brings the trim point", last.Trim != nil, want)
+	}
+}
+
+func TestHowFarTheWitnessMayTrim(t *testing.T) {
+	outcomes(t, newOwnerRig, func(r *replicaRig) any {
+		r.renew()
+		if _, last := sentTo[*Renewal](r); last.Trim != nil { // The witness's comes last.
+			return last.Trim.Index
+		}
+		return "nowhere"
+	}, map[string]func(*replicaRig){
+		"three full replicas have it: 3":          func(r *replicaRig) { r.place("a"); r.acks(north2, south) },
+		"two and the witness have it: 2":          func(r *replicaRig) { r.place("a"); r.acks(south, witness) },
+		"it is not committed: 1":                  func(r *replicaRig) { r.committed = 1 },
+		"the members changed after that: nowhere": func(r *replicaRig) { r.place("a"); r.acks(south, witness); r.membersAt = 3 },
+	})
+}
+
+func TestWhomAnOwnerProbes(t *testing.T) {
+	lagging := func(t *testing.T) *replicaRig {
+		r := newOwnerRig(t)
+		r.place("a")
+		r.acks(north2, south2, witness)
+		r.effects.Sends = nil
+		return r
+	}
+	outcomes(t, lagging, func(r *replicaRig) any { return receivers[*Append](r) }, map[string]func(*replicaRig){
+		"at once: [south-1]": func(r *replicaRig) { r.run(probeEvery) },
+		"less and less often: [south-1 south-1 south-1 south-1 south-1]": func(r *replicaRig) { r.run(12 * probeEvery) },
+		"not while it is silent: []":                                     func(r *replicaRig) { r.pass(probeEvery); r.silent(south); r.Tick(r.now) },
+		"unless the log goes round: [south-1]": func(r *replicaRig) {
+			r.pass(probeEvery)
+			r.silent(south)
+			r.SetDetoured([]topology.NodeID{south})
+			r.Tick(r.now)
+		},
+	})
+}
+
+func TestAnOwnerRenewsOnTheBeatAndEarlyForReads(t *testing.T) {
+	r := newOwnerRig(t)
+	rounds := func(after time.Duration, reads int) int {
+		r.pass(after)
+		for range reads {
+			r.Submit(r.now, &Call{Request: as(ledger.Get, "a")})
+		}
+		r.TakeCalls(r.now)
+		r.Tick(r.now)
+		r.sync()
+		return len(receivers[*Renewal](r)) / len(r.others())
+	}
+	r.want("idle", rounds(readRoundEvery, 0), 0)
+	r.want("for reads", rounds(0, maxConfirmed+1), 1)
+	for r.HasCalls() {
+		r.want("for more, straight after", rounds(0, 0), 0)
+	}
+	r.want("for those, a little later", rounds(readRoundEvery, 0), 1)
+	r.want("while they wait", rounds(readRoundEvery, 0), 0)
+	r.reports(nil, r.others()...)
+	r.want("more is left after one flush", r.Flush(r.now), true)
+	r.want("answers", len(r.effects.Replies), maxConfirmed)
+	r.want("on the beat", rounds(2*readRoundEvery, 0), 1)
+}
+
+func TestAnOwnerReadThatCannotBeConfirmedIsAnswered(t *testing.T) {
+	for name, end := range map[string]func(*replicaRig){
+		"it waits too long": func(r *replicaRig) { r.calls.now = r.now.Mono.Add(MaxWait + 1); r.calls.confirmReads() },
+		"the owner goes":    func(r *replicaRig) { r.stepDown("") },
+	} {
+		r := newOwnerRig(t)
+		r.Submit(r.now, &Call{Request: as(ledger.Get, "a")})
+		r.TakeCalls(r.now)
+		end(r)
+		r.want(name, len(r.effects.Replies) == 1 && r.effects.Replies[0].Answer.Code == Unavailable, true)
+	}
+}
+
+func TestWhenAnOwnerDecidesAForwardedBet(t *testing.T) {
+	outcomes(t, newOwnerRig, func(r *replicaRig) any {
+		r.hear(south, &Forward{Requests: []ledger.Request{bet("forwarded")}})
+		r.TakeCalls(r.now)
+		if r.Flush(r.now); len(receivers[*Refusal](r)) > 0 {
+			return "refused"
+		} else if r.Unsealed() {
+			return "decided"
+		} else if r.calls.queued() > 0 {
+			return "queued"
+		}
+		return "dropped"
+	}, map[string]func(*replicaRig){
+		"all is well: decided":        func(*replicaRig) {},
+		"it is handing over: dropped": func(r *replicaRig) { r.leader.heir, r.leader.heirSince, r.peer(south3).sent = south3, r.now.Mono, 0 },
+		"its lease has lapsed: queued": func(r *replicaRig) {
+			r.leader.lease = lease.Begin(north, time.Second, lease.Renewal{Length: time.Second}, 0)
+		},
+		"no clock agrees, and the bet has no deadline: decided": func(r *replicaRig) { r.now.Wall += 1e9 },
+		"the sender is far behind: dropped": func(r *replicaRig) {
+			for range behindEntries + 1 {
+				r.propose(nil)
+			}
+		},
+		"South is alive and far behind: refused": func(r *replicaRig) {
+			r.place("a")
+			r.leader.lag.unsynced.At(0).at = r.now.Awake.Add(-maxLag - 1)
+			r.pass(1)
+		},
+	})
+}
+
+func TestALargeBatchIsSealedWithoutWaiting(t *testing.T) {
+	r, before := newOwnerRig(t), uint64(2)
+	for i := 0; r.log.last == before && i < maxBatchBytes; i++ {
+		r.Submit(r.now, &Call{Request: bet(fmt.Sprint(i))})
+		r.TakeCalls(r.now)
+	}
+	if size := r.log.tailBytes; size < maxBatchBytes || size > 2*maxBatchBytes {
+		t.Errorf("the log holds %d bytes", size)
+	}
+}
+
+func TestWhoseFullDiskStopsBets(t *testing.T) {
+	outcomes(t, newOwnerRig, func(r *replicaRig) any {
+		r.judgeFitness()
+		i := slices.IndexFunc(r.members.All(), func(n topology.NodeID) bool { return strings.Contains(r.whyFull(), n.String()) })
+		if i < 0 {
+			return "nobody" + r.whyFull()
+		}
+		return r.members.All()[i]
+	}, map[string]func(*replicaRig){
+		"one in South: nobody":                 func(r *replicaRig) { r.reports(only(full, south), south) },
+		"both in South: nobody":                func(r *replicaRig) { r.reports(only(full, south, south2), south, south2) },
+		"both, with no stand-in: south-1":      func(r *replicaRig) { r.cfg.StandInAfter = 0; r.reports(only(full, south, south2), south, south2) },
+		"both, and north-2 is silent: south-1": func(r *replicaRig) { r.silent(north2); r.reports(only(full, south, south2), south, south2) },
+		"those that were full are silent: nobody": func(r *replicaRig) {
+			r.reports(only(full, south, south2), south, south2)
+			r.silent(north2, south, south2)
+		},
+		"the owner, which has an heir: nobody":     func(r *replicaRig) { r.SetFull(true) },
+		"the owner, which has none: north-1":       func(r *replicaRig) { r.SetFull(true); r.silent(south, south2) },
+		"the owner, whose heirs are full: north-1": func(r *replicaRig) { r.SetFull(true); r.reports(only(full, south, south2), south, south2) },
+		"the witness, which can trim: nobody":      func(r *replicaRig) { r.silent(south); r.reports(only(full, witness), witness) },
+		"the witness, which cannot: witness-1":     func(r *replicaRig) { r.silent(south, south2); r.reports(only(full, witness), witness) },
+		"a witness that is silent: nobody":         func(r *replicaRig) { r.reports(only(full, witness), witness); r.silent(south, south2, witness) },
+		"none, and South is silent: nobody":        func(r *replicaRig) { r.silent(south, south2) },
+	})
+}
+
+func TestWhenAnOwnerStepsDownAlthoughItHasItsLease(t *testing.T) {
+	outcomes(t, newOwnerRig, func(r *replicaRig) any { return r.whyUnfit() + "." }, map[string]func(*replicaRig){
+		"idle: .":                        func(r *replicaRig) { r.run(3 * r.cfg.stallTimeout()) },
+		"no room: its disk is full.":     func(r *replicaRig) { r.SetExhausted(true) },
+		"no sync: its disk has stalled.": func(r *replicaRig) { r.saving.began(2, 0); r.saving.syncedAt = 0 },
+		"no acknowledgements: no majority is taking its entries.": func(r *replicaRig) {
+			r.place("a")
+			r.run(r.cfg.stallTimeout())
+			r.pass(1)
+		},
+		"followers that are always one entry behind: .": func(r *replicaRig) {
+			for i := range 4 {
+				r.place(fmt.Sprint(i))
+				r.hear(north2, &Ack{Index: r.log.last - 1})
+				r.hear(south, &Ack{Index: r.log.last - 1})
+				r.run(r.cfg.stallTimeout() / 2)
+			}
+		},
+	})
+}
+
+func TestToWhomAnOwnerWouldHandOver(t *testing.T) {
+	// settled has the others report in some way, for long enough to count.
+	settled := func(change func(*Report), nodes ...topology.NodeID) func(*replicaRig) {
+		return func(r *replicaRig) { r.Leave(); r.runWith(r.cfg.Settle, only(change, nodes...)) }
+	}
+	outcomes(t, newOwnerRig, func(r *replicaRig) any {
+		if heir := r.Heir(); heir != 0 {
+			return heir
+		}
+		return "nobody"
+	}, map[string]func(*replicaRig){
+		"it is the best: nobody":              func(r *replicaRig) { r.run(r.cfg.Settle) },
+		"it is leaving: north-2":              settled(nil),
+		"its disk is slow: north-2":           func(r *replicaRig) { r.SetSlow(true); r.run(r.cfg.Settle) },
+		"its disk is full: north-2":           func(r *replicaRig) { r.SetFull(true); r.run(r.cfg.Settle) },
+		"north-2 is just back: nobody":        func(r *replicaRig) { settled(stalled, north2)(r); r.run(r.cfg.Settle) },
+		"north-2 has stalled: south-1":        settled(stalled, north2),
+		"north-2 is not vouched for: south-1": settled(func(m *Report) { m.Trust = lease.Rejoining }, north2),
+		"all are resting: nobody": func(r *replicaRig) {
+			r.Steer([]topology.NodeID{south, north})
+			settled(func(m *Report) { m.Resting = true }, five...)(r)
+		},
+		"north-2's clock has stopped: south-1": settled(func(m *Report) { m.SentAt = 1 }, north2),
+		"north-2's date is wrong: south-1":     settled(func(m *Report) { m.Wall = 1 }, north2),
+		"no majority could elect it: nobody":   settled(stalled, south, south2, witness),
+		"only the witness is fit: nobody": func(r *replicaRig) {
+			r.Steer([]topology.NodeID{witness})
+			settled(func(m *Report) { m.Resting = true }, north2, south, south2)(r)
+		},
+	})
+}
+
+func TestAShardIsReplaceableOnlyWithAnHeirAndAMajorityWithoutItsOwner(t *testing.T) {
+	outcomes(t, newOwnerRig, func(r *replicaRig) any { r.judgeFitness(); return r.replaceable() }, map[string]func(*replicaRig){
+		"one is silent: true":    func(r *replicaRig) { r.silent(south) },
+		"two are silent: false":  func(r *replicaRig) { r.silent(south, south2) },
+		"all are resting: false": func(r *replicaRig) { r.reports(only(func(m *Report) { m.Resting = true }, five...), r.others()...) },
+	})
+}
+
+func TestAHandOverWaitsUntilTheLogIsOnItsWayToTheHeir(t *testing.T) {
+	leaving := func(t *testing.T) *replicaRig {
+		r := newOwnerRig(t)
+		r.Leave()
+		r.run(r.cfg.Settle)
+		r.Submit(r.now, &Call{Request: bet("a")})
+		r.TakeCalls(r.now)
+		r.HandOver(r.now)
+		return r
+	}
+	outcomes(t, leaving, func(r *replicaRig) any {
+		if r.sync(); r.leader != nil {
+			return fmt.Sprint("deciding is ", r.deciding())
+		}
+		to, report := sentTo[*Report](r)
+		return fmt.Sprint(len(to), " are told of ", report.Heir, " at ", report.End.Index)
+	}, map[string]func(*replicaRig){
+		"it has been sent: 4 are told of north-2 at 3":   func(*replicaRig) {},
+		"it has not: deciding is false":                  func(r *replicaRig) { r.peer(north2).sent = 2 },
+		"it goes as catch-up: deciding is false":         func(r *replicaRig) { r.peer(north2).bulk = true },
+		"and has arrived: 4 are told of north-2 at 3":    func(r *replicaRig) { r.peer(north2).bulk = true; r.acks(north2) },
+		"the heir lacks the grant: deciding is false":    func(r *replicaRig) { r.peer(north2).match, r.leader.lag.overdue = 1, 0 },
+		"it is bound to another: deciding is false":      func(r *replicaRig) { r.peer(north2).standing.Promise.Holder = south },
+		"it has missed some renewals: deciding is false": func(r *replicaRig) { r.peer(north2).standing.Promise.Until = r.now.Mono },
+		"it never arrives: deciding is true":             func(r *replicaRig) { r.peer(north2).bulk = true; r.leader.heirSince = 0 },
+	})
+}
+
+func TestAWitnessThatLeadsPassesTheShardOn(t *testing.T) {
+	wait := func(r *replicaRig, change func(topology.NodeID, *Report)) {
+		r.runWith(r.cfg.electionTime()+RenewEvery, change)
+	}
+	outcomes(t, func(t *testing.T) *replicaRig { return newLeaderRig(t, witness) }, func(r *replicaRig) any {
+		if r.leader != nil {
+			return "it leads"
+		} else if _, report := sentTo[*Report](r); report != nil && report.Heir != 0 {
+			return report.Heir
+		}
+		return "it steps down"
+	}, map[string]func(*replicaRig){
+		"all have its log: north-1":             func(r *replicaRig) { r.acks(r.others()...); r.run(RenewEvery) },
+		"the best does not yet: it leads":       func(r *replicaRig) { r.acks(south, south2); r.run(RenewEvery) },
+		"the best never does: south-1":          func(r *replicaRig) { r.acks(south, south2); r.runWith(r.cfg.electionTime(), nil) },
+		"North is not wholly healthy: south-1":  func(r *replicaRig) { r.acks(r.others()...); r.runWith(RenewEvery, only(stalled, north2)) },
+		"nobody has its log: it leads":          func(r *replicaRig) { wait(r, nil) },
+		"only a stalled replica does: it leads": func(r *replicaRig) { r.acks(south); wait(r, only(stalled, south)) },
+		"only a resting one does: it steps down": func(r *replicaRig) {
+			r.acks(south)
+			r.runWith(r.cfg.electionTime(), only(func(m *Report) { m.Resting = true }, south))
+		},
+		"too few are vouched for to elect another: it leads": func(r *replicaRig) {
+			r.acks(south)
+			wait(r, only(func(m *Report) { m.Trust = lease.Rejoining }, north, north2, south2))
+		},
+		"they never will be, and all could vote: it steps down": func(r *replicaRig) {
+			r.acks(south)
+			r.leader.since = 0
+			wait(r, only(func(m *Report) { m.Trust = lease.Rejoining }, north, north2, south2))
+		},
+		"they never will be, and one has lost its data: it leads": func(r *replicaRig) {
+			r.acks(south)
+			r.leader.since = 0
+			wait(r, only(func(m *Report) { m.Trust, m.Memory = lease.Rejoining, lease.Lost }, north, north2, south2))
+		},
+	})
+}
+
+// newSwapRig has begun to swap south-2 for south-3, which is a learner from entry 3.
+func newSwapRig(t *testing.T) *replicaRig {
+	r := newOwnerRig(t)
+	r.Steer([]topology.NodeID{north, north2, south, south3, witness})
+	r.run(RenewEvery)
+	r.acks(r.others()...)
+	return r
+}
+
+func TestASwapGoesOnOnlyWhenTheNewcomerIsReady(t *testing.T) {
+	join := func(r *replicaRig) { r.acks(south3); r.run(RenewEvery); r.acks(north2, south, south2, witness) }
+	outcomes(t, newSwapRig, func(r *replicaRig) any { _, ok := r.nextMembers(); return ok }, map[string]func(*replicaRig){
+		"it has the log: true":                func(r *replicaRig) { r.reports(nil, south3); r.acks(south3) },
+		"it lacks the change: false":          func(r *replicaRig) { r.reports(nil, south3) },
+		"it has stalled: false":               func(r *replicaRig) { r.reports(only(stalled, south3), south3); r.acks(south3) },
+		"it votes, and lacks the swap: false": join,
+		"it is silent, and wanted: false":     func(r *replicaRig) { join(r); r.silent(south3) },
+		"it is heard, and unwanted: false":    func(r *replicaRig) { join(r); r.Steer(five) },
+		"it is silent, and unwanted: true":    func(r *replicaRig) { join(r); r.Steer(five); r.silent(south3) },
+		"only an old voter lacks it: true":    func(r *replicaRig) { join(r); r.acks(south3); r.peer(south).match = 0 },
+	})
+
+	r := newSwapRig(t)
+	r.want("the members on disk", r.saved().members, quorum.Members{Voters: five, Learners: []topology.NodeID{south3}})
+	r.want("as of", r.saved().membersAt, 3)
+
+	r = newLeaderRig(t, north)
+	r.Steer([]topology.NodeID{north, north2, south, south3, witness})
+	r.run(RenewEvery)
+	r.want("the log, before the grant has committed", r.log.last, 2)
+}
+
+// An operator may destroy a drained node on this word.
+func TestWhenAShardIsInPlace(t *testing.T) {
+	unaware := func(m *Report) { m.Settled = Point{} }
+	outcomes(t, func(t *testing.T) *replicaRig {
+		r := newOwnerRig(t)
+		r.membersAt = 2
+		r.reports(nil, r.others()...)
+		return r
+	}, func(r *replicaRig) any { return r.placed() }, map[string]func(*replicaRig){
+		"all is well: true":                  func(*replicaRig) {},
+		"a voter is unwanted: false":         func(r *replicaRig) { r.Steer(five[1:]) },
+		"there is a learner: false":          func(r *replicaRig) { r.members.Learners = []topology.NodeID{south3} },
+		"a swap is under way: false":         func(r *replicaRig) { r.members.Outgoing = five },
+		"a change is proposed: false":        func(r *replicaRig) { r.leader.changeAt = 3 },
+		"the grant is uncommitted: false":    func(r *replicaRig) { r.committed = 1 },
+		"one that answers is unaware: false": func(r *replicaRig) { r.reports(only(unaware, south), south) },
+		"a silent one is: true":              func(r *replicaRig) { r.reports(only(unaware, south), south); r.silent(south) },
+		"a silent majority is: false": func(r *replicaRig) {
+			r.reports(only(unaware, five...), south, south2, witness)
+			r.silent(south, south2, witness)
+		},
+	})
+}
+
+func TestAnIdleLogIsPaddedForAReplicaThatWaitsBeyondItsEnd(t *testing.T) {
+	r, rejoining := newOwnerRig(t), only(func(m *Report) { m.Trust = lease.Rejoining }, south)
+	var added []uint64
+	for range 9 {
+		before := r.log.last
+		r.runWith(3*probeEvery, rejoining)
+		added = append(added, r.log.last-before)
+		r.acks(r.others()...)
+		r.reports(rejoining, south) // It has had no time to sync them.
+	}
+	r.want("entries", added, "[1 3 7 15 31 63 127 128 128]")
+}
+
+func TestARestartDuringASwapEndsTheEpoch(t *testing.T) {
+	r := newSwapRig(t)
+	r.acks(south3)
+	r.run(RenewEvery)
+	r.acks(r.others()...)
+	r.Receive(r.now, Message{From: south, Boot: 2, Epoch: 1, Body: new(Report)})
+	r.want("it leads", r.leader != nil, false)
+}

@@ -1,0 +1,210 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+var (
+	north2, south2, south3 = topology.Node(topology.North, 2), topology.Node(topology.South, 2), topology.Node(topology.South, 3)
+	five                   = []topology.NodeID{north, north2, south, south2, witness}
+)
+
+// replicaRig is one whole replica of a 2+2+1 shard, which has been vouched for. The test speaks
+// for the other four. It reaches states in a few lines that a seed may never reach, and sees
+// mistakes that another guard would hide from the simulator's referee.
+type replicaRig struct {
+	*testing.T
+	*Shard
+	effects Effects
+}
+
+func newReplicaRig(t *testing.T, self topology.NodeID) *replicaRig {
+	r := &replicaRig{T: t}
+	cfg := Config{Self: self, Boot: 1, Founders: slices.Clone(five), Lease: 400 * time.Millisecond, StandInAfter: 120 * time.Millisecond, Settle: time.Second}
+	var err error
+	if r.Shard, err = New(cfg, Stored{}, new(fakeLog), ledger.NewMemIndex(), Time{}, &r.effects); err != nil {
+		t.Fatal(err)
+	}
+	r.trust = lease.Vouched
+	r.pass(time.Hour)
+	return r
+}
+
+// newLeaderRig has just won epoch 1. Its grant is entry 2, which only it holds.
+func newLeaderRig(t *testing.T, self topology.NodeID) *replicaRig {
+	r := newReplicaRig(t, self)
+	r.stand(lease.Majority)
+	r.sync()
+	for _, n := range r.others() {
+		r.hear(n, &Vote{For: r.cfg.Boot, Trust: lease.Vouched})
+	}
+	r.sync()
+	r.reports(nil, r.others()...)
+	return r
+}
+
+// newOwnerRig is north-1, taking bets, with every other replica healthy.
+func newOwnerRig(t *testing.T) *replicaRig {
+	r := newLeaderRig(t, north)
+	r.acks(r.others()...)
+	r.run(RenewEvery)
+	r.effects = Effects{}
+	return r
+}
+
+// newFollowerRig follows north-1 in epoch 1. It has synced five entries, of which two are released.
+func newFollowerRig(t *testing.T, self topology.NodeID) *replicaRig {
+	r := newReplicaRig(t, self)
+	r.hearIn(1, north, r.renewal(Cursors{}))
+	r.hear(north, &Append{Entries: emptyEntries(1, 1, 5), Cursors: Cursors{Committed: 2, Released: 2, InBoth: 2}})
+	r.sync()
+	r.effects = Effects{}
+	return r
+}
+
+func emptyEntries(epoch topology.Epoch, first, last uint64) (entries []Entry) {
+	for i := first; i <= last; i++ {
+		entries = append(entries, Entry{Point: Point{i, epoch}})
+	}
+	return entries
+}
+
+func (r *replicaRig) renewal(c Cursors) *Renewal {
+	return &Renewal{Renewal: lease.Renewal{SentAt: r.now.Mono, Length: r.cfg.Lease}, Serving: true, Cursors: c}
+}
+
+func (r *replicaRig) others() []topology.NodeID {
+	return slices.DeleteFunc(r.members.All(), func(n topology.NodeID) bool { return n == r.cfg.Self })
+}
+
+// pass lets time go by, without a tick.
+func (r *replicaRig) pass(d time.Duration) {
+	r.observe(Time{Mono: r.now.Mono.Add(d), Awake: r.now.Awake.Add(d), Wall: r.now.Wall + ledger.Micros(d.Microseconds())})
+}
+
+// run lets time go by for a leader, whose renewals every replica accepts.
+func (r *replicaRig) run(d time.Duration) { r.runWith(d, nil) }
+
+// runWith is run, with a change to each report.
+func (r *replicaRig) runWith(d time.Duration, change func(topology.NodeID, *Report)) {
+	for range d / RenewEvery {
+		r.pass(RenewEvery)
+		r.reports(change, r.others()...)
+		r.Tick(r.now)
+		r.sync()
+	}
+}
+
+func (r *replicaRig) hear(from topology.NodeID, body Body) { r.hearIn(r.epoch, from, body) }
+
+func (r *replicaRig) hearIn(epoch topology.Epoch, from topology.NodeID, body Body) {
+	r.Receive(r.now, Message{From: from, Boot: 1, Epoch: epoch, Body: body})
+}
+
+// reports has some replicas say that all is well, but for what change makes of it.
+func (r *replicaRig) reports(change func(topology.NodeID, *Report), from ...topology.NodeID) {
+	for _, n := range from {
+		m := &Report{SentAt: r.now.Mono, Wall: r.now.Wall, Trust: lease.Vouched, End: r.log.end(), Settled: r.log.point(r.membersAt), Hears: five}
+		if r.leader != nil {
+			m.Accepted, m.Holder, m.BoundFor = r.leader.lease.Newest(), r.cfg.Self, r.cfg.Lease
+		}
+		if change != nil {
+			change(n, m)
+		}
+		r.hear(n, m)
+	}
+}
+
+// only limits a change to the reports of some replicas.
+func only(change func(*Report), nodes ...topology.NodeID) func(topology.NodeID, *Report) {
+	return func(n topology.NodeID, m *Report) {
+		if slices.Contains(nodes, n) {
+			change(m)
+		}
+	}
+}
+
+// silent makes some replicas look as if they had not been heard for a long time.
+func (r *replicaRig) silent(nodes ...topology.NodeID) {
+	for _, n := range nodes {
+		r.peer(n).heardAt, r.peer(n).reportedAt = 0, 0
+	}
+}
+
+// acks has some replicas acknowledge the whole log.
+func (r *replicaRig) acks(from ...topology.NodeID) {
+	for _, n := range from {
+		r.hear(n, &Ack{Index: r.log.last})
+	}
+	r.sync()
+}
+
+// sync flushes the replica until all that it writes is durable.
+func (r *replicaRig) sync() {
+	for r.Flush(r.now); r.saving.pending.Len() > 0; r.Flush(r.now) {
+		r.Synced(r.now)
+	}
+}
+
+// place submits a bet, and seals whatever is decided.
+func (r *replicaRig) place(id string) {
+	r.Submit(r.now, &Call{Request: bet(id)})
+	r.TakeCalls(r.now)
+	r.Seal(r.now)
+	r.sync()
+}
+
+// sentTo takes the messages of one kind that the replica has sent, and returns to whom they went.
+func sentTo[B Body](r *replicaRig) (to []topology.NodeID, last B) {
+	r.effects.Sends = slices.DeleteFunc(r.effects.Sends, func(m Message) bool {
+		body, ok := m.Body.(B)
+		if ok {
+			to, last = append(to, m.To), body
+		}
+		return ok
+	})
+	slices.Sort(to)
+	return to, last
+}
+
+func receivers[B Body](r *replicaRig) []topology.NodeID {
+	to, _ := sentTo[B](r)
+	return to
+}
+
+// saved returns the last state that the replica gave its disk.
+func (r *replicaRig) saved() (st state) {
+	for _, w := range r.effects.Writes {
+		if w.State != nil {
+			st, _ = decodeState(w.State)
+		}
+	}
+	return st
+}
+
+func (r *replicaRig) want(what string, got, want any) {
+	r.Helper()
+	if fmt.Sprint(got) != fmt.Sprint(want) {
+		r.Errorf("%s: got %v, want %v", what, got, want)
+	}
+}
+
+// outcomes runs each case on a rig of its own. The key of a case is its name, a colon, and what
+// result must then print.
+func outcomes(t *testing.T, newRig func(*testing.T) *replicaRig, result func(*replicaRig) any, cases map[string]func(*replicaRig)) {
+	t.Helper()
+	for key, arrange := range cases {
+		name, want, _ := strings.Cut(key, ": ")
+		r := newRig(t)
+		arrange(r)
+		r.want(name, result(r), want)
+	}
+}
