@@ -90,6 +90,9 @@ func (d *detour) congested(now lease.Instant) bool {
 func (n *Node) planDetours() {
 	var detoured []topology.NodeID
 	for _, nb := range n.neighbors.all {
+		if n.cfg.Self.Site().IsRegion() != nb.id.Site().IsRegion() {
+			n.watchWitnessLink(nb)
+		}
 		if !n.cfg.Self.Site().IsRegion() || nb.id.Site() != n.cfg.Self.Site().Other() {
 			continue
 		}
@@ -103,5 +106,15 @@ func (n *Node) planDetours() {
 	}
 	for _, r := range n.replicas {
 		r.SetDetoured(detoured)
+	}
+}
+
+// watchWitnessLink probes a link between a region and a witness, from either end, while the
+// log grows. No detour uses one that is thin, since bets depend on it during a stand-in.
+func (n *Node) watchWitnessLink(nb *neighbor) {
+	now := n.now.Awake
+	nb.detour.judge(nb.heartbeat, nil, now)
+	if busy := now.Since(n.syncedAt) < idleAfter; busy && nb.heartbeat != nil && nb.detour.probe(now) {
+		n.out.Outbox.addProbe(nb.id, now)
 	}
 }

@@ -176,9 +176,10 @@ func (o *Outbox) addMessage(m *shard.Message) {
 	*b = shard.AppendMessage(*b, m)
 }
 
-// addDetour returns the size of the item.
+// addDetour returns the size of the item. It goes to the witness on the bulk channel, so that
+// the witness's own appends, which bets wait for, do not queue behind it.
 func (o *Outbox) addDetour(via topology.NodeID, m *shard.Message) int {
-	b := o.begin(via, channelOf(m.Body), itemDetour)
+	b := o.begin(via, Bulk, itemDetour)
 	before := len(*b)
 	*b = shard.AppendMessage(wire.Bool(wire.Uint(*b, m.To), channelOf(m.Body) == Bulk), m)
 	return len(*b) - before

@@ -33,7 +33,7 @@ type heartbeat struct {
 	// See detour.
 	echo    lease.Instant     // The receiver's last probe.
 	stalled bool              // The sender has lately been paused or starved.
-	reaches []topology.NodeID // From a witness: the nodes that it hears, and that hear it.
+	reaches []topology.NodeID // From a witness: the nodes to which it has a usable link.
 }
 
 // replicaState is what other nodes need to know of a replica.

@@ -31,6 +31,11 @@ type neighbor struct {
 	detour         detour
 }
 
+// usable reports whether the link to the node works both ways, and is not thin.
+func (nb *neighbor) usable() bool {
+	return nb.heartbeat != nil && !nb.heartbeat.deaf && !nb.detour.thin
+}
+
 // get returns the record of a node, making one if need be.
 func (ns *neighbors) get(id topology.NodeID, now lease.Instant) *neighbor {
 	i, found := slices.BinarySearchFunc(ns.all, id, func(nb *neighbor, id topology.NodeID) int { return cmp.Compare(nb.id, id) })
@@ -77,7 +82,7 @@ func (ns *neighbors) beat(self topology.NodeID, own *heartbeat, contacts []topol
 		if nb.heartbeat != nil && now.Awake.Since(nb.beatAt) > silentAfter {
 			ns.lose(nb)
 		}
-		if !self.Site().IsRegion() && nb.heartbeat != nil && !nb.heartbeat.deaf {
+		if !self.Site().IsRegion() && nb.usable() {
 			own.reaches = append(own.reaches, nb.id)
 		}
 	}
@@ -92,11 +97,11 @@ func (ns *neighbors) beat(self topology.NodeID, own *heartbeat, contacts []topol
 	return onBeat
 }
 
-// witnessesThatReach lists the witnesses that are in touch, both ways, with this node and with another.
+// witnessesThatReach lists the witnesses that have usable links to this node and to another.
 func (ns *neighbors) witnessesThatReach(other topology.NodeID) (witnesses []topology.NodeID) {
-	for id, h := range ns.beating() {
-		if !h.deaf && slices.Contains(h.reaches, other) {
-			witnesses = append(witnesses, id)
+	for _, nb := range ns.all {
+		if nb.usable() && slices.Contains(nb.heartbeat.reaches, other) {
+			witnesses = append(witnesses, nb.id)
 		}
 	}
 	return witnesses

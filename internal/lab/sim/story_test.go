@@ -107,6 +107,16 @@ func (s *story) do(verb string, args []string) {
 	case "cut": // NODES from NODES
 		c.network.cut(s.nodes(args[0]), s.nodes(args[2]), false)
 		c.network.cut(s.nodes(args[2]), s.nodes(args[0]), false)
+	case "thin": // NODES from NODES to BYTES-A-SECOND
+		rate, err := strconv.ParseInt(args[4], 10, 64)
+		s.must(err)
+		s.bothWays(args[0], args[2], func(l *link) { l.thinTo = rate })
+	case "delay": // NODES from NODES by DURATION
+		d, err := time.ParseDuration(args[4])
+		s.must(err)
+		s.bothWays(args[0], args[2], func(l *link) { l.slowBy = d })
+	case "block", "unblock": // NODES to NODES. Holds up the live channel, as a lost packet would.
+		c.network.stall(s.nodes(args[0]), s.nodes(args[2]), node.Live, verb == "block")
 	case "drop", "hold": // KIND from NODES to NODES, where KIND is a type of shard.Body, "Call", "Answer", "Detour" (what a witness passes on) or "everything"
 		s.rules = append(s.rules, rule{args[0], s.nodes(args[2]), s.nodes(args[4]), verb == "hold"})
 	case "stop": // holding. Ends every drop and hold, and keeps what is held.
@@ -132,6 +142,11 @@ func (s *story) do(verb string, args []string) {
 	default:
 		s.Fatalf("unknown command %q", verb)
 	}
+}
+
+func (s *story) bothWays(a, b string, change func(*link)) {
+	s.c.network.each(s.nodes(a), s.nodes(b), change)
+	s.c.network.each(s.nodes(b), s.nodes(a), change)
 }
 
 func (s *story) change(do func(*machine, func(made bool)), n *machine) {
