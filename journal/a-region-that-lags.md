@@ -47,8 +47,8 @@ the link carries padding of the same size for 2 s. Pairs go back one by one, for
 ## Which region may hold bets up
 
 Only one that is alive and *was* keeping up. One that has been down for an hour would otherwise stop the shard by coming back. A region counts as down
-after a second without progress, which is well before the 3 s. The status estimates the takeover from the bytes that it lacks, at 32 MiB a second. That is the
-rate at which catch-up is paced, and not a measurement of any link.
+after a second without progress, which is well before the 3 s. The status estimates the takeover from the bytes that it lacks, at 10 MiB a second. Our first
+guess, 32, gave 4 s for a takeover that took 12 on a busy machine. It is still a constant, and not a measurement of the cluster's own links.
 
 ## What we got wrong
 
@@ -56,3 +56,14 @@ rate at which catch-up is paced, and not a measurement of any link.
 not one. An old test noticed that the witness never stood in. A region that answers by detour now counts as not heard.
 
 Five tests had used a cut to keep a record from a region. They now cut the way round too.
+
+**The detour could spoil the witness's own link.** In the simulator, with the regions cut and the witness's links thin, 3,000 bets of 3,000 had been accepted without a
+detour, and 89 with one. Those links are now probed too, no detour uses a thin one, and what is passing through waits behind the witness's own appends. That gives 2,940.
+
+**A region that was rebuilding held bets up,** if it had been wiped while the shard was idle, and so had never looked behind.
+
+## Not done
+
+- A replica that restarts during a cut gets no log until the cut ends, because vouching does not take the detour.
+- During a cut, a bet that enters in the region without the owner is refused, though the witness could relay it. Clients try the other region.
+- An entry still crosses to a region once for each replica there.

@@ -32,7 +32,7 @@ lengthen the constant, because [every failover would pay for that](lease-length.
 owner may wait for one, as long as it decides nothing meanwhile. It waits for half a lease.
 
 **A second clock.** When all nodes are starved together, each wakes to find the others "silent", though their messages are in its socket. So silence is
-measured in *awake* time, in which a gap between turns counts for at most 20 ms. Leases and promises stay on the real clock, since safety needs that.
+measured in *awake* time, in which a gap between turns counts for a quarter, and at most 60 ms. Leases and promises stay on the real clock, since safety needs that.
 
 **A slow disk steps aside.** A node compares its sync time with the median of its peers', so when every disk is slow, nothing moves. It writes as much
 as a follower as it did as an owner, so giving up its shards does not make it look well, and it does not flap.
@@ -52,6 +52,7 @@ forbids a leader of a *newer* epoch beside an older epoch's valid lease. What it
 - **One second was too soon to call a disk slow.** On a machine with 300 runnable threads and one shared disk, a healthy node gave its shards away. It is now 2 s.
 - **Thirty seconds was too long to stay slow.** The simulator requires shards to be home within ten of the last fault.
 - **A campaign had no longest time.** After a stall of seconds, a split vote lasted for over ten. Two seeds in 8,000 found it. It is now at most 2.7 s.
+- **A gap counted for only 20 ms.** A starved region then needed ten turns to notice that the owner was dead, and went on extending its promises. Chaos found that it did not take over in 10 s.
 - **`recover` said its piece once.** An owner that hopes for its lease ignores the permission, and so do its followers, for as long as 1.5 leases. The command now repeats it.
 - **The witness stood before a resting replica.** Elected with a trimmed log, it could give a majority nothing, twice in a row. A replica in a region now always comes first.
 

@@ -164,7 +164,10 @@ func (f *recoverFlags) awaitOwners(cmd *cobra.Command, surveyor survey.Surveyor,
 	ctx, deadline := cmd.Context(), time.Now().Add(f.wait)
 	s, err := surveyor.AwaitBets(ctx, min(f.wait, recoverSettle))
 	for err == nil && len(s.Waiting()) > 0 && time.Now().Before(deadline) {
-		if err = surveyor.Recover(ctx, plan, f.acceptLoss); err == nil {
+		if _, changed := s.PlanRecovery(f.without); changed == nil { // The named nodes are still lost.
+			err = surveyor.Recover(ctx, plan, f.acceptLoss)
+		}
+		if err == nil {
 			s, err = surveyor.AwaitBets(ctx, min(time.Until(deadline), recoverSettle))
 		}
 	}

@@ -117,7 +117,7 @@ func TestANodeDoesNotCountTheTimeInWhichItWasNotRunning(t *testing.T) {
 	for _, mono := range []time.Duration{stallAfter, stallAfter + time.Hour} {
 		n.observe(shard.Time{Mono: lease.Instant(mono)})
 	}
-	if got := n.now.Awake.Since(0); got != stallAfter+stallCounts {
+	if got := n.now.Awake.Since(0); got != stallAfter+stallAfter {
 		t.Errorf("it was awake for %v", got)
 	}
 }

@@ -145,7 +145,7 @@ func (n *Node) Step(now shard.Time, in *Events) {
 func (n *Node) observe(now shard.Time) {
 	gap := now.Mono.Since(n.now.Mono)
 	if gap > stallAfter {
-		gap, n.stalledAt = stallCounts, now.Mono
+		gap, n.stalledAt = min(max(gap/4, 2*tickEvery), stallAfter), now.Mono
 	}
 	now.Awake = n.now.Awake.Add(gap)
 	n.now, n.asker.now = now, now.Mono

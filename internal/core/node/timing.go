@@ -13,8 +13,8 @@ import (
 const (
 	tickEvery = 10 * time.Millisecond
 	// A gap of over stallAfter between two turns means that the node was paused or starved. It
-	// counts as only stallCounts of shard.Time.Awake, and peers are told of it for stallMemory.
-	stallAfter, stallCounts, stallMemory = 60 * time.Millisecond, 2 * tickEvery, time.Second
+	// counts as at most stallAfter of shard.Time.Awake, and peers are told of it for stallMemory.
+	stallAfter, stallMemory = 60 * time.Millisecond, time.Second
 	// statusEvery is how stale the replicas' statuses may be.
 	statusEvery = 100 * time.Millisecond
 	// progressEvery is how often a node that is catching up logs how far it has come.

@@ -54,7 +54,7 @@ func (s *Shard) Status() Status {
 
 // catchUpTime estimates how long the other region would need to fetch from the witness what it lacks.
 func (s *Shard) catchUpTime() time.Duration {
-	const bytesPerSecond = 32 << 20 // A cautious guess. See journal/a-region-that-lags.md.
+	const bytesPerSecond = 10 << 20 // As measured on a busy machine. See journal/a-region-that-lags.md.
 	lacks := float64(s.log.last-min(s.log.last, max(s.leader.lag.synced, s.inBoth))) * float64(s.log.tailBytes) / float64(max(s.log.tail.Len(), 1))
 	return time.Duration(lacks / bytesPerSecond * float64(time.Second))
 }

@@ -115,9 +115,14 @@ func (s *Shard) ID() topology.ShardID { return s.cfg.Shard }
 
 // observe sets the time. Every entry point calls it first.
 func (s *Shard) observe(now Time) {
-	// A follower that has stalled has had no chance to hear its owner, so it promises for longer.
-	if stall := now.Mono.Since(s.now.Mono) - now.Awake.Since(s.now.Awake); stall > 0 && s.following.owner != 0 {
-		s.promise.Until = max(s.promise.Until, min(s.promise.Until.Add(stall), now.Mono.Add(s.cfg.Lease)))
+	if stall := now.Mono.Since(s.now.Mono) - now.Awake.Since(s.now.Awake); stall > 0 {
+		// It has had no chance to hear its owner, or its voters, so it gives them longer.
+		if s.following.owner != 0 && !s.seekingOwner() {
+			s.promise.Until = max(s.promise.Until, min(s.promise.Until.Add(stall), now.Mono.Add(s.cfg.Lease)))
+		}
+		if c := s.election.campaign; c != nil {
+			c.timeout = max(c.timeout, min(c.timeout+stall, 2*lease.Longest))
+		}
 	}
 	s.now, s.calls.now, s.history.now = now, now.Mono, now.Mono
 	// An owner without a lease decides nothing: see deciding. But it keeps the epoch for a little
