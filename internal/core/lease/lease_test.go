@@ -193,3 +193,99 @@ func TestLossIsAcceptedOnlyWhereTheOperatorWasWarned(t *testing.T) {
 		t.Errorf("got %+v and %+v", p.For(7), p.For(8))
 	}
 }
+
+func TestAnAcceptanceThatArrivesLateTakesNothingBack(t *testing.T) {
+	l := Begin(n1, time.Second, Renewal{Length: time.Second}, ms(0))
+	first, second := l.Renew(ms(100)), l.Renew(ms(200))
+	l.Accept(five, n2, second, ms(210))
+	l.Accept(five, n2, first, ms(220))
+	if l.Accept(five, w1, second, ms(230)); !l.Confirmed(second.Round) {
+		t.Error("a majority accepted the second round, and it is not confirmed")
+	}
+}
+
+// A voter that restarts forgets its promise, and is bound only by the next that it makes.
+func TestARenewalNeverEndsBeforeTheLastOrLastsBeyondTheLongest(t *testing.T) {
+	l := Begin(n1, 400*time.Millisecond, Renewal{Length: Longest}, ms(0))
+	if r := l.Renew(ms(50)); r.SentAt.Add(r.Length) != Instant(Longest) {
+		t.Errorf("after a long request for votes, it asked for %v", r.Length)
+	}
+	l = Begin(n1, 400*time.Millisecond, Renewal{}, ms(1900))
+	if r := l.Renew(ms(1900)); r.Length != Longest {
+		t.Errorf("after a slow election, it asked for %v", r.Length)
+	}
+}
+
+func TestOneFastRoundDoesNotShortenALease(t *testing.T) {
+	l := Begin(n1, 400*time.Millisecond, Renewal{SentAt: ms(1000)}, ms(1800))
+	var r Renewal
+	for sent := 1800; sent < 2000; sent += 50 {
+		r = l.Renew(ms(sent))
+		l.Accept(five, n2, r, ms(sent+1))
+		l.Accept(five, w1, r, ms(sent+1))
+	}
+	if r = l.Renew(ms(3500)); r.Length < time.Second {
+		t.Errorf("it asks for only %v", r.Length)
+	}
+}
+
+func TestNobodyIsElectedWithoutItsOwnVoteOrASeat(t *testing.T) {
+	var all []Voter
+	for _, n := range five.Voters {
+		all = append(all, Voter{Node: n, Trust: Vouched})
+	}
+	learner := topology.Node(topology.South, 3)
+	if got := (Electorate{Members: five}).Tally(learner, append(all, Voter{Node: learner, Trust: Vouched})); got != NoMandate {
+		t.Errorf("a learner has the mandate %v", got)
+	}
+	if got := (Electorate{five, Permission{Without: []topology.NodeID{n1}}}).Tally(n1, all[1:]); got != NoMandate {
+		t.Errorf("a candidate that has not synced its own vote has the mandate %v", got)
+	}
+}
+
+// The one that has not voted may have the only remaining copy of a record.
+func TestARecoveryNeedsEveryVoterThatIsNotGivenUp(t *testing.T) {
+	e := Electorate{five, Permission{Without: []topology.NodeID{n1}, AcceptLoss: true}}
+	if got := e.Tally(s1, []Voter{{Node: s1}, {Node: s2}, {Node: w1}}); got != NoMandate {
+		t.Errorf("without north-2 the mandate is %v", got)
+	}
+}
+
+func TestWhoMakesTheBetterOwner(t *testing.T) {
+	at := func(n topology.NodeID) Voter { return Voter{Node: n} }
+	p := Poll{Rank: []topology.NodeID{w1, s2, s1}}
+	bestFirst := []Standing{
+		{Voter: at(s2)}, {Voter: at(s1)}, {Voter: at(n1)}, {Voter: at(n2)},
+		{Voter: at(s2), Stalled: true}, {Voter: at(s1), Behind: true}, {Voter: at(s2), Resting: true}, {Voter: at(w1)},
+	}
+	for i, a := range bestFirst {
+		for j, b := range bestFirst {
+			if p.Prefers(a, b) != (i < j) {
+				t.Errorf("%+v before %+v is %v", a, b, i >= j)
+			}
+		}
+	}
+}
+
+func TestAWitnessWithNoSuccessorStandsOnlyInAUnanimousElection(t *testing.T) {
+	p := Poll{Electorate: Electorate{Members: five}, Standings: []Standing{{Voter: Voter{Node: w1}, Hears: five.Voters}}}
+	for _, n := range five.Voters[:4] {
+		p.Standings = append(p.Standings, Standing{Voter: Voter{Node: n}, Hears: []topology.NodeID{w1}})
+	}
+	if got := p.Prospect(p.Standings[0]); got != Unanimous {
+		t.Errorf("its prospect is %v", got)
+	}
+}
+
+func TestAClockIsOffIfEitherRunsFarFasterThanTheOther(t *testing.T) {
+	for _, c := range []struct {
+		theirs, ours int
+		off          bool
+	}{{200, 200, false}, {200, 100, false}, {200, 0, true}, {0, 200, true}, {199, 0, false}} {
+		var p Pace
+		p.Compare(ms(50_000), ms(0), 200*time.Millisecond)
+		if p.Compare(ms(50_000+c.theirs), ms(c.ours), 200*time.Millisecond); p.Off() != c.off {
+			t.Errorf("%+v: off is %v", c, p.Off())
+		}
+	}
+}

@@ -1,0 +1,194 @@
+package host
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/node"
+	"github.com/kestrel-odds/homeward/internal/core/placement"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/background"
+	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
+	"github.com/kestrel-odds/homeward/internal/storage/index"
+	"github.com/kestrel-odds/homeward/internal/storage/store"
+)
+
+var north, south, witness = topology.Node(topology.North, 1), topology.Node(topology.South, 1), topology.Node(topology.Witness, 1)
+
+// world is all that surrounds one node, which hears from nobody.
+type world struct {
+	*testing.T
+	options Options
+	runner  background.Manual
+	wakes   int
+	steps   []string // What the host has asked of its network and its workers.
+}
+
+func newWorld(t *testing.T, self topology.NodeID) *world {
+	w, random := &world{T: t}, rand.New(rand.NewPCG(1, 2))
+	w.options = Options{
+		Node: node.Config{
+			Self: self, Boot: 1, ShardsPerRegion: 1, Lease: time.Second, Addresses: map[topology.NodeID]node.Address{south: {Peer: "south"}},
+			Founding: placement.Layout{Nodes: []topology.NodeID{north, south, witness}, Copies: 1, Seats: 1},
+		},
+		Storage: StorageOptions{Dir: "/data", WitnessBudget: mib, FS: memfs.New(random), Runner: &w.runner, Random: random.Uint64},
+		Network: w, Workers: w, Clock: func() shard.Time { return shard.Time{} }, Wake: func() { w.wakes++ }, Log: slog.New(slog.DiscardHandler),
+	}
+	return w
+}
+
+func (w *world) SetPeers(map[topology.NodeID]string) {}
+func (w *world) Elapsed() time.Duration              { return 0 }
+
+func (w *world) Send(_ topology.NodeID, ch node.Channel, _ []byte) {
+	w.steps = append(w.steps, fmt.Sprint("send on channel ", ch))
+}
+
+func (w *world) Each(n, _ int, do func(int)) {
+	w.steps = append(w.steps, "serve")
+	for i := range n {
+		do(i)
+	}
+}
+
+func (w *world) open() *Host {
+	h, err := Open(w.options)
+	if err != nil {
+		w.Fatal(err)
+	}
+	return h
+}
+
+// write stores entries 1 to last of the first shard.
+func (w *world) write(h *Host, last uint64, state []byte) {
+	write := shard.Write{Shard: topology.Shards(1)[0], State: state}
+	for i := range last {
+		write.Entries = append(write.Entries, shard.Entry{Point: shard.Point{Index: i + 1, Epoch: 1}, Data: []byte("x")})
+	}
+	h.write([]shard.Write{write})
+	w.runner.Advance(0)
+}
+
+func TestHeartbeatsLeaveBeforeTheHeavyHalfOfATurn(t *testing.T) {
+	w := newWorld(t, north)
+	if _, err := w.open().Turn(); err != nil || fmt.Sprint(w.steps[:2]) != "[send on channel 0 serve]" {
+		t.Errorf("got %q, %v", w.steps, err)
+	}
+}
+
+func TestEveryEventWakesTheLoop(t *testing.T) {
+	for name, event := range map[string]func(*world, *Host){
+		"a call":    func(_ *world, h *Host) { h.Submit(nil) },
+		"a frame":   func(_ *world, h *Host) { h.Receive(node.Sender{}, nil) },
+		"a command": func(_ *world, h *Host) { h.Do(nil) },
+		"a sync":    func(w *world, h *Host) { w.write(h, 1, nil) },
+		"a job":     func(_ *world, h *Host) { h.runJob(&node.Job{Run: func() {}}) },
+		"a failure": func(_ *world, h *Host) { h.fail(errors.New("broken")) },
+	} {
+		w := newWorld(t, north)
+		if event(w, w.open()); w.wakes != 1 {
+			t.Errorf("%s woke it %d times", name, w.wakes)
+		}
+	}
+}
+
+func TestAFailedNodeTakesNoTurnAndKeepsItsFirstError(t *testing.T) {
+	w := newWorld(t, north)
+	h := w.open()
+	h.runJob(&node.Job{Run: func() { panic("the first") }})
+	h.fail(errors.New("the second"))
+	if _, err := h.Turn(); fmt.Sprint(err) != "the first" || len(w.steps) > 0 {
+		t.Errorf("the turn gave %v, after %q", err, w.steps)
+	}
+}
+
+func TestANodeThatCannotStartSaysWhyAndReleasesItsDisk(t *testing.T) {
+	w := newWorld(t, north)
+	h := w.open()
+	w.write(h, 0, []byte{99})
+	if _, err := Open(w.options); err == nil {
+		t.Error("two hosts share a disk")
+	}
+	_ = h.Close()
+	for range 2 {
+		if _, err := Open(w.options); !strings.Contains(fmt.Sprint(err), "format 99") {
+			t.Errorf("got %v", err)
+		}
+	}
+}
+
+func TestWhatTheNextBootFindsAfterAFailure(t *testing.T) {
+	for cause, want := range map[error]string{
+		index.ErrDamaged:  "restarted, intact",
+		store.ErrDamaged:  "restarted, damaged",
+		shard.ErrDiverged: "restarted, empty",
+		syscall.ENOSPC:    "restarted, intact",
+		syscall.EDQUOT:    "restarted, intact",
+		syscall.EIO:       "stopped, intact",
+	} {
+		w := newWorld(t, north)
+		h := w.open()
+		h.fail(fmt.Errorf("in a job: %w", cause))
+		then := map[bool]string{true: "restarted, ", false: "stopped, "}[Repairable(h.Close())]
+		if got := then + w.open().Disk.Inspect().Found; got != want {
+			t.Errorf("%v: %s", cause, got)
+		}
+	}
+}
+
+func TestWhatAnInspectionFinds(t *testing.T) {
+	for self, budget := range map[topology.NodeID]int64{north: 0, witness: mib} {
+		w := newWorld(t, self)
+		h := w.open()
+		w.write(h, 3, nil)
+		_ = h.Close()
+		h = w.open()
+		w.runner.Advance(time.Second)
+		got := h.Disk.Inspect()
+		if got.Incarnation == 0 || got.Mark != 1 || got.BootMark != 1 || got.LogBytes == 0 || got.BudgetBytes != budget ||
+			!got.Verified || got.VerifiedBytes == 0 || got.VerifyBytes == 0 {
+			t.Errorf("%v: %+v", self, got)
+		}
+		for last, want := range map[uint64]int{2: 1, 99: 2} {
+			if entries, err := h.Disk.Entries(topology.Shards(1)[0], 2, last, mib); len(entries) != want {
+				t.Errorf("from entry 2 to %d, it has %d (%v)", last, len(entries), err)
+			}
+		}
+	}
+}
+
+func TestEveryCallerInACrowdIsLetGoByTheNextTurn(t *testing.T) {
+	in, events := inbox{wake: func() {}}, new(node.Events)
+	for range 2 {
+		first, second := in.addCalls(make([]shard.Call, crowdedCalls)), in.addCalls(nil)
+		isClosed := func(c <-chan struct{}) bool {
+			select {
+			case <-c:
+				return true
+			default:
+				return false
+			}
+		}
+		early := isClosed(first)
+		if in.swap(events); early || !isClosed(first) || !isClosed(second) {
+			t.Fatal("a caller was let go too soon, or never")
+		}
+	}
+}
+
+func TestALaneStartsNoMoreThanItsWidth(t *testing.T) {
+	l := lane{width: 2, runner: new(background.Manual)}
+	for range 5 {
+		l.add(nil)
+	}
+	if l.waiting.Len() != 3 {
+		t.Errorf("%d of 5 jobs wait", l.waiting.Len())
+	}
+}
