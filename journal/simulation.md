@@ -3,7 +3,7 @@
 2027-01-04
 
 - **Decision:** `homeward sim` runs whole nodes: `host.Host`, with the real frames, segments and index, on disks whose durable bytes the referee reads for itself.
-- **The number that settled it:** of 20 bugs planted in the review of `0ee9350`, 11 passed the tests, most of them in code that the simulator did not run. Its first 60,000 seeds of whole nodes found eight real ones.
+- **The number that settled it:** of 20 bugs planted in the review of `0ee9350`, 11 passed the tests, most of them in code that the simulator did not run. Its first 60,000 seeds of whole nodes found nine real ones.
 - **Price:** a seed takes 105 ms of one core at best. With 32 at once on a busy machine it takes 170 to 220, where it took 80, and `make test` plays 800 seeds where it played 2,000.
 
 A seed replays only on the commit on which it was played: any change to the node or to the faults deals a new run. Every figure
@@ -49,6 +49,7 @@ None lost a record in the run that found it. Each has a test, or a planted bug, 
 | 6 | A relayed call got a new time limit each time that its node was lost. Under flapping links it was never answered. | The limit runs from its arrival. | Relaying was not simulated. |
 | 7 | A change to the registry that lost a race tried again with no deadline, and could take effect long after its operator had been told that it timed out. | It gives up at its deadline. | No test had more than two at once. |
 | 8 | **Rebuilding a rotten index run could stop the node.** A market had a rejection, was evicted, and was then created. Its book in memory was partial, and relied on its old row. The rebuild checkpointed at other entries, saw the market only as live, and wrote no row. | A market that is created after its first record always gets a row. | The tests of rebuilding use the same checkpoints as the original, and an owner's ledger, whose books are never partial. |
+| 9 | After a failed sync of its index, an idle node stayed ready until its next entry or old key, and stopped only then. | The node's regular look at its disk includes the index's failures. | The index's tests ask for the failure themselves. |
 
 One thing is noted and not mended. A bad sector that takes both the end of a segment's frames and its footer cannot be healed in use, so the node restarts
 and gives up the log from there. With the simulator's tiny segments that is the commonest cause of a restart for repair. A real segment has some 16,000 blocks, and one of them is such a place.

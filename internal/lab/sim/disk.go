@@ -53,8 +53,7 @@ type disk struct {
 
 	rotten     bool   // Bytes outside the index have gone bad, and may not have been repaired yet.
 	rottenTail string // The newest segment, if it is among them. The rest of that file cannot be parsed.
-	rotted     bool   // At some time, bytes have gone bad.
-	harmed     bool   // That, or an operation has failed.
+	harmed     bool   // At some time, bytes have gone bad or an operation has failed.
 }
 
 // sizedFS is a file system that claims to be diskBytes large, whatever its capacity.
@@ -226,7 +225,7 @@ func (n *machine) rot(path string, where func(size int64) int64, unreadable bool
 	invariant.Must(err)
 	offset := where(info.Size())
 	n.logf("%v's disk rots at byte %d of %s; unreadable: %v", n.id, offset, path, unreadable)
-	if d.rotted, d.harmed = true, true; !strings.HasPrefix(path, indexDir) {
+	if d.harmed = true; !strings.HasPrefix(path, indexDir) {
 		d.rotten = true
 		if segments := d.fs.Files(logDir); len(segments) > 0 && path == segments[len(segments)-1] && n.up() {
 			d.rottenTail = path

@@ -135,8 +135,8 @@ func (n *machine) unfinished() string {
 		return "is about to stop"
 	case st.Registry != n.registry.Stamp:
 		return fmt.Sprintf("follows the registry at %+v, and not %+v", st.Registry, n.registry.Stamp)
-	case n.disk.rotted && n.now < n.calmAt+scrubTime:
-		return "may not have found its rot yet"
+	case n.disk.harmed && n.now < n.calmAt+scrubTime:
+		return "may not have noticed the harm to its disk yet"
 	case !st.Disk.Verified || st.Disk.DamagedRuns > 0 || n.hidesWrites():
 		return fmt.Sprintf("has not mended its disk: %+v", st.Disk)
 	case st.Ready != inService:

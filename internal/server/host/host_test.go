@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
@@ -129,5 +130,20 @@ func TestADiskThatHoversAtAThresholdDoesNotFlap(t *testing.T) {
 		if s.describeSpace(space.Space{Free: step.free * mib, Size: 1000 * mib}, &state); state.Full != step.full || state.Exhausted != step.exhausted {
 			t.Fatalf("with %d MiB free, full is %t and exhausted %t", step.free, state.Full, state.Exhausted)
 		}
+	}
+}
+
+// Otherwise the node would pass for sound until its next entry, or its next old key.
+func TestAnIndexThatFailsInTheBackgroundStopsAnIdleNode(t *testing.T) {
+	h, runner := newHost(t)
+	_, _, keys, err := h.Disk.Replica(topology.Shard(topology.North, 0))
+	if err == nil {
+		_, err = keys.Restore()
+	}
+	if err = errors.Join(err, keys.Checkpoint(ledger.Checkpoint{Applied: 1})); err != nil { // The log has no such entry.
+		t.Fatal(err)
+	}
+	if runner.Advance(0); h.Disk.Inspect().Failure == nil {
+		t.Error("the failure is not reported")
 	}
 }

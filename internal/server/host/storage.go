@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"syscall"
@@ -124,6 +125,7 @@ func (s *Storage) Inspect() node.DiskState {
 		state.DamagedEntries += int(h.Last - h.First + 1)
 	}
 	if s.indexes != nil {
+		state.Failure = cmp.Or(state.Failure, s.indexes.Err())
 		if state.DamagedRuns = s.indexes.DamagedRuns(); s.indexes.NeedsRoom() {
 			state.Postponed = fmt.Errorf("the disk has no room to mend it while the node runs: %w", index.ErrDamaged)
 		}

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -84,6 +85,16 @@ func (s *Store) DamagedRuns() (count int) {
 		}
 	}
 	return count
+}
+
+// Err returns what has made any shard's index fail for good, such as a failed sync.
+func (s *Store) Err() (err error) {
+	for _, x := range s.all() {
+		x.mu.Lock()
+		err = cmp.Or(err, x.err)
+		x.mu.Unlock()
+	}
+	return err
 }
 
 func (s *Store) all() []*shardIndex {
