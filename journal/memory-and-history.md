@@ -3,7 +3,7 @@
 2027-01-04
 
 - **Decision.** Each open market has its own Bloom filter, which leaves memory with it. Everything else is on disk behind two caches of 16 MiB, and is read by jobs that run beside the ledger.
-- **The number.** With 300 million bets and 5 million closed markets, the largest node reached 647 MiB. With a tenth of that it reached 554.
+- **The number.** With 300 million bets and 5 million closed markets, the largest node reached 647 MiB. With a tenth of that it reached 554 and 525.
 - **Price.** A bet on a market that is still open costs about 4.5 bytes of memory, where every bet used to cost 2.2. A restart reads the index of every open market: 46 ns a bet.
 
 ## The problem
@@ -57,9 +57,17 @@ The audit covers the peak and the first wave.
 | Before `1b1e8fc`, with jobs still run inline | 30 million | 30 s | 24 to 54 | 671 | 672 | 841 | 18,596 | 1,835 | 7,918 |
 | `149e350` | 30 million | 30 s | 39 to 58 | 554 | 540 | 45.7 | 84.0 | 21 | 550 |
 | `1137935` | 300 million | 60 s | 72 to 86 | 647 | 592 | 53.4 | 172.7 | 34 | 567 |
+| `4aaacdd`, with raised priority during the peak | 30 million | 60 s | 131 to 184 | 525 | 501 | 56.7 | 159.0 | 50 | 555 |
+| `4aaacdd`, the same, but plain `peak`: no history, retries or eviction | 0 | 60 s | 106 to 135 | 226 | | 49.2 | 132.6 | | |
 
-Memory grew by 17%, against a goal of 25%. It rose until about 170 million bets, and then stayed near 600 MiB. The goal of 80 ms for p99.9
-was **missed** in these runs, with two to three runnable threads for each core. No run broke a promise.
+No run broke a promise.
+
+**Memory** at 300 million was 17% and 23% above the two runs at a tenth, against a goal of 25%. It rose until about 170 million bets, and then stayed
+near 600 MiB. The margin is thin: a second run, at a load of 120 to 260, touched 658 MiB before we stopped it at 222 million for lack of disk. We have not
+found which of the bounded parts make up the rise. Both sizes include what placing the history at full speed leaves behind, which is why plain `peak` is so much smaller.
+
+**The goal of 80 ms for p99.9 was missed in every run.** Plain `peak` missed it too at a similar load, so these runs cannot say whether a quiet machine
+meets it. `make bench` repeats the experiment as `cold-history`.
 
 `go test -run '^$' -bench Ledger ./internal/storage/index`, against the same benchmark on the old index, side by side at a load of 20.
 It has 4 million bets on open markets and 4 million on closed ones, in the page cache. One run each.
@@ -94,6 +102,8 @@ One bet on each of 4 million markets that do not exist grew a node by 153 MiB. A
   any market without its filter. Now a search builds the whole missing layer, whatever its size, and tries again later if it fails.
 - **That a damaged run could be patched page by page,** as it was while its fences were in memory. A rebuild now replays the run's span into a
   scratch index. It is simpler, and needs room for twice the run.
+- **That a rebuilt run says all that the old one did.** Its checkpoints fall elsewhere, so it could lack a row on which a partial market relied. Our
+  rebuild tests missed that, and [the simulator](simulation.md) found it. A market that is created after its first record now always gets a row.
 
 ## How it is checked
 `ledgertest.Scenario` drives two replicas against a naive model, with caches of a few markets and a checkpoint every few records. Jobs run and
