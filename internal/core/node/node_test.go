@@ -24,6 +24,7 @@ type nodeRig struct {
 	*testing.T
 	*Node
 	store   rigDisk
+	workers Workers
 	effects Effects
 	events  Events                        // For the next turn.
 	peers   map[topology.NodeID]heartbeat // A node that is not here is silent.
@@ -34,6 +35,7 @@ type nodeRig struct {
 	logs    []Log
 	hung    bool // The disk finishes no job.
 	waiting []*Job
+	offered int // Requests, so far.
 }
 
 // rigDisk has empty logs.
@@ -41,6 +43,7 @@ type rigDisk struct {
 	fakeDisk
 	err      error // Of every write.
 	reclaims int
+	first    []shard.Entry // What any read returns.
 }
 
 func (*rigDisk) Replica(topology.ShardID) (shard.Stored, shard.Log, ledger.Index, error) {
@@ -50,9 +53,19 @@ func (d *rigDisk) SaveRegistry([]byte) error            { return d.err }
 func (d *rigDisk) Renew() (topology.Incarnation, error) { return 99, d.err }
 func (d *rigDisk) Reclaim() error                       { d.reclaims++; return d.err }
 
+func (d *rigDisk) Entries(topology.ShardID, uint64, uint64, int) ([]shard.Entry, error) {
+	return d.first, nil
+}
+
 func newNodeRig(t *testing.T, self topology.NodeID) *nodeRig {
-	r := &nodeRig{T: t, peers: map[topology.NodeID]heartbeat{}, sent: map[topology.NodeID][]*Frame{}}
-	cfg := Config{Cluster: "c", Self: self, Boot: 1, ShardsPerRegion: 1, Lease: 400 * time.Millisecond, Addresses: map[topology.NodeID]Address{}}
+	r := bootNodeRig(t, self, 1)
+	r.run(tickEvery)
+	return r
+}
+
+func bootNodeRig(t *testing.T, self topology.NodeID, shardsPerRegion int) *nodeRig {
+	r := &nodeRig{T: t, workers: new(slowWorkers), peers: map[topology.NodeID]heartbeat{}, sent: map[topology.NodeID][]*Frame{}}
+	cfg := Config{Cluster: "c", Self: self, Boot: 1, ShardsPerRegion: shardsPerRegion, Lease: 400 * time.Millisecond, Addresses: map[topology.NodeID]Address{}}
 	cfg.Founding = placement.Layout{Nodes: []topology.NodeID{n1, n2, s1, s2, w1}, Copies: 2, Seats: 1}
 	for _, id := range cfg.Founding.Nodes {
 		if cfg.Addresses[id] = (Address{Peer: id.String()}); id != self {
@@ -63,7 +76,6 @@ func newNodeRig(t *testing.T, self topology.NodeID) *nodeRig {
 	if r.Node, err = New(cfg, &r.store, shard.Time{Mono: lease.Instant(time.Hour)}, &r.effects); err != nil {
 		t.Fatal(err)
 	}
-	r.run(tickEvery)
 	return r
 }
 
@@ -85,9 +97,9 @@ func (r *nodeRig) turn(after time.Duration) NextTurn {
 		r.events.Frames = append(r.events.Frames, &Frame{From: Sender{Node: id}, heartbeat: &h})
 	}
 	r.Step(shard.Time{Mono: r.now.Mono.Add(after)}, &r.events)
-	next := r.Serve(new(slowWorkers))
-	r.events = Events{}
+	next := r.Serve(r.workers)
 	e := &r.effects
+	r.events = Events{Synced: min(len(e.Writes), 1)}
 	if r.waiting = append(r.waiting, e.Jobs...); !r.hung {
 		for _, job := range r.waiting {
 			job.Run()
@@ -96,7 +108,7 @@ func (r *nodeRig) turn(after time.Duration) NextTurn {
 	}
 	for channel := range Bulk + 1 {
 		e.Outbox.Drain(channel, func(to topology.NodeID, payload []byte) {
-			f, _ := DecodeFrame(Sender{Node: r.cfg.Self}, to, slices.Clone(payload))
+			f, _ := DecodeFrame(Sender{Node: r.cfg.Self, Boot: r.cfg.Boot}, to, slices.Clone(payload))
 			r.sent[to] = append(r.sent[to], f)
 		})
 	}
@@ -197,6 +209,35 @@ func TestAProbeRidesWithLiveTrafficAndIsEchoed(t *testing.T) {
 	r.want("stalled, after a pause", r.told(s1).stalled, true)
 	r.run(stallMemory)
 	r.want("stalled, long after it", r.told(s1).stalled, false)
+}
+
+func TestAThinLinkOnTrialCarriesPaddingAsLargeAsTheLiveTraffic(t *testing.T) {
+	for name, c := range map[string]struct {
+		trialIn time.Duration
+		bulk    bool
+		want    bool
+	}{"at rest": {time.Second, false, false}, "on trial": {0, false, true}, "catch-up": {0, true, false}} {
+		r := newNodeRig(t, n1)
+		d := &r.neighbors.get(s1, 0).detour
+		d.thin, d.via, d.trialAt = true, w1, r.now.Awake.Add(c.trialIn)
+		r.send(&shard.Message{From: n1, To: s1, Body: &shard.Append{Bulk: c.bulk, Entries: []shard.Entry{{Data: make([]byte, 1000)}}}})
+		padded := false
+		r.effects.Outbox.Drain(Live, func(to topology.NodeID, payload []byte) {
+			f, err := DecodeFrame(Sender{}, to, payload)
+			padded = padded || to == s1 && len(payload) > 1000 && err == nil && len(f.Messages) == 0
+		})
+		r.want(name, padded, c.want)
+	}
+}
+
+// Bets depend on the witness's links during a stand-in, so a detour must not swamp them.
+func TestNoDetourUsesAThinLinkToTheWitness(t *testing.T) {
+	r := newNodeRig(t, n1)
+	r.peers = map[topology.NodeID]heartbeat{w1: {reaches: []topology.NodeID{s1}}} // It echoes no probe.
+	r.run(2 * thinLinkAfter)
+	r.want("while no log is written", r.firstHop(s1, new(shard.Append)), "[witness-1]")
+	r.syncIn(2*tickEvery, 2*thinLinkAfter)
+	r.want("once it is", r.firstHop(s1, new(shard.Append)), "[south-1]")
 }
 
 func TestTheWitnessPassesOnOnlyWhatItsPeersSend(t *testing.T) {

@@ -218,6 +218,15 @@ func TestACandidateOutbidsEveryEpochAndAllowsForTheSlowestVoter(t *testing.T) {
 	r.want("resting after two failures", r.report().Resting, true)
 }
 
+func TestACandidateThatStallsGivesItsVotersLonger(t *testing.T) {
+	for stall, want := range map[time.Duration]time.Duration{time.Second: 1300 * time.Millisecond, time.Hour: 2 * lease.Longest} {
+		r := newSouthRig(t)
+		r.stand(lease.Majority)
+		r.observe(Time{Mono: r.now.Mono.Add(stall), Awake: r.now.Awake})
+		r.want("its time-out", r.election.campaign.timeout, want)
+	}
+}
+
 func TestAnHeirStandsAsSoonAsItHasTheOwnersLog(t *testing.T) {
 	named := func(r *replicaRig, heir topology.NodeID, last uint64) {
 		r.hear(north, &Report{Heir: heir, End: Point{last, 1}})
@@ -384,4 +393,112 @@ func TestAReplicaRefusesToStartFromStorageThatMakesNoSense(t *testing.T) {
 			t.Errorf("it started with %s", name)
 		}
 	}
+}
+
+func TestWhomAReplicaAsksForReportsAndWhen(t *testing.T) {
+	r := newSouthRig(t)
+	r.Steer([]topology.NodeID{north, north2, south, south3, witness})
+	r.hear(topology.Node(topology.North, 3), new(Report))
+	for _, step := range []struct {
+		after time.Duration
+		want  string
+	}{{RenewEvery, "[]"}, {r.cfg.silence(), "[north-1 north-2 south-2 south-3 witness-1]"}, {1, "[]"}} {
+		r.pass(step.after)
+		r.Tick(r.now)
+		to, m := sentTo[*Report](r)
+		r.want("asked", to, step.want)
+		r.want("for an answer", m == nil || m.Asking, true)
+	}
+	for _, n := range []topology.NodeID{south2, south3} {
+		r.hear(n, &Report{Asking: true})
+	}
+	r.want("it answers only those that its beat would miss", receivers[*Report](r), "[south-3]")
+}
+
+func TestWhatAFollowerAnswers(t *testing.T) {
+	r := newSouthRig(t)
+	r.hear(north, &Append{Entries: emptyEntries(1, 1, 1)})
+	r.sync()
+	_, ack := sentTo[*Ack](r)
+	r.want("an entry that it has long had", ack, &Ack{Index: 1})
+	r.hearIn(0, north2, r.renewal(Cursors{}))
+	r.want("a deposed owner", receivers[*Report](r), "[north-2]")
+	r.hear(north, &Renewal{Vouch: Vouch{Boot: r.cfg.Boot, Index: 9}})
+	r.want("after a late offer to vouch for it, it is", r.report().Trust, lease.Vouched)
+	r.SetExhausted(true)
+	r.want("stalled, with no room", r.report().Stalled, true)
+}
+
+func TestACampaignEndsWithItsEpochOrWhenAnotherWinsThat(t *testing.T) {
+	for _, epoch := range []topology.Epoch{2, 3} {
+		r := newSouthRig(t)
+		r.stand(lease.Majority)
+		if epoch == r.epoch {
+			r.hear(north2, r.renewal(Cursors{}))
+		} else {
+			r.adopt(epoch)
+		}
+		r.want(fmt.Sprint("standing in epoch ", epoch), r.report().Claims, false)
+	}
+}
+
+func TestARecoveryWaitsOutAnyPromiseThatABootForgot(t *testing.T) {
+	r := newFollowerRig(t, north2)
+	r.bootedAt = r.now.Mono
+	r.pass(r.cfg.Lease)
+	gone := topology.Node(topology.North, 3)
+	r.Steer(append(five[1:5:5], gone))
+	r.Recover(r.now, lease.Permission{Without: []topology.NodeID{north, gone}})
+	r.want("it stands after", r.standsAfter(only(restarted, five...)), lease.Longest-r.cfg.Lease)
+}
+
+func TestAFullReplicaNeverRewinds(t *testing.T) {
+	r := newStrandedRig(t)
+	r.ledger = newSouthRig(t).ledger
+	r.want("stranded", r.stranded(), false)
+}
+
+func TestLearningOfAChangeOfMembersShutsOutEarlierOwners(t *testing.T) {
+	r := newSouthRig(t)
+	r.pass(r.cfg.Lease)
+	r.hearIn(3, south2, &Report{Settled: Point{4, 1}})
+	r.want("its epoch", r.epoch, 3)
+}
+
+func TestAWriteFromBeforeASkipDoesNotMakeTheSkipDurable(t *testing.T) {
+	r := newFollowerRig(t, witness)
+	r.hear(north, &Append{Prev: Point{5, 1}, Entries: emptyEntries(1, 6, 9)})
+	r.Flush(r.now)
+	trim := &TrimPoint{Point: Point{7, 2}, Members: quorum.Members{Voters: five}}
+	r.hearIn(2, north2, &Append{Prev: trim.Point, Trim: trim})
+	r.Synced(r.now)
+	r.want("base, and synced", []uint64{r.log.base.Index, r.log.synced}, "[7 0]")
+}
+
+func TestTheCommitIndexIsSavedNowAndThenAndReadBackAtBoot(t *testing.T) {
+	r := newSouthRig(t)
+	for _, step := range []struct {
+		after time.Duration
+		saved uint64
+	}{{checkpointEvery / 2, 0}, {checkpointEvery / 2, 6}, {checkpointEvery / 2, 6}} {
+		r.pass(step.after)
+		last := r.log.last
+		r.hear(north, &Append{Prev: Point{last, 1}, Entries: emptyEntries(1, last+1, last+1), Cursors: Cursors{Committed: last, Released: last, InBoth: last}})
+		r.sync()
+		r.want("on disk", r.saved().committed, step.saved)
+	}
+	stored := Stored{State: new(r.saved()).encode(), Last: 6, Epochs: []Point{{1, 1}}}
+	s, err := New(r.cfg, stored, nil, ledger.NewMemIndex(), Time{}, new(Effects))
+	r.want("released at boot", []any{s.released, err}, "[6 <nil>]")
+}
+
+func TestOneFlushAppliesABoundedAmount(t *testing.T) {
+	r, entries := newSouthRig(t), emptyEntries(1, 6, 9)
+	for i := range entries {
+		entries[i].Data = append([]byte{entryVouch}, make([]byte, maxApplyBytes/2)...)
+	}
+	r.hear(north, &Append{Prev: Point{5, 1}, Entries: entries})
+	r.sync()
+	r.hear(north, &Notice{Cursors{Committed: 9, Released: 9}})
+	r.want("more is left, and applied", []any{r.Flush(r.now), r.applied()}, "[true 7]")
 }

@@ -157,3 +157,22 @@ func TestWhatStaysInTheTail(t *testing.T) {
 		}
 	}
 }
+
+func TestATruncationDoesNotMakeEarlierEntriesLookWritten(t *testing.T) {
+	log := newReplicaLog(Stored{}, nil)
+	for _, e := range toRaft(entriesOf(1, 1, 5)) {
+		log.append(e)
+	}
+	log.truncate(3)
+	if w, _ := log.takeWrite(); len(w.Entries) != 3 || log.synced != 0 || log.tail.Len() != 3 {
+		t.Errorf("it writes %d entries, has %d, and counts %d as synced", len(w.Entries), log.tail.Len(), log.synced)
+	}
+}
+
+func TestAReadOfEntriesThatWereTrimmedMeanwhileMayFail(t *testing.T) {
+	r := newHistory(t)
+	r.history.get(ReadCatchUp, 2, 11)
+	r.log.forget(3)
+	r.disk.err = errors.New("they are gone")
+	r.want("reads", finishReads(&r.out), 1)
+}

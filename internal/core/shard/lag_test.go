@@ -96,3 +96,18 @@ func TestANewOwnerStillWaitsForARegionThatWasALittleBehind(t *testing.T) {
 		t.Fatal("it falls behind without limit")
 	}
 }
+
+func TestAnIdleDiskIsNotStuckAndEveryHeldMessageLeaves(t *testing.T) {
+	var sv saver
+	sv.began(1, 1000)
+	for range 2 {
+		sv.held = []Message{{To: south}}
+		sv.unheld()
+	}
+	if sv.unsync(5); sv.stuckFor(1010) != 10 || sv.syncTime(1010) != 10 {
+		t.Errorf("10 after its first write began, it has been stuck for %d", sv.stuckFor(1010))
+	}
+	if w := sv.ended(1020); len(w.held) != 2 || w.last != 1 {
+		t.Errorf("the write is %+v", w)
+	}
+}

@@ -139,7 +139,7 @@ func TestWhomAnOwnerProbes(t *testing.T) {
 		return r
 	}
 	outcomes(t, lagging, func(r *replicaRig) any { return receivers[*Append](r) }, map[string]func(*replicaRig){
-		"at once: [south-1]": func(r *replicaRig) { r.run(probeEvery) },
+		"soon: [south-1]": func(r *replicaRig) { r.run(probeEvery) },
 		"less and less often: [south-1 south-1 south-1 south-1 south-1]": func(r *replicaRig) { r.run(12 * probeEvery) },
 		"not while it is silent: []":                                     func(r *replicaRig) { r.pass(probeEvery); r.silent(south); r.Tick(r.now) },
 		"unless the log goes round: [south-1]": func(r *replicaRig) {
@@ -203,7 +203,7 @@ func TestWhenAnOwnerDecidesAForwardedBet(t *testing.T) {
 		return "dropped"
 	}, map[string]func(*replicaRig){
 		"all is well: decided":        func(*replicaRig) {},
-		"it is handing over: dropped": func(r *replicaRig) { r.leader.heir, r.leader.heirSince, r.peer(south3).sent = south3, r.now.Mono, 0 },
+		"it is handing over: dropped": func(r *replicaRig) { r.leader.heir, r.leader.heirSince = south3, r.now.Mono },
 		"its lease has lapsed: queued": func(r *replicaRig) {
 			r.leader.lease = lease.Begin(north, time.Second, lease.Renewal{Length: time.Second}, 0)
 		},
@@ -463,4 +463,151 @@ func TestARestartDuringASwapEndsTheEpoch(t *testing.T) {
 	r.acks(r.others()...)
 	r.Receive(r.now, Message{From: south, Boot: 2, Epoch: 1, Body: new(Report)})
 	r.want("it leads", r.leader != nil, false)
+}
+
+// A follower that took this for a waiver would vote for another while the lease held.
+func TestAnOwnerThatIsAskedSaysThatItStillClaimsTheShard(t *testing.T) {
+	r := newOwnerRig(t)
+	r.hear(south3, &Report{Asking: true})
+	to, m := sentTo[*Report](r)
+	r.want("it answers", []any{to, m.Claims, m.Holder, m.BoundFor}, []any{"[south-3]", true, north, r.cfg.Lease})
+	r.run(RenewEvery)
+	r.want("it renews with its members alone", receivers[*Renewal](r), five[1:])
+	r.hear(south3, &Ack{Index: 2})
+	r.want("the stranger's copy counts up to", r.match(south3), 0)
+	r.hearIn(9, south3, new(Report))
+	r.want("it leads after a stranger's higher epoch", r.leader != nil, true)
+}
+
+func TestAnOwnerWithoutItsLeaseDecidesNothingThatWasWaiting(t *testing.T) {
+	r := newOwnerRig(t)
+	r.calls.waiting.add(&Call{Request: bet("a")}, 0, r.now.Mono)
+	r.pass(r.leader.lease.Left(r.now.Mono) - 1)
+	r.pass(1)
+	r.want("it sealed", r.Seal(r.now), false)
+	r.renew()
+	r.reports(nil, r.others()...)
+	r.want("once it is renewed", r.Seal(r.now), true)
+}
+
+func TestAnOwnerThatKeepsFailingBacksOff(t *testing.T) {
+	r := newOwnerRig(t)
+	r.place("a")
+	r.run(r.cfg.stallTimeout() + RenewEvery)
+	r.want("it may stand again at once", r.leader != nil || r.election.free(r.now.Mono, lease.Promise{}), false)
+	r.want("its next time-out", r.election.backedOff(time.Second), 2*time.Second)
+	r.election.setbacks.Add(r.now.Mono)
+	r.want("resting after one more setback", r.report().Resting, true)
+	r.hearIn(2, north2, r.renewal(Cursors{}))
+	r.want("its time-out once the shard takes bets", r.election.backedOff(time.Second), time.Second)
+}
+
+func TestANewLeaderRenewsAtOnceAndStartsWhereEachLogEnds(t *testing.T) {
+	r := newFollowerRig(t, north2)
+	r.pass(r.cfg.Lease)
+	for n, end := range map[topology.NodeID]Point{south: {3, 1}, south2: {5, 1}, north: {3, 9}} {
+		r.reports(func(_ topology.NodeID, m *Report) { m.End = end }, n)
+	}
+	r.stand(lease.Majority)
+	r.sync()
+	for _, n := range []topology.NodeID{south2, south2, south} {
+		r.hear(n, &Vote{For: r.cfg.Boot, Trust: lease.Vouched})
+	}
+	r.want("its voters", r.effects.Events[len(r.effects.Events)-1].Detail, "majority, by [north-2 south-1 south-2]")
+	r.want("renewals", receivers[*Renewal](r), r.others())
+	var early []string
+	for _, m := range r.effects.Sends {
+		if a, ok := m.Body.(*Append); ok && a.Prev.Index < 5 {
+			early = append(early, fmt.Sprint(m.To, " after ", a.Prev.Index))
+		}
+	}
+	r.want("appends of older entries", early, "[south-1 after 3]")
+}
+
+func TestCatchUpKeepsToItsOwnChannelUntilItIsNearlyDone(t *testing.T) {
+	r := newOwnerRig(t)
+	r.log.last = 4 * behindEntries
+	for _, step := range []struct {
+		lacks uint64
+		bulk  bool
+	}{{behindEntries, false}, {2 * behindEntries, true}, {behindEntries, true}, {behindEntries / 2, false}} {
+		r.peer(south).match = r.log.last - step.lacks
+		a := &Append{Prev: Point{Index: r.match(south)}, Entries: make([]Entry, 1), Cursors: Cursors{Committed: 7}}
+		r.onAppendReady(south, a)
+		r.want(fmt.Sprint("bulk and commit, ", step.lacks, " behind"), []any{a.Bulk, a.Cursors.Committed}, []any{step.bulk, 7})
+	}
+}
+
+func TestAnyWitnessMayStandInAndWhatOneSkippedIsInBothRegions(t *testing.T) {
+	r, witness2 := newOwnerRig(t), topology.Node(topology.Witness, 2)
+	r.members.Voters = append(slices.Clone(five), witness2)
+	r.peer(witness2)
+	r.place("a")
+	r.silent(south, south2)
+	r.acks(north2, witness)
+	r.want("released, and in both", []uint64{r.released, r.inBoth}, "[3 2]")
+	r.hear(witness, &Ack{Index: 3, Base: 9})
+	r.hear(witness, &Ack{Index: 2, Base: 2})
+	r.place("b")
+	r.acks(north2, witness2)
+	r.want("after a skip", r.inBoth, 3)
+	r.want("a stand-in does not wait for the witness", releasable(5, copies{owner: 5, otherRegion: 5}, true), 5)
+}
+
+func TestAGrantVouchesForNobodyUntilItIsOnTheOwnersDisk(t *testing.T) {
+	r := newLeaderRig(t, north)
+	r.peer(south).vouchAt, r.self.match = r.leader.grantAt, 0
+	r.want("before", r.allowRejoins(), false)
+	r.self.match = r.leader.grantAt
+	r.want("after", []bool{r.allowRejoins(), r.allowRejoins()}, "[true false]")
+}
+
+func TestWhoseClocksAnOwnerGoesBy(t *testing.T) {
+	ahead := func(r *replicaRig, by, roundTrip time.Duration) {
+		r.pass(r.cfg.Lease / 2)
+		r.renew()
+		r.pass(roundTrip)
+		r.reports(func(_ topology.NodeID, m *Report) { m.Wall -= ledger.Micros(by.Microseconds()) }, r.others()...)
+	}
+	const over = lease.ClockTolerance + 50*time.Millisecond
+	outcomes(t, newOwnerRig, func(r *replicaRig) any { _, agreed := r.decisionTime(r.members, r.cfg.Lease); return agreed }, map[string]func(*replicaRig){
+		"they agree: true":                    func(*replicaRig) {},
+		"they did, long ago: false":           func(r *replicaRig) { r.silent(r.others()...) },
+		"its own is ahead: false":             func(r *replicaRig) { ahead(r, over, 0) },
+		"or the reports were that slow: true": func(r *replicaRig) { ahead(r, over, 50*time.Millisecond) },
+	})
+}
+
+func TestASwapReplacesAVoterInTheNewcomersSite(t *testing.T) {
+	r, north3 := newSwapRig(t), topology.Node(topology.North, 3)
+	r.Steer([]topology.NodeID{north, south, south3, north3, witness})
+	r.reports(nil, south3)
+	r.acks(south3)
+	next, _ := r.nextMembers()
+	r.want("the voters", next.Voters, "[north-1 north-2 south-1 south-3 witness-1]")
+
+	r.Receive(r.now, Message{From: south3, Boot: 2, Epoch: 1, Body: new(Ack)})
+	r.place("a")
+	r.Receive(r.now, Message{From: south3, Boot: 2, Epoch: 1, Body: &Ack{Index: r.log.last}})
+	r.acks(south, north2)
+	r.want("with a learner that restarted, three voters commit", r.committed, r.log.last)
+}
+
+func TestAMemberThatComesBackAsALearnerStartsAfresh(t *testing.T) {
+	r := newOwnerRig(t)
+	r.peer(south3).match = 99
+	r.changeMembers(quorum.Members{Voters: five, Learners: []topology.NodeID{south3}})
+	r.want("it is credited with", r.match(south3), 0)
+}
+
+func TestALeaderWhoseLedgerIsFarBehindPassesTheShardOn(t *testing.T) {
+	r := newLeaderRig(t, north)
+	r.released = behindEntries + 1
+	for _, n := range r.others() {
+		r.hear(n, &Ack{Index: r.log.last})
+	}
+	r.judgeFitness()
+	r.tryHandOver()
+	_, report := sentTo[*Report](r)
+	r.want("it named an heir", report != nil && report.Heir == north2, true)
 }

@@ -1,0 +1,145 @@
+package node
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// These need replicas that own shards. They test how a node spends its time, which the
+// simulator's referee does not judge.
+
+// rigs is five nodes, between which a frame takes one tick. North-1 is the first.
+type rigs []*nodeRig
+
+// newRigs returns a cluster at rest, in which north-1 owns three shards.
+func newRigs(t *testing.T) (c rigs) {
+	for _, id := range []topology.NodeID{n1, n2, s1, s2, w1} {
+		c = append(c, bootNodeRig(t, id, 6))
+		clear(c[len(c)-1].peers)
+	}
+	c.run(defaultSettle + 2*time.Second)
+	c[0].want("shards owned at first", c[0].owned(), 3)
+	return c
+}
+
+func (c rigs) run(d time.Duration) {
+	for range d / tickEvery {
+		for _, from := range c {
+			from.turn(tickEvery)
+			for _, to := range c {
+				to.events.Frames = append(to.events.Frames, from.sent[to.cfg.Self]...)
+			}
+			clear(from.sent)
+		}
+	}
+}
+
+func (r *nodeRig) owned() (shards int) {
+	for _, replica := range r.replicas {
+		if role, _ := replica.Role(); role == shard.Owning {
+			shards++
+		}
+	}
+	return shards
+}
+
+// offer gives the node's next turn some requests on a market that it owns.
+func (r *nodeRig) offer(requests int) {
+	market := "north.m"
+	for r.router.routes[r.cfg.slotOfMarket(market)].Owner != r.cfg.Self {
+		market += "m"
+	}
+	for range requests {
+		r.offered++
+		key := ledger.Key{Market: market, Account: "ana", RequestID: fmt.Sprint(r.offered)}
+		r.events.Calls = append(r.events.Calls, shard.Call{Request: ledger.Request{Op: ledger.Resolve, Key: key}})
+	}
+}
+
+func TestALoneBetIsSealedAtOnceAndTheNextAfterOnePeriod(t *testing.T) {
+	r := newRigs(t)[0]
+	r.offer(1)
+	r.turn(0)
+	r.want("writes for the first", r.writes.Len(), 1)
+	r.offer(1)
+	next := r.turn(time.Millisecond)
+	r.want("writes for the second", r.writes.Len(), 0)
+	r.want("the next turn is due in", next.Due.Since(r.now.Mono), shortestPeriod-time.Millisecond)
+	r.turn(next.Due.Since(r.now.Mono))
+	r.want("writes in that turn", r.writes.Len(), 1)
+}
+
+// busyWorkers is one worker, for whom each look at the clock is a millisecond later.
+type busyWorkers struct{ slowWorkers }
+
+func (w *busyWorkers) Elapsed() time.Duration {
+	w.elapsed += time.Millisecond
+	return w.elapsed
+}
+
+func TestAFloodIsSpreadOverTurnsThatFollowAtOnceAndSlowsThePace(t *testing.T) {
+	r := newRigs(t)[0]
+	r.turn(0)
+	r.offer(10_000)
+	r.workers = new(busyWorkers)
+	next := r.turn(0)
+	r.want("replicas with work left", len(r.scheduler.dirty), 1)
+	r.want("their cost is known", r.scheduler.dirty[0].turn.cost > 0, true)
+	r.want("the next turn is due", next.Due, next.NotBefore)
+	r.workers = new(slowWorkers)
+	r.turn(0)
+	r.want("replicas with work left, given time", len(r.scheduler.dirty), 0)
+	r.run(rateWindow)
+	r.want("it seals less often", r.pacer.period > shortestPeriod, true)
+}
+
+func TestShardsMoveOneAtATimeUnlessTheyAreWorseOffWhereTheyAre(t *testing.T) {
+	for name, c := range map[string]struct {
+		cause func(rigs)
+		want  int
+	}{
+		"it is leaving":    {func(c rigs) { c[0].Leave(func() {}) }, 0},
+		"its disk is slow": {func(c rigs) { c[0].slowness = slowness{syncTime: time.Hour} }, 0},
+		"its disk is full": {func(c rigs) { c[0].store.state.Full = true }, 2},
+		"its region is emptied": {func(c rigs) {
+			emptied := after(c[0].roster.Registry, registry.Noted, 0)
+			emptied.Emptied = topology.North
+			c[0].registrar.adopt(emptied)
+		}, 2},
+	} {
+		cluster := newRigs(t)
+		r := cluster[0]
+		c.cause(cluster)
+		for i := 0; i < 100 && r.owned() == 3; i++ {
+			cluster.run(tickEvery)
+		}
+		cluster.run(handoverEvery / 2)
+		r.want(name+": shards left, just after the first has gone", r.owned(), c.want)
+	}
+}
+
+func TestANodeReadsWhereItsClusterCameFromOnceAndAgainIfThatFails(t *testing.T) {
+	c := newRigs(t)
+	r := c[0]
+	r.store.first = []shard.Entry{{Data: []byte("\x05a backup")}}
+	c.run(3 * statusEvery)
+	r.store.first = nil
+	c.run(3 * statusEvery)
+	r.want("the origin", string(r.status.Origin), "a backup")
+	r.want("it has stopped asking", r.reporter.askedForOrigin, true)
+}
+
+func TestAnIdleNodePublishesItsStatusOnlyNowAndThen(t *testing.T) {
+	c, published := newRigs(t), map[*Status]bool{}
+	for range 10 * statusEvery / tickEvery {
+		c.run(tickEvery)
+		published[c[0].status] = true
+	}
+	c[0].want("statuses", len(published) <= 11, true)
+}
