@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -142,4 +143,39 @@ func TestAnIdleNodePublishesItsStatusOnlyNowAndThen(t *testing.T) {
 		published[c[0].status] = true
 	}
 	c[0].want("statuses", len(published) <= 11, true)
+}
+
+// An operator may destroy a drained node once every owner says so.
+func TestAnOwnerStopsSayingThatAShardIsInPlaceAsSoonAsPlacementChanges(t *testing.T) {
+	r := newRigs(t)[0]
+	placed := func() bool {
+		return slices.ContainsFunc(r.neighbors.last(n1).replicas, func(s replicaState) bool { return s.placed })
+	}
+	r.want("at rest", placed(), true)
+	for slot := range r.roster.ranks {
+		r.roster.ranks[slot] = []topology.NodeID{n3, n2, s1, s2, w1}
+	}
+	r.beat()
+	r.want("before its replicas have heard", placed(), false)
+}
+
+func TestReplicasAndPeersHearOfTheDisk(t *testing.T) {
+	c := newRigs(t)
+	r := c[0]
+	r.store.first = make([]shard.Entry, 1)
+	r.events.Frames = append(r.events.Frames, &Frame{From: Sender{Node: s1, Boot: 1}, holes: make([]Hole, 1)})
+	r.run(2 * tickEvery)
+	r.want("a copy went to", r.gotOne(func(f *Frame) bool { return len(f.copies) > 0 }), "[south-1]")
+	r.store.first, r.store.state.Exhausted = nil, true
+	c.run(2 * inspectEvery)
+	r.want("shards owned with no room", r.owned(), 0)
+}
+
+func TestAnOwnerGivesItsHorizon(t *testing.T) {
+	c := newRigs(t)
+	r := c[0]
+	owned := slices.IndexFunc(r.status.Routes, func(route Route) bool { return route.Owner == n1 })
+	r.AskHorizon(r.status.Routes[owned].Shard, shard.Ticket{})
+	c.run(heartbeatEvery)
+	r.want("it has one", r.replies[0].Answer.Reading.Horizon.Index > 0, true)
 }

@@ -121,3 +121,13 @@ func TestANodeDoesNotCountTheTimeInWhichItWasNotRunning(t *testing.T) {
 		t.Errorf("it was awake for %v", got)
 	}
 }
+
+func TestALinkThatFailsEveryTrialStillGetsAnother(t *testing.T) {
+	d := detour{thin: true, rest: longestRest}
+	d.probe(1)
+	now := lease.Instant(thinLinkAfter + 2)
+	d.clearAt = now // Only the one very late probe is against it.
+	if d.judge(new(heartbeat), []topology.NodeID{w1}, now); d.trialAt.Since(now) != longestRest {
+		t.Errorf("the next trial is in %v", d.trialAt.Since(now))
+	}
+}

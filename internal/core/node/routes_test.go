@@ -141,6 +141,11 @@ func TestANameIsNotGivenAnAddressThatTheConfigurationOverrules(t *testing.T) {
 	if err := checkChange(p.cfg, &p.router, removed, add); !errors.Is(err, registry.ErrRefused) {
 		t.Errorf("got %v", err)
 	}
+	same := registry.Change{Kind: registry.NodeAdded, Node: registry.Node{ID: n1, PeerAddress: p.cfg.Addresses[n1].Peer}}
+	p.under(p.founding(), owning(false))
+	if err := checkChange(p.cfg, &p.router, after(p.founding(), registry.NodeDrained, n1), same); err != nil {
+		t.Errorf("a drain cannot be undone: %v", err)
+	}
 	delete(p.cfg.Addresses, n1)
 	if err := checkChange(p.cfg, &p.router, removed, add); err != nil {
 		t.Error(err)

@@ -382,3 +382,15 @@ func TestWhichReadsNeedNeitherTheOwnerNorTheDisk(t *testing.T) {
 	finishReads(&r.effects)
 	r.want(r.answers(), "[not-found]")
 }
+
+func TestOnlyALateBetBeginsCongestionAndItLastsAWholePeriodMore(t *testing.T) {
+	l, period := limiter{needed: true}, lease.Instant(congestedAfter)
+	for i, step := range []struct {
+		at              lease.Instant
+		late, congested bool
+	}{{period, false, false}, {period + 1, true, true}, {period + 2, false, true}, {2 * period, false, true}, {3 * period, false, false}} {
+		if l.judge(step.at, step.late); l.congested != step.congested {
+			t.Errorf("step %d: congested is %v", i, l.congested)
+		}
+	}
+}

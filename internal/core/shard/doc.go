@@ -54,6 +54,7 @@
 //	recover.go            electing an owner without some nodes, when an operator says so
 //	restore.go            a new cluster's first log, made from a backup
 //	describe.go           the replica's status, and why it is waiting
+//	backlog.go            the counts that must return to zero at rest
 //
 // The types at the boundary are in call.go, effects.go, message.go (encoded in codec.go),
 // storage.go, status.go and config.go. Every fixed duration is in timing.go.

@@ -114,6 +114,7 @@ func TestAReplicaShowsOnlyWhatItKnowsToBeReleased(t *testing.T) {
 		"while it is far behind: [] 0":       func(r *replicaRig) { r.released += behindEntries + 1 },
 		"once its promise has run out: [] 0": func(r *replicaRig) { r.pass(r.cfg.Lease); r.Tick(r.now) },
 		"before the owner takes bets: [] 0":  func(r *replicaRig) { r.hearIn(2, north2, &Renewal{Renewal: lease.Renewal{Length: time.Second}}) },
+		"once the owner has let go: [] 0":    func(r *replicaRig) { r.reports(nil, north) },
 		"before it is vouched for: [] 1":     func(r *replicaRig) { r.trust = lease.Rejoining },
 	})
 }
@@ -140,7 +141,14 @@ func TestWhatBindsAVoter(t *testing.T) {
 		"or the owner waives it: [north-2]": func(r *replicaRig) { r.reports(nil, north); request(r, 2, north2) },
 		"its vote: [north-2]":               func(r *replicaRig) { r.pass(r.cfg.Lease); request(r, 2, north2); request(r, 3, south2) },
 		"its own stall: []":                 func(r *replicaRig) { stall(r, time.Minute); request(r, 2, north2) },
-		"for one lease more: [north-2]":     func(r *replicaRig) { stall(r, time.Minute); r.pass(r.cfg.Lease); request(r, 2, north2) },
+		"which shortens no promise: []": func(r *replicaRig) {
+			r.hear(north, &Renewal{Renewal: lease.Renewal{Length: lease.Longest}})
+			stall(r, time.Millisecond)
+			r.pass(lease.Longest / 2)
+			request(r, 2, north2)
+		},
+		"but not once the owner was silent: [north-2]": func(r *replicaRig) { r.pass(r.cfg.silence()); stall(r, time.Minute); request(r, 2, north2) },
+		"for one lease more: [north-2]":                func(r *replicaRig) { stall(r, time.Minute); r.pass(r.cfg.Lease); request(r, 2, north2) },
 	})
 
 	r := newSouthRig(t)
@@ -501,4 +509,39 @@ func TestOneFlushAppliesABoundedAmount(t *testing.T) {
 	r.sync()
 	r.hear(north, &Notice{Cursors{Committed: 9, Released: 9}})
 	r.want("more is left, and applied", []any{r.Flush(r.now), r.applied()}, "[true 7]")
+}
+
+// Otherwise a promise could be dated before its renewal, or an owner could act on a lease that had run out.
+func TestEveryEntryPointGoesByTheTimeThatItIsGiven(t *testing.T) {
+	for name, enter := range map[string]func(*Shard, Time){
+		"Receive":   func(s *Shard, now Time) { s.Receive(now, Message{From: south, Boot: 1, Body: new(Ack)}) },
+		"Submit":    func(s *Shard, now Time) { s.Submit(now, &Call{Request: bet("a")}) },
+		"Synced":    func(s *Shard, now Time) { s.saving.began(0, 0); s.Synced(now) },
+		"Finish":    func(s *Shard, now Time) { s.Finish(now, &Read{then: func() {}}) },
+		"Recover":   func(s *Shard, now Time) { s.Recover(now, lease.Permission{}) },
+		"Seal":      func(s *Shard, now Time) { s.Seal(now) },
+		"Flush":     func(s *Shard, now Time) { s.Flush(now) },
+		"Tick":      (*Shard).Tick,
+		"TakeCalls": (*Shard).TakeCalls,
+		"HandOver":  (*Shard).HandOver,
+	} {
+		r := newOwnerRig(t)
+		enter(r.Shard, Time{Mono: r.now.Mono.Add(time.Minute), Awake: r.now.Awake.Add(time.Minute)})
+		r.want("it leads a minute later, after "+name, r.leader != nil, false)
+	}
+}
+
+func TestADeposedOwnerVouchesForNobody(t *testing.T) {
+	r := newSouthRig(t)
+	r.trust = lease.Suspect
+	r.hearIn(0, north2, &Renewal{Vouch: Vouch{Boot: r.cfg.Boot, Index: 1}})
+	r.want("its trust", r.trust, lease.Suspect)
+}
+
+func TestWhereAFollowerSaysThatAStandInsEntryIsDurable(t *testing.T) {
+	outcomes(t, newSouthRig, func(r *replicaRig) any { r.inBoth = 1; return r.durableIn(2) == topology.BothRegions }, map[string]func(*replicaRig){
+		"its owner is in the other region: true":   func(*replicaRig) {},
+		"that owner has yet to sync it all: false": func(r *replicaRig) { r.following.serving = false },
+		"its owner is in this region: false":       func(r *replicaRig) { r.following.owner = south2 },
+	})
 }

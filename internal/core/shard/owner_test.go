@@ -588,7 +588,6 @@ func TestASwapReplacesAVoterInTheNewcomersSite(t *testing.T) {
 
 	r.Receive(r.now, Message{From: south3, Boot: 2, Epoch: 1, Body: new(Ack)})
 	r.place("a")
-	r.Receive(r.now, Message{From: south3, Boot: 2, Epoch: 1, Body: &Ack{Index: r.log.last}})
 	r.acks(south, north2)
 	r.want("with a learner that restarted, three voters commit", r.committed, r.log.last)
 }
@@ -610,4 +609,27 @@ func TestALeaderWhoseLedgerIsFarBehindPassesTheShardOn(t *testing.T) {
 	r.tryHandOver()
 	_, report := sentTo[*Report](r)
 	r.want("it named an heir", report != nil && report.Heir == north2, true)
+}
+
+// Its log may have been cut back in between, so what it synced then may be gone.
+func TestAnOwnerForgetsHowFarItsOwnDiskWasInAnEarlierEpoch(t *testing.T) {
+	r := newReplicaRig(t, north)
+	r.self.match = 99
+	r.becomeLeader(&campaign{})
+	r.want("it is credited with", r.self.match, 0)
+}
+
+func TestARefusalOfEntriesCountsForNothing(t *testing.T) {
+	r := newOwnerRig(t)
+	r.place("a")
+	r.hear(witness, &Ack{Index: 3, Base: 3, Rejected: true, Hint: Point{2, 1}})
+	r.want("synced, and skipped", []uint64{r.match(witness), r.leader.skipped}, "[2 0]")
+}
+
+func TestAnOwnerThatIsHandingOverChangesNoMembers(t *testing.T) {
+	r := newOwnerRig(t)
+	r.leader.heir = north2
+	r.Steer([]topology.NodeID{north, north2, south, south3, witness})
+	r.steerMembers()
+	r.want("its log", r.log.last, 2)
 }

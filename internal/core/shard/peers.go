@@ -90,7 +90,7 @@ func (ps *peerSet) meet(members quorum.Members) {
 func (ps *peerSet) match(node topology.NodeID) uint64 { return ps.peer(node).match }
 
 func (ps *peerSet) heardWithin(p *peer, d time.Duration) bool {
-	return p == ps.self || p.boot != 0 && ps.now.Awake.Since(p.heardAt) < d
+	return p.boot != 0 && ps.now.Awake.Since(p.heardAt) < d
 }
 
 // answering reports whether p's last report is recent enough to act on.
