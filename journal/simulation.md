@@ -54,6 +54,11 @@ None lost a record in the run that found it. Each has a test, or a planted bug, 
 One thing is noted and not mended. A bad sector that takes both the end of a segment's frames and its footer cannot be healed in use, so the node restarts
 and gives up the log from there. With the simulator's tiny segments that is the commonest cause of a restart for repair. A real segment has some 16,000 blocks, and one of them is such a place.
 
+### Still open
+No search of 100,000 seeds has been made on one commit. Seeds 35,001 to 45,000 were played on `ef3477a`, and two fail there. Neither loses a record.
+- **44868.** After its clock jumps, a replica leaves its queue untouched for 0.7 s while it reports no calls to take. Local reads are then refused as overloaded, although the cluster seems to be at rest.
+- **35021.** Attempts that the operator has abandoned compete for the registry's one version, and are still making records ten seconds after the faults end.
+
 ### Wrong in the port
 Each of these reported a violation that was none.
 - It took an old disk for made good as soon as placement no longer wanted it, although it still voted, and so damaged a second site. It now waits until the replica has retired.
@@ -63,7 +68,7 @@ Each of these reported a violation that was none.
   And it piled up dozens of changes at once, which the registry takes one at a time. It now starts none while four are under way.
 
 ### The bugs that had survived
-All thirteen from the review are in `make mutants`. Six are caught by seeds.
+All thirteen from the review are in `make mutants`. Six are caught by seeds. The seeds are those of the first hunt. On `4aaacdd` all of its 66 bugs were caught.
 
 | Planted bug | Caught by | Seed |
 | --- | --- | ---: |
