@@ -56,7 +56,7 @@ and gives up the log from there. With the simulator's tiny segments that is the 
 
 ### Still open
 No search of 100,000 seeds has been made on one commit. Seeds 35,001 to 45,000 were played on `ef3477a`, and two fail there. Neither loses a record.
-- **44868.** After its clock jumps, a replica leaves its queue untouched for 0.7 s while it reports no calls to take. Local reads are then refused as overloaded, although the cluster seems to be at rest.
+- **44868.** An owner whose lease has lapsed takes nothing from its queue, not even local reads. After a jump of its clock one stayed so for 0.7 s, and refused reads as overloaded, while the cluster seemed to be at rest.
 - **35021.** Attempts that the operator has abandoned compete for the registry's one version, and are still making records ten seconds after the faults end.
 
 ### Wrong in the port
