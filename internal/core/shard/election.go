@@ -83,6 +83,8 @@ func (e *election) mayStand(poll lease.Poll, able bool) bool {
 			return false
 		}
 		ahead = 1 // It sees no better candidate, but after a network cut it may not have heard one yet.
+	} else if ahead > 0 && !self.Node.Site().IsRegion() {
+		ahead++ // Or it would stand at the same moment as a resting replica.
 	}
 	return poll.Now.Since(e.ableSince) >= time.Duration(ahead)*headStart
 }

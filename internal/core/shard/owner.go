@@ -228,11 +228,20 @@ func (s *Shard) whyUnfit() string {
 		return "its disk is full"
 	case s.stalled():
 		return "its disk has stalled"
+	case s.ledger == nil && s.now.Awake.Since(r.copiedAt) > s.cfg.electionTime() && s.trimmedTooMuch():
+		return "most voters lack entries that it has trimmed, and a replica in a region has them all"
 	case s.now.Awake.Since(r.copiedAt) > s.election.backedOff(s.cfg.stallTimeout()):
 		s.election.failures++
 		return "no majority is taking its entries"
 	}
 	return ""
+}
+
+// trimmedTooMuch reports whether a witness that leads cannot bring a majority up to date,
+// while a full replica could. That takes a region's disks to have gone bad since it trimmed.
+func (s *Shard) trimmedTooMuch() bool {
+	hasAll := func(n topology.NodeID) bool { return n.Site().IsRegion() && s.match(n) == s.log.last }
+	return quorum.Agreed(s.members, s.match) < s.log.base.Index && slices.ContainsFunc(s.members.Voters, hasAll)
 }
 
 // flushOwner reports whether it left work for the next Flush.

@@ -23,7 +23,7 @@ type peer struct {
 	node topology.NodeID
 	boot topology.Boot // Zero if it was never heard.
 	// heardAt is when a message last came directly, and detouredUntil is a little after one last
-	// came by way of a witness. These and reportedAt are by Time.Awake.
+	// came by way of a witness. heardAt and reportedAt are by Time.Awake.
 	heardAt, detouredUntil lease.Instant
 	pace                   lease.Pace
 

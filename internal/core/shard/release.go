@@ -36,7 +36,7 @@ func (s *Shard) release() {
 		case site != s.cfg.Self.Site():
 			c.otherRegion = max(c.otherRegion, p.match)
 			// Bets do not wait for a detour, which takes twice as long as the witness.
-			otherRegionHeard = otherRegionHeard || s.heardWithin(p, s.cfg.StandInAfter) && s.now.Awake >= p.detouredUntil
+			otherRegionHeard = otherRegionHeard || s.heardWithin(p, s.cfg.StandInAfter) && s.now.Mono >= p.detouredUntil
 		}
 	}
 	lag, other := &s.leader.lag, s.cfg.Self.Site().Other()

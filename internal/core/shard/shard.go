@@ -146,7 +146,7 @@ func (s *Shard) Receive(now Time, m Message) {
 		s.rebooted(p, m.Boot)
 	}
 	if m.Detoured {
-		p.detouredUntil = now.Awake.Add(s.cfg.StandInAfter)
+		p.detouredUntil = now.Mono.Add(s.cfg.StandInAfter)
 	} else {
 		p.heardAt = now.Awake
 	}

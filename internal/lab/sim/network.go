@@ -133,12 +133,20 @@ func (w *network) transmit(l *link, ch *channel) {
 	if ch.sending || ch.stalled || len(ch.queue) == 0 {
 		return
 	}
-	p := ch.queue[0]
-	w.after(w.transmissionTime(l, p), func() {
+	p, wasThin := ch.queue[0], l.thinTo > 0
+	doneAt := w.now + w.transmissionTime(l, p)
+	var finish func()
+	finish = func() {
+		// A large frame on a thin link takes many seconds, but not once that fault is over.
+		if left := doneAt - w.now; left > 0 && (!wasThin || l.thinTo > 0) {
+			w.after(min(left, 100*ms), finish)
+			return
+		}
 		ch.queue, ch.bytes, ch.sending = ch.queue[1:], ch.bytes-len(p.payload)-frameOverhead, false
 		w.propagate(l, p)
 		w.transmit(l, ch)
-	})
+	}
+	w.after(min(doneAt-w.now, 100*ms), finish)
 	ch.sending = true
 }
 
