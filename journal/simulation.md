@@ -282,6 +282,15 @@ And nothing checked that a postponed restart waits. The new tests close these ni
 learnt of a full disk at the next tick, and the node's status up to 100 ms later. So a bet was refused for a witness that still said it had room.
 The status now changes in the same turn. With that fix alone added, both bugs passed all of `make test`, and they count as survivors.
 
+**Closing the gaps by class.** Node, shard, host and store now count their queues, places and bytes (`Backlog`), and after each run every count
+must return to zero. That takes 1% of a seed's time. It catches the three planted leaks by itself, at seeds 1, 1 and 33, and it found a small real one:
+a replica that went dormant kept its chunks of old entries. For the rest, a throw-away tool made 3,400 mutants of node, shard, lease, host and store,
+each of which forces one condition, drops one statement, or drops one side of a `min` or `max`. Each met its package's tests, and up to 30 of the scripts and
+12 of the seeds that reach it. **36% survived.** Mostly a second guard hid the mistake from the referee, or it cost only time, or the parts had tests and the
+wiring between them had none. So there are now table tests of one whole replica against scripted peers (`shard/rig_test.go`), of whole nodes
+(`node/node_test.go`), and of every step of the store failing in turn. **12% survive now.** Read through, most of those change only a log line, speed, or a
+check that another repeats. Neither figure is a rate for all of `make test`, and the tests were written with the survivors in view, so a blind trial is still the fair measure.
+
 ## What it does not cover
 - The gateway, the feed, and real connections, goroutines and timers.
 - Two background tasks at the same moment, or a turn in the middle of one.
