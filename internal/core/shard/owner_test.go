@@ -221,6 +221,13 @@ func TestWhenAnOwnerDecidesAForwardedBet(t *testing.T) {
 	})
 }
 
+func TestALocalReadDoesNotWaitForALapsedLease(t *testing.T) {
+	r := newOwnerRig(t)
+	r.leader.lease = lease.Begin(north, time.Second, lease.Renewal{Length: time.Second}, 0)
+	r.Submit(r.now, &Call{Request: ledger.Request{Op: ledger.Read, Local: true}})
+	r.want("answers", len(r.calls.out.Replies), 1)
+}
+
 func TestALargeBatchIsSealedWithoutWaiting(t *testing.T) {
 	r, before := newOwnerRig(t), uint64(2)
 	for i := 0; r.log.last == before && i < maxBatchBytes; i++ {

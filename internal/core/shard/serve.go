@@ -13,9 +13,12 @@ import (
 // Submit takes a call for one of this shard's markets, into the queue that TakeCalls works through.
 func (s *Shard) Submit(now Time, c *Call) {
 	s.observe(now)
-	if s.ledger == nil || s.trust != lease.Vouched {
+	switch {
+	case s.ledger == nil || s.trust != lease.Vouched:
 		s.calls.undecided(c.Ticket, Unavailable, s.whyWaiting())
-	} else {
+	case s.lapsed() && c.Request.Local: // The queue is standing still, and this needs no lease.
+		s.calls.start(&queued{Call: *c, since: now.Mono})
+	default:
 		s.calls.submit(c, 0)
 	}
 }
