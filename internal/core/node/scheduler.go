@@ -51,11 +51,19 @@ func (s *scheduler) serve(now shard.Time, all []*replica, seal bool, workers Wor
 	})
 	deadline := workers.Elapsed() + serveTime
 	workers.Each(len(s.dirty), workersFor(s.dirty), func(i int) { s.dirty[i].serve(now, seal, deadline, workers) })
+	s.lightestFirst()
 	for _, r := range s.dirty {
 		total.sealed = total.sealed || r.turn.sealed
 	}
 	total.unsealed = slices.ContainsFunc(all, (*replica).Unsealed)
 	return total
+}
+
+// lightestFirst puts the replicas in the order in which their effects should leave. All share the
+// same links and streams, where a hot shard's burst would otherwise delay a quiet shard's few bets.
+func (s *scheduler) lightestFirst() {
+	weight := func(r *replica) int { return len(r.effects.Sends) + len(r.effects.Replies) }
+	slices.SortStableFunc(s.dirty, func(a, b *replica) int { return cmp.Compare(weight(a), weight(b)) })
 }
 
 // workersFor goes by what the replicas have cost lately.

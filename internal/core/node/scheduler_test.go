@@ -42,6 +42,17 @@ func TestATurnEndsOnTimeAndThoseLeftOutGoFirstInTheNext(t *testing.T) {
 	}
 }
 
+func TestAQuietShardsEffectsLeaveBeforeAHotShards(t *testing.T) {
+	var s scheduler
+	hot, quiet := costing(t, time.Second), costing(t, 0)
+	hot.effects.Replies = make([]shard.Reply, 1000)
+	s.add(hot)
+	s.add(quiet)
+	if s.serve(shard.Time{}, nil, false, &slowWorkers{}); s.dirty[0] != quiet {
+		t.Error("the hot shard's go first")
+	}
+}
+
 func TestOnlyAHeavyTurnThatCanBeSharedWakesMoreCores(t *testing.T) {
 	for want, costs := range map[int][]time.Duration{
 		1: {workPerWorker / 4, workPerWorker / 4},

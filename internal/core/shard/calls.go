@@ -17,6 +17,10 @@ const callsPerTake = 8 * ledger.GroupSize
 // flood of resolves cannot stop all bets.
 const urgentPerTake = callsPerTake * 3 / 4
 
+// backlogPerDispatch is how many waiting calls a new owner decides at a time. A hot market
+// gathers tens of thousands during a failover, and must not hold up the node's other shards.
+const backlogPerDispatch = 1024
+
 // calls takes each call from its arrival to its answer.
 //
 //	submit ─▶ limiter ─▶ queue ─▶ is its key in the ledger? ─ yes ─▶ answered
@@ -236,11 +240,18 @@ func (c *calls) dispatch() {
 	}
 }
 
-// decideWaiting decides the calls that were waiting when this replica became the owner. Their
-// keys are still absent, or they would have been answered. But a market may have been evicted
-// from memory meanwhile, and must then be read back first.
+// hasBacklog reports whether decideWaiting has anything to do.
+func (c *calls) hasBacklog() bool { return !c.waiting.allDispatched() && c.replica.deciding() }
+
+// decideWaiting decides the oldest of the calls that were waiting when this replica became the
+// owner. Their keys are still absent, or they would have been answered. But a market may have been
+// evicted from memory meanwhile, and must then be read back first.
 func (c *calls) decideWaiting() {
-	for call := c.waiting.next(); call != nil; call = c.waiting.next() {
+	for range backlogPerDispatch {
+		call := c.waiting.next()
+		if call == nil {
+			return
+		}
 		if c.ledger.CanDecide(call.Request.Market) {
 			c.decide(&call.Request, c.self)
 		} else {

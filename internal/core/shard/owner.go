@@ -256,7 +256,12 @@ func (s *Shard) flushOwner() (more bool) {
 	if news || s.calls.readsNeedRound() {
 		s.renew()
 	}
-	more = s.calls.confirmReads()
+	if s.calls.hasBacklog() {
+		// These calls have waited out a failover, and need not wait for the node's next seal too.
+		s.calls.decideWaiting()
+		s.seal()
+	}
+	more = s.calls.confirmReads() || s.calls.hasBacklog()
 	s.notify()
 	s.flushHeldBack()
 	s.tryHandOver()

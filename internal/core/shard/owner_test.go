@@ -239,6 +239,35 @@ func TestALargeBatchIsSealedWithoutWaiting(t *testing.T) {
 	}
 }
 
+func TestANewOwnerSealsASmallBacklogAtOnceAndTakesALargeOneInSteps(t *testing.T) {
+	aboutToServe := func(backlog int) *replicaRig {
+		r := newLeaderRig(t, north)
+		for i := range backlog {
+			r.Submit(r.now, &Call{Request: bet(fmt.Sprint(i))})
+			r.TakeCalls(r.now)
+		}
+		for _, n := range r.others() {
+			r.onAck(r.peer(n), &Ack{Index: r.log.last})
+		}
+		return r
+	}
+	r := aboutToServe(10)
+	if r.Flush(r.now); r.inFlight() != 10 || r.Unsealed() {
+		t.Errorf("%d of 10 calls are decided, and unsealed is %v", r.inFlight(), r.Unsealed())
+	}
+
+	const large = 5 * backlogPerDispatch
+	r = aboutToServe(large)
+	if r.Flush(r.now); r.inFlight() == large {
+		t.Error("one flush decided the whole of a large backlog")
+	}
+	for r.Flush(r.now) {
+	}
+	if r.inFlight() != large {
+		t.Errorf("it stopped after %d of %d calls", r.inFlight(), large)
+	}
+}
+
 func TestWhoseFullDiskStopsBets(t *testing.T) {
 	outcomes(t, newOwnerRig, func(r *replicaRig) any {
 		r.judgeFitness()
