@@ -42,5 +42,5 @@ up other rows. A row that repeats a reopen's key names the version that the firs
 
 ## Old records
 Batch format 2 appends the named version to a change. Format 1 is still read. Its reopens named no version, and a retry of one
-now has to, so those records match any version. The CSV and PostgreSQL exports keep their columns, so that an export begun
-before the upgrade can carry on.
+now has to, so those records match any version. The CSV export keeps its columns, so that one begun
+before the upgrade can carry on. The PostgreSQL export adds a column to an older schema when it starts.

@@ -17,7 +17,7 @@ import (
 var createTables string
 
 // schemaVersion is the one that schema.sql writes.
-const schemaVersion = 1
+const schemaVersion = 2
 
 var errOvertaken = errors.New("another export has written to this schema meanwhile, so this one stops: nothing was written twice, but run only one")
 
@@ -58,6 +58,10 @@ func (p *postgres) resume(ctx context.Context, tx pgx.Tx, schema string) error {
 	// Taking the row's lock waits out the last commit of an export that was just killed.
 	var version int
 	if err := tx.QueryRow(ctx, "SELECT version, cursor FROM feed_cursor FOR UPDATE").Scan(&version, &p.cursor); err != nil {
+		return err
+	}
+	if version == 1 {
+		_, err := tx.Exec(ctx, "ALTER TABLE records ADD COLUMN market_version bigint; UPDATE feed_cursor SET version = 2")
 		return err
 	}
 	if version != schemaVersion {
@@ -123,11 +127,19 @@ func moveCursor(ctx context.Context, tx pgx.Tx, from, to string) error {
 
 func copyRecords(ctx context.Context, tx pgx.Tx, records []*client.Record) error {
 	var row []any
-	_, err := tx.CopyFrom(ctx, pgx.Identifier{"records"}, columns, pgx.CopyFromSlice(len(records), func(i int) ([]any, error) {
-		row = appendRow(row[:0], records[i])
+	_, err := tx.CopyFrom(ctx, pgx.Identifier{"records"}, append(slices.Clip(columns), "market_version"), pgx.CopyFromSlice(len(records), func(i int) ([]any, error) {
+		row = append(appendRow(row[:0], records[i]), namedVersion(records[i]))
 		return row, nil
 	}))
 	return err
+}
+
+// namedVersion is the one column that a CSV file lacks, because one that is being written cannot gain any.
+func namedVersion(r *client.Record) any {
+	if r.MarketVersion == 0 {
+		return nil
+	}
+	return int64(r.MarketVersion)
 }
 
 // escrowCredits sums each market's run of records. No sum can overflow, being a

@@ -7,7 +7,7 @@ CREATE TABLE feed_cursor (
     cursor      text NOT NULL,
     exported_at timestamptz NOT NULL DEFAULT now()
 );
-INSERT INTO feed_cursor (version, cursor) VALUES (1, '');
+INSERT INTO feed_cursor (version, cursor) VALUES (2, '');
 
 -- Every record of the ledger, and so the accounts' side of the books. Amounts are in minor units.
 CREATE TABLE records (
@@ -33,6 +33,8 @@ CREATE TABLE records (
     min_stake     bigint,
     max_stake     bigint,
     max_liability bigint,
+    -- The version that a change named, as a reopen must.
+    market_version bigint,
     PRIMARY KEY (market, position)
 );
 

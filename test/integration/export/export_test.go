@@ -150,7 +150,7 @@ type row struct {
 	Liability                        int64
 	DecidedAt                        time.Time
 	Selection, Price, Selections     *uint32
-	Version                          *uint64
+	Version, MarketVersion           *uint64
 	Stake                            *int64
 	MinStake, MaxStake, MaxLiability *int64
 }
@@ -171,6 +171,7 @@ func (r row) record() *pb.Record {
 		Outcome: pb.Outcome(enum(pb.Outcome_value, "OUTCOME_", r.Outcome)), Reason: pb.Reason(enum(pb.Reason_value, "REASON_", r.Reason)),
 		Liability: r.Liability, DecidedAt: timestamppb.New(r.DecidedAt),
 		Status: pb.MarketStatus(enum(pb.MarketStatus_value, "MARKET_STATUS_", r.Status)), Version: orZero(r.Version),
+		MarketVersion: orZero(r.MarketVersion),
 	}
 	if r.Side != nil {
 		m.Bet = &pb.Bet{Selection: *r.Selection, Side: pb.Side(enum(pb.Side_value, "SIDE_", r.Side)), Price: *r.Price, Stake: *r.Stake}
