@@ -165,11 +165,9 @@ func (f *recoverFlags) awaitOwners(cmd *cobra.Command, surveyor survey.Surveyor,
 	s, err := surveyor.AwaitBets(ctx, min(f.wait, recoverSettle))
 	for err == nil && len(s.Waiting()) > 0 && time.Now().Before(deadline) {
 		if _, changed := s.PlanRecovery(f.without); changed == nil { // The named nodes are still lost.
-			err = surveyor.Recover(ctx, plan, f.acceptLoss)
+			_ = surveyor.Recover(ctx, plan, f.acceptLoss) // It is refused once one of them has caught up, which is as good.
 		}
-		if err == nil {
-			s, err = surveyor.AwaitBets(ctx, min(time.Until(deadline), recoverSettle))
-		}
+		s, err = surveyor.AwaitBets(ctx, min(time.Until(deadline), recoverSettle))
 	}
 	if err != nil {
 		return err
