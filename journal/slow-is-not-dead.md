@@ -53,6 +53,8 @@ forbids a leader of a *newer* epoch beside an older epoch's valid lease. What it
 - **Thirty seconds was too long to stay slow.** The simulator requires shards to be home within ten of the last fault.
 - **A campaign had no longest time.** After a stall of seconds, a split vote lasted for over ten. Two seeds in 8,000 found it. It is now at most 2.7 s.
 - **A gap counted for only 20 ms.** A starved region then needed ten turns to notice that the owner was dead, and went on extending its promises. Chaos found that it did not take over in 10 s.
+- **Readings of other clocks aged by awake time,** and that gave a wrong answer, in one seed of 200,000. An owner whose two clocks jumped an hour together got its lease back at once. Its old readings
+  of the others had jumped with it, so it rejected a timely bet as too late. They age by the monotonic clock again.
 - **`recover` said its piece once.** An owner that hopes for its lease ignores the permission, and so do its followers, for as long as 1.5 leases. The command now repeats it.
 - **The witness stood before a resting replica.** Elected with a trimmed log, it could give a majority nothing, twice in a row. A replica in a region now always comes first.
 

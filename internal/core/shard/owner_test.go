@@ -228,6 +228,15 @@ func TestALocalReadDoesNotWaitForALapsedLease(t *testing.T) {
 	r.want("answers", len(r.calls.out.Replies), 1)
 }
 
+func TestReadingsFromBeforeAJumpOfBothClocksDoNotAgreeWithIt(t *testing.T) {
+	r := newOwnerRig(t)
+	_, before := r.decisionTime(r.members, r.cfg.Lease)
+	r.now.Mono, r.now.Wall = r.now.Mono.Add(time.Hour), r.now.Wall+ledger.Micros(time.Hour.Microseconds())
+	r.observe(r.now)
+	_, after := r.decisionTime(r.members, r.cfg.Lease)
+	r.want("agreed before, and after", []bool{before, after}, []bool{true, false})
+}
+
 func TestALargeBatchIsSealedWithoutWaiting(t *testing.T) {
 	r, before := newOwnerRig(t), uint64(2)
 	for i := 0; r.log.last == before && i < maxBatchBytes; i++ {

@@ -30,6 +30,7 @@ type peer struct {
 	// From its last report.
 	reported   bool
 	reportedAt lease.Instant
+	clockAt    lease.Instant // The same by Time.Mono, against which clock is measured.
 	epoch      topology.Epoch
 	standing   lease.Standing
 	full       bool
@@ -116,6 +117,7 @@ func (ps *peerSet) noteReport(p *peer, epoch topology.Epoch, m *Report, delay ti
 	}
 	p.pace.Compare(m.SentAt, now, ps.silence)
 	p.reported, p.reportedAt, p.epoch, p.full, p.syncTime = true, ps.now.Awake, epoch, m.Full, m.SyncTime
+	p.clockAt = now
 	p.settled, p.committed, p.clock = m.Settled, m.Committed, lease.ReadWallClock(p.node, sinceUnixEpoch(m.Wall), now, delay)
 	p.standing = lease.Standing{
 		Voter: lease.Voter{Node: p.node, Trust: m.Trust, Memory: m.Memory},
@@ -148,12 +150,13 @@ func (ps *peerSet) best(rank []topology.NodeID, pass func(*peer) bool) *peer {
 }
 
 // wallClocks returns this replica's wall clock, and those of the peers that have
-// reported within maxAge.
+// reported within maxAge. That goes by Time.Mono: if both of this node's clocks jump together,
+// every earlier reading seems to jump with them.
 func (ps *peerSet) wallClocks(maxAge time.Duration) lease.WallClocks {
 	clocks := make(lease.WallClocks, 1, 1+len(ps.peers))
 	clocks[0] = lease.ReadWallClock(ps.self.node, sinceUnixEpoch(ps.now.Wall), ps.now.Mono, 0)
 	for _, p := range ps.peers {
-		if p.reported && ps.now.Awake.Since(p.reportedAt) < maxAge {
+		if p.reported && ps.now.Mono.Since(p.clockAt) < maxAge {
 			clocks = append(clocks, p.clock)
 		}
 	}

@@ -135,7 +135,7 @@ func only(change func(*Report), nodes ...topology.NodeID) func(topology.NodeID, 
 // silent makes some replicas look as if they had not been heard for a long time.
 func (r *replicaRig) silent(nodes ...topology.NodeID) {
 	for _, n := range nodes {
-		r.peer(n).heardAt, r.peer(n).reportedAt = 0, 0
+		r.peer(n).heardAt, r.peer(n).reportedAt, r.peer(n).clockAt = 0, 0, 0
 	}
 }
 
