@@ -60,6 +60,9 @@ Five tests had used a cut to keep a record from a region. They now cut the way r
 **The detour could spoil the witness's own link.** In the simulator, with the regions cut and the witness's links thin, 3,000 bets of 3,000 had been accepted without a
 detour, and 89 with one. Those links are now probed too, no detour uses a thin one, and what is passing through waits behind the witness's own appends. That gives 2,940.
 
+**The dead went on renewing.** An independent check filled a link of 1 Mbit/s with reads, which take no detour, and then killed a region. Its renewals drained from the queue for 12 to
+23 s, and each bound the voters anew. Heartbeats now time their own round trip, and renewals are ignored while that is over 3 s. Ignoring one is always safe. The same run now takes 2.5 s.
+
 **A region that was rebuilding held bets up,** if it had been wiped while the shard was idle, and so had never looked behind.
 
 ## Not done

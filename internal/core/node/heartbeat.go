@@ -26,6 +26,8 @@ type heartbeat struct {
 	// deaf means that the sender does not hear the receiver. Calls sent to it would pile
 	// up on the way, and arrive all at once, stale, when the link healed.
 	deaf bool
+	// answers is the sentAt of the receiver's last heartbeat to arrive, or zero. See neighbor.stale.
+	sentAt, answers roughTime
 
 	// See slowness.
 	slow     bool
@@ -34,6 +36,17 @@ type heartbeat struct {
 	echo    lease.Instant     // The receiver's last probe.
 	stalled bool              // The sender has lately been paused or starved.
 	reaches []topology.NodeID // From a witness: the nodes to which it has a usable link.
+}
+
+// roughTime is Time.Awake in one byte. It counts from 1, and wraps round after about a minute.
+type roughTime uint8
+
+const roughStep, roughSteps = 500 * time.Millisecond, 127
+
+func roughly(t lease.Instant) roughTime { return roughTime(1 + t.Since(0)/roughStep%roughSteps) }
+
+func (t roughTime) since(earlier roughTime) time.Duration {
+	return time.Duration((t+roughSteps-earlier)%roughSteps) * roughStep
 }
 
 // replicaState is what other nodes need to know of a replica.
@@ -83,6 +96,7 @@ func (h *heartbeat) append(b []byte) []byte {
 	}
 	b = wire.Uint(wire.Uint(b, h.registry.Epoch), h.registry.Position)
 	b = quorum.AppendNodes(wire.Uint(wire.Uint(b, h.syncTime), int64(h.echo)), h.reaches)
+	b = wire.Uint(wire.Uint(b, h.sentAt), h.answers)
 	for _, flag := range h.flags() {
 		b = wire.Bool(b, *flag)
 	}
@@ -102,6 +116,7 @@ func readHeartbeat(r *wire.Reader) *heartbeat {
 	}
 	h.registry = registry.Stamp{Epoch: topology.Epoch(r.Uint()), Position: r.Uint()}
 	h.syncTime, h.echo, h.reaches = time.Duration(r.UintUpTo(math.MaxInt64/slowFactor)), readInstant(r), quorum.ReadNodes(r)
+	h.sentAt, h.answers = roughTime(r.UintUpTo(roughSteps)), roughTime(r.UintUpTo(roughSteps))
 	for _, flag := range h.flags() {
 		*flag = r.Bool()
 	}

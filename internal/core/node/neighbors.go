@@ -29,6 +29,10 @@ type neighbor struct {
 	beatAt         lease.Instant // By shard.Time.Awake.
 	echo           lease.Instant // Its last probe.
 	detour         detour
+	sentAt         roughTime // Of its last heartbeat, by its own clock.
+	// stale means that a round trip to it takes seconds. Its renewals are then too old to give it
+	// a lease, and may go on draining from a queue long after it has died. So they are ignored.
+	stale bool
 }
 
 // usable reports whether the link to the node works both ways, and is not thin.
@@ -53,6 +57,7 @@ func (ns *neighbors) heard(from Sender, now lease.Instant) {
 	late := from.Boot == nb.lastBoot
 	if nb.boot != from.Boot && !late {
 		nb.boot, nb.lastBoot, nb.earlier, nb.echo = from.Boot, nb.boot, nb.latest, 0
+		nb.sentAt, nb.stale = 0, false
 		ns.lose(nb)
 	}
 	if same := from.Incarnation == nb.latest.incarnation; same && from.Mark > nb.latest.mark || !same && !late {
@@ -70,7 +75,8 @@ func (ns *neighbors) heardBeat(from topology.NodeID, h *heartbeat, now lease.Ins
 		ns.lose(nb)
 	}
 	ns.changed = ns.changed || !h.routesAlike(nb.heartbeat)
-	nb.heartbeat, nb.beatAt = h, now
+	nb.heartbeat, nb.beatAt, nb.sentAt = h, now, h.sentAt
+	nb.stale = h.answers != 0 && roughly(now).since(h.answers) > staleAfter
 }
 
 // beat notices silent nodes, and sends this node's heartbeat to its contacts if it has
@@ -92,6 +98,7 @@ func (ns *neighbors) beat(self topology.NodeID, own *heartbeat, contacts []topol
 	for _, id := range contacts {
 		nb, h := ns.get(id, now.Awake), *own
 		h.earlier, h.deaf, h.echo = nb.earlier, nb.heartbeat == nil, nb.echo
+		h.sentAt, h.answers = roughly(now.Awake), nb.sentAt
 		out.addHeartbeat(id, &h)
 	}
 	return onBeat

@@ -226,8 +226,12 @@ func (n *Node) reply(r *shard.Reply) {
 // receive takes in one frame from another node.
 func (n *Node) receive(f *Frame) {
 	n.neighbors.heard(f.From, n.now.Awake)
+	stale := n.neighbors.get(f.From.Node, n.now.Awake).stale
 	for i := range f.Messages {
 		m := &f.Messages[i]
+		if _, renews := m.Body.(*shard.Renewal); renews && stale {
+			continue
+		}
 		if slot, ok := n.cfg.slot(m.Shard); !ok || !slices.Contains(n.roster.contacts, m.From) && m.From != f.From.Node {
 			continue // A witness may still talk to a node that this one knows to have been removed.
 		} else if m.To == n.cfg.Self {

@@ -27,6 +27,8 @@ const (
 	heartbeatEvery = shard.RenewEvery
 	// silentAfter is how long a node may go without a heartbeat before calls avoid it.
 	silentAfter = 200 * time.Millisecond
+	// staleAfter is a round trip that no lease can outlast.
+	staleAfter = lease.Longest + time.Second
 	// A link is thin if an echo is thinLinkAfter late, which outlasts one retransmission time-out
 	// of TCP, or if echoes stay queuedAfter late for queuedFor.
 	thinLinkAfter, queuedAfter, queuedFor = 320 * time.Millisecond, 2 * heartbeatEvery, 300 * time.Millisecond
