@@ -210,6 +210,7 @@ func (s *Shard) tickOwner() {
 		s.renew()
 	}
 	s.probeLagging()
+	s.padLogForSelf()
 	s.judgeFitness()
 	s.steerMembers()
 }

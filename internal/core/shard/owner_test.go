@@ -237,6 +237,13 @@ func TestReadingsFromBeforeAJumpOfBothClocksDoNotAgreeWithIt(t *testing.T) {
 	r.want("agreed before, and after", []bool{before, after}, []bool{true, false})
 }
 
+func TestALeaderThatWaitsForALostEntryPadsItsLog(t *testing.T) {
+	r := newOwnerRig(t)
+	r.trust, r.vouchedBy = lease.Rejoining, r.log.last+5
+	r.Tick(r.now)
+	r.want("the end of the log", r.log.last, r.vouchedBy)
+}
+
 func TestALargeBatchIsSealedWithoutWaiting(t *testing.T) {
 	r, before := newOwnerRig(t), uint64(2)
 	for i := 0; r.log.last == before && i < maxBatchBytes; i++ {

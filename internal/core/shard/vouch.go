@@ -72,6 +72,15 @@ func (s *Shard) padLogFor(p *peer) {
 	}
 }
 
+// padLogForSelf does the same for a leader that was elected in that state.
+func (s *Shard) padLogForSelf() {
+	if s.trust == lease.Rejoining && s.committed == s.log.last && s.log.last < s.vouchedBy {
+		for range min(s.vouchedBy-s.log.last, behindEntries/2) {
+			s.proposeVouch(s.self)
+		}
+	}
+}
+
 // allowRejoins marks the restarted replicas whose vouching entries have committed, so that the
 // next renewal tells them, and reports whether there are new ones. A grant that vouches need
 // only be on the owner's disk: it cannot commit until those replicas are told, and acknowledge

@@ -56,5 +56,5 @@ func (n *machine) mendClock() {
 // clockSuspect reports whether a lease or promise that is still running could
 // have been measured by a lying clock.
 func (n *machine) clockSuspect() bool {
-	return !n.clock.honest() || n.clockLiedAt > 0 && n.now-n.clockLiedAt < 2*n.lease
+	return !n.clock.honest() || n.clockLiedAt > 0 && n.now-n.clockLiedAt < max(2*n.lease, lease.Longest*10/9)
 }
