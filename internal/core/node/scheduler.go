@@ -45,12 +45,18 @@ func (s *scheduler) serve(now shard.Time, all []*replica, seal bool, workers Wor
 			s.add(r)
 		}
 	}
-	// The costliest go early, so that the workers finish together.
+	// Several workers take the costliest first, so that they finish together. A lone worker takes
+	// them last, so that a sudden burst on a hot shard does not use up the quiet shards' turn.
+	count := workersFor(s.dirty)
 	slices.SortStableFunc(s.dirty, func(a, b *replica) int {
-		return cmp.Or(cmp.Compare(b.turn.passedOver, a.turn.passedOver), cmp.Compare(b.turn.cost, a.turn.cost))
+		byCost := cmp.Compare(a.turn.cost, b.turn.cost)
+		if count > 1 {
+			byCost = -byCost
+		}
+		return cmp.Or(cmp.Compare(b.turn.passedOver, a.turn.passedOver), byCost)
 	})
 	deadline := workers.Elapsed() + serveTime
-	workers.Each(len(s.dirty), workersFor(s.dirty), func(i int) { s.dirty[i].serve(now, seal, deadline, workers) })
+	workers.Each(len(s.dirty), count, func(i int) { s.dirty[i].serve(now, seal, deadline, workers) })
 	s.lightestFirst()
 	for _, r := range s.dirty {
 		total.sealed = total.sealed || r.turn.sealed

@@ -53,6 +53,16 @@ func TestAQuietShardsEffectsLeaveBeforeAHotShards(t *testing.T) {
 	}
 }
 
+func TestALoneWorkerServesAQuietShardBeforeAHotOne(t *testing.T) {
+	var s scheduler
+	hot, quiet := costing(t, workPerWorker/2), costing(t, 0)
+	s.add(hot)
+	s.add(quiet)
+	if s.serve(shard.Time{}, nil, false, &slowWorkers{each: serveTime + 1}); quiet.turn.passedOver > 0 {
+		t.Error("the quiet shard was passed over")
+	}
+}
+
 func TestOnlyAHeavyTurnThatCanBeSharedWakesMoreCores(t *testing.T) {
 	for want, costs := range map[int][]time.Duration{
 		1: {workPerWorker / 4, workPerWorker / 4},
