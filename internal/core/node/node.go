@@ -268,6 +268,7 @@ func (n *Node) collect(r *replica) {
 	e := &r.effects
 	n.out.Writes, n.out.Events = append(n.out.Writes, e.Writes...), append(n.out.Events, e.Events...)
 	n.frameSends(r)
+	n.out.Replies = slices.Grow(n.out.Replies, len(e.Replies))
 	for i := range e.Replies {
 		n.reply(&e.Replies[i])
 	}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/fifo"
@@ -333,7 +334,13 @@ func (c *calls) onRefusal(m *Refusal) {
 	}
 }
 
-func (c *calls) reply(t Ticket, a Answer) { c.out.Replies = append(c.out.Replies, Reply{t, a}) }
+func (c *calls) reply(t Ticket, a Answer) {
+	if replies := c.out.Replies; len(replies) == cap(replies) {
+		// Append grows a long slice by a quarter, and would copy a burst of replies five times over.
+		c.out.Replies = slices.Grow(replies, len(replies))
+	}
+	c.out.Replies = append(c.out.Replies, Reply{t, a})
+}
 
 // undecided tells a caller to send its request again.
 func (c *calls) undecided(t Ticket, code Code, detail string) {
