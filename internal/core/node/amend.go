@@ -35,6 +35,9 @@ func (n *Node) Amend(c registry.Change, done func(error)) {
 
 // write records the change, but only if the market is still at the version that was checked.
 func (a *amendment) write(r *registry.Registry, version uint64, err error) {
+	if err == nil && version == 0 { // A request without a version would be malformed.
+		err = errors.New("a recovery has just given up the registry's records: try again")
+	}
 	if err == nil {
 		err = checkChange(a.cfg, a.router, r, a.change)
 	}
