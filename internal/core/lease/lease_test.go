@@ -32,6 +32,20 @@ func TestALeaseRunsFromWhenItsRenewalWasSent(t *testing.T) {
 	}
 }
 
+// Voters that have promised only for an earlier round are free to elect another when that ends.
+func TestALeaseEndsWithTheMajoritysPromisesAndNotTheNewest(t *testing.T) {
+	for _, order := range [][]topology.NodeID{{n2, w1}, {w1, n2}} {
+		l := Begin(n1, time.Second, Renewal{Length: time.Second}, ms(0))
+		accepted := map[topology.NodeID]Renewal{n2: l.Renew(ms(100)), w1: l.Renew(ms(500))}
+		for _, voter := range order {
+			l.Accept(five, voter, accepted[voter], ms(550))
+		}
+		if left := l.Left(ms(900)); left != 100*time.Millisecond {
+			t.Errorf("after %v accepted, %v is left", order, left)
+		}
+	}
+}
+
 func TestALeaseFollowsItsSlowestRecentRoundAndNeverEndsEarlier(t *testing.T) {
 	const shortest = 400 * time.Millisecond
 	l := Begin(n1, shortest, Renewal{Length: shortest}, ms(50))

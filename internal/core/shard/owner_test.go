@@ -517,6 +517,31 @@ func TestARestartDuringASwapEndsTheEpoch(t *testing.T) {
 	r.want("it leads", r.leader != nil, false)
 }
 
+// Raft never goes back behind what a follower has acknowledged, so the move would wait for ever.
+func TestALearnerThatRestartsOnAnEmptyDiskIsSentTheWholeLog(t *testing.T) {
+	r := newSwapRig(t)
+	r.acks(south3)
+	hear := func(body Body) {
+		r.Receive(r.now, Message{From: south3, Boot: 2, Epoch: 1, Body: body})
+		r.sync()
+	}
+	r.effects = Effects{}
+	hear(&Report{Trust: lease.Rejoining})
+	r.place("a")
+	var from []uint64 // Where each append to it starts.
+	for len(r.effects.Sends) > 0 && len(from) < 10 {
+		m := r.effects.Sends[0]
+		r.effects.Sends = r.effects.Sends[1:]
+		if a, ok := m.Body.(*Append); ok && m.To == south3 {
+			if from = append(from, a.Prev.Index+1); a.Prev.Index == 0 {
+				return
+			}
+			hear(&Ack{Index: a.Prev.Index, Rejected: true})
+		}
+	}
+	t.Errorf("it was sent entries only from %v", from)
+}
+
 // A follower that took this for a waiver would vote for another while the lease held.
 func TestAnOwnerThatIsAskedSaysThatItStillClaimsTheShard(t *testing.T) {
 	r := newOwnerRig(t)

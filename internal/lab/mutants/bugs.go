@@ -36,6 +36,13 @@ var caughtBy = map[string]tests{
 	"Use old entries that were replaced after their read": {"core/shard", "TestEntriesThatWereReplacedAfter"},
 	"Accept loss in shards that nobody was warned of":     {"core/shard", "TestAReplicaAcceptsLoss"},
 	"Count an old disk as intact in a recovery":           {"core/lease", "TestMandates"},
+
+	"Wait for a command's caller that has given up":  {"server/driver", "TestACommandCanEndAfter"},
+	"Time leases by the wall clock":                  {"server/driver", "TestLeasesAreTimedBy"},
+	"Go on reading a damaged file that was replaced": {"storage/store", "TestReadsMoveToTheFile"},
+	"Count only the last of the queued writes":       {"storage/store", "TestSmallWritesAddUp"},
+	"End the lease with one voter's promise":         {"core/lease", "TestALeaseEndsWith"},
+	"Keep the progress of a learner that restarted":  {"core/shard", "TestALearnerThatRestarts"},
 }
 
 var bugs = []bug{
@@ -368,5 +375,35 @@ var bugs = []bug{
 		"Count an old disk as intact in a recovery", "core/lease/mandate.go",
 		"func(v Voter) bool { return !v.Amnesiac() }",
 		"func(v Voter) bool { return v.Memory != Lost }",
+	},
+	{
+		"Wait for a command's caller that has given up", "server/driver/calls.go",
+		"make(chan error, 1)",
+		"make(chan error)",
+	},
+	{
+		"Time leases by the wall clock", "server/driver/driver.go",
+		"started: time.Now(),",
+		"started: time.Now().UTC(),",
+	},
+	{
+		"Go on reading a damaged file that was replaced", "storage/segment/heal.go",
+		"\tl.files.drop(s.number)\n",
+		"",
+	},
+	{
+		"Count only the last of the queued writes", "storage/store/queue.go",
+		"q.waiting.bytes += size",
+		"q.waiting.bytes = size",
+	},
+	{
+		"End the lease with one voter's promise", "core/lease/lease.go",
+		"max(l.ends, quorum.Agreed(members, func(n topology.NodeID) Instant { return l.accepted[n].ends() }))",
+		"max(l.ends, r.ends())",
+	},
+	{
+		"Keep the progress of a learner that restarted", "core/shard/vouch.go",
+		"!credited || !s.members.Has(p.node)",
+		"!credited || !s.members.IsVoter(p.node)",
 	},
 }

@@ -151,6 +151,18 @@ func TestAQueueThatIsTooFarBehindFails(t *testing.T) {
 	}
 }
 
+func TestSmallWritesAddUpToAQueueThatIsTooFarBehind(t *testing.T) {
+	q := newQueue(new(background.Manual), func([]shard.Write) error { return nil })
+	ws := []shard.Write{{Entries: entry(1, 1<<20)}}
+	var last error
+	for range maxQueuedBytes>>20 + 1 {
+		q.add(ws, func(err error) { last = err })
+	}
+	if q.close(); !errors.Is(last, errStalled) {
+		t.Fatalf("got %v", last)
+	}
+}
+
 func TestAQueueThatKeepsUpNeverFails(t *testing.T) {
 	runner := new(background.Manual)
 	q := newQueue(runner, func([]shard.Write) error { return nil })

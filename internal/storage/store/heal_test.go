@@ -114,6 +114,23 @@ func TestDamageIsHealedWhileTheDiskIsOpen(t *testing.T) {
 	}
 }
 
+// A segment with a bad sector is replaced by a new file. A read had opened the old one.
+func TestReadsMoveToTheFileThatReplacesADamagedOne(t *testing.T) {
+	p := newPatient(t, 1)
+	p.open()
+	e, path, offset := p.locate()
+	must(t, p.dir.mem().FailReads(path, offset+50, 1))
+	_, log := p.Replica(shards[0])
+	if _, err := log.Entries(e.Index, e.Index+1, 0); !errors.Is(err, ledger.ErrMending) {
+		t.Fatalf("reading the bad entry gave %v", err)
+	}
+	p.fetch()
+	if got, err := log.Entries(e.Index, e.Index+1, 0); err != nil || !sameEntries(got, []shard.Entry{e}) {
+		t.Fatalf("reading the healed entry gave %v", err)
+	}
+	p.expectWhole()
+}
+
 // Manifests, frames' headers, states, footers and the open tail are hit too. A disk may give up
 // only if a footer and a frame go together, which one bit cannot bring about.
 func TestABitFlippedAnywhereIsHealed(t *testing.T) {
