@@ -291,6 +291,26 @@ wiring between them had none. So there are now table tests of one whole replica 
 (`node/node_test.go`), and of every step of the store failing in turn. **12% survive now.** Read through, most of those change only a log line, speed, or a
 check that another repeats. Neither figure is a rate for all of `make test`, and the tests were written with the survivors in view, so a blind trial is still the fair measure.
 
+## A second blind twenty
+2027-01-04. Another reader did the same, without sight of the tests or of the first list. **At `fd3b82a`, `make test` caught 14 of the 20:** 5 of 7 in the
+node, 4 of 6 in storage, and 5 of 7 in the shard and its lease. Unit tests caught ten, and the simulator four.
+
+That flatters the gain. Ten of the bugs turned out to be in the first twenty too, and all ten were caught, four of them by tests written for that very bug.
+**Of the ten new ones, four were caught.** One of those was a leak of catch-up's places, which only the new counts noticed. The six survivors went through
+the whole of `make test` two at a time, having passed their own package's tests alone.
+
+| Survivor | Harm | Why it was missed | Test that was added |
+| --- | --- | --- | --- |
+| Wait for a command's caller that has given up | The node's loop blocks for good | No test gave up on a command | `TestACommandCanEndAfterItsCallerHasGivenUp` |
+| Time leases by the wall clock | A step of the clock stalls the node, or stretches a lease | The simulator brings its own clock | `TestLeasesAreTimedByTheMonotonicClock` |
+| Go on reading a damaged file that was replaced | A healed entry stays unreadable | The scrub found the bad sector, so no read had the file open | `TestReadsMoveToTheFileThatReplacesADamagedOne` |
+| Count only the last of the queued writes | A stalled disk exhausts memory | The bound was tested with writes that each filled it | `TestSmallWritesAddUpToAQueueThatIsTooFarBehind` |
+| End the lease with one voter's promise | Two leases overlap | In the unit tests, voters accepted the same round | `TestALeaseEndsWithTheMajoritysPromisesAndNotTheNewest` |
+| Keep the progress of a learner that restarted | A move stalls for as long as the epoch lasts | It needs a learner that loses entries it has acknowledged | `TestALearnerThatRestartsOnAnEmptyDiskIsSentTheWholeLog` |
+
+Each test fails with its bug and passes without, and the six are in `make mutants`. The harms are argued from the code. The clock's test only looks for
+the monotonic reading in the driver's starting time: no test steps the clock of a real process.
+
 ## What it does not cover
 - The gateway, the feed, and real connections, goroutines and timers.
 - Two background tasks at the same moment, or a turn in the middle of one.
