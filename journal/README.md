@@ -57,11 +57,10 @@ Worst first.
 
 1. **Changes of members under bad disks are young.** Three ways for former voters to begin [a second ledger](a-second-ledger.md) were found
    and closed. Spin now covers that guard and retiring, but with each election as one step, and not the near side's partners.
-2. **The simulator still finds rare stalls.** Three searches of a million seeds found four, eight and, on the final code, one.
-   None lost a record.
-   That was before it ran whole nodes. It still does not run the gateway, the feed or real connections.
-3. **A starved cluster stops.** With ten runnable threads a core, leases of 400 ms ran out again and again, and thousands of
-   bets went unanswered until the load fell. No answer was wrong. The lease does not lengthen by itself.
+2. **The tests miss more than they should.** The simulator of whole nodes is young: it still finds [a stall in about 50,000 seeds](simulation.md#large-searches), and
+   does not run the gateway, the feed or real connections. Bugs that were planted blind [often survived](simulation.md).
+3. **Slow things are borne, but that is new.** A region that is starved of CPU may need over 10 s to take over. A disk that is slow only in bursts has its shards moved back and
+   forth. [A thin link](a-region-that-lags.md#not-done) with no witness beside it cannot carry the load.
 4. **Overload is borne, but not gracefully.** Owners change in most surges, and after the hardest that we measured, waits rose
    again to 6 s. Some bets of a surge were answered only when the load ended, 45 s late. We know the reason for neither.
 5. **Markets that stay can pass 250 ms for a second:** when a cut heals (up to 308 ms), on busy machines whose clients do not route
@@ -71,6 +70,6 @@ Worst first.
 8. **History only grows.** There is no archive, a new replica replays everything, and a node keeps the logs of replicas that have
    left it. We have run 300 million bets. A market that is never closed keeps about 4.5 bytes of memory for each of its bets.
 9. **A market with `maxLiability`** costs three times the CPU a bet, and memory for each account until it is closed.
-10. **No upgrade across formats or protocols has been tried,** since there has been only one release. Nodes refuse a peer of another protocol.
+10. **An upgrade across protocols needs a full stop,** since nodes refuse a peer of another. Older disks and backups do open.
 11. **A node that is cut off honours a revoked token** for local reads. CPU is not limited for each token, and nothing is by address.
 12. **Never run for real:** the unit under systemd, the dashboard in Grafana, and any network or disk but rented virtual ones.

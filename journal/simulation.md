@@ -54,10 +54,19 @@ None lost a record in the run that found it. Each has a test, or a planted bug, 
 One thing is noted and not mended. A bad sector that takes both the end of a segment's frames and its footer cannot be healed in use, so the node restarts
 and gives up the log from there. With the simulator's tiny segments that is the commonest cause of a restart for repair. A real segment has some 16,000 blocks, and one of them is such a place.
 
-### Still open
-No search of 100,000 seeds has been made on one commit. Seeds 35,001 to 45,000 were played on `ef3477a`, and two fail there. Neither loses a record.
-- **44868.** An owner whose lease has lapsed takes nothing from its queue, not even local reads. After a jump of its clock one stayed so for 0.7 s, and refused reads as overloaded, while the cluster seemed to be at rest.
-- **35021.** Attempts that the operator has abandoned compete for the registry's one version, and are still making records ten seconds after the faults end.
+### Large searches
+These ran on rented machines, at about 80 ms of a core for each seed. None lost a record, or decided a key twice.
+
+| Commit | Seeds | Failed | What they were |
+| --- | ---: | ---: | --- |
+| `8131d86` | 100,000 | 9 | Two witnesses that led with a log trimmed too far, a split vote, a stand-in that outlasted a pause, three idle nodes with a failed index, a frame that crawled on after its link had mended, and one of the first kind below |
+| `edafa6f` | 210,000 | 6 | **[A timely bet rejected as too late](slow-is-not-dead.md#wrong-guesses)**, two local reads refused while a lease had lapsed, a leader that was never vouched for, a false alarm of the referee about a long lease, and one of the first kind below |
+| `f2cd6bc` | 140,000 | 4 | A malformed request to a registry that a recovery had given up, two of the first kind below, and one of the second |
+
+Two kinds are not mended. Both are stalls.
+- **A rollback that is noticed late.** A disk goes back unnoticed, catches up and is vouched for. After its next restart, a frame that it sent seconds before the rollback reaches a peer
+  that has restarted too, and the peer tells it that it is old. If another site has lost a disk meanwhile, the shard asks for `--accept-loss`, though nothing is lost. Over TCP, no frame outlives its receiver's restart.
+- **Changes to the registry that compete.** Attempts that the operator has abandoned are still racing for the registry's one version ten seconds after the faults end.
 
 ### Wrong in the port
 Each of these reported a violation that was none.

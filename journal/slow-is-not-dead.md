@@ -61,3 +61,7 @@ forbids a leader of a *newer* epoch beside an older epoch's valid lease. What it
 ## Not done
 
 A node that is short of cores, but whose disk is fine, does not step aside: its owners only get longer leases.
+
+A disk that is slow only in bursts, with idle time between, counts as well again each time: five bursts 9 s apart moved a shard ten times, in the simulator.
+
+`drill chaos --seed 30` slows South to a tenth and then kills North. On a machine with 200 runnable threads, South did not take over within 10 s, even after the fix above.

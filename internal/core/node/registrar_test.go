@@ -305,6 +305,17 @@ func TestAChangeIsNotWrittenUnlessItPassesItsCheck(t *testing.T) {
 	}
 }
 
+func TestAChangeIsNotWrittenToARegistryThatARecoveryGaveUp(t *testing.T) {
+	p, g := newPlanner(), newTestRegistrar(new(fakeDisk))
+	g.cfg = p.cfg
+	var outcome error
+	change := registry.Change{Kind: registry.TokenCreated, Token: registry.Token{Name: "t", Role: "bets"}}
+	(&amendment{registrar: g, router: &p.router, change: change, done: func(err error) { outcome = err }}).write(p.founding(), 0, nil)
+	if outcome == nil || errors.Is(outcome, registry.ErrRefused) || len(g.asker.calls) > 0 {
+		t.Errorf("got %v", outcome)
+	}
+}
+
 func TestAChangeThatLosesOneRaceIsCheckedAndWrittenAgain(t *testing.T) {
 	g := newTestRegistrar(new(fakeDisk))
 	a := &amendment{registrar: g, change: registry.Change{Kind: registry.Noted}, how: reading{deadline: 1}, done: func(err error) { t.Errorf("it ended with %v", err) }}
