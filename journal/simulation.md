@@ -4,7 +4,7 @@
 
 - **Decision:** `homeward sim` runs whole nodes: `host.Host`, with the real frames, segments and index, on disks whose durable bytes the referee reads for itself.
 - **The number that settled it:** of 20 bugs planted in the review of `0ee9350`, 11 passed the tests, most of them in code that the simulator did not run. Its first 60,000 seeds of whole nodes found nine real ones.
-- **Price:** a seed takes 105 ms of one core at best. With 32 at once on a busy machine it takes 170 to 220, where it took 80, and `make test` plays 800 seeds where it played 2,000.
+- **Price:** a seed takes 105 ms of one core at best. With 32 at once on a busy machine it takes 170 to 220, where it took 80.
 
 A seed replays only on the commit on which it was played: any change to the node or to the faults deals a new run. Every figure
 here was measured, except that of the review.

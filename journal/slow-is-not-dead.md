@@ -64,4 +64,4 @@ A node that is short of cores, but whose disk is fine, does not step aside: its 
 
 A disk that is slow only in bursts, with idle time between, counts as well again each time: five bursts 9 s apart moved a shard ten times, in the simulator.
 
-`drill chaos --seed 30` slows South to a tenth and then kills North. On a machine with 200 runnable threads, South did not take over within 10 s, even after the fix above.
+`drill chaos --seed 30` slows South to a tenth and then kills North. Its two replicas split the vote until head starts were measured in awake time too. It now passes, but bets wait up to 11 s.

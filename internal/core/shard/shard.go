@@ -120,6 +120,7 @@ func (s *Shard) observe(now Time) {
 		if s.following.owner != 0 && !s.seekingOwner() {
 			s.promise.Until = max(s.promise.Until, min(s.promise.Until.Add(stall), now.Mono.Add(s.cfg.Lease)))
 		}
+		s.election.ableSince = s.election.ableSince.Add(stall) // Or it would stand against a better candidate that is as starved.
 		if c := s.election.campaign; c != nil {
 			c.timeout = max(c.timeout, min(c.timeout+stall, 2*lease.Longest))
 		}

@@ -55,6 +55,8 @@ func (n *machine) mendClock() {
 
 // clockSuspect reports whether a lease or promise that is still running could
 // have been measured by a lying clock.
-func (n *machine) clockSuspect() bool {
-	return !n.clock.honest() || n.clockLiedAt > 0 && n.now-n.clockLiedAt < max(2*n.lease, lease.Longest*10/9)
+func (n *machine) clockSuspect() bool { return n.clockLiedWithin(max(2*n.lease, lease.Longest*10/9)) }
+
+func (n *machine) clockLiedWithin(d time.Duration) bool {
+	return !n.clock.honest() || n.clockLiedAt > 0 && n.now-n.clockLiedAt < d
 }

@@ -184,7 +184,7 @@ func (ref *referee) noteLateness(leader *replica) {
 // otherRegionLate judges by the messages that have reached a leader. It errs
 // towards yes: it allows for drift, and ignores nodes that may not be voters.
 func (ref *referee) otherRegionLate(leader *replica) bool {
-	if !leader.id.Site().IsRegion() || leader.clockSuspect() {
+	if !leader.id.Site().IsRegion() || leader.clockLiedWithin(2*leader.lease) {
 		return true
 	}
 	var newest contact

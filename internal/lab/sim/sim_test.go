@@ -9,7 +9,7 @@ import (
 
 func TestSeeds(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))
-	sum := Search{From: 1, Count: 800, Workers: runtime.GOMAXPROCS(0), MaxFailures: 3}.Run(t.Context())
+	sum := Search{From: 1, Count: 2000, Workers: runtime.GOMAXPROCS(0), MaxFailures: 3}.Run(t.Context())
 	for _, r := range sum.Failures {
 		t.Errorf("%v\nreplay: homeward sim --seed %d --verbose", r.Violation, r.Seed)
 	}

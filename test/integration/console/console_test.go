@@ -65,7 +65,7 @@ func TestARegionIsLostAndReturns(t *testing.T) {
 	b.await("every panel", says{
 		"#summary": {"7 of 7 nodes answer. 48 of 48 shards take bets, and 48 have every copy."},
 		"#markets": {"north.hot"}, "#shards-north li": {"north/0", "north-", "epoch", "lease", " ms", "lag"},
-		"#witness": {"witness-1 keeps", "0% of its", "GiB", "north/0", "By the votes of"},
+		"#witness": {"witness-1 keeps", ", 0% of its", "GiB", "north/0", "By the votes of"},
 	})
 	_, err := c.Client().PlaceBet(t.Context(), client.Bet{
 		Market: "north.hot", Account: "ana", RequestID: "b1",
