@@ -62,8 +62,8 @@ returns the horizon itself, so that step, and the planted bug in it, are gone.
 
 ## Speed
 
-The rewrite is not free. Median latency and bystanders are as they were, and redundancy returns sooner. But the nodes use 4 to 12% more CPU, p99.9 is a few milliseconds
-longer, and a region's loss takes about 50 ms longer to recover from.
+The rewrite is not free. Median latency and bystanders are as they were, and redundancy returns sooner. But [at the last timing](#the-last-timing) the nodes use 7 to 15% more CPU, and p99.9 is
+4 to 7 ms longer. Recovery from a region's loss was 50 ms longer, and is now within the spread of the runs.
 
 Each benchmark ran 0ee9350 and a newer commit alternately, three times, on an otherwise idle machine with 32 cores. Each commit ran its own drill, so the changes to the ledger,
 the gateway and the SDK are in these figures too. Every run is shown. CPU is the nodes' seconds for a million bets, and memory is the largest node's.
@@ -113,7 +113,36 @@ each entry that it evicted. A market's filter layers moved into its book. And a 
 | Recovery, ms | 722, 682, 679 | 705, 698, 720 |
 
 **Where the rest goes,** from profiles on a busy machine. The collector marks for 1.5 to 4 times as long, probably because each market is now objects with pointers. A retry of an old key
-costs a goroutine and often a turn. We did not find the 50 ms of recovery. In the runs of `region-wipe`, a shard took 100 to 130 ms from standing to serving in both versions.
+costs a goroutine and often a turn. In the runs of `region-wipe`, a shard took 100 to 130 ms from standing to serving in both versions.
+
+### The last timing
+
+The same three drills, with leases that grow, detours and striped links. The first two columns are one benchmark, and the last two another, whose first run had a noisy host.
+
+| | 0ee9350 | `4aaacdd` | 0ee9350 again | `32cea75` |
+| --- | --- | --- | --- | --- |
+| The peak: p50, ms | 40.4, 40.2, 40.1 | 40.6, 40.3, 40.3 | 41.9, 40.4, 40.3 | 40.8, 40.4, 40.5 |
+| p99.9, ms | 50.0, 46.3, 45.6 | 54.4, 52.4, 73.3 | 58.7, 46.7, 46.7 | 51.3, 50.5, 139.0 |
+| CPU | 138, 134, 135 | 143, 141, 142 | 137, 138, 137 | 148, 147, 147 |
+| A region's loss: recovery, ms | 625, 638, 626 | 682, 695, 729 | 671, 682, 623 | 656, 694, 663 |
+| Bystanders' p99, ms | 178, 178, 175 | 175, 176, 183 | 177, 177, 178 | 176, 176, 177 |
+| p99.9 in the worse of the two seconds after the restart, ms | | | 104, 104, 103 | 143, 144, 143 |
+| Redundant again, s | 1.9, 1.9, 1.9 | 1.2, 1.2, 1.2 | 1.9, 1.9, 1.9 | 1.2, 1.3, 1.1 |
+| CPU | 105, 107, 103 | 113, 113, 112 | 108, 108, 107 | 120, 118, 120 |
+| 500,000 a second: p50, ms | 55.6, 55.5, 55.3 | 54.4, 53.6, 52.8 | 56.8, 56.1, 55.8 | 54.8, 54.1, 54.3 |
+| p99.9, ms | 77.3, 73.6, 72.7 | 81.6, 78.1, 76.4 | 92.0, 74.0, 72.9 | 79.9, 80.6, 81.5 |
+| CPU | 10.3, 10.2, 10.0 | 12.1, 11.4, 10.8 | 11.3, 10.6, 10.5 | 12.5, 12.0, 12.2 |
+
+No healthy run had a handover, a detour, a slow disk or an answer that rested on the witness. The 139 ms is one second in which all 48 shards began a stand-in. No answer used it,
+so we suspect the disk that all seven nodes share, but did not confirm that. Replicas stood about 0.4 s after the kill in both versions, so the lease had not grown.
+
+**The lost 50 ms came after the new owners were serving,** on the node that took the hot shard. Its backlog of some 14,000 bets used up the turn, and went ahead of the quiet shards' first bets
+on the links and in the clients' streams. Now a backlog is decided in steps and sealed at once, a lone worker serves the costliest replica last, and light effects leave first.
+The first and the last of those alone were not enough: 673 to 692 ms against 622 to 670, in shorter runs. The phase of the last renewal moves any run by up to 50 ms, so three runs cannot show that the whole gap is closed.
+
+**The collector is our best guess for the peak's tail.** After a region's loss, a cycle marks for 16 to 37 ms, against 4 to 18. In a microbenchmark, 140,000 books took 42 ms to mark, and 12 ms without pointers.
+Allocating books in slabs did not help. A pointer-free book that holds its filter's first layer would help only until a market's 48th key, so we did not build it: the filters need an arena of their own.
+Spreading the SDK's unfinished calls over 32 locks showed no gain, and was dropped.
 
 ## A newcomer's trial
 
