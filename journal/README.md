@@ -63,7 +63,7 @@ Worst first.
    forth. [A thin link](a-region-that-lags.md#not-done) with no witness beside it cannot carry the load.
 4. **Overload is borne, but not gracefully.** Owners change in most surges, and after the hardest that we measured, waits rose
    again to 6 s. Some bets of a surge were answered only when the load ended, 45 s late. We know the reason for neither.
-5. **Markets that stay can pass 250 ms for a second:** when a cut heals (up to 308 ms), on busy machines whose clients do not route
+5. **Markets that stay can pass 250 ms for a second:** [while a cut lasts](a-region-that-lags.md#on-separate-machines) (up to 365 ms), when it heals (308), on busy machines whose clients do not route
    (293), and most of all with one JSON call for each bet (607), which also needs far more cores than a stream.
 6. **With one witness node, a restart during a region's outage needs an operator.** So does a bad disk that meets a power cut. That is the price of trusting no disk.
 7. **An entry that has rotted in every copy stops catch-up there.** The log after it is kept, but no command skips the entry.

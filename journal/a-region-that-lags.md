@@ -4,10 +4,10 @@
 
 - **Decision.** While the link between the regions is cut or too thin, the log goes by way of the witness. If a living region still falls 3 s behind, its
   shard's owner refuses bets.
-- **The number.** After a long cut and then the loss of North, the hot market was down for 19 s. It is now down for 0.5 s.
+- **The number.** After a cut of one minute and then the loss of North, the hot market was down for 19 s. Now, after a cut of five, the slowest bet takes 1.1 s.
 - **Price.** The witness's links carry the log once for each replica beyond the cut, besides its own copy. A region with very slow disks slows the other.
 
-The 19 s is from the review of 0ee9350, on separate machines. The 0.5 s is ours: one run, on one machine.
+The 19 s is from the review of 0ee9350. Ours is the worst of six runs. Both are from [separate machines](#on-separate-machines).
 
 ## The problem
 
@@ -65,8 +65,47 @@ detour, and 89 with one. Those links are now probed too, no detour uses a thin o
 
 **A region that was rebuilding held bets up,** if it had been wiped while the shard was idle, and so had never looked behind.
 
+## On separate machines
+
+[The setting](packet-loss.md#the-setting) is that of the runs with packet loss: the peak, packets of 1,500 bytes, and three clusters side by side. Each cell
+lists all three, and every run is here. Every bet was answered, and every audit passed. A region died silently: we cut it off from everything, and then cut its power.
+Where North stayed dead, only South was audited. Times are in ms, and a bet counts in the second in which it was due.
+
+**Five minutes of a bad link, and then North dies.** The goals were a p99.9 under 400 ms, and bets on every market within 3 s. Both were met.
+
+| The link between the regions | p99.9 in those minutes | The slowest bet after North's death | South's markets: the worst second's p99 after it |
+| --- | --- | --- | --- |
+| Cut, at `ef3477a` | 242, 268, 241 | 1,087, 1,087, 904 | **424**, **402**, 208 |
+| Cut, at `0b196d8` | 245, 259, 229 | 847, 783, 811 | 217, 239, **331** |
+| 25 Mbit/s each way, as 8.3 for each node, at `ef3477a` | 224, 268, 218 | 1,015, 977, 960 | 177, 243, 179 |
+
+The worst second of a cut had a p99 of 365 ms, and of the thin link 441. No shard changed owner before North died. But South's markets missed their 250 ms, in the second in which the new owners worked off their backlog, and the probe saw no stall.
+`fd3b82a`, which lies between the two builds, lets quiet shards go ahead of that backlog. One run in three still missed, and we have not traced it.
+
+**The witness needs more bandwidth than we had said.** On the thin link it got 72 Mbit/s from North and 45 from South, and sent them 36 and 52. In the cut, each figure was 4 to 11 lower.
+
+**Markets that stay.** In one run of 165 s, North died and returned, then South did, and then the regions were cut apart. Each fault lasted 20 s. The goal was a p99 under 250 ms
+in every second, and **it was missed**. Beside the load ran a stock client, made of `net/http` alone, with 1,000 bets a second on markets of its own, which were not audited.
+It picked any node that `/readyz` had passed, asking once a second, and tried the other region after an error or 120 ms.
+
+| The worst second's p99 | The SDK, `ef3477a` | The SDK, `0b196d8` | Stock, `ef3477a` | Stock, `0b196d8` |
+| --- | --- | --- | --- | --- |
+| North dies | 187, 178, 178 | 187, 200, 182 | **283**, 222, 243 | 226, **261**, 215 |
+| North returns | 126, 127, 174 | 142, 144, 123 | 85, 90, 94 | 112, 87, 67 |
+| South dies | 178, 180, 198 | 181, 240, 187 | 212, 206, 193 | 194, 230, 194 |
+| South returns | 157, 133, 126 | 138, 138, 126 | 81, 80, 78 | 77, 109, 84 |
+| During the cut | **268**, **329**, 242 | **341**, **352**, 247 | **264**, **327**, 242 | **325**, **342**, **250** |
+| The cut heals | **250**, 239, 208 | 228, 224, 206 | **250**, 237, 208 | 230, 225, 206 |
+
+On the markets that moved, no bet took over 0.8 s. The stock client's p99 rests on five bets a second, and we did not trace its misses when North died.
+
+**The detour has made a cut slower for bettors.** A cut's p99 [was once 122 ms](when-a-cut-heals.md), on one machine, because the region without the owner refused a bet at once.
+Now half of the bets take 170 ms or more, which is the client's 120 ms and then a trip to the witness. The audit saw 29 million answers to 20 million bets, so most of those were answered by both regions.
+That puts p99 at about 220 ms, and any delay at the witness takes it past 250. Its machine was about 85% busy, counting what its host took, though Homeward used only half of one of its two cores.
+The probe's round trip to it rose from 50 ms to as much as 128. So the seconds over 250 ms may be that machine's, but the thin margin is ours.
+
 ## Not done
 
 - A replica that restarts during a cut gets no log until the cut ends, because vouching does not take the detour.
-- During a cut, a bet that enters in the region without the owner is refused, though the witness could relay it. Clients try the other region.
+- During a cut, a bet that enters in the region without the owner is not refused at once, so its client waits 120 ms before it tries the other region.
 - An entry still crosses to a region once for each replica there.

@@ -78,6 +78,10 @@ rows, and the last two rows, are from the transport of `e055230`. The second fig
 
 After the witness died, the worst second had a p99.9 of 201 ms. In the second when the loss began, it was 167 ms. Before North died, it was 208 ms at worst.
 
+**Again at `ef3477a`,** with [the detour](a-region-that-lags.md) in place: at 1% loss and 20 ms of jitter for 60 s, p99.9 was 201, 199 and 197 ms, and 0.1 to 0.3% of the answers rested on
+the witness. No shard changed owner under load, the audits passed, and the probe's longest gap was 74 ms. But stand-ins began and ended so often that each cluster logged about 8,000 lines
+about them. We did not repeat the other rows on this code.
+
 **Without loss** we compared it with the code just before, in runs of 30 s, swapping the two between the three clusters. Each cell lists the clusters in order.
 
 | | Before | `e055230` | Before, again | With `6c5ce9b` |

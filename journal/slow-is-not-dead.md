@@ -9,13 +9,13 @@
 
 ## The problem
 
-Every time-out was a constant, chosen on healthy machines. The figures for 0ee9350 are its review's. Ours are single runs, on one busy machine.
+Every time-out was a constant, chosen on healthy machines. The figures for 0ee9350 are its review's. Our first two are single runs, on one busy machine.
 
 | What happens | 0ee9350 | Now |
 | --- | --- | --- |
 | The witness syncs in 260 ms, and North dies | No owner, ever: 112 bids in 30 s | An owner after 1.6 s |
 | Every node runs a tenth of the time | 98 to 145 elections in 14 s | No election |
-| The hot owner's disk does 100 operations a second | p99 of 4.0 s. Nothing moves | It hands over after 2 s. Seen in the simulator only |
+| The hot owner's disk does 100 operations a second | p99 of 4.0 s. Nothing moves | It hands over within 3 s, and p99 returns to about 50 ms. Seen [on separate machines](#a-slow-disk-on-separate-machines) |
 
 ## What it took
 
@@ -57,6 +57,21 @@ forbids a leader of a *newer* epoch beside an older epoch's valid lease. What it
   of the others had jumped with it, so it rejected a timely bet as too late. They age by the monotonic clock again.
 - **`recover` said its piece once.** An owner that hopes for its lease ignores the permission, and so do its followers, for as long as 1.5 leases. The command now repeats it.
 - **The witness stood before a resting replica.** Elected with a trimmed log, it could give a majority nothing, twice in a row. A replica in a region now always comes first.
+
+## A slow disk on separate machines
+
+In [the setting](packet-loss.md#the-setting) of the runs with packet loss, at the peak, one disk was capped at 100 operations a second for about 50 s. A sync then took 110 to 150 ms.
+The goals were a p99.9 under 400 ms from 3 s on, and at most two moves for a shard. Both were met. Each cell lists one run at `ef3477a` and one at `0b196d8`, and there were no others.
+All passed their audits. We count in whole seconds, so "from 3 s on" begins up to a second early.
+
+| The slow disk | p99.9 from 3 s on, ms | p99.9 from the start, ms | The slowest bet, ms | Moves of a shard |
+| --- | --- | --- | --- | --- |
+| The hot owner's | 168, 180 | 221, 231 | 279, 329 | Two: away and back |
+| A follower's, in the other region | 123, 155 | 275, 199 | 469, 271 | Two: away and back |
+| The witness's | 76, 63 | 74, 62 | 129, 111 | None |
+
+The slow node's eight shards moved to its neighbours, and came back only after the load had ended. No other shard moved. The witness writes almost nothing while both regions are
+healthy, so its row shows little. We did not slow its disk while it stood in.
 
 ## Not done
 
