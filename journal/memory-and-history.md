@@ -118,3 +118,8 @@ removed a guard against queueing an evicted market, and we changed the code so t
 - A late bet on a closed market whose filter has been evicted needs a search. A closed market is evicted at once if it is larger than its shard's part of the cache.
 - A page reads one entry at a time. From a cold disk, 1,000 records that lie far apart take over half a second.
 - The kernel reads ahead of our random reads. With `read_ahead_kb` at 8192, a cold entry of 8 to 40 KB fetched 35 to 244 KB.
+
+## The cache's lock
+
+Once lookups ran as jobs, a flood of bets on 4 million unknown markets held another market's bet up for 418 and 442 ms, and up to a fifth of the flood was refused. A profile showed the turn queuing
+behind its own jobs for the lock of the page cache, which every hit took in order to move its page to the front. Hits now leave the order alone. In one run the slowest bet took 188 ms, and none was refused.

@@ -62,8 +62,9 @@ These ran on rented machines, at about 80 ms of a core for each seed. None lost 
 | `8131d86` | 100,000 | 9 | Two witnesses that led with a log trimmed too far, a split vote, a stand-in that outlasted a pause, three idle nodes with a failed index, a frame that crawled on after its link had mended, and one of the first kind below |
 | `edafa6f` | 210,000 | 6 | **[A timely bet rejected as too late](slow-is-not-dead.md#wrong-guesses)**, two local reads refused while a lease had lapsed, a leader that was never vouched for, a false alarm of the referee about a long lease, and one of the first kind below |
 | `f2cd6bc` | 140,000 | 4 | A malformed request to a registry that a recovery had given up, two of the first kind below, and one of the second |
+| `b235b9d` | 100,002, from seed 1 | 4 | Not yet understood: 6848, a stand-in that the referee did not expect; 89834, a node whose registry is one change behind after `--accept-loss`; and 62150 and 74136, which look like the two kinds below |
 
-Two kinds are not mended. Both are stalls.
+Seed 777 gave the same hash on fourteen machines. Two kinds of stall are understood, and not mended.
 - **A rollback that is noticed late.** A disk goes back unnoticed, catches up and is vouched for. After its next restart, a frame that it sent seconds before the rollback reaches a peer
   that has restarted too, and the peer tells it that it is old. If another site has lost a disk meanwhile, the shard asks for `--accept-loss`, though nothing is lost. Over TCP, no frame outlives its receiver's restart.
 - **Changes to the registry that compete.** Attempts that the operator has abandoned are still racing for the registry's one version ten seconds after the faults end.

@@ -49,7 +49,9 @@ func (s *seek) passed(key uint64) bool {
 }
 
 func (s *seek) inner(number uint64) error {
-	page, cached := s.run.store.pages.Get(pageID{s.run, number})
+	// Peek, unlike Get, shares the cache's lock, so a turn does not queue behind its jobs. Pages
+	// then leave in the order in which they came, and a hot one is read again now and then.
+	page, cached := s.run.store.pages.Peek(pageID{s.run, number})
 	if !cached {
 		var err error
 		if page, err = s.read(number, nil); page == nil {
