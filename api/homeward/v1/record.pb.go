@@ -284,6 +284,8 @@ type Record struct {
 	Liability int64 `protobuf:"varint,9,opt,name=liability,proto3" json:"liability,omitempty"`
 	// By the owner's clock, to the microsecond. It never decreases along a market's records: while the
 	// clock is behind the market's newest record, new records repeat that record's time.
+	// While no majority agrees with that clock, it is the median of the replicas' clocks, which can be
+	// early by as long as their messages took.
 	DecidedAt *timestamppb.Timestamp `protobuf:"bytes,10,opt,name=decided_at,json=decidedAt,proto3" json:"decided_at,omitempty"`
 	// For a change to the market: the status that was asked for.
 	Status MarketStatus `protobuf:"varint,11,opt,name=status,proto3,enum=homeward.v1.MarketStatus" json:"status,omitempty"`
