@@ -10,10 +10,10 @@ cd "$(dirname "$0")/.."
 inputs=$1 workers=${2:-$(getconf _NPROCESSORS_ONLN)}
 targets=$(grep -r --include='*_test.go' '^func Fuzz' . | sed 's/:func \([A-Za-z0-9_]*\).*/:\1/' | sort)
 
-# These start a server, make a dozen calls or write a file for each input.
+# These start a server, make many calls or write a file for each input.
 share() {
 	case $1 in
-	FuzzCalls | FuzzStream | FuzzRun) echo $((inputs / 25 + 1)) ;;
+	FuzzCalls | FuzzStream | FuzzRun | FuzzScenario) echo $((inputs / 25 + 1)) ;;
 	*) echo "$inputs" ;;
 	esac
 }

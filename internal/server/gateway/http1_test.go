@@ -97,9 +97,10 @@ func TestAHeadThatCouldSmuggleIsRefusedAfterABetToo(t *testing.T) {
 func TestABetKeepsItsTimeout(t *testing.T) {
 	h := start(t, hold)
 	c := h.dial()
-	c.send(rawBet(strings.Replace(placeJSON, "ana", "bob", 1), "Connect-Timeout-Ms: 1\r\n"))
-	wantError(t, c.next(), "deadline_exceeded", "")
-
+	for len(h.held) == 0 { // On a busy machine the time may be up before the bet is submitted.
+		c.send(rawBet(strings.Replace(placeJSON, "ana", "bob", 1), "Connect-Timeout-Ms: 1\r\n"))
+		wantError(t, c.next(), "deadline_exceeded", "")
+	}
 	acceptHeld(<-h.held) // This late answer must not be taken for the next bet's.
 	c.send(rawBet(placeJSON, ""))
 	acceptHeld(<-h.held)
