@@ -95,8 +95,18 @@ func (l *Lease) Accept(members quorum.Members, voter topology.NodeID, r Renewal,
 	if round > l.confirmed.Round {
 		l.needed = max(l.needed, now.Since(l.confirmed.SentAt))
 		l.confirmed = Renewal{Round: round, SentAt: quorum.Agreed(members, func(n topology.NodeID) Instant { return l.accepted[n].SentAt })}
-		l.ends = max(l.ends, quorum.Agreed(members, func(n topology.NodeID) Instant { return l.accepted[n].ends() }))
+		l.ends = max(l.ends, l.promisedBy(members))
 	}
+}
+
+// Recount shortens the lease to what a majority of the members has promised, after they have
+// changed. Say that only the voter that is leaving has accepted the latest renewals. Without a
+// recount, the newcomer and a third voter could elect another owner while this lease held.
+func (l *Lease) Recount(members quorum.Members) { l.ends = min(l.ends, l.promisedBy(members)) }
+
+// promisedBy returns until when a majority of the members is known to be bound.
+func (l *Lease) promisedBy(members quorum.Members) Instant {
+	return quorum.Agreed(members, func(n topology.NodeID) Instant { return l.accepted[n].ends() })
 }
 
 // Newest returns the last round that was begun.

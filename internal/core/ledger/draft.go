@@ -72,10 +72,8 @@ func (d *Draft) Decide(req *Request, now Micros) (fresh bool) {
 	var scratch [maxRecordSize]byte
 	key := appendKey(scratch[:0], &req.Key)
 	hash := d.ledger.hashKey(key)
-	for n := d.inFlight.Find(hash); n != 0; n = d.inFlight.Before(n) {
-		if bytes.Equal(*d.inFlight.At(n), key) {
-			return false
-		}
+	if d.has(key, hash) {
+		return false
 	}
 	var rec stored
 	d.decide(req, now, &rec)
@@ -84,6 +82,22 @@ func (d *Draft) Decide(req *Request, now Micros) (fresh bool) {
 	d.open = wire.Bytes(d.open, encoded)
 	*d.inFlight.Push(hash) = d.open[len(d.open)-len(encoded):][:len(key)]
 	return true
+}
+
+// Has reports whether a record under the key is in flight.
+func (d *Draft) Has(k *Key) bool {
+	var scratch [maxRecordSize]byte
+	key := appendKey(scratch[:0], k)
+	return d.has(key, d.ledger.hashKey(key))
+}
+
+func (d *Draft) has(key []byte, hash uint64) bool {
+	for n := d.inFlight.Find(hash); n != 0; n = d.inFlight.Before(n) {
+		if bytes.Equal(*d.inFlight.At(n), key) {
+			return true
+		}
+	}
+	return false
 }
 
 // decide makes req's record, and adds it to the draft's copy of the market.

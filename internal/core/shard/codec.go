@@ -185,11 +185,11 @@ func (m *Append) read(r *wire.Reader) {
 func (*Ack) kind() byte { return kindAck }
 
 func (m *Ack) append(b []byte) []byte {
-	return appendPoint(wire.Bool(wire.Uint(wire.Uint(b, m.Index), m.Base), m.Rejected), m.Hint)
+	return appendPoint(wire.Bool(appendPoint(wire.Uint(b, m.Index), m.Base), m.Rejected), m.Hint)
 }
 
 func (m *Ack) read(r *wire.Reader) {
-	m.Index, m.Base, m.Rejected, m.Hint = r.Uint(), r.Uint(), r.Bool(), readPoint(r)
+	m.Index, m.Base, m.Rejected, m.Hint = r.Uint(), readPoint(r), r.Bool(), readPoint(r)
 }
 
 func (*Forward) kind() byte { return kindForward }

@@ -25,7 +25,7 @@ var (
 		&VoteRequest{Point{1, 2}, 3, true, true},
 		&Vote{7, lease.Vouched, lease.Lost},
 		&Append{Prev: Point{1, 2}, Entries: []Entry{{Point{2, 3}, []byte("x")}}, Cursors: someCursors},
-		&Ack{2, 1, true, Point{2, 3}},
+		&Ack{2, Point{1, 1}, true, Point{2, 3}},
 		&Forward{[]ledger.Request{{Op: ledger.Resolve, Key: someKey}}},
 		&Refusal{Overloaded, []ledger.Key{someKey}, "full"},
 	}

@@ -84,7 +84,7 @@ func (s *Shard) onAppend(p *peer, epoch topology.Epoch, m *Append) {
 // assumes that this never happens, but it can after a recovery that gave this node up. To
 // carry on would mix two histories in one ledger.
 func (s *Shard) mustAgree(p Point) {
-	if p.Index <= s.committed && s.log.knows(p.Index) && !s.log.holds(p) {
+	if p.Index <= s.committed && s.log.contradicts(p) {
 		invariant.Must(ErrDiverged)
 	}
 }
@@ -99,7 +99,7 @@ func (s *Shard) onReplacing(last uint64) {
 
 // onStored queues the answer to an Append, to be sent once its entries are synced.
 func (s *Shard) onStored(to topology.NodeID, ack *Ack) {
-	if ack.Base = s.log.base.Index; !ack.Rejected {
+	if ack.Base = s.log.base; !ack.Rejected {
 		s.following.matched = max(s.following.matched, ack.Index)
 		if near := &s.following.near; near.partnerWaits {
 			s.sendWhenSynced(near.partner, ack)

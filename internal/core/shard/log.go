@@ -77,6 +77,15 @@ func (l *replicaLog) knows(index uint64) bool { return l.base.Index <= index && 
 // holds reports whether p lies on this log.
 func (l *replicaLog) holds(p Point) bool { return l.knows(p.Index) && l.point(p.Index) == p }
 
+// contradicts reports whether p is known not to lie on this log. Of the entries before its base
+// the log knows one thing: none is of a later epoch than the base.
+func (l *replicaLog) contradicts(p Point) bool {
+	if p.Index < l.base.Index {
+		return p.Epoch > l.base.Epoch
+	}
+	return l.knows(p.Index) && !l.holds(p)
+}
+
 // point returns the point at an index that the log knows.
 func (l *replicaLog) point(index uint64) Point {
 	if index == l.base.Index {

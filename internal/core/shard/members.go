@@ -112,5 +112,8 @@ func (s *Shard) changeMembers(next quorum.Members) {
 	s.raft.changeMembers(s.members, next)
 	s.members, s.membersAt, s.saving.stateChanged = next, s.committed, true
 	s.meet(s.members)
+	if s.leader != nil && next.Joint() { // No other step makes a majority that misses the old ones.
+		s.leader.lease.Recount(next)
+	}
 	s.event(EventMembers, "%+v", next)
 }

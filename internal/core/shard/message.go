@@ -129,8 +129,9 @@ type Append struct {
 type Ack struct {
 	Index uint64
 	// Base is where a witness's log starts. It does not hold the entries up to there, and may
-	// never have been sent them, because a majority of the voters had them without it.
-	Base     uint64
+	// never have been sent them, because a majority of the voters had them without it. It
+	// cannot compare those with the owner's, so the owner checks that Base lies on its own log.
+	Base     Point
 	Rejected bool
 	Hint     Point
 }

@@ -623,8 +623,11 @@ func TestAnyWitnessMayStandInAndWhatOneSkippedIsInBothRegions(t *testing.T) {
 	r.silent(south, south2)
 	r.acks(north2, witness)
 	r.want("released, and in both", []uint64{r.released, r.inBoth}, "[3 2]")
-	r.hear(witness, &Ack{Index: 3, Base: 9})
-	r.hear(witness, &Ack{Index: 2, Base: 2})
+	r.hear(witness, &Ack{Index: 9, Base: Point{9, 1}})
+	r.hear(witness, &Ack{Index: 3, Base: Point{3, 7}})
+	r.want("after skips of entries that the owner never had", []uint64{r.match(witness), r.inBoth}, "[3 2]")
+	r.hear(witness, &Ack{Index: 3, Base: Point{3, 1}})
+	r.hear(witness, &Ack{Index: 2, Base: Point{2, 1}})
 	r.place("b")
 	r.acks(north2, witness2)
 	r.want("after a skip", r.inBoth, 3)
@@ -699,7 +702,7 @@ func TestAnOwnerForgetsHowFarItsOwnDiskWasInAnEarlierEpoch(t *testing.T) {
 func TestARefusalOfEntriesCountsForNothing(t *testing.T) {
 	r := newOwnerRig(t)
 	r.place("a")
-	r.hear(witness, &Ack{Index: 3, Base: 3, Rejected: true, Hint: Point{2, 1}})
+	r.hear(witness, &Ack{Index: 3, Base: Point{3, 1}, Rejected: true, Hint: Point{2, 1}})
 	r.want("synced, and skipped", []uint64{r.match(witness), r.leader.skipped}, "[2 0]")
 }
 

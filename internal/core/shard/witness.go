@@ -43,6 +43,7 @@ func (s *Shard) onTrimPoint(owner *peer, trim *TrimPoint) {
 	if trim == nil || s.ledger != nil {
 		return
 	}
+	s.mustAgree(trim.Point)
 	if trim.Grant.Epoch > s.grant.Epoch {
 		s.grant, s.saving.stateChanged = trim.Grant, true
 	}

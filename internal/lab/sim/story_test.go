@@ -127,8 +127,15 @@ func (s *story) do(verb string, args []string) {
 		c.operator.recoverWithout(s.nodes(args[1]), len(args) > 2)
 	case "bet", "resolve", "get", "read": // ID at NODE [&], where & does not wait for the answer
 		s.ask(verb, args[0], s.nodes(args[2])[0], len(args) == 3)
-	case "bets": // COUNT at NODE
-		s.bets(args[0], s.nodes(args[2])[0])
+	case "create": // the market again, after a recovery has lost it
+		s.create()
+		c.runFor(time.Second)
+	case "bets": // COUNT at NODE [on MARKET]
+		market := storyMarket
+		if len(args) > 3 {
+			market = args[4]
+		}
+		s.bets(args[0], s.nodes(args[2])[0], market)
 	case "sent": // KIND from NODE
 		s.say("%s sent %s: %v", args[2], args[0], s.sent[args[0]+args[2]])
 		clear(s.sent)
@@ -204,11 +211,15 @@ func (s *story) begin(args []string) {
 			s.elected = append(s.elected, r.id.String())
 		}
 	}
-	create := ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: storyMarket}, Rules: ledger.Rules{Selections: 2}}
-	s.c.client.insist(create, func(*shard.Answer) {})
+	s.create()
 	s.c.requireRest()
 	s.elected = nil
 	clear(s.sent)
+}
+
+func (s *story) create() {
+	create := ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: storyMarket}, Rules: ledger.Rules{Selections: 2}}
+	s.c.client.insist(create, func(*shard.Answer) {})
 }
 
 // nodes takes a site, or "all", to mean the machines that have been started.
@@ -318,13 +329,15 @@ func (s *story) ask(verb, id string, n *machine, wait bool) {
 }
 
 // bets places many, each in an entry of its own.
-func (s *story) bets(count string, at *machine) {
+func (s *story) bets(count string, at *machine, market string) {
 	n, err := strconv.Atoi(count)
 	s.must(err)
 	answers, accepted := 0, 0
 	for range n {
 		s.serial++
-		s.c.client.call(at, storyRequest("bet", "many-"+strconv.Itoa(s.serial)), func(a *shard.Answer) {
+		bet := storyRequest("bet", "many-"+strconv.Itoa(s.serial))
+		bet.Market = market
+		s.c.client.call(at, bet, func(a *shard.Answer) {
 			if answers++; a.Record.Outcome == ledger.Accepted {
 				accepted++
 			}
