@@ -74,7 +74,6 @@ type diskWatch struct {
 	state DiskState
 
 	old                      bool // A peer has seen this disk further on than it booted.
-	renewed                  bool
 	inspecting, reclaiming   bool
 	copyJobs, round          int
 	inspections, heals, warn every
@@ -88,9 +87,6 @@ func newDiskWatch(disk Disk, j *jobs, out *Effects) diskWatch {
 func (n *Node) watchDisk() {
 	d := &n.disk
 	d.inspect(n.now.Mono)
-	d.renewIfOld(func(incarnation topology.Incarnation) {
-		n.eachShard(func(s *shard.Shard) { s.Reincarnate(incarnation) })
-	})
 	// The status must not say that there is room once bets are refused for want of it.
 	n.reporter.stale = n.reporter.stale || d.state.Full != n.reporter.diskFull
 	for _, r := range n.replicas {
@@ -129,20 +125,20 @@ func (n *Node) othersHoldEveryShard() bool {
 	return true
 }
 
-// compare takes a peer's word for how far this disk had come before this boot. A late
-// frame from an old boot looks like a restart to the peer, so the mark may be this boot's own.
-func (d *diskWatch) compare(earlier diskMark, boot topology.Boot) {
-	d.old = d.old || earlier.boot != boot && earlier.incarnation == d.state.Incarnation && earlier.mark > d.state.BootMark
-}
-
-// renewIfOld gives a disk that was rolled back a new incarnation. Safety does not wait for
-// this, since every boot is suspect. It tells the operator, and it keeps a replica that is
-// known to have lost data out of an election by everyone.
-func (d *diskWatch) renewIfOld(then func(topology.Incarnation)) {
-	if !d.old || d.renewed {
+// renewIfOld takes a peer's word for how far this disk had come before this boot, and gives
+// a disk that was rolled back a new incarnation. Safety does not wait for this, since every
+// boot is suspect. It tells the operator, and it keeps a replica that is known to have lost
+// data out of an election by everyone.
+//
+// It does not wait for a tick. A disk that caught up under its old incarnation would be told
+// again at its next boot, and would count as old although it lacks nothing.
+func (d *diskWatch) renewIfOld(earlier diskMark, boot topology.Boot, then func(topology.Incarnation)) {
+	// A late frame from an old boot looks like a restart to the peer, so the mark may be this boot's own.
+	rolledBack := earlier.boot != boot && earlier.incarnation == d.state.Incarnation && earlier.mark > d.state.BootMark
+	if d.old || !rolledBack {
 		return
 	}
-	d.renewed = true
+	d.old = true
 	d.out.log(Warn, "this disk is older than its peers remember; the node will rebuild what it lost from them")
 	var incarnation topology.Incarnation
 	var err error
@@ -150,6 +146,10 @@ func (d *diskWatch) renewIfOld(then func(topology.Incarnation)) {
 		invariant.Must(err)
 		then(incarnation)
 	})
+}
+
+func (n *Node) reincarnate(incarnation topology.Incarnation) {
+	n.eachShard(func(s *shard.Shard) { s.Reincarnate(incarnation) })
 }
 
 func (d *diskWatch) inspect(now lease.Instant) {

@@ -139,9 +139,8 @@ func TestADiskIsOldOnlyIfAPeerSawThisIncarnationFurtherOn(t *testing.T) {
 		var out Effects
 		var renewed topology.Incarnation
 		d := newDiskWatch(&fakeDisk{state: DiskState{DiskStatus: DiskStatus{Incarnation: 7}, BootMark: 10}}, new(newJobs(&out, 0)), &out)
-		d.compare(earlier, thisBoot)
 		for range 2 {
-			d.renewIfOld(func(i topology.Incarnation) { renewed += i })
+			d.renewIfOld(earlier, thisBoot, func(i topology.Incarnation) { renewed += i })
 		}
 		if finishJobs(&out); renewed != want {
 			t.Errorf("%+v gave incarnation %d", earlier, renewed)
