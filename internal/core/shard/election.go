@@ -84,7 +84,9 @@ func (e *election) mayStand(poll lease.Poll, able bool) bool {
 		}
 		ahead = 1 // It sees no better candidate, but after a network cut it may not have heard one yet.
 	} else if ahead > 0 && !self.Node.Site().IsRegion() {
-		ahead++ // Or it would stand at the same moment as a resting replica.
+		// A resting replica takes one head start, after up to another of jitter. The witness
+		// leaves it both, and a third for its bid to arrive, or they would split the vote.
+		ahead += 2
 	}
 	return poll.Now.Since(e.ableSince) >= time.Duration(ahead)*headStart
 }

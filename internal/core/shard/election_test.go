@@ -114,6 +114,21 @@ func TestABetterCandidateGetsAHeadStart(t *testing.T) {
 	}
 }
 
+// A resting replica stands up to two head starts after its last campaign has failed.
+func TestTheWitnessOutwaitsARestingReplica(t *testing.T) {
+	standing := func(n topology.NodeID, resting bool) lease.Standing {
+		return lease.Standing{Voter: lease.Voter{Node: n, Trust: lease.Vouched}, Hears: three.Voters, Resting: resting}
+	}
+	poll := lease.Poll{Electorate: lease.Electorate{Members: three}, Standings: []lease.Standing{standing(witness, false), standing(south, true)}}
+	e := newElection(witness)
+	for _, at := range []time.Duration{0, 2 * headStart, 3 * headStart} {
+		poll.Now = lease.Instant(at)
+		if got := e.mayStand(poll, true); got != (at == 3*headStart) {
+			t.Errorf("at %v it stands: %v", at, got)
+		}
+	}
+}
+
 func TestACampaignWaitsForSlowDisksAndLongerAfterEachFailure(t *testing.T) {
 	e, now := newElection(south), lease.Instant(0)
 	if c := e.begin(now, three, lease.Majority, 0); c.timeout != e.cfg.electionTime() || c.promise != e.cfg.Lease {
