@@ -303,3 +303,21 @@ func TestAClockIsOffIfEitherRunsFarFasterThanTheOther(t *testing.T) {
 		}
 	}
 }
+
+// The regions are apart, and one replica in each has restarted. Only the witness can win.
+func TestAWitnessStandsForASuccessorThatNeedsRestartedVoters(t *testing.T) {
+	vouched := func(n topology.NodeID) Voter { return Voter{Node: n, Trust: Vouched} }
+	p := Poll{Electorate: Electorate{Members: five}, Standings: []Standing{
+		{Voter: vouched(w1), Hears: five.Voters},
+		{Voter: vouched(n1), Hears: []topology.NodeID{n2, w1}},
+		{Voter: Voter{Node: n2}, Hears: []topology.NodeID{n1, w1}},
+		{Voter: vouched(s1), Hears: []topology.NodeID{w1}},
+	}}
+	if got := p.Prospect(p.Standings[0]); got != Majority {
+		t.Errorf("its prospect is %v", got)
+	}
+	p.Standings[2].Stalled = true
+	if got := p.Prospect(p.Standings[0]); got != NoMandate {
+		t.Errorf("with nobody to hand over to, its prospect is %v", got)
+	}
+}

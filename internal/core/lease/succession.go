@@ -60,10 +60,15 @@ func (p Poll) Prospect(c Standing) Mandate {
 	return mandate
 }
 
-// hasSuccessor reports whether a regional replica could win, given the longest log.
+// hasSuccessor reports whether a regional replica could win once the witness has led for a
+// while. That replica would then have the longest log, and the witness would have vouched for
+// those that restarted. So all that it needs is to reach a majority.
 func (p Poll) hasSuccessor() bool {
 	return slices.ContainsFunc(p.Standings, func(c Standing) bool {
-		return c.Node.Site().IsRegion() && p.tally(c, func(v Standing) bool { return inTouch(c, v) }) != NoMandate
+		reached := func(n topology.NodeID) bool {
+			return slices.ContainsFunc(p.Standings, func(v Standing) bool { return v.Node == n && !v.Stalled && inTouch(c, v) })
+		}
+		return c.Node.Site().IsRegion() && p.Members.IsVoter(c.Node) && !c.Stalled && p.Members.Majority(reached)
 	})
 }
 
