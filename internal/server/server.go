@@ -12,7 +12,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/server/driver"
 	"github.com/kestrel-odds/homeward/internal/server/gateway"
@@ -58,7 +60,19 @@ func prepare(cfg *config.Config, self topology.NodeID) (config.Node, *credential
 	if err == nil {
 		err = store.Check(me.DataDir, cfg.Charter(), self, store.Options{})
 	}
+	if err == nil {
+		err = protocol.Check(lastInForce(cfg, me))
+	}
 	return me, folder, err
+}
+
+// lastInForce returns the cluster's version of the protocol, as far as the node's own files know.
+func lastInForce(cfg *config.Config, me config.Node) protocol.Version {
+	saved, err := registry.Decode(store.SavedRegistry(me.DataDir, store.Options{}), cfg.Cluster)
+	if err != nil {
+		return cfg.FirstProtocol
+	}
+	return max(cfg.FirstProtocol, saved.Protocol)
 }
 
 // Run serves until ctx ends or the node fails. A node that finds its storage

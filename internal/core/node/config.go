@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/placement"
 )
@@ -15,6 +16,7 @@ type Config struct {
 
 	ShardsPerRegion int
 	Founding        placement.Layout // The layout with which every shard's log begins.
+	FirstProtocol   protocol.Version // In force until the registry raises it.
 	// Addresses are those in the configuration file. They overrule the registry, so
 	// that a node can be given another machine even while the cluster is down.
 	Addresses   map[topology.NodeID]Address

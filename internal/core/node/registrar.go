@@ -2,6 +2,7 @@ package node
 
 import (
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
@@ -46,7 +47,9 @@ func newRegistrar(cfg *Config, disk Disk, a *asker, j *jobs, ns *neighbors, out 
 }
 
 func (g *registrar) founding() *registry.Registry {
-	return registry.Founding(g.cfg.Cluster, g.cfg.Founding.Nodes)
+	r := registry.Founding(g.cfg.Cluster, g.cfg.Founding.Nodes)
+	r.Protocol = g.cfg.FirstProtocol
+	return r
 }
 
 func (g *registrar) start() {
@@ -59,6 +62,7 @@ func (g *registrar) publish() { g.out.Registry = &RegistryView{g.newest, g.curre
 // adopt takes a registry, if it is the newest yet.
 func (g *registrar) adopt(r *registry.Registry) {
 	if r.Newer(g.newest.Stamp) {
+		invariant.Must(protocol.Check(r.InForce())) // It must stop before it misreads anything.
 		g.newest = r
 		g.publish()
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
@@ -13,12 +14,13 @@ import (
 // Change is one thing that an operator did.
 type Change struct {
 	Kind Kind
-	By   string // The name of the token that asked.
+	By   string // The name of the token that asked, or of the node that acted by itself.
 
-	Node   Node          `json:",omitzero"`
-	Token  Token         `json:",omitzero"`
-	Region topology.Site `json:",omitzero"`
-	Detail string        `json:",omitzero"` // For people.
+	Node     Node             `json:",omitzero"`
+	Token    Token            `json:",omitzero"`
+	Region   topology.Site    `json:",omitzero"`
+	Protocol protocol.Version `json:",omitzero"`
+	Detail   string           `json:",omitzero"` // For people.
 
 	// Cluster is set by Note. A cluster restored from a backup inherits the old one's notes, and
 	// must ignore them, or it would take on the old nodes and tokens.
@@ -37,6 +39,7 @@ const (
 	RegionReturned Kind = "region returned"
 	TokenCreated   Kind = "token created"
 	TokenRevoked   Kind = "token revoked"
+	ProtocolRaised Kind = "protocol raised"
 	Noted          Kind = "noted" // It changes nothing here, and is only for the record.
 )
 
@@ -51,6 +54,9 @@ func (c Change) Subject() string {
 	}
 	if c.Region != 0 {
 		parts = append(parts, c.Region.String())
+	}
+	if c.Protocol != 0 {
+		parts = append(parts, fmt.Sprint("to version ", c.Protocol))
 	}
 	return strings.Join(strings.Fields(strings.Join(append(parts, c.Detail), " ")), " ")
 }
@@ -109,5 +115,7 @@ func (r *Registry) apply(c Change) {
 		r.Tokens = append(r.Tokens, c.Token)
 	case TokenRevoked:
 		r.revoke(c.Token)
+	case ProtocolRaised:
+		r.Protocol = max(r.Protocol, c.Protocol)
 	}
 }

@@ -46,6 +46,10 @@ func (r *Registry) objection(c Change, shape Shape) string {
 		return r.objectToCreating(c.Token)
 	case TokenRevoked:
 		return r.objectToRevoking(c.Token, shape.TokenHashes)
+	case ProtocolRaised:
+		if r.Has(c.Protocol) {
+			return fmt.Sprintf("protocol version %d is already in force", r.InForce())
+		}
 	}
 	return ""
 }

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
@@ -30,7 +31,15 @@ type Registry struct {
 	Tokens  []Token
 	Revoked []string      `json:",omitzero"` // Names of tokens that the configuration has, or had.
 	Emptied topology.Site `json:",omitzero"` // A region that should own nothing.
+
+	Protocol protocol.Version `json:",omitzero"` // Zero in a cluster that began before there were versions.
 }
+
+// InForce returns the newest version of the protocol that nodes may write.
+func (r *Registry) InForce() protocol.Version { return max(r.Protocol, protocol.Oldest) }
+
+// Has reports whether a feature may be used, because every node can read what it writes.
+func (r *Registry) Has(feature protocol.Version) bool { return r.InForce() >= feature }
 
 // Stamp names the newest change in a Registry. It is zero before the first.
 type Stamp struct {

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )
@@ -39,6 +40,7 @@ func (p Plan) Config() (*config.Config, error) {
 	c := &config.Config{
 		Shards:        cmp.Or(p.Shards, config.DefaultShards),
 		Copies:        cmp.Or(p.Copies, min(2, len(p.North), len(p.South))),
+		FirstProtocol: protocol.Newest,
 		Lease:         cmp.Or(p.Lease, config.DefaultLease),
 		StandInAfter:  standIn,
 		WitnessBudget: config.DefaultWitnessBudget,

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 )
 
@@ -28,6 +29,9 @@ type Config struct {
 	Shards  int    // Shards for each home region. Fixed at init.
 	Copies  int    // Full replicas of a shard in each region: 1 or 2. Fixed at init.
 	Seats   int    // Voters of a shard at the witness: 1 or 3. Fixed at init.
+	// FirstProtocol is the version that the cluster began with, or zero if it is older than
+	// versions. The one in force is in the registry.
+	FirstProtocol protocol.Version
 
 	Lease         time.Duration // How long a voter's promise to an owner lasts.
 	StandInAfter  time.Duration // Zero means never.

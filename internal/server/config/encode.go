@@ -26,14 +26,18 @@ shards = {{.Shards}}
 copies = {{.Copies}}
 # Voters of a shard at the witness.
 seats = {{.Seats}}
+{{- if .FirstProtocol}}
+# The protocol that it began with. Upgrades raise the one in force by themselves.
+first_protocol = {{.FirstProtocol}}
+{{- end}}
 {{- if .Founders}}
 # The nodes that it began with, even if they have since been removed.
 founders = {{value .Founders}}
 {{- end}}
 
 # How long a silent owner keeps its shards. A shorter lease fails over sooner,
-# and mistakes more hiccups for failures. Nodes refuse a peer with another
-# value, so stop all of them to change it.
+# and mistakes more hiccups for failures. To change it, give every node the new
+# file, and run "homeward node restart --all".
 lease = {{value .Lease.String}}
 
 # How far the other region may lag before the witness holds a bet's second copy

@@ -10,6 +10,7 @@ import (
 
 	"github.com/BurntSushi/toml"
 
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 )
 
@@ -23,6 +24,7 @@ type file struct {
 	Shards        int               `toml:"shards"`
 	Copies        int               `toml:"copies"`
 	Seats         int               `toml:"seats"`
+	FirstProtocol protocol.Version  `toml:"first_protocol"`
 	Founders      []topology.NodeID `toml:"founders"`
 	Lease         string            `toml:"lease"`
 	StandInAfter  string            `toml:"stand_in_after"`
@@ -93,6 +95,7 @@ func parse(text, dir string) (*Config, error) {
 
 func (f *file) config(dir string) (c *Config, err error) {
 	c = &Config{Cluster: f.Cluster, Shards: f.Shards, Copies: f.Copies, Seats: f.Seats, Founders: f.Founders, TokenHashes: f.TokenHashes}
+	c.FirstProtocol = f.FirstProtocol
 	if c.Lease, err = time.ParseDuration(f.Lease); err != nil {
 		return nil, fmt.Errorf(`lease is %q: use a duration, such as "400ms"`, f.Lease)
 	}

@@ -4,8 +4,13 @@ import "fmt"
 
 // Registry returns what SaveRegistry last saved, or nil if that is missing or
 // damaged. It is only a copy, and the node will get another from its peers.
-func (d *Disk) Registry() []byte {
-	data, err := d.dir.readFile(registryName)
+func (d *Disk) Registry() []byte { return d.dir.registry() }
+
+// SavedRegistry is Disk.Registry for a directory that another process may be using.
+func SavedRegistry(dir string, o Options) []byte { return o.at(dir).registry() }
+
+func (dir directory) registry() []byte {
+	data, err := dir.readFile(registryName)
 	if line, ok := checkedLine(data); err == nil && ok {
 		return line
 	}

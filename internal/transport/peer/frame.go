@@ -12,7 +12,7 @@ import (
 // MaxPayload bounds what one Send may carry.
 const MaxPayload = 8 << 20
 
-// version numbers the protocol between nodes, payloads included.
+// version numbers the framing. What payloads may hold is up to package protocol.
 const version = 5
 
 // A frame is this header, little-endian, and then its payload. The checksum is

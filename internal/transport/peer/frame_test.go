@@ -2,10 +2,10 @@ package peer
 
 import (
 	"bytes"
-	"errors"
-	"strings"
 	"testing"
 	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 )
 
 // parse returns the frames in b, up to the first bad one.
@@ -22,13 +22,6 @@ func TestEveryFlippedBitIsCaught(t *testing.T) {
 		for _, f := range parse(damaged) {
 			t.Errorf("with bit %d flipped, read %+v", bit, f)
 		}
-	}
-}
-
-func TestAnotherVersionIsRefused(t *testing.T) {
-	_, err := readHello(bytes.NewReader([]byte{version + 1, 1, 0, 0xff}))
-	if !errors.Is(err, errRefused) || !strings.Contains(err.Error(), "protocol version") {
-		t.Errorf("got %v", err)
 	}
 }
 
@@ -51,13 +44,13 @@ func FuzzFrame(f *testing.F) {
 }
 
 func FuzzHello(f *testing.F) {
-	f.Add(hello{north, 42, purpose{Bulk, 5, true}, settings{24, 2, 1, time.Second}}.encode())
+	f.Add(hello{north, 42, protocol.Spoken(0), purpose{Bulk, 5, true}, settings{24, 2, 1}}.encode())
 	f.Fuzz(func(t *testing.T, input []byte) {
-		first, err := readHello(bytes.NewReader(input))
+		first, err := readHello(bytes.NewReader(input), protocol.Spoken(0))
 		if err != nil {
 			return
 		}
-		if second, err := readHello(bytes.NewReader(first.encode())); err != nil || first != second {
+		if second, err := readHello(bytes.NewReader(first.encode()), protocol.Spoken(0)); err != nil || first != second {
 			t.Fatalf("%+v came back as %+v, %v", first, second, err)
 		}
 	})

@@ -8,6 +8,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 )
@@ -15,8 +16,9 @@ import (
 // hello is the first thing that each end sends once TLS is up. Each checks the
 // other's, so both can log why they refuse to talk.
 type hello struct {
-	node topology.NodeID
-	boot topology.Boot
+	node   topology.NodeID
+	boot   topology.Boot
+	speaks protocol.Range
 	purpose
 	settings
 }
@@ -29,14 +31,14 @@ type purpose struct {
 }
 
 // settings are those on which nodes must agree. Two nodes that differed would
-// count different majorities, or end the same lease at different times.
+// count different majorities. The lease is not among them: each renewal says how long a promise
+// it asks for.
 type settings struct {
 	shards, copies, seats int
-	lease                 time.Duration
 }
 
 func (s settings) String() string {
-	return fmt.Sprintf("shards %d, copies %d, seats %d, lease %v", s.shards, s.copies, s.seats, s.lease)
+	return fmt.Sprintf("shards %d, copies %d, seats %d", s.shards, s.copies, s.seats)
 }
 
 // errRefused marks a failed handshake that will fail again until someone acts.
@@ -44,13 +46,17 @@ var errRefused = errors.New("refused")
 
 func (m *Mesh) hello(p purpose) hello {
 	c := m.opts.Config
-	return hello{m.opts.Self, m.opts.Boot, p, settings{c.Shards, c.Copies, c.Seats, c.Lease}}
+	return hello{m.opts.Self, m.opts.Boot, m.spoken(), p, settings{c.Shards, c.Copies, c.Seats}}
 }
 
-// encode returns a version byte, a two-byte length and a body. Every version
-// must start that way, so that any two can recognise each other.
+func (m *Mesh) spoken() protocol.Range { return protocol.Spoken(m.opts.InForce()) }
+
+// encode returns the oldest version spoken, a two-byte length, and a body that begins with the
+// newest. Every version must start that way, so that any two can recognise each other, and
+// may only add fields at the end.
 func (h hello) encode() []byte {
-	body := wire.Uint(nil, h.node)
+	body := wire.Uint(nil, h.speaks.Newest)
+	body = wire.Uint(body, h.node)
 	body = wire.Word(body, h.boot)
 	body = wire.Uint(body, h.channel)
 	body = wire.Word(body, h.stream)
@@ -58,11 +64,11 @@ func (h hello) encode() []byte {
 	body = wire.Uint(body, h.shards)
 	body = wire.Uint(body, h.copies)
 	body = wire.Uint(body, h.seats)
-	body = wire.Uint(body, h.lease)
-	return append(binary.LittleEndian.AppendUint16([]byte{version}, uint16(len(body))), body...)
+	return append(binary.LittleEndian.AppendUint16([]byte{byte(h.speaks.Oldest)}, uint16(len(body))), body...)
 }
 
-func readHello(from io.Reader) (hello, error) {
+// readHello refuses a peer that has no version in common with ours.
+func readHello(from io.Reader, ours protocol.Range) (hello, error) {
 	var prefix [3]byte
 	if _, err := io.ReadFull(from, prefix[:]); err != nil {
 		return hello{}, err
@@ -71,11 +77,16 @@ func readHello(from io.Reader) (hello, error) {
 	if _, err := io.ReadFull(from, body); err != nil {
 		return hello{}, err
 	}
-	if prefix[0] != version {
-		return hello{}, fmt.Errorf("%w: it speaks protocol version %d, and this node %d; run the same release on both", errRefused, prefix[0], version)
-	}
 	r := wire.NewReader(body)
+	speaks := protocol.Range{Oldest: protocol.Version(prefix[0]), Newest: protocol.Version(prefix[0])}
+	if speaks.Oldest >= protocol.Base { // Earlier builds spoke one version, and did not send a second.
+		speaks.Newest = protocol.Version(r.UintUpTo(math.MaxUint8))
+	}
+	if r.Err() == nil && !ours.Overlaps(speaks) {
+		return hello{}, errNoCommonVersion(ours, speaks)
+	}
 	h := hello{
+		speaks:  speaks,
 		node:    topology.NodeID(r.UintUpTo(math.MaxUint16)),
 		boot:    topology.Boot(r.Word()),
 		purpose: purpose{channel: Channel(r.UintUpTo(channels - 1)), stream: streamID(r.Word()), joins: r.Bool()},
@@ -83,13 +94,19 @@ func readHello(from io.Reader) (hello, error) {
 			shards: int(r.UintUpTo(math.MaxUint16)),
 			copies: int(r.UintUpTo(math.MaxUint16)),
 			seats:  int(r.UintUpTo(math.MaxUint16)),
-			lease:  time.Duration(r.UintUpTo(math.MaxInt64)),
 		},
 	}
-	if err := r.Close(); err != nil {
+	if err := r.Err(); err != nil {
 		return hello{}, fmt.Errorf("%w: its hello has a %w", errRefused, err)
 	}
 	return h, nil
+}
+
+func errNoCommonVersion(ours, theirs protocol.Range) error {
+	if theirs.Newest < ours.Oldest {
+		return fmt.Errorf("%w: it speaks protocol versions up to %d, and the cluster uses %d; install a newer release there", errRefused, theirs.Newest, ours.Oldest)
+	}
+	return fmt.Errorf("%w: it needs protocol version %d, and this node speaks only up to %d; install a newer release here", errRefused, theirs.Oldest, ours.Newest)
 }
 
 // exchangeHellos finishes the TLS handshake, sends our hello and checks the peer's.
@@ -99,7 +116,7 @@ func (m *Mesh) exchangeHellos(c *conn, p purpose) (hello, error) {
 	if _, err := c.Write(m.hello(p).encode()); err != nil {
 		return hello{}, err
 	}
-	theirs, err := readHello(c)
+	theirs, err := readHello(c, m.spoken())
 	if err != nil {
 		return hello{}, err
 	}
@@ -113,5 +130,6 @@ func (m *Mesh) exchangeHellos(c *conn, p purpose) (hello, error) {
 	if ours := m.hello(p).settings; theirs.settings != ours {
 		return hello{}, fmt.Errorf("%w: %s has %v, and this node has %v; give every node the same file", errRefused, theirs.node, theirs.settings, ours)
 	}
+	c.speaks = theirs.speaks
 	return theirs, nil
 }

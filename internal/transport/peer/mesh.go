@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/transport/credentials"
@@ -74,6 +75,8 @@ type Options struct {
 	Self        topology.NodeID
 	Boot        topology.Boot
 	Peers       map[topology.NodeID]string // See SetPeers.
+	// InForce returns the cluster's version of the protocol. A peer that does not speak it is refused.
+	InForce func() protocol.Version
 	// Disk is called by every Send, so it must be cheap and never block.
 	Disk func() (topology.Incarnation, topology.Mark)
 	// Receive is called from many goroutines, but from one at a time for each
@@ -181,6 +184,20 @@ func (m *Mesh) Send(to topology.NodeID, ch Channel, payload []byte) bool {
 	}
 	incarnation, mark := m.opts.Disk()
 	return s.enqueue(frame{kind: data, incarnation: incarnation, mark: mark, payload: payload})
+}
+
+// Speaks returns the newest version of the protocol that a peer speaks, or zero unless
+// it is connected and answering.
+func (m *Mesh) Speaks(id topology.NodeID) protocol.Version {
+	r := m.peer(id)
+	if r == nil {
+		return 0
+	}
+	s := r.out[Control].current.Load()
+	if s == nil || s.ctx.Err() != nil || s.replacing.Load() {
+		return 0
+	}
+	return s.currentSubflows()[0].speaks.Newest
 }
 
 // Close drops every connection and whatever is queued. Once it returns,

@@ -156,9 +156,9 @@ func TestAPeerReturnsFromASilentDeath(t *testing.T) {
 
 func TestOtherSettingsAreRefusedAtBothEnds(t *testing.T) {
 	p := newPair(t, 0)
-	n, s := p.start(north, 1), p.start(south, 2, func(o *Options) { o.Config.Lease = 2 * time.Second })
-	p.eventually("North says why", n.logged("south-1 has shards 24, copies 1, seats 1, lease 2s"))
-	p.eventually("South says why", s.logged("north-1 has shards 24, copies 1, seats 1, lease 400ms"))
+	n, s := p.start(north, 1), p.start(south, 2, func(o *Options) { o.Config.Shards = 12 })
+	p.eventually("North says why", n.logged("south-1 has shards 12, copies 1, seats 1"))
+	p.eventually("South says why", s.logged("north-1 has shards 24, copies 1, seats 1"))
 	if n.Send(south, Control, nil) || s.Send(north, Control, nil) {
 		t.Error("they connected")
 	}

@@ -67,6 +67,7 @@ func (o *outbound) await(s *stream) {
 	o.logState("connected to a peer")
 	select {
 	case <-s.stale:
+		s.replacing.Store(true)
 		o.logState("a peer went silent or restarted, or an authority changed; dialling again")
 	case <-s.ctx.Done():
 		if o.ctx.Err() == nil {

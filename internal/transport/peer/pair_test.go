@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/lab/relay"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
@@ -112,6 +113,7 @@ func (p *pair) start(id topology.NodeID, boot topology.Boot, changes ...func(*Op
 		Config: &own, Credentials: p.credentials(id), Self: id, Boot: boot,
 		Disk:    func() (topology.Incarnation, topology.Mark) { return 7, 9 },
 		Peers:   map[topology.NodeID]string{north: p.config.Nodes[0].PeerAddress, south: p.config.Nodes[1].PeerAddress},
+		InForce: func() protocol.Version { return protocol.Oldest },
 		Receive: m.receive,
 		Log:     slog.New(slog.NewTextHandler(m, nil)),
 	}

@@ -59,7 +59,7 @@ func TestAPeerOfAnotherVersionIsRefused(t *testing.T) {
 	hello := n.helloAsSouth()
 	hello[0] = 200
 	p.intrude(p.credentials(south).ForPeer(), hello)
-	p.eventually("North says why", n.logged("it speaks protocol version 200"))
+	p.eventually("North says why", n.logged("it needs protocol version 200"))
 	if n.has("forged") {
 		t.Error("the frame was delivered")
 	}

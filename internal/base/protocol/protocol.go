@@ -1,0 +1,56 @@
+// Package protocol numbers what nodes send to each other and keep in their logs, so that
+// a cluster can be upgraded one node at a time.
+//
+// A build speaks a range of versions. It reads everything up to its newest, but writes only what
+// the version in force allows. That version is in the registry, and rises once every member has
+// said in its handshake that it speaks a newer one. It never falls, because the logs then hold
+// what an older build cannot read. CONTRIBUTING.md says how to add a version.
+package protocol
+
+import "fmt"
+
+// Version names the frames, messages and records that a node may write.
+type Version uint8
+
+// The versions, each named for the feature that it turns on. The numbers are stored.
+const (
+	// Base is the first that can work beside another. Earlier builds accept only their own.
+	Base Version = iota + 6
+
+	next // New ones go above this line.
+)
+
+// This build speaks Oldest to Newest.
+const (
+	Oldest = Base
+	Newest = next - 1 - withheld
+)
+
+// Range is the versions that a node can work with.
+type Range struct{ Oldest, Newest Version }
+
+// Spoken returns this build's range, in a cluster that has put inForce in force.
+func Spoken(inForce Version) Range { return Range{max(Oldest, inForce), Newest} }
+
+// Has reports whether v is in the range.
+func (r Range) Has(v Version) bool { return r.Oldest <= v && v <= r.Newest }
+
+// Overlaps reports whether two nodes have a version in common, and so can work together.
+func (r Range) Overlaps(other Range) bool {
+	return max(r.Oldest, other.Oldest) <= min(r.Newest, other.Newest)
+}
+
+func (r Range) String() string {
+	if r.Oldest >= r.Newest {
+		return fmt.Sprintf("version %d", r.Newest)
+	}
+	return fmt.Sprintf("versions %d to %d", r.Oldest, r.Newest)
+}
+
+// Check refuses a cluster that has moved on to a version that this build does not speak.
+func Check(inForce Version) error {
+	if inForce > Newest {
+		return fmt.Errorf("the cluster uses protocol version %d, and this program speaks only up to %d: install a newer release", inForce, Newest)
+	}
+	return nil
+}
