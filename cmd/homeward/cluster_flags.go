@@ -33,10 +33,13 @@ func addClusterFlags(cmd *cobra.Command) *clusterFlags {
 	return f
 }
 
+// defaultDir returns the folder for a command that was given no --dir.
+func defaultDir(fallback string) string { return cmp.Or(os.Getenv("HOMEWARD_DIR"), fallback) }
+
 // folder returns the one that was named, or else dev's or init's, whichever is here.
 // It does not guess between them: the command might change the wrong cluster.
 func (f *clusterFlags) folder() (string, error) {
-	if named := cmp.Or(f.dir, os.Getenv("HOMEWARD_DIR")); named != "" {
+	if named := cmp.Or(f.dir, defaultDir("")); named != "" {
 		return named, nil
 	}
 	dev := devdir.Default

@@ -77,7 +77,7 @@ The logs are in %[2]s. cluster.json appears once every shard has an owner.
 // addRigFlags adds the flags that shape a cluster on this machine.
 func addRigFlags(cmd *cobra.Command, o *rig.Options) {
 	flags, defaults := cmd.Flags(), rig.Defaults()
-	flags.StringVar(&o.Dir, "dir", defaults.Dir, "folder for the cluster's data and logs")
+	flags.StringVar(&o.Dir, "dir", defaultDir(defaults.Dir), "folder for the cluster's data and logs")
 	flags.IntVar(&o.Nodes, "nodes", defaults.Nodes, "nodes in each region")
 	flags.IntVar(&o.Spares, "spares", 0, "further nodes in each region, which run but wait for homeward node add")
 	flags.IntVar(&o.Copies, "copies", defaults.Copies, "full replicas of a shard in each region: 1 or 2")

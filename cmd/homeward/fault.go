@@ -34,7 +34,7 @@ func newFault() *cobra.Command {
 			return control.Fault(action, target)
 		},
 	}
-	cmd.Flags().StringVar(&dir, "dir", devdir.Default, "folder of the running cluster")
+	cmd.Flags().StringVar(&dir, "dir", defaultDir(devdir.Default), "folder of the running cluster")
 	return cmd
 }
 

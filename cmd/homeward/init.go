@@ -44,7 +44,7 @@ the next ports up.`,
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&dir, "dir", initDir, "folder to create the cluster in")
+	flags.StringVar(&dir, "dir", defaultDir(initDir), "folder to create the cluster in")
 	flags.StringSliceVar(&plan.North, "north", nil, "`hosts` of the North region")
 	flags.StringSliceVar(&plan.South, "south", nil, "`hosts` of the South region")
 	flags.StringSliceVar(&plan.Witness, "witness", nil, "`hosts` of the witness")
