@@ -94,7 +94,7 @@ var overloadFigures = []figure{
 	{name: "Largest node at capacity, MiB", of: first(memory)},
 	{name: "Largest node under overload, MiB", of: second(memory)},
 	{"Back to normal, s", ofSurge(func(s *drill.SurgeReport) float64 { return value(s.BackToNormal) }), 0, atMost(5)},
-	{name: "Refused, and resolved by the audit", of: second(func(r *result) float64 { return float64(r.Unanswered) })},
+	{name: "Refused, and resolved by the audit", of: second(func(r *result) float64 { return float64(r.Refused) })},
 }
 
 func ofSurge(of func(*drill.SurgeReport) float64) measure {

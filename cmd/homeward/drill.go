@@ -14,11 +14,13 @@ import (
 )
 
 type drillFlags struct {
-	rig                             rig.Options
-	plan                            drill.Plan
-	rate, hotRate, reads            float64
-	markets, cores                  int
-	trace, faults, protocol, report string
+	rig                     rig.Options
+	plan                    drill.Plan
+	rate, hotRate, reads    float64
+	markets, cores          int
+	trace, faults, protocol string
+	report, outcomes        string
+	strict                  bool
 }
 
 func newDrill() *cobra.Command {
@@ -40,8 +42,12 @@ func newDrill() *cobra.Command {
 func drillHelp() string {
 	var b strings.Builder
 	b.WriteString(`Start a fresh cluster on this machine, run load and faults, audit both regions and
-print a summary. The drill exits 1 if a promise was broken, a request went unanswered or
-a node exited by itself, and then keeps its data. At --scale 1 it needs a large machine.
+print a verdict that names every limit on time that was missed.
+
+The drill exits 1, and keeps its data, for a wrong answer, a wait of over 10 s while a safe
+majority existed, or a node that exited by itself or never caught up. With --strict it also
+does so if p99.9 of the steady bets is over 400 ms, or if after a fault the markets that did
+not move have a p99 of 250 ms. At --scale 1 it needs a large machine.
 
 Scenarios:`)
 	for _, kind := range drill.Kinds {
@@ -56,6 +62,8 @@ func (f *drillFlags) addFlags(cmd *cobra.Command) {
 	flags.Float64Var(&f.plan.Scale, "scale", 1, "multiply a scenario's rates, accounts and markets by this")
 	flags.StringVar(&f.protocol, "protocol", string(load.Stream), "stream, or json for one call per bet")
 	flags.StringVar(&f.report, "report", "", "also write the figures to this `file`, as JSON")
+	flags.StringVar(&f.outcomes, "outcomes", "", "write how each row of the load ended to this `file`, a line for each")
+	flags.BoolVar(&f.strict, "strict", false, "also exit 1 for missing the 400 ms or the 250 ms")
 	flags.StringVar(&f.trace, "trace", "", "replay this trace.csv `file` instead of a scenario")
 	flags.StringVar(&f.faults, "faults", "", "with --trace: apply the actions in this faults.csv `file`")
 
@@ -74,7 +82,7 @@ func (f *drillFlags) addFlags(cmd *cobra.Command) {
 		cmd.MarkFlagsMutuallyExclusive("trace", name)
 	}
 
-	// A drill must not meet the data or the ports of a homeward dev that is running.
+	// A drill must not meet the data or the ports of a cluster that is running, so not even HOMEWARD_DIR applies.
 	addRigFlags(cmd, &f.rig)
 	f.rig.Dir, flags.Lookup("dir").DefValue = "", ""
 	f.rig.Port, flags.Lookup("port").DefValue = 0, "0"
@@ -91,7 +99,15 @@ func (f *drillFlags) run(cmd *cobra.Command, args []string) error {
 		return err
 	}
 	out := cmd.OutOrStdout()
-	report, err := drill.Run(cmd.Context(), drill.Options{Rig: givenRigOptions(cmd, f.rig), Scenario: scenario, Protocol: protocol, Cores: f.cores, Out: out})
+	report, err := drill.Run(cmd.Context(), drill.Options{
+		Rig:      givenRigOptions(cmd, f.rig),
+		Scenario: scenario,
+		Protocol: protocol,
+		Cores:    f.cores,
+		Strict:   f.strict,
+		Outcomes: f.outcomes,
+		Out:      out,
+	})
 	if err != nil {
 		return err
 	}

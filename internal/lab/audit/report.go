@@ -129,17 +129,22 @@ func (r *Report) Violations() (n int64) {
 	return n
 }
 
-// Err returns nil if the audit passed, and otherwise every reason why it did not.
-func (r *Report) Err() error {
-	var reasons []string
+// Wrongs returns every reason to doubt the answers that were given.
+func (r *Report) Wrongs() (reasons []string) {
 	if n := r.Violations(); n > 0 {
 		reasons = append(reasons, fmt.Sprintf("promises were broken (%d violations)", n))
 	}
-	if n := r.Unanswered - r.Resolved; n > 0 {
-		reasons = append(reasons, fmt.Sprintf("%d requests got no final answer", n))
-	}
 	for _, region := range slices.Sorted(maps.Keys(r.NotAudited)) {
 		reasons = append(reasons, fmt.Sprintf("%s was not audited: %s", region, r.NotAudited[region]))
+	}
+	return reasons
+}
+
+// Err returns nil if the audit passed, and otherwise every reason why it did not.
+func (r *Report) Err() error {
+	reasons := r.Wrongs()
+	if n := r.Unanswered - r.Resolved; n > 0 {
+		reasons = append(reasons, fmt.Sprintf("%d requests got no final answer", n))
 	}
 	if len(reasons) == 0 {
 		return nil

@@ -1,34 +1,60 @@
 package drill
 
 import (
+	"maps"
 	"strings"
 
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 )
 
+// ailment is a fault that is in force on the link from node to peer, or if they are the same, on that node.
+type ailment struct{ action, node, peer string }
+
+// ailments is what the rig's actions so far have left broken.
+type ailments map[ailment]bool
+
 // broken reports whether the actions leave a node down or stalled, or a link cut.
 func broken(actions []history.Fault, nodes []string) bool {
-	type ailment struct{ cure, node, peer string }
-	left := map[ailment]bool{}
+	left := ailments{}
 	for _, f := range actions {
-		cure := cures[f.Action]
-		for _, a := range nodes {
-			for _, b := range nodes {
-				if !touches(f, a, b) {
-					continue
-				}
-				if cure != "" {
-					left[ailment{cure, a, b}] = true
-				}
-				delete(left, ailment{f.Action, a, b})
-				if cure == "start" {
-					delete(left, ailment{"resume", a, b}) // A new process is not paused.
-				}
+		left.apply(f, nodes)
+	}
+	return len(left) > 0
+}
+
+func (left ailments) apply(f history.Fault, nodes []string) {
+	cure := cures[f.Action]
+	maps.DeleteFunc(left, func(a ailment, _ bool) bool {
+		cured := cures[a.action] == f.Action
+		replaced := cure == "start" && cures[a.action] == "resume" // A new process is not paused.
+		return (cured || replaced) && touches(f, a.node, a.peer)
+	})
+	if cure == "" {
+		return
+	}
+	for _, a := range nodes {
+		for _, b := range nodes {
+			if touches(f, a, b) {
+				left[ailment{f.Action, a, b}] = true
 			}
 		}
 	}
-	return len(left) > 0
+}
+
+// runs reports whether a node's process runs, however slowly.
+func (left ailments) runs(node string) bool {
+	for action, cure := range cures {
+		if (cure == "start" || action == "pause") && left[ailment{action, node, node}] {
+			return false
+		}
+	}
+	return true
+}
+
+// linked reports whether two nodes can talk both ways, however thinly.
+func (left ailments) linked(a, b string) bool {
+	return a == b || !left[ailment{"cut", a, b}] && !left[ailment{"cut", b, a}]
 }
 
 // cures names the action that undoes each fault.

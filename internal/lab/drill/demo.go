@@ -37,16 +37,20 @@ func Demo(ctx context.Context, out io.Writer) (*Report, error) {
 	if cores < demoCoresForThreeNodes {
 		cluster.Nodes, cluster.Copies, cluster.Shards = 1, 1, 4
 	}
-	w := load.Peak(demoLength).Scaled(min(float64(cores)*demoScalePerCore, demoMaxScale))
+	scale := min(float64(cores)*demoScalePerCore, demoMaxScale)
+	w := load.Peak(demoLength).Scaled(scale)
 	w.Reads, w.Suspensions, w.Resolves, w.Conflicts = w.Rate/100, 1, 0.001, 0.001
 
 	fmt.Fprintf(out, `Homeward accepts each bet exactly once, in two regions, through the loss of either.
 
 This is a real cluster: %d+%d+%d processes in North, South and a small witness site,
-with %s between the regions. It takes %.0f bets a second on %d markets, and
-half of the bets arrive in the region that does not own their market.
+with %s between the regions. Half of the bets arrive in the region that does not
+own their market.
 
-`, cluster.Nodes, cluster.Nodes, cluster.Witnesses, cluster.RTT, w.Rate, w.Markets)
+The load is scaled down to fit this machine: %.0f bets a second on %d markets, which
+is %.1f%% of a big match. For the whole of one, run: homeward drill region-loss
+
+`, cluster.Nodes, cluster.Nodes, cluster.Witnesses, cluster.RTT, w.Rate, w.Markets, 100*scale)
 	o := Options{Rig: cluster, Scenario: Scenario{Source: w}, Protocol: load.Stream, Out: out}
 	return conduct(ctx, o, func(r *run, ctx context.Context) error { return r.narrate(ctx, w.HotMarket()) })
 }

@@ -3,8 +3,9 @@
 //
 // Every figure is worked out afterwards from the history of the load and from
 // the statuses that the nodes gave, and every figure comes with an audit of the
-// same run. A drill passes only if no promise was broken, every request was
-// answered, no node exited by itself, and the mended cluster became redundant.
+// same run. A drill passes only if every answer was right, nothing waited over 10 s
+// while a safe majority existed, no node exited by itself, and the mended cluster
+// became redundant. Its report names every limit on time that was missed.
 package drill
 
 import (
@@ -28,6 +29,8 @@ type Options struct {
 	Scenario Scenario
 	Protocol load.Protocol
 	Cores    int       // If set, the nodes share this many until the load is over.
+	Strict   bool      // Missing the 400 ms or the 250 ms fails the drill too.
+	Outcomes string    // If set, this file gets a line for each row of the load.
 	Out      io.Writer // Gets live progress.
 }
 
@@ -46,7 +49,7 @@ func conduct(ctx context.Context, o Options, script func(*run, context.Context) 
 		return nil, fmt.Errorf("make a folder for the cluster: %w; name another with --dir", err)
 	}
 	o.Rig.Dir = dir
-	r := &run{Options: o, script: script, report: new(Report)}
+	r := &run{Options: o, script: script, report: &Report{Strict: o.Strict}}
 	err = r.all(ctx)
 	switch {
 	case ctx.Err() != nil:

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -39,7 +40,8 @@ func TestADrillOnRealProcesses(t *testing.T) {
 	cluster := rig.Defaults()
 	cluster.Binary, cluster.Dir, cluster.Port = harness.Binary(t), filepath.Join(dir, "cluster"), 0
 	cluster.Nodes, cluster.Copies, cluster.Shards = 1, 1, 2
-	report, err := Run(t.Context(), Options{Rig: cluster, Scenario: scenario, Protocol: load.Stream, Out: t.Output()})
+	outcomes := filepath.Join(dir, "outcomes.txt")
+	report, err := Run(t.Context(), Options{Rig: cluster, Scenario: scenario, Protocol: load.Stream, Outcomes: outcomes, Out: t.Output()})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -50,13 +52,30 @@ func TestADrillOnRealProcesses(t *testing.T) {
 	if report.Recovery == nil || report.Redundancy != nil {
 		t.Error("a fault that was never mended has a recovery, and no redundancy")
 	}
+	if report.LongestWait < 0.1 {
+		t.Errorf("the longest wait with a safe majority was %g s, though bets had to wait for a lease to run out", report.LongestWait)
+	}
+	text, _ := os.ReadFile(outcomes)
+	lines := strings.Fields(string(text))
+	if len(lines) != 3*keys {
+		t.Fatalf("there are %d outcomes for %d rows", len(lines), 3*keys)
+	}
+	for i := range keys {
+		want := []string{"accepted accepted -"}
+		if i%3 != 0 {
+			want = []string{"accepted already_exists -", "already_exists accepted -"}
+		}
+		if got := strings.Join(lines[3*i:][:3], " "); !slices.Contains(want, got) {
+			t.Errorf("the rows of key %d ended as %q, want one of %q", i, got, want)
+		}
+	}
 	if left, _ := os.ReadDir(cluster.Dir); len(left) > 0 {
 		t.Errorf("a drill that passed left %v", left)
 	}
 }
 
 func TestAnEmptyReportHasEveryKey(t *testing.T) {
-	text, err := json.Marshal(new(Report))
+	text, err := json.Marshal(newStory().report())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -64,6 +83,7 @@ func TestAnEmptyReportHasEveryKey(t *testing.T) {
 		`"violations":0`, `"unanswered":0`, `"bets":0`, `"bets_per_s":0`, `"steady_p50_ms":null`, `"steady_p99_ms":null`,
 		`"steady_p999_ms":null`, `"bystander_p99_ms":null`, `"recovery_s":null`, `"redundancy_s":null`,
 		`"stand_in_share":null`, `"server_cpu_s":0`, `"max_rss_mb":0`, `"disk_bytes_per_bet":null`,
+		`"missed":[]`, `"accepted":0`, `"rejected":0`, `"aborted":0`, `"fault_p999_ms":null`, `"handovers":0`,
 	} {
 		if !strings.Contains(string(text), want) {
 			t.Errorf("%s is missing from %s", want, text)

@@ -120,6 +120,7 @@ func TestFiguresOfARegionLoss(t *testing.T) {
 
 	near(t, "recovery", r.Recovery, 1.2)
 	near(t, "bystanders' p99", r.BystanderP99, 180)
+	near(t, "p99.9 of all that the fault caught", r.FaultP999, 1100)
 	near(t, "stand-in share", r.StandInShare, 0.4)
 	if f := r.Faults; len(f) != 1 || f[0].InDoubt != 1 || f[0].MovedShards != 1 || r.Handovers != 2 || r.Steady.Count != 2 {
 		t.Errorf("faults %+v, %d handovers, %d steady bets", f, r.Handovers, r.Steady.Count)

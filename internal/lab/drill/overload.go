@@ -44,7 +44,7 @@ func surgeReport(surge load.Surge, all []Second) *SurgeReport {
 	for _, s := range all[to:] {
 		switch {
 		case s.Count == 0:
-		case s.Unanswered > 0 || s.P99 > 2*usual:
+		case s.Unanswered+s.Refused > 0 || s.P99 > 2*usual:
 			r.BackToNormal = nil
 		case r.BackToNormal == nil:
 			r.BackToNormal = new(float64(s.At - to))

@@ -46,7 +46,7 @@ func (r *run) placeOnOpenMarkets(ctx context.Context, options load.Options, w lo
 			r.say("%6.0f s %9d", p.Elapsed.Seconds(), placed)
 		}
 	}
-	r.preloaded, r.preloadedBets = []*history.History{history.New()}, int64(s.History)
+	r.preloaded = []*history.History{history.New()}
 	oldest, err := load.Preload(ctx, options, w, s.History, r.preloaded[0])
 	if s.Storm.Rate == 0 {
 		s.Storm = load.Storm{Rate: oldRetryRate, For: w.Duration, Of: oldest}

@@ -82,11 +82,13 @@ func (life shardLife) resumed(f history.Fault, nextAction time.Duration) (time.D
 	if old.lastDecided > f.InForce && later[0].seen > nextAction {
 		return 0, false
 	}
-	at := slices.MinFunc(later, func(a, b tenure) int { return cmp.Compare(a.firstAccepted, b.firstAccepted) }).firstAccepted
-	if at == never {
-		at = later[0].seen // Nobody bet on it again, so its grant is all there is to go by.
+	first := slices.MinFunc(later, func(a, b tenure) int { return cmp.Compare(a.firstAccepted, b.firstAccepted) })
+	if first.firstAccepted == never {
+		return later[0].seen, true // Nobody bet on it again, so its grant is all there is to go by.
 	}
-	return at, true
+	// In a sparse trace the next bet may come long after the grant. That time is not the cluster's.
+	idle := max(first.firstDue-later[0].seen, 0)
+	return first.firstAccepted - idle, true
 }
 
 // handovers counts the changes of epoch up to a moment.

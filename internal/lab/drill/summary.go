@@ -3,7 +3,6 @@ package drill
 import (
 	"fmt"
 	"io"
-	"strings"
 )
 
 // Print writes the report for people.
@@ -17,7 +16,10 @@ func (r *Report) Print(out io.Writer) {
 	row := func(name, format string, args ...any) {
 		fmt.Fprintf(out, "%-12s"+format+"\n", append([]any{name}, args...)...)
 	}
-	row("Bets", "%d decided, %.0f a second", r.Bets, r.BetsPerS)
+	row("Bets", "%d decided, %.0f a second: %d accepted, %d rejected and %d aborted", r.Bets, r.BetsPerS, r.Accepted, r.Rejected, r.Aborted)
+	if r.Refused > 0 {
+		row("Refused", "%d as undecided, which the audit then resolved", r.Refused)
+	}
 	row("Handovers", "%d, and the witness stood in for %s of the answers", r.Handovers, figure("%.3f%%", r.StandInShare, 100))
 	if r.Recoveries > 0 {
 		row("Recoveries", "%d, by an operator, because a bad disk met too many restarts", r.Recoveries)
@@ -39,13 +41,14 @@ func (r *Report) Print(out io.Writer) {
 	}
 	row("Cost", "%.1f CPU seconds (%s per million bets), %.0f MB in the largest node, %s bytes a bet on each copy's disk",
 		r.ServerCPU, figure("%.1f", r.CPUPerMillion, 1), r.MaxRSS, figure("%.0f", r.DiskBytesPerBet, 1))
+	for _, missed := range r.Missed {
+		row("MISSED", "%s", missed)
+	}
 	if err := r.Err(); err != nil {
-		row("FAILED", "%s", strings.ReplaceAll(err.Error(), "\n", "; "))
+		row("FAILED", "%v", err)
 		row("", "The data, logs and history are in %s.", r.KeptIn)
-	} else if r.Unanswered > 0 {
-		row("Passed", "no promise was broken, and the audit resolved every bet that was refused")
 	} else {
-		row("Passed", "no promise was broken, and every request was answered")
+		row("Passed", "%s", r.verdict())
 	}
 }
 
@@ -77,10 +80,10 @@ func (r *Report) printFaults(out io.Writer) {
 	if len(r.Faults) == 0 {
 		return
 	}
-	fmt.Fprintf(out, "\n%-38s %10s %8s %10s %15s\n", "Faults", "in doubt", "moved", "recovery", "others' p99")
+	fmt.Fprintf(out, "\n%-38s %10s %8s %10s %13s %13s\n", "Faults", "in doubt", "moved", "recovery", "p99.9 of all", "others' p99")
 	for _, f := range r.Faults {
-		fmt.Fprintf(out, "  %6.1f s  %-26s %10d %8d %8.2f s %15s\n",
-			f.At, f.Action+" "+f.Target, f.InDoubt, f.MovedShards, f.Recovery, figure("%.1f ms", f.BystanderP99, 1))
+		fmt.Fprintf(out, "  %6.1f s  %-26s %10d %8d %8.2f s %13s %13s\n",
+			f.At, f.Action+" "+f.Target, f.InDoubt, f.MovedShards, f.Recovery, figure("%.1f ms", f.FaultP999, 1), figure("%.1f ms", f.BystanderP99, 1))
 	}
 }
 

@@ -41,10 +41,20 @@ type watcher struct {
 	since    time.Duration                            // The last action of the rig.
 	regained time.Duration                            // When the cluster was first redundant after that, or zero.
 	ready    time.Duration                            // When every node was first ready after that, or zero.
+
+	voters   map[string][]string   // By shard, as its owner last named them.
+	caughtUp map[string][]caughtUp // By shard: each replica's first word of that after each action of the rig.
 }
 
 func newWatcher(now func() time.Duration, nodes []string) *watcher {
-	return &watcher{now: now, nodes: nodes, statuses: map[string]*homewardv1.GetStatusResponse{}, reigns: map[string][]reign{}}
+	return &watcher{
+		now:      now,
+		nodes:    nodes,
+		statuses: map[string]*homewardv1.GetStatusResponse{},
+		reigns:   map[string][]reign{},
+		voters:   map[string][]string{},
+		caughtUp: map[string][]caughtUp{},
+	}
 }
 
 // watch follows a cluster until stop is called.
@@ -82,6 +92,12 @@ func (w *watcher) observe(node string, asked time.Duration, status *homewardv1.G
 		if grant.GetOwner() != "" && (len(known) == 0 || grant.GetEpoch() > known[len(known)-1].epoch) {
 			w.reigns[r.GetShard()] = append(known, reign{grant.GetEpoch(), grant.GetOwner(), w.now()})
 		}
+		if r.GetRole() == homewardv1.Role_ROLE_OWNING {
+			w.voters[r.GetShard()] = r.GetVoters()
+		}
+		if asked >= w.since {
+			w.noteCatchUp(node, r)
+		}
 	}
 	if asked >= w.since {
 		w.statuses[node] = status
@@ -92,6 +108,24 @@ func (w *watcher) observe(node string, asked time.Duration, status *homewardv1.G
 			w.regained = w.now()
 		}
 	}
+}
+
+func (w *watcher) noteCatchUp(node string, r *homewardv1.Replica) {
+	if r.GetRole() == homewardv1.Role_ROLE_UNVOUCHED || r.GetRole() == homewardv1.Role_ROLE_BEHIND || r.GetLostData() {
+		return
+	}
+	reports := w.caughtUp[r.GetShard()]
+	if !slices.ContainsFunc(reports, func(c caughtUp) bool { return c.node == node && c.at >= w.since }) {
+		w.caughtUp[r.GetShard()] = append(reports, caughtUp{w.now(), node})
+	}
+}
+
+// safeSpans returns when a shard had a safe majority, given what the rig did. The voters
+// are the latest, which will do because no scenario has faults while it changes them.
+func (w *watcher) safeSpans(shard string, neverStandIn bool, actions []history.Fault) []span {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return safeSpans(w.voters[shard], neverStandIn, actions, w.caughtUp[shard])
 }
 
 // servesAll asks more than /readyz, which is content with one owner once it has had all.

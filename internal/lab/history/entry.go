@@ -14,17 +14,21 @@ type Entry struct {
 	MarketVersion uint64 // Place: a condition, if not zero. A change of status: one of its terms.
 	NotAfter      int64  // Place: a condition, if not zero. Microseconds since 1970.
 
-	Via Sites // The region tried first.
+	Row uint32 // Its number in a trace, from 1. Zero if it was not read from one.
+	Via Sites  // The region tried first.
 	// Retry marks a request that repeats an earlier one on purpose. Attempts
 	// at one request that are not yet final make no entries of their own.
 	Retry bool
 	// Echo marks a further final answer to a request that has an entry already,
 	// as a hedge can bring. It repeats the request. It is audited, not counted.
 	Echo bool
+	// Shed marks a request that was refused as undecided and, as in a surge, not sent
+	// again. Its Result is Unanswered, since it may yet take effect, but its wait is over.
+	Shed bool
 
 	Due      time.Duration // When the schedule wanted it sent.
 	Sent     time.Duration // Just before the first attempt left.
-	Answered time.Duration // Just after the answer came. Ignored if Result is Unanswered.
+	Answered time.Duration // Just after the answer came. Ignored if it is Lost.
 
 	Result    Result
 	From      Sites  // The region whose node was asked and gave this answer.
@@ -32,6 +36,9 @@ type Entry struct {
 	DurableIn Sites  // If Result is OK and Op is Place.
 	View      View   // If Result is OK and Op reads.
 }
+
+// Lost reports whether the client gave up on the request with no answer, and no refusal.
+func (e *Entry) Lost() bool { return e.Result == Unanswered && !e.Shed }
 
 // Op is the kind of a request.
 type Op uint8

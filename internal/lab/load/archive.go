@@ -23,9 +23,8 @@ const (
 // memory for an audit, so only its first wave is kept.
 type Archive struct {
 	Markets int
-	// Histories hold what was sent to the first wave's markets, which got FirstBets bets.
+	// Histories hold what was sent to the first wave's markets.
 	Histories []*history.History
-	FirstBets int
 	Oldest    Oldest // A sample of those bets.
 }
 
@@ -48,7 +47,8 @@ func PlaceArchive(ctx context.Context, options Options, w Workload, bets int, pl
 			break
 		}
 		if a.Markets += wave.Markets; done == 0 {
-			a.Histories, a.FirstBets, a.Oldest = []*history.History{betting, closes}, wave.bets, wave.oldest
+			a.Histories = []*history.History{betting, closes}
+			a.Oldest = wave.oldest
 		}
 		closeOptions := options
 		closeOptions.Source = closeAll{wave.Workload, wave.Length()}

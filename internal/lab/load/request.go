@@ -50,7 +50,7 @@ func (r *request) enter(e *history.Entry) {
 
 func (r *request) entry(result client.Result) history.Entry {
 	e := history.Entry{
-		Op: r.op, Key: r.Key, Bet: r.bet, MarketVersion: r.change.version(), Via: r.via, Retry: r.retry,
+		Op: r.op, Key: r.Key, Bet: r.bet, MarketVersion: r.change.version(), Row: r.number, Via: r.via, Retry: r.retry,
 		Due: r.due, Sent: time.Duration(r.sent.Load()), Answered: r.sender.history.Now(),
 		Result: resultOf(result.Err), From: history.SiteOf(result.Region),
 	}
@@ -58,6 +58,8 @@ func (r *request) entry(result client.Result) history.Entry {
 		e.Sent = e.Answered // It never found a node, so it was in doubt for no time.
 	}
 	switch {
+	case e.Result == history.Unanswered:
+		e.Shed = r.sender.noResend && time.Now().Before(r.sender.deadline)
 	case e.Result != history.OK:
 	case e.Op.Reads():
 		e.View = history.ViewOf(result.Reading)

@@ -26,6 +26,7 @@ type sender struct {
 
 	history  *history.History
 	deadline time.Time
+	noResend bool
 }
 
 func newSender(c *client.Client, part, parts int) *sender {

@@ -24,12 +24,13 @@ type Source interface {
 // row is one request, and when it is due.
 type row struct {
 	history.Key
-	bet   history.Bet
-	due   time.Duration
-	op    history.Op
-	via   history.Sites
-	retry bool
-	limit uint16 // Of a read's page.
+	bet    history.Bet
+	due    time.Duration
+	number uint32 // In a trace, from 1.
+	op     history.Op
+	via    history.Sites
+	retry  bool
+	limit  uint16 // Of a read's page.
 }
 
 // selections is how many each market has.

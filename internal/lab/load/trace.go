@@ -64,7 +64,7 @@ func (t *Trace) rows(part, parts int) iter.Seq[row] {
 					continue
 				}
 				key := history.Key{Market: t.markets[p.market], Account: account, RequestID: id}
-				if !yield(row{Key: key, bet: p.bet, due: p.due, op: p.op, via: p.via}) {
+				if !yield(row{Key: key, bet: p.bet, due: p.due, number: uint32(dealt), op: p.op, via: p.via}) {
 					return
 				}
 			}

@@ -46,6 +46,9 @@ func TestATraceKeepsEveryOp(t *testing.T) {
 		{due: 11 * us, op: history.Reopen, via: north, Key: key("north.final", "", "s2")},
 		{due: 12 * us, op: history.Close, via: south, Key: key("north.final", "", "s3")},
 	}
+	for i := range want {
+		want[i].number = uint32(i + 1)
+	}
 	trace := mustParse(t, sampleTrace)
 	if got := slices.Collect(trace.rows(0, 1)); !slices.Equal(got, want) {
 		t.Errorf("got  %+v\nwant %+v", got, want)
