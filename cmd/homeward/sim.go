@@ -19,15 +19,23 @@ func newSim() *cobra.Command {
 	var (
 		seed    uint64
 		search  sim.Search
+		matrix  matrixFlags
 		verbose bool
 	)
 	cmd := &cobra.Command{
-		Use:   "sim (--seed N | --seeds COUNT)",
+		Use:   "sim (--seed N | --seeds COUNT | --matrix)",
 		Short: "Run whole nodes under simulated faults, and check every promise at every step",
 		Example: `  homeward sim --seeds 1000
-  homeward sim --seed 42 --verbose`,
+  homeward sim --seed 42 --verbose
+  homeward sim --matrix --layout 2+2+3 --singles
+  homeward sim --matrix --cell 2+2+1/cut@north:south/restarted@witness-1 --verbose`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if matrix.wanted {
+				matrix.Seed = seed
+				matrix.Workers = search.Workers
+				return matrix.run(cmd.Context(), cmd.OutOrStdout(), verbose)
+			}
 			out := bufio.NewWriter(cmd.OutOrStdout())
 			defer out.Flush()
 			if cmd.Flags().Changed("seed") {
@@ -40,13 +48,15 @@ func newSim() *cobra.Command {
 		},
 	}
 	f := cmd.Flags()
-	f.Uint64Var(&seed, "seed", 0, "play this one seed, and print a hash of the whole run")
+	f.Uint64Var(&seed, "seed", 0, "play this one seed, and print a hash of the whole run; with --matrix, draw other timings")
 	f.Uint64Var(&search.Count, "seeds", 0, "play this many seeds")
 	f.Uint64Var(&search.From, "from", 1, "the first of those seeds")
-	f.IntVar(&search.Workers, "workers", runtime.GOMAXPROCS(0), "seeds to play at once")
+	f.IntVar(&search.Workers, "workers", runtime.GOMAXPROCS(0), "seeds or cells to play at once")
 	f.IntVar(&search.MaxFailures, "max-failures", 1, "stop after this many seeds have failed")
-	f.BoolVar(&verbose, "verbose", false, "with --seed, print every fault, message, write and answer")
-	cmd.MarkFlagsOneRequired("seed", "seeds")
+	f.BoolVar(&verbose, "verbose", false, "with --seed or --cell, print every fault, message, write and answer")
+	matrix.register(f)
+	cmd.MarkFlagsOneRequired("seed", "seeds", "matrix")
+	cmd.MarkFlagsMutuallyExclusive("matrix", "seeds")
 	cmd.MarkFlagsMutuallyExclusive("seed", "seeds")
 	return cmd
 }

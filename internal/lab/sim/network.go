@@ -31,6 +31,8 @@ type link struct {
 	parked []*packet
 	slowBy time.Duration
 	thinTo int64 // Bytes a second, if a fault has taken most of its bandwidth.
+	// bottlenecks are where it shares what is left with other links, if it does.
+	bottlenecks []*bottleneck
 
 	channels [node.Bulk + 1]channel
 }
@@ -116,16 +118,23 @@ func (w *network) carry(p *packet) {
 
 // transmissionTime shares the link's bandwidth equally between the channels that are busy.
 func (w *network) transmissionTime(l *link, p *packet) time.Duration {
-	rate, sharers := w.bandwidth, 1
+	if l.bottlenecks != nil {
+		return l.timeThroughBottlenecks(p)
+	}
+	rate, sharers := w.bandwidth, 1+l.busyChannels()
 	if l.thinTo > 0 {
 		rate = l.thinTo
 	}
+	return time.Duration(sharers*(len(p.payload)+frameOverhead)) * time.Second / time.Duration(rate)
+}
+
+func (l *link) busyChannels() (busy int) {
 	for i := range l.channels {
 		if l.channels[i].sending {
-			sharers++
+			busy++
 		}
 	}
-	return time.Duration(sharers*(len(p.payload)+frameOverhead)) * time.Second / time.Duration(rate)
+	return busy
 }
 
 // transmit starts on the first frame in a queue, unless one is under way.
