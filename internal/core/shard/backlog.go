@@ -4,7 +4,7 @@ package shard
 // Every count returns to zero once the shard has an owner and nobody calls. One that does not is
 // a leak, which would go unnoticed until it reached its bound. The simulator checks them all.
 func (s *Shard) Backlog(count func(what string, n int)) {
-	c := &s.calls
+	c := &s.service.calls
 	count("queued calls", c.queued())
 	count("places for waiting calls", c.waiting.calls.Len())
 	count("unanswered calls", c.waiting.open)
@@ -13,8 +13,8 @@ func (s *Shard) Backlog(count func(what string, n int)) {
 	for i := range c.lookups {
 		count("lookups", c.lookups[i].waiting.Len()+len(c.lookups[i].running))
 	}
-	count("writes in progress", s.saving.pending.Len())
-	count("messages that wait for a write", len(s.saving.held))
+	count("writes in progress", s.saver.pending.Len())
+	count("messages that wait for a write", len(s.saver.held))
 	count("chunks of old entries", len(s.history.chunks))
 	count("spare entries in the tail", max(0, s.log.tail.Len()-tailEntries))
 	stray := s.log.tailBytes
@@ -22,16 +22,16 @@ func (s *Shard) Backlog(count func(what string, n int)) {
 		stray -= len((*s.log.tail.At(i)).Data)
 	}
 	count("miscounted bytes of the tail", stray)
-	if s.serving() { // A replica that has moved out may never learn that its last entry committed.
+	if s.outlook.serving() { // A replica that has moved out may never learn that its last entry committed.
 		count("uncommitted control entries", len(s.log.control))
 	}
-	if s.leader == nil {
+	if s.tenure == nil {
 		return
 	}
-	count("records in flight", s.inFlight())
-	count("stamps of the other region's lag", s.leader.lag.recent.Len()+s.leader.lag.unsynced.Len())
+	count("records in flight", s.service.inFlight())
+	count("stamps of the other region's lag", s.tenure.followers.lag.recent.Len()+s.tenure.followers.lag.unsynced.Len())
 	count("failed elections", s.election.failures)
-	for _, p := range s.peers {
+	for _, p := range s.tenure.followers.all() {
 		count("appends held back", p.holdBack.held.Len())
 	}
 }

@@ -53,7 +53,7 @@ type calls struct {
 	refusals         []refusal // Refusals of forwarded requests, which the next flush sends.
 }
 
-// callHost is what calls needs to know of the rest of the replica.
+// callHost is what calls needs of the service that it is part of.
 type callHost interface {
 	// deciding reports whether decide may be called.
 	deciding() bool
@@ -90,6 +90,8 @@ type refusal struct {
 	to topology.NodeID
 	*Refusal
 }
+
+func (c *calls) setTime(now lease.Instant) { c.now = now }
 
 func (c *calls) queued() int { return c.urgent.Len() + c.ordinary.Len() }
 

@@ -242,7 +242,7 @@ func TestOnlyAnOwnerThatIsAliveAndSlowCongestsAReplica(t *testing.T) {
 		r.pass(d)
 		r.hear(r.following.owner, r.renewal(Cursors{}))
 	}
-	outcomes(t, newSouthRig, func(r *replicaRig) any { r.Tick(r.now); return r.calls.limiter.congested }, map[string]func(*replicaRig){
+	outcomes(t, newSouthRig, func(r *replicaRig) any { r.Tick(r.now); return r.service.calls.limiter.congested }, map[string]func(*replicaRig){
 		"a bet waits long: true":     func(r *replicaRig) { r.place("a"); renewed(r, congestedAfter+1) },
 		"a new bet waits: false":     func(r *replicaRig) { renewed(r, congestedAfter); r.place("a"); renewed(r, congestedAfter) },
 		"the owner is silent: false": func(r *replicaRig) { r.place("a"); r.pass(congestedAfter + 1) },
@@ -262,7 +262,7 @@ func TestOnlyAnOwnerThatIsAliveAndSlowCongestsAReplica(t *testing.T) {
 	r := newOwnerRig(t)
 	r.place("a")
 	r.run(congestedAfter + RenewEvery)
-	r.want("an owner whose own bets wait", r.calls.limiter.congested, true)
+	r.want("an owner whose own bets wait", r.service.calls.limiter.congested, true)
 }
 
 func TestCallsAreNotForwardedAgainToAnOwnerThatIsWorkingThroughThem(t *testing.T) {

@@ -25,6 +25,9 @@ type Config struct {
 	Settle time.Duration
 }
 
+// atWitness reports whether this replica is a seat at the witness, which has no ledger.
+func (c *Config) atWitness() bool { return !c.Self.Site().IsRegion() }
+
 // Time is the node's clocks, read together.
 type Time struct {
 	Mono lease.Instant // Leases and promises go by this.

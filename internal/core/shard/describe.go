@@ -3,112 +3,99 @@ package shard
 import (
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 )
 
-// Role returns what the replica can do for clients, and in which epoch.
-func (s *Shard) Role() (Role, topology.Epoch) {
+// role returns what the replica can do for clients, and in which epoch.
+func (o *outlook) role() (Role, topology.Epoch) {
 	switch {
-	case s.trust != lease.Vouched:
-		return Unvouched, s.epoch
-	case s.ledger == nil:
-		return Seat, s.epoch
-	case s.leader != nil && s.leader.draft != nil:
-		return Owning, s.epoch
-	case s.behind() || s.stalled():
-		return Behind, s.epoch
-	case s.following.serving:
-		return Following, s.epoch
+	case !o.trust.vouched():
+		return Unvouched, o.raft.epoch
+	case o.cfg.atWitness():
+		return Seat, o.raft.epoch
+	case o.tenure != nil && o.tenure.serving:
+		return Owning, o.raft.epoch
+	case o.release.behind() || o.saver.stalled():
+		return Behind, o.raft.epoch
+	case o.following.serving:
+		return Following, o.raft.epoch
 	}
-	return Ownerless, s.epoch
+	return Ownerless, o.raft.epoch
 }
 
-// Status describes the replica as of its last call.
-func (s *Shard) Status() Status {
+func (o *outlook) status() Status {
 	st := Status{
-		Shard: s.cfg.Shard, Owner: s.following.owner, Grant: s.grant, Lease: s.promise.Left(s.now.Mono),
-		Members: s.members, Base: s.log.base.Index, Last: s.log.last, Committed: s.committed, Released: s.released, Applied: s.applied(),
-		Horizon: s.horizon(), Waiting: s.waitingFor(), Amnesiac: s.voter().Amnesiac(), Asked: s.now.Mono < s.askedUntil,
+		Shard: o.cfg.Shard, Owner: o.following.owner, Grant: o.raft.grant, Lease: o.following.promise.Left(o.now.Mono),
+		Members: o.group.members, Base: o.log.base.Index, Last: o.log.last, Committed: o.raft.committed, Released: o.release.released, Applied: o.release.applied(),
+		Horizon: o.release.horizon(), Waiting: o.waitingFor(), Amnesiac: o.trust.voter().Amnesiac(), Asked: o.now.Mono < o.election.askedUntil,
 	}
-	st.Role, st.Epoch = s.Role()
-	if r := s.leader; r != nil {
-		st.Owner, st.Lease, st.StandIn = s.cfg.Self, r.lease.Left(s.now.Mono), r.lag.standIn
-		st.ClockDisputed = r.draft != nil && !s.wallClocks(s.cfg.Lease).Agreed(s.members, s.cfg.Self)
-		st.Redundant = r.draft != nil && !st.StandIn && s.members.Everyone(s.healthy) && s.members.Everyone(s.knowsMembers)
-		st.CatchUp = s.catchUpTime()
-		st.Takeover = r.lease.Newest().Length + s.cfg.electionTime() + st.CatchUp
-		if st.Replaceable = s.replaceable(); s.placed() {
-			st.PlacedAs = s.rank
+	st.Role, st.Epoch = o.role()
+	if t := o.tenure; t != nil {
+		st.Owner, st.Lease, st.StandIn = o.cfg.Self, t.lease.Left(o.now.Mono), t.followers.lag.standIn
+		st.ClockDisputed = t.serving && !o.group.wallClocks(o.cfg.Lease).Agreed(o.group.members, o.cfg.Self)
+		st.Redundant = t.serving && !st.StandIn && o.group.members.Everyone(t.followers.healthy) && o.group.members.Everyone(o.group.knowsMembers)
+		st.CatchUp = t.followers.catchUpTime()
+		st.Takeover = t.lease.Newest().Length + o.cfg.electionTime() + st.CatchUp
+		if st.Replaceable = t.followers.replaceable(); t.placed() {
+			st.PlacedAs = o.group.rank
 		}
-		for _, p := range s.peers {
-			if s.members.Has(p.node) {
-				st.Followers = append(st.Followers, Follower{Node: p.node, Synced: p.match, Healthy: s.healthy(p.node)})
+		for _, p := range t.followers.all() {
+			if o.group.members.Has(p.node) {
+				st.Followers = append(st.Followers, Follower{Node: p.node, Synced: p.match, Healthy: t.followers.healthy(p.node)})
 			}
 		}
 	}
 	return st
 }
 
-// catchUpTime estimates how long the other region would need to fetch from the witness what it lacks.
-func (s *Shard) catchUpTime() time.Duration {
-	const bytesPerSecond = 10 << 20 // As measured on a busy machine. See journal/a-region-that-lags.md.
-	lacks := float64(s.log.last-min(s.log.last, max(s.leader.lag.synced, s.inBoth))) * float64(s.log.tailBytes) / float64(max(s.log.tail.Len(), 1))
-	return time.Duration(lacks / bytesPerSecond * float64(time.Second))
-}
-
 // whyWaiting explains an Unavailable answer.
-func (s *Shard) whyWaiting() string {
-	why := s.waitingFor()
+func (o *outlook) whyWaiting() string {
+	why := o.waitingFor()
 	if why == "" {
 		why = "its owner has not answered in time"
 	}
-	return fmt.Sprintf("shard %v, as %v sees it: %s", s.cfg.Shard, s.cfg.Self, why)
+	return fmt.Sprintf("shard %v, as %v sees it: %s", o.cfg.Shard, o.cfg.Self, why)
 }
 
-func (s *Shard) waitingFor() string {
-	switch r := s.leader; {
-	case r != nil && s.cfg.StandInAfter == 0 && !s.anyHealthy(s.cfg.Self.Site().Other()):
-		return fmt.Sprintf("waiting for %v, because stand_in_after is never", s.cfg.Self.Site().Other())
-	case s.lapsed():
+func (o *outlook) waitingFor() string {
+	switch t := o.tenure; {
+	case t != nil && o.cfg.StandInAfter == 0 && !t.followers.anyHealthy(o.cfg.Self.Site().Other()):
+		return fmt.Sprintf("waiting for %v, because stand_in_after is never", o.cfg.Self.Site().Other())
+	case t != nil && t.lapsed():
 		return "waiting for a majority to renew its lease"
-	case r != nil && r.draft == nil:
+	case t != nil && !t.serving:
 		return "waiting for its grant to be released"
-	case r != nil && s.whyRefusing() != "":
-		return "refusing bets, because " + s.whyRefusing()
-	case r != nil:
+	case t != nil && t.whyRefusing() != "":
+		return "refusing bets, because " + t.whyRefusing()
+	case t != nil:
 		return ""
-	case s.exhausted:
-		return fmt.Sprintf("the disk of %v is full", s.cfg.Self)
-	case s.following.owner == 0:
-		return s.waitingForVotes()
-	case s.trust != lease.Vouched:
-		return fmt.Sprintf("catching up after a restart, at entry %d of %d", s.log.synced, s.vouchedBy)
-	case !s.following.serving:
-		return fmt.Sprintf("waiting for %v to take over", s.following.owner)
+	case o.saver.exhausted:
+		return fmt.Sprintf("the disk of %v is full", o.cfg.Self)
+	case o.following.owner == 0:
+		return o.waitingForVotes()
+	case !o.trust.vouched():
+		return fmt.Sprintf("catching up after a restart, at entry %d of %d", o.log.synced, o.trust.vouchedBy)
+	case !o.following.serving:
+		return fmt.Sprintf("waiting for %v to take over", o.following.owner)
 	}
 	return ""
 }
 
-func (s *Shard) anyHealthy(site topology.Site) bool {
-	return !s.members.Everyone(func(n topology.NodeID) bool { return n.Site() != site || !s.healthy(n) })
-}
-
 // waitingForVotes names the voters that stand between the shard and an election.
-func (s *Shard) waitingForVotes() string {
+func (o *outlook) waitingForVotes() string {
 	// A follower hears only its owner. The others are not silent until they have been asked.
-	asked := s.now.Mono.Since(s.hadOwnerAt) >= s.silence
+	asked := o.now.Mono.Since(o.election.hadOwnerAt) >= o.group.silence
 	var silent, stalled, full, restarted, amnesiac []string
-	for _, n := range s.members.All() {
-		p, st := s.peer(n), s.standing()
-		if p != s.self {
+	for _, n := range o.group.members.All() {
+		p, st := o.group.peer(n), o.standing()
+		if p != o.group.self {
 			st = p.standing
 		}
 		switch {
-		case !s.members.IsVoter(n):
-		case p != s.self && !s.answering(p):
+		case !o.group.members.IsVoter(n):
+		case p != o.group.self && !o.group.answering(p):
 			if asked {
 				silent = append(silent, n.String())
 			}
@@ -122,8 +109,8 @@ func (s *Shard) waitingForVotes() string {
 			restarted = append(restarted, n.String())
 		}
 	}
-	for _, n := range s.rank {
-		if asked && n != s.cfg.Self && !s.members.IsVoter(n) && !s.answering(s.peer(n)) {
+	for _, n := range o.group.rank {
+		if asked && n != o.cfg.Self && !o.group.members.IsVoter(n) && !o.group.answering(o.group.peer(n)) {
 			silent = append(silent, n.String())
 		}
 	}
@@ -139,9 +126,9 @@ func (s *Shard) waitingForVotes() string {
 	note("restarted and not yet vouched for", restarted)
 	note("lost their data", amnesiac)
 	switch {
-	case s.stranded():
+	case o.stranded():
 		why += "; no remaining replica has the entries before the witness's, so only recover --accept-loss can go on"
-	case asked && len(amnesiac) > 0 && len(silent)+len(stalled) == 0 && !s.members.Majority(s.vouched) && !s.everyoneCouldElect():
+	case asked && len(amnesiac) > 0 && len(silent)+len(stalled) == 0 && !o.group.members.Majority(o.group.vouched) && !o.group.everyoneCouldElect():
 		why += "; nobody is left to vouch for those, and the cluster may have moved on to other nodes: start any that are down, or else run homeward recover --without " +
 			strings.Join(amnesiac, ",")
 	}

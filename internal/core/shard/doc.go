@@ -23,39 +23,47 @@
 //
 // # Parts
 //
-// These types have state of their own, and reach the rest of the replica only through small
-// interfaces, so each can be read and tested alone:
+// A replica is made of parts. Each is the only writer of its state, and calls only those above it
+// in this list. What concerns a part further down, it returns to its caller.
 //
-//	calls       calls.go    a call's way from the queue to its answer
-//	            waiting.go  the calls that wait for a record under their key
-//	            reads.go    reads of a market, and the wait of an owner read
-//	lookups     lookups.go  the calls that wait for a disk read
-//	limiter     limiter.go  admission control: which calls may enter the queue
-//	replicaLog  log.go      the log, with its newest entries in memory
-//	history     history.go  older entries, read in the background
-//	replicator  raft.go     copying and repairing the log, with etcd's Raft library
-//	election    election.go when to stand, whom to vote for, and who has won
+//	replicaLog  log.go        the log, with its newest entries in memory
+//	history     history.go    older entries, read in the background
+//	saver       saver.go      writes to the disk, and the messages that wait for an fsync
+//	trust       vouch.go      whether this replica's disk may be believed after a restart
+//	group       group.go      the members, and what each has reported of itself
+//	replicator  raft.go       the epoch, the vote and the commit index, with etcd's Raft library
+//	release     release.go    how much of the log may be shown
+//	following   follower.go   the promise to an owner, and taking its entries
+//	election    election.go   when to stand, whom to vote for, and who has won
+//	followers   followers.go  a leader's account of each replica's log, and sending it entries
+//	tenure      tenure.go     a leader's lease, and when it gives the epoch up
+//	outlook     outlook.go    what follows from all of those: reports, prospects and status. It only reads
+//	service     service.go    calls, decisions and the ledger
 //
-// Shard (shard.go) joins them. Its other methods are grouped by subject:
+// The service has smaller parts of its own:
 //
-//	serve.go              taking calls, deciding them, and sealing the decisions into entries
-//	release.go            when an entry may be shown, the witness standing in, and applying
-//	near.go               releasing in the other region without waiting for the owner
-//	state.go              what is saved, and the messages that wait for an fsync
-//	owner.go, follower.go the two sides of an epoch
-//	peer.go               what a replica knows of the others, from their reports
-//	succession.go         the messages of an election
-//	handover.go           giving a shard away on purpose
-//	vouch.go              trusting a restarted replica again
-//	members.go            moving a replica to another node
-//	witness.go            what the witness may trim
-//	holdback.go           the entries that the witness is not even sent
-//	clock.go, space.go    refusing to decide with a disputed clock, or a full disk
-//	recover.go            electing an owner without some nodes, when an operator says so
-//	restore.go            a new cluster's first log, made from a backup
-//	describe.go           the replica's status, and why it is waiting
-//	backlog.go            the counts that must return to zero at rest
+//	calls       calls.go      a call's way from the queue to its answer
+//	            waiting.go    the calls that wait for a record under their key
+//	            reads.go      reads of a market, and the wait of an owner read
+//	lookups     lookups.go    the calls that wait for a disk read
+//	limiter     limiter.go    admission control: which calls may enter the queue
+//
+// Shard joins the parts, and has no other state. Its methods are in shard.go (events), serve.go
+// (calls), succession.go (elections) and control.go (what its node tells it and asks).
+//
+// Some subjects have a file of their own, so that all sides of one rule can be read together:
+//
+//	vouch.go     trusting a restarted replica again
+//	near.go      releasing in the other region without waiting for the owner
+//	witness.go   what the witness may trim
+//	holdback.go  the entries that the witness is not even sent
+//	lag.go       when the witness stands in
+//	handover.go  giving a shard away on purpose
+//	members.go   moving a replica to another node
+//	space.go     refusing bets for a full disk
+//	recover.go   electing an owner without some nodes, when an operator says so
+//	restore.go   a new cluster's first log, made from a backup
 //
 // The types at the boundary are in call.go, effects.go, message.go (encoded in codec.go),
-// storage.go, status.go and config.go. Every fixed duration is in timing.go.
+// storage.go, state.go, status.go and config.go. Every fixed duration is in timing.go.
 package shard

@@ -23,7 +23,9 @@ type Read struct {
 	Kind  ReadKind
 	Run   func() // Any goroutine may call it, once.
 	Bytes int    // Set by Run, for a read of old entries.
-	then  func()
+
+	then       func()
+	gotEntries bool // Set by then: history has entries that a follower may be waiting for.
 }
 
 // ReadKind lets the node queue each kind of read apart, so that a flood of one does not delay
@@ -72,14 +74,19 @@ const (
 	EventMembers     EventKind = "members changed"
 )
 
-func (s *Shard) event(kind EventKind, format string, args ...any) {
-	s.out.Events = append(s.out.Events, Event{s.cfg.Shard, s.epoch, kind, fmt.Sprintf(format, args...)})
+// outbox adds to the Effects in the replica's name.
+type outbox struct {
+	*Effects
+	cfg   *Config
+	epoch *topology.Epoch // The replicator's.
 }
 
-func (s *Shard) message(to topology.NodeID, body Body) Message {
-	return Message{Shard: s.cfg.Shard, From: s.cfg.Self, Boot: s.cfg.Boot, To: to, Epoch: s.epoch, Body: body}
+func (o *outbox) event(kind EventKind, format string, args ...any) {
+	o.Events = append(o.Events, Event{o.cfg.Shard, *o.epoch, kind, fmt.Sprintf(format, args...)})
 }
 
-func (s *Shard) send(to topology.NodeID, body Body) {
-	s.out.Sends = append(s.out.Sends, s.message(to, body))
+func (o *outbox) message(to topology.NodeID, body Body) Message {
+	return Message{Shard: o.cfg.Shard, From: o.cfg.Self, Boot: o.cfg.Boot, To: to, Epoch: *o.epoch, Body: body}
 }
+
+func (o *outbox) send(to topology.NodeID, body Body) { o.Sends = append(o.Sends, o.message(to, body)) }

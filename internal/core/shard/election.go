@@ -25,6 +25,11 @@ type election struct {
 
 	permission     lease.Permission // From homeward recover. It lapses at permittedUntil.
 	permittedUntil lease.Instant
+
+	bootedAt   lease.Instant
+	hadOwnerAt lease.Instant // When it was last not seeking an owner.
+	soughtAt   lease.Instant // When it last asked the others for reports.
+	askedUntil lease.Instant // It stays awake for one lease after another asked it for a report. See Needed.
 }
 
 type campaign struct {
@@ -42,6 +47,57 @@ type bid struct {
 	boot  topology.Boot
 	epoch topology.Epoch
 	at    lease.Instant
+}
+
+func (e *election) justBooted(now lease.Instant) bool { return now.Since(e.bootedAt) < lease.Longest }
+
+// seek notes whether the replica is without an owner, and reports whether to ask the others for reports.
+func (e *election) seek(now lease.Instant, ownerless bool) (ask bool) {
+	if !ownerless {
+		e.hadOwnerAt = now
+	} else if ask = heartbeatDue(now, e.soughtAt); ask {
+		e.soughtAt = now
+	}
+	return ask
+}
+
+func (e *election) onAsked(now lease.Instant) { e.askedUntil = now.Add(e.cfg.Lease) }
+
+// onRenewal is called when the replica has accepted one. Any head start that it gave begins again.
+func (e *election) onRenewal() { e.able = false }
+
+// onServing is called when the shard takes bets again.
+func (e *election) onServing() {
+	e.permission = lease.Permission{}
+	e.failures = 0
+}
+
+// onParting is called when this replica gives up an epoch without an heir.
+func (e *election) onParting(now lease.Instant, p *parting) {
+	e.setbacks.Add(now)
+	if p.unfit {
+		e.keepQuiet(now.Add(e.cfg.Lease))
+	}
+	if p.timedOut {
+		e.failures++
+	}
+}
+
+func (e *election) keepQuiet(until lease.Instant) { e.quietUntil = until }
+
+// withdraw ends the campaign, if there is one.
+func (e *election) withdraw() { e.campaign = nil }
+
+func (e *election) permit(now lease.Instant, p lease.Permission) {
+	e.permission, e.permittedUntil = p.For(e.cfg.Shard), now.Add(recoveryTime)
+}
+
+// allowFor takes a stall of this node's own out of the time that it has waited.
+func (e *election) allowFor(stall time.Duration) {
+	e.ableSince = e.ableSince.Add(stall) // Or it would stand against a better candidate that is as starved.
+	if c := e.campaign; c != nil {
+		c.timeout = max(c.timeout, min(c.timeout+stall, 2*lease.Longest))
+	}
 }
 
 // expire times out the campaign, and an operator's permission.
@@ -138,6 +194,20 @@ func (e *election) onReboot() {
 	if e.campaign != nil && e.campaign.unanimous {
 		e.campaign = nil
 	}
+}
+
+// voters lists, in order, those that have voted.
+func (c *campaign) voters() (nodes []topology.NodeID) {
+	for _, v := range c.votes {
+		nodes = append(nodes, v.Node)
+	}
+	slices.Sort(nodes)
+	return nodes
+}
+
+// hold keeps a request for this replica's vote, in place of any earlier one, for choose.
+func (e *election) hold(from topology.NodeID, boot topology.Boot, epoch topology.Epoch, m *VoteRequest, now lease.Instant) {
+	e.bid = &bid{VoteRequest: m, from: from, boot: boot, epoch: epoch, at: now}
 }
 
 // ballot is the voter's own state, against which it judges a request for its vote.

@@ -55,7 +55,7 @@ func TestAReplicaAcceptsLossOnlyIfTheOperatorWasWarnedOfItsShard(t *testing.T) {
 			t.Fatal(err)
 		}
 		s.Recover(Time{}, lease.Permission{Without: []topology.NodeID{north}, AcceptLoss: true, OnlyIn: shards[:1]})
-		if got := s.poll().Permission; !got.GivesUp(north) || got.AcceptLoss != (i == 0) {
+		if got := s.outlook.poll().Permission; !got.GivesUp(north) || got.AcceptLoss != (i == 0) {
 			t.Errorf("with a warning of %v alone, %v would elect under %+v", shards[0], id, got)
 		}
 	}

@@ -1,131 +1,148 @@
 package shard
 
 import (
+	"time"
+
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 )
 
-// following is a follower's state for the present epoch.
+// following is a replica's side of another's epoch: the promise that it has made, and the
+// renewals, entries and cursors that it takes.
 type following struct {
+	*env
+	log     *replicaLog
+	saver   *saver
+	trust   *trust
+	raft    *replicator
+	release *release
+
+	promise lease.Promise
+	// renewedUntil keeps the replica awake for one lease after any renewal. See Needed.
+	renewedUntil lease.Instant
+
+	// The rest is of the present epoch.
 	owner       topology.NodeID // Zero unless this replica is under a promise to it.
 	serving     bool
 	renewedAt   lease.Instant // By Time.Awake.
-	matched     uint64        // This log is known to equal the owner's up to here.
 	near        near
-	handoverEnd Point // If this replica was named heir, the end of the old owner's log. See standAsHeir.
+	handoverEnd Point // If this replica was named heir, the end of the old owner's log.
 }
 
-func (f *following) lose() { f.owner, f.serving = 0, false }
+func newFollowing(p *parts) *following {
+	return &following{
+		env: p.env, log: p.log, saver: p.saver, trust: p.trust, raft: p.raft, release: p.release,
+		promise: lease.AtBoot(p.now.Mono, p.cfg.Lease),
+	}
+}
 
-// follows reports whether the replica may accept renewals and entries from the owner of epoch,
-// and if so moves into that epoch.
-func (s *Shard) follows(epoch topology.Epoch) bool {
-	if s.trust == lease.Suspect || epoch < s.epoch {
+// hearsOwner reports whether the replica has an owner that has not gone silent.
+func (f *following) hearsOwner() bool {
+	return f.owner != 0 && f.now.Awake.Since(f.renewedAt) < f.cfg.silence()
+}
+
+func (f *following) loseOwner() { f.owner, f.serving = 0, false }
+
+func (f *following) leaveEpoch() {
+	f.loseOwner()
+	f.near = near{}
+	f.handoverEnd = Point{}
+}
+
+func (f *following) tick() {
+	if f.promise.Left(f.now.Mono) == 0 {
+		f.loseOwner()
+	}
+}
+
+// allowFor lengthens the promise by a stall of this node's own, which ended at now.
+func (f *following) allowFor(stall time.Duration, now lease.Instant) {
+	if f.hearsOwner() {
+		f.promise.Until = max(f.promise.Until, min(f.promise.Until.Add(stall), now.Add(f.cfg.Lease)))
+	}
+}
+
+// promiseTo makes the promise that goes with a vote.
+func (f *following) promiseTo(b *bid) {
+	f.promise = lease.Promise{Holder: b.from, Boot: b.boot, Epoch: b.epoch, Until: f.now.Mono.Add(b.Length)}
+}
+
+// waive drops the promise if p's report frees the replica from it, and reports whether p was its owner.
+func (f *following) waive(p *peer, epoch topology.Epoch, m *Report) (lostOwner bool) {
+	if !f.promise.WaivedBy(p.node, p.boot, epoch, m.Claims) {
 		return false
 	}
-	s.adopt(epoch)
-	if s.leader != nil {
-		invariant.Fail("%v has two owners in epoch %d", s.cfg.Shard, epoch)
+	lostOwner = p.node == f.owner
+	f.promise = lease.Promise{}
+	f.loseOwner()
+	return lostOwner
+}
+
+// noteRenewal is told of every renewal, even one that is refused.
+func (f *following) noteRenewal(m *Renewal) { f.renewedUntil = f.now.Mono.Add(m.Length) }
+
+// accept takes a renewal of the present epoch, and reports whether it is the first to say that
+// the owner takes requests.
+func (f *following) accept(owner *peer, m *Renewal) (beganToServe bool) {
+	beganToServe = m.Serving && !f.serving
+	f.promise = f.promise.Extend(owner.node, owner.boot, f.raft.epoch, f.now.Mono.Add(m.Length))
+	f.owner = owner.node
+	f.serving = m.Serving
+	f.renewedAt = f.now.Awake
+	f.learn(owner, m.Cursors)
+	f.onTrimPoint(owner, m.Trim)
+	return beganToServe
+}
+
+// onAppend takes entries of the present epoch, unless the disk has no room for them.
+func (f *following) onAppend(owner *peer, m *Append) (taken bool) {
+	f.onTrimPoint(owner, m.Trim)
+	if f.saver.exhausted {
+		return false // To the owner this is a lost message, and it will ask again.
 	}
-	s.election.campaign = nil
+	f.near.learn(m.Cursors) // The cursors name the partner that also needs the acknowledgement.
+	ack := f.raft.onAppend(owner.node, m.Prev, m.Entries, m.Cursors.Committed)
+	if !f.cfg.atWitness() && f.log.synced < f.release.applied() {
+		// It has replaced entries that were applied before a crash lost the commit index.
+		invariant.Must(ErrDiverged)
+	}
+	f.acknowledge(owner, ack)
+	f.learn(owner, m.Cursors)
 	return true
 }
 
-func (s *Shard) onRenewal(p *peer, epoch topology.Epoch, m *Renewal) {
-	s.renewedUntil = s.now.Mono.Add(m.Length)
-	if epoch >= s.epoch {
-		s.rejoin(m.Vouch)
+// acknowledge sends the answer to an Append, once its entries are synced.
+func (f *following) acknowledge(owner *peer, ack *Ack) {
+	if !ack.Rejected && f.near.partnerWaits {
+		f.saver.sendWhenSynced(f.near.partner, ack)
 	}
-	if !s.follows(epoch) {
-		s.send(p.node, s.report()) // The report asks to be vouched for, or tells a deposed owner of the new epoch.
-		return
-	}
-	s.promise = s.promise.Extend(p.node, p.boot, epoch, s.now.Mono.Add(m.Length))
-	s.election.able = false
-	f := &s.following
-	if m.Serving && !f.serving {
-		s.onServing()
-	}
-	f.owner, f.serving, f.renewedAt = p.node, m.Serving, s.now.Awake
-	p.pace.Compare(m.SentAt, s.now.Mono, s.silence)
-	s.learn(p, m.Cursors)
-	s.onTrimPoint(p, m.Trim)
-	report := s.report()
-	report.Accepted = m.Renewal
-	s.send(p.node, report)
+	f.saver.sendWhenSynced(owner.node, ack)
 }
 
-func (s *Shard) onAppend(p *peer, epoch topology.Epoch, m *Append) {
-	if !s.follows(epoch) {
-		return
-	}
-	s.onTrimPoint(p, m.Trim)
-	if s.exhausted {
-		return // To the owner this is a lost message, and it will ask again.
-	}
-	s.following.near.learn(m.Cursors) // The cursors name the partner that also needs the acknowledgement.
-	prev, entries := m.Prev, m.Entries
-	s.mustAgree(prev)
-	for len(entries) > 0 && entries[0].Index <= s.committed {
-		prev, entries = entries[0].Point, entries[1:]
-		s.mustAgree(prev)
-	}
-	if prev.Index < s.committed {
-		s.onStored(p.node, &Ack{Index: max(prev.Index, s.log.base.Index)})
-	} else {
-		s.raft.onAppend(p.node, prev, entries, m.Cursors.Committed)
-	}
-	s.learn(p, m.Cursors)
-	s.standAsHeir()
-}
-
-// mustAgree stops the node if the owner's log differs at p from what is committed here. Raft
-// assumes that this never happens, but it can after a recovery that gave this node up. To
-// carry on would mix two histories in one ledger.
-func (s *Shard) mustAgree(p Point) {
-	if p.Index <= s.committed && s.log.contradicts(p) {
-		invariant.Must(ErrDiverged)
-	}
-}
-
-// onReplacing is called before a newer epoch's entries overwrite those after last.
-func (s *Shard) onReplacing(last uint64) {
-	if last < s.applied() {
-		invariant.Must(ErrDiverged)
-	}
-	s.saving.unsync(last)
-}
-
-// onStored queues the answer to an Append, to be sent once its entries are synced.
-func (s *Shard) onStored(to topology.NodeID, ack *Ack) {
-	if ack.Base = s.log.base; !ack.Rejected {
-		s.following.matched = max(s.following.matched, ack.Index)
-		if near := &s.following.near; near.partnerWaits {
-			s.sendWhenSynced(near.partner, ack)
-		}
-	}
-	s.sendWhenSynced(to, ack)
-}
-
-func (s *Shard) onNotice(p *peer, m *Notice) {
-	if s.following.owner == p.node {
-		s.learn(p, m.Cursors)
+func (f *following) onNotice(p *peer, m *Notice) {
+	if f.owner == p.node {
+		f.learn(p, m.Cursors)
 	}
 }
 
 // learn takes in the owner's cursors.
-func (s *Shard) learn(owner *peer, c Cursors) {
-	s.released, s.inBoth = max(s.released, c.Released), max(s.inBoth, c.InBoth)
-	s.following.near.learn(c)
-	if committed := min(c.Committed, s.following.matched); committed > s.committed {
-		s.raft.commitTo(owner.node, committed)
+func (f *following) learn(owner *peer, c Cursors) {
+	f.release.learn(c.Released, c.InBoth)
+	f.near.learn(c)
+	if committed := min(c.Committed, f.raft.matched); committed > f.raft.committed {
+		f.raft.commitTo(owner.node, committed)
 	}
 }
 
-func (s *Shard) tickFollower() {
-	if s.promise.Left(s.now.Mono) == 0 {
-		s.following.lose()
+// inherit says that the owner has handed over to this replica, with its log ending at end.
+func (f *following) inherit(end Point) { f.handoverEnd = end }
+
+// inherited reports, once, that this replica is the heir and has the old owner's whole log.
+func (f *following) inherited() bool {
+	if f.handoverEnd.Index == 0 || !f.log.holds(f.handoverEnd) {
+		return false
 	}
-	s.tickElection()
+	f.handoverEnd = Point{}
+	return true
 }

@@ -15,7 +15,7 @@ func newSouthRig(t *testing.T) *replicaRig { return newFollowerRig(t, south) }
 
 func TestHowFarAReplicaReleasesByItself(t *testing.T) {
 	paired := func(r *replicaRig) { r.hear(north, &Notice{Cursors{Paired: 4, Partner: south2}}) }
-	outcomes(t, newSouthRig, func(r *replicaRig) any { r.sync(); return r.applied() }, map[string]func(*replicaRig){
+	outcomes(t, newSouthRig, func(r *replicaRig) any { r.sync(); return r.release.applied() }, map[string]func(*replicaRig){
 		"only its copy is missing: 4": func(r *replicaRig) { r.hear(north, &Notice{Cursors{Near: 4}}) },
 		"a late notice says less: 4": func(r *replicaRig) {
 			r.hear(north, &Notice{Cursors{Near: 4}})
@@ -37,7 +37,7 @@ func TestHowFarAReplicaReleasesByItself(t *testing.T) {
 			r.hear(north, &Notice{Cursors{Partner: south3}})
 			r.hear(south3, &Ack{Index: 5})
 		},
-		"its log may differ there: 3": func(r *replicaRig) { r.following.matched = 3; r.hear(north, &Notice{Cursors{Near: 5}}) },
+		"its log may differ there: 3": func(r *replicaRig) { r.raft.matched = 3; r.hear(north, &Notice{Cursors{Near: 5}}) },
 	})
 }
 
@@ -51,7 +51,7 @@ func TestAFollowerAcknowledgesToItsPartnerOnlyIfThatWaits(t *testing.T) {
 }
 
 func TestAFollowerCommitsOnlyWhatTheOwnerHasAndItKnowsToMatch(t *testing.T) {
-	outcomes(t, newSouthRig, func(r *replicaRig) any { return fmt.Sprint(r.committed, r.released, r.inBoth) }, map[string]func(*replicaRig){
+	outcomes(t, newSouthRig, func(r *replicaRig) any { return fmt.Sprint(r.raft.committed, r.release.released, r.release.inBoth) }, map[string]func(*replicaRig){
 		"a renewal: 4 3 3":            func(r *replicaRig) { r.hear(north, r.renewal(Cursors{Committed: 4, Released: 3, InBoth: 3})) },
 		"a late one: 2 2 2":           func(r *replicaRig) { r.hear(north, r.renewal(Cursors{Committed: 1})) },
 		"one from a new owner: 2 4 2": func(r *replicaRig) { r.hearIn(2, north2, r.renewal(Cursors{Committed: 4, Released: 4})) },
@@ -86,7 +86,7 @@ func TestAReplicaStopsRatherThanMixTwoHistories(t *testing.T) {
 		"among them":         func(*replicaRig) *Append { return &Append{Prev: Point{1, 1}, Entries: emptyEntries(2, 2, 3)} },
 		"in what it applied before a crash lost its commit index": func(r *replicaRig) *Append {
 			for i := uint64(3); i <= 4; i++ {
-				r.want("applying", r.ledger.Apply(i, 1, nil, nil), nil)
+				r.want("applying", r.service.ledger.Apply(i, 1, nil, nil), nil)
 			}
 			return &Append{Prev: Point{3, 1}, Entries: emptyEntries(2, 4, 4)}
 		},
@@ -100,22 +100,22 @@ func TestAReplicaStopsRatherThanMixTwoHistories(t *testing.T) {
 }
 
 func TestAReplicaShowsOnlyWhatItKnowsToBeReleased(t *testing.T) {
-	outcomes(t, newSouthRig, func(r *replicaRig) any { return fmt.Sprint(r.horizon().Index, r.durableIn(2) != 0) }, map[string]func(*replicaRig){
+	outcomes(t, newSouthRig, func(r *replicaRig) any { return fmt.Sprint(r.release.horizon().Index, r.service.durableIn(2) != 0) }, map[string]func(*replicaRig){
 		"all is well: 2 true":                       func(*replicaRig) {},
-		"more is released than applied: 2 true":     func(r *replicaRig) { r.released = 4 },
-		"it applied more before a restart: 1 false": func(r *replicaRig) { r.released = 1 },
-		"it is not vouched for: 0 true":             func(r *replicaRig) { r.trust = lease.Rejoining },
+		"more is released than applied: 2 true":     func(r *replicaRig) { r.release.released = 4 },
+		"it applied more before a restart: 1 false": func(r *replicaRig) { r.release.released = 1 },
+		"it is not vouched for: 0 true":             func(r *replicaRig) { r.trust.level = lease.Rejoining },
 	})
 	outcomes(t, newSouthRig, func(r *replicaRig) any {
 		r.place("a")
 		return fmt.Sprint(receivers[*Forward](r), len(r.effects.Replies))
 	}, map[string]func(*replicaRig){
 		"a bet: [north-1] 0":                 func(*replicaRig) {},
-		"while it is far behind: [] 0":       func(r *replicaRig) { r.released += behindEntries + 1 },
+		"while it is far behind: [] 0":       func(r *replicaRig) { r.release.released += behindEntries + 1 },
 		"once its promise has run out: [] 0": func(r *replicaRig) { r.pass(r.cfg.Lease); r.Tick(r.now) },
 		"before the owner takes bets: [] 0":  func(r *replicaRig) { r.hearIn(2, north2, &Renewal{Renewal: lease.Renewal{Length: time.Second}}) },
 		"once the owner has let go: [] 0":    func(r *replicaRig) { r.reports(nil, north) },
-		"before it is vouched for: [] 1":     func(r *replicaRig) { r.trust = lease.Rejoining },
+		"before it is vouched for: [] 1":     func(r *replicaRig) { r.trust.level = lease.Rejoining },
 	})
 }
 
@@ -213,17 +213,17 @@ func TestACandidateOutbidsEveryEpochAndAllowsForTheSlowestVoter(t *testing.T) {
 	}
 	r.silent(north)
 	r.stand(lease.Majority)
-	r.want("its epoch", r.epoch, 8)
+	r.want("its epoch", r.raft.epoch, 8)
 	timeout := r.cfg.electionTime() + 400*time.Millisecond
-	r.want("what it tells rivals", []any{r.report().Holder, r.report().BoundFor, r.report().Claims}, []any{south2, timeout, true})
+	r.want("what it tells rivals", []any{r.outlook.report().Holder, r.outlook.report().BoundFor, r.outlook.report().Claims}, []any{south2, timeout, true})
 	for range 2 {
-		r.want("resting", r.report().Resting, false)
+		r.want("resting", r.outlook.report().Resting, false)
 		r.pass(r.election.campaign.timeout + 1)
-		r.election.expire(r.now.Mono, r.epoch)
+		r.election.expire(r.now.Mono, r.raft.epoch)
 		r.want("it gave up, and pauses", r.election.campaign == nil && !r.election.free(r.now.Mono, lease.Promise{}), true)
 		r.stand(lease.Majority)
 	}
-	r.want("resting after two failures", r.report().Resting, true)
+	r.want("resting after two failures", r.outlook.report().Resting, true)
 }
 
 func TestACandidateThatStallsGivesItsVotersLonger(t *testing.T) {
@@ -239,7 +239,7 @@ func TestAnHeirStandsAsSoonAsItHasTheOwnersLog(t *testing.T) {
 	named := func(r *replicaRig, heir topology.NodeID, last uint64) {
 		r.hear(north, &Report{Heir: heir, End: Point{last, 1}})
 	}
-	outcomes(t, newSouthRig, func(r *replicaRig) any { return r.epoch > 1 }, map[string]func(*replicaRig){
+	outcomes(t, newSouthRig, func(r *replicaRig) any { return r.raft.epoch > 1 }, map[string]func(*replicaRig){
 		"it has it: true":          func(r *replicaRig) { named(r, south, 5) },
 		"it lacks an entry: false": func(r *replicaRig) { named(r, south, 6) },
 		"the entry arrives: true": func(r *replicaRig) {
@@ -248,12 +248,12 @@ func TestAnHeirStandsAsSoonAsItHasTheOwnersLog(t *testing.T) {
 		},
 		"another is named: false": func(r *replicaRig) { named(r, south2, 5) },
 		"in an earlier epoch: false": func(r *replicaRig) {
-			r.promise = lease.Promise{}
+			r.following.promise = lease.Promise{}
 			r.hearIn(0, north, &Report{Heir: south, End: Point{5, 1}})
 		},
-		"it is not vouched for: false":  func(r *replicaRig) { r.trust = lease.Rejoining; named(r, south, 5) },
-		"it is no voter: false":         func(r *replicaRig) { r.members.Voters[2] = south3; named(r, south, 5) },
-		"it is bound to another: false": func(r *replicaRig) { r.promise.Holder = north2; named(r, south, 5) },
+		"it is not vouched for: false":  func(r *replicaRig) { r.trust.level = lease.Rejoining; named(r, south, 5) },
+		"it is no voter: false":         func(r *replicaRig) { r.group.members.Voters[2] = south3; named(r, south, 5) },
+		"it is bound to another: false": func(r *replicaRig) { r.following.promise.Holder = north2; named(r, south, 5) },
 	})
 	r := newFollowerRig(t, north2)
 	named(r, south, 5)
@@ -263,26 +263,26 @@ func TestAnHeirStandsAsSoonAsItHasTheOwnersLog(t *testing.T) {
 func TestARestartedReplicaVotesOnlyOnceItHasSyncedTheEntryThatVouchesForIt(t *testing.T) {
 	outcomes(t, func(t *testing.T) *replicaRig {
 		r := newSouthRig(t)
-		r.trust, r.vouchedBy, r.committed = lease.Rejoining, 4, 4
+		r.trust.level, r.trust.vouchedBy, r.raft.committed = lease.Rejoining, 4, 4
 		return r
-	}, func(r *replicaRig) any { r.checkVouched(); return r.trust == lease.Vouched }, map[string]func(*replicaRig){
+	}, func(r *replicaRig) any { r.Flush(r.now); return r.trust.level == lease.Vouched }, map[string]func(*replicaRig){
 		"it has: true":                       func(*replicaRig) {},
-		"the entry is not committed: false":  func(r *replicaRig) { r.committed = 3 },
-		"its entry may be another: false":    func(r *replicaRig) { r.following.matched = 3 },
+		"the entry is not committed: false":  func(r *replicaRig) { r.raft.committed = 3 },
+		"its entry may be another: false":    func(r *replicaRig) { r.raft.matched = 3 },
 		"it is not synced: false":            func(r *replicaRig) { r.log.synced = 3 },
-		"its disk still says lost: false":    func(r *replicaRig) { r.noteLoss(); r.Flush(r.now) },
-		"its disk no longer says lost: true": func(r *replicaRig) { r.noteLoss(); r.sync() },
+		"its disk still says lost: false":    func(r *replicaRig) { r.trust.noteLoss(); r.Flush(r.now) },
+		"its disk no longer says lost: true": func(r *replicaRig) { r.trust.noteLoss(); r.sync() },
 	})
 }
 
 func TestWhatAReplicaSaysOfItsMemory(t *testing.T) {
-	suspect := func(r *replicaRig) { r.trust = lease.Suspect }
+	suspect := func(r *replicaRig) { r.trust.level = lease.Suspect }
 	outcomes(t, newSouthRig, func(r *replicaRig) any {
-		return [...]string{lease.Intact: "intact", lease.Old: "old", lease.Lost: "lost"}[r.report().Memory]
+		return [...]string{lease.Intact: "intact", lease.Old: "old", lease.Lost: "lost"}[r.outlook.report().Memory]
 	}, map[string]func(*replicaRig){
 		"its disk was rolled back: old":    func(r *replicaRig) { suspect(r); r.Reincarnate(9) },
 		"but it has caught up: intact":     func(r *replicaRig) { r.Reincarnate(9) },
-		"it had lost data before: lost":    func(r *replicaRig) { suspect(r); r.noteLoss(); r.Reincarnate(9) },
+		"it had lost data before: lost":    func(r *replicaRig) { suspect(r); r.trust.noteLoss(); r.Reincarnate(9) },
 		"it retires on that disk: lost":    func(r *replicaRig) { suspect(r); r.Reincarnate(9); r.Retire() },
 		"it retires in good order: intact": func(r *replicaRig) { r.Retire() },
 	})
@@ -298,11 +298,11 @@ func TestWhatKeepsAReplicaThatHasMovedOutAwake(t *testing.T) {
 	outcomes(t, movedOut, func(r *replicaRig) any { return fmt.Sprint(r.Needed(r.now, false), r.Needed(r.now, true)) }, map[string]func(*replicaRig){
 		"nothing: false false":                 func(*replicaRig) {},
 		"a call: true true":                    func(r *replicaRig) { r.place("a") },
-		"a read from its disk: true true":      func(r *replicaRig) { r.calls.lookUp(new(queued)) },
+		"a read from its disk: true true":      func(r *replicaRig) { r.service.calls.lookUp(new(queued)) },
 		"a chunk of old entries: true true":    func(r *replicaRig) { r.history.load(ReadCatchUp, 1) },
-		"a renewal that it refused: true true": func(r *replicaRig) { r.trust = lease.Suspect; r.hear(north, r.renewal(Cursors{})) },
+		"a renewal that it refused: true true": func(r *replicaRig) { r.trust.level = lease.Suspect; r.hear(north, r.renewal(Cursors{})) },
 		"an owner that it follows: true true":  func(r *replicaRig) { r.following.owner = north },
-		"an epoch that it leads: true true":    func(r *replicaRig) { r.leader = new(leaderState) },
+		"an epoch that it leads: true true":    func(r *replicaRig) { r.tenure = new(tenure) },
 		"a log: false true":                    func(r *replicaRig) { r.log.last = 1 },
 		"being asked: false true":              func(r *replicaRig) { r.hear(north, &Report{Asking: true}) },
 	})
@@ -363,15 +363,15 @@ func TestAWitnessRewindsOnlyIfNoRemainingReplicaCanHaveItsEntries(t *testing.T) 
 	})
 
 	r := newStrandedRig(t)
-	r.saving.began(5, r.now.Awake)
+	r.saver.began(5, r.now.Awake)
 	r.Tick(r.now)
 	r.Synced(r.now)
 	r.want("synced, by a write from before", r.log.synced, 0)
 	r.sync()
 	st := r.saved()
 	r.want("on disk", []any{st.committed, st.inBoth, st.members.Learners, st.grant.Owner}, "[3 3 [south-3] south-2]")
-	r.want("released", r.released, 3)
-	r.want("as a voter", r.voter(), lease.Voter{Node: witness, Trust: lease.Suspect, Memory: lease.Lost})
+	r.want("released", r.release.released, 3)
+	r.want("as a voter", r.trust.voter(), lease.Voter{Node: witness, Trust: lease.Suspect, Memory: lease.Lost})
 }
 
 func TestAWitnessTrimsWhatItHasAndSkipsWhatItLacks(t *testing.T) {
@@ -432,27 +432,27 @@ func TestWhatAFollowerAnswers(t *testing.T) {
 	r.hearIn(0, north2, r.renewal(Cursors{}))
 	r.want("a deposed owner", receivers[*Report](r), "[north-2]")
 	r.hear(north, &Renewal{Vouch: Vouch{Boot: r.cfg.Boot, Index: 9}})
-	r.want("after a late offer to vouch for it, it is", r.report().Trust, lease.Vouched)
+	r.want("after a late offer to vouch for it, it is", r.outlook.report().Trust, lease.Vouched)
 	r.SetExhausted(true)
-	r.want("stalled, with no room", r.report().Stalled, true)
+	r.want("stalled, with no room", r.outlook.report().Stalled, true)
 }
 
 func TestACampaignEndsWithItsEpochOrWhenAnotherWinsThat(t *testing.T) {
 	for _, epoch := range []topology.Epoch{2, 3} {
 		r := newSouthRig(t)
 		r.stand(lease.Majority)
-		if epoch == r.epoch {
+		if epoch == r.raft.epoch {
 			r.hear(north2, r.renewal(Cursors{}))
 		} else {
 			r.adopt(epoch)
 		}
-		r.want(fmt.Sprint("standing in epoch ", epoch), r.report().Claims, false)
+		r.want(fmt.Sprint("standing in epoch ", epoch), r.outlook.report().Claims, false)
 	}
 }
 
 func TestARecoveryWaitsOutAnyPromiseThatABootForgot(t *testing.T) {
 	r := newFollowerRig(t, north2)
-	r.bootedAt = r.now.Mono
+	r.election.bootedAt = r.now.Mono
 	r.pass(r.cfg.Lease)
 	gone := topology.Node(topology.North, 3)
 	r.Steer(append(five[1:5:5], gone))
@@ -462,15 +462,15 @@ func TestARecoveryWaitsOutAnyPromiseThatABootForgot(t *testing.T) {
 
 func TestAFullReplicaNeverRewinds(t *testing.T) {
 	r := newStrandedRig(t)
-	r.ledger = newSouthRig(t).ledger
-	r.want("stranded", r.stranded(), false)
+	r.cfg.Self = south
+	r.want("stranded", r.outlook.stranded(), false)
 }
 
 func TestLearningOfAChangeOfMembersShutsOutEarlierOwners(t *testing.T) {
 	r := newSouthRig(t)
 	r.pass(r.cfg.Lease)
 	r.hearIn(3, south2, &Report{Settled: Point{4, 1}})
-	r.want("its epoch", r.epoch, 3)
+	r.want("its epoch", r.raft.epoch, 3)
 }
 
 func TestAWriteFromBeforeASkipDoesNotMakeTheSkipDurable(t *testing.T) {
@@ -497,7 +497,7 @@ func TestTheCommitIndexIsSavedNowAndThenAndReadBackAtBoot(t *testing.T) {
 	}
 	stored := Stored{State: new(r.saved()).encode(), Last: 6, Epochs: []Point{{1, 1}}}
 	s, err := New(r.cfg, stored, nil, ledger.NewMemIndex(), Time{}, new(Effects))
-	r.want("released at boot", []any{s.released, err}, "[6 <nil>]")
+	r.want("released at boot", []any{s.release.released, err}, "[6 <nil>]")
 }
 
 func TestOneFlushAppliesABoundedAmount(t *testing.T) {
@@ -508,7 +508,7 @@ func TestOneFlushAppliesABoundedAmount(t *testing.T) {
 	r.hear(north, &Append{Prev: Point{5, 1}, Entries: entries})
 	r.sync()
 	r.hear(north, &Notice{Cursors{Committed: 9, Released: 9}})
-	r.want("more is left, and applied", []any{r.Flush(r.now), r.applied()}, "[true 7]")
+	r.want("more is left, and applied", []any{r.Flush(r.now), r.release.applied()}, "[true 7]")
 }
 
 // Otherwise a promise could be dated before its renewal, or an owner could act on a lease that had run out.
@@ -516,7 +516,7 @@ func TestEveryEntryPointGoesByTheTimeThatItIsGiven(t *testing.T) {
 	for name, enter := range map[string]func(*Shard, Time){
 		"Receive":   func(s *Shard, now Time) { s.Receive(now, Message{From: south, Boot: 1, Body: new(Ack)}) },
 		"Submit":    func(s *Shard, now Time) { s.Submit(now, &Call{Request: bet("a")}) },
-		"Synced":    func(s *Shard, now Time) { s.saving.began(0, 0); s.Synced(now) },
+		"Synced":    func(s *Shard, now Time) { s.saver.began(0, 0); s.Synced(now) },
 		"Finish":    func(s *Shard, now Time) { s.Finish(now, &Read{then: func() {}}) },
 		"Recover":   func(s *Shard, now Time) { s.Recover(now, lease.Permission{}) },
 		"Seal":      func(s *Shard, now Time) { s.Seal(now) },
@@ -527,19 +527,19 @@ func TestEveryEntryPointGoesByTheTimeThatItIsGiven(t *testing.T) {
 	} {
 		r := newOwnerRig(t)
 		enter(r.Shard, Time{Mono: r.now.Mono.Add(time.Minute), Awake: r.now.Awake.Add(time.Minute)})
-		r.want("it leads a minute later, after "+name, r.leader != nil, false)
+		r.want("it leads a minute later, after "+name, r.tenure != nil, false)
 	}
 }
 
 func TestADeposedOwnerVouchesForNobody(t *testing.T) {
 	r := newSouthRig(t)
-	r.trust = lease.Suspect
+	r.trust.level = lease.Suspect
 	r.hearIn(0, north2, &Renewal{Vouch: Vouch{Boot: r.cfg.Boot, Index: 1}})
-	r.want("its trust", r.trust, lease.Suspect)
+	r.want("its trust", r.trust.level, lease.Suspect)
 }
 
 func TestWhereAFollowerSaysThatAStandInsEntryIsDurable(t *testing.T) {
-	outcomes(t, newSouthRig, func(r *replicaRig) any { r.inBoth = 1; return r.durableIn(2) == topology.BothRegions }, map[string]func(*replicaRig){
+	outcomes(t, newSouthRig, func(r *replicaRig) any { r.release.inBoth = 1; return r.service.durableIn(2) == topology.BothRegions }, map[string]func(*replicaRig){
 		"its owner is in the other region: true":   func(*replicaRig) {},
 		"that owner has yet to sync it all: false": func(r *replicaRig) { r.following.serving = false },
 		"its owner is in this region: false":       func(r *replicaRig) { r.following.owner = south2 },

@@ -18,11 +18,9 @@ const (
 // serves a ledger that is replaying, and followers that lag. It never blocks on the disk: on a
 // miss it starts a Read, and the caller asks again when that has finished.
 type history struct {
-	log *replicaLog
-	out *Effects
-	// committed says how far the log is committed, and loaded is told of each read that succeeds.
-	committed func() uint64
-	loaded    func()
+	log       *replicaLog
+	out       *Effects
+	committed *uint64 // The replicator's.
 
 	now    lease.Instant
 	chunks []*chunk
@@ -36,6 +34,8 @@ type chunk struct {
 	loading bool
 	usedAt  lease.Instant
 }
+
+func (h *history) setTime(now lease.Instant) { h.now = now }
 
 // get returns some of the entries from lo up to hi, starting at lo, or none if they have
 // yet to be read. lo must lie before the tail.
@@ -98,13 +98,13 @@ func (h *history) load(kind ReadKind, lo uint64) {
 		}
 		// A damaged entry that is committed has a copy on a peer, so wait for it to be healed. Any
 		// other error stops the node.
-		if lo <= h.committed() && mending(err) {
+		if lo <= *h.committed && mending(err) {
 			return
 		}
 		invariant.Must(err)
 		h.log.mustHold(lo, entries)
 		c.entries = entries
-		h.loaded()
+		read.gotEntries = true
 	}
 	h.out.Reads = append(h.out.Reads, read)
 }

@@ -31,7 +31,7 @@ func TestOldEntriesAreReadOnceAndThenDropped(t *testing.T) {
 	r := newHistory(t)
 	r.history.get(ReadReplay, 2, 11)
 	r.want("before the read", r.history.get(ReadCatchUp, 2, 11), []Entry{})
-	r.want("reads", finishReads(&r.out), 1)
+	r.want("reads", finishReads(&r.effects), 1)
 	r.want("after it", r.history.get(ReadCatchUp, 4, 6), entriesOf(1, 4, 5))
 	r.history.now = r.history.now.Add(keepChunkFor + 1)
 	r.history.tick()
@@ -45,7 +45,7 @@ func TestEntriesThatWereReplacedDuringTheirReadAreNotUsed(t *testing.T) {
 		r.enter(2)
 		r.onAppend(witness, Point{7, 1}, entriesOf(2, 8, 10), 5)
 		r.disk.err = err
-		finishReads(&r.out)
+		finishReads(&r.effects)
 		r.want("entries", r.history.get(ReadCatchUp, 6, 8), []Entry{})
 	}
 }
@@ -53,13 +53,13 @@ func TestEntriesThatWereReplacedDuringTheirReadAreNotUsed(t *testing.T) {
 func TestEntriesThatWereReplacedAfterTheirReadAreNotUsed(t *testing.T) {
 	r := newHistory(t)
 	r.history.get(ReadCatchUp, 6, 11)
-	finishReads(&r.out)
+	finishReads(&r.effects)
 	r.enter(2)
 	r.onAppend(witness, Point{7, 1}, entriesOf(2, 8, 10), 5)
 	r.disk.entries = r.disk.entries[:7]
 	r.evictAll()
 	r.want("before a new read", r.history.get(ReadReplay, 8, 11), []Entry{})
-	finishReads(&r.out)
+	finishReads(&r.effects)
 	r.want("after it", r.history.get(ReadReplay, 8, 11), entriesOf(2, 8, 10))
 }
 
@@ -67,21 +67,21 @@ func TestOnlyACommittedEntryIsWaitedForWhileItIsMended(t *testing.T) {
 	r := newHistory(t)
 	r.disk.err = ledger.ErrMending
 	r.history.get(ReadReplay, 5, 11)
-	finishReads(&r.out)
+	finishReads(&r.effects)
 	r.history.get(ReadReplay, 5, 11)
-	r.want("reads straight after a failure", finishReads(&r.out), 0)
+	r.want("reads straight after a failure", finishReads(&r.effects), 0)
 
 	r.disk.err, r.history.now = nil, r.history.now.Add(keepChunkFor+1)
 	r.history.tick()
 	r.history.get(ReadReplay, 5, 6)
-	finishReads(&r.out)
+	finishReads(&r.effects)
 	r.want("once it is mended", r.history.get(ReadReplay, 5, 6), entriesOf(1, 5, 5))
 
 	r = newHistory(t)
 	r.disk.err = ledger.ErrMending
 	r.history.get(ReadCatchUp, 6, 11)
 	defer func() { r.want("the node stops with", recover(), ledger.ErrMending) }()
-	finishReads(&r.out)
+	finishReads(&r.effects)
 }
 
 func TestABootFindsTheUncommittedChangesOfMembers(t *testing.T) {
@@ -107,7 +107,7 @@ func TestTheLeastRecentlyUsedChunkMakesRoomButNeverOneThatIsLoading(t *testing.T
 	r.want("chunks that are loading", len(h.chunks), maxChunks)
 	r.out.Reads[0].Run()
 	r.want("bytes, for the limit on catch-up", r.out.Reads[0].Bytes, 1)
-	r.want("reads", finishReads(&r.out), maxChunks)
+	r.want("reads", finishReads(&r.effects), maxChunks)
 	h.now++
 	h.tick()
 	r.want("the last entry", h.get(ReadCatchUp, 10, 11), entriesOf(1, 10, 10))
@@ -118,7 +118,7 @@ func TestTheLeastRecentlyUsedChunkMakesRoomButNeverOneThatIsLoading(t *testing.T
 
 func TestANodeStopsIfItsDiskReturnsAnotherEpochsEntry(t *testing.T) {
 	for name, read := range map[string]func(*raftRig){
-		"in use":  func(r *raftRig) { r.history.get(ReadReplay, 1, 11); finishReads(&r.out) },
+		"in use":  func(r *raftRig) { r.history.get(ReadReplay, 1, 11); finishReads(&r.effects) },
 		"at boot": func(r *raftRig) { _ = r.log.loadControlEntries(0) },
 	} {
 		r := newHistory(t)
@@ -174,5 +174,5 @@ func TestAReadOfEntriesThatWereTrimmedMeanwhileMayFail(t *testing.T) {
 	r.history.get(ReadCatchUp, 2, 11)
 	r.log.forget(3)
 	r.disk.err = errors.New("they are gone")
-	r.want("reads", finishReads(&r.out), 1)
+	r.want("reads", finishReads(&r.effects), 1)
 }

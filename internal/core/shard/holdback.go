@@ -24,28 +24,28 @@ type heldAppend struct {
 }
 
 // flushHeldBack drops or sends what is held back.
-func (s *Shard) flushHeldBack() {
-	for _, p := range s.peers {
+func (f *followers) flushHeldBack(serving bool) {
+	for _, p := range f.all() {
 		if p.holdBack.held.Len() > 0 {
-			s.flushHeldBackTo(p)
+			f.flushHeldBackTo(p, serving)
 		}
 	}
 }
 
-func (s *Shard) flushHeldBackTo(p *peer) {
-	held, covered, dropped := &p.holdBack.held, s.trimIndex(), false
+func (f *followers) flushHeldBackTo(p *progress, serving bool) {
+	held, covered, dropped := &p.holdBack.held, f.trimIndex(), false
 	for held.Len() > 0 && held.At(0).Prev.Index+uint64(len(held.At(0).Entries)) <= covered {
 		held.Pop()
 		dropped = true
 	}
 	if dropped {
 		// The next renewal brings the trim point, and the witness acknowledges that.
-		p.holdBack.skipped, p.probeAt = s.trimPoint(), s.now.Mono.Add(2*probeEvery)
+		p.holdBack.skipped, p.probeAt = f.trimPoint(), f.now.Mono.Add(2*probeEvery)
 	}
-	needed := s.leader.draft == nil || s.leader.lag.standIn || !s.siteHealthy(topology.North) || !s.siteHealthy(topology.South)
-	for held.Len() > 0 && (needed || s.now.Mono.Since(held.At(0).since) >= holdBackFor) {
+	needed := !serving || f.lag.standIn || !f.siteHealthy(topology.North) || !f.siteHealthy(topology.South)
+	for held.Len() > 0 && (needed || f.now.Mono.Since(held.At(0).since) >= holdBackFor) {
 		m := held.Pop().Append
 		m.Trim, p.holdBack.skipped = p.holdBack.skipped, nil
-		s.send(p.node, m)
+		f.out.send(p.node, m)
 	}
 }

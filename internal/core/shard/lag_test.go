@@ -56,22 +56,6 @@ func TestBetsDoNotWaitForARegionThatIsOrWasDown(t *testing.T) {
 	}
 }
 
-func TestADiskThatFinishesWritesIsNotStuck(t *testing.T) {
-	var sv saver
-	sv.began(1, 0)
-	sv.began(2, 1)
-	sv.held = []Message{{To: south}}
-	if sv.unheld() != nil || len(sv.ended(100).held) != 0 || sv.stuckFor(150) != 50 || sv.syncTime(150) != 100 {
-		t.Fatalf("after the first write: %+v", sv)
-	}
-	if sv.unsync(1); sv.nextWrite() != 3 {
-		t.Fatalf("the next write is number %d", sv.nextWrite())
-	}
-	if w := sv.ended(200); len(w.held) != 1 || w.last != 1 || sv.stuckFor(999) != 0 {
-		t.Fatalf("the second write is %+v", w)
-	}
-}
-
 // Such a region acknowledges old entries all the time, and the newest may be only a moment old.
 func TestBetsDoNotWaitForARegionThatLacksOldEntries(t *testing.T) {
 	const history = 1_000_000
@@ -94,20 +78,5 @@ func TestANewOwnerStillWaitsForARegionThatWasALittleBehind(t *testing.T) {
 	r := lagRig{last: 1_000_000, synced: 1_000_000 - 200}
 	if !r.run(3*maxLag, 50) {
 		t.Fatal("it falls behind without limit")
-	}
-}
-
-func TestAnIdleDiskIsNotStuckAndEveryHeldMessageLeaves(t *testing.T) {
-	var sv saver
-	sv.began(1, 1000)
-	for range 2 {
-		sv.held = []Message{{To: south}}
-		sv.unheld()
-	}
-	if sv.unsync(5); sv.stuckFor(1010) != 10 || sv.syncTime(1010) != 10 {
-		t.Errorf("10 after its first write began, it has been stuck for %d", sv.stuckFor(1010))
-	}
-	if w := sv.ended(1020); len(w.held) != 2 || w.last != 1 {
-		t.Errorf("the write is %+v", w)
 	}
 }

@@ -205,6 +205,8 @@ func (l *replicaLog) takeWrite() (w Write, ok bool) {
 	return w, ok
 }
 
+func (l *replicaLog) markSynced(index uint64) { l.synced = max(l.synced, index) }
+
 func (l *replicaLog) cached(index uint64) *pb.Entry { return *l.tail.At(int(index - l.tailStart())) }
 
 // mending reports whether a read hit damage that is being healed, and should be retried later.

@@ -47,33 +47,33 @@ func (n *near) onAck(from topology.NodeID, ack *Ack) {
 // othersHave returns the index up to which this replica's copy is the last one needed.
 func (n *near) othersHave() uint64 { return max(n.alone, min(n.paired, n.partnerMatch)) }
 
-// nearFor fills in how far p's copy would complete the release, alone and with its partner's.
+// nearFor fills in how far p's copy would complete the release, alone and with its partner'f.
 // It offers nothing during a change of members, when the majority that is needed may change.
-func (s *Shard) nearFor(p *peer, c *Cursors) {
-	if s.ledger == nil || p.node.Site() != s.cfg.Self.Site().Other() ||
-		s.members.Joint() || s.committed < s.leader.changeAt || !s.members.IsVoter(p.node) {
+func (f *followers) nearFor(p *progress, c *Cursors) {
+	if f.cfg.atWitness() || p.node.Site() != f.cfg.Self.Site().Other() ||
+		f.group.members.Joint() || f.raft.committed < f.changeAt || !f.group.members.IsVoter(p.node) {
 		return
 	}
-	c.Near = s.completedBy(p.node)
-	if c.Partner = s.partnerOf(p); c.Partner != 0 {
-		c.Paired, c.PartnerWaits = s.completedBy(p.node, c.Partner), s.peer(c.Partner).wants > s.released
+	c.Near = f.completedBy(p.node)
+	if c.Partner = f.partnerOf(p); c.Partner != 0 {
+		c.Paired, c.PartnerWaits = f.completedBy(p.node, c.Partner), f.of(c.Partner).wants > f.release.released
 	}
 }
 
 // completedBy returns the index up to which copies at these nodes are all that is lacking.
-func (s *Shard) completedBy(nodes ...topology.NodeID) uint64 {
-	return min(s.self.match, quorum.Agreed(s.members, func(n topology.NodeID) uint64 {
+func (f *followers) completedBy(nodes ...topology.NodeID) uint64 {
+	return min(f.own.match, quorum.Agreed(f.group.members, func(n topology.NodeID) uint64 {
 		if slices.Contains(nodes, n) {
 			return math.MaxUint64
 		}
-		return s.match(n)
+		return f.match(n)
 	}))
 }
 
 // partnerOf returns the other voter in p's site, if it has one that can be counted on.
-func (s *Shard) partnerOf(p *peer) topology.NodeID {
-	for _, n := range s.members.Voters {
-		if n != p.node && n.Site() == p.node.Site() && s.healthy(n) {
+func (f *followers) partnerOf(p *progress) topology.NodeID {
+	for _, n := range f.group.members.Voters {
+		if n != p.node && n.Site() == p.node.Site() && f.healthy(n) {
 			return n
 		}
 	}
@@ -82,14 +82,13 @@ func (s *Shard) partnerOf(p *peer) topology.NodeID {
 
 // releaseNear releases the entries for which this replica's synced copy was the last one
 // missing.
-func (s *Shard) releaseNear() {
-	f := &s.following
-	index := min(f.near.othersHave(), f.matched, s.log.synced)
+func (f *following) releaseNear() {
+	index := min(f.near.othersHave(), f.raft.matched, f.log.synced)
 	// An entry from an earlier epoch can be on a majority and still be replaced,
 	// until one from the present epoch is too.
-	if f.owner == 0 || index <= s.released || !s.log.holds(Point{index, s.epoch}) {
+	if f.owner == 0 || index <= f.release.released || !f.log.holds(Point{index, f.raft.epoch}) {
 		return
 	}
-	s.raft.commitTo(f.owner, index)
-	s.released, s.inBoth = index, max(s.inBoth, index)
+	f.raft.commitTo(f.owner, index)
+	f.release.learn(index, index)
 }

@@ -29,10 +29,10 @@ func nearShard(t *testing.T, site topology.Site) *Shard {
 func TestTheNearSideReleasesAnOldEntryOnlyWithOneOfThisEpoch(t *testing.T) {
 	for synced, want := range map[uint64]uint64{2: 0, 3: 3} {
 		s := nearShard(t, topology.South)
-		s.following = following{owner: topology.Node(topology.North, 1), matched: 3, near: near{alone: 3}}
+		s.following.owner, s.following.near, s.raft.matched = north, near{alone: 3}, 3
 		s.log.synced = synced
-		if s.releaseNear(); s.released != want {
-			t.Errorf("with %d entries synced, it released %d", synced, s.released)
+		if s.following.releaseNear(); s.release.released != want {
+			t.Errorf("with %d entries synced, it released %d", synced, s.release.released)
 		}
 	}
 }
@@ -44,12 +44,13 @@ func TestTheNearSideIsOfferedNothingWhileTheMembersChange(t *testing.T) {
 		want     uint64
 	}{"settled": {3, false, 3}, "a change is proposed": {4, false, 0}, "in a swap": {3, true, 0}} {
 		s := nearShard(t, topology.North)
-		s.leader, s.self.match = &leaderState{changeAt: c.changeAt}, 3
+		f := newFollowers(&s.parts, nil)
+		f.changeAt, f.own.match = c.changeAt, 3
 		if c.joint {
-			s.members.Outgoing = s.members.Voters
+			s.group.members.Outgoing = s.group.members.Voters
 		}
 		var cursors Cursors
-		if s.nearFor(s.peer(topology.Node(topology.South, 1)), &cursors); cursors.Near != c.want {
+		if f.nearFor(f.of(south), &cursors); cursors.Near != c.want {
 			t.Errorf("%s: offered %d", name, cursors.Near)
 		}
 	}

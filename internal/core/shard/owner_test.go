@@ -18,7 +18,7 @@ func full(m *Report)      { m.Full = true }
 func restarted(m *Report) { m.Trust = lease.Suspect }
 
 func TestWhichReplicasAnOwnerCountsOn(t *testing.T) {
-	outcomes(t, newOwnerRig, func(r *replicaRig) any { return r.healthy(south) }, map[string]func(*replicaRig){
+	outcomes(t, newOwnerRig, func(r *replicaRig) any { return r.tenure.followers.healthy(south) }, map[string]func(*replicaRig){
 		"all is well: true":           func(*replicaRig) {},
 		"silent: false":               func(r *replicaRig) { r.silent(south) },
 		"restarted: false":            func(r *replicaRig) { r.reports(only(restarted, south), south) },
@@ -34,7 +34,7 @@ func TestWhenAnEntryIsReleasedAndWhereItIsDurable(t *testing.T) {
 		r.place("a")
 		return r
 	}
-	outcomes(t, withBet, func(r *replicaRig) any { return fmt.Sprint(r.released, r.inBoth) }, map[string]func(*replicaRig){
+	outcomes(t, withBet, func(r *replicaRig) any { return fmt.Sprint(r.release.released, r.release.inBoth) }, map[string]func(*replicaRig){
 		"a majority, in both regions: 3 3":   func(r *replicaRig) { r.acks(north2, south) },
 		"both regions, no majority: 2 2":     func(r *replicaRig) { r.acks(south) },
 		"a majority without South: 2 2":      func(r *replicaRig) { r.acks(north2, witness) },
@@ -52,7 +52,7 @@ func TestWhenAnEntryIsReleasedAndWhereItIsDurable(t *testing.T) {
 			r.run(RenewEvery)
 		},
 		"only a learner in South has it: 2 2": func(r *replicaRig) {
-			r.peer(south3).match = 3
+			r.progress(south3).match = 3
 			r.acks(north2, witness)
 		},
 	})
@@ -81,9 +81,9 @@ func TestAReplicaWithCallsIsToldOnceThatItsCopyIsTheLastOneMissing(t *testing.T)
 	to, notice := sentTo[*Notice](r)
 	r.want("once the owner has synced", slices.Compact(to), "[south-1]")
 	r.want("it is told", notice.Cursors, Cursors{Committed: 2, Released: 2, InBoth: 2, Near: 2, Paired: 3, Partner: south2})
-	r.want("its partner is told that it waits", r.cursors(r.peer(south2)).PartnerWaits, true)
-	r.want("North is offered", r.cursors(r.peer(north2)).Near, 0)
-	r.want("a learner is offered", r.cursors(r.peer(south3)).Near, 0)
+	r.want("its partner is told that it waits", r.tenure.followers.cursors(r.progress(south2)).PartnerWaits, true)
+	r.want("North is offered", r.tenure.followers.cursors(r.progress(north2)).Near, 0)
+	r.want("a learner is offered", r.tenure.followers.cursors(r.progress(south3)).Near, 0)
 	r.sync()
 	r.want("with no news", receivers[*Notice](r), "[]")
 	r.acks(north2)
@@ -92,7 +92,7 @@ func TestAReplicaWithCallsIsToldOnceThatItsCopyIsTheLastOneMissing(t *testing.T)
 	r.acks(south)
 	r.want("after that", receivers[*Notice](r), "[]")
 	r.silent(south2)
-	r.want("with no partner", r.cursors(r.peer(south)).Partner, topology.NodeID(0))
+	r.want("with no partner", r.tenure.followers.cursors(r.progress(south)).Partner, topology.NodeID(0))
 }
 
 func TestTheWitnessIsSentAnEntryOnlyIfTheRegionsMayNeedIt(t *testing.T) {
@@ -117,7 +117,7 @@ func TestTheWitnessIsSentAnEntryOnlyIfTheRegionsMayNeedIt(t *testing.T) {
 
 func TestHowFarTheWitnessMayTrim(t *testing.T) {
 	outcomes(t, newOwnerRig, func(r *replicaRig) any {
-		r.renew()
+		r.tenure.renew()
 		if _, last := sentTo[*Renewal](r); last.Trim != nil { // The witness's comes last.
 			return last.Trim.Index
 		}
@@ -125,8 +125,8 @@ func TestHowFarTheWitnessMayTrim(t *testing.T) {
 	}, map[string]func(*replicaRig){
 		"three full replicas have it: 3":          func(r *replicaRig) { r.place("a"); r.acks(north2, south) },
 		"two and the witness have it: 2":          func(r *replicaRig) { r.place("a"); r.acks(south, witness) },
-		"it is not committed: 1":                  func(r *replicaRig) { r.committed = 1 },
-		"the members changed after that: nowhere": func(r *replicaRig) { r.place("a"); r.acks(south, witness); r.membersAt = 3 },
+		"it is not committed: 1":                  func(r *replicaRig) { r.raft.committed = 1 },
+		"the members changed after that: nowhere": func(r *replicaRig) { r.place("a"); r.acks(south, witness); r.group.membersAt = 3 },
 	})
 }
 
@@ -178,8 +178,8 @@ func TestAnOwnerRenewsOnTheBeatAndEarlyForReads(t *testing.T) {
 
 func TestAnOwnerReadThatCannotBeConfirmedIsAnswered(t *testing.T) {
 	for name, end := range map[string]func(*replicaRig){
-		"it waits too long": func(r *replicaRig) { r.calls.now = r.now.Mono.Add(MaxWait + 1); r.calls.confirmReads() },
-		"the owner goes":    func(r *replicaRig) { r.stepDown("") },
+		"it waits too long": func(r *replicaRig) { r.service.calls.now = r.now.Mono.Add(MaxWait + 1); r.service.calls.confirmReads() },
+		"the owner goes":    func(r *replicaRig) { r.part(stepDown("")) },
 	} {
 		r := newOwnerRig(t)
 		r.Submit(r.now, &Call{Request: as(ledger.Get, "a")})
@@ -197,25 +197,25 @@ func TestWhenAnOwnerDecidesAForwardedBet(t *testing.T) {
 			return "refused"
 		} else if r.Unsealed() {
 			return "decided"
-		} else if r.calls.queued() > 0 {
+		} else if r.service.calls.queued() > 0 {
 			return "queued"
 		}
 		return "dropped"
 	}, map[string]func(*replicaRig){
 		"all is well: decided":        func(*replicaRig) {},
-		"it is handing over: dropped": func(r *replicaRig) { r.leader.heir, r.leader.heirSince = south3, r.now.Mono },
+		"it is handing over: dropped": func(r *replicaRig) { r.tenure.heir, r.tenure.heirSince = south3, r.now.Mono },
 		"its lease has lapsed: queued": func(r *replicaRig) {
-			r.leader.lease = lease.Begin(north, time.Second, lease.Renewal{Length: time.Second}, 0)
+			r.tenure.lease = lease.Begin(north, time.Second, lease.Renewal{Length: time.Second}, 0)
 		},
 		"no clock agrees, and the bet has no deadline: decided": func(r *replicaRig) { r.now.Wall += 1e9 },
 		"the sender is far behind: dropped": func(r *replicaRig) {
 			for range behindEntries + 1 {
-				r.propose(nil)
+				r.tenure.followers.propose(nil)
 			}
 		},
 		"South is alive and far behind: refused": func(r *replicaRig) {
 			r.place("a")
-			r.leader.lag.unsynced.At(0).at = r.now.Awake.Add(-maxLag - 1)
+			r.tenure.followers.lag.unsynced.At(0).at = r.now.Awake.Add(-maxLag - 1)
 			r.pass(1)
 		},
 	})
@@ -223,25 +223,25 @@ func TestWhenAnOwnerDecidesAForwardedBet(t *testing.T) {
 
 func TestALocalReadDoesNotWaitForALapsedLease(t *testing.T) {
 	r := newOwnerRig(t)
-	r.leader.lease = lease.Begin(north, time.Second, lease.Renewal{Length: time.Second}, 0)
+	r.tenure.lease = lease.Begin(north, time.Second, lease.Renewal{Length: time.Second}, 0)
 	r.Submit(r.now, &Call{Request: ledger.Request{Op: ledger.Read, Local: true}})
-	r.want("answers", len(r.calls.out.Replies), 1)
+	r.want("answers", len(r.service.calls.out.Replies), 1)
 }
 
 func TestReadingsFromBeforeAJumpOfBothClocksDoNotAgreeWithIt(t *testing.T) {
 	r := newOwnerRig(t)
-	_, before := r.decisionTime(r.members, r.cfg.Lease)
+	_, before := r.group.decisionTime()
 	r.now.Mono, r.now.Wall = r.now.Mono.Add(time.Hour), r.now.Wall+ledger.Micros(time.Hour.Microseconds())
 	r.observe(r.now)
-	_, after := r.decisionTime(r.members, r.cfg.Lease)
+	_, after := r.group.decisionTime()
 	r.want("agreed before, and after", []bool{before, after}, []bool{true, false})
 }
 
 func TestALeaderThatWaitsForALostEntryPadsItsLog(t *testing.T) {
 	r := newOwnerRig(t)
-	r.trust, r.vouchedBy = lease.Rejoining, r.log.last+5
+	r.trust.level, r.trust.vouchedBy = lease.Rejoining, r.log.last+5
 	r.Tick(r.now)
-	r.want("the end of the log", r.log.last, r.vouchedBy)
+	r.want("the end of the log", r.log.last, r.trust.vouchedBy)
 }
 
 func TestALargeBatchIsSealedWithoutWaiting(t *testing.T) {
@@ -263,35 +263,35 @@ func TestANewOwnerSealsASmallBacklogAtOnceAndTakesALargeOneInSteps(t *testing.T)
 			r.TakeCalls(r.now)
 		}
 		for _, n := range r.others() {
-			r.onAck(r.peer(n), &Ack{Index: r.log.last})
+			r.tenure.followers.onAck(n, &Ack{Index: r.log.last})
 		}
 		return r
 	}
 	r := aboutToServe(10)
-	if r.Flush(r.now); r.inFlight() != 10 || r.Unsealed() {
-		t.Errorf("%d of 10 calls are decided, and unsealed is %v", r.inFlight(), r.Unsealed())
+	if r.Flush(r.now); r.service.inFlight() != 10 || r.Unsealed() {
+		t.Errorf("%d of 10 calls are decided, and unsealed is %v", r.service.inFlight(), r.Unsealed())
 	}
 
 	const large = 5 * backlogPerDispatch
 	r = aboutToServe(large)
-	if r.Flush(r.now); r.inFlight() == large {
+	if r.Flush(r.now); r.service.inFlight() == large {
 		t.Error("one flush decided the whole of a large backlog")
 	}
 	for r.Flush(r.now) {
 	}
-	if r.inFlight() != large {
-		t.Errorf("it stopped after %d of %d calls", r.inFlight(), large)
+	if r.service.inFlight() != large {
+		t.Errorf("it stopped after %d of %d calls", r.service.inFlight(), large)
 	}
 }
 
 func TestWhoseFullDiskStopsBets(t *testing.T) {
 	outcomes(t, newOwnerRig, func(r *replicaRig) any {
-		r.judgeFitness()
-		i := slices.IndexFunc(r.members.All(), func(n topology.NodeID) bool { return strings.Contains(r.whyFull(), n.String()) })
+		r.tenure.judgeFitness()
+		i := slices.IndexFunc(r.group.members.All(), func(n topology.NodeID) bool { return strings.Contains(r.tenure.followers.whyFull(), n.String()) })
 		if i < 0 {
-			return "nobody" + r.whyFull()
+			return "nobody" + r.tenure.followers.whyFull()
 		}
-		return r.members.All()[i]
+		return r.group.members.All()[i]
 	}, map[string]func(*replicaRig){
 		"one in South: nobody":                 func(r *replicaRig) { r.reports(only(full, south), south) },
 		"both in South: nobody":                func(r *replicaRig) { r.reports(only(full, south, south2), south, south2) },
@@ -312,10 +312,15 @@ func TestWhoseFullDiskStopsBets(t *testing.T) {
 }
 
 func TestWhenAnOwnerStepsDownAlthoughItHasItsLease(t *testing.T) {
-	outcomes(t, newOwnerRig, func(r *replicaRig) any { return r.whyUnfit() + "." }, map[string]func(*replicaRig){
+	outcomes(t, newOwnerRig, func(r *replicaRig) any {
+		if p := r.tenure.checkProgress(r.cfg.stallTimeout()); p != nil {
+			return p.why + "."
+		}
+		return "."
+	}, map[string]func(*replicaRig){
 		"idle: .":                        func(r *replicaRig) { r.run(3 * r.cfg.stallTimeout()) },
 		"no room: its disk is full.":     func(r *replicaRig) { r.SetExhausted(true) },
-		"no sync: its disk has stalled.": func(r *replicaRig) { r.saving.began(2, 0); r.saving.syncedAt = 0 },
+		"no sync: its disk has stalled.": func(r *replicaRig) { r.saver.began(2, 0); r.saver.syncedAt = 0 },
 		"no acknowledgements: no majority is taking its entries.": func(r *replicaRig) {
 			r.place("a")
 			r.run(r.cfg.stallTimeout())
@@ -365,7 +370,7 @@ func TestToWhomAnOwnerWouldHandOver(t *testing.T) {
 }
 
 func TestAShardIsReplaceableOnlyWithAnHeirAndAMajorityWithoutItsOwner(t *testing.T) {
-	outcomes(t, newOwnerRig, func(r *replicaRig) any { r.judgeFitness(); return r.replaceable() }, map[string]func(*replicaRig){
+	outcomes(t, newOwnerRig, func(r *replicaRig) any { r.tenure.judgeFitness(); return r.tenure.followers.replaceable() }, map[string]func(*replicaRig){
 		"one is silent: true":    func(r *replicaRig) { r.silent(south) },
 		"two are silent: false":  func(r *replicaRig) { r.silent(south, south2) },
 		"all are resting: false": func(r *replicaRig) { r.reports(only(func(m *Report) { m.Resting = true }, five...), r.others()...) },
@@ -383,20 +388,20 @@ func TestAHandOverWaitsUntilTheLogIsOnItsWayToTheHeir(t *testing.T) {
 		return r
 	}
 	outcomes(t, leaving, func(r *replicaRig) any {
-		if r.sync(); r.leader != nil {
-			return fmt.Sprint("deciding is ", r.deciding())
+		if r.sync(); r.tenure != nil {
+			return fmt.Sprint("deciding is ", r.service.deciding())
 		}
 		to, report := sentTo[*Report](r)
 		return fmt.Sprint(len(to), " are told of ", report.Heir, " at ", report.End.Index)
 	}, map[string]func(*replicaRig){
 		"it has been sent: 4 are told of north-2 at 3":   func(*replicaRig) {},
-		"it has not: deciding is false":                  func(r *replicaRig) { r.peer(north2).sent = 2 },
-		"it goes as catch-up: deciding is false":         func(r *replicaRig) { r.peer(north2).bulk = true },
-		"and has arrived: 4 are told of north-2 at 3":    func(r *replicaRig) { r.peer(north2).bulk = true; r.acks(north2) },
-		"the heir lacks the grant: deciding is false":    func(r *replicaRig) { r.peer(north2).match, r.leader.lag.overdue = 1, 0 },
-		"it is bound to another: deciding is false":      func(r *replicaRig) { r.peer(north2).standing.Promise.Holder = south },
-		"it has missed some renewals: deciding is false": func(r *replicaRig) { r.peer(north2).standing.Promise.Until = r.now.Mono },
-		"it never arrives: deciding is true":             func(r *replicaRig) { r.peer(north2).bulk = true; r.leader.heirSince = 0 },
+		"it has not: deciding is false":                  func(r *replicaRig) { r.progress(north2).sent = 2 },
+		"it goes as catch-up: deciding is false":         func(r *replicaRig) { r.progress(north2).bulk = true },
+		"and has arrived: 4 are told of north-2 at 3":    func(r *replicaRig) { r.progress(north2).bulk = true; r.acks(north2) },
+		"the heir lacks the grant: deciding is false":    func(r *replicaRig) { r.progress(north2).match, r.tenure.followers.lag.overdue = 1, 0 },
+		"it is bound to another: deciding is false":      func(r *replicaRig) { r.group.peer(north2).standing.Promise.Holder = south },
+		"it has missed some renewals: deciding is false": func(r *replicaRig) { r.group.peer(north2).standing.Promise.Until = r.now.Mono },
+		"it never arrives: deciding is true":             func(r *replicaRig) { r.progress(north2).bulk = true; r.tenure.heirSince = 0 },
 	})
 }
 
@@ -405,7 +410,7 @@ func TestAWitnessThatLeadsPassesTheShardOn(t *testing.T) {
 		r.runWith(r.cfg.electionTime()+RenewEvery, change)
 	}
 	outcomes(t, func(t *testing.T) *replicaRig { return newLeaderRig(t, witness) }, func(r *replicaRig) any {
-		if r.leader != nil {
+		if r.tenure != nil {
 			return "it leads"
 		} else if _, report := sentTo[*Report](r); report != nil && report.Heir != 0 {
 			return report.Heir
@@ -428,12 +433,12 @@ func TestAWitnessThatLeadsPassesTheShardOn(t *testing.T) {
 		},
 		"they never will be, and all could vote: it steps down": func(r *replicaRig) {
 			r.acks(south)
-			r.leader.since = 0
+			r.tenure.since = 0
 			wait(r, only(func(m *Report) { m.Trust = lease.Rejoining }, north, north2, south2))
 		},
 		"they never will be, and one has lost its data: it leads": func(r *replicaRig) {
 			r.acks(south)
-			r.leader.since = 0
+			r.tenure.since = 0
 			wait(r, only(func(m *Report) { m.Trust, m.Memory = lease.Rejoining, lease.Lost }, north, north2, south2))
 		},
 	})
@@ -450,7 +455,7 @@ func newSwapRig(t *testing.T) *replicaRig {
 
 func TestASwapGoesOnOnlyWhenTheNewcomerIsReady(t *testing.T) {
 	join := func(r *replicaRig) { r.acks(south3); r.run(RenewEvery); r.acks(north2, south, south2, witness) }
-	outcomes(t, newSwapRig, func(r *replicaRig) any { _, ok := r.nextMembers(); return ok }, map[string]func(*replicaRig){
+	outcomes(t, newSwapRig, func(r *replicaRig) any { _, ok := r.tenure.nextMembers(); return ok }, map[string]func(*replicaRig){
 		"it has the log: true":                func(r *replicaRig) { r.reports(nil, south3); r.acks(south3) },
 		"it lacks the change: false":          func(r *replicaRig) { r.reports(nil, south3) },
 		"it has stalled: false":               func(r *replicaRig) { r.reports(only(stalled, south3), south3); r.acks(south3) },
@@ -458,7 +463,7 @@ func TestASwapGoesOnOnlyWhenTheNewcomerIsReady(t *testing.T) {
 		"it is silent, and wanted: false":     func(r *replicaRig) { join(r); r.silent(south3) },
 		"it is heard, and unwanted: false":    func(r *replicaRig) { join(r); r.Steer(five) },
 		"it is silent, and unwanted: true":    func(r *replicaRig) { join(r); r.Steer(five); r.silent(south3) },
-		"only an old voter lacks it: true":    func(r *replicaRig) { join(r); r.acks(south3); r.peer(south).match = 0 },
+		"only an old voter lacks it: true":    func(r *replicaRig) { join(r); r.acks(south3); r.progress(south).match = 0 },
 	})
 
 	r := newSwapRig(t)
@@ -476,16 +481,16 @@ func TestWhenAShardIsInPlace(t *testing.T) {
 	unaware := func(m *Report) { m.Settled = Point{} }
 	outcomes(t, func(t *testing.T) *replicaRig {
 		r := newOwnerRig(t)
-		r.membersAt = 2
+		r.group.membersAt = 2
 		r.reports(nil, r.others()...)
 		return r
-	}, func(r *replicaRig) any { return r.placed() }, map[string]func(*replicaRig){
+	}, func(r *replicaRig) any { return r.tenure.placed() }, map[string]func(*replicaRig){
 		"all is well: true":                  func(*replicaRig) {},
 		"a voter is unwanted: false":         func(r *replicaRig) { r.Steer(five[1:]) },
-		"there is a learner: false":          func(r *replicaRig) { r.members.Learners = []topology.NodeID{south3} },
-		"a swap is under way: false":         func(r *replicaRig) { r.members.Outgoing = five },
-		"a change is proposed: false":        func(r *replicaRig) { r.leader.changeAt = 3 },
-		"the grant is uncommitted: false":    func(r *replicaRig) { r.committed = 1 },
+		"there is a learner: false":          func(r *replicaRig) { r.group.members.Learners = []topology.NodeID{south3} },
+		"a swap is under way: false":         func(r *replicaRig) { r.group.members.Outgoing = five },
+		"a change is proposed: false":        func(r *replicaRig) { r.tenure.followers.changeAt = 3 },
+		"the grant is uncommitted: false":    func(r *replicaRig) { r.raft.committed = 1 },
 		"one that answers is unaware: false": func(r *replicaRig) { r.reports(only(unaware, south), south) },
 		"a silent one is: true":              func(r *replicaRig) { r.reports(only(unaware, south), south); r.silent(south) },
 		"a silent majority is: false": func(r *replicaRig) {
@@ -514,7 +519,7 @@ func TestARestartDuringASwapEndsTheEpoch(t *testing.T) {
 	r.run(RenewEvery)
 	r.acks(r.others()...)
 	r.Receive(r.now, Message{From: south, Boot: 2, Epoch: 1, Body: new(Report)})
-	r.want("it leads", r.leader != nil, false)
+	r.want("it leads", r.tenure != nil, false)
 }
 
 // Raft never goes back behind what a follower has acknowledged, so the move would wait for ever.
@@ -551,18 +556,18 @@ func TestAnOwnerThatIsAskedSaysThatItStillClaimsTheShard(t *testing.T) {
 	r.run(RenewEvery)
 	r.want("it renews with its members alone", receivers[*Renewal](r), five[1:])
 	r.hear(south3, &Ack{Index: 2})
-	r.want("the stranger's copy counts up to", r.match(south3), 0)
+	r.want("the stranger's copy counts up to", r.tenure.followers.match(south3), 0)
 	r.hearIn(9, south3, new(Report))
-	r.want("it leads after a stranger's higher epoch", r.leader != nil, true)
+	r.want("it leads after a stranger's higher epoch", r.tenure != nil, true)
 }
 
 func TestAnOwnerWithoutItsLeaseDecidesNothingThatWasWaiting(t *testing.T) {
 	r := newOwnerRig(t)
-	r.calls.waiting.add(&Call{Request: bet("a")}, 0, r.now.Mono)
-	r.pass(r.leader.lease.Left(r.now.Mono) - 1)
+	r.service.calls.waiting.add(&Call{Request: bet("a")}, 0, r.now.Mono)
+	r.pass(r.tenure.lease.Left(r.now.Mono) - 1)
 	r.pass(1)
 	r.want("it sealed", r.Seal(r.now), false)
-	r.renew()
+	r.tenure.renew()
 	r.reports(nil, r.others()...)
 	r.want("once it is renewed", r.Seal(r.now), true)
 }
@@ -571,10 +576,10 @@ func TestAnOwnerThatKeepsFailingBacksOff(t *testing.T) {
 	r := newOwnerRig(t)
 	r.place("a")
 	r.run(r.cfg.stallTimeout() + RenewEvery)
-	r.want("it may stand again at once", r.leader != nil || r.election.free(r.now.Mono, lease.Promise{}), false)
+	r.want("it may stand again at once", r.tenure != nil || r.election.free(r.now.Mono, lease.Promise{}), false)
 	r.want("its next time-out", r.election.backedOff(time.Second), 2*time.Second)
 	r.election.setbacks.Add(r.now.Mono)
-	r.want("resting after one more setback", r.report().Resting, true)
+	r.want("resting after one more setback", r.outlook.report().Resting, true)
 	r.hearIn(2, north2, r.renewal(Cursors{}))
 	r.want("its time-out once the shard takes bets", r.election.backedOff(time.Second), time.Second)
 }
@@ -608,49 +613,49 @@ func TestCatchUpKeepsToItsOwnChannelUntilItIsNearlyDone(t *testing.T) {
 		lacks uint64
 		bulk  bool
 	}{{behindEntries, false}, {2 * behindEntries, true}, {behindEntries, true}, {behindEntries / 2, false}} {
-		r.peer(south).match = r.log.last - step.lacks
-		a := &Append{Prev: Point{Index: r.match(south)}, Entries: make([]Entry, 1), Cursors: Cursors{Committed: 7}}
-		r.onAppendReady(south, a)
+		r.progress(south).match = r.log.last - step.lacks
+		a := &Append{Prev: Point{Index: r.tenure.followers.match(south)}, Entries: make([]Entry, 1), Cursors: Cursors{Committed: 7}}
+		r.tenure.followers.sendAppend(r.progress(south), a)
 		r.want(fmt.Sprint("bulk and commit, ", step.lacks, " behind"), []any{a.Bulk, a.Cursors.Committed}, []any{step.bulk, 7})
 	}
 }
 
 func TestAnyWitnessMayStandInAndWhatOneSkippedIsInBothRegions(t *testing.T) {
 	r, witness2 := newOwnerRig(t), topology.Node(topology.Witness, 2)
-	r.members.Voters = append(slices.Clone(five), witness2)
-	r.peer(witness2)
+	r.group.members.Voters = append(slices.Clone(five), witness2)
+	r.group.peer(witness2)
 	r.place("a")
 	r.silent(south, south2)
 	r.acks(north2, witness)
-	r.want("released, and in both", []uint64{r.released, r.inBoth}, "[3 2]")
+	r.want("released, and in both", []uint64{r.release.released, r.release.inBoth}, "[3 2]")
 	r.hear(witness, &Ack{Index: 9, Base: Point{9, 1}})
 	r.hear(witness, &Ack{Index: 3, Base: Point{3, 7}})
-	r.want("after skips of entries that the owner never had", []uint64{r.match(witness), r.inBoth}, "[3 2]")
+	r.want("after skips of entries that the owner never had", []uint64{r.tenure.followers.match(witness), r.release.inBoth}, "[3 2]")
 	r.hear(witness, &Ack{Index: 3, Base: Point{3, 1}})
 	r.hear(witness, &Ack{Index: 2, Base: Point{2, 1}})
 	r.place("b")
 	r.acks(north2, witness2)
-	r.want("after a skip", r.inBoth, 3)
+	r.want("after a skip", r.release.inBoth, 3)
 	r.want("a stand-in does not wait for the witness", releasable(5, copies{owner: 5, otherRegion: 5}, true), 5)
 }
 
 func TestAGrantVouchesForNobodyUntilItIsOnTheOwnersDisk(t *testing.T) {
 	r := newLeaderRig(t, north)
-	r.peer(south).vouchAt, r.self.match = r.leader.grantAt, 0
-	r.want("before", r.allowRejoins(), false)
-	r.self.match = r.leader.grantAt
-	r.want("after", []bool{r.allowRejoins(), r.allowRejoins()}, "[true false]")
+	r.progress(south).vouchAt, r.tenure.followers.own.match = r.tenure.grantAt, 0
+	r.want("before", r.tenure.followers.allowRejoins(r.tenure.grantAt), false)
+	r.tenure.followers.own.match = r.tenure.grantAt
+	r.want("after", []bool{r.tenure.followers.allowRejoins(r.tenure.grantAt), r.tenure.followers.allowRejoins(r.tenure.grantAt)}, "[true false]")
 }
 
 func TestWhoseClocksAnOwnerGoesBy(t *testing.T) {
 	ahead := func(r *replicaRig, by, roundTrip time.Duration) {
 		r.pass(r.cfg.Lease / 2)
-		r.renew()
+		r.tenure.renew()
 		r.pass(roundTrip)
 		r.reports(func(_ topology.NodeID, m *Report) { m.Wall -= ledger.Micros(by.Microseconds()) }, r.others()...)
 	}
 	const over = lease.ClockTolerance + 50*time.Millisecond
-	outcomes(t, newOwnerRig, func(r *replicaRig) any { _, agreed := r.decisionTime(r.members, r.cfg.Lease); return agreed }, map[string]func(*replicaRig){
+	outcomes(t, newOwnerRig, func(r *replicaRig) any { _, agreed := r.group.decisionTime(); return agreed }, map[string]func(*replicaRig){
 		"they agree: true":                    func(*replicaRig) {},
 		"they did, long ago: false":           func(r *replicaRig) { r.silent(r.others()...) },
 		"its own is ahead: false":             func(r *replicaRig) { ahead(r, over, 0) },
@@ -663,53 +668,59 @@ func TestASwapReplacesAVoterInTheNewcomersSite(t *testing.T) {
 	r.Steer([]topology.NodeID{north, south, south3, north3, witness})
 	r.reports(nil, south3)
 	r.acks(south3)
-	next, _ := r.nextMembers()
+	next, _ := r.tenure.nextMembers()
 	r.want("the voters", next.Voters, "[north-1 north-2 south-1 south-3 witness-1]")
 
 	r.Receive(r.now, Message{From: south3, Boot: 2, Epoch: 1, Body: new(Ack)})
 	r.place("a")
 	r.acks(south, north2)
-	r.want("with a learner that restarted, three voters commit", r.committed, r.log.last)
+	r.want("with a learner that restarted, three voters commit", r.raft.committed, r.log.last)
 }
 
 func TestAMemberThatComesBackAsALearnerStartsAfresh(t *testing.T) {
 	r := newOwnerRig(t)
-	r.peer(south3).match = 99
-	r.changeMembers(quorum.Members{Voters: five, Learners: []topology.NodeID{south3}})
-	r.want("it is credited with", r.match(south3), 0)
+	r.progress(south3).match = 99
+	r.Steer([]topology.NodeID{north, north2, south, south3, witness})
+	r.run(RenewEvery)
+	r.acks(north2, south)
+	r.want("it is credited with", r.tenure.followers.match(south3), 0)
 }
 
 func TestALeaderWhoseLedgerIsFarBehindPassesTheShardOn(t *testing.T) {
 	r := newLeaderRig(t, north)
-	r.released = behindEntries + 1
+	r.release.released = behindEntries + 1
 	for _, n := range r.others() {
 		r.hear(n, &Ack{Index: r.log.last})
 	}
-	r.judgeFitness()
-	r.tryHandOver()
+	r.tenure.judgeFitness()
+	r.part(r.tenure.tryHandOver())
 	_, report := sentTo[*Report](r)
 	r.want("it named an heir", report != nil && report.Heir == north2, true)
 }
 
 // Its log may have been cut back in between, so what it synced then may be gone.
 func TestAnOwnerForgetsHowFarItsOwnDiskWasInAnEarlierEpoch(t *testing.T) {
-	r := newReplicaRig(t, north)
-	r.self.match = 99
-	r.becomeLeader(&campaign{})
-	r.want("it is credited with", r.self.match, 0)
+	r := newOwnerRig(t)
+	r.part(stepDown(""))
+	r.stand(lease.Majority)
+	r.sync()
+	for _, n := range r.others() {
+		r.hear(n, &Vote{For: r.cfg.Boot, Trust: lease.Vouched})
+	}
+	r.want("it is credited with", r.tenure.followers.own.match, 0)
 }
 
 func TestARefusalOfEntriesCountsForNothing(t *testing.T) {
 	r := newOwnerRig(t)
 	r.place("a")
 	r.hear(witness, &Ack{Index: 3, Base: Point{3, 1}, Rejected: true, Hint: Point{2, 1}})
-	r.want("synced, and skipped", []uint64{r.match(witness), r.leader.skipped}, "[2 0]")
+	r.want("synced, and skipped", []uint64{r.tenure.followers.match(witness), r.tenure.followers.skipped}, "[2 0]")
 }
 
 func TestAnOwnerThatIsHandingOverChangesNoMembers(t *testing.T) {
 	r := newOwnerRig(t)
-	r.leader.heir = north2
+	r.tenure.heir = north2
 	r.Steer([]topology.NodeID{north, north2, south, south3, witness})
-	r.steerMembers()
+	r.tenure.steerMembers()
 	r.want("its log", r.log.last, 2)
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"io"
+	"iter"
 	"log"
 	"math"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 )
 
@@ -30,43 +32,50 @@ const (
 // A replica's Raft id is its node's id, and an epoch is a term. The library is never
 // ticked, so it changes term or role only when a method here tells it to. Several of
 // those lean on behaviour that the library does not promise, and raft_test.go pins each.
+//
+// A follower's methods take effect at once. After one of a leader's (win, propose, onAck, nudge
+// and forgetProgress), the caller must range over ready, as with the library's own Ready.
 type replicator struct {
-	self    topology.NodeID
+	*env
 	log     *replicaLog
 	history *history
-	host    raftHost
+	saver   *saver
+	group   *group
+
+	epoch     topology.Epoch
+	votedFor  topology.NodeID // In that epoch.
+	committed uint64
+	grant     Grant  // The newest that is committed.
+	matched   uint64 // This log is known to equal that of the epoch's leader up to here.
+	paced     bool   // It leads and takes bets, so reads of old entries must leave room for them.
 
 	node       *raft.RawNode
-	epoch      topology.Epoch
+	answer     *Ack // To the append that is being taken in.
 	committing bool // The library is reading the log in order to commit, not to send.
 }
 
-// raftHost receives the replicator's callbacks, which run before the call that caused them
-// returns.
-type raftHost interface {
-	onVoted(topology.NodeID)
-	// onReplacing comes before a newer epoch's entries replace those after last.
-	onReplacing(last uint64)
-	// onCommitted gets every entry in order. A batch may come without its data.
-	onCommitted(Entry)
-	// onAppendReady gets an append for a follower, with only Cursors.Committed set.
-	onAppendReady(to topology.NodeID, a *Append)
-	// onStored gets the answer to an append. It must not be sent until the log is synced.
-	onStored(to topology.NodeID, a *Ack)
-	// serving is false while bets wait for this leader's followers to catch up.
-	serving() bool
+// news is what a leader must act on. It has either an append or members.
+type news struct {
+	append  *Append // For the follower to, with only Cursors.Committed set.
+	to      topology.NodeID
+	members *quorum.Members // These have just been committed.
 }
 
-// start creates the library's node from the log and the saved state, in place of any earlier
-// one.
-func (r *replicator) start(st *state) (err error) {
-	r.epoch = st.epoch
+func newReplicator(p *parts, saved state) *replicator {
+	return &replicator{
+		env: p.env, log: p.log, history: p.history, saver: p.saver, group: p.group,
+		epoch: saved.epoch, votedFor: saved.vote, committed: saved.committed, grant: saved.grant,
+	}
+}
+
+// start creates the library's node from the log, in place of any earlier one.
+func (r *replicator) start() (err error) {
 	r.node, err = raft.NewRawNode(&raft.Config{
-		ID:                        uint64(r.self),
+		ID:                        uint64(r.cfg.Self),
 		ElectionTick:              2, // Required, and unused.
 		HeartbeatTick:             1,
-		Storage:                   raftStorage{r, st},
-		Applied:                   st.committed,
+		Storage:                   raftStorage{r},
+		Applied:                   r.committed,
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             maxAppendBytes,
 		MaxCommittedSizePerReady:  math.MaxInt32,
@@ -85,30 +94,44 @@ func (quietLogger) Infof(string, ...any) {}
 
 // enter moves to a newer epoch, with a message that carries only its term.
 func (r *replicator) enter(epoch topology.Epoch) {
+	r.setEpoch(epoch)
+	r.step(r.message(pb.MsgForgetLeader, r.cfg.Self, Point{}))
+	r.settle()
+}
+
+func (r *replicator) setEpoch(epoch topology.Epoch) {
 	r.epoch = epoch
-	r.step(r.message(pb.MsgForgetLeader, r.self, Point{}))
+	r.matched = 0
+	r.saver.changeState()
 }
 
 // campaign moves to the next epoch, and votes for this replica.
 func (r *replicator) campaign() {
-	r.epoch++
+	r.setEpoch(r.epoch + 1)
 	invariant.Must(r.node.Campaign())
-	r.drain()
+	r.settle()
+	invariant.Check(r.votedFor == r.cfg.Self, "%v could not stand in epoch %d", r.cfg.Shard, r.epoch)
 }
 
 // vote votes for a candidate whose log ends at end.
 func (r *replicator) vote(candidate topology.NodeID, end Point) {
 	r.step(r.message(pb.MsgVote, candidate, end))
+	r.settle()
+	invariant.Check(r.votedFor == candidate, "%v: Raft refused %v its vote in epoch %d", r.cfg.Shard, candidate, r.epoch)
 }
 
 // win gives the library a campaign's votes. It would accept any majority, even of voters that
 // are not vouched for, so it gets no votes until they make a mandate.
 func (r *replicator) win(voters []topology.NodeID) {
+	r.paced = false
 	for _, n := range voters {
 		r.step(r.message(pb.MsgVoteResp, n, Point{}))
 	}
 	invariant.Check(r.leads(), "Raft does not accept %v as a majority", voters)
 }
+
+// pace says that the leader has begun to take bets.
+func (r *replicator) pace() { r.paced = true }
 
 func (r *replicator) leads() bool { return r.node.BasicStatus().RaftState == raft.StateLeader }
 
@@ -118,21 +141,39 @@ func (r *replicator) demote() {
 	for range 2 {
 		invariant.Must(r.node.Step(&pb.Message{Type: pb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)}))
 	}
-	r.drain()
+	r.settle()
 	invariant.Check(!r.leads(), "Raft still leads after stepping down")
 }
 
 // propose appends an entry to a leader's log. Raft copies data.
 func (r *replicator) propose(data []byte) {
 	invariant.Must(r.node.Propose(data))
-	r.drain()
 }
 
-// onAppend takes a leader's entries.
-func (r *replicator) onAppend(from topology.NodeID, prev Point, entries []Entry, committed uint64) {
+// onAppend takes a leader's entries, and returns the answer. That must not be sent until the log
+// is synced.
+func (r *replicator) onAppend(from topology.NodeID, prev Point, entries []Entry, committed uint64) *Ack {
+	r.mustAgree(prev)
+	for len(entries) > 0 && entries[0].Index <= r.committed {
+		prev, entries = entries[0].Point, entries[1:]
+		r.mustAgree(prev)
+	}
+	if prev.Index < r.committed {
+		return r.stored(&Ack{Index: max(prev.Index, r.log.base.Index)})
+	}
 	m := r.message(pb.MsgApp, from, prev)
 	m.Entries, m.commit = toRaft(entries), committed
 	r.step(m)
+	return r.settle()
+}
+
+// mustAgree stops the node if the owner's log differs at p from what is committed here. Raft
+// assumes that this never happens, but it can after a recovery that gave this node up. To
+// carry on would mix two histories in one ledger.
+func (r *replicator) mustAgree(p Point) {
+	if p.Index <= r.committed && r.log.contradicts(p) {
+		invariant.Must(ErrDiverged)
+	}
 }
 
 // onAck takes a follower's answer.
@@ -147,6 +188,7 @@ func (r *replicator) commitTo(from topology.NodeID, index uint64) {
 	m := r.message(pb.MsgHeartbeat, from, Point{})
 	m.commit = index
 	r.step(m)
+	r.settle()
 }
 
 // nudge has a leader send a follower one more append, even if it is waiting for an answer.
@@ -154,21 +196,15 @@ func (r *replicator) nudge(follower topology.NodeID) {
 	r.step(r.message(pb.MsgHeartbeatResp, follower, Point{}))
 }
 
-// resume sends old entries, which have just been read, to the followers that wait for
-// some. A second nudge has the next ones read meanwhile.
-func (r *replicator) resume() {
-	for round := 0; round < 2 && r.leads(); round++ {
-		var starved []topology.NodeID
-		r.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-			// The library leaves out Inflights here, but marks a follower as paused when they are full.
-			if !p.MsgAppFlowPaused && p.Next < r.log.tailStart() && topology.NodeID(id) != r.self {
-				starved = append(starved, topology.NodeID(id))
-			}
-		})
-		for _, n := range starved {
-			r.nudge(n)
+// starved lists the followers that wait for entries which are no longer in the log's tail.
+func (r *replicator) starved() (nodes []topology.NodeID) {
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		// The library leaves out Inflights here, but marks a follower as paused when they are full.
+		if !p.MsgAppFlowPaused && p.Next < r.log.tailStart() && topology.NodeID(id) != r.cfg.Self {
+			nodes = append(nodes, topology.NodeID(id))
 		}
-	}
+	})
+	return nodes
 }
 
 // forgetProgress makes a leader forget what a follower has acknowledged. Raft believes that
@@ -183,11 +219,11 @@ func (r *replicator) forgetProgress(follower topology.NodeID, voter bool) {
 	for _, change := range []pb.ConfChangeType{pb.ConfChangeRemoveNode, add} {
 		r.node.ApplyConfChange(&pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{confChange(change, follower)}})
 	}
-	r.drain()
 }
 
-// changeMembers puts one committed step of a swap into effect. It is called from onCommitted.
-func (r *replicator) changeMembers(before, next quorum.Members) {
+// changeMembers puts one committed step of a swap into effect.
+func (r *replicator) changeMembers(next quorum.Members) {
+	before := r.group.members
 	change := &pb.ConfChangeV2{} // With no changes in it, this ends a swap.
 	for _, n := range before.All() {
 		if !before.Joint() && !slices.Contains(next.Voters, n) && !slices.Contains(next.Learners, n) {
@@ -204,18 +240,44 @@ func (r *replicator) changeMembers(before, next quorum.Members) {
 		}
 	}
 	r.node.ApplyConfChange(change)
+	r.group.setMembers(next, r.committed)
+	r.saver.changeState()
+	r.out.event(EventMembers, "%+v", next)
 }
 
 // skipTo empties a witness's log, and carries on after a trim point. To the library that
-// is a snapshot with nothing in it.
-func (r *replicator) skipTo(from topology.NodeID, trim *TrimPoint) {
+// is a snapshot with nothing in it. It returns the answer, as onAppend does.
+func (r *replicator) skipTo(from topology.NodeID, trim *TrimPoint) *Ack {
 	m := r.message(pb.MsgSnap, from, Point{})
 	m.Snapshot = &pb.Snapshot{Metadata: &pb.SnapshotMetadata{
 		Index: new(trim.Index), Term: new(uint64(trim.Epoch)), ConfState: confState(trim.Members),
 	}}
 	invariant.Must(r.node.Step(&m.Message))
+	r.restartAt(trim)
+	return r.settle()
+}
+
+// rewindTo empties a witness's log, and goes back to an earlier point.
+func (r *replicator) rewindTo(trim *TrimPoint) {
+	r.restartAt(trim)
+	r.grant = trim.Grant
+	r.matched = 0
+	invariant.Must(r.start()) // The library cannot go back.
+}
+
+func (r *replicator) restartAt(trim *TrimPoint) {
 	r.log.restart(trim.Point)
-	r.drain()
+	r.saver.unsync(0)
+	r.committed = trim.Index
+	r.group.setMembers(trim.Members, trim.Index)
+}
+
+// learnGrant takes a committed grant, whose entry a witness may never be sent.
+func (r *replicator) learnGrant(g Grant) {
+	if g.Epoch > r.grant.Epoch {
+		r.grant = g
+		r.saver.changeState()
+	}
 }
 
 // raftMessage is a message and everything that it points to, in one allocation.
@@ -234,45 +296,86 @@ func (r *replicator) message(typ pb.MessageType, from topology.NodeID, p Point) 
 	return m
 }
 
-// step gives the library a message, and takes in all that follows from it.
 func (r *replicator) step(m *raftMessage) {
 	_ = r.node.Step(&m.Message) // It refuses only answers from nodes that are no longer members.
-	r.drain()
 }
 
-// drain carries out what the library has asked for.
-func (r *replicator) drain() {
-	for r.node.HasReady() {
-		r.committing = true
-		ready := r.node.Ready()
-		r.committing = false
-		for _, m := range ready.Messages {
-			switch m.GetType() {
-			case pb.MsgStorageAppend:
-				r.store(m)
-			case pb.MsgStorageApply:
-				for _, e := range m.Entries {
-					r.host.onCommitted(fromRaft(e))
+// settle is ready for a replica that does not lead. It returns the answer to an append, if there is one.
+func (r *replicator) settle() (answer *Ack) {
+	for n := range r.ready() {
+		if n.append != nil {
+			invariant.Fail("%v has an append to send, and does not lead", r.cfg.Shard)
+		}
+	}
+	answer, r.answer = r.answer, nil
+	return answer
+}
+
+// ready carries out what the library has asked for, and yields the part that is the caller's.
+// The caller must take all of it.
+func (r *replicator) ready() iter.Seq[news] {
+	return func(yield func(news) bool) {
+		for r.node.HasReady() {
+			r.committing = true
+			ready := r.node.Ready()
+			r.committing = false
+			for _, m := range ready.Messages {
+				switch m.GetType() {
+				case pb.MsgStorageAppend:
+					r.store(m)
+				case pb.MsgStorageApply:
+					for _, e := range m.Entries {
+						if members := r.commit(fromRaft(e)); members != nil {
+							yield(news{members: members})
+						}
+					}
+					invariant.Must(r.node.Step(m.Responses[0]))
+				case pb.MsgApp:
+					yield(news{append: appendOf(m), to: topology.NodeID(m.GetTo())})
+				default:
+					// Requests for votes, and renewals, travel in our own messages.
 				}
-				invariant.Must(r.node.Step(m.Responses[0]))
-			case pb.MsgApp:
-				r.host.onAppendReady(topology.NodeID(m.GetTo()), appendOf(m))
-			default:
-				// Bids and renewals travel in our own messages.
 			}
 		}
 	}
 }
 
+// commit takes, in order, each entry that a majority holds, and returns the members if it changes
+// them. A batch of records must wait to be released, and may come without its data. But a control
+// entry takes effect now: a shard that cannot release, say with a region down, must still be able
+// to elect, vouch and change its members.
+func (r *replicator) commit(e Entry) *quorum.Members {
+	r.committed = e.Index
+	if len(e.Data) == 0 {
+		return nil
+	}
+	switch body := wire.NewReader(e.Data[1:]); e.Data[0] {
+	case entryBatch, entryVouch, entryOrigin:
+	case entryGrant:
+		r.grant = readGrant(&body)
+		invariant.Must(body.Close())
+		r.saver.changeState()
+	case entryMembers:
+		members := quorum.Read(&body)
+		invariant.Must(body.Close())
+		r.changeMembers(members)
+		return &members
+	default:
+		invariant.Fail("entry %d of %v is of kind %d, which needs a newer program", e.Index, r.cfg.Shard, e.Data[0])
+	}
+	return nil
+}
+
 // store moves the library's new entries and vote into the in-memory log. The library is told
 // at once that they are stored, since it can read them back. Acknowledgements, a leader's own
-// included, go to onStored, which holds them until the disk has synced.
+// included, wait until the disk has synced.
 func (r *replicator) store(m *pb.Message) {
-	if m.Term != nil {
-		r.host.onVoted(topology.NodeID(m.GetVote()))
+	if vote := topology.NodeID(m.GetVote()); m.Term != nil && vote != r.votedFor {
+		r.votedFor = vote
+		r.saver.changeState()
 	}
 	if len(m.Entries) > 0 && m.Entries[0].GetIndex() <= r.log.last {
-		r.host.onReplacing(m.Entries[0].GetIndex() - 1)
+		r.saver.unsync(m.Entries[0].GetIndex() - 1)
 		r.log.truncate(m.Entries[0].GetIndex() - 1)
 	}
 	for _, e := range m.Entries {
@@ -284,9 +387,23 @@ func (r *replicator) store(m *pb.Message) {
 			invariant.Must(r.node.Step(resp))
 		case pb.MsgAppResp:
 			hint := Point{resp.GetRejectHint(), topology.Epoch(resp.GetLogTerm())}
-			r.host.onStored(topology.NodeID(resp.GetTo()), &Ack{Index: resp.GetIndex(), Rejected: resp.GetReject(), Hint: hint})
+			ack := r.stored(&Ack{Index: resp.GetIndex(), Rejected: resp.GetReject(), Hint: hint})
+			if topology.NodeID(resp.GetTo()) == r.cfg.Self {
+				r.saver.sendWhenSynced(r.cfg.Self, ack)
+			} else {
+				r.answer = ack
+			}
 		}
 	}
+}
+
+// stored completes an acknowledgement, and notes how far it says that the logs match.
+func (r *replicator) stored(ack *Ack) *Ack {
+	ack.Base = r.log.base
+	if !ack.Rejected {
+		r.matched = max(r.matched, ack.Index)
+	}
+	return ack
 }
 
 func appendOf(m *pb.Message) *Append {

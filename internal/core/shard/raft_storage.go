@@ -8,14 +8,10 @@ import (
 )
 
 // raftStorage shows the library the replica's log. It never reads the disk.
-type raftStorage struct {
-	*replicator
-	initial *state
-}
+type raftStorage struct{ *replicator }
 
 func (s raftStorage) InitialState() (*pb.HardState, *pb.ConfState, error) {
-	st := s.initial
-	return &pb.HardState{Term: new(uint64(st.epoch)), Vote: new(uint64(st.vote)), Commit: new(st.committed)}, confState(st.members), nil
+	return &pb.HardState{Term: new(uint64(s.epoch)), Vote: new(uint64(s.votedFor)), Commit: new(s.committed)}, confState(s.group.members), nil
 }
 
 func (s raftStorage) FirstIndex() (uint64, error) { return s.log.base.Index + 1, nil }
@@ -36,7 +32,7 @@ func (s raftStorage) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
 		return toRaft(s.log.forCommit(lo, hi)), nil
 	}
 	kind := ReadCatchUp
-	if !s.host.serving() {
+	if !s.paced {
 		kind = ReadReplay // It is not paced: there are no new bets to leave room for.
 	}
 	if entries := s.history.get(kind, lo, hi); len(entries) > 0 {

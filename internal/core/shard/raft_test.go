@@ -2,10 +2,10 @@ package shard
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 )
 
@@ -37,46 +37,48 @@ func (l *fakeLog) Entries(lo, hi uint64, maxBytes int) (entries []Entry, err err
 	return entries, nil
 }
 
-// raftRig is a replicator, and a host that records what it hears.
+// raftRig is a replicator on the parts below it, and a record of the appends that it has made.
 type raftRig struct {
 	*testing.T
-	replicator
-	disk      fakeLog
-	out       Effects
-	voted     topology.NodeID
-	replaced  []uint64
-	committed []Entry
-	appends   map[topology.NodeID][]*Append
-	acks      []*Ack
+	*replicator
+	disk    fakeLog
+	effects Effects
+	appends map[topology.NodeID][]*Append
 }
 
 func newRaftRig(t *testing.T, self topology.NodeID) *raftRig {
 	r := &raftRig{T: t, appends: map[topology.NodeID][]*Append{}}
-	log := newReplicaLog(Stored{}, &r.disk)
-	r.replicator = replicator{self: self, log: &log, host: r}
-	r.history = &history{log: &log, out: &r.out, committed: func() uint64 { return uint64(len(r.committed)) }, loaded: r.resume}
-	if err := r.start(&state{members: three}); err != nil {
+	s, err := New(Config{Self: self, Founders: three.Voters}, Stored{}, &r.disk, ledger.NewMemIndex(), Time{}, &r.effects)
+	if err != nil {
 		t.Fatal(err)
 	}
+	r.replicator = s.raft
 	return r
 }
 
-func (r *raftRig) serving() bool             { return true }
-func (r *raftRig) onVoted(n topology.NodeID) { r.voted = n }
-func (r *raftRig) onReplacing(last uint64)   { r.replaced = append(r.replaced, last) }
-func (r *raftRig) onCommitted(e Entry)       { r.committed = append(r.committed, e) }
-func (r *raftRig) onAppendReady(to topology.NodeID, a *Append) {
-	r.appends[to] = append(r.appends[to], a)
+// take ranges over ready, as a leader must after each step.
+func (r *raftRig) take() {
+	for n := range r.ready() {
+		if n.append != nil {
+			r.appends[n.to] = append(r.appends[n.to], n.append)
+		}
+	}
 }
-func (r *raftRig) onStored(_ topology.NodeID, a *Ack) { r.acks = append(r.acks, a) }
+
+func (r *raftRig) ack(from topology.NodeID, ack *Ack) {
+	r.onAck(from, ack)
+	r.take()
+}
 
 // newLeader leads epoch 1, with Raft's own entry and n more.
 func newLeader(t *testing.T, n int) *raftRig {
 	r := newRaftRig(t, north)
 	r.campaign()
 	r.win([]topology.NodeID{north, south})
+	r.take()
 	for range n {
 		r.propose([]byte{entryBatch})
+		r.take()
 	}
 	return r
 }
@@ -97,7 +99,7 @@ func (r *raftRig) evictAll() {
 	w, _ := r.log.takeWrite()
 	r.disk.entries, r.log.synced = append(r.disk.entries, w.Entries...), r.log.last
 	r.log.tailBytes += 2 * maxTailBytes
-	r.log.evict(0, uint64(len(r.committed)))
+	r.log.evict(0, r.committed)
 	r.log.tailBytes = 0
 }
 
@@ -119,14 +121,14 @@ func TestRaftTakesANewTermFromAnyMessage(t *testing.T) {
 	r := newLeader(t, 0)
 	r.enter(7)
 	r.want("term", r.node.BasicStatus().GetTerm(), 7)
-	r.want("vote", r.voted, topology.NodeID(0))
+	r.want("vote", r.votedFor, topology.NodeID(0))
 	r.want("leads", r.leads(), false)
 }
 
 func TestRaftDoesNotCountACandidatesOwnVoteByItself(t *testing.T) {
 	r := newRaftRig(t, north)
 	r.campaign()
-	r.want("vote", r.voted, north)
+	r.want("vote", r.votedFor, north)
 	defer func() {
 		if recover() == nil {
 			t.Error("it leads although its own vote may not be on disk")
@@ -141,23 +143,23 @@ func TestRaftVotesAlthoughItHasJustHeardALeader(t *testing.T) {
 	r.onAppend(north, Point{}, entriesOf(1, 1, 1), 0)
 	r.enter(2)
 	r.vote(south, Point{1, 1})
-	r.want("vote", r.voted, south)
+	r.want("vote", r.votedFor, south)
 }
 
 func TestRaftCanBeDemotedWithinItsTerm(t *testing.T) {
 	r := newLeader(t, 1)
-	r.onAck(south, &Ack{Index: 2})
+	r.ack(south, &Ack{Index: 2})
 	r.demote()
 	r.want("term", r.node.BasicStatus().GetTerm(), 1)
-	r.want("vote", r.voted, north)
+	r.want("vote", r.votedFor, north)
 }
 
 func TestRaftCountsALeadersOwnCopyOnlyWhenItIsAcknowledged(t *testing.T) {
 	r := newLeader(t, 1)
-	r.onAck(south, &Ack{Index: 2})
-	r.want("committed on one synced copy", len(r.committed), 0)
-	r.onAck(north, r.acks[len(r.acks)-1])
-	r.want("committed", len(r.committed), 2)
+	r.ack(south, &Ack{Index: 2})
+	r.want("committed on one synced copy", r.committed, 0)
+	r.ack(north, r.saver.held[len(r.saver.held)-1].Body.(*Ack))
+	r.want("committed", r.committed, 2)
 }
 
 func TestRaftCommitsOnAHeartbeatFromAnyone(t *testing.T) {
@@ -165,16 +167,17 @@ func TestRaftCommitsOnAHeartbeatFromAnyone(t *testing.T) {
 	r.enter(1)
 	r.onAppend(north, Point{}, entriesOf(1, 1, 3), 0)
 	r.commitTo(witness, 2)
-	r.want("committed", len(r.committed), 2)
+	r.want("committed", r.committed, 2)
 }
 
 func TestRaftSaysWhenItReplacesEntries(t *testing.T) {
 	r := newRaftRig(t, south)
 	r.enter(1)
 	r.onAppend(north, Point{}, entriesOf(1, 1, 3), 0)
+	r.saver.began(3, 0)
 	r.enter(2)
 	r.onAppend(witness, Point{1, 1}, entriesOf(2, 2, 2), 0)
-	r.want("replaced after", r.replaced, []int{1})
+	r.want("replaced after", r.saver.pending.At(0).last, 1)
 	r.want("end", r.log.end(), Point{2, 2})
 }
 
@@ -182,18 +185,20 @@ func TestRaftSendsAgainWhenNudged(t *testing.T) {
 	r := newLeader(t, 2)
 	r.want("first probe", r.sent(south), []int{1})
 	r.nudge(south)
+	r.take()
 	r.want("second probe", r.sent(south), []int{1, 2, 3})
 }
 
 func TestRaftForgetsWhatAFollowerAcknowledged(t *testing.T) {
 	r := newLeader(t, 2)
-	r.onAck(south, &Ack{Index: 3})
+	r.ack(south, &Ack{Index: 3})
 	r.forgetProgress(south, true)
-	r.onAck(north, &Ack{Index: 3})
-	r.want("committed on a forgotten copy", len(r.committed), 0)
+	r.take()
+	r.ack(north, &Ack{Index: 3})
+	r.want("committed on a forgotten copy", r.committed, 0)
 	r.sent(south)
 	probe := r.node.Status().Progress[uint64(south)].Next - 1
-	r.onAck(south, &Ack{Index: probe, Rejected: true})
+	r.ack(south, &Ack{Index: probe, Rejected: true})
 	r.want("sent to an empty disk", r.sent(south), []int{1, 2, 3})
 }
 
@@ -201,51 +206,51 @@ func TestRaftNeedsBothMajoritiesDuringASwap(t *testing.T) {
 	r, newcomer := newLeader(t, 1), topology.Node(topology.South, 2)
 	learning := quorum.Members{Voters: three.Voters, Learners: []topology.NodeID{newcomer}}
 	joint := quorum.Members{Voters: []topology.NodeID{north, newcomer, witness}, Outgoing: three.Voters}
-	r.changeMembers(three, learning)
-	r.changeMembers(learning, joint)
-	r.onAck(north, &Ack{Index: 2})
-	r.onAck(newcomer, &Ack{Index: 2})
-	r.want("committed by the incoming voters alone", len(r.committed), 0)
-	r.onAck(south, &Ack{Index: 1})
-	r.want("committed by both", len(r.committed), 1)
-	r.changeMembers(joint, quorum.Members{Voters: joint.Voters})
-	r.drain()
-	r.want("committed after the swap", len(r.committed), 2)
+	r.changeMembers(learning)
+	r.changeMembers(joint)
+	r.ack(north, &Ack{Index: 2})
+	r.ack(newcomer, &Ack{Index: 2})
+	r.want("committed by the incoming voters alone", r.committed, 0)
+	r.ack(south, &Ack{Index: 1})
+	r.want("committed by both", r.committed, 1)
+	r.changeMembers(quorum.Members{Voters: joint.Voters})
+	r.take()
+	r.want("committed after the swap", r.committed, 2)
 }
 
 func TestRaftTakesAnEmptySnapshotAsASkip(t *testing.T) {
 	r := newRaftRig(t, witness)
 	r.enter(1)
-	r.skipTo(north, &TrimPoint{Point: Point{9, 1}, Members: three})
-	r.want("acknowledged", r.acks[0].Index, 9)
+	ack := r.skipTo(north, &TrimPoint{Point: Point{9, 1}, Members: three})
+	r.want("acknowledged", ack.Index, 9)
 	r.onAppend(north, Point{9, 1}, entriesOf(1, 10, 10), 10)
-	r.want("committed", r.committed, entriesOf(1, 10, 10))
+	r.want("committed", r.committed, 10)
 }
 
 func TestRaftWaitsForOldEntriesAndSendsNoSnapshot(t *testing.T) {
 	r := newLeader(t, 3)
 	r.evictAll()
 	r.sent(south)
-	r.onAck(south, &Ack{Index: 1})
+	r.ack(south, &Ack{Index: 1})
 	r.want("sent before the read", r.sent(south), []int{})
 	r.want("reads inside a step", r.disk.reads, 0)
 	r.out.Reads[0].Run()
 	r.out.Reads[0].then()
+	r.want("starved", r.starved(), "[south-1]")
+	r.nudge(south)
+	r.take()
 	r.want("sent after it", r.sent(south), []int{2, 3, 4})
-	r.want("sent to one that has yet to answer", r.sent(witness), []int{1})
 }
 
 func TestRaftCommitsEntriesThatHaveLeftMemory(t *testing.T) {
 	r := newRaftRig(t, south)
 	entries := entriesOf(1, 1, 5000)
-	entries[4500].Data = []byte{entryMembers, 7}
+	entries[4500].Data = quorum.Members{Voters: three.Voters, Learners: []topology.NodeID{south2}}.Append([]byte{entryMembers})
 	r.enter(1)
 	r.onAppend(north, Point{}, entries, 0)
 	r.evictAll()
 	r.commitTo(north, 5000)
 	r.want("reads", r.disk.reads, 0)
-	r.want("committed", len(r.committed), 5000)
-	if !slices.Equal(r.committed[4500].Data, entries[4500].Data) {
-		t.Error("a change of members was committed without its data")
-	}
+	r.want("committed", r.committed, 5000)
+	r.want("the learners, from an entry among them", r.group.members.Learners, "[south-2]")
 }

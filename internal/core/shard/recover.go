@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
@@ -15,8 +14,8 @@ const recoveryEpochs = 1_000_000
 // recoveryTime.
 func (s *Shard) Recover(now Time, p lease.Permission) {
 	s.observe(now)
-	if !s.serving() || s.seekingOwner() {
-		s.election.permission, s.election.permittedUntil = p.For(s.cfg.Shard), now.Mono.Add(recoveryTime)
+	if !s.outlook.serving() || s.outlook.seekingOwner() {
+		s.election.permit(now.Mono, p)
 	}
 }
 
@@ -31,15 +30,15 @@ func afterRecovery(newest topology.Epoch, wall ledger.Micros) topology.Epoch {
 // stranded reports whether this is a witness that has forgotten entries which no
 // remaining full replica has. Its log is the longest, so it would refuse every other
 // candidate, yet as leader it could not fill the gap in theirs.
-func (s *Shard) stranded() bool {
-	if s.ledger != nil || !s.election.permission.Given() {
+func (o *outlook) stranded() bool {
+	if !o.cfg.atWitness() || !o.election.permission.Given() {
 		return false
 	}
-	for _, p := range s.peers {
-		if !p.node.Site().IsRegion() || !s.members.IsVoter(p.node) {
+	for _, p := range o.group.peers {
+		if !p.node.Site().IsRegion() || !o.group.members.IsVoter(p.node) {
 			continue
 		}
-		if s.answering(p) && p.standing.End.Covers(lease.LogEnd(s.log.base)) || !s.answering(p) && !s.election.permission.GivesUp(p.node) {
+		if o.group.answering(p) && p.standing.End.Covers(lease.LogEnd(o.log.base)) || !o.group.answering(p) && !o.election.permission.GivesUp(p.node) {
 			return false
 		}
 	}
@@ -51,21 +50,16 @@ func (s *Shard) stranded() bool {
 // and counts as having lost its data.
 func (s *Shard) rewind() {
 	var best *TrimPoint
-	for _, p := range s.peers {
-		if s.answering(p) && p.committed != nil && (best == nil || p.committed.Index > best.Index) {
+	for _, p := range s.group.peers {
+		if s.group.answering(p) && p.committed != nil && (best == nil || p.committed.Index > best.Index) {
 			best = p.committed
 		}
 	}
 	if best == nil {
 		return
 	}
-	s.event(EventRewound, "from entry %d to %d, because no remaining replica has those in between", s.log.last, best.Index)
-	s.log.restart(best.Point)
-	s.saving.unsync(0)
-	s.committed, s.members, s.membersAt, s.grant = best.Index, best.Members, best.Index, best.Grant
-	s.following, s.trust = following{}, lease.Suspect
-	s.noteLoss()
-	s.released, s.inBoth = min(s.released, s.committed), min(s.inBoth, s.committed)
-	s.meet(s.members)
-	invariant.Must(s.raft.start(&s.state)) // The library cannot go back.
+	s.out.event(EventRewound, "from entry %d to %d, because no remaining replica has those in between", s.log.last, best.Index)
+	s.raft.rewindTo(best)
+	s.trust.startOver()
+	s.leaveEpoch()
 }

@@ -33,7 +33,7 @@ func newReplicaRig(t *testing.T, self topology.NodeID) *replicaRig {
 	if r.Shard, err = New(cfg, Stored{}, new(fakeLog), ledger.NewMemIndex(), Time{}, &r.effects); err != nil {
 		t.Fatal(err)
 	}
-	r.trust = lease.Vouched
+	r.trust.level = lease.Vouched
 	r.pass(time.Hour)
 	return r
 }
@@ -82,8 +82,10 @@ func (r *replicaRig) renewal(c Cursors) *Renewal {
 }
 
 func (r *replicaRig) others() []topology.NodeID {
-	return slices.DeleteFunc(r.members.All(), func(n topology.NodeID) bool { return n == r.cfg.Self })
+	return slices.DeleteFunc(r.group.members.All(), func(n topology.NodeID) bool { return n == r.cfg.Self })
 }
+
+func (r *replicaRig) progress(n topology.NodeID) *progress { return r.tenure.followers.of(n) }
 
 // pass lets time go by, without a tick.
 func (r *replicaRig) pass(d time.Duration) {
@@ -103,7 +105,7 @@ func (r *replicaRig) runWith(d time.Duration, change func(topology.NodeID, *Repo
 	}
 }
 
-func (r *replicaRig) hear(from topology.NodeID, body Body) { r.hearIn(r.epoch, from, body) }
+func (r *replicaRig) hear(from topology.NodeID, body Body) { r.hearIn(r.raft.epoch, from, body) }
 
 func (r *replicaRig) hearIn(epoch topology.Epoch, from topology.NodeID, body Body) {
 	r.Receive(r.now, Message{From: from, Boot: 1, Epoch: epoch, Body: body})
@@ -112,9 +114,9 @@ func (r *replicaRig) hearIn(epoch topology.Epoch, from topology.NodeID, body Bod
 // reports has some replicas say that all is well, but for what change makes of it.
 func (r *replicaRig) reports(change func(topology.NodeID, *Report), from ...topology.NodeID) {
 	for _, n := range from {
-		m := &Report{SentAt: r.now.Mono, Wall: r.now.Wall, Trust: lease.Vouched, End: r.log.end(), Settled: r.log.point(r.membersAt), Hears: five}
-		if r.leader != nil {
-			m.Accepted, m.Holder, m.BoundFor = r.leader.lease.Newest(), r.cfg.Self, r.cfg.Lease
+		m := &Report{SentAt: r.now.Mono, Wall: r.now.Wall, Trust: lease.Vouched, End: r.log.end(), Settled: r.log.point(r.group.membersAt), Hears: five}
+		if r.tenure != nil {
+			m.Accepted, m.Holder, m.BoundFor = r.tenure.lease.Newest(), r.cfg.Self, r.cfg.Lease
 		}
 		if change != nil {
 			change(n, m)
@@ -135,7 +137,7 @@ func only(change func(*Report), nodes ...topology.NodeID) func(topology.NodeID, 
 // silent makes some replicas look as if they had not been heard for a long time.
 func (r *replicaRig) silent(nodes ...topology.NodeID) {
 	for _, n := range nodes {
-		r.peer(n).heardAt, r.peer(n).reportedAt, r.peer(n).clockAt = 0, 0, 0
+		r.group.peer(n).heardAt, r.group.peer(n).reportedAt, r.group.peer(n).clockAt = 0, 0, 0
 	}
 }
 
@@ -149,7 +151,7 @@ func (r *replicaRig) acks(from ...topology.NodeID) {
 
 // sync flushes the replica until all that it writes is durable.
 func (r *replicaRig) sync() {
-	for r.Flush(r.now); r.saving.pending.Len() > 0; r.Flush(r.now) {
+	for r.Flush(r.now); r.saver.pending.Len() > 0; r.Flush(r.now) {
 		r.Synced(r.now)
 	}
 }

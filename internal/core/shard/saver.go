@@ -4,12 +4,17 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/fifo"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 )
 
-// saver tracks a replica's writes in progress, and the messages that must wait for them.
+// saver hands the disk what has changed, and holds the messages that must wait for that.
 // Its times are those of Time.Awake.
 type saver struct {
+	*env
+	log *replicaLog
+
+	exhausted    bool // The disk has no room for entries. See SetExhausted.
 	stateChanged bool // The next write must include the state, before the held messages leave.
 	stateAt      lease.Instant
 	held         []Message // Messages that wait for the next write.
@@ -25,6 +30,41 @@ type pendingWrite struct {
 	last  uint64 // The log will be synced up to here.
 	since lease.Instant
 	held  []Message
+}
+
+// sendWhenSynced sends a message once everything that the replica now holds is fsynced. If an
+// acknowledgement left earlier, a power cut could lose a bet that had been answered. If a vote
+// or a request for votes did, the replica could forget it, and vote or stand twice in one
+// epoch.
+func (sv *saver) sendWhenSynced(to topology.NodeID, body Body) {
+	sv.held = append(sv.held, sv.out.message(to, body))
+}
+
+// changeState says that the state must be on disk before any message that is now held may leave.
+func (sv *saver) changeState() { sv.stateChanged = true }
+
+func (sv *saver) setExhausted(exhausted bool) { sv.exhausted = exhausted }
+
+// save hands the disk whatever has changed, and returns the held messages that need no write.
+func (sv *saver) save(current func() state) []Message {
+	now := sv.now.Awake
+	w, changed := sv.log.takeWrite()
+	if sv.stateChanged || w.Reset || w.Base.Index > 0 || changed && now.Since(sv.stateAt) >= checkpointEvery {
+		st := current()
+		w.State, changed = st.encode(), true
+		sv.stateChanged, sv.stateAt = false, now
+	}
+	if changed {
+		w.Shard = sv.cfg.Shard
+		sv.out.Writes = append(sv.out.Writes, w)
+		sv.began(sv.log.last, now)
+	}
+	return sv.unheld()
+}
+
+// hasWork reports whether save has anything to do.
+func (sv *saver) hasWork() bool {
+	return len(sv.held) > 0 || sv.stateChanged || sv.log.written < sv.log.last
 }
 
 // nextWrite returns the value that synced will have once the next write is durable.
@@ -50,11 +90,14 @@ func (sv *saver) unheld() []Message {
 	return nil
 }
 
-// ended returns the oldest write, which is now durable.
-func (sv *saver) ended(now lease.Instant) pendingWrite {
+// onSynced notes that the oldest write is durable, and returns the messages that waited for it.
+func (sv *saver) onSynced() []Message {
 	w := sv.pending.Pop()
-	sv.synced, sv.syncedAt, sv.took = sv.synced+1, now, now.Since(w.since)
-	return w
+	sv.synced++
+	sv.syncedAt = sv.now.Awake
+	sv.took = sv.syncedAt.Since(w.since)
+	sv.log.markSynced(w.last)
+	return w.held
 }
 
 // unsync is called when the entries after last are dropped. The writes in progress hold the
@@ -73,6 +116,11 @@ func (sv *saver) stuckFor(now lease.Instant) time.Duration {
 		return 0
 	}
 	return now.Since(max(sv.pending.At(0).since, sv.syncedAt))
+}
+
+// stalled reports whether the disk is out of room, or has stopped finishing writes.
+func (sv *saver) stalled() bool {
+	return sv.exhausted || sv.stuckFor(sv.now.Awake) > sv.cfg.stallTimeout()
 }
 
 // syncTime returns what a write can be expected to take.

@@ -6,51 +6,41 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/quorum"
 )
 
 // Shard is one replica. Its methods panic with an error if storage fails or an
 // invariant breaks; the driver must then stop the node.
+//
+// It keeps no state but its parts. It hands each event to the parts that it concerns, and
+// carries what one part returns to the next.
 type Shard struct {
+	parts
+	outlook *outlook
+	service *service
+}
+
+// parts are in layers: each may call those above it here, and never one below. See doc.go.
+type parts struct {
+	*env
+	log       *replicaLog
+	history   *history
+	saver     *saver
+	trust     *trust
+	group     *group
+	raft      *replicator
+	release   *release
+	following *following
+	election  *election
+	tenure    *tenure // Nil unless it leads the present epoch.
+}
+
+// env is what all the parts share.
+type env struct {
 	cfg Config
-	out *Effects
-
-	state
-	log       replicaLog
-	history   history
-	saving    saver
-	raft      replicator
-	ledger    *ledger.Ledger // Nil at the witness.
-	released  uint64         // The last entry known to be released. It may lie beyond this replica's log.
-	exhausted bool           // The disk has no room for entries. See SetExhausted.
-
-	peerSet                   // It also has the time.
-	rank    []topology.NodeID // Where placement wants the shard, best owner first.
-
-	detoured []topology.NodeID // See SetDetoured.
-
-	bootedAt lease.Instant
-	leaving  bool // Its node is about to stop.
-	slow     bool // See SetSlow.
-	// These keep a replica awake for one lease after an owner sent it a renewal, or another
-	// replica asked it for a report. See Needed.
-	renewedUntil, askedUntil lease.Instant
-
-	trust     lease.Trust
-	vouchedBy uint64 // The entry that it must sync before it may vote again. See vouch.go.
-	onlyOld   bool   // Its disk was found to be rolled back, but not empty or damaged.
-	intactAt  uint64 // The number of the write that last saved state.vouchedIncarnation.
-	promise   lease.Promise
-
-	following following
-	leader    *leaderState // Nil unless it leads the present epoch.
-	election  election
-	// When it was last not seeking an owner, and when it last asked the others for reports.
-	hadOwnerAt, soughtAt lease.Instant
-	calls                calls
+	now Time // See Shard.observe.
+	out outbox
 }
 
 var (
@@ -64,50 +54,55 @@ var (
 // New starts a replica from its storage. The witness has no index. This is the one time
 // that a replica reads the disk itself.
 func New(cfg Config, stored Stored, disk Log, index ledger.Index, now Time, out *Effects) (*Shard, error) {
-	s := &Shard{
-		cfg: cfg, out: out, bootedAt: now.Mono,
-		state:   state{members: quorum.Members{Voters: cfg.Founders}},
-		log:     newReplicaLog(stored, disk),
-		peerSet: peerSet{self: &peer{node: cfg.Self, boot: cfg.Boot}, now: now, silence: cfg.silence()},
-		rank:    cfg.Founders,
-		promise: lease.AtBoot(now.Mono, cfg.Lease),
-	}
-	s.history = history{log: &s.log, out: out, committed: func() uint64 { return s.committed }, loaded: s.raft.resume}
-	s.raft = replicator{self: cfg.Self, log: &s.log, history: &s.history, host: s}
-	s.election.cfg = &s.cfg
-	if err := s.load(stored, index); err != nil {
+	log := newReplicaLog(stored, disk)
+	saved, books, err := load(&cfg, stored, &log, index)
+	if err != nil {
 		return nil, fmt.Errorf("shard %v: %w", cfg.Shard, err)
 	}
-	s.calls = calls{self: cfg.Self, replica: s, ledger: s.ledger, out: out}
-	s.meet(s.members)
+	s := new(Shard)
+	s.env = &env{cfg: cfg, now: now}
+	s.log = &log
+	s.history = &history{log: s.log, out: out}
+	s.saver = &saver{env: s.env, log: s.log}
+	s.trust = newTrust(s.env, s.saver, saved)
+	s.group = newGroup(s.env, s.trust, saved)
+	s.raft = newReplicator(&s.parts, saved)
+	s.release = newRelease(&s.parts, books, saved)
+	s.following = newFollowing(&s.parts)
+	s.election = &election{cfg: &s.cfg, bootedAt: now.Mono}
+	s.outlook = &outlook{&s.parts}
+	s.service = newService(s.outlook, books, out)
+	s.out = outbox{Effects: out, cfg: &s.cfg, epoch: &s.raft.epoch}
+	s.history.committed = &s.raft.committed
+	if err := s.raft.start(); err != nil {
+		return nil, fmt.Errorf("shard %v: %w", cfg.Shard, err)
+	}
 	return s, nil
 }
 
-func (s *Shard) load(stored Stored, index ledger.Index) (err error) {
+// load reads the saved state and the ledger, and checks both against the log.
+func load(cfg *Config, stored Stored, log *replicaLog, index ledger.Index) (saved state, books *ledger.Ledger, err error) {
+	saved.members.Voters = cfg.Founders
 	if stored.State != nil {
-		if s.state, err = decodeState(stored.State); err != nil {
-			return err
+		if saved, err = decodeState(stored.State); err != nil {
+			return saved, nil, err
 		}
 	}
 	if stored.CutBack {
-		s.vouchedIncarnation = ^s.cfg.Incarnation // Any mismatch marks the data as lost until it is vouched for.
+		saved.vouchedIncarnation = ^cfg.Incarnation // Any mismatch marks the data as lost until it is vouched for.
 	}
-	if !s.log.knows(s.committed) {
-		return fmt.Errorf("entry %d is committed, but the log runs from %d to %d", s.committed, s.log.base.Index, s.log.last)
+	if !log.knows(saved.committed) {
+		return saved, nil, fmt.Errorf("entry %d is committed, but the log runs from %d to %d", saved.committed, log.base.Index, log.last)
 	}
-	if s.cfg.Self.Site().IsRegion() {
-		if s.ledger, err = ledger.Load(index, &s.log); err != nil {
-			return err
+	if !cfg.atWitness() {
+		if books, err = ledger.Load(index, log); err != nil {
+			return saved, nil, err
 		}
-		if s.ledger.Applied() > s.log.last {
-			return ErrIndexAhead
+		if books.Applied() > log.last {
+			return saved, nil, ErrIndexAhead
 		}
-		s.released = s.inBoth
 	}
-	if err := s.log.loadControlEntries(s.committed); err != nil {
-		return err
-	}
-	return s.raft.start(&s.state)
+	return saved, books, log.loadControlEntries(saved.committed)
 }
 
 // ID names the shard.
@@ -117,40 +112,28 @@ func (s *Shard) ID() topology.ShardID { return s.cfg.Shard }
 func (s *Shard) observe(now Time) {
 	if stall := now.Mono.Since(s.now.Mono) - now.Awake.Since(s.now.Awake); stall > 0 {
 		// It has had no chance to hear its owner, or its voters, so it gives them longer.
-		if s.following.owner != 0 && !s.seekingOwner() {
-			s.promise.Until = max(s.promise.Until, min(s.promise.Until.Add(stall), now.Mono.Add(s.cfg.Lease)))
-		}
-		s.election.ableSince = s.election.ableSince.Add(stall) // Or it would stand against a better candidate that is as starved.
-		if c := s.election.campaign; c != nil {
-			c.timeout = max(c.timeout, min(c.timeout+stall, 2*lease.Longest))
-		}
+		s.following.allowFor(stall, now.Mono)
+		s.election.allowFor(stall)
 	}
-	s.now, s.calls.now, s.history.now = now, now.Mono, now.Mono
-	// An owner without a lease decides nothing: see deciding. But it keeps the epoch for a little
-	// longer, since a renewal that is only late is much cheaper than an election.
-	switch r := s.leader; {
-	case r == nil:
-	case !s.members.IsVoter(s.cfg.Self):
-		s.stepDown("it is no longer a voter")
-	case r.lease.Left(now.Mono) > 0:
-		r.leasedAt = now.Awake
-	case now.Awake.Since(r.leasedAt) > r.lease.Newest().Length/2:
-		s.stepDown("its lease ran out")
+	s.now = now
+	s.service.calls.setTime(now.Mono)
+	s.history.setTime(now.Mono)
+	if s.tenure != nil {
+		s.part(s.tenure.checkLease())
 	}
 }
 
 // Receive takes a message from another replica.
 func (s *Shard) Receive(now Time, m Message) {
 	s.observe(now)
-	p := s.peer(m.From)
-	if p.boot != m.Boot {
-		s.rebooted(p, m.Boot)
+	p, rebooted := s.group.sender(&m)
+	if rebooted {
+		s.election.onReboot()
+		if s.tenure != nil {
+			s.part(s.tenure.onReboot(p))
+		}
 	}
-	if m.Detoured {
-		p.detouredUntil = now.Mono.Add(s.cfg.StandInAfter)
-	} else {
-		p.heardAt = now.Awake
-	}
+	s.group.heard(p, &m)
 	s.handle(p, m)
 }
 
@@ -159,13 +142,16 @@ func (s *Shard) handle(p *peer, m Message) {
 	case *Report:
 		s.onReport(p, m.Epoch, body)
 	case *VoteRequest:
-		s.onVoteRequest(p, m.Epoch, body)
+		s.election.hold(p.node, p.boot, m.Epoch, body, s.now.Mono)
+		s.considerBid()
 	case *Renewal:
 		s.onRenewal(p, m.Epoch, body)
 	case *Append:
-		s.onAppend(p, m.Epoch, body)
+		if s.follows(m.Epoch) && s.following.onAppend(p, body) {
+			s.standAsHeir()
+		}
 	default:
-		if m.Epoch == s.epoch { // Late messages from an earlier epoch are ignored.
+		if m.Epoch == s.raft.epoch { // Late messages from an earlier epoch are ignored.
 			s.handleInEpoch(p, body)
 		}
 	}
@@ -177,26 +163,68 @@ func (s *Shard) handleInEpoch(p *peer, body Body) {
 		s.onVote(p, body)
 	case *Ack:
 		s.following.near.onAck(p.node, body)
-		s.onAck(p, body)
+		if s.tenure != nil {
+			s.tenure.followers.onAck(p.node, body)
+		}
 	case *Notice:
-		s.onNotice(p, body)
+		s.following.onNotice(p, body)
 	case *Forward:
-		s.onForward(p, body)
+		s.service.onForward(p.node, body)
 	case *Refusal:
-		s.calls.onRefusal(body)
+		s.service.calls.onRefusal(body)
 	}
+}
+
+// follows reports whether the replica may accept renewals and entries from the owner of epoch,
+// and if so moves into that epoch.
+func (s *Shard) follows(epoch topology.Epoch) bool {
+	if s.trust.level == lease.Suspect || epoch < s.raft.epoch {
+		return false
+	}
+	s.adopt(epoch)
+	if s.tenure != nil {
+		invariant.Fail("%v has two owners in epoch %d", s.cfg.Shard, epoch)
+	}
+	s.election.withdraw()
+	return true
+}
+
+func (s *Shard) onRenewal(p *peer, epoch topology.Epoch, m *Renewal) {
+	s.following.noteRenewal(m)
+	if epoch >= s.raft.epoch {
+		s.trust.rejoin(m.Vouch)
+	}
+	if !s.follows(epoch) {
+		s.out.send(p.node, s.outlook.report()) // The report asks to be vouched for, or tells a deposed owner of the new epoch.
+		return
+	}
+	s.election.onRenewal()
+	s.group.comparePace(p, m.SentAt)
+	if beganToServe := s.following.accept(p, m); beganToServe {
+		s.onServing()
+	}
+	report := s.outlook.report()
+	report.Accepted = m.Renewal
+	s.out.send(p.node, report)
+}
+
+// onServing is called when a new owner, here or elsewhere, starts to take requests.
+func (s *Shard) onServing() {
+	s.service.calls.onServing()
+	s.election.onServing()
 }
 
 // Tick runs the timers: renewals, elections and the expiry of calls. Call it every few
 // milliseconds.
 func (s *Shard) Tick(now Time) {
 	s.observe(now)
-	if s.leader != nil {
-		s.tickOwner()
+	if s.tenure != nil {
+		s.part(s.tenure.tick(s.election.backedOff(s.cfg.stallTimeout())))
 	} else {
-		s.tickFollower()
+		s.following.tick()
+		s.tickElection()
 	}
-	s.calls.tick()
+	s.service.calls.tick()
 	s.history.tick()
 }
 
@@ -205,60 +233,37 @@ func (s *Shard) Tick(now Time) {
 func (s *Shard) Flush(now Time) (more bool) {
 	s.observe(now)
 	s.considerBid()
-	s.checkVouched()
-	if s.leader != nil {
-		s.release()
+	s.trust.catchUp(min(s.raft.committed, s.raft.matched, s.log.synced))
+	if s.tenure != nil {
+		s.tenure.followers.releaseSynced()
 	} else {
-		s.releaseNear()
+		s.following.releaseNear()
 	}
-	more = s.apply()
-	if s.leader != nil {
+	more = s.service.apply()
+	if s.tenure != nil {
 		more = s.flushOwner() || more
 	}
-	s.calls.flush()
-	s.save()
-	s.log.evict(s.applied(), s.committed)
-	return more || len(s.saving.held) > 0 || s.saving.stateChanged || s.log.written < s.log.last
+	s.service.calls.flush()
+	s.deliver(s.saver.save(s.parts.state))
+	s.log.evict(s.release.applied(), s.raft.committed)
+	return more || s.saver.hasWork()
 }
 
-// adopt moves the replica into a newer epoch, in which it knows no owner yet.
-func (s *Shard) adopt(epoch topology.Epoch) {
-	if epoch <= s.epoch {
-		return
-	}
-	if s.leader != nil {
-		s.stepDown(fmt.Sprintf("it heard of epoch %d", epoch))
-	}
-	s.enter(epoch)
-	s.raft.enter(epoch)
+// Synced reports that the oldest outstanding Write is durable.
+func (s *Shard) Synced(now Time) {
+	s.observe(now)
+	s.deliver(s.saver.onSynced())
 }
 
-func (s *Shard) enter(epoch topology.Epoch) {
-	s.epoch, s.saving.stateChanged = epoch, true
-	s.following, s.election.campaign = following{}, nil
-	// The old owner's cursors may run past what is committed here. After a
-	// recovery those entries can be gone, and others take their indexes.
-	s.released, s.inBoth = min(s.released, s.committed), min(s.inBoth, s.committed)
-}
-
-// onCommitted handles an entry that a majority holds. A batch of records must wait to be
-// released, but a control entry takes effect now: a shard that cannot release, say with a
-// region down, must still be able to elect, vouch and change its members.
-func (s *Shard) onCommitted(e Entry) {
-	if s.committed = e.Index; len(e.Data) == 0 {
-		return
-	}
-	switch r := wire.NewReader(e.Data[1:]); e.Data[0] {
-	case entryBatch, entryVouch, entryOrigin:
-	case entryGrant:
-		s.grant, s.saving.stateChanged = readGrant(&r), true
-		invariant.Must(r.Close())
-	case entryMembers:
-		members := quorum.Read(&r)
-		invariant.Must(r.Close())
-		s.changeMembers(members)
-	default:
-		invariant.Fail("entry %d of %v is of kind %d, which needs a newer program", s.committed, s.cfg.Shard, e.Data[0])
+// deliver sends messages whose write has been synced. A replica's vote for itself and its
+// acknowledgement of its own entries come this way too, so they also wait for the disk.
+func (s *Shard) deliver(messages []Message) {
+	for _, m := range messages {
+		if m.To == s.cfg.Self {
+			s.handle(s.group.self, m)
+		} else {
+			s.out.Sends = append(s.out.Sends, m)
+		}
 	}
 }
 
@@ -266,13 +271,26 @@ func (s *Shard) onCommitted(e Entry) {
 func (s *Shard) Finish(now Time, r *Read) {
 	s.observe(now)
 	r.then()
+	if r.gotEntries && s.tenure != nil {
+		s.tenure.followers.resume()
+	}
 }
 
-// applied returns the last entry in the ledger. The witness has no ledger, so there it is the
-// last committed one.
-func (s *Shard) applied() uint64 {
-	if s.ledger == nil {
-		return s.committed
+// adopt moves the replica into a newer epoch, in which it knows no owner yet.
+func (s *Shard) adopt(epoch topology.Epoch) {
+	if epoch <= s.raft.epoch {
+		return
 	}
-	return s.ledger.Applied()
+	if s.tenure != nil {
+		s.part(stepDown(fmt.Sprintf("it heard of epoch %d", epoch)))
+	}
+	s.raft.enter(epoch)
+	s.leaveEpoch()
+}
+
+// leaveEpoch has each part drop what it knew of the epoch that the replicator has just left.
+func (s *Shard) leaveEpoch() {
+	s.following.leaveEpoch()
+	s.election.withdraw()
+	s.release.retract()
 }

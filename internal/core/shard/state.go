@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 )
 
-// state is what a replica keeps on disk beside its log.
+// state is what a replica keeps on disk beside its log. In memory, each field belongs to a part.
 type state struct {
 	epoch topology.Epoch
 	vote  topology.NodeID // In that epoch.
@@ -47,51 +47,16 @@ func decodeState(b []byte) (state, error) {
 	return st, r.Close()
 }
 
-// sendWhenSynced sends a message once everything that the replica now holds is fsynced. If an
-// acknowledgement left earlier, a power cut could lose a bet that had been answered. If a vote
-// or a request for votes did, the replica could forget it, and vote or stand twice in one
-// epoch.
-func (s *Shard) sendWhenSynced(to topology.NodeID, body Body) {
-	s.saving.held = append(s.saving.held, s.message(to, body))
-}
-
-// save hands the disk whatever has changed.
-func (s *Shard) save() {
-	sv := &s.saving
-	w, changed := s.log.takeWrite()
-	if sv.stateChanged || w.Reset || w.Base.Index > 0 || changed && s.now.Awake.Since(sv.stateAt) >= checkpointEvery {
-		w.State, changed = s.state.encode(), true
-		sv.stateChanged, sv.stateAt = false, s.now.Awake
+// state gathers what must be saved.
+func (p *parts) state() state {
+	return state{
+		epoch:              p.raft.epoch,
+		vote:               p.raft.votedFor,
+		committed:          p.raft.committed,
+		inBoth:             p.release.inBoth,
+		members:            p.group.members,
+		membersAt:          p.group.membersAt,
+		grant:              p.raft.grant,
+		vouchedIncarnation: p.trust.vouchedIncarnation,
 	}
-	if changed {
-		w.Shard = s.cfg.Shard
-		s.out.Writes = append(s.out.Writes, w)
-		sv.began(s.log.last, s.now.Awake)
-	}
-	s.deliver(sv.unheld())
-}
-
-// Synced reports that the oldest outstanding Write is durable.
-func (s *Shard) Synced(now Time) {
-	s.observe(now)
-	w := s.saving.ended(now.Awake)
-	s.log.synced = max(s.log.synced, w.last)
-	s.deliver(w.held)
-}
-
-// deliver sends messages whose write has been synced. A replica's vote for itself and its
-// acknowledgement of its own entries come this way too, so they also wait for the disk.
-func (s *Shard) deliver(messages []Message) {
-	for _, m := range messages {
-		if m.To == s.cfg.Self {
-			s.handle(s.self, m)
-		} else {
-			s.out.Sends = append(s.out.Sends, m)
-		}
-	}
-}
-
-// stalled reports whether the disk is out of room, or has stopped finishing writes.
-func (s *Shard) stalled() bool {
-	return s.exhausted || s.saving.stuckFor(s.now.Awake) > s.cfg.stallTimeout()
 }

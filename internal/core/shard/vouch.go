@@ -20,11 +20,31 @@ import (
 // it has lost its data does not count even in a unanimous election. See
 // lease.Electorate.Tally.
 
-func (s *Shard) voter() lease.Voter {
-	v := lease.Voter{Node: s.cfg.Self, Trust: s.trust}
+// trust is how far this replica's own disk may be believed.
+type trust struct {
+	*env
+	saver *saver
+
+	level     lease.Trust
+	vouchedBy uint64 // The entry that it must sync before it may vote again.
+
+	incarnation        topology.Incarnation // The disk's, now.
+	vouchedIncarnation topology.Incarnation // See state.
+	intactAt           uint64               // The number of the write that last saved vouchedIncarnation.
+	onlyOld            bool                 // The disk was found to be rolled back, but not empty or damaged.
+}
+
+func newTrust(e *env, sv *saver, saved state) *trust {
+	return &trust{env: e, saver: sv, incarnation: e.cfg.Incarnation, vouchedIncarnation: saved.vouchedIncarnation}
+}
+
+func (t *trust) vouched() bool { return t.level == lease.Vouched }
+
+func (t *trust) voter() lease.Voter {
+	v := lease.Voter{Node: t.cfg.Self, Trust: t.level}
 	switch {
-	case s.vouchedIncarnation == s.cfg.Incarnation:
-	case s.onlyOld:
+	case t.vouchedIncarnation == t.incarnation:
+	case t.onlyOld:
 		v.Memory = lease.Old
 	default:
 		v.Memory = lease.Lost
@@ -32,51 +52,112 @@ func (s *Shard) voter() lease.Voter {
 	return v
 }
 
-// rebooted forgets all that was known of a peer's earlier boot.
-func (s *Shard) rebooted(p *peer, boot topology.Boot) {
-	credited := p.match > 0
-	*p = peer{node: p.node, boot: boot}
-	s.election.onReboot()
-	if s.leader == nil || !credited || !s.members.Has(p.node) {
-		return
-	}
-	// The new boot may lack what the old one acknowledged.
-	if s.members.Joint() {
-		s.stepDown(p.node.String() + " restarted during a swap")
-	} else {
-		s.raft.forgetProgress(p.node, s.members.IsVoter(p.node))
+// voteFor returns this replica's vote for a candidate's boot.
+func (t *trust) voteFor(boot topology.Boot) *Vote {
+	return &Vote{For: boot, Trust: t.level, Memory: t.voter().Memory}
+}
+
+// rejoin lets this replica follow the log again, if the entry vouches for its present boot.
+func (t *trust) rejoin(v Vouch) {
+	if t.level == lease.Suspect && v.Boot == t.cfg.Boot {
+		t.level, t.vouchedBy = lease.Rejoining, v.Index
 	}
 }
+
+// catchUp gives a replica that has rejoined its vote back, once it has synced the entry
+// that vouches for it. Its log is committed, synced and the same as the owner's up to held.
+func (t *trust) catchUp(held uint64) {
+	if t.level != lease.Rejoining || held < t.vouchedBy {
+		return
+	}
+	if t.voter().Amnesiac() {
+		t.noteIntact()
+	}
+	// Wait until vouchedIncarnation is on disk. Otherwise after a total power cut the replica
+	// would still count as having lost its data, and the shard would wait for an operator.
+	if t.intactAt > t.saver.synced {
+		return
+	}
+	t.level = lease.Vouched
+	t.out.event(EventVouched, "by entry %d", t.vouchedBy)
+}
+
+// reincarnate is Shard.Reincarnate.
+func (t *trust) reincarnate(incarnation topology.Incarnation) {
+	t.onlyOld = !t.voter().Amnesiac()
+	t.incarnation = incarnation
+	if t.vouched() {
+		t.noteIntact()
+	}
+}
+
+// retire is Shard.Retire.
+func (t *trust) retire() bool {
+	if t.vouched() || t.voter().Memory == lease.Lost {
+		return false
+	}
+	t.noteLoss()
+	return true
+}
+
+// noteLoss makes the replica count as having lost its data, until it is next vouched for.
+func (t *trust) noteLoss() {
+	t.vouchedIncarnation = ^t.incarnation
+	t.onlyOld = false
+	t.saver.changeState()
+}
+
+// startOver is for a replica that has given up its log.
+func (t *trust) startOver() {
+	t.level = lease.Suspect
+	t.noteLoss()
+}
+
+func (t *trust) noteIntact() {
+	t.vouchedIncarnation = t.incarnation
+	t.saver.changeState()
+	t.intactAt = t.saver.nextWrite()
+}
+
+// The rest of this file is the owner's side.
 
 // vouchFor starts to vouch for a suspect replica. The entry cannot commit with
 // that replica's help, since a suspect acknowledges nothing.
-func (s *Shard) vouchFor(p *peer) {
+func (f *followers) vouchFor(p *progress) {
 	if p.vouchAt == 0 {
-		p.vouchAt = s.proposeVouch(p)
+		p.vouchAt = f.proposeVouch(p.peer)
 	}
 }
 
-func (s *Shard) proposeVouch(p *peer) uint64 {
-	return s.propose(wire.Word(wire.Uint([]byte{entryVouch}, p.node), p.boot))
+// vouchByGrant is for a unanimous election or a recovery. There the voters with good disks have
+// moved past anything that the others forgot, so the grant itself vouches for all that voted.
+func (f *followers) vouchByGrant(voters []topology.NodeID, grantAt uint64) {
+	for _, n := range voters {
+		f.of(n).vouchAt = grantAt
+	}
+}
+
+func (f *followers) proposeVouch(p *peer) uint64 {
+	return f.propose(wire.Word(wire.Uint([]byte{entryVouch}, p.node), p.boot))
 }
 
 // padLogFor appends filler entries for a replica that has had the whole committed log for a
 // while, and is still not vouched for. That happens when it was told to wait for a grant at,
 // say, index 100, and a later epoch cut the log back to 90. An idle log would never reach 100.
-func (s *Shard) padLogFor(p *peer) {
-	if p.standing.Trust == lease.Rejoining && p.match == s.log.last && s.committed == s.log.last && s.now.Mono >= p.probeAt {
+func (f *followers) padLogFor(p *progress) {
+	if p.standing.Trust == lease.Rejoining && p.match == f.log.last && f.raft.committed == f.log.last && f.now.Mono >= p.probeAt {
 		p.padding = min(2*p.padding+1, behindEntries/2)
 		for range p.padding {
-			s.proposeVouch(p)
+			f.proposeVouch(p.peer)
 		}
 	}
 }
 
 // padLogForSelf does the same for a leader that was elected in that state.
-func (s *Shard) padLogForSelf() {
-	if s.trust == lease.Rejoining && s.committed == s.log.last && s.log.last < s.vouchedBy {
-		for range min(s.vouchedBy-s.log.last, behindEntries/2) {
-			s.proposeVouch(s.self)
+func (t *tenure) padLogForSelf() {
+	if t.trust.level == lease.Rejoining && t.raft.committed == t.log.last && t.log.last < t.trust.vouchedBy {
+		for range min(t.trust.vouchedBy-t.log.last, behindEntries/2) {
+			t.followers.proposeVouch(t.group.self)
 		}
 	}
 }
@@ -85,70 +166,12 @@ func (s *Shard) padLogForSelf() {
 // next renewal tells them, and reports whether there are new ones. A grant that vouches need
 // only be on the owner's disk: it cannot commit until those replicas are told, and acknowledge
 // it.
-func (s *Shard) allowRejoins() (news bool) {
-	for _, p := range s.peers {
-		held := p.vouchAt <= s.committed || p.vouchAt == s.leader.grantAt && p.vouchAt <= s.self.match
+func (f *followers) allowRejoins(grantAt uint64) (news bool) {
+	for _, p := range f.all() {
+		held := p.vouchAt <= f.raft.committed || p.vouchAt == grantAt && p.vouchAt <= f.own.match
 		if p.vouchAt != 0 && held && !p.mayRejoin {
 			p.mayRejoin, news = true, true
 		}
 	}
 	return news
-}
-
-// rejoin lets this replica follow the log again, if the entry vouches for its present boot.
-func (s *Shard) rejoin(v Vouch) {
-	if s.trust == lease.Suspect && v.Boot == s.cfg.Boot {
-		s.trust, s.vouchedBy = lease.Rejoining, v.Index
-	}
-}
-
-// checkVouched gives a replica that has rejoined its vote back, once it has synced the entry
-// that vouches for it.
-func (s *Shard) checkVouched() {
-	if s.trust != lease.Rejoining || min(s.committed, s.following.matched, s.log.synced) < s.vouchedBy {
-		return
-	}
-	if s.voter().Amnesiac() {
-		s.noteIntact()
-	}
-	// Wait until vouchedIncarnation is on disk. Otherwise after a total power cut the replica
-	// would still count as having lost its data, and the shard would wait for an operator.
-	if s.intactAt > s.saving.synced {
-		return
-	}
-	s.trust = lease.Vouched
-	s.event(EventVouched, "by entry %d", s.vouchedBy)
-}
-
-// Reincarnate says that the disk has been found to be rolled back, and has taken a new
-// incarnation. A replica that has been vouched for since boot has caught up already, and stays
-// intact.
-func (s *Shard) Reincarnate(incarnation topology.Incarnation) {
-	s.onlyOld = !s.voter().Amnesiac()
-	if s.cfg.Incarnation = incarnation; s.trust == lease.Vouched {
-		s.noteIntact()
-	}
-}
-
-// Retire says that the shard has finished moving, and that this replica is no longer a member.
-// Nobody will vouch for its boot, so if its disk was rolled back it will never catch up. It
-// therefore marks its data as lost. Otherwise former voters on rolled-back disks could add up,
-// one site at a time, until they elected a second owner among themselves. It reports whether
-// there is anything to flush.
-func (s *Shard) Retire() bool {
-	if s.trust == lease.Vouched || s.voter().Memory == lease.Lost {
-		return false
-	}
-	s.noteLoss()
-	return true
-}
-
-// noteLoss makes the replica count as having lost its data, until it is next vouched for.
-func (s *Shard) noteLoss() {
-	s.vouchedIncarnation, s.onlyOld, s.saving.stateChanged = ^s.cfg.Incarnation, false, true
-}
-
-func (s *Shard) noteIntact() {
-	s.vouchedIncarnation, s.saving.stateChanged = s.cfg.Incarnation, true
-	s.intactAt = s.saving.nextWrite()
 }

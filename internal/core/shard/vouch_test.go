@@ -20,12 +20,12 @@ func TestACutBackReplicaIsAmnesiacUntilVouchedFor(t *testing.T) {
 		return s
 	}
 	whole := boot(Stored{})
-	if whole.voter().Amnesiac() {
+	if whole.trust.voter().Amnesiac() {
 		t.Fatal("a founder is amnesiac")
 	}
-	for _, state := range [][]byte{nil, whole.state.encode()} {
+	for _, state := range [][]byte{nil, new(whole.state()).encode()} {
 		cut := boot(Stored{State: state, CutBack: true})
-		if !cut.voter().Amnesiac() || !boot(Stored{State: cut.state.encode()}).voter().Amnesiac() {
+		if !cut.trust.voter().Amnesiac() || !boot(Stored{State: new(cut.state()).encode()}).trust.voter().Amnesiac() {
 			t.Errorf("with state %x, it passes for whole, now or after a restart", state)
 		}
 	}

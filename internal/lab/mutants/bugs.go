@@ -48,8 +48,8 @@ var caughtBy = map[string]tests{
 var bugs = []bug{
 	{
 		"Answer before sync: acknowledge unsynced entries", "core/shard/follower.go",
-		"s.sendWhenSynced(to, ack)",
-		"if to == s.cfg.Self { s.sendWhenSynced(to, ack) } else { s.send(to, ack) }",
+		"f.saver.sendWhenSynced(owner.node, ack)",
+		"f.out.send(owner.node, ack)",
 	},
 	{
 		"Release without the owner's disk", "core/shard/release.go",
@@ -73,8 +73,8 @@ var bugs = []bug{
 	},
 	{
 		"Answer from the near side before the owner has synced", "core/shard/near.go",
-		"min(s.self.match, quorum",
-		"min(s.log.last, quorum",
+		"min(f.own.match, quorum",
+		"min(f.log.last, quorum",
 	},
 	{
 		"Count a partner's copy without its word", "core/shard/near.go",
@@ -87,13 +87,13 @@ var bugs = []bug{
 		"return false\n}\n\nfunc (p Promise) BindsBoot(now Instant, candidate topology.NodeID, boot topology.Boot) bool {\nreturn false\n",
 	},
 	{
-		"Count the lease from the reply", "core/shard/owner.go",
-		"s.leader.lease.Accept(s.members, p.node, m.Accepted, s.now.Mono)",
-		"m.Accepted.SentAt = s.now.Mono; s.leader.lease.Accept(s.members, p.node, m.Accepted, s.now.Mono)",
+		"Count the lease from the reply", "core/shard/tenure.go",
+		"t.lease.Accept(t.group.members, from, m.Accepted, t.now.Mono)",
+		"m.Accepted.SentAt = t.now.Mono; t.lease.Accept(t.group.members, from, m.Accepted, t.now.Mono)",
 	},
 	{
-		"Decide with a lapsed lease", "core/shard/serve.go",
-		"return s.leader != nil && s.leader.lease.Left(s.now.Mono) == 0",
+		"Decide with a lapsed lease", "core/shard/tenure.go",
+		"return t.lease.Left(t.now.Mono) == 0",
 		"return false",
 	},
 	{
@@ -103,27 +103,27 @@ var bugs = []bug{
 	},
 	{
 		"Vote before sync", "core/shard/succession.go",
-		"s.sendWhenSynced(candidate, &Vote{",
-		"send := s.send; if candidate == s.cfg.Self { send = s.sendWhenSynced }; send(candidate, &Vote{",
+		"s.saver.sendWhenSynced(b.from,",
+		"s.out.send(b.from,",
 	},
 	{
 		"Bid before sync", "core/shard/succession.go",
-		"s.sendWhenSynced(p.node, request)",
-		"s.send(p.node, request)",
+		"s.saver.sendWhenSynced(p.node, request)",
+		"s.out.send(p.node, request)",
 	},
 	{
 		"Skip vouching", "core/shard/shard.go",
-		"	s.meet(s.members)\n	return s, nil",
-		"	s.meet(s.members)\n	if s.epoch > 0 { s.trust = lease.Vouched }\n	return s, nil",
+		"\treturn s, nil",
+		"\tif saved.epoch > 0 { s.trust.level = lease.Vouched }\n\treturn s, nil",
 	},
 	{
 		"Rejoin before the vouching entry commits", "core/shard/vouch.go",
-		"held := p.vouchAt <= s.committed ||",
+		"held := p.vouchAt <= f.raft.committed ||",
 		"held := true ||",
 	},
 	{
 		"Vote again before catching up", "core/shard/vouch.go",
-		" || min(s.committed, s.following.matched, s.log.synced) < s.vouchedBy",
+		" || held < t.vouchedBy",
 		"",
 	},
 	{
@@ -132,7 +132,7 @@ var bugs = []bug{
 		"case m.Majority(notLost) &&",
 	},
 	{
-		"Believe what a restarted replica acknowledged", "core/shard/vouch.go",
+		"Believe what a restarted replica acknowledged", "core/shard/followers.go",
 		"credited := p.match > 0",
 		"credited := false",
 	},
@@ -147,18 +147,18 @@ var bugs = []bug{
 		"case f.presence == ledger.Present && q.from != 0: if c.replica.deciding() && req.Op == ledger.Place && c.ledger.CanDecide(req.Market) { c.decide(req, q.from) }",
 	},
 	{
-		"Judge deadlines by any clock", "core/shard/serve.go",
+		"Judge deadlines by any clock", "core/shard/service.go",
 		"req.NotAfter != 0 && !in.agreed",
-		"req.NotAfter != 0 && !in.agreed && func() bool { in.now = s.now.Wall; return false }()",
+		"req.NotAfter != 0 && !in.agreed && func() bool { in.now = sv.now.Wall; return false }()",
 	},
 	{
 		"Name a witness that skipped the entry", "core/shard/release.go",
-		", min(s.released, s.leader.skipped))",
+		", min(r.released, skipped))",
 		")",
 	},
 	{
-		"Decide before the old epoch's records are applied", "core/shard/owner.go",
-		" && s.applied() >= r.grantAt {",
+		"Decide before the old epoch's records are applied", "core/shard/tenure.go",
+		" || t.release.applied() < t.grantAt {",
 		" {",
 	},
 	{
@@ -172,33 +172,33 @@ var bugs = []bug{
 		"",
 	},
 	{
-		"Lose the reads of an owner that steps down", "core/shard/owner.go",
-		"	s.calls.failReads()\n",
+		"Lose the reads of an owner that steps down", "core/shard/service.go",
+		"\tsv.calls.failReads()\n",
 		"",
 	},
 	{
 		"Let the witness forget whatever is committed", "core/shard/witness.go",
-		"min(s.committed, held)",
-		"max(s.committed, min(s.committed, held))",
+		"min(f.raft.committed, held)",
+		"max(f.raft.committed, min(f.raft.committed, held))",
 	},
 	{
-		"Keep an epoch in which nothing commits", "core/shard/owner.go",
-		"s.now.Awake.Since(r.copiedAt) > s.election.backedOff(s.cfg.stallTimeout())",
+		"Keep an epoch in which nothing commits", "core/shard/tenure.go",
+		"waited > patience",
 		"false",
 	},
 	{
 		"Release an earlier epoch's entry from the near side", "core/shard/near.go",
-		" || !s.log.holds(Point{index, s.epoch})",
+		" || !f.log.holds(Point{index, f.raft.epoch})",
 		"",
 	},
 	{
 		"Release from the near side while the members change", "core/shard/near.go",
-		"s.members.Joint() || s.committed < s.leader.changeAt || ",
+		"f.group.members.Joint() || f.raft.committed < f.changeAt || ",
 		"",
 	},
 	{
-		"Keep a unanimous bid going after a voter restarts", "core/shard/vouch.go",
-		"\ts.election.onReboot()\n",
+		"Keep a unanimous bid going after a voter restarts", "core/shard/shard.go",
+		"\t\ts.election.onReboot()\n",
 		"",
 	},
 	{
@@ -207,8 +207,8 @@ var bugs = []bug{
 		"",
 	},
 	{
-		"Renew the lease on a report from an older epoch", "core/shard/owner.go",
-		"\tcase epoch == s.epoch:\n",
+		"Renew the lease on a report from an older epoch", "core/shard/tenure.go",
+		"\tcase epoch == t.raft.epoch:\n",
 		"\tdefault:\n",
 	},
 	{
@@ -287,9 +287,9 @@ var bugs = []bug{
 		"return true",
 	},
 	{
-		"Elect among old voters without asking the new ones", "core/shard/succession.go",
-		"mandate == lease.Majority || !s.mayHaveMoved()",
-		"true",
+		"Elect among old voters without asking the new ones", "core/shard/outlook.go",
+		"mandate != lease.Majority && o.mayHaveMoved()",
+		"false",
 	},
 	{
 		"Count the inbox's frames from boot", "server/host/inbox.go",
@@ -347,9 +347,9 @@ var bugs = []bug{
 		"g.writes, g.dones = g.writes[:0], g.dones[:0]",
 	},
 	{
-		"Have an owner read wait only for what is committed", "core/shard/serve.go",
-		"return s.leader.lease, s.log.last",
-		"return s.leader.lease, s.committed",
+		"Have an owner read wait only for what is committed", "core/shard/service.go",
+		"return sv.tenure.lease, sv.log.last",
+		"return sv.tenure.lease, sv.tenure.raft.committed",
 	},
 	{
 		"Answer a lookup again after it has expired", "core/shard/lookups.go",
@@ -367,8 +367,8 @@ var bugs = []bug{
 		"if lo < c.first {",
 	},
 	{
-		"Accept loss in shards that nobody was warned of", "core/shard/recover.go",
-		"= p.For(s.cfg.Shard), now",
+		"Accept loss in shards that nobody was warned of", "core/shard/election.go",
+		"= p.For(e.cfg.Shard), now",
 		"= p, now",
 	},
 	{
@@ -398,12 +398,12 @@ var bugs = []bug{
 	},
 	{
 		"End the lease with one voter's promise", "core/lease/lease.go",
-		"max(l.ends, quorum.Agreed(members, func(n topology.NodeID) Instant { return l.accepted[n].ends() }))",
+		"max(l.ends, l.promisedBy(members))",
 		"max(l.ends, r.ends())",
 	},
 	{
-		"Keep the progress of a learner that restarted", "core/shard/vouch.go",
-		"!credited || !s.members.Has(p.node)",
-		"!credited || !s.members.IsVoter(p.node)",
+		"Keep the progress of a learner that restarted", "core/shard/followers.go",
+		"!credited || !members.Has(node)",
+		"!credited || !members.IsVoter(node)",
 	},
 }

@@ -1,0 +1,85 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+)
+
+// This file is the part of Shard through which its node steers and watches it.
+
+// Role returns what the replica can do for clients, and in which epoch.
+func (s *Shard) Role() (Role, topology.Epoch) { return s.outlook.role() }
+
+// Status describes the replica as of its last call.
+func (s *Shard) Status() Status { return s.outlook.status() }
+
+// Needed reports whether the replica should be ticked. If not it is dormant, but must still
+// get its messages.
+//
+// A replica that was moved out of the shard may never be told, and would seek an owner for
+// ever, so it goes dormant. It wakes while its node knows of no owner (ownerless), because the
+// move may be unfinished and the election may need its vote. Only a tick expires calls and frees
+// chunks of old entries, so it stays awake while it holds any.
+func (s *Shard) Needed(now Time, ownerless bool) bool {
+	return slices.Contains(s.group.rank, s.cfg.Self) || s.tenure != nil || !s.service.calls.idle() || len(s.history.chunks) > 0 ||
+		s.following.owner != 0 || now.Mono < s.following.renewedUntil ||
+		ownerless && (s.log.last > 0 || now.Mono < s.election.askedUntil)
+}
+
+// Steer says where placement now wants the shard, best owner first. It must ask
+// for as many voters in each site as there are: voters never shrink. Whoever
+// owns the shard moves it there, one replica at a time.
+func (s *Shard) Steer(rank []topology.NodeID) { s.group.steer(rank) }
+
+// Heir returns the replica to which this owner would like to hand the shard, or zero. The node
+// chooses when to call HandOver, so that few shards move at once.
+func (s *Shard) Heir() topology.NodeID {
+	if s.tenure == nil {
+		return 0
+	}
+	return s.tenure.betterOwner()
+}
+
+// HandOver starts to hand the shard to its Heir. The owner stops deciding, and
+// calls wait until the heir has taken over.
+func (s *Shard) HandOver(now Time) {
+	s.observe(now)
+	if heir := s.Heir(); heir != 0 {
+		s.service.seal()
+		s.tenure.handOver(heir)
+	}
+}
+
+// Leave says that the replica is about to be stopped. From then on it prefers any
+// other owner to itself, and stands only if nobody else can win.
+func (s *Shard) Leave() { s.group.leave() }
+
+// SetSlow says that the replica's disk is much slower than the others'. It hands the shard over if it can.
+func (s *Shard) SetSlow(slow bool) { s.group.setSlow(slow) }
+
+// SetFull says that the replica's disk is nearly full or, at the witness, that its
+// budget is spent. It still takes entries, so that elections and suspensions go on.
+// It hands the shard over if it can, and the owner refuses bets if they depend on it.
+func (s *Shard) SetFull(full bool) { s.group.setFull(full) }
+
+// SetExhausted says that the disk has no room for entries at all. That happens to a
+// full replica that the shard can do without. It drops what it is sent, counts as
+// stalled, and catches up once there is room.
+func (s *Shard) SetExhausted(exhausted bool) { s.saver.setExhausted(exhausted) }
+
+// SetDetoured says to which nodes the log is going by way of the witness. They may be worth
+// probing although their reports do not arrive.
+func (s *Shard) SetDetoured(nodes []topology.NodeID) { s.group.setDetoured(nodes) }
+
+// Reincarnate says that the disk has been found to be rolled back, and has taken a new
+// incarnation. A replica that has been vouched for since boot has caught up already, and stays
+// intact.
+func (s *Shard) Reincarnate(incarnation topology.Incarnation) { s.trust.reincarnate(incarnation) }
+
+// Retire says that the shard has finished moving, and that this replica is no longer a member.
+// Nobody will vouch for its boot, so if its disk was rolled back it will never catch up. It
+// therefore marks its data as lost. Otherwise former voters on rolled-back disks could add up,
+// one site at a time, until they elected a second owner among themselves. It reports whether
+// there is anything to flush.
+func (s *Shard) Retire() bool { return s.trust.retire() }

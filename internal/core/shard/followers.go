@@ -1,0 +1,305 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/quorum"
+)
+
+// followers is a leader's side of copying the log. It knows how far each replica has come, and
+// sends each what it lacks. It lasts for one epoch.
+type followers struct {
+	*env
+	log     *replicaLog
+	group   *group
+	raft    *replicator
+	release *release
+	lease   *lease.Lease
+
+	own    *progress   // Of the leader's own disk.
+	others []*progress // In the order of group.peers. Use all, which keeps it complete.
+
+	lag      regionLag
+	skipped  uint64 // A witness has acknowledged up to here without holding the entries.
+	changeAt uint64 // The last change of members that was proposed.
+}
+
+// progress is what an owner knows of a replica. It starts afresh with each
+// epoch, and with each boot of that replica.
+type progress struct {
+	*peer // Only the group changes it.
+
+	match     uint64 // It has synced the owner's log up to here.
+	sent      uint64 // The last entry of the latest Append to it.
+	vouchAt   uint64 // The entry that vouches for its boot.
+	mayRejoin bool   // It may be told of that entry. See allowRejoins.
+
+	padding int // How many entries padLogFor last added for it.
+
+	probeAt  lease.Instant // When to probe it, if it still lacks entries.
+	probes   int           // Those sent since it last acknowledged anything new.
+	probing  bool          // Send Raft's next Append to it, even if that is empty.
+	bulk     bool          // It is catching up.
+	holdBack holdBack      // For the witness.
+
+	wants      uint64 // It holds calls whose records lie at or before this entry.
+	told       uint64 // It has been told that it can release up to here by itself.
+	toldPaired uint64 // It has been told that it can release up to here with its partner.
+
+	fit      bool // It has been fit to take the shard over since fitSince.
+	fitSince lease.Instant
+}
+
+func newFollowers(p *parts, l *lease.Lease) *followers {
+	f := &followers{env: p.env, log: p.log, group: p.group, raft: p.raft, release: p.release, lease: l}
+	f.own = &progress{peer: p.group.self}
+	for _, other := range f.all() {
+		other.probeAt = f.now.Mono.Add(probeEvery)
+	}
+	return f
+}
+
+// all returns the progress of every peer.
+func (f *followers) all() []*progress {
+	for _, p := range f.group.peers[len(f.others):] {
+		f.others = append(f.others, &progress{peer: p})
+	}
+	return f.others
+}
+
+func (f *followers) of(node topology.NodeID) *progress {
+	if node == f.cfg.Self {
+		return f.own
+	}
+	p := f.group.peer(node)
+	return f.all()[slices.Index(f.group.peers, p)]
+}
+
+func (f *followers) match(node topology.NodeID) uint64 { return f.of(node).match }
+
+// healthy reports whether an owner can count on a replica.
+func (f *followers) healthy(node topology.NodeID) bool {
+	p := f.of(node)
+	return p == f.own || f.group.answering(p.peer) && p.standing.Trust == lease.Vouched &&
+		!p.standing.Stalled && !p.standing.Behind && p.match+behindEntries >= f.log.last
+}
+
+func (f *followers) siteHealthy(site topology.Site) bool {
+	return f.group.members.Everyone(func(n topology.NodeID) bool { return n.Site() != site || f.healthy(n) })
+}
+
+func (f *followers) anyHealthy(site topology.Site) bool {
+	return !f.group.members.Everyone(func(n topology.NodeID) bool { return n.Site() != site || !f.healthy(n) })
+}
+
+// propose appends an entry to the leader's log, and returns its index. It copies data.
+func (f *followers) propose(data []byte) uint64 {
+	f.raft.propose(data)
+	f.ship()
+	f.lag.appended(f.log.last, f.now.Awake)
+	return f.log.last
+}
+
+func (f *followers) proposeMembers(next quorum.Members) {
+	f.changeAt = f.propose(next.Append([]byte{entryMembers}))
+}
+
+// ship acts on all that follows from the replicator's last step.
+func (f *followers) ship() {
+	for n := range f.raft.ready() {
+		if n.members != nil {
+			f.onMembers(*n.members)
+		} else {
+			f.sendAppend(f.of(n.to), n.append)
+		}
+	}
+}
+
+func (f *followers) onMembers(next quorum.Members) {
+	for _, n := range next.Learners {
+		f.of(n).reset()
+	}
+	if next.Joint() { // No other step makes a majority that misses the old ones.
+		f.lease.Recount(next)
+	}
+}
+
+func (p *progress) reset() { *p = progress{peer: p.peer} }
+
+// sendAppend sends one of Raft's appends, or holds it back if it is for the witness.
+// Most have no entries, and only tell of a commit. Those are dropped: the next
+// message carries the cursors anyway.
+func (f *followers) sendAppend(p *progress, a *Append) {
+	if len(a.Entries) == 0 && !p.probing {
+		return
+	}
+	// Catch-up has a connection of its own, and each change of connection may reorder
+	// messages. So there is hysteresis: a replica must be closer to leave that connection
+	// than it was when it joined it.
+	if a.Prev.Index+uint64(len(a.Entries))+behindEntries < f.log.last {
+		p.bulk = true
+	} else if p.match+behindEntries/2 >= f.log.last {
+		p.bulk = false
+	}
+	// Send the commit index that Raft chose for these entries. A follower must never hold two
+	// changes of members without knowing that the first is committed, or it could campaign among
+	// voters that are two changes out of date.
+	committed := a.Cursors.Committed
+	a.Cursors, a.Bulk = f.cursors(p), p.bulk
+	a.Cursors.Committed = committed
+	if p.node.Site() == topology.Witness && len(a.Entries) > 0 {
+		p.holdBack.held.Push(heldAppend{a, f.now.Mono})
+	} else {
+		p.sent = a.Prev.Index + uint64(len(a.Entries))
+		f.out.send(p.node, a)
+	}
+}
+
+func (f *followers) onAck(from topology.NodeID, m *Ack) {
+	p := f.of(from)
+	if !f.group.members.Has(from) {
+		return
+	}
+	if !m.Rejected && (m.Base.Index > f.log.last || f.log.contradicts(m.Base)) {
+		return // This witness has skipped entries that a recovery has since given up.
+	}
+	if !m.Rejected && m.Index > p.match {
+		p.match, p.probeAt, p.probes = m.Index, f.now.Mono.Add(probeEvery), 0
+	}
+	if !m.Rejected {
+		f.skipped = max(f.skipped, min(m.Base.Index, m.Index))
+	}
+	p.probing = m.Rejected
+	f.raft.onAck(from, m)
+	f.ship()
+	p.probing = false
+}
+
+// startFromReports saves a round trip. Raft's first append assumes that everyone
+// has the whole log, and it would wait to be refused. The reports have already
+// said who will refuse it, and where their logs end.
+func (f *followers) startFromReports(grantAt uint64) {
+	assumed := grantAt - 2 // Raft's own entry comes before the grant.
+	for _, p := range f.group.peers {
+		if end := Point(p.standing.End); f.group.answering(p) && end.Index < assumed && f.log.holds(end) {
+			f.onAck(p.node, &Ack{Index: assumed, Rejected: true, Hint: end})
+		}
+	}
+}
+
+// probeLagging makes Raft probe the followers that lack entries and have not acknowledged any
+// lately, in case a message was lost. Raft's heartbeat would do this, but Raft is never
+// ticked.
+func (f *followers) probeLagging() {
+	for _, p := range f.all() {
+		listening := f.group.answering(p.peer) && p.standing.Trust != lease.Suspect || !f.group.answering(p.peer) && slices.Contains(f.group.detoured, p.node)
+		if p.match == f.log.last || f.now.Mono < p.probeAt || p.holdBack.held.Len() > 0 || !listening {
+			continue
+		}
+		// A probe may carry a megabyte, and must not pile up on a link that is only slow.
+		p.probeAt, p.probes = f.now.Mono.Add(probeEvery<<min(p.probes, 2)), p.probes+1
+		if p.node.Site() == topology.Witness && p.match < f.trimIndex() {
+			// holdback.go would drop Raft's append, since the regions have those entries. Send the
+			// trim point instead.
+			trim := f.trimPoint()
+			f.out.send(p.node, &Append{Prev: trim.Point, Trim: trim, Cursors: f.cursors(p)})
+			continue
+		}
+		p.probing = true
+		f.raft.nudge(p.node)
+		f.ship()
+		p.probing = false
+	}
+}
+
+// probeNow is for a replica that has been ignoring entries, and now takes them.
+func (f *followers) probeNow(node topology.NodeID) { f.of(node).probeAt = f.now.Mono }
+
+// resume sends old entries, which have just been read, to the followers that wait for
+// some. A second nudge has the next ones read meanwhile.
+func (f *followers) resume() {
+	for range 2 {
+		for _, n := range f.raft.starved() {
+			f.raft.nudge(n)
+			f.ship()
+		}
+	}
+}
+
+// forget drops what an earlier boot of a replica acknowledged, since the new one may lack it. It
+// fails during a swap, when Raft cannot be made to forget.
+func (f *followers) forget(node topology.NodeID) (ok bool) {
+	p, members := f.of(node), f.group.members
+	credited := p.match > 0
+	p.reset()
+	if !credited || !members.Has(node) {
+		return true
+	}
+	if members.Joint() {
+		return false
+	}
+	f.raft.forgetProgress(node, members.IsVoter(node))
+	f.ship()
+	return true
+}
+
+// releaseSynced releases what enough sites have synced, and decides whether the witness stands in.
+func (f *followers) releaseSynced() {
+	if f.cfg.atWitness() {
+		return // The witness leads only to pass its log on.
+	}
+	c, otherRegionHeard := copies{owner: f.own.match}, false
+	for _, p := range f.all() {
+		switch site := p.node.Site(); {
+		case !f.group.members.IsVoter(p.node): // A learner never counts as a site.
+		case site == topology.Witness:
+			c.witness = max(c.witness, p.match)
+		case site != f.cfg.Self.Site():
+			c.otherRegion = max(c.otherRegion, p.match)
+			// Bets do not wait for a detour, which takes twice as long as the witness.
+			otherRegionHeard = otherRegionHeard || f.group.heardWithin(p.peer, f.cfg.StandInAfter) && f.now.Mono >= p.detouredUntil
+		}
+	}
+	lag, other := &f.lag, f.cfg.Self.Site().Other()
+	stoodIn := lag.standIn
+	if lag.observe(c.otherRegion, otherRegionHeard, f.cfg.StandInAfter, f.now.Awake); lag.standIn && !stoodIn {
+		f.out.event(EventStandIn, "for %v", other)
+	} else if stoodIn && !lag.standIn {
+		f.out.event(EventStandInOver, "%v is up to date", other)
+	}
+	f.release.byRule(c, lag.standIn, f.skipped)
+}
+
+func (f *followers) cursors(to *progress) Cursors {
+	c := Cursors{Committed: f.raft.committed, Released: f.release.released, InBoth: f.release.inBoth}
+	f.nearFor(to, &c)
+	return c
+}
+
+// expectCalls notes that calls wait at a replica for the entry that is to come next.
+func (f *followers) expectCalls(node topology.NodeID) { f.of(node).wants = f.log.last + 1 }
+
+// notify tells the replicas that hold calls as soon as they can answer them.
+// The others can wait for the next append or renewal.
+func (f *followers) notify() {
+	for _, p := range f.all() {
+		if p.told >= p.wants {
+			continue
+		}
+		c := f.cursors(p)
+		if told := max(c.Released, c.Near); p.told < told || p.toldPaired < min(c.Paired, p.wants) {
+			p.told, p.toldPaired = max(p.told, told), max(p.toldPaired, c.Paired)
+			f.out.send(p.node, &Notice{c})
+		}
+	}
+}
+
+// catchUpTime estimates how long the other region would need to fetch from the witness what it lacks.
+func (f *followers) catchUpTime() time.Duration {
+	const bytesPerSecond = 10 << 20 // As measured on a busy machine. See journal/a-region-that-lags.md.
+	lacks := float64(f.log.last-min(f.log.last, max(f.lag.synced, f.release.inBoth))) * float64(f.log.tailBytes) / float64(max(f.log.tail.Len(), 1))
+	return time.Duration(lacks / bytesPerSecond * float64(time.Second))
+}

@@ -1,0 +1,120 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+)
+
+// outlook answers the questions that span several parts: what this replica tells the others of
+// itself, whether it could win an election, and (in describe.go) what it tells an operator. It has
+// no state, and changes none.
+type outlook struct{ *parts }
+
+// seekingOwner reports whether the replica has no owner, or one that has gone silent. That
+// starts well before the promise runs out, so that by then the replicas have exchanged reports
+// and know who should stand.
+func (o *outlook) seekingOwner() bool {
+	return o.tenure == nil && !o.following.hearsOwner()
+}
+
+// serving reports whether the shard has an owner that takes requests.
+func (o *outlook) serving() bool {
+	return o.following.serving || o.tenure != nil && o.tenure.serving
+}
+
+// clockOff reports whether this replica's monotonic clock runs at a rate that a majority
+// disagrees with. It can tell only while it seeks an owner, because a follower hears no one
+// but the owner.
+func (o *outlook) clockOff() bool {
+	return o.seekingOwner() && o.group.members.Majority(func(n topology.NodeID) bool { return o.group.peer(n).pace.Off() })
+}
+
+// standing describes this replica, for its reports and for its own poll.
+func (o *outlook) standing() lease.Standing {
+	st := lease.Standing{
+		Voter: o.trust.voter(), End: lease.LogEnd(o.log.end()), Promise: o.following.promise, Hears: o.group.hears(),
+		Stalled: o.saver.stalled(), Behind: o.release.behind(), Resting: o.group.unwilling() || o.election.setbacks.Resting(o.now.Mono) || o.clockOff(),
+	}
+	if o.tenure != nil {
+		st.Promise = lease.Promise{Holder: o.cfg.Self, Until: o.now.Mono.Add(o.cfg.Lease)}
+	} else if c := o.election.campaign; c != nil {
+		// A candidate reports itself as promised to itself. It may win at any moment, and a rival
+		// that stood in the hope of its vote would only depose it.
+		st.Promise = lease.Promise{Holder: o.cfg.Self, Until: c.since.Add(c.timeout)}
+	}
+	if o.seekingOwner() && o.group.wallClocks(o.cfg.Lease).Outvoted(o.group.members, o.cfg.Self) {
+		st.Resting = true
+	}
+	return st
+}
+
+func (o *outlook) report() *Report {
+	st := o.standing()
+	var committed *TrimPoint
+	if !o.cfg.atWitness() && o.election.permission.AcceptLoss {
+		committed = &TrimPoint{Point: o.log.point(o.raft.committed), Members: o.group.members, Grant: o.raft.grant}
+	}
+	return &Report{
+		Committed: committed,
+		SentAt:    o.now.Mono, Wall: o.now.Wall, Trust: st.Trust, Memory: st.Memory, End: Point(st.End), Hears: st.Hears,
+		Settled: o.log.point(max(o.group.membersAt, o.log.base.Index)),
+		Stalled: st.Stalled, Behind: st.Behind, Resting: st.Resting, Full: o.group.self.full, SyncTime: o.saver.syncTime(o.now.Awake),
+		Holder: st.Promise.Holder, BoundFor: st.Promise.Left(o.now.Mono),
+		Claims: o.tenure != nil || o.election.campaign != nil,
+	}
+}
+
+func (o *outlook) poll() lease.Poll {
+	poll := lease.Poll{
+		Electorate: lease.Electorate{Members: o.group.members, Permission: o.election.permission},
+		Now:        o.now.Mono, Rank: o.group.rank, Standings: []lease.Standing{o.standing()},
+	}
+	for _, p := range o.group.peers {
+		if o.group.answering(p) {
+			poll.Standings = append(poll.Standings, p.standing)
+		}
+	}
+	return poll
+}
+
+// prospect returns the mandate that this replica would get if it stood now, if it may stand for that.
+func (o *outlook) prospect(poll lease.Poll) lease.Mandate {
+	mandate := poll.Prospect(poll.Standings[0])
+	switch {
+	case mandate == lease.NoMandate:
+	case o.clockOff():
+	case mandate != lease.Majority && o.mayHaveMoved():
+	case mandate == lease.Recovery && o.election.justBooted(o.now.Mono):
+	default:
+		return mandate
+	}
+	return lease.NoMandate
+}
+
+// mayHaveMoved reports whether the shard may have moved to voters that this replica does not
+// know of. The voters that it knows cannot tell it, if those that saw the move have since lost
+// their disks, and electing an owner among them would start a second ledger. So before a
+// unanimous election or a recovery, it must hear from every node that placement wants, and its
+// log must include every change of members that they have committed.
+func (o *outlook) mayHaveMoved() bool {
+	return slices.ContainsFunc(o.group.rank, func(n topology.NodeID) bool {
+		if o.group.members.IsVoter(n) || o.election.permission.GivesUp(n) {
+			return false
+		}
+		p := o.group.peer(n)
+		return !o.group.answering(p) || !lease.LogEnd(o.log.end()).Covers(lease.LogEnd(p.settled))
+	})
+}
+
+func (o *outlook) ballot() ballot {
+	return ballot{
+		epoch:      o.raft.epoch,
+		trust:      o.trust.level,
+		end:        o.log.end(),
+		leads:      o.tenure != nil,
+		promise:    o.following.promise,
+		justBooted: o.election.justBooted(o.now.Mono),
+	}
+}

@@ -1,0 +1,226 @@
+package shard
+
+import (
+	"github.com/kestrel-odds/homeward/internal/base/invariant"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+)
+
+// service is the replica's work for clients. It holds their calls, decides them while the replica
+// owns the shard, and applies released entries to the ledger, which answers them. At the witness
+// it has no ledger, and turns every call away.
+type service struct {
+	*env
+	log       *replicaLog
+	history   *history
+	saver     *saver
+	trust     *trust
+	group     *group
+	release   *release
+	following *following
+	outlook   *outlook
+	tenure    *tenure // Nil unless the replica leads.
+
+	ledger  *ledger.Ledger
+	calls   calls
+	draft   *ledger.Draft // Nil unless the tenure is serving.
+	intake  intake
+	scratch []byte // For sealing batches.
+}
+
+// intake caches the checks of clock and disk that all requests decided at the same instant
+// share.
+type intake struct {
+	at     Time
+	now    ledger.Micros
+	agreed bool   // A majority agrees with now.
+	closed string // Why it takes no bets, if it does not.
+}
+
+func newService(o *outlook, books *ledger.Ledger, out *Effects) *service {
+	sv := &service{
+		env: o.env, log: o.log, history: o.history, saver: o.saver, trust: o.trust, group: o.group,
+		release: o.release, following: o.following, outlook: o, ledger: books,
+	}
+	sv.calls = calls{self: o.cfg.Self, replica: sv, ledger: books, out: out}
+	return sv
+}
+
+// begin is called when the replica has won an epoch, and open when it may decide in it.
+func (sv *service) begin(t *tenure) { sv.tenure = t }
+func (sv *service) open()           { sv.draft = sv.ledger.BeginDraft() }
+
+// end drops all that depended on the epoch. The calls go on waiting, for the next owner.
+func (sv *service) end() {
+	sv.calls.failReads()
+	if sv.draft != nil {
+		sv.ledger.DropDraft()
+	}
+	sv.tenure, sv.draft, sv.intake = nil, nil, intake{}
+}
+
+func (sv *service) submit(c *Call) {
+	switch {
+	case sv.cfg.atWitness() || !sv.trust.vouched():
+		sv.calls.undecided(c.Ticket, Unavailable, sv.whyWaiting())
+	case sv.lapsed() && c.Request.Local: // The queue is standing still, and this needs no lease.
+		sv.calls.start(&queued{Call: *c, since: sv.now.Mono})
+	default:
+		sv.calls.submit(c, 0)
+	}
+}
+
+func (sv *service) onForward(from topology.NodeID, m *Forward) {
+	if sv.draft == nil || sv.tenure.heir != 0 {
+		return // The sender will try the next owner.
+	}
+	if p := sv.tenure.followers.of(from); max(p.match, p.standing.End.Index)+behindEntries < sv.log.last {
+		// The sender is far behind, so these requests were probably delayed by a network cut, and
+		// most have since been retried elsewhere and decided. Looking each one up would delay new
+		// bets. The sender forwards again any that are still unanswered once it has caught up.
+		return
+	}
+	for i := range m.Requests {
+		sv.calls.submit(&Call{Request: m.Requests[i]}, from)
+	}
+	sv.tenure.followers.expectCalls(from)
+}
+
+// lapsed reports whether the replica leads without a lease. Calls stay in the queue meanwhile.
+func (sv *service) lapsed() bool { return sv.tenure != nil && sv.tenure.lapsed() }
+
+func (sv *service) deciding() bool { return sv.tenure != nil && sv.tenure.deciding() }
+
+// essential reports whether a request is written even while bets are refused for want of disk, or
+// because the other region lags. Those are the operator's means to stop a flood: a change of a
+// market's status, or of the registry. A resolve is not one, since any bettor can send millions.
+func essential(req *ledger.Request) bool {
+	return req.Op == ledger.SetStatus || req.Market == registry.Market
+}
+
+var noAgreedClock = &Refusal{Code: Unavailable, Detail: "the market's owner cannot judge notAfter, because no majority agrees with its clock"}
+
+// decide adds the request's record to the open batch. It adds none if the key is already in
+// flight.
+func (sv *service) decide(req *ledger.Request, from topology.NodeID) *Refusal {
+	in, draft := &sv.intake, sv.draft
+	if in.at != sv.now {
+		in.at, in.closed = sv.now, sv.tenure.whyRefusing()
+		in.now, in.agreed = sv.group.decisionTime()
+	}
+	switch {
+	case in.closed != "" && !essential(req) && !draft.Has(&req.Key):
+		return &Refusal{Code: Overloaded, Detail: in.closed}
+	case req.NotAfter != 0 && !in.agreed:
+		return noAgreedClock
+	}
+	draft.Decide(req, in.now)
+	sv.tenure.followers.expectCalls(from)
+	if draft.Size() >= maxBatchBytes {
+		sv.seal()
+	}
+	return nil
+}
+
+func (sv *service) unsealed() bool { return sv.draft != nil && sv.draft.Size() > 0 }
+
+// seal appends the open batch to the log, and reports whether there was one.
+func (sv *service) seal() bool {
+	if !sv.unsealed() {
+		return false
+	}
+	sv.scratch = sv.draft.Seal(append(sv.scratch[:0], entryBatch))
+	sv.tenure.followers.propose(sv.scratch)
+	return true
+}
+
+// workOffBacklog decides some of the calls that have waited out a failover. They need not wait
+// for the node's next seal too.
+func (sv *service) workOffBacklog() {
+	if sv.calls.hasBacklog() {
+		sv.calls.decideWaiting()
+		sv.seal()
+	}
+}
+
+// apply moves released entries into the ledger, where they become visible, and
+// answers the calls that wait for them. It reports whether more are ready.
+func (sv *service) apply() (more bool) {
+	if sv.cfg.atWitness() || sv.saver.exhausted || !sv.ledger.Ready() { // With no room on the disk, the index must not grow.
+		return false
+	}
+	limit := sv.release.applicable()
+	for size := 0; sv.ledger.Applied() < limit && size < maxApplyBytes; {
+		e, ok := sv.entryAt(sv.ledger.Applied() + 1)
+		if !ok {
+			return false
+		}
+		invariant.Must(sv.ledger.Apply(e.Index, e.Epoch, e.Batch(), sv.calls.answerer(e.Index)))
+		size += len(e.Data)
+	}
+	return sv.ledger.Applied() < limit
+}
+
+// entryAt returns a synced entry, unless it has yet to be read from the disk.
+func (sv *service) entryAt(index uint64) (Entry, bool) {
+	if index >= sv.log.tailStart() {
+		return fromRaft(sv.log.cached(index)), true
+	}
+	entries := sv.history.get(ReadReplay, index, sv.log.tailStart())
+	if len(entries) == 0 {
+		return Entry{}, false
+	}
+	if next := index + uint64(len(entries)); next < sv.log.tailStart() {
+		sv.history.get(ReadReplay, next, next+1) // Reads ahead.
+	}
+	return entries[0], true
+}
+
+// The rest of callHost.
+
+// durableIn names the sites that hold an entry which this replica has applied.
+func (sv *service) durableIn(entry uint64) topology.Sites {
+	if entry > sv.release.released {
+		return 0 // It was applied before a restart, and no owner has said since that it is released.
+	}
+	here := sv.cfg.Self.Site()
+	// An owner syncs what it releases, so under an owner in the other region, both have it.
+	if owner := sv.following.owner.Site(); entry <= sv.release.inBoth || owner == here.Other() && sv.following.serving {
+		return topology.BothRegions
+	}
+	return topology.Sites(0).With(here).With(topology.Witness)
+}
+
+func (sv *service) inFlight() int {
+	if sv.draft == nil {
+		return 0
+	}
+	return sv.draft.InFlight()
+}
+
+func (sv *service) forwardTo() topology.NodeID {
+	if !sv.following.serving || sv.release.behind() { // If it is behind, the answers may be in what it has yet to apply.
+		return 0
+	}
+	return sv.following.owner
+}
+
+func (sv *service) ownerAlive() bool {
+	return sv.deciding() || sv.following.serving && sv.following.hearsOwner()
+}
+
+func (sv *service) leadership() (*lease.Lease, uint64) {
+	if sv.tenure == nil {
+		return nil, sv.log.last
+	}
+	return sv.tenure.lease, sv.log.last
+}
+
+func (sv *service) reading() *Reading {
+	return &Reading{Epoch: sv.log.point(sv.release.applied()).Epoch, ServedBy: sv.cfg.Self, Horizon: sv.release.horizon()}
+}
+
+func (sv *service) whyWaiting() string                 { return sv.outlook.whyWaiting() }
+func (sv *service) send(to topology.NodeID, body Body) { sv.out.send(to, body) }

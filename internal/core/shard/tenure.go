@@ -1,0 +1,192 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/quorum"
+)
+
+// tenure is a replica's hold on an epoch that it leads: its lease, and the decision to give the
+// epoch up. Stepping down drops all of it, so nothing that was in flight can leak into a later epoch.
+type tenure struct {
+	*env
+	log       *replicaLog
+	saver     *saver
+	trust     *trust
+	group     *group
+	raft      *replicator
+	release   *release
+	followers *followers
+
+	since    lease.Instant
+	lease    *lease.Lease
+	leasedAt lease.Instant // When it last had a lease, by Time.Awake.
+	grantAt  uint64
+	serving  bool // Its grant is released and applied, so it takes requests.
+
+	copied   uint64 // How far a majority has the log. It last advanced at copiedAt, by Time.Awake.
+	copiedAt lease.Instant
+
+	clockAgreedAt lease.Instant // When its wall clock was last acceptable. See lease.WallClocks.Outvoted.
+
+	heir      topology.NodeID // The replica that it has been handing over to since heirSince, or zero.
+	heirSince lease.Instant
+}
+
+// parting is a leader's decision to give its epoch up for good. Nil means that it stays.
+type parting struct {
+	heir     topology.NodeID // It hands over to this replica. If zero, it steps down.
+	why      string
+	unfit    bool // It leaves the next election to the others.
+	timedOut bool // It waited in vain, and will wait longer next time.
+}
+
+func stepDown(why string) *parting { return &parting{why: why} }
+func unfit(why string) *parting    { return &parting{why: why, unfit: true} }
+
+// newTenure is for the winner of a campaign, whose votes were the first promises.
+func newTenure(p *parts, won *campaign) *tenure {
+	l := lease.Begin(p.cfg.Self, p.cfg.Lease, lease.Renewal{SentAt: won.since, Length: won.promise}, p.now.Mono)
+	return &tenure{
+		env: p.env, log: p.log, saver: p.saver, trust: p.trust, group: p.group, raft: p.raft, release: p.release,
+		followers: newFollowers(p, l), lease: l,
+		since: p.now.Mono, leasedAt: p.now.Awake, copiedAt: p.now.Awake, clockAgreedAt: p.now.Mono,
+	}
+}
+
+// begin opens the epoch with its grant, which names the owner and who voted for it.
+func (t *tenure) begin(voters []topology.NodeID, mandate lease.Mandate) {
+	t.raft.win(voters)
+	t.followers.ship()
+	grant := Grant{Epoch: t.raft.epoch, Owner: t.cfg.Self, Voters: voters}
+	t.grantAt = t.followers.propose(appendGrant([]byte{entryGrant}, grant))
+	t.out.event(EventElected, "%v, by %v", mandate, voters)
+	if mandate != lease.Majority {
+		t.trust.rejoin(Vouch{Boot: t.cfg.Boot, Index: t.grantAt})
+		t.followers.vouchByGrant(voters, t.grantAt)
+	}
+	t.renew()
+	t.followers.startFromReports(t.grantAt)
+}
+
+// beginServing reports, once, that the ledger has every record of the earlier epochs.
+func (t *tenure) beginServing() bool {
+	if t.serving || t.cfg.atWitness() || t.release.applied() < t.grantAt {
+		return false
+	}
+	t.serving = true
+	t.raft.pace()
+	t.out.event(EventServing, "from entry %d", t.grantAt)
+	return true
+}
+
+// deciding is false for an owner that wakes from a pause without its lease, since another may have taken over.
+func (t *tenure) deciding() bool { return t.serving && t.heir == 0 && !t.lapsed() }
+
+// lapsed reports whether it is waiting for its lease to be renewed.
+func (t *tenure) lapsed() bool { return t.lease.Left(t.now.Mono) == 0 }
+
+// checkLease ends the tenure some time after its lease. An owner without a lease decides nothing,
+// but keeps the epoch for a little longer, since a renewal that is only late is much cheaper than
+// an election.
+func (t *tenure) checkLease() *parting {
+	switch {
+	case !t.group.members.IsVoter(t.cfg.Self):
+		return stepDown("it is no longer a voter")
+	case t.lease.Left(t.now.Mono) > 0:
+		t.leasedAt = t.now.Awake
+	case t.now.Awake.Since(t.leasedAt) > t.lease.Newest().Length/2:
+		return stepDown("its lease ran out")
+	}
+	return nil
+}
+
+func (t *tenure) renew() {
+	round, trim := t.lease.Renew(t.now.Mono), t.followers.trimPoint()
+	for _, p := range t.followers.all() {
+		if !t.group.members.Has(p.node) {
+			continue
+		}
+		m := &Renewal{Renewal: round, Cursors: t.followers.cursors(p), Serving: t.serving}
+		if p.mayRejoin && p.standing.Trust == lease.Suspect {
+			m.Vouch = Vouch{Boot: p.boot, Index: p.vouchAt}
+		}
+		if p.node.Site() == topology.Witness {
+			m.Trim = trim
+		}
+		t.out.send(p.node, m)
+	}
+}
+
+// onReport takes the report of a member that is in this epoch or an earlier one.
+func (t *tenure) onReport(from topology.NodeID, epoch topology.Epoch, m *Report) {
+	switch p := t.followers.of(from); {
+	case m.Trust == lease.Suspect:
+		t.followers.vouchFor(p)
+	case epoch == t.raft.epoch:
+		t.lease.Accept(t.group.members, from, m.Accepted, t.now.Mono)
+		t.followers.padLogFor(p)
+	}
+}
+
+func (t *tenure) onReboot(p *peer) *parting {
+	if !t.followers.forget(p.node) {
+		return stepDown(p.node.String() + " restarted during a swap")
+	}
+	return nil
+}
+
+// tick renews, probes and steers. patience is how long no majority may take its entries.
+func (t *tenure) tick(patience time.Duration) *parting {
+	if p := t.checkProgress(patience); p != nil {
+		return p
+	}
+	if heartbeatDue(t.now.Mono, t.lease.Newest().SentAt) {
+		t.renew()
+	}
+	t.followers.probeLagging()
+	t.padLogForSelf()
+	t.judgeFitness()
+	t.steerMembers()
+	return nil
+}
+
+// checkProgress has the owner step down although its lease holds, if the log is getting nowhere.
+// Otherwise an owner with a stuck disk could renew for ever and answer no bet. It watches
+// replication, not releases: when releases must wait for a dead region, another owner would do
+// no better.
+func (t *tenure) checkProgress(patience time.Duration) *parting {
+	if copied := quorum.Agreed(t.group.members, t.followers.match); copied > t.copied || t.raft.committed == t.log.last {
+		t.copied, t.copiedAt = copied, t.now.Awake
+	}
+	switch waited := t.now.Awake.Since(t.copiedAt); {
+	case t.saver.exhausted:
+		return unfit("its disk is full")
+	case t.saver.stalled():
+		return unfit("its disk has stalled")
+	case t.cfg.atWitness() && waited > t.cfg.electionTime() && t.trimmedTooMuch():
+		return unfit("most voters lack entries that it has trimmed, and a replica in a region has them all")
+	case waited > patience:
+		return &parting{why: "no majority is taking its entries", unfit: true, timedOut: true}
+	}
+	return nil
+}
+
+// trimmedTooMuch reports whether a witness that leads cannot bring a majority up to date,
+// while a full replica could. That takes a region's disks to have gone bad since it trimmed.
+func (t *tenure) trimmedTooMuch() bool {
+	hasAll := func(n topology.NodeID) bool { return n.Site().IsRegion() && t.followers.match(n) == t.log.last }
+	return quorum.Agreed(t.group.members, t.followers.match) < t.log.base.Index && slices.ContainsFunc(t.group.members.Voters, hasAll)
+}
+
+// whyRefusing says why an owner takes no new bets, or is empty.
+func (t *tenure) whyRefusing() string {
+	if t.followers.lag.tooFarBehind(t.now.Awake) {
+		return fmt.Sprintf("%v is more than %v behind, and could not take over in time", t.cfg.Self.Site().Other(), maxLag)
+	}
+	return t.followers.whyFull()
+}
