@@ -21,4 +21,5 @@ The audit did not compare times, and the rig's nodes share one clock.
 The floor is the last record's time, not the greatest so far. So a log from before this rule still applies, and a wild time in its past does no further harm.
 Checkpoints hold the floor, so it survives restarts and eviction.
 
-An accepted bet can now show a `decidedAt` later than its `notAfter`. The audit allows that only where the time equals that of the record before it.
+An accepted bet can now show a `decidedAt` later than its `notAfter`. The audit allows that only where the time equals that of the record before it,
+and [only by as much as clocks may differ](checks-that-can-fail.md).

@@ -29,7 +29,7 @@ could not be read.`,
 	}
 	target := addClusterFlags(cmd)
 	flags := cmd.Flags()
-	flags.DurationVar(&o.Skew, "skew", 250*time.Millisecond, "the most by which the clocks of the machines may differ")
+	flags.DurationVar(&o.Skew, "skew", 250*time.Millisecond, "the most by which the clocks of the nodes and the loads may differ")
 	flags.BoolVar(&o.Partial, "partial", false, "other clients wrote to these markets too, so leave out the checks that need every request")
 	flags.BoolVar(&o.Resolve, "resolve", false, "first resolve each bet that got no final answer, which aborts it unless it was decided")
 	flags.StringVar(&o.Without, "without", "", "a `region` that is known to be down, and is not to be audited")

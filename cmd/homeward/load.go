@@ -70,6 +70,7 @@ func (f *loadFlags) addTrafficFlags(cmd *cobra.Command) {
 	flags.Float64Var(&w.Suspensions, "suspensions", 0, "markets a second that are suspended and reopened")
 	flags.Float64Var(&w.Resolves, "resolves", 0, "the share of bets that race a resolve")
 	flags.Float64Var(&w.Conflicts, "conflicts", 0, "the share of bets whose key is also sent with other terms")
+	flags.Float64Var(&w.Deadlines, "deadlines", 0, "the share of bets that have a notAfter, which many of them miss")
 	flags.Uint64Var(&w.Seed, "seed", 0, "fix the traffic, all but its request ids (default random)")
 	cmd.Flags().AddFlagSet(flags)
 	cmd.Flags().StringVar(&f.trace, "trace", "", "replay this trace.csv `file` instead of generating traffic")

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/bits"
 	"sync"
-	"time"
 
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 )
@@ -14,6 +13,8 @@ import (
 type origin struct {
 	asked bool
 	known progress
+	// deadline says that a request which fits the record in all else had a notAfter.
+	deadline bool
 }
 
 // origins holds an origin for each record. Any goroutine may add to it.
@@ -22,20 +23,25 @@ type origins struct {
 	locks    [256]sync.Mutex // Each guards the records whose number ends in its own.
 }
 
-func (o *origins) add(i int, known progress) {
+func (o *origins) add(i int, more origin) {
 	lock := &o.locks[i%len(o.locks)]
 	lock.Lock()
 	defer lock.Unlock()
-	if o.byRecord[i].asked {
-		known = known.atMost(o.byRecord[i].known)
+	sum := &o.byRecord[i]
+	sum.deadline = sum.deadline || more.deadline
+	switch {
+	case more.asked && sum.asked:
+		sum.known = sum.known.atMost(more.known)
+	case more.asked:
+		sum.asked = true
+		sum.known = more.known
 	}
-	o.byRecord[i] = origin{true, known}
 }
 
 // checkHistory holds every answer against the ledger, and then every record against the requests.
-func (m *market) checkHistory(skew time.Duration) {
+func (m *market) checkHistory() {
 	refs := m.sent.byMarket[m.id]
-	line, causes := newTimeline(m.sent, refs, skew), &origins{byRecord: make([]origin, len(m.records))}
+	line, causes := newTimeline(m.sent, refs, m.skew), &origins{byRecord: make([]origin, len(m.records))}
 	m.inShares(len(refs), func(share *market, from, to int) {
 		for r := range m.sent.at(refs[from:to]) {
 			share.checkRequest(r, line.knownBefore(r), causes)
@@ -80,10 +86,20 @@ func (m *market) checkRequest(r *request, known progress, causes *origins) {
 		return
 	}
 	m.checkAnswer(r, &m.records[i])
-	held := i > 0 && m.records[i].DecidedAt == m.records[i-1].DecidedAt
-	if couldCause(r, &m.records[i], m.states[i], held) {
-		causes.add(i, known)
+	if rec := &m.records[i]; couldCause(r, rec, m.states[i]) {
+		causes.add(i, origin{asked: fitsDeadline(r, rec, m.earliest(i)), known: known, deadline: r.NotAfter != 0})
 	}
+}
+
+// earliest returns the earliest time that the owner's clock can have shown when it decided
+// the i-th record. That is the record's own time, unless it repeats that of the record before:
+// it may then be held up by a clock that was ahead, though by no more than the skew.
+func (m *market) earliest(i int) int64 {
+	at := m.records[i].DecidedAt
+	if i > 0 && at == m.records[i-1].DecidedAt {
+		return at - m.skew.Microseconds()
+	}
+	return at
 }
 
 // checkAnswer takes the ledger's record for the request's key, or nil.
@@ -150,6 +166,9 @@ func (m *market) checkOrigin(i int, o origin) {
 	rec := &m.records[i]
 	if creates(rec) || m.index.repeats[i] {
 		return // A history leaves out the making of markets, and a duplicate is reported already.
+	}
+	if o.deadline && !m.check(Deadlines, o.asked, func() string { return fmt.Sprintf("%s goes against its notAfter", describe(rec)) }) {
+		return
 	}
 	promise := Asked
 	if rec.Outcome == history.Aborted {

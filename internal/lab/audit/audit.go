@@ -9,8 +9,8 @@
 // It reads each page once from each region, from the nodes there in turn. So it
 // compares the regions whole, but only samples the copies within one.
 //
-// It assumes that the load has ended, and that the clocks of the machines that
-// made the histories differ by no more than the stated skew.
+// It assumes that the load has ended, and that the clocks of the nodes, and of the
+// machines that made the histories, differ by no more than the stated skew.
 package audit
 
 import (
@@ -40,8 +40,8 @@ type Options struct {
 	// Created lists markets whose creation was acknowledged. They must exist,
 	// and are audited even if no history names them.
 	Created []string
-	// Skew bounds the difference between the clocks of the histories, this
-	// machine's included. Events on two machines count as concurrent unless
+	// Skew bounds the difference between the clocks of the histories, the nodes
+	// and this machine. Events on two machines count as concurrent unless
 	// they are further apart. Within one history the order is exact.
 	Skew time.Duration
 	// Partial says that other clients wrote to these markets too. That rules
@@ -100,12 +100,12 @@ func auditMarkets(ctx context.Context, c *cluster, sent *traffic, o Options, rep
 	ids, reported := sent.busiestFirst(), time.Now()
 	for _, id := range ids {
 		group.Go(func() error {
-			m := &market{id: id, sent: sent, complete: !o.Partial}
+			m := &market{id: id, sent: sent, skew: o.Skew, complete: !o.Partial}
 			if err := c.fetch(ctx, m); err != nil {
 				return err
 			}
 			m.checkLedger()
-			m.checkHistory(o.Skew)
+			m.checkHistory()
 
 			mu.Lock()
 			defer mu.Unlock()
@@ -128,6 +128,7 @@ type market struct {
 	Findings
 	id       string
 	sent     *traffic
+	skew     time.Duration
 	complete bool // The histories hold every request that the market ever got.
 
 	// From the cluster.

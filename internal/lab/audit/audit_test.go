@@ -94,7 +94,16 @@ var plants = []struct {
 	{"a bet placed ahead of an earlier one", Order, func(w *world) { w.named["back"].Sent, w.named["back"].Answered = w.now, w.now }},
 	{"an epoch going back", Epochs, func(w *world) { w.rewrite("last", func(r *history.Record) { r.Epoch = 1 }) }},
 	{"a time going back", Times, func(w *world) { w.rewrite("last", func(r *history.Record) { r.DecidedAt -= 2 }) }},
-	{"a bet accepted after its deadline", Asked, func(w *world) { w.named["last"].NotAfter = w.named["last"].Record.DecidedAt - 1 }},
+	{"a bet accepted after its deadline", Deadlines, func(w *world) { w.named["last"].NotAfter-- }},
+	{"a late bet accepted at the time of the record before it", Deadlines, func(w *world) {
+		w.rewrite("last", func(r *history.Record) { r.DecidedAt-- })
+		w.named["last"].NotAfter -= 2
+	}},
+	{"a timely bet rejected as too late", Deadlines, func(w *world) { w.rewrite("last", rejectAsTooLate) }},
+	{"a bet with no deadline rejected as too late", Asked, func(w *world) {
+		w.rewrite("last", rejectAsTooLate)
+		w.named["last"].NotAfter = 0
+	}},
 	{"a commit after a newer epoch served a read", Epochs, func(w *world) { w.named["owner read"].View.Epoch = 3 }},
 	{"a read from a deposed owner", Epochs, func(w *world) { w.again("deposed", "early read") }},
 	{"a stale owner read", FreshReads, func(w *world) { w.again("stale", "owner read") }},
@@ -125,12 +134,21 @@ func TestPlantedViolationsAreCaught(t *testing.T) {
 	}
 }
 
-func TestATimeThatWasHeldSaysNothingOfADeadline(t *testing.T) {
-	w := cleanWorld()
-	w.rewrite("last", func(r *history.Record) { r.DecidedAt-- })
-	w.named["last"].NotAfter = 1
-	if report := w.audit(t); report.Err() != nil {
-		t.Error(printed(report))
+func rejectAsTooLate(r *history.Record) {
+	r.Outcome = history.Rejected
+	r.Reason = history.Reason(homewardv1.Reason_REASON_TOO_LATE)
+	r.Liability = 0
+}
+
+func TestATimeThatWasHeldExcusesALateBetOnlyWithinTheSkew(t *testing.T) {
+	for skew, want := range map[time.Duration]int64{2 * time.Microsecond: 1, 3 * time.Microsecond: 0} {
+		w := cleanWorld()
+		w.rewrite("last", func(r *history.Record) { r.DecidedAt-- })
+		w.named["last"].NotAfter = w.named["last"].Record.DecidedAt - 3
+		w.options.Skew = skew
+		if report := w.audit(t); report.Violations() != want {
+			t.Errorf("with a skew of %s, want %d violations:\n%s", skew, want, printed(report))
+		}
 	}
 }
 
@@ -226,6 +244,6 @@ func BenchmarkHotMarket(b *testing.B) {
 	for b.Loop() {
 		m := &market{id: final, sent: gather([]*history.History{h}, nil), complete: true, records: w.ledger, rules: rules{selections: 8}}
 		m.checkLedger()
-		m.checkHistory(0)
+		m.checkHistory()
 	}
 }

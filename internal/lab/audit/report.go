@@ -29,6 +29,7 @@ const (
 	Money
 	Outcomes
 	Suspension
+	Deadlines
 	Order
 	Epochs
 	Times
@@ -52,6 +53,7 @@ var wording = [promises]string{
 	Money:      "every liability is what its terms come to",
 	Outcomes:   "every outcome follows from the records before it",
 	Suspension: "no bet gets past an acknowledged suspension",
+	Deadlines:  "a bet is too late if and only if it is decided after notAfter",
 	Order:      "a request comes after all that was answered before it",
 	Epochs:     "epochs never go back, by position or in time",
 	Times:      "decidedAt never decreases along a market's records",

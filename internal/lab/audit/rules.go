@@ -92,9 +92,12 @@ func (s state) againstBet(limits rules, bet history.Bet, atRisk int64) reasons {
 		when(owed > math.MaxInt64-s.escrow || owed > 1e12 && owed > 1<<62-s.escrow, homewardv1.Reason_REASON_ESCROW_FULL)
 }
 
-func (s state) againstConditions(r *request, decidedAt int64) reasons {
-	return when(r.MarketVersion != 0 && r.MarketVersion != s.version, homewardv1.Reason_REASON_VERSION_CHANGED) |
-		when(r.NotAfter != 0 && decidedAt > r.NotAfter, homewardv1.Reason_REASON_TOO_LATE)
+func (s state) againstVersion(r *request) reasons {
+	return when(r.MarketVersion != 0 && r.MarketVersion != s.version, homewardv1.Reason_REASON_VERSION_CHANGED)
+}
+
+func againstDeadline(r *request, decidedAt int64) reasons {
+	return when(r.NotAfter != 0 && decidedAt > r.NotAfter, homewardv1.Reason_REASON_TOO_LATE)
 }
 
 var statusAsked = [...]history.Status{
@@ -117,10 +120,8 @@ func conflicts(r *request, rec *history.Record) bool {
 }
 
 // couldCause reports whether deciding a request for the record's key, on a
-// market in the given state, could have produced that record. held says that
-// the record has the same time as the one before it. The owner's clock, by which
-// a deadline is judged, may then have shown any earlier time.
-func couldCause(r *request, rec *history.Record, before state, held bool) bool {
+// market in the given state, could have produced that record, its deadline aside.
+func couldCause(r *request, rec *history.Record, before state) bool {
 	switch {
 	case r.Result != history.OK && r.Result != history.Unanswered:
 		return false // A final error records nothing.
@@ -129,9 +130,17 @@ func couldCause(r *request, rec *history.Record, before state, held bool) bool {
 	case conflicts(r, rec):
 		return false
 	}
-	unmet := before.againstConditions(r, rec.DecidedAt)
 	if rec.Outcome == history.Accepted {
-		return unmet&^when(held, homewardv1.Reason_REASON_TOO_LATE) == 0
+		return before.againstVersion(r) == 0
 	}
-	return !conditional.has(rec.Reason) || unmet.has(rec.Reason)
+	return rec.Reason != history.Reason(homewardv1.Reason_REASON_VERSION_CHANGED) || before.againstVersion(r) != 0
+}
+
+// fitsDeadline reports whether a request's notAfter allows the record's outcome, given that
+// the owner's clock showed a time from earliest up to that of the record.
+func fitsDeadline(r *request, rec *history.Record, earliest int64) bool {
+	if rec.Outcome == history.Accepted {
+		return againstDeadline(r, earliest) == 0
+	}
+	return rec.Reason != history.Reason(homewardv1.Reason_REASON_TOO_LATE) || againstDeadline(r, rec.DecidedAt) != 0
 }

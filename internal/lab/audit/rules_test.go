@@ -22,7 +22,7 @@ func TestTheAuditHasARuleForEveryReason(t *testing.T) {
 		s := situation{state: state{status: history.Open, version: 1}}
 		s.Bet = history.Bet{Selection: 1, Side: history.Back, Price: 250, Stake: 50}
 		change(&s)
-		return s.againstBet(limits, s.Bet, s.atRisk) | s.againstConditions(&s.request, decidedAt)
+		return s.againstBet(limits, s.Bet, s.atRisk) | s.againstVersion(&s.request) | againstDeadline(&s.request, decidedAt)
 	}
 	earns := map[homewardv1.Reason]func(*situation){
 		homewardv1.Reason_REASON_UNSPECIFIED:        func(*situation) {},

@@ -61,7 +61,8 @@ func cleanWorld() *world {
 	w.read("owner read", history.ReadOwner)
 	w.place("malformed", history.Bet{}, history.Record{}).Result = history.Refused
 	w.ledger = w.ledger[:len(w.ledger)-1]
-	w.place("last", back, history.Record{Outcome: history.Accepted, Liability: 30})
+	last := w.place("last", back, history.Record{Outcome: history.Accepted, Liability: 30})
+	last.NotAfter = last.Record.DecidedAt
 	return w
 }
 

@@ -40,6 +40,7 @@ func Demo(ctx context.Context, out io.Writer) (*Report, error) {
 	scale := min(float64(cores)*demoScalePerCore, demoMaxScale)
 	w := load.Peak(demoLength).Scaled(scale)
 	w.Reads, w.Suspensions, w.Resolves, w.Conflicts = w.Rate/100, 1, 0.001, 0.001
+	w.Deadlines = 0.001
 
 	fmt.Fprintf(out, `Homeward accepts each bet exactly once, in two regions, through the loss of either.
 

@@ -72,7 +72,7 @@ var Kinds = []Kind{
 	{"region-empty", "empty the hot market's region, switch it off and on, and bring it back", 45 * time.Second, regionEmpty},
 	{"overload", "send half of --rate, and during --outage three times --rate; see --cores", 45 * time.Second, overload},
 	{"cold-history", "the peak, old retries and old pages, on a --history of closed markets and a cold disk", time.Minute, coldHistory},
-	{"chaos", "random faults from a seed, with resolves, reads, suspensions and conflicts", time.Minute, chaotic},
+	{"chaos", "random faults from a seed, with resolves, reads, suspensions, conflicts and deadlines", time.Minute, chaotic},
 }
 
 // The storm of retries that follows the loss of a region.
@@ -157,6 +157,7 @@ func witnessLoss(p Plan, _ load.Workload) Scenario {
 // chaotic mixes in every kind of request, so that every promise is put to the test.
 func chaotic(p Plan, w load.Workload) Scenario {
 	w.Suspensions, w.Resolves, w.Conflicts = 5, 0.01, 0.01
+	w.Deadlines = 0.05
 	if p.Reads == nil {
 		w.Reads = w.Rate / 20
 	}

@@ -34,6 +34,9 @@ func (g *generator) appendBet(rows []row, due time.Duration) []row {
 		Stake:     100 + g.random.Int64N(10_000),
 	}}
 	r.via = g.via(r.Market)
+	if g.Deadlines > 0 && g.random.Float64() < g.Deadlines {
+		r.notAfter = due + g.timeToDeadline()
+	}
 	rows = append(rows, r)
 	if g.random.Float64() < g.Conflicts {
 		r.bet.Stake++
@@ -44,6 +47,12 @@ func (g *generator) appendBet(rows []row, due time.Duration) []row {
 		rows = append(rows, row{Key: r.Key, due: due, op: history.Resolve, via: g.via(r.Market)})
 	}
 	return rows
+}
+
+// timeToDeadline draws from 0.1 ms to 1 s, evenly over the powers of ten. So however long a bet
+// takes to reach its owner, some are too late, some are in time, and many are close.
+func (g *generator) timeToDeadline() time.Duration {
+	return time.Duration(float64(time.Second) * math.Pow(10, -4*g.random.Float64()))
 }
 
 func (g *generator) read(due time.Duration) row {

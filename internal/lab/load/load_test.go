@@ -231,3 +231,28 @@ func TestAnInterruptedLoadKeepsWhatItSent(t *testing.T) {
 		t.Errorf("%v was sent, and is not in the history as unanswered", key)
 	}
 }
+
+// The audit judges a bet by the deadline in its entry, so that must be the one which the cluster got.
+func TestADeadlineReachesTheClusterAndTheHistoryAlike(t *testing.T) {
+	for _, protocol := range []Protocol{Stream, JSON} {
+		var got sync.Map
+		w := small()
+		w.Deadlines = 0.5
+		h, total := run(t, prepare(t, func(c shard.Call) {
+			got.Store(strings.Clone(c.Request.RequestID), int64(c.Request.NotAfter))
+			accept(c)
+		}, Options{Source: w, Protocol: protocol}))
+		deadlines := 0
+		for e := range h.All() {
+			if notAfter, _ := got.Load(e.RequestID); notAfter != e.NotAfter {
+				t.Fatalf("%s: the cluster got %v, and the history has %d", protocol, notAfter, e.NotAfter)
+			}
+			if e.NotAfter != 0 && !e.Echo {
+				deadlines++
+			}
+		}
+		if deadlines == 0 || deadlines == total.Bets {
+			t.Errorf("%s: %d of %d bets had a deadline", protocol, deadlines, total.Bets)
+		}
+	}
+}

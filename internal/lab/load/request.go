@@ -54,6 +54,9 @@ func (r *request) entry(result client.Result) history.Entry {
 		Due: r.due, Sent: time.Duration(r.sent.Load()), Answered: r.sender.history.Now(),
 		Result: resultOf(result.Err), From: history.SiteOf(result.Region),
 	}
+	if deadline := r.deadline(); !deadline.IsZero() {
+		e.NotAfter = deadline.UnixMicro()
+	}
 	if e.Sent == 0 {
 		e.Sent = e.Answered // It never found a node, so it was in doubt for no time.
 	}
@@ -67,6 +70,14 @@ func (r *request) entry(result client.Result) history.Entry {
 		e.Record, e.DurableIn = history.RecordOf(result.Receipt.Record), history.SitesOf(result.Receipt.DurableIn)
 	}
 	return e
+}
+
+// deadline returns a bet's notAfter, or the zero time if it has none.
+func (r *request) deadline() time.Time {
+	if r.notAfter == 0 {
+		return time.Time{}
+	}
+	return r.sender.history.Start().Add(r.notAfter).Truncate(time.Microsecond)
 }
 
 func resultOf(err error) history.Result {
@@ -85,13 +96,14 @@ func resultOf(err error) history.Result {
 
 var statuses = [...]client.MarketStatus{history.Suspend: client.Suspended, history.Reopen: client.Open, history.Close: client.Closed}
 
-// request takes the version that a change of status names.
-func (r *row) request(marketVersion uint64) client.Request {
+// request takes the version that a change of status names, and a bet's deadline.
+func (r *row) request(marketVersion uint64, notAfter time.Time) client.Request {
 	switch r.op {
 	case history.Place:
 		return client.Bet{
 			Market: r.Market, Account: r.Account, RequestID: r.RequestID,
 			Selection: r.bet.Selection, Side: client.Side(r.bet.Side), Price: r.bet.Price, Stake: r.bet.Stake,
+			NotAfter: notAfter,
 		}
 	case history.Resolve:
 		return client.Resolve(r.Key)

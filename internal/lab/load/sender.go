@@ -70,7 +70,7 @@ func (s *sender) send(row row) *request {
 }
 
 func (s *sender) dispatch(r *request) {
-	call := client.Call{Request: r.request(r.change.version()), Via: regionNames[r.via], Deadline: s.deadline, Done: r.done, Observer: r}
+	call := client.Call{Request: r.request(r.change.version(), r.deadline()), Via: regionNames[r.via], Deadline: s.deadline, Done: r.done, Observer: r}
 	err := s.client.Send(call)
 	for errors.Is(err, client.ErrBusy) {
 		time.Sleep(time.Millisecond)

@@ -27,10 +27,12 @@ type row struct {
 	bet    history.Bet
 	due    time.Duration
 	number uint32 // In a trace, from 1.
-	op     history.Op
-	via    history.Sites
-	retry  bool
-	limit  uint16 // Of a read's page.
+	// notAfter, if not zero, is a bet's deadline, on the same clock as due.
+	notAfter time.Duration
+	op       history.Op
+	via      history.Sites
+	retry    bool
+	limit    uint16 // Of a read's page.
 }
 
 // selections is how many each market has.

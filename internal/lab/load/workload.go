@@ -28,6 +28,7 @@ type Workload struct {
 	Suspensions float64 // Markets a second that are suspended, each until just before the next.
 	Resolves    float64 // The share of bets that race a resolve of their key.
 	Conflicts   float64 // The share of bets that race a bet with the same key and other terms.
+	Deadlines   float64 // The share of bets that have a notAfter, which many of them miss.
 
 	Surge Surge
 
@@ -83,7 +84,7 @@ func (w Workload) validate() error {
 		return fmt.Errorf("a surge must raise the rate, to at most %d a second", maxRate)
 	case !within(w.HotRate, w.Rate):
 		return fmt.Errorf("the hot market's rate of %g is part of the whole rate, so it must be from 0 to %g", w.HotRate, w.Rate)
-	case !within(w.Away, 1) || !within(w.Resolves, 1) || !within(w.Conflicts, 1):
+	case !within(w.Away, 1) || !within(w.Resolves, 1) || !within(w.Conflicts, 1) || !within(w.Deadlines, 1):
 		return errors.New("a share must be from 0 to 1")
 	case w.HotHome != "north" && w.HotHome != "south":
 		return fmt.Errorf("the hot market's home is %q: use north or south", w.HotHome)
