@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"sync"
 	"testing"
@@ -44,9 +45,11 @@ func (f *fed) reaches(market string, position uint64) error {
 
 // readFeed carries f on to the end, with one call of a stock client to one node.
 func (c *cluster) readFeed(node string, f *fed) error {
+	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
+	defer cancel()
 	request := connect.NewRequest(&pb.ReadFeedRequest{After: f.cursor})
 	request.Header().Set("Authorization", "Bearer "+c.rig.Cluster().Token)
-	stream, err := homewardv1connect.NewFeedServiceClient(c.http, c.node(node).URL, connect.WithProtoJSON()).ReadFeed(c.t.Context(), request)
+	stream, err := homewardv1connect.NewFeedServiceClient(c.http, c.node(node).URL, connect.WithProtoJSON()).ReadFeed(ctx, request)
 	if err != nil {
 		return err
 	}
@@ -111,6 +114,29 @@ func TestTheFeedHasNoGapOrRepeatThroughTheLossOfItsRegion(t *testing.T) {
 	c.audit("south")
 }
 
+// The witness keeps no ledger, so all that it serves has come from other nodes.
+func TestTheFeedGoesOnWhileTheNodesBehindItFail(t *testing.T) {
+	c := start(t, rig.Options{})
+	stop := c.keepBetting()
+	read := newFed()
+	for _, fault := range [][3]string{
+		{"cut", "north>witness", "heal"},
+		{"pause", "north-1", "resume"},
+		{"kill", "north", "start"},
+	} {
+		action, target, cure := fault[0], fault[1], fault[2]
+		c.fault(action, target)
+		c.readFeed("witness-1", read) // It may fail part of the way, while it still asks those that are gone.
+		c.fault(cure, target)
+		last := c.accept("south-1", derby).Record
+		await(t, "the witness to serve the feed", func() error { return c.readFeed("witness-1", read) })
+		must(t, read.reaches(derby, last.Position))
+		c.awaitHome()
+	}
+	stop()
+	c.audit("north", "south")
+}
+
 func TestACursorIntoRecordsThatWereGivenUpIsRefused(t *testing.T) {
 	c := start(t, rig.Options{})
 	kept, lost := newFed(), newFed()
@@ -133,6 +159,7 @@ func TestACursorIntoRecordsThatWereGivenUpIsRefused(t *testing.T) {
 	c.operate("recover --without north --without witness --yes --accept-loss", "0 of 4 shards take bets", "silent: north-1, north-2", "4 of 4 shards take bets")
 
 	c.awaitCursorRefused("south-1", lost, "a recovery has given up")
+	c.awaitCursorRefused("witness-1", lost, "a recovery has given up") // It has to ask South.
 	last := c.accept("south-1", derby).Record
 	await(t, "an older cursor to go on", func() error { return c.readFeed("south-2", kept) })
 	must(t, kept.reaches(derby, last.Position))

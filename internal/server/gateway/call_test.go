@@ -229,6 +229,19 @@ func TestCreateMarketsKeepsOrder(t *testing.T) {
 	}
 }
 
+func TestCreateMarketsIsUndecidedIfAnyMarketIs(t *testing.T) {
+	const batch = `{"markets":[{"id":"north.a","selections":2},{"id":"north.b","selections":2},{"id":"north.c","selections":2}]}`
+	for _, market := range []string{"north.a", "north.b", "north.c"} {
+		h := start(t, func(r *ledger.Request) *shard.Answer {
+			if r.Op == ledger.Create && r.Market == market {
+				return &shard.Answer{Code: shard.Unavailable}
+			}
+			return accept(r)
+		})
+		wantError(t, h.post("MarketService/CreateMarkets", batch), "unavailable", "send it again")
+	}
+}
+
 func TestCreateMarketsWithOtherRules(t *testing.T) {
 	const batch = `{"markets":[{"id":"north.new","selections":2},{"id":"north.old","selections":2}]}`
 	t.Run("creates nothing", func(t *testing.T) {
