@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -241,6 +242,9 @@ func (ref *referee) writeOff(heir *replica) {
 		return
 	}
 	ref.registryKnowledge = registryKnowledge{losses: ref.losses + 1}
+	if ref == ref.refereeOf(registry.Market) && !ref.holdsChange(heir, ref.registry.Stamp) {
+		ref.writeOffRegistry()
+	}
 	ref.shown = slices.DeleteFunc(ref.shown, func(s shown) bool { return !heir.synced.holds(s.Point) })
 	for _, m := range ref.markets {
 		m.newest, m.version = 0, 0

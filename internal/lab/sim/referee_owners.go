@@ -99,9 +99,13 @@ func (ref *referee) sawArrival(r *replica, from *machine, m *shard.Message) {
 	if c.boot != m.Boot {
 		c.boot, c.acked = m.Boot, 0
 	}
-	if m.Detoured {
+	_, renews := m.Body.(*shard.Renewal)
+	switch {
+	case m.Detoured:
 		c.detouredAt = ref.now
-	} else {
+	case renews && m.Epoch < r.epoch:
+		// A deposed owner's renewal may have spent seconds in a queue, and the node may then drop it.
+	default:
 		c.at = ref.now
 	}
 	switch body := m.Body.(type) {

@@ -32,6 +32,36 @@ func (c *cluster) sawRegistry(r *registry.Registry) {
 	}
 }
 
+// holdsChange reports whether a replica's log has the change to the registry that bears a stamp.
+func (ref *referee) holdsChange(r *replica, stamp registry.Stamp) bool {
+	var before, through uint64 // The registry's records in earlier epochs, and with the stamp's own.
+	for d, p := range ref.homes {
+		if d.Market != registry.Market || !r.synced.holds(p) {
+			continue
+		}
+		if d.epoch < stamp.Epoch {
+			before++
+		}
+		if d.epoch <= stamp.Epoch {
+			through++
+		}
+	}
+	return before < stamp.Position && stamp.Position <= through
+}
+
+// writeOffRegistry is for a recovery that has given up the newest change. Only the copies that
+// running nodes have can keep it alive. A node that is down shows its own when it starts.
+func (c *cluster) writeOffRegistry() {
+	var newest *registry.Registry
+	for _, n := range c.where((*machine).up) {
+		if r := n.process.host.Registry().Registry; newest == nil || r.Newer(newest.Stamp) {
+			newest = r
+		}
+	}
+	c.registry = nil
+	c.sawRegistry(newest)
+}
+
 // sawAmended is called when a node says that it has made a change.
 func (c *cluster) sawAmended(n *machine, change registry.Change) {
 	if change.Kind == registry.TokenRevoked {
