@@ -180,7 +180,10 @@ func newNodeRestart() *cobra.Command {
 		Long: `Restart or upgrade nodes, one at a time. Each hands over its shards, and starts again
 from the program and the configuration that are then at their paths. So to upgrade,
 first put the new program in place on every host. The next node waits until every
-shard has every copy again.`,
+shard has every copy again.
+
+Before it touches any node, it has each one try its new program and configuration,
+and refuses if the restart could not finish.`,
 		Example: `  homeward node restart --all
   homeward node restart north-2 witness`,
 	}

@@ -54,6 +54,9 @@ func printSurvey(w io.Writer, s *survey.Survey) {
 	t.Flush()
 	fmt.Fprintln(w)
 	printShards(w, s.Shards)
+	if line := s.DescribeProtocol(); line != "" {
+		fmt.Fprintf(w, "\n%s\n", line)
+	}
 	if owners := s.DisputedClocks(); len(owners) > 0 {
 		fmt.Fprintf(w, "\nWarning: no majority agrees with the wall clock of %s, so bets with notAfter are left undecided there. Check the time on every node, the witness too.\n",
 			words.List(owners))

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -11,6 +12,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/kestrel-odds/homeward/internal/server/gateway"
 )
 
 // checkTime is how long a program has to say whether it could serve.
@@ -23,16 +26,22 @@ func init() { runtime.LockOSThread() }
 // errRestart ends a run that an operator wants followed by another.
 var errRestart = errors.New("an operator asked for a restart")
 
-// checkRestart has the program that would take over try its configuration and
+// askSuccessor has the program that would take over try its configuration and
 // credentials, while this one can still carry on if they are wrong.
-func checkRestart() error {
+func askSuccessor() (next gateway.Successor, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), checkTime)
 	defer cancel()
-	said, err := exec.CommandContext(ctx, os.Args[0], slices.Concat(os.Args[1:], []string{"--check"})...).CombinedOutput()
+	var complaint strings.Builder
+	check := exec.CommandContext(ctx, os.Args[0], slices.Concat(os.Args[1:], []string{"--check"})...)
+	check.Stderr = &complaint
+	said, err := check.Output()
 	if err != nil {
-		return fmt.Errorf("the node would not start again, so it has not stopped (%w): %s", err, strings.TrimSpace(string(said)))
+		return next, fmt.Errorf("%s (%w)", strings.TrimSpace(complaint.String()), err)
 	}
-	return nil
+	if json.Unmarshal(said, &next) != nil {
+		return next, fmt.Errorf("%s does not say which protocols it speaks: install a newer release", os.Args[0])
+	}
+	return next, nil
 }
 
 // replaceProcess runs the program that is now at this one's path, in place. So a

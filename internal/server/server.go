@@ -14,6 +14,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/version"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/server/driver"
@@ -44,11 +45,18 @@ func Load(path string) (*config.Config, error) {
 	return config.Load(path)
 }
 
-// Check returns what would keep a node from starting, as far as that can be told
-// while another process runs it.
-func Check(cfg *config.Config, self topology.NodeID) error {
-	_, _, err := prepare(cfg, self)
-	return err
+// Check returns what a node would start as, or what would keep it from starting, as far as
+// that can be told while another process runs it.
+func Check(cfg *config.Config, self topology.NodeID) (gateway.Successor, error) {
+	me, _, err := prepare(cfg, self)
+	return gateway.Successor{
+		Release:        version.String(),
+		OldestProtocol: protocol.Oldest,
+		NewestProtocol: protocol.Newest,
+		URL:            me.URL,
+		PeerAddress:    me.PeerAddress,
+		TokenHashes:    cfg.TokenHashes,
+	}, err
 }
 
 func prepare(cfg *config.Config, self topology.NodeID) (config.Node, *credentials.Folder, error) {
@@ -141,14 +149,8 @@ func runOnce(ctx context.Context, cfg *config.Config, me config.Node, folder *cr
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	options := gateway.Options{Config: cfg, Self: me.ID, Backend: n, Feed: n.Feed, Metrics: metrics, Log: log}
-	options.Restart = func(first func()) error {
-		err := checkRestart()
-		if err == nil {
-			first()
-			stop(errRestart)
-		}
-		return err
-	}
+	options.Successor = askSuccessor
+	options.Restart = func() { stop(errRestart) }
 	if me.ServesTLS() {
 		options.TLS = folder.ForClients()
 	}

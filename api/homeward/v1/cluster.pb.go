@@ -166,7 +166,8 @@ type GetStatusResponse struct {
 	// The version of its program.
 	Release string `protobuf:"bytes,14,opt,name=release,proto3" json:"release,omitempty"`
 	// Only in a cluster that was restored from a backup, and not at the witness.
-	Origin        *Origin `protobuf:"bytes,15,opt,name=origin,proto3" json:"origin,omitempty"`
+	Origin        *Origin   `protobuf:"bytes,15,opt,name=origin,proto3" json:"origin,omitempty"`
+	Protocol      *Protocol `protobuf:"bytes,30,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -306,6 +307,76 @@ func (x *GetStatusResponse) GetOrigin() *Origin {
 	return nil
 }
 
+func (x *GetStatusResponse) GetProtocol() *Protocol {
+	if x != nil {
+		return x.Protocol
+	}
+	return nil
+}
+
+// Protocol gives versions of the protocol between nodes. It does not concern clients.
+type Protocol struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest that the cluster uses. It rises once every member speaks a newer one.
+	InForce uint32 `protobuf:"varint,1,opt,name=in_force,json=inForce,proto3" json:"in_force,omitempty"`
+	// The program speaks these, and those between.
+	Oldest        uint32 `protobuf:"varint,2,opt,name=oldest,proto3" json:"oldest,omitempty"`
+	Newest        uint32 `protobuf:"varint,3,opt,name=newest,proto3" json:"newest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Protocol) Reset() {
+	*x = Protocol{}
+	mi := &file_homeward_v1_cluster_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Protocol) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Protocol) ProtoMessage() {}
+
+func (x *Protocol) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_cluster_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Protocol.ProtoReflect.Descriptor instead.
+func (*Protocol) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Protocol) GetInForce() uint32 {
+	if x != nil {
+		return x.InForce
+	}
+	return 0
+}
+
+func (x *Protocol) GetOldest() uint32 {
+	if x != nil {
+		return x.Oldest
+	}
+	return 0
+}
+
+func (x *Protocol) GetNewest() uint32 {
+	if x != nil {
+		return x.Newest
+	}
+	return 0
+}
+
 // Node says where clients reach a node.
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -320,7 +391,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[2]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -332,7 +403,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[2]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -345,7 +416,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{2}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Node) GetName() string {
@@ -396,7 +467,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[3]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +479,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[3]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +492,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{3}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Route) GetShard() string {
@@ -520,7 +591,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[4]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +603,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[4]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +616,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Replica) GetShard() string {
@@ -707,7 +778,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[5]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +790,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[5]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +803,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Grant) GetEpoch() uint64 {
@@ -770,7 +841,7 @@ type Follower struct {
 
 func (x *Follower) Reset() {
 	*x = Follower{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[6]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +853,7 @@ func (x *Follower) String() string {
 func (*Follower) ProtoMessage() {}
 
 func (x *Follower) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[6]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +866,7 @@ func (x *Follower) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follower.ProtoReflect.Descriptor instead.
 func (*Follower) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Follower) GetNode() string {
@@ -836,7 +907,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[7]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +919,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[7]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +932,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Peer) GetNode() string {
@@ -937,7 +1008,7 @@ type Disk struct {
 
 func (x *Disk) Reset() {
 	*x = Disk{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[8]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1020,7 @@ func (x *Disk) String() string {
 func (*Disk) ProtoMessage() {}
 
 func (x *Disk) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[8]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1033,7 @@ func (x *Disk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disk.ProtoReflect.Descriptor instead.
 func (*Disk) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Disk) GetIncarnation() uint64 {
@@ -1092,7 +1163,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[9]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1175,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[9]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1188,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecoverRequest) GetWithout() []string {
@@ -1149,7 +1220,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[10]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1232,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[10]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1245,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 var File_homeward_v1_cluster_proto protoreflect.FileDescriptor
@@ -1184,7 +1255,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x19homeward/v1/cluster.proto\x12\vhomeward.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x18homeward/v1/origin.proto\"3\n" +
 	"\x10GetStatusRequest\x12\x1f\n" +
 	"\vroutes_only\x18\x01 \x01(\bR\n" +
-	"routesOnly\"\x90\x04\n" +
+	"routesOnly\"\xc3\x04\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x18\n" +
@@ -1201,7 +1272,12 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x11registry_position\x18\f \x01(\x04R\x10registryPosition\x12\x12\n" +
 	"\x04boot\x18\r \x01(\x06R\x04boot\x12\x18\n" +
 	"\arelease\x18\x0e \x01(\tR\arelease\x12+\n" +
-	"\x06origin\x18\x0f \x01(\v2\x13.homeward.v1.OriginR\x06origin\"\\\n" +
+	"\x06origin\x18\x0f \x01(\v2\x13.homeward.v1.OriginR\x06origin\x121\n" +
+	"\bprotocol\x18\x1e \x01(\v2\x15.homeward.v1.ProtocolR\bprotocol\"U\n" +
+	"\bProtocol\x12\x19\n" +
+	"\bin_force\x18\x01 \x01(\rR\ainForce\x12\x16\n" +
+	"\x06oldest\x18\x02 \x01(\rR\x06oldest\x12\x16\n" +
+	"\x06newest\x18\x03 \x01(\rR\x06newest\"\\\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x10\n" +
@@ -1301,47 +1377,49 @@ func file_homeward_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_homeward_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_homeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_homeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_homeward_v1_cluster_proto_goTypes = []any{
 	(Role)(0),                   // 0: homeward.v1.Role
 	(*GetStatusRequest)(nil),    // 1: homeward.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),   // 2: homeward.v1.GetStatusResponse
-	(*Node)(nil),                // 3: homeward.v1.Node
-	(*Route)(nil),               // 4: homeward.v1.Route
-	(*Replica)(nil),             // 5: homeward.v1.Replica
-	(*Grant)(nil),               // 6: homeward.v1.Grant
-	(*Follower)(nil),            // 7: homeward.v1.Follower
-	(*Peer)(nil),                // 8: homeward.v1.Peer
-	(*Disk)(nil),                // 9: homeward.v1.Disk
-	(*RecoverRequest)(nil),      // 10: homeward.v1.RecoverRequest
-	(*RecoverResponse)(nil),     // 11: homeward.v1.RecoverResponse
-	(*Origin)(nil),              // 12: homeward.v1.Origin
-	(*durationpb.Duration)(nil), // 13: google.protobuf.Duration
+	(*Protocol)(nil),            // 3: homeward.v1.Protocol
+	(*Node)(nil),                // 4: homeward.v1.Node
+	(*Route)(nil),               // 5: homeward.v1.Route
+	(*Replica)(nil),             // 6: homeward.v1.Replica
+	(*Grant)(nil),               // 7: homeward.v1.Grant
+	(*Follower)(nil),            // 8: homeward.v1.Follower
+	(*Peer)(nil),                // 9: homeward.v1.Peer
+	(*Disk)(nil),                // 10: homeward.v1.Disk
+	(*RecoverRequest)(nil),      // 11: homeward.v1.RecoverRequest
+	(*RecoverResponse)(nil),     // 12: homeward.v1.RecoverResponse
+	(*Origin)(nil),              // 13: homeward.v1.Origin
+	(*durationpb.Duration)(nil), // 14: google.protobuf.Duration
 }
 var file_homeward_v1_cluster_proto_depIdxs = []int32{
-	3,  // 0: homeward.v1.GetStatusResponse.nodes:type_name -> homeward.v1.Node
-	4,  // 1: homeward.v1.GetStatusResponse.routes:type_name -> homeward.v1.Route
-	5,  // 2: homeward.v1.GetStatusResponse.replicas:type_name -> homeward.v1.Replica
-	8,  // 3: homeward.v1.GetStatusResponse.peers:type_name -> homeward.v1.Peer
-	9,  // 4: homeward.v1.GetStatusResponse.disk:type_name -> homeward.v1.Disk
-	12, // 5: homeward.v1.GetStatusResponse.origin:type_name -> homeward.v1.Origin
-	0,  // 6: homeward.v1.Replica.role:type_name -> homeward.v1.Role
-	6,  // 7: homeward.v1.Replica.grant:type_name -> homeward.v1.Grant
-	13, // 8: homeward.v1.Replica.lease:type_name -> google.protobuf.Duration
-	7,  // 9: homeward.v1.Replica.followers:type_name -> homeward.v1.Follower
-	13, // 10: homeward.v1.Replica.takeover:type_name -> google.protobuf.Duration
-	13, // 11: homeward.v1.Replica.catch_up:type_name -> google.protobuf.Duration
-	13, // 12: homeward.v1.Peer.silent:type_name -> google.protobuf.Duration
-	13, // 13: homeward.v1.Disk.sync_time:type_name -> google.protobuf.Duration
-	1,  // 14: homeward.v1.ClusterService.GetStatus:input_type -> homeward.v1.GetStatusRequest
-	10, // 15: homeward.v1.ClusterService.Recover:input_type -> homeward.v1.RecoverRequest
-	2,  // 16: homeward.v1.ClusterService.GetStatus:output_type -> homeward.v1.GetStatusResponse
-	11, // 17: homeward.v1.ClusterService.Recover:output_type -> homeward.v1.RecoverResponse
-	16, // [16:18] is the sub-list for method output_type
-	14, // [14:16] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	4,  // 0: homeward.v1.GetStatusResponse.nodes:type_name -> homeward.v1.Node
+	5,  // 1: homeward.v1.GetStatusResponse.routes:type_name -> homeward.v1.Route
+	6,  // 2: homeward.v1.GetStatusResponse.replicas:type_name -> homeward.v1.Replica
+	9,  // 3: homeward.v1.GetStatusResponse.peers:type_name -> homeward.v1.Peer
+	10, // 4: homeward.v1.GetStatusResponse.disk:type_name -> homeward.v1.Disk
+	13, // 5: homeward.v1.GetStatusResponse.origin:type_name -> homeward.v1.Origin
+	3,  // 6: homeward.v1.GetStatusResponse.protocol:type_name -> homeward.v1.Protocol
+	0,  // 7: homeward.v1.Replica.role:type_name -> homeward.v1.Role
+	7,  // 8: homeward.v1.Replica.grant:type_name -> homeward.v1.Grant
+	14, // 9: homeward.v1.Replica.lease:type_name -> google.protobuf.Duration
+	8,  // 10: homeward.v1.Replica.followers:type_name -> homeward.v1.Follower
+	14, // 11: homeward.v1.Replica.takeover:type_name -> google.protobuf.Duration
+	14, // 12: homeward.v1.Replica.catch_up:type_name -> google.protobuf.Duration
+	14, // 13: homeward.v1.Peer.silent:type_name -> google.protobuf.Duration
+	14, // 14: homeward.v1.Disk.sync_time:type_name -> google.protobuf.Duration
+	1,  // 15: homeward.v1.ClusterService.GetStatus:input_type -> homeward.v1.GetStatusRequest
+	11, // 16: homeward.v1.ClusterService.Recover:input_type -> homeward.v1.RecoverRequest
+	2,  // 17: homeward.v1.ClusterService.GetStatus:output_type -> homeward.v1.GetStatusResponse
+	12, // 18: homeward.v1.ClusterService.Recover:output_type -> homeward.v1.RecoverResponse
+	17, // [17:19] is the sub-list for method output_type
+	15, // [15:17] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_homeward_v1_cluster_proto_init() }
@@ -1356,7 +1434,7 @@ func file_homeward_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homeward_v1_cluster_proto_rawDesc), len(file_homeward_v1_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -523,11 +523,101 @@ func (*RestartResponse) Descriptor() ([]byte, []int) {
 	return file_homeward_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
+type CheckRestartRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckRestartRequest) Reset() {
+	*x = CheckRestartRequest{}
+	mi := &file_homeward_v1_node_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckRestartRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckRestartRequest) ProtoMessage() {}
+
+func (x *CheckRestartRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_node_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckRestartRequest.ProtoReflect.Descriptor instead.
+func (*CheckRestartRequest) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_node_proto_rawDescGZIP(), []int{12}
+}
+
+type CheckRestartResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of the program that is now at the node's path.
+	Release string `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
+	// What that program speaks.
+	Protocol      *Protocol `protobuf:"bytes,2,opt,name=protocol,proto3" json:"protocol,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckRestartResponse) Reset() {
+	*x = CheckRestartResponse{}
+	mi := &file_homeward_v1_node_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckRestartResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckRestartResponse) ProtoMessage() {}
+
+func (x *CheckRestartResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_node_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckRestartResponse.ProtoReflect.Descriptor instead.
+func (*CheckRestartResponse) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_node_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *CheckRestartResponse) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *CheckRestartResponse) GetProtocol() *Protocol {
+	if x != nil {
+		return x.Protocol
+	}
+	return nil
+}
+
 var File_homeward_v1_node_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_node_proto_rawDesc = "" +
 	"\n" +
-	"\x16homeward/v1/node.proto\x12\vhomeward.v1\"Y\n" +
+	"\x16homeward/v1/node.proto\x12\vhomeward.v1\x1a\x19homeward/v1/cluster.proto\"Y\n" +
 	"\x0eAddNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12!\n" +
@@ -547,7 +637,11 @@ const file_homeward_v1_node_proto_rawDesc = "" +
 	"\x14ReturnRegionResponse\"$\n" +
 	"\x0eRestartRequest\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\"\x11\n" +
-	"\x0fRestartResponse2\xdb\x03\n" +
+	"\x0fRestartResponse\"\x15\n" +
+	"\x13CheckRestartRequest\"c\n" +
+	"\x14CheckRestartResponse\x12\x18\n" +
+	"\arelease\x18\x01 \x01(\tR\arelease\x121\n" +
+	"\bprotocol\x18\x02 \x01(\v2\x15.homeward.v1.ProtocolR\bprotocol2\xb0\x04\n" +
 	"\vNodeService\x12D\n" +
 	"\aAddNode\x12\x1b.homeward.v1.AddNodeRequest\x1a\x1c.homeward.v1.AddNodeResponse\x12J\n" +
 	"\tDrainNode\x12\x1d.homeward.v1.DrainNodeRequest\x1a\x1e.homeward.v1.DrainNodeResponse\x12M\n" +
@@ -555,7 +649,8 @@ const file_homeward_v1_node_proto_rawDesc = "" +
 	"RemoveNode\x12\x1e.homeward.v1.RemoveNodeRequest\x1a\x1f.homeward.v1.RemoveNodeResponse\x12P\n" +
 	"\vEmptyRegion\x12\x1f.homeward.v1.EmptyRegionRequest\x1a .homeward.v1.EmptyRegionResponse\x12S\n" +
 	"\fReturnRegion\x12 .homeward.v1.ReturnRegionRequest\x1a!.homeward.v1.ReturnRegionResponse\x12D\n" +
-	"\aRestart\x12\x1b.homeward.v1.RestartRequest\x1a\x1c.homeward.v1.RestartResponseB=Z;github.com/kestrel-odds/homeward/api/homeward/v1;homewardv1b\x06proto3"
+	"\aRestart\x12\x1b.homeward.v1.RestartRequest\x1a\x1c.homeward.v1.RestartResponse\x12S\n" +
+	"\fCheckRestart\x12 .homeward.v1.CheckRestartRequest\x1a!.homeward.v1.CheckRestartResponseB=Z;github.com/kestrel-odds/homeward/api/homeward/v1;homewardv1b\x06proto3"
 
 var (
 	file_homeward_v1_node_proto_rawDescOnce sync.Once
@@ -569,7 +664,7 @@ func file_homeward_v1_node_proto_rawDescGZIP() []byte {
 	return file_homeward_v1_node_proto_rawDescData
 }
 
-var file_homeward_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_homeward_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_homeward_v1_node_proto_goTypes = []any{
 	(*AddNodeRequest)(nil),       // 0: homeward.v1.AddNodeRequest
 	(*AddNodeResponse)(nil),      // 1: homeward.v1.AddNodeResponse
@@ -583,25 +678,31 @@ var file_homeward_v1_node_proto_goTypes = []any{
 	(*ReturnRegionResponse)(nil), // 9: homeward.v1.ReturnRegionResponse
 	(*RestartRequest)(nil),       // 10: homeward.v1.RestartRequest
 	(*RestartResponse)(nil),      // 11: homeward.v1.RestartResponse
+	(*CheckRestartRequest)(nil),  // 12: homeward.v1.CheckRestartRequest
+	(*CheckRestartResponse)(nil), // 13: homeward.v1.CheckRestartResponse
+	(*Protocol)(nil),             // 14: homeward.v1.Protocol
 }
 var file_homeward_v1_node_proto_depIdxs = []int32{
-	0,  // 0: homeward.v1.NodeService.AddNode:input_type -> homeward.v1.AddNodeRequest
-	2,  // 1: homeward.v1.NodeService.DrainNode:input_type -> homeward.v1.DrainNodeRequest
-	4,  // 2: homeward.v1.NodeService.RemoveNode:input_type -> homeward.v1.RemoveNodeRequest
-	6,  // 3: homeward.v1.NodeService.EmptyRegion:input_type -> homeward.v1.EmptyRegionRequest
-	8,  // 4: homeward.v1.NodeService.ReturnRegion:input_type -> homeward.v1.ReturnRegionRequest
-	10, // 5: homeward.v1.NodeService.Restart:input_type -> homeward.v1.RestartRequest
-	1,  // 6: homeward.v1.NodeService.AddNode:output_type -> homeward.v1.AddNodeResponse
-	3,  // 7: homeward.v1.NodeService.DrainNode:output_type -> homeward.v1.DrainNodeResponse
-	5,  // 8: homeward.v1.NodeService.RemoveNode:output_type -> homeward.v1.RemoveNodeResponse
-	7,  // 9: homeward.v1.NodeService.EmptyRegion:output_type -> homeward.v1.EmptyRegionResponse
-	9,  // 10: homeward.v1.NodeService.ReturnRegion:output_type -> homeward.v1.ReturnRegionResponse
-	11, // 11: homeward.v1.NodeService.Restart:output_type -> homeward.v1.RestartResponse
-	6,  // [6:12] is the sub-list for method output_type
-	0,  // [0:6] is the sub-list for method input_type
-	0,  // [0:0] is the sub-list for extension type_name
-	0,  // [0:0] is the sub-list for extension extendee
-	0,  // [0:0] is the sub-list for field type_name
+	14, // 0: homeward.v1.CheckRestartResponse.protocol:type_name -> homeward.v1.Protocol
+	0,  // 1: homeward.v1.NodeService.AddNode:input_type -> homeward.v1.AddNodeRequest
+	2,  // 2: homeward.v1.NodeService.DrainNode:input_type -> homeward.v1.DrainNodeRequest
+	4,  // 3: homeward.v1.NodeService.RemoveNode:input_type -> homeward.v1.RemoveNodeRequest
+	6,  // 4: homeward.v1.NodeService.EmptyRegion:input_type -> homeward.v1.EmptyRegionRequest
+	8,  // 5: homeward.v1.NodeService.ReturnRegion:input_type -> homeward.v1.ReturnRegionRequest
+	10, // 6: homeward.v1.NodeService.Restart:input_type -> homeward.v1.RestartRequest
+	12, // 7: homeward.v1.NodeService.CheckRestart:input_type -> homeward.v1.CheckRestartRequest
+	1,  // 8: homeward.v1.NodeService.AddNode:output_type -> homeward.v1.AddNodeResponse
+	3,  // 9: homeward.v1.NodeService.DrainNode:output_type -> homeward.v1.DrainNodeResponse
+	5,  // 10: homeward.v1.NodeService.RemoveNode:output_type -> homeward.v1.RemoveNodeResponse
+	7,  // 11: homeward.v1.NodeService.EmptyRegion:output_type -> homeward.v1.EmptyRegionResponse
+	9,  // 12: homeward.v1.NodeService.ReturnRegion:output_type -> homeward.v1.ReturnRegionResponse
+	11, // 13: homeward.v1.NodeService.Restart:output_type -> homeward.v1.RestartResponse
+	13, // 14: homeward.v1.NodeService.CheckRestart:output_type -> homeward.v1.CheckRestartResponse
+	8,  // [8:15] is the sub-list for method output_type
+	1,  // [1:8] is the sub-list for method input_type
+	1,  // [1:1] is the sub-list for extension type_name
+	1,  // [1:1] is the sub-list for extension extendee
+	0,  // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_homeward_v1_node_proto_init() }
@@ -609,13 +710,14 @@ func file_homeward_v1_node_proto_init() {
 	if File_homeward_v1_node_proto != nil {
 		return
 	}
+	file_homeward_v1_cluster_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homeward_v1_node_proto_rawDesc), len(file_homeward_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -13,8 +13,8 @@ import (
 )
 
 // Restart restarts the named nodes or sites, or all if none is named, one node at a
-// time. It touches a node only while every shard has every copy, so a release
-// that cannot start or rejoin takes down one node, and no more.
+// time. It refuses beforehand what it can tell would not finish. It touches a node only while every
+// shard has every copy, so a release that cannot rejoin takes down one node, and no more.
 func (o Operator) Restart(ctx context.Context, targets []string) error {
 	s, err := o.Take(ctx)
 	if err != nil {
@@ -24,6 +24,10 @@ func (o Operator) Restart(ctx context.Context, targets []string) error {
 	if err != nil {
 		return err
 	}
+	if err := o.preflight(ctx, names); err != nil {
+		return err
+	}
+	inForce := s.Protocol
 	for i, name := range names {
 		safe := func(s *survey.Survey) string {
 			if pending := pendingRedundancy(s); pending != "" {
@@ -38,6 +42,26 @@ func (o Operator) Restart(ctx context.Context, targets []string) error {
 		if err := o.restart(ctx, s, name); err != nil {
 			return fmt.Errorf("restart %s: %w", name, err)
 		}
+	}
+	return o.awaitProtocol(ctx, inForce)
+}
+
+// awaitProtocol waits for the nodes to put a newer protocol in force, if they all speak one.
+func (o Operator) awaitProtocol(ctx context.Context, before uint32) error {
+	s, err := o.await(ctx, func(s *survey.Survey) string {
+		if s.Upgrading() {
+			return "every node speaks a newer protocol, and will soon use it"
+		}
+		return ""
+	})
+	if err != nil {
+		return err
+	}
+	if s.Protocol > before {
+		o.Report(fmt.Sprintf("protocol version %d is in force", s.Protocol))
+	}
+	if line := s.DescribeProtocol(); line != "" {
+		o.Report(line)
 	}
 	return nil
 }

@@ -74,6 +74,7 @@ func summarize(nodes []Node) *Survey {
 	s := &Survey{Nodes: nodes}
 	for i := range nodes {
 		nodes[i].summarize()
+		s.Protocol = max(s.Protocol, nodes[i].status.GetProtocol().GetInForce())
 		if origin := nodes[i].status.GetOrigin(); origin != nil {
 			s.Origin = &Origin{origin}
 		}
@@ -95,6 +96,7 @@ func (n *Node) summarize() {
 	disk := n.status.GetDisk()
 	n.Ready, n.Replicas = n.status.GetReady(), len(n.status.GetReplicas())
 	n.Release, n.Boot = n.status.GetRelease(), n.status.GetBoot()
+	n.Speaks = n.status.GetProtocol().GetNewest()
 	n.DiskFound, n.LogBytes, n.BudgetBytes = disk.GetFound(), disk.GetLogBytes(), disk.GetBudgetBytes()
 	n.FreeBytes, n.DiskFull = disk.GetFreeBytes(), disk.GetFull()
 	n.DiskSlow, n.SyncMillis = disk.GetSlow(), disk.GetSyncTime().AsDuration().Milliseconds()

@@ -26,10 +26,11 @@ import (
 
 // Survey is a cluster at about one moment.
 type Survey struct {
-	Nodes   []Node  `json:"nodes"` // The members, in order of name.
-	Shards  []Shard `json:"shards"`
-	Emptied string  `json:"emptied,omitempty"` // A region that should own nothing.
-	Origin  *Origin `json:"origin,omitempty"`  // Nil unless it was restored from a backup.
+	Nodes    []Node  `json:"nodes"` // The members, in order of name.
+	Shards   []Shard `json:"shards"`
+	Emptied  string  `json:"emptied,omitempty"`  // A region that should own nothing.
+	Protocol uint32  `json:"protocol,omitempty"` // The version in force: the newest that any node has heard of.
+	Origin   *Origin `json:"origin,omitempty"`   // Nil unless it was restored from a backup.
 
 	unlisted []string // Nodes that the operator's file names, that are silent, and that are not among Nodes.
 }
@@ -43,6 +44,7 @@ type Node struct {
 	Draining bool   `json:"draining,omitempty"`
 
 	Release     string     `json:"release,omitempty"`
+	Speaks      uint32     `json:"protocol,omitempty"` // The newest version that its release does.
 	Boot        uint64     `json:"-"`
 	Ready       bool       `json:"ready"`
 	Owns        int        `json:"owns"` // Shards.

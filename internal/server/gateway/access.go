@@ -50,6 +50,7 @@ var access = map[string][]role{
 	homewardv1connect.NodeServiceEmptyRegionProcedure:  adminOnly,
 	homewardv1connect.NodeServiceReturnRegionProcedure: adminOnly,
 	homewardv1connect.NodeServiceRestartProcedure:      adminOnly,
+	homewardv1connect.NodeServiceCheckRestartProcedure: adminOnly,
 
 	homewardv1connect.AccessServiceCreateTokenProcedure: adminOnly,
 	homewardv1connect.AccessServiceListTokensProcedure:  adminOnly,

@@ -65,15 +65,15 @@ func (h *harness) holders() map[string]holder {
 	return holders
 }
 
-// protocol sends an empty message to a path, and returns the code that it ends with.
-type protocol func(t *testing.T, path, authorization string) connect.Code
+// dialect sends an empty message to a path, and returns the code that it ends with.
+type dialect func(t *testing.T, path, authorization string) connect.Code
 
-func (h *harness) protocols() map[string]protocol {
+func (h *harness) protocols() map[string]dialect {
 	var first, second http.Protocols
 	first.SetHTTP1(true)
 	second.SetHTTP2(true)
 	second.SetUnencryptedHTTP2(true)
-	all := map[string]protocol{"stock gRPC": h.overGRPC}
+	all := map[string]dialect{"stock gRPC": h.overGRPC}
 	for version, protocols := range map[string]*http.Protocols{"HTTP/1.1": &first, "HTTP/2": &second} {
 		web := &http.Client{Transport: &http.Transport{Protocols: protocols, TLSClientConfig: h.tls.Clone()}}
 		h.t.Cleanup(web.CloseIdleConnections)
@@ -84,7 +84,7 @@ func (h *harness) protocols() map[string]protocol {
 	return all
 }
 
-func (h *harness) overConnect(web *http.Client, options ...connect.ClientOption) protocol {
+func (h *harness) overConnect(web *http.Client, options ...connect.ClientOption) dialect {
 	return func(t *testing.T, path, authorization string) connect.Code {
 		c, request := connect.NewClient[emptypb.Empty, emptypb.Empty](web, h.url+path, options...), connect.NewRequest(&emptypb.Empty{})
 		request.Header().Set("Authorization", authorization)

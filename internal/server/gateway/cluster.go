@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/version"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
@@ -35,6 +36,7 @@ func (s *Server) status(routesOnly bool) *pb.GetStatusResponse {
 		Routes:        each(status.Routes, encodeRoute),
 	}
 	m.RegistryPosition, m.Boot, m.Release = status.Registry.Position, uint64(status.Boot), version.String()
+	m.Protocol = s.encodeProtocol(protocol.Oldest, protocol.Newest)
 	if status.Emptied != 0 {
 		m.Emptied = status.Emptied.String()
 	}

@@ -205,8 +205,8 @@ func newServer(backend Backend) *Server { return newServerWith(backend, promethe
 func newServerWith(backend Backend, metrics *prometheus.Registry) *Server {
 	hash := sha256.Sum256([]byte(token))
 	return New(Options{
-		Feed:    idleLogs{},
-		Restart: func(func()) error { return nil },
+		Feed:      idleLogs{},
+		Successor: func() (Successor, error) { return Successor{}, errors.New("there is no program") }, Restart: func() {},
 		Config: &config.Config{
 			Cluster: "c1", Shards: 2, Copies: 1,
 			TokenHashes: []string{strings.Repeat("0", 64), hex.EncodeToString(hash[:])},

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -11,9 +10,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )
-
-// restartNoteTime is how long a restart waits for its audit entry. After that it goes ahead without one.
-const restartNoteTime = 2 * time.Second
 
 // nodeService implements homeward.v1.NodeService.
 type nodeService struct{ *Server }
@@ -40,21 +36,6 @@ func (s nodeService) EmptyRegion(ctx context.Context, req *connect.Request[pb.Em
 
 func (s nodeService) ReturnRegion(ctx context.Context, req *connect.Request[pb.ReturnRegionRequest]) (*connect.Response[pb.ReturnRegionResponse], error) {
 	return done[pb.ReturnRegionResponse](s.amendRegion(ctx, registry.RegionReturned, req.Msg.Region))
-}
-
-func (s nodeService) Restart(ctx context.Context, req *connect.Request[pb.RestartRequest]) (*connect.Response[pb.RestartResponse], error) {
-	if topology.Boot(req.Msg.Boot) != s.backend.Status().Boot {
-		return done[pb.RestartResponse](nil)
-	}
-	err := s.restart(func() {
-		ctx, cancel := context.WithTimeout(ctx, restartNoteTime)
-		defer cancel()
-		_ = s.amend(ctx, registry.Change{Kind: registry.Noted, Detail: "restart " + s.self.String()}) // It logs a failure.
-	})
-	if err != nil {
-		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
-	}
-	return done[pb.RestartResponse](nil)
 }
 
 func (s nodeService) amendNode(ctx context.Context, kind registry.Kind, name string, node registry.Node) (err error) {

@@ -46,6 +46,9 @@ const (
 	NodeServiceReturnRegionProcedure = "/homeward.v1.NodeService/ReturnRegion"
 	// NodeServiceRestartProcedure is the fully-qualified name of the NodeService's Restart RPC.
 	NodeServiceRestartProcedure = "/homeward.v1.NodeService/Restart"
+	// NodeServiceCheckRestartProcedure is the fully-qualified name of the NodeService's CheckRestart
+	// RPC.
+	NodeServiceCheckRestartProcedure = "/homeward.v1.NodeService/CheckRestart"
 )
 
 // NodeServiceClient is a client for the homeward.v1.NodeService service.
@@ -65,6 +68,9 @@ type NodeServiceClient interface {
 	// Restart has the node that receives it hand over its shards, and then start
 	// again from the program and the configuration that are now at their paths.
 	Restart(context.Context, *connect.Request[v1.RestartRequest]) (*connect.Response[v1.RestartResponse], error)
+	// CheckRestart says what the node that receives it would run after Restart, or why
+	// Restart would be refused. It changes nothing.
+	CheckRestart(context.Context, *connect.Request[v1.CheckRestartRequest]) (*connect.Response[v1.CheckRestartResponse], error)
 }
 
 // NewNodeServiceClient constructs a client for the homeward.v1.NodeService service. By default, it
@@ -114,6 +120,12 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(nodeServiceMethods.ByName("Restart")),
 			connect.WithClientOptions(opts...),
 		),
+		checkRestart: connect.NewClient[v1.CheckRestartRequest, v1.CheckRestartResponse](
+			httpClient,
+			baseURL+NodeServiceCheckRestartProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("CheckRestart")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -125,6 +137,7 @@ type nodeServiceClient struct {
 	emptyRegion  *connect.Client[v1.EmptyRegionRequest, v1.EmptyRegionResponse]
 	returnRegion *connect.Client[v1.ReturnRegionRequest, v1.ReturnRegionResponse]
 	restart      *connect.Client[v1.RestartRequest, v1.RestartResponse]
+	checkRestart *connect.Client[v1.CheckRestartRequest, v1.CheckRestartResponse]
 }
 
 // AddNode calls homeward.v1.NodeService.AddNode.
@@ -157,6 +170,11 @@ func (c *nodeServiceClient) Restart(ctx context.Context, req *connect.Request[v1
 	return c.restart.CallUnary(ctx, req)
 }
 
+// CheckRestart calls homeward.v1.NodeService.CheckRestart.
+func (c *nodeServiceClient) CheckRestart(ctx context.Context, req *connect.Request[v1.CheckRestartRequest]) (*connect.Response[v1.CheckRestartResponse], error) {
+	return c.checkRestart.CallUnary(ctx, req)
+}
+
 // NodeServiceHandler is an implementation of the homeward.v1.NodeService service.
 type NodeServiceHandler interface {
 	// AddNode makes a node a member, or ends its drain. It takes its share of its
@@ -174,6 +192,9 @@ type NodeServiceHandler interface {
 	// Restart has the node that receives it hand over its shards, and then start
 	// again from the program and the configuration that are now at their paths.
 	Restart(context.Context, *connect.Request[v1.RestartRequest]) (*connect.Response[v1.RestartResponse], error)
+	// CheckRestart says what the node that receives it would run after Restart, or why
+	// Restart would be refused. It changes nothing.
+	CheckRestart(context.Context, *connect.Request[v1.CheckRestartRequest]) (*connect.Response[v1.CheckRestartResponse], error)
 }
 
 // NewNodeServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -219,6 +240,12 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(nodeServiceMethods.ByName("Restart")),
 		connect.WithHandlerOptions(opts...),
 	)
+	nodeServiceCheckRestartHandler := connect.NewUnaryHandler(
+		NodeServiceCheckRestartProcedure,
+		svc.CheckRestart,
+		connect.WithSchema(nodeServiceMethods.ByName("CheckRestart")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/homeward.v1.NodeService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case NodeServiceAddNodeProcedure:
@@ -233,6 +260,8 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 			nodeServiceReturnRegionHandler.ServeHTTP(w, r)
 		case NodeServiceRestartProcedure:
 			nodeServiceRestartHandler.ServeHTTP(w, r)
+		case NodeServiceCheckRestartProcedure:
+			nodeServiceCheckRestartHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -264,4 +293,8 @@ func (UnimplementedNodeServiceHandler) ReturnRegion(context.Context, *connect.Re
 
 func (UnimplementedNodeServiceHandler) Restart(context.Context, *connect.Request[v1.RestartRequest]) (*connect.Response[v1.RestartResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.NodeService.Restart is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) CheckRestart(context.Context, *connect.Request[v1.CheckRestartRequest]) (*connect.Response[v1.CheckRestartResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.NodeService.CheckRestart is not implemented"))
 }
