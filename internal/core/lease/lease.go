@@ -13,6 +13,9 @@
 // has lately had to wait from one confirmed renewal to the next. So slow links and starved
 // machines cost a longer failover, and not an election each time that a round is late.
 //
+// Nodes need not agree on a length, since each renewal says what it asks for. So the setting can
+// be changed one node at a time.
+//
 // The package is pure, and nothing in it survives a crash. So for one lease after it boots, a
 // voter votes for nobody: see AtBoot.
 package lease
@@ -50,7 +53,13 @@ const memory = 8 * time.Second
 
 // ends returns when the owner must stop relying on a renewal. That is a tenth early.
 // Otherwise an owner with a slow clock could still be deciding when the voters grant the next epoch.
-func (r Renewal) ends() Instant { return r.SentAt.Add(r.Length - r.Length/10) }
+//
+// It never relies on more than Longest, even if its setting asks for more. So a voter that has
+// restarted knows how long its forgotten promises can matter, whatever any node's setting is or was.
+func (r Renewal) ends() Instant {
+	length := min(r.Length, Longest)
+	return r.SentAt.Add(length - length/10)
+}
 
 // Lease tracks, for the owner of one epoch, which renewals the voters have accepted.
 type Lease struct {

@@ -321,3 +321,14 @@ func TestAWitnessStandsForASuccessorThatNeedsRestartedVoters(t *testing.T) {
 		t.Errorf("with nobody to hand over to, its prospect is %v", got)
 	}
 }
+
+// A voter that restarts may by then have any setting, and waits only Longest before a recovery.
+func TestAnOwnerNeverReliesOnMoreThanTheLongestLease(t *testing.T) {
+	l := Begin(n1, time.Minute, Renewal{Length: time.Minute}, ms(0))
+	r := l.Renew(ms(100))
+	l.Accept(five, n2, r, ms(110))
+	l.Accept(five, w1, r, ms(150))
+	if left := l.Left(ms(100)); r.Length != time.Minute || left >= Longest {
+		t.Errorf("it asked for %v, and relies on %v", r.Length, left)
+	}
+}

@@ -18,6 +18,7 @@ var faults = []fault{
 	(*storm).slowDisks, (*storm).stallDisks, (*storm).tearWrite, (*storm).failWrite, (*storm).rotDisks, (*storm).fillDisks, (*storm).fillWitness,
 	(*storm).upsetClock, (*storm).freezeApart,
 	(*storm).replaceNode, (*storm).replaceNode, (*storm).abandonSite, (*storm).abandonHastily, (*storm).restartNodes, (*storm).emptyRegion,
+	(*storm).changeLease,
 }
 
 // rollBacks are the faults that need earlier copies of disks, which take time to make.
@@ -39,6 +40,16 @@ func (s *storm) crashNodes(n *machine) {
 	for _, n := range s.around(n) {
 		s.kill(n)
 		s.until(s.awhile(), n.start)
+	}
+}
+
+// changeLease has some nodes start again with another setting, as during a rolling change.
+func (s *storm) changeLease(n *machine) {
+	lease := pick(s.dice, s.lease/2, s.lease, 3*time.Second)
+	for _, n := range s.around(n) {
+		n.ownLease = lease
+		s.kill(n)
+		s.until(s.upTo(s.lease), n.start)
 	}
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"runtime/debug"
 	"slices"
@@ -33,6 +34,7 @@ type machine struct {
 	disk     disk
 	clock    clock
 	listed   []topology.NodeID // The nodes in its configuration file.
+	ownLease time.Duration     // In that file, once an operator has changed it.
 
 	process *process      // Nil while it is down.
 	stops   int           // Counts them, so that a later one can call off a restart.
@@ -101,7 +103,7 @@ func (n *machine) config(boot topology.Boot) node.Config {
 	return node.Config{
 		Cluster: clusterName, Self: n.id, Boot: boot, ShardsPerRegion: n.shardsPerRegion, Founding: n.founding,
 		Addresses: addresses, TokenHashes: []string{"0123456789abcdef"},
-		Lease: n.lease, StandInAfter: n.standInAfter, Settle: n.settle, CatchUpBytesPerSecond: n.catchUp,
+		Lease: cmp.Or(n.ownLease, n.lease), StandInAfter: n.standInAfter, Settle: n.settle, CatchUpBytesPerSecond: n.catchUp,
 	}
 }
 

@@ -101,6 +101,12 @@ func (s *story) do(verb string, args []string) {
 		for _, n := range s.nodes(args[0]) {
 			n.skewClock(d)
 		}
+	case "lease": // NODES to DURATION, from their next start
+		d, err := time.ParseDuration(args[2])
+		s.must(err)
+		for _, n := range s.nodes(args[0]) {
+			n.ownLease = d
+		}
 	case "until": // NODE MOMENT
 		clear(s.moments)
 		s.wait(func() bool { return s.moments[strings.Join(args, " ")] })
