@@ -51,7 +51,7 @@ not move have a p99 of 250 ms. At --scale 1 it needs a large machine.
 
 Scenarios:`)
 	for _, kind := range drill.Kinds {
-		fmt.Fprintf(&b, "\n  %-13s %s", kind.Name, kind.Help)
+		fmt.Fprintf(&b, "\n  %-15s %s", kind.Name, kind.Help)
 	}
 	return b.String()
 }
@@ -77,8 +77,9 @@ func (f *drillFlags) addFlags(cmd *cobra.Command) {
 	flags.DurationVar(&f.plan.FaultAt, "fault-at", 0, "when a scenario's one fault strikes (default 12s into 45s, and in proportion)")
 	flags.DurationVar(&f.plan.Outage, "outage", 0, "how long it lasts (default a third of the load, up to 15s)")
 	flags.IntVar(&f.plan.History, "history", 0, "place this many `bets` first, at full speed, and retry the oldest during the load")
+	flags.StringVar(&f.plan.From, "from", "", "the older `program` that rolling-upgrade starts from")
 	flags.IntVar(&f.cores, "cores", 0, "make the nodes share this many cores until the load is over (default all)")
-	for _, name := range []string{"history", "duration", "rate", "hot-rate", "markets", "reads", "seed", "region", "fault-at", "outage"} {
+	for _, name := range []string{"history", "duration", "rate", "hot-rate", "markets", "reads", "seed", "region", "fault-at", "outage", "from"} {
 		cmd.MarkFlagsMutuallyExclusive("trace", name)
 	}
 

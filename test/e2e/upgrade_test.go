@@ -18,7 +18,7 @@ import (
 )
 
 // oldVersions names the archives in testdata, which record-cluster.sh made.
-var oldVersions = []string{"0ee9350"}
+var oldVersions = []string{"0ee9350", "26e6541"}
 
 func TestTheDisksOfAnOldVersionOpenWithEveryRecord(t *testing.T) {
 	forEachOldVersion(t, func(t *testing.T, old recording) {

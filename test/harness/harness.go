@@ -46,16 +46,29 @@ func Binary(t *testing.T) string {
 	return binary
 }
 
-var build = sync.OnceValues(func() (string, error) {
+// PreviousBinary returns a homeward program that lacks the newest version of the protocol.
+func PreviousBinary(t *testing.T) string {
+	t.Helper()
+	binary, err := buildPrevious()
+	Must(t, err)
+	return binary
+}
+
+var (
+	build         = sync.OnceValues(func() (string, error) { return buildAs("homeward", "") })
+	buildPrevious = sync.OnceValues(func() (string, error) { return buildAs("homeward-previous", "previous_protocol") })
+)
+
+func buildAs(name, tags string) (string, error) {
 	if buildDir == "" {
 		return "", errors.New("this package needs a TestMain that calls harness.Main")
 	}
-	binary := filepath.Join(buildDir, "homeward")
-	if out, err := exec.Command("go", "build", "-C", Path(), "-o", binary, "./cmd/homeward").CombinedOutput(); err != nil {
+	binary := filepath.Join(buildDir, name)
+	if out, err := exec.Command("go", "build", "-C", Path(), "-tags", tags, "-o", binary, "./cmd/homeward").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("cannot build homeward: %w\n%s", err, out)
 	}
 	return binary, dependOnSource()
-})
+}
 
 // dependOnSource looks at the server's source from inside a test. Otherwise go test
 // would not know that the binary has changed, and would repeat a cached pass.

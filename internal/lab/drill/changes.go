@@ -23,10 +23,12 @@ var changes = map[string]func(*run, context.Context, operate.Operator, string) e
 	"restart": func(_ *run, ctx context.Context, o operate.Operator, target string) error {
 		return o.Restart(ctx, []string{target})
 	},
-	"add":    (*run).add,
-	"remove": func(_ *run, ctx context.Context, o operate.Operator, node string) error { return o.Remove(ctx, node) },
-	"empty":  func(_ *run, ctx context.Context, o operate.Operator, site string) error { return o.Empty(ctx, site) },
-	"return": func(_ *run, ctx context.Context, o operate.Operator, site string) error { return o.Return(ctx, site) },
+	"install": (*run).install,
+	"lease":   (*run).setLease,
+	"add":     (*run).add,
+	"remove":  func(_ *run, ctx context.Context, o operate.Operator, node string) error { return o.Remove(ctx, node) },
+	"empty":   func(_ *run, ctx context.Context, o operate.Operator, site string) error { return o.Empty(ctx, site) },
+	"return":  func(_ *run, ctx context.Context, o operate.Operator, site string) error { return o.Return(ctx, site) },
 }
 
 func (r *run) add(ctx context.Context, o operate.Operator, name string) error {
@@ -59,12 +61,14 @@ func (r *run) change(ctx context.Context, step Step) error {
 const changesAt = 3 * time.Second
 
 func rollingRestart(Plan, load.Workload) Scenario {
-	return Scenario{Faults: func(Layout) (steps []Step) {
-		for _, site := range sites {
-			steps = append(steps, Step{At: changesAt, Action: "restart", Target: site})
-		}
-		return steps
-	}}
+	return Scenario{Faults: func(Layout) []Step { return restartAll(changesAt) }}
+}
+
+func restartAll(at time.Duration) (steps []Step) {
+	for _, site := range sites {
+		steps = append(steps, Step{At: at, Action: "restart", Target: site})
+	}
+	return steps
 }
 
 // resize removes the nodes that it adds, because the watcher and the audit ask only

@@ -2,6 +2,7 @@ package drill
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -24,6 +25,8 @@ type Scenario struct {
 	Cold bool
 	// Spares is how many machines it needs in each region besides the members.
 	Spares int
+	// OldProgram, if set, makes the cluster, and runs it until the step "install".
+	OldProgram string
 	// Faults, if set, returns the schedule once the cluster is up.
 	Faults func(Layout) []Step
 	// Attended has an operator run the recoveries that the nodes ask for.
@@ -41,7 +44,8 @@ type Plan struct {
 	Scale   float64 // Multiplies the rates, and the numbers of accounts and markets.
 	Region  string  // The hot market's home, and the region that fails.
 	Seed    uint64
-	History int // Bets to place first. Scale does not apply.
+	History int    // Bets to place first. Scale does not apply.
+	From    string // The program that an upgrade starts from.
 
 	// Zero is the scenario's own.
 	Duration        time.Duration
@@ -67,7 +71,9 @@ var Kinds = []Kind{
 	{"node-loss", "kill the node that owns the hot market, and start it again", 45 * time.Second, nodeLoss("kill")},
 	{"node-wipe", "the same, but the node comes back with an empty disk", 45 * time.Second, nodeLoss("wipe")},
 	{"witness-loss", "kill the witness, and start it again", 45 * time.Second, witnessLoss},
-	{"rolling-restart", "restart every node in turn, as for an upgrade", time.Minute, rollingRestart},
+	{"rolling-restart", "restart every node in turn", time.Minute, rollingRestart},
+	{"rolling-upgrade", "the same, from the older program that --from names to this one", 80 * time.Second, rollingUpgrade},
+	{"lease-change", "lengthen the lease one node at a time, and shorten it again", 2 * time.Minute, leaseChange},
 	{"resize", "add a node to each region, and remove them again", time.Minute, resize},
 	{"region-empty", "empty the hot market's region, switch it off and on, and bring it back", 45 * time.Second, regionEmpty},
 	{"overload", "send half of --rate, and during --outage three times --rate; see --cores", 45 * time.Second, overload},
@@ -103,6 +109,8 @@ func (k Kind) scenario(p Plan) (Scenario, error) {
 		return Scenario{}, fmt.Errorf("--scale is %g: it must be positive", p.Scale)
 	case p.Region != "north" && p.Region != "south":
 		return Scenario{}, fmt.Errorf("--region is %q: use north or south", p.Region)
+	case (p.From != "") != (k.Name == "rolling-upgrade"):
+		return Scenario{}, errors.New("rolling-upgrade needs --from, which names an older homeward program, and no other scenario takes it")
 	case p.History < 0:
 		return Scenario{}, fmt.Errorf("--history is %d: give a number of bets", p.History)
 	case p.FaultAt < 0 || p.Outage < 0 || p.FaultAt >= p.Duration:

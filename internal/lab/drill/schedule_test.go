@@ -125,7 +125,11 @@ func TestWhatIsLeftBroken(t *testing.T) {
 func TestEveryBuiltinScenarioFitsItsCluster(t *testing.T) {
 	layout := Layout{Nodes: []string{"north-1", "south-1", "witness-1"}, Owner: func(string) string { return "south-1" }}
 	for _, kind := range Kinds {
-		s, err := Builtin(kind.Name, Plan{Scale: 0.01, Region: "south", Rate: new(1000.0)})
+		plan := Plan{Scale: 0.01, Region: "south", Rate: new(1000.0)}
+		if kind.Name == "rolling-upgrade" {
+			plan.From = "homeward-old"
+		}
+		s, err := Builtin(kind.Name, plan)
 		if err != nil {
 			t.Fatal(err)
 		}
