@@ -36,7 +36,6 @@ func (s *Server) status(routesOnly bool) *pb.GetStatusResponse {
 		Routes:        each(status.Routes, encodeRoute),
 	}
 	m.RegistryPosition, m.Boot, m.Release = status.Registry.Position, uint64(status.Boot), version.String()
-	m.Protocol = s.encodeProtocol(protocol.Oldest, protocol.Newest)
 	if status.Emptied != 0 {
 		m.Emptied = status.Emptied.String()
 	}
@@ -46,6 +45,7 @@ func (s *Server) status(routesOnly bool) *pb.GetStatusResponse {
 	if !routesOnly {
 		m.Replicas = each(status.Replicas, encodeReplica)
 		m.Peers = each(status.Peers, encodePeer)
+		m.Protocol = s.encodeProtocol(protocol.Oldest, protocol.Newest)
 		m.Disk = encodeDisk(status.Disk)
 		m.Origin = decodeOrigin(status.Origin)
 	}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
@@ -115,7 +117,8 @@ func TestGetStatus(t *testing.T) {
 			"grant":{"epoch":"2","owner":"north-1","voters":["north-1","witness-1"]},
 			"waiting":"south-1","standIn":true,"redundant":true,"takeover":"12s","catchUp":"11s","followers":[{"node":"witness-1","synced":"8","healthy":true}]}],
 		"peers":[{"node":"south-1","heard":true,"silent":"3s","via":"witness-1"}],
-		"disk":{"incarnation":"1","mark":"2","found":"intact","logBytes":"3","budgetBytes":"4","verified":true,"verifiedBytes":"5","verifyBytes":"6","syncTime":"2s","slow":true}}`)
+		"disk":{"incarnation":"1","mark":"2","found":"intact","logBytes":"3","budgetBytes":"4","verified":true,"verifiedBytes":"5","verifyBytes":"6","syncTime":"2s","slow":true},`+
+		fmt.Sprintf(`"protocol":{"inForce":%d,"oldest":%[1]d,"newest":%d}}`, protocol.Oldest, protocol.Newest))
 }
 
 func TestRecover(t *testing.T) {
