@@ -25,8 +25,9 @@ var (
 	// ErrCursorRefused means that the feed cannot go on from a cursor: it is another
 	// cluster's, or it names records that a recovery gave up.
 	ErrCursorRefused = errors.New("the cursor is refused")
-	// ErrBusy means that Options.MaxInFlight was reached.
-	ErrBusy = errors.New("too many requests in flight: wait for some to finish, or raise MaxInFlight")
+	// ErrBusy means that Options.MaxInFlight was reached or, under Options.NoResend, that
+	// the bet's shard is overloaded.
+	ErrBusy = errors.New("too many requests in flight: wait for some to finish")
 	// ErrClosed means that the Client was closed.
 	ErrClosed = errors.New("the client is closed")
 )

@@ -29,7 +29,7 @@ type Options struct {
 
 	// HedgeAfter is how long a region may be silent before the other is tried
 	// too. It should be well above the round trip to any node. Default 120 ms.
-	// While very many hedges lose their race, as under overload, they wait longer.
+	// A bet whose shard is answering, but late, waits longer.
 	HedgeAfter time.Duration
 	// Patience is how long a request is tried if it has no deadline of its own.
 	// Default 30 s.
@@ -38,7 +38,8 @@ type Options struct {
 	// request fails at once with ErrBusy. Default one million.
 	MaxInFlight int
 	// NoResend gives a request up once every node that got it has refused it,
-	// instead of sending it again. It is for overload tests.
+	// instead of sending it again. A bet that the Client would hold back fails at once
+	// with ErrBusy. It suits a caller that would rather tell a bettor than have them wait.
 	NoResend bool
 }
 

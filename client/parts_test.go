@@ -35,27 +35,6 @@ func TestTheBudgetPaysForOneRetryPerAnswer(t *testing.T) {
 	}
 }
 
-func TestOnlyHedgesThatLoseAreWaste(t *testing.T) {
-	var w hedgeWaste
-	for _, step := range []struct {
-		story                      string
-		answers                    int
-		hedged, byHedge, excessive bool
-	}{
-		{"a region is cut off", 1_000_000, true, true, false},
-		{"shards move", 40_000, true, false, false},
-		{"the cluster is overloaded", 1_000_000, true, false, true},
-		{"it has recovered", maxHedgeWaste, false, false, false},
-	} {
-		for range step.answers {
-			w.count(step.hedged, step.byHedge)
-		}
-		if w.excessive() != step.excessive {
-			t.Errorf("%s: excessive is %v", step.story, w.excessive())
-		}
-	}
-}
-
 func TestAFullOutboxRefusesUntilAnAnswerMakesRoom(t *testing.T) {
 	var o outbox
 	a := attempt{call: new(pendingCall)}

@@ -8,6 +8,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/kestrel-odds/homeward/api/admission"
 )
 
 // Routes only save a hop, because any node takes any request. So it is enough to
@@ -60,6 +64,7 @@ type table struct {
 	named     map[string]*endpoint
 	perHome   int // Zero until a node has said.
 	entrances [2]map[shard]*endpoint
+	windows   [2][]window    // Of each shard, north's first. Tables share them.
 	serving   [2][]*endpoint // The nodes that are some shard's entrance, and so are known to work.
 }
 
@@ -106,6 +111,24 @@ func (r *router) pick(region region, market string) *endpoint {
 		return e
 	}
 	return firstHealthy(t.endpoints[region], shard.number)
+}
+
+// seatFor says in which window a bet belongs: that of the first region which has a node for
+// it. There is none until a node has said how many shards there are.
+func (r *router) seatFor(first region, market string) seat {
+	t, leg := r.table.Load(), first
+	if firstHealthy(t.endpoints[leg], 0) == nil {
+		leg = leg.other()
+	}
+	if t.windows[leg] == nil {
+		return seat{}
+	}
+	shard := shardOf(market, t.perHome)
+	return seat{
+		window: &t.windows[leg][int(shard.home)*t.perHome+shard.number],
+		flow:   admission.Flow{Market: uint16(xxh3.HashString(market))},
+		leg:    leg,
+	}
 }
 
 // maxImbalance is how much longer an entrance's backlog may be than a neighbour's.
@@ -179,6 +202,11 @@ func (r *router) refresh(ctx context.Context, region region, turn int) {
 	}
 	r.addNewNodes(&t, status)
 	t.updateEntrances(region, status)
+	if t.perHome > 0 && len(t.windows[north]) != len(regions)*t.perHome {
+		for _, leg := range regions {
+			t.windows[leg] = newWindows(len(regions)*t.perHome, r.client.options.HedgeAfter)
+		}
+	}
 	r.table.Store(&t)
 }
 

@@ -4,6 +4,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/lab/history"
 	"github.com/kestrel-odds/homeward/internal/lab/load"
 )
 
@@ -17,38 +19,88 @@ func overload(p Plan, w load.Workload) Scenario {
 	return Scenario{Source: w, Surge: w.Surge}
 }
 
-// SurgeReport says how the cluster bore more load than it could take.
+// hotSurgeRate is what the hot market of hotSurge rises to, before scaling.
+const hotSurgeRate = 600_000
+
+func hotSurge(p Plan, w load.Workload) Scenario {
+	w.Surge = load.Surge{At: p.FaultAt, For: p.Outage, Times: hotSurgeRate * p.Scale / w.HotRate, HotOnly: true}
+	return Scenario{Source: w, Surge: w.Surge}
+}
+
+// SurgeReport says how the cluster bore more load than it could take. It is about the bets
+// that were due during the surge. One that the SDK held back counts as offered, and refused.
 type SurgeReport struct {
 	OfferedPerS float64 `json:"offered_per_s"`
 	DecidedPerS float64 `json:"decided_per_s"`
-	// From the end of the surge until the seconds were normal for good: no bet
-	// refused, and a p99 within twice the worst before the surge. Nil if they never were.
+	TimelyPerS  float64 `json:"timely_per_s"` // Decided within 400 ms of being due.
+	ToldP999    float64 `json:"told_p999_ms"` // The wait for a decision, or for a refusal.
+	// The share of bets on all markets but the hot one that were timely, and of those of them
+	// that share its shard. Nil unless the hot market alone surged.
+	OthersTimelyShare     *float64 `json:"others_timely_share"`
+	NeighboursTimelyShare *float64 `json:"same_shard_timely_share"`
+	// From the end of the surge until the last bet was due that was refused, or not timely.
+	// Nil if that was in the last second of the load.
 	BackToNormal *float64 `json:"back_to_normal_s"`
 }
 
-// surgeReport counts only the whole seconds of the surge, and returns nil if there are none.
-func surgeReport(surge load.Surge, all []Second) *SurgeReport {
-	from, to := int(math.Ceil(surge.At.Seconds())), min(int((surge.At+surge.For)/time.Second), len(all))
-	if from >= to {
-		return nil
+// surgeMeter gathers a SurgeReport.
+type surgeMeter struct {
+	load.Surge
+	all, others, neighbours surgeCount
+	told                    histogram
+	lastDue, lastTrouble    time.Duration
+}
+
+type surgeCount struct{ offered, decided, timely int64 }
+
+func (c *surgeCount) add(decided, timely bool) {
+	c.offered++
+	if decided {
+		c.decided++
 	}
-	var r SurgeReport
-	for _, s := range all[from:to] {
-		r.OfferedPerS += float64(s.Count) / float64(to-from)
-		r.DecidedPerS += float64(s.Answered) / float64(to-from)
+	if timely {
+		c.timely++
 	}
-	var usual float64
-	for _, s := range all[:surge.At/time.Second] {
-		usual = max(usual, s.P99)
+}
+
+func (m *meter) addToSurge(e *history.Entry, took time.Duration) {
+	s := &m.surge
+	decided := e.Result != history.Unanswered
+	timely := decided && took <= steadyLimit
+	s.lastDue = max(s.lastDue, e.Due)
+	if !timely {
+		s.lastTrouble = max(s.lastTrouble, e.Due)
 	}
-	for _, s := range all[to:] {
-		switch {
-		case s.Count == 0:
-		case s.Unanswered+s.Refused > 0 || s.P99 > 2*usual:
-			r.BackToNormal = nil
-		case r.BackToNormal == nil:
-			r.BackToNormal = new(float64(s.At - to))
+	if !s.Covers(e.Due) {
+		return
+	}
+	s.told.add(took)
+	s.all.add(decided, timely)
+	if s.HotOnly && e.Market != m.hot {
+		s.others.add(decided, timely)
+		if hot, _ := topology.ShardOf(m.hot, m.shardsPerHome); m.shardOf(e) == hot {
+			s.neighbours.add(decided, timely)
 		}
 	}
-	return &r
+}
+
+// report returns nil if no bet was due in a surge.
+func (s *surgeMeter) report() *SurgeReport {
+	if s.all.offered == 0 {
+		return nil
+	}
+	end := min(s.At+s.For, s.lastDue+1)
+	perSecond := func(n int64) float64 { return math.Round(float64(n) / (end - s.At).Seconds()) }
+	r := &SurgeReport{
+		OfferedPerS:           perSecond(s.all.offered),
+		DecidedPerS:           perSecond(s.all.decided),
+		TimelyPerS:            perSecond(s.all.timely),
+		ToldP999:              s.told.summary().P999,
+		OthersTimelyShare:     ratio(float64(s.others.timely), s.others.offered),
+		NeighboursTimelyShare: ratio(float64(s.neighbours.timely), s.neighbours.offered),
+	}
+	if s.lastTrouble < s.lastDue-time.Second {
+		r.BackToNormal = new(seconds(max(s.lastTrouble-end, 0)))
+	}
+	return r
 }

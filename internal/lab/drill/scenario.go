@@ -77,6 +77,7 @@ var Kinds = []Kind{
 	{"resize", "add a node to each region, and remove them again", time.Minute, resize},
 	{"region-empty", "empty the hot market's region, switch it off and on, and bring it back", 45 * time.Second, regionEmpty},
 	{"overload", "send half of --rate, and during --outage three times --rate; see --cores", 45 * time.Second, overload},
+	{"hot-surge", "the peak, and during --outage 600,000 bets/s on the hot market; see --cores", 30 * time.Second, hotSurge},
 	{"cold-history", "the peak, old retries and old pages, on a --history of closed markets and a cold disk", time.Minute, coldHistory},
 	{"chaos", "random faults from a seed, with resolves, reads, suspensions, conflicts and deadlines", time.Minute, chaotic},
 }

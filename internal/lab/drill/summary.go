@@ -31,7 +31,12 @@ func (r *Report) Print(out io.Writer) {
 		row("Cold", "%d closed markets; during the load, %.0f MB in the largest node and %.0f MB read from disk", c.ClosedMarkets, c.LoadRSS, c.DiskRead)
 	}
 	if s := r.Surge; s != nil {
-		row("Surge", "%.0f bets a second offered and %.0f decided; back to normal after %s s", s.OfferedPerS, s.DecidedPerS, figure("%.0f", s.BackToNormal, 1))
+		row("Surge", "%.0f bets a second offered and %.0f decided in time; p99.9 of %.0f ms to be told; back to normal after %s s",
+			s.OfferedPerS, s.TimelyPerS, s.ToldP999, figure("%.1f", s.BackToNormal, 1))
+		if s.OthersTimelyShare != nil {
+			row("", "%s of the other markets' bets were decided in time, and %s of those on the hot market's shard",
+				figure("%.2f%%", s.OthersTimelyShare, 100), figure("%.2f%%", s.NeighboursTimelyShare, 100))
+		}
 	}
 	if r.Restart != nil {
 		row("Restart", "every node was ready %.2f s after the last start", *r.Restart)

@@ -13,7 +13,7 @@ import (
 
 // generator makes up the rows of one part of a workload.
 type generator struct {
-	Workload
+	*Workload
 	random    *rand.Rand
 	zipf      zipf
 	reads     int
@@ -22,7 +22,7 @@ type generator struct {
 }
 
 func newGenerator(w Workload, part int) *generator {
-	return &generator{Workload: w, random: rand.New(rand.NewPCG(w.Seed, uint64(part))), zipf: newZipf(w.Markets - 1)}
+	return &generator{Workload: &w, random: rand.New(rand.NewPCG(w.Seed, uint64(part))), zipf: newZipf(w.Markets - 1)}
 }
 
 // appendBet appends a bet, and whatever races with it.

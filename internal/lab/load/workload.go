@@ -36,19 +36,32 @@ type Workload struct {
 	Seed uint64
 }
 
-// Surge multiplies all of a workload's rates for a while. The zero Surge does not.
+// Surge multiplies a workload's rates for a while. The zero Surge does not.
 type Surge struct {
 	At, For time.Duration
 	Times   float64
+	HotOnly bool // Only the bets on the hot market surge.
 }
 
-// factor returns what the rates are multiplied by, some seconds into the load.
-func (s Surge) factor(seconds float64) float64 {
-	if seconds >= s.At.Seconds() && seconds < (s.At+s.For).Seconds() {
-		return s.Times
+// Covers reports whether a moment of the load falls within the surge.
+func (s Surge) Covers(t time.Duration) bool { return t >= s.At && t < s.At+s.For }
+
+// surging returns the workload as it is during its surge.
+func (w Workload) surging() Workload {
+	times := max(w.Surge.Times, 1)
+	if w.Surge.HotOnly {
+		w.Rate += w.HotRate * (times - 1)
+	} else {
+		w.Rate *= times
+		w.Reads *= times
+		w.Suspensions *= times
 	}
-	return 1
+	w.HotRate *= times
+	return w
 }
+
+// arrivals returns the rows a second. A suspension takes two: one suspends, and the next reopens.
+func (w *Workload) arrivals() float64 { return w.Rate + w.Reads + 2*w.Suspensions }
 
 // Peak returns the traffic of a big match, for the given time.
 func Peak(duration time.Duration) Workload {
@@ -80,7 +93,7 @@ func (w Workload) validate() error {
 		return fmt.Errorf("a load needs at least 1 account, and from %d to %d markets", minMarkets, maxMarkets)
 	case !within(w.Rate, maxRate) || !within(w.Reads, maxRate) || !within(w.Suspensions, maxRate):
 		return fmt.Errorf("a rate must be from 0 to %d a second", maxRate)
-	case w.Surge.For > 0 && !(w.Surge.Times >= 1 && w.Surge.Times*w.Rate <= maxRate):
+	case w.Surge.For > 0 && !(w.Surge.Times >= 1 && w.surging().Rate <= maxRate):
 		return fmt.Errorf("a surge must raise the rate, to at most %d a second", maxRate)
 	case !within(w.HotRate, w.Rate):
 		return fmt.Errorf("the hot market's rate of %g is part of the whole rate, so it must be from 0 to %g", w.HotRate, w.Rate)
@@ -136,26 +149,29 @@ func (w Workload) Entries() iter.Seq[history.Entry] {
 }
 
 func (w Workload) rates() (writes, reads float64) {
-	most := max(w.Surge.Times, 1)
-	return w.Rate * most, w.Reads * most
+	most := w.surging()
+	return most.Rate, most.Reads
 }
 
 func (w Workload) rows(part, parts int) iter.Seq[row] {
 	return func(yield func(row) bool) {
 		g := newGenerator(w, part)
-		// A suspension takes two arrivals: one suspends, and the next reopens.
-		total := w.Rate + w.Reads + 2*w.Suspensions
+		surging := w.surging()
 		var rows []row
 		for seconds := 0.0; ; {
-			seconds += g.random.ExpFloat64() * float64(parts) / (total * w.Surge.factor(seconds))
+			g.Workload = &w
+			if w.Surge.Covers(time.Duration(seconds * float64(time.Second))) {
+				g.Workload = &surging
+			}
+			seconds += g.random.ExpFloat64() * float64(parts) / g.arrivals()
 			if seconds >= w.Duration.Seconds() {
 				break
 			}
 			due := time.Duration(seconds * float64(time.Second))
-			switch x := g.random.Float64() * total; {
-			case x < w.Rate:
+			switch x := g.random.Float64() * g.arrivals(); {
+			case x < g.Rate:
 				rows = g.appendBet(rows[:0], due)
-			case x < w.Rate+w.Reads:
+			case x < g.Rate+g.Reads:
 				rows = append(rows[:0], g.read(due))
 			default:
 				rows = append(rows[:0], g.flip(due))

@@ -1,0 +1,161 @@
+// Package admission is Homeward's one rule for load. A replica applies it to the writes that
+// wait for their records, and the SDK to the bets that it sends, so that a node need not
+// spend its cores on refusing them.
+//
+// The rule needs no knowledge of the bottleneck, which may be a core, a disk or a link. By
+// Little's law, a request will wait for as long as it takes to answer those that are held
+// already. While answers are late, a request is admitted only if that wait fits a budget.
+//
+// The package is pure: it has no lock, and is told the time.
+package admission
+
+import "time"
+
+const (
+	// slack is held on top of what the budget allows. It covers the chance bunching of a quiet
+	// shard's requests, and lets a window that has shut find out that answers come again.
+	slack = 32
+	// The present rate of answers is an average over shortHorizon, and the usual one over longHorizon.
+	shortHorizon = 200 * time.Millisecond
+	longHorizon  = 1500 * time.Millisecond
+	// memory is how long one late answer keeps the rule in force.
+	memory = time.Second
+	// ownShare is the part of what a flow holds that counts against it a second time. With one
+	// token, a market that fills the window stops at two thirds of the budget, and the others
+	// go on to four fifths. Another token has the rest.
+	ownShare = 4
+)
+
+// Flow says whose a request is. Both are hashes.
+type Flow struct{ Market, Token uint16 }
+
+// Window admits the requests of one shard. Each that it admits must end in one call of
+// Answered, Expired or Withdrawn. Times count from any fixed moment in the past.
+type Window struct {
+	// Budget is the longest wait that a request may expect. It must be set.
+	Budget time.Duration
+
+	held            int
+	markets, tokens sketch
+
+	present  rate
+	usual    rate          // It stands still while requests are being refused.
+	activeAt time.Duration // The last answer, or the request that ended an idle time.
+
+	resumedAt     time.Duration // When answers began again after a silence.
+	excusedUntil  time.Duration // Until then, no further silence is excused.
+	lateUntil     time.Duration // Until then, the rule is in force.
+	refusingUntil time.Duration // Until then, a silence does not lift it.
+}
+
+// Admit reports whether a request may go ahead, and if so holds it.
+func (w *Window) Admit(f Flow, now time.Duration) bool {
+	if w.held == 0 {
+		w.age(now)
+	}
+	if w.Congested(now) && !w.fits(f) {
+		w.refusingUntil = now + memory
+		return false
+	}
+	w.count(f, 1)
+	return true
+}
+
+// Congested reports whether the rule is in force. Until answers are late it is not, so a
+// burst need not wait for the window to grow.
+//
+// An overloaded shard answers late, and one that fails over does not answer at all. That is
+// worth waiting for, so silence lifts the rule, unless requests were being refused already.
+func (w *Window) Congested(now time.Duration) bool {
+	return now < w.lateUntil && (!w.silent(now) || now < w.refusingUntil)
+}
+
+// fits allows half as long again to as much traffic as the shard usually carries. If that
+// has become slow, the cause is more likely a longer path than a queue, and holding less
+// would lose throughput and gain no time.
+func (w *Window) fits(f Flow) bool {
+	room := max(w.present, min(w.present, w.usual)*3/2).answersIn(w.Budget)
+	own := w.markets.estimate(f.Market) + w.tokens.estimate(f.Token)
+	return w.held+own/ownShare < room+slack
+}
+
+// lateAfter is above the wait for a healthy shard, and leaves time to act before the budget is spent.
+func (w *Window) lateAfter() time.Duration { return w.Budget * 2 / 5 }
+
+func (w *Window) silent(now time.Duration) bool { return now-w.activeAt > w.lateAfter() }
+
+// Answered ends a request that began at since, and got its answer.
+func (w *Window) Answered(f Flow, since, now time.Duration) {
+	if w.silent(now) && now >= w.excusedUntil {
+		// The wait for a new owner says nothing of how fast that owner is.
+		w.resumedAt = now
+		w.activeAt = now
+		w.excusedUntil = now + memory
+	}
+	w.age(now)
+	w.present.add(shortHorizon)
+	if now >= w.refusingUntil {
+		w.usual.add(longHorizon)
+	}
+	if now-max(since, w.resumedAt) > w.lateAfter() {
+		w.lateUntil = now + memory
+	}
+	w.count(f, -1)
+}
+
+// Expired ends a request that was given up although there was an owner to answer it.
+func (w *Window) Expired(f Flow, now time.Duration) {
+	w.age(now)
+	w.lateUntil = now + memory
+	w.refusingUntil = now + memory
+	w.count(f, -1)
+}
+
+// Withdrawn ends a request whose wait says nothing of the load.
+func (w *Window) Withdrawn(f Flow) { w.count(f, -1) }
+
+// age forgets old answers. It works in steps, which rounding does not swallow.
+func (w *Window) age(now time.Duration) {
+	elapsed := now - w.activeAt
+	if elapsed < time.Millisecond {
+		return
+	}
+	w.activeAt = now
+	w.present.decay(shortHorizon, elapsed)
+	if now >= w.refusingUntil {
+		w.usual.decay(longHorizon, elapsed)
+	}
+}
+
+func (w *Window) count(f Flow, change int32) {
+	w.held += int(change)
+	w.markets.add(f.Market, change)
+	w.tokens.add(f.Token, change)
+}
+
+// rate is a moving average, in answers for each 1,000 seconds. It is a whole number
+// because floating point may round differently between machines.
+type rate int64
+
+const rateUnit = 1000 * time.Second
+
+func (r *rate) add(horizon time.Duration) { *r += rate(rateUnit / horizon) }
+
+func (r *rate) decay(horizon, elapsed time.Duration) {
+	*r = *r * rate(horizon.Microseconds()) / rate((horizon + elapsed).Microseconds())
+}
+
+func (r rate) answersIn(d time.Duration) int {
+	return int(int64(r) * d.Milliseconds() / rateUnit.Milliseconds())
+}
+
+// sketch counts what each flow holds in fixed space: a count-min sketch, with a row for
+// each byte of the hash. A flow is taken for another only if both bytes are the same.
+type sketch [2][256]int32
+
+func (s *sketch) add(hash uint16, change int32) {
+	s[0][byte(hash)] += change
+	s[1][byte(hash>>8)] += change
+}
+
+func (s *sketch) estimate(hash uint16) int { return int(min(s[0][byte(hash)], s[1][byte(hash>>8)])) }

@@ -1,0 +1,130 @@
+package admission
+
+import (
+	"testing"
+	"time"
+)
+
+const (
+	ms       = time.Millisecond
+	budget   = 270 * ms
+	pathTime = 45 * ms
+)
+
+var (
+	hot      = Flow{Market: 0x0101}
+	quiet    = Flow{Market: 0x0102} // It shares a row of the sketch with hot.
+	stranger = Flow{Market: 0x0101, Token: 0x0707}
+)
+
+// shard is a queue behind a window. It answers in order, and no sooner than its path allows.
+type shard struct {
+	window Window
+	path   time.Duration
+	now    time.Duration
+	queue  []request
+}
+
+type request struct {
+	flow  Flow
+	since time.Duration
+}
+
+type offer struct {
+	flow  Flow
+	perMS int
+}
+
+type outcome struct {
+	answered, refused map[Flow]int
+	longest           time.Duration
+}
+
+func newShard() *shard { return &shard{window: Window{Budget: budget}, path: pathTime} }
+
+// run offers requests for a while, to a shard that can answer capacity of them in a millisecond.
+func (s *shard) run(length time.Duration, capacity int, offers ...offer) outcome {
+	o := outcome{answered: map[Flow]int{}, refused: map[Flow]int{}}
+	for end := s.now + length; s.now < end; s.now += ms {
+		for n := 0; n < capacity && len(s.queue) > 0 && s.now-s.queue[0].since >= s.path; n++ {
+			r := s.queue[0]
+			s.queue = s.queue[1:]
+			s.window.Answered(r.flow, r.since, s.now)
+			o.answered[r.flow]++
+			o.longest = max(o.longest, s.now-r.since)
+		}
+		for _, offer := range offers {
+			for range offer.perMS {
+				if s.window.Admit(offer.flow, s.now) {
+					s.queue = append(s.queue, request{offer.flow, s.now})
+				} else {
+					o.refused[offer.flow]++
+				}
+			}
+		}
+	}
+	return o
+}
+
+func TestABurstThatTheShardCanTakeIsNotRefused(t *testing.T) {
+	s := newShard()
+	s.run(time.Second, 100, offer{hot, 1})
+	if o := s.run(time.Second, 100, offer{hot, 90}); len(o.refused) > 0 {
+		t.Errorf("refused %v", o.refused)
+	}
+}
+
+func TestAnOverloadedShardStaysBusyAndTimelyAndThenRecovers(t *testing.T) {
+	s := newShard()
+	s.run(time.Second, 100, offer{hot, 50})
+	if o := s.run(5*time.Second, 100, offer{hot, 300}); o.answered[hot] < 490_000 || o.longest > 400*ms {
+		t.Errorf("answered %d of the 500,000 that it could, the slowest after %v", o.answered[hot], o.longest)
+	}
+	s.run(100*ms, 100, offer{hot, 50})
+	if o := s.run(time.Second, 100, offer{hot, 50}); len(o.refused) > 0 {
+		t.Errorf("after the surge it refused %v", o.refused)
+	}
+}
+
+func TestOnlyTheMarketAndTokenThatAreTheCauseAreRefused(t *testing.T) {
+	s := newShard()
+	offers := []offer{{hot, 300}, {quiet, 2}, {stranger, 2}}
+	s.run(time.Second, 100, offers...)
+	if o := s.run(5*time.Second, 100, offers...); len(o.refused) != 1 || o.refused[hot] == 0 {
+		t.Errorf("refused %v", o.refused)
+	}
+}
+
+func TestAFailoverIsWaitedOut(t *testing.T) {
+	s := newShard()
+	s.run(2*time.Second, 100, offer{hot, 25})
+	s.run(100*ms, 5, offer{hot, 25}) // The owner falters, so the rule is in force when it dies.
+	s.run(200*ms, 100, offer{hot, 25})
+	if !s.window.Congested(s.now) {
+		t.Fatal("late answers went unnoticed")
+	}
+	if o := s.run(time.Second, 0, offer{hot, 25}); len(o.refused) > 0 {
+		t.Errorf("with no owner, it refused %v", o.refused)
+	}
+	if o := s.run(time.Second, 300, offer{hot, 25}); len(o.refused) > 0 {
+		t.Errorf("under the new owner, it refused %v", o.refused)
+	}
+}
+
+func TestALongerPathIsNotTakenForAQueue(t *testing.T) {
+	s := newShard()
+	s.run(5*time.Second, 100, offer{hot, 25})
+	s.path = 230 * ms
+	if o := s.run(10*time.Second, 100, offer{hot, 25}); len(o.refused) > 0 {
+		t.Errorf("refused %v", o.refused)
+	}
+}
+
+func TestAStallDuringAnOverloadDoesNotOpenTheWindow(t *testing.T) {
+	s := newShard()
+	s.run(2*time.Second, 100, offer{hot, 300})
+	held := len(s.queue)
+	if s.run(300*ms, 0, offer{hot, 300}); len(s.queue) > held*11/10 {
+		t.Errorf("it went from holding %d to %d", held, len(s.queue))
+	}
+}
