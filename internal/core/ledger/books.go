@@ -15,8 +15,7 @@ type book struct {
 	inState bool
 	// owesRow is set from a creation that followed other records until the next checkpoint.
 	owesRow bool
-	queued  bool // It is in the eviction queue.
-	used    bool // It has been looked up since it joined that queue.
+	used    bool // It has been looked up since it joined the eviction queue.
 
 	applied market
 	keys    keyFilter
@@ -32,6 +31,8 @@ type book struct {
 	// held has each account's liability, if the market caps it and is live.
 	held map[accountName]int64
 	hash uint64
+	// queuedBytes is what it adds to the size of the eviction queue, or zero if it is not in it.
+	queuedBytes int
 	// refillIn is how many more searches are made before one tries to complete the filter.
 	refillIn uint64
 }
@@ -56,7 +57,7 @@ type books struct {
 	table keyed.Table[book]
 
 	// The eviction queue is a FIFO with a second chance for books that were used.
-	queue       []queuedBook
+	queue       []*book
 	queuedBytes int
 
 	// saving holds the books that join the queue when the index has saved entry savingUpTo.
@@ -65,11 +66,6 @@ type books struct {
 
 	// evictedUpTo is the newest entry that holds a record of any evicted market.
 	evictedUpTo uint64
-}
-
-type queuedBook struct {
-	*book
-	bytes int // What it added to queuedBytes.
 }
 
 func (bs *books) find(hash uint64, id string) *book {
@@ -85,13 +81,24 @@ func (bs *books) add(hash uint64, id string, m market) *book {
 	return b
 }
 
-// enqueue makes a book a candidate for eviction.
+// size returns about how much memory the book takes.
+func (b *book) size() int {
+	return int(unsafe.Sizeof(*b)) + cap(b.keys.layers)*int(unsafe.Sizeof(layer{})) + b.keys.size()
+}
+
+// enqueue makes a book a candidate for eviction. One that is in the queue already is
+// measured again: an owner queues a market before its creation, when its filter is empty.
 func (bs *books) enqueue(b *book) {
-	if !b.queued && !b.applied.live() {
-		bytes := int(unsafe.Sizeof(*b)) + cap(b.keys.layers)*int(unsafe.Sizeof(layer{})) + b.keys.size()
-		bs.queue, bs.queuedBytes = append(bs.queue, queuedBook{b, bytes}), bs.queuedBytes+bytes
-		b.queued, b.used = true, false
+	if b.applied.live() {
+		return
 	}
+	if b.queuedBytes == 0 {
+		bs.queue = append(bs.queue, b)
+		b.used = false
+	}
+	size := b.size()
+	bs.queuedBytes += size - b.queuedBytes
+	b.queuedBytes = size
 }
 
 // enqueueSaved is called once the index has saved the last checkpoint.
@@ -103,10 +110,12 @@ func (bs *books) enqueueSaved() {
 }
 
 func (bs *books) dequeue() *book {
-	q := bs.queue[0]
-	bs.queue[0] = queuedBook{}
-	bs.queue, bs.queuedBytes, q.queued = bs.queue[1:], bs.queuedBytes-q.bytes, false
-	return q.book
+	b := bs.queue[0]
+	bs.queue[0] = nil
+	bs.queue = bs.queue[1:]
+	bs.queuedBytes -= b.queuedBytes
+	b.queuedBytes = 0
+	return b
 }
 
 // evict shrinks the cache to its bound.

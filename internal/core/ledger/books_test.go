@@ -78,3 +78,27 @@ func TestAMarketThatWasEvictedBeforeItsCreationGetsItsFilterBack(t *testing.T) {
 		t.Errorf("the early bet is %+v, with error %v", rec, err)
 	}
 }
+
+// An owner looks a market up before it creates it, so the market joins the cache while its filter is empty.
+func TestAnOwnerKeepsClosedMarketsWithinTheCache(t *testing.T) {
+	const cacheBytes = 16 << 10
+	index, r := ledger.NewTunedMemIndex(ledger.Tuning{CacheBytes: cacheBytes, KeysPerBlock: 1}), &replica{}
+	r.Ledger, _ = ledger.Load(index, &r.log)
+	d := r.BeginDraft()
+	for m := range 20 {
+		market := fmt.Sprint("north.m", m)
+		requests := []ledger.Request{on(market, create)}
+		for i := range 100 {
+			requests = append(requests, on(market, place(fmt.Sprint(i), 1)))
+		}
+		requests = append(requests, on(market, setStatus("s", ledger.Closed)))
+		if err := r.apply(seal(d, requests...)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	r.checkpoint(t, index)
+	r.checkpoint(t, index)
+	if kept := r.FilterBytes(); kept > cacheBytes {
+		t.Errorf("closed markets keep %d bytes of filters, in a cache of %d", kept, cacheBytes)
+	}
+}

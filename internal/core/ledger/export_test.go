@@ -5,3 +5,11 @@ func (l *Ledger) MarketsInMemory() int { return l.books.table.Len() }
 
 // LastReason lets a test go through every reason, including any that is added later.
 const LastReason = lastReason
+
+// FilterBytes returns the size of all the books' filters.
+func (l *Ledger) FilterBytes() (n int) {
+	for b := range l.books.table.All() {
+		n += b.keys.size()
+	}
+	return n
+}
