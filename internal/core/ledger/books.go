@@ -28,8 +28,6 @@ type book struct {
 	draft   uint64
 	drafted market
 
-	// held has each account's liability, if the market caps it and is live.
-	held map[accountName]int64
 	hash uint64
 	// queuedBytes is what it adds to the size of the eviction queue, or zero if it is not in it.
 	queuedBytes int
@@ -38,13 +36,6 @@ type book struct {
 }
 
 func (b *book) id() []byte { return b.name[:b.length] }
-
-func (b *book) setHeld(account accountName, liability int64) {
-	if b.held == nil {
-		b.held = map[accountName]int64{}
-	}
-	b.held[account] = liability
-}
 
 // missing returns the entries that may hold keys which the market's filter lacks.
 func (b *book) missing() Span { return Span{b.applied.first, b.keys.missingUpTo} }

@@ -11,23 +11,22 @@ import (
 // A checkpoint saves only what has changed since the last. Live markets go into its
 // state, and the others into rows. A market that was live in an earlier state and has
 // closed goes into both: in the state it is a tombstone. Of several values for one
-// market or holding, the last counts. The index's format version covers this format.
+// market, the last counts. The index's format version covers this format.
 //
 // A market that was created after its first record gets a row too, although it is live. A
 // ledger that evicted it in between has only a partial book, and needs a row to complete
 // that. Its run may since have been rebuilt, with checkpoints at other entries.
 //
-//	state   = count (market-id market)* holding*
-//	holding = market-id account liability
-//	row     = market
+//	state   = count (market-id market)*
+//	row     = market | growth
+//	growth  = liability entry, under the id of a holding: see holdings.go
 //	market  = rules status version escrow position entry time first
 
 // unsaved is what has happened since the last checkpoint.
 type unsaved struct {
-	after    uint64 // The checkpoint's entry.
-	books    []*book
-	holdings []byte // Encoded as they change, which is cheaper than looking them up again.
-	work     int
+	after uint64 // The checkpoint's entry.
+	books []*book
+	work  int
 }
 
 // Work decides when to checkpoint, and is counted in records.
@@ -36,6 +35,8 @@ const (
 	entryWork = 8
 	// changeWork is for a changed market, which a checkpoint encodes on the ledger's goroutine.
 	changeWork = 8
+	// holdingWork is for a holding that joins those in memory, and so bounds how many there are.
+	holdingWork = 4
 	// A changed market that is not live cannot be evicted until it is saved, so it
 	// adds work for its memory too: one unit for each bytesPerWork of its filter.
 	rowWork, bytesPerWork = 24, 64
@@ -58,9 +59,10 @@ func (l *Ledger) checkpoint() error {
 			l.books.saving = append(l.books.saving, b)
 		}
 	}
-	c.State = slices.Concat(wire.Uint(nil, listed), markets, l.unsaved.holdings)
+	c.State = slices.Concat(wire.Uint(nil, listed), markets)
+	c.Rows = l.holdings.checkpoint(l.applied, c.Rows)
 	clear(l.unsaved.books)
-	l.unsaved = unsaved{after: l.applied, books: l.unsaved.books[:0], holdings: l.unsaved.holdings[:0]}
+	l.unsaved = unsaved{after: l.applied, books: l.unsaved.books[:0]}
 	l.books.savingUpTo = l.applied
 	return l.index.Checkpoint(c)
 }
@@ -75,10 +77,6 @@ func readMarket(r *wire.Reader) (m market) {
 	m.status, m.version, m.escrow = Status(r.UintUpTo(uint64(Closed))), r.Uint(), readAmount(r)
 	m.position, m.entry, m.time, m.first = r.Uint(), r.Uint(), Micros(r.Uint()), r.Uint()
 	return m
-}
-
-func appendHolding(b []byte, market, account string, liability int64) []byte {
-	return wire.Uint(wire.Bytes(wire.Bytes(b, market), account), liability)
 }
 
 func encodeRow(m *market) []byte {
@@ -96,35 +94,30 @@ func decodeRow(value []byte) (market, error) {
 }
 
 // FoldRow returns one value that says the same as two consecutive values of a
-// market's row. It may run on any goroutine.
-func FoldRow(older, newer []byte) ([]byte, error) {
+// row. It may run on any goroutine.
+func FoldRow(id string, older, newer []byte) ([]byte, error) {
+	if isHoldingID(id) {
+		first, err1 := decodeGrowth(older)
+		second, err2 := decodeGrowth(newer)
+		return first.plus(second).encode(), cmp.Or(err1, err2)
+	}
 	was, err1 := decodeRow(older)
 	is, err2 := decodeRow(newer)
 	is = is.over(was)
 	return encodeRow(&is), cmp.Or(err1, err2)
 }
 
-// savedMarket is a market of some states, with its holdings. Its strings point into the states.
+// savedMarket is a market of some states. Its id points into them.
 type savedMarket struct {
 	id string
 	market
-	holdings  []holding
-	byAccount map[string]int // Indexes holdings.
 }
 
-type holding struct {
-	account   string
-	liability int64
-}
-
-func (s *savedMarket) hold(h holding) {
-	if i, ok := s.byAccount[h.account]; ok {
-		s.holdings[i] = h
-		return
-	} else if s.byAccount == nil {
-		s.byAccount = map[string]int{}
-	}
-	s.byAccount[h.account], s.holdings = len(s.holdings), append(s.holdings, h)
+// CheckState fails for a state that this build cannot load. Earlier builds
+// put holdings after the markets, and the log must then be replayed to make their rows.
+func CheckState(state []byte) error {
+	_, err := readStates(0, [][]byte{state})
+	return err
 }
 
 // readStates combines consecutive states, the first of which began after a given
@@ -142,19 +135,11 @@ func readStates(after uint64, states [][]byte) ([]*savedMarket, error) {
 				byID[id] = &savedMarket{id: id}
 				all = append(all, byID[id])
 			}
-			if m := readMarket(&r); m.live() {
+			if m := readMarket(&r); r.Err() == nil {
 				byID[id].market = m
-			} else if r.Err() == nil {
-				*byID[id] = savedMarket{id: id, market: m}
 			}
 		}
-		for r.Len() > 0 {
-			id, h := r.String(), holding{r.String(), readAmount(&r)}
-			if s := byID[id]; s != nil && s.live() {
-				s.hold(h)
-			}
-		}
-		if err := r.Err(); err != nil {
+		if err := r.Close(); err != nil {
 			return nil, fmt.Errorf("reading the markets in the index's checkpoint: %w", err)
 		}
 	}
@@ -172,11 +157,6 @@ func FoldStates(after uint64, states [][]byte) ([]byte, error) {
 	folded := wire.Uint(nil, len(markets))
 	for _, s := range markets {
 		folded = appendMarket(wire.Bytes(folded, s.id), &s.market)
-	}
-	for _, s := range markets {
-		for _, h := range s.holdings {
-			folded = appendHolding(folded, s.id, h.account, h.liability)
-		}
 	}
 	return folded, nil
 }

@@ -12,7 +12,8 @@
 //
 // A market is live while it is open or suspended. Live markets are always in
 // memory, each with a Bloom filter of its keys. The others, which are closed or were
-// never created, pass through a bounded cache. So memory does not grow with history.
+// never created, pass through a bounded cache. So memory does not grow with history. Nor does
+// it hold each account's liability on a capped market: see holdings.go.
 //
 // No method of a Ledger or a Draft reads the disk or waits. What memory cannot
 // answer becomes a job, which any goroutine may run while the ledger carries on:
@@ -20,7 +21,8 @@
 //	Find says Unknown:      s := l.Search(key);              s.Run();  l.Conclude(s)
 //	no Head, or a page:     q := l.Query(market, after, n);  q.Run();  l.ConcludeQuery(q)
 //
-// A new bet on a live market needs a job only if the filter gives a false positive.
+// A new bet on a live market needs a job only if the filter gives a false positive, or if the
+// market is capped and the account last bet on it some checkpoints ago.
 //
 // # Promises
 //

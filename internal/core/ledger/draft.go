@@ -17,7 +17,7 @@ type Draft struct {
 	number uint64 // Tells its own book.drafted values from those of earlier drafts.
 
 	inFlight keyed.Queue[[]byte] // The encoded keys, in the order of the log.
-	held     map[holder]int64    // Liability in flight, on capped markets.
+	held     map[string]int64    // Liability in flight on capped markets, by the id of its holding.
 
 	// open is the batch being filled. Its memory is never written twice, so the
 	// keys can point into it, and a record needs no allocation of its own.
@@ -34,7 +34,7 @@ const draftChunk = 32 << 10
 func (l *Ledger) BeginDraft() *Draft {
 	l.DropDraft()
 	l.drafts++
-	l.draft = &Draft{ledger: l, number: l.drafts, held: map[holder]int64{}}
+	l.draft = &Draft{ledger: l, number: l.drafts, held: map[string]int64{}}
 	return l.draft
 }
 
@@ -57,10 +57,13 @@ func (l *Ledger) inFlight(b *book) bool {
 	return l.draft != nil && b.draft == l.draft.number && b.drafted.position > b.applied.position
 }
 
-// CanDecide reports whether a market is in memory, as Decide needs it to be. A live
-// one always is. It is for a caller that saw a key Absent a while ago, and has watched
-// the records applied since. If it returns false, search for the key.
-func (l *Ledger) CanDecide(market string) bool { return l.book(l.hashMarket(market), market) != nil }
+// CanDecide reports whether memory has what Decide needs for a key: its market, and its account's
+// holding if the market caps that. It is for a caller that saw the key Absent a while ago, and has
+// watched the records applied since. If it returns false, search for the key.
+func (l *Ledger) CanDecide(key *Key) bool {
+	b := l.book(l.hashMarket(key.Market), key.Market)
+	return b != nil && !l.lacksHolding(b, key)
+}
 
 // Decide adds the record for a valid write to the open batch. The caller has
 // just seen that its key is Absent. If the key is in flight, Decide does nothing and
@@ -107,16 +110,29 @@ func (d *Draft) decide(req *Request, now Micros, rec *stored) {
 	if req.Op == Create && m.status != 0 {
 		invariant.Fail("market %s exists, yet its creation was not found", req.Market)
 	}
-	if m.capped() {
-		h := holderOf(&req.Key)
-		if rec.Record = m.decide(req, b.held[h.account]+d.held[h], now); rec.Liability != 0 {
-			d.held[h] += rec.Liability
+	if m.capped() && req.Op == Place {
+		id := holdingID(&req.Key)
+		rec.Record = m.decide(req, d.appliedHolding(b, &req.Key)+d.held[id], now)
+		if rec.Liability != 0 {
+			d.held[id] += rec.Liability
 		}
 	} else {
 		rec.Record = m.decide(req, 0, now)
 	}
 	m.add(&rec.Record)
 	rec.balance = checkDigit(m.escrow)
+}
+
+// appliedHolding returns what an account's applied bets on a capped market add up to.
+func (d *Draft) appliedHolding(b *book, key *Key) int64 {
+	if !b.hasHoldings() {
+		return 0 // The market's creation is still in flight, or it is closed and takes no bet.
+	}
+	h := d.ledger.useHolding(b, key)
+	if !h.known {
+		invariant.Fail("asked to decide a bet of %s, whose liability is not in memory", h.id)
+	}
+	return h.total
 }
 
 // book returns a market's book, with its drafted copy up to date. Once made, that copy
@@ -162,7 +178,7 @@ func (d *Draft) forget(key []byte, m *market, rec *Record) error {
 	}
 	d.inFlight.Pop()
 	if m.capped() && rec.Liability != 0 {
-		h := holderOf(&rec.Key)
+		h := holdingID(&rec.Key)
 		if d.held[h] -= rec.Liability; d.held[h] == 0 {
 			delete(d.held, h)
 		}

@@ -10,7 +10,8 @@ import (
 type Presence uint8
 
 const (
-	// Unknown means that only the disk can tell. Use a [Search].
+	// Unknown means that only the disk can tell, or that an owner needs the disk to learn the
+	// account's liability on a capped market. Use a [Search].
 	Unknown Presence = iota
 	// Present comes with the record, and the entry that holds it.
 	Present
@@ -41,8 +42,17 @@ func (l *Ledger) find(key *Key, marketHash, keyHash uint64, rec *Record) (entry 
 	return l.findAfter(0, b, key, l.tag(marketHash, keyHash), rec)
 }
 
-// findAfter looks in memory for a key among the entries after a given one.
+// findAfter looks in memory for a key among the entries after a given one. It says Absent only
+// if the key can be decided at once.
 func (l *Ledger) findAfter(after uint64, b *book, key *Key, tag Tag, rec *Record) (entry uint64, p Presence, err error) {
+	entry, p, err = l.findRecord(after, b, key, tag, rec)
+	if p == Absent && l.lacksHolding(b, key) {
+		p = Unknown
+	}
+	return entry, p, err
+}
+
+func (l *Ledger) findRecord(after uint64, b *book, key *Key, tag Tag, rec *Record) (entry uint64, p Presence, err error) {
 	suspects := b.keys.where(tag).extend(b.missing()).Intersect(Span{after + 1, b.applied.entry})
 	if suspects.Empty() {
 		return 0, Absent, nil

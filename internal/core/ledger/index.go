@@ -22,8 +22,8 @@ type Batches interface {
 }
 
 // Index stores what a ledger does not keep in memory: where each record is in the
-// log, and the markets that are not live. It also saves the ledger from replaying
-// the whole log after a restart. It serves one Ledger.
+// log, the markets that are not live, and the holdings. It also saves the ledger from
+// replaying the whole log after a restart. It serves one Ledger.
 //
 // The ledger checks every link against the record itself, so an extra link only
 // costs a read of the log. A missing link would let a bet be placed twice, so an
@@ -79,8 +79,9 @@ type IndexReader interface {
 	// values of Tag.Market, in increasing order.
 	Tags(markets []Tag, within Span, visit func(Tag) bool) error
 
-	// Rows visits the values that were saved for one market, newest first.
-	Rows(hash uint64, id string, visit func(value []byte) bool) error
+	// Rows visits the values that were saved under one id, newest first. They are those of all the
+	// checkpoints up to some moment, but it may leave out checkpoints that cover no entry of the span.
+	Rows(hash uint64, id string, within Span, visit func(value []byte) bool) error
 }
 
 // Tag is what an index knows of a key: 24 bits of its market's hash, and then 40
@@ -133,11 +134,11 @@ func (s Span) extend(t Span) Span {
 type Checkpoint struct {
 	Applied uint64
 	State   []byte // The live markets, which a restart loads.
-	Rows    []Row  // The other markets, which are loaded on demand. They are in no order.
+	Rows    []Row  // The other markets, and holdings, which are loaded on demand. They are in no order.
 }
 
-// Row is the saved form of a market that is closed or was never created. The index
-// may replace two consecutive values for one market with their [FoldRow].
+// Row is the saved form of a market that is closed or was never created, or of what a
+// holding gained. The index may replace two consecutive values of one id with their [FoldRow].
 type Row struct {
 	Hash  uint64
 	ID    string

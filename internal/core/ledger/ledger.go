@@ -16,11 +16,12 @@ type Ledger struct {
 	index   Index
 	batches Batches
 
-	applied uint64
-	books   books
-	unsaved unsaved
-	draft   *Draft // Only on an owner.
-	drafts  uint64 // How many have been begun.
+	applied  uint64
+	books    books
+	holdings holdings
+	unsaved  unsaved
+	draft    *Draft // Only on an owner.
+	drafts   uint64 // How many have been begun.
 
 	// Scratch space, which keeps the hot path from allocating.
 	group group
@@ -48,6 +49,7 @@ func (l *Ledger) Apply(entry uint64, epoch topology.Epoch, batch []byte, visit V
 	if entry != l.applied+1 {
 		return fmt.Errorf("cannot apply entry %d after entry %d", entry, l.applied)
 	}
+	l.holdings.searched = holding{}
 	if err := l.applyBatch(entry, epoch, batch, visit); err != nil {
 		return fmt.Errorf("applying entry %d: %w", entry, err)
 	}
@@ -113,11 +115,10 @@ func (l *Ledger) applyRecord(entry uint64, i int) error {
 		l.unsaved.work += changeWork
 	}
 	if !m.live() && (wasSaved || wasLive) {
-		b.held = nil
 		l.unsaved.work += rowWork + b.keys.size()/bytesPerWork
 	}
 	if m.capped() && rec.Liability != 0 {
-		l.hold(b, &rec.Record)
+		l.hold(b, &rec.Record, entry)
 	}
 	if l.draft != nil {
 		return l.draft.forget(l.group.keys[i], m, &rec.Record)
@@ -157,14 +158,4 @@ func (m *market) check(rec *stored) error {
 		return fmt.Errorf("escrow %d plus liability %d is not the balance that the owner recorded", m.escrow, rec.Liability)
 	}
 	return nil
-}
-
-// hold adds an accepted bet to its account's liability. That cannot overflow,
-// because it is a part of the escrow.
-func (l *Ledger) hold(b *book, rec *Record) {
-	account := accountOf(rec.Account)
-	liability := b.held[account] + rec.Liability
-	b.setHeld(account, liability)
-	l.unsaved.holdings = appendHolding(l.unsaved.holdings, rec.Market, rec.Account, liability)
-	l.unsaved.work++
 }

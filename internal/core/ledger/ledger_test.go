@@ -320,7 +320,7 @@ func FuzzBatch(f *testing.F) {
 }
 
 func FuzzFold(f *testing.F) {
-	f.Add([]byte("\x01\x07north.m\x03\x00\x00\x64\x01\x01\x0a\x02\x02\x01\x01\x07north.m\x03ana\x0a"))
+	f.Add([]byte("\x01\x07north.m\x03\x00\x00\x64\x01\x01\x0a\x02\x02\x01\x01"))
 	f.Fuzz(func(t *testing.T, state []byte) {
 		if folded, err := ledger.FoldStates(1, [][]byte{state}); err == nil {
 			if _, err := ledger.FoldStates(1, [][]byte{folded}); err != nil {
@@ -328,20 +328,4 @@ func FuzzFold(f *testing.F) {
 			}
 		}
 	})
-}
-
-func TestAClosedMarketsHoldingsAreNotKept(t *testing.T) {
-	for status, wantKept := range map[ledger.Status]bool{ledger.Suspended: true, ledger.Closed: false} {
-		index, r := ledger.NewMemIndex(), &replica{}
-		r.Ledger, _ = ledger.Load(index, &r.log)
-		err := r.apply(seal(r.BeginDraft(), create, place("a", 60), setStatus("s", status)))
-		var saved ledger.Restored
-		for ; err == nil && saved.Applied == 0; saved, _ = index.Restore() {
-			err = r.apply(nil)
-		}
-		folded, foldErr := ledger.FoldStates(0, saved.States)
-		if err != nil || foldErr != nil || strings.Contains(string(folded), "ana") != wantKept {
-			t.Errorf("with status %d, the state is %q, and the errors %v and %v", status, folded, err, foldErr)
-		}
-	}
 }

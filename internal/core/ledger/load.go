@@ -23,12 +23,10 @@ func Load(index Index, batches Batches) (*Ledger, error) {
 		index: index, batches: batches,
 		applied: restored.Applied, unsaved: unsaved{after: restored.Applied},
 	}
+	l.holdings.recent.after = restored.Applied
 	for _, s := range markets {
 		b := l.books.add(l.hashMarket(s.id), s.id, s.market)
 		b.inState = true
-		for _, h := range s.holdings {
-			b.setHeld(accountOf(h.account), h.liability)
-		}
 	}
 	// If the index is damaged, searches take the filters' place until it has been rebuilt.
 	if err := l.loadFilters(); err != nil && !errors.Is(err, ErrMending) {

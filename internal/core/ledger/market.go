@@ -42,26 +42,6 @@ func (m *market) view() View {
 // allocation and costs no cache miss of its own.
 type marketName [maxMarketLength]byte
 
-// accountName is the same for an account.
-type accountName [MaxIDLength]byte
-
-// holder is one account on one market.
-type holder struct {
-	market  marketName
-	account accountName
-}
-
-func accountOf(id string) (name accountName) {
-	copy(name[:], id)
-	return name
-}
-
-func holderOf(key *Key) (h holder) {
-	copy(h.market[:], key.Market)
-	copy(h.account[:], key.Account)
-	return h
-}
-
 // capped reports whether the market needs to know each account's liability.
 func (m *market) capped() bool { return m.rules.MaxLiability != 0 }
 

@@ -120,7 +120,7 @@ func (x *MemIndex) Tags(markets []Tag, within Span, visit func(Tag) bool) error 
 }
 
 // Rows implements IndexReader.
-func (x *MemIndex) Rows(hash uint64, id string, visit func(value []byte) bool) error {
+func (x *MemIndex) Rows(hash uint64, id string, _ Span, visit func(value []byte) bool) error {
 	for _, row := range slices.Backward(x.rows[hash]) {
 		if row.ID == id && !visit(row.Value) {
 			break

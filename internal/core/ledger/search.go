@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"fmt"
+	"math"
 
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
@@ -25,6 +26,7 @@ type Search struct {
 	// how many there are. With that, the market's next bets need no search.
 	refill       uint64
 	keysPerBlock int
+	holding      *holdingSearch // Nil unless the owner lacks the account's total.
 
 	// Run fills these in.
 	entry    uint64 // The entry that holds record, or zero.
@@ -65,7 +67,7 @@ func (l *Ledger) newJob(id string) (job, *book) {
 func (j *job) loadMarket() error {
 	j.saved = j.index.Saved()
 	var malformed error
-	err := j.index.Rows(j.hash, j.id, func(value []byte) bool {
+	err := j.index.Rows(j.hash, j.id, Span{1, math.MaxUint64}, func(value []byte) bool {
 		var older market
 		older, malformed = decodeRow(value)
 		j.stored = j.stored.over(older)
@@ -117,6 +119,9 @@ func (l *Ledger) Search(key Key) *Search {
 	s.tag = l.tag(s.hash, l.hashKey(s.encoded))
 	if b != nil {
 		s.matched, s.missing = b.keys.where(s.tag), b.missing()
+		if l.lacksHolding(b, &s.key) {
+			s.holding = &holdingSearch{holdingName: l.nameHolding(b, &s.key), within: Span{b.applied.first, math.MaxUint64}}
+		}
 		if f := &b.keys; b.refillIn > 0 {
 			b.refillIn--
 		} else if b.applied.live() {
@@ -144,7 +149,10 @@ func (s *Search) run() error {
 	if err := s.lookIn(s.matched); err != nil || s.entry != 0 {
 		return err
 	}
-	return s.lookIn(missing)
+	if err := s.lookIn(missing); err != nil || s.entry != 0 || s.holding == nil {
+		return err
+	}
+	return s.holding.run(s.index)
 }
 
 // loadFilter does not fail the search, which may not need the page that could not be read.
@@ -198,6 +206,9 @@ func (l *Ledger) Conclude(s *Search) (rec Record, entry uint64, p Presence, err 
 		rec.Key = s.key // Equal, and does not pin the batch.
 		return rec, s.entry, Present, nil
 	case b != nil:
+		if s.holding != nil {
+			l.holdings.conclude(s.holding)
+		}
 		entry, p, err = l.findAfter(s.asked, b, &s.key, s.tag, &rec)
 	}
 	return rec, entry, p, err

@@ -255,7 +255,7 @@ func (c *calls) decideWaiting() {
 		if call == nil {
 			return
 		}
-		if c.ledger.CanDecide(call.Request.Market) {
+		if c.ledger.CanDecide(&call.Request.Key) {
 			c.decide(&call.Request, c.self)
 		} else {
 			c.lookUp(&queued{Call: Call{Request: call.Request}, since: c.now, from: c.self})

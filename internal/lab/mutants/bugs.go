@@ -144,7 +144,7 @@ var bugs = []bug{
 	{
 		"Decide a forwarded retry again", "core/shard/calls.go",
 		"case f.presence == ledger.Present && q.from != 0:",
-		"case f.presence == ledger.Present && q.from != 0: if c.replica.deciding() && req.Op == ledger.Place && c.ledger.CanDecide(req.Market) { c.decide(req, q.from) }",
+		"case f.presence == ledger.Present && q.from != 0: if c.replica.deciding() && req.Op == ledger.Place && c.ledger.CanDecide(&req.Key) { c.decide(req, q.from) }",
 	},
 	{
 		"Judge deadlines by any clock", "core/shard/service.go",

@@ -6,7 +6,8 @@
 // are merged into one of the next, which keeps their number logarithmic.
 //
 // A run holds two B-trees. One has the links, sorted by market and then by key. The
-// other has the rows of the markets that were closed or never created. The ledger
+// other has the rows of the markets that were closed or never created, and of accounts'
+// liabilities on capped markets. The ledger
 // keeps a filter of each live market's keys, so a new bet does not come here at all.
 //
 // # Promises

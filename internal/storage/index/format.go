@@ -24,14 +24,17 @@ import (
 //
 //	           key                   value
 //	a link     its tag               entry, entry minus previous
-//	a row      its market's hash     the market's id after its length, the ledger's value
+//	a row      its hash              its id after its length, the ledger's value
 //	a child    its first key         page:4; and for a leaf of rows, a Bloom filter of its keys
 //
 // Sizes after a colon are in bytes, little-endian. The footer's numbers take 8 each, and the
 // rest are varints. Except for the footer's, each checksum also covers which run the bytes
 // belong to and where. So a write that landed in the wrong place, or not at all, is noticed.
 const (
-	formatVersion = 3
+	// Format 4 moved the ledger's holdings from its state into rows. A run of format 3 is
+	// good if its state has none.
+	oldestFormatVersion = 3
+	formatVersion       = 4
 
 	wordSize       = 8
 	pageHeaderSize = 3
@@ -83,8 +86,9 @@ func readRow(row []byte) (id string, value []byte) {
 
 // footer describes a run.
 type footer struct {
-	shard topology.ShardID
-	salt  uint64
+	version uint64
+	shard   topology.ShardID
+	salt    uint64
 	span
 	fingerprint uint64 // Of the log, at the end of the span.
 	tier        uint64
@@ -144,7 +148,7 @@ func (f *footer) verify(part []byte, offset uint64) ([]byte, error) {
 
 func (f *footer) encode() (b []byte) {
 	for _, word := range [...]uint64{
-		formatVersion, uint64(f.shard), f.salt, f.after, f.last, f.fingerprint, f.tier, f.pageSize, f.linkPages, f.rowPages, f.stateSize,
+		f.version, uint64(f.shard), f.salt, f.after, f.last, f.fingerprint, f.tier, f.pageSize, f.linkPages, f.rowPages, f.stateSize,
 	} {
 		b = wire.Word(b, word)
 	}
@@ -153,15 +157,14 @@ func (f *footer) encode() (b []byte) {
 
 func decodeFooter(b *[footerSize]byte) (footer, error) {
 	r := wire.NewReader(b[:])
-	version := r.Word()
-	f := footer{shard: topology.ShardID(r.Word()), salt: r.Word(), span: span{r.Word(), r.Word()}}
+	f := footer{version: r.Word(), shard: topology.ShardID(r.Word()), salt: r.Word(), span: span{r.Word(), r.Word()}}
 	f.fingerprint, f.tier, f.pageSize = r.Word(), r.Word(), r.Word()
 	f.linkPages, f.rowPages, f.stateSize = r.Word(), r.Word(), r.Word()
 	switch {
 	case r.Word() != xxh3.Hash(b[:footerSize-wordSize]):
 		return footer{}, fmt.Errorf("%w in the footer, or an older format", errChecksum)
-	case version != formatVersion:
-		return footer{}, fmt.Errorf("it has format %d, and this build reads format %d", version, formatVersion)
+	case f.version < oldestFormatVersion || f.version > formatVersion:
+		return footer{}, fmt.Errorf("it has format %d, and this build reads format %d", f.version, formatVersion)
 	case f.tier > topTier || f.pageSize < minPageBytes || f.pageSize > maxPageBytes ||
 		f.linkPages > maxPages || f.rowPages > maxPages || f.stateSize > maxStateSize:
 		return footer{}, errors.New("its footer is out of range")

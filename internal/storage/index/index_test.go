@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -62,6 +63,8 @@ func entryAt(index uint64) shard.Entry {
 }
 
 const mergeWidth = 4
+
+var allEntries = ledger.Span{First: 1, Last: math.MaxUint64}
 
 func newDisk(t testing.TB, seed uint64) *disk {
 	d := &disk{t: t, luck: rand.New(rand.NewPCG(seed, 3)), tuning: SmallTuning(), log: fakeLog{last: 1 << 39}}
@@ -187,7 +190,7 @@ func findAll(t *testing.T, x *shardIndex, last uint64) error {
 			t.Fatalf("entry %d has links %v", entry, links)
 		}
 		row, found := rowOf(entry), false
-		err = x.Rows(row.Hash, row.ID, func(value []byte) bool {
+		err = x.Rows(row.Hash, row.ID, allEntries, func(value []byte) bool {
 			found = slices.Equal(value, row.Value)
 			return false
 		})

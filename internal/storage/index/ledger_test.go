@@ -161,6 +161,48 @@ func TestMemoryDoesNotGrowWithHistory(t *testing.T) {
 	}
 }
 
+func TestCappedMarketsKeepTheirAccountsOnDisk(t *testing.T) {
+	tuning := index.Tuning{CheckpointWork: 1 << 12, PageCacheBytes: 64 << 10}
+	o := newOwner(t, index.Options{Runner: new(background.Manual), Tuning: tuning})
+	o.forgets, o.log = true, make([][]byte, 0, 1<<11)
+	const markets, accounts = 50, 60_000
+	for market := range markets {
+		req := create(market)
+		req.Rules.MaxLiability = 2
+		o.submit(req)
+	}
+	betOf := func(account, id int) ledger.Request {
+		req := bet(account%markets, id)
+		req.Account = strconv.Itoa(account)
+		return req
+	}
+	before := liveHeap()
+	for account := range accounts {
+		o.submit(betOf(account, 0))
+	}
+	o.commit()
+	// A map of them all would take 8 MB. The filters take about 16 bytes for each.
+	if grown := liveHeap() - before; grown > 2<<20 {
+		t.Errorf("the heap grew by %d bytes", grown)
+	}
+	if o.searches > accounts/100 {
+		t.Errorf("%d of %d new accounts needed the disk", o.searches, accounts)
+	}
+
+	// Each account has room for one more bet, and not for two.
+	const sample = markets * 20
+	for account := range sample {
+		o.submit(betOf(account, 1))
+		o.submit(betOf(account, 2))
+	}
+	o.commit()
+	for market := range markets {
+		if head, _ := o.ledger.Head(marketID(market)); head.Escrow != (accounts+sample)/markets {
+			t.Fatalf("market %d has escrow %d, want %d", market, head.Escrow, (accounts+sample)/markets)
+		}
+	}
+}
+
 // This test is for the race detector.
 func TestJobsRunBesideTheLedgerAndTheMerges(t *testing.T) {
 	tuning := index.SmallTuning()

@@ -65,7 +65,7 @@ func (m *merge) copyLink(w *writer) error {
 	return m.advance(least)
 }
 
-// copyRow writes the least row, folded with the same market's rows in later runs.
+// copyRow writes the least row, folded with the rows of the same id in later runs.
 func (m *merge) copyRow(w *writer) error {
 	least := slices.MinFunc(m.cursors, compareRows) // Of equals, it returns the first.
 	key := least.items.key()
@@ -82,7 +82,7 @@ func (m *merge) copyRow(w *writer) error {
 		if least.items.key() != key || nextID != id {
 			break
 		}
-		folded, err := ledger.FoldRow(older, newer)
+		folded, err := ledger.FoldRow(id, older, newer)
 		if err != nil {
 			return err
 		}

@@ -9,8 +9,6 @@ import (
 
 // This file is the ledger.IndexReader, which any goroutine may call.
 
-var allEntries = ledger.Span{First: 1, Last: math.MaxUint64}
-
 // Saved implements ledger.IndexReader.
 func (x *shardIndex) Saved() uint64 {
 	x.mu.Lock()
@@ -58,8 +56,8 @@ func (x *shardIndex) Tags(markets []ledger.Tag, within ledger.Span, visit func(l
 }
 
 // Rows implements ledger.IndexReader.
-func (x *shardIndex) Rows(hash uint64, id string, visit func(value []byte) bool) error {
-	return x.seekSaved(allEntries, (*footer).rows, seek{
+func (x *shardIndex) Rows(hash uint64, id string, within ledger.Span, visit func(value []byte) bool) error {
+	return x.seekSaved(within, (*footer).rows, seek{
 		starts: []uint64{hash},
 		visit: func(_ uint64, row []byte) bool {
 			rowID, value := readRow(row)

@@ -5,7 +5,9 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 )
 
@@ -73,4 +75,23 @@ func TestAFailureElsewhereCostsNoRun(t *testing.T) {
 	if _, last := d.start(); last != 200 {
 		t.Fatalf("restored entry %d, want all 200", last)
 	}
+}
+
+func TestARunOfFormat3IsKeptUnlessItsStateHasHoldings(t *testing.T) {
+	d := newDisk(t, 0)
+	x, _ := d.start()
+	d.grow(x, 1, 100)
+	must(t, x.Checkpoint(ledger.Checkpoint{Applied: 200, State: []byte("\x00\x07north.m\x03ana\x0a")}))
+	d.tasks.Advance(time.Minute)
+	files := d.files()
+	for _, r := range x.runs {
+		old := r.footer
+		old.version = 3
+		d.write(r.path, append(files[r.path][:r.footerAt()], old.encode()...))
+	}
+	x, last := d.start()
+	if last != 100 {
+		t.Fatalf("restored entry %d, want 100", last)
+	}
+	must(t, findAll(t, x, last))
 }

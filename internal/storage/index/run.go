@@ -41,6 +41,9 @@ func openRun(store *Store, path string) (_ *run, state []byte, err error) {
 	if err = r.readFooter(); err == nil {
 		state, err = r.readState()
 	}
+	if err == nil && r.version < formatVersion {
+		err = ledger.CheckState(state)
+	}
 	if err != nil {
 		r.release()
 		return nil, nil, err

@@ -83,7 +83,7 @@ func (r *replica) grow(entries int) {
 				req = ledgertest.OnShortLivedMarket(r.rng, req, 20*len(r.entries))
 			}
 			if _, known := r.records[req.Key]; !known {
-				if !r.ledger.CanDecide(req.Market) {
+				if !r.ledger.CanDecide(&req.Key) {
 					if _, _, _, err := ledgertest.Find(r.ledger, req.Key); errors.Is(err, ledger.ErrMending) {
 						continue
 					}
@@ -366,7 +366,7 @@ func TestARebuiltRunKeepsTheRowOfAMarketThatWasCreatedLate(t *testing.T) {
 	}
 	draft := owner.ledger.BeginDraft()
 	for i, req := range []ledger.Request{early, create("north.a"), create("north.b"), create("north.late")} {
-		owner.ledger.CanDecide(req.Market)
+		owner.ledger.CanDecide(&req.Key)
 		draft.Decide(&req, 1e15)
 		e := new(shard.Restoration).Add(1, draft.Seal(nil)).Entries[0]
 		e.Index = uint64(i + 1)

@@ -29,6 +29,7 @@ type writer struct {
 
 // newWriter starts the run that f describes, except for its sizes.
 func newWriter(store *Store, dir string, f footer) (*writer, error) {
+	f.version = formatVersion
 	f.pageSize = uint64(store.Tuning.PageBytes)
 	path := filepath.Join(dir, f.fileName())
 	file, err := store.FS.Create(tempPath(path))

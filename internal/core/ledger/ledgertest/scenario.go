@@ -187,9 +187,9 @@ func (r *replica) Tags(markets []ledger.Tag, within ledger.Span, visit func(ledg
 	return r.Index.Tags(markets, within, visit)
 }
 
-func (r *replica) Rows(hash uint64, id string, visit func([]byte) bool) error {
+func (r *replica) Rows(hash uint64, id string, within ledger.Span, visit func([]byte) bool) error {
 	r.checkRead()
-	return r.Index.Rows(hash, id, visit)
+	return r.Index.Rows(hash, id, within, visit)
 }
 
 // restart drops the replica's jobs, whether they have run or not.
