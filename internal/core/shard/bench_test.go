@@ -53,8 +53,9 @@ func benchmarkBets(b *testing.B, shards, marketsPerShard, betsPerTurn int, maxLi
 		}
 	}
 	c.finish()
-	b.ReportMetric(float64(owner.spent)/float64(b.N), "owner-ns/op")
-	b.ReportMetric(float64(follower.spent)/float64(b.N), "follower-ns/op")
+	b.ReportMetric(float64(owner.spent-owner.reading)/float64(b.N), "owner-ns/op")
+	b.ReportMetric(float64(owner.reading)/float64(b.N), "owner-jobs-ns/op")
+	b.ReportMetric(float64(follower.spent-follower.reading)/float64(b.N), "follower-ns/op")
 }
 
 func randomBet(random *rand.Rand, markets []string) ledger.Request {
@@ -85,6 +86,7 @@ type benchNode struct {
 	arriving [oneWay + 1][]shard.Message
 	out      shard.Effects
 	spent    time.Duration
+	reading  time.Duration // The part of that which a node spends in jobs, beside its loop.
 }
 
 func newBenchCluster(b *testing.B, shards int) *benchCluster {
@@ -160,9 +162,22 @@ func (n *benchNode) work(now shard.Time) {
 			r.TakeCalls(now)
 		}
 		r.Seal(now)
-		for r.Flush(now) {
+		for r.Flush(now) || n.read(r, now) {
 		}
 	}
+}
+
+// read carries out the reads that a replica has asked for, and reports whether there were any.
+func (n *benchNode) read(r *shard.Shard, now shard.Time) bool {
+	reads := n.out.Reads
+	n.out.Reads = nil
+	for _, read := range reads {
+		began := time.Now()
+		read.Run()
+		n.reading += time.Since(began)
+		r.Finish(now, read)
+	}
+	return len(reads) > 0
 }
 
 func (n *benchNode) carryOut(now shard.Time) {
