@@ -100,16 +100,21 @@ func (l *Ledger) lacksHolding(b *book, key *Key) bool {
 }
 
 // useHolding returns a key's holding, which then stays in memory for two more checkpoints.
+// Only an owner works out its total.
 func (l *Ledger) useHolding(b *book, key *Key) *holding {
 	name := l.nameHolding(b, key)
-	total, known := l.held(b, name)
 	h := l.holdings.recent.find(name)
-	if h == nil {
+	isNew := h == nil
+	if isNew {
 		h = &holding{holdingName: name}
+	}
+	if l.draft != nil && !h.known {
+		h.total, h.known = l.held(b, name)
+	}
+	if isNew {
 		l.holdings.recent.table.Add(uint64(name.tag), h)
 		l.unsaved.work += holdingWork
 	}
-	h.total, h.known = total, known
 	return h
 }
 
