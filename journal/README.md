@@ -37,6 +37,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [The near side](near-side.md): one round trip for a bet that enters away from its owner.
 - [The log](log-storage.md) in segment files, and [the key index](key-index.md) in sorted runs, both against Pebble.
 - [Memory and history](memory-and-history.md): a filter for each open market, and reads that run beside the ledger.
+- [Capped markets](capped-markets.md): each account's liability is in the index, so new accounts neither fill a node nor are refused.
 - [Real storage on a simulated disk](simulated-disk.md): one file interface, one task runner, and no Pebble.
 - [One hot market](one-hot-market.md): keys in groups, so that their cache misses overlap.
 - [The tail at the peak](the-tail-at-the-peak.md): where each millisecond goes, and a disk that stops every ten seconds.
@@ -69,7 +70,7 @@ Worst first.
 7. **An entry that has rotted in every copy stops catch-up there.** The log after it is kept, but no command skips the entry.
 8. **History only grows.** There is no archive, a new replica replays everything, and a node keeps the logs of replicas that have
    left it. We have run 300 million bets. A market that is never closed keeps about 4.5 bytes of memory for each of its bets.
-9. **A market with `maxLiability`** costs three times the CPU a bet, and memory for each account until it is closed.
+9. **A market with `maxLiability`** costs its owner four times the CPU a bet, and [a read of the index](capped-markets.md) for an account that returns.
 10. **An upgrade across protocols needs a full stop,** since nodes refuse a peer of another. Older disks and backups do open.
 11. **A node that is cut off honours a revoked token** for local reads. CPU is not limited for each token, and nothing is by address.
 12. **Never run for real:** the unit under systemd, the dashboard in Grafana, and any network or disk but rented virtual ones.

@@ -68,6 +68,8 @@ A `keyed.Queue` grows by doubling, all at once, where a map grows in pieces. A b
 markets copies 7 MB in one turn. That suits queues that are bounded, and markets. It would not suit the next section's table.
 
 ## A market that caps liability is still slow
+Overtaken by [capped markets](capped-markets.md), which moved the totals to the disk.
+
 With `maxLiability`, a market keeps each account's total until it closes, in a map: 110 to 170 bytes an account on each full
 replica. Every merge of the index folds those totals again. Here are 6 million bets from 3 million accounts, on one market:
 

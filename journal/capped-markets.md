@@ -1,0 +1,49 @@
+# Accounts' liabilities live in the index
+
+2027-01-05. This stands. It overtakes the last section of [one hot market](one-hot-market.md).
+
+- **Decision:** a market with `maxLiability` keeps each account's total in the index. Memory has only the accounts of the last two checkpoints. No bet is refused for it.
+- **The number:** 4 million new accounts on one capped market grew a node by 1,160 MiB (the review's figure). They now grow it by 201 MiB, and every bet is decided.
+- **Price:** an account that returns after a while costs its owner a read of the index, and a capped bet costs the owner's loop about 4.4 µs where it cost 3.3.
+
+## The problem
+A total stayed in a map on every full replica until its market closed, and each merge of the index loaded all of them again. Any token that may bet can
+invent accounts. Honest use gets there too: an exchange that caps every market makes a new pair of market and account with most of its 60,000 bets a second.
+
+## Options
+| Option | Built | Why not |
+| --- | --- | --- |
+| Reject new accounts beyond a bound for each market | No | Many capped markets multiply the bound |
+| Refuse them beyond a bound for each shard or node | No | One token fills it, and then shuts honest bettors out of every capped market. A bound that fits a final's 3 million accounts into any of 48 shards is no bound |
+| The total in each record, and a link to the account's newest bet | No | A new format for the log, which lasts for ever, and old records would still lack it |
+| Only links, and add the account's bets up from the log | No | A market maker with a million bets would cost seconds after each change of owner |
+| **Rows in the index that say what an account gained** | Yes | |
+
+A row holds a gain and not a total, so a follower applies a bet without reading anything, and a damaged run can be made again from its own span of the log.
+The market's Bloom filter has a tag for each account, so a new account needs no read.
+
+## Figures
+`go test ./internal/core/shard -run - -bench Bets/one_capped -benchtime 3000000x`: one market, accounts drawn from 3 million, an owner and a follower in one process.
+Three runs of each, alternately, on a quiet machine. The median is first.
+
+| | Owner's loop, µs | Its jobs, µs | Follower, µs | Peak memory, MiB |
+| --- | --- | --- | --- | --- |
+| A map | 3.3 (2.7 to 3.4) | 0 | 1.5 (1.3 to 1.7) | 1,780 |
+| Rows | 4.4 (4.2 to 5.0) | 3.1 (3.0 to 3.5) | 1.2 (1.2 to 1.3) | 580 |
+
+A market with no cap is as before, at 0.9 to 1.1 µs. The benchmark keeps both logs in memory, and its index was in the page cache.
+
+Worked out, and not measured: a shard keeps at most two checkpoints' accounts, which is about 26,000 and 4 MB, or eight times that while its index
+is behind. A pair of market and account adds about 5 bytes to the filter until the market closes, and about 60 bytes of disk for ever.
+
+## What went wrong
+- The first version filed one link for each account and checkpoint. A rebuilt run has its checkpoints elsewhere, so it differed from the run that it
+  replaced, and the test of rot said so. There is now one for each entry.
+- Of five bugs planted in the new code, the comparison with the model missed two: a search that outlives two checkpoints, and a filter that could not be loaded. Each now has a test.
+- The benchmark had not run since reads became jobs: it never carried one out.
+
+## Upgrading
+A run of the older format is kept unless its state lists totals. From the first that does, that shard replays its log, once.
+
+## Decide again if
+Capped markets are common and the index outgrows the page cache. Returning accounts then wait for the disk, 16 reads at a time on a node, and a larger cache of totals would pay.
