@@ -55,7 +55,7 @@ func (e *election) justBooted(now lease.Instant) bool { return now.Since(e.boote
 func (e *election) seek(now lease.Instant, ownerless bool) (ask bool) {
 	if !ownerless {
 		e.hadOwnerAt = now
-	} else if ask = heartbeatDue(now, e.soughtAt); ask {
+	} else if ask = e.cfg.heartbeatDue(now, e.soughtAt); ask {
 		e.soughtAt = now
 	}
 	return ask

@@ -39,7 +39,7 @@ func newFollowing(p *parts) *following {
 
 // hearsOwner reports whether the replica has an owner that has not gone silent.
 func (f *following) hearsOwner() bool {
-	return f.owner != 0 && f.now.Awake.Since(f.renewedAt) < f.cfg.silence()
+	return f.owner != 0 && f.now.Awake.Since(f.renewedAt) < f.cfg.seekAfter()
 }
 
 func (f *following) loseOwner() { f.owner, f.serving = 0, false }

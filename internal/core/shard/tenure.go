@@ -145,7 +145,7 @@ func (t *tenure) tick(patience time.Duration) *parting {
 	if p := t.checkProgress(patience); p != nil {
 		return p
 	}
-	if heartbeatDue(t.now.Mono, t.lease.Newest().SentAt) {
+	if t.cfg.heartbeatDue(t.now.Mono, t.lease.Newest().SentAt) {
 		t.renew()
 	}
 	t.followers.probeLagging()

@@ -15,7 +15,7 @@ import (
 )
 
 // A slow node runs for slowRun, is stopped for slowStop, and so on. Each stop
-// is well short of a lease, so the node never quite looks dead.
+// is just short of a lease, so the node never quite looks dead.
 const (
 	slowRun  = 20 * time.Millisecond
 	slowStop = 180 * time.Millisecond

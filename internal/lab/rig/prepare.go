@@ -33,8 +33,8 @@ func (s *supervisor) create() (*config.Config, error) {
 		APIPort: o.Port,
 		Shards:  o.Shards,
 		Copies:  o.Copies,
-		// An election takes several round trips, and must fit well within a lease.
-		Lease:        cmp.Or(o.Lease, max(defaults.Lease, 8*max(o.RTT, o.WitnessRTT))),
+		// The reports that prepare an election take two round trips, in the second half of a lease.
+		Lease:        cmp.Or(o.Lease, max(defaults.Lease, 4*max(o.RTT, o.WitnessRTT))),
 		StandInAfter: o.StandInAfter,
 	}
 	c, err := plan.Config()

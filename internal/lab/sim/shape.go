@@ -41,7 +41,7 @@ const (
 func drawShape(d dice) shape {
 	s := shape{
 		copies: 2, seats: 1, extra: pick(d, 0, 0, 0, 0, 1), shardsPerRegion: pick(d, 1, 1, 1, 1, 1, 1, 1, 2),
-		lease: pick(d, 400*ms, 600*ms, 600*ms, 800*ms), standInAfter: pick(d, 120*ms, 120*ms, 120*ms, 0),
+		lease: pick(d, 400*ms, 200*ms, 600*ms, 800*ms), standInAfter: pick(d, 120*ms, 120*ms, 120*ms, 0),
 		settle: pick(d, 200*ms, time.Second), catchUp: pick[int64](d, 0, 200e3), witnessBudget: 1 << 30, tidyFiles: d.oneIn(3),
 		regionRTT: pick(d, 4*ms, 35*ms, 35*ms, 70*ms), witnessRTT: pick(d, 10*ms, 50*ms, 50*ms, 80*ms),
 		bandwidth: pick[int64](d, 2e6, 10e6, 100e6), sync: pick(d, ms, 2*ms, 15*ms), wakeLag: pick(d, 0, ms/4, 2*ms),

@@ -18,7 +18,7 @@ import (
 // What a new cluster gets unless its operator chooses otherwise.
 const (
 	DefaultShards        = 24
-	DefaultLease         = 400 * time.Millisecond
+	DefaultLease         = 200 * time.Millisecond
 	DefaultStandInAfter  = 120 * time.Millisecond
 	DefaultWitnessBudget = 64 << 30
 )

@@ -97,7 +97,7 @@ func (f *file) config(dir string) (c *Config, err error) {
 	c = &Config{Cluster: f.Cluster, Shards: f.Shards, Copies: f.Copies, Seats: f.Seats, Founders: f.Founders, TokenHashes: f.TokenHashes}
 	c.FirstProtocol = f.FirstProtocol
 	if c.Lease, err = time.ParseDuration(f.Lease); err != nil {
-		return nil, fmt.Errorf(`lease is %q: use a duration, such as "400ms"`, f.Lease)
+		return nil, fmt.Errorf(`lease is %q: use a duration, such as "200ms"`, f.Lease)
 	}
 	if c.StandInAfter, err = ParseStandIn(f.StandInAfter); err != nil {
 		return nil, err
