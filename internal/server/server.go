@@ -156,6 +156,7 @@ func runOnce(ctx context.Context, cfg *config.Config, me config.Node, folder *cr
 	}
 	api := gateway.New(options)
 	defer api.OpenConsole(n).Close()
+	go api.GuardMemory(ctx)
 	served := make(chan error, 1)
 	go func() { served <- api.Serve(listener) }()
 	log.Info("started", "url", me.URL, "data_dir", me.DataDir)

@@ -30,11 +30,7 @@ func (a anonymous) take(bytes int64, _ ratio) bool {
 	p := a.pool
 	p.mu.Lock()
 	if !a.conn.evicted {
-		if p.held == nil {
-			p.held = make(map[*conn]int64)
-		}
-		p.held[a.conn] += bytes
-		p.used += bytes
+		p.add(a.conn, bytes)
 	}
 	var victims []*conn
 	for p.used > p.limit {
@@ -52,12 +48,20 @@ func (a anonymous) release(bytes int64) {
 	p := a.pool
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if a.conn.evicted {
-		return // Eviction released everything.
+	if !a.conn.evicted { // Eviction released everything.
+		p.add(a.conn, -bytes)
 	}
-	p.used -= bytes
-	if p.held[a.conn] -= bytes; p.held[a.conn] == 0 {
-		delete(p.held, a.conn)
+}
+
+// add needs the lock. A release may overtake its charge, which is made without the connection's lock.
+func (p *anonymousPool) add(c *conn, bytes int64) {
+	if p.held == nil {
+		p.held = make(map[*conn]int64)
+	}
+	p.used += bytes
+	p.held[c] += bytes
+	if p.held[c] == 0 {
+		delete(p.held, c)
 	}
 }
 

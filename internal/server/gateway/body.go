@@ -21,6 +21,7 @@ import (
 type requestBody struct {
 	io.Closer        // The real body.
 	limit     int    // On the size of one message.
+	prefixed  bool   // Each message has a prefix, as in gRPC. Otherwise the body is one message.
 	buffer    []byte // From bytePool.
 	unread    []byte // The part of buffer that Connect has yet to read.
 	cost      int64  // What a stream's latest message is charged.
@@ -74,14 +75,16 @@ func (x *exchange) readBody() failure {
 	}
 	x.body.buffer, x.body.unread = body, body
 
-	if isGzip(body) {
+	if !x.body.prefixed {
 		return x.chargeDecompression(body)
 	}
-	// In gRPC each message has a prefix, and is compressed by itself.
-	// Connect reads a second message too, to check that there is none.
+	// Each message is compressed by itself. Connect reads a second one too, to check that there is none.
 	for range 2 {
 		if len(body) < prefixBytes {
 			break
+		}
+		if !isMessage(body) {
+			return notAMessage
 		}
 		end := min(len(body), prefixBytes+messageSize(body))
 		if refusal := x.chargeDecompression(body[prefixBytes:end]); refusal.failed() {
@@ -91,6 +94,12 @@ func (x *exchange) readBody() failure {
 	}
 	return failure{}
 }
+
+// isMessage checks a prefix's flags. Any but "compressed" mark the trailers that end a
+// response. No client sends those, yet Connect would parse them, and not with our codecs.
+func isMessage(prefix []byte) bool { return prefix[0] <= 1 }
+
+var notAMessage = malformed(errors.New("a message's prefix has flags that only a response may have: send 0, or 1 if it is compressed"))
 
 func messageSize(prefix []byte) int { return int(binary.BigEndian.Uint32(prefix[1:])) }
 
@@ -114,6 +123,9 @@ func (x *exchange) awaitMessage() error {
 	defer watchdog.Stop()
 	if _, err := io.ReadFull(x.request.Body, prefix[1:]); err != nil {
 		return readFailure(err).err()
+	}
+	if !isMessage(prefix[:]) {
+		return notAMessage.err()
 	}
 	size := messageSize(prefix[:])
 	if size > x.body.limit {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
@@ -39,6 +40,7 @@ const (
 	forBets     ratio = 0.75
 	forRequests ratio = 1 // Requests, messages, resolves and suspensions.
 	forAnswers  ratio = 1.25
+	forArrivals ratio = 10 // One request on each connection, until it is known what that needs.
 
 	forConnections ratio = 3 // Of the number of connections. One token may have three quarters.
 	forFeeds       ratio = 1 // Of the number of feeds, or of backups.
@@ -73,6 +75,12 @@ func (s *share) release(n int64) {
 	s.held, b.used = s.held-n, b.used-n
 }
 
+func (s *share) inUse() int64 {
+	s.budget.mu.Lock()
+	defer s.budget.mu.Unlock()
+	return s.held
+}
+
 func (b *budget) inUse() int64 {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -96,7 +104,25 @@ type usage struct {
 }
 
 // account is one token's share of each budget.
-type account struct{ memory, connections, feeds, backups share }
+type account struct {
+	name string
+	role role
+
+	memory, connections, feeds, backups share
+	// Turns at reading the logs. Backups have their own, so that readers of the feed cannot hold them up.
+	feedTurns, backupTurns turns
+
+	barredUntil atomic.Pointer[time.Time] // Set by the guard.
+}
+
+// barred reports whether the guard keeps the token out. A nil account is anonymous, and never barred.
+func (a *account) barred() bool {
+	if a == nil {
+		return false
+	}
+	end := a.barredUntil.Load()
+	return end != nil && time.Now().Before(*end)
+}
 
 // takeConnection claims one connection and its memory, or neither.
 func (a *account) takeConnection(bytes int64) bool {
@@ -119,8 +145,14 @@ func (u *usage) accountOf(t *registry.Token) *account {
 	a, ok := u.accounts.Load(t.Hash)
 	if !ok {
 		a, _ = u.accounts.LoadOrStore(t.Hash, &account{
-			memory: share{budget: &u.memory}, connections: share{budget: &u.connections},
-			feeds: share{budget: &u.feeds}, backups: share{budget: &u.backups},
+			name:        t.Name,
+			role:        role(t.Role),
+			memory:      share{budget: &u.memory},
+			connections: share{budget: &u.connections},
+			feeds:       share{budget: &u.feeds},
+			backups:     share{budget: &u.backups},
+			feedTurns:   make(turns, turnsPerToken),
+			backupTurns: make(turns, turnsPerToken),
 		})
 	}
 	return a.(*account)

@@ -296,3 +296,19 @@ func TestAFullNodeStillTakesResolvesAndSuspensions(t *testing.T) {
 	acceptHeld(held...)
 	wantJSON(t, h.post("BetService/PlaceBet", placeJSON), placedOut)
 }
+
+func TestAWrongContentTypeIsToldWhatToSend(t *testing.T) {
+	h := start(t, hold)
+	for _, c := range []struct{ path, sent, advised string }{
+		{"BetService/PlaceBet", "application/x-www-form-urlencoded", "application/json"},
+		{"BetService/PlaceBet", "", "application/json"},
+		{"BetService/PlaceBet", "application/json; charset=utf-16", "application/json"},
+		{"FeedService/ReadFeed", "application/json", "application/connect+json"},
+	} {
+		r := h.do(http.DefaultClient, "POST", "/homeward.v1."+c.path, placeJSON, "Authorization", "Bearer "+token, "Content-Type", c.sent)
+		wantError(t, r, "invalid_argument", "Content-Type: "+c.advised)
+		if r.StatusCode != http.StatusUnsupportedMediaType {
+			t.Errorf("%+v got %s", c, r.Status)
+		}
+	}
+}

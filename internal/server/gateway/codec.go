@@ -2,39 +2,62 @@ package gateway
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	apicodec "github.com/kestrel-odds/homeward/api/codec"
 	"github.com/kestrel-odds/homeward/internal/codec"
 )
 
-var errBatchTooLong = fmt.Errorf("the message holds more than %d items: split it", maxBatch)
+var (
+	errBatchTooLong = fmt.Errorf("the message holds more than %d items: split it", maxBatch)
+	errGroup        = errors.New("the message holds a protobuf group, and the API has none")
+)
 
 // binaryCodec is protobuf's wire format. It does not check that strings are UTF-8,
 // but no valid request holds anything but ASCII.
 type binaryCodec struct{ apicodec.Binary }
 
 func (c binaryCodec) Unmarshal(b []byte, message any) error {
-	if err := checkFieldCount(b); err != nil {
+	if err := checkShape(b, message.(proto.Message).ProtoReflect().Descriptor()); err != nil {
 		return err
 	}
 	return c.Binary.Unmarshal(b, message)
 }
 
-// checkFieldCount refuses a long batch before it is decoded. An empty item is two
-// bytes on the wire and over a hundred in memory, so a bound on bytes is not enough.
-func checkFieldCount(b []byte) error {
+// checkShape refuses, before it is decoded, a message that would cost far more than its size.
+// An empty item is two bytes on the wire and over a hundred in memory. A group is one byte,
+// and the protobuf library skips it by recursion, at a hundred bytes of stack.
+func checkShape(b []byte, schema protoreflect.MessageDescriptor) error {
+	// A message this short can do little harm, and every bet is one, so it is not looked into.
+	const harmless = 256
 	for count := 0; len(b) > 0; count++ {
 		if count == maxBatch {
 			return errBatchTooLong
 		}
-		_, _, n := protowire.ConsumeField(b)
+		number, kind, n := protowire.ConsumeTag(b)
 		if n < 0 {
 			return protowire.ParseError(n)
+		}
+		if kind == protowire.StartGroupType {
+			return errGroup
+		}
+		b = b[n:]
+		if n = protowire.ConsumeFieldValue(number, kind, b); n < 0 {
+			return protowire.ParseError(n)
+		}
+		if n > harmless {
+			if field := schema.Fields().ByNumber(number); field != nil && field.Message() != nil {
+				inner, _ := protowire.ConsumeBytes(b)
+				if err := checkShape(inner, field.Message()); err != nil {
+					return err
+				}
+			}
 		}
 		b = b[n:]
 	}
@@ -43,9 +66,9 @@ func checkFieldCount(b []byte) error {
 
 // jsonCodec is protobuf's JSON. Unlike Connect's own, it refuses an unknown
 // field: a misspelt "notAfter" must not place a bet with no deadline.
-type jsonCodec struct{ name string }
+type jsonCodec struct{}
 
-func (c jsonCodec) Name() string { return c.name }
+func (jsonCodec) Name() string { return "json" }
 
 func (c jsonCodec) Marshal(message any) ([]byte, error) { return c.MarshalAppend(nil, message) }
 

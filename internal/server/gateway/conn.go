@@ -1,10 +1,7 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
-	"crypto/tls"
-	"errors"
 	"net"
 	"net/http"
 	"sync"
@@ -18,23 +15,30 @@ type conn struct {
 	net.Conn
 	server   *Server
 	opened   time.Time
-	atStart  bool         // The connection is plain HTTP, and its first request has not begun.
-	evicted  bool         // Guarded by the anonymous pool's lock.
-	requests atomic.Int64 // Those whose handlers are running.
+	evicted  bool          // Guarded by the anonymous pool's lock.
+	requests atomic.Int64  // Handlers that are running, and the receivers of streams.
+	started  chan struct{} // Tells expectRequest that a handler has started.
+	closing  chan struct{} // Closed with the connection.
 
 	// mu is never held while the pool is charged, because that may close this connection.
 	mu          sync.Mutex
 	closed      bool
+	http2       bool     // cost includes http2Cost.
 	owner       *account // Nil while the connection is anonymous.
 	cost        int64    // What the owner, or else the pool, is charged for the connection itself.
 	headerBytes int64    // What has arrived since a handler last ran.
+	unstarted   int64    // HTTP/2 requests that net/http has been given, and our handler has not.
 }
 
 // newConn returns nil if the connection had to be closed.
 func (s *Server) newConn(socket net.Conn) *conn {
-	c := &conn{Conn: socket, server: s, opened: time.Now(), cost: connectionCost}
+	c := &conn{Conn: socket, server: s, opened: time.Now(), started: make(chan struct{}, 1), closing: make(chan struct{}), cost: connectionCost}
+	if s.tls != nil {
+		c.cost += tlsCost
+	}
 	s.usage.openConnections.Add(1)
-	if !c.anonymous().take(connectionCost, forRequests) {
+	s.guard.conns.Store(c, nil)
+	if !c.anonymous().take(c.cost, forRequests) {
 		return nil
 	}
 	return c
@@ -42,10 +46,26 @@ func (s *Server) newConn(socket net.Conn) *conn {
 
 func (c *conn) anonymous() anonymous { return anonymous{&c.server.usage.anonymous, c} }
 
+// payer returns whoever is charged for the connection. The caller holds mu.
+func (c *conn) payer() payer {
+	if c.owner != nil {
+		return &c.owner.memory
+	}
+	return c.anonymous()
+}
+
+// account returns the connection's owner, or nil if it is anonymous.
+func (c *conn) account() *account {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.owner
+}
+
 // Read charges for a handshake or for headers as they arrive. No handler is running to
 // do it, and net/http keeps what it has parsed for as long as the client withholds the rest.
 func (c *conn) Read(p []byte) (int, error) {
-	n, err := c.readPastEmptyLines(p)
+	n, err := c.Conn.Read(p)
+	c.server.guard.beforeInput(c)
 	if n == 0 || c.requests.Load() > 0 {
 		return n, err
 	}
@@ -63,7 +83,8 @@ func (c *conn) chargeHeaders(n int64) bool {
 		c.mu.Unlock()
 		return true // The next read fails.
 	}
-	owner, more := c.owner, unparsedCost(c.headerBytes+n)-unparsedCost(c.headerBytes)
+	owner := c.owner
+	more := unparsedCost(c.headerBytes+n) - unparsedCost(c.headerBytes)
 	fits := owner == nil || more == 0 || owner.memory.take(more, forAnswers)
 	if fits {
 		c.headerBytes += n
@@ -77,31 +98,51 @@ func (c *conn) chargeHeaders(n int64) bool {
 	return owner != nil || more == 0 || c.anonymous().take(more, forRequests)
 }
 
-// payer returns whoever is charged for the connection. The caller holds mu.
-func (c *conn) payer() payer {
-	if c.owner != nil {
-		return &c.owner.memory
-	}
-	return c.anonymous()
-}
-
-// readPastEmptyLines ignores empty lines before the first request, as RFC 9112 (2.2) advises.
-// net/http does so only before a request that follows a POST.
-func (c *conn) readPastEmptyLines(p []byte) (n int, err error) {
-	for c.atStart && len(p) > 0 {
-		n, err = c.Conn.Read(p)
-		if n = copy(p, bytes.TrimLeft(p[:n], "\r\n")); n > 0 || err != nil {
-			c.atStart = false
-			return n, err
-		}
-	}
-	return c.Conn.Read(p)
-}
-
 // unparsedCost is zero for ordinary headers, which connectionCost covers.
 func unparsedCost(headerBytes int64) int64 {
 	const ordinary = 1 << 10
 	return headerFactor * min(max(headerBytes-ordinary, 0), maxHeaderBytes)
+}
+
+// expectRequest charges for an HTTP/2 request that net/http is about to read, as if it had the
+// largest headers, until our handler starts and measures it. If there is no room, it waits
+// for earlier ones to start. Those that HTTP/2 forbids never do, so they end the connection.
+func (c *conn) expectRequest() bool {
+	var timeout <-chan time.Time
+	for {
+		c.mu.Lock()
+		closed := c.closed
+		owner := c.owner
+		earlier := c.unstarted
+		room := forAnswers
+		if earlier == 0 {
+			room = forArrivals
+		}
+		fits := !closed && earlier < maxUnstarted && (owner == nil || owner.memory.take(unstartedCost, room))
+		if fits {
+			c.unstarted++
+		}
+		c.mu.Unlock()
+
+		switch {
+		case closed:
+			return false
+		case fits:
+			return owner != nil || c.anonymous().take(unstartedCost, forRequests)
+		case earlier == 0:
+			c.cutOff()
+			return false
+		case timeout == nil:
+			timeout = time.After(c.server.limits.startTimeout)
+		}
+		select {
+		case <-c.started:
+		case <-c.closing:
+		case <-timeout:
+			c.cutOff()
+			return false
+		}
+	}
 }
 
 // beginRequest moves the connection to the request's account, if it is still anonymous and
@@ -110,19 +151,24 @@ func (c *conn) beginRequest(r *http.Request, a *account) {
 	c.requests.Add(1)
 	c.mu.Lock()
 	c.releaseHeaders()
+	if c.unstarted > 0 {
+		c.unstarted--
+		c.payer().release(unstartedCost)
+		signal(c.started)
+	}
 	var more int64
 	if c.owner == nil && !c.closed {
-		cost := int64(connectionCost)
-		if r.ProtoMajor == 2 {
-			cost += http2Cost
+		if r.ProtoMajor == 2 && !c.http2 {
+			c.http2 = true
+			more = http2Cost
 		}
-		if a != nil && a.takeConnection(cost) {
-			c.anonymous().release(c.cost)
+		held := c.cost + c.unstarted*unstartedCost
+		c.cost += more
+		if a != nil && a.takeConnection(held+more) {
+			c.anonymous().release(held)
 			c.owner = a
-		} else {
-			more = cost - c.cost
+			more = 0
 		}
-		c.cost = cost
 	}
 	c.mu.Unlock()
 	if more > 0 {
@@ -150,33 +196,30 @@ func (c *conn) Close() error {
 	if !c.closed {
 		c.closed = true
 		c.server.usage.openConnections.Add(-1)
+		c.server.guard.conns.Delete(c)
 		c.releaseHeaders()
-		if c.owner == nil {
-			c.anonymous().release(c.cost)
-		} else {
-			c.owner.memory.release(c.cost)
+		c.payer().release(c.cost + c.unstarted*unstartedCost)
+		c.unstarted = 0
+		if c.owner != nil {
 			c.owner.connections.release(1)
 		}
+		close(c.closing)
 	}
 	c.mu.Unlock()
 	return c.Conn.Close()
 }
 
-// CloseWrite lets net/http refuse a long request without a TCP reset, which would
-// discard the answer before the client reads it.
-func (c *conn) CloseWrite() error {
-	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok {
-		return half.CloseWrite()
+// signal wakes whoever waits on c, which must have room for one. It never blocks.
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
 	}
-	return errors.ErrUnsupported
 }
 
 // connKey finds a request's *conn in its context.
 type connKey struct{}
 
 func withConn(ctx context.Context, c net.Conn) context.Context {
-	if secure, ok := c.(*tls.Conn); ok {
-		c = secure.NetConn()
-	}
-	return context.WithValue(ctx, connKey{}, c)
+	return context.WithValue(ctx, connKey{}, c.(*plaintext).conn)
 }

@@ -16,6 +16,7 @@
 // A request passes through these files, in order:
 //
 //	listen.go, conn.go  the connection
+//	frames.go           TLS, and HTTP/2's requests before net/http has them
 //	exchange.go         every request: who pays for it, and the buffer for its answer
 //	auth.go             the token; access.go says which roles may call what
 //	rpc.go, body.go     whole messages, for Connect to decode with codec.go
@@ -23,5 +24,6 @@
 //	stream.go           or an item on a stream: batches.go, and outbox.go for the answers
 //
 // limits.go has the limits and costs, budget.go shares them among the tokens, and
-// anonymous.go bounds the callers that have none.
+// anonymous.go bounds the callers that have none. The costs are estimates, so guard.go
+// also watches the real memory, which census.go measures.
 package gateway

@@ -60,7 +60,7 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 
 	headerBytes, cost := measure(r)
-	switch fits := x.take(cost, forRequests); {
+	switch fits := !x.account.barred() && x.take(cost, forRequests); {
 	case fits && headerBytes > maxHeaderBytes:
 		// net/http's own limit is looser, by up to two buffers that it may have read ahead.
 		x.Header().Set("Connection", "close")

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -19,6 +20,8 @@ const (
 	feedRecordsPerSecond = 400_000
 	// feedBurst is more records than any page holds.
 	feedBurst = 32 << 10
+	// turnsPerToken is how many of one token's feeds may fetch at once. With two, one slow fetch does not stop the rest.
+	turnsPerToken = 2
 )
 
 var (
@@ -30,20 +33,20 @@ var (
 type feedService struct{ *Server }
 
 func (s feedService) ReadFeed(ctx context.Context, req *connect.Request[pb.ReadFeedRequest], out *connect.ServerStream[pb.ReadFeedResponse]) error {
-	feeds := &exchangeOf(ctx).account.feeds
-	if !feeds.take(1, forFeeds) {
+	reader := exchangeOf(ctx).account
+	if !reader.feeds.take(1, forFeeds) {
 		return tooManyFeeds.err()
 	}
-	defer feeds.release(1)
+	defer reader.feeds.release(1)
 	var page recordPage
-	return s.run(ctx, req.Msg.After, req.Msg.Follow, func(batches []feed.Batch, cursor string) error {
+	return s.run(ctx, reader.feedTurns, req.Msg.After, req.Msg.Follow, func(batches []feed.Batch, cursor string) error {
 		page.records = page.records[:0]
 		for _, b := range batches {
 			if err := ledger.Scan(b.Epoch, b.Records, page.add); err != nil {
 				return err
 			}
 		}
-		if err := s.feedLimiter.WaitN(ctx, len(page.records)); err != nil {
+		if err := reader.feedTurns.do(ctx, func() error { return s.feedLimiter.WaitN(ctx, len(page.records)) }); err != nil {
 			return err
 		}
 		return out.Send(&pb.ReadFeedResponse{Records: page.records, Cursor: cursor})
@@ -68,12 +71,12 @@ func (p *recordPage) add(r *ledger.Record) {
 
 func (s feedService) ReadLog(ctx context.Context, req *connect.Request[pb.ReadLogRequest], out *connect.ServerStream[pb.ReadLogResponse]) error {
 	// Backups are counted apart, so that readers of the feed cannot keep them out.
-	backups := &exchangeOf(ctx).account.backups
-	if !backups.take(1, forFeeds) {
+	reader := exchangeOf(ctx).account
+	if !reader.backups.take(1, forFeeds) {
 		return tooManyBackups.err()
 	}
-	defer backups.release(1)
-	return s.run(ctx, req.Msg.After, false, func(batches []feed.Batch, cursor string) error {
+	defer reader.backups.release(1)
+	return s.run(ctx, reader.backupTurns, req.Msg.After, false, func(batches []feed.Batch, cursor string) error {
 		return out.Send(&pb.ReadLogResponse{Batches: each(batches, encodeBatch), Cursor: cursor})
 	})
 }
@@ -82,7 +85,7 @@ func encodeBatch(b feed.Batch) *pb.LogBatch {
 	return &pb.LogBatch{Shard: uint32(b.Slot), Epoch: uint64(b.Epoch), Records: b.Records}
 }
 
-func (s feedService) run(ctx context.Context, after string, follow bool, send func([]feed.Batch, string) error) error {
+func (s feedService) run(ctx context.Context, t turns, after string, follow bool, send func([]feed.Batch, string) error) error {
 	cursor, err := feed.Resume(after, s.config.Cluster, s.config.Shards)
 	if err != nil {
 		return feedError(err)
@@ -93,11 +96,43 @@ func (s feedService) run(ctx context.Context, after string, follow bool, send fu
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.stopping, cancel)()
-	stream := feed.Stream{Source: s.feed, Cursor: cursor, Follow: follow, Send: send}
+	stream := feed.Stream{Source: fairSource{s.feed, t}, Cursor: cursor, Follow: follow, Send: send}
 	if err = stream.Run(ctx); err != nil && s.stopping.Err() != nil {
 		return shuttingDown.err()
 	}
 	return feedError(err)
+}
+
+// turns bounds how much of the work that all readers queue for can be one token's. The
+// rest of its feeds wait here, where they delay nobody else.
+type turns chan struct{}
+
+func (t turns) do(ctx context.Context, work func() error) error {
+	select {
+	case t <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	defer func() { <-t }()
+	return work()
+}
+
+// fairSource fetches in a token's turn. A fetch keeps its turn until it has ended, even if its reader
+// leaves, because other nodes go on with it. Otherwise hanging up would be a way to ask for more.
+type fairSource struct {
+	feed.Source
+	turns turns
+}
+
+func (s fairSource) Fetch(ctx context.Context, wants []feed.Want) (excerpts []feed.Excerpt) {
+	err := s.turns.do(ctx, func() error {
+		excerpts = s.Source.Fetch(context.WithoutCancel(ctx), wants)
+		return nil
+	})
+	if err != nil {
+		return slices.Repeat([]feed.Excerpt{{Problem: err.Error()}}, len(wants))
+	}
+	return excerpts
 }
 
 func feedError(err error) error {

@@ -57,3 +57,43 @@ func TestReadersOfTheFeedCannotKeepABackupOut(t *testing.T) {
 		t.Errorf("the backup ended with %v", err)
 	}
 }
+
+// slowLogs holds each fetch until the test lets it go.
+type slowLogs struct {
+	idleLogs
+	fetches chan context.Context
+	finish  chan struct{}
+}
+
+func (l slowLogs) Fetch(ctx context.Context, wants []feed.Want) []feed.Excerpt {
+	l.fetches <- ctx
+	<-l.finish
+	return l.idleLogs.Fetch(ctx, wants)
+}
+
+func TestHangingUpGetsATokenNoMoreFetches(t *testing.T) {
+	h := start(t, accept)
+	logs := slowLogs{fetches: make(chan context.Context, 100), finish: make(chan struct{})}
+	defer close(logs.finish)
+	h.server.feed = logs
+	open := func(ctx context.Context, path string) {
+		s, err := h.grpc.NewStream(authorized(ctx), &grpc.StreamDesc{ServerStreams: true}, path)
+		must(t, err)
+		must(t, s.SendMsg(new(pb.ReadFeedRequest)))
+	}
+	const feeds = 10
+	ctx, hangUp := context.WithCancel(t.Context())
+	for range feeds {
+		open(ctx, homewardv1connect.FeedServiceReadFeedProcedure)
+	}
+	first := <-logs.fetches
+	eventually(t, "every feed is open", func() bool { return h.server.usage.feeds.inUse() == feeds && len(logs.fetches) > 0 })
+	hangUp()
+	eventually(t, "those that waited have ended", func() bool { return h.server.usage.feeds.inUse() == turnsPerToken })
+	if begun := 1 + len(logs.fetches); begun != turnsPerToken || first.Err() != nil {
+		t.Errorf("%d fetches began, and the first has ended with %v", begun, first.Err())
+	}
+
+	open(t.Context(), homewardv1connect.BackupServiceReadLogProcedure)
+	eventually(t, "a backup fetches meanwhile", func() bool { return len(logs.fetches) == turnsPerToken })
+}

@@ -131,6 +131,9 @@ type harness struct {
 	grpc    *grpc.ClientConn
 }
 
+// starter is start or startTLS.
+type starter func(testing.TB, func(*ledger.Request) *shard.Answer, ...func(*limits)) *harness
+
 func start(t testing.TB, decide func(*ledger.Request) *shard.Answer, adjust ...func(*limits)) *harness {
 	t.Helper()
 	return startWith(t, nil, nil, decide, adjust...)
@@ -197,7 +200,7 @@ func serveDirectly(s *Server, w http.ResponseWriter, r *http.Request) {
 	socket, _ := net.Pipe()
 	c := s.newConn(socket)
 	defer c.Close()
-	s.http.Handler.ServeHTTP(w, r.WithContext(withConn(r.Context(), c)))
+	s.http.Handler.ServeHTTP(w, r.WithContext(withConn(r.Context(), newPlaintext(c, nil))))
 }
 
 func newServer(backend Backend) *Server { return newServerWith(backend, prometheus.NewRegistry()) }

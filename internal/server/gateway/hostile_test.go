@@ -267,3 +267,37 @@ func TestACallThatWasTakenIsAnsweredThoughOtherTokensFillTheBudget(t *testing.T)
 	wantJSON(t, c.next(), placedOut)
 	receive(t, s, 1000)
 }
+
+// The protobuf library skips a group by recursion, wherever the generated code hands it a message.
+func TestGroupsAreRefusedAtEveryDepth(t *testing.T) {
+	field := func(number protowire.Number, b []byte) []byte {
+		return protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), b)
+	}
+	groups := slices.Concat(
+		bytes.Repeat(protowire.AppendTag(nil, 15, protowire.StartGroupType), 5000),
+		bytes.Repeat(protowire.AppendTag(nil, 15, protowire.EndGroupType), 5000))
+	notAfter := new(pb.Item).ProtoReflect().Descriptor().Fields().ByName("not_after").Number()
+	for depth, b := range [][]byte{groups, field(1, groups), field(1, field(notAfter, groups))} {
+		if err := (binaryCodec{}).Unmarshal(b, new(pb.PlaceBetsRequest)); err != errGroup {
+			t.Errorf("at depth %d: %v", depth, err)
+		}
+	}
+}
+
+// Connect would parse these as trailers, into hundreds of times their size.
+func TestWhatOnlyAResponseMayHoldIsRefusedUnparsed(t *testing.T) {
+	const endOfStream, webTrailers = 2, 128
+	h := start(t, accept)
+	client := &http.Client{Transport: &http.Transport{Protocols: new(http.Protocols)}}
+	client.Transport.(*http.Transport).Protocols.SetUnencryptedHTTP2(true)
+	for _, path := range []string{homewardv1connect.MarketServiceReadMarketsProcedure, homewardv1connect.FeedServiceReadFeedProcedure} {
+		for media, flags := range map[string]byte{"application/connect+json": endOfStream, "application/grpc-web": webTrailers} {
+			body := envelope([]byte("{}"))
+			body[0] = flags
+			r := h.do(client, "POST", path, string(body), "Authorization", "Bearer "+token, "Content-Type", media)
+			if !strings.Contains(fmt.Sprint(r.Header, r.body), "only a response") {
+				t.Errorf("%s as %s got %v %q", path, media, r.Header, r.body)
+			}
+		}
+	}
+}

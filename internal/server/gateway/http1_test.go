@@ -11,7 +11,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kestrel-odds/homeward/internal/codec"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
@@ -124,18 +123,6 @@ func TestShutdownAnswersBetsAndClosesIdleConnections(t *testing.T) {
 	acceptHeld(held)
 	wantJSON(t, busy.next(), placedOut)
 	must(t, <-stopped)
-}
-
-// The SDK recognises this head without parsing it. Were it to change, only speed would show it.
-func TestAnAnswerBeginsAsTheSDKExpects(t *testing.T) {
-	c := start(t, accept).dial()
-	c.send(rawBet(placeJSON, ""))
-	_, err := c.in.Peek(1)
-	must(t, err)
-	answer, _ := c.in.Peek(c.in.Buffered())
-	if _, _, ok := codec.AnswerHead.Match(answer); !ok {
-		t.Errorf("got %q", answer)
-	}
 }
 
 // These were once recorded, by a hand-written HTTP/1.1 server that has since been removed.

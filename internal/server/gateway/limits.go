@@ -15,17 +15,20 @@ const (
 const (
 	receiveWindowBytes = 1 << 20
 	maxFrameBytes      = 32 << 10
+	maxUnstarted       = 32 // Requests whose handlers have not started.
 )
 
 // What each thing that a client can hold is charged against its budget, in bytes.
 // These are estimates of resident memory: see journal/hostile-clients.md.
 const (
-	connectionCost = 24 << 10 // A goroutine and its buffers.
-	http2Cost      = 64 << 10 // More for HTTP/2: two goroutines, a frame, and the header tables.
-	requestCost    = 8 << 10  // The request, its context, and a deeper stack.
-	handlerCost    = 16 << 10 // More for HTTP/2, where each request has a goroutine and a buffer.
-	headerCost     = 128      // A header field's entry in the map, on top of its text.
-	streamCost     = 48 << 10 // More for a stream: its receiver, and the watch on its token.
+	connectionCost = 24 << 10  // A goroutine and its buffers.
+	tlsCost        = 16 << 10  // More for TLS: its keys, and the buffers for its records.
+	unstartedCost  = 128 << 10 // An HTTP/2 request with the largest headers, until its handler measures them.
+	http2Cost      = 64 << 10  // More for HTTP/2: two goroutines, a frame, and the header tables.
+	requestCost    = 8 << 10   // The request, its context, and a deeper stack.
+	handlerCost    = 16 << 10  // More for HTTP/2, where each request has a goroutine and a buffer.
+	headerCost     = 128       // A header field's entry in the map, on top of its text.
+	streamCost     = 48 << 10  // More for a stream: its receiver, and the watch on its token.
 	// A paused stream holds a decoded batch, and lets its connection's receive window fill.
 	pausedCost = receiveWindowBytes + 2<<20
 	// A feed holds what one round fetched from each node, and a page.
@@ -43,6 +46,8 @@ const (
 type limits struct {
 	// Bytes for all tokens together, and for all callers without a token.
 	memory, anonymousMemory int64
+	// unexplainedMemory is the margin by which clients' real memory may pass their charges: see guard.
+	unexplainedMemory int64
 	// recordCost is what a call is charged for each record that its answer may hold,
 	// from when it is submitted until that answer has been sent.
 	recordCost int64
@@ -53,6 +58,8 @@ type limits struct {
 
 	// How long a client may take over a handshake, and over a request's headers.
 	headerTimeout time.Duration
+	// How long a connection may have maxUnstarted requests, and none of them start.
+	startTimeout time.Duration
 	// How long it may take to send one message, once it has begun.
 	receiveTimeout time.Duration
 	// How long it may take to read one message.
@@ -62,15 +69,17 @@ type limits struct {
 }
 
 var defaultLimits = limits{
-	memory:          768 << 20,
-	anonymousMemory: 128 << 20,
-	recordCost:      1 << 10,
-	connections:     maxConnections(),
-	feeds:           64,
-	backups:         16,
-	unread:          8192,
-	headerTimeout:   10 * time.Second,
-	receiveTimeout:  10 * time.Second,
-	sendTimeout:     10 * time.Second,
-	callTimeout:     2 * time.Minute,
+	memory:            768 << 20,
+	anonymousMemory:   128 << 20,
+	unexplainedMemory: 64 << 20,
+	startTimeout:      2 * time.Second,
+	recordCost:        1 << 10,
+	connections:       maxConnections(),
+	feeds:             64,
+	backups:           16,
+	unread:            8192,
+	headerTimeout:     10 * time.Second,
+	receiveTimeout:    10 * time.Second,
+	sendTimeout:       10 * time.Second,
+	callTimeout:       2 * time.Minute,
 }

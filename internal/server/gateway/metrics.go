@@ -20,6 +20,7 @@ type metrics struct {
 	denied             prometheus.Counter
 	connectionsRefused prometheus.Counter
 	cutOff             prometheus.Counter
+	droppedForMemory   prometheus.Counter
 }
 
 const (
@@ -85,6 +86,10 @@ func newMetrics(registry *prometheus.Registry, u *usage) *metrics {
 	m.cutOff = auto.NewCounter(prometheus.CounterOpts{
 		Name: "homeward_api_cut_off_total",
 		Help: "Connections and streams that were closed because they held too much, or stopped reading.",
+	})
+	m.droppedForMemory = auto.NewCounter(prometheus.CounterOpts{
+		Name: "homeward_api_dropped_for_memory_total",
+		Help: "Connections that were closed because clients' real memory had passed what they are allowed.",
 	})
 	for op, name := range opNames {
 		m.seconds[op] = seconds.WithLabelValues(name)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -20,8 +21,7 @@ import (
 func handlerOptions() connect.HandlerOption {
 	return connect.WithHandlerOptions(
 		connect.WithCodec(binaryCodec{}),
-		connect.WithCodec(jsonCodec{name: "json"}),
-		connect.WithCodec(jsonCodec{name: "json; charset=utf-8"}),
+		connect.WithCodec(jsonCodec{}),
 		// Requests may be compressed. Answers never are: that costs more CPU than a bet.
 		connect.WithCompressMinBytes(math.MaxInt),
 		connect.WithReadMaxBytes(maxBatchBytes), // A second line of defence, behind body.go.
@@ -57,31 +57,44 @@ func findStreams() map[string]protoreflect.MethodDescriptor {
 func serveRPC(service http.Handler) http.Handler {
 	return http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		x := exchangeOf(r.Context())
-		limit, messageAtATime := bodyOf(r.URL.Path)
-		x.body = requestBody{Closer: r.Body, limit: limit}
-		if !messageAtATime {
+		form := formOf(r.URL.Path)
+		media := mediaType(r.Header.Get("Content-Type"), form.mediaTypes)
+		if r.Method == http.MethodPost && media == "" {
+			x.refuseMediaType(form.mediaTypes)
+			return
+		}
+		r.Header.Set("Content-Type", media) // So that Connect cannot take the body for anything else.
+		x.body = requestBody{Closer: r.Body, limit: form.maxBytes, prefixed: !slices.Contains(bareTypes, media)}
+		if !form.clientStreams {
 			if refusal := x.readBody(); refusal.failed() {
 				x.refuse(refusal)
 				return
 			}
 		}
-		r.Body = &x.body         // r is a copy. net/http still has the original, with the real body.
-		x.Header()["Date"] = nil // So that the heads of answers differ only in length: see codec.AnswerHead.
+		r.Body = &x.body // r is a copy. net/http still has the original, with the real body.
 		service.ServeHTTP(x, r)
 	})
 }
 
-// bodyOf says how large a method's messages may be, and whether its client streams them.
-func bodyOf(path string) (limit int, streamed bool) {
+// form is what a method's requests must be like.
+type form struct {
+	mediaTypes    []string
+	maxBytes      int // Of one message.
+	clientStreams bool
+}
+
+func formOf(path string) form {
 	switch stream := streams[path]; {
 	case stream != nil && stream.IsStreamingClient():
-		return maxBatchBytes, true
+		return form{mediaTypes: streamTypes, maxBytes: maxBatchBytes, clientStreams: true}
+	case stream != nil:
+		return form{mediaTypes: streamTypes, maxBytes: maxSingleBytes}
 	case strings.HasPrefix(path, "/grpc.reflection."):
-		return maxReflectionBytes, true
+		return form{mediaTypes: streamTypes, maxBytes: maxReflectionBytes, clientStreams: true}
 	case path == homewardv1connect.MarketServiceCreateMarketsProcedure:
-		return maxBatchBytes, false
+		return form{mediaTypes: callTypes, maxBytes: maxBatchBytes}
 	}
-	return maxSingleBytes, false
+	return form{mediaTypes: callTypes, maxBytes: maxSingleBytes}
 }
 
 // beginStream frees a stream from the time limits of a single call. From here on,

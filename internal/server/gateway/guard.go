@@ -1,0 +1,232 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/pause"
+)
+
+const (
+	// The guard looks at the memory every guardEvery, until guardFor after the last input.
+	guardEvery = 10 * time.Millisecond
+	guardFor   = time.Second
+	// maxInputPause is the longest that all input waits while the guard looks for the culprit.
+	maxInputPause = 200 * time.Millisecond
+	// maxDropWait is how long the handlers of dropped connections get to return.
+	maxDropWait = 10 * time.Second
+	// barFor keeps a token that was the culprit from doing the same again at once.
+	barFor = 2 * time.Second
+)
+
+// guard is the last defence of a node's memory. The budgets charge estimates, which cannot
+// foresee all that a library allocates for a hostile request. The guard measures: when
+// clients really hold more than they are allowed, it drops their connections, one client
+// after another, until they do not.
+type guard struct {
+	server *Server
+	conns  sync.Map                      // Each open *conn is a key.
+	input  chan struct{}                 // Wakes the guard.
+	paused atomic.Pointer[chan struct{}] // Set while input must wait for the channel to close.
+
+	// Only the guard's goroutine uses these.
+	nodeHeap    int64    // The part of the live heap that the last census found to be the node's.
+	unclaimed   int64    // What was still held after every client had been dropped.
+	collections int64    // How many garbage collections there had been at the last look.
+	charged     [3]int64 // The most that clients were charged since the last collection, and before each of the last two.
+}
+
+// beforeInput is called when bytes have arrived from a client, before anything parses them.
+func (g *guard) beforeInput(c *conn) {
+	signal(g.input)
+	if resumed := g.paused.Load(); resumed != nil {
+		select {
+		case <-*resumed:
+		case <-c.closing:
+		}
+	}
+}
+
+// GuardMemory runs the guard until ctx ends. It takes all of the process's goroutines and
+// all of net/http's memory for this server's clients, so the process must do little else with those.
+func (s *Server) GuardMemory(ctx context.Context) {
+	for {
+		select {
+		case <-s.guard.input:
+		case <-ctx.Done():
+			return
+		}
+		for range guardFor / guardEvery {
+			if pause.For(ctx, guardEvery) != nil {
+				return
+			}
+			s.guard.check(ctx)
+		}
+	}
+}
+
+// check costs next to nothing unless the memory that is not known to be the node's has grown.
+// A growing ledger causes one census each time that it has grown by a whole allowance.
+func (g *guard) check(ctx context.Context) {
+	stats := readMemoryStats()
+	allowed := g.allowance(stats)
+	g.nodeHeap = min(g.nodeHeap, stats.liveHeap)
+	if stats.stacks+stats.liveHeap-g.nodeHeap <= allowed {
+		g.unclaimed = min(g.unclaimed, stats.stacks+stats.liveHeap-g.nodeHeap)
+		return
+	}
+	held := stats.stacks
+	if held <= allowed {
+		held = g.measure()
+	}
+	if allowed = max(allowed, g.allowance(stats)); held > allowed {
+		g.shed(ctx, held, allowed)
+	}
+}
+
+// allowance is what clients may really hold: what they have drawn from the budgets, a quarter
+// more, and a margin. It goes by the highest recent charge, because pools and dead goroutines
+// keep their memory for up to two collections after it is released.
+func (g *guard) allowance(stats memoryStats) int64 {
+	if stats.collections != g.collections {
+		g.collections = stats.collections
+		g.charged = [3]int64{0, g.charged[0], g.charged[1]}
+	}
+	usage := &g.server.usage
+	g.charged[0] = max(g.charged[0], usage.memory.inUse()+usage.anonymous.inUse())
+	charged := slices.Max(g.charged[:])
+	return charged + charged/4 + g.server.limits.unexplainedMemory + g.unclaimed
+}
+
+// measure returns what clients really hold.
+func (g *guard) measure() int64 {
+	c := takeCensus()
+	g.nodeHeap = c.node
+	return c.clients + readMemoryStats().stacks
+}
+
+// shed drops suspects until the memory is back within what is allowed. The runtime cannot
+// say whose memory it is, so the culprit is whoever's dropping frees it.
+func (g *guard) shed(ctx context.Context, held, allowed int64) {
+	defer g.pauseInput()()
+	suspects := g.suspects()
+	for i, s := range suspects {
+		g.server.log.Warn("clients hold more memory than they may, so connections are being dropped",
+			"held_mib", held>>20, "allowed_mib", allowed>>20, "token", s.name(), "connections", len(s.conns))
+		g.server.metrics.droppedForMemory.Add(float64(len(s.conns)))
+		s.barUntil(time.Now().Add(maxDropWait + barFor))
+		for _, c := range s.conns {
+			c.cutOff()
+		}
+		patience := maxInputPause / 2
+		if i == len(suspects)-1 {
+			patience = time.Second // Nobody else is left to take more meanwhile.
+		}
+		if held = g.settle(ctx, s, allowed, patience); held <= allowed {
+			s.barUntil(time.Now().Add(barFor))
+			return
+		}
+		s.barUntil(time.Time{})
+	}
+	// No client holds the rest, so dropping them again would not free it.
+	g.unclaimed += held - allowed + g.server.limits.unexplainedMemory/2
+}
+
+// settle returns what clients hold once dropping s has freed all that it will. Work that has
+// begun cannot be interrupted, and collecting meanwhile keeps its garbage from adding to the peak.
+func (g *guard) settle(ctx context.Context, s *suspect, allowed int64, patience time.Duration) (held int64) {
+	// A sync.Pool keeps its contents for two collections.
+	const collectionsToFree = 3
+	ctx, cancel := context.WithTimeout(ctx, maxDropWait)
+	defer cancel()
+	began := time.Now()
+	for quiet := 0; ; {
+		if !s.busy() {
+			quiet++
+		}
+		before := held
+		held = g.measure()
+		falling := held < before-before/32
+		freed := quiet > 0 && held <= allowed
+		stuck := quiet > collectionsToFree && !falling && time.Since(began) > patience
+		if freed || stuck || pause.For(ctx, guardEvery) != nil {
+			return held
+		}
+	}
+}
+
+// pauseInput keeps the culprit from taking more while others are tried. It returns what ends the pause.
+func (g *guard) pauseInput() (resume func()) {
+	resumed := make(chan struct{})
+	g.paused.Store(&resumed)
+	resume = sync.OnceFunc(func() {
+		g.paused.Store(nil)
+		close(resumed)
+	})
+	time.AfterFunc(maxInputPause, resume)
+	return resume
+}
+
+// suspect is one token and its connections, or all of the anonymous connections.
+type suspect struct {
+	account *account // Nil for the anonymous.
+	charged int64
+	conns   []*conn
+}
+
+// suspects lists the anonymous first, then the tokens that can only read, then the rest.
+// Within each, the heaviest comes first.
+func (g *guard) suspects() []*suspect {
+	var list []*suspect
+	byAccount := map[*account]*suspect{}
+	for key := range g.conns.Range {
+		c := key.(*conn)
+		a := c.account()
+		if byAccount[a] == nil {
+			byAccount[a] = &suspect{account: a}
+			list = append(list, byAccount[a])
+		}
+		byAccount[a].conns = append(byAccount[a].conns, c)
+	}
+	for _, s := range list {
+		if s.account != nil {
+			s.charged = s.account.memory.inUse()
+		}
+	}
+	slices.SortFunc(list, func(a, b *suspect) int {
+		return cmp.Or(cmp.Compare(a.rank(), b.rank()), cmp.Compare(b.charged, a.charged))
+	})
+	return list
+}
+
+func (s *suspect) rank() int {
+	switch {
+	case s.account == nil:
+		return 0
+	case s.account.role == roleRead:
+		return 1
+	}
+	return 2
+}
+
+func (s *suspect) name() string {
+	if s.account == nil {
+		return "none"
+	}
+	return s.account.name
+}
+
+// barUntil has the token's requests refused unread. Every client is anonymous at first, so those cannot be barred.
+func (s *suspect) barUntil(end time.Time) {
+	if s.account != nil {
+		s.account.barredUntil.Store(&end)
+	}
+}
+
+func (s *suspect) busy() bool {
+	return slices.ContainsFunc(s.conns, func(c *conn) bool { return c.requests.Load() > 0 })
+}

@@ -1,0 +1,79 @@
+package gateway
+
+import (
+	"io"
+	"net/http"
+	"runtime"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+)
+
+const leakBytes = 32 << 20
+
+// startGuarded serves /leak, which stands for a library that holds memory that nobody is charged for.
+func startGuarded(t *testing.T) (h *harness, leak func(token string) *rawConn) {
+	h = start(t, accept)
+	leaking := make(chan struct{})
+	h.server.mux.HandleFunc("/leak", func(_ http.ResponseWriter, r *http.Request) {
+		memory := make([]byte, leakBytes)
+		leaking <- struct{}{}
+		<-r.Context().Done()
+		runtime.KeepAlive(memory)
+	})
+	liveHeap() // Empties the pools of earlier tests.
+	h.server.limits.unexplainedMemory = h.server.guard.measure() + leakBytes/2
+	return h, func(token string) *rawConn {
+		c := h.dial()
+		c.send("GET /leak HTTP/1.1\r\nHost: n\r\nAuthorization: Bearer " + token + "\r\n\r\n")
+		<-leaking
+		runtime.GC()
+		return c
+	}
+}
+
+func (c *rawConn) wantBetPlaced() {
+	c.t.Helper()
+	c.send(rawBet(placeJSON, ""))
+	if r := c.next(); r.StatusCode != http.StatusOK {
+		c.t.Errorf("a bet got %s %s", r.Status, r.body)
+	}
+}
+
+func TestTheGuardDropsWhoeverHoldsUnchargedMemory(t *testing.T) {
+	for _, culprit := range []role{"", roleRead, roleBets} {
+		h, leak := startGuarded(t)
+		bystander := h.dial()
+		bystander.wantBetPlaced()
+		secret := ""
+		if culprit != "" {
+			secret = h.createToken("hostile", culprit)
+			http.DefaultClient.CloseIdleConnections()
+			eventually(t, "only the bystander is left", func() bool { return h.server.usage.openConnections.Load() == 1 })
+		}
+		hostile := leak(secret)
+
+		h.server.guard.check(t.Context())
+		if open := h.server.usage.openConnections.Load(); open != 1 {
+			t.Fatalf("with the role %q, %d connections are left", culprit, open)
+		}
+		if _, err := hostile.in.ReadByte(); err != io.EOF {
+			t.Errorf("with the role %q, the culprit got %v", culprit, err)
+		}
+		bystander.wantBetPlaced()
+	}
+}
+
+func TestTheGuardDropsNobodyBecauseTheNodeHasGrown(t *testing.T) {
+	h, _ := startGuarded(t)
+	client := h.dial()
+	client.wantBetPlaced()
+	ledger := wire.Bytes(nil, make([]byte, 2*leakBytes)) // Allocated by any package but this one.
+	runtime.GC()
+	h.server.guard.check(t.Context())
+	if h.server.guard.nodeHeap < int64(len(ledger))/2 { // The profile is only a sample.
+		t.Errorf("the census gave the node %d bytes", h.server.guard.nodeHeap)
+	}
+	client.wantBetPlaced()
+	runtime.KeepAlive(ledger)
+}
