@@ -1,10 +1,19 @@
-.PHONY: build test test-integration race fuzz lint demo bench generate mutants model
+.PHONY: build release test-release test test-integration race fuzz lint demo bench generate mutants model
 
 # The server's module and the SDK's two, api and client. The pattern ./... would leave those out.
 PACKAGES = github.com/kestrel-odds/homeward/...
 
 build:
-	CGO_ENABLED=0 go build -trimpath -ldflags "-X github.com/kestrel-odds/homeward/internal/base/version.commit=$$(git describe --tags --always --dirty 2>/dev/null)" -o bin/homeward ./cmd/homeward
+	CGO_ENABLED=0 go build -trimpath -ldflags "-X github.com/kestrel-odds/homeward/internal/base/version.commit=$$(git describe --tags --match 'v[0-9]*' --always --dirty 2>/dev/null)" -o bin/homeward ./cmd/homeward
+
+# make release [VERSION=v1.2.0]: archives, Debian packages, container images and checksums, in dist/.
+release:
+	go run -C release . -version '$(VERSION)'
+
+# Opens what make release wrote, and runs the README's first bet from the archive.
+test-release: release
+	go vet -C release ./... && tool=$$(go tool -n staticcheck) && cd release && $$tool ./...
+	go test -C release -count 1 ./...
 
 # The tests of real processes mostly wait, so four at a time suit two cores as well as many.
 test: lint
