@@ -51,15 +51,6 @@ func openEndpoint(c *Client, url string) *endpoint {
 
 func (e *endpoint) healthy() bool { return e.failure.Load() == nil }
 
-// backlog counts the attempts that Options.Transport is sending to the node, or has yet to take.
-func (e *endpoint) backlog() int64 { return e.session.Load().custom.held.Load() }
-
-// saturated reports whether a further attempt might have to wait for Options.Transport.
-func (e *endpoint) saturated() bool {
-	t := e.session.Load().transport
-	return t != nil && e.backlog() > int64(t.Capacity())
-}
-
 // awaitFailure watches a healthy node, and returns why it has failed.
 // It probes only while the client has requests in flight.
 func (e *endpoint) awaitFailure(ctx context.Context) error {

@@ -19,9 +19,6 @@ type Options struct {
 	TLS *tls.Config
 	// Dial, if set, opens connections in place of a net.Dialer.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
-	// Transport, if set, returns what carries each [Request] to the node at url, in place
-	// of the SDK's streams. Its calls must end when ctx does. Few programs need it.
-	Transport func(ctx context.Context, url string) Transport
 
 	// Linger is the least time between two batches to one node, unless they are
 	// full. A few milliseconds save much CPU at both ends when many clients are busy.

@@ -64,8 +64,7 @@ type table struct {
 	named     map[string]*endpoint
 	perHome   int // Zero until a node has said.
 	entrances [2]map[shard]*endpoint
-	windows   [2][]window    // Of each shard, north's first. Tables share them.
-	serving   [2][]*endpoint // The nodes that are some shard's entrance, and so are known to work.
+	windows   [2][]window // Of each shard, north's first. Tables share them.
 }
 
 // start uses exactly the nodes that are listed with a region. If there are none, the
@@ -105,9 +104,6 @@ func (r *router) pick(region region, market string) *endpoint {
 	t := r.table.Load()
 	shard := shardOf(market, max(t.perHome, 1))
 	if e := t.entrances[region][shard]; e != nil && e.healthy() {
-		if r.client.options.Transport != nil {
-			return leastLoaded(e, t.serving[region])
-		}
 		return e
 	}
 	return firstHealthy(t.endpoints[region], shard.number)
@@ -129,25 +125,6 @@ func (r *router) seatFor(first region, market string) seat {
 		flow:   admission.Flow{Market: uint16(xxh3.HashString(market))},
 		leg:    leg,
 	}
-}
-
-// maxImbalance is how much longer an entrance's backlog may be than a neighbour's.
-const maxImbalance = 32
-
-// leastLoaded prefers a neighbour to an entrance whose backlog is much longer. Serving a
-// separate call costs a node several times what forwarding it does, so a hot market's
-// calls would otherwise fill one node's cores and connections while the others idled.
-func leastLoaded(entrance *endpoint, neighbours []*endpoint) *endpoint {
-	best, fewest := entrance, entrance.backlog()-maxImbalance
-	if fewest <= 0 {
-		return entrance
-	}
-	for _, e := range neighbours {
-		if calls := e.backlog(); calls < fewest && e.healthy() {
-			best, fewest = e, calls
-		}
-	}
-	return best
 }
 
 func firstHealthy(endpoints []*endpoint, from int) *endpoint {
@@ -263,6 +240,4 @@ func (t *table) updateEntrances(region region, status *Status) {
 		}
 	}
 	t.entrances[region] = entrances
-	used := slices.Collect(maps.Values(entrances))
-	t.serving[region] = slices.DeleteFunc(slices.Clone(t.endpoints[region]), func(e *endpoint) bool { return !slices.Contains(used, e) })
 }

@@ -26,14 +26,13 @@ type session struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	streams   *http2Client
-	transport Transport // Nil unless Options.Transport is set.
-	bets      homewardv1connect.BetServiceClient
-	markets   homewardv1connect.MarketServiceClient
-	cluster   homewardv1connect.ClusterServiceClient
+	streams *http2Client
+	bets    homewardv1connect.BetServiceClient
+	markets homewardv1connect.MarketServiceClient
+	cluster homewardv1connect.ClusterServiceClient
 
-	// There is an outbox for each way to the node: the two streams, unary calls and the transport.
-	writes, reads, unary, custom outbox
+	// There is an outbox for each way to the node: the two streams, and unary calls.
+	writes, reads, unary outbox
 
 	heard       atomic.Bool // Set by every answer, and cleared by the health check.
 	probing     atomic.Bool
@@ -63,21 +62,14 @@ func openSession(c *Client, url string) *session {
 	read := homewardv1connect.NewMarketServiceClient(s.streams, url, common, connect.WithGRPC()).ReadMarkets
 	c.background.Go((&stream[v1.PlaceBetsRequest, v1.PlaceBetsResponse]{s, &s.writes, place, new(betBatches)}).run)
 	c.background.Go((&stream[v1.ReadMarketsRequest, v1.ReadMarketsResponse]{s, &s.reads, read, new(readBatches)}).run)
-	c.background.Go(func() { s.serve(&s.unary, s.runUnary) })
-	if c.options.Transport != nil {
-		s.transport = c.options.Transport(s.ctx, url)
-		c.background.Go(func() { s.serve(&s.custom, s.transport.Run) })
-	}
+	c.background.Go(s.runUnary)
 	return s
 }
 
-func (s *session) outboxes() []*outbox { return []*outbox{&s.writes, &s.reads, &s.unary, &s.custom} }
+func (s *session) outboxes() []*outbox { return []*outbox{&s.writes, &s.reads, &s.unary} }
 
 // enqueue never blocks. It returns false if the session is full or closed.
 func (s *session) enqueue(a attempt) bool {
-	if s.transport != nil && !isAdministrative(a.call.Request) {
-		return s.custom.put(a)
-	}
 	switch a.call.Request.(type) {
 	case Bet, Resolve:
 		return s.writes.put(a)

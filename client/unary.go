@@ -12,18 +12,35 @@ import (
 // maxUnaryCalls bounds the unary calls that are open to one node. More wait in the outbox.
 const maxUnaryCalls = 1024
 
-// runUnary makes one call for each attempt that is not sent on a stream.
-func (s *session) runUnary(attempts <-chan Attempt) {
+// runUnary makes one call for each attempt that is not sent on a stream, until the session ends.
+func (s *session) runUnary() {
 	slots := make(chan struct{}, maxUnaryCalls)
-	for a := range attempts {
-		slots <- struct{}{}
-		s.client.background.Go(func() {
-			defer func() { <-slots }()
-			ctx, cancel := context.WithTimeout(s.ctx, attemptTimeout)
-			defer cancel()
-			a.Finish(s.invoke(ctx, a.Request()))
-		})
+	for batch := make([]taggedAttempt, 0, 64); await(s.ctx, s.unary.wake); {
+		for _, a := range s.unary.take(batch) {
+			slots <- struct{}{}
+			s.client.background.Go(func() {
+				defer func() { <-slots }()
+				s.call(a)
+			})
+		}
 	}
+}
+
+// call makes one attempt, and ends it. Only an error that came from the node can be final.
+func (s *session) call(a taggedAttempt) {
+	ctx, cancel := context.WithTimeout(s.ctx, attemptTimeout)
+	defer cancel()
+	r := s.invoke(ctx, a.call.Request)
+	if r.Err == nil || connect.IsWireError(r.Err) {
+		s.heard.Store(true)
+	}
+	if r.Err != nil {
+		r = Result{Err: classify(r.Err)}
+	} else if r.Receipt.Record == nil && !isAdministrative(a.call.Request) {
+		r = Result{Err: errEmptyAnswer}
+	}
+	s.unary.remove(a.tag)
+	a.end(r)
 }
 
 func (s *session) invoke(ctx context.Context, request Request) Result {

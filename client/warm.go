@@ -24,17 +24,9 @@ func (c *Client) Warm(ctx context.Context) error {
 	wg.Wait()
 	for _, region := range regions {
 		for _, e := range c.router.endpoints(region) {
-			wg.Go(func() { e.session.Load().warm(ctx) })
+			wg.Go(func() { _ = e.session.Load().probe(ctx) }) // The endpoint's health check deals with a failed node.
 		}
 	}
 	wg.Wait()
 	return nil
-}
-
-// warm ignores errors, because the endpoint's health check deals with a failed node.
-func (s *session) warm(ctx context.Context) {
-	_ = s.probe(ctx)
-	if s.transport != nil {
-		s.transport.Warm(ctx)
-	}
 }

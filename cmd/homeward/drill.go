@@ -60,7 +60,7 @@ func (f *drillFlags) addFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.Float64Var(&f.plan.Scale, "scale", 1, "multiply a scenario's rates, accounts and markets by this")
-	flags.StringVar(&f.protocol, "protocol", string(load.Stream), "stream, or json for one call per bet")
+	flags.StringVar(&f.protocol, "protocol", string(load.Stream), "stream, or json or json-http1 for one call per bet from net/http")
 	flags.StringVar(&f.report, "report", "", "also write the figures to this `file`, as JSON")
 	flags.StringVar(&f.outcomes, "outcomes", "", "write how each row of the load ended to this `file`, a line for each")
 	flags.BoolVar(&f.strict, "strict", false, "also exit 1 for missing the 400 ms or the 250 ms")
@@ -92,8 +92,8 @@ func (f *drillFlags) addFlags(cmd *cobra.Command) {
 
 func (f *drillFlags) run(cmd *cobra.Command, args []string) error {
 	protocol := load.Protocol(f.protocol)
-	if protocol != load.Stream && protocol != load.JSON {
-		return fmt.Errorf("--protocol is %q: use stream or json", f.protocol)
+	if err := protocol.Validate(); err != nil {
+		return err
 	}
 	scenario, err := f.scenario(cmd, args)
 	if err != nil {

@@ -15,8 +15,6 @@ import (
 func AppendJSON(b []byte, message proto.Message) ([]byte, error) {
 	w := writer{b: b}
 	switch m := message.(type) {
-	case *pb.PlaceBetRequest:
-		w.placeRequest(m)
 	case *pb.PlaceBetResponse:
 		w.placeResponse(m)
 	case *pb.Record:
@@ -31,25 +29,16 @@ func AppendJSON(b []byte, message proto.Message) ([]byte, error) {
 }
 
 // ReadJSON reads protobuf's JSON into an empty message, and keeps none of b.
-func ReadJSON(b []byte, message proto.Message, options protojson.UnmarshalOptions) error {
-	if readPlain(b, message) {
+func ReadJSON(b []byte, message proto.Message) error {
+	if bet, ok := message.(*pb.PlaceBetRequest); ok && readPlain(b, bet) {
 		return nil
 	}
-	return options.Unmarshal(b, message)
+	return protojson.Unmarshal(b, message)
 }
 
-func readPlain(b []byte, message proto.Message) bool {
-	var r reader
-	switch m := message.(type) {
-	case *pb.PlaceBetRequest:
-		r.rest = string(b)
-		r.placeRequest(m)
-	case *pb.PlaceBetResponse:
-		r.rest = string(b)
-		r.placeResponse(m)
-	default:
-		return false
-	}
+func readPlain(b []byte, bet *pb.PlaceBetRequest) bool {
+	r := reader{rest: string(b)}
+	r.placeRequest(bet)
 	r.skipSpace()
 	return !r.gaveUp && r.rest == ""
 }

@@ -39,50 +39,6 @@ func (r *reader) placeRequest(m *pb.PlaceBetRequest) {
 	}
 }
 
-func (r *reader) placeResponse(m *pb.PlaceBetResponse) {
-	for name := range r.fields() {
-		switch name {
-		case "record":
-			m.Record = r.record()
-		case "durableIn":
-			m.DurableIn = r.texts()
-		default:
-			r.require(false)
-		}
-	}
-}
-
-func (r *reader) record() *pb.Record {
-	m := new(pb.Record)
-	for name := range r.fields() {
-		switch name {
-		case "market":
-			m.Market = r.text()
-		case "position":
-			m.Position = r.number(64)
-		case "epoch":
-			m.Epoch = r.number(64)
-		case "account":
-			m.Account = r.text()
-		case "requestId":
-			m.RequestId = r.text()
-		case "outcome":
-			m.Outcome = pb.Outcome(r.enum(pb.Outcome_value))
-		case "reason":
-			m.Reason = pb.Reason(r.enum(pb.Reason_value))
-		case "bet":
-			m.Bet = r.bet()
-		case "liability":
-			m.Liability = int64(r.number(63))
-		case "decidedAt":
-			m.DecidedAt = r.time()
-		default:
-			r.require(false)
-		}
-	}
-	return m
-}
-
 func (r *reader) bet() *pb.Bet {
 	m := new(pb.Bet)
 	for name := range r.fields() {
@@ -116,16 +72,6 @@ func (r *reader) fields() iter.Seq[string] {
 		}
 		r.require(r.take('}'))
 	}
-}
-
-func (r *reader) texts() []string {
-	texts := make([]string, 0, 2)
-	r.require(r.take('['))
-	for more := true; more; more = r.take(',') {
-		texts = append(texts, r.text())
-	}
-	r.require(r.take(']'))
-	return texts
 }
 
 func (r *reader) text() string {

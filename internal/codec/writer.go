@@ -14,17 +14,6 @@ type writer struct {
 	gaveUp bool
 }
 
-func (w *writer) placeRequest(m *pb.PlaceBetRequest) {
-	w.put("{")
-	w.text("market", m.Market)
-	w.text("account", m.Account)
-	w.text("requestId", m.RequestId)
-	w.bet("bet", m.Bet)
-	w.long("marketVersion", int64(m.MarketVersion))
-	w.time("notAfter", m.NotAfter)
-	w.put("}")
-}
-
 func (w *writer) placeResponse(m *pb.PlaceBetResponse) {
 	w.put("{")
 	w.record("record", m.Record)

@@ -19,8 +19,6 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/client"
-	"github.com/kestrel-odds/homeward/internal/lab/jsoncall"
-	"github.com/kestrel-odds/homeward/internal/lab/load"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 	"github.com/kestrel-odds/homeward/test/harness"
 )
@@ -31,14 +29,10 @@ func createToken(t *testing.T, c *harness.Cluster, name, role string) string {
 	return words[len(words)-1]
 }
 
-func connectAs(t *testing.T, cluster client.Cluster, token string, protocol load.Protocol) *client.Client {
+func connectAs(t *testing.T, cluster client.Cluster, token string) *client.Client {
 	t.Helper()
 	cluster.Token = token
-	options := client.Options{Patience: 2 * harness.Patience}
-	if protocol == load.JSON {
-		options.Transport = jsoncall.New(cluster, jsoncall.Options{})
-	}
-	sdk, err := client.New(cluster, options)
+	sdk, err := client.New(cluster, client.Options{Patience: 2 * harness.Patience})
 	must(t, err)
 	t.Cleanup(sdk.Close)
 	return sdk
@@ -68,23 +62,19 @@ func TestTokensComeAndGoWhileBetsDo(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, rig.Options{TLS: true})
 	wallet, spare := createToken(t, c, "wallet", "bets"), createToken(t, c, "spare", "bets")
-	bettors := []*client.Client{connectAs(t, c.Cluster, wallet, load.Stream), connectAs(t, c.Cluster, wallet, load.JSON)}
-	stop := keepPlacing(t, connectAs(t, c.Cluster, spare, load.Stream))
-	for _, sdk := range bettors {
-		must(t, placeOne(t.Context(), sdk))
-	}
+	bettor := connectAs(t, c.Cluster, wallet)
+	stop := keepPlacing(t, connectAs(t, c.Cluster, spare))
+	must(t, placeOne(t.Context(), bettor))
 	fails(t, on(c.Dir, "market create "+derby+" --token "+wallet), "has the role bets")
 
 	// This node sleeps through one revocation and one new token, and wakes on its old disk.
 	c.Fault("kill", "south-2")
 	succeeds(t, on(c.Dir, "token revoke wallet"), "have not confirmed", "south-2")
 	late := createToken(t, c, "late", "read")
-	for _, sdk := range bettors {
-		await(t, "the bettor to be refused", func() error {
-			err := placeOne(t.Context(), sdk)
-			return expect(errors.Is(err, client.ErrDenied), "it got %v", err)
-		})
-	}
+	await(t, "the bettor to be refused", func() error {
+		err := placeOne(t.Context(), bettor)
+		return expect(errors.Is(err, client.ErrDenied), "it got %v", err)
+	})
 	c.Fault("start", "south-2")
 	await(t, "south-2 to know the tokens", func() error {
 		revoked, created := askOf(t, c, "south-2", wallet), askOf(t, c, "south-2", late)

@@ -7,14 +7,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/lab/jsoncall"
 )
 
 func TestABetEntersAtItsEntranceAndOnlyThere(t *testing.T) {
@@ -289,49 +287,4 @@ func wantInDoubt(t *testing.T, err error) *client.InDoubtError {
 		}
 	}
 	return doubt
-}
-
-func TestLoneCallsForAHotMarketSpreadOverTheNodesThatServe(t *testing.T) {
-	const calls = 120
-	for _, alsoServes := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			f := newFakeCluster(t)
-			if f.json = new(jsoncall.Options); alsoServes {
-				f.firstServes.Store(new(topology.Shard(topology.South, 0)))
-			}
-			c := f.connect(client.Options{Region: "north"})
-			for range calls {
-				send(t, c, client.Call{Request: bet("north.m")})
-			}
-			time.Sleep(commit / 2)
-			want := map[string]int{"north-2": calls}
-			if alsoServes {
-				want = map[string]int{"north-1": (calls - 32) / 2, "north-2": (calls + 32) / 2}
-			}
-			wantArrivals(t, f, want)
-		})
-	}
-}
-
-func TestAHedgeDoesNotJoinALongQueueForConnections(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const backlog = 300
-		f := newFakeCluster(t)
-		f.json = &jsoncall.Options{MaxConnections: 24}
-		c := f.connect(client.Options{HedgeAfter: time.Second})
-		f.meddle("north", func(*ledger.Request) (*shard.Answer, time.Duration) { return nil, 5 * time.Second })
-		slow := send(t, c, client.Call{Request: bet("north.m")})
-		time.Sleep(900 * time.Millisecond)
-		start := time.Now()
-		for range 2 { // The hedge comes due between these, and ten connections need 1.5 s for each.
-			for range backlog {
-				send(t, c, client.Call{Request: bet("south.m")})
-			}
-			time.Sleep(200 * time.Millisecond)
-		}
-		r := <-slow
-		if took := time.Since(start); r.Region != "south" || took < 2*time.Second {
-			t.Errorf("answered by %s after %v", r.Region, took)
-		}
-	})
 }

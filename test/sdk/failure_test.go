@@ -147,7 +147,6 @@ func TestAnAttemptThatIsNeverAnsweredIsRepeated(t *testing.T) {
 func TestASilentNodeCannotTakeEveryConnection(t *testing.T) {
 	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
 		const maxConnections = 16
-		f.limitConnections(maxConnections)
 		o.HedgeAfter = time.Second
 		c := f.connect(o)
 		f.nodes["north-2"].pause()
@@ -159,30 +158,6 @@ func TestASilentNodeCannotTakeEveryConnection(t *testing.T) {
 		must(t, (<-send(t, c, client.Call{Request: client.Read{Market: "south.m"}, Via: "south"})).Err)
 		if took, open := time.Since(start), f.nodes["north-2"].connections(); took > commit+promptly || open > maxConnections {
 			t.Errorf("a read elsewhere took %v, and the silent node has %d connections", took, open)
-		}
-	})
-}
-
-func TestConnectionsThatOneNodeBorrowedGoToTheNextThatNeedsThem(t *testing.T) {
-	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
-		f.limitConnections(64)
-		o.HedgeAfter = time.Second
-		c := f.connect(o)
-		burst := func(via string, calls int) time.Duration {
-			start := time.Now()
-			var results []<-chan client.Result
-			for range calls {
-				results = append(results, send(t, c, client.Call{Request: bet("north.m"), Via: via}))
-			}
-			for _, r := range results {
-				must(t, (<-r).Err)
-			}
-			return time.Since(start)
-		}
-		burst("north", 100)
-		time.Sleep(time.Second)
-		if took := burst("south", 16); took > commit+promptly {
-			t.Errorf("twice the node's reserve of calls took %v", took)
 		}
 	})
 }

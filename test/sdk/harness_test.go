@@ -24,7 +24,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry/registrytest"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/lab/jsoncall"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/server/gateway"
 )
@@ -43,7 +42,6 @@ type fakeCluster struct {
 	t *testing.T
 	client.Cluster
 	nodes map[string]*fakeNode
-	json  *jsoncall.Options // If set, clients make one JSON call for each request.
 
 	firstServes atomic.Pointer[topology.ShardID] // Node 1 is the entrance of this shard.
 	absent      atomic.Pointer[fakeNode]         // It has yet to join.
@@ -65,19 +63,9 @@ type fakeNode struct {
 	meddle func(*ledger.Request) (*shard.Answer, time.Duration)
 }
 
-// simulate runs a test against a new cluster, once for each protocol.
+// simulate runs a test against a new cluster.
 func simulate(t *testing.T, test func(*testing.T, *fakeCluster, client.Options)) {
-	for _, protocol := range []string{"stream", "json"} {
-		t.Run(protocol, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				f := newFakeCluster(t)
-				if protocol == "json" {
-					f.json = new(jsoncall.Options)
-				}
-				test(t, f, client.Options{Region: "north"})
-			})
-		})
-	}
+	synctest.Test(t, func(t *testing.T) { test(t, newFakeCluster(t), client.Options{Region: "north"}) })
 }
 
 func newConfig(names ...string) *config.Config {
@@ -110,21 +98,10 @@ func newFakeCluster(t *testing.T) *fakeCluster {
 	return f
 }
 
-// limitConnections applies to JSON calls. Streams need only a few.
-func (f *fakeCluster) limitConnections(n int) {
-	if f.json != nil {
-		f.json.MaxConnections = n
-	}
-}
-
 // open returns a client that has not yet reached any node.
 func (f *fakeCluster) open(options client.Options) *client.Client {
 	options.Dial = func(ctx context.Context, _, address string) (net.Conn, error) {
 		return f.nodes[strings.TrimSuffix(address, ":80")].dial(ctx)
-	}
-	if f.json != nil {
-		f.json.Dial, f.json.WarmConnections = options.Dial, 2
-		options.Transport = jsoncall.New(f.Cluster, *f.json)
 	}
 	c, err := client.New(f.Cluster, options)
 	must(f.t, err)

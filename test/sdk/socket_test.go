@@ -20,7 +20,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/lab/jsoncall"
 )
 
 // eagerNode accepts everything at once, and remembers nothing.
@@ -70,34 +69,27 @@ func TestTLSThroughAProxy(t *testing.T) {
 // BenchmarkSend times a bet through a client and the gateways of two nodes, all
 // in this process.
 func BenchmarkSend(b *testing.B) {
-	for protocol, window := range map[string]int{"stream": 16_384, "json": 512} {
-		b.Run(protocol, func(b *testing.B) {
-			cluster := client.Cluster{Token: token, Nodes: []client.Node{listen(b, "north-1"), listen(b, "south-1")}}
-			var options client.Options
-			if protocol == "json" {
-				options.Transport = jsoncall.New(cluster, jsoncall.Options{})
-			}
-			c, err := client.New(cluster, options)
-			must(b, err)
-			defer c.Close()
-			var open sync.WaitGroup
-			slots := make(chan struct{}, window)
-			done := func(r client.Result) {
-				if r.Err != nil {
-					b.Error(r.Err)
-				}
-				<-slots
-				open.Done()
-			}
-			b.ReportAllocs()
-			for i := 0; b.Loop(); i++ {
-				slots <- struct{}{}
-				open.Add(1)
-				must(b, c.Send(client.Call{Request: bet([]string{"north.m", "south.m"}[i%2]), Done: done}))
-			}
-			open.Wait()
-		})
+	const window = 16_384
+	cluster := client.Cluster{Token: token, Nodes: []client.Node{listen(b, "north-1"), listen(b, "south-1")}}
+	c, err := client.New(cluster, client.Options{})
+	must(b, err)
+	defer c.Close()
+	var open sync.WaitGroup
+	slots := make(chan struct{}, window)
+	done := func(r client.Result) {
+		if r.Err != nil {
+			b.Error(r.Err)
+		}
+		<-slots
+		open.Done()
 	}
+	b.ReportAllocs()
+	for i := 0; b.Loop(); i++ {
+		slots <- struct{}{}
+		open.Add(1)
+		must(b, c.Send(client.Call{Request: bet([]string{"north.m", "south.m"}[i%2]), Done: done}))
+	}
+	open.Wait()
 }
 
 func TestALongRequestWithAWrongTokenIsDenied(t *testing.T) {

@@ -104,7 +104,7 @@ func countRows(s Source) map[history.Op]int {
 }
 
 func TestEveryRowEndsInOneEntry(t *testing.T) {
-	for _, protocol := range []Protocol{Stream, JSON} {
+	for _, protocol := range []Protocol{Stream, JSON, JSONOverHTTP1} {
 		w := small()
 		w.Reads, w.Suspensions, w.Resolves, w.Conflicts = 200, 20, 0.1, 0.1
 		storm := Storm{Rate: 1000, At: 100 * time.Millisecond, For: 200 * time.Millisecond, Via: "south"}

@@ -18,7 +18,7 @@ const minWait = 500 * time.Microsecond
 // sender sends one part of a load through a client of its own, so that senders
 // share nothing but the history.
 type sender struct {
-	client      *client.Client
+	client      caller
 	part, parts int
 	meter       meter
 	changes     changes
@@ -29,7 +29,14 @@ type sender struct {
 	noResend bool
 }
 
-func newSender(c *client.Client, part, parts int) *sender {
+// caller is the SDK's client, or a stock one.
+type caller interface {
+	Warm(context.Context) error
+	Send(client.Call) error
+	Close()
+}
+
+func newSender(c caller, part, parts int) *sender {
 	return &sender{client: c, part: part, parts: parts, meter: meter{tally: newTally()}, changes: newChanges()}
 }
 

@@ -1,0 +1,201 @@
+package stock
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+	"github.com/kestrel-odds/homeward/client"
+)
+
+const (
+	// attemptTimeout is longer than a node holds a request while a shard has no owner.
+	attemptTimeout = 3 * time.Second
+	// After a failure, a call waits for a random time, whose range doubles with each failure between these bounds.
+	minBackoff = 20 * time.Millisecond
+	maxBackoff = 640 * time.Millisecond
+)
+
+// call is a request that has no result yet. It has at most one attempt in each region.
+// Until it has finished its timer is always set, and runs advance.
+type call struct {
+	client.Call
+	client *Client
+
+	mu       sync.Mutex
+	timer    *time.Timer
+	next     string          // The region to try next.
+	trying   map[string]bool // The regions that have an attempt now.
+	attempts int
+	failures int
+	cause    error
+	finished bool
+}
+
+// advance starts an attempt if a region is free for one, or gives up.
+func (c *call) advance() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case c.finished:
+		return
+	case c.client.ctx.Err() != nil || time.Now().After(c.Deadline):
+		c.giveUp()
+		return
+	}
+	region, n := c.choose()
+	if n != nil {
+		if c.attempts == 0 {
+			c.Observer.Sent()
+		}
+		c.attempts++
+		c.trying[region] = true
+		c.next = otherRegion[region]
+		c.client.running.Go(func() { c.attempt(region, n) })
+	}
+	c.advanceAfter(silence)
+}
+
+// choose prefers a ready node in either region to one that merely answers. It returns nil if there is neither.
+func (c *call) choose() (region string, n *node) {
+	for _, least := range [...]health{ready, notReady} {
+		for _, region := range [...]string{c.next, otherRegion[c.next]} {
+			if n := c.client.pick(region, least); n != nil && !c.trying[region] {
+				return region, n
+			}
+		}
+	}
+	return "", nil
+}
+
+func (c *call) advanceAfter(wait time.Duration) {
+	if c.timer == nil {
+		c.timer = time.AfterFunc(wait, c.advance)
+		return
+	}
+	c.timer.Reset(wait)
+}
+
+// attempt goes on after the other region has answered, so that the audit hears both.
+func (c *call) attempt(region string, n *node) {
+	ctx, cancel := context.WithTimeout(c.client.ctx, attemptTimeout)
+	defer cancel()
+	result := invoke(ctx, n, c.Request)
+	result.Region = region
+	refusal, refused := errors.AsType[*connect.Error](result.Err)
+	if result.Err == nil || refused {
+		n.heard.Store(true)
+	}
+	var final error
+	if refused {
+		final = finalErrors[refusal.Code()]
+	}
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.trying[region] = false
+	switch {
+	case result.Err != nil && final == nil:
+		c.fail(result.Err)
+		return
+	case final == client.ErrDenied && c.attempts > 1: // Another attempt may have been accepted.
+		c.cause = result.Err
+		c.giveUp()
+		return
+	case final != nil:
+		result.Err = fmt.Errorf("%w: %s", final, refusal.Message())
+	}
+	c.Observer.Answered(result)
+	c.finish(result)
+}
+
+// finalErrors holds the codes that record nothing. Any other leaves a request undecided.
+var finalErrors = map[connect.Code]error{
+	connect.CodeAlreadyExists:    client.ErrConflict,
+	connect.CodeInvalidArgument:  client.ErrInvalid,
+	connect.CodeUnauthenticated:  client.ErrDenied,
+	connect.CodePermissionDenied: client.ErrDenied,
+	connect.CodeNotFound:         client.ErrNotFound,
+}
+
+// fail, giveUp and finish need the lock.
+func (c *call) fail(err error) {
+	c.cause = err
+	switch {
+	case c.finished:
+	case !c.client.noResend:
+		limit := min(minBackoff<<min(c.failures, 8), maxBackoff)
+		c.failures++
+		c.advanceAfter(limit/2 + rand.N(limit/2))
+	case !c.trying["north"] && !c.trying["south"]:
+		c.giveUp()
+	}
+}
+
+func (c *call) giveUp() {
+	c.finish(client.Result{Err: &client.InDoubtError{Cause: cmp.Or(c.cause, error(context.DeadlineExceeded))}})
+}
+
+func (c *call) finish(result client.Result) {
+	if c.finished {
+		return
+	}
+	c.finished = true
+	if c.timer != nil {
+		c.timer.Stop()
+	}
+	c.Done(result)
+	c.client.open.Add(-1)
+	c.client.running.Done()
+}
+
+// invoke makes the call that carries a request.
+func invoke(ctx context.Context, stub Stub, request client.Request) client.Result {
+	switch r := request.(type) {
+	case client.Bet:
+		bet := &v1.PlaceBetRequest{
+			Market: r.Market, Account: r.Account, RequestId: r.RequestID, MarketVersion: r.MarketVersion,
+			Bet: &v1.Bet{Selection: r.Selection, Side: r.Side, Price: r.Price, Stake: r.Stake},
+		}
+		if !r.NotAfter.IsZero() {
+			bet.NotAfter = timestamppb.New(r.NotAfter)
+		}
+		var answer v1.PlaceBetResponse
+		return receipt(&answer, stub.Invoke(ctx, homewardv1connect.BetServicePlaceBetProcedure, bet, &answer))
+	case client.Resolve:
+		resolve := &v1.ResolveBetRequest{Market: r.Market, Account: r.Account, RequestId: r.RequestID}
+		var answer v1.ResolveBetResponse
+		return receipt(&answer, stub.Invoke(ctx, homewardv1connect.BetServiceResolveBetProcedure, resolve, &answer))
+	case client.StatusChange:
+		change := &v1.SetMarketStatusRequest{Market: r.Market, RequestId: r.RequestID, Status: r.Status, MarketVersion: r.MarketVersion}
+		var answer v1.SetMarketStatusResponse
+		return receipt(&answer, stub.Invoke(ctx, homewardv1connect.MarketServiceSetMarketStatusProcedure, change, &answer))
+	case client.Read:
+		read := &v1.ReadMarketRequest{Market: r.Market, After: r.After, Limit: r.Limit}
+		if r.Local {
+			read.Consistency = v1.Consistency_CONSISTENCY_LOCAL
+		}
+		var answer v1.ReadMarketResponse
+		err := stub.Invoke(ctx, homewardv1connect.MarketServiceReadMarketProcedure, read, &answer)
+		return client.Result{Reading: &answer, Err: err}
+	}
+	return client.Result{Err: connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("a load does not send %T", request))}
+}
+
+type recordAnswer interface {
+	GetRecord() *v1.Record
+	GetDurableIn() []string
+}
+
+func receipt(answer recordAnswer, err error) client.Result {
+	return client.Result{Receipt: client.Receipt{Record: answer.GetRecord(), DurableIn: answer.GetDurableIn()}, Err: err}
+}

@@ -1,0 +1,99 @@
+package stock
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"syscall"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kestrel-odds/homeward/client"
+)
+
+// JSON posts JSON through net/http, in HTTP/2. That is what net/http chooses for any
+// real cluster, whose URLs begin with https. On a plain port it has to be told.
+func JSON(cluster client.Cluster, url string) (Stub, error) {
+	transport := &http.Transport{Protocols: new(http.Protocols)}
+	transport.Protocols.SetHTTP2(true)
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	return newJSONStub(cluster, url, transport), nil
+}
+
+// JSONOverHTTP1 is JSON with a connection for each call that is open.
+func JSONOverHTTP1(cluster client.Cluster, url string) (Stub, error) {
+	// Past the limit on open files every call would fail. A local cluster's relay has the
+	// same limit, and needs two files for each connection.
+	files := syscall.Rlimit{Cur: 1024}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // If it fails, the usual limit stands.
+	most := int(min(files.Cur*9/20, 24_000)) / len(cluster.Nodes)
+	return newJSONStub(cluster, url, &http.Transport{MaxConnsPerHost: most, MaxIdleConnsPerHost: most}), nil
+}
+
+type jsonStub struct {
+	url, authorization string
+	http               *http.Client
+}
+
+func newJSONStub(cluster client.Cluster, url string, transport *http.Transport) jsonStub {
+	transport.TLSClientConfig = cluster.TLS()
+	return jsonStub{url: url, authorization: "Bearer " + cluster.Token, http: &http.Client{Transport: transport}}
+}
+
+// Invoke implements Stub.
+func (s jsonStub) Invoke(ctx context.Context, procedure string, request, response proto.Message) error {
+	body, err := protojson.Marshal(request)
+	if err != nil {
+		return err
+	}
+	post, err := http.NewRequestWithContext(ctx, http.MethodPost, s.url+procedure, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	post.Header.Set("Content-Type", "application/json")
+	post.Header.Set("Authorization", s.authorization)
+	status, body, err := s.do(post)
+	if err != nil {
+		return err
+	}
+	if status == http.StatusOK {
+		return protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(body, response)
+	}
+	var refusal struct {
+		Code    connect.Code
+		Message string
+	}
+	if json.Unmarshal(body, &refusal) != nil || refusal.Code == 0 {
+		return fmt.Errorf("%s answered %d", s.url, status) // Perhaps from a proxy.
+	}
+	return connect.NewError(refusal.Code, errors.New(refusal.Message))
+}
+
+// Ready implements Stub.
+func (s jsonStub) Ready(ctx context.Context) (bool, error) {
+	get, err := http.NewRequestWithContext(ctx, http.MethodGet, s.url+"/readyz", nil)
+	if err != nil {
+		return false, err
+	}
+	status, _, err := s.do(get)
+	return status == http.StatusOK, err
+}
+
+func (s jsonStub) do(request *http.Request) (status int, body []byte, err error) {
+	response, err := s.http.Do(request)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer response.Body.Close()
+	body, err = io.ReadAll(response.Body)
+	return response.StatusCode, body, err
+}
+
+// Close implements Stub.
+func (s jsonStub) Close() { s.http.CloseIdleConnections() }

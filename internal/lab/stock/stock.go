@@ -1,0 +1,194 @@
+// Package stock sends requests as a program without the SDK would: one call for each, through
+// an unmodified HTTP or gRPC library, to any ready node.
+//
+// It follows the advice of docs/api.md, and knows nothing else. It asks each node's /readyz,
+// tries the other region after an error or 120 ms of silence, and waits before it sends a
+// refused request again. It does not know where a market lives.
+package stock
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/base/pause"
+)
+
+const (
+	// silence is how long a call waits before the other region is tried, and how long
+	// a node may leave its health check unanswered.
+	silence    = 120 * time.Millisecond
+	checkEvery = 50 * time.Millisecond
+	// maxCalls bounds the goroutines. Beyond it, Send returns client.ErrBusy.
+	maxCalls = 50_000
+)
+
+// Stub calls one node through some library.
+type Stub interface {
+	// Invoke makes one call. An error that the node sent is a *connect.Error.
+	Invoke(ctx context.Context, procedure string, request, response proto.Message) error
+	// Ready makes one health check. It returns an error if the node gave no answer.
+	Ready(ctx context.Context) (bool, error)
+	Close()
+}
+
+// Dial returns a stub for a node, without waiting for it.
+type Dial func(cluster client.Cluster, url string) (Stub, error)
+
+// Client has the methods of the SDK's that a load uses.
+type Client struct {
+	regions  map[string][]*node
+	noResend bool
+	open     atomic.Int64
+
+	ctx     context.Context // Ends when the Client is closed.
+	cancel  context.CancelFunc
+	closing sync.RWMutex // Keeps Close from missing a call that is starting.
+	running sync.WaitGroup
+}
+
+// New connects to every node of the two regions. A load balancer may stand for its region.
+// With noResend, a request is given up once every node that got it has refused it.
+func New(cluster client.Cluster, dial Dial, noResend bool) (*Client, error) {
+	c := &Client{regions: map[string][]*node{}, noResend: noResend}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	for _, n := range cluster.Nodes {
+		if otherRegion[n.Site] == "" {
+			continue
+		}
+		stub, err := dial(cluster, n.URL)
+		if err != nil {
+			c.Close()
+			return nil, err
+		}
+		node := &node{Stub: stub}
+		c.regions[n.Site] = append(c.regions[n.Site], node)
+		c.running.Go(func() { node.watch(c.ctx) })
+	}
+	if len(c.regions) == 0 {
+		c.Close()
+		return nil, errors.New(`no node has the site "north" or "south": name each node's site in the cluster file`)
+	}
+	return c, nil
+}
+
+var otherRegion = map[string]string{"north": "south", "south": "north"}
+
+// Warm waits until every node has answered, or for two seconds. It fails if none has.
+func (c *Client) Warm(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	var answered bool
+	var failure error
+	for _, nodes := range c.regions {
+		for _, n := range nodes {
+			for n.health.Load() == silent && pause.For(ctx, time.Millisecond) == nil {
+			}
+			answered = answered || n.health.Load() != silent
+			if err := n.failure.Load(); err != nil {
+				failure = *err
+			}
+		}
+	}
+	if !answered {
+		return fmt.Errorf("no node answers: %w", cmp.Or(failure, ctx.Err()))
+	}
+	return nil
+}
+
+// Send starts a call, which must have a Via, a Deadline and an Observer. It never blocks.
+func (c *Client) Send(request client.Call) error {
+	c.closing.RLock()
+	defer c.closing.RUnlock()
+	if c.ctx.Err() != nil {
+		return client.ErrClosed
+	}
+	if c.open.Add(1) > maxCalls {
+		c.open.Add(-1)
+		return client.ErrBusy
+	}
+	c.running.Add(1)
+	(&call{Call: request, client: c, next: request.Via, trying: map[string]bool{}}).advance()
+	return nil
+}
+
+// Close ends every call, and returns once their callbacks have.
+func (c *Client) Close() {
+	c.closing.Lock()
+	c.cancel()
+	c.closing.Unlock()
+	c.running.Wait()
+}
+
+// pick draws one of a region's nodes that are at least this healthy, or returns nil.
+func (c *Client) pick(region string, least health) (chosen *node) {
+	candidates := 0
+	for _, n := range c.regions[region] {
+		if n.health.Load() < least {
+			continue
+		}
+		candidates++
+		if rand.N(candidates) == 0 {
+			chosen = n
+		}
+	}
+	return chosen
+}
+
+type health = int32
+
+const (
+	silent health = iota
+	notReady
+	ready
+)
+
+// node is a stub, and the result of its last health check.
+type node struct {
+	Stub
+	health  atomic.Int32
+	failure atomic.Pointer[error]
+	heard   atomic.Bool // A call has been answered since the check began.
+}
+
+// watch checks the node until ctx ends, and then closes it.
+func (n *node) watch(ctx context.Context) {
+	defer n.Close()
+	for {
+		n.check(ctx)
+		if pause.For(ctx, checkEvery) != nil {
+			return
+		}
+	}
+}
+
+// check does not take a node for silent while it answers other calls, since the check may only be queued behind those.
+func (n *node) check(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	n.heard.Store(false)
+	slow := time.AfterFunc(silence, func() {
+		if !n.heard.Load() {
+			n.health.Store(silent)
+		}
+	})
+	isReady, err := n.Ready(ctx)
+	slow.Stop()
+	switch {
+	case err != nil:
+		n.failure.Store(&err)
+		n.health.Store(silent)
+	case isReady:
+		n.health.Store(ready)
+	default:
+		n.health.Store(notReady)
+	}
+}
