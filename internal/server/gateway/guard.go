@@ -15,8 +15,6 @@ const (
 	// The guard looks at the memory every guardEvery, until guardFor after the last input.
 	guardEvery = 10 * time.Millisecond
 	guardFor   = time.Second
-	// maxInputPause is the longest that all input waits while the guard looks for the culprit.
-	maxInputPause = 200 * time.Millisecond
 	// maxDropWait is how long the handlers of dropped connections get to return.
 	maxDropWait = 10 * time.Second
 	// barFor keeps a token that was the culprit from doing the same again at once.
@@ -112,19 +110,21 @@ func (g *guard) measure() int64 {
 // shed drops suspects until the memory is back within what is allowed. The runtime cannot
 // say whose memory it is, so the culprit is whoever's dropping frees it.
 func (g *guard) shed(ctx context.Context, held, allowed int64) {
-	defer g.pauseInput()()
+	defer g.resumeInput()
 	suspects := g.suspects()
 	for i, s := range suspects {
 		g.server.log.Warn("clients hold more memory than they may, so connections are being dropped",
 			"held_mib", held>>20, "allowed_mib", allowed>>20, "token", s.name(), "connections", len(s.conns))
 		g.server.metrics.droppedForMemory.Add(float64(len(s.conns)))
+		g.pauseInput()
 		s.barUntil(time.Now().Add(maxDropWait + barFor))
 		for _, c := range s.conns {
 			c.cutOff()
 		}
-		patience := maxInputPause / 2
+		patience := 50 * time.Millisecond
 		if i == len(suspects)-1 {
-			patience = time.Second // Nobody else is left to take more meanwhile.
+			patience = time.Second // Giving up on the last one raises the allowance.
+			g.resumeInput()
 		}
 		if held = g.settle(ctx, s, allowed, patience); held <= allowed {
 			s.barUntil(time.Now().Add(barFor))
@@ -150,6 +150,9 @@ func (g *guard) settle(ctx context.Context, s *suspect, allowed int64, patience 
 		}
 		before := held
 		held = g.measure()
+		if quiet == 0 && before > 0 && held > before {
+			g.resumeInput() // It is still at work and the memory still grows, so the others need not wait.
+		}
 		falling := held < before-before/32
 		freed := quiet > 0 && held <= allowed
 		stuck := quiet > collectionsToFree && !falling && time.Since(began) > patience
@@ -159,16 +162,17 @@ func (g *guard) settle(ctx context.Context, s *suspect, allowed int64, patience 
 	}
 }
 
-// pauseInput keeps the culprit from taking more while others are tried. It returns what ends the pause.
-func (g *guard) pauseInput() (resume func()) {
+// pauseInput keeps the culprit from taking more while others are tried. It lasts for a few
+// collections, however long those take: clients go round a silent node, and a dead one costs more.
+func (g *guard) pauseInput() {
 	resumed := make(chan struct{})
-	g.paused.Store(&resumed)
-	resume = sync.OnceFunc(func() {
-		g.paused.Store(nil)
-		close(resumed)
-	})
-	time.AfterFunc(maxInputPause, resume)
-	return resume
+	g.paused.CompareAndSwap(nil, &resumed)
+}
+
+func (g *guard) resumeInput() {
+	if resumed := g.paused.Swap(nil); resumed != nil {
+		close(*resumed)
+	}
 }
 
 // suspect is one token and its connections, or all of the anonymous connections.
