@@ -1,4 +1,4 @@
-.PHONY: build release test-release test test-integration race fuzz lint demo bench generate mutants model
+.PHONY: build release test-release test test-long test-integration race fuzz lint demo bench generate mutants model
 
 # The server's module and the SDK's two, api and client. The pattern ./... would leave those out.
 PACKAGES = github.com/kestrel-odds/homeward/...
@@ -17,7 +17,12 @@ test-release: release
 
 # The tests of real processes mostly wait, so four at a time suit two cores as well as many.
 test: lint
-	go test -timeout 9m -parallel 4 $(PACKAGES)
+	go test -short -timeout 9m -parallel 4 $(PACKAGES)
+
+# The packages in which -short leaves something out: longer searches, and tests that need root or strace.
+test-long:
+	go test -count 1 -timeout 30m -p 2 -parallel 4 \
+		$$(grep -rl --include '*_test.go' 'testing.Short()' api client cmd internal test | grep -v ^test/integration | xargs dirname | sort -u | sed 's|^|./|')
 
 # Homeward beside the real PostgreSQL, Chromium, Prometheus and Node.js; see test/integration/doc.go.
 # It also checks the modules that the server does not depend on, which take long to fetch and build.

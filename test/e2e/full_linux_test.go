@@ -55,12 +55,15 @@ func (c *cluster) pid(node string) int {
 
 // The disks are small file systems of their own, so the test needs the right to mount them.
 func TestFullDisksRefuseBetsUntilThereIsRoom(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it needs root")
+	}
 	const size = 64 << 20
 	c := start(t, rig.Options{})
 	c.fault("kill", "witness")
 	disk := t.TempDir()
 	if err := unix.Mount("tmpfs", disk, "tmpfs", 0, fmt.Sprint("size=", size)); err != nil {
-		t.Skipf("cannot mount a tmpfs: %v", err)
+		t.Fatalf("cannot mount a tmpfs, which needs root: %v", err)
 	}
 	t.Cleanup(func() { must(t, unix.Unmount(disk, unix.MNT_DETACH)) })
 	data, moved, filler := c.node("witness-1").DataDir, filepath.Join(disk, "data"), filepath.Join(disk, "filler")

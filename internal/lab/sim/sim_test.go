@@ -9,9 +9,16 @@ import (
 
 func TestSeeds(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000))
-	sum := Search{From: 1, Count: 2000, Workers: runtime.GOMAXPROCS(0), MaxFailures: 3}.Run(t.Context())
+	search := Search{From: 1, Count: 2000, Workers: runtime.GOMAXPROCS(0), MaxFailures: 3}
+	if testing.Short() {
+		search.Count = 100
+	}
+	sum := search.Run(t.Context())
 	for _, r := range sum.Failures {
 		t.Errorf("%v\nreplay: homeward sim --seed %d --verbose", r.Violation, r.Seed)
+	}
+	if testing.Short() {
+		return // So few seeds reach only the common states.
 	}
 	for _, state := range States {
 		// Each state must come up once in 400 seeds. A single 400 would miss the rarest by chance.

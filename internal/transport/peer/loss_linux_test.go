@@ -46,6 +46,9 @@ func (p *pair) deafen(c *conn) {
 }
 
 func TestAStreamOutlivesASubflowThatLosesEveryPacket(t *testing.T) {
+	if testing.Short() {
+		t.Skip("on recent kernels it needs root, to filter a TCP socket's packets")
+	}
 	p, n, s := startFarApart(t)
 	stream := n.stream(Live)
 	p.eventually("there is a second subflow", func() bool { n.Send(south, Live, nil); return len(stream.currentSubflows()) > 1 })
