@@ -109,11 +109,21 @@ func (c *calls) submit(call *Call, from topology.NodeID) {
 	// An owner's waiting calls are among its records in flight.
 	switch held := c.queued() + max(c.waiting.calls.Len(), c.replica.inFlight()); {
 	case !c.limiter.admits(call.Request.Op, held, c.urgent.Len(), delay):
-		c.refuse(&q, Overloaded, "too many requests are waiting for this market's shard")
+		c.turnAway(&q)
 	case call.Request.Op.Urgent():
 		c.urgent.Push(q)
 	default:
 		c.ordinary.Push(q)
+	}
+}
+
+// turnAway refuses a call that the limiter did not admit. Without an owner, the queue is not
+// the cause, and to report an overload would send an operator looking for capacity.
+func (c *calls) turnAway(q *queued) {
+	if c.replica.ownerAlive() {
+		c.refuse(q, Overloaded, "too many requests are waiting for this market's shard")
+	} else {
+		c.refuse(q, Unavailable, "no owner of this market's shard is taking requests, and no more can wait for one")
 	}
 }
 

@@ -22,6 +22,8 @@ type callsRig struct {
 	lease   *lease.Lease
 	sent    []Body
 	decided []string
+
+	ownerless bool
 }
 
 func newCallsRig(t *testing.T) *callsRig {
@@ -43,7 +45,7 @@ func (r *callsRig) Read(i uint64) (topology.Epoch, []byte, error) { return 1, r.
 func (r *callsRig) deciding() bool                                { return r.owner == 0 }
 func (r *callsRig) inFlight() int                                 { return r.draft.InFlight() }
 func (r *callsRig) forwardTo() topology.NodeID                    { return r.owner }
-func (r *callsRig) ownerAlive() bool                              { return true }
+func (r *callsRig) ownerAlive() bool                              { return !r.ownerless }
 func (r *callsRig) leadership() (*lease.Lease, uint64)            { return r.lease, uint64(len(r.batches)) }
 func (r *callsRig) durableIn(uint64) topology.Sites               { return topology.BothRegions }
 func (r *callsRig) reading() *Reading                             { return new(Reading) }
@@ -218,6 +220,16 @@ func TestEveryEntranceMeetsTheSameRule(t *testing.T) {
 	r.want(r.answers(), "[overloaded]")
 	r.want(r.sent[0].(*Refusal).Keys[0].RequestID, "forwarded")
 	r.want(r.decided, "[urgent first]")
+}
+
+func TestALateQueueWithNoOwnerIsNotCalledAnOverload(t *testing.T) {
+	r := newCallsRig(t)
+	r.owner = south
+	r.ownerless = true
+	r.submit(&Call{Request: bet("first")}, 0)
+	r.now = r.now.Add(maxQueueDelay + 1)
+	r.ask(bet("second"))
+	r.want(r.answers(), "[unavailable]")
 }
 
 func TestACongestedReplicaHoldsWhatItLatelyFinished(t *testing.T) {

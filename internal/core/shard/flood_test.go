@@ -10,8 +10,9 @@ import (
 // ownerless is a replica that knows no owner, so every call that it takes waits.
 type ownerless struct{ callHost }
 
-func (ownerless) deciding() bool { return false }
-func (ownerless) inFlight() int  { return 0 }
+func (ownerless) deciding() bool   { return false }
+func (ownerless) ownerAlive() bool { return false }
+func (ownerless) inFlight() int    { return 0 }
 
 func newOwnerlessCalls(t *testing.T) *calls {
 	l, err := ledger.Load(ledger.NewMemIndex(), nil)
