@@ -43,6 +43,10 @@ var caughtBy = map[string]tests{
 	"Count only the last of the queued writes":       {"storage/store", "TestSmallWritesAddUp"},
 	"End the lease with one voter's promise":         {"core/lease", "TestALeaseEndsWith"},
 	"Keep the progress of a learner that restarted":  {"core/shard", "TestALearnerThatRestarts"},
+
+	"Write back where a sync is due":                {"storage/files", "TestASyncReachesTheKernel"},
+	"Let the last market of a batch answer for all": {"server/gateway", "TestCreateMarketsIsUndecided"},
+	"Drop a lost cursor's flag between nodes":       {"server/feed", "TestEveryNodeRefuses"},
 }
 
 var bugs = []bug{
@@ -405,5 +409,20 @@ var bugs = []bug{
 		"Keep the progress of a learner that restarted", "core/shard/followers.go",
 		"!credited || !members.Has(node)",
 		"!credited || !members.IsVoter(node)",
+	},
+	{
+		"Write back where a sync is due", "storage/files/os_linux.go",
+		`pathError("fdatasync", f.Name(), unix.Fdatasync(int(f.Fd())))`,
+		"f.WriteBack()",
+	},
+	{
+		"Let the last market of a batch answer for all", "server/gateway/markets.go",
+		"if !first.failed() {",
+		"if true {",
+	},
+	{
+		"Drop a lost cursor's flag between nodes", "server/feed/codec.go",
+		"x.Lost)",
+		"false)",
 	},
 }
