@@ -237,7 +237,8 @@ func TestStatusAndGrantsCommands(t *testing.T) {
 
 	c = newTabletop(t)
 	c.kill("north-1")
-	c.expect("status", "", "2 of 3 nodes answer. 2 of 2 shards take bets", "silent:", "north/0 south-1 2 taking bets", "3.0 MiB of 4.0 MiB", "spent 75%")
+	c.expect("status", "", "2 of 3 nodes answer. 2 of 2 shards take bets", "silent:", "north/0 south-1 2 taking bets", "3.0 MiB of 4.0 MiB", "spent 75%",
+		"WARNING: North is lost", "To do: Bring North back", "Runbook: HomewardRegionLost")
 	if out := c.run("status --json", ""); !json.Valid([]byte(out)) {
 		t.Errorf("not JSON: %s", out)
 	}
@@ -249,6 +250,7 @@ func TestRecoverCommandAsksFirst(t *testing.T) {
 	c.mu.Lock()
 	c.ownerless = true
 	c.mu.Unlock()
+	c.expect("status", "", "ALARM: 2 shards stopped", "error: 2 of 2 shards take no bets")
 	for _, answer := range []string{"", "no\n"} {
 		c.expect("recover --without north", answer, "stopped: waiting for north-1", "gives up", "error: not confirmed")
 	}

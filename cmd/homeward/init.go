@@ -26,9 +26,13 @@ func newInit() *cobra.Command {
 with its certificate and its first data. Nothing is ever overwritten.
 
 Name a host for each node. A host that is named again runs one more node, on
-the next ports up.`,
+the next ports up.
+
+Give the witness three nodes. With one, a dead region leaves exactly a majority,
+so that one more failure, restart or slow disk holds up the bets.`,
 		Example: `  homeward init --north 10.0.1.1,10.0.1.2,10.0.1.3 \
-    --south 10.0.2.1,10.0.2.2,10.0.2.3 --witness 10.0.3.1`,
+    --south 10.0.2.1,10.0.2.2,10.0.2.3 \
+    --witness 10.0.3.1,10.0.3.2,10.0.3.3`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			c, err := plan.Config()
@@ -40,6 +44,7 @@ the next ports up.`,
 			}
 			printNextSteps(cmd.OutOrStdout(), dir, c)
 			printSeatsNote(cmd.OutOrStdout(), c)
+			warnOfOneSeat(cmd.OutOrStdout(), c)
 			return nil
 		},
 	}
@@ -81,7 +86,17 @@ func printNextSteps(w io.Writer, dir string, c *config.Config) {
 `, filepath.Join(dir, bootstrap.ClientFile), filepath.Join(dir, bootstrap.CAKeyFile))
 }
 
-// printSeatsNote warns of witness nodes that look like redundancy, and are not.
+func warnOfOneSeat(w io.Writer, c *config.Config) {
+	if c.Seats == 1 {
+		fmt.Fprint(w, `
+Warning: each shard has one voter at the witness, so a dead region leaves exactly a majority.
+One more failure or restart then stops bets, and one slow disk slows them all. This cannot be
+changed later. For slack, create the cluster with three witness nodes and two copies.
+`)
+	}
+}
+
+// printSeatsNote speaks of witness nodes that look like redundancy, and are not.
 func printSeatsNote(w io.Writer, c *config.Config) {
 	if n := c.Count(topology.Witness); n > 1 && c.Seats == 1 {
 		fmt.Fprintf(w, `

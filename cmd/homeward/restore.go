@@ -20,7 +20,7 @@ has just made, before they are copied to their hosts. The new cluster needs as m
 shards as the old one, and may have other nodes.
 
 Stop the old cluster for good first. The two would each accept the same bet.`,
-		Example: `  homeward init --north 10.0.1.1,10.0.1.2 --south 10.0.2.1,10.0.2.2 --witness 10.0.3.1
+		Example: `  homeward init --north 10.0.1.1,10.0.1.2 --south 10.0.2.1,10.0.2.2 --witness 10.0.3.1,10.0.3.2,10.0.3.3
   homeward restore /mnt/backups/homeward`,
 		Args: wantArgs(1, 1),
 	}

@@ -6,17 +6,22 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-odds/homeward/internal/base/words"
 	"github.com/kestrel-odds/homeward/internal/ops/survey"
 )
+
+// statusSettle is longer than a shard needs to change its owner.
+const statusSettle = 800 * time.Millisecond
 
 func newStatus() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Show the nodes, who owns what, and what waits for whom",
+		Long: `Show the nodes, who owns what, and what waits for whom. Then each trouble with its cure,
+and what one more failure would stop. It exits 0 only if every shard takes bets.`,
 		Example: `  homeward status
   homeward status --url https://10.0.1.1:7401 --ca ca.crt --json`,
 		Args: cobra.NoArgs,
@@ -24,17 +29,39 @@ func newStatus() *cobra.Command {
 	f := addSurveyFlags(cmd)
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		s, err := f.take(cmd)
+		s, err := takeSettled(cmd, f)
 		if err != nil {
 			return err
 		}
 		if *asJSON {
-			return printAsJSON(cmd.OutOrStdout(), s)
+			err = printAsJSON(cmd.OutOrStdout(), statusJSON{s, s.Diagnose(false)})
+		} else {
+			printSurvey(cmd.OutOrStdout(), s)
 		}
-		printSurvey(cmd.OutOrStdout(), s)
-		return nil
+		if stopped := len(s.Waiting()); err == nil && stopped > 0 {
+			return fmt.Errorf("%d of %d shards take no bets", stopped, len(s.Shards))
+		}
+		return err
 	}
 	return cmd
+}
+
+type statusJSON struct {
+	*survey.Survey
+	Diagnosis survey.Diagnosis `json:"diagnosis"`
+}
+
+// takeSettled looks again if shards wait, so that a change of owner is not taken for an outage.
+func takeSettled(cmd *cobra.Command, f *surveyFlags) (*survey.Survey, error) {
+	s, err := f.take(cmd)
+	if err != nil || len(s.Waiting()) == 0 {
+		return s, err
+	}
+	surveyor, err := f.surveyor()
+	if err != nil {
+		return nil, err
+	}
+	return surveyor.Await(cmd.Context(), statusSettle, func(s *survey.Survey) bool { return len(s.Waiting()) == 0 })
 }
 
 func printSurvey(w io.Writer, s *survey.Survey) {
@@ -57,23 +84,25 @@ func printSurvey(w io.Writer, s *survey.Survey) {
 	if line := s.DescribeProtocol(); line != "" {
 		fmt.Fprintf(w, "\n%s\n", line)
 	}
-	if owners := s.DisputedClocks(); len(owners) > 0 {
-		fmt.Fprintf(w, "\nWarning: no majority agrees with the wall clock of %s, so bets with notAfter are left undecided there. Check the time on every node, the witness too.\n",
-			words.List(owners))
+	printDiagnosis(w, s.Diagnose(false))
+}
+
+// printDiagnosis gives each trouble with its cure, and then what one more failure would stop.
+func printDiagnosis(w io.Writer, d survey.Diagnosis) {
+	fmt.Fprintln(w)
+	if len(d.Troubles) == 0 {
+		fmt.Fprintf(w, "%v\n\n", d.Happened)
 	}
-	for _, takeover := range s.LongTakeovers() {
-		fmt.Fprintf(w, "\n%v Stop nothing in %v meanwhile.\n", takeover, takeover.From)
+	for _, t := range d.Troubles {
+		fmt.Fprintf(w, "%s: %v\n  To do: %v\n", strings.ToUpper(string(t.Level)), t.Happened, t.Do)
+		if t.Level != survey.Mending {
+			fmt.Fprintf(w, "  Runbook: %s\n", t.Alert)
+		}
+		fmt.Fprintln(w)
 	}
-	for _, n := range s.Nodes {
-		if n.DiskSlow {
-			fmt.Fprintf(w, "\nWarning: the disk of %s is much slower than its peers', so it gives up its shards and its calls. It gets them back once the disk is well.\n", n.Name)
-		}
-		if n.DiskFull && n.BudgetBytes == 0 {
-			fmt.Fprintf(w, "\nWarning: the disk of %s is full, with %s free, and bets that need it are refused. Make room on it.\n", n.Name, describeBytes(n.FreeBytes))
-		} else if n.FillingUp() {
-			fmt.Fprintf(w, "\nWarning: %s has spent %d%% of its disk budget, and bets stop when it is gone. Bring the missing replicas back.\n",
-				n.Name, 100*n.LogBytes/n.BudgetBytes)
-		}
+	fmt.Fprintf(w, "Are bets safe? %v\n", d.Bets)
+	if d.Slack.Summary != "" {
+		fmt.Fprintf(w, "One more failure? %s\n", d.Slack.Summary)
 	}
 }
 

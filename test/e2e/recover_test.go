@@ -104,7 +104,7 @@ func TestRecoverRefusesToLoseABetUnlessToldTo(t *testing.T) {
 
 	const command = "recover --without north --without south-1 --yes"
 	c.mustRefuse(command, "may give up acknowledged bets", "3 of its 5 voters are lost", "certainly gone", "--accept-loss")
-	c.operate("status", "0 of 4 shards take bets")
+	c.mustRefuse("status", "0 of 4 shards take bets")
 	c.operate(command+" --accept-loss", "certainly gone", "4 of 4 shards take bets")
 
 	c.shown = []*pb.Record{kept}
@@ -133,5 +133,8 @@ func (c *cluster) recoverAsAsked(without string) {
 
 func (c *cluster) awaitEveryCopy() {
 	c.t.Helper()
-	await(c.t, "every copy", func() error { return mentions(c.operate("status"), "4 have every copy") })
+	await(c.t, "every copy", func() error {
+		out, _ := harness.Homeward(c.t, on(c.options.Dir, "status")...) // It fails while a shard has no owner.
+		return mentions(out, "4 have every copy")
+	})
 }

@@ -180,7 +180,8 @@ func TestCertificatesAndTheirAuthorityAreReplacedWhileBetsGoOn(t *testing.T) {
 	c.Fault("kill", "south-1")
 	c.Fault("start", "south-1")
 	await(t, "every copy", func() error {
-		return mentions(succeeds(t, on(c.Dir, "status")), "5 of 5 nodes answer", "4 have every copy")
+		out, _ := harness.Homeward(t, on(c.Dir, "status")...) // It fails while a shard has no owner.
+		return mentions(out, "5 of 5 nodes answer", "4 have every copy")
 	})
 	stop()
 	wantNoSecrets(t, c, c.Token)

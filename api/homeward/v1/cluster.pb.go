@@ -166,7 +166,9 @@ type GetStatusResponse struct {
 	// The version of its program.
 	Release string `protobuf:"bytes,14,opt,name=release,proto3" json:"release,omitempty"`
 	// Only in a cluster that was restored from a backup, and not at the witness.
-	Origin        *Origin   `protobuf:"bytes,15,opt,name=origin,proto3" json:"origin,omitempty"`
+	Origin *Origin `protobuf:"bytes,15,opt,name=origin,proto3" json:"origin,omitempty"`
+	// Its stand_in_after is "never", so its shards take bets only while both regions run.
+	NeverStandsIn bool      `protobuf:"varint,16,opt,name=never_stands_in,json=neverStandsIn,proto3" json:"never_stands_in,omitempty"`
 	Protocol      *Protocol `protobuf:"bytes,30,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -305,6 +307,13 @@ func (x *GetStatusResponse) GetOrigin() *Origin {
 		return x.Origin
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetNeverStandsIn() bool {
+	if x != nil {
+		return x.NeverStandsIn
+	}
+	return false
 }
 
 func (x *GetStatusResponse) GetProtocol() *Protocol {
@@ -584,7 +593,10 @@ type Replica struct {
 	Takeover *durationpb.Duration `protobuf:"bytes,20,opt,name=takeover,proto3" json:"takeover,omitempty"`
 	// The part of takeover that is spent fetching the log from the witness. Shards share
 	// the witness's links, so for a whole region add these up.
-	CatchUp       *durationpb.Duration `protobuf:"bytes,21,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
+	CatchUp *durationpb.Duration `protobuf:"bytes,21,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
+	// From the owner only: the entries that catch_up stands for. They are what the majority
+	// that would take over lacks, which may be more than the best replica does.
+	Lag           uint64 `protobuf:"varint,22,opt,name=lag,proto3" json:"lag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -764,6 +776,13 @@ func (x *Replica) GetCatchUp() *durationpb.Duration {
 		return x.CatchUp
 	}
 	return nil
+}
+
+func (x *Replica) GetLag() uint64 {
+	if x != nil {
+		return x.Lag
+	}
+	return 0
 }
 
 // Grant is the first record of an epoch: who owns the shard, and by whose votes.
@@ -1255,7 +1274,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x19homeward/v1/cluster.proto\x12\vhomeward.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x18homeward/v1/origin.proto\"3\n" +
 	"\x10GetStatusRequest\x12\x1f\n" +
 	"\vroutes_only\x18\x01 \x01(\bR\n" +
-	"routesOnly\"\xc3\x04\n" +
+	"routesOnly\"\xeb\x04\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x18\n" +
@@ -1272,7 +1291,8 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x11registry_position\x18\f \x01(\x04R\x10registryPosition\x12\x12\n" +
 	"\x04boot\x18\r \x01(\x06R\x04boot\x12\x18\n" +
 	"\arelease\x18\x0e \x01(\tR\arelease\x12+\n" +
-	"\x06origin\x18\x0f \x01(\v2\x13.homeward.v1.OriginR\x06origin\x121\n" +
+	"\x06origin\x18\x0f \x01(\v2\x13.homeward.v1.OriginR\x06origin\x12&\n" +
+	"\x0fnever_stands_in\x18\x10 \x01(\bR\rneverStandsIn\x121\n" +
 	"\bprotocol\x18\x1e \x01(\v2\x15.homeward.v1.ProtocolR\bprotocol\"U\n" +
 	"\bProtocol\x12\x19\n" +
 	"\bin_force\x18\x01 \x01(\rR\ainForce\x12\x16\n" +
@@ -1289,7 +1309,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x1c\n" +
 	"\tentrances\x18\x04 \x03(\tR\tentrances\x12\x1c\n" +
 	"\tpreferred\x18\x05 \x01(\tR\tpreferred\x12\x16\n" +
-	"\x06placed\x18\x06 \x01(\bR\x06placed\"\xc3\x05\n" +
+	"\x06placed\x18\x06 \x01(\bR\x06placed\"\xd5\x05\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12%\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x11.homeward.v1.RoleR\x04role\x12\x14\n" +
@@ -1312,7 +1332,8 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x04base\x18\x12 \x01(\x04R\x04base\x12%\n" +
 	"\x0eclock_disputed\x18\x13 \x01(\bR\rclockDisputed\x125\n" +
 	"\btakeover\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\btakeover\x124\n" +
-	"\bcatch_up\x18\x15 \x01(\v2\x19.google.protobuf.DurationR\acatchUp\"K\n" +
+	"\bcatch_up\x18\x15 \x01(\v2\x19.google.protobuf.DurationR\acatchUp\x12\x10\n" +
+	"\x03lag\x18\x16 \x01(\x04R\x03lag\"K\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x16\n" +

@@ -15,12 +15,17 @@ func Count(n int, noun string) string {
 }
 
 // List returns "a", "a and b" or "a, b and c".
-func List(items []string) string {
+func List(items []string) string { return join(items, "and") }
+
+// Either returns "a", "a or b" or "a, b or c".
+func Either(items []string) string { return join(items, "or") }
+
+func join(items []string, conjunction string) string {
 	last := len(items) - 1
 	if last < 1 {
 		return strings.Join(items, "")
 	}
-	return strings.Join(items[:last], ", ") + " and " + items[last]
+	return strings.Join(items[:last], ", ") + " " + conjunction + " " + items[last]
 }
 
 // Agree picks the form of a verb that goes with n subjects.
@@ -29,4 +34,12 @@ func Agree(n int, one, many string) string {
 		return one
 	}
 	return many
+}
+
+// Sentence gives a leading "the" its capital. A node's name keeps its case.
+func Sentence(text string) string {
+	if rest, ok := strings.CutPrefix(text, "the "); ok {
+		return "The " + rest
+	}
+	return text
 }

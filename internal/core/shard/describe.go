@@ -33,10 +33,11 @@ func (o *outlook) status() Status {
 	}
 	st.Role, st.Epoch = o.role()
 	if t := o.tenure; t != nil {
-		st.Owner, st.Lease, st.StandIn = o.cfg.Self, t.lease.Left(o.now.Mono), t.followers.lag.standIn
+		st.Owner, st.Lease, st.StandIn = o.cfg.Self, t.lease.Left(o.now.Mono), t.followers.witnessStandsIn()
 		st.ClockDisputed = t.serving && !o.group.wallClocks(o.cfg.Lease).Agreed(o.group.members, o.cfg.Self)
 		st.Redundant = t.serving && !st.StandIn && o.group.members.Everyone(t.followers.healthy) && o.group.members.Everyone(o.group.knowsMembers)
-		st.CatchUp = t.followers.catchUpTime()
+		st.Lag = t.followers.takeoverLag()
+		st.CatchUp = t.followers.catchUpTime(st.Lag)
 		st.Takeover = t.lease.Newest().Length + o.cfg.electionTime() + st.CatchUp
 		if st.Replaceable = t.followers.replaceable(); t.placed() {
 			st.PlacedAs = o.group.rank

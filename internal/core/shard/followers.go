@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -297,9 +298,39 @@ func (f *followers) notify() {
 	}
 }
 
-// catchUpTime estimates how long the other region would need to fetch from the witness what it lacks.
-func (f *followers) catchUpTime() time.Duration {
+// takeoverLag counts the entries that the majority which would take over from this region lacks.
+// That majority is the witness's voters that answer, and as many of the other region's as it
+// still needs. It commits nothing until the last of them has caught up.
+func (f *followers) takeoverLag() uint64 {
+	voters := f.group.members.Voters
+	needed := len(voters)/2 + 1
+	var ends []uint64
+	for _, p := range f.all() {
+		switch site := p.node.Site(); {
+		case !slices.Contains(voters, p.node) || !f.group.answering(p.peer):
+		case site == topology.Witness:
+			needed--
+		case site != f.cfg.Self.Site():
+			ends = append(ends, cmp.Or(p.match, p.standing.End.Index)) // It may have acknowledged nothing in this epoch yet.
+		}
+	}
+	has := max(f.lag.synced, f.release.inBoth) // All that is known of a region that is silent.
+	if slices.Sort(ends); len(ends) > 0 {
+		has = ends[len(ends)-min(max(needed, 1), len(ends))]
+	}
+	return f.log.last - min(has, f.log.last)
+}
+
+// catchUpTime estimates how long it takes to fetch so many entries from the witness.
+func (f *followers) catchUpTime(entries uint64) time.Duration {
 	const bytesPerSecond = 10 << 20 // As measured on a busy machine. See journal/a-region-that-lags.md.
-	lacks := float64(f.log.last-min(f.log.last, max(f.lag.synced, f.release.inBoth))) * float64(f.log.tailBytes) / float64(max(f.log.tail.Len(), 1))
-	return time.Duration(lacks / bytesPerSecond * float64(time.Second))
+	bytes := float64(entries) * float64(f.log.tailBytes) / float64(max(f.log.tail.Len(), 1))
+	return time.Duration(bytes / bytesPerSecond * float64(time.Second))
+}
+
+// witnessStandsIn is false if the witness may stand in, but is not there to do so.
+func (f *followers) witnessStandsIn() bool {
+	return f.lag.standIn && slices.ContainsFunc(f.all(), func(p *progress) bool {
+		return p.node.Site() == topology.Witness && f.group.answering(p.peer) && p.standing.Trust == lease.Vouched
+	})
 }

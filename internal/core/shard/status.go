@@ -36,6 +36,8 @@ type Status struct {
 	StandIn       bool // The witness is standing in for the other region.
 	Redundant     bool // Every voter is vouched for, answering and up to date.
 	Replaceable   bool // The other voters could carry on without the owner.
+	// Lag is the entries that the majority which would take over from this region has yet to sync.
+	Lag uint64
 	// Takeover estimates how long the other region would need to take bets, if this one died now: the
 	// lease, an election and CatchUp. Shards catch up over the same links, so their CatchUps add up.
 	Takeover, CatchUp time.Duration

@@ -102,9 +102,17 @@ func (n *Node) Notes() (notes []string) {
 // FillingUp reports whether a witness node has spent half of its disk budget.
 func (n *Node) FillingUp() bool { return n.BudgetBytes > 0 && n.LogBytes >= n.BudgetBytes/2 }
 
-// Hears reports whether the node answered, and said that it hears the named one.
-func (n *Node) Hears(name string) bool {
-	return slices.ContainsFunc(n.status.GetPeers(), func(p *pb.Peer) bool { return p.Node == name && p.Heard })
+// hears reports whether the node answered, and said that it hears the named one.
+func (n *Node) hears(name string) bool { return n.peer(name).GetHeard() }
+
+// peer returns the node's record of another, or nil.
+func (n *Node) peer(name string) *pb.Peer {
+	for _, p := range n.status.GetPeers() {
+		if p.Node == name {
+			return p
+		}
+	}
+	return nil
 }
 
 // Silence returns how long ago any node that answered last heard the named one.
@@ -112,10 +120,8 @@ func (n *Node) Hears(name string) bool {
 func (s *Survey) Silence(name string) time.Duration {
 	var silences []time.Duration
 	for _, n := range s.Nodes {
-		for _, p := range n.status.GetPeers() {
-			if p.Node == name {
-				silences = append(silences, p.Silent.AsDuration())
-			}
+		if p := n.peer(name); p != nil {
+			silences = append(silences, p.Silent.AsDuration())
 		}
 	}
 	if len(silences) == 0 {

@@ -127,7 +127,7 @@ func (s *Survey) checkLost(lost *Node) error {
 		return fmt.Errorf("%s still answers, and has its data: let it rejoin, or stop it first", lost.Name)
 	}
 	for _, n := range s.Nodes {
-		if n.Hears(lost.Name) {
+		if n.hears(lost.Name) {
 			return fmt.Errorf("%s is still heard by %s: let it rejoin, or stop it first", lost.Name, n.Name)
 		}
 	}

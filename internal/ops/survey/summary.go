@@ -27,9 +27,8 @@ type Shard struct {
 	// CatchUpMillis is the part of that in which it would fetch the log.
 	TakeoverMillis int64 `json:"takeover_ms,omitempty"`
 	CatchUpMillis  int64 `json:"catch_up_ms,omitempty"`
-	// Lag is the entries that no replica in the other region has synced. It is nil
-	// if none has answered this owner yet.
-	Lag *uint64 `json:"lag,omitempty"`
+	// Lag is the entries that the majority which would take over has yet to sync.
+	Lag uint64 `json:"lag"`
 	// ClockDisputed means that no majority agrees with the owner's wall clock, so bets
 	// with a deadline are left undecided.
 	ClockDisputed bool `json:"clock_disputed,omitempty"`
@@ -74,6 +73,7 @@ func summarize(nodes []Node) *Survey {
 	s := &Survey{Nodes: nodes}
 	for i := range nodes {
 		nodes[i].summarize()
+		nodes[i].Heard = slices.ContainsFunc(nodes, func(other Node) bool { return other.hears(nodes[i].Name) })
 		s.Protocol = max(s.Protocol, nodes[i].status.GetProtocol().GetInForce())
 		if origin := nodes[i].status.GetOrigin(); origin != nil {
 			s.Origin = &Origin{origin}
@@ -89,6 +89,7 @@ func summarize(nodes []Node) *Survey {
 		s.Shards = append(s.Shards, shard)
 		addCatchUp(owner, replicas)
 	}
+	s.Links = s.describeLinks()
 	return s
 }
 
@@ -196,7 +197,7 @@ func (s *Survey) summarizeShard(route *pb.Route, owner replica, replicas []repli
 	if owner.Replica != nil {
 		return Shard{
 			Name: route.Shard, Epoch: owner.Epoch, Owner: owner.node.Name, Waiting: owner.Waiting, StandIn: owner.StandIn,
-			Redundant: hasEveryCopy(owner, replicas), LeaseMillis: owner.Lease.AsDuration().Milliseconds(), Lag: lagOf(owner),
+			Redundant: hasEveryCopy(owner, replicas), LeaseMillis: owner.Lease.AsDuration().Milliseconds(), Lag: owner.Lag,
 			ClockDisputed:  owner.ClockDisputed,
 			TakeoverMillis: owner.Takeover.AsDuration().Milliseconds(), CatchUpMillis: owner.CatchUp.AsDuration().Milliseconds(),
 		}
@@ -217,19 +218,6 @@ func (s *Survey) summarizeShard(route *pb.Route, owner replica, replicas []repli
 		shard.Waiting = cmp.Or(shard.Waiting, "no owner")
 	}
 	return shard
-}
-
-func lagOf(owner replica) *uint64 {
-	var synced uint64
-	for _, f := range owner.Followers {
-		if id, _ := topology.ParseNode(f.Node); id.Site().IsRegion() && id.Site().String() != owner.node.Site {
-			synced = max(synced, f.Synced)
-		}
-	}
-	if synced == 0 {
-		return nil
-	}
-	return new(owner.Last - min(synced, owner.Last))
 }
 
 // hasEveryCopy believes the owner only if each replica that the owner counts confirms
@@ -279,17 +267,6 @@ func lagging(r, owner replica) bool {
 // Waiting returns the shards that take no bets.
 func (s *Survey) Waiting() []Shard {
 	return slices.DeleteFunc(slices.Clone(s.Shards), func(shard Shard) bool { return shard.Waiting == "" })
-}
-
-// DisputedClocks names the owners whose wall clocks no majority agrees with.
-func (s *Survey) DisputedClocks() (owners []string) {
-	for _, shard := range s.Shards {
-		if shard.ClockDisputed {
-			owners = append(owners, shard.Owner)
-		}
-	}
-	slices.Sort(owners)
-	return slices.Compact(owners)
 }
 
 // Grants returns the newest grant that the witness holds for each shard.

@@ -28,6 +28,7 @@ import (
 type Survey struct {
 	Nodes    []Node  `json:"nodes"` // The members, in order of name.
 	Shards   []Shard `json:"shards"`
+	Links    []Link  `json:"links"`              // Between the sites.
 	Emptied  string  `json:"emptied,omitempty"`  // A region that should own nothing.
 	Protocol uint32  `json:"protocol,omitempty"` // The version in force: the newest that any node has heard of.
 	Origin   *Origin `json:"origin,omitempty"`   // Nil unless it was restored from a backup.
@@ -41,6 +42,7 @@ type Node struct {
 	Site     string `json:"site"`
 	URL      string `json:"url"`
 	Problem  string `json:"problem,omitempty"` // Empty if it answered.
+	Heard    bool   `json:"heard"`             // By some other node that answered.
 	Draining bool   `json:"draining,omitempty"`
 
 	Release     string     `json:"release,omitempty"`
@@ -69,6 +71,9 @@ type Node struct {
 
 // Answered reports whether the node gave its status.
 func (n *Node) Answered() bool { return n.status != nil }
+
+// Silent reports whether the node neither answers nor is heard.
+func (n *Node) Silent() bool { return !n.Answered() && !n.Heard }
 
 // Of is the survey of a cluster whose nodes have been asked in some other way. It
 // takes the list of nodes from the first status, and those with none as silent.

@@ -1,7 +1,6 @@
 package survey
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -21,13 +20,9 @@ type Takeover struct {
 	Needs time.Duration // Until its last shard took bets.
 }
 
-func (t Takeover) String() string {
-	return fmt.Sprintf("If %v failed now, %v would need about %v to take over.", t.From, t.From.Other(), t.Needs.Round(time.Second))
-}
-
-// LongTakeovers returns those that would need longer than usual. It leaves out a takeover
+// longTakeovers returns those that would need longer than usual. It leaves out a takeover
 // by a region in which no node answers, since that would not happen at all.
-func (s *Survey) LongTakeovers() (long []Takeover) {
+func (s *Survey) longTakeovers() (long []Takeover) {
 	for _, region := range []topology.Site{topology.North, topology.South} {
 		t := s.takeover(region)
 		if t.Needs > usualTakeover && slices.ContainsFunc(s.Nodes, func(n Node) bool { return n.Site == region.Other().String() && n.Answered() }) {

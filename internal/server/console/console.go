@@ -5,14 +5,13 @@
 // the links between nodes, and makes one view of them. So the browser needs no host
 // but that one, and a node that is dead delays nothing.
 //
-// The console only reads. Its facts about shards and copies are package survey's,
-// and so agree with homeward status. Where it cannot see, it says so. Nothing is
+// The console only reads. Its facts and its diagnosis are package survey's, and so
+// are the same as those of homeward status. Where it cannot see, it says so. Nothing is
 // stored: a node that restarts has an empty diary.
 //
 //	diary.go     what one node remembers
 //	gather.go    asking the others, and answering them
 //	view.go      what the page is sent; with sites.go, charts.go and timeline.go
-//	verdict.go   what has happened, whether bets are safe, and what to do; with troubles.go
 //	page/        the page, which is served as it is written
 package console
 

@@ -13,8 +13,11 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/ops/survey/surveytest"
 	"github.com/kestrel-odds/homeward/internal/server/driver"
 )
+
+type world = surveytest.World
 
 // fakeNode carries notes wherever its world lets one node hear another.
 type fakeNode struct {
@@ -32,21 +35,21 @@ func (n *fakeNode) TakeSample() []driver.Pick {
 func (n *fakeNode) Notes() <-chan []byte { return n.notes }
 
 func (n *fakeNode) SendNote(to topology.NodeID, note []byte) {
-	if n.sent.Add(1); n.hears(to.String(), n.name) {
+	if n.sent.Add(1); n.Hears(to.String(), n.name) {
 		n.peers[to.String()].notes <- note
 	}
 }
 
 // open gives every node a console, and has each answer ten bets a second.
-func (w *world) open(t *testing.T) (map[string]*Console, map[string]*fakeNode) {
+func open(t *testing.T, w *world) (map[string]*Console, map[string]*fakeNode) {
 	consoles, nodes, began := make(map[string]*Console), make(map[string]*fakeNode), time.Now()
-	for _, name := range names {
+	for _, name := range w.Names {
 		nodes[name] = &fakeNode{world: w, name: name, peers: nodes, notes: make(chan []byte, 16)}
 	}
 	for name, n := range nodes {
 		consoles[name] = Open(Options{
 			Self: idOf(name), Node: n, Log: slog.Default(),
-			Status: func() *pb.GetStatusResponse { return w.status(name) },
+			Status: func() *pb.GetStatusResponse { return w.Status(name) },
 			Bets:   func() Bets { return Bets{Answered: 10 * uint64(time.Since(began).Seconds())} },
 		})
 		t.Cleanup(consoles[name].Close)
@@ -70,14 +73,14 @@ func TestWhoIsAskedAndWhoIsWaitedFor(t *testing.T) {
 		answer  string
 		wait    time.Duration
 	}{
-		"a dead region is not waited for":          {func(w *world) { w.kill("north") }, "3 of 5", 0},
-		"one that is cut off is asked another way": {func(w *world) { w.cut("north", "south") }, "5 of 5", 0},
-		"and so is one that is deaf":               {func(w *world) { w.deafen("north", "south") }, "5 of 5", patience},
+		"a dead region is not waited for":          {func(w *world) { w.Kill("north") }, "3 of 5", 0},
+		"one that is cut off is asked another way": {func(w *world) { w.Cut("north", "south") }, "5 of 5", 0},
+		"and so is one that is deaf":               {func(w *world) { w.Deafen("north", "south") }, "5 of 5", patience},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			w := newWorld()
+			w := surveytest.New()
 			c.trouble(w)
-			consoles, _ := w.open(t)
+			consoles, _ := open(t, w)
 			if v, took := look(t, consoles["south-1"]); !strings.HasPrefix(v.Summary, c.answer) || took != c.wait {
 				t.Errorf("%s: after %v: %s", name, took, v.Summary)
 			}
@@ -87,7 +90,7 @@ func TestWhoIsAskedAndWhoIsWaitedFor(t *testing.T) {
 
 func TestNodesAreAskedOnlyWhileSomebodyLooks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		consoles, nodes := newWorld().open(t)
+		consoles, nodes := open(t, surveytest.New())
 		time.Sleep(time.Minute + time.Second/2)
 		for range 100 {
 			look(t, consoles["south-1"])
@@ -101,7 +104,7 @@ func TestNodesAreAskedOnlyWhileSomebodyLooks(t *testing.T) {
 
 func TestChartsCountEachSecondOnceAndAreBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		consoles, _ := newWorld().open(t)
+		consoles, _ := open(t, surveytest.New())
 		time.Sleep(time.Second / 2)
 		var v view
 		for range 4 {
@@ -146,8 +149,8 @@ func TestThePageIsServedUnderItsPolicy(t *testing.T) {
 
 // FuzzNote takes whatever another node might say all the way to a view.
 func FuzzNote(f *testing.F) {
-	w, now := newWorld(), time.Unix(1e9, 0)
-	status, _ := w.status("north-1").MarshalVT()
+	w, now := surveytest.New(), time.Unix(1e9, 0)
+	status, _ := w.Status("north-1").MarshalVT()
 	seed, _ := json.Marshal(note{From: idOf("north-1"), To: idOf("south-1"), Via: idOf("south-1"), Status: status, Diary: diary{
 		Seconds: []second{{Written: now.Add(-time.Second), Bets: Bets{Timed: 2, Waits: []Bucket{{0.1, 1}}}}},
 		Events:  []event{{At: now, Kind: eventSilent, Detail: "south-2"}},
@@ -157,7 +160,7 @@ func FuzzNote(f *testing.F) {
 	f.Fuzz(func(_ *testing.T, raw []byte) {
 		n, err := decodeNote(raw)
 		if status := new(pb.GetStatusResponse); err == nil && status.UnmarshalVT(n.Status) == nil {
-			compose(now, []*pb.GetStatusResponse{w.status("south-1"), status}, map[topology.NodeID]*diary{n.From: &n.Diary})
+			compose(now, []*pb.GetStatusResponse{w.Status("south-1"), status}, map[topology.NodeID]*diary{n.From: &n.Diary})
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/words"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/ops/survey"
 )
@@ -88,7 +89,7 @@ func fold(events []placedEvent) (lines []line) {
 	}
 	for _, r := range slices.Backward(newest(runs, maxLines)) {
 		text, detail := headings[r.kind](r)
-		lines = append(lines, line{r.events[0].At, r.events[len(r.events)-1].At, r.kind, sentence(text), detail})
+		lines = append(lines, line{r.events[0].At, r.events[len(r.events)-1].At, r.kind, words.Sentence(text), detail})
 	}
 	return lines
 }
@@ -163,12 +164,4 @@ func flapping(now time.Time, events []placedEvent) bool {
 		}
 	}
 	return false
-}
-
-// sentence gives a capital to text that begins with "the". Nodes' names never take one.
-func sentence(text string) string {
-	if rest, ok := strings.CutPrefix(text, "the "); ok {
-		return "The " + rest
-	}
-	return text
 }

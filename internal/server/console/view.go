@@ -1,6 +1,8 @@
 package console
 
 import (
+	"fmt"
+	"slices"
 	"time"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
@@ -11,13 +13,13 @@ import (
 // view is all that the page shows. It is private to the page, which comes from the
 // same binary; scripts should use homeward status --json.
 type view struct {
-	ServedBy string    `json:"served_by"`
-	At       time.Time `json:"at"`
-	Verdict  verdict   `json:"verdict"`
-	Summary  string    `json:"summary"`
+	ServedBy string           `json:"served_by"`
+	At       time.Time        `json:"at"`
+	Verdict  survey.Diagnosis `json:"verdict"`
+	Summary  string           `json:"summary"`
 
 	Sites    []site         `json:"sites"`
-	Links    []link         `json:"links"`
+	Links    []survey.Link  `json:"links"`
 	Shards   []shardView    `json:"shards"`
 	Grants   []survey.Grant `json:"grants"`
 	Points   []point        `json:"points"`
@@ -33,10 +35,9 @@ type shardView struct {
 // compose makes a view of the statuses, of which the serving node's is the first.
 func compose(now time.Time, statuses []*pb.GetStatusResponse, diaries map[topology.NodeID]*diary) *view {
 	s, events := survey.Of(statuses...), merged(diaries)
-	sites := describeSites(s, diaries)
 	v := &view{
 		ServedBy: statuses[0].Node, At: now, Summary: s.Summary(),
-		Sites: sites, Links: describeLinks(sites), Grants: s.Grants(),
+		Sites: describeSites(s, diaries), Links: s.Links, Grants: s.Grants(),
 		Points: plot(now, diaries), Markets: busiestMarkets(s, diaries), Timeline: fold(events),
 	}
 	moving := onTheMove(now, s, events)
@@ -47,8 +48,35 @@ func compose(now time.Time, statuses []*pb.GetStatusResponse, diaries map[topolo
 			v.Shards = append(v.Shards, shardView{shard, shard.State()})
 		}
 	}
-	v.Verdict = judge(situation{Survey: s, servedBy: v.ServedBy, sites: sites, links: v.Links, moving: moving})
+	v.Verdict = s.Diagnose(moving)
+	if lost := slices.DeleteFunc(s.Sites(), func(site survey.Site) bool { return !site.Lost() }); len(lost) > 1 {
+		v.Verdict = alone(v.ServedBy, lost)
+	}
 	return v
+}
+
+// blind is the level of a node that cannot see enough to say.
+const blind survey.Level = "blind"
+
+// alone is for a node that sees only its own site. Unlike homeward status, the console
+// looks through the cluster's own links, so it cannot tell a cut from two lost sites.
+func alone(servedBy string, lost []survey.Site) survey.Diagnosis {
+	here := survey.Title(idOf(servedBy).Site())
+	return survey.Diagnosis{
+		Level: blind,
+		Happened: survey.Answer{
+			Short:  servedBy + " is cut off",
+			Detail: fmt.Sprintf("It hears neither %s nor %s. Either %s has lost its links, or they are both down.", survey.Title(lost[0].ID), survey.Title(lost[1].ID), here),
+		},
+		Bets: survey.Answer{
+			Short:  "Cannot tell from here",
+			Detail: "Every answered bet was on disk in two sites. One site alone takes no bets, but the other two may be taking them all.",
+		},
+		Do: survey.Answer{
+			Short:  "Open the console at another site",
+			Detail: "If none answers there either, bring a second site back. Do not run homeward recover on this node's word.",
+		},
+	}
 }
 
 // idOf returns zero for a name that is no node's.
@@ -56,5 +84,3 @@ func idOf(name string) topology.NodeID {
 	id, _ := topology.ParseNode(name)
 	return id
 }
-
-var titles = map[topology.Site]string{topology.North: "North", topology.South: "South", topology.Witness: "the witness"}

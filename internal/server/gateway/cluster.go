@@ -47,6 +47,7 @@ func (s *Server) status(routesOnly bool) *pb.GetStatusResponse {
 		m.Peers = each(status.Peers, encodePeer)
 		m.Protocol = s.encodeProtocol(protocol.Oldest, protocol.Newest)
 		m.Disk = encodeDisk(status.Disk)
+		m.NeverStandsIn = s.config.StandInAfter == 0
 		m.Origin = decodeOrigin(status.Origin)
 	}
 	return m
@@ -135,6 +136,7 @@ func encodeReplica(r shard.Status) *pb.Replica {
 		Voters:         each(r.Members.Voters, nodeName),
 		OutgoingVoters: each(r.Members.Outgoing, nodeName),
 		Base:           r.Base,
+		Lag:            r.Lag,
 		ClockDisputed:  r.ClockDisputed,
 	}
 	if r.Takeover > 0 {

@@ -118,7 +118,7 @@ func TestGetStatus(t *testing.T) {
 			"waiting":"south-1","standIn":true,"redundant":true,"takeover":"12s","catchUp":"11s","followers":[{"node":"witness-1","synced":"8","healthy":true}]}],
 		"peers":[{"node":"south-1","heard":true,"silent":"3s","via":"witness-1"}],
 		"disk":{"incarnation":"1","mark":"2","found":"intact","logBytes":"3","budgetBytes":"4","verified":true,"verifiedBytes":"5","verifyBytes":"6","syncTime":"2s","slow":true},`+
-		fmt.Sprintf(`"protocol":{"inForce":%d,"oldest":%[1]d,"newest":%d}}`, protocol.Oldest, protocol.Newest))
+		fmt.Sprintf(`"neverStandsIn":true,"protocol":{"inForce":%d,"oldest":%[1]d,"newest":%d}}`, protocol.Oldest, protocol.Newest))
 }
 
 func TestRecover(t *testing.T) {

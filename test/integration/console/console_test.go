@@ -138,7 +138,7 @@ func TestItIsHonestAboutWhatItCannotSee(t *testing.T) {
 	b.await("the link to another node", says{"#source": {"north-1"}, "#happened": {"South is lost"}, "#bets": {"all 4 shards take bets"}})
 
 	c.Fault("kill", "north-2")
-	b.await("a second failure", says{"#bets": {"Yes, but 4 of 4 shards take no new ones"}, "#do": {"Bring north-2 and South back now", "Recover"}})
+	b.await("a second failure", says{"#bets": {"Yes, but 4 of 4 shards take no new ones"}, "#do": {"Bring north-2 and South back now", "homeward recover --without north-2,south", "may lose"}})
 	b.look("8-stopped")
 }
 

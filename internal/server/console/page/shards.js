@@ -26,7 +26,7 @@ function tile(shard) {
     html("p", { class: "owner" }, away && icon("moved", "away from home, at"), shard.owner ?? "no owner"),
     figure("epoch", shard.epoch),
     figure("lease", shard.lease_ms ? `${shard.lease_ms} ms` : "–"),
-    figure("lag", shard.lag === undefined ? "–" : number(shard.lag)));
+    figure("lag", shard.lease_ms > 0 ? number(shard.lag) : "–"));
 }
 
 // Each home's heading counts its shards by state, and so is also the key to the icons.

@@ -6,15 +6,15 @@ function nodeRow(node, unseen) {
   const busy = !node.ready || node.unvouched || node.catching_up || node.verifying;
   const role = node.site === "witness" ? `votes on ${node.replicas}` : `owns ${node.owns}`;
   return html("li", {},
-    node.problem ? icon(unseen || node.slow ? "blind" : "alarm") : node.disk_slow ? icon("warning", "slow disk") : busy ? icon("mending", "not ready") : icon("well", "ready"),
+    node.problem ? icon(unseen || node.heard ? "blind" : "alarm") : node.disk_slow ? icon("warning", "slow disk") : busy ? icon("mending", "not ready") : icon("well", "ready"),
     html("b", {}, node.name),
-    html("span", {}, node.slow ? "slow to answer" : node.problem ? `silent ${duration(node.silent_s)}` : role),
+    html("span", {}, !node.problem ? role : node.heard ? "heard, but no answer" : `silent ${duration(node.silent_s)}`),
     node.draining && html("small", {}, node.problem ? "draining" : node.replicas > 0 ? `draining: ${node.replicas} left to move` : "drained"),
     (node.notes ?? []).map((note) => html("small", {}, note)));
 }
 
 function siteBox(site, view) {
-  const answering = site.nodes.filter((node) => !node.problem || node.slow).length;
+  const answering = site.nodes.filter((node) => !node.problem || node.heard).length;
   const standIns = view.shards.filter((shard) => shard.stand_in).length;
   let [state, text] = ["", `${answering} of ${site.nodes.length} up`];
   if (site.lost) [state, text] = view.verdict.level === "blind" ? ["unseen", "Not heard"] : ["lost", "Lost"];
@@ -25,11 +25,12 @@ function siteBox(site, view) {
     html("ul", {}, site.nodes.map((node) => nodeRow(node, state === "unseen"))));
 }
 
-const linkIcons = { up: "well", "partly down": "warning", down: "alarm", unknown: "blind" };
+const linkIcons = { up: "well", slow: "warning", "partly down": "warning", down: "alarm", unknown: "blind" };
 
 const linkLine = (link) =>
   html("div", { id: `link-${link.name}`, class: `link ${linkIcons[link.state]}`, title: link.detail },
-    html("span", {}, icon(linkIcons[link.state], `link ${link.name}`), link.state));
+    html("span", {}, icon(linkIcons[link.state], `link ${link.name}`), link.state),
+    link.via && html("span", {}, `via ${link.via.join(", ")}`));
 
 export function showSites(view) {
   fill($("summary"), view.verdict.level === "blind" ? "as far as this site can see" : view.summary);

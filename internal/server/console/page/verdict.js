@@ -3,7 +3,7 @@
 import { $, clock, duration, fill, html, icon } from "./dom.js";
 import { token } from "./session.js";
 
-function banner({ level, happened, bets, do: action }, elsewhere, extra = {}) {
+function banner({ level, happened, bets, do: action, slack, troubles = [] }, elsewhere, extra = {}) {
   const part = (id, question, { short, detail }, { before, after } = {}) =>
     html("div", { id },
       html("h2", {}, question),
@@ -14,9 +14,14 @@ function banner({ level, happened, bets, do: action }, elsewhere, extra = {}) {
   document.title = `${happened.short} · Homeward`;
   fill($("verdict"),
     part("happened", "What has happened", happened, { before: icon(level), after: extra.since }),
-    part("bets", "Are bets safe?", bets),
-    part("do", "What to do", action, { after: level === "blind" ? consoles(elsewhere) : extra.deadline }));
+    part("bets", "Are bets safe?", bets, { after: slack?.summary && fact(`One more failure? ${slack.summary}`) }),
+    part("do", "What to do", action, { after: level === "blind" ? consoles(elsewhere) : extra.deadline }),
+    troubles.length > 1 && html("ul", { id: "troubles" }, troubles.map(trouble)));
 }
+
+// trouble is a line below the banner, so that the gravest hides no other.
+const trouble = ({ level, happened, do: action }) =>
+  html("li", { title: `${happened.detail} ${action.detail}` }, icon(level), html("b", {}, `${happened.short}.`), `${action.short}.`);
 
 const fact = (text) => html("p", { class: "fact" }, text);
 
@@ -38,7 +43,7 @@ export function showVerdict(view) {
   const nodes = nodesOf(view);
   const lost = view.sites.filter((site) => site.lost).flatMap((site) => site.nodes);
   const silences = (lost.length > 0 ? lost : nodes)
-    .filter((node) => node.problem && !node.slow).map((node) => node.silent_s);
+    .filter((node) => node.problem && !node.heard).map((node) => node.silent_s);
   const fullIn = nodes.map((node) => node.full_in_s).filter(Boolean);
   const home = nodes.find((node) => node.name === view.served_by)?.site;
   banner(view.verdict, nodes.filter((node) => node.site !== home), {

@@ -1,0 +1,45 @@
+package shard
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+)
+
+func TestOnlyAWitnessThatIsThereIsSaidToStandIn(t *testing.T) {
+	southSilent := func(t *testing.T) *replicaRig {
+		r := newOwnerRig(t)
+		r.place("a")
+		r.silent(south, south2)
+		r.acks(north2)
+		return r
+	}
+	outcomes(t, southSilent, func(r *replicaRig) any { return r.Status().StandIn }, map[string]func(*replicaRig){
+		"it answers: true":        func(*replicaRig) {},
+		"it is silent: false":     func(r *replicaRig) { r.silent(witness) },
+		"it has restarted: false": func(r *replicaRig) { r.reports(only(restarted, witness), witness) },
+	})
+}
+
+func TestARegionLagsAsTheMajorityThatWouldTakeOverDoes(t *testing.T) {
+	oneIsAhead := func(t *testing.T) *replicaRig {
+		r := newOwnerRig(t)
+		r.place("a")
+		r.place("b")
+		r.acks(north2, south)
+		return r
+	}
+	more := []topology.NodeID{topology.Node(topology.Witness, 2), topology.Node(topology.Witness, 3)}
+	addWitnesses := func(r *replicaRig) {
+		r.group.members.Voters = slices.Concat(five, more)
+		r.reports(nil, more...)
+	}
+	outcomes(t, oneIsAhead, func(r *replicaRig) any { return r.Status().Lag }, map[string]func(*replicaRig){
+		"one witness needs both replicas: 2":    func(*replicaRig) {},
+		"and both have caught up: 0":            func(r *replicaRig) { r.acks(south2) },
+		"three witnesses need only the best: 0": addWitnesses,
+		"unless one of those is silent: 2":      func(r *replicaRig) { addWitnesses(r); r.silent(witness) },
+		"a silent replica would not come: 0":    func(r *replicaRig) { r.silent(south2) },
+	})
+}

@@ -1,0 +1,147 @@
+package survey
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/words"
+)
+
+// Diagnosis answers an operator's questions: what has happened, whether bets are safe, what to do,
+// and what one more failure would stop. Both homeward status and the console show it.
+type Diagnosis struct {
+	Level    Level  `json:"level"`    // That of the gravest trouble.
+	Happened Answer `json:"happened"` // The first trouble, which may be the cause of the rest.
+	Bets     Answer `json:"bets"`
+	Do       Answer `json:"do"` // For the gravest trouble.
+	Slack    Slack  `json:"slack"`
+
+	Troubles []Trouble `json:"troubles,omitempty"`
+}
+
+// Trouble is one thing that is amiss, and its cure.
+type Trouble struct {
+	Level    Level  `json:"level"`
+	Happened Answer `json:"happened"`
+	Do       Answer `json:"do"`
+	// Alert is the one that fires if it lasts, and the name of its runbook. It is empty for an operator's own work.
+	Alert string `json:"alert,omitempty"`
+}
+
+// Answer is a few words, and a sentence or two that go with them.
+type Answer struct {
+	Short  string `json:"short"`
+	Detail string `json:"detail"`
+}
+
+func (a Answer) String() string { return strings.TrimSpace(a.Short + ". " + a.Detail) }
+
+// Level is how grave a trouble is.
+type Level string
+
+// The levels.
+const (
+	Well    Level = "well"    // Every shard has every copy, and no part is slow.
+	Mending Level = "mending" // Not yet, but it needs no help.
+	Warning Level = "warning" // Bets go on, and somebody must act.
+	Alarm   Level = "alarm"   // Some bets are not being taken, or may be at risk.
+)
+
+func (l Level) graverThan(other Level) bool {
+	order := []Level{Well, Mending, Warning, Alarm}
+	return slices.Index(order, l) > slices.Index(order, other)
+}
+
+// examination is what a diagnosis is made from.
+type examination struct {
+	*Survey
+	moving bool
+}
+
+// Diagnose judges the survey. moving says that the shards that wait may only be changing owners.
+func (s *Survey) Diagnose(moving bool) Diagnosis {
+	e := examination{s, moving}
+	d := Diagnosis{Level: Well, Bets: e.safety(), Slack: s.slack(), Troubles: e.troubles()}
+	if len(d.Troubles) == 0 {
+		d.Happened = Answer{"All is well", "Every node answers, none is slow, and every shard has every copy."}
+		d.Do = Answer{"Nothing", "It is safe to restart one node."}
+		return d
+	}
+	d.Happened = d.Troubles[0].Happened
+	for _, t := range d.Troubles {
+		if t.Level.graverThan(d.Level) {
+			d.Level = t.Level
+			d.Do = t.Do
+		}
+	}
+	return d
+}
+
+// safety speaks first of the bets that were answered, and then of new ones.
+func (e examination) safety() Answer {
+	if doubt := e.sitesInDoubt(); len(doubt) > 1 {
+		return Answer{"Not certain", fmt.Sprintf("Disks in %s have lost data or are out of reach, and a bet may have had both its copies there.", words.List(doubt))}
+	}
+	t, all := e.Tally(), len(e.Shards)
+	switch waiting := all - t.TakingBets; {
+	case waiting > 0 && e.moving:
+		return Answer{"Yes", fmt.Sprintf("No answered bet is lost. New bets wait a moment on %s, for a new owner.", words.Count(waiting, "shard"))}
+	case waiting > 0:
+		return Answer{
+			fmt.Sprintf("Yes, but %d of %d shards take no new ones", waiting, all),
+			"No answered bet is lost. New bets on those shards are left undecided, and are safe to send again.",
+		}
+	case len(e.disputedClocks()) > 0:
+		return Answer{"Yes, but some bets with a deadline wait", "No answered bet is lost. Where the owner's clock is disputed, bets with notAfter are left undecided, and the others go on."}
+	case t.StandIn > 0:
+		return Answer{"Yes, and betting goes on", fmt.Sprintf(
+			"No answered bet is lost, and all %d shards take bets. The witness holds the second copy of new ones, on %s.", all, words.Count(t.StandIn, "shard"))}
+	}
+	return Answer{"Yes, and betting goes on", fmt.Sprintf("All %d shards take bets. Each bet is on disk in two sites before it is answered.", all)}
+}
+
+// sitesInDoubt names the sites whose disks cannot be counted on, if any has lost data.
+// A site that is only silent is no cause for doubt by itself: its disks are still there.
+func (s *Survey) sitesInDoubt() (names []string) {
+	if len(s.where(hasLostData)) == 0 {
+		return nil
+	}
+	for _, site := range s.Sites() {
+		if !site.answers() || slices.ContainsFunc(site.nodes, hasLostData) {
+			names = append(names, site.title())
+		}
+	}
+	return names
+}
+
+func hasLostData(n *Node) bool { return n.LostData }
+
+// disputedClocks returns the owners whose wall clocks no majority agrees with.
+func (s *Survey) disputedClocks() nodes {
+	return s.where(func(n *Node) bool {
+		return slices.ContainsFunc(s.Shards, func(shard Shard) bool { return shard.ClockDisputed && shard.Owner == n.Name })
+	})
+}
+
+// takenOver counts the shards of a home that the other region owns.
+func (s *Survey) takenOver(home topology.Site) int {
+	return s.countShards(func(shard Shard) bool {
+		return strings.HasPrefix(shard.Name, home.String()) && strings.HasPrefix(shard.Owner, home.Other().String())
+	})
+}
+
+// unplaced counts the shards whose replicas are not yet where they should be.
+func (s *Survey) unplaced() int {
+	return s.countShards(func(shard Shard) bool { return !shard.Placed })
+}
+
+func (s *Survey) countShards(pass func(Shard) bool) (count int) {
+	for _, shard := range s.Shards {
+		if pass(shard) {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,307 @@
+package survey
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/words"
+)
+
+// troubles lists causes before their symptoms.
+func (e examination) troubles() []Trouble {
+	found := slices.Concat(
+		e.sitesLost(), e.nodesSilent(), e.nodesSlow(), e.nodesHeardOnly(), e.uplinksBad(), e.linksBad(),
+		e.disksFull(), e.shardsStopped(), e.nodesCatchingUp(), e.disksInDoubt(), e.witnessFillingUp(), e.clocksDisputed(),
+		e.takeoversSlow(), e.regionEmptied(), e.replicasMoving(),
+	)
+	if len(found) == 0 {
+		found = e.unexplained()
+	}
+	for i := range found {
+		found[i].Happened.Short = words.Sentence(found[i].Happened.Short)
+	}
+	return found
+}
+
+func (e examination) sitesLost() (found []Trouble) {
+	for _, site := range e.Sites() {
+		switch {
+		case !site.Lost():
+		case site.ID == topology.Witness:
+			found = append(found, Trouble{
+				Level:    Warning,
+				Happened: Answer{"The witness is lost", "Neither region hears it."},
+				Do:       Answer{"Bring the witness back", "Restart nothing else meanwhile."},
+				Alert:    "HomewardWitnessLost",
+			})
+		default:
+			found = append(found, e.regionLost(site))
+		}
+	}
+	return found
+}
+
+func (e examination) regionLost(gone Site) Trouble {
+	survivor := Title(gone.ID.Other())
+	t := Trouble{
+		Level: Warning,
+		Happened: Answer{
+			gone.title() + " is lost",
+			fmt.Sprintf("Neither %s nor the witness hears it. %[1]s has taken over %d of its %d shards.", survivor, e.takenOver(gone.ID), len(e.Shards)/2),
+		},
+		Do:    Answer{"Bring " + gone.title() + " back", "It will catch up by itself. Restart nothing else meanwhile."},
+		Alert: "HomewardRegionLost",
+	}
+	if e.Emptied == gone.ID.String() {
+		t.Happened.Short = gone.title() + " is down, and was emptied for it"
+	}
+	return t
+}
+
+// nodesSilent leaves out those of a site that is lost. A node that has been drained is not missed.
+func (e examination) nodesSilent() []Trouble {
+	var silent nodes
+	for _, site := range e.Sites() {
+		if !site.Lost() {
+			silent = append(silent, site.where(func(n *Node) bool { return n.Silent() && (!n.Draining || e.unplaced() > 0) })...)
+		}
+	}
+	if len(silent) == 0 {
+		return nil
+	}
+	short := len(e.Shards) - e.Tally().Redundant
+	return []Trouble{{
+		Level:    Warning,
+		Happened: Answer{silent.saying("is silent", "are silent"), fmt.Sprintf("%d of %d shards are short of a copy.", short, len(e.Shards))},
+		Do:       Answer{"Bring " + silent.String() + " back", "Restart nothing else until every shard has every copy."},
+		Alert:    "HomewardNodeDown",
+	}}
+}
+
+func (e examination) nodesSlow() (found []Trouble) {
+	for _, n := range e.where(func(n *Node) bool { return n.DiskSlow }) {
+		found = append(found, Trouble{
+			Level:    Warning,
+			Happened: Answer{n.Name + " has a slow disk", "It has stepped aside: it gives up its shards and its clients."},
+			Do:       Answer{"Look at the disk of " + n.Name, "The node gets its shards back by itself once the disk is well."},
+			Alert:    "HomewardNodeSidelined",
+		})
+	}
+	return found
+}
+
+func (e examination) nodesHeardOnly() []Trouble {
+	mute := e.where(func(n *Node) bool { return !n.Answered() && n.Heard })
+	if len(mute) == 0 {
+		return nil
+	}
+	return []Trouble{{
+		Level:    Warning,
+		Happened: Answer{mute.String() + " did not answer", "Other nodes still hear a heartbeat. What is shown here is their word alone."},
+		Do:       Answer{"If it lasts, look for overload or a firewall", "Restart nothing meanwhile."},
+		Alert:    "HomewardNodeDown",
+	}}
+}
+
+// uplinksBad leaves out a node that has just started, and is still dialling.
+func (e examination) uplinksBad() (found []Trouble) {
+	for _, n := range e.where(func(n *Node) bool { return e.hasBadUplink(n) && n.Unvouched == 0 }) {
+		abroad := e.where(func(other *Node) bool { return other.Site != n.Site })
+		state := LinkDown
+		if (nodes{n}).hearDirectly(abroad) {
+			state = LinkSlow
+		}
+		found = append(found, linkTrouble(n.Name+"'s link to the other sites", state, "The rest of its site is well connected.", carriers(nodes{n}, abroad)))
+	}
+	return found
+}
+
+func (e examination) linksBad() (found []Trouble) {
+	for _, l := range e.Links {
+		a, b := l.between[0], l.between[1]
+		dialling := l.State == LinkPartial && slices.ContainsFunc(slices.Concat(a.nodes, b.nodes), func(n *Node) bool { return n.Unvouched > 0 })
+		if l.State != LinkUp && a.answers() && b.answers() && !dialling {
+			found = append(found, linkTrouble("the link from "+a.title()+" to "+b.title(), l.State, "Both sites are running. "+l.Detail, l.Via))
+		}
+	}
+	return found
+}
+
+// linkTrouble says what rests on whom, since a way round hides a cut from everything else.
+func linkTrouble(link string, state LinkState, detail string, via []string) Trouble {
+	t := Trouble{
+		Level:    Warning,
+		Happened: Answer{fmt.Sprintf("%s is %s", link, state), detail},
+		Do:       Answer{"Mend the link", "Restart nothing meanwhile."},
+		Alert:    "HomewardLinkDown",
+	}
+	if state == LinkSlow {
+		t.Do.Short = "Look for loss or a full link"
+		t.Alert = "HomewardLinkThin"
+	}
+	if len(via) > 0 {
+		t.Happened.Detail += fmt.Sprintf(" Its traffic goes by way of %s.", words.List(via))
+		t.Do.Detail = fmt.Sprintf("Do not stop %s meanwhile. The traffic returns to the direct link by itself.", words.List(via))
+	}
+	return t
+}
+
+func (e examination) disksFull() (found []Trouble) {
+	for _, n := range e.where(func(n *Node) bool { return n.DiskFull && !n.FillingUp() }) {
+		found = append(found, Trouble{
+			Level:    Alarm,
+			Happened: Answer{"The disk of " + n.Name + " is full", "It has reached the reserve that it keeps for elections and repairs, and bets that need it are refused."},
+			Do:       Answer{"Make room on " + n.Name, "The node carries on by itself once there is room."},
+			Alert:    "HomewardDiskFull",
+		})
+	}
+	return found
+}
+
+func (e examination) shardsStopped() []Trouble {
+	waiting := e.Waiting()
+	if len(waiting) == 0 || e.moving {
+		return nil
+	}
+	return []Trouble{{
+		Level:    Alarm,
+		Happened: Answer{words.Count(len(waiting), "shard") + " stopped", fmt.Sprintf("%s says: “%s”.", waiting[0].Name, waiting[0].Waiting)},
+		Do:       e.unblock(waiting),
+		Alert:    "HomewardShardsStopped",
+	}}
+}
+
+func (e examination) nodesCatchingUp() []Trouble {
+	behind := e.where(func(n *Node) bool { return n.Unvouched > 0 || n.CatchingUp != nil || n.Verifying != nil })
+	if len(behind) == 0 || len(e.Waiting()) > 0 && !e.moving { // Without an owner, they may never.
+		return nil
+	}
+	return []Trouble{e.mending(behind.saying("is catching up", "are catching up"), "HomewardShortOfACopy")}
+}
+
+func (e examination) mending(what, alert string) Trouble {
+	return Trouble{
+		Level:    Mending,
+		Happened: Answer{what, fmt.Sprintf("%d of %d shards have every copy.", e.Tally().Redundant, len(e.Shards))},
+		Do:       Answer{"Wait", "Homeward needs no help with this. Restart nothing until every shard has every copy."},
+		Alert:    alert,
+	}
+}
+
+func (e examination) disksInDoubt() []Trouble {
+	if len(e.sitesInDoubt()) < 2 {
+		return nil
+	}
+	return []Trouble{{
+		Level:    Alarm,
+		Happened: Answer{e.where(hasLostData).saying("has lost data", "have lost data"), "Disks may go bad in only one site at a time."},
+		Do:       Answer{"Erase no disk", "Copy every data folder before any recovery."},
+		Alert:    "HomewardShortOfACopy",
+	}}
+}
+
+func (e examination) witnessFillingUp() (found []Trouble) {
+	for _, n := range e.where((*Node).FillingUp) {
+		t := Trouble{
+			Level:    Alarm,
+			Happened: Answer{fmt.Sprintf("%s has spent %d%% of its disk budget", n.Name, 100*n.LogBytes/n.BudgetBytes), "Bets stop when it is gone."},
+			Do:       Answer{"Bring the missing replicas back", "The witness forgets its log as they catch up."},
+			Alert:    "HomewardWitnessFillingUp",
+		}
+		if titles, _ := e.missing(); len(titles) > 0 {
+			t.Do.Short = "Bring " + words.List(titles) + " back"
+		}
+		found = append(found, t)
+	}
+	return found
+}
+
+func (e examination) clocksDisputed() []Trouble {
+	owners := e.disputedClocks()
+	if len(owners) == 0 {
+		return nil
+	}
+	return []Trouble{{
+		Level:    Alarm,
+		Happened: Answer{"The clocks disagree", fmt.Sprintf("No majority agrees with the wall clock of %v, so bets with notAfter are left undecided there.", owners)},
+		Do:       Answer{"Check the time on every node", "Check the witness too. Setting a clock needs no restart."},
+		Alert:    "HomewardClockDisputed",
+	}}
+}
+
+func (e examination) takeoversSlow() (found []Trouble) {
+	for _, takeover := range e.longTakeovers() {
+		from, to := Title(takeover.From), Title(takeover.From.Other())
+		t := Trouble{
+			Level:    Mending,
+			Happened: Answer{to + " is behind", fmt.Sprintf("If %s failed now, %s would need about %v to take over.", from, to, takeover.Needs.Round(time.Second))},
+			Do:       Answer{"Stop nothing in " + from, "It needs no help while that time falls."},
+			Alert:    "HomewardTakeoverSlow",
+		}
+		if takeover.Needs > PromisedTakeover {
+			t.Level = Warning
+		}
+		found = append(found, t)
+	}
+	return found
+}
+
+func (e examination) regionEmptied() []Trouble {
+	i := slices.IndexFunc(e.Sites(), func(site Site) bool { return site.ID.String() == e.Emptied })
+	if i < 0 {
+		return nil
+	}
+	site := e.Sites()[i]
+	other := Title(site.ID.Other())
+	if slices.ContainsFunc(site.nodes, func(n *Node) bool { return n.Owns > 0 }) {
+		return []Trouble{{
+			Level:    Mending,
+			Happened: Answer{site.title() + " is being emptied", "An operator is moving its shards to " + other + "."},
+			Do:       Answer{"Wait", "Stop none of its nodes until it owns nothing."},
+		}}
+	}
+	return []Trouble{{
+		Level:    Mending,
+		Happened: Answer{site.title() + " is emptied", "An operator has moved its shards to " + other + ". It still keeps its copies."},
+		Do:       Answer{"Return " + site.title() + " after the work", "Until homeward region return " + e.Emptied + " is run, it owns nothing."},
+	}}
+}
+
+// replicasMoving says nothing while shards wait, since only an owner can say that its replicas are in place.
+func (e examination) replicasMoving() []Trouble {
+	draining := e.where(func(n *Node) bool { return n.Draining })
+	t := Trouble{Level: Mending, Do: Answer{"Wait", "Stop no node until the replicas have moved."}}
+	switch unplaced := e.unplaced(); {
+	case len(e.Waiting()) > 0:
+		return nil
+	case unplaced > 0 && len(draining) > 0:
+		t.Happened = Answer{draining.saying("is draining", "are draining"), words.Count(unplaced, "shard") + " must still move a replica."}
+	case unplaced > 0:
+		t.Happened = Answer{"Replicas are moving", words.Count(unplaced, "shard") + " must still move one, since the nodes have changed."}
+	case len(draining) > 0:
+		t.Happened = Answer{draining.saying("is drained", "are drained"), "The other nodes keep every replica."}
+		t.Do = Answer{"Remove " + draining.String(), "Run homeward node remove " + draining[0].Name + "."}
+	default:
+		return nil
+	}
+	return []Trouble{t}
+}
+
+// unexplained is for symptoms that have no other trouble to account for them.
+func (e examination) unexplained() []Trouble {
+	switch t := e.Tally(); {
+	case t.StandIn > 0:
+		late := e.mending("A region is running late", "HomewardWitnessStandingIn")
+		late.Do.Detail = "If it lasts, look at the link between the regions, and at their disks."
+		return []Trouble{late}
+	case e.takenOver(topology.North)+e.takenOver(topology.South) > 0:
+		return []Trouble{e.mending("Shards are going home", "HomewardOwnersFlapping")}
+	case t.TakingBets < len(e.Shards):
+		return []Trouble{e.mending("Shards are changing owners", "HomewardOwnersFlapping")}
+	case t.Redundant < len(e.Shards):
+		return []Trouble{e.mending("Some shards are short of a copy", "HomewardShortOfACopy")}
+	}
+	return nil
+}
