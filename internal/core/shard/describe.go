@@ -126,12 +126,27 @@ func (o *outlook) waitingForVotes() string {
 	note("disk full", full)
 	note("restarted and not yet vouched for", restarted)
 	note("lost their data", amnesiac)
-	switch {
+	switch informed := o.knowsOfLaterVoters(); {
 	case o.stranded():
 		why += "; no remaining replica has the entries before the witness's, so only recover --accept-loss can go on"
+	case informed != 0:
+		why += fmt.Sprintf("; those may no longer be the voters, and %v knows better", informed)
 	case asked && len(amnesiac) > 0 && len(silent)+len(stalled) == 0 && !o.group.members.Majority(o.group.vouched) && !o.group.everyoneCouldElect():
 		why += "; nobody is left to vouch for those, and the cluster may have moved on to other nodes: start any that are down, or else run homeward recover --without " +
 			strings.Join(amnesiac, ",")
 	}
 	return why
+}
+
+// knowsOfLaterVoters returns a peer that has committed a change of members which this replica
+// lacks, or zero. An empty disk, for one, knows only the founders, and must not ask an operator to
+// recover without some of those. A witness cannot tell: it reports how far it has trimmed instead.
+func (o *outlook) knowsOfLaterVoters() topology.NodeID {
+	end := lease.LogEnd(o.log.end())
+	for _, p := range o.group.peers {
+		if p.node.Site().IsRegion() && o.group.answering(p) && !end.Covers(lease.LogEnd(p.settled)) {
+			return p.node
+		}
+	}
+	return 0
 }

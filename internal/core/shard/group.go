@@ -192,6 +192,7 @@ func (g *group) vouched(node topology.NodeID) bool {
 }
 
 // everyoneCouldElect reports whether the replicas that answer would make a unanimous mandate.
+// Any voter will do as the candidate. This replica may be none.
 func (g *group) everyoneCouldElect() bool {
 	voters := []lease.Voter{g.trust.voter()}
 	for _, p := range g.peers {
@@ -199,7 +200,7 @@ func (g *group) everyoneCouldElect() bool {
 			voters = append(voters, p.standing.Voter)
 		}
 	}
-	return lease.Electorate{Members: g.members}.Tally(g.cfg.Self, voters) == lease.Unanimous
+	return lease.Electorate{Members: g.members}.Tally(g.members.Voters[0], voters) == lease.Unanimous
 }
 
 // newestEpoch returns the newest that any peer has reported.
