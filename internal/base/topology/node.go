@@ -60,7 +60,21 @@ type Boot uint64
 // Incarnation tells one life of a node's disk from every other. It is zero for
 // the disk that init made, and drawn anew whenever a disk is found to be empty,
 // damaged or old.
+//
+// A disk that is merely old keeps the low bits, which are its lineage. So the one write that
+// renews it also says, to every later boot, that it was neither empty nor damaged.
 type Incarnation uint64
+
+const lineageBits = 40
+
+// Renewed returns another incarnation of the same lineage.
+func (i Incarnation) Renewed(random uint64) Incarnation {
+	const renewals = 1<<(64-lineageBits) - 1
+	return i ^ Incarnation(1+random%renewals)<<lineageBits
+}
+
+// SameLineage reports whether nothing but renewals lies between two incarnations.
+func (i Incarnation) SameLineage(other Incarnation) bool { return (i^other)%(1<<lineageBits) == 0 }
 
 // Mark counts the syncs of one incarnation. A peer that has seen a higher mark
 // than the one a disk boots with knows that the disk was rolled back.

@@ -36,8 +36,8 @@ type Memory uint8
 // The kinds of memory, best first.
 const (
 	Intact Memory = iota // As far as it can tell.
-	// Old has been told by a peer that its disk was rolled back. It may still vote in a
-	// unanimous election, as it would have if nobody had noticed.
+	// Old has been told by a peer that its disk was rolled back, in this boot or an earlier one.
+	// It may still vote in a unanimous election, as it would have if nobody had noticed.
 	Old
 	// Lost was found empty or damaged, or has retired.
 	Lost

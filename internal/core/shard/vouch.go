@@ -31,7 +31,6 @@ type trust struct {
 	incarnation        topology.Incarnation // The disk's, now.
 	vouchedIncarnation topology.Incarnation // See state.
 	intactAt           uint64               // The number of the write that last saved vouchedIncarnation.
-	onlyOld            bool                 // The disk was found to be rolled back, but not empty or damaged.
 }
 
 func newTrust(e *env, sv *saver, saved state) *trust {
@@ -44,7 +43,7 @@ func (t *trust) voter() lease.Voter {
 	v := lease.Voter{Node: t.cfg.Self, Trust: t.level}
 	switch {
 	case t.vouchedIncarnation == t.incarnation:
-	case t.onlyOld:
+	case t.vouchedIncarnation.SameLineage(t.incarnation):
 		v.Memory = lease.Old
 	default:
 		v.Memory = lease.Lost
@@ -84,7 +83,6 @@ func (t *trust) catchUp(held uint64) {
 
 // reincarnate is Shard.Reincarnate.
 func (t *trust) reincarnate(incarnation topology.Incarnation) {
-	t.onlyOld = !t.voter().Amnesiac()
 	t.incarnation = incarnation
 	if t.vouched() {
 		t.noteIntact()
@@ -103,7 +101,6 @@ func (t *trust) retire() bool {
 // noteLoss makes the replica count as having lost its data, until it is next vouched for.
 func (t *trust) noteLoss() {
 	t.vouchedIncarnation = ^t.incarnation
-	t.onlyOld = false
 	t.saver.changeState()
 }
 

@@ -127,14 +127,14 @@ func (d *Disk) Space() space.Space { return space.Of(d.dir.fs, d.dir.path) }
 // yet, and a repair of the whole disk erases it.
 func (d *Disk) IndexDir() string { return d.dir.join(indexName) }
 
-// Renew durably takes a new incarnation. The log and its mark carry on.
+// Renew durably takes a new incarnation of the same lineage. The log and its mark carry on.
 func (d *Disk) Renew() error {
 	d.closeMu.RLock()
 	defer d.closeMu.RUnlock()
 	if d.closed {
 		return ErrClosed
 	}
-	return d.changeIdentity(func(id *identity) { id.Incarnation = d.dir.newIncarnation() })
+	return d.changeIdentity(func(id *identity) { id.Incarnation = id.Incarnation.Renewed(d.dir.random()) })
 }
 
 func (d *Disk) changeIdentity(change func(*identity)) error {
