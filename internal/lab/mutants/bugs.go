@@ -51,6 +51,21 @@ var caughtBy = map[string]tests{
 
 var bugs = []bug{
 	{
+		"Ask for an operator: take an old disk for a damaged one", "storage/store/disk.go",
+		"id.Incarnation.Renewed(d.dir.random())",
+		"d.dir.newIncarnation()",
+	},
+	{
+		"Ask for an operator: never save that a disk was made whole", "core/shard/state.go",
+		"vouchedIncarnation: p.trust.vouchedIncarnation,",
+		"",
+	},
+	{
+		"Ask for an operator: distrust the disk of an owner that steps down", "core/shard/succession.go",
+		"s.election.onParting(s.now.Mono, p)",
+		"s.election.onParting(s.now.Mono, p); s.trust.level = lease.Suspect",
+	},
+	{
 		"Answer before sync: acknowledge unsynced entries", "core/shard/follower.go",
 		"f.saver.sendWhenSynced(owner.node, ack)",
 		"f.out.send(owner.node, ack)",

@@ -43,6 +43,9 @@ func (s *storm) disaster() {
 	}
 	s.runFor(3*s.lease + s.upTo(time.Second)) // Only a shard without an owner takes the command.
 
+	for _, ref := range s.referees {
+		ref.checkOperatorNeeded("the plot accepts loss")
+	}
 	s.operator.recoverWithout(lost, true)
 	for _, ref := range s.referees {
 		if what := s.await(patience, ref.missingOwner); what != "" {

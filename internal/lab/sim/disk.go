@@ -39,8 +39,8 @@ var errInjected = fmt.Errorf("injected fault: %w", syscall.EIO)
 type disk struct {
 	fs     *memfs.FS
 	view   *diskview.View
-	copies []*memfs.FS // Earlier states to roll back to, oldest first.
-	synced bool        // The log's files were synced since the referee last looked.
+	copies []diskCopy // Earlier states to roll back to, oldest first.
+	synced bool       // The log's files were synced since the referee last looked.
 
 	slowBy   time.Duration // Added to every task.
 	stickyIn int           // One task in so many takes seconds, as a cold or failing sector would.
@@ -55,6 +55,14 @@ type disk struct {
 	rottenTail string // The newest segment, if it is among them. The rest of that file cannot be parsed.
 	harmed     bool   // At some time, bytes have gone bad or an operation has failed.
 }
+
+// diskCopy is a disk as it once was, and what each replica on it lacked even then.
+type diskCopy struct {
+	fs     *memfs.FS
+	losses []dataLoss
+}
+
+func (c diskCopy) clone() diskCopy { return diskCopy{c.fs.Clone(), c.losses} }
 
 // sizedFS is a file system that claims to be diskBytes large, whatever its capacity.
 // So it can be nearly full although the files on it are tiny.
@@ -159,6 +167,7 @@ func (n *machine) noteLoss() {
 	n.damaged, n.diskLied, n.actedOn = true, true, nil
 	for _, r := range n.replicas {
 		r.destroyed, r.sworn = append(r.destroyed, r.synced), 0
+		r.loss, r.tuition = lostForGood, tuition{}
 	}
 }
 
@@ -171,25 +180,43 @@ func (n *machine) wipe() {
 // later what that copy should hold.
 func (n *machine) keepCopy() {
 	if d := &n.disk; !d.rotten {
-		d.copies = append(d.copies, d.fs.Clone())
+		d.copies = append(d.copies, n.copyDisk())
 	}
+}
+
+func (n *machine) copyDisk() diskCopy {
+	c := diskCopy{fs: n.disk.fs.Clone()}
+	for _, r := range n.replicas {
+		c.losses = append(c.losses, r.lossOnDisk())
+	}
+	return c
 }
 
 // rollBack puts back an earlier copy of a stopped machine's disk. With keepIndex, the
 // index stays as it is, and so may be ahead of the log.
 func (n *machine) rollBack(copies int, keepIndex bool) {
 	d := &n.disk
-	earlier := d.copies[max(0, len(d.copies)-1-copies)].Clone()
+	earlier := d.copies[max(0, len(d.copies)-1-copies)].clone()
 	n.logf("%v's disk goes back by %d of %d copies; keeps its index: %v", n.id, copies, len(d.copies), keepIndex)
 	if runs := d.fs.Files(indexDir); keepIndex && len(runs) > 0 {
 		n.reach(IndexAheadOfLog)
-		earlier.SetCapacity(1 << 40)
+		earlier.fs.SetCapacity(1 << 40)
 		for _, path := range runs {
-			invariant.Must(earlier.MkdirAll(filepath.Dir(path)))
-			_ = copyFile(d.fs.Clone(), earlier, path) // A bad sector leaves a short file.
+			invariant.Must(earlier.fs.MkdirAll(filepath.Dir(path)))
+			_ = copyFile(d.fs.Clone(), earlier.fs, path) // A bad sector leaves a short file.
 		}
 	}
-	n.replaceDisk(earlier)
+	n.restore(earlier)
+}
+
+// restore gives a stopped machine an earlier copy of its own disk.
+func (n *machine) restore(earlier diskCopy) {
+	n.replaceDisk(earlier.fs)
+	for slot, r := range n.replicas {
+		if r.referee.members.has(r.id) {
+			r.loss = max(rolledBack, earlier.losses[slot])
+		}
+	}
 }
 
 func copyFile(from, to files.FS, path string) error {

@@ -25,6 +25,16 @@ func (im image) point(index uint64) shard.Point {
 	return im.entries[index-im.base.Index-1].Point
 }
 
+// before returns the point before an index, which may be the base.
+func (im image) before(index uint64) shard.Point {
+	if index == im.base.Index+1 {
+		return im.base
+	}
+	return im.point(index - 1)
+}
+
+func (im image) end() shard.Point { return im.before(im.last() + 1) }
+
 // holds counts what the witness has forgotten as held. That it may forget is checked when it does.
 func (im image) holds(p shard.Point) bool { return p.Index <= im.base.Index || im.point(p.Index) == p }
 

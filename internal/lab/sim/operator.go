@@ -173,7 +173,7 @@ func (o *operator) recoverWithout(lost []*machine, acceptLoss bool) {
 func (r *replica) lostData() bool { return r.up() && r.core().Status().Amnesiac }
 
 // attend is an operator who has started every node, and does as the status then asks.
-// That may be asked only where a voter has lost its data, and must never lose a record.
+// That may be asked only where the referee finds no safe majority, and must never lose a record.
 func (o *operator) attend() {
 	members := o.members()
 	if slices.ContainsFunc(members, func(n *machine) bool { return !n.up() }) {
@@ -200,9 +200,6 @@ func (r *replica) asksToRecoverWithout() []*machine {
 	if !strings.Contains(st.Waiting, "homeward recover") {
 		return nil
 	}
-	lost := r.where(func(n *machine) bool { return st.Members.IsVoter(n.id) && n.replica(id).lostData() })
-	if !slices.ContainsFunc(lost, func(n *machine) bool { return n.diskLied || !n.replica(id).steady }) {
-		r.fail("progress once faults end", "%v asks for an operator, and no voter's disk has been bad: %s", r, st.Waiting)
-	}
-	return lost
+	r.referee.checkOperatorNeeded(r.String() + " says: " + st.Waiting)
+	return r.where(func(n *machine) bool { return st.Members.IsVoter(n.id) && n.replica(id).lostData() })
 }

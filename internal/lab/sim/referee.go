@@ -19,6 +19,7 @@ type referee struct {
 	founders []topology.NodeID
 	rank     []topology.NodeID // Where the newest registry wants the shard, best owner first.
 	replicas []*replica
+	members  *membership // The newest that is known to be committed.
 
 	entries map[shard.Point]written
 	homes   map[decision]shard.Point // The entry that holds each record.
@@ -30,8 +31,9 @@ type referee struct {
 }
 
 type written struct {
-	data []byte
-	at   time.Duration
+	data    []byte
+	at      time.Duration
+	members *membership // The last change of members in any log that ends with it.
 }
 
 // decision names a record in the logs. An epoch decides a key at most once.
@@ -47,17 +49,20 @@ type shown struct {
 
 // The referee reads the stored format for itself. These are the first bytes of entries.
 const (
-	batchEntry = 1
-	grantEntry = 2
+	batchEntry   = 1
+	grantEntry   = 2
+	membersEntry = 4
 )
 
 func newReferee(c *cluster, id topology.ShardID) *referee {
-	return &referee{
+	ref := &referee{
 		cluster: c, shard: id, founders: c.founding.Replicas(id),
 		entries: map[shard.Point]written{}, homes: map[decision]shard.Point{},
 		ownership: ownership{owners: map[topology.Epoch]tenure{}, bids: map[bid]shard.VoteRequest{}},
 		knowledge: knowledge{keys: map[ledger.Key]*keyStory{}, markets: map[string]*marketStory{}},
 	}
+	ref.members = ref.membershipAt(shard.Point{})
+	return ref
 }
 
 func (ref *referee) sawWrite(r *replica, w *shard.Write) {
@@ -70,23 +75,25 @@ func (ref *referee) sawWrite(r *replica, w *shard.Write) {
 	if len(w.Entries) > 0 && w.Entries[0].Index <= r.written.last() {
 		ref.reach(LogTruncated)
 	}
-	ref.noteEntries(r, w.Entries)
 	var err error
 	if r.written, err = r.written.with(w); err != nil {
 		ref.fail("storage is used as agreed", "%v made a bad write: %v", r, err)
+	} else if len(w.Entries) > 0 {
+		ref.noteEntries(r, r.written.before(w.Entries[0].Index), w.Entries)
 	}
 }
 
-// noteEntries is shown every entry that a replica writes or sends.
-func (ref *referee) noteEntries(r *replica, entries []shard.Entry) {
+// noteEntries is shown every entry that a replica writes or sends, and the one before them.
+func (ref *referee) noteEntries(r *replica, prev shard.Point, entries []shard.Entry) {
 	for _, e := range entries {
 		if first, ok := ref.entries[e.Point]; !ok {
-			ref.entries[e.Point] = written{e.Data, ref.now}
+			ref.entries[e.Point] = written{e.Data, ref.now, ref.membershipAt(prev).after(e)}
 			ref.noteRecords(e)
 			r.sealed = r.sealed || len(e.Batch()) > 0
 		} else if !bytes.Equal(first.data, e.Data) {
 			ref.fail("one owner per epoch", "%v has a second version of entry %v", r, e.Point)
 		}
+		prev = e.Point
 	}
 }
 

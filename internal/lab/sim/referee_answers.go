@@ -245,6 +245,7 @@ func (ref *referee) writeOff(heir *replica) {
 	if ref == ref.refereeOf(registry.Market) && !ref.holdsChange(heir, ref.registry.Stamp) {
 		ref.writeOffRegistry()
 	}
+	ref.checkLossNeeded(heir)
 	ref.shown = slices.DeleteFunc(ref.shown, func(s shown) bool { return !heir.synced.holds(s.Point) })
 	for _, m := range ref.markets {
 		m.newest, m.version = 0, 0

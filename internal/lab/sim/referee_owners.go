@@ -44,6 +44,7 @@ type conduct struct {
 
 	rejoinedBy uint64 // The entry that ends its silence. Zero while it is suspect.
 	caughtUp   bool   // It has synced that entry.
+	tuition    tuition
 
 	leads     bool
 	renewed   bool          // The present turn may have lengthened its lease.
@@ -91,6 +92,7 @@ func (ref *referee) sawCrash(r *replica) {
 	if r.rejoinedBy != 0 && !r.caughtUp {
 		ref.reach(CrashDuringVouching)
 	}
+	r.loss = r.lossOnDisk()
 	r.conduct = conduct{}
 }
 
@@ -120,6 +122,8 @@ func (ref *referee) sawArrival(r *replica, from *machine, m *shard.Message) {
 			c.vote = max(c.vote, m.Epoch)
 		}
 	case *shard.Renewal:
+		r.tuition.renewal = shard.Point{Index: body.Cursors.Committed, Epoch: m.Epoch}
+		r.tuition.round = body.Round
 		if body.Vouch.Boot == r.boot() && r.rejoinedBy == 0 {
 			ref.rejoin(r, shard.Point{Index: body.Vouch.Index, Epoch: m.Epoch})
 		}
@@ -145,12 +149,13 @@ func (r *replica) vouchedFor() bool {
 }
 
 func (ref *referee) sawSend(r *replica, m *shard.Message) {
+	ref.sawLesson(r, m)
 	switch body := m.Body.(type) {
 	case *shard.Renewal:
 		ref.checkOwner(r, m.Epoch)
 	case *shard.Append:
 		ref.checkOwner(r, m.Epoch)
-		ref.noteEntries(r, body.Entries)
+		ref.noteEntries(r, body.Prev, body.Entries)
 	case *shard.VoteRequest:
 		r.sworn = max(r.sworn, m.Epoch)
 		ref.bids[bid{r.boot(), m.Epoch}] = *body

@@ -24,11 +24,16 @@ type replica struct {
 
 	steady bool           // Placement has wanted it all along.
 	sworn  topology.Epoch // The newest in which it has bid, voted or acknowledged.
+	loss   dataLoss
 	conduct
 }
 
 func newReplica(n *machine, ref *referee) *replica {
-	return &replica{machine: n, referee: ref, everHeld: map[shard.Point]bool{}, steady: slices.Contains(ref.founders, n.id)}
+	r := &replica{machine: n, referee: ref, everHeld: map[shard.Point]bool{}, steady: slices.Contains(ref.founders, n.id)}
+	if !r.steady {
+		r.loss = lostForGood
+	}
+	return r
 }
 
 func (n *machine) replica(id topology.ShardID) *replica { return n.replicas[n.slot(id)] }

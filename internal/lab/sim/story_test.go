@@ -14,7 +14,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 	"github.com/kestrel-odds/homeward/internal/storage/store"
 )
 
@@ -34,7 +33,7 @@ type story struct {
 	sent    map[string]bool // Kinds of message and their senders, since the script last asked.
 	rules   []rule          // Messages to drop or hold.
 	held    []*packet
-	backups map[*machine]*memfs.FS
+	backups map[*machine]diskCopy
 	serial  int
 	waits   bool // The present command did not end in &.
 }
@@ -56,8 +55,8 @@ var onNodes = map[string]func(*story, *machine){
 	"heal":    func(_ *story, n *machine) { n.heal() }, // Undoes all of the above, and mends its links.
 	"mend":    func(s *story, n *machine) { s.c.network.mend([]*machine{n}, s.c.nodes) },
 	"wipe":    func(_ *story, n *machine) { n.crash(powerLost); n.wipe() },
-	"backup":  func(s *story, n *machine) { s.backups[n] = n.disk.fs.Clone() },
-	"restore": func(s *story, n *machine) { n.crash(powerLost); n.replaceDisk(s.backups[n].Clone()) },
+	"backup":  func(s *story, n *machine) { s.backups[n] = n.copyDisk() },
+	"restore": func(s *story, n *machine) { n.crash(powerLost); n.restore(s.backups[n].clone()) },
 	"fill":    func(_ *story, n *machine) { n.leaveFree(nearlyFull) },
 	"exhaust": func(_ *story, n *machine) { n.leaveFree(onlyForRepair) },
 	"enlarge": func(_ *story, n *machine) { n.leaveFree(roomy) },
@@ -207,7 +206,7 @@ func (s *story) begin(args []string) {
 		trace = os.Stdout
 	}
 	s.c = newCluster(sh, newDice(1), trace)
-	s.moments, s.sent, s.backups = map[string]bool{}, map[string]bool{}, map[*machine]*memfs.FS{}
+	s.moments, s.sent, s.backups = map[string]bool{}, map[string]bool{}, map[*machine]diskCopy{}
 	s.c.network.intercept = s.intercept
 	s.c.onMoment = func(r *replica, m moment) {
 		if r.referee != s.c.referees[0] {
