@@ -6,6 +6,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 **What it promises**
 - [Durable in both regions](durable-in-both-regions.md): while one is dead, the witness holds the second copy.
 - [Ownership](ownership.md): leases over Raft, calls that wait where they arrive, and one cure for every bad disk.
+- [A failover inside the 400 ms](failover.md): votes count as acknowledgements, and the first batch follows the grant.
 - [A second ledger](a-second-ledger.md): a disk that has lost data does not count after a power cut, and `recover` says what it may lose.
 - [Slow is not dead](slow-is-not-dead.md): leases and time-outs follow what is measured, and a node with a slow disk steps aside.
 - [A region that lags](a-region-that-lags.md) gets the log by way of the witness, and may fall only 3 s behind.

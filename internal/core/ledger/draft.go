@@ -3,8 +3,10 @@ package ledger
 import (
 	"bytes"
 	"errors"
+	"fmt"
 
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/keyed"
 )
@@ -28,14 +30,45 @@ type Draft struct {
 // draftChunk is how much room for batches a draft allocates at a time.
 const draftChunk = 32 << 10
 
-// BeginDraft starts deciding, in place of any earlier draft. Every record that
-// is in the log must have been applied: until DropDraft, the only batches to
-// come are the draft's own, in the order in which they were sealed.
+// BeginDraft starts deciding, in place of any earlier draft. Every batch that is in the log
+// must have been applied, or be given to Inherit before the first decision. Until DropDraft, the
+// only batches to come are those, and then the draft's own, in the order in which they were sealed.
 func (l *Ledger) BeginDraft() *Draft {
 	l.DropDraft()
 	l.drafts++
 	l.draft = &Draft{ledger: l, number: l.drafts, held: map[string]int64{}}
 	return l.draft
+}
+
+// Inherit puts in flight an earlier owner's batch, which is the next in the log and has yet to be
+// applied. The draft then decides as if it had made those records itself. It keeps the batch.
+//
+// It returns false if a record's market is not in memory. The draft must then be dropped.
+func (d *Draft) Inherit(epoch topology.Epoch, batch []byte) (ok bool, err error) {
+	br, err := readBatch(epoch, batch)
+	if err != nil {
+		return false, err
+	}
+	var rec stored
+	for br.next(nil) {
+		key, err := br.decode(&rec)
+		if err != nil {
+			return false, err
+		}
+		if d.ledger.book(d.ledger.hashMarket(rec.Market), rec.Market) == nil {
+			return false, nil
+		}
+		m := &d.book(rec.Market).drafted
+		if err := m.check(&rec); err != nil {
+			return false, fmt.Errorf("market %s, position %d: %w", rec.Market, rec.Position, err)
+		}
+		m.add(&rec.Record)
+		if m.capped() && rec.Liability != 0 {
+			d.held[holdingID(&rec.Key)] += rec.Liability
+		}
+		*d.inFlight.Push(d.ledger.hashKey(key)) = key
+	}
+	return true, br.err()
 }
 
 // DropDraft forgets the records in flight. Those that were committed after all

@@ -238,8 +238,8 @@ func (c *calls) answerer(entry uint64) ledger.Visitor {
 	}
 }
 
-// onServing is called when a new owner starts to take requests. Every waiting call goes to it.
-func (c *calls) onServing() {
+// onNewOwner is called when a new owner starts to take requests. Every waiting call goes to it.
+func (c *calls) onNewOwner() {
 	c.waiting.rewind(c.now)
 	c.servedSince = c.now
 }

@@ -174,11 +174,11 @@ func TestWaitingCallsGoToEachNewOwner(t *testing.T) {
 	r.ask(bet("a"))
 	r.pass(forwardAgainAfter / 4)
 	r.want(len(r.sent), "1")
-	r.onServing()
+	r.onNewOwner()
 	r.flush()
 	r.want(len(r.sent), "2")
 	r.owner = 0
-	r.onServing()
+	r.onNewOwner()
 	r.ask(bet("b"))
 	r.want(r.decided, "[a b]")
 }

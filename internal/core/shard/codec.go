@@ -105,11 +105,13 @@ func (*Renewal) kind() byte { return kindRenewal }
 
 func (m *Renewal) append(b []byte) []byte {
 	b = wire.Bool(appendCursors(appendRenewal(b, m.Renewal), m.Cursors), m.Serving)
+	b = wire.Bool(b, m.Open)
 	return appendTrimPoint(wire.Uint(wire.Uint(b, m.Vouch.Boot), m.Vouch.Index), m.Trim)
 }
 
 func (m *Renewal) read(r *wire.Reader) {
 	m.Renewal, m.Cursors, m.Serving = readRenewal(r), readCursors(r), r.Bool()
+	m.Open = r.Bool()
 	m.Vouch = Vouch{Boot: topology.Boot(r.Uint()), Index: r.Uint()}
 	m.Trim = readTrimPoint(r)
 }
@@ -157,11 +159,13 @@ func (m *VoteRequest) read(r *wire.Reader) {
 func (*Vote) kind() byte { return kindVote }
 
 func (m *Vote) append(b []byte) []byte {
-	return wire.Uint(wire.Uint(wire.Word(b, m.For), m.Trust), m.Memory)
+	b = wire.Uint(wire.Uint(wire.Word(b, m.For), m.Trust), m.Memory)
+	return appendPoint(appendPoint(b, m.Base), m.End)
 }
 
 func (m *Vote) read(r *wire.Reader) {
 	m.For, m.Trust, m.Memory = topology.Boot(r.Word()), readTrust(r), readMemory(r)
+	m.Base, m.End = readPoint(r), readPoint(r)
 }
 
 func (*Append) kind() byte { return kindAppend }

@@ -19,11 +19,11 @@ var (
 	someKey     = ledger.Key{Market: "north.final", Account: "ana", RequestID: "b7"}
 	someCursors = Cursors{Committed: 9, Released: 8, InBoth: 7, Near: 10, Paired: 11, Partner: someNodes[0], PartnerWaits: true}
 	someBodies  = []Body{
-		&Renewal{lease.Renewal{Round: 1, SentAt: 2, Length: 3}, someCursors, true, Vouch{3, 4}, &TrimPoint{Point{5, 6}, someMembers, someGrant}},
+		&Renewal{lease.Renewal{Round: 1, SentAt: 2, Length: 3}, someCursors, true, false, Vouch{3, 4}, &TrimPoint{Point{5, 6}, someMembers, someGrant}},
 		&Notice{someCursors},
 		&Report{7, 8, lease.Rejoining, lease.Old, Point{1, 2}, Point{5, 2}, &TrimPoint{Point{5, 6}, someMembers, someGrant}, someNodes, true, true, false, true, 9, someNodes[0], time.Second, lease.Renewal{Round: 3, SentAt: 4}, false, someNodes[1], true},
 		&VoteRequest{Point{1, 2}, 3, true, true},
-		&Vote{7, lease.Vouched, lease.Lost},
+		&Vote{7, lease.Vouched, lease.Lost, Point{1, 2}, Point{3, 4}},
 		&Append{Prev: Point{1, 2}, Entries: []Entry{{Point{2, 3}, []byte("x")}}, Cursors: someCursors},
 		&Ack{2, Point{1, 1}, true, Point{2, 3}},
 		&Forward{[]ledger.Request{{Op: ledger.Resolve, Key: someKey}}},

@@ -38,7 +38,14 @@ type campaign struct {
 	promise    time.Duration // What it asks of each voter.
 	electorate lease.Electorate
 	unanimous  bool // It asks for the votes of replicas that are not vouched for.
-	votes      []lease.Voter
+	votes      []castVote
+}
+
+// castVote is a vote, and the boot of the replica that sent it.
+type castVote struct {
+	*Vote
+	from topology.NodeID
+	boot topology.Boot
 }
 
 type bid struct {
@@ -170,15 +177,19 @@ func (e *election) begin(now lease.Instant, members quorum.Members, hope lease.M
 
 // count adds a vote to the campaign. If the votes now make a mandate, it ends the campaign and
 // returns it.
-func (e *election) count(from topology.NodeID, v *Vote) (*campaign, lease.Mandate) {
+func (e *election) count(v castVote) (*campaign, lease.Mandate) {
 	c := e.campaign
 	// A vote for an earlier boot of this node does not count. Its promise began before this
 	// campaign did, so it could run out before the lease that the campaign wins.
-	if c == nil || v.For != e.cfg.Boot || slices.ContainsFunc(c.votes, func(v lease.Voter) bool { return v.Node == from }) {
+	if c == nil || v.For != e.cfg.Boot || slices.ContainsFunc(c.votes, func(earlier castVote) bool { return earlier.from == v.from }) {
 		return nil, lease.NoMandate
 	}
-	c.votes = append(c.votes, lease.Voter{Node: from, Trust: v.Trust, Memory: v.Memory})
-	mandate := c.electorate.Tally(e.cfg.Self, c.votes)
+	c.votes = append(c.votes, v)
+	var voters []lease.Voter
+	for _, v := range c.votes {
+		voters = append(voters, lease.Voter{Node: v.from, Trust: v.Trust, Memory: v.Memory})
+	}
+	mandate := c.electorate.Tally(e.cfg.Self, voters)
 	if mandate == lease.NoMandate {
 		return nil, mandate
 	}
@@ -199,7 +210,7 @@ func (e *election) onReboot() {
 // voters lists, in order, those that have voted.
 func (c *campaign) voters() (nodes []topology.NodeID) {
 	for _, v := range c.votes {
-		nodes = append(nodes, v.Node)
+		nodes = append(nodes, v.from)
 	}
 	slices.Sort(nodes)
 	return nodes

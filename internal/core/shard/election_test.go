@@ -20,7 +20,7 @@ func TestAVoteCountsOnceAndOnlyForThisBoot(t *testing.T) {
 		boot topology.Boot
 		want lease.Mandate
 	}{{north, 3, lease.NoMandate}, {north, 3, lease.NoMandate}, {south, 1, lease.NoMandate}, {south, 3, lease.Majority}, {witness, 3, lease.NoMandate}} {
-		if _, got := e.count(c.from, &Vote{For: c.boot, Trust: lease.Vouched}); got != c.want {
+		if _, got := e.count(castVote{Vote: &Vote{For: c.boot, Trust: lease.Vouched}, from: c.from}); got != c.want {
 			t.Fatalf("a vote from %v for boot %d gave %v", c.from, c.boot, got)
 		}
 	}

@@ -23,11 +23,11 @@ type following struct {
 	renewedUntil lease.Instant
 
 	// The rest is of the present epoch.
-	owner       topology.NodeID // Zero unless this replica is under a promise to it.
-	serving     bool
-	renewedAt   lease.Instant // By Time.Awake.
-	near        near
-	handoverEnd Point // If this replica was named heir, the end of the old owner's log.
+	owner         topology.NodeID // Zero unless this replica is under a promise to it.
+	open, serving bool            // See Renewal.
+	renewedAt     lease.Instant   // By Time.Awake.
+	near          near
+	handoverEnd   Point // If this replica was named heir, the end of the old owner's log.
 }
 
 func newFollowing(p *parts) *following {
@@ -42,7 +42,7 @@ func (f *following) hearsOwner() bool {
 	return f.owner != 0 && f.now.Awake.Since(f.renewedAt) < f.cfg.seekAfter()
 }
 
-func (f *following) loseOwner() { f.owner, f.serving = 0, false }
+func (f *following) loseOwner() { f.owner, f.open, f.serving = 0, false, false }
 
 func (f *following) leaveEpoch() {
 	f.loseOwner()
@@ -82,17 +82,14 @@ func (f *following) waive(p *peer, epoch topology.Epoch, m *Report) (lostOwner b
 // noteRenewal is told of every renewal, even one that is refused.
 func (f *following) noteRenewal(m *Renewal) { f.renewedUntil = f.now.Mono.Add(m.Length) }
 
-// accept takes a renewal of the present epoch, and reports whether it is the first to say that
-// the owner takes requests.
-func (f *following) accept(owner *peer, m *Renewal) (beganToServe bool) {
-	beganToServe = m.Serving && !f.serving
+// accept takes a renewal of the present epoch.
+func (f *following) accept(owner *peer, m *Renewal) {
 	f.promise = f.promise.Extend(owner.node, owner.boot, f.raft.epoch, f.now.Mono.Add(m.Length))
 	f.owner = owner.node
-	f.serving = m.Serving
+	f.open, f.serving = m.Open, m.Serving
 	f.renewedAt = f.now.Awake
 	f.learn(owner, m.Cursors)
 	f.onTrimPoint(owner, m.Trim)
-	return beganToServe
 }
 
 // onAppend takes entries of the present epoch, unless the disk has no room for them.

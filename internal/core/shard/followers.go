@@ -23,9 +23,10 @@ type followers struct {
 	own    *progress   // Of the leader's own disk.
 	others []*progress // In the order of group.peers. Use all, which keeps it complete.
 
-	lag      regionLag
-	skipped  uint64 // A witness has acknowledged up to here without holding the entries.
-	changeAt uint64 // The last change of members that was proposed.
+	openedAfter uint64 // Where the log ended before this epoch. Raft opens with a probe of that.
+	lag         regionLag
+	skipped     uint64 // A witness has acknowledged up to here without holding the entries.
+	changeAt    uint64 // The last change of members that was proposed.
 }
 
 // progress is what an owner knows of a replica. It starts afresh with each
@@ -40,11 +41,12 @@ type progress struct {
 
 	padding int // How many entries padLogFor last added for it.
 
-	probeAt  lease.Instant // When to probe it, if it still lacks entries.
-	probes   int           // Those sent since it last acknowledged anything new.
-	probing  bool          // Send Raft's next Append to it, even if that is empty.
-	bulk     bool          // It is catching up.
-	holdBack holdBack      // For the witness.
+	refusalDue bool          // Its vote showed that it will refuse the opening probe.
+	probeAt    lease.Instant // When to probe it, if it still lacks entries.
+	probes     int           // Those sent since it last acknowledged anything new.
+	probing    bool          // Send Raft's next Append to it, even if that is empty.
+	bulk       bool          // It is catching up.
+	holdBack   holdBack      // For the witness.
 
 	wants      uint64 // It holds calls whose records lie at or before this entry.
 	told       uint64 // It has been told that it can release up to here by itself.
@@ -55,7 +57,7 @@ type progress struct {
 }
 
 func newFollowers(p *parts, l *lease.Lease) *followers {
-	f := &followers{env: p.env, log: p.log, group: p.group, raft: p.raft, release: p.release, lease: l}
+	f := &followers{env: p.env, log: p.log, group: p.group, raft: p.raft, release: p.release, lease: l, openedAfter: p.log.last}
 	f.own = &progress{peer: p.group.self}
 	for _, other := range f.all() {
 		other.probeAt = f.now.Mono.Add(probeEvery)
@@ -167,6 +169,10 @@ func (f *followers) onAck(from topology.NodeID, m *Ack) {
 	if !m.Rejected && (m.Base.Index > f.log.last || f.log.contradicts(m.Base)) {
 		return // This witness has skipped entries that a recovery has since given up.
 	}
+	if m.Rejected && m.Index == f.openedAfter && p.refusalDue {
+		p.refusalDue = false
+		return // Raft would send again all that has been sent since the vote.
+	}
 	if !m.Rejected && m.Index > p.match {
 		p.match, p.probeAt, p.probes = m.Index, f.now.Mono.Add(probeEvery), 0
 	}
@@ -179,15 +185,19 @@ func (f *followers) onAck(from topology.NodeID, m *Ack) {
 	p.probing = false
 }
 
-// startFromReports saves a round trip. Raft's first append assumes that everyone
-// has the whole log, and it would wait to be refused. The reports have already
-// said who will refuse it, and where their logs end.
-func (f *followers) startFromReports(grantAt uint64) {
-	assumed := grantAt - 2 // Raft's own entry comes before the grant.
-	for _, p := range f.group.peers {
-		if end := Point(p.standing.End); f.group.answering(p) && end.Index < assumed && f.log.holds(end) {
-			f.onAck(p.node, &Ack{Index: assumed, Rejected: true, Hint: end})
-		}
+// onVote takes a vote as the voter's first acknowledgement, which saves a round trip: Raft would
+// send nothing more until its opening probe was answered. A vote is as good as an acknowledgement.
+// It left after a sync, and from a voter that takes no more entries from any earlier epoch.
+func (f *followers) onVote(v castVote) {
+	p := f.of(v.from)
+	switch {
+	case p == f.own || v.For != f.cfg.Boot:
+	case v.Trust != lease.Vouched: // Its disk may be old, so it acknowledges nothing.
+	case v.boot != p.boot: // It has restarted since, perhaps on such a disk.
+	case !f.log.holds(v.End): // Its last entries must be replaced. Raft will find out from where.
+	default:
+		p.refusalDue = v.End.Index < f.openedAfter
+		f.onAck(v.from, &Ack{Index: v.End.Index, Base: v.Base})
 	}
 }
 

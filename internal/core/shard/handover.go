@@ -56,7 +56,7 @@ func (f *followers) couldElect() bool {
 
 // betterOwner returns the replica to which this owner would like to hand the shard, or zero.
 func (t *tenure) betterOwner() topology.NodeID {
-	if !t.deciding() {
+	if !t.serving || !t.deciding() {
 		return 0
 	}
 	p := t.followers.best(func(p *progress) bool { return p.fit })

@@ -34,7 +34,8 @@ type Body interface {
 type Renewal struct {
 	lease.Renewal
 	Cursors Cursors
-	Serving bool       // The owner's grant is released, and it takes requests.
+	Open    bool       // The owner takes requests.
+	Serving bool       // Its grant is released too, so its decisions can be answered.
 	Vouch   Vouch      // Zero unless the receiver is waiting to be vouched for.
 	Trim    *TrimPoint // For the witness only.
 }
@@ -111,6 +112,8 @@ type Vote struct {
 	For    topology.Boot // The candidate's boot, so that it cannot use the vote after a restart.
 	Trust  lease.Trust
 	Memory lease.Memory
+	// The voter has synced a log that runs from Base to End. See followers.onVote.
+	Base, End Point
 }
 
 // Append carries the entries that follow Prev.

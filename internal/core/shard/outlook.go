@@ -108,6 +108,12 @@ func (o *outlook) mayHaveMoved() bool {
 	})
 }
 
+// voteFor returns this replica's vote for a candidate's boot. It must not be sent until the log is synced.
+func (o *outlook) voteFor(boot topology.Boot) *Vote {
+	v := o.trust.voter()
+	return &Vote{For: boot, Trust: v.Trust, Memory: v.Memory, Base: o.log.base, End: o.log.end()}
+}
+
 func (o *outlook) ballot() ballot {
 	return ballot{
 		epoch:      o.raft.epoch,

@@ -584,28 +584,6 @@ func TestAnOwnerThatKeepsFailingBacksOff(t *testing.T) {
 	r.want("its time-out once the shard takes bets", r.election.backedOff(time.Second), time.Second)
 }
 
-func TestANewLeaderRenewsAtOnceAndStartsWhereEachLogEnds(t *testing.T) {
-	r := newFollowerRig(t, north2)
-	r.pass(r.cfg.Lease)
-	for n, end := range map[topology.NodeID]Point{south: {3, 1}, south2: {5, 1}, north: {3, 9}} {
-		r.reports(func(_ topology.NodeID, m *Report) { m.End = end }, n)
-	}
-	r.stand(lease.Majority)
-	r.sync()
-	for _, n := range []topology.NodeID{south2, south2, south} {
-		r.hear(n, &Vote{For: r.cfg.Boot, Trust: lease.Vouched})
-	}
-	r.want("its voters", r.effects.Events[len(r.effects.Events)-1].Detail, "majority, by [north-2 south-1 south-2]")
-	r.want("renewals", receivers[*Renewal](r), r.others())
-	var early []string
-	for _, m := range r.effects.Sends {
-		if a, ok := m.Body.(*Append); ok && a.Prev.Index < 5 {
-			early = append(early, fmt.Sprint(m.To, " after ", a.Prev.Index))
-		}
-	}
-	r.want("appends of older entries", early, "[south-1 after 3]")
-}
-
 func TestCatchUpKeepsToItsOwnChannelUntilItIsNearlyDone(t *testing.T) {
 	r := newOwnerRig(t)
 	r.log.last = 4 * behindEntries

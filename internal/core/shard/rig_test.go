@@ -78,7 +78,7 @@ func emptyEntries(epoch topology.Epoch, first, last uint64) (entries []Entry) {
 }
 
 func (r *replicaRig) renewal(c Cursors) *Renewal {
-	return &Renewal{Renewal: lease.Renewal{SentAt: r.now.Mono, Length: r.cfg.Lease}, Serving: true, Cursors: c}
+	return &Renewal{Renewal: lease.Renewal{SentAt: r.now.Mono, Length: r.cfg.Lease}, Open: true, Serving: true, Cursors: c}
 }
 
 func (r *replicaRig) others() []topology.NodeID {

@@ -23,11 +23,12 @@ type service struct {
 	outlook   *outlook
 	tenure    *tenure // Nil unless the replica leads.
 
-	ledger  *ledger.Ledger
-	calls   calls
-	draft   *ledger.Draft // Nil unless the tenure is serving.
-	intake  intake
-	scratch []byte // For sealing batches.
+	ledger        *ledger.Ledger
+	calls         calls
+	draft         *ledger.Draft // Nil unless the tenure is open.
+	cannotInherit bool          // It must wait for its grant to be applied.
+	intake        intake
+	scratch       []byte // For sealing batches.
 }
 
 // intake caches the checks of clock and disk that all requests decided at the same instant
@@ -48,9 +49,43 @@ func newService(o *outlook, books *ledger.Ledger, out *Effects) *service {
 	return sv
 }
 
-// begin is called when the replica has won an epoch, and open when it may decide in it.
+// begin is called when the replica has won an epoch.
 func (sv *service) begin(t *tenure) { sv.tenure = t }
-func (sv *service) open()           { sv.draft = sv.ledger.BeginDraft() }
+
+// open starts to take requests as soon as it can, and reports whether that was now.
+func (sv *service) open() bool {
+	t := sv.tenure
+	if t.open || !t.serving && (sv.cannotInherit || !t.mayInherit()) {
+		return false
+	}
+	draft := sv.ledger.BeginDraft()
+	if !sv.inherit(draft) {
+		sv.ledger.DropDraft()
+		sv.cannotInherit = true
+		return false
+	}
+	sv.draft = draft
+	t.markOpen()
+	sv.calls.onNewOwner()
+	return true
+}
+
+// inherit gives a new draft the earlier owners' batches that are not yet applied. It fails if
+// that would need the disk. Once the grant is applied there are none.
+func (sv *service) inherit(draft *ledger.Draft) bool {
+	for index := sv.ledger.Applied() + 1; index < sv.tenure.grantAt; index++ {
+		epoch, batch, ok := sv.log.Cached(index)
+		if !ok {
+			return false
+		}
+		ok, err := draft.Inherit(epoch, batch)
+		invariant.Must(err)
+		if !ok {
+			return false
+		}
+	}
+	return true
+}
 
 // end drops all that depended on the epoch. The calls go on waiting, for the next owner.
 func (sv *service) end() {
@@ -58,7 +93,8 @@ func (sv *service) end() {
 	if sv.draft != nil {
 		sv.ledger.DropDraft()
 	}
-	sv.tenure, sv.draft, sv.intake = nil, nil, intake{}
+	sv.tenure, sv.draft = nil, nil
+	sv.intake, sv.cannotInherit = intake{}, false
 }
 
 func (sv *service) submit(c *Call) {
@@ -201,7 +237,7 @@ func (sv *service) inFlight() int {
 }
 
 func (sv *service) forwardTo() topology.NodeID {
-	if !sv.following.serving || sv.release.behind() { // If it is behind, the answers may be in what it has yet to apply.
+	if !sv.following.open || sv.release.behind() { // If it is behind, the answers may be in what it has yet to apply.
 		return 0
 	}
 	return sv.following.owner

@@ -200,18 +200,16 @@ func (s *Shard) onRenewal(p *peer, epoch topology.Epoch, m *Renewal) {
 	}
 	s.election.onRenewal()
 	s.group.comparePace(p, m.SentAt)
-	if beganToServe := s.following.accept(p, m); beganToServe {
-		s.onServing()
+	if m.Open && !s.following.open {
+		s.service.calls.onNewOwner()
 	}
+	if m.Serving && !s.following.serving {
+		s.election.onServing()
+	}
+	s.following.accept(p, m)
 	report := s.outlook.report()
 	report.Accepted = m.Renewal
 	s.out.send(p.node, report)
-}
-
-// onServing is called when a new owner, here or elsewhere, starts to take requests.
-func (s *Shard) onServing() {
-	s.service.calls.onServing()
-	s.election.onServing()
 }
 
 // Tick runs the timers: renewals, elections and the expiry of calls. Call it every few

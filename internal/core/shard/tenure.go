@@ -26,7 +26,8 @@ type tenure struct {
 	lease    *lease.Lease
 	leasedAt lease.Instant // When it last had a lease, by Time.Awake.
 	grantAt  uint64
-	serving  bool // Its grant is released and applied, so it takes requests.
+	open     bool // It takes requests.
+	serving  bool // Its grant is released and applied.
 
 	copied   uint64 // How far a majority has the log. It last advanced at copiedAt, by Time.Awake.
 	copiedAt lease.Instant
@@ -59,7 +60,8 @@ func newTenure(p *parts, won *campaign) *tenure {
 }
 
 // begin opens the epoch with its grant, which names the owner and who voted for it.
-func (t *tenure) begin(voters []topology.NodeID, mandate lease.Mandate) {
+func (t *tenure) begin(won *campaign, mandate lease.Mandate) {
+	voters := won.voters()
 	t.raft.win(voters)
 	t.followers.ship()
 	grant := Grant{Epoch: t.raft.epoch, Owner: t.cfg.Self, Voters: voters}
@@ -70,8 +72,26 @@ func (t *tenure) begin(voters []topology.NodeID, mandate lease.Mandate) {
 		t.followers.vouchByGrant(voters, t.grantAt)
 	}
 	t.renew()
-	t.followers.startFromReports(t.grantAt)
+	for _, v := range won.votes {
+		t.followers.onVote(v)
+	}
 }
+
+// mayInherit reports whether it may take requests now, if its draft takes in the entries that are
+// not yet applied. Its first batch then follows the grant at once, instead of a round trip later.
+//
+// That is as safe as deciding ahead of its own batches: nothing is shown until it is released, and
+// a batch cannot be released without all that comes before it. The old lease ran out before the
+// votes were cast.
+func (t *tenure) mayInherit() bool {
+	if t.cfg.atWitness() || !t.trust.vouched() || t.release.applied()+behindEntries < t.log.last {
+		return false
+	}
+	_, agreed := t.group.decisionTime() // If not, the replies to its first renewal may settle that.
+	return agreed
+}
+
+func (t *tenure) markOpen() { t.open = true }
 
 // beginServing reports, once, that the ledger has every record of the earlier epochs.
 func (t *tenure) beginServing() bool {
@@ -85,7 +105,7 @@ func (t *tenure) beginServing() bool {
 }
 
 // deciding is false for an owner that wakes from a pause without its lease, since another may have taken over.
-func (t *tenure) deciding() bool { return t.serving && t.heir == 0 && !t.lapsed() }
+func (t *tenure) deciding() bool { return t.open && t.heir == 0 && !t.lapsed() }
 
 // lapsed reports whether it is waiting for its lease to be renewed.
 func (t *tenure) lapsed() bool { return t.lease.Left(t.now.Mono) == 0 }
@@ -111,7 +131,7 @@ func (t *tenure) renew() {
 		if !t.group.members.Has(p.node) {
 			continue
 		}
-		m := &Renewal{Renewal: round, Cursors: t.followers.cursors(p), Serving: t.serving}
+		m := &Renewal{Renewal: round, Cursors: t.followers.cursors(p), Open: t.open, Serving: t.serving}
 		if p.mayRejoin && p.standing.Trust == lease.Suspect {
 			m.Vouch = Vouch{Boot: p.boot, Index: p.vouchAt}
 		}

@@ -51,11 +51,6 @@ func (t *trust) voter() lease.Voter {
 	return v
 }
 
-// voteFor returns this replica's vote for a candidate's boot.
-func (t *trust) voteFor(boot topology.Boot) *Vote {
-	return &Vote{For: boot, Trust: t.level, Memory: t.voter().Memory}
-}
-
 // rejoin lets this replica follow the log again, if the entry vouches for its present boot.
 func (t *trust) rejoin(v Vouch) {
 	if t.level == lease.Suspect && v.Boot == t.cfg.Boot {

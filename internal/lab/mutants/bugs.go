@@ -42,6 +42,9 @@ var caughtBy = map[string]tests{
 	"Go on reading a damaged file that was replaced": {"storage/store", "TestReadsMoveToTheFile"},
 	"Count only the last of the queued writes":       {"storage/store", "TestSmallWritesAddUp"},
 	"End the lease with one voter's promise":         {"core/lease", "TestALeaseEndsWith"},
+	"Forget the liability of an inherited bet":       {"core/ledger", "TestMemIndex"},
+	"Credit a voter with another epoch's entries":    {"core/shard", "TestWhichVotesCount"},
+	"Credit a vote to the voter's next boot":         {"core/shard", "TestWhichVotesCount"},
 	"Keep the progress of a learner that restarted":  {"core/shard", "TestALearnerThatRestarts"},
 
 	"Write back where a sync is due":                {"storage/files", "TestASyncReachesTheKernel"},
@@ -176,9 +179,29 @@ var bugs = []bug{
 		")",
 	},
 	{
-		"Decide before the old epoch's records are applied", "core/shard/tenure.go",
-		" || t.release.applied() < t.grantAt {",
-		" {",
+		"Decide without the old epoch's records", "core/shard/service.go",
+		"if !sv.inherit(draft) {",
+		"if false {",
+	},
+	{
+		"Forget the liability of an inherited bet", "core/ledger/draft.go",
+		"d.held[holdingID(&rec.Key)] += rec.Liability",
+		"",
+	},
+	{
+		"Show inherited records before they are released", "core/shard/service.go",
+		"limit := sv.release.applicable()",
+		"limit := sv.release.applicable(); if sv.tenure != nil { limit = max(limit, min(sv.log.synced, sv.tenure.grantAt)); sv.release.learn(limit, 0) }",
+	},
+	{
+		"Credit a voter with another epoch's entries", "core/shard/followers.go",
+		"!f.log.holds(v.End)",
+		"!f.log.knows(v.End.Index)",
+	},
+	{
+		"Credit a vote to the voter's next boot", "core/shard/followers.go",
+		"v.boot != p.boot",
+		"false",
 	},
 	{
 		"Serve an owner read unconfirmed", "core/shard/reads.go",

@@ -10,6 +10,7 @@ const (
 	WitnessStoodIn         State = "the witness stood in"
 	UnanimousElection      State = "a later election was unanimous"
 	ChangedRegion          State = "a shard changed region"
+	DecidedWithTheGrant    State = "an owner decided before its grant was released"
 	HandedOver             State = "a shard was handed over"
 	HandedOverToStop       State = "an owner handed over in order to stop"
 	LeftEmptiedRegion      State = "an owner in an emptied region handed over"
@@ -60,6 +61,7 @@ var States = []State{
 	HandedOverToStop, LeftEmptiedRegion, OperatorNeeded, TookADetour, ClockOutvoted,
 	Relayed, DiedInATask, StoppedByItsDisk, OutOfSpace, EntriesFetched, IndexRebuilt,
 	RestartedToRepair, DiskRepaired, FoundOld, QueueOverflowed, NodeRemoved, RemovedNodeStarted, FoundersLeftAlone,
+	DecidedWithTheGrant,
 }
 
 // Reached counts the runs that reached each state.

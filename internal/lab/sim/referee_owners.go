@@ -164,12 +164,21 @@ func (ref *referee) sawSend(r *replica, m *shard.Message) {
 		if !ref.bids[bid{body.For, m.Epoch}].Unanimous && !r.vouchedFor() {
 			ref.fail("the unvouched stay silent", "%v votes in epoch %d", r, m.Epoch)
 		}
+		ref.checkVotersLog(r, m.Epoch, body.End)
 		ref.moment(r, voted)
 	case *shard.Ack:
 		r.sworn = max(r.sworn, m.Epoch)
 		if r.rejoinedBy == 0 {
 			ref.fail("the unvouched stay silent", "%v acknowledges entry %d", r, body.Index)
 		}
+	}
+}
+
+// checkVotersLog holds a vote to its word, since the winner counts it as an acknowledgement. Only
+// an owner of that epoch or a later one may since have changed the log.
+func (ref *referee) checkVotersLog(r *replica, epoch topology.Epoch, end shard.Point) {
+	if !r.synced.holds(end) && r.synced.point(r.synced.last()).Epoch < epoch {
+		ref.fail("a vote tells what the disk holds", "%v votes in epoch %d with entry %v, which it has not synced", r, epoch, end)
 	}
 }
 
@@ -275,6 +284,9 @@ func (ref *referee) sawStep(r *replica) {
 		ref.ledAt = ref.now
 		ref.checkLease(r)
 		ref.checkLapsed(r)
+		if r.sealed && role != shard.Owning {
+			ref.reach(DecidedWithTheGrant)
+		}
 		ref.noteLateness(r)
 	}
 	r.unsealed, r.sealed = r.core().Unsealed(), false

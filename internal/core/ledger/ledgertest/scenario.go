@@ -91,8 +91,28 @@ func (c *cluster) elect(r *replica) {
 	if c.owner != nil {
 		c.owner.ledger.DropDraft()
 	}
-	r.applyUpTo(len(c.log))
-	c.owner, c.draft = r, r.ledger.BeginDraft()
+	c.owner = r
+	r.applyUpTo(len(c.log) - c.luck.IntN(6))
+	if !c.inherit() {
+		r.ledger.DropDraft()
+		r.applyUpTo(len(c.log))
+		c.inherit()
+	}
+}
+
+// inherit begins the owner's draft on the entries that it has yet to apply.
+func (c *cluster) inherit() bool {
+	c.draft = c.owner.ledger.BeginDraft()
+	for entry := c.owner.ledger.Applied() + 1; entry <= uint64(len(c.log)); entry++ {
+		epoch, batch, err := c.log.Read(entry)
+		must(c.t, err)
+		ok, err := c.draft.Inherit(epoch, batch)
+		must(c.t, err)
+		if !ok {
+			return false
+		}
+	}
+	return true
 }
 
 func (c *cluster) letTimePass(maxBatch int) {

@@ -1,0 +1,114 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+// newCandidateRig is south-1, standing in epoch 2. North's last entry, the sixth, has the bet "old".
+func newCandidateRig(t *testing.T) *replicaRig {
+	owner := newOwnerRig(t)
+	owner.place("old")
+	r := newFollowerRig(t, south)
+	r.hear(north, &Append{Prev: Point{5, 1}, Entries: []Entry{{Point{6, 1}, owner.log.cached(3).Data}}})
+	r.pass(r.cfg.Lease)
+	r.reports(nil, south2, witness)
+	r.stand(lease.Majority)
+	r.sync()
+	r.effects = Effects{}
+	return r
+}
+
+func (r *replicaRig) votes(end Point, from ...topology.NodeID) {
+	for _, n := range from {
+		r.hear(n, &Vote{For: r.cfg.Boot, Trust: lease.Vouched, End: end})
+	}
+}
+
+// appendsTo takes the appends that were sent to a node, and returns the indexes of their entries.
+func (r *replicaRig) appendsTo(node topology.NodeID) (indexes []uint64) {
+	for _, m := range r.effects.Sends {
+		if a, ok := m.Body.(*Append); ok && m.To == node {
+			for _, e := range a.Entries {
+				indexes = append(indexes, e.Index)
+			}
+		}
+	}
+	r.effects.Sends = nil
+	return indexes
+}
+
+func TestWhichVotesCountAsAcknowledgements(t *testing.T) {
+	elect := func(r *replicaRig) { r.votes(Point{6, 1}, north2, witness) }
+	outcomes(t, newCandidateRig, func(r *replicaRig) any { return r.progress(south2).match }, map[string]func(*replicaRig){
+		"one that elects it: 4":          func(r *replicaRig) { r.votes(Point{4, 1}, south2); elect(r) },
+		"one that comes later: 4":        func(r *replicaRig) { elect(r); r.votes(Point{4, 1}, south2) },
+		"one with another last entry: 0": func(r *replicaRig) { r.votes(Point{4, 0}, south2); elect(r) },
+		"one for an earlier boot: 0":     func(r *replicaRig) { elect(r); r.hear(south2, &Vote{For: 9, Trust: lease.Vouched, End: Point{4, 1}}) },
+		"one that is not vouched for: 0": func(r *replicaRig) { elect(r); r.hear(south2, &Vote{For: r.cfg.Boot, End: Point{4, 1}}) },
+		"one whose voter has restarted: 0": func(r *replicaRig) {
+			r.votes(Point{4, 1}, south2)
+			r.Receive(r.now, Message{From: south2, Boot: 2, Body: new(Report)})
+			elect(r)
+		},
+	})
+}
+
+func TestTheFirstBatchFollowsTheGrantAndNothingIsSentTwice(t *testing.T) {
+	r := newCandidateRig(t)
+	r.place("old")
+	r.place("new")
+	r.votes(Point{4, 1}, south2, witness)
+	r.sync()
+	r.want("its voters", r.effects.Events[0].Detail, "majority, by [south-1 south-2 witness-1]")
+	r.want("the probe, and then all from the voter's end", r.appendsTo(south2), "[7 5 6 7 8 9]")
+	r.want("records in flight", r.service.inFlight(), 2)
+	r.want("answers", len(r.effects.Replies), 0)
+
+	r.hear(south2, &Ack{Index: 6, Rejected: true, Hint: Point{4, 1}})
+	r.want("once the probe is refused", r.appendsTo(south2), "[]")
+	r.acks(south2, witness)
+	var answers []string
+	for _, reply := range r.effects.Replies {
+		rec := reply.Answer.Record
+		answers = append(answers, fmt.Sprintf("%s at %d in epoch %d", rec.RequestID, rec.Position, rec.Epoch))
+	}
+	r.want("answers", answers, "[old at 1 in epoch 1 new at 2 in epoch 2]")
+}
+
+func TestWhenANewOwnerDecidesBeforeItsGrantIsReleased(t *testing.T) {
+	outcomes(t, newCandidateRig, func(r *replicaRig) any {
+		r.votes(r.log.end(), south2, witness)
+		r.sync()
+		early := r.service.deciding()
+		r.reports(nil, south2, witness)
+		r.acks(south2, witness)
+		finishReads(&r.effects)
+		r.sync()
+		return fmt.Sprint(early, ", and then ", r.service.deciding())
+	}, map[string]func(*replicaRig){
+		"all is well: true, and then true":          func(*replicaRig) {},
+		"no clock agrees yet: false, and then true": func(r *replicaRig) { r.silent(south2, witness) },
+		"an entry has left memory: false, and then true": func(r *replicaRig) {
+			disk := r.log.disk.(*fakeLog)
+			for r.log.tail.Len() > 0 {
+				disk.entries = append(disk.entries, fromRaft(r.log.tail.Pop()))
+			}
+		},
+	})
+}
+
+func TestAFollowerForwardsAsSoonAsTheNewOwnerDecides(t *testing.T) {
+	r := newSouthRig(t)
+	m := r.renewal(Cursors{})
+	m.Serving = false
+	r.hearIn(2, south2, m)
+	r.Submit(r.now, &Call{Request: as(ledger.Resolve, "a")})
+	r.TakeCalls(r.now)
+	r.sync()
+	r.want("forwards", receivers[*Forward](r), "[south-2]")
+}

@@ -1,0 +1,29 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/server/config"
+)
+
+// atEachPhase plays a story with the default lease, and begins it at each point between two heartbeats.
+func atEachPhase(t *testing.T, play func(s *story, phase time.Duration)) {
+	for _, layout := range []string{"1+1+1", "2+2+1", "2+2+3"} {
+		for phase := time.Duration(0); phase < 50*ms; phase += 7 * ms {
+			s := &story{T: t, lease: config.DefaultLease}
+			s.play("cluster " + layout)
+			s.c.runFor(phase)
+			play(s, phase)
+		}
+	}
+}
+
+func TestAnOwnerThatPausesFor150MillisecondsKeepsItsShard(t *testing.T) {
+	atEachPhase(t, func(s *story, phase time.Duration) {
+		s.play("pause north-1\nrun 150ms\nheal north-1\nrun 1s")
+		if len(s.elected) > 0 {
+			t.Errorf("%v, paused after %v: %v took over", s.c.shape, phase, s.elected)
+		}
+	})
+}
