@@ -22,10 +22,12 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [The feed, and backups made from it](feed-and-backup.md): a cursor into every log, and what its readers cost the bettors.
 - [The SDK as a module](sdk-module.md), with none of the server's dependencies and none of the load's transports.
 - [The console](console.md): how one node sees the whole cluster while part of it is dead, and says when it cannot.
+- [One diagnosis](one-diagnosis.md) for the status and the console: every trouble with its cure, and what one more failure would stop.
 
 **Whether it keeps those promises**
 - [The node as one machine](one-machine.md), so that the simulator can run all of it, and no turn reads a disk.
 - [The simulator](simulation.md): what it found, and the bugs planted to test it. The exhaustive model is in [model/](../model).
+- [The matrix](matrix.md): every lasting fault, alone and in pairs, with a limit on time. The node of the day failed three cells in ten.
 - [An independent check](independent-check.md), made without the source. It found two ways to lose bets.
 - [A second one](second-check.md), of the feed, backups, tokens and changes. It found a good token refused for good.
 - [The final check](final-check.md), at the peak, on one machine and on several. No bet was lost; some limits on waiting were missed.

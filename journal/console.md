@@ -1,5 +1,7 @@
 # The console
 
+This stands, but the verdict now comes from [one diagnosis](one-diagnosis.md), which `homeward status` shares.
+
 **The problem.** A console matters most when a region is gone, which is when the obvious design is at its worst: asking every
 node, as `homeward status` does, waits out a time-out for the dead ones, and needs the browser to reach all three sites.
 

@@ -229,6 +229,13 @@ groups:
           summary: "The {{ $labels.certificate }} certificate on {{ $labels.node }} runs out within 30 days."
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardcertificateexpiring
 
+      - alert: HomewardClientsDropped
+        expr: increase(homeward_api_dropped_for_memory_total[15m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} has closed connections whose clients held too much memory."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardclientsdropped
+
       - alert: HomewardMixedVersions
         expr: count(count by (version) (homeward_build_info)) > 1
         for: 6h

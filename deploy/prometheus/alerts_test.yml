@@ -316,3 +316,17 @@ tests:
         exp_samples:
           - {labels: '{alertname="HomewardCertificateExpiring", node="north-1"}', value: 1}
           - {labels: '{alertname="HomewardMixedVersions"}', value: 1}
+
+  - name: A node drops a client that holds too much memory, once.
+    interval: 1m
+    input_series:
+      - {series: 'up{job="homeward", node="north-1", site="north"}', values: 1x30}
+      - {series: 'homeward_api_dropped_for_memory_total{node="north-1", site="north"}', values: 0 0 1x28}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="HomewardClientsDropped", node="north-1"}', value: 1}
+      - expr: *firing
+        eval_time: 20m
+        exp_samples: []

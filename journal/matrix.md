@@ -1,0 +1,86 @@
+# The matrix: time as a verdict
+
+2027-01-05. This stands.
+
+- **Decision:** `homeward sim --matrix` plays every lasting fault, alone and in pairs, under a steady load, and holds each cell to a limit on time. Which limit follows from what the faults leave of a majority, with every slow part taken as dead.
+- **The number:** the node of `26e6541` failed 1,637 of its 5,622 cells, and broke no safety promise in any. Every other test had passed.
+- **Price:** about 100 minutes of one core for a whole run, and 1,250 lines. The load is a 1,200th of the peak, so thin links and starved nodes are modelled, and not merely played.
+
+## The problem
+On separate machines a slow part did far more harm than a dead one: p99 of 8 to 19 s with one starved node, against 45 ms with that node dead.
+(Those figures are the review's.) No test failed for it. A drill had no limit on time, and the simulator asked a lasting failure for only two
+bets. So each slow fault had got a cure of its own once somebody happened to try it, and nobody had tried them in pairs.
+
+## What a cell is
+A fresh cluster with the server's settings, and one shard in each home. So `north-1` is an owner and the other shard's heir, and `north-2` only follows.
+
+| Befalls | Faults |
+| --- | --- |
+| A node | `dead`; `restarted` or `wiped`, down for 1 s; `starved`; `slow-disk`, 150 ms a sync; `bursty-disk`, that for 2 s in every 9; `uplink-cut` or `uplink-thin`, its links to the other sites |
+| A link between sites | `cut`; `one-way-cut`; `thin`; `late`, by 400 ms each way; `flapping`, cut for 2 s in every 9 |
+| A site | `dead`; `starved` |
+
+The second fault comes 10 s after the first, which is in the middle of a burst. The cell goes on for 20 s more, or for ten bursts. No operator acts.
+Then the faults end, and the cluster is audited as after any seed. The simulator's referee watches throughout.
+
+| Class | What is left | Limit |
+| --- | --- | --- |
+| `majority` | A safe majority, with every slow part taken as dead | From 3 s after each fault, p99 under 400 ms |
+| `slow` | One that only slow parts complete | Each shard decides a bet in every 10 s |
+| `none` | Neither | No new bet is decided, and every node says what each shard waits for |
+
+In all three, a shard moves at most twice for a fault, or six times for ten bursts. A move is any epoch that a full replica begins, even the
+old owner: bettors wait just as long for that. The class comes from the list of faults alone (`matrix_majority.go`, 100 lines). It allows one node between any two. A node that
+has restarted can be that node at once, but counts as a voter only once an owner could have done without it.
+
+The clients do what the SDK does, and know no more: they follow the routes that nodes give, avoid a node that answers no probe, and try the other
+region after an error or 120 ms of silence. A dead node gives them silence. Half of the bets enter away from home.
+
+## The options
+1. **Stricter limits on the random lasting failures.** Not built. A seed meets one fault of several dozen, and hardly ever a given pair. A failure would not
+   say which pair it was, and a pass would say nothing.
+2. **Drills of real processes.** Not built. At 30 s each the cells would take two days, and a busy machine would fail some by itself.
+3. **Every cell, in the simulator.** Built. The regions mirror each other and the witness's nodes are alike, which leaves 5,622 of about 12,000.
+
+## Playing the peak with 50 bets a second
+At that rate heartbeats are most of the bytes. A link with a tenth of those would starve the renewals, which no real thin link does: at the peak the
+log is far larger than they are, and TCP gives each connection its share. The rig's relay had that very fault.
+
+- **Thin.** Each bet in a frame weighs as much as 1,200. All connections between the two ends share one bottleneck equally, so a relay through a
+  neighbour gains nothing. Its rate is a tenth of what crossed it in the second before the fault, or of one shard's log if that is more.
+- **Starved.** The process runs for 20 ms in every 200, as under `homeward fault slow`. A simulated turn takes no time, so with only that it would
+  keep up, as no real node does. It therefore takes in only 30% of the load: the peak keeps a healthy node about a third busy.
+
+## What it said of `26e6541`
+
+| Layout | `majority`: failed of | `slow` | `none` |
+| --- | --- | --- | --- |
+| 1+1+1 | 123 of 668 | 112 of 232 | 0 of 44 |
+| 2+2+1 | 532 of 1,807 | 81 of 127 | 0 of 29 |
+| 2+2+3 | 751 of 2,619 | 38 of 75 | 0 of 21 |
+
+Eleven of the 103 single faults failed, and 1,130 failing pairs held one of those. The other 496 pairs were of faults that each passed alone.
+The model was written before any run, and not tuned. It gives the review's rows:
+
+| Cell, in 2+2+1 | The matrix | The review, on real nodes |
+| --- | --- | --- |
+| `dead@north-1` | p99 of 41 ms | 45 ms |
+| `starved@north-1` | 5.2 s | 8 to 19 s |
+| `uplink-thin@north-1` | 2.7 s, and 5 moves | 9 s |
+| `uplink-cut@north-1` | 4 moves | 40 elections in 40 s |
+| `bursty-disk@north-1` | 18 moves | Two for each burst |
+| `cut@north:south/restarted@witness-1` | Every shard stops | The same |
+| `dead@north/slow-disk@south-2` | 152 ms | p99.9 of 4 s |
+
+The last row is a miss. A simulated slow disk is late, but takes any amount at once, and the real one was capped at 100 operations a second.
+
+It also found pairs that nobody had tried. With `north-1` dead, a late link between the regions gave p99 of 955 ms and six moves. With North dead, a
+thin link to the witness, or a starved witness, stopped bets altogether instead of slowing them.
+
+## That it can fail
+Besides those 1,637, `TestEachLimitCanBeMissed` plays clusters that are worse than their cell says, or better, and each of the five limits must object.
+In no cell of class `none` was a bet decided, so the referee and the core agree on where a majority ends.
+
+## What should make us decide again
+- A slow fault on real machines that its cell passes. The core's limits in bytes see only the real size of a frame, so one that rests on them needs a drill.
+- More than one node between two others, or a third region.
