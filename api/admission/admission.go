@@ -18,7 +18,7 @@ const (
 	// The present rate of answers is an average over shortHorizon, and the usual one over longHorizon.
 	shortHorizon = 200 * time.Millisecond
 	longHorizon  = 1500 * time.Millisecond
-	// memory is how long one late answer keeps the rule in force.
+	// memory is how long one late answer, or one refusal, keeps the rule in force.
 	memory = time.Second
 	// ownShare is the part of what a flow holds that counts against it a second time. With one
 	// token, a market that fills the window stops at two thirds of the budget, and the others
@@ -44,8 +44,8 @@ type Window struct {
 
 	resumedAt     time.Duration // When answers began again after a silence.
 	excusedUntil  time.Duration // Until then, no further silence is excused.
-	lateUntil     time.Duration // Until then, the rule is in force.
-	refusingUntil time.Duration // Until then, a silence does not lift it.
+	lateUntil     time.Duration // The last late answer, plus memory.
+	refusingUntil time.Duration // The last refusal, plus memory.
 }
 
 // Admit reports whether a request may go ahead, and if so holds it.
@@ -53,7 +53,7 @@ func (w *Window) Admit(f Flow, now time.Duration) bool {
 	if w.held == 0 {
 		w.age(now)
 	}
-	if w.Congested(now) && !w.fits(f) {
+	if w.InForce(now) && !w.fits(f) {
 		w.refusingUntil = now + memory
 		return false
 	}
@@ -61,14 +61,17 @@ func (w *Window) Admit(f Flow, now time.Duration) bool {
 	return true
 }
 
-// Congested reports whether the rule is in force. Until answers are late it is not, so a
-// burst need not wait for the window to grow.
+// InForce is false until answers are late, so a burst need not wait for the window to grow.
+// It stays true for as long as it has to refuse, or the excess would rush in all at once.
 //
 // An overloaded shard answers late, and one that fails over does not answer at all. That is
-// worth waiting for, so silence lifts the rule, unless requests were being refused already.
-func (w *Window) Congested(now time.Duration) bool {
-	return now < w.lateUntil && (!w.silent(now) || now < w.refusingUntil)
+// worth waiting for, so silence alone refuses nothing.
+func (w *Window) InForce(now time.Duration) bool {
+	return now < w.refusingUntil || w.Late(now) && !w.silent(now)
 }
+
+// Late reports whether the shard has lately answered late.
+func (w *Window) Late(now time.Duration) bool { return now < w.lateUntil }
 
 // fits allows half as long again to as much traffic as the shard usually carries. If that
 // has become slow, the cause is more likely a longer path than a queue, and holding less
@@ -86,18 +89,21 @@ func (w *Window) silent(now time.Duration) bool { return now-w.activeAt > w.late
 
 // Answered ends a request that began at since, and got its answer.
 func (w *Window) Answered(f Flow, since, now time.Duration) {
-	if w.silent(now) && now >= w.excusedUntil {
+	if w.silent(now) && now >= max(w.excusedUntil, w.refusingUntil) {
 		// The wait for a new owner says nothing of how fast that owner is.
 		w.resumedAt = now
 		w.activeAt = now
 		w.excusedUntil = now + memory
 	}
 	w.age(now)
-	w.present.add(shortHorizon)
+	waited := now - max(since, w.resumedAt)
+	// Answers that come long overdue and all together are no sign of speed. At their full weight,
+	// each such bunch would let in a larger one.
+	w.present.add(shortHorizon / time.Millisecond * max(waited, w.Budget) / w.Budget * time.Millisecond)
 	if now >= w.refusingUntil {
 		w.usual.add(longHorizon)
 	}
-	if now-max(since, w.resumedAt) > w.lateAfter() {
+	if waited > w.lateAfter() {
 		w.lateUntil = now + memory
 	}
 	w.count(f, -1)
@@ -106,7 +112,6 @@ func (w *Window) Answered(f Flow, since, now time.Duration) {
 // Expired ends a request that was given up although there was an owner to answer it.
 func (w *Window) Expired(f Flow, now time.Duration) {
 	w.age(now)
-	w.lateUntil = now + memory
 	w.refusingUntil = now + memory
 	w.count(f, -1)
 }

@@ -100,7 +100,7 @@ func TestAFailoverIsWaitedOut(t *testing.T) {
 	s.run(2*time.Second, 100, offer{hot, 25})
 	s.run(100*ms, 5, offer{hot, 25}) // The owner falters, so the rule is in force when it dies.
 	s.run(200*ms, 100, offer{hot, 25})
-	if !s.window.Congested(s.now) {
+	if !s.window.InForce(s.now) {
 		t.Fatal("late answers went unnoticed")
 	}
 	if o := s.run(time.Second, 0, offer{hot, 25}); len(o.refused) > 0 {
@@ -120,11 +120,26 @@ func TestALongerPathIsNotTakenForAQueue(t *testing.T) {
 	}
 }
 
+func TestAnswersThatComeInBunchesDoNotInflateTheWindow(t *testing.T) {
+	s := newShard()
+	s.run(2*time.Second, 100, offer{hot, 100})
+	var wait time.Duration
+	for range 20 { // The link carries 10 a millisecond, and delivers them when it has carried all.
+		wait = time.Duration(len(s.queue)) * ms / 10
+		bunch := len(s.queue)
+		s.run(wait, 0, offer{hot, 50}, offer{stranger, 50}, offer{Flow{7, 9}, 50})
+		s.run(ms, bunch)
+	}
+	if wait > 600*ms {
+		t.Errorf("a bunch has grown to %v", wait)
+	}
+}
+
 func TestAStallDuringAnOverloadDoesNotOpenTheWindow(t *testing.T) {
 	s := newShard()
 	s.run(2*time.Second, 100, offer{hot, 300})
 	held := len(s.queue)
-	if s.run(300*ms, 0, offer{hot, 300}); len(s.queue) > held*11/10 {
+	if s.run(2*time.Second, 0, offer{hot, 300}); len(s.queue) > held*11/10 {
 		t.Errorf("it went from holding %d to %d", held, len(s.queue))
 	}
 }

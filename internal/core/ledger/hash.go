@@ -30,3 +30,6 @@ func (l *Ledger) Hash(key *Key) uint64 {
 	l.key = appendKey(l.key[:0], key)
 	return l.hashKey(l.key)
 }
+
+// HashMarket is Hash for a market's id.
+func (l *Ledger) HashMarket(id string) uint64 { return l.hashMarket(id) }

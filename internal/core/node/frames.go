@@ -108,6 +108,7 @@ func (f *Frame) readItem(r *wire.Reader, to topology.NodeID) {
 		f.probe = readInstant(r)
 	case itemCall:
 		c := shard.Call{Ticket: shard.Ticket{Caller: remoteCaller(f.From.Node), Tag: r.Word()}}
+		c.Token = uint16(r.UintUpTo(math.MaxUint16))
 		if ledger.ReadRequest(r, &c.Request); r.Err() == nil {
 			f.Calls = append(f.Calls, c)
 		}
@@ -213,9 +214,9 @@ func channelOf(body shard.Body) Channel {
 	return Live
 }
 
-func (o *Outbox) addCall(to topology.NodeID, id uint64, req *ledger.Request) {
+func (o *Outbox) addCall(to topology.NodeID, id uint64, c *shard.Call) {
 	b := o.begin(to, Live, itemCall)
-	*b = ledger.AppendRequest(wire.Word(*b, id), req)
+	*b = ledger.AppendRequest(wire.Uint(wire.Word(*b, id), c.Token), &c.Request)
 }
 
 func (o *Outbox) addAnswer(to topology.NodeID, id uint64, a *shard.Answer) {

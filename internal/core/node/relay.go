@@ -27,7 +27,7 @@ type relayed struct {
 }
 
 func (r *relay) send(to topology.NodeID, c *shard.Call, arrivedAt, now lease.Instant) {
-	r.outbox.addCall(to, r.firstID+uint64(r.calls.Len()), &c.Request)
+	r.outbox.addCall(to, r.firstID+uint64(r.calls.Len()), c)
 	r.calls.Push(relayed{*c, to, arrivedAt, now})
 }
 

@@ -11,6 +11,7 @@ import (
 type Call struct {
 	Request ledger.Request
 	Ticket
+	Token uint16 // A hash of the sender's token, so that one sender's flood is not held against another.
 }
 
 // Ticket says who gets a call's answer.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-odds/homeward/api/admission"
 	"github.com/kestrel-odds/homeward/internal/base/fifo"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
@@ -24,13 +25,15 @@ const backlogPerDispatch = 1024
 
 // calls takes each call from its arrival to its answer.
 //
-//	submit ─▶ limiter ─▶ queue ─▶ is its key in the ledger? ─ yes ─▶ answered
-//	                                 │ no            ▲ │ only the disk knows
-//	                                 ▼               │ ▼
-//	   decided, or forwarded ◀─── waiting            lookups
-//	                                 │ its record is applied
-//	                                 ▼
-//	                              answered
+//	submit ─▶ queue ─▶ is its key in the ledger? ─ yes ─▶ answered
+//	                      │ no            ▲ │ only the disk knows
+//	                      ▼               │ ▼
+//	   refused ◀──────  window            lookups
+//	                      ▼
+//	   decided, or  ◀── waiting
+//	   forwarded          │ its record is applied
+//	                      ▼
+//	                   answered
 //
 // Any replica takes a write. If its ledger has the key, that record is the answer. Otherwise
 // the call waits here, and its request goes to the shard's owner, and again to each new owner.
@@ -43,7 +46,7 @@ type calls struct {
 	out     *Effects
 	now     lease.Instant
 
-	limiter limiter
+	window admission.Window // Of the waiting calls. See limiter.go.
 	// The queue has two priorities, so that suspensions and resolves go ahead of bets.
 	urgent, ordinary fifo.Queue[queued]
 	waiting          waiting
@@ -76,7 +79,7 @@ type callHost interface {
 	send(to topology.NodeID, body Body)
 }
 
-// queued is a call that the limiter has admitted.
+// queued is a call whose key has yet to be looked up.
 type queued struct {
 	Call
 	since lease.Instant
@@ -91,6 +94,10 @@ type refusal struct {
 	*Refusal
 }
 
+func newCalls(self topology.NodeID, replica callHost, books *ledger.Ledger, out *Effects) calls {
+	return calls{self: self, replica: replica, ledger: books, out: out, window: admission.Window{Budget: waitBudget}}
+}
+
 func (c *calls) setTime(now lease.Instant) { c.now = now }
 
 func (c *calls) queued() int { return c.urgent.Len() + c.ordinary.Len() }
@@ -102,28 +109,14 @@ func (c *calls) idle() bool {
 
 func (c *calls) submit(call *Call, from topology.NodeID) {
 	q := queued{Call: *call, since: c.now, from: from}
-	var delay time.Duration
-	if c.ordinary.Len() > 0 {
-		delay = c.now.Since(c.ordinary.At(0).since)
+	queue := &c.ordinary
+	if call.Request.Op.Urgent() {
+		queue = &c.urgent
 	}
-	// An owner's waiting calls are among its records in flight.
-	switch held := c.queued() + max(c.waiting.calls.Len(), c.replica.inFlight()); {
-	case !c.limiter.admits(call.Request.Op, held, c.urgent.Len(), delay):
-		c.turnAway(&q)
-	case call.Request.Op.Urgent():
-		c.urgent.Push(q)
-	default:
-		c.ordinary.Push(q)
-	}
-}
-
-// turnAway refuses a call that the limiter did not admit. Without an owner, the queue is not
-// the cause, and to report an overload would send an operator looking for capacity.
-func (c *calls) turnAway(q *queued) {
-	if c.replica.ownerAlive() {
-		c.refuse(q, Overloaded, "too many requests are waiting for this market's shard")
+	if c.mayJoin(queue, &call.Request) {
+		queue.Push(q)
 	} else {
-		c.refuse(q, Unavailable, "no owner of this market's shard is taking requests, and no more can wait for one")
+		c.turnAway(&q)
 	}
 }
 
@@ -190,17 +183,28 @@ func (c *calls) proceed(q *queued, hash uint64, f *finding) {
 		c.lookUp(q)
 	case req.Op == ledger.Get:
 		c.reply(q.Ticket, Answer{Code: NotFound, Detail: "no record has this key yet; to make that final, resolve it"})
+	case q.from != 0 && !hasRoom(req, c.replica.inFlight()):
+		c.turnAway(q)
 	case q.from != 0:
-		c.limiter.finished++
 		if c.replica.deciding() { // Otherwise the forwarding replica will try the next owner.
 			c.decide(req, q.from)
 		}
 	default:
-		first := c.waiting.allDispatched()
-		c.waiting.add(&q.Call, hash, q.since)
-		if first && c.replica.deciding() {
-			c.decide(&c.waiting.next().Request, c.self)
-		}
+		c.await(q, hash)
+	}
+}
+
+// await has a write wait for a record under its key, unless that would take too long.
+func (c *calls) await(q *queued, hash uint64) {
+	seat, ok := c.admit(&q.Call)
+	if !ok {
+		c.turnAway(q)
+		return
+	}
+	first := c.waiting.allDispatched()
+	c.waiting.add(q, hash, seat)
+	if first && c.replica.deciding() {
+		c.decide(&c.waiting.next().Request, c.self)
 	}
 }
 
@@ -230,9 +234,9 @@ func (c *calls) answerer(entry uint64) ledger.Visitor {
 	return func(records []*ledger.Record, hashes []uint64) {
 		c.waiting.calls.PrefetchItems(hashes)
 		for i, record := range records {
-			c.waiting.take(&record.Key, hashes[i], func(call *Call) {
-				c.limiter.finished++
-				c.answer(call, record, entry)
+			c.waiting.take(&record.Key, hashes[i], func(w *waiter) {
+				c.leaveAnswered(w)
+				c.answer(&w.Call, record, entry)
 			})
 		}
 	}
@@ -295,24 +299,22 @@ func (c *calls) flush() {
 
 func (c *calls) tick() {
 	w, why := &c.waiting, ""
-	w.sweep(c.now.Add(-MaxWait), func(call *Call) {
+	w.sweep(c.now.Add(-MaxWait), func(call *waiter) {
+		c.leaveExpired(call)
 		if why == "" {
 			why = c.replica.whyWaiting()
 		}
 		c.undecided(call.Ticket, Unavailable, why)
 	})
 	c.expireLookups()
-	waited := func(since lease.Instant) time.Duration {
-		if w.calls.Len() == 0 {
-			return 0
-		}
-		return c.now.Since(max(w.oldest().since, since))
+	if w.calls.Len() == 0 {
+		return
 	}
-	c.limiter.judge(c.now, waited(c.servedSince) > congestedAfter && !w.overtaken() && c.replica.ownerAlive())
 	// Calls that have waited long are forwarded again, in case they were lost. But not to an
 	// owner that is slowly working through them: duplicates would only slow it further.
-	crawling := c.limiter.congested && c.limiter.window > 0 && !w.overtaken()
-	if waited(w.rewoundAt) > forwardAgainAfter && !crawling && c.replica.forwardTo() != 0 {
+	crawling := c.window.InForce(time.Duration(c.now)) && !w.overtaken()
+	waited := c.now.Since(max(w.oldest().since, w.rewoundAt))
+	if waited > forwardAgainAfter && !crawling && c.replica.forwardTo() != 0 {
 		w.rewind(c.now)
 	}
 }
@@ -342,7 +344,10 @@ func (c *calls) refuseMending(q *queued) {
 
 func (c *calls) onRefusal(m *Refusal) {
 	for i := 0; i < len(m.Keys) && c.waiting.open > 0; i++ {
-		c.waiting.take(&m.Keys[i], c.ledger.Hash(&m.Keys[i]), func(call *Call) { c.undecided(call.Ticket, m.Code, m.Detail) })
+		c.waiting.take(&m.Keys[i], c.ledger.Hash(&m.Keys[i]), func(w *waiter) {
+			c.leave(w)
+			c.undecided(w.Ticket, m.Code, m.Detail)
+		})
 	}
 }
 

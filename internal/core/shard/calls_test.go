@@ -15,15 +15,14 @@ import (
 type callsRig struct {
 	*testing.T
 	calls
-	effects Effects
-	draft   *ledger.Draft
-	batches [][]byte
-	owner   topology.NodeID
-	lease   *lease.Lease
-	sent    []Body
-	decided []string
-
+	effects   Effects
+	draft     *ledger.Draft
+	batches   [][]byte
+	owner     topology.NodeID
 	ownerless bool
+	lease     *lease.Lease
+	sent      []Body
+	decided   []string
 }
 
 func newCallsRig(t *testing.T) *callsRig {
@@ -32,7 +31,7 @@ func newCallsRig(t *testing.T) *callsRig {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r.calls, r.draft = calls{self: north, replica: r, ledger: l, out: &r.effects}, l.BeginDraft()
+	r.calls, r.draft = newCalls(north, r, l, &r.effects), l.BeginDraft()
 	r.ask(ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: "north.m"}, Rules: ledger.Rules{Selections: 1}})
 	r.release()
 	r.answers()
@@ -210,116 +209,6 @@ func TestAnOwnerReadWaitsForARoundThatBeganAfterIt(t *testing.T) {
 	r.want(r.answers(), "[unavailable]")
 }
 
-func TestEveryEntranceMeetsTheSameRule(t *testing.T) {
-	r := newCallsRig(t)
-	r.submit(&Call{Request: bet("first")}, 0)
-	r.now = r.now.Add(maxQueueDelay + 1)
-	r.submit(&Call{Request: bet("local")}, 0)
-	r.submit(&Call{Request: bet("forwarded")}, south)
-	r.ask(as(ledger.Resolve, "urgent"))
-	r.want(r.answers(), "[overloaded]")
-	r.want(r.sent[0].(*Refusal).Keys[0].RequestID, "forwarded")
-	r.want(r.decided, "[urgent first]")
-}
-
-func TestALateQueueWithNoOwnerIsNotCalledAnOverload(t *testing.T) {
-	r := newCallsRig(t)
-	r.owner = south
-	r.ownerless = true
-	r.submit(&Call{Request: bet("first")}, 0)
-	r.now = r.now.Add(maxQueueDelay + 1)
-	r.ask(bet("second"))
-	r.want(r.answers(), "[unavailable]")
-}
-
-func TestACongestedReplicaHoldsWhatItLatelyFinished(t *testing.T) {
-	var l limiter
-	now := lease.Instant(congestedAfter)
-	l.finished = 1000
-	l.judge(now, true)
-	if !l.admits(ledger.Place, 999, 0, 0) || l.admits(ledger.Place, 1000, 0, 0) || !l.admits(ledger.Read, 1000, 0, 0) || !l.admits(ledger.SetStatus, maxHeld, 0, time.Hour) {
-		t.Error("the limit is not for bets alone, or is not the last period's count")
-	}
-	if l.judge(2*now, false); !l.congested {
-		t.Error("the limit lifted although it had been needed")
-	}
-	if l.judge(3*now, false); !l.admits(ledger.Place, maxHeld-1, 0, 0) || l.admits(ledger.Place, maxHeld, 0, 0) {
-		t.Error("after a calm period, only the fixed bound should be left")
-	}
-}
-
-// A replica tells congestion from a lost forward and from a failover. See limiter.
-func TestOnlyAnOwnerThatIsAliveAndSlowCongestsAReplica(t *testing.T) {
-	renewed := func(r *replicaRig, d time.Duration) {
-		r.pass(d)
-		r.hear(r.following.owner, r.renewal(Cursors{}))
-	}
-	outcomes(t, newSouthRig, func(r *replicaRig) any { r.Tick(r.now); return r.service.calls.limiter.congested }, map[string]func(*replicaRig){
-		"a bet waits long: true":     func(r *replicaRig) { r.place("a"); renewed(r, congestedAfter+1) },
-		"a new bet waits: false":     func(r *replicaRig) { renewed(r, congestedAfter); r.place("a"); renewed(r, congestedAfter) },
-		"the owner is silent: false": func(r *replicaRig) { r.place("a"); r.pass(congestedAfter + 1) },
-		"the owner is new: false": func(r *replicaRig) {
-			r.place("a")
-			r.pass(time.Second)
-			r.hearIn(2, north2, r.renewal(Cursors{}))
-		},
-		"later bets were answered: false": func(r *replicaRig) {
-			for _, id := range []string{"a", "b", "c"} {
-				r.place(id)
-			}
-			r.hear(north, &Refusal{Code: Overloaded, Keys: []ledger.Key{bet("b").Key, bet("c").Key}})
-			renewed(r, congestedAfter+1)
-		},
-	})
-	r := newOwnerRig(t)
-	r.place("a")
-	r.run(congestedAfter + RenewEvery)
-	r.want("an owner whose own bets wait", r.service.calls.limiter.congested, true)
-}
-
-func TestCallsAreNotForwardedAgainToAnOwnerThatIsWorkingThroughThem(t *testing.T) {
-	for finished, want := range []string{"2", "1"} {
-		r := newCallsRig(t)
-		r.owner = south
-		r.ask(bet("a"))
-		r.limiter.finished = finished
-		r.pass(forwardAgainAfter + 1)
-		r.pass(1)
-		r.want(len(r.sent), want)
-	}
-}
-
-func TestTheWindowIsOfCallsFinishedInOnePeriod(t *testing.T) {
-	r := newCallsRig(t)
-	r.pass(congestedAfter)
-	r.ask(bet("local"))
-	r.submit(&Call{Request: bet("forwarded")}, south)
-	r.ask()
-	r.pass(congestedAfter - 1)
-	r.release()
-	r.pass(1)
-	r.want(r.limiter.window, "2")
-
-	for l, room := range map[limiter]int{{}: minWindow, {finished: 100}: 100, {window: 2 * maxHeld}: maxHeld} {
-		l.congested = true
-		r.want([]bool{l.admits(ledger.Place, room-1, 0, 0), l.admits(ledger.Place, room, 0, 0)}, "[true false]")
-		l.admits(ledger.Place, 0, 0, 0)
-		l.judge(lease.Instant(congestedAfter), false)
-		r.want(l.congested, "true") // The limit was needed.
-	}
-}
-
-func TestForwardedBetsInFlightCountAgainstTheLimit(t *testing.T) {
-	r := newCallsRig(t)
-	r.limiter.congested = true
-	for i := range minWindow + 1 {
-		r.submit(&Call{Request: bet(fmt.Sprint(i))}, south)
-		r.ask()
-		r.limiter.finished = 0
-	}
-	r.want(len(r.decided), fmt.Sprint(minWindow))
-}
-
 func TestOneTakeAndOneMessageAreBounded(t *testing.T) {
 	r := newCallsRig(t)
 	r.owner = south
@@ -346,10 +235,10 @@ func TestOneTakeAndOneMessageAreBounded(t *testing.T) {
 
 func TestKeysThatShareAHashDoNotShareAnAnswer(t *testing.T) {
 	var w waiting
-	w.add(&Call{Request: bet("a")}, 7, 0)
-	w.add(&Call{Request: bet("b")}, 7, 0)
+	w.add(&queued{Call: Call{Request: bet("a")}}, 7, seat{})
+	w.add(&queued{Call: Call{Request: bet("b")}}, 7, seat{})
 	var answered []string
-	w.take(new(bet("a").Key), 7, func(c *Call) { answered = append(answered, c.Request.RequestID) })
+	w.take(new(bet("a").Key), 7, func(c *waiter) { answered = append(answered, c.Request.RequestID) })
 	if fmt.Sprint(answered, w.open) != "[a] 1" {
 		t.Errorf("answered %v, and %d are open", answered, w.open)
 	}
@@ -393,16 +282,4 @@ func TestWhichReadsNeedNeitherTheOwnerNorTheDisk(t *testing.T) {
 	r.ask(ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: "north.none"}, Local: true})
 	finishReads(&r.effects)
 	r.want(r.answers(), "[not-found]")
-}
-
-func TestOnlyALateBetBeginsCongestionAndItLastsAWholePeriodMore(t *testing.T) {
-	l, period := limiter{needed: true}, lease.Instant(congestedAfter)
-	for i, step := range []struct {
-		at              lease.Instant
-		late, congested bool
-	}{{period, false, false}, {period + 1, true, true}, {period + 2, false, true}, {2 * period, false, true}, {3 * period, false, false}} {
-		if l.judge(step.at, step.late); l.congested != step.congested {
-			t.Errorf("step %d: congested is %v", i, l.congested)
-		}
-	}
 }

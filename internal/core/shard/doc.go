@@ -46,7 +46,7 @@
 //	            waiting.go    the calls that wait for a record under their key
 //	            reads.go      reads of a market, and the wait of an owner read
 //	lookups     lookups.go    the calls that wait for a disk read
-//	limiter     limiter.go    admission control: which calls may enter the queue
+//	limiter     limiter.go    the rule for load: which writes may wait for a record
 //
 // Shard joins the parts, and has no other state. Its methods are in shard.go (events), serve.go
 // (calls), succession.go (elections) and control.go (what its node tells it and asks).

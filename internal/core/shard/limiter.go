@@ -3,65 +3,87 @@ package shard
 import (
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/api/admission"
+	"github.com/kestrel-odds/homeward/internal/base/fifo"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
 
-const (
-	// maxHeld bounds the calls that one replica holds. Resolves have urgentRoom more, and
-	// changes of status have changeRoom on top of that.
-	maxHeld    = 128 << 10
-	urgentRoom = 32 << 10
-	changeRoom = 4 << 10
-	// maxUrgentQueue is how many urgent calls may be queued before resolves are refused. Any
-	// bettor can send those, and a flood must not fill the replica or delay a suspension for long.
-	maxUrgentQueue = 16 << 10
-	// minWindow is how many bets a congested replica may always hold.
-	minWindow = 64
-)
-
-// limiter is a replica's admission control. Every call passes it once, as it enters the
-// queue, whether it comes from a client, from another node or from another replica.
+// This file applies the rule for load, which is in package admission, to a replica's calls.
 //
-// The bottleneck may be the owner's CPU, a disk or a link, and a replica need not know which.
-// If bets wait longer than congestedAfter although the owner is alive, the replica is
-// congested. It then holds only as many calls as it finished in the last congestedAfter: at
-// 40,000 a second, that is 10,000. This keeps the bottleneck busy and the wait short. A silent
-// owner does not count as congestion, so calls wait out a failover.
-type limiter struct {
-	finished  int // Writes that were finished since countedAt.
-	countedAt lease.Instant
-	window    int // Writes that were finished in the period before that.
-	congested bool
-	needed    bool // Since countedAt, a call was late or the limit was nearly reached.
+// A bet or a resolve meets the rule once: at the replica where it is to wait, and only when
+// the ledger has turned out not to have its key. That replica sees the whole of the wait,
+// wherever the bottleneck is. So an owner takes what is forwarded to it, and no work is done
+// for a bet that is then thrown away.
+
+// maxHeld bounds the memory of each place where calls wait, at times when no rule on delay
+// can: during a failover, or within one turn. Changes of status have as much again.
+const maxHeld = 128 << 10
+
+// turnAway refuses a call for which there is no room. Without an owner, the load is not
+// the cause, and to report an overload would send an operator looking for capacity.
+func (c *calls) turnAway(q *queued) {
+	if c.replica.ownerAlive() {
+		c.refuse(q, Overloaded, "too many requests are waiting for this market's shard")
+	} else {
+		c.refuse(q, Unavailable, "no owner of this market's shard is taking requests, and no more can wait for one")
+	}
 }
 
-// admits is the one admission rule. held is how many calls the replica has, urgent how many
-// urgent ones are queued, and queueDelay how long the oldest ordinary one has waited.
-func (l *limiter) admits(op ledger.Op, held, urgent int, queueDelay time.Duration) bool {
+func hasRoom(req *ledger.Request, held int) bool {
+	return held < maxHeld || essential(req) && held < 2*maxHeld
+}
+
+// mayJoin reports whether a call may join a queue. A queue only stands if the replica lacks
+// the time even to look keys up, or has lost its lease.
+func (c *calls) mayJoin(queue *fifo.Queue[queued], req *ledger.Request) bool {
+	standing := queue.Len() > 0 && c.now.Since(queue.At(0).since) > maxQueueDelay
+	return hasRoom(req, queue.Len()) && (!standing || essential(req))
+}
+
+// seat is a waiting call's place in the replica's window.
+type seat struct {
+	flow  admission.Flow
+	taken bool
+}
+
+// resolves stands for the market of every resolve, and alters its token. So resolves and bets
+// each leave room for the other, as two markets do.
+const resolves = 0xa55a
+
+// admit reports whether a write may wait for its record.
+func (c *calls) admit(call *Call) (_ seat, ok bool) {
+	req := &call.Request
+	s := seat{taken: true}
 	switch {
-	case op == ledger.SetStatus:
-		return held < maxHeld+urgentRoom+changeRoom
-	case op == ledger.Resolve:
-		return held < maxHeld+urgentRoom && urgent < maxUrgentQueue
-	case queueDelay > maxQueueDelay:
-		return false
-	case op == ledger.Place && l.congested:
-		room := min(max(l.window, l.finished, minWindow), maxHeld)
-		l.needed = l.needed || held >= room*7/8
-		return held < room
+	case !hasRoom(req, c.waiting.open):
+		return seat{}, false
+	case req.Op == ledger.Create || essential(req):
+		return seat{}, true
+	case req.Op == ledger.Resolve:
+		s.flow = admission.Flow{Market: resolves, Token: call.Token ^ resolves}
+	default:
+		s.flow = admission.Flow{Market: uint16(c.ledger.HashMarket(req.Market)), Token: call.Token}
 	}
-	return held < maxHeld
+	return s, c.window.Admit(s.flow, time.Duration(c.now))
 }
 
-// judge updates the congestion state on every tick. late says whether the oldest bet is
-// overdue.
-func (l *limiter) judge(now lease.Instant, late bool) {
-	if now.Since(l.countedAt) >= congestedAfter {
-		// The limit lifts only after a whole period in which it was not needed, or the
-		// queue would swing from empty to huge.
-		l.congested, l.needed = l.congested && l.needed, false
-		l.window, l.finished, l.countedAt = l.finished, 0, now
+func (c *calls) leaveAnswered(w *waiter) {
+	if w.seat.taken {
+		c.window.Answered(w.seat.flow, time.Duration(max(w.since, c.servedSince)), time.Duration(c.now))
 	}
-	l.congested, l.needed = l.congested || late, l.needed || late
+}
+
+// leaveExpired holds the wait against the shard only if an owner had the time to answer.
+func (c *calls) leaveExpired(w *waiter) {
+	if w.seat.taken && c.replica.ownerAlive() && c.now.Since(c.servedSince) > forwardAgainAfter {
+		c.window.Expired(w.seat.flow, time.Duration(c.now))
+	} else {
+		c.leave(w)
+	}
+}
+
+func (c *calls) leave(w *waiter) {
+	if w.seat.taken {
+		c.window.Withdrawn(w.seat.flow)
+	}
 }

@@ -563,7 +563,7 @@ func TestAnOwnerThatIsAskedSaysThatItStillClaimsTheShard(t *testing.T) {
 
 func TestAnOwnerWithoutItsLeaseDecidesNothingThatWasWaiting(t *testing.T) {
 	r := newOwnerRig(t)
-	r.service.calls.waiting.add(&Call{Request: bet("a")}, 0, r.now.Mono)
+	r.service.calls.waiting.add(&queued{Call: Call{Request: bet("a")}, since: r.now.Mono}, 0, seat{})
 	r.pass(r.tenure.lease.Left(r.now.Mono) - 1)
 	r.pass(1)
 	r.want("it sealed", r.Seal(r.now), false)

@@ -45,7 +45,7 @@ func newService(o *outlook, books *ledger.Ledger, out *Effects) *service {
 		env: o.env, log: o.log, history: o.history, saver: o.saver, trust: o.trust, group: o.group,
 		release: o.release, following: o.following, outlook: o, ledger: books,
 	}
-	sv.calls = calls{self: o.cfg.Self, replica: sv, ledger: books, out: out}
+	sv.calls = newCalls(o.cfg.Self, sv, books, out)
 	return sv
 }
 

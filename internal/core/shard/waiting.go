@@ -18,14 +18,17 @@ type waiting struct {
 type waiter struct {
 	Call
 	since    lease.Instant
+	seat     seat
 	answered bool
 }
 
 func (w *waiting) oldest() *waiter { return w.calls.At(w.calls.Oldest()) }
 
-func (w *waiting) add(c *Call, hash uint64, now lease.Instant) {
+func (w *waiting) add(q *queued, hash uint64, s seat) {
 	added := w.calls.Push(hash)
-	added.Call, added.since = *c, now
+	added.Call = q.Call
+	added.since = q.since
+	added.seat = s
 	w.open++
 }
 
@@ -34,7 +37,7 @@ func (w *waiting) add(c *Call, hash uint64, now lease.Instant) {
 func (w *waiting) overtaken() bool { return 2*w.open < w.calls.Len() }
 
 // take calls answer for every call that waits on key, and marks it answered.
-func (w *waiting) take(key *ledger.Key, hash uint64, answer func(*Call)) {
+func (w *waiting) take(key *ledger.Key, hash uint64, answer func(*waiter)) {
 	for n := w.calls.Find(hash); n != 0; n = w.calls.Before(n) {
 		c := w.calls.At(n)
 		if c.Request.Key != *key {
@@ -42,7 +45,7 @@ func (w *waiting) take(key *ledger.Key, hash uint64, answer func(*Call)) {
 		} else if c.answered {
 			return // Every older call with this key is answered too.
 		}
-		answer(&c.Call)
+		answer(c)
 		c.answered = true
 		w.open--
 	}
@@ -50,13 +53,13 @@ func (w *waiting) take(key *ledger.Key, hash uint64, answer func(*Call)) {
 
 // sweep drops answered calls from the front of the queue, and calls expire for those that
 // arrived before deadline.
-func (w *waiting) sweep(deadline lease.Instant, expire func(*Call)) {
+func (w *waiting) sweep(deadline lease.Instant, expire func(*waiter)) {
 	for ; w.calls.Len() > 0; w.calls.Pop() {
 		if c := w.oldest(); !c.answered {
 			if c.since >= deadline {
 				return
 			}
-			expire(&c.Call)
+			expire(c)
 			w.open--
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -118,6 +119,12 @@ func (s *Server) checkToken(x *exchange) (*registry.Token, failure) {
 		return nil, tokenUnconfirmed
 	}
 	return token, refusal
+}
+
+// shortHash tells tokens apart well enough for the rule for load. See shard.Call.
+func shortHash(t *registry.Token) uint16 {
+	n, _ := strconv.ParseUint(t.Hash[:4], 16, 16) // The keyring holds only hashes that are well formed.
+	return uint16(n)
 }
 
 // callerOf returns the name of the token that made a request.

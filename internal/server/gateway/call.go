@@ -42,7 +42,7 @@ func (s *Server) submit(ctx context.Context, requests ...ledger.Request) ([]shar
 	w.left.Store(n)
 	calls := make([]shard.Call, n)
 	for i := range requests {
-		calls[i] = shard.Call{Request: requests[i], Ticket: shard.Ticket{Caller: w, Tag: uint64(i)}}
+		calls[i] = shard.Call{Request: requests[i], Ticket: shard.Ticket{Caller: w, Tag: uint64(i)}, Token: shortHash(x.token)}
 	}
 	x.ref()
 	s.usage.calls.Add(n)
