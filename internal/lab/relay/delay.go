@@ -29,6 +29,35 @@ type chunk struct {
 	frees *block // Set on the last chunk of a block.
 }
 
+// delayLine is the receiving end of a pipe's chunks.
+type delayLine struct {
+	chunks <-chan chunk
+	early  *chunk // Taken from chunks before it was due.
+}
+
+func (l *delayLine) next() chunk {
+	if c := l.early; c != nil {
+		l.early = nil
+		return *c
+	}
+	return <-l.chunks
+}
+
+// joinDue extends c by the chunks of its block that are due too, as TCP joins the writes that
+// wait for a link. On a thin link each delivery waits its turn, so a connection of many small
+// writes would otherwise get almost none of the bandwidth.
+func (l *delayLine) joinDue(c *chunk, now time.Time) {
+	for c.frees == nil && len(l.chunks) > 0 {
+		more := <-l.chunks
+		if more.due.After(now) {
+			l.early = new(more)
+			return
+		}
+		more.data = c.data[:len(c.data)+len(more.data)]
+		*c = more
+	}
+}
+
 // copyDelayed returns the error that ended the stream, when that too is due.
 func (p *pipe) copyDelayed(delay time.Duration) error {
 	alarm, err := newAlarm()
@@ -39,10 +68,12 @@ func (p *pipe) copyDelayed(delay time.Duration) error {
 	chunks := make(chan chunk, maxChunks)
 	inUse := make(chan struct{}, maxBlocks)
 	go p.read(chunks, inUse, delay)
+	line := delayLine{chunks: chunks}
 	for {
-		c := <-chunks
+		c := line.next()
 		if len(c.data) > 0 && p.ctx.Err() == nil {
 			alarm.sleepUntil(c.due)
+			line.joinDue(&c, time.Now())
 			p.deliver(c.data)
 		}
 		if c.frees != nil {
