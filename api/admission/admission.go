@@ -20,6 +20,8 @@ const (
 	longHorizon  = 1500 * time.Millisecond
 	// memory is how long one late answer, or one refusal, keeps the rule in force.
 	memory = time.Second
+	// excuseEvery is how often a silence may be taken for a failover. More are a shard that answers in bunches.
+	excuseEvery = 3 * time.Second
 	// ownShare is the part of what a flow holds that counts against it a second time. With one
 	// token, a market that fills the window stops at two thirds of the budget, and the others
 	// go on to four fifths. Another token has the rest.
@@ -93,7 +95,7 @@ func (w *Window) Answered(f Flow, since, now time.Duration) {
 		// The wait for a new owner says nothing of how fast that owner is.
 		w.resumedAt = now
 		w.activeAt = now
-		w.excusedUntil = now + memory
+		w.excusedUntil = now + excuseEvery
 	}
 	w.age(now)
 	waited := now - max(since, w.resumedAt)

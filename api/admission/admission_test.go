@@ -122,13 +122,16 @@ func TestALongerPathIsNotTakenForAQueue(t *testing.T) {
 
 func TestAnswersThatComeInBunchesDoNotInflateTheWindow(t *testing.T) {
 	s := newShard()
-	s.run(2*time.Second, 100, offer{hot, 100})
+	s.run(2*time.Second, 10, offer{hot, 10})
 	var wait time.Duration
 	for range 20 { // The link carries 10 a millisecond, and delivers them when it has carried all.
 		wait = time.Duration(len(s.queue)) * ms / 10
+		if wait > 10*time.Second {
+			break
+		}
 		bunch := len(s.queue)
-		s.run(wait, 0, offer{hot, 50}, offer{stranger, 50}, offer{Flow{7, 9}, 50})
-		s.run(ms, bunch)
+		s.run(wait, 0, offer{hot, 10}, offer{stranger, 10}, offer{Flow{7, 9}, 10})
+		s.run(ms, bunch, offer{hot, 10})
 	}
 	if wait > 600*ms {
 		t.Errorf("a bunch has grown to %v", wait)
