@@ -66,19 +66,26 @@ type Read struct {
 	Local bool
 }
 
-// creation and statusQuery are requests that have only a blocking form.
+// These requests have only a blocking form.
 type (
-	creation    []*Market
-	statusQuery struct{}
+	creation      []*Market
+	statusChanges []*v1.SetMarketStatusRequest
+	statusQuery   struct{}
+	listQuery     struct {
+		prefix, after string
+		allowPartial  bool
+	}
 )
 
-func (b Bet) key() Key          { return Key{b.Market, b.Account, b.RequestID} }
-func (r Resolve) key() Key      { return Key(r) }
-func (e Lookup) key() Key       { return Key(e) }
-func (s StatusChange) key() Key { return Key{Market: s.Market, RequestID: s.RequestID} }
-func (r Read) key() Key         { return Key{Market: r.Market} }
-func (c creation) key() Key     { return Key{Market: c[0].GetId()} }
-func (statusQuery) key() Key    { return Key{} }
+func (b Bet) key() Key           { return Key{b.Market, b.Account, b.RequestID} }
+func (r Resolve) key() Key       { return Key(r) }
+func (e Lookup) key() Key        { return Key(e) }
+func (s StatusChange) key() Key  { return Key{Market: s.Market, RequestID: s.RequestID} }
+func (r Read) key() Key          { return Key{Market: r.Market} }
+func (c creation) key() Key      { return Key{Market: c[0].GetId()} }
+func (statusQuery) key() Key     { return Key{} }
+func (c statusChanges) key() Key { return Key{Market: c[0].Market} }
+func (q listQuery) key() Key     { return Key{Market: q.after} }
 
 // withRequestID fills in a missing request id. It runs once for each call, so
 // that every attempt carries the same key.
@@ -110,7 +117,7 @@ func isValue(request Request) bool {
 // isAdministrative reports whether the request is one that only the SDK itself can send.
 func isAdministrative(request Request) bool {
 	switch request.(type) {
-	case creation, statusQuery:
+	case creation, statusChanges, listQuery, statusQuery:
 		return true
 	}
 	return false
@@ -138,7 +145,9 @@ type Result struct {
 	Region  string   // Where the answer came from, if one came.
 	Err     error
 
-	status *Status
+	status  *Status
+	listed  *v1.ListMarketsResponse
+	changed *v1.SetMarketStatusesResponse
 }
 
 // The API's messages and enums, so that most programs need only this package.

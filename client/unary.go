@@ -56,6 +56,17 @@ func (s *session) invoke(ctx context.Context, request Request) Result {
 	case creation:
 		_, err := unary(ctx, s.markets.CreateMarkets, &v1.CreateMarketsRequest{Markets: r})
 		return Result{Err: err}
+	case statusChanges:
+		m, err := unary(ctx, s.markets.SetMarketStatuses, &v1.SetMarketStatusesRequest{Changes: r})
+		if err == nil && len(m.Answers) != len(r) {
+			err = errEmptyAnswer
+		}
+		return Result{changed: m, Err: err}
+	case listQuery:
+		m, err := unary(ctx, s.markets.ListMarkets, &v1.ListMarketsRequest{
+			Prefix: r.prefix, After: r.after, Limit: maxMarketsPerCall, AllowPartial: r.allowPartial,
+		})
+		return Result{listed: m, Err: err}
 	case statusQuery:
 		m, err := unary(ctx, s.cluster.GetStatus, &v1.GetStatusRequest{})
 		return Result{status: m, Err: err}

@@ -13,6 +13,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [Wall clocks](wall-clocks.md): a deadline is judged only by a clock that a majority agrees with.
 - [A market's time](decided-at.md) never runs backwards, and one wild clock harms little.
 - [A reopen names its version](stale-reopen.md), so that a delayed one cannot undo a later suspension.
+- [Suspending everything](suspending-everything.md): a list, and ordinary suspensions with a mark by which they are reopened.
 - [Room in the escrow](escrow-reserve.md): half of it is reserved, so that one huge bet cannot block a market.
 - [Changing the cluster](changing-the-cluster.md): a registry with no consensus of its own, and replicas that lie dormant.
 - [Repairs and full disks](repairs.md): bad entries are fetched from peers, a bad index is rebuilt in use, and every disk has a reserve.

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -100,6 +101,12 @@ func (c *tabletop) Submit(calls []shard.Call) {
 }
 
 func (c *tabletop) answer(r *ledger.Request) *shard.Answer {
+	if r.Op == ledger.List {
+		// The one ledger holds both homes' markets.
+		home, _, _ := strings.Cut(r.Market, ".")
+		markets := slices.DeleteFunc(c.ledger.List(r.From, int(r.Limit)), func(m ledger.Listed) bool { return !strings.HasPrefix(m.ID, home) })
+		return &shard.Answer{Reading: &shard.Reading{View: ledger.View{Markets: markets}}}
+	}
 	if r.Op == ledger.Read {
 		view, err := ledgertest.Read(c.ledger, r.Market, r.After, int(r.Limit))
 		c.check(err)
@@ -227,6 +234,26 @@ func TestARepeatedReopenCommandCannotUndoALaterSuspension(t *testing.T) {
 	}
 	c.expect("market reopen north.final --request-id lost --market-version 5", "", "error: already exists")
 	c.expect("market read north.final", "", "is suspended, at version 5")
+}
+
+func TestReopenAllEndsJustTheBlanketSuspensions(t *testing.T) {
+	c := newTabletop(t)
+	c.expect("market list", "", "0 open, 0 suspended")
+	c.expect("market create north.before north.closed north.plain south.plain south.since", "")
+	c.expect("market close north.closed", "")
+	c.expect("market suspend north.before", "")
+	c.expect("market list", "", "north.before suspended 2 2 selections", "3 open, 1 suspended")
+
+	c.expect("market suspend --all north.plain", "", "error: give a market or --all")
+	c.expect("market close --all", "", "error: unknown flag")
+	c.expect("market suspend --all", "", "suspended 3 markets")
+	c.expect("market suspend --all", "", "suspended 0 markets")
+	c.expect("market suspend south.since", "")
+	c.expect("market list --prefix south.", "", "south.plain suspended (blanket) 2", "south.since suspended 3", "would reopen 1")
+
+	c.expect("market reopen --all", "", "reopened 2 markets")
+	c.expect("market reopen --all", "", "reopened 0 markets")
+	c.expect("market list --status suspended", "", "north.before", "south.since", "0 open, 2 suspended")
 }
 
 func TestStatusAndGrantsCommands(t *testing.T) {

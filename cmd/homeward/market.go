@@ -14,11 +14,12 @@ import (
 )
 
 func newMarket() *cobra.Command {
-	cmd := newNoun("market", "Create, read, suspend, reopen and close markets", `  homeward market create north.final --selections 3
+	cmd := newNoun("market", "Create, list, read, suspend, reopen and close markets", `  homeward market create north.final --selections 3
   homeward market read north.final`)
 	f := addRequestFlags(cmd)
 	cmd.AddCommand(
 		newMarketCreate(f),
+		newMarketList(f),
 		newMarketRead(f),
 		newMarketChange(f, client.Suspended, "Stop a market's bets until it is reopened"),
 		newMarketChange(f, client.Open, "Let a suspended market take bets again"),
@@ -152,6 +153,7 @@ func newMarketChange(f *requestFlags, status client.MarketStatus, short string) 
 		versionDefault = "the version that the command first reads"
 	}
 	cmd.Flags().Uint64Var(&change.MarketVersion, "market-version", 0, "change the market only if it is still at this `version` (default "+versionDefault+")")
+	addAllFlag(cmd, f, status)
 	return cmd
 }
 

@@ -69,6 +69,8 @@ func describeRequest(r *client.Record) string {
 		return "resolved before any bet"
 	case r.Rules != nil:
 		return "create the market"
+	case r.Blanket:
+		return "suspend every market"
 	default:
 		return statusVerbs[r.Status] + " the market"
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-odds/homeward/internal/base/words"
 	"github.com/kestrel-odds/homeward/internal/ops/backup"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/server/config"
@@ -18,6 +19,9 @@ func newRestore() *cobra.Command {
 		Long: `Check a backup, and write it into the nodes' folders of a cluster that homeward init
 has just made, before they are copied to their hosts. The new cluster needs as many
 shards as the old one, and may have other nodes.
+
+Every market that was open starts suspended, since it may have been suspended or closed
+after the backup. Once traders have looked, homeward market reopen --all reopens them.
 
 Stop the old cluster for good first. The two would each accept the same bet.`,
 		Example: `  homeward init --north 10.0.1.1,10.0.1.2 --south 10.0.2.1,10.0.2.2 --witness 10.0.3.1,10.0.3.2,10.0.3.3
@@ -36,6 +40,10 @@ Stop the old cluster for good first. The two would each accept the same bet.`,
 		}
 		printRestoredShards(cmd.OutOrStdout(), origin)
 		fmt.Fprintf(cmd.OutOrStdout(), "Restored %s.\nNow copy each node's folder to its host and start it, as homeward init said.\n", describeOrigin(origin))
+		if origin.Suspended > 0 {
+			fmt.Fprintf(cmd.OutOrStdout(), "The backup had %s, now suspended. Suspend or close any that should take no bets, and then run homeward market reopen --all.\n",
+				words.Count(int(origin.Suspended), "open market"))
+		}
 		return nil
 	}
 	return cmd

@@ -27,7 +27,7 @@ func newTokenCreate() *cobra.Command {
 bets, markets and the cluster's status. Beyond that:
 
   bets     places and resolves bets
-  trading  creates markets, and suspends, reopens and closes them
+  trading  creates and lists markets, and suspends, reopens and closes them
   read     follows the feed, and opens the console
   admin    does all of that, takes backups, and changes the cluster`,
 		Example: `  homeward token create wallet --role bets

@@ -42,15 +42,24 @@ func TestABackupTakenUnderLoadIsRestoredIntoANewCluster(t *testing.T) {
 	fails(t, []string{"backup", "--verify", folder}, "the backup is damaged")
 	fails(t, restore, "the backup is damaged")
 	mend()
-	succeeds(t, restore, "Restored")
+	succeeds(t, restore, "Restored", "market reopen --all")
 	fails(t, restore, "has been used")
 
 	restored.launch()
 	t.Cleanup(restored.finish)
 	restored.remember(promised...)
 	restored.auditFeed()
-	old.remember(restored.shownSoFar()...) // So nothing was made up, either.
+	old.remember(slices.DeleteFunc(restored.shownSoFar(), (*pb.Record).GetBlanket)...) // So nothing was made up, either.
 	old.audit("south")
+
+	// A suspension that the backup missed lets no bet in.
+	for _, market := range markets {
+		got := restored.place("north-1", old.newBet(market)).Record
+		must(t, expect(got.Reason == pb.Reason_REASON_MARKET_SUSPENDED, "a bet just after the restore got %v", got))
+		suspension := restored.recordAt("north-1", market, got.Position-1)
+		must(t, expect(suspension.Blanket && suspension.Epoch > lateEpoch, "the restore ended with %v", suspension))
+	}
+	restored.operate("market reopen --all", fmt.Sprintf("reopened %d markets", len(markets)))
 
 	restored.mustEqual(restored.place("south-3", early).Record, original)
 	restored.mustEqual(restored.place("north-3", aborted).Record, abortion)
@@ -96,6 +105,17 @@ func (c *cluster) auditFeed() {
 		ledger := slices.DeleteFunc(slices.Clone(records), func(r *pb.Record) bool { return r.Market != market })
 		must(c.t, cmp.Or(checkLedger(ledger, c.ownerRead("south-1", market).Escrow), c.checkShown(market, ledger)))
 	}
+}
+
+func (c *cluster) recordAt(node, market string, position uint64) *pb.Record {
+	c.t.Helper()
+	read := &pb.ReadMarketRequest{Market: market, After: position - 1, Limit: 1}
+	var page *pb.ReadMarketResponse
+	await(c.t, "a record of "+market, func() (err error) {
+		page, err = call[pb.ReadMarketResponse](c.t.Context(), c, node, readMarket, read)
+		return err
+	})
+	return page.Records[0]
 }
 
 func (c *cluster) shownSoFar() []*pb.Record {

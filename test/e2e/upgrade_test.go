@@ -3,6 +3,7 @@ package e2e
 import (
 	"archive/zip"
 	"cmp"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -50,8 +51,12 @@ func TestTheBackupOfAnOldVersionIsRestoredWithEveryRecord(t *testing.T) {
 		succeeds(t, []string{"restore", folder, "--config", c.configFile()}, "Restored")
 		c.launch()
 		t.Cleanup(c.finish)
+		open := old.openMarkets()
+		old.expectChanges(c, pb.MarketStatus_MARKET_STATUS_SUSPENDED, open)
 		old.expectEveryRecordAt(c, "north-2")
 		old.expectEveryRecordAt(c, "south-1")
+		c.operate("market reopen --all", fmt.Sprintf("reopened %d markets", len(open)))
+		old.expectChanges(c, pb.MarketStatus_MARKET_STATUS_OPEN, open)
 		old.expectToCarryOn(c)
 	})
 }
@@ -104,6 +109,31 @@ func (old recording) cluster(t *testing.T) *cluster {
 	return c
 }
 
+func (old recording) openMarkets() (open []string) {
+	for market, ledger := range old.ledgers {
+		var status pb.MarketStatus
+		for _, r := range ledger {
+			if r.Account == "" && r.Outcome == pb.Outcome_OUTCOME_ACCEPTED {
+				status = r.Status
+			}
+		}
+		if status == pb.MarketStatus_MARKET_STATUS_OPEN {
+			open = append(open, market)
+		}
+	}
+	return open
+}
+
+// expectChanges requires that each market's next record gives it a status, and adds that to the recording.
+func (old recording) expectChanges(c *cluster, status pb.MarketStatus, markets []string) {
+	c.t.Helper()
+	for _, market := range markets {
+		change := c.recordAt("north-1", market, uint64(len(old.ledgers[market])+1))
+		must(c.t, expect(change.Status == status && change.Outcome == pb.Outcome_OUTCOME_ACCEPTED, "got %v, want a change to %v", change, status))
+		old.ledgers[market] = append(old.ledgers[market], change)
+	}
+}
+
 func (old recording) expectEveryRecordAt(c *cluster, node string) {
 	c.t.Helper()
 	for market, want := range old.ledgers {
@@ -125,7 +155,7 @@ func (old recording) expectToCarryOn(c *cluster) {
 	c.t.Helper()
 	for _, ledger := range old.ledgers {
 		for i, r := range ledger {
-			if r.Account == "" || i > 10 && i%500 != 0 && i != len(ledger)-1 {
+			if r.Account == "" || i > 10 && i%500 != 0 && i < len(ledger)-3 {
 				continue
 			}
 			retry := &pb.PlaceBetRequest{Market: r.Market, Account: r.Account, RequestId: r.RequestId, Bet: cmp.Or(r.Bet, c.newBet(r.Market).Bet)}

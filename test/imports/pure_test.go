@@ -19,7 +19,7 @@ var pure = []string{
 var harmless = []string{
 	"bytes", "cmp", "encoding/binary", "errors", "fmt", "iter", "maps", "math", "math/bits", "slices", "sort",
 	"strconv", "strings", "time", "unsafe",
-	"github.com/zeebo/xxh3", "go.etcd.io/raft/v3", "go.etcd.io/raft/v3/raftpb", "go.etcd.io/raft/v3/tracker",
+	"github.com/google/btree", "github.com/zeebo/xxh3", "go.etcd.io/raft/v3", "go.etcd.io/raft/v3/raftpb", "go.etcd.io/raft/v3/tracker",
 }
 
 // exceptions are by file. Raft insists on a logger, and gets one that discards.

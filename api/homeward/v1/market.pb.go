@@ -180,7 +180,10 @@ type Market struct {
 	// Set in answers. A request may only leave it out, or say open.
 	Status MarketStatus `protobuf:"varint,6,opt,name=status,proto3,enum=homeward.v1.MarketStatus" json:"status,omitempty"`
 	// Set in answers, and ignored in requests.
-	Version       uint64 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
+	// Set in a list, if the market is suspended and its newest change was a blanket
+	// suspension. Ignored in requests.
+	Blanket       bool `protobuf:"varint,8,opt,name=blanket,proto3" json:"blanket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -264,6 +267,13 @@ func (x *Market) GetVersion() uint64 {
 	return 0
 }
 
+func (x *Market) GetBlanket() bool {
+	if x != nil {
+		return x.Blanket
+	}
+	return false
+}
+
 type SetMarketStatusRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Market string                 `protobuf:"bytes,1,opt,name=market,proto3" json:"market,omitempty"`
@@ -274,6 +284,10 @@ type SetMarketStatusRequest struct {
 	// A reopen without it is invalid_argument: give the version in the record of the
 	// suspension that you mean to end. A suspension or a close may leave it out.
 	MarketVersion uint64 `protobuf:"varint,4,opt,name=market_version,json=marketVersion,proto3" json:"market_version,omitempty"`
+	// Marks a suspension as one of many, to be ended together: ListMarkets shows the
+	// mark until the market's next change. It is rejected if the market is suspended
+	// already, so a trader's own suspension never gets the mark. A retry repeats it.
+	Blanket       bool `protobuf:"varint,5,opt,name=blanket,proto3" json:"blanket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,6 +350,13 @@ func (x *SetMarketStatusRequest) GetMarketVersion() uint64 {
 	return 0
 }
 
+func (x *SetMarketStatusRequest) GetBlanket() bool {
+	if x != nil {
+		return x.Blanket
+	}
+	return false
+}
+
 type SetMarketStatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Rejected if the market is unknown or closed, or its version has changed.
@@ -389,6 +410,232 @@ func (x *SetMarketStatusResponse) GetDurableIn() []string {
 	return nil
 }
 
+type SetMarketStatusesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 1 to 1,000.
+	Changes       []*SetMarketStatusRequest `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetMarketStatusesRequest) Reset() {
+	*x = SetMarketStatusesRequest{}
+	mi := &file_homeward_v1_market_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetMarketStatusesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetMarketStatusesRequest) ProtoMessage() {}
+
+func (x *SetMarketStatusesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_market_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetMarketStatusesRequest.ProtoReflect.Descriptor instead.
+func (*SetMarketStatusesRequest) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SetMarketStatusesRequest) GetChanges() []*SetMarketStatusRequest {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+type SetMarketStatusesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each change, in the same order. Their tags are not used.
+	Answers       []*Answer `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetMarketStatusesResponse) Reset() {
+	*x = SetMarketStatusesResponse{}
+	mi := &file_homeward_v1_market_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetMarketStatusesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetMarketStatusesResponse) ProtoMessage() {}
+
+func (x *SetMarketStatusesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_market_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetMarketStatusesResponse.ProtoReflect.Descriptor instead.
+func (*SetMarketStatusesResponse) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SetMarketStatusesResponse) GetAnswers() []*Answer {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
+type ListMarketsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Lists only the markets whose ids start with this, such as "north.tennis-".
+	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The page starts after this id. Give the last page's next_after.
+	After string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	// The most markets to return, up to 10,000. Zero means 1,000.
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Leave out the shards that cannot answer, and name them in unreachable.
+	// Otherwise one such shard makes the call undecided.
+	AllowPartial  bool `protobuf:"varint,4,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListMarketsRequest) Reset() {
+	*x = ListMarketsRequest{}
+	mi := &file_homeward_v1_market_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListMarketsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListMarketsRequest) ProtoMessage() {}
+
+func (x *ListMarketsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_market_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListMarketsRequest.ProtoReflect.Descriptor instead.
+func (*ListMarketsRequest) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ListMarketsRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ListMarketsRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *ListMarketsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListMarketsRequest) GetAllowPartial() bool {
+	if x != nil {
+		return x.AllowPartial
+	}
+	return false
+}
+
+type ListMarketsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// There may be fewer than the limit, even if more are to come.
+	Markets []*Market `protobuf:"bytes,1,rep,name=markets,proto3" json:"markets,omitempty"`
+	// Where the next page starts. Empty on the last page.
+	NextAfter string `protobuf:"bytes,2,opt,name=next_after,json=nextAfter,proto3" json:"next_after,omitempty"`
+	// The shards whose markets are missing from this page, such as north/7.
+	Unreachable   []string `protobuf:"bytes,3,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListMarketsResponse) Reset() {
+	*x = ListMarketsResponse{}
+	mi := &file_homeward_v1_market_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListMarketsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListMarketsResponse) ProtoMessage() {}
+
+func (x *ListMarketsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_market_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListMarketsResponse.ProtoReflect.Descriptor instead.
+func (*ListMarketsResponse) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ListMarketsResponse) GetMarkets() []*Market {
+	if x != nil {
+		return x.Markets
+	}
+	return nil
+}
+
+func (x *ListMarketsResponse) GetNextAfter() string {
+	if x != nil {
+		return x.NextAfter
+	}
+	return ""
+}
+
+func (x *ListMarketsResponse) GetUnreachable() []string {
+	if x != nil {
+		return x.Unreachable
+	}
+	return nil
+}
+
 type ReadMarketRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Market string                 `protobuf:"bytes,1,opt,name=market,proto3" json:"market,omitempty"`
@@ -403,7 +650,7 @@ type ReadMarketRequest struct {
 
 func (x *ReadMarketRequest) Reset() {
 	*x = ReadMarketRequest{}
-	mi := &file_homeward_v1_market_proto_msgTypes[5]
+	mi := &file_homeward_v1_market_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +662,7 @@ func (x *ReadMarketRequest) String() string {
 func (*ReadMarketRequest) ProtoMessage() {}
 
 func (x *ReadMarketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[5]
+	mi := &file_homeward_v1_market_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +675,7 @@ func (x *ReadMarketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadMarketRequest.ProtoReflect.Descriptor instead.
 func (*ReadMarketRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{5}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadMarketRequest) GetMarket() string {
@@ -482,7 +729,7 @@ type ReadMarketResponse struct {
 
 func (x *ReadMarketResponse) Reset() {
 	*x = ReadMarketResponse{}
-	mi := &file_homeward_v1_market_proto_msgTypes[6]
+	mi := &file_homeward_v1_market_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +741,7 @@ func (x *ReadMarketResponse) String() string {
 func (*ReadMarketResponse) ProtoMessage() {}
 
 func (x *ReadMarketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[6]
+	mi := &file_homeward_v1_market_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +754,7 @@ func (x *ReadMarketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadMarketResponse.ProtoReflect.Descriptor instead.
 func (*ReadMarketResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{6}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadMarketResponse) GetStatus() MarketStatus {
@@ -583,7 +830,7 @@ type ReadMarketsRequest struct {
 
 func (x *ReadMarketsRequest) Reset() {
 	*x = ReadMarketsRequest{}
-	mi := &file_homeward_v1_market_proto_msgTypes[7]
+	mi := &file_homeward_v1_market_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +842,7 @@ func (x *ReadMarketsRequest) String() string {
 func (*ReadMarketsRequest) ProtoMessage() {}
 
 func (x *ReadMarketsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[7]
+	mi := &file_homeward_v1_market_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +855,7 @@ func (x *ReadMarketsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadMarketsRequest.ProtoReflect.Descriptor instead.
 func (*ReadMarketsRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{7}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadMarketsRequest) GetItems() []*ReadItem {
@@ -633,7 +880,7 @@ type ReadItem struct {
 
 func (x *ReadItem) Reset() {
 	*x = ReadItem{}
-	mi := &file_homeward_v1_market_proto_msgTypes[8]
+	mi := &file_homeward_v1_market_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +892,7 @@ func (x *ReadItem) String() string {
 func (*ReadItem) ProtoMessage() {}
 
 func (x *ReadItem) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[8]
+	mi := &file_homeward_v1_market_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +905,7 @@ func (x *ReadItem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadItem.ProtoReflect.Descriptor instead.
 func (*ReadItem) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{8}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadItem) GetMarket() string {
@@ -705,7 +952,7 @@ type ReadMarketsResponse struct {
 
 func (x *ReadMarketsResponse) Reset() {
 	*x = ReadMarketsResponse{}
-	mi := &file_homeward_v1_market_proto_msgTypes[9]
+	mi := &file_homeward_v1_market_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +964,7 @@ func (x *ReadMarketsResponse) String() string {
 func (*ReadMarketsResponse) ProtoMessage() {}
 
 func (x *ReadMarketsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[9]
+	mi := &file_homeward_v1_market_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +977,7 @@ func (x *ReadMarketsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadMarketsResponse.ProtoReflect.Descriptor instead.
 func (*ReadMarketsResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{9}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadMarketsResponse) GetAnswers() []*ReadAnswer {
@@ -753,7 +1000,7 @@ type ReadAnswer struct {
 
 func (x *ReadAnswer) Reset() {
 	*x = ReadAnswer{}
-	mi := &file_homeward_v1_market_proto_msgTypes[10]
+	mi := &file_homeward_v1_market_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +1012,7 @@ func (x *ReadAnswer) String() string {
 func (*ReadAnswer) ProtoMessage() {}
 
 func (x *ReadAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[10]
+	mi := &file_homeward_v1_market_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +1025,7 @@ func (x *ReadAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadAnswer.ProtoReflect.Descriptor instead.
 func (*ReadAnswer) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{10}
+	return file_homeward_v1_market_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadAnswer) GetReading() *ReadMarketResponse {
@@ -810,7 +1057,7 @@ const file_homeward_v1_market_proto_rawDesc = "" +
 	"\x14CreateMarketsRequest\x12-\n" +
 	"\amarkets\x18\x01 \x03(\v2\x13.homeward.v1.MarketR\amarkets\"F\n" +
 	"\x15CreateMarketsResponse\x12-\n" +
-	"\amarkets\x18\x01 \x03(\v2\x13.homeward.v1.MarketR\amarkets\"\xe4\x01\n" +
+	"\amarkets\x18\x01 \x03(\v2\x13.homeward.v1.MarketR\amarkets\"\xfe\x01\n" +
 	"\x06Market\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +
@@ -820,17 +1067,33 @@ const file_homeward_v1_market_proto_rawDesc = "" +
 	"\tmax_stake\x18\x04 \x01(\x03R\bmaxStake\x12#\n" +
 	"\rmax_liability\x18\x05 \x01(\x03R\fmaxLiability\x121\n" +
 	"\x06status\x18\x06 \x01(\x0e2\x19.homeward.v1.MarketStatusR\x06status\x12\x18\n" +
-	"\aversion\x18\a \x01(\x04R\aversion\"\xa9\x01\n" +
+	"\aversion\x18\a \x01(\x04R\aversion\x12\x18\n" +
+	"\ablanket\x18\b \x01(\bR\ablanket\"\xc3\x01\n" +
 	"\x16SetMarketStatusRequest\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\tR\trequestId\x121\n" +
 	"\x06status\x18\x03 \x01(\x0e2\x19.homeward.v1.MarketStatusR\x06status\x12%\n" +
-	"\x0emarket_version\x18\x04 \x01(\x04R\rmarketVersion\"e\n" +
+	"\x0emarket_version\x18\x04 \x01(\x04R\rmarketVersion\x12\x18\n" +
+	"\ablanket\x18\x05 \x01(\bR\ablanket\"e\n" +
 	"\x17SetMarketStatusResponse\x12+\n" +
 	"\x06record\x18\x01 \x01(\v2\x13.homeward.v1.RecordR\x06record\x12\x1d\n" +
 	"\n" +
-	"durable_in\x18\x02 \x03(\tR\tdurableIn\"\x93\x01\n" +
+	"durable_in\x18\x02 \x03(\tR\tdurableIn\"Y\n" +
+	"\x18SetMarketStatusesRequest\x12=\n" +
+	"\achanges\x18\x01 \x03(\v2#.homeward.v1.SetMarketStatusRequestR\achanges\"J\n" +
+	"\x19SetMarketStatusesResponse\x12-\n" +
+	"\aanswers\x18\x01 \x03(\v2\x13.homeward.v1.AnswerR\aanswers\"}\n" +
+	"\x12ListMarketsRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12#\n" +
+	"\rallow_partial\x18\x04 \x01(\bR\fallowPartial\"\x85\x01\n" +
+	"\x13ListMarketsResponse\x12-\n" +
+	"\amarkets\x18\x01 \x03(\v2\x13.homeward.v1.MarketR\amarkets\x12\x1d\n" +
+	"\n" +
+	"next_after\x18\x02 \x01(\tR\tnextAfter\x12 \n" +
+	"\vunreachable\x18\x03 \x03(\tR\vunreachable\"\x93\x01\n" +
 	"\x11ReadMarketRequest\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x14\n" +
@@ -864,10 +1127,12 @@ const file_homeward_v1_market_proto_rawDesc = "" +
 	"\vConsistency\x12\x1b\n" +
 	"\x17CONSISTENCY_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11CONSISTENCY_OWNER\x10\x01\x12\x15\n" +
-	"\x11CONSISTENCY_LOCAL\x10\x022\xfe\x02\n" +
+	"\x11CONSISTENCY_LOCAL\x10\x022\xbe\x04\n" +
 	"\rMarketService\x12[\n" +
 	"\rCreateMarkets\x12!.homeward.v1.CreateMarketsRequest\x1a\".homeward.v1.CreateMarketsResponse\"\x03\x90\x02\x02\x12a\n" +
-	"\x0fSetMarketStatus\x12#.homeward.v1.SetMarketStatusRequest\x1a$.homeward.v1.SetMarketStatusResponse\"\x03\x90\x02\x02\x12R\n" +
+	"\x0fSetMarketStatus\x12#.homeward.v1.SetMarketStatusRequest\x1a$.homeward.v1.SetMarketStatusResponse\"\x03\x90\x02\x02\x12g\n" +
+	"\x11SetMarketStatuses\x12%.homeward.v1.SetMarketStatusesRequest\x1a&.homeward.v1.SetMarketStatusesResponse\"\x03\x90\x02\x02\x12U\n" +
+	"\vListMarkets\x12\x1f.homeward.v1.ListMarketsRequest\x1a .homeward.v1.ListMarketsResponse\"\x03\x90\x02\x02\x12R\n" +
 	"\n" +
 	"ReadMarket\x12\x1e.homeward.v1.ReadMarketRequest\x1a\x1f.homeward.v1.ReadMarketResponse\"\x03\x90\x02\x02\x12Y\n" +
 	"\vReadMarkets\x12\x1f.homeward.v1.ReadMarketsRequest\x1a .homeward.v1.ReadMarketsResponse\"\x03\x90\x02\x02(\x010\x01B=Z;github.com/kestrel-odds/homeward/api/homeward/v1;homewardv1b\x06proto3"
@@ -885,53 +1150,65 @@ func file_homeward_v1_market_proto_rawDescGZIP() []byte {
 }
 
 var file_homeward_v1_market_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_homeward_v1_market_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_homeward_v1_market_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_homeward_v1_market_proto_goTypes = []any{
-	(Consistency)(0),                // 0: homeward.v1.Consistency
-	(*CreateMarketsRequest)(nil),    // 1: homeward.v1.CreateMarketsRequest
-	(*CreateMarketsResponse)(nil),   // 2: homeward.v1.CreateMarketsResponse
-	(*Market)(nil),                  // 3: homeward.v1.Market
-	(*SetMarketStatusRequest)(nil),  // 4: homeward.v1.SetMarketStatusRequest
-	(*SetMarketStatusResponse)(nil), // 5: homeward.v1.SetMarketStatusResponse
-	(*ReadMarketRequest)(nil),       // 6: homeward.v1.ReadMarketRequest
-	(*ReadMarketResponse)(nil),      // 7: homeward.v1.ReadMarketResponse
-	(*ReadMarketsRequest)(nil),      // 8: homeward.v1.ReadMarketsRequest
-	(*ReadItem)(nil),                // 9: homeward.v1.ReadItem
-	(*ReadMarketsResponse)(nil),     // 10: homeward.v1.ReadMarketsResponse
-	(*ReadAnswer)(nil),              // 11: homeward.v1.ReadAnswer
-	(MarketStatus)(0),               // 12: homeward.v1.MarketStatus
-	(*Record)(nil),                  // 13: homeward.v1.Record
-	(*Rules)(nil),                   // 14: homeward.v1.Rules
-	(*ItemError)(nil),               // 15: homeward.v1.ItemError
+	(Consistency)(0),                  // 0: homeward.v1.Consistency
+	(*CreateMarketsRequest)(nil),      // 1: homeward.v1.CreateMarketsRequest
+	(*CreateMarketsResponse)(nil),     // 2: homeward.v1.CreateMarketsResponse
+	(*Market)(nil),                    // 3: homeward.v1.Market
+	(*SetMarketStatusRequest)(nil),    // 4: homeward.v1.SetMarketStatusRequest
+	(*SetMarketStatusResponse)(nil),   // 5: homeward.v1.SetMarketStatusResponse
+	(*SetMarketStatusesRequest)(nil),  // 6: homeward.v1.SetMarketStatusesRequest
+	(*SetMarketStatusesResponse)(nil), // 7: homeward.v1.SetMarketStatusesResponse
+	(*ListMarketsRequest)(nil),        // 8: homeward.v1.ListMarketsRequest
+	(*ListMarketsResponse)(nil),       // 9: homeward.v1.ListMarketsResponse
+	(*ReadMarketRequest)(nil),         // 10: homeward.v1.ReadMarketRequest
+	(*ReadMarketResponse)(nil),        // 11: homeward.v1.ReadMarketResponse
+	(*ReadMarketsRequest)(nil),        // 12: homeward.v1.ReadMarketsRequest
+	(*ReadItem)(nil),                  // 13: homeward.v1.ReadItem
+	(*ReadMarketsResponse)(nil),       // 14: homeward.v1.ReadMarketsResponse
+	(*ReadAnswer)(nil),                // 15: homeward.v1.ReadAnswer
+	(MarketStatus)(0),                 // 16: homeward.v1.MarketStatus
+	(*Record)(nil),                    // 17: homeward.v1.Record
+	(*Answer)(nil),                    // 18: homeward.v1.Answer
+	(*Rules)(nil),                     // 19: homeward.v1.Rules
+	(*ItemError)(nil),                 // 20: homeward.v1.ItemError
 }
 var file_homeward_v1_market_proto_depIdxs = []int32{
 	3,  // 0: homeward.v1.CreateMarketsRequest.markets:type_name -> homeward.v1.Market
 	3,  // 1: homeward.v1.CreateMarketsResponse.markets:type_name -> homeward.v1.Market
-	12, // 2: homeward.v1.Market.status:type_name -> homeward.v1.MarketStatus
-	12, // 3: homeward.v1.SetMarketStatusRequest.status:type_name -> homeward.v1.MarketStatus
-	13, // 4: homeward.v1.SetMarketStatusResponse.record:type_name -> homeward.v1.Record
-	0,  // 5: homeward.v1.ReadMarketRequest.consistency:type_name -> homeward.v1.Consistency
-	12, // 6: homeward.v1.ReadMarketResponse.status:type_name -> homeward.v1.MarketStatus
-	13, // 7: homeward.v1.ReadMarketResponse.records:type_name -> homeward.v1.Record
-	14, // 8: homeward.v1.ReadMarketResponse.rules:type_name -> homeward.v1.Rules
-	9,  // 9: homeward.v1.ReadMarketsRequest.items:type_name -> homeward.v1.ReadItem
-	0,  // 10: homeward.v1.ReadItem.consistency:type_name -> homeward.v1.Consistency
-	11, // 11: homeward.v1.ReadMarketsResponse.answers:type_name -> homeward.v1.ReadAnswer
-	7,  // 12: homeward.v1.ReadAnswer.reading:type_name -> homeward.v1.ReadMarketResponse
-	15, // 13: homeward.v1.ReadAnswer.error:type_name -> homeward.v1.ItemError
-	1,  // 14: homeward.v1.MarketService.CreateMarkets:input_type -> homeward.v1.CreateMarketsRequest
-	4,  // 15: homeward.v1.MarketService.SetMarketStatus:input_type -> homeward.v1.SetMarketStatusRequest
-	6,  // 16: homeward.v1.MarketService.ReadMarket:input_type -> homeward.v1.ReadMarketRequest
-	8,  // 17: homeward.v1.MarketService.ReadMarkets:input_type -> homeward.v1.ReadMarketsRequest
-	2,  // 18: homeward.v1.MarketService.CreateMarkets:output_type -> homeward.v1.CreateMarketsResponse
-	5,  // 19: homeward.v1.MarketService.SetMarketStatus:output_type -> homeward.v1.SetMarketStatusResponse
-	7,  // 20: homeward.v1.MarketService.ReadMarket:output_type -> homeward.v1.ReadMarketResponse
-	10, // 21: homeward.v1.MarketService.ReadMarkets:output_type -> homeward.v1.ReadMarketsResponse
-	18, // [18:22] is the sub-list for method output_type
-	14, // [14:18] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	16, // 2: homeward.v1.Market.status:type_name -> homeward.v1.MarketStatus
+	16, // 3: homeward.v1.SetMarketStatusRequest.status:type_name -> homeward.v1.MarketStatus
+	17, // 4: homeward.v1.SetMarketStatusResponse.record:type_name -> homeward.v1.Record
+	4,  // 5: homeward.v1.SetMarketStatusesRequest.changes:type_name -> homeward.v1.SetMarketStatusRequest
+	18, // 6: homeward.v1.SetMarketStatusesResponse.answers:type_name -> homeward.v1.Answer
+	3,  // 7: homeward.v1.ListMarketsResponse.markets:type_name -> homeward.v1.Market
+	0,  // 8: homeward.v1.ReadMarketRequest.consistency:type_name -> homeward.v1.Consistency
+	16, // 9: homeward.v1.ReadMarketResponse.status:type_name -> homeward.v1.MarketStatus
+	17, // 10: homeward.v1.ReadMarketResponse.records:type_name -> homeward.v1.Record
+	19, // 11: homeward.v1.ReadMarketResponse.rules:type_name -> homeward.v1.Rules
+	13, // 12: homeward.v1.ReadMarketsRequest.items:type_name -> homeward.v1.ReadItem
+	0,  // 13: homeward.v1.ReadItem.consistency:type_name -> homeward.v1.Consistency
+	15, // 14: homeward.v1.ReadMarketsResponse.answers:type_name -> homeward.v1.ReadAnswer
+	11, // 15: homeward.v1.ReadAnswer.reading:type_name -> homeward.v1.ReadMarketResponse
+	20, // 16: homeward.v1.ReadAnswer.error:type_name -> homeward.v1.ItemError
+	1,  // 17: homeward.v1.MarketService.CreateMarkets:input_type -> homeward.v1.CreateMarketsRequest
+	4,  // 18: homeward.v1.MarketService.SetMarketStatus:input_type -> homeward.v1.SetMarketStatusRequest
+	6,  // 19: homeward.v1.MarketService.SetMarketStatuses:input_type -> homeward.v1.SetMarketStatusesRequest
+	8,  // 20: homeward.v1.MarketService.ListMarkets:input_type -> homeward.v1.ListMarketsRequest
+	10, // 21: homeward.v1.MarketService.ReadMarket:input_type -> homeward.v1.ReadMarketRequest
+	12, // 22: homeward.v1.MarketService.ReadMarkets:input_type -> homeward.v1.ReadMarketsRequest
+	2,  // 23: homeward.v1.MarketService.CreateMarkets:output_type -> homeward.v1.CreateMarketsResponse
+	5,  // 24: homeward.v1.MarketService.SetMarketStatus:output_type -> homeward.v1.SetMarketStatusResponse
+	7,  // 25: homeward.v1.MarketService.SetMarketStatuses:output_type -> homeward.v1.SetMarketStatusesResponse
+	9,  // 26: homeward.v1.MarketService.ListMarkets:output_type -> homeward.v1.ListMarketsResponse
+	11, // 27: homeward.v1.MarketService.ReadMarket:output_type -> homeward.v1.ReadMarketResponse
+	14, // 28: homeward.v1.MarketService.ReadMarkets:output_type -> homeward.v1.ReadMarketsResponse
+	23, // [23:29] is the sub-list for method output_type
+	17, // [17:23] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_homeward_v1_market_proto_init() }
@@ -947,7 +1224,7 @@ func file_homeward_v1_market_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homeward_v1_market_proto_rawDesc), len(file_homeward_v1_market_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

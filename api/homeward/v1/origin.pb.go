@@ -31,7 +31,9 @@ type Origin struct {
 	// some later ones have been. The clock is that of the machine that took the backup.
 	CompleteBefore *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=complete_before,json=completeBefore,proto3" json:"complete_before,omitempty"`
 	// One for every shard.
-	Shards        []*RestoredShard `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
+	Shards []*RestoredShard `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
+	// How many markets were open in the backup. The restore gave each a blanket suspension.
+	Suspended     uint64 `protobuf:"varint,4,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -85,6 +87,13 @@ func (x *Origin) GetShards() []*RestoredShard {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *Origin) GetSuspended() uint64 {
+	if x != nil {
+		return x.Suspended
+	}
+	return 0
 }
 
 // RestoredShard says how much of a shard was restored: all of its records up to
@@ -163,11 +172,12 @@ var File_homeward_v1_origin_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_origin_proto_rawDesc = "" +
 	"\n" +
-	"\x18homeward/v1/origin.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9b\x01\n" +
+	"\x18homeward/v1/origin.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb9\x01\n" +
 	"\x06Origin\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12C\n" +
 	"\x0fcomplete_before\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x0ecompleteBefore\x122\n" +
-	"\x06shards\x18\x03 \x03(\v2\x1a.homeward.v1.RestoredShardR\x06shards\"\x99\x01\n" +
+	"\x06shards\x18\x03 \x03(\v2\x1a.homeward.v1.RestoredShardR\x06shards\x12\x1c\n" +
+	"\tsuspended\x18\x04 \x01(\x04R\tsuspended\"\x99\x01\n" +
 	"\rRestoredShard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\x04R\arecords\x12\x14\n" +

@@ -295,6 +295,9 @@ type Record struct {
 	Rules *Rules `protobuf:"bytes,13,opt,name=rules,proto3" json:"rules,omitempty"`
 	// For a change of status: the version that its request named, if any.
 	MarketVersion uint64 `protobuf:"varint,14,opt,name=market_version,json=marketVersion,proto3" json:"market_version,omitempty"`
+	// For a suspension: it was one of many, from a restore or from a request to
+	// suspend every market. See SetMarketStatusRequest.blanket.
+	Blanket       bool `protobuf:"varint,15,opt,name=blanket,proto3" json:"blanket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -425,6 +428,13 @@ func (x *Record) GetMarketVersion() uint64 {
 		return x.MarketVersion
 	}
 	return 0
+}
+
+func (x *Record) GetBlanket() bool {
+	if x != nil {
+		return x.Blanket
+	}
+	return false
 }
 
 // Bet holds a bet's terms. A retry must repeat them exactly.
@@ -574,7 +584,7 @@ var File_homeward_v1_record_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_record_proto_rawDesc = "" +
 	"\n" +
-	"\x18homeward/v1/record.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x83\x04\n" +
+	"\x18homeward/v1/record.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9d\x04\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -592,7 +602,8 @@ const file_homeward_v1_record_proto_rawDesc = "" +
 	"\x06status\x18\v \x01(\x0e2\x19.homeward.v1.MarketStatusR\x06status\x12\x18\n" +
 	"\aversion\x18\f \x01(\x04R\aversion\x12(\n" +
 	"\x05rules\x18\r \x01(\v2\x12.homeward.v1.RulesR\x05rules\x12%\n" +
-	"\x0emarket_version\x18\x0e \x01(\x04R\rmarketVersion\"v\n" +
+	"\x0emarket_version\x18\x0e \x01(\x04R\rmarketVersion\x12\x18\n" +
+	"\ablanket\x18\x0f \x01(\bR\ablanket\"v\n" +
 	"\x03Bet\x12\x1c\n" +
 	"\tselection\x18\x01 \x01(\rR\tselection\x12%\n" +
 	"\x04side\x18\x02 \x01(\x0e2\x11.homeward.v1.SideR\x04side\x12\x14\n" +

@@ -50,6 +50,16 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Blanket {
+		i--
+		if m.Blanket {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.MarketVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MarketVersion))
 		i--
@@ -303,6 +313,9 @@ func (m *Record) SizeVT() (n int) {
 	}
 	if m.MarketVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MarketVersion))
+	}
+	if m.Blanket {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -737,6 +750,26 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Blanket", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Blanket = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

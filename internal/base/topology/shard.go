@@ -40,6 +40,20 @@ func ShardOf(market string, perHome int) (ShardID, bool) {
 	return Shard(home, int(xxh3.HashString(name)%uint64(perHome))), ok
 }
 
+// MarketInEachShard returns a market's id for each of a home's shards, in their order. Calls are
+// routed by their market, so a call about a whole shard names one of these.
+func MarketInEachShard(home Site, perHome int) []string {
+	markets := make([]string, perHome)
+	for n, missing := 0, perHome; missing > 0; n++ {
+		market := home.String() + "." + strconv.Itoa(n)
+		if id, _ := ShardOf(market, perHome); markets[id.Number()] == "" {
+			markets[id.Number()] = market
+			missing--
+		}
+	}
+	return markets
+}
+
 // Home returns the region that owns the shard whenever it can.
 func (s ShardID) Home() Site { return Site(s >> numberBits) }
 

@@ -18,16 +18,19 @@ import (
 //	body   = nothing                                 for an aborted key
 //	       | selection price<<1|lay stake            for a rejected bet
 //	       | selection price<<1|lay stake balance    for an accepted bet
-//	       | status version market-version?          for a change of status
-//	       | status version note market-version?     for one on the market of notes
-//	       | status version rules                    for a market's creation
+//	       | status version tail?                    for a change of status
+//	       | status version note tail?               for one on the market of notes
+//	       | status version rules cause?             for a market's creation
+//	tail   = market-version cause?
 //
 // A record depends on no other, and starts with its length and key, so a search
-// steps over records without decoding them. Format 2 added market-version, which
-// is left out if the request named none, so one decoder reads both formats.
+// steps over records without decoding them. Format 2 added market-version, and format 3
+// the cause. What is zero at a record's end is left out, so one decoder reads them all. A batch is
+// of format 3 only if it holds a cause.
 const (
 	oldestBatchVersion = 1
-	batchVersion       = 2
+	plainBatchVersion  = 2
+	batchVersion       = 3
 
 	// maxRecordSize is more than any record takes, apart from its note.
 	maxRecordSize = 320
@@ -45,7 +48,18 @@ type stored struct {
 // that round amounts are no likelier to slip through than others.
 func checkDigit(escrow int64) uint8 { return uint8(escrow % 127) }
 
-func appendBatchHeader(b []byte, base Micros) []byte { return wire.Uint(append(b, batchVersion), base) }
+func appendBatchHeader(b []byte, base Micros) []byte {
+	return wire.Uint(append(b, plainBatchVersion), base)
+}
+
+// raiseBatchVersion makes a batch's format say that it holds rec.
+func raiseBatchVersion(batch []byte, rec *Record) {
+	if rec.hasCause() {
+		batch[0] = batchVersion
+	}
+}
+
+func (r *Record) hasCause() bool { return r.Cause != Cause{} }
 
 // appendStored appends the part of a record that follows its key.
 func appendStored(b []byte, s *stored, base Micros) []byte {
@@ -60,8 +74,11 @@ func appendStored(b []byte, s *stored, base Micros) []byte {
 		} else if s.Market == NotesMarket {
 			b = wire.Bytes(b, s.Note)
 		}
-		if s.MarketVersion != 0 {
+		if s.MarketVersion != 0 || s.hasCause() && !s.isCreation() {
 			b = wire.Uint(b, s.MarketVersion)
+		}
+		if s.hasCause() {
+			b = appendCause(b, &s.Cause)
 		}
 	case s.Outcome != Aborted:
 		b = wire.Uint(b, s.Bet.Selection)
@@ -144,7 +161,10 @@ func (s *stored) readChange(r *wire.Reader) {
 	if !s.isCreation() && r.Len() > 0 {
 		s.MarketVersion = r.Uint()
 	}
-	if s.Status == 0 || s.Outcome == Aborted {
+	if r.Len() > 0 {
+		s.Cause = readCause(r)
+	}
+	if s.Status == 0 || s.Outcome == Aborted || s.Blanket && s.Status != Suspended {
 		r.Fail()
 	}
 }

@@ -20,7 +20,7 @@ import (
 //	state   = count (market-id market)*
 //	row     = market | growth
 //	growth  = liability entry, under the id of a holding: see holdings.go
-//	market  = rules status version escrow position entry time first
+//	market  = rules blanket<<2|status version escrow position entry time first
 
 // unsaved is what has happened since the last checkpoint.
 type unsaved struct {
@@ -67,14 +67,23 @@ func (l *Ledger) checkpoint() error {
 	return l.index.Checkpoint(c)
 }
 
+const blanketBit = 1 << 2
+
 func appendMarket(b []byte, m *market) []byte {
-	b = wire.Uint(wire.Uint(wire.Uint(appendRules(b, m.rules), m.status), m.version), m.escrow)
+	status := uint8(m.status)
+	if m.blanket {
+		status |= blanketBit
+	}
+	b = wire.Uint(wire.Uint(wire.Uint(appendRules(b, m.rules), status), m.version), m.escrow)
 	return wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, m.position), m.entry), m.time), m.first)
 }
 
 func readMarket(r *wire.Reader) (m market) {
 	m.rules = readRules(r)
-	m.status, m.version, m.escrow = Status(r.UintUpTo(uint64(Closed))), r.Uint(), readAmount(r)
+	status := r.UintUpTo(blanketBit | uint64(Closed))
+	m.status = Status(status &^ blanketBit)
+	m.blanket = status&blanketBit != 0
+	m.version, m.escrow = r.Uint(), readAmount(r)
 	m.position, m.entry, m.time, m.first = r.Uint(), r.Uint(), Micros(r.Uint()), r.Uint()
 	return m
 }

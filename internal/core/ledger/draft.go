@@ -21,7 +21,7 @@ type Draft struct {
 	inFlight keyed.Queue[[]byte] // The encoded keys, in the order of the log.
 	held     map[string]int64    // Liability in flight on capped markets, by the id of its holding.
 
-	// open is the batch being filled. Its memory is never written twice, so the
+	// open is the batch being filled. Its records are never written twice, so the
 	// keys can point into it, and a record needs no allocation of its own.
 	open []byte
 	base Micros // The open batch's time.
@@ -116,6 +116,7 @@ func (d *Draft) Decide(req *Request, now Micros) (fresh bool) {
 	d.makeRoom(now)
 	encoded := appendStored(key, &rec, d.base)
 	d.open = wire.Bytes(d.open, encoded)
+	raiseBatchVersion(d.open, &rec.Record)
 	*d.inFlight.Push(hash) = d.open[len(d.open)-len(encoded):][:len(key)]
 	return true
 }

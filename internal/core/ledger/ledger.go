@@ -16,12 +16,13 @@ type Ledger struct {
 	index   Index
 	batches Batches
 
-	applied  uint64
-	books    books
-	holdings holdings
-	unsaved  unsaved
-	draft    *Draft // Only on an owner.
-	drafts   uint64 // How many have been begun.
+	applied   uint64
+	books     books
+	directory directory
+	holdings  holdings
+	unsaved   unsaved
+	draft     *Draft // Only on an owner.
+	drafts    uint64 // How many have been begun.
 
 	// Scratch space, which keeps the hot path from allocating.
 	group group
@@ -99,6 +100,10 @@ func (l *Ledger) applyRecord(entry uint64, i int) error {
 		m.first = entry
 	} else if !wasLive && m.live() {
 		b.owesRow = true
+	}
+
+	if m.live() != wasLive {
+		l.directory.update(b)
 	}
 
 	tag := l.tag(hash, l.group.keyHashes[i])

@@ -66,6 +66,12 @@ func setStatus(id string, status ledger.Status) ledger.Request {
 	return ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: final, RequestID: id}, Status: status}
 }
 
+func blanket(id string) ledger.Request {
+	req := setStatus(id, ledger.Suspended)
+	req.Blanket = true
+	return req
+}
+
 func reopen(id string, version uint64) ledger.Request {
 	req := setStatus(id, ledger.Open)
 	req.MarketVersion = version
@@ -124,6 +130,14 @@ func everyKind() []byte {
 func TestBatchFormatIsFixed(t *testing.T) {
 	const want = "028080e2c4f2a29903170b6e6f7274682e66696e616c00000101000101030000641a0b6e6f7274682e66696e616c03616e61016101020201f4033c3c190b6e6f7274682e66696e616c03616e61016226030401f4033c150b6e6f7274682e66696e616c03616e610163030406140b6e6f7274682e66696e616c0001640105080302150b6e6f7274682e66696e616c0001650e060a010207"
 	if got := hex.EncodeToString(everyKind()); got != want {
+		t.Errorf("got  %s\nwant %s", got, want)
+	}
+}
+
+func TestBatchFormat3IsFixed(t *testing.T) {
+	const want = "038080e2c4f2a29903170b6e6f7274682e66696e616c0000010100010103000064160b6e6f7274682e66696e616c00017301020202020001"
+	batch := seal(newReplica().BeginDraft(), create, blanket("s"))
+	if got := hex.EncodeToString(batch); got != want {
 		t.Errorf("got  %s\nwant %s", got, want)
 	}
 }
@@ -210,6 +224,25 @@ func TestNothingDelayedUndoesALaterSuspension(t *testing.T) {
 	}
 }
 
+func TestABlanketSuspensionNeverStandsForATradersOwn(t *testing.T) {
+	trader := setStatus("trader", ledger.Suspended)
+	for name, c := range map[string]struct {
+		changes []ledger.Request
+		want    bool
+	}{
+		"alone":             {[]ledger.Request{blanket("all")}, true},
+		"twice":             {[]ledger.Request{blanket("all"), blanket("again")}, true},
+		"after a trader's":  {[]ledger.Request{trader, blanket("all")}, false},
+		"before a trader's": {[]ledger.Request{blanket("all"), trader}, false},
+	} {
+		r := newReplica()
+		err := r.apply(seal(r.BeginDraft(), append([]ledger.Request{create}, c.changes...)...))
+		if list := r.List("", 1); err != nil || list[0].Status != ledger.Suspended || list[0].Blanket != c.want {
+			t.Errorf("%s: the list is %+v, with error %v", name, list, err)
+		}
+	}
+}
+
 func TestHugeBetsLeaveRoomForOrdinaryOnes(t *testing.T) {
 	for _, rules := range []ledger.Rules{{Selections: 1}, {Selections: 1, MaxStake: math.MaxInt64, MaxLiability: math.MaxInt64}} {
 		requests := []ledger.Request{{Op: ledger.Create, Key: create.Key, Rules: rules}, place("largest", math.MaxInt64)}
@@ -280,7 +313,7 @@ func TestApplyRefusesALogThatDoesNotAddUp(t *testing.T) {
 		"not open":    {a[0], c[1], a[2]},
 		"version 2":   {a[0], d[1], d[2], a[3]},
 		"malformed":   {a[0][:len(a[0])-1]},
-		"newer build": {slices.Concat([]byte{3}, a[0][1:])},
+		"newer build": {slices.Concat([]byte{4}, a[0][1:])},
 	} {
 		if err := newReplica().apply(batches...); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got error %v, want one that mentions %q", err, want)

@@ -20,13 +20,14 @@ func Load(index Index, batches Batches) (*Ledger, error) {
 	}
 	l := &Ledger{
 		hasher: hasher{restored.Salt, restored.Tuning.IgnoredHashBits}, tuning: restored.Tuning,
-		index: index, batches: batches,
+		index: index, batches: batches, directory: newDirectory(),
 		applied: restored.Applied, unsaved: unsaved{after: restored.Applied},
 	}
 	l.holdings.recent.after = restored.Applied
 	for _, s := range markets {
 		b := l.books.add(l.hashMarket(s.id), s.id, s.market)
 		b.inState = true
+		l.directory.update(b)
 	}
 	// If the index is damaged, searches take the filters' place until it has been rebuilt.
 	if err := l.loadFilters(); err != nil && !errors.Is(err, ErrMending) {

@@ -5,6 +5,7 @@ package ledger
 type market struct {
 	rules    Rules
 	status   Status
+	blanket  bool // Its newest change was a blanket suspension.
 	version  uint64
 	escrow   int64
 	position uint64 // Of its newest record.
@@ -29,6 +30,7 @@ func (m market) over(other market) market {
 	if m.partial() {
 		if m.first = other.first; m.status == 0 {
 			m.rules, m.status, m.version, m.escrow = other.rules, other.status, other.version, other.escrow
+			m.blanket = other.blanket
 		}
 	}
 	return m
@@ -58,8 +60,10 @@ func (m *market) decide(req *Request, held int64, now Micros) Record {
 		rec.Outcome = Aborted
 	case Create:
 		rec.Status, rec.Rules, rec.Version = Open, req.Rules, 1
+		rec.Cause = req.Cause
 	case SetStatus:
 		rec.Status, rec.Version, rec.MarketVersion, rec.Note = req.Status, m.version, req.MarketVersion, req.Note
+		rec.Cause = req.Cause
 		if rec.Reason = m.rejectChange(req); rec.Reason == 0 {
 			rec.Version++
 		}
@@ -85,6 +89,9 @@ func (m *market) rejectChange(req *Request) Reason {
 		return MarketClosed
 	case req.MarketVersion != 0 && req.MarketVersion != m.version:
 		return VersionChanged
+	case req.Blanket && m.status == Suspended:
+		// It must not take a trader's suspension over, or that would end with the blanket ones.
+		return MarketSuspended
 	}
 	return 0
 }
@@ -123,6 +130,7 @@ func (m *market) add(rec *Record) {
 	m.escrow += rec.Liability
 	if rec.Outcome == Accepted && rec.isChange() {
 		m.status, m.version = rec.Status, rec.Version
+		m.blanket = rec.Blanket
 		if rec.isCreation() {
 			m.rules = rec.Rules
 		}

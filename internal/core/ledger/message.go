@@ -18,13 +18,16 @@ func AppendRequest(b []byte, req *Request) []byte {
 	case Place:
 		b = wire.Uint(wire.Uint(appendBet(b, req.Bet), req.MarketVersion), req.NotAfter)
 	case Create:
-		b = appendRules(b, req.Rules)
+		b = appendCause(appendRules(b, req.Rules), &req.Cause)
 	case SetStatus:
 		b = wire.Bytes(wire.Uint(wire.Uint(b, req.Status), req.MarketVersion), req.Note)
+		b = appendCause(b, &req.Cause)
 	case Get:
 		b = wire.Bool(b, req.Local)
 	case Read:
 		b = wire.Bool(wire.Uint(wire.Uint(b, req.After), req.Limit), req.Local)
+	case List:
+		b = wire.Uint(wire.Bytes(b, req.From), req.Limit)
 	}
 	return b
 }
@@ -38,12 +41,17 @@ func ReadRequest(r *wire.Reader, req *Request) {
 		req.Bet, req.MarketVersion, req.NotAfter = readBet(r), r.Uint(), Micros(r.Uint())
 	case Create:
 		req.Rules = readRules(r)
+		req.Cause = readCause(r)
 	case SetStatus:
 		req.Status, req.MarketVersion, req.Note = Status(readUint8(r)), r.Uint(), r.String()
+		req.Cause = readCause(r)
 	case Get:
 		req.Local = r.Bool()
 	case Read:
 		req.After, req.Limit, req.Local = r.Uint(), readUint32(r), r.Bool()
+	case List:
+		req.From = r.String()
+		req.Limit = readUint32(r)
 	}
 	if req.validateFromNode() != nil {
 		r.Fail()
@@ -58,7 +66,8 @@ func AppendRecord(b []byte, rec *Record) []byte {
 	b = wire.Uint(b, rec.DecidedAt)
 	if rec.isChange() {
 		b = appendRules(wire.Uint(wire.Uint(b, rec.Status), rec.Version), rec.Rules)
-		return wire.Uint(wire.Bytes(b, rec.Note), rec.MarketVersion)
+		b = wire.Uint(wire.Bytes(b, rec.Note), rec.MarketVersion)
+		return appendCause(b, &rec.Cause)
 	}
 	return wire.Uint(appendBet(b, rec.Bet), rec.Liability)
 }
@@ -72,6 +81,7 @@ func ReadRecord(r *wire.Reader, rec *Record) {
 	if rec.isChange() {
 		rec.Status, rec.Version, rec.Rules = Status(r.UintUpTo(uint64(Closed))), r.Uint(), readRules(r)
 		rec.Note, rec.MarketVersion = r.String(), r.Uint()
+		rec.Cause = readCause(r)
 	} else {
 		rec.Bet, rec.Liability = readBet(r), readAmount(r)
 	}
@@ -85,6 +95,12 @@ func AppendView(b []byte, v *View) []byte {
 	for i := range v.Records {
 		b = AppendRecord(b, &v.Records[i])
 	}
+	b = wire.Uint(b, len(v.Markets))
+	for i := range v.Markets {
+		m := &v.Markets[i]
+		b = wire.Bool(wire.Uint(wire.Bytes(b, m.ID), m.Status), m.Blanket)
+		b = appendRules(wire.Uint(b, m.Version), m.Rules)
+	}
 	return b
 }
 
@@ -97,6 +113,12 @@ func ReadView(r *wire.Reader, v *View) {
 	}
 	for i := range v.Records {
 		ReadRecord(r, &v.Records[i])
+	}
+	if n := r.UintUpTo(MaxList); n > 0 {
+		v.Markets = make([]Listed, n)
+	}
+	for i := range v.Markets {
+		v.Markets[i] = Listed{ID: r.String(), Status: Status(r.UintUpTo(uint64(Suspended))), Blanket: r.Bool(), Version: r.Uint(), Rules: readRules(r)}
 	}
 }
 

@@ -21,6 +21,7 @@ type Record struct {
 	Note    string // Only on NotesMarket.
 	// MarketVersion is the version that a change of status named, or zero if it named none.
 	MarketVersion uint64
+	Cause
 }
 
 // Key identifies a request for ever. A change of status has no account, and a
@@ -100,7 +101,8 @@ type Rules struct {
 	MaxLiability int64 // Caps the sum of one account's accepted liabilities.
 }
 
-// View is a market as one replica sees it, with one page of its records.
+// View is a market as one replica sees it, with one page of its records. The answer to a
+// List has only Markets.
 type View struct {
 	Status   Status
 	Rules    Rules
@@ -108,4 +110,5 @@ type View struct {
 	Escrow   int64
 	Position uint64 // Of the market's newest record, whatever the page.
 	Records  []Record
+	Markets  []Listed
 }

@@ -12,9 +12,11 @@ type Request struct {
 	Status Status // SetStatus.
 	Note   string // SetStatus, on NotesMarket.
 	Rules  Rules  // Create.
+	Cause         // Create, SetStatus.
 
 	After uint64 // Read: the page starts after this position.
-	Limit uint32 // Read: the most records to return.
+	Limit uint32 // Read: the most records to return. List: the most markets.
+	From  string // List: the page starts at this id, or the first after it.
 	// Local lets any replica serve a Get or Read from what it has. Otherwise
 	// the owner serves it, after confirming that it still is the owner.
 	Local bool
@@ -31,10 +33,16 @@ const (
 	SetStatus
 	Get
 	Read
+	// List asks the owner of a shard for a page of its live markets. Market only names
+	// the shard, and need not exist.
+	List
 )
 
 // Writes reports whether the request ends in a record under its key.
 func (op Op) Writes() bool { return op < Get }
+
+// Views reports whether the answer is a View. Otherwise it is a record.
+func (op Op) Views() bool { return op == Read || op == List }
 
 // Urgent reports whether the request should go ahead of bets. A suspension
 // stops losses, and a resolve frees a bettor's funds.

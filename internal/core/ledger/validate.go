@@ -16,6 +16,7 @@ const (
 	MaxNameLength = 48   // Of a market's id, after its home.
 	MaxIDLength   = 64   // Of an account or a request id.
 	MaxPage       = 1000 // Records in one read.
+	MaxList       = 4096 // Markets in one list of a shard.
 
 	MaxNote = 1024
 
@@ -49,12 +50,17 @@ func (r *Request) validateOp() error {
 	case Resolve, Get:
 		return cmp.Or(validateID("account", r.Account), validateID("requestId", r.RequestID))
 	case Create:
-		return cmp.Or(absent("account", r.Account), absent("requestId", r.RequestID), r.Rules.validate())
+		return cmp.Or(absent("account", r.Account), absent("requestId", r.RequestID), r.Rules.validate(), r.validateCause())
 	case SetStatus:
-		return cmp.Or(absent("account", r.Account), validateID("requestId", r.RequestID), r.validateChange())
+		return cmp.Or(absent("account", r.Account), validateID("requestId", r.RequestID), r.validateChange(), r.validateCause())
 	case Read:
 		if r.Limit > MaxPage {
 			return fmt.Errorf("limit is %d: ask for at most %d records, and page on with after", r.Limit, MaxPage)
+		}
+		return nil
+	case List:
+		if r.Limit > MaxList {
+			return fmt.Errorf("limit is %d: ask a shard for at most %d markets", r.Limit, MaxList)
 		}
 		return nil
 	}
@@ -75,7 +81,7 @@ func (r *Request) Conflicts(rec *Record) bool {
 		// Batch format 1 has reopens that named no version. A retry of one now has
 		// to name some version, and must still get its record.
 		anyVersion := rec.Status == Open && rec.MarketVersion == 0
-		return rec.Status != r.Status || (rec.MarketVersion != r.MarketVersion && !anyVersion)
+		return rec.Status != r.Status || rec.Blanket != r.Blanket || (rec.MarketVersion != r.MarketVersion && !anyVersion)
 	}
 	return false
 }
@@ -140,6 +146,13 @@ func (r *Request) validateChange() error {
 		return errors.New("status is not valid: choose open, suspended or closed")
 	case r.Status == Open && r.MarketVersion == 0:
 		return errors.New("a reopen has no marketVersion: give the version in the record of the suspension that it should end")
+	}
+	return nil
+}
+
+func (r *Request) validateCause() error {
+	if r.Blanket && (r.Op != SetStatus || r.Status != Suspended) {
+		return errors.New("only a suspension can be blanket: leave that out")
 	}
 	return nil
 }

@@ -31,11 +31,11 @@ type Caller interface {
 type Answer struct {
 	Code Code
 
-	// For OK, except to a Read.
+	// For OK, except to a Read or a List.
 	Record    ledger.Record
 	DurableIn topology.Sites
 
-	// For OK to a Read.
+	// For OK to a Read or a List.
 	Reading *Reading
 
 	// For the other codes: what is wrong, in words for people, and, if the

@@ -136,7 +136,7 @@ func (c *calls) take() (taken int) {
 		c.waiting.calls.Prefetch(hashes)
 		var f finding
 		for i, hash := range hashes {
-			if q := next.At(0); q.Request.Op == ledger.Read {
+			if q := next.At(0); q.Request.Op.Views() {
 				c.startRead(q)
 			} else {
 				f.entry, f.presence, f.err = c.ledger.FindPrefetched(i, &f.record)
@@ -151,7 +151,7 @@ func (c *calls) take() (taken int) {
 
 // start looks a confirmed Get or Read up in memory, and acts on the result.
 func (c *calls) start(q *queued) {
-	if q.Request.Op == ledger.Read {
+	if q.Request.Op.Views() {
 		c.startRead(q)
 		return
 	}

@@ -8,6 +8,9 @@ import (
 // frees all that were waiting, and to serve them all at once could take longer than the lease.
 const maxConfirmed = 1024
 
+// listedPerRead is how many markets of a list count as one of those reads.
+const listedPerRead = 8
+
 // ownerRead is a read that must include every record acknowledged before it arrived.
 type ownerRead struct {
 	queued
@@ -20,11 +23,16 @@ type ownerRead struct {
 	round uint64
 }
 
-// startRead answers a read of a market from memory, if it may and can.
+// startRead answers a read of a market, or a list, from memory, if it may and can.
 func (c *calls) startRead(q *queued) {
 	switch req := &q.Request; {
 	case !req.Local && !q.confirmed:
 		c.awaitConfirmation(q)
+	case req.Op == ledger.List:
+		reading := c.replica.reading()
+		reading.Markets = c.ledger.List(req.From, int(req.Limit))
+		reading.Authoritative = true
+		c.reply(q.Ticket, Answer{Reading: reading})
 	case req.Market == "":
 		c.reply(q.Ticket, Answer{Reading: c.replica.reading()})
 	default:
@@ -79,6 +87,9 @@ func (c *calls) confirmReads() (more bool) {
 		case n >= maxConfirmed:
 			return true
 		default:
+			if read.Request.Op == ledger.List {
+				n += int(read.Request.Limit) / listedPerRead
+			}
 			read.confirmed = true
 			c.start(&read.queued)
 		}

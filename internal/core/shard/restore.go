@@ -25,6 +25,11 @@ func (r *Restoration) Add(epoch topology.Epoch, batch []byte) Write {
 	return r.append(epoch, entryBatch, batch)
 }
 
+// NewEpoch returns an epoch for records that the restore itself makes. The old cluster cannot have used it.
+func (r *Restoration) NewEpoch(wall ledger.Micros) topology.Epoch {
+	return afterRecovery(r.end.Epoch, wall)
+}
+
 func (r *Restoration) append(epoch topology.Epoch, kind byte, body []byte) Write {
 	r.end = Point{r.end.Index + 1, epoch}
 	return Write{Shard: r.Shard, Entries: []Entry{{r.end, append([]byte{kind}, body...)}}}

@@ -95,11 +95,14 @@ func (s state) explains(rec *history.Record, limits rules, atRisk int64) bool {
 	accepted := rec.Outcome == history.Accepted && rec.Reason == 0
 	rejected := rec.Outcome == history.Rejected
 	switch {
+	case rec.Blanket && rec.Status != history.Suspended:
+		return false
 	case creates(rec):
 		return accepted && s.status == 0 && rec.Status == history.Open && rec.Version == s.version+1
 	case rec.Account == "":
 		against := s.againstChange() |
-			when(rec.MarketVersion != 0 && rec.MarketVersion != s.version, homewardv1.Reason_REASON_VERSION_CHANGED)
+			when(rec.MarketVersion != 0 && rec.MarketVersion != s.version, homewardv1.Reason_REASON_VERSION_CHANGED) |
+			when(rec.Blanket && s.status == history.Suspended, homewardv1.Reason_REASON_MARKET_SUSPENDED)
 		return accepted && against == 0 && rec.Version == s.version+1 || rejected && against.has(rec.Reason)
 	case rec.Outcome == history.Aborted:
 		return rec.Bet == history.Bet{}
@@ -131,6 +134,9 @@ func describe(rec *history.Record) string {
 	}
 	if rec.Account == "" {
 		fmt.Fprintf(&b, "%s, version %d", rec.Status, rec.Version)
+		if rec.Blanket {
+			b.WriteString(", blanket")
+		}
 		if rec.MarketVersion != 0 {
 			fmt.Fprintf(&b, ", naming version %d", rec.MarketVersion)
 		}

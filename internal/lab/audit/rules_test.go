@@ -46,3 +46,17 @@ func TestTheAuditHasARuleForEveryReason(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyABlanketSuspensionIsRejectedOnASuspendedMarket(t *testing.T) {
+	suspended := state{status: history.Suspended, version: 2}
+	accepted := history.Record{Key: history.Key{RequestID: "s"}, Outcome: history.Accepted, Status: history.Suspended, Version: 3}
+	rejected := accepted
+	rejected.Outcome = history.Rejected
+	rejected.Reason = history.Reason(homewardv1.Reason_REASON_MARKET_SUSPENDED)
+	for _, blanket := range []bool{false, true} {
+		accepted.Blanket, rejected.Blanket = blanket, blanket
+		if suspended.explains(&accepted, rules{}, 0) == blanket || suspended.explains(&rejected, rules{}, 0) != blanket {
+			t.Errorf("the audit misjudges a second suspension when blanket is %t", blanket)
+		}
+	}
+}

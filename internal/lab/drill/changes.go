@@ -25,6 +25,8 @@ var changes = map[string]func(*run, context.Context, operate.Operator, string) e
 	},
 	"install": (*run).install,
 	"lease":   (*run).setLease,
+	"list":    (*run).list,
+	"sweep":   (*run).sweep,
 	"add":     (*run).add,
 	"remove":  func(_ *run, ctx context.Context, o operate.Operator, node string) error { return o.Remove(ctx, node) },
 	"empty":   func(_ *run, ctx context.Context, o operate.Operator, site string) error { return o.Empty(ctx, site) },

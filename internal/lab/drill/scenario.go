@@ -76,6 +76,7 @@ var Kinds = []Kind{
 	{"lease-change", "lengthen the lease one node at a time, and shorten it again", 2 * time.Minute, leaseChange},
 	{"resize", "add a node to each region, and remove them again", time.Minute, resize},
 	{"region-empty", "empty the hot market's region, switch it off and on, and bring it back", 45 * time.Second, regionEmpty},
+	{"suspend-all", "list every market, suspend them all, and after --outage reopen them", 45 * time.Second, suspendAll},
 	{"overload", "send half of --rate, and during --outage three times --rate; see --cores", 45 * time.Second, overload},
 	{"hot-surge", "the peak, and during --outage 600,000 bets/s on the hot market; see --cores", 30 * time.Second, hotSurge},
 	{"cold-history", "the peak, old retries and old pages, on a --history of closed markets and a cold disk", time.Minute, coldHistory},

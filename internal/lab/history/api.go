@@ -20,6 +20,7 @@ func RecordOf(r *homewardv1.Record) Record {
 		Version:   r.GetVersion(),
 
 		MarketVersion: r.GetMarketVersion(),
+		Blanket:       r.GetBlanket(),
 	}
 }
 

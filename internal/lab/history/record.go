@@ -20,6 +20,7 @@ type Record struct {
 	Version   uint64 // On a change to the market: its version afterwards.
 
 	MarketVersion uint64 // On a change of status: the version that it named, if any.
+	Blanket       bool   // On a suspension: it was one of many.
 }
 
 // Key identifies a request. A change of status has no account.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
@@ -17,24 +18,31 @@ import (
 // Restore writes a backup onto the first disks of a cluster that has never been
 // started, all of which must be on this machine. It returns what the cluster will
 // say of its origin.
+//
+// Every open market gets a blanket suspension. It may have been suspended or closed after
+// the backup, and would otherwise take bets on a match whose result is known.
 func (f Folder) Restore(ctx context.Context, c *config.Config) (*pb.Origin, error) {
 	for _, n := range c.Nodes {
 		if err := checkUnused(c, n); err != nil {
 			return nil, err
 		}
 	}
-	m, origin, err := f.verify(ctx)
+	m, t, err := f.verify(ctx)
 	switch {
 	case err != nil:
 		return nil, err
 	case m.Cluster == c.Cluster:
 		return nil, fmt.Errorf("the backup is of cluster %s itself, and can go only into a new one: run homeward init", c.Cluster)
-	case len(origin.Shards) != 2*c.Shards:
-		return nil, fmt.Errorf("the backup has %d shards for each home, and the new cluster %d: run homeward init again with --shards %[1]d", len(origin.Shards)/2, c.Shards)
+	case len(t.shards) != 2*c.Shards:
+		return nil, fmt.Errorf("the backup has %d shards for each home, and the new cluster %d: run homeward init again with --shards %[1]d", len(t.shards)/2, c.Shards)
+	}
+	origin, open := t.origin(m), t.openMarkets()
+	for _, markets := range open {
+		origin.Suspended += uint64(len(markets))
 	}
 	disks, err := stageDisks(c)
 	if err == nil {
-		err = f.fill(ctx, m, origin, c, disks)
+		err = f.fill(ctx, m, origin, open, c, disks)
 	}
 	if err = errors.Join(err, disks.close()); err != nil {
 		return nil, errors.Join(err, disks.discard())
@@ -49,7 +57,7 @@ type restoredShard struct {
 	disks    disks
 }
 
-func (f Folder) fill(ctx context.Context, m *Manifest, origin *pb.Origin, c *config.Config, disks disks) error {
+func (f Folder) fill(ctx context.Context, m *Manifest, origin *pb.Origin, open map[topology.ShardID][]ledger.OpenMarket, c *config.Config, disks disks) error {
 	note, err := origin.MarshalVT()
 	if err != nil {
 		return err
@@ -74,6 +82,9 @@ func (f Folder) fill(ctx context.Context, m *Manifest, origin *pb.Origin, c *con
 		return err
 	}
 	for _, s := range shards {
+		if err := s.suspend(open[s.Shard], c); err != nil {
+			return err
+		}
 		if err := s.finish(); err != nil {
 			return err
 		}
@@ -88,6 +99,22 @@ func (s *restoredShard) write(w shard.Write) error {
 			if err := s.disks[node].write(w); err != nil {
 				return err
 			}
+		}
+	}
+	return nil
+}
+
+// suspensionsPerEntry keeps these entries within the size of an owner's.
+const suspensionsPerEntry = 256
+
+func (s *restoredShard) suspend(open []ledger.OpenMarket, c *config.Config) error {
+	now := ledger.Micros(time.Now().UnixMicro())
+	epoch := s.NewEpoch(now)
+	requestID := "restore-" + c.Cluster // The new cluster's id is random, so no old record has this key.
+	for markets := range slices.Chunk(open, suspensionsPerEntry) {
+		batch := ledger.SuspensionBatch(markets, requestID, ledger.Cause{Blanket: true}, now)
+		if err := s.write(s.Add(epoch, batch)); err != nil {
+			return err
 		}
 	}
 	return nil

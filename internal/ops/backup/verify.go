@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,11 +22,14 @@ import (
 // Verify reads a whole backup, and returns what a cluster that was restored from it
 // would hold. It needs no cluster.
 func (f Folder) Verify(ctx context.Context) (*pb.Origin, error) {
-	_, origin, err := f.verify(ctx)
-	return origin, err
+	m, t, err := f.verify(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return t.origin(m), nil
 }
 
-func (f Folder) verify(ctx context.Context) (*Manifest, *pb.Origin, error) {
+func (f Folder) verify(ctx context.Context) (*Manifest, *tally, error) {
 	m, err := f.readManifest()
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -43,14 +47,22 @@ func (f Folder) verify(ctx context.Context) (*Manifest, *pb.Origin, error) {
 	if err := f.eachBatch(ctx, m, t.add); err != nil {
 		return nil, nil, err
 	}
-	return m, t.origin(m), nil
+	return m, t, nil
 }
 
 // tally counts a backup's records, and checks that they form a valid ledger. Checksums
 // show only that the files are unchanged, not that what was written was correct.
 type tally struct {
-	shards    []shardTally
-	positions map[string]*uint64 // Of each market's newest record.
+	shards  []shardTally
+	markets map[string]*marketTally
+}
+
+// marketTally is a market as its newest record leaves it.
+type marketTally struct {
+	position  uint64
+	version   uint64
+	decidedAt ledger.Micros
+	open      bool
 }
 
 type shardTally struct {
@@ -61,7 +73,7 @@ type shardTally struct {
 }
 
 func newTally(shardsPerHome int) *tally {
-	t := &tally{positions: map[string]*uint64{}}
+	t := &tally{markets: map[string]*marketTally{}}
 	for _, id := range topology.Shards(shardsPerHome) {
 		t.shards = append(t.shards, shardTally{id: id})
 	}
@@ -91,18 +103,38 @@ func (t *tally) add(b *pb.LogBatch) error {
 
 // advance checks that a record is the next of its market, and in its market's shard.
 func (t *tally) advance(id topology.ShardID, r *ledger.Record) error {
-	position := t.positions[r.Market]
-	if position == nil {
+	m := t.markets[r.Market]
+	if m == nil {
 		if home, _ := topology.ShardOf(r.Market, len(t.shards)/2); home != id {
 			return fmt.Errorf("market %q belongs in %v", r.Market, home)
 		}
-		position = new(uint64)
-		t.positions[strings.Clone(r.Market)] = position
+		m = new(marketTally)
+		t.markets[strings.Clone(r.Market)] = m
 	}
-	if *position++; r.Position != *position {
-		return fmt.Errorf("market %q has position %d where %d should be", r.Market, r.Position, *position)
+	if m.position++; r.Position != m.position {
+		return fmt.Errorf("market %q has position %d where %d should be", r.Market, r.Position, m.position)
+	}
+	m.decidedAt = r.DecidedAt
+	if r.Account == "" && r.Outcome == ledger.Accepted {
+		m.version = r.Version
+		m.open = r.Status == ledger.Open
 	}
 	return nil
+}
+
+// openMarkets returns each shard's open markets, in the order of their ids.
+func (t *tally) openMarkets() map[topology.ShardID][]ledger.OpenMarket {
+	open := map[topology.ShardID][]ledger.OpenMarket{}
+	for market, m := range t.markets {
+		if m.open && market != registry.Market {
+			id, _ := topology.ShardOf(market, len(t.shards)/2)
+			open[id] = append(open[id], ledger.OpenMarket{ID: market, Position: m.position, Version: m.version, DecidedAt: m.decidedAt})
+		}
+	}
+	for _, markets := range open {
+		slices.SortFunc(markets, func(a, b ledger.OpenMarket) int { return strings.Compare(a.ID, b.ID) })
+	}
+	return open
 }
 
 func (t *tally) origin(m *Manifest) *pb.Origin {

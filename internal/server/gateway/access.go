@@ -36,10 +36,12 @@ var access = map[string][]role{
 	homewardv1connect.BetServiceResolveBetProcedure: bettors, // It can write an aborted record.
 	homewardv1connect.BetServiceGetBetProcedure:     everyone,
 
-	homewardv1connect.MarketServiceCreateMarketsProcedure:   traders,
-	homewardv1connect.MarketServiceSetMarketStatusProcedure: traders,
-	homewardv1connect.MarketServiceReadMarketProcedure:      everyone, // A bet names the version that it saw.
-	homewardv1connect.MarketServiceReadMarketsProcedure:     everyone,
+	homewardv1connect.MarketServiceCreateMarketsProcedure:     traders,
+	homewardv1connect.MarketServiceSetMarketStatusProcedure:   traders,
+	homewardv1connect.MarketServiceSetMarketStatusesProcedure: traders,
+	homewardv1connect.MarketServiceListMarketsProcedure:       {roleTrading, roleRead},
+	homewardv1connect.MarketServiceReadMarketProcedure:        everyone, // A bet names the version that it saw.
+	homewardv1connect.MarketServiceReadMarketsProcedure:       everyone,
 
 	homewardv1connect.ClusterServiceGetStatusProcedure: everyone, // The SDK routes by it.
 	homewardv1connect.ClusterServiceRecoverProcedure:   adminOnly,

@@ -34,8 +34,8 @@ func TestEveryMethodHasItsRoles(t *testing.T) {
 // in the gateway's table therefore cannot pass for what was meant.
 var granted = map[role]string{
 	roleBets:    "GetStatus GetBet ReadMarket ReadMarkets PlaceBet PlaceBets ResolveBet",
-	roleTrading: "GetStatus GetBet ReadMarket ReadMarkets CreateMarkets SetMarketStatus",
-	roleRead:    "GetStatus GetBet ReadMarket ReadMarkets ReadFeed view",
+	roleTrading: "GetStatus GetBet ReadMarket ReadMarkets CreateMarkets SetMarketStatus SetMarketStatuses ListMarkets",
+	roleRead:    "GetStatus GetBet ReadMarket ReadMarkets ListMarkets ReadFeed view",
 }
 
 // holder is one way of presenting oneself, and what it should get for a path.

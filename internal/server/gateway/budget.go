@@ -50,7 +50,7 @@ func ratioFor(op ledger.Op) ratio {
 	switch {
 	case op.Urgent():
 		return forRequests
-	case op == ledger.Read:
+	case op.Views():
 		return forReads
 	}
 	return forBets

@@ -101,8 +101,22 @@ func decodeSetStatus(r *ledger.Request, m *pb.SetMarketStatusRequest) error {
 		Key:           ledger.Key{Market: m.Market, RequestID: m.RequestId},
 		Status:        ledger.Status(m.Status),
 		MarketVersion: m.MarketVersion,
+		Cause:         ledger.Cause{Blanket: m.Blanket},
 	}
 	return r.Validate()
+}
+
+func decodeSetStatuses(m *pb.SetMarketStatusesRequest) ([]ledger.Request, error) {
+	if len(m.Changes) < 1 || len(m.Changes) > maxChanges {
+		return nil, fmt.Errorf("changes holds %d: give from 1 to %d", len(m.Changes), maxChanges)
+	}
+	requests := make([]ledger.Request, len(m.Changes))
+	for i, change := range m.Changes {
+		if err := decodeSetStatus(&requests[i], change); err != nil {
+			return nil, fmt.Errorf("changes[%d]: %w", i, err)
+		}
+	}
+	return requests, nil
 }
 
 // decodeRead sets the request's op and key even if the read is invalid.

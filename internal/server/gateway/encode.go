@@ -34,6 +34,7 @@ func (m *recordMessage) encode(r *ledger.Record) *pb.Record {
 		Version:       r.Version,
 		Rules:         encodeRules(r.Rules),
 		MarketVersion: r.MarketVersion,
+		Blanket:       r.Blanket,
 	}
 	if r.Bet != (ledger.Bet{}) {
 		m.bet = pb.Bet{Selection: r.Bet.Selection, Side: pb.Side(r.Bet.Side), Price: r.Bet.Price, Stake: r.Bet.Stake}
@@ -51,16 +52,16 @@ func encodeRules(r ledger.Rules) *pb.Rules {
 	return &pb.Rules{Selections: r.Selections, MinStake: r.MinStake, MaxStake: r.MaxStake, MaxLiability: r.MaxLiability}
 }
 
-// encodeMarket returns the market that a record created.
-func encodeMarket(r *ledger.Record) *pb.Market {
+func encodeMarket(m *ledger.Listed) *pb.Market {
 	return &pb.Market{
-		Id:           r.Market,
-		Selections:   r.Rules.Selections,
-		MinStake:     r.Rules.MinStake,
-		MaxStake:     r.Rules.MaxStake,
-		MaxLiability: r.Rules.MaxLiability,
-		Status:       pb.MarketStatus_MARKET_STATUS_OPEN,
-		Version:      r.Version,
+		Id:           m.ID,
+		Selections:   m.Rules.Selections,
+		MinStake:     m.Rules.MinStake,
+		MaxStake:     m.Rules.MaxStake,
+		MaxLiability: m.Rules.MaxLiability,
+		Status:       pb.MarketStatus(m.Status),
+		Version:      m.Version,
+		Blanket:      m.Blanket,
 	}
 }
 

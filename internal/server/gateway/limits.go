@@ -4,7 +4,8 @@ import "time"
 
 // A request over one of these limits is invalid, since sending it again cannot help.
 const (
-	maxBatch           = 10_000   // Items in a stream's message, or markets in a CreateMarkets.
+	maxBatch           = 10_000   // Items in a stream's message, or markets in a CreateMarkets or a list.
+	maxChanges         = 1000     // In a SetMarketStatuses. They go ahead of bets.
 	maxBatchBytes      = 4 << 20  // One such message, before and after decompression.
 	maxSingleBytes     = 64 << 10 // Any other request to the API.
 	maxReflectionBytes = 2 << 10  // A request for reflection, which its answer repeats.

@@ -23,6 +23,28 @@ func (s marketService) SetMarketStatus(ctx context.Context, req *connect.Request
 	return connect.NewResponse(&pb.SetMarketStatusResponse{Record: encodeRecord(&a.Record), DurableIn: siteNames[a.DurableIn]}), nil
 }
 
+func (s marketService) SetMarketStatuses(ctx context.Context, req *connect.Request[pb.SetMarketStatusesRequest]) (_ *connect.Response[pb.SetMarketStatusesResponse], err error) {
+	defer s.metrics.observeCall(ledger.SetStatus, time.Now(), &err)
+	changes, err := decodeSetStatuses(req.Msg)
+	if err != nil {
+		return nil, invalid(err)
+	}
+	answers, err := s.submit(ctx, changes...)
+	if err != nil {
+		return nil, err
+	}
+	encoded := make([]*pb.Answer, len(answers))
+	for i := range answers {
+		a := &answers[i]
+		if f := failureOf(a); f.failed() {
+			encoded[i] = &pb.Answer{Error: new(errorMessage).encode(f, changes[i].Key)}
+		} else {
+			encoded[i] = &pb.Answer{Record: encodeRecord(&a.Record), DurableIn: siteNames[a.DurableIn]}
+		}
+	}
+	return connect.NewResponse(&pb.SetMarketStatusesResponse{Answers: encoded}), nil
+}
+
 func (s marketService) ReadMarket(ctx context.Context, req *connect.Request[pb.ReadMarketRequest]) (*connect.Response[pb.ReadMarketResponse], error) {
 	a, err := s.serve(ctx, ledger.Read, func(r *ledger.Request) error { return decodeRead(r, req.Msg) })
 	if err != nil {
@@ -53,7 +75,8 @@ func (s marketService) CreateMarkets(ctx context.Context, req *connect.Request[p
 	}
 	markets := make([]*pb.Market, len(answers))
 	for i := range answers {
-		markets[i] = encodeMarket(&answers[i].Record)
+		r := &answers[i].Record
+		markets[i] = encodeMarket(&ledger.Listed{ID: r.Market, Status: ledger.Open, Version: r.Version, Rules: r.Rules})
 	}
 	return connect.NewResponse(&pb.CreateMarketsResponse{Markets: markets}), nil
 }

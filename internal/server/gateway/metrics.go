@@ -24,7 +24,7 @@ type metrics struct {
 }
 
 const (
-	numOps   = ledger.Read + 1
+	numOps   = ledger.List + 1
 	numCodes = connect.CodeUnauthenticated + 1
 
 	// sampleEvery says how often an answer on a stream is timed: one in this many.
@@ -38,6 +38,7 @@ var opNames = map[ledger.Op]string{
 	ledger.SetStatus: "set_status",
 	ledger.Get:       "get",
 	ledger.Read:      "read",
+	ledger.List:      "list",
 }
 
 // failureCodes are all the ways in which a request that was decoded can fail.

@@ -91,7 +91,7 @@ func formOf(path string) form {
 		return form{mediaTypes: streamTypes, maxBytes: maxSingleBytes}
 	case strings.HasPrefix(path, "/grpc.reflection."):
 		return form{mediaTypes: streamTypes, maxBytes: maxReflectionBytes, clientStreams: true}
-	case path == homewardv1connect.MarketServiceCreateMarketsProcedure:
+	case path == homewardv1connect.MarketServiceCreateMarketsProcedure, path == homewardv1connect.MarketServiceSetMarketStatusesProcedure:
 		return form{mediaTypes: callTypes, maxBytes: maxBatchBytes}
 	}
 	return form{mediaTypes: callTypes, maxBytes: maxSingleBytes}

@@ -39,6 +39,12 @@ const (
 	// MarketServiceSetMarketStatusProcedure is the fully-qualified name of the MarketService's
 	// SetMarketStatus RPC.
 	MarketServiceSetMarketStatusProcedure = "/homeward.v1.MarketService/SetMarketStatus"
+	// MarketServiceSetMarketStatusesProcedure is the fully-qualified name of the MarketService's
+	// SetMarketStatuses RPC.
+	MarketServiceSetMarketStatusesProcedure = "/homeward.v1.MarketService/SetMarketStatuses"
+	// MarketServiceListMarketsProcedure is the fully-qualified name of the MarketService's ListMarkets
+	// RPC.
+	MarketServiceListMarketsProcedure = "/homeward.v1.MarketService/ListMarkets"
 	// MarketServiceReadMarketProcedure is the fully-qualified name of the MarketService's ReadMarket
 	// RPC.
 	MarketServiceReadMarketProcedure = "/homeward.v1.MarketService/ReadMarket"
@@ -58,6 +64,14 @@ type MarketServiceClient interface {
 	// A reopen names the version that it reopens, so a delayed one cannot undo a
 	// later suspension.
 	SetMarketStatus(context.Context, *connect.Request[v1.SetMarketStatusRequest]) (*connect.Response[v1.SetMarketStatusResponse], error)
+	// SetMarketStatuses is SetMarketStatus for up to 1,000 markets. If any change is
+	// malformed, none is made. Otherwise each is made on its own, and has its own
+	// answer: send again those that are undecided.
+	SetMarketStatuses(context.Context, *connect.Request[v1.SetMarketStatusesRequest]) (*connect.Response[v1.SetMarketStatusesResponse], error)
+	// ListMarkets returns one page of the markets that are open or suspended, in the
+	// order of their ids. It asks their owners, so a page reflects every change that
+	// was acknowledged before the call was sent.
+	ListMarkets(context.Context, *connect.Request[v1.ListMarketsRequest]) (*connect.Response[v1.ListMarketsResponse], error)
 	// ReadMarket returns a market and one page of its records, or not_found.
 	ReadMarket(context.Context, *connect.Request[v1.ReadMarketRequest]) (*connect.Response[v1.ReadMarketResponse], error)
 	// ReadMarkets is ReadMarket in bulk, and behaves as PlaceBets does: every item
@@ -91,6 +105,20 @@ func NewMarketServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithIdempotency(connect.IdempotencyIdempotent),
 			connect.WithClientOptions(opts...),
 		),
+		setMarketStatuses: connect.NewClient[v1.SetMarketStatusesRequest, v1.SetMarketStatusesResponse](
+			httpClient,
+			baseURL+MarketServiceSetMarketStatusesProcedure,
+			connect.WithSchema(marketServiceMethods.ByName("SetMarketStatuses")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		listMarkets: connect.NewClient[v1.ListMarketsRequest, v1.ListMarketsResponse](
+			httpClient,
+			baseURL+MarketServiceListMarketsProcedure,
+			connect.WithSchema(marketServiceMethods.ByName("ListMarkets")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
 		readMarket: connect.NewClient[v1.ReadMarketRequest, v1.ReadMarketResponse](
 			httpClient,
 			baseURL+MarketServiceReadMarketProcedure,
@@ -110,10 +138,12 @@ func NewMarketServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 
 // marketServiceClient implements MarketServiceClient.
 type marketServiceClient struct {
-	createMarkets   *connect.Client[v1.CreateMarketsRequest, v1.CreateMarketsResponse]
-	setMarketStatus *connect.Client[v1.SetMarketStatusRequest, v1.SetMarketStatusResponse]
-	readMarket      *connect.Client[v1.ReadMarketRequest, v1.ReadMarketResponse]
-	readMarkets     *connect.Client[v1.ReadMarketsRequest, v1.ReadMarketsResponse]
+	createMarkets     *connect.Client[v1.CreateMarketsRequest, v1.CreateMarketsResponse]
+	setMarketStatus   *connect.Client[v1.SetMarketStatusRequest, v1.SetMarketStatusResponse]
+	setMarketStatuses *connect.Client[v1.SetMarketStatusesRequest, v1.SetMarketStatusesResponse]
+	listMarkets       *connect.Client[v1.ListMarketsRequest, v1.ListMarketsResponse]
+	readMarket        *connect.Client[v1.ReadMarketRequest, v1.ReadMarketResponse]
+	readMarkets       *connect.Client[v1.ReadMarketsRequest, v1.ReadMarketsResponse]
 }
 
 // CreateMarkets calls homeward.v1.MarketService.CreateMarkets.
@@ -124,6 +154,16 @@ func (c *marketServiceClient) CreateMarkets(ctx context.Context, req *connect.Re
 // SetMarketStatus calls homeward.v1.MarketService.SetMarketStatus.
 func (c *marketServiceClient) SetMarketStatus(ctx context.Context, req *connect.Request[v1.SetMarketStatusRequest]) (*connect.Response[v1.SetMarketStatusResponse], error) {
 	return c.setMarketStatus.CallUnary(ctx, req)
+}
+
+// SetMarketStatuses calls homeward.v1.MarketService.SetMarketStatuses.
+func (c *marketServiceClient) SetMarketStatuses(ctx context.Context, req *connect.Request[v1.SetMarketStatusesRequest]) (*connect.Response[v1.SetMarketStatusesResponse], error) {
+	return c.setMarketStatuses.CallUnary(ctx, req)
+}
+
+// ListMarkets calls homeward.v1.MarketService.ListMarkets.
+func (c *marketServiceClient) ListMarkets(ctx context.Context, req *connect.Request[v1.ListMarketsRequest]) (*connect.Response[v1.ListMarketsResponse], error) {
+	return c.listMarkets.CallUnary(ctx, req)
 }
 
 // ReadMarket calls homeward.v1.MarketService.ReadMarket.
@@ -147,6 +187,14 @@ type MarketServiceHandler interface {
 	// A reopen names the version that it reopens, so a delayed one cannot undo a
 	// later suspension.
 	SetMarketStatus(context.Context, *connect.Request[v1.SetMarketStatusRequest]) (*connect.Response[v1.SetMarketStatusResponse], error)
+	// SetMarketStatuses is SetMarketStatus for up to 1,000 markets. If any change is
+	// malformed, none is made. Otherwise each is made on its own, and has its own
+	// answer: send again those that are undecided.
+	SetMarketStatuses(context.Context, *connect.Request[v1.SetMarketStatusesRequest]) (*connect.Response[v1.SetMarketStatusesResponse], error)
+	// ListMarkets returns one page of the markets that are open or suspended, in the
+	// order of their ids. It asks their owners, so a page reflects every change that
+	// was acknowledged before the call was sent.
+	ListMarkets(context.Context, *connect.Request[v1.ListMarketsRequest]) (*connect.Response[v1.ListMarketsResponse], error)
 	// ReadMarket returns a market and one page of its records, or not_found.
 	ReadMarket(context.Context, *connect.Request[v1.ReadMarketRequest]) (*connect.Response[v1.ReadMarketResponse], error)
 	// ReadMarkets is ReadMarket in bulk, and behaves as PlaceBets does: every item
@@ -176,6 +224,20 @@ func NewMarketServiceHandler(svc MarketServiceHandler, opts ...connect.HandlerOp
 		connect.WithIdempotency(connect.IdempotencyIdempotent),
 		connect.WithHandlerOptions(opts...),
 	)
+	marketServiceSetMarketStatusesHandler := connect.NewUnaryHandler(
+		MarketServiceSetMarketStatusesProcedure,
+		svc.SetMarketStatuses,
+		connect.WithSchema(marketServiceMethods.ByName("SetMarketStatuses")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	marketServiceListMarketsHandler := connect.NewUnaryHandler(
+		MarketServiceListMarketsProcedure,
+		svc.ListMarkets,
+		connect.WithSchema(marketServiceMethods.ByName("ListMarkets")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
 	marketServiceReadMarketHandler := connect.NewUnaryHandler(
 		MarketServiceReadMarketProcedure,
 		svc.ReadMarket,
@@ -196,6 +258,10 @@ func NewMarketServiceHandler(svc MarketServiceHandler, opts ...connect.HandlerOp
 			marketServiceCreateMarketsHandler.ServeHTTP(w, r)
 		case MarketServiceSetMarketStatusProcedure:
 			marketServiceSetMarketStatusHandler.ServeHTTP(w, r)
+		case MarketServiceSetMarketStatusesProcedure:
+			marketServiceSetMarketStatusesHandler.ServeHTTP(w, r)
+		case MarketServiceListMarketsProcedure:
+			marketServiceListMarketsHandler.ServeHTTP(w, r)
 		case MarketServiceReadMarketProcedure:
 			marketServiceReadMarketHandler.ServeHTTP(w, r)
 		case MarketServiceReadMarketsProcedure:
@@ -215,6 +281,14 @@ func (UnimplementedMarketServiceHandler) CreateMarkets(context.Context, *connect
 
 func (UnimplementedMarketServiceHandler) SetMarketStatus(context.Context, *connect.Request[v1.SetMarketStatusRequest]) (*connect.Response[v1.SetMarketStatusResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.MarketService.SetMarketStatus is not implemented"))
+}
+
+func (UnimplementedMarketServiceHandler) SetMarketStatuses(context.Context, *connect.Request[v1.SetMarketStatusesRequest]) (*connect.Response[v1.SetMarketStatusesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.MarketService.SetMarketStatuses is not implemented"))
+}
+
+func (UnimplementedMarketServiceHandler) ListMarkets(context.Context, *connect.Request[v1.ListMarketsRequest]) (*connect.Response[v1.ListMarketsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.MarketService.ListMarkets is not implemented"))
 }
 
 func (UnimplementedMarketServiceHandler) ReadMarket(context.Context, *connect.Request[v1.ReadMarketRequest]) (*connect.Response[v1.ReadMarketResponse], error) {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/big"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
@@ -40,6 +41,16 @@ func viewOf(records []ledger.Record, account string) (view ledger.View, held int
 	return view, held
 }
 
+// listed returns how the market with these records appears in a list, if it does.
+func listed(records []ledger.Record) (_ ledger.Listed, ok bool) {
+	view, _ := viewOf(records, "")
+	if view.Status != ledger.Open && view.Status != ledger.Suspended {
+		return ledger.Listed{}, false
+	}
+	newestChange := records[slices.IndexFunc(records, func(rec ledger.Record) bool { return rec.Version == view.Version })]
+	return ledger.Listed{ID: newestChange.Market, Status: view.Status, Blanket: newestChange.Blanket, Version: view.Version, Rules: view.Rules}, true
+}
+
 // decide records a request, and returns false if its key is taken.
 func (m *model) decide(req *ledger.Request, now ledger.Micros) bool {
 	if _, taken := m.byKey[req.Key]; taken {
@@ -60,11 +71,14 @@ func (m *model) decide(req *ledger.Request, now ledger.Micros) bool {
 		rec.Outcome = ledger.Aborted
 	case ledger.Create:
 		rec.Status, rec.Rules, rec.Version = ledger.Open, req.Rules, 1
+		rec.Cause = req.Cause
 	case ledger.SetStatus:
 		rec.Status, rec.Version, rec.MarketVersion = req.Status, view.Version+1, req.MarketVersion
+		rec.Cause = req.Cause
 		rejectIf(view.Version == 0, ledger.UnknownMarket)
 		rejectIf(view.Status == ledger.Closed, ledger.MarketClosed)
 		rejectIf(req.MarketVersion > 0 && req.MarketVersion != view.Version, ledger.VersionChanged)
+		rejectIf(req.Blanket && view.Status == ledger.Suspended, ledger.MarketSuspended)
 	case ledger.Place:
 		rules := view.Rules
 		rec.Bet, rec.Liability = req.Bet, Liability(req.Bet).Int64()
@@ -111,6 +125,7 @@ func RandomRequest(r *rand.Rand, now ledger.Micros) ledger.Request {
 		req.Op, req.Account, req.Status = ledger.SetStatus, "", ledger.Open
 		if roll == 8 {
 			req.Status = ledger.Suspended
+			req.Blanket = len(req.RequestID)%2 == 0
 		} else if roll == 9 && market%4 > 1 {
 			req.Status = ledger.Closed
 		}
@@ -144,6 +159,7 @@ func OnShortLivedMarket(r *rand.Rand, req ledger.Request, i int) ledger.Request 
 	switch {
 	case req.Op == ledger.SetStatus:
 		req.Status, req.MarketVersion = ledger.Closed, 0
+		req.Blanket = false
 	case req.Account != "":
 		req.RequestID = fmt.Sprint("r", r.IntN(8))
 	}

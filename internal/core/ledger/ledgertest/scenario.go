@@ -48,6 +48,9 @@ func (s Scenario) Run(t *testing.T, newDisk NewDisk) map[ledger.Key]ledger.Recor
 		if c.luck.IntN(4) == 0 {
 			c.any().read(req.Market, c.luck.IntN(len(c.model.byMarket[req.Market])+1), c.luck.IntN(20))
 		}
+		if i%50 == 0 {
+			c.replicas[i/50%2].list(req.Market, i%7)
+		}
 		c.finishJobs(c.luck.IntN(s.MaxJobs + 1))
 		c.letTimePass(s.MaxBatch)
 	}
@@ -312,8 +315,25 @@ func (r *replica) expectView(market string, got ledger.View, oldest uint64, afte
 	}
 }
 
-// compare looks up every record, and reads every market.
+// list checks one page of the live markets.
+func (r *replica) list(from string, limit int) {
+	var want []ledger.Listed
+	for _, market := range slices.Sorted(maps.Keys(r.model.byMarket)) {
+		if market < from || len(want) == limit {
+			continue
+		}
+		if m, ok := listed(r.model.byMarket[market][:r.position(market)]); ok {
+			want = append(want, m)
+		}
+	}
+	if got := r.ledger.List(from, limit); !slices.Equal(got, want) {
+		r.t.Fatalf("the list from %q, limit %d:\ngot  %+v\nwant %+v", from, limit, got, want)
+	}
+}
+
+// compare looks up every record, and reads and lists every market.
 func (r *replica) compare() {
+	r.list("", ledger.MaxList)
 	for _, market := range slices.Sorted(maps.Keys(r.model.byMarket)) {
 		records := r.model.byMarket[market]
 		for _, rec := range records {

@@ -1,0 +1,38 @@
+package client
+
+import (
+	"context"
+	"iter"
+
+	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
+)
+
+// ListMarkets yields the open and suspended markets whose ids start with prefix, in the order of
+// their ids. Each is as its owner had it at some moment during the loop. An error is the last item.
+func (c *Client) ListMarkets(ctx context.Context, prefix string) iter.Seq2[*Market, error] {
+	return func(yield func(*Market, error) bool) {
+		for page, err := range c.listPages(ctx, listQuery{prefix: prefix}) {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, m := range page.Markets {
+				if !yield(m, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (c *Client) listPages(ctx context.Context, query listQuery) iter.Seq2[*v1.ListMarketsResponse, error] {
+	return func(yield func(*v1.ListMarketsResponse, error) bool) {
+		for {
+			r := c.await(ctx, query)
+			if !yield(r.listed, r.Err) || r.Err != nil || r.listed.NextAfter == "" {
+				return
+			}
+			query.after = r.listed.NextAfter
+		}
+	}
+}

@@ -1,0 +1,34 @@
+package ledger
+
+import "github.com/kestrel-odds/homeward/internal/base/wire"
+
+// Cause says how a change to a market came about. Its record keeps that for ever.
+type Cause struct {
+	// Blanket marks a suspension that is one of many, made without a look at each market: by a
+	// restore, or by the command that suspends them all. Those can later be reopened together.
+	Blanket bool
+}
+
+// A cause is a set of flags, and then the fields that they announce. Batches and messages share
+// this encoding. A reader refuses a flag that it does not know, so a new field takes the next flag.
+//
+//	cause = flags
+const (
+	blanketFlag = 1 << iota
+
+	knownFlags = 1<<iota - 1
+)
+
+func appendCause(b []byte, c *Cause) []byte {
+	var flags uint8
+	if c.Blanket {
+		flags |= blanketFlag
+	}
+	return wire.Uint(b, flags)
+}
+
+func readCause(r *wire.Reader) (c Cause) {
+	flags := r.UintUpTo(knownFlags)
+	c.Blanket = flags&blanketFlag != 0
+	return c
+}

@@ -1,0 +1,52 @@
+package ledger
+
+import (
+	"bytes"
+
+	"github.com/google/btree"
+)
+
+// Listed is a live market in a list.
+type Listed struct {
+	ID      string
+	Status  Status
+	Blanket bool // Its newest change was a blanket suspension.
+	Version uint64
+	Rules   Rules
+}
+
+// directory holds the books of the live markets in the order of their ids, so that a page
+// of a list costs the same however many markets there are. Bets never touch it.
+type directory struct{ *btree.BTreeG[*book] }
+
+func newDirectory() directory {
+	const degree = 32
+	return directory{btree.NewG(degree, func(a, b *book) bool { return bytes.Compare(a.id(), b.id()) < 0 })}
+}
+
+// update is called when a book's market has become live, or has ceased to be.
+func (d directory) update(b *book) {
+	if b.applied.live() && string(b.id()) != NotesMarket {
+		d.ReplaceOrInsert(b)
+	} else {
+		d.Delete(b)
+	}
+}
+
+// List returns the first live markets whose ids are not less than from, in order, as applied.
+func (l *Ledger) List(from string, limit int) []Listed {
+	page := make([]Listed, 0, min(limit, l.directory.Len()))
+	first := new(book)
+	first.length = uint8(copy(first.name[:], from))
+	l.directory.AscendGreaterOrEqual(first, func(b *book) bool {
+		if len(page) == limit {
+			return false
+		}
+		// from may be too long for a book's name, and then first comes before it.
+		if m := &b.applied; string(b.id()) >= from {
+			page = append(page, Listed{ID: string(b.id()), Status: m.status, Blanket: m.blanket, Version: m.version, Rules: m.rules})
+		}
+		return true
+	})
+	return page
+}

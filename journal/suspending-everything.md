@@ -1,0 +1,43 @@
+# Suspending every market is a list and ordinary changes
+
+2027-01-05. This stands.
+
+- **Decision:** a client lists the markets, and sends each an ordinary suspension with a mark, `blanket`. A restore writes the same records. `reopen --all` reopens the markets whose newest change has the mark.
+- **The number:** 20,000 markets took 0.6 s beside a tenth of the peak, on a busy machine.
+- **Price:** a record for each market, each way. It is not atomic: markets that have not been reached take bets for those seconds, and it does not stop new ones from being created.
+
+## The problem
+A review that used Homeward as a new customer would found no way to see which markets were open, and none to stop them all, short of keeping a list
+elsewhere and making 200,000 calls. And a market that was suspended after a backup came back open, to take bets on a result that was known.
+
+## Options
+Only the last was built.
+
+| Option | Why not |
+| --- | --- |
+| One switch in each shard's log | Instant, and 48 records. But a market's status would no longer follow from its own records, on which the feed, the export, the audit and `marketVersion` all rest |
+| One call, which the server carries out | A delayed or hedged "reopen all" would list the markets when it arrived, and end a later suspension: [the stale reopen](stale-reopen.md) again, 200,000 times |
+| A reserved request id as the mark | No new format, but `suspend-all-1` is just what a trader's own script would use |
+| A file of what the command suspended | It is lost with the laptop, and a second operator cannot use it |
+| **A mark on the record, and a client that lists and changes** | |
+
+## The rules that make it exact
+- A blanket suspension of a market that is suspended already is rejected. So it never takes a trader's over, even in a race. Naming the
+  listed version would do that too, but a market that flaps in play could then dodge every try.
+- Any accepted change clears the mark. A trader who suspends a market again has made it theirs.
+- A reopen names the listed version, as any reopen must.
+
+## Listing
+Each ledger keeps its live markets in a B-tree by id (`github.com/google/btree`), which only a creation or a close touches. A page then costs its own length, where
+a scan of the hash table would cost all of a shard's markets in one turn. The gateway asks each shard of one home for a little over its share, and cuts the
+merged page where the first full answer ends. The cursor is just the last id, so any node can go on from it.
+
+A list that must be complete would let one stopped shard keep all the others open, in the very emergency that the command is for. So a page may leave shards out and name
+them, and the command goes round again.
+
+## A restore
+It adds the suspensions to the logs before any node starts, so there is no moment at which a bet could get in. They take a new epoch: in the last
+epoch of the backup, one would share its market, position and epoch with a lost record of the old cluster.
+
+## Decide again if
+Seconds are too long. A switch in each shard that *refuses* bets, as undecided, could cover the sweep without touching any market's records.

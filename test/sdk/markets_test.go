@@ -1,0 +1,154 @@
+package sdk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// exchange puts a real ledger for each shard behind a fake cluster, whose mutex guards it.
+type exchange struct {
+	*fakeCluster
+	ids     []string // In order.
+	ledgers map[topology.ShardID]*shardLedger
+	// refuses, if set, says which requests are undecided.
+	refuses func(topology.ShardID, *ledger.Request) bool
+}
+
+type shardLedger struct {
+	*ledger.Ledger
+	log   ledgertest.Log
+	draft *ledger.Draft
+}
+
+// withMarkets runs a test on a cluster with a number of open markets in each home.
+func withMarkets(t *testing.T, perHome int, test func(*testing.T, *exchange, *client.Client)) {
+	synctest.Test(t, func(t *testing.T) {
+		x := &exchange{fakeCluster: newFakeCluster(t), ledgers: map[topology.ShardID]*shardLedger{}}
+		for _, id := range topology.Shards(shards) {
+			l := new(shardLedger)
+			l.Ledger, _ = ledger.Load(ledger.NewMemIndex(), &l.log)
+			l.draft = l.BeginDraft()
+			x.ledgers[id] = l
+		}
+		for _, home := range []string{"north", "south"} {
+			for n := range perHome {
+				x.ids = append(x.ids, fmt.Sprintf("%s.m%05d", home, n))
+				x.answer(&ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: x.ids[len(x.ids)-1]}, Rules: ledger.Rules{Selections: 2}})
+			}
+		}
+		x.meddle("", func(r *ledger.Request) (*shard.Answer, time.Duration) { return x.answer(r), commit })
+		test(t, x, x.connect(client.Options{}))
+	})
+}
+
+func (x *exchange) answer(r *ledger.Request) *shard.Answer {
+	id, _ := topology.ShardOf(r.Market, shards)
+	l := x.ledgers[id]
+	if x.refuses != nil && x.refuses(id, r) {
+		return &shard.Answer{Code: shard.Unavailable}
+	}
+	if r.Op == ledger.List {
+		return &shard.Answer{Reading: &shard.Reading{View: ledger.View{Markets: l.List(r.From, int(r.Limit))}}}
+	}
+	record, _, found, err := ledgertest.Find(l.Ledger, r.Key)
+	must(x.t, err)
+	if found {
+		return &shard.Answer{Record: record, DurableIn: topology.BothRegions}
+	}
+	l.draft.Decide(r, 1)
+	l.log = append(l.log, l.draft.Seal(nil))
+	must(x.t, l.Apply(uint64(len(l.log)), ledgertest.Epoch, l.log[len(l.log)-1], nil))
+	return x.answer(r)
+}
+
+func (x *exchange) refuse(refuses func(topology.ShardID, *ledger.Request) bool) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.refuses = refuses
+}
+
+// listed returns the ids of the markets that have a status.
+func listed(t *testing.T, c *client.Client, prefix string, status client.MarketStatus) (ids []string) {
+	t.Helper()
+	for m, err := range c.ListMarkets(t.Context(), prefix) {
+		if must(t, err); m.Status == status {
+			ids = append(ids, m.Id)
+		}
+	}
+	return ids
+}
+
+func TestAListHasEachMarketOnceAndInOrder(t *testing.T) {
+	withMarkets(t, 12_000, func(t *testing.T, x *exchange, c *client.Client) {
+		for _, prefix := range []string{"", "s", "north.", "south.m11", "north.m00007", "north.x", "west"} {
+			want := slices.DeleteFunc(slices.Clone(x.ids), func(id string) bool { return !strings.HasPrefix(id, prefix) })
+			if got := listed(t, c, prefix, client.Open); !slices.Equal(got, want) {
+				t.Errorf("with the prefix %q the list has %d markets, want %d, in order", prefix, len(got), len(want))
+			}
+		}
+	})
+}
+
+func TestAStoppedShardHoldsUpNoOtherShardsSuspensions(t *testing.T) {
+	withMarkets(t, 100, func(t *testing.T, x *exchange, c *client.Client) {
+		unlisted, unchanged := topology.Shard(topology.North, 1), topology.Shard(topology.South, 2)
+		x.refuse(func(id topology.ShardID, r *ledger.Request) bool {
+			return id == unlisted || id == unchanged && r.Op == ledger.SetStatus
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		if _, err := c.SuspendAll(ctx, nil); !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), "north/1") {
+			t.Fatalf("got the error %v, want one that names the shard", err)
+		}
+		for m, err := range c.ListMarkets(t.Context(), "north") {
+			if err == nil {
+				t.Fatalf("a list that lacks a shard has %v", m)
+			}
+		}
+
+		x.refuse(nil)
+		left := slices.DeleteFunc(slices.Clone(x.ids), func(market string) bool {
+			id, _ := topology.ShardOf(market, shards)
+			return id != unlisted && id != unchanged
+		})
+		if open := listed(t, c, "", client.Open); !slices.Equal(open, left) {
+			t.Fatalf("%v are open, want %v", open, left)
+		}
+
+		// A shard that comes back in time is finished by the same call.
+		x.refuse(func(id topology.ShardID, r *ledger.Request) bool { return id == unlisted || r.Op == ledger.SetStatus })
+		time.AfterFunc(3*time.Second, func() { x.refuse(nil) })
+		if p, err := c.SuspendAll(t.Context(), nil); err != nil || p.Changed != len(left) || len(listed(t, c, "", client.Open)) > 0 {
+			t.Errorf("got %+v and the error %v, want all %d that were left", p, err, len(left))
+		}
+	})
+}
+
+func TestReopenAllLeavesAMarketThatATraderSuspendsAfterItWasListed(t *testing.T) {
+	withMarkets(t, 3, func(t *testing.T, x *exchange, c *client.Client) {
+		_, err := c.SuspendAll(t.Context(), nil)
+		must(t, err)
+		x.refuse(func(_ topology.ShardID, r *ledger.Request) bool {
+			if r.Status == ledger.Open && r.Market == x.ids[0] {
+				x.answer(&ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: r.Market, RequestID: "goal"}, Status: ledger.Suspended})
+			}
+			return false
+		})
+		p, err := c.ReopenAll(t.Context(), nil)
+		if suspended := listed(t, c, "", client.Suspended); err != nil || p.Changed != 5 || p.Skipped != 1 || !slices.Equal(suspended, x.ids[:1]) {
+			t.Errorf("got %+v and the error %v, and %v are suspended", p, err, suspended)
+		}
+	})
+}
