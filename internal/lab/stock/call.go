@@ -20,23 +20,23 @@ import (
 const (
 	// attemptTimeout is longer than a node holds a request while a shard has no owner.
 	attemptTimeout = 3 * time.Second
-	// After a failure, a call waits for a random time, whose range doubles with each failure between these bounds.
+	// A call that has failed, or has nowhere to go, waits for a random time whose range doubles between these bounds.
 	minBackoff = 20 * time.Millisecond
 	maxBackoff = 640 * time.Millisecond
 )
 
 // call is a request that has no result yet. It has at most one attempt in each region.
-// Until it has finished its timer is always set, and runs advance.
+// Until it has finished, either both regions have one or its timer is set to run advance.
 type call struct {
 	client.Call
 	client *Client
 
 	mu       sync.Mutex
 	timer    *time.Timer
-	next     string          // The region to try next.
-	trying   map[string]bool // The regions that have an attempt now.
+	next     region   // The region to try next.
+	trying   [2]*node // Where its attempts are, by region.
 	attempts int
-	failures int
+	backoff  time.Duration
 	cause    error
 	finished bool
 }
@@ -52,29 +52,43 @@ func (c *call) advance() {
 		c.giveUp()
 		return
 	}
-	region, n := c.choose()
-	if n != nil {
-		if c.attempts == 0 {
-			c.Observer.Sent()
-		}
-		c.attempts++
-		c.trying[region] = true
-		c.next = otherRegion[region]
-		c.client.running.Go(func() { c.attempt(region, n) })
+	r, n := c.choose()
+	if n == nil {
+		c.backOff()
+		return
 	}
-	c.advanceAfter(silence)
+	first := c.trying[r.other()]
+	if first != nil && first.silentFor() < silence/2 && !c.client.mayHedge() {
+		c.backOff()
+		return
+	}
+	if c.attempts == 0 {
+		c.Observer.Sent()
+	}
+	c.attempts++
+	c.trying[r] = n
+	c.next = r.other()
+	c.client.running.Go(func() { c.attempt(r, n) })
+	if first == nil {
+		c.advanceAfter(silence)
+	}
 }
 
 // choose prefers a ready node in either region to one that merely answers. It returns nil if there is neither.
-func (c *call) choose() (region string, n *node) {
+func (c *call) choose() (region, *node) {
 	for _, least := range [...]health{ready, notReady} {
-		for _, region := range [...]string{c.next, otherRegion[c.next]} {
-			if n := c.client.pick(region, least); n != nil && !c.trying[region] {
-				return region, n
+		for _, r := range [...]region{c.next, c.next.other()} {
+			if n := c.client.pick(r, least); n != nil && c.trying[r] == nil {
+				return r, n
 			}
 		}
 	}
-	return "", nil
+	return 0, nil
+}
+
+func (c *call) backOff() {
+	c.backoff = min(max(2*c.backoff, minBackoff), maxBackoff)
+	c.advanceAfter(c.backoff/2 + rand.N(c.backoff/2))
 }
 
 func (c *call) advanceAfter(wait time.Duration) {
@@ -86,14 +100,14 @@ func (c *call) advanceAfter(wait time.Duration) {
 }
 
 // attempt goes on after the other region has answered, so that the audit hears both.
-func (c *call) attempt(region string, n *node) {
+func (c *call) attempt(r region, n *node) {
 	ctx, cancel := context.WithTimeout(c.client.ctx, attemptTimeout)
 	defer cancel()
 	result := invoke(ctx, n, c.Request)
-	result.Region = region
+	result.Region = regionNames[r]
 	refusal, refused := errors.AsType[*connect.Error](result.Err)
 	if result.Err == nil || refused {
-		n.heard.Store(true)
+		n.heard()
 	}
 	var final error
 	if refused {
@@ -102,7 +116,7 @@ func (c *call) attempt(region string, n *node) {
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.trying[region] = false
+	c.trying[r] = nil
 	switch {
 	case result.Err != nil && final == nil:
 		c.fail(result.Err)
@@ -133,10 +147,8 @@ func (c *call) fail(err error) {
 	switch {
 	case c.finished:
 	case !c.client.noResend:
-		limit := min(minBackoff<<min(c.failures, 8), maxBackoff)
-		c.failures++
-		c.advanceAfter(limit/2 + rand.N(limit/2))
-	case !c.trying["north"] && !c.trying["south"]:
+		c.backOff()
+	case c.trying == [2]*node{}:
 		c.giveUp()
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"syscall"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kestrel-odds/homeward/client"
@@ -48,7 +47,7 @@ func newJSONStub(cluster client.Cluster, url string, transport *http.Transport) 
 
 // Invoke implements Stub.
 func (s jsonStub) Invoke(ctx context.Context, procedure string, request, response proto.Message) error {
-	body, err := protojson.Marshal(request)
+	body, err := marshal(request)
 	if err != nil {
 		return err
 	}
@@ -63,7 +62,7 @@ func (s jsonStub) Invoke(ctx context.Context, procedure string, request, respons
 		return err
 	}
 	if status == http.StatusOK {
-		return protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(body, response)
+		return unmarshal(body, response)
 	}
 	var refusal struct {
 		Code    connect.Code

@@ -28,7 +28,11 @@ const (
 	silence    = 120 * time.Millisecond
 	checkEvery = 50 * time.Millisecond
 	// maxCalls bounds the goroutines. Beyond it, Send returns client.ErrBusy.
-	maxCalls = 50_000
+	maxCalls = 20_000
+	// One call in hedgeShare may try the other region while its first node still answers
+	// others, after a burst of hedgeBurst. Any more would turn a stall into an overload.
+	hedgeShare = 10
+	hedgeBurst = 1000
 )
 
 // Stub calls one node through some library.
@@ -45,9 +49,10 @@ type Dial func(cluster client.Cluster, url string) (Stub, error)
 
 // Client has the methods of the SDK's that a load uses.
 type Client struct {
-	regions  map[string][]*node
-	noResend bool
-	open     atomic.Int64
+	nodes     [2][]*node // By region.
+	noResend  bool
+	open      atomic.Int64
+	hedgeDebt atomic.Int64 // Each hedge adds hedgeShare, and each new call pays one.
 
 	ctx     context.Context // Ends when the Client is closed.
 	cancel  context.CancelFunc
@@ -58,29 +63,41 @@ type Client struct {
 // New connects to every node of the two regions. A load balancer may stand for its region.
 // With noResend, a request is given up once every node that got it has refused it.
 func New(cluster client.Cluster, dial Dial, noResend bool) (*Client, error) {
-	c := &Client{regions: map[string][]*node{}, noResend: noResend}
+	c := &Client{noResend: noResend}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	for _, n := range cluster.Nodes {
-		if otherRegion[n.Site] == "" {
+		region, takesBets := regions[n.Site]
+		if !takesBets {
 			continue
 		}
-		stub, err := dial(cluster, n.URL)
+		node, err := dialNode(cluster, n.URL, dial)
 		if err != nil {
 			c.Close()
 			return nil, err
 		}
-		node := &node{Stub: stub}
-		c.regions[n.Site] = append(c.regions[n.Site], node)
+		c.nodes[region] = append(c.nodes[region], node)
 		c.running.Go(func() { node.watch(c.ctx) })
 	}
-	if len(c.regions) == 0 {
+	if len(c.nodes[north])+len(c.nodes[south]) == 0 {
 		c.Close()
 		return nil, errors.New(`no node has the site "north" or "south": name each node's site in the cluster file`)
 	}
 	return c, nil
 }
 
-var otherRegion = map[string]string{"north": "south", "south": "north"}
+type region int
+
+const (
+	north region = iota
+	south
+)
+
+var (
+	regions     = map[string]region{"north": north, "south": south}
+	regionNames = [...]string{north: "north", south: "south"}
+)
+
+func (r region) other() region { return south - r }
 
 // Warm waits until every node has answered, or for two seconds. It fails if none has.
 func (c *Client) Warm(ctx context.Context) error {
@@ -88,7 +105,7 @@ func (c *Client) Warm(ctx context.Context) error {
 	defer cancel()
 	var answered bool
 	var failure error
-	for _, nodes := range c.regions {
+	for _, nodes := range c.nodes {
 		for _, n := range nodes {
 			for n.health.Load() == silent && pause.For(ctx, time.Millisecond) == nil {
 			}
@@ -115,8 +132,11 @@ func (c *Client) Send(request client.Call) error {
 		c.open.Add(-1)
 		return client.ErrBusy
 	}
+	if c.hedgeDebt.Load() > 0 {
+		c.hedgeDebt.Add(-1)
+	}
 	c.running.Add(1)
-	(&call{Call: request, client: c, next: request.Via, trying: map[string]bool{}}).advance()
+	(&call{Call: request, client: c, next: regions[request.Via]}).advance()
 	return nil
 }
 
@@ -128,10 +148,19 @@ func (c *Client) Close() {
 	c.running.Wait()
 }
 
+// mayHedge throttles hedges, as gRPC's own hedging does.
+func (c *Client) mayHedge() bool {
+	if c.hedgeDebt.Load() >= hedgeShare*hedgeBurst {
+		return false
+	}
+	c.hedgeDebt.Add(hedgeShare)
+	return true
+}
+
 // pick draws one of a region's nodes that are at least this healthy, or returns nil.
-func (c *Client) pick(region string, least health) (chosen *node) {
+func (c *Client) pick(r region, least health) (chosen *node) {
 	candidates := 0
-	for _, n := range c.regions[region] {
+	for _, n := range c.nodes[r] {
 		if n.health.Load() < least {
 			continue
 		}
@@ -154,14 +183,33 @@ const (
 // node is a stub, and the result of its last health check.
 type node struct {
 	Stub
+	checks  Stub // With a connection of its own, as a health checker has.
 	health  atomic.Int32
 	failure atomic.Pointer[error]
-	heard   atomic.Bool // A call has been answered since the check began.
+	heardAt atomic.Int64 // When it last answered anything, in Unix nanoseconds.
 }
+
+func dialNode(cluster client.Cluster, url string, dial Dial) (*node, error) {
+	calls, err := dial(cluster, url)
+	if err != nil {
+		return nil, err
+	}
+	checks, err := dial(cluster, url)
+	if err != nil {
+		calls.Close()
+		return nil, err
+	}
+	return &node{Stub: calls, checks: checks}, nil
+}
+
+func (n *node) heard() { n.heardAt.Store(time.Now().UnixNano()) }
+
+func (n *node) silentFor() time.Duration { return time.Since(time.Unix(0, n.heardAt.Load())) }
 
 // watch checks the node until ctx ends, and then closes it.
 func (n *node) watch(ctx context.Context) {
 	defer n.Close()
+	defer n.checks.Close()
 	for {
 		n.check(ctx)
 		if pause.For(ctx, checkEvery) != nil {
@@ -170,25 +218,26 @@ func (n *node) watch(ctx context.Context) {
 	}
 }
 
-// check does not take a node for silent while it answers other calls, since the check may only be queued behind those.
+// check does not take a node for silent while it answers calls.
 func (n *node) check(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	n.heard.Store(false)
 	slow := time.AfterFunc(silence, func() {
-		if !n.heard.Load() {
+		if n.silentFor() > silence/2 {
 			n.health.Store(silent)
 		}
 	})
-	isReady, err := n.Ready(ctx)
+	isReady, err := n.checks.Ready(ctx)
 	slow.Stop()
-	switch {
-	case err != nil:
+	if err != nil {
 		n.failure.Store(&err)
 		n.health.Store(silent)
-	case isReady:
+		return
+	}
+	n.heard()
+	if isReady {
 		n.health.Store(ready)
-	default:
+	} else {
 		n.health.Store(notReady)
 	}
 }
