@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"testing"
 
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
@@ -54,4 +56,33 @@ func BenchmarkStream(b *testing.B) {
 
 func BenchmarkJSONCall(b *testing.B) {
 	benchmark(b, homewardv1connect.BetServicePlaceBetProcedure, "application/json", []byte(placeJSON), 1, 1<<18)
+}
+
+// BenchmarkCallsBesideOpenOnes times calls on an HTTP/2 connection that has others open,
+// as it has while a shard fails over. The client's CPU is included.
+func BenchmarkCallsBesideOpenOnes(b *testing.B) {
+	for _, open := range []int{0, 500, 4000} {
+		b.Run(strconv.Itoa(open), func(b *testing.B) {
+			h := start(b, func(r *ledger.Request) *shard.Answer {
+				if r.Account == "held" {
+					return nil
+				}
+				return accept(r)
+			})
+			resolve := func(account string) error {
+				request := &pb.ResolveBetRequest{Market: "north.final", Account: account, RequestId: "b1"}
+				return h.grpc.Invoke(authorized(b.Context()), homewardv1connect.BetServiceResolveBetProcedure, request, new(pb.ResolveBetResponse))
+			}
+			for range open {
+				go resolve("held")
+			}
+			h.takeHeld(open)
+			b.ResetTimer()
+			b.RunParallel(func(more *testing.PB) {
+				for more.Next() {
+					must(b, resolve("ana"))
+				}
+			})
+		})
+	}
 }
