@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
-// The benchmarks time the gateway alone: no socket, and a backend that costs nothing.
+// All but the last benchmark time the gateway alone: no socket, and a backend that costs nothing.
 
 type discard struct{ *httptest.ResponseRecorder }
 
