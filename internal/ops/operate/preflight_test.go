@@ -1,0 +1,47 @@
+package operate
+
+import (
+	"strings"
+	"testing"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/ops/survey"
+)
+
+func TestEveryObstacleToARestartIsNamed(t *testing.T) {
+	members := []*pb.Node{{Name: "north-1"}, {Name: "north-2", Draining: true}, {Name: "south-1"}, {Name: "witness-1"}}
+	s := survey.Of(
+		&pb.GetStatusResponse{Node: "north-1", Nodes: members, Routes: []*pb.Route{{Shard: "north/0"}}},
+		&pb.GetStatusResponse{Node: "witness-1", Disk: &pb.Disk{Full: true}},
+	)
+	got := obstacles(s, []string{"north-1"})
+	want := []string{"south-1 does not answer", "the disk of witness-1 is full", "1 shard is stopped"}
+	if len(got) != len(want) {
+		t.Fatalf("got %q", got)
+	}
+	for i := range want {
+		if !strings.HasPrefix(got[i], want[i]) {
+			t.Errorf("got %q, want %q", got[i], want[i])
+		}
+	}
+}
+
+// Each node's own check passes, since version 6 is in force when it is asked.
+func TestANodeMayNotGoBackAfterTheLastOldOneHasGoneForward(t *testing.T) {
+	members := []*pb.Node{{Name: "north-1"}, {Name: "south-1"}}
+	s := survey.Of(
+		&pb.GetStatusResponse{Node: "north-1", Nodes: members, Protocol: &pb.Protocol{InForce: 6, Newest: 6}},
+		&pb.GetStatusResponse{Node: "south-1", Protocol: &pb.Protocol{InForce: 6, Newest: 7}},
+	)
+	older := &pb.CheckRestartResponse{Protocol: &pb.Protocol{Newest: 6}}
+	newer := &pb.CheckRestartResponse{Protocol: &pb.Protocol{Newest: 7}}
+	names := []string{"north-1", "south-1"}
+	if got := strandedByUpgrade(s, names, []*pb.CheckRestartResponse{newer, older}); len(got) != 1 || !strings.HasPrefix(got[0], "south-1") {
+		t.Errorf("got %q", got)
+	}
+	for _, same := range []*pb.CheckRestartResponse{older, newer} {
+		if got := strandedByUpgrade(s, names, []*pb.CheckRestartResponse{same, same}); got != nil {
+			t.Errorf("with %v everywhere, got %q", same, got)
+		}
+	}
+}
