@@ -35,6 +35,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [A new operator](a-new-operator.md), with only the documents, lost a bet to a copy that was never synced.
 - [Chaos](chaos.md), [faults on separate machines](faults-on-separate-machines.md) and [fuzzing](fuzzing.md).
 - [How a run is judged](audit-and-drill-figures.md): the audit, and the report's definitions.
+- [Checks that can fail](checks-that-can-fail.md): time in a drill's verdict, deadlines in the audit, and a real sync.
 
 **Speed**
 - [The baseline](baseline.md), and the same runs now.

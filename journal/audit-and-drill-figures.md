@@ -1,5 +1,7 @@
 # How a run is judged
 
+This stands, except that [time is now part of the verdict](checks-that-can-fail.md), and a refusal in a surge ends a wait.
+
 ## The problem
 A ten-minute peak is 36 million bets, 15 million of them on one market. Every answer has to be held against the ledger,
 and keeping those answers must not slow the load whose latency is being measured.
