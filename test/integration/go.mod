@@ -11,7 +11,10 @@ require (
 	google.golang.org/protobuf v1.36.12
 )
 
-require golang.org/x/time v0.16.0 // indirect
+require (
+	github.com/google/btree v1.1.3 // indirect
+	golang.org/x/time v0.16.0 // indirect
+)
 
 require (
 	connectrpc.com/connect v1.21.1
