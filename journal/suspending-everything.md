@@ -39,5 +39,10 @@ them, and the command goes round again.
 It adds the suspensions to the logs before any node starts, so there is no moment at which a bet could get in. They take a new epoch: in the last
 epoch of the backup, one would share its market, position and epoch with a lost record of the old cluster.
 
+## Who asked
+The mark and the token's name are a record's *cause*: a word of flags, and the fields that they announce. A decoder refuses a flag that it does not know, so the name
+could be [the first feature behind a version](../CONTRIBUTING.md) with no other change of format. A batch with no cause has the bytes that it had before, and bets have none.
+The name is not a term of the request, or a retry that came through a colleague's token would be a conflict.
+
 ## Decide again if
 Seconds are too long. A switch in each shard that *refuses* bets, as undecided, could cover the sweep without touching any market's records.

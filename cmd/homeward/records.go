@@ -24,6 +24,9 @@ func (f *requestFlags) printReceipt(w io.Writer, r client.Receipt) error {
 		fmt.Fprintf(t, "  account\t%s\n", r.Account)
 	}
 	fmt.Fprintf(t, "  request id\t%s\n", r.RequestId)
+	if r.AskedBy != "" {
+		fmt.Fprintf(t, "  asked by\t%s\n", r.AskedBy)
+	}
 	if r.MarketVersion != 0 {
 		fmt.Fprintf(t, "  named version\t%d\n", r.MarketVersion)
 	}
@@ -45,8 +48,12 @@ func printRecords(w io.Writer, records []*client.Record) error {
 	t := newColumns(w)
 	fmt.Fprintln(t, "POSITION\tEPOCH\tACCOUNT\tREQUEST ID\tREQUEST\tOUTCOME\tLIABILITY")
 	for _, r := range records {
+		request := describeRequest(r)
+		if r.AskedBy != "" {
+			request += ", by " + r.AskedBy
+		}
 		fmt.Fprintf(t, "%d\t%d\t%s\t%s\t%s\t%s\t%d\n", r.Position, r.Epoch,
-			cmp.Or(r.Account, "-"), cmp.Or(r.RequestId, "-"), describeRequest(r), describeOutcome(r), r.Liability)
+			cmp.Or(r.Account, "-"), cmp.Or(r.RequestId, "-"), request, describeOutcome(r), r.Liability)
 	}
 	return t.Flush()
 }

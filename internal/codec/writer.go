@@ -39,7 +39,8 @@ func (w *writer) record(name string, m *pb.Record) {
 }
 
 func (w *writer) bareRecord(m *pb.Record) {
-	w.require(m.Status == 0 && m.Version == 0 && m.MarketVersion == 0 && m.Rules == nil && !m.Blanket) // Only a change to a market has those.
+	// Only a change to a market has these.
+	w.require(m.Status == 0 && m.Version == 0 && m.MarketVersion == 0 && m.Rules == nil && !m.Blanket && m.AskedBy == "")
 	w.put("{")
 	w.text("market", m.Market)
 	w.long("position", int64(m.Position))

@@ -57,7 +57,7 @@ func TestABackupTakenUnderLoadIsRestoredIntoANewCluster(t *testing.T) {
 		got := restored.place("north-1", old.newBet(market)).Record
 		must(t, expect(got.Reason == pb.Reason_REASON_MARKET_SUSPENDED, "a bet just after the restore got %v", got))
 		suspension := restored.recordAt("north-1", market, got.Position-1)
-		must(t, expect(suspension.Blanket && suspension.Epoch > lateEpoch, "the restore ended with %v", suspension))
+		must(t, expect(suspension.Blanket && suspension.AskedBy == "(restore)" && suspension.Epoch > lateEpoch, "the restore ended with %v", suspension))
 	}
 	restored.operate("market reopen --all", fmt.Sprintf("reopened %d markets", len(markets)))
 

@@ -297,7 +297,11 @@ type Record struct {
 	MarketVersion uint64 `protobuf:"varint,14,opt,name=market_version,json=marketVersion,proto3" json:"market_version,omitempty"`
 	// For a suspension: it was one of many, from a restore or from a request to
 	// suspend every market. See SetMarketStatusRequest.blanket.
-	Blanket       bool `protobuf:"varint,15,opt,name=blanket,proto3" json:"blanket,omitempty"`
+	Blanket bool `protobuf:"varint,15,opt,name=blanket,proto3" json:"blanket,omitempty"`
+	// For a change to the market, its creation included: the name of the token that
+	// asked for it first, or "(restore)". Empty if the cluster could not yet record
+	// that: before protocol 7 was in force.
+	AskedBy       string `protobuf:"bytes,16,opt,name=asked_by,json=askedBy,proto3" json:"asked_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -435,6 +439,13 @@ func (x *Record) GetBlanket() bool {
 		return x.Blanket
 	}
 	return false
+}
+
+func (x *Record) GetAskedBy() string {
+	if x != nil {
+		return x.AskedBy
+	}
+	return ""
 }
 
 // Bet holds a bet's terms. A retry must repeat them exactly.
@@ -584,7 +595,7 @@ var File_homeward_v1_record_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_record_proto_rawDesc = "" +
 	"\n" +
-	"\x18homeward/v1/record.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9d\x04\n" +
+	"\x18homeward/v1/record.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb8\x04\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -603,7 +614,8 @@ const file_homeward_v1_record_proto_rawDesc = "" +
 	"\aversion\x18\f \x01(\x04R\aversion\x12(\n" +
 	"\x05rules\x18\r \x01(\v2\x12.homeward.v1.RulesR\x05rules\x12%\n" +
 	"\x0emarket_version\x18\x0e \x01(\x04R\rmarketVersion\x12\x18\n" +
-	"\ablanket\x18\x0f \x01(\bR\ablanket\"v\n" +
+	"\ablanket\x18\x0f \x01(\bR\ablanket\x12\x19\n" +
+	"\basked_by\x18\x10 \x01(\tR\aaskedBy\"v\n" +
 	"\x03Bet\x12\x1c\n" +
 	"\tselection\x18\x01 \x01(\rR\tselection\x12%\n" +
 	"\x04side\x18\x02 \x01(\x0e2\x11.homeward.v1.SideR\x04side\x12\x14\n" +

@@ -16,6 +16,8 @@ type Version uint8
 const (
 	// Base is the first that can work beside another. Earlier builds accept only their own.
 	Base Version = iota + 6
+	// AskerNames has each change to a market name the token that asked for it.
+	AskerNames
 
 	next // New ones go above this line.
 )

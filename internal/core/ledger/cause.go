@@ -1,20 +1,27 @@
 package ledger
 
-import "github.com/kestrel-odds/homeward/internal/base/wire"
+import (
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+)
 
 // Cause says how a change to a market came about. Its record keeps that for ever.
 type Cause struct {
 	// Blanket marks a suspension that is one of many, made without a look at each market: by a
 	// restore, or by the command that suspends them all. Those can later be reopened together.
 	Blanket bool
+	// AskedBy is the name of the token that asked for it. It is no term: a retry with another token
+	// gets the first record. Leave it empty until protocol.AskerNames is in force.
+	AskedBy string
 }
 
 // A cause is a set of flags, and then the fields that they announce. Batches and messages share
 // this encoding. A reader refuses a flag that it does not know, so a new field takes the next flag.
 //
-//	cause = flags
+//	cause = flags asked-by?
 const (
 	blanketFlag = 1 << iota
+	askedByFlag
 
 	knownFlags = 1<<iota - 1
 )
@@ -24,11 +31,20 @@ func appendCause(b []byte, c *Cause) []byte {
 	if c.Blanket {
 		flags |= blanketFlag
 	}
-	return wire.Uint(b, flags)
+	if c.AskedBy == "" {
+		return wire.Uint(b, flags)
+	}
+	return wire.Bytes(wire.Uint(b, flags|askedByFlag), c.AskedBy)
 }
 
 func readCause(r *wire.Reader) (c Cause) {
 	flags := r.UintUpTo(knownFlags)
 	c.Blanket = flags&blanketFlag != 0
+	if flags&askedByFlag != 0 {
+		c.AskedBy = r.String()
+		if protocol.Newest < protocol.AskerNames || c.AskedBy == "" || len(c.AskedBy) > MaxIDLength {
+			r.Fail()
+		}
+	}
 	return c
 }

@@ -142,6 +142,17 @@ func TestBatchFormat3IsFixed(t *testing.T) {
 	}
 }
 
+func TestTheFormatOfAnAskersNameIsFixed(t *testing.T) {
+	const want = "038080e2c4f2a299031d0b6e6f7274682e66696e616c000001010001010300006402046465736b1b0b6e6f7274682e66696e616c00017301020202020003046465736b1b0b6e6f7274682e66696e616c00017201030401030202046465736b"
+	requests := []ledger.Request{create, blanket("s"), reopen("r", 2)}
+	for i := range requests {
+		requests[i].AskedBy = "desk"
+	}
+	if got := hex.EncodeToString(seal(newReplica().BeginDraft(), requests...)); got != want {
+		t.Errorf("got  %s\nwant %s", got, want)
+	}
+}
+
 // decide applies a batch of one request, decided at a given time, and returns its record.
 func (r *replica) decide(t *testing.T, req ledger.Request, now ledger.Micros) (rec ledger.Record) {
 	t.Helper()
@@ -331,6 +342,9 @@ func TestApplyRefusesALogThatDoesNotAddUp(t *testing.T) {
 // Whatever Apply accepts must read back.
 func FuzzBatch(f *testing.F) {
 	f.Add(everyKind())
+	named := blanket("s")
+	named.AskedBy = "desk"
+	f.Add(seal(newReplica().BeginDraft(), create, named))
 	f.Fuzz(func(t *testing.T, batch []byte) {
 		r := newReplica()
 		r.log = append(r.log, batch)

@@ -63,8 +63,10 @@ func TestConflicts(t *testing.T) {
 	otherConditions.MarketVersion, otherConditions.NotAfter = 9, 9
 	otherVersion := setStatus("d", ledger.Closed)
 	otherVersion.MarketVersion = 1
+	otherToken := create
+	otherToken.AskedBy = "desk"
 	for want, requests := range map[bool][]ledger.Request{
-		false: {create, place("a", 60), otherConditions, resolve("a"), place("c", 5), setStatus("d", ledger.Closed), reopen("e", 7)},
+		false: {create, otherToken, place("a", 60), otherConditions, resolve("a"), place("c", 5), setStatus("d", ledger.Closed), reopen("e", 7)},
 		true:  {otherRules, place("a", 61), place("b", 1), reopen("d", 1), reopen("e", 2), otherVersion},
 	} {
 		for _, req := range requests {
@@ -120,6 +122,8 @@ func FuzzRequest(f *testing.F) {
 	seeds := []ledger.Request{
 		{Op: ledger.Get, Key: place("a", 1).Key, Local: true},
 		{Op: ledger.Read, Key: create.Key, After: 5, Limit: 1000, Local: true},
+		{Op: ledger.List, Key: create.Key, From: "north.a", Limit: ledger.MaxList},
+		blanket("s"),
 	}
 	for r := rand.New(rand.NewPCG(1, 1)); len(seeds) < 100; {
 		seeds = append(seeds, ledgertest.RandomRequest(r, 1000))
@@ -133,5 +137,7 @@ func FuzzView(f *testing.F) {
 		f.Fatal(err)
 	}
 	view, _ := r.Read(final, 0, 10)
-	fuzzMessage(f, ledger.AppendView, ledger.ReadView, []ledger.View{{}, view})
+	view.Records[0].AskedBy = "desk"
+	list := ledger.View{Markets: []ledger.Listed{{ID: final, Status: ledger.Suspended, Blanket: true, Version: 2, Rules: create.Rules}}}
+	fuzzMessage(f, ledger.AppendView, ledger.ReadView, []ledger.View{{}, view, list})
 }

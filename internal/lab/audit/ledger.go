@@ -95,7 +95,7 @@ func (s state) explains(rec *history.Record, limits rules, atRisk int64) bool {
 	accepted := rec.Outcome == history.Accepted && rec.Reason == 0
 	rejected := rec.Outcome == history.Rejected
 	switch {
-	case rec.Blanket && rec.Status != history.Suspended:
+	case rec.Blanket && rec.Status != history.Suspended, rec.AskedBy != "" && rec.Account != "":
 		return false
 	case creates(rec):
 		return accepted && s.status == 0 && rec.Status == history.Open && rec.Version == s.version+1
@@ -134,6 +134,9 @@ func describe(rec *history.Record) string {
 	}
 	if rec.Account == "" {
 		fmt.Fprintf(&b, "%s, version %d", rec.Status, rec.Version)
+		if rec.AskedBy != "" {
+			fmt.Fprintf(&b, ", asked by %s", rec.AskedBy)
+		}
 		if rec.Blanket {
 			b.WriteString(", blanket")
 		}

@@ -21,6 +21,7 @@ func RecordOf(r *homewardv1.Record) Record {
 
 		MarketVersion: r.GetMarketVersion(),
 		Blanket:       r.GetBlanket(),
+		AskedBy:       r.GetAskedBy(),
 	}
 }
 

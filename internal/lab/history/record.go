@@ -21,6 +21,7 @@ type Record struct {
 
 	MarketVersion uint64 // On a change of status: the version that it named, if any.
 	Blanket       bool   // On a suspension: it was one of many.
+	AskedBy       string // On a change to the market: the name of the token that asked for it.
 }
 
 // Key identifies a request. A change of status has no account.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/placement"
@@ -111,8 +112,12 @@ func (s *restoredShard) suspend(open []ledger.OpenMarket, c *config.Config) erro
 	now := ledger.Micros(time.Now().UnixMicro())
 	epoch := s.NewEpoch(now)
 	requestID := "restore-" + c.Cluster // The new cluster's id is random, so no old record has this key.
+	cause := ledger.Cause{Blanket: true}
+	if c.FirstProtocol >= protocol.AskerNames {
+		cause.AskedBy = "(restore)" // No token can have this name.
+	}
 	for markets := range slices.Chunk(open, suspensionsPerEntry) {
-		batch := ledger.SuspensionBatch(markets, requestID, ledger.Cause{Blanket: true}, now)
+		batch := ledger.SuspensionBatch(markets, requestID, cause, now)
 		if err := s.write(s.Add(epoch, batch)); err != nil {
 			return err
 		}

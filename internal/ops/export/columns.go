@@ -13,12 +13,16 @@ var columns = []string{
 	"selection", "side", "price", "stake",
 	"status", "version",
 	"selections", "min_stake", "max_stake", "max_liability",
+	"market_version", "asked_by", "blanket",
 }
 
-// appendRow appends a record's value for each column: a string, an int64, a
+// firstColumns is how many columns the CSV of the earliest builds had.
+const firstColumns = 19
+
+// appendRow appends a record's value for each column: a string, an int64, a bool, a
 // time.Time, or nil where the column does not apply.
 func appendRow(row []any, r *client.Record) []any {
-	row = append(row, r.Market, int64(r.Position), int64(r.Epoch), unlessEmpty(r.Account), unlessEmpty(r.RequestId),
+	row = append(row, r.Market, int64(r.Position), int64(r.Epoch), unlessZero(r.Account), unlessZero(r.RequestId),
 		word(r.Outcome, "OUTCOME_"), word(r.Reason, "REASON_"), r.Liability, r.DecidedAt.AsTime())
 	if b := r.Bet; b != nil {
 		row = append(row, int64(b.Selection), word(b.Side, "SIDE_"), int64(b.Price), b.Stake)
@@ -31,16 +35,19 @@ func appendRow(row []any, r *client.Record) []any {
 		row = append(row, nil, nil)
 	}
 	if l := r.Rules; l != nil {
-		return append(row, int64(l.Selections), l.MinStake, l.MaxStake, l.MaxLiability)
+		row = append(row, int64(l.Selections), l.MinStake, l.MaxStake, l.MaxLiability)
+	} else {
+		row = append(row, nil, nil, nil, nil)
 	}
-	return append(row, nil, nil, nil, nil)
+	return append(row, unlessZero(int64(r.MarketVersion)), unlessZero(r.AskedBy), unlessZero(r.Blanket))
 }
 
-func unlessEmpty(s string) any {
-	if s == "" {
+func unlessZero[T comparable](value T) any {
+	var zero T
+	if value == zero {
 		return nil
 	}
-	return s
+	return value
 }
 
 // word turns REASON_TOO_LATE into too_late.

@@ -24,17 +24,19 @@ import (
 var noon = timestamppb.New(time.Date(2030, 6, 1, 12, 0, 0, 250_000, time.UTC))
 
 var records = []*client.Record{
-	{Market: "north.a", Position: 1, Epoch: 1, Outcome: client.Accepted, DecidedAt: noon, Status: client.Open, Version: 1, Rules: &pb.Rules{Selections: 3, MaxStake: 500}},
+	{Market: "north.a", Position: 1, Epoch: 1, Outcome: client.Accepted, DecidedAt: noon, Status: client.Open, Version: 1, Rules: &pb.Rules{Selections: 3, MaxStake: 500}, AskedBy: "desk"},
 	{Market: "north.a", Position: 2, Epoch: 1, Account: "ana", RequestId: "r1", Outcome: client.Accepted, DecidedAt: noon, Liability: 15, Bet: &pb.Bet{Selection: 2, Side: client.Lay, Price: 250, Stake: 10}},
 	{Market: "north.a", Position: 3, Epoch: 2, Account: "bo", RequestId: "r2", Outcome: client.Rejected, Reason: pb.Reason_REASON_TOO_LATE, DecidedAt: noon, Bet: &pb.Bet{Selection: 1, Side: client.Back, Price: 101, Stake: 7}},
 	{Market: "north.a", Position: 4, Epoch: 2, Account: "bo", RequestId: "r3", Outcome: client.Aborted, DecidedAt: noon},
+	{Market: "north.a", Position: 5, Epoch: 2, RequestId: "s", Outcome: client.Accepted, DecidedAt: noon, Status: client.Suspended, Version: 2, MarketVersion: 1, AskedBy: "desk", Blanket: true},
 }
 
-const asCSV = `market,position,epoch,account,request_id,outcome,reason,liability,decided_at,selection,side,price,stake,status,version,selections,min_stake,max_stake,max_liability
-north.a,1,1,,,accepted,,0,2030-06-01T12:00:00.000250Z,,,,,open,1,3,0,500,0
-north.a,2,1,ana,r1,accepted,,15,2030-06-01T12:00:00.000250Z,2,lay,250,10,,,,,,
-north.a,3,2,bo,r2,rejected,too_late,0,2030-06-01T12:00:00.000250Z,1,back,101,7,,,,,,
-north.a,4,2,bo,r3,aborted,,0,2030-06-01T12:00:00.000250Z,,,,,,,,,,
+const asCSV = `market,position,epoch,account,request_id,outcome,reason,liability,decided_at,selection,side,price,stake,status,version,selections,min_stake,max_stake,max_liability,market_version,asked_by,blanket
+north.a,1,1,,,accepted,,0,2030-06-01T12:00:00.000250Z,,,,,open,1,3,0,500,0,,desk,
+north.a,2,1,ana,r1,accepted,,15,2030-06-01T12:00:00.000250Z,2,lay,250,10,,,,,,,,,
+north.a,3,2,bo,r2,rejected,too_late,0,2030-06-01T12:00:00.000250Z,1,back,101,7,,,,,,,,,
+north.a,4,2,bo,r3,aborted,,0,2030-06-01T12:00:00.000250Z,,,,,,,,,,,,,
+north.a,5,2,,s,accepted,,0,2030-06-01T12:00:00.000250Z,,,,,suspended,2,,,,,1,desk,true
 `
 
 // exportUpTo runs a feed that has the first n records, and whose cursors count them.
@@ -117,4 +119,18 @@ func TestAPipeWaitsForItsReaderUntilItIsAskedToStop(t *testing.T) {
 			t.Errorf("it ended with %v, at the cursor %q", err, sink.Cursor())
 		}
 	})
+}
+
+func TestAFileThatAnOlderBuildBeganGainsNoColumns(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "records.csv")
+	must(t, os.WriteFile(path+".cursor", []byte(`{"format":"csv","bytes":0,"cursor":"3"}`), 0o600))
+	for n := 4; n <= 5; n++ {
+		sink, err := ToFile(path, CSV)
+		must(t, err)
+		exportUpTo(t, n, sink)
+	}
+	text, err := os.ReadFile(path)
+	if must(t, err); strings.Count(string(text), ",") != 2*18 {
+		t.Errorf("want two rows of 19 columns, and got %s", text)
+	}
 }

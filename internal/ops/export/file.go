@@ -27,6 +27,8 @@ type bookmark struct {
 	Format Format `json:"format"`
 	Bytes  int64  `json:"bytes"`
 	Cursor string `json:"cursor"`
+	// Columns is how many a CSV file was begun with. It cannot gain any.
+	Columns int `json:"columns"`
 }
 
 // ToFile returns a sink that carries on where the last export to path stopped.
@@ -35,7 +37,7 @@ func ToFile(path string, format Format) (Sink, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot lock %s (%w): check its folder, and that no other export writes to it", path, err)
 	}
-	f := &file{path: path, lock: lock, bookmark: bookmark{Format: format}}
+	f := &file{path: path, lock: lock, bookmark: bookmark{Format: format, Columns: firstColumns}}
 	if f.out, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
@@ -55,7 +57,7 @@ func (f *file) resume(format Format) error {
 	text, err := os.ReadFile(f.bookmarkPath())
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && info.Size() == 0:
-		return f.save(f.bookmark)
+		return f.save(bookmark{Format: format, Columns: len(columns)})
 	case errors.Is(err, fs.ErrNotExist):
 		return fmt.Errorf("%s is not empty, and has no %s to say how far it reaches: choose another file", f.path, f.bookmarkPath())
 	case err != nil:
@@ -64,6 +66,8 @@ func (f *file) resume(format Format) error {
 		return fmt.Errorf("%s is damaged: export again, to another file", f.bookmarkPath())
 	case f.bookmark.Format != format:
 		return fmt.Errorf("%s was begun with --format %s: keep to that, or choose another file", f.path, f.bookmark.Format)
+	case f.bookmark.Columns < firstColumns || f.bookmark.Columns > len(columns):
+		return fmt.Errorf("%s was begun by a newer homeward: run that, or choose another file", f.path)
 	case info.Size() < f.bookmark.Bytes:
 		return fmt.Errorf("%s is shorter than the last export left it: put it back, or remove %s too and begin again", f.path, f.bookmarkPath())
 	}
@@ -74,7 +78,7 @@ func (f *file) Cursor() string { return f.bookmark.Cursor }
 
 func (f *file) Write(_ context.Context, records []*client.Record, cursor string) error {
 	at := f.bookmark
-	text, err := at.Format.lines(records, at.Cursor == "")
+	text, err := at.Format.lines(records, at.Cursor == "", at.Columns)
 	if err != nil {
 		return err
 	}
@@ -82,7 +86,9 @@ func (f *file) Write(_ context.Context, records []*client.Record, cursor string)
 	if err := errors.Join(err, f.out.Sync()); err != nil {
 		return err
 	}
-	return f.save(bookmark{Format: at.Format, Bytes: at.Bytes + int64(len(text)), Cursor: cursor})
+	at.Bytes += int64(len(text))
+	at.Cursor = cursor
+	return f.save(at)
 }
 
 func (f *file) save(b bookmark) error {

@@ -17,7 +17,13 @@ import (
 var createTables string
 
 // schemaVersion is the one that schema.sql writes.
-const schemaVersion = 2
+const schemaVersion = 3
+
+// upgrades take each older version to the next.
+var upgrades = map[int]string{
+	1: "ALTER TABLE records ADD COLUMN market_version bigint",
+	2: "ALTER TABLE records ADD COLUMN asked_by text, ADD COLUMN blanket boolean",
+}
 
 var errOvertaken = errors.New("another export has written to this schema meanwhile, so this one stops: nothing was written twice, but run only one")
 
@@ -60,9 +66,10 @@ func (p *postgres) resume(ctx context.Context, tx pgx.Tx, schema string) error {
 	if err := tx.QueryRow(ctx, "SELECT version, cursor FROM feed_cursor FOR UPDATE").Scan(&version, &p.cursor); err != nil {
 		return err
 	}
-	if version == 1 {
-		_, err := tx.Exec(ctx, "ALTER TABLE records ADD COLUMN market_version bigint; UPDATE feed_cursor SET version = 2")
-		return err
+	for ; upgrades[version] != ""; version++ {
+		if _, err := tx.Exec(ctx, upgrades[version]+"; UPDATE feed_cursor SET version = version + 1"); err != nil {
+			return err
+		}
 	}
 	if version != schemaVersion {
 		return fmt.Errorf("it is of version %d, and this homeward writes version %d: run the one that made it, or choose another --schema", version, schemaVersion)
@@ -127,19 +134,11 @@ func moveCursor(ctx context.Context, tx pgx.Tx, from, to string) error {
 
 func copyRecords(ctx context.Context, tx pgx.Tx, records []*client.Record) error {
 	var row []any
-	_, err := tx.CopyFrom(ctx, pgx.Identifier{"records"}, append(slices.Clip(columns), "market_version"), pgx.CopyFromSlice(len(records), func(i int) ([]any, error) {
-		row = append(appendRow(row[:0], records[i]), namedVersion(records[i]))
+	_, err := tx.CopyFrom(ctx, pgx.Identifier{"records"}, columns, pgx.CopyFromSlice(len(records), func(i int) ([]any, error) {
+		row = appendRow(row[:0], records[i])
 		return row, nil
 	}))
 	return err
-}
-
-// namedVersion is the one column that a CSV file lacks, because one that is being written cannot gain any.
-func namedVersion(r *client.Record) any {
-	if r.MarketVersion == 0 {
-		return nil
-	}
-	return int64(r.MarketVersion)
 }
 
 // escrowCredits sums each market's run of records. No sum can overflow, being a

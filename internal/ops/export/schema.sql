@@ -7,7 +7,7 @@ CREATE TABLE feed_cursor (
     cursor      text NOT NULL,
     exported_at timestamptz NOT NULL DEFAULT now()
 );
-INSERT INTO feed_cursor (version, cursor) VALUES (2, '');
+INSERT INTO feed_cursor (version, cursor) VALUES (3, '');
 
 -- Every record of the ledger, and so the accounts' side of the books. Amounts are in minor units.
 CREATE TABLE records (
@@ -35,6 +35,8 @@ CREATE TABLE records (
     max_liability bigint,
     -- The version that a change named, as a reopen must.
     market_version bigint,
+    asked_by      text,    -- The name of the token that asked for a change.
+    blanket       boolean, -- True for a suspension of every market, and otherwise null.
     PRIMARY KEY (market, position)
 );
 

@@ -32,15 +32,16 @@ func ParseFormat(name string) (Format, error) {
 }
 
 // lines returns records as text. Those at the beginning of the feed follow a header.
-func (f Format) lines(records []*client.Record, beginning bool) (text []byte, err error) {
+// CSV has the first width columns.
+func (f Format) lines(records []*client.Record, beginning bool, width int) (text []byte, err error) {
 	if f == CSV && beginning {
-		text = append(text, strings.Join(columns, ",")+"\n"...)
+		text = append(text, strings.Join(columns[:width], ",")+"\n"...)
 	}
 	var row []any
 	for _, r := range records {
 		if f == CSV {
 			row = appendRow(row[:0], r)
-			text = appendCSV(text, row)
+			text = appendCSV(text, row[:width])
 		} else if text, err = codec.AppendJSON(text, r); err != nil {
 			return nil, err
 		}
@@ -62,6 +63,8 @@ func appendCSV(text []byte, row []any) []byte {
 			text = append(text, value...)
 		case int64:
 			text = strconv.AppendInt(text, value, 10)
+		case bool:
+			text = strconv.AppendBool(text, value)
 		case time.Time:
 			text = value.AppendFormat(text, "2006-01-02T15:04:05.000000Z")
 		}
@@ -87,7 +90,7 @@ func (p *pipe) Cursor() string { return p.cursor }
 func (p *pipe) Close() error   { return nil }
 
 func (p *pipe) Write(_ context.Context, records []*client.Record, cursor string) error {
-	text, err := p.format.lines(records, p.cursor == "")
+	text, err := p.format.lines(records, p.cursor == "", len(columns))
 	if err != nil {
 		return err
 	}

@@ -35,6 +35,7 @@ func (m *recordMessage) encode(r *ledger.Record) *pb.Record {
 		Rules:         encodeRules(r.Rules),
 		MarketVersion: r.MarketVersion,
 		Blanket:       r.Blanket,
+		AskedBy:       r.AskedBy,
 	}
 	if r.Bet != (ledger.Bet{}) {
 		m.bet = pb.Bet{Selection: r.Bet.Selection, Side: pb.Side(r.Bet.Side), Price: r.Bet.Price, Stake: r.Bet.Stake}

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
@@ -15,8 +16,30 @@ import (
 // marketService implements homeward.v1.MarketService.
 type marketService struct{ *Server }
 
+// askerOf returns the name to record on a request's changes to markets. It is empty
+// until every node can read a record that has one.
+func (s marketService) askerOf(ctx context.Context) string {
+	if r, _ := s.backend.Registry(); !r.Has(protocol.AskerNames) {
+		return ""
+	}
+	return callerOf(ctx)
+}
+
+// submitChanges is submit for changes to markets, which it makes in the caller's name.
+func (s marketService) submitChanges(ctx context.Context, changes []ledger.Request) ([]shard.Answer, error) {
+	asker := s.askerOf(ctx)
+	for i := range changes {
+		changes[i].AskedBy = asker
+	}
+	return s.submit(ctx, changes...)
+}
+
 func (s marketService) SetMarketStatus(ctx context.Context, req *connect.Request[pb.SetMarketStatusRequest]) (*connect.Response[pb.SetMarketStatusResponse], error) {
-	a, err := s.serve(ctx, ledger.SetStatus, func(r *ledger.Request) error { return decodeSetStatus(r, req.Msg) })
+	a, err := s.serve(ctx, ledger.SetStatus, func(r *ledger.Request) error {
+		err := decodeSetStatus(r, req.Msg)
+		r.AskedBy = s.askerOf(ctx)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -29,7 +52,7 @@ func (s marketService) SetMarketStatuses(ctx context.Context, req *connect.Reque
 	if err != nil {
 		return nil, invalid(err)
 	}
-	answers, err := s.submit(ctx, changes...)
+	answers, err := s.submitChanges(ctx, changes)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +89,7 @@ func (s marketService) CreateMarkets(ctx context.Context, req *connect.Request[p
 	if err := s.checkRules(ctx, creates); err != nil {
 		return nil, err
 	}
-	answers, err := s.submit(ctx, creates...)
+	answers, err := s.submitChanges(ctx, creates)
 	if err != nil {
 		return nil, err
 	}

@@ -86,6 +86,21 @@ func TestOfTwoExportsAtOnceOneStops(t *testing.T) {
 	db.mustEqual(ledger)
 }
 
+func TestTheFirstSchemaGainsTheLaterColumns(t *testing.T) {
+	db, c, w := startPostgres(t), harness.Start(t, rig.Options{}), mixed(time.Second)
+	export := func() {
+		harness.Run(t, exec.Command(harness.Binary(t), "export", "--dir", c.Dir, "--postgres", db.url))
+	}
+	export()
+	_, err := db.conn.Exec(t.Context(), `ALTER TABLE homeward.records DROP market_version, DROP asked_by, DROP blanket;
+		UPDATE homeward.feed_cursor SET version = 1`)
+	harness.Must(t, err)
+	c.Load(w)()
+	export()
+	ledger, _ := readLedger(t, c, w.MarketIDs())
+	db.mustEqual(ledger)
+}
+
 // exporter is a running homeward export --follow.
 type exporter struct {
 	cmd    *exec.Cmd
@@ -145,6 +160,8 @@ func readLedger(t *testing.T, c *harness.Cluster, markets []string) (ledger map[
 type row struct {
 	Market                           string
 	Position, Epoch                  uint64
+	AskedBy                          *string
+	Blanket                          *bool
 	Account, RequestID               *string
 	Outcome, Reason, Side, Status    *string
 	Liability                        int64
@@ -171,7 +188,7 @@ func (r row) record() *pb.Record {
 		Outcome: pb.Outcome(enum(pb.Outcome_value, "OUTCOME_", r.Outcome)), Reason: pb.Reason(enum(pb.Reason_value, "REASON_", r.Reason)),
 		Liability: r.Liability, DecidedAt: timestamppb.New(r.DecidedAt),
 		Status: pb.MarketStatus(enum(pb.MarketStatus_value, "MARKET_STATUS_", r.Status)), Version: orZero(r.Version),
-		MarketVersion: orZero(r.MarketVersion),
+		MarketVersion: orZero(r.MarketVersion), AskedBy: orZero(r.AskedBy), Blanket: orZero(r.Blanket),
 	}
 	if r.Side != nil {
 		m.Bet = &pb.Bet{Selection: *r.Selection, Side: pb.Side(enum(pb.Side_value, "SIDE_", r.Side)), Price: *r.Price, Stake: *r.Stake}

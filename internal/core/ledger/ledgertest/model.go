@@ -145,6 +145,9 @@ func RandomRequest(r *rand.Rand, now ledger.Micros) ledger.Request {
 			req.Bet.Stake = math.MaxInt64 / 3
 		}
 	}
+	if req.Account == "" && market%3 > 0 {
+		req.AskedBy = fmt.Sprint("desk-", now%3)
+	}
 	return req
 }
 

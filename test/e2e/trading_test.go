@@ -1,0 +1,36 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/lab/rig"
+)
+
+func TestTradersSuspendEverythingInTheirOwnNames(t *testing.T) {
+	c := start(t, rig.Options{})
+	secretOf := func(name string) string {
+		words := strings.Fields(c.operate("token create " + name + " --role trading"))
+		return words[len(words)-1]
+	}
+	desk, risk := secretOf("desk"), secretOf("risk")
+	// shows ignores how the output's columns are padded.
+	shows := func(line string, phrases ...string) {
+		t.Helper()
+		must(t, mentions(strings.Join(strings.Fields(c.operate(line)), " "), phrases...))
+	}
+	c.operate("market create south.oaks south.plate --token " + desk)
+	shows("market suspend south.oaks --request-id goal --token "+desk, "asked by desk")
+	shows("market suspend south.oaks --request-id goal --token "+risk, "asked by desk")
+	c.operate("market suspend --all --token " + risk)
+
+	// The marks and the names are on the disks, and not only in the owners' memory.
+	c.fault("kill", "south")
+	shows("market list --token "+risk, "0 open", "south.oaks suspended 2", "south.plate suspended (blanket) 2")
+	c.operate("market reopen --all --token " + desk)
+	shows("market list --status suspended", "south.oaks", "0 open, 1 suspended")
+	c.operate("market read south.plate", "create the market, by desk", "suspend every market, by risk", "reopen the market, by desk")
+
+	exported := c.operate("export --format csv", ",desk,\n", ",risk,true\n")
+	must(t, expect(!strings.Contains(exported, desk) && !strings.Contains(exported, risk), "the export holds a secret"))
+}
