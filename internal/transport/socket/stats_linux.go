@@ -33,13 +33,7 @@ func Measure(c net.Conn) Stats {
 }
 
 func tcpInfo(c net.Conn) (info *unix.TCPInfo) {
-	tcp, ok := c.(*net.TCPConn)
-	if !ok {
-		return nil
-	}
-	if raw, err := tcp.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { info, _ = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO) })
-	}
+	control(c, func(fd int) { info, _ = unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO) })
 	return info
 }
 
