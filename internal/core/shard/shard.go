@@ -244,6 +244,7 @@ func (s *Shard) Flush(now Time) (more bool) {
 	s.service.calls.flush()
 	s.deliver(s.saver.save(s.parts.state))
 	s.log.evict(s.release.applied(), s.raft.committed)
+	s.checkInvariants()
 	return more || s.saver.hasWork()
 }
 
