@@ -18,6 +18,12 @@ type relay struct {
 	// firstID is that of the oldest call. Ids start at the boot's random number, so that
 	// a late answer to an earlier boot matches nothing.
 	firstID uint64
+	reads   fifo.Queue[relayedRead] // In the order in which they are due to be sent again.
+}
+
+type relayedRead struct {
+	id     uint64
+	sentAt lease.Instant
 }
 
 type relayed struct {
@@ -29,16 +35,45 @@ type relayed struct {
 func (r *relay) send(to topology.NodeID, c *shard.Call, arrivedAt, now lease.Instant) {
 	r.outbox.addCall(to, r.firstID+uint64(r.calls.Len()), c)
 	r.calls.Push(relayed{*c, to, arrivedAt, now})
+	if !c.Request.Op.Writes() {
+		r.reads.Push(relayedRead{r.firstID + uint64(r.calls.Len()-1), now})
+	}
+}
+
+// repeatReads sends again the reads that have waited for long. A burst of pages can overflow the
+// queue of a sound link, which then drops some. Writes are not sent again: their answers are
+// small, and copies would add to a replica's load just when it is slow.
+func (r *relay) repeatReads(now lease.Instant) {
+	for r.reads.Len() > 0 {
+		read := *r.reads.At(0)
+		c := r.waiting(read.id)
+		if c != nil && now.Since(read.sentAt) < readAgainAfter {
+			return
+		}
+		r.reads.Pop()
+		if c != nil {
+			r.outbox.addCall(c.to, read.id, &c.Call)
+			r.reads.Push(relayedRead{read.id, now})
+		}
+	}
+}
+
+// waiting returns the call with an id, or nil if it waits no longer.
+func (r *relay) waiting(id uint64) *relayed {
+	i := id - r.firstID
+	if i >= uint64(r.calls.Len()) || r.calls.At(int(i)).to == 0 {
+		return nil
+	}
+	return r.calls.At(int(i))
 }
 
 // answered takes the ticket of an answer, whose tag is a relayed call's id. If that call
 // is still waiting, it replaces the ticket with the call's own, and returns true.
 func (r *relay) answered(from topology.NodeID, t *shard.Ticket) bool {
-	i := t.Tag - r.firstID
-	if i >= uint64(r.calls.Len()) || r.calls.At(int(i)).to != from {
+	c := r.waiting(t.Tag)
+	if c == nil || c.to != from {
 		return false
 	}
-	c := r.calls.At(int(i))
 	*t, *c = c.Ticket, relayed{}
 	return true
 }
@@ -53,7 +88,7 @@ func (r *relay) takeBack(nodes []topology.NodeID) (calls []relayed) {
 	return calls
 }
 
-// expire gives up on calls whose frame or answer was lost.
+// expire gives up on calls whose frame or answer was lost, and repeats the reads that are left.
 func (r *relay) expire(now lease.Instant, reply func(*shard.Reply)) {
 	for r.calls.Len() > 0 && (r.calls.At(0).to == 0 || now.Since(r.calls.At(0).sentAt) > relayTimeout) {
 		c := r.calls.Pop()
@@ -61,6 +96,7 @@ func (r *relay) expire(now lease.Instant, reply func(*shard.Reply)) {
 			reply(&shard.Reply{Ticket: c.Ticket, Answer: unavailable(c.to.String() + " did not answer in time")})
 		}
 	}
+	r.repeatReads(now)
 }
 
 // remoteCaller marks a call that another node has relayed here.

@@ -34,6 +34,8 @@ const (
 	thinLinkAfter, queuedAfter, queuedFor = 320 * time.Millisecond, 2 * heartbeatEvery, 300 * time.Millisecond
 	// A thin link then rests for between these, and must pass a trial of trialTime.
 	shortestRest, longestRest, trialTime = 3 * time.Second, 12 * time.Second, 2 * time.Second
+	// readAgainAfter is how soon a relayed read is sent again, in case it or its answer was dropped.
+	readAgainAfter = 500 * time.Millisecond
 	// relayTimeout is how long a call waits for another node, which should have
 	// answered one way or another well before.
 	relayTimeout = shard.MaxWait + 500*time.Millisecond

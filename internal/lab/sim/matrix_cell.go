@@ -114,7 +114,7 @@ type trial struct {
 // newTrial brings a new cluster to rest, and puts it under load.
 func newTrial(cell Cell, seed uint64, trace io.Writer) *trial {
 	c := newCluster(cell.Layout.shape(), newDice(cell.seed(seed)), trace)
-	c.network.roomy = true
+	c.network.queueBytes = 1 << 20
 	t := &trial{cluster: c, cell: cell, load: newSteadyLoad(c), saboteur: &saboteur{cluster: c}, moves: make([]int, len(c.shards))}
 	t.requireRest()
 	t.load.run()

@@ -13,8 +13,8 @@ type network struct {
 	links [][]link // By sender and receiver.
 	weather
 	// intercept, unless nil, returns what is to be sent of a frame, or nil.
-	intercept func(*packet) *packet
-	roomy     bool // See realQueuedBytes.
+	intercept  func(*packet) *packet
+	queueBytes int // Where a channel's queue starts to drop frames.
 }
 
 // weather is what befalls frames on every link. Each chance is one in so many.
@@ -49,11 +49,9 @@ type channel struct {
 const (
 	// maxParked is how many frames a cut link holds back before it loses the rest.
 	maxParked = 256
-	// maxQueuedBytes is where a channel's queue starts to drop frames. The real ones are
+	// maxQueuedBytes is the size of a channel's queue in a seed. The real ones are
 	// larger, and so is their traffic.
 	maxQueuedBytes = 32 << 10
-	// realQueuedBytes applies once the faults end, since the audit reads pages of a real size.
-	realQueuedBytes = 1 << 20
 	// frameOverhead is the header of package peer, and those of TLS, TCP and IP.
 	frameOverhead = 100
 	// negligible is a time of transmission that is not worth a step of its own.
@@ -70,6 +68,7 @@ type packet struct {
 
 func (w *network) init(c *cluster) {
 	w.cluster = c
+	w.queueBytes = maxQueuedBytes
 	for range c.nodes {
 		w.links = append(w.links, make([]link, len(c.nodes)))
 	}
@@ -108,7 +107,7 @@ func (w *network) carry(p *packet) {
 		}
 	case len(ch.queue) == 0 && !ch.stalled && w.transmissionTime(l, p) < negligible:
 		w.propagate(l, p)
-	case ch.bytes >= maxQueuedBytes && !w.roomy || ch.bytes >= realQueuedBytes:
+	case ch.bytes >= w.queueBytes:
 		w.reach(QueueOverflowed)
 	default:
 		ch.queue, ch.bytes = append(ch.queue, p), ch.bytes+len(p.payload)+frameOverhead

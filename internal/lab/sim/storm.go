@@ -86,7 +86,6 @@ func (s *storm) rage(d time.Duration) {
 func (s *storm) calm() {
 	s.logf("the faults end")
 	s.over, s.calmAt, s.onMoment, s.network.weather = true, s.now, nil, weather{}
-	s.network.roomy = true
 	for _, undo := range s.undo {
 		undo()
 	}
