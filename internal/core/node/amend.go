@@ -3,73 +3,138 @@ package node
 import (
 	"errors"
 	"fmt"
+	"slices"
 
+	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
-// amendment is one change to the registry, on its way. Its methods are its steps, in order.
-type amendment struct {
+// amender makes this node's changes to the registry, one after another. A change is written
+// only if the registry is still at the version that it was checked against. So changes that
+// went at once would all lose but one, and read and write again for each other's sake. In a
+// queue they share one read, and each then takes one write.
+type amender struct {
 	*registrar
 	router *router
-	change registry.Change
-	how    reading
-	done   func(error)
+
+	queue []amendment // Oldest first. Each has a caller that waits, so the gateway bounds it.
+	// covered is how many of them came before the last read began. A later one needs another
+	// read, or it could be refused for a reason that had ceased to hold before it was asked for.
+	covered int
+}
+
+type amendment struct {
+	change   registry.Change
+	deadline lease.Instant
+	done     func(error)
 }
 
 // Amend makes a change to the registry. When done gets nil, the change is durable in two
 // sites, and the nodes that this one hears have it too, unless they are slow. After an
 // error that is not registry.ErrRefused, it may or may not have been made.
 func (n *Node) Amend(c registry.Change, done func(error)) {
-	a := &amendment{&n.registrar, &n.router, c, reading{deadline: n.now.Mono.Add(amendTimeout)}, done}
+	a := &n.amender
+	a.queue = append(a.queue, amendment{c, n.now.Mono.Add(amendTimeout), done})
+	if len(a.queue) == 1 {
+		a.begin()
+	}
+}
+
+// begin creates the registry's market if need be, and reads all of it.
+func (a *amender) begin() {
 	create := ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: registry.Market}, Rules: ledger.Rules{Selections: 1}}
-	n.asker.ask(create, a.how.deadline, func(_ *shard.Answer, err error) {
+	a.asker.ask(create, a.queue[0].deadline, func(_ *shard.Answer, err error) {
 		if err != nil {
-			done(err)
+			a.fail(err)
 		} else {
-			a.catchUp(a.founding(), a.how, a.write)
+			a.read(a.founding())
 		}
 	})
 }
 
-// write records the change, but only if the market is still at the version that was checked.
-func (a *amendment) write(r *registry.Registry, version uint64, err error) {
-	if err == nil && version == 0 { // A request without a version would be malformed.
-		err = errors.New("a recovery has just given up the registry's records: try again")
+// read applies the changes that r lacks, and goes on to write.
+func (a *amender) read(r *registry.Registry) {
+	a.covered = len(a.queue)
+	a.catchUp(r, reading{deadline: a.queue[0].deadline}, func(r *registry.Registry, version uint64, err error) {
+		switch {
+		case err != nil:
+			a.fail(err)
+		case version == 0: // A request without a version would be malformed.
+			a.fail(errors.New("a recovery has just given up the registry's records: try again"))
+		default:
+			a.write(r, version)
+		}
+	})
+}
+
+// write records the oldest change, but only if the market is still at the version of r.
+func (a *amender) write(r *registry.Registry, version uint64) {
+	first := a.queue[0]
+	if a.asker.now >= first.deadline { // Its operator has given up, and may have done something else instead.
+		a.fail(errors.New("other changes to the registry kept getting there first: try again"))
+		return
 	}
-	if err == nil {
-		err = checkChange(a.cfg, a.router, r, a.change)
-	}
-	if err != nil {
-		a.done(err)
+	if err := checkChange(a.cfg, a.router, r, first.change); err != nil {
+		a.next(r, version)
+		first.done(err)
 		return
 	}
 	key := ledger.Key{Market: registry.Market, RequestID: fmt.Sprintf("%x-%d", uint64(a.cfg.Boot), a.asker.lastTag)}
-	req := ledger.Request{Op: ledger.SetStatus, Key: key, Status: ledger.Open, MarketVersion: version, Note: r.Note(a.change)}
-	a.asker.ask(req, a.how.deadline, func(answer *shard.Answer, err error) {
+	req := ledger.Request{Op: ledger.SetStatus, Key: key, Status: ledger.Open, MarketVersion: version, Note: r.Note(first.change)}
+	a.asker.ask(req, first.deadline, func(answer *shard.Answer, err error) {
 		if err != nil {
-			a.done(err)
+			a.fail(err)
 		} else if entry, made, _ := registry.EntryOf(&answer.Record); made {
-			a.spread(r.After(entry))
-		} else if a.asker.now < a.how.deadline {
-			a.catchUp(r, a.how, a.write) // Another change got there first.
+			changed := r.After(entry)
+			a.next(changed, answer.Record.Version)
+			a.spread(changed, first.done)
 		} else {
-			a.done(errors.New("other changes to the registry kept getting there first: try again"))
+			a.read(r) // Another node's change got there first.
 		}
 	})
 }
 
-func (a *amendment) spread(r *registry.Registry) {
-	a.adopt(r)
-	a.asker.await(spreadTimeout, func() bool {
-		for _, theirs := range a.neighbors.beating() {
+// next goes on to the next change, if there is one.
+func (a *amender) next(r *registry.Registry, version uint64) {
+	a.queue = slices.Delete(a.queue, 0, 1)
+	a.covered--
+	switch {
+	case a.covered > 0:
+		a.write(r, version)
+	case len(a.queue) > 0:
+		a.read(r)
+	}
+}
+
+// fail ends the oldest change, and any others whose time is up. The rest start again.
+func (a *amender) fail(err error) {
+	count := 1
+	for count < len(a.queue) && a.asker.now >= a.queue[count].deadline {
+		count++
+	}
+	failed := slices.Clone(a.queue[:count])
+	a.queue = slices.Delete(a.queue, 0, count)
+	if len(a.queue) > 0 {
+		a.begin()
+	}
+	for _, f := range failed {
+		f.done(err)
+	}
+}
+
+// spread calls done once the nodes that this one hears have a registry.
+func (g *registrar) spread(r *registry.Registry, done func(error)) {
+	g.adopt(r)
+	g.asker.await(spreadTimeout, func() bool {
+		for _, theirs := range g.neighbors.beating() {
 			if r.Newer(theirs.registry) {
 				return false
 			}
 		}
 		return true
-	}, func(bool) { a.asker.after(tickEvery, func() { a.done(nil) }) }) // By then the host has published the new status.
+	}, func(bool) { g.asker.after(tickEvery, func() { done(nil) }) }) // By then the host has published the new status.
 }
 
 // checkChange adds to the registry's rules those that only a running node can judge.

@@ -5,6 +5,7 @@ package node
 func (n *Node) Backlog(count func(what string, n int)) {
 	count("turns whose writes are not synced", n.writes.Len())
 	count("relayed calls", n.relay.calls.Len())
+	count("relayed reads", n.relay.reads.Len())
 	count("replicas to serve", len(n.scheduler.dirty))
 	count("calls that the pacer has counted", n.pacer.calls)
 	count("timers", len(n.asker.timers))
@@ -13,6 +14,7 @@ func (n *Node) Backlog(count func(what string, n int)) {
 	count("copy jobs", n.disk.copyJobs)
 	count("lost neighbors", len(n.neighbors.lost))
 	count("callers that wait for the registry", len(n.registrar.doubters))
+	count("changes to the registry", len(n.amender.queue))
 	for what, busy := range map[string]bool{
 		"inspections of the disk": n.disk.inspecting, "reclaims": n.disk.reclaiming, "saves of the registry": n.registrar.saving,
 		"local reads of the registry": n.registrar.readingLocal, "confirmations of the registry": n.registrar.confirming,

@@ -38,6 +38,15 @@ func newTestRegistrar(disk *fakeDisk) *registrar {
 	return new(newRegistrar(&Config{Cluster: "c", Self: n1}, disk, new(asker), new(newJobs(out, 0)), new(neighbors), out))
 }
 
+// amending returns an amender whose last read covers some changes.
+func (g *registrar) amending(routes *router, done func(error), changes ...registry.Change) *amender {
+	a := &amender{registrar: g, router: routes, covered: len(changes)}
+	for _, c := range changes {
+		a.queue = append(a.queue, amendment{c, g.asker.now.Add(amendTimeout), done})
+	}
+	return a
+}
+
 func atPosition(position uint64) []byte {
 	return (&registry.Registry{Cluster: "c", Stamp: registry.Stamp{Position: position}}).Encode()
 }
@@ -152,10 +161,9 @@ func TestADiskIsOldOnlyIfAPeerSawThisIncarnationFurtherOn(t *testing.T) {
 func TestAChangeThatKeepsLosingItsRaceIsGivenUp(t *testing.T) {
 	g := newTestRegistrar(new(fakeDisk))
 	var outcome error
-	a := &amendment{registrar: g, change: registry.Change{Kind: registry.Noted}, how: reading{deadline: g.asker.now.Add(amendTimeout)}, done: func(err error) { outcome = err }}
-	a.write(g.founding(), 1, nil)
+	g.amending(nil, func(err error) { outcome = err }, registry.Change{Kind: registry.Noted}).write(g.founding(), 1)
 	for range 2 * amendTimeout / time.Second {
-		g.answer(shard.Answer{Record: ledger.Record{Outcome: ledger.Rejected}, Reading: new(shard.Reading)}, time.Second)
+		g.answer(shard.Answer{Record: ledger.Record{Outcome: ledger.Rejected}, Reading: &shard.Reading{View: ledger.View{Version: 2}}}, time.Second)
 	}
 	if outcome == nil || len(g.asker.calls) > 0 {
 		t.Errorf("it is still trying after %v", g.asker.now.Since(0))
@@ -274,7 +282,7 @@ func TestAChangeIsAcknowledgedOnceThePeersHaveItOrHaveHadTime(t *testing.T) {
 		g, done := newTestRegistrar(new(fakeDisk)), false
 		g.neighbors.heardBeat(s1, new(heartbeat), 0)
 		changed := after(g.founding(), registry.Noted, 0)
-		(&amendment{registrar: g, done: func(error) { done = true }}).spread(changed)
+		g.spread(changed, func(error) { done = true })
 		for ; !done && g.asker.now.Since(0) < time.Minute; g.answer(shard.Answer{}, tickEvery) {
 			if g.asker.now.Since(0) >= peerHasItAt {
 				g.neighbors.heardBeat(s1, &heartbeat{registry: changed.Stamp}, 0)
@@ -297,7 +305,7 @@ func TestAChangeIsNotWrittenUnlessItPassesItsCheck(t *testing.T) {
 		g := newTestRegistrar(new(fakeDisk))
 		g.cfg = p.cfg
 		var outcome error
-		(&amendment{registrar: g, router: &p.router, change: change, done: func(err error) { outcome = err }}).write(drained, 1, nil)
+		g.amending(&p.router, func(err error) { outcome = err }, change).write(drained, 1)
 		if !errors.Is(outcome, registry.ErrRefused) || len(g.asker.calls) > 0 {
 			t.Errorf("%s: got %v", name, outcome)
 		}
@@ -309,7 +317,8 @@ func TestAChangeIsNotWrittenToARegistryThatARecoveryGaveUp(t *testing.T) {
 	g.cfg = p.cfg
 	var outcome error
 	change := registry.Change{Kind: registry.TokenCreated, Token: registry.Token{Name: "t", Role: "bets"}}
-	(&amendment{registrar: g, router: &p.router, change: change, done: func(err error) { outcome = err }}).write(p.founding(), 0, nil)
+	g.amending(&p.router, func(err error) { outcome = err }, change).read(p.founding())
+	g.answer(shard.Answer{Code: shard.NotFound}, 0)
 	if outcome == nil || errors.Is(outcome, registry.ErrRefused) || len(g.asker.calls) > 0 {
 		t.Errorf("got %v", outcome)
 	}
@@ -317,11 +326,28 @@ func TestAChangeIsNotWrittenToARegistryThatARecoveryGaveUp(t *testing.T) {
 
 func TestAChangeThatLosesOneRaceIsCheckedAndWrittenAgain(t *testing.T) {
 	g := newTestRegistrar(new(fakeDisk))
-	a := &amendment{registrar: g, change: registry.Change{Kind: registry.Noted}, how: reading{deadline: 1}, done: func(err error) { t.Errorf("it ended with %v", err) }}
-	a.write(g.founding(), 1, nil)
+	g.amending(nil, func(err error) { t.Errorf("it ended with %v", err) }, registry.Change{Kind: registry.Noted}).write(g.founding(), 1)
 	g.answer(shard.Answer{Record: ledger.Record{Outcome: ledger.Rejected}}, 0)
 	g.answer(shard.Answer{Reading: &shard.Reading{View: ledger.View{Version: 2}}}, 0)
 	if calls := g.asker.calls; len(calls) != 1 || calls[0].Request.MarketVersion != 2 {
 		t.Errorf("it went on with %+v", calls)
+	}
+}
+
+func TestQueuedChangesShareAReadUnlessTheyCameAfterIt(t *testing.T) {
+	g, noted := newTestRegistrar(new(fakeDisk)), registry.Change{Kind: registry.Noted}
+	a := g.amending(nil, func(error) {}, noted, noted)
+	a.write(g.founding(), 1)
+	a.queue = append(a.queue, a.queue[0])
+	for version := uint64(1); version <= 2; version++ {
+		calls := g.asker.calls
+		if len(calls) != 1 || calls[0].Request.MarketVersion != version {
+			t.Fatalf("at version %d it asks %+v", version, calls)
+		}
+		made := ledger.Record{Position: version + 1, Version: version + 1, Outcome: ledger.Accepted, Note: calls[0].Request.Note}
+		g.answer(shard.Answer{Record: made}, 0)
+	}
+	if calls := g.asker.calls; len(calls) != 1 || calls[0].Request.Op != ledger.Read {
+		t.Errorf("for the latecomer it asks %+v", calls)
 	}
 }

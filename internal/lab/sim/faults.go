@@ -197,7 +197,6 @@ func (s *storm) replaceNode(n *machine) {
 		}
 	}
 	switch standby := s.operator.standby(n.id.Site()); {
-	case s.operator.busy():
 	case !n.active():
 		s.removeNode(n)
 	case standby != nil && s.oneIn(6):
@@ -215,8 +214,6 @@ func (s *storm) removeNode(n *machine) {
 	s.soon(s.between(50*ms, 500*ms), func() {
 		switch {
 		case n.active():
-		case n.member() && s.operator.busy():
-			s.removeNode(n)
 		case n.member():
 			s.operator.remove(n, func(bool) { s.removeNode(n) })
 		case s.oneIn(2):
@@ -250,7 +247,7 @@ func (s *storm) restartNodes(n *machine) {
 // emptyRegion sometimes leaves it so, and the cluster must then come to rest in the other.
 func (s *storm) emptyRegion(n *machine) {
 	region := n.id.Site()
-	if !region.IsRegion() || s.operator.busy() {
+	if !region.IsRegion() {
 		return
 	}
 	s.operator.empty(region, true, func(made bool) {

@@ -26,10 +26,6 @@ type operator struct {
 	tokens   int               // How many it has created.
 }
 
-// busy reports whether so many changes are under way that it should start no more. The
-// registry takes one at a time, and each takes a few round trips.
-func (o *operator) busy() bool { return o.changing >= 4 }
-
 // listed returns the nodes in the operator's copy of the configuration file.
 func (o *operator) listed() []topology.NodeID {
 	if !o.tidyFiles {

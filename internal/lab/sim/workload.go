@@ -72,7 +72,7 @@ func (w *workload) administer() {
 	case w.oneIn(50):
 		w.client.askHorizon(w.client.entrance(), pick(w.dice, w.referees...), nil)
 	case !w.tokens:
-	case w.oneIn(30) && !w.operator.busy():
+	case w.oneIn(30):
 		w.operator.leakToken()
 	case w.oneIn(5):
 		w.operator.confirm(w.client.entrance(), func(error) {})
