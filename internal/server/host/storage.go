@@ -115,7 +115,7 @@ func (s *Storage) Mark() (topology.Incarnation, topology.Mark) {
 
 // Inspect implements node.Disk.
 func (s *Storage) Inspect() node.DiskState {
-	state := node.DiskState{BootMark: s.disk.BootMark(), Failure: s.disk.Damage()}
+	state := node.DiskState{BootMark: s.disk.BootMark(), Failure: s.disk.Failure()}
 	state.Incarnation, state.Mark = s.Mark()
 	state.Found, state.LogBytes = s.disk.Found().String(), s.disk.LogBytes()
 	v := s.disk.Verification()

@@ -164,6 +164,23 @@ func TestWhatAnInspectionFinds(t *testing.T) {
 	}
 }
 
+// Otherwise it would pass for sound until its next write, which may be its vote.
+func TestARollThatFailsInTheBackgroundStopsAnIdleNode(t *testing.T) {
+	w := newWorld(t, north)
+	w.options.Storage.LogTuning.SegmentBytes = 1 << 10
+	h := w.open()
+	w.options.Storage.FS.(*memfs.FS).Intercept(func(op memfs.Op) error {
+		if op.Kind == memfs.OpCreate {
+			return syscall.EIO
+		}
+		return nil
+	})
+	w.write(h, 1000, nil)
+	if got := h.Disk.Inspect(); got.Mark != 1 || !errors.Is(got.Failure, syscall.EIO) {
+		t.Errorf("after %d syncs, the failure is %v", got.Mark, got.Failure)
+	}
+}
+
 func TestEveryCallerInACrowdIsLetGoByTheNextTurn(t *testing.T) {
 	in, events := inbox{wake: func() {}}, new(node.Events)
 	for range 2 {

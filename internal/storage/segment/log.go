@@ -26,6 +26,7 @@ type Log struct {
 
 	rollMu      sync.Mutex    // Held by each step of a roll. Taken before appendMu.
 	unfinalized *previousTail // The previous tail, between the two steps.
+	rollErr     atomic.Pointer[error]
 
 	appendMu sync.Mutex // Held by an append, and by a change of tail. Taken before mu.
 	err      error      // The first failure to write. Nothing is appended after it.

@@ -26,9 +26,19 @@ func (l *Log) rollStep() {
 		l.appendMu.Lock()
 		defer l.appendMu.Unlock()
 		l.err = cmp.Or(l.err, err)
+		l.rollErr.CompareAndSwap(nil, &err)
 	} else if l.unfinalized != nil || l.rollDue() {
 		l.roller.Schedule(0)
 	}
+}
+
+// RollFailure returns the first failure of a roll in the background, if any. Appends fail
+// with it too, but an idle node makes none.
+func (l *Log) RollFailure() error {
+	if err := l.rollErr.Load(); err != nil {
+		return *err
+	}
+	return nil
 }
 
 // rollDue reports whether the tail is full, or much of the log has been trimmed, as

@@ -117,6 +117,18 @@ func (d *Disk) Damage() error {
 	return nil
 }
 
+// Failure returns the reason, if any, for which the next write would fail although none has yet.
+// A node that waited for that write would stop in the election that needs it.
+func (d *Disk) Failure() error {
+	if err := d.Damage(); err != nil {
+		return err
+	}
+	if err := d.log.RollFailure(); err != nil {
+		return cannotWrite(err)
+	}
+	return nil
+}
+
 // LogBytes estimates the size of the entries that are still kept.
 func (d *Disk) LogBytes() int64 { return d.log.Bytes() }
 
