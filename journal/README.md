@@ -28,6 +28,8 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 **Whether it keeps those promises**
 - [The node as one machine](one-machine.md), so that the simulator can run all of it, and no turn reads a disk.
 - [The simulator](simulation.md): what it found, and the bugs planted to test it. The exhaustive model is in [model/](../model).
+- [Was the operator needed?](was-the-operator-needed.md) The referee works that out, and a fifth of the recoveries were not.
+- [Six seeds](six-seeds.md): four stalls of the node's, two of which a change to the simulator had hidden, and two false alarms.
 - [The matrix](matrix.md): every lasting fault, alone and in pairs, with a limit on time. The node of the day failed three cells in ten.
 - [An independent check](independent-check.md), made without the source. It found two ways to lose bets.
 - [A second one](second-check.md), of the feed, backups, tokens and changes. It found a good token refused for good.

@@ -8,6 +8,8 @@
   Spin finds no other way in 6.0 million states of 2+2+1, and finds the old one as soon as the rule is taken out.
 - **Price.** An empty or damaged disk now needs an operator if a power cut, or enough restarts, come before it has caught up.
 
+Since overtaken in one point: a disk that was found old [now counts at later boots too](was-the-operator-needed.md).
+
 ## The problem
 
 The review of 0ee9350 did this, with one copy a region:

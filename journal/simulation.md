@@ -64,7 +64,7 @@ These ran on rented machines, at about 80 ms of a core for each seed. None lost 
 | `f2cd6bc` | 140,000 | 4 | A malformed request to a registry that a recovery had given up, two of the first kind below, and one of the second |
 | `b235b9d` | 100,002, from seed 1 | 4 | Not yet understood: 6848, a stand-in that the referee did not expect; 89834, a node whose registry is one change behind after `--accept-loss`; and 62150 and 74136, which look like the two kinds below |
 
-Seed 777 gave the same hash on fourteen machines. Two kinds of stall are understood, and not mended.
+Seed 777 gave the same hash on fourteen machines. Two kinds of stall are understood, and not mended. (Overtaken: [six seeds](six-seeds.md) has what those four were, and mends the second kind.)
 - **A rollback that is noticed late.** A disk goes back unnoticed, catches up and is vouched for. After its next restart, a frame that it sent seconds before the rollback reaches a peer
   that has restarted too, and the peer tells it that it is old. If another site has lost a disk meanwhile, the shard asks for `--accept-loss`, though nothing is lost. Over TCP, no frame outlives its receiver's restart.
 - **Changes to the registry that compete.** Attempts that the operator has abandoned are still racing for the registry's one version ten seconds after the faults end.
@@ -75,7 +75,7 @@ Each of these reported a violation that was none.
 - It took rot for repaired once a disk would open, while a bad sector lay unread in a footer. A copy of the disk must now pass a scrub, and still have its registry.
 - The audit began while rot was still to be found, or a starved node was still in its last slow turn. Rest now includes both.
 - Its operator ran `recover` in the middle of a handover, and while a node was down. It retried the creation of a token that it had since revoked.
-  And it piled up dozens of changes at once, which the registry takes one at a time. It now starts none while four are under way.
+  And it piled up dozens of changes at once, which the registry takes one at a time. It now starts none while four are under way. (Overtaken: [that hid a defect](six-seeds.md#two-changes-that-had-made-seeds-pass), and the cap is gone.)
 
 ### The bugs that had survived
 All thirteen from the review are in `make mutants`. Six are caught by seeds. The seeds are those of the first hunt. On `4aaacdd` all of its 66 bugs were caught.

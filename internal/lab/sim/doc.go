@@ -28,7 +28,8 @@
 // It shares no logic with the core. An entry is durable only if the referee can read it
 // from the bytes that a loss of power would leave. A node's own account of its writes and
 // events can accuse it, but never shows that anything is safe. The one exception is a
-// disk whose newest segment has rotted: see lookAtDisk.
+// disk whose newest segment has rotted: see lookAtDisk. Nor does it believe a shard that asks
+// for an operator: see referee_majority.go.
 //
 // # The fault model
 //
