@@ -55,7 +55,7 @@ There were ten, and the cause was that its lease had run out. The test was right
 
 ## Time
 `make test` took 340 s at f78492b, as an ordinary user on two quiet cores with empty caches: 118 s to fetch, compile and lint, and 163 s for `test/e2e`. It is bound by CPU. The saving came from moving 1,900 of the
-simulator's 2,000 seeds to `make test-long`. The race detector, too, now gets 100 seeds: a seed runs on one goroutine, so more of them found no more races.
+simulator's 2,000 seeds to `make test-long`. The race detector, too, now gets 100 seeds: a seed runs on one goroutine, so more of them have nothing more to race with.
 
 CI had taken 1,335 s, one step after another. It now runs four lanes side by side, each pinned to cores of its own, since a search that shares cores with a cluster makes its leases lapse. With fewer than 16 cores they take turns.
 
