@@ -170,12 +170,25 @@ func TestBetsGoOnThroughCuts(t *testing.T) {
 				must(t, expect(answer.Record.Outcome == pb.Outcome_OUTCOME_ACCEPTED, "a good bet got %v", answer))
 				stoodIn = stoodIn || slices.Contains(answer.DurableIn, "witness")
 			}
-			must(t, expect(stoodIn, "the witness never stood in, so the cut was not felt"))
+			if !stoodIn {
+				// Both regions have every one of those bets. Unless they went round the cut, it was not felt.
+				c.awaitDetour("north-1", "south-1")
+			}
 			stop()
 			c.heal()
 			c.audit("north", "south")
 		})
 	}
+}
+
+// awaitDetour waits until a node reaches a peer by way of another.
+func (c *cluster) awaitDetour(node, peer string) {
+	c.t.Helper()
+	await(c.t, node+" to take a detour to "+peer, func() error {
+		status, err := c.status(node)
+		detoured := slices.ContainsFunc(status.GetPeers(), func(p *pb.Peer) bool { return p.Node == peer && p.Via != "" })
+		return cmp.Or(err, expect(detoured, "its peers are %v", status.GetPeers()))
+	})
 }
 
 func (c *cluster) loseNorthThenKillASouthNode() {
