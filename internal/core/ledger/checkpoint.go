@@ -36,7 +36,7 @@ const (
 	// changeWork is for a changed market, which a checkpoint encodes on the ledger's goroutine.
 	changeWork = 8
 	// holdingWork is for a holding that joins those in memory, and so bounds how many there are.
-	holdingWork = 4
+	holdingWork = 12
 	// A changed market that is not live cannot be evicted until it is saved, so it
 	// adds work for its memory too: one unit for each bytesPerWork of its filter.
 	rowWork, bytesPerWork = 24, 64
