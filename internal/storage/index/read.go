@@ -39,6 +39,7 @@ func (x *shardIndex) Links(tag ledger.Tag, within ledger.Span, visit func(ledger
 	}
 	return x.seekIn(runs, within, (*footer).links, seek{
 		starts: []uint64{uint64(tag)},
+		anyRun: true,
 		visit:  func(_ uint64, value []byte) bool { return filtered(readLink(value)) },
 	})
 }
@@ -78,8 +79,10 @@ func (x *shardIndex) seekSaved(within ledger.Span, which func(*footer) tree, s s
 	return x.seekIn(runs, within, which, s)
 }
 
-// seekIn makes the same seek in each run that overlaps a span, newest first.
+// seekIn makes the same seek in each run that overlaps a span, newest first. With anyRun,
+// damage is an error only if the sound runs do not end the seek.
 func (x *shardIndex) seekIn(runs []*run, within ledger.Span, which func(*footer) tree, s seek) error {
+	var damage error
 	starts := s.starts
 	for _, r := range slices.Backward(runs) {
 		if s.stopped || !r.overlaps(within) {
@@ -87,10 +90,16 @@ func (x *shardIndex) seekIn(runs []*run, within ledger.Span, which func(*footer)
 		}
 		s.run, s.starts = r, starts
 		if err := s.through(which(&r.footer)); err != nil {
-			return r.markDamaged(err)
+			damage = r.markDamaged(err)
+			if !s.anyRun {
+				return damage
+			}
 		}
 	}
-	return nil
+	if s.stopped {
+		return nil
+	}
+	return damage
 }
 
 // pin keeps the files of the runs that overlap a span open until unpin. The caller holds mu.

@@ -19,6 +19,8 @@ type seek struct {
 	// stops at the first page that it would have to read.
 	visit   func(key uint64, value []byte) bool
 	stopped bool
+	// anyRun says that what ends the seek is as good from one run as from another.
+	anyRun bool
 }
 
 // pageID names a page in the store's cache.
