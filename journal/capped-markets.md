@@ -33,10 +33,14 @@ Three runs of each, alternately, on a quiet machine. The median is first.
 
 A market with no cap is as before, at 0.9 to 1.1 µs. The benchmark keeps both logs in memory, and its index was in the page cache.
 
-Worked out, and not measured: a shard keeps at most two checkpoints' accounts, which is about 26,000 and 4 MB, or eight times that while its index
+Worked out, and not measured: a shard keeps at most two checkpoints' accounts, which is about 10,000 and 1.5 MB, or eight times that while its index
 is behind. A pair of market and account adds about 5 bytes to the filter until the market closes, and about 60 bytes of disk for ever.
 
 ## What went wrong
+- A shard first kept 26,000 accounts. That is little for one shard, but 4 million accounts on 5,000 capped markets of 24 shards then grew a node by 497 MiB, where the same
+  bets with no cap grow it by 347. With 10,000 it is 381. (One run each, on a busy machine. The table above is from before this change.)
+- That change made runs smaller, and a test of damage failed: one bad page left 598 keys undecided, more than a page holds. A search gave up at the bad page even if an
+  older, sound run had its key. It now goes on, and fails only if it finds nothing.
 - The first version filed one link for each account and checkpoint. A rebuilt run has its checkpoints elsewhere, so it differed from the run that it
   replaced, and the test of rot said so. There is now one for each entry.
 - Of five bugs planted in the new code, the comparison with the model missed two: a search that outlives two checkpoints, and a filter that could not be loaded. Each now has a test.
