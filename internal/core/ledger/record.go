@@ -1,6 +1,10 @@
 package ledger
 
-import "github.com/kestrel-odds/homeward/internal/base/topology"
+import (
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+)
 
 // Record is one decision about one market. It never changes, and it is kept
 // for ever under its key.
@@ -34,6 +38,9 @@ type Key struct {
 
 // Micros is a wall-clock time in microseconds since 1970.
 type Micros int64
+
+// SinceUnixEpoch returns the time as a duration.
+func (t Micros) SinceUnixEpoch() time.Duration { return time.Duration(t) * time.Microsecond }
 
 // Bet holds a bet's terms. A retry must repeat them exactly.
 type Bet struct {

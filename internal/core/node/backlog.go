@@ -23,9 +23,7 @@ func (n *Node) Backlog(count func(what string, n int)) {
 			count(what, 1)
 		}
 	}
-	for _, nb := range n.neighbors.all {
-		count("probes", nb.detour.probes.Len())
-	}
+	count("frames kept for another path", n.view.Backlog())
 	for _, r := range n.replicas {
 		r.Backlog(count)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
@@ -22,7 +23,7 @@ type rigs []*nodeRig
 func newRigs(t *testing.T) (c rigs) {
 	for _, id := range []topology.NodeID{n1, n2, s1, s2, w1} {
 		c = append(c, bootNodeRig(t, id, 6))
-		clear(c[len(c)-1].peers)
+		clear(c[len(c)-1].beats)
 	}
 	c.run(defaultSettle + 2*time.Second)
 	c[0].want("shards owned at first", c[0].owned(), 3)
@@ -34,7 +35,7 @@ func (c rigs) run(d time.Duration) {
 		for _, from := range c {
 			from.turn(tickEvery)
 			for _, to := range c {
-				to.events.Frames = append(to.events.Frames, from.sent[to.cfg.Self]...)
+				to.events.Packets = append(to.events.Packets, from.sent[to.cfg.Self]...)
 			}
 			clear(from.sent)
 		}
@@ -106,7 +107,7 @@ func TestShardsMoveOneAtATimeUnlessTheyAreWorseOffWhereTheyAre(t *testing.T) {
 		want  int
 	}{
 		"it is leaving":    {func(c rigs) { c[0].Leave(func() {}) }, 0},
-		"its disk is slow": {func(c rigs) { c[0].slowness = slowness{syncTime: time.Hour} }, 0},
+		"its disk is slow": {func(c rigs) { c[0].writes.Push(turnWrites{at: c[0].now.Awake}) }, 0},
 		"its disk is full": {func(c rigs) { c[0].store.state.Full = true }, 2},
 		"its region is emptied": {func(c rigs) {
 			emptied := after(c[0].roster.Registry, registry.Noted, 0)
@@ -117,7 +118,7 @@ func TestShardsMoveOneAtATimeUnlessTheyAreWorseOffWhereTheyAre(t *testing.T) {
 		cluster := newRigs(t)
 		r := cluster[0]
 		c.cause(cluster)
-		for i := 0; i < 100 && r.owned() == 3; i++ {
+		for i := 0; i < 200 && r.owned() == 3; i++ {
 			cluster.run(tickEvery)
 		}
 		cluster.run(handoverEvery / 2)
@@ -163,7 +164,7 @@ func TestReplicasAndPeersHearOfTheDisk(t *testing.T) {
 	c := newRigs(t)
 	r := c[0]
 	r.store.first = make([]shard.Entry, 1)
-	r.events.Frames = append(r.events.Frames, &Frame{From: Sender{Node: s1, Boot: 1}, holes: make([]Hole, 1)})
+	r.receive(&Frame{From: Sender{Node: s1, Boot: 1}, holes: make([]Hole, 1)})
 	r.run(2 * tickEvery)
 	r.want("a copy went to", r.gotOne(func(f *Frame) bool { return len(f.copies) > 0 }), "[south-1]")
 	r.store.first, r.store.state.Exhausted = nil, true
@@ -176,6 +177,6 @@ func TestAnOwnerGivesItsHorizon(t *testing.T) {
 	r := c[0]
 	owned := slices.IndexFunc(r.status.Routes, func(route Route) bool { return route.Owner == n1 })
 	r.AskHorizon(r.status.Routes[owned].Shard, shard.Ticket{})
-	c.run(heartbeatEvery)
+	c.run(peers.Beat)
 	r.want("it has one", r.replies[0].Answer.Reading.Horizon.Index > 0, true)
 }

@@ -90,7 +90,6 @@ func (n *Node) watchDisk() {
 	// The status must not say that there is room once bets are refused for want of it.
 	n.reporter.stale = n.reporter.stale || d.state.Full != n.reporter.diskFull
 	for _, r := range n.replicas {
-		r.SetFull(d.state.Full)
 		r.SetExhausted(d.state.Exhausted)
 	}
 	if !d.heals.dueOnBeat(n.now.Mono, healEvery) {

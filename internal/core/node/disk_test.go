@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
@@ -22,7 +23,7 @@ func (d *copyingDisk) Entries(_ topology.ShardID, first, _ uint64, _ int) ([]sha
 func (d *copyingDisk) Fill(topology.ShardID, []shard.Entry) { d.filled++ }
 
 func TestCopyJobsAreBoundedAndGiveTheirPlacesBack(t *testing.T) {
-	var out Effects
+	out := Effects{Outbox: *newOutbox()}
 	disk := new(copyingDisk)
 	d := newDiskWatch(disk, new(newJobs(&out, 0)), &out)
 	for round := range 3 {
@@ -50,12 +51,12 @@ func TestARestartThatCanWaitIsTakenOnlyWhileEveryNodeIsSound(t *testing.T) {
 		"it has yet to read its log back": {new(heartbeat), nil},
 		"it is silent":                    {nil, nil},
 	} {
-		n := &Node{out: new(Effects), roster: &roster{members: []Member{{ID: n1}, {ID: s1}}}}
+		n := &Node{out: &Effects{Outbox: *newOutbox()}, neighbors: *newNeighbors(n1), roster: &roster{members: []Member{{ID: n1}, {ID: s1}}}}
 		n.jobs = newJobs(n.out, 0)
 		n.disk = newDiskWatch(&fakeDisk{state: DiskState{Postponed: postponed}}, &n.jobs, n.out)
-		n.neighbors.heardBeat(n1, &heartbeat{verified: true}, 0)
+		n.neighbors.hear(n1, &heartbeat{verified: true})
 		if c.peer != nil {
-			n.neighbors.heardBeat(s1, c.peer, 0)
+			n.neighbors.hear(s1, c.peer)
 		}
 		func() {
 			defer func() {
@@ -71,7 +72,7 @@ func TestARestartThatCanWaitIsTakenOnlyWhileEveryNodeIsSound(t *testing.T) {
 // Otherwise a bettor is told that this disk is full while its node says that it has room, and is ready.
 func TestTheStatusSaysThatTheDiskIsFullAsSoonAsTheReplicasKnow(t *testing.T) {
 	disk := new(fakeDisk)
-	n := &Node{cfg: new(Config), out: new(Effects), roster: &roster{Registry: new(registry.Registry)}}
+	n := &Node{view: new(peers.View), cfg: new(Config), out: &Effects{Outbox: *newOutbox()}, roster: &roster{Registry: new(registry.Registry)}}
 	n.jobs = newJobs(n.out, 0)
 	n.disk = newDiskWatch(disk, &n.jobs, n.out)
 	for _, full := range []bool{true, false} {

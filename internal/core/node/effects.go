@@ -14,7 +14,7 @@ type Events struct {
 	// Synced counts the turns whose Effects.Writes have become durable, oldest first.
 	Synced   int
 	Finished []*Job
-	Frames   []*Frame
+	Packets  []*Packet
 	Calls    []shard.Call // From clients. They are valid.
 	// Commands call the node's exported methods, on behalf of an operator.
 	Commands []func(*Node)
@@ -22,7 +22,7 @@ type Events struct {
 
 // Reset empties e, and keeps its memory.
 func (e *Events) Reset() {
-	*e = Events{Finished: emptied(e.Finished), Frames: emptied(e.Frames), Calls: emptied(e.Calls), Commands: emptied(e.Commands)}
+	*e = Events{Finished: emptied(e.Finished), Packets: emptied(e.Packets), Calls: emptied(e.Calls), Commands: emptied(e.Commands)}
 }
 
 // Effects is the work that a turn leaves for the host, which then calls Reset.

@@ -3,12 +3,10 @@ package node
 import (
 	"math"
 	"slices"
-	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
-	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/quorum"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
@@ -23,30 +21,7 @@ type heartbeat struct {
 	// earlier is the highest mark that the sender saw from the receiver's disk
 	// before the receiver last seemed to restart.
 	earlier diskMark
-	// deaf means that the sender does not hear the receiver. Calls sent to it would pile
-	// up on the way, and arrive all at once, stale, when the link healed.
-	deaf bool
-	// answers is the sentAt of the receiver's last heartbeat to arrive, or zero. See neighbor.stale.
-	sentAt, answers roughTime
-
-	// See slowness.
-	slow     bool
-	syncTime time.Duration
-	// See detour.
-	echo    lease.Instant     // The receiver's last probe.
-	stalled bool              // The sender has lately been paused or starved.
-	reaches []topology.NodeID // From a witness: the nodes to which it has a usable link.
-}
-
-// roughTime is Time.Awake in one byte. It counts from 1, and wraps round after about a minute.
-type roughTime uint8
-
-const roughStep, roughSteps = 500 * time.Millisecond, 127
-
-func roughly(t lease.Instant) roughTime { return roughTime(1 + t.Since(0)/roughStep%roughSteps) }
-
-func (t roughTime) since(earlier roughTime) time.Duration {
-	return time.Duration((t+roughSteps-earlier)%roughSteps) * roughStep
+	vitals  peers.Vitals
 }
 
 // replicaState is what other nodes need to know of a replica.
@@ -79,7 +54,7 @@ func (h *heartbeat) underLease() bool {
 
 // routesAlike reports whether two heartbeats of one node lead to the same routes.
 func (h *heartbeat) routesAlike(other *heartbeat) bool {
-	return other != nil && slices.Equal(h.replicas, other.replicas) && h.registry == other.registry && h.leaving == other.leaving && h.deaf == other.deaf && h.slow == other.slow
+	return other != nil && slices.Equal(h.replicas, other.replicas) && h.registry == other.registry && h.leaving == other.leaving
 }
 
 // A replica's state is packed into one number: its role, then this bit, then its epoch.
@@ -95,16 +70,7 @@ func (h *heartbeat) append(b []byte) []byte {
 		b = wire.Uint(b, packed)
 	}
 	b = wire.Uint(wire.Uint(b, h.registry.Epoch), h.registry.Position)
-	b = quorum.AppendNodes(wire.Uint(wire.Uint(b, h.syncTime), int64(h.echo)), h.reaches)
-	b = wire.Uint(wire.Uint(b, h.sentAt), h.answers)
-	for _, flag := range h.flags() {
-		b = wire.Bool(b, *flag)
-	}
-	return b
-}
-
-func (h *heartbeat) flags() [5]*bool {
-	return [...]*bool{&h.leaving, &h.verified, &h.deaf, &h.slow, &h.stalled}
+	return h.vitals.Append(wire.Bool(wire.Bool(b, h.leaving), h.verified))
 }
 
 func readHeartbeat(r *wire.Reader) *heartbeat {
@@ -115,10 +81,8 @@ func readHeartbeat(r *wire.Reader) *heartbeat {
 		h.replicas[i] = replicaState{role: min(shard.Role(packed%placedBit), shard.Owning), epoch: topology.Epoch(packed >> epochShift), placed: packed&placedBit != 0}
 	}
 	h.registry = registry.Stamp{Epoch: topology.Epoch(r.Uint()), Position: r.Uint()}
-	h.syncTime, h.echo, h.reaches = time.Duration(r.UintUpTo(math.MaxInt64/slowFactor)), readInstant(r), quorum.ReadNodes(r)
-	h.sentAt, h.answers = roughTime(r.UintUpTo(roughSteps)), roughTime(r.UintUpTo(roughSteps))
-	for _, flag := range h.flags() {
-		*flag = r.Bool()
-	}
+	h.leaving = r.Bool()
+	h.verified = r.Bool()
+	h.vitals = peers.ReadVitals(r)
 	return h
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/placement"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
@@ -27,9 +29,9 @@ type nodeRig struct {
 	workers Workers
 	effects Effects
 	events  Events                        // For the next turn.
-	peers   map[topology.NodeID]heartbeat // A node that is not here is silent.
+	beats   map[topology.NodeID]heartbeat // A node that is not here is silent.
 
-	sent    map[topology.NodeID][]*Frame
+	sent    map[topology.NodeID][]*Packet
 	status  *Status
 	replies []shard.Reply
 	logs    []Log
@@ -65,12 +67,12 @@ func newNodeRig(t *testing.T, self topology.NodeID) *nodeRig {
 }
 
 func bootNodeRig(t *testing.T, self topology.NodeID, shardsPerRegion int) *nodeRig {
-	r := &nodeRig{T: t, workers: new(slowWorkers), peers: map[topology.NodeID]heartbeat{}, sent: map[topology.NodeID][]*Frame{}}
+	r := &nodeRig{T: t, workers: new(slowWorkers), beats: map[topology.NodeID]heartbeat{}, sent: map[topology.NodeID][]*Packet{}}
 	cfg := Config{Cluster: "c", Self: self, Boot: 1, ShardsPerRegion: shardsPerRegion, Lease: 400 * time.Millisecond, Addresses: map[topology.NodeID]Address{}}
 	cfg.Founding = placement.Layout{Nodes: []topology.NodeID{n1, n2, s1, s2, w1}, Copies: 2, Seats: 1}
 	for _, id := range cfg.Founding.Nodes {
 		if cfg.Addresses[id] = (Address{Peer: id.String()}); id != self {
-			r.peers[id] = heartbeat{}
+			r.beats[id] = heartbeat{}
 		}
 	}
 	var err error
@@ -94,8 +96,10 @@ func (r *nodeRig) run(d time.Duration) {
 }
 
 func (r *nodeRig) turn(after time.Duration) NextTurn {
-	for id, h := range r.peers {
-		r.events.Frames = append(r.events.Frames, &Frame{From: Sender{Node: id}, heartbeat: &h})
+	for id, h := range r.beats {
+		h.vitals.Contacts = []peers.Contact{{Node: r.cfg.Self}}
+		echo := &peers.Probe{Echo: r.now.Awake, Live: math.MaxInt64}
+		r.events.Packets = append(r.events.Packets, &Packet{From: Sender{Node: id}, probe: echo, Frames: []*Frame{{From: Sender{Node: id}, heartbeat: &h}}})
 	}
 	r.Step(shard.Time{Mono: r.now.Mono.Add(after)}, &r.events)
 	next := r.Serve(r.workers)
@@ -109,8 +113,8 @@ func (r *nodeRig) turn(after time.Duration) NextTurn {
 	}
 	for channel := range Bulk + 1 {
 		e.Outbox.Drain(channel, func(to topology.NodeID, payload []byte) {
-			f, _ := DecodeFrame(Sender{Node: r.cfg.Self, Boot: r.cfg.Boot}, to, slices.Clone(payload))
-			r.sent[to] = append(r.sent[to], f)
+			p, _ := DecodePacket(Sender{Node: r.cfg.Self, Boot: r.cfg.Boot}, to, slices.Clone(payload))
+			r.sent[to] = append(r.sent[to], p)
 		})
 	}
 	if r.replies, r.logs = append(r.replies, e.Replies...), append(r.logs, e.Logs...); e.Status != nil {
@@ -122,8 +126,8 @@ func (r *nodeRig) turn(after time.Duration) NextTurn {
 
 // told returns the node's next heartbeat to a peer.
 func (r *nodeRig) told(peer topology.NodeID) (h *heartbeat) {
-	r.run(heartbeatEvery)
-	for _, f := range r.sent[peer] {
+	r.run(peers.Beat)
+	for _, f := range r.framesTo(peer) {
 		if f.heartbeat != nil {
 			h = f.heartbeat
 		}
@@ -132,24 +136,21 @@ func (r *nodeRig) told(peer topology.NodeID) (h *heartbeat) {
 }
 
 // gotOne lists the peers that were sent a frame which passes, in order.
-func (r *nodeRig) gotOne(pass func(*Frame) bool) (peers []topology.NodeID) {
-	for id, frames := range r.sent {
-		if slices.ContainsFunc(frames, pass) {
-			peers = append(peers, id)
+func (r *nodeRig) gotOne(pass func(*Frame) bool) (nodes []topology.NodeID) {
+	for id := range r.sent {
+		if slices.ContainsFunc(r.framesTo(id), pass) {
+			nodes = append(nodes, id)
 		}
 	}
-	slices.Sort(peers)
-	return peers
+	slices.Sort(nodes)
+	return nodes
 }
 
-// firstHop returns the peer to which the node gives a message for another.
-func (r *nodeRig) firstHop(to topology.NodeID, body shard.Body) []topology.NodeID {
-	const marked = 77
-	r.send(&shard.Message{From: r.cfg.Self, To: to, Epoch: marked, Body: body})
-	r.run(tickEvery)
-	return r.gotOne(func(f *Frame) bool {
-		return slices.ContainsFunc(f.Messages, func(m shard.Message) bool { return m.Epoch == marked })
-	})
+func (r *nodeRig) framesTo(peer topology.NodeID) (frames []*Frame) {
+	for _, p := range r.sent[peer] {
+		frames = append(frames, p.Frames...)
+	}
+	return frames
 }
 
 func (r *nodeRig) logged(text string) (lines int) {
@@ -168,105 +169,6 @@ func (r *nodeRig) want(what string, got, want any) {
 	}
 }
 
-func TestOnlyTheLogBetweenTheRegionsTakesADetour(t *testing.T) {
-	r := newNodeRig(t, n1)
-	r.want("an append over a sound link", r.firstHop(s1, new(shard.Append)), "[south-1]")
-	r.peers = map[topology.NodeID]heartbeat{w1: {reaches: []topology.NodeID{n1, n2, s1}}}
-	r.run(2 * silentAfter)
-	r.want("an append", r.firstHop(s1, new(shard.Append)), "[witness-1]")
-	r.want("an acknowledgement", r.firstHop(s1, new(shard.Ack)), "[witness-1]")
-	r.want("a renewal", r.firstHop(s1, new(shard.Renewal)), "[south-1]")
-	r.want("an append within the region", r.firstHop(n2, new(shard.Append)), "[north-2]")
-	r.want("an append to a node that the witness does not reach", r.firstHop(s2, new(shard.Append)), "[south-2]")
-	for _, p := range r.status.Peers {
-		r.want(p.Node.String()+" is on a detour", p.Via == w1, p.Node == s1)
-		r.want(p.Node.String()+" is heard", p.Heard, p.Node == w1)
-	}
-	r.want("peers in the status", len(r.status.Peers), 4)
-	r.want("lines in the log", r.logged("another way"), 1)
-
-	r.peers[w1] = heartbeat{reaches: []topology.NodeID{s1}, deaf: true}
-	r.run(tickEvery)
-	r.want("an append while the witness is deaf", r.firstHop(s1, new(shard.Append)), "[south-1]")
-}
-
-func TestAProbeRidesWithLiveTrafficAndIsEchoed(t *testing.T) {
-	r := newNodeRig(t, n1)
-	for i, step := range []struct {
-		to   topology.NodeID
-		body shard.Body
-		want string
-	}{{s1, &shard.Append{Bulk: true}, "[]"}, {s1, new(shard.Renewal), "[]"}, {n2, new(shard.Append), "[]"}, {s1, new(shard.Append), "[south-1]"}, {s1, new(shard.Append), "[]"}} {
-		r.firstHop(step.to, step.body)
-		r.want(fmt.Sprint("probed in step ", i), r.gotOne(func(f *Frame) bool { return f.probe != 0 }), step.want)
-	}
-	r.events.Frames = []*Frame{{From: Sender{Node: s1}, probe: 5}}
-	r.want("the echo", r.told(s1).echo, 5)
-	r.events.Frames = []*Frame{{From: Sender{Node: s1, Boot: 9}}}
-	r.want("the echo to a new boot, which has a new clock", r.told(s1).echo, 0)
-
-	r.want("stalled", r.told(s1).stalled, false)
-	r.turn(stallAfter + 1)
-	r.want("stalled, after a pause", r.told(s1).stalled, true)
-	r.run(stallMemory)
-	r.want("stalled, long after it", r.told(s1).stalled, false)
-}
-
-func TestAThinLinkOnTrialCarriesPaddingAsLargeAsTheLiveTraffic(t *testing.T) {
-	for name, c := range map[string]struct {
-		trialIn time.Duration
-		bulk    bool
-		want    bool
-	}{"at rest": {time.Second, false, false}, "on trial": {0, false, true}, "catch-up": {0, true, false}} {
-		r := newNodeRig(t, n1)
-		d := &r.neighbors.get(s1, 0).detour
-		d.thin, d.via, d.trialAt = true, w1, r.now.Awake.Add(c.trialIn)
-		r.send(&shard.Message{From: n1, To: s1, Body: &shard.Append{Bulk: c.bulk, Entries: []shard.Entry{{Data: make([]byte, 1000)}}}})
-		padded := false
-		r.effects.Outbox.Drain(Live, func(to topology.NodeID, payload []byte) {
-			f, err := DecodeFrame(Sender{}, to, payload)
-			padded = padded || to == s1 && len(payload) > 1000 && err == nil && len(f.Messages) == 0
-		})
-		r.want(name, padded, c.want)
-	}
-}
-
-// Bets depend on the witness's links during a stand-in, so a detour must not swamp them.
-func TestNoDetourUsesAThinLinkToTheWitness(t *testing.T) {
-	r := newNodeRig(t, n1)
-	r.peers = map[topology.NodeID]heartbeat{w1: {reaches: []topology.NodeID{s1}}} // It echoes no probe.
-	r.run(2 * thinLinkAfter)
-	r.want("while no log is written", r.firstHop(s1, new(shard.Append)), "[witness-1]")
-	r.syncIn(2*tickEvery, 2*thinLinkAfter)
-	r.want("once it is", r.firstHop(s1, new(shard.Append)), "[south-1]")
-}
-
-func TestTheWitnessPassesOnOnlyWhatItsPeersSend(t *testing.T) {
-	r := newNodeRig(t, w1)
-	r.peers[n2] = heartbeat{deaf: true}
-	delete(r.peers, s2)
-	r.run(2 * silentAfter)
-	r.want("it reaches", r.told(n1).reaches, "[north-1 south-1 witness-1]")
-
-	id := topology.Shards(1)[0]
-	for name, c := range map[string]struct {
-		m    shard.Message
-		want string
-	}{
-		"a peer's message":           {shard.Message{Shard: id, From: n1}, "[south-1]"},
-		"a stranger's":               {shard.Message{Shard: id, From: n3}, "[]"},
-		"one for an unknown shard":   {shard.Message{Shard: topology.Shards(2)[1], From: n1}, "[]"},
-		"one for a shard of nowhere": {shard.Message{From: n1, Shard: 0xff00}, "[]"},
-	} {
-		c.m.To, c.m.Body = s1, new(shard.Append)
-		r.events.Frames = []*Frame{{From: Sender{Node: n1}, Messages: []shard.Message{c.m}}}
-		r.run(tickEvery)
-		r.want(name, r.gotOne(func(f *Frame) bool {
-			return slices.ContainsFunc(f.Messages, func(m shard.Message) bool { return m.Detoured })
-		}), c.want)
-	}
-}
-
 // syncIn has the node write for a while, to a disk on which each write takes so long.
 func (r *nodeRig) syncIn(took, lasts time.Duration) {
 	for range lasts / took {
@@ -277,35 +179,15 @@ func (r *nodeRig) syncIn(took, lasts time.Duration) {
 	}
 }
 
-func TestANodeIsSlowOnlyBesideRegionalPeersThatAreFastAndAtWork(t *testing.T) {
-	slowToo := inRole(shard.Following)
-	slowToo.syncTime = slowSync
-	for name, c := range map[string]struct {
-		self, peer topology.NodeID
-		h          heartbeat
-		want       bool
-	}{
-		"the peer is fast":        {n1, s1, inRole(shard.Following), true},
-		"it is nearly as slow":    {n1, s1, slowToo, false},
-		"it is cut off, and idle": {n1, s1, inRole(shard.Ownerless), false},
-		"it is the witness":       {n1, w1, inRole(shard.Following), false},
-		"this is the witness":     {w1, s1, inRole(shard.Following), false},
-	} {
-		r := newNodeRig(t, c.self)
-		r.peers[c.peer] = c.h
-		r.syncIn(slowSync+2*tickEvery, 2*slowAfter)
-		h := r.told(n2)
-		r.want(name, []bool{h.slow, r.status.Disk.Slow, r.logged("much slower") == 1}, []bool{c.want, c.want, c.want})
-		r.want(name+": it tells of its syncs", min(h.syncTime, r.status.Disk.SyncTime) > slowSync, true)
-		r.run(2 * wellAfter)
-		r.want(name+": slow once it is idle", r.told(n2).slow, false)
-	}
-
+func TestASlowDiskIsNoticedWhileItWritesAndForgottenOnceItIsIdle(t *testing.T) {
 	r := newNodeRig(t, n1)
-	r.peers[s1] = inRole(shard.Following)
+	r.syncIn(150*time.Millisecond, 3*time.Second)
+	r.want("it says so", []any{r.told(n2).vitals.Slow, r.status.Slow, r.logged("much slower")}, "[disk disk 1]")
+	r.run(2 * defaultSettle)
+	r.want("once it is idle", []any{r.told(n2).vitals.Slow, r.logged("stayed well")}, []any{peers.Well, 1})
 	r.writes.Push(turnWrites{at: r.now.Awake})
-	r.run(2 * slowAfter)
-	r.want("slow with a write that never ends", r.told(s1).slow, true)
+	r.run(2 * time.Second)
+	r.want("with a write that never ends", r.told(n2).vitals.Slow, peers.SlowDisk)
 }
 
 func TestARelayedCallIsAnsweredInTimeWhateverItsNodeDoes(t *testing.T) {
@@ -316,15 +198,15 @@ func TestARelayedCallIsAnsweredInTimeWhateverItsNodeDoes(t *testing.T) {
 		silentAt, answeredBy time.Duration
 		sentAgain            string
 	}{
-		"it goes silent soon": {0, relayTimeout + 2*silentAfter, "[south-2]"},
-		"it goes silent late": {shard.MaxWait, shard.MaxWait + 2*silentAfter, "[]"},
+		"it goes silent soon": {0, relayTimeout + 2*peers.SilentAfter, "[south-2]"},
+		"it goes silent late": {shard.MaxWait, shard.MaxWait + 2*peers.SilentAfter, "[]"},
 	} {
 		r := newNodeRig(t, n1)
-		r.peers[s1], r.peers[s2] = inRole(shard.Owning), inRole(shard.Following)
+		r.beats[s1], r.beats[s2] = inRole(shard.Owning), inRole(shard.Following)
 		r.events.Calls = []shard.Call{{Request: someBet}}
 		r.run(tickEvery + c.silentAt)
 		r.want(name+": sent to", r.gotOne(hasBet), "[south-1]")
-		delete(r.peers, s1)
+		delete(r.beats, s1)
 		r.run(c.answeredBy - c.silentAt)
 		r.want(name+": sent again to", r.gotOne(hasBet), c.sentAgain)
 		r.want(name+": answers", len(r.replies), 1)
@@ -333,8 +215,8 @@ func TestARelayedCallIsAnsweredInTimeWhateverItsNodeDoes(t *testing.T) {
 
 func TestACallWithNowhereToGoIsToldWhy(t *testing.T) {
 	r := newNodeRig(t, n1)
-	r.peers = map[topology.NodeID]heartbeat{n2: inRole(shard.Behind), s1: inRole(shard.Ownerless), w1: inRole(shard.Seat)}
-	r.run(2 * silentAfter)
+	r.beats = map[topology.NodeID]heartbeat{n2: inRole(shard.Behind), s1: inRole(shard.Ownerless), w1: inRole(shard.Seat)}
+	r.run(2 * peers.SilentAfter)
 	r.events.Calls = []shard.Call{{Request: ledger.Request{Op: ledger.Get, Key: someBet.Key}}}
 	r.run(tickEvery)
 	for _, part := range []string{"north/0", "; silent: south-2;", "vouched for: north-1;", "catching up: north-2;", "waiting for an owner: south-1;"} {
@@ -401,7 +283,7 @@ func TestNothingIsReclaimedUnlessAVerifiedOwnerHoldsEveryShard(t *testing.T) {
 		want  int
 	}{"a verified owner": {s1, 1}, "no owner": {0, 0}, "the witness": {w1, 0}, "an unverified owner": {s2, 0}, "a silent one": {n3, 0}} {
 		r := newNodeRig(t, n1)
-		r.peers[s1], r.peers[w1] = inRole(shard.Owning), inRole(shard.Seat)
+		r.beats[s1], r.beats[w1] = inRole(shard.Owning), inRole(shard.Seat)
 		r.reporter.statuses.next = r.now.Mono.Add(time.Hour)
 		r.replicas[0].status, r.replicas[1].status = &shard.Status{Owner: s1}, &shard.Status{Shard: topology.Shards(1)[1], Owner: c.owner}
 		for round := 1; round <= 2; round++ {
@@ -420,7 +302,7 @@ func TestANodeStopsIfItsDiskFailsAJob(t *testing.T) {
 	for name, begin := range map[string]func(*nodeRig){
 		"an inspection":     func(r *nodeRig) { r.store.state.Failure = broken },
 		"a new registry":    func(r *nodeRig) { r.registrar.adopt(after(r.roster.Registry, registry.Noted, 0)) },
-		"a new incarnation": func(r *nodeRig) { r.peers[s1] = heartbeat{earlier: diskMark{boot: 9, mark: 1}} },
+		"a new incarnation": func(r *nodeRig) { r.beats[s1] = heartbeat{earlier: diskMark{boot: 9, mark: 1}} },
 	} {
 		r := newNodeRig(t, n1)
 		r.store.err = broken
@@ -434,8 +316,8 @@ func TestANodeStopsIfItsDiskFailsAJob(t *testing.T) {
 
 func TestEveryHoleIsAskedOfEveryPeerThatIsHeard(t *testing.T) {
 	r := newNodeRig(t, n1)
-	delete(r.peers, s2)
-	r.run(2 * silentAfter)
+	delete(r.beats, s2)
+	r.run(2 * peers.SilentAfter)
 	const holes = 2*maxAskedHoles + 1
 	for i := range uint64(holes) {
 		r.store.state.Holes = append(r.store.state.Holes, Hole{First: i, Last: i})
@@ -444,7 +326,7 @@ func TestEveryHoleIsAskedOfEveryPeerThatIsHeard(t *testing.T) {
 	r.run(3 * 3 * healEvery) // Three rounds for each of three peers.
 	for peer, want := range map[topology.NodeID]int{n2: holes, s1: holes, w1: holes, s2: 0} {
 		asked, times := map[Hole]bool{}, 0
-		for _, f := range r.sent[peer] {
+		for _, f := range r.framesTo(peer) {
 			for _, h := range f.holes {
 				asked[h], times = true, times+1
 			}
@@ -452,8 +334,8 @@ func TestEveryHoleIsAskedOfEveryPeerThatIsHeard(t *testing.T) {
 		r.want("holes asked of "+peer.String(), len(asked), want)
 		r.want("within the bound", times <= 3*maxAskedHoles, true)
 	}
-	clear(r.peers)
-	r.run(2 * silentAfter) // With nobody to ask, it waits.
+	clear(r.beats)
+	r.run(2 * peers.SilentAfter) // With nobody to ask, it waits.
 }
 
 func TestEachChangeOfRoomOnTheDiskIsLoggedOnce(t *testing.T) {
@@ -489,7 +371,7 @@ func TestWhatKeepsANodeFromBeingReady(t *testing.T) {
 		"the last replica restarted": {func(r *nodeRig) { r.replicas[1].status.Role = shard.Unvouched }, false},
 	} {
 		r := newNodeRig(t, n1)
-		r.peers[s1] = inRole(shard.Owning)
+		r.beats[s1] = inRole(shard.Owning)
 		r.run(tickEvery)
 		r.registrar.current, r.reporter = true, reporter{stale: true}
 		r.replicas[0].status.Role, r.replicas[1].status.Role = shard.Following, shard.Following
@@ -515,7 +397,7 @@ func TestAShardIsRedundantOnlyIfEveryDiskIsVerifiedAndEveryFollowerAgrees(t *tes
 		"the follower has restarted": {true, true, inRole(shard.Unvouched), false},
 	} {
 		r := newNodeRig(t, n1)
-		r.peers[s1] = c.follower
+		r.beats[s1] = c.follower
 		r.run(tickEvery)
 		st := r.replicas[0].status
 		st.Redundant, st.Followers = c.ownerSays, []shard.Follower{{Node: s1, Healthy: true}, {Node: s3}}

@@ -8,27 +8,45 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 var someBet = ledger.Request{Op: ledger.Resolve, Key: ledger.Key{Market: "north.a", Account: "ana", RequestID: "b7"}}
 
+func newNeighbors(self topology.NodeID) *neighbors {
+	return &neighbors{view: peers.NewView(self, defaultSettle, shard.Time{})}
+}
+
+func newOutbox() *Outbox { return &Outbox{view: newNeighbors(n1).view} }
+
+// hear takes in a heartbeat from a node that hears north-1 and north-2, unless it lists its contacts.
+func (ns *neighbors) hear(from topology.NodeID, h *heartbeat) {
+	if h.vitals.Contacts == nil {
+		h.vitals.Contacts = []peers.Contact{{Node: n1}, {Node: n2}}
+	}
+	ns.view.HeardVitals(ns.view.Peer(from), &h.vitals)
+	ns.heardBeat(from, h)
+}
+
+var hearsNobody = peers.Vitals{Contacts: []peers.Contact{}}
+
 // drain decodes the frames of one channel, as their receivers would.
 func drain(t *testing.T, o *Outbox, channel Channel) (frames []*Frame) {
 	t.Helper()
 	o.Drain(channel, func(to topology.NodeID, payload []byte) {
-		f, err := DecodeFrame(Sender{Node: n1}, to, append([]byte(nil), payload...))
+		p, err := DecodePacket(Sender{Node: n1}, to, append([]byte(nil), payload...))
 		if err != nil {
 			t.Fatal(err)
 		}
-		frames = append(frames, f)
+		frames = append(frames, p.Frames...)
 	})
 	return frames
 }
 
 func TestARelayedCallIsAnsweredOnceAndOnlyByItsNode(t *testing.T) {
-	r := relay{firstID: 100, outbox: new(Outbox)}
+	r := relay{firstID: 100, outbox: newOutbox()}
 	for tag, to := range []topology.NodeID{s1, s1, s2} {
 		r.send(to, &shard.Call{Request: someBet, Ticket: shard.Ticket{Tag: uint64(tag)}}, 0, 0)
 	}
@@ -62,7 +80,7 @@ func TestAnAnswerIsRelayedWhole(t *testing.T) {
 		{Reading: &shard.Reading{View: ledger.View{Position: 1, Records: []ledger.Record{record}}, Authoritative: true}},
 		unavailable("because"),
 	} {
-		var o Outbox
+		o := *newOutbox()
 		o.addAnswer(s1, 7, &a)
 		got := drain(t, &o, Live)[0].Answers[0].Answer
 		if fmt.Sprintf("%+v", got.Reading) != fmt.Sprintf("%+v", a.Reading) {
@@ -75,8 +93,8 @@ func TestAnAnswerIsRelayedWhole(t *testing.T) {
 }
 
 func TestALargeTurnIsSplitIntoFramesInOrder(t *testing.T) {
-	var o Outbox
-	const calls = fullFrame / 8
+	o := *newOutbox()
+	const calls = fullPayload / 8
 	for round := range 2 {
 		for id := range uint64(calls) {
 			o.addCall(s1, id, &shard.Call{Request: someBet})
@@ -96,7 +114,7 @@ func TestALargeTurnIsSplitIntoFramesInOrder(t *testing.T) {
 }
 
 func FuzzFrames(f *testing.F) {
-	var o Outbox
+	o := *newOutbox()
 	o.addCall(s1, 1, &shard.Call{Request: someBet})
 	o.addAnswer(s1, 1, new(unavailable("because")))
 	o.addHeartbeat(s1, &heartbeat{replicas: []replicaState{{role: shard.Owning, epoch: 3}}})
@@ -105,23 +123,25 @@ func FuzzFrames(f *testing.F) {
 		o.Drain(channel, func(_ topology.NodeID, payload []byte) { f.Add(append([]byte(nil), payload...)) })
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		frame, _ := DecodeFrame(Sender{}, s1, payload)
-		for i := range frame.Answers {
-			appendAnswer(nil, &frame.Answers[i].Answer)
-		}
-		if frame.heartbeat != nil {
-			_ = frame.heartbeat.state(0).role.String()
+		packet, _ := DecodePacket(Sender{}, s1, payload)
+		for _, frame := range packet.Frames {
+			for i := range frame.Answers {
+				appendAnswer(nil, &frame.Answers[i].Answer)
+			}
+			if h := frame.heartbeat; h != nil {
+				_ = h.state(0).role.String() + h.vitals.Slow.String()
+			}
 		}
 	})
 }
 
 func TestALateFrameDoesNotMakeADiskLookOld(t *testing.T) {
-	var ns neighbors
+	ns := newNeighbors(n1)
 	for _, from := range []Sender{{Boot: 1, Mark: 10}, {Boot: 3, Mark: 15}, {Boot: 1, Mark: 10}, {Boot: 3, Mark: 16}} {
 		from.Node = s1
-		ns.heard(from, 0)
+		ns.heard(from)
 	}
-	if mark := ns.get(s1, 0).earlier.mark; mark != 10 {
+	if mark := ns.get(s1).earlier.mark; mark != 10 {
 		t.Errorf("the first boot is said to have reached mark %d", mark)
 	}
 }
@@ -129,16 +149,22 @@ func TestALateFrameDoesNotMakeADiskLookOld(t *testing.T) {
 func TestANodeIsLostWhenItGoesSilentOrDeafOrRestarts(t *testing.T) {
 	for name, harm := range map[string]func(*neighbors){
 		"silent": func(ns *neighbors) {
-			ns.beat(n1, new(heartbeat), nil, shard.Time{Awake: lease.Instant(silentAfter + 1)}, new(Outbox))
+			later := shard.Time{Awake: lease.Instant(peers.SilentAfter + 1)}
+			ns.view.Observe(later, 0)
+			ns.view.Tick(peers.Local{})
+			ns.beat(n1, new(heartbeat), nil, later, newOutbox())
 		},
-		"deaf":      func(ns *neighbors) { ns.heardBeat(s1, &heartbeat{deaf: true}, 0) },
-		"restarted": func(ns *neighbors) { ns.heard(Sender{Node: s1, Boot: 3}, 0) },
+		"deaf": func(ns *neighbors) { ns.hear(s1, &heartbeat{vitals: hearsNobody}) },
+		"restarted": func(ns *neighbors) {
+			ns.view.Heard(ns.view.Peer(s1), 3, peers.Envelope{})
+			ns.heard(Sender{Node: s1, Boot: 3})
+		},
 	} {
-		var ns neighbors
-		ns.heard(Sender{Node: s1, Boot: 1}, 0)
-		ns.heardBeat(s1, new(heartbeat), 0)
+		ns := newNeighbors(n1)
+		ns.heard(Sender{Node: s1, Boot: 1})
+		ns.hear(s1, new(heartbeat))
 		ns.takeChanges()
-		harm(&ns)
+		harm(ns)
 		if changed, lost := ns.takeChanges(); !changed || len(lost) != 1 || lost[0] != s1 {
 			t.Errorf("%s: changed %v, lost %v", name, changed, lost)
 		}
@@ -146,15 +172,15 @@ func TestANodeIsLostWhenItGoesSilentOrDeafOrRestarts(t *testing.T) {
 }
 
 func TestHeartbeatsGoOnTheBeatAndOnAnyChange(t *testing.T) {
-	var ns neighbors
-	var o Outbox
+	ns := newNeighbors(n1)
+	o := *newOutbox()
 	for _, step := range []struct {
 		at      time.Duration
 		leaving bool
 		want    int
-	}{{0, false, 1}, {tickEvery, false, 0}, {2 * tickEvery, true, 1}, {3 * tickEvery, true, 0}, {heartbeatEvery, true, 1}} {
+	}{{0, false, 1}, {tickEvery, false, 0}, {2 * tickEvery, true, 1}, {3 * tickEvery, true, 0}, {peers.Beat, true, 1}} {
 		ns.beat(n1, &heartbeat{leaving: step.leaving}, []topology.NodeID{s1}, shard.Time{Mono: lease.Instant(step.at)}, &o)
-		if frames := drain(t, &o, Control); len(frames) != step.want || len(frames) > 0 && !frames[0].heartbeat.deaf {
+		if frames := drain(t, &o, Control); len(frames) != step.want {
 			t.Errorf("at %v: %d frames", step.at, len(frames))
 		}
 	}
@@ -230,7 +256,7 @@ func TestCatchUpSavesUpOnlyAShortBurst(t *testing.T) {
 
 // A renewal must not wait behind bets, nor a bet behind catch-up.
 func TestEachKindOfMessageHasItsChannel(t *testing.T) {
-	var o Outbox
+	o := *newOutbox()
 	bodies := map[Channel][]shard.Body{
 		Control: {new(shard.Renewal), new(shard.Report), new(shard.VoteRequest), new(shard.Vote)},
 		Live:    {new(shard.Append), new(shard.Ack), new(shard.Forward)},
@@ -261,12 +287,10 @@ func TestEveryPartOfAHeartbeatArrivesAndOnlySomeChangeRoutes(t *testing.T) {
 		{heartbeat{replicas: []replicaState{{role: shard.Owning, epoch: 3}, {placed: true}}}, true},
 		{heartbeat{registry: registry.Stamp{Epoch: 1, Position: 2}}, true},
 		{heartbeat{leaving: true}, true},
-		{heartbeat{deaf: true}, true},
-		{heartbeat{slow: true}, true},
-		{heartbeat{verified: true, earlier: diskMark{1, 2, 3}, syncTime: 4}, false},
-		{heartbeat{stalled: true, echo: 5, reaches: []topology.NodeID{n1}}, false},
+		{heartbeat{verified: true, earlier: diskMark{1, 2, 3}}, false},
+		{heartbeat{vitals: peers.Vitals{Mono: 5}}, false},
 	} {
-		var o Outbox
+		o := *newOutbox()
 		o.addHeartbeat(s1, &c.h)
 		got := drain(t, &o, Control)[0].heartbeat
 		if fmt.Sprint(*got) != fmt.Sprint(c.h) || got.routesAlike(new(heartbeat)) == c.reroute {
@@ -284,11 +308,11 @@ func TestAPeerIsToldTheFurthestThatItsLastDiskWasSeenToCome(t *testing.T) {
 		"a new incarnation": {[]Sender{{Boot: 1, Mark: 9}, {Boot: 2, Incarnation: 7, Mark: 3}}, diskMark{2, 7, 3}},
 		"a late frame":      {[]Sender{{Boot: 1, Mark: 9}, {Boot: 2, Incarnation: 7, Mark: 3}, {Boot: 1, Mark: 10}}, diskMark{2, 7, 3}},
 	} {
-		var ns neighbors
-		var o Outbox
+		ns := newNeighbors(n1)
+		o := *newOutbox()
 		for _, from := range append(c.frames, Sender{Boot: 5}) {
 			from.Node = s1
-			ns.heard(from, 0)
+			ns.heard(from)
 		}
 		ns.beat(n1, new(heartbeat), []topology.NodeID{s1}, shard.Time{}, &o)
 		if got := drain(t, &o, Control)[0].heartbeat.earlier; got != c.want {

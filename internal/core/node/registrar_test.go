@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
@@ -34,8 +35,8 @@ func finishJobs(out *Effects) {
 }
 
 func newTestRegistrar(disk *fakeDisk) *registrar {
-	out := new(Effects)
-	return new(newRegistrar(&Config{Cluster: "c", Self: n1}, disk, new(asker), new(newJobs(out, 0)), new(neighbors), out))
+	out := &Effects{Outbox: *newOutbox()}
+	return new(newRegistrar(&Config{Cluster: "c", Self: n1}, disk, new(asker), new(newJobs(out, 0)), newNeighbors(n1), out))
 }
 
 // amending returns an amender whose last read covers some changes.
@@ -79,8 +80,8 @@ func TestTokensChangeAtOnceAndPlacementOnlyOnceItIsSaved(t *testing.T) {
 
 func TestOnlyPeersThatAreBehindAreOfferedTheRegistry(t *testing.T) {
 	g := newTestRegistrar(&fakeDisk{registry: atPosition(5)})
-	g.neighbors.heardBeat(s1, &heartbeat{registry: registry.Stamp{Position: 4}}, 0)
-	g.neighbors.heardBeat(s2, &heartbeat{registry: registry.Stamp{Position: 5}}, 0)
+	g.neighbors.hear(s1, &heartbeat{registry: registry.Stamp{Position: 4}})
+	g.neighbors.hear(s2, &heartbeat{registry: registry.Stamp{Position: 5}})
 	if g.gossip(false); len(drain(t, &g.out.Outbox, Control)) != 1 {
 		t.Error("want one offer")
 	}
@@ -109,8 +110,8 @@ func TestWithoutItsOwnerARegistryIsCurrentOnlyOnTheLastingWordOfAPeerUnderALease
 		"it has a newer one": {heartbeat{replicas: following, registry: registry.Stamp{Position: 1}}, false},
 	} {
 		g := newTestRegistrar(new(fakeDisk))
-		g.neighbors.heardBeat(s1, &c.peer, 0)
-		for g.start(); g.asker.now.Since(0) < 2*hearsayAfter; g.answer(unavailable("no owner"), heartbeatEvery) {
+		g.neighbors.hear(s1, &c.peer)
+		for g.start(); g.asker.now.Since(0) < 2*hearsayAfter; g.answer(unavailable("no owner"), peers.Beat) {
 			if g.out.Registry.Current && g.asker.now.Since(0) < hearsayAfter {
 				t.Fatalf("%s: current after %v", name, g.asker.now.Since(0))
 			}
@@ -280,12 +281,12 @@ func TestHistoryStopsAtItsLimit(t *testing.T) {
 func TestAChangeIsAcknowledgedOnceThePeersHaveItOrHaveHadTime(t *testing.T) {
 	for peerHasItAt, want := range map[time.Duration]time.Duration{100 * time.Millisecond: 100 * time.Millisecond, time.Hour: spreadTimeout} {
 		g, done := newTestRegistrar(new(fakeDisk)), false
-		g.neighbors.heardBeat(s1, new(heartbeat), 0)
+		g.neighbors.hear(s1, new(heartbeat))
 		changed := after(g.founding(), registry.Noted, 0)
 		g.spread(changed, func(error) { done = true })
 		for ; !done && g.asker.now.Since(0) < time.Minute; g.answer(shard.Answer{}, tickEvery) {
 			if g.asker.now.Since(0) >= peerHasItAt {
-				g.neighbors.heardBeat(s1, &heartbeat{registry: changed.Stamp}, 0)
+				g.neighbors.hear(s1, &heartbeat{registry: changed.Stamp})
 			}
 		}
 		if took := g.asker.now.Since(0); took < want || took > want+2*tickEvery || g.newest != changed {

@@ -44,6 +44,9 @@ func newRoster(cfg *Config, r *registry.Registry) *roster {
 	return next
 }
 
+// talksTo reports whether a node is among the contacts.
+func (r *roster) talksTo(id topology.NodeID) bool { return slices.Contains(r.contacts, id) }
+
 // keeps reports whether a node should keep a shard.
 func (r *roster) keeps(id topology.NodeID, slot int) bool { return slices.Contains(r.ranks[slot], id) }
 

@@ -88,21 +88,21 @@ func (rt *router) allPlaced(under registry.Stamp) bool {
 // an owner that will never speak to it again. So those count only while they follow one.
 func (r *roster) options(slot int, heard *neighbors) (options []option, silent []string) {
 	add := func(id topology.NodeID, h *heartbeat, wanted bool) {
-		o := option{node: id, replicaState: h.state(slot), staying: wanted && !h.leaving, slow: h.slow}
+		o := option{node: id, replicaState: h.state(slot), staying: wanted && !h.leaving, slow: !heard.view.Of(id).Prompt()}
 		o.placed = o.placed && h.registry == r.Stamp
 		if wanted || o.role >= shard.Following {
 			options = append(options, o)
 		}
 	}
 	for _, id := range r.ranks[slot] {
-		if h := heard.last(id); h != nil && !h.deaf {
+		if h := heard.last(id); h != nil && heard.view.Of(id).InTouch {
 			add(id, h, true)
 		} else {
 			silent = append(silent, id.String())
 		}
 	}
 	for id, h := range heard.beating() {
-		if !h.deaf && !r.keeps(id, slot) {
+		if heard.view.Of(id).InTouch && !r.keeps(id, slot) {
 			add(id, h, false)
 		}
 	}
@@ -116,7 +116,7 @@ type option struct {
 	// staying is false for a replica that is about to be stopped or moved, after
 	// which the calls that it held would have to be sent again.
 	staying bool
-	slow    bool // Its disk is. Even the other region would answer sooner.
+	slow    bool // Its node is, or the path to it. Even the other region would answer sooner.
 }
 
 // plan works out self's route to a shard. The options come in placement's order.

@@ -51,7 +51,7 @@ func TestRoutes(t *testing.T) {
 // planner is as much of north-2 as plans routes. Shard north/0 starts on north-1.
 type planner struct {
 	cfg   *Config
-	heard neighbors
+	heard *neighbors
 	router
 }
 
@@ -61,7 +61,7 @@ func newPlanner() *planner {
 	for _, id := range cfg.Founding.Nodes {
 		cfg.Addresses[id] = Address{Peer: id.String() + ":7501"}
 	}
-	return &planner{cfg: cfg, router: newRouter(n2, topology.Shards(1)[:1])}
+	return &planner{cfg: cfg, heard: newNeighbors(n2), router: newRouter(n2, topology.Shards(1)[:1])}
 }
 
 func (p *planner) founding() *registry.Registry { return registry.Founding("c", p.cfg.Founding.Nodes) }
@@ -69,8 +69,8 @@ func (p *planner) founding() *registry.Registry { return registry.Founding("c", 
 // under plans under r, on the word of an owner that has r too.
 func (p *planner) under(r *registry.Registry, h heartbeat) *route {
 	h.registry = r.Stamp
-	p.heard.heardBeat(s1, &h, 0)
-	p.replan(newRoster(p.cfg, r), &p.heard, 0)
+	p.heard.hear(s1, &h)
+	p.replan(newRoster(p.cfg, r), p.heard, 0)
 	return &p.routes[0]
 }
 
@@ -88,7 +88,7 @@ func TestCallsAvoidANodeThatDoesNotHearThisOne(t *testing.T) {
 	if r := p.under(p.founding(), h); r.Nearest != s1 {
 		t.Errorf("writes go to %v", r.Nearest)
 	}
-	h.deaf = true
+	h.vitals = hearsNobody
 	if r := p.under(p.founding(), h); r.Nearest != 0 {
 		t.Errorf("writes go to %v, which is deaf", r.Nearest)
 	}
@@ -174,7 +174,7 @@ func TestANodeNeedsEveryOwnerToBecomeReadyAndOneToStaySo(t *testing.T) {
 func TestAShardIsPlacedOnlyOnTheWordOfAnOwnerWithTheSameRegistry(t *testing.T) {
 	p := newPlanner()
 	p.under(p.founding(), owning(true))
-	if p.replan(newRoster(p.cfg, after(p.founding(), registry.NodeDrained, n1)), &p.heard, 0); p.routes[0].Placed {
+	if p.replan(newRoster(p.cfg, after(p.founding(), registry.NodeDrained, n1)), p.heard, 0); p.routes[0].Placed {
 		t.Error("a drain is complete before the owner has heard of it")
 	}
 }
@@ -183,14 +183,14 @@ func TestARouteRemembersWhenItLostItsOwner(t *testing.T) {
 	p := newPlanner()
 	roster, r := newRoster(p.cfg, p.founding()), &p.routes[0]
 	for range 2 {
-		if p.replan(roster, &p.heard, 0); r.hadOwnerWithin(10, 0) {
+		if p.replan(roster, p.heard, 0); r.hadOwnerWithin(10, 0) {
 			t.Fatal("it never had one")
 		}
 	}
 	p.under(p.founding(), owning(true))
-	p.heard.heardBeat(s1, new(heartbeat), 0)
-	p.replan(roster, &p.heard, 100)
-	if p.replan(roster, &p.heard, 105); !r.hadOwnerWithin(10, 109) || r.hadOwnerWithin(10, 110) {
+	p.heard.hear(s1, new(heartbeat))
+	p.replan(roster, p.heard, 100)
+	if p.replan(roster, p.heard, 105); !r.hadOwnerWithin(10, 109) || r.hadOwnerWithin(10, 110) {
 		t.Errorf("it lost its owner at 100, and says %+v", r)
 	}
 }
@@ -198,7 +198,8 @@ func TestARouteRemembersWhenItLostItsOwner(t *testing.T) {
 func TestWhichEntranceARegionHas(t *testing.T) {
 	following := heartbeat{replicas: []replicaState{{role: shard.Following, epoch: 1}}}
 	leaving, deaf := following, following
-	leaving.leaving, deaf.deaf = true, true
+	leaving.leaving = true
+	deaf.vitals = hearsNobody
 	ownerless := heartbeat{replicas: []replicaState{{role: shard.Ownerless, epoch: 1}}}
 	for name, c := range map[string]struct {
 		keeper, former heartbeat // north-1 should keep the shard, and north-3 should not.
@@ -211,8 +212,8 @@ func TestWhichEntranceARegionHas(t *testing.T) {
 		"a keeper that leaves is no less": {leaving, following, "[north-1 south-1]"},
 	} {
 		p := newPlanner()
-		p.heard.heardBeat(n1, &c.keeper, 0)
-		p.heard.heardBeat(n3, &c.former, 0)
+		p.heard.hear(n1, &c.keeper)
+		p.heard.hear(n3, &c.former)
 		if got := p.under(p.founding(), owning(true)).Entrances; fmt.Sprint(got) != c.want {
 			t.Errorf("%s: got %v", name, got)
 		}
@@ -222,7 +223,7 @@ func TestWhichEntranceARegionHas(t *testing.T) {
 func TestCallsAvoidANodeThatIsLeaving(t *testing.T) {
 	r, leaving := newNodeRig(t, n1), inRole(shard.Owning)
 	leaving.leaving = true
-	r.peers[s1], r.peers[s2] = leaving, inRole(shard.Following)
+	r.beats[s1], r.beats[s2] = leaving, inRole(shard.Following)
 	r.run(tickEvery)
 	r.want("bets go to", r.status.Routes[0].Nearest, s2)
 }

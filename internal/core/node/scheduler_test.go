@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -23,7 +24,7 @@ func (w *slowWorkers) Each(n, _ int, do func(int)) {
 func costing(t *testing.T, cost time.Duration) *replica {
 	r := &replica{turn: turnState{cost: cost}}
 	var err error
-	if r.Shard, err = shard.New(shard.Config{Self: w1, Founders: []topology.NodeID{w1}}, shard.Stored{}, nil, nil, shard.Time{}, &r.effects); err != nil {
+	if r.Shard, err = shard.New(shard.Config{Peers: new(peers.View), Self: w1, Founders: []topology.NodeID{w1}}, shard.Stored{}, nil, nil, shard.Time{}, &r.effects); err != nil {
 		t.Fatal(err)
 	}
 	return r

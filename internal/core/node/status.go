@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
@@ -16,18 +17,19 @@ type Status struct {
 	Node topology.NodeID
 	// Ready means that a bet sent here will be answered. The first time in a boot, the replicas
 	// that the node keeps must have caught up, and it must reach an owner for every shard. After
-	// that it must reach some. A node that is leaving, draining, out of disk or in an emptied
-	// region is not ready.
-	Ready    bool
-	Boot     topology.Boot
-	Members  []Member
-	Emptied  topology.Site  // The region that should own nothing, if any.
-	Registry registry.Stamp // Members, Emptied and Routes are as of this.
-	Routes   []Route        // One for every shard of the cluster.
-	Replicas []shard.Status // This node's own. At the witness, this is the table of grants.
-	Peers    []Peer
-	Disk     DiskStatus
-	Origin   []byte // What a restore noted of its backup, if the cluster began with one.
+	// that it must reach some. A node that is slow, leaving, draining, out of disk or in an
+	// emptied region is not ready.
+	Ready           bool
+	Boot            topology.Boot
+	Members         []Member
+	Emptied         topology.Site  // The region that should own nothing, if any.
+	Registry        registry.Stamp // Members, Emptied and Routes are as of this.
+	Routes          []Route        // One for every shard of the cluster.
+	Replicas        []shard.Status // This node's own. At the witness, this is the table of grants.
+	peers.Condition                // Of this node.
+	Peers           []Peer
+	Disk            DiskStatus
+	Origin          []byte // What a restore noted of its backup, if the cluster began with one.
 }
 
 // Route says where a shard is.
@@ -62,12 +64,12 @@ func (s *Status) Replica(id topology.ShardID) *shard.Status {
 	return nil
 }
 
-// Peer is another node, as heard from here.
+// Peer is another node, as the view has it.
 type Peer struct {
-	Node   topology.NodeID
-	Heard  bool            // It is being heard now.
-	Silent time.Duration   // Since it was last heard, or since this node started.
-	Via    topology.NodeID // The witness by way of which the log goes to it, if any.
+	Node topology.NodeID
+	peers.Facts
+	Silent  time.Duration // Since its last heartbeat, or since this node started.
+	LinkCut bool          // No echo comes back over the direct link.
 }
 
 // DiskStatus describes a node's storage.
@@ -81,9 +83,6 @@ type DiskStatus struct {
 	FreeBytes, SizeBytes int64 // Of the file system.
 	ReserveBytes         int64 // The free space that bets may not use.
 	Full                 bool  // Only the reserve is left, or a witness has spent its budget.
-
-	SyncTime time.Duration // What a write takes.
-	Slow     bool          // It is so much slower than its peers' that the node has given up its shards and calls.
 
 	DamagedEntries int // Entries of the log that wait for a copy from a peer.
 	DamagedRuns    int // Files of the index that are being rebuilt from the log.
@@ -180,20 +179,20 @@ func (n *Node) publishStatus() {
 		Node: n.cfg.Self, Boot: n.cfg.Boot, Members: n.roster.members, Emptied: n.roster.Emptied, Registry: n.roster.Stamp,
 		Disk: n.disk.state.DiskStatus, Origin: n.reporter.origin, Routes: make([]Route, len(n.router.routes)),
 	}
-	st.Disk.SyncTime, st.Disk.Slow = n.slowness.syncTime, n.slowness.slow
+	st.Condition = n.view.Of(n.cfg.Self).Condition
 	if n.disk.old {
 		st.Disk.Found = "old"
 	}
 	for _, m := range n.roster.members {
 		if m.ID != n.cfg.Self {
-			nb := n.neighbors.get(m.ID, n.now.Awake)
-			st.Peers = append(st.Peers, Peer{Node: m.ID, Heard: nb.heartbeat != nil, Silent: n.now.Awake.Since(nb.beatAt), Via: nb.detour.via})
+			p := n.view.Peer(m.ID)
+			st.Peers = append(st.Peers, Peer{Node: m.ID, Facts: p.Facts, Silent: n.view.SilentFor(p), LinkCut: n.view.LinkCut(p)})
 		}
 	}
 	for slot := range st.Routes {
 		st.Routes[slot] = n.router.routes[slot].Route
 	}
-	willing := n.registrar.current && !n.leaving && !st.Disk.Full && !n.roster.outOfService(n.cfg.Self)
+	willing := n.registrar.current && !n.leaving && st.Slow == peers.Well && !st.Disk.Full && !n.roster.outOfService(n.cfg.Self)
 	for _, status := range n.replicaStatuses() {
 		r := *status
 		slot, _ := n.cfg.slot(r.Shard)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -13,8 +14,8 @@ import (
 const (
 	tickEvery = 10 * time.Millisecond
 	// A gap of over stallAfter between two turns means that the node was paused or starved. It
-	// counts as at most stallAfter of shard.Time.Awake, and peers are told of it for stallMemory.
-	stallAfter, stallMemory = 60 * time.Millisecond, time.Second
+	// counts as at most stallAfter of shard.Time.Awake.
+	stallAfter = 60 * time.Millisecond
 	// statusEvery is how stale the replicas' statuses may be.
 	statusEvery = 100 * time.Millisecond
 	// progressEvery is how often a node that is catching up logs how far it has come.
@@ -23,17 +24,6 @@ const (
 
 // Other nodes.
 const (
-	// heartbeatEvery is also the period of the shards' renewals, so the two share frames.
-	heartbeatEvery = shard.RenewEvery
-	// silentAfter is how long a node may go without a heartbeat before calls avoid it.
-	silentAfter = 200 * time.Millisecond
-	// staleAfter is a round trip that no lease can outlast.
-	staleAfter = lease.Longest + time.Second
-	// A link is thin if an echo is thinLinkAfter late, which outlasts one retransmission time-out
-	// of TCP, or if echoes stay queuedAfter late for queuedFor.
-	thinLinkAfter, queuedAfter, queuedFor = 320 * time.Millisecond, 2 * heartbeatEvery, 300 * time.Millisecond
-	// A thin link then rests for between these, and must pass a trial of trialTime.
-	shortestRest, longestRest, trialTime = 3 * time.Second, 12 * time.Second, 2 * time.Second
 	// readAgainAfter is how soon a relayed read is sent again, in case it or its answer was dropped.
 	readAgainAfter = 500 * time.Millisecond
 	// relayTimeout is how long a call waits for another node, which should have
@@ -94,9 +84,6 @@ const (
 	// inspectEvery is short because a small disk's reserve lasts only a fraction of a
 	// second while a replica catches up.
 	inspectEvery = 50 * time.Millisecond
-	// A disk is slow once its syncs have taken over slowSync, and far longer than its peers', for
-	// slowAfter. It is well once they have not for wellAfter, and gets its shards back after Settle more.
-	slowSync, slowAfter, wellAfter = 40 * time.Millisecond, 2 * time.Second, 3 * time.Second
 	// idleAfter is how long a sync is held against a disk that has had nothing to do since.
 	idleAfter = 500 * time.Millisecond
 	healEvery = 100 * time.Millisecond
@@ -106,13 +93,11 @@ const (
 
 // These do not compile if a relation that the code relies on is broken.
 const (
-	_ = uint(silentAfter - 3*heartbeatEvery)                                    // One late heartbeat is not silence.
-	_ = uint(heartbeatEvery - (serveTime + startTime + finishTime) - tickEvery) // The longest turn skips no renewal.
-	_ = uint(relayTimeout - shard.MaxWait - silentAfter)                        // A replica gives up on a call before its relay does.
-	_ = uint(leaveNotice - statusEvery - heartbeatEvery)                        // Peers have heard before the node checks.
-	_ = uint(stallAfter - (serveTime + startTime + finishTime) - tickEvery)     // The longest turn is not a stall.
-	_ = uint(slowAfter - 4*idleAfter)                                           // One slow sync does not make a slow disk.
-	_ = uint(tickEvery - longestPeriod)                                         // Pacing delays no tick.
+	_ = uint(peers.Beat - (serveTime + startTime + finishTime) - tickEvery) // The longest turn skips no renewal.
+	_ = uint(relayTimeout - shard.MaxWait - peers.SilentAfter)              // A replica gives up on a call before its relay does.
+	_ = uint(leaveNotice - statusEvery - peers.Beat)                        // Peers have heard before the node checks.
+	_ = uint(stallAfter - (serveTime + startTime + finishTime) - tickEvery) // The longest turn is not a stall.
+	_ = uint(tickEvery - longestPeriod)                                     // Pacing delays no tick.
 )
 
 // every spaces something that is done again and again. It is due at once the first time.

@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/index"
 )
@@ -98,7 +99,7 @@ func newBenchCluster(b *testing.B, shards int) *benchCluster {
 		b.Cleanup(func() { c.must(indexes.Close()) })
 		n := &benchNode{benchCluster: c, id: id, calls: make([][]shard.Call, shards)}
 		for number := range shards {
-			cfg := shard.Config{Shard: topology.Shard(topology.North, number), Self: id, Boot: 1, Founders: founders, Lease: time.Second}
+			cfg := shard.Config{Peers: allWell{}, Shard: topology.Shard(topology.North, number), Self: id, Boot: 1, Founders: founders, Lease: time.Second}
 			log := new(memLog)
 			keys, err := indexes.Shard(cfg.Shard, shard.Stored{}, log)
 			c.must(err)
@@ -216,3 +217,11 @@ func (l *memLog) Entries(lo, _ uint64, _ int) ([]shard.Entry, error) {
 	defer l.mu.Unlock()
 	return l.entries[lo-1 : lo], nil
 }
+
+// allWell is the view of a node whose peers never fail.
+type allWell struct{}
+
+var well = peers.Facts{InTouch: true, Hears: []topology.NodeID{topology.Node(topology.North, 1), topology.Node(topology.South, 1), topology.Node(topology.Witness, 1)}}
+
+func (allWell) Of(topology.NodeID) *peers.Facts                           { return &well }
+func (allWell) CouldDoWithout(func(func(topology.NodeID) bool) bool) bool { return false }

@@ -122,15 +122,14 @@ func (m *Notice) read(r *wire.Reader)    { m.Cursors = readCursors(r) }
 
 func (*Report) kind() byte { return kindReport }
 
-func (m *Report) flags() [6]*bool {
-	return [...]*bool{&m.Stalled, &m.Behind, &m.Resting, &m.Full, &m.Claims, &m.Asking}
+func (m *Report) flags() [5]*bool {
+	return [...]*bool{&m.Stalled, &m.Behind, &m.Resting, &m.Claims, &m.Asking}
 }
 
 func (m *Report) append(b []byte) []byte {
-	b = appendTrimPoint(wire.Word(wire.Uint(b, int64(m.SentAt)), uint64(m.Wall)), m.Committed)
-	b = quorum.AppendNodes(appendPoint(appendPoint(wire.Uint(wire.Uint(b, m.Trust), m.Memory), m.End), m.Settled), m.Hears)
+	b = appendTrimPoint(b, m.Committed)
+	b = appendPoint(appendPoint(wire.Uint(wire.Uint(b, m.Trust), m.Memory), m.End), m.Settled)
 	b = wire.Uint(appendRenewal(wire.Uint(wire.Uint(b, m.Holder), m.BoundFor), m.Accepted), m.Heir)
-	b = wire.Uint(b, min(m.SyncTime, time.Hour))
 	for _, flag := range m.flags() {
 		b = wire.Bool(b, *flag)
 	}
@@ -138,10 +137,10 @@ func (m *Report) append(b []byte) []byte {
 }
 
 func (m *Report) read(r *wire.Reader) {
-	m.SentAt, m.Wall, m.Committed = lease.Instant(r.UintUpTo(math.MaxInt64)), ledger.Micros(r.Word()), readTrimPoint(r)
-	m.Trust, m.Memory, m.End, m.Settled, m.Hears = readTrust(r), readMemory(r), readPoint(r), readPoint(r), quorum.ReadNodes(r)
+	m.Committed = readTrimPoint(r)
+	m.Trust, m.Memory, m.End, m.Settled = readTrust(r), readMemory(r), readPoint(r), readPoint(r)
 	m.Holder, m.BoundFor = quorum.ReadNode(r), readDuration(r)
-	m.Accepted, m.Heir, m.SyncTime = readRenewal(r), quorum.ReadNode(r), readDuration(r)
+	m.Accepted, m.Heir = readRenewal(r), quorum.ReadNode(r)
 	for _, flag := range m.flags() {
 		*flag = r.Bool()
 	}

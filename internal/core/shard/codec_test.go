@@ -21,7 +21,7 @@ var (
 	someBodies  = []Body{
 		&Renewal{lease.Renewal{Round: 1, SentAt: 2, Length: 3}, someCursors, true, false, Vouch{3, 4}, &TrimPoint{Point{5, 6}, someMembers, someGrant}},
 		&Notice{someCursors},
-		&Report{7, 8, lease.Rejoining, lease.Old, Point{1, 2}, Point{5, 2}, &TrimPoint{Point{5, 6}, someMembers, someGrant}, someNodes, true, true, false, true, 9, someNodes[0], time.Second, lease.Renewal{Round: 3, SentAt: 4}, false, someNodes[1], true},
+		&Report{lease.Rejoining, lease.Old, Point{1, 2}, Point{5, 2}, &TrimPoint{Point{5, 6}, someMembers, someGrant}, true, true, false, someNodes[0], time.Second, lease.Renewal{Round: 3, SentAt: 4}, false, someNodes[1], true},
 		&VoteRequest{Point{1, 2}, 3, true, true},
 		&Vote{7, lease.Vouched, lease.Lost, Point{1, 2}, Point{3, 4}},
 		&Append{Prev: Point{1, 2}, Entries: []Entry{{Point{2, 3}, []byte("x")}}, Cursors: someCursors},

@@ -4,8 +4,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
 )
 
 // Config says which replica this is, and how it behaves.
@@ -17,6 +16,7 @@ type Config struct {
 	// Founders are the shard's voters when the cluster was created, in the
 	// order in which they should own it.
 	Founders []topology.NodeID
+	Peers    Peers
 
 	Lease        time.Duration
 	StandInAfter time.Duration // Zero means never.
@@ -28,14 +28,14 @@ type Config struct {
 // atWitness reports whether this replica is a seat at the witness, which has no ledger.
 func (c *Config) atWitness() bool { return !c.Self.Site().IsRegion() }
 
-// Time is the node's clocks, read together.
-type Time struct {
-	Mono lease.Instant // Leases and promises go by this.
-	// Awake leaves out the times when the node was paused or starved, and could hear nothing.
-	// Impatience with others goes by this, so that a node does not blame them for its own stalls.
-	Awake lease.Instant
-	Wall  ledger.Micros // Only stamps records, and judges their notAfter.
+// Peers is the node's view of the others. The replica judges no node for itself.
+type Peers interface {
+	Of(topology.NodeID) *peers.Facts
+	CouldDoWithout(enough func(counts func(topology.NodeID) bool) bool) bool
 }
+
+// Time is the node's clocks, read together.
+type Time = peers.Time
 
 const (
 	// maxBatchBytes is the size at which a batch is sealed early. It is small because looking up

@@ -55,22 +55,10 @@ func (s *Shard) HandOver(now Time) {
 // other owner to itself, and stands only if nobody else can win.
 func (s *Shard) Leave() { s.group.leave() }
 
-// SetSlow says that the replica's disk is much slower than the others'. It hands the shard over if it can.
-func (s *Shard) SetSlow(slow bool) { s.group.setSlow(slow) }
-
-// SetFull says that the replica's disk is nearly full or, at the witness, that its
-// budget is spent. It still takes entries, so that elections and suspensions go on.
-// It hands the shard over if it can, and the owner refuses bets if they depend on it.
-func (s *Shard) SetFull(full bool) { s.group.setFull(full) }
-
 // SetExhausted says that the disk has no room for entries at all. That happens to a
 // full replica that the shard can do without. It drops what it is sent, counts as
 // stalled, and catches up once there is room.
 func (s *Shard) SetExhausted(exhausted bool) { s.saver.setExhausted(exhausted) }
-
-// SetDetoured says to which nodes the log is going by way of the witness. They may be worth
-// probing although their reports do not arrive.
-func (s *Shard) SetDetoured(nodes []topology.NodeID) { s.group.setDetoured(nodes) }
 
 // Reincarnate says that the disk has been found to be rolled back, and has taken a new
 // incarnation. A replica that has been vouched for since boot has caught up already, and stays

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
 )
 
 // role returns what the replica can do for clients, and in which epoch.
@@ -87,7 +88,7 @@ func (o *outlook) waitingFor() string {
 // waitingForVotes names the voters that stand between the shard and an election.
 func (o *outlook) waitingForVotes() string {
 	// A follower hears only its owner. The others are not silent until they have been asked.
-	asked := o.now.Mono.Since(o.election.hadOwnerAt) >= o.group.silence
+	asked := o.now.Mono.Since(o.election.hadOwnerAt) >= peers.SilentAfter
 	var silent, stalled, full, restarted, amnesiac []string
 	for _, n := range o.group.members.All() {
 		p, st := o.group.peer(n), o.standing()
@@ -96,11 +97,11 @@ func (o *outlook) waitingForVotes() string {
 		}
 		switch {
 		case !o.group.members.IsVoter(n):
-		case p != o.group.self && !o.group.answering(p):
+		case p != o.group.self && !o.group.polled(p):
 			if asked {
 				silent = append(silent, n.String())
 			}
-		case st.Stalled && p.full:
+		case st.Stalled && o.group.node(n).Full:
 			full = append(full, n.String())
 		case st.Stalled:
 			stalled = append(stalled, n.String())
@@ -111,7 +112,7 @@ func (o *outlook) waitingForVotes() string {
 		}
 	}
 	for _, n := range o.group.rank {
-		if asked && n != o.cfg.Self && !o.group.members.IsVoter(n) && !o.group.answering(o.group.peer(n)) {
+		if asked && n != o.cfg.Self && !o.group.members.IsVoter(n) && !o.group.polled(o.group.peer(n)) {
 			silent = append(silent, n.String())
 		}
 	}

@@ -154,6 +154,11 @@ func (e *election) mayStand(poll lease.Poll, able bool) bool {
 	return poll.Now.Since(e.ableSince) >= time.Duration(ahead)*headStart
 }
 
+// defers reports whether a replica that may stand should still leave the election to the others.
+func (e *election) defers(now lease.Instant, dispensable bool) bool {
+	return dispensable && now.Since(e.ableSince) < leaveToOthersFor
+}
+
 // backedOff doubles a time-out for each that has expired lately, up to four times. Whatever
 // made it too short last time may well do so again.
 func (e *election) backedOff(timeout time.Duration) time.Duration {

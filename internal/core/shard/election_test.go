@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
 )
 
 func newElection(self topology.NodeID) *election {
@@ -50,7 +51,7 @@ func TestAPermissionServesOnlyARecoveryAndRunsOut(t *testing.T) {
 func TestAReplicaAcceptsLossOnlyIfTheOperatorWasWarnedOfItsShard(t *testing.T) {
 	shards := topology.Shards(1)
 	for i, id := range shards {
-		s, err := New(Config{Shard: id, Self: witness, Lease: time.Second, Founders: three.Voters}, Stored{}, nil, nil, Time{}, new(Effects))
+		s, err := New(Config{Peers: new(peers.View), Shard: id, Self: witness, Lease: time.Second, Founders: three.Voters}, Stored{}, nil, nil, Time{}, new(Effects))
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 )
 
@@ -59,10 +60,10 @@ func TestAFollowerCommitsOnlyWhatTheOwnerHasAndItKnowsToMatch(t *testing.T) {
 			r.hear(north, r.renewal(Cursors{Committed: 9, Released: 9, InBoth: 9}))
 			r.hearIn(2, north2, r.renewal(Cursors{}))
 		},
-		"another says that the members changed: 2 2 2": func(r *replicaRig) { r.reports(only(func(m *Report) { m.Settled = Point{4, 1} }, south2), south2) },
+		"another says that the members changed: 2 2 2": func(r *replicaRig) { r.reports(only(func(m *said) { m.Settled = Point{4, 1} }, south2), south2) },
 		"and there is no owner: 4 2 2": func(r *replicaRig) {
 			r.pass(r.cfg.Lease)
-			r.reports(only(func(m *Report) { m.Settled = Point{4, 1} }, south2), south2)
+			r.reports(only(func(m *said) { m.Settled = Point{4, 1} }, south2), south2)
 		},
 	})
 }
@@ -147,7 +148,7 @@ func TestWhatBindsAVoter(t *testing.T) {
 			r.pass(lease.Longest / 2)
 			request(r, 2, north2)
 		},
-		"but not once the owner was silent: [north-2]": func(r *replicaRig) { r.pass(r.cfg.silence()); stall(r, time.Minute); request(r, 2, north2) },
+		"but not once the owner was silent: [north-2]": func(r *replicaRig) { r.pass(peers.SilentAfter); stall(r, time.Minute); request(r, 2, north2) },
 		"for one lease more: [north-2]":                func(r *replicaRig) { stall(r, time.Minute); r.pass(r.cfg.Lease); request(r, 2, north2) },
 	})
 
@@ -165,7 +166,7 @@ func TestWhatBindsAVoter(t *testing.T) {
 }
 
 // standsAfter has a replica that hears all but north-1 seek an owner. It returns how soon it stands.
-func (r *replicaRig) standsAfter(change func(topology.NodeID, *Report)) any {
+func (r *replicaRig) standsAfter(change func(topology.NodeID, *said)) any {
 	for waited := time.Duration(0); waited < 2*time.Second; waited += RenewEvery {
 		for _, n := range r.others()[1:] {
 			r.reports(change, n)
@@ -179,21 +180,21 @@ func (r *replicaRig) standsAfter(change func(topology.NodeID, *Report)) any {
 }
 
 func TestWhenAReplicaStands(t *testing.T) {
-	resting := only(func(m *Report) { m.Resting = true }, five...)
+	resting := only(func(m *said) { m.Resting = true }, five...)
 	for name, c := range map[string]struct {
 		self    topology.NodeID
 		arrange func(*replicaRig)
-		reports func(topology.NodeID, *Report)
+		reports func(topology.NodeID, *said)
 		want    any
 	}{
 		"the best":                   {north2, nil, nil, 400 * time.Millisecond},
 		"the third":                  {south2, nil, nil, 400*time.Millisecond + 2*headStart},
 		"one that is leaving":        {north2, (*replicaRig).Leave, nil, "never"},
 		"if all the others rest too": {north2, (*replicaRig).Leave, resting, 400*time.Millisecond + headStart},
-		"one whose date is wrong":    {north2, nil, only(func(m *Report) { m.Wall -= 1e9 }, five...), "never"},
-		"one whose clock races":      {north2, nil, only(func(m *Report) { m.SentAt, m.Resting = 1, true }, five...), "never"},
-		"one that nobody hears":      {north2, nil, only(func(m *Report) { m.Hears = nil }, five...), "never"},
-		"while the others are bound": {north2, nil, only(func(m *Report) { m.Holder, m.BoundFor = north, time.Second }, five...), "never"},
+		"one whose date is wrong":    {north2, nil, only(func(m *said) { m.Clock.Offset -= time.Hour }, five...), "never"},
+		"one whose clock races":      {north2, nil, only(func(m *said) { m.ClockOff, m.Resting = true, true }, five...), "never"},
+		"one that nobody hears":      {north2, nil, only(func(m *said) { m.Hears = nil }, five...), "never"},
+		"while the others are bound": {north2, nil, only(func(m *said) { m.Holder, m.BoundFor = north, time.Second }, five...), "never"},
 		"while they are stalled":     {north2, nil, only(stalled, south, south2), "never"},
 	} {
 		r := newFollowerRig(t, c.self)
@@ -207,9 +208,9 @@ func TestWhenAReplicaStands(t *testing.T) {
 func TestACandidateOutbidsEveryEpochAndAllowsForTheSlowestVoter(t *testing.T) {
 	r := newFollowerRig(t, south2)
 	r.pass(r.cfg.Lease)
-	for n, m := range map[topology.NodeID]*Report{north: {SyncTime: time.Hour}, south: {SyncTime: 200 * time.Millisecond}, north2: {SyncTime: time.Hour, Stalled: true}, witness: {}} {
-		m.Wall = r.now.Wall
-		r.hearIn(7, n, m)
+	for n, lastSync := range map[topology.NodeID]time.Duration{north: time.Hour, south: 200 * time.Millisecond, north2: time.Hour, witness: 0} {
+		r.hearIn(7, n, &Report{Stalled: n == north2})
+		r.node(n).LastSync = lastSync
 	}
 	r.silent(north)
 	r.stand(lease.Majority)
@@ -313,10 +314,10 @@ func TestWhichShardsTakeAnOperatorsPermission(t *testing.T) {
 	permit := func(r *replicaRig) { r.Recover(r.now, lease.Permission{Without: []topology.NodeID{north}}) }
 	outcomes(t, newSouthRig, func(r *replicaRig) any { return r.election.permission.Given() }, map[string]func(*replicaRig){
 		"one that takes bets: false":         permit,
-		"one whose owner is silent: true":    func(r *replicaRig) { r.pass(r.cfg.silence()); permit(r) },
+		"one whose owner is silent: true":    func(r *replicaRig) { r.pass(peers.SilentAfter); permit(r) },
 		"one whose owner cannot serve: true": func(r *replicaRig) { r.following.serving = false; permit(r) },
 		"one that has since found an owner: false": func(r *replicaRig) {
-			r.pass(r.cfg.silence())
+			r.pass(peers.SilentAfter)
 			permit(r)
 			r.hearIn(2, north2, r.renewal(Cursors{}))
 		},
@@ -411,7 +412,7 @@ func TestWhomAReplicaAsksForReportsAndWhen(t *testing.T) {
 	for _, step := range []struct {
 		after time.Duration
 		want  string
-	}{{RenewEvery, "[]"}, {r.cfg.silence(), "[north-1 north-2 south-2 south-3 witness-1]"}, {1, "[]"}} {
+	}{{RenewEvery, "[]"}, {peers.SilentAfter, "[north-1 north-2 south-2 south-3 witness-1]"}, {1, "[]"}} {
 		r.pass(step.after)
 		r.Tick(r.now)
 		to, m := sentTo[*Report](r)

@@ -90,8 +90,13 @@ func (f *followers) healthy(node topology.NodeID) bool {
 		!p.standing.Stalled && !p.standing.Behind && p.match+behindEntries >= f.log.last
 }
 
-func (f *followers) siteHealthy(site topology.Site) bool {
-	return f.group.members.Everyone(func(n topology.NodeID) bool { return n.Site() != site || f.healthy(n) })
+// prompt reports whether a bet can also afford to wait for it.
+func (f *followers) prompt(node topology.NodeID) bool {
+	return f.healthy(node) && f.group.node(node).Prompt()
+}
+
+func (f *followers) sitePrompt(site topology.Site) bool {
+	return f.group.members.Everyone(func(n topology.NodeID) bool { return n.Site() != site || f.prompt(n) })
 }
 
 func (f *followers) anyHealthy(site topology.Site) bool {
@@ -206,7 +211,7 @@ func (f *followers) onVote(v castVote) {
 // ticked.
 func (f *followers) probeLagging() {
 	for _, p := range f.all() {
-		listening := f.group.answering(p.peer) && p.standing.Trust != lease.Suspect || !f.group.answering(p.peer) && slices.Contains(f.group.detoured, p.node)
+		listening := f.group.answering(p.peer) && p.standing.Trust != lease.Suspect
 		if p.match == f.log.last || f.now.Mono < p.probeAt || p.holdBack.held.Len() > 0 || !listening {
 			continue
 		}
@@ -262,7 +267,8 @@ func (f *followers) releaseSynced() {
 	if f.cfg.atWitness() {
 		return // The witness leads only to pass its log on.
 	}
-	c, otherRegionHeard := copies{owner: f.own.match}, false
+	c := copies{owner: f.own.match}
+	var region regionState
 	for _, p := range f.all() {
 		switch site := p.node.Site(); {
 		case !f.group.members.IsVoter(p.node): // A learner never counts as a site.
@@ -270,13 +276,14 @@ func (f *followers) releaseSynced() {
 			c.witness = max(c.witness, p.match)
 		case site != f.cfg.Self.Site():
 			c.otherRegion = max(c.otherRegion, p.match)
-			// Bets do not wait for a detour, which takes twice as long as the witness.
-			otherRegionHeard = otherRegionHeard || f.group.heardWithin(p.peer, f.cfg.StandInAfter) && f.now.Mono >= p.detouredUntil
+			node := f.group.node(p.node)
+			region.heard = region.heard || node.HeardAt != 0 && f.now.Awake.Since(node.HeardAt) < f.cfg.StandInAfter
+			region.prompt = region.prompt || node.Prompt()
 		}
 	}
 	lag, other := &f.lag, f.cfg.Self.Site().Other()
 	stoodIn := lag.standIn
-	if lag.observe(c.otherRegion, otherRegionHeard, f.cfg.StandInAfter, f.now.Awake); lag.standIn && !stoodIn {
+	if lag.observe(c.otherRegion, region, f.cfg.StandInAfter, f.now.Awake); lag.standIn && !stoodIn {
 		f.out.event(EventStandIn, "for %v", other)
 	} else if stoodIn && !lag.standIn {
 		f.out.event(EventStandInOver, "%v is up to date", other)

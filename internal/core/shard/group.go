@@ -6,10 +6,12 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 )
 
-// group is the shard's members, and what this replica has heard from each of the others.
+// group is the shard's members, and what each of the others has reported of its replica. What concerns
+// their whole nodes, it reads from the node's view.
 type group struct {
 	*env
 	trust *trust
@@ -19,16 +21,12 @@ type group struct {
 	rank      []topology.NodeID // Where placement wants the shard, best owner first.
 
 	self    *peer
-	peers   []*peer       // Every other replica that it knows of.
-	silence time.Duration // See Config.silence.
-
-	detoured []topology.NodeID // See SetDetoured.
-	leaving  bool              // Its node is about to stop.
-	slow     bool              // See SetSlow.
+	peers   []*peer // Every other replica that it knows of.
+	leaving bool    // Its node is about to stop.
 }
 
 func newGroup(e *env, t *trust, saved state) *group {
-	g := &group{env: e, trust: t, rank: e.cfg.Founders, silence: e.cfg.silence()}
+	g := &group{env: e, trust: t, rank: e.cfg.Founders}
 	g.self = &peer{node: e.cfg.Self, boot: e.cfg.Boot}
 	g.setMembers(saved.members, saved.membersAt)
 	return g
@@ -38,22 +36,14 @@ func newGroup(e *env, t *trust, saved state) *group {
 type peer struct {
 	node topology.NodeID
 	boot topology.Boot // Zero if it was never heard.
-	// heardAt is when a message last came directly, and detouredUntil is a little after one last
-	// came by way of a witness. heardAt and reportedAt are by Time.Awake.
-	heardAt, detouredUntil lease.Instant
-	pace                   lease.Pace
 
 	// From its last report.
 	reported   bool
-	reportedAt lease.Instant
-	clockAt    lease.Instant // The same by Time.Mono, against which clock is measured.
+	reportedAt lease.Instant // By Time.Awake.
 	epoch      topology.Epoch
 	standing   lease.Standing
-	full       bool
-	syncTime   time.Duration
 	settled    Point
 	committed  *TrimPoint
-	clock      lease.WallClock
 }
 
 // peer returns the record of a node, making one if need be. A replica whose
@@ -80,15 +70,26 @@ func (g *group) setMembers(members quorum.Members, at uint64) {
 	}
 }
 
-func (g *group) steer(rank []topology.NodeID)        { g.rank = rank }
-func (g *group) setDetoured(nodes []topology.NodeID) { g.detoured = nodes }
-func (g *group) setFull(full bool)                   { g.self.full = full }
-func (g *group) setSlow(slow bool)                   { g.slow = slow }
-func (g *group) leave()                              { g.leaving = true }
+func (g *group) steer(rank []topology.NodeID) { g.rank = rank }
+func (g *group) leave()                       { g.leaving = true }
 
-// unwilling reports whether the replica should avoid owning the shard: its node is stopping,
-// or its disk is slow or nearly full.
-func (g *group) unwilling() bool { return g.leaving || g.slow || g.self.full && !g.cfg.atWitness() }
+// node returns the view's verdict on a replica's node.
+func (g *group) node(id topology.NodeID) *peers.Facts { return g.cfg.Peers.Of(id) }
+
+// slow reports whether this replica's own node is stepping aside.
+func (g *group) slow() bool { return g.node(g.cfg.Self).Slow != peers.Well }
+
+// dispensable reports whether its node is slow, and the other voters can do without it. It then
+// behaves as a dead owner or candidate would.
+func (g *group) dispensable() bool {
+	return g.slow() && g.cfg.Peers.CouldDoWithout(g.members.Majority)
+}
+
+// unwilling reports whether the replica should avoid owning the shard: its node is stopping or
+// slow, or its disk is nearly full.
+func (g *group) unwilling() bool {
+	return g.leaving || g.slow() || g.node(g.cfg.Self).Full && !g.cfg.atWitness()
+}
 
 // sender returns who sent a message. If that has restarted, all that was known of its earlier
 // boot is forgotten.
@@ -98,19 +99,6 @@ func (g *group) sender(m *Message) (p *peer, rebooted bool) {
 		*p = peer{node: p.node, boot: m.Boot}
 	}
 	return p, rebooted
-}
-
-func (g *group) heard(p *peer, m *Message) {
-	if m.Detoured {
-		p.detouredUntil = g.now.Mono.Add(g.cfg.StandInAfter)
-	} else {
-		p.heardAt = g.now.Awake
-	}
-}
-
-// comparePace takes the time, by p's own clock, at which it sent a message that has just arrived.
-func (g *group) comparePace(p *peer, sentAt lease.Instant) {
-	p.pace.Compare(sentAt, g.now.Mono, g.silence)
 }
 
 func (g *group) broadcast(body Body) {
@@ -133,37 +121,31 @@ func (g *group) ask(report *Report) {
 	}
 }
 
-func (g *group) heardWithin(p *peer, d time.Duration) bool {
-	return p.boot != 0 && g.now.Awake.Since(p.heardAt) < d
-}
-
-// answering reports whether p's last report is recent enough to act on.
+// answering is for a leader, whose every renewal is answered with a report. So the last one is up to
+// date for as long as the two nodes stay in touch.
 func (g *group) answering(p *peer) bool {
-	return p.reported && g.now.Awake.Since(p.reportedAt) < g.silence
+	node := g.node(p.node)
+	return p.reported && node.InTouch && p.reportedAt >= node.InTouchSince
 }
 
-// hears lists the replicas from which any message has come lately.
-func (g *group) hears() (nodes []topology.NodeID) {
-	for _, p := range g.peers {
-		if g.heardWithin(p, g.silence) {
-			nodes = append(nodes, p.node)
-		}
-	}
-	return nodes
+// polled is for a replica that seeks an owner. It asks for reports only then, so it must not count one
+// that is left over from an earlier search.
+func (g *group) polled(p *peer) bool {
+	return p.reported && g.now.Awake.Since(p.reportedAt) < peers.SilentAfter
 }
 
-// noteReport remembers a report, which took at most delay to arrive. It returns whether
-// p is trusted further than it was.
-func (g *group) noteReport(p *peer, epoch topology.Epoch, m *Report, delay time.Duration) (promoted bool) {
+// noteReport remembers a report. It returns whether p is trusted further than it was.
+func (g *group) noteReport(p *peer, epoch topology.Epoch, m *Report) (promoted bool) {
 	now := g.now.Mono
 	promoted = m.Trust > p.standing.Trust
-	g.comparePace(p, m.SentAt)
-	p.reported, p.reportedAt, p.epoch, p.full, p.syncTime = true, g.now.Awake, epoch, m.Full, m.SyncTime
-	p.clockAt = now
-	p.settled, p.committed, p.clock = m.Settled, m.Committed, lease.ReadWallClock(p.node, sinceUnixEpoch(m.Wall), now, delay)
+	p.reported = true
+	p.reportedAt = g.now.Awake
+	p.epoch = epoch
+	p.settled = m.Settled
+	p.committed = m.Committed
 	p.standing = lease.Standing{
 		Voter: lease.Voter{Node: p.node, Trust: m.Trust, Memory: m.Memory},
-		End:   lease.LogEnd(m.End), Hears: m.Hears, Stalled: m.Stalled, Behind: m.Behind, Resting: m.Resting,
+		End:   lease.LogEnd(m.End), Stalled: m.Stalled, Behind: m.Behind, Resting: m.Resting,
 		// Count the promise as ending one heartbeat early: a request for a vote takes time to
 		// arrive, and the voter holds it until the promise runs out.
 		Promise: lease.Promise{Holder: m.Holder, Until: now.Add(m.BoundFor - RenewEvery)},
@@ -174,8 +156,8 @@ func (g *group) noteReport(p *peer, epoch topology.Epoch, m *Report, delay time.
 // slowestSync returns the longest that a write takes at a replica that could vote.
 func (g *group) slowestSync() (slowest time.Duration) {
 	for _, p := range g.peers {
-		if g.answering(p) && !p.standing.Stalled {
-			slowest = max(slowest, p.syncTime)
+		if g.polled(p) && !p.standing.Stalled {
+			slowest = max(slowest, g.node(p.node).LastSync)
 		}
 	}
 	return slowest
@@ -186,7 +168,7 @@ func (g *group) slowestSync() (slowest time.Duration) {
 // operator steps in.
 func (g *group) vouched(node topology.NodeID) bool {
 	if p := g.peer(node); p != g.self {
-		return g.answering(p) && p.standing.Trust == lease.Vouched
+		return g.polled(p) && p.standing.Trust == lease.Vouched
 	}
 	return g.trust.vouched()
 }
@@ -196,7 +178,7 @@ func (g *group) vouched(node topology.NodeID) bool {
 func (g *group) everyoneCouldElect() bool {
 	voters := []lease.Voter{g.trust.voter()}
 	for _, p := range g.peers {
-		if g.answering(p) {
+		if g.polled(p) {
 			voters = append(voters, p.standing.Voter)
 		}
 	}
@@ -217,21 +199,19 @@ func (g *group) knowsMembers(node topology.NodeID) bool {
 	return node == g.cfg.Self || g.peer(node).settled.Index >= g.membersAt
 }
 
-// wallClocks returns this replica's wall clock, and those of the peers that have
-// reported within maxAge. That goes by Time.Mono: if both of this node's clocks jump together,
+// wallClocks returns this replica's wall clock, and those of the peers that were
+// read within maxAge. That goes by Time.Mono: if both of this node's clocks jump together,
 // every earlier reading seems to jump with them.
 func (g *group) wallClocks(maxAge time.Duration) lease.WallClocks {
 	clocks := make(lease.WallClocks, 1, 1+len(g.peers))
-	clocks[0] = lease.ReadWallClock(g.self.node, sinceUnixEpoch(g.now.Wall), g.now.Mono, 0)
+	clocks[0] = lease.ReadWallClock(g.self.node, g.now.Wall.SinceUnixEpoch(), g.now.Mono, 0)
 	for _, p := range g.peers {
-		if p.reported && g.now.Mono.Since(p.clockAt) < maxAge {
-			clocks = append(clocks, p.clock)
+		if node := g.node(p.node); node.ClockAt != 0 && g.now.Mono.Since(node.ClockAt) < maxAge {
+			clocks = append(clocks, node.Clock)
 		}
 	}
 	return clocks
 }
-
-func sinceUnixEpoch(t ledger.Micros) time.Duration { return time.Duration(t) * time.Microsecond }
 
 // decisionTime returns the time to put on records, and whether it may be used to judge
 // notAfter. If no majority agrees with this node's clock, it returns the median of the

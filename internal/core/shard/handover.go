@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
 )
 
 // judgeFitness notes which replicas are fit to own the shard, this one included.
@@ -19,8 +20,11 @@ func (t *tenure) judgeFitness() {
 // judgeFitness notes which peers are fit to take the shard over, and since when.
 func (f *followers) judgeFitness(clocks lease.WallClocks) {
 	for _, p := range f.all() {
-		fit := f.healthy(p.node) && p.standing.CanServe() && !p.standing.Resting && slices.Contains(f.group.members.Voters, p.node) &&
-			!p.pace.Off() && !clocks.Outvoted(f.group.members, p.node)
+		node := f.group.node(p.node)
+		able := f.prompt(p.node) && p.standing.CanServe() && slices.Contains(f.group.members.Voters, p.node)
+		goodClocks := !node.ClockOff && !clocks.Outvoted(f.group.members, p.node)
+		noSlower := !peers.MuchSlower(node.Delay, f.group.node(f.cfg.Self).Delay)
+		fit := able && goodClocks && noSlower && !p.standing.Resting
 		if fit && !p.fit {
 			p.fitSince = f.now.Mono
 		}
@@ -68,6 +72,18 @@ func (t *tenure) betterOwner() topology.NodeID {
 	return p.node
 }
 
+// stepAside ends the tenure of a slow node that has found no heir, as when its links are too thin to
+// carry the rest of its log. The others then elect an owner as if it had died.
+func (t *tenure) stepAside() *parting {
+	if !t.group.slow() {
+		t.wellAt = t.now.Mono
+	}
+	if t.now.Mono.Since(t.wellAt) > t.cfg.electionTime() && t.group.dispensable() {
+		return unfit("its node is slow, and the others can do without it")
+	}
+	return nil
+}
+
 // handOver stops the decisions. tryHandOver does the rest.
 func (t *tenure) handOver(heir topology.NodeID) { t.heir, t.heirSince = heir, t.now.Mono }
 
@@ -96,13 +112,13 @@ func (t *tenure) logOnItsWay(p *progress) bool {
 // handOverLog is for a leader that cannot take bets: the witness, or a replica whose ledger is
 // far behind. It was elected only because it had the longest log, and hands over as soon as
 // another replica has that log. At first it waits for an heir in a region whose voters are all
-// healthy, since that heir keeps a majority even if the link between the regions is cut.
+// prompt, since that heir keeps a majority even if the other region is lost.
 func (t *tenure) handOverLog() *parting {
 	patient := t.now.Mono.Since(t.since) < t.cfg.electionTime()
 	hasLog := func(p *progress) bool {
 		return p.match == t.log.last && t.group.answering(p.peer) && !p.standing.Stalled && p.node.Site().IsRegion()
 	}
-	heir := t.followers.best(func(p *progress) bool { return p.fit && t.followers.siteHealthy(p.node.Site()) })
+	heir := t.followers.best(func(p *progress) bool { return p.fit && t.followers.sitePrompt(p.node.Site()) })
 	if heir != nil && !hasLog(heir) {
 		heir = nil // Another may have the log a moment sooner, but would only hand over again.
 	}

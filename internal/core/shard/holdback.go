@@ -42,7 +42,7 @@ func (f *followers) flushHeldBackTo(p *progress, serving bool) {
 		// The next renewal brings the trim point, and the witness acknowledges that.
 		p.holdBack.skipped, p.probeAt = f.trimPoint(), f.now.Mono.Add(2*probeEvery)
 	}
-	needed := !serving || f.lag.standIn || !f.siteHealthy(topology.North) || !f.siteHealthy(topology.South)
+	needed := !serving || f.lag.standIn || !f.sitePrompt(topology.North) || !f.sitePrompt(topology.South)
 	for held.Len() > 0 && (needed || f.now.Mono.Since(held.At(0).since) >= holdBackFor) {
 		m := held.Pop().Append
 		m.Trim, p.holdBack.skipped = p.holdBack.skipped, nil

@@ -12,8 +12,8 @@ import (
 //
 //   - Whether the witness stands in: only while the other region is silent, or a little late.
 //   - Whether to refuse bets: if that region is alive and has been keeping up, it may not fall
-//     more than maxLag behind, or it could not take over in time. A region that was down is
-//     far behind anyway, and bets do not wait for it.
+//     more than maxLag behind, or it could not take over in time. A region that is dead or slow
+//     could not do that anyway, and bets do not wait for it.
 type regionLag struct {
 	standIn bool
 	recent  fifo.Queue[stamp] // Entries younger than StandInAfter.
@@ -51,13 +51,15 @@ func (l *regionLag) appended(index uint64, now lease.Instant) {
 	}
 }
 
-// observe takes how far the region has synced the log, and whether it has been heard within
-// standInAfter, which is zero for never.
-func (l *regionLag) observe(synced uint64, heard bool, standInAfter time.Duration, now lease.Instant) {
+// regionState is what the node's view says of the best of the region's voters.
+type regionState struct{ heard, prompt bool }
+
+// observe takes how far the region has synced the log. standInAfter is zero for never.
+func (l *regionLag) observe(synced uint64, region regionState, standInAfter time.Duration, now lease.Instant) {
 	for l.recent.Len() > 0 && now.Since(l.recent.At(0).at) >= standInAfter {
 		l.overdue = l.recent.Pop().index
 	}
-	l.standIn = standInAfter > 0 && (!heard || synced < l.overdue)
+	l.standIn = standInAfter > 0 && (!region.heard || synced < l.overdue)
 
 	for l.unsynced.Len() > 0 && l.unsynced.At(0).index <= synced {
 		l.unstamped = l.unsynced.Pop().index
@@ -66,10 +68,14 @@ func (l *regionLag) observe(synced uint64, heard bool, standInAfter time.Duratio
 		l.advancedAt = now
 	}
 	l.synced = synced
-	alive := now.Since(l.advancedAt) < downAfter
-	// A region that lacks many unstamped entries was down before this epoch, or has lost a disk.
-	near := synced+maxLagEntries >= l.unstamped
-	l.keepingUp = alive && near && (l.keepingUp || synced > 0 && l.behindBy(now) < 2*lagStep+standInAfter)
+	switch {
+	case !region.prompt || now.Since(l.advancedAt) >= downAfter:
+		l.keepingUp = false
+	case synced+maxLagEntries < l.unstamped: // It was down before this epoch, or has lost a disk.
+		l.keepingUp = false
+	case synced > 0 && l.behindBy(now) < 2*lagStep+standInAfter:
+		l.keepingUp = true
+	}
 }
 
 // behindBy returns about how old the oldest entry is that the region lacks.

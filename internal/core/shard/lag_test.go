@@ -21,7 +21,7 @@ func (r *lagRig) run(d time.Duration, percent uint64) (refused bool) {
 		r.last++
 		r.appended(r.last, r.now)
 		r.synced = min(r.last, from+(r.last-start)*percent/100)
-		r.observe(r.synced, true, 120*time.Millisecond, r.now)
+		r.observe(r.synced, regionState{heard: true, prompt: true}, 120*time.Millisecond, r.now)
 		refused = refused || r.tooFarBehind(r.now)
 	}
 	return refused

@@ -18,7 +18,6 @@ type Message struct {
 	Boot     topology.Boot  // The sender's.
 	Epoch    topology.Epoch // The sender's.
 	Body     Body
-	Detoured bool // It came by way of a witness.
 }
 
 // Body is one of the types below. There is no way to send Raft a snapshot, a
@@ -71,23 +70,19 @@ type Cursors struct {
 // next renewal.
 type Notice struct{ Cursors Cursors }
 
-// Report describes a replica's log, health and promise. It is the reply to a renewal. While
+// Report describes a replica's log and promise. What concerns its whole node is in the heartbeat.
+// It is the reply to a renewal. While
 // there is no owner, the members send it to each other, in place of Raft's pre-vote.
 type Report struct {
-	SentAt  lease.Instant
-	Wall    ledger.Micros
 	Trust   lease.Trust
 	Memory  lease.Memory
 	End     Point
 	Settled Point // A committed point, no earlier than the sender's last change of members.
 	// Committed is sent only by a full replica, during a recovery that accepts loss. See rewind.
 	Committed *TrimPoint
-	Hears     []topology.NodeID
 	Stalled   bool
 	Behind    bool
 	Resting   bool
-	Full      bool          // Its disk is nearly full, or it is a witness that has spent its budget.
-	SyncTime  time.Duration // What a write to its disk takes.
 
 	Holder   topology.NodeID // The node to which the sender has made a promise.
 	BoundFor time.Duration   // How much longer that promise lasts.

@@ -47,7 +47,7 @@ func (n *near) onAck(from topology.NodeID, ack *Ack) {
 // othersHave returns the index up to which this replica's copy is the last one needed.
 func (n *near) othersHave() uint64 { return max(n.alone, min(n.paired, n.partnerMatch)) }
 
-// nearFor fills in how far p's copy would complete the release, alone and with its partner'f.
+// nearFor fills in how far p's copy would complete the release, alone and with its partner's.
 // It offers nothing during a change of members, when the majority that is needed may change.
 func (f *followers) nearFor(p *progress, c *Cursors) {
 	if f.cfg.atWitness() || p.node.Site() != f.cfg.Self.Site().Other() ||
@@ -73,7 +73,7 @@ func (f *followers) completedBy(nodes ...topology.NodeID) uint64 {
 // partnerOf returns the other voter in p's site, if it has one that can be counted on.
 func (f *followers) partnerOf(p *progress) topology.NodeID {
 	for _, n := range f.group.members.Voters {
-		if n != p.node && n.Site() == p.node.Site() && f.healthy(n) {
+		if n != p.node && n.Site() == p.node.Site() && f.prompt(n) {
 			return n
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
 )
 
 // outlook answers the questions that span several parts: what this replica tells the others of
@@ -25,16 +26,15 @@ func (o *outlook) serving() bool {
 }
 
 // clockOff reports whether this replica's monotonic clock runs at a rate that a majority
-// disagrees with. It can tell only while it seeks an owner, because a follower hears no one
-// but the owner.
+// disagrees with.
 func (o *outlook) clockOff() bool {
-	return o.seekingOwner() && o.group.members.Majority(func(n topology.NodeID) bool { return o.group.peer(n).pace.Off() })
+	return o.group.members.Majority(func(n topology.NodeID) bool { return o.group.node(n).ClockOff })
 }
 
 // standing describes this replica, for its reports and for its own poll.
 func (o *outlook) standing() lease.Standing {
 	st := lease.Standing{
-		Voter: o.trust.voter(), End: lease.LogEnd(o.log.end()), Promise: o.following.promise, Hears: o.group.hears(),
+		Voter: o.trust.voter(), End: lease.LogEnd(o.log.end()), Promise: o.following.promise, Hears: o.group.node(o.cfg.Self).Hears,
 		Stalled: o.saver.stalled(), Behind: o.release.behind(), Resting: o.group.unwilling() || o.election.setbacks.Resting(o.now.Mono) || o.clockOff(),
 	}
 	if o.tenure != nil {
@@ -58,9 +58,9 @@ func (o *outlook) report() *Report {
 	}
 	return &Report{
 		Committed: committed,
-		SentAt:    o.now.Mono, Wall: o.now.Wall, Trust: st.Trust, Memory: st.Memory, End: Point(st.End), Hears: st.Hears,
+		Trust:     st.Trust, Memory: st.Memory, End: Point(st.End),
 		Settled: o.log.point(max(o.group.membersAt, o.log.base.Index)),
-		Stalled: st.Stalled, Behind: st.Behind, Resting: st.Resting, Full: o.group.self.full, SyncTime: o.saver.syncTime(o.now.Awake),
+		Stalled: st.Stalled, Behind: st.Behind, Resting: st.Resting,
 		Holder: st.Promise.Holder, BoundFor: st.Promise.Left(o.now.Mono),
 		Claims: o.tenure != nil || o.election.campaign != nil,
 	}
@@ -72,9 +72,20 @@ func (o *outlook) poll() lease.Poll {
 		Now:        o.now.Mono, Rank: o.group.rank, Standings: []lease.Standing{o.standing()},
 	}
 	for _, p := range o.group.peers {
-		if o.group.answering(p) {
-			poll.Standings = append(poll.Standings, p.standing)
+		if o.group.polled(p) {
+			st := p.standing
+			st.Hears = o.group.node(p.node).Hears
+			poll.Standings = append(poll.Standings, st)
 		}
+	}
+	// Nobody waits for a slow node to stand, or counts on its vote, if the rest are enough.
+	quick := slices.DeleteFunc(slices.Clone(poll.Standings), func(st lease.Standing) bool {
+		return st.Node != o.cfg.Self && o.group.node(st.Node).Slow != peers.Well
+	})
+	if o.group.members.Majority(func(n topology.NodeID) bool {
+		return slices.ContainsFunc(quick, func(st lease.Standing) bool { return st.Node == n && st.Trust == lease.Vouched && !st.Stalled })
+	}) {
+		poll.Standings = quick
 	}
 	return poll
 }
@@ -104,7 +115,7 @@ func (o *outlook) mayHaveMoved() bool {
 			return false
 		}
 		p := o.group.peer(n)
-		return !o.group.answering(p) || !lease.LogEnd(o.log.end()).Covers(lease.LogEnd(p.settled))
+		return !o.group.polled(p) || !lease.LogEnd(o.log.end()).Covers(lease.LogEnd(p.settled))
 	})
 }
 

@@ -10,12 +10,13 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 )
 
-func stalled(m *Report)   { m.Stalled = true }
-func full(m *Report)      { m.Full = true }
-func restarted(m *Report) { m.Trust = lease.Suspect }
+func stalled(m *said)   { m.Stalled = true }
+func full(m *said)      { m.Full = true }
+func restarted(m *said) { m.Trust = lease.Suspect }
 
 func TestWhichReplicasAnOwnerCountsOn(t *testing.T) {
 	outcomes(t, newOwnerRig, func(r *replicaRig) any { return r.tenure.followers.healthy(south) }, map[string]func(*replicaRig){
@@ -23,7 +24,7 @@ func TestWhichReplicasAnOwnerCountsOn(t *testing.T) {
 		"silent: false":               func(r *replicaRig) { r.silent(south) },
 		"restarted: false":            func(r *replicaRig) { r.reports(only(restarted, south), south) },
 		"stalled: false":              func(r *replicaRig) { r.reports(only(stalled, south), south) },
-		"its ledger is behind: false": func(r *replicaRig) { r.reports(only(func(m *Report) { m.Behind = true }, south), south) },
+		"its ledger is behind: false": func(r *replicaRig) { r.reports(only(func(m *said) { m.Behind = true }, south), south) },
 		"its log is behind: false":    func(r *replicaRig) { r.log.last += behindEntries + 1 },
 	})
 }
@@ -41,11 +42,6 @@ func TestWhenAnEntryIsReleasedAndWhereItIsDurable(t *testing.T) {
 		"one replica in South is heard: 2 2": func(r *replicaRig) { r.silent(south2); r.acks(north2, witness) },
 		"South is silent: 3 2":               func(r *replicaRig) { r.silent(south, south2); r.acks(north2, witness) },
 		"South is late: 3 2":                 func(r *replicaRig) { r.acks(north2, witness); r.run(3 * RenewEvery) },
-		"South is on a detour: 3 2": func(r *replicaRig) {
-			r.silent(south2)
-			r.Receive(r.now, Message{From: south, Boot: 1, Epoch: 1, Body: &Ack{Index: 2}, Detoured: true})
-			r.acks(north2, witness)
-		},
 		"South is back, and behind: 3 2": func(r *replicaRig) {
 			r.silent(south, south2)
 			r.acks(north2, witness)
@@ -142,12 +138,6 @@ func TestWhomAnOwnerProbes(t *testing.T) {
 		"soon: [south-1]": func(r *replicaRig) { r.run(probeEvery) },
 		"less and less often: [south-1 south-1 south-1 south-1 south-1]": func(r *replicaRig) { r.run(12 * probeEvery) },
 		"not while it is silent: []":                                     func(r *replicaRig) { r.pass(probeEvery); r.silent(south); r.Tick(r.now) },
-		"unless the log goes round: [south-1]": func(r *replicaRig) {
-			r.pass(probeEvery)
-			r.silent(south)
-			r.SetDetoured([]topology.NodeID{south})
-			r.Tick(r.now)
-		},
 	})
 }
 
@@ -301,9 +291,9 @@ func TestWhoseFullDiskStopsBets(t *testing.T) {
 			r.reports(only(full, south, south2), south, south2)
 			r.silent(north2, south, south2)
 		},
-		"the owner, which has an heir: nobody":     func(r *replicaRig) { r.SetFull(true) },
-		"the owner, which has none: north-1":       func(r *replicaRig) { r.SetFull(true); r.silent(south, south2) },
-		"the owner, whose heirs are full: north-1": func(r *replicaRig) { r.SetFull(true); r.reports(only(full, south, south2), south, south2) },
+		"the owner, which has an heir: nobody":     func(r *replicaRig) { r.node(north).Full = true },
+		"the owner, which has none: north-1":       func(r *replicaRig) { r.node(north).Full = true; r.silent(south, south2) },
+		"the owner, whose heirs are full: north-1": func(r *replicaRig) { r.node(north).Full = true; r.reports(only(full, south, south2), south, south2) },
 		"the witness, which can trim: nobody":      func(r *replicaRig) { r.silent(south); r.reports(only(full, witness), witness) },
 		"the witness, which cannot: witness-1":     func(r *replicaRig) { r.silent(south, south2); r.reports(only(full, witness), witness) },
 		"a witness that is silent: nobody":         func(r *replicaRig) { r.reports(only(full, witness), witness); r.silent(south, south2, witness) },
@@ -339,7 +329,7 @@ func TestWhenAnOwnerStepsDownAlthoughItHasItsLease(t *testing.T) {
 
 func TestToWhomAnOwnerWouldHandOver(t *testing.T) {
 	// settled has the others report in some way, for long enough to count.
-	settled := func(change func(*Report), nodes ...topology.NodeID) func(*replicaRig) {
+	settled := func(change func(*said), nodes ...topology.NodeID) func(*replicaRig) {
 		return func(r *replicaRig) { r.Leave(); r.runWith(r.cfg.Settle, only(change, nodes...)) }
 	}
 	outcomes(t, newOwnerRig, func(r *replicaRig) any {
@@ -350,21 +340,21 @@ func TestToWhomAnOwnerWouldHandOver(t *testing.T) {
 	}, map[string]func(*replicaRig){
 		"it is the best: nobody":              func(r *replicaRig) { r.run(r.cfg.Settle) },
 		"it is leaving: north-2":              settled(nil),
-		"its disk is slow: north-2":           func(r *replicaRig) { r.SetSlow(true); r.run(r.cfg.Settle) },
-		"its disk is full: north-2":           func(r *replicaRig) { r.SetFull(true); r.run(r.cfg.Settle) },
+		"its disk is slow: north-2":           func(r *replicaRig) { r.node(north).Slow = peers.SlowDisk; r.run(r.cfg.Settle) },
+		"its disk is full: north-2":           func(r *replicaRig) { r.node(north).Full = true; r.run(r.cfg.Settle) },
 		"north-2 is just back: nobody":        func(r *replicaRig) { settled(stalled, north2)(r); r.run(r.cfg.Settle) },
 		"north-2 has stalled: south-1":        settled(stalled, north2),
-		"north-2 is not vouched for: south-1": settled(func(m *Report) { m.Trust = lease.Rejoining }, north2),
+		"north-2 is not vouched for: south-1": settled(func(m *said) { m.Trust = lease.Rejoining }, north2),
 		"all are resting: nobody": func(r *replicaRig) {
 			r.Steer([]topology.NodeID{south, north})
-			settled(func(m *Report) { m.Resting = true }, five...)(r)
+			settled(func(m *said) { m.Resting = true }, five...)(r)
 		},
-		"north-2's clock has stopped: south-1": settled(func(m *Report) { m.SentAt = 1 }, north2),
-		"north-2's date is wrong: south-1":     settled(func(m *Report) { m.Wall = 1 }, north2),
+		"north-2's clock has stopped: south-1": settled(func(m *said) { m.ClockOff = true }, north2),
+		"north-2's date is wrong: south-1":     settled(func(m *said) { m.Clock.Offset -= time.Hour }, north2),
 		"no majority could elect it: nobody":   settled(stalled, south, south2, witness),
 		"only the witness is fit: nobody": func(r *replicaRig) {
 			r.Steer([]topology.NodeID{witness})
-			settled(func(m *Report) { m.Resting = true }, north2, south, south2)(r)
+			settled(func(m *said) { m.Resting = true }, north2, south, south2)(r)
 		},
 	})
 }
@@ -373,7 +363,7 @@ func TestAShardIsReplaceableOnlyWithAnHeirAndAMajorityWithoutItsOwner(t *testing
 	outcomes(t, newOwnerRig, func(r *replicaRig) any { r.tenure.judgeFitness(); return r.tenure.followers.replaceable() }, map[string]func(*replicaRig){
 		"one is silent: true":    func(r *replicaRig) { r.silent(south) },
 		"two are silent: false":  func(r *replicaRig) { r.silent(south, south2) },
-		"all are resting: false": func(r *replicaRig) { r.reports(only(func(m *Report) { m.Resting = true }, five...), r.others()...) },
+		"all are resting: false": func(r *replicaRig) { r.reports(only(func(m *said) { m.Resting = true }, five...), r.others()...) },
 	})
 }
 
@@ -406,7 +396,7 @@ func TestAHandOverWaitsUntilTheLogIsOnItsWayToTheHeir(t *testing.T) {
 }
 
 func TestAWitnessThatLeadsPassesTheShardOn(t *testing.T) {
-	wait := func(r *replicaRig, change func(topology.NodeID, *Report)) {
+	wait := func(r *replicaRig, change func(topology.NodeID, *said)) {
 		r.runWith(r.cfg.electionTime()+RenewEvery, change)
 	}
 	outcomes(t, func(t *testing.T) *replicaRig { return newLeaderRig(t, witness) }, func(r *replicaRig) any {
@@ -425,21 +415,21 @@ func TestAWitnessThatLeadsPassesTheShardOn(t *testing.T) {
 		"only a stalled replica does: it leads": func(r *replicaRig) { r.acks(south); wait(r, only(stalled, south)) },
 		"only a resting one does: it steps down": func(r *replicaRig) {
 			r.acks(south)
-			r.runWith(r.cfg.electionTime(), only(func(m *Report) { m.Resting = true }, south))
+			r.runWith(r.cfg.electionTime(), only(func(m *said) { m.Resting = true }, south))
 		},
 		"too few are vouched for to elect another: it leads": func(r *replicaRig) {
 			r.acks(south)
-			wait(r, only(func(m *Report) { m.Trust = lease.Rejoining }, north, north2, south2))
+			wait(r, only(func(m *said) { m.Trust = lease.Rejoining }, north, north2, south2))
 		},
 		"they never will be, and all could vote: it steps down": func(r *replicaRig) {
 			r.acks(south)
 			r.tenure.since = 0
-			wait(r, only(func(m *Report) { m.Trust = lease.Rejoining }, north, north2, south2))
+			wait(r, only(func(m *said) { m.Trust = lease.Rejoining }, north, north2, south2))
 		},
 		"they never will be, and one has lost its data: it leads": func(r *replicaRig) {
 			r.acks(south)
 			r.tenure.since = 0
-			wait(r, only(func(m *Report) { m.Trust, m.Memory = lease.Rejoining, lease.Lost }, north, north2, south2))
+			wait(r, only(func(m *said) { m.Trust, m.Memory = lease.Rejoining, lease.Lost }, north, north2, south2))
 		},
 	})
 }
@@ -478,7 +468,7 @@ func TestASwapGoesOnOnlyWhenTheNewcomerIsReady(t *testing.T) {
 
 // An operator may destroy a drained node on this word.
 func TestWhenAShardIsInPlace(t *testing.T) {
-	unaware := func(m *Report) { m.Settled = Point{} }
+	unaware := func(m *said) { m.Settled = Point{} }
 	outcomes(t, func(t *testing.T) *replicaRig {
 		r := newOwnerRig(t)
 		r.group.membersAt = 2
@@ -501,7 +491,7 @@ func TestWhenAShardIsInPlace(t *testing.T) {
 }
 
 func TestAnIdleLogIsPaddedForAReplicaThatWaitsBeyondItsEnd(t *testing.T) {
-	r, rejoining := newOwnerRig(t), only(func(m *Report) { m.Trust = lease.Rejoining }, south)
+	r, rejoining := newOwnerRig(t), only(func(m *said) { m.Trust = lease.Rejoining }, south)
 	var added []uint64
 	for range 9 {
 		before := r.log.last
@@ -630,7 +620,7 @@ func TestWhoseClocksAnOwnerGoesBy(t *testing.T) {
 		r.pass(r.cfg.Lease / 2)
 		r.tenure.renew()
 		r.pass(roundTrip)
-		r.reports(func(_ topology.NodeID, m *Report) { m.Wall -= ledger.Micros(by.Microseconds()) }, r.others()...)
+		r.reports(func(_ topology.NodeID, m *said) { m.Clock.Offset, m.Clock.Delay = m.Clock.Offset-by, roundTrip }, r.others()...)
 	}
 	const over = lease.ClockTolerance + 50*time.Millisecond
 	outcomes(t, newOwnerRig, func(r *replicaRig) any { _, agreed := r.group.decisionTime(); return agreed }, map[string]func(*replicaRig){

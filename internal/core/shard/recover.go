@@ -38,7 +38,7 @@ func (o *outlook) stranded() bool {
 		if !p.node.Site().IsRegion() || !o.group.members.IsVoter(p.node) {
 			continue
 		}
-		if o.group.answering(p) && p.standing.End.Covers(lease.LogEnd(o.log.base)) || !o.group.answering(p) && !o.election.permission.GivesUp(p.node) {
+		if o.group.polled(p) && p.standing.End.Covers(lease.LogEnd(o.log.base)) || !o.group.polled(p) && !o.election.permission.GivesUp(p.node) {
 			return false
 		}
 	}
@@ -51,7 +51,7 @@ func (o *outlook) stranded() bool {
 func (s *Shard) rewind() {
 	var best *TrimPoint
 	for _, p := range s.group.peers {
-		if s.group.answering(p) && p.committed != nil && (best == nil || p.committed.Index > best.Index) {
+		if s.group.polled(p) && p.committed != nil && (best == nil || p.committed.Index > best.Index) {
 			best = p.committed
 		}
 	}

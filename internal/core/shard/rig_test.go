@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
 )
 
 var (
@@ -24,11 +25,40 @@ type replicaRig struct {
 	*testing.T
 	*Shard
 	effects Effects
+	view    rigView
+}
+
+// rigView is in touch with each node for a while after the rig has spoken for it.
+type rigView struct {
+	rig         *replicaRig
+	facts       map[topology.NodeID]*peers.Facts
+	dispensable bool
+}
+
+func (v *rigView) Of(id topology.NodeID) *peers.Facts {
+	if v.facts[id] == nil {
+		v.facts[id] = &peers.Facts{Hears: five}
+	}
+	f := v.facts[id]
+	f.InTouch = id == v.rig.cfg.Self || f.HeardAt != 0 && v.rig.now.Awake.Since(f.HeardAt) < peers.SilentAfter
+	return f
+}
+
+func (v *rigView) CouldDoWithout(func(func(topology.NodeID) bool) bool) bool { return v.dispensable }
+
+func (r *replicaRig) node(id topology.NodeID) *peers.Facts { return r.view.Of(id) }
+
+// said is a replica's report, and the heartbeat that comes with it.
+type said struct {
+	*Report
+	*peers.Facts
 }
 
 func newReplicaRig(t *testing.T, self topology.NodeID) *replicaRig {
 	r := &replicaRig{T: t}
 	cfg := Config{Self: self, Boot: 1, Founders: slices.Clone(five), Lease: 400 * time.Millisecond, StandInAfter: 120 * time.Millisecond, Settle: time.Second}
+	r.view = rigView{rig: r, facts: map[topology.NodeID]*peers.Facts{}}
+	cfg.Peers = &r.view
 	var err error
 	if r.Shard, err = New(cfg, Stored{}, new(fakeLog), ledger.NewMemIndex(), Time{}, &r.effects); err != nil {
 		t.Fatal(err)
@@ -96,7 +126,7 @@ func (r *replicaRig) pass(d time.Duration) {
 func (r *replicaRig) run(d time.Duration) { r.runWith(d, nil) }
 
 // runWith is run, with a change to each report.
-func (r *replicaRig) runWith(d time.Duration, change func(topology.NodeID, *Report)) {
+func (r *replicaRig) runWith(d time.Duration, change func(topology.NodeID, *said)) {
 	for range d / RenewEvery {
 		r.pass(RenewEvery)
 		r.reports(change, r.others()...)
@@ -108,26 +138,28 @@ func (r *replicaRig) runWith(d time.Duration, change func(topology.NodeID, *Repo
 func (r *replicaRig) hear(from topology.NodeID, body Body) { r.hearIn(r.raft.epoch, from, body) }
 
 func (r *replicaRig) hearIn(epoch topology.Epoch, from topology.NodeID, body Body) {
+	r.node(from).HeardAt = r.now.Awake
 	r.Receive(r.now, Message{From: from, Boot: 1, Epoch: epoch, Body: body})
 }
 
 // reports has some replicas say that all is well, but for what change makes of it.
-func (r *replicaRig) reports(change func(topology.NodeID, *Report), from ...topology.NodeID) {
+func (r *replicaRig) reports(change func(topology.NodeID, *said), from ...topology.NodeID) {
 	for _, n := range from {
-		m := &Report{SentAt: r.now.Mono, Wall: r.now.Wall, Trust: lease.Vouched, End: r.log.end(), Settled: r.log.point(r.group.membersAt), Hears: five}
+		m := &said{&Report{Trust: lease.Vouched, End: r.log.end(), Settled: r.log.point(r.group.membersAt)}, r.node(n)}
+		*m.Facts = peers.Facts{Hears: five, Clock: lease.ReadWallClock(n, r.now.Wall.SinceUnixEpoch(), r.now.Mono, 0), ClockAt: r.now.Mono}
 		if r.tenure != nil {
 			m.Accepted, m.Holder, m.BoundFor = r.tenure.lease.Newest(), r.cfg.Self, r.cfg.Lease
 		}
 		if change != nil {
 			change(n, m)
 		}
-		r.hear(n, m)
+		r.hear(n, m.Report)
 	}
 }
 
 // only limits a change to the reports of some replicas.
-func only(change func(*Report), nodes ...topology.NodeID) func(topology.NodeID, *Report) {
-	return func(n topology.NodeID, m *Report) {
+func only(change func(*said), nodes ...topology.NodeID) func(topology.NodeID, *said) {
+	return func(n topology.NodeID, m *said) {
 		if slices.Contains(nodes, n) {
 			change(m)
 		}
@@ -137,7 +169,9 @@ func only(change func(*Report), nodes ...topology.NodeID) func(topology.NodeID, 
 // silent makes some replicas look as if they had not been heard for a long time.
 func (r *replicaRig) silent(nodes ...topology.NodeID) {
 	for _, n := range nodes {
-		r.group.peer(n).heardAt, r.group.peer(n).reportedAt, r.group.peer(n).clockAt = 0, 0, 0
+		r.group.peer(n).reportedAt = 0
+		r.node(n).HeardAt = 0
+		r.node(n).ClockAt = 1
 	}
 }
 

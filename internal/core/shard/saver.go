@@ -22,7 +22,6 @@ type saver struct {
 
 	synced   uint64 // Counts the writes that the disk has confirmed in this boot.
 	syncedAt lease.Instant
-	took     time.Duration // How long the last of them took.
 }
 
 // pendingWrite is a write that the disk has not confirmed.
@@ -95,7 +94,6 @@ func (sv *saver) onSynced() []Message {
 	w := sv.pending.Pop()
 	sv.synced++
 	sv.syncedAt = sv.now.Awake
-	sv.took = sv.syncedAt.Since(w.since)
 	sv.log.markSynced(w.last)
 	return w.held
 }
@@ -122,6 +120,3 @@ func (sv *saver) stuckFor(now lease.Instant) time.Duration {
 func (sv *saver) stalled() bool {
 	return sv.exhausted || sv.stuckFor(sv.now.Awake) > sv.cfg.stallTimeout()
 }
-
-// syncTime returns what a write can be expected to take.
-func (sv *saver) syncTime(now lease.Instant) time.Duration { return max(sv.took, sv.stuckFor(now)) }

@@ -26,7 +26,7 @@ func TestADiskThatFinishesWritesIsNotStuck(t *testing.T) {
 	sv.began(1, 0)
 	sv.began(2, 1)
 	sv.held = []Message{{To: south}}
-	if sv.unheld() != nil || len(sv.syncAt(100)) != 0 || sv.stuckFor(150) != 50 || sv.syncTime(150) != 100 {
+	if sv.unheld() != nil || len(sv.syncAt(100)) != 0 || sv.stuckFor(150) != 50 {
 		t.Fatalf("after the first write: %+v", sv)
 	}
 	if sv.unsync(1); sv.nextWrite() != 3 {
@@ -44,7 +44,7 @@ func TestAnIdleDiskIsNotStuckAndEveryHeldMessageLeaves(t *testing.T) {
 		sv.held = []Message{{To: south}}
 		sv.unheld()
 	}
-	if sv.unsync(5); sv.stuckFor(1010) != 10 || sv.syncTime(1010) != 10 {
+	if sv.unsync(5); sv.stuckFor(1010) != 10 {
 		t.Errorf("10 after its first write began, it has been stuck for %d", sv.stuckFor(1010))
 	}
 	if held := sv.syncAt(1020); len(held) != 2 || sv.log.synced != 1 {

@@ -133,7 +133,6 @@ func (s *Shard) Receive(now Time, m Message) {
 			s.part(s.tenure.onReboot(p))
 		}
 	}
-	s.group.heard(p, &m)
 	s.handle(p, m)
 }
 
@@ -199,7 +198,6 @@ func (s *Shard) onRenewal(p *peer, epoch topology.Epoch, m *Renewal) {
 		return
 	}
 	s.election.onRenewal()
-	s.group.comparePace(p, m.SentAt)
 	if m.Open && !s.following.open {
 		s.service.calls.onNewOwner()
 	}

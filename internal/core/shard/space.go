@@ -22,7 +22,7 @@ func (f *followers) whyFull() string {
 func (f *followers) witnessFull() topology.NodeID {
 	keeps := func(n topology.NodeID) bool { return n.Site().IsRegion() && f.healthy(n) }
 	for _, p := range f.group.peers {
-		if p.full && p.node.Site() == topology.Witness && f.group.answering(p) && !f.group.members.Majority(keeps) {
+		if f.group.node(p.node).Full && p.node.Site() == topology.Witness && f.group.answering(p) && !f.group.members.Majority(keeps) {
 			return p.node
 		}
 	}
@@ -32,11 +32,11 @@ func (f *followers) witnessFull() topology.NodeID {
 // neededAndFull returns a replica in a region whose disk is full, if the shard
 // cannot release entries without such replicas.
 func (f *followers) neededAndFull() topology.NodeID {
-	if f.group.self.full && !(f.replaceable() && f.enoughHaveRoom()) {
+	if f.group.node(f.cfg.Self).Full && !(f.replaceable() && f.enoughHaveRoom()) {
 		return f.cfg.Self
 	}
 	for _, p := range f.group.peers {
-		if p.full && p.node.Site().IsRegion() && f.group.members.IsVoter(p.node) && f.group.answering(p) && !f.enoughHaveRoom() {
+		if f.group.node(p.node).Full && p.node.Site().IsRegion() && f.group.members.IsVoter(p.node) && f.group.answering(p) && !f.enoughHaveRoom() {
 			return p.node
 		}
 	}
@@ -46,7 +46,7 @@ func (f *followers) neededAndFull() topology.NodeID {
 // enoughHaveRoom reports whether the healthy voters with room make a majority, and
 // include a second site.
 func (f *followers) enoughHaveRoom() bool {
-	hasRoom := func(n topology.NodeID) bool { return f.healthy(n) && !f.group.peer(n).full }
+	hasRoom := func(n topology.NodeID) bool { return f.healthy(n) && !f.group.node(n).Full }
 	noSecondCopy := func(n topology.NodeID) bool {
 		return !hasRoom(n) || n.Site() == f.cfg.Self.Site() || n.Site() == topology.Witness && f.cfg.StandInAfter == 0
 	}

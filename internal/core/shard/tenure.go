@@ -32,6 +32,7 @@ type tenure struct {
 	copied   uint64 // How far a majority has the log. It last advanced at copiedAt, by Time.Awake.
 	copiedAt lease.Instant
 
+	wellAt        lease.Instant // When its node was last not slow.
 	clockAgreedAt lease.Instant // When its wall clock was last acceptable. See lease.WallClocks.Outvoted.
 
 	heir      topology.NodeID // The replica that it has been handing over to since heirSince, or zero.
@@ -55,7 +56,7 @@ func newTenure(p *parts, won *campaign) *tenure {
 	return &tenure{
 		env: p.env, log: p.log, saver: p.saver, trust: p.trust, group: p.group, raft: p.raft, release: p.release,
 		followers: newFollowers(p, l), lease: l,
-		since: p.now.Mono, leasedAt: p.now.Awake, copiedAt: p.now.Awake, clockAgreedAt: p.now.Mono,
+		since: p.now.Mono, leasedAt: p.now.Awake, copiedAt: p.now.Awake, wellAt: p.now.Mono, clockAgreedAt: p.now.Mono,
 	}
 }
 
@@ -163,6 +164,9 @@ func (t *tenure) onReboot(p *peer) *parting {
 // tick renews, probes and steers. patience is how long no majority may take its entries.
 func (t *tenure) tick(patience time.Duration) *parting {
 	if p := t.checkProgress(patience); p != nil {
+		return p
+	}
+	if p := t.stepAside(); p != nil {
 		return p
 	}
 	if t.cfg.heartbeatDue(t.now.Mono, t.lease.Newest().SentAt) {

@@ -6,13 +6,14 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
 )
 
 // If it passed for whole, it and a wiped region could elect an owner that lacks
 // acknowledged bets.
 func TestACutBackReplicaIsAmnesiacUntilVouchedFor(t *testing.T) {
 	self := topology.Node(topology.Witness, 1)
-	cfg := Config{Self: self, Lease: time.Second, Founders: []topology.NodeID{topology.Node(topology.North, 1), topology.Node(topology.South, 1), self}}
+	cfg := Config{Peers: new(peers.View), Self: self, Lease: time.Second, Founders: []topology.NodeID{topology.Node(topology.North, 1), topology.Node(topology.South, 1), self}}
 	boot := func(stored Stored) *Shard {
 		s, err := New(cfg, stored, nil, nil, Time{}, new(Effects))
 		if err != nil {

@@ -90,7 +90,7 @@ var bugs = []bug{
 	},
 	{
 		"Let the witness stand in for a healthy region", "core/shard/lag.go",
-		"(!heard || synced < l.overdue)",
+		"(!region.heard || synced < l.overdue)",
 		"true",
 	},
 	{

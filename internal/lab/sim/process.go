@@ -37,11 +37,13 @@ type process struct {
 	order   []int         // Scratch space for Each.
 	tasks   []*task       // Those that wait for the disk, oldest first.
 
-	arrived []*node.Frame // For the next turn, or the present one.
-	turnAt  lease.Instant
-	ranFor  time.Duration        // By its own clock, less any pauses and jumps.
-	calls   []*call              // Those that may be unanswered.
-	relayed map[relayID]*referee // The calls that other nodes have sent it.
+	arrived       []*node.Frame // For the next turn, or the present one.
+	shownArrivals bool
+	turnAt        lease.Instant
+	ranFor        time.Duration                          // By its own clock, less any pauses and jumps.
+	calls         []*call                                // Those that may be unanswered.
+	stamps        [maxNodes][node.Bulk + 1]lease.Instant // Of the newest frame that it has sent to each machine.
+	relayed       map[relayID]*referee                   // The calls that other nodes have sent it.
 }
 
 type relayID struct {
@@ -191,7 +193,7 @@ func (p *process) Send(to topology.NodeID, ch node.Channel, payload []byte) {
 	from.Incarnation, from.Mark = p.host.Disk.Mark()
 	pk := &packet{sender: from, from: p.machine, to: p.node(to), channel: ch, payload: slices.Clone(payload)}
 	p.digest(payload)
-	p.sawFrameSent(pk)
+	p.sawPacketSent(pk)
 	if p.peers[to] != "" {
 		p.network.send(pk)
 	}
@@ -200,6 +202,6 @@ func (p *process) Send(to topology.NodeID, ch node.Channel, payload []byte) {
 // receive takes a frame off the network, unless its sender is not one of this node's peers.
 func (p *process) receive(pk *packet) {
 	if p.peers[pk.from.id] != "" {
-		p.arrived = append(p.arrived, p.host.Receive(pk.sender, pk.payload))
+		p.arrived = append(p.arrived, p.host.Receive(pk.sender, pk.payload).Frames...)
 	}
 }

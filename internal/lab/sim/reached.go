@@ -33,7 +33,7 @@ const (
 	Recovered              State = "an operator recovered a shard"
 	OperatorNeeded         State = "a lost disk and restarts needed an operator"
 	ClockOutvoted          State = "a deadline waited for an agreed clock"
-	TookADetour            State = "the log went round by way of a witness"
+	PassedOn               State = "a frame was passed on by a third node"
 	RecordGivenUp          State = "a recovery gave up a record"
 	DivergedAndWiped       State = "a node that was given up came back empty"
 	GreyFailure            State = "bets resumed under a lasting failure"
@@ -58,7 +58,7 @@ var States = []State{
 	MembersChanged, CrashDuringElection, CrashDuringHandover, CrashDuringVouching, UnsyncedWritesLost, PowerCut,
 	DiskRolledBack, DiskWiped, SecondSiteDamaged, IndexAheadOfLog, LogTruncated, ReadFromDisk, FarBehind,
 	MessageFromEarlierBoot, BetRefused, Recovered, RecordGivenUp, DivergedAndWiped, GreyFailure,
-	HandedOverToStop, LeftEmptiedRegion, OperatorNeeded, TookADetour, ClockOutvoted,
+	HandedOverToStop, LeftEmptiedRegion, OperatorNeeded, PassedOn, ClockOutvoted,
 	Relayed, DiedInATask, StoppedByItsDisk, OutOfSpace, EntriesFetched, IndexRebuilt,
 	RestartedToRepair, DiskRepaired, FoundOld, QueueOverflowed, NodeRemoved, RemovedNodeStarted, FoundersLeftAlone,
 	DecidedWithTheGrant,

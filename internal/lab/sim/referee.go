@@ -198,9 +198,6 @@ func (ref *referee) otherRegionLate(leader *replica) bool {
 	for _, r := range ref.replicas {
 		if r.id.Site() == leader.id.Site().Other() && r.steady {
 			c := leader.contacts[r.number]
-			if c.detouredAt > 0 && ref.now-c.detouredAt < ref.standInAfter*5/4 {
-				c.at = 0 // Its answers are coming by way of the witness, so it does not count as heard.
-			}
 			newest.at, newest.acked = max(newest.at, c.at), max(newest.acked, c.acked)
 		}
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/core/node"
@@ -32,7 +33,6 @@ func (n *machine) sawStart() {
 	}
 }
 
-// beforeTurn shows the referees the frames that the node is about to take in.
 func (p *process) beforeTurn() {
 	now := p.clock.read(p.now).Mono
 	ranFor := p.ranFor + min(now.Since(p.turnAt), longestStep)
@@ -40,18 +40,27 @@ func (p *process) beforeTurn() {
 		p.checkDeadlines()
 	}
 	p.ranFor, p.turnAt = ranFor, now
+	p.shownArrivals = false
+}
+
+// showArrivals shows the referees the frames that the turn has taken in, before any of its effects.
+func (p *process) showArrivals() {
+	if p.shownArrivals {
+		return
+	}
+	p.shownArrivals = true
+	p.arrived = slices.DeleteFunc(p.arrived, func(f *node.Frame) bool { return f.Dropped })
 	for _, f := range p.arrived {
 		from := p.node(f.From.Node)
 		if from.up() && from.boot() != f.From.Boot {
 			p.reach(MessageFromEarlierBoot)
 		}
+		if f.Via != 0 {
+			p.reach(PassedOn)
+		}
 		for i := range f.Messages {
-			if m := &f.Messages[i]; m.To == p.id {
-				r := p.replica(m.Shard)
-				r.referee.sawArrival(r, p.node(m.From), m)
-			} else {
-				p.reach(TookADetour)
-			}
+			r := p.replica(f.Messages[i].Shard)
+			r.referee.sawArrival(r, from, f.Via, &f.Messages[i])
 		}
 		for i := range f.Calls {
 			p.relayed[relayID{from.id, f.Calls[i].Tag}] = p.refereeOf(f.Calls[i].Request.Market)
@@ -72,6 +81,7 @@ func (p *process) checkDeadlines() {
 
 // sawTurn is shown each turn's effects, before the host carries them out.
 func (p *process) sawTurn(e *node.Effects) {
+	p.showArrivals()
 	for i := range e.Writes {
 		r := p.replica(e.Writes[i].Shard)
 		r.referee.sawWrite(r, &e.Writes[i])
@@ -118,23 +128,42 @@ func (r *replica) madeGood(st *node.Status) bool {
 	return (r.role != shard.Unvouched || retired) && bytes.Equal(r.synced.state, r.written.state)
 }
 
-// sawFrameSent decodes a frame for itself, whether or not it will arrive.
-func (p *process) sawFrameSent(pk *packet) {
-	f, err := node.DecodeFrame(pk.sender, pk.to.id, pk.payload)
-	if err != nil {
-		p.fail("messages decode", "a frame from %v: %v", p.id, err)
-	}
-	for i := range f.Messages {
-		if m := &f.Messages[i]; m.From == p.id { // Otherwise it is only passing the message on.
-			r := p.replica(m.Shard)
-			r.referee.sawSend(r, m)
+// sawPacketSent decodes the sender's own frames for itself, whether or not they will arrive.
+func (p *process) sawPacketSent(pk *packet) {
+	p.showArrivals()
+	decoded, err := node.DecodePacket(pk.sender, pk.to.id, pk.payload)
+	for _, f := range decoded.Frames {
+		if f.Via == 0 { // Otherwise it is only passing the frame on.
+			p.sawFrameSent(pk.to, f)
 		}
 	}
+	for _, t := range decoded.Transit {
+		f, bad := node.DecodeFrame(pk.sender, t.To, t.Payload)
+		f.Envelope = t.Envelope
+		p.sawFrameSent(p.node(t.To), f)
+		err = errors.Join(err, bad)
+	}
+	if err != nil {
+		p.fail("messages decode", "a packet from %v: %v", p.id, err)
+	}
+}
+
+// sawFrameSent judges a frame as of when it first left. A copy on another path says nothing new.
+func (p *process) sawFrameSent(to *machine, f *node.Frame) {
+	newest := &p.stamps[to.number][f.Channel]
+	if f.Stamp <= *newest {
+		return
+	}
+	*newest = f.Stamp
+	for i := range f.Messages {
+		r := p.replica(f.Messages[i].Shard)
+		r.referee.sawSend(r, &f.Messages[i])
+	}
 	for i := range f.Answers {
-		if ref := p.relayed[relayID{pk.to.id, f.Answers[i].Tag}]; ref != nil {
+		if ref := p.relayed[relayID{to.id, f.Answers[i].Tag}]; ref != nil {
 			ref.sawServed(p.replica(ref.shard), &f.Answers[i].Answer)
 		} else {
-			p.fail("answers fit their calls", "%v answers a call that %v never sent it", p.id, pk.to.id)
+			p.fail("answers fit their calls", "%v answers a call that %v never sent it", p.id, to.id)
 		}
 	}
 }

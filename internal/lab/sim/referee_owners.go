@@ -56,10 +56,10 @@ type conduct struct {
 
 // contact is what has reached a replica from one other.
 type contact struct {
-	boot           topology.Boot
-	at, detouredAt time.Duration  // When a message last came directly, and by way of a witness.
-	acked          uint64         // Since the replica last stood.
-	vote           topology.Epoch // The newest for this boot.
+	boot  topology.Boot
+	at    time.Duration  // When a message last came, other than by way of a witness.
+	acked uint64         // Since the replica last stood.
+	vote  topology.Epoch // The newest for this boot.
 }
 
 func (ref *referee) leaders() []*replica {
@@ -96,15 +96,14 @@ func (ref *referee) sawCrash(r *replica) {
 	r.conduct = conduct{}
 }
 
-func (ref *referee) sawArrival(r *replica, from *machine, m *shard.Message) {
+func (ref *referee) sawArrival(r *replica, from *machine, via topology.NodeID, m *shard.Message) {
 	c := &r.contacts[from.number]
 	if c.boot != m.Boot {
 		c.boot, c.acked = m.Boot, 0
 	}
 	_, renews := m.Body.(*shard.Renewal)
 	switch {
-	case m.Detoured:
-		c.detouredAt = ref.now
+	case via.Site() == topology.Witness:
 	case renews && m.Epoch < r.epoch:
 		// A deposed owner's renewal may have spent seconds in a queue, and the node may then drop it.
 	default:

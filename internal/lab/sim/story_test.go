@@ -124,7 +124,7 @@ func (s *story) do(verb string, args []string) {
 		s.bothWays(args[0], args[2], func(l *link) { l.slowBy = d })
 	case "block", "unblock": // NODES to NODES. Holds up the live channel, as a lost packet would.
 		c.network.stall(s.nodes(args[0]), s.nodes(args[2]), node.Live, verb == "block")
-	case "drop", "hold": // KIND from NODES to NODES, where KIND is a type of shard.Body, "Call", "Answer", "Detour" (what a witness passes on) or "everything"
+	case "drop", "hold": // KIND from NODES to NODES, where KIND is a type of shard.Body, "Call", "Answer", "Passed" (what a relay passes on) or "everything"
 		s.rules = append(s.rules, rule{args[0], s.nodes(args[2]), s.nodes(args[4]), verb == "hold"})
 	case "stop": // holding. Ends every drop and hold, and keeps what is held.
 		s.rules = nil
@@ -257,10 +257,10 @@ func (s *story) wait(done func() bool) {
 func (s *story) intercept(p *packet) *packet {
 	passed := *p
 	passed.payload = nil
-	for _, payload := range node.SplitFrame(p.payload) {
+	for _, payload := range node.SplitPacket(p.payload) {
 		item := *p
 		item.payload = payload
-		if kind := s.kindOf(&item); s.passes(kind, &item) {
+		if s.passes(&item) {
 			passed.payload = append(passed.payload, payload...)
 		}
 	}
@@ -270,30 +270,12 @@ func (s *story) intercept(p *packet) *packet {
 	return &passed
 }
 
-// kindOf names an item, and notes that it was sent. The other shard's messages have no name.
-func (s *story) kindOf(item *packet) (kind string) {
-	f, err := node.DecodeFrame(item.sender, item.to.id, item.payload)
-	s.must(err)
-	switch {
-	case len(f.Calls) > 0:
-		kind = "Call"
-	case len(f.Answers) > 0:
-		kind = "Answer"
-	case len(f.Messages) > 0 && f.Messages[0].Shard == s.c.shards[0]:
-		if kind = kindOf(f.Messages[0].Body); item.channel == node.Bulk {
-			s.sent["bulk"+item.from.id.String()] = true
-		}
-		if f.Messages[0].From != item.from.id {
-			kind = "Detour"
-		}
-	}
-	s.sent[kind+item.from.id.String()] = true
-	return kind
-}
-
-func (s *story) passes(kind string, item *packet) bool {
+// passes applies the rules to an item as it leaves its sender, whichever path it takes. As a relay
+// passes it on, its kind is "Passed".
+func (s *story) passes(item *packet) bool {
+	kind, to := s.open(item)
 	for _, r := range s.rules {
-		if (r.kind == kind || r.kind == "everything") && slices.Contains(r.from, item.from) && slices.Contains(r.to, item.to) {
+		if (r.kind == kind || r.kind == "everything") && slices.Contains(r.from, item.from) && slices.Contains(r.to, to) {
 			if r.hold {
 				s.held = append(s.held, item)
 			}
@@ -301,6 +283,36 @@ func (s *story) passes(kind string, item *packet) bool {
 		}
 	}
 	return true
+}
+
+// open returns an item's kind and its destination, and notes that it was sent. The other shard's
+// messages have no kind.
+func (s *story) open(item *packet) (kind string, to *machine) {
+	decoded, err := node.DecodePacket(item.sender, item.to.id, item.payload)
+	s.must(err)
+	f, to := new(node.Frame), item.to
+	if len(decoded.Frames) > 0 {
+		f = decoded.Frames[0]
+	} else if len(decoded.Transit) > 0 {
+		t := decoded.Transit[0]
+		to = s.c.node(t.To)
+		f, err = node.DecodeFrame(item.sender, t.To, t.Payload)
+		s.must(err)
+	}
+	switch {
+	case f.Via != 0:
+		kind = "Passed"
+	case len(f.Calls) > 0:
+		kind = "Call"
+	case len(f.Answers) > 0:
+		kind = "Answer"
+	case len(f.Messages) > 0 && f.Messages[0].Shard == s.c.shards[0]:
+		if kind = kindOf(f.Messages[0].Body); f.Channel == node.Bulk {
+			s.sent["bulk"+item.from.id.String()] = true
+		}
+	}
+	s.sent[kind+item.from.id.String()] = true
+	return kind, to
 }
 
 func (s *story) deliver() {

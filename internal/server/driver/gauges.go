@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/version"
 	"github.com/kestrel-odds/homeward/internal/core/node"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -77,9 +78,11 @@ func (s scrape) peers(st node.Status) {
 			lag[f.Node] += r.Last - min(f.Synced, r.Last)
 		}
 	}
+	s.gauge("disk_slow", "1 if the disk is so much slower than its peers' that the node gives up its shards and its calls.", flag(st.Slow == peers.SlowDisk))
+	s.gauge("disk_sync_average_seconds", "The moving average of the time from a write to its sync, which nodes compare to find a slow disk.", st.SyncTime.Seconds())
 	for _, p := range st.Peers {
 		labels := []string{"peer", p.Node.String(), "peer_site", p.Node.Site().String()}
-		s.gauge("peer_heard", "1 if this node hears the peer now.", flag(p.Heard), labels...)
+		s.gauge("peer_heard", "1 if this node hears the peer now.", flag(p.Alive), labels...)
 		s.gauge("peer_detoured", "1 if the log goes to the peer by way of a witness, because the direct link is cut or too thin.", flag(p.Via != 0), labels...)
 		s.gauge("peer_lag_entries", "Log entries of the shards that this node owns which the peer has yet to sync.", float64(lag[p.Node]), labels...)
 	}
@@ -93,8 +96,6 @@ func (s scrape) disk(d node.DiskStatus) {
 		s.gauge("disk_reserve_bytes", "The free space that bets may not use.", float64(d.ReserveBytes))
 	}
 	s.gauge("disk_full", "1 if only the reserve is left, or a witness has spent its budget.", flag(d.Full))
-	s.gauge("disk_slow", "1 if the disk is so much slower than its peers' that the node gives up its shards and its calls.", flag(d.Slow))
-	s.gauge("disk_sync_average_seconds", "The moving average of the time from a write to its sync, which nodes compare to find a slow disk.", d.SyncTime.Seconds())
 	s.gauge("log_damaged_entries", "Entries of the log that are damaged, and wait for a copy from a peer.", float64(d.DamagedEntries))
 	s.gauge("index_damaged_runs", "Files of the index that are damaged, and are being rebuilt from the log.", float64(d.DamagedRuns))
 	s.gauge("log_bytes", "Bytes of log that this node keeps.", float64(d.LogBytes))

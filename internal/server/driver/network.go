@@ -9,7 +9,7 @@ import (
 
 // Frames that start with one of these bytes bypass the node.
 const (
-	feedFrame = node.FirstForeignItem + iota
+	feedFrame = node.FirstForeignPart + iota
 	noteFrame
 )
 
@@ -38,7 +38,9 @@ func (d *Driver) receive(from peer.Sender, _ peer.Channel, payload []byte) {
 		default:
 		}
 	default:
-		d.metrics.received(d.host.Receive(node.Sender(from), payload))
+		for _, f := range d.host.Receive(node.Sender(from), payload).Frames {
+			d.metrics.received(f)
+		}
 	}
 }
 

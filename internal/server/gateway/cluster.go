@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/version"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/node"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -46,7 +47,7 @@ func (s *Server) status(routesOnly bool) *pb.GetStatusResponse {
 		m.Replicas = each(status.Replicas, encodeReplica)
 		m.Peers = each(status.Peers, encodePeer)
 		m.Protocol = s.encodeProtocol(protocol.Oldest, protocol.Newest)
-		m.Disk = encodeDisk(status.Disk)
+		m.Disk = encodeDisk(status.Disk, status.Condition)
 		m.NeverStandsIn = s.config.StandInAfter == 0
 		m.Origin = decodeOrigin(status.Origin)
 	}
@@ -157,16 +158,16 @@ func encodeFollower(f shard.Follower) *pb.Follower {
 }
 
 func encodePeer(p node.Peer) *pb.Peer {
-	return &pb.Peer{Node: nodeName(p.Node), Heard: p.Heard, Silent: durationpb.New(p.Silent), Via: nodeName(p.Via)}
+	return &pb.Peer{Node: nodeName(p.Node), Heard: p.Alive, Silent: durationpb.New(p.Silent), Via: nodeName(p.Via)}
 }
 
-func encodeDisk(d node.DiskStatus) *pb.Disk {
+func encodeDisk(d node.DiskStatus, c peers.Condition) *pb.Disk {
 	return &pb.Disk{
 		Incarnation: uint64(d.Incarnation), Mark: uint64(d.Mark), Found: d.Found, LogBytes: d.LogBytes, BudgetBytes: d.BudgetBytes,
 		Verified: d.Verified, VerifiedBytes: d.VerifiedBytes, VerifyBytes: d.VerifyBytes,
 		FreeBytes: d.FreeBytes, SizeBytes: d.SizeBytes, ReserveBytes: d.ReserveBytes, Full: d.Full,
 		DamagedEntries: int64(d.DamagedEntries), DamagedRuns: int64(d.DamagedRuns),
-		SyncTime: durationpb.New(d.SyncTime), Slow: d.Slow,
+		SyncTime: durationpb.New(c.SyncTime), Slow: c.Slow == peers.SlowDisk,
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/node"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -105,8 +106,9 @@ func TestGetStatus(t *testing.T) {
 			Grant:   shard.Grant{Epoch: 2, Owner: north1, Voters: []topology.NodeID{north1, witness1}},
 			Waiting: "south-1", StandIn: true, Redundant: true, Takeover: 12 * time.Second, CatchUp: 11 * time.Second, Followers: []shard.Follower{{Node: witness1, Synced: 8, Healthy: true}},
 		}},
-		Peers: []node.Peer{{Node: south1, Heard: true, Silent: 3 * time.Second, Via: witness1}},
-		Disk:  node.DiskStatus{Incarnation: 1, Mark: 2, Found: "intact", LogBytes: 3, BudgetBytes: 4, Verified: true, VerifiedBytes: 5, VerifyBytes: 6, SyncTime: 2 * time.Second, Slow: true},
+		Peers:     []node.Peer{{Node: south1, Facts: peers.Facts{Alive: true, Via: witness1}, Silent: 3 * time.Second}},
+		Disk:      node.DiskStatus{Incarnation: 1, Mark: 2, Found: "intact", LogBytes: 3, BudgetBytes: 4, Verified: true, VerifiedBytes: 5, VerifyBytes: 6},
+		Condition: peers.Condition{SyncTime: 2 * time.Second, Slow: peers.SlowDisk},
 	})
 	const routing = `"node":"north-1","ready":true,"cluster":"c1","shardsPerHome":2,"copies":1,"release":"(devel)",
 		"nodes":[{"name":"north-1","site":"north","url":"http://n"},{"name":"south-1","site":"south","url":"http://s"},{"name":"witness-1","site":"witness","url":"http://w"}],

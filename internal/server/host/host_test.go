@@ -93,10 +93,10 @@ func TestTheBoundOnFramesStartsAfreshWithEachTurn(t *testing.T) {
 	in, events := inbox{wake: func() {}}, new(node.Events)
 	for turn := range 3 {
 		for range 5 {
-			in.addFrame(new(node.Frame), maxFrameBytes/4)
+			in.addPacket(new(node.Packet), maxFrameBytes/4)
 		}
-		if in.swap(events); len(events.Frames) != 4 {
-			t.Fatalf("turn %d got %d frames, want the 4 that fit", turn, len(events.Frames))
+		if in.swap(events); len(events.Packets) != 4 {
+			t.Fatalf("turn %d got %d frames, want the 4 that fit", turn, len(events.Packets))
 		}
 	}
 }

@@ -48,10 +48,10 @@ func (in *inbox) addCalls(calls []shard.Call) (taken <-chan struct{}) {
 	return taken
 }
 
-func (in *inbox) addFrame(f *node.Frame, size int) {
+func (in *inbox) addPacket(p *node.Packet, size int) {
 	in.add(func(e *node.Events) {
 		if in.frameBytes < maxFrameBytes {
-			e.Frames, in.frameBytes = append(e.Frames, f), in.frameBytes+size
+			e.Packets, in.frameBytes = append(e.Packets, p), in.frameBytes+size
 		}
 	})
 }

@@ -1,0 +1,205 @@
+package node
+
+import (
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
+	"github.com/kestrel-odds/homeward/internal/core/quorum"
+)
+
+// A frame goes from one node to another, perhaps by way of a third. A packet is what crosses one
+// link: a run of parts, each after a byte that says what it is.
+const (
+	partFrame   byte = iota // From the sender to the receiver.
+	partTransit             // A frame for the receiver to pass on.
+	partPassed              // A frame that the sender passes on.
+	partProbe
+
+	// FirstForeignPart and above are free for packets that the host keeps to itself.
+	FirstForeignPart byte = 64
+)
+
+// Channel is a class of traffic. Frames on one never wait behind those on another.
+type Channel = peers.Channel
+
+// The channels.
+const (
+	Control = peers.Control
+	Live    = peers.Live
+	Bulk    = peers.Bulk
+)
+
+// Sender says who sent a packet or a frame, and the state of its disk at that moment.
+type Sender struct {
+	Node        topology.NodeID
+	Boot        topology.Boot
+	Incarnation topology.Incarnation
+	Mark        topology.Mark
+}
+
+// Packet is one that has arrived.
+type Packet struct {
+	From    Sender
+	Frames  []*Frame // For this node.
+	Transit []Transit
+
+	probe *peers.Probe
+}
+
+// Transit is a frame for a third node. A relay does not look inside.
+type Transit struct {
+	To topology.NodeID
+	peers.Envelope
+	Payload []byte
+}
+
+// DecodePacket needs no Node, so a connection's own goroutine can save the node the work.
+// The result points into payload. With an error, it holds the items before the bad one.
+func DecodePacket(from Sender, to topology.NodeID, payload []byte) (*Packet, error) {
+	p, r := &Packet{From: from}, wire.NewReader(payload)
+	for r.Len() > 0 {
+		if err := p.readPart(&r, to); err != nil {
+			return p, err
+		}
+	}
+	return p, r.Err()
+}
+
+func (p *Packet) readPart(r *wire.Reader, to topology.NodeID) error {
+	switch byte(r.UintUpTo(uint64(partProbe))) {
+	case partFrame:
+		return p.readFrame(r, p.From, 0, to)
+	case partPassed:
+		origin := Sender{quorum.ReadNode(r), topology.Boot(r.Word()), topology.Incarnation(r.Word()), topology.Mark(r.Uint())}
+		return p.readFrame(r, origin, p.From.Node, to)
+	case partTransit:
+		if t := (Transit{quorum.ReadNode(r), readEnvelope(r, to), r.Bytes()}); r.Err() == nil {
+			p.Transit = append(p.Transit, t)
+		}
+	case partProbe:
+		if probe := peers.ReadProbe(r); r.Err() == nil {
+			p.probe = &probe
+		}
+	}
+	return nil
+}
+
+func (p *Packet) readFrame(r *wire.Reader, from Sender, via, to topology.NodeID) error {
+	e, payload := readEnvelope(r, via), r.Bytes()
+	if r.Err() != nil {
+		return r.Err()
+	}
+	f, err := DecodeFrame(from, to, payload)
+	f.Envelope = e
+	p.Frames = append(p.Frames, f)
+	return err
+}
+
+func readEnvelope(r *wire.Reader, via topology.NodeID) peers.Envelope {
+	return peers.Envelope{Via: via, Channel: Channel(r.UintUpTo(uint64(Bulk))), Stamp: peers.ReadInstant(r)}
+}
+
+func appendFrame(b []byte, e peers.Envelope, payload []byte) []byte {
+	return wire.Bytes(wire.Uint(wire.Uint(b, e.Channel), e.Stamp), payload)
+}
+
+// SplitPacket returns a packet for each item of each frame, so that the simulator can lose one
+// and deliver the rest.
+func SplitPacket(payload []byte) (packets [][]byte) {
+	for r := wire.NewReader(payload); r.Len() > 0; {
+		rest := payload[len(payload)-r.Len():]
+		var p Packet
+		_ = p.readPart(&r, 0)
+		part := rest[:len(rest)-r.Len()]
+		var frame []byte
+		switch {
+		case len(p.Frames) > 0:
+			frame = p.Frames[0].payload
+		case len(p.Transit) > 0:
+			frame = p.Transit[0].Payload
+		default:
+			packets = append(packets, part)
+			continue
+		}
+		head := part[:len(part)-len(wire.Bytes(nil, frame))]
+		for _, item := range splitFrame(frame) {
+			packets = append(packets, wire.Bytes(head[:len(head):len(head)], item))
+		}
+	}
+	return packets
+}
+
+// fullPayload is the size beyond which a frame or a packet takes no more.
+const fullPayload = 256 << 10
+
+// Outbox gathers a turn's items into one frame for each peer and channel, and those into one
+// packet for each link and channel.
+type Outbox struct {
+	view            *peers.View
+	frames, packets payloads
+}
+
+// payloads keeps its memory from turn to turn.
+type payloads []payload
+
+type payload struct {
+	to      topology.NodeID
+	channel Channel
+	bytes   []byte
+}
+
+// begin starts an item or a part, and returns the bytes to append it to.
+func (ps *payloads) begin(to topology.NodeID, channel Channel, kind byte) *[]byte {
+	all, i := *ps, 0
+	for i < len(all) && (all[i].to != to || all[i].channel != channel || len(all[i].bytes) >= fullPayload) {
+		i++
+	}
+	if i == len(all) {
+		all = append(all, payload{to: to, channel: channel})
+		*ps = all
+	}
+	all[i].bytes = append(all[i].bytes, kind)
+	return &all[i].bytes
+}
+
+func (ps payloads) drain(channel Channel, take func(to topology.NodeID, payload []byte)) {
+	for i := range ps {
+		if p := &ps[i]; p.channel == channel && len(p.bytes) > 0 {
+			take(p.to, p.bytes)
+			p.bytes = p.bytes[:0]
+		}
+	}
+}
+
+// Drain empties one channel, in order. Bulk must be drained last, since it carries the relayed
+// frames of Live. send must not keep the payload. It may drop any packet: every sender repeats
+// what matters.
+func (o *Outbox) Drain(channel Channel, send func(to topology.NodeID, payload []byte)) {
+	o.frames.drain(channel, func(to topology.NodeID, frame []byte) {
+		o.view.Send(o.view.Peer(to), channel, frame, o.addFrame)
+	})
+	o.packets.drain(channel, send)
+}
+
+// addFrame puts a frame on the first link of its path.
+func (o *Outbox) addFrame(to topology.NodeID, e peers.Envelope, frame []byte) {
+	if e.Via == 0 {
+		b := o.packets.begin(to, e.Channel, partFrame)
+		*b = appendFrame(*b, e, frame)
+	} else {
+		b := o.packets.begin(e.Via, e.Channel.Relayed(), partTransit)
+		*b = appendFrame(wire.Uint(*b, to), e, frame)
+	}
+}
+
+// addPassed puts another node's frame on the second link of its path.
+func (o *Outbox) addPassed(from Sender, t *Transit) {
+	b := o.packets.begin(t.To, t.Channel.Relayed(), partPassed)
+	*b = wire.Uint(wire.Word(wire.Word(wire.Uint(*b, from.Node), from.Boot), from.Incarnation), from.Mark)
+	*b = appendFrame(*b, t.Envelope, t.Payload)
+}
+
+func (o *Outbox) addProbe(to topology.NodeID, m peers.Probe) {
+	b := o.packets.begin(to, Control, partProbe)
+	*b = m.Append(*b)
+}

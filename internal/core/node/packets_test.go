@@ -1,0 +1,63 @@
+package node
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+func TestARelayPassesOnOnlyWhatIsBetweenItsPeers(t *testing.T) {
+	for name, c := range map[string]struct {
+		to      topology.NodeID
+		channel Channel
+		want    string
+	}{
+		"a renewal":      {s1, Control, "[south-1 on 0]"},
+		"an append":      {s1, Live, "[south-1 on 2]"},
+		"for a stranger": {s3, Live, "[]"},
+	} {
+		r, o := newNodeRig(t, w1), newOutbox()
+		from := Sender{Node: n1, Boot: 7, Incarnation: 8, Mark: 9}
+		sent := peers.Envelope{Via: w1, Channel: c.channel, Stamp: 5}
+		o.addFrame(c.to, sent, wire.Bytes([]byte{itemRegistry}, "text"))
+		o.packets.drain(c.channel.Relayed(), func(_ topology.NodeID, payload []byte) {
+			p, _ := DecodePacket(from, w1, payload)
+			r.receivePacket(p)
+		})
+		var passed []string
+		for channel := range Bulk + 1 {
+			r.effects.Outbox.packets.drain(channel, func(to topology.NodeID, payload []byte) {
+				p, _ := DecodePacket(Sender{Node: w1}, to, payload)
+				f := p.Frames[0]
+				r.want(name+": it arrives as", []any{f.From, f.Envelope, string(f.registry)}, []any{from, sent, "text"})
+				passed = append(passed, fmt.Sprint(to, " on ", channel))
+			})
+		}
+		r.want(name, passed, c.want)
+	}
+}
+
+func TestARelayDoesNotLetAStrangerIn(t *testing.T) {
+	r := newNodeRig(t, n1)
+	for _, from := range []topology.NodeID{s1, s3} {
+		f := &Frame{From: Sender{Node: from, Boot: 5}, Envelope: peers.Envelope{Via: w1, Stamp: 1}, heartbeat: new(heartbeat)}
+		r.receivePacket(&Packet{From: Sender{Node: w1}, Frames: []*Frame{f}})
+		r.want(from.String()+" is heard", r.neighbors.get(from).boot == 5, from == s1)
+	}
+}
+
+func TestANodeDoesNotCountTheTimeInWhichItWasNotRunning(t *testing.T) {
+	n := Node{view: new(peers.View)}
+	for _, mono := range []time.Duration{stallAfter, stallAfter + time.Hour} {
+		n.observe(shard.Time{Mono: lease.Instant(mono)})
+	}
+	if got := n.now.Awake.Since(0); got != stallAfter+stallAfter {
+		t.Errorf("it was awake for %v", got)
+	}
+}

@@ -1,0 +1,139 @@
+package peers
+
+import (
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/fifo"
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+)
+
+// link measures the direct link to one peer. On every beat each end sends a probe down it, which
+// says what has arrived from the other. The round trip grows while such news is overdue, so a cut
+// link, a thin one and a starved peer all show in the same way: they are late.
+type link struct {
+	roundTrip time.Duration
+	late      spell
+	best      time.Duration
+
+	echoed   lease.Instant // When the newest probe that is known to have arrived was sent.
+	lastTrip time.Duration // What that took, there and back. Zero before the first.
+	// Probes do not queue behind bets, so a sample of the frames on Live is timed too.
+	samples   fifo.Queue[sample]
+	sampledAt lease.Instant
+
+	heard       Probe // What to tell the peer. Held is still to be worked out from heardAt.
+	heardAt     lease.Instant
+	relaysUntil lease.Instant // A while after it last carried a relayed frame.
+}
+
+type sample struct{ stamp, sentAt lease.Instant }
+
+// Probe crosses one link, whatever the path between its ends.
+type Probe struct {
+	SentAt lease.Instant
+	Echo   lease.Instant // The SentAt of the last probe to have come the other way,
+	Held   time.Duration // and how long ago it came.
+	Live   lease.Instant // The stamp of the last frame on Live to have come the other way.
+}
+
+// Append encodes m.
+func (m Probe) Append(b []byte) []byte {
+	return wire.Uint(wire.Uint(wire.Uint(wire.Uint(b, m.SentAt), m.Echo), m.Held), m.Live)
+}
+
+// ReadProbe decodes what Append wrote.
+func ReadProbe(r *wire.Reader) Probe {
+	return Probe{SentAt: ReadInstant(r), Echo: ReadInstant(r), Held: time.Duration(ReadInstant(r)), Live: ReadInstant(r)}
+}
+
+// Probe returns what to send a peer on this beat.
+func (v *View) Probe(p *Peer) Probe {
+	m := p.link.heard
+	m.SentAt = v.now.Awake
+	m.Held = v.now.Awake.Since(p.link.heardAt)
+	return m
+}
+
+// HeardProbe takes in a peer's probe.
+func (v *View) HeardProbe(p *Peer, m Probe) {
+	l, now := &p.link, v.now.Awake
+	l.heard.Echo = m.SentAt
+	l.heardAt = now
+	for l.samples.Len() > 0 && l.samples.At(0).stamp <= m.Live {
+		l.samples.Pop()
+	}
+	if m.Echo <= l.echoed || m.Echo > now { // It is no news, or is for an earlier boot.
+		return
+	}
+	l.echoed = m.Echo
+	l.lastTrip = max(now.Since(m.Echo)-m.Held, time.Microsecond)
+	if !l.late.on {
+		l.best += (l.lastTrip - l.best) / 32 // So that a reading by a wrong clock is forgotten.
+	}
+	l.best = min(l.best, l.lastTrip, farthest)
+}
+
+// LinkCut reports whether the direct link has stopped working, and is not merely late.
+func (v *View) LinkCut(p *Peer) bool {
+	return v.now.Awake.Since(p.link.echoed) > p.link.lastTrip+resendFor
+}
+
+// sent notes a frame on Live.
+func (l *link) sent(stamp, now lease.Instant) {
+	if l.samples.Len() == 0 || now.Since(l.sampledAt) >= Beat/2 {
+		l.sampledAt = now
+		l.samples.Push(sample{stamp, now})
+	}
+}
+
+func (l *link) judge(now lease.Instant) {
+	for l.samples.Len() > 0 && now.Since(l.samples.At(0).sentAt) > resendFor { // It may have been lost.
+		l.samples.Pop()
+	}
+	queued := time.Duration(0)
+	if l.samples.Len() > 0 {
+		queued = now.Since(l.samples.At(0).sentAt) - Beat
+	}
+	// An echo waits up to a beat at the other end, and is up to a beat old here.
+	l.roundTrip = max(l.lastTrip, now.Since(l.echoed)-2*Beat, queued)
+	l.late.note(l.roundTrip > l.best+lateBy, now)
+}
+
+// spell is a condition, and when it began to hold.
+type spell struct {
+	on    bool
+	since lease.Instant
+}
+
+func (s *spell) note(on bool, now lease.Instant) {
+	if on && !s.on {
+		s.since = now
+	}
+	s.on = on
+}
+
+// lasted reports whether the condition holds, and has for d.
+func (s *spell) lasted(d time.Duration, now lease.Instant) bool {
+	return s.on && now.Since(s.since) >= d
+}
+
+// backOff is a rest that doubles each time that it is needed again soon.
+type backOff struct {
+	first, longest time.Duration
+	length         time.Duration
+	until          lease.Instant
+}
+
+// recent reports whether the last rest would still double the next.
+func (b *backOff) recent(now lease.Instant) bool {
+	return b.length > 0 && now.Since(b.until) <= 2*b.longest
+}
+
+func (b *backOff) begin(now lease.Instant) {
+	if !b.recent(now) {
+		b.length = 0
+	}
+	b.length = min(max(2*b.length, b.first), b.longest)
+	b.until = now.Add(b.length)
+}

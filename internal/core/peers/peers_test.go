@@ -1,0 +1,317 @@
+package peers
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+const (
+	ms     = time.Millisecond
+	tick   = 5 * ms
+	settle = 3 * time.Second
+	cut    = time.Hour
+)
+
+var (
+	n1, n2 = topology.Node(topology.North, 1), topology.Node(topology.North, 2)
+	s1, w1 = topology.Node(topology.South, 1), topology.Node(topology.Witness, 1)
+	nodes  = []topology.NodeID{n1, n2, s1, w1}
+)
+
+// world is four views and the links between them. On every tick, each node sends each other a
+// numbered frame on Live.
+type world struct {
+	*testing.T
+	now     lease.Instant
+	views   map[topology.NodeID]*View
+	extra   map[[2]topology.NodeID]time.Duration // Added to each way of a link.
+	local   map[topology.NodeID]Local
+	stopped map[topology.NodeID]bool
+	idle    bool // Nothing is sent on Live.
+
+	inFlight []delivery
+	sent     byte
+	got      []byte // By south-1, from north-1.
+	changes  int    // Of anyone's path.
+}
+
+type delivery struct {
+	at lease.Instant
+	to topology.NodeID
+	do func()
+}
+
+func newWorld(t *testing.T) *world {
+	w := &world{
+		T: t, now: lease.Instant(time.Hour), views: map[topology.NodeID]*View{},
+		extra: map[[2]topology.NodeID]time.Duration{}, local: map[topology.NodeID]Local{}, stopped: map[topology.NodeID]bool{},
+	}
+	for _, id := range nodes {
+		w.views[id] = NewView(id, settle, w.time())
+	}
+	w.run(time.Second)
+	return w
+}
+
+func (w *world) time() Time {
+	return Time{Mono: w.now, Awake: w.now, Wall: ledger.Micros(w.now / 1000)}
+}
+
+func (w *world) delay(a topology.NodeID, others []topology.NodeID, by time.Duration) {
+	for _, b := range others {
+		w.extra[[2]topology.NodeID{min(a, b), max(a, b)}] = by
+	}
+}
+
+func (w *world) cross(from, to topology.NodeID, do func()) {
+	delay := w.extra[[2]topology.NodeID{min(from, to), max(from, to)}]
+	switch {
+	case delay == cut:
+		return
+	case from == w1 || to == w1:
+		delay += 25 * ms
+	case from.Site() != to.Site():
+		delay += 15 * ms
+	}
+	w.inFlight = append(w.inFlight, delivery{w.now.Add(delay), to, do})
+}
+
+func (w *world) carrier(from topology.NodeID) func(topology.NodeID, Envelope, []byte) {
+	return func(to topology.NodeID, e Envelope, payload []byte) {
+		payload = slices.Clone(payload)
+		arrive := func() { w.receive(from, to, e, payload) }
+		if e.Via == 0 {
+			w.cross(from, to, arrive)
+		} else {
+			w.cross(from, e.Via, func() { w.cross(e.Via, to, arrive) })
+		}
+	}
+}
+
+func (w *world) receive(from, to topology.NodeID, e Envelope, payload []byte) {
+	switch v := w.views[to]; {
+	case !v.Heard(v.Peer(from), 1, e):
+	case e.Channel == Control:
+		r := wire.NewReader(payload)
+		v.HeardVitals(v.Peer(from), new(ReadVitals(&r)))
+	case from == n1 && to == s1:
+		w.got = append(w.got, payload[0])
+	}
+}
+
+func (w *world) run(d time.Duration) {
+	for range d / tick {
+		w.now = w.now.Add(tick)
+		w.sent++
+		for _, id := range nodes {
+			if !w.stopped[id] {
+				w.turn(id)
+			}
+		}
+	}
+}
+
+func (w *world) turn(id topology.NodeID) {
+	v := w.views[id]
+	beat := w.now/lease.Instant(Beat) != v.now.Mono/lease.Instant(Beat)
+	v.Observe(w.time(), v.now.Mono.Add(tick))
+	waiting := w.inFlight
+	w.inFlight = nil
+	var later []delivery
+	for _, d := range waiting {
+		if d.to == id && d.at <= w.now {
+			d.do()
+		} else {
+			later = append(later, d)
+		}
+	}
+	w.inFlight = append(later, w.inFlight...)
+	w.changes += len(v.Tick(w.local[id]))
+	v.Resend(w.carrier(id))
+	for _, to := range nodes {
+		if to == id {
+			continue
+		}
+		p := v.Peer(to)
+		if !w.idle {
+			v.Send(p, Live, []byte{w.sent}, w.carrier(id))
+		}
+		if beat {
+			vitals := v.Vitals()
+			vitals.Confirm(p)
+			v.Send(p, Control, vitals.Append(nil), w.carrier(id))
+			r := wire.NewReader(v.Probe(p).Append(nil))
+			w.cross(id, to, func() { w.views[to].HeardProbe(w.views[to].Peer(id), ReadProbe(&r)) })
+		}
+	}
+}
+
+// starve lets some nodes run for a tenth of the time.
+func (w *world) starve(d time.Duration, starved ...topology.NodeID) {
+	for range d / (200 * ms) {
+		for _, id := range starved {
+			w.stopped[id] = true
+		}
+		w.run(180 * ms)
+		clear(w.stopped)
+		w.run(20 * ms)
+	}
+}
+
+func (w *world) slow() (slow []string) {
+	for _, id := range nodes {
+		if cause := w.views[id].Of(id).Slow; cause != Well {
+			slow = append(slow, fmt.Sprint(id, ":", cause))
+		}
+	}
+	return slow
+}
+
+func (w *world) want(what string, got, want any) {
+	w.Helper()
+	if fmt.Sprint(got) != fmt.Sprint(want) {
+		w.Errorf("%s: got %v, want %v", what, got, want)
+	}
+}
+
+func TestAChangeOfPathNeitherLosesNorReordersFrames(t *testing.T) {
+	w := newWorld(t)
+	for _, step := range []struct {
+		what string
+		do   func()
+		via  any
+	}{
+		{"its own link is cut", func() { w.delay(n1, []topology.NodeID{s1}, cut) }, n2},
+		{"so is its neighbour's", func() { w.delay(n2, []topology.NodeID{s1}, cut) }, w1},
+		{"its own is mended", func() { w.delay(n1, []topology.NodeID{s1}, 0) }, "nobody"},
+		{"that is late", func() { w.delay(n1, []topology.NodeID{s1}, 400*ms) }, w1},
+	} {
+		step.do()
+		w.run(3 * time.Second)
+		w.want("the relay once "+step.what, w.views[n1].Of(s1).Via, step.via)
+		w.want("south-1 is prompt once "+step.what, w.views[n1].Of(s1).Prompt(), true)
+	}
+	for i := 1; i < len(w.got); i++ {
+		if w.got[i] != w.got[i-1]+1 {
+			t.Fatalf("frame %d came after frame %d", w.got[i], w.got[i-1])
+		}
+	}
+	w.want("frames still on their way", w.sent-w.got[len(w.got)-1] < 15, true)
+	w.want("slow nodes", w.slow(), "[]")
+}
+
+func TestNoFrameGoesRoundANodeThatHasStopped(t *testing.T) {
+	for phase := time.Duration(0); phase < Beat; phase += tick {
+		w := newWorld(t)
+		w.run(phase)
+		w.stopped[s1] = true
+		w.run(time.Second)
+		w.want("changes of path", w.changes, 0)
+		w.want("it is alive", w.views[n1].Of(s1).Alive, false)
+	}
+}
+
+func TestALinkThatFailsItsTrialRestsAndOneThatIsLateWithNoWayRoundIsKept(t *testing.T) {
+	w := newWorld(t)
+	w.delay(s1, []topology.NodeID{n1, n2}, 400*ms)
+	w.run(2 * time.Second)
+	for range 5 {
+		w.delay(s1, []topology.NodeID{n1, n2}, 0)
+		w.run(firstRest)
+		w.delay(s1, []topology.NodeID{n1, n2}, 400*ms)
+		w.run(firstRest)
+		w.want("the relay", w.views[n1].Of(s1).Via, w1)
+	}
+	w.stopped[w1] = true
+	w.run(2 * time.Second)
+	south := w.views[n1].Of(s1)
+	w.want("without the witness", []any{south.Via, south.InTouch, south.Late}, "[nobody true true]")
+}
+
+func TestWhoIsSlow(t *testing.T) {
+	disks := func(slow ...topology.NodeID) func(*world) {
+		return func(w *world) {
+			for _, id := range slow {
+				w.local[id] = Local{LastSync: 150 * ms}
+			}
+			w.run(2 * time.Second)
+		}
+	}
+	late := func(w *world) {
+		w.delay(s1, []topology.NodeID{n1, n2, w1}, 400*ms)
+		w.run(3 * time.Second)
+	}
+	for name, c := range map[string]struct {
+		do   func(*world)
+		want string
+	}{
+		"one disk":             {disks(n1), "[north-1:disk]"},
+		"all but one":          {disks(n1, s1, w1), "[north-1:disk south-1:disk witness-1:disk]"},
+		"all but the witness":  {disks(n1, n2, s1), "[]"},
+		"a starved node":       {func(w *world) { w.starve(2*time.Second, s1) }, "[south-1:cpu]"},
+		"all are starved":      {func(w *world) { w.starve(4*time.Second, nodes...) }, "[]"},
+		"one long pause":       {func(w *world) { w.stopped[n1] = true; w.run(9 * time.Second); clear(w.stopped); w.run(settle / 2) }, "[]"},
+		"a region's links":     {late, "[south-1:links]"},
+		"beside idle links":    {func(w *world) { w.idle = true; late(w) }, "[]"},
+		"a distant witness":    {func(w *world) { w.delay(w1, nodes, 45*ms); w.run(5 * time.Second) }, "[]"},
+		"the other is full":    {func(w *world) { w.local[s1] = Local{Full: true}; disks(n1, n2)(w) }, "[]"},
+		"or not vouched for":   {func(w *world) { w.local[s1] = Local{Unvouched: true}; disks(n1, n2)(w) }, "[]"},
+		"a disk that was slow": {func(w *world) { w.local[n1] = Local{LastSync: time.Second, Idle: true}; w.run(settle) }, "[]"},
+	} {
+		w := newWorld(t)
+		c.do(w)
+		w.want(name, w.slow(), c.want)
+	}
+}
+
+func TestEachReturnThatFailsDoublesTheWaitBeforeTheNext(t *testing.T) {
+	w := newWorld(t)
+	for _, wait := range []time.Duration{settle, 2 * settle, 4 * settle} {
+		w.local[n1] = Local{LastSync: 150 * ms}
+		w.run(2 * time.Second)
+		w.local[n1] = Local{}
+		w.run(wait)
+		w.want(fmt.Sprint("just after ", wait), w.slow(), "[north-1:disk]")
+		w.run(time.Second)
+		w.want("a second later", w.slow(), "[]")
+	}
+}
+
+func TestTheOthersCanDoWithoutANodeOnlyIfEnoughAreSound(t *testing.T) {
+	threeOfFour := func(counts func(topology.NodeID) bool) bool {
+		return len(slices.DeleteFunc(slices.Clone(nodes), counts)) <= 1
+	}
+	for name, c := range map[string]struct {
+		do   func(*world)
+		want bool
+	}{
+		"all are":                     {func(*world) {}, true},
+		"it hears only its neighbour": {func(w *world) { w.delay(n1, []topology.NodeID{s1, w1}, cut) }, true},
+		"one is dead":                 {func(w *world) { w.stopped[s1] = true }, false},
+		"one has restarted":           {func(w *world) { w.local[s1] = Local{Unvouched: true} }, false},
+		"one is slow":                 {func(w *world) { w.local[w1] = Local{LastSync: time.Second} }, false},
+	} {
+		w := newWorld(t)
+		c.do(w)
+		w.run(2 * time.Second)
+		w.want(name, w.views[n1].CouldDoWithout(threeOfFour), c.want)
+	}
+}
+
+func TestAClockIsReadToWithinTheRoundTripAndAQueueOfSecondsMakesAPeerStale(t *testing.T) {
+	w := newWorld(t)
+	south := w.views[n1].Of(s1)
+	w.want("the reading spans the truth", south.Clock.Offset <= 0 && south.Clock.Offset+south.Clock.Delay >= 0, true)
+	w.want("and little else", south.Clock.Delay <= 30*ms+Beat, true)
+	w.want("stale", south.Stale, false)
+	w.delay(s1, nodes, 2*time.Second)
+	w.run(6 * time.Second)
+	w.want("behind a queue", []any{south.Stale, south.Clock.Delay}, []any{true, lease.Longest})
+}

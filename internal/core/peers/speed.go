@@ -1,0 +1,129 @@
+package peers
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+)
+
+// Cause says why a node is slow.
+type Cause uint8
+
+// The causes.
+const (
+	Well      Cause = iota
+	SlowDisk        // Its syncs take long.
+	Starved         // It is often not running.
+	SlowLinks       // Every path to the other sites is late.
+)
+
+func (c Cause) String() string { return [...]string{"", "disk", "cpu", "links"}[c] }
+
+// speed decides whether this node is so much slower than another that bettors are better off
+// without it. There is one measure for every cause: what it would add to a bet's wait.
+//
+// A slow node gives up its shards, is not ready, and has calls sent elsewhere. It still follows and
+// votes, which is how it finds out that it is well again. It compares itself with the best node in
+// the regions, so when all are slow none is, and nothing moves.
+type speed struct {
+	syncTime, turnLateness, secondSite time.Duration // Moving averages.
+
+	// ran is Time.Mono, less the part of each pause that is beyond averageOver. A starved node must
+	// judge itself in real time, but one long pause is no proof that it is slow now.
+	ran      lease.Instant
+	judgedAt lease.Instant // This and those below are by ran.
+	unwell   spell
+	rest     backOff // How long it must then look well. Each return that fails doubles it.
+}
+
+// average moves a moving average towards a sample that held for some time.
+func average(mean *time.Duration, sample, held time.Duration) {
+	*mean += (sample - *mean) * (min(held, averageOver) / time.Microsecond) / (averageOver / time.Microsecond)
+}
+
+// turned takes the time since the last turn, and how long this one is overdue. An event that came
+// while the node was not running has waited half of that, on average.
+func (s *speed) turned(gap, overdue time.Duration) {
+	s.ran = s.ran.Add(min(gap, averageOver))
+	average(&s.turnLateness, min(max(overdue, 0), averageOver)/2, gap)
+}
+
+func (v *View) judgeSpeed(idle bool) {
+	s, own := &v.speed, &v.own
+	held := s.ran.Since(s.judgedAt)
+	s.judgedAt = s.ran
+	syncTime := min(own.LastSync, 2*averageOver)
+	if idle {
+		syncTime = 0
+	}
+	average(&s.syncTime, syncTime, held)
+	secondSite, reached := v.secondSite()
+	if reached {
+		average(&s.secondSite, secondSite, held)
+	}
+	own.Loaded = slices.ContainsFunc(v.all, func(p *Peer) bool {
+		return p.Alive && p.ID.Site() != v.self.Site() && p.link.sampledAt != 0 && v.now.Awake.Since(p.link.sampledAt) < slowAfter
+	})
+	own.SyncTime = s.syncTime
+	own.TurnLateness = s.turnLateness
+	own.Delay = s.syncTime + 2*s.turnLateness + s.secondSite
+
+	s.unwell.note(v.outpaced(), s.ran)
+	switch {
+	case own.Slow == Well && s.unwell.lasted(slowAfter, s.ran):
+		own.Slow = s.cause()
+		s.rest.begin(s.ran)
+	case own.Slow != Well && s.unwell.on:
+		s.rest.until = s.ran.Add(s.rest.length)
+	case s.ran >= s.rest.until:
+		own.Slow = Well
+	}
+	if !reached {
+		own.Delay = lease.Longest // It is cut off, which is no standard for others.
+	}
+}
+
+// MuchSlower compares two delays.
+func MuchSlower(a, b time.Duration) bool { return a > 2*b+slowBy }
+
+func (s *speed) cause() Cause {
+	switch max(2*s.turnLateness, s.syncTime, s.secondSite) {
+	case 2 * s.turnLateness:
+		return Starved
+	case s.syncTime:
+		return SlowDisk
+	}
+	return SlowLinks
+}
+
+// secondSite returns how much longer than it should the best path to another site takes. Distance
+// alone makes no node slow.
+func (v *View) secondSite() (least time.Duration, reached bool) {
+	least = 2 * averageOver
+	for _, p := range v.all {
+		if p.InTouch && p.ID.Site() != v.self.Site() {
+			// Probes that were out while the peer was down say nothing of the link.
+			least = min(least, max(0, p.RoundTrip-p.link.best), v.now.Awake.Since(p.InTouchSince))
+			reached = true
+		}
+	}
+	return least, reached
+}
+
+// outpaced reports whether some node that could take over is much quicker. That includes those which
+// only a peer can hear. Links count only against the other region, since a neighbour shares this
+// node's links or else relays for it. And they count only if that region's are loaded: idle links always look well.
+func (v *View) outpaced() bool {
+	quicker := func(c Contact) bool {
+		delay := v.own.Delay
+		if c.Node.Site() == v.self.Site() || !c.Loaded {
+			delay -= v.speed.secondSite
+		}
+		return c.Sound && c.Node != v.self && c.Node.Site().IsRegion() && MuchSlower(delay, c.Delay)
+	}
+	return slices.ContainsFunc(v.all, func(p *Peer) bool {
+		return quicker(Contact{Node: p.ID, Sound: p.Alive && p.sound(), Loaded: p.Loaded, Delay: p.Delay}) ||
+			slices.ContainsFunc(p.contacts, quicker)
+	})
+}

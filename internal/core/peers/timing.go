@@ -1,0 +1,40 @@
+package peers
+
+import (
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+)
+
+// Peers.
+const (
+	// Beat is how often a node sends each peer a heartbeat and a probe.
+	Beat = 50 * time.Millisecond
+	// SilentAfter is how long a peer may go without a heartbeat before it counts as dead.
+	SilentAfter = 4 * Beat
+	// staleAfter is a round trip that no lease can outlast.
+	staleAfter = lease.Longest + time.Second
+)
+
+// Links and paths.
+const (
+	// A link is late when its round trip is lateBy longer than its best, or than farthest.
+	lateBy   = 100 * time.Millisecond
+	farthest = 150 * time.Millisecond
+	// troubleAfter is how long lateness must last to be more than a pause or a lost packet.
+	troubleAfter = 300 * time.Millisecond
+	// firstRest is the first back-off for a path that has failed, and the shortest trial.
+	firstRest = time.Second
+	// resendFor is how long a frame is kept, in case its path fails.
+	resendFor = time.Second
+)
+
+// The node's own speed.
+const (
+	// A node is slow once its delay has been twice another's and slowBy more for slowAfter.
+	slowBy    = 60 * time.Millisecond
+	slowAfter = time.Second
+	// averageOver is about the time that its figures cover. No sample counts as longer than that
+	// either, so one pause is forgotten before slowAfter is up.
+	averageOver = 250 * time.Millisecond
+)

@@ -1,0 +1,247 @@
+package peers
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+// View is all that one node knows of its peers. Several goroutines may call Of at once.
+type View struct {
+	self  topology.NodeID
+	own   Facts
+	speed speed
+	all   []*Peer // In order of id. It only grows: a removed node just goes silent.
+
+	now      Time
+	bootedAt lease.Instant
+}
+
+// Time is the node's clocks, read together.
+type Time struct {
+	Mono lease.Instant // Leases and promises go by this.
+	// Awake leaves out the times when the node was paused or starved, and could hear nothing.
+	// Impatience with others goes by this, so that a node does not blame them for its own stalls.
+	Awake lease.Instant
+	Wall  ledger.Micros // Only stamps records, and judges their notAfter.
+}
+
+// Peer is the record of one other node.
+type Peer struct {
+	ID topology.NodeID
+	Facts
+
+	boot      topology.Boot
+	beatAt    lease.Instant // When its last heartbeat came.
+	aliveAt   lease.Instant // The same, or any later frame on Control.
+	contacts  []Contact     // From its last heartbeat.
+	pace      lease.Pace
+	link      link
+	path      path
+	relayRest backOff // After it has failed as a relay, it is not chosen again for a while.
+	in        [Channels]arrivals
+	out       departures
+}
+
+// Facts is the verdict on one node. The zero value describes a node that was never heard.
+type Facts struct {
+	Alive bool // Its heartbeats are arriving.
+	// InTouch means that it is alive, and has also heard this node ever since InTouchSince.
+	InTouch      bool
+	InTouchSince lease.Instant
+	Hears        []topology.NodeID // The nodes that it finds alive.
+
+	// HeardAt is when a frame last came from it, but for those that a witness passed on: that path
+	// takes twice as long as the witness's own copy would. It is zero if none has.
+	HeardAt   lease.Instant
+	Via       topology.NodeID // The node that passes frames on to it, if one does.
+	RoundTrip time.Duration   // By that path.
+	Late      bool            // Frames to it are late, and no path does better.
+	// Stale means that its frames take seconds to arrive. Its renewals are then too old to give it a
+	// lease, and may go on draining from a queue long after it has died.
+	Stale bool
+
+	Condition // As it last described itself.
+
+	Clock    lease.WallClock
+	ClockAt  lease.Instant // When Clock was read, by Time.Mono. Zero if it never was.
+	ClockOff bool          // Its monotonic clock runs at a rate far from this node's.
+}
+
+// Prompt reports whether a bet can afford to wait for the node.
+func (f *Facts) Prompt() bool { return f.InTouch && !f.Late && f.Slow == Well }
+
+// NewView is for a node that has just booted. A node that has been slow must stay well for settle.
+func NewView(self topology.NodeID, settle time.Duration, now Time) *View {
+	v := &View{self: self, now: now, bootedAt: now.Awake}
+	v.own = Facts{Alive: true, InTouch: true}
+	v.speed.rest = backOff{first: settle, longest: 16 * settle}
+	return v
+}
+
+// Observe sets the time, at the start of every turn. due is when the node had asked for one.
+func (v *View) Observe(now Time, due lease.Instant) {
+	v.speed.turned(now.Mono.Since(v.now.Mono), now.Mono.Since(due))
+	v.now = now
+}
+
+var stranger Facts
+
+// Of returns the facts about a node, which may be this one. The caller must not change them.
+func (v *View) Of(id topology.NodeID) *Facts {
+	if id == v.self {
+		return &v.own
+	}
+	if i, found := v.find(id); found {
+		return &v.all[i].Facts
+	}
+	return &stranger
+}
+
+// Peer returns the record of another node, making one if need be.
+func (v *View) Peer(id topology.NodeID) *Peer {
+	i, found := v.find(id)
+	if !found {
+		p := &Peer{ID: id, aliveAt: v.now.Awake, link: link{echoed: v.now.Awake, best: farthest}}
+		p.path.rest = backOff{first: firstRest, longest: 4 * firstRest}
+		p.relayRest = backOff{first: firstRest, longest: 16 * firstRest}
+		v.all = slices.Insert(v.all, i, p)
+	}
+	return v.all[i]
+}
+
+func (v *View) find(id topology.NodeID) (int, bool) {
+	return slices.BinarySearchFunc(v.all, id, func(p *Peer, id topology.NodeID) int { return cmp.Compare(p.ID, id) })
+}
+
+// SilentFor returns the time since a peer was last seen alive, or since it was first known of.
+func (v *View) SilentFor(p *Peer) time.Duration { return v.now.Awake.Since(p.aliveAt) }
+
+// Local is how a node's own disk and replicas stand. See Condition.
+type Local struct {
+	LastSync        time.Duration
+	Idle            bool // The disk has had nothing to do for a while, so LastSync is not held against it.
+	Full, Unvouched bool
+}
+
+// Tick judges every peer and this node itself. Call it every few milliseconds. It returns the peers
+// whose path has changed.
+func (v *View) Tick(local Local) (rerouted []*Peer) {
+	v.own.Hears = nil
+	for _, p := range v.all {
+		if v.SilentFor(p) > SilentAfter {
+			p.lose()
+		}
+		if p.Alive {
+			v.own.Hears = append(v.own.Hears, p.ID)
+		}
+		p.link.judge(v.now.Awake)
+		p.out.expire(v.now.Awake)
+	}
+	for _, p := range v.all {
+		before := p.Via
+		if v.steer(p); p.Via != before {
+			rerouted = append(rerouted, p)
+		}
+	}
+	v.own.Full = local.Full
+	v.own.Unvouched = local.Unvouched
+	v.own.LastSync = local.LastSync
+	v.judgeSpeed(local.Idle)
+	return rerouted
+}
+
+func (p *Peer) lose() {
+	p.Alive = false
+	p.InTouch = false
+	p.Hears = nil
+	p.contacts = nil
+}
+
+// Heard notes that a frame has come from some boot of a peer, and reports whether to take it in.
+func (v *View) Heard(p *Peer, boot topology.Boot, e Envelope) bool {
+	if p.boot != boot {
+		p.lose()
+		p.boot = boot
+		p.pace = lease.Pace{}
+		p.in = [Channels]arrivals{}
+		p.Stale = false
+		p.link.heard.Live = 0
+	}
+	if e.Via.Site() != topology.Witness {
+		p.HeardAt = v.now.Awake
+	}
+	if e.Via == 0 && e.Channel == Live {
+		p.link.heard.Live = e.Stamp
+	}
+	if !p.in[e.Channel].admit(e) {
+		return false
+	}
+	if p.Alive && e.Channel == Control { // A node whose clock has stopped sends no heartbeats, but still follows.
+		p.aliveAt = v.now.Awake
+	}
+	return true
+}
+
+// HeardVitals takes in a peer's heartbeat.
+func (v *View) HeardVitals(p *Peer, m *Vitals) {
+	now := v.now
+	p.beatAt = now.Awake
+	p.aliveAt = now.Awake
+	p.Alive = true
+	p.Condition = m.Condition
+	p.contacts = m.Contacts
+	p.Hears = make([]topology.NodeID, len(m.Contacts))
+	for i, c := range m.Contacts {
+		p.Hears[i] = c.Node
+	}
+	hearsUs := slices.Contains(p.Hears, v.self)
+	if hearsUs && !p.InTouch {
+		p.InTouchSince = now.Awake
+	}
+	p.InTouch = hearsUs
+
+	p.pace.Compare(m.Mono, now.Mono, SilentAfter)
+	p.ClockOff = p.pace.Off()
+
+	// It left after the frame that it confirms had arrived, so it cannot have taken longer than this.
+	sentAfter := m.Confirms[Control]
+	if sentAfter < v.bootedAt || sentAfter > p.out.newest {
+		return // It has yet to hear this boot.
+	}
+	took := now.Awake.Since(sentAfter)
+	p.Stale = took > staleAfter
+	p.Clock = lease.ReadWallClock(p.ID, m.Wall.SinceUnixEpoch(), now.Mono, min(max(took, 0), lease.Longest))
+	p.ClockAt = now.Mono
+	p.out.confirm(m.Confirms)
+}
+
+// CouldDoWithout reports whether some other nodes, all prompt and vouched for, are enough. It goes
+// by what its peers say of each other, since a node whose links are slow may hear only some of them.
+func (v *View) CouldDoWithout(enough func(counts func(topology.NodeID) bool) bool) bool {
+	return slices.ContainsFunc(v.all, func(p *Peer) bool {
+		return p.Alive && p.Condition.sound() && enough(func(id topology.NodeID) bool {
+			return id == p.ID || id != v.self && p.contact(id).Sound
+		})
+	})
+}
+
+// contact returns what the peer last said of another node, or nothing.
+func (p *Peer) contact(id topology.NodeID) Contact {
+	if i := slices.IndexFunc(p.contacts, func(c Contact) bool { return c.Node == id }); i >= 0 {
+		return p.contacts[i]
+	}
+	return Contact{}
+}
+
+// Backlog counts the frames with bets in them that are kept for sending again.
+func (v *View) Backlog() (frames int) {
+	for _, p := range v.all {
+		frames += p.out.kept[Live].Len() + p.link.samples.Len()
+	}
+	return frames
+}

@@ -1,0 +1,117 @@
+package peers
+
+import (
+	"math"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/quorum"
+)
+
+// Vitals is the part of a heartbeat that the view takes in.
+type Vitals struct {
+	Mono lease.Instant
+	Wall ledger.Micros
+	Condition
+	Contacts []Contact // The nodes that the sender finds alive.
+	// Confirms has the stamp of the receiver's newest frame to have arrived, on Control and on Live.
+	Confirms [Bulk]lease.Instant
+}
+
+// Condition is what a node says of itself.
+type Condition struct {
+	Slow Cause
+	// Delay is what the node would add to a bet's wait, beyond the distance between the sites. It adds
+	// up SyncTime, two waits of TurnLateness, and the queue on the best path to another site.
+	Delay        time.Duration
+	SyncTime     time.Duration // From a write to its sync.
+	TurnLateness time.Duration // How long an event waits because the node is not running.
+	// Loaded means that it has lately sent bets or acknowledgements straight to another site.
+	Loaded bool
+	// LastSync is what its last write took, however long ago, or the present one if that is longer.
+	LastSync time.Duration
+
+	Full      bool // Its disk is nearly full, or it is a witness that has spent its budget.
+	Unvouched bool // Some replica of its own cannot vote yet.
+}
+
+// sound reports whether the node could do its share in place of a slow one.
+func (c *Condition) sound() bool { return c.Slow == Well && !c.Full && !c.Unvouched }
+
+// Contact is what one node says of another.
+type Contact struct {
+	Node topology.NodeID
+	// Leg is the round trip of the direct link, or zero if that is unfit to pass frames on.
+	Leg time.Duration
+	// Sound means that it is prompt and vouched for, and has room. Only then is the rest set.
+	Sound  bool
+	Loaded bool
+	Delay  time.Duration
+}
+
+// Vitals returns what to tell every peer. Confirm completes it for one.
+func (v *View) Vitals() Vitals {
+	m := Vitals{Mono: v.now.Mono, Wall: v.now.Wall, Condition: v.own.Condition}
+	for _, p := range v.all {
+		if !p.Alive {
+			continue
+		}
+		c := Contact{Node: p.ID, Leg: p.leg(), Sound: p.Prompt() && p.sound()}
+		if c.Sound {
+			c.Loaded = p.Loaded
+			c.Delay = p.Delay
+		}
+		m.Contacts = append(m.Contacts, c)
+	}
+	return m
+}
+
+// Confirm tells a peer which of its frames have arrived.
+func (m *Vitals) Confirm(p *Peer) {
+	for channel := range m.Confirms {
+		m.Confirms[channel] = p.in[channel].newest
+	}
+}
+
+// Append encodes m.
+func (m *Vitals) Append(b []byte) []byte {
+	b = wire.Word(wire.Uint(b, m.Mono), uint64(m.Wall))
+	b = wire.Uint(wire.Uint(b, m.Confirms[Control]), m.Confirms[Live])
+	b = wire.Bool(wire.Bool(wire.Bool(wire.Uint(b, m.Slow), m.Full), m.Unvouched), m.Loaded)
+	b = appendDuration(appendDuration(appendDuration(b, m.Delay), m.SyncTime), m.TurnLateness)
+	b = wire.Uint(appendDuration(b, m.LastSync), len(m.Contacts))
+	for _, c := range m.Contacts {
+		b = appendDuration(wire.Uint(b, c.Node), c.Leg)
+		b = appendDuration(wire.Bool(wire.Bool(b, c.Sound), c.Loaded), c.Delay)
+	}
+	return b
+}
+
+// ReadVitals decodes what Append wrote.
+func ReadVitals(r *wire.Reader) Vitals {
+	m := Vitals{Mono: ReadInstant(r), Wall: ledger.Micros(r.Word())}
+	m.Confirms = [...]lease.Instant{ReadInstant(r), ReadInstant(r)}
+	m.Condition = Condition{
+		Slow: Cause(r.UintUpTo(uint64(SlowLinks))), Full: r.Bool(), Unvouched: r.Bool(), Loaded: r.Bool(),
+		Delay: readDuration(r), SyncTime: readDuration(r), TurnLateness: readDuration(r), LastSync: readDuration(r),
+	}
+	for range r.Count() {
+		m.Contacts = append(m.Contacts, Contact{Node: quorum.ReadNode(r), Leg: readDuration(r), Sound: r.Bool(), Loaded: r.Bool(), Delay: readDuration(r)})
+	}
+	return m
+}
+
+// ReadInstant decodes an instant.
+func ReadInstant(r *wire.Reader) lease.Instant { return lease.Instant(r.UintUpTo(math.MaxInt64)) }
+
+// Durations travel as milliseconds, rounded up, so most take one byte and only zero is zero.
+func appendDuration(b []byte, d time.Duration) []byte {
+	return wire.Uint(b, (min(d, time.Hour)+time.Millisecond-1)/time.Millisecond)
+}
+
+func readDuration(r *wire.Reader) time.Duration {
+	return time.Duration(r.UintUpTo(uint64(time.Hour/time.Millisecond))) * time.Millisecond
+}
