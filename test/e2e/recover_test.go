@@ -91,7 +91,8 @@ func TestRecoverRefusesToLoseABetUnlessToldTo(t *testing.T) {
 	kept := c.accept("north-1", derby).Record
 	c.audit("south")
 	c.fault("cut", "north:south-2")
-	c.fault("cut", "witness:south-2") // Or the log would go round that way.
+	c.fault("cut", "witness:south-2") // Or the log would go round that way,
+	c.fault("cut", "south-1:south-2") // or this.
 	lost := c.newBet(derby)
 	c.place("north-1", lost)
 	behind := c.awaitReplica("south-2", derby, "to miss its owner", func(r *pb.Replica) bool { return r.Role == pb.Role_ROLE_OWNERLESS })
@@ -99,6 +100,7 @@ func TestRecoverRefusesToLoseABetUnlessToldTo(t *testing.T) {
 	c.fault("kill", "north")
 	c.fault("wipe", "south-1")
 	c.fault("heal", "witness:south-2")
+	c.fault("heal", "south-1:south-2")
 	c.fault("start", "south-1")
 	c.awaitFound("south-1", "empty")
 
