@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -68,6 +69,8 @@ var Kinds = []Kind{
 	{"peak", "60,000 bets/s on 200,000 markets, 25,000 of them on one, and no fault", time.Minute, peak},
 	{"region-loss", "kill the hot market's region, add 40,000 retries/s for 10 s, start it again", 45 * time.Second, regionLoss("kill")},
 	{"region-wipe", "the same, but the region comes back with empty disks", 45 * time.Second, regionLoss("wipe")},
+	{"region-pause", "the same, but the region is only paused, and wakes believing that it owns its shards", 45 * time.Second, regionLoss("pause")},
+	{"owner-pause", "pause each owner in turn for 150 ms, which should move no shard", 45 * time.Second, ownerPause},
 	{"node-loss", "kill the node that owns the hot market, and start it again", 45 * time.Second, nodeLoss("kill")},
 	{"node-wipe", "the same, but the node comes back with an empty disk", 45 * time.Second, nodeLoss("wipe")},
 	{"witness-loss", "kill the witness, and start it again", 45 * time.Second, witnessLoss},
@@ -139,7 +142,11 @@ func (p Plan) workload() load.Workload {
 }
 
 func (p Plan) outage(action, target string) []Step {
-	return []Step{{At: p.FaultAt, Action: action, Target: target}, {At: p.FaultAt + p.Outage, Action: "start", Target: target}}
+	undo := "start"
+	if action == "pause" {
+		undo = "resume"
+	}
+	return []Step{{At: p.FaultAt, Action: action, Target: target}, {At: p.FaultAt + p.Outage, Action: undo, Target: target}}
 }
 
 func peak(Plan, load.Workload) Scenario { return Scenario{} }
@@ -158,6 +165,20 @@ func nodeLoss(action string) func(Plan, load.Workload) Scenario {
 	return func(p Plan, w load.Workload) Scenario {
 		return Scenario{Faults: func(l Layout) []Step { return p.outage(action, l.Owner(w.HotMarket())) }}
 	}
+}
+
+// ownerPause takes the nodes in turn, because a pause lengthens a node's leases for some seconds.
+func ownerPause(p Plan, _ load.Workload) Scenario {
+	const pause = 150 * time.Millisecond
+	const every = 2007 * time.Millisecond // Not a multiple of the time between renewals.
+	return Scenario{Faults: func(l Layout) (steps []Step) {
+		owners := slices.DeleteFunc(slices.Clone(l.Nodes), func(n string) bool { return strings.HasPrefix(n, "witness") })
+		for i, at := 0, p.FaultAt; at+every < p.Duration; i, at = i+1, at+every {
+			node := owners[i%len(owners)]
+			steps = append(steps, Step{At: at, Action: "pause", Target: node}, Step{At: at + pause, Action: "resume", Target: node})
+		}
+		return steps
+	}}
 }
 
 func witnessLoss(p Plan, _ load.Workload) Scenario {
