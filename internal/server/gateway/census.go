@@ -76,9 +76,11 @@ var (
 	internalFolder = strings.TrimSuffix(gatewayPackage, "server/gateway")
 )
 
-// allocatedByNode goes by the innermost of our own functions in a stack. If there is none, a
-// library allocated on a goroutine of its own, and the only library that does much of that is net/http.
+// allocatedByNode goes by the innermost of our own functions in a stack. If there is none, a library
+// allocated on a goroutine of its own, and the only library that does much of that is net/http.
+// But the runtime keeps its records of threads and dead goroutines for ever, and no dropping frees those.
 func allocatedByNode(stack []uintptr) bool {
+	onlyRuntime := true
 	frames := runtime.CallersFrames(stack)
 	for more := true; more; {
 		var frame runtime.Frame
@@ -89,7 +91,9 @@ func allocatedByNode(stack []uintptr) bool {
 		case strings.HasPrefix(name, internalFolder+"codec."): // Its caller decides.
 		case strings.HasPrefix(name, internalFolder):
 			return true
+		case !strings.HasPrefix(name, "runtime."):
+			onlyRuntime = false
 		}
 	}
-	return false
+	return onlyRuntime
 }

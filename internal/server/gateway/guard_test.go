@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"runtime"
+	"sync"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/wire"
@@ -76,4 +77,21 @@ func TestTheGuardDropsNobodyBecauseTheNodeHasGrown(t *testing.T) {
 	}
 	client.wantBetPlaced()
 	runtime.KeepAlive(ledger)
+}
+
+func TestGoroutinesThatHaveEndedAreNobodys(t *testing.T) {
+	const goroutines = 30_000 // Their descriptors take over 12 MiB.
+	liveHeap()
+	before := takeCensus().clients
+	var ended sync.WaitGroup
+	end := make(chan struct{})
+	for range goroutines {
+		ended.Go(func() { <-end })
+	}
+	close(end)
+	ended.Wait()
+	liveHeap()
+	if grown := takeCensus().clients - before; grown > 6<<20 {
+		t.Errorf("clients are said to hold %d MiB more", grown>>20)
+	}
 }
