@@ -101,7 +101,7 @@ func (c *call) advanceAfter(wait time.Duration) {
 
 // attempt goes on after the other region has answered, so that the audit hears both.
 func (c *call) attempt(r region, n *node) {
-	ctx, cancel := context.WithTimeout(c.client.ctx, attemptTimeout)
+	ctx, cancel := context.WithTimeout(c.client.parents[rand.N(len(c.client.parents))], attemptTimeout)
 	defer cancel()
 	result := invoke(ctx, n, c.Request)
 	result.Region = regionNames[r]

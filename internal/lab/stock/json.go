@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"syscall"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -19,20 +20,23 @@ import (
 // JSON posts JSON through net/http, in HTTP/2. That is what net/http chooses for any
 // real cluster, whose URLs begin with https. On a plain port it has to be told.
 func JSON(cluster client.Cluster, url string) (Stub, error) {
-	transport := &http.Transport{Protocols: new(http.Protocols)}
+	pings := &http.HTTP2Config{SendPingTimeout: 5 * time.Second, PingTimeout: 2 * time.Second}
+	transport := &http.Transport{Protocols: new(http.Protocols), HTTP2: pings}
 	transport.Protocols.SetHTTP2(true)
 	transport.Protocols.SetUnencryptedHTTP2(true)
 	return newJSONStub(cluster, url, transport), nil
 }
 
-// JSONOverHTTP1 is JSON with a connection for each call that is open.
-func JSONOverHTTP1(cluster client.Cluster, url string) (Stub, error) {
+// JSONOverHTTP1 is JSON with a connection for each call that is open. So many Clients share the process's files.
+func JSONOverHTTP1(clients int) Dial {
 	// Past the limit on open files every call would fail. A local cluster's relay has the
 	// same limit, and needs two files for each connection.
 	files := syscall.Rlimit{Cur: 1024}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // If it fails, the usual limit stands.
-	most := int(min(files.Cur*9/20, 24_000)) / len(cluster.Nodes)
-	return newJSONStub(cluster, url, &http.Transport{MaxConnsPerHost: most, MaxIdleConnsPerHost: most}), nil
+	return func(cluster client.Cluster, url string) (Stub, error) {
+		most := max(int(min(files.Cur*9/20, 24_000))/len(cluster.Nodes)/clients, 1)
+		return newJSONStub(cluster, url, &http.Transport{MaxConnsPerHost: most, MaxIdleConnsPerHost: most}), nil
+	}
 }
 
 type jsonStub struct {

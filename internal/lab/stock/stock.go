@@ -28,7 +28,7 @@ const (
 	silence    = 120 * time.Millisecond
 	checkEvery = 50 * time.Millisecond
 	// maxCalls bounds the goroutines. Beyond it, Send returns client.ErrBusy.
-	maxCalls = 20_000
+	maxCalls = 10_000
 	// One call in hedgeShare may try the other region while its first node still answers
 	// others, after a burst of hedgeBurst. Any more would turn a stall into an overload.
 	hedgeShare = 10
@@ -54,8 +54,11 @@ type Client struct {
 	open      atomic.Int64
 	hedgeDebt atomic.Int64 // Each hedge adds hedgeShare, and each new call pays one.
 
-	ctx     context.Context // Ends when the Client is closed.
-	cancel  context.CancelFunc
+	ctx    context.Context // Ends when the Client is closed.
+	cancel context.CancelFunc
+	// parents end with ctx, and are for attempts to derive from. Each has a lock, and when
+	// thousands of goroutines wait for one lock, Go's collector takes quadratic time.
+	parents [64]context.Context
 	closing sync.RWMutex // Keeps Close from missing a call that is starting.
 	running sync.WaitGroup
 }
@@ -65,6 +68,11 @@ type Client struct {
 func New(cluster client.Cluster, dial Dial, noResend bool) (*Client, error) {
 	c := &Client{noResend: noResend}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	for i := range c.parents {
+		parent, cancel := context.WithCancel(context.Background())
+		context.AfterFunc(c.ctx, cancel)
+		c.parents[i] = parent
+	}
 	for _, n := range cluster.Nodes {
 		region, takesBets := regions[n.Site]
 		if !takesBets {

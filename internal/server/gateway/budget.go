@@ -15,17 +15,18 @@ import (
 // ratio of 1, one greedy token gets half of the budget and two get a third each, so
 // there is always room for one more. Network switches share their buffers this way
 // (Choudhury and Hahne's dynamic thresholds). It needs no quota for each token.
+//
+// It has no lock. Every call draws on it several times, and on a busy node thousands of
+// handlers would queue for one, which also makes Go's collector take quadratic time.
 type budget struct {
 	limit int64
-
-	mu   sync.Mutex // Also guards every share of this budget.
-	used int64
+	used  atomic.Int64
 }
 
 // share is what one token holds of a budget.
 type share struct {
 	budget *budget
-	held   int64
+	held   atomic.Int64
 }
 
 // ratio is the most that a token may hold for each unit that is left free.
@@ -56,36 +57,26 @@ func ratioFor(op ledger.Op) ratio {
 	return forBets
 }
 
-// take claims n, or nothing if that does not fit.
+// take claims n, or nothing if that does not fit. It claims first and then looks, so
+// claims that race can never pass the limit together, though both may be refused.
 func (s *share) take(n int64, r ratio) bool {
-	b := s.budget
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if float64(s.held+n) > float64(r)*float64(b.limit-b.used-n) {
+	held := s.held.Add(n)
+	free := s.budget.limit - s.budget.used.Add(n)
+	if float64(held) > float64(r)*float64(free) {
+		s.release(n)
 		return false
 	}
-	s.held, b.used = s.held+n, b.used+n
 	return true
 }
 
 func (s *share) release(n int64) {
-	b := s.budget
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	s.held, b.used = s.held-n, b.used-n
+	s.held.Add(-n)
+	s.budget.used.Add(-n)
 }
 
-func (s *share) inUse() int64 {
-	s.budget.mu.Lock()
-	defer s.budget.mu.Unlock()
-	return s.held
-}
+func (s *share) inUse() int64 { return s.held.Load() }
 
-func (b *budget) inUse() int64 {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.used
-}
+func (b *budget) inUse() int64 { return b.used.Load() }
 
 // payer is whoever is charged for memory: a token's share, or an anonymous connection.
 type payer interface {

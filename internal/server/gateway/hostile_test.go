@@ -224,8 +224,8 @@ func TestOneTokenLeavesRoomForTheNext(t *testing.T) {
 		s := share{budget: &b}
 		for s.take(1<<10, forRequests) {
 		}
-		if s.held != want<<10 {
-			t.Errorf("token %d got %d KiB, want %d", i, s.held>>10, want)
+		if s.inUse() != want<<10 {
+			t.Errorf("token %d got %d KiB, want %d", i, s.inUse()>>10, want)
 		}
 	}
 }
@@ -260,7 +260,7 @@ func TestACallThatWasTakenIsAnsweredThoughOtherTokensFillTheBudget(t *testing.T)
 	must(t, s.Send(items(0, 1000)))
 	held := h.takeHeld(1001)
 	for range 20 {
-		for other := (share{budget: &h.server.usage.memory}); other.take(16<<10, forAnswers); {
+		for other := (&share{budget: &h.server.usage.memory}); other.take(16<<10, forAnswers); {
 		}
 	}
 	acceptHeld(held...)
