@@ -16,3 +16,16 @@ plugins:
     out: docs
     opt: proto/api-reference.tmpl,api-reference.md
     strategy: all
+  # docs/openapi.swagger.yaml. A method with no HTTP rule gets the path that Connect gives it.
+  - local: [go, run, github.com/grpc-ecosystem/grpc-gateway/v2/protoc-gen-openapiv2@v2.34.0]
+    out: docs
+    opt:
+      - generate_unbound_methods=true
+      - allow_merge=true
+      - merge_file_name=openapi
+      - output_format=yaml
+      - openapi_configuration=proto/openapi.yaml
+      - openapi_naming_strategy=simple
+      - disable_default_errors=true
+      - preserve_rpc_order=true
+    strategy: all

@@ -1,0 +1,1937 @@
+swagger: "2.0"
+info:
+  title: Homeward
+  description: Homeward's calls as JSON. docs/api.md says which answers are final.
+    The methods that stream need a gRPC or Connect client, and are not usable from
+    this description.
+  version: v1
+tags:
+  - name: AccessService
+    description: |-
+      AccessService says who may call the cluster, and what its operators have done.
+      It is for admin tokens. Any node takes a call, and a change holds for all of them.
+
+      A change that the cluster refuses answers failed_precondition. After unavailable,
+      it may or may not have been made: ListTokens tells.
+  - name: BetService
+    description: |-
+      BetService decides each bet exactly once. Any node takes any request, and
+      every call needs the header "Authorization: Bearer TOKEN".
+
+      Every decision is a record, rejections included. An error is not a decision:
+
+        - unavailable and resource_exhausted mean undecided. Send the same request
+          again, in either region. A google.rpc.RetryInfo detail says when.
+        - already_exists means that the key was used with other terms. It,
+          invalid_argument, unauthenticated and permission_denied are final, and record nothing.
+  - name: ClusterService
+    description: |-
+      ClusterService is for operators, and for clients that route their requests.
+      Each call concerns only the node that receives it.
+
+      A node's name is a site and a number, such as north-2. A shard's name is its
+      home and a number from 0, such as north/7.
+  - name: FeedService
+    description: |-
+      FeedService gives the systems behind Homeward every released record, once. Any
+      node serves the whole feed, and a cursor from one node is good at every other.
+  - name: BackupService
+    description: BackupService is what homeward backup reads.
+  - name: MarketService
+    description: |-
+      MarketService creates, changes and reads markets. Its errors mean what
+      BetService's do.
+  - name: NodeService
+    description: |-
+      NodeService changes a running cluster. But for the two about restarts, any node takes
+      any of these calls, and answers once the change is durable. The shards then move by
+      themselves, and ClusterService.GetStatus shows how far they have come.
+
+      Every call is safe to repeat. One that may not be made answers failed_precondition.
+schemes:
+  - https
+  - http
+consumes:
+  - application/json
+produces:
+  - application/json
+paths:
+  /homeward.v1.AccessService/CreateToken:
+    post:
+      summary: |-
+        CreateToken makes a bearer token, which works at once. The cluster keeps only
+        its hash, so this answer is the only copy.
+      operationId: AccessService_CreateToken
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/CreateTokenResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/CreateTokenRequest'
+      tags:
+        - AccessService
+  /homeward.v1.AccessService/ListTokens:
+    post:
+      summary: ListTokens returns the tokens that the answering node accepts.
+      operationId: AccessService_ListTokens
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/ListTokensResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/ListTokensRequest'
+      tags:
+        - AccessService
+  /homeward.v1.AccessService/RevokeToken:
+    post:
+      summary: |-
+        RevokeToken refuses a token from now on, and ends its open streams. A node that
+        is cut off learns of it when it is back. The last admin token cannot be revoked.
+      operationId: AccessService_RevokeToken
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/RevokeTokenResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/RevokeTokenRequest'
+      tags:
+        - AccessService
+  /homeward.v1.AccessService/ListActions:
+    post:
+      summary: ListActions returns a page of the record of admin actions, oldest first.
+      operationId: AccessService_ListActions
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/ListActionsResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/ListActionsRequest'
+      tags:
+        - AccessService
+  /homeward.v1.BetService/PlaceBet:
+    post:
+      summary: PlaceBet returns the key's record, deciding the bet first if there
+        is none.
+      operationId: BetService_PlaceBet
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/PlaceBetResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/PlaceBetRequest'
+      tags:
+        - BetService
+  /homeward.v1.BetService/PlaceBets:
+    post:
+      summary: |-
+        PlaceBets is PlaceBet and ResolveBet in bulk. Every item gets one answer, in
+        any order, and a bad item fails alone. After the client closes its side, the
+        remaining answers still arrive. If the stream breaks, the items that have no
+        answer are undecided.
+      operationId: BetService_PlaceBets
+      responses:
+        "200":
+          description: A successful response.(streaming responses)
+          schema:
+            type: object
+            properties:
+              result:
+                $ref: '#/definitions/PlaceBetsResponse'
+            title: Stream result of PlaceBetsResponse
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          description: ' (streaming inputs)'
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/PlaceBetsRequest'
+      tags:
+        - BetService
+  /homeward.v1.BetService/ResolveBet:
+    post:
+      summary: |-
+        ResolveBet ends the doubt about a key. It returns the key's record, or else
+        records the key as aborted, so that a bet still on its way cannot get in.
+      operationId: BetService_ResolveBet
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/ResolveBetResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/ResolveBetRequest'
+      tags:
+        - BetService
+  /homeward.v1.BetService/GetBet:
+    post:
+      summary: |-
+        GetBet looks a key up and changes nothing. Its not_found is never final,
+        because the bet may still be on its way: only ResolveBet settles that.
+      operationId: BetService_GetBet
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/GetBetResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/GetBetRequest'
+      tags:
+        - BetService
+  /homeward.v1.ClusterService/GetStatus:
+    post:
+      summary: GetStatus returns the node's view of itself and of the cluster.
+      operationId: ClusterService_GetStatus
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/GetStatusResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/GetStatusRequest'
+      tags:
+        - ClusterService
+  /homeward.v1.ClusterService/Recover:
+    post:
+      summary: |-
+        Recover lets this node, once, help to elect owners without the named nodes.
+        It is for when too many are lost for an ordinary election, and every remaining
+        node must be told. It gives up any record that no remaining disk holds. The
+        voters do not change, and the named nodes may return later. A node that
+        refuses answers failed_precondition.
+      operationId: ClusterService_Recover
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/RecoverResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/RecoverRequest'
+      tags:
+        - ClusterService
+  /homeward.v1.FeedService/ReadFeed:
+    post:
+      summary: |-
+        ReadFeed streams the records that come after a cursor. Each market's records
+        come in order of position, with no gap or repeat. Different markets have no
+        order among themselves.
+      description: |-
+        A message comes about twice a second even if there are no records. After three
+        seconds of silence, or the error unavailable or resource_exhausted, call again
+        at any node with the last cursor. failed_precondition is final: the cursor is
+        another cluster's, or it names records that a recovery gave up.
+      operationId: FeedService_ReadFeed
+      responses:
+        "200":
+          description: A successful response.(streaming responses)
+          schema:
+            type: object
+            properties:
+              result:
+                $ref: '#/definitions/ReadFeedResponse'
+            title: Stream result of ReadFeedResponse
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/ReadFeedRequest'
+      tags:
+        - FeedService
+  /homeward.v1.BackupService/ReadLog:
+    post:
+      summary: |-
+        ReadLog is ReadFeed without follow, and with the records as they are stored.
+        It includes the cluster's record of itself, which the feed leaves out.
+      operationId: BackupService_ReadLog
+      responses:
+        "200":
+          description: A successful response.(streaming responses)
+          schema:
+            type: object
+            properties:
+              result:
+                $ref: '#/definitions/ReadLogResponse'
+            title: Stream result of ReadLogResponse
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/ReadLogRequest'
+      tags:
+        - BackupService
+  /homeward.v1.MarketService/CreateMarkets:
+    post:
+      summary: |-
+        CreateMarkets is safe to repeat. If any market is malformed, none is created.
+        Otherwise each is created on its own, so after an error some may exist. An id
+        that exists with other rules is already_exists.
+      operationId: MarketService_CreateMarkets
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/CreateMarketsResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/CreateMarketsRequest'
+      tags:
+        - MarketService
+  /homeward.v1.MarketService/SetMarketStatus:
+    post:
+      summary: |-
+        SetMarketStatus suspends, reopens or closes a market, and bumps its version.
+        Once a suspension is acknowledged, no later bet gets in until it is reopened.
+        A reopen names the version that it reopens, so a delayed one cannot undo a
+        later suspension.
+      operationId: MarketService_SetMarketStatus
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/SetMarketStatusResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/SetMarketStatusRequest'
+      tags:
+        - MarketService
+  /homeward.v1.MarketService/SetMarketStatuses:
+    post:
+      summary: |-
+        SetMarketStatuses is SetMarketStatus for up to 1,000 markets. If any change is
+        malformed, none is made. Otherwise each is made on its own, and has its own
+        answer: send again those that are undecided.
+      operationId: MarketService_SetMarketStatuses
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/SetMarketStatusesResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/SetMarketStatusesRequest'
+      tags:
+        - MarketService
+  /homeward.v1.MarketService/ListMarkets:
+    post:
+      summary: |-
+        ListMarkets returns one page of the markets that are open or suspended, in the
+        order of their ids. It asks their owners, so a page reflects every change that
+        was acknowledged before the call was sent.
+      operationId: MarketService_ListMarkets
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/ListMarketsResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/ListMarketsRequest'
+      tags:
+        - MarketService
+  /homeward.v1.MarketService/ReadMarket:
+    post:
+      summary: ReadMarket returns a market and one page of its records, or not_found.
+      operationId: MarketService_ReadMarket
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/ReadMarketResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/ReadMarketRequest'
+      tags:
+        - MarketService
+  /homeward.v1.MarketService/ReadMarkets:
+    post:
+      summary: |-
+        ReadMarkets is ReadMarket in bulk, and behaves as PlaceBets does: every item
+        gets one answer, in any order, and a bad item fails alone. An item takes room
+        for as many records as its limit, so ask for no more than you need.
+      operationId: MarketService_ReadMarkets
+      responses:
+        "200":
+          description: A successful response.(streaming responses)
+          schema:
+            type: object
+            properties:
+              result:
+                $ref: '#/definitions/ReadMarketsResponse'
+            title: Stream result of ReadMarketsResponse
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          description: ' (streaming inputs)'
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/ReadMarketsRequest'
+      tags:
+        - MarketService
+  /homeward.v1.NodeService/AddNode:
+    post:
+      summary: |-
+        AddNode makes a node a member, or ends its drain. It takes its share of its
+        site's replicas as soon as it runs.
+      operationId: NodeService_AddNode
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/AddNodeResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/AddNodeRequest'
+      tags:
+        - NodeService
+  /homeward.v1.NodeService/DrainNode:
+    post:
+      summary: DrainNode moves a node's replicas to its neighbours. The node may be
+        dead.
+      operationId: NodeService_DrainNode
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/DrainNodeResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/DrainNodeRequest'
+      tags:
+        - NodeService
+  /homeward.v1.NodeService/RemoveNode:
+    post:
+      summary: RemoveNode has the others stop talking to a node whose drain is complete.
+      operationId: NodeService_RemoveNode
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/RemoveNodeResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/RemoveNodeRequest'
+      tags:
+        - NodeService
+  /homeward.v1.NodeService/EmptyRegion:
+    post:
+      summary: |-
+        EmptyRegion hands all of a region's shards to the other. The region goes on
+        keeping its copies, and would take over again if the other failed.
+      operationId: NodeService_EmptyRegion
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/EmptyRegionResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/EmptyRegionRequest'
+      tags:
+        - NodeService
+  /homeward.v1.NodeService/ReturnRegion:
+    post:
+      summary: ReturnRegion lets an emptied region own its shards again.
+      operationId: NodeService_ReturnRegion
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/ReturnRegionResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/ReturnRegionRequest'
+      tags:
+        - NodeService
+  /homeward.v1.NodeService/Restart:
+    post:
+      summary: |-
+        Restart has the node that receives it hand over its shards, and then start
+        again from the program and the configuration that are now at their paths.
+      operationId: NodeService_Restart
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/RestartResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/RestartRequest'
+      tags:
+        - NodeService
+  /homeward.v1.NodeService/CheckRestart:
+    post:
+      summary: |-
+        CheckRestart says what the node that receives it would run after Restart, or why
+        Restart would be refused. It changes nothing.
+      operationId: NodeService_CheckRestart
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/CheckRestartResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/CheckRestartRequest'
+      tags:
+        - NodeService
+definitions:
+  Action:
+    type: object
+    properties:
+      position:
+        type: string
+        format: uint64
+        description: Rises from one action to the next, though not always by one.
+      at:
+        type: string
+        format: date-time
+        description: When it was recorded.
+      by:
+        type: string
+        description: The name of the token that asked for it.
+      kind:
+        type: string
+        description: Such as "token created" or "node drained".
+      detail:
+        type: string
+        description: What it was done to, for people to read.
+    description: Action is one thing that the holder of an admin token did.
+  AddNodeRequest:
+    type: object
+    properties:
+      name:
+        type: string
+        description: Such as north-4.
+      url:
+        type: string
+        description: Where clients reach it.
+      peerAddress:
+        type: string
+        description: Where other nodes reach it, as HOST:PORT.
+  AddNodeResponse:
+    type: object
+  Answer:
+    type: object
+    properties:
+      record:
+        $ref: '#/definitions/Record'
+      durableIn:
+        type: array
+        items:
+          type: string
+      tag:
+        type: string
+        format: uint64
+        description: The item's tag.
+      error:
+        $ref: '#/definitions/ItemError'
+    description: Answer holds either a record and where it is durable, or an error.
+  Bet:
+    type: object
+    properties:
+      selection:
+        type: integer
+        format: int64
+        description: From 1.
+      side:
+        $ref: '#/definitions/Side'
+      price:
+        type: integer
+        format: int64
+        description: 'Decimal odds in hundredths, from 101 to 100000: 250 is 2.50.'
+      stake:
+        type: string
+        format: int64
+        description: In minor units, and positive.
+    description: Bet holds a bet's terms. A retry must repeat them exactly.
+  CheckRestartRequest:
+    type: object
+  CheckRestartResponse:
+    type: object
+    properties:
+      release:
+        type: string
+        description: The version of the program that is now at the node's path.
+      protocol:
+        $ref: '#/definitions/Protocol'
+        description: What that program speaks.
+  Consistency:
+    type: string
+    enum:
+      - CONSISTENCY_UNSPECIFIED
+      - CONSISTENCY_OWNER
+      - CONSISTENCY_LOCAL
+    default: CONSISTENCY_UNSPECIFIED
+    description: |-
+      Consistency says who serves a read.
+
+       - CONSISTENCY_UNSPECIFIED: The same as CONSISTENCY_OWNER.
+       - CONSISTENCY_OWNER: The owner, once it has confirmed that it still is. The read includes every
+      record that was acknowledged before it was sent.
+       - CONSISTENCY_LOCAL: A replica in the region that received the request. The read may lag.
+  CreateMarketsRequest:
+    type: object
+    properties:
+      markets:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/Market'
+        description: From 1 to 10,000.
+  CreateMarketsResponse:
+    type: object
+    properties:
+      markets:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/Market'
+        description: 'In the order asked for, and as they were when created: open.'
+  CreateTokenRequest:
+    type: object
+    properties:
+      token:
+        $ref: '#/definitions/Token'
+        description: A name that no other token has, and a role.
+  CreateTokenResponse:
+    type: object
+    properties:
+      secret:
+        type: string
+        description: 'What its holder sends after "Authorization: Bearer".'
+  Disk:
+    type: object
+    properties:
+      incarnation:
+        type: string
+        format: uint64
+        description: Drawn anew whenever the disk is found to be empty, damaged or
+          old.
+      mark:
+        type: string
+        format: uint64
+        description: Counts the syncs of this incarnation.
+      found:
+        type: string
+        description: |-
+          How it was found at boot: intact, empty, damaged, partly damaged or old. A
+          partly damaged disk keeps its incarnation, and only some replicas lose data.
+      logBytes:
+        type: string
+        format: int64
+        description: The log entries that it keeps.
+      budgetBytes:
+        type: string
+        format: int64
+        description: |-
+          The most that a witness may keep: `witness_budget`, or less if its disk has
+          no room for that. Zero in a region.
+      verified:
+        type: boolean
+        description: |-
+          The whole log has been read back since boot, and no damage has been found
+          since. Until then, none of the node's replicas counts as a copy.
+      verifiedBytes:
+        type: string
+        format: int64
+        description: How much of the log has been read back, out of how much.
+      verifyBytes:
+        type: string
+        format: int64
+      freeBytes:
+        type: string
+        format: int64
+        description: The free space on the file system of the data directory.
+      sizeBytes:
+        type: string
+        format: int64
+        description: The size of that file system.
+      reserveBytes:
+        type: string
+        format: int64
+        description: The free space that bets may not use.
+      full:
+        type: boolean
+        description: |-
+          Only the reserve is left, or a witness has spent its budget. Bets that need
+          this node are refused until there is room.
+      damagedEntries:
+        type: string
+        format: int64
+        description: Entries of the log that are damaged, and wait for a copy from
+          a peer.
+      damagedRuns:
+        type: string
+        format: int64
+        description: Files of the index that are damaged, and are being rebuilt from
+          the log.
+      syncTime:
+        type: string
+        description: From a write to its sync, on average over the last moments.
+      slow:
+        type: boolean
+        description: |-
+          It is so much slower than its peers' disks that the node hands its shards over,
+          and passes its calls to its neighbours.
+    description: Disk describes a node's storage.
+  DrainNodeRequest:
+    type: object
+    properties:
+      name:
+        type: string
+  DrainNodeResponse:
+    type: object
+  EmptyRegionRequest:
+    type: object
+    properties:
+      region:
+        type: string
+        description: north or south.
+  EmptyRegionResponse:
+    type: object
+  ErrorCode:
+    type: string
+    enum:
+      - ERROR_CODE_UNSPECIFIED
+      - ERROR_CODE_INVALID_ARGUMENT
+      - ERROR_CODE_NOT_FOUND
+      - ERROR_CODE_ALREADY_EXISTS
+      - ERROR_CODE_RESOURCE_EXHAUSTED
+      - ERROR_CODE_UNAVAILABLE
+    default: ERROR_CODE_UNSPECIFIED
+    description: |-
+      ErrorCode holds the gRPC status codes that an item can get, under gRPC's numbers.
+
+       - ERROR_CODE_INVALID_ARGUMENT: Final: the item is malformed.
+       - ERROR_CODE_NOT_FOUND: Only for a read: there is no such market yet.
+       - ERROR_CODE_ALREADY_EXISTS: Final: the key was used with other terms.
+       - ERROR_CODE_RESOURCE_EXHAUSTED: Undecided: a queue was full.
+       - ERROR_CODE_UNAVAILABLE: Undecided: no owner could be reached in time.
+  Follower:
+    type: object
+    properties:
+      node:
+        type: string
+      synced:
+        type: string
+        format: uint64
+        description: The index up to which it holds the owner's log.
+      healthy:
+        type: boolean
+        description: Vouched for, answering and up to date.
+    description: Follower is what an owner knows of another replica.
+  GetBetRequest:
+    type: object
+    properties:
+      market:
+        type: string
+      account:
+        type: string
+      requestId:
+        type: string
+  GetBetResponse:
+    type: object
+    properties:
+      record:
+        $ref: '#/definitions/Record'
+  GetStatusRequest:
+    type: object
+    properties:
+      routesOnly:
+        type: boolean
+        description: Leave out replicas, peers and disk, which routing does not need.
+  GetStatusResponse:
+    type: object
+    properties:
+      node:
+        type: string
+        description: The node that answers.
+      ready:
+        type: boolean
+        description: |-
+          What /readyz says: send bets here. The first time in a boot, its replicas must have
+          caught up, and it must reach an owner for every shard. After that it must reach
+          some. It is not stopping, draining, out of disk, or in an emptied region.
+      cluster:
+        type: string
+        description: The cluster's id.
+      shardsPerHome:
+        type: integer
+        format: int64
+        description: The market HOME.NAME is in the shard HOME/(xxh3_64(NAME) mod
+          shards_per_home).
+      copies:
+        type: integer
+        format: int64
+        description: Full replicas of a shard in each region.
+      nodes:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/Node'
+        description: Every member, the witness included.
+      routes:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/Route'
+        description: One for every shard.
+      replicas:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/Replica'
+        description: This node's own. At the witness, this is the table of grants.
+      peers:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/Peer'
+      disk:
+        $ref: '#/definitions/Disk'
+      emptied:
+        type: string
+        description: The region that has been emptied for maintenance, if any.
+      registryPosition:
+        type: string
+        format: uint64
+        description: Grows with each change to nodes or emptied. Believe the node
+          with the highest.
+      boot:
+        type: string
+        format: uint64
+        description: Tells this run of the node from every other.
+      release:
+        type: string
+        description: The version of its program.
+      origin:
+        $ref: '#/definitions/Origin'
+        description: Only in a cluster that was restored from a backup, and not at
+          the witness.
+      neverStandsIn:
+        type: boolean
+        description: Its stand_in_after is "never", so its shards take bets only while
+          both regions run.
+      protocol:
+        $ref: '#/definitions/Protocol'
+  Grant:
+    type: object
+    properties:
+      epoch:
+        type: string
+        format: uint64
+      owner:
+        type: string
+      voters:
+        type: array
+        items:
+          type: string
+    description: 'Grant is the first record of an epoch: who owns the shard, and by
+      whose votes.'
+  Item:
+    type: object
+    properties:
+      market:
+        type: string
+      account:
+        type: string
+      requestId:
+        type: string
+      bet:
+        $ref: '#/definitions/Bet'
+      marketVersion:
+        type: string
+        format: uint64
+      notAfter:
+        type: string
+        format: date-time
+      tag:
+        type: string
+        format: uint64
+        description: |-
+          Comes back on the answer, and means nothing to the server. It is optional,
+          because every answer also names its key.
+      resolve:
+        type: boolean
+        description: Resolve the key, as ResolveBet does. Leave fields 4 to 6 out.
+    description: Item is one request on a stream. Fields 1 to 6 are those of PlaceBetRequest.
+  ItemError:
+    type: object
+    properties:
+      code:
+        $ref: '#/definitions/ErrorCode'
+      message:
+        type: string
+      retryAfter:
+        type: string
+        description: 'Set if the item is undecided: how soon it is worth sending again.'
+      market:
+        type: string
+        description: The item's key.
+      account:
+        type: string
+      requestId:
+        type: string
+    description: ItemError is the error that an item would have got as a call of its
+      own.
+  ListActionsRequest:
+    type: object
+    properties:
+      after:
+        type: string
+        format: uint64
+        description: Return only the actions beyond this position.
+  ListActionsResponse:
+    type: object
+    properties:
+      actions:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/Action'
+        description: Up to 500. An empty page is the end.
+  ListMarketsRequest:
+    type: object
+    properties:
+      prefix:
+        type: string
+        description: Lists only the markets whose ids start with this, such as "north.tennis-".
+      after:
+        type: string
+        description: The page starts after this id. Give the last page's next_after.
+      limit:
+        type: integer
+        format: int64
+        description: The most markets to return, up to 10,000. Zero means 1,000.
+      allowPartial:
+        type: boolean
+        description: |-
+          Leave out the shards that cannot answer, and name them in unreachable.
+          Otherwise one such shard makes the call undecided.
+  ListMarketsResponse:
+    type: object
+    properties:
+      markets:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/Market'
+        description: There may be fewer than the limit, even if more are to come.
+      nextAfter:
+        type: string
+        description: Where the next page starts. Empty on the last page.
+      unreachable:
+        type: array
+        items:
+          type: string
+        description: The shards whose markets are missing from this page, such as
+          north/7.
+  ListTokensRequest:
+    type: object
+  ListTokensResponse:
+    type: object
+    properties:
+      tokens:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/Token'
+        description: Those of the configuration, and then the others in the order
+          of their making.
+  LogBatch:
+    type: object
+    properties:
+      shard:
+        type: integer
+        format: int64
+        description: North's shards count from 0, and South's follow them.
+      epoch:
+        type: string
+        format: uint64
+      records:
+        type: string
+        format: byte
+        description: In the ledger's own format, which starts with its version.
+    description: LogBatch is the records of one entry in a shard's log.
+  Market:
+    type: object
+    properties:
+      id:
+        type: string
+        description: |-
+          north.NAME or south.NAME, where NAME is [a-z0-9_-]{1,48}. The prefix is the
+          region that owns the market whenever it can.
+      selections:
+        type: integer
+        format: int64
+        description: How many selections there are to bet on.
+      minStake:
+        type: string
+        format: int64
+      maxStake:
+        type: string
+        format: int64
+      maxLiability:
+        type: string
+        format: int64
+        description: Caps the sum of one account's accepted liabilities.
+      status:
+        $ref: '#/definitions/MarketStatus'
+        description: Set in answers. A request may only leave it out, or say open.
+      version:
+        type: string
+        format: uint64
+        description: Set in answers, and ignored in requests.
+      blanket:
+        type: boolean
+        description: |-
+          Set in a list, if the market is suspended and its newest change was a blanket
+          suspension. Ignored in requests.
+    description: Market is a market's id and rules. A limit of zero is no limit.
+  MarketStatus:
+    type: string
+    enum:
+      - MARKET_STATUS_UNSPECIFIED
+      - MARKET_STATUS_OPEN
+      - MARKET_STATUS_SUSPENDED
+      - MARKET_STATUS_CLOSED
+    default: MARKET_STATUS_UNSPECIFIED
+    description: |-
+      MarketStatus says whether a market takes bets.
+
+       - MARKET_STATUS_UNSPECIFIED: In a read: the market has records, all refusals, but was never created.
+       - MARKET_STATUS_CLOSED: A closed market never opens again.
+  Node:
+    type: object
+    properties:
+      name:
+        type: string
+      site:
+        type: string
+      url:
+        type: string
+      draining:
+        type: boolean
+        description: Its replicas are moving to its neighbours, or have moved.
+    description: Node says where clients reach a node.
+  Origin:
+    type: object
+    properties:
+      cluster:
+        type: string
+        description: The id of the cluster that was backed up.
+      completeBefore:
+        type: string
+        format: date-time
+        description: |-
+          Every record that it acknowledged before this time was restored, and so may
+          some later ones have been. The clock is that of the machine that took the backup.
+      shards:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/RestoredShard'
+        description: One for every shard.
+      suspended:
+        type: string
+        format: uint64
+        description: How many markets were open in the backup. The restore gave each
+          a blanket suspension.
+    description: Origin says which backup a cluster was restored from, and how far
+      that reached.
+  Outcome:
+    type: string
+    enum:
+      - OUTCOME_UNSPECIFIED
+      - OUTCOME_ACCEPTED
+      - OUTCOME_REJECTED
+      - OUTCOME_ABORTED
+    default: OUTCOME_UNSPECIFIED
+    description: |-
+      Outcome is what became of a request. Every outcome is final.
+
+       - OUTCOME_ABORTED: A resolve claimed the key before any bet did, so no bet ever will.
+  Peer:
+    type: object
+    properties:
+      node:
+        type: string
+      heard:
+        type: boolean
+        description: It is being heard now.
+      silent:
+        type: string
+        description: Since it was last heard, or since this node started.
+      via:
+        type: string
+        description: |-
+          The witness by way of which the log goes to it, while the direct link is cut or
+          too thin. Otherwise empty.
+    description: Peer is another node, as heard from this one.
+  PlaceBetRequest:
+    type: object
+    properties:
+      market:
+        type: string
+        description: north.NAME or south.NAME, where NAME is [a-z0-9_-]{1,48}.
+      account:
+        type: string
+        description: '[A-Za-z0-9_-]{1,64}.'
+      requestId:
+        type: string
+        description: '[A-Za-z0-9_-]{1,64}. The client chooses it, and repeats it in
+          every retry.'
+      bet:
+        $ref: '#/definitions/Bet'
+      marketVersion:
+        type: string
+        format: uint64
+        description: If not zero, reject the bet unless the market is at this version.
+      notAfter:
+        type: string
+        format: date-time
+        description: If set, reject the bet if it is decided later than this.
+  PlaceBetResponse:
+    type: object
+    properties:
+      record:
+        $ref: '#/definitions/Record'
+      durableIn:
+        type: array
+        items:
+          type: string
+        description: 'The two or more sites that have synced the record: north, south,
+          witness.'
+  PlaceBetsRequest:
+    type: object
+    properties:
+      items:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/Item'
+        description: At most 10,000.
+  PlaceBetsResponse:
+    type: object
+    properties:
+      answers:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/Answer'
+  Protocol:
+    type: object
+    properties:
+      inForce:
+        type: integer
+        format: int64
+        description: The newest that the cluster uses. It rises once every member
+          speaks a newer one.
+      oldest:
+        type: integer
+        format: int64
+        description: The program speaks these, and those between.
+      newest:
+        type: integer
+        format: int64
+    description: Protocol gives versions of the protocol between nodes. It does not
+      concern clients.
+  ReadAnswer:
+    type: object
+    properties:
+      reading:
+        $ref: '#/definitions/ReadMarketResponse'
+      tag:
+        type: string
+        format: uint64
+        description: The item's tag.
+      error:
+        $ref: '#/definitions/ItemError'
+    description: ReadAnswer holds either a reading or an error.
+  ReadFeedRequest:
+    type: object
+    properties:
+      after:
+        type: string
+        description: The cursor of the last message that was dealt with. Empty for
+          the beginning.
+      follow:
+        type: boolean
+        description: |-
+          Never end. Otherwise the stream ends without error once it has given every
+          record that was acknowledged before the call, which each shard's owner confirms.
+  ReadFeedResponse:
+    type: object
+    properties:
+      records:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/Record'
+      cursor:
+        type: string
+        description: |-
+          Stands for these records and all before them. It is opaque. For exactly once,
+          save it in the same transaction as whatever the records cause.
+  ReadItem:
+    type: object
+    properties:
+      market:
+        type: string
+      after:
+        type: string
+        format: uint64
+      limit:
+        type: integer
+        format: int64
+      consistency:
+        $ref: '#/definitions/Consistency'
+      tag:
+        type: string
+        format: uint64
+        description: Comes back on the answer, which has no other way to name its
+          read.
+    description: ReadItem is one read on a stream. Fields 1 to 4 are those of ReadMarketRequest.
+  ReadLogRequest:
+    type: object
+    properties:
+      after:
+        type: string
+        description: The cursor of the last message that was dealt with. Empty for
+          the beginning.
+  ReadLogResponse:
+    type: object
+    properties:
+      batches:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/LogBatch'
+        description: In order within each shard.
+      cursor:
+        type: string
+        description: Stands for these batches and all before them.
+  ReadMarketRequest:
+    type: object
+    properties:
+      market:
+        type: string
+      after:
+        type: string
+        format: uint64
+        description: The page starts after this position.
+      limit:
+        type: integer
+        format: int64
+        description: The most records to return, from 0 to 1,000.
+      consistency:
+        $ref: '#/definitions/Consistency'
+  ReadMarketResponse:
+    type: object
+    properties:
+      status:
+        $ref: '#/definitions/MarketStatus'
+      version:
+        type: string
+        format: uint64
+        description: Each change to the market bumps it.
+      escrow:
+        type: string
+        format: int64
+        description: The sum of the accepted liabilities up to position.
+      epoch:
+        type: string
+        format: uint64
+        description: The ownership under which the read was served.
+      position:
+        type: string
+        format: uint64
+        description: Of the market's newest record, whatever page is returned.
+      servedBy:
+        type: string
+        description: The name of the node that served the read.
+      authoritative:
+        type: boolean
+        description: True only for a confirmed owner read.
+      records:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/Record'
+      rules:
+        $ref: '#/definitions/Rules'
+  ReadMarketsRequest:
+    type: object
+    properties:
+      items:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/ReadItem'
+        description: At most 10,000.
+  ReadMarketsResponse:
+    type: object
+    properties:
+      answers:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/ReadAnswer'
+  Reason:
+    type: string
+    enum:
+      - REASON_UNSPECIFIED
+      - REASON_UNKNOWN_MARKET
+      - REASON_MARKET_SUSPENDED
+      - REASON_MARKET_CLOSED
+      - REASON_VERSION_CHANGED
+      - REASON_TOO_LATE
+      - REASON_UNKNOWN_SELECTION
+      - REASON_BELOW_MIN_STAKE
+      - REASON_ABOVE_MAX_STAKE
+      - REASON_OVER_LIABILITY_CAP
+      - REASON_ESCROW_FULL
+    default: REASON_UNSPECIFIED
+    description: |-
+      Reason says why a request was rejected. Overload and handover never are one.
+
+       - REASON_VERSION_CHANGED: The market was not at the request's market_version.
+       - REASON_TOO_LATE: The request's not_after had passed.
+       - REASON_ESCROW_FULL: The market's escrow would pass 2^63 - 1, or the bet's liability is over 10^12
+      and the escrow would pass 2^62. That keeps room for ordinary bets, whatever
+      the market's rules.
+  Record:
+    type: object
+    properties:
+      market:
+        type: string
+      position:
+        type: string
+        format: uint64
+        description: Counts the market's records from 1, with no gaps.
+      epoch:
+        type: string
+        format: uint64
+        description: The ownership under which it was decided. It never falls as position
+          rises.
+      account:
+        type: string
+        description: Empty for a change to the market.
+      requestId:
+        type: string
+        description: Empty for the record that creates the market.
+      outcome:
+        $ref: '#/definitions/Outcome'
+      reason:
+        $ref: '#/definitions/Reason'
+        description: Why it was rejected.
+      bet:
+        $ref: '#/definitions/Bet'
+        description: Absent for an aborted key and for a change to the market.
+      liability:
+        type: string
+        format: int64
+        description: |-
+          What moved from the account to escrow, in minor units. Zero unless accepted.
+          For a back it is the stake, and for a lay stake * (price - 100) / 100,
+          rounded up.
+      decidedAt:
+        type: string
+        format: date-time
+        description: |-
+          By the owner's clock, to the microsecond. It never decreases along a market's records: while the
+          clock is behind the market's newest record, new records repeat that record's time.
+          While no majority agrees with that clock, it is the median of the replicas' clocks, which can be
+          early by as long as their messages took.
+      status:
+        $ref: '#/definitions/MarketStatus'
+        description: 'For a change to the market: the status that was asked for.'
+      version:
+        type: string
+        format: uint64
+        description: 'For a change to the market: its version afterwards.'
+      rules:
+        $ref: '#/definitions/Rules'
+        description: Only on the record that creates the market.
+      marketVersion:
+        type: string
+        format: uint64
+        description: 'For a change of status: the version that its request named,
+          if any.'
+      blanket:
+        type: boolean
+        description: |-
+          For a suspension: it was one of many, from a restore or from a request to
+          suspend every market. See SetMarketStatusRequest.blanket.
+      askedBy:
+        type: string
+        description: |-
+          For a change to the market, its creation included: the name of the token that
+          asked for it first, or "(restore)". Empty if the cluster could not yet record
+          that: before protocol 7 was in force.
+    description: |-
+      Record is one decision about one market. It never changes, and it is kept for
+      ever under its key: market, account and request id.
+  RecoverRequest:
+    type: object
+    properties:
+      without:
+        type: array
+        items:
+          type: string
+        description: The names of the nodes to do without.
+      acceptLoss:
+        type: boolean
+        description: |-
+          Elect an owner even where most of a shard's voters are dead or have lost their
+          data. Acknowledged records may then be lost. Without this, such shards go on waiting.
+      onlyIn:
+        type: array
+        items:
+          type: string
+        description: Unless it is empty, loss is accepted only in these shards.
+  RecoverResponse:
+    type: object
+  RemoveNodeRequest:
+    type: object
+    properties:
+      name:
+        type: string
+  RemoveNodeResponse:
+    type: object
+  Replica:
+    type: object
+    properties:
+      shard:
+        type: string
+      role:
+        $ref: '#/definitions/Role'
+      epoch:
+        type: string
+        format: uint64
+        description: The newest that it has heard of.
+      owner:
+        type: string
+        description: Empty if it knows of none.
+      grant:
+        $ref: '#/definitions/Grant'
+        description: The newest that it knows to be committed.
+      lease:
+        type: string
+        description: What is left of the owner's lease, or of this replica's promise.
+      last:
+        type: string
+        format: uint64
+        description: Indexes in the shard's log.
+      committed:
+        type: string
+        format: uint64
+      released:
+        type: string
+        format: uint64
+      applied:
+        type: string
+        format: uint64
+      waiting:
+        type: string
+        description: |-
+          Empty while the shard takes bets, as far as this replica can tell. Otherwise
+          it says for what or whom the shard waits.
+      standIn:
+        type: boolean
+        description: 'From the owner only: the witness is standing in for the other
+          region.'
+      redundant:
+        type: boolean
+        description: |-
+          From the owner only: as far as it has heard, every voter is vouched for,
+          answering and up to date, and has verified its disk. This can be 100 ms old,
+          and an owner cannot know of a restart that it has yet to hear of. Before you
+          act on it, ask each follower for its own role and disk, as homeward status does.
+      followers:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/Follower'
+        description: From the owner only.
+      lostData:
+        type: boolean
+        description: |-
+          Its disk was found empty, damaged or old, in this boot or an earlier one, and
+          it has not been vouched for since.
+      voters:
+        type: array
+        items:
+          type: string
+        description: |-
+          Who votes, as far as it knows. While one voter is being swapped for another, a
+          decision needs a majority of the outgoing voters too.
+      outgoingVoters:
+        type: array
+        items:
+          type: string
+      base:
+        type: string
+        format: uint64
+        description: Its log starts after this index. Only the witness forgets entries.
+      clockDisputed:
+        type: boolean
+        description: |-
+          From the owner only: no majority agrees with its wall clock, so it leaves bets
+          with not_after undecided.
+      takeover:
+        type: string
+        description: |-
+          From the owner only: an estimate of how long the other region would need to take
+          bets, if the owner's died now. It assumes that the other region is running.
+      catchUp:
+        type: string
+        description: |-
+          The part of takeover that is spent fetching the log from the witness. Shards share
+          the witness's links, so for a whole region add these up.
+      lag:
+        type: string
+        format: uint64
+        description: |-
+          From the owner only: the entries that catch_up stands for. They are what the majority
+          that would take over lacks, which may be more than the best replica does.
+    description: Replica is one replica's account of itself.
+  ResolveBetRequest:
+    type: object
+    properties:
+      market:
+        type: string
+      account:
+        type: string
+      requestId:
+        type: string
+  ResolveBetResponse:
+    type: object
+    properties:
+      record:
+        $ref: '#/definitions/Record'
+        description: The record that existed, or a new aborted one.
+      durableIn:
+        type: array
+        items:
+          type: string
+  RestartRequest:
+    type: object
+    properties:
+      boot:
+        type: string
+        format: uint64
+        description: The boot to end, from GetStatus. If the node is in another, it
+          does nothing.
+  RestartResponse:
+    type: object
+  RestoredShard:
+    type: object
+    properties:
+      shard:
+        type: string
+      records:
+        type: string
+        format: uint64
+      epoch:
+        type: string
+        format: uint64
+        description: The epoch of the last. Every record made since the restore has
+          a higher one.
+      lastDecidedAt:
+        type: string
+        format: date-time
+        description: When the last was decided, by its owner's clock. Absent if there
+          were none.
+    description: |-
+      RestoredShard says how much of a shard was restored: all of its records up to
+      one of them, and none after it.
+  ReturnRegionRequest:
+    type: object
+    properties:
+      region:
+        type: string
+        description: north or south.
+  ReturnRegionResponse:
+    type: object
+  RevokeTokenRequest:
+    type: object
+    properties:
+      name:
+        type: string
+        description: The token's name.
+  RevokeTokenResponse:
+    type: object
+  Role:
+    type: string
+    enum:
+      - ROLE_UNSPECIFIED
+      - ROLE_UNVOUCHED
+      - ROLE_SEAT
+      - ROLE_BEHIND
+      - ROLE_OWNERLESS
+      - ROLE_FOLLOWING
+      - ROLE_OWNING
+    default: ROLE_UNSPECIFIED
+    description: |-
+      Role is what a replica can do for clients just now.
+
+       - ROLE_UNVOUCHED: It has restarted, and neither votes nor answers yet.
+       - ROLE_SEAT: A voter at the witness. It has no ledger.
+       - ROLE_BEHIND: It is too far behind to give timely answers.
+       - ROLE_OWNERLESS: It knows of no owner, and holds calls until there is one.
+       - ROLE_FOLLOWING: It answers retries and local reads, and passes the rest on.
+       - ROLE_OWNING: It decides.
+  Route:
+    type: object
+    properties:
+      shard:
+        type: string
+      epoch:
+        type: string
+        format: uint64
+      owner:
+        type: string
+        description: Empty if this node hears none.
+      entrances:
+        type: array
+        items:
+          type: string
+        description: |-
+          For each region that has one, the node to which a client in that region had
+          best send the shard's requests.
+      preferred:
+        type: string
+        description: The node that should own it.
+      placed:
+        type: boolean
+        description: Its owner says that its replicas are on the nodes where they
+          should be.
+    description: Route says where a shard is.
+  Rules:
+    type: object
+    properties:
+      selections:
+        type: integer
+        format: int64
+        description: How many selections there are to bet on.
+      minStake:
+        type: string
+        format: int64
+      maxStake:
+        type: string
+        format: int64
+      maxLiability:
+        type: string
+        format: int64
+        description: Caps the sum of one account's accepted liabilities.
+    description: Rules are fixed when a market is created. A limit of zero is no limit.
+  SetMarketStatusRequest:
+    type: object
+    properties:
+      market:
+        type: string
+      requestId:
+        type: string
+        description: '[A-Za-z0-9_-]{1,64}. A retry repeats it, with the same status
+          and version.'
+      status:
+        $ref: '#/definitions/MarketStatus'
+      marketVersion:
+        type: string
+        format: uint64
+        description: |-
+          The version to change. If the market is at any other, the change is rejected.
+          A reopen without it is invalid_argument: give the version in the record of the
+          suspension that you mean to end. A suspension or a close may leave it out.
+      blanket:
+        type: boolean
+        description: |-
+          Marks a suspension as one of many, to be ended together: ListMarkets shows the
+          mark until the market's next change. It is rejected if the market is suspended
+          already, so a trader's own suspension never gets the mark. A retry repeats it.
+  SetMarketStatusResponse:
+    type: object
+    properties:
+      record:
+        $ref: '#/definitions/Record'
+        description: Rejected if the market is unknown or closed, or its version has
+          changed.
+      durableIn:
+        type: array
+        items:
+          type: string
+  SetMarketStatusesRequest:
+    type: object
+    properties:
+      changes:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/SetMarketStatusRequest'
+        description: From 1 to 1,000.
+  SetMarketStatusesResponse:
+    type: object
+    properties:
+      answers:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/Answer'
+        description: One for each change, in the same order. Their tags are not used.
+  Side:
+    type: string
+    enum:
+      - SIDE_UNSPECIFIED
+      - SIDE_BACK
+      - SIDE_LAY
+    default: SIDE_UNSPECIFIED
+    description: Side says whether a bet is for its selection or against it.
+  Token:
+    type: object
+    properties:
+      name:
+        type: string
+        description: |-
+          [a-z0-9_-]{1,48}. A token in the nodes' configuration is called init-, and then
+          the first eight digits of its hash.
+      role:
+        type: string
+        description: One of bets, trading, read and admin.
+    description: Token describes a bearer token, and is no secret.
+securityDefinitions:
+  token:
+    type: apiKey
+    description: The word Bearer, a space, and the token.
+    name: Authorization
+    in: header
+security:
+  - token: []
