@@ -69,10 +69,15 @@ func (s *Server) ask(ctx context.Context, r ledger.Request) (*shard.Answer, erro
 
 // serve is the whole of most API calls: decode one request, ask, and update the metrics.
 func (s *Server) serve(ctx context.Context, op ledger.Op, decode func(*ledger.Request) error) (a *shard.Answer, err error) {
-	defer s.metrics.observeCall(op, time.Now(), &err)
+	start := time.Now()
+	defer s.metrics.observeCall(op, start, &err)
 	var r ledger.Request
 	if err := decode(&r); err != nil {
 		return nil, invalid(err)
 	}
-	return s.ask(ctx, r)
+	a, err = s.ask(ctx, r)
+	if x := exchangeOf(ctx); traced(op) && time.Since(x.arrived) > s.limits.slowBet {
+		x.traceCall(&r, start, a, err)
+	}
+	return a, err
 }

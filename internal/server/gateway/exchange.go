@@ -25,6 +25,9 @@ type exchange struct {
 	account *account        // Nil unless the request has a valid token.
 	body    requestBody
 
+	arrived     time.Time
+	traceparent string // As the client sent it.
+
 	// Only the handler's goroutine uses these.
 	streaming  bool // Each message is sent when it is flushed, not when the handler returns.
 	status     int  // From WriteHeader, until it is passed on.
@@ -48,6 +51,8 @@ func exchangeOf(ctx context.Context) *exchange { return ctx.Value(exchangeKey{})
 // serveHTTP is the way in for every request, whatever its path.
 func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	x := &exchange{ResponseWriter: w, server: s, conn: r.Context().Value(connKey{}).(*conn), request: r, refs: 1}
+	x.arrived = time.Now()
+	x.traceparent = r.Header.Get("Traceparent")
 	x.payer = x.conn.anonymous()
 	if token, _ := s.findToken(r.Header.Get("Authorization")); token != nil {
 		x.account = s.usage.accountOf(token)

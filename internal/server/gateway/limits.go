@@ -8,7 +8,7 @@ const (
 	maxChanges         = 1000     // In a SetMarketStatuses. They go ahead of bets.
 	maxBatchBytes      = 4 << 20  // One such message, before and after decompression.
 	maxSingleBytes     = 64 << 10 // Any other request to the API.
-	maxReflectionBytes = 2 << 10  // A request for reflection, which its answer repeats.
+	maxReflectionBytes = 2 << 10  // A request for reflection, which its answer repeats, or for health.
 	maxHeaderBytes     = 32 << 10 // A request's line and headers.
 )
 
@@ -67,6 +67,8 @@ type limits struct {
 	sendTimeout time.Duration
 	// How long any request may last, except a stream of the API.
 	callTimeout time.Duration
+	// A bet that takes longer than this leaves a trace in the log.
+	slowBet time.Duration
 }
 
 var defaultLimits = limits{
@@ -83,4 +85,5 @@ var defaultLimits = limits{
 	receiveTimeout:    10 * time.Second,
 	sendTimeout:       10 * time.Second,
 	callTimeout:       2 * time.Minute,
+	slowBet:           250 * time.Millisecond,
 }

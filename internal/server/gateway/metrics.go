@@ -20,6 +20,7 @@ type metrics struct {
 	denied             prometheus.Counter
 	connectionsRefused prometheus.Counter
 	cutOff             prometheus.Counter
+	slow               prometheus.Counter
 	droppedForMemory   prometheus.Counter
 }
 
@@ -87,6 +88,10 @@ func newMetrics(registry *prometheus.Registry, u *usage) *metrics {
 	m.cutOff = auto.NewCounter(prometheus.CounterOpts{
 		Name: "homeward_api_cut_off_total",
 		Help: "Connections and streams that were closed because they held too much, or stopped reading.",
+	})
+	m.slow = auto.NewCounter(prometheus.CounterOpts{
+		Name: "homeward_api_slow_bets_total",
+		Help: "Bets and resolves that waited over 250 ms in this node. The log has a trace of some.",
 	})
 	m.droppedForMemory = auto.NewCounter(prometheus.CounterOpts{
 		Name: "homeward_api_dropped_for_memory_total",

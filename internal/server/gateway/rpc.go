@@ -91,6 +91,10 @@ func formOf(path string) form {
 		return form{mediaTypes: streamTypes, maxBytes: maxSingleBytes}
 	case strings.HasPrefix(path, "/grpc.reflection."):
 		return form{mediaTypes: streamTypes, maxBytes: maxReflectionBytes, clientStreams: true}
+	case path == healthWatchPath:
+		return form{mediaTypes: streamTypes, maxBytes: maxReflectionBytes}
+	case strings.HasPrefix(path, "/grpc.health."):
+		return form{mediaTypes: callTypes, maxBytes: maxReflectionBytes}
 	case path == homewardv1connect.MarketServiceCreateMarketsProcedure, path == homewardv1connect.MarketServiceSetMarketStatusesProcedure:
 		return form{mediaTypes: callTypes, maxBytes: maxBatchBytes}
 	}
@@ -101,7 +105,7 @@ func formOf(path string) form {
 // each message has its own.
 func (x *exchange) beginStream() failure {
 	cost, deadline := int64(streamCost), time.Time{}
-	if x.token == nil { // Reflection, whose handler stops reading whenever it waits to send.
+	if x.token == nil && x.request.URL.Path != healthWatchPath { // Reflection, whose handler stops reading whenever it waits to send.
 		cost, deadline = receiveWindowBytes, time.Now().Add(x.server.limits.callTimeout)
 	}
 	if !x.take(cost, forRequests) {

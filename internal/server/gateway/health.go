@@ -1,0 +1,58 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"connectrpc.com/grpchealth"
+
+	"github.com/kestrel-odds/homeward/internal/base/pause"
+)
+
+const (
+	healthWatchPath = "/" + grpchealth.HealthV1ServiceName + "/Watch"
+	// healthEvery is how soon a watcher learns of a change.
+	healthEvery = 50 * time.Millisecond
+	// livenessService is the name under which gRPC asks what /healthz answers.
+	livenessService = "liveness"
+)
+
+// health implements grpc.health.v1. For the node and each of its services, it says what /readyz does.
+type health struct{ *Server }
+
+func (h health) handler() (string, http.Handler) {
+	path, service := grpchealth.NewHandler(h, handlerOptions())
+	return path, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		ctx, cancel := context.WithCancel(r.Context())
+		defer cancel()
+		defer context.AfterFunc(h.stopping, cancel)() // A watch never ends by itself, and Shutdown would wait for it.
+		service.ServeHTTP(w, r.WithContext(ctx))
+	})
+}
+
+// Check implements grpchealth.Checker.
+func (h health) Check(_ context.Context, r *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
+	switch {
+	case r.Service == livenessService:
+	case r.Service != "" && !slices.Contains(serviceNames, r.Service):
+		return nil, connect.NewError(connect.CodeNotFound, errors.New(`there is no such service: leave the name empty, or use "liveness"`))
+	case !h.backend.Status().Ready:
+		return &grpchealth.CheckResponse{Status: grpchealth.StatusNotServing}, nil
+	}
+	return &grpchealth.CheckResponse{Status: grpchealth.StatusServing}, nil
+}
+
+// Watch implements grpchealth.Watcher. The library checks again each time that it is told, and sends only changes.
+func (h health) Watch(_ context.Context, _ *grpchealth.CheckRequest, recheck func()) (stop func(), _ error) {
+	ctx, stop := context.WithCancel(h.stopping)
+	go func() {
+		for pause.For(ctx, healthEvery) == nil {
+			recheck()
+		}
+	}()
+	return stop, nil
+}

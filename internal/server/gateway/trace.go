@@ -1,0 +1,124 @@
+package gateway
+
+import (
+	"regexp"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// A failover makes tens of thousands of bets slow at once, and a few of them tell the story.
+const (
+	tracesPerSecond = 2
+	traceBurst      = 10
+)
+
+// trace is what the gateway knows of a slow bet or resolve. Nothing is recorded on a bet's way.
+// The times are those that the metrics take anyway, and the one in its record.
+type trace struct {
+	op        ledger.Op
+	record    *ledger.Record // After a failure, only its key is set.
+	durableIn topology.Sites
+	failure   string
+
+	arrived, submitted, answered, ended time.Time
+}
+
+// tracer bounds the rate of traces.
+type tracer struct {
+	limiter *rate.Limiter
+	skipped atomic.Int64
+}
+
+func traced(op ledger.Op) bool { return op == ledger.Place || op == ledger.Resolve }
+
+// traceparent is the header of W3C Trace Context. Nothing else that a client puts there reaches the log.
+var traceparent = regexp.MustCompile(`^[0-9a-f]{2}-[0-9a-f]{32}-[0-9a-f]{16}-[0-9a-f]{2}$`)
+
+// logSlow writes one line, unless there have been too many. It stands for so many slow bets.
+func (x *exchange) logSlow(t *trace, bets int64) {
+	s := x.server
+	s.metrics.slow.Add(float64(bets))
+	if !s.tracer.limiter.Allow() {
+		s.tracer.skipped.Add(bets)
+		return
+	}
+	key := t.record.Key
+	shardID, _ := topology.ShardOf(key.Market, s.config.Shards) // The request was valid.
+	line := []any{"op", opNames[t.op], "market", key.Market, "account", key.Account, "request_id", key.RequestID, "token", x.token.Name}
+	if traceparent.MatchString(x.traceparent) {
+		line = append(line, "traceparent", x.traceparent)
+	}
+	line = append(line, t.stages()...)
+	line = append(line, "shard", shardID.String())
+	if t.failure != "" {
+		line = append(line, "error", t.failure)
+	} else {
+		line = append(line, "epoch", uint64(t.record.Epoch), "durable_in", t.durableIn.Names())
+	}
+	s.log.Warn("slow bet", append(line, "others_since_the_last", s.tracer.skipped.Swap(0)+bets-1)...)
+}
+
+// stages divides the wait. The decision is timed by the owner's clock, so it is kept between its neighbours.
+func (t *trace) stages() []any {
+	inNode := t.answered.Sub(t.submitted)
+	deciding := inNode
+	if t.failure == "" {
+		deciding = min(max(time.UnixMicro(int64(t.record.DecidedAt)).Sub(t.submitted), 0), inNode)
+	}
+	return []any{
+		"total_ms", t.ended.Sub(t.arrived).Milliseconds(),
+		"receiving_ms", t.submitted.Sub(t.arrived).Milliseconds(),
+		"deciding_ms", deciding.Milliseconds(),
+		"replicating_ms", (inNode - deciding).Milliseconds(),
+		"sending_ms", t.ended.Sub(t.answered).Milliseconds(),
+	}
+}
+
+// traceCall is for a slow call of its own, which ended with an answer or with err.
+func (x *exchange) traceCall(r *ledger.Request, submitted time.Time, a *shard.Answer, err error) {
+	now := time.Now()
+	t := trace{op: r.Op, arrived: x.arrived, submitted: submitted, answered: now, ended: now}
+	if err != nil {
+		t.record = &ledger.Record{Key: r.Key}
+		t.failure = err.Error()
+	} else {
+		t.record = &a.Record
+		t.durableIn = a.DurableIn
+	}
+	x.logSlow(&t, 1)
+}
+
+// traceReplies traces the slowest of a stream's replies, if it is slow. The first of them was answered at since.
+func (x *exchange) traceReplies(replies []reply, since time.Time) {
+	now := time.Now()
+	limit := now.Add(-x.server.limits.slowBet)
+	var slowest *reply
+	var count int64
+	for i := range replies {
+		r := &replies[i]
+		if !r.submitted.Before(limit) || r.submitted.IsZero() || !traced(r.op) {
+			continue
+		}
+		count++
+		if slowest == nil || r.submitted.Before(slowest.submitted) {
+			slowest = r
+		}
+	}
+	if slowest == nil {
+		return
+	}
+	t := trace{op: slowest.op, record: &slowest.record, durableIn: slowest.durableIn, arrived: slowest.submitted, submitted: slowest.submitted, answered: since, ended: now}
+	if since.Before(t.submitted) {
+		t.answered = t.submitted
+	}
+	if slowest.failed() {
+		t.failure = slowest.err().Error()
+	}
+	x.logSlow(&t, count)
+}
