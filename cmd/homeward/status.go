@@ -107,9 +107,9 @@ func printDiagnosis(w io.Writer, d survey.Diagnosis) {
 }
 
 func describeNode(n *survey.Node) string {
-	notes := []string{"not ready"}
-	if n.Ready {
-		notes[0] = "ready"
+	notes := []string{"ready"}
+	if !n.Ready {
+		notes[0] = "not ready: " + n.NotReady
 	}
 	if n.Draining && n.Replicas == 0 {
 		notes[0] = "drained"

@@ -118,25 +118,31 @@ groups:
           summary: "{{ $labels.node }} does not answer."
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardnodedown
 
+      # Frames go round a cut, so the peer may still be heard, and nothing else would show it.
       - alert: HomewardLinkDown
         expr: |
-          homeward_peer_heard == 0
+          homeward_peer_link_cut == 1
             and on (peer) label_replace(up{job="homeward"} == 1, "peer", "$1", "node", "(.*)")
         for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.node }} cannot hear {{ $labels.peer }}, which is running."
+          summary: "{{ $labels.node }} has no direct link to {{ $labels.peer }}, which is running."
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardlinkdown
 
       # Nodes may come and go on a link that carries only some of them, so look back a little.
-      # A link that was cut has the alert above.
+      # A link that was cut has the alert above, and a starved node makes all its links look late.
       - alert: HomewardLinkThin
         expr: |
-          count by (site) (avg_over_time(homeward_peer_detoured[3m]) > 0.5 and max_over_time(homeward_peer_heard[3m]) == 1)
+          count by (site, peer_site) (
+            avg_over_time(homeward_peer_relayed[3m]) + avg_over_time(homeward_peer_late[3m]) > 0.5
+              unless avg_over_time(homeward_peer_link_cut[3m]) > 0.5
+              unless on (node) homeward_slow{cause="cpu"} == 1
+              unless on (peer) label_replace(homeward_slow{cause="cpu"} == 1, "peer", "$1", "node", "(.*)")
+          )
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "The log of {{ $labels.site }} goes by way of the witness, because the link between the regions cannot carry it."
+          summary: "The link from {{ $labels.site }} to {{ $labels.peer_site }} is too thin or too late for its traffic."
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardlinkthin
 
       - alert: HomewardWitnessStandingIn
@@ -174,6 +180,15 @@ groups:
           summary: "{{ $labels.node }}'s loop is at work {{ $value | humanizePercentage }} of the time."
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardnodeatitslimit
 
+      # This is for when no other node is much better. Otherwise it steps aside, which has its own alert.
+      - alert: HomewardNodeStarved
+        expr: avg_over_time(homeward_turn_lateness_seconds[1m]) > 0.05 unless on (node) homeward_slow == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} is short of CPU, and runs {{ $value | humanizeDuration }} late."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardnodestarved
+
       - alert: HomewardDiskSlow
         expr: histogram_quantile(0.99, rate(homeward_sync_seconds_bucket[1m])) > 0.1
         for: 5m
@@ -183,11 +198,11 @@ groups:
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewarddiskslow
 
       - alert: HomewardNodeSidelined
-        expr: homeward_disk_slow == 1
+        expr: homeward_slow == 1
         for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: "The disk of {{ $labels.node }} is much slower than its peers', so it has given up its shards and its calls."
+          summary: "{{ $labels.node }} is much slower than its peers ({{ $labels.cause }}), so it has given up its shards and its clients."
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardnodesidelined
 
       - alert: HomewardDiskFillingUp

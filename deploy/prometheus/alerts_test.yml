@@ -113,10 +113,12 @@ tests:
     input_series:
       - {series: 'up{job="homeward", node="north-1", site="north"}', values: 1x9}
       - {series: 'up{job="homeward", node="south-1", site="south"}', values: 1x9}
-      - {series: 'homeward_peer_heard{node="south-1", site="south", peer="north-1", peer_site="north"}', values: 0x9}
+      - {series: 'homeward_peer_heard{node="south-1", site="south", peer="north-1", peer_site="north"}', values: 1x9}
+      - {series: 'homeward_peer_link_cut{node="south-1", site="south", peer="north-1", peer_site="north"}', values: 1x9}
+      - {series: 'homeward_peer_late{node="south-1", site="south", peer="north-1", peer_site="north"}', values: 0x9}
       - {series: 'homeward_peer_heard{node="witness-1", site="witness", peer="north-1", peer_site="north"}', values: 1x9}
       - {series: 'homeward_peer_heard{node="witness-1", site="witness", peer="south-1", peer_site="south"}', values: 1x9}
-      - {series: 'homeward_peer_detoured{node="south-1", site="south", peer="north-1", peer_site="north"}', values: 1x9}
+      - {series: 'homeward_peer_relayed{node="south-1", site="south", peer="north-1", peer_site="north"}', values: 1x9}
       - {series: 'homeward_shards_standing_in{node="south-1", site="south"}', values: 24x9}
     promql_expr_test:
       - expr: *firing
@@ -134,12 +136,14 @@ tests:
     input_series:
       - {series: 'up{job="homeward", node="north-1", site="north"}', values: 1x15}
       - {series: 'homeward_peer_heard{node="north-1", site="north", peer="south-1", peer_site="south"}', values: 1x15}
-      - {series: 'homeward_peer_detoured{node="north-1", site="north", peer="south-1", peer_site="south"}', values: 1 1 1 0 1 1 1 0x8}
+      - {series: 'homeward_peer_link_cut{node="north-1", site="north", peer="south-1", peer_site="south"}', values: 0x15}
+      - {series: 'homeward_peer_late{node="north-1", site="north", peer="south-1", peer_site="south"}', values: 0x15}
+      - {series: 'homeward_peer_relayed{node="north-1", site="north", peer="south-1", peer_site="south"}', values: 1 1 1 0 1 1 1 0x8}
     promql_expr_test:
       - expr: *firing
         eval_time: 6m
         exp_samples:
-          - {labels: '{alertname="HomewardLinkThin"}', value: 1}
+          - {labels: '{alertname="HomewardLinkThin", peer_site="south"}', value: 1}
       - expr: *firing
         eval_time: 10m
         exp_samples: []
@@ -169,13 +173,29 @@ tests:
     interval: 1m
     input_series:
       - {series: 'up{job="homeward", node="north-1", site="north"}', values: 1x5}
-      - {series: 'homeward_disk_slow{node="north-1", site="north"}', values: 0 0 0 1 0 0}
-      - {series: 'homeward_disk_slow{node="south-2", site="south"}', values: 0 1x4}
+      - {series: 'homeward_slow{node="north-1", site="north", cause="disk"}', values: 0 0 0 1 0 0}
+      - {series: 'homeward_slow{node="south-2", site="south", cause="disk"}', values: 0 1x4}
     promql_expr_test:
       - expr: *firing
         eval_time: 3m
         exp_samples:
           - {labels: '{alertname="HomewardNodeSidelined", node="south-2"}', value: 1}
+
+  - name: Two nodes are starved, and only one can step aside. Its links look late, and are not.
+    interval: 1m
+    input_series:
+      - {series: 'up{job="homeward", node="north-1", site="north"}', values: 1x9}
+      - {series: 'homeward_slow{node="north-1", site="north", cause="cpu"}', values: 1x9}
+      - {series: 'homeward_turn_lateness_seconds{node="north-1", site="north"}', values: 0.08x9}
+      - {series: 'homeward_turn_lateness_seconds{node="north-2", site="north"}', values: 0.08x9}
+      - {series: 'homeward_peer_relayed{node="south-1", site="south", peer="north-1", peer_site="north"}', values: 0x9}
+      - {series: 'homeward_peer_late{node="south-1", site="south", peer="north-1", peer_site="north"}', values: 1x9}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="HomewardNodeSidelined", node="north-1"}', value: 1}
+          - {labels: '{alertname="HomewardNodeStarved", node="north-2"}', value: 1}
 
   - name: Prometheus reaches nobody.
     interval: 1m

@@ -90,6 +90,63 @@ func (Role) EnumDescriptor() ([]byte, []int) {
 	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{0}
 }
 
+// Slowness is the main cause of a node's being slow.
+type Slowness int32
+
+const (
+	// It has not stepped aside.
+	Slowness_SLOWNESS_UNSPECIFIED Slowness = 0
+	// Its syncs take long.
+	Slowness_SLOWNESS_DISK Slowness = 1
+	// It is often not running.
+	Slowness_SLOWNESS_CPU Slowness = 2
+	// Every path to the other sites is late.
+	Slowness_SLOWNESS_LINKS Slowness = 3
+)
+
+// Enum value maps for Slowness.
+var (
+	Slowness_name = map[int32]string{
+		0: "SLOWNESS_UNSPECIFIED",
+		1: "SLOWNESS_DISK",
+		2: "SLOWNESS_CPU",
+		3: "SLOWNESS_LINKS",
+	}
+	Slowness_value = map[string]int32{
+		"SLOWNESS_UNSPECIFIED": 0,
+		"SLOWNESS_DISK":        1,
+		"SLOWNESS_CPU":         2,
+		"SLOWNESS_LINKS":       3,
+	}
+)
+
+func (x Slowness) Enum() *Slowness {
+	p := new(Slowness)
+	*p = x
+	return p
+}
+
+func (x Slowness) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Slowness) Descriptor() protoreflect.EnumDescriptor {
+	return file_homeward_v1_cluster_proto_enumTypes[1].Descriptor()
+}
+
+func (Slowness) Type() protoreflect.EnumType {
+	return &file_homeward_v1_cluster_proto_enumTypes[1]
+}
+
+func (x Slowness) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Slowness.Descriptor instead.
+func (Slowness) EnumDescriptor() ([]byte, []int) {
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{1}
+}
+
 type GetStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Leave out replicas, peers and disk, which routing does not need.
@@ -141,7 +198,7 @@ type GetStatusResponse struct {
 	Node string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// What /readyz says: send bets here. The first time in a boot, its replicas must have
 	// caught up, and it must reach an owner for every shard. After that it must reach
-	// some. It is not stopping, draining, out of disk, or in an emptied region.
+	// some. It is not slow, stopping, draining, out of disk, or in an emptied region.
 	Ready bool `protobuf:"varint,2,opt,name=ready,proto3" json:"ready,omitempty"`
 	// The cluster's id.
 	Cluster string `protobuf:"bytes,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -168,7 +225,10 @@ type GetStatusResponse struct {
 	// Only in a cluster that was restored from a backup, and not at the witness.
 	Origin *Origin `protobuf:"bytes,15,opt,name=origin,proto3" json:"origin,omitempty"`
 	// Its stand_in_after is "never", so its shards take bets only while both regions run.
-	NeverStandsIn bool      `protobuf:"varint,16,opt,name=never_stands_in,json=neverStandsIn,proto3" json:"never_stands_in,omitempty"`
+	NeverStandsIn bool `protobuf:"varint,16,opt,name=never_stands_in,json=neverStandsIn,proto3" json:"never_stands_in,omitempty"`
+	// Unless it is ready, why not.
+	NotReady      string    `protobuf:"bytes,17,opt,name=not_ready,json=notReady,proto3" json:"not_ready,omitempty"`
+	Speed         *Speed    `protobuf:"bytes,18,opt,name=speed,proto3" json:"speed,omitempty"`
 	Protocol      *Protocol `protobuf:"bytes,30,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -314,6 +374,20 @@ func (x *GetStatusResponse) GetNeverStandsIn() bool {
 		return x.NeverStandsIn
 	}
 	return false
+}
+
+func (x *GetStatusResponse) GetNotReady() string {
+	if x != nil {
+		return x.NotReady
+	}
+	return ""
+}
+
+func (x *GetStatusResponse) GetSpeed() *Speed {
+	if x != nil {
+		return x.Speed
+	}
+	return nil
 }
 
 func (x *GetStatusResponse) GetProtocol() *Protocol {
@@ -909,24 +983,97 @@ func (x *Follower) GetHealthy() bool {
 	return false
 }
 
+// Speed is what a node says of how fast it is.
+type Speed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Why it is so much slower than another node that it has stepped aside: it gives up its
+	// shards, is not ready, and sends its clients elsewhere. It still follows and votes.
+	Slow Slowness `protobuf:"varint,1,opt,name=slow,proto3,enum=homeward.v1.Slowness" json:"slow,omitempty"`
+	// From a write to its sync, on average over the last moments.
+	SyncTime *durationpb.Duration `protobuf:"bytes,2,opt,name=sync_time,json=syncTime,proto3" json:"sync_time,omitempty"`
+	// How long an event waits because the node is not running, likewise.
+	TurnLateness  *durationpb.Duration `protobuf:"bytes,3,opt,name=turn_lateness,json=turnLateness,proto3" json:"turn_lateness,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Speed) Reset() {
+	*x = Speed{}
+	mi := &file_homeward_v1_cluster_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Speed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Speed) ProtoMessage() {}
+
+func (x *Speed) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_cluster_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Speed.ProtoReflect.Descriptor instead.
+func (*Speed) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Speed) GetSlow() Slowness {
+	if x != nil {
+		return x.Slow
+	}
+	return Slowness_SLOWNESS_UNSPECIFIED
+}
+
+func (x *Speed) GetSyncTime() *durationpb.Duration {
+	if x != nil {
+		return x.SyncTime
+	}
+	return nil
+}
+
+func (x *Speed) GetTurnLateness() *durationpb.Duration {
+	if x != nil {
+		return x.TurnLateness
+	}
+	return nil
+}
+
 // Peer is another node, as heard from this one.
 type Peer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	// It is being heard now.
+	// It is being heard now, by some path.
 	Heard bool `protobuf:"varint,2,opt,name=heard,proto3" json:"heard,omitempty"`
 	// Since it was last heard, or since this node started.
 	Silent *durationpb.Duration `protobuf:"bytes,3,opt,name=silent,proto3" json:"silent,omitempty"`
-	// The witness by way of which the log goes to it, while the direct link is cut or
-	// too thin. Otherwise empty.
-	Via           string `protobuf:"bytes,4,opt,name=via,proto3" json:"via,omitempty"`
+	// The node that passes frames on to it, while the direct link is cut or late.
+	// Otherwise empty.
+	Via string `protobuf:"bytes,4,opt,name=via,proto3" json:"via,omitempty"`
+	// The direct link carries nothing, one way or both.
+	LinkCut bool `protobuf:"varint,5,opt,name=link_cut,json=linkCut,proto3" json:"link_cut,omitempty"`
+	// Frames to it are late, and no path does better.
+	Late bool `protobuf:"varint,6,opt,name=late,proto3" json:"late,omitempty"`
+	// By the path in use.
+	RoundTrip *durationpb.Duration `protobuf:"bytes,7,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
+	// As it last described itself.
+	Speed         *Speed `protobuf:"bytes,8,opt,name=speed,proto3" json:"speed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[8]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1085,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[8]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1098,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Peer) GetNode() string {
@@ -980,6 +1127,34 @@ func (x *Peer) GetVia() string {
 		return x.Via
 	}
 	return ""
+}
+
+func (x *Peer) GetLinkCut() bool {
+	if x != nil {
+		return x.LinkCut
+	}
+	return false
+}
+
+func (x *Peer) GetLate() bool {
+	if x != nil {
+		return x.Late
+	}
+	return false
+}
+
+func (x *Peer) GetRoundTrip() *durationpb.Duration {
+	if x != nil {
+		return x.RoundTrip
+	}
+	return nil
+}
+
+func (x *Peer) GetSpeed() *Speed {
+	if x != nil {
+		return x.Speed
+	}
+	return nil
 }
 
 // Disk describes a node's storage.
@@ -1015,19 +1190,14 @@ type Disk struct {
 	// Entries of the log that are damaged, and wait for a copy from a peer.
 	DamagedEntries int64 `protobuf:"varint,13,opt,name=damaged_entries,json=damagedEntries,proto3" json:"damaged_entries,omitempty"`
 	// Files of the index that are damaged, and are being rebuilt from the log.
-	DamagedRuns int64 `protobuf:"varint,14,opt,name=damaged_runs,json=damagedRuns,proto3" json:"damaged_runs,omitempty"`
-	// From a write to its sync, on average over the last moments.
-	SyncTime *durationpb.Duration `protobuf:"bytes,15,opt,name=sync_time,json=syncTime,proto3" json:"sync_time,omitempty"`
-	// It is so much slower than its peers' disks that the node hands its shards over,
-	// and passes its calls to its neighbours.
-	Slow          bool `protobuf:"varint,16,opt,name=slow,proto3" json:"slow,omitempty"`
+	DamagedRuns   int64 `protobuf:"varint,14,opt,name=damaged_runs,json=damagedRuns,proto3" json:"damaged_runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Disk) Reset() {
 	*x = Disk{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[9]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1209,7 @@ func (x *Disk) String() string {
 func (*Disk) ProtoMessage() {}
 
 func (x *Disk) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[9]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1222,7 @@ func (x *Disk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disk.ProtoReflect.Descriptor instead.
 func (*Disk) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Disk) GetIncarnation() uint64 {
@@ -1153,20 +1323,6 @@ func (x *Disk) GetDamagedRuns() int64 {
 	return 0
 }
 
-func (x *Disk) GetSyncTime() *durationpb.Duration {
-	if x != nil {
-		return x.SyncTime
-	}
-	return nil
-}
-
-func (x *Disk) GetSlow() bool {
-	if x != nil {
-		return x.Slow
-	}
-	return false
-}
-
 type RecoverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The names of the nodes to do without.
@@ -1182,7 +1338,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[10]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1350,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[10]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1363,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RecoverRequest) GetWithout() []string {
@@ -1239,7 +1395,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[11]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1407,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[11]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1420,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 var File_homeward_v1_cluster_proto protoreflect.FileDescriptor
@@ -1274,7 +1430,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x19homeward/v1/cluster.proto\x12\vhomeward.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x18homeward/v1/origin.proto\"3\n" +
 	"\x10GetStatusRequest\x12\x1f\n" +
 	"\vroutes_only\x18\x01 \x01(\bR\n" +
-	"routesOnly\"\xeb\x04\n" +
+	"routesOnly\"\xb2\x05\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x18\n" +
@@ -1292,7 +1448,9 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x04boot\x18\r \x01(\x06R\x04boot\x12\x18\n" +
 	"\arelease\x18\x0e \x01(\tR\arelease\x12+\n" +
 	"\x06origin\x18\x0f \x01(\v2\x13.homeward.v1.OriginR\x06origin\x12&\n" +
-	"\x0fnever_stands_in\x18\x10 \x01(\bR\rneverStandsIn\x121\n" +
+	"\x0fnever_stands_in\x18\x10 \x01(\bR\rneverStandsIn\x12\x1b\n" +
+	"\tnot_ready\x18\x11 \x01(\tR\bnotReady\x12(\n" +
+	"\x05speed\x18\x12 \x01(\v2\x12.homeward.v1.SpeedR\x05speed\x121\n" +
 	"\bprotocol\x18\x1e \x01(\v2\x15.homeward.v1.ProtocolR\bprotocol\"U\n" +
 	"\bProtocol\x12\x19\n" +
 	"\bin_force\x18\x01 \x01(\rR\ainForce\x12\x16\n" +
@@ -1341,12 +1499,21 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\bFollower\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06synced\x18\x02 \x01(\x04R\x06synced\x12\x18\n" +
-	"\ahealthy\x18\x03 \x01(\bR\ahealthy\"u\n" +
+	"\ahealthy\x18\x03 \x01(\bR\ahealthy\"\xaa\x01\n" +
+	"\x05Speed\x12)\n" +
+	"\x04slow\x18\x01 \x01(\x0e2\x15.homeward.v1.SlownessR\x04slow\x126\n" +
+	"\tsync_time\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\bsyncTime\x12>\n" +
+	"\rturn_lateness\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\fturnLateness\"\x88\x02\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05heard\x18\x02 \x01(\bR\x05heard\x121\n" +
 	"\x06silent\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x06silent\x12\x10\n" +
-	"\x03via\x18\x04 \x01(\tR\x03via\"\x87\x04\n" +
+	"\x03via\x18\x04 \x01(\tR\x03via\x12\x19\n" +
+	"\blink_cut\x18\x05 \x01(\bR\alinkCut\x12\x12\n" +
+	"\x04late\x18\x06 \x01(\bR\x04late\x128\n" +
+	"\n" +
+	"round_trip\x18\a \x01(\v2\x19.google.protobuf.DurationR\troundTrip\x12(\n" +
+	"\x05speed\x18\b \x01(\v2\x12.homeward.v1.SpeedR\x05speed\"\xd8\x03\n" +
 	"\x04Disk\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x12\n" +
 	"\x04mark\x18\x02 \x01(\x04R\x04mark\x12\x14\n" +
@@ -1364,9 +1531,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\rreserve_bytes\x18\v \x01(\x03R\freserveBytes\x12\x12\n" +
 	"\x04full\x18\f \x01(\bR\x04full\x12'\n" +
 	"\x0fdamaged_entries\x18\r \x01(\x03R\x0edamagedEntries\x12!\n" +
-	"\fdamaged_runs\x18\x0e \x01(\x03R\vdamagedRuns\x126\n" +
-	"\tsync_time\x18\x0f \x01(\v2\x19.google.protobuf.DurationR\bsyncTime\x12\x12\n" +
-	"\x04slow\x18\x10 \x01(\bR\x04slow\"d\n" +
+	"\fdamaged_runs\x18\x0e \x01(\x03R\vdamagedRunsJ\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11R\tsync_timeR\x04slow\"d\n" +
 	"\x0eRecoverRequest\x12\x18\n" +
 	"\awithout\x18\x01 \x03(\tR\awithout\x12\x1f\n" +
 	"\vaccept_loss\x18\x02 \x01(\bR\n" +
@@ -1380,7 +1545,12 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\vROLE_BEHIND\x10\x03\x12\x12\n" +
 	"\x0eROLE_OWNERLESS\x10\x04\x12\x12\n" +
 	"\x0eROLE_FOLLOWING\x10\x05\x12\x0f\n" +
-	"\vROLE_OWNING\x10\x062\xa7\x01\n" +
+	"\vROLE_OWNING\x10\x06*]\n" +
+	"\bSlowness\x12\x18\n" +
+	"\x14SLOWNESS_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rSLOWNESS_DISK\x10\x01\x12\x10\n" +
+	"\fSLOWNESS_CPU\x10\x02\x12\x12\n" +
+	"\x0eSLOWNESS_LINKS\x10\x032\xa7\x01\n" +
 	"\x0eClusterService\x12O\n" +
 	"\tGetStatus\x12\x1d.homeward.v1.GetStatusRequest\x1a\x1e.homeward.v1.GetStatusResponse\"\x03\x90\x02\x02\x12D\n" +
 	"\aRecover\x12\x1b.homeward.v1.RecoverRequest\x1a\x1c.homeward.v1.RecoverResponseB=Z;github.com/kestrel-odds/homeward/api/homeward/v1;homewardv1b\x06proto3"
@@ -1397,50 +1567,57 @@ func file_homeward_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_homeward_v1_cluster_proto_rawDescData
 }
 
-var file_homeward_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_homeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_homeward_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_homeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_homeward_v1_cluster_proto_goTypes = []any{
 	(Role)(0),                   // 0: homeward.v1.Role
-	(*GetStatusRequest)(nil),    // 1: homeward.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),   // 2: homeward.v1.GetStatusResponse
-	(*Protocol)(nil),            // 3: homeward.v1.Protocol
-	(*Node)(nil),                // 4: homeward.v1.Node
-	(*Route)(nil),               // 5: homeward.v1.Route
-	(*Replica)(nil),             // 6: homeward.v1.Replica
-	(*Grant)(nil),               // 7: homeward.v1.Grant
-	(*Follower)(nil),            // 8: homeward.v1.Follower
-	(*Peer)(nil),                // 9: homeward.v1.Peer
-	(*Disk)(nil),                // 10: homeward.v1.Disk
-	(*RecoverRequest)(nil),      // 11: homeward.v1.RecoverRequest
-	(*RecoverResponse)(nil),     // 12: homeward.v1.RecoverResponse
-	(*Origin)(nil),              // 13: homeward.v1.Origin
-	(*durationpb.Duration)(nil), // 14: google.protobuf.Duration
+	(Slowness)(0),               // 1: homeward.v1.Slowness
+	(*GetStatusRequest)(nil),    // 2: homeward.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),   // 3: homeward.v1.GetStatusResponse
+	(*Protocol)(nil),            // 4: homeward.v1.Protocol
+	(*Node)(nil),                // 5: homeward.v1.Node
+	(*Route)(nil),               // 6: homeward.v1.Route
+	(*Replica)(nil),             // 7: homeward.v1.Replica
+	(*Grant)(nil),               // 8: homeward.v1.Grant
+	(*Follower)(nil),            // 9: homeward.v1.Follower
+	(*Speed)(nil),               // 10: homeward.v1.Speed
+	(*Peer)(nil),                // 11: homeward.v1.Peer
+	(*Disk)(nil),                // 12: homeward.v1.Disk
+	(*RecoverRequest)(nil),      // 13: homeward.v1.RecoverRequest
+	(*RecoverResponse)(nil),     // 14: homeward.v1.RecoverResponse
+	(*Origin)(nil),              // 15: homeward.v1.Origin
+	(*durationpb.Duration)(nil), // 16: google.protobuf.Duration
 }
 var file_homeward_v1_cluster_proto_depIdxs = []int32{
-	4,  // 0: homeward.v1.GetStatusResponse.nodes:type_name -> homeward.v1.Node
-	5,  // 1: homeward.v1.GetStatusResponse.routes:type_name -> homeward.v1.Route
-	6,  // 2: homeward.v1.GetStatusResponse.replicas:type_name -> homeward.v1.Replica
-	9,  // 3: homeward.v1.GetStatusResponse.peers:type_name -> homeward.v1.Peer
-	10, // 4: homeward.v1.GetStatusResponse.disk:type_name -> homeward.v1.Disk
-	13, // 5: homeward.v1.GetStatusResponse.origin:type_name -> homeward.v1.Origin
-	3,  // 6: homeward.v1.GetStatusResponse.protocol:type_name -> homeward.v1.Protocol
-	0,  // 7: homeward.v1.Replica.role:type_name -> homeward.v1.Role
-	7,  // 8: homeward.v1.Replica.grant:type_name -> homeward.v1.Grant
-	14, // 9: homeward.v1.Replica.lease:type_name -> google.protobuf.Duration
-	8,  // 10: homeward.v1.Replica.followers:type_name -> homeward.v1.Follower
-	14, // 11: homeward.v1.Replica.takeover:type_name -> google.protobuf.Duration
-	14, // 12: homeward.v1.Replica.catch_up:type_name -> google.protobuf.Duration
-	14, // 13: homeward.v1.Peer.silent:type_name -> google.protobuf.Duration
-	14, // 14: homeward.v1.Disk.sync_time:type_name -> google.protobuf.Duration
-	1,  // 15: homeward.v1.ClusterService.GetStatus:input_type -> homeward.v1.GetStatusRequest
-	11, // 16: homeward.v1.ClusterService.Recover:input_type -> homeward.v1.RecoverRequest
-	2,  // 17: homeward.v1.ClusterService.GetStatus:output_type -> homeward.v1.GetStatusResponse
-	12, // 18: homeward.v1.ClusterService.Recover:output_type -> homeward.v1.RecoverResponse
-	17, // [17:19] is the sub-list for method output_type
-	15, // [15:17] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	5,  // 0: homeward.v1.GetStatusResponse.nodes:type_name -> homeward.v1.Node
+	6,  // 1: homeward.v1.GetStatusResponse.routes:type_name -> homeward.v1.Route
+	7,  // 2: homeward.v1.GetStatusResponse.replicas:type_name -> homeward.v1.Replica
+	11, // 3: homeward.v1.GetStatusResponse.peers:type_name -> homeward.v1.Peer
+	12, // 4: homeward.v1.GetStatusResponse.disk:type_name -> homeward.v1.Disk
+	15, // 5: homeward.v1.GetStatusResponse.origin:type_name -> homeward.v1.Origin
+	10, // 6: homeward.v1.GetStatusResponse.speed:type_name -> homeward.v1.Speed
+	4,  // 7: homeward.v1.GetStatusResponse.protocol:type_name -> homeward.v1.Protocol
+	0,  // 8: homeward.v1.Replica.role:type_name -> homeward.v1.Role
+	8,  // 9: homeward.v1.Replica.grant:type_name -> homeward.v1.Grant
+	16, // 10: homeward.v1.Replica.lease:type_name -> google.protobuf.Duration
+	9,  // 11: homeward.v1.Replica.followers:type_name -> homeward.v1.Follower
+	16, // 12: homeward.v1.Replica.takeover:type_name -> google.protobuf.Duration
+	16, // 13: homeward.v1.Replica.catch_up:type_name -> google.protobuf.Duration
+	1,  // 14: homeward.v1.Speed.slow:type_name -> homeward.v1.Slowness
+	16, // 15: homeward.v1.Speed.sync_time:type_name -> google.protobuf.Duration
+	16, // 16: homeward.v1.Speed.turn_lateness:type_name -> google.protobuf.Duration
+	16, // 17: homeward.v1.Peer.silent:type_name -> google.protobuf.Duration
+	16, // 18: homeward.v1.Peer.round_trip:type_name -> google.protobuf.Duration
+	10, // 19: homeward.v1.Peer.speed:type_name -> homeward.v1.Speed
+	2,  // 20: homeward.v1.ClusterService.GetStatus:input_type -> homeward.v1.GetStatusRequest
+	13, // 21: homeward.v1.ClusterService.Recover:input_type -> homeward.v1.RecoverRequest
+	3,  // 22: homeward.v1.ClusterService.GetStatus:output_type -> homeward.v1.GetStatusResponse
+	14, // 23: homeward.v1.ClusterService.Recover:output_type -> homeward.v1.RecoverResponse
+	22, // [22:24] is the sub-list for method output_type
+	20, // [20:22] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_homeward_v1_cluster_proto_init() }
@@ -1454,8 +1631,8 @@ func file_homeward_v1_cluster_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homeward_v1_cluster_proto_rawDesc), len(file_homeward_v1_cluster_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   12,
+			NumEnums:      2,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -356,19 +356,19 @@ func TestEachChangeOfRoomOnTheDiskIsLoggedOnce(t *testing.T) {
 func TestWhatKeepsANodeFromBeingReady(t *testing.T) {
 	for name, c := range map[string]struct {
 		change func(*nodeRig)
-		want   bool
+		why    string // A part of it.
 	}{
-		"nothing":                    {func(*nodeRig) {}, true},
-		"its registry may be old":    {func(r *nodeRig) { r.registrar.current = false }, false},
-		"it is leaving":              {func(r *nodeRig) { r.leaving = true }, false},
-		"its disk is full":           {func(r *nodeRig) { r.disk.state.Full = true }, false},
-		"it is draining":             {func(r *nodeRig) { r.roster.Registry = after(r.roster.Registry, registry.NodeDrained, n1) }, false},
-		"a shard has no owner":       {func(r *nodeRig) { r.router.routes[0].Owner, r.router.routes[0].hadOwner = 0, false }, false},
-		"a shard is out of reach":    {func(r *nodeRig) { r.router.routes[0].Nearest = 0 }, false},
-		"a replica is behind":        {func(r *nodeRig) { r.replicas[0].status.Role = shard.Behind }, false},
-		"one fell behind later":      {func(r *nodeRig) { r.replicas[0].status.Role, r.reporter.wasReady = shard.Behind, true }, true},
-		"one is behind, moving in":   {func(r *nodeRig) { r.replicas[0].status.Role, r.router.routes[0].outside = shard.Behind, true }, true},
-		"the last replica restarted": {func(r *nodeRig) { r.replicas[1].status.Role = shard.Unvouched }, false},
+		"nothing":                    {func(*nodeRig) {}, ""},
+		"its registry may be old":    {func(r *nodeRig) { r.registrar.current = false }, "confirm"},
+		"it is leaving":              {func(r *nodeRig) { r.leaving = true }, "stopping"},
+		"its disk is full":           {func(r *nodeRig) { r.disk.state.Full = true }, "full"},
+		"it is draining":             {func(r *nodeRig) { r.roster.Registry = after(r.roster.Registry, registry.NodeDrained, n1) }, "draining"},
+		"a shard has no owner":       {func(r *nodeRig) { r.router.routes[0].Owner, r.router.routes[0].hadOwner = 0, false }, "owners"},
+		"a shard is out of reach":    {func(r *nodeRig) { r.router.routes[0].Nearest = 0 }, "owners"},
+		"a replica is behind":        {func(r *nodeRig) { r.replicas[0].status.Role = shard.Behind }, "catch up"},
+		"one fell behind later":      {func(r *nodeRig) { r.replicas[0].status.Role, r.reporter.wasReady = shard.Behind, true }, ""},
+		"one is behind, moving in":   {func(r *nodeRig) { r.replicas[0].status.Role, r.router.routes[0].outside = shard.Behind, true }, ""},
+		"the last replica restarted": {func(r *nodeRig) { r.replicas[1].status.Role = shard.Unvouched }, "catch up"},
 	} {
 		r := newNodeRig(t, n1)
 		r.beats[s1] = inRole(shard.Owning)
@@ -377,7 +377,9 @@ func TestWhatKeepsANodeFromBeingReady(t *testing.T) {
 		r.replicas[0].status.Role, r.replicas[1].status.Role = shard.Following, shard.Following
 		c.change(r)
 		r.publishStatus()
-		r.want(name, r.effects.Status.Ready, c.want)
+		st := r.effects.Status
+		r.want(name, st.Ready, c.why == "")
+		r.want(name+": says "+st.NotReady, strings.Contains(st.NotReady, c.why), true)
 	}
 }
 

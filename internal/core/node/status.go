@@ -15,11 +15,9 @@ import (
 // Status is one node's view of itself and of the cluster. It never changes once it is published.
 type Status struct {
 	Node topology.NodeID
-	// Ready means that a bet sent here will be answered. The first time in a boot, the replicas
-	// that the node keeps must have caught up, and it must reach an owner for every shard. After
-	// that it must reach some. A node that is slow, leaving, draining, out of disk or in an
-	// emptied region is not ready.
+	// Ready means that a bet sent here will be answered promptly. Otherwise NotReady says why not.
 	Ready           bool
+	NotReady        string
 	Boot            topology.Boot
 	Members         []Member
 	Emptied         topology.Site  // The region that should own nothing, if any.
@@ -192,19 +190,46 @@ func (n *Node) publishStatus() {
 	for slot := range st.Routes {
 		st.Routes[slot] = n.router.routes[slot].Route
 	}
-	willing := n.registrar.current && !n.leaving && st.Slow == peers.Well && !st.Disk.Full && !n.roster.outOfService(n.cfg.Self)
 	for _, status := range n.replicaStatuses() {
 		r := *status
 		slot, _ := n.cfg.slot(r.Shard)
 		r.Redundant = r.Redundant && st.Disk.Verified && n.followersAgree(&r, slot)
 		r.Amnesiac = r.Amnesiac && (r.Asked || n.roster.keeps(n.cfg.Self, slot)) // A replica that has retired is no loss of the node's.
 		st.Replicas = append(st.Replicas, r)
-		// Calls avoid a replica that is behind or moving, so it does not stop a bet from being
-		// answered. But a node that has just started is not ready until it has caught up.
-		willing = willing && (n.reporter.wasReady || r.Role.Current() || n.router.routes[slot].outside)
 	}
-	st.Ready = willing && n.reporter.reachesEnough(n.router.routes, n.now.Mono)
+	st.NotReady = n.whyNotReady(st)
+	st.Ready = st.NotReady == ""
 	n.out.Status = st
+}
+
+// whyNotReady is empty if clients should send their bets here.
+func (n *Node) whyNotReady(st *Status) string {
+	switch {
+	case n.leaving:
+		return "it is stopping"
+	case st.Disk.Full:
+		return "its disk is full"
+	case st.Slow != peers.Well:
+		return "it is slow (" + st.Slow.String() + "), and has stepped aside"
+	case n.cfg.Self.Site() == n.roster.Emptied:
+		return "its region is emptied"
+	case n.roster.outOfService(n.cfg.Self):
+		return "it is draining, or is not a member"
+	case !n.registrar.current:
+		return "it has yet to confirm its list of nodes and tokens"
+	// Later on, calls avoid a replica that is behind, so that stops no bet from being answered.
+	case !n.reporter.wasReady && slices.ContainsFunc(st.Replicas, n.isCatchingUp):
+		return "it has started, and its replicas have yet to catch up"
+	case !n.reporter.reachesEnough(n.router.routes, n.now.Mono):
+		return "it reaches too few of the shards' owners"
+	}
+	return ""
+}
+
+// isCatchingUp is false of a replica that is moving in or out.
+func (n *Node) isCatchingUp(r shard.Status) bool {
+	slot, _ := n.cfg.slot(r.Shard)
+	return !r.Role.Current() && !n.router.routes[slot].outside
 }
 
 // reachesEnough asks for an owner of every shard the first time, and after that of any.

@@ -87,14 +87,14 @@ func (n *Node) Notes() (notes []string) {
 	} else if disk.GetFreeBytes() < 2*disk.GetReserveBytes() {
 		notes = append(notes, "disk is nearly full")
 	}
-	if n.DiskSlow {
-		notes = append(notes, fmt.Sprintf("disk is slow, %d ms a sync", n.SyncMillis))
+	if n.Slow != "" {
+		notes = append(notes, n.slowness())
 	}
 	if n.DiskFound != "intact" {
 		notes = append(notes, "disk was "+n.DiskFound+" at boot")
 	}
-	for _, witness := range slices.Sorted(maps.Keys(n.Detours)) {
-		notes = append(notes, fmt.Sprintf("its log goes to %s by way of %s", words.List(n.Detours[witness]), witness))
+	for _, relay := range slices.Sorted(maps.Keys(n.Relays)) {
+		notes = append(notes, fmt.Sprintf("reaches %s by way of %s", words.List(n.Relays[relay]), relay))
 	}
 	return notes
 }

@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/ops/survey/surveytest"
 )
 
@@ -27,6 +30,12 @@ func loseNorth(w *world) {
 
 func stop(w *world) { clear(w.Owners) }
 
+func slow(node string, cause pb.Slowness, by time.Duration) func(*world) {
+	return func(w *world) {
+		w.Speeds[node] = &pb.Speed{Slow: cause, SyncTime: durationpb.New(by), TurnLateness: durationpb.New(by)}
+	}
+}
+
 const goesOn = " | Yes, and betting goes on | "
 
 var diagnoses = []struct {
@@ -43,15 +52,19 @@ var diagnoses = []struct {
 	{func(w *world) { w.Full = "north-2" }, "alarm | The disk of north-2 is full" + goesOn + "Make room on north-2"},
 	{func(w *world) { w.Disputed = "north-1" }, "alarm | The clocks disagree | Yes, but some bets with a deadline wait | Check the time on every node"},
 	{func(w *world) { loseNorth(w); w.Disputed = "south-1" }, "alarm | North is lost | Yes, but some bets with a deadline wait | Check the time on every node"},
-	{func(w *world) { w.SlowDisk = "north-2" }, "warning | north-2 has a slow disk" + goesOn + "Look at the disk of north-2"},
+	{slow("north-2", pb.Slowness_SLOWNESS_DISK, 0), "warning | north-2 has a slow disk" + goesOn + "Look at the disk of north-2"},
+	{slow("north-2", pb.Slowness_SLOWNESS_LINKS, 0), "warning | north-2 has slow links" + goesOn + "Look at the network of north-2"},
+	{slow("north-2", pb.Slowness_SLOWNESS_CPU, 0), "warning | north-2 is short of CPU" + goesOn + "Look for what takes the CPU of north-2"},
+	{slow("north-2", pb.Slowness_SLOWNESS_UNSPECIFIED, time.Second), "warning | north-2 has a slow disk" + goesOn + "Look at the disk of north-2"},
 	{func(w *world) { w.Thin("north", "south") }, "warning | The link from North to South is slow" + goesOn + "Look for loss or a full link"},
 	{func(w *world) { w.Cut("north", "south") }, "warning | The link from North to South is down" + goesOn + "Mend the link"},
-	{func(w *world) { w.Deafen("north", "south") }, "warning | The link from North to South is partly down" + goesOn + "Mend the link"},
+	{func(w *world) { w.Cut("north-1", "south-2") }, "warning | The link from North to South is partly down" + goesOn + "Mend the link"},
 	{func(w *world) { w.Cut("north-2", "south"); w.Cut("north-2", "witness") }, "warning | north-2's link to the other sites is down" + goesOn + "Mend the link"},
 	{func(w *world) { w.Thin("north-2", "south"); w.Thin("north-2", "witness") }, "warning | north-2's link to the other sites is slow" + goesOn + "Look for loss or a full link"},
 	{func(w *world) { w.LostData = []string{"south-2"}; w.Takeover = time.Minute }, "warning | south-2 is catching up" + goesOn + "Stop nothing in North"},
 	{func(w *world) { w.Takeover = 700 * time.Millisecond }, "well | All is well" + goesOn + "Nothing"},
 	{func(w *world) { w.Takeover = 4 * time.Second }, "mending | South is behind" + goesOn + "Stop nothing in North"},
+	{func(w *world) { w.Cut("witness", "north"); w.Cut("witness", "south") }, "warning | The witness is cut off" + goesOn + "Mend the links of the witness"},
 	{func(w *world) { w.Kill("witness") }, "warning | The witness is lost" + goesOn + "Bring the witness back"},
 	{func(w *world) { w.Kill("north-2") }, "warning | north-2 is silent" + goesOn + "Bring north-2 back"},
 	{func(w *world) { w.Owners["north/0"] = "" }, "alarm | 1 shard stopped | Yes, but 1 of 2 shards take no new ones | See what they wait for"},
@@ -85,9 +98,28 @@ func TestEachTroubleNamesARealAlertAndRunbook(t *testing.T) {
 }
 
 func TestOneTroubleHidesNoOther(t *testing.T) {
-	d := diagnose(loseNorth, func(w *world) { w.SlowDisk = "south-2" })
+	d := diagnose(loseNorth, slow("south-2", pb.Slowness_SLOWNESS_DISK, 0))
 	if len(d.Troubles) != 2 || d.Troubles[1].Happened.Short != "south-2 has a slow disk" {
 		t.Errorf("got %+v", d.Troubles)
+	}
+}
+
+func TestAFigureIsGivenOnlyWhileItShowsTheTrouble(t *testing.T) {
+	for by, want := range map[time.Duration]string{0: "its disk has lately been slow.", 150 * time.Millisecond: "its disk takes 150 ms a sync."} {
+		if d := diagnose(slow("north-1", pb.Slowness_SLOWNESS_DISK, by)); !strings.Contains(d.Happened.Detail, want) {
+			t.Errorf("got %q, want %q", d.Happened.Detail, want)
+		}
+	}
+}
+
+func TestAStarvedNodeIsNotTakenForBadLinksOrSilence(t *testing.T) {
+	w := surveytest.New()
+	slow("north-1", pb.Slowness_SLOWNESS_CPU, time.Second)(w)
+	w.Thin("north-1", "")
+	for _, statuses := range [][]*pb.GetStatusResponse{w.Statuses(), w.Statuses()[1:]} {
+		if d := Of(statuses...).Diagnose(false); len(d.Troubles) != 1 || d.Happened.Short != "north-1 is short of CPU" {
+			t.Errorf("with %d statuses: got %+v", len(statuses), d.Troubles)
+		}
 	}
 }
 

@@ -111,13 +111,13 @@ func (s *Survey) describeLink(a, b Site) Link {
 		l.Detail = "Neither end answers."
 	case !inA.hearDirectly(b.nodes) && !inB.hearDirectly(a.nodes):
 		l.State = LinkDown
-		l.Detail = fmt.Sprintf("Nothing passes directly between %s and %s.", a.title(), b.title())
+		l.Detail = fmt.Sprintf("Nothing gets there and back between %s and %s.", a.title(), b.title())
 	case len(deafInA) > 0:
 		l.State = LinkPartial
-		l.Detail = fmt.Sprintf("%v cannot hear all of %s directly.", deafInA, b.title())
+		l.Detail = fmt.Sprintf("%v cannot reach all of %s directly.", deafInA, b.title())
 	case len(deafInB) > 0:
 		l.State = LinkPartial
-		l.Detail = fmt.Sprintf("%v cannot hear all of %s directly.", deafInB, a.title())
+		l.Detail = fmt.Sprintf("%v cannot reach all of %s directly.", deafInB, a.title())
 	case !a.answers() || !b.answers():
 		l.State = LinkPartial
 		l.Detail = "One end is heard, but does not answer."
@@ -128,6 +128,14 @@ func (s *Survey) describeLink(a, b Site) Link {
 		l.State = LinkUp
 	}
 	return l
+}
+
+// isCutOff reports whether every site answers, and both of this one's links are down.
+func (s *Survey) isCutOff(site Site) bool {
+	return !slices.ContainsFunc(s.Links, func(l Link) bool {
+		a, b := l.between[0], l.between[1]
+		return !a.answers() || !b.answers() || (a.ID == site.ID || b.ID == site.ID) && l.State != LinkDown
+	})
 }
 
 // hasBadUplink reports whether none of a node's links to the other sites is well, although a neighbour's are.
@@ -144,9 +152,11 @@ func (n *Node) linkTo(other *Node) LinkState {
 	switch p := n.peer(other.Name); {
 	case !n.Answered():
 		return LinkUnknown
-	case !p.GetHeard():
+	case !p.GetHeard() || p.GetLinkCut():
 		return LinkDown
-	case p.GetVia() != "":
+	case other.Slow == slowCPU || n.Slow == slowCPU:
+		return LinkUp // A starved node makes every link to it look late.
+	case p.GetVia() != "" || p.GetLate():
 		return LinkSlow
 	}
 	return LinkUp

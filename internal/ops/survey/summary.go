@@ -74,6 +74,7 @@ func summarize(nodes []Node) *Survey {
 	for i := range nodes {
 		nodes[i].summarize()
 		nodes[i].Heard = slices.ContainsFunc(nodes, func(other Node) bool { return other.hears(nodes[i].Name) })
+		nodes[i].noteSpeed(nodes)
 		s.Protocol = max(s.Protocol, nodes[i].status.GetProtocol().GetInForce())
 		if origin := nodes[i].status.GetOrigin(); origin != nil {
 			s.Origin = &Origin{origin}
@@ -100,7 +101,7 @@ func (n *Node) summarize() {
 	n.Speaks = n.status.GetProtocol().GetNewest()
 	n.DiskFound, n.LogBytes, n.BudgetBytes = disk.GetFound(), disk.GetLogBytes(), disk.GetBudgetBytes()
 	n.FreeBytes, n.DiskFull = disk.GetFreeBytes(), disk.GetFull()
-	n.DiskSlow, n.SyncMillis = disk.GetSlow(), disk.GetSyncTime().AsDuration().Milliseconds()
+	n.NotReady = n.status.GetNotReady()
 	if n.Answered() && !disk.GetVerified() {
 		n.Verifying = &Verifying{Bytes: disk.GetVerifiedBytes(), Target: disk.GetVerifyBytes()}
 	}
@@ -114,11 +115,11 @@ func (n *Node) summarize() {
 		if !peer.Heard {
 			n.CannotHear = append(n.CannotHear, peer.Node)
 		}
-		if peer.Via != "" {
-			if n.Detours == nil {
-				n.Detours = make(map[string][]string)
+		if peer.Heard && peer.Via != "" {
+			if n.Relays == nil {
+				n.Relays = make(map[string][]string)
 			}
-			n.Detours[peer.Via] = append(n.Detours[peer.Via], peer.Node)
+			n.Relays[peer.Via] = append(n.Relays[peer.Via], peer.Node)
 		}
 	}
 }

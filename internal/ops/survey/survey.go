@@ -49,7 +49,8 @@ type Node struct {
 	Speaks      uint32     `json:"protocol,omitempty"` // The newest version that its release does.
 	Boot        uint64     `json:"-"`
 	Ready       bool       `json:"ready"`
-	Owns        int        `json:"owns"` // Shards.
+	NotReady    string     `json:"not_ready,omitempty"` // Why not.
+	Owns        int        `json:"owns"`                // Shards.
 	Replicas    int        `json:"replicas"`
 	Unvouched   int        `json:"unvouched"`           // Replicas that neither vote nor answer yet.
 	LostData    bool       `json:"lost_data,omitempty"` // And has yet to get all of it back.
@@ -60,11 +61,14 @@ type Node struct {
 	BudgetBytes int64      `json:"budget_bytes,omitempty"`
 	FreeBytes   int64      `json:"free_bytes,omitempty"`
 	DiskFull    bool       `json:"disk_full,omitempty"`
-	DiskSlow    bool       `json:"disk_slow,omitempty"` // So it gives up its shards and its calls.
-	SyncMillis  int64      `json:"sync_ms"`
-	CannotHear  []string   `json:"cannot_hear,omitempty"`
-	// Detours lists, for each witness, the peers to which this node's log goes by way of it.
-	Detours map[string][]string `json:"detours,omitempty"`
+	// Slow is disk, cpu or links if the node has stepped aside. It may be another node's word.
+	Slow       string `json:"slow,omitempty"`
+	SyncMillis int64  `json:"sync_ms"`
+	LateMillis int64  `json:"turn_lateness_ms"` // How long an event waits because the node is not running.
+
+	CannotHear []string `json:"cannot_hear,omitempty"` // By any path.
+	// Relays lists, for each node that passes this one's frames on, the peers that they go to.
+	Relays map[string][]string `json:"relays,omitempty"`
 
 	status *pb.GetStatusResponse // Nil if it did not answer.
 }

@@ -12,7 +12,8 @@ import (
 // troubles lists causes before their symptoms.
 func (e examination) troubles() []Trouble {
 	found := slices.Concat(
-		e.sitesLost(), e.nodesSilent(), e.nodesSlow(), e.nodesHeardOnly(), e.uplinksBad(), e.linksBad(),
+		e.sitesLost(), e.sitesCutOff(), e.nodesSilent(), e.nodesSlow(slowDisk), e.nodesSlow(slowCPU), e.nodesHeardOnly(),
+		e.uplinksBad(), e.linksBad(), e.nodesSlow(slowLinks), e.slowAlike(),
 		e.disksFull(), e.shardsStopped(), e.nodesCatchingUp(), e.disksInDoubt(), e.witnessFillingUp(), e.clocksDisputed(),
 		e.takeoversSlow(), e.regionEmptied(), e.replicasMoving(),
 	)
@@ -60,6 +61,23 @@ func (e examination) regionLost(gone Site) Trouble {
 	return t
 }
 
+// sitesCutOff is for a site that answers the operator. To the others it is as good as lost.
+func (e examination) sitesCutOff() (found []Trouble) {
+	for _, site := range slices.DeleteFunc(e.Sites(), func(site Site) bool { return !e.isCutOff(site) }) {
+		t := Trouble{
+			Level:    Warning,
+			Happened: Answer{site.title() + " is cut off", "It is running, but its links to both the other sites are down."},
+			Do:       Answer{"Mend the links of " + site.title(), "It will catch up by itself. Restart nothing meanwhile."},
+			Alert:    "HomewardRegionLost",
+		}
+		if site.ID == topology.Witness {
+			t.Alert = "HomewardWitnessLost"
+		}
+		found = append(found, t)
+	}
+	return found
+}
+
 // nodesSilent leaves out those of a site that is lost. A node that has been drained is not missed.
 func (e examination) nodesSilent() []Trouble {
 	var silent nodes
@@ -80,20 +98,8 @@ func (e examination) nodesSilent() []Trouble {
 	}}
 }
 
-func (e examination) nodesSlow() (found []Trouble) {
-	for _, n := range e.where(func(n *Node) bool { return n.DiskSlow }) {
-		found = append(found, Trouble{
-			Level:    Warning,
-			Happened: Answer{n.Name + " has a slow disk", "It has stepped aside: it gives up its shards and its clients."},
-			Do:       Answer{"Look at the disk of " + n.Name, "The node gets its shards back by itself once the disk is well."},
-			Alert:    "HomewardNodeSidelined",
-		})
-	}
-	return found
-}
-
 func (e examination) nodesHeardOnly() []Trouble {
-	mute := e.where(func(n *Node) bool { return !n.Answered() && n.Heard })
+	mute := e.where(func(n *Node) bool { return !n.Answered() && n.Heard && n.Slow == "" })
 	if len(mute) == 0 {
 		return nil
 	}
@@ -122,7 +128,7 @@ func (e examination) linksBad() (found []Trouble) {
 	for _, l := range e.Links {
 		a, b := l.between[0], l.between[1]
 		dialling := l.State == LinkPartial && slices.ContainsFunc(slices.Concat(a.nodes, b.nodes), func(n *Node) bool { return n.Unvouched > 0 })
-		if l.State != LinkUp && a.answers() && b.answers() && !dialling {
+		if l.State != LinkUp && a.answers() && b.answers() && !dialling && !e.isCutOff(a) && !e.isCutOff(b) {
 			found = append(found, linkTrouble("the link from "+a.title()+" to "+b.title(), l.State, "Both sites are running. "+l.Detail, l.Via))
 		}
 	}
@@ -174,7 +180,10 @@ func (e examination) shardsStopped() []Trouble {
 }
 
 func (e examination) nodesCatchingUp() []Trouble {
-	behind := e.where(func(n *Node) bool { return n.Unvouched > 0 || n.CatchingUp != nil || n.Verifying != nil })
+	var behind nodes
+	for _, site := range slices.DeleteFunc(e.Sites(), e.isCutOff) {
+		behind = append(behind, site.where(func(n *Node) bool { return n.Unvouched > 0 || n.CatchingUp != nil || n.Verifying != nil })...)
+	}
 	if len(behind) == 0 || len(e.Waiting()) > 0 && !e.moving { // Without an owner, they may never.
 		return nil
 	}

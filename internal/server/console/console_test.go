@@ -75,7 +75,7 @@ func TestWhoIsAskedAndWhoIsWaitedFor(t *testing.T) {
 	}{
 		"a dead region is not waited for":          {func(w *world) { w.Kill("north") }, "3 of 5", 0},
 		"one that is cut off is asked another way": {func(w *world) { w.Cut("north", "south") }, "5 of 5", 0},
-		"and so is one that is deaf":               {func(w *world) { w.Deafen("north", "south") }, "5 of 5", patience},
+		"and so is one that is deaf":               {func(w *world) { w.Deafen("north", "south") }, "5 of 5", 0},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			w := surveytest.New()

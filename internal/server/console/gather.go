@@ -1,11 +1,10 @@
 package console
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
-	"maps"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
@@ -34,44 +33,22 @@ type note struct {
 
 // gather asks every node that can be reached, and extends its copies of their diaries.
 // It returns their statuses, this node's first.
-//
-// A node that this one cannot hear is asked through one that can. When the regions
-// are cut apart, each still takes bets, and must not be shown as dead to the other.
 func (c *Console) gather() []*pb.GetStatusResponse {
 	own, part := c.report(c.diaryOf(c.Self).Until)
 	c.diaryOf(c.Self).extend(part)
-	statuses := map[topology.NodeID]*pb.GetStatusResponse{c.Self: own}
-	c.ask(c.pathsToMissing(statuses), statuses)
-	relays := maps.Clone(statuses)
-	delete(relays, c.Self)
-	paths := c.pathsToMissing(relays)
-	c.ask(paths, statuses)
-
-	delete(statuses, c.Self)
-	return slices.AppendSeq([]*pb.GetStatusResponse{own}, maps.Values(statuses))
-}
-
-// pathsToMissing finds the nodes that have no status yet, but are heard by one that
-// has. It maps each to where a question for it must be sent.
-func (c *Console) pathsToMissing(statuses map[topology.NodeID]*pb.GetStatusResponse) map[topology.NodeID]topology.NodeID {
+	// Each question takes the path that the node's own frames do. When the regions are cut
+	// apart, each still takes bets, and must not be shown as dead to the other.
 	paths := make(map[topology.NodeID]topology.NodeID)
-	// The witness comes last, and so is preferred: it is a cut's likeliest bystander.
-	for _, hearer := range slices.Sorted(maps.Keys(statuses)) {
-		for _, p := range statuses[hearer].Peers {
-			id, err := topology.ParseNode(p.Node)
-			if err != nil || !p.Heard || id == c.Self || statuses[id] != nil {
-				continue
-			}
-			if paths[id] = hearer; hearer == c.Self {
-				paths[id] = id
-			}
+	for _, p := range own.Peers {
+		if p.Heard {
+			paths[idOf(p.Node)] = idOf(cmp.Or(p.Via, p.Node))
 		}
 	}
-	return paths
+	return append([]*pb.GetStatusResponse{own}, c.ask(paths)...)
 }
 
 // ask waits until the nodes have all replied, or its patience is spent.
-func (c *Console) ask(paths map[topology.NodeID]topology.NodeID, statuses map[topology.NodeID]*pb.GetStatusResponse) {
+func (c *Console) ask(paths map[topology.NodeID]topology.NodeID) (statuses []*pb.GetStatusResponse) {
 	id := rand.Uint64()
 	for to, via := range paths {
 		c.send(&note{ID: id, From: c.Self, To: to, Via: via, After: c.diaryOf(to).Until})
@@ -79,16 +56,17 @@ func (c *Console) ask(paths map[topology.NodeID]topology.NodeID, statuses map[to
 	for timeout := time.After(patience); len(paths) > 0; {
 		select {
 		case <-timeout:
-			return
+			return statuses
 		case reply := <-c.replies:
 			status := new(pb.GetStatusResponse)
 			if reply.ID == id && paths[reply.From] != 0 && status.UnmarshalVT(reply.Status) == nil {
 				delete(paths, reply.From)
-				statuses[reply.From] = status
+				statuses = append(statuses, status)
 				c.diaryOf(reply.From).extend(reply.Diary)
 			}
 		}
 	}
+	return statuses
 }
 
 // diaryOf returns this node's copy, which outlives the node that wrote it.

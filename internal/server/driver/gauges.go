@@ -27,6 +27,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	s.takeover(st.Replicas)
 	s.replicas(st.Replicas)
 	s.peers(st)
+	s.speed(st.Condition)
 	s.disk(st.Disk)
 }
 
@@ -78,14 +79,23 @@ func (s scrape) peers(st node.Status) {
 			lag[f.Node] += r.Last - min(f.Synced, r.Last)
 		}
 	}
-	s.gauge("disk_slow", "1 if the disk is so much slower than its peers' that the node gives up its shards and its calls.", flag(st.Slow == peers.SlowDisk))
-	s.gauge("disk_sync_average_seconds", "The moving average of the time from a write to its sync, which nodes compare to find a slow disk.", st.SyncTime.Seconds())
 	for _, p := range st.Peers {
 		labels := []string{"peer", p.Node.String(), "peer_site", p.Node.Site().String()}
-		s.gauge("peer_heard", "1 if this node hears the peer now.", flag(p.Alive), labels...)
-		s.gauge("peer_detoured", "1 if the log goes to the peer by way of a witness, because the direct link is cut or too thin.", flag(p.Via != 0), labels...)
+		s.gauge("peer_heard", "1 if this node hears the peer now, by any path.", flag(p.Alive), labels...)
+		s.gauge("peer_link_cut", "1 if the direct link to the peer carries nothing, one way or both.", flag(p.LinkCut), labels...)
+		s.gauge("peer_relayed", "1 if frames go to the peer by way of another node, because the direct link is cut or late.", flag(p.Via != 0), labels...)
+		s.gauge("peer_late", "1 if frames to the peer are late, and no path does better.", flag(p.Late), labels...)
+		s.gauge("peer_round_trip_seconds", "The round trip to the peer, by the path in use.", p.RoundTrip.Seconds(), labels...)
 		s.gauge("peer_lag_entries", "Log entries of the shards that this node owns which the peer has yet to sync.", float64(lag[p.Node]), labels...)
 	}
+}
+
+func (s scrape) speed(c peers.Condition) {
+	for _, cause := range []peers.Cause{peers.SlowDisk, peers.Starved, peers.SlowLinks} {
+		s.gauge("slow", "1 if this node is so much slower than another, for this cause, that it has stepped aside.", flag(c.Slow == cause), "cause", cause.String())
+	}
+	s.gauge("disk_sync_average_seconds", "The moving average of the time from a write to its sync.", c.SyncTime.Seconds())
+	s.gauge("turn_lateness_seconds", "The moving average of how long an event waits because the node is not running.", c.TurnLateness.Seconds())
 }
 
 func (s scrape) disk(d node.DiskStatus) {

@@ -47,7 +47,9 @@ func (s *Server) status(routesOnly bool) *pb.GetStatusResponse {
 		m.Replicas = each(status.Replicas, encodeReplica)
 		m.Peers = each(status.Peers, encodePeer)
 		m.Protocol = s.encodeProtocol(protocol.Oldest, protocol.Newest)
-		m.Disk = encodeDisk(status.Disk, status.Condition)
+		m.Disk = encodeDisk(status.Disk)
+		m.Speed = encodeSpeed(status.Condition)
+		m.NotReady = status.NotReady
 		m.NeverStandsIn = s.config.StandInAfter == 0
 		m.Origin = decodeOrigin(status.Origin)
 	}
@@ -158,16 +160,34 @@ func encodeFollower(f shard.Follower) *pb.Follower {
 }
 
 func encodePeer(p node.Peer) *pb.Peer {
-	return &pb.Peer{Node: nodeName(p.Node), Heard: p.Alive, Silent: durationpb.New(p.Silent), Via: nodeName(p.Via)}
+	return &pb.Peer{
+		Node:      nodeName(p.Node),
+		Heard:     p.Alive,
+		Silent:    durationpb.New(p.Silent),
+		Via:       nodeName(p.Via),
+		LinkCut:   p.LinkCut,
+		Late:      p.Late,
+		RoundTrip: durationpb.New(p.RoundTrip),
+		Speed:     encodeSpeed(p.Condition),
+	}
 }
 
-func encodeDisk(d node.DiskStatus, c peers.Condition) *pb.Disk {
+var slownesses = [...]pb.Slowness{
+	peers.SlowDisk:  pb.Slowness_SLOWNESS_DISK,
+	peers.Starved:   pb.Slowness_SLOWNESS_CPU,
+	peers.SlowLinks: pb.Slowness_SLOWNESS_LINKS,
+}
+
+func encodeSpeed(c peers.Condition) *pb.Speed {
+	return &pb.Speed{Slow: slownesses[c.Slow], SyncTime: durationpb.New(c.SyncTime), TurnLateness: durationpb.New(c.TurnLateness)}
+}
+
+func encodeDisk(d node.DiskStatus) *pb.Disk {
 	return &pb.Disk{
 		Incarnation: uint64(d.Incarnation), Mark: uint64(d.Mark), Found: d.Found, LogBytes: d.LogBytes, BudgetBytes: d.BudgetBytes,
 		Verified: d.Verified, VerifiedBytes: d.VerifiedBytes, VerifyBytes: d.VerifyBytes,
 		FreeBytes: d.FreeBytes, SizeBytes: d.SizeBytes, ReserveBytes: d.ReserveBytes, Full: d.Full,
 		DamagedEntries: int64(d.DamagedEntries), DamagedRuns: int64(d.DamagedRuns),
-		SyncTime: durationpb.New(c.SyncTime), Slow: c.Slow == peers.SlowDisk,
 	}
 }
 

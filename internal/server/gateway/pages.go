@@ -21,11 +21,8 @@ func (s *Server) routePages(mux *http.ServeMux, registry *prometheus.Registry) {
 }
 
 func (s *Server) readyz(w http.ResponseWriter, _ *http.Request) {
-	if status := s.backend.Status(); status.Disk.Full {
-		http.Error(w, "not ready: the disk is full", http.StatusServiceUnavailable)
-		return
-	} else if !status.Ready {
-		http.Error(w, "not ready: homeward status says what this node waits for", http.StatusServiceUnavailable)
+	if status := s.backend.Status(); !status.Ready {
+		http.Error(w, "not ready: "+status.NotReady, http.StatusServiceUnavailable)
 		return
 	}
 	fmt.Fprintln(w, "ready")

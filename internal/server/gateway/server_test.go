@@ -78,8 +78,8 @@ func TestPages(t *testing.T) {
 	}
 	want("/healthz", 200, "ok")
 	want("/readyz", 503, "not ready")
-	h.setStatus(node.Status{Disk: node.DiskStatus{Full: true}})
-	want("/readyz", 503, "the disk is full")
+	h.setStatus(node.Status{NotReady: "its disk is full"})
+	want("/readyz", 503, "not ready: its disk is full")
 	h.setStatus(node.Status{Ready: true})
 	want("/readyz", 200, "ready")
 	want("/nothing", 404, "")
@@ -106,7 +106,7 @@ func TestGetStatus(t *testing.T) {
 			Grant:   shard.Grant{Epoch: 2, Owner: north1, Voters: []topology.NodeID{north1, witness1}},
 			Waiting: "south-1", StandIn: true, Redundant: true, Takeover: 12 * time.Second, CatchUp: 11 * time.Second, Followers: []shard.Follower{{Node: witness1, Synced: 8, Healthy: true}},
 		}},
-		Peers:     []node.Peer{{Node: south1, Facts: peers.Facts{Alive: true, Via: witness1}, Silent: 3 * time.Second}},
+		Peers:     []node.Peer{{Node: south1, Facts: peers.Facts{Alive: true, Via: witness1, Late: true, RoundTrip: time.Second}, Silent: 3 * time.Second, LinkCut: true}},
 		Disk:      node.DiskStatus{Incarnation: 1, Mark: 2, Found: "intact", LogBytes: 3, BudgetBytes: 4, Verified: true, VerifiedBytes: 5, VerifyBytes: 6},
 		Condition: peers.Condition{SyncTime: 2 * time.Second, Slow: peers.SlowDisk},
 	})
@@ -118,8 +118,9 @@ func TestGetStatus(t *testing.T) {
 		"replicas":[{"shard":"north/1","role":"ROLE_OWNING","epoch":"2","owner":"north-1","lease":"1s","last":"9","committed":"8","released":"7","applied":"6",
 			"grant":{"epoch":"2","owner":"north-1","voters":["north-1","witness-1"]},
 			"waiting":"south-1","standIn":true,"redundant":true,"takeover":"12s","catchUp":"11s","followers":[{"node":"witness-1","synced":"8","healthy":true}]}],
-		"peers":[{"node":"south-1","heard":true,"silent":"3s","via":"witness-1"}],
-		"disk":{"incarnation":"1","mark":"2","found":"intact","logBytes":"3","budgetBytes":"4","verified":true,"verifiedBytes":"5","verifyBytes":"6","syncTime":"2s","slow":true},`+
+		"peers":[{"node":"south-1","heard":true,"silent":"3s","via":"witness-1","linkCut":true,"late":true,"roundTrip":"1s","speed":{"syncTime":"0s","turnLateness":"0s"}}],
+		"speed":{"slow":"SLOWNESS_DISK","syncTime":"2s","turnLateness":"0s"},
+		"disk":{"incarnation":"1","mark":"2","found":"intact","logBytes":"3","budgetBytes":"4","verified":true,"verifiedBytes":"5","verifyBytes":"6"},`+
 		fmt.Sprintf(`"neverStandsIn":true,"protocol":{"inForce":%d,"oldest":%[1]d,"newest":%d}}`, protocol.Oldest, protocol.Newest))
 }
 

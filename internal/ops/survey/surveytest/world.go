@@ -21,11 +21,11 @@ type World struct {
 	NeverStandsIn     bool
 	Restarted         []string
 	LostData          []string
-	Full              string        // The node whose disk is.
-	SlowDisk          string        // The node whose disk is.
-	Takeover          time.Duration // Of North's shards.
-	Disputed          string        // The node whose clock is.
-	Spent             int64         // Of the witness's budget, in percent.
+	Full              string               // The node whose disk is.
+	Speeds            map[string]*pb.Speed // By node.
+	Takeover          time.Duration        // Of North's shards.
+	Disputed          string               // The node whose clock is.
+	Spent             int64                // Of the witness's budget, in percent.
 
 	dead []string
 	deaf links // Listeners, and whom they do not hear directly.
@@ -44,6 +44,7 @@ func New() *World {
 	return &World{
 		Names:   []string{"north-1", "north-2", "south-1", "south-2", "witness-1"},
 		Owners:  map[string]string{"north/0": "north-1", "south/0": "south-1"},
+		Speeds:  map[string]*pb.Speed{},
 		Silence: time.Minute,
 	}
 }
@@ -76,7 +77,7 @@ func (w *World) Hears(listener, speaker string) bool { return !w.deaf.has(listen
 
 // way returns the node by way of which one would go round a bad link to another, if it must and can.
 func (w *World) way(from, to string) string {
-	good := func(a, b string) bool { return w.Hears(b, a) && !w.thin.has(a, b) }
+	good := func(a, b string) bool { return w.Hears(a, b) && w.Hears(b, a) && !w.thin.has(a, b) }
 	for _, via := range slices.Backward(w.Names) {
 		if !good(from, to) && via != from && via != to && good(from, via) && good(via, to) {
 			return via
@@ -94,7 +95,8 @@ func siteOf(name string) string {
 func (w *World) Status(self string) *pb.GetStatusResponse {
 	s := &pb.GetStatusResponse{
 		Node: self, Emptied: w.Emptied, NeverStandsIn: w.NeverStandsIn,
-		Disk: &pb.Disk{Found: "intact", Verified: true, Full: self == w.Full, Slow: self == w.SlowDisk},
+		Disk:  &pb.Disk{Found: "intact", Verified: true, Full: self == w.Full},
+		Speed: w.Speeds[self],
 	}
 	if siteOf(self) == "witness" {
 		s.Disk.LogBytes = w.Spent
@@ -103,7 +105,7 @@ func (w *World) Status(self string) *pb.GetStatusResponse {
 	for _, name := range w.Names {
 		s.Nodes = append(s.Nodes, &pb.Node{Name: name, Site: siteOf(name), Draining: name == w.Draining})
 		if name != self {
-			s.Peers = append(s.Peers, &pb.Peer{Node: name, Heard: w.Hears(self, name), Silent: durationpb.New(w.Silence), Via: w.way(self, name)})
+			s.Peers = append(s.Peers, w.peer(self, name))
 		}
 	}
 	for _, shard := range []string{"north/0", "south/0"} {
@@ -111,6 +113,19 @@ func (w *World) Status(self string) *pb.GetStatusResponse {
 		s.Routes = append(s.Routes, &pb.Route{Shard: shard, Owner: w.Owners[shard], Placed: w.Draining == ""})
 	}
 	return s
+}
+
+func (w *World) peer(self, name string) *pb.Peer {
+	via := w.way(self, name)
+	return &pb.Peer{
+		Node:    name,
+		Heard:   w.Hears(self, name) || via != "",
+		Silent:  durationpb.New(w.Silence),
+		Via:     via,
+		LinkCut: !w.Hears(self, name) || !w.Hears(name, self),
+		Late:    w.thin.has(self, name) && via == "",
+		Speed:   w.Speeds[name],
+	}
 }
 
 func (w *World) replica(self, shard string) *pb.Replica {
@@ -147,7 +162,7 @@ func (w *World) Statuses() (statuses []*pb.GetStatusResponse) {
 func (w *World) SeenFrom(self string) []*pb.GetStatusResponse {
 	statuses := []*pb.GetStatusResponse{w.Status(self)}
 	for _, name := range w.Names {
-		if name != self && (w.Hears(self, name) || w.way(name, self) != "") {
+		if name != self && w.peer(self, name).Heard {
 			statuses = append(statuses, w.Status(name))
 		}
 	}

@@ -6,7 +6,7 @@ function nodeRow(node, unseen) {
   const busy = !node.ready || node.unvouched || node.catching_up || node.verifying;
   const role = node.site === "witness" ? `votes on ${node.replicas}` : `owns ${node.owns}`;
   return html("li", {},
-    node.problem ? icon(unseen || node.heard ? "blind" : "alarm") : node.disk_slow ? icon("warning", "slow disk") : busy ? icon("mending", "not ready") : icon("well", "ready"),
+    node.problem ? icon(unseen || node.heard ? "blind" : "alarm") : node.slow ? icon("warning", "slow") : busy ? icon("mending", node.not_ready ? `not ready: ${node.not_ready}` : "catching up") : icon("well", "ready"),
     html("b", {}, node.name),
     html("span", {}, !node.problem ? role : node.heard ? "heard, but no answer" : `silent ${duration(node.silent_s)}`),
     node.draining && html("small", {}, node.problem ? "draining" : node.replicas > 0 ? `draining: ${node.replicas} left to move` : "drained"),
