@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/lab/load"
+	"github.com/kestrel-odds/homeward/internal/lab/rig"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/ops/operate"
 	"github.com/kestrel-odds/homeward/internal/server/config"
@@ -49,23 +50,11 @@ func (r *run) useOldProgram() error {
 	}
 	r.newProgram = cmp.Or(r.Rig.Binary, self)
 	r.Rig.Binary = filepath.Join(r.Rig.Dir, "homeward")
-	return installProgram(r.Scenario.OldProgram, r.Rig.Binary)
+	return rig.Install(r.Scenario.OldProgram, r.Rig.Binary)
 }
 
 func (r *run) install(context.Context, operate.Operator, string) error {
-	return installProgram(r.newProgram, r.Rig.Binary)
-}
-
-// installProgram renames a copy into place, as a package manager does, since the old one is running.
-func installProgram(from, to string) error {
-	program, err := os.ReadFile(from)
-	if err != nil {
-		return err
-	}
-	if err := os.WriteFile(to+".new", program, 0o755); err != nil {
-		return err
-	}
-	return os.Rename(to+".new", to)
+	return rig.Install(r.newProgram, r.Rig.Binary)
 }
 
 // setLease edits the configuration, which nodes read when they next start.
