@@ -7,7 +7,7 @@ node, as `homeward status` does, waits out a time-out for the dead ones, and nee
 
 **One node gathers, over the links between nodes.** It asks only when a page asks it, shares a view for half a second, and
 waits only for nodes whose pulses it hears. Carrying the figures in every pulse would have cost something with nobody
-looking; that was not built. The statuses go through `internal/ops/survey`, so the console and `status` cannot disagree on a fact.
+looking; that was not built. The statuses go through `internal/survey`, so the console and `status` cannot disagree on a fact.
 
 **A second round goes through a bystander.** When only the link between the regions is cut, both go on taking bets, but South
 hears nothing of North. From its own pulses it would announce that North is lost and its shards are stopped. So a node

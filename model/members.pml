@@ -1,7 +1,7 @@
 /*
  * Replacing voters, and what the former ones can do afterwards. It mirrors Tally in
  * internal/core/lease/mandate.go; members.go, Retire and mayHaveMoved in
- * internal/core/shard; and the warning in internal/ops/survey/recovery.go.
+ * internal/core/shard; and the warning in internal/survey/recovery.go.
  *
  * The shard swaps one voter in North, then one in South, then the witness, up to SWAPS
  * of them. A swap is two entries: after the first, the old and the new voters both

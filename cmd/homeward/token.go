@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
-	"github.com/kestrel-odds/homeward/internal/ops/survey"
+	"github.com/kestrel-odds/homeward/internal/survey"
 )
 
 func newToken() *cobra.Command {

@@ -16,8 +16,8 @@ import (
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/ops/devdir"
-	"github.com/kestrel-odds/homeward/internal/ops/survey"
 	"github.com/kestrel-odds/homeward/internal/server/config"
+	"github.com/kestrel-odds/homeward/internal/survey"
 	"github.com/kestrel-odds/homeward/test/harness"
 )
 

@@ -16,7 +16,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/lab/load"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 	"github.com/kestrel-odds/homeward/internal/ops/devdir"
-	"github.com/kestrel-odds/homeward/internal/ops/survey"
+	"github.com/kestrel-odds/homeward/internal/survey"
 )
 
 // Cluster is a `homeward dev` that stops when its test ends.

@@ -12,8 +12,8 @@ import (
 	"github.com/kestrel-odds/homeward/internal/lab/load"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/ops/operate"
-	"github.com/kestrel-odds/homeward/internal/ops/survey"
 	"github.com/kestrel-odds/homeward/internal/server/config"
+	"github.com/kestrel-odds/homeward/internal/survey"
 )
 
 // changes are the steps that an operator takes on purpose. They are no faults, so

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/ops/survey"
+	"github.com/kestrel-odds/homeward/internal/survey"
 )
 
 // An outage may be over before a lease runs out, or last several leases. Even a

@@ -10,7 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
-	"github.com/kestrel-odds/homeward/internal/ops/survey"
+	"github.com/kestrel-odds/homeward/internal/survey"
 )
 
 // ErrNoMember means that a node cannot be removed, because it was never added.

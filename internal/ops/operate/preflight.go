@@ -13,7 +13,7 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/words"
-	"github.com/kestrel-odds/homeward/internal/ops/survey"
+	"github.com/kestrel-odds/homeward/internal/survey"
 )
 
 // obstacleGrace is how long an obstacle has to pass by itself, as when the command is run again

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
-	"github.com/kestrel-odds/homeward/internal/ops/survey"
+	"github.com/kestrel-odds/homeward/internal/survey"
 )
 
 func TestEveryObstacleToARestartIsNamed(t *testing.T) {

@@ -13,8 +13,8 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/ops/survey/surveytest"
 	"github.com/kestrel-odds/homeward/internal/server/driver"
+	"github.com/kestrel-odds/homeward/internal/survey/surveytest"
 )
 
 type world = surveytest.World

@@ -7,8 +7,8 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/ops/survey"
-	"github.com/kestrel-odds/homeward/internal/ops/survey/surveytest"
+	"github.com/kestrel-odds/homeward/internal/survey"
+	"github.com/kestrel-odds/homeward/internal/survey/surveytest"
 )
 
 func TestOnlyTheConsoleCanBeBlind(t *testing.T) {

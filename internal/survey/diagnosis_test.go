@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
-	"github.com/kestrel-odds/homeward/internal/ops/survey/surveytest"
+	"github.com/kestrel-odds/homeward/internal/survey/surveytest"
 )
 
 type world = surveytest.World
@@ -85,8 +85,8 @@ func TestDiagnoses(t *testing.T) {
 }
 
 func TestEachTroubleNamesARealAlertAndRunbook(t *testing.T) {
-	alerts, _ := os.ReadFile("../../../deploy/prometheus/alerts.yml")
-	runbooks, _ := os.ReadFile("../../../docs/runbooks.md")
+	alerts, _ := os.ReadFile("../../deploy/prometheus/alerts.yml")
+	runbooks, _ := os.ReadFile("../../docs/runbooks.md")
 	for _, c := range diagnoses {
 		for _, trouble := range diagnose(c.trouble).Troubles {
 			documented := strings.Contains(string(alerts), "alert: "+trouble.Alert+"\n") && strings.Contains(string(runbooks), "## "+trouble.Alert+"\n")
