@@ -1,4 +1,4 @@
-// Package pause sleeps, but no longer than a context lasts.
+// Package pause sleeps: no longer than a context lasts, or more exactly than Go's timers.
 package pause
 
 import (

@@ -72,7 +72,7 @@ func TestALoneBetIsSealedAtOnceAndTheNextAfterOnePeriod(t *testing.T) {
 	r.offer(1)
 	next := r.turn(time.Millisecond)
 	r.want("writes for the second", r.writes.Len(), 0)
-	r.want("the next turn is due in", next.Due.Since(r.now.Mono), shortestPeriod-time.Millisecond)
+	r.want("the next turn is due in", next.Due.Since(r.now.Mono), calmPeriod-time.Millisecond)
 	r.turn(next.Due.Since(r.now.Mono))
 	r.want("writes in that turn", r.writes.Len(), 1)
 }
@@ -98,7 +98,7 @@ func TestAFloodIsSpreadOverTurnsThatFollowAtOnceAndSlowsThePace(t *testing.T) {
 	r.turn(0)
 	r.want("replicas with work left, given time", len(r.scheduler.dirty), 0)
 	r.run(rateWindow)
-	r.want("it seals less often", r.pacer.period > shortestPeriod, true)
+	r.want("it seals less often", r.pacer.busy, true)
 }
 
 func TestShardsMoveOneAtATimeUnlessTheyAreWorseOffWhereTheyAre(t *testing.T) {

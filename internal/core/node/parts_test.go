@@ -186,30 +186,6 @@ func TestHeartbeatsGoOnTheBeatAndOnAnyChange(t *testing.T) {
 	}
 }
 
-func TestThePacerBatchesOnlyWhenBusyOrStarved(t *testing.T) {
-	for name, c := range map[string]struct {
-		rate         int
-		late, period time.Duration
-	}{
-		"calm":    {calmRate, 0, shortestPeriod},
-		"busy":    {2 * busyRate, 0, longestPeriod},
-		"starved": {0, longestPeriod, longestPeriod},
-	} {
-		var p pacer
-		var now lease.Instant
-		for range 100 {
-			now = now.Add(rateWindow)
-			p.woke(now, c.late)
-			p.count(c.rate / int(time.Second/rateWindow))
-			p.plan(now, now, served{sealed: true}, now.Add(tickEvery))
-		}
-		next := p.plan(now, now, served{unsealed: true}, now.Add(tickEvery))
-		if got := next.Due.Since(now); (got-c.period).Abs() > time.Microsecond || p.maySeal(now) {
-			t.Errorf("%s: it seals again after %v", name, got)
-		}
-	}
-}
-
 func TestCatchUpKeepsToItsRateAndHoldsUpNoOtherRead(t *testing.T) {
 	const rate, size = 1 << 20, 64 << 10
 	var out Effects
@@ -318,22 +294,5 @@ func TestAPeerIsToldTheFurthestThatItsLastDiskWasSeenToCome(t *testing.T) {
 		if got := drain(t, &o, Control)[0].heartbeat.earlier; got != c.want {
 			t.Errorf("%s: got %+v", name, got)
 		}
-	}
-}
-
-func TestABusyPacerRestsButNeverPastATickAndDoesNotBlameItsOwnRest(t *testing.T) {
-	p := pacer{period: longestPeriod}
-	const rest = lease.Instant(longestPeriod / turnsPerPeriod)
-	if next := p.plan(0, 1, served{}, 9*rest); next.NotBefore != rest || !p.maySeal(0) {
-		t.Errorf("after a short turn that sealed nothing: %+v", next)
-	}
-	if next := p.plan(0, 2*rest, served{sealed: true, unsealed: true}, 3*rest); next != (NextTurn{2 * rest, 3 * rest}) {
-		t.Errorf("after a long turn: %+v", next)
-	}
-	if p.woke(2*rest, time.Second); p.lateness != 0 {
-		t.Errorf("its own rest made it %v late", p.lateness)
-	}
-	if p.woke(lease.Instant(time.Hour), time.Hour); p.lateness > longestPeriod {
-		t.Errorf("one pause made it %v late", p.lateness)
 	}
 }

@@ -3,6 +3,8 @@ package relay
 import (
 	"sync"
 	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/pause"
 )
 
 // A delayed pipe holds at most maxBlocks of data, in at most maxChunks reads.
@@ -60,11 +62,11 @@ func (l *delayLine) joinDue(c *chunk, now time.Time) {
 
 // copyDelayed returns the error that ended the stream, when that too is due.
 func (p *pipe) copyDelayed(delay time.Duration) error {
-	alarm, err := newAlarm()
+	alarm, err := pause.NewAlarm()
 	if err != nil {
 		return err
 	}
-	defer alarm.close()
+	defer alarm.Close()
 	chunks := make(chan chunk, maxChunks)
 	inUse := make(chan struct{}, maxBlocks)
 	go p.read(chunks, inUse, delay)
@@ -72,7 +74,7 @@ func (p *pipe) copyDelayed(delay time.Duration) error {
 	for {
 		c := line.next()
 		if len(c.data) > 0 && p.ctx.Err() == nil {
-			alarm.sleepUntil(c.due)
+			alarm.SleepUntil(c.due)
 			line.joinDue(&c, time.Now())
 			p.deliver(c.data)
 		}
@@ -81,7 +83,7 @@ func (p *pipe) copyDelayed(delay time.Duration) error {
 			<-inUse
 		}
 		if c.err != nil {
-			alarm.sleepUntil(c.due)
+			alarm.SleepUntil(c.due)
 			return c.err
 		}
 	}

@@ -1,4 +1,4 @@
-package relay
+package pause
 
 import (
 	"os"
@@ -8,28 +8,30 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// alarm sleeps more exactly than Go's timers, which wait in whole milliseconds
+// Alarm sleeps more exactly than Go's timers, which wait in whole milliseconds
 // when the process is idle. It is a timerfd that Go's poller watches, so a
 // sleeper costs no thread.
-type alarm struct {
+type Alarm struct {
 	file *os.File
 	raw  syscall.RawConn
 	due  time.Time
 	poll func(fd uintptr) bool // a.isDue, bound once so that sleeping makes no garbage.
 }
 
-func newAlarm() (*alarm, error) {
+// NewAlarm returns one that the caller must close.
+func NewAlarm() (*Alarm, error) {
 	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
 		return nil, err
 	}
-	a := &alarm{file: os.NewFile(uintptr(fd), "timerfd")}
+	a := &Alarm{file: os.NewFile(uintptr(fd), "timerfd")}
 	a.poll = a.isDue
 	a.raw, err = a.file.SyscallConn()
 	return a, err
 }
 
-func (a *alarm) sleepUntil(due time.Time) {
+// SleepUntil returns no sooner than due. One goroutine may call it at a time.
+func (a *Alarm) SleepUntil(due time.Time) {
 	a.due = due
 	a.raw.Read(a.poll)
 	time.Sleep(time.Until(due)) // Only if the timer failed: late is better than early.
@@ -37,7 +39,7 @@ func (a *alarm) sleepUntil(due time.Time) {
 
 // isDue sets the timer if it is not yet time. Setting it also clears its last
 // expiry, so it never needs to be read.
-func (a *alarm) isDue(fd uintptr) bool {
+func (a *Alarm) isDue(fd uintptr) bool {
 	left := time.Until(a.due)
 	if left <= 0 {
 		return true
@@ -45,4 +47,5 @@ func (a *alarm) isDue(fd uintptr) bool {
 	return unix.TimerfdSettime(int(fd), 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(left))}, nil) != nil
 }
 
-func (a *alarm) close() { a.file.Close() }
+// Close frees the alarm. A later sleep is only less exact.
+func (a *Alarm) Close() { a.file.Close() }
