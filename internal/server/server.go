@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/kestrel-odds/homeward/internal/base/pause"
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/version"
@@ -142,6 +143,11 @@ func runOnce(ctx context.Context, cfg *config.Config, me config.Node, folder *cr
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	folder.Register(metrics)
+	alarm, err := pause.NewAlarm()
+	if err != nil {
+		return err
+	}
+	defer alarm.Close()
 	n, err := driver.Start(driver.Options{Config: cfg, Credentials: folder, Self: me.ID, Metrics: metrics, Log: log})
 	if err != nil {
 		return err
@@ -151,6 +157,7 @@ func runOnce(ctx context.Context, cfg *config.Config, me config.Node, folder *cr
 	options := gateway.Options{Config: cfg, Self: me.ID, Backend: n, Feed: n.Feed, Metrics: metrics, Log: log}
 	options.Successor = askSuccessor
 	options.Restart = func() { stop(errRestart) }
+	options.Yield = (&yielder{alarm: alarm}).yield
 	if me.ServesTLS() {
 		options.TLS = folder.ForClients()
 	}
@@ -158,7 +165,7 @@ func runOnce(ctx context.Context, cfg *config.Config, me config.Node, folder *cr
 	defer api.OpenConsole(n).Close()
 	go api.GuardMemory(ctx)
 	served := make(chan error, 1)
-	go func() { served <- api.Serve(listener) }()
+	go func() { served <- api.Serve(n.Poller.Listener(listener)) }()
 	log.Info("started", "url", me.URL, "data_dir", me.DataDir)
 
 	patience := time.Duration(0) // A failed node will answer nothing more.

@@ -103,6 +103,7 @@ type account struct {
 	// Turns at reading the logs. Backups have their own, so that readers of the feed cannot hold them up.
 	feedTurns, backupTurns turns
 
+	quota       quota
 	barredUntil atomic.Pointer[time.Time] // Set by the guard.
 }
 

@@ -108,6 +108,7 @@ func unparsedCost(headerBytes int64) int64 {
 // largest headers, until our handler starts and measures it. If there is no room, it waits
 // for earlier ones to start. Those that HTTP/2 forbids never do, so they end the connection.
 func (c *conn) expectRequest() bool {
+	c.server.awaitTurn(c.account())
 	var timeout <-chan time.Time
 	for {
 		c.mu.Lock()

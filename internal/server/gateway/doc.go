@@ -7,7 +7,8 @@
 //
 // It decides nothing about a bet, and has no queue in front of the node: the goroutine that
 // decodes a call submits it. Whether the node has time for the call is the node's to judge.
-// The gateway only counts bytes, and what it refuses for lack of them is undecided.
+// The gateway only counts bytes, and what it refuses for lack of them is undecided. It also
+// paces the reading of each token's requests, so that none can take the cores from the node.
 //
 // It assumes that the backend answers every call exactly once, within seconds. It stores
 // nothing, so a crash costs only the connections: their clients send again, and get the
@@ -17,6 +18,7 @@
 //
 //	listen.go, conn.go  the connection
 //	frames.go           TLS, and HTTP/2's requests before net/http has them
+//	quota.go            a token's turn at the cores
 //	exchange.go         every request: who pays for it, and the buffer for its answer
 //	auth.go             the token; access.go says which roles may call what
 //	rpc.go, body.go     whole messages, for Connect to decode with codec.go

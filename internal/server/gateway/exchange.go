@@ -60,6 +60,9 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	x.conn.beginRequest(r, x.account)
 	defer x.finish()
+	if r.ProtoMajor == 1 { // HTTP/2 has waited already, in expectRequest.
+		s.awaitTurn(x.account)
+	}
 	if r.Method != http.MethodPost {
 		x.discardBody()
 	}

@@ -126,6 +126,7 @@ type harness struct {
 	server  *Server
 	metrics *prometheus.Registry
 	served  atomic.Int64 // Requests whose handlers have returned.
+	yields  atomic.Int64
 	url     string
 	tls     *tls.Config // For clients. Nil if the port is plain.
 	grpc    *grpc.ClientConn
@@ -168,6 +169,7 @@ func startWith(t testing.TB, serverTLS, clientTLS *tls.Config, decide func(*ledg
 	})
 	h.Shape.TokenHashes = h.server.config.TokenHashes
 	h.server.tls = serverTLS
+	h.server.yield = func() { h.yields.Add(1) }
 	for _, f := range adjust {
 		f(&h.server.limits)
 	}

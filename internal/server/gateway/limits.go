@@ -56,6 +56,8 @@ type limits struct {
 	connections, feeds, backups int64
 	// A stream is paused while this many records wait for its client to read them.
 	unread int64
+	// A token's requests give way after this many.
+	quota int
 
 	// How long a client may take over a handshake, and over a request's headers.
 	headerTimeout time.Duration
@@ -80,6 +82,7 @@ var defaultLimits = limits{
 	connections:       maxConnections(),
 	feeds:             64,
 	backups:           16,
+	quota:             defaultQuota(),
 	unread:            8192,
 	headerTimeout:     10 * time.Second,
 	receiveTimeout:    10 * time.Second,

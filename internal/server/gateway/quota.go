@@ -1,0 +1,38 @@
+package gateway
+
+import (
+	"runtime"
+	"sync"
+)
+
+// requestsPerCore is a few milliseconds of work.
+const requestsPerCore = 16
+
+// quota keeps one token's requests from taking the node's cores.
+//
+// A call of its own costs as much to refuse as to decide, since nearly all of that is HTTP. And Go
+// has no priorities: given thousands of requests at once, it leaves the node's loop and its peers
+// waiting behind them, until leases lapse. So after a few dozen, a token's requests stay unread
+// until everything else that has arrived has had its turn. With cores to spare, that takes
+// microseconds. This is Mogul and Ramakrishnan's cure for receive livelock.
+type quota struct {
+	mu   sync.Mutex
+	used int
+}
+
+// awaitTurn is called before a request, or a stream's message, is read. A nil account never waits.
+func (s *Server) awaitTurn(a *account) {
+	if a == nil || s.yield == nil {
+		return
+	}
+	q := &a.quota
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.used++
+	if q.used >= s.limits.quota {
+		q.used = 0
+		s.yield()
+	}
+}
+
+func defaultQuota() int { return requestsPerCore * runtime.GOMAXPROCS(0) }

@@ -1,0 +1,51 @@
+package gateway
+
+import (
+	"net/http"
+	"testing"
+)
+
+func TestEveryWayInGivesWayAfterItsQuota(t *testing.T) {
+	const quota = 4
+	h := start(t, accept, func(l *limits) { l.quota = quota })
+	http2 := &http.Transport{Protocols: new(http.Protocols)}
+	http2.Protocols.SetUnencryptedHTTP2(true)
+	defer http2.CloseIdleConnections()
+	stream := h.openStream(t.Context())
+
+	for name, send := range map[string]func(){
+		"HTTP/1.1": func() { h.post("BetService/PlaceBet", placeJSON) },
+		"HTTP/2": func() {
+			h.do(&http.Client{Transport: http2}, "POST", "/homeward.v1.BetService/PlaceBet", placeJSON, "Authorization", "Bearer "+token)
+		},
+		"a stream": func() {
+			must(t, stream.Send(items(0, 1)))
+			receive(t, stream, 1)
+		},
+	} {
+		send() // The first shows whose connection it is.
+		before := h.yields.Load()
+		for range 3 * quota {
+			send()
+		}
+		if n := h.yields.Load() - before; n != 3 {
+			t.Errorf("%s gave way %d times, want 3", name, n)
+		}
+	}
+}
+
+func TestATokenThatGivesWayHoldsUpNoOther(t *testing.T) {
+	s := newServer(nil)
+	s.limits.quota = 2
+	var flood, other account
+	yields := 0
+	s.yield = func() {
+		yields++
+		s.awaitTurn(&other)
+	}
+	s.awaitTurn(&flood)
+	s.awaitTurn(&flood)
+	if yields != 1 {
+		t.Errorf("gave way %d times", yields)
+	}
+}
