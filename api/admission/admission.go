@@ -26,6 +26,9 @@ const (
 	// token, a market that fills the window stops at two thirds of the budget, and the others
 	// go on to four fifths. Another token has the rest.
 	ownShare = 4
+	// reserved is the part of the room that the largest flow always has, and so do all the others
+	// together. The room varies from moment to moment, and neither may be shut out by that.
+	reserved = 8
 )
 
 // Flow says whose a request is. Both are hashes.
@@ -79,9 +82,12 @@ func (w *Window) Late(now time.Duration) bool { return now < w.lateUntil }
 // has become slow, the cause is more likely a longer path than a queue, and holding less
 // would lose throughput and gain no time.
 func (w *Window) fits(f Flow) bool {
-	room := max(w.present, min(w.present, w.usual)*3/2).answersIn(w.Budget)
+	room := slack + max(w.present, min(w.present, w.usual)*3/2).answersIn(w.Budget)
+	if min(w.markets.side(f.Market, w.held), w.tokens.side(f.Token, w.held)) < room/reserved {
+		return true
+	}
 	own := w.markets.estimate(f.Market) + w.tokens.estimate(f.Token)
-	return w.held+own/ownShare < room+slack
+	return w.held+own/ownShare < room
 }
 
 // lateAfter is above the wait for a healthy shard, and leaves time to act before the budget is spent.
@@ -158,11 +164,27 @@ func (r rate) answersIn(d time.Duration) int {
 
 // sketch counts what each flow holds in fixed space: a count-min sketch, with a row for
 // each byte of the hash. A flow is taken for another only if both bytes are the same.
-type sketch [2][256]int32
-
-func (s *sketch) add(hash uint16, change int32) {
-	s[0][byte(hash)] += change
-	s[1][byte(hash>>8)] += change
+type sketch struct {
+	rows    [2][256]int32
+	largest uint16 // The flow that held the most when it last grew.
 }
 
-func (s *sketch) estimate(hash uint16) int { return int(min(s[0][byte(hash)], s[1][byte(hash>>8)])) }
+func (s *sketch) add(hash uint16, change int32) {
+	s.rows[0][byte(hash)] += change
+	s.rows[1][byte(hash>>8)] += change
+	if s.estimate(hash) > s.estimate(s.largest) {
+		s.largest = hash
+	}
+}
+
+func (s *sketch) estimate(hash uint16) int {
+	return int(min(s.rows[0][byte(hash)], s.rows[1][byte(hash>>8)]))
+}
+
+// side returns what the largest flow holds, if hash is that one, and otherwise what the rest do.
+func (s *sketch) side(hash uint16, total int) int {
+	if hash == s.largest {
+		return s.estimate(hash)
+	}
+	return total - s.estimate(s.largest)
+}

@@ -95,6 +95,26 @@ func TestOnlyTheMarketAndTokenThatAreTheCauseAreRefused(t *testing.T) {
 	}
 }
 
+func TestASuddenlySmallerWindowStillHasRoomForTheQuiet(t *testing.T) {
+	s := newShard()
+	s.run(2*time.Second, 100, offer{hot, 300}, offer{quiet, 1})
+	if o := s.run(time.Second, 40, offer{hot, 300}, offer{quiet, 1}); o.refused[quiet] > 0 {
+		t.Errorf("refused %v", o.refused)
+	}
+}
+
+func TestASurgeOnEveryMarketDoesNotShutOutTheLargest(t *testing.T) {
+	s := newShard()
+	offers := []offer{{hot, 100}}
+	for i := range 100 {
+		offers = append(offers, offer{Flow{Market: uint16(i+2) * 0x0101}, 2})
+	}
+	s.run(time.Second, 50, offers...)
+	if o := s.run(time.Second, 50, offers...); o.answered[hot] < 5000 {
+		t.Errorf("the hot market got %d of 50,000 answers", o.answered[hot])
+	}
+}
+
 func TestAFailoverIsWaitedOut(t *testing.T) {
 	s := newShard()
 	s.run(2*time.Second, 100, offer{hot, 25})

@@ -45,6 +45,8 @@ const (
 	// A calm node seals at most once in calmPeriod, and a busy one once in busyPeriod. See pacer.
 	calmPeriod = 2500 * time.Microsecond
 	busyPeriod = 7 * time.Millisecond
+	// A busy node adds one busyPeriod to its period for each latenessPerStretch that it wakes late.
+	latenessPerStretch = 700 * time.Microsecond
 	// rateWindow is the time over which the pacer counts calls.
 	rateWindow = 50 * time.Millisecond
 )
@@ -95,7 +97,7 @@ const (
 	_ = uint(relayTimeout - shard.MaxWait - peers.SilentAfter)              // A replica gives up on a call before its relay does.
 	_ = uint(leaveNotice - statusEvery - peers.Beat)                        // Peers have heard before the node checks.
 	_ = uint(stallAfter - (serveTime + startTime + finishTime) - tickEvery) // The longest turn is not a stall.
-	_ = uint(tickEvery - busyPeriod)                                        // Pacing delays no tick.
+	_ = uint(tickEvery - maxStretch*busyPeriod/turnsPerPeriod)              // Pacing delays no tick.
 )
 
 // every spaces something that is done again and again. It is due at once the first time.

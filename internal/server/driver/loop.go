@@ -8,9 +8,9 @@ import (
 
 const (
 	// timerSlack is how late the kernel may wake a sleeping thread. While any goroutine runs, Go's
-	// monitor thread naps for 20 µs at a time, and at the default slack that is a tenth of a node's
+	// monitor thread naps for 20 µs at a time, and at the default slack that is a third of a node's
 	// CPU. The loop's alarm is not subject to it.
-	timerSlack = 500 * time.Microsecond
+	timerSlack = 2 * time.Millisecond
 	// A node whose turns last longer than longTurn, with no rest between them, has its
 	// connections read during each turn. There would be too much to read before it.
 	longTurn = 3 * time.Millisecond

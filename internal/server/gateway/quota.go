@@ -22,14 +22,16 @@ type quota struct {
 
 // awaitTurn is called before a request, or a stream's message, is read. A nil account never waits.
 func (s *Server) awaitTurn(a *account) {
-	if a == nil || s.yield == nil {
-		return
+	if a != nil {
+		s.spend(&a.quota)
 	}
-	q := &a.quota
+}
+
+func (s *Server) spend(q *quota) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.used++
-	if q.used >= s.limits.quota {
+	if q.used >= s.limits.quota && s.yield != nil {
 		q.used = 0
 		s.yield()
 	}
