@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"maps"
 	"testing"
 
 	"github.com/anishathalye/porcupine"
@@ -41,14 +40,40 @@ type market struct {
 	escrow    int64
 	suspended bool
 	version   uint64
-	records   map[string]reply
+	records   *decision
+}
+
+// decision is a market's records, newest first. The checker keeps every state that it has
+// tried, so the states share their records. A copy for each took 5 GB when a history ran long.
+type decision struct {
+	key    string
+	record reply
+	before *decision
+}
+
+func (d *decision) find(key string) (reply, bool) {
+	for ; d != nil; d = d.before {
+		if d.key == key {
+			return d.record, true
+		}
+	}
+	return reply{}, false
+}
+
+func (d *decision) equal(other *decision) bool {
+	for ; d != other; d, other = d.before, other.before {
+		if d == nil || other == nil || d.key != other.key || d.record != other.record {
+			return false
+		}
+	}
+	return true
 }
 
 func (m market) step(r request) (market, reply) {
 	if r.verb == verbRead {
 		return m, reply{position: m.position, escrow: m.escrow, suspended: m.suspended, version: m.version}
 	}
-	if record, ok := m.records[r.key]; ok {
+	if record, ok := m.records.find(r.key); ok {
 		return m, record
 	}
 	m.position++
@@ -67,8 +92,7 @@ func (m market) step(r request) (market, reply) {
 	default:
 		m.escrow += r.stake
 	}
-	m.records = maps.Clone(m.records)
-	m.records[r.key] = record
+	m.records = &decision{r.key, record, m.records}
 	return m, record
 }
 
@@ -84,14 +108,14 @@ var marketModel = porcupine.Model{
 		}
 		return parts
 	},
-	Init: func() any { return market{position: 1, version: 1, records: map[string]reply{}} }, // Its creation is its first record.
+	Init: func() any { return market{position: 1, version: 1} }, // Its creation is its first record.
 	Step: func(state, input, output any) (bool, any) {
 		next, want := state.(market).step(input.(request))
 		return output == want, next
 	},
 	Equal: func(a, b any) bool {
 		x, y := a.(market), b.(market)
-		return x.escrow == y.escrow && x.suspended == y.suspended && x.version == y.version && maps.Equal(x.records, y.records)
+		return x.escrow == y.escrow && x.suspended == y.suspended && x.version == y.version && x.records.equal(y.records)
 	},
 }
 
