@@ -37,6 +37,7 @@ func serveBytes(s *Server, path, contentType string, body []byte) *httptest.Resp
 // FuzzCalls gives any bytes to every single call, in both formats. The backend
 // checks that whatever reaches it is valid.
 func FuzzCalls(f *testing.F) {
+	f.Add([]byte(`{}`))
 	f.Add([]byte(placeJSON))
 	f.Add([]byte(`{` + keyJSON + `}`))
 	f.Add([]byte(`{` + keyJSON + `,` + betJSON + `,"marketVersion":"2","notAfter":"2027-01-15T08:00:00Z"}`))

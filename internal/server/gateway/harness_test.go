@@ -108,6 +108,8 @@ func accept(r *ledger.Request) *shard.Answer {
 		rec.Version = 1
 	case ledger.Read:
 		return &shard.Answer{Code: shard.NotFound}
+	case ledger.List:
+		return &shard.Answer{Reading: new(shard.Reading)}
 	}
 	return &shard.Answer{Record: rec, DurableIn: topology.BothRegions}
 }
