@@ -296,3 +296,14 @@ func TestAPeerIsToldTheFurthestThatItsLastDiskWasSeenToCome(t *testing.T) {
 		}
 	}
 }
+
+func TestAMarkThatComesLateIsToldToThePresentBoot(t *testing.T) {
+	ns := newNeighbors(n1)
+	for _, from := range []Sender{{Boot: 2, Mark: 3}, {Boot: 3, Mark: 4}, {Boot: 1, Mark: 9}, {Boot: 3, Mark: 5}, {Boot: 3, Mark: 6}} {
+		from.Node = s1
+		ns.heard(from)
+	}
+	if got := ns.get(s1).markToTell(); got != (diskMark{1, 0, 9}) {
+		t.Errorf("it is told of %+v", got)
+	}
+}
