@@ -54,6 +54,11 @@ var caughtBy = map[string]tests{
 
 var bugs = []bug{
 	{
+		"Drop every frame that changes path", "core/peers/sequence.go",
+		"e.Via != a.via && e.Stamp <= a.newest",
+		"e.Via != a.via",
+	},
+	{
 		"Ask for an operator: take an old disk for a damaged one", "storage/store/disk.go",
 		"id.Incarnation.Renewed(d.dir.random())",
 		"d.dir.newIncarnation()",

@@ -167,7 +167,8 @@ func (n *machine) noteLoss() {
 	n.damaged, n.diskLied, n.actedOn = true, true, nil
 	for _, r := range n.replicas {
 		r.destroyed, r.sworn = append(r.destroyed, r.synced), 0
-		r.loss, r.tuition = lostForGood, tuition{}
+		r.loss = lostForGood
+		r.commits = commitView{}
 	}
 }
 

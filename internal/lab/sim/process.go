@@ -43,7 +43,14 @@ type process struct {
 	ranFor        time.Duration                          // By its own clock, less any pauses and jumps.
 	calls         []*call                                // Those that may be unanswered.
 	stamps        [maxNodes][node.Bulk + 1]lease.Instant // Of the newest frame that it has sent to each machine.
+	received      map[stream]lease.Instant               // The stamp of the newest frame to have come.
 	relayed       map[relayID]*referee                   // The calls that other nodes have sent it.
+}
+
+// stream is the frames of one boot on one channel, by whatever path.
+type stream struct {
+	boot    topology.Boot
+	channel node.Channel
 }
 
 type relayID struct {
@@ -53,6 +60,7 @@ type relayID struct {
 
 func newProcess(n *machine) *process {
 	p := &process{machine: n, boot: topology.Boot(n.Uint64() | 1), wasFull: n.disk.free < roomy, relayed: map[relayID]*referee{}}
+	p.received = map[stream]lease.Instant{}
 	p.turnFunc, p.onRing = p.turn, p.ring
 	return p
 }

@@ -53,8 +53,8 @@ const (
 	lostForGood          // Wiped, damaged, new, or no longer a voter.
 )
 
-// tuition is how much a replica has shown, in this boot, that it knows to be committed.
-type tuition struct {
+// commitView is how much a replica has shown, in this boot, that it knows to be committed.
+type commitView struct {
 	acked   shard.Point // Its furthest acknowledgement, and the epoch in which it gave it.
 	renewal shard.Point // The commit index and the epoch of the last renewal to reach it.
 	round   uint64      // That renewal's.
@@ -66,9 +66,9 @@ type tuition struct {
 	vouched bool
 }
 
-// sawLesson is shown each message that a replica sends.
-func (ref *referee) sawLesson(r *replica, m *shard.Message) {
-	t := &r.tuition
+// followCommits is shown each message that a replica sends.
+func (ref *referee) followCommits(r *replica, m *shard.Message) {
+	t := &r.commits
 	switch body := m.Body.(type) {
 	case *shard.Ack:
 		if !body.Rejected && (m.Epoch > t.acked.Epoch || body.Index > t.acked.Index) {
@@ -84,7 +84,7 @@ func (ref *referee) sawLesson(r *replica, m *shard.Message) {
 }
 
 func (ref *referee) noteCommitted(r *replica, index, round uint64) {
-	t := &r.tuition
+	t := &r.commits
 	if round != t.counted {
 		t.vouched = r.knowsItsVouch()
 	}
@@ -104,12 +104,12 @@ func (ref *referee) noteCommitted(r *replica, index, round uint64) {
 // knowsItsVouch reports whether the replica has synced the entry that vouches for this boot,
 // and has learnt that it is committed.
 func (r *replica) knowsItsVouch() bool {
-	return r.rejoinedBy != 0 && r.tuition.committed >= r.rejoinedBy
+	return r.rejoinedBy != 0 && r.commits.committed >= r.rejoinedBy
 }
 
 // lossOnDisk returns what a boot from the disk as it is now would lack.
 func (r *replica) lossOnDisk() dataLoss {
-	if r.tuition.vouched && r.referee.members.has(r.id) && slices.Equal(r.synced.state, r.written.state) {
+	if r.commits.vouched && r.referee.members.has(r.id) && slices.Equal(r.synced.state, r.written.state) {
 		return noLoss
 	}
 	return r.loss

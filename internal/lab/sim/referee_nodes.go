@@ -49,6 +49,9 @@ func (p *process) showArrivals() {
 		return
 	}
 	p.shownArrivals = true
+	for _, f := range p.arrived {
+		p.checkDropped(f)
+	}
 	p.arrived = slices.DeleteFunc(p.arrived, func(f *node.Frame) bool { return f.Dropped })
 	for _, f := range p.arrived {
 		from := p.node(f.From.Node)
@@ -68,6 +71,19 @@ func (p *process) showArrivals() {
 		if p.trace != nil {
 			p.traceFrame(f)
 		}
+	}
+}
+
+// checkDropped lets a node drop a frame only if a later one, or a copy, has come before it.
+// Otherwise it could excuse a stand-in by dropping all that the other region sent.
+func (p *process) checkDropped(f *node.Frame) {
+	from := stream{f.From.Boot, f.Channel}
+	if f.Stamp <= p.received[from] {
+		return
+	}
+	p.received[from] = f.Stamp
+	if f.Dropped {
+		p.fail("only overtaken frames are dropped", "%v drops the newest frame from %v on channel %d", p.id, f.From.Node, f.Channel)
 	}
 }
 

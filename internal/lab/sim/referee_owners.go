@@ -44,7 +44,7 @@ type conduct struct {
 
 	rejoinedBy uint64 // The entry that ends its silence. Zero while it is suspect.
 	caughtUp   bool   // It has synced that entry.
-	tuition    tuition
+	commits    commitView
 
 	leads     bool
 	renewed   bool          // The present turn may have lengthened its lease.
@@ -121,8 +121,8 @@ func (ref *referee) sawArrival(r *replica, from *machine, via topology.NodeID, m
 			c.vote = max(c.vote, m.Epoch)
 		}
 	case *shard.Renewal:
-		r.tuition.renewal = shard.Point{Index: body.Cursors.Committed, Epoch: m.Epoch}
-		r.tuition.round = body.Round
+		r.commits.renewal = shard.Point{Index: body.Cursors.Committed, Epoch: m.Epoch}
+		r.commits.round = body.Round
 		if body.Vouch.Boot == r.boot() && r.rejoinedBy == 0 {
 			ref.rejoin(r, shard.Point{Index: body.Vouch.Index, Epoch: m.Epoch})
 		}
@@ -148,7 +148,7 @@ func (r *replica) vouchedFor() bool {
 }
 
 func (ref *referee) sawSend(r *replica, m *shard.Message) {
-	ref.sawLesson(r, m)
+	ref.followCommits(r, m)
 	switch body := m.Body.(type) {
 	case *shard.Renewal:
 		ref.checkOwner(r, m.Epoch)
