@@ -158,6 +158,7 @@ func TestBetsGoOnThroughCuts(t *testing.T) {
 			c := start(t, rig.Options{})
 			stop := c.keepBetting()
 			c.acceptEverywhere("north-1")
+			c.awaitPath("north-1", "south-1", direct) // A new link is on trial at first, and has a detour too.
 			c.fault("cut", cuts...)
 			stoodIn := false
 			for _, market := range markets {
@@ -172,7 +173,7 @@ func TestBetsGoOnThroughCuts(t *testing.T) {
 			}
 			if !stoodIn {
 				// Both regions have every one of those bets. Unless they went round the cut, it was not felt.
-				c.awaitDetour("north-1", "south-1")
+				c.awaitPath("north-1", "south-1", roundACut)
 			}
 			stop()
 			c.heal()
@@ -181,13 +182,16 @@ func TestBetsGoOnThroughCuts(t *testing.T) {
 	}
 }
 
-// awaitDetour waits until a node reaches a peer by way of another.
-func (c *cluster) awaitDetour(node, peer string) {
+func direct(p *pb.Peer) bool    { return p.Via == "" && !p.LinkCut }
+func roundACut(p *pb.Peer) bool { return p.Via != "" && p.LinkCut }
+
+// awaitPath waits until a node reaches a peer in a certain way.
+func (c *cluster) awaitPath(node, peer string, way func(*pb.Peer) bool) {
 	c.t.Helper()
-	await(c.t, node+" to take a detour to "+peer, func() error {
+	await(c.t, node+" to change its path to "+peer, func() error {
 		status, err := c.status(node)
-		detoured := slices.ContainsFunc(status.GetPeers(), func(p *pb.Peer) bool { return p.Node == peer && p.Via != "" })
-		return cmp.Or(err, expect(detoured, "its peers are %v", status.GetPeers()))
+		found := slices.ContainsFunc(status.GetPeers(), func(p *pb.Peer) bool { return p.Node == peer && way(p) })
+		return cmp.Or(err, expect(found, "its peers are %v", status.GetPeers()))
 	})
 }
 
