@@ -22,9 +22,10 @@ type link struct {
 	samples   fifo.Queue[sample]
 	sampledAt lease.Instant
 
-	heard       Probe // What to tell the peer. Held is still to be worked out from heardAt.
-	heardAt     lease.Instant
-	relaysUntil lease.Instant // A while after it last carried a relayed frame.
+	relayedAt lease.Instant // See View.Relays.
+
+	heard   Probe // What to tell the peer. Held is still to be worked out from heardAt.
+	heardAt lease.Instant
 }
 
 type sample struct{ stamp, sentAt lease.Instant }

@@ -15,13 +15,25 @@ import (
 // A thin link looks healthy as soon as its traffic has left. So the way back is a trial, in which
 // frames take both paths. Whichever copy arrives first counts, so a trial that fails delays nothing.
 type path struct {
-	chosenAt lease.Instant
-	// A relay that has failed lately gets no second chance until then, and passes on only Control.
+	chosenAt  lease.Instant
+	late      spell
+	brokenLeg spell // One of the relay's two links is late.
+	trial     spell
+	rests     map[topology.NodeID]*backOff // For each relay that has failed, and at zero for the direct link.
+
+	// A relay whose link was lately overloaded is on probation until then. It passes on only Control,
+	// and is left as soon as a queue forms.
 	probationUntil lease.Instant
-	late           spell
-	trial          spell
-	rest           backOff // Before the next trial.
-	brokenLeg      spell   // One of the relay's two links is late.
+}
+
+func (pa *path) rest(via topology.NodeID) *backOff {
+	if pa.rests[via] == nil {
+		pa.rests[via] = &backOff{first: firstRest, longest: 16 * firstRest}
+		if via == 0 {
+			pa.rests[via].longest = 4 * firstRest // A trial costs little.
+		}
+	}
+	return pa.rests[via]
 }
 
 func (pa *path) onProbation(now lease.Instant) bool { return now < pa.probationUntil }
@@ -38,14 +50,18 @@ func (v *View) steer(p *Peer) {
 }
 
 // Relays notes that the direct link to a peer carries a frame of which it is not both ends.
-func (v *View) Relays(p *Peer) { p.link.relaysUntil = v.now.Awake.Add(firstRest) }
+func (v *View) Relays(p *Peer) { p.link.relayedAt = v.now.Awake }
 
 func (v *View) steerDirect(p *Peer) {
 	p.RoundTrip = p.link.roundTrip
 	p.path.late = p.link.late
-	// If the link is late under relayed frames, it is those that must leave it.
-	if !p.link.late.on || v.now.Awake < p.link.relaysUntil {
+	// While either end is starved, every path is late. Only a cut is then worth going round.
+	starved := 2*max(p.TurnLateness, v.own.TurnLateness) > slowBy
+	if !p.link.late.on || starved && !v.LinkCut(p) {
 		return
+	}
+	if v.now.Awake.Since(p.link.relayedAt) < troubleAfter {
+		return // It is the relayed frames that must leave the link.
 	}
 	if relay := v.bestRelay(p); relay != 0 {
 		v.take(p, relay)
@@ -60,23 +76,31 @@ func (v *View) steerRelayed(p *Peer) {
 
 	p.path.brokenLeg.note(relay.link.late.on || relay.contact(p.ID).Leg == 0, now)
 
+	broken := p.path.brokenLeg.lasted(troubleAfter, now)
+	if p.path.onProbation(now) {
+		broken = p.path.brokenLeg.on || relay.link.roundTrip > relay.link.best+lateBy/2
+	}
 	var next topology.NodeID
-	if p.path.late.on {
+	if broken || p.path.late.on {
 		next = v.bestRelay(p)
 	}
-	// Bets may depend on what the relay's links carry for the relay itself, and that comes first.
-	overloads := p.path.brokenLeg.lasted(troubleAfter, now) || p.path.brokenLeg.on && p.path.onProbation(now)
-	if next != 0 || overloads || p.path.late.on && !p.link.late.on {
-		v.leave(p, next)
-	} else {
+	if next == 0 && !broken && (!p.path.late.on || p.link.late.on) {
 		v.tryDirect(p)
+		return
 	}
+	// Bets may depend on what those links carry for the relay itself, and that comes first.
+	overloads := broken && relay.Alive && p.Alive && relay.ID.Site() != v.self.Site()
+	if overloads && now >= relay.overloaded.until {
+		relay.overloaded.begin(now)
+	}
+	p.path.rest(p.Via).begin(now)
+	v.take(p, next)
 }
 
 // tryDirect begins, judges and ends the direct link's trial. A link that has failed before must rest
 // for longer, and then pass a longer trial.
 func (v *View) tryDirect(p *Peer) {
-	now, trial, rest := v.now.Awake, &p.path.trial, &p.path.rest
+	now, trial, rest := v.now.Awake, &p.path.trial, p.path.rest(0)
 	switch {
 	case trial.on && p.link.late.on:
 		trial.note(false, now)
@@ -90,22 +114,15 @@ func (v *View) tryDirect(p *Peer) {
 	}
 }
 
-// leave gives up a relay that has failed.
-func (v *View) leave(p *Peer, next topology.NodeID) {
-	if rest := &v.Peer(p.Via).relayRest; v.now.Awake >= rest.until {
-		rest.begin(v.now.Awake)
-	}
-	v.take(p, next)
-}
-
 func (v *View) take(p *Peer, via topology.NodeID) {
 	p.Via = via
 	p.path.chosenAt = v.now.Awake
 	p.path.late.on = false
 	p.path.brokenLeg.on = false
 	p.path.trial.on = false
-	if via != 0 && v.Peer(via).relayRest.recent(v.now.Awake) {
-		p.path.probationUntil = v.now.Awake.Add(firstRest)
+	if via != 0 && v.Peer(via).overloaded.recent(v.now.Awake) {
+		p.path.probationUntil = v.now.Awake.Add(2 * troubleAfter)
+		p.out.forget()
 	} else {
 		p.path.probationUntil = 0
 		p.out.resendTo(via)
@@ -117,7 +134,7 @@ func (v *View) bestRelay(p *Peer) (best topology.NodeID) {
 	var least time.Duration
 	for _, relay := range v.all {
 		second := relay.contact(p.ID).Leg
-		if relay.ID == p.Via || relay.leg() == 0 || second == 0 || v.now.Awake < relay.relayRest.until {
+		if relay.ID == p.Via || relay.leg() == 0 || second == 0 || v.now.Awake < max(relay.overloaded.until, p.path.rest(relay.ID).until) {
 			continue
 		}
 		// When a peer dies, every link to it turns late, but not all in the same beat. Without newer

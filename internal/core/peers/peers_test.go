@@ -294,11 +294,13 @@ func TestTheOthersCanDoWithoutANodeOnlyIfEnoughAreSound(t *testing.T) {
 	}{
 		"all are":                     {func(*world) {}, true},
 		"it hears only its neighbour": {func(w *world) { w.delay(n1, []topology.NodeID{s1, w1}, cut) }, true},
+		"they are as slow":            {func(w *world) { w.local[n2], w.local[s1], w.local[w1] = w.local[n1], w.local[n1], w.local[n1] }, false},
 		"one is dead":                 {func(w *world) { w.stopped[s1] = true }, false},
 		"one has restarted":           {func(w *world) { w.local[s1] = Local{Unvouched: true} }, false},
 		"one is slow":                 {func(w *world) { w.local[w1] = Local{LastSync: time.Second} }, false},
 	} {
 		w := newWorld(t)
+		w.local[n1] = Local{LastSync: 150 * ms}
 		c.do(w)
 		w.run(2 * time.Second)
 		w.want(name, w.views[n1].CouldDoWithout(threeOfFour), c.want)

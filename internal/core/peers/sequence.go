@@ -127,6 +127,8 @@ func (d *departures) confirm(stamps [Bulk]lease.Instant) {
 	}
 }
 
+func (d *departures) forget() { d.confirm([...]lease.Instant{d.newest, d.newest}) }
+
 func (d *departures) expire(now lease.Instant) {
 	d.confirm([...]lease.Instant{now.Add(-resendFor), now.Add(-resendFor)})
 }

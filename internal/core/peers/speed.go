@@ -123,7 +123,6 @@ func (v *View) outpaced() bool {
 		return c.Sound && c.Node != v.self && c.Node.Site().IsRegion() && MuchSlower(delay, c.Delay)
 	}
 	return slices.ContainsFunc(v.all, func(p *Peer) bool {
-		return quicker(Contact{Node: p.ID, Sound: p.Alive && p.sound(), Loaded: p.Loaded, Delay: p.Delay}) ||
-			slices.ContainsFunc(p.contacts, quicker)
+		return quicker(p.asContact()) || slices.ContainsFunc(p.contacts, quicker)
 	})
 }

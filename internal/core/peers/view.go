@@ -12,10 +12,11 @@ import (
 
 // View is all that one node knows of its peers. Several goroutines may call Of at once.
 type View struct {
-	self  topology.NodeID
-	own   Facts
-	speed speed
-	all   []*Peer // In order of id. It only grows: a removed node just goes silent.
+	self     topology.NodeID
+	own      Facts
+	speed    speed
+	settling backOff // How long a node must do well to get its shards back, before it has failed.
+	all      []*Peer // In order of id. It only grows: a removed node just goes silent.
 
 	now      Time
 	bootedAt lease.Instant
@@ -35,16 +36,18 @@ type Peer struct {
 	ID topology.NodeID
 	Facts
 
-	boot      topology.Boot
-	beatAt    lease.Instant // When its last heartbeat came.
-	aliveAt   lease.Instant // The same, or any later frame on Control.
-	contacts  []Contact     // From its last heartbeat.
-	pace      lease.Pace
-	link      link
-	path      path
-	relayRest backOff // After it has failed as a relay, it is not chosen again for a while.
-	in        [Channels]arrivals
-	out       departures
+	boot     topology.Boot
+	beatAt   lease.Instant // When its last heartbeat came.
+	aliveAt  lease.Instant // The same, or any later frame on Control.
+	contacts []Contact     // From its last heartbeat.
+	pace     lease.Pace
+	link     link
+	path     path
+	// overloaded rests it as a relay, after its link has been late under relayed frames.
+	overloaded backOff
+	absences   backOff // See Facts.Settle.
+	in         [Channels]arrivals
+	out        departures
 }
 
 // Facts is the verdict on one node. The zero value describes a node that was never heard.
@@ -53,7 +56,10 @@ type Facts struct {
 	// InTouch means that it is alive, and has also heard this node ever since InTouchSince.
 	InTouch      bool
 	InTouchSince lease.Instant
-	Hears        []topology.NodeID // The nodes that it finds alive.
+	// Settle is how long it must do well before it gets its shards back. That doubles each time that it
+	// lasts so long and is then lost again. It is zero if the node has never been lost.
+	Settle time.Duration
+	Hears  []topology.NodeID // The nodes that it finds alive.
 
 	// HeardAt is when a frame last came from it, but for those that a witness passed on: that path
 	// takes twice as long as the witness's own copy would. It is zero if none has.
@@ -79,7 +85,8 @@ func (f *Facts) Prompt() bool { return f.InTouch && !f.Late && f.Slow == Well }
 func NewView(self topology.NodeID, settle time.Duration, now Time) *View {
 	v := &View{self: self, now: now, bootedAt: now.Awake}
 	v.own = Facts{Alive: true, InTouch: true}
-	v.speed.rest = backOff{first: settle, longest: 16 * settle}
+	v.settling = backOff{first: settle, longest: 16 * settle}
+	v.speed.rest = v.settling
 	return v
 }
 
@@ -107,8 +114,9 @@ func (v *View) Peer(id topology.NodeID) *Peer {
 	i, found := v.find(id)
 	if !found {
 		p := &Peer{ID: id, aliveAt: v.now.Awake, link: link{echoed: v.now.Awake, best: farthest}}
-		p.path.rest = backOff{first: firstRest, longest: 4 * firstRest}
-		p.relayRest = backOff{first: firstRest, longest: 16 * firstRest}
+		p.path.rests = map[topology.NodeID]*backOff{}
+		p.overloaded = backOff{first: firstRest, longest: 16 * firstRest}
+		p.absences = v.settling
 		v.all = slices.Insert(v.all, i, p)
 	}
 	return v.all[i]
@@ -134,7 +142,7 @@ func (v *View) Tick(local Local) (rerouted []*Peer) {
 	v.own.Hears = nil
 	for _, p := range v.all {
 		if v.SilentFor(p) > SilentAfter {
-			p.lose()
+			p.lose(v.now.Awake)
 		}
 		if p.Alive {
 			v.own.Hears = append(v.own.Hears, p.ID)
@@ -155,17 +163,28 @@ func (v *View) Tick(local Local) (rerouted []*Peer) {
 	return rerouted
 }
 
-func (p *Peer) lose() {
+func (p *Peer) lose(now lease.Instant) {
+	p.setInTouch(false, now)
 	p.Alive = false
-	p.InTouch = false
 	p.Hears = nil
 	p.contacts = nil
+}
+
+func (p *Peer) setInTouch(inTouch bool, now lease.Instant) {
+	switch {
+	case inTouch && !p.InTouch:
+		p.InTouchSince = now
+	case !inTouch && p.InTouch && now.Since(p.InTouchSince) >= max(p.Settle, p.absences.first):
+		p.absences.begin(now)
+		p.Settle = p.absences.length
+	}
+	p.InTouch = inTouch
 }
 
 // Heard notes that a frame has come from some boot of a peer, and reports whether to take it in.
 func (v *View) Heard(p *Peer, boot topology.Boot, e Envelope) bool {
 	if p.boot != boot {
-		p.lose()
+		p.lose(v.now.Awake)
 		p.boot = boot
 		p.pace = lease.Pace{}
 		p.in = [Channels]arrivals{}
@@ -199,11 +218,7 @@ func (v *View) HeardVitals(p *Peer, m *Vitals) {
 	for i, c := range m.Contacts {
 		p.Hears[i] = c.Node
 	}
-	hearsUs := slices.Contains(p.Hears, v.self)
-	if hearsUs && !p.InTouch {
-		p.InTouchSince = now.Awake
-	}
-	p.InTouch = hearsUs
+	p.setInTouch(slices.Contains(p.Hears, v.self), now.Awake)
 
 	p.pace.Compare(m.Mono, now.Mono, SilentAfter)
 	p.ClockOff = p.pace.Off()
@@ -220,14 +235,21 @@ func (v *View) HeardVitals(p *Peer, m *Vitals) {
 	p.out.confirm(m.Confirms)
 }
 
-// CouldDoWithout reports whether some other nodes, all prompt and vouched for, are enough. It goes
-// by what its peers say of each other, since a node whose links are slow may hear only some of them.
+// CouldDoWithout reports whether some other nodes, all sound, and either quick or much quicker than this
+// one, are enough.
+// It goes by what its peers say of each other, since a node whose links are slow may hear only some of them.
 func (v *View) CouldDoWithout(enough func(counts func(topology.NodeID) bool) bool) bool {
+	quicker := func(c Contact) bool {
+		return c.Sound && c.Node != v.self && (c.Delay <= slowBy || MuchSlower(v.own.Delay, c.Delay))
+	}
 	return slices.ContainsFunc(v.all, func(p *Peer) bool {
-		return p.Alive && p.Condition.sound() && enough(func(id topology.NodeID) bool {
-			return id == p.ID || id != v.self && p.contact(id).Sound
-		})
+		return quicker(p.asContact()) && enough(func(id topology.NodeID) bool { return id == p.ID || quicker(p.contact(id)) })
 	})
+}
+
+// asContact returns what the peer last said of itself.
+func (p *Peer) asContact() Contact {
+	return Contact{Node: p.ID, Sound: p.Alive && p.sound(), Loaded: p.Loaded, Delay: p.Delay}
 }
 
 // contact returns what the peer last said of another node, or nothing.

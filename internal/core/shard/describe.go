@@ -16,7 +16,7 @@ func (o *outlook) role() (Role, topology.Epoch) {
 		return Unvouched, o.raft.epoch
 	case o.cfg.atWitness():
 		return Seat, o.raft.epoch
-	case o.tenure != nil && o.tenure.serving:
+	case o.leading() != nil && o.tenure.serving:
 		return Owning, o.raft.epoch
 	case o.release.behind() || o.saver.stalled():
 		return Behind, o.raft.epoch
@@ -33,7 +33,7 @@ func (o *outlook) status() Status {
 		Horizon: o.release.horizon(), Waiting: o.waitingFor(), Amnesiac: o.trust.voter().Amnesiac(), Asked: o.now.Mono < o.election.askedUntil,
 	}
 	st.Role, st.Epoch = o.role()
-	if t := o.tenure; t != nil {
+	if t := o.leading(); t != nil {
 		st.Owner, st.Lease, st.StandIn = o.cfg.Self, t.lease.Left(o.now.Mono), t.followers.witnessStandsIn()
 		st.ClockDisputed = t.serving && !o.group.wallClocks(o.cfg.Lease).Agreed(o.group.members, o.cfg.Self)
 		st.Redundant = t.serving && !st.StandIn && o.group.members.Everyone(t.followers.healthy) && o.group.members.Everyone(o.group.knowsMembers)
@@ -62,7 +62,7 @@ func (o *outlook) whyWaiting() string {
 }
 
 func (o *outlook) waitingFor() string {
-	switch t := o.tenure; {
+	switch t := o.leading(); {
 	case t != nil && o.cfg.StandInAfter == 0 && !t.followers.anyHealthy(o.cfg.Self.Site().Other()):
 		return fmt.Sprintf("waiting for %v, because stand_in_after is never", o.cfg.Self.Site().Other())
 	case t != nil && t.lapsed():

@@ -82,7 +82,9 @@ func (e *election) onServing() {
 // onParting is called when this replica gives up an epoch without an heir.
 func (e *election) onParting(now lease.Instant, p *parting) {
 	e.setbacks.Add(now)
-	if p.unfit {
+	if p.dispensable {
+		e.keepQuiet(now.Add(leaveToOthersFor))
+	} else if p.unfit {
 		e.keepQuiet(now.Add(e.cfg.Lease))
 	}
 	if p.timedOut {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -85,6 +86,16 @@ func (g *group) dispensable() bool {
 	return g.slow() && g.cfg.Peers.CouldDoWithout(g.members.Majority)
 }
 
+// cutOff reports whether neither this node nor any that it hears can hear a majority. No election
+// could then succeed, as far as it can tell.
+func (g *group) cutOff() bool {
+	hearsMajority := func(id topology.NodeID) bool {
+		node := g.node(id)
+		return g.members.Majority(func(n topology.NodeID) bool { return n == id || slices.Contains(node.Hears, n) })
+	}
+	return !hearsMajority(g.cfg.Self) && !slices.ContainsFunc(g.node(g.cfg.Self).Hears, hearsMajority)
+}
+
 // unwilling reports whether the replica should avoid owning the shard: its node is stopping or
 // slow, or its disk is nearly full.
 func (g *group) unwilling() bool {
@@ -149,6 +160,11 @@ func (g *group) noteReport(p *peer, epoch topology.Epoch, m *Report) (promoted b
 		// Count the promise as ending one heartbeat early: a request for a vote takes time to
 		// arrive, and the voter holds it until the promise runs out.
 		Promise: lease.Promise{Holder: m.Holder, Until: now.Add(m.BoundFor - RenewEvery)},
+	}
+	// A follower that does not ask still hears its owner, and is renewed between its reports, however
+	// far apart those are. It starts to ask well before its promise runs out.
+	if !m.Asking && !m.Claims && m.BoundFor > 0 && m.Accepted.Round == 0 {
+		p.standing.Promise.Until = max(p.standing.Promise.Until, now.Add(2*peers.SilentAfter))
 	}
 	return promoted
 }

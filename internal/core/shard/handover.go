@@ -65,8 +65,17 @@ func (t *tenure) betterOwner() topology.NodeID {
 	}
 	p := t.followers.best(func(p *progress) bool { return p.fit })
 	self := lease.Standing{Voter: t.trust.voter(), Resting: t.group.unwilling() || t.now.Mono.Since(t.clockAgreedAt) > t.cfg.Lease}
-	if p == nil || !(lease.Poll{Rank: t.group.rank}).Prefers(p.standing, self) ||
-		t.now.Mono.Since(p.fitSince) < t.cfg.Settle || !t.followers.couldElect() {
+	if p == nil || !(lease.Poll{Rank: t.group.rank}).Prefers(p.standing, self) || !t.followers.couldElect() {
+		return 0
+	}
+	settle := t.cfg.Settle
+	if !self.Resting { // It is only going home, which can wait for a node that keeps failing.
+		settle = max(settle, t.group.node(p.node).Settle)
+		if first := t.group.rank[0]; first != p.node && t.group.node(first).InTouch {
+			settle *= 3 // Its first choice may yet recover, and one move is better than two.
+		}
+	}
+	if t.now.Mono.Since(p.fitSince) < settle {
 		return 0
 	}
 	return p.node

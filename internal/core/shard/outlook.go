@@ -20,9 +20,17 @@ func (o *outlook) seekingOwner() bool {
 	return o.tenure == nil && !o.following.hearsOwner()
 }
 
+// leading returns the replica's tenure, unless it has none or is marooned.
+func (o *outlook) leading() *tenure {
+	if o.tenure == nil || o.tenure.marooned {
+		return nil
+	}
+	return o.tenure
+}
+
 // serving reports whether the shard has an owner that takes requests.
 func (o *outlook) serving() bool {
-	return o.following.serving || o.tenure != nil && o.tenure.serving
+	return o.following.serving || o.leading() != nil && o.tenure.serving
 }
 
 // clockOff reports whether this replica's monotonic clock runs at a rate that a majority

@@ -308,10 +308,13 @@ func TestWhenAnOwnerStepsDownAlthoughItHasItsLease(t *testing.T) {
 		}
 		return "."
 	}, map[string]func(*replicaRig){
-		"idle: .":                        func(r *replicaRig) { r.run(3 * r.cfg.stallTimeout()) },
-		"no room: its disk is full.":     func(r *replicaRig) { r.SetExhausted(true) },
-		"no sync: its disk has stalled.": func(r *replicaRig) { r.saver.began(2, 0); r.saver.syncedAt = 0 },
+		"idle: .":                                            func(r *replicaRig) { r.run(3 * r.cfg.stallTimeout()) },
+		"no room: its disk is full.":                         func(r *replicaRig) { r.SetExhausted(true) },
+		"no sync: its disk has stalled.":                     func(r *replicaRig) { r.saver.began(2, 0); r.saver.syncedAt = 0 },
+		"none, and it is needed: .":                          func(r *replicaRig) { r.place("a"); r.run(4 * r.cfg.stallTimeout()) },
+		"for far longer: no majority is taking its entries.": func(r *replicaRig) { r.place("a"); r.run(4 * r.cfg.stallTimeout()); r.pass(1) },
 		"no acknowledgements: no majority is taking its entries.": func(r *replicaRig) {
+			r.view.dispensable = true
 			r.place("a")
 			r.run(r.cfg.stallTimeout())
 			r.pass(1)
@@ -564,6 +567,7 @@ func TestAnOwnerWithoutItsLeaseDecidesNothingThatWasWaiting(t *testing.T) {
 
 func TestAnOwnerThatKeepsFailingBacksOff(t *testing.T) {
 	r := newOwnerRig(t)
+	r.view.dispensable = true
 	r.place("a")
 	r.run(r.cfg.stallTimeout() + RenewEvery)
 	r.want("it may stand again at once", r.tenure != nil || r.election.free(r.now.Mono, lease.Promise{}), false)

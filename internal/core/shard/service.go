@@ -124,8 +124,9 @@ func (sv *service) onForward(from topology.NodeID, m *Forward) {
 	sv.tenure.followers.expectCalls(from)
 }
 
-// lapsed reports whether the replica leads without a lease. Calls stay in the queue meanwhile.
-func (sv *service) lapsed() bool { return sv.tenure != nil && sv.tenure.lapsed() }
+// lapsed reports whether the replica leads, and expects its lease back at any moment. Calls stay in the
+// queue meanwhile.
+func (sv *service) lapsed() bool { return sv.outlook.leading() != nil && sv.tenure.lapsed() }
 
 func (sv *service) deciding() bool { return sv.tenure != nil && sv.tenure.deciding() }
 

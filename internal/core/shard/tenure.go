@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 )
 
@@ -25,6 +26,9 @@ type tenure struct {
 	since    lease.Instant
 	lease    *lease.Lease
 	leasedAt lease.Instant // When it last had a lease, by Time.Awake.
+	// marooned means that it lost its lease while it was cut off, and has not got it back. To
+	// clients and operators it is then like any replica without an owner.
+	marooned bool
 	grantAt  uint64
 	open     bool // It takes requests.
 	serving  bool // Its grant is released and applied.
@@ -41,11 +45,14 @@ type tenure struct {
 
 // parting is a leader's decision to give its epoch up for good. Nil means that it stays.
 type parting struct {
-	heir     topology.NodeID // It hands over to this replica. If zero, it steps down.
-	why      string
-	unfit    bool // It leaves the next election to the others.
-	timedOut bool // It waited in vain, and will wait longer next time.
+	heir        topology.NodeID // It hands over to this replica. If zero, it steps down.
+	why         string
+	unfit       bool // It leaves the next election to the others.
+	dispensable bool // The others can do without it, so it leaves them longer.
+	timedOut    bool // It waited in vain, and will wait longer next time.
 }
+
+const noProgress = "no majority is taking its entries"
 
 func stepDown(why string) *parting { return &parting{why: why} }
 func unfit(why string) *parting    { return &parting{why: why, unfit: true} }
@@ -113,20 +120,30 @@ func (t *tenure) lapsed() bool { return t.lease.Left(t.now.Mono) == 0 }
 
 // checkLease ends the tenure some time after its lease. An owner without a lease decides nothing,
 // but keeps the epoch for a little longer, since a renewal that is only late is much cheaper than
-// an election.
+// an election. If it is cut off, it keeps the epoch for as long as that lasts: an election would help
+// nobody, and if the others hold one without it, it hears of that when it returns.
 func (t *tenure) checkLease() *parting {
 	switch {
 	case !t.group.members.IsVoter(t.cfg.Self):
 		return stepDown("it is no longer a voter")
 	case t.lease.Left(t.now.Mono) > 0:
 		t.leasedAt = t.now.Awake
-	case t.now.Awake.Since(t.leasedAt) > t.lease.Newest().Length/2:
+		t.marooned = false
+	case t.now.Awake.Since(t.leasedAt) <= max(t.lease.Newest().Length/2, peers.SilentAfter): // By then the view knows who is left.
+	case t.group.cutOff():
+		t.marooned = true
+		t.copiedAt = t.now.Awake
+		t.leasedAt = t.now.Awake
+	default:
 		return stepDown("its lease ran out")
 	}
 	return nil
 }
 
 func (t *tenure) renew() {
+	if t.marooned && t.group.cutOff() {
+		return // Voters that can still hear it must be free to elect another.
+	}
 	round, trim := t.lease.Renew(t.now.Mono), t.followers.trimPoint()
 	for _, p := range t.followers.all() {
 		if !t.group.members.Has(p.node) {
@@ -182,7 +199,8 @@ func (t *tenure) tick(patience time.Duration) *parting {
 // checkProgress has the owner step down although its lease holds, if the log is getting nowhere.
 // Otherwise an owner with a stuck disk could renew for ever and answer no bet. It watches
 // replication, not releases: when releases must wait for a dead region, another owner would do
-// no better.
+// no better. And it is four times as patient if the others cannot do without it, since they would
+// most likely elect it again, and start over.
 func (t *tenure) checkProgress(patience time.Duration) *parting {
 	if copied := quorum.Agreed(t.group.members, t.followers.match); copied > t.copied || t.raft.committed == t.log.last {
 		t.copied, t.copiedAt = copied, t.now.Awake
@@ -194,8 +212,10 @@ func (t *tenure) checkProgress(patience time.Duration) *parting {
 		return unfit("its disk has stalled")
 	case t.cfg.atWitness() && waited > t.cfg.electionTime() && t.trimmedTooMuch():
 		return unfit("most voters lack entries that it has trimmed, and a replica in a region has them all")
-	case waited > patience:
-		return &parting{why: "no majority is taking its entries", unfit: true, timedOut: true}
+	case waited > 4*patience:
+		return &parting{why: noProgress, unfit: true, timedOut: true}
+	case waited > patience && t.cfg.Peers.CouldDoWithout(t.group.members.Majority):
+		return &parting{why: noProgress, unfit: true, timedOut: true, dispensable: true}
 	}
 	return nil
 }

@@ -373,6 +373,10 @@ func (s *story) sayLeaders() {
 		s.say("nobody leads")
 	}
 	for _, r := range leaders {
+		if r.core().Status().Owner == 0 {
+			s.say("%v is marooned, with no lease", r.id)
+			continue
+		}
 		var followers []topology.NodeID
 		for _, f := range r.core().Status().Followers {
 			followers = append(followers, f.Node)
