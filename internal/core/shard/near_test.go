@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -54,5 +55,65 @@ func TestTheNearSideIsOfferedNothingWhileTheMembersChange(t *testing.T) {
 		if f.nearFor(f.of(south), &cursors); cursors.Near != c.want {
 			t.Errorf("%s: offered %d", name, cursors.Near)
 		}
+	}
+}
+
+func TestAReplicaWithCallsIsToldOnceThatItsCopyIsTheLastOneMissing(t *testing.T) {
+	r := newOwnerRig(t)
+	r.hear(south, &Forward{Requests: []ledger.Request{bet("a")}})
+	r.TakeCalls(r.now)
+	r.Seal(r.now)
+	r.sync()
+	to, notice := sentTo[*Notice](r)
+	r.want("once the owner has synced", slices.Compact(to), "[south-1]")
+	r.want("it is told", notice.Cursors, Cursors{Committed: 2, Released: 2, InBoth: 2, Near: 2, Paired: 3, Partner: south2})
+	r.want("its partner is told that it waits", r.tenure.followers.cursors(r.progress(south2)).PartnerWaits, true)
+	r.want("North is offered", r.tenure.followers.cursors(r.progress(north2)).Near, 0)
+	r.want("a learner is offered", r.tenure.followers.cursors(r.progress(south3)).Near, 0)
+	r.sync()
+	r.want("with no news", receivers[*Notice](r), "[]")
+	r.acks(north2)
+	to, notice = sentTo[*Notice](r)
+	r.want("once north-2 has synced", []any{to, notice.Cursors.Near}, "[[south-1] 3]")
+	r.acks(south)
+	r.want("after that", receivers[*Notice](r), "[]")
+	r.silent(south2)
+	r.want("with no partner", r.tenure.followers.cursors(r.progress(south)).Partner, topology.NodeID(0))
+}
+
+func TestHowFarAReplicaReleasesByItself(t *testing.T) {
+	paired := func(r *replicaRig) { r.hear(north, &Notice{Cursors{Paired: 4, Partner: south2}}) }
+	outcomes(t, newSouthRig, func(r *replicaRig) any { r.sync(); return r.release.applied() }, map[string]func(*replicaRig){
+		"only its copy is missing: 4": func(r *replicaRig) { r.hear(north, &Notice{Cursors{Near: 4}}) },
+		"a late notice says less: 4": func(r *replicaRig) {
+			r.hear(north, &Notice{Cursors{Near: 4}})
+			r.hear(north, &Notice{Cursors{Near: 3}})
+		},
+		"not from its owner: 2":       func(r *replicaRig) { r.hear(north2, &Notice{Cursors{Near: 4}}) },
+		"its partner's is missing: 2": paired,
+		"its partner has it: 4":       func(r *replicaRig) { paired(r); r.hear(south2, &Ack{Index: 5}); paired(r) },
+		"its partner has some: 3":     func(r *replicaRig) { paired(r); r.hear(south2, &Ack{Index: 3}); r.hear(south2, &Ack{Index: 1}) },
+		"its partner refused it: 2":   func(r *replicaRig) { paired(r); r.hear(south2, &Ack{Index: 5, Rejected: true}) },
+		"another has it: 2":           func(r *replicaRig) { paired(r); r.hear(south3, &Ack{Index: 5}) },
+		"its last partner had it: 2": func(r *replicaRig) {
+			paired(r)
+			r.hear(south2, &Ack{Index: 5})
+			r.hear(north, &Notice{Cursors{Paired: 4, Partner: south3}})
+		},
+		"the offer was for the last: 2": func(r *replicaRig) {
+			paired(r)
+			r.hear(north, &Notice{Cursors{Partner: south3}})
+			r.hear(south3, &Ack{Index: 5})
+		},
+		"its log may differ there: 3": func(r *replicaRig) { r.raft.matched = 3; r.hear(north, &Notice{Cursors{Near: 5}}) },
+	})
+}
+
+func TestAFollowerAcknowledgesToItsPartnerOnlyIfThatWaits(t *testing.T) {
+	for waits, want := range map[bool]string{true: "[north-1 south-2]", false: "[north-1]"} {
+		r := newSouthRig(t)
+		r.hear(north, &Append{Prev: Point{5, 1}, Entries: emptyEntries(1, 6, 6), Cursors: Cursors{Partner: south2, PartnerWaits: waits}})
+		r.sync()
+		r.want("acknowledgements", receivers[*Ack](r), want)
 	}
 }

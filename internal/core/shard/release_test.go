@@ -2,7 +2,12 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
 )
 
 // newLoneRelease is the part alone, with ten entries synced and eight committed.
@@ -51,4 +56,76 @@ func TestReleasedGoesBackOnlyWithANewEpochAndOnlyToWhatIsCommitted(t *testing.T)
 			t.Errorf("after %s: got %s, want %s", step.name, got, step.want)
 		}
 	}
+}
+
+func TestWhenAnEntryIsReleasedAndWhereItIsDurable(t *testing.T) {
+	withBet := func(t *testing.T) *replicaRig {
+		r := newOwnerRig(t)
+		r.place("a")
+		return r
+	}
+	outcomes(t, withBet, func(r *replicaRig) any { return fmt.Sprint(r.release.released, r.release.inBoth) }, map[string]func(*replicaRig){
+		"a majority, in both regions: 3 3":   func(r *replicaRig) { r.acks(north2, south) },
+		"both regions, no majority: 2 2":     func(r *replicaRig) { r.acks(south) },
+		"a majority without South: 2 2":      func(r *replicaRig) { r.acks(north2, witness) },
+		"one replica in South is heard: 2 2": func(r *replicaRig) { r.silent(south2); r.acks(north2, witness) },
+		"South is silent: 3 2":               func(r *replicaRig) { r.silent(south, south2); r.acks(north2, witness) },
+		"South is late: 3 2":                 func(r *replicaRig) { r.acks(north2, witness); r.run(3 * RenewEvery) },
+		"South is back, and behind: 3 2": func(r *replicaRig) {
+			r.silent(south, south2)
+			r.acks(north2, witness)
+			r.run(RenewEvery)
+		},
+		"only a learner in South has it: 2 2": func(r *replicaRig) {
+			r.progress(south3).match = 3
+			r.acks(north2, witness)
+		},
+	})
+}
+
+func TestAnyWitnessMayStandInAndWhatOneSkippedIsInBothRegions(t *testing.T) {
+	r, witness2 := newOwnerRig(t), topology.Node(topology.Witness, 2)
+	r.group.members.Voters = append(slices.Clone(five), witness2)
+	r.group.peer(witness2)
+	r.place("a")
+	r.silent(south, south2)
+	r.acks(north2, witness)
+	r.want("released, and in both", []uint64{r.release.released, r.release.inBoth}, "[3 2]")
+	r.hear(witness, &Ack{Index: 9, Base: Point{9, 1}})
+	r.hear(witness, &Ack{Index: 3, Base: Point{3, 7}})
+	r.want("after skips of entries that the owner never had", []uint64{r.tenure.followers.match(witness), r.release.inBoth}, "[3 2]")
+	r.hear(witness, &Ack{Index: 3, Base: Point{3, 1}})
+	r.hear(witness, &Ack{Index: 2, Base: Point{2, 1}})
+	r.place("b")
+	r.acks(north2, witness2)
+	r.want("after a skip", r.release.inBoth, 3)
+	r.want("a stand-in does not wait for the witness", releasable(5, copies{owner: 5, otherRegion: 5}, true), 5)
+}
+
+func TestAReplicaShowsOnlyWhatItKnowsToBeReleased(t *testing.T) {
+	outcomes(t, newSouthRig, func(r *replicaRig) any { return fmt.Sprint(r.release.horizon().Index, r.service.durableIn(2) != 0) }, map[string]func(*replicaRig){
+		"all is well: 2 true":                       func(*replicaRig) {},
+		"more is released than applied: 2 true":     func(r *replicaRig) { r.release.released = 4 },
+		"it applied more before a restart: 1 false": func(r *replicaRig) { r.release.released = 1 },
+		"it is not vouched for: 0 true":             func(r *replicaRig) { r.trust.level = lease.Rejoining },
+	})
+	outcomes(t, newSouthRig, func(r *replicaRig) any {
+		r.place("a")
+		return fmt.Sprint(receivers[*Forward](r), len(r.effects.Replies))
+	}, map[string]func(*replicaRig){
+		"a bet: [north-1] 0":                 func(*replicaRig) {},
+		"while it is far behind: [] 0":       func(r *replicaRig) { r.release.released += behindEntries + 1 },
+		"once its promise has run out: [] 0": func(r *replicaRig) { r.pass(r.cfg.Lease); r.Tick(r.now) },
+		"before the owner takes bets: [] 0":  func(r *replicaRig) { r.hearIn(2, north2, &Renewal{Renewal: lease.Renewal{Length: time.Second}}) },
+		"once the owner has let go: [] 0":    func(r *replicaRig) { r.reports(nil, north) },
+		"before it is vouched for: [] 1":     func(r *replicaRig) { r.trust.level = lease.Rejoining },
+	})
+}
+
+func TestWhereAFollowerSaysThatAStandInsEntryIsDurable(t *testing.T) {
+	outcomes(t, newSouthRig, func(r *replicaRig) any { r.release.inBoth = 1; return r.service.durableIn(2) == topology.BothRegions }, map[string]func(*replicaRig){
+		"its owner is in the other region: true":   func(*replicaRig) {},
+		"that owner has yet to sync it all: false": func(r *replicaRig) { r.following.serving = false },
+		"its owner is in this region: false":       func(r *replicaRig) { r.following.owner = south2 },
+	})
 }

@@ -244,3 +244,9 @@ func outcomes(t *testing.T, newRig func(*testing.T) *replicaRig, result func(*re
 		r.want(name, result(r), want)
 	}
 }
+
+func stalled(m *said)   { m.Stalled = true }
+func full(m *said)      { m.Full = true }
+func restarted(m *said) { m.Trust = lease.Suspect }
+
+func newSouthRig(t *testing.T) *replicaRig { return newFollowerRig(t, south) }

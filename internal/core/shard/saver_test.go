@@ -2,9 +2,11 @@ package shard
 
 import (
 	"testing"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
 
 // newEnv is for testing one part alone.
@@ -72,4 +74,34 @@ func TestAMessageWaitsForEveryChangeThatCameBeforeIt(t *testing.T) {
 			t.Errorf("after %s, the message never left", name)
 		}
 	}
+}
+
+func TestAWriteOfReplacedEntriesDoesNotMakeTheNewOnesDurable(t *testing.T) {
+	r := newSouthRig(t)
+	r.hear(north, &Append{Prev: Point{5, 1}, Entries: emptyEntries(1, 6, 7)})
+	r.Flush(r.now)
+	r.hearIn(2, north2, &Append{Prev: Point{3, 1}, Entries: emptyEntries(2, 4, 7)})
+	r.want("synced", r.log.synced, 3)
+	r.Flush(r.now)
+	r.Synced(r.now)
+	r.want("after the old write", r.log.synced, 3)
+	r.Synced(r.now)
+	r.want("after the new one", r.log.synced, 7)
+}
+
+func TestTheCommitIndexIsSavedNowAndThenAndReadBackAtBoot(t *testing.T) {
+	r := newSouthRig(t)
+	for _, step := range []struct {
+		after time.Duration
+		saved uint64
+	}{{checkpointEvery / 2, 0}, {checkpointEvery / 2, 6}, {checkpointEvery / 2, 6}} {
+		r.pass(step.after)
+		last := r.log.last
+		r.hear(north, &Append{Prev: Point{last, 1}, Entries: emptyEntries(1, last+1, last+1), Cursors: Cursors{Committed: last, Released: last, InBoth: last}})
+		r.sync()
+		r.want("on disk", r.saved().committed, step.saved)
+	}
+	stored := Stored{State: new(r.saved()).encode(), Last: 6, Epochs: []Point{{1, 1}}}
+	s, err := New(r.cfg, stored, nil, ledger.NewMemIndex(), Time{}, new(Effects))
+	r.want("released at boot", []any{s.release.released, err}, "[6 <nil>]")
 }

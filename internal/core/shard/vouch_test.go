@@ -57,3 +57,72 @@ func TestTheStepsFromALostDiskToVotingAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderThatWaitsForALostEntryPadsItsLog(t *testing.T) {
+	r := newOwnerRig(t)
+	r.trust.level, r.trust.vouchedBy = lease.Rejoining, r.log.last+5
+	r.Tick(r.now)
+	r.want("the end of the log", r.log.last, r.trust.vouchedBy)
+}
+
+func TestAnIdleLogIsPaddedForAReplicaThatWaitsBeyondItsEnd(t *testing.T) {
+	r, rejoining := newOwnerRig(t), only(func(m *said) { m.Trust = lease.Rejoining }, south)
+	var added []uint64
+	for range 9 {
+		before := r.log.last
+		r.runWith(3*probeEvery, rejoining)
+		added = append(added, r.log.last-before)
+		r.acks(r.others()...)
+		r.reports(rejoining, south) // It has had no time to sync them.
+	}
+	r.want("entries", added, "[1 3 7 15 31 63 127 128 128]")
+}
+
+func TestAGrantVouchesForNobodyUntilItIsOnTheOwnersDisk(t *testing.T) {
+	r := newLeaderRig(t, north)
+	r.progress(south).vouchAt, r.tenure.followers.own.match = r.tenure.grantAt, 0
+	r.want("before", r.tenure.followers.allowRejoins(r.tenure.grantAt), false)
+	r.tenure.followers.own.match = r.tenure.grantAt
+	r.want("after", []bool{r.tenure.followers.allowRejoins(r.tenure.grantAt), r.tenure.followers.allowRejoins(r.tenure.grantAt)}, "[true false]")
+}
+
+func TestARestartedReplicaVotesOnlyOnceItHasSyncedTheEntryThatVouchesForIt(t *testing.T) {
+	outcomes(t, func(t *testing.T) *replicaRig {
+		r := newSouthRig(t)
+		r.trust.level, r.trust.vouchedBy, r.raft.committed = lease.Rejoining, 4, 4
+		return r
+	}, func(r *replicaRig) any { r.Flush(r.now); return r.trust.level == lease.Vouched }, map[string]func(*replicaRig){
+		"it has: true":                       func(*replicaRig) {},
+		"the entry is not committed: false":  func(r *replicaRig) { r.raft.committed = 3 },
+		"its entry may be another: false":    func(r *replicaRig) { r.raft.matched = 3 },
+		"it is not synced: false":            func(r *replicaRig) { r.log.synced = 3 },
+		"its disk still says lost: false":    func(r *replicaRig) { r.trust.noteLoss(); r.Flush(r.now) },
+		"its disk no longer says lost: true": func(r *replicaRig) { r.trust.noteLoss(); r.sync() },
+	})
+}
+
+func TestWhatAReplicaSaysOfItsMemory(t *testing.T) {
+	suspect := func(r *replicaRig) { r.trust.level = lease.Suspect }
+	renew := func(r *replicaRig) { r.Reincarnate(r.cfg.Incarnation.Renewed(9)) }
+	outcomes(t, newSouthRig, func(r *replicaRig) any {
+		return [...]string{lease.Intact: "intact", lease.Old: "old", lease.Lost: "lost"}[r.outlook.report().Memory]
+	}, map[string]func(*replicaRig){
+		"its disk was rolled back: old":    func(r *replicaRig) { suspect(r); renew(r) },
+		"but it has caught up: intact":     func(r *replicaRig) { renew(r) },
+		"it had lost data before: lost":    func(r *replicaRig) { suspect(r); r.trust.noteLoss(); renew(r) },
+		"it retires on that disk: lost":    func(r *replicaRig) { suspect(r); renew(r); r.Retire() },
+		"it retires in good order: intact": func(r *replicaRig) { r.Retire() },
+	})
+	r := newSouthRig(t)
+	suspect(r)
+	r.want("retiring twice", []bool{r.Retire(), r.Retire()}, "[true false]")
+	r.sync()
+	r.want("the loss is on disk", r.saved().vouchedIncarnation, ^r.cfg.Incarnation)
+}
+
+func TestADeposedOwnerVouchesForNobody(t *testing.T) {
+	r := newSouthRig(t)
+	r.trust.level = lease.Suspect
+	r.hearIn(0, north2, &Renewal{Vouch: Vouch{Boot: r.cfg.Boot, Index: 1}})
+	r.want("its trust", r.trust.level, lease.Suspect)
+}

@@ -1,0 +1,102 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/quorum"
+)
+
+// newSwapRig has begun to swap south-2 for south-3, which is a learner from entry 3.
+func newSwapRig(t *testing.T) *replicaRig {
+	r := newOwnerRig(t)
+	r.Steer([]topology.NodeID{north, north2, south, south3, witness})
+	r.run(RenewEvery)
+	r.acks(r.others()...)
+	return r
+}
+
+func TestASwapGoesOnOnlyWhenTheNewcomerIsReady(t *testing.T) {
+	join := func(r *replicaRig) { r.acks(south3); r.run(RenewEvery); r.acks(north2, south, south2, witness) }
+	outcomes(t, newSwapRig, func(r *replicaRig) any { _, ok := r.tenure.nextMembers(); return ok }, map[string]func(*replicaRig){
+		"it has the log: true":                func(r *replicaRig) { r.reports(nil, south3); r.acks(south3) },
+		"it lacks the change: false":          func(r *replicaRig) { r.reports(nil, south3) },
+		"it has stalled: false":               func(r *replicaRig) { r.reports(only(stalled, south3), south3); r.acks(south3) },
+		"it votes, and lacks the swap: false": join,
+		"it is silent, and wanted: false":     func(r *replicaRig) { join(r); r.silent(south3) },
+		"it is heard, and unwanted: false":    func(r *replicaRig) { join(r); r.Steer(five) },
+		"it is silent, and unwanted: true":    func(r *replicaRig) { join(r); r.Steer(five); r.silent(south3) },
+		"only an old voter lacks it: true":    func(r *replicaRig) { join(r); r.acks(south3); r.progress(south).match = 0 },
+	})
+
+	r := newSwapRig(t)
+	r.want("the members on disk", r.saved().members, quorum.Members{Voters: five, Learners: []topology.NodeID{south3}})
+	r.want("as of", r.saved().membersAt, 3)
+
+	r = newLeaderRig(t, north)
+	r.Steer([]topology.NodeID{north, north2, south, south3, witness})
+	r.run(RenewEvery)
+	r.want("the log, before the grant has committed", r.log.last, 2)
+}
+
+// An operator may destroy a drained node on this word.
+func TestWhenAShardIsInPlace(t *testing.T) {
+	unaware := func(m *said) { m.Settled = Point{} }
+	outcomes(t, func(t *testing.T) *replicaRig {
+		r := newOwnerRig(t)
+		r.group.membersAt = 2
+		r.reports(nil, r.others()...)
+		return r
+	}, func(r *replicaRig) any { return r.tenure.placed() }, map[string]func(*replicaRig){
+		"all is well: true":                  func(*replicaRig) {},
+		"a voter is unwanted: false":         func(r *replicaRig) { r.Steer(five[1:]) },
+		"there is a learner: false":          func(r *replicaRig) { r.group.members.Learners = []topology.NodeID{south3} },
+		"a swap is under way: false":         func(r *replicaRig) { r.group.members.Outgoing = five },
+		"a change is proposed: false":        func(r *replicaRig) { r.tenure.followers.changeAt = 3 },
+		"the grant is uncommitted: false":    func(r *replicaRig) { r.raft.committed = 1 },
+		"one that answers is unaware: false": func(r *replicaRig) { r.reports(only(unaware, south), south) },
+		"a silent one is: true":              func(r *replicaRig) { r.reports(only(unaware, south), south); r.silent(south) },
+		"a silent majority is: false": func(r *replicaRig) {
+			r.reports(only(unaware, five...), south, south2, witness)
+			r.silent(south, south2, witness)
+		},
+	})
+}
+
+func TestARestartDuringASwapEndsTheEpoch(t *testing.T) {
+	r := newSwapRig(t)
+	r.acks(south3)
+	r.run(RenewEvery)
+	r.acks(r.others()...)
+	r.Receive(r.now, Message{From: south, Boot: 2, Epoch: 1, Body: new(Report)})
+	r.want("it leads", r.tenure != nil, false)
+}
+
+func TestASwapReplacesAVoterInTheNewcomersSite(t *testing.T) {
+	r, north3 := newSwapRig(t), topology.Node(topology.North, 3)
+	r.Steer([]topology.NodeID{north, south, south3, north3, witness})
+	r.reports(nil, south3)
+	r.acks(south3)
+	next, _ := r.tenure.nextMembers()
+	r.want("the voters", next.Voters, "[north-1 north-2 south-1 south-3 witness-1]")
+
+	r.Receive(r.now, Message{From: south3, Boot: 2, Epoch: 1, Body: new(Ack)})
+	r.place("a")
+	r.acks(south, north2)
+	r.want("with a learner that restarted, three voters commit", r.raft.committed, r.log.last)
+}
+
+func TestAnOwnerThatIsHandingOverChangesNoMembers(t *testing.T) {
+	r := newOwnerRig(t)
+	r.tenure.heir = north2
+	r.Steer([]topology.NodeID{north, north2, south, south3, witness})
+	r.tenure.steerMembers()
+	r.want("its log", r.log.last, 2)
+}
+
+func TestLearningOfAChangeOfMembersShutsOutEarlierOwners(t *testing.T) {
+	r := newSouthRig(t)
+	r.pass(r.cfg.Lease)
+	r.hearIn(3, south2, &Report{Settled: Point{4, 1}})
+	r.want("its epoch", r.raft.epoch, 3)
+}

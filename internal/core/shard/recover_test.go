@@ -1,0 +1,94 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
+	"github.com/kestrel-odds/homeward/internal/core/quorum"
+)
+
+func TestWhichShardsTakeAnOperatorsPermission(t *testing.T) {
+	permit := func(r *replicaRig) { r.Recover(r.now, lease.Permission{Without: []topology.NodeID{north}}) }
+	outcomes(t, newSouthRig, func(r *replicaRig) any { return r.election.permission.Given() }, map[string]func(*replicaRig){
+		"one that takes bets: false":         permit,
+		"one whose owner is silent: true":    func(r *replicaRig) { r.pass(peers.SilentAfter); permit(r) },
+		"one whose owner cannot serve: true": func(r *replicaRig) { r.following.serving = false; permit(r) },
+		"one that has since found an owner: false": func(r *replicaRig) {
+			r.pass(peers.SilentAfter)
+			permit(r)
+			r.hearIn(2, north2, r.renewal(Cursors{}))
+		},
+	})
+}
+
+func TestARecoveryJumpsPastAnyEpochThatTheLostNodesMayHaveUsed(t *testing.T) {
+	const year = ledger.Micros(365 * 24 * time.Hour / time.Microsecond)
+	first := afterRecovery(5, 50*year)
+	if later := afterRecovery(5, 51*year); later <= first+recoveryEpochs {
+		t.Errorf("a second recovery from the same log went to %d, and the first to %d", later, first)
+	}
+	if again := afterRecovery(first, -year); again != first+recoveryEpochs {
+		t.Errorf("with a wrong clock, it went from %d to %d", first, again)
+	}
+}
+
+// newStrandedRig is a witness that has trimmed entries which South lacks. North is given up.
+func newStrandedRig(t *testing.T) *replicaRig {
+	r := newFollowerRig(t, witness)
+	r.hear(north, &Append{Prev: Point{5, 1}, Trim: &TrimPoint{Point: Point{5, 1}}, Cursors: Cursors{Committed: 5, Released: 5, InBoth: 5}})
+	r.log.forget(5)
+	r.sync()
+	r.pass(r.cfg.Lease)
+	r.Recover(r.now, lease.Permission{Without: []topology.NodeID{north, north2}, AcceptLoss: true})
+	for n, index := range map[topology.NodeID]uint64{south: 2, south2: 3} {
+		at := Point{index, 1}
+		r.hear(n, &Report{End: at, Committed: &TrimPoint{Point: at, Members: quorum.Members{Voters: five, Learners: []topology.NodeID{south3}}, Grant: Grant{Epoch: 1, Owner: n}}})
+	}
+	return r
+}
+
+// To rewind is to give up records for good.
+func TestAWitnessRewindsOnlyIfNoRemainingReplicaCanHaveItsEntries(t *testing.T) {
+	outcomes(t, newStrandedRig, func(r *replicaRig) any { r.Tick(r.now); return r.log.last }, map[string]func(*replicaRig){
+		"none has: 3":                 func(*replicaRig) {},
+		"one has: 5":                  func(r *replicaRig) { r.hear(south, &Report{End: Point{5, 1}}) },
+		"one is silent: 5":            func(r *replicaRig) { r.silent(south) },
+		"loss is not accepted: 5":     func(r *replicaRig) { r.election.permission.AcceptLoss = false },
+		"only a former member has: 3": func(r *replicaRig) { r.hear(south3, &Report{End: Point{5, 1}}) },
+		"only a dead one had: 3": func(r *replicaRig) {
+			r.hear(north2, &Report{End: Point{5, 1}, Committed: &TrimPoint{Point: Point{4, 1}}})
+			r.silent(north2)
+		},
+	})
+
+	r := newStrandedRig(t)
+	r.saver.began(5, r.now.Awake)
+	r.Tick(r.now)
+	r.Synced(r.now)
+	r.want("synced, by a write from before", r.log.synced, 0)
+	r.sync()
+	st := r.saved()
+	r.want("on disk", []any{st.committed, st.inBoth, st.members.Learners, st.grant.Owner}, "[3 3 [south-3] south-2]")
+	r.want("released", r.release.released, 3)
+	r.want("as a voter", r.trust.voter(), lease.Voter{Node: witness, Trust: lease.Suspect, Memory: lease.Lost})
+}
+
+func TestARecoveryWaitsOutAnyPromiseThatABootForgot(t *testing.T) {
+	r := newFollowerRig(t, north2)
+	r.election.bootedAt = r.now.Mono
+	r.pass(r.cfg.Lease)
+	gone := topology.Node(topology.North, 3)
+	r.Steer(append(five[1:5:5], gone))
+	r.Recover(r.now, lease.Permission{Without: []topology.NodeID{north, gone}})
+	r.want("it stands after", r.standsAfter(only(restarted, five...)), lease.Longest-r.cfg.Lease)
+}
+
+func TestAFullReplicaNeverRewinds(t *testing.T) {
+	r := newStrandedRig(t)
+	r.cfg.Self = south
+	r.want("stranded", r.outlook.stranded(), false)
+}

@@ -1,0 +1,135 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+func TestAnOwnerReadThatCannotBeConfirmedIsAnswered(t *testing.T) {
+	for name, end := range map[string]func(*replicaRig){
+		"it waits too long": func(r *replicaRig) { r.service.calls.now = r.now.Mono.Add(MaxWait + 1); r.service.calls.confirmReads() },
+		"the owner goes":    func(r *replicaRig) { r.part(stepDown("")) },
+	} {
+		r := newOwnerRig(t)
+		r.Submit(r.now, &Call{Request: as(ledger.Get, "a")})
+		r.TakeCalls(r.now)
+		end(r)
+		r.want(name, len(r.effects.Replies) == 1 && r.effects.Replies[0].Answer.Code == Unavailable, true)
+	}
+}
+
+func TestWhenAnOwnerDecidesAForwardedBet(t *testing.T) {
+	outcomes(t, newOwnerRig, func(r *replicaRig) any {
+		r.hear(south, &Forward{Requests: []ledger.Request{bet("forwarded")}})
+		r.TakeCalls(r.now)
+		if r.Flush(r.now); len(receivers[*Refusal](r)) > 0 {
+			return "refused"
+		} else if r.Unsealed() {
+			return "decided"
+		} else if r.service.calls.queued() > 0 {
+			return "queued"
+		}
+		return "dropped"
+	}, map[string]func(*replicaRig){
+		"all is well: decided":        func(*replicaRig) {},
+		"it is handing over: dropped": func(r *replicaRig) { r.tenure.heir, r.tenure.heirSince = south3, r.now.Mono },
+		"its lease has lapsed: queued": func(r *replicaRig) {
+			r.tenure.lease = lease.Begin(north, time.Second, lease.Renewal{Length: time.Second}, 0)
+		},
+		"no clock agrees, and the bet has no deadline: decided": func(r *replicaRig) { r.now.Wall += 1e9 },
+		"the sender is far behind: dropped": func(r *replicaRig) {
+			for range behindEntries + 1 {
+				r.tenure.followers.propose(nil)
+			}
+		},
+		"South is alive and far behind: refused": func(r *replicaRig) {
+			r.place("a")
+			r.tenure.followers.lag.unsynced.At(0).at = r.now.Awake.Add(-maxLag - 1)
+			r.pass(1)
+		},
+	})
+}
+
+func TestALocalReadDoesNotWaitForALapsedLease(t *testing.T) {
+	r := newOwnerRig(t)
+	r.tenure.lease = lease.Begin(north, time.Second, lease.Renewal{Length: time.Second}, 0)
+	r.Submit(r.now, &Call{Request: ledger.Request{Op: ledger.Read, Local: true}})
+	r.want("answers", len(r.service.calls.out.Replies), 1)
+}
+
+func TestALargeBatchIsSealedWithoutWaiting(t *testing.T) {
+	r, before := newOwnerRig(t), uint64(2)
+	for i := 0; r.log.last == before && i < maxBatchBytes; i++ {
+		r.Submit(r.now, &Call{Request: bet(fmt.Sprint(i))})
+		r.TakeCalls(r.now)
+	}
+	if size := r.log.tailBytes; size < maxBatchBytes || size > 2*maxBatchBytes {
+		t.Errorf("the log holds %d bytes", size)
+	}
+}
+
+func TestANewOwnerSealsASmallBacklogAtOnceAndTakesALargeOneInSteps(t *testing.T) {
+	aboutToServe := func(backlog int) *replicaRig {
+		r := newLeaderRig(t, north)
+		for i := range backlog {
+			r.Submit(r.now, &Call{Request: bet(fmt.Sprint(i))})
+			r.TakeCalls(r.now)
+		}
+		for _, n := range r.others() {
+			r.tenure.followers.onAck(n, &Ack{Index: r.log.last})
+		}
+		return r
+	}
+	r := aboutToServe(10)
+	if r.Flush(r.now); r.service.inFlight() != 10 || r.Unsealed() {
+		t.Errorf("%d of 10 calls are decided, and unsealed is %v", r.service.inFlight(), r.Unsealed())
+	}
+
+	const large = 5 * backlogPerDispatch
+	r = aboutToServe(large)
+	if r.Flush(r.now); r.service.inFlight() == large {
+		t.Error("one flush decided the whole of a large backlog")
+	}
+	for r.Flush(r.now) {
+	}
+	if r.service.inFlight() != large {
+		t.Errorf("it stopped after %d of %d calls", r.service.inFlight(), large)
+	}
+}
+
+func TestAnOwnerWithoutItsLeaseDecidesNothingThatWasWaiting(t *testing.T) {
+	r := newOwnerRig(t)
+	r.service.calls.waiting.add(&queued{Call: Call{Request: bet("a")}, since: r.now.Mono}, 0, seat{})
+	r.pass(r.tenure.lease.Left(r.now.Mono) - 1)
+	r.pass(1)
+	r.want("it sealed", r.Seal(r.now), false)
+	r.tenure.renew()
+	r.reports(nil, r.others()...)
+	r.want("once it is renewed", r.Seal(r.now), true)
+}
+
+func TestAWaitingCallIsForwardedOnceToEachOwner(t *testing.T) {
+	r := newSouthRig(t)
+	r.place("a")
+	for i, owner := range []topology.NodeID{north, north, north2, north2} {
+		r.hearIn(topology.Epoch(1+i/2), owner, r.renewal(Cursors{}))
+		r.sync()
+	}
+	r.want("forwards", receivers[*Forward](r), "[north-1 north-2]")
+}
+
+func TestOneFlushAppliesABoundedAmount(t *testing.T) {
+	r, entries := newSouthRig(t), emptyEntries(1, 6, 9)
+	for i := range entries {
+		entries[i].Data = append([]byte{entryVouch}, make([]byte, maxApplyBytes/2)...)
+	}
+	r.hear(north, &Append{Prev: Point{5, 1}, Entries: entries})
+	r.sync()
+	r.hear(north, &Notice{Cursors{Committed: 9, Released: 9}})
+	r.want("more is left, and applied", []any{r.Flush(r.now), r.release.applied()}, "[true 7]")
+}

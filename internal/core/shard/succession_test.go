@@ -1,0 +1,150 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
+)
+
+func TestWhatBindsAVoter(t *testing.T) {
+	request := func(r *replicaRig, epoch topology.Epoch, from topology.NodeID) {
+		r.hearIn(epoch, from, &VoteRequest{End: r.log.end(), Length: r.cfg.Lease})
+		r.sync()
+	}
+	stall := func(r *replicaRig, d time.Duration) { r.observe(Time{Mono: r.now.Mono.Add(d), Awake: r.now.Awake}) }
+	outcomes(t, newSouthRig, func(r *replicaRig) any { return receivers[*Vote](r) }, map[string]func(*replicaRig){
+		"its promise: []":                   func(r *replicaRig) { request(r, 2, north2) },
+		"until that runs out: [north-2]":    func(r *replicaRig) { r.pass(r.cfg.Lease - 1); request(r, 2, north2); r.pass(1); r.sync() },
+		"or the owner waives it: [north-2]": func(r *replicaRig) { r.reports(nil, north); request(r, 2, north2) },
+		"its vote: [north-2]":               func(r *replicaRig) { r.pass(r.cfg.Lease); request(r, 2, north2); request(r, 3, south2) },
+		"its own stall: []":                 func(r *replicaRig) { stall(r, time.Minute); request(r, 2, north2) },
+		"which shortens no promise: []": func(r *replicaRig) {
+			r.hear(north, &Renewal{Renewal: lease.Renewal{Length: lease.Longest}})
+			stall(r, time.Millisecond)
+			r.pass(lease.Longest / 2)
+			request(r, 2, north2)
+		},
+		"but not once the owner was silent: [north-2]": func(r *replicaRig) { r.pass(peers.SilentAfter); stall(r, time.Minute); request(r, 2, north2) },
+		"for one lease more: [north-2]":                func(r *replicaRig) { stall(r, time.Minute); r.pass(r.cfg.Lease); request(r, 2, north2) },
+	})
+
+	r := newSouthRig(t)
+	r.pass(r.cfg.Lease)
+	r.hearIn(2, north2, &VoteRequest{End: r.log.end(), Length: r.cfg.Lease})
+	r.Flush(r.now)
+	r.want("votes before the sync", receivers[*Vote](r), "[]")
+	r.want("on its way to the disk", []any{r.saved().epoch, r.saved().vote}, "[2 north-2]")
+
+	r = newSouthRig(t)
+	r.hearIn(2, north2, r.renewal(Cursors{}))
+	r.sync()
+	r.want("the epoch of a new owner, on disk", r.saved().epoch, 2)
+}
+
+// standsAfter has a replica that hears all but north-1 seek an owner. It returns how soon it stands.
+func (r *replicaRig) standsAfter(change func(topology.NodeID, *said)) any {
+	for waited := time.Duration(0); waited < 2*time.Second; waited += RenewEvery {
+		for _, n := range r.others()[1:] {
+			r.reports(change, n)
+		}
+		if r.Tick(r.now); r.election.campaign != nil {
+			return waited
+		}
+		r.pass(RenewEvery)
+	}
+	return "never"
+}
+
+func TestWhenAReplicaStands(t *testing.T) {
+	resting := only(func(m *said) { m.Resting = true }, five...)
+	for name, c := range map[string]struct {
+		self    topology.NodeID
+		arrange func(*replicaRig)
+		reports func(topology.NodeID, *said)
+		want    any
+	}{
+		"the best":                   {north2, nil, nil, 400 * time.Millisecond},
+		"the third":                  {south2, nil, nil, 400*time.Millisecond + 2*headStart},
+		"one that is leaving":        {north2, (*replicaRig).Leave, nil, "never"},
+		"if all the others rest too": {north2, (*replicaRig).Leave, resting, 400*time.Millisecond + headStart},
+		"one whose date is wrong":    {north2, nil, only(func(m *said) { m.Clock.Offset -= time.Hour }, five...), "never"},
+		"one whose clock races":      {north2, nil, only(func(m *said) { m.ClockOff, m.Resting = true, true }, five...), "never"},
+		"one that nobody hears":      {north2, nil, only(func(m *said) { m.Hears = nil }, five...), "never"},
+		"while the others are bound": {north2, nil, only(func(m *said) { m.Holder, m.BoundFor = north, time.Second }, five...), "never"},
+		"while they are stalled":     {north2, nil, only(stalled, south, south2), "never"},
+	} {
+		r := newFollowerRig(t, c.self)
+		if c.arrange != nil {
+			c.arrange(r)
+		}
+		r.want(name, r.standsAfter(c.reports), c.want)
+	}
+}
+
+func TestACandidateOutbidsEveryEpochAndAllowsForTheSlowestVoter(t *testing.T) {
+	r := newFollowerRig(t, south2)
+	r.pass(r.cfg.Lease)
+	for n, lastSync := range map[topology.NodeID]time.Duration{north: time.Hour, south: 200 * time.Millisecond, north2: time.Hour, witness: 0} {
+		r.hearIn(7, n, &Report{Stalled: n == north2})
+		r.node(n).LastSync = lastSync
+	}
+	r.silent(north)
+	r.stand(lease.Majority)
+	r.want("its epoch", r.raft.epoch, 8)
+	timeout := r.cfg.electionTime() + 400*time.Millisecond
+	r.want("what it tells rivals", []any{r.outlook.report().Holder, r.outlook.report().BoundFor, r.outlook.report().Claims}, []any{south2, timeout, true})
+	for range 2 {
+		r.want("resting", r.outlook.report().Resting, false)
+		r.pass(r.election.campaign.timeout + 1)
+		r.election.expire(r.now.Mono, r.raft.epoch)
+		r.want("it gave up, and pauses", r.election.campaign == nil && !r.election.free(r.now.Mono, lease.Promise{}), true)
+		r.stand(lease.Majority)
+	}
+	r.want("resting after two failures", r.outlook.report().Resting, true)
+}
+
+func TestACandidateThatStallsGivesItsVotersLonger(t *testing.T) {
+	for stall, want := range map[time.Duration]time.Duration{time.Second: 1300 * time.Millisecond, time.Hour: 2 * lease.Longest} {
+		r := newSouthRig(t)
+		r.stand(lease.Majority)
+		r.observe(Time{Mono: r.now.Mono.Add(stall), Awake: r.now.Awake})
+		r.want("its time-out", r.election.campaign.timeout, want)
+	}
+}
+
+func TestWhomAReplicaAsksForReportsAndWhen(t *testing.T) {
+	r := newSouthRig(t)
+	r.Steer([]topology.NodeID{north, north2, south, south3, witness})
+	r.hear(topology.Node(topology.North, 3), new(Report))
+	for _, step := range []struct {
+		after time.Duration
+		want  string
+	}{{RenewEvery, "[]"}, {peers.SilentAfter, "[north-1 north-2 south-2 south-3 witness-1]"}, {1, "[]"}} {
+		r.pass(step.after)
+		r.Tick(r.now)
+		to, m := sentTo[*Report](r)
+		r.want("asked", to, step.want)
+		r.want("for an answer", m == nil || m.Asking, true)
+	}
+	for _, n := range []topology.NodeID{south2, south3} {
+		r.hear(n, &Report{Asking: true})
+	}
+	r.want("it answers only those that its beat would miss", receivers[*Report](r), "[south-3]")
+}
+
+func TestACampaignEndsWithItsEpochOrWhenAnotherWinsThat(t *testing.T) {
+	for _, epoch := range []topology.Epoch{2, 3} {
+		r := newSouthRig(t)
+		r.stand(lease.Majority)
+		if epoch == r.raft.epoch {
+			r.hear(north2, r.renewal(Cursors{}))
+		} else {
+			r.adopt(epoch)
+		}
+		r.want(fmt.Sprint("standing in epoch ", epoch), r.outlook.report().Claims, false)
+	}
+}

@@ -1,0 +1,91 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+func TestAnOwnerRenewsOnTheBeatAndEarlyForReads(t *testing.T) {
+	r := newOwnerRig(t)
+	rounds := func(after time.Duration, reads int) int {
+		r.pass(after)
+		for range reads {
+			r.Submit(r.now, &Call{Request: as(ledger.Get, "a")})
+		}
+		r.TakeCalls(r.now)
+		r.Tick(r.now)
+		r.sync()
+		return len(receivers[*Renewal](r)) / len(r.others())
+	}
+	r.want("idle", rounds(readRoundEvery, 0), 0)
+	r.want("for reads", rounds(0, maxConfirmed+1), 1)
+	for r.HasCalls() {
+		r.want("for more, straight after", rounds(0, 0), 0)
+	}
+	r.want("for those, a little later", rounds(readRoundEvery, 0), 1)
+	r.want("while they wait", rounds(readRoundEvery, 0), 0)
+	r.reports(nil, r.others()...)
+	r.want("more is left after one flush", r.Flush(r.now), true)
+	r.want("answers", len(r.effects.Replies), maxConfirmed)
+	r.want("on the beat", rounds(2*readRoundEvery, 0), 1)
+}
+
+func TestWhenAnOwnerStepsDownAlthoughItHasItsLease(t *testing.T) {
+	outcomes(t, newOwnerRig, func(r *replicaRig) any {
+		if p := r.tenure.checkProgress(r.cfg.stallTimeout()); p != nil {
+			return p.why + "."
+		}
+		return "."
+	}, map[string]func(*replicaRig){
+		"idle: .":                                            func(r *replicaRig) { r.run(3 * r.cfg.stallTimeout()) },
+		"no room: its disk is full.":                         func(r *replicaRig) { r.SetExhausted(true) },
+		"no sync: its disk has stalled.":                     func(r *replicaRig) { r.saver.began(2, 0); r.saver.syncedAt = 0 },
+		"none, and it is needed: .":                          func(r *replicaRig) { r.place("a"); r.run(4 * r.cfg.stallTimeout()) },
+		"for far longer: no majority is taking its entries.": func(r *replicaRig) { r.place("a"); r.run(4 * r.cfg.stallTimeout()); r.pass(1) },
+		"no acknowledgements: no majority is taking its entries.": func(r *replicaRig) {
+			r.view.dispensable = true
+			r.place("a")
+			r.run(r.cfg.stallTimeout())
+			r.pass(1)
+		},
+		"followers that are always one entry behind: .": func(r *replicaRig) {
+			for i := range 4 {
+				r.place(fmt.Sprint(i))
+				r.hear(north2, &Ack{Index: r.log.last - 1})
+				r.hear(south, &Ack{Index: r.log.last - 1})
+				r.run(r.cfg.stallTimeout() / 2)
+			}
+		},
+	})
+}
+
+// A follower that took this for a waiver would vote for another while the lease held.
+func TestAnOwnerThatIsAskedSaysThatItStillClaimsTheShard(t *testing.T) {
+	r := newOwnerRig(t)
+	r.hear(south3, &Report{Asking: true})
+	to, m := sentTo[*Report](r)
+	r.want("it answers", []any{to, m.Claims, m.Holder, m.BoundFor}, []any{"[south-3]", true, north, r.cfg.Lease})
+	r.run(RenewEvery)
+	r.want("it renews with its members alone", receivers[*Renewal](r), five[1:])
+	r.hear(south3, &Ack{Index: 2})
+	r.want("the stranger's copy counts up to", r.tenure.followers.match(south3), 0)
+	r.hearIn(9, south3, new(Report))
+	r.want("it leads after a stranger's higher epoch", r.tenure != nil, true)
+}
+
+func TestAnOwnerThatKeepsFailingBacksOff(t *testing.T) {
+	r := newOwnerRig(t)
+	r.view.dispensable = true
+	r.place("a")
+	r.run(r.cfg.stallTimeout() + RenewEvery)
+	r.want("it may stand again at once", r.tenure != nil || r.election.free(r.now.Mono, lease.Promise{}), false)
+	r.want("its next time-out", r.election.backedOff(time.Second), 2*time.Second)
+	r.election.setbacks.Add(r.now.Mono)
+	r.want("resting after one more setback", r.outlook.report().Resting, true)
+	r.hearIn(2, north2, r.renewal(Cursors{}))
+	r.want("its time-out once the shard takes bets", r.election.backedOff(time.Second), time.Second)
+}

@@ -1,0 +1,52 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/quorum"
+)
+
+func TestHowFarTheWitnessMayTrim(t *testing.T) {
+	outcomes(t, newOwnerRig, func(r *replicaRig) any {
+		r.tenure.renew()
+		if _, last := sentTo[*Renewal](r); last.Trim != nil { // The witness's comes last.
+			return last.Trim.Index
+		}
+		return "nowhere"
+	}, map[string]func(*replicaRig){
+		"three full replicas have it: 3":          func(r *replicaRig) { r.place("a"); r.acks(north2, south) },
+		"two and the witness have it: 2":          func(r *replicaRig) { r.place("a"); r.acks(south, witness) },
+		"it is not committed: 1":                  func(r *replicaRig) { r.raft.committed = 1 },
+		"the members changed after that: nowhere": func(r *replicaRig) { r.place("a"); r.acks(south, witness); r.group.membersAt = 3 },
+	})
+}
+
+func TestAWitnessTrimsWhatItHasAndSkipsWhatItLacks(t *testing.T) {
+	trim := func(r *replicaRig, index uint64, voters []topology.NodeID) {
+		m := r.renewal(Cursors{Committed: index})
+		m.Trim = &TrimPoint{Point: Point{index, 1}, Members: quorum.Members{Voters: voters}, Grant: Grant{Epoch: 1, Owner: north}}
+		r.hear(north, m)
+	}
+	outcomes(t, func(t *testing.T) *replicaRig { return newFollowerRig(t, witness) }, func(r *replicaRig) any {
+		r.sync()
+		w, st := r.effects.Writes[len(r.effects.Writes)-1], r.saved()
+		return fmt.Sprint("base ", w.Base.Index, ", members at ", st.membersAt, ", ", r.log.tail.Len(), " in memory, granted to ", st.grant.Owner)
+	}, map[string]func(*replicaRig){
+		"it has them: base 4, members at 0, 1 in memory, granted to north-1":           func(r *replicaRig) { trim(r, 4, five) },
+		"some are not synced: base 3, members at 0, 2 in memory, granted to north-1":   func(r *replicaRig) { r.log.synced = 3; trim(r, 4, five) },
+		"it lacks them: base 9, members at 9, 0 in memory, granted to north-1":         func(r *replicaRig) { trim(r, 9, five) },
+		"it is no member there: base 5, members at 0, 0 in memory, granted to north-1": func(r *replicaRig) { trim(r, 9, five[:4]) },
+	})
+}
+
+func TestAWriteFromBeforeASkipDoesNotMakeTheSkipDurable(t *testing.T) {
+	r := newFollowerRig(t, witness)
+	r.hear(north, &Append{Prev: Point{5, 1}, Entries: emptyEntries(1, 6, 9)})
+	r.Flush(r.now)
+	trim := &TrimPoint{Point: Point{7, 2}, Members: quorum.Members{Voters: five}}
+	r.hearIn(2, north2, &Append{Prev: trim.Point, Trim: trim})
+	r.Synced(r.now)
+	r.want("base, and synced", []uint64{r.log.base.Index, r.log.synced}, "[7 0]")
+}
