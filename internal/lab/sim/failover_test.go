@@ -27,3 +27,19 @@ func TestAnOwnerThatPausesFor150MillisecondsKeepsItsShard(t *testing.T) {
 		}
 	})
 }
+
+// The bet that waits longest reached the owner a round trip before it died. That leaves 365 ms
+// of the brief's 400, of which a real node needs about 30 to work through its backlog.
+func TestAShardAnswersWithin335MillisecondsOfLosingItsRegion(t *testing.T) {
+	atEachPhase(t, func(s *story, phase time.Duration) {
+		for _, n := range s.c.nodes {
+			n.setClock(0, 100) // A clock that is 4% slow adds that much to the lease.
+		}
+		s.play("crash north")
+		died := s.c.now
+		s.play("bet b1 at south-1")
+		if took := s.c.now - died; took > 335*ms {
+			t.Errorf("%v, North died after %v: the answer took %v", s.c.shape, phase, took)
+		}
+	})
+}
