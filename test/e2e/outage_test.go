@@ -183,6 +183,7 @@ func TestBetsGoOnThroughCuts(t *testing.T) {
 }
 
 func direct(p *pb.Peer) bool    { return p.Via == "" && !p.LinkCut }
+func none(p *pb.Peer) bool      { return p.Via == "" && !p.Heard }
 func roundACut(p *pb.Peer) bool { return p.Via != "" && p.LinkCut }
 
 // awaitPath waits until a node reaches a peer in a certain way.

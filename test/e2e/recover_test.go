@@ -93,9 +93,13 @@ func TestRecoverRefusesToLoseABetUnlessToldTo(t *testing.T) {
 	c.fault("cut", "north:south-2")
 	c.fault("cut", "witness:south-2") // Or the log would go round that way,
 	c.fault("cut", "south-1:south-2") // or this.
+	behind := c.awaitReplica("south-2", derby, "to miss its owner", func(r *pb.Replica) bool { return r.Role == pb.Role_ROLE_OWNERLESS })
+	// A bet that was sent by a detour would wait in a cut link, and arrive when that is healed.
+	for _, node := range []string{"witness-1", "south-1", "north-1"} {
+		c.awaitPath(node, "south-2", none)
+	}
 	lost := c.newBet(derby)
 	c.place("north-1", lost)
-	behind := c.awaitReplica("south-2", derby, "to miss its owner", func(r *pb.Replica) bool { return r.Role == pb.Role_ROLE_OWNERLESS })
 	c.awaitReplica("witness-1", derby, "to forget the bet", func(r *pb.Replica) bool { return r.Base > behind.Last })
 	c.fault("kill", "north")
 	c.fault("wipe", "south-1")
