@@ -70,10 +70,13 @@ func (w *Window) Admit(f Flow, now time.Duration) bool {
 // It stays true for as long as it has to refuse, or the excess would rush in all at once.
 //
 // An overloaded shard answers late, and one that fails over does not answer at all. That is
-// worth waiting for, so silence alone refuses nothing.
+// worth waiting for, so the rule comes into force only while late answers keep coming. Prompt ones
+// say nothing either way: a replica answers retries at once, with or without an owner.
 func (w *Window) InForce(now time.Duration) bool {
-	return now < w.refusingUntil || w.Late(now) && !w.silent(now)
+	return now < w.refusingUntil || w.answeringLate(now)
 }
+
+func (w *Window) answeringLate(now time.Duration) bool { return w.Late(now + memory - w.lateAfter()) }
 
 // Late reports whether the shard has lately answered late.
 func (w *Window) Late(now time.Duration) bool { return now < w.lateUntil }
@@ -97,7 +100,9 @@ func (w *Window) silent(now time.Duration) bool { return now-w.activeAt > w.late
 
 // Answered ends a request that began at since, and got its answer.
 func (w *Window) Answered(f Flow, since, now time.Duration) {
-	if w.silent(now) && now >= max(w.excusedUntil, w.refusingUntil) {
+	// A queue grows by degrees, so an overdue answer with no late ones before it ends a silence too.
+	resumed := w.silent(now) || now-since > w.Budget && !w.answeringLate(now)
+	if resumed && now >= max(w.excusedUntil, w.refusingUntil) {
 		// The wait for a new owner says nothing of how fast that owner is.
 		w.resumedAt = now
 		w.activeAt = now

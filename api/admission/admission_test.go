@@ -119,7 +119,7 @@ func TestAFailoverIsWaitedOut(t *testing.T) {
 	s := newShard()
 	s.run(2*time.Second, 100, offer{hot, 25})
 	s.run(100*ms, 5, offer{hot, 25}) // The owner falters, so the rule is in force when it dies.
-	s.run(200*ms, 100, offer{hot, 25})
+	s.run(50*ms, 100, offer{hot, 25})
 	if !s.window.InForce(s.now) {
 		t.Fatal("late answers went unnoticed")
 	}
@@ -128,6 +128,23 @@ func TestAFailoverIsWaitedOut(t *testing.T) {
 	}
 	if o := s.run(time.Second, 300, offer{hot, 25}); len(o.refused) > 0 {
 		t.Errorf("under the new owner, it refused %v", o.refused)
+	}
+}
+
+func TestAStormOfRetriesDoesNotHideAFailover(t *testing.T) {
+	s := newShard()
+	s.run(2*time.Second, 100, offer{hot, 25})
+	s.run(100*ms, 5, offer{hot, 25}) // One hiccup, shortly before the owner dies.
+	s.run(300*ms, 100, offer{hot, 25})
+	for _, capacity := range []int{0, 200} {
+		for range 350 {
+			if s.window.Admit(hot, s.now) {
+				s.window.Answered(hot, s.now, s.now)
+			}
+			if o := s.run(ms, capacity, offer{hot, 25}); len(o.refused) > 0 {
+				t.Fatalf("at %v, with a capacity of %d, it refused %v", s.now, capacity, o.refused)
+			}
+		}
 	}
 }
 
