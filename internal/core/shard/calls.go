@@ -280,6 +280,7 @@ func (c *calls) decideWaiting() {
 func (c *calls) forwardWaiting(owner topology.NodeID) {
 	for call := c.waiting.next(); call != nil; {
 		m := &Forward{Requests: make([]ledger.Request, 0, min(maxForward, 1+c.waiting.calls.Newest()-c.waiting.dispatched))}
+		m.Applied = c.ledger.Applied()
 		for ; call != nil && len(m.Requests) < maxForward; call = c.waiting.next() {
 			m.Requests = append(m.Requests, call.Request)
 		}

@@ -198,7 +198,7 @@ func (m *Ack) read(r *wire.Reader) {
 func (*Forward) kind() byte { return kindForward }
 
 func (m *Forward) append(b []byte) []byte {
-	b = wire.Uint(b, len(m.Requests))
+	b = wire.Uint(wire.Uint(b, m.Applied), len(m.Requests))
 	for i := range m.Requests {
 		b = ledger.AppendRequest(b, &m.Requests[i])
 	}
@@ -206,6 +206,7 @@ func (m *Forward) append(b []byte) []byte {
 }
 
 func (m *Forward) read(r *wire.Reader) {
+	m.Applied = r.Uint()
 	m.Requests = make([]ledger.Request, r.UintUpTo(maxForward))
 	for i := range m.Requests {
 		ledger.ReadRequest(r, &m.Requests[i])

@@ -26,7 +26,7 @@ var (
 		&Vote{7, lease.Vouched, lease.Lost, Point{1, 2}, Point{3, 4}},
 		&Append{Prev: Point{1, 2}, Entries: []Entry{{Point{2, 3}, []byte("x")}}, Cursors: someCursors},
 		&Ack{2, Point{1, 1}, true, Point{2, 3}},
-		&Forward{[]ledger.Request{{Op: ledger.Resolve, Key: someKey}}},
+		&Forward{[]ledger.Request{{Op: ledger.Resolve, Key: someKey}}, 5},
 		&Refusal{Overloaded, []ledger.Key{someKey}, "full"},
 	}
 )

@@ -135,7 +135,10 @@ type Ack struct {
 }
 
 // Forward passes requests to the owner. Their answers come back in the log.
-type Forward struct{ Requests []ledger.Request }
+type Forward struct {
+	Requests []ledger.Request
+	Applied  uint64 // The sender had applied this much, and found none of their keys.
+}
 
 // Refusal says that the owner has left some forwarded requests undecided.
 type Refusal struct {

@@ -112,10 +112,10 @@ func (sv *service) onForward(from topology.NodeID, m *Forward) {
 	if sv.draft == nil || sv.tenure.heir != 0 {
 		return // The sender will try the next owner.
 	}
-	if p := sv.tenure.followers.of(from); max(p.match, p.standing.End.Index)+behindEntries < sv.log.last {
-		// The sender is far behind, so these requests were probably delayed by a network cut, and
-		// most have since been retried elsewhere and decided. Looking each one up would delay new
-		// bets. The sender forwards again any that are still unanswered once it has caught up.
+	if m.Applied+2*behindEntries < sv.release.released {
+		// A replica forwards nothing while it is even half as far behind. So these requests were delayed
+		// by a network cut, and most have since been retried elsewhere and decided. Looking each one up
+		// would delay new bets. The sender forwards again any that are still unanswered.
 		return
 	}
 	for i := range m.Requests {

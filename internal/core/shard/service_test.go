@@ -42,17 +42,22 @@ func TestWhenAnOwnerDecidesAForwardedBet(t *testing.T) {
 			r.tenure.lease = lease.Begin(north, time.Second, lease.Renewal{Length: time.Second}, 0)
 		},
 		"no clock agrees, and the bet has no deadline: decided": func(r *replicaRig) { r.now.Wall += 1e9 },
-		"the sender is far behind: dropped": func(r *replicaRig) {
-			for range behindEntries + 1 {
-				r.tenure.followers.propose(nil)
-			}
-		},
+		"it was sent long ago: dropped":                         func(r *replicaRig) { r.grow(2 * behindEntries) },
+		"its sender has only just caught up: decided":           func(r *replicaRig) { r.grow(behindEntries + 20) },
 		"South is alive and far behind: refused": func(r *replicaRig) {
 			r.place("a")
 			r.tenure.followers.lag.unsynced.At(0).at = r.now.Awake.Add(-maxLag - 1)
 			r.pass(1)
 		},
 	})
+}
+
+// grow has an owner release entries that south-1 has not acknowledged.
+func (r *replicaRig) grow(entries int) {
+	for range entries {
+		r.tenure.followers.propose(nil)
+	}
+	r.acks(north2, south2)
 }
 
 func TestALocalReadDoesNotWaitForALapsedLease(t *testing.T) {
