@@ -31,6 +31,10 @@ type guard struct {
 	input  chan struct{}                 // Wakes the guard.
 	paused atomic.Pointer[chan struct{}] // Set while input must wait for the channel to close.
 
+	started    time.Time
+	lookedAt   atomic.Int64 // When anybody last read the size of the stacks, in nanoseconds since started.
+	stacksSeen atomic.Int64 // That size, when the guard itself last read it. Zero unless it is running.
+
 	// Only the guard's goroutine uses these.
 	nodeHeap    int64    // The part of the live heap that the last census found to be the node's.
 	unclaimed   int64    // What was still held after every client had been dropped.
@@ -40,6 +44,7 @@ type guard struct {
 
 // beforeInput is called when bytes have arrived from a client, before anything parses them.
 func (g *guard) beforeInput(c *conn) {
+	g.lookIfLate()
 	signal(g.input)
 	if resumed := g.paused.Load(); resumed != nil {
 		select {
@@ -49,9 +54,33 @@ func (g *guard) beforeInput(c *conn) {
 	}
 }
 
+// lookIfLate stands in for a guard that is starved of CPU, or waits for a collection. Stacks can
+// grow by gigabytes a second and start no collection, so input waits until the guard has seen them.
+func (g *guard) lookIfLate() {
+	seen := g.stacksSeen.Load()
+	last := g.lookedAt.Load()
+	now := int64(time.Since(g.started))
+	if seen == 0 || now-last < int64(2*guardEvery) || !g.lookedAt.CompareAndSwap(last, now) {
+		return
+	}
+	if readMemoryStats().stacks > seen+g.server.limits.unexplainedMemory {
+		g.pauseInput()
+	}
+}
+
+// look is how the guard itself reads the runtime's figures.
+func (g *guard) look() memoryStats {
+	stats := readMemoryStats()
+	g.lookedAt.Store(int64(time.Since(g.started)))
+	g.stacksSeen.Store(stats.stacks)
+	return stats
+}
+
 // GuardMemory runs the guard until ctx ends. It takes all of the process's goroutines and
 // all of net/http's memory for this server's clients, so the process must do little else with those.
 func (s *Server) GuardMemory(ctx context.Context) {
+	defer s.guard.resumeInput()
+	defer s.guard.stacksSeen.Store(0)
 	for {
 		select {
 		case <-s.guard.input:
@@ -70,7 +99,8 @@ func (s *Server) GuardMemory(ctx context.Context) {
 // check costs next to nothing unless the memory that is not known to be the node's has grown.
 // A growing ledger causes one census each time that it has grown by a whole allowance.
 func (g *guard) check(ctx context.Context) {
-	stats := readMemoryStats()
+	defer g.resumeInput()
+	stats := g.look()
 	allowed := g.allowance(stats)
 	g.nodeHeap = min(g.nodeHeap, stats.liveHeap)
 	if stats.stacks+stats.liveHeap-g.nodeHeap <= allowed {
@@ -104,13 +134,12 @@ func (g *guard) allowance(stats memoryStats) int64 {
 func (g *guard) measure() int64 {
 	c := takeCensus()
 	g.nodeHeap = c.node
-	return c.clients + readMemoryStats().stacks
+	return c.clients + g.look().stacks
 }
 
 // shed drops suspects until the memory is back within what is allowed. The runtime cannot
 // say whose memory it is, so the culprit is whoever's dropping frees it.
 func (g *guard) shed(ctx context.Context, held, allowed int64) {
-	defer g.resumeInput()
 	suspects := g.suspects()
 	for i, s := range suspects {
 		g.server.log.Warn("clients hold more memory than they may, so connections are being dropped",

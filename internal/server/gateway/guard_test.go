@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 )
@@ -93,5 +94,19 @@ func TestGoroutinesThatHaveEndedAreNobodys(t *testing.T) {
 	liveHeap()
 	if grown := takeCensus().clients - before; grown > 6<<20 {
 		t.Errorf("clients are said to hold %d MiB more", grown>>20)
+	}
+}
+
+func TestInputWaitsForAGuardThatHasMissedTheStacksGrowing(t *testing.T) {
+	g := &newServer(&fakeBackend{}).guard
+	g.server.limits.unexplainedMemory = 1
+	g.stacksSeen.Store(1)
+	g.lookedAt.Store(-int64(time.Second))
+	if g.lookIfLate(); g.paused.Load() == nil {
+		t.Error("input goes on")
+	}
+	g.server.limits.unexplainedMemory = 1 << 40
+	if g.check(t.Context()); g.paused.Load() != nil {
+		t.Error("input still waits after the guard has looked")
 	}
 }
