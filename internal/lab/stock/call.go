@@ -58,7 +58,7 @@ func (c *call) advance() {
 		return
 	}
 	first := c.trying[r.other()]
-	if first != nil && first.silentFor() < silence/2 && !c.client.mayHedge() {
+	if first != nil && first.silentFor() < silence && !c.client.mayHedge() {
 		c.backOff()
 		return
 	}

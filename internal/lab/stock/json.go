@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"syscall"
 	"time"
 
@@ -24,6 +25,9 @@ func JSON(cluster client.Cluster, url string) (Stub, error) {
 	transport := &http.Transport{Protocols: new(http.Protocols), HTTP2: pings}
 	transport.Protocols.SetHTTP2(true)
 	transport.Protocols.SetUnencryptedHTTP2(true)
+	if strings.HasPrefix(url, "http://") {
+		transport.DialContext = dialGathering
+	}
 	return newJSONStub(cluster, url, transport), nil
 }
 

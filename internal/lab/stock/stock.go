@@ -28,7 +28,7 @@ const (
 	silence    = 120 * time.Millisecond
 	checkEvery = 50 * time.Millisecond
 	// maxCalls bounds the goroutines. Beyond it, Send returns client.ErrBusy.
-	maxCalls = 10_000
+	maxCalls = 4000
 	// One call in hedgeShare may try the other region while its first node still answers
 	// others, after a burst of hedgeBurst. Any more would turn a stall into an overload.
 	hedgeShare = 10
