@@ -184,7 +184,11 @@ func (n *Node) publishStatus() {
 	for _, m := range n.roster.members {
 		if m.ID != n.cfg.Self {
 			p := n.view.Peer(m.ID)
-			st.Peers = append(st.Peers, Peer{Node: m.ID, Facts: p.Facts, Silent: n.view.SilentFor(p), LinkCut: n.view.LinkCut(p)})
+			facts := p.Facts
+			if facts.OnTrial {
+				facts.Via = 0 // Nothing rests on the relay any more.
+			}
+			st.Peers = append(st.Peers, Peer{Node: m.ID, Facts: facts, Silent: n.view.SilentFor(p), LinkCut: n.view.LinkCut(p)})
 		}
 	}
 	for slot := range st.Routes {

@@ -19,6 +19,8 @@ type path struct {
 	late      spell
 	brokenLeg spell // One of the relay's two links is late.
 	trial     spell
+	cut       spell                        // The direct link is.
+	cuts      backOff                      // How much longer its trial lasts for that.
 	rests     map[topology.NodeID]*backOff // For each relay that has failed, and at zero for the direct link.
 
 	// A relay whose link was lately overloaded is on probation until then. It passes on only Control,
@@ -46,11 +48,17 @@ func (v *View) steer(p *Peer) {
 	} else {
 		v.steerRelayed(p)
 	}
-	p.Late = p.Alive && p.path.late.lasted(troubleAfter, now)
+	p.Late = p.Alive && (p.path.late.lasted(troubleAfter, now) || v.Of(p.Via).Slow == Starved && !p.OnTrial)
+	p.OnTrial = p.path.trial.on
 }
 
-// Relays notes that the direct link to a peer carries a frame of which it is not both ends.
-func (v *View) Relays(p *Peer) { p.link.relayedAt = v.now.Awake }
+// Relays reports whether the direct link to a peer may carry a frame of which it is not both ends, and
+// notes that it does. Relayed data has a channel of its own. Relayed heartbeats and renewals do not, so
+// they give way whenever the link is late: leases that depend on the link itself come first.
+func (v *View) Relays(p *Peer, channel Channel) bool {
+	p.link.relayedAt = v.now.Awake
+	return channel != Control || !p.link.late.on
+}
 
 func (v *View) steerDirect(p *Peer) {
 	p.RoundTrip = p.link.roundTrip
@@ -84,7 +92,7 @@ func (v *View) steerRelayed(p *Peer) {
 	if broken || p.path.late.on {
 		next = v.bestRelay(p)
 	}
-	if next == 0 && !broken && (!p.path.late.on || p.link.late.on) {
+	if next == 0 && !broken && (!p.path.late.on || p.link.roundTrip > p.RoundTrip) {
 		v.tryDirect(p)
 		return
 	}
@@ -98,14 +106,23 @@ func (v *View) steerRelayed(p *Peer) {
 }
 
 // tryDirect begins, judges and ends the direct link's trial. A link that has failed before must rest
-// for longer, and then pass a longer trial.
+// for longer, and then pass a longer trial. One that was cut may flap, and a lease does not outlast the
+// finding of a path, so its trial is much longer.
 func (v *View) tryDirect(p *Peer) {
 	now, trial, rest := v.now.Awake, &p.path.trial, p.path.rest(0)
+	if v.LinkCut(p) && p.InTouch && !p.path.cut.on {
+		p.path.cuts.begin(now)
+	}
+	p.path.cut.note(v.LinkCut(p) && p.InTouch, now)
+	length := firstRest + rest.length
+	if p.path.cuts.recent(now) {
+		length += p.path.cuts.length
+	}
 	switch {
 	case trial.on && p.link.late.on:
 		trial.note(false, now)
 		rest.begin(now)
-	case trial.lasted(firstRest+rest.length, now):
+	case trial.lasted(length, now):
 		p.Via = 0
 		p.path.trial.note(false, now)
 	case !trial.on && !p.link.late.on && now >= rest.until:

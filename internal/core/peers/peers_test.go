@@ -190,7 +190,8 @@ func TestAChangeOfPathNeitherLosesNorReordersFrames(t *testing.T) {
 	}{
 		{"its own link is cut", func() { w.delay(n1, []topology.NodeID{s1}, cut) }, n2},
 		{"so is its neighbour's", func() { w.delay(n2, []topology.NodeID{s1}, cut) }, w1},
-		{"its own is mended", func() { w.delay(n1, []topology.NodeID{s1}, 0) }, "nobody"},
+		{"its own is mended", func() { w.delay(n1, []topology.NodeID{s1}, 0) }, w1},
+		{"it has passed its trial", func() { w.run(16 * firstRest) }, "nobody"},
 		{"that is late", func() { w.delay(n1, []topology.NodeID{s1}, 400*ms) }, w1},
 	} {
 		step.do()
@@ -258,6 +259,7 @@ func TestWhoIsSlow(t *testing.T) {
 		"a starved node":       {func(w *world) { w.starve(2*time.Second, s1) }, "[south-1:cpu]"},
 		"all are starved":      {func(w *world) { w.starve(4*time.Second, nodes...) }, "[]"},
 		"one long pause":       {func(w *world) { w.stopped[n1] = true; w.run(9 * time.Second); clear(w.stopped); w.run(settle / 2) }, "[]"},
+		"a neighbour's links":  {func(w *world) { w.delay(n1, []topology.NodeID{s1, w1}, 400*ms); w.run(3 * time.Second) }, "[]"},
 		"a region's links":     {late, "[south-1:links]"},
 		"beside idle links":    {func(w *world) { w.idle = true; late(w) }, "[]"},
 		"a distant witness":    {func(w *world) { w.delay(w1, nodes, 45*ms); w.run(5 * time.Second) }, "[]"},
@@ -273,15 +275,24 @@ func TestWhoIsSlow(t *testing.T) {
 
 func TestEachReturnThatFailsDoublesTheWaitBeforeTheNext(t *testing.T) {
 	w := newWorld(t)
-	for _, wait := range []time.Duration{settle, 2 * settle, 4 * settle} {
+	w.run(settle)
+	relapse := func(after time.Duration) time.Duration {
+		w.run(after)
 		w.local[n1] = Local{LastSync: 150 * ms}
 		w.run(2 * time.Second)
+		w.want("while its disk is slow", w.slow(), "[north-1:disk]")
 		w.local[n1] = Local{}
-		w.run(wait)
-		w.want(fmt.Sprint("just after ", wait), w.slow(), "[north-1:disk]")
-		w.run(time.Second)
-		w.want("a second later", w.slow(), "[]")
+		w.run(3 * slowAfter)
+		w.want("after that", w.slow(), "[]")
+		return w.views[s1].Of(n1).Settle
 	}
+	w.want("the first time", relapse(0), settle)
+	w.want("before it got its shards back", relapse(0), settle)
+	w.want("after it did", relapse(settle), 2*settle)
+	w.run(2 * settle)
+	w.stopped[n1] = true
+	w.run(time.Second)
+	w.want("and then it dies", w.views[s1].Of(n1).Settle, 4*settle)
 }
 
 func TestTheOthersCanDoWithoutANodeOnlyIfEnoughAreSound(t *testing.T) {

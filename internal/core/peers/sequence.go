@@ -100,9 +100,10 @@ func (v *View) Resend(carry func(to topology.NodeID, e Envelope, payload []byte)
 }
 
 func (v *View) depart(p *Peer, e Envelope, payload []byte, carry func(topology.NodeID, Envelope, []byte)) {
-	if e.Via != 0 {
-		v.Relays(v.Peer(e.Via))
-	} else if e.Channel == Live {
+	if e.Via != 0 && !v.Relays(v.Peer(e.Via), e.Channel) {
+		return
+	}
+	if e.Via == 0 && e.Channel == Live {
 		p.link.sent(e.Stamp, v.now.Awake)
 	}
 	carry(p.ID, e, payload)

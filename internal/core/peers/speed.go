@@ -34,7 +34,7 @@ type speed struct {
 	ran      lease.Instant
 	judgedAt lease.Instant // This and those below are by ran.
 	unwell   spell
-	rest     backOff // How long it must then look well. Each return that fails doubles it.
+	unwellAt lease.Instant
 }
 
 // average moves a moving average towards a sample that held for some time.
@@ -67,16 +67,22 @@ func (v *View) judgeSpeed(idle bool) {
 	})
 	own.SyncTime = s.syncTime
 	own.TurnLateness = s.turnLateness
-	own.Delay = s.syncTime + 2*s.turnLateness + s.secondSite
+	own.Delay = own.ownDelay() + s.secondSite
 
+	for _, p := range v.all {
+		p.Quicker = p.Alive && muchSlower(own.ownDelay(), p.Delay)
+	}
 	s.unwell.note(v.outpaced(), s.ran)
+	shared := slices.ContainsFunc(v.all, v.sharesSlowLinks)
+	if s.unwell.on || shared {
+		s.unwellAt = s.ran
+	}
 	switch {
 	case own.Slow == Well && s.unwell.lasted(slowAfter, s.ran):
 		own.Slow = s.cause()
-		s.rest.begin(s.ran)
-	case own.Slow != Well && s.unwell.on:
-		s.rest.until = s.ran.Add(s.rest.length)
-	case s.ran >= s.rest.until:
+	case own.Slow == Well && shared:
+		own.Slow = SlowLinks
+	case s.ran.Since(s.unwellAt) >= 2*slowAfter:
 		own.Slow = Well
 	}
 	if !reached {
@@ -84,8 +90,14 @@ func (v *View) judgeSpeed(idle bool) {
 	}
 }
 
-// MuchSlower compares two delays.
-func MuchSlower(a, b time.Duration) bool { return a > 2*b+slowBy }
+// sharesSlowLinks reports whether a neighbour finds every path to the other sites late. That includes
+// the path by way of this node, which would find the same once it had the neighbour's load.
+func (v *View) sharesSlowLinks(p *Peer) bool {
+	return p.ID.Site() == v.self.Site() && p.InTouch && !p.Late && p.Via == 0 && p.Slow == SlowLinks && p.Delayed()
+}
+
+// muchSlower compares two delays.
+func muchSlower(a, b time.Duration) bool { return a > 2*b+slowBy }
 
 func (s *speed) cause() Cause {
 	switch max(2*s.turnLateness, s.syncTime, s.secondSite) {
@@ -120,7 +132,7 @@ func (v *View) outpaced() bool {
 		if c.Node.Site() == v.self.Site() || !c.Loaded {
 			delay -= v.speed.secondSite
 		}
-		return c.Sound && c.Node != v.self && c.Node.Site().IsRegion() && MuchSlower(delay, c.Delay)
+		return c.Sound && c.Node != v.self && c.Node.Site().IsRegion() && muchSlower(delay, c.Delay)
 	}
 	return slices.ContainsFunc(v.all, func(p *Peer) bool {
 		return quicker(p.asContact()) || slices.ContainsFunc(p.contacts, quicker)

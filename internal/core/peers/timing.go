@@ -32,6 +32,7 @@ const (
 // The node's own speed.
 const (
 	// A node is slow once its delay has been twice another's and slowBy more for slowAfter.
+	// It is well again once that has not been so for twice as long.
 	slowBy    = 60 * time.Millisecond
 	slowAfter = time.Second
 	// averageOver is about the time that its figures cover. No sample counts as longer than that

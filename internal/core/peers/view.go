@@ -12,11 +12,11 @@ import (
 
 // View is all that one node knows of its peers. Several goroutines may call Of at once.
 type View struct {
-	self     topology.NodeID
-	own      Facts
-	speed    speed
-	settling backOff // How long a node must do well to get its shards back, before it has failed.
-	all      []*Peer // In order of id. It only grows: a removed node just goes silent.
+	self   topology.NodeID
+	own    Facts
+	speed  speed
+	settle time.Duration
+	all    []*Peer // In order of id. It only grows: a removed node just goes silent.
 
 	now      Time
 	bootedAt lease.Instant
@@ -45,7 +45,8 @@ type Peer struct {
 	path     path
 	// overloaded rests it as a relay, after its link has been late under relayed frames.
 	overloaded backOff
-	absences   backOff // See Facts.Settle.
+	well       spell   // It is in touch, and not slow.
+	relapses   backOff // See Facts.Settle.
 	in         [Channels]arrivals
 	out        departures
 }
@@ -57,7 +58,7 @@ type Facts struct {
 	InTouch      bool
 	InTouchSince lease.Instant
 	// Settle is how long it must do well before it gets its shards back. That doubles each time that it
-	// lasts so long and is then lost again. It is zero if the node has never been lost.
+	// lasts so long and then turns slow or silent again. It is zero until the first time.
 	Settle time.Duration
 	Hears  []topology.NodeID // The nodes that it finds alive.
 
@@ -65,6 +66,7 @@ type Facts struct {
 	// takes twice as long as the witness's own copy would. It is zero if none has.
 	HeardAt   lease.Instant
 	Via       topology.NodeID // The node that passes frames on to it, if one does.
+	OnTrial   bool            // They take the direct link as well, which is working.
 	RoundTrip time.Duration   // By that path.
 	Late      bool            // Frames to it are late, and no path does better.
 	// Stale means that its frames take seconds to arrive. Its renewals are then too old to give it a
@@ -72,6 +74,8 @@ type Facts struct {
 	Stale bool
 
 	Condition // As it last described itself.
+	// Quicker means that its disk and its turns are much quicker than this node's.
+	Quicker bool
 
 	Clock    lease.WallClock
 	ClockAt  lease.Instant // When Clock was read, by Time.Mono. Zero if it never was.
@@ -81,12 +85,10 @@ type Facts struct {
 // Prompt reports whether a bet can afford to wait for the node.
 func (f *Facts) Prompt() bool { return f.InTouch && !f.Late && f.Slow == Well }
 
-// NewView is for a node that has just booted. A node that has been slow must stay well for settle.
+// NewView is for a node that has just booted. settle is the least that Facts.Settle can be.
 func NewView(self topology.NodeID, settle time.Duration, now Time) *View {
-	v := &View{self: self, now: now, bootedAt: now.Awake}
+	v := &View{self: self, settle: settle, now: now, bootedAt: now.Awake}
 	v.own = Facts{Alive: true, InTouch: true}
-	v.settling = backOff{first: settle, longest: 16 * settle}
-	v.speed.rest = v.settling
 	return v
 }
 
@@ -116,7 +118,8 @@ func (v *View) Peer(id topology.NodeID) *Peer {
 		p := &Peer{ID: id, aliveAt: v.now.Awake, link: link{echoed: v.now.Awake, best: farthest}}
 		p.path.rests = map[topology.NodeID]*backOff{}
 		p.overloaded = backOff{first: firstRest, longest: 16 * firstRest}
-		p.absences = v.settling
+		p.path.cuts = backOff{first: 8 * firstRest, longest: 64 * firstRest}
+		p.relapses = backOff{first: v.settle, longest: 16 * v.settle}
 		v.all = slices.Insert(v.all, i, p)
 	}
 	return v.all[i]
@@ -171,14 +174,16 @@ func (p *Peer) lose(now lease.Instant) {
 }
 
 func (p *Peer) setInTouch(inTouch bool, now lease.Instant) {
-	switch {
-	case inTouch && !p.InTouch:
+	if inTouch && !p.InTouch {
 		p.InTouchSince = now
-	case !inTouch && p.InTouch && now.Since(p.InTouchSince) >= max(p.Settle, p.absences.first):
-		p.absences.begin(now)
-		p.Settle = p.absences.length
 	}
 	p.InTouch = inTouch
+	well := inTouch && p.Slow == Well
+	if !well && p.well.lasted(max(p.Settle, p.relapses.first), now) {
+		p.relapses.begin(now)
+		p.Settle = p.relapses.length
+	}
+	p.well.note(well, now)
 }
 
 // Heard notes that a frame has come from some boot of a peer, and reports whether to take it in.
@@ -235,12 +240,11 @@ func (v *View) HeardVitals(p *Peer, m *Vitals) {
 	p.out.confirm(m.Confirms)
 }
 
-// CouldDoWithout reports whether some other nodes, all sound, and either quick or much quicker than this
-// one, are enough.
+// CouldDoWithout reports whether some other nodes, all sound and quick, are enough.
 // It goes by what its peers say of each other, since a node whose links are slow may hear only some of them.
 func (v *View) CouldDoWithout(enough func(counts func(topology.NodeID) bool) bool) bool {
 	quicker := func(c Contact) bool {
-		return c.Sound && c.Node != v.self && (c.Delay <= slowBy || MuchSlower(v.own.Delay, c.Delay))
+		return c.Sound && c.Node != v.self && c.Delay <= slowBy
 	}
 	return slices.ContainsFunc(v.all, func(p *Peer) bool {
 		return quicker(p.asContact()) && enough(func(id topology.NodeID) bool { return id == p.ID || quicker(p.contact(id)) })

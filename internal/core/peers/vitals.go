@@ -38,6 +38,17 @@ type Condition struct {
 	Unvouched bool // Some replica of its own cannot vote yet.
 }
 
+// ownDelay is the part of Delay that arises in the node itself.
+func (c *Condition) ownDelay() time.Duration { return c.SyncTime + 2*c.TurnLateness }
+
+// Delayed reports whether the node adds enough to a bet's wait that another could be much quicker.
+func (c *Condition) Delayed() bool { return c.Delay > slowBy }
+
+// MuchSlowerThan compares two nodes, with their links and without.
+func (c *Condition) MuchSlowerThan(other *Condition) bool {
+	return muchSlower(c.Delay, other.Delay) || muchSlower(c.ownDelay(), other.ownDelay())
+}
+
 // sound reports whether the node could do its share in place of a slow one.
 func (c *Condition) sound() bool { return c.Slow == Well && !c.Full && !c.Unvouched }
 

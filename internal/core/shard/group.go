@@ -96,11 +96,11 @@ func (g *group) cutOff() bool {
 	return !hearsMajority(g.cfg.Self) && !slices.ContainsFunc(g.node(g.cfg.Self).Hears, hearsMajority)
 }
 
-// unwilling reports whether the replica should avoid owning the shard: its node is stopping or
-// slow, or its disk is nearly full.
-func (g *group) unwilling() bool {
-	return g.leaving || g.slow() || g.node(g.cfg.Self).Full && !g.cfg.atWitness()
-}
+// mustGo reports whether its node is stopping, or its disk is nearly full.
+func (g *group) mustGo() bool { return g.leaving || g.node(g.cfg.Self).Full && !g.cfg.atWitness() }
+
+// unwilling reports whether the replica should avoid owning the shard.
+func (g *group) unwilling() bool { return g.mustGo() || g.slow() }
 
 // sender returns who sent a message. If that has restarted, all that was known of its earlier
 // boot is forgotten.

@@ -5,7 +5,6 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/peers"
 )
 
 // judgeFitness notes which replicas are fit to own the shard, this one included.
@@ -23,7 +22,7 @@ func (f *followers) judgeFitness(clocks lease.WallClocks) {
 		node := f.group.node(p.node)
 		able := f.prompt(p.node) && p.standing.CanServe() && slices.Contains(f.group.members.Voters, p.node)
 		goodClocks := !node.ClockOff && !clocks.Outvoted(f.group.members, p.node)
-		noSlower := !peers.MuchSlower(node.Delay, f.group.node(f.cfg.Self).Delay)
+		noSlower := !node.MuchSlowerThan(&f.group.node(f.cfg.Self).Condition)
 		fit := able && goodClocks && noSlower && !p.standing.Resting
 		if fit && !p.fit {
 			p.fitSince = f.now.Mono
@@ -63,22 +62,41 @@ func (t *tenure) betterOwner() topology.NodeID {
 	if !t.serving || !t.deciding() {
 		return 0
 	}
-	p := t.followers.best(func(p *progress) bool { return p.fit })
-	self := lease.Standing{Voter: t.trust.voter(), Resting: t.group.unwilling() || t.now.Mono.Since(t.clockAgreedAt) > t.cfg.Lease}
-	if p == nil || !(lease.Poll{Rank: t.group.rank}).Prefers(p.standing, self) || !t.followers.couldElect() {
+	mustGo := t.group.mustGo() || t.now.Mono.Since(t.clockAgreedAt) > t.cfg.Lease
+	slow := t.group.slow()
+	p := t.followers.best(func(p *progress) bool { return p.fit && (mustGo || !slow || t.group.node(p.node).Quicker) })
+	if p == nil || !t.followers.couldElect() {
 		return 0
 	}
 	settle := t.cfg.Settle
-	if !self.Resting { // It is only going home, which can wait for a node that keeps failing.
-		settle = max(settle, t.group.node(p.node).Settle)
-		if first := t.group.rank[0]; first != p.node && t.group.node(first).InTouch {
-			settle *= 3 // Its first choice may yet recover, and one move is better than two.
+	if !mustGo && !slow {
+		if !t.betterPlaced(p) {
+			return 0
+		}
+		settle = max(settle, t.group.node(p.node).Settle) // Going home can wait for a node that keeps failing.
+		if t.awaitsFirstChoice(p) {
+			settle *= 3
 		}
 	}
 	if t.now.Mono.Since(p.fitSince) < settle {
 		return 0
 	}
 	return p.node
+}
+
+// betterPlaced reports whether placement prefers a replica to this one, by enough to be worth a move.
+func (t *tenure) betterPlaced(p *progress) bool {
+	if t.awaitsFirstChoice(p) && p.node.Site() == t.cfg.Self.Site() && slices.Contains(t.group.rank, t.cfg.Self) {
+		return false
+	}
+	return lease.Poll{Rank: t.group.rank}.Prefers(p.standing, lease.Standing{Voter: t.trust.voter()})
+}
+
+// awaitsFirstChoice reports whether placement's first choice is another node than p, and may yet
+// recover. One move is better than two.
+func (t *tenure) awaitsFirstChoice(p *progress) bool {
+	first := t.group.rank[0]
+	return first != p.node && t.group.node(first).InTouch
 }
 
 // stepAside ends the tenure of a slow node that has found no heir, as when its links are too thin to

@@ -21,9 +21,13 @@ func TestToWhomAnOwnerWouldHandOver(t *testing.T) {
 		}
 		return "nobody"
 	}, map[string]func(*replicaRig){
-		"it is the best: nobody":              func(r *replicaRig) { r.run(r.cfg.Settle) },
-		"it is leaving: north-2":              settled(nil),
-		"its disk is slow: north-2":           func(r *replicaRig) { r.node(north).Slow = peers.SlowDisk; r.run(r.cfg.Settle) },
+		"it is the best: nobody": func(r *replicaRig) { r.run(r.cfg.Settle) },
+		"it is leaving: north-2": settled(nil),
+		"its disk is slow: north-2": func(r *replicaRig) {
+			r.node(north).Slow = peers.SlowDisk
+			r.runWith(r.cfg.Settle, only(func(m *said) { m.Quicker = true }, five...))
+		},
+		"no other is quicker: nobody":         func(r *replicaRig) { r.node(north).Slow = peers.SlowLinks; r.run(r.cfg.Settle) },
 		"its disk is full: north-2":           func(r *replicaRig) { r.node(north).Full = true; r.run(r.cfg.Settle) },
 		"north-2 is just back: nobody":        func(r *replicaRig) { settled(stalled, north2)(r); r.run(r.cfg.Settle) },
 		"north-2 has stalled: south-1":        settled(stalled, north2),

@@ -35,6 +35,7 @@ type tenure struct {
 
 	copied   uint64 // How far a majority has the log. It last advanced at copiedAt, by Time.Awake.
 	copiedAt lease.Instant
+	neededAt lease.Instant // When the others last could not do without it, while the log was stuck.
 
 	wellAt        lease.Instant // When its node was last not slow.
 	clockAgreedAt lease.Instant // When its wall clock was last acceptable. See lease.WallClocks.Outvoted.
@@ -205,7 +206,12 @@ func (t *tenure) checkProgress(patience time.Duration) *parting {
 	if copied := quorum.Agreed(t.group.members, t.followers.match); copied > t.copied || t.raft.committed == t.log.last {
 		t.copied, t.copiedAt = copied, t.now.Awake
 	}
-	switch waited := t.now.Awake.Since(t.copiedAt); {
+	waited := t.now.Awake.Since(t.copiedAt)
+	// If its own figures explain the wait, it is for stepAside to judge whether others would do better.
+	if waited > peers.SilentAfter && (t.group.node(t.cfg.Self).Delayed() || !t.cfg.Peers.CouldDoWithout(t.group.members.Majority)) {
+		t.neededAt = t.now.Awake
+	}
+	switch {
 	case t.saver.exhausted:
 		return unfit("its disk is full")
 	case t.saver.stalled():
@@ -214,7 +220,7 @@ func (t *tenure) checkProgress(patience time.Duration) *parting {
 		return unfit("most voters lack entries that it has trimmed, and a replica in a region has them all")
 	case waited > 4*patience:
 		return &parting{why: noProgress, unfit: true, timedOut: true}
-	case waited > patience && t.cfg.Peers.CouldDoWithout(t.group.members.Majority):
+	case waited > patience && t.now.Awake.Since(t.neededAt) > patience/2:
 		return &parting{why: noProgress, unfit: true, timedOut: true, dispensable: true}
 	}
 	return nil
