@@ -14,11 +14,11 @@ import "time"
 const (
 	// slack is held on top of what the budget allows. It covers the chance bunching of a quiet
 	// shard's requests, and lets a window that has shut find out that answers come again.
-	slack = 32
-	// The present rate of answers is an average over shortHorizon, and the usual one over longHorizon.
-	shortHorizon = 200 * time.Millisecond
+	slack = 16
+	// Present rates are averages over shortHorizon, and the usual one over longHorizon.
+	shortHorizon = 100 * time.Millisecond
 	longHorizon  = 1500 * time.Millisecond
-	// memory is how long one late answer, or one refusal, keeps the rule in force.
+	// memory is how long one late answer, or one refusal, is remembered.
 	memory = time.Second
 	// excuseEvery is how often a silence may be taken for a failover. More are a shard that answers in bunches.
 	excuseEvery = 3 * time.Second
@@ -34,7 +34,13 @@ const (
 // Flow says whose a request is. Both are hashes.
 type Flow struct{ Market, Token uint16 }
 
-// Window admits the requests of one shard. Each that it admits must end in one call of
+// Seat is the place of a request that was admitted. The zero Seat is none, and ending it does nothing.
+type Seat struct {
+	flow  Flow
+	place int32 // How many were held, with this one.
+}
+
+// Window admits the requests of one shard. Each Seat that it gives must end in one call of
 // Answered, Expired or Withdrawn. Times count from any fixed moment in the past.
 type Window struct {
 	// Budget is the longest wait that a request may expect. It must be set.
@@ -43,27 +49,42 @@ type Window struct {
 	held            int
 	markets, tokens sketch
 
-	present  rate
-	usual    rate          // It stands still while requests are being refused.
-	activeAt time.Duration // The last answer, or the request that ended an idle time.
+	// A request that took the nth place and waited for t shows that the shard answers n in t.
+	// Unlike a count of answers, that is true from the first, and however they are bunched.
+	places, waits sum // Of the requests that have lately ended. The waits are in milliseconds.
+	offered       sum
+	usual         sum // Like offered, but it stands still while requests are being refused.
+	agedAt        time.Duration
 
+	activeAt      time.Duration // The last answer, or the request that ended an idle time.
 	resumedAt     time.Duration // When answers began again after a silence.
 	excusedUntil  time.Duration // Until then, no further silence is excused.
 	lateUntil     time.Duration // The last late answer, plus memory.
 	refusingUntil time.Duration // The last refusal, plus memory.
 }
 
-// Admit reports whether a request may go ahead, and if so holds it.
-func (w *Window) Admit(f Flow, now time.Duration) bool {
+// Admit reports whether a new request may go ahead, and if so holds it.
+func (w *Window) Admit(f Flow, now time.Duration) (Seat, bool) {
+	w.age(now)
+	w.offered.add(1)
+	if now >= w.refusingUntil {
+		w.usual.add(1)
+	}
+	return w.AdmitAgain(f, now)
+}
+
+// AdmitAgain is Admit for a request that it has refused before, and which is no new load.
+func (w *Window) AdmitAgain(f Flow, now time.Duration) (Seat, bool) {
+	w.age(now)
 	if w.held == 0 {
-		w.age(now)
+		w.activeAt = now
 	}
 	if w.InForce(now) && !w.fits(f) {
 		w.refusingUntil = now + memory
-		return false
+		return Seat{}, false
 	}
 	w.count(f, 1)
-	return true
+	return Seat{f, int32(w.held)}, true
 }
 
 // InForce is false until answers are late, so a burst need not wait for the window to grow.
@@ -81,11 +102,8 @@ func (w *Window) answeringLate(now time.Duration) bool { return w.Late(now + mem
 // Late reports whether the shard has lately answered late.
 func (w *Window) Late(now time.Duration) bool { return now < w.lateUntil }
 
-// fits allows half as long again to as much traffic as the shard usually carries. If that
-// has become slow, the cause is more likely a longer path than a queue, and holding less
-// would lose throughput and gain no time.
 func (w *Window) fits(f Flow) bool {
-	room := slack + max(w.present, min(w.present, w.usual)*3/2).answersIn(w.Budget)
+	room := slack + w.room()
 	if min(w.markets.side(f.Market, w.held), w.tokens.side(f.Token, w.held)) < room/reserved {
 		return true
 	}
@@ -93,55 +111,83 @@ func (w *Window) fits(f Flow) bool {
 	return w.held+own/ownShare < room
 }
 
+// room returns how many requests the shard can answer within the budget.
+//
+// A surge is far more than the shard can take, and than it usually gets. Many are refused
+// whatever the budget, so the rest may as well be quick. Otherwise a long wait is more likely
+// a longer path or a hiccup than a queue, and holding less would lose bets and gain no time.
+func (w *Window) room() int {
+	answersIn := func(d time.Duration) int { return int(int64(w.places) * d.Milliseconds() / int64(max(w.waits, 1))) }
+	bearable := max(answersIn(time.Second), w.usual.perSecond(longHorizon))
+	if surge := w.offered.perSecond(shortHorizon) > bearable*3/2; surge {
+		return answersIn(w.Budget / 2)
+	}
+	return answersIn(w.Budget)
+}
+
 // lateAfter is above the wait for a healthy shard, and leaves time to act before the budget is spent.
-func (w *Window) lateAfter() time.Duration { return w.Budget * 2 / 5 }
+func (w *Window) lateAfter() time.Duration { return w.Budget / 4 }
 
 func (w *Window) silent(now time.Duration) bool { return now-w.activeAt > w.lateAfter() }
 
 // Answered ends a request that began at since, and got its answer.
-func (w *Window) Answered(f Flow, since, now time.Duration) {
+func (w *Window) Answered(s Seat, since, now time.Duration) {
+	if s == (Seat{}) {
+		return
+	}
 	// A queue grows by degrees, so an overdue answer with no late ones before it ends a silence too.
-	resumed := w.silent(now) || now-since > w.Budget && !w.answeringLate(now)
+	resumed := w.silent(now) || now-since > w.Budget/2 && !w.answeringLate(now)
 	if resumed && now >= max(w.excusedUntil, w.refusingUntil) {
 		// The wait for a new owner says nothing of how fast that owner is.
 		w.resumedAt = now
-		w.activeAt = now
 		w.excusedUntil = now + excuseEvery
 	}
-	w.age(now)
+	w.activeAt = now
 	waited := now - max(since, w.resumedAt)
-	// Answers that come long overdue and all together are no sign of speed. At their full weight,
-	// each such bunch would let in a larger one.
-	w.present.add(shortHorizon / time.Millisecond * max(waited, w.Budget) / w.Budget * time.Millisecond)
-	if now >= w.refusingUntil {
-		w.usual.add(longHorizon)
-	}
 	if waited > w.lateAfter() {
 		w.lateUntil = now + memory
 	}
-	w.count(f, -1)
+	w.end(s, waited, now)
 }
 
 // Expired ends a request that was given up although there was an owner to answer it.
-func (w *Window) Expired(f Flow, now time.Duration) {
-	w.age(now)
+func (w *Window) Expired(s Seat, since, now time.Duration) {
+	if s == (Seat{}) {
+		return
+	}
 	w.refusingUntil = now + memory
-	w.count(f, -1)
+	s.place = 0 // It shows no answers in all that time.
+	w.end(s, now-since, now)
 }
 
 // Withdrawn ends a request whose wait says nothing of the load.
-func (w *Window) Withdrawn(f Flow) { w.count(f, -1) }
+func (w *Window) Withdrawn(s Seat) {
+	if s != (Seat{}) {
+		w.count(s.flow, -1)
+	}
+}
 
-// age forgets old answers. It works in steps, which rounding does not swallow.
+func (w *Window) end(s Seat, waited, now time.Duration) {
+	w.age(now)
+	w.places.add(int64(s.place))
+	w.waits.add(waited.Milliseconds() + 1)
+	w.count(s.flow, -1)
+}
+
+// age forgets the past. It works in steps, which rounding does not swallow.
 func (w *Window) age(now time.Duration) {
-	elapsed := now - w.activeAt
-	if elapsed < time.Millisecond {
+	elapsed := (now - w.agedAt).Truncate(time.Millisecond)
+	if elapsed <= 0 {
 		return
 	}
-	w.activeAt = now
-	w.present.decay(shortHorizon, elapsed)
+	w.agedAt += elapsed
+	w.offered.decay(shortHorizon, elapsed)
 	if now >= w.refusingUntil {
 		w.usual.decay(longHorizon, elapsed)
+	}
+	if !w.silent(now) { // What the last answers showed is all that is known.
+		w.places.decay(shortHorizon, elapsed)
+		w.waits.decay(shortHorizon, elapsed)
 	}
 }
 
@@ -151,20 +197,20 @@ func (w *Window) count(f Flow, change int32) {
 	w.tokens.add(f.Token, change)
 }
 
-// rate is a moving average, in answers for each 1,000 seconds. It is a whole number
-// because floating point may round differently between machines.
-type rate int64
+// sum is a total that fades, so that it is about that of the last horizon. It counts in fractions,
+// but is a whole number, because floating point may round differently between machines.
+type sum int64
 
-const rateUnit = 1000 * time.Second
+const fractions = 1 << 12
 
-func (r *rate) add(horizon time.Duration) { *r += rate(rateUnit / horizon) }
+func (s *sum) add(n int64) { *s += sum(n * fractions) }
 
-func (r *rate) decay(horizon, elapsed time.Duration) {
-	*r = *r * rate(horizon.Microseconds()) / rate((horizon + elapsed).Microseconds())
+func (s *sum) decay(horizon, elapsed time.Duration) {
+	*s = *s * sum(horizon.Milliseconds()) / sum((horizon + elapsed).Milliseconds())
 }
 
-func (r rate) answersIn(d time.Duration) int {
-	return int(int64(r) * d.Milliseconds() / rateUnit.Milliseconds())
+func (s sum) perSecond(horizon time.Duration) int {
+	return int(int64(s) * time.Second.Milliseconds() / horizon.Milliseconds() / fractions)
 }
 
 // sketch counts what each flow holds in fixed space: a count-min sketch, with a row for

@@ -7,7 +7,7 @@ import (
 
 const (
 	ms       = time.Millisecond
-	budget   = 270 * ms
+	budget   = 420 * ms
 	pathTime = 45 * ms
 )
 
@@ -27,6 +27,7 @@ type shard struct {
 
 type request struct {
 	flow  Flow
+	seat  Seat
 	since time.Duration
 }
 
@@ -49,14 +50,14 @@ func (s *shard) run(length time.Duration, capacity int, offers ...offer) outcome
 		for n := 0; n < capacity && len(s.queue) > 0 && s.now-s.queue[0].since >= s.path; n++ {
 			r := s.queue[0]
 			s.queue = s.queue[1:]
-			s.window.Answered(r.flow, r.since, s.now)
+			s.window.Answered(r.seat, r.since, s.now)
 			o.answered[r.flow]++
 			o.longest = max(o.longest, s.now-r.since)
 		}
 		for _, offer := range offers {
 			for range offer.perMS {
-				if s.window.Admit(offer.flow, s.now) {
-					s.queue = append(s.queue, request{offer.flow, s.now})
+				if seat, ok := s.window.Admit(offer.flow, s.now); ok {
+					s.queue = append(s.queue, request{offer.flow, seat, s.now})
 				} else {
 					o.refused[offer.flow]++
 				}
@@ -138,13 +139,21 @@ func TestAStormOfRetriesDoesNotHideAFailover(t *testing.T) {
 	s.run(300*ms, 100, offer{hot, 25})
 	for _, capacity := range []int{0, 200} {
 		for range 350 {
-			if s.window.Admit(hot, s.now) {
-				s.window.Answered(hot, s.now, s.now)
+			if seat, ok := s.window.Admit(hot, s.now); ok {
+				s.window.Answered(seat, s.now, s.now)
 			}
 			if o := s.run(ms, capacity, offer{hot, 25}); len(o.refused) > 0 {
 				t.Fatalf("at %v, with a capacity of %d, it refused %v", s.now, capacity, o.refused)
 			}
 		}
+	}
+}
+
+func TestASlowStartIsNotTakenForAnOverload(t *testing.T) {
+	s := newShard()
+	s.path = 130 * ms
+	if o := s.run(2*time.Second, 200, offer{hot, 150}); len(o.refused) > 0 {
+		t.Errorf("refused %v", o.refused)
 	}
 }
 

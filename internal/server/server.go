@@ -165,7 +165,7 @@ func runOnce(ctx context.Context, cfg *config.Config, me config.Node, folder *cr
 	defer api.OpenConsole(n).Close()
 	go api.GuardMemory(ctx)
 	served := make(chan error, 1)
-	go func() { served <- api.Serve(n.Poller.Listener(listener)) }()
+	go func() { served <- api.Serve(listener) }()
 	log.Info("started", "url", me.URL, "data_dir", me.DataDir)
 
 	patience := time.Duration(0) // A failed node will answer nothing more.

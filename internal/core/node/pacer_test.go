@@ -11,8 +11,9 @@ import (
 
 // pace plays a node that has something to seal in every turn, and whose wall clock is ahead of
 // its own by offset. It returns the count of turns in the second second, and when it sealed.
-func pace(rate int, offset, late time.Duration) (turns int, seals []ledger.Micros) {
+func pace(rate int, offset time.Duration, duty time.Duration) (turns int, seals []ledger.Micros) {
 	var p pacer
+	var rest time.Duration
 	for now := lease.Instant(0); now < lease.Instant(2*time.Second); {
 		at := shard.Time{Mono: now, Wall: ledger.Micros((time.Duration(now) + offset).Microseconds())}
 		sealed := p.maySeal(now)
@@ -22,9 +23,10 @@ func pace(rate int, offset, late time.Duration) (turns int, seals []ledger.Micro
 				seals = append(seals, at.Wall)
 			}
 		}
-		next := p.plan(at, now, served{sealed: sealed, unsealed: true}, now.Add(tickEvery))
+		next := p.plan(at, now.Add(rest*duty/100), served{sealed: sealed, unsealed: true}, now.Add(tickEvery))
 		p.count(rate * int(next.Due.Since(now)) / int(time.Second))
-		now = next.Due.Add(late)
+		rest = next.Due.Since(now)
+		now = next.Due
 	}
 	return turns, seals
 }
@@ -44,8 +46,8 @@ func TestBusyNodesSealTogetherAndTakeFewTurns(t *testing.T) {
 	}
 }
 
-func TestANodeThatWakesLateSealsLessOften(t *testing.T) {
-	if _, seals := pace(10*busyRate, 0, maxStretch*latenessPerStretch); len(seals) > 1+int(time.Second/(maxStretch*busyPeriod)) {
+func TestANodeThatIsNearlyFullSealsLessOften(t *testing.T) {
+	if _, seals := pace(10*busyRate, 0, 90); len(seals) > 1+int(time.Second/(maxStretch*busyPeriod)) {
 		t.Errorf("%d seals in a second", len(seals))
 	}
 }

@@ -45,8 +45,6 @@ const (
 	// A calm node seals at most once in calmPeriod, and a busy one once in busyPeriod. See pacer.
 	calmPeriod = 2500 * time.Microsecond
 	busyPeriod = 7 * time.Millisecond
-	// A busy node adds one busyPeriod to its period for each latenessPerStretch that it wakes late.
-	latenessPerStretch = 700 * time.Microsecond
 	// rateWindow is the time over which the pacer counts calls.
 	rateWindow = 50 * time.Millisecond
 )

@@ -346,7 +346,7 @@ func (c *calls) refuseMending(q *queued) {
 func (c *calls) onRefusal(m *Refusal) {
 	for i := 0; i < len(m.Keys) && c.waiting.open > 0; i++ {
 		c.waiting.take(&m.Keys[i], c.ledger.Hash(&m.Keys[i]), func(w *waiter) {
-			c.leave(w)
+			c.window.Withdrawn(w.seat)
 			c.undecided(w.Ticket, m.Code, m.Detail)
 		})
 	}

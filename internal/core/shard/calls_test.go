@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-odds/homeward/api/admission"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
@@ -235,8 +236,8 @@ func TestOneTakeAndOneMessageAreBounded(t *testing.T) {
 
 func TestKeysThatShareAHashDoNotShareAnAnswer(t *testing.T) {
 	var w waiting
-	w.add(&queued{Call: Call{Request: bet("a")}}, 7, seat{})
-	w.add(&queued{Call: Call{Request: bet("b")}}, 7, seat{})
+	w.add(&queued{Call: Call{Request: bet("a")}}, 7, admission.Seat{})
+	w.add(&queued{Call: Call{Request: bet("b")}}, 7, admission.Seat{})
 	var answered []string
 	w.take(new(bet("a").Key), 7, func(c *waiter) { answered = append(answered, c.Request.RequestID) })
 	if fmt.Sprint(answered, w.open) != "[a] 1" {

@@ -40,50 +40,35 @@ func (c *calls) mayJoin(queue *fifo.Queue[queued], req *ledger.Request) bool {
 	return hasRoom(req, queue.Len()) && (!standing || essential(req))
 }
 
-// seat is a waiting call's place in the replica's window.
-type seat struct {
-	flow  admission.Flow
-	taken bool
-}
-
 // resolves stands for the market of every resolve, and alters its token. So resolves and bets
 // each leave room for the other, as two markets do.
 const resolves = 0xa55a
 
 // admit reports whether a write may wait for its record.
-func (c *calls) admit(call *Call) (_ seat, ok bool) {
-	req := &call.Request
-	s := seat{taken: true}
-	switch {
+func (c *calls) admit(call *Call) (_ admission.Seat, ok bool) {
+	var flow admission.Flow
+	switch req := &call.Request; {
 	case !hasRoom(req, c.waiting.open):
-		return seat{}, false
+		return admission.Seat{}, false
 	case req.Op == ledger.Create || essential(req):
-		return seat{}, true
+		return admission.Seat{}, true
 	case req.Op == ledger.Resolve:
-		s.flow = admission.Flow{Market: resolves, Token: call.Token ^ resolves}
+		flow = admission.Flow{Market: resolves, Token: call.Token ^ resolves}
 	default:
-		s.flow = admission.Flow{Market: uint16(c.ledger.HashMarket(req.Market)), Token: call.Token}
+		flow = admission.Flow{Market: uint16(c.ledger.HashMarket(req.Market)), Token: call.Token}
 	}
-	return s, c.window.Admit(s.flow, time.Duration(c.now))
+	return c.window.Admit(flow, time.Duration(c.now))
 }
 
 func (c *calls) leaveAnswered(w *waiter) {
-	if w.seat.taken {
-		c.window.Answered(w.seat.flow, time.Duration(max(w.since, c.servedSince)), time.Duration(c.now))
-	}
+	c.window.Answered(w.seat, time.Duration(max(w.since, c.servedSince)), time.Duration(c.now))
 }
 
 // leaveExpired holds the wait against the shard only if an owner had the time to answer.
 func (c *calls) leaveExpired(w *waiter) {
-	if w.seat.taken && c.replica.ownerAlive() && c.now.Since(c.servedSince) > forwardAgainAfter {
-		c.window.Expired(w.seat.flow, time.Duration(c.now))
+	if c.replica.ownerAlive() && c.now.Since(c.servedSince) > forwardAgainAfter {
+		c.window.Expired(w.seat, time.Duration(w.since), time.Duration(c.now))
 	} else {
-		c.leave(w)
-	}
-}
-
-func (c *calls) leave(w *waiter) {
-	if w.seat.taken {
-		c.window.Withdrawn(w.seat.flow)
+		c.window.Withdrawn(w.seat)
 	}
 }

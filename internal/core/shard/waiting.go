@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"github.com/kestrel-odds/homeward/api/admission"
 	"github.com/kestrel-odds/homeward/internal/core/keyed"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
@@ -18,13 +19,13 @@ type waiting struct {
 type waiter struct {
 	Call
 	since    lease.Instant
-	seat     seat
+	seat     admission.Seat
 	answered bool
 }
 
 func (w *waiting) oldest() *waiter { return w.calls.At(w.calls.Oldest()) }
 
-func (w *waiting) add(q *queued, hash uint64, s seat) {
+func (w *waiting) add(q *queued, hash uint64, s admission.Seat) {
 	added := w.calls.Push(hash)
 	added.Call = q.Call
 	added.since = q.since

@@ -16,7 +16,10 @@ const requestsPerCore = 16
 // until everything else that has arrived has had its turn. With cores to spare, that takes
 // microseconds. This is Mogul and Ramakrishnan's cure for receive livelock.
 type quota struct {
-	mu   sync.Mutex
+	// turn is held by the request that is being counted. It is not a mutex, whose waiters cost
+	// the garbage collector time that grows with the square of their number.
+	turn chan struct{}
+	once sync.Once
 	used int
 }
 
@@ -28,8 +31,9 @@ func (s *Server) awaitTurn(a *account) {
 }
 
 func (s *Server) spend(q *quota) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
+	q.once.Do(func() { q.turn = make(chan struct{}, 1) })
+	q.turn <- struct{}{}
+	defer func() { <-q.turn }()
 	q.used++
 	if q.used >= s.limits.quota && s.yield != nil {
 		q.used = 0

@@ -84,7 +84,6 @@ type Options struct {
 	// While it blocks, that peer's channel backs up, and Close waits.
 	Receive func(from Sender, ch Channel, payload []byte)
 	Log     *slog.Logger
-	Poller  *socket.Poller // It may be nil.
 
 	measure func(net.Conn) socket.Stats // Tests replace socket.Measure.
 }
@@ -122,7 +121,7 @@ func Listen(opts Options) (*Mesh, error) {
 	if opts.measure == nil {
 		opts.measure = socket.Measure
 	}
-	m := &Mesh{opts: opts, listener: opts.Poller.Listener(listener)}
+	m := &Mesh{opts: opts, listener: listener}
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	m.peers.Store(&map[topology.NodeID]*remote{})
 	m.SetPeers(opts.Peers)
