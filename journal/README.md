@@ -49,7 +49,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [One hot market](one-hot-market.md): keys in groups, so that their cache misses overlap.
 - [The tail at the peak](the-tail-at-the-peak.md): where each millisecond goes, and a disk that stops every ten seconds.
 - [When a cut heals](when-a-cut-heals.md): stale bets arrive all at once, and each costs a read of the log.
-- [Batching](batching.md): the cost is in events, not in bets.
+- [Batching](batching.md): the cost is in events, not in bets. [Fewer wake-ups](wake-ups.md) replaced its pace.
 - [More than one core](more-than-one-core.md): a heavy turn's replicas are served side by side.
 - [Sparing the witness](sparing-the-witness.md), [the length of the lease](lease-length.md) and [overload](overload.md).
 - [The API's cost](cost-of-the-api.md), [calls that travel alone](calls-that-travel-alone.md), [the client under

@@ -1,5 +1,7 @@
 # Batching: a fixed delay, or an adaptive one
 
+The pace that this page chose has been replaced by that of [Fewer wake-ups](wake-ups.md).
+
 Measured with `homeward drill peak` on 32-core VMs, in single runs of 6 to 20 s unless said. "Quiet" is a machine that ran
 nothing else. The others shared it with other work, so trust their order more than their digits.
 

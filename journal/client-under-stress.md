@@ -39,7 +39,7 @@ put 41% of all scheduling delay on those wake-ups. Over 3 s:
 With the machine quieter, the rule that we kept held 600,000 bets a second for 6 s at a p50 of
 52.8 ms and a p99.9 of 90 ms.
 
-**Hedges.** An overloaded cluster is slower than 120 ms in both regions, so every request is
+**Hedges** (replaced by [the rule for load](overload.md)). An overloaded cluster is slower than 120 ms in both regions, so every request is
 sent twice. A cap on hedges would be wrong, because a region that is cut off makes half of all
 requests hedge for as long as the cut lasts. The difference is that those hedges win. So only
 a hedge that loses is charged, and when the debt is large, hedges wait eight times as long.

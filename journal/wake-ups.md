@@ -1,0 +1,42 @@
+# Fewer wake-ups
+
+2027-01-05. This stands. It replaces the pacing of [Batching](batching.md).
+
+- **Decision:** a busy node takes its turns at fixed times, and seals once in 7 ms, on a beat that all nodes share. The kernel may fire its timers 2 ms late.
+- **The number:** the peak takes about half of the CPU.
+- **Price:** about 6 ms at the median, and half a turn's rest, 0.7 ms, on each step of an election.
+
+## The problem
+The review of `26e6541` counted 120,000 context switches, 39,000 turns and 9,000 syncs a second at the peak. The ledger was 5% of the CPU.
+The pacer began to batch at 35,000 calls a second on one node, and at the peak a node has 10,000.
+
+## What we do
+- **A shared beat.** From 2,000 calls a second a node takes five turns in each period, and seals in the first. Periods begin at multiples of their length on
+  the wall clock, so the entries of several owners reach a follower together and share a sync. A wrong clock costs only that saving.
+- **Longer periods when cores are short.** A node adds 7 ms for each third of its time that its turns take, up to 21 ms.
+- **An exact alarm.** Go's timers wait in whole milliseconds, so the loop rests on a timerfd.
+- **Slack on every other timer.** While any goroutine runs, Go's monitor thread naps for 20 µs at a time, and each nap programs a timer, which in a VM is dear.
+  The review's sketch guessed which thread that was, and needed root. We set the slack of all threads, by `syscall.AllThreadsSyscall`, which is public and tested here.
+
+## The options
+Single runs of `drill peak --duration 8s`, not audited, on one quiet machine of 32 cores, before frames were routed by `core/peers`. Each row departs from the second.
+
+| | CPU s per million bets | p50 / p99.9, ms |
+| --- | ---: | ---: |
+| `26e6541` | 153 | 41 / 58 |
+| Five turns in 7 ms, slack of 0.5 ms, sockets polled once a turn | 72 | 47 / 61 |
+| No slack | 87 | 47 / 57 |
+| Slack of 2 ms | 60 | 47 / 58 |
+| No polling | 76 | 46 / 59 |
+| Three turns, or seven | 68, 75 | 49 / 60, 46 / 59 |
+| Four turns in 5 ms | 85 | 46 / 60 |
+| The SDK waits 2 ms between batches | 69 | 48 / 57 |
+
+Two things were built and taken out again. `409223b` has both.
+
+- **Polling busy sockets once a turn,** with `SO_RCVLOWAT` raised so that an arrival woke nobody: 250 lines. With 2 ms of slack it gained nothing (78 with it, 76 without), and cost 2 ms.
+- **Longer periods for a node that wakes late.** On rented VMs the host makes idle nodes late too, and p99.9 of lone calls went from about 90 ms to 110 or 140.
+
+## When to decide again
+If a new Go changes how its monitor sleeps, the slack will be harmless and useless, and only `server_cpu_s` will show it.
+On bare metal waking is cheaper, and a shorter period may be worth its CPU.
