@@ -190,6 +190,14 @@ func TestASlowDiskIsNoticedWhileItWritesAndForgottenOnceItIsIdle(t *testing.T) {
 	r.want("with a write that never ends", r.told(n2).vitals.Slow, peers.SlowDisk)
 }
 
+// Otherwise a node would be sent to rest just after its disk had recovered.
+func TestADiskIsNotFoundSlowOnceItsSyncsAreQuickAgain(t *testing.T) {
+	r := newNodeRig(t, n1)
+	r.syncIn(400*time.Millisecond, 800*time.Millisecond)
+	r.syncIn(2*tickEvery, 2*time.Second)
+	r.want("it says so", r.logged("much slower"), 0)
+}
+
 func TestARelayedCallIsAnsweredInTimeWhateverItsNodeDoes(t *testing.T) {
 	hasBet := func(f *Frame) bool {
 		return slices.ContainsFunc(f.Calls, func(c shard.Call) bool { return c.Request.Key == someBet.Key })

@@ -72,13 +72,15 @@ func (v *View) judgeSpeed(idle bool) {
 	for _, p := range v.all {
 		p.Quicker = p.Alive && muchSlower(own.ownDelay(), p.Delay)
 	}
+	// The averages stay high for a while after a trouble has ended. That must not start a rest.
+	passing := s.cause() != Starved && 2*(syncTime+secondSite) < s.syncTime+s.secondSite
 	s.unwell.note(v.outpaced(), s.ran)
 	shared := slices.ContainsFunc(v.all, v.sharesSlowLinks)
 	if s.unwell.on || shared {
 		s.unwellAt = s.ran
 	}
 	switch {
-	case own.Slow == Well && s.unwell.lasted(slowAfter, s.ran):
+	case own.Slow == Well && s.unwell.lasted(slowAfter, s.ran) && !passing:
 		own.Slow = s.cause()
 	case own.Slow == Well && shared:
 		own.Slow = SlowLinks
