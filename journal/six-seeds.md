@@ -42,4 +42,9 @@ of those that ran at once all lost but one. Each loser added a rejection to the 
 | Write every change, and let each reader refuse it | One round for any number. But a check depends on a node's configuration, and the history would hold changes that never were. Not built |
 | **A queue in each node, with one read for all that are in it** | Chosen. Only nodes compete, and a change takes one write |
 
-The registry still takes one change for each round trip between the regions. A need for hundreds at once should make us put several in one record.
+Seventy changes at once, through seven nodes, take 4.7 s of simulated time, and took 8.4 s. We also had a loser read the winner's change from its own
+region, and not from the owner. Over six workloads that took 10.9 to 13.6 s against 11.1 to 14.0, so we dropped it.
+
+**This is not wholly mended.** The registry takes one change for each round trip between the regions, and two for one that enters at a witness. With round trips of
+70 and 80 ms that is seven a second, and a storm can leave more than ten seconds' worth. Seed 3026 of `409223b` did. The cure is to put several changes
+in one record, which needs a new version of the protocol.
