@@ -53,3 +53,22 @@ func TestAnIncompleteFilterCallsNoAccountNew(t *testing.T) {
 		t.Errorf("a bet that takes its account to 120 got %+v", rec)
 	}
 }
+
+func TestAnInheritedBetCountsTowardsItsAccountsCap(t *testing.T) {
+	old, heir := newReplica(), newReplica()
+	draft := old.BeginDraft()
+	if err := heir.apply(seal(draft, create)); err != nil {
+		t.Fatal(err)
+	}
+	inherited := seal(draft, place("first", 60))
+	draft = heir.BeginDraft()
+	if ok, err := draft.Inherit(1, inherited); !ok || err != nil {
+		t.Fatalf("it inherits: %v, with error %v", ok, err)
+	}
+	if err := heir.apply(inherited, seal(draft, place("second", 60))); err != nil {
+		t.Fatal(err)
+	}
+	if rec, _, _, _ := heir.Find(place("second", 60).Key); rec.Reason != ledger.OverLiabilityCap {
+		t.Errorf("a bet that takes its account to 120 got %+v", rec)
+	}
+}
