@@ -80,6 +80,15 @@ func (v *View) LinkCut(p *Peer) bool {
 	return v.now.Awake.Since(p.link.echoed) > p.link.lastTrip+resendFor
 }
 
+// restart is called when the peer has restarted. The link is not to blame for what went unanswered
+// while the peer was down, and must not be taken for cut because another link found it first.
+func (l *link) restart(now lease.Instant) {
+	l.heard.Live = 0
+	l.echoed = now
+	l.samples = fifo.Queue[sample]{}
+	l.late.on = false
+}
+
 // sent notes a frame on Live.
 func (l *link) sent(stamp, now lease.Instant) {
 	if l.samples.Len() == 0 || now.Since(l.sampledAt) >= Beat/2 {

@@ -29,12 +29,13 @@ var (
 // numbered frame on Live.
 type world struct {
 	*testing.T
-	now     lease.Instant
-	views   map[topology.NodeID]*View
-	extra   map[[2]topology.NodeID]time.Duration // Added to each way of a link.
-	local   map[topology.NodeID]Local
-	stopped map[topology.NodeID]bool
-	idle    bool // Nothing is sent on Live.
+	now      lease.Instant
+	views    map[topology.NodeID]*View
+	extra    map[[2]topology.NodeID]time.Duration // Added to each way of a link.
+	local    map[topology.NodeID]Local
+	stopped  map[topology.NodeID]bool
+	restarts map[topology.NodeID]topology.Boot
+	idle     bool // Nothing is sent on Live.
 
 	inFlight []delivery
 	sent     byte
@@ -52,6 +53,7 @@ func newWorld(t *testing.T) *world {
 	w := &world{
 		T: t, now: lease.Instant(time.Hour), views: map[topology.NodeID]*View{},
 		extra: map[[2]topology.NodeID]time.Duration{}, local: map[topology.NodeID]Local{}, stopped: map[topology.NodeID]bool{},
+		restarts: map[topology.NodeID]topology.Boot{},
 	}
 	for _, id := range nodes {
 		w.views[id] = NewView(id, settle, w.time())
@@ -97,7 +99,7 @@ func (w *world) carrier(from topology.NodeID) func(topology.NodeID, Envelope, []
 
 func (w *world) receive(from, to topology.NodeID, e Envelope, payload []byte) {
 	switch v := w.views[to]; {
-	case !v.Heard(v.Peer(from), 1, e):
+	case !v.Heard(v.Peer(from), 1+w.restarts[from], e):
 	case e.Channel == Control:
 		r := wire.NewReader(payload)
 		v.HeardVitals(v.Peer(from), new(ReadVitals(&r)))
@@ -216,6 +218,22 @@ func TestNoFrameGoesRoundANodeThatHasStopped(t *testing.T) {
 		w.run(time.Second)
 		w.want("changes of path", w.changes, 0)
 		w.want("it is alive", w.views[n1].Of(s1).Alive, false)
+	}
+}
+
+func TestALinkIsNotTakenForCutBecauseItsPeerWasDown(t *testing.T) {
+	w := newWorld(t)
+	w.stopped[s1] = true
+	w.run(3 * time.Second)
+	w.inFlight = nil
+	w.stopped[s1] = false
+	w.restarts[s1]++
+	w.views[s1] = NewView(s1, settle, w.time())
+	for range time.Second / tick {
+		w.run(tick)
+		if v := w.views[n1]; v.Of(s1).Alive && (v.LinkCut(v.Peer(s1)) || v.Of(s1).Via != 0) {
+			t.Fatalf("it is reached by way of %v, and its link is cut: %v", v.Of(s1).Via, v.LinkCut(v.Peer(s1)))
+		}
 	}
 }
 

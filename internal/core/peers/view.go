@@ -194,7 +194,7 @@ func (v *View) Heard(p *Peer, boot topology.Boot, e Envelope) bool {
 		p.pace = lease.Pace{}
 		p.in = [Channels]arrivals{}
 		p.Stale = false
-		p.link.heard.Live = 0
+		p.link.restart(v.now.Awake)
 	}
 	if e.Via.Site() != topology.Witness {
 		p.HeardAt = v.now.Awake
