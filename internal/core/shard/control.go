@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
 )
 
 // This file is the part of Shard through which its node steers and watches it.
@@ -25,6 +26,15 @@ func (s *Shard) Needed(now Time, ownerless bool) bool {
 	return slices.Contains(s.group.rank, s.cfg.Self) || s.tenure != nil || !s.service.calls.idle() || len(s.history.chunks) > 0 ||
 		s.following.owner != 0 || now.Mono < s.following.renewedUntil ||
 		ownerless && (s.log.last > 0 || now.Mono < s.election.askedUntil)
+}
+
+// TickBy returns, just after a Tick, when the next is due. That is earlier than usual if a promise
+// to a silent owner runs out, since every bet of the shard is waiting for that.
+func (s *Shard) TickBy(usual lease.Instant) lease.Instant {
+	if f := s.following; f.owner != 0 && !f.hearsOwner() {
+		return min(usual, f.promise.Until)
+	}
+	return usual
 }
 
 // Steer says where placement now wants the shard, best owner first. It must ask
