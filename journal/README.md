@@ -8,8 +8,10 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [Ownership](ownership.md): leases over Raft, calls that wait where they arrive, and one cure for every bad disk.
 - [A failover inside the 400 ms](failover.md): votes count as acknowledgements, and the first batch follows the grant.
 - [A second ledger](a-second-ledger.md): a disk that has lost data does not count after a power cut, and `recover` says what it may lose.
-- [Slow is not dead](slow-is-not-dead.md): leases and time-outs follow what is measured, and a node with a slow disk steps aside.
-- [A region that lags](a-region-that-lags.md) gets the log by way of the witness, and may fall only 3 s behind.
+- [One view of each peer](one-view.md), and one way to reach it: a slow part is never worse than a dead one.
+- [Slow is not dead](slow-is-not-dead.md): leases and time-outs follow what is measured.
+- [A region that lags](a-region-that-lags.md) may fall only 3 s behind, unless it is slow or dead.
+- [Two broken promises](two-broken-promises.md): a lease across a swap, and a witness that was given up.
 - [Wall clocks](wall-clocks.md): a deadline is judged only by a clock that a majority agrees with.
 - [A market's time](decided-at.md) never runs backwards, and one wild clock harms little.
 - [A reopen names its version](stale-reopen.md), so that a delayed one cannot undo a later suspension.

@@ -1,6 +1,6 @@
 # A region that lags
 
-2027-01-04
+2027-01-04. **Partly replaced** by [one view of each peer](one-view.md). The detour is gone: every frame now goes round a late link. The bound of 3 s stands, but not for a region that is slow.
 
 - **Decision.** While the link between the regions is cut or too thin, the log goes by way of the witness. If a living region still falls 3 s behind, its
   shard's owner refuses bets.

@@ -1,6 +1,6 @@
 # Slow is not dead
 
-2027-01-04
+2027-01-04. The leases, the time-outs and the second clock stand. The watch on a slow disk was **replaced** by [one view of each peer](one-view.md), which also does what "Not done" lists.
 
 - **Decision.** Leases and time-outs follow what is measured, and back off. A node blames nobody for time in which it did not run itself.
   A node whose disk is far slower than its peers' hands its shards over.

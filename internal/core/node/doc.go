@@ -23,11 +23,13 @@
 //	relay      relay.go       the calls that went to a replica on another node
 //	scheduler  scheduler.go   which replicas work in a turn, and for how long
 //	pacer      pacer.go       how often to take a turn, and to seal batches
-//	outbox     frames.go      gathering messages into one frame for each peer
+//	outbox     frames.go      gathering messages into one frame for each peer,
+//	           packets.go     and frames into one packet for each link of their paths
 //
 // And those beside it:
 //
-//	neighbors  neighbors.go   what the other nodes last said of themselves
+//	view       package peers  who is alive, who is slow, and the path to each
+//	neighbors  neighbors.go   what the other nodes last said of their replicas and disks
 //	registrar  registrar.go   who the members are; amend.go changes that
 //	asker      asker.go       the node's own requests, and its timers
 //	jobs       jobs.go        work for the disk, and its bounds

@@ -1,0 +1,66 @@
+# One view of each peer, and one way to reach it
+
+2027-01-05. This stands. It replaces the detour of [a region that lags](a-region-that-lags.md), and the slow disk's watch in [slow is not dead](slow-is-not-dead.md).
+
+- **Decision.** One package judges whether a peer is alive or slow, and routes every frame below the shards, with at most one node between. A slow node behaves as a dead one if the others can do without it.
+- **The number.** MATRIX_NUMBER
+- **Price.** Each frame is copied once more, and kept until it is confirmed. A region that is too slow to keep up no longer holds bets back, so it may need more than 10 s to take over.
+
+## The problem
+Each slow fault had a cure of its own. The log took a detour, but renewals, votes and reads did not, so a restart during a cut stopped shards with every node up. A slow disk
+stepped aside, but a starved node did not. These figures for `26e6541` are its review's. Ours are single runs of the same cases, on a machine with a load average of 100 to 200.
+
+| Case | Before | With that node dead | Now |
+| --- | --- | --- | --- |
+| One node runs a tenth of the time, at the peak: p99 | 8 to 19 s | 45 ms | 230 ms |
+| One node's uplink is 1 Mbit/s: p99 | 9 to 13 s | 55 ms | 105 ms |
+| One node's uplink is cut: new epochs of a shard in 30 s | 8 | 0 | 0 |
+| Restarts during a cut: shards of 8 that take bets | 4, 2 and 0 | | 8, 8 and 8 |
+
+## Keeping frames in order
+A throwaway prototype had shown that a change of path which reorders frames makes Raft send the log again, until the path changes again. We built only the last of these.
+
+| Option | |
+| --- | --- |
+| A relayed path is one more connection of the striper | Order comes free, with TLS from end to end. But the simulator does not run the transport, so it would not play the choice of path |
+| Number the paths, and drop what an older one delivers | Nothing is reordered, but what was in flight is lost. A forwarded bet then waits 500 ms |
+| The receiver holds frames back until a gap is filled | It needs a buffer and a time-out, and a gap on a cut link is never filled |
+| **The sender keeps frames until they are confirmed, and starts each new path with them** | Every path then delivers a run with no gap, so the receiver only drops duplicates. It takes four lines there |
+
+That also made the old trial with padding needless. Duplicates are harmless, so on trial the real frames take both paths, and whichever arrives first counts.
+The receiver drops a frame only if *another* path has overtaken it. Otherwise the node would hide the simulator's reordering and stragglers from the shards.
+
+## What is slow
+There is one figure: what the node would add to a bet's wait. It sums a sync, two late turns, and the queue on its best path to another site. A node compares that with
+the best node in the regions. We did not use the median, since with a region starved and one more slow disk, the median node is slow and the one good node is ignored.
+
+## What we got wrong
+The matrix found most of these within minutes of each change. None broke a promise of safety.
+
+- **Distance is not slowness.** The first figure included the round trip. A witness 80 ms from regions that were 4 ms apart was slow for ever (seed 11).
+- **The best round trip ever seen** was once read by a wrong clock, and made a good link late for good. The best now drifts upwards.
+- **An idle link always looks well.** Shards left a loaded thin link for an idle one that was as thin, and came back. Links now count only against the other region, and only if its links are loaded. Two neighbours share the verdict.
+- **A slow owner stepped down, and stood again,** 25 times in 20 s, because its log was the longest. A node that the others can do without now leaves them the election, and they leave it out of their poll.
+- **An owner with no majority stepped down,** and was elected again at every flap of a link. It now stays, marooned, if nobody that it hears could do better. Likewise an owner whose entries get nowhere.
+- **When a node dies, every link to it turns late, but not in the same beat.** For a moment the witness would seem to offer a way round, and get 200 ms of the log twice, just as a failover needs its links. A relay's word must be newer than the lateness.
+- **A probe on the live channel, echoed at once,** cost two packets a beat. On a link that was four fifths full that was enough to fill it. Probes now share the heartbeat's packet, and a sample of the live frames is timed.
+- **Relayed heartbeats alone can overload a link.** With the regions cut and the witness's links thin, 911 bets of 1,000 were accepted, where the old detour lost none. Four rules in turn made that 971, 993, 997 and, at each of ten phases, 1,000.
+  Relayed data travels with catch-up. Relayed heartbeats give way on a late link. A relay that has overloaded a link rests, and returns on probation. And a link that is late under relayed frames sheds those before its own frames move.
+  We took the last of these out again, as one rule too many, and 4 to 11 bets were refused.
+- **Probation for every relay that had ever failed** kept bets from a good neighbour for a second, just after its restart, and cost the owner its shard.
+- **A starved follower's promise seemed to run out between its reports,** so the witness stood, and deposed a healthy owner. A follower that is not asking for reports now counts as bound.
+
+## What it retired
+The detour, its padding and its echo. The slow disk's own watch and back-off. Five fields of `Report`, which repeated a node's facts for every shard, and each replica's
+own record of when it had heard a peer, of that peer's clocks and of its syncs. `Stalled` stays, since it decides whether one replica's vote can be counted on.
+The transport's pings stay too, but only to decide when to dial again.
+
+COUNTS
+
+## Left
+- The feed between nodes takes direct links only.
+- A cut takes about 300 ms to find, which is longer than a lease. If the owner's majority depended on that link, the shard moves once.
+- The relay's word says who sent a frame. Nodes trusted each other wholly before, too.
+
+## What should make us decide again
+Sites with more than a few dozen nodes, since each heartbeat lists every peer. Or a need for two nodes between.
