@@ -31,6 +31,8 @@ func (m *matrixFlags) register(f *pflag.FlagSet) {
 	f.BoolVar(&m.Singles, "singles", false, "with --matrix, play no pairs")
 	f.StringVar(&m.only, "only", "", "with --matrix, only the cells whose names match this regular expression")
 	f.IntVar(&m.Sample, "sample", 1, "with --matrix, only one pair in so many")
+	f.IntVar(&m.Parts, "parts", 0, "with --matrix, share the cells among so many machines")
+	f.IntVar(&m.Part, "part", 1, "with --parts, the number of this machine, from 1")
 	f.StringVar(&m.cell, "cell", "", "with --matrix, play this one cell")
 }
 

@@ -19,6 +19,7 @@ type path struct {
 	late      spell
 	brokenLeg spell // One of the relay's two links is late.
 	trial     spell
+	proven    bool                         // The trial has gone well for as long as a first one lasts.
 	cut       spell                        // The direct link is.
 	cuts      backOff                      // How much longer its trial lasts for that.
 	rests     map[topology.NodeID]*backOff // For each relay that has failed, and at zero for the direct link.
@@ -50,14 +51,15 @@ func (v *View) steer(p *Peer) {
 	}
 	p.Late = p.Alive && (p.path.late.lasted(troubleAfter, now) || v.Of(p.Via).Slow == Starved && !p.OnTrial)
 	p.OnTrial = p.path.trial.on
+	p.path.proven = p.path.trial.lasted(firstRest, now)
 }
 
-// Relays reports whether the direct link to a peer may carry a frame of which it is not both ends, and
-// notes that it does. Relayed data has a channel of its own. Relayed heartbeats and renewals do not, so
-// they give way whenever the link is late: leases that depend on the link itself come first.
-func (v *View) Relays(p *Peer, channel Channel) bool {
+// Relays reports whether the direct link to a peer may carry a frame that some relay passes on, and notes
+// that it does. Relayed data has a channel of its own. Relayed heartbeats and renewals do not, so on the
+// witness's links they give way whenever those are late: every lease may depend on the witness itself.
+func (v *View) Relays(p *Peer, relay topology.NodeID, channel Channel) bool {
 	p.link.relayedAt = v.now.Awake
-	return channel != Control || !p.link.late.on
+	return channel != Control || relay.Site() != topology.Witness || !p.link.late.on
 }
 
 func (v *View) steerDirect(p *Peer) {
@@ -173,7 +175,7 @@ func (v *View) bestRelay(p *Peer) (best topology.NodeID) {
 // leg returns the round trip of the direct link, or zero unless it is fit to carry relayed frames.
 // One that this node has itself left may look well only because it is idle.
 func (p *Peer) leg() time.Duration {
-	if !p.Alive || p.link.lastTrip == 0 || p.link.late.on || p.Via != 0 {
+	if !p.Alive || p.link.lastTrip == 0 || p.link.late.on || p.Via != 0 && !p.path.proven {
 		return 0
 	}
 	return p.link.roundTrip

@@ -100,7 +100,7 @@ func (v *View) Resend(carry func(to topology.NodeID, e Envelope, payload []byte)
 }
 
 func (v *View) depart(p *Peer, e Envelope, payload []byte, carry func(topology.NodeID, Envelope, []byte)) {
-	if e.Via != 0 && !v.Relays(v.Peer(e.Via), e.Channel) {
+	if e.Via != 0 && !v.Relays(v.Peer(e.Via), e.Via, e.Channel) {
 		return
 	}
 	if e.Via == 0 && e.Channel == Live {

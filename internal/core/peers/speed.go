@@ -35,6 +35,8 @@ type speed struct {
 	judgedAt lease.Instant // This and those below are by ran.
 	unwell   spell
 	unwellAt lease.Instant
+	// Until suspectUntil it has only just been slow, so it needs less proof that it is again.
+	suspectUntil lease.Instant
 }
 
 // average moves a moving average towards a sample that held for some time.
@@ -79,8 +81,14 @@ func (v *View) judgeSpeed(idle bool) {
 	if s.unwell.on || shared {
 		s.unwellAt = s.ran
 	}
+	patience := slowAfter
+	if own.Slow != Well {
+		s.suspectUntil = s.ran.Add(16 * slowAfter)
+	} else if s.ran < s.suspectUntil {
+		patience = troubleAfter
+	}
 	switch {
-	case own.Slow == Well && s.unwell.lasted(slowAfter, s.ran) && !passing:
+	case own.Slow == Well && s.unwell.lasted(patience, s.ran) && !passing:
 		own.Slow = s.cause()
 	case own.Slow == Well && shared:
 		own.Slow = SlowLinks

@@ -104,6 +104,8 @@ type Matrix struct {
 	Singles bool           // No pairs.
 	Only    *regexp.Regexp // Only the cells whose names match.
 	Sample  int            // Only one pair in so many, for a quick look.
+	// Parts, unless zero, shares the cells among so many machines. This is number Part, from 1.
+	Part, Parts int
 
 	Seed    uint64 // With a cell's name, it decides the timing of everything.
 	Workers int
@@ -123,6 +125,8 @@ func (m Matrix) Cells() []Cell {
 func (m Matrix) selects(c Cell) bool {
 	switch {
 	case m.Only != nil && !m.Only.MatchString(c.String()):
+		return false
+	case m.Parts > 0 && int(c.seed(1)%uint64(m.Parts)) != m.Part-1:
 		return false
 	case len(c.faults) == 1:
 		return true
