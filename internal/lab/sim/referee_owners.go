@@ -49,9 +49,12 @@ type conduct struct {
 	leads     bool
 	renewed   bool          // The present turn may have lengthened its lease.
 	leaseEnds lease.Instant // By its own clock.
-	unsealed  bool          // Its last turn left decisions that were in no entry yet.
-	sealed    bool          // The present turn has made an entry of records.
-	busy      State         // The rare state that a crash would be just now, if any.
+	// endedBeforeSwap is leaseEnds as it was, if the present turn has changed the members.
+	// That may cut the lease short after the turn's decisions were made.
+	endedBeforeSwap lease.Instant
+	unsealed        bool  // Its last turn left decisions that were in no entry yet.
+	sealed          bool  // The present turn has made an entry of records.
+	busy            State // The rare state that a crash would be just now, if any.
 }
 
 // contact is what has reached a replica from one other.
@@ -216,6 +219,7 @@ func (ref *referee) sawEvent(r *replica, e shard.Event) {
 	case shard.EventSkipped:
 		ref.reach(WitnessSkipped)
 	case shard.EventMembers:
+		r.endedBeforeSwap = r.leaseEnds
 		ref.reach(MembersChanged)
 	}
 	ref.moment(r, moment(e.Kind))
@@ -289,13 +293,14 @@ func (ref *referee) sawStep(r *replica) {
 		ref.noteLateness(r)
 	}
 	r.unsealed, r.sealed = r.core().Unsealed(), false
+	r.endedBeforeSwap = 0
 }
 
 // checkLapsed requires that a leader without a lease decides nothing. It may still seal what it
 // decided earlier.
 func (ref *referee) checkLapsed(r *replica) {
 	decided := !r.unsealed && (r.sealed || r.core().Unsealed())
-	if decided && r.leaseEnds <= r.clock.read(ref.now).Mono && r.core().Status().Lease == 0 {
+	if decided && max(r.leaseEnds, r.endedBeforeSwap) <= r.clock.read(ref.now).Mono && r.core().Status().Lease == 0 {
 		ref.fail("one lease at a time", "%v decides in epoch %d without a lease", r, r.epoch)
 	}
 }
