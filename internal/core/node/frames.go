@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -10,6 +11,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -94,16 +96,42 @@ func (f *Frame) readItem(r *wire.Reader, to topology.NodeID) {
 	}
 }
 
+// sheds reports whether to drop a bet, or its record, since the path to a peer is congested. That path is
+// left to the log, without which no bet is decided. The bet's client goes on to the other region.
+func (o *Outbox) sheds(to topology.NodeID, key *ledger.Key) bool {
+	return o.view.Of(to).Congested && key.Account != "" && key.Market != registry.Market
+}
+
+// shedFrom takes the bets out of a message, and reports whether anything is left of it.
+func (o *Outbox) shedFrom(m *shard.Message) bool {
+	switch body := m.Body.(type) {
+	case *shard.Forward:
+		body.Requests = slices.DeleteFunc(body.Requests, func(r ledger.Request) bool { return o.sheds(m.To, &r.Key) })
+		return len(body.Requests) > 0
+	case *shard.Refusal:
+		body.Keys = slices.DeleteFunc(body.Keys, func(key ledger.Key) bool { return o.sheds(m.To, &key) })
+		return len(body.Keys) > 0
+	}
+	return true
+}
+
 func (o *Outbox) addMessage(m *shard.Message) {
-	b := o.frames.begin(m.To, channelOf(m.Body), itemMessage)
+	if o.view.Of(m.To).Congested && !o.shedFrom(m) {
+		return
+	}
+	b := o.frames.begin(m.To, o.channelOf(m), itemMessage)
 	*b = shard.AppendMessage(*b, m)
 }
 
 // channelOf keeps what holds a lease out of the way of data, and new bets out of the way of catch-up.
-func channelOf(body shard.Body) Channel {
-	switch body := body.(type) {
+func (o *Outbox) channelOf(m *shard.Message) Channel {
+	switch body := m.Body.(type) {
 	case *shard.Renewal, *shard.Report, *shard.VoteRequest, *shard.Vote:
 		return Control
+	case *shard.Ack:
+		if o.view.Of(m.To).Congested { // Or the other way's log would stand still too.
+			return Control
+		}
 	case *shard.Append:
 		if body.Bulk {
 			return Bulk
@@ -113,11 +141,17 @@ func channelOf(body shard.Body) Channel {
 }
 
 func (o *Outbox) addCall(to topology.NodeID, id uint64, c *shard.Call) {
+	if o.sheds(to, &c.Request.Key) {
+		return
+	}
 	b := o.frames.begin(to, Live, itemCall)
 	*b = ledger.AppendRequest(wire.Uint(wire.Word(*b, id), c.Token), &c.Request)
 }
 
 func (o *Outbox) addAnswer(to topology.NodeID, id uint64, a *shard.Answer) {
+	if o.sheds(to, &a.Record.Key) {
+		return
+	}
 	b := o.frames.begin(to, Live, itemAnswer)
 	*b = appendAnswer(wire.Word(*b, id), a)
 }
@@ -125,6 +159,9 @@ func (o *Outbox) addAnswer(to topology.NodeID, id uint64, a *shard.Answer) {
 func (o *Outbox) addHeartbeat(to topology.NodeID, h *heartbeat) {
 	b := o.frames.begin(to, Control, itemHeartbeat)
 	*b = h.append(*b)
+	if p := o.view.Peer(to); p.Congested { // An empty frame shows whether the queue is still there.
+		o.view.Send(p, Live, nil, o.addFrame)
+	}
 }
 
 func (o *Outbox) addRegistry(to topology.NodeID, encoded []byte) {

@@ -117,7 +117,8 @@ func SplitPacket(payload []byte) (packets [][]byte) {
 			frame = p.Frames[0].payload
 		case len(p.Transit) > 0:
 			frame = p.Transit[0].Payload
-		default:
+		}
+		if len(frame) == 0 {
 			packets = append(packets, part)
 			continue
 		}

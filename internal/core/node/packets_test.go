@@ -2,12 +2,14 @@ package node
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
@@ -59,5 +61,35 @@ func TestANodeDoesNotCountTheTimeInWhichItWasNotRunning(t *testing.T) {
 	}
 	if got := n.now.Awake.Since(0); got != stallAfter+stallAfter {
 		t.Errorf("it was awake for %v", got)
+	}
+}
+
+func TestACongestedPathIsLeftToTheLogAndToOperators(t *testing.T) {
+	bet := ledger.Request{Op: ledger.Place, Key: ledger.Key{Market: "north.final", Account: "ana", RequestID: "r1"}}
+	suspension := ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: "north.final", RequestID: "s1"}, Status: ledger.Suspended}
+	message := func(body shard.Body) func(*Outbox) {
+		return func(o *Outbox) { o.addMessage(&shard.Message{To: s1, Body: body}) }
+	}
+	for name, c := range map[string]struct {
+		add  func(*Outbox)
+		want []Channel
+	}{
+		"a forwarded bet":        {message(&shard.Forward{Requests: []ledger.Request{bet}}), nil},
+		"a forwarded suspension": {message(&shard.Forward{Requests: []ledger.Request{bet, suspension}}), []Channel{Live}},
+		"a relayed bet":          {func(o *Outbox) { o.addCall(s1, 1, &shard.Call{Request: bet}) }, nil},
+		"its answer":             {func(o *Outbox) { o.addAnswer(s1, 1, &shard.Answer{Record: ledger.Record{Key: bet.Key}}) }, nil},
+		"an append":              {message(&shard.Append{}), []Channel{Live}},
+		"an acknowledgement":     {message(&shard.Ack{}), []Channel{Control}},
+	} {
+		o := newOutbox()
+		o.view.Peer(s1).Congested = true
+		c.add(o)
+		var got []Channel
+		for _, frame := range o.frames {
+			got = append(got, frame.channel)
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%s: went on %v, want %v", name, got, c.want)
+		}
 	}
 }

@@ -15,6 +15,7 @@
 //	vitals.go    what a heartbeat says of its sender
 //	link.go      probing the direct link to a peer
 //	path.go      choosing the path to a peer
+//	congestion.go  finding that frames queue on a path
 //	sequence.go  keeping frames in order when their path changes
 //	speed.go     how a node finds that it is slow
 //	timing.go    every duration

@@ -52,6 +52,7 @@ func (v *View) steer(p *Peer) {
 	p.Late = p.Alive && (p.path.late.lasted(troubleAfter, now) || v.Of(p.Via).Slow == Starved && !p.OnTrial)
 	p.OnTrial = p.path.trial.on
 	p.path.proven = p.path.trial.lasted(firstRest, now)
+	p.Congested = now < p.congestion.until
 }
 
 // Relays reports whether the direct link to a peer may carry a frame that some relay passes on, and notes
@@ -93,6 +94,9 @@ func (v *View) steerRelayed(p *Peer) {
 	var next topology.NodeID
 	if broken || p.path.late.on {
 		next = v.bestRelay(p)
+	}
+	if next == 0 && p.Congested && p.InTouch && v.sharesLink(relay, p) {
+		return // The queue has followed it from the direct link, and each change would send it again.
 	}
 	if next == 0 && !broken && (!p.path.late.on || p.link.roundTrip > p.RoundTrip) {
 		v.tryDirect(p)
@@ -156,6 +160,9 @@ func (v *View) bestRelay(p *Peer) (best topology.NodeID) {
 		if relay.ID == p.Via || relay.leg() == 0 || second == 0 || v.now.Awake < max(relay.overloaded.until, p.path.rest(relay.ID).until) {
 			continue
 		}
+		if p.Congested && p.Via != 0 && v.sharesLink(relay, p) {
+			continue // One way round is enough to show that the sites' link is the bottleneck.
+		}
 		// When a peer dies, every link to it turns late, but not all in the same beat. Without newer
 		// news than that, its frames would go to the witness just as a failover needs those links.
 		if relay.beatAt < p.path.late.since.Add(Beat+Beat/2+relay.link.roundTrip) {
@@ -170,6 +177,11 @@ func (v *View) bestRelay(p *Peer) (best topology.NodeID) {
 		}
 	}
 	return best
+}
+
+// sharesLink reports whether the path by way of a relay crosses between the same two sites as the direct link.
+func (v *View) sharesLink(relay, p *Peer) bool {
+	return relay.ID.Site() == v.self.Site() || relay.ID.Site() == p.ID.Site()
 }
 
 // leg returns the round trip of the direct link, or zero unless it is fit to carry relayed frames.

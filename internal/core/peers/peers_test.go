@@ -35,7 +35,8 @@ type world struct {
 	local    map[topology.NodeID]Local
 	stopped  map[topology.NodeID]bool
 	restarts map[topology.NodeID]topology.Boot
-	idle     bool // Nothing is sent on Live.
+	idle     bool          // Nothing is sent on Live.
+	queue    time.Duration // How long north-1's frames on Live wait before they leave.
 
 	inFlight []delivery
 	sent     byte
@@ -89,10 +90,14 @@ func (w *world) carrier(from topology.NodeID) func(topology.NodeID, Envelope, []
 	return func(to topology.NodeID, e Envelope, payload []byte) {
 		payload = slices.Clone(payload)
 		arrive := func() { w.receive(from, to, e, payload) }
-		if e.Via == 0 {
-			w.cross(from, to, arrive)
+		leave := func() { w.cross(from, to, arrive) }
+		if e.Via != 0 {
+			leave = func() { w.cross(from, e.Via, func() { w.cross(e.Via, to, arrive) }) }
+		}
+		if from == n1 && e.Channel == Live && w.queue > 0 {
+			w.inFlight = append(w.inFlight, delivery{w.now.Add(w.queue), from, leave})
 		} else {
-			w.cross(from, e.Via, func() { w.cross(e.Via, to, arrive) })
+			leave()
 		}
 	}
 }

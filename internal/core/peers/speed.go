@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 )
 
@@ -136,10 +137,14 @@ func (v *View) secondSite() (least time.Duration, reached bool) {
 // outpaced reports whether some node that could take over is much quicker. That includes those which
 // only a peer can hear. Links count only against the other region, since a neighbour shares this
 // node's links or else relays for it. And they count only if that region's are loaded: idle links always look well.
+// Nor do they without the witness, for both regions then depend on the same link.
 func (v *View) outpaced() bool {
+	witnessAlive := slices.ContainsFunc(v.all, func(p *Peer) bool {
+		return p.Alive && (atWitness(p.ID) || slices.ContainsFunc(p.Hears, atWitness))
+	})
 	quicker := func(c Contact) bool {
 		delay := v.own.Delay
-		if c.Node.Site() == v.self.Site() || !c.Loaded {
+		if c.Node.Site() == v.self.Site() || !c.Loaded || !witnessAlive {
 			delay -= v.speed.secondSite
 		}
 		return c.Sound && c.Node != v.self && c.Node.Site().IsRegion() && muchSlower(delay, c.Delay)
@@ -148,3 +153,5 @@ func (v *View) outpaced() bool {
 		return quicker(p.asContact()) || slices.ContainsFunc(p.contacts, quicker)
 	})
 }
+
+func atWitness(id topology.NodeID) bool { return id.Site() == topology.Witness }

@@ -27,6 +27,9 @@ const (
 	firstRest = time.Second
 	// resendFor is how long a frame is kept, in case its path fails.
 	resendFor = time.Second
+	// A path is congested once frames queue for congestedBy. A long queue may deliver nothing for congestedFor.
+	congestedBy  = 400 * time.Millisecond
+	congestedFor = 2 * time.Second
 )
 
 // The node's own speed.

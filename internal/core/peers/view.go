@@ -36,13 +36,14 @@ type Peer struct {
 	ID topology.NodeID
 	Facts
 
-	boot     topology.Boot
-	beatAt   lease.Instant // When its last heartbeat came.
-	aliveAt  lease.Instant // The same, or any later frame on Control.
-	contacts []Contact     // From its last heartbeat.
-	pace     lease.Pace
-	link     link
-	path     path
+	boot       topology.Boot
+	beatAt     lease.Instant // When its last heartbeat came.
+	aliveAt    lease.Instant // The same, or any later frame on Control.
+	contacts   []Contact     // From its last heartbeat.
+	pace       lease.Pace
+	link       link
+	path       path
+	congestion congestion
 	// overloaded rests it as a relay, after its link has been late under relayed frames.
 	overloaded backOff
 	well       spell   // It is in touch, and not slow.
@@ -69,6 +70,8 @@ type Facts struct {
 	OnTrial   bool            // They take the direct link as well, which is working.
 	RoundTrip time.Duration   // By that path.
 	Late      bool            // Frames to it are late, and no path does better.
+	// Congested means that frames to it queue, since more is sent than the path or the node can take.
+	Congested bool
 	// Stale means that its frames take seconds to arrive. Its renewals are then too old to give it a
 	// lease, and may go on draining from a queue long after it has died.
 	Stale bool
@@ -195,6 +198,7 @@ func (v *View) Heard(p *Peer, boot topology.Boot, e Envelope) bool {
 		p.in = [Channels]arrivals{}
 		p.Stale = false
 		p.link.restart(v.now.Awake)
+		p.congestion = congestion{since: v.now.Awake}
 	}
 	if e.Via.Site() != topology.Witness {
 		p.HeardAt = v.now.Awake
@@ -238,6 +242,7 @@ func (v *View) HeardVitals(p *Peer, m *Vitals) {
 	p.Clock = lease.ReadWallClock(p.ID, m.Wall.SinceUnixEpoch(), now.Mono, min(max(took, 0), lease.Longest))
 	p.ClockAt = now.Mono
 	p.out.confirm(m.Confirms)
+	v.noteConfirmed(p, m.Confirms)
 }
 
 // CouldDoWithout reports whether some other nodes, all sound and quick, are enough.
@@ -247,7 +252,9 @@ func (v *View) CouldDoWithout(enough func(counts func(topology.NodeID) bool) boo
 		return c.Sound && c.Node != v.self && c.Delay <= slowBy
 	}
 	return slices.ContainsFunc(v.all, func(p *Peer) bool {
-		return quicker(p.asContact()) && enough(func(id topology.NodeID) bool { return id == p.ID || quicker(p.contact(id)) })
+		return quicker(p.asContact()) && enough(func(id topology.NodeID) bool {
+			return id == p.ID || quicker(p.contact(id)) && !v.crossesCongestion(p.ID, id)
+		})
 	})
 }
 

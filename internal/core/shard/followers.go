@@ -47,6 +47,7 @@ type progress struct {
 	probing    bool          // Send Raft's next Append to it, even if that is empty.
 	bulk       bool          // It is catching up.
 	holdBack   holdBack      // For the witness.
+	throttle   throttle
 
 	wants      uint64 // It holds calls whose records lie at or before this entry.
 	told       uint64 // It has been told that it can release up to here by itself.
@@ -124,6 +125,7 @@ func (f *followers) ship() {
 			f.sendAppend(f.of(n.to), n.append)
 		}
 	}
+	f.rewindThrottled()
 }
 
 func (f *followers) onMembers(next quorum.Members) {
@@ -161,8 +163,7 @@ func (f *followers) sendAppend(p *progress, a *Append) {
 	if p.node.Site() == topology.Witness && len(a.Entries) > 0 {
 		p.holdBack.held.Push(heldAppend{a, f.now.Mono})
 	} else {
-		p.sent = a.Prev.Index + uint64(len(a.Entries))
-		f.out.send(p.node, a)
+		f.transmit(p, a)
 	}
 }
 
@@ -183,6 +184,12 @@ func (f *followers) onAck(from topology.NodeID, m *Ack) {
 	}
 	if !m.Rejected {
 		f.skipped = max(f.skipped, min(m.Base.Index, m.Index))
+	}
+	if m.Rejected {
+		p.sent = p.match
+	} else if p.match >= p.sent {
+		p.sent = p.match
+		p.throttle.acknowledged(f.group.node(from).Congested, f.now.Awake)
 	}
 	p.probing = m.Rejected
 	f.raft.onAck(from, m)
@@ -222,6 +229,11 @@ func (f *followers) probeLagging() {
 			// trim point instead.
 			trim := f.trimPoint()
 			f.out.send(p.node, &Append{Prev: trim.Point, Trim: trim, Cursors: f.cursors(p)})
+			continue
+		}
+		if p.throttle.on && p.match < p.sent {
+			// This goes behind the append that is in flight, and is refused only if that was lost.
+			f.out.send(p.node, &Append{Prev: f.log.point(max(p.sent, f.log.base.Index)), Cursors: f.cursors(p)})
 			continue
 		}
 		p.probing = true

@@ -30,6 +30,7 @@ func (f *followers) flushHeldBack(serving bool) {
 			f.flushHeldBackTo(p, serving)
 		}
 	}
+	f.rewindThrottled()
 }
 
 func (f *followers) flushHeldBackTo(p *progress, serving bool) {
@@ -46,6 +47,6 @@ func (f *followers) flushHeldBackTo(p *progress, serving bool) {
 	for held.Len() > 0 && (needed || f.now.Mono.Since(held.At(0).since) >= holdBackFor) {
 		m := held.Pop().Append
 		m.Trim, p.holdBack.skipped = p.holdBack.skipped, nil
-		f.out.send(p.node, m)
+		f.transmit(p, m)
 	}
 }

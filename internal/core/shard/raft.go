@@ -196,6 +196,9 @@ func (r *replicator) nudge(follower topology.NodeID) {
 	r.step(r.message(pb.MsgHeartbeatResp, follower, Point{}))
 }
 
+// rewind has a leader go on from the last entry that a follower has acknowledged, after its next answer.
+func (r *replicator) rewind(follower topology.NodeID) { r.node.ReportUnreachable(uint64(follower)) }
+
 // starved lists the followers that wait for entries which are no longer in the log's tail.
 func (r *replicator) starved() (nodes []topology.NodeID) {
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {

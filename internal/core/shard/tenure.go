@@ -36,6 +36,7 @@ type tenure struct {
 	copied   uint64 // How far a majority has the log. It last advanced at copiedAt, by Time.Awake.
 	copiedAt lease.Instant
 	neededAt lease.Instant // When the others last could not do without it, while the log was stuck.
+	awaited  stamp         // The end of the log at some moment, until that is committed.
 
 	wellAt        lease.Instant // When its node was last not slow.
 	clockAgreedAt lease.Instant // When its wall clock was last acceptable. See lease.WallClocks.Outvoted.
@@ -64,7 +65,7 @@ func newTenure(p *parts, won *campaign) *tenure {
 	return &tenure{
 		env: p.env, log: p.log, saver: p.saver, trust: p.trust, group: p.group, raft: p.raft, release: p.release,
 		followers: newFollowers(p, l), lease: l,
-		since: p.now.Mono, leasedAt: p.now.Awake, copiedAt: p.now.Awake, wellAt: p.now.Mono, clockAgreedAt: p.now.Mono,
+		since: p.now.Mono, leasedAt: p.now.Awake, copiedAt: p.now.Awake, awaited: stamp{at: p.now.Awake}, wellAt: p.now.Mono, clockAgreedAt: p.now.Mono,
 	}
 }
 
@@ -206,6 +207,9 @@ func (t *tenure) checkProgress(patience time.Duration) *parting {
 	if copied := quorum.Agreed(t.group.members, t.followers.match); copied > t.copied || t.raft.committed == t.log.last {
 		t.copied, t.copiedAt = copied, t.now.Awake
 	}
+	if t.raft.committed >= t.awaited.index {
+		t.awaited = stamp{t.log.last, t.now.Awake}
+	}
 	waited := t.now.Awake.Since(t.copiedAt)
 	// If its own figures explain the wait, it is for stepAside to judge whether others would do better.
 	if waited > peers.SilentAfter && (t.group.node(t.cfg.Self).Delayed() || !t.cfg.Peers.CouldDoWithout(t.group.members.Majority)) {
@@ -218,7 +222,7 @@ func (t *tenure) checkProgress(patience time.Duration) *parting {
 		return unfit("its disk has stalled")
 	case t.cfg.atWitness() && waited > t.cfg.electionTime() && t.trimmedTooMuch():
 		return unfit("most voters lack entries that it has trimmed, and a replica in a region has them all")
-	case waited > 4*patience:
+	case waited > 4*patience && !t.followers.trickling(4*patience):
 		return &parting{why: noProgress, unfit: true, timedOut: true}
 	case waited > patience && t.now.Awake.Since(t.neededAt) > patience/2:
 		return &parting{why: noProgress, unfit: true, timedOut: true, dispensable: true}
@@ -235,6 +239,10 @@ func (t *tenure) trimmedTooMuch() bool {
 
 // whyRefusing says why an owner takes no new bets, or is empty.
 func (t *tenure) whyRefusing() string {
+	// A call would expire first, and its record would only lengthen the wait of those that follow.
+	if t.now.Awake.Since(t.awaited.at) > MaxWait && t.raft.committed < t.awaited.index {
+		return fmt.Sprintf("most voters are more than %v behind", MaxWait)
+	}
 	if t.followers.lag.tooFarBehind(t.now.Awake) {
 		return fmt.Sprintf("%v is more than %v behind, and could not take over in time", t.cfg.Self.Site().Other(), maxLag)
 	}

@@ -1,0 +1,77 @@
+package shard
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+)
+
+// congestedRig is an owner with twenty entries that south-1 lacks, of which it has been sent the first.
+func congestedRig(t *testing.T) *replicaRig {
+	r := newOwnerRig(t)
+	r.node(south).Congested = true
+	for i := range 20 {
+		r.place(strconv.Itoa(i))
+	}
+	return r
+}
+
+// appendsToSouth takes what has been sent to south-1, and returns the number of entries in each append.
+func (r *replicaRig) appendsToSouth() (sizes []int) {
+	for _, m := range r.effects.Sends {
+		if a, ok := m.Body.(*Append); ok && m.To == south {
+			sizes = append(sizes, len(a.Entries))
+		}
+	}
+	r.effects.Sends = nil
+	return sizes
+}
+
+// runCongested lets time pass, in which the other replicas keep up.
+func (r *replicaRig) runCongested(d time.Duration) {
+	r.acks(north2, south2, witness)
+	r.runWith(d, only(func(m *said) { m.Congested = true }, south))
+}
+
+func (r *replicaRig) southAcks() []int {
+	r.effects.Sends = nil
+	r.hear(south, &Ack{Index: r.progress(south).sent})
+	return r.appendsToSouth()
+}
+
+func TestACongestedFollowerIsSentWhatItCanTakeInGoodTime(t *testing.T) {
+	r := congestedRig(t)
+	r.want("at first", r.appendsToSouth(), []int{1})
+	r.runCongested(throttledTrip / 5)
+	r.want("after a quick answer", r.southAcks(), []int{6})
+	r.runCongested(2 * throttledTrip)
+	r.want("after a slow one", r.southAcks(), []int{3})
+	r.node(south).Congested = false
+	r.want("once the queue has gone", r.southAcks(), []int{10})
+	r.southAcks()
+	r.place("a")
+	r.place("b")
+	r.want("having caught up", r.appendsToSouth(), []int{1, 1})
+}
+
+func TestAThrottledAppendIsSentAgainOnlyIfItWasLost(t *testing.T) {
+	r := congestedRig(t)
+	r.appendsToSouth()
+	r.runCongested(time.Second)
+	r.want("the largest probe", slices.Max(r.appendsToSouth()), 0)
+	r.hear(south, &Ack{Index: 3, Rejected: true, Hint: Point{2, 1}})
+	r.runCongested(time.Second)
+	r.want("once one is refused", slices.Max(r.appendsToSouth()), 1)
+}
+
+func TestAnOwnerRefusesBetsWhileMostVotersAreFarBehind(t *testing.T) {
+	r := newOwnerRig(t)
+	r.place("a")
+	r.run(MaxWait - RenewEvery)
+	r.want("at first", r.Status().Waiting, "")
+	r.run(3 * RenewEvery)
+	r.want("later", r.Status().Waiting, "refusing bets, because most voters are more than 2s behind")
+	r.acks(north2, south)
+	r.want("once they have caught up", r.Status().Waiting, "")
+}
