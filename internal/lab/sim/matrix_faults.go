@@ -56,6 +56,9 @@ func (k faultKind) slow() bool {
 	return slices.Contains([]faultKind{starved, slowDisk, burstyDisk, uplinkThin, linkThin, linkLate, flapping}, k)
 }
 
+// narrows reports whether the part takes in less than the load, and so falls ever further behind.
+func (k faultKind) narrows() bool { return k == starved || k == uplinkThin || k == linkThin }
+
 func (k faultKind) periodic() bool { return k == burstyDisk || k == flapping }
 func (k faultKind) reboots() bool  { return k == restarted || k == wiped }
 func (k faultKind) onUplink() bool { return k == uplinkCut || k == uplinkThin }
@@ -183,8 +186,8 @@ func (s *saboteur) inflict(f lastingFault) {
 	}
 	switch {
 	case f.kind == uplinkThin || f.kind == linkThin:
-		s.thin(s.linksWhere(f.leadsOut))
-		s.thin(s.linksWhere(func(from, to topology.NodeID) bool { return f.leadsOut(to, from) }))
+		s.thin(f.leadsOut)
+		s.thin(func(from, to topology.NodeID) bool { return f.leadsOut(to, from) })
 	case f.kind.periodic():
 		s.burst(f, bursts)
 	default:
@@ -217,14 +220,32 @@ func (s *saboteur) starve(n *machine) {
 	s.later(s.upTo(starvedStop), stop)
 }
 
-// thin has some links share one bottleneck. A link that is idle in health, as the
-// witness's are, needs room for at least one shard's log.
-func (s *saboteur) thin(links []*link) {
-	var need int64
+// thin has some links share one bottleneck, which is a tenth of what the load needs of them. Health
+// does not show that for a link that is then idle. Any needs room for one shard's log, and one that
+// leads to the witness for every log at each of its nodes, as when it stands in.
+func (s *saboteur) thin(pass func(from, to topology.NodeID) bool) {
+	links := s.linksWhere(pass)
+	var inHealth, standingIn int64
 	for _, l := range links {
-		need += s.needs[l]
+		inHealth += s.needs[l]
 	}
-	narrow(links, max(need, peakBytes/int64(len(s.shards)))*thinShare/100)
+	for _, seat := range s.site(topology.Witness) {
+		if slices.ContainsFunc(s.installed, func(from *machine) bool { return pass(from.id, seat.id) }) {
+			standingIn += peakBytes
+		}
+	}
+	narrow(links, max(inHealth, standingIn, peakBytes/int64(len(s.shards)))*thinShare/100)
+}
+
+// timeToFetch is how long a node needs to take in what it missed of some time's load, through its tightest bottleneck.
+func (s *saboteur) timeToFetch(id topology.NodeID, missed time.Duration) time.Duration {
+	rate := int64(peakBytes)
+	for _, l := range s.linksWhere(func(_, to topology.NodeID) bool { return to == id }) {
+		for _, b := range l.bottlenecks {
+			rate = min(rate, b.rate)
+		}
+	}
+	return missed*peakBytes/time.Duration(rate) - missed
 }
 
 func (s *saboteur) burst(f lastingFault, left int) {

@@ -25,6 +25,8 @@ const (
 	retryAfter   = 100 * ms                  // The gateway's hint, if the node gave none.
 	minBackoff   = 10 * ms
 	maxBackoff   = 320 * ms
+	// After giveUpAfter a bet is left in doubt. The load takes it up again once it has stopped.
+	giveUpAfter = 30 * time.Second
 )
 
 var regions = [...]topology.Site{topology.North, topology.South}
@@ -36,6 +38,7 @@ type steadyLoad struct {
 	*cluster
 	markets []string // One for each shard.
 	bets    []*steadyBet
+	inDoubt []*steadyBet
 	stopped bool
 
 	heardAt   map[*machine]time.Duration
@@ -91,10 +94,19 @@ func (l *steadyLoad) run() {
 	l.after(l.upTo(2*time.Second/steadyBets), l.run)
 }
 
+func (l *steadyLoad) stop() {
+	l.stopped = true
+	for _, b := range l.inDoubt {
+		l.advanceAfter(b, l.upTo(time.Second))
+	}
+}
+
 // advance makes a bet's next attempt, if a region is free for one.
 func (l *steadyLoad) advance(b *steadyBet) {
 	switch {
 	case b.attempts[0] != nil && b.attempts[1] != nil:
+	case l.now-b.dueAt > giveUpAfter && !l.stopped:
+		l.inDoubt = append(l.inDoubt, b)
 	case l.send(b, b.next) || l.send(b, 1-b.next):
 		l.advanceAfter(b, hedgeAfter)
 	default:

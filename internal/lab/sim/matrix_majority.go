@@ -30,6 +30,25 @@ func classify(layout Layout, faults []lastingFault) Class {
 	return NoMajority
 }
 
+// indispensableLaggards returns the full replicas that the first of two faults kept from taking in the
+// whole load, if after the second no majority is left without one. A log has no gaps, so then no
+// protocol could decide a bet until one had fetched what it missed. A witness may skip that.
+func indispensableLaggards(layout Layout, faults []lastingFault) []topology.NodeID {
+	if len(faults) < 2 || !faults[0].kind.narrows() {
+		return nil
+	}
+	before := remainsAfter(layout, faults[:1], true)
+	laggards := slices.DeleteFunc(layout.voters(), func(id topology.NodeID) bool {
+		return !id.Site().IsRegion() || before.talksToAny(id, before.possibleOwners())
+	})
+	after := remainsAfter(layout, faults, false)
+	after.rebooted = append(after.rebooted, laggards...)
+	if after.hasMajority() {
+		return nil
+	}
+	return laggards
+}
+
 // remains is the part of a cluster that works.
 type remains struct {
 	voters []topology.NodeID
@@ -56,8 +75,12 @@ func remainsAfter(layout Layout, faults []lastingFault, slowIsDead bool) *remain
 func (r *remains) catchUp() {
 	owners := r.possibleOwners()
 	r.rebooted = slices.DeleteFunc(r.rebooted, func(id topology.NodeID) bool {
-		return slices.ContainsFunc(owners, func(owner topology.NodeID) bool { return r.talk(owner, id) })
+		return r.talksToAny(id, owners)
 	})
+}
+
+func (r *remains) talksToAny(id topology.NodeID, others []topology.NodeID) bool {
+	return slices.ContainsFunc(others, func(other topology.NodeID) bool { return r.talk(id, other) })
 }
 
 func (r *remains) hasMajority() bool { return len(r.possibleOwners()) > 0 }

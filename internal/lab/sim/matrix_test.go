@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -38,6 +39,23 @@ func TestClasses(t *testing.T) {
 	} {
 		if got := mustFindCell(t, name).Class(); got != want {
 			t.Errorf("%s is %s, want %s", name, got, want)
+		}
+	}
+}
+
+func TestWhichLaggardsAreWaitedFor(t *testing.T) {
+	for name, want := range map[string]string{
+		"1+1+1/uplink-thin@north-1/dead@witness-1": "[north-1]",
+		"2+2+1/starved@north-2/dead@south":         "[north-2]",
+		"1+1+1/dead@witness-1/uplink-thin@north-1": "[]", // It has missed nothing.
+		"1+1+1/slow-disk@north-1/dead@witness-1":   "[]", // It is late, but keeps up.
+		"1+1+1/starved@witness-1/dead@north-1":     "[]", // A witness skips ahead.
+		"1+1+1/thin@north:south/dead@witness-1":    "[]", // The log went round.
+		"1+1+1/starved@north-1/starved@witness-1":  "[]", // The other two are a majority.
+	} {
+		c := mustFindCell(t, name)
+		if got := fmt.Sprint(indispensableLaggards(c.Layout, c.faults)); got != want {
+			t.Errorf("%s: got %s, want %s", name, got, want)
 		}
 	}
 }
