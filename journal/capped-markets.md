@@ -46,6 +46,21 @@ is behind. A pair of market and account adds about 5 bytes to the filter until t
 - Of five bugs planted in the new code, the comparison with the model missed two: a search that outlives two checkpoints, and a filter that could not be loaded. Each now has a test.
 - The benchmark had not run since reads became jobs: it never carried one out.
 
+## Still weak: a hot capped market on a starved owner
+With every market capped, the peak, 200,000 accounts and a region's loss, the audit passed. But on a badly overloaded machine two runs of three fell behind for good once North
+returned, to a p99 of 4 and of 16 s in their worst second. One run with no caps did not. To isolate it, 25,000 bets a second from 100,000 accounts went to one market, whose owner was stopped for 20 ms of every 28:
+
+| | p99, s |
+| --- | --- |
+| No cap | 0.17 |
+| `26e6541`, with its map | 0.86 |
+| Rows, three runs | 2.6 to 4.3 |
+| Rows, with 128 keys to a read in place of 32, two runs | 3.6 and 5.1 |
+| Rows, refusing bets once the queue for the disk is 100 ms old, two runs | 12 and 13 |
+
+So this is worse than the map was. A replica has at most 512 keys being read, and gets them back once a turn, which with turns of 30 ms is 17,000 a second. That fits, but
+widening it did not clearly help: the starved node then gave its shards up, and got them back. Neither change was kept. The machine was busy, so take these as hints.
+
 ## Upgrading
 A run of the older format is kept unless its state lists totals. From the first that does, that shard replays its log, once.
 

@@ -3,7 +3,7 @@
 2027-01-05. This stands.
 
 - **Decision:** a client lists the markets, and sends each an ordinary suspension with a mark, `blanket`. A restore writes the same records. `reopen --all` reopens the markets whose newest change has the mark.
-- **The number:** 20,000 markets took 0.6 s beside a tenth of the peak, on a busy machine.
+- **The number:** beside the peak, 200,000 markets are listed in 1.3 s and suspended in 2.2 s. The goal for each was 10 s.
 - **Price:** a record for each market, each way. It is not atomic: markets that have not been reached take bets for those seconds, and it does not stop new ones from being created.
 
 ## The problem
@@ -38,6 +38,17 @@ them, and the command goes round again.
 ## A restore
 It adds the suspensions to the logs before any node starts, so there is no moment at which a bet could get in. They take a new epoch: in the last
 epoch of the backup, one would share its market, position and epoch with a lost record of the old cluster.
+
+## Figures
+`homeward drill suspend-all --duration 30s`, alternately with `peak`, three times each on a quiet machine of 32 cores, at `62125a2`. Every run passed its audit, with no handover.
+
+| | List, s | Suspend, s | Reopen, s | p99.9 of all bets, ms | p99.9 of the worst second, ms |
+| --- | --- | --- | --- | --- | --- |
+| `peak` | | | | 61, 62, 67 | 67, 69, 77 |
+| `suspend-all` | 1.3 to 1.4 | 2.1 to 2.3 | 2.1 | 66, 66, 74 | 76, 84, 92 |
+
+On a machine with five runnable threads to a core, one run took 8.7 s to suspend, and the bets' p99.9 was 922 ms. Seconds with no sweep were at about 200 there. The command
+does not slow down for bets: changes go ahead of them, up to 6,000 at a time. With North killed one second in, and no bets, it suspended all 200,000 in 4.8 s.
 
 ## Who asked
 The mark and the token's name are a record's *cause*: a word of flags, and the fields that they announce. A decoder refuses a flag that it does not know, so the name
