@@ -21,6 +21,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [Repairs and full disks](repairs.md): bad entries are fetched from peers, a bad index is rebuilt in use, and every disk has a reserve.
 - [Security](security.md): tokens in the registry, certificates that change in place, and what TLS costs.
 - [Hostile clients](hostile-clients.md): every byte that a client holds is charged to its token, which may hold only as much as it leaves free.
+- [Real memory](real-memory.md): what the libraries allocate is bounded first, and a guard measures the rest with the heap profile.
 - [Floods on the peer port](peer-port-floods.md): stalled handshakes are evicted, and never make a peer wait for room.
 - [The feed, and backups made from it](feed-and-backup.md): a cursor into every log, and what its readers cost the bettors.
 - [The SDK as a module](sdk-module.md), with none of the server's dependencies and none of the load's transports.
@@ -57,6 +58,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [Sparing the witness](sparing-the-witness.md), [the length of the lease](lease-length.md) and [overload](overload.md).
 - [The API's cost](cost-of-the-api.md), [calls that travel alone](calls-that-travel-alone.md), [the client under
   stress](client-under-stress.md) and [links between nodes](links-between-nodes.md).
+- [Stock clients](stock-clients.md): one call for each bet from net/http and grpc-go, and two costs that grew with the calls that were open.
 - [Packet loss](packet-loss.md): a lossy link is striped over many connections. BBR was nearly as good.
 - [The HTTP shortcut](http-shortcut.md) saved 1 ms, recorded bets that it should have refused, and is gone.
 - [The timer wheel and the protobuf shortcut](timer-wheel-and-protobuf-shortcut.md) gained nothing that a user would notice, and are gone.
@@ -75,7 +77,7 @@ Worst first.
 4. **Overload is borne, but not gracefully.** Owners change in most surges, and after the hardest that we measured, waits rose
    again to 6 s. Some bets of a surge were answered only when the load ended, 45 s late. We know the reason for neither.
 5. **Markets that stay can pass 250 ms for a second:** [while a cut lasts](a-region-that-lags.md#on-separate-machines) (up to 365 ms), when it heals (308), on busy machines whose clients do not route
-   (293), and most of all with one JSON call for each bet (607), which also needs far more cores than a stream.
+   (293), and most of all with one JSON call for each bet ([seconds, on one machine](stock-clients.md)), which also needs far more cores than a stream.
 6. **With one witness node, a restart during a region's outage needs an operator.** So does a bad disk that meets a power cut. That is the price of trusting no disk.
 7. **An entry that has rotted in every copy stops catch-up there.** The log after it is kept, but no command skips the entry.
 8. **History only grows.** There is no archive, a new replica replays everything, and a node keeps the logs of replicas that have

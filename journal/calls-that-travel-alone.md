@@ -1,6 +1,6 @@
 # Calls that travel alone
 
-The express loop that this page describes has since been [removed](http-shortcut.md).
+Overtaken. The express loop that this page describes has since been [removed](http-shortcut.md), and so has the tuned client: see [Stock clients](stock-clients.md).
 
 ## Problem
 We want the peak as one JSON call per bet, and the peak on streams beside 100,000 reads a

@@ -1,6 +1,6 @@
 # Hostile clients
 
-2027-01-04
+2027-01-04. This stands, but missed [what the libraries allocate](real-memory.md).
 
 - **Decision:** the memory that a client holds is charged to its token, which may hold only in proportion to what it leaves free. Callers without a token share a pool that evicts.
 - **The number:** three attacks took a node to between 6 and 8 GiB. It now grows by at most 140 MiB in those, and by at most 400 MiB in sixteen others.
