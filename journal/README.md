@@ -18,6 +18,9 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [Suspending everything](suspending-everything.md): a list, and ordinary suspensions with a mark by which they are reopened.
 - [Room in the escrow](escrow-reserve.md): half of it is reserved, so that one huge bet cannot block a market.
 - [Changing the cluster](changing-the-cluster.md): a registry with no consensus of its own, and replicas that lie dormant.
+- [Upgrades with no stop](upgrades.md): one version in the registry, raised once every node speaks it, and a lease that nodes need not agree on.
+- [Something to install](packaging.md): one Go program writes the archives, packages and images, and the package restarts nothing.
+- [Behind HAProxy](load-balancer.md): calls go to their market's home, and a short time-out turned a failover into an outage.
 - [Repairs and full disks](repairs.md): bad entries are fetched from peers, a bad index is rebuilt in use, and every disk has a reserve.
 - [Security](security.md): tokens in the registry, certificates that change in place, and what TLS costs.
 - [Hostile clients](hostile-clients.md): every byte that a client holds is charged to its token, which may hold only as much as it leaves free.
@@ -83,6 +86,6 @@ Worst first.
 8. **History only grows.** There is no archive, a new replica replays everything, and a node keeps the logs of replicas that have
    left it. We have run 300 million bets. A market that is never closed keeps about 4.5 bytes of memory for each of its bets.
 9. **A market with `maxLiability`** costs its owner four times the CPU a bet, and [a read of the index](capped-markets.md) for an account that returns. A starved owner of a hot one falls seconds behind.
-10. **An upgrade across protocols needs a full stop,** since nodes refuse a peer of another. Older disks and backups do open.
+10. **[An upgrade](upgrades.md) cannot be taken back** once the last node has it. It has been run across one change of protocol, and CI's older release is only a stand-in.
 11. **A node that is cut off honours a revoked token** for local reads. CPU is not limited for each token, and nothing is by address.
-12. **Never run for real:** the unit under systemd, the dashboard in Grafana, and any network or disk but rented virtual ones.
+12. **Never run for real:** arm64, the unit on a machine that boots with systemd (only [in a container](packaging.md)), the dashboard in Grafana, and any network or disk but rented virtual ones.

@@ -118,6 +118,8 @@ func describeDelays(s *survey.Survey) (text string) {
 		switch c := n.CatchingUp; {
 		case !n.Answered():
 			text += fmt.Sprintf("; %s does not answer", n.Name)
+		case n.Speaks != 0 && n.Speaks < s.Protocol:
+			text += fmt.Sprintf("; %s runs a release that is too old for this cluster", n.Name)
 		case c != nil:
 			text += fmt.Sprintf("; %s has caught up %d%%", n.Name, 100*c.Have/c.Want)
 		case n.Verifying != nil:
