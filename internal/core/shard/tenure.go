@@ -37,6 +37,8 @@ type tenure struct {
 	copiedAt lease.Instant
 	neededAt lease.Instant // When the others last could not do without it, while the log was stuck.
 	awaited  stamp         // The end of the log at some moment, until that is committed.
+	// backlogged means that one such wait has lasted MaxWait, and that some voter is throttled still.
+	backlogged bool
 
 	wellAt        lease.Instant // When its node was last not slow.
 	clockAgreedAt lease.Instant // When its wall clock was last acceptable. See lease.WallClocks.Outvoted.
@@ -207,6 +209,7 @@ func (t *tenure) checkProgress(patience time.Duration) *parting {
 	if copied := quorum.Agreed(t.group.members, t.followers.match); copied > t.copied || t.raft.committed == t.log.last {
 		t.copied, t.copiedAt = copied, t.now.Awake
 	}
+	t.backlogged = t.commitOverdue() || t.backlogged && t.followers.trickling(MaxWait)
 	if t.raft.committed >= t.awaited.index {
 		t.awaited = stamp{t.log.last, t.now.Awake}
 	}
@@ -237,10 +240,15 @@ func (t *tenure) trimmedTooMuch() bool {
 	return quorum.Agreed(t.group.members, t.followers.match) < t.log.base.Index && slices.ContainsFunc(t.group.members.Voters, hasAll)
 }
 
+func (t *tenure) commitOverdue() bool {
+	return t.raft.committed < t.awaited.index && t.now.Awake.Since(t.awaited.at) > MaxWait
+}
+
 // whyRefusing says why an owner takes no new bets, or is empty.
 func (t *tenure) whyRefusing() string {
-	// A call would expire first, and its record would only lengthen the wait of those that follow.
-	if t.now.Awake.Since(t.awaited.at) > MaxWait && t.raft.committed < t.awaited.index {
+	// A call would expire first, and its record would only lengthen the wait of those that follow. Once that
+	// has happened, a crowd of retries is waiting, so it is let in only as fast as the entries leave.
+	if t.commitOverdue() || t.backlogged && !t.followers.sentToMajority() {
 		return fmt.Sprintf("most voters are more than %v behind", MaxWait)
 	}
 	if t.followers.lag.tooFarBehind(t.now.Awake) {

@@ -96,3 +96,11 @@ func (f *followers) trickling(lately time.Duration) bool {
 		return f.group.node(n).Congested || th.on && f.now.Awake.Since(th.movedAt) < lately
 	})
 }
+
+// sentToMajority reports whether no throttle is holding back an entry that a majority needs.
+func (f *followers) sentToMajority() bool {
+	return f.group.members.Majority(func(n topology.NodeID) bool {
+		p := f.of(n)
+		return p == f.own || f.group.answering(p.peer) && (!p.throttle.on || p.sent == f.log.last)
+	})
+}

@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 )
@@ -74,4 +75,16 @@ func TestAnOwnerRefusesBetsWhileMostVotersAreFarBehind(t *testing.T) {
 	r.want("later", r.Status().Waiting, "refusing bets, because most voters are more than 2s behind")
 	r.acks(north2, south)
 	r.want("once they have caught up", r.Status().Waiting, "")
+}
+
+func TestAfterABacklogBetsAreLetInOnlyAsFastAsEntriesLeave(t *testing.T) {
+	r := newOwnerRig(t)
+	r.place("a")
+	r.runWith(MaxWait+2*RenewEvery, only(func(m *said) { m.Congested = true }, south, south2, witness))
+	r.acks(r.others()...)
+	for _, id := range []string{"sent at once", "held back", "refused"} {
+		r.pass(time.Millisecond)
+		r.place(strings.ReplaceAll(id, " ", "-"))
+	}
+	r.want("the last entry", r.log.last, 5)
 }
