@@ -45,3 +45,13 @@ func TestANodeMayNotGoBackAfterTheLastOldOneHasGoneForward(t *testing.T) {
 		}
 	}
 }
+
+func TestARestartGoesOnPastANodeThatDoesNotGetItsShardsBack(t *testing.T) {
+	s := &survey.Survey{Shards: []survey.Shard{{Owner: "north-2", Preferred: "north-1"}}}
+	if pendingReturn(s, "north-1", 0) == "" {
+		t.Error("it did not wait for the shard")
+	}
+	if pending := pendingReturn(s, "north-1", 2*ownershipPatience); pending != "" {
+		t.Errorf("it still waits: %s", pending)
+	}
+}

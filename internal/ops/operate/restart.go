@@ -5,12 +5,17 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/survey"
 )
+
+// ownershipPatience bounds the wait for a restarted node to get its shards back. That wait only spares
+// bettors a second move, and a node that is slow, or has a wrong clock, gets none back until it is mended.
+const ownershipPatience = 30 * time.Second
 
 // Restart restarts the named nodes or sites, or all if none is named, one node at a
 // time. It refuses beforehand what it can tell would not finish. It touches a node only while every
@@ -97,6 +102,7 @@ func (o Operator) restart(ctx context.Context, s *survey.Survey, name string) er
 	if err != nil {
 		return withoutCode(err)
 	}
+	var whole time.Time // When every shard first had every copy again.
 	s, err = o.await(ctx, func(s *survey.Survey) string {
 		switch n := s.Node(name); {
 		case n == nil || !n.Answered():
@@ -104,10 +110,21 @@ func (o Operator) restart(ctx context.Context, s *survey.Survey, name string) er
 		case n.Boot == before.Boot:
 			return name + " is handing over its shards"
 		}
-		return cmp.Or(pendingRedundancy(s), pendingOwnership(s, name))
+		if pending := pendingRedundancy(s); pending != "" {
+			return pending
+		}
+		whole = cmp.Or(whole, time.Now())
+		return pendingReturn(s, name, time.Since(whole))
 	})
 	if err == nil {
 		o.Report(fmt.Sprintf("%s is back, and runs %s", name, s.Node(name).Release))
 	}
 	return err
+}
+
+func pendingReturn(s *survey.Survey, name string, waited time.Duration) string {
+	if waited > ownershipPatience {
+		return ""
+	}
+	return pendingOwnership(s, name)
 }
