@@ -225,6 +225,8 @@ func (t *tenure) checkProgress(patience time.Duration) *parting {
 		return unfit("its disk has stalled")
 	case t.cfg.atWitness() && waited > t.cfg.electionTime() && t.trimmedTooMuch():
 		return unfit("most voters lack entries that it has trimmed, and a replica in a region has them all")
+	case t.cfg.atWitness() && waited > patience && !t.group.members.Majority(t.group.vouched) && t.betterElectAgain():
+		return unfit("no majority is taking its entries, and an election by everyone would vouch for them")
 	case waited > 4*patience && !t.followers.trickling(4*patience):
 		return &parting{why: noProgress, unfit: true, timedOut: true}
 	case waited > patience && t.now.Awake.Since(t.neededAt) > patience/2:

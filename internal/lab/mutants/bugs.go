@@ -232,8 +232,8 @@ var bugs = []bug{
 	},
 	{
 		"Keep an epoch in which nothing commits", "core/shard/tenure.go",
-		"waited > patience",
-		"false",
+		"case waited > patience",
+		"case false",
 	},
 	{
 		"Release an earlier epoch's entry from the near side", "core/shard/near.go",
