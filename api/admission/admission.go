@@ -120,13 +120,13 @@ func (w *Window) room() int {
 	answersIn := func(d time.Duration) int { return int(int64(w.places) * d.Milliseconds() / int64(max(w.waits, 1))) }
 	bearable := max(answersIn(time.Second), w.usual.perSecond(longHorizon))
 	if surge := w.offered.perSecond(shortHorizon) > bearable*3/2; surge {
-		return answersIn(w.Budget / 2)
+		return answersIn(w.Budget * 3 / 8)
 	}
 	return answersIn(w.Budget)
 }
 
 // lateAfter is above the wait for a healthy shard, and leaves time to act before the budget is spent.
-func (w *Window) lateAfter() time.Duration { return w.Budget / 4 }
+func (w *Window) lateAfter() time.Duration { return w.Budget / 5 }
 
 func (w *Window) silent(now time.Duration) bool { return now-w.activeAt > w.lateAfter() }
 

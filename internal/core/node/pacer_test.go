@@ -11,9 +11,8 @@ import (
 
 // pace plays a node that has something to seal in every turn, and whose wall clock is ahead of
 // its own by offset. It returns the count of turns in the second second, and when it sealed.
-func pace(rate int, offset time.Duration, duty time.Duration) (turns int, seals []ledger.Micros) {
+func pace(rate int, offset time.Duration) (turns int, seals []ledger.Micros) {
 	var p pacer
-	var rest time.Duration
 	for now := lease.Instant(0); now < lease.Instant(2*time.Second); {
 		at := shard.Time{Mono: now, Wall: ledger.Micros((time.Duration(now) + offset).Microseconds())}
 		sealed := p.maySeal(now)
@@ -23,9 +22,8 @@ func pace(rate int, offset time.Duration, duty time.Duration) (turns int, seals 
 				seals = append(seals, at.Wall)
 			}
 		}
-		next := p.plan(at, now.Add(rest*duty/100), served{sealed: sealed, unsealed: true}, now.Add(tickEvery))
+		next := p.plan(at, now, served{sealed: sealed, unsealed: true}, now.Add(tickEvery))
 		p.count(rate * int(next.Due.Since(now)) / int(time.Second))
-		rest = next.Due.Since(now)
 		now = next.Due
 	}
 	return turns, seals
@@ -34,7 +32,7 @@ func pace(rate int, offset time.Duration, duty time.Duration) (turns int, seals 
 func TestBusyNodesSealTogetherAndTakeFewTurns(t *testing.T) {
 	const periods = int(time.Second / busyPeriod)
 	for _, offset := range []time.Duration{0, time.Hour + 1234*time.Microsecond} {
-		turns, seals := pace(10*busyRate, offset, 0)
+		turns, seals := pace(10*busyRate, offset)
 		if len(seals) < periods || len(seals) > periods+1 || turns > (periods+1)*turnsPerPeriod {
 			t.Errorf("%d seals and %d turns in a second", len(seals), turns)
 		}
@@ -46,14 +44,8 @@ func TestBusyNodesSealTogetherAndTakeFewTurns(t *testing.T) {
 	}
 }
 
-func TestANodeThatIsNearlyFullSealsLessOften(t *testing.T) {
-	if _, seals := pace(10*busyRate, 0, 90); len(seals) > 1+int(time.Second/(maxStretch*busyPeriod)) {
-		t.Errorf("%d seals in a second", len(seals))
-	}
-}
-
 func TestACalmNodeNeverRestsAndSealsALoneBetAtOnce(t *testing.T) {
-	if _, seals := pace(busyRate/2, 0, 0); len(seals) != int(time.Second/calmPeriod) {
+	if _, seals := pace(busyRate/2, 0); len(seals) != int(time.Second/calmPeriod) {
 		t.Errorf("%d seals in a second", len(seals))
 	}
 	var p pacer

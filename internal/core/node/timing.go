@@ -40,11 +40,11 @@ const (
 	// Finishing gets more, so that work is not begun only to pile up.
 	startTime, finishTime = 4 * time.Millisecond, 5 * time.Millisecond
 	// workPerWorker is the work that pays for waking one more core.
-	workPerWorker = 2 * time.Millisecond
+	workPerWorker = 4 * time.Millisecond
 
 	// A calm node seals at most once in calmPeriod, and a busy one once in busyPeriod. See pacer.
 	calmPeriod = 2500 * time.Microsecond
-	busyPeriod = 7 * time.Millisecond
+	busyPeriod = 8 * time.Millisecond
 	// rateWindow is the time over which the pacer counts calls.
 	rateWindow = 50 * time.Millisecond
 )
@@ -95,7 +95,7 @@ const (
 	_ = uint(relayTimeout - shard.MaxWait - peers.SilentAfter)              // A replica gives up on a call before its relay does.
 	_ = uint(leaveNotice - statusEvery - peers.Beat)                        // Peers have heard before the node checks.
 	_ = uint(stallAfter - (serveTime + startTime + finishTime) - tickEvery) // The longest turn is not a stall.
-	_ = uint(tickEvery - maxStretch*busyPeriod/turnsPerPeriod)              // Pacing delays no tick.
+	_ = uint(tickEvery - busyPeriod)                                        // Pacing delays no tick.
 )
 
 // every spaces something that is done again and again. It is due at once the first time.
