@@ -18,6 +18,8 @@ const (
 	// Present rates are averages over shortHorizon, and the usual one over longHorizon.
 	shortHorizon = 100 * time.Millisecond
 	longHorizon  = 1500 * time.Millisecond
+	// learningTime is how long a new or idle window takes whatever it is offered for usual.
+	learningTime = 500 * time.Millisecond
 	// memory is how long one late answer, or one refusal, is remembered.
 	memory = time.Second
 	// excuseEvery is how often a silence may be taken for a failover. More are a shard that answers in bunches.
@@ -54,6 +56,7 @@ type Window struct {
 	places, waits sum // Of the requests that have lately ended. The waits are in milliseconds.
 	offered       sum
 	usual         sum // Like offered, but it stands still while requests are being refused.
+	learningUntil time.Duration
 	agedAt        time.Duration
 
 	activeAt      time.Duration // The last answer, or the request that ended an idle time.
@@ -67,7 +70,12 @@ type Window struct {
 func (w *Window) Admit(f Flow, now time.Duration) (Seat, bool) {
 	w.age(now)
 	w.offered.add(1)
-	if now >= w.refusingUntil {
+	if w.usual == 0 {
+		w.learningUntil = now + learningTime
+	}
+	if now < w.learningUntil {
+		w.usual = w.offered * sum(longHorizon/shortHorizon)
+	} else if now >= w.refusingUntil {
 		w.usual.add(1)
 	}
 	return w.AdmitAgain(f, now)

@@ -157,6 +157,16 @@ func TestASlowStartIsNotTakenForAnOverload(t *testing.T) {
 	}
 }
 
+func TestAStumbleAtTheStartIsNotTakenForASurgeForEver(t *testing.T) {
+	s := newShard()
+	s.path = 130 * ms
+	s.run(500*ms, 20, offer{hot, 100})
+	s.run(2*time.Second, 200, offer{hot, 100})
+	if o := s.run(time.Second, 200, offer{hot, 100}); len(o.refused) > 0 {
+		t.Errorf("refused %v", o.refused)
+	}
+}
+
 func TestALongerPathIsNotTakenForAQueue(t *testing.T) {
 	s := newShard()
 	s.run(5*time.Second, 100, offer{hot, 25})

@@ -5,7 +5,7 @@ import "time"
 // timerSlack is how late the kernel may wake a sleeping thread. While any goroutine runs, Go's
 // monitor thread naps for 20 µs at a time, and at the default slack that is a third of a node's
 // CPU. The loop's alarm is not subject to it.
-const timerSlack = 2 * time.Millisecond
+const timerSlack = time.Millisecond
 
 // loop takes the node's turns, each when the one before asked for it.
 func (d *Driver) loop() {

@@ -5,14 +5,14 @@ import (
 	"sync"
 )
 
-// requestsPerCore is a few milliseconds of work.
-const requestsPerCore = 16
+// requestsPerCore is about ten milliseconds of work.
+const requestsPerCore = 64
 
 // quota keeps one token's requests from taking the node's cores.
 //
 // A call of its own costs as much to refuse as to decide, since nearly all of that is HTTP. And Go
 // has no priorities: given thousands of requests at once, it leaves the node's loop and its peers
-// waiting behind them, until leases lapse. So after a few dozen, a token's requests stay unread
+// waiting behind them, until leases lapse. So after a few hundred, a token's requests stay unread
 // until everything else that has arrived has had its turn. With cores to spare, that takes
 // microseconds. This is Mogul and Ramakrishnan's cure for receive livelock.
 type quota struct {
