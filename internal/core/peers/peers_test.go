@@ -287,7 +287,7 @@ func TestWhoIsSlow(t *testing.T) {
 		"beside idle links":    {func(w *world) { w.idle = true; late(w) }, "[]"},
 		"a distant witness":    {func(w *world) { w.delay(w1, nodes, 45*ms); w.run(5 * time.Second) }, "[]"},
 		"the other is full":    {func(w *world) { w.local[s1] = Local{Full: true}; disks(n1, n2)(w) }, "[]"},
-		"or not vouched for":   {func(w *world) { w.local[s1] = Local{Unvouched: true}; disks(n1, n2)(w) }, "[]"},
+		"or not vouched for":   {func(w *world) { w.local[s1] = Local{CatchingUp: true}; disks(n1, n2)(w) }, "[]"},
 		"a disk that was slow": {func(w *world) { w.local[n1] = Local{LastSync: time.Second, Idle: true}; w.run(settle) }, "[]"},
 	} {
 		w := newWorld(t)
@@ -330,7 +330,7 @@ func TestTheOthersCanDoWithoutANodeOnlyIfEnoughAreSound(t *testing.T) {
 		"it hears only its neighbour": {func(w *world) { w.delay(n1, []topology.NodeID{s1, w1}, cut) }, true},
 		"they are as slow":            {func(w *world) { w.local[n2], w.local[s1], w.local[w1] = w.local[n1], w.local[n1], w.local[n1] }, false},
 		"one is dead":                 {func(w *world) { w.stopped[s1] = true }, false},
-		"one has restarted":           {func(w *world) { w.local[s1] = Local{Unvouched: true} }, false},
+		"one has restarted":           {func(w *world) { w.local[s1] = Local{CatchingUp: true} }, false},
 		"one is slow":                 {func(w *world) { w.local[w1] = Local{LastSync: time.Second} }, false},
 	} {
 		w := newWorld(t)

@@ -137,9 +137,9 @@ func (v *View) SilentFor(p *Peer) time.Duration { return v.now.Awake.Since(p.ali
 
 // Local is how a node's own disk and replicas stand. See Condition.
 type Local struct {
-	LastSync        time.Duration
-	Idle            bool // The disk has had nothing to do for a while, so LastSync is not held against it.
-	Full, Unvouched bool
+	LastSync         time.Duration
+	Idle             bool // The disk has had nothing to do for a while, so LastSync is not held against it.
+	Full, CatchingUp bool
 }
 
 // Tick judges every peer and this node itself. Call it every few milliseconds. It returns the peers
@@ -163,7 +163,7 @@ func (v *View) Tick(local Local) (rerouted []*Peer) {
 		}
 	}
 	v.own.Full = local.Full
-	v.own.Unvouched = local.Unvouched
+	v.own.CatchingUp = local.CatchingUp
 	v.own.LastSync = local.LastSync
 	v.judgeSpeed(local.Idle)
 	return rerouted

@@ -34,8 +34,8 @@ type Condition struct {
 	// LastSync is what its last write took, however long ago, or the present one if that is longer.
 	LastSync time.Duration
 
-	Full      bool // Its disk is nearly full, or it is a witness that has spent its budget.
-	Unvouched bool // Some replica of its own cannot vote yet.
+	Full       bool // Its disk is nearly full, or it is a witness that has spent its budget.
+	CatchingUp bool // Some replica of its own cannot vote yet, or is far behind.
 }
 
 // ownDelay is the part of Delay that arises in the node itself.
@@ -50,7 +50,7 @@ func (c *Condition) MuchSlowerThan(other *Condition) bool {
 }
 
 // sound reports whether the node could do its share in place of a slow one.
-func (c *Condition) sound() bool { return c.Slow == Well && !c.Full && !c.Unvouched }
+func (c *Condition) sound() bool { return c.Slow == Well && !c.Full && !c.CatchingUp }
 
 // Contact is what one node says of another.
 type Contact struct {
@@ -91,7 +91,7 @@ func (m *Vitals) Confirm(p *Peer) {
 func (m *Vitals) Append(b []byte) []byte {
 	b = wire.Word(wire.Uint(b, m.Mono), uint64(m.Wall))
 	b = wire.Uint(wire.Uint(b, m.Confirms[Control]), m.Confirms[Live])
-	b = wire.Bool(wire.Bool(wire.Bool(wire.Uint(b, m.Slow), m.Full), m.Unvouched), m.Loaded)
+	b = wire.Bool(wire.Bool(wire.Bool(wire.Uint(b, m.Slow), m.Full), m.CatchingUp), m.Loaded)
 	b = appendDuration(appendDuration(appendDuration(b, m.Delay), m.SyncTime), m.TurnLateness)
 	b = wire.Uint(appendDuration(b, m.LastSync), len(m.Contacts))
 	for _, c := range m.Contacts {
@@ -106,7 +106,7 @@ func ReadVitals(r *wire.Reader) Vitals {
 	m := Vitals{Mono: ReadInstant(r), Wall: ledger.Micros(r.Word())}
 	m.Confirms = [...]lease.Instant{ReadInstant(r), ReadInstant(r)}
 	m.Condition = Condition{
-		Slow: Cause(r.UintUpTo(uint64(SlowLinks))), Full: r.Bool(), Unvouched: r.Bool(), Loaded: r.Bool(),
+		Slow: Cause(r.UintUpTo(uint64(SlowLinks))), Full: r.Bool(), CatchingUp: r.Bool(), Loaded: r.Bool(),
 		Delay: readDuration(r), SyncTime: readDuration(r), TurnLateness: readDuration(r), LastSync: readDuration(r),
 	}
 	for range r.Count() {
