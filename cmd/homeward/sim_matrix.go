@@ -28,6 +28,7 @@ type matrixFlags struct {
 func (m *matrixFlags) register(f *pflag.FlagSet) {
 	f.BoolVar(&m.wanted, "matrix", false, "play every lasting fault, alone and in pairs, and judge the waits and the changes of owner")
 	f.StringVar(&m.Layout, "layout", "", "with --matrix, only this layout: 1+1+1, 2+2+1 or 2+2+3")
+	f.StringVar((*string)(&m.Class), "class", "", "with --matrix, only the cells of this class: majority, slow or none")
 	f.BoolVar(&m.Singles, "singles", false, "with --matrix, play no pairs")
 	f.StringVar(&m.only, "only", "", "with --matrix, only the cells whose names match this regular expression")
 	f.IntVar(&m.Sample, "sample", 1, "with --matrix, only one pair in so many")

@@ -101,6 +101,7 @@ func (c Cell) mirrored() Cell {
 // fault, alone and in pairs, under a steady load. Its zero value selects every cell.
 type Matrix struct {
 	Layout  string         // Only this one, such as 2+2+1.
+	Class   Class          // Only the cells whose faults leave this.
 	Singles bool           // No pairs.
 	Only    *regexp.Regexp // Only the cells whose names match.
 	Sample  int            // Only one pair in so many, for a quick look.
@@ -127,6 +128,8 @@ func (m Matrix) selects(c Cell) bool {
 	case m.Only != nil && !m.Only.MatchString(c.String()):
 		return false
 	case m.Parts > 0 && int(c.seed(1)%uint64(m.Parts)) != m.Part-1:
+		return false
+	case m.Class != "" && m.Class != c.Class():
 		return false
 	case len(c.faults) == 1:
 		return true

@@ -48,12 +48,12 @@ type Phase struct {
 	Class Class
 	// P99 is of the bets that were due after the grace. One that was still
 	// undecided when the faults ended counts for as long as it had waited.
-	P99 time.Duration
+	P99   time.Duration
+	Stall time.Duration // The longest that a shard went without deciding a bet.
 	// CatchUp is how long the shards waited for a replica to fetch what an earlier fault
-	// made it miss, if no majority could do without it. Stall is measured from then on.
+	// made it miss, if no majority could do without it.
 	CatchUp time.Duration
-	Stall   time.Duration // The longest that a shard went without deciding a bet.
-	Moves   int           // The most new epochs that any shard's full replicas began.
+	Moves   int // The most new epochs that any shard's full replicas began.
 	Misses  []Miss
 }
 
@@ -65,13 +65,15 @@ const (
 	MissedWait  Miss = "wait"
 	MissedStall Miss = "stall"
 	MissedMoves Miss = "moves"
+	// MissedCatchUp is a stall that ended once a replica had caught up, about as fast as it could.
+	MissedCatchUp Miss = "catch-up"
 	// Without a safe majority, bets must wait, and every node must say why.
 	MissedRefusal Miss = "decided"
 	MissedReason  Miss = "no-reason"
 )
 
 // Misses lists them all.
-var Misses = []Miss{MissedWait, MissedStall, MissedMoves, MissedRefusal, MissedReason}
+var Misses = []Miss{MissedWait, MissedStall, MissedCatchUp, MissedMoves, MissedRefusal, MissedReason}
 
 // Passed reports whether the cell kept every promise and every limit.
 func (r CellResult) Passed() bool {
@@ -180,8 +182,10 @@ func (t *trial) playPhase(nth int) Phase {
 	}
 
 	p.P99 = t.p99(began + grace)
+	var laterStall time.Duration
 	for slot := range t.shards {
-		p.Stall = max(p.Stall, t.longestStall(slot, began+p.CatchUp))
+		p.Stall = max(p.Stall, t.longestStall(slot, began))
+		laterStall = max(laterStall, t.longestStall(slot, began+p.CatchUp))
 		p.Moves = max(p.Moves, t.moves[slot]-movesBefore[slot])
 	}
 	p.missIf(MissedMoves, slices.Max(t.moves) > t.allowance)
@@ -189,7 +193,8 @@ func (t *trial) playPhase(nth int) Phase {
 	case SafeMajority:
 		p.missIf(MissedWait, p.P99 >= waitLimit)
 	case SlowMajority:
-		p.missIf(MissedStall, p.Stall >= stallLimit)
+		p.missIf(MissedStall, laterStall >= stallLimit)
+		p.missIf(MissedCatchUp, p.Stall >= stallLimit && laterStall < stallLimit)
 	case NoMajority:
 		p.missIf(MissedRefusal, t.decidedSince(began+grace))
 		p.missIf(MissedReason, !t.everyNodeSaysWhy())
@@ -288,7 +293,7 @@ func (t *trial) everyNodeSaysWhy() bool {
 func (p Phase) String() string {
 	line := fmt.Sprintf("%-8s p99 %5d ms  stall %5d ms  moves %2d", p.Class, p.P99.Milliseconds(), p.Stall.Milliseconds(), p.Moves)
 	if p.CatchUp > 0 {
-		line += fmt.Sprintf(" after a catch-up of %v", p.CatchUp.Round(time.Second))
+		line += fmt.Sprintf(" with a catch-up of %v", p.CatchUp.Round(time.Second))
 	}
 	return line
 }

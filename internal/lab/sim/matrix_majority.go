@@ -31,8 +31,8 @@ func classify(layout Layout, faults []lastingFault) Class {
 }
 
 // indispensableLaggards returns the full replicas that the first of two faults kept from taking in the
-// whole load, if after the second no majority is left without one. A log has no gaps, so then no
-// protocol could decide a bet until one had fetched what it missed. A witness may skip that.
+// whole load, if after the second no majority is left without one. A full replica's log has no gaps,
+// so no bet can then be decided until one has fetched what it missed. A witness may skip that.
 func indispensableLaggards(layout Layout, faults []lastingFault) []topology.NodeID {
 	if len(faults) < 2 || !faults[0].kind.narrows() {
 		return nil
