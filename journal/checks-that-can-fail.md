@@ -53,11 +53,17 @@ On the same day the default lease fell from 400 to 200 ms. Thirty times that is 
 nodes at a lower priority, it failed 3 runs in 16. The waking owner took over 100 ms to reach its queue, and refused the next call with `resource_exhausted`: "too many requests are waiting".
 There were ten, and the cause was that its lease had run out. The test was right to expect `unavailable`. A replica that has no owner now says that, and the unchanged test passed 28 runs of 28 in the same conditions.
 
+Running CI over and over on a crowded machine found three more, each in a test's set-up and not in an answer.
+- Two assumed that nothing goes round a cut. One wanted the witness to stand in, though a detour had made that needless. In the other, a bet that was meant to be lost
+  took a detour between the test's three cuts, waited in a link, and arrived at the heal. A sleep of 400 ms between the cuts reproduced that every time.
+- One failed the same node three times, and then waited a minute for its shards to come home. That wait doubles with each relapse, by design, up to 48 s.
+
 ## Time
 `make test` took 340 s at f78492b, as an ordinary user on two quiet cores with empty caches: 118 s to fetch, compile and lint, and 163 s for `test/e2e`. It is bound by CPU. The saving came from moving 1,900 of the
 simulator's 2,000 seeds to `make test-long`. The race detector, too, now gets 100 seeds: a seed runs on one goroutine, so more of them have nothing more to race with.
 
 CI had taken 1,335 s, one step after another. It now runs four lanes side by side, each pinned to cores of its own, since a search that shares cores with a cluster makes its leases lapse. With fewer than 16 cores they take turns.
+Whole runs took 781 and 796 s, on 32 cores that other work kept busy. We have not timed it on a quiet machine, or on a small one.
 
 ## Decide again if
 A drill excuses a wait that an operator would not, or a scenario changes members during a fault: the drill knows only each shard's latest voters.

@@ -114,27 +114,34 @@ func TestTheFeedHasNoGapOrRepeatThroughTheLossOfItsRegion(t *testing.T) {
 	c.audit("south")
 }
 
-// The witness keeps no ledger, so all that it serves has come from other nodes.
+// The witness keeps no ledger, so all that it serves has come from other nodes. Each fault has
+// a cluster of its own, because a node that fails again and again stays without shards for longer.
 func TestTheFeedGoesOnWhileTheNodesBehindItFail(t *testing.T) {
-	c := start(t, rig.Options{})
-	stop := c.keepBetting()
-	read := newFed()
-	for _, fault := range [][3]string{
+	for _, fault := range []struct{ action, target, cure string }{
 		{"cut", "north>witness", "heal"},
 		{"pause", "north-1", "resume"},
 		{"kill", "north", "start"},
 	} {
-		action, target, cure := fault[0], fault[1], fault[2]
-		c.fault(action, target)
-		c.readFeed("witness-1", read) // It may fail part of the way, while it still asks those that are gone.
-		c.fault(cure, target)
-		last := c.accept("south-1", derby).Record
-		await(t, "the witness to serve the feed", func() error { return c.readFeed("witness-1", read) })
-		must(t, read.reaches(derby, last.Position))
-		c.awaitHome()
+		t.Run(fault.action, func(t *testing.T) {
+			c := start(t, rig.Options{})
+			stop := c.keepBetting()
+			read := newFed()
+			readToTheEnd := func() {
+				last := c.accept("south-1", derby).Record
+				await(t, "the witness to serve the feed", func() error { return c.readFeed("witness-1", read) })
+				must(t, read.reaches(derby, last.Position))
+			}
+			readToTheEnd()
+			c.fault(fault.action, fault.target)
+			c.readFeed("witness-1", read) // It may fail part of the way, while it still asks those that are gone.
+			c.fault(fault.cure, fault.target)
+			readToTheEnd()
+			c.awaitHome()
+			readToTheEnd()
+			stop()
+			c.audit("north", "south")
+		})
 	}
-	stop()
-	c.audit("north", "south")
 }
 
 func TestACursorIntoRecordsThatWereGivenUpIsRefused(t *testing.T) {
