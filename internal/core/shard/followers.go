@@ -139,6 +139,13 @@ func (f *followers) onMembers(next quorum.Members) {
 
 func (p *progress) reset() { *p = progress{peer: p.peer} }
 
+// keepsOffLive reports whether this is a shard that has left home, sending to a witness. When a region
+// dies, its shards bring the witness a backlog that takes several round trips. The shards that stayed
+// need the witness too, and must not wait behind that.
+func (f *followers) keepsOffLive(p *progress) bool {
+	return p.node.Site() == topology.Witness && f.cfg.Self.Site() == f.cfg.Shard.Home().Other()
+}
+
 // sendAppend sends one of Raft's appends, or holds it back if it is for the witness.
 // Most have no entries, and only tell of a commit. Those are dropped: the next
 // message carries the cursors anyway.
@@ -158,7 +165,7 @@ func (f *followers) sendAppend(p *progress, a *Append) {
 	// changes of members without knowing that the first is committed, or it could campaign among
 	// voters that are two changes out of date.
 	committed := a.Cursors.Committed
-	a.Cursors, a.Bulk = f.cursors(p), p.bulk
+	a.Cursors, a.Bulk = f.cursors(p), p.bulk || f.keepsOffLive(p)
 	a.Cursors.Committed = committed
 	if p.node.Site() == topology.Witness && len(a.Entries) > 0 {
 		p.holdBack.held.Push(heldAppend{a, f.now.Mono})

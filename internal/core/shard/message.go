@@ -117,7 +117,7 @@ type Append struct {
 	Entries []Entry
 	Cursors Cursors
 	Trim    *TrimPoint // For the witness, if it was never sent the entries before these. See holdback.go.
-	// Bulk marks catch-up, which uses a connection of its own so that it does not delay new
+	// Bulk marks catch-up or a backlog, which uses a connection of its own so that it does not delay new
 	// bets. The flag is not encoded.
 	Bulk bool
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -111,4 +112,18 @@ func TestAFollowerForwardsAsSoonAsTheNewOwnerDecides(t *testing.T) {
 	r.TakeCalls(r.now)
 	r.sync()
 	r.want("forwards", receivers[*Forward](r), "[south-2]")
+}
+
+func TestOnlyAShardThatHasLeftHomeKeepsOffTheWitnessesLiveChannel(t *testing.T) {
+	for home, want := range map[topology.Site]string{topology.North: "[witness-1]", topology.South: "[]"} {
+		r := newCandidateRig(t)
+		r.cfg.Shard = topology.Shard(home, 0)
+		r.votes(Point{4, 1}, south2, witness)
+		r.sync()
+		r.effects.Sends = slices.DeleteFunc(r.effects.Sends, func(m Message) bool {
+			a, ok := m.Body.(*Append)
+			return !ok || !a.Bulk
+		})
+		r.want("bulk appends of a shard from "+home.String(), slices.Compact(receivers[*Append](r)), want)
+	}
 }

@@ -108,6 +108,8 @@ type remote struct {
 
 	out [channels]*outbound
 	in  [channels]inbound
+
+	surge surgeDetector
 }
 
 // Listen opens the node's peer port, and starts to dial its peers.
@@ -181,6 +183,9 @@ func (m *Mesh) Send(to topology.NodeID, ch Channel, payload []byte) bool {
 	s := r.out[ch].current.Load()
 	if s == nil {
 		return false
+	}
+	if ch == Live && to.Site() == topology.Witness && r.surge.begins(len(payload), time.Now()) {
+		r.out[Bulk].warmUp()
 	}
 	incarnation, mark := m.opts.Disk()
 	return s.enqueue(frame{kind: data, incarnation: incarnation, mark: mark, payload: payload})

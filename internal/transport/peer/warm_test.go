@@ -1,0 +1,35 @@
+package peer
+
+import (
+	"testing"
+	"time"
+)
+
+func TestOnlyTheStartOfASurgeWarmsAConnectionUp(t *testing.T) {
+	var d surgeDetector
+	now := time.Unix(1, 0)
+	for _, step := range []struct {
+		name       string
+		bytesPerMS int
+		lasts      time.Duration
+		want       int
+	}{
+		{"acknowledgements alone", 20, 5 * time.Second, 0},
+		{"a stand-in", 500, 5 * time.Second, 1},
+		{"a short lull", 20, quietFor / 2, 0},
+		{"the same stand-in", 500, time.Second, 0},
+		{"a long lull", 20, 2 * quietFor, 0},
+		{"another stand-in", 500, time.Second, 1},
+	} {
+		warmUps := 0
+		for range step.lasts / time.Millisecond {
+			now = now.Add(time.Millisecond)
+			if d.begins(step.bytesPerMS, now) {
+				warmUps++
+			}
+		}
+		if warmUps != step.want {
+			t.Errorf("%s: %d warm-ups, and not %d", step.name, warmUps, step.want)
+		}
+	}
+}
