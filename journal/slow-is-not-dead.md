@@ -25,7 +25,7 @@ winner's lease would have run out before it had won.
 
 **A stall is no write finishing,** and not one write taking long. A disk that is working through a backlog is making progress.
 
-**The lease grows.** Each renewal asks for twice the longest recent wait between confirmed renewals, from 400 ms up to 2 s. We did not simply
+**The lease grows.** Each renewal asks for twice the longest recent wait between confirmed renewals, from 400 ms ([now 200](lease-length.md)) up to 2 s. We did not simply
 lengthen the constant, because [every failover would pay for that](lease-length.md).
 
 **A lapsed lease can come back.** Growth alone is too late for the first stall. But a majority that accepts a renewal has not begun a newer epoch, so an

@@ -1,5 +1,7 @@
 # Speed on separate machines
 
+Its times for a region's loss are overtaken by [a quicker failover](failover.md).
+
 On one machine the nodes share their cores and one disk, so it cannot show whether more machines carry more bets. We
 measured that on rented VMs, and the peak and a region's loss with it.
 
