@@ -37,6 +37,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [The simulator](simulation.md): what it found, and the bugs planted to test it. The exhaustive model is in [model/](../model).
 - [Was the operator needed?](was-the-operator-needed.md) The referee works that out, and a fifth of the recoveries were not.
 - [Six seeds](six-seeds.md): four stalls of the node's, two of which a change to the simulator had hidden, and two false alarms.
+- [Searches of the simulator](searches.md): each large run of seeds, and what every failure was.
 - [The matrix](matrix.md): every lasting fault, alone and in pairs, with a limit on time. The node of the day failed three cells in ten.
 - [An independent check](independent-check.md), made without the source. It found two ways to lose bets.
 - [A second one](second-check.md), of the feed, backups, tokens and changes. It found a good token refused for good.

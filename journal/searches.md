@@ -1,0 +1,35 @@
+# Searches of the simulator
+
+A record, and no decision. The searches up to `b235b9d` are in [the simulator's page](simulation.md#large-searches). A seed replays only on its
+commit. All of these were measured on 2027-01-05, on a machine that was busy with other work, while the core changed from one search to the next.
+None lost a record, or decided a key twice.
+
+| Commit | Seeds | From | Failed | What they were |
+| --- | ---: | ---: | ---: | --- |
+| `9cd6478`, without the operator's cap and the large queues | 6,000 | 1 | 4 | [Three dropped answers, and changes that competed](six-seeds.md#two-changes-that-had-made-seeds-pass) |
+| The same with those mended, just before `c023233` | 6,000 | 1 | 1 | A |
+| `98ee572` | 8,000 | 100,001 | 1 | B |
+| `689c17a`, with every frame routed | 6,000 | 200,001 | 1 | C |
+| `d750cbd` | 5,000 | 300,001 | 2 | C |
+| `6b57d7d` | 2,500 | 400,001 | 0 | |
+| `dc0de54` | 6,000 | 500,001 | 0 | |
+| `d4fd7d7` | 8,000 | 600,001 | 1 | D |
+| `9d4ee4b` | 7,000 | 700,001 | 0 | |
+
+E and F turned up in other runs.
+
+| | Seed | What went wrong | Fix |
+| --- | ---: | --- | --- |
+| A | 3160 | A sync failed while the log rolled to a new segment. The idle node stopped only at its next write, 5 s later, which was its vote in a recovery | The node's regular look at its disk includes that failure |
+| B | 105134 | A late frame brought a peer the proof that a disk had been rolled back. The peer kept that for the disk's next boot, by when it had caught up. It counted as old, beside an old disk in another site | The present boot is told |
+| C | 201629 | A node was found slow for the second time, 0.7 s after its fault had ended, by averages that had yet to fall. Its doubled rest and the wait to settle came to ten seconds | No rest begins while the present sample is under half the average. The rest itself no longer doubles |
+| D | 600132 | A witness led. One replica lacked entries that it had trimmed, and the other had restarted, so it could vouch for neither. It waited 6.4 s, as a leader does that nobody could replace | It calls an election by everyone after the usual patience |
+| E | 1478 of `22c4247` | The referee's mistake. An owner decided with 70 ms of its lease left, and in the same turn a swap began and cut the lease short | In such a turn the lease from before it counts too. That also excuses a decision later in the turn, which is safe until the swap's second entry is sent |
+| F | 3026 of `409223b` | More changes to the registry were waiting than it can make in ten seconds | [Not mended](six-seeds.md#two-changes-that-had-made-seeds-pass) |
+
+B is mended only for a peer that can reach the present boot. If every peer that knows of a rollback is cut off for as long as that boot lasts, a later one is
+still told, and counts as old until it is vouched for. That can cost an operator, but no record.
+
+## Planted bugs
+After `Shard` was split and routing rewritten, `make mutants` at `409223b` missed three of its 82 bugs, with 5,000 seeds for each. Two had slipped past their tests,
+and the third met seed F first. A fourth was caught only at seed 1840, and by a stall that may not have been its own. All four now name a test that fails.
