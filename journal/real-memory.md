@@ -57,6 +57,19 @@ We built a node with the three checks switched off: the test for a HEADERS frame
 - **A starved guard looked too late,** and stacks start no collection. A reader that finds the guard late now reads their size itself, and pauses all input if they have grown.
 - **The runtime never frees the record of a dead goroutine.** After an honest load had abandoned 100,000 calls, those alone passed the allowance. They now count as the node's.
 
+## A second review
+It tried other attacks with no token, for 15 s each on a busy machine. Each cell is one run: the growth in MiB, and another client's slowest bet in seconds.
+
+| Attack | Before | After |
+| --- | ---: | ---: |
+| Pings whose answers are never read | 675, 10.7 | 128, 0.13 |
+| Empty frames of an unknown kind | 97, 11.9 | 146, 0.21 |
+| Empty lines before a request | 15, 1.2 | 38, 0.08 |
+| 7,500 names in HTTP/1.1's header `Trailer` | 506, 0.77 | 360, 0.19 |
+
+The first three took the node's cores, so that the guard was late too. Only a token's requests had a quota. Now the anonymous share one, and frames
+that begin no request count against it. In the last, `net/http` moves the names out of the headers, where we measured them. The guard caught that, but dropped other newcomers too.
+
 ## What is still weak
 - **Work that has begun cannot be stopped.** One message of forged trailers holds 350 MiB however soon its connection is dropped. On a slow machine the next
   has begun before the first is noticed, which is why the guard alone misses in the table's last column.

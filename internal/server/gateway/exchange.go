@@ -97,6 +97,11 @@ func measure(r *http.Request) (headerBytes int, cost int64) {
 			headerBytes, cost = headerBytes+len(name)+len(value), cost+headerCost
 		}
 	}
+	// net/http takes the header "Trailer" out, and makes another map of the names in it.
+	for name := range r.Trailer {
+		headerBytes += len(name)
+		cost += headerCost
+	}
 	return headerBytes, cost + int64(headerBytes)
 }
 

@@ -17,6 +17,10 @@ const (
 	headersFrame     = 1
 )
 
+// framesPerTurn is how many frames that begin no request count as one against a quota. An
+// ordinary call has fewer. But even an empty frame of an unknown kind costs net/http some work.
+const framesPerTurn = 8
+
 // plaintext is a connection as net/http reads it: above TLS, if there is any.
 //
 // It is there to count HTTP/2's requests before net/http sees them. net/http holds a request
@@ -32,6 +36,7 @@ type plaintext struct {
 	frames     *bufio.Reader // Nil unless the protocol is HTTP/2.
 	frameLeft  int           // The bytes of the current frame that have not been passed on.
 	lastStream uint32
+	unpaid     int // Frames since the connection last waited for its turn.
 }
 
 func newPlaintext(c *conn, settings *tls.Config) *plaintext {
@@ -97,6 +102,7 @@ func (p *plaintext) readPastEmptyLines(b []byte) (n int, err error) {
 			p.begun = true
 			return n, err
 		}
+		p.conn.server.awaitTurn(nil)
 	}
 	return p.Conn.Read(b)
 }
@@ -113,9 +119,13 @@ func (p *plaintext) readFrame(b []byte) (int, error) {
 		stream := binary.BigEndian.Uint32(header[5:]) &^ (1 << 31)
 		if header[3] == headersFrame && stream > p.lastStream {
 			p.lastStream = stream
+			p.unpaid = 0
 			if !p.conn.expectRequest() {
 				return 0, net.ErrClosed
 			}
+		} else if p.unpaid++; p.unpaid == framesPerTurn {
+			p.unpaid = 0
+			p.conn.server.awaitTurn(p.conn.account())
 		}
 		p.frameLeft = frameHeaderBytes + int(length)
 	}

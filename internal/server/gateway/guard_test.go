@@ -110,3 +110,18 @@ func TestInputWaitsForAGuardThatHasMissedTheStacksGrowing(t *testing.T) {
 		t.Error("input still waits after the guard has looked")
 	}
 }
+
+func TestATokenThatWasDroppedInVainIsNotKeptOut(t *testing.T) {
+	h, leak := startGuarded(t)
+	secret := h.createToken("innocent", roleRead)
+	innocent := h.dial()
+	innocent.send("GET /healthz HTTP/1.1\r\nHost: n\r\nAuthorization: Bearer " + secret + "\r\n\r\n")
+	innocent.next()
+	leak(token)
+	h.server.guard.check(t.Context())
+	for _, a := range h.server.usage.accounts.Range {
+		if a := a.(*account); a.name == "innocent" && a.barred() {
+			t.Error("its requests are still refused")
+		}
+	}
+}

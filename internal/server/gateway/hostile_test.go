@@ -301,3 +301,19 @@ func TestWhatOnlyAResponseMayHoldIsRefusedUnparsed(t *testing.T) {
 		}
 	}
 }
+
+func TestTheNamesOfTrailersAreChargedAsHeadersAre(t *testing.T) {
+	const names = 1000
+	h := start(t, accept, func(l *limits) { l.receiveTimeout = time.Hour })
+	request := "POST " + healthWatchPath + " HTTP/1.1\r\nHost: n\r\nContent-Type: application/connect+json\r\nTransfer-Encoding: chunked\r\nTrailer: t"
+	for i := range names {
+		request += fmt.Sprintf(",%x", i)
+	}
+	c := h.dial()
+	defer c.Close()
+	c.send(request + "\r\nExpect: 100-continue\r\n\r\n")
+	c.next() // The handler now waits for the body.
+	if charged := h.server.usage.anonymous.inUse(); charged < names*headerCost {
+		t.Errorf("it is charged %d bytes", charged)
+	}
+}

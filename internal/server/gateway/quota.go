@@ -23,9 +23,12 @@ type quota struct {
 	used int
 }
 
-// awaitTurn is called before a request, or a stream's message, is read. A nil account never waits.
+// awaitTurn is called before a request, a stream's message or a few of HTTP/2's other frames
+// are read. The account is nil for the anonymous, who share one quota.
 func (s *Server) awaitTurn(a *account) {
-	if a != nil {
+	if a == nil {
+		s.spend(&s.strangers)
+	} else {
 		s.spend(&a.quota)
 	}
 }

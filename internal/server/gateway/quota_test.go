@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 )
 
@@ -47,5 +48,21 @@ func TestATokenThatGivesWayHoldsUpNoOther(t *testing.T) {
 	s.awaitTurn(&flood)
 	if yields != 1 {
 		t.Errorf("gave way %d times", yields)
+	}
+}
+
+func TestWhatComesWithoutATokenGivesWayToo(t *testing.T) {
+	const (
+		quota, turns      = 4, 10
+		settings, unknown = 4, 0x20
+	)
+	for name, flood := range map[string]string{
+		"requests":     strings.Repeat(rawHealth, quota*turns),
+		"empty lines":  strings.Repeat("\n", quota*turns*len(http2Preface)),
+		"empty frames": http2Preface + frame(settings, 0, 0, "") + strings.Repeat(frame(unknown, 0, 0, ""), quota*turns*framesPerTurn),
+	} {
+		h := start(t, accept, func(l *limits) { l.quota = quota })
+		h.dial().send(flood)
+		eventually(t, name+" give way", func() bool { return h.yields.Load() >= turns })
 	}
 }
