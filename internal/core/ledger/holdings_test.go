@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
@@ -70,5 +71,19 @@ func TestAnInheritedBetCountsTowardsItsAccountsCap(t *testing.T) {
 	}
 	if rec, _, _, _ := heir.Find(place("second", 60).Key); rec.Reason != ledger.OverLiabilityCap {
 		t.Errorf("a bet that takes its account to 120 got %+v", rec)
+	}
+}
+
+func TestNewAccountsBringACheckpointForward(t *testing.T) {
+	index, r := ledger.NewMemIndex(), &replica{}
+	r.Ledger, _ = ledger.Load(index, &r.log)
+	requests := []ledger.Request{create}
+	for i := range 30 { // Far fewer records than are due a checkpoint.
+		req := place("first", 1)
+		req.Account = fmt.Sprint(i)
+		requests = append(requests, req)
+	}
+	if err := r.apply(seal(r.BeginDraft(), requests...)); err != nil || index.Saved() == 0 {
+		t.Errorf("their holdings are not saved, with error %v", err)
 	}
 }

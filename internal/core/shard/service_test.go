@@ -139,3 +139,15 @@ func TestOneFlushAppliesABoundedAmount(t *testing.T) {
 	r.hear(north, &Notice{Cursors{Committed: 9, Released: 9}})
 	r.want("more is left, and applied", []any{r.Flush(r.now), r.release.applied()}, "[true 7]")
 }
+
+func TestWhatAnOwnerStillTakesWhileItRefusesBets(t *testing.T) {
+	r := newOwnerRig(t)
+	r.place("in-flight")
+	r.tenure.followers.lag.unsynced.At(0).at = r.now.Awake.Add(-maxLag - 1)
+	r.pass(1)
+	taken := func(req ledger.Request) bool { return r.service.decide(&req, north) == nil }
+	r.want("a resolve that must write", taken(as(ledger.Resolve, "new")), false)
+	r.want("a resolve of a key in flight", taken(as(ledger.Resolve, "in-flight")), true)
+	r.want("a suspension", taken(ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: "north.m", RequestID: "s"}, Status: ledger.Suspended}), true)
+	r.want("the registry's creation", taken(ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: ledger.NotesMarket}, Rules: ledger.Rules{Selections: 1}}), true)
+}

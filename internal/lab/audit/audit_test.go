@@ -152,6 +152,15 @@ func TestATimeThatWasHeldExcusesALateBetOnlyWithinTheSkew(t *testing.T) {
 	}
 }
 
+func TestTheSkewDoesNotExcuseALateBetWhoseTimeWasNotHeld(t *testing.T) {
+	w := cleanWorld()
+	w.named["last"].NotAfter = w.named["last"].Record.DecidedAt - 1
+	w.options.Skew = time.Second
+	if report := w.audit(t); report.Violations() != 1 {
+		t.Errorf("want one violation:\n%s", printed(report))
+	}
+}
+
 func TestOrderAcrossMachinesIsTrustedOnlyBeyondTheSkew(t *testing.T) {
 	for skew, want := range map[time.Duration]int64{time.Minute: 1, 2 * time.Hour: 0} {
 		w := cleanWorld()

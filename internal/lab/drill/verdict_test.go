@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/lab/audit"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 )
 
@@ -144,4 +145,18 @@ func TestAQuietShardHasRecoveredBeforeItsNextBet(t *testing.T) {
 	s.reigns["north/0"] = append(s.reigns["north/0"], reign{2, "south-1", 1_700 * ms})
 	s.bet("north.final", 2, 30*time.Second, 50*ms)
 	near(t, "recovery", s.report().Recovery, 0.75)
+}
+
+func TestAQuickRunStillFailsIfItsAuditDoes(t *testing.T) {
+	s := newStory()
+	s.bet("north.final", 1, 0, ms)
+	r := s.report()
+	r.Audit = new(audit.Report)
+	if err := r.Err(); err != nil {
+		t.Fatal(err)
+	}
+	r.Audit.Findings[audit.Once].Violations++
+	if r.Err() == nil {
+		t.Error("it passed with a key in the ledger twice")
+	}
 }

@@ -383,3 +383,20 @@ func TestARebuiltRunKeepsTheRowOfAMarketThatWasCreatedLate(t *testing.T) {
 		t.Errorf("found: %v, %v", found, err)
 	}
 }
+
+func TestAnOlderRowDoesNotStandInForOneThatCannotBeRead(t *testing.T) {
+	r := newReplica(t)
+	r.grow(90)
+	oldest, newest := r.index.runs[0], r.index.runs[len(r.index.runs)-1]
+	c, err := newCursor(oldest, oldest.rows())
+	must(t, err)
+	hash := c.items.key()
+	id, _ := readRow(c.items.value())
+	for at := newest.linkPages * pageSize; at < newest.stateAt(); at += pageSize {
+		must(t, r.fs.FlipBit(newest.path, int64(at), 0))
+	}
+	err = r.index.Rows(hash, id, ledger.Span{First: 1, Last: r.index.saved}, func([]byte) bool { return false })
+	if !errors.Is(err, ledger.ErrMending) {
+		t.Errorf("asking for the newest row of %s gave %v", id, err)
+	}
+}
