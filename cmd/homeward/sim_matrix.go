@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"regexp"
 	"runtime/debug"
 	"slices"
@@ -23,6 +24,7 @@ type matrixFlags struct {
 	wanted bool
 	only   string
 	cell   string
+	known  string
 }
 
 func (m *matrixFlags) register(f *pflag.FlagSet) {
@@ -34,6 +36,7 @@ func (m *matrixFlags) register(f *pflag.FlagSet) {
 	f.IntVar(&m.Sample, "sample", 1, "with --matrix, only one pair in so many")
 	f.IntVar(&m.Parts, "parts", 0, "with --matrix, share the cells among so many machines")
 	f.IntVar(&m.Part, "part", 1, "with --parts, the number of this machine, from 1")
+	f.StringVar(&m.known, "known-misses", "", "with --matrix, a `file` that names the cells whose misses do not fail the run")
 	f.StringVar(&m.cell, "cell", "", "with --matrix, play this one cell")
 }
 
@@ -48,6 +51,10 @@ func (m *matrixFlags) run(ctx context.Context, out io.Writer, verbose bool) erro
 	if len(m.Cells()) == 0 {
 		return errors.New("no cell matches; their names look like 2+2+1/cut@north:south/dead@witness-1")
 	}
+	known, err := m.knownMisses()
+	if err != nil {
+		return err
+	}
 	debug.SetGCPercent(400)
 	began := time.Now()
 	var results []sim.CellResult
@@ -58,10 +65,27 @@ func (m *matrixFlags) run(ctx context.Context, out io.Writer, verbose bool) erro
 	printMatrixSummary(out, results)
 	failed := slices.DeleteFunc(slices.Clone(results), sim.CellResult.Passed)
 	fmt.Fprintf(out, "%d cells in %v: %d failed\n", len(results), time.Since(began).Round(100*time.Millisecond), len(failed))
+	if failed = slices.DeleteFunc(failed, known.Excuse); m.known != "" {
+		fmt.Fprintf(out, "%d of those are not in %s\n", len(failed), m.known)
+		for _, r := range failed {
+			printCell(out, r)
+		}
+	}
 	if len(failed) > 0 {
 		return m.failed(failed[0].Cell)
 	}
 	return ctx.Err()
+}
+
+func (m *matrixFlags) knownMisses() (sim.KnownMisses, error) {
+	if m.known == "" {
+		return nil, nil
+	}
+	text, err := os.ReadFile(m.known)
+	if err != nil {
+		return nil, err
+	}
+	return sim.ParseKnownMisses(string(text))
 }
 
 func (m *matrixFlags) runOne(out io.Writer, verbose bool) error {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/storage/store"
@@ -48,13 +47,10 @@ type Phase struct {
 	Class Class
 	// P99 is of the bets that were due after the grace. One that was still
 	// undecided when the faults ended counts for as long as it had waited.
-	P99   time.Duration
-	Stall time.Duration // The longest that a shard went without deciding a bet.
-	// CatchUp is how long the shards waited for a replica to fetch what an earlier fault
-	// made it miss, if no majority could do without it.
-	CatchUp time.Duration
-	Moves   int // The most new epochs that any shard's full replicas began.
-	Misses  []Miss
+	P99    time.Duration
+	Stall  time.Duration // The longest that a shard went without deciding a bet.
+	Moves  int           // The most new epochs that any shard's full replicas began.
+	Misses []Miss
 }
 
 // Miss is a limit that a phase broke.
@@ -65,7 +61,7 @@ const (
 	MissedWait  Miss = "wait"
 	MissedStall Miss = "stall"
 	MissedMoves Miss = "moves"
-	// MissedCatchUp is a stall that ended once a replica had caught up, about as fast as it could.
+	// MissedCatchUp is a stall where every majority needs a replica that has yet to catch up. See needsLaggard.
 	MissedCatchUp Miss = "catch-up"
 	// Without a safe majority, bets must wait, and every node must say why.
 	MissedRefusal Miss = "decided"
@@ -168,10 +164,6 @@ func (t *trial) playPhase(nth int) Phase {
 	t.saboteur.inflict(fault)
 
 	p := Phase{Class: classify(t.cell.Layout, t.cell.faults[:nth+1])}
-	if p.Class == SlowMajority {
-		t.awaitLaggards(indispensableLaggards(t.cell.Layout, t.cell.faults[:nth+1]))
-		p.CatchUp = t.now - began
-	}
 	if nth+1 < len(t.cell.faults) || p.Class == NoMajority {
 		t.runFor(faultGap)
 	} else {
@@ -182,10 +174,8 @@ func (t *trial) playPhase(nth int) Phase {
 	}
 
 	p.P99 = t.p99(began + grace)
-	var laterStall time.Duration
 	for slot := range t.shards {
 		p.Stall = max(p.Stall, t.longestStall(slot, began))
-		laterStall = max(laterStall, t.longestStall(slot, began+p.CatchUp))
 		p.Moves = max(p.Moves, t.moves[slot]-movesBefore[slot])
 	}
 	p.missIf(MissedMoves, slices.Max(t.moves) > t.allowance)
@@ -193,31 +183,14 @@ func (t *trial) playPhase(nth int) Phase {
 	case SafeMajority:
 		p.missIf(MissedWait, p.P99 >= waitLimit)
 	case SlowMajority:
-		p.missIf(MissedStall, laterStall >= stallLimit)
-		p.missIf(MissedCatchUp, p.Stall >= stallLimit && laterStall < stallLimit)
+		laggard := needsLaggard(t.cell.Layout, t.cell.faults[:nth+1])
+		p.missIf(MissedStall, p.Stall >= stallLimit && !laggard)
+		p.missIf(MissedCatchUp, p.Stall >= stallLimit && laggard)
 	case NoMajority:
 		p.missIf(MissedRefusal, t.decidedSince(began+grace))
 		p.missIf(MissedReason, !t.everyNodeSaysWhy())
 	}
 	return p
-}
-
-// awaitLaggards runs until every shard has decided a bet, but for no more than
-// twice the least time in which those nodes could catch up.
-func (t *trial) awaitLaggards(laggards []topology.NodeID) {
-	var least time.Duration
-	for _, id := range laggards {
-		least = max(least, t.saboteur.timeToFetch(id, faultGap))
-	}
-	began := t.now
-	t.await(2*least, func() string {
-		for slot, id := range t.shards {
-			if !slices.ContainsFunc(t.load.bets, func(b *steadyBet) bool { return b.slot == slot && b.dueAt >= began && b.decidedAt != 0 }) {
-				return id.String()
-			}
-		}
-		return ""
-	})
 }
 
 func (p *Phase) missIf(miss Miss, missed bool) {
@@ -291,9 +264,5 @@ func (t *trial) everyNodeSaysWhy() bool {
 }
 
 func (p Phase) String() string {
-	line := fmt.Sprintf("%-8s p99 %5d ms  stall %5d ms  moves %2d", p.Class, p.P99.Milliseconds(), p.Stall.Milliseconds(), p.Moves)
-	if p.CatchUp > 0 {
-		line += fmt.Sprintf(" with a catch-up of %v", p.CatchUp.Round(time.Second))
-	}
-	return line
+	return fmt.Sprintf("%-8s p99 %5d ms  stall %5d ms  moves %2d", p.Class, p.P99.Milliseconds(), p.Stall.Milliseconds(), p.Moves)
 }

@@ -237,17 +237,6 @@ func (s *saboteur) thin(pass func(from, to topology.NodeID) bool) {
 	narrow(links, max(inHealth, standingIn, peakBytes/int64(len(s.shards)))*thinShare/100)
 }
 
-// timeToFetch is how long a node needs to take in what it missed of some time's load, through its tightest bottleneck.
-func (s *saboteur) timeToFetch(id topology.NodeID, missed time.Duration) time.Duration {
-	rate := int64(peakBytes)
-	for _, l := range s.linksWhere(func(_, to topology.NodeID) bool { return to == id }) {
-		for _, b := range l.bottlenecks {
-			rate = min(rate, b.rate)
-		}
-	}
-	return missed*peakBytes/time.Duration(rate) - missed
-}
-
 func (s *saboteur) burst(f lastingFault, left int) {
 	s.logf("a burst of %v begins", f)
 	s.enforce(append(s.inForce, f))

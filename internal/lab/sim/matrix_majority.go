@@ -30,12 +30,12 @@ func classify(layout Layout, faults []lastingFault) Class {
 	return NoMajority
 }
 
-// indispensableLaggards returns the full replicas that the first of two faults kept from taking in the
-// whole load, if after the second no majority is left without one. A full replica's log has no gaps,
-// so no bet can then be decided until one has fetched what it missed. A witness may skip that.
-func indispensableLaggards(layout Layout, faults []lastingFault) []topology.NodeID {
+// needsLaggard reports whether the first of two faults kept some full replica from taking in the whole
+// load, and the second leaves no majority without it. Its log has no gaps, so no bet is decided until it
+// has fetched what it missed, through the same bottleneck. A witness may skip that.
+func needsLaggard(layout Layout, faults []lastingFault) bool {
 	if len(faults) < 2 || !faults[0].kind.narrows() {
-		return nil
+		return false
 	}
 	before := remainsAfter(layout, faults[:1], true)
 	laggards := slices.DeleteFunc(layout.voters(), func(id topology.NodeID) bool {
@@ -43,10 +43,7 @@ func indispensableLaggards(layout Layout, faults []lastingFault) []topology.Node
 	})
 	after := remainsAfter(layout, faults, false)
 	after.rebooted = append(after.rebooted, laggards...)
-	if after.hasMajority() {
-		return nil
-	}
-	return laggards
+	return !after.hasMajority()
 }
 
 // remains is the part of a cluster that works.

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
@@ -43,19 +42,19 @@ func TestClasses(t *testing.T) {
 	}
 }
 
-func TestWhichLaggardsAreWaitedFor(t *testing.T) {
-	for name, want := range map[string]string{
-		"1+1+1/uplink-thin@north-1/dead@witness-1": "[north-1]",
-		"2+2+1/starved@north-2/dead@south":         "[north-2]",
-		"1+1+1/dead@witness-1/uplink-thin@north-1": "[]", // It has missed nothing.
-		"1+1+1/slow-disk@north-1/dead@witness-1":   "[]", // It is late, but keeps up.
-		"1+1+1/starved@witness-1/dead@north-1":     "[]", // A witness skips ahead.
-		"1+1+1/thin@north:south/dead@witness-1":    "[]", // The log went round.
-		"1+1+1/starved@north-1/starved@witness-1":  "[]", // The other two are a majority.
+func TestWhichCellsNeedALaggard(t *testing.T) {
+	for name, want := range map[string]bool{
+		"1+1+1/uplink-thin@north-1/dead@witness-1": true,
+		"2+2+1/starved@north-2/dead@south":         true,
+		"1+1+1/dead@witness-1/uplink-thin@north-1": false, // It has missed nothing.
+		"1+1+1/slow-disk@north-1/dead@witness-1":   false, // It is late, but keeps up.
+		"1+1+1/starved@witness-1/dead@north-1":     false, // A witness skips ahead.
+		"1+1+1/thin@north:south/dead@witness-1":    false, // The log went round.
+		"1+1+1/starved@north-1/starved@witness-1":  false, // The other two are a majority.
 	} {
 		c := mustFindCell(t, name)
-		if got := fmt.Sprint(indispensableLaggards(c.Layout, c.faults)); got != want {
-			t.Errorf("%s: got %s, want %s", name, got, want)
+		if got := needsLaggard(c.Layout, c.faults); got != want {
+			t.Errorf("%s: got %v, want %v", name, got, want)
 		}
 	}
 }
@@ -121,5 +120,22 @@ func TestSmallWritesGetThroughAThinLink(t *testing.T) {
 	oneSecondOfBets := l.timeThroughBottlenecks(&packet{payload: slices.Repeat([]byte(steadyAccount), steadyBets)})
 	if heartbeat > 2*ms || oneSecondOfBets < 2*stallLimit*9/10 {
 		t.Errorf("beside one busy connection, a heartbeat takes %v, and a second's bets %v", heartbeat, oneSecondOfBets)
+	}
+}
+
+func TestOnlyAListedMissOfTimeIsExcused(t *testing.T) {
+	known, err := ParseKnownMisses("# Why.\n1+1+1/thin@*/dead@witness-1 # And why.\n")
+	if err != nil {
+		t.Fatal(err)
+	}
+	listed, other := mustFindCell(t, "1+1+1/thin@north:south/dead@witness-1"), mustFindCell(t, "2+2+1/thin@north:south/dead@witness-1")
+	stalled := []Phase{{Misses: []Miss{MissedStall}}}
+	got := []bool{
+		known.Excuse(CellResult{Cell: listed, Phases: stalled}),
+		known.Excuse(CellResult{Cell: other, Phases: stalled}),
+		known.Excuse(CellResult{Cell: listed, Phases: stalled, Violation: &Violation{}}),
+	}
+	if !slices.Equal(got, []bool{true, false, false}) {
+		t.Errorf("a listed miss, another, and a violation are excused: %v", got)
 	}
 }
