@@ -34,7 +34,7 @@ old owner: bettors wait just as long for that. The class comes from the list of 
 has restarted can be that node at once, but counts as a voter only once an owner could have done without it.
 
 The clients do what the SDK does, and know no more: they follow the routes that nodes give, avoid a node that answers no probe, and try the other
-region after an error or 120 ms of silence. A dead node gives them silence. Half of the bets enter away from home.
+region after an error or 120 ms of silence. After 30 s they leave a bet in doubt until the faults end, and its wait still counts. A dead node gives them silence. Half of the bets enter away from home.
 
 ## The options
 1. **Stricter limits on the random lasting failures.** Not built. A seed meets one fault of several dozen, and hardly ever a given pair. A failure would not
@@ -47,7 +47,7 @@ At that rate heartbeats are most of the bytes. A link with a tenth of those woul
 log is far larger than they are, and TCP gives each connection its share. The rig's relay had that very fault.
 
 - **Thin.** Each bet in a frame weighs as much as 1,200. All connections between the two ends share one bottleneck equally, so a relay through a
-  neighbour gains nothing. Its rate is a tenth of what crossed it in the second before the fault, or of one shard's log if that is more.
+  neighbour gains nothing. Its rate is a tenth of what crosses it in health, or of one shard's log if that is more. Towards the witness it is a tenth of every log for each seat.
 - **Starved.** The process runs for 20 ms in every 200, as under `homeward fault slow`. A simulated turn takes no time, so with only that it would
   keep up, as no real node does. It therefore takes in only 30% of the load: the peak keeps a healthy node about a third busy.
 
@@ -60,7 +60,7 @@ log is far larger than they are, and TCP gives each connection its share. The ri
 | 2+2+3 | 751 of 2,619 | 38 of 75 | 0 of 21 |
 
 Eleven of the 103 single faults failed, and 1,130 failing pairs held one of those. The other 496 pairs were of faults that each passed alone.
-The model was written before any run, and not tuned. It gives the review's rows:
+The model was written before this run, and not tuned to it. It gives the review's rows:
 
 | Cell, in 2+2+1 | The matrix | The review, on real nodes |
 | --- | --- | --- |
@@ -77,8 +77,20 @@ The last row is a miss. A simulated slow disk is late, but takes any amount at o
 It also found pairs that nobody had tried. With `north-1` dead, a late link between the regions gave p99 of 955 ms and six moves. With North dead, a
 thin link to the witness, or a starved witness, stopped bets altogether instead of slowing them.
 
+## Two corrections
+Both came after cells had failed, so somebody else checked them. The figures above are from before them.
+
+- **Links to the witness were too thin.** They are idle in health, so they got a tenth of one shard's log: a twentieth of what the load needs of them, or a sixtieth
+  with three seats. The present width is the definition's, but it is easier. Of the 93 cells of class `slow` with such a link or a thin uplink, 22 fail now, and 27 at the old width.
+- **A replica that has to catch up.** If a first fault starves a full replica or thins its links, it misses 10 s of the log. If every majority then needs it, it must fetch that through the
+  same bottleneck, which takes at least 23 s when starved and 105 s when thin. We first let such cells wait for twice that. Three that we followed took bets again after 40, 45 and 170 s. The check found
+  this to be a weaker test, and it was: a design in which a full replica skips ahead, as the witness does, could meet the 10 s. So they fail again, in a column of their own, `catch-up`.
+
+## Where it stands
+STANDS
+
 ## That it can fail
-Besides those 1,637, `TestEachLimitCanBeMissed` plays clusters that are worse than their cell says, or better, and each of the five limits must object.
+Besides those 1,637, `TestEachLimitCanBeMissed` plays clusters that are worse than their cell says, or better, and five of the limits must each object.
 In no cell of class `none` was a bet decided, so the referee and the core agree on where a majority ends.
 
 ## What should make us decide again
