@@ -160,8 +160,10 @@ func (v *View) bestRelay(p *Peer) (best topology.NodeID) {
 		if relay.ID == p.Via || relay.leg() == 0 || second == 0 || v.now.Awake < max(relay.overloaded.until, p.path.rest(relay.ID).until) {
 			continue
 		}
-		if p.Congested && p.Via != 0 && v.sharesLink(relay, p) {
-			continue // One way round is enough to show that the sites' link is the bottleneck.
+		// A relay at each end is enough to show that the bottleneck is the sites' link, and neither node's own.
+		tried := relay.ID.Site() == p.Via.Site() || p.path.rest(relay.ID).recent(v.now.Awake)
+		if p.Congested && p.Via != 0 && v.sharesLink(relay, p) && tried {
+			continue
 		}
 		// When a peer dies, every link to it turns late, but not all in the same beat. Without newer
 		// news than that, its frames would go to the witness just as a failover needs those links.
