@@ -20,7 +20,7 @@ baseline: a long path, a pause and a cut delay both alike. The heartbeats alread
 
 - Its appends are throttled (`shard/throttle.go`). The window is scaled so that an append takes 500 ms, plus one entry, as in FAST TCP.
 - Acknowledgements to it go on Control. Forwarded and relayed bets are dropped. Suspensions and changes to the registry still go.
-- A second path over the same pair of sites is not tried, and a neighbour's word that it could do better is not believed.
+- One relay is tried at each end, and no more over the same pair of sites. And a neighbour's word that it could do better is not believed.
 - The owner refuses bets while an entry has waited 2 s for a majority, and the status says so. After that it takes a batch only when the last has left.
 
 ## What we tried

@@ -87,7 +87,9 @@ Both came after cells had failed, so somebody else checked them. The figures abo
   this to be a weaker test, and it was: a design in which a full replica skips ahead, as the witness does, could meet the 10 s. So they fail again, in a column of their own, `catch-up`.
 
 ## Where it stands
-STANDS
+**The matrix does not pass.** Every single fault does, but some pairs miss. [.ci/known-misses](../.ci/known-misses) gives their causes, and CI fails for any
+other miss, for more than 100 in all, and for any broken promise of safety. Its lines are patterns and not names, because many of these cells are near their limit, and any
+change of timing changes which of them miss. The price is that a new miss inside a pattern shows only in the count.
 
 ## That it can fail
 Besides those 1,637, `TestEachLimitCanBeMissed` plays clusters that are worse than their cell says, or better, and five of the limits must each object.

@@ -25,6 +25,7 @@ type matrixFlags struct {
 	only   string
 	cell   string
 	known  string
+	most   int
 }
 
 func (m *matrixFlags) register(f *pflag.FlagSet) {
@@ -37,6 +38,7 @@ func (m *matrixFlags) register(f *pflag.FlagSet) {
 	f.IntVar(&m.Parts, "parts", 0, "with --matrix, share the cells among so many machines")
 	f.IntVar(&m.Part, "part", 1, "with --parts, the number of this machine, from 1")
 	f.StringVar(&m.known, "known-misses", "", "with --matrix, a `file` that names the cells whose misses do not fail the run")
+	f.IntVar(&m.most, "max-misses", 100, "with --known-misses, fail if more cells than this miss")
 	f.StringVar(&m.cell, "cell", "", "with --matrix, play this one cell")
 }
 
@@ -65,6 +67,9 @@ func (m *matrixFlags) run(ctx context.Context, out io.Writer, verbose bool) erro
 	printMatrixSummary(out, results)
 	failed := slices.DeleteFunc(slices.Clone(results), sim.CellResult.Passed)
 	fmt.Fprintf(out, "%d cells in %v: %d failed\n", len(results), time.Since(began).Round(100*time.Millisecond), len(failed))
+	if m.known != "" && len(failed) > m.most {
+		return fmt.Errorf("%d cells failed, and --max-misses allows %d", len(failed), m.most)
+	}
 	if failed = slices.DeleteFunc(failed, known.Excuse); m.known != "" {
 		fmt.Fprintf(out, "%d of those are not in %s\n", len(failed), m.known)
 		for _, r := range failed {

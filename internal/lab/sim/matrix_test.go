@@ -124,12 +124,12 @@ func TestSmallWritesGetThroughAThinLink(t *testing.T) {
 }
 
 func TestOnlyAListedMissOfTimeIsExcused(t *testing.T) {
-	known, err := ParseKnownMisses("# Why.\n1+1+1/thin@*/dead@witness-1 # And why.\n")
+	known, err := ParseKnownMisses("# Why.\nslow 1+1+1/thin@*/dead@witness-1 # And why.\n")
 	if err != nil {
 		t.Fatal(err)
 	}
 	listed, other := mustFindCell(t, "1+1+1/thin@north:south/dead@witness-1"), mustFindCell(t, "2+2+1/thin@north:south/dead@witness-1")
-	stalled := []Phase{{Misses: []Miss{MissedStall}}}
+	stalled := []Phase{{}, {Misses: []Miss{MissedStall}}}
 	got := []bool{
 		known.Excuse(CellResult{Cell: listed, Phases: stalled}),
 		known.Excuse(CellResult{Cell: other, Phases: stalled}),
