@@ -1,8 +1,8 @@
 # Searches of the simulator
 
 A record, and no decision. The searches up to `b235b9d` are in [the simulator's page](simulation.md#large-searches). A seed replays only on its
-commit. All of these were measured on 2027-01-05, on a machine that was busy with other work, while the core changed from one search to the next.
-None lost a record, or decided a key twice.
+commit. All of these were measured on 2027-01-05, all but one on a machine that was busy with other work, while the core changed from one search to the next.
+None was reported for a lost record, or a key that was decided twice.
 
 | Commit | Seeds | From | Failed | What they were |
 | --- | ---: | ---: | ---: | --- |
@@ -15,6 +15,8 @@ None lost a record, or decided a key twice.
 | `dc0de54` | 6,000 | 500,001 | 0 | |
 | `d4fd7d7` | 8,000 | 600,001 | 1 | D |
 | `9d4ee4b` | 7,000 | 700,001 | 0 | |
+| `9d4ee4b`, on rented machines | Up to 100,000: four of its 40 parts stopped at their failure | 1 | 4 | B (3729), D (19040), G, and 77350, in which a replica that was not vouched for gave an answer |
+| `9da05db` | 6,000 | 800,001 | 0 | |
 
 E and F turned up in other runs.
 
@@ -23,12 +25,13 @@ E and F turned up in other runs.
 | A | 3160 | A sync failed while the log rolled to a new segment. The idle node stopped only at its next write, 5 s later, which was its vote in a recovery | The node's regular look at its disk includes that failure |
 | B | 105134 | A late frame brought a peer the proof that a disk had been rolled back. The peer kept that for the disk's next boot, by when it had caught up. It counted as old, beside an old disk in another site | The present boot is told |
 | C | 201629 | A node was found slow for the second time, 0.7 s after its fault had ended, by averages that had yet to fall. Its doubled rest and the wait to settle came to ten seconds | No rest begins while the present sample is under half the average. The rest itself no longer doubles |
-| D | 600132 | A witness led. One replica lacked entries that it had trimmed, and the other had restarted, so it could vouch for neither. It waited 6.4 s, as a leader does that nobody could replace | It calls an election by everyone after the usual patience |
+| D | 600132 | A witness led. One replica lacked entries that it had trimmed, and the other had restarted, so it could vouch for neither. It waited 6.4 s, as a leader does that nobody could replace | It steps down once it has heard every voter and too few can follow it. Our first fix did so only if everyone could elect, and missed 19040, which needed a second recovery |
 | E | 1478 of `22c4247` | The referee's mistake. An owner decided with 70 ms of its lease left, and in the same turn a swap began and cut the lease short | In such a turn the lease from before it counts too. That also excuses a decision later in the turn, which is safe until the swap's second entry is sent |
 | F | 3026 of `409223b` | More changes to the registry were waiting than it can make in ten seconds | [Not mended](six-seeds.md#two-changes-that-had-made-seeds-pass) |
+| G | 89570 | A segment had rotted, and then the sync of its footer failed. The process restarted, the machine did not, and the repair trusted what it read from the kernel's cache. The node says that its disk is verified, but one entry would not be readable after a power cut. The other replicas have it | Not mended. A repair should write again any segment whose sync has failed |
 
-B is mended only for a peer that can reach the present boot. If every peer that knows of a rollback is cut off for as long as that boot lasts, a later one is
-still told, and counts as old until it is vouched for. That can cost an operator, but no record.
+B is only partly mended. If the proof of a rollback reaches no boot until after the disk has caught up and restarted again, it is still told, and counts as old until
+it is next vouched for. That is seed 3729. It can cost an operator, but no record. The cure needs the disk to know the order of its boots.
 
 ## Planted bugs
 After `Shard` was split and routing rewritten, `make mutants` at `409223b` missed three of its 82 bugs, with 5,000 seeds for each. Two had slipped past their tests,

@@ -225,8 +225,8 @@ func (t *tenure) checkProgress(patience time.Duration) *parting {
 		return unfit("its disk has stalled")
 	case t.cfg.atWitness() && waited > t.cfg.electionTime() && t.trimmedTooMuch():
 		return unfit("most voters lack entries that it has trimmed, and a replica in a region has them all")
-	case t.cfg.atWitness() && waited > patience && !t.group.members.Majority(t.group.vouched) && t.betterElectAgain():
-		return unfit("no majority is taking its entries, and an election by everyone would vouch for them")
+	case t.cfg.atWitness() && waited > t.cfg.stallTimeout() && t.cannotCommit():
+		return unfit("most voters have restarted or lack entries that it has trimmed, so only a new election can vouch for them")
 	case waited > 4*patience && !t.followers.trickling(4*patience):
 		return &parting{why: noProgress, unfit: true, timedOut: true}
 	case waited > patience && t.now.Awake.Since(t.neededAt) > patience/2:
@@ -244,6 +244,18 @@ func (t *tenure) trimmedTooMuch() bool {
 
 func (t *tenure) commitOverdue() bool {
 	return t.raft.committed < t.awaited.index && t.now.Awake.Since(t.awaited.at) > MaxWait
+}
+
+// cannotCommit reports whether a witness that leads has heard from every voter, and too few of them
+// will ever take its entries. A restarted one takes none until an entry has committed without it.
+func (t *tenure) cannotCommit() bool {
+	answers := func(n topology.NodeID) bool { return n == t.cfg.Self || t.group.answering(t.group.peer(n)) }
+	follows := func(n topology.NodeID) bool {
+		st := &t.group.peer(n).standing
+		canCatchUp := !n.Site().IsRegion() || st.End.Index >= t.log.base.Index
+		return n == t.cfg.Self || st.Trust != lease.Suspect && canCatchUp
+	}
+	return t.group.members.Everyone(answers) && !t.group.members.Majority(follows)
 }
 
 // whyRefusing says why an owner takes no new bets, or is empty.
