@@ -56,6 +56,9 @@ type Window struct {
 	places, waits sum // Of the requests that have lately ended. The waits are in milliseconds.
 	offered       sum
 	usual         sum // Like offered, but it stands still while requests are being refused.
+	// Of the requests that were answered while none was being refused.
+	usualAnswers, usualWaits sum
+
 	learningUntil time.Duration
 	agedAt        time.Duration
 
@@ -124,11 +127,15 @@ func (w *Window) fits(f Flow) bool {
 // A surge is far more than the shard can take, and than it usually gets. Many are refused
 // whatever the budget, so the rest may as well be quick. Otherwise a long wait is more likely
 // a longer path or a hiccup than a queue, and holding less would lose bets and gain no time.
+//
+// A budget that the path alone uses up would shrink the window to nothing, and what it then refused
+// would keep the surge going. So a surge leaves twice the usual wait, and never costs the usual answers.
 func (w *Window) room() int {
 	answersIn := func(d time.Duration) int { return int(int64(w.places) * d.Milliseconds() / int64(max(w.waits, 1))) }
-	bearable := max(answersIn(time.Second), w.usual.perSecond(longHorizon))
-	if surge := w.offered.perSecond(shortHorizon) > bearable*3/2; surge {
-		return answersIn(w.Budget * 3 / 8)
+	answered := answersIn(time.Second)
+	if surge := w.offered.perSecond(shortHorizon) > answered*3/2 && answered >= w.usual.perSecond(longHorizon); surge {
+		usualWait := time.Duration(w.usualWaits/max(w.usualAnswers, 1)) * time.Millisecond
+		return answersIn(min(max(w.Budget*3/8, 2*usualWait), w.Budget))
 	}
 	return answersIn(w.Budget)
 }
@@ -156,6 +163,10 @@ func (w *Window) Answered(s Seat, since, now time.Duration) {
 		w.lateUntil = now + memory
 	}
 	w.end(s, waited, now)
+	if now >= w.refusingUntil {
+		w.usualAnswers.add(1)
+		w.usualWaits.add(waited.Milliseconds())
+	}
 }
 
 // Expired ends a request that was given up although there was an owner to answer it.
@@ -192,6 +203,8 @@ func (w *Window) age(now time.Duration) {
 	w.offered.decay(shortHorizon, elapsed)
 	if now >= w.refusingUntil {
 		w.usual.decay(longHorizon, elapsed)
+		w.usualAnswers.decay(longHorizon, elapsed)
+		w.usualWaits.decay(longHorizon, elapsed)
 	}
 	if !w.silent(now) { // What the last answers showed is all that is known.
 		w.places.decay(shortHorizon, elapsed)

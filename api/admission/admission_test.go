@@ -202,3 +202,26 @@ func TestAStallDuringAnOverloadDoesNotOpenTheWindow(t *testing.T) {
 		t.Errorf("it went from holding %d to %d", held, len(s.queue))
 	}
 }
+
+func TestAKickOffOnALongPathIsNotTakenForASurgeForEver(t *testing.T) {
+	for _, path := range []time.Duration{90 * ms, 110 * ms, 130 * ms, 200 * ms} {
+		s := newShard()
+		s.path = path
+		s.run(5*time.Second, 100, offer{hot, 1})
+		s.run(5*time.Second, 100, offer{hot, 25})
+		if o := s.run(time.Second, 100, offer{hot, 25}); len(o.refused) > 0 {
+			t.Errorf("on a path of %v it still refuses %v of 25,000, with room for 100,000", path, o.refused[hot])
+		}
+	}
+}
+
+func TestALongerPathDuringASurgeDoesNotShutTheWindow(t *testing.T) {
+	s := newShard()
+	s.run(5*time.Second, 100, offer{hot, 25})
+	s.run(3*time.Second, 100, offer{hot, 300})
+	s.path = 150 * ms
+	s.run(5*time.Second, 100, offer{hot, 300})
+	if o := s.run(time.Second, 100, offer{hot, 300}); o.answered[hot] < 25_000 {
+		t.Errorf("it answers %d a second, and answered 25,000 before the surge", o.answered[hot])
+	}
+}
