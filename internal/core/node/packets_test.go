@@ -93,3 +93,17 @@ func TestACongestedPathIsLeftToTheLogAndToOperators(t *testing.T) {
 		}
 	}
 }
+
+// They may go on draining from a queue for seconds, and would keep the voters from electing another.
+func TestRenewalsFromAStalePeerAreIgnored(t *testing.T) {
+	for _, stale := range []bool{false, true} {
+		r := newNodeRig(t, s1)
+		from := Sender{Node: n1, Boot: 5}
+		r.receive(&Frame{From: from})
+		r.view.Peer(n1).Stale = stale
+		replica := r.replicas[0]
+		replica.effects.Sends = nil
+		r.receive(&Frame{From: from, Messages: []shard.Message{{From: n1, Boot: 5, Shard: replica.ID(), Body: new(shard.Renewal)}}})
+		r.want(fmt.Sprint("stale: ", stale, "; it is answered"), len(replica.effects.Sends) > 0, !stale)
+	}
+}

@@ -351,3 +351,57 @@ func TestAClockIsReadToWithinTheRoundTripAndAQueueOfSecondsMakesAPeerStale(t *te
 	w.run(6 * time.Second)
 	w.want("behind a queue", []any{south.Stale, south.Clock.Delay}, []any{true, lease.Longest})
 }
+
+func TestNeighboursDoNotKeepEachOtherSlow(t *testing.T) {
+	north := []topology.NodeID{n1, n2}
+	for name, then := range map[string]func(*world){
+		"the other region dies": func(w *world) { w.stopped[s1] = true },
+		"the links mend, but every disk is slow": func(w *world) {
+			for _, id := range nodes {
+				w.local[id] = Local{LastSync: 80 * ms}
+			}
+			w.run(time.Second)
+			clear(w.extra)
+		},
+	} {
+		w := newWorld(t)
+		w.delay(s1, north, 400*ms)
+		w.delay(w1, north, 400*ms)
+		w.run(4 * time.Second)
+		w.want("behind late links", w.slow(), "[north-1:links north-2:links]")
+		then(w)
+		w.run(10 * time.Second)
+		w.want(name, w.slow(), "[]")
+	}
+}
+
+func TestOnlyARoundTripOfThisBootWidensAReadingOfAClock(t *testing.T) {
+	w := newWorld(t)
+	v := NewView(n1, settle, w.time())
+	p := v.Peer(s1)
+	hearsUs := []Contact{{Node: n1}}
+	beat := func(after time.Duration, confirms lease.Instant, contacts []Contact) time.Duration {
+		w.now = w.now.Add(after)
+		v.Observe(w.time(), w.now)
+		v.HeardVitals(p, &Vitals{Contacts: contacts, Confirms: [Bulk]lease.Instant{Control: confirms}})
+		return p.Clock.Delay
+	}
+	v.Send(p, Control, nil, func(topology.NodeID, Envelope, []byte) {})
+	sent := w.now
+	beat(0, sent-1, hearsUs)
+	beat(0, sent+1, hearsUs)
+	w.want("read from answers to another boot", p.ClockAt != 0, false)
+	w.want("a round trip", beat(30*ms, sent, hearsUs), 30*ms)
+	w.want("it has heard nothing since", beat(150*ms, sent, hearsUs), 30*ms)
+	w.want("and says so", beat(time.Second, sent, nil), time.Duration(0))
+}
+
+func TestTheFramesKeptForASilentPeerAreBounded(t *testing.T) {
+	v := NewView(n1, settle, Time{})
+	for range 10 {
+		v.Send(v.Peer(s1), Live, make([]byte, maxKeptBytes/4), func(topology.NodeID, Envelope, []byte) {})
+	}
+	if kept := v.Peer(s1).out.kept[Live].Len(); kept != 4 {
+		t.Errorf("%d frames are kept", kept)
+	}
+}

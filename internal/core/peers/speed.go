@@ -78,7 +78,7 @@ func (v *View) judgeSpeed(idle bool) {
 	// The averages stay high for a while after a trouble has ended. That must not start a rest.
 	passing := s.cause() != Starved && 2*(syncTime+secondSite) < s.syncTime+s.secondSite
 	s.unwell.note(v.outpaced(), s.ran)
-	shared := slices.ContainsFunc(v.all, v.sharesSlowLinks)
+	shared := slices.ContainsFunc(v.all, v.sharesSlowLinks) && v.otherRegionIsSound()
 	if s.unwell.on || shared {
 		s.unwellAt = s.ran
 	}
@@ -104,7 +104,19 @@ func (v *View) judgeSpeed(idle bool) {
 // sharesSlowLinks reports whether a neighbour finds every path to the other sites late. That includes
 // the path by way of this node, which would find the same once it had the neighbour's load.
 func (v *View) sharesSlowLinks(p *Peer) bool {
-	return p.ID.Site() == v.self.Site() && p.InTouch && !p.Late && p.Via == 0 && p.Slow == SlowLinks && p.Delayed()
+	return p.ID.Site() == v.self.Site() && p.InTouch && !p.Late && p.Via == 0 && p.Slow == SlowLinks && p.Delay-p.ownDelay() > slowBy
+}
+
+// otherRegionIsSound reports whether there is anywhere to step aside to. Without it, two neighbours
+// would go on taking each other's word that they are slow, and no node at all would be ready.
+func (v *View) otherRegionIsSound() bool {
+	there := func(c Contact) bool { return c.Sound && c.Node.Site().IsRegion() && c.Node.Site() != v.self.Site() }
+	return v.anyContact(there)
+}
+
+// anyContact tests the peers, and those that each of them hears.
+func (v *View) anyContact(test func(Contact) bool) bool {
+	return slices.ContainsFunc(v.all, func(p *Peer) bool { return test(p.asContact()) || slices.ContainsFunc(p.contacts, test) })
 }
 
 // muchSlower compares two delays.
@@ -149,9 +161,7 @@ func (v *View) outpaced() bool {
 		}
 		return c.Sound && c.Node != v.self && c.Node.Site().IsRegion() && muchSlower(delay, c.Delay)
 	}
-	return slices.ContainsFunc(v.all, func(p *Peer) bool {
-		return quicker(p.asContact()) || slices.ContainsFunc(p.contacts, quicker)
-	})
+	return v.anyContact(quicker)
 }
 
 func atWitness(id topology.NodeID) bool { return id.Site() == topology.Witness }

@@ -39,6 +39,7 @@ type Peer struct {
 	boot       topology.Boot
 	beatAt     lease.Instant // When its last heartbeat came.
 	aliveAt    lease.Instant // The same, or any later frame on Control.
+	confirmed  lease.Instant // The stamp on Control that its last heartbeat confirmed.
 	contacts   []Contact     // From its last heartbeat.
 	pace       lease.Pace
 	link       link
@@ -239,10 +240,23 @@ func (v *View) HeardVitals(p *Peer, m *Vitals) {
 	}
 	took := now.Awake.Since(sentAfter)
 	p.Stale = took > staleAfter
-	p.Clock = lease.ReadWallClock(p.ID, m.Wall.SinceUnixEpoch(), now.Mono, min(max(took, 0), lease.Longest))
+	p.Clock = lease.ReadWallClock(p.ID, m.Wall.SinceUnixEpoch(), now.Mono, p.clockDelay(sentAfter, took))
 	p.ClockAt = now.Mono
+	p.confirmed = sentAfter
 	p.out.confirm(m.Confirms)
 	v.noteConfirmed(p, m.Confirms)
+}
+
+// clockDelay returns the delay to allow for in a reading of the peer's clock. The longer it is, the faster
+// a clock the peer agrees with. So only a round trip counts, and not the time for which it has heard nothing.
+func (p *Peer) clockDelay(confirmed lease.Instant, took time.Duration) time.Duration {
+	switch {
+	case !p.InTouch:
+		return 0
+	case confirmed == p.confirmed:
+		took = min(took, p.Clock.Delay)
+	}
+	return min(max(took, 0), lease.Longest)
 }
 
 // CouldDoWithout reports whether some other nodes, all sound and quick, are enough.

@@ -29,6 +29,7 @@ func TestWhoseClocksAnOwnerGoesBy(t *testing.T) {
 	outcomes(t, newOwnerRig, func(r *replicaRig) any { _, agreed := r.group.decisionTime(); return agreed }, map[string]func(*replicaRig){
 		"they agree: true":                    func(*replicaRig) {},
 		"they did, long ago: false":           func(r *replicaRig) { r.silent(r.others()...) },
+		"a lease ago: false":                  func(r *replicaRig) { r.pass(r.cfg.Lease) },
 		"its own is ahead: false":             func(r *replicaRig) { ahead(r, over, 0) },
 		"or the reports were that slow: true": func(r *replicaRig) { ahead(r, over, 50*time.Millisecond) },
 	})

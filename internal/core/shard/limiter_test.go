@@ -124,3 +124,26 @@ func TestALateQueueWithNoOwnerIsNotCalledAnOverload(t *testing.T) {
 	r.ask(bet("second"))
 	r.want(r.answers(), "[unavailable]")
 }
+
+// A seat that was never given up would narrow the window for good.
+func TestEveryWayOfLeavingGivesUpTheSeat(t *testing.T) {
+	want := newSlowRig(t).flood(ledger.Place)
+	for name, leave := range map[string]func(*callsRig){
+		"refused by the owner": func(r *callsRig) {
+			for r.waiting.rewind(r.now); r.waiting.open > 0; {
+				r.onRefusal(&Refusal{Code: Overloaded, Keys: []ledger.Key{r.waiting.next().Request.Key}})
+			}
+		},
+		"expired with no owner": func(r *callsRig) {
+			r.ownerless = true
+			r.waiting.sweep(r.now+1, r.leaveExpired)
+		},
+	} {
+		r := newSlowRig(t)
+		r.flood(ledger.Place)
+		leave(r)
+		if got := r.flood(ledger.Place); got < want/3 {
+			t.Errorf("%s: there is room for %d calls, where there was for %d", name, got, want)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
@@ -88,4 +89,21 @@ func TestAnOwnerThatKeepsFailingBacksOff(t *testing.T) {
 	r.want("resting after one more setback", r.outlook.report().Resting, true)
 	r.hearIn(2, north2, r.renewal(Cursors{}))
 	r.want("its time-out once the shard takes bets", r.election.backedOff(time.Second), time.Second)
+}
+
+// Its renewals might still arrive, and would bind voters that could otherwise elect another.
+func TestAMaroonedOwnerRenewsOnlyOnceItHearsAMajority(t *testing.T) {
+	r := newOwnerRig(t)
+	renews := func(hears []topology.NodeID) bool {
+		r.node(north).Hears = hears
+		r.pass(RenewEvery)
+		r.effects.Sends = nil
+		r.Tick(r.now)
+		return len(receivers[*Renewal](r)) > 0
+	}
+	for !r.tenure.marooned {
+		renews(nil)
+	}
+	r.want("cut off", renews(nil), false)
+	r.want("back in touch", renews(five), true)
 }

@@ -340,7 +340,11 @@ func storyRequest(verb, id string) ledger.Request {
 
 func (s *story) ask(verb, id string, n *machine, wait bool) {
 	done := !wait
-	s.c.client.call(n, storyRequest(verb, id), func(a *shard.Answer) {
+	req := storyRequest(verb, id)
+	if strings.HasPrefix(id, "soon") {
+		req.NotAfter = wallAtStart + ledger.Micros((s.c.now + time.Second).Microseconds())
+	}
+	s.c.client.call(n, req, func(a *shard.Answer) {
 		done = true
 		s.say("%s %s: %s", verb, id, outcome(a))
 	})
