@@ -50,6 +50,12 @@ The matrix found most of these within minutes of each change. None broke a promi
 - **Probation for every relay that had ever failed** kept bets from a good neighbour for a second, just after its restart, and cost the owner its shard.
 - **A starved follower's promise seemed to run out between its reports,** so the witness stood, and deposed a healthy owner. A follower that is not asking for reports now counts as bound.
 
+A review found two more, which the matrix does not look for. The first was a wrong answer.
+
+- **A deaf voter agreed with a fast clock.** A heartbeat's delay was taken to be the age of the frame that it confirms, and that grows while the peer hears nothing. With the witness deaf and
+  North's clocks 2 s fast, a bet with a second left was rejected as too late. Now only a new confirmation can lengthen the delay. The referee missed it because it allows a deadline ten minutes.
+- **Two neighbours kept each other slow,** each on the other's word. If the other region then died, no node was ready. They now share the verdict only while that region has a sound node, and only for their links.
+
 ## What it retired
 The detour, its padding and its echo. The slow disk's own watch and back-off. Five fields of `Report`, which repeated a node's facts for every shard, and each replica's
 own record of when it had heard a peer, of that peer's clocks and of its syncs. `Stalled` stays, since it decides whether one replica's vote can be counted on.
