@@ -61,6 +61,13 @@ returned, to a p99 of 4 and of 16 s in their worst second. One run with no caps 
 So this is worse than the map was. A replica has at most 512 keys being read, and gets them back once a turn, which with turns of 30 ms is 17,000 a second. That fits, but
 widening it did not clearly help: the starved node then gave its shards up, and got them back. Neither change was kept. The machine was busy, so take these as hints.
 
+A review looked again, with the owner stopped in the same way for 16 s, and found the cause in CPU, not in the bound. On a real node, with nine bets in ten needing their account's rows,
+the searches took 10 µs a bet and not 3, since one may read a leaf of every run. With no cap p99 was 0.2 to 0.9 s. With 128 keys to a read it was 25 and 39 s, against 19 and 20 beside it.
+
+It did find waste, which is gone. A total was read before the bet met the rule for load, so reads were spent on bets that were then refused, and again on each retry. And `GetBet`, which any token may call,
+shared the queue of those reads and could fill it. In four runs side by side, p99 was 18.4, 8.7, 15.6 and 19.8 s before, and 15.8, 6.9, 16.0 and 17.0 after. That is no cure. One
+would be a cache of returning accounts' totals with one budget for the node, so that a hot shard can have most of it. It is not built.
+
 ## Upgrading
 A run of the older format is kept unless its state lists totals. From the first that does, that shard replays its log, once.
 

@@ -34,6 +34,18 @@ func (l *Ledger) FindPrefetched(i int, rec *Record) (entry uint64, p Presence, e
 	return l.find(g.prefetched[:g.prefetchedLen][i], g.marketHashes[i], g.keyHashes[i], rec)
 }
 
+// LacksOnlyHolding reports whether memory shows that a key has no record, although Find says
+// Unknown. The disk is then needed only to decide it.
+func (l *Ledger) LacksOnlyHolding(key *Key) bool {
+	marketHash := l.hashMarket(key.Market)
+	b := l.book(marketHash, key.Market)
+	if b == nil || !l.lacksHolding(b, key) {
+		return false
+	}
+	_, p, _ := l.findRecord(0, b, key, l.tag(marketHash, l.Hash(key)), new(Record)) // A search would meet the same error.
+	return p == Absent
+}
+
 func (l *Ledger) find(key *Key, marketHash, keyHash uint64, rec *Record) (entry uint64, p Presence, err error) {
 	b := l.book(marketHash, key.Market)
 	if b == nil {

@@ -179,23 +179,26 @@ func (c *calls) proceed(q *queued, hash uint64, f *finding) {
 		c.answer(&q.Call, &f.record, f.entry)
 	case req.Op == ledger.Get && !req.Local && !q.confirmed:
 		c.awaitConfirmation(q)
-	case f.presence == ledger.Unknown:
+	case f.presence == ledger.Unknown && (q.from != 0 || !c.ledger.LacksOnlyHolding(&req.Key)):
 		c.lookUp(q)
 	case req.Op == ledger.Get:
 		c.reply(q.Ticket, Answer{Code: NotFound, Detail: "no record has this key yet; to make that final, resolve it"})
 	case q.from != 0 && !hasRoom(req, c.replica.inFlight()):
 		c.turnAway(q)
-	case q.from != 0:
-		if c.replica.deciding() { // Otherwise the forwarding replica will try the next owner.
-			c.decide(req, q.from)
-		}
+	case q.from != 0 && c.replica.deciding():
+		c.decide(req, q.from)
+	case q.from == c.self && c.replica.forwardTo() == 0:
+		c.waiting.rewind(c.now) // Its lease may come back, and then no new owner would prompt this.
+	case q.from != 0: // The replica at which it waits will try the next owner.
 	default:
-		c.await(q, hash)
+		c.await(q, hash, f.presence)
 	}
 }
 
-// await has a write wait for a record under its key, unless that would take too long.
-func (c *calls) await(q *queued, hash uint64) {
+// await has a write wait for a record under its key, unless that would take too long. If the
+// account's total must be read, that comes afterwards. Otherwise an overloaded owner would spend
+// its reads on bets that it then refuses, and again on each of their retries.
+func (c *calls) await(q *queued, hash uint64, presence ledger.Presence) {
 	seat, ok := c.admit(&q.Call)
 	if !ok {
 		c.turnAway(q)
@@ -203,9 +206,18 @@ func (c *calls) await(q *queued, hash uint64) {
 	}
 	first := c.waiting.allDispatched()
 	c.waiting.add(q, hash, seat)
-	if first && c.replica.deciding() {
+	switch {
+	case !first || !c.replica.deciding():
+	case presence == ledger.Absent:
 		c.decide(&c.waiting.next().Request, c.self)
+	default:
+		c.lookUpWaiting(c.waiting.next())
 	}
+}
+
+// lookUpWaiting reads what the owner lacks to decide one of its own waiting calls.
+func (c *calls) lookUpWaiting(call *Call) {
+	c.lookUp(&queued{Call: Call{Request: call.Request}, since: c.now, from: c.self})
 }
 
 func (c *calls) decide(req *ledger.Request, from topology.NodeID) {
@@ -272,7 +284,7 @@ func (c *calls) decideWaiting() {
 		if c.ledger.CanDecide(&call.Request.Key) {
 			c.decide(&call.Request, c.self)
 		} else {
-			c.lookUp(&queued{Call: Call{Request: call.Request}, since: c.now, from: c.self})
+			c.lookUpWaiting(call)
 		}
 	}
 }

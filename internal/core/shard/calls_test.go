@@ -21,6 +21,7 @@ type callsRig struct {
 	batches   [][]byte
 	owner     topology.NodeID
 	ownerless bool
+	lapsed    bool
 	lease     *lease.Lease
 	sent      []Body
 	decided   []string
@@ -42,7 +43,7 @@ func newCallsRig(t *testing.T) *callsRig {
 
 func (r *callsRig) Cached(uint64) (topology.Epoch, []byte, bool)  { return 0, nil, false }
 func (r *callsRig) Read(i uint64) (topology.Epoch, []byte, error) { return 1, r.batches[i-1], nil }
-func (r *callsRig) deciding() bool                                { return r.owner == 0 }
+func (r *callsRig) deciding() bool                                { return r.owner == 0 && !r.lapsed }
 func (r *callsRig) inFlight() int                                 { return r.draft.InFlight() }
 func (r *callsRig) forwardTo() topology.NodeID                    { return r.owner }
 func (r *callsRig) ownerAlive() bool                              { return !r.ownerless }
@@ -283,4 +284,58 @@ func TestWhichReadsNeedNeitherTheOwnerNorTheDisk(t *testing.T) {
 	r.ask(ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: "north.none"}, Local: true})
 	finishReads(&r.effects)
 	r.want(r.answers(), "[not-found]")
+}
+
+// newCappedRig has a market on which ana has bet, too long ago for memory to know how much.
+func newCappedRig(t *testing.T) *callsRig {
+	r := newCallsRig(t)
+	r.ask(ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: "north.capped"}, Rules: ledger.Rules{Selections: 1, MaxLiability: 9}})
+	r.ask(capped(bet("old")))
+	for r.release(); r.ledger.CanDecide(new(capped(bet("new")).Key)); {
+		r.release()
+	}
+	r.answers()
+	r.decided = nil
+	return r
+}
+
+func capped(req ledger.Request) ledger.Request {
+	req.Market = "north.capped"
+	return req
+}
+
+func TestAnAccountsTotalIsReadOnlyForABetThatWasLetIn(t *testing.T) {
+	r := newCappedRig(t)
+	r.waiting.open = maxHeld
+	r.ask(capped(bet("refused")), capped(ledger.Request{Op: ledger.Get, Key: bet("none").Key, Local: true}))
+	r.want([]any{r.answers(), finishReads(&r.effects)}, "[[overloaded not-found] 0]")
+
+	r.waiting.open = 0
+	r.ask(capped(bet("new")), capped(bet("old")))
+	r.want(finishReads(&r.effects), "2")
+	r.release()
+	r.want([]any{r.answers(), r.decided}, "[[old@2 new@3] [new]]")
+}
+
+func TestABetIsStillDecidedIfTheLeaseLapsedDuringItsRead(t *testing.T) {
+	r := newCappedRig(t)
+	r.ask(capped(bet("new")))
+	r.lapsed = true
+	finishReads(&r.effects)
+	r.flush()
+	r.want(r.decided, "[]")
+	r.lapsed = false
+	r.flush()
+	finishReads(&r.effects)
+	r.want(r.decided, "[new]")
+}
+
+func TestReadersOfOldKeysCannotKeepACappedBetOut(t *testing.T) {
+	r := newCappedRig(t)
+	for range lookupBounds[ReadKey].waiting {
+		r.submit(&Call{Request: capped(ledger.Request{Op: ledger.Get, Key: bet("old").Key, Local: true})}, 0)
+	}
+	r.ask(capped(bet("new")))
+	finishReads(&r.effects)
+	r.want(r.decided, "[new]")
 }

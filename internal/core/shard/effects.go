@@ -34,8 +34,8 @@ type ReadKind uint8
 
 // The kinds of read.
 const (
-	ReadKey     ReadKind = iota // A key on a market that is open or suspended.
-	ReadColdKey                 // A key on any other market.
+	ReadKey     ReadKind = iota // The key of a write, on a market that is open or suspended.
+	ReadColdKey                 // Any other key.
 	ReadPage                    // A page of a market's records.
 	ReadReplay                  // Old entries, for this replica to apply.
 	ReadCatchUp                 // Old entries, to send to a follower that lags.

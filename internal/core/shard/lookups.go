@@ -27,18 +27,27 @@ var lookupBounds = [...]struct{ waiting, perRead, reads int }{
 
 // lookUp sets a call aside until the disk has been read.
 func (c *calls) lookUp(q *queued) {
-	kind := ReadPage
-	if q.Request.Op != ledger.Read {
-		kind = ReadColdKey
-		if head, ok := c.ledger.Head(q.Request.Market); ok && (head.Status == ledger.Open || head.Status == ledger.Suspended) {
-			kind = ReadKey
-		}
-	}
+	kind := c.kindOfRead(&q.Request)
 	if l := &c.lookups[kind]; l.waiting.Len() < lookupBounds[kind].waiting {
 		l.waiting.Push(*q)
 	} else {
 		c.refuse(q, Overloaded, "too many requests are waiting for the disk of "+c.self.String())
 	}
+}
+
+// kindOfRead keeps ReadKey for writes. Most bets on a capped market may need it, and any token
+// can ask for old keys.
+func (c *calls) kindOfRead(req *ledger.Request) ReadKind {
+	switch req.Op {
+	case ledger.Read:
+		return ReadPage
+	case ledger.Get:
+		return ReadColdKey
+	}
+	if head, ok := c.ledger.Head(req.Market); ok && (head.Status == ledger.Open || head.Status == ledger.Suspended) {
+		return ReadKey
+	}
+	return ReadColdKey
 }
 
 // startLookups spreads the waiting calls over as many reads as may run.
