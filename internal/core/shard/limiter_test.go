@@ -147,3 +147,14 @@ func TestEveryWayOfLeavingGivesUpTheSeat(t *testing.T) {
 		}
 	}
 }
+
+// After a restart every key of an open market needs the disk, and a flood gets there before the rule can act.
+func TestAFloodThatWaitsForTheDiskLeavesRoomForASuspension(t *testing.T) {
+	r := newCallsRig(t)
+	for range lookupBounds[ReadKey].waiting + 1 {
+		r.lookUp(&queued{Call: Call{Request: bet("a")}})
+	}
+	r.want(r.answers(), "[overloaded]")
+	r.lookUp(&queued{Call: Call{Request: ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: "north.m", RequestID: "s"}}}})
+	r.want(r.answers(), "[]")
+}

@@ -28,7 +28,11 @@ var lookupBounds = [...]struct{ waiting, perRead, reads int }{
 // lookUp sets a call aside until the disk has been read.
 func (c *calls) lookUp(q *queued) {
 	kind := c.kindOfRead(&q.Request)
-	if l := &c.lookups[kind]; l.waiting.Len() < lookupBounds[kind].waiting {
+	room := lookupBounds[kind].waiting
+	if q.Request.Op.Writes() && essential(&q.Request) { // A flood of bets must not keep their suspension out.
+		room *= 2
+	}
+	if l := &c.lookups[kind]; l.waiting.Len() < room {
 		l.waiting.Push(*q)
 	} else {
 		c.refuse(q, Overloaded, "too many requests are waiting for the disk of "+c.self.String())
