@@ -15,7 +15,7 @@ None was reported for a lost record, or a key that was decided twice.
 | `dc0de54` | 6,000 | 500,001 | 0 | |
 | `d4fd7d7` | 8,000 | 600,001 | 1 | D |
 | `9d4ee4b` | 7,000 | 700,001 | 0 | |
-| `9d4ee4b`, on rented machines | Up to 100,000: four of its 40 parts stopped at their failure | 1 | 4 | B (3729), D (19040), G, and 77350, in which a replica that was not vouched for gave an answer |
+| `9d4ee4b`, on rented machines | Up to 100,000: four of its 40 parts stopped at their failure | 1 | 4 | B (3729), D (19040), G and H |
 | `9da05db` | 6,000 | 800,001 | 0 | |
 
 E and F turned up in other runs.
@@ -29,6 +29,7 @@ E and F turned up in other runs.
 | E | 1478 of `22c4247` | The referee's mistake. An owner decided with 70 ms of its lease left, and in the same turn a swap began and cut the lease short | In such a turn the lease from before it counts too. That also excuses a decision later in the turn, which is safe until the swap's second entry is sent |
 | F | 3026 of `409223b` | More changes to the registry were waiting than it can make in ten seconds | [Not mended](six-seeds.md#two-changes-that-had-made-seeds-pass) |
 | G | 89570 | A segment had rotted, and then the sync of its footer failed. The process restarted, the machine did not, and the repair trusted what it read from the kernel's cache. The node says that its disk is verified, but one entry would not be readable after a power cut. The other replicas have it | Not mended. A repair should write again any segment whose sync has failed |
+| H | 77350 | The referee's mistake. It took a replica to have rejoined by entry 684, on the word of a renewal from an older epoch, which the replica had rightly ignored. The replica then won a recovery, and answered after its own grant, entry 676 | Only a renewal of the replica's epoch or a later one vouches. That is stricter: a replica that did act on an older one is now accused |
 
 B is only partly mended. If the proof of a rollback reaches no boot until after the disk has caught up and restarted again, it is still told, and counts as old until
 it is next vouched for. That is seed 3729. It can cost an operator, but no record. The cure needs the disk to know the order of its boots.

@@ -126,7 +126,7 @@ func (ref *referee) sawArrival(r *replica, from *machine, via topology.NodeID, m
 	case *shard.Renewal:
 		r.commits.renewal = shard.Point{Index: body.Cursors.Committed, Epoch: m.Epoch}
 		r.commits.round = body.Round
-		if body.Vouch.Boot == r.boot() && r.rejoinedBy == 0 {
+		if body.Vouch.Boot == r.boot() && r.rejoinedBy == 0 && m.Epoch >= r.epoch { // A deposed owner vouches for nobody.
 			ref.rejoin(r, shard.Point{Index: body.Vouch.Index, Epoch: m.Epoch})
 		}
 	}
