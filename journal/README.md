@@ -79,8 +79,8 @@ Worst first.
    does not run the gateway, the feed or real connections. Bugs that were planted blind [often survived](simulation.md).
 3. **Slow things are borne, but that is new.** A region that is starved of CPU may need over 10 s to take over. A disk that is slow only in bursts has its shards moved back and
    forth. [A thin link](a-region-that-lags.md#not-done) with no witness beside it cannot carry the load.
-4. **Overload is borne, but not gracefully.** Owners change in most surges, and after the hardest that we measured, waits rose
-   again to 6 s. Some bets of a surge were answered only when the load ended, 45 s late. We know the reason for neither.
+4. **Overload is borne, with a long tail.** In [a surge](overload.md#measured) p99.9 is about 700 ms, a few bets are refused for seconds after it, and in one run of three
+   owners changed. Near capacity, the SDK may hold back bets that the cluster could have taken.
 5. **Markets that stay can pass 250 ms for a second:** [while a cut lasts](a-region-that-lags.md#on-separate-machines) (up to 365 ms), when it heals (308), on busy machines whose clients do not route
    (293), and most of all with one JSON call for each bet ([seconds, on one machine](stock-clients.md)), which also needs far more cores than a stream.
 6. **With one witness node, a restart during a region's outage needs an operator.** So does a bad disk that meets a power cut. That is the price of trusting no disk.
@@ -89,5 +89,5 @@ Worst first.
    left it. We have run 300 million bets. A market that is never closed keeps about 4.5 bytes of memory for each of its bets.
 9. **A market with `maxLiability`** costs its owner four times the CPU a bet, and [a read of the index](capped-markets.md) for an account that returns. A starved owner of a hot one falls seconds behind.
 10. **[An upgrade](upgrades.md) cannot be taken back** once the last node has it. It has been run across one change of protocol, and CI's older release is only a stand-in.
-11. **A node that is cut off honours a revoked token** for local reads. CPU is not limited for each token, and nothing is by address.
+11. **A node that is cut off honours a revoked token** for local reads. Nothing is limited by address.
 12. **Never run for real:** arm64, the unit on a machine that boots with systemd (only [in a container](packaging.md)), the dashboard in Grafana, and any network or disk but rented virtual ones.

@@ -1,124 +1,98 @@
-# Overload
+# Overload: one rule, by the wait that a bet can expect
+
+2027-01-05. This stands. It replaces the congestion window of `26e6541`, whose history is in this page at that commit.
+
+- **Decision:** while a shard answers late, a new write is admitted only if the writes ahead of it can be answered within a budget. The replica and the SDK apply the same code, `api/admission`.
+- **The number:** offered 900,000 bets a second, four cores decided 277,000 and 283,000 in time, and 127,000 in a bad run, where they had decided under 5,000.
+- **Price:** near its capacity, a cluster that stumbles has bets held back that it could have taken, and their wait is longer than with no rule. The goals for the tail are [missed](#measured).
 
 ## The problem
+The review of `26e6541` gave us these figures. Offered 900,000 bets a second, four cores answered under 5,000 in time. A link that could carry half
+of the load, with the witness dead, carried nothing for 30 s. Our own drill had reported 300,000 "decided", because it did not ask when.
 
-Offered more than it could take, the first version did less: on four cores, at six times its capacity, it decided a third
-to two thirds of that capacity, and changed owners 260 times in ten seconds. We found four causes, one after another.
+- **Most of the queue was where no limiter could see it:** in the SDK and in HTTP/2's buffers, a megabyte for each connection. A runtime timer for each call took 30% of the load's CPU.
+- **A refusal costs a node a fifth of a bet on a stream,** and as much as a bet in a call of its own. So a node alone cannot shed three times its capacity.
+- **The limiter was blind to the cause.** It refused a hot market's neighbours with it, and retries that needed no write.
+- **Resolves were exempt.** Clients resolve what is refused, so on a thin link the resolves took the place of the bets.
 
-1. **The queue was not where the bound was.** Taking a call is cheap, so the node's inbox never filled. Calls piled up
-   behind it, at the replica, waiting for an owner on another node. After two seconds they timed out, their work wasted.
-2. **Waiting calls were forwarded again** every half second in case they were lost, to an owner that was only slow.
-3. **Turns grew without limit**, to a quarter of a second, so leases ran out. And a shard without an owner holds its calls,
-   so losing the lease let even more in.
-4. **Small batches.** A node short of cores still took a turn for every event. See [batching](batching.md).
+## The rule
+By Little's law a new write will wait for *held / rate*. A write that took the *n*th place and waited for *t* shows a rate of *n / t*, and the window
+averages those over 100 ms. A write is admitted if
 
-## What we do
+    held + (held by its market + held by its token) / 4  <  rate × budget + 16
 
-- **A window at the entrance** (`internal/core/shard/congestion.go`). If a replica's oldest call is 250 ms old although the owner
-  is alive, it holds only as many as it answered in the last 250 ms. That needs no knowledge of where the bottleneck is. A
-  silent owner does not bring the window on, so a failover is waited out. The node reads the window without the loop's
-  help, and refuses on the gateway's goroutine.
-- **Queues by kind and by shard** (`internal/node/admission.go`). Suspensions and resolves go first, and have room of their
-  own. Shards take turns, so a hot market overflows only its own queue. Pages of reads have a thin slice.
-- **A time limit on each kind of work, and on the turn** (`internal/node/serve.go`), so renewals wait for no more than that.
-- The SDK spends a budget on retries, and hedges later when its hedges keep losing. See [the client](client-under-stress.md).
+The budget is 420 ms at a replica, and 390 in the SDK, so that the SDK refuses first. One market of one token stops at two thirds of it, and other markets
+at four fifths. In a **surge**, when half as much again is offered as the shard answers, the budget is three eighths of that, or twice the usual wait.
+Counts are kept in a count-min sketch of 2 KB. Resolves count as one market. The largest market or token, and all the rest together, each
+always have an eighth of the room.
 
-A fixed bound on waiting calls was the alternative. To ride out a failover on the hot market it must be above 25,000, and
-that many is seconds of queue for a slow shard. We did not build it beyond the first version, which had only such bounds.
+The rule is in force only while answers are late, and for a second after a refusal. A window that is always in force must grow to meet a burst, one round
+trip at a time, and a goal is such a burst. **A failover is told from an overload by its silence:** an overloaded shard keeps answering. A wait
+that spans a silence is counted from its end, at most once in 3 s.
 
-We also chose not to have the SDK shed load by itself. It would flatter the test, and protect nobody from other clients.
+It retired the congestion window, the owner's limit on forwarded bets, `maxUrgentQueue`, `urgentRoom`, `changeRoom`, and the SDK's count of wasted hedges.
+What remains beside it bounds memory (`maxHeld`), or keeps turns punctual: the inbox's crowd, a queue that stands for 300 ms, and the quota below.
 
-## Measured at first
+## The options
+| Option | Built | Outcome |
+| --- | --- | --- |
+| The node alone, by a window of 250 ms | `26e6541` | Under 5,000 in time (given) |
+| The SDK alone, always in force | The review's sketch | 280,000 to 385,000 in time, but it refused half of the other markets' bets, and never came back to normal (given) |
+| Credits from the node, as in Breakwater | No | A stock client would ignore them, and the client can see the same delay for itself |
+| A target of the least recent delay plus a margin, as in Vegas | No | A retry is answered in 1 ms and spoils the minimum, and under a lasting overload the minimum creeps up |
+| The same rule in both | Yes | Below |
 
-`homeward drill overload`, three times the capacity for 10 s, on a quiet 32-core VM with all seven nodes confined to a few
-cores. These runs had everything above but the time limits.
+## What failed on the way
+- **The rule lapsed while it was refusing.** It was in force only after late answers. On the thin link a second without any let in every resolve at once, and owners stepped down.
+- **Counting answers gave a false rate.** Just after a bunch it was high, so each bunch let in a larger one, and at a start it was low. Hence place and wait.
+- **A quarter of the bets on the hot market's shard were refused with it.** We blamed the window, and reserved the eighth. That changed nothing. They met a bound of
+  100 ms on the queue before it, which knows no market, and which is now 300.
+- **One budget could not do.** At 240 ms the SDK held back bets that a busy cluster could have taken, and still left a surge's p99.9 near a second. Hence a long one, cut in a surge.
+- **The rig's thin link starved small writes,** as TCP does not. We mended that, and it was not the cause: the case failed just as before.
 
-| Cores for all nodes | Capacity, bets/s | Decided under overload | Changes of owner |
-| --- | ---: | ---: | ---: |
-| 4 | 118,848 | 91,918 (77%) | 25 |
-| 2 | 56,444 | 39,493 (70%) | 73 |
+## A client that retries at once
+Go has no priorities, and looks at its sockets only when it runs out of work, or every 10 ms. Thousands of JSON calls can so keep a node's peers and its
+loop waiting. Refusing does not help, since the cost is in HTTP. So after 64 requests for each core, a token's reading waits for an alarm that
+comes by way of the poller (`gateway/quota.go`). That token is not told at once: its requests wait unread, which is the only thing cheaper than a refusal.
 
-## Why leases still lapsed
+## Measured
+At `0145396`, on a quiet VM of 32 cores. Every drill was audited, with no violation. Two later changes to the rule have been tested but not timed:
+the one for long paths (`6d2618f`), and that a hiccup alone no longer begins the refusals.
 
-These figures are from single surges of 8 to 10 s on four cores of a busy machine, not audited. The same run could differ
-twofold from one minute to the next, so they show causes, and are not results.
+    homeward drill overload --cores 4 --rate 300000 --hot-rate 125000 --fault-at 4s --outage 20s --duration 36s
 
-**Refusing starved the loop.** Go has no priorities. A dozen streams that always have more to read each take their turn on a
-core, and the loop, once preempted, queues behind them all. We logged turns of 12 ms of work that took 100 to 240 ms, and at
-600,000 bets a second offered, the gateway had over half of the nodes' time and the loops under a fifth. Then a lease
-lapses, its shard holds every call, the heap grows, and the collector takes what was left. This is receive livelock, and it
-has the usual cure: stop reading. `Submit` now holds its caller while the loop is more than 20 ms from its last tick, and the
-excess waits in the client. With that, a congested replica also keeps its limit until a whole period has not needed it; one
-large batch of answers used to lift it.
+| | Goal | Run 1 | Run 2 | Run 3 |
+| --- | ---: | ---: | ---: | ---: |
+| Decided in time, a second | 240,000 | **126,801** | 277,373 | 283,404 |
+| p99.9 of the wait to be told, ms | 400 | **2,810** | **678** | **712** |
+| Changes of owner | 0 | **16** | 0 | 0 |
+| Back to normal, s | 2 | **never** | **never** | **8.6** |
 
-| 600,000 a second offered | Decided | Leases lost |
+In run 1 the machine could not carry even the 150,000 a second before the surge. In the others p99 was under 230 ms from the second second after it, but
+a few thousand bets were refused now and then. The first second of a surge is the worst: a node that stalls then is taken for one that fails over.
+
+`homeward drill hot-surge --cores 4`, one run, straight after run 1: 99.4% of the other markets' bets were decided in time, and **98.4%** of those on the
+hot market's shard. Only 99,000 a second were decided in all. A shorter run, not audited, gave 99.85%, 100% and 244,000.
+
+| p99.9 in ms, alternately | `0ee9350` | `26e6541` | That, without `6d3c621` | Now |
+| --- | --- | --- | --- | --- |
+| `drill peak --cores 4 --rate 150000`, for 12 s | 968, 159, 128 | 590, 3,611 | 284, 486 | 146, **1,501**, **471**, 296, 165, 211 |
+| `drill peak --copies 1` at 500,000 a second, for 8 s | 76 | | | 151 |
+| The same at 700,000 | 90 | | | **1,199** |
+
+So batching less (`6d3c621`) seems to be most of the regression on four cores, on two runs each. In our three bad runs nearly all of the tail was spent held back in the SDK.
+
+`bench/flood` kept 6,000 calls open to each of North's three nodes for 7 s, beside another token's load of a tenth of the peak. One run each, not audited:
+
+| The flood | New epochs | The other token's p99.9, ms |
 | --- | ---: | ---: |
-| Before | 25,000 | 301 |
-| After (`29fe213`), two runs | 150,000 and 271,000 | 0 and 0 |
+| HTTP/2 | 0 | 65 |
+| HTTP/1.1, straight to the nodes | 0 | 152 |
+| The same with no quota (earlier code) | 16 | 763 |
+| HTTP/1.1 through the rig's relay, which also carries the links between nodes (earlier code) | 20 to 44 | 499 to 688 |
 
-**Sending renewals before the turn's bets** was our first guess. It takes a turn off each side of the exchange, and we kept
-it, but by itself it did not stop the lapses: the first row above already has it.
+On the thin link with no witness, 2,137 of 16,000 bets a second were accepted, and resolves took the rest of the link. The longest gap and a suspension each took 0.1 s, and no shard moved.
 
-**The drill counted decided bets as refused.** A bet that was let in and waited 120 ms was hedged, the other region refused
-the hedge, and the client, told not to send again, gave the bet up although its answer was on the way. It now waits for the
-region that let the bet in. That alone took the count from 71,000 a second to 135,000, so part of the gain since the first
-table is in the counting and not in the nodes.
-
-**The audit** resolved millions of refused bets through one client. It now uses up to eight, and settled 5.2 million keys in
-6 s. Reading the ledger back is the slow part, at about 250,000 records a second.
-
-## Measured now
-
-On a quiet 32-core VM, at `404e163`, with all seven nodes on a few cores. Capacity is what the closed loop of
-`homeward drill peak --cores N --history BETS` placed. One run each.
-
-    homeward drill overload --cores 4 --rate 300041 --hot-rate 125017 --fault-at 5s --outage 30s --duration 45s
-
-| Cores | Capacity | Surge | Offered | Decided | Largest node | Changes of owner | Back to normal | Audit |
-| --- | ---: | --- | ---: | ---: | ---: | ---: | --- | --- |
-| 4 | 300,041 | 30 s | 900,046 | 304,520 (101%) | 773 MB | **16** | **8 s** | passed, 29 million requests |
-| 4 | 300,041 | 8 s | 899,294 | 356,853 (119%) | 645 MB | 0 | **not in 11 s** | skipped |
-| 4, no helpers | 168,604 | 8 s | 900,018 | 176,290 (105%) | 577 MB | 0 | **not in 11 s** | skipped |
-| 2, no helpers | 102,967 | 10 s | 309,117 | 132,130 (128%) | 425 MB | 0 | 1 s | skipped |
-
-More than 100% means that the closed loop understates what the nodes can take. It must place the hot market's share, while
-under overload that market is refused most. The best seconds decided about 420,000, and against that the 30 s run decided 73%.
-
-In the second row p99 was under 260 ms from the first second after the surge, and in the first row from the second. But
-"normal" also means that no bet is refused, and some were, at half of the capacity. We suspect that replicas stayed
-congested, because a queue of half the limit counted as needing it. Now it must be all but reached. We ran that once, on
-the busy machine, with 750,000 a second offered for 12 s: 231,000 were decided, owners changed 10 times, and it was back to
-normal in 2 s.
-
-Then three surges of 30 s with that change (`e5eb5d4`), at the rates above, on a VM whose host was at times short of cores:
-
-| Cores | Decided | Largest node | Changes of owner | Back to normal | The VM waited for its host | Audit |
-| --- | ---: | ---: | ---: | --- | ---: | --- |
-| 4 | **129,367 (43%)** | 947 MB | **140** | **not in 10 s** | 65 core-seconds in 72 s | skipped |
-| 4 | 307,328 (102%) | 740 MB | 0 | **not in 10 s** | 274 in 186 s, the audit included | passed |
-| 2 | 163,410 (159%) | 531 MB | **8** | 1 s | 0.1 | skipped |
-
-In the first, the nodes fell behind even at half of the capacity, before the surge. They could not refuse as fast as bets came, and
-four million waited in the clients. In the second, p99 was under 330 ms from the first second after the surge, but the run's last
-second decided 112,000 of 150,000, and one bad second undoes "normal".
-
-## On the final code
-
-Two runs of the benchmark's `overload`, on four cores of a quiet 32-core VM: a surge of 30 s, and 15 s after it. Both passed their audit.
-
-| Commit | Capacity | Offered | Decided | Largest node | Changes of owner | Back to normal |
-| --- | ---: | ---: | ---: | ---: | ---: | --- |
-| `387c2bf` | 339,062 | 1,017,126 | **237,631 (70%)** | 874 MB | **33** | **not in 15 s** |
-| `b146d87` | 137,406 | 412,101 | 280,916 (204%) | 583 MB | 0 | 1 s |
-
-The second does not cancel the first. Its closed loop found less than half of what the nodes then decided, so its surge was
-about one and a half times their capacity, and not three. We do not know why that loop varies so.
-
-In both, some bets of every second of the surge got their answer only when the load ended, up to 45 s late: more than one in a
-hundred of those answered, in the second run, although new bets took under 150 ms by then. "Back to normal" does not see them,
-since it judges a second by the bets due in it. We have not found whether they wait in the load, the client or a node.
-
-## What is still weak
-
-A refusal is not free: the bet must be read, checked and answered, on the same cores. While streams give way, the excess waits
-in the client, and even a refusal can take a second or two. And leases can still lapse when seven nodes fight over a few cores.
+## When to decide again
+If clients must work over paths slower than 300 ms, the budget has to follow the path, and the node should then say what its own queueing was.
+If many separate clients share one token, each has its own 16 spare places in every window, and the nodes will do more of the refusing.

@@ -66,6 +66,7 @@ type Window struct {
 	resumedAt     time.Duration // When answers began again after a silence.
 	excusedUntil  time.Duration // Until then, no further silence is excused.
 	lateUntil     time.Duration // The last late answer, plus memory.
+	overdueUntil  time.Duration // The last answer that took half of the budget, plus memory.
 	refusingUntil time.Duration // The last refusal, plus memory.
 }
 
@@ -90,7 +91,7 @@ func (w *Window) AdmitAgain(f Flow, now time.Duration) (Seat, bool) {
 	if w.held == 0 {
 		w.activeAt = now
 	}
-	if w.InForce(now) && !w.fits(f) {
+	if w.InForce(now) && w.inEarnest(now) && !w.fits(f) {
 		w.refusingUntil = now + memory
 		return Seat{}, false
 	}
@@ -113,6 +114,12 @@ func (w *Window) answeringLate(now time.Duration) bool { return w.Late(now + mem
 // Late reports whether the shard has lately answered late.
 func (w *Window) Late(now time.Duration) bool { return now < w.lateUntil }
 
+// inEarnest keeps a hiccup from beginning the refusals. While the load is rising, the first late
+// answers had early places, and make the shard look far slower than it is.
+func (w *Window) inEarnest(now time.Duration) bool {
+	return now < max(w.overdueUntil, w.refusingUntil) || w.offeredFarMoreThan(max(w.answersIn(time.Second), w.usual.perSecond(longHorizon)))
+}
+
 func (w *Window) fits(f Flow) bool {
 	room := slack + w.room()
 	if min(w.markets.side(f.Market, w.held), w.tokens.side(f.Token, w.held)) < room/reserved {
@@ -131,13 +138,24 @@ func (w *Window) fits(f Flow) bool {
 // A budget that the path alone uses up would shrink the window to nothing, and what it then refused
 // would keep the surge going. So a surge leaves twice the usual wait, and never costs the usual answers.
 func (w *Window) room() int {
-	answersIn := func(d time.Duration) int { return int(int64(w.places) * d.Milliseconds() / int64(max(w.waits, 1))) }
-	answered := answersIn(time.Second)
-	if surge := w.offered.perSecond(shortHorizon) > answered*3/2 && answered >= w.usual.perSecond(longHorizon); surge {
+	if w.surging() {
 		usualWait := time.Duration(w.usualWaits/max(w.usualAnswers, 1)) * time.Millisecond
-		return answersIn(min(max(w.Budget*3/8, 2*usualWait), w.Budget))
+		return w.answersIn(min(max(w.Budget*3/8, 2*usualWait), w.Budget))
 	}
-	return answersIn(w.Budget)
+	return w.answersIn(w.Budget)
+}
+
+func (w *Window) surging() bool {
+	answered := w.answersIn(time.Second)
+	return w.offeredFarMoreThan(answered) && answered >= w.usual.perSecond(longHorizon)
+}
+
+func (w *Window) offeredFarMoreThan(perSecond int) bool {
+	return w.offered.perSecond(shortHorizon) > perSecond*3/2
+}
+
+func (w *Window) answersIn(d time.Duration) int {
+	return int(int64(w.places) * d.Milliseconds() / int64(max(w.waits, 1)))
 }
 
 // lateAfter is above the wait for a healthy shard, and leaves time to act before the budget is spent.
@@ -161,6 +179,9 @@ func (w *Window) Answered(s Seat, since, now time.Duration) {
 	waited := now - max(since, w.resumedAt)
 	if waited > w.lateAfter() {
 		w.lateUntil = now + memory
+	}
+	if waited > w.Budget/2 {
+		w.overdueUntil = now + memory
 	}
 	w.end(s, waited, now)
 	if now >= w.refusingUntil {

@@ -167,6 +167,15 @@ func TestAStumbleAtTheStartIsNotTakenForASurgeForEver(t *testing.T) {
 	}
 }
 
+func TestAHiccupWhileTheLoadRisesRefusesNothing(t *testing.T) {
+	s := newShard()
+	s.run(46*ms, 200, offer{hot, 150})
+	s.path = 110 * ms
+	if o := s.run(time.Second, 200, offer{hot, 150}); len(o.refused) > 0 {
+		t.Errorf("refused %v", o.refused)
+	}
+}
+
 func TestALongerPathIsNotTakenForAQueue(t *testing.T) {
 	s := newShard()
 	s.run(5*time.Second, 100, offer{hot, 25})
