@@ -29,11 +29,16 @@ func (c *Client) SuspendAll(ctx context.Context, report func(Progress)) (Progres
 }
 
 // ReopenAll reopens the markets that a restore or [Client.SuspendAll] suspended, except any that
-// a trader has suspended since. Each reopen names the version that was listed, so one that is delayed
-// cannot undo a later suspension. In all else it is like SuspendAll.
+// a trader has suspended since. Each reopen names the version that was first listed, so one that is delayed
+// cannot undo a later suspension of its market. In all else it is like SuspendAll.
 func (c *Client) ReopenAll(ctx context.Context, report func(Progress)) (Progress, error) {
+	// While one shard cannot answer, all are listed again and again. A suspension
+	// that appears meanwhile is newer than this call, and must stand.
+	listed := map[string]bool{}
 	return c.changeAll(ctx, report, func(m *Market) *v1.SetMarketStatusRequest {
-		if !m.Blanket {
+		again := listed[m.Id]
+		listed[m.Id] = true
+		if again || !m.Blanket {
 			return nil
 		}
 		return &v1.SetMarketStatusRequest{Status: Open, MarketVersion: m.Version}

@@ -152,3 +152,21 @@ func TestReopenAllLeavesAMarketThatATraderSuspendsAfterItWasListed(t *testing.T)
 		}
 	})
 }
+
+func TestAReopenThatWaitsForAShardLeavesLaterSuspensionsAlone(t *testing.T) {
+	withMarkets(t, 100, func(t *testing.T, x *exchange, c *client.Client) {
+		stopped := topology.Shard(topology.North, 1)
+		x.refuse(func(id topology.ShardID, _ *ledger.Request) bool { return id == stopped })
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		suspended := make(chan client.Progress, 1)
+		time.AfterFunc(3*time.Second, func() {
+			p, _ := c.SuspendAll(ctx, nil) // It cannot finish either.
+			suspended <- p
+		})
+		reopened, _ := c.ReopenAll(ctx, nil)
+		if p := <-suspended; p.Changed == 0 || reopened.Changed != 0 {
+			t.Errorf("%d markets were suspended, and a reopen that began before that reopened %d", p.Changed, reopened.Changed)
+		}
+	})
+}
