@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -17,14 +18,20 @@ const (
 	healthWatchPath = "/" + grpchealth.HealthV1ServiceName + "/Watch"
 	// healthEvery is how soon a watcher learns of a change.
 	healthEvery = 50 * time.Millisecond
+	// looksPerRecheck corrects a watch that saw a change which came and went between two looks.
+	looksPerRecheck = 20
 	// livenessService is the name under which gRPC asks what /healthz answers.
 	livenessService = "liveness"
 )
 
 // health implements grpc.health.v1. For the node and each of its services, it says what /readyz does.
-type health struct{ *Server }
+type health struct {
+	*Server
+	polling sync.Once
+	watches sync.Map // Each value is a func() that has one watch check again.
+}
 
-func (h health) handler() (string, http.Handler) {
+func (h *health) handler() (string, http.Handler) {
 	path, service := grpchealth.NewHandler(h, handlerOptions())
 	return path, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ctx, cancel := context.WithCancel(r.Context())
@@ -35,7 +42,7 @@ func (h health) handler() (string, http.Handler) {
 }
 
 // Check implements grpchealth.Checker.
-func (h health) Check(_ context.Context, r *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
+func (h *health) Check(_ context.Context, r *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
 	switch {
 	case r.Service == livenessService:
 	case r.Service != "" && !slices.Contains(serviceNames, r.Service):
@@ -47,12 +54,23 @@ func (h health) Check(_ context.Context, r *grpchealth.CheckRequest) (*grpchealt
 }
 
 // Watch implements grpchealth.Watcher. The library checks again each time that it is told, and sends only changes.
-func (h health) Watch(_ context.Context, _ *grpchealth.CheckRequest, recheck func()) (stop func(), _ error) {
-	ctx, stop := context.WithCancel(h.stopping)
-	go func() {
-		for pause.For(ctx, healthEvery) == nil {
-			recheck()
+func (h *health) Watch(_ context.Context, _ *grpchealth.CheckRequest, recheck func()) (stop func(), _ error) {
+	h.polling.Do(func() { go h.poll(h.backend.Status().Ready) })
+	h.watches.Store(&recheck, recheck)
+	return func() { h.watches.Delete(&recheck) }, nil
+}
+
+// poll looks at the node for all the watches. They need no token and have no end, so a timer
+// for each would let anybody keep a core busy without sending a byte.
+func (h *health) poll(wasReady bool) {
+	for looks := 1; pause.For(h.stopping, healthEvery) == nil; looks++ {
+		ready := h.backend.Status().Ready
+		if ready != wasReady || looks%looksPerRecheck == 0 {
+			h.watches.Range(func(_, recheck any) bool {
+				recheck.(func())()
+				return true
+			})
 		}
-	}()
-	return stop, nil
+		wasReady = ready
+	}
 }

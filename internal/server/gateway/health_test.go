@@ -1,7 +1,11 @@
 package gateway
 
 import (
+	"context"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
@@ -45,4 +49,25 @@ func TestAWatchOfHealthFollowsTheNodeUntilItStops(t *testing.T) {
 		}
 	}
 	must(t, h.server.Shutdown(t.Context()))
+}
+
+func TestAWatchOfHealthIsSeldomWokenUnlessSomethingChanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		backend := &fakeBackend{t: t}
+		stopping, stop := context.WithCancel(t.Context())
+		defer stop()
+		h := &health{Server: &Server{backend: backend, stopping: stopping}}
+		var woken atomic.Int64
+		_, err := h.Watch(t.Context(), nil, func() { woken.Add(1) })
+		must(t, err)
+		time.Sleep(10*time.Second + healthEvery/2)
+		if n := woken.Swap(0); n > 10 {
+			t.Errorf("it was woken %d times in ten quiet seconds", n)
+		}
+		backend.setStatus(node.Status{Ready: true})
+		time.Sleep(healthEvery)
+		if woken.Load() == 0 {
+			t.Error("it was not told of a change")
+		}
+	})
 }
