@@ -8,6 +8,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -175,5 +176,43 @@ func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestARestoreSuspendsExactlyTheMarketsThatAreOpen(t *testing.T) {
+	l, err := ledger.Load(ledger.NewMemIndex(), nil)
+	must(t, err)
+	draft := l.BeginDraft()
+	create := func(market string) {
+		draft.Decide(&ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: market}, Rules: ledger.Rules{Selections: 2}}, 1)
+	}
+	changes := 0
+	set := func(market string, status ledger.Status, version uint64) {
+		changes++
+		key := ledger.Key{Market: market, RequestID: fmt.Sprint(changes)}
+		draft.Decide(&ledger.Request{Op: ledger.SetStatus, Key: key, Status: status, MarketVersion: version}, 1)
+	}
+	const stale = 9 // A change that names this version is rejected.
+	create("north.open")
+	set("north.open", ledger.Suspended, stale)
+	create("north.reopened")
+	set("north.reopened", ledger.Suspended, 0)
+	set("north.reopened", ledger.Open, 2)
+	create("north.suspended")
+	set("north.suspended", ledger.Suspended, 0)
+	set("north.suspended", ledger.Open, stale)
+	create("north.closed")
+	set("north.closed", ledger.Closed, 0)
+
+	f := on(newDisk())
+	take(t, f, oneMarket{draft.Seal(nil)})
+	_, tally, err := f.verify(t.Context())
+	must(t, err)
+	want := []ledger.OpenMarket{
+		{ID: "north.open", Position: 2, Version: 1, DecidedAt: 1},
+		{ID: "north.reopened", Position: 3, Version: 3, DecidedAt: 1},
+	}
+	if got := tally.openMarkets()[tally.shards[0].id]; !slices.Equal(got, want) {
+		t.Errorf("got %+v, want %+v", got, want)
 	}
 }
