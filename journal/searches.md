@@ -28,11 +28,15 @@ E and F turned up in other runs.
 | D | 600132 | A witness led. One replica lacked entries that it had trimmed, and the other had restarted, so it could vouch for neither. It waited 6.4 s, as a leader does that nobody could replace | It steps down once it has heard every voter and too few can follow it. Our first fix did so only if everyone could elect, and missed 19040, which needed a second recovery |
 | E | 1478 of `22c4247` | The referee's mistake. An owner decided with 70 ms of its lease left, and in the same turn a swap began and cut the lease short | In such a turn the lease from before it counts too. That also excuses a decision later in the turn, which is safe until the swap's second entry is sent |
 | F | 3026 of `409223b` | More changes to the registry were waiting than it can make in ten seconds | [Not mended](six-seeds.md#two-changes-that-had-made-seeds-pass) |
-| G | 89570 | A segment had rotted, and then the sync of its footer failed. The process restarted, the machine did not, and the repair trusted what it read from the kernel's cache. The node says that its disk is verified, but one entry would not be readable after a power cut. The other replicas have it | Not mended. A repair should write again any segment whose sync has failed |
+| G | 89570 | A segment had rotted, and then the sync of its footer failed. The process restarted, the machine did not, and the repair trusted what it read from the kernel's cache. The node says that its disk is verified, but one entry would not be readable after a power cut. The other replicas have it | Both a cut-back and a healing write the footer again before they rely on it. A healing also goes to a new file, since its own failed sync hid the damage in the same way |
 | H | 77350 | The referee's mistake. It took a replica to have rejoined by entry 684, on the word of a renewal from an older epoch, which the replica had rightly ignored. The replica then won a recovery, and answered after its own grant, entry 676 | Only a renewal of the replica's epoch or a later one vouches. That is stricter: a replica that did act on an older one is now accused |
 
 B is only partly mended. If the proof of a rollback reaches no boot until after the disk has caught up and restarted again, it is still told, and counts as old until
 it is next vouched for. That is seed 3729. It can cost an operator, but no record. The cure needs the disk to know the order of its boots.
+
+G's seed passes on `9d4ee4b` with the fix, and `storage/segment/resync_test.go` has three tests that fail without it. The footer was the only way to the segment's entries once
+its frames were given up, so a power cut would have cost that disk its log from there on. One gap is left. A disk with no room for a copy still heals in place, and if that sync fails and the
+process restarts before it tries again, the damage is hidden until the cache lets go of it. The scrub then finds it again.
 
 ## Planted bugs
 After `Shard` was split and routing rewritten, `make mutants` at `409223b` missed three of its 82 bugs, with 5,000 seeds for each. Two had slipped past their tests,

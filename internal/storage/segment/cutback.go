@@ -15,8 +15,8 @@ import (
 // of each entry, and each entry's own checksum shows whether it is good. The mark does not
 // go back.
 //
-// A damaged segment is not rewritten. The new manifest flags it as having bad frames, and
-// from then on it is read only entry by entry, through its footer.
+// Only the footer of a damaged segment is written again. The new manifest flags it as having
+// bad frames, and from then on it is read only entry by entry, through that footer.
 type CutBackPlan struct {
 	// Shards lists the replicas that go back to a prefix of their writes. It is empty if
 	// the damage hit no entry that is still needed.
@@ -117,10 +117,14 @@ func earlierMetadata(f io.ReaderAt, now, then *replica, s *segment, offset int64
 // there, if there is room.
 func (m *CutBackPlan) Apply(aside string) error {
 	for _, s := range m.damaged {
-		if s.spans > 0 {
-			if err := m.dir.copyTo(aside, s.number); err != nil {
-				return err
-			}
+		if s.spans == 0 {
+			continue
+		}
+		if err := m.dir.copyTo(aside, s.number); err != nil {
+			return err
+		}
+		if err := m.dir.resyncFooter(s); err != nil {
+			return err
 		}
 	}
 	needed := slices.DeleteFunc(append(m.log.older, m.log.segment), func(s *segment) bool { return s.spans == 0 })

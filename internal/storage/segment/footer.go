@@ -71,6 +71,23 @@ func writeFooter(f files.File, s *segment, extents []extent) error {
 	return writeAndSync(f, finishFrame(frame, s.salt, summaryFrame), s.end)
 }
 
+// resyncFooter makes durable a footer that has been read. If its sync failed in an earlier
+// process, it may be only in the page cache, where another sync would skip it. That is harmless
+// while the frames can rebuild it, so it is written again before they are given up.
+func (d directory) resyncFooter(s *segment) error {
+	return d.change(s.number, func(f files.File) error {
+		_, stop, err := readFooter(f, s)
+		if err != nil {
+			return err
+		}
+		footer := make([]byte, stop-s.end)
+		if _, err := f.ReadAt(footer, s.end); err != nil {
+			return err
+		}
+		return writeAndSync(f, footer, s.end)
+	})
+}
+
 func tableOf(extents []extent) (table []byte) {
 	for _, r := range extents {
 		table = append(table, r.slots...)

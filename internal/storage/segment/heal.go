@@ -203,6 +203,7 @@ func (l *Log) heal(w *damagedSegment) error {
 		l.awaitCopies(w, bad)
 		return nil
 	}
+	im.put(im.data[s.end:], s.end) // The footer is written again, for resyncFooter's reason.
 	if err := l.dir.store(im, ""); err != nil {
 		return err
 	}

@@ -72,12 +72,12 @@ func (im *fileImage) put(b []byte, offset int64) {
 	}
 }
 
-// store makes the file equal to the image. A bad sector is left behind, in a new
-// file, if the disk has room for one. Otherwise whole blocks are overwritten, which
-// needs no room and makes a disk remap them. Unless aside is empty, a file that
-// is replaced is moved there.
+// store makes the file equal to the image. It makes a new file if the disk has room for
+// one. That leaves any bad sector behind, and a sync that fails cannot hide the damage
+// behind the page cache. Otherwise whole blocks are overwritten, which needs no room and
+// makes a disk remap them. Unless aside is empty, a file that is replaced is moved there.
 func (d directory) store(im *fileImage, aside string) error {
-	if im.unreadable && d.space().Affords(int64(len(im.data))) {
+	if d.space().Affords(int64(len(im.data))) {
 		return d.replace(im.number, im.data, aside)
 	}
 	return d.change(im.number, func(f files.File) error {

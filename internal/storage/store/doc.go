@@ -21,7 +21,7 @@
 //
 // No read returns bytes other than those written, and the whole log is read back
 // after every Open and regularly after that, so that damage does not wait for a
-// read. Bad entries are healed in place, with copies from peers. If the node cannot
+// read. Bad entries are healed while it runs, with copies from peers. If the node cannot
 // wait for that, each replica with a bad entry goes back to a prefix of its writes, and
 // is marked as cut back. If the damage cannot be traced to particular entries, every
 // replica goes back to a prefix, and the directory takes a new incarnation. To the
