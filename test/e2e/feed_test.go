@@ -114,34 +114,46 @@ func TestTheFeedHasNoGapOrRepeatThroughTheLossOfItsRegion(t *testing.T) {
 	c.audit("south")
 }
 
-// The witness keeps no ledger, so all that it serves has come from other nodes. Each fault has
-// a cluster of its own, because a node that fails again and again stays without shards for longer.
+// The witness keeps no ledger, so all that it serves has come from other nodes.
 func TestTheFeedGoesOnWhileTheNodesBehindItFail(t *testing.T) {
-	for _, fault := range []struct{ action, target, cure string }{
+	type fault struct{ action, target, cure string }
+	faults := []fault{
 		{"cut", "north>witness", "heal"},
 		{"pause", "north-1", "resume"},
 		{"kill", "north", "start"},
-	} {
-		t.Run(fault.action, func(t *testing.T) {
-			c := start(t, rig.Options{})
-			stop := c.keepBetting()
-			read := newFed()
-			readToTheEnd := func() {
-				last := c.accept("south-1", derby).Record
-				await(t, "the witness to serve the feed", func() error { return c.readFeed("witness-1", read) })
-				must(t, read.reaches(derby, last.Position))
-			}
-			readToTheEnd()
-			c.fault(fault.action, fault.target)
-			c.readFeed("witness-1", read) // It may fail part of the way, while it still asks those that are gone.
-			c.fault(fault.cure, fault.target)
-			readToTheEnd()
-			c.awaitHome()
-			readToTheEnd()
-			stop()
-			c.audit("north", "south")
-		})
 	}
+	readThrough := func(t *testing.T, faults []fault, settle func(*cluster)) {
+		c := start(t, rig.Options{})
+		stop := c.keepBetting()
+		read := newFed()
+		readToTheEnd := func() {
+			last := c.accept("south-1", derby).Record
+			await(t, "the witness to serve the feed", func() error { return c.readFeed("witness-1", read) })
+			must(t, read.reaches(derby, last.Position))
+		}
+		readToTheEnd()
+		for _, f := range faults {
+			c.fault(f.action, f.target)
+			c.readFeed("witness-1", read) // It may fail part of the way, while it still asks those that are gone.
+			c.fault(f.cure, f.target)
+			readToTheEnd()
+			settle(c)
+			readToTheEnd()
+		}
+		stop()
+		c.audit("north", "south")
+	}
+	for _, f := range faults {
+		t.Run(f.action, func(t *testing.T) { readThrough(t, []fault{f}, (*cluster).awaitHome) })
+	}
+	// One cursor lives through them all. This does not wait for the shards to come home, because
+	// a node that fails again and again stays without them for longer.
+	t.Run("in a row", func(t *testing.T) {
+		readThrough(t, faults, func(c *cluster) {
+			c.awaitReady("north", "south", "witness")
+			c.acceptEverywhere("south-1")
+		})
+	})
 }
 
 func TestACursorIntoRecordsThatWereGivenUpIsRefused(t *testing.T) {
