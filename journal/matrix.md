@@ -91,6 +91,14 @@ Both came after cells had failed, so somebody else checked them. The figures abo
 other miss, for more than 100 in all, and for any broken promise of safety. Its lines are patterns and not names, because many of these cells are near their limit, and any
 change of timing changes which of them miss. The price is that a new miss inside a pattern shows only in the count.
 
+With the core of `91ee10b`, and no promise of safety broken:
+
+| Layout | `majority`: failed of | `slow` | Of those, for a catch-up | `none` |
+| --- | --- | --- | --- | --- |
+| 1+1+1 | 2 of 668 | 30 of 232 | 16 | 0 of 44 |
+| 2+2+1 | 9 of 1,807 | 24 of 127 | 13 | 0 of 29 |
+| 2+2+3 | 5 of the first 1,931 of 2,619, when we stopped the run | 8 of 75 | 4 | 0 of 21 |
+
 ## That it can fail
 Besides those 1,637, `TestEachLimitCanBeMissed` plays clusters that are worse than their cell says, or better, and five of the limits must each object.
 In no cell of class `none` was a bet decided, so the referee and the core agree on where a majority ends.
