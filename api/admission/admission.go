@@ -43,7 +43,7 @@ type Seat struct {
 }
 
 // Window admits the requests of one shard. Each Seat that it gives must end in one call of
-// Answered, Expired or Withdrawn. Times count from any fixed moment in the past.
+// Answered, Overtaken, Expired or Withdrawn. Times count from any fixed moment in the past.
 type Window struct {
 	// Budget is the longest wait that a request may expect. It must be set.
 	Budget time.Duration
@@ -188,6 +188,17 @@ func (w *Window) Answered(s Seat, since, now time.Duration) {
 		w.usualAnswers.add(1)
 		w.usualWaits.add(waited.Milliseconds())
 	}
+}
+
+// Overtaken ends a request that was answered by some other way. That does not show this way to be late.
+// But a window that is refusing must learn how soon its seats come free, or it could never grow again.
+func (w *Window) Overtaken(s Seat, since, now time.Duration) {
+	if s == (Seat{}) || now >= w.refusingUntil {
+		w.Withdrawn(s)
+		return
+	}
+	w.activeAt = now
+	w.end(s, now-since, now)
 }
 
 // Expired ends a request that was given up although there was an owner to answer it.

@@ -234,3 +234,28 @@ func TestALongerPathDuringASurgeDoesNotShutTheWindow(t *testing.T) {
 		t.Errorf("it answers %d a second, and answered 25,000 before the surge", o.answered[hot])
 	}
 }
+
+func TestAShutWindowGrowsAgainWhileEveryAnswerComesAnotherWay(t *testing.T) {
+	w := Window{Budget: budget}
+	now := time.Second
+	first, _ := w.Admit(Flow{}, now)
+	w.Expired(first, 0, now)
+
+	var seats []Seat
+	for range 20 {
+		since := now
+		seats = seats[:0]
+		for range 1000 {
+			if s, ok := w.AdmitAgain(Flow{}, now); ok {
+				seats = append(seats, s)
+			}
+		}
+		now += 100 * ms
+		for _, s := range seats {
+			w.Overtaken(s, since, now)
+		}
+	}
+	if len(seats) < 1000 || w.Late(now) {
+		t.Errorf("it admits %d of 1000, and is late: %v", len(seats), w.Late(now))
+	}
+}
