@@ -3,7 +3,7 @@
 2027-01-05. This stands. It replaces the detour of [a region that lags](a-region-that-lags.md), and the slow disk's watch in [slow is not dead](slow-is-not-dead.md).
 
 - **Decision.** One package judges whether a peer is alive or slow, and routes every frame below the shards, with at most one node between. A slow node behaves as a dead one if the others can do without it.
-- **The number.** MATRIX_NUMBER
+- **The number.** Cells of [the matrix](matrix.md) that miss a limit: 1,637 of 5,622 before, and 76 now. No single fault misses.
 - **Price.** Each frame is copied once more, and kept until it is confirmed. A region that is too slow to keep up no longer holds bets back, so it may need more than 10 s to take over.
 
 ## The problem
@@ -61,9 +61,46 @@ The detour, its padding and its echo. The slow disk's own watch and back-off. Fi
 own record of when it had heard a peer, of that peer's clocks and of its syncs. `Stalled` stays, since it decides whether one replica's vote can be counted on.
 The transport's pings stay too, but only to decide when to dial again.
 
-COUNTS
+We had hoped that there would be less to learn afterwards, and there is not. The node and the shards lost some, but routing, congestion and the rule for load brought their own.
+
+| | `26e6541` | Now |
+| --- | ---: | ---: |
+| Named durations in `node` | 41 | 27 |
+| In `shard` and `lease` | 21 | 23 |
+| In `peers` | | 13 |
+| In the transport | 16 | 18 |
+| In all | 78 | 81 |
+| Terms in bold in the glossary | 129 | 133 |
+
+## On separate machines
+We measured these at the peak, with three 4-core machines a region, witnesses of 2 cores and packets of 1,500 bytes. The commit is `9d4ee4b`. Each run passed its audit, in South alone where North had died.
+
+| Two minutes of | p99.9 | Then | The slowest bet after that |
+| --- | ---: | --- | ---: |
+| A cut between the regions | 209 ms | North dies | 1.1 s |
+| 25 Mbit/s between them | **1,503 ms** | North dies | 1.2 s |
+| 1% loss | 160 ms | North dies | 0.6 s |
+| 1% loss | 287 ms | The witness dies | 0.7 s, and p99.9 is 344 ms |
+
+With three witness nodes, a follower whose disk did 100 operations a second left p99 at 116 ms, and a dead one at 106 ms. After North died too, they were 83 and 84 ms.
+Those were two sets of machines, and the first had been the slower in health, at 105 against 68 ms.
+
+### The thin link
+The simulator has no TCP and no SDK, so it had shown none of this. We changed one thing at a time, and ran each on two or three sets of machines at once.
+
+| Change | Why | p99.9, ms |
+| --- | --- | --- |
+| A link that fails soon after its trial gets a much longer one | Half of the paths fit through 25 Mbit/s, so each passed its trial alone, and together they failed | 306, 2,968 (40 s, audit not read) |
+| A relay whose links are well may be late for 600 ms | A cold connection to the witness was late for a moment, and was left for the thin link | 1,346, 4,284, 5,578 (not audited) |
+| Congestion is forgotten when the path leaves its links | It shed bets for 2 s more, on a path with room | 497, 2,385, 5,281 |
+| The SDK's window learns from bets that a hedge has won | It had shut at the onset. Then every answer came through the other region, so it stayed shut until the direct link returned | **317, 201, 3,827** |
+
+The first three made the minutes after the onset quiet, and the onset worse: a longer trial kept the window shut for longer. We took that for a fault of routing twice,
+before we saw that no node had logged a slow bet. The third set of machines still takes seven seconds to clear the onset's backlog. It was the busiest in every run, but we have not found the cause.
 
 ## Left
+- A thin link is first gone round by way of a neighbour, which shares it. That costs about 400 ms.
+- Over a path that is about as long as the wait for a stand-in, stand-in begins and ends many times a second, and each is logged.
 - The feed between nodes takes direct links only.
 - A cut takes about 300 ms to find, which is longer than a lease. If the owner's majority depended on that link, the shard moves once.
 - The relay's word says who sent a frame. Nodes trusted each other wholly before, too.

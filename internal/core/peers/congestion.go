@@ -13,7 +13,7 @@ import (
 // Control and Live share a path but not a queue. So Live has one if frames on Control arrive
 // ahead of much older frames on Live. That holds however long the path is, and a pause delays both alike.
 type congestion struct {
-	since     lease.Instant       // When its boot was first heard. Earlier frames may have been for another.
+	since     lease.Instant       // Earlier frames may have been for another boot, or queued on another link.
 	confirmed [Bulk]lease.Instant // The stamps that its last heartbeat confirmed.
 	until     lease.Instant
 }
@@ -38,6 +38,12 @@ func (v *View) noteConfirmed(p *Peer, stamps [Bulk]lease.Instant) {
 		c.last(2*troubleAfter, v.now.Awake)
 	}
 	c.confirmed = stamps
+}
+
+// forget is called when the path leaves its bottleneck, whose queue says nothing of the new one.
+func (c *congestion) forget(now lease.Instant) {
+	c.since = now
+	c.until = 0
 }
 
 func (c *congestion) last(d time.Duration, now lease.Instant) { c.until = max(c.until, now.Add(d)) }

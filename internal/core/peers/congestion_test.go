@@ -3,6 +3,8 @@ package peers
 import (
 	"testing"
 	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 )
 
 func TestOnlyAQueueIsCongestion(t *testing.T) {
@@ -37,5 +39,19 @@ func TestCongestionLastsWhileAThrottledSenderKeepsThePathBusy(t *testing.T) {
 		w.queue = step.queue
 		w.run(2 * congestedFor)
 		w.want("with a queue of "+step.queue.String(), w.views[n1].Of(s1).Congested, step.want)
+	}
+}
+
+func TestCongestionDoesNotFollowAPathToOtherLinks(t *testing.T) {
+	for via, want := range map[topology.NodeID]bool{n2: true, w1: false} {
+		w := newWorld(t)
+		w.queue = 600 * ms
+		v := w.views[n1]
+		for !v.Of(s1).Congested {
+			w.run(tick)
+		}
+		v.take(v.Peer(s1), via)
+		w.run(2 * tick)
+		w.want("by way of "+via.String(), v.Of(s1).Congested, want)
 	}
 }

@@ -21,7 +21,8 @@ type path struct {
 	trial     spell
 	proven    bool                         // The trial has gone well for as long as a first one lasts.
 	cut       spell                        // The direct link is.
-	cuts      backOff                      // How much longer its trial lasts for that.
+	passedAt  lease.Instant                // When it last passed a trial.
+	doubt     backOff                      // How much longer its trial lasts, after a cut or a relapse.
 	rests     map[topology.NodeID]*backOff // For each relay that has failed, and at zero for the direct link.
 
 	// A relay whose link was lately overloaded is on probation until then. It passes on only Control,
@@ -74,9 +75,15 @@ func (v *View) steerDirect(p *Peer) {
 	if v.now.Awake.Since(p.link.relayedAt) < troubleAfter {
 		return // It is the relayed frames that must leave the link.
 	}
-	if relay := v.bestRelay(p); relay != 0 {
-		v.take(p, relay)
+	relay := v.bestRelay(p)
+	if relay == 0 {
+		return
 	}
+	// A thin link that several paths share passes each one's trial alone. Longer trials overlap, and fail.
+	if p.path.passedAt != 0 && v.now.Awake.Since(p.path.passedAt) < 2*p.path.doubt.longest {
+		p.path.doubt.begin(v.now.Awake)
+	}
+	v.take(p, relay)
 }
 
 func (v *View) steerRelayed(p *Peer) {
@@ -91,14 +98,16 @@ func (v *View) steerRelayed(p *Peer) {
 	if p.path.onProbation(now) {
 		broken = p.path.brokenLeg.on || relay.link.roundTrip > relay.link.best+lateBy/2
 	}
+	// While both links are well, lateness is most likely a connection that is still gathering speed.
+	late := p.path.late.on && p.path.brokenLeg.on || p.path.late.lasted(2*troubleAfter, now)
 	var next topology.NodeID
-	if broken || p.path.late.on {
+	if broken || late {
 		next = v.bestRelay(p)
 	}
 	if next == 0 && p.Congested && p.InTouch && v.sharesLink(relay, p) {
 		return // The queue has followed it from the direct link, and each change would send it again.
 	}
-	if next == 0 && !broken && (!p.path.late.on || p.link.roundTrip > p.RoundTrip) {
+	if next == 0 && !broken && (!late || p.link.roundTrip > p.RoundTrip) {
 		v.tryDirect(p)
 		return
 	}
@@ -117,12 +126,12 @@ func (v *View) steerRelayed(p *Peer) {
 func (v *View) tryDirect(p *Peer) {
 	now, trial, rest := v.now.Awake, &p.path.trial, p.path.rest(0)
 	if v.LinkCut(p) && p.InTouch && !p.path.cut.on {
-		p.path.cuts.begin(now)
+		p.path.doubt.begin(now)
 	}
 	p.path.cut.note(v.LinkCut(p) && p.InTouch, now)
 	length := firstRest + rest.length
-	if p.path.cuts.recent(now) {
-		length += p.path.cuts.length
+	if p.path.doubt.recent(now) {
+		length += p.path.doubt.length
 	}
 	switch {
 	case trial.on && p.link.late.on:
@@ -130,6 +139,7 @@ func (v *View) tryDirect(p *Peer) {
 		rest.begin(now)
 	case trial.lasted(length, now):
 		p.Via = 0
+		p.path.passedAt = now
 		p.path.trial.note(false, now)
 	case !trial.on && !p.link.late.on && now >= rest.until:
 		trial.note(true, now)
@@ -143,6 +153,9 @@ func (v *View) take(p *Peer, via topology.NodeID) {
 	p.path.late.on = false
 	p.path.brokenLeg.on = false
 	p.path.trial.on = false
+	if via != 0 && !v.sharesLink(v.Peer(via), p) {
+		p.congestion.forget(v.now.Awake)
+	}
 	if via != 0 && v.Peer(via).overloaded.recent(v.now.Awake) {
 		p.path.probationUntil = v.now.Awake.Add(2 * troubleAfter)
 		p.out.forget()

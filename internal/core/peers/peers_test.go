@@ -37,6 +37,7 @@ type world struct {
 	restarts map[topology.NodeID]topology.Boot
 	idle     bool          // Nothing is sent on Live.
 	queue    time.Duration // How long north-1's frames on Live wait before they leave.
+	cold     bool          // Only those that are relayed wait.
 
 	inFlight []delivery
 	sent     byte
@@ -94,7 +95,7 @@ func (w *world) carrier(from topology.NodeID) func(topology.NodeID, Envelope, []
 		if e.Via != 0 {
 			leave = func() { w.cross(from, e.Via, func() { w.cross(e.Via, to, arrive) }) }
 		}
-		if from == n1 && e.Channel == Live && w.queue > 0 {
+		if from == n1 && e.Channel == Live && w.queue > 0 && (e.Via != 0 || !w.cold) {
 			w.inFlight = append(w.inFlight, delivery{w.now.Add(w.queue), from, leave})
 		} else {
 			leave()
@@ -403,5 +404,36 @@ func TestTheFramesKeptForASilentPeerAreBounded(t *testing.T) {
 	}
 	if kept := v.Peer(s1).out.kept[Live].Len(); kept != 4 {
 		t.Errorf("%d frames are kept", kept)
+	}
+}
+
+func TestALinkThatFailsAgainAfterItsTrialMustPassAMuchLongerOne(t *testing.T) {
+	w := newWorld(t)
+	for _, want := range []topology.NodeID{0, w1} {
+		w.delay(s1, []topology.NodeID{n1, n2}, 300*ms)
+		w.run(time.Second)
+		w.delay(s1, []topology.NodeID{n1, n2}, 0)
+		w.run(5 * firstRest)
+		w.want("the relay", w.views[n1].Of(s1).Via, want)
+	}
+	w.run(10 * firstRest)
+	w.want("the relay in the end", w.views[n1].Of(s1).Via, "nobody")
+}
+
+func TestARelayIsGivenTimeToGatherSpeed(t *testing.T) {
+	w := newWorld(t)
+	w.delay(s1, []topology.NodeID{n1, n2}, 70*ms)
+	for w.views[n1].Of(s1).Via != w1 {
+		w.run(tick)
+	}
+	w.queue = 300 * ms
+	w.cold = true
+	for step := range time.Second / tick {
+		if step*tick == 200*ms {
+			w.queue = 0
+		}
+		if w.run(tick); w.views[n1].Of(s1).Via != w1 {
+			t.Fatalf("the witness was left after %v", step*tick)
+		}
 	}
 }

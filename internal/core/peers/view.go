@@ -122,7 +122,7 @@ func (v *View) Peer(id topology.NodeID) *Peer {
 		p := &Peer{ID: id, aliveAt: v.now.Awake, link: link{echoed: v.now.Awake, best: farthest}}
 		p.path.rests = map[topology.NodeID]*backOff{}
 		p.overloaded = backOff{first: firstRest, longest: 16 * firstRest}
-		p.path.cuts = backOff{first: 8 * firstRest, longest: 64 * firstRest}
+		p.path.doubt = backOff{first: 8 * firstRest, longest: 64 * firstRest}
 		p.relapses = backOff{first: v.settle, longest: 16 * v.settle}
 		v.all = slices.Insert(v.all, i, p)
 	}
