@@ -12,6 +12,8 @@ export CGO_ENABLED=1 GOFLAGS="${GOFLAGS-} -race" GORACE="log_path=$work/race"
 
 # A few packages at a time: the detector makes each several times hungrier.
 go test -short -count 1 -timeout 40m -p 4 -parallel 4 github.com/kestrel-odds/homeward/...
+# These need root, so -short leaves them out.
+go test -count 1 -run 'TestFullDisks|TestAStreamOutlives' ./test/e2e ./internal/transport/peer
 go test -C bench -count 1 ./...
 
 go build -o "$work/homeward" ./cmd/homeward

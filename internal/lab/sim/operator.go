@@ -197,5 +197,9 @@ func (r *replica) asksToRecoverWithout() []*machine {
 		return nil
 	}
 	r.referee.checkOperatorNeeded(r.String() + " says: " + st.Waiting)
-	return r.where(func(n *machine) bool { return st.Members.IsVoter(n.id) && n.replica(id).lostData() })
+	lost := r.where(func(n *machine) bool { return st.Members.IsVoter(n.id) && n.replica(id).lostData() })
+	if !slices.ContainsFunc(lost, func(n *machine) bool { return n.diskLied || !n.replica(id).steady }) {
+		r.fail("progress once faults end", "%v asks for an operator, and no voter's disk has been bad: %s", r, st.Waiting)
+	}
+	return lost
 }
