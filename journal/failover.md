@@ -3,7 +3,7 @@
 2027-01-05. This stands. It overtakes the recovery times in [speed on separate machines](speed-on-separate-machines.md).
 
 - **Decision:** a new owner takes each vote as an acknowledgement, and sends its first batch with its grant. With [a lease of 200 ms](lease-length.md), a failover is that lease and two round trips.
-- **The number:** when a region dies at the peak, p99.9 of all bets is 351 to 381 ms, where it was about 610.
+- **The number:** when a region dies at the peak, p99.9 of all bets is 350 to 392 ms in ten runs, where it was about 610.
 - **Price:** a second way to begin a draft, and a model to check it. On separate machines it still takes up to 524 ms, and the markets that stay once reached 251.
 
 Figures are our own, but for the 610 ms and the first column below, which a review gave us.
@@ -47,6 +47,21 @@ released, and five planted bugs are caught. All that was before the first timing
 | And the first batch (`08eaf6d`) | 370, 379, 380 |
 | The same, on another such machine | 363, 389, 392 |
 | And routing, and standing when the promise ends instead of at the next tick | 351, 381, 357 |
+
+The last timing was of `4f078c7` on such a machine, by `homeward drill SCENARIO --strict --duration 27s --fault-at 8s --outage 11s`. That is shorter than the
+default 45 s, with the same ten seconds after the fault. Every run passed, audit included.
+
+| Scenario | `fault_p999_ms` | Markets that stay: p99 in the worst second |
+| --- | --- | --- |
+| `region-loss --region north` | 374, 392, 375, 374, 358 | 178 to 182 |
+| `region-loss --region south` | 366, 374, 372, 350, 380 | 178 to 181 |
+| `region-wipe` | 370 | 180 |
+| `region-pause` | 372 | 179 |
+| `node-loss` | 318 | 107 |
+| `owner-pause`, for 34 s: 13 pauses of 150 ms, which moved no shard | 239 | 234 |
+
+The worst leaves 8 ms, so a busy machine misses the 400. On one that others were using, with a load of 24 to 69 on its 32 cores, the same commit gave 394, 415, 464 and 399,
+438 for a wipe, 449 for a pause and 793 for a node; the 464 and the 793 failed `--strict`. After the paused region woke, one bet waited 547 ms, which we have not traced.
 
 In the simulator one bet is answered within 335 ms in every layout, and a test holds that. It uses true clocks: with one that ran 4% slow, it gave 335.5.
 
