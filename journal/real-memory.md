@@ -3,7 +3,7 @@
 2027-01-05. This stands. It adds to [Hostile clients](hostile-clients.md).
 
 - **Decision:** no library parses what the gateway has not first bounded. Behind those bounds, a guard measures what clients really hold, and drops connections when that passes what they are charged.
-- **The number:** three attacks took a node past 2 GiB in seconds. They now grow it by 10, 121 and 38 MiB. With the three fixes taken out, the guard alone held them to 113, 124 and 387 MiB, but [not on a starved machine](#the-guard-alone).
+- **The number:** three attacks took a node past 2 GiB in seconds. They now grow it by 10, 121 and 38 MiB. With the three fixes taken out, the guard alone held them to 134, 189 and 403 MiB, but [not on a starved machine](#the-guard-alone).
 - **Price:** TLS ends below `net/http`, and the gateway reads the header of each HTTP/2 frame. While the guard looks for a culprit, every client's input waits.
 
 ## The problem
@@ -47,6 +47,7 @@ We built a node with the three checks switched off: the test for a HEADERS frame
 | With no limit on the pause | 90 | 140, **2,556** | **2,018, 3,045** | **1,049, 573** |
 | | 135 | 136, 393 | 275, **443** | **2,017**, 286 |
 | With readers that look for themselves (kept) | 50 to 90 | 121, 111 | 145, 138 | **665, 818** |
+| The same guard, later | 20 to 50 | 134, 181 | 189, 273 | 403, 138 |
 
 ## What we got wrong
 - **Dropping frees nothing for three collections.** `net/http` pools the state of a response with its request still attached. The first guard measured once, saw no

@@ -3,7 +3,7 @@
 2027-01-05. This stands. It overtakes [Calls that travel alone](calls-that-travel-alone.md).
 
 - **Decision:** the path that most users take is measured with Go's own `net/http` and with grpc-go. Nothing in the server or the SDK serves the load alone. HTTP/2 gets a write scheduler that ignores idle streams.
-- **The number:** on separate machines, the peak's p99.9 was 165 ms as JSON and 133 ms from grpc-go, against a goal of 150. Through a region's loss, markets that stay had a worst p99 of 515 and 257 ms, against 250.
+- **The number:** on separate machines, the peak's p99.9 was at most 101 ms, as JSON and from grpc-go, against a goal of 150. Through a region's loss, markets that stay had a p99 of at most 218 ms, against 250.
 - **Price:** a stock client costs twice the CPU of the tuned one. One machine of 32 cores can no longer carry the peak and a storm that way, so `drill region-loss --protocol json` is worse than at `0ee9350`.
 
 ## The problem
@@ -46,7 +46,9 @@ Each run is 19 s of the peak on a fresh cluster, first second included, and then
 
 | Build | Client | p50 | p99.9 | Markets that stay: p99 of the worst second | Audit |
 | --- | --- | ---: | ---: | ---: | --- |
-| While the pacer stretched its periods whenever it woke late | JSON | 60 | 165 | 310, and 515 seven seconds later | not run |
+| **`ffd0bb0`** | JSON | 52, 52 | 95, 101 | 218, 200 | passed |
+| | grpc-go | 51, 52 | 84, 100 | 193, 203 | passed |
+| Earlier, on other VMs, while the pacer stretched its periods whenever it woke late | JSON | 60 | 165 | 310, and 515 seven seconds later | not run |
 | | grpc-go | 66 | 133 | 257 | not run |
 | | The SDK's streams | 50 | 88 | 198 | not run |
 | That, with both experiments below | JSON | 64 | 116 | 253 | not run |
@@ -55,9 +57,10 @@ Each run is 19 s of the peak on a fresh cluster, first second included, and then
 | | grpc-go | 61 | 96 | 261 | passed |
 
 On these VMs a node often wakes late with most of its cores idle, so the stretch cost 30 to 50 ms at p99.9 and saved nothing. It now goes by how busy the loop is.
+The last VMs also lost less time to their hosts, and were 2 ms nearer to their clients, so not all of the gain at `ffd0bb0` is the code's.
 
 A call costs a load machine about 185 µs. It costs a node about 150 µs at 5,000 a second and 90 µs for each further one, and the VMs' tunnels take as much again.
-A call waits 10 ms longer than a bet on a stream, because two nodes in three must pass it to one that has its shard.
+On the earlier VMs a call waited 10 ms longer than a bet on a stream, probably because two nodes in three must pass it to one that has its shard.
 
 ## On one machine
 `homeward drill region-loss --protocol json --seed 1`, alternately, on a quiet machine with 32 cores. Every audit passed.
