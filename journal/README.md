@@ -87,7 +87,7 @@ Worst first.
 7. **An entry that has rotted in every copy stops catch-up there.** The log after it is kept, but no command skips the entry.
 8. **History only grows.** There is no archive, a new replica replays everything, and a node keeps the logs of replicas that have
    left it. We have run 300 million bets. A market that is never closed keeps about 4.5 bytes of memory for each of its bets.
-9. **A market with `maxLiability`** costs its owner four times the CPU a bet, and [a read of the index](capped-markets.md) for an account that returns. A starved owner of a hot one falls seconds behind.
+9. **A market with `maxLiability`** costs its owner four times the CPU a bet, and [a read of the index](capped-markets.md) for an account that returns after leaving a node's cache of 262,144. A starved owner of a hot one may still fall seconds behind.
 10. **[An upgrade](upgrades.md) cannot be taken back** once the last node has it. It has been run across one change of protocol, and CI's older release is only a stand-in.
 11. **A node that is cut off honours a revoked token** for local reads. Nothing is limited by address.
 12. **Never run for real:** arm64, the unit on a machine that boots with systemd (only [in a container](packaging.md)), the dashboard in Grafana, and any network or disk but rented virtual ones.

@@ -2,9 +2,9 @@
 
 2027-01-05. This stands. It overtakes the last section of [one hot market](one-hot-market.md).
 
-- **Decision:** a market with `maxLiability` keeps each account's total in the index. Memory has only the accounts of the last two checkpoints. No bet is refused for it.
-- **The number:** 4 million new accounts on one capped market grew a node by 1,160 MiB (the review's figure). They now grow it by 201 MiB, and every bet is decided.
-- **Price:** an account that returns after a while costs its owner a read of the index, and a capped bet costs the owner's loop about 4.4 µs where it cost 3.3.
+- **Decision:** a market with `maxLiability` keeps each account's total in the index. Memory has the accounts of the last two checkpoints, and a cache of 262,144 older totals for the whole node. No bet is refused for it.
+- **The number:** 4 million new accounts on one capped market grew a node by 1,160 MiB (the review's figure). They now grow it by 246 MiB (201 without the cache).
+- **Price:** an account that returns after it has left the cache costs its owner a read of the index, and a capped bet costs the owner's loop about 4.4 µs where it cost 3.3 (measured before the cache).
 
 ## The problem
 A total stayed in a map on every full replica until its market closed, and each merge of the index loaded all of them again. Any token that may bet can
@@ -46,7 +46,7 @@ is behind. A pair of market and account adds about 5 bytes to the filter until t
 - Of five bugs planted in the new code, the comparison with the model missed two: a search that outlives two checkpoints, and a filter that could not be loaded. Each now has a test.
 - The benchmark had not run since reads became jobs: it never carried one out.
 
-## Still weak: a hot capped market on a starved owner
+## A hot capped market on a starved owner
 With every market capped, the peak, 200,000 accounts and a region's loss, the audit passed. But on a badly overloaded machine two runs of three fell behind for good once North
 returned, to a p99 of 4 and of 16 s in their worst second. One run with no caps did not. To isolate it, 25,000 bets a second from 100,000 accounts went to one market, whose owner was stopped for 20 ms of every 28:
 
@@ -65,8 +65,29 @@ A review looked again, with the owner stopped in the same way for 16 s, and foun
 the searches took 10 µs a bet and not 3, since one may read a leaf of every run. With no cap p99 was 0.2 to 0.9 s. With 128 keys to a read it was 25 and 39 s, against 19 and 20 beside it.
 
 It did find waste, which is gone. A total was read before the bet met the rule for load, so reads were spent on bets that were then refused, and again on each retry. And `GetBet`, which any token may call,
-shared the queue of those reads and could fill it. In four runs side by side, p99 was 18.4, 8.7, 15.6 and 19.8 s before, and 15.8, 6.9, 16.0 and 17.0 after. That is no cure. One
-would be a cache of returning accounts' totals with one budget for the node, so that a hot shard can have most of it. It is not built.
+shared the queue of those reads and could fill it. In four runs side by side, p99 was 18.4, 8.7, 15.6 and 19.8 s before, and 15.8, 6.9, 16.0 and 17.0 after. That is no cure.
+
+### The cache of totals
+A total that leaves the two generations now goes into a cache (`core/ledger/totals.go`). It cannot go stale there: applying a bet, whoever decided it, first moves its
+account back into the recent generation. It holds only applied bets and is never saved, so a truncation, a restart or a repair has nothing to undo.
+
+The budget is the node's. An equal part for each of 48 shards would be too small for one hot market, and a counter shared by replicas that run side by side would not be deterministic.
+So at each tick the largest cache sheds its older half until all fit (`core/node/totals.go`). A lone hot shard is sure of 131,072 accounts.
+
+The same experiment, with the owner stopped for 16 s. Each run with a cache ran beside one without, on a busy machine:
+
+| | p99, s | Beside it, with no cache | The starved node's CPU, s | With no cache |
+| --- | --- | --- | --- | --- |
+| Only an owner works out totals | 0.37, 15 and 11 | 5.6, 17 and 17 | 10 to 13 | 14 to 20 |
+| **Followers do too, where memory can tell** | 3.5, 0.61 and 0.56 | 11, 13 and 14 | 12 | 16 to 20 |
+| No cap | 0.11, 0.58 and 0.14 | | 6 to 9 | |
+
+In the first row's two bad runs the shard changed owner, and so came to a cold cache. Hence the second row, which was kept. Its cost to a follower was not measured.
+
+Still weak: a capped bet costs more than one with no cap, and the starved node lost its shard in all three runs of the second row, against one of the three beside them. Why was not found.
+A market with more returning accounts than the cache holds is as slow as before, and so is the first bet of each account after a restart.
+
+In 40 seeds the simulator, whose budget is four totals, had 2,968 hits, 64 searches for a total and 66 sheddings by a node.
 
 ## Upgrading
 A run of the older format is kept unless its state lists totals. From the first that does, that shard replays its log, once.

@@ -60,6 +60,7 @@ func (l *Ledger) checkpoint() error {
 		}
 	}
 	c.State = slices.Concat(wire.Uint(nil, listed), markets)
+	l.holdings.cachePrevious(l.tuning.CachedTotals)
 	c.Rows = l.holdings.checkpoint(l.applied, c.Rows)
 	clear(l.unsaved.books)
 	l.unsaved = unsaved{after: l.applied, books: l.unsaved.books[:0]}

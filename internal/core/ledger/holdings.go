@@ -10,7 +10,7 @@ import (
 
 // A holding is the sum of one account's accepted liabilities on a market that caps it.
 // Clients can name any number of accounts, so holdings are kept in the index. Memory has only
-// those that were used since the checkpoint before the last.
+// those that were used since the checkpoint before the last, and a cache of older totals: see totals.go.
 //
 // A checkpoint saves a row for each holding that grew, which says by how much. So a replica
 // applies a bet without knowing the total. Only an owner needs that, and gets it in one of three ways:
@@ -55,6 +55,7 @@ type holdings struct {
 	// searched is the total that the last search found. It is good until the next Apply. It joins
 	// recent only if a bet is decided, so that requests which write nothing take no memory.
 	searched holding
+	cache    totalCache
 }
 
 // generation is the holdings that were used between two checkpoints.
@@ -87,6 +88,9 @@ func (l *Ledger) held(b *book, name holdingName) (total int64, known bool) {
 	if h := hs.previous.find(name); h != nil {
 		return h.total, h.known
 	}
+	if total, ok := hs.cache.find(name.id); ok {
+		return total, true
+	}
 	return 0, b.keys.where(name.tag).Empty() && b.missing().Empty()
 }
 
@@ -100,7 +104,7 @@ func (l *Ledger) lacksHolding(b *book, key *Key) bool {
 }
 
 // useHolding returns a key's holding, which then stays in memory for two more checkpoints.
-// Only an owner works out its total.
+// A follower keeps its total too if memory can tell, so that it takes over with a warm cache.
 func (l *Ledger) useHolding(b *book, key *Key) *holding {
 	name := l.nameHolding(b, key)
 	h := l.holdings.recent.find(name)
@@ -108,10 +112,11 @@ func (l *Ledger) useHolding(b *book, key *Key) *holding {
 	if isNew {
 		h = &holding{holdingName: name}
 	}
-	if l.draft != nil && !h.known {
+	if !h.known {
 		h.total, h.known = l.held(b, name)
 	}
 	if isNew {
+		l.holdings.cache.remove(name.id)
 		l.holdings.recent.table.Add(uint64(name.tag), h)
 		l.unsaved.work += holdingWork
 	}
@@ -131,6 +136,16 @@ func (l *Ledger) hold(b *book, rec *Record, entry uint64) {
 	}
 	h.growth = h.plus(growth{rec.Liability, entry})
 	h.total += rec.Liability
+}
+
+// cachePrevious keeps the totals of the generation that a checkpoint is about to drop.
+// Those that have been used since are out of date, and the recent generation speaks for them.
+func (hs *holdings) cachePrevious(budget int) {
+	for h := range hs.previous.table.All() {
+		if h.known && hs.recent.find(h.holdingName) == nil {
+			hs.cache.add(h.id, h.total, budget)
+		}
+	}
 }
 
 // checkpoint begins a new generation, and appends the rows of the one that it ends.

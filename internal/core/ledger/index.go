@@ -165,6 +165,9 @@ type Tuning struct {
 	// CacheBytes bounds the markets that stay in memory although they are not live
 	// and the index has saved them.
 	CacheBytes int
+	// CachedTotals bounds the accounts' totals that stay in memory after they are saved.
+	// A node holds all its ledgers together to the same bound.
+	CachedTotals int
 	// KeysPerBlock is how many keys share 64 bytes of a market's filter. It must be positive.
 	KeysPerBlock int
 	// IgnoredHashBits are cleared in tags and in markets' hashes. Tests set them to cause collisions.

@@ -162,7 +162,7 @@ func TestMemoryDoesNotGrowWithHistory(t *testing.T) {
 }
 
 func TestCappedMarketsKeepTheirAccountsOnDisk(t *testing.T) {
-	tuning := index.Tuning{CheckpointWork: 1 << 12, PageCacheBytes: 64 << 10}
+	tuning := index.Tuning{CheckpointWork: 1 << 12, PageCacheBytes: 64 << 10, CachedTotals: 1 << 10}
 	o := newOwner(t, index.Options{Runner: new(background.Manual), Tuning: tuning})
 	o.forgets, o.log = true, make([][]byte, 0, 1<<11)
 	const markets, accounts = 50, 60_000

@@ -52,6 +52,8 @@ type Tuning struct {
 	PageCacheBytes int
 	// MarketCacheBytes bounds the saved markets that are not live, for the whole node.
 	MarketCacheBytes int
+	// CachedTotals bounds the saved totals of accounts on capped markets, for the whole node.
+	CachedTotals int
 	// KeysPerBlock and IgnoredHashBits are those of ledger.Tuning. An index must be
 	// reopened with the IgnoredHashBits that it was made with.
 	KeysPerBlock    int
@@ -63,7 +65,7 @@ type Tuning struct {
 func SmallTuning() Tuning {
 	return Tuning{
 		CheckpointWork: 64, MergeWidth: 2, PageBytes: minPageBytes, ChunkBytes: 2 * minPageBytes,
-		PageCacheBytes: 8 * minPageBytes, MarketCacheBytes: 1024, KeysPerBlock: 160,
+		PageCacheBytes: 8 * minPageBytes, MarketCacheBytes: 1024, CachedTotals: 4, KeysPerBlock: 160,
 	}
 }
 
@@ -89,6 +91,7 @@ func (o Options) withDefaults() Options {
 	t.MergePause = cmp.Or(t.MergePause, 2*time.Millisecond)
 	t.PageCacheBytes = cmp.Or(t.PageCacheBytes, 16<<20)
 	t.MarketCacheBytes = cmp.Or(t.MarketCacheBytes, 16<<20)
+	t.CachedTotals = cmp.Or(t.CachedTotals, 1<<18)
 	t.KeysPerBlock = cmp.Or(t.KeysPerBlock, 24)
 	// With fewer waiting runs, a shard could be behind although no tier has enough to merge.
 	invariant.Check(t.MergeWidth >= 2 && t.MaxWaitingRuns > topTier*(t.MergeWidth-1) && t.MaxWork >= t.CheckpointWork &&

@@ -51,7 +51,10 @@ func (x *shardIndex) Restore() (ledger.Restored, error) {
 	t := x.store.Tuning
 	return ledger.Restored{
 		Salt: x.salt, Applied: x.saved, States: states,
-		Tuning: ledger.Tuning{CacheBytes: t.MarketCacheBytes / x.store.Shards, KeysPerBlock: t.KeysPerBlock, IgnoredHashBits: t.IgnoredHashBits},
+		Tuning: ledger.Tuning{
+			CacheBytes: t.MarketCacheBytes / x.store.Shards, CachedTotals: t.CachedTotals,
+			KeysPerBlock: t.KeysPerBlock, IgnoredHashBits: t.IgnoredHashBits,
+		},
 	}, nil
 }
 
