@@ -4,7 +4,7 @@
 
 - **Decision:** while a shard answers late, a new write is admitted only if the writes ahead of it can be answered within a budget. The replica and the SDK apply the same code, `api/admission`.
 - **The number:** offered 900,000 bets a second, four cores decided 277,000 and 283,000 in time, and 127,000 in a bad run, where they had decided under 5,000.
-- **Price:** near its capacity, a cluster that stumbles has bets held back that it could have taken, and their wait is longer than with no rule. The goals for the tail are [missed](#measured).
+- **Price:** near its capacity, a cluster that stumbles may have bets held back that it could have taken, though [the last timing](#the-last-timing) had no long tail. The goals for a surge's tail were [missed](#measured).
 
 ## The problem
 The review of `26e6541` gave us these figures. Offered 900,000 bets a second, four cores answered under 5,000 in time. A link that could carry half
@@ -56,8 +56,8 @@ loop waiting. Refusing does not help, since the cost is in HTTP. So after 64 req
 comes by way of the poller (`gateway/quota.go`). That token is not told at once: its requests wait unread, which is the only thing cheaper than a refusal.
 
 ## Measured
-At `0145396`, on a quiet VM of 32 cores. Every drill was audited, with no violation. Two later changes to the rule have been tested but not timed:
-the one for long paths (`6d2618f`), and that a hiccup alone no longer begins the refusals.
+At `0145396`, on a quiet VM of 32 cores. Every drill was audited, with no violation. The rule has changed three times since: for long paths (`6d2618f`), so that a hiccup
+alone no longer begins the refusals (`9218976`), and so that a shut window learns from hedges (`2c57ef2`). [The last timing](#the-last-timing) includes those, but it did not repeat the surges, the flood or the thin link.
 
     homeward drill overload --cores 4 --rate 300000 --hot-rate 125000 --fault-at 4s --outage 20s --duration 36s
 
@@ -74,7 +74,7 @@ a few thousand bets were refused now and then. The first second of a surge is th
 `homeward drill hot-surge --cores 4`, one run, straight after run 1: 99.4% of the other markets' bets were decided in time, and **98.4%** of those on the
 hot market's shard. Only 99,000 a second were decided in all. A shorter run, not audited, gave 99.85%, 100% and 244,000.
 
-| p99.9 in ms, alternately | `0ee9350` | `26e6541` | That, without `6d3c621` | Now |
+| p99.9 in ms, alternately | `0ee9350` | `26e6541` | That, without `6d3c621` | `0145396` |
 | --- | --- | --- | --- | --- |
 | `drill peak --cores 4 --rate 150000`, for 12 s | 968, 159, 128 | 590, 3,611 | 284, 486 | 146, **1,501**, **471**, 296, 165, 211 |
 | `drill peak --copies 1` at 500,000 a second, for 8 s | 76 | | | 151 |
@@ -92,6 +92,31 @@ So batching less (`6d3c621`) seems to be most of the regression on four cores, o
 | HTTP/1.1 through the rig's relay, which also carries the links between nodes (earlier code) | 20 to 44 | 499 to 688 |
 
 On the thin link with no witness, 2,137 of 16,000 bets a second were accepted, and resolves took the rest of the link. The longest gap and a suspension each took 0.1 s, and no shard moved.
+
+### The last timing
+At `e97b924`, on quiet VMs of 32 cores, alternately, with no warm-up. These are all of the runs. Each that finished was audited, with no violation and no bet unanswered.
+
+| p99.9 in ms | `0ee9350` | `e97b924` |
+| --- | --- | --- |
+| `drill peak --cores 4 --rate 150000 --duration 12s` | **773**, 222, 177 | 133, 256, 153 |
+| `drill peak --copies 1 --rate 500000 --duration 8s` | Cut short, 75, 71 | 84, 83, 80 |
+| `drill peak --copies 1 --rate 700000 --duration 8s` | 81, 88, 84 | 96, 107, 104 |
+
+The run that was cut short met our limit of 90 s for the three drills together, and left no figures. No shard changed owner in the others.
+
+The 1,199 ms at 700,000 did not come back, and nor did the long tails on four cores. But the goal there asks for six runs, and we had time for three. Two of six were bad before,
+and at that rate three good runs in a row come three times in ten. So these do not prove that the changes cured it. We tried no rung above 700,000, where a bet costs about a fifth more CPU than at `0ee9350`.
+
+| | `26e6541` | `e97b924` |
+| --- | --- | --- |
+| `drill peak --duration 12s`: p50, ms | 41.0, 40.5, 40.6 | 47.3, 47.3, 47.2 |
+| p99.9, ms | 55.6, 54.0, 52.7 | 56.3, 55.9, 56.8 |
+| CPU seconds a million bets | 153, 145, 146 | 67, 66, 66 |
+| `drill region-loss --duration 27s --fault-at 8s --outage 11s`: `recovery_s` | 0.652, 0.648, 0.661 | 0.390, 0.391, 0.368 |
+| `fault_p999_ms` | Not reported | 384, 374, 362 |
+| p99.9 of all its bets, ms | 599, 608, 612 | 353, 345, 337 |
+
+The peak meets its goal: at most half of the CPU, with p99.9 within 10 ms.
 
 ## When to decide again
 If clients must work over paths slower than 300 ms, the budget has to follow the path, and the node should then say what its own queueing was.
