@@ -55,3 +55,12 @@ func TestCongestionDoesNotFollowAPathToOtherLinks(t *testing.T) {
 		w.want("by way of "+via.String(), v.Of(s1).Congested, want)
 	}
 }
+
+func TestACongestedPathLeavesTheSitesLinkEvenIfItIsNotLate(t *testing.T) {
+	w := newWorld(t)
+	v := w.views[n1]
+	v.take(v.Peer(s1), n2)
+	v.Peer(s1).congestion.last(congestedFor, w.now)
+	w.run(2 * troubleAfter)
+	w.want("the relay", v.Of(s1).Via, w1)
+}

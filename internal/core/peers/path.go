@@ -100,11 +100,14 @@ func (v *View) steerRelayed(p *Peer) {
 	}
 	// While both links are well, lateness is most likely a connection that is still gathering speed.
 	late := p.path.late.on && p.path.brokenLeg.on || p.path.late.lasted(2*troubleAfter, now)
+	// A throttled sender keeps the path from being late, but it is no wider than the direct link.
+	narrow := p.Congested && v.sharesLink(relay, p)
+	settledIn := now.Since(p.path.chosenAt) >= troubleAfter
 	var next topology.NodeID
-	if broken || late {
+	if broken || late || narrow && settledIn {
 		next = v.bestRelay(p)
 	}
-	if next == 0 && p.Congested && p.InTouch && v.sharesLink(relay, p) {
+	if next == 0 && narrow && p.InTouch {
 		return // The queue has followed it from the direct link, and each change would send it again.
 	}
 	if next == 0 && !broken && (!late || p.link.roundTrip > p.RoundTrip) {
