@@ -75,9 +75,9 @@ Worst first.
 
 1. **Changes of members under bad disks are young.** Three ways for former voters to begin [a second ledger](a-second-ledger.md) were found
    and closed. Spin now covers that guard and retiring, but with each election as one step, and not the near side's partners.
-2. **The tests miss more than they should.** The simulator of whole nodes is young: it still finds [a violation in about 25,000 seeds](searches.md), and
+2. **The tests miss more than they should.** The simulator of whole nodes is young: it still finds [a violation in about 20,000 seeds](searches.md), lately always of its ten seconds, and
    does not run the gateway, the feed or real connections. Bugs that were planted blind [often survived](simulation.md).
-3. **Slow things are borne, but that is new.** A region that is starved of CPU may need over 10 s to take over. A disk that is slow only in bursts has its shards moved back and
+3. **Slow things are borne, but that is new.** 76 pairs of faults in [the matrix](matrix.md) miss a limit on time. A region that is starved of CPU may need over 10 s to take over. A disk that is slow only in bursts has its shards moved back and
    forth. [A thin link](a-region-that-lags.md#not-done) with no witness beside it cannot carry the load.
 4. **Overload is borne, with a long tail.** In [a surge](overload.md#measured) p99.9 is about 700 ms, a few bets are refused for seconds after it, and in one run of three
    owners changed. Near capacity, the SDK may hold back bets that the cluster could have taken.

@@ -93,10 +93,13 @@ The simulator has no TCP and no SDK, so it had shown none of this. We changed on
 | A link that fails soon after its trial gets a much longer one | Half of the paths fit through 25 Mbit/s, so each passed its trial alone, and together they failed | 306, 2,968 (40 s, audit not read) |
 | A relay whose links are well may be late for 600 ms | A cold connection to the witness was late for a moment, and was left for the thin link | 1,346, 4,284, 5,578 (not audited) |
 | Congestion is forgotten when the path leaves its links | It shed bets for 2 s more, on a path with room | 497, 2,385, 5,281 |
-| The SDK's window learns from bets that a hedge has won | It had shut at the onset. Then every answer came through the other region, so it stayed shut until the direct link returned | **317, 201, 3,827** |
+| The SDK's window learns from bets that a hedge has won | It had shut at the onset. Then every answer came through the other region, so it stayed shut until the direct link returned | 317, 201, 3,827; and 1,122 on new machines |
+| A congested way round that shares the link is left, even if it is not late | The throttle kept such a path prompt, so it stayed for 12 s beside a witness with room | 194, 193 |
+| The same, but only after 300 ms (`0b8bf95`) | Leaving at once cost a third move in two cells of the matrix | **191, 215** |
 
 The first three made the minutes after the onset quiet, and the onset worse: a longer trial kept the window shut for longer. We took that for a fault of routing twice,
-before we saw that no node had logged a slow bet. The third set of machines still takes seven seconds to clear the onset's backlog. It was the busiest in every run, but we have not found the cause.
+before we saw that no node had logged a slow bet.
+In the last two runs the slowest bet took 0.9 s, and 0.5 s once North had died. A cut gave 189 ms at `84bb5c5`.
 
 ## Left
 - A thin link is first gone round by way of a neighbour, which shares it. That costs about 400 ms.

@@ -1,7 +1,7 @@
 # Searches of the simulator
 
 A record, and no decision. The searches up to `b235b9d` are in [the simulator's page](simulation.md#large-searches). A seed replays only on its
-commit. All of these were measured on 2027-01-05, all but one on a machine that was busy with other work, while the core changed from one search to the next.
+commit. All of these were measured on 2027-01-05, all but three on a machine that was busy with other work, while the core changed from one search to the next.
 None was reported for a lost record, or a key that was decided twice.
 
 | Commit | Seeds | From | Failed | What they were |
@@ -17,6 +17,8 @@ None was reported for a lost record, or a key that was decided twice.
 | `9d4ee4b` | 7,000 | 700,001 | 0 | |
 | `9d4ee4b`, on rented machines | Up to 100,000: four of its 40 parts stopped at their failure | 1 | 4 | B (3729), D (19040), G and H |
 | `9da05db` | 6,000 | 800,001 | 0 | |
+| `84bb5c5`, on rented machines | 97,583 | 1 | 3 | I |
+| `0b8bf95`, on rented machines | About 99,900 | 1 | 5 | F (3128, 44372, 86648), and two that look like I (16738, 90261) |
 
 E and F turned up in other runs.
 
@@ -30,6 +32,7 @@ E and F turned up in other runs.
 | F | 3026 of `409223b` | More changes to the registry were waiting than it can make in ten seconds | [Not mended](six-seeds.md#two-changes-that-had-made-seeds-pass) |
 | G | 89570 | A segment had rotted, and then the sync of its footer failed. The process restarted, the machine did not, and the repair trusted what it read from the kernel's cache. The node says that its disk is verified, but one entry would not be readable after a power cut. The other replicas have it | Both a cut-back and a healing write the footer again before they rely on it. A healing also goes to a new file, since its own failed sync hid the damage in the same way |
 | H | 77350 | The referee's mistake. It took a replica to have rejoined by entry 684, on the word of a renewal from an older epoch, which the replica had rightly ignored. The replica then won a recovery, and answered after its own grant, entry 676 | Only a renewal of the replica's epoch or a later one vouches. That is stricter: a replica that did act on an older one is now accused |
+| I | 5829, 75948 and 19066 of `84bb5c5` | A shard was not yet home ten seconds after the faults. In the first two, its node had relapsed, and the wait for it had doubled to 6 s or more. In the third, members were still changing | Not mended. The doubling is what keeps a flapping node from moving shards, and the referee's ten seconds know nothing of it. Halving its ceiling mended none of the three |
 
 B is only partly mended. If the proof of a rollback reaches no boot until after the disk has caught up and restarted again, it is still told, and counts as old until
 it is next vouched for. That is seed 3729. It can cost an operator, but no record. The cure needs the disk to know the order of its boots.
