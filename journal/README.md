@@ -43,6 +43,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [An independent check](independent-check.md), made without the source. It found two ways to lose bets.
 - [A second one](second-check.md), of the feed, backups, tokens and changes. It found a good token refused for good.
 - [The final check](final-check.md), at the peak, on one machine and on several. No bet was lost; some limits on waiting were missed.
+- [A third check](third-check.md), after routing. No answer was wrong; on starved cores, one run missed the 10 s.
 - [A new operator](a-new-operator.md), with only the documents, lost a bet to a copy that was never synced.
 - [Chaos](chaos.md), [faults on separate machines](faults-on-separate-machines.md) and [fuzzing](fuzzing.md).
 - [How a run is judged](audit-and-drill-figures.md): the audit, and the report's definitions.
@@ -77,9 +78,9 @@ Worst first.
    and closed. Spin now covers that guard and retiring, but with each election as one step, and not the near side's partners.
 2. **The tests miss more than they should.** The simulator of whole nodes is young: it still finds [a violation in about 20,000 seeds](searches.md), lately always of its ten seconds, and
    does not run the gateway, the feed or real connections. Bugs that were planted blind [often survived](simulation.md).
-3. **Slow things are borne, but that is new.** 76 pairs of faults in [the matrix](matrix.md) miss a limit on time. A region that is starved of CPU may need over 10 s to take over. A disk that is slow only in bursts has its shards moved back and
+3. **Slow things are borne, but that is new.** 76 pairs of faults in [the matrix](matrix.md) miss a limit on time. On starved cores, [one check](third-check.md) waited 16 s. A region that is starved of CPU may need over 10 s to take over. A disk that is slow only in bursts has its shards moved back and
    forth. [A thin link](a-region-that-lags.md#not-done) with no witness beside it cannot carry the load.
-4. **Overload is borne, with a long tail.** In [a surge](overload.md#measured) p99.9 is about 700 ms, a few bets are refused for seconds after it, and in one run of three
+4. **Overload is borne, with a long tail.** In [a surge](overload.md#measured) p99.9 is 600 to 2,200 ms, a few bets are refused for seconds after it, and in one run of three
    owners changed. Near capacity, the SDK may hold back bets that the cluster could have taken.
 5. **Markets that stay can pass 250 ms for a second:** [while a cut lasts](a-region-that-lags.md#on-separate-machines) (up to 365 ms), when it heals (308), on busy machines whose clients do not route
    (293), and most of all with one JSON call for each bet ([seconds, on one machine](stock-clients.md)), which also needs far more cores than a stream.

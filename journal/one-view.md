@@ -85,6 +85,11 @@ We measured these at the peak, with three 4-core machines a region, witnesses of
 With three witness nodes, a follower whose disk did 100 operations a second left p99 at 116 ms, and a dead one at 106 ms. After North died too, they were 83 and 84 ms.
 Those were two sets of machines, and the first had been the slower in health, at 105 against 68 ms.
 
+At `69dd706`, on other machines, a cut gave 152 ms and 1% loss 151 ms, and 163 ms once the witness was gone too.
+
+Twenty minutes of the peak at `84bb5c5`, 72 million bets, changed no owner. p99.9 was 155 ms, and the slowest bet took 1.2 s. A plain probe between north-1 and south-1 saw many round trips of
+250 ms, and one of 1.3 s. The audit of that run filled the load machine's 32 GiB and did not finish, so its answers are unchecked.
+
 ### The thin link
 The simulator has no TCP and no SDK, so it had shown none of this. We changed one thing at a time, and ran each on two or three sets of machines at once.
 
@@ -95,7 +100,7 @@ The simulator has no TCP and no SDK, so it had shown none of this. We changed on
 | Congestion is forgotten when the path leaves its links | It shed bets for 2 s more, on a path with room | 497, 2,385, 5,281 |
 | The SDK's window learns from bets that a hedge has won | It had shut at the onset. Then every answer came through the other region, so it stayed shut until the direct link returned | 317, 201, 3,827; and 1,122 on new machines |
 | A congested way round that shares the link is left, even if it is not late | The throttle kept such a path prompt, so it stayed for 12 s beside a witness with room | 194, 193 |
-| The same, but only after 300 ms (`0b8bf95`) | Leaving at once cost a third move in two cells of the matrix | **191, 215** |
+| The same, but only after 300 ms (`69dd706`) | Leaving at once cost a third move in two cells of the matrix | **191, 215** |
 
 The first three made the minutes after the onset quiet, and the onset worse: a longer trial kept the window shut for longer. We took that for a fault of routing twice,
 before we saw that no node had logged a slow bet.

@@ -116,6 +116,15 @@ and at that rate three good runs in a row come three times in ten. So these do n
 | `fault_p999_ms` | Not reported | 384, 374, 362 |
 | p99.9 of all its bets, ms | 599, 608, 612 | 353, 345, 337 |
 
+Three more runs followed at `4335be2`, with the surge after each. On four cores p99.9 was 390, 149 and 176 ms, against 2,832, 296 and 171 at `0ee9350`. So six runs in a row have now held, one of them barely.
+
+| The surge, at `4335be2` | Goal | Run 1 | Run 2 | Run 3 |
+| --- | ---: | ---: | ---: | ---: |
+| Decided in time, a second | 240,000 | **187,655** | 275,584 | 298,789 |
+| p99.9 of the wait to be told, ms | 400 | **688** | **2,230** | **592** |
+| Changes of owner | 0 | 0 | **11** | 0 |
+| Back to normal, s | 2 | **never** | 0.2 | **9.9** |
+
 The peak meets its goal: at most half of the CPU, with p99.9 within 10 ms.
 
 ## When to decide again

@@ -18,7 +18,7 @@ None was reported for a lost record, or a key that was decided twice.
 | `9d4ee4b`, on rented machines | Up to 100,000: four of its 40 parts stopped at their failure | 1 | 4 | B (3729), D (19040), G and H |
 | `9da05db` | 6,000 | 800,001 | 0 | |
 | `84bb5c5`, on rented machines | 97,583 | 1 | 3 | I |
-| `0b8bf95`, on rented machines | About 99,900 | 1 | 5 | F (3128, 44372, 86648), and two that look like I (16738, 90261) |
+| `69dd706`, on rented machines | About 99,900 | 1 | 5 | F (3128, 44372, 86648), and two that look like I (16738, 90261) |
 
 E and F turned up in other runs.
 
