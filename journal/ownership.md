@@ -1,6 +1,6 @@
 # Ownership: leases over Raft, and one cure for every bad disk
 
-2027-01-04
+2027-01-04. **Partly overtaken** by [the failover](failover.md), [the shorter lease](lease-length.md) and [one view of each peer](one-view.md).
 
 - **Decision.** Each shard has a lease of our own over a log that Raft copies. Every boot is suspect until a majority vouches for it.
   Failing that, an election needs every voter, with none known to have lost data, or else an operator.
