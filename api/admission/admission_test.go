@@ -67,6 +67,16 @@ func (s *shard) run(length time.Duration, capacity int, offers ...offer) outcome
 	return o
 }
 
+func TestARetryThatIsAnsweredAtOnceGivesItsSeatBack(t *testing.T) {
+	s := newShard()
+	s.run(time.Second, 100, offer{hot, 1})
+	s.path = ms
+	s.run(10*ms, 100, offer{hot, 5})
+	if s.run(pathTime, 100); s.window.held != 0 {
+		t.Errorf("%d seats are still held", s.window.held)
+	}
+}
+
 func TestABurstThatTheShardCanTakeIsNotRefused(t *testing.T) {
 	s := newShard()
 	s.run(time.Second, 100, offer{hot, 1})
@@ -257,5 +267,120 @@ func TestAShutWindowGrowsAgainWhileEveryAnswerComesAnotherWay(t *testing.T) {
 	}
 	if len(seats) < 1000 || w.Late(now) {
 		t.Errorf("it admits %d of 1000, and is late: %v", len(seats), w.Late(now))
+	}
+}
+
+func TestAHiccupNearCapacityRefusesNothingThatWouldBeInTime(t *testing.T) {
+	s := newShard()
+	s.path = 80 * ms
+	s.run(5*time.Second, 130, offer{hot, 100})
+	for range 5 {
+		for _, capacity := range []int{20, 130, 130, 130, 130, 130} {
+			if o := s.run(170*ms, capacity, offer{hot, 100}); len(o.refused) > 0 || o.longest > 300*ms {
+				t.Fatalf("at %v it refused %v, and the slowest answer took %v", s.now, o.refused, o.longest)
+			}
+		}
+	}
+}
+
+func TestAHiccupDuringASurgeDoesNotLengthenTheQueue(t *testing.T) {
+	s := newShard()
+	s.run(5*time.Second, 100, offer{hot, 60})
+	s.run(3*time.Second, 100, offer{hot, 300})
+	held := len(s.queue)
+	if s.run(200*ms, 30, offer{hot, 300}); len(s.queue) > held {
+		t.Errorf("it went from holding %d to %d", held, len(s.queue))
+	}
+}
+
+func TestABurstOnAPathThatIsAlwaysLongIsNotRefused(t *testing.T) {
+	s := newShard()
+	s.path = 95 * ms // A funded bet's.
+	s.run(5*time.Second, 100, offer{hot, 1})
+	if o := s.run(time.Second, 100, offer{hot, 40}); len(o.refused) > 0 {
+		t.Errorf("refused %v", o.refused)
+	}
+}
+
+func TestASmallSurgeShortensTheQueueToo(t *testing.T) {
+	s := newShard()
+	s.run(5*time.Second, 100, offer{hot, 20})
+	s.run(3*time.Second, 100, offer{hot, 130})
+	if o := s.run(time.Second, 100, offer{hot, 130}); o.answered[hot] < 99_000 || o.longest > budget/2 {
+		t.Errorf("answered %d of the 100,000 that it could, the slowest after %v", o.answered[hot], o.longest)
+	}
+}
+
+func TestAPathThatGrowsAtAKickOffDoesNotShutTheWindowForLong(t *testing.T) {
+	s := newShard()
+	s.run(5*time.Second, 20, offer{hot, 1})
+	s.path = 130 * ms
+	s.run(10*time.Second, 20, offer{hot, 5})
+	if o := s.run(time.Second, 20, offer{hot, 5}); len(o.refused) > 0 {
+		t.Errorf("it still refuses %v of 5,000, with room for 20,000", o.refused[hot])
+	}
+}
+
+func TestAStallAsASurgeBeginsIsNotTakenForAFailover(t *testing.T) {
+	s := newShard()
+	s.run(5*time.Second, 100, offer{hot, 25}, offer{quiet, 1})
+	surge := []offer{{hot, 600}, {quiet, 1}}
+	s.run(30*ms, 100, surge...)
+	if o := s.run(200*ms, 0, surge...); len(s.queue) > 20_000 || o.refused[quiet] > 0 {
+		t.Errorf("it holds %d, and refused %v", len(s.queue), o.refused)
+	}
+}
+
+func TestTheLoadThatAFailoverBringsFromTheOtherRegionIsWaitedOut(t *testing.T) {
+	s := newShard()
+	s.run(5*time.Second, 100, offer{hot, 1})
+	s.run(120*ms, 0, offer{hot, 1})
+	for _, capacity := range []int{0, 200} {
+		for range 350 {
+			if seat, ok := s.window.Admit(hot, s.now); ok { // A retry, which is answered at once.
+				s.window.Answered(seat, s.now, s.now)
+			}
+			if o := s.run(ms, capacity, offer{hot, 40}); len(o.refused) > 0 {
+				t.Fatalf("at %v, with a capacity of %d, it refused %v", s.now, capacity, o.refused)
+			}
+		}
+	}
+}
+
+func TestABacklogThatIsOfferedAgainAndAgainDrains(t *testing.T) {
+	s := newShard()
+	s.window.OfferedAgain = true
+	s.run(5*time.Second, 100, offer{hot, 2})
+	s.path = 130 * ms // An outage has ended, and left a longer path and a backlog.
+	s.run(time.Second, 100, offer{hot, 30})
+	if o := s.run(time.Second, 100, offer{hot, 30}); o.answered[hot] < 3500 {
+		t.Errorf("it answers %d a second, and 2,000 of those offered are new", o.answered[hot])
+	}
+}
+
+// The first answers end a silence, so their waits count as next to nothing. They are no measure of the path.
+func TestAFewRequestsAndAnIdleTimeLeaveTheUsualWaitAsItIs(t *testing.T) {
+	s := newShard()
+	s.path = 95 * ms
+	s.now = time.Hour
+	s.run(20*ms, 40, offer{hot, 5})
+	s.run(1500*ms, 40)
+	if s.run(200*ms, 40, offer{hot, 5}); s.window.usualWait < s.path*9/10 {
+		t.Errorf("the usual wait is %v, on a path of %v", s.window.usualWait, s.path)
+	}
+}
+
+func TestAWindowThatShutInAFailoverSoonTakesBothRegionsLoad(t *testing.T) {
+	s := newShard()
+	s.window.OfferedAgain = true
+	s.path = 60 * ms
+	s.run(5*time.Second, 100, offer{hot, 5})
+	s.path = 90 * ms // The witness stands in.
+	if o := s.run(150*ms, 5, offer{hot, 42}); len(o.refused) == 0 {
+		t.Fatal("the slow new owner went unnoticed")
+	}
+	s.run(time.Second, 100, offer{hot, 42})
+	if o := s.run(time.Second, 100, offer{hot, 42}); len(o.refused) > 0 {
+		t.Errorf("it still refuses %v of 42,000, with room for 100,000", o.refused[hot])
 	}
 }

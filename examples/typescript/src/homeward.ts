@@ -5,6 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { MessageInitShape } from "@bufbuild/protobuf";
 import { type Client, Code, ConnectError, createClient } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-node";
+import { AccountService, type ReadAccountResponse } from "./gen/homeward/v1/account_pb.js";
 import { BetService } from "./gen/homeward/v1/bet_pb.js";
 import type { BetSchema, Record } from "./gen/homeward/v1/record_pb.js";
 
@@ -12,12 +13,13 @@ export type Key = { market: string; account: string; requestId: string };
 export type Terms = Required<Pick<MessageInitShape<typeof BetSchema>, "side" | "selection" | "price" | "stake">>;
 
 type Cluster = { token: string; ca?: string; nodes: { name: string; site: string; url: string }[] };
+type Node = { bets: Client<typeof BetService>; accounts: Client<typeof AccountService> };
 
-const resolveTimeoutMs = 1000;
+const attemptTimeoutMs = 1000;
 const retryPauseMs = 100;
 
 // Whatever is not known to be final is undecided, time-outs and broken connections included.
-const finalCodes = [Code.InvalidArgument, Code.AlreadyExists, Code.Unauthenticated, Code.PermissionDenied];
+const finalCodes = [Code.InvalidArgument, Code.AlreadyExists, Code.NotFound, Code.Unauthenticated, Code.PermissionDenied];
 
 export function undecided(error: unknown): boolean {
   return !finalCodes.includes(ConnectError.from(error).code);
@@ -25,7 +27,7 @@ export function undecided(error: unknown): boolean {
 
 export class Homeward {
   private readonly headers: HeadersInit;
-  private readonly nodes: Client<typeof BetService>[];
+  private readonly nodes: Node[];
   private current = 0;
 
   constructor(clusterFile: string) {
@@ -38,19 +40,34 @@ export class Homeward {
       .sort((a, b) => number(a.name) - number(b.name))
       // HTTP/1.1 drops a connection that timed out. HTTP/2 would go on using it.
       .map((node) => createConnectTransport({ baseUrl: node.url, httpVersion: "1.1", nodeOptions: { ca: cluster.ca } }))
-      .map((transport) => createClient(BetService, transport));
+      .map((transport) => ({ bets: createClient(BetService, transport), accounts: createClient(AccountService, transport) }));
   }
 
   // Makes one attempt. If it throws, ask undecided whether the bet may have happened.
-  placeBet(key: Key, bet: Terms, timeoutMs: number): Promise<Record> {
-    return this.attempt((node) => node.placeBet({ ...key, bet }, { headers: this.headers, timeoutMs }));
+  async placeBet(key: Key, bet: Terms, timeoutMs: number): Promise<Record> {
+    const answer = await this.attempt((node) => node.bets.placeBet({ ...key, bet }, this.options(timeoutMs)));
+    return answer.record!;
   }
 
   // Learns a bet's fate. If it has none yet, the key is aborted, and the bet can never get in.
   async resolveBet(key: Key): Promise<Record> {
+    const answer = await this.persist((node) => node.bets.resolveBet(key, this.options(attemptTimeoutMs)));
+    return answer.record!;
+  }
+
+  // Throws NotFound if the account was never opened.
+  readAccount(account: string): Promise<ReadAccountResponse> {
+    return this.persist((node) => node.accounts.readAccount({ account }, this.options(attemptTimeoutMs)));
+  }
+
+  private options(timeoutMs: number) {
+    return { headers: this.headers, timeoutMs };
+  }
+
+  private async persist<T>(call: (node: Node) => Promise<T>): Promise<T> {
     for (;;) {
       try {
-        return await this.attempt((node) => node.resolveBet(key, { headers: this.headers, timeoutMs: resolveTimeoutMs }));
+        return await this.attempt(call);
       } catch (error) {
         if (!undecided(error)) throw error;
         await sleep(retryPauseMs * (1 + Math.random()));
@@ -58,10 +75,10 @@ export class Homeward {
     }
   }
 
-  private async attempt(call: (node: Client<typeof BetService>) => Promise<{ record?: Record }>): Promise<Record> {
+  private async attempt<T>(call: (node: Node) => Promise<T>): Promise<T> {
     const tried = this.current;
     try {
-      return (await call(this.nodes[tried])).record!;
+      return await call(this.nodes[tried]);
     } catch (error) {
       if (undecided(error)) this.current = (tried + 1) % this.nodes.length;
       throw error;

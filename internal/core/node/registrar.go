@@ -156,7 +156,8 @@ func (g *registrar) confirmForDoubters() {
 			g.adopt(r)
 		}
 		// The host publishes the new view at the end of this turn, so the doubters wait for a later one.
-		g.asker.after(confirmGap, func() {
+		// That also spaces the reads, which strangers can ask for.
+		g.asker.after(tickEvery, func() {
 			for _, done := range doubters {
 				done(err)
 			}

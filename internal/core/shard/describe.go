@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -18,7 +19,7 @@ func (o *outlook) role() (Role, topology.Epoch) {
 		return Seat, o.raft.epoch
 	case o.leading() != nil && o.tenure.serving:
 		return Owning, o.raft.epoch
-	case o.release.behind() || o.saver.stalled():
+	case o.release.behind() || o.saver.stalled() || o.following.serving && !o.release.caughtUp:
 		return Behind, o.raft.epoch
 	case o.following.serving:
 		return Following, o.raft.epoch
@@ -85,11 +86,10 @@ func (o *outlook) waitingFor() string {
 	return ""
 }
 
-// waitingForVotes names the voters that stand between the shard and an election.
-func (o *outlook) waitingForVotes() string {
-	// A follower hears only its owner. The others are not silent until they have been asked.
-	asked := o.now.Mono.Since(o.election.hadOwnerAt) >= peers.SilentAfter
-	var silent, stalled, full, restarted, amnesiac []string
+// obstacles names the voters that stand between the shard and an election.
+type obstacles struct{ silent, stalled, full, restarted, amnesiac []string }
+
+func (o *outlook) obstacles() (b obstacles) {
 	for _, n := range o.group.members.All() {
 		p, st := o.group.peer(n), o.standing()
 		if p != o.group.self {
@@ -98,43 +98,68 @@ func (o *outlook) waitingForVotes() string {
 		switch {
 		case !o.group.members.IsVoter(n):
 		case p != o.group.self && !o.group.polled(p):
-			if asked {
-				silent = append(silent, n.String())
-			}
+			b.silent = append(b.silent, n.String())
 		case st.Stalled && o.group.node(n).Full:
-			full = append(full, n.String())
+			b.full = append(b.full, n.String())
 		case st.Stalled:
-			stalled = append(stalled, n.String())
+			b.stalled = append(b.stalled, n.String())
 		case st.Amnesiac():
-			amnesiac = append(amnesiac, n.String())
+			b.amnesiac = append(b.amnesiac, n.String())
 		case st.Trust != lease.Vouched:
-			restarted = append(restarted, n.String())
+			b.restarted = append(b.restarted, n.String())
 		}
 	}
 	for _, n := range o.group.rank {
-		if asked && n != o.cfg.Self && !o.group.members.IsVoter(n) && !o.group.polled(o.group.peer(n)) {
-			silent = append(silent, n.String())
+		if n != o.cfg.Self && !o.group.members.IsVoter(n) && !o.group.polled(o.group.peer(n)) {
+			b.silent = append(b.silent, n.String())
 		}
 	}
-	why := "waiting for an owner"
+	return b
+}
+
+// seemsStuck reports whether the voters' reports say that only an operator can give the shard an
+// owner. They say nothing of the kind while any is seconds old, or tells of a promise to some leader.
+func (o *outlook) seemsStuck() bool {
+	g := o.group
+	hopeful := func(p *peer) bool {
+		promise := p.standing.Promise
+		return g.polled(p) && (g.node(p.node).Stale || promise.Holder != 0 && promise.Left(o.now.Mono) > 0)
+	}
+	if !o.seekingOwner() || g.members.Majority(g.vouched) || slices.ContainsFunc(g.peers, hopeful) {
+		return false
+	}
+	if o.stranded() {
+		return true
+	}
+	b := o.obstacles()
+	return len(b.amnesiac) > 0 && len(b.silent)+len(b.stalled) == 0 && !g.everyoneCouldElect()
+}
+
+func (o *outlook) waitingForVotes() string {
+	b, why := o.obstacles(), "waiting for an owner"
 	note := func(what string, nodes []string) {
 		if len(nodes) > 0 {
 			why += "; " + what + ": " + strings.Join(nodes, ", ")
 		}
 	}
-	note("silent", silent)
-	note("disk stalled", stalled)
-	note("disk full", full)
-	note("restarted and not yet vouched for", restarted)
-	note("lost their data", amnesiac)
-	switch informed := o.knowsOfLaterVoters(); {
-	case o.stranded():
+	// A follower hears only its owner. The others are not silent until they have been asked.
+	if o.now.Mono.Since(o.election.hadOwnerAt) >= peers.SilentAfter {
+		note("silent", b.silent)
+	}
+	note("disk stalled", b.stalled)
+	note("disk full", b.full)
+	note("restarted and not yet vouched for", b.restarted)
+	note("lost their data", b.amnesiac)
+	informed := o.knowsOfLaterVoters()
+	stuck := informed == 0 && o.election.stuck(o.now.Awake) && o.seemsStuck()
+	switch {
+	case o.stranded() && (stuck || o.election.permission.Given()):
 		why += "; no remaining replica has the entries before the witness's, so only recover --accept-loss can go on"
 	case informed != 0:
 		why += fmt.Sprintf("; those may no longer be the voters, and %v knows better", informed)
-	case asked && len(amnesiac) > 0 && len(silent)+len(stalled) == 0 && !o.group.members.Majority(o.group.vouched) && !o.group.everyoneCouldElect():
+	case stuck:
 		why += "; nobody is left to vouch for those, and the cluster may have moved on to other nodes: start any that are down, or else run homeward recover --without " +
-			strings.Join(amnesiac, ",")
+			strings.Join(b.amnesiac, ",")
 	}
 	return why
 }

@@ -151,3 +151,41 @@ func TestWhatAnOwnerStillTakesWhileItRefusesBets(t *testing.T) {
 	r.want("a suspension", taken(ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: "north.m", RequestID: "s"}, Status: ledger.Suspended}), true)
 	r.want("the registry's creation", taken(ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: ledger.NotesMarket}, Rules: ledger.Rules{Selections: 1}}), true)
 }
+
+func TestAFullDisksReserveIsOnlyForChangesThatStopSomething(t *testing.T) {
+	market := ledger.Key{Market: "north.m"}
+	account := ledger.Key{Kind: ledger.Cashier, Account: "north.ana", RequestID: "d"}
+	r := newOwnerRig(t)
+	r.Submit(r.now, &Call{Request: ledger.Request{Op: ledger.Create, Key: market, Rules: ledger.Rules{Selections: 1}}})
+	r.Submit(r.now, &Call{Request: ledger.Request{Op: ledger.Deposit, Key: account, Amount: 1}})
+	r.TakeCalls(r.now)
+	r.node(north).Full = true
+	r.silent(south, south2)
+	r.pass(1)
+	for i, c := range []struct {
+		key     ledger.Key
+		status  ledger.Status
+		version uint64
+		taken   bool
+	}{
+		{market, ledger.Suspended, 7, false},
+		{market, ledger.Suspended, 0, true},
+		{market, ledger.Suspended, 0, false},
+		{market, ledger.Open, 2, false},
+		{market, ledger.Closed, 0, true},
+		{market, ledger.Closed, 0, false},
+		{ledger.Key{Market: "north.unknown"}, ledger.Suspended, 0, false},
+		{account, ledger.Frozen, 7, false},
+		{account, ledger.Frozen, 0, true},
+		{account, ledger.Frozen, 0, false},
+		{account, ledger.Open, 2, false},
+		{ledger.Key{Kind: ledger.Cashier, Account: "north.unknown"}, ledger.Frozen, 0, false},
+	} {
+		change := ledger.Request{Op: ledger.SetStatus, Key: c.key, Status: c.status, MarketVersion: c.version}
+		change.RequestID = fmt.Sprint(i)
+		before := r.service.inFlight()
+		r.Submit(r.now, &Call{Request: change})
+		r.TakeCalls(r.now)
+		r.want(fmt.Sprint("change ", i), r.service.inFlight() > before, c.taken)
+	}
+}

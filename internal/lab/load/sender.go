@@ -19,6 +19,8 @@ const minWait = 500 * time.Microsecond
 // share nothing but the history.
 type sender struct {
 	client      caller
+	source      Source
+	retries     Storm
 	part, parts int
 	meter       meter
 	changes     changes
@@ -36,12 +38,13 @@ type caller interface {
 	Close()
 }
 
-func newSender(c caller, part, parts int) *sender {
-	return &sender{client: c, part: part, parts: parts, meter: meter{tally: newTally()}, changes: newChanges()}
+func newSender(c caller, source Source, storm Storm, part, parts int) *sender {
+	return &sender{client: c, source: source, retries: storm, part: part, parts: parts, meter: meter{tally: newTally()}, changes: newChanges()}
 }
 
 // run returns when every request that it sent has its entry.
-func (s *sender) run(ctx context.Context, source Source, storm Storm) {
+func (s *sender) run(ctx context.Context) {
+	storm := s.retries
 	defer context.AfterFunc(ctx, s.client.Close)()
 	var bets *recentBets
 	var storming sync.WaitGroup
@@ -50,7 +53,7 @@ func (s *sender) run(ctx context.Context, source Source, storm Storm) {
 		storming.Go(func() { s.storm(ctx, storm, bets) })
 	}
 	pace := pacer{history: s.history}
-	for row := range source.rows(s.part, s.parts) {
+	for row := range s.source.rows(s.part, s.parts) {
 		if !pace.await(ctx, row.due) {
 			break
 		}
