@@ -1,4 +1,4 @@
-.PHONY: build release test-release test test-e2e test-long test-integration race fuzz lint demo bench generate mutants model
+.PHONY: build release test-release test test-long test-integration race fuzz lint demo bench generate mutants model
 
 # The server's module and the SDK's two, api and client. The pattern ./... would leave those out.
 PACKAGES = github.com/kestrel-odds/homeward/...
@@ -15,18 +15,14 @@ test-release: release
 	go vet -C release ./... && tool=$$(go tool -n staticcheck) && cd release && $$tool ./...
 	go test -C release -count 1 ./...
 
-# Four clusters at a time keep two cores busy. Vetting is left to make lint, which does all of it.
-test:
-	go test -short -vet off -timeout 9m -parallel 4 $(PACKAGES)
+# The tests of real processes mostly wait, so four at a time suit two cores as well as many.
+test: lint
+	go test -short -timeout 9m -parallel 4 $(PACKAGES)
 
-# Every test of real processes that needs no root, the long ones included.
-test-e2e:
-	HOMEWARD_LONG=1 go test -short -vet off -count 1 -timeout 20m -parallel 4 ./test/e2e
-
-# The packages in which -short leaves something out: longer searches, long tests of real processes, and tests that need root or strace.
+# The packages in which -short leaves something out: longer searches, and tests that need root or strace.
 test-long:
 	go test -count 1 -timeout 30m -p 2 -parallel 4 \
-		$$(grep -rl --include '*_test.go' -e 'testing.Short()' -e harness.Long api client cmd internal test | grep -v ^test/integration | xargs dirname | sort -u | sed 's|^|./|')
+		$$(grep -rl --include '*_test.go' 'testing.Short()' api client cmd internal test | grep -v ^test/integration | xargs dirname | sort -u | sed 's|^|./|')
 
 # Homeward beside the real PostgreSQL, Chromium, Prometheus, HAProxy and Node.js; see test/integration/doc.go.
 # It also checks the modules that the server does not depend on, which take long to fetch and build.
@@ -56,7 +52,7 @@ demo: build
 # make bench [ONLY=peak,json] [SCALE=0.1] [QUICK=1] [OUT=folder] [DATA=folder]; see bench/README.md.
 bench: build
 	go build -C bench -o ../bin/bench .
-	bin/bench -commit "$$(git describe --always --dirty)" -only '$(ONLY)' -rungs '$(RUNGS)' -scale $(or $(SCALE),1) \
+	bin/bench -commit "$$(git describe --always --dirty)" -only '$(ONLY)' -scale $(or $(SCALE),1) \
 		$(if $(QUICK),-quick) $(if $(OUT),-out '$(OUT)') $(if $(DATA),-data '$(DATA)')
 
 generate:

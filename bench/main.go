@@ -26,11 +26,10 @@ func main() {
 	flag.Float64Var(&b.scale, "scale", 1, "multiply rates, markets and histories by this")
 	flag.BoolVar(&b.quick, "quick", false, "make runs shorter and fewer, and histories a tenth")
 	only := flag.String("only", "", "run only these `experiments`, with commas between; none only draws the results again")
-	rungs := flag.String("rungs", "", "climb the ladders by only these `rates`, with commas between")
 	flag.Parse()
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := b.all(ctx, *only, *rungs)
+	err := b.all(ctx, *only)
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "bench:", err)
@@ -39,12 +38,9 @@ func main() {
 }
 
 // all goes on after an experiment fails, so that one failure does not cost an hour's figures.
-func (b *bench) all(ctx context.Context, only, rungs string) error {
+func (b *bench) all(ctx context.Context, only string) error {
 	chosen, err := choose(only)
 	if err != nil {
-		return err
-	}
-	if b.rungs, err = parseRungs(rungs); err != nil {
 		return err
 	}
 	if !(b.scale > 0) {

@@ -9,7 +9,7 @@ import (
 	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
 )
 
-// batches is all that differs between one kind of stream and another.
+// batches is all that differs between a stream of bets and one of reads.
 type batches[Req, Res any] interface {
 	// encode returns a message that is good until the next call.
 	encode([]taggedAttempt) *Req
@@ -48,7 +48,7 @@ func (b *betBatches) encode(batch []taggedAttempt) *v1.PlaceBetsRequest {
 }
 
 func (*betBatches) decode(message *v1.PlaceBetsResponse) iter.Seq2[uint64, Result] {
-	return results(message.Answers, func(a *v1.Answer) Result { return Result{Receipt: Receipt{a.Record, a.DurableIn}} })
+	return results(message.Answers, func(a *v1.Answer) Result { return recordResult(a.Record, a.DurableIn) })
 }
 
 // readBatches is the messages of ReadMarkets.
@@ -63,70 +63,19 @@ func (b *readBatches) encode(batch []taggedAttempt) *v1.ReadMarketsRequest {
 	}
 	for i, p := range batch {
 		r := p.call.Request.(Read)
-		*b.items[i] = v1.ReadItem{Market: r.Market, After: r.After, Limit: r.Limit, Consistency: consistencyOf(r.Local), Tag: p.tag}
+		*b.items[i] = v1.ReadItem{Market: r.Market, After: r.After, Limit: r.Limit, Consistency: r.consistency(), Tag: p.tag}
 	}
 	b.message.Items = b.items[:len(batch)]
 	return &b.message
 }
 
 func (*readBatches) decode(message *v1.ReadMarketsResponse) iter.Seq2[uint64, Result] {
-	return results(message.Answers, func(a *v1.ReadAnswer) Result { return Result{Reading: a.Reading} })
-}
-
-// moneyBatches is the messages of WriteStream.
-type moneyBatches struct{}
-
-func (moneyBatches) encode(batch []taggedAttempt) *v1.WriteStreamRequest {
-	writes := make([]*v1.Write, len(batch))
-	for i, p := range batch {
-		writes[i] = encodeWrite(p.call.Request)
-		writes[i].Tag = p.tag
-	}
-	return &v1.WriteStreamRequest{Writes: writes}
-}
-
-func encodeWrite(request Request) *v1.Write {
-	key, w := request.key(), new(v1.Write)
-	switch r := request.(type) {
-	case Deposit:
-		w.Request = &v1.Write_Deposit{Deposit: &v1.DepositRequest{Account: key.Account, RequestId: key.RequestID, Amount: r.Amount}}
-	case Withdrawal:
-		w.Request = &v1.Write_Withdraw{Withdraw: &v1.WithdrawRequest{Account: key.Account, RequestId: key.RequestID, Amount: r.Amount}}
-	case Payout:
-		w.Request = &v1.Write_PayOut{PayOut: &v1.PayOutRequest{Market: key.Market, Account: key.Account, RequestId: key.RequestID, Amount: r.Amount}}
-	case Resolve:
-		if key.Kind == EntryKey {
-			w.Request = &v1.Write_ResolveEntry{ResolveEntry: &v1.ResolveEntryRequest{Account: key.Account, RequestId: key.RequestID}}
-		} else {
-			w.Request = &v1.Write_ResolvePayout{ResolvePayout: &v1.ResolvePayoutRequest{Market: key.Market, Account: key.Account, RequestId: key.RequestID}}
+	return results(message.Answers, func(a *v1.ReadAnswer) Result {
+		if a.Reading == nil {
+			return Result{Err: errEmptyAnswer}
 		}
-	}
-	return w
-}
-
-func (moneyBatches) decode(message *v1.WriteStreamResponse) iter.Seq2[uint64, Result] {
-	return results(message.Answers, func(a *v1.WriteAnswer) Result {
-		if a.Entry != nil {
-			return Result{Entry: EntryReceipt{a.Entry, a.DurableIn}}
-		}
-		return Result{Receipt: Receipt{a.Record, a.DurableIn}}
+		return Result{Reading: a.Reading}
 	})
-}
-
-// accountBatches is the messages of ReadAccounts.
-type accountBatches struct{}
-
-func (accountBatches) encode(batch []taggedAttempt) *v1.ReadAccountsRequest {
-	items := make([]*v1.ReadAccountItem, len(batch))
-	for i, p := range batch {
-		r := p.call.Request.(AccountRead)
-		items[i] = &v1.ReadAccountItem{Account: r.Account, After: r.After, Limit: r.Limit, Consistency: consistencyOf(r.Local), Tag: p.tag}
-	}
-	return &v1.ReadAccountsRequest{Items: items}
-}
-
-func (accountBatches) decode(message *v1.ReadAccountsResponse) iter.Seq2[uint64, Result] {
-	return results(message.Answers, func(a *v1.ReadAccountAnswer) Result { return Result{Account: a.Reading} })
 }
 
 type answer interface {
@@ -140,8 +89,8 @@ func results[A answer](answers []A, success func(A) Result) iter.Seq2[uint64, Re
 			var r Result
 			if failure := a.GetError(); failure != nil {
 				r.Err = classifyItem(failure)
-			} else if r = success(a); r.empty() {
-				r = Result{Err: errEmptyAnswer}
+			} else {
+				r = success(a)
 			}
 			if !yield(a.GetTag(), r) {
 				return
@@ -151,6 +100,13 @@ func results[A answer](answers []A, success func(A) Result) iter.Seq2[uint64, Re
 }
 
 var errEmptyAnswer = &undecided{cause: errors.New("the answer has neither a result nor an error")}
+
+func recordResult(record *Record, durableIn []string) Result {
+	if record == nil {
+		return Result{Err: errEmptyAnswer}
+	}
+	return Result{Receipt: Receipt{record, durableIn}}
+}
 
 func (b *Bet) terms(into *v1.Bet) *v1.Bet {
 	*into = v1.Bet{Selection: b.Selection, Side: b.Side, Price: b.Price, Stake: b.Stake}

@@ -21,19 +21,11 @@
 // after its own crash should call [NewRequestID] itself, and store the key before
 // it sends the bet.
 //
-// # Funds
-//
-// An account named north.NAME or south.NAME is [Funded]: it pays for its bets. [Client.Deposit],
-// [Client.Withdraw], [Client.PayOut] and [Client.SetAccountStatus] are retried as a bet is, and
-// their errors mean the same. They need a token with the role funds.
-//
 // # High rates
 //
 // The blocking methods are safe for any number of goroutines, and share batches.
 // [Client.Send] does the same work with a callback, and no goroutine for each bet.
-// [Client.SendAll] sends a long list, such as a market's payouts.
 //
 // While a shard answers late, the Client sends it only as many bets as it can decide in time,
-// and holds back those of its busiest market first. They wait in the Client, in their order, until there is room.
-// In a lasting overload that takes nearly until their deadline, so set that no later than a bet's NotAfter.
+// and holds back those of its busiest market first. They wait in the Client until there is room.
 package client

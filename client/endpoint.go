@@ -27,8 +27,8 @@ const (
 // endpoint is the client's session with one node, and the health check of that node.
 //
 // To one request, a slow shard and a dead node look alike. The health check tells them
-// apart: a node has failed only if it sends nothing at all for HedgeAfter, although it
-// was probed soon after it fell silent.
+// apart: a node has failed only if it sends no answer at all, and leaves a probe
+// unanswered for HedgeAfter.
 type endpoint struct {
 	client  *Client
 	url     string
@@ -71,7 +71,7 @@ func (e *endpoint) awaitFailure(ctx context.Context) error {
 		} else if s.probing.Load() || e.client.inFlight.Load() > 0 {
 			quiet++
 		}
-		if quiet >= max(2*probeAfter, int(patience/healthTick)) {
+		if quiet >= probeAfter+int(patience/healthTick) {
 			return fmt.Errorf("%s has been silent for %v", e.url, patience)
 		}
 		if quiet >= probeAfter {

@@ -68,33 +68,6 @@ func ExampleClient_Send() {
 	open.Wait()
 }
 
-// Pay a market's winners. The request ids come from their bets, so it is safe to run again.
-func ExampleClient_SendAll() {
-	c, err := client.New(client.Cluster{Token: "TOKEN", Nodes: []client.Node{{URL: "http://127.0.0.1:7401"}}}, client.Options{})
-	if err != nil {
-		log.Fatal(err)
-	}
-	defer c.Close()
-
-	var winners []*client.Record // From your own engine, which knows what was matched.
-	payouts := func(yield func(client.Request) bool) {
-		for _, bet := range winners {
-			if !yield(client.Payout{Market: bet.Market, Account: bet.Account, RequestID: fmt.Sprint("win-", bet.Position), Amount: 2 * bet.Liability}) {
-				return
-			}
-		}
-	}
-	err = c.SendAll(context.Background(), payouts, func(payout client.Request, r client.Result) error {
-		if r.Err == nil && r.Receipt.Outcome != client.Accepted {
-			return fmt.Errorf("%v was not paid: %v", payout, r.Receipt.Reason)
-		}
-		return r.Err
-	})
-	if err != nil {
-		log.Fatal(err)
-	}
-}
-
 // Follow every record, from where this program last got to.
 func ExampleClient_ReadFeed() {
 	c, err := client.New(client.Cluster{Token: "TOKEN", Nodes: []client.Node{{URL: "http://127.0.0.1:7401"}}}, client.Options{})
@@ -111,9 +84,6 @@ func ExampleClient_ReadFeed() {
 		}
 		for _, record := range page.Records {
 			escrow[record.Market] += record.Liability
-			if record.Payout && record.Outcome == client.Accepted {
-				escrow[record.Market] -= record.Amount
-			}
 		}
 		cursor = page.Cursor // And saves this in the same transaction as they are.
 	}

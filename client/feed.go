@@ -30,15 +30,12 @@ type Feed struct {
 	// have held every record that was acknowledged before the call, and the client
 	// gives up if it gets no further for Options.Patience.
 	Follow bool
-	// Entries adds the statements of funded accounts to the pages, each in order of position.
-	// A cursor that has passed over an entry without this is refused with it.
-	Entries bool
 	// Interrupted, if set, is told each time that the feed must move to another node.
 	Interrupted func(error)
 }
 
 type (
-	// FeedPage is some records and entries, perhaps none, and the cursor that follows them.
+	// FeedPage is some records, perhaps none, and the cursor that follows them.
 	FeedPage = v1.ReadFeedResponse
 	// LogPage is some batches of a backup, and the cursor that follows them.
 	LogPage = v1.ReadLogResponse
@@ -53,7 +50,7 @@ type (
 func (c *Client) ReadFeed(ctx context.Context, feed Feed) iter.Seq2[*FeedPage, error] {
 	return readPages(ctx, c, feed, func(ctx context.Context, t *http2Client, url, after string) (*connect.ServerStreamForClient[FeedPage], error) {
 		service := homewardv1connect.NewFeedServiceClient(t, url, feedOptions())
-		return service.ReadFeed(ctx, connect.NewRequest(&v1.ReadFeedRequest{After: after, Follow: feed.Follow, Entries: feed.Entries}))
+		return service.ReadFeed(ctx, connect.NewRequest(&v1.ReadFeedRequest{After: after, Follow: feed.Follow}))
 	})
 }
 

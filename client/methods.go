@@ -20,23 +20,14 @@ func (c *Client) PlaceBet(ctx context.Context, bet Bet) (Receipt, error) {
 // ResolveBet ends the doubt about a key. It returns the key's record, or else
 // aborts the key, so that a bet still on its way cannot get in.
 func (c *Client) ResolveBet(ctx context.Context, key Key) (Receipt, error) {
-	r := c.awaitKind(ctx, BetKey, Resolve(key))
+	r := c.await(ctx, Resolve(key))
 	return r.Receipt, r.Err
 }
 
 // GetBet returns a key's record, or [ErrNotFound], which is never final.
 func (c *Client) GetBet(ctx context.Context, key Key) (*Record, error) {
-	r := c.awaitKind(ctx, BetKey, Lookup(key))
+	r := c.await(ctx, Lookup(key))
 	return r.Receipt.Record, r.Err
-}
-
-// awaitKind refuses a key of another kind. Resolving that would abort the wrong key,
-// and the caller would take its own write for aborted.
-func (c *Client) awaitKind(ctx context.Context, kind KeyKind, request Request) Result {
-	if key := request.key(); key.Kind != kind {
-		return Result{Err: fmt.Errorf("%w: %v is another kind of key than this method takes: set its Kind, or call the method for that kind", ErrInvalid, key)}
-	}
-	return c.await(ctx, request)
 }
 
 // maxMarketsPerCall is the API's limit.
@@ -64,7 +55,10 @@ func (c *Client) CreateMarkets(ctx context.Context, markets ...*Market) error {
 // repeat its request id and its MarketVersion.
 func (c *Client) SetMarketStatus(ctx context.Context, change StatusChange) (Receipt, error) {
 	if change.Status == Open && change.MarketVersion == 0 && change.RequestID == "" {
-		reading, err := c.createdMarket(ctx, change.Market)
+		reading, err := c.ReadMarket(ctx, Read{Market: change.Market})
+		if err == nil && reading.Version == 0 {
+			err = ErrNotFound // It has only rejections, and was never created.
+		}
 		if err != nil {
 			return Receipt{}, fmt.Errorf("read the version of %s, so no reopen was sent: %w", change.Market, err)
 		}

@@ -13,7 +13,7 @@ import (
 // Options adjust a Client. The zero value is a good start.
 type Options struct {
 	// Region is where this program runs, north or south, and so where its
-	// requests enter. If it is empty, each enters at its market's or account's home.
+	// requests enter. If it is empty, each enters at its market's home.
 	Region string
 	// TLS is used for https URLs. Nil means [Cluster.TLS].
 	TLS *tls.Config
@@ -26,9 +26,7 @@ type Options struct {
 
 	// HedgeAfter is how long a region may be silent before the other is tried
 	// too. It should be well above the round trip to any node. Default 120 ms.
-	// A bet whose shard is answering, but late, waits longer, and so does a request
-	// that needs several round trips, while its node answers others. Few bets are hedged
-	// while most hedges lose.
+	// A bet whose shard is answering, but late, waits longer.
 	HedgeAfter time.Duration
 	// Patience is how long a request is tried if it has no deadline of its own.
 	// Default 30 s.

@@ -22,28 +22,16 @@ func TestRequestIDsSortByTime(t *testing.T) {
 }
 
 func TestTheBudgetPaysForOneRetryPerAnswer(t *testing.T) {
-	b := budget{most: maxRetries}
-	b.deposit(maxRetries)
+	var b retryBudget
+	b.deposit(maxRetryBudget)
 	b.deposit(1)
 	spent := 0
 	for b.withdraw() {
 		spent++
 	}
 	b.deposit(1)
-	if first, second := b.withdraw(), b.withdraw(); spent != maxRetries || !first || second {
+	if first, second := b.withdraw(), b.withdraw(); spent != maxRetryBudget || !first || second {
 		t.Errorf("spent %d, and after one answer got %v and %v", spent, first, second)
-	}
-}
-
-func TestOnlyAHedgeThatWinsRefillsTheirBudget(t *testing.T) {
-	for winner, want := range map[uint32]int64{1: 0, 2: hedgesEarned} {
-		c := &Client{hedges: budget{most: maxHedges}}
-		p := &pendingCall{Call: Call{Done: func(Result) {}}, client: c}
-		attempt{call: p, number: winner}.end(Result{})
-		attempt{call: p, number: 3 - winner}.end(Result{})
-		if got := c.hedges.left.Load(); got != want {
-			t.Errorf("attempt %d was answered first, and that earned %d", winner, got)
-		}
 	}
 }
 

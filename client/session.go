@@ -19,21 +19,20 @@ const maxResponseBytes = 64 << 20
 
 // session is a set of connections to one node, which are opened and closed together.
 // One HTTP/2 connection carries the streams and the health probes. Another carries
-// unary calls, so that a suspension or a freeze never queues behind bets.
+// unary calls, so that a suspension never queues behind bets.
 type session struct {
 	client *Client
 	url    string
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	streams  *http2Client
-	bets     homewardv1connect.BetServiceClient
-	markets  homewardv1connect.MarketServiceClient
-	accounts homewardv1connect.AccountServiceClient
-	cluster  homewardv1connect.ClusterServiceClient
+	streams *http2Client
+	bets    homewardv1connect.BetServiceClient
+	markets homewardv1connect.MarketServiceClient
+	cluster homewardv1connect.ClusterServiceClient
 
-	// There is an outbox for each way to the node: the four streams, and unary calls.
-	writes, reads, money, accountReads, unary outbox
+	// There is an outbox for each way to the node: the two streams, and unary calls.
+	writes, reads, unary outbox
 
 	heard       atomic.Bool // Set by every answer, and cleared by the health check.
 	probing     atomic.Bool
@@ -54,7 +53,6 @@ func openSession(c *Client, url string) *session {
 	calls := newHTTP2Client(s.ctx, c)
 	s.bets = homewardv1connect.NewBetServiceClient(calls, url, common)
 	s.markets = homewardv1connect.NewMarketServiceClient(calls, url, common)
-	s.accounts = homewardv1connect.NewAccountServiceClient(calls, url, common)
 	s.cluster = homewardv1connect.NewClusterServiceClient(calls, url, common)
 
 	for _, o := range s.outboxes() {
@@ -62,35 +60,21 @@ func openSession(c *Client, url string) *session {
 	}
 	place := homewardv1connect.NewBetServiceClient(s.streams, url, common, connect.WithGRPC()).PlaceBets
 	read := homewardv1connect.NewMarketServiceClient(s.streams, url, common, connect.WithGRPC()).ReadMarkets
-	accounts := homewardv1connect.NewAccountServiceClient(s.streams, url, common, connect.WithGRPC())
 	c.background.Go((&stream[v1.PlaceBetsRequest, v1.PlaceBetsResponse]{s, &s.writes, place, new(betBatches)}).run)
 	c.background.Go((&stream[v1.ReadMarketsRequest, v1.ReadMarketsResponse]{s, &s.reads, read, new(readBatches)}).run)
-	c.background.Go((&stream[v1.WriteStreamRequest, v1.WriteStreamResponse]{s, &s.money, accounts.WriteStream, moneyBatches{}}).run)
-	c.background.Go((&stream[v1.ReadAccountsRequest, v1.ReadAccountsResponse]{s, &s.accountReads, accounts.ReadAccounts, accountBatches{}}).run)
 	c.background.Go(s.runUnary)
 	return s
 }
 
-func (s *session) outboxes() []*outbox {
-	return []*outbox{&s.writes, &s.reads, &s.money, &s.accountReads, &s.unary}
-}
+func (s *session) outboxes() []*outbox { return []*outbox{&s.writes, &s.reads, &s.unary} }
 
 // enqueue never blocks. It returns false if the session is full or closed.
 func (s *session) enqueue(a attempt) bool {
-	switch r := a.call.Request.(type) {
-	case Bet:
+	switch a.call.Request.(type) {
+	case Bet, Resolve:
 		return s.writes.put(a)
-	case Resolve:
-		if r.Kind == BetKey {
-			return s.writes.put(a)
-		}
-		return s.money.put(a)
-	case Deposit, Withdrawal, Payout:
-		return s.money.put(a)
 	case Read:
 		return s.reads.put(a)
-	case AccountRead:
-		return s.accountReads.put(a)
 	}
 	return s.unary.put(a)
 }

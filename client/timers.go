@@ -14,11 +14,8 @@ type instant time.Duration
 const (
 	slotTime = instant(time.Millisecond)
 	// slots span the usual timers. A longer one is looked at once on each lap of the wheel.
-	slots  = 512
-	never  = instant(math.MaxInt64)
-	atOnce = instant(-1)
-	// wakeEvery is how many alarms may ring before the calls that were woken meanwhile.
-	wakeEvery = 64
+	slots = 512
+	never = instant(math.MaxInt64)
 )
 
 // timers is a timing wheel for the unfinished calls, and ends them all when the Client closes.
@@ -28,11 +25,10 @@ const (
 // is stopped: an alarm that is no longer wanted is dropped when its slot comes round.
 type timers struct {
 	began  time.Time
-	sooner chan struct{} // Tells run that wakeAt has moved, or that a call was woken.
+	sooner chan struct{} // Tells run that wakeAt has moved.
 
 	mu     sync.Mutex
 	wheel  [slots][]alarm
-	woken  []*pendingCall
 	rung   instant // The slots up to this time have been emptied.
 	wakeAt instant
 	closed bool
@@ -69,15 +65,6 @@ func (t *timers) set(p *pendingCall) error {
 	return nil
 }
 
-// wake has a held-back call's onTimer run soon, and needs no lock. If the Client has closed, the call is ended anyway.
-// It goes ahead of the alarms, since its seat is idle meanwhile and those of a large backlog take a second.
-func (t *timers) wake(p *pendingCall) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.woken = append(t.woken, p)
-	signal(t.sooner)
-}
-
 // run rings the alarms until ctx ends, and then gives up every unfinished call.
 func (t *timers) run(ctx context.Context) {
 	timer := time.NewTimer(0)
@@ -97,32 +84,12 @@ func (t *timers) run(ctx context.Context) {
 		var wakeAt instant
 		due, wakeAt = t.take(due[:0], now)
 		timer.Reset(time.Duration(wakeAt - now))
-		t.ring(due)
-		clear(due)
-	}
-}
-
-// ring reads the clock for each alarm, since those of a large backlog take a second in all. A bet
-// would otherwise count that as its shard's wait, and the window would shut on a healthy shard.
-func (t *timers) ring(due []alarm) {
-	t.ringWoken()
-	for some := range slices.Chunk(due, wakeEvery) {
-		for _, a := range some {
+		for _, a := range due {
 			if !a.call.finished.Load() {
-				a.call.onTimer(a.at, t.now())
+				a.call.onTimer(a.at, now)
 			}
 		}
-		t.ringWoken()
-	}
-}
-
-func (t *timers) ringWoken() {
-	t.mu.Lock()
-	woken := t.woken
-	t.woken = nil
-	t.mu.Unlock()
-	for _, p := range woken {
-		p.onTimer(atOnce, t.now())
+		clear(due)
 	}
 }
 

@@ -36,7 +36,7 @@ func (s *session) call(a taggedAttempt) {
 	}
 	if r.Err != nil {
 		r = Result{Err: classify(r.Err)}
-	} else if r.empty() && !isAdministrative(a.call.Request) {
+	} else if r.Receipt.Record == nil && !isAdministrative(a.call.Request) {
 		r = Result{Err: errEmptyAnswer}
 	}
 	s.unary.remove(a.tag)
@@ -46,12 +46,8 @@ func (s *session) call(a taggedAttempt) {
 func (s *session) invoke(ctx context.Context, request Request) Result {
 	switch r := request.(type) {
 	case Lookup:
-		return s.lookUp(ctx, Key(r))
-	case AccountChange:
-		m, err := unary(ctx, s.accounts.SetAccountStatus, &v1.SetAccountStatusRequest{
-			Account: r.Account, RequestId: r.RequestID, Status: r.Status, AccountVersion: r.AccountVersion,
-		})
-		return Result{Entry: EntryReceipt{m.GetEntry(), m.GetDurableIn()}, Err: err}
+		m, err := unary(ctx, s.bets.GetBet, &v1.GetBetRequest{Market: r.Market, Account: r.Account, RequestId: r.RequestID})
+		return Result{Receipt: Receipt{Record: m.GetRecord()}, Err: err}
 	case StatusChange:
 		m, err := unary(ctx, s.markets.SetMarketStatus, &v1.SetMarketStatusRequest{
 			Market: r.Market, RequestId: r.RequestID, Status: r.Status, MarketVersion: r.MarketVersion,
@@ -78,21 +74,8 @@ func (s *session) invoke(ctx context.Context, request Request) Result {
 	panic(fmt.Sprintf("%T belongs on a stream", request))
 }
 
-func (s *session) lookUp(ctx context.Context, key Key) Result {
-	switch key.Kind {
-	case EntryKey:
-		m, err := unary(ctx, s.accounts.GetEntry, &v1.GetEntryRequest{Account: key.Account, RequestId: key.RequestID})
-		return Result{Entry: EntryReceipt{Entry: m.GetEntry()}, Err: err}
-	case PayoutKey:
-		m, err := unary(ctx, s.markets.GetPayout, &v1.GetPayoutRequest{Market: key.Market, Account: key.Account, RequestId: key.RequestID})
-		return Result{Receipt: Receipt{Record: m.GetRecord()}, Err: err}
-	}
-	m, err := unary(ctx, s.bets.GetBet, &v1.GetBetRequest{Market: key.Market, Account: key.Account, RequestId: key.RequestID})
-	return Result{Receipt: Receipt{Record: m.GetRecord()}, Err: err}
-}
-
-func consistencyOf(local bool) v1.Consistency {
-	if local {
+func (r Read) consistency() v1.Consistency {
+	if r.Local {
 		return v1.Consistency_CONSISTENCY_LOCAL
 	}
 	return v1.Consistency_CONSISTENCY_OWNER

@@ -24,17 +24,6 @@ tags:
           again, in either region. A google.rpc.RetryInfo detail says when.
         - already_exists means that the key was used with other terms. It,
           invalid_argument, unauthenticated and permission_denied are final, and record nothing.
-  - name: MarketService
-    description: |-
-      MarketService creates, changes, reads and pays out markets. Its errors mean
-      what BetService's do.
-  - name: AccountService
-    description: |-
-      AccountService keeps the money of funded accounts, which are named north.NAME or
-      south.NAME. Its errors mean what BetService's do.
-
-      Each write happens once under its key, which is the account and the request id.
-      Deposits, withdrawals and changes of status share those keys. Bets and payouts have their own.
   - name: ClusterService
     description: |-
       ClusterService is for operators, and for clients that route their requests.
@@ -48,6 +37,10 @@ tags:
       node serves the whole feed, and a cursor from one node is good at every other.
   - name: BackupService
     description: BackupService is what homeward backup reads.
+  - name: MarketService
+    description: |-
+      MarketService creates, changes and reads markets. Its errors mean what
+      BetService's do.
   - name: NodeService
     description: |-
       NodeService changes a running cluster. But for the two about restarts, any node takes
@@ -265,6 +258,121 @@ paths:
             $ref: '#/definitions/GetBetRequest'
       tags:
         - BetService
+  /homeward.v1.ClusterService/GetStatus:
+    post:
+      summary: GetStatus returns the node's view of itself and of the cluster.
+      operationId: ClusterService_GetStatus
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/GetStatusResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/GetStatusRequest'
+      tags:
+        - ClusterService
+  /homeward.v1.ClusterService/Recover:
+    post:
+      summary: |-
+        Recover lets this node, once, help to elect owners without the named nodes.
+        It is for when too many are lost for an ordinary election, and every remaining
+        node must be told. It gives up any record that no remaining disk holds. The
+        voters do not change, and the named nodes may return later. A node that
+        refuses answers failed_precondition.
+      operationId: ClusterService_Recover
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/RecoverResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/RecoverRequest'
+      tags:
+        - ClusterService
+  /homeward.v1.FeedService/ReadFeed:
+    post:
+      summary: |-
+        ReadFeed streams the records that come after a cursor. Each market's records
+        come in order of position, with no gap or repeat. Different markets have no
+        order among themselves.
+      description: |-
+        A message comes about twice a second even if there are no records. After three
+        seconds of silence, or the error unavailable or resource_exhausted, call again
+        at any node with the last cursor. failed_precondition is final: the cursor is
+        another cluster's, or it names records that a recovery gave up.
+      operationId: FeedService_ReadFeed
+      responses:
+        "200":
+          description: A successful response.(streaming responses)
+          schema:
+            type: object
+            properties:
+              result:
+                $ref: '#/definitions/ReadFeedResponse'
+            title: Stream result of ReadFeedResponse
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/ReadFeedRequest'
+      tags:
+        - FeedService
+  /homeward.v1.BackupService/ReadLog:
+    post:
+      summary: |-
+        ReadLog is ReadFeed without follow, and with the records as they are stored.
+        It includes the cluster's record of itself, which the feed leaves out.
+      operationId: BackupService_ReadLog
+      responses:
+        "200":
+          description: A successful response.(streaming responses)
+          schema:
+            type: object
+            properties:
+              result:
+                $ref: '#/definitions/ReadLogResponse'
+            title: Stream result of ReadLogResponse
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/ReadLogRequest'
+      tags:
+        - BackupService
   /homeward.v1.MarketService/CreateMarkets:
     post:
       summary: |-
@@ -424,425 +532,6 @@ paths:
             $ref: '#/definitions/ReadMarketsRequest'
       tags:
         - MarketService
-  /homeward.v1.MarketService/PayOut:
-    post:
-      summary: |-
-        PayOut moves money from a market's escrow to an account, once under its key. The
-        market may have any status. A funded account is opened if need be, and can spend the
-        money as soon as this returns. For a plain account it is only a record.
-        AccountService's WriteBatch and WriteStream pay out in bulk.
-      operationId: MarketService_PayOut
-      responses:
-        "200":
-          description: A successful response.
-          schema:
-            $ref: '#/definitions/PayOutResponse'
-        default:
-          description: An object with a code, such as "unavailable", and a message.
-            The codes already_exists, invalid_argument, unauthenticated and permission_denied
-            are final. Any other leaves a write undecided.
-          schema:
-            type: object
-      parameters:
-        - name: body
-          in: body
-          required: true
-          schema:
-            $ref: '#/definitions/PayOutRequest'
-      tags:
-        - MarketService
-  /homeward.v1.MarketService/ResolvePayout:
-    post:
-      summary: ResolvePayout is ResolveBet for a payout's key.
-      operationId: MarketService_ResolvePayout
-      responses:
-        "200":
-          description: A successful response.
-          schema:
-            $ref: '#/definitions/ResolvePayoutResponse'
-        default:
-          description: An object with a code, such as "unavailable", and a message.
-            The codes already_exists, invalid_argument, unauthenticated and permission_denied
-            are final. Any other leaves a write undecided.
-          schema:
-            type: object
-      parameters:
-        - name: body
-          in: body
-          required: true
-          schema:
-            $ref: '#/definitions/ResolvePayoutRequest'
-      tags:
-        - MarketService
-  /homeward.v1.MarketService/GetPayout:
-    post:
-      summary: GetPayout is GetBet for a payout's key. Its not_found is never final.
-      operationId: MarketService_GetPayout
-      responses:
-        "200":
-          description: A successful response.
-          schema:
-            $ref: '#/definitions/GetPayoutResponse'
-        default:
-          description: An object with a code, such as "unavailable", and a message.
-            The codes already_exists, invalid_argument, unauthenticated and permission_denied
-            are final. Any other leaves a write undecided.
-          schema:
-            type: object
-      parameters:
-        - name: body
-          in: body
-          required: true
-          schema:
-            $ref: '#/definitions/GetPayoutRequest'
-      tags:
-        - MarketService
-  /homeward.v1.AccountService/Deposit:
-    post:
-      summary: |-
-        Deposit adds to an account, and opens it if need be. The money can be spent
-        as soon as this returns.
-      operationId: AccountService_Deposit
-      responses:
-        "200":
-          description: A successful response.
-          schema:
-            $ref: '#/definitions/DepositResponse'
-        default:
-          description: An object with a code, such as "unavailable", and a message.
-            The codes already_exists, invalid_argument, unauthenticated and permission_denied
-            are final. Any other leaves a write undecided.
-          schema:
-            type: object
-      parameters:
-        - name: body
-          in: body
-          required: true
-          schema:
-            $ref: '#/definitions/DepositRequest'
-      tags:
-        - AccountService
-  /homeward.v1.AccountService/Withdraw:
-    post:
-      summary: |-
-        Withdraw takes from an account, unless that is frozen or has too little. If it is
-        short only by what is held for undecided bets, the call waits for them, or is undecided.
-      operationId: AccountService_Withdraw
-      responses:
-        "200":
-          description: A successful response.
-          schema:
-            $ref: '#/definitions/WithdrawResponse'
-        default:
-          description: An object with a code, such as "unavailable", and a message.
-            The codes already_exists, invalid_argument, unauthenticated and permission_denied
-            are final. Any other leaves a write undecided.
-          schema:
-            type: object
-      parameters:
-        - name: body
-          in: body
-          required: true
-          schema:
-            $ref: '#/definitions/WithdrawRequest'
-      tags:
-        - AccountService
-  /homeward.v1.AccountService/SetAccountStatus:
-    post:
-      summary: |-
-        SetAccountStatus freezes or reopens an account, and bumps its version. A bet or
-        withdrawal that is first sent after a freeze was answered is never accepted. A reopen
-        names the version that it reopens, so a delayed one cannot undo a later freeze.
-      operationId: AccountService_SetAccountStatus
-      responses:
-        "200":
-          description: A successful response.
-          schema:
-            $ref: '#/definitions/SetAccountStatusResponse'
-        default:
-          description: An object with a code, such as "unavailable", and a message.
-            The codes already_exists, invalid_argument, unauthenticated and permission_denied
-            are final. Any other leaves a write undecided.
-          schema:
-            type: object
-      parameters:
-        - name: body
-          in: body
-          required: true
-          schema:
-            $ref: '#/definitions/SetAccountStatusRequest'
-      tags:
-        - AccountService
-  /homeward.v1.AccountService/ResolveEntry:
-    post:
-      summary: ResolveEntry is ResolveBet for the key of a deposit, withdrawal or
-        change of status.
-      operationId: AccountService_ResolveEntry
-      responses:
-        "200":
-          description: A successful response.
-          schema:
-            $ref: '#/definitions/ResolveEntryResponse'
-        default:
-          description: An object with a code, such as "unavailable", and a message.
-            The codes already_exists, invalid_argument, unauthenticated and permission_denied
-            are final. Any other leaves a write undecided.
-          schema:
-            type: object
-      parameters:
-        - name: body
-          in: body
-          required: true
-          schema:
-            $ref: '#/definitions/ResolveEntryRequest'
-      tags:
-        - AccountService
-  /homeward.v1.AccountService/GetEntry:
-    post:
-      summary: GetEntry is GetBet for such a key. Its not_found is never final.
-      operationId: AccountService_GetEntry
-      responses:
-        "200":
-          description: A successful response.
-          schema:
-            $ref: '#/definitions/GetEntryResponse'
-        default:
-          description: An object with a code, such as "unavailable", and a message.
-            The codes already_exists, invalid_argument, unauthenticated and permission_denied
-            are final. Any other leaves a write undecided.
-          schema:
-            type: object
-      parameters:
-        - name: body
-          in: body
-          required: true
-          schema:
-            $ref: '#/definitions/GetEntryRequest'
-      tags:
-        - AccountService
-  /homeward.v1.AccountService/WriteBatch:
-    post:
-      summary: |-
-        WriteBatch makes up to 10,000 writes of any kind, payouts included. Each is made on
-        its own, in no particular order, and a bad one fails alone. The answers are in the order
-        of the writes: send again those that are undecided. It suits a plain JSON client.
-      operationId: AccountService_WriteBatch
-      responses:
-        "200":
-          description: A successful response.
-          schema:
-            $ref: '#/definitions/WriteBatchResponse'
-        default:
-          description: An object with a code, such as "unavailable", and a message.
-            The codes already_exists, invalid_argument, unauthenticated and permission_denied
-            are final. Any other leaves a write undecided.
-          schema:
-            type: object
-      parameters:
-        - name: body
-          in: body
-          required: true
-          schema:
-            $ref: '#/definitions/WriteBatchRequest'
-      tags:
-        - AccountService
-  /homeward.v1.AccountService/WriteStream:
-    post:
-      summary: |-
-        WriteStream is WriteBatch on a stream, and behaves as PlaceBets does: every write
-        gets one answer, in any order, so a slow shard holds up no other.
-      operationId: AccountService_WriteStream
-      responses:
-        "200":
-          description: A successful response.(streaming responses)
-          schema:
-            type: object
-            properties:
-              result:
-                $ref: '#/definitions/WriteStreamResponse'
-            title: Stream result of WriteStreamResponse
-        default:
-          description: An object with a code, such as "unavailable", and a message.
-            The codes already_exists, invalid_argument, unauthenticated and permission_denied
-            are final. Any other leaves a write undecided.
-          schema:
-            type: object
-      parameters:
-        - name: body
-          description: ' (streaming inputs)'
-          in: body
-          required: true
-          schema:
-            $ref: '#/definitions/WriteStreamRequest'
-      tags:
-        - AccountService
-  /homeward.v1.AccountService/ReadAccount:
-    post:
-      summary: ReadAccount returns an account and one page of its statement, or not_found.
-      operationId: AccountService_ReadAccount
-      responses:
-        "200":
-          description: A successful response.
-          schema:
-            $ref: '#/definitions/ReadAccountResponse'
-        default:
-          description: An object with a code, such as "unavailable", and a message.
-            The codes already_exists, invalid_argument, unauthenticated and permission_denied
-            are final. Any other leaves a write undecided.
-          schema:
-            type: object
-      parameters:
-        - name: body
-          in: body
-          required: true
-          schema:
-            $ref: '#/definitions/ReadAccountRequest'
-      tags:
-        - AccountService
-  /homeward.v1.AccountService/ReadAccounts:
-    post:
-      summary: ReadAccounts is ReadAccount in bulk, and behaves as ReadMarkets does.
-      operationId: AccountService_ReadAccounts
-      responses:
-        "200":
-          description: A successful response.(streaming responses)
-          schema:
-            type: object
-            properties:
-              result:
-                $ref: '#/definitions/ReadAccountsResponse'
-            title: Stream result of ReadAccountsResponse
-        default:
-          description: An object with a code, such as "unavailable", and a message.
-            The codes already_exists, invalid_argument, unauthenticated and permission_denied
-            are final. Any other leaves a write undecided.
-          schema:
-            type: object
-      parameters:
-        - name: body
-          description: ' (streaming inputs)'
-          in: body
-          required: true
-          schema:
-            $ref: '#/definitions/ReadAccountsRequest'
-      tags:
-        - AccountService
-  /homeward.v1.ClusterService/GetStatus:
-    post:
-      summary: GetStatus returns the node's view of itself and of the cluster.
-      operationId: ClusterService_GetStatus
-      responses:
-        "200":
-          description: A successful response.
-          schema:
-            $ref: '#/definitions/GetStatusResponse'
-        default:
-          description: An object with a code, such as "unavailable", and a message.
-            The codes already_exists, invalid_argument, unauthenticated and permission_denied
-            are final. Any other leaves a write undecided.
-          schema:
-            type: object
-      parameters:
-        - name: body
-          in: body
-          required: true
-          schema:
-            $ref: '#/definitions/GetStatusRequest'
-      tags:
-        - ClusterService
-  /homeward.v1.ClusterService/Recover:
-    post:
-      summary: |-
-        Recover lets this node, once, help to elect owners without the named nodes.
-        It is for when too many are lost for an ordinary election, and every remaining
-        node must be told. It gives up any record that no remaining disk holds. The
-        voters do not change, and the named nodes may return later. A node that
-        refuses answers failed_precondition.
-      operationId: ClusterService_Recover
-      responses:
-        "200":
-          description: A successful response.
-          schema:
-            $ref: '#/definitions/RecoverResponse'
-        default:
-          description: An object with a code, such as "unavailable", and a message.
-            The codes already_exists, invalid_argument, unauthenticated and permission_denied
-            are final. Any other leaves a write undecided.
-          schema:
-            type: object
-      parameters:
-        - name: body
-          in: body
-          required: true
-          schema:
-            $ref: '#/definitions/RecoverRequest'
-      tags:
-        - ClusterService
-  /homeward.v1.FeedService/ReadFeed:
-    post:
-      summary: |-
-        ReadFeed streams the records that come after a cursor. Each market's records
-        come in order of position, with no gap or repeat. Different markets have no
-        order among themselves.
-      description: |-
-        A message comes about twice a second even if there are no records. After three
-        seconds of silence, or the error unavailable or resource_exhausted, call again
-        at any node with the last cursor. failed_precondition is final: the cursor is
-        another cluster's, or it names records that a recovery gave up, or it has passed
-        over entries and these are now asked for.
-      operationId: FeedService_ReadFeed
-      responses:
-        "200":
-          description: A successful response.(streaming responses)
-          schema:
-            type: object
-            properties:
-              result:
-                $ref: '#/definitions/ReadFeedResponse'
-            title: Stream result of ReadFeedResponse
-        default:
-          description: An object with a code, such as "unavailable", and a message.
-            The codes already_exists, invalid_argument, unauthenticated and permission_denied
-            are final. Any other leaves a write undecided.
-          schema:
-            type: object
-      parameters:
-        - name: body
-          in: body
-          required: true
-          schema:
-            $ref: '#/definitions/ReadFeedRequest'
-      tags:
-        - FeedService
-  /homeward.v1.BackupService/ReadLog:
-    post:
-      summary: |-
-        ReadLog is ReadFeed without follow, and with the records as they are stored.
-        It includes the cluster's record of itself, which the feed leaves out.
-      operationId: BackupService_ReadLog
-      responses:
-        "200":
-          description: A successful response.(streaming responses)
-          schema:
-            type: object
-            properties:
-              result:
-                $ref: '#/definitions/ReadLogResponse'
-            title: Stream result of ReadLogResponse
-        default:
-          description: An object with a code, such as "unavailable", and a message.
-            The codes already_exists, invalid_argument, unauthenticated and permission_denied
-            are final. Any other leaves a write undecided.
-          schema:
-            type: object
-      parameters:
-        - name: body
-          in: body
-          required: true
-          schema:
-            $ref: '#/definitions/ReadLogRequest'
-      tags:
-        - BackupService
   /homeward.v1.NodeService/AddNode:
     post:
       summary: |-
@@ -1014,25 +703,13 @@ paths:
       tags:
         - NodeService
 definitions:
-  AccountStatus:
-    type: string
-    enum:
-      - ACCOUNT_STATUS_UNSPECIFIED
-      - ACCOUNT_STATUS_OPEN
-      - ACCOUNT_STATUS_FROZEN
-    default: ACCOUNT_STATUS_UNSPECIFIED
-    description: |-
-      AccountStatus says whether money may leave an account.
-
-       - ACCOUNT_STATUS_FROZEN: Bets and withdrawals are rejected. Deposits, refunds and payouts go on.
   Action:
     type: object
     properties:
       position:
         type: string
         format: uint64
-        description: Rises, though not always by one. Actions that were recorded together
-          share one, and come in the same page.
+        description: Rises from one action to the next, though not always by one.
       at:
         type: string
         format: date-time
@@ -1150,33 +827,6 @@ definitions:
       secret:
         type: string
         description: 'What its holder sends after "Authorization: Bearer".'
-  DepositRequest:
-    type: object
-    properties:
-      account:
-        type: string
-        description: |-
-          north.NAME or south.NAME, where NAME is [A-Za-z0-9_-]{1,48}. The prefix is the
-          region that owns the account whenever it can.
-      requestId:
-        type: string
-        description: '[A-Za-z0-9_-]{1,64}. A retry repeats it, with the same amount.'
-      amount:
-        type: string
-        format: int64
-        description: In minor units, from 1 to 10^17.
-  DepositResponse:
-    type: object
-    properties:
-      entry:
-        $ref: '#/definitions/Entry'
-        description: Rejected only with REASON_TOO_MUCH_MONEY.
-      durableIn:
-        type: array
-        items:
-          type: string
-        description: 'The two or more sites that have synced the entry: north, south,
-          witness.'
   Disk:
     type: object
     properties:
@@ -1243,6 +893,14 @@ definitions:
         format: int64
         description: Files of the index that are damaged, and are being rebuilt from
           the log.
+      syncTime:
+        type: string
+        description: From a write to its sync, on average over the last moments.
+      slow:
+        type: boolean
+        description: |-
+          It is so much slower than its peers' disks that the node hands its shards over,
+          and passes its calls to its neighbours.
     description: Disk describes a node's storage.
   DrainNodeRequest:
     type: object
@@ -1259,93 +917,6 @@ definitions:
         description: north or south.
   EmptyRegionResponse:
     type: object
-  Entry:
-    type: object
-    properties:
-      account:
-        type: string
-      position:
-        type: string
-        format: uint64
-        description: |-
-          Counts the account's entries from 1, with no gaps. Only the feed shows entries
-          at position 0: refused debits of an account that was never opened.
-      epoch:
-        type: string
-        format: uint64
-        description: The ownership under which it was decided. It never falls as position
-          rises.
-      requestId:
-        type: string
-        description: For a debit or refund it is the bet's, and for a credit the payout's.
-      kind:
-        $ref: '#/definitions/EntryKind'
-      amount:
-        type: string
-        format: int64
-        description: |-
-          In minor units, and never negative: kind says which way it went. It moved only
-          if the outcome is accepted.
-      outcome:
-        $ref: '#/definitions/Outcome'
-        description: |-
-          An accepted debit says only that the money was taken. The market's record says
-          what became of the bet, and a refund follows if that is not accepted.
-      reason:
-        $ref: '#/definitions/Reason'
-        description: Why it was rejected.
-      market:
-        type: string
-        description: For a debit, refund or credit.
-      balance:
-        type: string
-        format: int64
-        description: What could be spent afterwards.
-      decidedAt:
-        type: string
-        format: date-time
-        description: By the clock of the account's owner, to the microsecond.
-      bet:
-        $ref: '#/definitions/Bet'
-        description: 'For a debit: the bet''s terms.'
-      askedBy:
-        type: string
-        description: |-
-          The name of the token that asked for it first. Empty for a debit, refund or
-          credit, which Homeward makes by itself.
-      status:
-        $ref: '#/definitions/AccountStatus'
-        description: 'For a change of status: the status that was asked for.'
-      version:
-        type: string
-        format: uint64
-        description: 'For a change of status: the account''s version afterwards.'
-      accountVersion:
-        type: string
-        format: uint64
-        description: 'For a change of status: the version that its request named,
-          if any.'
-    description: Entry is one line of a funded account's statement. It never changes.
-  EntryKind:
-    type: string
-    enum:
-      - ENTRY_KIND_UNSPECIFIED
-      - ENTRY_KIND_DEPOSIT
-      - ENTRY_KIND_WITHDRAWAL
-      - ENTRY_KIND_DEBIT
-      - ENTRY_KIND_REFUND
-      - ENTRY_KIND_CREDIT
-      - ENTRY_KIND_STATUS_CHANGE
-      - ENTRY_KIND_RESOLVE
-    default: ENTRY_KIND_UNSPECIFIED
-    description: |-
-      EntryKind says what made an entry.
-
-       - ENTRY_KIND_DEBIT: A bet's liability left the account.
-       - ENTRY_KIND_REFUND: A debit came back, because its bet was rejected or aborted.
-       - ENTRY_KIND_CREDIT: A payout arrived from a market's escrow.
-       - ENTRY_KIND_STATUS_CHANGE: The account was frozen or reopened.
-       - ENTRY_KIND_RESOLVE: A resolve claimed the key before any other request did. Its outcome is aborted.
   ErrorCode:
     type: string
     enum:
@@ -1360,7 +931,7 @@ definitions:
       ErrorCode holds the gRPC status codes that an item can get, under gRPC's numbers.
 
        - ERROR_CODE_INVALID_ARGUMENT: Final: the item is malformed.
-       - ERROR_CODE_NOT_FOUND: Only for a read: there is no such market or account yet.
+       - ERROR_CODE_NOT_FOUND: Only for a read: there is no such market yet.
        - ERROR_CODE_ALREADY_EXISTS: Final: the key was used with other terms.
        - ERROR_CODE_RESOURCE_EXHAUSTED: Undecided: a queue was full.
        - ERROR_CODE_UNAVAILABLE: Undecided: no owner could be reached in time.
@@ -1391,32 +962,6 @@ definitions:
     properties:
       record:
         $ref: '#/definitions/Record'
-  GetEntryRequest:
-    type: object
-    properties:
-      account:
-        type: string
-      requestId:
-        type: string
-  GetEntryResponse:
-    type: object
-    properties:
-      entry:
-        $ref: '#/definitions/Entry'
-  GetPayoutRequest:
-    type: object
-    properties:
-      market:
-        type: string
-      account:
-        type: string
-      requestId:
-        type: string
-  GetPayoutResponse:
-    type: object
-    properties:
-      record:
-        $ref: '#/definitions/Record'
   GetStatusRequest:
     type: object
     properties:
@@ -1434,7 +979,7 @@ definitions:
         description: |-
           What /readyz says: send bets here. The first time in a boot, its replicas must have
           caught up, and it must reach an owner for every shard. After that it must reach
-          some. It is not slow, stopping, draining, out of disk, or in an emptied region.
+          some. It is not stopping, draining, out of disk, or in an emptied region.
       cluster:
         type: string
         description: The cluster's id.
@@ -1495,11 +1040,6 @@ definitions:
         type: boolean
         description: Its stand_in_after is "never", so its shards take bets only while
           both regions run.
-      notReady:
-        type: string
-        description: Unless it is ready, why not.
-      speed:
-        $ref: '#/definitions/Speed'
       protocol:
         $ref: '#/definitions/Protocol'
   Grant:
@@ -1662,8 +1202,7 @@ definitions:
       maxLiability:
         type: string
         format: int64
-        description: Caps one account's accepted liabilities. Each payout to it lowers
-          that sum, but not below zero.
+        description: Caps the sum of one account's accepted liabilities.
       status:
         $ref: '#/definitions/MarketStatus'
         description: Set in answers. A request may only leave it out, or say open.
@@ -1676,9 +1215,6 @@ definitions:
         description: |-
           Set in a list, if the market is suspended and its newest change was a blanket
           suspension. Ignored in requests.
-      fundedOnly:
-        type: boolean
-        description: Reject bets from plain accounts.
     description: Market is a market's id and rules. A limit of zero is no limit.
   MarketStatus:
     type: string
@@ -1729,10 +1265,6 @@ definitions:
         format: uint64
         description: How many markets were open in the backup. The restore gave each
           a blanket suspension.
-      accounts:
-        type: string
-        format: uint64
-        description: How many funded accounts it had.
     description: Origin says which backup a cluster was restored from, and how far
       that reached.
   Outcome:
@@ -1747,31 +1279,6 @@ definitions:
       Outcome is what became of a request. Every outcome is final.
 
        - OUTCOME_ABORTED: A resolve claimed the key before any bet did, so no bet ever will.
-  PayOutRequest:
-    type: object
-    properties:
-      market:
-        type: string
-      account:
-        type: string
-        description: Funded or plain. It need not have bet on the market.
-      requestId:
-        type: string
-        description: '[A-Za-z0-9_-]{1,64}. A retry repeats it, with the same amount.'
-      amount:
-        type: string
-        format: int64
-        description: In minor units, and positive.
-  PayOutResponse:
-    type: object
-    properties:
-      record:
-        $ref: '#/definitions/Record'
-        description: Rejected if the market is unknown, or with REASON_INSUFFICIENT_ESCROW.
-      durableIn:
-        type: array
-        items:
-          type: string
   Peer:
     type: object
     properties:
@@ -1779,27 +1286,15 @@ definitions:
         type: string
       heard:
         type: boolean
-        description: It is being heard now, by some path.
+        description: It is being heard now.
       silent:
         type: string
         description: Since it was last heard, or since this node started.
       via:
         type: string
         description: |-
-          The node that passes frames on to it, while the direct link is cut or late.
-          Otherwise empty.
-      linkCut:
-        type: boolean
-        description: The direct link carries nothing, one way or both.
-      late:
-        type: boolean
-        description: Frames to it are late, and no path does better.
-      roundTrip:
-        type: string
-        description: By the path in use.
-      speed:
-        $ref: '#/definitions/Speed'
-        description: As it last described itself.
+          The witness by way of which the log goes to it, while the direct link is cut or
+          too thin. Otherwise empty.
     description: Peer is another node, as heard from this one.
   PlaceBetRequest:
     type: object
@@ -1809,9 +1304,7 @@ definitions:
         description: north.NAME or south.NAME, where NAME is [a-z0-9_-]{1,48}.
       account:
         type: string
-        description: |-
-          A plain account is [A-Za-z0-9_-]{1,64}. A funded one, which pays for its bets, is
-          north.NAME or south.NAME, where NAME is [A-Za-z0-9_-]{1,48}.
+        description: '[A-Za-z0-9_-]{1,64}.'
       requestId:
         type: string
         description: '[A-Za-z0-9_-]{1,64}. The client chooses it, and repeats it in
@@ -1871,107 +1364,6 @@ definitions:
         format: int64
     description: Protocol gives versions of the protocol between nodes. It does not
       concern clients.
-  ReadAccountAnswer:
-    type: object
-    properties:
-      reading:
-        $ref: '#/definitions/ReadAccountResponse'
-      tag:
-        type: string
-        format: uint64
-        description: The item's tag.
-      error:
-        $ref: '#/definitions/ItemError'
-    description: ReadAccountAnswer holds either a reading or an error.
-  ReadAccountItem:
-    type: object
-    properties:
-      account:
-        type: string
-      after:
-        type: string
-        format: uint64
-      limit:
-        type: integer
-        format: int64
-      consistency:
-        $ref: '#/definitions/Consistency'
-      tag:
-        type: string
-        format: uint64
-        description: Comes back on the answer, which has no other way to name its
-          read.
-    description: ReadAccountItem is one read on a stream. Fields 1 to 4 are those
-      of ReadAccountRequest.
-  ReadAccountRequest:
-    type: object
-    properties:
-      account:
-        type: string
-      after:
-        type: string
-        format: uint64
-        description: The page starts after this position.
-      limit:
-        type: integer
-        format: int64
-        description: The most entries to return, from 0 to 1,000.
-      consistency:
-        $ref: '#/definitions/Consistency'
-  ReadAccountResponse:
-    type: object
-    properties:
-      balance:
-        type: string
-        format: int64
-        description: What can be spent.
-      held:
-        type: string
-        format: int64
-        description: Debited for bets that the account does not yet know to be decided.
-          It is no part of balance.
-      status:
-        $ref: '#/definitions/AccountStatus'
-      version:
-        type: string
-        format: uint64
-        description: Each change of status bumps it.
-      epoch:
-        type: string
-        format: uint64
-        description: The ownership under which the read was served.
-      position:
-        type: string
-        format: uint64
-        description: Of the account's newest entry, whatever page is returned.
-      servedBy:
-        type: string
-        description: The name of the node that served the read.
-      authoritative:
-        type: boolean
-        description: True only for a confirmed owner read.
-      entries:
-        type: array
-        items:
-          type: object
-          $ref: '#/definitions/Entry'
-  ReadAccountsRequest:
-    type: object
-    properties:
-      items:
-        type: array
-        items:
-          type: object
-          $ref: '#/definitions/ReadAccountItem'
-        description: At most 10,000.
-  ReadAccountsResponse:
-    type: object
-    properties:
-      answers:
-        type: array
-        items:
-          type: object
-          $ref: '#/definitions/ReadAccountAnswer'
   ReadAnswer:
     type: object
     properties:
@@ -1996,11 +1388,6 @@ definitions:
         description: |-
           Never end. Otherwise the stream ends without error once it has given every
           record that was acknowledged before the call, which each shard's owner confirms.
-      entries:
-        type: boolean
-        description: |-
-          Give the entries of funded accounts' statements too. Without it the cursor passes over
-          them, and once it has passed one it is refused to a call that asks for them.
   ReadFeedResponse:
     type: object
     properties:
@@ -2009,20 +1396,11 @@ definitions:
         items:
           type: object
           $ref: '#/definitions/Record'
-        description: Payouts are among them, since they have positions in their markets.
       cursor:
         type: string
         description: |-
           Stands for these records and all before them. It is opaque. For exactly once,
           save it in the same transaction as whatever the records cause.
-      entries:
-        type: array
-        items:
-          type: object
-          $ref: '#/definitions/Entry'
-        description: |-
-          Only if the request asked for them. Each account's come in order of position, with
-          no gap or repeat. They have no order against records. The cursor covers both.
   ReadItem:
     type: object
     properties:
@@ -2088,7 +1466,7 @@ definitions:
       escrow:
         type: string
         format: int64
-        description: The accepted liabilities less the payouts, up to position.
+        description: The sum of the accepted liabilities up to position.
       epoch:
         type: string
         format: uint64
@@ -2110,11 +1488,6 @@ definitions:
           $ref: '#/definitions/Record'
       rules:
         $ref: '#/definitions/Rules'
-      fundedEscrow:
-        type: string
-        format: int64
-        description: The part of escrow that came from funded accounts, and can be
-          paid only to them.
   ReadMarketsRequest:
     type: object
     properties:
@@ -2146,27 +1519,15 @@ definitions:
       - REASON_ABOVE_MAX_STAKE
       - REASON_OVER_LIABILITY_CAP
       - REASON_ESCROW_FULL
-      - REASON_INSUFFICIENT_FUNDS
-      - REASON_ACCOUNT_FROZEN
-      - REASON_INSUFFICIENT_ESCROW
-      - REASON_FUNDED_ONLY
-      - REASON_TOO_MUCH_MONEY
     default: REASON_UNSPECIFIED
     description: |-
       Reason says why a request was rejected. Overload and handover never are one.
 
-       - REASON_VERSION_CHANGED: The market was not at the request's market_version, or the account at its account_version.
+       - REASON_VERSION_CHANGED: The market was not at the request's market_version.
        - REASON_TOO_LATE: The request's not_after had passed.
        - REASON_ESCROW_FULL: The market's escrow would pass 2^63 - 1, or the bet's liability is over 10^12
       and the escrow would pass 2^62. That keeps room for ordinary bets, whatever
       the market's rules.
-       - REASON_INSUFFICIENT_FUNDS: The account could not pay for the bet or withdrawal, even if every undecided bet
-      of its own were refunded. An account that was never opened has nothing.
-       - REASON_INSUFFICIENT_ESCROW: A payout was more than the escrow that came from its own kind of account,
-      funded or plain.
-       - REASON_FUNDED_ONLY: The account is plain, and the market was created with funded_only.
-       - REASON_TOO_MUCH_MONEY: A deposit would pass the bound on all the money in the cluster, which keeps
-      every balance and escrow within 64 bits.
   Record:
     type: object
     properties:
@@ -2194,7 +1555,7 @@ definitions:
         description: Why it was rejected.
       bet:
         $ref: '#/definitions/Bet'
-        description: Absent for an aborted key, a payout and a change to the market.
+        description: Absent for an aborted key and for a change to the market.
       liability:
         type: string
         format: int64
@@ -2233,22 +1594,12 @@ definitions:
       askedBy:
         type: string
         description: |-
-          For a payout, or a change to the market, its creation included: the name of the
-          token that asked for it first, or "(restore)". Empty if the cluster could not yet
-          record that: before protocol 7 was in force.
-      payout:
-        type: boolean
-        description: The key is a payout's, whatever its outcome, and not a bet's.
-      amount:
-        type: string
-        format: int64
-        description: |-
-          For a payout: what was asked for, in minor units. It left the escrow only if
-          the outcome is accepted. Zero for an aborted key.
+          For a change to the market, its creation included: the name of the token that
+          asked for it first, or "(restore)". Empty if the cluster could not yet record
+          that: before protocol 7 was in force.
     description: |-
       Record is one decision about one market. It never changes, and it is kept for
-      ever under its key: market, account and request id. Payouts have keys of their
-      own, so a bet and a payout may share all three.
+      ever under its key: market, account and request id.
   RecoverRequest:
     type: object
     properties:
@@ -2392,42 +1743,6 @@ definitions:
         type: array
         items:
           type: string
-  ResolveEntryRequest:
-    type: object
-    properties:
-      account:
-        type: string
-      requestId:
-        type: string
-  ResolveEntryResponse:
-    type: object
-    properties:
-      entry:
-        $ref: '#/definitions/Entry'
-        description: The entry that existed, or a new aborted one.
-      durableIn:
-        type: array
-        items:
-          type: string
-  ResolvePayoutRequest:
-    type: object
-    properties:
-      market:
-        type: string
-      account:
-        type: string
-      requestId:
-        type: string
-  ResolvePayoutResponse:
-    type: object
-    properties:
-      record:
-        $ref: '#/definitions/Record'
-        description: The record that existed, or a new aborted one.
-      durableIn:
-        type: array
-        items:
-          type: string
   RestartRequest:
     type: object
     properties:
@@ -2446,7 +1761,6 @@ definitions:
       records:
         type: string
         format: uint64
-        description: Entries of statements count too.
       epoch:
         type: string
         format: uint64
@@ -2538,40 +1852,8 @@ definitions:
       maxLiability:
         type: string
         format: int64
-        description: Caps one account's accepted liabilities. Each payout to it lowers
-          that sum, but not below zero.
-      fundedOnly:
-        type: boolean
-        description: Bets from plain accounts are rejected.
+        description: Caps the sum of one account's accepted liabilities.
     description: Rules are fixed when a market is created. A limit of zero is no limit.
-  SetAccountStatusRequest:
-    type: object
-    properties:
-      account:
-        type: string
-      requestId:
-        type: string
-        description: '[A-Za-z0-9_-]{1,64}. A retry repeats it, with the same status
-          and version.'
-      status:
-        $ref: '#/definitions/AccountStatus'
-      accountVersion:
-        type: string
-        format: uint64
-        description: |-
-          The version to change. If the account is at any other, the change is rejected.
-          A reopen without it is invalid_argument: give the version in the entry of the
-          freeze that you mean to end. A freeze may leave it out.
-  SetAccountStatusResponse:
-    type: object
-    properties:
-      entry:
-        $ref: '#/definitions/Entry'
-        description: Rejected if the account's version has changed.
-      durableIn:
-        type: array
-        items:
-          type: string
   SetMarketStatusRequest:
     type: object
     properties:
@@ -2633,36 +1915,6 @@ definitions:
       - SIDE_LAY
     default: SIDE_UNSPECIFIED
     description: Side says whether a bet is for its selection or against it.
-  Slowness:
-    type: string
-    enum:
-      - SLOWNESS_UNSPECIFIED
-      - SLOWNESS_DISK
-      - SLOWNESS_CPU
-      - SLOWNESS_LINKS
-    default: SLOWNESS_UNSPECIFIED
-    description: |-
-      Slowness is the main cause of a node's being slow.
-
-       - SLOWNESS_UNSPECIFIED: It has not stepped aside.
-       - SLOWNESS_DISK: Its syncs take long.
-       - SLOWNESS_CPU: It is often not running.
-       - SLOWNESS_LINKS: Every path to the other sites is late.
-  Speed:
-    type: object
-    properties:
-      slow:
-        $ref: '#/definitions/Slowness'
-        description: |-
-          Why it is so much slower than another node that it has stepped aside: it gives up its
-          shards, is not ready, and sends its clients elsewhere. It still follows and votes.
-      syncTime:
-        type: string
-        description: From a write to its sync, on average over the last moments.
-      turnLateness:
-        type: string
-        description: How long an event waits because the node is not running, likewise.
-    description: Speed is what a node says of how fast it is.
   Token:
     type: object
     properties:
@@ -2673,103 +1925,8 @@ definitions:
           the first eight digits of its hash.
       role:
         type: string
-        description: One of bets, trading, funds, read and admin.
+        description: One of bets, trading, read and admin.
     description: Token describes a bearer token, and is no secret.
-  WithdrawRequest:
-    type: object
-    properties:
-      account:
-        type: string
-      requestId:
-        type: string
-        description: '[A-Za-z0-9_-]{1,64}. A retry repeats it, with the same amount.'
-      amount:
-        type: string
-        format: int64
-        description: In minor units, and positive.
-  WithdrawResponse:
-    type: object
-    properties:
-      entry:
-        $ref: '#/definitions/Entry'
-        description: Look at its outcome before handing any money over.
-      durableIn:
-        type: array
-        items:
-          type: string
-  Write:
-    type: object
-    properties:
-      deposit:
-        $ref: '#/definitions/DepositRequest'
-      withdraw:
-        $ref: '#/definitions/WithdrawRequest'
-      setAccountStatus:
-        $ref: '#/definitions/SetAccountStatusRequest'
-      resolveEntry:
-        $ref: '#/definitions/ResolveEntryRequest'
-      payOut:
-        $ref: '#/definitions/PayOutRequest'
-      resolvePayout:
-        $ref: '#/definitions/ResolvePayoutRequest'
-      tag:
-        type: string
-        format: uint64
-        description: Comes back on the answer, and means nothing to the server.
-    description: Write is one request in a batch. Set exactly one of its requests.
-  WriteAnswer:
-    type: object
-    properties:
-      entry:
-        $ref: '#/definitions/Entry'
-      record:
-        $ref: '#/definitions/Record'
-      durableIn:
-        type: array
-        items:
-          type: string
-      tag:
-        type: string
-        format: uint64
-        description: The write's tag.
-      error:
-        $ref: '#/definitions/ItemError'
-    description: WriteAnswer holds an entry, a payout's record, or an error.
-  WriteBatchRequest:
-    type: object
-    properties:
-      writes:
-        type: array
-        items:
-          type: object
-          $ref: '#/definitions/Write'
-        description: From 1 to 10,000.
-  WriteBatchResponse:
-    type: object
-    properties:
-      answers:
-        type: array
-        items:
-          type: object
-          $ref: '#/definitions/WriteAnswer'
-        description: One for each write, in the same order.
-  WriteStreamRequest:
-    type: object
-    properties:
-      writes:
-        type: array
-        items:
-          type: object
-          $ref: '#/definitions/Write'
-        description: At most 10,000.
-  WriteStreamResponse:
-    type: object
-    properties:
-      answers:
-        type: array
-        items:
-          type: object
-          $ref: '#/definitions/WriteAnswer'
 securityDefinitions:
   token:
     type: apiKey

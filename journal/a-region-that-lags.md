@@ -26,7 +26,7 @@ We built the last two, and only reasoned about the others.
 | **The witness passes the owner's messages on** | To Raft this is only a slower link, so no safety rule changes. It is about a hundred lines. |
 | **Refuse bets** | The only thing that bounds the lag when no path is good enough. Alone, it would turn every cut into an outage. |
 
-Renewals, reports and votes did not go round, for fear of a second notion of "in touch". That was a mistake, and [they now do](one-view.md).
+Renewals, reports and votes never go round. If they did, there would be a second notion of "in touch", and ownership would depend on it.
 
 ## Telling a thin link
 
@@ -105,8 +105,6 @@ That puts p99 at about 220 ms, and any delay at the witness takes it past 250. I
 The probe's round trip to it rose from 50 ms to as much as 128. So the seconds over 250 ms may be that machine's, but the thin margin is ours.
 
 ## Not done
-
-The first of these has since been [done](one-view.md).
 
 - A replica that restarts during a cut gets no log until the cut ends, because vouching does not take the detour.
 - During a cut, a bet that enters in the region without the owner is not refused at once, so its client waits 120 ms before it tries the other region.

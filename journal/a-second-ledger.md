@@ -1,12 +1,14 @@
 # A second ledger, and what `recover` may lose
 
-2027-01-04. This stands, but a disk that was found old [now counts at later boots too](was-the-operator-needed.md).
+2027-01-04
 
 - **Decision.** A replica that is empty, damaged or retired never counts in an election by everyone. The shard waits, and says which
   `recover` to run. `recover` refuses without `--accept-loss` if most of any shard's voters are dead or have lost their data.
 - **The number.** One old disk was enough to start a second ledger. It now takes two, in different sites, that are both old unawares.
   Spin finds no other way in 6.0 million states of 2+2+1, and finds the old one as soon as the rule is taken out.
 - **Price.** An empty or damaged disk now needs an operator if a power cut, or enough restarts, come before it has caught up.
+
+Since overtaken in one point: a disk that was found old [now counts at later boots too](was-the-operator-needed.md).
 
 ## The problem
 

@@ -1,10 +1,6 @@
 # How a run is judged
 
-2027-01-04. This stands, except that [time is now part of the verdict](checks-that-can-fail.md), and a refusal in a surge ends a wait. [Funds](auditing-funds.md) came later.
-
-- **Decision:** the load keeps every answer as packed bytes. The audit takes the order from the ledger's positions, and searches for none.
-- **The number:** keeping an answer takes 206 ns, and checking a market of a million bets 3.8 s, both on a busy machine.
-- **Price:** market names are stored in full, at about ten bytes an entry. Across machines, only answers older than the stated skew count.
+This stands, except that [time is now part of the verdict](checks-that-can-fail.md), and a refusal in a surge ends a wait.
 
 ## The problem
 A ten-minute peak is 36 million bets, 15 million of them on one market. Every answer has to be held against the ledger,

@@ -1,10 +1,6 @@
 # Batching: a fixed delay, or an adaptive one
 
-2027-01-04. **Replaced** by [fewer wake-ups](wake-ups.md). The finding stands: the cost is in events, and not in bets.
-
-- **Decision:** one loop for a node, which rested between turns only above 35,000 calls a second.
-- **The number:** at 500,000 bets a second, a turn in 8 ms and a cheaper API took a bet from 24.4 CPU µs to 13.4.
-- **Price:** 30 ms at the median at such rates. At the peak no node rested, so a bet still cost about 140 µs.
+The pace that this page chose has been replaced by that of [Fewer wake-ups](wake-ups.md).
 
 Measured with `homeward drill peak` on 32-core VMs, in single runs of 6 to 20 s unless said. "Quiet" is a machine that ran
 nothing else. The others shared it with other work, so trust their order more than their digits.
@@ -65,7 +61,7 @@ seven nodes on four cores of a shared machine, that took their capacity from 64,
 ## What it costs
 
 Above about 200,000 bets a second in a cluster of three nodes a region, latency is traded for CPU: 30 ms at the median, for
-roughly a fifth of the cores. Much of that wait was [later won back](the-tail-at-the-peak.md). The rates were fixed in `internal/node/pace.go` (`ab78272`), and were tuned on one kind of machine.
+roughly a fifth of the cores. Much of that wait was [later won back](the-tail-at-the-peak.md). The rates are fixed in `internal/node/pace.go`, and were tuned on one kind of machine.
 
 One loop was also a ceiling, of about 200,000 to 250,000 bets a second for a node, until it got
 [helpers](more-than-one-core.md).

@@ -1,10 +1,6 @@
 # Calls that travel alone
 
-2027-01-04. **Mostly replaced.** The express loop was [deleted](http-shortcut.md), and so were [the tuned client and its spreading of calls](stock-clients.md). Reads on a stream stand, and so does the server's JSON shortcut.
-
-- **Decision:** reads got a stream of their own. A JSON bet went through a hand-written HTTP/1.1 loop in the node, and a tuned client in the SDK.
-- **The number:** on 20 cores, the peak as JSON calls went from a p99.9 of 987 ms to 62, in single runs.
-- **Price:** a second HTTP server, which recorded bets that it should have refused, and figures that no stock client could get.
+Overtaken. The express loop that this page describes has since been [removed](http-shortcut.md), and so has the tuned client: see [Stock clients](stock-clients.md).
 
 ## Problem
 We want the peak as one JSON call per bet, and the peak on streams beside 100,000 reads a

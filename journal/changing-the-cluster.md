@@ -1,11 +1,5 @@
 # Changing the cluster while it runs
 
-2027-01-04. This stands.
-
-- **Decision:** the node list and the tokens are notes on one reserved market, and nodes gossip the result. Every node has a replica of every shard, dormant unless it is needed.
-- **The number:** none settled it, since only this design was built. A fourth node in a region takes 24 of its 96 replicas, and nothing else moves.
-- **Price:** a node's copy of the list may be stale, so safety can never rest on it. Former voters must retire, or they can begin [a second ledger](a-second-ledger.md).
-
 **The problem.** The node list was the configuration file, and every disk was bound to it. A shard could already move a
 replica (learner, joint swap), and the simulator did so, but nothing could tell a running cluster to. Tokens had the same need.
 

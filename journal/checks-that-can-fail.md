@@ -59,8 +59,6 @@ Running CI over and over on a crowded machine found three more, each in a test's
 - One failed the same node three times, and then waited a minute for its shards to come home. That wait doubles with each relapse, by design, up to 48 s.
 
 ## Time
-[Since replaced](make-test.md).
-
 `make test` took 340 s at f78492b, as an ordinary user on two quiet cores with empty caches: 118 s to fetch, compile and lint, and 163 s for `test/e2e`. It is bound by CPU. The saving came from moving 1,900 of the
 simulator's 2,000 seeds to `make test-long`. The race detector, too, now gets 100 seeds: a seed runs on one goroutine, so more of them have nothing more to race with.
 

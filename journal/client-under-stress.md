@@ -1,10 +1,6 @@
 # A client that does not make a bad moment worse
 
-2027-01-04. **Partly replaced.** The legs, the judging of nodes and the batching stand. [The rule for load](overload.md) replaced the charge for hedges, and the pool of connections for JSON calls [is gone](stock-clients.md).
-
-- **Decision:** a request has one attempt in flight for each region, a node is judged by probes and not by any one request, and a stream sends at most two small batches a millisecond.
-- **The number:** at 600,000 bets a second, that last rule took the median from 570 ms to 89, on a busy machine.
-- **Price:** 0.5 ms at the median at the peak.
+**Partly overtaken.** The SDK now holds bets back by [one rule for load](overload.md).
 
 The SDK has to hedge within a few milliseconds of 120 ms, tell a dead node from a
 shard that is moving, and send 600,000 bets a second for `homeward load`.
@@ -20,7 +16,7 @@ shard that is moving, and send 600,000 bets a second for `homeward load`.
   never reset the old ones. The old ones are kept if they speak first, so the audit still
   sees what a paused owner says on waking.
 - **Alarms sit in a wheel of 1 ms slots and are never cancelled.** Nearly all are hedges that
-  will not be needed. The wheel was [deleted, and then brought back](timer-wheel-and-protobuf-shortcut.md).
+  will not be needed. The wheel has since been [timed and deleted](timer-wheel-and-protobuf-shortcut.md).
 
 The tests run real gateways on `testing/synctest`'s clock, so they check these times exactly.
 One of them showed that a bet stranded on a dead node was passed at once to that node's

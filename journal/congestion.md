@@ -43,16 +43,6 @@ Three of the other four need a replica to catch up first, which no sender can hu
 - **Presuming congestion on a link that had failed its trial,** and forgetting it on a path through the third site. They mended two cells, but
   throttled a witness whose link could carry its own copy (the script `detour-by-a-thin-witness`). Not kept.
 
-## A backlog is not a queue
-"A pause delays both alike" was not quite true. A node that wakes gets through its few heartbeats at once, and its megabytes of entries a moment later. Its peers took that for a long queue, and
-for 2 s dropped their answers to the bets that it relayed, while it said that it was ready. Our SDK hedges, so no drill showed it. [A client that hedges less](runs/last-check.md) did.
-
-| At the peak, a region paused for 8 s, and then the other cut off for 8 s. One run each | p99.9 of a client in North, and in South | The matrix's slow cells with a starved node: missed, of 181 |
-| --- | --- | ---: |
-| As it was | 1,071 and 641 ms | 29 |
-| Frames that waited for a silent peer never count | Not run | 34 |
-| **They count only if it had been silent in the 2 s before too** | 341 and 342 ms | 28 |
-
 ## On real nodes
 One run of each, on a busy machine, so this is only a hint. A quarter of the peak on 12 shards, the witness dead, and 1.5 Mbit/s between the regions for 25 s:
 

@@ -1,10 +1,6 @@
 # The console
 
-2027-01-04. This stands, but the verdict now comes from [one diagnosis](one-diagnosis.md), which `homeward status` shares.
-
-- **Decision:** the node that serves the page gathers the view over the links between nodes, and only while somebody is looking.
-- **The number:** a view takes 54 to 63 ms, in health and with North dead, and the console was 0.02 s of an owner's 12.31 s of CPU.
-- **Price:** it sees only what the cluster's own links reach, and its list of busy markets is a sample, rough at the tail.
+This stands, but the verdict now comes from [one diagnosis](one-diagnosis.md), which `homeward status` shares.
 
 **The problem.** A console matters most when a region is gone, which is when the obvious design is at its worst: asking every
 node, as `homeward status` does, waits out a time-out for the dead ones, and needs the browser to reach all three sites.
@@ -34,7 +30,7 @@ witness's view was fetched once a second, North was killed after 23 s, and the C
 | The console in north-1's profile | 0.02 s of 12.31 s. The sampler did not appear |
 | The console in the profile of the witness, which served it | 0.07 s of 1.49 s |
 | The sampler alone, on 10,000 calls that each come by themselves (`BenchmarkSampler`) | 0.15 ms |
-| The hot market, sent 25,000 a second, in the picture that `dd11f4a` has | 25,940 |
+| The hot market, sent 25,000 a second, in [the picture](../docs/console.png) | 25,940 |
 | The fourth and fifth markets in that picture | In the wrong order: the tail of the list is rough |
 
 **What the screenshots showed.** The first version gave a lag of a shard's whole log when its new owner had never heard from

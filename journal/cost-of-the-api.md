@@ -1,11 +1,5 @@
 # What the API costs a bet
 
-2027-01-04. **Partly replaced.** The generated codecs stand. The decoding by hand under "At 500,000 bets a second" [was deleted](timer-wheel-and-protobuf-shortcut.md), and a JSON bet now bypasses `protojson`.
-
-- **Decision:** bets travel in batches on a stream, with codecs that vtprotobuf generates.
-- **The number:** the handler takes 0.7 to 1.0 µs for a bet on a stream, against 1.7 to 1.9 with Connect's own codec and 25 to 33 for a JSON call.
-- **Price:** those codecs do not check UTF-8. The gateway refuses unknown JSON fields, so servers must be upgraded before their clients.
-
 ## Problem
 We want 500,000 bets a second at 12 CPU seconds a million, which is 12 µs a bet over all
 nodes. The design notes put one gRPC call at 22 to 64 µs, so a call for each bet cannot get

@@ -1,6 +1,6 @@
 # A market's time never runs backwards
 
-2027-01-04. This stands.
+2027-01-04
 
 - **Decision.** A record's `decidedAt` is the later of the owner's time and that of the market's last record. Deadlines are judged by the owner's time alone.
 - **The number.** None was needed: any change of owner between two clocks that differ could turn a market's time back. The model found it within its first requests.

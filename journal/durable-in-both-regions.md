@@ -1,11 +1,5 @@
 # "Durable in both regions" while one is dead
 
-2027-01-04. This stands.
-
-- **Decision:** while the other region is silent or 120 ms behind, the witness holds the second copy. `stand_in_after = "never"` makes bets wait instead.
-- **The number:** 120 ms and the witness's round trip of 50 fit within the 250 ms of a market that stays. That is worked out: [the failover](failover.md) measures about 180.
-- **Price:** we read "both regions" as "two sites". The witness needs a disk for a whole outage, and bets are refused when its budget is spent.
-
 ## The problem
 
 The requirement says two things that cannot both hold. A bet is committed only when it is durable in both regions. And

@@ -1,6 +1,6 @@
 # Half of the escrow is reserved for ordinary bets
 
-2027-01-04. This stands.
+2027-01-04
 
 - **Decision:** a bet whose liability is over 10^12 may take a market's escrow only to 2^62. Smaller bets may take it to 2^63 − 1.
 - **The number:** blocking a market took one bet. It now takes 4.6 million, each with a liability of 10^12 (worked out, not measured).

@@ -1,11 +1,5 @@
 # The feed, and backups made from it
 
-2027-01-04. This stands.
-
-- **Decision:** the feed and backups read released entries straight from the disk, and a cursor is a point in each shard's log. The cluster keeps nothing for its readers.
-- **The number:** with an export following the peak, p99.9 was 69 and 64 ms, against 70 and 99 without: lost in the noise.
-- **Price:** a record reaches the feed up to 200 ms late. Readers of old history cost bets 4 to 10 ms, though a node serves them only 400,000 records a second.
-
 ## The problem
 
 Other systems need every record once, at 60,000 a second, through a failover. `ReadMarket` could give them that only by

@@ -90,6 +90,6 @@ refused no bet. A token's bets are first refused at 329 MiB.
 - `net/http` sends an HTTP/2 response's last frame after the handler has returned, where nothing is charged. A client that stops reading its
   socket at just that moment holds those goroutines for up to 10 s.
 - The budgets are constants, sized for a node with a few GiB. There is no setting for them yet.
-- (Since **replaced** by [the rule for load](overload.md), which does know them.) A shard's queues did not know tokens. With 250,000 resolves in flight from one token, none of another's 94 bets and 3 of its 23 suspensions
+- A shard's queues do not know tokens. With 250,000 resolves in flight from one token, none of another's 94 bets and 3 of its 23 suspensions
   got in. Resolves now have a bounded queue, and all suspensions get in. Bets got in 75 times of 99 over two runs on a busy machine. A flood of
   bets still has most of another token's bets refused (50 of 64), and 240 long pages in flight delay another's small page by 2 s.

@@ -1,6 +1,6 @@
 # The HTTP shortcut
 
-2027-01-04. This stands.
+2027-01-04
 
 - **Decision:** it is deleted. Every request goes through `net/http` and Connect. `386dcee` still has it, in the gateway's `express.go`, `desk.go` and `giveback.go`.
 - **The number:** at the peak as one JSON call a bet, it saved 1.0 ms at p50 and 6 ms at p99.9, against a promise of 400 ms.

@@ -1,10 +1,6 @@
 # The key index: Pebble, or runs made for keys that are added once
 
-2027-01-04. The choice of runs stands. Their filters and their layout were **replaced**: see [memory and history](memory-and-history.md).
-
-- **Decision:** keys are indexed in immutable sorted runs of our own, and not in Pebble. Both were built.
-- **The number:** 0.96 µs of CPU a key, against Pebble's 18.1. The budget for a whole bet is 12.
-- **Price:** a storage format of our own to keep correct. A page of records costs a read of the log for each entry that it spans.
+This page chose the runs. Their filters and their layout have changed since: see [memory and history](memory-and-history.md).
 
 ## The problem
 A key is kept for ever. So before a new bet is decided, its shard must prove that the key is absent from all of history,

@@ -1,11 +1,5 @@
 # Links between nodes, and the relay that breaks them
 
-2027-01-04. This stands, but the pings now only decide when to dial again: [one view](one-view.md) judges whether a peer is alive. A lossy link is [striped](packet-loss.md).
-
-- **Decision:** after a second of silence a node dials again, and keeps sending on the old connection until the new one is up. The lab's relay sleeps on a timerfd.
-- **The number:** a frame reaches a silently killed peer 148 ms after its return. The timerfd takes about 1.6 ms of error off each round trip.
-- **Price:** a cut that begins in mid-handshake can cost 2 s.
-
 Measured on one shared 32-core VM, with the benchmarks in `internal/transport/peer` and `internal/lab/relay`.
 
 ## Noticing a dead peer

@@ -1,11 +1,5 @@
 # The log: Pebble against segment files
 
-2027-01-04. This stands. Its blunt repair was **replaced** by [healing](repairs.md).
-
-- **Decision:** a node's shards share append-only segment files of our own, and not Pebble. Both were built.
-- **The number:** at 4 MB/s a node, p99.9 from write to synced was 6.9 and 9.4 ms against Pebble's 17.8 and 14.3, for half the CPU.
-- **Price:** one shard is read from a cold disk at 135,000 entries a second, against Pebble's 650,000.
-
 Every bet waits for a sync in each region, so the slowest syncs set the slowest answers. A node appends 10,000 to
 25,000 small entries a second, for dozens of shards, and almost never changes one. That is not what a sorted store is
 for: Pebble writes each entry to its own log, then to a table, then again in compactions, on the disk that the syncs
@@ -73,7 +67,7 @@ Segments: half the CPU, a third of the writing under heavy load, a quarter of th
 load that we expect. The price is the last two rows. One shard's entries lie among all the others', so to read one
 shard from a cold disk is to read the whole log. Shards that catch up together share those reads, as long as they stay
 within the kernel's cache of each other. A repair is also blunter: it took every shard back to the first bad frame,
-until [an independent check](runs/independent-check.md) showed what that costs.
+until [an independent check](independent-check.md) showed what that costs.
 
 ## Wrong guesses, and what the tests found
 - We told the kernel to read ahead during a catch-up, thinking that scattered reads would hide the pattern from it.

@@ -88,10 +88,10 @@ Both came after cells had failed, so somebody else checked them. The figures abo
 
 ## Where it stands
 **The matrix does not pass.** Every single fault does, but some pairs miss. [.ci/known-misses](../.ci/known-misses) gives their causes, and CI fails for any
-other miss, for more than `.ci/run` allows in all, and for any broken promise of safety. Its lines are patterns and not names, because many of these cells are near their limit, and any
+other miss, for more than 100 in all, and for any broken promise of safety. Its lines are patterns and not names, because many of these cells are near their limit, and any
 change of timing changes which of them miss. The price is that a new miss inside a pattern shows only in the count.
 
-[What it still missed](what-the-matrix-missed.md) has the present count. With the core of `91ee10b`, and no promise of safety broken, it was:
+With the core of `91ee10b`, and no promise of safety broken:
 
 | Layout | `majority`: failed of | `slow` | Of those, for a catch-up | `none` |
 | --- | --- | --- | --- | --- |

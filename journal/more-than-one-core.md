@@ -1,18 +1,12 @@
 # More than one core for a node's replicas
 
-2027-01-04. This stands. The rests that it mentions were **replaced** by [a fixed beat](wake-ups.md), and [no turn reads a disk](one-machine.md) any more.
-
-- **Decision:** a node still takes one turn at a time, but a heavy turn's replicas are served by several goroutines.
-- **The number:** offered 400,000 bets a second, one node a region decided all of them with a p99.9 of 104 ms. One goroutine had decided about 290,000, at 10.7 s.
-- **Price:** a turn waits for its slowest replica, and one market is still one core's work.
-
 Measured with `homeward drill peak` on 20 cores of a 32-core VM that had other work on it, in runs of 8 s whose audits
 were skipped, unless said. Trust the order of those figures more than their digits.
 
 ## The problem
 
 One goroutine drove all of a node's replicas. It ran out at 250,000 to 300,000 bets a second while the other cores idled,
-and on [separate machines](runs/speed-on-separate-machines.md) the busiest loop set the limit for the whole cluster. In a profile
+and on [separate machines](speed-on-separate-machines.md) the busiest loop set the limit for the whole cluster. In a profile
 at 500,000 a second the loops had 57% of all the nodes' time. Nine tenths of that went on submitting, deciding and applying
 bets, mostly waiting for memory, and all of it is one replica's own affair.
 
@@ -74,5 +68,5 @@ time, reading frames 5%, sending them 2%, the scheduler 10%, allocation 6% and t
   milliseconds and 16 calls, or one forwarded batch, and the others are served meanwhile. But their answers leave only
   when the turn ends. Letting a turn end without it would mean that the loop no longer owns its replicas between turns.
 - **Pages are read by the loop alone**, for a millisecond or one page a turn, which is what limits an audit.
-- **It does not even out slow machines.** On [separate machines](runs/speed-on-separate-machines.md#again-with-helpers-and-cheaper-bets)
+- **It does not even out slow machines.** On [separate machines](speed-on-separate-machines.md#again-with-helpers-and-cheaper-bets)
   the share of linear at twelve a region went from 75% only to 76%.

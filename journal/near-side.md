@@ -1,11 +1,5 @@
 # Answering from the near side
 
-2027-01-04. This stands.
-
-- **Decision:** the replica at which a forwarded bet waits releases it, once its own region's copies are all that the entry lacks.
-- **The number:** the median bet took 39 ms, where it had taken 72.
-- **Price:** the release rule is evaluated in two places, and an owner read must wait for all that was appended before it.
-
 ## The problem
 
 Half of all bets enter in the region that does not own their market. Each crossed the slow link four times: to the owner,

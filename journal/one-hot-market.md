@@ -1,11 +1,5 @@
 # One hot market: a bet's cost was waiting for memory
 
-2027-01-04. This stands, but for its last section, which [capped markets](capped-markets.md) **replaced**.
-
-- **Decision:** keys are looked up in groups of 32, so that their cache misses overlap, and a market is one object that is found once for a record.
-- **The number:** at 250,000 bets a second on one market, the owner's loop went from 96% busy to 31%, and p99.9 from 3,375 ms to 92.
-- **Price:** a hash table of our own, which grows by copying itself all at once. Two runs of two minutes still missed 400 ms, at 548 and 413.
-
 ## The problem
 A market has one owner, and one goroutine decides its bets. At 250,000 a second that goroutine has 4 µs for each, and it
 used about that. It held some 100 ms for 55 s, and fell behind as the index grew.

@@ -1,6 +1,6 @@
 # The node as one machine
 
-2027-01-04. This stands. Its rule of admission was **replaced** by [the rule for load](overload.md), its pace by [a fixed beat](wake-ups.md), and its one large `Shard` by [parts](parts-of-a-replica.md).
+2027-01-04
 
 - **Decision.** All that a node decides is one pure state machine (`core/node`). A host carries out its effects, and both the server and the
   simulator run that host. A call waits in one queue, under one admission rule, and no turn reads a disk.

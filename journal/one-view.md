@@ -3,7 +3,7 @@
 2027-01-05. This stands. It replaces the detour of [a region that lags](a-region-that-lags.md), and the slow disk's watch in [slow is not dead](slow-is-not-dead.md).
 
 - **Decision.** One package judges whether a peer is alive or slow, and routes every frame below the shards, with at most one node between. A slow node behaves as a dead one if the others can do without it.
-- **The number.** Cells of [the matrix](matrix.md) that miss a limit: 1,637 of 5,622 before, and 76 after. [Fewer now](what-the-matrix-missed.md#where-it-stands). No single fault misses.
+- **The number.** Cells of [the matrix](matrix.md) that miss a limit: 1,637 of 5,622 before, and 76 now. No single fault misses.
 - **Price.** Each frame is copied once more, and kept until it is confirmed. A region that is too slow to keep up no longer holds bets back, so it may need more than 10 s to take over.
 
 ## The problem
@@ -63,20 +63,17 @@ The transport's pings stay too, but only to decide when to dial again.
 
 We had hoped that there would be less to learn afterwards, and there is not. The node and the shards lost some, but routing, congestion and the rule for load brought their own.
 
-| | `26e6541` | Before funds (`73b537c`) | With them (`ef7f5a7`) |
-| --- | ---: | ---: | ---: |
-| Named durations in `node` | 41 | 27 | 22 |
-| In `shard` and `lease` | 21 | 23 | 25 |
-| In `peers` | | 13 | 13 |
-| In `transport/peer` | 16 | 18 | 18 |
-| In all | 78 | 81 | 78 |
-| Terms in bold in the glossary | 129 | 133 | 141 |
-
-A named duration is a constant of the type `time.Duration`. Seven of the glossary's new terms are about funds.
+| | `26e6541` | Now |
+| --- | ---: | ---: |
+| Named durations in `node` | 41 | 27 |
+| In `shard` and `lease` | 21 | 23 |
+| In `peers` | | 13 |
+| In the transport | 16 | 18 |
+| In all | 78 | 81 |
+| Terms in bold in the glossary | 129 | 133 |
 
 ## On separate machines
 We measured these at the peak, with three 4-core machines a region, witnesses of 2 cores and packets of 1,500 bytes. The commit is `9d4ee4b`. Each run passed its audit, in South alone where North had died.
-[Later runs](runs/last-on-separate-machines.md) repeat them all.
 
 | Two minutes of | p99.9 | Then | The slowest bet after that |
 | --- | ---: | --- | ---: |
@@ -108,13 +105,6 @@ The simulator has no TCP and no SDK, so it had shown none of this. We changed on
 The first three made the minutes after the onset quiet, and the onset worse: a longer trial kept the window shut for longer. We took that for a fault of routing twice,
 before we saw that no node had logged a slow bet.
 In the last two runs the slowest bet took 0.9 s, and 0.5 s once North had died. A cut gave 189 ms at `84bb5c5`.
-
-## A starved node that found itself punctual
-A node measured its starvation by how late its turns began. But a starved node has a backlog, so it is always stopped *inside* a turn, and then begins the next on time. The simulator stops
-nodes between turns, and the matrix passed. On real nodes at the peak, [an outside check](runs/last-check.md) slowed a whole region: its nodes stepped aside after 1, 4 and 8.7 s, and bets waited for 11.5 s.
-
-Whatever a turn takes beyond 60 ms now counts as lateness. In one run of the same fault on each region, all six nodes stepped aside within 1.5 s, and the slowest bet took 3.5 s, or 4 in a later run.
-That is still worse than a dead region's 0.4 s. One second of it is the proof that we ask for, so that a pause moves nothing.
 
 ## Left
 - A thin link is first gone round by way of a neighbour, which shares it. That costs about 400 ms.

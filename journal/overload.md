@@ -1,6 +1,6 @@
 # Overload: one rule, by the wait that a bet can expect
 
-2027-01-05. **Amended** by [Near capacity](near-capacity.md), which changed its horizons and its room in a surge. It replaces the congestion window of `26e6541`, whose history is in this page at that commit.
+2027-01-05. This stands. It replaces the congestion window of `26e6541`, whose history is in this page at that commit.
 
 - **Decision:** while a shard answers late, a new write is admitted only if the writes ahead of it can be answered within a budget. The replica and the SDK apply the same code, `api/admission`.
 - **The number:** offered 900,000 bets a second, four cores decided 277,000 and 283,000 in time, and 127,000 in a bad run, where they had decided under 5,000.
@@ -94,7 +94,7 @@ So batching less (`6d3c621`) seems to be most of the regression on four cores, o
 On the thin link with no witness, 2,137 of 16,000 bets a second were accepted, and resolves took the rest of the link. The longest gap and a suspension each took 0.1 s, and no shard moved.
 
 ### The last timing
-At `e97b924`, on quiet VMs of 32 cores, alternately, with no warm-up. [A later timing](near-capacity.md#the-last-timing) overtakes this one. These are all of the runs. Each that finished was audited, with no violation and no bet unanswered.
+At `e97b924`, on quiet VMs of 32 cores, alternately, with no warm-up. These are all of the runs. Each that finished was audited, with no violation and no bet unanswered.
 
 | p99.9 in ms | `0ee9350` | `e97b924` |
 | --- | --- | --- |

@@ -29,24 +29,7 @@ have decided to grant it, and votes only when they make a mandate. The wire form
 "proposal" or "transfer".
 
 Instead of pre-votes, replicas exchange reports while they wait for their promises to run out. That time is idle
-anyway, so the election itself is one round trip to the witness. The grant was another, until [the first batch went with it](failover.md).
-
-## Doing without the library
-
-We use so little of the library that it is fair to ask whether it earns its place. What is left to it is matching and repairing logs, the flow of appends, and the commit index, under joint
-majorities too. Against that, the adapter (`core/shard/raft.go` and `raft_storage.go`) is 500 lines, and leans on behaviour that the library does not promise:
-to step down, to forget what a follower acknowledged, and to wait for a read. `raft_test.go` pins each trick, and every new version of the library may break one.
-
-| Option | Built | For | Against |
-| --- | --- | --- | --- |
-| The library, with its own elections | No | No tricks | The traps above, and a failover on random timers |
-| Replication of our own | By a review of `26e6541`, as a sketch. It is in no commit | 254 lines, and it passed the tests | So did two classic bugs that were planted in it. One was figure 8 of the Raft paper: committing an entry of an earlier epoch by counting its copies |
-| **The library, for the log alone** | Yes | Its own tests and its years in etcd guard those rules | The adapter |
-
-The 254 lines and the two bugs were given to us by that review, and we did not repeat them. The adapter's size is our own count. We have no timing of either against the other.
-
-So we keep the library, because our tests could not tell a right replacement from a wrong one. That is also a warning about the rules which we do own: the near side
-commits by a rule of ours, and has its own guard against figure 8 (`core/shard/near.go`: `releaseNear`).
+anyway, so the election itself is one round trip to the witness, and the grant is another.
 
 ## Calls wait where they arrive
 
@@ -101,8 +84,3 @@ A more general election rule: accept any votes that still make a majority after 
 one site. It is safe if old disks lie in one site at a time, and would elect in some cases where we now wait, such as one
 node dead and one restarted in each region. But it leans on the fault model with no slack: two rolled-back disks in
 different sites would lose bets silently, where the present rule waits.
-
-## Decide again if
-
-- the simulator or a model catches both of those planted bugs, and the library either breaks one of our tricks or shows in a profile of the peak;
-- operators are called for `recover` more often than disks really come back old.

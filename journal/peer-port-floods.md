@@ -1,6 +1,6 @@
 # Floods on the peer port
 
-2027-01-04. This stands.
+2027-01-04
 
 - **Decision:** a new connection never waits for room. It evicts a handshake from the largest group of similar callers, and nodes mark their ClientHello so that they are a group apart.
 - **The number:** 1,500 silent connections kept a peer out for all of a 30 s test. Against 4,000 that redial at once, it now connects in 0.33 s.

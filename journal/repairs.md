@@ -1,6 +1,6 @@
 # Repairs that finish, and disks that fill
 
-2027-01-04. This stands.
+2027-01-04
 
 - **Decision.** A running node fetches only its bad entries from peers, and rebuilds bad index files from its log. Every disk keeps a reserve that bets may not use.
 - **The number.** One flipped bit in a log of 5 million bets, on a disk 85% full: one entry fetched, and no restart. Before, at 60% full, the node ran out of disk.
@@ -28,7 +28,7 @@ at "a restart rebuilds it", which is true, and is the one thing that a node must
   The seal already says where each entry lies, and the format does not change.
 
 A healed segment is written as a new file if there is room, because a disk may never remap a bad sector, and after a failed sync the kernel's cache would hide the
-damage from the next boot ([G](runs/searches.md)). Otherwise whole blocks are overwritten. Nothing is written until every copy has arrived, so a read error that passes costs nothing.
+damage from the next boot ([G](searches.md)). Otherwise whole blocks are overwritten. Nothing is written until every copy has arrived, so a read error that passes costs nothing.
 
 The old repairs remain for what cannot be pinned down, such as a missing file. They now read around bad sectors. They give back what they set aside,
 oldest first, only as the disk nears full, and only while every shard has an owner with a verified disk.

@@ -2,7 +2,7 @@
 
 2027-01-04. The modules stand. The transport and its hook in the SDK are [gone](stock-clients.md).
 
-- **Decision:** `client` and `api` are Go modules of their own, and the transport for one JSON call a bet moved to the lab (`internal/lab/jsoncall`, at `26e6541`).
+- **Decision:** `client` and `api` are Go modules of their own, and the transport for one JSON call a bet lives in `internal/lab/jsoncall`.
 - **The number:** the example wallet has 20 modules in `go list -m all`, itself included, where it had 54. It builds with 7 besides our two.
 - **Price:** a release needs the tags `api/vX.Y.Z` and `client/vX.Y.Z`. `./...` no longer covers everything, and `go install …@version` refuses the server's `replace` lines.
 

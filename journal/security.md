@@ -1,11 +1,5 @@
 # Security
 
-2027-01-04. This stands. The fast path for JSON that it mentions [is gone](http-shortcut.md), and what a client may hold is in [hostile clients](hostile-clients.md).
-
-- **Decision:** clients use TLS, tokens have roles and live in the registry, and certificates are replaced while a node runs.
-- **The number:** with TLS, the console, metrics and an export all on, the peak cost 0.1 ms more at p99.9 and 0.7% more CPU. The goal was at most 5%.
-- **Price:** a node that is cut off may honour a revoked token for local reads. A change of authority redials every link: p99.9 was 186 ms for that second.
-
 Client ports were plain HTTP, one token could do everything, a change to it took a rolling restart, and certificates lasted
 thirty years because nothing could replace them. [The result](../docs/security.md) was to cost the peak no more than 5%.
 
@@ -57,11 +51,11 @@ revocation.
 
 **A node on an old disk knows old tokens.** It would accept a revoked one, and tell a new one `unauthenticated`, which is
 final. So it answers `unavailable` until it has asked the registry's owner. If that one shard is stopped, two seconds of
-agreement with peers that are under some lease will do. The word of one pulse was not enough: see [the second check](runs/second-check.md). It has no
+agreement with peers that are under some lease will do. The word of one pulse was not enough: see [the second check](second-check.md). It has no
 route for a bet before that anyway. We did not make a running node refuse tokens when it is cut off: it can commit nothing,
 and local reads are meant to outlast a cut. The price is that it may honour a revoked token for those. It used to call a new
 token `unauthenticated` too, while the same bet could be committing elsewhere. It now asks the registry's owner first: see
-[the second check](runs/second-check.md).
+[the second check](second-check.md).
 
 **A stream is checked every 200 ms,** and not for each message. That costs a bet nothing, and also ends a feed that only
 listens. It ends as `unavailable`: `unauthenticated` promises that nothing was recorded, and bets in flight may have been.

@@ -1,6 +1,6 @@
 # Real storage on a simulated disk
 
-2027-01-04. This stands.
+2027-01-04
 
 - **Decision.** Storage reaches the world through a file system, a task runner and a random source that it is given. The simulator passes its own, and runs the real store on one goroutine.
 - **The number.** On the simulated disk a store opens in 30 to 60 µs, an append takes about 14 µs, and a checker's look at the durable bytes adds about 3 µs.

@@ -1,6 +1,6 @@
 # What the simulator found
 
-2027-01-04. This stands. From "Bare replicas" on, it describes the simulator that this one replaced. Later searches are [among the runs](runs/searches.md).
+2027-01-04
 
 - **Decision:** `homeward sim` runs whole nodes: `host.Host`, with the real frames, segments and index, on disks whose durable bytes the referee reads for itself.
 - **The number that settled it:** of 20 bugs planted in the review of `0ee9350`, 11 passed the tests, most of them in code that the simulator did not run. Its first 60,000 seeds of whole nodes found nine real ones.

@@ -4,7 +4,7 @@
 
 - **Decision:** four of the six were the node's, and are mended. The operator's cap and the queues that grew are gone. Two were the referee's, and its rules are narrowed by no more than those cases.
 - **The number:** with the cap and the large queues taken out, 4 of 6,000 seeds failed. With the node mended, none of the 6,000 fails in either way.
-- **Price:** a relayed read that is slow may be served up to five times. A node's changes to the registry wait for each other, and go in batches.
+- **Price:** a relayed read that is slow may be served up to five times. A node's changes to the registry wait for each other.
 
 Every figure here was measured. A review gave us the seeds, and sketches for the first four.
 
@@ -45,6 +45,6 @@ of those that ran at once all lost but one. Each loser added a rejection to the 
 Seventy changes at once, through seven nodes, take 4.7 s of simulated time, and took 8.4 s. We also had a loser read the winner's change from its own
 region, and not from the owner. Over six workloads that took 10.9 to 13.6 s against 11.1 to 14.0, so we dropped it.
 
-**That did not wholly mend it.** The registry took one change for each round trip between the regions, and two for one that enters at a witness. With round trips of
-70 and 80 ms that is seven a second, and a storm can leave more than ten seconds' worth. Seed 3026 of `409223b` did. Since `02284a2` a node puts the changes that are waiting
-in one record, once every node speaks a protocol that allows it. No later search has met this.
+**This is not wholly mended.** The registry takes one change for each round trip between the regions, and two for one that enters at a witness. With round trips of
+70 and 80 ms that is seven a second, and a storm can leave more than ten seconds' worth. Seed 3026 of `409223b` did. The cure is to put several changes
+in one record, which needs a new version of the protocol.

@@ -5,7 +5,7 @@
 - **Decision.** Leases and time-outs follow what is measured, and back off. A node blames nobody for time in which it did not run itself.
   A node whose disk is far slower than its peers' hands its shards over.
 - **The number.** With every node running a tenth of the time, 0ee9350 held 98 to 145 elections in 14 s. Now it holds none.
-- **Price.** For some seconds after a late round of renewals, a failover may take up to 2 s to begin, and not one lease.
+- **Price.** For some seconds after a late round of renewals, a failover may take up to 2 s to begin, and not 0.4 s.
 
 ## The problem
 

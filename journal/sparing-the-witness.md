@@ -1,11 +1,5 @@
 # Sparing the witness
 
-2027-01-04. This stands. A new owner now learns where each log ends [from the votes](failover.md), and not from the reports.
-
-- **Decision:** the owner holds each append to the witness back for 60 ms, and drops it if both regions have the entries by then.
-- **The number:** at the peak the witness used 0.34 cores, where it had used 1.08. That is one run of each, and the second also had the single loop.
-- **Price:** the witness is always behind when a region dies, and [its connection is cold](failover.md#markets-that-stay).
-
 ## The problem
 
 The witness is meant to be small, but as a Raft voter it was sent every entry of all 48 shards, synced each, and forgot it

@@ -1,6 +1,6 @@
 # A reopen names the version that it reopens
 
-2027-01-04. This stands. Later changes of the protocol [need no stop](upgrades.md).
+2027-01-04
 
 - **Decision:** a reopen must carry `marketVersion`. It is a term of the key, is kept in the record, and no client of ours ever refreshes it.
 - **The number:** after an acknowledged suspension, a held-up reopen let in 2 of 3 later bets. Now it lets in none.

@@ -1,11 +1,5 @@
 # The tail at the peak
 
-2027-01-04. The third copy and the rig's pinned cores stand. The pace was **replaced** by [fewer wake-ups](wake-ups.md), so the times here are not today's.
-
-- **Decision:** a bet that enters away from its owner takes whichever third copy comes first. The rig gives each node cores of its own, and a busy node seals less often and rests less.
-- **The number:** the peak's p99.9 went from between 54 and 65 ms to between 47 and 48.
-- **Price:** most of that gain is the rig's, and does nothing for a real cluster. The JSON peak cost 8% more CPU.
-
 ## The problem
 
 At the peak the median bet waited 42 ms and p99.9 was 68, over a floor of 35. Most seconds had a p99.9 near 50 ms, but one in

@@ -1,6 +1,6 @@
 # The timer wheel and the protobuf shortcut
 
-2027-01-04. **Half reversed.** The shortcut is still gone, but the wheel has come back: this trial had no surge, in which the timers [took 30% of the load's CPU](overload.md).
+2027-01-04. The wheel has since come back: this trial had no surge, in which the timers [took 30% of the load's CPU](overload.md).
 
 - **Decision:** both are deleted. `07b91c2` still has them, as `client/wheel.go` and `internal/codec/wire.go`.
 - **The number:** at 500,000 bets a second, p99.9 was 73.9 ms with the wheel and 75.8 without; 72.1 ms with the shortcut and 70.0 without. Both differences are within the spread of the runs.

@@ -3,7 +3,7 @@
 2027-01-05. This stands. It replaces the pacing of [Batching](batching.md).
 
 - **Decision:** a busy node takes its turns at fixed times, and seals once in 8 ms, on a beat that all nodes share. The kernel may fire its timers 1 ms late.
-- **The number:** the peak costs 63 to 76 CPU seconds for a million bets, where `26e6541` cost 143 or 144.
+- **The number:** the peak costs 57 to 69 CPU seconds for a million bets, where `26e6541` cost 142 to 150.
 - **Price:** about 7 ms at the median, and half a turn's rest, 0.8 ms, on each step of an election.
 
 ## The problem
@@ -41,15 +41,12 @@ These were built and taken out again. `409223b` has the first two, and `62c0b1a`
 - **Longer periods for a node whose turns take much of its time.** Under overload it decided no more than a fixed period did.
 
 ## Measured
-`homeward drill peak --duration 15s`, alternately, audited, on a VM of 32 cores that ran nothing else:
+`homeward drill peak --duration 12s`, alternately, audited, on a quiet VM of 32 cores:
 
-| | CPU s per million bets | p50, ms | p99.9, ms | The host took, % | Seven idle nodes, cores |
-| --- | --- | --- | --- | --- | --- |
-| `26e6541` | 144, 143, 143 | 42, 41, 41 | 73, 52, 51 | 5.3, 6.6, 1.5 | 0.88 |
-| `71c3975` | 76, 63, 69 | 48, 47, 47 | 58, 59, 57 | 2.1, 0.2, 0.3 | 0.90 |
-
-The aim was half of the CPU, with p99.9 within 10 ms. By the medians it is 48% and 7 ms, and one run of the three was over half.
-The idle figure is from one run each, of `homeward dev` for ten seconds. Two earlier runs of `26e6541` differed by 0.08, so it shows no change.
+| | CPU s per million bets | p50, ms | p99.9, ms | Seven idle nodes, cores |
+| --- | --- | --- | --- | --- |
+| `26e6541` | 150, 142, 143 | 41, 40, 40 | 62, 51, 52 | 0.92, 0.84 |
+| `0145396` | 69, 63, 57 | 48, 47, 47 | 60, 57, 58 | 0.92, 0.79 |
 
 ## When to decide again
 If a new Go changes how its monitor sleeps, the slack will be harmless and useless, and only `server_cpu_s` will show it.

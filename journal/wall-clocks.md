@@ -1,6 +1,6 @@
 # Wall clocks: who may judge a deadline
 
-2027-01-04. This stands, but the clocks now travel in [the nodes' heartbeats](one-view.md), and not in each replica's reports.
+2027-01-04
 
 - **Decision.** An owner judges `notAfter` only while a majority of its voters agrees with its wall clock. Otherwise it leaves those bets
   undecided, takes the others, and hands over.

@@ -1,12 +1,6 @@
 # When a cut heals
 
-2027-01-04. **Partly replaced.** Frames now [go round a cut](one-view.md), so a bet is no longer refused at once during one, and the 122 ms below is not today's. The owner still drops what a far-behind replica forwards.
-
-- **Decision:** an owner drops what a far-behind replica forwards, and no call goes to a node that cannot hear its sender.
-- **The number:** after a one-way cut healed, the worst second's p99 fell from 1,678 ms to 183. After a full cut it fell from 353 to 271.
-- **Price:** a replica that had just caught up [still looked far behind](failover.md#two-faults-that-the-runs-found), which cost some bets 500 ms. The 271 misses our 250.
-
-**The problem.** The [final check](runs/final-check.md) found that markets which had never moved were slow for a second *after* a cut
+**The problem.** The [final check](final-check.md) found that markets which had never moved were slow for a second *after* a cut
 healed: p99 of 317 to 1,071 ms, in four heals of four, against about 200 during the cut. Nearly all the slow bets were on the hot
 market, and its owner's own region was slow too. Our drills had only killed and restarted, and had not timed a heal.
 

@@ -105,9 +105,6 @@ func TestAnOrdinaryUserRunsTheFirstBetFromTheArchiveAlone(t *testing.T) {
 	}
 	out, err := script.CombinedOutput()
 	answers := regexp.MustCompile(`\{"record":.*?"OUTCOME_ACCEPTED".*?"decidedAt":\s*"[^"]*"`).FindAllString(string(out), -1)
-	if !strings.Contains(string(out), "REASON_INSUFFICIENT_FUNDS") {
-		t.Errorf("want the second bet rejected for lack of funds, got:\n%s", out)
-	}
 	if err != nil || len(answers) != 2 || answers[0] != answers[1] {
 		t.Errorf("want the same record through both regions, got %v:\n%s", err, out)
 	}

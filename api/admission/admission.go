@@ -15,18 +15,9 @@ const (
 	// slack is held on top of what the budget allows. It covers the chance bunching of a quiet
 	// shard's requests, and lets a window that has shut find out that answers come again.
 	slack = 16
-	// burst is held on top of that while a surge is new. It is a round trip of the busiest market, three times over.
-	burst = 6144
-	// Averages cover about these times. The short one sees a surge or a recovery at once, the medium
-	// one outlasts a hiccup, and the long one says what is usual.
-	shortHorizon  = 100 * time.Millisecond
-	mediumHorizon = 600 * time.Millisecond
-	longHorizon   = 1500 * time.Millisecond
-	// surgeHorizon is how slowly the wait in a surge becomes the usual one. It must in the end, or a
-	// path that grew longer as the surge began would keep the window shut for ever.
-	surgeHorizon = 2 * time.Minute
-	// shrunkHorizon takes its place in a window that has shrunk to the usual load, and is still not quick.
-	shrunkHorizon = 5 * time.Second
+	// Present rates are averages over shortHorizon, and the usual one over longHorizon.
+	shortHorizon = 100 * time.Millisecond
+	longHorizon  = 1500 * time.Millisecond
 	// learningTime is how long a new or idle window takes whatever it is offered for usual.
 	learningTime = 500 * time.Millisecond
 	// memory is how long one late answer, or one refusal, is remembered.
@@ -56,45 +47,39 @@ type Seat struct {
 type Window struct {
 	// Budget is the longest wait that a request may expect. It must be set.
 	Budget time.Duration
-	// OfferedAgain says that refused requests come back. Their backlog looks like a surge, and drains
-	// only if that leaves room to spare: for twice the usual load, and for a wait that has doubled.
-	OfferedAgain bool
 
 	held            int
 	markets, tokens sketch
 
-	// Over the short horizon, and the medium one.
-	recent, steady               speed
-	offeredRecent, offeredSteady sum
-
-	usual     sum           // What is offered, over the long horizon. It stands still in a surge, or while the rule is in force.
-	usualWait time.Duration // It falls with the mean wait at once, and rises slowly. So it is about the path's.
-	surge     int           // In percent, up to fullSurge.
+	// A request that took the nth place and waited for t shows that the shard answers n in t.
+	// Unlike a count of answers, that is true from the first, and however they are bunched.
+	places, waits sum // Of the requests that have lately ended. The waits are in milliseconds.
+	offered       sum
+	usual         sum // Like offered, but it stands still while requests are being refused.
+	// Of the requests that were answered while none was being refused.
+	usualAnswers, usualWaits sum
 
 	learningUntil time.Duration
 	agedAt        time.Duration
-	step          time.Duration // By which it last aged.
 
-	activeAt      time.Duration // The last answer to a write, or the request that ended an idle time.
+	activeAt      time.Duration // The last answer, or the request that ended an idle time.
 	resumedAt     time.Duration // When answers began again after a silence.
 	excusedUntil  time.Duration // Until then, no further silence is excused.
 	lateUntil     time.Duration // The last late answer, plus memory.
-	overdueUntil  time.Duration // The last answer that took most of the budget, plus memory.
-	refusingUntil time.Duration // The last refusal for want of room, plus memory.
-	burstingUntil time.Duration // The last refusal of a burst, plus memory.
+	overdueUntil  time.Duration // The last answer that took half of the budget, plus memory.
+	refusingUntil time.Duration // The last refusal, plus memory.
 }
 
 // Admit reports whether a new request may go ahead, and if so holds it.
 func (w *Window) Admit(f Flow, now time.Duration) (Seat, bool) {
 	w.age(now)
-	w.offeredRecent.addOver(shortHorizon, w.step)
-	w.offeredSteady.add(1)
+	w.offered.add(1)
 	if w.usual == 0 {
 		w.learningUntil = now + learningTime
 	}
 	if now < w.learningUntil {
-		w.usual = w.offeredRecent * sum(longHorizon/shortHorizon)
-	} else if w.learnsUsual(now) {
+		w.usual = w.offered * sum(longHorizon/shortHorizon)
+	} else if now >= w.refusingUntil {
 		w.usual.add(1)
 	}
 	return w.AdmitAgain(f, now)
@@ -106,12 +91,8 @@ func (w *Window) AdmitAgain(f Flow, now time.Duration) (Seat, bool) {
 	if w.held == 0 {
 		w.activeAt = now
 	}
-	switch {
-	case w.InForce(now) && w.inEarnest(now) && !w.fits(f, w.room()):
+	if w.InForce(now) && w.inEarnest(now) && !w.fits(f) {
 		w.refusingUntil = now + memory
-		return Seat{}, false
-	case w.bursting(now) && !w.fits(f, burst+w.answersIn(w.Budget)):
-		w.burstingUntil = now + memory
 		return Seat{}, false
 	}
 	w.count(f, 1)
@@ -122,7 +103,8 @@ func (w *Window) AdmitAgain(f Flow, now time.Duration) (Seat, bool) {
 // It stays true for as long as it has to refuse, or the excess would rush in all at once.
 //
 // An overloaded shard answers late, and one that fails over does not answer at all. That is
-// worth waiting for, so the rule comes into force only while late answers keep coming.
+// worth waiting for, so the rule comes into force only while late answers keep coming. Prompt ones
+// say nothing either way: a replica answers retries at once, with or without an owner.
 func (w *Window) InForce(now time.Duration) bool {
 	return now < w.refusingUntil || w.answeringLate(now)
 }
@@ -135,19 +117,11 @@ func (w *Window) Late(now time.Duration) bool { return now < w.lateUntil }
 // inEarnest keeps a hiccup from beginning the refusals. While the load is rising, the first late
 // answers had early places, and make the shard look far slower than it is.
 func (w *Window) inEarnest(now time.Duration) bool {
-	return now < max(w.overdueUntil, w.refusingUntil) || w.surge == fullSurge
+	return now < max(w.overdueUntil, w.refusingUntil) || w.offeredFarMoreThan(max(w.answersIn(time.Second), w.usual.perSecond(longHorizon)))
 }
 
-// bursting reports whether a surge has begun whose answers have yet to show if the shard can take it.
-// That takes a round trip or two, in which a large one could bring seconds of work. A failover also brings
-// the other region a surge, but while no write is answered, or only its backlog.
-func (w *Window) bursting(now time.Duration) bool {
-	writing := !w.silent(now) && now >= w.resumedAt+w.Budget
-	return w.surge == fullSurge && (writing || now < w.burstingUntil)
-}
-
-func (w *Window) fits(f Flow, room int) bool {
-	room += slack
+func (w *Window) fits(f Flow) bool {
+	room := slack + w.room()
 	if min(w.markets.side(f.Market, w.held), w.tokens.side(f.Token, w.held)) < room/reserved {
 		return true
 	}
@@ -155,62 +129,37 @@ func (w *Window) fits(f Flow, room int) bool {
 	return w.held+own/ownShare < room
 }
 
-// room returns how many requests may be held. That is as many as the shard can answer within the
-// budget, unless it is offered more than it takes.
-func (w *Window) room() int {
-	full := w.answersIn(w.Budget)
-	least := min(w.roomInSurge(), full)
-	return full - (full-least)*w.surge/fullSurge
-}
-
-// answersIn goes by the better of the two speeds. Just after a hiccup the recent one is at its worst,
-// though the shard is well again, and a smaller window would refuse bets that would have been in time.
-func (w *Window) answersIn(d time.Duration) int {
-	return max(w.recent.answersIn(d), w.steady.answersIn(d))
-}
-
-// fullSurge is the surge of a shard that is offered half as much again as it takes.
-const fullSurge = 50
-
-// measureSurge returns by how many percent the offered load is above both what the shard answers and what
-// it usually gets. Without that excess, a long wait is more likely a longer path or a hiccup than
-// a queue, and holding less would lose bets and gain no time.
-func (w *Window) measureSurge() int {
-	taken := max(w.steady.answersIn(time.Second), w.usual.perSecond(longHorizon), 1)
-	// The steady rate is slow to see a surge begin or end, and the recent one would take a bunch for one.
-	recent := w.offeredRecent.perSecond(shortHorizon)
-	offered := min(max(w.offeredSteady.perSecond(mediumHorizon), recent*4/5), recent)
-	excess := max(offered-taken, 0)
-	return min(100*excess/taken, fullSurge)
-}
-
-// roomInSurge is small. Many are refused whatever the room, so the rest may as well be quick, and
-// have most of the budget left for a hiccup.
+// room returns how many requests the shard can answer within the budget.
 //
-// A wait that the path alone uses up would shrink the window to nothing, and what it then refused
-// would keep the surge going. So a surge leaves twice the usual wait, and room for the usual load.
-func (w *Window) roomInSurge() int { return max(w.roomToBeQuick(), w.roomForUsual()) }
-
-func (w *Window) roomToBeQuick() int {
-	if w.OfferedAgain {
-		return w.answersIn(max(w.Budget/2, 3*w.usualWait))
+// A surge is far more than the shard can take, and than it usually gets. Many are refused
+// whatever the budget, so the rest may as well be quick. Otherwise a long wait is more likely
+// a longer path or a hiccup than a queue, and holding less would lose bets and gain no time.
+//
+// A budget that the path alone uses up would shrink the window to nothing, and what it then refused
+// would keep the surge going. So a surge leaves twice the usual wait, and never costs the usual answers.
+func (w *Window) room() int {
+	if w.surging() {
+		usualWait := time.Duration(w.usualWaits/max(w.usualAnswers, 1)) * time.Millisecond
+		return w.answersIn(min(max(w.Budget*3/8, 2*usualWait), w.Budget))
 	}
-	return w.steady.answersIn(max(w.Budget*3/10, 2*w.usualWait))
+	return w.answersIn(w.Budget)
 }
 
-func (w *Window) roomForUsual() int {
-	usual := w.usual.perSecond(longHorizon) * int(w.steady.meanWait().Milliseconds()) / 1000
-	if w.OfferedAgain {
-		usual *= 2
-	}
-	largest := w.markets.estimate(w.markets.largest) + w.tokens.estimate(w.tokens.largest)
-	return usual + largest/ownShare - slack // So fits lets even the largest flow hold just that much.
+func (w *Window) surging() bool {
+	answered := w.answersIn(time.Second)
+	return w.offeredFarMoreThan(answered) && answered >= w.usual.perSecond(longHorizon)
+}
+
+func (w *Window) offeredFarMoreThan(perSecond int) bool {
+	return w.offered.perSecond(shortHorizon) > perSecond*3/2
+}
+
+func (w *Window) answersIn(d time.Duration) int {
+	return int(int64(w.places) * d.Milliseconds() / int64(max(w.waits, 1)))
 }
 
 // lateAfter is above the wait for a healthy shard, and leaves time to act before the budget is spent.
-func (w *Window) lateAfter() time.Duration {
-	return min(max(w.Budget/5, w.usualWait*3/2), w.Budget/2)
-}
+func (w *Window) lateAfter() time.Duration { return w.Budget / 5 }
 
 func (w *Window) silent(now time.Duration) bool { return now-w.activeAt > w.lateAfter() }
 
@@ -219,13 +168,9 @@ func (w *Window) Answered(s Seat, since, now time.Duration) {
 	if s == (Seat{}) {
 		return
 	}
-	if now-since < min(w.usualWait/2, w.Budget/20) {
-		w.forgetRetry(s)
-		return
-	}
 	// A queue grows by degrees, so an overdue answer with no late ones before it ends a silence too.
 	resumed := w.silent(now) || now-since > w.Budget/2 && !w.answeringLate(now)
-	if resumed && now >= max(w.excusedUntil, w.refusingUntil, w.burstingUntil) {
+	if resumed && now >= max(w.excusedUntil, w.refusingUntil) {
 		// The wait for a new owner says nothing of how fast that owner is.
 		w.resumedAt = now
 		w.excusedUntil = now + excuseEvery
@@ -235,24 +180,14 @@ func (w *Window) Answered(s Seat, since, now time.Duration) {
 	if waited > w.lateAfter() {
 		w.lateUntil = now + memory
 	}
-	if waited > w.Budget*4/5 {
+	if waited > w.Budget/2 {
 		w.overdueUntil = now + memory
 	}
 	w.end(s, waited, now)
-	switch {
-	case w.usualWait == 0:
-		w.usualWait = now - since
-	case now >= w.resumedAt+mediumHorizon: // Until then the mean has waits that were cut short.
-		w.usualWait = min(w.usualWait, max(w.steady.meanWait(), now-since))
+	if now >= w.refusingUntil {
+		w.usualAnswers.add(1)
+		w.usualWaits.add(waited.Milliseconds())
 	}
-}
-
-// forgetRetry ends a request that was answered too soon to have been written. That needs no
-// owner, so it says nothing of the shard's speed, and a storm of them is no surge.
-func (w *Window) forgetRetry(s Seat) {
-	w.offeredRecent.removeOne()
-	w.offeredSteady.removeOne()
-	w.Withdrawn(s)
 }
 
 // Overtaken ends a request that was answered by some other way. That does not show this way to be late.
@@ -285,8 +220,8 @@ func (w *Window) Withdrawn(s Seat) {
 
 func (w *Window) end(s Seat, waited, now time.Duration) {
 	w.age(now)
-	w.recent.add(s.place, waited)
-	w.steady.add(s.place, waited)
+	w.places.add(int64(s.place))
+	w.waits.add(waited.Milliseconds() + 1)
 	w.count(s.flow, -1)
 }
 
@@ -297,38 +232,63 @@ func (w *Window) age(now time.Duration) {
 		return
 	}
 	w.agedAt += elapsed
-	w.step = elapsed
-	w.offeredRecent.decay(shortHorizon, elapsed)
-	w.offeredSteady.decay(mediumHorizon, elapsed)
-	if w.learnsUsual(now) {
+	w.offered.decay(shortHorizon, elapsed)
+	if now >= w.refusingUntil {
 		w.usual.decay(longHorizon, elapsed)
-	}
-	switch {
-	case now >= w.refusingUntil:
-		w.raiseUsualWait(longHorizon, elapsed)
-	case w.roomToBeQuick() < w.roomForUsual()*9/8:
-		w.raiseUsualWait(shrunkHorizon, elapsed)
-	default:
-		w.raiseUsualWait(surgeHorizon, elapsed)
+		w.usualAnswers.decay(longHorizon, elapsed)
+		w.usualWaits.decay(longHorizon, elapsed)
 	}
 	if !w.silent(now) { // What the last answers showed is all that is known.
-		w.recent.decay(shortHorizon, elapsed)
-		w.steady.decay(mediumHorizon, elapsed)
+		w.places.decay(shortHorizon, elapsed)
+		w.waits.decay(shortHorizon, elapsed)
 	}
-	w.surge = w.measureSurge()
-}
-
-func (w *Window) learnsUsual(now time.Duration) bool {
-	return !w.InForce(now) && w.surge < fullSurge
-}
-
-func (w *Window) raiseUsualWait(horizon, elapsed time.Duration) {
-	perMillisecond := max(w.steady.meanWait()-w.usualWait, 0) / (horizon / time.Millisecond)
-	w.usualWait += perMillisecond * (min(elapsed, horizon) / time.Millisecond)
 }
 
 func (w *Window) count(f Flow, change int32) {
 	w.held += int(change)
 	w.markets.add(f.Market, change)
 	w.tokens.add(f.Token, change)
+}
+
+// sum is a total that fades, so that it is about that of the last horizon. It counts in fractions,
+// but is a whole number, because floating point may round differently between machines.
+type sum int64
+
+const fractions = 1 << 12
+
+func (s *sum) add(n int64) { *s += sum(n * fractions) }
+
+func (s *sum) decay(horizon, elapsed time.Duration) {
+	*s = *s * sum(horizon.Milliseconds()) / sum((horizon + elapsed).Milliseconds())
+}
+
+func (s sum) perSecond(horizon time.Duration) int {
+	return int(int64(s) * time.Second.Milliseconds() / horizon.Milliseconds() / fractions)
+}
+
+// sketch counts what each flow holds in fixed space: a count-min sketch, with a row for
+// each byte of the hash. A flow is taken for another only if both bytes are the same.
+type sketch struct {
+	rows    [2][256]int32
+	largest uint16 // The flow that held the most when it last grew.
+}
+
+func (s *sketch) add(hash uint16, change int32) {
+	s.rows[0][byte(hash)] += change
+	s.rows[1][byte(hash>>8)] += change
+	if s.estimate(hash) > s.estimate(s.largest) {
+		s.largest = hash
+	}
+}
+
+func (s *sketch) estimate(hash uint16) int {
+	return int(min(s.rows[0][byte(hash)], s.rows[1][byte(hash>>8)]))
+}
+
+// side returns what the largest flow holds, if hash is that one, and otherwise what the rest do.
+func (s *sketch) side(hash uint16, total int) int {
+	if hash == s.largest {
+		return s.estimate(hash)
+	}
+	return total - s.estimate(s.largest)
 }

@@ -105,21 +105,12 @@ func (d *driver) write(ctx context.Context, queue <-chan *history.Entry, fail fu
 			}
 		}
 		for _, bet := range batch {
-			bet.Result = result
-			if p, places := d.system.(placer); places && result == history.OK {
-				p.place(bet, d.answer)
+			if bet.Result = result; bet.Via == history.North {
+				d.end(bet)
 			} else {
-				d.answer(bet)
+				d.back.send(bet)
 			}
 		}
-	}
-}
-
-func (d *driver) answer(bet *history.Entry) {
-	if bet.Via == history.North {
-		d.end(bet)
-	} else {
-		d.back.send(bet)
 	}
 }
 

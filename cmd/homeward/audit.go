@@ -18,9 +18,8 @@ func newAudit() *cobra.Command {
 		Use:   "audit HISTORY...",
 		Short: "Hold what clients sent and got back against the ledger of both regions",
 		Long: `Audit reads the final ledger of both regions, and holds it against the histories
-that homeward load saved, promise by promise. It reads the statement of every funded
-account too, and holds that against the markets. Give it the history of every load
-that wrote to those markets and accounts, once they have all ended.
+that homeward load saved, promise by promise. Give it the history of every load
+that wrote to the markets, once they have all ended.
 
 It exits 1 if a promise was broken, a request has no final answer, or a region
 could not be read.`,
@@ -31,8 +30,8 @@ could not be read.`,
 	target := addClusterFlags(cmd)
 	flags := cmd.Flags()
 	flags.DurationVar(&o.Skew, "skew", 250*time.Millisecond, "the most by which the clocks of the nodes and the loads may differ")
-	flags.BoolVar(&o.Partial, "partial", false, "other clients wrote to these markets or accounts too, so leave out the checks that need every request")
-	flags.BoolVar(&o.Resolve, "resolve", false, "first resolve each bet or transfer that got no final answer, which aborts it unless it was decided")
+	flags.BoolVar(&o.Partial, "partial", false, "other clients wrote to these markets too, so leave out the checks that need every request")
+	flags.BoolVar(&o.Resolve, "resolve", false, "first resolve each bet that got no final answer, which aborts it unless it was decided")
 	flags.StringVar(&o.Without, "without", "", "a `region` that is known to be down, and is not to be audited")
 	flags.DurationVar(&o.Patience, "patience", audit.DefaultPatience, "how long to wait for a region that is behind")
 	flags.StringVar(&reportFile, "report", "", "also write the findings to this `file`, as JSON")

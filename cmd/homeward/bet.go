@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,7 +24,6 @@ func newBetPlace(f *requestFlags) *cobra.Command {
 	var (
 		bet    client.Bet
 		side   string
-		price  string
 		within time.Duration
 	)
 	cmd := &cobra.Command{
@@ -34,17 +32,11 @@ func newBetPlace(f *requestFlags) *cobra.Command {
 		Long: `Place a bet, exactly once. The same market, account and request id always get
 the same record, in either region. With no request id, a new one is drawn.
 
-An account named north.NAME or south.NAME is funded: the bet's liability comes out
-of its balance. See homeward account.
-
 A rejection is a decision like any other: it is printed, and the exit code is 0.`,
 		Example: `  homeward bet place north.final ana b7 --selection 1 --price 250 --stake 3000
   homeward bet place north.final bo --selection 2 --side lay --price 410 --stake 500 --via south`,
 		Args: wantArgs(2, 3),
-		PreRunE: func(_ *cobra.Command, args []string) error {
-			if len(args) == 3 && bet.RequestID != "" {
-				return errors.New("give the request id once: as the third argument, or with --request-id")
-			}
+		PreRunE: func(*cobra.Command, []string) error {
 			sides := map[string]client.Side{"back": client.Back, "lay": client.Lay}
 			if bet.Side = sides[side]; bet.Side == 0 {
 				return fmt.Errorf("--side is %q: use back or lay", side)
@@ -52,11 +44,6 @@ A rejection is a decision like any other: it is printed, and the exit code is 0.
 			return nil
 		},
 		RunE: f.run(func(ctx context.Context, c *client.Client, w io.Writer, args []string) error {
-			hundredths, err := strconv.ParseUint(price, 10, 32)
-			if err != nil {
-				return fmt.Errorf("--price is %q: give the decimal odds in hundredths, such as 250 for 2.50", price)
-			}
-			bet.Price = uint32(hundredths)
 			bet.Market, bet.Account = args[0], args[1]
 			if len(args) == 3 {
 				bet.RequestID = args[2]
@@ -68,9 +55,6 @@ A rejection is a decision like any other: it is printed, and the exit code is 0.
 			if doubt, ok := errors.AsType[*client.InDoubtError](err); ok {
 				return fmt.Errorf("%w\nto settle it: homeward bet resolve %s %s %s", err, doubt.Key.Market, doubt.Key.Account, doubt.Key.RequestID)
 			}
-			if errors.Is(err, client.ErrConflict) {
-				return explainConflict(err)
-			}
 			if err != nil {
 				return err
 			}
@@ -80,9 +64,8 @@ A rejection is a decision like any other: it is printed, and the exit code is 0.
 	flags := cmd.Flags()
 	flags.Uint32Var(&bet.Selection, "selection", 0, "what to bet on, from 1 (required)")
 	flags.StringVar(&side, "side", "back", "back or lay")
-	flags.StringVar(&price, "price", "", "decimal odds in `hundredths`: 250 is 2.50 (required)")
+	flags.Uint32Var(&bet.Price, "price", 0, "decimal odds in hundredths: 250 is 2.50 (required)")
 	flags.Int64Var(&bet.Stake, "stake", 0, "the stake in minor units, such as pence (required)")
-	flags.StringVar(&bet.RequestID, "request-id", "", "an `id` of your own, in place of the third argument (default a new one)")
 	flags.Uint64Var(&bet.MarketVersion, "market-version", 0, "reject the bet unless the market is at this version")
 	flags.DurationVar(&within, "within", 0, "reject the bet unless it is decided this soon")
 	for _, name := range []string{"selection", "price", "stake"} {

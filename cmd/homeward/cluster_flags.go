@@ -63,8 +63,7 @@ func (f *clusterFlags) load() (client.Cluster, error) {
 	}
 	cluster, err := client.LoadCluster(devdir.ClusterFile(dir))
 	if errors.Is(err, fs.ErrNotExist) {
-		err = fmt.Errorf("%s has no cluster.json: run this beside the %s that `homeward init` made, "+
-			"name a cluster with --dir, --cluster or --url, or start one with `homeward dev`", dir, initDir)
+		err = fmt.Errorf("no cluster in %s is running: name yours with --dir, --cluster or --url, or start one with `homeward dev`", dir)
 	}
 	return cluster, err
 }

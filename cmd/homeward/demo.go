@@ -10,9 +10,8 @@ func newDemo() *cobra.Command {
 	return &cobra.Command{
 		Use:   "demo",
 		Short: "Watch a cluster lose a region and keep every bet, in under a minute",
-		Long: `Start a cluster on this machine, with the load scaled down to fit it. Fund an account, take bets, kill North,
-watch South take over, retry a bet there, have another rejected for lack of funds,
-bring North back, and audit both regions.`,
+		Long: `Start a cluster on this machine, with the load scaled down to fit it. Take bets, kill North,
+watch South take over, retry a bet there, bring North back, and audit both regions.`,
 		Example: "  homeward demo",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -14,13 +14,13 @@ import (
 )
 
 type drillFlags struct {
-	rig                      rig.Options
-	plan                     drill.Plan
-	rate, hotRate, reads     float64
-	markets, accounts, cores int
-	trace, faults, protocol  string
-	report, outcomes         string
-	strict                   bool
+	rig                     rig.Options
+	plan                    drill.Plan
+	rate, hotRate, reads    float64
+	markets, cores          int
+	trace, faults, protocol string
+	report, outcomes        string
+	strict                  bool
 }
 
 func newDrill() *cobra.Command {
@@ -30,7 +30,6 @@ func newDrill() *cobra.Command {
 		Short: "Start a fresh cluster, run load and faults, and audit it",
 		Long:  drillHelp(),
 		Example: `  homeward drill region-loss --scale 0.1
-  homeward drill peak --funded --scale 0.1
   homeward drill chaos --scale 0.5 --duration 10m --seed 7
   homeward drill --trace trace.csv --faults faults.csv --report report.json`,
 		Args: cobra.MaximumNArgs(1),
@@ -64,7 +63,6 @@ func (f *drillFlags) addFlags(cmd *cobra.Command) {
 	flags.StringVar(&f.protocol, "protocol", string(load.Stream), "stream, or json or json-http1 for one call per bet from net/http")
 	flags.StringVar(&f.report, "report", "", "also write the figures to this `file`, as JSON")
 	flags.StringVar(&f.outcomes, "outcomes", "", "write how each row of the load ended to this `file`, a line for each")
-	flags.BoolVar(&f.plan.Funded, "funded", false, "have the accounts pay for their bets, and fund them all before the clock starts")
 	flags.BoolVar(&f.strict, "strict", false, "also exit 1 for missing the 400 ms or the 250 ms")
 	flags.StringVar(&f.trace, "trace", "", "replay this trace.csv `file` instead of a scenario")
 	flags.StringVar(&f.faults, "faults", "", "with --trace: apply the actions in this faults.csv `file`")
@@ -73,7 +71,6 @@ func (f *drillFlags) addFlags(cmd *cobra.Command) {
 	flags.Float64Var(&f.rate, "rate", 60_000, "bets a second, the hot market's included")
 	flags.Float64Var(&f.hotRate, "hot-rate", 25_000, "bets a second on the hot market; unless set, at most 5/12 of --rate")
 	flags.IntVar(&f.markets, "markets", 200_000, "how many markets there are, half in each home")
-	flags.IntVar(&f.accounts, "accounts", 3_000_000, "how many accounts bet")
 	flags.Float64Var(&f.reads, "reads", 0, "reads a second, every tenth from the owner (default none, or in chaos --rate/20)")
 	flags.Uint64Var(&f.plan.Seed, "seed", 0, "fix the faults and the traffic, all but its request ids (default random)")
 	flags.StringVar(&f.plan.Region, "region", "north", "the hot market's home, and the `region` that fails")
@@ -82,7 +79,7 @@ func (f *drillFlags) addFlags(cmd *cobra.Command) {
 	flags.IntVar(&f.plan.History, "history", 0, "place this many `bets` first, at full speed, and retry the oldest during the load")
 	flags.StringVar(&f.plan.From, "from", "", "the older `program` that rolling-upgrade starts from")
 	flags.IntVar(&f.cores, "cores", 0, "make the nodes share this many cores until the load is over (default all)")
-	for _, name := range []string{"history", "duration", "rate", "hot-rate", "markets", "accounts", "reads", "seed", "region", "fault-at", "outage", "from"} {
+	for _, name := range []string{"history", "duration", "rate", "hot-rate", "markets", "reads", "seed", "region", "fault-at", "outage", "from"} {
 		cmd.MarkFlagsMutuallyExclusive("trace", name)
 	}
 
@@ -129,15 +126,11 @@ func (f *drillFlags) scenario(cmd *cobra.Command, args []string) (drill.Scenario
 		if f.plan.Scale != 1 {
 			cmd.PrintErrln("A trace is replayed as it is written, so --scale changes nothing.")
 		}
-		if f.plan.Funded {
-			cmd.PrintErrln(traceFundsItself)
-		}
 		return drill.Replay(f.trace, f.faults)
 	}
 	p := f.plan
 	p.Rate, p.HotRate = ifGiven(cmd, "rate", &f.rate), ifGiven(cmd, "hot-rate", &f.hotRate)
 	p.Reads, p.Markets = ifGiven(cmd, "reads", &f.reads), ifGiven(cmd, "markets", &f.markets)
-	p.Accounts = ifGiven(cmd, "accounts", &f.accounts)
 	if !cmd.Flags().Changed("seed") {
 		p.Seed = uint64(rand.Uint32())
 	}

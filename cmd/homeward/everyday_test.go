@@ -56,7 +56,7 @@ func newTabletop(t *testing.T) *tabletop {
 	var err error
 	c.ledger, err = ledger.Load(ledger.NewMemIndex(), &c.log)
 	c.check(err)
-	c.draft = c.ledger.BeginDraft(1)
+	c.draft = c.ledger.BeginDraft()
 
 	cfg := &config.Config{Cluster: "c1", Shards: 1, Copies: 1, TokenHashes: []string{fmt.Sprintf("%x", sha256.Sum256([]byte("secret")))}}
 	c.Shape.TokenHashes = cfg.TokenHashes
@@ -202,10 +202,7 @@ func TestTheLifeOfAMarketFromTheCommandLine(t *testing.T) {
 	for range 2 {
 		c.expect("bet place north.final ana b7"+terms, "", "accepted: back selection 1 at 2.05, stake 3000", "position 2", "durable in north, south")
 	}
-	c.expect("bet place north.final ana b7 --side lay"+terms, "", "error: already exists", "a new id")
-	c.expect("bet place north.final ana --request-id b7"+terms, "", "accepted", "position 2")
-	c.expect("bet place north.final ana b7 --request-id b8"+terms, "", "error: give the request id once")
-	c.expect("bet place north.final ana b8 --selection 1 --price 2.5 --stake 1", "", "error: --price", "250 for 2.50")
+	c.expect("bet place north.final ana b7 --side lay"+terms, "", "error: already exists")
 	c.expect("bet place north.final ana b8 --side up"+terms, "", "error: --side")
 	c.expect("bet place final ana"+terms, "", "error: invalid request")
 	c.expect("bet place north.final"+terms, "", "error: usage: homeward bet place MARKET ACCOUNT")
@@ -219,22 +216,6 @@ func TestTheLifeOfAMarketFromTheCommandLine(t *testing.T) {
 	c.expect("market reopen north.final", "", "rejected (market closed)", "error: north.final did not change")
 	c.expect("market read north.final --limit 5", "", "is closed", "escrow 3000 at position 7", "create the market", "2 more: continue with --after 5")
 	c.expect("market raed", "", "error: unknown command")
-}
-
-// A node of the release before funds would take the market, and drop its rule.
-func TestNothingThatNeedsFundsIsSentBeforeTheyAreInForce(t *testing.T) {
-	c := newTabletop(t)
-	c.expect("market create north.final", "", "created")
-	for _, line := range []string{
-		"account deposit north.ana 5",
-		"account read north.ana",
-		"market create north.cup --funded-only",
-		"market payout north.final north.ana 5",
-		"market void north.final --yes",
-	} {
-		c.expect(line, "", "error: nothing was sent", "homeward node restart --all")
-	}
-	c.expect("market read north.final", "", "is open")
 }
 
 func TestARepeatedReopenCommandCannotUndoALaterSuspension(t *testing.T) {
@@ -310,7 +291,7 @@ func TestRecoverCommandAsksFirst(t *testing.T) {
 
 func TestTokenAndActionsCommands(t *testing.T) {
 	c := newTabletop(t)
-	c.expect("token create wallet --role banker", "", "error:", "bets trading funds read admin")
+	c.expect("token create wallet --role banker", "", "error:", "bets trading read admin")
 	c.expect("token create wallet --role bets", "")
 	c.expect("token list", "", "init-2bb80d53 admin", "wallet bets")
 	c.expect("token revoke init-2bb80d53", "", "error:", "last admin token")

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"iter"
 
 	"github.com/spf13/cobra"
 
@@ -13,32 +14,28 @@ import (
 
 // exportFlags say where an export goes.
 type exportFlags struct {
-	format, only     string
-	out, after       string
-	postgres, schema string
+	format, out, after string
+	postgres, schema   string
 }
 
 func newExport() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "export",
-		Short: "Write every record and entry as JSON lines or CSV, or into PostgreSQL",
-		Long: `Export every market's records and every funded account's entries, each in order, as far as
-they have been acknowledged, and stop; or with --follow, go on as more are made, through
-the loss of any node or region. CSV is one table: the records, or with --only the entries.
+		Short: "Write every record as JSON lines or CSV, or into PostgreSQL",
+		Long: `Export every record that has been acknowledged, each market's in order, and stop;
+or with --follow, go on as more are made, through the loss of any node or region.
 
 With --out or --postgres it carries on where it last stopped, even if it was
-killed, so each arrives exactly once. Otherwise it writes to standard
+killed, so each record arrives exactly once. Otherwise it writes to standard
 output, and ends by printing the cursor to give to --after next time.`,
-		Example: `  homeward export --only records | jq .liability
+		Example: `  homeward export | jq .liability
   homeward export --format csv --out records.csv
-  homeward export --format csv --only entries --out entries.csv
   homeward export --follow --postgres postgres://ledger@db.example/reports`,
 		Args: cobra.NoArgs,
 	}
 	target, flags := addClusterFlags(cmd), cmd.Flags()
 	var f exportFlags
 	flags.StringVar(&f.format, "format", string(export.JSON), "json or csv")
-	flags.StringVar(&f.only, "only", "", "export one `part`: records or entries")
 	flags.StringVar(&f.out, "out", "", "add to this `file`, and keep the cursor beside it")
 	flags.StringVar(&f.after, "after", "", "for standard output: the `cursor` to start after")
 	flags.StringVar(&f.postgres, "postgres", "", "the `URL` of a database; the password may be in $PGPASSWORD or ~/.pgpass")
@@ -47,28 +44,23 @@ output, and ends by printing the cursor to give to --after next time.`,
 	region := flags.String("via", "", "the `region` to read from first (default north)")
 	cmd.MarkFlagsMutuallyExclusive("out", "after", "postgres")
 	cmd.MarkFlagsMutuallyExclusive("format", "postgres")
-	cmd.MarkFlagsMutuallyExclusive("only", "postgres")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		layout, err := export.ParseLayout(f.format, f.only)
-		if err != nil {
-			return err
-		}
 		sdk, err := target.connect(*region)
 		if err != nil {
 			return err
 		}
 		defer sdk.Close()
-		sink, err := f.open(cmd, layout)
+		sink, err := f.open(cmd)
 		if err != nil {
 			return err
 		}
-		feed := client.Feed{Follow: *follow, Interrupted: printInterruption(cmd)}
-		written, err := export.Run(cmd.Context(), sdk, feed, layout.Only, sink)
+		feed := client.Feed{After: sink.Cursor(), Follow: *follow, Interrupted: printInterruption(cmd)}
+		written, err := export.Run(cmd.Context(), func(ctx context.Context) iter.Seq2[*client.FeedPage, error] { return sdk.ReadFeed(ctx, feed) }, sink)
 		if *follow && errors.Is(err, context.Canceled) {
 			err = nil // That is how following ends.
 		}
-		if err == nil || written != (export.Written{}) {
+		if err == nil || written > 0 {
 			f.printEnd(cmd, written, sink.Cursor())
 		}
 		return errors.Join(err, sink.Close())
@@ -80,25 +72,23 @@ func printInterruption(cmd *cobra.Command) func(error) {
 	return func(err error) { cmd.PrintErrln("Trying another node, after", err) }
 }
 
-func (f *exportFlags) open(cmd *cobra.Command, layout export.Layout) (export.Sink, error) {
-	switch {
+func (f *exportFlags) open(cmd *cobra.Command) (export.Sink, error) {
+	switch format, err := export.ParseFormat(f.format); {
+	case err != nil:
+		return nil, err
 	case f.postgres != "":
 		return export.ToPostgres(cmd.Context(), f.postgres, f.schema)
 	case f.out != "":
-		return export.ToFile(f.out, layout)
+		return export.ToFile(f.out, format)
 	default:
-		return export.ToPipe(cmd.Context(), cmd.OutOrStdout(), layout, f.after), nil
+		return export.ToPipe(cmd.Context(), cmd.OutOrStdout(), format, f.after), nil
 	}
 }
 
-func (f *exportFlags) printEnd(cmd *cobra.Command, written export.Written, cursor string) {
-	what := words.Count(written.Records, "record")
-	if written.Entries > 0 {
-		what += " and " + words.Count(written.Entries, "entry")
-	}
-	if f.out == "" && f.postgres == "" {
-		cmd.PrintErrf("Exported %s. Carry on with --after %s\n", what, cursor)
+func (f *exportFlags) printEnd(cmd *cobra.Command, written int64, cursor string) {
+	if records := words.Count(int(written), "record"); f.out == "" && f.postgres == "" {
+		cmd.PrintErrf("Exported %s. Carry on with --after %s\n", records, cursor)
 	} else {
-		cmd.PrintErrf("Exported %s.\n", what)
+		cmd.PrintErrf("Exported %s.\n", records)
 	}
 }

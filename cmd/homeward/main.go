@@ -43,8 +43,8 @@ func newRoot() *cobra.Command {
 			root.AddCommand(c)
 		}
 	}
-	add("use", newMarket(), newBet(), newAccount(), newStatus(), newGrants(), newExport())
-	add("run", newDev(), newInit(), newNode(), newRegion(), newRecover(), newBackup(), newRestore(), newBooks(), newToken(), newCertificate(), newActions(), newServe())
+	add("use", newMarket(), newBet(), newStatus(), newGrants(), newExport())
+	add("run", newDev(), newInit(), newNode(), newRegion(), newRecover(), newBackup(), newRestore(), newToken(), newCertificate(), newActions(), newServe())
 	add("lab", newDemo(), newDrill(), newLoad(), newAudit(), newFault(), newSim())
 	return root
 }

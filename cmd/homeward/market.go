@@ -14,7 +14,7 @@ import (
 )
 
 func newMarket() *cobra.Command {
-	cmd := newNoun("market", "Create, list, read, suspend, reopen, close, pay out and void markets", `  homeward market create north.final --selections 3
+	cmd := newNoun("market", "Create, list, read, suspend, reopen and close markets", `  homeward market create north.final --selections 3
   homeward market read north.final`)
 	f := addRequestFlags(cmd)
 	cmd.AddCommand(
@@ -24,8 +24,6 @@ func newMarket() *cobra.Command {
 		newMarketChange(f, client.Suspended, "Stop a market's bets until it is reopened"),
 		newMarketChange(f, client.Open, "Let a suspended market take bets again"),
 		newMarketChange(f, client.Closed, "Stop a market's bets for good"),
-		newMarketPayOut(f),
-		newMarketVoid(f),
 	)
 	return cmd
 }
@@ -40,14 +38,13 @@ whenever it can. Its rules never change, and a repeat with the same rules does n
 it prints the market as it was created, and never reopens it.`,
 		Example: `  homeward market create north.final --selections 3
   homeward market create south.race-1 south.race-2 --selections 12 --max-stake 50000`,
-		Args:   wantArgs(1, math.MaxInt),
-		PreRun: func(*cobra.Command, []string) { f.needsFunds = rules.FundedOnly },
+		Args: wantArgs(1, math.MaxInt),
 		RunE: f.run(func(ctx context.Context, c *client.Client, w io.Writer, ids []string) error {
 			var markets []*client.Market
 			for _, id := range ids {
 				markets = append(markets, &client.Market{
 					Id: id, Selections: rules.Selections, MinStake: rules.MinStake, MaxStake: rules.MaxStake, MaxLiability: rules.MaxLiability,
-					FundedOnly: rules.FundedOnly, Status: client.Open,
+					Status: client.Open,
 				})
 			}
 			if err := c.CreateMarkets(ctx, markets...); err != nil {
@@ -66,8 +63,7 @@ it prints the market as it was created, and never reopens it.`,
 	flags.Uint32Var(&rules.Selections, "selections", 2, "how many selections there are to bet on")
 	flags.Int64Var(&rules.MinStake, "min-stake", 0, "the smallest stake, in minor units")
 	flags.Int64Var(&rules.MaxStake, "max-stake", 0, "the largest stake, in minor units")
-	flags.Int64Var(&rules.MaxLiability, "max-liability", 0, "the cap on one account's liabilities, less its payouts")
-	flags.BoolVar(&rules.FundedOnly, "funded-only", false, "reject bets from plain accounts")
+	flags.Int64Var(&rules.MaxLiability, "max-liability", 0, "the cap on the sum of one account's liabilities")
 	return cmd
 }
 
@@ -93,15 +89,11 @@ func newMarketRead(f *requestFlags) *cobra.Command {
 			return printReading(w, read.Market, reading)
 		}),
 	}
-	addPageFlags(cmd, &read.After, &read.Limit, &read.Local)
-	return cmd
-}
-
-func addPageFlags(cmd *cobra.Command, after *uint64, limit *uint32, local *bool) {
 	flags := cmd.Flags()
-	flags.Uint64Var(after, "after", 0, "start the page after this position")
-	flags.Uint32Var(limit, "limit", 20, "the most lines to show, from 0 to 1000")
-	flags.BoolVar(local, "local", false, "ask a replica in the --via region, which may lag, instead of the owner")
+	flags.Uint64Var(&read.After, "after", 0, "start the page after this position")
+	flags.Uint32Var(&read.Limit, "limit", 20, "the most records to show, from 0 to 1000")
+	flags.BoolVar(&read.Local, "local", false, "ask a replica in the --via region, which may lag, instead of the owner")
+	return cmd
 }
 
 func printReading(w io.Writer, market string, r *client.Reading) error {
@@ -110,11 +102,11 @@ func printReading(w io.Writer, market string, r *client.Reading) error {
 	} else {
 		fmt.Fprintf(w, "%s is %s, at version %d: %s\n", market, enumWords(r.Status, "MARKET_STATUS_"), r.Version, describeRules(r.Rules))
 	}
-	fmt.Fprintf(w, "escrow %d ", r.Escrow)
-	if r.FundedEscrow != 0 {
-		fmt.Fprintf(w, "(%d funded) ", r.FundedEscrow)
+	source := "a replica, which may lag"
+	if r.Authoritative {
+		source = "its owner"
 	}
-	fmt.Fprintln(w, describeSource(r))
+	fmt.Fprintf(w, "escrow %d at position %d, read in epoch %d from %s, %s\n", r.Escrow, r.Position, r.Epoch, r.ServedBy, source)
 	if len(r.Records) == 0 {
 		return nil
 	}
@@ -122,30 +114,10 @@ func printReading(w io.Writer, market string, r *client.Reading) error {
 	if err := printRecords(w, r.Records); err != nil {
 		return err
 	}
-	printMore(w, r.Records[len(r.Records)-1].Position, r.Position)
+	if last := r.Records[len(r.Records)-1].Position; last < r.Position {
+		fmt.Fprintf(w, "\n%d more: continue with --after %d\n", r.Position-last, last)
+	}
 	return nil
-}
-
-// page is a reading of a market or of an account.
-type page interface {
-	GetPosition() uint64
-	GetEpoch() uint64
-	GetServedBy() string
-	GetAuthoritative() bool
-}
-
-func describeSource(p page) string {
-	source := "a replica, which may lag"
-	if p.GetAuthoritative() {
-		source = "its owner"
-	}
-	return fmt.Sprintf("at position %d, read in epoch %d from %s, %s", p.GetPosition(), p.GetEpoch(), p.GetServedBy(), source)
-}
-
-func printMore(w io.Writer, last, newest uint64) {
-	if last < newest {
-		fmt.Fprintf(w, "\n%d more: continue with --after %d\n", newest-last, last)
-	}
 }
 
 func newMarketChange(f *requestFlags, status client.MarketStatus, short string) *cobra.Command {

@@ -77,7 +77,7 @@ func printMarkets(w io.Writer, markets []*client.Market) error {
 			blanket++
 			status += " (blanket)"
 		}
-		rules := &pb.Rules{Selections: m.Selections, MinStake: m.MinStake, MaxStake: m.MaxStake, MaxLiability: m.MaxLiability, FundedOnly: m.FundedOnly}
+		rules := &pb.Rules{Selections: m.Selections, MinStake: m.MinStake, MaxStake: m.MaxStake, MaxLiability: m.MaxLiability}
 		fmt.Fprintf(t, "%s\t%s\t%d\t%s\n", m.Id, status, m.Version, describeRules(rules))
 	}
 	fmt.Fprintf(t, "\n%d open, %d suspended", open, len(markets)-open)
@@ -141,13 +141,11 @@ func addAllFlag(cmd *cobra.Command, f *requestFlags, status client.MarketStatus)
 	}
 }
 
-const progressEvery = time.Second / 2
-
-// progressPrinter returns a function that prints a sweep's progress.
+// progressPrinter returns a function that prints a sweep's progress, at most twice a second.
 func progressPrinter(w io.Writer, done string) func(client.Progress) {
 	var printed time.Time
 	return func(p client.Progress) {
-		if time.Since(printed) < progressEvery || p.Found == 0 && len(p.Unreachable) == 0 {
+		if time.Since(printed) < time.Second/2 || p.Found == 0 && len(p.Unreachable) == 0 {
 			return
 		}
 		printed = time.Now()

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"time"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
@@ -38,15 +37,11 @@ func (f *requestFlags) printReceipt(w io.Writer, r client.Receipt) error {
 		fmt.Fprintf(t, "  liability\t%d\n", r.Liability)
 	}
 	fmt.Fprintf(t, "  record\tposition %d, epoch %d\n", r.Position, r.Epoch)
-	printDecided(t, r.DecidedAt.AsTime(), r.DurableIn)
-	return t.Flush()
-}
-
-func printDecided(w io.Writer, at time.Time, durableIn []string) {
-	fmt.Fprintf(w, "  decided\t%s\n", at.Format(recordTime))
-	if len(durableIn) > 0 {
-		fmt.Fprintf(w, "  durable in\t%s\n", strings.Join(durableIn, ", "))
+	fmt.Fprintf(t, "  decided\t%s\n", r.DecidedAt.AsTime().Format(recordTime))
+	if len(r.DurableIn) > 0 {
+		fmt.Fprintf(t, "  durable in\t%s\n", strings.Join(r.DurableIn, ", "))
 	}
+	return t.Flush()
 }
 
 func printRecords(w io.Writer, records []*client.Record) error {
@@ -63,30 +58,20 @@ func printRecords(w io.Writer, records []*client.Record) error {
 	return t.Flush()
 }
 
-// decision is a market's record or a statement's entry.
-type decision interface {
-	GetOutcome() pb.Outcome
-	GetReason() pb.Reason
-}
-
-func describeOutcome(d decision) string {
-	if d.GetOutcome() == client.Rejected {
-		return "rejected (" + enumWords(d.GetReason(), "REASON_") + ")"
+func describeOutcome(r *client.Record) string {
+	if r.Outcome == client.Rejected {
+		return "rejected (" + enumWords(r.Reason, "REASON_") + ")"
 	}
-	return enumWords(d.GetOutcome(), "OUTCOME_")
+	return enumWords(r.Outcome, "OUTCOME_")
 }
 
 // statusVerbs are the verbs of the market command that set each status.
 var statusVerbs = map[client.MarketStatus]string{client.Open: "reopen", client.Suspended: "suspend", client.Closed: "close"}
 
 func describeRequest(r *client.Record) string {
-	switch {
-	case r.Bet != nil:
-		return describeBet(r.Bet)
-	case r.Payout && r.Outcome == client.Aborted:
-		return "resolved before any payout"
-	case r.Payout:
-		return fmt.Sprintf("pay out %d", r.Amount)
+	switch b := r.Bet; {
+	case b != nil:
+		return fmt.Sprintf("%s selection %d at %d.%02d, stake %d", enumWords(b.Side, "SIDE_"), b.Selection, b.Price/100, b.Price%100, b.Stake)
 	case r.Outcome == client.Aborted:
 		return "resolved before any bet"
 	case r.Rules != nil:
@@ -96,10 +81,6 @@ func describeRequest(r *client.Record) string {
 	default:
 		return statusVerbs[r.Status] + " the market"
 	}
-}
-
-func describeBet(b *pb.Bet) string {
-	return fmt.Sprintf("%s selection %d at %d.%02d, stake %d", enumWords(b.Side, "SIDE_"), b.Selection, b.Price/100, b.Price%100, b.Stake)
 }
 
 func describeRules(r *pb.Rules) string {
@@ -112,9 +93,6 @@ func describeRules(r *pb.Rules) string {
 	}
 	if r.MaxLiability != 0 {
 		s += fmt.Sprintf(", liability up to %d an account", r.MaxLiability)
-	}
-	if r.FundedOnly {
-		s += ", funded accounts only"
 	}
 	return s
 }

@@ -39,7 +39,7 @@ func newSim() *cobra.Command {
 			out := bufio.NewWriter(cmd.OutOrStdout())
 			defer out.Flush()
 			if cmd.Flags().Changed("seed") {
-				return simOne(out, search, seed, verbose)
+				return simOne(out, seed, verbose)
 			}
 			if search.Count < 1 || search.Workers < 1 || search.MaxFailures < 1 {
 				return errors.New("--seeds, --workers and --max-failures must each be at least 1")
@@ -53,7 +53,6 @@ func newSim() *cobra.Command {
 	f.Uint64Var(&search.From, "from", 1, "the first of those seeds")
 	f.IntVar(&search.Workers, "workers", runtime.GOMAXPROCS(0), "seeds or cells to play at once")
 	f.IntVar(&search.MaxFailures, "max-failures", 1, "stop after this many seeds have failed")
-	f.BoolVar(&search.Plain, "plain", false, "play no money; otherwise three seeds in four do")
 	f.BoolVar(&verbose, "verbose", false, "with --seed or --cell, print every fault, message, write and answer")
 	matrix.register(f)
 	cmd.MarkFlagsOneRequired("seed", "seeds", "matrix")
@@ -62,12 +61,12 @@ func newSim() *cobra.Command {
 	return cmd
 }
 
-func simOne(out io.Writer, search sim.Search, seed uint64, verbose bool) error {
+func simOne(out io.Writer, seed uint64, verbose bool) error {
 	var trace io.Writer
 	if verbose {
 		trace = out
 	}
-	r := search.Play(seed, trace)
+	r := sim.Run(seed, trace)
 	fmt.Fprintf(out, "seed %d: %s\n", seed, r.Shape)
 	fmt.Fprintf(out, "%v simulated, %d calls, %d elections\n", r.Simulated.Round(time.Millisecond), r.Calls, r.Elections)
 	for _, state := range sim.States {
@@ -80,7 +79,7 @@ func simOne(out io.Writer, search sim.Search, seed uint64, verbose bool) error {
 	}
 	fmt.Fprintf(out, "%016x\n", r.Hash)
 	if r.Violation != nil {
-		return simFailed(search, seed)
+		return simFailed(seed)
 	}
 	return nil
 }
@@ -99,15 +98,11 @@ func simMany(ctx context.Context, out io.Writer, search sim.Search) error {
 		fmt.Fprintf(out, "seed %d: %v\n", r.Seed, r.Violation)
 	}
 	if len(sum.Failures) > 0 {
-		return simFailed(search, sum.Failures[0].Seed)
+		return simFailed(sum.Failures[0].Seed)
 	}
 	return ctx.Err()
 }
 
-func simFailed(search sim.Search, seed uint64) error {
-	replay := fmt.Sprintf("homeward sim --seed %d --verbose", seed)
-	if search.Plain {
-		replay += " --plain"
-	}
-	return errors.New("a promise was broken; to replay it: " + replay)
+func simFailed(seed uint64) error {
+	return fmt.Errorf("a promise was broken; to replay it: homeward sim --seed %d --verbose", seed)
 }

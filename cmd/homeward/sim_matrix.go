@@ -32,7 +32,6 @@ func (m *matrixFlags) register(f *pflag.FlagSet) {
 	f.BoolVar(&m.wanted, "matrix", false, "play every lasting fault, alone and in pairs, and judge the waits and the changes of owner")
 	f.StringVar(&m.Layout, "layout", "", "with --matrix, only this layout: 1+1+1, 2+2+1 or 2+2+3")
 	f.StringVar((*string)(&m.Class), "class", "", "with --matrix, only the cells of this class: majority, slow or none")
-	f.BoolVar(&m.Funded, "funded", false, "with --matrix, half of the bets are funded")
 	f.BoolVar(&m.Singles, "singles", false, "with --matrix, play no pairs")
 	f.StringVar(&m.only, "only", "", "with --matrix, only the cells whose names match this regular expression")
 	f.IntVar(&m.Sample, "sample", 1, "with --matrix, only one pair in so many")
@@ -103,7 +102,6 @@ func (m *matrixFlags) runOne(out io.Writer, verbose bool) error {
 	if verbose {
 		trace = out
 	}
-	cell.Funded = m.Funded
 	r := cell.Play(m.Seed, trace)
 	printCell(out, r)
 	fmt.Fprintf(out, "%016x\n", r.Hash)
@@ -114,11 +112,7 @@ func (m *matrixFlags) runOne(out io.Writer, verbose bool) error {
 }
 
 func (m *matrixFlags) failed(c sim.Cell) error {
-	replay := fmt.Sprintf("homeward sim --matrix --cell %v --seed %d --verbose", c, m.Seed)
-	if c.Funded {
-		replay += " --funded"
-	}
-	return errors.New("a cell failed; to replay it: " + replay)
+	return fmt.Errorf("a cell failed; to replay it: homeward sim --matrix --cell %v --seed %d --verbose", c, m.Seed)
 }
 
 // printCell gives the verdict, the name, and then the figures after each fault.

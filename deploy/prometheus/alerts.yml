@@ -80,14 +80,6 @@ groups:
           summary: "No majority agrees with the clock of {{ $labels.node }}, so bets with a deadline are undecided on {{ $value }} shards."
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardclockdisputed
 
-      - alert: HomewardMoneyStuck
-        expr: homeward_transfers_overdue > 0
-        for: 1m
-        labels: {severity: page}
-        annotations:
-          summary: "{{ $value }} debits and payouts at {{ $labels.node }} are waiting for another shard, so customers cannot spend that money."
-          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardmoneystuck
-
       # A region that is lost has an alert of its own, and could not take over at all.
       - alert: HomewardTakeoverSlow
         expr: |

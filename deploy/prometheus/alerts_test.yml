@@ -96,18 +96,6 @@ tests:
         exp_samples:
           - {labels: '{alertname="HomewardClockDisputed", node="south-1"}', value: 1}
 
-  - name: One node's transfers stay overdue, and another's do only through a failover.
-    interval: 1m
-    input_series:
-      - {series: 'up{job="homeward", node="south-1", site="south"}', values: 1x5}
-      - {series: 'homeward_transfers_overdue{node="south-1", site="south"}', values: 0 40x4}
-      - {series: 'homeward_transfers_overdue{node="south-2", site="south"}', values: 0 0 0 7 0}
-    promql_expr_test:
-      - expr: *firing
-        eval_time: 3m
-        exp_samples:
-          - {labels: '{alertname="HomewardMoneyStuck", node="south-1"}', value: 1}
-
   - name: The witness dies.
     interval: 1m
     input_series:

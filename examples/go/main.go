@@ -1,7 +1,7 @@
-// A program that places an account's bets through the Go SDK, and resolves them when in doubt.
-// It keeps no money: Homeward does. It reads one bet a line: side, selection, price and stake.
+// A wallet that reserves funds, places a bet through the Go SDK, and resolves it
+// when in doubt. It reads one bet a line: side, selection, price and stake.
 //
-//	echo back 1 250 1000 | go run ./examples/go .homeward/cluster.json north.final north.ana
+//	echo back 1 250 1000 | go run ./examples/go .homeward/cluster.json north.final ana
 package main
 
 import (
@@ -12,6 +12,11 @@ import (
 	"os"
 
 	"github.com/kestrel-odds/homeward/client"
+)
+
+const (
+	funds    = 100_000
+	maxStake = 1_000_000_000 // So that no liability can overflow.
 )
 
 func main() {
@@ -35,6 +40,7 @@ func run(ctx context.Context, args []string) error {
 	}
 	defer homeward.Close()
 
+	w := &wallet{homeward: homeward, available: funds, holds: map[client.Key]int64{}}
 	lines := bufio.NewScanner(os.Stdin)
 	for lines.Scan() {
 		bet, err := parse(lines.Text())
@@ -42,7 +48,7 @@ func run(ctx context.Context, args []string) error {
 			return err
 		}
 		bet.Market, bet.Account = args[1], args[2]
-		if err := place(ctx, homeward, bet); err != nil {
+		if err := w.bet(ctx, bet); err != nil {
 			return err
 		}
 	}
@@ -53,7 +59,7 @@ func parse(line string) (bet client.Bet, err error) {
 	var side string
 	_, err = fmt.Sscan(line, &side, &bet.Selection, &bet.Price, &bet.Stake)
 	bet.Side = map[string]client.Side{"back": client.Back, "lay": client.Lay}[side]
-	if err != nil || bet.Side == 0 {
+	if err != nil || bet.Side == 0 || bet.Price < 101 || bet.Stake < 1 || bet.Stake > maxStake {
 		return bet, fmt.Errorf("%q is not a bet: write one like \"back 1 250 1000\"", line)
 	}
 	return bet, nil

@@ -32,7 +32,7 @@ func TestEverydaySpellingsTakeTheShortcut(t *testing.T) {
 
 // The shortcut would drop a field that it has not heard of.
 func TestTheWriterKnowsEveryField(t *testing.T) {
-	for m, known := range map[proto.Message]int{new(pb.PlaceBetResponse): 2, new(pb.Record): 18, new(pb.Bet): 4} {
+	for m, known := range map[proto.Message]int{new(pb.PlaceBetResponse): 2, new(pb.Record): 16, new(pb.Bet): 4} {
 		if fields := m.ProtoReflect().Descriptor().Fields().Len(); fields != known {
 			t.Errorf("%s has %d fields, and the writer knows %d: teach it the rest", proto.MessageName(m), fields, known)
 		}
@@ -48,7 +48,6 @@ func FuzzJSON(f *testing.F) {
 		`{"notAfter":"2027-01-15T08:00:00.1234567891Z"}`, `{"notAfter":"2027-01-15T8:00:00.1234567891Z"}`,
 		`{"notAfter":"0000-01-15T08:00:00Z"}`, `{"notAfter":"2027-01-15T08:00:00.12+01:00"}`,
 		`{"record":{"status":"MARKET_STATUS_OPEN","rules":{}},"durableIn":[""]}`,
-		`{"record":{"account":"north.ana","askedBy":"engine","payout":true,"amount":"30"}}`, `{"account":"south.Ana_1"}`,
 	} {
 		f.Add([]byte(seed))
 	}

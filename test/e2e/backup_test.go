@@ -37,7 +37,7 @@ func TestABackupTakenUnderLoadIsRestoredIntoANewCluster(t *testing.T) {
 	succeeds(t, []string{"backup", "--verify", folder}, "The backup is good")
 
 	restored := initCluster(t, 3)
-	restore := []string{"restore", folder, "--dir", filepath.Dir(restored.configFile())}
+	restore := []string{"restore", folder, "--config", restored.configFile()}
 	mend := spoil(t, filepath.Join(folder, "000002.part"))
 	fails(t, []string{"backup", "--verify", folder}, "the backup is damaged")
 	fails(t, restore, "the backup is damaged")

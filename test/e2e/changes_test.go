@@ -11,7 +11,6 @@ import (
 )
 
 func TestADeadFounderIsReplacedForGood(t *testing.T) {
-	long(t)
 	c := start(t, rig.Options{Spares: 1})
 	stop := c.keepBetting()
 	c.mustRefuse("node drain north-1", "add one first")
@@ -65,7 +64,6 @@ func TestARegionDiesWhileShardsMoveAndTheyMoveBack(t *testing.T) {
 }
 
 func TestAnEmptiedRegionOwnsNothingUntilItReturns(t *testing.T) {
-	long(t)
 	c := start(t, rig.Options{})
 	stop := c.keepBetting()
 	c.operate("region empty north")
@@ -84,7 +82,6 @@ func TestAnEmptiedRegionOwnsNothingUntilItReturns(t *testing.T) {
 }
 
 func TestARestartHandsOverAndLosesNoLease(t *testing.T) {
-	long(t)
 	c := start(t, rig.Options{})
 	stop := c.keepBetting()
 	before, err := c.status("north-1")

@@ -17,7 +17,6 @@ import (
 // The load is dense, so that most records share their time with the one before, and the
 // owner's region dies, so that some bets wait out their deadline for a new owner.
 func TestDeadlinesAreKeptThroughAFailover(t *testing.T) {
-	long(t)
 	t.Parallel()
 	c := harness.Start(t, rig.Options{Nodes: 1})
 	wait := c.Load(load.Workload{

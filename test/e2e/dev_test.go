@@ -12,7 +12,6 @@ import (
 )
 
 func TestDevExplainsShardsThatWaitAndCanBeRecovered(t *testing.T) {
-	long(t)
 	c := start(t, rig.Options{})
 	c.fault("wipe", "north", "witness")
 	must(t, c.rig.Close())

@@ -116,7 +116,6 @@ func TestTheFeedHasNoGapOrRepeatThroughTheLossOfItsRegion(t *testing.T) {
 
 // The witness keeps no ledger, so all that it serves has come from other nodes.
 func TestTheFeedGoesOnWhileTheNodesBehindItFail(t *testing.T) {
-	long(t)
 	type fault struct{ action, target, cure string }
 	faults := []fault{
 		{"cut", "north>witness", "heal"},
@@ -158,7 +157,6 @@ func TestTheFeedGoesOnWhileTheNodesBehindItFail(t *testing.T) {
 }
 
 func TestACursorIntoRecordsThatWereGivenUpIsRefused(t *testing.T) {
-	long(t)
 	c := start(t, rig.Options{})
 	kept, lost := newFed(), newFed()
 	await(t, "the feed", func() error { return c.readFeed("north-1", kept) })
@@ -184,15 +182,4 @@ func TestACursorIntoRecordsThatWereGivenUpIsRefused(t *testing.T) {
 	last := c.accept("south-1", derby).Record
 	await(t, "an older cursor to go on", func() error { return c.readFeed("south-2", kept) })
 	must(t, kept.reaches(derby, last.Position))
-}
-
-// Only a shard's owner can say where its feed ends, and the witness keeps no ledger at all.
-func TestTheFeedGoesRoundACut(t *testing.T) {
-	long(t)
-	c := start(t, rig.Options{})
-	c.fault("cut", "north:witness")
-	last := c.accept("north-1", derby).Record
-	read := newFed()
-	await(t, "the witness to serve the feed", func() error { return c.readFeed("witness-1", read) })
-	must(t, read.reaches(derby, last.Position))
 }

@@ -21,7 +21,6 @@ const patience, pollEvery = harness.Patience, harness.PollEvery
 var (
 	await    = harness.Await
 	expect   = harness.Expect
-	long     = harness.Long
 	must     = harness.Must
 	mentions = harness.Mentions
 )

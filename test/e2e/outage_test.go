@@ -8,13 +8,11 @@ import (
 	"time"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
 func TestNeverStandingInWaitsForTheDeadRegion(t *testing.T) {
-	long(t)
 	c := start(t, rig.Options{StandInAfter: "never"})
 	c.acceptEverywhere("north-1")
 	c.fault("kill", "north")
@@ -41,11 +39,9 @@ func TestNeverStandingInWaitsForTheDeadRegion(t *testing.T) {
 }
 
 func TestWitnessWarnsAndThenRefusesAtItsBudget(t *testing.T) {
-	long(t)
 	const warning = "the witness is filling up"
 	c := start(t, rig.Options{})
 	c.restart(func(cfg *config.Config) { cfg.WitnessBudget = 16 << 10 })
-	c.operate("market create north.oaks south.oaks")
 	c.fault("kill", "north")
 	await(t, "the witness to warn", func() error {
 		c.acceptEverywhere("south-1")
@@ -54,11 +50,7 @@ func TestWitnessWarnsAndThenRefusesAtItsBudget(t *testing.T) {
 	c.accept("south-1", derby) // The warning left time to act.
 	stop := c.keepBetting()
 	c.awaitRefusal("south-1", derby, "resource_exhausted", "witness-1 has spent its disk budget", "raise witness_budget")
-	for _, market := range []string{"north.oaks", "south.oaks"} { // One's shard has moved, and the other's has not.
-		c.awaitRefusal("south-1", market, "resource_exhausted", "witness-1 has spent its disk budget")
-		suspension := c.setStatus("south-1", market, "still-possible", pb.MarketStatus_MARKET_STATUS_SUSPENDED, 0)
-		must(t, expect(suspension.Outcome == pb.Outcome_OUTCOME_ACCEPTED, "a suspension got %v", suspension))
-	}
+	c.setStatus("south-1", derby, "still-possible", pb.MarketStatus_MARKET_STATUS_OPEN, 1)
 
 	c.fault("start", "north")
 	c.acceptEverywhere("south-1")
@@ -78,7 +70,6 @@ func TestThreeWitnessesBearARestartWhileARegionIsDead(t *testing.T) {
 }
 
 func TestOneWitnessWaitsForTheDeadRegionAfterARestart(t *testing.T) {
-	long(t)
 	c := start(t, rig.Options{})
 	stop := c.keepBetting()
 	c.loseNorthThenKillASouthNode()
@@ -91,7 +82,6 @@ func TestOneWitnessWaitsForTheDeadRegionAfterARestart(t *testing.T) {
 }
 
 func TestRecoverWithoutTheDeadRegion(t *testing.T) {
-	long(t)
 	c := start(t, rig.Options{})
 	stop := c.keepBetting()
 	c.loseNorthThenKillASouthNode()
@@ -111,7 +101,6 @@ func TestRecoverWithoutTheDeadRegion(t *testing.T) {
 
 // The lease is so long that every owner still claims to be well when recover first looks.
 func TestRecoverOutlastsOwnersThatHaveLostTheirMajority(t *testing.T) {
-	long(t)
 	c := start(t, rig.Options{Lease: 8 * time.Second})
 	c.acceptEverywhere("south-1")
 	c.fault("kill", "witness", "north-2", "south-2")
@@ -126,7 +115,6 @@ func TestRecoverOutlastsOwnersThatHaveLostTheirMajority(t *testing.T) {
 }
 
 func TestRecoverWhenMostDisksAreKnownToBeLost(t *testing.T) {
-	long(t)
 	c := start(t, rig.Options{})
 	c.acceptEverywhere("north-1")
 	c.audit("south") // Only what has reached South can outlive this.
@@ -145,30 +133,18 @@ func TestRecoverWhenMostDisksAreKnownToBeLost(t *testing.T) {
 }
 
 func TestRegionsThatAreApartStayReadyAndCanBeBackedUp(t *testing.T) {
-	long(t)
 	c := start(t, rig.Options{})
 	c.awaitHome()
 	c.acceptEverywhere("north-1")
 	c.fault("cut", "north:south")
-	c.operate("backup "+t.TempDir(), "It holds every record")
-	time.Sleep(shard.MaxWait + time.Second) // That outlasts a node's patience with a silent owner.
+	// This first spends seconds on each region, which outlasts a node's patience with a silent owner.
+	c.operate("backup "+t.TempDir(), "Trying another node", "cannot read shard", "It holds every record")
 	for _, node := range c.nodes("north", "south") {
 		await(t, node+" to be ready without the other region", func() error {
 			status, err := c.status(node)
 			return cmp.Or(err, expect(status.GetReady(), "it says %v", status))
 		})
 	}
-}
-
-// The backup begins in North, whose nodes still answer it but reach no owner.
-func TestABackupLeavesARegionThatIsCutOff(t *testing.T) {
-	long(t)
-	c, folder := start(t, rig.Options{}), t.TempDir()
-	c.awaitHome()
-	c.acceptEverywhere("north-1")
-	c.fault("cut", "north:south", "north:witness")
-	c.operate("backup "+folder, "Trying another node", "cannot read shard", "It holds every record")
-	succeeds(t, []string{"backup", "--verify", folder}, "The backup is good")
 }
 
 func TestBetsGoOnThroughCuts(t *testing.T) {

@@ -12,7 +12,6 @@ import (
 // North-1 is replaced while it is down, and south-1 is replaced and then wiped. Beside an
 // old disk at the witness, the two look just like the founders after a power cut.
 func TestReplacedNodesDoNotStartASecondLedger(t *testing.T) {
-	long(t)
 	t.Parallel()
 	c := newCluster(t, rig.Options{Nodes: 1, Copies: 1, Spares: 1})
 	c.launch()
@@ -64,7 +63,6 @@ func TestAPowerCutAndAnEmptyDiskWaitForAnOperator(t *testing.T) {
 // Placement no longer wants south-1, but it votes until its shards have moved. The status
 // must not hide its replicas, or recover would neither count them nor give them up.
 func TestRecoverSeesTheVotersOnADrainingNode(t *testing.T) {
-	long(t)
 	c := start(t, rig.Options{Spares: 1})
 	c.acceptEverywhere("north-1")
 	c.operate("node add south-3")
@@ -89,7 +87,6 @@ func TestRecoverSeesTheVotersOnADrainingNode(t *testing.T) {
 // All three replicas that hold a bet are lost. The witness was in touch, so it has the
 // longest log, but it skipped the bet itself and cannot give it to anyone.
 func TestRecoverRefusesToLoseABetUnlessToldTo(t *testing.T) {
-	long(t)
 	c := start(t, rig.Options{})
 	kept := c.accept("north-1", derby).Record
 	c.audit("south")
@@ -122,33 +119,6 @@ func TestRecoverRefusesToLoseABetUnlessToldTo(t *testing.T) {
 	}
 	c.acceptEverywhere("south-1")
 	c.audit("south")
-}
-
-func TestOldDisksInEverySiteWaitForAnOperatorToAcceptTheLoss(t *testing.T) {
-	long(t)
-	c := start(t, rig.Options{})
-	kept := c.accept("north-1", derby).Record
-	c.audit("north", "south")
-	c.fault("snapshot", "north", "south")
-	copied := c.awaitReplica("north-1", derby, "to answer", func(*pb.Replica) bool { return true })
-	c.accept("north-1", derby)
-	c.awaitReplica("witness-1", derby, "to forget the bet", func(r *pb.Replica) bool { return r.Base > copied.Last })
-	// The witness says so before it has written that, but acknowledges only afterwards.
-	c.awaitReplica("north-1", derby, "to hear that the witness has synced", func(r *pb.Replica) bool {
-		return slices.ContainsFunc(r.Followers, func(f *pb.Follower) bool { return f.Node == "witness-1" && f.Synced > copied.Last })
-	})
-	c.fault("kill", "north", "south", "witness")
-	c.fault("rollback", "north", "south")
-	c.fault("start", "north", "south", "witness")
-
-	await(t, "the status to own up", func() error {
-		out, _ := harness.Homeward(t, on(c.options.Dir, "status")...) // It fails while a shard has no owner.
-		return mentions(out, "Are bets safe? No", "run homeward recover --accept-loss")
-	})
-	c.operate("recover --accept-loss --yes", "certainly gone", "4 of 4 shards take bets")
-	c.shown = []*pb.Record{kept}
-	c.acceptEverywhere("south-1")
-	c.audit("north", "south")
 }
 
 // awaitAsked waits until the status says that only an operator can start the shards again.

@@ -36,7 +36,6 @@ func TestRotInTheLogIsHealedDuringAnOutage(t *testing.T) {
 }
 
 func TestRotInTheIndexIsMendedDuringAnOutage(t *testing.T) {
-	long(t)
 	c := start(t, rig.Options{})
 	bet := c.newBet(derby)
 	original := c.place("north-1", bet).Record

@@ -138,7 +138,6 @@ func keepPlacing(t *testing.T, sdk *client.Client) (stop func()) {
 }
 
 func TestCertificatesAndTheirAuthorityAreReplacedWhileBetsGoOn(t *testing.T) {
-	long(t)
 	t.Parallel()
 	c := harness.Start(t, rig.Options{TLS: true})
 	stop := keepPlacing(t, c.Client())

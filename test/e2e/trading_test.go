@@ -31,6 +31,6 @@ func TestTradersSuspendEverythingInTheirOwnNames(t *testing.T) {
 	shows("market list --status suspended", "south.oaks", "0 open, 1 suspended")
 	c.operate("market read south.plate", "create the market, by desk", "suspend every market, by risk", "reopen the market, by desk")
 
-	exported := c.operate("export --format csv", ",desk,,,,\n", ",risk,true,,,\n")
+	exported := c.operate("export --format csv", ",desk,\n", ",risk,true\n")
 	must(t, expect(!strings.Contains(exported, desk) && !strings.Contains(exported, risk), "the export holds a secret"))
 }

@@ -32,16 +32,6 @@ func Main(m *testing.M) {
 	m.Run()
 }
 
-// Long leaves a test out of `make test`, which has five minutes on two cores, and so only one or two
-// clusters for each feature. It runs without -short, and in `make test-e2e` and `make race`. Those
-// keep -short for the tests that need root, and set HOMEWARD_LONG.
-func Long(t *testing.T) {
-	t.Helper()
-	if testing.Short() && os.Getenv("HOMEWARD_LONG") == "" {
-		t.Skip("it is long: make test-e2e runs it")
-	}
-}
-
 // Path returns a path within the repository.
 func Path(elem ...string) string {
 	_, here, _, _ := runtime.Caller(0)

@@ -1,7 +1,6 @@
 package sdk
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -103,72 +102,6 @@ func TestASlowShardIsHedgedOnceAndCondemnsNoNode(t *testing.T) {
 		wantArrivals(t, f, map[string]int{"north-2": 1})
 		f.meddle("", nil)
 		must(t, (<-held).Err)
-	})
-}
-
-func TestHedgesStopWhenTheyLoseAndGoOnWhenTheyWin(t *testing.T) {
-	const bets = 6000
-	for slow, wantHedged := range map[string]bool{"": false, "north": true} {
-		simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
-			c := f.connect(o)
-			f.meddle(slow, func(r *ledger.Request) (*shard.Answer, time.Duration) {
-				if r.Market == "north.still" {
-					return nil, commit
-				}
-				return nil, 600 * time.Millisecond
-			})
-			var results []<-chan client.Result
-			for range bets {
-				results = append(results, send(t, c, client.Call{Request: bet("north.m")}))
-			}
-			for range 12 { // So the node is never silent.
-				wantLatency(t, c, bet("north.still"), commit)
-			}
-			for _, result := range results {
-				must(t, (<-result).Err)
-			}
-			if hedges := len(f.arrivals("south")); wantHedged && hedges < bets || !wantHedged && hedges > bets/2 {
-				t.Errorf("with the nodes %q slow, %d of %d bets were hedged", slow+"*", hedges, bets)
-			}
-		})
-	}
-}
-
-func TestOnlyBetsDrawOnTheBudgetForHedges(t *testing.T) {
-	const resolves = 6000 // More than it holds.
-	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
-		c := f.connect(o)
-		f.meddle("", func(r *ledger.Request) (*shard.Answer, time.Duration) {
-			if r.Market == "north.still" {
-				return nil, commit
-			}
-			return nil, time.Second
-		})
-		for i := range resolves {
-			send(t, c, client.Call{Request: client.Resolve{Market: "north.m", Account: "ana", RequestID: fmt.Sprint(i)}})
-		}
-		for range 4 { // So the node is never silent.
-			wantLatency(t, c, bet("north.still"), commit)
-		}
-		if hedges := len(f.arrivals("south")); hedges != resolves {
-			t.Errorf("%d of %d resolves were hedged", hedges, resolves)
-		}
-	})
-}
-
-func TestEveryBetIsHedgedAtOnceWhenItsNodeAnswersNone(t *testing.T) {
-	const bets = 6000 // More than the budget for hedges holds.
-	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
-		c := f.connect(o)
-		f.meddle("north", func(*ledger.Request) (*shard.Answer, time.Duration) { return nil, 2 * time.Second })
-		for range bets {
-			send(t, c, client.Call{Request: bet("north.m")})
-		}
-		time.Sleep(hedge + commit)
-		if hedges := len(f.arrivals("south")); hedges != bets {
-			t.Errorf("%d of %d bets were hedged", hedges, bets)
-		}
-		time.Sleep(2 * time.Second)
 	})
 }
 

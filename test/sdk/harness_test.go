@@ -18,12 +18,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kestrel-odds/homeward/client"
-	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/node"
-	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/registry/registrytest"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/server/config"
@@ -93,7 +91,6 @@ func newFakeCluster(t *testing.T) *fakeCluster {
 	c := newConfig("north-1", "north-2", "south-1", "south-2", "witness-1")
 	for _, n := range c.Nodes {
 		fake := &fakeNode{port: newPort(), cluster: f, id: n.ID}
-		must(t, fake.Amend(t.Context(), registry.Change{Kind: registry.ProtocolRaised, Protocol: protocol.Newest}))
 		f.nodes[n.ID.String()] = fake
 		f.Nodes = append(f.Nodes, client.Node{Name: n.ID.String(), Site: n.ID.Site().String(), URL: n.URL})
 		serve(t, c, n.ID, fake, fake.port)
@@ -172,10 +169,6 @@ func (n *fakeNode) decide(r *ledger.Request) *shard.Answer {
 		record = ledger.Record{Key: r.Key, Position: uint64(len(records) + 1), Outcome: ledger.Accepted, Bet: r.Bet, Status: r.Status, Rules: r.Rules}
 		if r.Op == ledger.SetStatus {
 			record.MarketVersion = r.MarketVersion
-		}
-		if r.Kind != ledger.OnMarket {
-			record.Op = r.Op
-			record.Amount = r.Amount
 		}
 		if r.Op == ledger.Resolve {
 			record.Outcome = ledger.Aborted

@@ -28,7 +28,7 @@ type Token struct {
 	// [a-z0-9_-]{1,48}. A token in the nodes' configuration is called init-, and then
 	// the first eight digits of its hash.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// One of bets, trading, funds, read and admin.
+	// One of bets, trading, read and admin.
 	Role          string `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -423,7 +423,7 @@ func (x *ListActionsResponse) GetActions() []*Action {
 // Action is one thing that the holder of an admin token did.
 type Action struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Rises, though not always by one. Actions that were recorded together share one, and come in the same page.
+	// Rises from one action to the next, though not always by one.
 	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	// When it was recorded.
 	At *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=at,proto3" json:"at,omitempty"`

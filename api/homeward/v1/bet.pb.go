@@ -30,7 +30,7 @@ const (
 	ErrorCode_ERROR_CODE_UNSPECIFIED ErrorCode = 0
 	// Final: the item is malformed.
 	ErrorCode_ERROR_CODE_INVALID_ARGUMENT ErrorCode = 3
-	// Only for a read: there is no such market or account yet.
+	// Only for a read: there is no such market yet.
 	ErrorCode_ERROR_CODE_NOT_FOUND ErrorCode = 5
 	// Final: the key was used with other terms.
 	ErrorCode_ERROR_CODE_ALREADY_EXISTS ErrorCode = 6
@@ -91,8 +91,7 @@ type PlaceBetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// north.NAME or south.NAME, where NAME is [a-z0-9_-]{1,48}.
 	Market string `protobuf:"bytes,1,opt,name=market,proto3" json:"market,omitempty"`
-	// A plain account is [A-Za-z0-9_-]{1,64}. A funded one, which pays for its bets, is
-	// north.NAME or south.NAME, where NAME is [A-Za-z0-9_-]{1,48}.
+	// [A-Za-z0-9_-]{1,64}.
 	Account string `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
 	// [A-Za-z0-9_-]{1,64}. The client chooses it, and repeats it in every retry.
 	RequestId string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`

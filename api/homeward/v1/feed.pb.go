@@ -27,10 +27,7 @@ type ReadFeedRequest struct {
 	After string `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
 	// Never end. Otherwise the stream ends without error once it has given every
 	// record that was acknowledged before the call, which each shard's owner confirms.
-	Follow bool `protobuf:"varint,2,opt,name=follow,proto3" json:"follow,omitempty"`
-	// Give the entries of funded accounts' statements too. Without it the cursor passes over
-	// them, and once it has passed one it is refused to a call that asks for them.
-	Entries       bool `protobuf:"varint,3,opt,name=entries,proto3" json:"entries,omitempty"`
+	Follow        bool `protobuf:"varint,2,opt,name=follow,proto3" json:"follow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -79,23 +76,12 @@ func (x *ReadFeedRequest) GetFollow() bool {
 	return false
 }
 
-func (x *ReadFeedRequest) GetEntries() bool {
-	if x != nil {
-		return x.Entries
-	}
-	return false
-}
-
 type ReadFeedResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Payouts are among them, since they have positions in their markets.
-	Records []*Record `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Records []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	// Stands for these records and all before them. It is opaque. For exactly once,
 	// save it in the same transaction as whatever the records cause.
-	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	// Only if the request asked for them. Each account's come in order of position, with
-	// no gap or repeat. They have no order against records. The cursor covers both.
-	Entries       []*Entry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
+	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,13 +128,6 @@ func (x *ReadFeedResponse) GetCursor() string {
 		return x.Cursor
 	}
 	return ""
-}
-
-func (x *ReadFeedResponse) GetEntries() []*Entry {
-	if x != nil {
-		return x.Entries
-	}
-	return nil
 }
 
 type ReadLogRequest struct {
@@ -317,15 +296,13 @@ var File_homeward_v1_feed_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x16homeward/v1/feed.proto\x12\vhomeward.v1\x1a\x18homeward/v1/record.proto\"Y\n" +
+	"\x16homeward/v1/feed.proto\x12\vhomeward.v1\x1a\x18homeward/v1/record.proto\"?\n" +
 	"\x0fReadFeedRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x16\n" +
-	"\x06follow\x18\x02 \x01(\bR\x06follow\x12\x18\n" +
-	"\aentries\x18\x03 \x01(\bR\aentries\"\x87\x01\n" +
+	"\x06follow\x18\x02 \x01(\bR\x06follow\"Y\n" +
 	"\x10ReadFeedResponse\x12-\n" +
 	"\arecords\x18\x01 \x03(\v2\x13.homeward.v1.RecordR\arecords\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12,\n" +
-	"\aentries\x18\x03 \x03(\v2\x12.homeward.v1.EntryR\aentries\"&\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"&\n" +
 	"\x0eReadLogRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\"Z\n" +
 	"\x0fReadLogResponse\x12/\n" +
@@ -360,21 +337,19 @@ var file_homeward_v1_feed_proto_goTypes = []any{
 	(*ReadLogResponse)(nil),  // 3: homeward.v1.ReadLogResponse
 	(*LogBatch)(nil),         // 4: homeward.v1.LogBatch
 	(*Record)(nil),           // 5: homeward.v1.Record
-	(*Entry)(nil),            // 6: homeward.v1.Entry
 }
 var file_homeward_v1_feed_proto_depIdxs = []int32{
 	5, // 0: homeward.v1.ReadFeedResponse.records:type_name -> homeward.v1.Record
-	6, // 1: homeward.v1.ReadFeedResponse.entries:type_name -> homeward.v1.Entry
-	4, // 2: homeward.v1.ReadLogResponse.batches:type_name -> homeward.v1.LogBatch
-	0, // 3: homeward.v1.FeedService.ReadFeed:input_type -> homeward.v1.ReadFeedRequest
-	2, // 4: homeward.v1.BackupService.ReadLog:input_type -> homeward.v1.ReadLogRequest
-	1, // 5: homeward.v1.FeedService.ReadFeed:output_type -> homeward.v1.ReadFeedResponse
-	3, // 6: homeward.v1.BackupService.ReadLog:output_type -> homeward.v1.ReadLogResponse
-	5, // [5:7] is the sub-list for method output_type
-	3, // [3:5] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 1: homeward.v1.ReadLogResponse.batches:type_name -> homeward.v1.LogBatch
+	0, // 2: homeward.v1.FeedService.ReadFeed:input_type -> homeward.v1.ReadFeedRequest
+	2, // 3: homeward.v1.BackupService.ReadLog:input_type -> homeward.v1.ReadLogRequest
+	1, // 4: homeward.v1.FeedService.ReadFeed:output_type -> homeward.v1.ReadFeedResponse
+	3, // 5: homeward.v1.BackupService.ReadLog:output_type -> homeward.v1.ReadLogResponse
+	4, // [4:6] is the sub-list for method output_type
+	2, // [2:4] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_homeward_v1_feed_proto_init() }

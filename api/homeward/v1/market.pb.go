@@ -175,7 +175,7 @@ type Market struct {
 	Selections uint32 `protobuf:"varint,2,opt,name=selections,proto3" json:"selections,omitempty"`
 	MinStake   int64  `protobuf:"varint,3,opt,name=min_stake,json=minStake,proto3" json:"min_stake,omitempty"`
 	MaxStake   int64  `protobuf:"varint,4,opt,name=max_stake,json=maxStake,proto3" json:"max_stake,omitempty"`
-	// Caps one account's accepted liabilities. Each payout to it lowers that sum, but not below zero.
+	// Caps the sum of one account's accepted liabilities.
 	MaxLiability int64 `protobuf:"varint,5,opt,name=max_liability,json=maxLiability,proto3" json:"max_liability,omitempty"`
 	// Set in answers. A request may only leave it out, or say open.
 	Status MarketStatus `protobuf:"varint,6,opt,name=status,proto3,enum=homeward.v1.MarketStatus" json:"status,omitempty"`
@@ -183,9 +183,7 @@ type Market struct {
 	Version uint64 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
 	// Set in a list, if the market is suspended and its newest change was a blanket
 	// suspension. Ignored in requests.
-	Blanket bool `protobuf:"varint,8,opt,name=blanket,proto3" json:"blanket,omitempty"`
-	// Reject bets from plain accounts.
-	FundedOnly    bool `protobuf:"varint,9,opt,name=funded_only,json=fundedOnly,proto3" json:"funded_only,omitempty"`
+	Blanket       bool `protobuf:"varint,8,opt,name=blanket,proto3" json:"blanket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,13 +270,6 @@ func (x *Market) GetVersion() uint64 {
 func (x *Market) GetBlanket() bool {
 	if x != nil {
 		return x.Blanket
-	}
-	return false
-}
-
-func (x *Market) GetFundedOnly() bool {
-	if x != nil {
-		return x.FundedOnly
 	}
 	return false
 }
@@ -720,7 +711,7 @@ type ReadMarketResponse struct {
 	Status MarketStatus           `protobuf:"varint,1,opt,name=status,proto3,enum=homeward.v1.MarketStatus" json:"status,omitempty"`
 	// Each change to the market bumps it.
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	// The accepted liabilities less the payouts, up to position.
+	// The sum of the accepted liabilities up to position.
 	Escrow int64 `protobuf:"varint,3,opt,name=escrow,proto3" json:"escrow,omitempty"`
 	// The ownership under which the read was served.
 	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -732,8 +723,6 @@ type ReadMarketResponse struct {
 	Authoritative bool      `protobuf:"varint,7,opt,name=authoritative,proto3" json:"authoritative,omitempty"`
 	Records       []*Record `protobuf:"bytes,8,rep,name=records,proto3" json:"records,omitempty"`
 	Rules         *Rules    `protobuf:"bytes,9,opt,name=rules,proto3" json:"rules,omitempty"`
-	// The part of escrow that came from funded accounts, and can be paid only to them.
-	FundedEscrow  int64 `protobuf:"varint,10,opt,name=funded_escrow,json=fundedEscrow,proto3" json:"funded_escrow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -829,13 +818,6 @@ func (x *ReadMarketResponse) GetRules() *Rules {
 		return x.Rules
 	}
 	return nil
-}
-
-func (x *ReadMarketResponse) GetFundedEscrow() int64 {
-	if x != nil {
-		return x.FundedEscrow
-	}
-	return 0
 }
 
 type ReadMarketsRequest struct {
@@ -1067,347 +1049,6 @@ func (x *ReadAnswer) GetError() *ItemError {
 	return nil
 }
 
-type PayOutRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Market string                 `protobuf:"bytes,1,opt,name=market,proto3" json:"market,omitempty"`
-	// Funded or plain. It need not have bet on the market.
-	Account string `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
-	// [A-Za-z0-9_-]{1,64}. A retry repeats it, with the same amount.
-	RequestId string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// In minor units, and positive.
-	Amount        int64 `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PayOutRequest) Reset() {
-	*x = PayOutRequest{}
-	mi := &file_homeward_v1_market_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PayOutRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PayOutRequest) ProtoMessage() {}
-
-func (x *PayOutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PayOutRequest.ProtoReflect.Descriptor instead.
-func (*PayOutRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *PayOutRequest) GetMarket() string {
-	if x != nil {
-		return x.Market
-	}
-	return ""
-}
-
-func (x *PayOutRequest) GetAccount() string {
-	if x != nil {
-		return x.Account
-	}
-	return ""
-}
-
-func (x *PayOutRequest) GetRequestId() string {
-	if x != nil {
-		return x.RequestId
-	}
-	return ""
-}
-
-func (x *PayOutRequest) GetAmount() int64 {
-	if x != nil {
-		return x.Amount
-	}
-	return 0
-}
-
-type PayOutResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Rejected if the market is unknown, or with REASON_INSUFFICIENT_ESCROW.
-	Record        *Record  `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
-	DurableIn     []string `protobuf:"bytes,2,rep,name=durable_in,json=durableIn,proto3" json:"durable_in,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PayOutResponse) Reset() {
-	*x = PayOutResponse{}
-	mi := &file_homeward_v1_market_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PayOutResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PayOutResponse) ProtoMessage() {}
-
-func (x *PayOutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PayOutResponse.ProtoReflect.Descriptor instead.
-func (*PayOutResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *PayOutResponse) GetRecord() *Record {
-	if x != nil {
-		return x.Record
-	}
-	return nil
-}
-
-func (x *PayOutResponse) GetDurableIn() []string {
-	if x != nil {
-		return x.DurableIn
-	}
-	return nil
-}
-
-type ResolvePayoutRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Market        string                 `protobuf:"bytes,1,opt,name=market,proto3" json:"market,omitempty"`
-	Account       string                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
-	RequestId     string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ResolvePayoutRequest) Reset() {
-	*x = ResolvePayoutRequest{}
-	mi := &file_homeward_v1_market_proto_msgTypes[17]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ResolvePayoutRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ResolvePayoutRequest) ProtoMessage() {}
-
-func (x *ResolvePayoutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[17]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ResolvePayoutRequest.ProtoReflect.Descriptor instead.
-func (*ResolvePayoutRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *ResolvePayoutRequest) GetMarket() string {
-	if x != nil {
-		return x.Market
-	}
-	return ""
-}
-
-func (x *ResolvePayoutRequest) GetAccount() string {
-	if x != nil {
-		return x.Account
-	}
-	return ""
-}
-
-func (x *ResolvePayoutRequest) GetRequestId() string {
-	if x != nil {
-		return x.RequestId
-	}
-	return ""
-}
-
-type ResolvePayoutResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The record that existed, or a new aborted one.
-	Record        *Record  `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
-	DurableIn     []string `protobuf:"bytes,2,rep,name=durable_in,json=durableIn,proto3" json:"durable_in,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ResolvePayoutResponse) Reset() {
-	*x = ResolvePayoutResponse{}
-	mi := &file_homeward_v1_market_proto_msgTypes[18]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ResolvePayoutResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ResolvePayoutResponse) ProtoMessage() {}
-
-func (x *ResolvePayoutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[18]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ResolvePayoutResponse.ProtoReflect.Descriptor instead.
-func (*ResolvePayoutResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{18}
-}
-
-func (x *ResolvePayoutResponse) GetRecord() *Record {
-	if x != nil {
-		return x.Record
-	}
-	return nil
-}
-
-func (x *ResolvePayoutResponse) GetDurableIn() []string {
-	if x != nil {
-		return x.DurableIn
-	}
-	return nil
-}
-
-type GetPayoutRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Market        string                 `protobuf:"bytes,1,opt,name=market,proto3" json:"market,omitempty"`
-	Account       string                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
-	RequestId     string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetPayoutRequest) Reset() {
-	*x = GetPayoutRequest{}
-	mi := &file_homeward_v1_market_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetPayoutRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetPayoutRequest) ProtoMessage() {}
-
-func (x *GetPayoutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[19]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetPayoutRequest.ProtoReflect.Descriptor instead.
-func (*GetPayoutRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{19}
-}
-
-func (x *GetPayoutRequest) GetMarket() string {
-	if x != nil {
-		return x.Market
-	}
-	return ""
-}
-
-func (x *GetPayoutRequest) GetAccount() string {
-	if x != nil {
-		return x.Account
-	}
-	return ""
-}
-
-func (x *GetPayoutRequest) GetRequestId() string {
-	if x != nil {
-		return x.RequestId
-	}
-	return ""
-}
-
-type GetPayoutResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Record        *Record                `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetPayoutResponse) Reset() {
-	*x = GetPayoutResponse{}
-	mi := &file_homeward_v1_market_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetPayoutResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetPayoutResponse) ProtoMessage() {}
-
-func (x *GetPayoutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_market_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetPayoutResponse.ProtoReflect.Descriptor instead.
-func (*GetPayoutResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_market_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *GetPayoutResponse) GetRecord() *Record {
-	if x != nil {
-		return x.Record
-	}
-	return nil
-}
-
 var File_homeward_v1_market_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_market_proto_rawDesc = "" +
@@ -1416,7 +1057,7 @@ const file_homeward_v1_market_proto_rawDesc = "" +
 	"\x14CreateMarketsRequest\x12-\n" +
 	"\amarkets\x18\x01 \x03(\v2\x13.homeward.v1.MarketR\amarkets\"F\n" +
 	"\x15CreateMarketsResponse\x12-\n" +
-	"\amarkets\x18\x01 \x03(\v2\x13.homeward.v1.MarketR\amarkets\"\x9f\x02\n" +
+	"\amarkets\x18\x01 \x03(\v2\x13.homeward.v1.MarketR\amarkets\"\xfe\x01\n" +
 	"\x06Market\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +
@@ -1427,9 +1068,7 @@ const file_homeward_v1_market_proto_rawDesc = "" +
 	"\rmax_liability\x18\x05 \x01(\x03R\fmaxLiability\x121\n" +
 	"\x06status\x18\x06 \x01(\x0e2\x19.homeward.v1.MarketStatusR\x06status\x12\x18\n" +
 	"\aversion\x18\a \x01(\x04R\aversion\x12\x18\n" +
-	"\ablanket\x18\b \x01(\bR\ablanket\x12\x1f\n" +
-	"\vfunded_only\x18\t \x01(\bR\n" +
-	"fundedOnly\"\xc3\x01\n" +
+	"\ablanket\x18\b \x01(\bR\ablanket\"\xc3\x01\n" +
 	"\x16SetMarketStatusRequest\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x1d\n" +
 	"\n" +
@@ -1459,7 +1098,7 @@ const file_homeward_v1_market_proto_rawDesc = "" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12:\n" +
-	"\vconsistency\x18\x04 \x01(\x0e2\x18.homeward.v1.ConsistencyR\vconsistency\"\xec\x02\n" +
+	"\vconsistency\x18\x04 \x01(\x0e2\x18.homeward.v1.ConsistencyR\vconsistency\"\xc7\x02\n" +
 	"\x12ReadMarketResponse\x121\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x19.homeward.v1.MarketStatusR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1469,9 +1108,7 @@ const file_homeward_v1_market_proto_rawDesc = "" +
 	"\tserved_by\x18\x06 \x01(\tR\bservedBy\x12$\n" +
 	"\rauthoritative\x18\a \x01(\bR\rauthoritative\x12-\n" +
 	"\arecords\x18\b \x03(\v2\x13.homeward.v1.RecordR\arecords\x12(\n" +
-	"\x05rules\x18\t \x01(\v2\x12.homeward.v1.RulesR\x05rules\x12#\n" +
-	"\rfunded_escrow\x18\n" +
-	" \x01(\x03R\ffundedEscrow\"A\n" +
+	"\x05rules\x18\t \x01(\v2\x12.homeward.v1.RulesR\x05rules\"A\n" +
 	"\x12ReadMarketsRequest\x12+\n" +
 	"\x05items\x18\x01 \x03(\v2\x15.homeward.v1.ReadItemR\x05items\"\x9c\x01\n" +
 	"\bReadItem\x12\x16\n" +
@@ -1486,37 +1123,11 @@ const file_homeward_v1_market_proto_rawDesc = "" +
 	"ReadAnswer\x129\n" +
 	"\areading\x18\x01 \x01(\v2\x1f.homeward.v1.ReadMarketResponseR\areading\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\x04R\x03tag\x12,\n" +
-	"\x05error\x18\x03 \x01(\v2\x16.homeward.v1.ItemErrorR\x05error\"x\n" +
-	"\rPayOutRequest\x12\x16\n" +
-	"\x06market\x18\x01 \x01(\tR\x06market\x12\x18\n" +
-	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +
-	"\n" +
-	"request_id\x18\x03 \x01(\tR\trequestId\x12\x16\n" +
-	"\x06amount\x18\x04 \x01(\x03R\x06amount\"\\\n" +
-	"\x0ePayOutResponse\x12+\n" +
-	"\x06record\x18\x01 \x01(\v2\x13.homeward.v1.RecordR\x06record\x12\x1d\n" +
-	"\n" +
-	"durable_in\x18\x02 \x03(\tR\tdurableIn\"g\n" +
-	"\x14ResolvePayoutRequest\x12\x16\n" +
-	"\x06market\x18\x01 \x01(\tR\x06market\x12\x18\n" +
-	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +
-	"\n" +
-	"request_id\x18\x03 \x01(\tR\trequestId\"c\n" +
-	"\x15ResolvePayoutResponse\x12+\n" +
-	"\x06record\x18\x01 \x01(\v2\x13.homeward.v1.RecordR\x06record\x12\x1d\n" +
-	"\n" +
-	"durable_in\x18\x02 \x03(\tR\tdurableIn\"c\n" +
-	"\x10GetPayoutRequest\x12\x16\n" +
-	"\x06market\x18\x01 \x01(\tR\x06market\x12\x18\n" +
-	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1d\n" +
-	"\n" +
-	"request_id\x18\x03 \x01(\tR\trequestId\"@\n" +
-	"\x11GetPayoutResponse\x12+\n" +
-	"\x06record\x18\x01 \x01(\v2\x13.homeward.v1.RecordR\x06record*X\n" +
+	"\x05error\x18\x03 \x01(\v2\x16.homeward.v1.ItemErrorR\x05error*X\n" +
 	"\vConsistency\x12\x1b\n" +
 	"\x17CONSISTENCY_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11CONSISTENCY_OWNER\x10\x01\x12\x15\n" +
-	"\x11CONSISTENCY_LOCAL\x10\x022\xb4\x06\n" +
+	"\x11CONSISTENCY_LOCAL\x10\x022\xbe\x04\n" +
 	"\rMarketService\x12[\n" +
 	"\rCreateMarkets\x12!.homeward.v1.CreateMarketsRequest\x1a\".homeward.v1.CreateMarketsResponse\"\x03\x90\x02\x02\x12a\n" +
 	"\x0fSetMarketStatus\x12#.homeward.v1.SetMarketStatusRequest\x1a$.homeward.v1.SetMarketStatusResponse\"\x03\x90\x02\x02\x12g\n" +
@@ -1524,10 +1135,7 @@ const file_homeward_v1_market_proto_rawDesc = "" +
 	"\vListMarkets\x12\x1f.homeward.v1.ListMarketsRequest\x1a .homeward.v1.ListMarketsResponse\"\x03\x90\x02\x02\x12R\n" +
 	"\n" +
 	"ReadMarket\x12\x1e.homeward.v1.ReadMarketRequest\x1a\x1f.homeward.v1.ReadMarketResponse\"\x03\x90\x02\x02\x12Y\n" +
-	"\vReadMarkets\x12\x1f.homeward.v1.ReadMarketsRequest\x1a .homeward.v1.ReadMarketsResponse\"\x03\x90\x02\x02(\x010\x01\x12F\n" +
-	"\x06PayOut\x12\x1a.homeward.v1.PayOutRequest\x1a\x1b.homeward.v1.PayOutResponse\"\x03\x90\x02\x02\x12[\n" +
-	"\rResolvePayout\x12!.homeward.v1.ResolvePayoutRequest\x1a\".homeward.v1.ResolvePayoutResponse\"\x03\x90\x02\x02\x12O\n" +
-	"\tGetPayout\x12\x1d.homeward.v1.GetPayoutRequest\x1a\x1e.homeward.v1.GetPayoutResponse\"\x03\x90\x02\x02B=Z;github.com/kestrel-odds/homeward/api/homeward/v1;homewardv1b\x06proto3"
+	"\vReadMarkets\x12\x1f.homeward.v1.ReadMarketsRequest\x1a .homeward.v1.ReadMarketsResponse\"\x03\x90\x02\x02(\x010\x01B=Z;github.com/kestrel-odds/homeward/api/homeward/v1;homewardv1b\x06proto3"
 
 var (
 	file_homeward_v1_market_proto_rawDescOnce sync.Once
@@ -1542,7 +1150,7 @@ func file_homeward_v1_market_proto_rawDescGZIP() []byte {
 }
 
 var file_homeward_v1_market_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_homeward_v1_market_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_homeward_v1_market_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_homeward_v1_market_proto_goTypes = []any{
 	(Consistency)(0),                  // 0: homeward.v1.Consistency
 	(*CreateMarketsRequest)(nil),      // 1: homeward.v1.CreateMarketsRequest
@@ -1560,62 +1168,47 @@ var file_homeward_v1_market_proto_goTypes = []any{
 	(*ReadItem)(nil),                  // 13: homeward.v1.ReadItem
 	(*ReadMarketsResponse)(nil),       // 14: homeward.v1.ReadMarketsResponse
 	(*ReadAnswer)(nil),                // 15: homeward.v1.ReadAnswer
-	(*PayOutRequest)(nil),             // 16: homeward.v1.PayOutRequest
-	(*PayOutResponse)(nil),            // 17: homeward.v1.PayOutResponse
-	(*ResolvePayoutRequest)(nil),      // 18: homeward.v1.ResolvePayoutRequest
-	(*ResolvePayoutResponse)(nil),     // 19: homeward.v1.ResolvePayoutResponse
-	(*GetPayoutRequest)(nil),          // 20: homeward.v1.GetPayoutRequest
-	(*GetPayoutResponse)(nil),         // 21: homeward.v1.GetPayoutResponse
-	(MarketStatus)(0),                 // 22: homeward.v1.MarketStatus
-	(*Record)(nil),                    // 23: homeward.v1.Record
-	(*Answer)(nil),                    // 24: homeward.v1.Answer
-	(*Rules)(nil),                     // 25: homeward.v1.Rules
-	(*ItemError)(nil),                 // 26: homeward.v1.ItemError
+	(MarketStatus)(0),                 // 16: homeward.v1.MarketStatus
+	(*Record)(nil),                    // 17: homeward.v1.Record
+	(*Answer)(nil),                    // 18: homeward.v1.Answer
+	(*Rules)(nil),                     // 19: homeward.v1.Rules
+	(*ItemError)(nil),                 // 20: homeward.v1.ItemError
 }
 var file_homeward_v1_market_proto_depIdxs = []int32{
 	3,  // 0: homeward.v1.CreateMarketsRequest.markets:type_name -> homeward.v1.Market
 	3,  // 1: homeward.v1.CreateMarketsResponse.markets:type_name -> homeward.v1.Market
-	22, // 2: homeward.v1.Market.status:type_name -> homeward.v1.MarketStatus
-	22, // 3: homeward.v1.SetMarketStatusRequest.status:type_name -> homeward.v1.MarketStatus
-	23, // 4: homeward.v1.SetMarketStatusResponse.record:type_name -> homeward.v1.Record
+	16, // 2: homeward.v1.Market.status:type_name -> homeward.v1.MarketStatus
+	16, // 3: homeward.v1.SetMarketStatusRequest.status:type_name -> homeward.v1.MarketStatus
+	17, // 4: homeward.v1.SetMarketStatusResponse.record:type_name -> homeward.v1.Record
 	4,  // 5: homeward.v1.SetMarketStatusesRequest.changes:type_name -> homeward.v1.SetMarketStatusRequest
-	24, // 6: homeward.v1.SetMarketStatusesResponse.answers:type_name -> homeward.v1.Answer
+	18, // 6: homeward.v1.SetMarketStatusesResponse.answers:type_name -> homeward.v1.Answer
 	3,  // 7: homeward.v1.ListMarketsResponse.markets:type_name -> homeward.v1.Market
 	0,  // 8: homeward.v1.ReadMarketRequest.consistency:type_name -> homeward.v1.Consistency
-	22, // 9: homeward.v1.ReadMarketResponse.status:type_name -> homeward.v1.MarketStatus
-	23, // 10: homeward.v1.ReadMarketResponse.records:type_name -> homeward.v1.Record
-	25, // 11: homeward.v1.ReadMarketResponse.rules:type_name -> homeward.v1.Rules
+	16, // 9: homeward.v1.ReadMarketResponse.status:type_name -> homeward.v1.MarketStatus
+	17, // 10: homeward.v1.ReadMarketResponse.records:type_name -> homeward.v1.Record
+	19, // 11: homeward.v1.ReadMarketResponse.rules:type_name -> homeward.v1.Rules
 	13, // 12: homeward.v1.ReadMarketsRequest.items:type_name -> homeward.v1.ReadItem
 	0,  // 13: homeward.v1.ReadItem.consistency:type_name -> homeward.v1.Consistency
 	15, // 14: homeward.v1.ReadMarketsResponse.answers:type_name -> homeward.v1.ReadAnswer
 	11, // 15: homeward.v1.ReadAnswer.reading:type_name -> homeward.v1.ReadMarketResponse
-	26, // 16: homeward.v1.ReadAnswer.error:type_name -> homeward.v1.ItemError
-	23, // 17: homeward.v1.PayOutResponse.record:type_name -> homeward.v1.Record
-	23, // 18: homeward.v1.ResolvePayoutResponse.record:type_name -> homeward.v1.Record
-	23, // 19: homeward.v1.GetPayoutResponse.record:type_name -> homeward.v1.Record
-	1,  // 20: homeward.v1.MarketService.CreateMarkets:input_type -> homeward.v1.CreateMarketsRequest
-	4,  // 21: homeward.v1.MarketService.SetMarketStatus:input_type -> homeward.v1.SetMarketStatusRequest
-	6,  // 22: homeward.v1.MarketService.SetMarketStatuses:input_type -> homeward.v1.SetMarketStatusesRequest
-	8,  // 23: homeward.v1.MarketService.ListMarkets:input_type -> homeward.v1.ListMarketsRequest
-	10, // 24: homeward.v1.MarketService.ReadMarket:input_type -> homeward.v1.ReadMarketRequest
-	12, // 25: homeward.v1.MarketService.ReadMarkets:input_type -> homeward.v1.ReadMarketsRequest
-	16, // 26: homeward.v1.MarketService.PayOut:input_type -> homeward.v1.PayOutRequest
-	18, // 27: homeward.v1.MarketService.ResolvePayout:input_type -> homeward.v1.ResolvePayoutRequest
-	20, // 28: homeward.v1.MarketService.GetPayout:input_type -> homeward.v1.GetPayoutRequest
-	2,  // 29: homeward.v1.MarketService.CreateMarkets:output_type -> homeward.v1.CreateMarketsResponse
-	5,  // 30: homeward.v1.MarketService.SetMarketStatus:output_type -> homeward.v1.SetMarketStatusResponse
-	7,  // 31: homeward.v1.MarketService.SetMarketStatuses:output_type -> homeward.v1.SetMarketStatusesResponse
-	9,  // 32: homeward.v1.MarketService.ListMarkets:output_type -> homeward.v1.ListMarketsResponse
-	11, // 33: homeward.v1.MarketService.ReadMarket:output_type -> homeward.v1.ReadMarketResponse
-	14, // 34: homeward.v1.MarketService.ReadMarkets:output_type -> homeward.v1.ReadMarketsResponse
-	17, // 35: homeward.v1.MarketService.PayOut:output_type -> homeward.v1.PayOutResponse
-	19, // 36: homeward.v1.MarketService.ResolvePayout:output_type -> homeward.v1.ResolvePayoutResponse
-	21, // 37: homeward.v1.MarketService.GetPayout:output_type -> homeward.v1.GetPayoutResponse
-	29, // [29:38] is the sub-list for method output_type
-	20, // [20:29] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	20, // 16: homeward.v1.ReadAnswer.error:type_name -> homeward.v1.ItemError
+	1,  // 17: homeward.v1.MarketService.CreateMarkets:input_type -> homeward.v1.CreateMarketsRequest
+	4,  // 18: homeward.v1.MarketService.SetMarketStatus:input_type -> homeward.v1.SetMarketStatusRequest
+	6,  // 19: homeward.v1.MarketService.SetMarketStatuses:input_type -> homeward.v1.SetMarketStatusesRequest
+	8,  // 20: homeward.v1.MarketService.ListMarkets:input_type -> homeward.v1.ListMarketsRequest
+	10, // 21: homeward.v1.MarketService.ReadMarket:input_type -> homeward.v1.ReadMarketRequest
+	12, // 22: homeward.v1.MarketService.ReadMarkets:input_type -> homeward.v1.ReadMarketsRequest
+	2,  // 23: homeward.v1.MarketService.CreateMarkets:output_type -> homeward.v1.CreateMarketsResponse
+	5,  // 24: homeward.v1.MarketService.SetMarketStatus:output_type -> homeward.v1.SetMarketStatusResponse
+	7,  // 25: homeward.v1.MarketService.SetMarketStatuses:output_type -> homeward.v1.SetMarketStatusesResponse
+	9,  // 26: homeward.v1.MarketService.ListMarkets:output_type -> homeward.v1.ListMarketsResponse
+	11, // 27: homeward.v1.MarketService.ReadMarket:output_type -> homeward.v1.ReadMarketResponse
+	14, // 28: homeward.v1.MarketService.ReadMarkets:output_type -> homeward.v1.ReadMarketsResponse
+	23, // [23:29] is the sub-list for method output_type
+	17, // [17:23] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_homeward_v1_market_proto_init() }
@@ -1631,7 +1224,7 @@ func file_homeward_v1_market_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homeward_v1_market_proto_rawDesc), len(file_homeward_v1_market_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

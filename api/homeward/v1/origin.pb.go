@@ -33,9 +33,7 @@ type Origin struct {
 	// One for every shard.
 	Shards []*RestoredShard `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
 	// How many markets were open in the backup. The restore gave each a blanket suspension.
-	Suspended uint64 `protobuf:"varint,4,opt,name=suspended,proto3" json:"suspended,omitempty"`
-	// How many funded accounts it had.
-	Accounts      uint64 `protobuf:"varint,5,opt,name=accounts,proto3" json:"accounts,omitempty"`
+	Suspended     uint64 `protobuf:"varint,4,opt,name=suspended,proto3" json:"suspended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -98,20 +96,12 @@ func (x *Origin) GetSuspended() uint64 {
 	return 0
 }
 
-func (x *Origin) GetAccounts() uint64 {
-	if x != nil {
-		return x.Accounts
-	}
-	return 0
-}
-
 // RestoredShard says how much of a shard was restored: all of its records up to
 // one of them, and none after it.
 type RestoredShard struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Shard string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// Entries of statements count too.
-	Records uint64 `protobuf:"varint,2,opt,name=records,proto3" json:"records,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Shard   string                 `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Records uint64                 `protobuf:"varint,2,opt,name=records,proto3" json:"records,omitempty"`
 	// The epoch of the last. Every record made since the restore has a higher one.
 	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// When the last was decided, by its owner's clock. Absent if there were none.
@@ -182,13 +172,12 @@ var File_homeward_v1_origin_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_origin_proto_rawDesc = "" +
 	"\n" +
-	"\x18homeward/v1/origin.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd5\x01\n" +
+	"\x18homeward/v1/origin.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb9\x01\n" +
 	"\x06Origin\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12C\n" +
 	"\x0fcomplete_before\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x0ecompleteBefore\x122\n" +
 	"\x06shards\x18\x03 \x03(\v2\x1a.homeward.v1.RestoredShardR\x06shards\x12\x1c\n" +
-	"\tsuspended\x18\x04 \x01(\x04R\tsuspended\x12\x1a\n" +
-	"\baccounts\x18\x05 \x01(\x04R\baccounts\"\x99\x01\n" +
+	"\tsuspended\x18\x04 \x01(\x04R\tsuspended\"\x99\x01\n" +
 	"\rRestoredShard\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\x04R\arecords\x12\x14\n" +

@@ -50,11 +50,6 @@ func (m *Origin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Accounts != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Accounts))
-		i--
-		dAtA[i] = 0x28
-	}
 	if m.Suspended != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Suspended))
 		i--
@@ -174,9 +169,6 @@ func (m *Origin) SizeVT() (n int) {
 	}
 	if m.Suspended != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Suspended))
-	}
-	if m.Accounts != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Accounts))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -352,25 +344,6 @@ func (m *Origin) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Suspended |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Accounts", wireType)
-			}
-			m.Accounts = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Accounts |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -22,127 +22,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// EntryKind says what made an entry.
-type EntryKind int32
-
-const (
-	EntryKind_ENTRY_KIND_UNSPECIFIED EntryKind = 0
-	EntryKind_ENTRY_KIND_DEPOSIT     EntryKind = 1
-	EntryKind_ENTRY_KIND_WITHDRAWAL  EntryKind = 2
-	// A bet's liability left the account.
-	EntryKind_ENTRY_KIND_DEBIT EntryKind = 3
-	// A debit came back, because its bet was rejected or aborted.
-	EntryKind_ENTRY_KIND_REFUND EntryKind = 4
-	// A payout arrived from a market's escrow.
-	EntryKind_ENTRY_KIND_CREDIT EntryKind = 5
-	// The account was frozen or reopened.
-	EntryKind_ENTRY_KIND_STATUS_CHANGE EntryKind = 6
-	// A resolve claimed the key before any other request did. Its outcome is aborted.
-	EntryKind_ENTRY_KIND_RESOLVE EntryKind = 7
-)
-
-// Enum value maps for EntryKind.
-var (
-	EntryKind_name = map[int32]string{
-		0: "ENTRY_KIND_UNSPECIFIED",
-		1: "ENTRY_KIND_DEPOSIT",
-		2: "ENTRY_KIND_WITHDRAWAL",
-		3: "ENTRY_KIND_DEBIT",
-		4: "ENTRY_KIND_REFUND",
-		5: "ENTRY_KIND_CREDIT",
-		6: "ENTRY_KIND_STATUS_CHANGE",
-		7: "ENTRY_KIND_RESOLVE",
-	}
-	EntryKind_value = map[string]int32{
-		"ENTRY_KIND_UNSPECIFIED":   0,
-		"ENTRY_KIND_DEPOSIT":       1,
-		"ENTRY_KIND_WITHDRAWAL":    2,
-		"ENTRY_KIND_DEBIT":         3,
-		"ENTRY_KIND_REFUND":        4,
-		"ENTRY_KIND_CREDIT":        5,
-		"ENTRY_KIND_STATUS_CHANGE": 6,
-		"ENTRY_KIND_RESOLVE":       7,
-	}
-)
-
-func (x EntryKind) Enum() *EntryKind {
-	p := new(EntryKind)
-	*p = x
-	return p
-}
-
-func (x EntryKind) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (EntryKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_homeward_v1_record_proto_enumTypes[0].Descriptor()
-}
-
-func (EntryKind) Type() protoreflect.EnumType {
-	return &file_homeward_v1_record_proto_enumTypes[0]
-}
-
-func (x EntryKind) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use EntryKind.Descriptor instead.
-func (EntryKind) EnumDescriptor() ([]byte, []int) {
-	return file_homeward_v1_record_proto_rawDescGZIP(), []int{0}
-}
-
-// AccountStatus says whether money may leave an account.
-type AccountStatus int32
-
-const (
-	AccountStatus_ACCOUNT_STATUS_UNSPECIFIED AccountStatus = 0
-	AccountStatus_ACCOUNT_STATUS_OPEN        AccountStatus = 1
-	// Bets and withdrawals are rejected. Deposits, refunds and payouts go on.
-	AccountStatus_ACCOUNT_STATUS_FROZEN AccountStatus = 2
-)
-
-// Enum value maps for AccountStatus.
-var (
-	AccountStatus_name = map[int32]string{
-		0: "ACCOUNT_STATUS_UNSPECIFIED",
-		1: "ACCOUNT_STATUS_OPEN",
-		2: "ACCOUNT_STATUS_FROZEN",
-	}
-	AccountStatus_value = map[string]int32{
-		"ACCOUNT_STATUS_UNSPECIFIED": 0,
-		"ACCOUNT_STATUS_OPEN":        1,
-		"ACCOUNT_STATUS_FROZEN":      2,
-	}
-)
-
-func (x AccountStatus) Enum() *AccountStatus {
-	p := new(AccountStatus)
-	*p = x
-	return p
-}
-
-func (x AccountStatus) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (AccountStatus) Descriptor() protoreflect.EnumDescriptor {
-	return file_homeward_v1_record_proto_enumTypes[1].Descriptor()
-}
-
-func (AccountStatus) Type() protoreflect.EnumType {
-	return &file_homeward_v1_record_proto_enumTypes[1]
-}
-
-func (x AccountStatus) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use AccountStatus.Descriptor instead.
-func (AccountStatus) EnumDescriptor() ([]byte, []int) {
-	return file_homeward_v1_record_proto_rawDescGZIP(), []int{1}
-}
-
 // Side says whether a bet is for its selection or against it.
 type Side int32
 
@@ -177,11 +56,11 @@ func (x Side) String() string {
 }
 
 func (Side) Descriptor() protoreflect.EnumDescriptor {
-	return file_homeward_v1_record_proto_enumTypes[2].Descriptor()
+	return file_homeward_v1_record_proto_enumTypes[0].Descriptor()
 }
 
 func (Side) Type() protoreflect.EnumType {
-	return &file_homeward_v1_record_proto_enumTypes[2]
+	return &file_homeward_v1_record_proto_enumTypes[0]
 }
 
 func (x Side) Number() protoreflect.EnumNumber {
@@ -190,7 +69,7 @@ func (x Side) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Side.Descriptor instead.
 func (Side) EnumDescriptor() ([]byte, []int) {
-	return file_homeward_v1_record_proto_rawDescGZIP(), []int{2}
+	return file_homeward_v1_record_proto_rawDescGZIP(), []int{0}
 }
 
 // Outcome is what became of a request. Every outcome is final.
@@ -231,11 +110,11 @@ func (x Outcome) String() string {
 }
 
 func (Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_homeward_v1_record_proto_enumTypes[3].Descriptor()
+	return file_homeward_v1_record_proto_enumTypes[1].Descriptor()
 }
 
 func (Outcome) Type() protoreflect.EnumType {
-	return &file_homeward_v1_record_proto_enumTypes[3]
+	return &file_homeward_v1_record_proto_enumTypes[1]
 }
 
 func (x Outcome) Number() protoreflect.EnumNumber {
@@ -244,7 +123,7 @@ func (x Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome.Descriptor instead.
 func (Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_homeward_v1_record_proto_rawDescGZIP(), []int{3}
+	return file_homeward_v1_record_proto_rawDescGZIP(), []int{1}
 }
 
 // Reason says why a request was rejected. Overload and handover never are one.
@@ -255,7 +134,7 @@ const (
 	Reason_REASON_UNKNOWN_MARKET   Reason = 1
 	Reason_REASON_MARKET_SUSPENDED Reason = 2
 	Reason_REASON_MARKET_CLOSED    Reason = 3
-	// The market was not at the request's market_version, or the account at its account_version.
+	// The market was not at the request's market_version.
 	Reason_REASON_VERSION_CHANGED Reason = 4
 	// The request's not_after had passed.
 	Reason_REASON_TOO_LATE           Reason = 5
@@ -267,18 +146,6 @@ const (
 	// and the escrow would pass 2^62. That keeps room for ordinary bets, whatever
 	// the market's rules.
 	Reason_REASON_ESCROW_FULL Reason = 10
-	// The account could not pay for the bet or withdrawal, even if every undecided bet
-	// of its own were refunded. An account that was never opened has nothing.
-	Reason_REASON_INSUFFICIENT_FUNDS Reason = 11
-	Reason_REASON_ACCOUNT_FROZEN     Reason = 12
-	// A payout was more than the escrow that came from its own kind of account,
-	// funded or plain.
-	Reason_REASON_INSUFFICIENT_ESCROW Reason = 13
-	// The account is plain, and the market was created with funded_only.
-	Reason_REASON_FUNDED_ONLY Reason = 14
-	// A deposit would pass the bound on all the money in the cluster, which keeps
-	// every balance and escrow within 64 bits.
-	Reason_REASON_TOO_MUCH_MONEY Reason = 15
 )
 
 // Enum value maps for Reason.
@@ -295,29 +162,19 @@ var (
 		8:  "REASON_ABOVE_MAX_STAKE",
 		9:  "REASON_OVER_LIABILITY_CAP",
 		10: "REASON_ESCROW_FULL",
-		11: "REASON_INSUFFICIENT_FUNDS",
-		12: "REASON_ACCOUNT_FROZEN",
-		13: "REASON_INSUFFICIENT_ESCROW",
-		14: "REASON_FUNDED_ONLY",
-		15: "REASON_TOO_MUCH_MONEY",
 	}
 	Reason_value = map[string]int32{
-		"REASON_UNSPECIFIED":         0,
-		"REASON_UNKNOWN_MARKET":      1,
-		"REASON_MARKET_SUSPENDED":    2,
-		"REASON_MARKET_CLOSED":       3,
-		"REASON_VERSION_CHANGED":     4,
-		"REASON_TOO_LATE":            5,
-		"REASON_UNKNOWN_SELECTION":   6,
-		"REASON_BELOW_MIN_STAKE":     7,
-		"REASON_ABOVE_MAX_STAKE":     8,
-		"REASON_OVER_LIABILITY_CAP":  9,
-		"REASON_ESCROW_FULL":         10,
-		"REASON_INSUFFICIENT_FUNDS":  11,
-		"REASON_ACCOUNT_FROZEN":      12,
-		"REASON_INSUFFICIENT_ESCROW": 13,
-		"REASON_FUNDED_ONLY":         14,
-		"REASON_TOO_MUCH_MONEY":      15,
+		"REASON_UNSPECIFIED":        0,
+		"REASON_UNKNOWN_MARKET":     1,
+		"REASON_MARKET_SUSPENDED":   2,
+		"REASON_MARKET_CLOSED":      3,
+		"REASON_VERSION_CHANGED":    4,
+		"REASON_TOO_LATE":           5,
+		"REASON_UNKNOWN_SELECTION":  6,
+		"REASON_BELOW_MIN_STAKE":    7,
+		"REASON_ABOVE_MAX_STAKE":    8,
+		"REASON_OVER_LIABILITY_CAP": 9,
+		"REASON_ESCROW_FULL":        10,
 	}
 )
 
@@ -332,11 +189,11 @@ func (x Reason) String() string {
 }
 
 func (Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_homeward_v1_record_proto_enumTypes[4].Descriptor()
+	return file_homeward_v1_record_proto_enumTypes[2].Descriptor()
 }
 
 func (Reason) Type() protoreflect.EnumType {
-	return &file_homeward_v1_record_proto_enumTypes[4]
+	return &file_homeward_v1_record_proto_enumTypes[2]
 }
 
 func (x Reason) Number() protoreflect.EnumNumber {
@@ -345,7 +202,7 @@ func (x Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reason.Descriptor instead.
 func (Reason) EnumDescriptor() ([]byte, []int) {
-	return file_homeward_v1_record_proto_rawDescGZIP(), []int{4}
+	return file_homeward_v1_record_proto_rawDescGZIP(), []int{2}
 }
 
 // MarketStatus says whether a market takes bets.
@@ -387,11 +244,11 @@ func (x MarketStatus) String() string {
 }
 
 func (MarketStatus) Descriptor() protoreflect.EnumDescriptor {
-	return file_homeward_v1_record_proto_enumTypes[5].Descriptor()
+	return file_homeward_v1_record_proto_enumTypes[3].Descriptor()
 }
 
 func (MarketStatus) Type() protoreflect.EnumType {
-	return &file_homeward_v1_record_proto_enumTypes[5]
+	return &file_homeward_v1_record_proto_enumTypes[3]
 }
 
 func (x MarketStatus) Number() protoreflect.EnumNumber {
@@ -400,12 +257,11 @@ func (x MarketStatus) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MarketStatus.Descriptor instead.
 func (MarketStatus) EnumDescriptor() ([]byte, []int) {
-	return file_homeward_v1_record_proto_rawDescGZIP(), []int{5}
+	return file_homeward_v1_record_proto_rawDescGZIP(), []int{3}
 }
 
 // Record is one decision about one market. It never changes, and it is kept for
-// ever under its key: market, account and request id. Payouts have keys of their
-// own, so a bet and a payout may share all three.
+// ever under its key: market, account and request id.
 type Record struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Market string                 `protobuf:"bytes,1,opt,name=market,proto3" json:"market,omitempty"`
@@ -420,7 +276,7 @@ type Record struct {
 	Outcome   Outcome `protobuf:"varint,6,opt,name=outcome,proto3,enum=homeward.v1.Outcome" json:"outcome,omitempty"`
 	// Why it was rejected.
 	Reason Reason `protobuf:"varint,7,opt,name=reason,proto3,enum=homeward.v1.Reason" json:"reason,omitempty"`
-	// Absent for an aborted key, a payout and a change to the market.
+	// Absent for an aborted key and for a change to the market.
 	Bet *Bet `protobuf:"bytes,8,opt,name=bet,proto3" json:"bet,omitempty"`
 	// What moved from the account to escrow, in minor units. Zero unless accepted.
 	// For a back it is the stake, and for a lay stake * (price - 100) / 100,
@@ -442,15 +298,10 @@ type Record struct {
 	// For a suspension: it was one of many, from a restore or from a request to
 	// suspend every market. See SetMarketStatusRequest.blanket.
 	Blanket bool `protobuf:"varint,15,opt,name=blanket,proto3" json:"blanket,omitempty"`
-	// For a payout, or a change to the market, its creation included: the name of the
-	// token that asked for it first, or "(restore)". Empty if the cluster could not yet
-	// record that: before protocol 7 was in force.
-	AskedBy string `protobuf:"bytes,16,opt,name=asked_by,json=askedBy,proto3" json:"asked_by,omitempty"`
-	// The key is a payout's, whatever its outcome, and not a bet's.
-	Payout bool `protobuf:"varint,17,opt,name=payout,proto3" json:"payout,omitempty"`
-	// For a payout: what was asked for, in minor units. It left the escrow only if
-	// the outcome is accepted. Zero for an aborted key.
-	Amount        int64 `protobuf:"varint,18,opt,name=amount,proto3" json:"amount,omitempty"`
+	// For a change to the market, its creation included: the name of the token that
+	// asked for it first, or "(restore)". Empty if the cluster could not yet record
+	// that: before protocol 7 was in force.
+	AskedBy       string `protobuf:"bytes,16,opt,name=asked_by,json=askedBy,proto3" json:"asked_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -597,203 +448,6 @@ func (x *Record) GetAskedBy() string {
 	return ""
 }
 
-func (x *Record) GetPayout() bool {
-	if x != nil {
-		return x.Payout
-	}
-	return false
-}
-
-func (x *Record) GetAmount() int64 {
-	if x != nil {
-		return x.Amount
-	}
-	return 0
-}
-
-// Entry is one line of a funded account's statement. It never changes.
-type Entry struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
-	// Counts the account's entries from 1, with no gaps. Only the feed shows entries
-	// at position 0: refused debits of an account that was never opened.
-	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
-	// The ownership under which it was decided. It never falls as position rises.
-	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// For a debit or refund it is the bet's, and for a credit the payout's.
-	RequestId string    `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Kind      EntryKind `protobuf:"varint,5,opt,name=kind,proto3,enum=homeward.v1.EntryKind" json:"kind,omitempty"`
-	// In minor units, and never negative: kind says which way it went. It moved only
-	// if the outcome is accepted.
-	Amount int64 `protobuf:"varint,6,opt,name=amount,proto3" json:"amount,omitempty"`
-	// An accepted debit says only that the money was taken. The market's record says
-	// what became of the bet, and a refund follows if that is not accepted.
-	Outcome Outcome `protobuf:"varint,7,opt,name=outcome,proto3,enum=homeward.v1.Outcome" json:"outcome,omitempty"`
-	// Why it was rejected.
-	Reason Reason `protobuf:"varint,8,opt,name=reason,proto3,enum=homeward.v1.Reason" json:"reason,omitempty"`
-	// For a debit, refund or credit.
-	Market string `protobuf:"bytes,9,opt,name=market,proto3" json:"market,omitempty"`
-	// What could be spent afterwards.
-	Balance int64 `protobuf:"varint,10,opt,name=balance,proto3" json:"balance,omitempty"`
-	// By the clock of the account's owner, to the microsecond.
-	DecidedAt *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=decided_at,json=decidedAt,proto3" json:"decided_at,omitempty"`
-	// For a debit: the bet's terms.
-	Bet *Bet `protobuf:"bytes,12,opt,name=bet,proto3" json:"bet,omitempty"`
-	// The name of the token that asked for it first. Empty for a debit, refund or
-	// credit, which Homeward makes by itself.
-	AskedBy string `protobuf:"bytes,13,opt,name=asked_by,json=askedBy,proto3" json:"asked_by,omitempty"`
-	// For a change of status: the status that was asked for.
-	Status AccountStatus `protobuf:"varint,14,opt,name=status,proto3,enum=homeward.v1.AccountStatus" json:"status,omitempty"`
-	// For a change of status: the account's version afterwards.
-	Version uint64 `protobuf:"varint,15,opt,name=version,proto3" json:"version,omitempty"`
-	// For a change of status: the version that its request named, if any.
-	AccountVersion uint64 `protobuf:"varint,16,opt,name=account_version,json=accountVersion,proto3" json:"account_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *Entry) Reset() {
-	*x = Entry{}
-	mi := &file_homeward_v1_record_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Entry) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Entry) ProtoMessage() {}
-
-func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_record_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Entry.ProtoReflect.Descriptor instead.
-func (*Entry) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_record_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Entry) GetAccount() string {
-	if x != nil {
-		return x.Account
-	}
-	return ""
-}
-
-func (x *Entry) GetPosition() uint64 {
-	if x != nil {
-		return x.Position
-	}
-	return 0
-}
-
-func (x *Entry) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *Entry) GetRequestId() string {
-	if x != nil {
-		return x.RequestId
-	}
-	return ""
-}
-
-func (x *Entry) GetKind() EntryKind {
-	if x != nil {
-		return x.Kind
-	}
-	return EntryKind_ENTRY_KIND_UNSPECIFIED
-}
-
-func (x *Entry) GetAmount() int64 {
-	if x != nil {
-		return x.Amount
-	}
-	return 0
-}
-
-func (x *Entry) GetOutcome() Outcome {
-	if x != nil {
-		return x.Outcome
-	}
-	return Outcome_OUTCOME_UNSPECIFIED
-}
-
-func (x *Entry) GetReason() Reason {
-	if x != nil {
-		return x.Reason
-	}
-	return Reason_REASON_UNSPECIFIED
-}
-
-func (x *Entry) GetMarket() string {
-	if x != nil {
-		return x.Market
-	}
-	return ""
-}
-
-func (x *Entry) GetBalance() int64 {
-	if x != nil {
-		return x.Balance
-	}
-	return 0
-}
-
-func (x *Entry) GetDecidedAt() *timestamppb.Timestamp {
-	if x != nil {
-		return x.DecidedAt
-	}
-	return nil
-}
-
-func (x *Entry) GetBet() *Bet {
-	if x != nil {
-		return x.Bet
-	}
-	return nil
-}
-
-func (x *Entry) GetAskedBy() string {
-	if x != nil {
-		return x.AskedBy
-	}
-	return ""
-}
-
-func (x *Entry) GetStatus() AccountStatus {
-	if x != nil {
-		return x.Status
-	}
-	return AccountStatus_ACCOUNT_STATUS_UNSPECIFIED
-}
-
-func (x *Entry) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *Entry) GetAccountVersion() uint64 {
-	if x != nil {
-		return x.AccountVersion
-	}
-	return 0
-}
-
 // Bet holds a bet's terms. A retry must repeat them exactly.
 type Bet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -810,7 +464,7 @@ type Bet struct {
 
 func (x *Bet) Reset() {
 	*x = Bet{}
-	mi := &file_homeward_v1_record_proto_msgTypes[2]
+	mi := &file_homeward_v1_record_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +476,7 @@ func (x *Bet) String() string {
 func (*Bet) ProtoMessage() {}
 
 func (x *Bet) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_record_proto_msgTypes[2]
+	mi := &file_homeward_v1_record_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +489,7 @@ func (x *Bet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bet.ProtoReflect.Descriptor instead.
 func (*Bet) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_record_proto_rawDescGZIP(), []int{2}
+	return file_homeward_v1_record_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Bet) GetSelection() uint32 {
@@ -873,17 +527,15 @@ type Rules struct {
 	Selections uint32 `protobuf:"varint,1,opt,name=selections,proto3" json:"selections,omitempty"`
 	MinStake   int64  `protobuf:"varint,2,opt,name=min_stake,json=minStake,proto3" json:"min_stake,omitempty"`
 	MaxStake   int64  `protobuf:"varint,3,opt,name=max_stake,json=maxStake,proto3" json:"max_stake,omitempty"`
-	// Caps one account's accepted liabilities. Each payout to it lowers that sum, but not below zero.
-	MaxLiability int64 `protobuf:"varint,4,opt,name=max_liability,json=maxLiability,proto3" json:"max_liability,omitempty"`
-	// Bets from plain accounts are rejected.
-	FundedOnly    bool `protobuf:"varint,5,opt,name=funded_only,json=fundedOnly,proto3" json:"funded_only,omitempty"`
+	// Caps the sum of one account's accepted liabilities.
+	MaxLiability  int64 `protobuf:"varint,4,opt,name=max_liability,json=maxLiability,proto3" json:"max_liability,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Rules) Reset() {
 	*x = Rules{}
-	mi := &file_homeward_v1_record_proto_msgTypes[3]
+	mi := &file_homeward_v1_record_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +547,7 @@ func (x *Rules) String() string {
 func (*Rules) ProtoMessage() {}
 
 func (x *Rules) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_record_proto_msgTypes[3]
+	mi := &file_homeward_v1_record_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +560,7 @@ func (x *Rules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rules.ProtoReflect.Descriptor instead.
 func (*Rules) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_record_proto_rawDescGZIP(), []int{3}
+	return file_homeward_v1_record_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Rules) GetSelections() uint32 {
@@ -939,18 +591,11 @@ func (x *Rules) GetMaxLiability() int64 {
 	return 0
 }
 
-func (x *Rules) GetFundedOnly() bool {
-	if x != nil {
-		return x.FundedOnly
-	}
-	return false
-}
-
 var File_homeward_v1_record_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_record_proto_rawDesc = "" +
 	"\n" +
-	"\x18homeward/v1/record.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe8\x04\n" +
+	"\x18homeward/v1/record.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb8\x04\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -970,56 +615,19 @@ const file_homeward_v1_record_proto_rawDesc = "" +
 	"\x05rules\x18\r \x01(\v2\x12.homeward.v1.RulesR\x05rules\x12%\n" +
 	"\x0emarket_version\x18\x0e \x01(\x04R\rmarketVersion\x12\x18\n" +
 	"\ablanket\x18\x0f \x01(\bR\ablanket\x12\x19\n" +
-	"\basked_by\x18\x10 \x01(\tR\aaskedBy\x12\x16\n" +
-	"\x06payout\x18\x11 \x01(\bR\x06payout\x12\x16\n" +
-	"\x06amount\x18\x12 \x01(\x03R\x06amount\"\xb6\x04\n" +
-	"\x05Entry\x12\x18\n" +
-	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1d\n" +
-	"\n" +
-	"request_id\x18\x04 \x01(\tR\trequestId\x12*\n" +
-	"\x04kind\x18\x05 \x01(\x0e2\x16.homeward.v1.EntryKindR\x04kind\x12\x16\n" +
-	"\x06amount\x18\x06 \x01(\x03R\x06amount\x12.\n" +
-	"\aoutcome\x18\a \x01(\x0e2\x14.homeward.v1.OutcomeR\aoutcome\x12+\n" +
-	"\x06reason\x18\b \x01(\x0e2\x13.homeward.v1.ReasonR\x06reason\x12\x16\n" +
-	"\x06market\x18\t \x01(\tR\x06market\x12\x18\n" +
-	"\abalance\x18\n" +
-	" \x01(\x03R\abalance\x129\n" +
-	"\n" +
-	"decided_at\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\tdecidedAt\x12\"\n" +
-	"\x03bet\x18\f \x01(\v2\x10.homeward.v1.BetR\x03bet\x12\x19\n" +
-	"\basked_by\x18\r \x01(\tR\aaskedBy\x122\n" +
-	"\x06status\x18\x0e \x01(\x0e2\x1a.homeward.v1.AccountStatusR\x06status\x12\x18\n" +
-	"\aversion\x18\x0f \x01(\x04R\aversion\x12'\n" +
-	"\x0faccount_version\x18\x10 \x01(\x04R\x0eaccountVersion\"v\n" +
+	"\basked_by\x18\x10 \x01(\tR\aaskedBy\"v\n" +
 	"\x03Bet\x12\x1c\n" +
 	"\tselection\x18\x01 \x01(\rR\tselection\x12%\n" +
 	"\x04side\x18\x02 \x01(\x0e2\x11.homeward.v1.SideR\x04side\x12\x14\n" +
 	"\x05price\x18\x03 \x01(\rR\x05price\x12\x14\n" +
-	"\x05stake\x18\x04 \x01(\x03R\x05stake\"\xa7\x01\n" +
+	"\x05stake\x18\x04 \x01(\x03R\x05stake\"\x86\x01\n" +
 	"\x05Rules\x12\x1e\n" +
 	"\n" +
 	"selections\x18\x01 \x01(\rR\n" +
 	"selections\x12\x1b\n" +
 	"\tmin_stake\x18\x02 \x01(\x03R\bminStake\x12\x1b\n" +
 	"\tmax_stake\x18\x03 \x01(\x03R\bmaxStake\x12#\n" +
-	"\rmax_liability\x18\x04 \x01(\x03R\fmaxLiability\x12\x1f\n" +
-	"\vfunded_only\x18\x05 \x01(\bR\n" +
-	"fundedOnly*\xd4\x01\n" +
-	"\tEntryKind\x12\x1a\n" +
-	"\x16ENTRY_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
-	"\x12ENTRY_KIND_DEPOSIT\x10\x01\x12\x19\n" +
-	"\x15ENTRY_KIND_WITHDRAWAL\x10\x02\x12\x14\n" +
-	"\x10ENTRY_KIND_DEBIT\x10\x03\x12\x15\n" +
-	"\x11ENTRY_KIND_REFUND\x10\x04\x12\x15\n" +
-	"\x11ENTRY_KIND_CREDIT\x10\x05\x12\x1c\n" +
-	"\x18ENTRY_KIND_STATUS_CHANGE\x10\x06\x12\x16\n" +
-	"\x12ENTRY_KIND_RESOLVE\x10\a*c\n" +
-	"\rAccountStatus\x12\x1e\n" +
-	"\x1aACCOUNT_STATUS_UNSPECIFIED\x10\x00\x12\x17\n" +
-	"\x13ACCOUNT_STATUS_OPEN\x10\x01\x12\x19\n" +
-	"\x15ACCOUNT_STATUS_FROZEN\x10\x02*9\n" +
+	"\rmax_liability\x18\x04 \x01(\x03R\fmaxLiability*9\n" +
 	"\x04Side\x12\x14\n" +
 	"\x10SIDE_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tSIDE_BACK\x10\x01\x12\f\n" +
@@ -1028,7 +636,7 @@ const file_homeward_v1_record_proto_rawDesc = "" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10OUTCOME_ACCEPTED\x10\x01\x12\x14\n" +
 	"\x10OUTCOME_REJECTED\x10\x02\x12\x13\n" +
-	"\x0fOUTCOME_ABORTED\x10\x03*\xbd\x03\n" +
+	"\x0fOUTCOME_ABORTED\x10\x03*\xb0\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15REASON_UNKNOWN_MARKET\x10\x01\x12\x1b\n" +
@@ -1041,12 +649,7 @@ const file_homeward_v1_record_proto_rawDesc = "" +
 	"\x16REASON_ABOVE_MAX_STAKE\x10\b\x12\x1d\n" +
 	"\x19REASON_OVER_LIABILITY_CAP\x10\t\x12\x16\n" +
 	"\x12REASON_ESCROW_FULL\x10\n" +
-	"\x12\x1d\n" +
-	"\x19REASON_INSUFFICIENT_FUNDS\x10\v\x12\x19\n" +
-	"\x15REASON_ACCOUNT_FROZEN\x10\f\x12\x1e\n" +
-	"\x1aREASON_INSUFFICIENT_ESCROW\x10\r\x12\x16\n" +
-	"\x12REASON_FUNDED_ONLY\x10\x0e\x12\x19\n" +
-	"\x15REASON_TOO_MUCH_MONEY\x10\x0f*|\n" +
+	"*|\n" +
 	"\fMarketStatus\x12\x1d\n" +
 	"\x19MARKET_STATUS_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12MARKET_STATUS_OPEN\x10\x01\x12\x1b\n" +
@@ -1065,40 +668,31 @@ func file_homeward_v1_record_proto_rawDescGZIP() []byte {
 	return file_homeward_v1_record_proto_rawDescData
 }
 
-var file_homeward_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_homeward_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_homeward_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_homeward_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_homeward_v1_record_proto_goTypes = []any{
-	(EntryKind)(0),                // 0: homeward.v1.EntryKind
-	(AccountStatus)(0),            // 1: homeward.v1.AccountStatus
-	(Side)(0),                     // 2: homeward.v1.Side
-	(Outcome)(0),                  // 3: homeward.v1.Outcome
-	(Reason)(0),                   // 4: homeward.v1.Reason
-	(MarketStatus)(0),             // 5: homeward.v1.MarketStatus
-	(*Record)(nil),                // 6: homeward.v1.Record
-	(*Entry)(nil),                 // 7: homeward.v1.Entry
-	(*Bet)(nil),                   // 8: homeward.v1.Bet
-	(*Rules)(nil),                 // 9: homeward.v1.Rules
-	(*timestamppb.Timestamp)(nil), // 10: google.protobuf.Timestamp
+	(Side)(0),                     // 0: homeward.v1.Side
+	(Outcome)(0),                  // 1: homeward.v1.Outcome
+	(Reason)(0),                   // 2: homeward.v1.Reason
+	(MarketStatus)(0),             // 3: homeward.v1.MarketStatus
+	(*Record)(nil),                // 4: homeward.v1.Record
+	(*Bet)(nil),                   // 5: homeward.v1.Bet
+	(*Rules)(nil),                 // 6: homeward.v1.Rules
+	(*timestamppb.Timestamp)(nil), // 7: google.protobuf.Timestamp
 }
 var file_homeward_v1_record_proto_depIdxs = []int32{
-	3,  // 0: homeward.v1.Record.outcome:type_name -> homeward.v1.Outcome
-	4,  // 1: homeward.v1.Record.reason:type_name -> homeward.v1.Reason
-	8,  // 2: homeward.v1.Record.bet:type_name -> homeward.v1.Bet
-	10, // 3: homeward.v1.Record.decided_at:type_name -> google.protobuf.Timestamp
-	5,  // 4: homeward.v1.Record.status:type_name -> homeward.v1.MarketStatus
-	9,  // 5: homeward.v1.Record.rules:type_name -> homeward.v1.Rules
-	0,  // 6: homeward.v1.Entry.kind:type_name -> homeward.v1.EntryKind
-	3,  // 7: homeward.v1.Entry.outcome:type_name -> homeward.v1.Outcome
-	4,  // 8: homeward.v1.Entry.reason:type_name -> homeward.v1.Reason
-	10, // 9: homeward.v1.Entry.decided_at:type_name -> google.protobuf.Timestamp
-	8,  // 10: homeward.v1.Entry.bet:type_name -> homeward.v1.Bet
-	1,  // 11: homeward.v1.Entry.status:type_name -> homeward.v1.AccountStatus
-	2,  // 12: homeward.v1.Bet.side:type_name -> homeward.v1.Side
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	1, // 0: homeward.v1.Record.outcome:type_name -> homeward.v1.Outcome
+	2, // 1: homeward.v1.Record.reason:type_name -> homeward.v1.Reason
+	5, // 2: homeward.v1.Record.bet:type_name -> homeward.v1.Bet
+	7, // 3: homeward.v1.Record.decided_at:type_name -> google.protobuf.Timestamp
+	3, // 4: homeward.v1.Record.status:type_name -> homeward.v1.MarketStatus
+	6, // 5: homeward.v1.Record.rules:type_name -> homeward.v1.Rules
+	0, // 6: homeward.v1.Bet.side:type_name -> homeward.v1.Side
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_homeward_v1_record_proto_init() }
@@ -1111,8 +705,8 @@ func file_homeward_v1_record_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homeward_v1_record_proto_rawDesc), len(file_homeward_v1_record_proto_rawDesc)),
-			NumEnums:      6,
-			NumMessages:   4,
+			NumEnums:      4,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

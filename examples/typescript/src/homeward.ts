@@ -5,7 +5,6 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { MessageInitShape } from "@bufbuild/protobuf";
 import { type Client, Code, ConnectError, createClient } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-node";
-import { AccountService, type ReadAccountResponse } from "./gen/homeward/v1/account_pb.js";
 import { BetService } from "./gen/homeward/v1/bet_pb.js";
 import type { BetSchema, Record } from "./gen/homeward/v1/record_pb.js";
 
@@ -13,13 +12,12 @@ export type Key = { market: string; account: string; requestId: string };
 export type Terms = Required<Pick<MessageInitShape<typeof BetSchema>, "side" | "selection" | "price" | "stake">>;
 
 type Cluster = { token: string; ca?: string; nodes: { name: string; site: string; url: string }[] };
-type Node = { bets: Client<typeof BetService>; accounts: Client<typeof AccountService> };
 
-const attemptTimeoutMs = 1000;
+const resolveTimeoutMs = 1000;
 const retryPauseMs = 100;
 
 // Whatever is not known to be final is undecided, time-outs and broken connections included.
-const finalCodes = [Code.InvalidArgument, Code.AlreadyExists, Code.NotFound, Code.Unauthenticated, Code.PermissionDenied];
+const finalCodes = [Code.InvalidArgument, Code.AlreadyExists, Code.Unauthenticated, Code.PermissionDenied];
 
 export function undecided(error: unknown): boolean {
   return !finalCodes.includes(ConnectError.from(error).code);
@@ -27,7 +25,7 @@ export function undecided(error: unknown): boolean {
 
 export class Homeward {
   private readonly headers: HeadersInit;
-  private readonly nodes: Node[];
+  private readonly nodes: Client<typeof BetService>[];
   private current = 0;
 
   constructor(clusterFile: string) {
@@ -40,34 +38,19 @@ export class Homeward {
       .sort((a, b) => number(a.name) - number(b.name))
       // HTTP/1.1 drops a connection that timed out. HTTP/2 would go on using it.
       .map((node) => createConnectTransport({ baseUrl: node.url, httpVersion: "1.1", nodeOptions: { ca: cluster.ca } }))
-      .map((transport) => ({ bets: createClient(BetService, transport), accounts: createClient(AccountService, transport) }));
+      .map((transport) => createClient(BetService, transport));
   }
 
   // Makes one attempt. If it throws, ask undecided whether the bet may have happened.
-  async placeBet(key: Key, bet: Terms, timeoutMs: number): Promise<Record> {
-    const answer = await this.attempt((node) => node.bets.placeBet({ ...key, bet }, this.options(timeoutMs)));
-    return answer.record!;
+  placeBet(key: Key, bet: Terms, timeoutMs: number): Promise<Record> {
+    return this.attempt((node) => node.placeBet({ ...key, bet }, { headers: this.headers, timeoutMs }));
   }
 
   // Learns a bet's fate. If it has none yet, the key is aborted, and the bet can never get in.
   async resolveBet(key: Key): Promise<Record> {
-    const answer = await this.persist((node) => node.bets.resolveBet(key, this.options(attemptTimeoutMs)));
-    return answer.record!;
-  }
-
-  // Throws NotFound if the account was never opened.
-  readAccount(account: string): Promise<ReadAccountResponse> {
-    return this.persist((node) => node.accounts.readAccount({ account }, this.options(attemptTimeoutMs)));
-  }
-
-  private options(timeoutMs: number) {
-    return { headers: this.headers, timeoutMs };
-  }
-
-  private async persist<T>(call: (node: Node) => Promise<T>): Promise<T> {
     for (;;) {
       try {
-        return await this.attempt(call);
+        return await this.attempt((node) => node.resolveBet(key, { headers: this.headers, timeoutMs: resolveTimeoutMs }));
       } catch (error) {
         if (!undecided(error)) throw error;
         await sleep(retryPauseMs * (1 + Math.random()));
@@ -75,10 +58,10 @@ export class Homeward {
     }
   }
 
-  private async attempt<T>(call: (node: Node) => Promise<T>): Promise<T> {
+  private async attempt(call: (node: Client<typeof BetService>) => Promise<{ record?: Record }>): Promise<Record> {
     const tried = this.current;
     try {
-      return await call(this.nodes[tried]);
+      return (await call(this.nodes[tried])).record!;
     } catch (error) {
       if (undecided(error)) this.current = (tried + 1) % this.nodes.length;
       throw error;

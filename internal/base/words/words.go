@@ -6,15 +6,12 @@ import (
 	"strings"
 )
 
-// Count returns "1 shard", "3 shards" or "2 entries".
+// Count returns "1 shard" or "3 shards".
 func Count(n int, noun string) string {
-	if n == 1 {
-		return "1 " + noun
+	if n != 1 {
+		noun += "s"
 	}
-	if stem, ok := strings.CutSuffix(noun, "ry"); ok {
-		noun = stem + "rie"
-	}
-	return fmt.Sprintf("%d %ss", n, noun)
+	return fmt.Sprintf("%d %s", n, noun)
 }
 
 // List returns "a", "a and b" or "a, b and c".

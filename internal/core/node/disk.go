@@ -7,7 +7,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -153,8 +152,7 @@ func (n *Node) reincarnate(incarnation topology.Incarnation) {
 }
 
 func (d *diskWatch) inspect(now lease.Instant) {
-	// A small disk's reserve lasts only a fraction of a second while a replica catches up.
-	if d.inspecting || !d.inspections.dueOnBeat(now, peers.Beat) {
+	if d.inspecting || !d.inspections.dueOnBeat(now, inspectEvery) {
 		return
 	}
 	d.inspecting = true

@@ -76,7 +76,7 @@ func TestTheStatusSaysThatTheDiskIsFullAsSoonAsTheReplicasKnow(t *testing.T) {
 	n.jobs = newJobs(n.out, 0)
 	n.disk = newDiskWatch(disk, &n.jobs, n.out)
 	for _, full := range []bool{true, false} {
-		disk.state.Full, n.now.Mono = full, n.now.Mono.Add(peers.Beat)
+		disk.state.Full, n.now.Mono = full, n.now.Mono.Add(inspectEvery)
 		n.watchDisk()
 		finishJobs(n.out)
 		n.watchDisk()

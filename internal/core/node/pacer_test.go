@@ -11,7 +11,7 @@ import (
 
 // pace plays a node that has something to seal in every turn, and whose wall clock is ahead of
 // its own by offset. It returns the count of turns in the second second, and when it sealed.
-func pace(account string, rate int, offset time.Duration) (turns int, seals []ledger.Micros) {
+func pace(rate int, offset time.Duration) (turns int, seals []ledger.Micros) {
 	var p pacer
 	for now := lease.Instant(0); now < lease.Instant(2*time.Second); {
 		at := shard.Time{Mono: now, Wall: ledger.Micros((time.Duration(now) + offset).Microseconds())}
@@ -23,9 +23,7 @@ func pace(account string, rate int, offset time.Duration) (turns int, seals []le
 			}
 		}
 		next := p.plan(at, now, served{sealed: sealed, unsealed: true}, now.Add(tickEvery))
-		for range rate * int(next.Due.Since(now)) / int(time.Second) {
-			p.count(&shard.Call{Request: ledger.Request{Key: ledger.Key{Account: account}}})
-		}
+		p.count(rate * int(next.Due.Since(now)) / int(time.Second))
 		now = next.Due
 	}
 	return turns, seals
@@ -34,7 +32,7 @@ func pace(account string, rate int, offset time.Duration) (turns int, seals []le
 func TestBusyNodesSealTogetherAndTakeFewTurns(t *testing.T) {
 	const periods = int(time.Second / busyPeriod)
 	for _, offset := range []time.Duration{0, time.Hour + 1234*time.Microsecond} {
-		turns, seals := pace("ana", 10*busyRate, offset)
+		turns, seals := pace(10*busyRate, offset)
 		if len(seals) < periods || len(seals) > periods+1 || turns > (periods+1)*turnsPerPeriod {
 			t.Errorf("%d seals and %d turns in a second", len(seals), turns)
 		}
@@ -46,15 +44,8 @@ func TestBusyNodesSealTogetherAndTakeFewTurns(t *testing.T) {
 	}
 }
 
-func TestFundedBetsAreSealedTwiceAsOften(t *testing.T) {
-	const want = 2 * int(time.Second/busyPeriod)
-	if _, seals := pace("north.ana", 10*busyRate, 0); len(seals) < want || len(seals) > want+1 {
-		t.Errorf("%d seals in a second, want %d", len(seals), want)
-	}
-}
-
 func TestACalmNodeNeverRestsAndSealsALoneBetAtOnce(t *testing.T) {
-	if _, seals := pace("ana", busyRate/2, 0); len(seals) != int(time.Second/calmPeriod) {
+	if _, seals := pace(busyRate/2, 0); len(seals) != int(time.Second/calmPeriod) {
 		t.Errorf("%d seals in a second", len(seals))
 	}
 	var p pacer

@@ -156,8 +156,7 @@ func (g *registrar) confirmForDoubters() {
 			g.adopt(r)
 		}
 		// The host publishes the new view at the end of this turn, so the doubters wait for a later one.
-		// That also spaces the reads, which strangers can ask for.
-		g.asker.after(tickEvery, func() {
+		g.asker.after(confirmGap, func() {
 			for _, done := range doubters {
 				done(err)
 			}

@@ -33,7 +33,7 @@ func newCallsRig(t *testing.T) *callsRig {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r.calls, r.draft = newCalls(north, r, l, &r.effects), l.BeginDraft(1)
+	r.calls, r.draft = newCalls(north, r, l, &r.effects), l.BeginDraft()
 	r.ask(ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: "north.m"}, Rules: ledger.Rules{Selections: 1}})
 	r.release()
 	r.answers()
@@ -173,7 +173,7 @@ func TestWaitingCallsGoToEachNewOwner(t *testing.T) {
 	r := newCallsRig(t)
 	r.owner = south
 	r.ask(bet("a"))
-	r.pass(SendAgainAfter / 4)
+	r.pass(forwardAgainAfter / 4)
 	r.want(len(r.sent), "1")
 	r.onNewOwner()
 	r.flush()
@@ -188,8 +188,8 @@ func TestACallThatNobodyDecidesIsForwardedAgainAndThenGivenUp(t *testing.T) {
 	r := newCallsRig(t)
 	r.owner = south
 	r.ask(bet("a"))
-	r.pass(SendAgainAfter / 2)
-	r.pass(SendAgainAfter)
+	r.pass(forwardAgainAfter / 2)
+	r.pass(forwardAgainAfter)
 	r.want(len(r.sent), "2")
 	r.pass(MaxWait)
 	r.want(r.answers(), "[unavailable]")
@@ -209,30 +209,6 @@ func TestAnOwnerReadWaitsForARoundThatBeganAfterIt(t *testing.T) {
 	r.ask(as(ledger.Get, "a"))
 	r.failReads()
 	r.want(r.answers(), "[unavailable]")
-}
-
-func TestAnOwnerReadThatWaitsForTheDiskDoesNotOutliveItsEpoch(t *testing.T) {
-	for next, want := range map[string]string{"stays": "[page-of-1]", "steps down": "[unavailable]", "is elected again": "[unavailable]"} {
-		r := newCallsRig(t)
-		r.ask(ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: "north.m"}, Limit: 9})
-		r.lease.Accept(three, south, r.lease.Renew(0), 0)
-		r.confirmReads()
-		r.startLookups()
-		switch next {
-		case "steps down":
-			r.lease = nil
-		case "is elected again":
-			r.lease = lease.Begin(north, time.Second, lease.Renewal{}, 0)
-		}
-		finishReads(&r.effects)
-		r.want(r.answers(), want)
-	}
-}
-
-func TestALocalReadIsNotAuthoritativeEvenAtTheOwner(t *testing.T) {
-	r := newCallsRig(t)
-	r.ask(ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: "north.m"}, Local: true})
-	r.want(r.effects.Replies[0].Answer.Reading.Authoritative, "false")
 }
 
 func TestOneTakeAndOneMessageAreBounded(t *testing.T) {
@@ -363,5 +339,3 @@ func TestReadersOfOldKeysCannotKeepACappedBetOut(t *testing.T) {
 	finishReads(&r.effects)
 	r.want(r.decided, "[new]")
 }
-
-func (r *callsRig) mark() ledger.Mark { return ledger.Mark{Epoch: 1} }

@@ -10,7 +10,6 @@ import (
 // Config says which replica this is, and how it behaves.
 type Config struct {
 	Shard       topology.ShardID
-	Shards      int // How many the cluster has.
 	Self        topology.NodeID
 	Boot        topology.Boot
 	Incarnation topology.Incarnation
@@ -48,8 +47,4 @@ const (
 	maxForward = 1024
 	// behindEntries is how far a replica may lag and still count as up to date.
 	behindEntries = 256
-	// caughtUpEntries is how close one that was behind must get before it is sent calls again.
-	caughtUpEntries = 16
-	// lagEntries is more than a replica lacks that has been keeping up.
-	lagEntries = behindEntries / 4
 )

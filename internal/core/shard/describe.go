@@ -2,7 +2,6 @@ package shard
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -19,7 +18,7 @@ func (o *outlook) role() (Role, topology.Epoch) {
 		return Seat, o.raft.epoch
 	case o.leading() != nil && o.tenure.serving:
 		return Owning, o.raft.epoch
-	case o.release.behind() || o.saver.stalled() || o.following.serving && !o.release.caughtUp:
+	case o.release.behind() || o.saver.stalled():
 		return Behind, o.raft.epoch
 	case o.following.serving:
 		return Following, o.raft.epoch
@@ -86,10 +85,11 @@ func (o *outlook) waitingFor() string {
 	return ""
 }
 
-// obstacles names the voters that stand between the shard and an election.
-type obstacles struct{ silent, stalled, full, restarted, amnesiac []string }
-
-func (o *outlook) obstacles() (b obstacles) {
+// waitingForVotes names the voters that stand between the shard and an election.
+func (o *outlook) waitingForVotes() string {
+	// A follower hears only its owner. The others are not silent until they have been asked.
+	asked := o.now.Mono.Since(o.election.hadOwnerAt) >= peers.SilentAfter
+	var silent, stalled, full, restarted, amnesiac []string
 	for _, n := range o.group.members.All() {
 		p, st := o.group.peer(n), o.standing()
 		if p != o.group.self {
@@ -98,68 +98,43 @@ func (o *outlook) obstacles() (b obstacles) {
 		switch {
 		case !o.group.members.IsVoter(n):
 		case p != o.group.self && !o.group.polled(p):
-			b.silent = append(b.silent, n.String())
+			if asked {
+				silent = append(silent, n.String())
+			}
 		case st.Stalled && o.group.node(n).Full:
-			b.full = append(b.full, n.String())
+			full = append(full, n.String())
 		case st.Stalled:
-			b.stalled = append(b.stalled, n.String())
+			stalled = append(stalled, n.String())
 		case st.Amnesiac():
-			b.amnesiac = append(b.amnesiac, n.String())
+			amnesiac = append(amnesiac, n.String())
 		case st.Trust != lease.Vouched:
-			b.restarted = append(b.restarted, n.String())
+			restarted = append(restarted, n.String())
 		}
 	}
 	for _, n := range o.group.rank {
-		if n != o.cfg.Self && !o.group.members.IsVoter(n) && !o.group.polled(o.group.peer(n)) {
-			b.silent = append(b.silent, n.String())
+		if asked && n != o.cfg.Self && !o.group.members.IsVoter(n) && !o.group.polled(o.group.peer(n)) {
+			silent = append(silent, n.String())
 		}
 	}
-	return b
-}
-
-// seemsStuck reports whether the voters' reports say that only an operator can give the shard an
-// owner. They say nothing of the kind while any is seconds old, or tells of a promise to some leader.
-func (o *outlook) seemsStuck() bool {
-	g := o.group
-	hopeful := func(p *peer) bool {
-		promise := p.standing.Promise
-		return g.polled(p) && (g.node(p.node).Stale || promise.Holder != 0 && promise.Left(o.now.Mono) > 0)
-	}
-	if !o.seekingOwner() || g.members.Majority(g.vouched) || slices.ContainsFunc(g.peers, hopeful) {
-		return false
-	}
-	if o.stranded() {
-		return true
-	}
-	b := o.obstacles()
-	return len(b.amnesiac) > 0 && len(b.silent)+len(b.stalled) == 0 && !g.everyoneCouldElect()
-}
-
-func (o *outlook) waitingForVotes() string {
-	b, why := o.obstacles(), "waiting for an owner"
+	why := "waiting for an owner"
 	note := func(what string, nodes []string) {
 		if len(nodes) > 0 {
 			why += "; " + what + ": " + strings.Join(nodes, ", ")
 		}
 	}
-	// A follower hears only its owner. The others are not silent until they have been asked.
-	if o.now.Mono.Since(o.election.hadOwnerAt) >= peers.SilentAfter {
-		note("silent", b.silent)
-	}
-	note("disk stalled", b.stalled)
-	note("disk full", b.full)
-	note("restarted and not yet vouched for", b.restarted)
-	note("lost their data", b.amnesiac)
-	informed := o.knowsOfLaterVoters()
-	stuck := informed == 0 && o.election.stuck(o.now.Awake) && o.seemsStuck()
-	switch {
-	case o.stranded() && (stuck || o.election.permission.Given()):
+	note("silent", silent)
+	note("disk stalled", stalled)
+	note("disk full", full)
+	note("restarted and not yet vouched for", restarted)
+	note("lost their data", amnesiac)
+	switch informed := o.knowsOfLaterVoters(); {
+	case o.stranded():
 		why += "; no remaining replica has the entries before the witness's, so only recover --accept-loss can go on"
 	case informed != 0:
 		why += fmt.Sprintf("; those may no longer be the voters, and %v knows better", informed)
-	case stuck:
+	case asked && len(amnesiac) > 0 && len(silent)+len(stalled) == 0 && !o.group.members.Majority(o.group.vouched) && !o.group.everyoneCouldElect():
 		why += "; nobody is left to vouch for those, and the cluster may have moved on to other nodes: start any that are down, or else run homeward recover --without " +
-			strings.Join(b.amnesiac, ",")
+			strings.Join(amnesiac, ",")
 	}
 	return why
 }

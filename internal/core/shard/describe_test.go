@@ -2,12 +2,9 @@ package shard
 
 import (
 	"slices"
-	"strings"
 	"testing"
-	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/lease"
 )
 
 func TestOnlyAWitnessThatIsThereIsSaidToStandIn(t *testing.T) {
@@ -44,25 +41,5 @@ func TestARegionLagsAsTheMajorityThatWouldTakeOverDoes(t *testing.T) {
 		"three witnesses need only the best: 0": addWitnesses,
 		"unless one of those is silent: 2":      func(r *replicaRig) { addWitnesses(r); r.silent(witness) },
 		"a silent replica would not come: 0":    func(r *replicaRig) { r.silent(south2) },
-	})
-}
-
-func TestAnOperatorIsAskedForOnlyOnceNoOwnerCanStillVouch(t *testing.T) {
-	wait := func(d time.Duration, change func(topology.NodeID, *said)) func(*replicaRig) {
-		return func(r *replicaRig) {
-			r.runWith(r.cfg.Lease+d, func(n topology.NodeID, m *said) {
-				if m.Trust = lease.Rejoining; n == south2 {
-					m.Memory = lease.Lost
-				}
-				change(n, m)
-			})
-		}
-	}
-	nothing := only(func(*said) {})
-	outcomes(t, newSouthRig, func(r *replicaRig) any { return strings.Contains(r.Status().Waiting, "recover") }, map[string]func(*replicaRig){
-		"it has only just begun: false":         wait(lease.Longest/2, nothing),
-		"it has lasted: true":                   wait(2*lease.Longest, nothing),
-		"one still hears an owner: false":       wait(2*lease.Longest, only(func(m *said) { m.Holder, m.BoundFor = north, time.Second }, north2)),
-		"a report takes seconds to come: false": wait(2*lease.Longest, only(func(m *said) { m.Stale = true }, north)),
 	})
 }

@@ -109,7 +109,7 @@ func TestABetterCandidateGetsAHeadStart(t *testing.T) {
 		at         time.Duration
 		able, want bool
 	}{{0, true, false}, {headStart - 1, false, false}, {headStart, true, false}, {2 * headStart, true, true}} {
-		if poll.Now = lease.Instant(step.at); e.mayStand(poll, step.able, 0) != step.want {
+		if poll.Now = lease.Instant(step.at); e.mayStand(poll, step.able) != step.want {
 			t.Fatalf("at %v, want %v", step.at, step.want)
 		}
 	}
@@ -124,7 +124,7 @@ func TestTheWitnessOutwaitsARestingReplica(t *testing.T) {
 	e := newElection(witness)
 	for _, at := range []time.Duration{0, 2 * headStart, 3 * headStart} {
 		poll.Now = lease.Instant(at)
-		if got := e.mayStand(poll, true, 0); got != (at == 3*headStart) {
+		if got := e.mayStand(poll, true); got != (at == 3*headStart) {
 			t.Errorf("at %v it stands: %v", at, got)
 		}
 	}
@@ -149,19 +149,5 @@ func TestAStallThatIsOverDoesNotMakeASplitVoteLast(t *testing.T) {
 	e := election{cfg: &Config{Self: north, Lease: 400 * time.Millisecond}, failures: 2}
 	if c := e.begin(0, three, lease.Majority, 5*time.Second); c.timeout > 3*time.Second {
 		t.Errorf("it waits for %v", c.timeout)
-	}
-}
-
-func TestAHeadStartAllowsForALatePath(t *testing.T) {
-	standing := func(n topology.NodeID) lease.Standing {
-		return lease.Standing{Voter: lease.Voter{Node: n, Trust: lease.Vouched}, Hears: three.Voters}
-	}
-	poll := lease.Poll{Electorate: lease.Electorate{Members: three}, Rank: three.Voters, Standings: []lease.Standing{standing(south), standing(north)}}
-	e := newElection(south)
-	for _, at := range []time.Duration{0, headStart, headStart + time.Second} {
-		poll.Now = lease.Instant(at)
-		if got := e.mayStand(poll, true, time.Second); got != (at > headStart) {
-			t.Errorf("at %v it stands: %v", at, got)
-		}
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/peers"
 )
 
 func TestWhichReplicasAnOwnerCountsOn(t *testing.T) {
@@ -24,14 +23,11 @@ func TestWhichReplicasAnOwnerCountsOn(t *testing.T) {
 
 func TestAStandInBeginsAndEndsWithOneEventEach(t *testing.T) {
 	r := newOwnerRig(t)
-	for _, id := range []string{"a", "b", "c"} { // South is a little late with each.
-		r.place(id)
-		r.acks(north2, witness)
-		r.run(5 * peers.Beat)
-		r.acks(south)
-		r.run(5 * peers.Beat)
-	}
-	r.run(downAfter)
+	r.place("a")
+	r.acks(north2, witness)
+	r.run(5 * RenewEvery)
+	r.acks(south)
+	r.run(5 * RenewEvery)
 	var kinds []EventKind
 	for _, e := range r.effects.Events {
 		kinds = append(kinds, e.Kind)
@@ -42,7 +38,7 @@ func TestAStandInBeginsAndEndsWithOneEventEach(t *testing.T) {
 func TestTheWitnessIsSentAnEntryOnlyIfTheRegionsMayNeedIt(t *testing.T) {
 	outcomes(t, newOwnerRig, func(r *replicaRig) any { return slices.Contains(receivers[*Append](r), witness) }, map[string]func(*replicaRig){
 		"at once: false":               func(r *replicaRig) { r.place("a") },
-		"the regions have it: false":   func(r *replicaRig) { r.place("a"); r.acks(north2, south); r.run(3 * peers.Beat) },
+		"the regions have it: false":   func(r *replicaRig) { r.place("a"); r.acks(north2, south); r.run(3 * RenewEvery) },
 		"the regions are late: true":   func(r *replicaRig) { r.place("a"); r.pass(holdBackFor); r.sync() },
 		"one in South is silent: true": func(r *replicaRig) { r.silent(south2); r.place("a") },
 		"one in North is silent: true": func(r *replicaRig) { r.silent(north2); r.place("a") },
@@ -144,7 +140,7 @@ func TestAMemberThatComesBackAsALearnerStartsAfresh(t *testing.T) {
 	r := newOwnerRig(t)
 	r.progress(south3).match = 99
 	r.Steer([]topology.NodeID{north, north2, south, south3, witness})
-	r.run(peers.Beat)
+	r.run(RenewEvery)
 	r.acks(north2, south)
 	r.want("it is credited with", r.tenure.followers.match(south3), 0)
 }

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -55,22 +54,6 @@ func TestAShardIsReplaceableOnlyWithAnHeirAndAMajorityWithoutItsOwner(t *testing
 	})
 }
 
-func TestOnlyReplicasThatAreHeardCanBeKnownToLackTheLog(t *testing.T) {
-	lag := func(r *replicaRig, nodes ...topology.NodeID) {
-		r.raft.committed += lagEntries + 1
-		for _, n := range r.others() {
-			if !slices.Contains(nodes, n) {
-				r.progress(n).match = r.raft.committed
-			}
-		}
-	}
-	outcomes(t, newOwnerRig, func(r *replicaRig) any { return r.tenure.followers.othersHaveLog() }, map[string]func(*replicaRig){
-		"one lags: true":             func(r *replicaRig) { lag(r, south) },
-		"two lag: false":             func(r *replicaRig) { lag(r, south, south2) },
-		"those two are silent: true": func(r *replicaRig) { lag(r, south, south2); r.silent(south, south2) },
-	})
-}
-
 func TestAHandOverWaitsUntilTheLogIsOnItsWayToTheHeir(t *testing.T) {
 	leaving := func(t *testing.T) *replicaRig {
 		r := newOwnerRig(t)
@@ -101,7 +84,7 @@ func TestAHandOverWaitsUntilTheLogIsOnItsWayToTheHeir(t *testing.T) {
 
 func TestAWitnessThatLeadsPassesTheShardOn(t *testing.T) {
 	wait := func(r *replicaRig, change func(topology.NodeID, *said)) {
-		r.runWith(r.cfg.electionTime()+peers.Beat, change)
+		r.runWith(r.cfg.electionTime()+RenewEvery, change)
 	}
 	outcomes(t, func(t *testing.T) *replicaRig { return newLeaderRig(t, witness) }, func(r *replicaRig) any {
 		if r.tenure != nil {
@@ -111,10 +94,10 @@ func TestAWitnessThatLeadsPassesTheShardOn(t *testing.T) {
 		}
 		return "it steps down"
 	}, map[string]func(*replicaRig){
-		"all have its log: north-1":             func(r *replicaRig) { r.acks(r.others()...); r.run(peers.Beat) },
-		"the best does not yet: it leads":       func(r *replicaRig) { r.acks(south, south2); r.run(peers.Beat) },
+		"all have its log: north-1":             func(r *replicaRig) { r.acks(r.others()...); r.run(RenewEvery) },
+		"the best does not yet: it leads":       func(r *replicaRig) { r.acks(south, south2); r.run(RenewEvery) },
 		"the best never does: south-1":          func(r *replicaRig) { r.acks(south, south2); r.runWith(r.cfg.electionTime(), nil) },
-		"North is not wholly healthy: south-1":  func(r *replicaRig) { r.acks(r.others()...); r.runWith(peers.Beat, only(stalled, north2)) },
+		"North is not wholly healthy: south-1":  func(r *replicaRig) { r.acks(r.others()...); r.runWith(RenewEvery, only(stalled, north2)) },
 		"nobody has its log: it leads":          func(r *replicaRig) { wait(r, nil) },
 		"only a stalled replica does: it leads": func(r *replicaRig) { r.acks(south); wait(r, only(stalled, south)) },
 		"only a resting one does: it steps down": func(r *replicaRig) {

@@ -98,7 +98,7 @@ func TestCallsAreNotForwardedAgainToAnOwnerThatIsWorkingThroughThem(t *testing.T
 	r.owner = south
 	r.flood(ledger.Place)
 	r.flush()
-	r.pass(SendAgainAfter + 1)
+	r.pass(forwardAgainAfter + 1)
 	r.want(len(r.sent), "1")
 }
 
@@ -157,10 +157,4 @@ func TestAFloodThatWaitsForTheDiskLeavesRoomForASuspension(t *testing.T) {
 	r.want(r.answers(), "[overloaded]")
 	r.lookUp(&queued{Call: Call{Request: ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: "north.m", RequestID: "s"}}}})
 	r.want(r.answers(), "[]")
-}
-
-// Package admission tests what that does to a backlog.
-func TestAReplicaExpectsWhatItRefusesToComeBack(t *testing.T) {
-	r := newCallsRig(t)
-	r.want(r.window.OfferedAgain, "true")
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 )
 
@@ -12,13 +11,13 @@ import (
 func newSwapRig(t *testing.T) *replicaRig {
 	r := newOwnerRig(t)
 	r.Steer([]topology.NodeID{north, north2, south, south3, witness})
-	r.run(peers.Beat)
+	r.run(RenewEvery)
 	r.acks(r.others()...)
 	return r
 }
 
 func TestASwapGoesOnOnlyWhenTheNewcomerIsReady(t *testing.T) {
-	join := func(r *replicaRig) { r.acks(south3); r.run(peers.Beat); r.acks(north2, south, south2, witness) }
+	join := func(r *replicaRig) { r.acks(south3); r.run(RenewEvery); r.acks(north2, south, south2, witness) }
 	outcomes(t, newSwapRig, func(r *replicaRig) any { _, ok := r.tenure.nextMembers(); return ok }, map[string]func(*replicaRig){
 		"it has the log: true":                func(r *replicaRig) { r.reports(nil, south3); r.acks(south3) },
 		"it lacks the change: false":          func(r *replicaRig) { r.reports(nil, south3) },
@@ -36,7 +35,7 @@ func TestASwapGoesOnOnlyWhenTheNewcomerIsReady(t *testing.T) {
 
 	r = newLeaderRig(t, north)
 	r.Steer([]topology.NodeID{north, north2, south, south3, witness})
-	r.run(peers.Beat)
+	r.run(RenewEvery)
 	r.want("the log, before the grant has committed", r.log.last, 2)
 }
 
@@ -67,7 +66,7 @@ func TestWhenAShardIsInPlace(t *testing.T) {
 func TestARestartDuringASwapEndsTheEpoch(t *testing.T) {
 	r := newSwapRig(t)
 	r.acks(south3)
-	r.run(peers.Beat)
+	r.run(RenewEvery)
 	r.acks(r.others()...)
 	r.Receive(r.now, Message{From: south, Boot: 2, Epoch: 1, Body: new(Report)})
 	r.want("it leads", r.tenure != nil, false)

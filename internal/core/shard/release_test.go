@@ -8,8 +8,6 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/peers"
 )
 
 // newLoneRelease is the part alone, with ten entries synced and eight committed.
@@ -72,11 +70,11 @@ func TestWhenAnEntryIsReleasedAndWhereItIsDurable(t *testing.T) {
 		"a majority without South: 2 2":      func(r *replicaRig) { r.acks(north2, witness) },
 		"one replica in South is heard: 2 2": func(r *replicaRig) { r.silent(south2); r.acks(north2, witness) },
 		"South is silent: 3 2":               func(r *replicaRig) { r.silent(south, south2); r.acks(north2, witness) },
-		"South is late: 3 2":                 func(r *replicaRig) { r.acks(north2, witness); r.run(3 * peers.Beat) },
+		"South is late: 3 2":                 func(r *replicaRig) { r.acks(north2, witness); r.run(3 * RenewEvery) },
 		"South is back, and behind: 3 2": func(r *replicaRig) {
 			r.silent(south, south2)
 			r.acks(north2, witness)
-			r.run(peers.Beat)
+			r.run(RenewEvery)
 		},
 		"only a learner in South has it: 2 2": func(r *replicaRig) {
 			r.progress(south3).match = 3
@@ -130,22 +128,4 @@ func TestWhereAFollowerSaysThatAStandInsEntryIsDurable(t *testing.T) {
 		"that owner has yet to sync it all: false": func(r *replicaRig) { r.following.serving = false },
 		"its owner is in this region: false":       func(r *replicaRig) { r.following.owner = south2 },
 	})
-}
-
-func TestAReplicaThatFellBehindGetsNoCallsUntilItIsNearlyLevel(t *testing.T) {
-	books, err := ledger.Load(ledger.NewMemIndex(), nil)
-	if err != nil {
-		t.Fatal(err)
-	}
-	r := &release{ledger: books}
-	for _, step := range []struct {
-		lag      uint64
-		caughtUp bool
-	}{{100, false}, {caughtUpEntries, true}, {behindEntries, true}, {behindEntries + 1, false}, {100, false}, {0, true}} {
-		r.released = step.lag
-		r.judgeLag()
-		if r.caughtUp != step.caughtUp {
-			t.Fatalf("%d entries behind, caught up is %t", step.lag, r.caughtUp)
-		}
-	}
 }

@@ -85,7 +85,7 @@ func newLeaderRig(t *testing.T, self topology.NodeID) *replicaRig {
 func newOwnerRig(t *testing.T) *replicaRig {
 	r := newLeaderRig(t, north)
 	r.acks(r.others()...)
-	r.run(peers.Beat)
+	r.run(RenewEvery)
 	r.effects = Effects{}
 	return r
 }
@@ -127,8 +127,8 @@ func (r *replicaRig) run(d time.Duration) { r.runWith(d, nil) }
 
 // runWith is run, with a change to each report.
 func (r *replicaRig) runWith(d time.Duration, change func(topology.NodeID, *said)) {
-	for range d / peers.Beat {
-		r.pass(peers.Beat)
+	for range d / RenewEvery {
+		r.pass(RenewEvery)
 		r.reports(change, r.others()...)
 		r.Tick(r.now)
 		r.sync()

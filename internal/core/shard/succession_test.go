@@ -47,14 +47,14 @@ func TestWhatBindsAVoter(t *testing.T) {
 
 // standsAfter has a replica that hears all but north-1 seek an owner. It returns how soon it stands.
 func (r *replicaRig) standsAfter(change func(topology.NodeID, *said)) any {
-	for waited := time.Duration(0); waited < 2*time.Second; waited += peers.Beat {
+	for waited := time.Duration(0); waited < 2*time.Second; waited += RenewEvery {
 		for _, n := range r.others()[1:] {
 			r.reports(change, n)
 		}
 		if r.Tick(r.now); r.election.campaign != nil {
 			return waited
 		}
-		r.pass(peers.Beat)
+		r.pass(RenewEvery)
 	}
 	return "never"
 }
@@ -107,37 +107,6 @@ func TestACandidateOutbidsEveryEpochAndAllowsForTheSlowestVoter(t *testing.T) {
 	r.want("resting after two failures", r.outlook.report().Resting, true)
 }
 
-func TestASlowDiskThatNoMajorityNeedsDoesNotLengthenACampaign(t *testing.T) {
-	for hope, extra := range map[lease.Mandate]time.Duration{lease.Majority: 0, lease.Unanimous: 2 * time.Second} {
-		r := newFollowerRig(t, south2)
-		r.pass(r.cfg.Lease)
-		for n, lastSync := range map[topology.NodeID]time.Duration{north2: time.Second, south: 0, witness: 0} {
-			r.hearIn(7, n, &Report{Trust: lease.Vouched})
-			r.node(n).LastSync = lastSync
-		}
-		r.stand(hope)
-		r.want(fmt.Sprint("the time-out for mandate ", hope), r.election.campaign.timeout, r.cfg.electionTime()+extra)
-	}
-}
-
-// Even the longest back-off would be too short for that disk, so no campaign could ever be won.
-func TestACampaignWaitsForASlowDiskIfTheQuickOnesWouldNotVote(t *testing.T) {
-	for name, refuses := range map[string]*Report{
-		"it has restarted":  {End: Point{5, 1}, Trust: lease.Suspect},
-		"its log is longer": {End: Point{6, 1}, Trust: lease.Vouched},
-	} {
-		r := newFollowerRig(t, south2)
-		r.pass(r.cfg.Lease)
-		r.hear(witness, refuses)
-		for n, lastSync := range map[topology.NodeID]time.Duration{north2: time.Second, south: 0} {
-			r.hear(n, &Report{End: Point{5, 1}, Trust: lease.Vouched})
-			r.node(n).LastSync = lastSync
-		}
-		r.stand(lease.Majority)
-		r.want(name, r.election.campaign.timeout, r.cfg.electionTime()+2*time.Second)
-	}
-}
-
 func TestACandidateThatStallsGivesItsVotersLonger(t *testing.T) {
 	for stall, want := range map[time.Duration]time.Duration{time.Second: 1300 * time.Millisecond, time.Hour: 2 * lease.Longest} {
 		r := newSouthRig(t)
@@ -154,7 +123,7 @@ func TestWhomAReplicaAsksForReportsAndWhen(t *testing.T) {
 	for _, step := range []struct {
 		after time.Duration
 		want  string
-	}{{peers.Beat, "[]"}, {peers.SilentAfter, "[north-1 north-2 south-2 south-3 witness-1]"}, {1, "[]"}} {
+	}{{RenewEvery, "[]"}, {peers.SilentAfter, "[north-1 north-2 south-2 south-3 witness-1]"}, {1, "[]"}} {
 		r.pass(step.after)
 		r.Tick(r.now)
 		to, m := sentTo[*Report](r)
@@ -178,36 +147,4 @@ func TestACampaignEndsWithItsEpochOrWhenAnotherWinsThat(t *testing.T) {
 		}
 		r.want(fmt.Sprint("standing in epoch ", epoch), r.outlook.report().Claims, false)
 	}
-}
-
-func TestACampaignThatNeedsEveryVoteEndsWhenARivalStands(t *testing.T) {
-	for hope, lasts := range map[lease.Mandate]bool{lease.Unanimous: false, lease.Majority: true} {
-		r := newSouthRig(t)
-		r.hear(north2, &Report{}) // Or its bid would look like a restart, which ends the campaign too.
-		r.stand(hope)
-		r.hear(north2, &VoteRequest{End: r.log.end(), Length: r.cfg.Lease, Unanimous: true})
-		r.pass(time.Millisecond)
-		r.Tick(r.now)
-		r.want(hope.String()+": the campaign goes on", r.election.campaign != nil, lasts)
-	}
-}
-
-func TestACampaignOutlastsABidThatTakesNoVoteFromIt(t *testing.T) {
-	outcomes(t, newSouthRig, func(r *replicaRig) any {
-		r.pass(time.Millisecond)
-		r.Tick(r.now)
-		return r.election.campaign != nil
-	}, map[string]func(*replicaRig){
-		"the bid is of an earlier epoch: true": func(r *replicaRig) {
-			r.hear(north2, &Report{})
-			r.stand(lease.Unanimous)
-			r.hearIn(r.raft.epoch-1, north2, &VoteRequest{Unanimous: true})
-		},
-		"an operator has given up on the rival: true": func(r *replicaRig) {
-			r.hear(north2, &Report{})
-			r.election.permit(r.now.Mono, lease.Permission{Without: []topology.NodeID{north2}})
-			r.stand(lease.Recovery)
-			r.hear(north2, &VoteRequest{Unanimous: true})
-		},
-	})
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/peers"
 )
 
 func TestAnOwnerRenewsOnTheBeatAndEarlyForReads(t *testing.T) {
@@ -71,7 +70,7 @@ func TestAnOwnerThatIsAskedSaysThatItStillClaimsTheShard(t *testing.T) {
 	r.hear(south3, &Report{Asking: true})
 	to, m := sentTo[*Report](r)
 	r.want("it answers", []any{to, m.Claims, m.Holder, m.BoundFor}, []any{"[south-3]", true, north, r.cfg.Lease})
-	r.run(peers.Beat)
+	r.run(RenewEvery)
 	r.want("it renews with its members alone", receivers[*Renewal](r), five[1:])
 	r.hear(south3, &Ack{Index: 2})
 	r.want("the stranger's copy counts up to", r.tenure.followers.match(south3), 0)
@@ -83,7 +82,7 @@ func TestAnOwnerThatKeepsFailingBacksOff(t *testing.T) {
 	r := newOwnerRig(t)
 	r.view.dispensable = true
 	r.place("a")
-	r.run(r.cfg.stallTimeout() + peers.Beat)
+	r.run(r.cfg.stallTimeout() + RenewEvery)
 	r.want("it may stand again at once", r.tenure != nil || r.election.free(r.now.Mono, lease.Promise{}), false)
 	r.want("its next time-out", r.election.backedOff(time.Second), 2*time.Second)
 	r.election.setbacks.Add(r.now.Mono)
@@ -97,7 +96,7 @@ func TestAMaroonedOwnerRenewsOnlyOnceItHearsAMajority(t *testing.T) {
 	r := newOwnerRig(t)
 	renews := func(hears []topology.NodeID) bool {
 		r.node(north).Hears = hears
-		r.pass(peers.Beat)
+		r.pass(RenewEvery)
 		r.effects.Sends = nil
 		r.Tick(r.now)
 		return len(receivers[*Renewal](r)) > 0

@@ -3,13 +3,8 @@
 //
 // It shares no logic with the server. It sees the ledger only through the
 // public API, and works out every outcome and every sum for itself. It covers
-// the markets that it is told of, a few at a time, so it needs memory for
-// the histories and the largest markets rather than for the whole ledger:
-// about 100 bytes for each request, and 150 for each record of the largest market.
-//
-// Then it reads the statement of each funded account, replays that in the same way, and holds it
-// against what the markets recorded of the account. For that it keeps those markets' records.
-// If there are many accounts, most statements come from the feed: see feed.go.
+// the markets that it is told of, one at a time, so it needs memory for
+// the histories and the largest markets rather than for the whole ledger.
 //
 // It reads each page once from each region, from the nodes there in turn. So it
 // compares the regions whole, but only samples the copies within one.
@@ -24,12 +19,10 @@ import (
 	"fmt"
 	"io"
 	"runtime"
-	"runtime/debug"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
@@ -38,16 +31,7 @@ import (
 // DefaultPatience is how long the audit waits for any one page of the ledger.
 const DefaultPatience = time.Minute
 
-const (
-	progressEvery = 5 * time.Second
-	// maxAuditing bounds the requests of the markets in progress, and with them the records in
-	// memory. No market counts for over half, or the hottest would hold up all the others.
-	maxAuditing = 8 << 20
-	// From largeAudit requests on, the heap may grow by only tightGC percent between
-	// collections. Nearly all of it is packed, so they stay cheap.
-	largeAudit = 10 << 20
-	tightGC    = 20
-)
+const progressEvery = 5 * time.Second
 
 // Options say what to audit.
 type Options struct {
@@ -60,10 +44,10 @@ type Options struct {
 	// and this machine. Events on two machines count as concurrent unless
 	// they are further apart. Within one history the order is exact.
 	Skew time.Duration
-	// Partial says that other clients wrote to these markets or accounts too. That rules
+	// Partial says that other clients wrote to these markets too. That rules
 	// out the checks that need to know every request for a key.
 	Partial bool
-	// Resolve settles the key of every bet, payout or write to an account that got no answer, before the audit.
+	// Resolve settles the key of every bet that got no answer, before the audit.
 	Resolve bool
 	// Without names a region that is known to be down. It is left out.
 	Without string
@@ -86,9 +70,6 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	defer c.close()
 
 	sent := gather(o.Histories, o.Created)
-	if sent.requests >= largeAudit {
-		defer debug.SetGCPercent(debug.SetGCPercent(tightGC))
-	}
 	report := &Report{Requests: sent.requests, Unanswered: sent.unanswered}
 	if o.Resolve {
 		resolves, err := c.resolve(ctx, sent.inDoubt)
@@ -100,11 +81,8 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 		}
 		sent.add(resolves)
 		report.Resolved = int64(len(sent.inDoubt))
-	} else if err := awaitSweep(ctx, sent.inDoubt); err != nil {
-		return nil, err
 	}
-	a := &auditor{Options: o, cluster: c, sent: sent, report: report, reported: time.Now()}
-	if err := a.run(ctx); err != nil {
+	if err := auditMarkets(ctx, c, sent, o, report); err != nil {
 		return nil, err
 	}
 	report.Audited, report.NotAudited = c.coverage()
@@ -115,104 +93,51 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 // trip between the regions, so it takes many to keep a machine busy.
 func concurrency() int { return min(256*runtime.GOMAXPROCS(0), 4096) }
 
-// auditor is one audit in progress.
-type auditor struct {
-	Options
-	cluster *cluster
-	sent    *traffic
-	placed  placements
-
-	mu       sync.Mutex
-	report   *Report
-	reported time.Time
-}
-
-func (a *auditor) run(ctx context.Context) error {
-	var fed [accountGroups]history.Records
-	group, reading := errgroup.WithContext(ctx)
-	group.Go(func() error { return a.auditMarkets(reading) })
-	group.Go(func() (err error) {
-		if fed, err = a.readFeeds(reading); err != nil && reading.Err() == nil && a.Progress != nil {
-			a.mu.Lock()
-			defer a.mu.Unlock()
-			fmt.Fprintf(a.Progress, "Every statement will be read in pages, which is slow. Could not %v.\n", err)
-		}
-		return nil
-	})
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	if err := a.auditAccounts(ctx, &fed); err != nil {
-		return err
-	}
-	if a.report.Accounts > 0 && !a.Partial {
-		a.report.checkConservation()
-	}
-	return nil
-}
-
-func (a *auditor) auditMarkets(ctx context.Context) error {
+func auditMarkets(ctx context.Context, c *cluster, sent *traffic, o Options, report *Report) error {
+	var mu sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrency())
-	room := semaphore.NewWeighted(maxAuditing)
-	for _, id := range a.sent.busiestFirst() {
-		requests := a.sent.byMarket[id]
-		weight := int64(min(len(requests), maxAuditing/2))
+	ids, reported := sent.busiestFirst(), time.Now()
+	for _, id := range ids {
 		group.Go(func() error {
-			if err := room.Acquire(ctx, weight); err != nil {
+			m := &market{id: id, sent: sent, skew: o.Skew, complete: !o.Partial}
+			if err := c.fetch(ctx, m); err != nil {
 				return err
 			}
-			defer room.Release(weight)
-			b := a.newBook(history.Book{Name: id}, requests)
-			if err := a.cluster.fetch(ctx, b); err != nil {
-				return err
+			m.checkLedger()
+			m.checkHistory()
+
+			mu.Lock()
+			defer mu.Unlock()
+			report.Findings.add(&m.Findings)
+			report.Markets++
+			report.Records += int64(len(m.records))
+			report.Bets += m.bets
+			if o.Progress != nil && time.Since(reported) > progressEvery {
+				reported = time.Now()
+				fmt.Fprintf(o.Progress, "Audited %d of %d markets so far.\n", report.Markets, len(ids))
 			}
-			b.checkLedger()
-			b.checkHistory()
-			a.placed.keep(b.records)
-			a.count(b)
 			return nil
 		})
 	}
 	return group.Wait()
 }
 
-func (a *auditor) count(b *book) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.report.add(b)
-	if a.Progress != nil && time.Since(a.reported) > progressEvery {
-		a.reported = time.Now()
-		fmt.Fprintf(a.Progress, "Audited %d of %d markets", a.report.Markets, len(a.sent.byMarket))
-		if b.Statement {
-			fmt.Fprintf(a.Progress, ", and %d accounts,", a.report.Accounts)
-		}
-		fmt.Fprintln(a.Progress, " so far.")
-	}
-}
-
-// book is the audit of one market's ledger, or one account's statement.
-type book struct {
-	history.Book
+// market is the audit of one market.
+type market struct {
 	Findings
+	id       string
 	sent     *traffic
-	requests []ref // For a statement, the account's bets and payouts too.
 	skew     time.Duration
-	complete bool // The histories hold every request that the book ever got.
+	complete bool // The histories hold every request that the market ever got.
 
 	// From the cluster.
-	records history.Records
+	records []history.Record
 	rules   rules
-	final   []history.View // The owner's read and then each region's, which must fit the records too.
+	final   []history.View // The owner's read and each region's, which must fit the records too.
 
-	// Worked out from those.
-	states               []state // states[p] is the book after p records.
-	index                *index
-	line                 timeline
-	bets                 int64
-	deposited, withdrawn int64
-}
-
-func (a *auditor) newBook(id history.Book, requests []ref) *book {
-	return &book{Book: id, sent: a.sent, requests: requests, skew: a.Skew, complete: !a.Partial}
+	// Worked out from the records.
+	states []state // states[p] is the market after p records.
+	index  *index
+	bets   int64
 }

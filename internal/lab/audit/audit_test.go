@@ -21,19 +21,11 @@ func printed(r *Report) string {
 }
 
 func TestACleanHistoryPassesEveryCheck(t *testing.T) {
-	report, funded := cleanWorld().audit(t), fundedWorld().audit(t)
-	for _, r := range []*Report{report, funded} {
-		if err := r.Err(); err != nil {
-			t.Fatalf("%v\n%s", err, printed(r))
-		}
-	}
-	if want := (Funds{Deposited: 100, Withdrawn: 15, Balances: 25, Escrows: 60}); funded.Funds != want {
-		t.Errorf("%s, want that %s", funded.Funds, want)
+	report := cleanWorld().audit(t)
+	if err := report.Err(); err != nil {
+		t.Fatalf("%v\n%s", err, printed(report))
 	}
 	for p, f := range report.Findings {
-		if Promise(p) >= Balances {
-			f = funded.Findings[p]
-		}
 		if f.Checks == 0 {
 			t.Errorf("never checked that %s", Promise(p))
 		}
@@ -43,13 +35,11 @@ func TestACleanHistoryPassesEveryCheck(t *testing.T) {
 	}
 }
 
-type plant struct {
+var plants = []struct {
 	name   string
 	broken Promise
 	plant  func(*world)
-}
-
-var plants = []plant{
+}{
 	{"a lost bet", Kept, func(w *world) { w.ledger = w.ledger[:len(w.ledger)-1] }},
 	{"a lost market", Kept, func(w *world) { w.again("elsewhere", "back").Market = "south.gone" }},
 	{"a lost creation", Kept, func(w *world) { w.options.Created = []string{final, "south.quiet"} }},
@@ -96,10 +86,6 @@ var plants = []plant{
 		w.named["reopen"].MarketVersion = 0
 		w.rewrite("reopen", func(r *history.Record) { r.MarketVersion = 0 })
 	}},
-	{"a blanket suspension that lost its mark", Terms, func(w *world) { w.named["suspend"].Blanket = true }},
-	{"a trader's suspension that got the mark", Asked, func(w *world) {
-		w.rewrite("suspend", func(r *history.Record) { r.Blanket = true })
-	}},
 	{"a reopen of another version answered as a retry", Terms, func(w *world) { w.again("refreshed", "reopen").MarketVersion = 3 }},
 	{"a bet slipped in before a suspension", Suspension, func(w *world) {
 		w.named["lay"].Sent, w.named["lay"].Answered = w.named["suspended"].Sent, w.named["suspended"].Answered
@@ -130,13 +116,10 @@ var plants = []plant{
 
 func TestPlantedViolationsAreCaught(t *testing.T) {
 	planted := map[Promise]bool{}
-	for i, tc := range slices.Concat(plants, fundedPlants) {
+	for _, tc := range plants {
 		planted[tc.broken] = true
 		t.Run(tc.name, func(t *testing.T) {
 			w := cleanWorld()
-			if i >= len(plants) {
-				w = fundedWorld()
-			}
 			tc.plant(w)
 			report := w.audit(t)
 			if f := report.Findings[tc.broken]; f.Violations == 0 || len(f.Examples) == 0 || report.Err() == nil {
@@ -268,9 +251,8 @@ func BenchmarkHotMarket(b *testing.B) {
 		h.Add(e)
 	}
 	for b.Loop() {
-		sent := gather([]*history.History{h}, nil)
-		hot := &book{Book: history.Book{Name: final}, sent: sent, requests: sent.byMarket[final], complete: true, records: history.PackRecords(w.ledger), rules: rules{selections: 8}}
-		hot.checkLedger()
-		hot.checkHistory()
+		m := &market{id: final, sent: gather([]*history.History{h}, nil), complete: true, records: w.ledger, rules: rules{selections: 8}}
+		m.checkLedger()
+		m.checkHistory()
 	}
 }

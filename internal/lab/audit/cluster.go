@@ -31,7 +31,6 @@ type cluster struct {
 	access   client.Cluster
 	nodes    *probe.Nodes
 	streams  map[*probe.Node]*client.Client
-	owners   *client.Client // Knows every node that answers, and asks the owner where it can.
 	regions  []*region
 	anywhere region // The nodes of all regions.
 	patience time.Duration
@@ -76,12 +75,8 @@ func dial(ctx context.Context, o Options) (*cluster, error) {
 		return nil, errors.New("no node of a region to be audited answers: start the cluster, and audit again")
 	}
 	c.streams = make(map[*probe.Node]*client.Client)
-	if c.owners, err = openStreams(o.Cluster, c.anywhere.nodes...); err != nil {
-		nodes.Close()
-		return nil, err
-	}
 	for _, n := range c.anywhere.nodes {
-		stream, err := openStreams(o.Cluster, n)
+		stream, err := openStream(o.Cluster, n)
 		if err != nil {
 			c.close()
 			return nil, err
@@ -95,7 +90,6 @@ func (c *cluster) close() {
 	for _, stream := range c.streams {
 		stream.Close()
 	}
-	c.owners.Close()
 	c.nodes.Close()
 }
 

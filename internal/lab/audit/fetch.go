@@ -4,17 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	homewardv1 "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 	"github.com/kestrel-odds/homeward/internal/lab/probe"
 )
 
 const (
 	pageRecords  = 1000    // The most that the API returns at once.
-	pagesAtOnce  = 16      // For one book.
+	pagesAtOnce  = 16      // For one market.
 	maxPositions = 1 << 31 // Keeps an absurd answer from exhausting memory.
 )
 
@@ -25,65 +27,59 @@ type page struct {
 	view    history.View
 }
 
-// fetch learns from the owner how long a book is, reads that much of
+// fetch learns from the owner how long a market's ledger is, reads that much of
 // it from each region, and compares the two as it goes.
-func (c *cluster) fetch(ctx context.Context, b *book) error {
-	head, err := c.read(ctx, &c.anywhere, query{Book: b.Book}, 0)
+func (c *cluster) fetch(ctx context.Context, m *market) error {
+	head, err := c.read(ctx, &c.anywhere, &homewardv1.ReadMarketRequest{Market: m.id}, 0)
 	if err != nil {
-		return fmt.Errorf("read %s from its owner: %w", b.Name, err)
+		return fmt.Errorf("read %s from its owner: %w", m.id, err)
 	}
-	end := head.view.Position
+	end, limits := head.GetPosition(), head.GetRules()
 	if end > maxPositions {
-		return fmt.Errorf("%s claims that %s has %d records, which is more than can be audited", head.view.ServedBy, b.Name, end)
+		return fmt.Errorf("%s claims that %s has %d records, which is more than can be audited", head.GetServedBy(), m.id, end)
 	}
-	b.rules = head.rules
-	b.final = append(b.final, head.view)
+	m.rules = rules{limits.GetSelections(), limits.GetMinStake(), limits.GetMaxStake(), limits.GetMaxLiability()}
+	m.final = append(m.final, history.ViewOf(head))
 
 	var mu sync.Mutex
-	pages := make([]history.Records, (end+pageRecords-1)/pageRecords)
-	err = inParallel(ctx, len(pages), func(ctx context.Context, i int) error {
-		after := uint64(i) * pageRecords
-		copies, err := c.copies(ctx, b.Book, after, min(after+pageRecords, end))
-		if err != nil {
-			return err
-		}
-		pages[i] = history.PackRecords(copies[0].records)
-		mu.Lock()
-		defer mu.Unlock()
-		b.checkCopies(copies, end)
-		return nil
-	})
-	b.records = history.JoinRecords(pages)
-	return err
-}
-
-// inParallel fetches some pages. Most books have one, and it gets no goroutine.
-func inParallel(ctx context.Context, pages int, fetch func(context.Context, int) error) error {
-	if pages == 1 {
-		return fetch(ctx, 0)
-	}
+	pages := make([][]history.Record, (end+pageRecords-1)/pageRecords)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(pagesAtOnce)
 	for i := range pages {
-		group.Go(func() error { return fetch(ctx, i) })
+		group.Go(func() error {
+			after := uint64(i) * pageRecords
+			copies, err := c.copies(ctx, m.id, after, min(after+pageRecords, end))
+			if err != nil {
+				return err
+			}
+			pages[i] = copies[0].records
+			mu.Lock()
+			defer mu.Unlock()
+			m.checkCopies(copies, end)
+			return nil
+		})
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	m.records = slices.Concat(pages...)
+	return nil
 }
 
-func (b *book) checkCopies(copies []page, end uint64) {
+func (m *market) checkCopies(copies []page, end uint64) {
 	for _, p := range copies {
-		b.checkLocal(p.view, p.region.site)
+		m.checkLocal(p.view, p.region.site)
 		if p.view.Position == end {
-			b.final = append(b.final, p.view)
+			m.final = append(m.final, p.view)
 		}
 	}
 	if len(copies) < 2 {
 		return
 	}
-	north, south := copies[0], copies[1]
-	for i := range max(len(north.records), len(south.records)) {
-		b.check(Identical, i < min(len(north.records), len(south.records)) && north.records[i] == south.records[i], func() string {
-			return fmt.Sprintf("%s, but %s", north.describe(i), south.describe(i))
+	a, b := copies[0], copies[1]
+	for i := range max(len(a.records), len(b.records)) {
+		m.check(Identical, i < min(len(a.records), len(b.records)) && a.records[i] == b.records[i], func() string {
+			return fmt.Sprintf("%s, but %s", a.describe(i), b.describe(i))
 		})
 	}
 }
@@ -97,13 +93,13 @@ func (p page) describe(i int) string {
 
 // copies reads the positions after one and up to another from every region
 // that can serve them. It gives up on a region that cannot, and fails if none can.
-func (c *cluster) copies(ctx context.Context, of history.Book, after, end uint64) ([]page, error) {
+func (c *cluster) copies(ctx context.Context, market string, after, end uint64) ([]page, error) {
 	var copies []page
 	var failures []error
 	for _, r := range c.regions {
-		p, err := c.page(ctx, r, of, after, end)
+		p, err := c.page(ctx, r, market, after, end)
 		if err != nil {
-			r.giveUp(fmt.Errorf("it did not serve %s up to position %d: %w", of.Name, end, err))
+			r.giveUp(fmt.Errorf("it did not serve %s up to position %d: %w", market, end, err))
 			failures = append(failures, fmt.Errorf("%s cannot be audited: %w", r.site, r.failed()))
 			continue
 		}
@@ -115,19 +111,25 @@ func (c *cluster) copies(ctx context.Context, of history.Book, after, end uint64
 	return copies, nil
 }
 
-func (c *cluster) page(ctx context.Context, r *region, of history.Book, after, end uint64) (page, error) {
+func (c *cluster) page(ctx context.Context, r *region, market string, after, end uint64) (page, error) {
 	p := page{region: r, records: make([]history.Record, 0, end-after)}
 	for after < end {
-		answer, err := c.read(ctx, r, query{Book: of, after: after, limit: uint32(end - after), local: true}, end)
+		ask := &homewardv1.ReadMarketRequest{
+			Market: market, After: after, Limit: uint32(end - after), Consistency: homewardv1.Consistency_CONSISTENCY_LOCAL,
+		}
+		answer, err := c.read(ctx, r, ask, end)
 		if err != nil {
 			return p, err
 		}
-		p.view = answer.view
+		p.view = history.ViewOf(answer)
 		reached := after
-		for _, rec := range answer.records {
-			if rec.Position <= end {
-				p.records = append(p.records, rec)
-				reached = max(reached, rec.Position)
+		for _, rec := range answer.GetRecords() {
+			if rec.GetPosition() <= end {
+				if rec.Market == market {
+					rec.Market = market // Millions of records can share one copy of the name.
+				}
+				p.records = append(p.records, history.RecordOf(rec))
+				reached = max(reached, rec.GetPosition())
 			}
 		}
 		if reached == after {
@@ -139,23 +141,24 @@ func (c *cluster) page(ctx context.Context, r *region, of history.Book, after, e
 }
 
 // read repeats a read until the replica that serves it has reached a position.
-func (c *cluster) read(ctx context.Context, r *region, q query, position uint64) (reading, error) {
-	if q.limit > 0 {
-		weight := int64(max(leastPage, min(uint64(q.limit), position-min(position, q.after))))
+// It returns nil for a market that was never heard of.
+func (c *cluster) read(ctx context.Context, r *region, ask *homewardv1.ReadMarketRequest, position uint64) (*homewardv1.ReadMarketResponse, error) {
+	if ask.Limit > 0 {
+		weight := int64(max(leastPage, min(uint64(ask.Limit), position-min(position, ask.After))))
 		if err := r.pages.Acquire(ctx, weight); err != nil {
-			return reading{}, err
+			return nil, err
 		}
 		defer r.pages.Release(weight)
 	}
-	var answer reading
+	var view *homewardv1.ReadMarketResponse
 	err := c.persist(ctx, r, func(ctx context.Context, n *probe.Node) (err error) {
-		if answer, err = c.readFrom(ctx, n, q); err != nil {
+		if view, err = c.readFrom(ctx, n, ask); err != nil {
 			return err
 		}
-		if answer.view.Position < position {
-			return fmt.Errorf("the replica is still at position %d", answer.view.Position)
+		if view.GetPosition() < position {
+			return fmt.Errorf("the replica is still at position %d", view.GetPosition())
 		}
 		return nil
 	})
-	return answer, err
+	return view, err
 }

@@ -13,18 +13,18 @@ import (
 // index finds the first record that has a key. A map would do, but for a hot
 // market it takes minutes to fill, and the collector has to scan all of it.
 type index struct {
-	records *history.Records
+	records []history.Record
 	seed    maphash.Seed
 	slots   []atomic.Uint32 // A record's number plus one, or zero. At least half stay empty.
 	repeats []bool          // By record: an earlier one has its key.
 }
 
-func newIndex(records *history.Records) *index {
+func newIndex(records []history.Record) *index {
 	x := &index{
 		records: records, seed: maphash.MakeSeed(),
-		slots: make([]atomic.Uint32, 2<<bits.Len(uint(records.Len()))), repeats: make([]bool, records.Len()),
+		slots: make([]atomic.Uint32, 2<<bits.Len(uint(len(records)))), repeats: make([]bool, len(records)),
 	}
-	inShares(records.Len(), func(from, to int) {
+	inShares(len(records), func(from, to int) {
 		for i := from; i < to; i++ {
 			x.add(i)
 		}
@@ -36,7 +36,7 @@ func newIndex(records *history.Records) *index {
 // the slot, whichever came to it first.
 func (x *index) add(i int) {
 	for {
-		slot, held := x.slotOf(x.records.SlotAt(i))
+		slot, held := x.slotOf(x.records[i].Key)
 		if held >= 0 && held < i {
 			x.repeats[i] = true
 			return
@@ -50,16 +50,16 @@ func (x *index) add(i int) {
 	}
 }
 
-func (x *index) find(key history.Slot) (i int, found bool) {
+func (x *index) find(key history.Key) (i int, found bool) {
 	_, i = x.slotOf(key)
 	return i, i >= 0
 }
 
 // slotOf returns where a key belongs, and the record that is there, or -1.
-func (x *index) slotOf(key history.Slot) (*atomic.Uint32, int) {
+func (x *index) slotOf(key history.Key) (*atomic.Uint32, int) {
 	for at := maphash.Comparable(x.seed, key); ; at++ {
 		slot := &x.slots[at&uint64(len(x.slots)-1)]
-		if i := int(slot.Load()) - 1; i < 0 || x.records.SlotAt(i) == key {
+		if i := int(slot.Load()) - 1; i < 0 || x.records[i].Key == key {
 			return slot, i
 		}
 	}

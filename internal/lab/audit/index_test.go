@@ -16,14 +16,14 @@ func TestTheIndexAgreesWithAMap(t *testing.T) {
 			first[records[i].Key] = i
 		}
 	}
-	x := newIndex(new(history.PackRecords(records)))
+	x := newIndex(records)
 	for i, rec := range records {
 		want := first[rec.Key]
-		if got, found := x.find(rec.Slot()); !found || got != want || x.repeats[i] != (i != want) {
+		if got, found := x.find(rec.Key); !found || got != want || x.repeats[i] != (i != want) {
 			t.Fatalf("record %d leads to %d (repeats: %t), want %d", i, got, x.repeats[i], want)
 		}
 	}
-	if _, found := x.find(history.Slot{Key: key("bo", "1")}); found {
+	if _, found := x.find(key("bo", "1")); found {
 		t.Error("found a key that no record has")
 	}
 }

@@ -14,100 +14,36 @@ import (
 )
 
 const (
-	// Most books have a few records, and a call costs far more than they do. A
+	// Most markets have a few records, and a call costs far more than they do. A
 	// longer page is worth a call, which has a goroutine of its own to decode it.
 	maxStreamedRecords = 32
 	streamPatience     = 2 * time.Second
 )
 
-// openStreams returns a client that knows only some nodes, so that the audit still
+// openStream returns a client that knows one node, so that the audit still
 // chooses whom it asks.
-func openStreams(access client.Cluster, nodes ...*probe.Node) (*client.Client, error) {
-	access.Nodes = nil
-	for _, n := range nodes {
-		access.Nodes = append(access.Nodes, client.Node{Name: n.Name, Site: history.SiteOf(n.Name).String(), URL: n.URL})
-	}
+func openStream(access client.Cluster, n *probe.Node) (*client.Client, error) {
+	access.Nodes = []client.Node{{Name: n.Name, Site: history.SiteOf(n.Name).String(), URL: n.URL}}
 	return client.New(access, client.Options{NoResend: true, HedgeAfter: streamPatience})
 }
 
-// query asks for a book, and a page of its records.
-type query struct {
-	history.Book
-	after uint64
-	limit uint32
-	local bool
-}
-
-// reading is the answer to a query. It is zero for a book that was never heard of.
-type reading struct {
-	view    history.View
-	rules   rules
-	records []history.Record
-}
-
-// readFrom asks one node. Whatever the stream fails to bring is asked for again in a call.
-func (c *cluster) readFrom(ctx context.Context, n *probe.Node, q query) (reading, error) {
-	if q.limit <= maxStreamedRecords {
+// readFrom asks one node. It returns nil for a market that was never heard of.
+// Whatever the stream fails to bring is asked for again in a call.
+func (c *cluster) readFrom(ctx context.Context, n *probe.Node, ask *homewardv1.ReadMarketRequest) (*homewardv1.ReadMarketResponse, error) {
+	if ask.Limit <= maxStreamedRecords {
+		local := ask.Consistency == homewardv1.Consistency_CONSISTENCY_LOCAL
 		streamCtx, cancel := context.WithTimeout(ctx, streamPatience)
-		answer, err := q.stream(streamCtx, c.streams[n])
+		view, err := c.streams[n].ReadMarket(streamCtx, client.Read{Market: ask.Market, After: ask.After, Limit: ask.Limit, Local: local})
 		if cancel(); err == nil || errors.Is(err, client.ErrNotFound) {
-			return answer, nil
+			return view, nil
 		}
 	}
-	answer, err := q.call(ctx, n)
-	if connect.CodeOf(err) == connect.CodeNotFound {
-		return reading{}, nil
-	}
-	return answer, err
-}
-
-func (q query) stream(ctx context.Context, c *client.Client) (reading, error) {
-	if q.Statement {
-		answer, err := c.ReadAccount(ctx, client.AccountRead{Account: q.Name, After: q.after, Limit: q.limit, Local: q.local})
-		return accountReading(answer), err
-	}
-	answer, err := c.ReadMarket(ctx, client.Read{Market: q.Name, After: q.after, Limit: q.limit, Local: q.local})
-	return marketReading(answer), err
-}
-
-func (q query) call(ctx context.Context, n *probe.Node) (reading, error) {
-	consistency := homewardv1.Consistency_CONSISTENCY_OWNER
-	if q.local {
-		consistency = homewardv1.Consistency_CONSISTENCY_LOCAL
-	}
-	if q.Statement {
-		ask := &homewardv1.ReadAccountRequest{Account: q.Name, After: q.after, Limit: q.limit, Consistency: consistency}
-		answer, err := n.Accounts.ReadAccount(ctx, connect.NewRequest(ask))
-		if err != nil {
-			return reading{}, err
-		}
-		return accountReading(answer.Msg), nil
-	}
-	ask := &homewardv1.ReadMarketRequest{Market: q.Name, After: q.after, Limit: q.limit, Consistency: consistency}
 	answer, err := n.Markets.ReadMarket(ctx, connect.NewRequest(ask))
-	if err != nil {
-		return reading{}, err
+	switch {
+	case err == nil:
+		return answer.Msg, nil
+	case connect.CodeOf(err) == connect.CodeNotFound:
+		return nil, nil
 	}
-	return marketReading(answer.Msg), nil
-}
-
-func marketReading(answer *homewardv1.ReadMarketResponse) reading {
-	limits := answer.GetRules()
-	r := reading{
-		view:    history.ViewOf(answer),
-		rules:   rules{limits.GetSelections(), limits.GetMinStake(), limits.GetMaxStake(), limits.GetMaxLiability(), limits.GetFundedOnly()},
-		records: make([]history.Record, len(answer.GetRecords())),
-	}
-	for i, rec := range answer.GetRecords() {
-		r.records[i] = history.RecordOf(rec)
-	}
-	return r
-}
-
-func accountReading(answer *homewardv1.ReadAccountResponse) reading {
-	r := reading{view: history.AccountViewOf(answer), records: make([]history.Record, len(answer.GetEntries()))}
-	for i, entry := range answer.GetEntries() {
-		r.records[i] = history.EntryOf(entry)
-	}
-	return r
+	return nil, err
 }

@@ -19,7 +19,7 @@ import (
 
 const (
 	// resolveWindow bounds the resolves that one client has in flight on streams. Fewer
-	// keys than this, if all are bets, are settled with a call each, which relies on nothing in the SDK.
+	// keys than this are settled with a call each, which relies on nothing in the SDK.
 	resolveWindow = 1 << 14
 	// One client is held back by its own goroutines long before a cluster is.
 	maxResolvers  = 8
@@ -27,8 +27,8 @@ const (
 )
 
 // resolve settles keys, and returns the history of doing so.
-func (c *cluster) resolve(ctx context.Context, keys []history.Slot) (*history.History, error) {
-	if len(keys) > resolveWindow || slices.ContainsFunc(keys, func(s history.Slot) bool { return s.Space != history.OnMarket }) {
+func (c *cluster) resolve(ctx context.Context, keys []history.Key) (*history.History, error) {
+	if len(keys) > resolveWindow {
 		return c.resolveOnStreams(ctx, keys)
 	}
 	h := history.New()
@@ -36,7 +36,7 @@ func (c *cluster) resolve(ctx context.Context, keys []history.Slot) (*history.Hi
 	group.SetLimit(concurrency())
 	for _, key := range keys {
 		group.Go(func() error {
-			e := history.Entry{Op: history.Resolve, Key: key.Key, Sent: h.Now()}
+			e := history.Entry{Op: history.Resolve, Key: key, Sent: h.Now()}
 			ask := &homewardv1.ResolveBetRequest{Market: key.Market, Account: key.Account, RequestId: key.RequestID}
 			return c.persist(ctx, &c.anywhere, func(ctx context.Context, n *probe.Node) error {
 				answer, err := n.Bets.ResolveBet(ctx, connect.NewRequest(ask))
@@ -53,8 +53,8 @@ func (c *cluster) resolve(ctx context.Context, keys []history.Slot) (*history.Hi
 	return h, group.Wait()
 }
 
-// resolveOnStreams is for the millions of keys that an overload leaves in doubt, and for any kind of key.
-func (c *cluster) resolveOnStreams(ctx context.Context, keys []history.Slot) (*history.History, error) {
+// resolveOnStreams is for the millions of keys that an overload leaves in doubt.
+func (c *cluster) resolveOnStreams(ctx context.Context, keys []history.Key) (*history.History, error) {
 	h, resolvers := history.New(), min(1+runtime.GOMAXPROCS(0)/3, maxResolvers)
 	group, ctx := errgroup.WithContext(ctx)
 	for share := range slices.Chunk(keys, max(resolveWindow, len(keys)/resolvers+1)) {
@@ -63,7 +63,7 @@ func (c *cluster) resolveOnStreams(ctx context.Context, keys []history.Slot) (*h
 	return h, group.Wait()
 }
 
-func (c *cluster) resolveShare(ctx context.Context, keys []history.Slot, h *history.History) error {
+func (c *cluster) resolveShare(ctx context.Context, keys []history.Key, h *history.History) error {
 	// A full window waits in queues on purpose, so a hedge would only add work.
 	sdk, err := client.New(c.access, client.Options{Patience: c.patience, HedgeAfter: answerTimeout / 2, Linger: resolveLinger})
 	if err != nil {
@@ -77,20 +77,20 @@ func (c *cluster) resolveShare(ctx context.Context, keys []history.Slot, h *hist
 	for i := 0; i < len(keys) && ctx.Err() == nil; i++ {
 		window <- struct{}{}
 		open.Add(1)
-		op, request := keys[i].Resolver()
 		sent := h.Now()
 		done := func(r client.Result) {
 			if r.Err != nil {
 				fail(fmt.Errorf("resolve %s: %w", keys[i], r.Err))
 			} else {
-				e := history.Entry{Op: op, Key: keys[i].Key, Sent: sent, Answered: h.Now()}
-				e.Take(r)
-				h.Add(&e)
+				h.Add(&history.Entry{
+					Op: history.Resolve, Key: keys[i], Sent: sent, Answered: h.Now(), Result: history.OK,
+					Record: history.RecordOf(r.Receipt.Record), DurableIn: history.SitesOf(r.Receipt.DurableIn),
+				})
 			}
 			<-window
 			open.Done()
 		}
-		if err := sdk.Send(client.Call{Request: request, Done: done}); err != nil {
+		if err := sdk.Send(client.Call{Request: client.Resolve(keys[i]), Done: done}); err != nil {
 			done(client.Result{Err: err})
 		}
 	}

@@ -2,7 +2,6 @@ package audit
 
 import (
 	"cmp"
-	"hash/maphash"
 	"iter"
 	"maps"
 	"runtime"
@@ -17,25 +16,16 @@ import (
 // of every market, so more would cost memory and save little time.
 const maxSorters = 8
 
-// accountGroups is how many groups the funded accounts fall into, by hash. A map of millions
-// of accounts would take more memory than their requests, so each group is sorted when its turn comes.
-const accountGroups = 1024
-
-var groupSeed = maphash.MakeSeed()
-
-func groupOf(account string) int { return int(maphash.String(groupSeed, account) % accountGroups) }
-
-// traffic is the histories of all machines, merged, and sorted by market and by funded account.
+// traffic is the histories of all machines, merged and sorted by market.
 type traffic struct {
-	start     time.Time       // Of the first history.
-	offsets   []time.Duration // For each machine, when its history started.
-	chunks    []chunk
-	byMarket  map[string][]ref
-	created   map[string]bool
-	byAccount [accountGroups][]ref // All that name a funded account.
+	start    time.Time       // Of the first history.
+	offsets  []time.Duration // For each machine, when its history started.
+	chunks   []chunk
+	byMarket map[string][]ref
+	created  map[string]bool
 
 	requests, unanswered int64
-	inDoubt              []history.Slot // Of the unanswered requests that a resolve can settle.
+	inDoubt              []history.Key // Of the unanswered requests that a resolve can settle.
 }
 
 type chunk struct {
@@ -86,9 +76,6 @@ func (t *traffic) add(h *history.History) {
 		for id, refs := range share.byMarket {
 			t.byMarket[id] = append(t.byMarket[id], refs...)
 		}
-		for group, refs := range share.byAccount {
-			t.byAccount[group] = append(t.byAccount[group], refs...)
-		}
 		t.requests += share.requests
 		t.unanswered += share.unanswered
 		t.inDoubt = append(t.inDoubt, share.inDoubt...)
@@ -97,22 +84,15 @@ func (t *traffic) add(h *history.History) {
 
 func (t *traffic) sort(c history.Chunk, number uint32) {
 	for offset, e := range c.All() {
-		at := ref{number, uint32(offset)}
-		if !e.Book().Statement {
-			t.byMarket[e.Market] = append(t.byMarket[e.Market], at)
-		}
-		if history.Funded(e.Account) {
-			group := &t.byAccount[groupOf(e.Account)]
-			*group = append(*group, at)
-		}
+		t.byMarket[e.Market] = append(t.byMarket[e.Market], ref{number, uint32(offset)})
 		if e.Echo {
 			continue
 		}
 		t.requests++
 		if e.Result == history.Unanswered {
 			t.unanswered++
-			if e.Account != "" && !e.Op.Reads() {
-				t.inDoubt = append(t.inDoubt, e.Slot())
+			if e.Op == history.Place || e.Op == history.Resolve {
+				t.inDoubt = append(t.inDoubt, e.Key)
 			}
 		}
 	}

@@ -55,7 +55,7 @@ func (r *run) sweep(ctx context.Context, _ operate.Operator, status string) erro
 		for _, receipt := range p.Receipts {
 			record := history.RecordOf(receipt.Record)
 			r.history.Add(&history.Entry{
-				Op: op, Key: record.Key, MarketVersion: record.MarketVersion, Blanket: op == history.Suspend,
+				Op: op, Key: record.Key, MarketVersion: record.MarketVersion,
 				Due: began, Sent: began, Answered: r.history.Now(),
 				Result: history.OK, Record: record, DurableIn: history.SitesOf(receipt.DurableIn),
 			})

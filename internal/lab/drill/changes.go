@@ -25,7 +25,6 @@ var changes = map[string]func(*run, context.Context, operate.Operator, string) e
 	},
 	"install": (*run).install,
 	"lease":   (*run).setLease,
-	"fund":    (*run).tryFunds,
 	"list":    (*run).list,
 	"sweep":   (*run).sweep,
 	"add":     (*run).add,

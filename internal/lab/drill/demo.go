@@ -5,12 +5,13 @@ import (
 	"fmt"
 	"io"
 	"runtime"
-	"slices"
 	"strings"
 	"time"
 
+	"connectrpc.com/connect"
+
 	homewardv1 "github.com/kestrel-odds/homeward/api/homeward/v1"
-	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/base/pause"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 	"github.com/kestrel-odds/homeward/internal/lab/load"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
@@ -58,30 +59,20 @@ is %.1f%% of a big match. For the whole of one, run: homeward drill region-loss
 // narrate acts between two seconds' lines, so that cause comes before effect on
 // the page. North dies in mid-second, so that a line falls within the stall.
 func (r *run) narrate(ctx context.Context, market string) error {
-	const ana = "north.ana"
-	deposit := history.Entry{Op: history.Deposit, Key: history.Key{Account: ana, RequestID: "ana-card-1"}, Amount: 1500}
 	bet := history.Entry{
 		Op:  history.Place,
-		Key: history.Key{Market: market, Account: ana, RequestID: "ana-bet-1"},
+		Key: history.Key{Market: market, Account: "ana", RequestID: "ana-bet-1"},
 		Bet: history.Bet{Selection: 1, Side: history.Back, Price: 250, Stake: 1000},
 	}
-	second := bet
-	second.RequestID = "ana-bet-2"
 	var first history.Entry
 	r.tell(nil, "Watch it in the console: "+rig.ConsoleAddress(r.rig.Cluster(), r.Out), "Its token is in "+devdir.ClusterFile(r.Rig.Dir)+".")
 	for _, scene := range []struct {
 		at  time.Duration
 		act func() error
 	}{
-		{2100 * time.Millisecond, func() error {
-			paid, err := r.sendIn(ctx, history.North, deposit)
-			r.tell(err, fmt.Sprintf("Ana deposits %d in North. Homeward now holds her money:", deposit.Amount),
-				fmt.Sprintf("  %s %s: balance %d, durable in %s", paid.RequestID, paid.Record.Outcome, paid.Record.Balance, paid.DurableIn))
-			return err
-		}},
-		{4100 * time.Millisecond, func() (err error) {
-			first, err = r.sendIn(ctx, history.North, bet)
-			r.tell(err, "She bets 1000 of it. That is answered once two sites have it on disk:", receipt(first))
+		{3100 * time.Millisecond, func() (err error) {
+			first, err = r.placeIn(ctx, history.North, bet)
+			r.tell(err, "Ana places a bet in North. It is answered once two sites have it on disk:", receipt(first))
 			return err
 		}},
 		{6500 * time.Millisecond, func() error {
@@ -98,21 +89,12 @@ func (r *run) narrate(ctx context.Context, market string) error {
 		}},
 		{12100 * time.Millisecond, func() error {
 			bet.Retry = true
-			again, err := r.sendIn(ctx, history.South, bet)
+			again, err := r.placeIn(ctx, history.South, bet)
 			verdict := "It is the very same record: she is charged once, though North is gone."
 			if again.Record != first.Record {
 				verdict = "That is NOT the record that she got before, and the audit will fail."
 			}
 			r.tell(err, "Suppose that Ana never saw her answer. She sends the same request again, to South:", receipt(again), verdict)
-			return err
-		}},
-		{14100 * time.Millisecond, func() error {
-			refused, err := r.sendIn(ctx, history.South, second)
-			verdict := "She has only 500 left, and South knows it: no money can be staked twice."
-			if refused.Record.Reason != history.Reason(homewardv1.Reason_REASON_INSUFFICIENT_FUNDS) {
-				verdict = "That should have been rejected for lack of funds."
-			}
-			r.tell(err, "She tries a second bet of 1000, in South:", receipt(refused), verdict)
 			return err
 		}},
 		{16100 * time.Millisecond, func() error {
@@ -139,42 +121,30 @@ func (r *run) tell(failure error, lines ...string) {
 
 func receipt(e history.Entry) string {
 	rec := e.Record
-	outcome := rec.Outcome.String()
-	if rec.Outcome == history.Rejected {
-		outcome += " with " + homewardv1.Reason(rec.Reason).String()
-	}
 	return fmt.Sprintf("  %s %s: position %d in %s, epoch %d, liability %d, durable in %s",
-		rec.RequestID, outcome, rec.Position, rec.Market, rec.Epoch, rec.Liability, e.DurableIn)
+		rec.RequestID, rec.Outcome, rec.Position, rec.Market, rec.Epoch, rec.Liability, e.DurableIn)
 }
 
-// sendIn sends a bet or a deposit to one region and no other, and adds it to the history.
-func (r *run) sendIn(ctx context.Context, region history.Sites, e history.Entry) (history.Entry, error) {
-	cluster := r.rig.Cluster()
-	cluster.Nodes = slices.DeleteFunc(slices.Clone(cluster.Nodes), func(n client.Node) bool { return n.Site != region.String() })
-	sdk, err := client.New(cluster, client.Options{Region: region.String(), Patience: load.Grace})
-	if err != nil {
-		return e, err
-	}
-	defer sdk.Close()
-
-	e.Via = region
-	e.From = region
-	e.Due = r.history.Now()
+// placeIn sends a bet to one region and no other, and adds it to the history.
+func (r *run) placeIn(ctx context.Context, region history.Sites, e history.Entry) (history.Entry, error) {
+	ctx, cancel := context.WithTimeout(ctx, load.Grace)
+	defer cancel()
+	node := r.nodes.Named(region.String() + "-1")
+	ask := &homewardv1.PlaceBetRequest{Market: e.Market, Account: e.Account, RequestId: e.RequestID, Bet: &homewardv1.Bet{
+		Selection: e.Bet.Selection, Side: homewardv1.Side(e.Bet.Side), Price: e.Bet.Price, Stake: e.Bet.Stake,
+	}}
+	e.Via, e.From, e.Due = region, region, r.history.Now()
 	e.Sent = e.Due
-	var result client.Result
-	if e.Op == history.Deposit {
-		result.Entry, err = sdk.Deposit(ctx, client.Deposit{Account: e.Account, RequestID: e.RequestID, Amount: e.Amount})
-	} else {
-		result.Receipt, err = sdk.PlaceBet(ctx, client.Bet{
-			Market: e.Market, Account: e.Account, RequestID: e.RequestID,
-			Selection: e.Bet.Selection, Side: client.Side(e.Bet.Side), Price: e.Bet.Price, Stake: e.Bet.Stake,
-		})
+	for {
+		answer, err := node.Bets.PlaceBet(ctx, connect.NewRequest(ask))
+		if err == nil {
+			e.Answered, e.Result = r.history.Now(), history.OK
+			e.Record, e.DurableIn = history.RecordOf(answer.Msg.GetRecord()), history.SitesOf(answer.Msg.GetDurableIn())
+			r.history.Add(&e)
+			return e, nil
+		}
+		if pause.For(ctx, pollEvery) != nil {
+			return e, fmt.Errorf("place a bet at %s: %w", node.Name, err)
+		}
 	}
-	if err != nil {
-		return e, fmt.Errorf("send %s to %s: %w", e.RequestID, region, err)
-	}
-	e.Answered = r.history.Now()
-	e.Take(result)
-	r.history.Add(&e)
-	return e, nil
 }

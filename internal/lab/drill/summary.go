@@ -17,9 +17,6 @@ func (r *Report) Print(out io.Writer) {
 		fmt.Fprintf(out, "%-12s"+format+"\n", append([]any{name}, args...)...)
 	}
 	row("Bets", "%d decided, %.0f a second: %d accepted, %d rejected and %d aborted", r.Bets, r.BetsPerS, r.Accepted, r.Rejected, r.Aborted)
-	if p := r.Payouts; p != nil {
-		row("Payouts", "%d, %.0f a second, with p50 of %.0f ms and p99 of %.0f ms", p.Count, p.PerS, p.P50, p.P99)
-	}
 	if r.Refused > 0 {
 		row("Refused", "%d as undecided, which the audit then resolved", r.Refused)
 	}
@@ -62,10 +59,6 @@ func (r *Report) Print(out io.Writer) {
 
 func (r *Report) printLatency(out io.Writer) {
 	fmt.Fprintf(out, "\n%-38s %10s %8s %8s %8s %8s\n", "Latency in ms", "count", "p50", "p99", "p99.9", "max")
-	var calm *Latency
-	if len(r.Faults) > 0 {
-		calm = r.Calm
-	}
 	for _, class := range []struct {
 		name string
 		*Latency
@@ -75,8 +68,6 @@ func (r *Report) printLatency(out io.Writer) {
 		{"  on the hot market", r.SteadyHot},
 		{"  on the rest", r.SteadyRest},
 		{"  entering away from their owner", r.SteadyAway},
-		{"  from the hot account", r.SteadyHotAccount},
-		{"bets due before any fault", calm},
 		{"deliberate retries", r.Retries},
 		{"reads", r.Reads},
 		{"the load's own lateness, included", r.Lateness},

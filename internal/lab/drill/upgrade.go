@@ -16,16 +16,12 @@ import (
 )
 
 // rollingUpgrade changes markets throughout, so that records of every kind are written before,
-// during and after it. Then it tries funds, which the older program may not have had.
+// during and after it.
 func rollingUpgrade(p Plan, w load.Workload) Scenario {
 	w.Suspensions = 20
 	w.Resolves = 0.001
 	return Scenario{Source: w, OldProgram: p.From, Faults: func(Layout) []Step {
-		return slices.Concat(
-			[]Step{{At: changesAt, Action: "install", Target: "this program"}},
-			restartAll(changesAt),
-			[]Step{{At: changesAt, Action: "fund", Target: "south.first"}},
-		)
+		return append([]Step{{At: changesAt, Action: "install", Target: "this program"}}, restartAll(changesAt)...)
 	}}
 }
 

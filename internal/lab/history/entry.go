@@ -11,10 +11,8 @@ type Entry struct {
 	Op Op
 	Key
 	Bet           Bet    // Place.
-	MarketVersion uint64 // Place: a condition, if not zero. A change of status, an account's too: one of its terms.
-	Amount        int64  // Deposit, Withdraw and PayOut.
+	MarketVersion uint64 // Place: a condition, if not zero. A change of status: one of its terms.
 	NotAfter      int64  // Place: a condition, if not zero. Microseconds since 1970.
-	Blanket       bool   // Suspend: it is one of many.
 
 	Row uint32 // Its number in a trace, from 1. Zero if it was not read from one.
 	Via Sites  // The region tried first.
@@ -54,34 +52,16 @@ const (
 	Close
 	ReadOwner
 	ReadLocal
-	Deposit
-	Withdraw
-	PayOut
-	Freeze
-	Unfreeze
-	ResolveEntry
-	ResolvePayout
-	ops
 )
 
 // Reads reports whether the request is answered with a View, not a Record.
-func (op Op) Reads() bool { return op == ReadOwner || op == ReadLocal }
+func (op Op) Reads() bool { return op >= ReadOwner }
 
-// Changes reports whether the request sets the status of a market or an account.
-func (op Op) Changes() bool { return op >= Suspend && op <= Close || op == Freeze || op == Unfreeze }
-
-// Reopens reports whether the request is a change that must name a version.
-func (op Op) Reopens() bool { return op == Reopen || op == Unfreeze }
-
-// Transfers reports whether the request has an Amount.
-func (op Op) Transfers() bool { return op == Deposit || op == Withdraw || op == PayOut }
-
-// Resolves reports whether the request aborts a key that has no record.
-func (op Op) Resolves() bool { return op == Resolve || op == ResolveEntry || op == ResolvePayout }
+// Changes reports whether the request sets a market's status.
+func (op Op) Changes() bool { return op >= Suspend && op <= Close }
 
 func (op Op) String() string {
-	return name(op, "", "place", "resolve", "suspend", "reopen", "close", "owner read", "local read",
-		"deposit", "withdrawal", "payout", "freeze", "unfreeze", "resolve of an entry", "resolve of a payout")
+	return name(op, "", "place", "resolve", "suspend", "reopen", "close", "owner read", "local read")
 }
 
 // Result is how a request ended.
@@ -92,7 +72,7 @@ const (
 	Unanswered    Result = iota // It may or may not have taken effect.
 	OK                          // It was answered with a record or a view.
 	AlreadyExists               // The key is held with other terms.
-	NotFound                    // A read met no such market or account.
+	NotFound                    // A read met no such market.
 	Refused                     // Any other final error.
 )
 
@@ -104,10 +84,7 @@ func (r Result) String() string {
 type View struct {
 	Status        Status
 	Version       uint64
-	Escrow        int64 // A market's.
-	FundedEscrow  int64
-	Balance       int64 // An account's.
-	Held          int64
+	Escrow        int64
 	Epoch         uint64
 	Position      uint64
 	Authoritative bool

@@ -14,7 +14,7 @@ import (
 // A file is the magic line and then blocks: a kind, a length, the bytes, and a
 // checksum of all three. The last block says when the history began and how
 // many blocks came before, so a file that lost any is never taken for whole.
-const magic = "homeward history 4\n"
+const magic = "homeward history 3\n"
 
 const (
 	blockEntries = iota + 1

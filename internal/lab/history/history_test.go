@@ -22,11 +22,8 @@ func samples() []Entry {
 		{Op: Place, Key: key, Bet: bet, MarketVersion: 7, NotAfter: 8, Retry: true, Echo: true, Result: OK, Record: stranger},
 		{Op: Place, Key: key, Bet: bet, Due: time.Hour, Sent: time.Hour - 1},
 		{Op: Place, Key: key, Result: AlreadyExists, Answered: 4},
-		{Op: Suspend, Key: Key{Market: "north.final", RequestID: "s"}, Blanket: true},
 		{Op: Resolve, Key: key, Result: OK, Record: record},
-		{Op: ReadOwner, Key: Key{Market: "north.final"}, Result: OK, View: View{Open, 1, 2, 3, 4, 5, 6, 7, true, "north-2"}},
-		{Op: Withdraw, Key: Key{Account: "north.ana", RequestID: "w"}, Amount: 5, Result: OK, Record: Record{Kind: Withdrawn, Amount: 5, Balance: 6, AskedBy: "till"}},
-		{Op: Unfreeze, Key: Key{Account: "north.ana", RequestID: "u"}, MarketVersion: 2, Result: OK, Record: Record{Kind: AccountChanged, Status: Frozen}},
+		{Op: ReadOwner, Key: Key{Market: "north.final"}, Result: OK, View: View{Open, 1, 2, 3, 4, true, "north-2"}},
 	}
 }
 
@@ -152,20 +149,4 @@ func BenchmarkAdd(b *testing.B) {
 			h.Add(&e)
 		}
 	})
-}
-
-func TestPackedRecordsComeBackInOrder(t *testing.T) {
-	var records []Record
-	for _, e := range samples() {
-		records = append(records, e.Record)
-	}
-	joined := JoinRecords([]Records{PackRecords(records[:1]), {}, PackRecords(records[1:])})
-	if joined.Len() != len(records) {
-		t.Fatalf("%d records, want %d", joined.Len(), len(records))
-	}
-	for i, want := range records {
-		if got := joined.At(i); got != want || joined.SlotAt(i) != want.Slot() {
-			t.Errorf("record %d is %+v, want %+v", i, got, want)
-		}
-	}
 }

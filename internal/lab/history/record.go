@@ -5,29 +5,26 @@ import (
 	"strings"
 )
 
-// Record is a record of a market, or an entry of a statement, as the API shows it.
-// Two answers are the same if their Records are equal.
+// Record is a record of the ledger as the API shows it. Two answers are the
+// same if their Records are equal.
 type Record struct {
 	Key
-	Kind      Kind
 	Position  uint64
 	Epoch     uint64
 	Outcome   Outcome
 	Reason    Reason
 	Bet       Bet
 	Liability int64
-	Amount    int64  // On a payout, or a statement.
-	Balance   int64  // On a statement: what could be spent afterwards.
 	DecidedAt int64  // Microseconds since 1970.
-	Status    Status // On a change of status: what was asked for.
-	Version   uint64 // On a change of status: the version afterwards.
+	Status    Status // On a change to the market: what was asked for.
+	Version   uint64 // On a change to the market: its version afterwards.
 
 	MarketVersion uint64 // On a change of status: the version that it named, if any.
 	Blanket       bool   // On a suspension: it was one of many.
-	AskedBy       string // The name of the token that asked for it, unless it is a bet or follows from another record.
+	AskedBy       string // On a change to the market: the name of the token that asked for it.
 }
 
-// Key identifies a request. A change to a market has no account, and a write to an account no market.
+// Key identifies a request. A change of status has no account.
 type Key struct {
 	Market, Account, RequestID string
 }
@@ -68,7 +65,7 @@ func (o Outcome) String() string { return name(o, "none", "accepted", "rejected"
 // Reason says why a request was rejected. The numbers are those of the API.
 type Reason uint8
 
-// Status says whether a market takes bets, or an account pays for them. Zero means that it was never created.
+// Status says whether a market takes bets. Zero means that it was never created.
 type Status uint8
 
 // The statuses.
@@ -76,10 +73,9 @@ const (
 	Open Status = iota + 1
 	Suspended
 	Closed
-	Frozen
 )
 
-func (s Status) String() string { return name(s, "unknown", "open", "suspended", "closed", "frozen") }
+func (s Status) String() string { return name(s, "unknown", "open", "suspended", "closed") }
 
 // Sites is a set of sites. Where a field names one region, it has one member.
 type Sites uint8

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
+	"strconv"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/lab/history"
@@ -17,7 +18,6 @@ type generator struct {
 	zipf      zipf
 	reads     int
 	suspended string // The market that the next flip reopens.
-	frozen    string // The account that the next flipAccount reopens.
 	text      []byte
 }
 
@@ -27,7 +27,7 @@ func newGenerator(w Workload, part int) *generator {
 
 // appendBet appends a bet, and whatever races with it.
 func (g *generator) appendBet(rows []row, due time.Duration) []row {
-	r := row{Key: g.betKey(), due: due, op: history.Place, bet: history.Bet{
+	r := row{Key: g.key(g.rank()), due: due, op: history.Place, bet: history.Bet{
 		Selection: 1 + g.random.Uint32N(selections),
 		Side:      history.Back + history.Side(g.random.Uint32N(2)),
 		Price:     101 + g.random.Uint32N(2000),
@@ -55,15 +55,8 @@ func (g *generator) timeToDeadline() time.Duration {
 	return time.Duration(float64(time.Second) * math.Pow(10, -4*g.random.Float64()))
 }
 
-// accountReadEvery makes one read in so many an account's, if there are poor ones to watch.
-const accountReadEvery = 5
-
 func (g *generator) read(due time.Duration) row {
 	g.reads++
-	if g.Poor > 0 && g.random.IntN(accountReadEvery) == 0 {
-		account := g.poorAccount()
-		return row{Key: history.Key{Account: account}, due: due, op: readOp(g.reads), via: g.via(account)}
-	}
 	market := g.market(g.rank())
 	return row{Key: history.Key{Market: market}, due: due, op: readOp(g.reads), via: g.via(market)}
 }
@@ -77,7 +70,7 @@ func (g *generator) flip(due time.Duration) row {
 		market, op = g.market(g.zipf.rank(g.random.Float64())), history.Suspend
 		g.suspended = market
 	}
-	return row{Key: history.Key{Market: market, RequestID: newRequestID()}, due: due, op: op, via: g.via(market)}
+	return row{Key: history.Key{Market: market, RequestID: string(appendRequestID(nil))}, due: due, op: op, via: g.via(market)}
 }
 
 func (g *generator) rank() int {
@@ -87,8 +80,8 @@ func (g *generator) rank() int {
 	return g.zipf.rank(g.random.Float64())
 }
 
-func (g *generator) via(book string) history.Sites {
-	home := history.SiteOf(book)
+func (g *generator) via(market string) history.Sites {
+	home := history.SiteOf(market)
 	if g.random.Float64() < g.Away {
 		return otherRegion(home)
 	}
@@ -100,29 +93,16 @@ func (g *generator) market(rank int) string {
 	return string(g.text)
 }
 
-func (g *generator) betKey() history.Key {
-	if g.Poor > 0 && g.random.Float64() < g.Poor {
-		return g.poorBetKey()
-	}
-	rank := g.rank()
-	if rank > 0 && g.HotAccountRate > 0 && g.random.Float64()*(g.Rate-g.HotRate) < g.HotAccountRate {
-		return g.key(rank, hot, 0)
-	}
-	return g.key(rank, ordinary, g.random.IntN(g.Accounts))
-}
-
-// key draws a request id for the n-th account of a class. The three strings share one allocation.
-func (g *generator) key(rank int, class byte, n int) history.Key {
+// key draws an account and a request id. The three strings share one allocation.
+func (g *generator) key(rank int) history.Key {
 	b := g.appendMarket(g.text[:0], rank)
 	account := len(b)
-	b = g.appendAccount(b, class, n)
+	b = strconv.AppendInt(append(b, 'a'), int64(g.random.IntN(g.Accounts)), 10)
 	id := len(b)
 	g.text = appendRequestID(b)
 	s := string(g.text)
 	return history.Key{Market: s[:account], Account: s[account:id], RequestID: s[id:]}
 }
-
-func newRequestID() string { return string(appendRequestID(nil)) }
 
 // appendRequestID appends 128 random bits as 22 characters. Unlike the SDK's ids
 // they have no order, which is the hardest case for an index.

@@ -50,7 +50,7 @@ func (r *request) enter(e *history.Entry) {
 
 func (r *request) entry(result client.Result) history.Entry {
 	e := history.Entry{
-		Op: r.op, Key: r.Key, Bet: r.bet, Amount: r.amount, MarketVersion: r.change.version(), Row: r.number, Via: r.via, Retry: r.retry,
+		Op: r.op, Key: r.Key, Bet: r.bet, MarketVersion: r.change.version(), Row: r.number, Via: r.via, Retry: r.retry,
 		Due: r.due, Sent: time.Duration(r.sent.Load()), Answered: r.sender.history.Now(),
 		Result: resultOf(result.Err), From: history.SiteOf(result.Region),
 	}
@@ -63,8 +63,11 @@ func (r *request) entry(result client.Result) history.Entry {
 	switch {
 	case e.Result == history.Unanswered:
 		e.Shed = r.sender.noResend && time.Now().Before(r.sender.deadline)
-	case e.Result == history.OK:
-		e.Take(result)
+	case e.Result != history.OK:
+	case e.Op.Reads():
+		e.View = history.ViewOf(result.Reading)
+	default:
+		e.Record, e.DurableIn = history.RecordOf(result.Receipt.Record), history.SitesOf(result.Receipt.DurableIn)
 	}
 	return e
 }
@@ -102,23 +105,9 @@ func (r *row) request(marketVersion uint64, notAfter time.Time) client.Request {
 			Selection: r.bet.Selection, Side: client.Side(r.bet.Side), Price: r.bet.Price, Stake: r.bet.Stake,
 			NotAfter: notAfter,
 		}
-	case history.Resolve, history.ResolveEntry, history.ResolvePayout:
-		_, resolve := (&history.Entry{Op: r.op, Key: r.Key}).Slot().Resolver()
-		return resolve
-	case history.Deposit:
-		return client.Deposit{Account: r.Account, RequestID: r.RequestID, Amount: r.amount}
-	case history.Withdraw:
-		return client.Withdrawal{Account: r.Account, RequestID: r.RequestID, Amount: r.amount}
-	case history.PayOut:
-		return client.Payout{Market: r.Market, Account: r.Account, RequestID: r.RequestID, Amount: r.amount}
-	case history.Freeze:
-		return client.AccountChange{Account: r.Account, RequestID: r.RequestID, Status: client.AccountFrozen}
-	case history.Unfreeze:
-		return client.AccountChange{Account: r.Account, RequestID: r.RequestID, Status: client.AccountOpen, AccountVersion: marketVersion}
+	case history.Resolve:
+		return client.Resolve(r.Key)
 	case history.ReadOwner, history.ReadLocal:
-		if r.Market == "" {
-			return client.AccountRead{Account: r.Account, Local: r.op == history.ReadLocal}
-		}
 		return client.Read{Market: r.Market, Limit: uint32(r.limit), Local: r.op == history.ReadLocal}
 	}
 	return client.StatusChange{Market: r.Market, RequestID: r.RequestID, Status: statuses[r.op], MarketVersion: marketVersion}

@@ -19,8 +19,6 @@ const minWait = 500 * time.Microsecond
 // share nothing but the history.
 type sender struct {
 	client      caller
-	source      Source
-	retries     Storm
 	part, parts int
 	meter       meter
 	changes     changes
@@ -38,13 +36,12 @@ type caller interface {
 	Close()
 }
 
-func newSender(c caller, source Source, storm Storm, part, parts int) *sender {
-	return &sender{client: c, source: source, retries: storm, part: part, parts: parts, meter: meter{tally: newTally()}, changes: newChanges()}
+func newSender(c caller, part, parts int) *sender {
+	return &sender{client: c, part: part, parts: parts, meter: meter{tally: newTally()}, changes: newChanges()}
 }
 
 // run returns when every request that it sent has its entry.
-func (s *sender) run(ctx context.Context) {
-	storm := s.retries
+func (s *sender) run(ctx context.Context, source Source, storm Storm) {
 	defer context.AfterFunc(ctx, s.client.Close)()
 	var bets *recentBets
 	var storming sync.WaitGroup
@@ -53,7 +50,7 @@ func (s *sender) run(ctx context.Context) {
 		storming.Go(func() { s.storm(ctx, storm, bets) })
 	}
 	pace := pacer{history: s.history}
-	for row := range s.source.rows(s.part, s.parts) {
+	for row := range source.rows(s.part, s.parts) {
 		if !pace.await(ctx, row.due) {
 			break
 		}

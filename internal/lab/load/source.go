@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 )
 
-// Source is a schedule of requests: a *Trace or a Workload, or beside one, Sprees or a Settlement.
+// Source is a schedule of requests: a *Trace or a Workload.
 type Source interface {
 	// MarketIDs lists the markets that must exist before the clock starts.
 	MarketIDs() []string
@@ -15,8 +15,6 @@ type Source interface {
 	Length() time.Duration
 
 	validate() error
-	// groundwork returns what must be sent before the clock starts, step by step.
-	groundwork() []backlog
 	// rates returns the writes and reads a second that the senders must be ready for.
 	rates() (writes, reads float64)
 	// rows yields one of several equal parts of the schedule, in order of time.
@@ -27,7 +25,6 @@ type Source interface {
 type row struct {
 	history.Key
 	bet    history.Bet
-	amount int64
 	due    time.Duration
 	number uint32 // In a trace, from 1.
 	// notAfter, if not zero, is a bet's deadline, on the same clock as due.

@@ -26,8 +26,8 @@ type block struct {
 
 type packedRow struct {
 	due               time.Duration
-	bet               history.Bet // Or only Stake, which is then an amount.
-	market            uint32      // An index into Trace.markets, unless the row is a deposit or withdrawal.
+	bet               history.Bet
+	market            uint32 // An index into Trace.markets.
 	op                history.Op
 	via               history.Sites
 	accountLen, idLen uint8
@@ -40,9 +40,6 @@ func (t *Trace) MarketIDs() []string { return t.markets }
 func (t *Trace) Length() time.Duration { return t.length }
 
 func (t *Trace) validate() error { return nil } // Reading it did that.
-
-// groundwork is empty: a funded account has only what the trace deposits.
-func (t *Trace) groundwork() []backlog { return nil }
 
 func (t *Trace) rates() (writes, reads float64) {
 	seconds := max(t.length.Seconds(), 1)
@@ -66,25 +63,11 @@ func (t *Trace) rows(part, parts int) iter.Seq[row] {
 				if owner != part {
 					continue
 				}
-				r := t.unpack(p, account, id)
-				r.number = uint32(dealt)
-				if !yield(r) {
+				key := history.Key{Market: t.markets[p.market], Account: account, RequestID: id}
+				if !yield(row{Key: key, bet: p.bet, due: p.due, number: uint32(dealt), op: p.op, via: p.via}) {
 					return
 				}
 			}
 		}
 	}
-}
-
-func (t *Trace) unpack(p packedRow, account, id string) row {
-	r := row{Key: history.Key{Account: account, RequestID: id}, due: p.due, op: p.op, via: p.via}
-	if !p.op.Makes().OnStatement() {
-		r.Market = t.markets[p.market]
-	}
-	if p.op.Transfers() {
-		r.amount = p.bet.Stake
-	} else {
-		r.bet = p.bet
-	}
-	return r
 }

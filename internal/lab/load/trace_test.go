@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 )
 
@@ -20,25 +19,6 @@ const sampleTrace = traceHeader + `
 11,reopen,north,north.final,s2,,,,,
 12,close,south,north.final,s3,,,,,
 `
-
-func TestATraceMovesFunds(t *testing.T) {
-	trace := mustParse(t, `0,deposit,north,,d1,south.ana,,,,1000
-0,withdraw,south,,w1,south.ana,,,,-5
-0,payout,south,north.final,p1,south.ana,,,,30
-`)
-	want := []client.Request{
-		client.Deposit{Account: "south.ana", RequestID: "d1", Amount: 1000},
-		client.Withdrawal{Account: "south.ana", RequestID: "w1", Amount: -5},
-		client.Payout{Market: "north.final", Account: "south.ana", RequestID: "p1", Amount: 30},
-	}
-	var got []client.Request
-	for r := range trace.rows(0, 1) {
-		got = append(got, r.request(0, time.Time{}))
-	}
-	if !slices.Equal(got, want) || !slices.Equal(trace.MarketIDs(), []string{"north.final"}) || trace.groundwork() != nil {
-		t.Errorf("got %+v on the markets %v", got, trace.MarketIDs())
-	}
-}
 
 func mustParse(t *testing.T, text string) *Trace {
 	t.Helper()
@@ -113,9 +93,6 @@ func TestABadRowIsNamedByItsLine(t *testing.T) {
 		"12,place,north,north.m,r,a,1,each-way,200,1": "side is",
 		"12,place,north,north.m,r,a,1,back,2.5,1":     "price is",
 		"12,place,north,north.m,r,a,1,back,200,1e30":  "stake is",
-		"12,deposit,north,,r,east.ana,,,,1":           "account is",
-		"12,deposit,north,,r,north.ana,,,,":           "stake is",
-		"12,payout,north,,r,north.ana,,,,1":           "market is",
 		`12,"read,north,north.m,,,,,,`:                "quoted",
 	} {
 		_, err := parseTrace(strings.NewReader(sampleTrace + bad))
@@ -127,7 +104,6 @@ func TestABadRowIsNamedByItsLine(t *testing.T) {
 
 func FuzzParseTrace(f *testing.F) {
 	f.Add(sampleTrace)
-	f.Add("0,deposit,north,,d,north.ana,,,,5\n")
 	f.Add("0,suspend,north,north.m,,,,,,\r\n")
 	f.Fuzz(func(t *testing.T, text string) {
 		trace, err := parseTrace(strings.NewReader(text))
@@ -136,7 +112,7 @@ func FuzzParseTrace(f *testing.F) {
 		}
 		var last time.Duration
 		for r := range trace.rows(0, 1) {
-			if r.due < last || !marketID.MatchString(r.Market) && !r.op.Makes().OnStatement() || !r.op.Reads() && !isName(r.RequestID) || r.request(1, time.Time{}) == nil {
+			if r.due < last || !marketID.MatchString(r.Market) || !r.op.Reads() && !isName(r.RequestID) || r.request(1, time.Time{}) == nil {
 				t.Fatalf("took the row %+v", r)
 			}
 			last = r.due

@@ -41,7 +41,6 @@ var (
 	traceOps = map[string]history.Op{
 		"place": history.Place, "resolve": history.Resolve, "read": history.ReadLocal,
 		"suspend": history.Suspend, "reopen": history.Reopen, "close": history.Close,
-		"deposit": history.Deposit, "withdraw": history.Withdraw, "payout": history.PayOut,
 	}
 )
 
@@ -89,7 +88,7 @@ func parseTrace(from io.Reader) (*Trace, error) {
 			return nil, fmt.Errorf("line %d: %w", line, err)
 		}
 	}
-	if b.trace.writes+b.trace.reads == 0 {
+	if len(b.trace.markets) == 0 {
 		return nil, errors.New("the trace has no rows")
 	}
 	b.seal()
@@ -107,10 +106,8 @@ func (b *traceBuilder) add(fields []string) error {
 	if p.due < b.trace.length {
 		return fmt.Errorf("at_us goes back from %d to %d: sort the trace by time", b.trace.length.Microseconds(), p.due.Microseconds())
 	}
-	if market := fields[colMarket]; market != "" || !p.op.Makes().OnStatement() {
-		if p.market, err = b.index(market); err != nil {
-			return err
-		}
+	if p.market, err = b.index(fields[colMarket]); err != nil {
+		return err
 	}
 	if err := b.addNames(&p, fields[colAccount], fields[colRequestID]); err != nil {
 		return err
@@ -151,13 +148,13 @@ func (b *traceBuilder) addNames(p *packedRow, account, id string) error {
 	switch {
 	case p.op.Reads():
 		return nil
-	case p.op.Changes():
+	case p.op != history.Place && p.op != history.Resolve:
 		account = ""
 		if id == "" {
-			id = newRequestID()
+			id = string(appendRequestID(nil))
 		}
-	case !isAccount(account):
-		return fmt.Errorf("%w, or for a funded account north.NAME or south.NAME, with up to 48 of those", nameError("account", account))
+	case !isName(account):
+		return nameError("account", account)
 	}
 	if !isName(id) {
 		return nameError("request_id", id)
@@ -165,15 +162,6 @@ func (b *traceBuilder) addNames(p *packedRow, account, id string) error {
 	p.accountLen, p.idLen = uint8(len(account)), uint8(len(id))
 	b.text = append(append(b.text, account...), id...)
 	return nil
-}
-
-func isAccount(s string) bool {
-	const maxFundedName = 48
-	if history.Funded(s) {
-		_, name, _ := strings.Cut(s, ".")
-		return isName(name) && len(name) <= maxFundedName
-	}
-	return isName(s)
 }
 
 func isName(s string) bool {
@@ -194,7 +182,7 @@ func parseRow(fields []string) (p packedRow, err error) {
 	}
 	p.due = time.Duration(at) * time.Microsecond
 	if p.op = traceOps[fields[colOp]]; p.op == 0 {
-		return p, fmt.Errorf("op is %q: use place, resolve, read, suspend, reopen, close, deposit, withdraw or payout", fields[colOp])
+		return p, fmt.Errorf("op is %q: use place, resolve, read, suspend, reopen or close", fields[colOp])
 	}
 	if via := fields[colVia]; via != "north" && via != "south" {
 		return p, fmt.Errorf("via is %q: use north or south", via)
@@ -202,8 +190,6 @@ func parseRow(fields []string) (p packedRow, err error) {
 	p.via = history.SiteOf(fields[colVia])
 	if p.op == history.Place {
 		p.bet, err = parseBet(fields)
-	} else if p.op.Transfers() {
-		p.bet.Stake, err = parseStake(fields)
 	}
 	return p, err
 }
@@ -223,14 +209,9 @@ func parseBet(fields []string) (history.Bet, error) {
 	if err != nil {
 		return history.Bet{}, fmt.Errorf("price is %q: use decimal odds in hundredths, such as 250 for 2.50", fields[colPrice])
 	}
-	stake, err := parseStake(fields)
-	return history.Bet{Selection: uint32(selection), Side: side, Price: uint32(price), Stake: stake}, err
-}
-
-func parseStake(fields []string) (int64, error) {
 	stake, err := strconv.ParseInt(fields[colStake], 10, 64)
 	if err != nil {
-		return 0, fmt.Errorf("stake is %q: use a whole number of minor units", fields[colStake])
+		return history.Bet{}, fmt.Errorf("stake is %q: use a whole number of minor units", fields[colStake])
 	}
-	return stake, nil
+	return history.Bet{Selection: uint32(selection), Side: side, Price: uint32(price), Stake: stake}, nil
 }

@@ -17,7 +17,7 @@ type Workload struct {
 	Duration time.Duration
 	Accounts int
 	Markets  int    // Half in each home. The hot market is one of them.
-	Prefix   string // Starts the name of every market and funded account, to keep runs on one cluster apart.
+	Prefix   string // Starts the name of every market, to keep runs on one cluster apart.
 
 	Rate    float64 // Bets a second, those on the hot market included.
 	HotRate float64 // Bets a second on the hot market.
@@ -30,22 +30,10 @@ type Workload struct {
 	Conflicts   float64 // The share of bets that race a bet with the same key and other terms.
 	Deadlines   float64 // The share of bets that have a notAfter, which many of them miss.
 
-	// Funded gives every account a home, and more money than it will spend. See LayGroundwork.
-	Funded bool
-	// HotAccountRate is the bets a second of one account. They are part of Rate, and not on the hot market.
-	HotAccountRate float64
-	// Poor is the share of bets that come from a few funded accounts which keep running short,
-	// and from some plain or unopened ones, on a few markets with limits.
-	Poor float64
-	// Transfers is the deposits, withdrawals, payouts, freezes and reopens a second of those accounts.
-	Transfers float64
-
 	Surge Surge
 
 	// Seed fixes everything but the request ids.
 	Seed uint64
-
-	wave string // Follows Prefix in the markets' names, but not the accounts'.
 }
 
 // Surge multiplies a workload's rates for a while. The zero Surge does not.
@@ -73,7 +61,7 @@ func (w Workload) surging() Workload {
 }
 
 // arrivals returns the rows a second. A suspension takes two: one suspends, and the next reopens.
-func (w *Workload) arrivals() float64 { return w.Rate + w.Reads + w.Transfers + 2*w.Suspensions }
+func (w *Workload) arrivals() float64 { return w.Rate + w.Reads + 2*w.Suspensions }
 
 // Peak returns the traffic of a big match, for the given time.
 func Peak(duration time.Duration) Workload {
@@ -87,8 +75,6 @@ func Peak(duration time.Duration) Workload {
 func (w Workload) Scaled(x float64) Workload {
 	w.Accounts, w.Markets = max(int(float64(w.Accounts)*x), 1), max(int(float64(w.Markets)*x), minMarkets)
 	w.Rate, w.HotRate, w.Reads, w.Suspensions = w.Rate*x, w.HotRate*x, w.Reads*x, w.Suspensions*x
-	w.HotAccountRate *= x
-	w.Transfers *= x
 	return w
 }
 
@@ -105,20 +91,14 @@ func (w Workload) validate() error {
 		return errors.New("the duration must be positive")
 	case w.Accounts < 1 || w.Markets < minMarkets || w.Markets > maxMarkets:
 		return fmt.Errorf("a load needs at least 1 account, and from %d to %d markets", minMarkets, maxMarkets)
-	case !within(w.Rate, maxRate) || !within(w.Reads, maxRate) || !within(w.Suspensions, maxRate) || !within(w.Transfers, maxRate):
+	case !within(w.Rate, maxRate) || !within(w.Reads, maxRate) || !within(w.Suspensions, maxRate):
 		return fmt.Errorf("a rate must be from 0 to %d a second", maxRate)
 	case w.Surge.For > 0 && !(w.Surge.Times >= 1 && w.surging().Rate <= maxRate):
 		return fmt.Errorf("a surge must raise the rate, to at most %d a second", maxRate)
 	case !within(w.HotRate, w.Rate):
 		return fmt.Errorf("the hot market's rate of %g is part of the whole rate, so it must be from 0 to %g", w.HotRate, w.Rate)
-	case !within(w.Away, 1) || !within(w.Resolves, 1) || !within(w.Conflicts, 1) || !within(w.Deadlines, 1) || !within(w.Poor, 1):
+	case !within(w.Away, 1) || !within(w.Resolves, 1) || !within(w.Conflicts, 1) || !within(w.Deadlines, 1):
 		return errors.New("a share must be from 0 to 1")
-	case !within(w.HotAccountRate, w.Rate-w.HotRate):
-		return fmt.Errorf("the hot account bets beside the hot market, so its rate must be from 0 to %g", w.Rate-w.HotRate)
-	case w.Poor > 0 && !w.Funded || w.Transfers > 0 && w.Poor == 0:
-		return errors.New("transfers need poor accounts, and those need funds: give --funded and --poor")
-	case w.Poor > 0 && !marketID.MatchString("north."+w.Prefix+"funded-only"):
-		return errors.New("the prefix is too long for the markets of the poor: use up to 37 characters")
 	case w.HotHome != "north" && w.HotHome != "south":
 		return fmt.Errorf("the hot market's home is %q: use north or south", w.HotHome)
 	case !marketID.MatchString("north." + w.Prefix + "m" + strconv.Itoa(maxMarkets)):
@@ -130,14 +110,11 @@ func (w Workload) validate() error {
 // HotMarket returns the id of the hot market.
 func (w Workload) HotMarket() string { return w.HotHome + "." + w.Prefix + "hot" }
 
-// MarketIDs lists the hot market and then the rest, busiest first, and last those of the poor.
+// MarketIDs lists the hot market and then the rest, busiest first.
 func (w Workload) MarketIDs() []string {
 	ids := make([]string, w.Markets)
 	for rank := range ids {
 		ids[rank] = string(w.appendMarket(nil, rank))
-	}
-	for n := 0; w.Poor > 0 && n < poorMarkets; n++ {
-		ids = append(ids, w.poorMarket(n))
 	}
 	return ids
 }
@@ -150,7 +127,6 @@ func (w *Workload) appendMarket(b []byte, rank int) []byte {
 		home = "north."
 	}
 	b = append(append(b, home...), w.Prefix...)
-	b = append(b, w.wave...)
 	if rank == 0 {
 		return append(b, "hot"...)
 	}
@@ -174,7 +150,7 @@ func (w Workload) Entries() iter.Seq[history.Entry] {
 
 func (w Workload) rates() (writes, reads float64) {
 	most := w.surging()
-	return most.Rate + most.Transfers, most.Reads
+	return most.Rate, most.Reads
 }
 
 func (w Workload) rows(part, parts int) iter.Seq[row] {
@@ -197,8 +173,6 @@ func (w Workload) rows(part, parts int) iter.Seq[row] {
 				rows = g.appendBet(rows[:0], due)
 			case x < g.Rate+g.Reads:
 				rows = append(rows[:0], g.read(due))
-			case x < g.Rate+g.Reads+g.Transfers:
-				rows = g.appendTransfer(rows[:0], due)
 			default:
 				rows = append(rows[:0], g.flip(due))
 			}

@@ -1,7 +1,5 @@
 package main
 
-import "slices"
-
 // bug replaces one piece of text in one file under internal.
 type bug struct{ name, file, old, new string }
 
@@ -54,32 +52,9 @@ var caughtBy = map[string]tests{
 	"Write back where a sync is due":                {"storage/files", "TestASyncReachesTheKernel"},
 	"Let the last market of a batch answer for all": {"server/gateway", "TestCreateMarketsIsUndecided"},
 	"Drop a lost cursor's flag between nodes":       {"server/feed", "TestEveryNodeRefuses"},
-
-	"Funds: let a small bet overtake a parked one":                 script("funds-first-come-first-served"),
-	"Funds: start a debit's three seconds again under each owner":  script("funds-nothing-is-stranded"),
-	"Funds: bound each account's deposits, and not the shard's":    script("funds-no-overflow"),
-	"Funds: debit a bet before it is admitted":                     script("funds-admitted-before-the-debit"),
-	"Funds: keep the last forgotten mark, and not the newest":      script("funds-a-request-older-than-memory"),
-	"Funds: queue payouts among the bets":                          script("funds-payouts-behind-bets"),
-	"Funds: refuse a credit while bets are refused":                script("funds-refused-bets-and-refunds"),
-	"Funds: start a bet's two seconds again after its debit":       script("funds-one-deadline"),
-	"Funds: say where a payout's settlement is durable":            script("funds-durable-in-of-a-payout"),
-	"Funds: inherit deposits, and leave them out of the bound":     {"core/ledger", "TestInheritedDeposits"},
-	"Funds: number a new epoch's sweep from one":                   {"core/shard", "TestAnAnswerToAnEarlierEpochsSweep"},
-	"Funds: mark an answer with the epoch of the entry before":     {"core/shard", "TestAnAnswersMark"},
-	"Funds: cut a backup by counts, whatever their epochs":         {"ops/backup", "TestANeedOfALaterEpoch"},
-	"Funds: sweep for every shard in one lane":                     {"core/shard", "TestAShardThatDoesNotAnswer"},
-	"Funds: go on debiting for a market that has stopped":          script("funds-a-stopped-market-takes-no-more"),
-	"Funds: shed a bet that has been paid for from the queue":      {"core/shard", "TestABetThatHasBeenPaidFor"},
-	"Funds: have a frozen account's bet wait for open debits":      {"core/ledger", "TestAFrozenAccountsBet"},
-	"Funds: write a funded-only market in the format before funds": {"core/ledger", "TestBatchFormat4"},
-	"Funds: forget the forgotten marks in a restart":               script("funds-a-request-older-than-memory"),
-	"Funds: forget the credited marks in a restart":                script("funds-repeated-credit-and-refund"),
 }
 
-var bugs = slices.Concat(clusterBugs, fundsBugs)
-
-var clusterBugs = []bug{
+var bugs = []bug{
 	{
 		"Drop every frame that changes path", "core/peers/sequence.go",
 		"e.Via != a.via && e.Stamp <= a.newest",
@@ -217,8 +192,8 @@ var clusterBugs = []bug{
 	},
 	{
 		"Forget the liability of an inherited bet", "core/ledger/draft.go",
-		"d.add(m, &rec.Record)\n\treturn true, nil",
-		"m.add(&rec.Record)\n\treturn true, nil",
+		"d.held[holdingID(&rec.Key)] += rec.Liability",
+		"",
 	},
 	{
 		"Show inherited records before they are released", "core/shard/service.go",

@@ -25,7 +25,6 @@ type clock struct {
 	rate    int64
 	skew    time.Duration // Of the wall clock.
 	wasWild bool          // That has been an hour out.
-	wasOut  bool          // It has been out at all.
 }
 
 func (k *clock) read(now time.Duration) shard.Time {
@@ -46,7 +45,6 @@ func (n *machine) setClock(jump time.Duration, rate int64) {
 
 func (n *machine) skewClock(by time.Duration) {
 	n.logf("%v's wall clock is ahead by %v", n.id, by)
-	n.clock.wasOut = true
 	n.clock.skew, n.clock.wasWild = by, n.clock.wasWild || by.Abs() > clearMargin/2
 }
 

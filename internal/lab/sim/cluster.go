@@ -11,7 +11,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/placement"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
@@ -47,8 +46,6 @@ type cluster struct {
 	referees []*referee         // One for each shard.
 	registry *registry.Registry // The newest that any node has.
 	registryKnowledge
-	// lostKeys are the bets and payouts of which a recovery gave up a part. Their books need not balance.
-	lostKeys map[ledger.Key]bool
 
 	// onMoment, unless nil, hears of the moments at which a fault would hurt most.
 	onMoment func(*replica, moment)
@@ -64,7 +61,6 @@ type cluster struct {
 // newCluster starts every node of a freshly made cluster.
 func newCluster(s shape, d dice, trace io.Writer) *cluster {
 	c := &cluster{shape: s, dice: d, trace: trace, reached: Reached{}, shards: topology.Shards(s.shardsPerRegion)}
-	c.lostKeys = map[ledger.Key]bool{}
 	c.founding = placement.Layout{Copies: s.copies, Seats: s.seats}
 	for site, count := range []int{topology.North: s.copies + s.extra, topology.South: s.copies + s.extra, topology.Witness: s.seats} {
 		for number := 1; count > 0 && number <= count+1; number++ {

@@ -11,13 +11,11 @@ import (
 // region falls behind, the other dies, and the witness loses its disk. The shard
 // waits until an operator gives up the dead region and what only it holds. When
 // that region returns after all, it must not bring those records back.
-func (s *storm) disaster(w *workload) {
+func (s *storm) disaster() {
 	site := pick(s.dice, topology.North, topology.South)
 	lost, behind := s.site(site), s.site(site.Other())
 	s.runFor(s.upTo(time.Second))
-	if w.customers != nil && s.oneIn(2) {
-		s.withhold(site, behind)
-	} else if s.oneIn(2) {
+	if s.oneIn(2) {
 		s.sever(s.allBut(behind), behind, s.oneIn(2), forever)
 	} else {
 		for _, n := range behind {
@@ -30,7 +28,6 @@ func (s *storm) disaster(w *workload) {
 		s.kill(n)
 		n.givenUp = true
 	}
-	s.network.intercept = nil
 	for _, n := range s.site(topology.Witness) {
 		s.damage(n)
 	}
@@ -61,19 +58,6 @@ func (s *storm) disaster(w *workload) {
 	}
 	s.runFor(time.Second)
 	s.calm()
-}
-
-// withhold keeps the log of one of a region's shards from some nodes. Its tail is then lost, and the other
-// shards' records that depend on it are not. A cut or a stall would seldom part a bet from its debit.
-func (s *storm) withhold(home topology.Site, from []*machine) {
-	id := s.shards[slices.IndexFunc(s.shards, func(id topology.ShardID) bool { return id.Home() == home })]
-	s.logf("%v gets no more of the log of %v", ids(from), id)
-	s.network.intercept = func(p *packet) *packet {
-		return p.sift(func(item *packet) bool {
-			f, to, err := item.open()
-			return err != nil || len(f.Messages) == 0 || f.Messages[0].Shard != id || kindOf(f.Messages[0].Body) != "Append" || !slices.Contains(from, to)
-		})
-	}
 }
 
 // missingOwner is empty once a replica has an owner that has vouched for every voter that is up.

@@ -8,8 +8,8 @@
 //
 //	cluster.go, shape.go, agenda.go   the world, its settings, and its queue of things to do
 //	machine.go, process.go            starting and stopping a node, and the loop of one boot
-//	clock.go, network.go, disk.go     what a node runs on; items.go looks inside a packet
-//	client.go, workload*.go           calls, their retries, and who makes them
+//	clock.go, network.go, disk.go     what a node runs on
+//	client.go, workload.go            calls, their retries, and who makes them
 //	operator.go                       changes to the cluster, and recoveries
 //	storm.go, faults*.go              many short faults at once
 //	grey.go, disaster.go, exodus.go   the other plots
@@ -30,10 +30,6 @@
 // events can accuse it, but never shows that anything is safe. The one exception is a
 // disk whose newest segment has rotted: see lookAtDisk. Nor does it believe a shard that asks
 // for an operator: see referee_majority.go.
-//
-// Money is judged as each entry is written: the referee adds every statement up by rules of its own, and
-// holds each debit, bet, refund, payout and credit against the other shard's disks. It borrows only the
-// ledger's decoder. After a recovery that accepts loss, it excuses the keys that were lost, and no others.
 //
 // # The fault model
 //

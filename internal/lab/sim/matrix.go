@@ -38,7 +38,6 @@ func (l Layout) voters() []topology.NodeID {
 // Cell is one lasting fault, or one and then another, in one layout.
 type Cell struct {
 	Layout Layout
-	Funded bool // Half of its bets are funded, and some money is paid in and out.
 	faults []lastingFault
 }
 
@@ -68,12 +67,12 @@ func (l Layout) cells() []Cell {
 	faults := l.lastingFaults()
 	var cells []Cell
 	for _, f := range faults {
-		cells = append(cells, Cell{Layout: l, faults: []lastingFault{f}})
+		cells = append(cells, Cell{l, []lastingFault{f}})
 	}
 	for _, first := range faults {
 		for _, second := range faults {
 			if second.addsTo(first) {
-				cells = append(cells, Cell{Layout: l, faults: []lastingFault{first, second}})
+				cells = append(cells, Cell{l, []lastingFault{first, second}})
 			}
 		}
 	}
@@ -109,7 +108,6 @@ type Matrix struct {
 	// Parts, unless zero, shares the cells among so many machines. This is number Part, from 1.
 	Part, Parts int
 
-	Funded  bool   // See Cell.
 	Seed    uint64 // With a cell's name, it decides the timing of everything.
 	Workers int
 }
@@ -121,9 +119,6 @@ func (m Matrix) Cells() []Cell {
 		if m.Layout == "" || m.Layout == layout.String() {
 			cells = append(cells, layout.cells()...)
 		}
-	}
-	for i := range cells {
-		cells[i].Funded = m.Funded
 	}
 	return slices.DeleteFunc(cells, func(c Cell) bool { return c.redundant() || !m.selects(c) })
 }

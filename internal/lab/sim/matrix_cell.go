@@ -20,10 +20,6 @@ const (
 	stallLimit     = 10 * time.Second // Between two of a shard's answers, if only slow parts complete one.
 	movesPerFault  = 2
 	movesPerBursts = 6
-
-	// A funded bet waits for its account's shard, and then for its market's. Plain bets beside it keep their own limits.
-	fundedWaitLimit  = 2 * waitLimit
-	fundedStallLimit = 3 * stallLimit / 2
 )
 
 // How long a cell lasts.
@@ -55,9 +51,6 @@ type Phase struct {
 	Stall  time.Duration // The longest that a shard went without deciding a bet.
 	Moves  int           // The most new epochs that any shard's full replicas began.
 	Misses []Miss
-
-	// P99 and Stall are of the plain bets. These are zero if there are no others.
-	FundedP99, FundedStall time.Duration
 }
 
 // Miss is a limit that a phase broke.
@@ -68,9 +61,6 @@ const (
 	MissedWait  Miss = "wait"
 	MissedStall Miss = "stall"
 	MissedMoves Miss = "moves"
-	// The same, for funded bets.
-	MissedFundedWait  Miss = "funded-wait"
-	MissedFundedStall Miss = "funded-stall"
 	// MissedCatchUp is a stall where every majority needs a replica that has yet to catch up. See needsLaggard.
 	MissedCatchUp Miss = "catch-up"
 	// Without a safe majority, bets must wait, and every node must say why.
@@ -79,7 +69,7 @@ const (
 )
 
 // Misses lists them all.
-var Misses = []Miss{MissedWait, MissedStall, MissedCatchUp, MissedFundedWait, MissedFundedStall, MissedMoves, MissedRefusal, MissedReason}
+var Misses = []Miss{MissedWait, MissedStall, MissedCatchUp, MissedMoves, MissedRefusal, MissedReason}
 
 // Passed reports whether the cell kept every promise and every limit.
 func (r CellResult) Passed() bool {
@@ -127,7 +117,7 @@ type trial struct {
 func newTrial(cell Cell, seed uint64, trace io.Writer) *trial {
 	c := newCluster(cell.Layout.shape(), newDice(cell.seed(seed)), trace)
 	c.network.queueBytes = 1 << 20
-	t := &trial{cluster: c, cell: cell, load: newSteadyLoad(c, cell.Funded), saboteur: &saboteur{cluster: c}, moves: make([]int, len(c.shards))}
+	t := &trial{cluster: c, cell: cell, load: newSteadyLoad(c), saboteur: &saboteur{cluster: c}, moves: make([]int, len(c.shards))}
 	t.requireRest()
 	t.load.run()
 	t.saboteur.measureNeeds()
@@ -183,10 +173,9 @@ func (t *trial) playPhase(nth int) Phase {
 		return p
 	}
 
-	plainBets := t.load.betsFrom(plainAccounts)
-	p.P99 = t.p99(plainBets, began+grace, waitLimit)
+	p.P99 = t.p99(began + grace)
 	for slot := range t.shards {
-		p.Stall = max(p.Stall, t.longestStall(plainBets, slot, began))
+		p.Stall = max(p.Stall, t.longestStall(slot, began))
 		p.Moves = max(p.Moves, t.moves[slot]-movesBefore[slot])
 	}
 	p.missIf(MissedMoves, slices.Max(t.moves) > t.allowance)
@@ -201,21 +190,7 @@ func (t *trial) playPhase(nth int) Phase {
 		p.missIf(MissedRefusal, t.decidedSince(began+grace))
 		p.missIf(MissedReason, !t.everyNodeSaysWhy())
 	}
-	if t.cell.Funded {
-		t.judgeFunded(&p, began)
-	}
 	return p
-}
-
-func (t *trial) judgeFunded(p *Phase, began time.Duration) {
-	bets := t.load.betsFrom(fundedAccounts)
-	p.FundedP99 = t.p99(bets, began+grace, fundedWaitLimit)
-	placed := slices.DeleteFunc(bets, func(b *steadyBet) bool { return b.aborted })
-	for slot := range t.shards {
-		p.FundedStall = max(p.FundedStall, t.longestStall(placed, slot, began))
-	}
-	p.missIf(MissedFundedWait, p.Class == SafeMajority && p.FundedP99 >= fundedWaitLimit)
-	p.missIf(MissedFundedStall, p.Class == SlowMajority && p.FundedStall >= fundedStallLimit)
 }
 
 func (p *Phase) missIf(miss Miss, missed bool) {
@@ -240,11 +215,11 @@ func (t *trial) allowMoves(f lastingFault) {
 }
 
 // p99 leaves out the newest bets, which have not yet had the time to be late.
-func (t *trial) p99(bets []*steadyBet, from, limit time.Duration) time.Duration {
+func (t *trial) p99(from time.Duration) time.Duration {
 	var waits []time.Duration
-	for _, b := range bets {
+	for _, b := range t.load.bets {
 		switch {
-		case b.dueAt < from || b.dueAt > t.now-limit:
+		case b.dueAt < from || b.dueAt > t.now-waitLimit:
 		case b.decidedAt == 0:
 			waits = append(waits, t.now-b.dueAt)
 		default:
@@ -255,9 +230,9 @@ func (t *trial) p99(bets []*steadyBet, from, limit time.Duration) time.Duration 
 	return waits[len(waits)*99/100]
 }
 
-func (t *trial) longestStall(bets []*steadyBet, slot int, from time.Duration) time.Duration {
+func (t *trial) longestStall(slot int, from time.Duration) time.Duration {
 	times := []time.Duration{from, t.now}
-	for _, b := range bets {
+	for _, b := range t.load.bets {
 		if b.slot == slot && b.decidedAt > from {
 			times = append(times, b.decidedAt)
 		}
@@ -289,9 +264,5 @@ func (t *trial) everyNodeSaysWhy() bool {
 }
 
 func (p Phase) String() string {
-	line := fmt.Sprintf("%-8s p99 %5d ms  stall %5d ms  moves %2d", p.Class, p.P99.Milliseconds(), p.Stall.Milliseconds(), p.Moves)
-	if p.FundedStall > 0 {
-		line += fmt.Sprintf("  funded p99 %5d ms  stall %5d ms", p.FundedP99.Milliseconds(), p.FundedStall.Milliseconds())
-	}
-	return line
+	return fmt.Sprintf("%-8s p99 %5d ms  stall %5d ms  moves %2d", p.Class, p.P99.Milliseconds(), p.Stall.Milliseconds(), p.Moves)
 }

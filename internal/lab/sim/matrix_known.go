@@ -13,11 +13,10 @@ type KnownMisses []knownMiss
 
 type knownMiss struct {
 	class Class
-	miss  Miss
 	name  string // In which * stands for any part of a layout or of one fault.
 }
 
-// ParseKnownMisses takes a class, a miss and a name on each line. A # begins a comment.
+// ParseKnownMisses takes a class and a name on each line. A # begins a comment.
 func ParseKnownMisses(text string) (known KnownMisses, err error) {
 	for line := range strings.Lines(text) {
 		line, _, _ = strings.Cut(line, "#")
@@ -25,26 +24,22 @@ func ParseKnownMisses(text string) (known KnownMisses, err error) {
 		if len(words) == 0 {
 			continue
 		}
-		if len(words) != 3 || !slices.Contains(Classes, Class(words[0])) || !slices.Contains(Misses, Miss(words[1])) {
-			return nil, fmt.Errorf("%q is not a class, a miss and a name, such as: slow stall 1+1+1/thin@*/dead@witness-1", strings.TrimSpace(line))
+		if len(words) != 2 || !slices.Contains(Classes, Class(words[0])) {
+			return nil, fmt.Errorf("%q is not a class and a name, such as: slow 1+1+1/thin@*/dead@witness-1", strings.TrimSpace(line))
 		}
-		known = append(known, knownMiss{Class(words[0]), Miss(words[1]), words[2]})
+		known = append(known, knownMiss{Class(words[0]), words[1]})
 	}
 	return known, nil
 }
 
-// Excuse reports whether a cell kept every promise of safety, and each of its misses is on the list. The list is of
+// Excuse reports whether a cell kept every promise of safety, and is on the list. The list is of
 // pairs, so it does not excuse what the first fault did alone.
 func (k KnownMisses) Excuse(r CellResult) bool {
 	if r.Violation != nil || r.Missed(MissedRefusal) || len(r.Phases[0].Misses) > 0 {
 		return false
 	}
-	return !slices.ContainsFunc(Misses, func(miss Miss) bool { return r.Missed(miss) && !k.has(r.Cell, miss) })
-}
-
-func (k KnownMisses) has(cell Cell, miss Miss) bool {
 	return slices.ContainsFunc(k, func(known knownMiss) bool {
-		matches, _ := path.Match(known.name, cell.String()) // A malformed name matches nothing.
-		return matches && known.class == cell.Class() && known.miss == miss
+		matches, _ := path.Match(known.name, r.Cell.String()) // A malformed name matches nothing.
+		return matches && known.class == r.Cell.Class()
 	})
 }

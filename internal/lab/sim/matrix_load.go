@@ -14,14 +14,6 @@ import (
 const (
 	steadyBets    = 50 // A second, over all shards.
 	steadyAccount = "a-bettor"
-	steadyFunds   = 1_000_000 // More than an account can spend in a cell.
-	transferOdds  = 20        // One funded bet in so many is followed by a deposit, a withdrawal or a payout.
-)
-
-// The accounts of the steady load. Every name has steadyAccount in it: see bytesAtThePeak.
-var (
-	plainAccounts  = []string{steadyAccount}
-	fundedAccounts = []string{"north." + steadyAccount, "south." + steadyAccount}
 )
 
 // These are the SDK's habits. See package client.
@@ -48,7 +40,6 @@ type steadyLoad struct {
 	bets    []*steadyBet
 	inDoubt []*steadyBet
 	stopped bool
-	funded  bool
 
 	heardAt   map[*machine]time.Duration
 	failed    map[*machine]bool
@@ -66,7 +57,6 @@ type steadyBet struct {
 	slot      int
 	dueAt     time.Duration
 	decidedAt time.Duration // Zero until its client has the answer.
-	aborted   bool          // By a sweep.
 
 	attempts [len(regions)]*attempt
 	next     int // The region to try first.
@@ -77,18 +67,13 @@ type steadyBet struct {
 
 type attempt struct{ at *machine }
 
-// newSteadyLoad starts to create its markets, and to fund its accounts.
-func newSteadyLoad(c *cluster, funded bool) *steadyLoad {
-	l := &steadyLoad{cluster: c, funded: funded, heardAt: map[*machine]time.Duration{}, failed: map[*machine]bool{}, entrances: map[entranceKey]*machine{}}
+// newSteadyLoad starts to create its markets.
+func newSteadyLoad(c *cluster) *steadyLoad {
+	l := &steadyLoad{cluster: c, heardAt: map[*machine]time.Duration{}, failed: map[*machine]bool{}, entrances: map[entranceKey]*machine{}}
 	for _, ref := range c.referees {
 		market := ref.marketNamed("steady")
 		l.markets = append(l.markets, market)
 		c.client.insist(ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: market}, Rules: ledger.Rules{Selections: 2}}, func(*shard.Answer) {})
-	}
-	if funded {
-		for _, account := range fundedAccounts {
-			l.transfer(ledger.Deposit, ledger.Key{Kind: ledger.Cashier, Account: account, RequestID: "first"}, steadyFunds)
-		}
 	}
 	l.probe()
 	l.refreshRoutes(0)
@@ -102,34 +87,11 @@ func (l *steadyLoad) run() {
 	}
 	b := &steadyBet{slot: l.IntN(len(l.markets)), dueAt: l.now, next: l.IntN(len(regions)), backoff: minBackoff}
 	key := ledger.Key{Market: l.markets[b.slot], Account: steadyAccount, RequestID: "r" + strconv.Itoa(len(l.bets))}
-	if l.funded && l.oneIn(2) {
-		key.Account = pick(l.dice, fundedAccounts...)
-	}
 	b.Request = ledger.Request{Op: ledger.Place, Key: key, Bet: evens}
 	l.bets = append(l.bets, b)
 	l.client.undecided++
 	l.advance(b)
 	l.after(l.upTo(2*time.Second/steadyBets), l.run)
-}
-
-// followUp now and then moves money in some other way. That is not timed, but must be done in the end.
-func (l *steadyLoad) followUp(bet ledger.Key) {
-	if !funded(bet.Account) || l.stopped || !l.oneIn(transferOdds) {
-		return
-	}
-	if op := pick(l.dice, ledger.Deposit, ledger.Withdraw, ledger.PayOut); op == ledger.PayOut {
-		l.transfer(op, bet.As(ledger.Payout), evens.Stake)
-	} else {
-		l.transfer(op, ledger.Key{Kind: ledger.Cashier, Account: bet.Account, RequestID: bet.RequestID}, evens.Stake)
-	}
-}
-
-func (l *steadyLoad) transfer(op ledger.Op, key ledger.Key, amount int64) {
-	l.client.insist(ledger.Request{Op: op, Key: key, Amount: amount}, func(*shard.Answer) {})
-}
-
-func (l *steadyLoad) betsFrom(accounts []string) []*steadyBet {
-	return slices.DeleteFunc(slices.Clone(l.bets), func(b *steadyBet) bool { return !slices.Contains(accounts, b.Account) })
 }
 
 func (l *steadyLoad) stop() {
@@ -183,9 +145,7 @@ func (l *steadyLoad) send(b *steadyBet, region int) bool {
 		case b.decidedAt != 0:
 		case !a.Code.Undecided():
 			b.decidedAt = l.now
-			b.aborted = a.Record.Outcome == ledger.Aborted
 			l.client.undecided--
-			l.followUp(b.Key)
 			if wait := l.now - b.dueAt; wait >= waitLimit {
 				l.logf("bet %s waited %v", b.RequestID, wait.Round(ms))
 			}

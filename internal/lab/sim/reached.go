@@ -50,15 +50,6 @@ const (
 	NodeRemoved            State = "a node was removed"
 	RemovedNodeStarted     State = "a removed node was started"
 	FoundersLeftAlone      State = "replaced founders ran without their heirs"
-	MoneyDropped           State = "a failover dropped a money record"
-	Refunded               State = "a debit was refunded"
-	DebitSwept             State = "a sweep aborted a debit's bet"
-	DebitTooOld            State = "a debit was refused for its old mark"
-	ParkedTooLong          State = "a request waited too long for open debits"
-	BetWithoutAnAccount    State = "a bet named an unopened account"
-	FrozenOut              State = "a frozen account tried to spend"
-	ClosedMarketPaid       State = "a closed market paid out"
-	BooksUnbalanced        State = "a recovery left the books unbalanced"
 )
 
 // States lists them all.
@@ -71,7 +62,6 @@ var States = []State{
 	Relayed, DiedInATask, StoppedByItsDisk, OutOfSpace, EntriesFetched, IndexRebuilt,
 	RestartedToRepair, DiskRepaired, FoundOld, QueueOverflowed, NodeRemoved, RemovedNodeStarted, FoundersLeftAlone,
 	DecidedWithTheGrant,
-	MoneyDropped, Refunded, DebitSwept, DebitTooOld, ParkedTooLong, BetWithoutAnAccount, FrozenOut, ClosedMarketPaid, BooksUnbalanced,
 }
 
 // Reached counts the runs that reached each state.

@@ -3,7 +3,6 @@ package sim
 import (
 	"fmt"
 	"io"
-	"maps"
 	"math/bits"
 	"slices"
 	"time"
@@ -42,13 +41,11 @@ func (v *Violation) Error() string {
 	return fmt.Sprintf("%q failed at %.6f s: %s", v.Check, v.At.Seconds(), v.Detail)
 }
 
-// Run plays one seed. Three in four play money beside their plain bets. Unless trace is nil, it gets a line for every step.
-func Run(seed uint64, trace io.Writer) Result { return Search{}.Play(seed, trace) }
-
-func run(seed uint64, funds bool, trace io.Writer) Result {
+// Run plays one seed. Unless trace is nil, it gets a line for every step.
+func Run(seed uint64, trace io.Writer) Result {
 	d := newDice(seed)
 	c := newCluster(drawShape(d), d, trace)
-	c.play(funds)
+	c.play()
 	for _, n := range c.installed {
 		c.hash ^= bits.RotateLeft64(n.disk.fs.Digest(), n.number)
 	}
@@ -64,8 +61,8 @@ func run(seed uint64, funds bool, trace io.Writer) Result {
 }
 
 // play takes a new cluster through its faults, and audits it once they are over.
-func (c *cluster) play(funds bool) {
-	w, s := newWorkload(c, funds), newStorm(c)
+func (c *cluster) play() {
+	w, s := newWorkload(c), newStorm(c)
 	c.keepsCopies = s.rollsBack
 	if c.plot != storms || !c.oneIn(10) { // Otherwise the storm meets a cluster that has never had an owner.
 		c.requireRest()
@@ -80,7 +77,7 @@ func (c *cluster) play(funds bool) {
 	case greyFailure:
 		s.endure(w)
 	case disaster:
-		s.disaster(w)
+		s.disaster()
 	case exodus:
 		s.exodus()
 	}
@@ -120,11 +117,6 @@ func (c *cluster) unfinished() string {
 	}
 	if c.client.undecided > 0 {
 		return fmt.Sprintf("%d requests are undecided", c.client.undecided)
-	}
-	for _, ref := range c.referees {
-		if what := ref.unsettled(); what != "" {
-			return what
-		}
 	}
 	return ""
 }
@@ -194,44 +186,34 @@ func (ref *referee) unfinished() string {
 	return ""
 }
 
-// audit reads every market and statement whole, from the owner and from every other full
+// audit reads every market whole, from the owner and from every other full
 // replica. The referee holds what they show against all that clients were told.
 func (c *cluster) audit(markets []string) {
-	var books []ledger.Key
 	for _, market := range markets {
-		books = append(books, marketKey(market))
-	}
-	for _, ref := range c.referees {
-		for _, account := range slices.Sorted(maps.Keys(ref.money.statements)) {
-			books = append(books, accountKey(account))
-		}
-	}
-	for _, book := range books {
-		ref := c.keeperOf(book)
+		ref := c.refereeOf(market)
 		for i, id := range ref.rank[:2*c.copies] {
 			r := c.node(id).replica(ref.shard)
-			c.readWhole(r, r.epoch, ledger.Request{Op: ledger.Read, Key: book, Limit: ledger.MaxPage, Local: i > 0})
+			c.readWhole(r, r.epoch, ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: market}, Limit: ledger.MaxPage, Local: i > 0})
 		}
 	}
 	c.requireRest()
 	for _, market := range markets {
 		c.refereeOf(market).checkBooks(market)
 	}
-	c.checkConservation()
 	c.requireNoLeaks()
 }
 
-// readWhole reads a book from a replica that was at rest in epoch. A fault's last
+// readWhole reads a market from a replica that was at rest in epoch. A fault's last
 // messages can still cost the owner that epoch. Nothing else excuses an Unavailable.
 func (c *cluster) readWhole(r *replica, epoch topology.Epoch, req ledger.Request) {
-	newest, tip := r.referee.newestIn(req.Key), r.referee.money.tip
+	newest := r.referee.market(req.Market).newest
 	c.client.undecided++
 	c.client.call(r.machine, req, func(a *shard.Answer) {
 		c.client.undecided--
 		switch {
 		case a.Code == shard.NotFound && newest == 0:
 		case a.Code == shard.Unavailable && (req.Local || r.leads && r.epoch == epoch):
-			c.fail("progress once faults end", "%v cannot read %s: %s", r, nameOf(req.Key), a.Detail)
+			c.fail("progress once faults end", "%v cannot read %s: %s", r, req.Market, a.Detail)
 		case a.Code == shard.Unavailable:
 			c.client.undecided++
 			c.after(50*ms, func() {
@@ -239,9 +221,7 @@ func (c *cluster) readWhole(r *replica, epoch topology.Epoch, req ledger.Request
 				c.readWhole(r, epoch, req)
 			})
 		case a.Code != shard.OK || a.Reading.Position < newest:
-			c.fail("nothing acknowledged is lost", "%v shows %s as %s, and a client saw position %d", r.id, nameOf(req.Key), outcome(a), newest)
-		case a.Reading.Held != 0 && tip == r.referee.money.tip && r.referee.unsettled() == "":
-			c.fail("nothing is held at rest", "%v shows %s as %s", r.id, nameOf(req.Key), outcome(a))
+			c.fail("nothing acknowledged is lost", "%v shows %s as %s, and a client saw position %d", r.id, req.Market, outcome(a), newest)
 		case a.Reading.Position > req.After+ledger.MaxPage:
 			req.After += ledger.MaxPage
 			c.readWhole(r, epoch, req)

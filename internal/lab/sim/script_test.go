@@ -16,7 +16,7 @@ var (
 
 // TestScripts plays each story in testdata. A story is a series of paragraphs:
 // commands, a line of four dashes, and the outcomes that they print. The referee
-// watches throughout. The commands are in story_test.go and story_money_test.go.
+// watches throughout. The commands are in story_test.go.
 func TestScripts(t *testing.T) {
 	paths, err := filepath.Glob("testdata/*.txt")
 	if err != nil || len(paths) == 0 {

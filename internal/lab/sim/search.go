@@ -3,7 +3,6 @@ package sim
 import (
 	"cmp"
 	"context"
-	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,7 +13,6 @@ import (
 type Search struct {
 	From, Count uint64
 	Workers     int
-	Plain       bool // No seed plays money.
 	// MaxFailures ends the search early. Seeds already begun are finished, so the
 	// failures that it reports are always the range's first.
 	MaxFailures int
@@ -45,7 +43,7 @@ func (s Search) Run(ctx context.Context) Summary {
 				if n > s.Count {
 					return
 				}
-				result := s.Play(s.From+n-1, nil)
+				result := Run(s.From+n-1, nil)
 				mu.Lock()
 				if sum.add(result); len(sum.Failures) >= s.MaxFailures {
 					stop()
@@ -58,11 +56,6 @@ func (s Search) Run(ctx context.Context) Summary {
 	slices.SortFunc(sum.Failures, func(a, b Result) int { return cmp.Compare(a.Seed, b.Seed) })
 	sum.Failures = sum.Failures[:min(len(sum.Failures), s.MaxFailures)]
 	return sum
-}
-
-// Play plays one seed as the search would.
-func (s Search) Play(seed uint64, trace io.Writer) Result {
-	return run(seed, !s.Plain && seed%4 != 0, trace)
 }
 
 func (sum *Summary) add(r Result) {

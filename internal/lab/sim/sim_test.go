@@ -7,13 +7,8 @@ import (
 	"testing"
 )
 
-// A run keeps a few megabytes, so the collector would take a quarter of the time.
-func TestMain(m *testing.M) {
-	debug.SetGCPercent(1000)
-	m.Run()
-}
-
 func TestSeeds(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(1000))
 	search := Search{From: 1, Count: 2000, Workers: runtime.GOMAXPROCS(0), MaxFailures: 3}
 	if testing.Short() {
 		search.Count = 100

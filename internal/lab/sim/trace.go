@@ -65,43 +65,18 @@ func describe(body shard.Body) string {
 func kindOf(body shard.Body) string { return strings.TrimPrefix(fmt.Sprintf("%T", body), "*shard.") }
 
 var (
-	opNames = [...]string{
-		ledger.Place: "bet", ledger.Resolve: "resolve", ledger.Create: "create", ledger.SetStatus: "set-status", ledger.Get: "get", ledger.Read: "read",
-		ledger.Deposit: "deposit", ledger.Withdraw: "withdraw", ledger.PayOut: "payout", ledger.Post: "post", ledger.Settle: "settle",
-	}
-	kindNames   = [...]string{ledger.Payout: "payout ", ledger.Cashier: "entry ", ledger.Debit: "debit ", ledger.Refund: "refund ", ledger.Credit: "credit "}
-	reasonNames = map[ledger.Reason]string{
-		ledger.InsufficientFunds: " (insufficient funds)", ledger.AccountFrozen: " (account frozen)",
-		ledger.InsufficientEscrow: " (insufficient escrow)", ledger.TooMuchMoney: " (too much money)",
-	}
+	opNames      = [...]string{ledger.Place: "bet", ledger.Resolve: "resolve", ledger.Create: "create", ledger.SetStatus: "set-status", ledger.Get: "get", ledger.Read: "read"}
 	outcomeNames = [...]string{ledger.Accepted: "accepted", ledger.Rejected: "rejected", ledger.Aborted: "aborted"}
 	codeNames    = [...]string{shard.NotFound: "not found", shard.Conflict: "conflict", shard.Unavailable: "unavailable", shard.Overloaded: "overloaded"}
 )
-
-func nameOf(key ledger.Key) string {
-	return fmt.Sprintf("%s%s/%.16s/%.8s", kindNames[key.Kind], key.Market, key.Account, key.RequestID)
-}
 
 // outcome says in a few words what a client was told.
 func outcome(a *shard.Answer) string {
 	switch {
 	case a.Code != shard.OK:
 		return codeNames[a.Code]
-	case a.Reading != nil && a.Reading.Position > 0 && a.Reading.Rules == ledger.Rules{} && a.Reading.Status != 0:
-		return fmt.Sprintf("position=%d balance=%d held=%d", a.Reading.Position, a.Reading.Balance, a.Reading.Held)
 	case a.Reading != nil:
 		return fmt.Sprintf("position=%d escrow=%d", a.Reading.Position, a.Reading.Escrow)
 	}
-	return fmt.Sprintf("%s durable=%v", describeRecord(&a.Record), a.DurableIn)
-}
-
-func describeRecord(rec *ledger.Record) string {
-	line := fmt.Sprintf("%s%s position=%d", outcomeNames[rec.Outcome], reasonNames[rec.Reason], rec.Position)
-	if rec.Amount != 0 {
-		line += fmt.Sprintf(" amount=%d", rec.Amount)
-	}
-	if onStatement(rec.Key) {
-		line += fmt.Sprintf(" balance=%d", rec.Balance)
-	}
-	return line
+	return fmt.Sprintf("%s position=%d durable=%v", outcomeNames[a.Record.Outcome], a.Record.Position, a.DurableIn)
 }

@@ -36,7 +36,6 @@ type call struct {
 	next     region   // The region to try next.
 	trying   [2]*node // Where its attempts are, by region.
 	attempts int
-	lastSent time.Time
 	backoff  time.Duration
 	cause    error
 	finished bool
@@ -59,7 +58,7 @@ func (c *call) advance() {
 		return
 	}
 	first := c.trying[r.other()]
-	if first != nil && first.silentFor() < silence && (time.Since(c.lastSent) < healthyWait(c.Request) || !c.client.mayHedge()) {
+	if first != nil && first.silentFor() < silence && !c.client.mayHedge() {
 		c.backOff()
 		return
 	}
@@ -67,26 +66,12 @@ func (c *call) advance() {
 		c.Observer.Sent()
 	}
 	c.attempts++
-	c.lastSent = time.Now()
 	c.trying[r] = n
 	c.next = r.other()
 	c.client.running.Go(func() { c.attempt(r, n) })
 	if first == nil {
 		c.advanceAfter(silence)
 	}
-}
-
-// healthyWait is how long a request that needs several round trips may take at a node that answers others.
-func healthyWait(request client.Request) time.Duration {
-	switch r := request.(type) {
-	case client.Bet:
-		if client.Funded(r.Account) {
-			return 2 * silence
-		}
-	case client.Payout:
-		return 3 * silence
-	}
-	return 0
 }
 
 // choose prefers a ready node in either region to one that merely answers. It returns nil if there is neither.
@@ -199,9 +184,6 @@ func invoke(ctx context.Context, stub Stub, request client.Request) client.Resul
 		var answer v1.PlaceBetResponse
 		return receipt(&answer, stub.Invoke(ctx, homewardv1connect.BetServicePlaceBetProcedure, bet, &answer))
 	case client.Resolve:
-		if r.Kind != client.BetKey {
-			return invokeForFunds(ctx, stub, r)
-		}
 		resolve := &v1.ResolveBetRequest{Market: r.Market, Account: r.Account, RequestId: r.RequestID}
 		var answer v1.ResolveBetResponse
 		return receipt(&answer, stub.Invoke(ctx, homewardv1connect.BetServiceResolveBetProcedure, resolve, &answer))
@@ -218,7 +200,7 @@ func invoke(ctx context.Context, stub Stub, request client.Request) client.Resul
 		err := stub.Invoke(ctx, homewardv1connect.MarketServiceReadMarketProcedure, read, &answer)
 		return client.Result{Reading: &answer, Err: err}
 	}
-	return invokeForFunds(ctx, stub, request)
+	return client.Result{Err: connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("a load does not send %T", request))}
 }
 
 type recordAnswer interface {

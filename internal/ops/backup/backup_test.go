@@ -14,7 +14,6 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
-	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
@@ -29,7 +28,7 @@ type oneMarket [][]byte
 func withRecords(t testing.TB, n int) (batches oneMarket) {
 	l, err := ledger.Load(ledger.NewMemIndex(), nil)
 	must(t, err)
-	draft := l.BeginDraft(1)
+	draft := l.BeginDraft()
 	for i := range n {
 		draft.Decide(&ledger.Request{Op: ledger.Resolve, Key: ledger.Key{Market: "north.a", Account: "ana", RequestID: fmt.Sprint(i)}}, 1)
 		batches = append(batches, draft.Seal(nil))
@@ -52,9 +51,9 @@ func (m oneMarket) ReadLog(_ context.Context, after string, _ func(error)) iter.
 func newDisk() *memfs.FS { return memfs.New(rand.New(rand.NewPCG(1, 2))) }
 
 // on returns a folder whose parts hold three batches each.
-func on(fs files.FS) Folder { return Folder{fs: fs, path: "backup", partBytes: 64, trailSteps: 4} }
+func on(fs files.FS) Folder { return Folder{fs: fs, path: "backup", partBytes: 64} }
 
-func take(t testing.TB, f Folder, cluster Cluster) *Manifest {
+func take(t testing.TB, f Folder, cluster oneMarket) *Manifest {
 	t.Helper()
 	m, _, err := f.Take(t.Context(), cluster, nil)
 	must(t, err)
@@ -183,7 +182,7 @@ func must(t testing.TB, err error) {
 func TestARestoreSuspendsExactlyTheMarketsThatAreOpen(t *testing.T) {
 	l, err := ledger.Load(ledger.NewMemIndex(), nil)
 	must(t, err)
-	draft := l.BeginDraft(1)
+	draft := l.BeginDraft()
 	create := func(market string) {
 		draft.Decide(&ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: market}, Rules: ledger.Rules{Selections: 2}}, 1)
 	}
@@ -213,7 +212,7 @@ func TestARestoreSuspendsExactlyTheMarketsThatAreOpen(t *testing.T) {
 		{ID: "north.open", Position: 2, Version: 1, DecidedAt: 1},
 		{ID: "north.reopened", Position: 3, Version: 3, DecidedAt: 1},
 	}
-	if got := tally.openMarkets()[topology.Shard(topology.North, 0)]; !slices.Equal(got, want) {
+	if got := tally.openMarkets()[tally.shards[0].id]; !slices.Equal(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }

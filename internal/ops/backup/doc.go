@@ -8,9 +8,8 @@
 // # Promises
 //
 // A backup holds a prefix of every shard's log, and every record that was
-// acknowledged before its CompleteBefore. Money moves between shards, so only the
-// largest closed cut of those prefixes is restored: see cut.go. The rest stays in
-// the folder, and counts once a later run has added what it depends on.
+// acknowledged before its CompleteBefore. Shards share nothing, so any such
+// prefixes together are a consistent ledger.
 //
 // A part is synced before the manifest names it, and never changes afterwards.
 // The manifest is replaced whole. So a crash leaves the backup as it was at the last

@@ -77,16 +77,13 @@ func decodeManifest(text []byte) (*Manifest, error) {
 
 // Folder is where a backup lives.
 type Folder struct {
-	fs         files.FS
-	path       string
-	partBytes  int64 // The size at which a part is full.
-	trailSteps int   // How many needs of each shard are remembered one by one. See trail.
+	fs        files.FS
+	path      string
+	partBytes int64 // The size at which a part is full.
 }
 
 // In returns the backup in a folder of the real file system, which need not exist yet.
-func In(path string) Folder {
-	return Folder{fs: files.OS, path: path, partBytes: 256 << 20, trailSteps: 16 << 10}
-}
+func In(path string) Folder { return Folder{fs: files.OS, path: path, partBytes: 256 << 20} }
 
 func (f Folder) join(name string) string { return filepath.Join(f.path, name) }
 

@@ -1,7 +1,7 @@
 // Package export copies the feed into a file, a pipe or PostgreSQL.
 //
 // A sink saves each cursor atomically with the records before it. So an export that is
-// killed at any moment, and run again, ends with every record and entry exactly once. A pipe cannot
+// killed at any moment, and run again, ends with every record exactly once. A pipe cannot
 // undo a write, so it promises that only after a clean stop.
 package export
 
@@ -21,58 +21,34 @@ const (
 	sinkTimeout = time.Minute
 )
 
-// Part is what an export takes from the feed.
-type Part string
-
-// The parts.
-const (
-	Everything Part = ""
-	Records    Part = "records" // Of markets.
-	Entries    Part = "entries" // Of funded accounts' statements.
-)
-
-// Sink is where records and entries go.
+// Sink is where records go.
 type Sink interface {
 	// Cursor returns where the sink has got to. Empty is the beginning.
 	Cursor() string
-	// Write saves a page, with its cursor.
-	Write(ctx context.Context, page *client.FeedPage) error
+	// Write saves records, and the cursor that follows them.
+	Write(ctx context.Context, records []*client.Record, cursor string) error
 	Close() error
 }
 
-// Written counts what an export has written.
-type Written struct{ Records, Entries int }
-
-// Source is where they come from. A *client.Client is one.
-type Source interface {
-	ReadFeed(context.Context, client.Feed) iter.Seq2[*client.FeedPage, error]
-}
-
-// Run copies a part of the feed, from the sink's cursor until the feed or ctx ends.
-// It fills in the After and Entries of feed.
-func Run(ctx context.Context, source Source, feed client.Feed, only Part, sink Sink) (written Written, err error) {
-	feed.After = sink.Cursor()
-	feed.Entries = only != Records
+// Run copies pages, which must start at the sink's cursor, until they or ctx end.
+// It returns how many records it wrote.
+func Run(ctx context.Context, pages func(context.Context) iter.Seq2[*client.FeedPage, error], sink Sink) (written int64, err error) {
 	reading, stop := context.WithCancel(ctx)
 	defer stop()
 	queue, ended := make(chan *client.FeedPage, maxQueuedPages), make(chan error, 1)
 	go func() {
 		defer close(queue)
-		ended <- read(reading, source.ReadFeed(reading, feed), queue)
+		ended <- read(reading, pages(reading), queue)
 	}()
 	for first := range queue {
-		page := gather(first, queue)
-		if page.Cursor == sink.Cursor() {
+		records, cursor := gather(first, queue)
+		if cursor == sink.Cursor() {
 			continue
 		}
-		if only == Entries {
-			page.Records = nil
-		}
-		if err := write(ctx, sink, page); err != nil {
+		if err := write(ctx, sink, records, cursor); err != nil {
 			return written, err
 		}
-		written.Records += len(page.Records)
-		written.Entries += len(page.Entries)
+		written += int64(len(records))
 	}
 	return written, <-ended
 }
@@ -92,19 +68,18 @@ func read(ctx context.Context, pages iter.Seq2[*client.FeedPage, error], queue c
 }
 
 // write ignores the end of ctx, so that an export which is asked to stop finishes its last write.
-func write(ctx context.Context, sink Sink, page *client.FeedPage) error {
+func write(ctx context.Context, sink Sink, records []*client.Record, cursor string) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), sinkTimeout)
 	defer cancel()
-	return sink.Write(ctx, page)
+	return sink.Write(ctx, records, cursor)
 }
 
 // gather joins the pages that wait, so that a sink which falls behind makes fewer, larger writes.
-func gather(page *client.FeedPage, queue <-chan *client.FeedPage) *client.FeedPage {
+func gather(first *client.FeedPage, queue <-chan *client.FeedPage) (records []*client.Record, cursor string) {
+	records, cursor = first.Records, first.Cursor
 	for range len(queue) {
-		next := <-queue
-		page.Records = append(page.Records, next.Records...)
-		page.Entries = append(page.Entries, next.Entries...)
-		page.Cursor = next.Cursor
+		page := <-queue
+		records, cursor = append(records, page.Records...), page.Cursor
 	}
-	return page
+	return records, cursor
 }

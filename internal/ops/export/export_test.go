@@ -29,93 +29,48 @@ var records = []*client.Record{
 	{Market: "north.a", Position: 3, Epoch: 2, Account: "bo", RequestId: "r2", Outcome: client.Rejected, Reason: pb.Reason_REASON_TOO_LATE, DecidedAt: noon, Bet: &pb.Bet{Selection: 1, Side: client.Back, Price: 101, Stake: 7}},
 	{Market: "north.a", Position: 4, Epoch: 2, Account: "bo", RequestId: "r3", Outcome: client.Aborted, DecidedAt: noon},
 	{Market: "north.a", Position: 5, Epoch: 2, RequestId: "s", Outcome: client.Accepted, DecidedAt: noon, Status: client.Suspended, Version: 2, MarketVersion: 1, AskedBy: "desk", Blanket: true},
-	{Market: "north.a", Position: 6, Epoch: 2, Account: "north.cy", RequestId: "p", Outcome: client.Accepted, DecidedAt: noon, Payout: true, Amount: 9, AskedBy: "engine"},
 }
 
-// entries go with the first records.
-var entries = []*client.Entry{
-	{Account: "north.cy", Position: 1, Epoch: 1, RequestId: "d", Kind: pb.EntryKind_ENTRY_KIND_DEPOSIT, Amount: 50, Outcome: client.Accepted, Balance: 50, DecidedAt: noon, AskedBy: "till"},
-	{Account: "north.cy", Position: 2, Epoch: 1, RequestId: "r4", Kind: pb.EntryKind_ENTRY_KIND_DEBIT, Amount: 60, Outcome: client.Rejected, Reason: pb.Reason_REASON_INSUFFICIENT_FUNDS, Market: "north.a", Balance: 50, DecidedAt: noon, Bet: &pb.Bet{Selection: 1, Side: client.Back, Price: 200, Stake: 60}},
-	{Account: "north.cy", Position: 3, Epoch: 2, RequestId: "f", Kind: pb.EntryKind_ENTRY_KIND_STATUS_CHANGE, Outcome: client.Accepted, Balance: 50, DecidedAt: noon, Status: client.AccountFrozen, Version: 2, AccountVersion: 1, AskedBy: "till"},
-}
-
-const entriesAsCSV = `account,position,epoch,kind,market,request_id,outcome,reason,amount,balance,decided_at,selection,side,price,stake,status,version,account_version,asked_by
-north.cy,1,1,deposit,,d,accepted,,50,50,2030-06-01T12:00:00.000250Z,,,,,,,,till
-north.cy,2,1,debit,north.a,r4,rejected,insufficient_funds,60,50,2030-06-01T12:00:00.000250Z,1,back,200,60,,,,
-north.cy,3,2,status_change,,f,accepted,,0,50,2030-06-01T12:00:00.000250Z,,,,,frozen,2,1,till
+const asCSV = `market,position,epoch,account,request_id,outcome,reason,liability,decided_at,selection,side,price,stake,status,version,selections,min_stake,max_stake,max_liability,market_version,asked_by,blanket
+north.a,1,1,,,accepted,,0,2030-06-01T12:00:00.000250Z,,,,,open,1,3,0,500,0,,desk,
+north.a,2,1,ana,r1,accepted,,15,2030-06-01T12:00:00.000250Z,2,lay,250,10,,,,,,,,,
+north.a,3,2,bo,r2,rejected,too_late,0,2030-06-01T12:00:00.000250Z,1,back,101,7,,,,,,,,,
+north.a,4,2,bo,r3,aborted,,0,2030-06-01T12:00:00.000250Z,,,,,,,,,,,,,
+north.a,5,2,,s,accepted,,0,2030-06-01T12:00:00.000250Z,,,,,suspended,2,,,,,1,desk,true
 `
 
-var (
-	allJSON    = Layout{JSON, Everything}
-	recordsCSV = Layout{CSV, Records}
-)
-
-const asCSV = `market,position,epoch,account,request_id,outcome,reason,liability,decided_at,selection,side,price,stake,status,version,selections,min_stake,max_stake,max_liability,market_version,asked_by,blanket,payout,amount,funded_only
-north.a,1,1,,,accepted,,0,2030-06-01T12:00:00.000250Z,,,,,open,1,3,0,500,0,,desk,,,,
-north.a,2,1,ana,r1,accepted,,15,2030-06-01T12:00:00.000250Z,2,lay,250,10,,,,,,,,,,,,
-north.a,3,2,bo,r2,rejected,too_late,0,2030-06-01T12:00:00.000250Z,1,back,101,7,,,,,,,,,,,,
-north.a,4,2,bo,r3,aborted,,0,2030-06-01T12:00:00.000250Z,,,,,,,,,,,,,,,,
-north.a,5,2,,s,accepted,,0,2030-06-01T12:00:00.000250Z,,,,,suspended,2,,,,,1,desk,true,,,
-north.a,6,2,north.cy,p,accepted,,0,2030-06-01T12:00:00.000250Z,,,,,,,,,,,,engine,,true,9,
-`
-
-// firstPages is a feed of so many pages, whose cursors count them.
-type firstPages int
-
-func (n firstPages) ReadFeed(_ context.Context, feed client.Feed) iter.Seq2[*client.FeedPage, error] {
-	return func(yield func(*client.FeedPage, error) bool) {
-		from, _ := strconv.Atoi(feed.After)
-		for i := from; i < int(n); i++ {
-			page := &client.FeedPage{Records: []*client.Record{records[i]}, Cursor: strconv.Itoa(i + 1)}
-			if feed.Entries && i < len(entries) {
-				page.Entries = []*client.Entry{entries[i]}
-			}
-			if !yield(page, nil) {
-				return
+// exportUpTo runs a feed that has the first n records, and whose cursors count them.
+func exportUpTo(t *testing.T, n int, sink Sink) {
+	t.Helper()
+	from, _ := strconv.Atoi(sink.Cursor())
+	_, err := Run(t.Context(), func(context.Context) iter.Seq2[*client.FeedPage, error] {
+		return func(yield func(*client.FeedPage, error) bool) {
+			for i := from; i < n && yield(&client.FeedPage{Records: records[i : i+1 : i+1], Cursor: strconv.Itoa(i + 1)}, nil); i++ {
 			}
 		}
-	}
-}
-
-func exportUpTo(t *testing.T, n int, only Part, sink Sink) {
-	t.Helper()
-	_, err := Run(t.Context(), firstPages(n), client.Feed{}, only, sink)
+	}, sink)
 	must(t, err)
 	must(t, sink.Close())
 }
 
-func TestEachJSONLineIsTheAPIsRecordOrHoldsItsEntry(t *testing.T) {
+func TestEachJSONLineIsTheAPIsRecord(t *testing.T) {
 	var out strings.Builder
-	exportUpTo(t, len(records), Everything, ToPipe(t.Context(), &out, allJSON, ""))
-	got := new(client.FeedPage)
-	for line := range strings.Lines(out.String()) {
-		if entry, ok := strings.CutPrefix(line, `{"entry":`); ok {
-			got.Entries = append(got.Entries, new(client.Entry))
-			must(t, protojson.Unmarshal([]byte(strings.TrimSuffix(entry, "}\n")), got.Entries[len(got.Entries)-1]))
-		} else {
-			got.Records = append(got.Records, new(client.Record))
-			must(t, protojson.Unmarshal([]byte(line), got.Records[len(got.Records)-1]))
+	exportUpTo(t, len(records), ToPipe(t.Context(), &out, JSON, ""))
+	lines := strings.Split(out.String(), "\n")
+	for i, want := range records {
+		got := new(client.Record)
+		if must(t, protojson.Unmarshal([]byte(lines[i]), got)); !proto.Equal(got, want) || strings.Contains(lines[i], " ") {
+			t.Errorf("got %s, want %v", lines[i], want)
 		}
-	}
-	if !proto.Equal(got, &client.FeedPage{Records: records, Entries: entries}) || strings.Contains(out.String(), " ") {
-		t.Errorf("got:\n%s", &out)
-	}
-}
-
-func TestEntriesAreATableOfTheirOwn(t *testing.T) {
-	var out strings.Builder
-	exportUpTo(t, len(records), Entries, ToPipe(t.Context(), &out, Layout{CSV, Entries}, ""))
-	if out.String() != entriesAsCSV {
-		t.Errorf("got:\n%s", &out)
 	}
 }
 
 func TestAFileCarriesOnAfterACrashInTheMiddleOfAWrite(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "records.csv")
 	for n := range len(records) + 1 {
-		sink, err := ToFile(path, recordsCSV)
+		sink, err := ToFile(path, CSV)
 		must(t, err)
-		exportUpTo(t, n, Records, sink)
+		exportUpTo(t, n, sink)
 		text, err := os.ReadFile(path)
 		must(t, err)
 		if n == len(records) && string(text) != asCSV {
@@ -135,11 +90,11 @@ func TestAFileThatIsNotAsItWasLeftIsRefused(t *testing.T) {
 		},
 	} {
 		path := filepath.Join(t.TempDir(), "records")
-		sink, err := ToFile(path, recordsCSV)
+		sink, err := ToFile(path, CSV)
 		must(t, err)
-		exportUpTo(t, len(records), Records, sink)
+		exportUpTo(t, len(records), sink)
 		must(t, spoil(path))
-		_, err = ToFile(path, allJSON)
+		_, err = ToFile(path, JSON)
 		if text, _ := os.ReadFile(path); !strings.Contains(fmt.Sprint(err), want) || string(text) != asCSV {
 			t.Errorf("got %v, want %q, and the file as it was", err, want)
 		}
@@ -159,8 +114,8 @@ func TestAPipeWaitsForItsReaderUntilItIsAskedToStop(t *testing.T) {
 		defer r.Close()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
-		sink := ToPipe(ctx, w, allJSON, "before")
-		if err := write(ctx, sink, &client.FeedPage{Records: records, Cursor: "after"}); err != errPipeBlocked || ctx.Err() == nil || sink.Cursor() != "before" {
+		sink := ToPipe(ctx, w, JSON, "before")
+		if err := write(ctx, sink, records, "after"); err != errPipeBlocked || ctx.Err() == nil || sink.Cursor() != "before" {
 			t.Errorf("it ended with %v, at the cursor %q", err, sink.Cursor())
 		}
 	})
@@ -170,18 +125,12 @@ func TestAFileThatAnOlderBuildBeganGainsNoColumns(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "records.csv")
 	must(t, os.WriteFile(path+".cursor", []byte(`{"format":"csv","bytes":0,"cursor":"3"}`), 0o600))
 	for n := 4; n <= 5; n++ {
-		sink, err := ToFile(path, recordsCSV)
+		sink, err := ToFile(path, CSV)
 		must(t, err)
-		exportUpTo(t, n, Records, sink)
+		exportUpTo(t, n, sink)
 	}
 	text, err := os.ReadFile(path)
 	if must(t, err); strings.Count(string(text), ",") != 2*18 {
 		t.Errorf("want two rows of 19 columns, and got %s", text)
-	}
-	sink, err := ToFile(path, recordsCSV)
-	must(t, err)
-	defer sink.Close()
-	if _, err := Run(t.Context(), firstPages(6), client.Feed{}, Records, sink); err != errNoPayoutColumns {
-		t.Errorf("a payout, which would look like a bet there, got %v", err)
 	}
 }

@@ -24,30 +24,24 @@ type file struct {
 }
 
 type bookmark struct {
-	Layout
+	Format Format `json:"format"`
 	Bytes  int64  `json:"bytes"`
 	Cursor string `json:"cursor"`
 	// Columns is how many a CSV file was begun with. It cannot gain any.
 	Columns int `json:"columns"`
 }
 
-// continuesAs lets a file of everything go on with records only. That is what one
-// from before there were entries has had all along.
-func (b *bookmark) continuesAs(l Layout) bool {
-	return b.Format == l.Format && (b.Only == l.Only || b.Only == Everything && l.Only == Records)
-}
-
 // ToFile returns a sink that carries on where the last export to path stopped.
-func ToFile(path string, layout Layout) (Sink, error) {
+func ToFile(path string, format Format) (Sink, error) {
 	lock, err := files.OS.Lock(path + ".lock")
 	if err != nil {
 		return nil, fmt.Errorf("cannot lock %s (%w): check its folder, and that no other export writes to it", path, err)
 	}
-	f := &file{path: path, lock: lock, bookmark: bookmark{Layout: layout, Columns: firstColumns}}
+	f := &file{path: path, lock: lock, bookmark: bookmark{Format: format, Columns: firstColumns}}
 	if f.out, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	if err := f.resume(layout); err != nil {
+	if err := f.resume(format); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
 	return f, nil
@@ -55,7 +49,7 @@ func ToFile(path string, layout Layout) (Sink, error) {
 
 func (f *file) bookmarkPath() string { return f.path + ".cursor" }
 
-func (f *file) resume(layout Layout) error {
+func (f *file) resume(format Format) error {
 	info, err := f.out.Stat()
 	if err != nil {
 		return err
@@ -63,29 +57,28 @@ func (f *file) resume(layout Layout) error {
 	text, err := os.ReadFile(f.bookmarkPath())
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && info.Size() == 0:
-		return f.save(bookmark{Layout: layout, Columns: len(columns)})
+		return f.save(bookmark{Format: format, Columns: len(columns)})
 	case errors.Is(err, fs.ErrNotExist):
 		return fmt.Errorf("%s is not empty, and has no %s to say how far it reaches: choose another file", f.path, f.bookmarkPath())
 	case err != nil:
 		return err
 	case json.Unmarshal(text, &f.bookmark) != nil:
 		return fmt.Errorf("%s is damaged: export again, to another file", f.bookmarkPath())
-	case !f.bookmark.continuesAs(layout):
-		return fmt.Errorf("%s was begun with %v: keep to that, or choose another file", f.path, f.bookmark.Layout)
+	case f.bookmark.Format != format:
+		return fmt.Errorf("%s was begun with --format %s: keep to that, or choose another file", f.path, f.bookmark.Format)
 	case f.bookmark.Columns < firstColumns || f.bookmark.Columns > len(columns):
 		return fmt.Errorf("%s was begun by a newer homeward: run that, or choose another file", f.path)
 	case info.Size() < f.bookmark.Bytes:
 		return fmt.Errorf("%s is shorter than the last export left it: put it back, or remove %s too and begin again", f.path, f.bookmarkPath())
 	}
-	f.bookmark.Layout = layout
 	return f.out.Truncate(f.bookmark.Bytes)
 }
 
 func (f *file) Cursor() string { return f.bookmark.Cursor }
 
-func (f *file) Write(_ context.Context, page *client.FeedPage) error {
+func (f *file) Write(_ context.Context, records []*client.Record, cursor string) error {
 	at := f.bookmark
-	text, err := at.lines(page, at.Cursor == "", at.Columns)
+	text, err := at.Format.lines(records, at.Cursor == "", at.Columns)
 	if err != nil {
 		return err
 	}
@@ -94,7 +87,7 @@ func (f *file) Write(_ context.Context, page *client.FeedPage) error {
 		return err
 	}
 	at.Bytes += int64(len(text))
-	at.Cursor = page.Cursor
+	at.Cursor = cursor
 	return f.save(at)
 }
 

@@ -1,4 +1,4 @@
--- What homeward export --postgres creates, the first time that it runs, along with entries.sql and views.sql.
+-- What homeward export --postgres creates, the first time that it runs.
 
 -- One row: where the tables below have got to. It changes in the same transaction as they do.
 CREATE TABLE feed_cursor (
@@ -7,9 +7,9 @@ CREATE TABLE feed_cursor (
     cursor      text NOT NULL,
     exported_at timestamptz NOT NULL DEFAULT now()
 );
-INSERT INTO feed_cursor (version, cursor) VALUES (4, '');
+INSERT INTO feed_cursor (version, cursor) VALUES (3, '');
 
--- Every record of the markets, and so the accounts' side of the books. Amounts are in minor units.
+-- Every record of the ledger, and so the accounts' side of the books. Amounts are in minor units.
 CREATE TABLE records (
     market        text COLLATE "C" NOT NULL,
     position      bigint NOT NULL,
@@ -35,18 +35,53 @@ CREATE TABLE records (
     max_liability bigint,
     -- The version that a change named, as a reopen must.
     market_version bigint,
-    asked_by      text,    -- The name of the token that asked for a change or a payout.
+    asked_by      text,    -- The name of the token that asked for a change.
     blanket       boolean, -- True for a suspension of every market, and otherwise null.
-    payout        boolean, -- True for a payout's key, whatever its outcome, and otherwise null.
-    amount        bigint,  -- What the payout asked for. It moved only if it was accepted.
-    funded_only   boolean, -- True on the creation of a market that rejects plain accounts.
     PRIMARY KEY (market, position)
 );
 
 -- The escrow's side of the books: for each market in each transaction, what
--- the feed moved into its escrow less what it paid out, and the position that it reached.
+-- the feed moved into its escrow, and the position that it reached.
 CREATE TABLE escrow_credits (
     market   text COLLATE "C" NOT NULL,
     position bigint NOT NULL,
     amount   bigint NOT NULL
 );
+
+-- What a record's liability should be, worked out here from the bet's terms.
+CREATE FUNCTION liability_of(outcome text, side text, price bigint, stake bigint) RETURNS numeric
+LANGUAGE sql IMMUTABLE PARALLEL SAFE AS $$
+    SELECT CASE
+        WHEN outcome <> 'accepted' OR side IS NULL THEN 0
+        WHEN side = 'back' THEN stake::numeric
+        ELSE div(stake::numeric * (price - 100) + 99, 100)
+    END
+$$;
+
+-- What each account has put into escrow, bet by bet. Ask for one account at a time.
+-- An index makes that quick, but halves the speed of the export, so it is left to you:
+--   CREATE INDEX CONCURRENTLY ON records (account) WHERE liability > 0;
+CREATE VIEW statement AS
+SELECT account, decided_at, market, position, request_id, selection, side, price, stake,
+       -liability AS amount,
+       -sum(liability) OVER (PARTITION BY account ORDER BY decided_at, market, position) AS balance
+FROM records
+WHERE liability > 0;
+
+-- One row for each market. The two sides come from different tables, so the last three
+-- columns are zero only if no row has been lost or added, and no amount changed.
+CREATE VIEW trial_balance AS
+SELECT market,
+       coalesce(a.amount, 0) AS accounts,
+       coalesce(e.amount, 0) AS escrow,
+       coalesce(a.amount, 0) + coalesce(e.amount, 0) AS balance,
+       coalesce(e.position, 0) - coalesce(a.records, 0) AS missing_records,
+       coalesce(a.misstated, 0) AS misstated_records
+FROM (
+    SELECT market, -sum(liability) AS amount, count(*) AS records,
+           count(*) FILTER (WHERE liability <> liability_of(outcome, side, price, stake)) AS misstated
+    FROM records GROUP BY market
+) a FULL JOIN (
+    SELECT market, sum(amount) AS amount, max(position) AS position
+    FROM escrow_credits GROUP BY market
+) e USING (market);

@@ -5,10 +5,9 @@
 // the links between nodes, and makes one view of them. So the browser needs no host
 // but that one, and a node that is dead delays nothing.
 //
-// This package only reads. Its facts and its diagnosis are package survey's, and so
+// The console only reads. Its facts and its diagnosis are package survey's, and so
 // are the same as those of homeward status. Where it cannot see, it says so. Nothing is
-// stored: a node that restarts has an empty diary. To move money, the page calls the
-// API with the operator's token, as any client would.
+// stored: a node that restarts has an empty diary.
 //
 //	diary.go     what one node remembers
 //	gather.go    asking the others, and answering them

@@ -90,11 +90,11 @@ func (n *badNetwork) read(ctx context.Context, at topology.NodeID, cursor Cursor
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Minute)
 	defer cancel()
 	saved := cursor.String()
-	send := func(page []Batch, cursor *Cursor) error {
+	send := func(page []Batch, cursor string) error {
 		for _, b := range page {
 			got[b.Slot] = append(got[b.Slot], b)
 		}
-		saved = cursor.String()
+		saved = cursor
 		return nil
 	}
 	for {

@@ -18,25 +18,18 @@ type Cursor struct {
 	// Points holds the last entry that was read from each shard, in the order of
 	// topology.Shards. The epochs are what tell a log from one that has replaced it.
 	Points []shard.Point
-	// SkippedEntries means that its reader was not given some entry of a statement before it.
-	SkippedEntries bool
 }
 
-// A cursor's first byte. The second kind is made only once there are funds, and so no build that lacks it.
 const (
-	wholeCursor    = 1
-	skippingCursor = 2
+	cursorVersion = 1
+	checksumBytes = 8
 )
-
-const checksumBytes = 8
 
 var (
 	// ErrMalformed means that a text is not a cursor at all.
 	ErrMalformed = errors.New("that is not a cursor: pass one exactly as the feed gave it, or none to start at the beginning")
 	// ErrRefused is wrapped by the error for a cursor that this cluster can never go on from.
 	ErrRefused = errors.New("read the feed again from its beginning, and set aside what was read before")
-	// ErrSkippedEntries is for a reader that wants entries, and has a cursor with SkippedEntries.
-	ErrSkippedEntries = fmt.Errorf("it has passed over entries of funded accounts, which were not asked for then: go on without entries, or %w", ErrRefused)
 )
 
 // Resume returns the cursor that a client's text stands for in a cluster. The empty
@@ -57,11 +50,7 @@ func (c Cursor) ShardsPerHome() int { return len(c.Points) / 2 }
 
 // String ends in a checksum, since one wrong letter could otherwise skip records unseen.
 func (c Cursor) String() string {
-	b := []byte{wholeCursor}
-	if c.SkippedEntries {
-		b[0] = skippingCursor
-	}
-	b = wire.Uint(wire.Bytes(b, c.Cluster), c.ShardsPerHome())
+	b := wire.Uint(wire.Bytes([]byte{cursorVersion}, c.Cluster), c.ShardsPerHome())
 	for _, p := range c.Points {
 		b = appendPoint(b, p)
 	}
@@ -71,12 +60,11 @@ func (c Cursor) String() string {
 // ParseCursor is the inverse of String.
 func ParseCursor(text string) (Cursor, error) {
 	b, err := base64.RawURLEncoding.DecodeString(text)
-	if err != nil || len(b) <= checksumBytes || b[0] != wholeCursor && b[0] != skippingCursor {
+	if err != nil || len(b) <= checksumBytes || b[0] != cursorVersion {
 		return Cursor{}, ErrMalformed
 	}
 	r := wire.NewReader(b[1:])
 	c := Cursor{Cluster: r.String(), Points: make([]shard.Point, 2*r.UintUpTo(topology.MaxNumber+1))}
-	c.SkippedEntries = b[0] == skippingCursor
 	for i := range c.Points {
 		c.Points[i] = readPoint(&r)
 	}

@@ -98,14 +98,14 @@ func TestStreamsThatBreakAnywhereAddUpToTheLogs(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			source, saved := shakyReplicas{logs, rand.New(rand.NewPCG(seed, 0))}, ""
 			var got [2][]Batch
-			send := func(page []Batch, cursor *Cursor) error {
+			send := func(page []Batch, cursor string) error {
 				if source.luck.IntN(3) == 0 {
 					return errors.New("the connection broke")
 				}
 				for _, b := range page {
 					got[b.Slot] = append(got[b.Slot], b)
 				}
-				saved = cursor.String()
+				saved = cursor
 				return nil
 			}
 			for err := errors.New("not begun"); err != nil; {
@@ -128,7 +128,7 @@ func TestAStuckShardEndsTheStreamButHoldsUpNoOther(t *testing.T) {
 		batches := 0
 		stream := Stream{
 			Source: shakyReplicas{map[topology.ShardID]memoryLog{south: logOf(1, 1)}, rand.New(rand.NewPCG(1, 0))},
-			Cursor: cursor, Follow: true, Send: func(page []Batch, _ *Cursor) error { batches += len(page); return nil },
+			Cursor: cursor, Follow: true, Send: func(page []Batch, _ string) error { batches += len(page); return nil },
 		}
 		if err := stream.Run(t.Context()); !strings.Contains(fmt.Sprint(err), "north/0") || errors.Is(err, ErrRefused) || batches != 2 {
 			t.Errorf("got %v after %d batches", err, batches)
@@ -144,7 +144,7 @@ func TestAStreamThatCannotLearnItsEndGetsNoFurther(t *testing.T) {
 		began := cursor.String()
 		stream := Stream{
 			Source: shakyReplicas{map[topology.ShardID]memoryLog{south: logOf(1, 1)}, rand.New(rand.NewPCG(1, 0))},
-			Cursor: cursor, Send: func([]Batch, *Cursor) error { return nil },
+			Cursor: cursor, Send: func([]Batch, string) error { return nil },
 		}
 		if err := stream.Run(t.Context()); !strings.Contains(fmt.Sprint(err), "north/0") || stream.Cursor.String() != began {
 			t.Errorf("got %v, at %v", err, stream.Cursor.Points)

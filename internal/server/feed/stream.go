@@ -44,8 +44,8 @@ type Stream struct {
 	// Follow never ends. Otherwise the stream ends once it has sent all that was
 	// acknowledged before it began.
 	Follow bool
-	// Send gets each page, and the cursor that follows it. It must keep neither, and may set SkippedEntries.
-	Send func(page []Batch, cursor *Cursor) error
+	// Send gets each page, and the cursor that follows it. It must not keep the slice.
+	Send func(page []Batch, cursor string) error
 
 	shards    []progress
 	page      []Batch
@@ -154,7 +154,7 @@ func (s *Stream) take(slot int, entries []shard.Entry) error {
 }
 
 func (s *Stream) flush() error {
-	err := s.Send(s.page, &s.Cursor)
+	err := s.Send(s.page, s.Cursor.String())
 	clear(s.page)
 	s.page, s.pageBytes, s.sentAt = s.page[:0], 0, time.Now()
 	return err

@@ -33,11 +33,9 @@ func TestEveryMethodHasItsRoles(t *testing.T) {
 // granted repeats, for each role but admin, what docs/security.md promises. A slip
 // in the gateway's table therefore cannot pass for what was meant.
 var granted = map[role]string{
-	roleBets:    "GetStatus GetBet ReadMarket ReadMarkets PlaceBet PlaceBets ResolveBet GetPayout GetEntry ReadAccount ReadAccounts",
-	roleTrading: "GetStatus GetBet ReadMarket ReadMarkets CreateMarkets SetMarketStatus SetMarketStatuses ListMarkets GetPayout",
-	roleFunds: "GetStatus GetBet ReadMarket ReadMarkets ListMarkets view GetPayout GetEntry ReadAccount ReadAccounts " +
-		"Deposit Withdraw SetAccountStatus ResolveEntry PayOut ResolvePayout WriteBatch WriteStream",
-	roleRead: "GetStatus GetBet ReadMarket ReadMarkets ListMarkets ReadFeed view GetPayout GetEntry ReadAccount ReadAccounts",
+	roleBets:    "GetStatus GetBet ReadMarket ReadMarkets PlaceBet PlaceBets ResolveBet",
+	roleTrading: "GetStatus GetBet ReadMarket ReadMarkets CreateMarkets SetMarketStatus SetMarketStatuses ListMarkets",
+	roleRead:    "GetStatus GetBet ReadMarket ReadMarkets ListMarkets ReadFeed view",
 }
 
 // holder is one way of presenting oneself, and what it should get for a path.
@@ -48,7 +46,6 @@ type holder struct {
 
 func (h *harness) holders() map[string]holder {
 	always := func(code connect.Code) func(string) connect.Code { return func(string) connect.Code { return code } }
-	h.putFundsInForce()
 	revoked := h.createToken("gone", roleAdmin)
 	h.revokeToken("gone")
 	holders := map[string]holder{

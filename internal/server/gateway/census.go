@@ -42,25 +42,15 @@ func takeCensus() census {
 	runtime.GC()
 	after := readMemoryStats()
 
-	clients := lastCensus().clients
+	var clients int64
+	for _, record := range heapProfile() {
+		if record.InUseObjects() > 0 && !allocatedByNode(record.Stack()) {
+			clients += unsampledBytes(&record)
+		}
+	}
 	// Whatever is allocated during a collection survives it, garbage or not.
 	floating := after.allocated - before.allocated
 	return census{node: max(after.liveHeap-clients, 0), clients: max(clients-floating, 0)}
-}
-
-// lastCensus needs no collection. It describes the heap as of the last one that takeCensus
-// made, or else of the one before the last.
-func lastCensus() (c census) {
-	for _, record := range heapProfile() {
-		switch {
-		case record.InUseObjects() == 0:
-		case allocatedByNode(record.Stack()):
-			c.node += unsampledBytes(&record)
-		default:
-			c.clients += unsampledBytes(&record)
-		}
-	}
-	return c
 }
 
 func heapProfile() []runtime.MemProfileRecord {

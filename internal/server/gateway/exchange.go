@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -63,9 +62,6 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	defer x.finish()
 	if r.ProtoMajor == 1 { // HTTP/2 has waited already, in expectRequest.
 		s.awaitTurn(x.account)
-	} else {
-		s.usage.unattended.Add(-1)
-		defer s.usage.unattended.Add(1)
 	}
 	if r.Method != http.MethodPost {
 		x.discardBody()
@@ -87,11 +83,7 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	x.discardBody()
 	x.setContentLength()
-	if x.mayLeaveAnswer() {
-		x.leaveAnswer()
-	} else {
-		x.send()
-	}
+	x.send()
 }
 
 // measure returns the size of a request's URL and headers, and what the request is charged.
@@ -253,24 +245,8 @@ func (x *exchange) setContentLength() {
 	}
 }
 
-// mayLeaveAnswer reports whether net/http may send the answer after the handler has returned. It
-// then ends the stream in the same frame, which saves a busy connection a third of its frames.
-// But nothing is charged while it waits for the client, so that is only for a few small answers.
-func (x *exchange) mayLeaveAnswer() bool {
-	busy := x.request.ProtoMajor == 2 && x.token != nil && x.conn.requests.Load() >= busyConnection
-	small := !x.started && x.sendErr == nil && len(x.answer) <= maxLeftBytes
-	return busy && small && x.server.usage.unattended.Load() < x.server.limits.unattended
-}
-
-func (x *exchange) leaveAnswer() {
-	x.ResponseWriter.WriteHeader(cmp.Or(x.status, http.StatusOK))
-	_, _ = x.ResponseWriter.Write(x.answer) // It only copies so little, and cannot fail or wait.
-	bytePool.put(x.answer)
-	x.answer = nil
-}
-
 // send passes the buffer to the client, and cuts off a client that does not read it in
-// time. It flushes, since net/http's own last flush would wait where nothing is charged.
+// time. It always flushes: net/http's own last flush would wait where nothing is charged.
 func (x *exchange) send() {
 	if x.sendErr != nil || x.started && len(x.answer) == 0 {
 		return

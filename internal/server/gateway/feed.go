@@ -38,59 +38,35 @@ func (s feedService) ReadFeed(ctx context.Context, req *connect.Request[pb.ReadF
 		return tooManyFeeds.err()
 	}
 	defer reader.feeds.release(1)
-	page := feedPage{wantsEntries: req.Msg.Entries}
-	stream := feed.Stream{Follow: req.Msg.Follow}
-	stream.Send = func(batches []feed.Batch, cursor *feed.Cursor) error {
-		if err := page.fill(batches); err != nil {
+	var page recordPage
+	return s.run(ctx, reader.feedTurns, req.Msg.After, req.Msg.Follow, func(batches []feed.Batch, cursor string) error {
+		page.records = page.records[:0]
+		for _, b := range batches {
+			if err := ledger.Scan(b.Epoch, b.Records, page.add); err != nil {
+				return err
+			}
+		}
+		if err := reader.feedTurns.do(ctx, func() error { return s.feedLimiter.WaitN(ctx, len(page.records)) }); err != nil {
 			return err
 		}
-		if err := reader.feedTurns.do(ctx, func() error { return s.feedLimiter.WaitN(ctx, len(page.records)+len(page.entries)) }); err != nil {
-			return err
-		}
-		cursor.SkippedEntries = cursor.SkippedEntries || page.skippedEntries
-		return out.Send(&pb.ReadFeedResponse{Records: page.records, Entries: page.entries, Cursor: cursor.String()})
-	}
-	return s.run(ctx, reader.feedTurns, req.Msg.After, page.wantsEntries, stream)
+		return out.Send(&pb.ReadFeedResponse{Records: page.records, Cursor: cursor})
+	})
 }
 
-// feedPage reuses its messages for every page.
-type feedPage struct {
-	wantsEntries   bool
-	skippedEntries bool
-	records        []*pb.Record
-	entries        []*pb.Entry
-	recordMessages []*recordMessage
-	entryMessages  []*entryMessage
+// recordPage reuses its messages for every page.
+type recordPage struct {
+	messages []*recordMessage
+	records  []*pb.Record
 }
 
-func (p *feedPage) fill(batches []feed.Batch) error {
-	p.records = p.records[:0]
-	p.entries = p.entries[:0]
-	for _, b := range batches {
-		if err := ledger.Scan(b.Epoch, b.Records, p.add); err != nil {
-			return err
-		}
+func (p *recordPage) add(r *ledger.Record) {
+	if r.Market == registry.Market {
+		return
 	}
-	return nil
-}
-
-func (p *feedPage) add(r *ledger.Record) {
-	switch {
-	case r.Kind.OnStatement() && p.wantsEntries:
-		p.entries = append(p.entries, reuse(&p.entryMessages, len(p.entries)).encode(r))
-	case r.Kind.OnStatement():
-		p.skippedEntries = true
-	case r.Market != registry.Market:
-		p.records = append(p.records, reuse(&p.recordMessages, len(p.records)).encode(r))
+	if len(p.records) == len(p.messages) {
+		p.messages = append(p.messages, new(recordMessage))
 	}
-}
-
-// reuse returns the ith message, which it makes if there are only i.
-func reuse[M any](messages *[]*M, i int) *M {
-	if i == len(*messages) {
-		*messages = append(*messages, new(M))
-	}
-	return (*messages)[i]
+	p.records = append(p.records, p.messages[len(p.records)].encode(r))
 }
 
 func (s feedService) ReadLog(ctx context.Context, req *connect.Request[pb.ReadLogRequest], out *connect.ServerStream[pb.ReadLogResponse]) error {
@@ -100,22 +76,17 @@ func (s feedService) ReadLog(ctx context.Context, req *connect.Request[pb.ReadLo
 		return tooManyBackups.err()
 	}
 	defer reader.backups.release(1)
-	send := func(batches []feed.Batch, cursor *feed.Cursor) error {
-		return out.Send(&pb.ReadLogResponse{Batches: each(batches, encodeBatch), Cursor: cursor.String()})
-	}
-	return s.run(ctx, reader.backupTurns, req.Msg.After, true, feed.Stream{Send: send})
+	return s.run(ctx, reader.backupTurns, req.Msg.After, false, func(batches []feed.Batch, cursor string) error {
+		return out.Send(&pb.ReadLogResponse{Batches: each(batches, encodeBatch), Cursor: cursor})
+	})
 }
 
 func encodeBatch(b feed.Batch) *pb.LogBatch {
 	return &pb.LogBatch{Shard: uint32(b.Slot), Epoch: uint64(b.Epoch), Records: b.Records}
 }
 
-// run gives a stream its source and its cursor, and runs it.
-func (s feedService) run(ctx context.Context, t turns, after string, wantsEntries bool, stream feed.Stream) error {
+func (s feedService) run(ctx context.Context, t turns, after string, follow bool, send func([]feed.Batch, string) error) error {
 	cursor, err := feed.Resume(after, s.config.Cluster, s.config.Shards)
-	if err == nil && wantsEntries && cursor.SkippedEntries {
-		err = feed.ErrSkippedEntries
-	}
 	if err != nil {
 		return feedError(err)
 	}
@@ -125,8 +96,7 @@ func (s feedService) run(ctx context.Context, t turns, after string, wantsEntrie
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.stopping, cancel)()
-	stream.Source = fairSource{s.feed, t}
-	stream.Cursor = cursor
+	stream := feed.Stream{Source: fairSource{s.feed, t}, Cursor: cursor, Follow: follow, Send: send}
 	if err = stream.Run(ctx); err != nil && s.stopping.Err() != nil {
 		return shuttingDown.err()
 	}

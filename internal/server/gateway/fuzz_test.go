@@ -48,12 +48,7 @@ func FuzzCalls(f *testing.F) {
 	f.Add(marshal(f, items(0, 1).Items[0]))
 	f.Add(marshal(f, &pb.CreateMarketsRequest{Markets: []*pb.Market{{Id: "north.a", Selections: 2}}}))
 
-	f.Add([]byte(`{"account":"north.ana","requestId":"d","amount":5}`))
-	f.Add([]byte(`{"market":"north.a","account":"north.ana","requestId":"p","amount":5}`))
-	f.Add([]byte(`{"writes":[{},{"payOut":{}},{"setAccountStatus":{"account":"south.bo","requestId":"f","status":2}}]}`))
-
-	backend := &fakeBackend{t: f, decide: accept}
-	backend.putFundsInForce()
+	backend := &fakeBackend{decide: accept}
 	s := newServer(backend)
 	f.Fuzz(func(t *testing.T, body []byte) {
 		backend.t = t

@@ -97,18 +97,14 @@ func (s *Server) GuardMemory(ctx context.Context) {
 }
 
 // check costs next to nothing unless the memory that is not known to be the node's has grown.
-// A growing ledger is mostly explained by the profile that the runtime keeps anyway. Only what that
-// leaves is worth a collection, which comes straight after another, and delays a busy node's bets.
+// A growing ledger causes one census each time that it has grown by a whole allowance.
 func (g *guard) check(ctx context.Context) {
 	defer g.resumeInput()
 	stats := g.look()
 	allowed := g.allowance(stats)
 	g.nodeHeap = min(g.nodeHeap, stats.liveHeap)
-	if g.unexplained(stats) > allowed && stats.stacks <= allowed {
-		g.nodeHeap = min(max(g.nodeHeap, lastCensus().node), stats.liveHeap)
-	}
-	if g.unexplained(stats) <= allowed {
-		g.unclaimed = min(g.unclaimed, g.unexplained(stats))
+	if stats.stacks+stats.liveHeap-g.nodeHeap <= allowed {
+		g.unclaimed = min(g.unclaimed, stats.stacks+stats.liveHeap-g.nodeHeap)
 		return
 	}
 	held := stats.stacks
@@ -118,10 +114,6 @@ func (g *guard) check(ctx context.Context) {
 	if allowed = max(allowed, g.allowance(stats)); held > allowed {
 		g.shed(ctx, held, allowed)
 	}
-}
-
-func (g *guard) unexplained(stats memoryStats) int64 {
-	return stats.stacks + stats.liveHeap - g.nodeHeap
 }
 
 // allowance is what clients may really hold: what they have drawn from the budgets, a quarter

@@ -80,23 +80,6 @@ func TestTheGuardDropsNobodyBecauseTheNodeHasGrown(t *testing.T) {
 	runtime.KeepAlive(ledger)
 }
 
-func TestGrowthThatTheProfileExplainsCostsNoCollection(t *testing.T) {
-	h, _ := startGuarded(t)
-	ledger := wire.Bytes(nil, make([]byte, 2*leakBytes))
-	runtime.GC()
-	forced := func() uint32 {
-		var stats runtime.MemStats
-		runtime.ReadMemStats(&stats)
-		return stats.NumForcedGC
-	}
-	before := forced()
-	h.server.guard.check(t.Context())
-	if n := forced() - before; n > 0 {
-		t.Errorf("the guard forced %d collections", n)
-	}
-	runtime.KeepAlive(ledger)
-}
-
 func TestGoroutinesThatHaveEndedAreNobodys(t *testing.T) {
 	const goroutines = 30_000 // Their descriptors take over 12 MiB.
 	liveHeap()

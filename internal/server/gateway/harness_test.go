@@ -26,12 +26,10 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/client"
-	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/node"
-	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/registry/registrytest"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
@@ -97,20 +95,11 @@ func (b *fakeBackend) Recover(p lease.Permission) error {
 	return nil
 }
 
-func (b *fakeBackend) putFundsInForce() {
-	must(b.t, b.Amend(b.t.Context(), registry.Change{Kind: registry.ProtocolRaised, Protocol: protocol.Funds}))
-}
-
 // accept records whatever is asked.
 func accept(r *ledger.Request) *shard.Answer {
 	rec := ledger.Record{
 		Key: r.Key, Position: 7, Epoch: 3, Outcome: ledger.Accepted, DecidedAt: 1_800_000_000_000_250,
 		Bet: r.Bet, Liability: r.Bet.Stake, Status: r.Status, Rules: r.Rules,
-	}
-	if r.Kind != ledger.OnMarket {
-		rec.Op = r.Op
-		rec.Amount = r.Amount
-		rec.MarketVersion = r.MarketVersion
 	}
 	switch r.Op {
 	case ledger.Resolve:

@@ -205,32 +205,6 @@ func TestHalfSentMessagesAndUnreadAnswersAreCutOff(t *testing.T) {
 	}
 }
 
-func TestOnlySoManyUnreadAnswersAreLeftUncharged(t *testing.T) {
-	const calls, most = 100, 20
-	h := start(t, hold, func(l *limits) {
-		l.unattended = most
-		l.sendTimeout = time.Hour
-	})
-	ctx, leave := context.WithCancel(t.Context())
-	a := h.newAttacker(ctx)
-	for range calls {
-		a.call(homewardv1connect.BetServicePlaceBetProcedure, placeJSON)
-	}
-	held := h.takeHeld(calls)
-	unattended := &h.server.usage.unattended
-	for i, call := range held[:most] {
-		acceptHeld(call)
-		eventually(t, "the answer is left", func() bool { return unattended.Load() == int64(i+1) })
-	}
-	acceptHeld(held[most:]...)
-	awaitQuiet()
-	if n := unattended.Load(); n != most {
-		t.Errorf("%d answers were left", n)
-	}
-	leave()
-	eventually(t, "every stream is counted out", func() bool { return unattended.Load() == 0 })
-}
-
 func TestCallsStayChargedAfterTheirClientHangsUp(t *testing.T) {
 	h := start(t, hold, roomForBets(4))
 	ctx, hangUp := context.WithCancel(t.Context())

@@ -19,12 +19,6 @@ const (
 	maxUnstarted       = 32 // Requests whose handlers have not started.
 )
 
-// An answer may be left to net/http if it is this small, and its connection has so many requests open.
-const (
-	maxLeftBytes   = 2 << 10
-	busyConnection = 8
-)
-
 // What each thing that a client can hold is charged against its budget, in bytes.
 // These are estimates of resident memory: see journal/hostile-clients.md.
 const (
@@ -62,8 +56,6 @@ type limits struct {
 	connections, feeds, backups int64
 	// A stream is paused while this many records wait for its client to read them.
 	unread int64
-	// How many streams of HTTP/2 may be open with no handler, before no more answers are left to net/http.
-	unattended int64
 	// A token's requests give way after this many.
 	quota int
 
@@ -92,7 +84,6 @@ var defaultLimits = limits{
 	backups:           16,
 	quota:             defaultQuota(),
 	unread:            8192,
-	unattended:        1024,
 	headerTimeout:     10 * time.Second,
 	receiveTimeout:    10 * time.Second,
 	sendTimeout:       10 * time.Second,

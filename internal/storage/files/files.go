@@ -67,3 +67,18 @@ type File interface {
 	// write does not fill the disk's queue at its final sync. It makes nothing durable.
 	WriteBack() error
 }
+
+// Copy copies a file and syncs the copy, but not its directory.
+func Copy(fsys FS, from, to string) error {
+	in, err := fsys.Open(from)
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	out, err := fsys.Create(to)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(out, in)
+	return errors.Join(err, out.Sync(), out.Close())
+}

@@ -388,39 +388,3 @@ func TestAnEntryBesideABadSectorCanBeRead(t *testing.T) {
 		t.Errorf("read %d entries: %v", len(entries), err)
 	}
 }
-
-// Another entry of the segment may have no copy anywhere, and the segment is then never healed.
-func TestACopyCanBeReadBeforeItsSegmentIsHealed(t *testing.T) {
-	p := newPatient(t, 1)
-	p.open()
-	bad, path, offset := p.locate()
-	must(t, p.dir.mem().FailReads(path, offset, 1<<10))
-	p.clock.Advance(5 * time.Second)
-	p.Fill(shards[0], []shard.Entry{bad})
-	p.clock.Advance(5 * time.Second)
-	_, log := p.Replica(shards[0])
-	got, err := log.Entries(bad.Index, bad.Index+1, 1<<20)
-	if err != nil || len(p.Holes()) == 0 || string(got[0].Data) != string(bad.Data) {
-		t.Errorf("with the holes %v it read %v, %v", p.Holes(), got, err)
-	}
-}
-
-func TestACopyIsNotReadInPlaceOfTheEntryThatReplacedIt(t *testing.T) {
-	p := newPatient(t, 1)
-	p.open()
-	old, path, offset := p.locate()
-	must(t, p.dir.mem().FailReads(path, offset, 4<<10))
-	p.clock.Advance(5 * time.Second)
-	p.Fill(shards[0], []shard.Entry{old})
-	stored, log := p.Replica(shards[0])
-	epoch := stored.Epochs[len(stored.Epochs)-1].Epoch + 1
-	next := shard.Entry{Point: shard.Point{Index: old.Index, Epoch: epoch}, Data: []byte("another history")}
-	p.Write([]shard.Write{{Shard: shards[0], Entries: []shard.Entry{next}}}, func(err error) { must(t, err) })
-	p.clock.Advance(0)
-	tail := slices.Max(p.segments())
-	offset = int64(strings.Index(contentsOf(t, p.dir.fs, tail)[tail], string(next.Data)))
-	must(t, p.dir.mem().FlipBit(tail, offset, 0))
-	if got, err := log.Entries(old.Index, old.Index+1, 0); !errors.Is(err, ledger.ErrMending) {
-		t.Errorf("it read %v, %v", got, err)
-	}
-}

@@ -1,13 +1,11 @@
-// Package examples runs the programs in examples/ as a reader would, puts their bets
+// Package examples runs the wallets in examples/ as a reader would, puts their bets
 // in doubt with real faults, and holds their money against the ledger.
 package examples
 
 import (
-	"cmp"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -18,20 +16,20 @@ import (
 )
 
 const (
-	market = "north.final"
-	funds  = 100_000
+	market, account = "north.final", "ana"
+	funds           = 100_000
 )
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
-func TestGoExample(t *testing.T) {
+func TestGoWallet(t *testing.T) {
 	t.Parallel()
-	program := filepath.Join(t.TempDir(), "example")
+	program := filepath.Join(t.TempDir(), "wallet")
 	harness.Run(t, exec.Command("go", "build", "-C", harness.Path(), "-o", program, "./examples/go"))
-	tryExample(t, program)
+	tryWallet(t, program)
 }
 
-func TestTypeScriptExample(t *testing.T) {
+func TestTypeScriptWallet(t *testing.T) {
 	t.Parallel()
 	node, npm := harness.Need(t, "node", "nodejs"), harness.Need(t, "npm", "npm")
 	// It is built in a copy, from only the files that a fresh clone has.
@@ -46,27 +44,14 @@ func TestTypeScriptExample(t *testing.T) {
 	}
 	harness.Run(t, exec.Command(npm, "--prefix", dir, "ci", "--no-audit"))
 	harness.Run(t, exec.Command(npm, "--prefix", dir, "run", "build"))
-	tryExample(t, node, filepath.Join(dir, "dist/main.js"))
+	tryWallet(t, node, filepath.Join(dir, "dist/main.js"))
 }
 
-func tryExample(t *testing.T, command ...string) {
-	for _, account := range []string{"north.ana", "ana"} {
-		t.Run(account, func(t *testing.T) {
-			t.Parallel()
-			tryAccount(t, command, account)
-		})
-	}
-}
-
-func tryAccount(t *testing.T, command []string, account string) {
+func tryWallet(t *testing.T, command ...string) {
 	c := harness.Start(t, rig.Options{TLS: true})
 	sdk := c.Client()
 	harness.Must(t, sdk.CreateMarkets(t.Context(), &client.Market{Id: market, Selections: 3}))
-	if client.Funded(account) {
-		_, err := sdk.Deposit(t.Context(), client.Deposit{Account: account, Amount: funds})
-		harness.Must(t, err)
-	}
-	w := startBettor(t, slices.Concat(command, []string{bettorsClusterFile(t, c), market, account}), account)
+	w := startWallet(t, append(command, walletsClusterFile(t, c), market, account))
 	fault := func(action string, sites ...string) func() {
 		return func() {
 			for _, site := range sites {
@@ -77,24 +62,14 @@ func tryAccount(t *testing.T, command []string, account string) {
 
 	w.reach("accepted", func() string { return w.bet("back 1 250 1000") })
 	w.reach("accepted", func() string { return w.bet("lay 2 333 7") })
-	w.reach("unknown_selection", func() string { return w.bet("back 4 250 1000") })
-	if client.Funded(account) {
-		w.reach("insufficient_funds", func() string { return w.bet("lay 1 100000 1000") })
-	}
+	w.reach("rejected", func() string { return w.bet("back 4 250 1000") })
+	w.reach("no-funds", func() string { return w.bet("lay 1 100000 1000") })
 
 	// The owner takes this bet, and cannot answer until it has a second site.
-	stalled := func() string {
+	w.reach("accepted", func() string {
 		return w.betInDoubt("lay 3 410 33", fault("pause", "south", "witness"), fault("resume", "south", "witness"))
-	}
-	if client.Funded(account) {
-		// Only its debit is taken, so it races with its resolve. Either fate is right, if the money follows.
-		if outcome := stalled(); outcome != "accepted" && outcome != "aborted" {
-			t.Fatalf("a bet that its account could pay for ended as %s", outcome)
-		}
-	} else {
-		w.reach("accepted", stalled)
-	}
-	// Nobody hears this one, and it looks just the same to the example.
+	})
+	// Nobody hears this one, and it looks just the same to the wallet.
 	w.reach("aborted", func() string {
 		return w.betInDoubt("back 1 250 500", fault("kill", "north", "south", "witness"), fault("start", "north", "south", "witness"))
 	})
@@ -106,17 +81,11 @@ func tryAccount(t *testing.T, command []string, account string) {
 	ledger, err := sdk.ReadMarket(t.Context(), client.Read{Market: market, Limit: 1000})
 	harness.Must(t, err)
 	w.mustAgreeWith(ledger)
-	if client.Funded(account) {
-		harness.Await(t, "all that was not staked to be in the balance", func() error {
-			a, err := sdk.ReadAccount(t.Context(), client.AccountRead{Account: account})
-			return cmp.Or(err, harness.Expect(a.GetHeld() == 0 && a.GetBalance() == funds-w.staked, "%d is staked, and the account is %v", w.staked, a))
-		})
-	}
 }
 
-// bettorsClusterFile returns a cluster.json whose token may only bet.
-func bettorsClusterFile(t *testing.T, c *harness.Cluster) string {
-	token, err := exec.Command(harness.Binary(t), "token", "create", "shop", "--role", "bets", "--dir", c.Dir).Output()
+// walletsClusterFile returns a cluster.json whose token may only bet.
+func walletsClusterFile(t *testing.T, c *harness.Cluster) string {
+	token, err := exec.Command(harness.Binary(t), "token", "create", "wallet", "--role", "bets", "--dir", c.Dir).Output()
 	harness.Must(t, err)
 	cluster, file := c.Cluster, filepath.Join(t.TempDir(), "cluster.json")
 	cluster.Token = strings.TrimSpace(string(token))

@@ -88,11 +88,15 @@ func TestOfTwoExportsAtOnceOneStops(t *testing.T) {
 
 func TestTheFirstSchemaGainsTheLaterColumns(t *testing.T) {
 	db, c, w := startPostgres(t), harness.Start(t, rig.Options{}), mixed(time.Second)
-	db.createVersion3()
-	db.exec(`ALTER TABLE homeward.records DROP market_version, DROP asked_by, DROP blanket;
+	export := func() {
+		harness.Run(t, exec.Command(harness.Binary(t), "export", "--dir", c.Dir, "--postgres", db.url))
+	}
+	export()
+	_, err := db.conn.Exec(t.Context(), `ALTER TABLE homeward.records DROP market_version, DROP asked_by, DROP blanket;
 		UPDATE homeward.feed_cursor SET version = 1`)
+	harness.Must(t, err)
 	c.Load(w)()
-	db.export(c)
+	export()
 	ledger, _ := readLedger(t, c, w.MarketIDs())
 	db.mustEqual(ledger)
 }
@@ -129,7 +133,7 @@ func (e *exporter) stop(signal syscall.Signal) error {
 }
 
 type place struct {
-	book     string // A market or an account.
+	market   string
 	position uint64
 }
 
@@ -157,14 +161,14 @@ type row struct {
 	Market                           string
 	Position, Epoch                  uint64
 	AskedBy                          *string
-	Blanket, Payout, FundedOnly      *bool
+	Blanket                          *bool
 	Account, RequestID               *string
 	Outcome, Reason, Side, Status    *string
 	Liability                        int64
 	DecidedAt                        time.Time
 	Selection, Price, Selections     *uint32
 	Version, MarketVersion           *uint64
-	Stake, Amount                    *int64
+	Stake                            *int64
 	MinStake, MaxStake, MaxLiability *int64
 }
 
@@ -175,24 +179,22 @@ func orZero[T any](p *T) (value T) {
 	return value
 }
 
-func enum(values map[string]int32, prefix string, word *string) int32 {
-	return values[prefix+strings.ToUpper(orZero(word))]
-}
-
 func (r row) record() *pb.Record {
+	enum := func(values map[string]int32, prefix string, word *string) int32 {
+		return values[prefix+strings.ToUpper(orZero(word))]
+	}
 	m := &pb.Record{
 		Market: r.Market, Position: r.Position, Epoch: r.Epoch, Account: orZero(r.Account), RequestId: orZero(r.RequestID),
 		Outcome: pb.Outcome(enum(pb.Outcome_value, "OUTCOME_", r.Outcome)), Reason: pb.Reason(enum(pb.Reason_value, "REASON_", r.Reason)),
 		Liability: r.Liability, DecidedAt: timestamppb.New(r.DecidedAt),
 		Status: pb.MarketStatus(enum(pb.MarketStatus_value, "MARKET_STATUS_", r.Status)), Version: orZero(r.Version),
 		MarketVersion: orZero(r.MarketVersion), AskedBy: orZero(r.AskedBy), Blanket: orZero(r.Blanket),
-		Payout: orZero(r.Payout), Amount: orZero(r.Amount),
 	}
 	if r.Side != nil {
 		m.Bet = &pb.Bet{Selection: *r.Selection, Side: pb.Side(enum(pb.Side_value, "SIDE_", r.Side)), Price: *r.Price, Stake: *r.Stake}
 	}
 	if r.Selections != nil {
-		m.Rules = &pb.Rules{Selections: *r.Selections, MinStake: *r.MinStake, MaxStake: *r.MaxStake, MaxLiability: *r.MaxLiability, FundedOnly: orZero(r.FundedOnly)}
+		m.Rules = &pb.Rules{Selections: *r.Selections, MinStake: *r.MinStake, MaxStake: *r.MaxStake, MaxLiability: *r.MaxLiability}
 	}
 	return m
 }

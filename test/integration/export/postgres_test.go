@@ -78,22 +78,3 @@ func (db *database) awaitRecords(want int64) (have int64) {
 	})
 	return have
 }
-
-func (db *database) exec(statements string, args ...any) {
-	db.t.Helper()
-	_, err := db.conn.Exec(db.t.Context(), statements, args...)
-	harness.Must(db.t, err)
-}
-
-// createVersion3 makes the schema as the last build without funds did.
-func (db *database) createVersion3() {
-	schema, err := os.ReadFile("testdata/version-3.sql")
-	harness.Must(db.t, err)
-	db.exec("CREATE SCHEMA homeward; SET search_path = homeward;" + string(schema))
-}
-
-// export runs one export to its end.
-func (db *database) export(c *harness.Cluster) {
-	db.t.Helper()
-	harness.Run(db.t, exec.Command(harness.Binary(db.t), "export", "--dir", c.Dir, "--postgres", db.url))
-}

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/lab/audit"
@@ -28,18 +29,9 @@ func TestMain(m *testing.M) { harness.Main(m) }
 // usesNewest reports whether the cluster uses the feature that the newest version brings.
 // Whoever adds a version replaces its body.
 func (c *cluster) usesNewest() bool {
-	sdk, err := client.New(c.Cluster.Cluster, client.Options{NoResend: true})
+	receipt, err := c.sdk.SetMarketStatus(c.t.Context(), client.StatusChange{Market: "north.final", Status: pb.MarketStatus_MARKET_STATUS_SUSPENDED})
 	harness.Must(c.t, err)
-	defer sdk.Close()
-	var on bool
-	harness.Await(c.t, "a deposit to be taken, or refused until an upgrade", func() error {
-		_, err := sdk.Deposit(c.t.Context(), client.Deposit{Account: "north.ana", RequestID: "first", Amount: 1000})
-		if on = err == nil; on {
-			return nil
-		}
-		return harness.Mentions(err.Error(), "funds are not in force")
-	})
-	return on
+	return receipt.AskedBy != ""
 }
 
 func TestAnUpgradeNeedsNoStop(t *testing.T) {

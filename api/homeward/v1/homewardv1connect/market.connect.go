@@ -51,13 +51,6 @@ const (
 	// MarketServiceReadMarketsProcedure is the fully-qualified name of the MarketService's ReadMarkets
 	// RPC.
 	MarketServiceReadMarketsProcedure = "/homeward.v1.MarketService/ReadMarkets"
-	// MarketServicePayOutProcedure is the fully-qualified name of the MarketService's PayOut RPC.
-	MarketServicePayOutProcedure = "/homeward.v1.MarketService/PayOut"
-	// MarketServiceResolvePayoutProcedure is the fully-qualified name of the MarketService's
-	// ResolvePayout RPC.
-	MarketServiceResolvePayoutProcedure = "/homeward.v1.MarketService/ResolvePayout"
-	// MarketServiceGetPayoutProcedure is the fully-qualified name of the MarketService's GetPayout RPC.
-	MarketServiceGetPayoutProcedure = "/homeward.v1.MarketService/GetPayout"
 )
 
 // MarketServiceClient is a client for the homeward.v1.MarketService service.
@@ -85,15 +78,6 @@ type MarketServiceClient interface {
 	// gets one answer, in any order, and a bad item fails alone. An item takes room
 	// for as many records as its limit, so ask for no more than you need.
 	ReadMarkets(context.Context) *connect.BidiStreamForClient[v1.ReadMarketsRequest, v1.ReadMarketsResponse]
-	// PayOut moves money from a market's escrow to an account, once under its key. The
-	// market may have any status. A funded account is opened if need be, and can spend the
-	// money as soon as this returns. For a plain account it is only a record.
-	// AccountService's WriteBatch and WriteStream pay out in bulk.
-	PayOut(context.Context, *connect.Request[v1.PayOutRequest]) (*connect.Response[v1.PayOutResponse], error)
-	// ResolvePayout is ResolveBet for a payout's key.
-	ResolvePayout(context.Context, *connect.Request[v1.ResolvePayoutRequest]) (*connect.Response[v1.ResolvePayoutResponse], error)
-	// GetPayout is GetBet for a payout's key. Its not_found is never final.
-	GetPayout(context.Context, *connect.Request[v1.GetPayoutRequest]) (*connect.Response[v1.GetPayoutResponse], error)
 }
 
 // NewMarketServiceClient constructs a client for the homeward.v1.MarketService service. By default,
@@ -149,27 +133,6 @@ func NewMarketServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithIdempotency(connect.IdempotencyIdempotent),
 			connect.WithClientOptions(opts...),
 		),
-		payOut: connect.NewClient[v1.PayOutRequest, v1.PayOutResponse](
-			httpClient,
-			baseURL+MarketServicePayOutProcedure,
-			connect.WithSchema(marketServiceMethods.ByName("PayOut")),
-			connect.WithIdempotency(connect.IdempotencyIdempotent),
-			connect.WithClientOptions(opts...),
-		),
-		resolvePayout: connect.NewClient[v1.ResolvePayoutRequest, v1.ResolvePayoutResponse](
-			httpClient,
-			baseURL+MarketServiceResolvePayoutProcedure,
-			connect.WithSchema(marketServiceMethods.ByName("ResolvePayout")),
-			connect.WithIdempotency(connect.IdempotencyIdempotent),
-			connect.WithClientOptions(opts...),
-		),
-		getPayout: connect.NewClient[v1.GetPayoutRequest, v1.GetPayoutResponse](
-			httpClient,
-			baseURL+MarketServiceGetPayoutProcedure,
-			connect.WithSchema(marketServiceMethods.ByName("GetPayout")),
-			connect.WithIdempotency(connect.IdempotencyIdempotent),
-			connect.WithClientOptions(opts...),
-		),
 	}
 }
 
@@ -181,9 +144,6 @@ type marketServiceClient struct {
 	listMarkets       *connect.Client[v1.ListMarketsRequest, v1.ListMarketsResponse]
 	readMarket        *connect.Client[v1.ReadMarketRequest, v1.ReadMarketResponse]
 	readMarkets       *connect.Client[v1.ReadMarketsRequest, v1.ReadMarketsResponse]
-	payOut            *connect.Client[v1.PayOutRequest, v1.PayOutResponse]
-	resolvePayout     *connect.Client[v1.ResolvePayoutRequest, v1.ResolvePayoutResponse]
-	getPayout         *connect.Client[v1.GetPayoutRequest, v1.GetPayoutResponse]
 }
 
 // CreateMarkets calls homeward.v1.MarketService.CreateMarkets.
@@ -216,21 +176,6 @@ func (c *marketServiceClient) ReadMarkets(ctx context.Context) *connect.BidiStre
 	return c.readMarkets.CallBidiStream(ctx)
 }
 
-// PayOut calls homeward.v1.MarketService.PayOut.
-func (c *marketServiceClient) PayOut(ctx context.Context, req *connect.Request[v1.PayOutRequest]) (*connect.Response[v1.PayOutResponse], error) {
-	return c.payOut.CallUnary(ctx, req)
-}
-
-// ResolvePayout calls homeward.v1.MarketService.ResolvePayout.
-func (c *marketServiceClient) ResolvePayout(ctx context.Context, req *connect.Request[v1.ResolvePayoutRequest]) (*connect.Response[v1.ResolvePayoutResponse], error) {
-	return c.resolvePayout.CallUnary(ctx, req)
-}
-
-// GetPayout calls homeward.v1.MarketService.GetPayout.
-func (c *marketServiceClient) GetPayout(ctx context.Context, req *connect.Request[v1.GetPayoutRequest]) (*connect.Response[v1.GetPayoutResponse], error) {
-	return c.getPayout.CallUnary(ctx, req)
-}
-
 // MarketServiceHandler is an implementation of the homeward.v1.MarketService service.
 type MarketServiceHandler interface {
 	// CreateMarkets is safe to repeat. If any market is malformed, none is created.
@@ -256,15 +201,6 @@ type MarketServiceHandler interface {
 	// gets one answer, in any order, and a bad item fails alone. An item takes room
 	// for as many records as its limit, so ask for no more than you need.
 	ReadMarkets(context.Context, *connect.BidiStream[v1.ReadMarketsRequest, v1.ReadMarketsResponse]) error
-	// PayOut moves money from a market's escrow to an account, once under its key. The
-	// market may have any status. A funded account is opened if need be, and can spend the
-	// money as soon as this returns. For a plain account it is only a record.
-	// AccountService's WriteBatch and WriteStream pay out in bulk.
-	PayOut(context.Context, *connect.Request[v1.PayOutRequest]) (*connect.Response[v1.PayOutResponse], error)
-	// ResolvePayout is ResolveBet for a payout's key.
-	ResolvePayout(context.Context, *connect.Request[v1.ResolvePayoutRequest]) (*connect.Response[v1.ResolvePayoutResponse], error)
-	// GetPayout is GetBet for a payout's key. Its not_found is never final.
-	GetPayout(context.Context, *connect.Request[v1.GetPayoutRequest]) (*connect.Response[v1.GetPayoutResponse], error)
 }
 
 // NewMarketServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -316,27 +252,6 @@ func NewMarketServiceHandler(svc MarketServiceHandler, opts ...connect.HandlerOp
 		connect.WithIdempotency(connect.IdempotencyIdempotent),
 		connect.WithHandlerOptions(opts...),
 	)
-	marketServicePayOutHandler := connect.NewUnaryHandler(
-		MarketServicePayOutProcedure,
-		svc.PayOut,
-		connect.WithSchema(marketServiceMethods.ByName("PayOut")),
-		connect.WithIdempotency(connect.IdempotencyIdempotent),
-		connect.WithHandlerOptions(opts...),
-	)
-	marketServiceResolvePayoutHandler := connect.NewUnaryHandler(
-		MarketServiceResolvePayoutProcedure,
-		svc.ResolvePayout,
-		connect.WithSchema(marketServiceMethods.ByName("ResolvePayout")),
-		connect.WithIdempotency(connect.IdempotencyIdempotent),
-		connect.WithHandlerOptions(opts...),
-	)
-	marketServiceGetPayoutHandler := connect.NewUnaryHandler(
-		MarketServiceGetPayoutProcedure,
-		svc.GetPayout,
-		connect.WithSchema(marketServiceMethods.ByName("GetPayout")),
-		connect.WithIdempotency(connect.IdempotencyIdempotent),
-		connect.WithHandlerOptions(opts...),
-	)
 	return "/homeward.v1.MarketService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case MarketServiceCreateMarketsProcedure:
@@ -351,12 +266,6 @@ func NewMarketServiceHandler(svc MarketServiceHandler, opts ...connect.HandlerOp
 			marketServiceReadMarketHandler.ServeHTTP(w, r)
 		case MarketServiceReadMarketsProcedure:
 			marketServiceReadMarketsHandler.ServeHTTP(w, r)
-		case MarketServicePayOutProcedure:
-			marketServicePayOutHandler.ServeHTTP(w, r)
-		case MarketServiceResolvePayoutProcedure:
-			marketServiceResolvePayoutHandler.ServeHTTP(w, r)
-		case MarketServiceGetPayoutProcedure:
-			marketServiceGetPayoutHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -388,16 +297,4 @@ func (UnimplementedMarketServiceHandler) ReadMarket(context.Context, *connect.Re
 
 func (UnimplementedMarketServiceHandler) ReadMarkets(context.Context, *connect.BidiStream[v1.ReadMarketsRequest, v1.ReadMarketsResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.MarketService.ReadMarkets is not implemented"))
-}
-
-func (UnimplementedMarketServiceHandler) PayOut(context.Context, *connect.Request[v1.PayOutRequest]) (*connect.Response[v1.PayOutResponse], error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.MarketService.PayOut is not implemented"))
-}
-
-func (UnimplementedMarketServiceHandler) ResolvePayout(context.Context, *connect.Request[v1.ResolvePayoutRequest]) (*connect.Response[v1.ResolvePayoutResponse], error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.MarketService.ResolvePayout is not implemented"))
-}
-
-func (UnimplementedMarketServiceHandler) GetPayout(context.Context, *connect.Request[v1.GetPayoutRequest]) (*connect.Response[v1.GetPayoutResponse], error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.MarketService.GetPayout is not implemented"))
 }

@@ -54,22 +54,6 @@ export const table = (headings, rows) =>
 
 export const empty = (text) => html("p", { class: "empty" }, text);
 
-export const headline = (level, text) => html("p", { class: "short" }, icon(level), text);
-
-export const facts = (rows) => html("dl", {}, rows.flatMap(([name, value]) => [html("dt", {}, name), html("dd", {}, value)]));
-
-// plain turns OUTCOME_ACCEPTED into "accepted", and MARKET_STATUS_OPEN into "open".
-export const plain = (value) => value.replace(/^([A-Z]+_STATUS|ENTRY_KIND|[A-Z]+)_/, "").replaceAll("_", " ").toLowerCase();
-
-// Money is a 64-bit count of minor units, so it must never pass through a Number.
-export const money = (units = "0") => BigInt(units).toLocaleString("en");
-
-const odds = (price) => `${Math.floor(price / 100)}.${String(price % 100).padStart(2, "0")}`;
-
-export const betWords = (bet) => `${plain(bet.side)} selection ${bet.selection} at ${odds(bet.price)}`;
-
-export const outcomeWords = ({ outcome, reason }) => (reason ? `${plain(outcome)}: ${plain(reason)}` : plain(outcome));
-
 export const number = (n) => n.toLocaleString("en", { maximumFractionDigits: n < 10 ? 1 : 0 });
 
 export const clock = (time) => new Date(time).toLocaleTimeString("en-GB");

@@ -7,8 +7,6 @@ import { showShards, showWitness } from "./shards.js";
 import { showSites, showTimeline } from "./sites.js";
 import { showNoAnswer, showVerdict } from "./verdict.js";
 import "./search.js";
-import { accountDesk } from "./account.js";
-import { marketDesk } from "./market.js";
 
 const everyMs = 1000;
 // A node needs up to 1.2 s when others fall silent as it asks them.
@@ -37,7 +35,8 @@ async function refresh() {
 
 function show(view) {
   last = view;
-  $("panels").classList.remove("blank", "stale");
+  $("panels").hidden = false;
+  $("panels").classList.remove("stale");
   fill($("source"), "Seen from ", html("b", {}, view.served_by), ` at ${clock(view.at)}`);
   showVerdict(view);
   showSites(view);
@@ -49,7 +48,7 @@ function show(view) {
 }
 
 function showStale() {
-  $("panels").classList.toggle("blank", !last);
+  $("panels").hidden = !last;
   $("panels").classList.add("stale");
   if (!last) fill($("source"));
   showNoAnswer(last);
@@ -57,14 +56,7 @@ function showStale() {
 
 function reveal(signedIn) {
   $("sign-in").hidden = signedIn;
-  $("console").hidden = $("sign-out").hidden = $("tabs").hidden = !signedIn;
-}
-
-function chooseTab(funds) {
-  $("panels").hidden = funds;
-  $("funds").hidden = !funds;
-  $("tab-cluster").ariaPressed = !funds;
-  $("tab-funds").ariaPressed = funds;
+  $("console").hidden = $("sign-out").hidden = !signedIn;
 }
 
 // askForToken also takes off the page all that the last token could see.
@@ -73,8 +65,6 @@ function askForToken(refusal) {
   last = undefined;
   for (const id of ["source", "verdict", "summary", "sites", "timeline", "rate", "latency", "markets", "shards", "witness", "record"]) fill($(id));
   $("search").reset();
-  accountDesk.clear();
-  marketDesk.clear();
   document.title = "Homeward";
   fill($("refusal"), refusal);
   reveal(false);
@@ -88,8 +78,6 @@ $("sign-in").addEventListener("submit", (event) => {
   refresh();
 });
 $("sign-out").addEventListener("click", () => askForToken(""));
-$("tab-cluster").addEventListener("click", () => chooseTab(false));
-$("tab-funds").addEventListener("click", () => chooseTab(true));
 addEventListener("hashchange", () => adoptFragment() && refresh());
 document.addEventListener("visibilitychange", () => {
   // A hidden tab asks nothing, so neither its title nor its panels may pass for news.

@@ -1,0 +1,71 @@
+import { randomUUID } from "node:crypto";
+import { Outcome, type Record, Side } from "./gen/homeward/v1/record_pb.js";
+import { type Homeward, type Key, type Terms, undecided } from "./homeward.js";
+
+// How long a bettor waits for a bet before the wallet resolves it instead.
+const patienceMs = 400;
+
+// One account's money, as bigint: a number cannot hold 64 bits. In your system, reserve and
+// settle are each one database transaction, and after a crash you resolve every hold that is left.
+export class Wallet {
+  private readonly holds = new Map<string, bigint>(); // Money that a bet may or may not have taken.
+  private staked = 0n; // Money that accepted bets took.
+
+  constructor(
+    private readonly homeward: Homeward,
+    private readonly account: string,
+    private available: bigint,
+  ) {}
+
+  // Returns once the bet's money is either staked or available again. After an error it may still be held.
+  async bet(market: string, terms: Terms): Promise<void> {
+    // The key is stored before the bet is sent, so that no crash can leave a bet that we do not know of.
+    const key = { market, account: this.account, requestId: randomUUID() };
+    if (!this.reserve(key, liability(terms))) return;
+
+    let record: Record;
+    try {
+      record = await this.homeward.placeBet(key, terms, patienceMs);
+    } catch (error) {
+      if (!undecided(error)) {
+        this.settle(key, "failed", 0n); // This was the only attempt, and it recorded nothing.
+        throw error;
+      }
+      // Silence is not a no. To free the money now could let it be spent twice.
+      this.show(key, "in-doubt");
+      record = await this.homeward.resolveBet(key);
+    }
+    this.settle(key, Outcome[record.outcome].toLowerCase(), record.liability);
+  }
+
+  private reserve(key: Key, amount: bigint): boolean {
+    if (amount > this.available) {
+      this.show(key, "no-funds");
+      return false;
+    }
+    this.available -= amount;
+    this.holds.set(key.requestId, amount);
+    this.show(key, "reserved");
+    return true;
+  }
+
+  // Ends a hold. A record's liability is what it took: nothing, unless it was accepted.
+  private settle(key: Key, outcome: string, taken: bigint): void {
+    const held = this.holds.get(key.requestId);
+    if (held === undefined) return; // The same record may come twice, and must count once.
+    this.holds.delete(key.requestId);
+    this.available += held - taken;
+    this.staked += taken;
+    this.show(key, outcome);
+  }
+
+  private show(key: Key, what: string): void {
+    const held = [...this.holds.values()].reduce((sum, amount) => sum + amount, 0n);
+    console.log(`${key.requestId} ${what.padEnd(8)} available=${this.available} held=${held} staked=${this.staked}`);
+  }
+}
+
+// The most that a bet can lose.
+function liability({ side, price, stake }: Terms): bigint {
+  return side === Side.BACK ? stake : (stake * BigInt(price - 100) + 99n) / 100n;
+}
