@@ -1,0 +1,68 @@
+// Package knownissue marks a test as expected to fail, because it shows a bug that is still open.
+//
+// The test really runs, in a process of its own, since it may end in a panic. If it passes, skips itself
+// or fails in another way, that is a failure: so a mended bug cannot stay on the list, nor a new one hide behind it.
+package knownissue
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+)
+
+// Variable, if set, makes every marked test run as an ordinary one, and so show its failure.
+const Variable = "HOMEWARD_KNOWN_ISSUES"
+
+// StillFails runs the calling test again, and checks that it fails with output that matches symptom, a regular expression.
+// The issue is the bug's name under "Known issues" in the README. Call it first, but after any reason to skip:
+//
+//	if knownissue.StillFails(t, "late-link", `decided no bet for`) {
+//		return
+//	}
+//
+// It returns false in that second run, which so goes on to the test's body.
+func StillFails(t *testing.T, issue, symptom string) bool {
+	t.Helper()
+	if os.Getenv(Variable) != "" {
+		return false
+	}
+	output, err := runAlone(t)
+	if err := judge(output, err, regexp.MustCompile(symptom)); err != nil {
+		t.Fatalf("known issue %s: %v\n%s", issue, err, output)
+	}
+	t.Logf("known issue %s: failed as expected; %s=1 shows how", issue, Variable)
+	return true
+}
+
+func runAlone(t *testing.T) ([]byte, error) {
+	levels := strings.Split(t.Name(), "/")
+	for i, name := range levels {
+		levels[i] = "^" + regexp.QuoteMeta(name) + "$"
+	}
+	args := []string{"-test.run=" + strings.Join(levels, "/"), fmt.Sprint("-test.short=", testing.Short())}
+	if deadline, ok := t.Deadline(); ok {
+		args = append(args, fmt.Sprint("-test.timeout=", time.Until(deadline)))
+	}
+	command := exec.CommandContext(t.Context(), os.Args[0], args...)
+	command.Env = append(os.Environ(), Variable+"=1")
+	return command.CombinedOutput()
+}
+
+// judge returns nil if a run ended as the known issue makes it end.
+func judge(output []byte, ended error, symptom *regexp.Regexp) error {
+	var failed *exec.ExitError
+	switch {
+	case ended == nil:
+		return errors.New("the test no longer fails; if the bug is mended, take away this mark and its line in the README")
+	case !errors.As(ended, &failed):
+		return fmt.Errorf("the test could not run: %w", ended)
+	case !symptom.Match(output):
+		return fmt.Errorf("the test fails for another reason than %q", symptom)
+	}
+	return nil
+}

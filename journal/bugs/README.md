@@ -1,0 +1,3 @@
+# Bugs
+
+One page for each: how it showed, its cause, the fix, its test, and what the fix cost.
