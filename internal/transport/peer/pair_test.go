@@ -2,9 +2,7 @@ package peer
 
 import (
 	"log/slog"
-	"math/rand/v2"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -13,6 +11,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/lab/relay"
+	"github.com/kestrel-odds/homeward/internal/lab/rig"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/transport/credentials"
@@ -65,14 +64,12 @@ func newPair(t testing.TB, delay time.Duration) *pair {
 	return p
 }
 
-// freeAddress avoids the ports that the kernel gives to outgoing connections.
+// freeAddress stays reserved until the test ends, so that no other test takes it.
 func (p *pair) freeAddress() string {
-	for {
-		if l, err := socket.Listen("127.0.0.1:" + strconv.Itoa(10000+rand.IntN(22000))); err == nil {
-			defer l.Close()
-			return l.Addr().String()
-		}
-	}
+	address, release, err := rig.ReserveAddress()
+	p.must(err)
+	p.Cleanup(release)
+	return address
 }
 
 func (p *pair) must(err error) {
