@@ -339,3 +339,21 @@ func TestReadersOfOldKeysCannotKeepACappedBetOut(t *testing.T) {
 	finishReads(&r.effects)
 	r.want(r.decided, "[new]")
 }
+
+func TestAnOwnerReadThatWaitsForTheDiskDoesNotOutliveItsEpoch(t *testing.T) {
+	for next, want := range map[string]string{"stays": "[page-of-1]", "steps down": "[unavailable]", "is elected again": "[unavailable]"} {
+		r := newCallsRig(t)
+		r.ask(ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: "north.m"}, Limit: 9})
+		r.lease.Accept(three, south, r.lease.Renew(0), 0)
+		r.confirmReads()
+		r.startLookups()
+		switch next {
+		case "steps down":
+			r.lease = nil
+		case "is elected again":
+			r.lease = lease.Begin(north, time.Second, lease.Renewal{}, 0)
+		}
+		finishReads(&r.effects)
+		r.want(r.answers(), want)
+	}
+}
