@@ -138,8 +138,10 @@ func TestARestoreThatIsRefusedChangesNothing(t *testing.T) {
 	if _, err := f.Restore(t.Context(), c); !strings.Contains(fmt.Sprint(err), "--shards 1") {
 		t.Errorf("with other shards: %v", err)
 	}
+	blank := &claim{FS: files.OS}
+	defer blank.release()
 	for _, n := range c.Nodes {
-		must(t, checkUnused(c, n))
+		must(t, blank.addUnused(c, n))
 	}
 	if left, _ := filepath.Glob(filepath.Join(dir, "*", "*"+stagedSuffix)); left != nil {
 		t.Errorf("it left %v", left)

@@ -16,5 +16,5 @@
 // manifest, and at worst one file that the next run overwrites.
 //
 // Nothing is restored from a backup that fails any check, and no disk of a restore
-// that was cut short can be started.
+// that was cut short can be started. While a restore runs, it keeps nodes and other restores out.
 package backup
