@@ -21,3 +21,10 @@ func TestEveryDirFlagHonoursTheEnvironment(t *testing.T) {
 	}
 	check(newRoot())
 }
+
+func TestARestoreFillsTheClusterThatTheEnvironmentNames(t *testing.T) {
+	t.Setenv("HOMEWARD_DIR", "elsewhere")
+	if file := newRestore().Flag("config").DefValue; file != "elsewhere/homeward.toml" {
+		t.Errorf("it would use %s", file)
+	}
+}
