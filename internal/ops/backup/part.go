@@ -9,10 +9,12 @@ import (
 	"hash"
 	"io"
 	"io/fs"
+	"syscall"
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/storage/durable"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
@@ -111,4 +113,27 @@ func (f Folder) checkSizes(m *Manifest) error {
 		}
 	}
 	return nil
+}
+
+// syncCopy makes durable a backup that another program may just have copied here. cp, mv and rsync do
+// not sync, so a power cut could otherwise ruin a backup that had been called good.
+func (f Folder) syncCopy(m *Manifest) error {
+	for index := range m.Parts {
+		file, err := f.fs.Open(f.join(partName(index)))
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(unlessReadOnly(file.Sync()), file.Close()); err != nil {
+			return err
+		}
+	}
+	return errors.Join(unlessReadOnly(durable.SyncAll(f.fs, f.join(manifestName))), unlessReadOnly(f.fs.SyncDir(f.path)))
+}
+
+// unlessReadOnly passes over a medium that cannot be written, and so has nothing to sync.
+func unlessReadOnly(err error) error {
+	if errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL) {
+		return nil
+	}
+	return err
 }
