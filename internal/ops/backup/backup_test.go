@@ -51,7 +51,7 @@ func (m oneMarket) ReadLog(_ context.Context, after string, _ func(error)) iter.
 func newDisk() *memfs.FS { return memfs.New(rand.New(rand.NewPCG(1, 2))) }
 
 // on returns a folder whose parts hold three batches each.
-func on(fs files.FS) Folder { return Folder{fs: fs, path: "backup", partBytes: 64} }
+func on(fs files.FS) Folder { return Folder{fs: fs, path: "backup", partBytes: 64, keysPerPass: 100} }
 
 func take(t testing.TB, f Folder, cluster oneMarket) *Manifest {
 	t.Helper()
@@ -216,5 +216,31 @@ func TestARestoreSuspendsExactlyTheMarketsThatAreOpen(t *testing.T) {
 	}
 	if got := tally.openMarkets()[tally.shards[0].id]; !slices.Equal(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
+	}
+}
+
+func TestVerifyFindsAKeyThatWasDecidedTwice(t *testing.T) {
+	l, err := ledger.Load(ledger.NewMemIndex(), nil)
+	must(t, err)
+	var cluster oneMarket
+	for i, id := range []string{"a", "b", "twice", "c", "d", "e", "twice", "f"} {
+		draft := l.BeginDraft() // Like an owner whose index has lost a key, it decides without a search.
+		draft.Decide(&ledger.Request{Op: ledger.Resolve, Key: ledger.Key{Market: "north.a", Account: "ana", RequestID: id}}, 1)
+		cluster = append(cluster, draft.Seal(nil))
+		must(t, l.Apply(uint64(i+1), 1, cluster[i], nil))
+	}
+	for _, keysPerPass := range []uint64{1, 3, 100} {
+		f := on(newDisk())
+		f.keysPerPass = keysPerPass
+		take(t, f, cluster[:6])
+		verified(t, f)
+		take(t, f, cluster)
+		_, err := f.Verify(t.Context())
+		if !strings.Contains(fmt.Sprint(err), "north.a/ana/twice at positions 3 and 7") || errors.Is(err, ErrDamaged) {
+			t.Errorf("with %d keys to a pass: %v", keysPerPass, err)
+		}
+		// It may be the only copy of the ledger.
+		_, err = f.Restore(t.Context(), blankCluster(t))
+		must(t, err)
 	}
 }

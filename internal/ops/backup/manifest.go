@@ -80,10 +80,14 @@ type Folder struct {
 	fs        files.FS
 	path      string
 	partBytes int64 // The size at which a part is full.
+	// keysPerPass is how many keys Verify compares in one reading of the backup.
+	keysPerPass uint64
 }
 
 // In returns the backup in a folder of the real file system, which need not exist yet.
-func In(path string) Folder { return Folder{fs: files.OS, path: path, partBytes: 256 << 20} }
+func In(path string) Folder {
+	return Folder{fs: files.OS, path: path, partBytes: 256 << 20, keysPerPass: defaultKeysPerPass}
+}
 
 func (f Folder) join(name string) string { return filepath.Join(f.path, name) }
 
