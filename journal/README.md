@@ -10,6 +10,8 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [A second ledger](a-second-ledger.md): a disk that has lost data does not count after a power cut, and `recover` says what it may lose.
 - [One view of each peer](one-view.md), and one way to reach it: a slow part is never worse than a dead one.
 - [A path that cannot carry the load](congestion.md) is left to the log, one append at a time.
+- [When a shard goes home](going-home.md): only a return that fails doubles the wait. [What the matrix still missed](what-the-matrix-missed.md), and twelve rules that were tried for it.
+- [Funded accounts](funded-accounts.md) were built, and taken out again.
 - [Slow is not dead](slow-is-not-dead.md): leases and time-outs follow what is measured.
 - [A region that lags](a-region-that-lags.md) may fall only 3 s behind, unless it is slow or dead.
 - [Two broken promises](two-broken-promises.md): a lease across a swap, and a witness that was given up.

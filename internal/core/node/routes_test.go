@@ -24,6 +24,11 @@ func TestRoutes(t *testing.T) {
 	healthy := func() []option {
 		return []option{at(n1, shard.Owning, 1), at(n2, shard.Following, 1), at(s1, shard.Following, 1), at(s2, shard.Following, 1), at(w1, shard.Seat, 1)}
 	}
+	congestedOwner := func() []option {
+		options := healthy()
+		options[0].congested = true
+		return options
+	}
 	for _, c := range []struct {
 		name                      string
 		self                      topology.NodeID
@@ -40,6 +45,8 @@ func TestRoutes(t *testing.T) {
 		{"away from a deposed owner", n1, []option{at(n1, shard.Owning, 1), at(s1, shard.Owning, 2)}, s1, n1, s1},
 		{"past its own, once that is on its way out", s1, []option{at(n1, shard.Owning, 1), {node: s1, replicaState: replicaState{role: shard.Following, epoch: 1}}, at(s2, shard.Following, 1)}, s2, s2, n1},
 		{"past its own, while its disk is slow", s1, []option{at(n1, shard.Owning, 1), {node: s1, replicaState: replicaState{role: shard.Following, epoch: 1}, staying: true, slow: true}}, n1, s1, n1},
+		{"past its own, while the way to the owner is congested", s1, congestedOwner(), s2, s1, n1},
+		{"but not out of its region for that", s1, congestedOwner()[:3], s1, s1, n1},
 		{"past a stray whose bid failed", s3, []option{at(n1, shard.Owning, 1), at(s1, shard.Ownerless, 2), at(s2, shard.Following, 1)}, s2, s2, n1},
 	} {
 		if r := plan(c.self, 0, c.options); r.Nearest != c.writes || r.localReads != c.localReads || r.Owner != c.owner {

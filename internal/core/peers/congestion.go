@@ -15,12 +15,20 @@ import (
 type congestion struct {
 	since     lease.Instant       // Earlier frames may have been for another boot, or queued on another link.
 	confirmed [Bulk]lease.Instant // The stamps that its last heartbeat confirmed.
+	queued    lease.Instant       // The stamp of the newest frame that was seen to queue.
 	until     lease.Instant
+	// away means that the peer has fallen silent after a steady spell. Frames that wait for it to come
+	// back say nothing of the path. If it keeps falling silent it is starved, and its queue is real.
+	away bool
 }
 
 // noteConfirmed takes the stamps in a heartbeat, once the frames that they confirm are no longer kept.
 func (v *View) noteConfirmed(p *Peer, stamps [Bulk]lease.Instant) {
 	c, kept := &p.congestion, &p.out.kept[Live]
+	if c.away {
+		c.since = v.now.Awake
+		c.away = !p.InTouch
+	}
 	enough := congestedBy
 	if v.now.Awake < c.until {
 		enough = lateBy // Hysteresis: a throttled sender keeps the queue short, but the path is no wider.
@@ -34,10 +42,17 @@ func (v *View) noteConfirmed(p *Peer, stamps [Bulk]lease.Instant) {
 	switch {
 	case draining:
 		c.last(congestedFor, v.now.Awake)
+		c.queued = max(c.queued, stamps[Live])
 	case stuck: // That may be one lost packet, and is soon forgotten.
 		c.last(2*troubleAfter, v.now.Awake)
+		c.queued = max(c.queued, kept.At(0).stamp)
 	}
 	c.confirmed = stamps
+}
+
+// congested reports whether frames queue on the way to a peer. They must if they do on the way to its relay.
+func (v *View) congested(p *Peer) bool {
+	return v.now.Awake < p.congestion.until || v.Of(p.Via).Congested
 }
 
 // forget is called when the path leaves its bottleneck, whose queue says nothing of the new one.

@@ -59,8 +59,75 @@ func TestCongestionDoesNotFollowAPathToOtherLinks(t *testing.T) {
 func TestACongestedPathLeavesTheSitesLinkEvenIfItIsNotLate(t *testing.T) {
 	w := newWorld(t)
 	v := w.views[n1]
+	w.delay(n1, []topology.NodeID{s1}, cut)
 	v.take(v.Peer(s1), n2)
 	v.Peer(s1).congestion.last(congestedFor, w.now)
 	w.run(2 * troubleAfter)
-	w.want("the relay", v.Of(s1).Via, w1)
+	w.want("while a queue is only presumed", v.Of(s1).Via, n2)
+	w.cold = true
+	w.queue = 2 * lateBy
+	for end := w.now.Add(troubleAfter); v.Of(s1).Via == n2 && w.now < end; {
+		w.run(tick)
+	}
+	w.want("once one is seen", v.Of(s1).Via, w1)
+}
+
+func TestAThinLinkIsNotTriedAgainUntilItsQueueHasDrained(t *testing.T) {
+	w := newWorld(t)
+	v := w.views[n1]
+	w.queue = 5 * time.Second
+	w.run(lateBy)
+	w.queue = 0
+	w.idle = true
+	v.take(v.Peer(s1), w1)
+	v.Peer(s1).link.repeatedAt = w.now.Add(time.Hour) // The world keeps no order, so that frame would pass the queue.
+	w.run(4 * time.Second)
+	w.want("while it drains", []any{v.Of(s1).Via, v.Of(s1).OnTrial}, "[witness-1 false]")
+	w.run(3 * time.Second)
+	w.want("afterwards", v.Of(s1).Via, "nobody")
+}
+
+func TestALinkThatWasFoundThinIsTakenBackAsCongestedAndWithNoOldFrames(t *testing.T) {
+	w := newWorld(t)
+	v := w.views[n1]
+	south := v.Peer(s1)
+	w.queue = 2 * resendFor
+	w.run(3 * resendFor)
+	v.take(south, w1)
+	v.Send(south, Live, []byte{1}, func(topology.NodeID, Envelope, []byte) {})
+	v.take(south, 0)
+	w.want("back on the link", []any{v.congested(south), south.out.kept[Live].Len()}, "[true 0]")
+}
+
+// Its backlog comes after its first heartbeats, and so looks like a queue. The bets that it relays would then go unanswered.
+func TestFramesThatWaitedForAPeerAreCongestionOnlyIfItKeepsStopping(t *testing.T) {
+	w := newWorld(t)
+	w.run(2 * congestedFor)
+	for _, want := range []bool{false, true} {
+		w.queue = 2 * time.Second
+		w.stopped[s1] = true
+		w.run(2 * time.Second)
+		w.queue = 0
+		clear(w.stopped)
+		ever := false
+		for range 20 {
+			w.run(Beat)
+			ever = ever || w.views[n1].Of(s1).Congested
+		}
+		w.want("after a pause", ever, want)
+	}
+}
+
+// A peer that is heard before it hears again is still away. Once it is back, a queue counts as before.
+func TestAPeerIsAwayUntilItIsInTouchAndNoLonger(t *testing.T) {
+	w := newWorld(t)
+	w.run(2 * congestedFor)
+	v := w.views[n1]
+	south := v.Peer(s1)
+	v.HeardVitals(south, &Vitals{Confirms: south.congestion.confirmed})
+	w.want("in touch and away, while it hears nobody", []bool{south.InTouch, south.congestion.away}, "[false true]")
+	w.run(time.Second)
+	w.queue = 2 * congestedBy
+	w.run(congestedFor)
+	w.want("congested, once it is back", south.Congested, true)
 }

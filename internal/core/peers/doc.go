@@ -18,6 +18,7 @@
 //	congestion.go  finding that frames queue on a path
 //	sequence.go  keeping frames in order when their path changes
 //	speed.go     how a node finds that it is slow
+//	shaky.go     which nodes have links too poor to be given a shard
 //	timing.go    every duration
 //
 // The package is pure, and nothing in it survives a crash. Its instants are of Time.Awake unless

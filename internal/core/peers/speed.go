@@ -38,6 +38,7 @@ type speed struct {
 	unwellAt lease.Instant
 	// Until suspectUntil it has only just been slow, so it needs less proof that it is again.
 	suspectUntil lease.Instant
+	suspectLinks bool // Its links were the cause.
 }
 
 // average moves a moving average towards a sample that held for some time.
@@ -65,7 +66,8 @@ func (v *View) judgeSpeed(idle bool) {
 	if reached {
 		average(&s.secondSite, secondSite, held)
 	}
-	own.Loaded = slices.ContainsFunc(v.all, func(p *Peer) bool {
+	// Links that were slow look well once the shards have left them, and are no standard for others.
+	own.Loaded = !(s.suspectLinks && s.ran < s.suspectUntil) && slices.ContainsFunc(v.all, func(p *Peer) bool {
 		return p.Alive && p.ID.Site() != v.self.Site() && p.link.sampledAt != 0 && v.now.Awake.Since(p.link.sampledAt) < slowAfter
 	})
 	own.SyncTime = s.syncTime
@@ -82,10 +84,13 @@ func (v *View) judgeSpeed(idle bool) {
 	if s.unwell.on || shared {
 		s.unwellAt = s.ran
 	}
+	// Bets are stuck on every way out of its site. If it were dead, its shards would have left by now.
+	stranded := s.cause() == SlowLinks && secondSite >= congestedBy && v.Backlog() > 0
 	patience := slowAfter
 	if own.Slow != Well {
 		s.suspectUntil = s.ran.Add(16 * slowAfter)
-	} else if s.ran < s.suspectUntil {
+		s.suspectLinks = own.Slow == SlowLinks
+	} else if s.ran < s.suspectUntil || stranded {
 		patience = troubleAfter
 	}
 	switch {
@@ -116,7 +121,7 @@ func (v *View) otherRegionIsSound() bool {
 
 // anyContact tests the peers, and those that each of them hears.
 func (v *View) anyContact(test func(Contact) bool) bool {
-	return slices.ContainsFunc(v.all, func(p *Peer) bool { return test(p.asContact()) || slices.ContainsFunc(p.contacts, test) })
+	return slices.ContainsFunc(v.all, func(p *Peer) bool { return p.Alive && test(p.asContact()) || slices.ContainsFunc(p.contacts, test) })
 }
 
 // muchSlower compares two delays.
@@ -138,8 +143,13 @@ func (v *View) secondSite() (least time.Duration, reached bool) {
 	least = 2 * averageOver
 	for _, p := range v.all {
 		if p.InTouch && p.ID.Site() != v.self.Site() {
+			// A new path's round trip starts afresh, but the frames that it carries have waited all along.
+			took := max(p.RoundTrip, p.out.unconfirmedFor(Live, v.now.Awake)-Beat)
+			if p.Congested { // Then they wait in the log instead.
+				took = max(took, p.link.best+congestedBy)
+			}
 			// Probes that were out while the peer was down say nothing of the link.
-			least = min(least, max(0, p.RoundTrip-p.link.best), v.now.Awake.Since(p.InTouchSince))
+			least = min(least, max(0, took-p.link.best), v.now.Awake.Since(p.InTouchSince))
 			reached = true
 		}
 	}

@@ -12,11 +12,12 @@ import (
 
 // View is all that one node knows of its peers. Several goroutines may call Of at once.
 type View struct {
-	self   topology.NodeID
-	own    Facts
-	speed  speed
-	settle time.Duration
-	all    []*Peer // In order of id. It only grows: a removed node just goes silent.
+	self      topology.NodeID
+	own       Facts
+	speed     speed
+	settle    time.Duration
+	badUplink symptom
+	all       []*Peer // In order of id. It only grows: a removed node just goes silent.
 
 	now      Time
 	bootedAt lease.Instant
@@ -40,17 +41,17 @@ type Peer struct {
 	beatAt     lease.Instant // When its last heartbeat came.
 	aliveAt    lease.Instant // The same, or any later frame on Control.
 	confirmed  lease.Instant // The stamp on Control that its last heartbeat confirmed.
+	heardUpTo  lease.Instant // The highest that any has.
 	contacts   []Contact     // From its last heartbeat.
 	pace       lease.Pace
 	link       link
 	path       path
 	congestion congestion
 	// overloaded rests it as a relay, after its link has been late under relayed frames.
-	overloaded backOff
-	well       spell   // It is in touch, and not slow.
-	relapses   backOff // See Facts.Settle.
-	in         [Channels]arrivals
-	out        departures
+	overloaded         backOff
+	badUplink, severed symptom
+	in                 [Channels]arrivals
+	out                departures
 }
 
 // Facts is the verdict on one node. The zero value describes a node that was never heard.
@@ -59,10 +60,7 @@ type Facts struct {
 	// InTouch means that it is alive, and has also heard this node ever since InTouchSince.
 	InTouch      bool
 	InTouchSince lease.Instant
-	// Settle is how long it must do well before it gets its shards back. That doubles each time that it
-	// lasts so long and then turns slow or silent again. It is zero until the first time.
-	Settle time.Duration
-	Hears  []topology.NodeID // The nodes that it finds alive.
+	Hears        []topology.NodeID // The nodes that it finds alive.
 
 	// HeardAt is when a frame last came from it, but for those that a witness passed on: that path
 	// takes twice as long as the witness's own copy would. It is zero if none has.
@@ -71,8 +69,13 @@ type Facts struct {
 	OnTrial   bool            // They take the direct link as well, which is working.
 	RoundTrip time.Duration   // By that path.
 	Late      bool            // Frames to it are late, and no path does better.
+	// Shaky means that the node's links to the other sites are worse than a neighbour's. Of a peer it
+	// also means that the direct link to it is unfit, or was lately cut.
+	Shaky bool
 	// Congested means that frames to it queue, since more is sent than the path or the node can take.
 	Congested bool
+	// CatchUpRelayedAt is when the direct link to it last took catch-up that is relayed. Bulk may then hold seconds of that.
+	CatchUpRelayedAt lease.Instant
 	// Stale means that its frames take seconds to arrive. Its renewals are then too old to give it a
 	// lease, and may go on draining from a queue long after it has died.
 	Stale bool
@@ -89,7 +92,7 @@ type Facts struct {
 // Prompt reports whether a bet can afford to wait for the node.
 func (f *Facts) Prompt() bool { return f.InTouch && !f.Late && f.Slow == Well }
 
-// NewView is for a node that has just booted. settle is the least that Facts.Settle can be.
+// NewView is for a node that has just booted. settle is how long a node must do well to be trusted again.
 func NewView(self topology.NodeID, settle time.Duration, now Time) *View {
 	v := &View{self: self, settle: settle, now: now, bootedAt: now.Awake}
 	v.own = Facts{Alive: true, InTouch: true}
@@ -123,7 +126,6 @@ func (v *View) Peer(id topology.NodeID) *Peer {
 		p.path.rests = map[topology.NodeID]*backOff{}
 		p.overloaded = backOff{first: firstRest, longest: 16 * firstRest}
 		p.path.doubt = backOff{first: 8 * firstRest, longest: 64 * firstRest}
-		p.relapses = backOff{first: v.settle, longest: 16 * v.settle}
 		v.all = slices.Insert(v.all, i, p)
 	}
 	return v.all[i]
@@ -163,6 +165,7 @@ func (v *View) Tick(local Local) (rerouted []*Peer) {
 			rerouted = append(rerouted, p)
 		}
 	}
+	v.judgeShaky()
 	v.own.Full = local.Full
 	v.own.CatchingUp = local.CatchingUp
 	v.own.LastSync = local.LastSync
@@ -181,13 +184,10 @@ func (p *Peer) setInTouch(inTouch bool, now lease.Instant) {
 	if inTouch && !p.InTouch {
 		p.InTouchSince = now
 	}
-	p.InTouch = inTouch
-	well := inTouch && p.Slow == Well
-	if !well && p.well.lasted(max(p.Settle, p.relapses.first), now) {
-		p.relapses.begin(now)
-		p.Settle = p.relapses.length
+	if p.InTouch && !inTouch {
+		p.congestion.away = now.Since(p.InTouchSince) > congestedFor
 	}
-	p.well.note(well, now)
+	p.InTouch = inTouch
 }
 
 // Heard notes that a frame has come from some boot of a peer, and reports whether to take it in.
@@ -199,6 +199,7 @@ func (v *View) Heard(p *Peer, boot topology.Boot, e Envelope) bool {
 		p.in = [Channels]arrivals{}
 		p.Stale = false
 		p.link.restart(v.now.Awake)
+		p.path.rest(0).until = 0 // A trial that failed while the peer was down says nothing of the link.
 		p.congestion = congestion{since: v.now.Awake}
 	}
 	if e.Via.Site() != topology.Witness {
@@ -245,6 +246,7 @@ func (v *View) HeardVitals(p *Peer, m *Vitals) {
 	p.confirmed = sentAfter
 	p.out.confirm(m.Confirms)
 	v.noteConfirmed(p, m.Confirms)
+	p.heardUpTo = max(p.heardUpTo, sentAfter)
 }
 
 // clockDelay returns the delay to allow for in a reading of the peer's clock. The longer it is, the faster

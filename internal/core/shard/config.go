@@ -47,4 +47,6 @@ const (
 	maxForward = 1024
 	// behindEntries is how far a replica may lag and still count as up to date.
 	behindEntries = 256
+	// lagEntries is more than a replica lacks that has been keeping up.
+	lagEntries = behindEntries / 4
 )

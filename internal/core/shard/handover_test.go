@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -156,4 +157,20 @@ func TestAnHeirStandsAsSoonAsItHasTheOwnersLog(t *testing.T) {
 	r := newFollowerRig(t, north2)
 	named(r, south, 5)
 	r.want("the best of the others holds back for", r.standsAfter(nil), r.cfg.electionTime())
+}
+
+func TestOnlyReplicasThatAreHeardCanBeKnownToLackTheLog(t *testing.T) {
+	lag := func(r *replicaRig, nodes ...topology.NodeID) {
+		r.raft.committed += lagEntries + 1
+		for _, n := range r.others() {
+			if !slices.Contains(nodes, n) {
+				r.progress(n).match = r.raft.committed
+			}
+		}
+	}
+	outcomes(t, newOwnerRig, func(r *replicaRig) any { return r.tenure.followers.othersHaveLog() }, map[string]func(*replicaRig){
+		"one lags: true":             func(r *replicaRig) { lag(r, south) },
+		"two lag: false":             func(r *replicaRig) { lag(r, south, south2) },
+		"those two are silent: true": func(r *replicaRig) { lag(r, south, south2); r.silent(south, south2) },
+	})
 }

@@ -3,12 +3,14 @@ package shard
 import (
 	"slices"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 )
 
 const (
-	// These bound the entries of one read. One for catch-up becomes one message.
+	// These bound the entries of one read. One for catch-up becomes one message, with as much again from the tail.
 	catchUpBytes, replayBytes = 64 << 10, 256 << 10
 	// maxChunks lets every follower lag at a different place, while the ledger replays too.
 	maxChunks = 8
@@ -79,8 +81,12 @@ func (h *history) load(kind ReadKind, lo uint64) {
 	c, disk, hi := &chunk{first: lo, cuts: h.log.cuts, loading: true}, h.log.disk, h.log.tailStart()
 	h.chunks = append(h.chunks, c)
 	maxBytes := replayBytes
+	var newer []*pb.Entry
 	if kind == ReadCatchUp {
 		maxBytes = catchUpBytes
+		// A follower's read runs on into the tail. Under load the tail's start moves on during each round
+		// trip, so one that is sent an append at a time, and only what lies before it, would never get there.
+		newer = h.log.fromTail(hi, h.log.last+1, catchUpBytes)
 	}
 	var entries []Entry
 	var err error
@@ -103,6 +109,11 @@ func (h *history) load(kind ReadKind, lo uint64) {
 		}
 		invariant.Must(err)
 		h.log.mustHold(lo, entries)
+		if lo+uint64(len(entries)) == hi {
+			for _, e := range newer {
+				entries = append(entries, fromRaft(e))
+			}
+		}
 		c.entries = entries
 		read.gotEntries = true
 	}

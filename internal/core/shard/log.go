@@ -257,3 +257,6 @@ func (l *replicaLog) Read(index uint64) (topology.Epoch, []byte, error) {
 	}
 	return entries[0].Epoch, batchOf(entries[0].Data), nil
 }
+
+// meanEntryBytes is of the newest entries.
+func (l *replicaLog) meanEntryBytes() int { return l.tailBytes / max(l.tail.Len(), 1) }

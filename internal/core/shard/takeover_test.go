@@ -127,3 +127,23 @@ func TestOnlyAShardThatHasLeftHomeKeepsOffTheWitnessesLiveChannel(t *testing.T) 
 		r.want("bulk appends of a shard from "+home.String(), slices.Compact(receivers[*Append](r)), want)
 	}
 }
+
+func TestAShardThatHasLeftHomeTakesTheLiveChannelOnceCatchUpIsRelayed(t *testing.T) {
+	away := func(t *testing.T) *replicaRig {
+		r := newOwnerRig(t)
+		r.cfg.Shard = topology.Shard(topology.South, 0)
+		return r
+	}
+	outcomes(t, away, func(r *replicaRig) any {
+		r.silent(south, south2)
+		r.place("a")
+		to, last := sentTo[*Append](r)
+		r.want("the witness is sent the entry", slices.Contains(to, witness), true)
+		return last.Bulk
+	}, map[string]func(*replicaRig){
+		"none is relayed: true":            func(*replicaRig) {},
+		"some is: false":                   func(r *replicaRig) { r.node(witness).CatchUpRelayedAt = r.now.Awake },
+		"some was, a while ago: false":     func(r *replicaRig) { r.run(maxLag); r.node(witness).CatchUpRelayedAt = r.now.Awake.Add(-maxLag) },
+		"some was, before the epoch: true": func(r *replicaRig) { r.node(witness).CatchUpRelayedAt = 1 },
+	})
+}

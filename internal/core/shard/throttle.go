@@ -33,20 +33,25 @@ func (th *throttle) acknowledged(congested bool, now lease.Instant) {
 	took := max(now.Since(th.sentAt), time.Millisecond)
 	th.sentAt = 0
 	th.window = int(int64(th.size) * int64(throttledTrip) / int64(took))
+	// A small append says little: it may have passed in a burst, or held no bets at all.
+	th.window = min(th.window, 3*th.size)
 	if !congested {
 		th.window = max(th.window, 2*th.size)
 	}
 }
 
 // fit returns as many of the entries as the window has room for, and starts to time them.
-func (th *throttle) fit(entries []Entry, now lease.Instant) []Entry {
+//
+// Old entries come one read at a time, which may be less than the log grows by in a round trip. So with a backlog
+// and a clear path, an append stands for the whole window. Otherwise that would never grow, nor the throttle end.
+func (th *throttle) fit(entries []Entry, wholeWindow bool, now lease.Instant) []Entry {
 	count, room := 1, th.window
 	for count < len(entries) && len(entries[count].Data) <= room {
 		room -= len(entries[count].Data)
 		count++
 	}
 	th.size = len(entries[0].Data) + th.window
-	if count == len(entries) { // The rest of the window has not been tried.
+	if count == len(entries) && !wholeWindow { // The rest of the window has not been tried.
 		th.size -= room
 	}
 	th.sentAt = now
@@ -68,7 +73,8 @@ func (f *followers) transmit(p *progress, a *Append) {
 		if p.match < p.sent {
 			return
 		}
-		a.Entries = th.fit(a.Entries, f.now.Awake)
+		backlog := a.Entries[len(a.Entries)-1].Index < f.log.last
+		a.Entries = th.fit(a.Entries, backlog && !congested, f.now.Awake)
 		a.Bulk = false // The view sees queues only on Live.
 		// A backlog must go too, or it would congest the path again at once.
 		if caughtUp := a.Entries[len(a.Entries)-1].Index == f.log.last; !congested && (caughtUp || th.window >= maxAppendBytes) {
@@ -87,6 +93,16 @@ func (f *followers) rewindThrottled() {
 			f.raft.rewind(p.node)
 		}
 	}
+}
+
+// batchBytes returns the size at which to seal a batch. A throttle cannot split an entry, so while
+// bets depend on a congested path, a crowd that has been waiting must not all go into one.
+func (f *followers) batchBytes() int {
+	open := func(n topology.NodeID) bool { return f.group.node(n).InTouch && !f.group.node(n).Congested }
+	if !f.trickling(0) || f.group.members.Majority(open) {
+		return maxBatchBytes
+	}
+	return min(1+2*f.log.meanEntryBytes(), maxBatchBytes)
 }
 
 // trickling reports whether some voter's entries are queued on their way, or have lately been let through.

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 )
 
 // congestedRig is an owner with twenty entries that south-1 lacks, of which it has been sent the first.
@@ -45,11 +47,12 @@ func TestACongestedFollowerIsSentWhatItCanTakeInGoodTime(t *testing.T) {
 	r := congestedRig(t)
 	r.want("at first", r.appendsToSouth(), []int{1})
 	r.runCongested(throttledTrip / 5)
-	r.want("after a quick answer", r.southAcks(), []int{6})
+	r.want("after a quick answer", r.southAcks(), []int{4})
 	r.runCongested(2 * throttledTrip)
 	r.want("after a slow one", r.southAcks(), []int{3})
 	r.node(south).Congested = false
-	r.want("once the queue has gone", r.southAcks(), []int{10})
+	r.want("once the queue has gone", r.southAcks(), []int{9})
+	r.southAcks()
 	r.southAcks()
 	r.place("a")
 	r.place("b")
@@ -87,4 +90,56 @@ func TestAfterABacklogBetsAreLetInOnlyAsFastAsEntriesLeave(t *testing.T) {
 		r.place(strings.ReplaceAll(id, " ", "-"))
 	}
 	r.want("the last entry", r.log.last, 5)
+}
+
+func TestAThrottleEndsUnderLoadOnceThePathIsClear(t *testing.T) {
+	for name, c := range map[string]struct{ behind, entryBytes int }{
+		// The tail's start moves on during each round trip, so a follower that was sent only what lies before it would never get there.
+		"just behind the tail": {tailEntries, 1},
+		// An append holds no more than one read, and the log grows by more than that in a round trip.
+		"far behind on a busy shard": {2 * tailEntries, maxBatchBytes - 1},
+	} {
+		r := congestedRig(t)
+		disk := r.log.disk.(*fakeLog)
+		entry := append([]byte{entryVouch}, make([]byte, c.entryBytes-1)...)
+		grow := func(entries int) {
+			for range entries {
+				r.tenure.followers.propose(entry)
+				for index := uint64(len(disk.entries)) + 1; index <= r.log.last; index++ {
+					disk.entries = append(disk.entries, fromRaft(r.log.cached(index)))
+				}
+				r.acks(north2, south2, witness)
+			}
+		}
+		grow(c.behind)
+		r.node(south).Congested = false
+		for trip := 0; r.progress(south).throttle.on; trip++ {
+			if trip == 20 {
+				t.Fatalf("%s: it is still throttled, %d entries behind", name, r.log.last-r.progress(south).match)
+			}
+			r.run(throttledTrip / 10)
+			grow(4)
+			r.southAcks()
+			finishReads(&r.effects)
+			r.tenure.followers.resume()
+		}
+	}
+}
+
+func TestACrowdIsSealedInSmallBatchesOnlyIfBetsDependOnACongestedPath(t *testing.T) {
+	congest := func(nodes ...topology.NodeID) func(*replicaRig) {
+		return func(r *replicaRig) { r.runWith(RenewEvery, only(func(m *said) { m.Congested = true }, nodes...)) }
+	}
+	outcomes(t, newOwnerRig, func(r *replicaRig) any {
+		before := r.log.last
+		for i := range 20 {
+			r.Submit(r.now, &Call{Request: bet(strconv.Itoa(i))})
+		}
+		r.TakeCalls(r.now)
+		r.Seal(r.now)
+		return r.log.last > before+1
+	}, map[string]func(*replicaRig){
+		"a majority is clear: false": congest(south, south2),
+		"none is: true":              congest(south, south2, witness),
+	})
 }

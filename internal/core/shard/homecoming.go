@@ -1,0 +1,61 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+)
+
+// homecoming is the back-off for a shard's return to a node that placement prefers. A return fails
+// if that node soon loses the shard again, for whatever reason. Only that doubles the wait: a node
+// that is unwell again and again while it owns nothing has cost no bettor anything.
+//
+// Every replica keeps count from the grants that it sees, since any of them may be the next owner.
+type homecoming struct {
+	settle time.Duration
+	owner  topology.NodeID
+	losses map[topology.NodeID]loss
+}
+
+// loss is what is remembered of a node that once lost the shard to one that placement likes less.
+type loss struct {
+	displaced      bool          // It has yet to get the shard back.
+	probationUntil lease.Instant // Another loss before then is a failed return.
+	failures       int
+}
+
+// maxDoublings bounds the wait. The longest is also how long a return is on probation.
+const maxDoublings = 4
+
+func newHomecoming(settle time.Duration) homecoming {
+	return homecoming{settle: settle, losses: map[topology.NodeID]loss{}}
+}
+
+// observe takes the owner that the newest grant names, and placement's order of preference.
+func (h *homecoming) observe(owner topology.NodeID, rank []topology.NodeID, now lease.Instant) {
+	previous := h.owner
+	if owner == previous {
+		return
+	}
+	h.owner = owner
+	if l := h.losses[owner]; l.displaced {
+		h.losses[owner] = loss{probationUntil: now.Add(h.settle << maxDoublings), failures: l.failures}
+	}
+	if i := slices.Index(rank, previous); i < 0 || slices.Contains(rank[:i], owner) {
+		return // That was placement's own wish.
+	}
+	failures := 0
+	if l := h.losses[previous]; now < l.probationUntil {
+		failures = min(l.failures+1, maxDoublings)
+	}
+	h.losses[previous] = loss{displaced: true, failures: failures}
+}
+
+func (h *homecoming) displaced(node topology.NodeID) bool { return h.losses[node].displaced }
+
+// wait returns how long a node must have been well before it gets the shard.
+func (h *homecoming) wait(node topology.NodeID) time.Duration {
+	return h.settle << h.losses[node].failures
+}
