@@ -33,7 +33,7 @@ a scan of the hash table would cost all of a shard's markets in one turn. The ga
 merged page where the first full answer ends. The cursor is just the last id, so any node can go on from it.
 
 A list that must be complete would let one stopped shard keep all the others open, in the very emergency that the command is for. So a page may leave shards out and name
-them, and the command goes round again.
+them, and the command goes round again, [through the other region](bugs/suspend-all-asks-one-region.md).
 
 ## A restore
 It adds the suspensions to the logs before any node starts, so there is no moment at which a bet could get in. They take a new epoch: in the last

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 )
 
@@ -33,4 +34,25 @@ func TestTradersSuspendEverythingInTheirOwnNames(t *testing.T) {
 
 	exported := c.operate("export --format csv", ",desk,\n", ",risk,true\n")
 	must(t, expect(!strings.Contains(exported, desk) && !strings.Contains(exported, risk), "the export holds a secret"))
+}
+
+// North is cut off from the other sites, though not from its clients. South owns every shard.
+func TestEverythingIsSuspendedWhileNorthIsCutOff(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it starts a cluster of its own")
+	}
+	c := start(t, rig.Options{})
+	c.fault("cut", "north")
+	c.acceptEverywhere("south-1")
+	for _, node := range []string{"north-1", "north-2"} {
+		await(t, node+" to know that it reaches no owner", func() error {
+			status, err := c.status(node)
+			return expect(err == nil && !status.Ready, "it says %v, %v", status, err)
+		})
+	}
+	c.operate("market suspend --all")
+	for _, market := range markets {
+		got := c.place("south-1", c.newBet(market)).Record
+		must(t, expect(got.Reason == pb.Reason_REASON_MARKET_SUSPENDED, "a bet got %v", got))
+	}
 }

@@ -170,3 +170,37 @@ func TestAReopenThatWaitsForAShardLeavesLaterSuspensionsAlone(t *testing.T) {
 		}
 	})
 }
+
+// A region that is cut off from the others still answers, at once, that it reaches no shard.
+func TestSweepsGoRoundARegionThatIsCutOff(t *testing.T) {
+	for _, region := range []string{"north", "south"} {
+		withMarkets(t, 1500, func(t *testing.T, x *exchange, c *client.Client) {
+			x.meddle(region, func(*ledger.Request) (*shard.Answer, time.Duration) { return &shard.Answer{Code: shard.Unavailable}, 0 })
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			defer cancel()
+			for _, sweep := range []func(context.Context, func(client.Progress)) (client.Progress, error){c.SuspendAll, c.ReopenAll} {
+				if p, err := sweep(ctx, nil); err != nil || p.Changed != len(x.ids) {
+					t.Errorf("with %s cut off, it changed %d markets of %d: %v", region, p.Changed, len(x.ids), err)
+				}
+			}
+		})
+	}
+}
+
+func TestASweepEndsThoughNoRegionReachesEveryShard(t *testing.T) {
+	withMarkets(t, 100, func(t *testing.T, x *exchange, c *client.Client) {
+		for _, region := range []string{"north", "south"} {
+			x.meddle(region, func(r *ledger.Request) (*shard.Answer, time.Duration) {
+				if !strings.HasPrefix(r.Market, region) {
+					return &shard.Answer{Code: shard.Unavailable}, 0
+				}
+				return x.answer(r), commit
+			})
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		if p, err := c.SuspendAll(ctx, nil); err != nil || p.Changed != len(x.ids) {
+			t.Errorf("it changed %d markets of %d: %v", p.Changed, len(x.ids), err)
+		}
+	})
+}
