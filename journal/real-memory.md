@@ -1,6 +1,7 @@
 # What the libraries allocate, and a guard that measures
 
-2027-01-05. This stands. It adds to [Hostile clients](hostile-clients.md).
+2027-01-05. This stands. It adds to [Hostile clients](hostile-clients.md). A third review found two more ways past the budgets, which the guard
+did not hold: [hang-ups](bugs/hang-ups-stay-in-memory.md), and [one malformed frame](bugs/one-frame-past-the-limit.md).
 
 - **Decision:** no library parses what the gateway has not first bounded. Behind those bounds, a guard measures what clients really hold, and drops connections when that passes what they are charged.
 - **The number:** three attacks took a node past 2 GiB in seconds. They now grow it by 10, 121 and 38 MiB. With the three fixes taken out, the guard alone held them to 134, 189 and 403 MiB, but [not on a starved machine](#the-guard-alone).

@@ -91,6 +91,9 @@ func measure(r *http.Request) (headerBytes int, cost int64) {
 	headerBytes, cost = len(r.RequestURI)+len(r.Host), requestCost
 	if r.ProtoMajor == 2 {
 		cost += handlerCost
+		if r.Trailer != nil {
+			cost += trailersCost
+		}
 	}
 	for name, values := range r.Header {
 		for _, value := range values {

@@ -29,6 +29,7 @@ const (
 	requestCost    = 8 << 10   // The request, its context, and a deeper stack.
 	handlerCost    = 16 << 10  // More for HTTP/2, where each request has a goroutine and a buffer.
 	headerCost     = 128       // A header field's entry in the map, on top of its text.
+	trailersCost   = 128 << 10 // The largest trailers in HTTP/2, which keeps them only for a request that announces some.
 	streamCost     = 48 << 10  // More for a stream: its receiver, and the watch on its token.
 	// A paused stream holds a decoded batch, and lets its connection's receive window fill.
 	pausedCost = receiveWindowBytes + 2<<20
@@ -69,6 +70,8 @@ type limits struct {
 	sendTimeout time.Duration
 	// How long any request may last, except a stream of the API.
 	callTimeout time.Duration
+	// How long a connection may go without a request.
+	idleTimeout time.Duration
 	// A bet that takes longer than this leaves a trace in the log.
 	slowBet time.Duration
 }
@@ -88,5 +91,6 @@ var defaultLimits = limits{
 	receiveTimeout:    10 * time.Second,
 	sendTimeout:       10 * time.Second,
 	callTimeout:       2 * time.Minute,
+	idleTimeout:       5 * time.Minute,
 	slowBet:           250 * time.Millisecond,
 }
