@@ -1,6 +1,6 @@
 # Overload: one rule, by the wait that a bet can expect
 
-2027-01-05. This stands. It replaces the congestion window of `26e6541`, whose history is in this page at that commit.
+2027-01-05. This stands, but for the budget, which [now follows the path](bugs/slow-answers-shut-the-window.md) and is [no longer cut in a surge](bugs/surge-never-ends.md). The figures below are from before that. It replaces the congestion window of `26e6541`, whose history is in this page at that commit.
 
 - **Decision:** while a shard answers late, a new write is admitted only if the writes ahead of it can be answered within a budget. The replica and the SDK apply the same code, `api/admission`.
 - **The number:** offered 900,000 bets a second, four cores decided 277,000 and 283,000 in time, and 127,000 in a bad run, where they had decided under 5,000.
@@ -128,5 +128,6 @@ Three more runs followed at `4335be2`, with the surge after each. On four cores 
 The peak meets its goal: at most half of the CPU, with p99.9 within 10 ms.
 
 ## When to decide again
-If clients must work over paths slower than 300 ms, the budget has to follow the path, and the node should then say what its own queueing was.
+This page first said that only paths slower than 300 ms needed the budget to follow the path. That was wrong: 105 ms was enough in a surge.
+If windows that share a queue are seen to take it for their path, the node should say what its own queueing was.
 If many separate clients share one token, each has its own 16 spare places in every window, and the nodes will do more of the refusing.

@@ -6,6 +6,9 @@
 // Little's law, a request will wait for as long as it takes to answer those that are held
 // already. While answers are late, a request is admitted only if that wait fits a budget.
 //
+// Refusing shortens a queue, and does nothing for a long path, such as a distant witness with a slow
+// disk. So a window that is refusing measures its path, and keeps its budget well above that.
+//
 // The package is pure: it has no lock, and is told the time.
 package admission
 
@@ -40,24 +43,24 @@ type Flow struct{ Market, Token uint16 }
 type Seat struct {
 	flow  Flow
 	place int32 // How many were held, with this one.
+	probe bool  // It was admitted while the queue was drained, so its wait measures the path.
 }
 
 // Window admits the requests of one shard. Each Seat that it gives must end in one call of
 // Answered, Overtaken, Expired or Withdrawn. Times count from any fixed moment in the past.
 type Window struct {
-	// Budget is the longest wait that a request may expect. It must be set.
+	// Budget is the longest wait that a request may expect, unless the path is long. It must be set.
 	Budget time.Duration
+	path   path
 
 	held            int
 	markets, tokens sketch
 
 	// A request that took the nth place and waited for t shows that the shard answers n in t.
 	// Unlike a count of answers, that is true from the first, and however they are bunched.
-	places, waits sum // Of the requests that have lately ended. The waits are in milliseconds.
-	offered       sum
-	usual         sum // Like offered, but it stands still while requests are being refused.
-	// Of the requests that were answered while none was being refused.
-	usualAnswers, usualWaits sum
+	ended, places, waits sum // Of the requests that have lately ended. The waits are in milliseconds.
+	offered              sum
+	usual                sum // Like offered, but it stands still while requests are being refused.
 
 	learningUntil time.Duration
 	agedAt        time.Duration
@@ -67,7 +70,9 @@ type Window struct {
 	excusedUntil  time.Duration // Until then, no further silence is excused.
 	lateUntil     time.Duration // The last late answer, plus memory.
 	overdueUntil  time.Duration // The last answer that took half of the budget, plus memory.
+	hopelessUntil time.Duration // The last answer that took twice the budget, plus memory.
 	refusingUntil time.Duration // The last refusal, plus memory.
+	relapseUntil  time.Duration // Until then, an overdue answer shows that the last overload is not over.
 }
 
 // Admit reports whether a new request may go ahead, and if so holds it.
@@ -91,12 +96,22 @@ func (w *Window) AdmitAgain(f Flow, now time.Duration) (Seat, bool) {
 	if w.held == 0 {
 		w.activeAt = now
 	}
-	if w.InForce(now) && w.inEarnest(now) && !w.fits(f) {
-		w.refusingUntil = now + memory
+	if w.InForce(now) && w.inEarnest(now) && !w.fits(f, now) {
+		w.refuse(now)
 		return Seat{}, false
 	}
+	probe := w.path.draining(now) && w.held <= 3*w.room(now)/reserved
 	w.count(f, 1)
-	return Seat{f, int32(w.held)}, true
+	return Seat{flow: f, place: int32(w.held), probe: probe}, true
+}
+
+func (w *Window) refuse(now time.Duration) {
+	w.refusingUntil = now + memory
+	w.relapseUntil = now + drainEvery + memory
+	wait := time.Duration(w.waits/max(w.ended, 1)) * time.Millisecond
+	if w.path.due(wait, w.budget(now), now) {
+		w.path.drain(w.answersIn(time.Second), wait, now)
+	}
 }
 
 // InForce is false until answers are late, so a burst need not wait for the window to grow.
@@ -114,40 +129,40 @@ func (w *Window) answeringLate(now time.Duration) bool { return w.Late(now + mem
 // Late reports whether the shard has lately answered late.
 func (w *Window) Late(now time.Duration) bool { return now < w.lateUntil }
 
-// inEarnest keeps a hiccup from beginning the refusals. While the load is rising, the first late
-// answers had early places, and make the shard look far slower than it is.
+// inEarnest keeps a hiccup or a longer path from beginning the refusals. A late shard that keeps up with
+// its load has no growing queue. While the load is rising, though, the first late answers had early
+// places, and make the shard look far slower than it is.
 func (w *Window) inEarnest(now time.Duration) bool {
-	return now < max(w.overdueUntil, w.refusingUntil) || w.offeredFarMoreThan(max(w.answersIn(time.Second), w.usual.perSecond(longHorizon)))
+	if now < max(w.hopelessUntil, w.refusingUntil, min(w.overdueUntil, w.relapseUntil)) {
+		return true
+	}
+	fallingBehind := w.offeredFarMoreThan(w.answersIn(time.Second))
+	surging := w.offeredFarMoreThan(w.usual.perSecond(longHorizon))
+	return fallingBehind && (surging || now < w.overdueUntil)
 }
 
-func (w *Window) fits(f Flow) bool {
-	room := slack + w.room()
+func (w *Window) fits(f Flow, now time.Duration) bool {
+	room := w.room(now)
 	if min(w.markets.side(f.Market, w.held), w.tokens.side(f.Token, w.held)) < room/reserved {
 		return true
 	}
 	own := w.markets.estimate(f.Market) + w.tokens.estimate(f.Token)
-	return w.held+own/ownShare < room
+	return w.held+own/ownShare < room && !w.path.draining(now)
 }
 
 // room returns how many requests the shard can answer within the budget.
-//
-// A surge is far more than the shard can take, and than it usually gets. Many are refused
-// whatever the budget, so the rest may as well be quick. Otherwise a long wait is more likely
-// a longer path or a hiccup than a queue, and holding less would lose bets and gain no time.
-//
-// A budget that the path alone uses up would shrink the window to nothing, and what it then refused
-// would keep the surge going. So a surge leaves twice the usual wait, and never costs the usual answers.
-func (w *Window) room() int {
-	if w.surging() {
-		usualWait := time.Duration(w.usualWaits/max(w.usualAnswers, 1)) * time.Millisecond
-		return w.answersIn(min(max(w.Budget*3/8, 2*usualWait), w.Budget))
+func (w *Window) room(now time.Duration) int {
+	budget := w.budget(now)
+	if w.path.draining(now) { // Or a queue that was once taken for the path would never be drained.
+		budget = w.Budget
 	}
-	return w.answersIn(w.Budget)
+	return slack + max(w.answersIn(budget), w.path.answersIn(budget, now))
 }
 
-func (w *Window) surging() bool {
-	answered := w.answersIn(time.Second)
-	return w.offeredFarMoreThan(answered) && answered >= w.usual.perSecond(longHorizon)
+// budget leaves a window on a long path room to grow. One that the path alone used up would
+// shrink the window in every round trip, until only the slack was left.
+func (w *Window) budget(now time.Duration) time.Duration {
+	return max(w.Budget, pathsPerBudget*w.path.length(now))
 }
 
 func (w *Window) offeredFarMoreThan(perSecond int) bool {
@@ -180,14 +195,13 @@ func (w *Window) Answered(s Seat, since, now time.Duration) {
 	if waited > w.lateAfter() {
 		w.lateUntil = now + memory
 	}
-	if waited > w.Budget/2 {
+	if waited > w.budget(now)/2 {
 		w.overdueUntil = now + memory
 	}
-	w.end(s, waited, now)
-	if now >= w.refusingUntil {
-		w.usualAnswers.add(1)
-		w.usualWaits.add(waited.Milliseconds())
+	if waited > 2*w.budget(now) {
+		w.hopelessUntil = now + memory
 	}
+	w.end(s, since, waited, now)
 }
 
 // Overtaken ends a request that was answered by some other way. That does not show this way to be late.
@@ -198,7 +212,7 @@ func (w *Window) Overtaken(s Seat, since, now time.Duration) {
 		return
 	}
 	w.activeAt = now
-	w.end(s, now-since, now)
+	w.end(s, since, now-since, now)
 }
 
 // Expired ends a request that was given up although there was an owner to answer it.
@@ -208,7 +222,7 @@ func (w *Window) Expired(s Seat, since, now time.Duration) {
 	}
 	w.refusingUntil = now + memory
 	s.place = 0 // It shows no answers in all that time.
-	w.end(s, now-since, now)
+	w.end(s, since, now-since, now)
 }
 
 // Withdrawn ends a request whose wait says nothing of the load.
@@ -218,11 +232,13 @@ func (w *Window) Withdrawn(s Seat) {
 	}
 }
 
-func (w *Window) end(s Seat, waited, now time.Duration) {
+func (w *Window) end(s Seat, since, waited, now time.Duration) {
 	w.age(now)
+	w.count(s.flow, -1)
+	w.path.saw(s, now-since, now)
+	w.ended.add(1)
 	w.places.add(int64(s.place))
 	w.waits.add(waited.Milliseconds() + 1)
-	w.count(s.flow, -1)
 }
 
 // age forgets the past. It works in steps, which rounding does not swallow.
@@ -235,10 +251,9 @@ func (w *Window) age(now time.Duration) {
 	w.offered.decay(shortHorizon, elapsed)
 	if now >= w.refusingUntil {
 		w.usual.decay(longHorizon, elapsed)
-		w.usualAnswers.decay(longHorizon, elapsed)
-		w.usualWaits.decay(longHorizon, elapsed)
 	}
 	if !w.silent(now) { // What the last answers showed is all that is known.
+		w.ended.decay(shortHorizon, elapsed)
 		w.places.decay(shortHorizon, elapsed)
 		w.waits.decay(shortHorizon, elapsed)
 	}

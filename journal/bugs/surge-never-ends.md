@@ -1,0 +1,19 @@
+# A surge never ends
+
+**Mended.** After an overload of a few seconds, a hot market stayed throttled to near its earlier rate for as long as the load stayed up.
+
+## How it showed
+A kick-off, a stumble, and a path that grew to 110 ms meanwhile. Twenty seconds after the overload had ended, 320 of 5,000 bets a second were answered.
+
+## Cause
+In a surge the budget was cut to three eighths, or twice the usual wait. The usual wait stood still during refusals, so the longer path alone used the budget up,
+and what was then refused kept the surge going. It is the same mistake as [slow-answers-shut-the-window](slow-answers-shut-the-window.md).
+
+## Fix
+The budget is no longer cut in a surge, and it follows the path.
+
+## Test
+`TestRefusalsEndSoonAfterAnOverloadOnAnyPath`.
+
+## Cost
+A bet that is admitted in a surge waits about 280 ms, where it waited 105.
