@@ -893,14 +893,6 @@ definitions:
         format: int64
         description: Files of the index that are damaged, and are being rebuilt from
           the log.
-      syncTime:
-        type: string
-        description: From a write to its sync, on average over the last moments.
-      slow:
-        type: boolean
-        description: |-
-          It is so much slower than its peers' disks that the node hands its shards over,
-          and passes its calls to its neighbours.
     description: Disk describes a node's storage.
   DrainNodeRequest:
     type: object
@@ -979,7 +971,7 @@ definitions:
         description: |-
           What /readyz says: send bets here. The first time in a boot, its replicas must have
           caught up, and it must reach an owner for every shard. After that it must reach
-          some. It is not stopping, draining, out of disk, or in an emptied region.
+          some. It is not slow, stopping, draining, out of disk, or in an emptied region.
       cluster:
         type: string
         description: The cluster's id.
@@ -1040,6 +1032,11 @@ definitions:
         type: boolean
         description: Its stand_in_after is "never", so its shards take bets only while
           both regions run.
+      notReady:
+        type: string
+        description: Unless it is ready, why not.
+      speed:
+        $ref: '#/definitions/Speed'
       protocol:
         $ref: '#/definitions/Protocol'
   Grant:
@@ -1286,15 +1283,27 @@ definitions:
         type: string
       heard:
         type: boolean
-        description: It is being heard now.
+        description: It is being heard now, by some path.
       silent:
         type: string
         description: Since it was last heard, or since this node started.
       via:
         type: string
         description: |-
-          The witness by way of which the log goes to it, while the direct link is cut or
-          too thin. Otherwise empty.
+          The node that passes frames on to it, while the direct link is cut or late.
+          Otherwise empty.
+      linkCut:
+        type: boolean
+        description: The direct link carries nothing, one way or both.
+      late:
+        type: boolean
+        description: Frames to it are late, and no path does better.
+      roundTrip:
+        type: string
+        description: By the path in use.
+      speed:
+        $ref: '#/definitions/Speed'
+        description: As it last described itself.
     description: Peer is another node, as heard from this one.
   PlaceBetRequest:
     type: object
@@ -1877,7 +1886,7 @@ definitions:
         description: |-
           Marks a suspension as one of many, to be ended together: ListMarkets shows the
           mark until the market's next change. It is rejected if the market is suspended
-          already, so a trader's own suspension never gets the mark. A retry repeats it.
+          without the mark, so a trader's own suspension never gets it. A retry repeats it.
   SetMarketStatusResponse:
     type: object
     properties:
@@ -1915,6 +1924,36 @@ definitions:
       - SIDE_LAY
     default: SIDE_UNSPECIFIED
     description: Side says whether a bet is for its selection or against it.
+  Slowness:
+    type: string
+    enum:
+      - SLOWNESS_UNSPECIFIED
+      - SLOWNESS_DISK
+      - SLOWNESS_CPU
+      - SLOWNESS_LINKS
+    default: SLOWNESS_UNSPECIFIED
+    description: |-
+      Slowness is the main cause of a node's being slow.
+
+       - SLOWNESS_UNSPECIFIED: It has not stepped aside.
+       - SLOWNESS_DISK: Its syncs take long.
+       - SLOWNESS_CPU: It is often not running.
+       - SLOWNESS_LINKS: Every path to the other sites is late.
+  Speed:
+    type: object
+    properties:
+      slow:
+        $ref: '#/definitions/Slowness'
+        description: |-
+          Why it is so much slower than another node that it has stepped aside: it gives up its
+          shards, is not ready, and sends its clients elsewhere. It still follows and votes.
+      syncTime:
+        type: string
+        description: From a write to its sync, on average over the last moments.
+      turnLateness:
+        type: string
+        description: How long an event waits because the node is not running, likewise.
+    description: Speed is what a node says of how fast it is.
   Token:
     type: object
     properties:

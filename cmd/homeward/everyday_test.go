@@ -246,10 +246,10 @@ func TestReopenAllEndsJustTheBlanketSuspensions(t *testing.T) {
 
 	c.expect("market suspend --all north.plain", "", "error: give a market or --all")
 	c.expect("market close --all", "", "error: unknown flag")
-	c.expect("market suspend --all", "", "suspended 3 markets")
-	c.expect("market suspend --all", "", "suspended 0 markets")
+	c.expect("market suspend --all", "", "suspended 3 markets", "renewed 1 earlier suspension")
+	c.expect("market suspend --all", "", "suspended 0 markets", "renewed 4 earlier suspensions")
 	c.expect("market suspend south.since", "")
-	c.expect("market list --prefix south.", "", "south.plain suspended (blanket) 2", "south.since suspended 3", "would reopen 1")
+	c.expect("market list --prefix south.", "", "south.plain suspended (blanket) 3", "south.since suspended 4", "would reopen 1")
 
 	c.expect("market reopen --all", "", "reopened 2 markets")
 	c.expect("market reopen --all", "", "reopened 0 markets")

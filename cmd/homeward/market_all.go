@@ -124,9 +124,12 @@ func addAllFlag(cmd *cobra.Command, f *requestFlags, status client.MarketStatus)
 			return fmt.Errorf("%s %s, but did not finish (%w): it is safe to run again", sweep.done, words.Count(p.Changed, "market"), err)
 		}
 		if f.json {
-			return printAsJSON(w, map[string]int{sweep.done: p.Changed, "skipped": p.Skipped})
+			return printAsJSON(w, map[string]int{sweep.done: p.Changed, "renewed": p.Renewed, "skipped": p.Skipped})
 		}
 		fmt.Fprintf(w, "%s %s\n", sweep.done, words.Count(p.Changed, "market"))
+		if p.Renewed > 0 {
+			fmt.Fprintf(w, "renewed %s, so that no reopen which is on its way can get in\n", words.Count(p.Renewed, "earlier suspension"))
+		}
 		if p.Skipped > 0 {
 			fmt.Fprintf(w, "left %s that somebody else changed meanwhile\n", words.Count(p.Skipped, "market"))
 		}
@@ -149,7 +152,7 @@ func progressPrinter(w io.Writer, done string) func(client.Progress) {
 			return
 		}
 		printed = time.Now()
-		fmt.Fprintf(w, "%s %d of %d found so far", done, p.Changed, p.Found)
+		fmt.Fprintf(w, "%s %d of %d found so far", done, p.Changed+p.Renewed, p.Found)
 		if len(p.Unreachable) > 0 {
 			fmt.Fprintf(w, "; waiting for %s, such as %s", words.Count(len(p.Unreachable), "shard"), p.Unreachable[0])
 		}

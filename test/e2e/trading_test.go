@@ -27,7 +27,7 @@ func TestTradersSuspendEverythingInTheirOwnNames(t *testing.T) {
 
 	// The marks and the names are on the disks, and not only in the owners' memory.
 	c.fault("kill", "south")
-	shows("market list --token "+risk, "0 open", "south.oaks suspended 2", "south.plate suspended (blanket) 2")
+	shows("market list --token "+risk, "0 open", "south.oaks suspended 3", "south.plate suspended (blanket) 2")
 	c.operate("market reopen --all --token " + desk)
 	shows("market list --status suspended", "south.oaks", "0 open, 1 suspended")
 	c.operate("market read south.plate", "create the market, by desk", "suspend every market, by risk", "reopen the market, by desk")
@@ -54,5 +54,37 @@ func TestEverythingIsSuspendedWhileNorthIsCutOff(t *testing.T) {
 	for _, market := range markets {
 		got := c.place("south-1", c.newBet(market)).Record
 		must(t, expect(got.Reason == pb.Reason_REASON_MARKET_SUSPENDED, "a bet got %v", got))
+	}
+}
+
+// A trader's reopen, and one of a reopen --all that has been stopped, are held up in a node that has stalled.
+func TestADelayedReopenCannotUndoSuspendAll(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it starts a cluster of its own")
+	}
+	c := start(t, rig.Options{})
+	c.operate("market suspend --all")
+	c.setStatus("north-1", markets[0], "goal", pb.MarketStatus_MARKET_STATUS_SUSPENDED, 0)
+	versions := map[string]uint64{}
+	for _, market := range markets[:2] {
+		versions[market] = c.ownerRead("north-1", market).Version
+	}
+
+	c.fault("pause", "south-2")
+	var answers []func() (*pb.SetMarketStatusResponse, error)
+	for market, version := range versions {
+		reopen := &pb.SetMarketStatusRequest{Market: market, RequestId: "play-on", Status: pb.MarketStatus_MARKET_STATUS_OPEN, MarketVersion: version}
+		answers = append(answers, inBackground[pb.SetMarketStatusResponse](c, "south-2", setStatus, reopen))
+	}
+	c.operate("market suspend --all")
+	c.fault("resume", "south-2")
+	for _, answer := range answers {
+		_, _ = answer() // It may be undecided, so it is sent again below.
+	}
+
+	for market, version := range versions {
+		reopen := c.setStatus("north-1", market, "play-on", pb.MarketStatus_MARKET_STATUS_OPEN, version)
+		bet := c.place("north-1", c.newBet(market)).Record
+		must(t, expect(bet.Reason == pb.Reason_REASON_MARKET_SUSPENDED, "the reopen got %v, and then a bet got %v", reopen, bet))
 	}
 }

@@ -204,3 +204,100 @@ func TestASweepEndsThoughNoRegionReachesEveryShard(t *testing.T) {
 		}
 	})
 }
+
+// change has a market's owner decide a change of status, as if another client had sent it.
+func (x *exchange) change(market string, status ledger.Status, version uint64) ledger.Record {
+	key := ledger.Key{Market: market, RequestID: client.NewRequestID()}
+	return x.answer(&ledger.Request{Op: ledger.SetStatus, Key: key, Status: status, MarketVersion: version}).Record
+}
+
+// reopenLate delivers a reopen that has been held up on its way.
+func (x *exchange) reopenLate(market string, version uint64) ledger.Record {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return x.change(market, ledger.Open, version)
+}
+
+func TestNoReopenThatWasOnItsWayUndoesSuspendAll(t *testing.T) {
+	withMarkets(t, 1, func(t *testing.T, x *exchange, c *client.Client) {
+		traders, swept := x.ids[0], x.ids[1]
+		_, err := c.SetMarketStatus(t.Context(), client.StatusChange{Market: traders, Status: client.Suspended})
+		must(t, err)
+		for range 2 {
+			var before []*client.Market
+			for m, err := range c.ListMarkets(t.Context(), "") {
+				must(t, err)
+				before = append(before, m)
+			}
+			_, err := c.SuspendAll(t.Context(), nil)
+			must(t, err)
+			for _, m := range before {
+				if got := x.reopenLate(m.Id, m.Version); got.Reason != ledger.VersionChanged {
+					t.Fatalf("a reopen of %v got %+v", m, got)
+				}
+			}
+		}
+		_, err = c.ReopenAll(t.Context(), nil)
+		if open := listed(t, c, "", client.Open); err != nil || !slices.Equal(open, []string{swept}) {
+			t.Errorf("ReopenAll opened %v, with the error %v", open, err)
+		}
+	})
+}
+
+// A trader flips the market just before each of the sweep's first tries.
+func TestSuspendAllHasTheLastWordOnAMarketInPlay(t *testing.T) {
+	for flips := 1; flips <= 4; flips++ {
+		withMarkets(t, 1, func(t *testing.T, x *exchange, c *client.Client) {
+			market, left := x.ids[0], flips
+			last := ledger.Record{Status: ledger.Open, Version: 1}
+			x.refuse(func(_ topology.ShardID, r *ledger.Request) bool {
+				if r.Op == ledger.SetStatus && r.Market == market && left > 0 {
+					left--
+					x.withoutRefusals(func() { last = x.change(market, ledger.Open+ledger.Suspended-last.Status, last.Version) })
+				}
+				return false
+			})
+			p, err := c.SuspendAll(t.Context(), nil)
+			if err != nil || p.Changed != 2 || p.Found != 2 {
+				t.Fatalf("after %d flips: got %+v and the error %v", flips, p, err)
+			}
+			if got := x.reopenLate(market, last.Version); got.Reason != ledger.VersionChanged {
+				t.Errorf("after %d flips, the trader's next reopen got %+v", flips, got)
+			}
+			_, err = c.ReopenAll(t.Context(), nil)
+			must(t, err)
+			if open := slices.Contains(listed(t, c, "", client.Open), market); open != (last.Status == ledger.Open) {
+				t.Errorf("after %d flips and ReopenAll, it is open: %t", flips, open)
+			}
+		})
+	}
+}
+
+// withoutRefusals is for a change that is made from within refuses.
+func (x *exchange) withoutRefusals(do func()) {
+	refuses := x.refuses
+	x.refuses = nil
+	do()
+	x.refuses = refuses
+}
+
+// Older releases reject a second blanket suspension.
+func TestSuspendAllSaysIfAnOlderOwnerCannotRenewASuspension(t *testing.T) {
+	withMarkets(t, 1, func(t *testing.T, x *exchange, c *client.Client) {
+		_, err := c.SuspendAll(t.Context(), nil)
+		must(t, err)
+		x.meddle("", func(r *ledger.Request) (*shard.Answer, time.Duration) {
+			if !r.Blanket {
+				return x.answer(r), commit
+			}
+			rejection := ledger.Record{Key: r.Key, Outcome: ledger.Rejected, Reason: ledger.MarketSuspended, Status: r.Status, Version: 2, Cause: r.Cause}
+			return &shard.Answer{Record: rejection, DurableIn: topology.BothRegions}, commit
+		})
+		if _, err := c.SuspendAll(t.Context(), nil); !strings.Contains(fmt.Sprint(err), "older release") {
+			t.Errorf("got the error %v", err)
+		}
+		if p, err := c.ReopenAll(t.Context(), nil); err != nil || p.Changed != len(x.ids) {
+			t.Errorf("the markets should have kept their marks: got %+v and the error %v", p, err)
+		}
+	})
+}

@@ -58,6 +58,7 @@ type state struct {
 	status  history.Status
 	version uint64
 	escrow  int64
+	blanket bool // Its newest change was a blanket suspension.
 }
 
 // reasons is a set of grounds for rejection. Where several apply, the server may name any.

@@ -60,3 +60,15 @@ func TestOnlyABlanketSuspensionIsRejectedOnASuspendedMarket(t *testing.T) {
 		}
 	}
 }
+
+func TestABlanketSuspensionMayRenewOnlyAnother(t *testing.T) {
+	renewal := history.Record{Key: history.Key{RequestID: "s"}, Outcome: history.Accepted, Status: history.Suspended, Version: 3, Blanket: true}
+	for _, blanket := range []bool{false, true} {
+		first := renewal
+		first.Version = 2
+		first.Blanket = blanket
+		if (state{}).after(&first).explains(&renewal, rules{}, 0) != blanket {
+			t.Errorf("the audit misjudges it after a suspension whose blanket is %t", blanket)
+		}
+	}
+}
