@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -47,23 +46,10 @@ func (c *Client) CreateMarkets(ctx context.Context, markets ...*Market) error {
 
 // SetMarketStatus suspends, reopens or closes a market.
 //
-// A reopen names the version that it reopens, so that if it is delayed it cannot
-// undo a later suspension. If the change has neither MarketVersion nor RequestID,
-// the version is read from the market's owner, once, before the first attempt. A
-// reopen with only a RequestID is [ErrInvalid]: it may be a retry, and the present
-// version may be that of a later suspension. To retry after an [*InDoubtError],
-// repeat its request id and its MarketVersion.
+// A reopen must name the version of the suspension that it ends, or it is [ErrInvalid]. Take that from
+// the suspension's receipt, or from the reading on which the decision to reopen was made: a fresh one
+// may show a later suspension. To retry after an [*InDoubtError], repeat its request id and its MarketVersion.
 func (c *Client) SetMarketStatus(ctx context.Context, change StatusChange) (Receipt, error) {
-	if change.Status == Open && change.MarketVersion == 0 && change.RequestID == "" {
-		reading, err := c.ReadMarket(ctx, Read{Market: change.Market})
-		if err == nil && reading.Version == 0 {
-			err = ErrNotFound // It has only rejections, and was never created.
-		}
-		if err != nil {
-			return Receipt{}, fmt.Errorf("read the version of %s, so no reopen was sent: %w", change.Market, err)
-		}
-		change.MarketVersion = reading.Version
-	}
 	r := c.await(ctx, change)
 	if doubt, ok := errors.AsType[*InDoubtError](r.Err); ok {
 		doubt.MarketVersion = change.MarketVersion

@@ -26,9 +26,8 @@ which suspension it meant. Its comment, "a retry cannot undo a later change", wa
 | Work the named version out from the record | Possible only for an accepted change. A rejection has to store it |
 
 ## The clients
-The SDK reads the version from the owner once, before the first attempt, and only when it also draws the request id. With a
-request id of the caller's, it cannot tell a first call from a retry whose first attempt never arrived, and reading the version
-again would bring the defect back. So that call is refused, by `homeward market reopen --request-id` too. A reopen that ends in
+The SDK and the command refuse a reopen with no version. At first they read it from the owner, if they also drew the request id. But that read
+could be held up as well, which [brought the defect back](bugs/reopen-reads-its-version-late.md). A reopen that ends in
 doubt gives the request id and the version to repeat.
 
 The load sends all of a market's changes in a trace from one sender. A reopen waits there for the earlier ones, without holding

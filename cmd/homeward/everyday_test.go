@@ -213,22 +213,22 @@ func TestTheLifeOfAMarketFromTheCommandLine(t *testing.T) {
 	c.expect("market suspend north.final", "", "accepted: suspend the market")
 	c.expect("bet place north.final cy"+terms, "", "rejected (market suspended)")
 	c.expect("market close north.final", "", "accepted: close the market")
-	c.expect("market reopen north.final", "", "rejected (market closed)", "error: north.final did not change")
+	c.expect("market reopen north.final --market-version 2", "", "rejected (market closed)", "error: north.final did not change")
 	c.expect("market read north.final --limit 5", "", "is closed", "escrow 3000 at position 7", "create the market", "2 more: continue with --after 5")
 	c.expect("market raed", "", "error: unknown command")
 }
 
 func TestARepeatedReopenCommandCannotUndoALaterSuspension(t *testing.T) {
 	c := newTabletop(t)
-	c.expect("market reopen north.final", "", "error: there is no market")
 	c.expect("market create north.final", "", "created")
 	c.expect("market suspend north.final", "", "version after 2")
-	c.expect("market reopen north.final", "", "accepted: reopen the market", "named version 2")
+	c.expect("market reopen north.final", "", "error: a reopen needs --market-version")
+	c.expect("market reopen north.final --market-version 2", "", "accepted: reopen the market", "named version 2")
 	c.expect("market suspend north.final", "", "version after 4")
 	c.expect("market suspend north.final", "", "version after 5")
 
 	// The reopen "lost" was meant for version 4, and never arrived.
-	c.expect("market reopen north.final --request-id lost", "", "error: a reopen with --request-id needs --market-version")
+	c.expect("market reopen north.final --request-id lost", "", "error: a reopen needs --market-version")
 	for range 2 {
 		c.expect("market reopen north.final --request-id lost --market-version 4", "", "rejected (version changed)", "position 6", "error: north.final did not change")
 	}

@@ -129,9 +129,9 @@ func newMarketChange(f *requestFlags, status client.MarketStatus, short string) 
 		Args:    wantArgs(1, 1),
 		RunE: f.run(func(ctx context.Context, c *client.Client, w io.Writer, args []string) error {
 			change.Market = args[0]
-			if status == client.Open && change.RequestID != "" && change.MarketVersion == 0 {
-				return errors.New("a reopen with --request-id needs --market-version too, or a repeat could undo a later suspension: " +
-					"give the version that the first attempt named, or leave out both to reopen the market as it is now")
+			if status == client.Open && change.MarketVersion == 0 {
+				return fmt.Errorf("a reopen needs --market-version, or it could end a suspension that you have not seen: give the version "+
+					"of the one to end, as homeward market read %s shows it, or for a repeat the one that the first attempt named", change.Market)
 			}
 			receipt, err := c.SetMarketStatus(ctx, change)
 			if err != nil {
@@ -148,20 +148,18 @@ func newMarketChange(f *requestFlags, status client.MarketStatus, short string) 
 		}),
 	}
 	cmd.Flags().StringVar(&change.RequestID, "request-id", "", "repeat an earlier change's `id`, to learn its fate (default a new one)")
-	versionDefault := "any"
+	versionHelp := "change the market only if it is still at this `version` (default any)"
 	if status == client.Open {
-		versionDefault = "the version that the command first reads"
+		versionHelp = "the `version` of the suspension to end; required, unless --all is given"
+		cmd.Example += " --market-version 2"
 	}
-	cmd.Flags().Uint64Var(&change.MarketVersion, "market-version", 0, "change the market only if it is still at this `version` (default "+versionDefault+")")
+	cmd.Flags().Uint64Var(&change.MarketVersion, "market-version", 0, versionHelp)
 	addAllFlag(cmd, f, status)
 	return cmd
 }
 
 // explainChange adds the next step to the error of a change of status.
 func explainChange(verb, market string, err error) error {
-	if errors.Is(err, client.ErrNotFound) {
-		return noSuchMarket(market)
-	}
 	doubt, ok := errors.AsType[*client.InDoubtError](err)
 	if !ok {
 		return err

@@ -74,7 +74,7 @@ func TestANodeThatJoinsIsUsedAndOneThatWasLeftOutIsNot(t *testing.T) {
 func TestAReopenKeepsTheVersionOfItsFirstAttempt(t *testing.T) {
 	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
 		c, ctx := f.connect(o), t.Context()
-		suspend, reopen := client.StatusChange{Market: "north.m", Status: client.Suspended}, client.StatusChange{Market: "north.m", Status: client.Open}
+		suspend, reopen := client.StatusChange{Market: "north.m", Status: client.Suspended}, client.StatusChange{Market: "north.m", Status: client.Open, MarketVersion: 1}
 		_, err := c.SetMarketStatus(ctx, suspend)
 		must(t, err)
 
@@ -99,6 +99,7 @@ func TestAReopenKeepsTheVersionOfItsFirstAttempt(t *testing.T) {
 		}
 
 		reopen.RequestID = doubt.Key.RequestID
+		reopen.MarketVersion = 0
 		if _, err := c.SetMarketStatus(ctx, reopen); !errors.Is(err, client.ErrInvalid) {
 			t.Errorf("a retry without the version got %v, want ErrInvalid", err)
 		}

@@ -301,3 +301,23 @@ func TestSuspendAllSaysIfAnOlderOwnerCannotRenewASuspension(t *testing.T) {
 		}
 	})
 }
+
+// To read the version for the caller would be to end whatever suspension was made while that read was held up.
+func TestAReopenWithNoVersionEndsNoSuspension(t *testing.T) {
+	withMarkets(t, 1, func(t *testing.T, x *exchange, c *client.Client) {
+		market := x.ids[0]
+		_, err := c.SetMarketStatus(t.Context(), client.StatusChange{Market: market, Status: client.Suspended})
+		must(t, err)
+		x.meddle("", func(r *ledger.Request) (*shard.Answer, time.Duration) {
+			if r.Op != ledger.Read {
+				return x.answer(r), commit
+			}
+			goal := x.change(market, ledger.Suspended, 0)
+			return &shard.Answer{Reading: &shard.Reading{View: ledger.View{Status: goal.Status, Version: goal.Version, Position: goal.Position}}}, commit
+		})
+		receipt, err := c.SetMarketStatus(t.Context(), client.StatusChange{Market: market, Status: client.Open})
+		if !errors.Is(err, client.ErrInvalid) || slices.Contains(listed(t, c, "", client.Open), market) {
+			t.Errorf("got %v and the error %v", receipt, err)
+		}
+	})
+}

@@ -33,7 +33,7 @@ homeward bet resolve north.derby ana never-sent
 homeward market close north.closed
 homeward market suspend south.suspended
 homeward market suspend south.reopened
-homeward market reopen south.reopened
+homeward market reopen south.reopened --market-version 2
 for market in north.closed south.suspended south.reopened; do bet $market ana second 100; done
 homeward backup "$work/backup"
 
