@@ -86,6 +86,10 @@ var plants = []struct {
 		w.named["reopen"].MarketVersion = 0
 		w.rewrite("reopen", func(r *history.Record) { r.MarketVersion = 0 })
 	}},
+	{"a trader's suspension recorded as blanket", Terms, func(w *world) {
+		w.rewrite("suspend", func(r *history.Record) { r.Blanket = true })
+	}},
+	{"a blanket suspension recorded as a trader's", Terms, func(w *world) { w.named["suspend"].Blanket = true }},
 	{"a reopen of another version answered as a retry", Terms, func(w *world) { w.again("refreshed", "reopen").MarketVersion = 3 }},
 	{"a bet slipped in before a suspension", Suspension, func(w *world) {
 		w.named["lay"].Sent, w.named["lay"].Answered = w.named["suspended"].Sent, w.named["suspended"].Answered

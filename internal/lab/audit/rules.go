@@ -116,7 +116,7 @@ func conflicts(r *request, rec *history.Record) bool {
 	case history.Resolve:
 		return false
 	default:
-		return rec.Status != statusAsked[r.Op] || rec.MarketVersion != r.MarketVersion
+		return rec.Status != statusAsked[r.Op] || rec.MarketVersion != r.MarketVersion || rec.Blanket != r.Blanket
 	}
 }
 

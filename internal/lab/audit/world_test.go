@@ -231,6 +231,6 @@ func toAPI(r history.Record) *homewardv1.Record {
 		Outcome: homewardv1.Outcome(r.Outcome), Reason: homewardv1.Reason(r.Reason), Liability: r.Liability,
 		Bet:       &homewardv1.Bet{Selection: r.Bet.Selection, Side: homewardv1.Side(r.Bet.Side), Price: r.Bet.Price, Stake: r.Bet.Stake},
 		DecidedAt: timestamppb.New(time.UnixMicro(r.DecidedAt)), Status: homewardv1.MarketStatus(r.Status), Version: r.Version,
-		MarketVersion: r.MarketVersion,
+		MarketVersion: r.MarketVersion, Blanket: r.Blanket, AskedBy: r.AskedBy,
 	}
 }

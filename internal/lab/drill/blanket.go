@@ -56,7 +56,8 @@ func (r *run) sweep(ctx context.Context, _ operate.Operator, status string) erro
 			record := history.RecordOf(receipt.Record)
 			r.history.Add(&history.Entry{
 				Op: op, Key: record.Key, MarketVersion: record.MarketVersion,
-				Due: began, Sent: began, Answered: r.history.Now(),
+				Blanket: op == history.Suspend && record.MarketVersion == 0, // Only the renewal of a trader's names a version.
+				Due:     began, Sent: began, Answered: r.history.Now(),
 				Result: history.OK, Record: record, DurableIn: history.SitesOf(receipt.DurableIn),
 			})
 		}

@@ -13,6 +13,7 @@ type Entry struct {
 	Bet           Bet    // Place.
 	MarketVersion uint64 // Place: a condition, if not zero. A change of status: one of its terms.
 	NotAfter      int64  // Place: a condition, if not zero. Microseconds since 1970.
+	Blanket       bool   // Suspend: it was asked for as one of many. That is one of its terms.
 
 	Row uint32 // Its number in a trace, from 1. Zero if it was not read from one.
 	Via Sites  // The region tried first.
