@@ -709,7 +709,8 @@ definitions:
       position:
         type: string
         format: uint64
-        description: Rises from one action to the next, though not always by one.
+        description: Rises, though not always by one. Actions that were recorded together
+          share it, and a page has all of them.
       at:
         type: string
         format: date-time
