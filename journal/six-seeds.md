@@ -45,6 +45,6 @@ of those that ran at once all lost but one. Each loser added a rejection to the 
 Seventy changes at once, through seven nodes, take 4.7 s of simulated time, and took 8.4 s. We also had a loser read the winner's change from its own
 region, and not from the owner. Over six workloads that took 10.9 to 13.6 s against 11.1 to 14.0, so we dropped it.
 
-**This is not wholly mended.** The registry takes one change for each round trip between the regions, and two for one that enters at a witness. With round trips of
-70 and 80 ms that is seven a second, and a storm can leave more than ten seconds' worth. Seed 3026 of `409223b` did. The cure is to put several changes
-in one record, which needs a new version of the protocol.
+**That did not wholly mend it.** The registry took one change for each round trip between the regions, and two for one that enters at a witness. With round trips of
+70 and 80 ms that is seven a second, and a storm can leave more than ten seconds' worth. Seed 3026 of `409223b` did. Several changes
+[now share a record](bugs/registry-backlog.md).

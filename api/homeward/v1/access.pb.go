@@ -423,7 +423,7 @@ func (x *ListActionsResponse) GetActions() []*Action {
 // Action is one thing that the holder of an admin token did.
 type Action struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Rises from one action to the next, though not always by one.
+	// Rises, though not always by one. Actions that were recorded together share it, and a page has all of them.
 	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	// When it was recorded.
 	At *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=at,proto3" json:"at,omitempty"`

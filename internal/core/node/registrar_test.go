@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
@@ -269,7 +270,7 @@ func TestHistoryStopsAtItsLimit(t *testing.T) {
 	var got []string
 	n.History(1, 2, func(entries []registry.Entry, _ error) {
 		for _, e := range entries {
-			got = append(got, e.Token.Name)
+			got = append(got, e.Changes[0].Token.Name)
 		}
 	})
 	if n.registrar.serve(creating("a1 b1 - c1 d1")); fmt.Sprint(got) != "[b1 c1]" {
@@ -350,5 +351,65 @@ func TestQueuedChangesShareAReadUnlessTheyCameAfterIt(t *testing.T) {
 	}
 	if calls := g.asker.calls; len(calls) != 1 || calls[0].Request.Op != ledger.Read {
 		t.Errorf("for the latecomer it asks %+v", calls)
+	}
+}
+
+func onNode(kind registry.Kind, id topology.NodeID) registry.Change {
+	return registry.Change{Kind: kind, Node: registry.Node{ID: id, PeerAddress: id.String() + ":7501"}}
+}
+
+func TestEachChangeInABatchIsCheckedAfterThoseBeforeIt(t *testing.T) {
+	p := newPlanner()
+	founding := p.founding()
+	founding.Protocol = protocol.BatchedChanges
+	drained := after(founding, registry.NodeDrained, n1)
+	p.under(drained, owning(true))
+	for name, c := range map[string]struct {
+		from    *registry.Registry
+		changes []registry.Change // The last must be refused.
+	}{
+		"two drains would leave a region no node": {founding, []registry.Change{onNode(registry.NodeDrained, n1), onNode(registry.NodeDrained, n2)}},
+		"the shards left under an earlier drain": {
+			drained, []registry.Change{onNode(registry.NodeAdded, n1), onNode(registry.NodeDrained, n1), onNode(registry.NodeRemoved, n1)},
+		},
+	} {
+		g := newTestRegistrar(new(fakeDisk))
+		g.cfg = p.cfg
+		passed, verdicts := g.amending(&p.router, nil, c.changes...).batch(c.from)
+		if last := len(c.changes) - 1; len(passed) != last || !errors.Is(verdicts[last], registry.ErrRefused) {
+			t.Errorf("%s: got %v", name, verdicts)
+		}
+	}
+}
+
+func TestABatchThatMayHaveBeenWrittenFailsWholeAndLeavesOutLatecomers(t *testing.T) {
+	g, noted := newTestRegistrar(new(fakeDisk)), registry.Change{Kind: registry.Noted}
+	g.cfg.FirstProtocol = protocol.BatchedChanges
+	failed := 0
+	a := g.amending(nil, func(error) { failed++ }, noted, noted)
+	a.queue = append(a.queue, amendment{noted, g.asker.now.Add(time.Hour), nil})
+	a.queue[1].deadline = a.queue[2].deadline
+	a.write(g.founding(), 1)
+	if got, want := g.asker.calls[0].Request.Note, g.founding().Note(noted, noted); got != want {
+		t.Errorf("it writes %s, want %s", got, want)
+	}
+	for failed == 0 {
+		g.answer(unavailable("no owner"), time.Second)
+	}
+	if failed != 2 {
+		t.Errorf("%d of the 2 changes in doubt have failed, and the rest would be written again", failed)
+	}
+}
+
+func TestABatchFromAnotherClusterChangesNothing(t *testing.T) {
+	token := func(name string) registry.Change {
+		return registry.Change{Kind: registry.TokenCreated, Token: registry.Token{Name: name}}
+	}
+	record := ledger.Record{Outcome: ledger.Accepted, Note: registry.Founding("old", nil).Note(token("a"), token("b"))}
+	entry, _, _ := registry.EntryOf(&record)
+	for cluster, want := range map[string]string{"old": "a b", "restored": ""} {
+		if got := tokensIn(registry.Founding(cluster, nil).After(entry)); got != want {
+			t.Errorf("the %s cluster has the tokens %q", cluster, got)
+		}
 	}
 }

@@ -87,7 +87,7 @@ func owning(placed bool) heartbeat {
 
 func after(r *registry.Registry, kind registry.Kind, id topology.NodeID) *registry.Registry {
 	change := registry.Change{Kind: kind, Node: registry.Node{ID: id}, Cluster: r.Cluster}
-	return r.After(registry.Entry{Stamp: registry.Stamp{Epoch: 1, Position: r.Position + 1}, Change: change})
+	return r.After(registry.Entry{Stamp: registry.Stamp{Epoch: 1, Position: r.Position + 1}, Changes: []registry.Change{change}})
 }
 
 func TestCallsAvoidANodeThatDoesNotHearThisOne(t *testing.T) {

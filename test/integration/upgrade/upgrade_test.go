@@ -4,15 +4,20 @@ package upgrade
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/lab/audit"
@@ -29,9 +34,29 @@ func TestMain(m *testing.M) { harness.Main(m) }
 // usesNewest reports whether the cluster uses the feature that the newest version brings.
 // Whoever adds a version replaces its body.
 func (c *cluster) usesNewest() bool {
-	receipt, err := c.sdk.SetMarketStatus(c.t.Context(), client.StatusChange{Market: "north.final", Status: pb.MarketStatus_MARKET_STATUS_SUSPENDED})
-	harness.Must(c.t, err)
-	return receipt.AskedBy != ""
+	access := homewardv1connect.NewAccessServiceClient(c.HTTPClient(), c.Nodes[0].URL)
+	for range 5 { // Changes share a record only if they wait at the same time.
+		var asked sync.WaitGroup
+		for range 16 {
+			create := connect.NewRequest(&pb.CreateTokenRequest{Token: &pb.Token{Name: "t" + strings.ToLower(rand.Text()), Role: "read"}})
+			asked.Go(func() { _, _ = access.CreateToken(c.t.Context(), create) }) // The actions show which were made.
+		}
+		asked.Wait()
+		var actions []*pb.Action
+		harness.Await(c.t, "the actions", func() error {
+			page, err := access.ListActions(c.t.Context(), connect.NewRequest(new(pb.ListActionsRequest)))
+			if err == nil {
+				actions = page.Msg.Actions
+			}
+			return err
+		})
+		for i := 1; i < len(actions); i++ {
+			if actions[i].Position == actions[i-1].Position {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func TestAnUpgradeNeedsNoStop(t *testing.T) {

@@ -52,7 +52,7 @@ func (m *Memory) Amend(_ context.Context, c registry.Change) error {
 	if err := r.Check(c, m.Shape); err != nil {
 		return err
 	}
-	e := registry.Entry{Stamp: registry.Stamp{Position: r.Position + 1}, At: ledger.Micros(time.Now().UnixMicro()), Change: c}
+	e := registry.Entry{Stamp: registry.Stamp{Position: r.Position + 1}, At: ledger.Micros(time.Now().UnixMicro()), Changes: []registry.Change{c}}
 	m.entries = append(m.entries, e)
 	m.newest.Store(r.After(e))
 	return nil
