@@ -53,7 +53,7 @@ func (s *story) play(commands string) string {
 	s.said = nil
 	for line := range strings.Lines(commands) {
 		words := strings.Fields(line)
-		if words[0] == "#" {
+		if len(words) == 0 || words[0] == "#" {
 			continue
 		}
 		if s.do(words[0], words[1:]); s.c.violation != nil {
