@@ -29,6 +29,9 @@ func (f *followers) trimIndex() uint64 {
 		}
 		return 0
 	})
+	if f.trimWaits() {
+		held = 0
+	}
 	// A witness that leads has already forgotten up to its base, by this same rule.
 	index := max(f.log.base.Index, min(f.raft.committed, held))
 	if index < f.group.membersAt {

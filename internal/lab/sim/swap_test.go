@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/server/config"
+)
+
+// A swap is finished without its newcomer if that is silent and no longer wanted. The witness must not have trimmed
+// entries that the newcomer lacks, or of the voters only North's would have them, and North's disks may be lost.
+//
+// It matters only if the newcomer is cut off within a few milliseconds of being made a voter, so many moments are tried.
+func TestASwapOntoASilentNewcomerLeavesEveryBetInTwoSites(t *testing.T) {
+	step := 5 * ms
+	if testing.Short() {
+		step = 75 * ms
+	}
+	for _, c := range []struct{ layout, newcomer, prelude string }{
+		{"1+1+1", "south-2", "run 0s"},
+		{"2+2+1", "south-3", "cut south-2 from all"},
+	} {
+		for delay := 15 * ms; delay <= 140*ms; delay += step {
+			t.Run(fmt.Sprint(c.layout, " after ", delay), func(t *testing.T) {
+				t.Parallel()
+				s := &story{T: t, lease: config.DefaultLease}
+				s.play("cluster " + c.layout + "\n" + c.prelude)
+				stop := s.betEvery(5*ms, s.nodes("north-1")[0])
+				names := strings.NewReplacer("NEWCOMER", c.newcomer, "DELAY", delay.String())
+				s.play(names.Replace(`
+					swap south-1 &
+					until NEWCOMER vouched for
+					run DELAY
+					cut NEWCOMER from all
+					run 1s`))
+				stop()
+				s.play(names.Replace(`
+					# The operator gives up on it, and goes back to south-1. North's disks are lost before that is done.
+					run 1s
+					add south-1
+					drain NEWCOMER &
+					expect witness-1 members changed within 3s
+					wipe north
+					start north
+					mend south
+					run 10s
+					recover without north
+					run 5s
+					rest`))
+			})
+		}
+	}
+}
+
+// betEvery places bets, and waits for no answer, until it is stopped.
+func (s *story) betEvery(gap time.Duration, at *machine) (stop func()) {
+	stopped := false
+	var bet func()
+	bet = func() {
+		if stopped {
+			return
+		}
+		s.serial++
+		s.c.client.call(at, storyRequest("bet", "b"+strconv.Itoa(s.serial)), nil)
+		s.c.after(gap, bet)
+	}
+	bet()
+	return func() { stopped = true }
+}
