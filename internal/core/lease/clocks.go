@@ -37,11 +37,14 @@ type WallClocks []WallClock
 // clock may judge notAfter. Otherwise an owner whose clock was an hour fast would reject
 // timely bets as too late, and a rejection is final.
 func (cs WallClocks) Agreed(members quorum.Members, node topology.NodeID) bool {
-	c, ok := cs.of(node)
-	return ok && members.Majority(func(n topology.NodeID) bool {
-		other, ok := cs.of(n)
-		return ok && c.agrees(other)
-	})
+	return members.Majority(func(n topology.NodeID) bool { return cs.Agree(node, n) })
+}
+
+// Agree reports whether two nodes' clocks have both been read, and agree.
+func (cs WallClocks) Agree(a, b topology.NodeID) bool {
+	first, readFirst := cs.of(a)
+	second, readSecond := cs.of(b)
+	return readFirst && readSecond && first.agrees(second)
 }
 
 // Outvoted reports whether a majority agrees with some other clock, and not with this

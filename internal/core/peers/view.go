@@ -84,9 +84,11 @@ type Facts struct {
 	// Quicker means that its disk and its turns are much quicker than this node's.
 	Quicker bool
 
-	Clock    lease.WallClock
-	ClockAt  lease.Instant // When Clock was read, by Time.Mono. Zero if it never was.
-	ClockOff bool          // Its monotonic clock runs at a rate far from this node's.
+	Clock   lease.WallClock
+	ClockAt lease.Instant // When Clock was read, by Time.Mono. Zero if it never was.
+	// ClockAfter is a moment, by Time.Awake, after which the peer is known to have looked at its clock.
+	ClockAfter lease.Instant
+	ClockOff   bool // Its monotonic clock runs at a rate far from this node's.
 }
 
 // Prompt reports whether a bet can afford to wait for the node.
@@ -243,6 +245,7 @@ func (v *View) HeardVitals(p *Peer, m *Vitals) {
 	p.Stale = took > staleAfter
 	p.Clock = lease.ReadWallClock(p.ID, m.Wall.SinceUnixEpoch(), now.Mono, p.clockDelay(sentAfter, took))
 	p.ClockAt = now.Mono
+	p.ClockAfter = sentAfter.Add(-time.Millisecond) // The stamps of frames that leave together run a little ahead of the clock.
 	p.confirmed = sentAfter
 	p.out.confirm(m.Confirms)
 	v.noteConfirmed(p, m.Confirms)

@@ -50,6 +50,9 @@ func (r *callsRig) ownerAlive() bool                              { return !r.ow
 func (r *callsRig) leadership() (*lease.Lease, uint64)            { return r.lease, uint64(len(r.batches)) }
 func (r *callsRig) durableIn(uint64) topology.Sites               { return topology.BothRegions }
 func (r *callsRig) reading() *Reading                             { return new(Reading) }
+func (r *callsRig) looksTimely(*ledger.Request) bool              { return false }
+func (r *callsRig) clockCheckedAfter() (lease.Instant, bool)      { return 0, false }
+func (r *callsRig) awake() lease.Instant                          { return r.now }
 func (r *callsRig) whyWaiting() string                            { return "waiting" }
 func (r *callsRig) send(_ topology.NodeID, body Body)             { r.sent = append(r.sent, body) }
 func (r *callsRig) decide(req *ledger.Request, _ topology.NodeID) *Refusal {

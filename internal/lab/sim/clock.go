@@ -45,7 +45,7 @@ func (n *machine) setClock(jump time.Duration, rate int64) {
 
 func (n *machine) skewClock(by time.Duration) {
 	n.logf("%v's wall clock is ahead by %v", n.id, by)
-	n.clock.skew, n.clock.wasWild = by, n.clock.wasWild || by.Abs() > clearMargin/2
+	n.clock.skew, n.clock.wasWild = by, n.clock.wasWild || by.Abs() > tameSkew
 }
 
 func (n *machine) mendClock() {

@@ -16,7 +16,7 @@ var faults = []fault{
 	(*storm).isolate, (*storm).isolate, (*storm).split, (*storm).cutLinks, (*storm).flapLinks,
 	(*storm).slowLinks, (*storm).thinLinks, (*storm).stallChannel, (*storm).loseMessages,
 	(*storm).slowDisks, (*storm).stallDisks, (*storm).tearWrite, (*storm).failWrite, (*storm).rotDisks, (*storm).fillDisks, (*storm).fillWitness,
-	(*storm).upsetClock, (*storm).freezeApart,
+	(*storm).upsetClock, (*storm).freezeApart, (*storm).freezeMachine,
 	(*storm).replaceNode, (*storm).replaceNode, (*storm).abandonSite, (*storm).abandonHastily, (*storm).restartNodes, (*storm).emptyRegion,
 	(*storm).changeLease,
 }
@@ -187,6 +187,26 @@ func (s *storm) freezeApart(n *machine) {
 	n.setClock(0, 0)
 	s.until(d, n.mendClock)
 	s.sever([]*machine{n}, s.nodes, false, d)
+}
+
+// freezeMachine stops a machine with both its clocks, as when a virtual one is paused, and it wakes with a wall clock that
+// is slow. The rest of its shards' voters are often too few meanwhile to take over.
+func (s *storm) freezeMachine(n *machine) {
+	d := deadlineMargin + s.between(time.Second, 2*time.Second)
+	s.logf("%v freezes for %v", n.id, d)
+	frozenAt := s.now
+	n.pause()
+	n.setClock(0, 0)
+	s.sever([]*machine{n}, s.nodes, false, d+s.upTo(200*ms))
+	if n.id.Site().IsRegion() && s.oneIn(2) {
+		s.sever(s.site(n.id.Site().Other()), s.nodes, false, d)
+	}
+	s.until(d, func() {
+		n.mendClock()
+		n.skewClock(frozenAt - s.now)
+		n.resume()
+		s.until(s.awhile(), n.mendClock)
+	})
 }
 
 // replaceNode adds a node, or drains one, or both. It may go on to remove that one.

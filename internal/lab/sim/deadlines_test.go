@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/server/config"
+)
+
+// A machine that is frozen, as a paused virtual one is, stops both its clocks. It wakes with a wall clock that is
+// slow by the length of the freeze, and with readings of its peers' clocks that still look new and still agree.
+// South is dead, so nobody has taken the shard over. Every other voter knows the time throughout.
+func TestAnOwnerThatWasFrozenAcceptsNoBetSentAfterItsDeadline(t *testing.T) {
+	const frozenFor, lateBy = 20 * time.Second, 15 * time.Second
+	s := &story{T: t, lease: config.DefaultLease}
+	s.play("cluster 2+2+1\ncrash south\nrun 2s")
+	owner := s.nodes("north-1")[0]
+
+	s.play("pause north-1\nfreeze north-1\ncut north-1 from all")
+	s.c.runFor(frozenFor)
+	owner.mendClock()
+	owner.skewClock(-frozenFor)
+	owner.resume()
+
+	// The bet is sent well after its deadline. It arrives before the peers' connections have recovered.
+	bet := storyRequest("bet", "late")
+	bet.NotAfter = wallAtStart + ledger.Micros((s.c.now - lateBy).Microseconds())
+	s.c.client.call(owner, bet, nil)
+	s.play("run 20ms\nmend north-1\nrun 3s")
+	owner.skewClock(0)
+
+	var final *shard.Answer
+	s.c.client.insist(bet, func(a *shard.Answer) { final = a })
+	s.wait(func() bool { return final != nil })
+	if s.c.violation != nil {
+		t.Fatal(s.c.violation)
+	}
+	if final.Record.Outcome == ledger.Accepted {
+		t.Errorf("a bet that was first sent %v after its notAfter is %s", lateBy, outcome(final))
+	}
+}
