@@ -15,7 +15,7 @@ is up to 100 ms of waiting for a status, and as much again for the next poll.
 
 - **A point has an epoch.** An index alone would let a reader skip silently over entries that `recover` had replaced. A
   replica that is in an older epoch than the cursor cannot tell whether it is behind or was itself given up, so it says
-  neither, and the reader goes elsewhere.
+  neither, and the reader goes elsewhere. The owner can tell, and is asked, since [a later recovery may have lower epochs](bugs/recoveries-share-an-epoch.md).
 - **Any node serves all of it,** by fetching from its neighbours. A stream for each shard would have saved that hop, and left
   every stock client to track 48 of them.
 - **The end is an owner read.** Each owner confirms its lease, and its next horizon is the end. Taking the horizon that it

@@ -67,6 +67,7 @@ nodes began epochs that nobody left remembers. If one comes back with committed 
 finds that out at the first append, sets its data aside, and rebuilds. There are two costs, against a permanent ban. If a
 survivor restarts again during the same outage, the operator must type the command again; we think that giving up data should
 be a decision each time. And repeated recoveries lean on the wall clock, so a node given up on should be wiped before it returns.
+*Since replaced:* the jump [used epochs twice with every clock right](bugs/recoveries-share-an-epoch.md). It is now a random draw, and no disk is wiped.
 
 ## What the model found
 

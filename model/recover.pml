@@ -1,118 +1,142 @@
 /*
- * The epochs that recovery uses. It mirrors afterRecovery in internal/core/shard.
- * That recovery loses nothing is checked by release.pml, with RECOVER.
+ * The epochs that recovery uses, and the return of nodes that it gave up. It mirrors
+ * standAfter and parted in internal/core/shard. That a recovery without --accept-loss
+ * loses nothing is checked by release.pml, with RECOVER.
  *
- * Here a remaining disk may be old, so an epoch may have begun that nobody who
- * remains can remember. Elections are single steps, since release.pml covers
- * their races.
+ * Here every recovery accepts loss, so two may know nothing of each other. There is no
+ * clock. A node that was given up may come back at any time, with the disk that it had.
+ * Elections are single steps, since release.pml covers their races.
  */
 
 #include "sites.pml"
 
-#define JUMP       4 /* Stands for a million: there are fewer ordinary elections than this. */
-#define RECOVERIES 3
-
-/* Either of two things keeps one recovery clear of another. With WIPE, a node
- * that was given up on comes back empty or not at all, and the wall clock may be
- * stuck. Otherwise it may come back as it was, and the clock must have moved on. */
-#if defined(WIPE) || defined(NO_WALL_CLOCK)
-#define WALL 0
-#else
-#define WALL (2 * JUMP * recoveries)
+#ifndef ERAS
+#define ERAS 4
+#endif
+#ifndef ELECTIONS
+#define ELECTIONS 2
 #endif
 
-byte elections, recoveries;
+#define PER_ERA    (ELECTIONS + 2) /* Stands for a million. */
+#define ERA(epoch) ((epoch) / PER_ERA)
+
+byte elections;
 byte epoch[VOTERS];
-byte old;  /* Lost data, and not yet vouched for. */
-byte gone; /* Given up on, and not yet back. */
-int  used; /* The epochs that have had an owner. */
+byte logEnd[VOTERS];  /* The epoch of its last entry. */
+byte logEras[VOTERS]; /* Those that its log has been through. */
+byte lost;            /* Empty, and not yet vouched for. */
+byte drawn;           /* The eras that have been. */
+byte ledger;          /* The era of the last grant, which holds what must not be lost. */
+int  used;            /* The epochs that have had an owner. */
 
-hidden byte i, next;
-hidden byte no_epoch_is_used_twice;
+hidden byte i, next, covered, counted;
+hidden byte no_epoch_is_used_twice, the_last_recovery_stands;
 
-inline newestOf(voters) {
-	next = 0;
-	for (i : 0 .. VOTERS - 1) { next = (HAS(voters, i) && epoch[i] > next -> epoch[i] : next) }
+/* Works out who would vote for c, whose votes count, and the newest epoch among them. */
+inline canvass(c, voters) {
+	next = 0; covered = 0; counted = 0;
+	for (i : 0 .. VOTERS - 1) {
+		next = (HAS(voters, i) && epoch[i] > next -> epoch[i] : next);
+		covered = covered | (logEnd[i] <= logEnd[c] -> ONE(i) : 0);
+		counted = counted | (HAS(logEras[c] | 1, ERA(logEnd[i])) -> ONE(i) : 0)
+	}
+#ifdef NO_PARTED
+	counted = EVERYONE
+#endif
 }
 
-inline grant(voters) {
-	printf("voters %d begin epoch %d\n", voters, next);
+/* Chance may pick any later era, so a later recovery may have the lower one. It is
+ * trusted for one thing: it does not pick the same one twice. */
+#ifdef NO_CHANCE
+#define MAY_DRAW(era) (era == ERA(next) + 1)
+#else
+#define MAY_DRAW(era) (era > ERA(next) && !HAS(drawn, era))
+#endif
+
+inline grant(c, voters) {
+	printf("voters %d elect %d in epoch %d\n", voters, c, next);
 	check(no_epoch_is_used_twice, !HAS(used, next));
 	used = used | ONE(next);
-	for (i : 0 .. VOTERS - 1) { epoch[i] = (HAS(voters, i) -> next : epoch[i]) }
-	old = old & ~voters
+	ledger = ERA(next);
+	drawn = drawn | ONE(ledger);
+	logEras[c] = logEras[c] | ONE(ledger);
+	for (i : 0 .. VOTERS - 1) {
+		if
+		:: HAS(voters, i) -> epoch[i] = next; logEnd[i] = next; logEras[i] = logEras[c]
+		:: else
+		fi
+	}
+	lost = lost & ~voters
 }
 
-inline elect(voters) {
-	newestOf(voters);
-	next++;
-	if
-	:: elections < JUMP - 1 && MAJORITY(voters) && !(voters & gone) && (voters == EVERYONE || !(voters & old)) ->
-		elections++;
-		grant(voters)
-	:: else
-	fi
-}
-
-inline recover(remaining) {
-	if
-	:: recoveries < RECOVERIES && MAJORITY(remaining) && !(remaining & gone) ->
-		recoveries++;
-		newestOf(remaining);
-#ifndef NO_JUMP
-		next = next + JUMP;
+#ifdef NO_OWN_ERA
+#define COUNTS_ON(c) true
+#else
+#define COUNTS_ON(c) (ERA(next) == ERA(logEnd[c]))
 #endif
-		next = (next > WALL -> next : WALL) + 1;
-		gone = EVERYONE & ~remaining;
-		old = 0;
-		printf("an operator gives up on %d\n", gone);
-		grant(remaining)
+
+inline elect(c, voters, era) {
+	canvass(c, voters);
+	if
+	:: elections < ELECTIONS && !(voters & lost) && MAJORITY(voters & counted) &&
+	   (COUNTS_ON(c) -> era == 0 : MAY_DRAW(era)) ->
+		elections++;
+		next = (era == 0 -> next : era * PER_ERA) + 1;
+		check(the_last_recovery_stands, HAS(logEras[c] | 1, ledger));
+		grant(c, voters)
 	:: else
 	fi
 }
 
-/* A majority of the others commits an entry, in their epoch. */
-inline vouch(x, others) {
-	newestOf(others);
+inline recover(c, remaining, era) {
+	canvass(c, remaining);
 	if
-	:: HAS(old, x) && MAJORITY(others) && !(others & (old | gone)) ->
-		for (i : 0 .. VOTERS - 1) { epoch[i] = (HAS(others | ONE(x), i) && epoch[i] < next -> next : epoch[i]) }
-		old = old & ~ONE(x)
+	:: MAY_DRAW(era) ->
+		printf("an operator gives up on %d\n", EVERYONE & ~remaining);
+		next = era * PER_ERA + 1;
+		grant(c, remaining)
 	:: else
 	fi
+}
+
+/* A report, even from a node that was given up, passes its epoch on. */
+inline hear(x, from) {
+	epoch[x] = (epoch[from] > epoch[x] -> epoch[from] : epoch[x])
 }
 
 /* Of all old disks, an empty one forgets the most. */
 inline restartEmpty(x) {
 	if
-	:: WITHIN(old, SITE(x)) ->
+	:: WITHIN(lost, SITE(x)) ->
 		printf("%d restarts, and remembers nothing\n", x);
-		epoch[x] = 0; old = old | ONE(x); gone = gone & ~ONE(x)
+		epoch[x] = 0; logEnd[x] = 0; logEras[x] = 0; lost = lost | ONE(x)
 	:: else
 	fi
 }
 
-inline comeBackUnwiped(x) {
-	printf("%d is back, with the disk that it had\n", x);
-	gone = gone & ~ONE(x)
-}
-
 active proctype shard() {
-	byte x, set;
+	byte x, set, era;
+	bool able;
 	do
 	:: atomic {
-		select (set : 0 .. EVERYONE);
 		select (x : 0 .. VOTERS - 1);
 		if
-		either(x == 0 -> elect(set))
-		either(x == 0 -> recover(set))
-		either(vouch(x, set))
-		either(set == 0 -> restartEmpty(x))
-#ifndef WIPE
-		either(set == 0 && HAS(gone, x) -> comeBackUnwiped(x))
-#endif
+		either(restartEmpty(x))
+		:: select (set : 0 .. VOTERS - 1);
+			d_step { hear(x, set) }
+		:: select (set : 0 .. EVERYONE);
+			d_step { canvass(x, set); able = HAS(set, x) && MAJORITY(set) && WITHIN(set, covered) }
+			if
+			:: able ->
+				select (era : 0 .. ERAS - 1);
+				if
+				either(elect(x, set, era))
+				either(recover(x, set, era))
+				fi
+			:: else
+			fi
 		fi;
-		x = 0; set = 0
+		x = 0; set = 0; era = 0; able = false
 	}
 	od
 }

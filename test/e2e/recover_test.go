@@ -121,6 +121,58 @@ func TestRecoverRefusesToLoseABetUnlessToldTo(t *testing.T) {
 	c.audit("south")
 }
 
+// South goes on without North, and then North without South. Neither recovery knows of the other.
+func TestRecoveriesThatKnowNothingOfEachOtherShareNoEpoch(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes several recoveries")
+	}
+	c := startSmall(t, rig.Options{Nodes: 1, Copies: 1})
+	recoverWithoutNorth := func() {
+		c.fault("kill", "north", "south", "witness")
+		c.fault("start", "south", "witness")
+		c.awaitRefusal("south-1", derby, "unavailable")
+		c.operate("recover --without north --yes", "4 of 4 shards take bets")
+	}
+	recoverWithoutNorth()
+	c.fault("start", "north")
+	c.awaitReplica("north-1", derby, "to own "+derby+" again", (*pb.Replica).GetRedundant)
+	c.awaitEveryCopy()
+
+	recoverWithoutNorth()
+	givenUp := c.accept("south-1", derby).Record
+	backup := t.TempDir()
+	c.operate("backup "+backup, "It holds every record")
+
+	c.fault("kill", "south")
+	c.fault("wipe", "witness")
+	c.fault("start", "north", "witness")
+	c.awaitFound("witness", "empty")
+	c.awaitRefusal("north-1", derby, "unavailable")
+	c.operate("recover --without south --without witness --yes --accept-loss", "4 of 4 shards take bets")
+	bet := c.newBet(derby)
+	original := c.place("north-1", bet).Record
+	if original.Epoch == givenUp.Epoch {
+		t.Fatalf("epoch %d has had two owners", original.Epoch)
+	}
+	c.mustRefuse("backup "+backup, "cannot be continued")
+
+	c.fault("start", "south")
+	c.awaitEveryCopy()
+	c.fault("kill", "north")
+	c.mustEqual(c.resolve("south-1", bet), original)
+}
+
+// startSmall is start for a shape in which a node may keep no replica of some shard.
+func startSmall(t *testing.T, o rig.Options) *cluster {
+	t.Parallel()
+	c := newCluster(t, o)
+	c.launch()
+	t.Cleanup(c.finish)
+	c.createMarkets()
+	c.awaitEveryCopy()
+	return c
+}
+
 // awaitAsked waits until the status says that only an operator can start the shards again.
 func (c *cluster) awaitAsked(without string) {
 	c.t.Helper()

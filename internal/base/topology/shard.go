@@ -11,9 +11,6 @@ import (
 // owner and one lease.
 type ShardID uint16
 
-// Epoch numbers the ownerships of a shard. It is the Raft term.
-type Epoch uint64
-
 // Shard returns the id of a home's shard. Shards are numbered from 0.
 func Shard(home Site, number int) ShardID { return ShardID(home)<<numberBits | ShardID(number) }
 

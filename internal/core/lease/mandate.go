@@ -28,6 +28,9 @@ type Voter struct {
 	Node   topology.NodeID
 	Trust  Trust
 	Memory Memory
+	// Parted means that its log has been through a recovery that the candidate's has not. Its vote then
+	// does not show that the candidate holds what it holds, whichever has the higher epoch.
+	Parted bool
 }
 
 // Memory says whether a replica is known to have lost data since it was last vouched for.
@@ -115,6 +118,8 @@ func (e Electorate) Tally(candidate topology.NodeID, votes []Voter) Mandate {
 	switch m := e.Members; {
 	case !voted(candidate) || !m.IsVoter(candidate):
 		return NoMandate
+	case !e.AcceptLoss && !m.Majority(votedAnd(func(v Voter) bool { return !v.Parted })):
+		return NoMandate // A recovery may have given the candidate up, and gone on without its log.
 	case vouched(candidate) && m.Majority(vouched):
 		return Majority
 	case m.Everyone(notLost) && old.Len() <= 1:

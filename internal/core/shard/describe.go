@@ -130,6 +130,8 @@ func (o *outlook) waitingForVotes() string {
 	switch informed := o.knowsOfLaterVoters(); {
 	case o.stranded():
 		why += "; no remaining replica has the entries before the witness's, so only recover --accept-loss can go on"
+	case o.outvotedByRecovery():
+		why += fmt.Sprintf("; most voters have been through a recovery without %v: stop it, and run homeward recover --without %[1]v", o.cfg.Self)
 	case informed != 0:
 		why += fmt.Sprintf("; those may no longer be the voters, and %v knows better", informed)
 	case asked && len(amnesiac) > 0 && len(silent)+len(stalled) == 0 && !o.group.members.Majority(o.group.vouched) && !o.group.everyoneCouldElect():
@@ -137,6 +139,16 @@ func (o *outlook) waitingForVotes() string {
 			strings.Join(amnesiac, ",")
 	}
 	return why
+}
+
+// outvotedByRecovery reports whether this replica is in the way of an election by everyone: its epochs are too
+// high for it to vote for the others, and their logs have parted from its own, so that it cannot win either.
+func (o *outlook) outvotedByRecovery() bool {
+	end := lease.LogEnd(o.log.end())
+	return !o.group.members.Majority(o.group.vouched) && o.group.members.Majority(func(n topology.NodeID) bool {
+		p := o.group.peer(n)
+		return o.group.polled(p) && o.log.parted(Point(p.standing.End)) && !p.standing.End.Covers(end)
+	})
 }
 
 // knowsOfLaterVoters returns a peer that has committed a change of members which this replica

@@ -2,11 +2,9 @@ package shard
 
 import (
 	"testing"
-	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 )
@@ -25,14 +23,41 @@ func TestWhichShardsTakeAnOperatorsPermission(t *testing.T) {
 	})
 }
 
-func TestARecoveryJumpsPastAnyEpochThatTheLostNodesMayHaveUsed(t *testing.T) {
-	const year = ledger.Micros(365 * 24 * time.Hour / time.Microsecond)
-	first := afterRecovery(5, 50*year)
-	if later := afterRecovery(5, 51*year); later <= first+recoveryEpochs {
-		t.Errorf("a second recovery from the same log went to %d, and the first to %d", later, first)
+func TestRecoveriesThatKnowNothingOfEachOtherDrawDifferentEras(t *testing.T) {
+	drawn := map[topology.Era]bool{}
+	for boot := range uint64(100) {
+		lossless, lossy := drawEra(7, boot, false), drawEra(7, boot, true)
+		if drawn[lossless] || drawn[lossy] || lossless <= 7 || lossy <= drawEra(lossless, boot, false) {
+			t.Fatalf("boot %d went from era 7 to %d, or with loss to %d", boot, lossless, lossy)
+		}
+		drawn[lossless], drawn[lossy] = true, true
 	}
-	if again := afterRecovery(first, -year); again != first+recoveryEpochs {
-		t.Errorf("with a wrong clock, it went from %d to %d", first, again)
+}
+
+func TestErasDoNotRunOut(t *testing.T) {
+	var era topology.Era
+	for boot := range uint64(2000) {
+		era = drawEra(era, boot, true)
+	}
+	if left := topology.Eras - era; era >= topology.Eras || left/eraShare < 1_000_000 {
+		t.Errorf("after 2,000 recoveries with loss, the era is %d of %d", era, topology.Eras)
+	}
+}
+
+func TestACandidateCountsOnOnlyInTheEraOfItsOwnLog(t *testing.T) {
+	r := newSouthRig(t)
+	r.want("in its own era", r.outlook.standAfter(9, lease.Majority), 9)
+	for _, heard := range []topology.Epoch{topology.Era(1).Start() - 1, topology.Era(5).Start() + 3} {
+		if after := r.outlook.standAfter(heard, lease.Majority); after.Era() <= (heard + 1).Era() {
+			t.Errorf("having heard of epoch %d, it stands after %d", heard, after)
+		}
+	}
+}
+
+func TestTwoRestoresOfOneBackupShareNoEra(t *testing.T) {
+	first, second := Restoration{Seed: 1}, Restoration{Seed: 2}
+	if a, b := first.NewEpoch(), second.NewEpoch(); !topology.RecoveryBetween(a, b) {
+		t.Errorf("they begin in epochs %d and %d", a, b)
 	}
 }
 

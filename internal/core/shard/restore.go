@@ -2,7 +2,6 @@ package shard
 
 import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 )
 
@@ -14,7 +13,9 @@ import (
 // shard then starts as it would after a total power cut, with a unanimous election.
 type Restoration struct {
 	Shard topology.ShardID
+	Seed  uint64 // Random, so that no two restores of one backup share an epoch.
 	end   Point
+	epoch topology.Epoch // Zero until NewEpoch has chosen it.
 }
 
 // Begin returns the first write, which holds a note of where the log came from.
@@ -25,9 +26,13 @@ func (r *Restoration) Add(epoch topology.Epoch, batch []byte) Write {
 	return r.append(epoch, entryBatch, batch)
 }
 
-// NewEpoch returns an epoch for records that the restore itself makes. The old cluster cannot have used it.
-func (r *Restoration) NewEpoch(wall ledger.Micros) topology.Epoch {
-	return afterRecovery(r.end.Epoch, wall)
+// NewEpoch returns the epoch for records that the restore itself makes, after the last of the backup's. It lies in a
+// new era, as after a recovery that accepts loss: the old cluster may have gone on after the backup.
+func (r *Restoration) NewEpoch() topology.Epoch {
+	if r.epoch == 0 {
+		r.epoch = drawEra(r.end.Epoch.Era(), r.Seed, true).Start()
+	}
+	return r.epoch
 }
 
 func (r *Restoration) append(epoch topology.Epoch, kind byte, body []byte) Write {
@@ -35,11 +40,10 @@ func (r *Restoration) append(epoch topology.Epoch, kind byte, body []byte) Write
 	return Write{Shard: r.Shard, Entries: []Entry{{r.end, append([]byte{kind}, body...)}}}
 }
 
-// Finish returns one founder's last write. The epoch jumps as it does in a recovery,
-// and for the same reason: the old cluster may have gone on after the backup.
-func (r *Restoration) Finish(node topology.NodeID, founders []topology.NodeID, wall ledger.Micros) Write {
+// Finish returns one founder's last write.
+func (r *Restoration) Finish(node topology.NodeID, founders []topology.NodeID) Write {
 	st := state{
-		epoch: afterRecovery(r.end.Epoch, wall), committed: r.end.Index, inBoth: r.end.Index,
+		epoch: r.NewEpoch(), committed: r.end.Index, inBoth: r.end.Index,
 		members: quorum.Members{Voters: founders},
 	}
 	w := Write{Shard: r.Shard, State: st.encode()}

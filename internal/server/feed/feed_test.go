@@ -136,6 +136,21 @@ func TestAStuckShardEndsTheStreamButHoldsUpNoOther(t *testing.T) {
 	})
 }
 
+func TestACursorIsRefusedEvenIfTheEraThatWasGivenUpIsTheHigher(t *testing.T) {
+	kept, givenUp := topology.Era(5).Start(), topology.Era(9).Start()
+	for _, follow := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			stream := Stream{
+				Source: shakyReplicas{map[topology.ShardID]memoryLog{north: logOf(1, kept, kept), south: logOf(1)}, rand.New(rand.NewPCG(1, 0))},
+				Cursor: Cursor{Points: []shard.Point{{Index: 3, Epoch: givenUp}, {}}}, Follow: follow, Send: func([]Batch, string) error { return nil },
+			}
+			if err := stream.Run(t.Context()); !errors.Is(err, ErrRefused) {
+				t.Errorf("following %v, it ended with %v", follow, err)
+			}
+		})
+	}
+}
+
 // A backup gives up once its cursor has stood still for long enough. The other shards go
 // on taking bets, so if the stream read them the cursor would move at every attempt.
 func TestAStreamThatCannotLearnItsEndGetsNoFurther(t *testing.T) {

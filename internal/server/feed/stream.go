@@ -58,6 +58,7 @@ type progress struct {
 	id         topology.ShardID
 	end        uint64 // Zero until the owner has said.
 	done       bool
+	doubted    bool // No replica could answer for the cursor, so the owner is asked whether a recovery gave it up.
 	answeredAt time.Time
 }
 
@@ -91,7 +92,7 @@ func (s *Stream) wants() (slots []int, wants []Want) {
 	for slot, p := range s.shards {
 		if ends && p.end == 0 || !ends && !p.done {
 			slots = append(slots, slot)
-			wants = append(wants, Want{Shard: p.id, After: s.Cursor.Points[slot], End: ends})
+			wants = append(wants, Want{Shard: p.id, After: s.Cursor.Points[slot], End: ends || p.doubted})
 		}
 	}
 	return slots, wants
@@ -102,18 +103,22 @@ func (s *Stream) wants() (slots []int, wants []Want) {
 func (s *Stream) round(ctx context.Context, slots []int, wants []Want) (more bool, stuck error) {
 	excerpts := s.Source.Fetch(ctx, wants)
 	for i, x := range excerpts {
-		if x.Lost {
+		if x.Lost || wants[i].End && x.Problem == "" && inLaterEra(wants[i].After, x.Horizon) {
 			return false, fmt.Errorf("it names entry %d of shard %v in epoch %d, which a recovery has given up: %w",
 				wants[i].After.Index, wants[i].Shard, wants[i].After.Epoch, ErrRefused)
 		}
 	}
 	for i, x := range excerpts {
 		p, at := &s.shards[slots[i]], &s.Cursor.Points[slots[i]]
+		doubted := p.doubted
+		p.doubted = x.Problem != "" && !wants[i].End && at.Epoch.Era() > 0
 		switch {
 		case x.Problem != "":
 			if time.Since(p.answeredAt) > stuckAfter {
 				stuck = fmt.Errorf("cannot read shard %v: %s", p.id, x.Problem)
 			}
+			continue
+		case doubted:
 			continue
 		case wants[i].End:
 			p.end, more = x.Horizon.Index, true
@@ -132,6 +137,10 @@ func (s *Stream) round(ctx context.Context, slots []int, wants []Want) (more boo
 	}
 	return more, stuck
 }
+
+// inLaterEra reports whether a cursor's point lies in an era beyond the end that the owner has just confirmed. A
+// recovery then gave that era up, and happened to draw a lower one. A replica cannot tell that from being behind.
+func inLaterEra(p, end shard.Point) bool { return p.Epoch.Era() > end.Epoch.Era() }
 
 // take moves the cursor past a shard's next entries, and their batches onto pages.
 func (s *Stream) take(slot int, entries []shard.Entry) error {
