@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/ops/devdir"
 	"github.com/kestrel-odds/homeward/internal/ops/operate"
 	"github.com/kestrel-odds/homeward/internal/server/config"
+	"github.com/kestrel-odds/homeward/internal/transport/credentials"
 )
 
 func newNode() *cobra.Command {
@@ -77,7 +78,7 @@ nodes need no new file and no restart.`,
 	cmd.Flags().IntVar(&plan.PeerPort, "peer-port", bootstrap.DefaultPeerPort, "its port for other nodes")
 	var f *surveyFlags
 	f = operates(cmd, func(ctx context.Context, o operate.Operator, args []string) (string, error) {
-		n, err := configureNode(f.clusterFlags, plan, args[0], *host, o.Report)
+		n, err := configureNode(ctx, o, f.clusterFlags, plan, args[0], *host)
 		if err == nil {
 			err = o.Add(ctx, args[0], n.URL, n.PeerAddress)
 		}
@@ -89,31 +90,47 @@ nodes need no new file and no restart.`,
 	return cmd
 }
 
-// configureNode returns a node's configuration, which it makes if there is none.
-func configureNode(f *clusterFlags, plan bootstrap.Plan, name, host string, report func(string)) (n config.Node, err error) {
+// configureNode returns a node's configuration, which it makes if there is none. It goes by the
+// cluster as well as by the folder, since another copy of the folder may have been used meanwhile.
+func configureNode(ctx context.Context, o operate.Operator, f *clusterFlags, plan bootstrap.Plan, name, host string) (config.Node, error) {
 	id, err := topology.ParseNode(name)
 	if err != nil {
-		return n, err
+		return config.Node{}, err
 	}
 	dir, c, err := f.configuration()
 	if err != nil {
-		return n, err
+		return config.Node{}, err
 	}
-	switch n, listed := c.Node(id); {
+	n, listed := c.Node(id)
+	switch {
 	case listed && host != "" && host != n.Host():
 		return n, fmt.Errorf("%s is already on %s: choose another name", name, n.Host())
-	case listed:
+	case listed && devdir.Exists(dir):
 		return n, nil
 	case devdir.Exists(dir):
 		return n, fmt.Errorf("this cluster has no machine for %s: make it with `homeward dev --spares 1`", name)
-	case host == "":
+	case !listed && host == "":
 		return n, fmt.Errorf("%s is new: say where it will run, with --host", name)
 	}
-	if n, err = plan.Node(c, id, host); err == nil {
+	s, err := o.Take(ctx)
+	if err != nil {
+		return n, err
+	}
+	switch member := s.Node(name); {
+	case member != nil && !listed: // Credentials alone would let a second machine speak in its name.
+		return n, fmt.Errorf("%s is already a member, at %s: choose another name, or use the folder from which it was added", name, member.URL)
+	case member != nil:
+		return n, nil
+	case listed && (!slices.Contains(c.FounderIDs(), id) || credentials.OfAddedNode(n.Credentials)): // An add was interrupted.
+		return n, nil
+	case !listed:
+		n, err = plan.Node(c, id, host)
+	}
+	if err == nil {
 		err = bootstrap.AddNode(dir, c, n)
 	}
 	if err == nil {
-		report(fmt.Sprintf("Copy %s and %s/ from %s to %s, and there run:\n           homeward serve --config %[1]s --node %[2]s", bootstrap.ConfigFile, name, dir, host))
+		o.Report(fmt.Sprintf("Copy %s and %s/ from %s to %s, and there run:\n           homeward serve --config %[1]s --node %[2]s", bootstrap.ConfigFile, name, dir, n.Host()))
 	}
 	return n, err
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"strconv"
 	"testing"
 	"time"
@@ -26,4 +27,22 @@ func TestSeventyChangesAtOnceAreMadeWithinSixSeconds(t *testing.T) {
 	if took := s.c.now - began; took > 6*time.Second || s.c.violation != nil {
 		t.Errorf("they took %v, and the violation is %v", took, s.c.violation)
 	}
+}
+
+// Two commands that race both find the name free, so the registry must refuse the later.
+func TestAMemberIsNotAddedAgainAtAnotherAddress(t *testing.T) {
+	s := &story{T: t}
+	s.play("cluster 1+1+1\nadd north-2")
+	twin := registry.Node{ID: s.nodes("north-2")[0].id, URL: "https://twin", PeerAddress: "twin:7500"}
+	if err := s.amend("south-1", registry.Change{Kind: registry.NodeAdded, Node: twin}); !errors.Is(err, registry.ErrRefused) {
+		t.Errorf("the second add ended with %v", err)
+	}
+}
+
+// amend asks one node for a change, and waits for the outcome.
+func (s *story) amend(at string, change registry.Change) (outcome error) {
+	done := false
+	s.c.operator.ask(s.nodes(at)[0], change, func(err error) { done, outcome = true, err })
+	s.wait(func() bool { return done })
+	return outcome
 }

@@ -33,6 +33,15 @@ func Check(dir, cluster string, node topology.NodeID, o Options) error {
 	return id.checkMatches(identity{Format: formatVersion, Cluster: cluster, Node: node}, dir)
 }
 
+// CheckNotFounding refuses a directory that Format made, whether or not it has been used since.
+// It is for a node that joins a running cluster: on such a disk, it would take itself for a founder.
+func CheckNotFounding(dir string, o Options) error {
+	if id, err := o.at(dir).readIdentity(); err == nil && id.Incarnation.SameLineage(0) {
+		return fmt.Errorf("%s is from the %v that founded the cluster, and a node that is added must start with no data: stop any node that uses it, erase it, and try again", dir, id.Node)
+	}
+	return nil
+}
+
 // LogOptions locates the log in a node's data directory, for segment.Inspect.
 func LogOptions(dir, cluster string, node topology.NodeID, o Options) segment.Options {
 	return o.at(dir).logOptions(identity{Cluster: cluster, Node: node})

@@ -12,6 +12,8 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 
@@ -28,6 +30,17 @@ const (
 	APICertificateFile = "api.crt"
 	APIKeyFile         = "api.key"
 )
+
+// AddedUnit is the organizational unit in the certificate of a node that joined a running cluster.
+// The certificate says so because it is the one thing that such a node is sure to be given afresh.
+const AddedUnit = "added"
+
+// OfAddedNode reports whether the certificate in dir has AddedUnit.
+func OfAddedNode(dir string) bool {
+	text, _ := os.ReadFile(filepath.Join(dir, CertificateFile))
+	chain, err := ParseAuthorities(text)
+	return err == nil && slices.Contains(chain[0].Subject.OrganizationalUnit, AddedUnit)
+}
 
 // Subject is whom a folder's certificates must be for.
 type Subject struct {
