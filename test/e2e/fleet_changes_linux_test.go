@@ -58,3 +58,26 @@ func TestASecondAddMakesNoTwinOfAMember(t *testing.T) {
 	must(t, expect(err != nil && strings.Contains(said, "north-2 is already a member"), "the second add ended with %v:\n%s", err, said))
 	must(t, expect(f.running["twin"] == nil, "a second north-2 was given credentials:\n%s", said))
 }
+
+// A recovery gives up the end of the registry's shard, north/3, and with it the records of south-4 and
+// of a revocation. Four other shards need south-4's vote, and have been taking bets throughout.
+func TestARecoveryKeepsTheChangesThatTheNodesKnowOf(t *testing.T) {
+	f := foundFleet(t, 3, 4)
+	f.operate("token create leaked --role bets")
+	f.kill("south-3")
+	f.mustAdd("south-4")
+	f.operate("token revoke leaked")
+	f.mustTakeBets("with south-4", patience)
+
+	f.kill("north-1", "north-2", "north-3")
+	f.kill("south-1")
+	must(t, os.RemoveAll(filepath.Join(f.dir, "south-1", "data")))
+	f.start("south-1", "south-3")
+	f.awaitStatus("5 of 8 nodes answer", "4 of 8 shards take bets")
+	await(t, "a recovery", func() error {
+		f.try("recover --without north --without south-1 --accept-loss --yes --wait 15s")
+		return mentions(f.try("status"), "8 of 8 shards take bets")
+	})
+	await(t, "recover's audit entry", func() error { return mentions(f.try("actions"), "recover without", "south-4") })
+	must(t, expect(!strings.Contains(f.operate("token list"), "leaked"), "the revoked token is back"))
+}

@@ -105,7 +105,7 @@ func (f *fleet) start(names ...string) {
 	}
 }
 
-// serve starts a node from a folder, under a label that kill and log take.
+// serve starts a node from a folder, under a label that kill takes.
 func (f *fleet) serve(label, dir, name string) {
 	own := filepath.Join(dir, name+".toml")
 	if _, err := os.Stat(own); err != nil {
@@ -120,11 +120,6 @@ func (f *fleet) serve(label, dir, name string) {
 	cmd.Stdout, cmd.Stderr = log, log
 	must(f.t, cmd.Start())
 	f.running[label] = cmd
-}
-
-func (f *fleet) log(label string) string {
-	text, _ := os.ReadFile(filepath.Join(f.dir, label+".log"))
-	return string(text)
 }
 
 func (f *fleet) kill(labels ...string) {

@@ -61,7 +61,7 @@ func (g *registrar) publish() { g.out.Registry = &RegistryView{g.newest, g.curre
 
 // adopt takes a registry, if it is the newest yet.
 func (g *registrar) adopt(r *registry.Registry) {
-	if r.Newer(g.newest.Stamp) {
+	if r = r.Whole(); r.Newer(g.newest.Stamp) {
 		invariant.Must(protocol.Check(r.InForce())) // It must stop before it misreads anything.
 		g.newest = r
 		g.publish()

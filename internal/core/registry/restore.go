@@ -1,0 +1,78 @@
+package registry
+
+import "slices"
+
+// A recovery that accepts loss may give up the newest changes, which the nodes still have in
+// their copies. Shards have moved because of those, and tokens have been revoked. The next
+// change would replace every copy with one that lacks them, so they are first written again.
+//
+// That takes several notes, and their writer may die between two. So each says which copy it
+// restores, and until an ordinary note follows them, nodes keep the copies that they have.
+
+// Whole returns r, or if it ends in a restoration that is not finished, what it was before that.
+func (r *Registry) Whole() *Registry {
+	if r.before != nil {
+		return r.before
+	}
+	return r
+}
+
+// Reflects returns the stamp of the newest copy that r is, or is being restored to.
+func (r *Registry) Reflects() Stamp {
+	if r.before != nil {
+		return r.restoring
+	}
+	return r.Stamp
+}
+
+// NextToRestore returns the next change to write so that r, which was read from the log, comes
+// to be like a node's copy. It reports false once there is none.
+func (r *Registry) NextToRestore(kept *Registry) (Change, bool) {
+	if !r.Reflects().Newer(kept.Stamp) && r.Stamp != kept.Stamp {
+		if c, differs := r.firstDifference(kept); differs {
+			c.Restores = kept.Stamp
+			return c, true
+		}
+	}
+	return Change{Kind: Noted, Detail: "the changes before this were written again, since a recovery gave them up"}, r.before != nil
+}
+
+// firstDifference returns a change that brings r closer to a later registry.
+func (r *Registry) firstDifference(later *Registry) (Change, bool) {
+	if later.Protocol > r.Protocol {
+		return Change{Kind: ProtocolRaised, Protocol: later.Protocol}, true
+	}
+	for _, name := range later.Revoked {
+		if !slices.Contains(r.Revoked, name) {
+			return Change{Kind: TokenRevoked, Token: Token{Name: name}}, true
+		}
+	}
+	for _, t := range r.Tokens {
+		if !slices.Contains(later.Tokens, t) {
+			return Change{Kind: TokenRevoked, Token: Token{Name: t.Name}}, true
+		}
+	}
+	for _, want := range later.Nodes {
+		switch have := r.Node(want.ID); {
+		case have == want && r.Knows(want.ID):
+		case want.State == Removed:
+			return Change{Kind: NodeRemoved, Node: Node{ID: want.ID}}, true
+		case have == Node{ID: want.ID, URL: want.URL, PeerAddress: want.PeerAddress}:
+			return Change{Kind: NodeDrained, Node: Node{ID: want.ID}}, true
+		default:
+			return Change{Kind: NodeAdded, Node: Node{ID: want.ID, URL: want.URL, PeerAddress: want.PeerAddress}}, true
+		}
+	}
+	for _, t := range later.Tokens {
+		if !slices.Contains(r.Tokens, t) {
+			return Change{Kind: TokenCreated, Token: t}, true
+		}
+	}
+	switch later.Emptied {
+	case r.Emptied:
+		return Change{}, false
+	case 0:
+		return Change{Kind: RegionReturned, Region: r.Emptied}, true
+	}
+	return Change{Kind: RegionEmptied, Region: later.Emptied}, true
+}

@@ -1,0 +1,55 @@
+package registry
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+)
+
+func anyChange(dice *rand.Rand) Change {
+	kinds := []Kind{NodeAdded, NodeDrained, NodeRemoved, RegionEmptied, RegionReturned, TokenCreated, TokenRevoked, ProtocolRaised}
+	number := func() string { return strconv.Itoa(dice.IntN(3)) }
+	c := Change{Kind: kinds[dice.IntN(len(kinds))], Region: topology.North + topology.Site(dice.IntN(2)), Protocol: protocol.Version(dice.IntN(10))}
+	c.Node = Node{ID: topology.Node(topology.North, 1+dice.IntN(4)), URL: number(), PeerAddress: number()}
+	c.Token = Token{Name: []string{"t", configuredPrefix}[dice.IntN(2)] + number(), Role: Admin, Hash: number()}
+	return c
+}
+
+func contentOf(r *Registry) string {
+	content := *r
+	content.Stamp, content.Revoked = Stamp{}, append([]string(nil), r.Revoked...)
+	content.Tokens = slices.SortedFunc(slices.Values(r.Tokens), func(a, b Token) int { return strings.Compare(a.Name, b.Name) })
+	return string(content.Encode())
+}
+
+func TestARestorationBringsBackEveryLostChangeOrShowsNone(t *testing.T) {
+	for seed := range uint64(500) {
+		dice := rand.New(rand.NewPCG(seed, 0))
+		history := []*Registry{Founding("", []topology.NodeID{topology.Node(topology.North, 1), topology.Node(topology.North, 2)})}
+		for len(history) < 30 {
+			r, c := history[len(history)-1], anyChange(dice)
+			if r.Check(c, Shape{Copies: 1, TokenHashes: []string{"0", "1", "2"}}) == nil {
+				history = append(history, r.After(Entry{Stamp: Stamp{1, r.Position + 1}, Changes: []Change{c}}))
+			}
+		}
+		left, kept := history[dice.IntN(len(history))], history[len(history)-1]
+		r := left
+		for c, more := r.NextToRestore(kept); more; c, more = r.NextToRestore(kept) {
+			if r.Whole() != left || r.Position > 100 {
+				t.Fatalf("seed %d: in mid-restoration, nodes would take %s", seed, r.Whole().Encode())
+			}
+			if undone, _ := r.NextToRestore(left); undone.Kind != Noted {
+				t.Fatalf("seed %d: a node with an older copy would write %+v", seed, undone)
+			}
+			r = r.After(Entry{Stamp: Stamp{2, r.Position + 1}, Changes: []Change{c}})
+		}
+		if got, want := contentOf(r.Whole()), contentOf(kept); got != want {
+			t.Fatalf("seed %d: restored as\n%s, and not\n%s", seed, got, want)
+		}
+	}
+}

@@ -1,0 +1,106 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/server/config"
+)
+
+// requireBets requires that a new bet is accepted at a node, and otherwise says for whom the shard waits.
+func (s *story) requireBets(at string) {
+	s.Helper()
+	if got := s.play("bet fresh at " + at); !strings.Contains(got, "accepted") || s.c.violation != nil {
+		s.Fatalf("%s%s, and the violation is %v", got, s.play("members "+at+"\nwaiting "+at), s.c.violation)
+	}
+}
+
+// The log that is left after a loss still lists a voter that has since been removed, which nobody can name.
+func TestARecoveryDoesNotWaitForARemovedVoter(t *testing.T) {
+	s := &story{T: t, lease: config.DefaultLease}
+	s.play(`cluster 2+2+1
+		bet a at north-1
+		crash south-2
+		run 1s
+		swap north-1
+		run 8s
+		remove north-1
+		crash north-1
+		bet b at north-2
+		run 3s
+		crash north
+		wipe south-1
+		abandon north,south-1
+		start south
+		run 3s
+		recover without north,south-1 accepting loss
+		run 12s`)
+	s.requireBets("south-2")
+}
+
+// A recovery gives up the registry's record of south-3. The nodes still have their copies, so the
+// new owner goes on to make south-3 a voter. The next change must not cut it off.
+func TestAnAddThatARecoveryGaveUpOutlastsTheNextChange(t *testing.T) {
+	s := &story{T: t, lease: config.DefaultLease}
+	s.play(`cluster 2+2+1
+		bet a at north-1
+		crash south-2
+		run 1s
+		# South-3 has yet to copy the log.
+		drop Append from north to south-3
+		swap south-1
+		run 3s
+		crash north
+		wipe south-1
+		abandon north,south-1
+		stop holding`)
+	all := s.c.installed
+	s.c.installed = s.c.where(func(n *machine) bool { return n.id.String() != "south-3" }) // Their files do not list it.
+	s.play("start south-1,south-2")
+	s.c.installed = all
+	s.play("run 3s\nrecover without north,south-1 accepting loss\nrun 10s\ncreate")
+	s.must(s.amend("south-2", registry.Change{Kind: registry.Noted}))
+	s.play("run 5s")
+	s.requireBets("south-2")
+}
+
+// Only the witness's copy has the changes that a recovery gives up. The first node to write them
+// again stops at some point in that, and no node may go back on them at any moment.
+func TestARecoveryUndoesNoRevocationRemovalOrUpgrade(t *testing.T) {
+	for _, stopsAfter := range []string{"150ms", "250ms", "350ms", "450ms", "3s"} {
+		s := &story{T: t, lease: config.DefaultLease}
+		leaked := registry.Token{Name: "leaked", Role: "bettor"}
+		s.play("cluster 2+2+1\nadd north-3\ndrain north-3\nrun 8s")
+		s.must(s.amend("north-1", registry.Change{Kind: registry.TokenCreated, Token: leaked}))
+		s.play("run 1s\ncrash south-2\nrun 1s\nremove north-3")
+		s.must(s.amend("north-1", registry.Change{Kind: registry.TokenRevoked, Token: leaked}))
+		s.must(s.amend("north-1", registry.Change{Kind: registry.ProtocolRaised, Protocol: protocol.Newest}))
+		s.play(`run 3s
+			crash north
+			wipe south-1
+			abandon north,south-1
+			start south
+			run 3s
+			recover without north,south-1 accepting loss
+			run 10s`)
+
+		removed := s.nodes("north-3")[0].id
+		requireKept := func() {
+			for _, n := range s.c.where((*machine).up) {
+				if r := n.process.host.Registry(); slices.Contains(r.Tokens, leaked) || r.Node(removed).State != registry.Removed || !r.Has(protocol.Newest) {
+					t.Fatalf("with a pause after %s, %v has %s", stopsAfter, n.id, r.Encode())
+				}
+			}
+		}
+		s.c.operator.ask(s.nodes("south-1")[0], registry.Change{Kind: registry.Noted}, func(error) {})
+		s.play("run " + stopsAfter + "\npause south-1\nrun 1s")
+		requireKept()
+		s.play("heal south-1")
+		s.must(s.amend("south-2", registry.Change{Kind: registry.Noted}))
+		s.play("run 1s")
+		requireKept()
+	}
+}
