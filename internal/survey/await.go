@@ -10,16 +10,24 @@ import (
 const (
 	// pollEvery is the pause between the surveys of Await.
 	pollEvery = 200 * time.Millisecond
+	// longestSilence is how long Await goes on once no node answers, as when the only one that it knows restarts.
+	longestSilence = 10 * time.Second
 	// leaseMargin covers the age of a node's status, and renewals still on their way.
 	leaseMargin = 500 * time.Millisecond
 )
 
 // Await surveys until done is true or patience runs out, and returns the last survey.
 func (s Surveyor) Await(ctx context.Context, patience time.Duration, done func(*Survey) bool) (*Survey, error) {
+	var answeredAt time.Time
 	for began := time.Now(); ; {
 		survey, err := s.Take(ctx)
-		if err != nil || done(survey) || time.Since(began) > patience {
+		switch {
+		case err == nil && done(survey), time.Since(began) > patience:
 			return survey, err
+		case err == nil:
+			answeredAt = time.Now()
+		case answeredAt.IsZero() || time.Since(answeredAt) > longestSilence:
+			return nil, err
 		}
 		if err := pause.For(ctx, pollEvery); err != nil {
 			return nil, err

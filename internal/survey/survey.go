@@ -70,7 +70,8 @@ type Node struct {
 	// Relays lists, for each node that passes this one's frames on, the peers that they go to.
 	Relays map[string][]string `json:"relays,omitempty"`
 
-	status *pb.GetStatusResponse // Nil if it did not answer.
+	status   *pb.GetStatusResponse // Nil if it did not answer.
+	timedOut bool
 }
 
 // Answered reports whether the node gave its status.
@@ -103,11 +104,7 @@ type Surveyor struct {
 
 // Take asks every node at once. It fails only if none answers.
 func (s Surveyor) Take(ctx context.Context) (*Survey, error) {
-	var contacts []Node
-	for _, n := range s.Cluster.Nodes {
-		contacts = append(contacts, Node{Name: n.Name, URL: n.URL})
-	}
-	s.askAll(ctx, contacts)
+	contacts := s.askContacts(ctx)
 	first := slices.IndexFunc(contacts, func(n Node) bool { return n.Answered() })
 	if first < 0 {
 		return nil, errNoAnswer(contacts)
@@ -130,6 +127,26 @@ func (s Surveyor) Take(ctx context.Context) (*Survey, error) {
 		}
 	}
 	return survey, nil
+}
+
+// maxAttempts bounds how often the contact points are asked, while none answers in time.
+const maxAttempts = 5
+
+// askContacts asks again if none answers and some are only slow: the operator's own machine may have stalled.
+func (s Surveyor) askContacts(ctx context.Context) (contacts []Node) {
+	for range maxAttempts {
+		contacts = nil
+		for _, n := range s.Cluster.Nodes {
+			contacts = append(contacts, Node{Name: n.Name, URL: n.URL})
+		}
+		s.askAll(ctx, contacts)
+		answered := slices.ContainsFunc(contacts, func(n Node) bool { return n.Answered() })
+		slow := slices.ContainsFunc(contacts, func(n Node) bool { return n.timedOut })
+		if answered || !slow || ctx.Err() != nil {
+			break
+		}
+	}
+	return contacts
 }
 
 // newest returns the status with the newest registry of a cluster, given one of them.
@@ -169,6 +186,7 @@ func (s Surveyor) askAll(ctx context.Context, nodes []Node) {
 				resp, err := s.service(n).GetStatus(ctx, request(&pb.GetStatusRequest{}))
 				if err != nil {
 					n.Problem = s.explain(err)
+					n.timedOut = connect.CodeOf(err) == connect.CodeDeadlineExceeded
 					return
 				}
 				n.status = resp.Msg
