@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -42,6 +43,9 @@ type tabletop struct {
 	draft     *ledger.Draft
 	ownerless bool
 	recovered []string
+	// lease is how long the owner of an ownerless shard goes on saying that all is well, once it is first asked.
+	lease     time.Duration
+	leaseEnds time.Time
 }
 
 var tabletopOwner = topology.Node(topology.South, 1)
@@ -135,6 +139,9 @@ func (c *tabletop) answer(r *ledger.Request) *shard.Answer {
 func (n tabletopNode) Status() node.Status {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if n.leaseEnds.IsZero() {
+		n.leaseEnds = time.Now().Add(n.lease)
+	}
 	status := node.Status{Members: n.members, Node: n.id, Ready: !n.ownerless, Disk: node.DiskStatus{Found: "intact", LogBytes: 3 << 20, Verified: true}}
 	if n.id.Site() == topology.Witness {
 		status.Disk.BudgetBytes = 4 << 20
@@ -143,7 +150,8 @@ func (n tabletopNode) Status() node.Status {
 		r := shard.Status{Shard: id, Role: shard.Following, Epoch: 2, Owner: tabletopOwner, Redundant: true,
 			Members: quorum.Members{Voters: []topology.NodeID{topology.Node(topology.North, 1), tabletopOwner, topology.Node(topology.Witness, 1)}},
 			Grant:   shard.Grant{Epoch: 2, Owner: tabletopOwner, Voters: []topology.NodeID{tabletopOwner, topology.Node(topology.Witness, 1)}}}
-		if n.ownerless {
+		r.Lease = n.lease
+		if n.ownerless && !time.Now().Before(n.leaseEnds) {
 			r.Role, r.Owner, r.Waiting = shard.Ownerless, 0, "waiting for north-1"
 		} else if n.id == tabletopOwner {
 			r.Role = shard.Owning
@@ -287,6 +295,19 @@ func TestRecoverCommandAsksFirst(t *testing.T) {
 	if got := fmt.Sprint(c.recovered); got != "[[north-1] [north-1]]" {
 		t.Errorf("the nodes were told %s", got)
 	}
+}
+
+func TestRecoverDoesNotBelieveAnOwnerUntilItsLeaseHasRunOut(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits out two leases")
+	}
+	c := newTabletop(t)
+	c.kill("north-1")
+	c.mu.Lock()
+	c.ownerless = true
+	c.lease = lease.Longest
+	c.mu.Unlock()
+	c.expect("recover --without north --yes", "", "All 2 remaining nodes agreed", "2 of 2 shards take bets")
 }
 
 func TestTokenAndActionsCommands(t *testing.T) {

@@ -99,16 +99,14 @@ func TestRecoverWithoutTheDeadRegion(t *testing.T) {
 	c.audit("north", "south")
 }
 
-// The lease is so long that every owner still claims to be well when recover first looks.
+// Unless the machine is busy, every owner still claims to be well when recover first looks. In cmd/homeward,
+// TestRecoverDoesNotBelieveAnOwnerUntilItsLeaseHasRunOut makes sure of that.
 func TestRecoverOutlastsOwnersThatHaveLostTheirMajority(t *testing.T) {
 	c := start(t, rig.Options{Lease: 8 * time.Second})
 	c.acceptEverywhere("south-1")
 	c.fault("kill", "witness", "north-2", "south-2")
 	c.fault("start", "south-2")
 	c.awaitReplica("south-2", derby, "to be back", func(*pb.Replica) bool { return true })
-	c.awaitReplica("north-1", derby, "to claim that nothing waits", func(r *pb.Replica) bool {
-		return r.Role == pb.Role_ROLE_OWNING && r.Waiting == ""
-	})
 	c.operate("recover --without witness --without north-2 --yes", "remaining nodes agreed", "4 of 4 shards take bets")
 	c.acceptEverywhere("south-1")
 	c.audit("north-1", "south")

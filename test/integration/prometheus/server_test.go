@@ -78,11 +78,14 @@ func (s server) awaitValue(expr string) {
 // nearly full. Moves are remembered for ten minutes, and it takes thirty to call them flapping.
 var mayBePending = []string{"HomewardDiskSlow", "HomewardDiskFillingUp", "HomewardOwnersFlapping"}
 
+// pendingIfBusy lists those that are true, and rightly, while the test machine's cores are crowded.
+var pendingIfBusy = []string{"HomewardNodeStarved", "HomewardNodeSidelined", "HomewardLinkThin"}
+
 // awaitAlerts waits until just these alerts' expressions are true. Give them in alphabetical order.
 func (s server) awaitAlerts(want ...string) {
 	s.t.Helper()
 	harness.Await(s.t, fmt.Sprint("the alerts to be ", want), func() error {
-		series, err := s.query(fmt.Sprintf(`count by (alertname) (ALERTS unless ALERTS{alertstate="pending", alertname=~%q})`, strings.Join(mayBePending, "|")))
+		series, err := s.query(fmt.Sprintf(`count by (alertname) (ALERTS unless ALERTS{alertstate="pending", alertname=~%q})`, strings.Join(slices.Concat(mayBePending, pendingIfBusy), "|")))
 		var got []string
 		for _, labels := range series {
 			got = append(got, labels["alertname"])
