@@ -23,6 +23,9 @@ A market's rows say where its keys end only if the market has left memory (`Sear
 `TestARetryIsFoundAfterABootWithOneBadIndexPage`, `TestMaxLiabilityHoldsAfterABootWithOneBadIndexPage` and `TestThreeReplicasWithRottingIndexesMatchAModel` in `internal/storage/index`.
 `TestARetryIsChargedOnceAfterOneBadBitInAnIndex` does it to real processes.
 
+One seed in twelve of the simulator now has markets that are bet on before they are created and after they close, a client that seeks the owner, and boots with rotten indexes (`fixtures.go`).
+At the end every replica is asked for each market's newest bet. Without the fix, 4 of the first 729 seeds failed. The referee also holds each rejection against its market's status and cap.
+
 ## Cost
 
 None. The search now reads the span that it would for any other market without a filter.

@@ -436,6 +436,11 @@ var bugs = []bug{
 		"started: time.Now().UTC(),",
 	},
 	{
+		"Search a live market only as far as its last row", "core/ledger/search.go",
+		"if s.hadBook {",
+		"if false {",
+	},
+	{
 		"Go on reading a damaged file that was replaced", "storage/segment/heal.go",
 		"\tl.files.drop(s.number)\n",
 		"",

@@ -83,6 +83,9 @@ func (c *cluster) play() {
 	}
 	w.left = 0
 	c.requireRest()
+	if c.fixtures {
+		c.auditKeys(w.markets)
+	}
 	c.audit(w.markets)
 }
 

@@ -63,6 +63,9 @@ func newStorm(c *cluster) *storm {
 			}
 		}
 	}
+	if c.fixtures {
+		s.kinds = append(s.kinds, slices.Repeat([]fault{(*storm).rotIndexWhileDown}, len(s.kinds))...)
+	}
 	s.rollsBack = s.rollsBack || c.plot == disaster || c.plot == exodus
 	for range 3 {
 		s.aims = append(s.aims, pick(c.dice, moments...))
