@@ -44,13 +44,21 @@ func (dir directory) newAside() (string, error) {
 	return aside, durable.MakeDir(dir.fs, aside)
 }
 
-// pruneAsides deletes all but the newest few folders.
+// pruneAsides deletes all but the newest few repairs' folders.
 func (dir directory) pruneAsides() error {
 	numbers, err := dir.asides()
+	numbers = slices.DeleteFunc(numbers, dir.mayHoldPartedLog)
 	for ; err == nil && len(numbers) > maxAsides; numbers = numbers[1:] {
 		err = dir.fs.RemoveAll(dir.aside(numbers[0]))
 	}
 	return err
+}
+
+// mayHoldPartedLog reports whether SetAside made a folder. The log in it had parted from the
+// cluster's, so it may be the last trace of bets that were given up. Only an operator deletes it.
+func (dir directory) mayHoldPartedLog(number int) bool {
+	_, err := dir.fs.Stat(filepath.Join(dir.aside(number), logName))
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 // Reclaim deletes one segment that a repair set aside, if the disk is nearly full,

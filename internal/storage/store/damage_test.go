@@ -279,7 +279,7 @@ func TestPowerLossDuringARepairNeverRevivesTheOldIncarnation(t *testing.T) {
 	}
 }
 
-func TestSetAsideEmptiesTheDiskAndKeepsTheLastTwo(t *testing.T) {
+func TestSetAsideEmptiesTheDiskAndKeepsEveryLog(t *testing.T) {
 	dir := formatted(t)
 	for range 4 {
 		d, m := mustOpen(t, dir), newModel(11, false)
@@ -293,7 +293,7 @@ func TestSetAsideEmptiesTheDiskAndKeepsTheLastTwo(t *testing.T) {
 	}
 	names, err := dir.fs.List(dir.join(asideName))
 	must(t, err)
-	if found := mustOpen(t, dir).Found(); found != Empty || !slices.Equal(slices.Sorted(slices.Values(names)), []string{"3", "4"}) {
+	if found := mustOpen(t, dir).Found(); found != Empty || !slices.Equal(slices.Sorted(slices.Values(names)), []string{"1", "2", "3", "4"}) {
 		t.Fatalf("found %v, with %v set aside", found, names)
 	}
 }
