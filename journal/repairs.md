@@ -27,8 +27,8 @@ at "a restart rebuilds it", which is true, and is the one thing that a node must
   can supply it, the witness included, without being trusted. This is the idea of "Protocol-Aware Recovery for Consensus-Based Storage" (FAST 2018).
   The seal already says where each entry lies, and the format does not change.
 
-A healed segment is written as a new file if there is room, because a disk may never remap a bad sector, and after a failed sync the kernel's cache would hide the
-damage from the next boot ([G](searches.md)). Otherwise whole blocks are overwritten. Nothing is written until every copy has arrived, so a read error that passes costs nothing.
+A healed segment is written as a new file if there is room, because a disk may never remap a bad sector. Otherwise whole blocks are overwritten. After a failed sync the kernel's
+cache hid the damage from the next boot ([G](searches.md)), so the scrub now [reads past it](bugs/rot-that-the-scrub-misses.md). Nothing is written until every copy has arrived, so a read error that passes costs nothing.
 
 The old repairs remain for what cannot be pinned down, such as a missing file. They now read around bad sectors. They give back what they set aside,
 oldest first, only as the disk nears full, and only while every shard has an owner with a verified disk.

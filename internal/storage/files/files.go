@@ -22,6 +22,9 @@ type FS interface {
 	Create(path string) (File, error)
 	// Open opens an existing file for reading.
 	Open(path string) (File, error)
+	// OpenUncached is Open for a scrub: its reads come from the disk, where the system allows that.
+	// The kernel's cache may hold good bytes that have since rotted, or that a failed sync never wrote.
+	OpenUncached(path string) (File, error)
 	// OpenReadWrite opens an existing file for reading and writing.
 	OpenReadWrite(path string) (File, error)
 

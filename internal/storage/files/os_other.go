@@ -11,6 +11,8 @@ import (
 func (f osFile) SyncData() error  { return f.Sync() }
 func (f osFile) WriteBack() error { return nil }
 
+func (fs osFS) OpenUncached(path string) (File, error) { return fs.Open(path) }
+
 func (osFS) Space(path string) (free, size uint64, err error) {
 	var stat unix.Statfs_t
 	err = unix.Statfs(path, &stat)

@@ -131,3 +131,78 @@ func TestAHealingWhoseSyncFailedIsDoneAgainAfterARestart(t *testing.T) {
 		}
 	})
 }
+
+// This is TestAHealingWhoseSyncFailedIsDoneAgainAfterARestart, on a disk with no room for a copy.
+func TestAHealingInPlaceWhoseSyncFailedIsDoneAgain(t *testing.T) {
+	onSeveralDisks(t, func(f *fixture, fs *memfs.FS) {
+		f.add(busy, 2)
+		rotten, offset := f.directory.path(f.tail.number), f.tail.end-1
+		f.add(busy, 1)
+		f.directory.HasPeers = true
+		f.must(f.reopen())
+		f.must(fs.FlipBit(rotten, offset, 0))
+		f.must(f.reopen())
+		free, size, err := fs.Space("/")
+		f.must(err)
+		fs.SetCapacity(int64(size-free) + blockBytes) // Room for a manifest, but for no copy.
+		fs.Intercept(func(op memfs.Op) error {
+			if op.Path == rotten && op.Kind == memfs.OpSyncData {
+				return syscall.EIO
+			}
+			return nil
+		})
+		f.fillHoles()
+		fs.Intercept(nil)
+
+		f.must(f.reopen()) // The process restarts, and the kernel's cache stays.
+		f.fillHoles()
+		if !f.Verification().Done {
+			f.t.Fatal("the log is not verified")
+		}
+		f.losePower(fs)
+		if _, err := f.Entries(busy, 20, 21, math.MaxInt); err != nil {
+			f.t.Fatalf("the log said that it was verified, and after a power cut an entry gives: %v", err)
+		}
+	})
+}
+
+func TestRotUnderACachedPageIsMended(t *testing.T) {
+	for _, full := range []bool{false, true} {
+		inBubble(t, func(t *testing.T, f *fixture) {
+			fs := f.directory.FS.(*memfs.FS)
+			f.directory.HasPeers = true
+			f.must(f.reopen())
+			f.add(busy, 5)
+			f.must(fs.FlipBitUnderCache(f.directory.path(f.tail.number), f.tail.end/2, 0))
+			if full {
+				f.must(f.roll())
+				free, size, err := fs.Space("/")
+				f.must(err)
+				fs.SetCapacity(int64(size-free) + blockBytes)
+			}
+			time.Sleep(time.Minute) // No peer is needed: the cache has a good copy.
+			if !f.Verification().Done {
+				t.Fatal("the log is not verified")
+			}
+			fs.SetCapacity(1 << 30)
+			f.losePower(fs)
+			f.expectEntries(busy, 50)
+		})
+	}
+}
+
+// Open reads every segment that the manifest lists, even one whose entries have all been trimmed.
+func TestALostSegmentThatHeldNothingIsLeftOutOfTheManifest(t *testing.T) {
+	inBubble(t, func(t *testing.T, f *fixture) {
+		f.directory.HasPeers = true
+		f.add(busy, 1)
+		lost := f.directory.path(f.tail.number)
+		f.must(f.reopen())
+		f.add(busy, 1)
+		f.forget(busy, 10)
+		f.must(f.directory.FS.Remove(lost))
+		time.Sleep(time.Minute)
+		f.must(f.reopen())
+		f.expectEntries(busy, 20)
+	})
+}

@@ -41,7 +41,7 @@ func (l *Log) changeVerification(change func(*Verification)) {
 
 // scrubber reads the whole log over and over. Old entries are needed when another
 // copy has just been lost, which is the worst time to find them rotten. A pass checks
-// all that was synced when it began. Only the scrubber's job touches its fields.
+// all that was synced when it began, as the disk has it and not the kernel's cache. Only the scrubber's job touches its fields.
 type scrubber struct {
 	log *Log
 	job *background.Job
@@ -132,11 +132,15 @@ func (sc *scrubber) checkSegment(s *segment) (err error) {
 		bytes, err = sc.current.next()
 		sc.budget -= bytes
 	}
-	if err = sc.log.dir.readError(s.number, err); err != nil && sc.log.keeps(s) {
+	if err = sc.log.dir.readError(s.number, err); err != nil && sc.log.lists(s) {
 		if !errors.Is(err, ErrDamaged) {
 			return err
 		}
-		sc.log.noteDamage(s, err)
+		if sc.log.keeps(s) {
+			sc.log.noteDamage(s, err)
+		} else if err := sc.log.roll(); err != nil { // Nothing in it is needed, so it is enough to leave it out.
+			return err
+		}
 	}
 	sc.closeSegment()
 	sc.segments = sc.segments[1:]
@@ -152,7 +156,7 @@ func (sc *scrubber) openSegment(s *segment) error {
 		held = l.replicas.heldIn(s)
 	}
 	l.mu.Unlock()
-	f, err := l.dir.FS.Open(l.dir.path(s.number))
+	f, err := l.dir.FS.OpenUncached(l.dir.path(s.number))
 	if err == nil {
 		sc.current = newVerifier(f, fixed, held, l.dir.NodeHash)
 		sc.file = f
@@ -167,7 +171,15 @@ func (sc *scrubber) closeSegment() {
 	}
 }
 
-// keeps reports whether s is still part of the log. If not, its file may be gone.
+// lists reports whether the newest manifest names s, so that the next Open would read it. If
+// not, its file may be gone.
+func (l *Log) lists(s *segment) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return s == l.tail.segment || containsSegment(l.older, s.number)
+}
+
+// keeps reports whether the next manifest would name s too.
 func (l *Log) keeps(s *segment) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -18,8 +18,8 @@ const markFileInterval = 50 * time.Millisecond
 
 // markFile keeps a copy of the log's mark outside the log. A log whose end was cut off or
 // overwritten looks just like one that crashed during a write. If it ends before this
-// mark, it has lost synced data. Only marks that are already synced are copied, so the
-// file needs no fsync of its own: any value that it ever held is a valid lower bound.
+// mark, it has lost synced data. Only marks that are already synced are copied, so no
+// write waits for this file's fsync: any value that it ever held is a valid lower bound.
 type markFile struct {
 	dir   directory
 	mark  func() topology.Mark
@@ -29,6 +29,7 @@ type markFile struct {
 	mu      sync.Mutex // Held across I/O. An append never takes it.
 	file    files.File
 	written topology.Mark
+	synced  topology.Mark
 	err     error
 }
 
@@ -56,9 +57,16 @@ func (k *markFile) update() {
 }
 
 // check reads the file back. It takes the lock so as not to see half of a write.
+// It syncs first, or good bytes that are only in the cache would hide rot on the disk.
 func (k *markFile) check() error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if k.synced < k.written {
+		if err := k.file.SyncData(); err != nil {
+			return segment.Damaged("%w", err)
+		}
+		k.synced = k.written
+	}
 	_, err := k.dir.readMarkFile()
 	return err
 }

@@ -77,6 +77,21 @@ func (m *FS) FlipBit(path string, offset int64, bit int) error {
 	})
 }
 
+// FlipBitUnderCache is FlipBit for a page that the kernel holds, so that only the disk has the damage.
+func (m *FS) FlipBitUnderCache(path string, offset int64, bit int) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	n, err := m.lookupFile(path)
+	if err == nil && (offset < 0 || offset >= n.durable.size) {
+		err = syscall.EINVAL
+	}
+	if err != nil {
+		return &fs.PathError{Op: "damage", Path: path, Err: err}
+	}
+	n.durable.edit(int(offset / SectorBytes))[offset%SectorBytes] ^= 1 << bit
+	return nil
+}
+
 // damage applies harm to both versions of a file, as if the cache had been
 // dropped and read again from the damaged disk.
 func (m *FS) damage(path string, offset int64, harm func(*content)) error {

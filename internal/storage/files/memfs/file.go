@@ -13,6 +13,7 @@ type file struct {
 	node      *inode
 	path      string // As it was opened.
 	writable  bool
+	uncached  bool
 	holdsLock bool
 	closed    bool
 	position  int64 // Of Read and Write.
@@ -43,8 +44,13 @@ func (f *file) ReadAt(b []byte, offset int64) (n int, err error) {
 		if injected != nil {
 			return injected
 		}
+		from := &f.node.cached
+		if f.uncached {
+			from = f.node.pastCache(offset, len(b))
+			offset %= SectorBytes
+		}
 		var bad bool
-		if n, bad = f.node.cached.read(b, offset); bad {
+		if n, bad = from.read(b, offset); bad {
 			return syscall.EIO
 		} else if n < len(b) {
 			return io.EOF

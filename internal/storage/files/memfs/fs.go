@@ -150,6 +150,15 @@ func (m *FS) Open(path string) (files.File, error) {
 	return m.open(Op{Kind: OpOpen, Path: path}, false, m.lookupFile)
 }
 
+// OpenUncached implements files.FS.
+func (m *FS) OpenUncached(path string) (files.File, error) {
+	f, err := m.Open(path)
+	if err == nil {
+		f.(*file).uncached = true
+	}
+	return f, err
+}
+
 // OpenReadWrite implements files.FS.
 func (m *FS) OpenReadWrite(path string) (files.File, error) {
 	return m.open(Op{Kind: OpOpen, Path: path}, true, m.lookupFile)

@@ -37,6 +37,20 @@ func (n *inode) writeOut(keep func() bool) {
 	clear(n.dirty)
 }
 
+// pastCache returns the sectors that hold a range, as the disk has them. A kernel sends dirty ones there first.
+func (n *inode) pastCache(offset int64, length int) *content {
+	first, end := int(offset/SectorBytes), min(offset+int64(length), n.cached.size)
+	c := &content{size: end - int64(first)*SectorBytes}
+	for i := first; i < sectorsFor(end); i++ {
+		if n.truncated || n.dirty.has(i) || i >= len(n.durable.sectors) {
+			c.sectors = append(c.sectors, n.cached.sectors[i])
+		} else {
+			c.sectors = append(c.sectors, n.durable.sectors[i])
+		}
+	}
+	return c
+}
+
 func always() bool { return true }
 
 // entry gives an inode a name.
@@ -92,6 +106,8 @@ func (s *bitset) add(i int) {
 	}
 	(*s)[i/64] |= 1 << (i % 64)
 }
+
+func (s bitset) has(i int) bool { return i/64 < len(s) && s[i/64]&(1<<(i%64)) != 0 }
 
 func (s bitset) all() iter.Seq[int] {
 	return func(yield func(int) bool) {

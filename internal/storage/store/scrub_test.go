@@ -1,0 +1,37 @@
+package store
+
+import (
+	"testing"
+	"time"
+)
+
+// A busy node overwrites the mark file in the cache 20 times a second. Unless that is synced, the
+// scrub reads good bytes while the bad ones stay on the disk.
+func TestRotInTheMarkFileOfABusyNodeIsMended(t *testing.T) {
+	p := newPatient(t, 1)
+	p.open()
+	p.clock.Advance(100 * time.Millisecond)
+	must(t, p.dir.mem().FlipBit(p.dir.join(markName), 5, 0))
+	for range 100 {
+		p.Write(p.m.drawGroup(), func(err error) { must(t, err) })
+		p.clock.Advance(100 * time.Millisecond)
+	}
+	verified := p.Verification().Done
+	p.Disk, p.dir.fs = nil, p.dir.mem().Durable()
+	if p.open(); verified && p.Found() != Intact {
+		t.Fatalf("ten seconds after the rot the disk was verified, and after a power cut it is %v", p.Found())
+	}
+}
+
+func TestRotUnderTheCachedSmallFilesIsMended(t *testing.T) {
+	for _, name := range []string{identityName, markName} {
+		p := newPatient(t, 1)
+		p.open()
+		must(t, p.dir.mem().FlipBitUnderCache(p.dir.join(name), 5, 0))
+		p.clock.Advance(2 * smallFileScrubInterval)
+		p.Disk, p.dir.fs = nil, p.dir.mem().Durable()
+		if p.open(); p.Found() != Intact {
+			t.Errorf("after rot in %s, two scrubs and a power cut, the disk is %v", name, p.Found())
+		}
+	}
+}
