@@ -78,7 +78,7 @@ inline grant(c, voters) {
 inline elect(c, voters, era) {
 	canvass(c, voters);
 	if
-	:: elections < ELECTIONS && !(voters & lost) && MAJORITY(voters & counted) &&
+	:: elections < ELECTIONS && WITHIN(voters, covered & ~lost) && MAJORITY(voters & counted) &&
 	   (COUNTS_ON(c) -> era == 0 : MAY_DRAW(era)) ->
 		elections++;
 		next = (era == 0 -> next : era * PER_ERA) + 1;
@@ -91,7 +91,7 @@ inline elect(c, voters, era) {
 inline recover(c, remaining, era) {
 	canvass(c, remaining);
 	if
-	:: MAY_DRAW(era) ->
+	:: WITHIN(remaining, covered) && MAY_DRAW(era) ->
 		printf("an operator gives up on %d\n", EVERYONE & ~remaining);
 		next = era * PER_ERA + 1;
 		grant(c, remaining)
@@ -116,18 +116,16 @@ inline restartEmpty(x) {
 
 active proctype shard() {
 	byte x, set, era;
-	bool able;
 	do
 	:: atomic {
 		select (x : 0 .. VOTERS - 1);
 		if
 		either(restartEmpty(x))
 		:: select (set : 0 .. VOTERS - 1);
-			d_step { hear(x, set) }
+			hear(x, set)
 		:: select (set : 0 .. EVERYONE);
-			d_step { canvass(x, set); able = HAS(set, x) && MAJORITY(set) && WITHIN(set, covered) }
 			if
-			:: able ->
+			:: HAS(set, x) && MAJORITY(set) ->
 				select (era : 0 .. ERAS - 1);
 				if
 				either(elect(x, set, era))
@@ -136,7 +134,7 @@ active proctype shard() {
 			:: else
 			fi
 		fi;
-		x = 0; set = 0; era = 0; able = false
+		x = 0; set = 0; era = 0
 	}
 	od
 }
