@@ -13,6 +13,10 @@ const (
 	// that a client finds out when an outage is over.
 	refillRetries = 100
 	refillEvery   = 100 * time.Millisecond
+	// A reserve is refilled by refillReserve, up to idleReserve. Answers can raise it to maxReserve.
+	refillReserve = 10
+	idleReserve   = 100
+	maxReserve    = 1000
 )
 
 // retryBudget keeps retries from overloading a cluster that is refusing work. Each
@@ -37,8 +41,55 @@ func (b *retryBudget) withdraw() bool {
 	return true
 }
 
-func (b *retryBudget) refill(ctx context.Context) {
+// reserves are small budgets beside the shared one, which the retries of a stopped shard can keep empty.
+// Each shard has one for its resolves, and one for its other calls. Only a cluster of very many shards shares them.
+type reserves [2][256]retryBudget
+
+func (c *Client) reserveFor(request Request) *retryBudget {
+	budgets := &c.reserves[0]
+	if _, isResolve := request.(Resolve); isResolve {
+		budgets = &c.reserves[1]
+	}
+	shard := shardOf(request.key().Market, max(c.router.table.Load().perHome, 1))
+	return &budgets[(shard.number*len(regions)+int(shard.home))%len(budgets)]
+}
+
+// mayRetry pays for a retry, or reports that it must wait. A change of status is free: it may be the
+// suspension that ends a flood.
+func (c *Client) mayRetry(request Request) bool {
+	switch request.(type) {
+	case StatusChange, statusChanges:
+		return true
+	}
+	return c.reserveFor(request).withdraw() || c.budget.withdraw()
+}
+
+// earnRetries pays for the answer to an attempt. An answer to a retry suggests that an outage has ended, so it
+// counts double, and goes to its own reserve first. A shard that has recovered then works off its backlog in
+// a few round trips, whatever the others do. A second attempt may be a mere hedge, so the shared budget doubles from the third.
+func (c *Client) earnRetries(request Request, attempt uint32) {
+	if attempt > 1 {
+		if reserve := c.reserveFor(request); reserve.retries.Load() < maxReserve {
+			reserve.deposit(2)
+			return
+		}
+	}
+	if attempt > 2 {
+		c.budget.deposit(2)
+	} else {
+		c.budget.deposit(1)
+	}
+}
+
+func (c *Client) refillBudgets(ctx context.Context) {
 	for sleep(ctx, refillEvery) == nil {
-		b.deposit(refillRetries)
+		c.budget.deposit(refillRetries)
+		for kind := range c.reserves {
+			for i := range c.reserves[kind] {
+				if reserve := &c.reserves[kind][i]; reserve.retries.Load() < idleReserve {
+					reserve.deposit(refillReserve)
+				}
+			}
+		}
 	}
 }
