@@ -21,7 +21,8 @@ type Cluster struct {
 }
 
 // Node is one process of a cluster. Only URL is required: a client learns the
-// rest, and the other nodes, from the first node that answers.
+// rest, and the other nodes, from the first node that answers. If a cluster lists both
+// regions but not all of their nodes, a region's others are used once none of its listed nodes answers.
 type Node struct {
 	Name    string `json:"name"`               // Such as north-1.
 	Site    string `json:"site"`               // north, south or witness.

@@ -34,6 +34,7 @@ type endpoint struct {
 	url     string
 	session atomic.Pointer[session]
 	failure atomic.Pointer[error] // Nil while the node answers.
+	unready atomic.Bool           // Its last status said that it could not get a bet answered.
 }
 
 func openEndpoint(c *Client, url string) *endpoint {

@@ -45,6 +45,8 @@ type fakeCluster struct {
 
 	firstServes atomic.Pointer[topology.ShardID] // Node 1 is the entrance of this shard.
 	absent      atomic.Pointer[fakeNode]         // It has yet to join.
+	cutOff      atomic.Pointer[topology.NodeID]  // It hears no other node.
+	onlyInFirst atomic.Bool                      // North's only copy of every shard is on north-1.
 
 	mu      sync.Mutex
 	records map[ledger.Key]ledger.Record
@@ -194,7 +196,27 @@ func (n *fakeNode) Status() node.Status {
 		}
 		status.Routes = append(status.Routes, node.Route{Shard: id, Entrances: entrances})
 	}
+	if n.cluster != nil {
+		n.cluster.reroute(&status)
+	}
 	return status
+}
+
+// reroute changes a node's routes as cutOff and onlyInFirst would.
+func (f *fakeCluster) reroute(status *node.Status) {
+	cutOff := f.cutOff.Load()
+	status.Ready = cutOff == nil || *cutOff != status.Node
+	for i := range status.Routes {
+		switch route := &status.Routes[i]; {
+		case !status.Ready:
+			route.Entrances = []topology.NodeID{status.Node}
+		case f.onlyInFirst.Load() && cutOff == nil:
+			route.Entrances[0] = topology.Node(topology.North, 1)
+		case f.onlyInFirst.Load():
+			route.Owner = route.Entrances[1]
+			route.Entrances = route.Entrances[1:]
+		}
+	}
 }
 
 func (*fakeNode) Recover(lease.Permission) error { return nil }

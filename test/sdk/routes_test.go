@@ -1,0 +1,77 @@
+package sdk
+
+import (
+	"context"
+	"errors"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+)
+
+// north-1 hears no other node, so it names itself as the entrance of every shard, and is not ready.
+func TestBetsAvoidANodeThatIsCutOff(t *testing.T) {
+	for name, keepsTheOnlyCopy := range map[string]bool{"its neighbour is the entrance": false, "its region has no other entrance": true} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+				markets := []string{"north.a", "north.b", "north.c", "north.d", "south.e", "south.f"}
+				f.onlyInFirst.Store(keepsTheOnlyCopy)
+				c := f.connect(o)
+				cutOff := topology.Node(topology.North, 1)
+				f.cutOff.Store(&cutOff)
+				time.Sleep(time.Second)
+				for i := range 60 {
+					wantLatency(t, c, bet(markets[i%len(markets)]), commit)
+				}
+				wantArrivals(t, f, map[string]int{"north-2": 60})
+			})
+		})
+	}
+}
+
+// The audit relies on this, to compare what each node holds.
+func TestAClientOfOneNodeTriesNoOther(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+		f.Nodes = f.Nodes[:1]
+		c := f.connect(o)
+		f.nodes["north-1"].crash()
+		if _, err := c.PlaceBet(t.Context(), bet("north.m")); err == nil {
+			t.Error("another node answered")
+		}
+	})
+}
+
+// A program starts with a cluster.json that was written before South's nodes were replaced. It has no
+// call for South, and so no reason to doubt the file, until North has died.
+func TestAClientWithAnOldClusterFileFindsARegionsNewNodes(t *testing.T) {
+	for name, listed := range map[string]string{"under new names": "south-9", "under the same name, on a new host": "south-2"} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+				cluster := client.Cluster{Token: token, Nodes: []client.Node{
+					{Name: "north-1", Site: "north", URL: "http://north-1"},
+					{Name: "north-2", Site: "north", URL: "http://north-2"},
+					{Name: listed, Site: "south", URL: "http://a-host-that-is-gone"},
+					{Name: "witness-1", Site: "witness", URL: "http://witness-1"},
+				}}
+				o.Dial = func(ctx context.Context, _, address string) (net.Conn, error) {
+					if n := f.nodes[strings.TrimSuffix(address, ":80")]; n != nil {
+						return n.dial(ctx)
+					}
+					return nil, errors.New("no route to host")
+				}
+				c, err := client.New(cluster, o)
+				must(t, err)
+				defer c.Close()
+				time.Sleep(time.Minute) // Every status lists south-1 and south-2, with their URLs.
+
+				f.each("north", func(n *fakeNode) { n.crash() })
+				if _, err := c.PlaceBet(t.Context(), bet("south.m")); err != nil {
+					t.Errorf("North is dead and South is well, but South got %d requests: %v", len(f.arrivals("south")), err)
+				}
+			})
+		})
+	}
+}
