@@ -148,3 +148,66 @@ func TestACampaignEndsWithItsEpochOrWhenAnotherWinsThat(t *testing.T) {
 		r.want(fmt.Sprint("standing in epoch ", epoch), r.outlook.report().Claims, false)
 	}
 }
+
+func TestACampaignThatNeedsEveryVoteEndsWhenARivalStands(t *testing.T) {
+	for hope, lasts := range map[lease.Mandate]bool{lease.Unanimous: false, lease.Majority: true} {
+		r := newSouthRig(t)
+		r.hear(north2, &Report{}) // Or its bid would look like a restart, which ends the campaign too.
+		r.stand(hope)
+		r.hear(north2, &VoteRequest{End: r.log.end(), Length: r.cfg.Lease, Unanimous: true})
+		r.pass(time.Millisecond)
+		r.Tick(r.now)
+		r.want(hope.String()+": the campaign goes on", r.election.campaign != nil, lasts)
+	}
+}
+
+func TestACampaignOutlastsABidThatTakesNoVoteFromIt(t *testing.T) {
+	outcomes(t, newSouthRig, func(r *replicaRig) any {
+		r.pass(time.Millisecond)
+		r.Tick(r.now)
+		return r.election.campaign != nil
+	}, map[string]func(*replicaRig){
+		"the bid is of an earlier epoch: true": func(r *replicaRig) {
+			r.hear(north2, &Report{})
+			r.stand(lease.Unanimous)
+			r.hearIn(r.raft.epoch-1, north2, &VoteRequest{Unanimous: true})
+		},
+		"an operator has given up on the rival: true": func(r *replicaRig) {
+			r.hear(north2, &Report{})
+			r.election.permit(r.now.Mono, lease.Permission{Without: []topology.NodeID{north2}})
+			r.stand(lease.Recovery)
+			r.hear(north2, &VoteRequest{Unanimous: true})
+		},
+	})
+}
+
+func TestASlowDiskThatNoMajorityNeedsDoesNotLengthenACampaign(t *testing.T) {
+	for hope, extra := range map[lease.Mandate]time.Duration{lease.Majority: 0, lease.Unanimous: 2 * time.Second} {
+		r := newFollowerRig(t, south2)
+		r.pass(r.cfg.Lease)
+		for n, lastSync := range map[topology.NodeID]time.Duration{north2: time.Second, south: 0, witness: 0} {
+			r.hearIn(7, n, &Report{Trust: lease.Vouched})
+			r.node(n).LastSync = lastSync
+		}
+		r.stand(hope)
+		r.want(fmt.Sprint("the time-out for mandate ", hope), r.election.campaign.timeout, r.cfg.electionTime()+extra)
+	}
+}
+
+// Even the longest back-off would be too short for that disk, so no campaign could ever be won.
+func TestACampaignWaitsForASlowDiskIfTheQuickOnesWouldNotVote(t *testing.T) {
+	for name, refuses := range map[string]*Report{
+		"it has restarted":  {End: Point{5, 1}, Trust: lease.Suspect},
+		"its log is longer": {End: Point{6, 1}, Trust: lease.Vouched},
+	} {
+		r := newFollowerRig(t, south2)
+		r.pass(r.cfg.Lease)
+		r.hear(witness, refuses)
+		for n, lastSync := range map[topology.NodeID]time.Duration{north2: time.Second, south: 0} {
+			r.hear(n, &Report{End: Point{5, 1}, Trust: lease.Vouched})
+			r.node(n).LastSync = lastSync
+		}
+		r.stand(lease.Majority)
+		r.want(name, r.election.campaign.timeout, r.cfg.electionTime()+2*time.Second)
+	}
+}

@@ -50,8 +50,20 @@ func (f *following) onTrimPoint(owner *peer, trim *TrimPoint) {
 	if trim.Index > f.raft.committed && !f.log.holds(trim.Point) && trim.Members.Has(f.cfg.Self) {
 		f.skipTo(owner, trim)
 	}
-	if index := min(trim.Index, f.raft.committed, f.log.synced); index > f.log.base.Index {
+	f.trimTo(trim.Index)
+}
+
+// trimTo forgets the entries up to a trim point, as far as they are known here to be committed.
+func (f *following) trimTo(index uint64) {
+	if index = min(index, f.raft.committed, f.log.synced); f.cfg.atWitness() && index > f.log.base.Index {
 		f.log.forget(index)
+	}
+}
+
+// tellFormerSeat answers Shard.AskToTrim.
+func (f *followers) tellFormerSeat(node topology.NodeID) {
+	if trim := f.trimPoint(); trim != nil && node.Site() == topology.Witness {
+		f.out.send(node, &Append{Prev: trim.Point, Trim: trim})
 	}
 }
 

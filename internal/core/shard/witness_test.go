@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 )
 
@@ -49,4 +50,23 @@ func TestAWriteFromBeforeASkipDoesNotMakeTheSkipDurable(t *testing.T) {
 	r.hearIn(2, north2, &Append{Prev: trim.Point, Trim: trim})
 	r.Synced(r.now)
 	r.want("base, and synced", []uint64{r.log.base.Index, r.log.synced}, "[7 0]")
+}
+
+func TestWhoTrimsBeforeItIsVouchedFor(t *testing.T) {
+	for _, c := range []struct {
+		name  string
+		self  topology.NodeID
+		epoch topology.Epoch
+		want  uint64
+	}{
+		{"a witness, as far as it has committed", witness, 2, 2},
+		{"one that hears a deposed owner", witness, 1, 0},
+		{"a full replica", south, 2, 0},
+	} {
+		r := newFollowerRig(t, c.self)
+		r.adopt(2)
+		r.trust.level = lease.Suspect
+		r.hearIn(c.epoch, north, &Append{Prev: Point{4, 1}, Trim: &TrimPoint{Point: Point{4, 1}}})
+		r.want(c.name, r.log.base.Index, c.want)
+	}
 }
