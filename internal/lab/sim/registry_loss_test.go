@@ -71,7 +71,7 @@ func TestAnAddThatARecoveryGaveUpOutlastsTheNextChange(t *testing.T) {
 // again stops at some point in that, and no node may go back on them at any moment.
 func TestARecoveryUndoesNoRevocationRemovalOrUpgrade(t *testing.T) {
 	for _, stopsAfter := range []string{"150ms", "250ms", "350ms", "450ms", "3s"} {
-		s := &story{T: t, lease: config.DefaultLease}
+		s := &story{T: t, lease: config.DefaultLease, firstProtocol: protocol.Oldest}
 		leaked := registry.Token{Name: "leaked", Role: "bettor"}
 		s.play("cluster 2+2+1\nadd north-3\ndrain north-3\nrun 8s")
 		s.must(s.amend("north-1", registry.Change{Kind: registry.TokenCreated, Token: leaked}))
