@@ -38,7 +38,7 @@ them, and the command goes round again, [through the other region](bugs/suspend-
 
 ## A restore
 It adds the suspensions to the logs before any node starts, so there is no moment at which a bet could get in. They take a new epoch: in the last
-epoch of the backup, one would share its market, position and epoch with a lost record of the old cluster.
+epoch of the backup, one would share its market, position and epoch with a lost record of the old cluster. For the same reason [their versions leap](bugs/restore-reuses-versions.md).
 
 ## Figures
 `homeward drill suspend-all --duration 30s`, alternately with `peak`, three times each on a quiet machine of 32 cores, at `62125a2`. Every run passed its audit, with no handover.

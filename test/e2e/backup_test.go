@@ -135,3 +135,28 @@ func spoil(t *testing.T, path string) (mend func()) {
 	flip()
 	return flip
 }
+
+// The cluster is lost while a desk has two markets suspended, one since before the backup. Its reopens
+// are undecided, so it sends them again, unchanged, until a cluster answers. By then the matches may be over.
+func TestAReopenFromBeforeARestoreEndsNoSuspension(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it starts two clusters of its own")
+	}
+	old, folder := start(t, rig.Options{}), t.TempDir()
+	before := old.setStatus("north-1", markets[0], "goal", pb.MarketStatus_MARKET_STATUS_SUSPENDED, 0)
+	old.operate("backup "+folder, "Added")
+	after := old.setStatus("north-1", markets[1], "goal", pb.MarketStatus_MARKET_STATUS_SUSPENDED, 0)
+
+	restored := initCluster(t, 2)
+	succeeds(t, []string{"restore", folder, "--config", restored.configFile()}, "Restored")
+	restored.launch()
+	t.Cleanup(restored.finish)
+	for _, goal := range []*pb.Record{before, after} {
+		reopen := restored.setStatus("north-1", goal.Market, "play-on", pb.MarketStatus_MARKET_STATUS_OPEN, goal.Version)
+		if bet := restored.place("north-1", restored.newBet(goal.Market)).Record; bet.Reason != pb.Reason_REASON_MARKET_SUSPENDED {
+			t.Errorf("the old cluster's reopen got %v, and then a bet got %v", reopen, bet)
+		}
+	}
+	restored.operate("market reopen --all", fmt.Sprintf("reopened %d markets", len(markets)-1))
+	restored.operate("market list --status suspended", before.Market)
+}

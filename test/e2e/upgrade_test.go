@@ -51,7 +51,8 @@ func TestTheBackupOfAnOldVersionIsRestoredWithEveryRecord(t *testing.T) {
 		succeeds(t, []string{"restore", folder, "--config", c.configFile()}, "Restored")
 		c.launch()
 		t.Cleanup(c.finish)
-		open := old.openMarkets()
+		open := old.marketsThatAre(pb.MarketStatus_MARKET_STATUS_OPEN)
+		old.expectChanges(c, pb.MarketStatus_MARKET_STATUS_SUSPENDED, old.marketsThatAre(pb.MarketStatus_MARKET_STATUS_SUSPENDED))
 		old.expectChanges(c, pb.MarketStatus_MARKET_STATUS_SUSPENDED, open)
 		old.expectEveryRecordAt(c, "north-2")
 		old.expectEveryRecordAt(c, "south-1")
@@ -109,7 +110,7 @@ func (old recording) cluster(t *testing.T) *cluster {
 	return c
 }
 
-func (old recording) openMarkets() (open []string) {
+func (old recording) marketsThatAre(want pb.MarketStatus) (markets []string) {
 	for market, ledger := range old.ledgers {
 		var status pb.MarketStatus
 		for _, r := range ledger {
@@ -117,11 +118,11 @@ func (old recording) openMarkets() (open []string) {
 				status = r.Status
 			}
 		}
-		if status == pb.MarketStatus_MARKET_STATUS_OPEN {
-			open = append(open, market)
+		if status == want {
+			markets = append(markets, market)
 		}
 	}
-	return open
+	return markets
 }
 
 // expectChanges requires that each market's next record gives it a status, and adds that to the recording.

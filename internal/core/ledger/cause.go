@@ -13,6 +13,9 @@ type Cause struct {
 	// AskedBy is the name of the token that asked for it. It is no term: a retry with another token
 	// gets the first record. Leave it empty until protocol.AskerNames is in force.
 	AskedBy string
+	// Leaps marks a restore's suspension, which raises the version by more than one. No request may
+	// have it, and no log before protocol.VersionLeaps is in force.
+	Leaps bool
 }
 
 // A cause is a set of flags, and then the fields that they announce. Batches and messages share
@@ -22,6 +25,7 @@ type Cause struct {
 const (
 	blanketFlag = 1 << iota
 	askedByFlag
+	leapsFlag
 
 	knownFlags = 1<<iota - 1
 )
@@ -30,6 +34,9 @@ func appendCause(b []byte, c *Cause) []byte {
 	var flags uint8
 	if c.Blanket {
 		flags |= blanketFlag
+	}
+	if c.Leaps {
+		flags |= leapsFlag
 	}
 	if c.AskedBy == "" {
 		return wire.Uint(b, flags)
@@ -40,6 +47,10 @@ func appendCause(b []byte, c *Cause) []byte {
 func readCause(r *wire.Reader) (c Cause) {
 	flags := r.UintUpTo(knownFlags)
 	c.Blanket = flags&blanketFlag != 0
+	c.Leaps = flags&leapsFlag != 0
+	if c.Leaps && protocol.Newest < protocol.VersionLeaps {
+		r.Fail()
+	}
 	if flags&askedByFlag != 0 {
 		c.AskedBy = r.String()
 		if protocol.Newest < protocol.AskerNames || c.AskedBy == "" || len(c.AskedBy) > MaxIDLength {

@@ -181,7 +181,7 @@ func must(t testing.TB, err error) {
 	}
 }
 
-func TestARestoreSuspendsExactlyTheMarketsThatAreOpen(t *testing.T) {
+func TestARestoreSuspendsExactlyTheMarketsThatAreLive(t *testing.T) {
 	l, err := ledger.Load(ledger.NewMemIndex(), nil)
 	must(t, err)
 	draft := l.BeginDraft()
@@ -210,11 +210,12 @@ func TestARestoreSuspendsExactlyTheMarketsThatAreOpen(t *testing.T) {
 	take(t, f, oneMarket{draft.Seal(nil)})
 	_, tally, err := f.verify(t.Context())
 	must(t, err)
-	want := []ledger.OpenMarket{
-		{ID: "north.open", Position: 2, Version: 1, DecidedAt: 1},
-		{ID: "north.reopened", Position: 3, Version: 3, DecidedAt: 1},
+	want := []ledger.LiveMarket{
+		{ID: "north.open", Status: ledger.Open, Position: 2, Version: 1, DecidedAt: 1},
+		{ID: "north.reopened", Status: ledger.Open, Position: 3, Version: 3, DecidedAt: 1},
+		{ID: "north.suspended", Status: ledger.Suspended, Position: 3, Version: 2, DecidedAt: 1},
 	}
-	if got := tally.openMarkets()[tally.shards[0].id]; !slices.Equal(got, want) {
+	if got := tally.liveMarkets()[tally.shards[0].id]; !slices.Equal(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }
