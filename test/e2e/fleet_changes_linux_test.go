@@ -81,3 +81,22 @@ func TestARecoveryKeepsTheChangesThatTheNodesKnowOf(t *testing.T) {
 	await(t, "recover's audit entry", func() error { return mentions(f.try("actions"), "recover without", "south-4") })
 	must(t, expect(!strings.Contains(f.operate("token list"), "leaked"), "the revoked token is back"))
 }
+
+// South is down while the witness is replaced, and is back after North has died. The new witness has
+// restarted too, so only what it saved can show South that it is a member.
+func TestARegionThatMissedANewWitnessIsRecovered(t *testing.T) {
+	f := foundFleet(t, 2, 1)
+	f.kill("south-1", "south-2")
+	f.mustAdd("witness-2")
+	f.operate("node remove witness-1")
+	f.kill("witness-1")
+	f.mustTakeBets("with the new witness", patience)
+
+	f.kill("north-1", "north-2", "witness-2")
+	f.start("south-1", "south-2", "witness-2")
+	await(t, "a recovery", func() error {
+		f.try("recover --without north --yes --wait 15s")
+		return mentions(f.try("status"), "2 of 2 shards take bets")
+	})
+	f.mustTakeBets("after the recovery", patience)
+}

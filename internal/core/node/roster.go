@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -42,6 +43,19 @@ func newRoster(cfg *Config, r *registry.Registry) *roster {
 	}
 	next.contacts = slices.Sorted(maps.Keys(next.addresses))
 	return next
+}
+
+// meeting returns a roster whose contacts include the nodes that were introduced, and that r's registry has yet to hear of.
+func (r *roster) meeting(cfg *Config, introduced map[topology.NodeID]registry.Introduction) *roster {
+	next := *r
+	next.addresses = maps.Clone(r.addresses)
+	for _, id := range slices.Sorted(maps.Keys(introduced)) {
+		if in := introduced[id]; r.IsNews(in) {
+			next.addresses[id] = cmp.Or(cfg.Addresses[id].Peer, in.PeerAddress)
+		}
+	}
+	next.contacts = slices.Sorted(maps.Keys(next.addresses))
+	return &next
 }
 
 // talksTo reports whether a node is among the contacts.

@@ -64,6 +64,7 @@ type packet struct {
 	from, to *machine
 	channel  node.Channel
 	payload  []byte
+	letters  []letter // What the hello of its connection had.
 }
 
 func (w *network) init(c *cluster) {

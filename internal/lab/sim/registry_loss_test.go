@@ -56,12 +56,12 @@ func TestAnAddThatARecoveryGaveUpOutlastsTheNextChange(t *testing.T) {
 		crash north
 		wipe south-1
 		abandon north,south-1
-		stop holding`)
-	all := s.c.installed
-	s.c.installed = s.c.where(func(n *machine) bool { return n.id.String() != "south-3" }) // Their files do not list it.
-	s.play("start south-1,south-2")
-	s.c.installed = all
-	s.play("run 3s\nrecover without north,south-1 accepting loss\nrun 10s\ncreate")
+		stop holding
+		start south-1,south-2
+		run 3s
+		recover without north,south-1 accepting loss
+		run 10s
+		create`)
 	s.must(s.amend("south-2", registry.Change{Kind: registry.Noted}))
 	s.play("run 5s")
 	s.requireBets("south-2")

@@ -3,10 +3,12 @@ package sim
 import (
 	"errors"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
 // The registry takes one change for each round trip between the regions, and nodes that
@@ -45,4 +47,26 @@ func (s *story) amend(at string, change registry.Change) (outcome error) {
 	s.c.operator.ask(s.nodes(at)[0], change, func(err error) { done, outcome = true, err })
 	s.wait(func() bool { return done })
 	return outcome
+}
+
+// The two sites that are left are a safe majority, but one of them has never heard of the other's node.
+func TestASiteThatMissedAReplacementMeetsTheNewcomer(t *testing.T) {
+	for _, c := range []struct{ layout, away, leaver, newcomer, at string }{
+		{"2+2+1", "south", "witness-1", "witness-2", "south-1"},
+		{"1+1+1", "witness", "south-1", "south-2", "south-2"},
+	} {
+		s := &story{T: t, lease: config.DefaultLease}
+		s.play(strings.NewReplacer("LAYOUT", c.layout, "AWAY", c.away, "LEAVER", c.leaver, "NEWCOMER", c.newcomer).Replace(`cluster LAYOUT
+			cut AWAY from north,LEAVER,NEWCOMER
+			run 1s
+			swap LEAVER
+			run 5s
+			remove LEAVER
+			crash LEAVER
+			bet a at north-1
+			crash north
+			mend AWAY
+			run 5s`))
+		s.requireBets(c.at)
+	}
 }

@@ -93,6 +93,12 @@ func (s *Storage) Registry() []byte { return s.disk.Registry() }
 // SaveRegistry implements node.Disk.
 func (s *Storage) SaveRegistry(line []byte) error { return s.disk.SaveRegistry(line) }
 
+// Letters returns what SaveLetters last saved, if that is sound.
+func (s *Storage) Letters() []byte { return s.disk.Letters() }
+
+// SaveLetters keeps the letters by which a node that was added introduces itself.
+func (s *Storage) SaveLetters(letters []byte) error { return s.disk.SaveLetters(letters) }
+
 // Renew implements node.Disk.
 func (s *Storage) Renew() (topology.Incarnation, error) {
 	err := s.disk.Renew()

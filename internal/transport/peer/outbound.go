@@ -137,7 +137,9 @@ func (o *outbound) handshake(tcp net.Conn, p purpose) (*conn, hello, error) {
 	credentials.NextProtos = []string{m.opts.Credentials.Hint()}
 	c := newConn(tcp, tcp, tls.Client, credentials)
 	c.measure = m.opts.measure
-	theirs, err := m.exchangeHellos(c, p)
+	ours := m.hello(p)
+	ours.letters = m.lettersFor(o.to, p)
+	theirs, err := m.exchangeHellos(c, ours)
 	if err != nil {
 		c.Close()
 		return nil, hello{}, err

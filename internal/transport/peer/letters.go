@@ -1,0 +1,155 @@
+package peer
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+)
+
+// A node that was away during an add does not know the newcomer, and all whom it does know may be gone
+// when it returns. A certificate is no reason to let a caller in: it is issued before the add, and outlasts a
+// removal. So each member that dials an added node gives it a letter, which is a signed registry.Introduction.
+// The newcomer keeps those, and shows them in its own hellos. Until one has made it a peer, nothing else that it sends is read.
+
+// These keep a hello well within maxHandshakeBytes.
+const maxLetters, maxLetterBytes = 12, 2 << 10
+
+// Introductions connects a Mesh's letters to its node. Any goroutine may call the functions.
+type Introductions struct {
+	Registry func() *registry.Registry
+	// Meet is given an introduction that a member has signed, and that is news. It must not block.
+	Meet func(registry.Introduction)
+	// Save keeps the node's letters for its next boot, which finds them in Saved.
+	Save  func([]byte) error
+	Saved []byte
+}
+
+type letter struct {
+	registry.Introduction
+	signer                 topology.NodeID
+	signature, certificate []byte
+}
+
+// text is what is signed. Its prefix sets it apart from all that TLS signs with the same key.
+func (l letter) text() []byte { return l.appendContent([]byte("homeward introduces\x00")) }
+
+func (l letter) appendContent(b []byte) []byte {
+	b = wire.Bytes(wire.Uint(b, l.Node), l.PeerAddress)
+	b = wire.Uint(wire.Uint(b, l.AsOf.Epoch), l.AsOf.Position)
+	return wire.Uint(b, l.signer)
+}
+
+func encodeLetters(letters ...letter) (b []byte) {
+	for _, l := range letters {
+		b = wire.Bytes(wire.Bytes(l.appendContent(b), l.signature), l.certificate)
+	}
+	return b
+}
+
+// decodeLetters stops at the first that is malformed, or one too many.
+func decodeLetters(b []byte) (letters []letter) {
+	for r := wire.NewReader(b); r.Len() > 0 && len(letters) <= maxLetters; {
+		var l letter
+		l.Node = topology.NodeID(r.UintUpTo(math.MaxUint16))
+		l.PeerAddress = string(r.Bytes())
+		l.AsOf = registry.Stamp{Epoch: topology.Epoch(r.Uint()), Position: r.Uint()}
+		l.signer = topology.NodeID(r.UintUpTo(math.MaxUint16))
+		l.signature = r.Bytes()
+		l.certificate = r.Bytes()
+		if r.Err() == nil {
+			letters = append(letters, l)
+		}
+	}
+	return letters
+}
+
+// letterbox holds the letters about this node, one from each signer.
+type letterbox struct {
+	mu      sync.Mutex
+	letters []letter // Oldest first.
+	saving  sync.Mutex
+}
+
+// add reports whether the letter says anything new.
+func (box *letterbox) add(l letter) bool {
+	box.mu.Lock()
+	defer box.mu.Unlock()
+	if slices.ContainsFunc(box.letters, func(kept letter) bool {
+		return kept.Introduction == l.Introduction && bytes.Equal(kept.certificate, l.certificate)
+	}) {
+		return false
+	}
+	box.letters = append(slices.DeleteFunc(box.letters, func(kept letter) bool { return kept.signer == l.signer }), l)
+	box.letters = box.letters[max(0, len(box.letters)-maxLetters):]
+	return true
+}
+
+func (box *letterbox) encode() []byte {
+	box.mu.Lock()
+	defer box.mu.Unlock()
+	return encodeLetters(box.letters...)
+}
+
+// lettersFor returns what to show a peer on dialling it: a letter about it, if it was added, and this node's own.
+func (m *Mesh) lettersFor(to topology.NodeID, p purpose) string {
+	if m.opts.Introductions.Registry == nil || p.channel != Control || p.joins {
+		return ""
+	}
+	own := m.letterbox.encode()
+	in, added := m.opts.Introductions.Registry().Introduce(to)
+	if !added {
+		return string(own)
+	}
+	l := letter{Introduction: in, signer: m.opts.Self}
+	var err error
+	if l.signature, l.certificate, err = m.opts.Credentials.Sign(l.text()); err != nil {
+		m.warn("cannot sign a letter for a peer", to.String(), err)
+		return string(own)
+	}
+	return string(append(encodeLetters(l), own...))
+}
+
+// readLetters takes those of a caller whose certificate has been checked, though it may be no peer.
+func (m *Mesh) readLetters(theirs hello) {
+	node := m.opts.Introductions
+	if node.Registry == nil {
+		return
+	}
+	for _, l := range decodeLetters([]byte(theirs.letters)) {
+		switch {
+		case l.Node == theirs.node && m.believes(l):
+			node.Meet(l.Introduction)
+		case l.Node == m.opts.Self && l.signer == theirs.node && m.peer(l.signer) != nil:
+			m.keep(l)
+		}
+	}
+}
+
+// believes reports whether a letter is news, and was signed by a node that this one knows as a member.
+func (m *Mesh) believes(l letter) bool {
+	r := m.opts.Introductions.Registry()
+	return r.IsNews(l.Introduction) && r.Node(l.signer).State != registry.Removed &&
+		m.opts.Credentials.Verify(m.opts.Config.CertificateName(l.signer), l.text(), l.signature, l.certificate) == nil
+}
+
+func (m *Mesh) keep(l letter) {
+	if len(encodeLetters(l)) > maxLetterBytes || !m.letterbox.add(l) {
+		return
+	}
+	if m.opts.InForce() < protocol.SavedLetters {
+		return
+	}
+	m.running.Go(func() { // The handshake must not wait for the disk.
+		m.letterbox.saving.Lock()
+		defer m.letterbox.saving.Unlock()
+		if err := m.opts.Introductions.Save(m.letterbox.encode()); err != nil {
+			m.warn("cannot save a peer's letter of introduction", l.signer.String(), err)
+		}
+	})
+}

@@ -1,0 +1,57 @@
+package peer
+
+import (
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+)
+
+// South has a good certificate, and North's registry does not have it.
+func TestOnlyAMembersLetterIntroducesAStranger(t *testing.T) {
+	p, foreign := newPair(t, 0), newPair(t, 0)
+	witness := topology.Node(topology.Witness, 1)
+	at := func(position uint64) registry.Stamp { return registry.Stamp{Epoch: 1, Position: position} }
+	sign := func(in *pair, key, signer topology.NodeID, asOf uint64) letter {
+		l := letter{Introduction: registry.Introduction{Node: south, PeerAddress: "south:1", AsOf: at(asOf)}, signer: signer}
+		var err error
+		l.signature, l.certificate, err = in.credentials(key).Sign(l.text())
+		p.must(err)
+		return l
+	}
+	good := sign(p, witness, witness, 6)
+	redated, moved := sign(p, witness, witness, 4), good
+	redated.AsOf = at(6)
+	moved.PeerAddress = "elsewhere:1"
+
+	known := registry.Founding("", []topology.NodeID{north, witness})
+	known.Stamp = at(5)
+	withoutSigner := known.After(registry.Entry{Stamp: at(5), Changes: []registry.Change{{Kind: registry.NodeRemoved, Node: registry.Node{ID: witness}}}})
+	for _, c := range []struct {
+		name     string
+		registry *registry.Registry
+		caller   topology.NodeID
+		letter   letter
+		met      bool
+	}{
+		{"a member's", known, south, good, true},
+		{"its own", known, south, sign(p, south, south, 6), false},
+		{"its own, in a member's name", known, south, sign(p, south, witness, 6), false},
+		{"one under another authority", known, south, sign(foreign, witness, witness, 6), false},
+		{"one from before its removal", known, south, sign(p, witness, witness, 4), false},
+		{"one with a later date put in", known, south, redated, false},
+		{"one with another address put in", known, south, moved, false},
+		{"a removed node's", withoutSigner, south, good, false},
+		{"one about another node", known, topology.Node(topology.South, 2), good, false},
+	} {
+		met := false
+		m := &Mesh{opts: Options{Config: p.config, Credentials: p.credentials(north), Self: north, Introductions: Introductions{
+			Registry: func() *registry.Registry { return c.registry },
+			Meet:     func(registry.Introduction) { met = true },
+		}}}
+		m.readLetters(hello{node: c.caller, letters: string(encodeLetters(c.letter))})
+		if met != c.met {
+			t.Errorf("%s: the caller is met: %v", c.name, met)
+		}
+	}
+}

@@ -1,0 +1,31 @@
+# A site that missed a replacement could not take over
+
+**Mended.** Every shard stayed stopped beside a safe majority, `status` blamed a link, and `recover` did nothing.
+
+## How it showed
+
+South was away while the witness was replaced, and came back as North died. It turned the new witness away from the peer port.
+
+## Cause
+
+A node admits only the members in its own registry, and gets a newer one only from those. The checks hid that: `homeward dev` lists every spare in every
+node's file, and the simulator gave each node the newest file at every start. Each now keeps the one that it was first given.
+
+## Fix
+
+Each member that dials an added node gives it a signed letter: this node is a member, at this address, as of this change. The newcomer saves those and shows them
+in its hellos. A node that finds one from a member whom it knows, and later than its own registry, makes the caller a contact, and then gets the registry in the usual way.
+
+We did not let any holder of a certificate offer a registry. Certificates are issued before an add, which may never be made, and a registry names the admin tokens.
+
+No letter helps if every node that the absent one knew was gone before the newcomer came, or if the newcomer has lost its disk since. The
+new `homeward.toml` still does.
+
+## Test
+
+`TestASiteThatMissedAReplacementMeetsTheNewcomer`, `TestARegionThatMissedANewWitnessIsRecovered`, `TestOnlyAMembersLetterIntroducesAStranger`.
+
+## Cost
+
+A hello to or from an added node has a new last field, of up to 12 letters of about 600 bytes, which older releases skip. From protocol 8, such a node keeps them in one more file.
+A cluster with only its founders sends and stores what it did before.
