@@ -17,13 +17,14 @@ still had. That had a later epoch, so every node took it in place of its copy.
 Before any change, a node writes again whatever its copy has and the log lacks: nodes, tokens, the emptied region and the protocol. If it hears of a newer
 copy, it first waits for that. Each of those notes names the copy that it restores, and nodes keep their own until an ordinary note follows. So
 no revoked token works even for a moment, and if the writer dies, the next one goes on from there. `homeward actions` shows the notes.
+A recovery of the registry's shard also takes an epoch beyond that of the copies, or no change would ever replace them.
 
 A copy on a node that no other can hear at that moment is still replaced. `recover` goes on only if every remaining node answers the operator.
 
 ## Test
 
 `TestARecoveryUndoesNoRevocationRemovalOrUpgrade`, `TestAnAddThatARecoveryGaveUpOutlastsTheNextChange`, `TestARestorationBringsBackEveryLostChangeOrShowsNone`,
-`TestARecoveryKeepsTheChangesThatTheNodesKnowOf`.
+`TestARecoveryPassesTheEpochOfEveryCopyOfTheRegistry`, `TestARecoveryKeepsTheChangesThatTheNodesKnowOf`.
 
 ## Cost
 

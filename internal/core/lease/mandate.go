@@ -74,11 +74,13 @@ type Permission struct {
 	AcceptLoss bool
 	// OnlyIn, unless it is empty, limits AcceptLoss to the shards that the operator was warned of.
 	OnlyIn []topology.ShardID
+	// Beyond is an epoch that the shard is known to have reached, though its voters may all have forgotten it.
+	Beyond topology.Epoch
 }
 
 // For returns the permission as it applies to one shard.
 func (p Permission) For(shard topology.ShardID) Permission {
-	return Permission{Without: p.Without, AcceptLoss: p.AcceptLoss && (len(p.OnlyIn) == 0 || slices.Contains(p.OnlyIn, shard))}
+	return Permission{Without: p.Without, Beyond: p.Beyond, AcceptLoss: p.AcceptLoss && (len(p.OnlyIn) == 0 || slices.Contains(p.OnlyIn, shard))}
 }
 
 // Given reports whether there is a permission at all.

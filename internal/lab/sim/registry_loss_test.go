@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )
@@ -102,5 +103,25 @@ func TestARecoveryUndoesNoRevocationRemovalOrUpgrade(t *testing.T) {
 		s.must(s.amend("south-2", registry.Change{Kind: registry.Noted}))
 		s.play("run 1s")
 		requireKept()
+	}
+}
+
+// The witness's copy is from an earlier recovery, of which no log that is left knows. Unless this
+// one's epoch is later still, no node would ever take another change.
+func TestARecoveryPassesTheEpochOfEveryCopyOfTheRegistry(t *testing.T) {
+	s := &story{T: t, lease: config.DefaultLease}
+	s.play("cluster 2+2+1")
+	leaked := registry.Token{Name: "leaked", Role: "bettor"}
+	s.must(s.amend("north-1", registry.Change{Kind: registry.TokenCreated, Token: leaked}))
+	s.play("crash south-2\nbet a at north-1\nrun 3s\ncrash north\nwipe south-1\nabandon north,south-1")
+	witness := s.nodes("witness-1")[0].process.host
+	copied := *witness.Registry().Registry
+	copied.Epoch = (topology.Eras / 2).Start()
+	s.must(witness.Disk.SaveRegistry(copied.Encode()))
+	s.play("crash witness\nstart south,witness\nrun 3s\nrecover without north,south-1 accepting loss\nrun 12s")
+
+	s.must(s.amend("south-2", registry.Change{Kind: registry.TokenRevoked, Token: leaked}))
+	if r := s.nodes("south-2")[0].process.host.Registry(); slices.Contains(r.Tokens, leaked) {
+		t.Errorf("the revocation was made, and the node keeps %s", r.Encode())
 	}
 }
