@@ -173,6 +173,35 @@ func startSmall(t *testing.T, o rig.Options) *cluster {
 	return c
 }
 
+func TestOldDisksInEverySiteWaitForAnOperatorToAcceptTheLoss(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a cluster through a rollback and a recovery")
+	}
+	c := start(t, rig.Options{})
+	kept := c.accept("north-1", derby).Record
+	c.audit("north", "south")
+	c.fault("snapshot", "north", "south")
+	copied := c.awaitReplica("north-1", derby, "to answer", func(*pb.Replica) bool { return true })
+	c.accept("north-1", derby)
+	c.awaitReplica("witness-1", derby, "to forget the bet", func(r *pb.Replica) bool { return r.Base > copied.Last })
+	// The witness says so before it has written that, but acknowledges only afterwards.
+	c.awaitReplica("north-1", derby, "to hear that the witness has synced", func(r *pb.Replica) bool {
+		return slices.ContainsFunc(r.Followers, func(f *pb.Follower) bool { return f.Node == "witness-1" && f.Synced > copied.Last })
+	})
+	c.fault("kill", "north", "south", "witness")
+	c.fault("rollback", "north", "south")
+	c.fault("start", "north", "south", "witness")
+
+	await(t, "the status to own up", func() error {
+		out, _ := harness.Homeward(t, on(c.options.Dir, "status")...) // It fails while a shard has no owner.
+		return mentions(out, "Are bets safe? No", "run homeward recover --accept-loss")
+	})
+	c.operate("recover --accept-loss --yes", "certainly gone", "4 of 4 shards take bets")
+	c.shown = []*pb.Record{kept}
+	c.acceptEverywhere("south-1")
+	c.audit("north", "south")
+}
+
 // awaitAsked waits until the status says that only an operator can start the shards again.
 func (c *cluster) awaitAsked(without string) {
 	c.t.Helper()

@@ -83,8 +83,9 @@ func (p Permission) For(shard topology.ShardID) Permission {
 	return Permission{Without: p.Without, Beyond: p.Beyond, AcceptLoss: p.AcceptLoss && (len(p.OnlyIn) == 0 || slices.Contains(p.OnlyIn, shard))}
 }
 
-// Given reports whether there is a permission at all.
-func (p Permission) Given() bool { return len(p.Without) > 0 }
+// Given reports whether there is a permission at all. One that names no node is for old disks in
+// several sites: every node runs, and yet records are gone.
+func (p Permission) Given() bool { return len(p.Without) > 0 || p.AcceptLoss }
 
 // GivesUp reports whether an election need not wait for a node.
 func (p Permission) GivesUp(n topology.NodeID) bool { return slices.Contains(p.Without, n) }

@@ -128,7 +128,7 @@ func (o *outlook) waitingForVotes() string {
 	note("restarted and not yet vouched for", restarted)
 	note("lost their data", amnesiac)
 	switch informed := o.knowsOfLaterVoters(); {
-	case o.stranded():
+	case o.stranded() && (o.election.stuck(o.now.Awake) || o.election.permission.Given()):
 		why += "; no remaining replica has the entries before the witness's, so only recover --accept-loss can go on"
 	case o.outvotedByRecovery():
 		why += fmt.Sprintf("; most voters have been through a recovery without %v: stop it, and run homeward recover --without %[1]v", o.cfg.Self)

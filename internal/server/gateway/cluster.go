@@ -57,6 +57,9 @@ func (s *Server) status(routesOnly bool) *pb.GetStatusResponse {
 }
 
 func (s clusterService) Recover(ctx context.Context, req *connect.Request[pb.RecoverRequest]) (*connect.Response[pb.RecoverResponse], error) {
+	if len(req.Msg.Without) == 0 && !req.Msg.AcceptLoss {
+		return nil, invalid(errors.New("without is empty: name the nodes that are lost"))
+	}
 	without, err := s.decodeWithout(req.Msg.Without)
 	if err != nil {
 		return nil, invalid(err)
@@ -81,9 +84,6 @@ func (s clusterService) Recover(ctx context.Context, req *connect.Request[pb.Rec
 }
 
 func (s clusterService) decodeWithout(names []string) ([]topology.NodeID, error) {
-	if len(names) == 0 {
-		return nil, errors.New("without is empty: name the nodes that are lost")
-	}
 	var without []topology.NodeID
 	for _, name := range names {
 		id, err := topology.ParseNode(name)
