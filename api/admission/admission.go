@@ -77,6 +77,18 @@ type Window struct {
 
 // Admit reports whether a new request may go ahead, and if so holds it.
 func (w *Window) Admit(f Flow, now time.Duration) (Seat, bool) {
+	w.offer(now)
+	return w.AdmitAgain(f, now)
+}
+
+// AdmitAhead is Admit for a request that must get its turn however many others are offered. It counts
+// only what is held under the same Market, and the rest then have to make room for it.
+func (w *Window) AdmitAhead(f Flow, now time.Duration) (Seat, bool) {
+	w.offer(now)
+	return w.admit(f, w.markets.estimate(f.Market), now)
+}
+
+func (w *Window) offer(now time.Duration) {
 	w.age(now)
 	w.offered.add(1)
 	if w.usual == 0 {
@@ -87,16 +99,20 @@ func (w *Window) Admit(f Flow, now time.Duration) (Seat, bool) {
 	} else if now >= w.refusingUntil {
 		w.usual.add(1)
 	}
-	return w.AdmitAgain(f, now)
 }
 
 // AdmitAgain is Admit for a request that it has refused before, and which is no new load.
 func (w *Window) AdmitAgain(f Flow, now time.Duration) (Seat, bool) {
+	return w.admit(f, w.held, now)
+}
+
+// admit decides on a request that competes for room with so many of those that are held.
+func (w *Window) admit(f Flow, rivals int, now time.Duration) (Seat, bool) {
 	w.age(now)
 	if w.held == 0 {
 		w.activeAt = now
 	}
-	if w.InForce(now) && w.inEarnest(now) && !w.fits(f, now) {
+	if w.InForce(now) && w.inEarnest(now) && !w.fits(f, rivals, now) {
 		w.refuse(now)
 		return Seat{}, false
 	}
@@ -141,13 +157,13 @@ func (w *Window) inEarnest(now time.Duration) bool {
 	return fallingBehind && (surging || now < w.overdueUntil)
 }
 
-func (w *Window) fits(f Flow, now time.Duration) bool {
+func (w *Window) fits(f Flow, rivals int, now time.Duration) bool {
 	room := w.room(now)
-	if min(w.markets.side(f.Market, w.held), w.tokens.side(f.Token, w.held)) < room/reserved {
+	if min(rivals, w.markets.side(f.Market, w.held), w.tokens.side(f.Token, w.held)) < room/reserved {
 		return true
 	}
 	own := w.markets.estimate(f.Market) + w.tokens.estimate(f.Token)
-	return w.held+own/ownShare < room && !w.path.draining(now)
+	return rivals+own/ownShare < room && !w.path.draining(now)
 }
 
 // room returns how many requests the shard can answer within the budget.

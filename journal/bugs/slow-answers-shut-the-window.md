@@ -18,8 +18,8 @@ so on a path over 260 ms the window shrank in every round trip, until only its 1
 The windows of one client or node drain at the same moments, because they often share a queue.
 
 ## Test
-`api/admission/path_test.go` has paths of up to 1.7 s, bunched answers, and queues that must not pass for paths. On real processes,
-`TestNoKeyStaysInDoubtWithARegionDeadAndASlowDiskAtTheWitness`.
+`api/admission/path_test.go` has paths of up to 1.7 s, bunched answers, and queues that must not pass for paths. In the simulator,
+`TestAHeavyLoadIsTakenWithARegionDeadAndASlowWitness`. On real processes, `TestNoKeyStaysInDoubtWithARegionDeadAndASlowDiskAtTheWitness`.
 
 ## Cost
 - An overload of less than half as much again is now refused only once a wait has reached 840 ms, where it was 210.

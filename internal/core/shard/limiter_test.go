@@ -63,6 +63,16 @@ func TestAFloodOfResolvesKeepsOutNothingElse(t *testing.T) {
 	r.want([]bool{r.admits(ledger.Place, "north.m", 1), r.admits(ledger.Resolve, "north.m", 2), r.admits(ledger.SetStatus, "north.m", 1)}, "[true true true]")
 }
 
+// Neither the largest market nor the largest token is then the resolves', so no seat is reserved for them.
+func TestManyMarketsAndTokensDoNotKeepAResolveOut(t *testing.T) {
+	r := newSlowRig(t)
+	r.flood(ledger.Place)
+	for i := range uint16(1000) {
+		r.admits(ledger.Place, fmt.Sprint("north.m", i), 2+i)
+	}
+	r.want([]bool{r.admits(ledger.Place, "north.late", 5000), r.admits(ledger.Resolve, "north.m", 1)}, "[false true]")
+}
+
 func TestQueuedResolvesLeaveBetsAShareOfEachTake(t *testing.T) {
 	r := newCallsRig(t)
 	for i := range 2 * callsPerTake {

@@ -146,7 +146,10 @@ func TestWhatAnOwnerStillTakesWhileItRefusesBets(t *testing.T) {
 	r.tenure.followers.lag.unsynced.At(0).at = r.now.Awake.Add(-maxLag - 1)
 	r.pass(1)
 	taken := func(req ledger.Request) bool { return r.service.decide(&req, north) == nil }
-	r.want("a resolve that must write", taken(as(ledger.Resolve, "new")), false)
+	r.want("a bet, and a resolve that must write", []bool{taken(bet("new")), taken(as(ledger.Resolve, "in-doubt"))}, "[false true]")
+	r.tenure.followers.lag.unsynced.At(0).at = r.now.Awake.Add(-maxLag - time.Second - 1)
+	r.pass(1)
+	r.want("a resolve that must write, a second later", taken(as(ledger.Resolve, "new")), false)
 	r.want("a resolve of a key in flight", taken(as(ledger.Resolve, "in-flight")), true)
 	r.want("a suspension", taken(ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: "north.m", RequestID: "s"}, Status: ledger.Suspended}), true)
 	r.want("the registry's creation", taken(ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: ledger.NotesMarket}, Rules: ledger.Rules{Selections: 1}}), true)

@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
+)
+
+// The seeds and the matrix bet too lightly to fill a window's spare seats. These loads do fill them.
+
+// offer sends a thousand bets a second to a node, each once, and counts those that the rule for load refuses.
+func (s *story) offer(length time.Duration, node string) (refused *int) {
+	refused = new(int)
+	for range length / (10 * ms) {
+		for range 10 {
+			s.serial++
+			s.c.client.call(s.nodes(node)[0], storyRequest("bet", fmt.Sprint("heavy-", s.serial)), func(a *shard.Answer) {
+				if a.Code == shard.Overloaded {
+					*refused++
+				}
+			})
+		}
+		s.c.runFor(10 * ms)
+	}
+	return refused
+}
+
+// The witness is far away and its disk is late, but both take any amount at once.
+func TestAHeavyLoadIsTakenWithARegionDeadAndASlowWitness(t *testing.T) {
+	for _, c := range []struct{ delay, sync time.Duration }{{100 * ms, 150 * ms}, {200 * ms, 60 * ms}, {0, 500 * ms}} {
+		t.Run(fmt.Sprint(c.delay, "+", c.sync), func(t *testing.T) {
+			if testing.Short() && c.delay != 100*ms {
+				t.Skip("each takes a second")
+			}
+			t.Parallel()
+			s := &story{T: t, lease: 200 * ms}
+			s.play("cluster 2+2+1")
+			s.offer(time.Second, "south-1")
+			s.nodes("witness-1")[0].disk.slowBy = c.sync
+			s.play(fmt.Sprintf("delay south from witness by %v\ncrash north", c.delay))
+			atFirst := s.offer(10*time.Second, "south-1")
+			later := s.offer(4*time.Second, "south-1")
+			if said := s.play("resolve in-doubt at south-1"); *later > 0 || !strings.Contains(said, "aborted") {
+				t.Errorf("from 10 s after North died, %d of 4,000 bets were refused, and then: %s", *later, said)
+			}
+			t.Logf("in the first 10 s, %d were refused", *atFirst)
+			s.play("heal all\nstart north\nrun 30s\nrest")
+		})
+	}
+}
+
+func TestAKeyIsResolvedOnFullDisks(t *testing.T) {
+	if knownissue.StillFails(t, "resolve-on-full-disks", "in-doubt: overloaded") {
+		return
+	}
+	s := &story{T: t}
+	said := s.play("cluster 2+2+1\nfill north,south\nrun 1s\nbet in-doubt at north-1\nrun 10s\nresolve in-doubt at north-1")
+	if !strings.Contains(said, "aborted") {
+		t.Error(said)
+	}
+}
