@@ -69,6 +69,8 @@ func (o *outlook) waitingFor() string {
 		return "waiting for a majority to renew its lease"
 	case t != nil && !t.serving:
 		return "waiting for its grant to be released"
+	case t != nil && !o.trust.vouched():
+		return fmt.Sprintf("its owner is catching up after a restart, at entry %d of %d", o.log.synced, o.trust.vouchedBy)
 	case t != nil && t.whyRefusing() != "":
 		return "refusing bets, because " + t.whyRefusing()
 	case t != nil:

@@ -99,10 +99,14 @@ func (f *following) onAppend(owner *peer, m *Append) (taken bool) {
 		return false // To the owner this is a lost message, and it will ask again.
 	}
 	f.near.learn(m.Cursors) // The cursors name the partner that also needs the acknowledgement.
+	var applied Point
+	if !f.cfg.atWitness() {
+		applied = f.log.point(f.release.applied())
+	}
 	ack := f.raft.onAppend(owner.node, m.Prev, m.Entries, m.Cursors.Committed)
-	if !f.cfg.atWitness() && f.log.synced < f.release.applied() {
-		// It has replaced entries that were applied before a crash lost the commit index.
-		invariant.Must(ErrDiverged)
+	if f.log.synced < applied.Index {
+		// It has replaced, in memory only, entries that were applied before a crash lost the commit index.
+		invariant.Must(f.raft.contradicted(applied))
 	}
 	f.acknowledge(owner, ack)
 	f.learn(owner, m.Cursors)

@@ -1,8 +1,11 @@
 package shard
 
 import (
+	"errors"
 	"fmt"
 	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 )
@@ -35,11 +38,18 @@ func TestAReplicaStopsRatherThanMixTwoHistories(t *testing.T) {
 			return &Append{Prev: Point{3, 1}, Entries: emptyEntries(2, 4, 4)}
 		},
 	} {
-		r := newSouthRig(t)
-		func() {
-			defer func() { r.want(name, recover(), ErrDiverged) }()
-			r.hearIn(2, north2, arrange(r))
-		}()
+		// Only after a recovery may it go on to give its own up.
+		for epoch, want := range map[topology.Epoch]error{2: ErrTwoLedgers, topology.Era(7).Start() + 1: ErrDiverged} {
+			r := newSouthRig(t)
+			func() {
+				defer func() {
+					if err, _ := recover().(error); !errors.Is(err, want) {
+						t.Errorf("%s, in epoch %d: got %v, want %v", name, epoch, err, want)
+					}
+				}()
+				r.hearIn(epoch, north2, arrange(r))
+			}()
+		}
 	}
 }
 

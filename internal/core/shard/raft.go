@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"io"
 	"iter"
 	"log"
@@ -172,8 +173,16 @@ func (r *replicator) onAppend(from topology.NodeID, prev Point, entries []Entry,
 // carry on would mix two histories in one ledger.
 func (r *replicator) mustAgree(p Point) {
 	if p.Index <= r.committed && r.log.contradicts(p) {
-		invariant.Must(ErrDiverged)
+		invariant.Must(r.contradicted(r.log.point(r.committed)))
 	}
+}
+
+// contradicted returns the error for an owner whose log lacks a committed entry.
+func (r *replicator) contradicted(committed Point) error {
+	if topology.RecoveryBetween(committed.Epoch, r.epoch) {
+		return ErrDiverged
+	}
+	return fmt.Errorf("%w: the owner of %v in epoch %d lacks entry %d, of epoch %d", ErrTwoLedgers, r.cfg.Shard, r.epoch, committed.Index, committed.Epoch)
 }
 
 // onAck takes a follower's answer.

@@ -44,9 +44,9 @@ func TestTheStepsFromALostDiskToVotingAgain(t *testing.T) {
 		want lease.Trust
 	}{
 		{"a log, with nobody's word", func() { tr.catchUp(9) }, lease.Suspect},
-		{"an entry for another boot", func() { tr.rejoin(Vouch{Boot: 2, Index: 5}) }, lease.Suspect},
-		{"an entry for this boot", func() { tr.rejoin(Vouch{Boot: 1, Index: 7}) }, lease.Rejoining},
-		{"a later offer of an earlier entry", func() { tr.rejoin(Vouch{Boot: 1, Index: 5}) }, lease.Rejoining},
+		{"an entry for another boot", func() { tr.rejoin(Vouch{Boot: 2, Index: 5}, 1) }, lease.Suspect},
+		{"an entry for this boot", func() { tr.rejoin(Vouch{Boot: 1, Index: 7}, 1) }, lease.Rejoining},
+		{"a later offer of an earlier entry", func() { tr.rejoin(Vouch{Boot: 1, Index: 5}, 1) }, lease.Rejoining},
 		{"a log that falls short", func() { tr.catchUp(6); save(); sv.onSynced(); tr.catchUp(6) }, lease.Rejoining},
 		{"the entry, while the disk still says lost", func() { tr.catchUp(7); save(); tr.catchUp(7) }, lease.Rejoining},
 		{"that write", func() { sv.onSynced(); tr.catchUp(7) }, lease.Vouched},

@@ -179,6 +179,9 @@ func (s *Storage) close(cause error) error {
 	if errors.Is(cause, store.ErrDamaged) {
 		s.disk.GiveUp(cause) // A replica could not wait for the entry to be healed.
 	}
+	if errors.Is(cause, shard.ErrTwoLedgers) {
+		errs = append(errs, s.disk.Hold(cause))
+	}
 	errs = append(errs, s.disk.Close())
 	if errors.Is(cause, shard.ErrDiverged) {
 		errs = append(errs, store.SetAside(s.dir, s.options))

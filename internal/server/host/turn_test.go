@@ -143,6 +143,26 @@ func TestWhatTheNextBootFindsAfterAFailure(t *testing.T) {
 	}
 }
 
+func TestANodeThatMeetsASecondLedgerKeepsItsDataAndSaysWhy(t *testing.T) {
+	w := newWorld(t, north)
+	h := w.open()
+	w.write(h, 3, nil)
+	written := h.Disk.Inspect().LogBytes
+	h.fail(fmt.Errorf("%w: in north/0", shard.ErrTwoLedgers))
+	if err := h.Close(); Repairable(err) {
+		t.Fatalf("it would start again after %v", err)
+	}
+	if _, err := Open(w.options); !strings.Contains(fmt.Sprint(err), "no recovery explains it: in north/0") {
+		t.Fatalf("the next start gives %v", err)
+	}
+	if err := w.options.Storage.FS.Remove(w.options.Storage.Dir + "/homeward.hold"); err != nil {
+		t.Fatal(err)
+	}
+	if disk := w.open().Disk.Inspect(); disk.Found != "intact" || disk.LogBytes < written {
+		t.Errorf("an operator finds it %s, with %d bytes of %d", disk.Found, disk.LogBytes, written)
+	}
+}
+
 func TestWhatAnInspectionFinds(t *testing.T) {
 	for self, budget := range map[topology.NodeID]int64{north: 0, witness: mib} {
 		w := newWorld(t, self)

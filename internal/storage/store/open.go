@@ -90,6 +90,9 @@ func (dir directory) open(want identity) (*Disk, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := dir.checkNotHeld(); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
 	d := &Disk{dir: dir, lock: lock, logger: dir.logger}
 	d.queue = newQueue(dir.runner, d.append)
 	if err := d.load(want); err != nil {
