@@ -2,8 +2,10 @@ package shard
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
 
 // whyFull explains why the owner must refuse bets for lack of disk, or is empty.
@@ -51,4 +53,37 @@ func (f *followers) enoughHaveRoom() bool {
 		return !hasRoom(n) || n.Site() == f.cfg.Self.Site() || n.Site() == topology.Witness && f.cfg.StandInAfter == 0
 	}
 	return f.group.members.Majority(hasRoom) && !f.group.members.Everyone(noSecondCopy)
+}
+
+// ration bounds the changes of status that an owner takes from when the disks fill until they have
+// room again. A token can send any number, and they would spend the reserve that is kept for suspensions.
+type ration struct {
+	renewals map[string]int // By market: suspensions of one that was suspended already.
+	others   int
+}
+
+const (
+	// maxRenewals lets each market's suspension be renewed, which stops a reopen that is on its way.
+	maxRenewals = 2
+	// maxOtherChanges is for reopens, further renewals, and changes that will be rejected.
+	maxOtherChanges = 1024
+)
+
+// take reports whether a change of status may be decided. One that stops a market always may:
+// a market has only two of those, and one more for each reopen.
+func (r *ration) take(req *ledger.Request, draft *ledger.Draft) bool {
+	from, accepted := draft.Preview(req)
+	switch {
+	case accepted && req.Status > from:
+	case accepted && req.Status == ledger.Suspended && r.renewals[req.Market] < maxRenewals:
+		if r.renewals == nil {
+			r.renewals = map[string]int{}
+		}
+		r.renewals[strings.Clone(req.Market)]++
+	case r.others < maxOtherChanges:
+		r.others++
+	default:
+		return false
+	}
+	return true
 }
