@@ -47,6 +47,16 @@ func decodeState(b []byte) (state, error) {
 	return st, r.Close()
 }
 
+// Committed returns an entry up to which a stored log is known to be committed, or zero. A replica can
+// wait for such an entry to be healed. Those after it, it must be able to read in order to start.
+func (s Stored) Committed() uint64 {
+	st, err := decodeState(s.State)
+	if err != nil {
+		return 0
+	}
+	return st.committed
+}
+
 // state gathers what must be saved.
 func (p *parts) state() state {
 	return state{

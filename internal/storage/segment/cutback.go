@@ -19,7 +19,7 @@ import (
 // bad frames, and from then on it is read only entry by entry, through that footer.
 type CutBackPlan struct {
 	// Shards lists the replicas that go back to a prefix of their writes. It is empty if
-	// the damage hit no entry that is still needed.
+	// the damage hit only entries that are no longer needed, or that can be healed.
 	Shards []topology.ShardID
 
 	dir     directory
@@ -53,7 +53,7 @@ func PlanCutBack(o Options) (*CutBackPlan, error) {
 	return m, nil
 }
 
-// cutBackIn cuts back each replica that has a bad entry in a damaged segment.
+// cutBackIn cuts back each replica that has a bad entry in a damaged segment, and cannot wait for it.
 func (m *CutBackPlan) cutBackIn(f files.File, s *segment) error {
 	if err := verifyFooter(f, s); err != nil {
 		return err
@@ -67,7 +67,12 @@ func (m *CutBackPlan) cutBackIn(f files.File, s *segment) error {
 	if err != nil || before.salt != s.salt {
 		before = &replayed{segment: new(segment)} // Even its manifest is bad.
 	}
+	// The healer works on the image, in which a bad sector may have taken the footer with it.
+	healable := m.dir.HasPeers && verifyFooter(im, s) == nil
 	for _, h := range m.log.replicas.heldIn(s) {
+		if healable {
+			h = h.uncommitted()
+		}
 		err := h.verify(f)
 		if err == nil {
 			continue
@@ -83,6 +88,15 @@ func (m *CutBackPlan) cutBackIn(f files.File, s *segment) error {
 		m.Shards = append(m.Shards, h.id)
 	}
 	return nil
+}
+
+// uncommitted leaves out the entries that can wait to be healed. To cut a replica back for one of those would
+// give up all its log after it, and fetch that again while the old copy lies among other shards' entries.
+func (h heldEntries) uncommitted() heldEntries {
+	if committed := h.metadata.Committed(); committed >= h.first {
+		h.span = h.from(min(committed, h.last) + 1)
+	}
+	return h
 }
 
 // earlierMetadata returns a replica's metadata as it was before the bad frame at an offset

@@ -24,7 +24,7 @@ type segment struct {
 	number uint64
 	salt   uint64
 	// badFrames means that some frame is known to be bad, although every entry that is
-	// still held is good. Such a segment is read only through its footer.
+	// still held is good, or will be healed. Such a segment is read only through its footer.
 	badFrames bool
 
 	// The log's mutex guards the rest.

@@ -1,0 +1,26 @@
+# Two bad bits left a node out of disk
+
+**Mended.** One bad bit in an old entry of a busy shard, and one in the last entry of a quiet one, filled a disk that had been 60% full, for good.
+
+## How it showed
+
+Both bits flipped while the node was down. Five minutes after it started, its disk was exhausted, and it had 4,365 of the busy shard's 6,005 entries.
+
+## Cause
+
+The quiet shard could not start without its entry, so the next boot cut back *every* replica with a bad one. The busy shard's log was fetched again. Its old copy stayed, in segments that other shards needed.
+
+## Fix
+
+A replica is cut back only for a bad entry after its saved commit index, and the healer gets the others. The first version left it those of a segment whose footer shared a block with a bad sector.
+The healer cannot mend that, so the node restarted for ever. The simulator found it in 8 seeds of 760.
+
+One way to a second log is left, and has no test. A replica that must be cut back goes back to empty if the same segment's manifest is bad too, or if the entries that it would keep were later replaced.
+
+## Test
+
+`TestACutBackNeedsNoRoomForASecondLog` in `internal/server/host`.
+
+## Cost
+
+None. The node gives up less than it did.
