@@ -28,7 +28,7 @@ at "a restart rebuilds it", which is true, and is the one thing that a node must
   The seal already says where each entry lies, and the format does not change.
 
 A healed segment is written as a new file if there is room, because a disk may never remap a bad sector. Otherwise whole blocks are overwritten. After a failed sync the kernel's
-cache hid the damage from the next boot ([G](searches.md)), so the scrub now [reads past it](bugs/rot-that-the-scrub-misses.md). Nothing is written until every copy has arrived, so a read error that passes costs nothing.
+cache hid the damage from the next boot ([G](searches.md)), so the scrub now [reads past it](bugs/rot-that-the-scrub-misses.md). A segment with an unreadable block is not written until every copy has arrived, so a read error that passes costs nothing. [Other copies do not wait](bugs/fetched-copy-unused.md).
 
 The old repairs remain for what cannot be pinned down, such as a missing file. They now read around bad sectors. They give back what they set aside,
 oldest first, only as the disk nears full, and only while every shard has an owner with a verified disk.
@@ -49,7 +49,7 @@ One threshold is not enough. If a full follower stops taking entries, and the sh
 shard goes on without it, it overflows. So below the reserve it only *says* that it is full, and the owner refuses bets if the others are not enough.
 At half the reserve it drops entries, and counts as stalled. Disks of equal size all reach the first threshold together, and never the second.
 
-A merge of the index waits for room, rather than having its room reserved. For a single hot shard that would have been a sixth of the disk.
+A merge of the index waits for room, rather than having its room reserved. For a single hot shard that would have been a sixth of the disk. It [gives way](bugs/merge-spends-the-reserve.md) if the log takes that room later.
 
 ## Measured
 One run each, on real processes on a busy machine, with one node a site and one shard a region. Small disks were tmpfs. "Whole" is when `status` again
@@ -67,7 +67,7 @@ showed every copy.
 ## What is left
 - **Rot in the newest segment of a stopped node** still costs that segment's later frames and the index, since no seal says where its entries lie. When we
   did that in both regions at once, the shards waited for an operator.
-- An entry that is rotten in every copy stops catch-up there. No command skips it.
+- An entry that is rotten in every copy stops catch-up there, and [in the end its shard](bugs/rotted-in-every-copy.md). No command skips it.
 - A log that parted from the cluster's is never deleted from `set-aside/`, so that node needs room for two, or an operator.
 - A write that meets ENOSPC is final, like any failed write. If another program takes the whole reserve at a stroke, the node restarts once there is room.
 - Damage that is mended within five minutes is in the node's log, and raises no alert.

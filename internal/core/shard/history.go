@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -103,8 +104,11 @@ func (h *history) load(kind ReadKind, lo uint64) {
 			return // The entries were overwritten or trimmed during the read, so ignore even an error.
 		}
 		// A damaged entry that is committed has a copy on a peer, so wait for it to be healed. Any
-		// other error stops the node.
+		// lasting error stops the node.
 		if lo <= *h.committed && mending(err) {
+			return
+		}
+		if errors.Is(err, ErrReadLater) {
 			return
 		}
 		invariant.Must(err)

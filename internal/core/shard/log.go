@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sort"
 
@@ -208,6 +209,10 @@ func (l *replicaLog) takeWrite() (w Write, ok bool) {
 func (l *replicaLog) markSynced(index uint64) { l.synced = max(l.synced, index) }
 
 func (l *replicaLog) cached(index uint64) *pb.Entry { return *l.tail.At(int(index - l.tailStart())) }
+
+// ErrReadLater is wrapped by the error of a read that the system could not make just now. It is waited
+// out as damage is, but says nothing against the entry.
+var ErrReadLater = fmt.Errorf("the disk cannot be read just now: %w", ledger.ErrMending)
 
 // mending reports whether a read hit damage that is being healed, and should be retried later.
 // It panics on any other error.

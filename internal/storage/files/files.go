@@ -9,10 +9,17 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"syscall"
 )
 
 // ErrLocked is wrapped by the error of a Lock that somebody else holds.
 var ErrLocked = errors.New("the lock is held")
+
+// OutOfDescriptors reports whether a file could not be opened only because too many others were.
+// Nothing has been changed, and the same call may succeed a moment later.
+func OutOfDescriptors(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+}
 
 // FS is a file system. It is safe for concurrent use. Paths are those of package
 // filepath, and errors are those of package os, so errors.Is works with

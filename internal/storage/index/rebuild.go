@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"math"
 	"path/filepath"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/storage/space"
 )
 
 // replayStepBytes is how much of the log one step of a rebuild applies.
@@ -26,6 +28,9 @@ type rebuild struct {
 
 	final *finalMerge // Nil until the replay is over.
 	queue runQueue    // Writes final. It has no job: step drives it.
+
+	restsUntil time.Duration // On the scrubber's clock. It could not go on, and lets the others by.
+	noRoom     bool          // That was for want of room.
 }
 
 // errNotFromLog means that trying again would not help.
@@ -54,7 +59,7 @@ func (b *rebuild) step() (done bool, err error) {
 	} else if err := errors.Join(b.failure, x.err); err != nil {
 		return false, errors.New(err.Error()) // It is final, even if its cause was ErrMending.
 	}
-	b.final = &finalMerge{merge{index: b.index, inputs: x.runs, tier: b.old.tier}, b.old}
+	b.final = &finalMerge{merge{index: b.index, inputs: x.runs, tier: b.old.tier, mayTake: space.Space.Fits}, b.old}
 	return false, nil
 }
 
@@ -64,7 +69,7 @@ func (b *rebuild) begin() (err error) {
 		return errNoRoom
 	}
 	store.Log.Error("an index run is damaged, and will be rebuilt from the log", "file", b.old.path)
-	b.scratch = &scratchIndex{shardIndex: newShardIndex(store, x.id, filepath.Join(x.dir, "rebuild"), x.source)}
+	b.scratch = &scratchIndex{shardIndex: newShardIndex(store, x.id, filepath.Join(x.dir, fmt.Sprint("rebuild-", b.old.after)), x.source)}
 	b.scratch.salt, b.scratch.saved, b.scratch.recent.after = x.salt, b.old.after, b.old.after
 	for _, earlier := range x.chain() {
 		if earlier.last > b.old.after {
@@ -85,6 +90,10 @@ func (b *rebuild) begin() (err error) {
 }
 
 func (b *rebuild) replay() error {
+	if !b.index.store.room.Load().Fits(0) { // Something else has taken the room that it began with.
+		b.failure = errNoRoom
+		return nil
+	}
 	entries, err := b.index.source.log.Entries(b.ledger.Applied()+1, b.old.last+1, replayStepBytes)
 	if errors.Is(err, ledger.ErrMending) {
 		return err
@@ -108,12 +117,14 @@ func (b *rebuild) replay() error {
 	return nil
 }
 
-// cleanUp deletes the scratch index, which must be idle. What it cannot delete, the next boot will.
+// cleanUp deletes the scratch index, which must be idle, so that the next step starts afresh. What it
+// cannot delete, the next boot will.
 func (b *rebuild) cleanUp() {
 	b.queue.abandon()
 	if x := b.scratch; x != nil {
 		_, _ = x.close(), x.store.FS.RemoveAll(x.dir)
 	}
+	*b = rebuild{index: b.index, old: b.old}
 }
 
 // scratchIndex is an index that starts in the middle of a log, for a ledger that only applies.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/storage/background"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
 // runQueue writes the runs of one tier for the whole node, one run at a time and one
@@ -15,7 +16,8 @@ type runQueue struct {
 	job   *background.Job
 	pause time.Duration // After each chunk.
 
-	writer *writer // For the first in the queue, once that has begun. Only step uses it.
+	writer  *writer // For the first in the queue, once that has begun. Only step uses it.
+	starved bool    // The last step could not open a file, and so began nothing.
 
 	mu      sync.Mutex
 	waiting []content
@@ -24,7 +26,7 @@ type runQueue struct {
 // content is what goes into a new run: a checkpoint or a merge.
 type content interface {
 	shard() *shardIndex
-	// begin returns the run's footer, except for its sizes.
+	// begin returns the run's footer, except for its sizes. It may be called again, until fill has been.
 	begin() (footer, error)
 	// fill adds links, and then rows, until the writer is full or there are no more.
 	fill(w *writer) (done bool, err error)
@@ -52,17 +54,30 @@ func (q *runQueue) first() content {
 	return q.waiting[0]
 }
 
+// work is the queue's job.
+func (q *runQueue) work() {
+	switch more := q.step(); {
+	case more && q.starved:
+		q.job.Schedule(retryPause)
+	case more:
+		q.job.Schedule(q.pause)
+	}
+}
+
 // step writes one chunk, and reports whether there is more to do.
 func (q *runQueue) step() (more bool) {
 	c := q.first()
 	if c == nil {
 		return false
 	}
-	if done, err := q.writeChunk(c); err != nil {
+	done, err := q.writeChunk(c)
+	q.starved = q.writer == nil && files.OutOfDescriptors(err)
+	if q.starved || err == nil && !done {
+		return true
+	}
+	if err != nil {
 		q.abandon()
 		c.fail(err)
-	} else if !done {
-		return true
 	}
 	x := c.shard()
 	x.mu.Lock()

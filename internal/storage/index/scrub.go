@@ -20,7 +20,7 @@ const (
 	// scrubPause holds the later passes below 4 MiB/s. The index is a quarter of the
 	// size of the log, so they take about as long as the log's.
 	scrubPause = 64 * time.Millisecond
-	// retryPause follows a rebuild that could not go on.
+	// retryPause follows a rebuild, or the start of a run, that could not go on.
 	retryPause = time.Second
 	// pausesBetweenPasses is how many times scrubPause lies between two passes.
 	pausesBetweenPasses = 32
@@ -33,9 +33,12 @@ type scrubber struct {
 	passes  int      // How many have begun.
 	idle    int      // Steps since the last one ended.
 
-	rebuild *rebuild    // The one under way, or nil.
-	noRoom  atomic.Bool // The last step found no room for one.
-	warned  bool        // Of a rebuild that cannot go on.
+	// There is a rebuild for each damaged run. The first that can go on does, so one that waits
+	// for an entry, or for room, holds up neither the others nor the checks.
+	rebuilds []*rebuild
+	clock    time.Duration // The sum of the pauses so far.
+	noRoom   atomic.Bool   // A rebuild waits for room.
+	warned   bool          // Of a rebuild that cannot go on.
 }
 
 // Scrub does one bounded step of the index's maintenance, and returns how long to pause before
@@ -45,18 +48,34 @@ type scrubber struct {
 func (s *Store) Scrub() (pause time.Duration) {
 	s.room.Store(new(space.Of(s.FS, s.dir)))
 	sc, shards := &s.scrubber, s.all()
-	sc.noRoom.Store(false)
+	for _, x := range shards {
+		sc.planRebuilds(x, x.maintain())
+	}
+	if i := slices.IndexFunc(sc.rebuilds, func(b *rebuild) bool { return b.restsUntil <= sc.clock }); i >= 0 {
+		s.rebuildStep(sc.rebuilds[i])
+		pause = quickPause
+	} else {
+		pause = s.checkStep(shards)
+	}
+	sc.noRoom.Store(slices.ContainsFunc(sc.rebuilds, func(b *rebuild) bool { return b.noRoom }))
+	sc.clock += pause
+	return pause
+}
+
+func (sc *scrubber) planRebuilds(x *shardIndex, damaged []*run) {
+	for _, r := range damaged {
+		if !slices.ContainsFunc(sc.rebuilds, func(b *rebuild) bool { return b.old == r }) {
+			sc.rebuilds = append(sc.rebuilds, &rebuild{index: x, old: r})
+		}
+	}
+}
+
+func (s *Store) checkStep(shards []*shardIndex) (pause time.Duration) {
+	sc := &s.scrubber
 	if sc.buf == nil {
 		sc.buf = make([]byte, max(s.Tuning.ChunkBytes, maxPageBytes))
 	}
-	for _, x := range shards {
-		if r := x.maintain(); r != nil && sc.rebuild == nil {
-			sc.rebuild = &rebuild{index: x, old: r}
-		}
-	}
 	switch {
-	case sc.rebuild != nil:
-		return s.rebuildStep()
 	case len(sc.pending) > 0:
 		sc.scrubStep()
 	case sc.passes == 0 || sc.idle == pausesBetweenPasses:
@@ -70,7 +89,7 @@ func (s *Store) Scrub() (pause time.Duration) {
 	return scrubPause
 }
 
-// NeedsRoom reports whether the last Scrub had no room to rebuild a run beside the
+// NeedsRoom reports whether Scrub has found no room to rebuild a run beside the
 // damaged one. A restart needs none: Close deletes that run, and the shard replays its
 // log from there. Any goroutine may call it.
 func (s *Store) NeedsRoom() bool { return s.scrubber.noRoom.Load() }
@@ -103,18 +122,20 @@ func (s *Store) all() []*shardIndex {
 	return s.shards
 }
 
-// maintain starts any merges that were waiting for room. It returns the oldest damaged
-// run, since a rebuild needs the states of those before it, unless a merge is reading that.
-func (x *shardIndex) maintain() *run {
+// maintain starts any merges that were waiting for room. It returns the damaged runs that no merge
+// is reading. The oldest is first, since a rebuild needs the states of those before it.
+func (x *shardIndex) maintain() (damaged []*run) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if x.heldUp {
 		x.startMerges()
 	}
-	if i := slices.IndexFunc(x.runs, isDamaged); i >= 0 && x.err == nil && !x.runs[i].merging {
-		return x.runs[i]
+	for _, r := range x.runs {
+		if isDamaged(r) && !r.merging && x.err == nil {
+			damaged = append(damaged, r)
+		}
 	}
-	return nil
+	return damaged
 }
 
 func (sc *scrubber) beginPass(shards []*shardIndex) {
@@ -143,33 +164,36 @@ func (sc *scrubber) scrubStep() {
 	}
 }
 
-func (s *Store) rebuildStep() (pause time.Duration) {
+func (s *Store) rebuildStep(b *rebuild) {
 	sc := &s.scrubber
-	b := sc.rebuild
+	b.noRoom = false
 	switch done, err := b.step(); {
 	case done:
 		s.Log.Info("rebuilt a damaged index run", "file", b.old.path)
-		sc.abandon()
+		sc.end(b)
 		sc.warned = false
 	case err == nil:
 	case errors.Is(err, ledger.ErrMending) && !errors.Is(err, ErrDamaged):
-		return retryPause // The log has a hole, which a peer will fill.
+		b.restsUntil = sc.clock + retryPause // The log has a hole, which a peer will fill.
 	case errors.Is(err, errNotFromLog):
-		sc.abandon()
+		sc.end(b)
 		b.index.fail(fmt.Errorf("%w: %s: %w", ErrDamaged, b.old.path, err))
 	default:
-		sc.abandon()
-		sc.noRoom.Store(errors.Is(err, errNoRoom))
+		b.cleanUp()
+		b.restsUntil = sc.clock + retryPause
+		b.noRoom = errors.Is(err, errNoRoom)
 		s.warnOnce(b.old, err)
-		return retryPause
 	}
-	return quickPause
+}
+
+func (sc *scrubber) end(b *rebuild) {
+	b.cleanUp()
+	sc.rebuilds = slices.DeleteFunc(sc.rebuilds, func(other *rebuild) bool { return other == b })
 }
 
 func (sc *scrubber) abandon() {
-	if sc.rebuild != nil {
-		sc.rebuild.cleanUp()
-		sc.rebuild = nil
+	for len(sc.rebuilds) > 0 {
+		sc.end(sc.rebuilds[0])
 	}
 }
 

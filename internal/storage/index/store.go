@@ -54,11 +54,7 @@ func Open(dir string, o Options) (*Store, error) {
 		if tier > 0 { // A checkpoint never pauses: its ledger may be waiting for it.
 			q.pause = o.Tuning.MergePause
 		}
-		q.job = s.tasks.NewJob(func() {
-			if q.step() {
-				q.job.Schedule(q.pause)
-			}
-		})
+		q.job = s.tasks.NewJob(q.work)
 	}
 	return s, nil
 }
@@ -84,7 +80,7 @@ func (s *Store) Shard(id topology.ShardID, stored shard.Stored, log shard.Log) (
 // in use, but its jobs may: they either finish or fail with fs.ErrClosed.
 func (s *Store) Close() error {
 	s.tasks.Close()
-	for s.queues[0].step() {
+	for q := &s.queues[0]; q.step() && !q.starved; {
 	}
 	for tier := range s.queues {
 		s.queues[tier].abandon()

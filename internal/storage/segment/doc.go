@@ -11,7 +11,7 @@
 //
 // A frame is a checksummed block of bytes. The manifest and the summary are frames too.
 // The mark counts the appends since the log was created. The footer is only an index
-// into the frames, so a missing one is rebuilt from them.
+// into the frames, so a missing one is rebuilt from them, or else from a spare (spare.go).
 //
 // To follow a write, read log.go, tail.go and roll.go. For a read, see read.go. For
 // recovery after a crash, see open.go and replay.go.
@@ -38,7 +38,7 @@
 // from the cheapest to the dearest:
 //
 //	heal.go     while the log is open, bad entries are overwritten with copies from peers
-//	cutback.go  at Open, each replica with a bad entry is truncated to before it
+//	cutback.go  at Open, each replica with a bad entry that cannot wait is truncated to before it
 //	repair.go   at Open, the whole log is truncated to before the first bad frame
 //
 // # Costs

@@ -3,9 +3,13 @@ package segment
 import (
 	"cmp"
 	"errors"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
+
+// descriptorPause follows a roll that could not open a file.
+const descriptorPause = time.Second
 
 // rollStep replaces a full tail, in two steps: it begins a new segment, and then
 // finalizes the old one. Meanwhile the tail simply grows, so an append waits for
@@ -19,6 +23,11 @@ func (l *Log) rollStep() {
 		err = l.finishRoll()
 	case l.rollDue():
 		err = l.beginRoll()
+		if files.OutOfDescriptors(err) && l.failure() == nil { // No manifest was begun, so the tail can go on growing.
+			l.files.close()
+			l.roller.Schedule(descriptorPause)
+			return
+		}
 	default:
 		return
 	}

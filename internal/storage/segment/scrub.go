@@ -132,6 +132,9 @@ func (sc *scrubber) checkSegment(s *segment) (err error) {
 		bytes, err = sc.current.next()
 		sc.budget -= bytes
 	}
+	if err == nil && sc.current != nil && sc.current.segment.badFrames {
+		sc.log.keepSpareFooter(s)
+	}
 	if err = sc.log.dir.readError(s.number, err); err != nil && sc.log.lists(s) {
 		if !errors.Is(err, ErrDamaged) {
 			return err

@@ -1,0 +1,215 @@
+package host
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/node"
+	"github.com/kestrel-odds/homeward/internal/core/placement"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/background"
+	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
+	"github.com/kestrel-odds/homeward/internal/storage/index"
+	"github.com/kestrel-odds/homeward/internal/storage/store"
+)
+
+// diskCluster is whole nodes on simulated disks, with one shard for each home. It runs on one
+// goroutine and a clock of its own, and a frame takes one tick.
+type diskCluster struct {
+	*testing.T
+	random *rand.Rand
+	now    time.Duration
+	nodes  []*diskNode
+	tuning index.Tuning
+}
+
+type diskNode struct {
+	*Host // Nil while it is down.
+	c     *diskCluster
+	id    topology.NodeID
+	fs    *memfs.FS
+	tasks *background.Manual
+	boots int
+	exit  error // Why it last stopped by itself.
+}
+
+const clusterTick = 2 * time.Millisecond
+
+// newDiskCluster has so many nodes in each region, North's first, and then one witness.
+func newDiskCluster(t *testing.T, perRegion int, tuning index.Tuning) *diskCluster {
+	if testing.Short() {
+		t.Skip("it plays minutes of a whole cluster")
+	}
+	c := &diskCluster{T: t, random: rand.New(rand.NewPCG(1, 2)), tuning: tuning}
+	for _, site := range []topology.Site{topology.North, topology.South, topology.Witness} {
+		for number := 1; number == 1 || number <= perRegion && site.IsRegion(); number++ {
+			n := &diskNode{c: c, id: topology.Node(site, number), fs: memfs.New(c.random)}
+			c.must(store.Format("/data", "test", n.id, store.Options{FS: n.fs, Random: c.random.Uint64}))
+			c.nodes = append(c.nodes, n)
+		}
+	}
+	for _, n := range c.nodes {
+		n.start()
+	}
+	c.run(5 * time.Second)
+	return c
+}
+
+func (c *diskCluster) must(err error) {
+	if c.Helper(); err != nil {
+		c.Fatal(err)
+	}
+}
+
+// start boots the node as the server would, again and again while its failures are Repairable.
+func (n *diskNode) start() {
+	c, addresses := n.c, map[topology.NodeID]node.Address{}
+	layout := placement.Layout{Copies: len(c.nodes) / 2, Seats: 1}
+	for _, other := range c.nodes {
+		layout.Nodes = append(layout.Nodes, other.id)
+		addresses[other.id] = node.Address{URL: "https://" + other.id.String(), Peer: other.id.String() + ":7501"}
+	}
+	for attempt := 0; attempt == 0 || n.Host == nil && Repairable(n.exit) && attempt < 5; attempt++ {
+		n.tasks, n.boots = new(background.Manual), n.boots+1
+		var err error
+		n.Host, err = Open(Options{
+			Node: node.Config{
+				Cluster: "test", Self: n.id, Boot: topology.Boot(c.random.Uint64() | 1), ShardsPerRegion: 1, Founding: layout, Addresses: addresses,
+				FirstProtocol: protocol.Newest, TokenHashes: []string{"0123456789abcdef"}, Lease: 200 * time.Millisecond, StandInAfter: 120 * time.Millisecond,
+				CatchUpBytesPerSecond: 512 << 10, // The disks are small, and so are their reserves.
+			},
+			Storage: StorageOptions{
+				Dir: "/data", Charter: "test", WitnessBudget: 1 << 30, FS: n.fs, Runner: n.tasks, Random: c.random.Uint64,
+				LogTuning: store.Tuning{SegmentBytes: 256 << 10, PreallocateBytes: 4 << 10}, IndexTuning: c.tuning,
+			},
+			Network: n, Workers: n, Wake: func() {}, Log: slog.New(slog.DiscardHandler),
+			Clock: func() shard.Time {
+				return shard.Time{Mono: lease.Instant(c.now), Awake: lease.Instant(c.now), Wall: ledger.Micros(1.8e15 + c.now.Microseconds())}
+			},
+		})
+		if err != nil {
+			n.exit = err
+		}
+	}
+}
+
+func (n *diskNode) kill() { n.Host, n.fs = nil, n.fs.Kill() }
+
+func (n *diskNode) SetPeers(map[topology.NodeID]string) {}
+func (n *diskNode) Elapsed() time.Duration              { return 0 }
+
+func (n *diskNode) Each(count, _ int, do func(int)) {
+	for i := range count {
+		do(i)
+	}
+}
+
+func (n *diskNode) Send(to topology.NodeID, _ node.Channel, payload []byte) {
+	from := node.Sender{Node: n.id, Boot: n.Node.Boot}
+	from.Incarnation, from.Mark = n.Disk.Mark()
+	for _, other := range n.c.nodes {
+		if other.id == to && other.Host != nil {
+			other.Receive(from, slices.Clone(payload))
+		}
+	}
+}
+
+func (c *diskCluster) run(d time.Duration) {
+	for range d / clusterTick {
+		c.now += clusterTick
+		for _, n := range c.nodes {
+			if n.Host == nil {
+				continue
+			}
+			if _, err := n.Turn(); err == nil {
+				n.tasks.Advance(clusterTick)
+			} else if n.exit, n.Host = n.Close(), nil; Repairable(n.exit) {
+				n.start()
+			}
+		}
+	}
+}
+
+type answerBook map[uint64]shard.Answer
+
+func (as answerBook) Answer(tag uint64, a *shard.Answer) { as[tag] = *a }
+
+// ask sends valid requests to one node, all at once, and returns their answers.
+func (n *diskNode) ask(reqs ...ledger.Request) answerBook {
+	answers, calls := answerBook{}, make([]shard.Call, len(reqs))
+	for i, req := range reqs {
+		n.c.must(req.Validate())
+		calls[i] = shard.Call{Request: req, Ticket: shard.Ticket{Caller: answers, Tag: uint64(i)}}
+	}
+	n.Submit(calls)
+	for deadline := n.c.now + 10*time.Second; len(answers) < len(reqs); n.c.run(clusterTick) {
+		if n.c.now > deadline {
+			n.c.Fatalf("%v gave no answer, and last stopped with %v", n.id, n.exit)
+		}
+	}
+	return answers
+}
+
+// insist repeats a request for as long as it is undecided, up to a limit, and returns the last answer.
+func (n *diskNode) insist(limit time.Duration, req ledger.Request) (a shard.Answer) {
+	for deadline := n.c.now + limit; ; n.c.run(100 * time.Millisecond) {
+		if a = n.ask(req)[0]; !a.Code.Undecided() || n.c.now > deadline {
+			return a
+		}
+	}
+}
+
+func (n *diskNode) accept(req ledger.Request) ledger.Record {
+	n.c.Helper()
+	a := n.insist(10*time.Second, req)
+	if a.Code != shard.OK || a.Record.Outcome != ledger.Accepted {
+		n.c.Fatalf("%+v got %+v", req.Key, a)
+	}
+	return a.Record
+}
+
+// rot flips a bit in the stored entry that holds some text.
+func (n *diskNode) rot(text string) {
+	for _, path := range n.fs.Files("/data/shard-log") {
+		f, err := n.fs.Open(path)
+		n.c.must(err)
+		data, err := io.ReadAll(f)
+		n.c.must(err)
+		n.c.must(f.Close())
+		if at := strings.Index(string(data), text); at >= 0 {
+			n.c.must(n.fs.FlipBit(path, int64(at), 0))
+			return
+		}
+	}
+	n.c.Fatalf("%v does not hold %q", n.id, text)
+}
+
+func creationOf(market string) ledger.Request {
+	return ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: market}, Rules: ledger.Rules{Selections: 1}}
+}
+
+func betOn(market string, id any) ledger.Request {
+	key := ledger.Key{Market: market, Account: "ana", RequestID: fmt.Sprint(id)}
+	return ledger.Request{Op: ledger.Place, Key: key, Bet: ledger.Bet{Selection: 1, Side: ledger.Back, Price: 200, Stake: 100}}
+}
+
+func suspensionOf(market string, id any) ledger.Request {
+	return ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: market, RequestID: fmt.Sprint(id)}, Status: ledger.Suspended}
+}
+
+// pushOutOfMemory places bets, one to an entry, until earlier entries have left the nodes' memory.
+func (n *diskNode) pushOutOfMemory(market string) {
+	for range 1200 {
+		n.accept(betOn(market, n.c.now.Microseconds()))
+	}
+}

@@ -1,0 +1,251 @@
+package host
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
+	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
+	"github.com/kestrel-odds/homeward/internal/storage/index"
+)
+
+// The disks are full, as equal disks all are at once. A trading token then sends changes of status that
+// change nothing: to markets that do not exist, or suspensions of a market that is suspended already.
+func TestIdleChangesOfStatusLeaveTheReserveForSuspensions(t *testing.T) {
+	for name, market := range map[string]func(int) string{
+		"unknown markets":    func(i int) string { return fmt.Sprint("north.none-", i) },
+		"a suspended market": func(int) string { return "north.oaks" },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newDiskCluster(t, 2, index.Tuning{CheckpointWork: 1 << 12})
+			north := c.nodes[0]
+			north.accept(creationOf("north.derby"))
+			for _, suspended := range []string{"north.oaks", "north.ascot"} {
+				north.accept(creationOf(suspended))
+				north.accept(suspensionOf(suspended, "goal"))
+			}
+			for _, n := range c.nodes[:4] { // Each disk has 64 MiB, and just under its reserve is free.
+				const size = 64 << 20
+				n.fs.SetCapacity(size)
+				filler, err := n.fs.Create("/filler")
+				c.must(err)
+				_, err = filler.Write(make([]byte, n.Disk.disk.Space().Free-size*9/100))
+				c.must(err)
+			}
+			c.run(5 * time.Second)
+			if a := north.insist(0, betOn("north.derby", 1)); a.Code != shard.Overloaded {
+				t.Fatalf("a bet on full disks got %+v", a)
+			}
+
+			sent := 0
+			for refused := false; !refused && sent < 200_000; {
+				var flood []ledger.Request
+				for ; len(flood) < 500; sent++ {
+					flood = append(flood, suspensionOf(market(sent), fmt.Sprintf("%060d", sent)))
+				}
+				refused = north.ask(flood...)[499].Code.Undecided()
+			}
+			c.run(10 * time.Second)
+
+			for what, req := range map[string]ledger.Request{
+				"the suspension of an open market": suspensionOf("north.derby", "goal"),
+				"the renewal of a suspension":      suspensionOf("north.ascot", "again"),
+				"an owner read":                    {Op: ledger.Read, Key: ledger.Key{Market: "north.derby"}},
+			} {
+				if a := north.insist(30*time.Second, req); a.Code != shard.OK {
+					t.Errorf("after %d idle changes of status, %s is undecided for 30 s: %s", sent, what, a.Detail)
+				}
+			}
+		})
+	}
+}
+
+// Only South's disk is bad, and North is dead. The witness has a copy of the second rotten entry, but not of the first.
+func TestAnEntryIsHealedThoughItsNeighbourHasNoCopy(t *testing.T) {
+	c := newDiskCluster(t, 1, index.Tuning{})
+	north, south := c.nodes[0], c.nodes[1]
+	south.accept(creationOf("north.derby"))
+	south.accept(creationOf("south.oaks"))
+	south.accept(betOn("north.derby", "before-the-outage"))
+	c.run(time.Second)
+	north.kill()
+	c.run(2 * time.Second)
+	bet := betOn("south.oaks", "during-the-outage")
+	original := south.accept(bet)
+	south.pushOutOfMemory("south.oaks")
+
+	south.rot("before-the-outage")
+	south.rot("during-the-outage")
+	c.run(time.Minute)
+	if a := south.insist(time.Minute, bet); a.Code != shard.OK || a.Record != original {
+		t.Errorf("two minutes after it rotted, a bet that the witness holds gets %q; the holes are %v", a.Detail, south.Disk.Inspect().Holes)
+	}
+}
+
+// As above, but the second fault is a bad page in the index of another shard, whose log is sound.
+func TestAnIndexIsRebuiltThoughAnotherWaitsForAnEntry(t *testing.T) {
+	c := newDiskCluster(t, 1, index.Tuning{CheckpointWork: 1 << 13})
+	north, south := c.nodes[0], c.nodes[1]
+	bet := betOn("south.oaks", "an-old-bet")
+	south.accept(creationOf("north.derby"))
+	south.accept(creationOf("south.oaks"))
+	south.accept(betOn("north.derby", "the-rotten-bet"))
+	original := south.accept(bet)
+	for range 2 {
+		south.pushOutOfMemory("north.derby")
+		south.pushOutOfMemory("south.oaks")
+	}
+	north.kill()
+	c.run(2 * time.Second)
+
+	south.rot("the-rotten-bet")
+	for _, dir := range []string{"north-0", "south-0"} {
+		for page := range int64(3) {
+			c.must(south.fs.FlipBit(south.fs.Files("/data/shard-index/" + dir)[0], page*4096+20, 0))
+		}
+		c.run(10 * time.Second)
+	}
+	c.run(time.Minute)
+	if a := south.insist(time.Minute, bet); a.Code != shard.OK || a.Record != original {
+		t.Errorf("two minutes on, a retry on the shard with a sound log gets %q; %d runs are damaged", a.Detail, south.Disk.Inspect().DamagedRuns)
+	}
+}
+
+// South's disk is 60% full, and two bits flip while its node is down. One is in the last entry of a quiet shard.
+// Only that shard must be cut back: the busy one's log would otherwise be fetched again beside itself.
+func TestACutBackNeedsNoRoomForASecondLog(t *testing.T) {
+	c := newDiskCluster(t, 1, index.Tuning{CheckpointWork: 1 << 13})
+	north, south := c.nodes[0], c.nodes[1]
+	north.accept(creationOf("north.derby"))
+	north.accept(creationOf("south.oaks"))
+	north.accept(betOn("north.derby", "an-old-bet"))
+	const rounds, lastOfOaks = 6000, 5900
+	for round := range rounds {
+		var bets []ledger.Request
+		for i := range 100 {
+			bets = append(bets, betOn("north.derby", fmt.Sprintf("%030d-%030d", round, i)))
+		}
+		if round < lastOfOaks {
+			bets = append(bets, betOn("south.oaks", round))
+		} else if round == lastOfOaks {
+			bets = append(bets, betOn("south.oaks", "the-last-bet"))
+		}
+		north.ask(bets...)
+	}
+	c.run(time.Second)
+	space := south.Disk.disk.Space()
+	south.kill()
+	south.fs.SetCapacity((space.Size - space.Free) * 10 / 6)
+	south.rot("an-old-bet")
+	south.rot("the-last-bet")
+
+	south.start()
+	c.run(5 * time.Minute)
+	if south.Host == nil {
+		t.Fatalf("South has stopped after %d boots: %v", south.boots, south.exit)
+	}
+	has, _ := south.Disk.disk.Replica(topology.Shard(topology.North, 0))
+	want, _ := north.Disk.disk.Replica(topology.Shard(topology.North, 0))
+	if state := south.Disk.Inspect(); has.Last < want.Last || state.Full {
+		t.Errorf("five minutes on, South's disk is %s, exhausted: %t, with %d of %d bytes free, and has %d of the hot shard's %d entries",
+			state.Found, state.Exhausted, state.FreeBytes, state.SizeBytes, has.Last, want.Last)
+	}
+}
+
+// Every copy of one old bet has rotted. South then loses its disk, and a minute later North's node restarts.
+// The mending of this needs a way to give one entry up, which the test will have to call.
+func TestAShardOutlivesAnEntryThatHasRottedEverywhere(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it plays minutes of a whole cluster")
+	}
+	if knownissue.StillFails(t, "rotted-in-every-copy", `all the sound bets after the rotten one have a single copy`) {
+		return
+	}
+	c := newDiskCluster(t, 1, index.Tuning{CheckpointWork: 1 << 12})
+	north, south := c.nodes[0], c.nodes[1]
+	north.accept(creationOf("north.derby"))
+	north.accept(creationOf("north.oaks"))
+	north.accept(betOn("north.derby", "the-rotten-bet"))
+	north.pushOutOfMemory("north.oaks")
+	north.rot("the-rotten-bet")
+	south.rot("the-rotten-bet")
+	c.run(10 * time.Second)
+
+	south.kill()
+	south.fs = memfs.New(c.random)
+	south.start()
+	c.run(time.Minute)
+	has, _ := south.Disk.disk.Replica(topology.Shard(topology.North, 0))
+	if want, _ := north.Disk.disk.Replica(topology.Shard(topology.North, 0)); has.Last < want.Last {
+		t.Errorf("South has %d of %d entries, so all the sound bets after the rotten one have a single copy", has.Last, want.Last)
+	}
+
+	north.kill()
+	north.start()
+	if a := north.insist(time.Minute, betOn("north.oaks", "a-new-bet")); a.Code != shard.OK {
+		t.Errorf("a bet on another market gets %q", a.Detail)
+	}
+}
+
+// Any token may ask for an old bet. An open that fails for want of a descriptor will succeed a moment later.
+func TestAReadWithoutAFileDescriptorStopsNoNode(t *testing.T) {
+	c := newDiskCluster(t, 1, index.Tuning{})
+	north, bet := c.nodes[0], betOn("north.derby", "an-old-bet")
+	north.accept(creationOf("north.derby"))
+	for range 4 { // So that the bet is in a segment which nothing has read yet.
+		north.pushOutOfMemory("north.derby")
+	}
+	north.accept(bet)
+	north.pushOutOfMemory("north.derby")
+
+	north.fs.Intercept(func(op memfs.Op) error {
+		if op.Kind == memfs.OpOpen && strings.HasSuffix(op.Path, ".segment") {
+			return syscall.EMFILE
+		}
+		return nil
+	})
+	get := ledger.Request{Op: ledger.Get, Key: bet.Key}
+	north.Submit([]shard.Call{{Request: get, Ticket: shard.Ticket{Caller: answerBook{}}}})
+	c.run(100 * time.Millisecond)
+	north.fs.Intercept(nil)
+	if north.Host == nil {
+		t.Fatalf("the node has stopped, and does not start again: %v", north.exit)
+	}
+	if a := north.insist(time.Second, get); a.Code != shard.OK {
+		t.Errorf("with descriptors to spare, the read gets %+v", a)
+	}
+}
+
+// The log rolls, and the index makes checkpoints and merges, while no file can be created.
+func TestWritesWithoutAFileDescriptorStopNoNode(t *testing.T) {
+	c := newDiskCluster(t, 1, index.Tuning{CheckpointWork: 1 << 12, MaxWork: 1 << 20})
+	north := c.nodes[0]
+	north.accept(creationOf("north.derby"))
+	refused := map[string]bool{}
+	north.fs.Intercept(func(op memfs.Op) error {
+		if op.Kind != memfs.OpCreate {
+			return nil
+		}
+		refused[filepath.Ext(op.Path)] = true
+		return syscall.EMFILE
+	})
+	for !refused[".segment"] || !refused[".tmp"] {
+		north.pushOutOfMemory("north.derby")
+	}
+	north.fs.Intercept(nil)
+	segments := len(north.fs.Files("/data/shard-log"))
+	c.run(5 * time.Second)
+	if north.Host == nil || north.boots > 1 {
+		t.Fatalf("the node stopped with %v", north.exit)
+	}
+	if len(north.fs.Files("/data/shard-log")) == segments || len(north.fs.Files("/data/shard-index/north-0")) == 0 {
+		t.Errorf("the node has not caught up with its files: %v", north.fs.Files("/data"))
+	}
+}

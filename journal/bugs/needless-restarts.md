@@ -1,0 +1,26 @@
+# One failed open, or one bit in a mended footer, stopped a node
+
+**Mended.** A moment without a free file descriptor ended the process, and one bad bit in the footer of a segment that had been mended cost a restart and the log from there on.
+
+## How it showed
+
+One injected EMFILE in a `GetBet` stopped the node, and it did not start again. A bad sector was healed and `status` showed every copy, after which one bit in that segment's footer had the node give up its log.
+
+## Cause
+
+Any error but damage was final. And healing cannot bring back the frames of a bad sector, from which any other segment would make its footer again.
+
+## Fix
+
+A read of the log that cannot open its file is undecided, and the log closes the files that it has cached. A roll, a checkpoint or a merge that cannot create its file tries again a second later.
+A node that cannot open a file in order to boot, or to save its identity or the registry, still stops.
+
+A segment with bad frames keeps a spare footer after the first (`segment/spare.go`). The scrub writes one that is missing or rotten, so segments that were mended earlier get theirs too.
+
+## Test
+
+`TestAReadWithoutAFileDescriptorStopsNoNode` and `TestWritesWithoutAFileDescriptorStopNoNode` in `internal/server/host`. `TestAMendedSegmentBearsRotInItsFooter` in `internal/storage/segment`.
+
+## Cost
+
+4 bytes more for each entry of a mended segment. Earlier builds ignore what follows a footer, so the spare needs no version of the protocol.
