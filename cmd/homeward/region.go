@@ -14,12 +14,17 @@ func newRegion() *cobra.Command {
 		Short: "Hand all of a region's shards to the other, for maintenance",
 		Long: `Hand all of a region's shards to the other, for maintenance. Its nodes stop being
 ready, and may then be stopped without any shard waiting for a lease. While they run
-they keep their copies. While they do not, the witness stands in for them.`,
+they keep their copies. While they do not, the witness stands in for them.
+
+It fails if some shard could not do without the region, as when the witness is down.`,
 		Example: "  homeward region empty north",
 		Args:    wantArgs(1, 1),
 	}
 	operates(empty, func(ctx context.Context, o operate.Operator, args []string) (string, error) {
-		return args[0] + " owns nothing, and may be stopped.", o.Empty(ctx, args[0])
+		if err := o.Empty(ctx, args[0]); err != nil {
+			return "", err
+		}
+		return args[0] + " owns nothing, and may be stopped.", o.CheckStoppable(ctx, args[0])
 	})
 	back := &cobra.Command{
 		Use:     "return north|south",

@@ -34,6 +34,7 @@ type Survey struct {
 	Origin   *Origin `json:"origin,omitempty"`   // Nil unless it was restored from a backup.
 
 	unlisted []string // Nodes that the operator's file names, that are silent, and that are not among Nodes.
+	byURL    bool     // The operator gave no file, so nothing says which nodes to expect.
 }
 
 // Node is what one node said, or why it said nothing.
@@ -121,6 +122,7 @@ func (s Surveyor) Take(ctx context.Context) (*Survey, error) {
 	}
 	survey := summarize(nodes)
 	survey.notePlacement(listed)
+	survey.byURL = !slices.ContainsFunc(s.Cluster.Nodes, func(n client.Node) bool { return n.Name != "" })
 	for _, contact := range contacts {
 		if contact.Name != "" && !contact.Answered() && survey.Node(contact.Name) == nil {
 			survey.unlisted = append(survey.unlisted, contact.Name)

@@ -14,7 +14,7 @@ func (e examination) troubles() []Trouble {
 	found := slices.Concat(
 		e.sitesLost(), e.sitesCutOff(), e.nodesSilent(), e.nodesSlow(slowDisk), e.nodesSlow(slowCPU), e.nodesHeardOnly(),
 		e.uplinksBad(), e.linksBad(), e.nodesSlow(slowLinks), e.slowAlike(),
-		e.disksFull(), e.shardsStopped(), e.nodesCatchingUp(), e.disksInDoubt(), e.witnessFillingUp(), e.clocksDisputed(),
+		e.disksFull(), e.shardsStopped(), e.nodesCatchingUp(), e.disksInDoubt(), e.entriesInDoubt(), e.witnessFillingUp(), e.clocksDisputed(),
 		e.takeoversSlow(), e.regionEmptied(), e.replicasMoving(),
 	)
 	if len(found) == 0 {
@@ -83,7 +83,7 @@ func (e examination) nodesSilent() []Trouble {
 	var silent nodes
 	for _, site := range e.Sites() {
 		if !site.Lost() {
-			silent = append(silent, site.where(func(n *Node) bool { return n.Silent() && (!n.Draining || e.unplaced() > 0) })...)
+			silent = append(silent, site.where(e.isMissed)...)
 		}
 	}
 	if len(silent) == 0 {
@@ -207,6 +207,19 @@ func (e examination) disksInDoubt() []Trouble {
 		Level:    Alarm,
 		Happened: Answer{e.where(hasLostData).saying("has lost data", "have lost data"), "Disks may go bad in only one site at a time."},
 		Do:       Answer{"Erase no disk", "Copy every data folder before any recovery."},
+		Alert:    "HomewardShortOfACopy",
+	}}
+}
+
+func (e examination) entriesInDoubt() []Trouble {
+	damaged := e.lastCopiesDamaged()
+	if len(damaged) == 0 {
+		return nil
+	}
+	return []Trouble{{
+		Level:    Alarm,
+		Happened: Answer{damaged.saying("has damaged entries", "have damaged entries"), "No node that answers is known to have a sound copy."},
+		Do:       Answer{"Erase no disk", "Bring back every silent node with its disk. It may hold the last sound copy."},
 		Alert:    "HomewardShortOfACopy",
 	}}
 }

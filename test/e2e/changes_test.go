@@ -101,3 +101,14 @@ func TestARestartHandsOverAndLosesNoLease(t *testing.T) {
 	stop()
 	c.audit("north", "south")
 }
+
+func TestARegionMayNotBeStoppedWhileTheWitnessIsDown(t *testing.T) {
+	skipIfShort(t)
+	c := start(t, rig.Options{})
+	c.fault("kill", "witness")
+	c.acceptEverywhere("north-1")
+	c.mustRefuse("region empty north", "do not stop it", "4 of 4 shards would take no bets")
+	c.fault("start", "witness")
+	c.awaitEveryCopy()
+	c.operate("region empty north", "may be stopped")
+}

@@ -40,6 +40,12 @@ func TestReplacedNodesDoNotStartASecondLedger(t *testing.T) {
 	}
 	// The nodes cannot tell that they are not the cluster, but the operator's file can.
 	c.mustRefuse("recover --without south-1 --yes", "lists north-2 and south-2", "replaced long ago")
+	cluster := c.rig.Cluster()
+	if out, err := harness.Homeward(t, "recover", "--without", "south-1", "--yes", "--url", c.node("south-1").URL, "--token", cluster.Token); err == nil {
+		t.Fatalf("without that file, recover started a second ledger:\n%s", out)
+	} else {
+		must(t, mentions(out, "--url cannot show"))
+	}
 
 	c.fault("start", "north-2", "south-2")
 	c.mustEqual(c.place("north-2", bet).Record, original)

@@ -115,6 +115,20 @@ func (o Operator) Empty(ctx context.Context, region string) error {
 	})
 }
 
+// CheckStoppable fails unless every shard can do without a region. It allows a moment for
+// the shards that have just moved.
+func (o Operator) CheckStoppable(ctx context.Context, region string) error {
+	s, err := o.Await(ctx, stoppablePatience, func(s *survey.Survey) bool { return s.StoppedWithout(region) == 0 })
+	if err != nil {
+		return err
+	}
+	if stopped := s.StoppedWithout(region); stopped > 0 {
+		return fmt.Errorf("%s owns nothing, but do not stop it: %d of %d shards would take no bets without it. See homeward status, and run this again",
+			region, stopped, len(s.Shards))
+	}
+	return nil
+}
+
 // Return lets an emptied region own its shards, and waits until it does.
 func (o Operator) Return(ctx context.Context, region string) error {
 	return o.change(ctx, func(ctx context.Context, nodes service) error {

@@ -22,6 +22,8 @@ const (
 	reportEvery = time.Second
 	// callTimeout is longer than a node takes to give up on the registry.
 	callTimeout = 15 * time.Second
+	// stoppablePatience outlasts an election.
+	stoppablePatience = 3 * time.Second
 )
 
 // Operator changes one cluster.

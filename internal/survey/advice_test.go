@@ -1,0 +1,108 @@
+package survey
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/survey/surveytest"
+)
+
+// statusesOf returns what the nodes of a troubled cluster say, for a test to change further.
+func statusesOf(troubles ...func(*world)) []*pb.GetStatusResponse {
+	w := surveytest.New()
+	for _, trouble := range troubles {
+		trouble(w)
+	}
+	return w.Statuses()
+}
+
+func TestConsentCoversOnlyTheRisksThatWereShown(t *testing.T) {
+	plan := func(targets []string, lostData ...string) Recovery {
+		plan, _ := Of(statusesOf(stop, func(w *world) { w.Kill("north"); w.LostData = lostData })...).PlanRecovery(targets)
+		return plan
+	}
+	north := []string{"north"}
+	worsening := []Recovery{plan(north), plan(north, "south-1"), plan(north, "south-1", "witness-1")}
+	for i, shown := range worsening {
+		for j, now := range worsening {
+			if got := now.RisksNoMoreThan(shown); got != (j <= i) {
+				t.Errorf("consent to %v covers %v: %v", shown.Risks, now.Risks, got)
+			}
+		}
+	}
+}
+
+func TestDamageIsARiskUnlessARemainingNodeHasACopy(t *testing.T) {
+	for name, c := range map[string]struct {
+		neighbourHas, witnessTrimmed uint64
+		atRisk                       bool
+	}{
+		"its neighbour has every entry":       {9, 9, false},
+		"the witness has those that it lacks": {5, 5, false},
+		"neither has entry 5":                 {4, 5, true},
+	} {
+		statuses := statusesOf(stop, func(w *world) { w.Kill("north") })
+		for _, s := range statuses {
+			for _, r := range s.Replicas {
+				r.Last = 9
+				r.Committed = 9
+				switch s.Node {
+				case "south-1":
+					s.Disk.DamagedEntries = 1
+				case "south-2":
+					r.Last = c.neighbourHas
+					r.Committed = c.neighbourHas
+				default:
+					r.Base = c.witnessTrimmed
+				}
+			}
+		}
+		s := Of(statuses...)
+		plan, _ := s.PlanRecovery([]string{"north"})
+		if d := s.Diagnose(false); plan.MayLose() != c.atRisk || (d.Bets.Short == "Not certain") != c.atRisk {
+			t.Errorf("%s: the risks are %v. Are bets safe? %v", name, plan.Risks, d.Bets)
+		}
+	}
+}
+
+// A node that answers does not speak for its silent neighbour, which may hold the last copy of a bet.
+func TestBetsAreInDoubtBesideLostDataAndOneSilentNode(t *testing.T) {
+	d := diagnose(stop, func(w *world) {
+		w.LostData = []string{"north-1", "north-2"}
+		w.Kill("south-1")
+	})
+	if d.Bets.Short != "Not certain" || !slices.ContainsFunc(d.Troubles, func(t Trouble) bool { return t.Do.Short == "Erase no disk" }) {
+		t.Errorf("Are bets safe? %v\n%v", d.Bets, d.Troubles)
+	}
+}
+
+func TestRecoveryIsNeitherAdvisedNorRunWhileBetsWaitForBothRegions(t *testing.T) {
+	s := Of(statusesOf(stop, func(w *world) {
+		w.NeverStandsIn = true
+		w.Kill("north")
+	})...)
+	if do := s.Diagnose(false).Do.String(); !strings.HasPrefix(do, "Bring North back now. Recovery cannot help") {
+		t.Errorf("it advises: %v", do)
+	}
+	if _, err := s.PlanRecovery([]string{"north"}); err == nil {
+		t.Error("recover would go ahead")
+	}
+}
+
+// An old disk shows as lost data, but counts in an election by everyone.
+func TestWithEveryNodeUpRecoveryIsAdvisedOnlyIfAReplicaAsks(t *testing.T) {
+	for _, asks := range []bool{false, true} {
+		d := diagnose(stop, func(w *world) {
+			w.LostData = []string{"south-1"}
+			w.Restarted = w.Names
+			if asks {
+				w.Waiting = "run homeward recover --without south-1"
+			}
+		})
+		if strings.Contains(d.Do.String(), "homeward recover") != asks {
+			t.Errorf("a replica asks: %v. The advice is: %v", asks, d.Do)
+		}
+	}
+}

@@ -1,0 +1,23 @@
+# `recover --url` started a second ledger on former voters
+
+**Mended.** Given only a URL, it went ahead on nodes that had been replaced long ago, and said that nothing was lost.
+
+## How it showed
+
+Two replaced founders, one of them wiped, ran beside a witness on an old disk. They [cannot tell](../a-second-ledger.md) that from a power cut, and ask for a recovery.
+
+## Cause
+
+The one defence is the operator's cluster file, which lists nodes that these have never heard of. With `--url` there is no file, and the check passed for lack of anything to compare.
+
+## Fix
+
+If a node has lost its data and there is no file, every shard is at risk. The command refuses, and asks for `--cluster`.
+
+## Test
+
+`TestReplacedNodesDoNotStartASecondLedger`.
+
+## Cost
+
+That recovery needs a `cluster.json`, or `--accept-loss`. A file that is as old as the former voters still cannot show it.
