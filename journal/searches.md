@@ -35,7 +35,7 @@ E and F turned up in other runs.
 | I | 5829, 75948 and 19066 of `84bb5c5` | A shard was not yet home ten seconds after the faults. In the first two, its node had relapsed, and the wait for it had doubled to 6 s or more. In the third, members were still changing | Not mended. The doubling is what keeps a flapping node from moving shards, and the referee's ten seconds know nothing of it. Halving its ceiling mended none of the three |
 
 B is only partly mended. If the proof of a rollback reaches no boot until after the disk has caught up and restarted again, it is still told, and counts as old until
-it is next vouched for. That is seed 3729. It can cost an operator, but no record. The cure needs the disk to know the order of its boots.
+it is next vouched for. That is seed 3729. It can cost an operator, but no record. The cure needs the disk to know the order of its boots. *It did neither:* it could stop a shard for good, and [the peer can order them](bugs/late-proof.md).
 
 G's seed passes on `9d4ee4b` with the fix, and `storage/segment/resync_test.go` has three tests that fail without it. The footer was the only way to the segment's entries once
 its frames were given up, so a power cut would have cost that disk its log from there on. One gap is left. A disk with no room for a copy still heals in place, and if that sync fails and the

@@ -50,7 +50,7 @@ func TestARelayDoesNotLetAStrangerIn(t *testing.T) {
 	for _, from := range []topology.NodeID{s1, s3} {
 		f := &Frame{From: Sender{Node: from, Boot: 5}, Envelope: peers.Envelope{Via: w1, Stamp: 1}, heartbeat: new(heartbeat)}
 		r.receivePacket(&Packet{From: Sender{Node: w1}, Frames: []*Frame{f}})
-		r.want(from.String()+" is heard", r.neighbors.get(from).boot == 5, from == s1)
+		r.want(from.String()+" is heard", r.neighbors.get(from).spoke.Boot == 5, from == s1)
 	}
 }
 

@@ -36,6 +36,9 @@ type Time struct {
 type Peer struct {
 	ID topology.NodeID
 	Facts
+	// NewestBoot is the last of its boots that is known to have run. Boots have no order, and frames
+	// may come late, so it goes by which has confirmed the newest frame of this node's.
+	NewestBoot topology.Boot
 
 	boot       topology.Boot
 	beatAt     lease.Instant // When its last heartbeat came.
@@ -249,7 +252,10 @@ func (v *View) HeardVitals(p *Peer, m *Vitals) {
 	p.confirmed = sentAfter
 	p.out.confirm(m.Confirms)
 	v.noteConfirmed(p, m.Confirms)
-	p.heardUpTo = max(p.heardUpTo, sentAfter)
+	if sentAfter > p.heardUpTo {
+		p.heardUpTo = sentAfter
+		p.NewestBoot = p.boot
+	}
 }
 
 // clockDelay returns the delay to allow for in a reading of the peer's clock. The longer it is, the faster
