@@ -183,3 +183,23 @@ func TestACursorIntoRecordsThatWereGivenUpIsRefused(t *testing.T) {
 	await(t, "an older cursor to go on", func() error { return c.readFeed("south-2", kept) })
 	must(t, kept.reaches(derby, last.Position))
 }
+
+// The regions are cut apart, and the witness has lost its link to one node. Bets go round both
+// cuts, and every shard keeps an owner. But no node has a direct link to every owner.
+func TestBackupAndExportGoRoundCutsAsBetsDo(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it starts a cluster of its own")
+	}
+	c, folder := start(t, rig.Options{}), t.TempDir()
+	c.acceptEverywhere("north-1")
+	c.awaitPath("north-1", "south-1", direct)
+	c.fault("cut", "north:south", "witness:north-2")
+	c.awaitPath("north-1", "south-1", roundACut)
+	c.awaitPath("witness-1", "north-2", roundACut)
+	c.acceptEverywhere("north-1")
+
+	last := c.place("north-1", c.newBet(markets[1])).Record
+	c.operate("export", last.RequestId)
+	c.operate("backup "+folder, "It holds every record")
+	succeeds(t, []string{"backup", "--verify", folder}, "The backup is good")
+}
