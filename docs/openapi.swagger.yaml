@@ -1887,7 +1887,8 @@ definitions:
         description: |-
           Marks a suspension as one of many, to be ended together: ListMarkets shows the
           mark until the market's next change. It is rejected if the market is suspended
-          without the mark, so a trader's own suspension never gets it. A retry repeats it.
+          already, unless it has the mark and market_version names it. So a trader's own
+          suspension never gets the mark. A retry repeats it.
   SetMarketStatusResponse:
     type: object
     properties:

@@ -22,7 +22,7 @@ Only the last was built.
 | **A mark on the record, and a client that lists and changes** | |
 
 ## The rules that make it exact
-- A blanket suspension of a market that a trader has suspended is rejected. So it never takes a trader's over, even in a race. Naming the
+- A blanket suspension of a market that is suspended already is rejected, unless it names the version of another blanket one. So it never takes a trader's over, even in a race. Naming the
   listed version would do that too, but a market that flaps in play could then dodge every try.
 - A market that is suspended already [gets another suspension of its kind](bugs/late-reopen-undoes-suspend-all.md). At first it was passed over, which let a late reopen in.
 - Any other accepted change clears the mark. A trader who suspends a market again has made it theirs.

@@ -12,8 +12,8 @@ The command passed over a market that was suspended already. Its version stayed,
 
 ## Fix
 
-Every listed market gets a suspension of the kind that it has. A trader's is renewed by an ordinary suspension that names its version. A blanket one is renewed by another,
-which the ledger now accepts. If a trader gets there first, the command tries the other kind, until one is accepted or the market is closed.
+Every listed market gets a suspension of the kind that it has. A renewal names the version that it follows. The ledger now accepts a blanket suspension
+that names a blanket one, and still rejects any other of a suspended market. If somebody gets there first, the command goes by the rejection and tries again, until one is accepted or the market is closed.
 
 Only the owner's decision changed, and older replicas apply the record as they would any other, so this needs no version of the protocol. An older *owner* rejects the
 second blanket suspension. The command then finishes the rest, and fails, saying so.

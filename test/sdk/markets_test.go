@@ -290,7 +290,7 @@ func TestSuspendAllSaysIfAnOlderOwnerCannotRenewASuspension(t *testing.T) {
 			if !r.Blanket {
 				return x.answer(r), commit
 			}
-			rejection := ledger.Record{Key: r.Key, Outcome: ledger.Rejected, Reason: ledger.MarketSuspended, Status: r.Status, Version: 2, Cause: r.Cause}
+			rejection := ledger.Record{Key: r.Key, Outcome: ledger.Rejected, Reason: ledger.MarketSuspended, Status: r.Status, Version: 2, MarketVersion: r.MarketVersion, Cause: r.Cause}
 			return &shard.Answer{Record: rejection, DurableIn: topology.BothRegions}, commit
 		})
 		if _, err := c.SuspendAll(t.Context(), nil); !strings.Contains(fmt.Sprint(err), "older release") {

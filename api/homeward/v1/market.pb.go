@@ -286,7 +286,8 @@ type SetMarketStatusRequest struct {
 	MarketVersion uint64 `protobuf:"varint,4,opt,name=market_version,json=marketVersion,proto3" json:"market_version,omitempty"`
 	// Marks a suspension as one of many, to be ended together: ListMarkets shows the
 	// mark until the market's next change. It is rejected if the market is suspended
-	// without the mark, so a trader's own suspension never gets it. A retry repeats it.
+	// already, unless it has the mark and market_version names it. So a trader's own
+	// suspension never gets the mark. A retry repeats it.
 	Blanket       bool `protobuf:"varint,5,opt,name=blanket,proto3" json:"blanket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

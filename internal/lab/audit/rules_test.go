@@ -62,7 +62,7 @@ func TestOnlyABlanketSuspensionIsRejectedOnASuspendedMarket(t *testing.T) {
 }
 
 func TestABlanketSuspensionMayRenewOnlyAnother(t *testing.T) {
-	renewal := history.Record{Key: history.Key{RequestID: "s"}, Outcome: history.Accepted, Status: history.Suspended, Version: 3, Blanket: true}
+	renewal := history.Record{Key: history.Key{RequestID: "s"}, Outcome: history.Accepted, Status: history.Suspended, Version: 3, Blanket: true, MarketVersion: 2}
 	for _, blanket := range []bool{false, true} {
 		first := renewal
 		first.Version = 2

@@ -56,7 +56,7 @@ func (r *run) sweep(ctx context.Context, _ operate.Operator, status string) erro
 			record := history.RecordOf(receipt.Record)
 			r.history.Add(&history.Entry{
 				Op: op, Key: record.Key, MarketVersion: record.MarketVersion,
-				Blanket: op == history.Suspend && record.MarketVersion == 0, // Only the renewal of a trader's names a version.
+				Blanket: op == history.Suspend, // Every market is open, so it renews no trader's suspension.
 				Due:     began, Sent: began, Answered: r.history.Now(),
 				Result: history.OK, Record: record, DurableIn: history.SitesOf(receipt.DurableIn),
 			})
