@@ -107,8 +107,9 @@ paths:
   /homeward.v1.AccessService/RevokeToken:
     post:
       summary: |-
-        RevokeToken refuses a token from now on, and ends its open streams. A node that
-        is cut off learns of it when it is back. The last admin token cannot be revoked.
+        RevokeToken refuses a token from now on, and ends its open streams. Once it has
+        succeeded, no node takes a bet or a change from the token, not even one that is cut off.
+        The last admin token cannot be revoked.
       operationId: AccessService_RevokeToken
       responses:
         "200":

@@ -49,6 +49,8 @@ when a node had missed the copy. The registry is as durable as a bet, and its hi
 every admin token would be the loss of the cluster. Its name comes from its hash, so that reordering the list cannot undo a
 revocation.
 
+A node that was cut off could also [pass on what a revoked token had sent](bugs/revoked-admin-makes-an-heir.md). It now holds its tokens under a lease.
+
 **A node on an old disk knows old tokens.** It would accept a revoked one, and tell a new one `unauthenticated`, which is
 final. So it answers `unavailable` until it has asked the registry's owner. If that one shard is stopped, two seconds of
 agreement with peers that are under some lease will do. The word of one pulse was not enough: see [the second check](second-check.md). It has no

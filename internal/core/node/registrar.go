@@ -27,6 +27,7 @@ type registrar struct {
 	saved   *registry.Registry
 	saving  bool
 	current bool // See RegistryView.
+	tokens  tokenClock
 
 	local        *registry.Registry // The sum of the changes read from this node's own replica.
 	readingLocal bool
@@ -57,7 +58,7 @@ func (g *registrar) start() {
 	g.makeCurrent(g.asker.now)
 }
 
-func (g *registrar) publish() { g.out.Registry = &RegistryView{g.newest, g.current} }
+func (g *registrar) publish() { g.out.Registry = &RegistryView{g.newest, g.current, g.tokens.asOf} }
 
 // adopt takes a registry, if it is the newest yet.
 func (g *registrar) adopt(r *registry.Registry) {
@@ -151,9 +152,12 @@ func (g *registrar) confirmForDoubters() {
 	if g.doubters, g.confirming = nil, len(doubters) > 0; !g.confirming {
 		return
 	}
+	began := g.tokens.lastBeat()
 	g.readFromOwner(func(r *registry.Registry, _ uint64, err error) {
 		if err == nil {
 			g.adopt(r)
+			g.tokens.renew(began)
+			g.publish()
 		}
 		// The host publishes the new view at the end of this turn, so the doubters wait for a later one.
 		g.asker.after(confirmGap, func() {

@@ -140,6 +140,9 @@ func (v *View) find(id topology.NodeID) (int, bool) {
 	return slices.BinarySearchFunc(v.all, id, func(p *Peer, id topology.NodeID) int { return cmp.Compare(p.ID, id) })
 }
 
+// Confirmed returns a time, by this node's Time.Awake, after which the peer sent its latest heartbeat.
+func (p *Peer) Confirmed() lease.Instant { return p.confirmed }
+
 // SilentFor returns the time since a peer was last seen alive, or since it was first known of.
 func (v *View) SilentFor(p *Peer) time.Duration { return v.now.Awake.Since(p.aliveAt) }
 

@@ -302,8 +302,8 @@ var bugs = []bug{
 	},
 	{
 		"Confirm the registry without taking in what was read", "core/node/registrar.go",
-		"		if err == nil {\n			g.adopt(r)\n		}\n		// The host",
-		"		// The host",
+		"			g.adopt(r)\n			g.tokens.renew(began)\n",
+		"			g.tokens.renew(began)\n",
 	},
 	{
 		"Append without a sync", "storage/segment/tail.go",

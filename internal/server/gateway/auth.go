@@ -28,6 +28,7 @@ const (
 type keyring struct {
 	registry *registry.Registry
 	tokens   map[[sha256.Size]byte]*registry.Token
+	accepts  map[string]bool // The same hashes, in hex.
 }
 
 // keyringOf builds a keyring only when the registry has changed.
@@ -35,10 +36,11 @@ func (s *Server) keyringOf(r *registry.Registry) *keyring {
 	if k := s.keyring.Load(); k != nil && k.registry == r {
 		return k
 	}
-	k := &keyring{r, make(map[[sha256.Size]byte]*registry.Token)}
+	k := &keyring{r, make(map[[sha256.Size]byte]*registry.Token), make(map[string]bool)}
 	for _, t := range r.Accepted(s.config.TokenHashes) {
 		if hash, err := hex.DecodeString(t.Hash); err == nil && len(hash) == sha256.Size {
 			k.tokens[[sha256.Size]byte(hash)] = &t
+			k.accepts[t.Hash] = true
 		}
 	}
 	s.keyring.Store(k)

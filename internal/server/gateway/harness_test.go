@@ -63,7 +63,9 @@ func (b *fakeBackend) Submit(calls []shard.Call) {
 		if err := c.Request.Validate(); err != nil {
 			b.t.Errorf("the backend got an invalid request: %v", err)
 		}
-		if a := b.decide(&c.Request); a != nil {
+		if c.Doubted {
+			c.Caller.Answer(c.Tag, &shard.Answer{Code: shard.Unavailable, Detail: shard.WhyDoubted})
+		} else if a := b.decide(&c.Request); a != nil {
 			c.Caller.Answer(c.Tag, a)
 		} else {
 			b.held <- *c

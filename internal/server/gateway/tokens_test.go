@@ -136,3 +136,49 @@ func TestATokenThatTheNodeHadMissedWorksAtOnce(t *testing.T) {
 	must(t, s.SendMsg(items(0, 1)))
 	must(t, s.RecvMsg(new(pb.PlaceBetsResponse)))
 }
+
+func TestATokenIsJudgedAgainOnceItsRequestHasArrived(t *testing.T) {
+	h := start(t, accept)
+	for method, body := range map[string]string{"BetService/PlaceBet": placeJSON, "AccessService/CreateToken": `{"token":{"name":"heir","role":"admin"}}`} {
+		request := strings.NewReplacer(token, h.createToken("stolen", roleAdmin), "BetService/PlaceBet", method).Replace(rawBet(body, "Expect: 100-continue\r\n"))
+		c := h.dial()
+		c.send(strings.TrimSuffix(request, body))
+		c.next() // The headers have been judged.
+		h.revokeToken("stolen")
+		c.send(body)
+		wantError(t, c.next(), "unauthenticated", "revoked")
+	}
+}
+
+func TestAStreamPlacesNoBetAfterItsTokenIsRevoked(t *testing.T) {
+	h := start(t, accept)
+	h.createToken("heir", roleAdmin)
+	s := h.openStream(t.Context())
+	must(t, s.Send(items(0, 1)))
+	receive(t, s, 1)
+	h.revokeToken(initName)
+	s.Send(items(1, 1)) // The stream may have ended already.
+	if answers, err := s.Recv(); status.Code(err) != codes.Unavailable {
+		t.Errorf("got %v and %v", answers, err)
+	}
+}
+
+func TestANodeThatMayHaveMissedARevocationOnlyReads(t *testing.T) {
+	h := start(t, accept)
+	s := h.openStream(t.Context())
+	h.OutOfTouch.Store(true)
+	wantError(t, h.post("BetService/PlaceBet", placeJSON), "unavailable", "out of touch")
+	wantError(t, h.post("MarketService/ReadMarket", `{"market":"north.final"}`), "not_found", "")
+	must(t, s.Send(items(0, 1)))
+	answers, err := s.Recv()
+	if must(t, err); answers.Answers[0].Error.GetCode() != pb.ErrorCode(codes.Unavailable) {
+		t.Errorf("a bet on a stream got %v", answers)
+	}
+}
+
+func TestARevocationThatSomeShardMayIgnoreDoesNotSucceed(t *testing.T) {
+	h := start(t, accept)
+	h.createToken("stolen", roleBets)
+	h.OutOfTouch.Store(true)
+	wantError(t, h.manage("RevokeToken", `{"name":"stolen"}`), "unavailable", "is recorded, but")
+}

@@ -54,8 +54,9 @@ type AccessServiceClient interface {
 	CreateToken(context.Context, *connect.Request[v1.CreateTokenRequest]) (*connect.Response[v1.CreateTokenResponse], error)
 	// ListTokens returns the tokens that the answering node accepts.
 	ListTokens(context.Context, *connect.Request[v1.ListTokensRequest]) (*connect.Response[v1.ListTokensResponse], error)
-	// RevokeToken refuses a token from now on, and ends its open streams. A node that
-	// is cut off learns of it when it is back. The last admin token cannot be revoked.
+	// RevokeToken refuses a token from now on, and ends its open streams. Once it has
+	// succeeded, no node takes a bet or a change from the token, not even one that is cut off.
+	// The last admin token cannot be revoked.
 	RevokeToken(context.Context, *connect.Request[v1.RevokeTokenRequest]) (*connect.Response[v1.RevokeTokenResponse], error)
 	// ListActions returns a page of the record of admin actions, oldest first.
 	ListActions(context.Context, *connect.Request[v1.ListActionsRequest]) (*connect.Response[v1.ListActionsResponse], error)
@@ -136,8 +137,9 @@ type AccessServiceHandler interface {
 	CreateToken(context.Context, *connect.Request[v1.CreateTokenRequest]) (*connect.Response[v1.CreateTokenResponse], error)
 	// ListTokens returns the tokens that the answering node accepts.
 	ListTokens(context.Context, *connect.Request[v1.ListTokensRequest]) (*connect.Response[v1.ListTokensResponse], error)
-	// RevokeToken refuses a token from now on, and ends its open streams. A node that
-	// is cut off learns of it when it is back. The last admin token cannot be revoked.
+	// RevokeToken refuses a token from now on, and ends its open streams. Once it has
+	// succeeded, no node takes a bet or a change from the token, not even one that is cut off.
+	// The last admin token cannot be revoked.
 	RevokeToken(context.Context, *connect.Request[v1.RevokeTokenRequest]) (*connect.Response[v1.RevokeTokenResponse], error)
 	// ListActions returns a page of the record of admin actions, oldest first.
 	ListActions(context.Context, *connect.Request[v1.ListActionsRequest]) (*connect.Response[v1.ListActionsResponse], error)

@@ -16,8 +16,9 @@ import (
 // Memory keeps a registry by the real rules, on no disk. Its zero value is that
 // of a cluster that nobody has changed.
 type Memory struct {
-	Shape  registry.Shape
-	Behind atomic.Bool // While it is set, the registry is not current and cannot be changed.
+	Shape      registry.Shape
+	Behind     atomic.Bool // While it is set, the registry is not current and cannot be changed.
+	OutOfTouch atomic.Bool // While it is set, the lease on the tokens has run out.
 	// Confirm, if set, stands for the owner read that confirms the registry.
 	Confirm atomic.Pointer[func() error]
 
@@ -31,6 +32,20 @@ var unchanged = new(registry.Registry)
 // Registry is as on a node.
 func (m *Memory) Registry() (r *registry.Registry, current bool) {
 	return cmp.Or(m.newest.Load(), unchanged), !m.Behind.Load()
+}
+
+// LeasedRegistry is as on a node.
+func (m *Memory) LeasedRegistry() (r *registry.Registry, leased bool) {
+	r, _ = m.Registry()
+	return r, !m.OutOfTouch.Load()
+}
+
+// AwaitRevocations is as on a node.
+func (m *Memory) AwaitRevocations(context.Context) error {
+	if m.OutOfTouch.Load() {
+		return context.DeadlineExceeded
+	}
+	return nil
 }
 
 // ConfirmRegistry is as on a node.

@@ -1,0 +1,129 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/quorum"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// A node's tokens are a cache of the registry, and it holds them under a lease.
+//
+// A node takes a write only within tokenLease of a time at which it had missed no revocation. A
+// revocation succeeds only once every node has it, or the leases of the others have run out. So no
+// write that is sent afterwards is taken, however slow or cut off its node is.
+//
+// A read from the registry's owner renews the lease. But the other shards must not depend on that
+// one, so heartbeats renew it too: those of a majority of any one shard's replicas, if none of them
+// has a newer registry. A revocation first waits until every such majority includes a node that has it.
+
+// tokenClock says as of when a node had missed no revocation.
+type tokenClock struct {
+	// beats has the times of the node's latest beats, oldest first. Peers confirm a frame by its
+	// Awake time, which leaves out the node's pauses. This tells when that really was.
+	beats []shard.Time
+	asOf  shard.Time // Zero until the lease is first renewed.
+}
+
+func (c *tokenClock) beat(now shard.Time) {
+	c.beats = slices.DeleteFunc(c.beats, func(t shard.Time) bool { return now.Mono.Since(t.Mono) > tokenLease })
+	c.beats = append(c.beats, now)
+}
+
+func (c *tokenClock) lastBeat() (t shard.Time) {
+	if len(c.beats) > 0 {
+		t = c.beats[len(c.beats)-1]
+	}
+	return t
+}
+
+func (c *tokenClock) renew(asOf shard.Time) {
+	if asOf.Mono >= c.asOf.Mono {
+		c.asOf = asOf
+	}
+}
+
+// Leased reports whether the view's tokens may be used for a write that has arrived by now. It
+// asks both clocks, since the monotonic one stands still while a machine is suspended.
+func (v *RegistryView) Leased(now shard.Time) bool {
+	return v.asOf != shard.Time{} && now.Mono.Since(v.asOf.Mono) < tokenLease &&
+		now.Wall.SinceUnixEpoch()-v.asOf.Wall.SinceUnixEpoch() < tokenLease
+}
+
+// NeedsConfirming reports whether heartbeats have failed to renew the lease, so that the host should
+// call ConfirmRegistry. After a recovery, a shard can have an owner although most of its replicas are gone.
+func (v *RegistryView) NeedsConfirming(now shard.Time) bool {
+	now.Mono = now.Mono.Add(tokenLease / 2)
+	return !v.Leased(now)
+}
+
+// renewTokens is called on each beat.
+func (n *Node) renewTokens() {
+	g := &n.registrar
+	g.tokens.beat(n.now)
+	defer g.publish()
+
+	// A heartbeat may have waited out a cut or a pause. It is only known to be later than the frame that it confirms.
+	var agreeing []topology.NodeID
+	for id, theirs := range n.neighbors.beating() {
+		if id != n.cfg.Self && !theirs.registry.Newer(g.newest.Stamp) {
+			agreeing = append(agreeing, id)
+		}
+	}
+	slices.SortFunc(agreeing, func(a, b topology.NodeID) int {
+		return cmp.Compare(n.view.Peer(b).Confirmed(), n.view.Peer(a).Confirmed())
+	})
+	for i, slowest := range agreeing {
+		agrees := func(id topology.NodeID) bool { return id == n.cfg.Self || slices.Contains(agreeing[:i+1], id) }
+		if n.roster.shardWithMajority(agrees) < 0 {
+			continue
+		}
+		for _, t := range slices.Backward(g.tokens.beats) {
+			if t.Awake <= n.view.Peer(slowest).Confirmed() {
+				g.tokens.renew(t)
+				break
+			}
+		}
+		return
+	}
+}
+
+// shardWithMajority returns the slot of a shard most of whose replicas count, or -1.
+func (r *roster) shardWithMajority(counts func(topology.NodeID) bool) int {
+	return slices.IndexFunc(r.ranks, func(replicas []topology.NodeID) bool {
+		return quorum.Members{Voters: replicas}.Majority(counts)
+	})
+}
+
+// AwaitRevocations calls done with nil once no node will take a new write from any token that this
+// one knows to be revoked. It fails if enough nodes are out of reach to renew each other's leases.
+func (n *Node) AwaitRevocations(done func(error)) {
+	stamp := n.registrar.newest.Stamp
+	lacks := func(id topology.NodeID) bool { return stamp.Newer(n.neighbors.lastRegistry(id)) }
+	noneRenews := func() bool { return n.roster.shardWithMajority(lacks) < 0 }
+	noneLacks := func() bool { return !lacks(n.cfg.Self) && !slices.ContainsFunc(n.roster.contacts, lacks) }
+
+	n.asker.await(revocationTimeout, noneRenews, func(ok bool) {
+		if !ok {
+			replicas := n.roster.ranks[n.roster.shardWithMajority(lacks)]
+			unheard := slices.DeleteFunc(slices.Clone(replicas), func(id topology.NodeID) bool { return !lacks(id) })
+			done(fmt.Errorf("%v have not heard of it, and are enough to run a shard", unheard))
+			return
+		}
+		n.asker.await(tokenLease+tokenLeaseMargin, noneLacks, func(bool) { done(nil) })
+	})
+}
+
+// lastRegistry returns the newest registry that a node had saved when it was last heard, however long ago.
+func (ns *neighbors) lastRegistry(id topology.NodeID) (s registry.Stamp) {
+	for _, nb := range ns.all {
+		if nb.id == id && nb.heartbeat != nil {
+			s = nb.heartbeat.registry
+		}
+	}
+	return s
+}

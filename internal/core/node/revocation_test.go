@@ -1,0 +1,102 @@
+package node
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+func (r *nodeRig) leased() bool {
+	r.registrar.publish()
+	return r.effects.Registry.Leased(r.now)
+}
+
+// revoke has the first node learn of a change, and runs the sides of a cut until it has been awaited.
+func revoke(sides ...rigs) (took time.Duration, err error) {
+	first, ended := sides[0][0], false
+	first.registrar.adopt(first.registrar.newest.After(registry.Entry{Stamp: registry.Stamp{Epoch: 1, Position: 1}}))
+	first.AwaitRevocations(func(outcome error) { ended, err = true, outcome })
+	for ; !ended; took += tickEvery {
+		for _, side := range sides {
+			side.run(tickEvery)
+		}
+	}
+	return took, err
+}
+
+func TestARevocationThatEveryNodeHasWaitsForNoLease(t *testing.T) {
+	c := newRigs(t)
+	if took, err := revoke(c); err != nil || took > tokenLease/4 {
+		t.Errorf("got %v after %v", err, took)
+	}
+}
+
+func TestARevocationOutlastsTheLeaseOfNodesThatAreCutOff(t *testing.T) {
+	c := newRigs(t)
+	north, rest := c[:2], c[2:]
+	north[0].want("leased at first", north[0].leased(), true)
+	if _, err := revoke(rest, north); err != nil {
+		t.Fatal(err)
+	}
+	for i, r := range c {
+		r.want(r.cfg.Self.String()+" leased", r.leased(), i >= len(north))
+	}
+	c.run(time.Second)
+	north[0].want("leased again, at the position", []any{north[0].leased(), north[0].registrar.newest.Position}, []any{true, 1})
+}
+
+func TestARevocationFailsWhileAMajorityIsOutOfReach(t *testing.T) {
+	c := newRigs(t)
+	if _, err := revoke(c[:2], c[2:]); err == nil {
+		t.Error("it succeeded, although the others go on renewing their leases")
+	}
+}
+
+func TestHeartbeatsThatWaitedOutAPauseRenewNoLease(t *testing.T) {
+	c := newRigs(t)
+	paused, rest := c[0], c[1:]
+	var waiting []*Packet
+	for range tokenLease / tickEvery {
+		for _, from := range rest {
+			from.turn(tickEvery)
+			for _, to := range rest {
+				to.events.Packets = append(to.events.Packets, from.sent[to.cfg.Self]...)
+			}
+			waiting = append(waiting, from.sent[paused.cfg.Self]...)
+			clear(from.sent)
+		}
+	}
+	paused.events.Packets = slices.Concat(paused.events.Packets, waiting)
+	paused.turn(tokenLease)
+	paused.run(100 * time.Millisecond)
+	paused.want("leased", paused.leased(), false)
+}
+
+func TestALeaseOnTokensEndsByEitherClock(t *testing.T) {
+	view := RegistryView{asOf: shard.Time{Mono: 1, Wall: 1}}
+	if view.Leased(shard.Time{Mono: 2, Wall: 1 + ledger.Micros(tokenLease.Microseconds())}) {
+		t.Error("it outlasted a suspension of the machine")
+	}
+}
+
+func TestADoubtedWriteGetsItsRecordAndMakesNone(t *testing.T) {
+	c := newRigs(t)
+	for _, r := range []*nodeRig{c[0], c[2], c[4]} { // In both regions, and at the witness.
+		create := ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: "north.of-" + r.cfg.Self.String()}, Rules: ledger.Rules{Selections: 1}}
+		ask := func(doubted bool) shard.Code {
+			r.replies = nil
+			r.events.Calls = append(r.events.Calls, shard.Call{Request: create, Doubted: doubted})
+			c.run(200 * time.Millisecond)
+			return r.replies[0].Answer.Code
+		}
+		r.want("a new key in doubt", ask(true), shard.Unavailable)
+		r.want("the same, with no doubt", ask(false), shard.OK)
+		if r.cfg.Self != w1 {
+			r.want("an old key in doubt", ask(true), shard.OK)
+		}
+	}
+}

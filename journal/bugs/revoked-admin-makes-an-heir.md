@@ -1,0 +1,29 @@
+# A revoked token could make an heir, or place a bet
+
+**Mended.** After `token revoke` had succeeded, a revoked admin token could still get a new admin token, and a revoked `bets` token could place a bet.
+
+## How it showed
+With no fault, the token sent a call's headers before the revocation, and chose the body up to 10 s after it. Or it sent the call to a node that was cut off or paused, which passed it on when it was back.
+A stream took bets for up to 200 ms more.
+
+## Cause
+A token was judged once, on the headers, by the registry that the node happened to have. Nothing bounded how old that was.
+
+## Fix
+- A token is judged again when its request has arrived whole, and for each batch on a stream.
+- A change to the registry is refused unless its token is in the very registry that it is written on top of.
+- A node holds its tokens under a lease of 3 s (`core/node/revocation.go`). Without it a write gets the record that its key already has at that node, or `unavailable`.
+  Heartbeats from a majority of any shard renew the lease, as of the frame that they confirm. So does a read from the registry's owner.
+  A revocation succeeds once every node has it, or else 3.4 s after every shard's majority includes a node that has it.
+
+A lease from the registry's owner alone would be simpler, but every shard would then stop with that one. A check at each shard's owner would need a new version of the protocol, and the owner too can be behind.
+
+`recover` still goes by the tokens that a node last knew. A node cannot tell a dead cluster from one that it is cut off from, and in a dead one nobody can renew a lease.
+The lease trusts the node's two clocks not to stand still together, and it counts majorities of the replicas that the node's own registry names.
+
+## Test
+`TestARevokedTokenChangesNothingThroughANodeThatMissedIt` (`test/e2e`), those in `internal/core/node/revocation_test.go`, and `TestATokenIsJudgedAgainOnceItsRequestHasArrived` and its neighbours in `internal/server/gateway`.
+
+## Cost
+`token revoke` takes about 3.5 s while any node is away. It reports a failure while some shard has lost its majority, although the nodes in reach have the revocation.
+A node that has had no majority for 3 s refuses new writes at once, where it held them for 2 s, and it refuses `node restart`. Nothing that nodes send or store has changed. A node of the release before keeps no lease.

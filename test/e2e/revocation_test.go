@@ -1,0 +1,52 @@
+package e2e
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/lab/rig"
+)
+
+func TestARevokedTokenChangesNothingThroughANodeThatMissedIt(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for leases to run out")
+	}
+	for fault, cure := range map[string][]string{"cut": {"heal", ""}, "pause": {"resume", "south-2"}} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			c := start(t, rig.Options{})
+			words := strings.Fields(c.operate("token create stolen --role admin --timeout 5s"))
+			stolen := words[len(words)-1]
+			c.fault(fault, "south-2")
+			c.operate("token revoke stolen", "Revoked stolen")
+
+			answers := map[string]*bufio.Reader{}
+			for method, body := range map[string]string{
+				placeBet:                    fmt.Sprintf(`{"market":%q,"account":"ana","requestId":"late","bet":{"selection":1,"side":"SIDE_BACK","price":250,"stake":"100"}}`, derby),
+				"AccessService/CreateToken": `{"token":{"name":"heir","role":"admin"}}`,
+			} {
+				conn, err := net.Dial("tcp", strings.TrimPrefix(c.node("south-2").URL, "http://"))
+				must(t, err)
+				defer conn.Close()
+				_, err = fmt.Fprintf(conn, "POST /homeward.v1.%s HTTP/1.1\r\nHost: n\r\nContent-Type: application/json\r\n"+
+					"Authorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", method, stolen, len(body), body)
+				must(t, err)
+				answers[method] = bufio.NewReader(conn)
+			}
+			c.fault(cure[0], cure[1])
+			for method, in := range answers {
+				response, err := http.ReadResponse(in, nil)
+				must(t, err)
+				if body, _ := io.ReadAll(response.Body); response.StatusCode == http.StatusOK {
+					t.Errorf("%s got %s", method, body)
+				}
+			}
+			c.accept("south-2", derby) // Other tokens can use the node again.
+		})
+	}
+}
