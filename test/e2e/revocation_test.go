@@ -12,16 +12,20 @@ import (
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 )
 
+func (c *cluster) newToken(name, role string) (secret string) {
+	c.t.Helper()
+	words := strings.Fields(c.operate("token create " + name + " --role " + role + " --timeout 5s"))
+	return words[len(words)-1]
+}
+
 func TestARevokedTokenChangesNothingThroughANodeThatMissedIt(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it waits for leases to run out")
 	}
 	for fault, cure := range map[string][]string{"cut": {"heal", ""}, "pause": {"resume", "south-2"}} {
 		t.Run(fault, func(t *testing.T) {
-			t.Parallel()
 			c := start(t, rig.Options{})
-			words := strings.Fields(c.operate("token create stolen --role admin --timeout 5s"))
-			stolen := words[len(words)-1]
+			stolen := c.newToken("stolen", "admin")
 			c.fault(fault, "south-2")
 			c.operate("token revoke stolen", "Revoked stolen")
 

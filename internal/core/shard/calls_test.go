@@ -360,3 +360,25 @@ func TestAnOwnerReadThatWaitsForTheDiskDoesNotOutliveItsEpoch(t *testing.T) {
 		r.want(r.answers(), want)
 	}
 }
+
+// Every change to the registry begins by reading its pages, so a token could otherwise block its own revocation.
+func TestClientsPagesCannotKeepTheRegistryFromBeingRead(t *testing.T) {
+	r := newCallsRig(t)
+	r.ask(ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: ledger.NotesMarket}, Rules: ledger.Rules{Selections: 1}})
+	r.release()
+	for range 2 { // The first time also starts the reads that may run at once. They do not finish.
+		for range lookupBounds[ReadPage].waiting {
+			r.submit(&Call{Request: ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: "north.m"}, Limit: 1, Local: true}}, 0)
+		}
+		r.ask()
+	}
+	r.answers()
+	started := len(r.effects.Reads)
+
+	r.ask(ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: ledger.NotesMarket}, Limit: 100, Local: true})
+	for _, read := range r.effects.Reads[started:] {
+		read.Run()
+		read.then()
+	}
+	r.want(r.answers(), "[page-of-1]")
+}
