@@ -44,6 +44,7 @@ func (s *Server) keyringOf(r *registry.Registry) *keyring {
 		}
 	}
 	s.keyring.Store(k)
+	go s.disownRevoked()
 	return k
 }
 

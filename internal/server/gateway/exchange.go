@@ -24,6 +24,7 @@ type exchange struct {
 	token   *registry.Token // Set once the token is known to allow this request.
 	account *account        // Nil unless the request has a valid token.
 	body    requestBody
+	cost    int64 // What the request itself is charged.
 
 	arrived     time.Time
 	traceparent string // As the client sent it.
@@ -41,6 +42,9 @@ type exchange struct {
 	held     int64
 	refs     int  // The handler, and each group of calls that the node has yet to answer.
 	returned bool // The handler has returned, so the ResponseWriter must not be used.
+	// surety pays for a request that has been cut off, until its stream has closed. See cutOff.
+	surety  *account
+	pledged int64
 }
 
 // exchangeKey finds a request's *exchange in its context.
@@ -53,12 +57,17 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	x := &exchange{ResponseWriter: w, server: s, conn: r.Context().Value(connKey{}).(*conn), request: r, refs: 1}
 	x.arrived = time.Now()
 	x.traceparent = r.Header.Get("Traceparent")
-	x.payer = x.conn.anonymous()
 	if token, _ := s.findToken(r.Header.Get("Authorization")); token != nil {
 		x.account = s.usage.accountOf(token)
+	}
+	headerBytes, cost := measure(r)
+	x.cost = cost
+	if pool := x.conn.beginRequest(r, x.account); x.account == nil {
+		x.payer = pool
+		defer context.AfterFunc(pool.dismissed, x.evict)()
+	} else {
 		x.payer = &x.account.memory
 	}
-	x.conn.beginRequest(r, x.account)
 	defer x.finish()
 	if r.ProtoMajor == 1 { // HTTP/2 has waited already, in expectRequest.
 		s.awaitTurn(x.account)
@@ -67,7 +76,6 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 		x.discardBody()
 	}
 
-	headerBytes, cost := measure(r)
 	switch fits := !x.account.barred() && x.take(cost, forRequests); {
 	case fits && headerBytes > maxHeaderBytes:
 		// net/http's own limit is looser, by up to two buffers that it may have read ahead.
@@ -78,7 +86,7 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	case x.take(cost, forAnswers):
 		x.refuse(memoryFull)
 	default:
-		x.conn.cutOff()
+		x.cutOff()
 		return
 	}
 	x.discardBody()
@@ -166,8 +174,45 @@ func (x *exchange) finish() {
 	x.mu.Lock()
 	x.returned = true
 	x.mu.Unlock()
+	if x.surety != nil {
+		<-x.request.Context().Done()
+		x.surety.memory.release(x.pledged)
+	}
 	x.unref()
 	x.conn.endRequest()
+}
+
+// evict cuts the request off, unless it has turned out to have a token.
+func (x *exchange) evict() {
+	x.mu.Lock()
+	anonymous := x.account == nil
+	x.mu.Unlock()
+	if anonymous {
+		x.cutOff()
+	}
+}
+
+// cutOff ends a request for which its payer has no room. Any goroutine may call it.
+//
+// If other tokens share its connection, only its stream is reset. That frees nothing until the client
+// reads the reset, so one of them pays meanwhile. A proxy reads at once, and whoever else has both
+// tokens fills his own share.
+func (x *exchange) cutOff() {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.returned || x.surety != nil {
+		return
+	}
+	x.pledged = max(x.held, x.cost)
+	for _, a := range x.conn.bystanders(x.account) {
+		if a.memory.take(x.pledged, forAnswers) {
+			x.surety = a
+			x.server.metrics.cutOff.Inc()
+			_ = http.NewResponseController(x.ResponseWriter).SetWriteDeadline(longAgo) // In HTTP/2 this cannot fail.
+			return
+		}
+	}
+	x.conn.cutOff()
 }
 
 // control calls f unless the handler has returned. Any goroutine may call it.
@@ -210,7 +255,7 @@ var errAnswersUnread = errors.New("the client has left too many answers unread")
 func (x *exchange) Write(b []byte) (int, error) {
 	if x.sendErr == nil && !x.chargeAnswer(len(b)) {
 		x.sendErr = errAnswersUnread
-		x.conn.cutOff()
+		x.cutOff()
 	}
 	if x.sendErr != nil {
 		return 0, x.sendErr
