@@ -19,17 +19,24 @@ const (
 	maxDropWait = 10 * time.Second
 	// barFor keeps a token that was the culprit from doing the same again at once.
 	barFor = 2 * time.Second
+	// maxWriteOffs bounds what may be written off as nobody's, in multiples of the margin.
+	maxWriteOffs = 4
 )
 
 // guard is the last defence of a node's memory. The budgets charge estimates, which cannot
 // foresee all that a library allocates for a hostile request. The guard measures: when
 // clients really hold more than they are allowed, it drops their connections, one client
 // after another, until they do not.
+//
+// What no dropping frees is written off, up to a bound. Connections that have closed may have left
+// it behind, so the door then lets in only a few more of those that come and go without a token.
 type guard struct {
 	server *Server
 	conns  sync.Map                      // Each open *conn is a key.
 	input  chan struct{}                 // Wakes the guard.
 	paused atomic.Pointer[chan struct{}] // Set while input must wait for the channel to close.
+
+	door door
 
 	started    time.Time
 	lookedAt   atomic.Int64 // When anybody last read the size of the stacks, in nanoseconds since started.
@@ -37,7 +44,8 @@ type guard struct {
 
 	// Only the guard's goroutine uses these.
 	nodeHeap    int64    // The part of the live heap that the last census found to be the node's.
-	unclaimed   int64    // What was still held after every client had been dropped.
+	unclaimed   int64    // What has been written off, since dropping did not free it.
+	overdrawn   int64    // What was still held beyond the allowance, once no more could be written off.
 	collections int64    // How many garbage collections there had been at the last look.
 	charged     [3]int64 // The most that clients were charged since the last collection, and before each of the last two.
 }
@@ -105,14 +113,21 @@ func (g *guard) check(ctx context.Context) {
 	g.nodeHeap = min(g.nodeHeap, stats.liveHeap)
 	if stats.stacks+stats.liveHeap-g.nodeHeap <= allowed {
 		g.unclaimed = min(g.unclaimed, stats.stacks+stats.liveHeap-g.nodeHeap)
+		g.overdrawn = 0
 		return
+	}
+	if g.overdrawn > 0 {
+		g.door.narrow()
+		if stats.stacks+stats.liveHeap-g.nodeHeap <= allowed+g.overdrawn {
+			return // Everybody has been dropped in vain for this much.
+		}
 	}
 	held := stats.stacks
 	if held <= allowed {
 		held = g.measure()
 	}
-	if allowed = max(allowed, g.allowance(stats)); held > allowed {
-		g.shed(ctx, held, allowed)
+	if allowed = max(allowed, g.allowance(stats)); held > allowed+g.overdrawn {
+		g.shed(ctx, held, allowed+g.overdrawn)
 	}
 }
 
@@ -140,8 +155,15 @@ func (g *guard) measure() int64 {
 // shed drops suspects until the memory is back within what is allowed. The runtime cannot
 // say whose memory it is, so the culprit is whoever's dropping frees it.
 func (g *guard) shed(ctx context.Context, held, allowed int64) {
+	defer g.door.reopen() // Those that it drops must not keep the others from coming back.
+	margin := g.server.limits.unexplainedMemory
+	strangersMayHaveLeft := g.door.passersBy() * leftByPasserBy
 	suspects := g.suspects()
 	for i, s := range suspects {
+		// No token is dropped for what strangers may well have left behind, while that can be written off.
+		if s.account != nil && !s.convicted && strangersMayHaveLeft > held-allowed+margin && g.mayWriteOff(held-allowed) {
+			break
+		}
 		g.server.log.Warn("clients hold more memory than they may, so connections are being dropped",
 			"held_mib", held>>20, "allowed_mib", allowed>>20, "token", s.name(), "connections", len(s.conns))
 		g.server.metrics.droppedForMemory.Add(float64(len(s.conns)))
@@ -155,14 +177,31 @@ func (g *guard) shed(ctx context.Context, held, allowed int64) {
 			patience = time.Second // Giving up on the last one raises the allowance.
 			g.resumeInput()
 		}
-		if held = g.settle(ctx, s, allowed, patience); held <= allowed {
-			s.barUntil(time.Now().Add(barFor))
+		held = g.settle(ctx, s, allowed, patience)
+		s.sentence(held <= allowed)
+		if held <= allowed {
+			g.server.log.Warn("dropping this client freed the memory", "token", s.name())
 			return
 		}
-		s.barUntil(time.Time{})
 	}
-	// No client holds the rest, so dropping them again would not free it.
-	g.unclaimed += held - allowed + g.server.limits.unexplainedMemory/2
+	g.writeOff(held - allowed)
+}
+
+func (g *guard) mayWriteOff(excess int64) bool {
+	return g.unclaimed+excess < maxWriteOffs*g.server.limits.unexplainedMemory
+}
+
+// writeOff gives up on memory that dropping did not free. Beyond the bound, the
+// door stays narrow for as long as the memory stays.
+func (g *guard) writeOff(excess int64) {
+	margin := g.server.limits.unexplainedMemory
+	excess += margin / 2
+	written := min(excess, maxWriteOffs*margin-g.unclaimed)
+	g.unclaimed += written
+	g.overdrawn += excess - written
+	g.door.narrow()
+	g.server.log.Warn("dropping connections has not freed the memory, so few new ones are taken unless they show a token",
+		"written_off_mib", g.unclaimed>>20, "beyond_that_mib", g.overdrawn>>20)
 }
 
 // settle returns what clients hold once dropping s has freed all that it will. Work that has
@@ -206,29 +245,32 @@ func (g *guard) resumeInput() {
 
 // suspect is one token and its connections, or all of the anonymous connections.
 type suspect struct {
-	account *account // Nil for the anonymous.
-	charged int64
-	conns   []*conn
+	account   *account // Nil for the anonymous.
+	charged   int64    // With what requests that have no token hold on its connections.
+	conns     []*conn
+	convicted bool // It was the culprit when it was last dropped.
 }
 
-// suspects lists the anonymous first, then the tokens that can only read, then the rest.
-// Within each, the heaviest comes first.
+// suspects lists the anonymous first, then the tokens that were the culprit before, then those
+// that can only read, then the rest. Within each, the heaviest comes first.
 func (g *guard) suspects() []*suspect {
 	var list []*suspect
 	byAccount := map[*account]*suspect{}
 	for key := range g.conns.Range {
 		c := key.(*conn)
 		a := c.account()
-		if byAccount[a] == nil {
-			byAccount[a] = &suspect{account: a}
-			list = append(list, byAccount[a])
+		s := byAccount[a]
+		if s == nil {
+			s = &suspect{account: a}
+			if a != nil {
+				s.charged = a.memory.inUse()
+				s.convicted = a.convicted
+			}
+			byAccount[a] = s
+			list = append(list, s)
 		}
-		byAccount[a].conns = append(byAccount[a].conns, c)
-	}
-	for _, s := range list {
-		if s.account != nil {
-			s.charged = s.account.memory.inUse()
-		}
+		s.conns = append(s.conns, c)
+		s.charged += c.strangersHold()
 	}
 	slices.SortFunc(list, func(a, b *suspect) int {
 		return cmp.Or(cmp.Compare(a.rank(), b.rank()), cmp.Compare(b.charged, a.charged))
@@ -240,10 +282,25 @@ func (s *suspect) rank() int {
 	switch {
 	case s.account == nil:
 		return 0
-	case s.account.role == roleRead:
+	case s.convicted:
 		return 1
+	case s.account.role == roleRead:
+		return 2
 	}
-	return 2
+	return 3
+}
+
+// sentence keeps a culprit out for a while, and has it tried first next time. It lets anybody else back in.
+func (s *suspect) sentence(guilty bool) {
+	if s.account == nil {
+		return
+	}
+	s.account.convicted = guilty
+	if guilty {
+		s.barUntil(time.Now().Add(barFor))
+	} else {
+		s.barUntil(time.Time{})
+	}
 }
 
 func (s *suspect) name() string {

@@ -125,3 +125,88 @@ func TestATokenThatWasDroppedInVainIsNotKeptOut(t *testing.T) {
 		}
 	}
 }
+
+// ownedBy returns a connection on which a token has shown itself.
+func (h *harness) ownedBy(secret string) *rawConn {
+	c := h.dial()
+	c.send("GET /healthz HTTP/1.1\r\nHost: n\r\nAuthorization: Bearer " + secret + "\r\n\r\n")
+	c.next()
+	return c
+}
+
+// heavyWallet returns one of ten connections, for which the harness's token is charged more than a culprit is.
+func (h *harness) heavyWallet() (c *rawConn) {
+	http.DefaultClient.CloseIdleConnections()
+	for range 10 {
+		c = h.ownedBy(token)
+	}
+	return c
+}
+
+func TestTheGuardChargesATokenForTheStrangersOnItsConnections(t *testing.T) {
+	h := start(t, accept, func(l *limits) { l.sendTimeout = time.Hour })
+	secret := h.createToken("hostile", roleBets)
+	h.heavyWallet()
+	block, hostile := headerBlocks(), h.dial()
+	hostile.send(deafStart + frame(headersFrame, endStreamFlag|endHeadersFlag, 1, block(":method", "HEAD", ":scheme", "http", ":path", "/healthz", "authorization", "Bearer "+secret)))
+	hostile.awaitFrame(headersFrame)
+	hostile.send(requestsWithTrailers(block, 3, 10))
+	eventually(t, "it is the first suspect", func() bool {
+		return h.server.guard.suspects()[0].name() == "hostile" && h.server.usage.anonymous.inUse() > 10*trailersCost
+	})
+}
+
+func TestTheGuardTriesAnEarlierCulpritFirst(t *testing.T) {
+	h, leak := startGuarded(t)
+	secret := h.createToken("hostile", roleBets)
+	leak(secret)
+	h.server.guard.check(t.Context())
+	hostile, _ := h.server.findToken("Bearer " + secret)
+	a := h.server.usage.accountOf(hostile)
+	a.barredUntil.Store(new(time.Now().Add(time.Hour)))
+	if h.ownedBy(secret); a.connections.inUse() != 0 {
+		t.Error("it was given a connection while it was barred")
+	}
+	a.barredUntil.Store(nil)
+
+	wallet := h.heavyWallet()
+	leak(secret)
+	h.server.guard.check(t.Context())
+	wallet.wantBetPlaced()
+}
+
+func TestTheGuardDropsNoTokenForWhatStrangersLeftBehind(t *testing.T) {
+	h, _ := startGuarded(t)
+	wallet, g := h.ownedBy(token), &h.server.guard
+	for range 2 * (h.server.limits.unexplainedMemory + leakBytes) / leftByPasserBy {
+		g.door.passed()
+	}
+	left := make([]byte, leakBytes)
+	runtime.GC()
+	g.check(t.Context())
+	runtime.KeepAlive(left)
+	wallet.wantBetPlaced()
+
+	for range 100 {
+		g.door.passed()
+	}
+	if !g.door.shut() {
+		t.Error("strangers may go on as before")
+	}
+}
+
+func TestTheGuardWritesOffOnlySoMuch(t *testing.T) {
+	g := &newServer(&fakeBackend{}).guard
+	const margin = 1 << 20
+	g.server.limits.unexplainedMemory = margin
+	left := make([]byte, leakBytes)
+	runtime.GC()
+	for range 2 {
+		g.door = door{}
+		g.check(t.Context())
+		if allowed := g.allowance(g.look()); allowed > (1+maxWriteOffs)*margin || g.door.narrowUntil.IsZero() {
+			t.Errorf("clients are allowed %d MiB, and the door is narrow until %v", allowed>>20, g.door.narrowUntil)
+		}
+	}
+	runtime.KeepAlive(left)
+}

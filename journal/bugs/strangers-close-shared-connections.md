@@ -1,0 +1,19 @@
+# A stranger could close a connection that tokens shared
+
+**Mended.** Behind the shipped HAProxy, a caller with no token broke the wallets' streams.
+
+## How it showed
+It opened streams of reflection through the proxy, at 1 MiB each, until the anonymous pool was full. 4 of a wallet's 12 streams broke.
+
+## Cause
+The pool evicted whole connections, without asking whether a token owned them, and the proxy put everybody on the same few. A token that was out of room closed its connection in the same way.
+
+## Fix
+On an HTTP/2 connection that another token uses, only the offending streams are reset. One of those tokens is charged until the reset has been sent, so a client that does not read gains nothing.
+`deploy/haproxy.cfg` also gives each client's streams connections of their own, since 32 malformed requests still end a connection. Single calls share theirs, and the proxy sends those again if it breaks.
+
+## Test
+`TestStrangersCannotCloseAConnectionThatATokenUses` and `TestATokenThatIsOutOfRoomCannotCloseAConnectionThatAnotherUses` (`internal/server/gateway`), and `TestAStrangerBehindTheProxyBreaksNoStream` (`test/integration/haproxy`).
+
+## Cost
+Through the proxy, each client of streams, the feed or an operator's calls costs a node a TLS handshake of its own.
