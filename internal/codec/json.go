@@ -1,6 +1,9 @@
 package codec
 
 import (
+	"encoding/json"
+	"errors"
+
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
@@ -33,7 +36,13 @@ func ReadJSON(b []byte, message proto.Message) error {
 	if bet, ok := message.(*pb.PlaceBetRequest); ok && readPlain(b, bet) {
 		return nil
 	}
-	return protojson.Unmarshal(b, message)
+	if err := protojson.Unmarshal(b, message); err != nil {
+		return err
+	}
+	if !json.Valid(b) { // protojson reads the number 1e as 1.
+		return errors.New("a number in it is malformed")
+	}
+	return nil
 }
 
 func readPlain(b []byte, bet *pb.PlaceBetRequest) bool {

@@ -47,3 +47,8 @@ func TestOptionsRequestsWaitForTheirTurn(t *testing.T) {
 		t.Error("it was answered outside the quota")
 	}
 }
+
+func TestANumberThatIsNotJSONPlacesNoBet(t *testing.T) {
+	body := `{"market":"north.final","account":"ana","requestId":"b1","bet":{"selection":1,"side":"SIDE_BACK","price":250,"stake":1e}}`
+	wantError(t, start(t, accept).post("BetService/PlaceBet", body), "invalid_argument", "not JSON")
+}
