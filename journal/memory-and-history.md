@@ -104,6 +104,7 @@ One bet on each of 4 million markets that do not exist grew a node by 153 MiB. A
   scratch index. It is simpler, and needs room for twice the run.
 - **That a rebuilt run says all that the old one did.** Its checkpoints fall elsewhere, so it could lack a row on which a partial market relied. Our
   rebuild tests missed that, and [the simulator](simulation.md) found it. A market that is created after its first record now always gets a row.
+- **That a market's rows cover all its keys.** A live one's end at its creation, and trusting them [charged a retry twice](bugs/retry-charged-twice.md).
 
 ## How it is checked
 `ledgertest.Scenario` drives two replicas against a naive model, with caches of a few markets and a checkpoint every few records. Jobs run and
@@ -113,7 +114,7 @@ We planted 35 bugs in the new code ourselves. The tests caught 30. Two of the re
 removed a guard against queueing an evicted market, and we changed the code so that it needs none.
 
 ## What is left
-- A market that stays open keeps its own filter, with no bound. So does one that a client floods with rejected bets.
+- A market that stays open keeps its own filter. At first that had no bound, and nor had the number of such markets. [Now both have](bugs/markets-without-bound.md).
 - A false positive makes a new bet wait for the disk. On paper that is up to one bet in 400 on a market of millions.
 - A late bet on a closed market whose filter has been evicted needs a search. A closed market is evicted at once if it is larger than its shard's part of the cache.
 - A page reads one entry at a time. From a cold disk, 1,000 records that lie far apart take over half a second.

@@ -6,6 +6,9 @@ func (l *Ledger) MarketsInMemory() int { return l.books.table.Len() }
 // LastReason lets a test go through every reason, including any that is added later.
 const LastReason = lastReason
 
+// FilterRoom returns what is left of Tuning.FilterBytes.
+func (l *Ledger) FilterRoom() int { return l.filters.room }
+
 // FilterBytes returns the size of all the books' filters.
 func (l *Ledger) FilterBytes() (n int) {
 	for b := range l.books.table.All() {

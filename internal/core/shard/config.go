@@ -23,6 +23,9 @@ type Config struct {
 	// Settle is how long a better-placed replica must stay healthy before it is handed the
 	// shard. Otherwise a flapping node would cause a failover each time that it went down.
 	Settle time.Duration
+	// MaxLiveMarkets bounds the markets that are open or suspended, since each is in every
+	// replica's memory. Zero means no bound.
+	MaxLiveMarkets int
 }
 
 // atWitness reports whether this replica is a seat at the witness, which has no ledger.

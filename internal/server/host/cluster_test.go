@@ -43,7 +43,10 @@ type diskNode struct {
 	exit  error // Why it last stopped by itself.
 }
 
-const clusterTick = 2 * time.Millisecond
+const (
+	clusterTick    = 2 * time.Millisecond
+	clusterMarkets = 100 // That a shard may have open.
+)
 
 // newDiskCluster has so many nodes in each region, North's first, and then one witness.
 func newDiskCluster(t *testing.T, perRegion int, tuning index.Tuning) *diskCluster {
@@ -87,6 +90,7 @@ func (n *diskNode) start() {
 				Cluster: "test", Self: n.id, Boot: topology.Boot(c.random.Uint64() | 1), ShardsPerRegion: 1, Founding: layout, Addresses: addresses,
 				FirstProtocol: protocol.Newest, TokenHashes: []string{"0123456789abcdef"}, Lease: 200 * time.Millisecond, StandInAfter: 120 * time.Millisecond,
 				CatchUpBytesPerSecond: 512 << 10, // The disks are small, and so are their reserves.
+				MaxLiveMarkets:        clusterMarkets,
 			},
 			Storage: StorageOptions{
 				Dir: "/data", Charter: "test", WitnessBudget: 1 << 30, FS: n.fs, Runner: n.tasks, Random: c.random.Uint64,
