@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -28,7 +29,8 @@ type fleet struct {
 	// asFounded is a copy of dir from before any node had started.
 	asFounded string
 	subnet    string
-	ports     string // Flags for init and node add.
+	ports     string   // Flags for init and node add.
+	stderr    *os.File // If set, nodes that start write there, and not to their logs.
 	running   map[string]*exec.Cmd
 	markets   map[topology.ShardID]string // One in each shard.
 }
@@ -117,7 +119,7 @@ func (f *fleet) serve(label, dir, name string) {
 	must(f.t, err)
 	defer log.Close()
 	cmd := exec.Command(harness.Binary(f.t), "serve", "--config", own, "--node", name)
-	cmd.Stdout, cmd.Stderr = log, log
+	cmd.Stdout, cmd.Stderr = log, cmp.Or(f.stderr, log)
 	must(f.t, cmd.Start())
 	f.running[label] = cmd
 }

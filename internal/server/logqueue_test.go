@@ -1,0 +1,36 @@
+package server
+
+import (
+	"io"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestALogThatIsNotReadHoldsNobodyUpAndCountsWhatItDrops(t *testing.T) {
+	reader, writer := io.Pipe()
+	q, line := &logQueue{out: writer}, strings.Repeat("x", 1023)+"\n"
+	const lines = 3 * maxQueuedLog / 1024
+	for range lines {
+		_, _ = q.Write([]byte(line))
+	}
+	q.flush(time.Millisecond)
+
+	go func() {
+		q.flush(time.Hour)
+		writer.Close()
+	}()
+	read, _ := io.ReadAll(reader)
+	accounted := 0
+	for got := range strings.Lines(string(read)) {
+		dropped := 1
+		if _, count, found := strings.Cut(got, " lines="); found {
+			dropped, _ = strconv.Atoi(strings.TrimSpace(count))
+		}
+		accounted += dropped
+	}
+	if accounted != lines || len(read) > 2*maxQueuedLog+1024 {
+		t.Errorf("%d bytes account for %d of %d lines", len(read), accounted, lines)
+	}
+}
