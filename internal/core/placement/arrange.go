@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -30,11 +31,7 @@ func (l Layout) Arrange(shards []topology.ShardID, active []topology.NodeID, emp
 			rebalance(n, inSite(slots, n.Site()))
 		}
 	}
-	for _, s := range slots {
-		if !slices.Contains(active, s.holder()) {
-			s.refill(active, slots)
-		}
-	}
+	refill(active, slots)
 	for i, id := range shards {
 		if id.Home() == emptied {
 			table[i] = slices.Concat(table[i][l.Copies:2*l.Copies], table[i][:l.Copies], table[i][2*l.Copies:])
@@ -93,29 +90,57 @@ func rebalance(newcomer topology.NodeID, slots []slot) {
 // takeShare moves slots to a new node from whichever node has most, for as long as that makes
 // the loads more even.
 func takeShare(newcomer topology.NodeID, slots []slot) {
-	for load := loads(slots); ; load[newcomer]++ {
-		open := filter(slots, func(s slot) bool {
-			return load[s.holder()] > load[newcomer]+1 && !slices.Contains(s.voters, newcomer)
-		})
-		if len(open) == 0 {
+	load := loads(slots)
+	holders := slices.Sorted(maps.Keys(load))
+	offers := map[topology.NodeID][]int{} // Each holder's slots, in order.
+	for i, s := range slots {
+		offers[s.holder()] = append(offers[s.holder()], i)
+	}
+	for {
+		var giver topology.NodeID
+		for _, n := range holders {
+			for len(offers[n]) > 0 && slices.Contains(slots[offers[n][0]].voters, newcomer) {
+				offers[n] = offers[n][1:]
+			}
+			if len(offers[n]) == 0 || load[n] <= load[newcomer]+1 {
+				continue
+			}
+			if giver == 0 || load[n] > load[giver] || load[n] == load[giver] && offers[n][0] < offers[giver][0] {
+				giver = n
+			}
+		}
+		if giver == 0 {
 			return
 		}
-		s := slices.MaxFunc(open, func(a, b slot) int { return cmp.Compare(load[a.holder()], load[b.holder()]) })
-		load[s.holder()]--
+		s := slots[offers[giver][0]]
 		s.voters[s.rank] = newcomer
+		load[giver]--
+		load[newcomer]++
 	}
 }
 
-// refill moves a slot from an inactive node to the least loaded active one in the same site.
-func (s slot) refill(active []topology.NodeID, slots []slot) {
-	free := slices.DeleteFunc(slices.Clone(active), func(n topology.NodeID) bool {
-		return n.Site() != s.holder().Site() || slices.Contains(s.voters, n)
-	})
-	if len(free) == 0 {
-		return // No node can take it. Keep the old one, since a site's voters never shrink.
+// refill moves each slot of an inactive node to the least loaded active one in the same site.
+func refill(active []topology.NodeID, slots []slot) {
+	inAll, inRoles := loads(slots), map[role]map[topology.NodeID]int{}
+	for _, s := range slots {
+		if slices.Contains(active, s.holder()) {
+			continue
+		}
+		free := slices.DeleteFunc(slices.Clone(active), func(n topology.NodeID) bool {
+			return n.Site() != s.holder().Site() || slices.Contains(s.voters, n)
+		})
+		if len(free) == 0 {
+			continue // No node can take it. Keep the old one, since a site's voters never shrink.
+		}
+		if inRoles[s.role] == nil {
+			inRoles[s.role] = loads(withRole(slots, s.role))
+		}
+		inRole := inRoles[s.role]
+		heir := slices.MinFunc(free, func(a, b topology.NodeID) int {
+			return cmp.Or(cmp.Compare(inRole[a], inRole[b]), cmp.Compare(inAll[a], inAll[b]))
+		})
+		s.voters[s.rank] = heir
+		inRole[heir]++
+		inAll[heir]++
 	}
-	inRole, inAll := loads(withRole(slots, s.role)), loads(slots)
-	s.voters[s.rank] = slices.MinFunc(free, func(a, b topology.NodeID) int {
-		return cmp.Or(cmp.Compare(inRole[a], inRole[b]), cmp.Compare(inAll[a], inAll[b]))
-	})
 }

@@ -1,10 +1,15 @@
 package placement
 
 import (
+	"fmt"
+	"hash/fnv"
+	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 func TestANewcomerTakesItsShareAndNothingElseMoves(t *testing.T) {
@@ -57,6 +62,61 @@ func TestAnEmptiedRegionKeepsItsCopiesAndOwnsNothing(t *testing.T) {
 		same := slices.Equal(slices.Sorted(slices.Values(voters)), slices.Sorted(slices.Values(l.Replicas(shards[i]))))
 		if !same || voters[0].Site() != topology.South || voters[1].Site() != topology.South {
 			t.Errorf("%v is on %v", shards[i], voters)
+		}
+	}
+}
+
+func nodesOf(site topology.Site, numbers ...int) (ids []topology.NodeID) {
+	for _, n := range numbers {
+		ids = append(ids, topology.Node(site, n))
+	}
+	return ids
+}
+
+// Nodes of different releases must agree on where each shard should be, or they would move it to and fro.
+func TestArrangementsAreThoseOfEarlierReleases(t *testing.T) {
+	dice, sum := rand.New(rand.NewPCG(1, 1)), fnv.New64a()
+	for range 500 {
+		l := layout(2+dice.IntN(3), 3, 1+dice.IntN(2), 1+2*dice.IntN(2))
+		var active []topology.NodeID
+		for _, site := range []topology.Site{topology.North, topology.South, topology.Witness} {
+			active = append(active, slices.DeleteFunc(nodesOf(site, 1, 2, 3, 4, 5, 6, 7), func(topology.NodeID) bool { return dice.IntN(3) == 0 })...)
+		}
+		fmt.Fprint(sum, l.Arrange(topology.Shards(1+dice.IntN(30)), active, 0))
+	}
+	if got := sum.Sum64(); got != 0x994702f367f9fb4f {
+		t.Errorf("the arrangements sum to %#x", got)
+	}
+}
+
+// Arrange runs in a node's turn. What it allocates stands for its work, since no test asserts speed.
+func TestTheWorkOfArrangingGrowsNoFasterThanTheShards(t *testing.T) {
+	l := layout(3, 1, 2, 1)
+	active := slices.Concat(nodesOf(topology.North, 4, 5, 6), nodesOf(topology.South, 1, 2, 3), nodesOf(topology.Witness, 1))
+	allocated := func(shards int) uint64 {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		l.Arrange(topology.Shards(shards), active, 0)
+		runtime.ReadMemStats(&after)
+		return after.TotalAlloc - before.TotalAlloc
+	}
+	if few, many := allocated(32), allocated(256); many > 16*few {
+		t.Errorf("eight times the shards take %d times the memory", many/few)
+	}
+}
+
+func TestAnAddMovesNothingElseAfterAFounderHasGone(t *testing.T) {
+	if knownissue.StillFails(t, "add-moves-other-replicas", `adding north-5 copies \S+ to north-[234]`) {
+		return
+	}
+	l, shards, newcomer := layout(3, 1, 2, 1), topology.Shards(24), topology.Node(topology.North, 5)
+	active := slices.Concat(nodesOf(topology.North, 2, 3, 4), nodesOf(topology.South, 1, 2, 3), nodesOf(topology.Witness, 1))
+	before, after := l.Arrange(shards, active, 0), l.Arrange(shards, append(active, newcomer), 0)
+	for i, id := range shards {
+		for _, n := range after[i] {
+			if n != newcomer && !slices.Contains(before[i], n) {
+				t.Errorf("adding %v copies %v to %v", newcomer, id, n)
+			}
 		}
 	}
 }
