@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
@@ -69,4 +70,22 @@ func TestASiteThatMissedAReplacementMeetsTheNewcomer(t *testing.T) {
 			run 5s`))
 		s.requireBets(c.at)
 	}
+}
+
+// "If every voter is up, they can elect an owner even after all have restarted", beside one old disk too.
+func TestAllVotersElectBesideADiskFromBeforeAMove(t *testing.T) {
+	if knownissue.StillFails(t, "old-disk-from-before-a-move", `lost their data: south-3`) {
+		return
+	}
+	s := &story{T: t, lease: config.DefaultLease}
+	s.play(`cluster 2+2+1 extra
+		run 2s
+		backup south-3
+		drain south-1
+		run 8s
+		crash north,south-1,south-2,witness
+		restore south-3
+		start north-1,north-2,north-3,south-1,south-2,south-3,witness-1
+		run 10s`)
+	s.requireBets("north-1")
 }

@@ -16,6 +16,9 @@ import (
 // ErrNoMember means that a node cannot be removed, because it was never added.
 var ErrNoMember = errors.New("it is not a member")
 
+// noSuchNode is how the registry refuses a name that it has never had.
+const noSuchNode = "the cluster has no node"
+
 // propagating is the line of progress until a survey shows the change.
 const propagating = "waiting for the nodes to hear of the change"
 
@@ -65,12 +68,22 @@ func (o Operator) Drain(ctx context.Context, name string) error {
 	return o.change(ctx, func(ctx context.Context, nodes service) error {
 		_, err := nodes.DrainNode(ctx, connect.NewRequest(&pb.DrainNodeRequest{Name: name}))
 		return err
-	}, func(s *survey.Survey) string {
-		if n := s.Node(name); n != nil && !n.Draining {
-			return propagating
+	}, func(s *survey.Survey) string { return pendingDrain(s, name) })
+}
+
+// pendingDrain also says what to do about a dead node. Placement gives that its share like any
+// other, and no swap onto it can end, so waiting alone would never help.
+func pendingDrain(s *survey.Survey, name string) string {
+	if n := s.Node(name); n != nil && !n.Draining {
+		return propagating
+	}
+	line := pendingPlacement(s)
+	for _, n := range s.Nodes {
+		if line != "" && n.Silent() && !n.Draining && strings.HasPrefix(name, n.Site) {
+			line += fmt.Sprintf("; replicas that are to move to %s wait until you start it, or run `homeward node drain %[1]s` too", n.Name)
 		}
-		return pendingPlacement(s)
-	})
+	}
+	return line
 }
 
 // Remove drains a node, and then has the others stop talking to it.
@@ -86,10 +99,12 @@ func (o Operator) Remove(ctx context.Context, name string) error {
 		return err
 	} else if s.Node(name) == nil {
 		// Only the cluster can tell a node that was already removed from a wrong name.
-		if err = o.ask(ctx, remove); notYet {
-			err = fmt.Errorf("%w: %w", ErrNoMember, err)
+		if err = o.ask(ctx, remove); !notYet {
+			return err
+		} else if strings.Contains(err.Error(), noSuchNode) {
+			return fmt.Errorf("%w: %w", ErrNoMember, err)
 		}
-		return err
+		// It is a member after all, added since the survey.
 	}
 	if err := o.Drain(ctx, name); err != nil {
 		return err

@@ -2,9 +2,11 @@ package operate
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,6 +16,8 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/survey"
 )
 
@@ -33,6 +37,21 @@ func (n *fakeNode) GetStatus(context.Context, *connect.Request[pb.GetStatusReque
 func (n *fakeNode) EmptyRegion(context.Context, *connect.Request[pb.EmptyRegionRequest]) (*connect.Response[pb.EmptyRegionResponse], error) {
 	n.asked.Store(true)
 	return connect.NewResponse(new(pb.EmptyRegionResponse)), nil
+}
+
+func (n *fakeNode) DrainNode(context.Context, *connect.Request[pb.DrainNodeRequest]) (*connect.Response[pb.DrainNodeResponse], error) {
+	n.asked.Store(true)
+	return connect.NewResponse(new(pb.DrainNodeResponse)), nil
+}
+
+// RemoveNode goes by a registry that has north-2, which the status does not show.
+func (n *fakeNode) RemoveNode(_ context.Context, req *connect.Request[pb.RemoveNodeRequest]) (*connect.Response[pb.RemoveNodeResponse], error) {
+	id, _ := topology.ParseNode(req.Msg.Name)
+	r := registry.Founding("", []topology.NodeID{topology.Node(topology.North, 2)})
+	if err := r.Check(registry.Change{Kind: registry.NodeRemoved, Node: registry.Node{ID: id}}, registry.Shape{}); err != nil && !n.asked.Load() {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	return connect.NewResponse(new(pb.RemoveNodeResponse)), nil
 }
 
 func (n *fakeNode) serve(t *testing.T) client.Node {
@@ -61,5 +80,25 @@ func TestARollingRestartPassesOverANodeThatWasDrainedAndStopped(t *testing.T) {
 	s := survey.Of(&pb.GetStatusResponse{Node: "north-1", Nodes: []*pb.Node{{Name: "north-1"}, {Name: "north-2", Draining: true}, {Name: "north-3"}}})
 	if names, err := nodesNamed(s, nil); err != nil || !slices.Equal(names, []string{"north-1", "north-3"}) {
 		t.Errorf("chose %v, %v", names, err)
+	}
+}
+
+func TestANodeThatWasAddedAfterTheSurveyIsNotTakenForAStranger(t *testing.T) {
+	north := &fakeNode{status: &pb.GetStatusResponse{Node: "north-1", Nodes: []*pb.Node{{Name: "north-1"}}}}
+	o := Operator{Surveyor: survey.Surveyor{Cluster: client.Cluster{Nodes: []client.Node{north.serve(t)}}, Timeout: time.Minute}}
+	if err := o.Remove(t.Context(), "north-3"); !errors.Is(err, ErrNoMember) {
+		t.Errorf("removing a stranger: %v", err)
+	}
+	if err := o.Remove(t.Context(), "north-2"); err != nil || !north.asked.Load() {
+		t.Errorf("removing the newcomer: %v; it was drained: %v", err, north.asked.Load())
+	}
+}
+
+func TestADrainThatWaitsForADeadNeighbourSaysWhatEndsThat(t *testing.T) {
+	s := &survey.Survey{Shards: []survey.Shard{{Name: "north/0"}}, Nodes: []survey.Node{
+		{Name: "north-1", Site: "north", Draining: true}, {Name: "north-2", Site: "north"}, {Name: "south-1", Site: "south"},
+	}}
+	if line := pendingDrain(s, "north-1"); !strings.Contains(line, "homeward node drain north-2") || strings.Count(line, "node drain") != 1 {
+		t.Errorf("it says: %s", line)
 	}
 }
