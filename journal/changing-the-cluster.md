@@ -54,7 +54,7 @@ not, because some shard was between owners. It now asks again.
 back. Nothing did: no owner vouches for a replica that is not a member. An election by everyone is sound because old disks
 lie in one site at a time, and here they added up. On real processes, with one copy a region, we drained all three
 founders and rolled them back one by one, with a healthy cluster in between. After the next power cut they elected an owner
-among themselves. The true replicas then took their own logs for the ones that had parted, and the audit missed 219 acknowledged requests.
+among themselves. The true replicas then took their own logs for the ones that had parted ([they no longer would](bugs/the-right-copies-are-set-aside.md)), and the audit missed 219 acknowledged requests.
 
 The simulator had not seen it, because it counted such a node as damaged for ever, and so damaged no other site. Now a
 replica that is not vouched for **retires** when it hears that its shard is in place without it: it saves that it has lost

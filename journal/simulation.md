@@ -123,7 +123,7 @@ hash, `f5da466f72187e5c`, on two of them.
 | | Seed | What went wrong | Fix |
 | --- | --- | --- | --- |
 | 1 | 8993 | **With three seats, the witness forgot too much.** It dropped what three of four full replicas held, but three seats and the fourth replica are a majority. Had the other three died, acknowledged records would have been on no live disk. The run showed it as witnesses that elected each other for ever. | It forgets only what a majority of the voters holds without it: all four, beside three seats. While any one full replica is down, such a witness now keeps everything. |
-| 2 | 8002 | **The same after a swap.** The witness forgot on the strength of the leaver's copy, and then made a majority with a newcomer that lagged. | A swap ends only once the newcomer holds the entry that began it. |
+| 2 | 8002 | **The same after a swap.** The witness forgot on the strength of the leaver's copy, and then made a majority with a newcomer that lagged. | A swap ends only once the newcomer holds the entry that began it. That [left out a silent newcomer](bugs/swap-onto-a-silent-newcomer.md). |
 | 3 | 967 | **`durableIn` named the witness with stand-in switched off.** After a restart the index was ahead of the saved cursor, and the replica guessed. | It repeats an answer only once an owner has said how far is released. |
 | 4 | 1092 | An owner that a swap had just removed proposed before its next tick. Raft refused, and the node stopped. | It steps down before it does anything else. |
 | 5 | 7 | A voter with out-of-date members never reported to the new voter, so the election after a power cut waited for ever. | It answers anyone who asks. |

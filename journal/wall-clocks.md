@@ -1,6 +1,6 @@
 # Wall clocks: who may judge a deadline
 
-2027-01-04
+2027-01-04. **Stands, with one correction:** readings could look new on a machine that had been [frozen](bugs/frozen-owner-judges-deadlines.md). A bet now waits for new ones.
 
 - **Decision.** An owner judges `notAfter` only while a majority of its voters agrees with its wall clock. Otherwise it leaves those bets
   undecided, takes the others, and hands over.
@@ -34,8 +34,8 @@ clock. The simulator now puts clocks an hour out, and holds verdicts against tru
 
 ## What is left
 
-- The referee allows ten minutes, so it shows that a wild clock is kept out, and not that the tolerance is 250 ms. With a tolerance of five minutes
+- The referee allowed ten minutes, and now allows 5 s, so it shows that a wild clock is kept out, and not that the tolerance is 250 ms. With a tolerance of five minutes
   every script and seed of `make test` passed. A unit test now pins the figure.
-- The allowance for delay has no bound. A replica that answers a renewal a minute late will, until its next report, agree with an owner that is a minute ahead.
+- The allowance for delay had no bound. It is now 2 s at most.
 - Only owners report a dispute. A node whose clock is outvoted hands over, and then nothing says why it owns no shard.
 - None of this has run on real processes with real wrong clocks.

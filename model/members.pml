@@ -12,7 +12,7 @@
  * ask who could win an election, going only by what its own disk says. If such a
  * replica lacks a committed entry, it would begin a second ledger. That is allowed only
  * with ACCEPT_LOSS, and only if the operator was warned about this shard. The races within
- * an election, and within vouching, are left to release.pml.
+ * an election, and within vouching, are left to release.pml and outsider.pml.
  */
 
 #include "sites.pml"

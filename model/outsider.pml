@@ -126,7 +126,7 @@ inline commitEntry() {
 	catchUp(me, k);
 	check(no_committed_entry_is_lost, HOLDS(prefix, committed) || HOLDS(committed, prefix));
 	committed = (HOLDS(prefix, committed) -> prefix : committed);
-	settledIn[r[me].stage] = (settledIn[r[me].stage] == 0 -> r[me].epoch : settledIn[r[me].stage]);
+	settledIn[r[me].stage] = (settledIn[r[me].stage] == 0 && r[me].stage != PLAIN && !rolledBack -> r[me].epoch : settledIn[r[me].stage]);
 	for (i : 0 .. NODES - 1) {
 		check(no_committed_entry_is_lost, r[i].role != LEADS || r[i].epoch <= r[me].epoch || HOLDS(r[i].log, prefix))
 	}
@@ -147,7 +147,11 @@ inline advance() {
 	   :: r[me].role == LEADS && QUORUM(holders, r[me].stage) -> commitEntry()
 	   :: else -> break
 	   fi
-	od
+	od;
+	for (i : 0 .. NODES - 1) { /* What is committed need not be counted again. */
+		k = (MATCH(i) > r[me].commit -> MATCH(i) : 0);
+		setMatch(i, k)
+	}
 }
 
 #define ROOM       (LENGTH(r[me].log) < ENTRIES)
@@ -211,20 +215,6 @@ inline begin(newEpoch) {
 	r[me].sound = (r[me].trust == VOUCHED) << me
 }
 
-inline stand(newEpoch) {
-	HAS(VOTING(r[me].stage), me) && newEpoch > r[me].epoch && newEpoch <= EPOCHS ->
-	printf("%d stands in epoch %d\n", me, newEpoch);
-	begin(newEpoch)
-}
-
-inline getVote(n) {
-	r[me].role == STANDS && HAS(VOTING(r[me].stage), n) && r[n].epoch < r[me].epoch && COVERS(r[me].log, r[n].log) ->
-	printf("%d votes for %d in epoch %d\n", n, me, r[me].epoch);
-	follow(n, r[me].epoch);
-	r[me].votes = r[me].votes | !(r[me].stale && n == BAD) << n; /* See election.onReboot. */
-	r[me].sound = r[me].sound | (r[n].trust == VOUCHED) << n
-}
-
 #define HAS_MAJORITY (r[me].role == STANDS && HAS(r[me].sound, me) && QUORUM(r[me].sound, r[me].stage))
 #define HAS_EVERYONE (r[me].role == STANDS && r[me].votes == VOTING(r[me].stage))
 #ifdef NO_WINNING_AGAIN
@@ -255,44 +245,71 @@ inline lead(unanimous) {
 	fi
 }
 
-inline winByMajority() { HAS_MAJORITY && !MUST_WIN_AGAIN -> lead(false) }
-
-/* Even if a majority would do, as in standAgainToVouch. */
-inline winByEveryone() { HAS_EVERYONE -> lead(true) }
-
 inline standAgain() {
-	HAS_MAJORITY && MUST_WIN_AGAIN && r[me].epoch < EPOCHS ->
 	printf("%d has won epoch %d, and stands again\n", me, r[me].epoch);
 	next = r[me].epoch + 1;
-	begin(next);
-	r[me].again = 1
+	if
+	:: next <= EPOCHS -> begin(next); r[me].again = 1
+	:: else -> follow(me, 0)
+	fi
+}
+
+#define WOULD_VOTE(n, inEpoch) ((n) != me && HAS(VOTING(r[me].stage), n) && r[n].epoch < (inEpoch) && COVERS(r[me].log, r[n].log))
+
+/* A campaign ends with its last vote. A patient one lets a majority pass, and waits for everyone, as standAgainToVouch does. */
+inline count(n, patient) {
+	printf("%d votes for %d in epoch %d\n", n, me, r[me].epoch);
+	follow(n, r[me].epoch);
+	r[me].votes = r[me].votes | !(r[me].stale && n == BAD) << n; /* See election.onReboot. */
+	r[me].sound = r[me].sound | (r[n].trust == VOUCHED) << n;
+	r[me].sound = (patient -> 0 : r[me].sound);
+	if
+	:: HAS_MAJORITY && !MUST_WIN_AGAIN -> lead(false)
+	:: HAS_MAJORITY && MUST_WIN_AGAIN -> standAgain()
+	:: !HAS_MAJORITY && HAS_EVERYONE -> lead(true)
+	:: else
+	fi
+}
+
+inline getVote(n) { r[me].role == STANDS && WOULD_VOTE(n, r[me].epoch) -> count(n, false) }
+
+/* A campaign begins with its first vote. Until then it would only have raised its own epoch. */
+inline stand(n, newEpoch, patient) {
+	HAS(VOTING(r[me].stage), me) && newEpoch > r[me].epoch && newEpoch <= EPOCHS && WOULD_VOTE(n, newEpoch) ->
+	printf("%d stands in epoch %d\n", me, newEpoch);
+	begin(newEpoch);
+	count(n, patient)
 }
 
 /* ---- The old disk ---- */
 
-/* A disk knows that the change of members before its last has committed, and no sooner than that happened. */
-#define COULD_HAVE_HELD(log, oldEpoch, oldStage) (oldEpoch >= EPOCH_OF(log) && oldStage <= STAGE_OF(log) && oldStage + 1 >= STAGE_OF(log) && settledIn[oldStage] <= oldEpoch)
-
-inline rollBack(entries, oldEpoch, oldStage) {
-	me == BAD && !rolledBack && entries <= LENGTH(r[me].log) && oldEpoch <= r[me].epoch && oldStage <= r[me].stage &&
-	COULD_HAVE_HELD(PREFIX(r[me].log, entries), oldEpoch, oldStage) ->
-	printf("%d goes back to %d entries, epoch %d and stage %d\n", me, entries, oldEpoch, oldStage);
+/* A disk knows that the change of members before its last has committed, and learnt that no sooner than it happened.
+ * It goes back to the lowest epoch that it can have had, since a higher one only takes choices away. */
+inline rollBack(entries, oldStage) {
+	me == BAD && !rolledBack && entries <= LENGTH(r[me].log) && oldStage <= r[me].stage &&
+	oldStage <= STAGE_OF(PREFIX(r[me].log, entries)) && oldStage + 1 >= STAGE_OF(PREFIX(r[me].log, entries)) ->
 	rolledBack = 1;
 	follow(me, 0);
 	r[me].log = PREFIX(r[me].log, entries);
-	r[me].epoch = oldEpoch;
 	r[me].stage = oldStage;
+	r[me].epoch = 1;
+	follow(me, EPOCH_OF(r[me].log));
+	follow(me, settledIn[oldStage]);
 	r[me].trust = SUSPECT;
+	printf("%d goes back to %d entries, epoch %d and stage %d\n", me, entries, r[me].epoch, oldStage);
+	settledIn[JOINT] = 0; settledIn[LEFT] = 0;
 	for (i : 0 .. NODES - 1) { r[i].stale = r[i].role == STANDS }
 }
 
 #define any_replica(action) step(action(0)) step(action(1)) step(action(2)) step(action(3))
+#define stand_in(e)         stand_for(e, false) stand_for(e, true)
+#define stand_for(e, all)   step(stand(0, e, all)) step(stand(1, e, all)) step(stand(2, e, all)) step(stand(3, e, all))
+#define back_to(entries)    step(rollBack(entries, PLAIN)) step(rollBack(entries, JOINT)) step(rollBack(entries, LEFT))
 
 active [NODES] proctype replica() {
-	byte entries, oldEpoch, oldStage;
-
 	/* north-1 leads epoch 1, and has just proposed that both the leaver and the newcomer vote. */
 	d_step {
+		started == me;
 		r[me].epoch = 1;
 		r[me].trust = VOUCHED;
 		if
@@ -309,21 +326,8 @@ end:
 	any_replica(learnMembers)
 	step(proposeVouch())
 	step(letRejoin())
-	step(stand(2)) step(stand(3)) step(stand(4)) step(stand(5))
+	stand_in(2) stand_in(3) stand_in(4)
 	any_replica(getVote)
-	step(winByMajority())
-	step(winByEveryone())
-	step(standAgain())
-	:: atomic {
-		me == BAD && !rolledBack ->
-		select (entries : 0 .. ENTRIES);
-		select (oldEpoch : 1 .. EPOCHS);
-		select (oldStage : PLAIN .. LEFT);
-		if
-		step(rollBack(entries, oldEpoch, oldStage))
-		:: else
-		fi;
-		entries = 0; oldEpoch = 0; oldStage = 0
-	}
+	back_to(0) back_to(1) back_to(2) back_to(3) back_to(4)
 	od
 }

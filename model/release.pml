@@ -160,8 +160,19 @@ inline win(c) {
 
 #define WOULD_VOTE(c, e) (epoch[me] < e && log[c] >= log[me])
 
+/* A recovery may have given up the entry that a rejoining replica waits for, so that replica starts again. */
+inline rejoinAgain(r, c) {
+#ifdef RECOVER
+	suspect = suspect | (UNANIMOUS(c) && vouchedBy[r]) << r;
+	vouchedBy[r] = (UNANIMOUS(c) -> 0 : vouchedBy[r])
+#else
+	skip
+#endif
+}
+
 inline castVote(c) {
 	printf("%d votes for %d in epoch %d\n", me, c, epoch[c]);
+	rejoinAgain(me, c);
 	enter(me, epoch[c]);
 	join(campaign[c].votes);
 	campaign[c].boots = campaign[c].boots | UNANIMOUS(c) << me;
@@ -181,6 +192,7 @@ inline firstVote(c, e, unanimous) {
 	enter(c, e);
 	campaign[c].votes = ONE(c);
 	campaign[c].boots = (unanimous -> EVERYONE : 0);
+	rejoinAgain(c, c);
 	castVote(c)
 }
 

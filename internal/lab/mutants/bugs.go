@@ -22,6 +22,10 @@ var caughtBy = map[string]tests{
 	"Keep an old disk's new incarnation from the replicas": script("an-old-disk-is-made-whole"),
 	"Go on appending after a new manifest has failed":      {"storage/segment", "TestNothingIsAppendedAfter"},
 
+	"Lead by one majority during a swap":               {"lab/sim", "TestAForgottenVote"},
+	"Make a newcomer a voter while the witness trims":  {"lab/sim", "TestASwapOntoASilentNewcomer"},
+	"Judge a deadline by readings from before the bet": {"lab/sim", "TestAnOwnerThatWasFrozen"},
+
 	"Count the inbox's frames from boot":                  {"server/host", "TestTheBoundOnFrames"},
 	"Never give a copy job's place back":                  {"core/node", "TestCopyJobs"},
 	"Confirm the registry by a read begun earlier":        {"core/node", "TestAConfirmationServes"},
@@ -74,6 +78,21 @@ var bugs = []bug{
 		"Ask for an operator: distrust the disk of an owner that steps down", "core/shard/succession.go",
 		"s.election.onParting(s.now.Mono, p)",
 		"s.election.onParting(s.now.Mono, p); s.trust.level = lease.Suspect",
+	},
+	{
+		"Lead by one majority during a swap", "core/shard/election.go",
+		"return !second",
+		"return false",
+	},
+	{
+		"Make a newcomer a voter while the witness trims", "core/shard/members.go",
+		"ok = t.followers.mayPromote(t.group.members.Learners[0])",
+		"",
+	},
+	{
+		"Judge a deadline by readings from before the bet", "core/shard/calls.go",
+		"if c.replica.looksTimely(req) {",
+		"if false {",
 	},
 	{
 		"Answer before sync: acknowledge unsynced entries", "core/shard/follower.go",

@@ -1,0 +1,21 @@
+# An owner that had been frozen accepted bets long after their deadline
+
+**Mended.** A bet first sent 15 s after its `notAfter` was accepted, by an owner whose machine had been frozen for 20 s.
+
+## How it showed
+In the simulator, with the other region dead, so that nobody took over during the freeze.
+
+## Cause
+The age of the peers' clock readings was measured by the monotonic clock, which froze with the wall clock. So they still looked new, and still agreed.
+The simulator never froze both clocks, and its referee allowed a deadline ten minutes.
+
+## Fix
+Nothing on a frozen machine can tell. So a bet that looks timely waits at the owner until a majority agrees with its clock by readings taken after the bet arrived (`core/shard/deadlines.go`).
+One that looks late is rejected at once, since a freeze only makes a clock slow.
+
+## Test
+`TestAnOwnerThatWasFrozenAcceptsNoBetSentAfterItsDeadline`. Storms now freeze whole machines, and the referee allows 5 s. With the fix taken out, 600 seeds did not find it, so the script is its guard.
+
+## Cost
+A bet with a `notAfter` waits for a round trip to a majority, and for the peers' next heartbeat, before it is decided. By reckoning that is 35 to 110 ms more.
+The deadline is judged at the end of that wait, so one that is nearer than that is missed. Other bets are unchanged, and may overtake it.

@@ -1,0 +1,18 @@
+# `--accept-loss` hung, or stopped the witness, beside a drained node
+
+**Mended.** The witness gave up its log and still asked for `--accept-loss`, or stopped on a broken invariant.
+
+## How it showed
+In the simulator, in about half the runs with a stranded witness and a running former voter that had the longest log.
+
+## Cause
+The witness went back to the furthest point that any peer reported, but only voters pass entries on. So it was stranded again.
+
+## Fix
+It goes back to a voter's point (`rewind` in `core/shard/recover.go`). The former voter's extra entries are given up with the rest, and stay on its disk.
+
+## Test
+`TestARecoveryEndsBesideADrainedNode` and `TestARecoveryTakesNoLaterEpochFromADrainedNode`. No model has the witness's rewind, since it decides only whether a recovery ends.
+
+## Cost
+None.
