@@ -28,7 +28,8 @@ type electorate struct {
 
 	ailments  ailments
 	restarted map[string]bool // Killed, and not caught up since.
-	lostData  map[string]bool // Of those, the ones whose disk went bad.
+	lostData  map[string]bool // Of those, the ones whose disk is empty or damaged,
+	old       map[string]bool // and the ones whose disk was rolled back.
 }
 
 // safeSpans returns the times, in order, for which the voters held a safe majority.
@@ -39,6 +40,7 @@ func safeSpans(voters []string, neverStandIn bool, actions []history.Fault, repo
 		ailments:     ailments{},
 		restarted:    map[string]bool{},
 		lostData:     map[string]bool{},
+		old:          map[string]bool{},
 	}
 	type event struct {
 		at    time.Duration
@@ -79,7 +81,9 @@ func (e *electorate) act(f history.Fault) {
 			continue
 		}
 		e.restarted[node] = true
-		if slices.Contains(diskFaults, f.Action) {
+		if f.Action == "rollback" {
+			e.old[node] = true
+		} else if slices.Contains(diskFaults, f.Action) {
 			e.lostData[node] = true
 		}
 	}
@@ -89,6 +93,7 @@ func (e *electorate) catchUp(node string) {
 	if e.ailments.runs(node) { // Otherwise the word came just as it was being killed.
 		delete(e.restarted, node)
 		delete(e.lostData, node)
+		delete(e.old, node)
 	}
 }
 
@@ -101,7 +106,7 @@ func (e *electorate) couldOwn(owner string) bool {
 	}
 	var reached, vouched []string
 	for _, node := range e.voters {
-		if !e.ailments.runs(node) || !e.ailments.linked(owner, node) {
+		if !e.ailments.runs(node) || !e.reaches(owner, node) {
 			continue
 		}
 		reached = append(reached, node)
@@ -109,13 +114,29 @@ func (e *electorate) couldOwn(owner string) bool {
 			vouched = append(vouched, node)
 		}
 	}
-	if len(reached) == len(e.voters) && len(e.lostData) == 0 {
+	if len(reached) == len(e.voters) && len(e.lostData) == 0 && !e.oldInTwoSites() {
 		return true // If every voter is up, they can elect an owner even after all have restarted.
 	}
 	if regions := history.North | history.South; e.neverStandIn && history.SitesOf(vouched)&regions != regions {
 		return false
 	}
 	return !e.restarted[owner] && 2*len(vouched) > len(e.voters)
+}
+
+// reaches reports whether frames get from one voter to another, directly or by way of a third.
+func (e *electorate) reaches(from, to string) bool {
+	relays := func(via string) bool {
+		return e.ailments.runs(via) && e.ailments.linked(from, via) && e.ailments.linked(via, to)
+	}
+	return e.ailments.linked(from, to) || slices.ContainsFunc(e.voters, relays)
+}
+
+func (e *electorate) oldInTwoSites() bool {
+	sites := map[history.Sites]bool{}
+	for node := range e.old {
+		sites[history.SiteOf(node)] = true
+	}
+	return len(sites) > 1
 }
 
 // longestWithin returns the longest unbroken part of s that lies within one of the spans.

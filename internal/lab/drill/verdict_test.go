@@ -33,21 +33,24 @@ func TestWhenASafeMajorityExists(t *testing.T) {
 	const s = time.Second
 	always := []span{{0, never}}
 	for story, want := range map[string][]span{
-		"kill north":                                  always,
-		"wipe north, start north":                     always,
-		"cut north:south":                             always,
-		"cut witness, kill north-1":                   always,
-		"slow north, thin south@5, kill witness":      always,
-		"kill north, kill witness":                    {{0, 2 * s}},
-		"kill north, cut witness>south, heal":         {{0, 2 * s}, {3 * s, never}},
-		"kill north, pause south-1, resume south":     {{0, 2 * s}, {3 * s, never}},
-		"cut north:south, kill north-1, kill south-1": {{0, 3 * s}},
+		"kill north":                                                     always,
+		"wipe north, start north":                                        always,
+		"cut north:south":                                                always,
+		"cut witness, kill north-1":                                      always,
+		"slow north, thin south@5, kill witness":                         always,
+		"kill north, kill witness":                                       {{0, 2 * s}},
+		"kill north, cut witness>south, heal":                            {{0, 2 * s}, {3 * s, never}},
+		"kill north, pause south-1, resume south":                        {{0, 2 * s}, {3 * s, never}},
+		"cut north:south, kill north-1, kill south-1":                    always, // The witness relays.
+		"cut north:south, kill north-1, kill south-1, cut south:witness": {{0, 4 * s}},
 		// A restarted voter counts only once it has caught up, or if every voter is up with its data.
 		"kill north, kill south-1, start south-1":                  {{0, 2 * s}},
 		"kill north, start north, kill south":                      {{0, 3 * s}},
 		"kill north-1, start north, caught-up north-1, kill south": always,
 		"kill north-1, caught-up north-1, start north, kill south": {{0, 4 * s}},
 		"kill north, kill south, start north, start south":         {{0, 2 * s}, {4 * s, never}},
+		"rollback north, kill south, start north, start south":     {{0, 2 * s}, {4 * s, never}},
+		"rollback north, rollback south, start north, start south": {{0, 2 * s}},
 		"wipe north, kill south, start north, start south":         {{0, 2 * s}},
 	} {
 		if got := spansOf(false, strings.Split(story, ", ")...); !slices.Equal(got, want) {
