@@ -1,4 +1,4 @@
-.PHONY: build release test-release test test-long test-integration race fuzz lint demo bench generate mutants model
+.PHONY: build release test-release test test-long test-integration race fuzz lint demo bench generate known-misses mutants model
 
 # The server's module and the SDK's two, api and client. The pattern ./... would leave those out.
 PACKAGES = github.com/kestrel-odds/homeward/...
@@ -57,6 +57,10 @@ bench: build
 
 generate:
 	go run github.com/bufbuild/buf/cmd/buf@v1.75.0 generate proto --template proto/buf.gen.yaml
+
+# Plays the whole matrix, and rewrites the list of the cells that miss a limit on time.
+known-misses: build
+	bin/homeward sim --matrix --known-misses .ci/known-misses --update
 
 # Plants bugs, one at a time. The simulator, or the test that a bug names, must catch each.
 mutants:

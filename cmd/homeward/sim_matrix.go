@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,7 @@ type matrixFlags struct {
 	only   string
 	cell   string
 	known  string
+	update bool
 	most   int
 }
 
@@ -37,7 +39,8 @@ func (m *matrixFlags) register(f *pflag.FlagSet) {
 	f.IntVar(&m.Sample, "sample", 1, "with --matrix, only one pair in so many")
 	f.IntVar(&m.Parts, "parts", 0, "with --matrix, share the cells among so many machines")
 	f.IntVar(&m.Part, "part", 1, "with --parts, the number of this machine, from 1")
-	f.StringVar(&m.known, "known-misses", "", "with --matrix, a `file` that names the cells whose misses do not fail the run")
+	f.StringVar(&m.known, "known-misses", "", "with --matrix, a `file` that lists the misses to expect: any other fails the run, and so does one that has gone")
+	f.BoolVar(&m.update, "update", false, "with --known-misses, rewrite the file's lines for the cells that are played")
 	f.IntVar(&m.most, "max-misses", 100, "with --known-misses, fail if more cells than this miss")
 	f.StringVar(&m.cell, "cell", "", "with --matrix, play this one cell")
 }
@@ -70,16 +73,37 @@ func (m *matrixFlags) run(ctx context.Context, out io.Writer, verbose bool) erro
 	if m.known != "" && len(failed) > m.most {
 		return fmt.Errorf("%d cells failed, and --max-misses allows %d", len(failed), m.most)
 	}
-	if failed = slices.DeleteFunc(failed, known.Excuse); m.known != "" {
-		fmt.Fprintf(out, "%d of those are not in %s\n", len(failed), m.known)
-		for _, r := range failed {
-			printCell(out, r)
-		}
+	if m.known != "" {
+		return cmp.Or(m.compare(out, known, results), ctx.Err())
 	}
 	if len(failed) > 0 {
 		return m.failed(failed[0].Cell)
 	}
 	return ctx.Err()
+}
+
+// compare fails unless every cell did just as the list says.
+func (m *matrixFlags) compare(out io.Writer, known sim.KnownMisses, results []sim.CellResult) error {
+	if m.update {
+		for _, r := range results {
+			known.Update(r)
+		}
+		if err := os.WriteFile(m.known, []byte(known.String()), 0o666); err != nil {
+			return err
+		}
+	}
+	surprises := slices.DeleteFunc(results, known.Expects)
+	fmt.Fprintf(out, "%d cells differ from %s\n", len(surprises), m.known)
+	for _, r := range surprises {
+		printCell(out, r)
+	}
+	if i := slices.IndexFunc(surprises, func(r sim.CellResult) bool { return !r.Passed() }); i >= 0 {
+		return m.failed(surprises[i].Cell)
+	}
+	if len(surprises) > 0 {
+		return errors.New("cells that are listed now pass: take them out with --update")
+	}
+	return nil
 }
 
 func (m *matrixFlags) knownMisses() (sim.KnownMisses, error) {
