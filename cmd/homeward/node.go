@@ -167,7 +167,7 @@ func newNodeRemove() *cobra.Command {
 		if err == nil || errors.Is(err, operate.ErrNoMember) && listed(f.clusterFlags, id) {
 			err = unconfigureNode(f.clusterFlags, id)
 		}
-		return args[0] + " has been removed. Stop it. Erase its folder once homeward status shows that every shard has every copy.", err
+		return args[0] + " has been removed. Stop it, and erase its folder once homeward status shows that every shard has every copy.", err
 	})
 	return cmd
 }
