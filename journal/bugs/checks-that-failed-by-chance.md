@@ -1,0 +1,23 @@
+# Checks that failed by chance, or could not fail
+
+**Mended.** CI failed now and then for no fault of the change, and passed some faults that it was credited with catching.
+
+## How it showed
+Beside other clusters, two runs in eight of the tests of real processes found a port taken. Seed 5008847 blamed a node for the simulator's own damage.
+
+## Cause
+- Tests closed a free port, and bound it later.
+- The simulator did not sync an index that it copied.
+- A test of `recover` had 1.8 s for three kills and a start. The test of the alerts did not allow for busy cores.
+- The list of the matrix's known misses was of patterns, which covered 390 cells for 76 misses.
+- A drill saw no safe majority where a relay completed one, or beside one site's old disks, and so excused any wait there.
+- Nothing held the 250 ms, or noticed a stale OpenAPI description.
+
+## Fix
+Ports stay reserved until their test ends, and the copy is synced. The test of `recover` has a lease that begins when it first looks. The list names cells and their misses, and the drill knows both kinds of majority.
+
+## Test
+`TestRecoverDoesNotBelieveAnOwnerUntilItsLeaseHasRunOut`, `TestACellMustMissJustWhatIsListed`, `TestWhenASafeMajorityExists` and `TestMarketsThatStayDoNotWaitForARegionsDeath`.
+
+## Cost
+A change of timing needs `make known-misses`. A cell of the matrix still ends after 20 s, so it cannot tell a long stall from one without end.
