@@ -15,7 +15,7 @@ A market that is open or suspended is never evicted, and every creation was admi
 Each home region may have 1,000,000 markets that are open or suspended, in equal parts for its shards. Beyond that the owner refuses a creation with `resource_exhausted`, and says to close markets.
 That is no record, so the same request succeeds later, and replicas apply what they did before.
 
-A node's filters share 2 GiB, in equal parts for its shards. A new layer may take half of what is left, so one flooded market leaves room for the others. A filter that may not grow takes its keys all the same.
+A node's filters share 2 GiB. Equal parts for its 48 shards would have slowed one hot market from its six millionth bet on. A new layer may take half of what is left, so one flooded market leaves room for the others. A filter that may not grow takes its keys all the same.
 It then has more false positives, each of which costs a search of the disk, and never a wrong answer. Dropping its old layers instead would have sent *every* new bet to the disk at once.
 
 ## Test
@@ -24,4 +24,4 @@ It then has more false positives, each of which costs a search of the disk, and 
 
 ## Cost
 
-A token that fills a shard with markets keeps others from creating any there, until those are closed. A shard whose filters have spent their part decides new bets more slowly. How much more was not measured.
+A token that fills a shard with markets keeps others from creating any there, until those are closed. A node whose filters have spent their room, which takes some 400 million bets on markets that are still open, decides new bets more slowly. How much more was not measured.

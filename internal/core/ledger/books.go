@@ -127,7 +127,7 @@ func (l *Ledger) evict() {
 			bs.enqueue(b)
 		default:
 			bs.table.Remove(b.hash, b)
-			l.filters.room += b.keys.size()
+			l.filters.refund(b.keys.size())
 			bs.evictedUpTo = max(bs.evictedUpTo, b.applied.entry)
 		}
 	}

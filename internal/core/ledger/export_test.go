@@ -6,8 +6,8 @@ func (l *Ledger) MarketsInMemory() int { return l.books.table.Len() }
 // LastReason lets a test go through every reason, including any that is added later.
 const LastReason = lastReason
 
-// FilterRoom returns what is left of Tuning.FilterBytes.
-func (l *Ledger) FilterRoom() int { return l.filters.room }
+// NewRoom returns a Room of so many bytes.
+func NewRoom(bytes int64) Room { return new(ownRoom(bytes)) }
 
 // FilterBytes returns the size of all the books' filters.
 func (l *Ledger) FilterBytes() (n int) {

@@ -168,8 +168,8 @@ type Tuning struct {
 	// CachedTotals bounds the accounts' totals that stay in memory after they are saved.
 	// A node holds all its ledgers together to the same bound.
 	CachedTotals int
-	// FilterBytes bounds the markets' filters, beyond a first layer for each. Zero means no bound.
-	FilterBytes int
+	// FilterRoom bounds the markets' filters, beyond a first layer for each. Nil means no bound.
+	FilterRoom Room
 	// KeysPerBlock is how many keys share 64 bytes of a market's filter. It must be positive.
 	KeysPerBlock int
 	// IgnoredHashBits are cleared in tags and in markets' hashes. Tests set them to cause collisions.

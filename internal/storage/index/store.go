@@ -36,6 +36,8 @@ type Store struct {
 	room     atomic.Pointer[space.Space] // As of the last Scrub.
 	scrubber scrubber
 
+	filterRoom atomic.Int64 // What the ledgers have left of Tuning.FilterBytes.
+
 	mu     sync.Mutex
 	shards []*shardIndex
 }
@@ -48,6 +50,7 @@ func Open(dir string, o Options) (*Store, error) {
 		return nil, fmt.Errorf("opening the index: %w", err)
 	}
 	s := &Store{Options: o, dir: dir, pages: pages, tasks: background.NewGroup(o.Runner)}
+	s.filterRoom.Store(int64(o.Tuning.FilterBytes))
 	s.room.Store(new(space.Of(o.FS, dir)))
 	for tier := range s.queues {
 		q := &s.queues[tier]
