@@ -1039,6 +1039,13 @@ definitions:
         description: Unless it is ready, why not.
       speed:
         $ref: '#/definitions/Speed'
+      mayBeOld:
+        type: array
+        items:
+          type: string
+        description: |-
+          The shards whose replicas here have neither caught up nor retired since it started, even
+          if they have moved away. Its disk may be an old one, so those do not have every copy.
       protocol:
         $ref: '#/definitions/Protocol'
   Grant:

@@ -106,3 +106,13 @@ func TestWithEveryNodeUpRecoveryIsAdvisedOnlyIfAReplicaAsks(t *testing.T) {
 		}
 	}
 }
+
+func TestAShardLacksACopyUntilAFormerVoterHasRetired(t *testing.T) {
+	statuses := statusesOf(func(w *world) { w.Names = append(w.Names, "south-3") })
+	former := statuses[len(statuses)-1]
+	former.Replicas = nil // They are dormant.
+	former.MayBeOld = []string{"south/0"}
+	if s := Of(statuses...); !s.Shards[0].Redundant || s.Shards[1].Redundant {
+		t.Errorf("the shards are %+v", s.Shards)
+	}
+}

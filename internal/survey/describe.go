@@ -69,6 +69,8 @@ func (s Shard) State() string {
 func (n *Node) Notes() (notes []string) {
 	if n.Unvouched > 0 {
 		notes = append(notes, words.Count(n.Unvouched, "replica")+" not yet vouched for")
+	} else if count := len(n.status.GetMayBeOld()); count > 0 {
+		notes = append(notes, words.Count(count, "former replica")+" not yet retired")
 	}
 	if c := n.CatchingUp; c != nil {
 		notes = append(notes, fmt.Sprintf("%s catching up, %d%% (%d of %d entries)", words.Count(c.Replicas, "replica"), 100*c.Have/c.Want, c.Have, c.Want))

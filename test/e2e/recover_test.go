@@ -231,3 +231,26 @@ func (c *cluster) awaitEveryCopy() {
 		return mentions(out, "4 have every copy")
 	})
 }
+
+// South-1 has been drained, and comes back on an old disk, out of its peers' reach. If the status showed every
+// copy, the witness's disk could go bad next, and the founders could start a second ledger.
+func TestADrainedNodesOldDiskCountsUntilItHasRetired(t *testing.T) {
+	skipIfShort(t)
+	c := startSmall(t, rig.Options{Nodes: 1, Copies: 1, Spares: 1})
+	c.fault("snapshot", "south-1")
+	c.operate("node add south-2")
+	c.operate("node drain south-1")
+	c.learnMembers()
+	c.awaitEveryCopy()
+
+	c.fault("rollback", "south-1")
+	c.fault("cut", "south-1")
+	c.fault("start", "south-1")
+	c.awaitStatus("south-1", "to answer", func(s *pb.GetStatusResponse) bool { return s.GetDisk().GetVerified() })
+	await(t, "the status to count that disk", func() error {
+		out, _ := harness.Homeward(t, on(c.options.Dir, "status")...)
+		return mentions(out, "4 of 4 nodes answer", "4 of 4 shards take bets, and 0 have every copy")
+	})
+	c.fault("heal", "south-1")
+	c.awaitEveryCopy()
+}

@@ -227,8 +227,11 @@ type GetStatusResponse struct {
 	// Its stand_in_after is "never", so its shards take bets only while both regions run.
 	NeverStandsIn bool `protobuf:"varint,16,opt,name=never_stands_in,json=neverStandsIn,proto3" json:"never_stands_in,omitempty"`
 	// Unless it is ready, why not.
-	NotReady      string    `protobuf:"bytes,17,opt,name=not_ready,json=notReady,proto3" json:"not_ready,omitempty"`
-	Speed         *Speed    `protobuf:"bytes,18,opt,name=speed,proto3" json:"speed,omitempty"`
+	NotReady string `protobuf:"bytes,17,opt,name=not_ready,json=notReady,proto3" json:"not_ready,omitempty"`
+	Speed    *Speed `protobuf:"bytes,18,opt,name=speed,proto3" json:"speed,omitempty"`
+	// The shards whose replicas here have neither caught up nor retired since it started, even
+	// if they have moved away. Its disk may be an old one, so those do not have every copy.
+	MayBeOld      []string  `protobuf:"bytes,24,rep,name=may_be_old,json=mayBeOld,proto3" json:"may_be_old,omitempty"`
 	Protocol      *Protocol `protobuf:"bytes,30,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -386,6 +389,13 @@ func (x *GetStatusResponse) GetNotReady() string {
 func (x *GetStatusResponse) GetSpeed() *Speed {
 	if x != nil {
 		return x.Speed
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetMayBeOld() []string {
+	if x != nil {
+		return x.MayBeOld
 	}
 	return nil
 }
@@ -1430,7 +1440,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x19homeward/v1/cluster.proto\x12\vhomeward.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x18homeward/v1/origin.proto\"3\n" +
 	"\x10GetStatusRequest\x12\x1f\n" +
 	"\vroutes_only\x18\x01 \x01(\bR\n" +
-	"routesOnly\"\xb2\x05\n" +
+	"routesOnly\"\xd0\x05\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x18\n" +
@@ -1450,7 +1460,9 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x06origin\x18\x0f \x01(\v2\x13.homeward.v1.OriginR\x06origin\x12&\n" +
 	"\x0fnever_stands_in\x18\x10 \x01(\bR\rneverStandsIn\x12\x1b\n" +
 	"\tnot_ready\x18\x11 \x01(\tR\bnotReady\x12(\n" +
-	"\x05speed\x18\x12 \x01(\v2\x12.homeward.v1.SpeedR\x05speed\x121\n" +
+	"\x05speed\x18\x12 \x01(\v2\x12.homeward.v1.SpeedR\x05speed\x12\x1c\n" +
+	"\n" +
+	"may_be_old\x18\x18 \x03(\tR\bmayBeOld\x121\n" +
 	"\bprotocol\x18\x1e \x01(\v2\x15.homeward.v1.ProtocolR\bprotocol\"U\n" +
 	"\bProtocol\x12\x19\n" +
 	"\bin_force\x18\x01 \x01(\rR\ainForce\x12\x16\n" +

@@ -106,6 +106,17 @@ func (m *GetStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if len(m.MayBeOld) > 0 {
+		for iNdEx := len(m.MayBeOld) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.MayBeOld[iNdEx])
+			copy(dAtA[i:], m.MayBeOld[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MayBeOld[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if m.Speed != nil {
 		size, err := m.Speed.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1253,6 +1264,12 @@ func (m *GetStatusResponse) SizeVT() (n int) {
 		l = m.Speed.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.MayBeOld) > 0 {
+		for _, s := range m.MayBeOld {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.Protocol != nil {
 		l = m.Protocol.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2232,6 +2249,38 @@ func (m *GetStatusResponse) UnmarshalVT(dAtA []byte) error {
 			if err := m.Speed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 24:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeOld", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MayBeOld = append(m.MayBeOld, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {

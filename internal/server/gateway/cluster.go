@@ -45,6 +45,7 @@ func (s *Server) status(routesOnly bool) *pb.GetStatusResponse {
 	}
 	if !routesOnly {
 		m.Replicas = each(status.Replicas, encodeReplica)
+		m.MayBeOld = each(status.MayBeOld, topology.ShardID.String)
 		m.Peers = each(status.Peers, encodePeer)
 		m.Protocol = s.encodeProtocol(protocol.Oldest, protocol.Newest)
 		m.Disk = encodeDisk(status.Disk)
