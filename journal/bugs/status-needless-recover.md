@@ -16,7 +16,7 @@ With every node up it advises the command only if a replica asks for it. The rep
 
 ## Test
 
-`TestWithEveryNodeUpRecoveryIsAdvisedOnlyIfAReplicaAsks`.
+`TestWithEveryNodeUpRecoveryIsAdvisedOnlyIfAReplicaAsks`. The simulator now puts its nodes' statuses through the code of `homeward status`, and judges the advice (`referee_advice.go`).
 
 ## Cost
 

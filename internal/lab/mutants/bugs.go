@@ -41,6 +41,7 @@ var caughtBy = map[string]tests{
 	"Keep a change of members that was replaced":          {"core/shard", "TestABootFindsThe"},
 	"Use old entries that were replaced after their read": {"core/shard", "TestEntriesThatWereReplacedAfter"},
 	"Accept loss in shards that nobody was warned of":     {"core/shard", "TestAReplicaAcceptsLoss"},
+	"Let a node that was given up win by its higher era":  {"lab/sim", "TestANodeThatWasGivenUp"},
 	"Count an old disk as intact in a recovery":           {"core/lease", "TestMandates"},
 
 	"Wait for a command's caller that has given up":  {"server/driver", "TestACommandCanEndAfter"},
@@ -438,6 +439,16 @@ var bugs = []bug{
 		"Accept loss in shards that nobody was warned of", "core/shard/election.go",
 		"= p.For(e.cfg.Shard), now",
 		"= p, now",
+	},
+	{
+		"Let a node that was given up win by its higher era", "core/shard/recover.go",
+		"return !found",
+		"return !found && false",
+	},
+	{
+		"Advise a recovery that no replica asks for", "survey/cure.go",
+		"case asking.Replica == nil:",
+		"case asking.Replica == nil && len(targets) == 0:",
 	},
 	{
 		"Count an old disk as intact in a recovery", "core/lease/mandate.go",

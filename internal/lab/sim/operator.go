@@ -24,6 +24,7 @@ type operator struct {
 	joining  []topology.NodeID // Started, and not yet added.
 	changing int               // Changes that it has yet to hear the outcome of.
 	tokens   int               // How many it has created.
+	advice   advice
 }
 
 // listed returns the nodes in the operator's copy of the configuration file.
@@ -175,6 +176,7 @@ func (o *operator) attend() {
 	if slices.ContainsFunc(members, func(n *machine) bool { return !n.up() }) {
 		return // One has stopped by itself, and will be started again.
 	}
+	o.judgeAdvice(members)
 	var named []*machine
 	for _, ref := range o.referees {
 		if o.now-ref.ledAt < time.Second { // It may only be between owners.

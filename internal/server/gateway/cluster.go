@@ -27,16 +27,27 @@ func (s clusterService) GetStatus(_ context.Context, req *connect.Request[pb.Get
 }
 
 func (s *Server) status(routesOnly bool) *pb.GetStatusResponse {
-	status := s.backend.Status()
-	m := &pb.GetStatusResponse{
-		Node:          s.self.String(),
-		Ready:         status.Ready,
-		Cluster:       s.config.Cluster,
-		ShardsPerHome: uint32(s.config.Shards),
-		Copies:        uint32(s.config.Copies),
-		Routes:        each(status.Routes, encodeRoute),
+	m := EncodeStatus(s.backend.Status(), routesOnly)
+	m.Node = s.self.String()
+	m.Cluster = s.config.Cluster
+	m.ShardsPerHome = uint32(s.config.Shards)
+	m.Copies = uint32(s.config.Copies)
+	m.Release = version.String()
+	if !routesOnly {
+		m.Protocol = s.encodeProtocol(protocol.Oldest, protocol.Newest)
+		m.NeverStandsIn = s.config.StandInAfter == 0
 	}
-	m.RegistryPosition, m.Boot, m.Release = status.Registry.Position, uint64(status.Boot), version.String()
+	return m
+}
+
+// EncodeStatus returns the part of a node's answer that does not come from its configuration or its release.
+func EncodeStatus(status node.Status, routesOnly bool) *pb.GetStatusResponse {
+	m := &pb.GetStatusResponse{
+		Ready:            status.Ready,
+		Routes:           each(status.Routes, encodeRoute),
+		RegistryPosition: status.Registry.Position,
+		Boot:             uint64(status.Boot),
+	}
 	if status.Emptied != 0 {
 		m.Emptied = status.Emptied.String()
 	}
@@ -47,11 +58,9 @@ func (s *Server) status(routesOnly bool) *pb.GetStatusResponse {
 		m.Replicas = each(status.Replicas, encodeReplica)
 		m.MayBeOld = each(status.MayBeOld, topology.ShardID.String)
 		m.Peers = each(status.Peers, encodePeer)
-		m.Protocol = s.encodeProtocol(protocol.Oldest, protocol.Newest)
 		m.Disk = encodeDisk(status.Disk)
 		m.Speed = encodeSpeed(status.Condition)
 		m.NotReady = status.NotReady
-		m.NeverStandsIn = s.config.StandInAfter == 0
 		m.Origin = decodeOrigin(status.Origin)
 	}
 	return m
