@@ -1,5 +1,6 @@
 // A wallet that reserves funds, places a bet through the Go SDK, and resolves it
-// when in doubt. It reads one bet a line: side, selection, price and stake.
+// when in doubt. It reads one bet a line: side, selection, price and stake. A fifth word is
+// the id of its slip, which is otherwise drawn. To repeat such a line is to click twice.
 //
 //	echo back 1 250 1000 | go run ./examples/go .homeward/cluster.json north.final ana
 package main
@@ -10,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 
 	"github.com/kestrel-odds/homeward/client"
 )
@@ -61,6 +63,10 @@ func parse(line string) (bet client.Bet, err error) {
 	bet.Side = map[string]client.Side{"back": client.Back, "lay": client.Lay}[side]
 	if err != nil || bet.Side == 0 || bet.Price < 101 || bet.Stake < 1 || bet.Stake > maxStake {
 		return bet, fmt.Errorf("%q is not a bet: write one like \"back 1 250 1000\"", line)
+	}
+	bet.RequestID = client.NewRequestID()
+	if words := strings.Fields(line); len(words) > 4 {
+		bet.RequestID = words[4]
 	}
 	return bet, nil
 }

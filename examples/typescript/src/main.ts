@@ -1,8 +1,10 @@
 // A wallet that reserves funds, places a bet through a stock Connect client, and resolves
-// it when in doubt. It reads one bet a line: side, selection, price and stake.
+// it when in doubt. It reads one bet a line: side, selection, price and stake. A fifth word is
+// the id of its slip, which is otherwise drawn. To repeat such a line is to click twice.
 //
 //   npm ci && npm run build
 //   echo back 1 250 1000 | npm start -- ../../.homeward/cluster.json north.final ana
+import { randomUUID } from "node:crypto";
 import { createInterface } from "node:readline";
 import { Side } from "./gen/homeward/v1/record_pb.js";
 import { Homeward, type Terms } from "./homeward.js";
@@ -15,11 +17,11 @@ if (account === undefined) throw new Error("give a cluster.json, a market and an
 
 const wallet = new Wallet(new Homeward(clusterFile), account, funds);
 for await (const line of createInterface({ input: process.stdin })) {
-  await wallet.bet(market, parse(line));
+  await wallet.bet(market, line.split(" ")[4] ?? randomUUID(), parse(line));
 }
 
 function parse(line: string): Terms {
-  const [, side, selection, price, stake] = /^(back|lay) (\d+) (\d+) (\d+)$/.exec(line) ?? [];
+  const [, side, selection, price, stake] = /^(back|lay) (\d+) (\d+) (\d+)(?: \S+)?$/.exec(line) ?? [];
   if (side === undefined || Number(price) < 101) throw new Error(`"${line}" is not a bet: write one like "back 1 250 1000"`);
   return { side: side === "back" ? Side.BACK : Side.LAY, selection: Number(selection), price: Number(price), stake: BigInt(stake) };
 }

@@ -1,4 +1,3 @@
-import { randomUUID } from "node:crypto";
 import { Outcome, type Record, Side } from "./gen/homeward/v1/record_pb.js";
 import { type Homeward, type Key, type Terms, undecided } from "./homeward.js";
 
@@ -9,6 +8,7 @@ const patienceMs = 400;
 // settle are each one database transaction, and after a crash you resolve every hold that is left.
 export class Wallet {
   private readonly holds = new Map<string, bigint>(); // Money that a bet may or may not have taken.
+  private readonly settled = new Set<string>(); // Keys whose hold has ended. None is ever reserved again.
   private staked = 0n; // Money that accepted bets took.
 
   constructor(
@@ -18,9 +18,10 @@ export class Wallet {
   ) {}
 
   // Returns once the bet's money is either staked or available again. After an error it may still be held.
-  async bet(market: string, terms: Terms): Promise<void> {
+  // The request id is the slip's, so both clicks of a double click have the same.
+  async bet(market: string, requestId: string, terms: Terms): Promise<void> {
     // The key is stored before the bet is sent, so that no crash can leave a bet that we do not know of.
-    const key = { market, account: this.account, requestId: randomUUID() };
+    const key = { market, account: this.account, requestId };
     if (!this.reserve(key, liability(terms))) return;
 
     let record: Record;
@@ -39,21 +40,26 @@ export class Wallet {
   }
 
   private reserve(key: Key, amount: bigint): boolean {
+    if (this.holds.has(nameOf(key)) || this.settled.has(nameOf(key))) {
+      this.show(key, "repeated"); // A second click. The first has the bet in hand, and its money.
+      return false;
+    }
     if (amount > this.available) {
       this.show(key, "no-funds");
       return false;
     }
     this.available -= amount;
-    this.holds.set(key.requestId, amount);
+    this.holds.set(nameOf(key), amount);
     this.show(key, "reserved");
     return true;
   }
 
   // Ends a hold. A record's liability is what it took: nothing, unless it was accepted.
   private settle(key: Key, outcome: string, taken: bigint): void {
-    const held = this.holds.get(key.requestId);
+    const held = this.holds.get(nameOf(key));
     if (held === undefined) return; // The same record may come twice, and must count once.
-    this.holds.delete(key.requestId);
+    this.holds.delete(nameOf(key));
+    this.settled.add(nameOf(key));
     this.available += held - taken;
     this.staked += taken;
     this.show(key, outcome);
@@ -63,6 +69,11 @@ export class Wallet {
     const held = [...this.holds.values()].reduce((sum, amount) => sum + amount, 0n);
     console.log(`${key.requestId} ${what.padEnd(8)} available=${this.available} held=${held} staked=${this.staked}`);
   }
+}
+
+// A wallet has one account, so this names a key.
+function nameOf({ market, requestId }: Key): string {
+  return `${market}/${requestId}`;
 }
 
 // The most that a bet can lose.

@@ -3,6 +3,7 @@
 package examples
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -64,6 +65,16 @@ func tryWallet(t *testing.T, command ...string) {
 	w.reach("accepted", func() string { return w.bet("lay 2 333 7") })
 	w.reach("rejected", func() string { return w.bet("back 4 250 1000") })
 	w.reach("no-funds", func() string { return w.bet("lay 1 100000 1000") })
+
+	// The second click is on the same slip, so the ledger has one bet.
+	slips := 0
+	w.reach("accepted", func() string {
+		slips++
+		click := fmt.Sprint("back 1 250 100 slip-", slips)
+		first := w.bet(click)
+		w.bet(click)
+		return first
+	})
 
 	// The owner takes this bet, and cannot answer until it has a second site.
 	w.reach("accepted", func() string {

@@ -94,7 +94,7 @@ func (w *wallet) next() (what string) {
 	if w.available+w.held+w.staked != funds {
 		w.t.Fatalf("that does not add up to %d", funds)
 	}
-	if what != "no-funds" {
+	if what != "no-funds" && what != "repeated" {
 		w.outcomes[id] = what
 	}
 	return what
