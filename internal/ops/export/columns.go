@@ -2,7 +2,10 @@ package export
 
 import (
 	"fmt"
+	"math/big"
 	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/kestrel-odds/homeward/client"
 )
@@ -20,7 +23,7 @@ var columns = []string{
 const firstColumns = 19
 
 // appendRow appends a record's value for each column: a string, an int64, a bool, a
-// time.Time, or nil where the column does not apply.
+// time.Time, a namedVersion, or nil where the column does not apply.
 func appendRow(row []any, r *client.Record) []any {
 	row = append(row, r.Market, int64(r.Position), int64(r.Epoch), unlessZero(r.Account), unlessZero(r.RequestId),
 		word(r.Outcome, "OUTCOME_"), word(r.Reason, "REASON_"), r.Liability, r.DecidedAt.AsTime())
@@ -39,7 +42,21 @@ func appendRow(row []any, r *client.Record) []any {
 	} else {
 		row = append(row, nil, nil, nil, nil)
 	}
-	return append(row, unlessZero(int64(r.MarketVersion)), unlessZero(r.AskedBy), unlessZero(r.Blanket))
+	return append(row, unlessZero(namedVersion(r.MarketVersion)), unlessZero(r.AskedBy), unlessZero(r.Blanket))
+}
+
+// namedVersion is a version that a client named. Earlier releases recorded any 64-bit number.
+type namedVersion uint64
+
+// NumericValue implements pgtype.NumericValuer.
+func (v namedVersion) NumericValue() (pgtype.Numeric, error) {
+	return pgtype.Numeric{Int: new(big.Int).SetUint64(uint64(v)), Valid: true}, nil
+}
+
+// Int64Value implements pgtype.Int64Valuer, for the bigint column that earlier releases made. A number
+// that is too large for it wraps, since an error would stop the export at that record for ever.
+func (v namedVersion) Int64Value() (pgtype.Int8, error) {
+	return pgtype.Int8{Int64: int64(v), Valid: true}, nil
 }
 
 func unlessZero[T comparable](value T) any {

@@ -34,7 +34,7 @@ CREATE TABLE records (
     max_stake     bigint,
     max_liability bigint,
     -- The version that a change named, as a reopen must.
-    market_version bigint,
+    market_version numeric(20),
     asked_by      text,    -- The name of the token that asked for a change.
     blanket       boolean, -- True for a suspension of every market, and otherwise null.
     PRIMARY KEY (market, position)

@@ -63,6 +63,8 @@ func appendCSV(text []byte, row []any) []byte {
 			text = append(text, value...)
 		case int64:
 			text = strconv.AppendInt(text, value, 10)
+		case namedVersion:
+			text = strconv.AppendUint(text, uint64(value), 10)
 		case bool:
 			text = strconv.AppendBool(text, value)
 		case time.Time:

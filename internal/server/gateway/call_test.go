@@ -141,6 +141,7 @@ func TestBadRequestsNeverReachTheBackend(t *testing.T) {
 		{"BetService/GetBet", ``, "market"},
 		{"MarketService/SetMarketStatus", `{"market":"north.a","requestId":"s","status":258}`, "status is 258"},
 		{"MarketService/SetMarketStatus", `{"market":"north.a","requestId":"s","status":"MARKET_STATUS_OPEN"}`, "marketVersion"},
+		{"MarketService/SetMarketStatus", `{"market":"north.a","requestId":"s","status":2,"marketVersion":"9223372036854775808"}`, "marketVersion"},
 		{"MarketService/ReadMarket", `{"market":"north.a","limit":1001}`, "limit"},
 		{"MarketService/ReadMarket", `{"market":"north.a","consistency":3}`, "consistency"},
 		{"MarketService/CreateMarkets", `{}`, "from 1 to"},

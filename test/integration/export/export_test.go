@@ -4,6 +4,8 @@ package export
 import (
 	"bytes"
 	"cmp"
+	"fmt"
+	"math"
 	"os/exec"
 	"strings"
 	"syscall"
@@ -18,6 +20,7 @@ import (
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/lab/load"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/internal/ops/export"
 	"github.com/kestrel-odds/homeward/test/harness"
 )
 
@@ -232,4 +235,24 @@ func (db *database) mustNoticeTampering() {
 		_, err = db.conn.Exec(db.t.Context(), "ROLLBACK")
 		harness.Must(db.t, err)
 	}
+}
+
+func TestAHugeMarketVersionIsStoredAsItWasNamed(t *testing.T) {
+	db := startPostgres(t)
+	write := func(position uint64) {
+		sink, err := export.ToPostgres(t.Context(), db.url, "homeward")
+		harness.Must(t, err)
+		defer sink.Close()
+		rejected := &client.Record{Market: "north.a", Position: position, Outcome: client.Rejected, DecidedAt: timestamppb.Now(), MarketVersion: math.MaxUint64}
+		harness.Must(t, sink.Write(t.Context(), []*client.Record{rejected}, fmt.Sprint(position)))
+	}
+	write(1)
+	if db.number("SELECT count(*) FROM homeward.records WHERE market_version = 18446744073709551615") != 1 {
+		t.Error("the table has another version")
+	}
+
+	// The column that earlier releases made cannot hold it. That must not stop the export.
+	_, err := db.conn.Exec(t.Context(), "ALTER TABLE homeward.records ALTER market_version TYPE bigint USING NULL")
+	harness.Must(t, err)
+	write(2)
 }
