@@ -49,15 +49,14 @@ when a node had missed the copy. The registry is as durable as a bet, and its hi
 every admin token would be the loss of the cluster. Its name comes from its hash, so that reordering the list cannot undo a
 revocation.
 
-A node that was cut off could also [pass on what a revoked token had sent](bugs/revoked-admin-makes-an-heir.md). It now holds its tokens under a lease.
-
 **A node on an old disk knows old tokens.** It would accept a revoked one, and tell a new one `unauthenticated`, which is
 final. So it answers `unavailable` until it has asked the registry's owner. If that one shard is stopped, two seconds of
 agreement with peers that are under some lease will do. The word of one pulse was not enough: see [the second check](second-check.md). It has no
-route for a bet before that anyway. We did not make a running node refuse tokens when it is cut off: it can commit nothing,
-and local reads are meant to outlast a cut. The price is that it may honour a revoked token for those. It used to call a new
+route for a bet before that anyway. We did not make a running node refuse tokens for reads when it is cut off:
+local reads are meant to outlast a cut. The price is that it may honour a revoked token for those. It used to call a new
 token `unauthenticated` too, while the same bet could be committing elsewhere. It now asks the registry's owner first: see
-[the second check](second-check.md).
+[the second check](second-check.md). We also believed that such a node could commit nothing, but it [passed on what it held](bugs/revoked-admin-makes-an-heir.md)
+when the cut healed. It now takes writes only under a lease on its tokens.
 
 **A stream is checked every 200 ms,** and not for each message. That costs a bet nothing, and also ends a feed that only
 listens. It ends as `unavailable`: `unauthenticated` promises that nothing was recorded, and bets in flight may have been.

@@ -18,7 +18,7 @@ A token was judged once, on the headers, by the registry that the node happened 
 
 A lease from the registry's owner alone would be simpler, but every shard would then stop with that one. A check at each shard's owner would need a new version of the protocol, and the owner too can be behind.
 
-`recover` still goes by the tokens that a node last knew. A node cannot tell a dead cluster from one that it is cut off from, and in a dead one nobody can renew a lease.
+`recover` [still goes by the tokens that a node last knew](revoked-admin-permits-a-recovery.md).
 The lease trusts the node's two clocks not to stand still together, and it counts majorities of the replicas that the node's own registry names.
 
 ## Test

@@ -18,6 +18,23 @@ func (c *cluster) newToken(name, role string) (secret string) {
 	return words[len(words)-1]
 }
 
+// sendAs returns once a call is in the node's socket. The function that it returns waits for the answer.
+func (c *cluster) sendAs(token, node, method, body string) func() (status int, answer []byte) {
+	conn, err := net.Dial("tcp", strings.TrimPrefix(c.node(node).URL, "http://"))
+	must(c.t, err)
+	c.t.Cleanup(func() { conn.Close() })
+	_, err = fmt.Fprintf(conn, "POST /homeward.v1.%s HTTP/1.1\r\nHost: n\r\nContent-Type: application/json\r\n"+
+		"Authorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", method, token, len(body), body)
+	must(c.t, err)
+	return func() (int, []byte) {
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		must(c.t, err)
+		answer, err := io.ReadAll(response.Body)
+		must(c.t, err)
+		return response.StatusCode, answer
+	}
+}
+
 func TestARevokedTokenChangesNothingThroughANodeThatMissedIt(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it waits for leases to run out")
@@ -29,24 +46,16 @@ func TestARevokedTokenChangesNothingThroughANodeThatMissedIt(t *testing.T) {
 			c.fault(fault, "south-2")
 			c.operate("token revoke stolen", "Revoked stolen")
 
-			answers := map[string]*bufio.Reader{}
+			answers := map[string]func() (int, []byte){}
 			for method, body := range map[string]string{
 				placeBet:                    fmt.Sprintf(`{"market":%q,"account":"ana","requestId":"late","bet":{"selection":1,"side":"SIDE_BACK","price":250,"stake":"100"}}`, derby),
 				"AccessService/CreateToken": `{"token":{"name":"heir","role":"admin"}}`,
 			} {
-				conn, err := net.Dial("tcp", strings.TrimPrefix(c.node("south-2").URL, "http://"))
-				must(t, err)
-				defer conn.Close()
-				_, err = fmt.Fprintf(conn, "POST /homeward.v1.%s HTTP/1.1\r\nHost: n\r\nContent-Type: application/json\r\n"+
-					"Authorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", method, stolen, len(body), body)
-				must(t, err)
-				answers[method] = bufio.NewReader(conn)
+				answers[method] = c.sendAs(stolen, "south-2", method, body)
 			}
 			c.fault(cure[0], cure[1])
-			for method, in := range answers {
-				response, err := http.ReadResponse(in, nil)
-				must(t, err)
-				if body, _ := io.ReadAll(response.Body); response.StatusCode == http.StatusOK {
+			for method, answer := range answers {
+				if status, body := answer(); status == http.StatusOK {
 					t.Errorf("%s got %s", method, body)
 				}
 			}

@@ -14,6 +14,7 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
@@ -181,4 +182,15 @@ func TestARevocationThatSomeShardMayIgnoreDoesNotSucceed(t *testing.T) {
 	h.createToken("stolen", roleBets)
 	h.OutOfTouch.Store(true)
 	wantError(t, h.manage("RevokeToken", `{"name":"stolen"}`), "unavailable", "is recorded, but")
+}
+
+func TestANodeThatMayHaveMissedARevocationPermitsNoRecovery(t *testing.T) {
+	if knownissue.StillFails(t, "revoked-admin-permits-a-recovery", "the node took the permission") {
+		return
+	}
+	h := start(t, hold)
+	h.OutOfTouch.Store(true)
+	if r := h.post("ClusterService/Recover", `{"without":["south-1"]}`); r.StatusCode == http.StatusOK {
+		t.Error("the node took the permission, from a token that may have been revoked")
+	}
 }
