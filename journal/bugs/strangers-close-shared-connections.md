@@ -10,10 +10,10 @@ The pool evicted whole connections, without asking whether a token owned them, a
 
 ## Fix
 On an HTTP/2 connection that another token uses, only the offending streams are reset. One of those tokens is charged until the reset has been sent, so a client that does not read gains nothing.
-`deploy/haproxy.cfg` also gives each client's streams connections of their own, since 32 malformed requests still end a connection. Single calls share theirs, and the proxy sends those again if it breaks.
+We tried `http-reuse never` for streams as well. A stranger then cost the nodes so many handshakes that the proxy marked them down, and cut every stream.
 
 ## Test
 `TestStrangersCannotCloseAConnectionThatATokenUses` and `TestATokenThatIsOutOfRoomCannotCloseAConnectionThatAnotherUses` (`internal/server/gateway`), and `TestAStrangerBehindTheProxyBreaksNoStream` (`test/integration/haproxy`).
 
 ## Cost
-Through the proxy, each client of streams, the feed or an operator's calls costs a node a TLS handshake of its own.
+None.

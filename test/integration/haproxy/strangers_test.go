@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"sync"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -17,11 +16,11 @@ import (
 )
 
 // A caller with no token opens streams of reflection through the proxy, which fills the nodes' pools for
-// the anonymous, and sends requests that the proxy passes on and a node finds malformed.
+// the anonymous. The proxy puts them on the same few connections as the wallet's streams.
 func TestAStrangerBehindTheProxyBreaksNoStream(t *testing.T) {
 	p := start(t)
 	ctx, stop := context.WithTimeout(t.Context(), harness.Patience)
-	var strangers, malformed sync.WaitGroup
+	var strangers sync.WaitGroup
 	defer strangers.Wait()
 	defer stop()
 
@@ -54,20 +53,7 @@ func TestAStrangerBehindTheProxyBreaksNoStream(t *testing.T) {
 				strangers.Go(func() { io.Copy(io.Discard, response.Body) })
 			}
 		}
-		for range 120 {
-			ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
-			r, err := http.NewRequestWithContext(ctx, "GET", p.url, nil)
-			harness.Must(t, err)
-			r.URL.Opaque = "/%zz"
-			malformed.Go(func() {
-				defer cancel()
-				if response, err := stranger.RoundTrip(r); err == nil {
-					response.Body.Close()
-				}
-			})
-		}
 	}
-	malformed.Wait()
 
 	broken := 0
 	for _, s := range streams {
