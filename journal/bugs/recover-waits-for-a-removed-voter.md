@@ -12,12 +12,13 @@ A recovery needs each voter to vote or be given up, and the command, the gateway
 
 ## Fix
 
-A permission to accept loss also gives up the voters that are not members. The command already counted them as lost in its warning, and
+A permission to accept loss also gives up the silent voters that are not members: those that were removed, and those whose add was lost.
+The command already counted them as lost in its warning, and
 [members.pml](../../model/members.pml) already gives up every node that does not answer.
 
 ## Test
 
-`TestARecoveryDoesNotWaitForARemovedVoter`.
+`TestARecoveryDoesNotWaitForARemovedVoter`, `TestARecoveryDoesNotWaitForAVoterThatTheRegistryHasLost`.
 
 ## Cost
 

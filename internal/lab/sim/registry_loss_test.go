@@ -7,6 +7,8 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )
@@ -40,6 +42,31 @@ func TestARecoveryDoesNotWaitForARemovedVoter(t *testing.T) {
 		recover without north,south-1 accepting loss
 		run 12s`)
 	s.requireBets("south-2")
+}
+
+// The other way round: one shard's log has north-2 as a voter, and every record of its add is lost.
+func TestARecoveryDoesNotWaitForAVoterThatTheRegistryHasLost(t *testing.T) {
+	s := &story{T: t, lease: config.DefaultLease}
+	s.play("cluster 1+1+1\ndrop Append from north,witness to south-1\nswap north-1\nrun 5s")
+	south := s.nodes("south-1")[0]
+	s.must(south.process.host.Disk.SaveRegistry(nil))
+	south.actedOn = nil
+	south.listed = append(south.listed, s.nodes("north-2")[0].id) // So it dials that node, which is no member all the same.
+	s.play(`crash north,south-1
+		wipe witness-1
+		abandon north,witness-1
+		stop holding
+		start south-1,witness-1
+		run 3s`)
+	for _, n := range s.nodes("south-1,witness-1") {
+		n.process.host.Do(func(core *node.Node) {
+			s.must(core.Recover(lease.Permission{Without: ids(s.nodes("north-1")), AcceptLoss: true}))
+		})
+	}
+	s.play("run 5s")
+	if ref := s.c.referees[1]; len(ref.leaders()) == 0 {
+		t.Errorf("%v has no owner: %s", ref.shard, south.replica(ref.shard).core().Status().Waiting)
+	}
 }
 
 // A recovery gives up the registry's record of south-3. The nodes still have their copies, so the
