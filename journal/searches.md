@@ -32,7 +32,7 @@ E and F turned up in other runs.
 | F | 3026 of `409223b` | More changes to the registry were waiting than it can make in ten seconds | [Not mended](six-seeds.md#two-changes-that-had-made-seeds-pass) |
 | G | 89570 | A segment had rotted, and then the sync of its footer failed. The process restarted, the machine did not, and the repair trusted what it read from the kernel's cache. The node says that its disk is verified, but one entry would not be readable after a power cut. The other replicas have it | Both a cut-back and a healing write the footer again before they rely on it. A healing also goes to a new file, since its own failed sync hid the damage in the same way |
 | H | 77350 | The referee's mistake. It took a replica to have rejoined by entry 684, on the word of a renewal from an older epoch, which the replica had rightly ignored. The replica then won a recovery, and answered after its own grant, entry 676 | Only a renewal of the replica's epoch or a later one vouches. That is stricter: a replica that did act on an older one is now accused |
-| I | 5829, 75948 and 19066 of `84bb5c5` | A shard was not yet home ten seconds after the faults. In the first two, its node had relapsed, and the wait for it had doubled to 6 s or more. In the third, members were still changing | Not mended. The doubling is what keeps a flapping node from moving shards, and the referee's ten seconds know nothing of it. Halving its ceiling mended none of the three |
+| I | 5829, 75948 and 19066 of `84bb5c5` | A shard was not yet home ten seconds after the faults. In the first two, its node had relapsed, and the wait for it had doubled to 6 s or more. In the third, members were still changing | [Mended later](going-home.md). The doubling is what keeps a flapping node from moving shards, and the referee's ten seconds know nothing of it. Halving its ceiling mended none of the three |
 
 B is only partly mended. If the proof of a rollback reaches no boot until after the disk has caught up and restarted again, it is still told, and counts as old until
 it is next vouched for. That is seed 3729. It can cost an operator, but no record. The cure needs the disk to know the order of its boots. *It did neither:* it could stop a shard for good, and [the peer can order them](bugs/late-proof.md).
