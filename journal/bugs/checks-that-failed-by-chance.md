@@ -9,7 +9,7 @@ Beside other clusters, two runs in eight of the tests of real processes found a 
 - Tests closed a free port, and bound it later.
 - The simulator did not sync an index that it copied.
 - A test of `recover` had 1.8 s for three kills and a start. The test of the alerts did not allow for busy cores.
-- The list of the matrix's known misses was of patterns, which covered 390 cells for 76 misses.
+- The list of the matrix's known misses was of patterns, which covered 390 cells for 76 misses. A cell ended after 20 s, which hid a stall without end.
 - A drill saw no safe majority where a relay completed one, or beside one site's old disks, and so excused any wait there.
 - Nothing held the 250 ms, or noticed a stale OpenAPI description.
 
@@ -20,4 +20,4 @@ Ports stay reserved until their test ends, and the copy is synced. The test of `
 `TestRecoverDoesNotBelieveAnOwnerUntilItsLeaseHasRunOut`, `TestACellMustMissJustWhatIsListed`, `TestWhenASafeMajorityExists` and `TestMarketsThatStayDoNotWaitForARegionsDeath`.
 
 ## Cost
-A change of timing needs `make known-misses`. A cell of the matrix still ends after 20 s, so it cannot tell a long stall from one without end.
+A change of timing needs `make known-misses`. A stalled cell of the matrix is played for up to 100 s more, and may take a gigabyte.

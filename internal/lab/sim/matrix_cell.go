@@ -29,6 +29,8 @@ const (
 	faultGap = burstPeriod + burstTime/2
 	// lastPhase is longer if bursts go on for longer.
 	lastPhase = 2 * stallLimit
+	// overtime is how much longer a shard that is stalled by then has to take a bet again.
+	overtime = 100 * time.Second
 	// homecoming is how long the shards may then take to return home, before the audit.
 	// A cluster is right to be wary of a node that has failed again and again.
 	homecoming = 5 * time.Minute
@@ -63,13 +65,15 @@ const (
 	MissedMoves Miss = "moves"
 	// MissedCatchUp is a stall where every majority needs a replica that has yet to catch up. See needsLaggard.
 	MissedCatchUp Miss = "catch-up"
+	// MissedEnd is a stall of either kind that has outlasted the overtime too, and so may have no end.
+	MissedEnd Miss = "no-end"
 	// Without a safe majority, bets must wait, and every node must say why.
 	MissedRefusal Miss = "decided"
 	MissedReason  Miss = "no-reason"
 )
 
 // Misses lists them all.
-var Misses = []Miss{MissedWait, MissedStall, MissedCatchUp, MissedMoves, MissedRefusal, MissedReason}
+var Misses = []Miss{MissedWait, MissedStall, MissedCatchUp, MissedEnd, MissedMoves, MissedRefusal, MissedReason}
 
 // Passed reports whether the cell kept every promise and every limit.
 func (r CellResult) Passed() bool {
@@ -186,11 +190,30 @@ func (t *trial) playPhase(nth int) Phase {
 		laggard := needsLaggard(t.cell.Layout, t.cell.faults[:nth+1])
 		p.missIf(MissedStall, p.Stall >= stallLimit && !laggard)
 		p.missIf(MissedCatchUp, p.Stall >= stallLimit && laggard)
+		p.missIf(MissedEnd, p.Stall >= stallLimit && nth+1 == len(t.cell.faults) && !t.resumes())
 	case NoMajority:
 		p.missIf(MissedRefusal, t.decidedSince(began+grace))
 		p.missIf(MissedReason, !t.everyNodeSaysWhy())
 	}
 	return p
+}
+
+// resumes plays on until every shard has lately decided a bet, and reports whether that came within the overtime.
+func (t *trial) resumes() bool {
+	since := t.now - stallLimit
+	waiting := func() bool {
+		decided := map[int]bool{}
+		for _, b := range t.load.bets {
+			if b.decidedAt > since {
+				decided[b.slot] = true
+			}
+		}
+		return len(decided) < len(t.shards)
+	}
+	for end := t.now + overtime; waiting() && t.now < end && t.violation == nil; {
+		t.runFor(time.Second)
+	}
+	return !waiting()
 }
 
 func (p *Phase) missIf(miss Miss, missed bool) {
