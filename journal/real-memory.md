@@ -77,6 +77,6 @@ that begin no request count against it. In the last, `net/http` moves the names 
   has begun before the first is noticed, which is why the guard alone misses in the table's last column.
 - A hostile `bets` token that is charged less than an honest one is tried after it, so the honest one loses its connections first. That now happens [only once](bugs/the-guard-drops-the-innocent.md).
 - The guard sees the heap as of the last collection, so an attack can take as much again as the heap holds before it is noticed. The collector would have let garbage take that much anyway.
-- A proxy that passes on 32 forbidden requests loses that connection.
+- A proxy that passes on 32 forbidden requests loses that connection, once its tokens' calls have ended.
 
 **Decide again** if `net/http` gets a hook for the requests that it refuses, or the heap profile gets labels, which would name the token.

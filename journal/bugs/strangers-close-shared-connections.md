@@ -10,10 +10,11 @@ The pool evicted whole connections, without asking whether a token owned them, a
 
 ## Fix
 On an HTTP/2 connection that another token uses, only the offending streams are reset. One of those tokens is charged until the reset has been sent, so a client that does not read gains nothing.
+The proxy also passes on some requests that a node finds malformed, and 32 of those ended a connection. If a token has calls on it, it now gets a GOAWAY, and they run to their end. They still wait 2 s meanwhile.
 We tried `http-reuse never` for streams as well. A stranger then cost the nodes so many handshakes that the proxy marked them down, and cut every stream.
 
 ## Test
-`TestStrangersCannotCloseAConnectionThatATokenUses` and `TestATokenThatIsOutOfRoomCannotCloseAConnectionThatAnotherUses` (`internal/server/gateway`), and `TestAStrangerBehindTheProxyBreaksNoStream` (`test/integration/haproxy`).
+`TestStrangersCannotCloseAConnectionThatATokenUses`, `TestMalformedRequestsDoNotBreakATokensCallsOnTheirConnection` and `TestATokenThatIsOutOfRoomCannotCloseAConnectionThatAnotherUses` (`internal/server/gateway`), and `TestAStrangerBehindTheProxyBreaksNoStream` (`test/integration/haproxy`).
 
 ## Cost
 None.

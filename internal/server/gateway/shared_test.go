@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -101,4 +102,29 @@ func TestARevokedTokenIsLeftWithNothing(t *testing.T) {
 	}
 	idle.wantClosed()
 	wantStreamServed(t, wallet)
+}
+
+func TestMalformedRequestsDoNotBreakATokensCallsOnTheirConnection(t *testing.T) {
+	h := start(t, hold, func(l *limits) { l.startTimeout = time.Millisecond })
+	const dataFrame = 0
+	block, c := headerBlocks(), h.dial()
+	bet := block(":method", "POST", ":scheme", "http", ":path", homewardv1connect.BetServicePlaceBetProcedure,
+		"content-type", "application/json", "authorization", "Bearer "+token)
+	c.send(http2Start + frame(headersFrame, endHeadersFlag, 1, bet) + frame(dataFrame, endStreamFlag, 1, placeJSON))
+	held := h.takeHeld(1)
+	stream := 3
+	for ; stream < 4*maxUnstarted; stream += 2 {
+		c.send(frame(headersFrame, endStreamFlag|endHeadersFlag, stream, block(":method", "GET", ":scheme", "http", ":path", "/%zz")))
+	}
+	c.awaitFrame(goAwayFrame)
+	served := h.served.Load()
+	c.send(frame(headersFrame, endStreamFlag|endHeadersFlag, stream, block(":method", "GET", ":scheme", "http", ":path", "/healthz")))
+	c.ping()
+
+	acceptHeld(held...)
+	c.awaitFrame(dataFrame)
+	c.wantClosed()
+	if n := h.served.Load() - served; n != 1 {
+		t.Errorf("%d requests were served after the GOAWAY, and only the bet should have been", n)
+	}
 }

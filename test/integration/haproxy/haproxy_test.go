@@ -118,8 +118,8 @@ type proxy struct {
 	web *http.Client // Has the cluster's token.
 }
 
-// start changes only what an operator would: addresses, paths, and who runs it.
-func start(t *testing.T) *proxy {
+// start changes only what an operator would: addresses, paths, and who runs it. Edits are pairs of old and new text.
+func start(t *testing.T, edits ...string) *proxy {
 	program := harness.Need(t, "haproxy", "haproxy", "/usr/sbin")
 	c := harness.Start(t, rig.Options{Nodes: 3, TLS: true})
 	dir, address := t.TempDir(), harness.FreeAddress(t)
@@ -136,7 +136,7 @@ func start(t *testing.T) *proxy {
 			changes = append(changes, fmt.Sprintf("10.0.%d.%d:7401", i+1, n), strings.TrimPrefix(c.URL(fmt.Sprint(region, "-", n)), "https://"))
 		}
 	}
-	text := strings.NewReplacer(changes...).Replace(string(read(t, harness.Path("deploy/haproxy.cfg"))))
+	text := strings.NewReplacer(append(changes, edits...)...).Replace(string(read(t, harness.Path("deploy/haproxy.cfg"))))
 	text = regexp.MustCompile(`(?m)^ *(user|group) haproxy\n`).ReplaceAllString(text, "")
 	harness.Must(t, harness.Expect(!strings.Contains(text, "10.0."), "an example's address is left in:\n%s", text))
 	file := filepath.Join(dir, "haproxy.cfg")

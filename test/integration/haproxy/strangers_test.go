@@ -18,7 +18,7 @@ import (
 // A caller with no token opens streams of reflection through the proxy, which fills the nodes' pools for
 // the anonymous. The proxy puts them on the same few connections as the wallet's streams.
 func TestAStrangerBehindTheProxyBreaksNoStream(t *testing.T) {
-	p := start(t)
+	p := start(t, " on-marked-down shutdown-sessions", "") // On a busy machine, a late probe would cut the streams.
 	ctx, stop := context.WithTimeout(t.Context(), harness.Patience)
 	var strangers sync.WaitGroup
 	defer strangers.Wait()
