@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )
@@ -135,14 +136,26 @@ func TestRegionsThatAreApartStayReadyAndCanBeBackedUp(t *testing.T) {
 	c.awaitHome()
 	c.acceptEverywhere("north-1")
 	c.fault("cut", "north:south")
-	// This first spends seconds on each region, which outlasts a node's patience with a silent owner.
-	c.operate("backup "+t.TempDir(), "Trying another node", "cannot read shard", "It holds every record")
+	c.operate("backup "+t.TempDir(), "It holds every record")
+	time.Sleep(shard.MaxWait + time.Second) // That outlasts a node's patience with a silent owner.
 	for _, node := range c.nodes("north", "south") {
 		await(t, node+" to be ready without the other region", func() error {
 			status, err := c.status(node)
 			return cmp.Or(err, expect(status.GetReady(), "it says %v", status))
 		})
 	}
+}
+
+// The backup begins in North, whose nodes still answer it but reach no owner.
+func TestABackupLeavesARegionThatIsCutOff(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for North to give up")
+	}
+	c, folder := start(t, rig.Options{}), t.TempDir()
+	c.acceptEverywhere("north-1")
+	c.fault("cut", "north:south", "north:witness")
+	c.operate("backup "+folder, "Trying another node", "cannot read shard", "It holds every record")
+	succeeds(t, []string{"backup", "--verify", folder}, "The backup is good")
 }
 
 func TestBetsGoOnThroughCuts(t *testing.T) {
