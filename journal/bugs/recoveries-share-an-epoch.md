@@ -19,7 +19,8 @@ A smaller jump, or microseconds, would have passed the first test and left the c
 Without a clock the later recovery may have the lower epochs. That had three consequences:
 
 - The node that was given up could win an election by everyone, as the one with the "newest" log. A winner now needs a majority of votes from eras that its own log has been through.
-- An owner that heard of the higher epoch would count on from it, into epochs that other lost nodes had used. It now draws an era instead.
+- An owner that heard of the higher epoch would count on from it, into epochs that other lost nodes had used. It now moves to a new era instead.
+  If its log has never been through a recovery, that is a *plain* era, for which no node gives up committed records.
 - The feed would wait for ever to reach a cursor in the higher era. It now asks the owner, and refuses the cursor.
 
 A recovery that accepts loss skips eight times the width of a draw, so it usually has the higher era anyway.

@@ -9,6 +9,7 @@ type Era uint64
 
 const (
 	epochsPerEra = 1_000_000
+	plainEvery   = 1024 // See Era.Plain.
 	// Eras is how many there are. A heartbeat has 59 bits for an epoch.
 	Eras Era = 1 << 59 / epochsPerEra
 )
@@ -19,6 +20,15 @@ func (e Epoch) Era() Era { return Era(e / epochsPerEra) }
 // Start returns the epoch that comes just before the era's first election.
 func (e Era) Start() Epoch { return Epoch(e * epochsPerEra) }
 
-// RecoveryBetween reports whether a recovery or a restore was begun between two epochs of a shard. It is
-// true too across each millionth election, so only its false is a proof.
-func RecoveryBetween(a, b Epoch) bool { return a.Era() != b.Era() }
+// Plain reports whether the era is one of those, like era 0, that are kept for logs which have never been
+// through a recovery or a restore.
+func (e Era) Plain() bool { return e%plainEvery == 0 }
+
+// NextPlain returns the first plain era after e.
+func (e Era) NextPlain() Era { return e - e%plainEvery + plainEvery }
+
+// RecoveryBetween reports whether a recovery or a restore may lie between an epoch of a shard and a later one. Its
+// false is a proof. Its true is not: an owner whose log went through one long ago may have drawn an era since.
+func RecoveryBetween(earlier, later Epoch) bool {
+	return earlier.Era() != later.Era() && !later.Era().Plain()
+}

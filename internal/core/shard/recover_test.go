@@ -48,7 +48,8 @@ func TestACandidateCountsOnOnlyInTheEraOfItsOwnLog(t *testing.T) {
 	r := newSouthRig(t)
 	r.want("in its own era", r.outlook.standAfter(9, lease.Majority), 9)
 	for _, heard := range []topology.Epoch{topology.Era(1).Start() - 1, topology.Era(5).Start() + 3} {
-		if after := r.outlook.standAfter(heard, lease.Majority); after.Era() <= (heard + 1).Era() {
+		// Its log has been through no recovery, and its epoch must not say that it has.
+		if after := r.outlook.standAfter(heard, lease.Majority); after.Era() <= (heard+1).Era() || topology.RecoveryBetween(heard, after+1) {
 			t.Errorf("having heard of epoch %d, it stands after %d", heard, after)
 		}
 	}
