@@ -24,7 +24,7 @@ A market's rows say where its keys end only if the market has left memory (`Sear
 `TestARetryIsChargedOnceAfterOneBadBitInAnIndex` does it to real processes.
 
 One seed in twelve of the simulator now has markets that are bet on before they are created and after they close, a client that seeks the owner, and boots with rotten indexes (`fixtures.go`).
-At the end every replica is asked for each market's newest bet. Without the fix, 4 of the first 729 seeds failed. The referee also holds each rejection against its market's status and cap.
+At the end every replica is asked for each market's newest bet. Without the fix, 7 of the first 1,500 seeds failed, and the first of them was seed 152. The referee also holds each rejection against its market's status and cap.
 
 ## Cost
 

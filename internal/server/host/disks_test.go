@@ -159,6 +159,32 @@ func TestACutBackNeedsNoRoomForASecondLog(t *testing.T) {
 	}
 }
 
+// With its manifest bad too, a segment cannot say how the replica stood before the bad entry.
+func TestACutBackKeepsWhatIsCommittedThoughAManifestIsBad(t *testing.T) {
+	c := newDiskCluster(t, 1, index.Tuning{})
+	north, south := c.nodes[0], c.nodes[1]
+	north.accept(creationOf("north.derby"))
+	north.pushOutOfMemory("north.derby")
+	last := betOn("north.derby", "the-last-bet")
+	original := north.accept(last)
+	south.kill()
+	segments := south.fs.Files("/data/shard-log")
+	south.start() // This finalizes the newest segment.
+	south.kill()
+	south.rot("the-last-bet")
+	c.must(south.fs.FlipBit(segments[len(segments)-1], 20, 0))
+
+	south.start()
+	if has, _ := south.Disk.disk.Replica(topology.Shard(topology.North, 0)); !has.CutBack || has.Last < 1000 {
+		t.Fatalf("South has %d entries, and was cut back: %v", has.Last, has.CutBack)
+	}
+	c.run(5 * time.Second)
+	north.kill()
+	if retried := south.accept(last); retried != original {
+		t.Errorf("the bet was %+v, and its retry got %+v", original, retried)
+	}
+}
+
 // Every copy of one old bet has rotted. South then loses its disk, and a minute later North's node restarts.
 // The mending of this needs a way to give one entry up, which the test will have to call.
 func TestAShardOutlivesAnEntryThatHasRottedEverywhere(t *testing.T) {

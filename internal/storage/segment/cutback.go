@@ -80,8 +80,15 @@ func (m *CutBackPlan) cutBackIn(f files.File, s *segment) error {
 			return err
 		}
 		r := m.log.replicas[h.id]
-		if r.metadata, err = earlierMetadata(f, r, before.replicas[h.id], s, before.segment.end); err != nil {
+		earlier, err := earlierMetadata(f, r, before.replicas[h.id], s, before.segment.end)
+		if err != nil {
 			return err
+		}
+		if committed := r.Committed(); healable && earlier.Last == 0 && committed > r.Base.Index {
+			// An empty replica would fetch a second log. This one's state refers only to committed entries.
+			r.cutAfter(committed)
+		} else {
+			r.metadata = earlier
 		}
 		r.CutBack = true
 		r.trimSpans()

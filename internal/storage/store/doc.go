@@ -22,10 +22,11 @@
 // No read returns bytes other than those written, and the whole log is read back
 // after every Open and regularly after that, so that damage does not wait for a
 // read. Bad entries are healed while it runs, with copies from peers. If the node cannot
-// wait for that, each replica with a bad entry goes back to a prefix of its writes, and
-// is marked as cut back. If the damage cannot be traced to particular entries, every
-// replica goes back to a prefix, and the directory takes a new incarnation. To the
-// protocol both look like a disk restored from an old copy, which it tolerates.
+// wait for that, each replica with a bad entry that is not known to be committed goes back
+// to a prefix of its writes, or failing that to its committed entries, and is marked as cut
+// back. If the damage cannot be traced to particular entries, every replica goes back to a
+// prefix, and the directory takes a new incarnation. To the protocol both look like a disk
+// restored from an old copy, which it tolerates.
 //
 // # Assumptions
 //
