@@ -116,3 +116,24 @@ func TestAShardLacksACopyUntilAFormerVoterHasRetired(t *testing.T) {
 		t.Errorf("the shards are %+v", s.Shards)
 	}
 }
+
+func TestLossIsNotAcceptedWhileTheNewestRegistryIsCutOff(t *testing.T) {
+	for _, cutOff := range []bool{false, true} {
+		statuses := statusesOf(stop, func(w *world) {
+			w.Kill("north")
+			w.LostData = []string{"south-1"}
+			if cutOff {
+				w.Cut("witness", "south")
+			}
+		})
+		for _, s := range statuses {
+			if s.Node == "witness-1" {
+				s.RegistryPosition = 7
+			}
+		}
+		plan, err := Of(statuses...).PlanRecovery([]string{"north", "south-1"})
+		if !plan.MayLose() || (err != nil) != cutOff {
+			t.Errorf("the witness is cut off: %v; the risks are %v, and the objection is %v", cutOff, plan.Risks, err)
+		}
+	}
+}

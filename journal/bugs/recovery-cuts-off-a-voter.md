@@ -19,12 +19,13 @@ copy, it first waits for that. Each of those notes names the copy that it restor
 no revoked token works even for a moment, and if the writer dies, the next one goes on from there. `homeward actions` shows the notes.
 A recovery of the registry's shard also takes an epoch beyond that of the copies, or no change would ever replace them.
 
-A copy on a node that no other can hear at that moment is still replaced. `recover` goes on only if every remaining node answers the operator.
+That needs the newest copy to reach the others, so `recover` accepts no loss while it is only on nodes that they do not hear.
 
 ## Test
 
 `TestARecoveryUndoesNoRevocationRemovalOrUpgrade`, `TestAnAddThatARecoveryGaveUpOutlastsTheNextChange`, `TestARestorationBringsBackEveryLostChangeOrShowsNone`,
-`TestARecoveryPassesTheEpochOfEveryCopyOfTheRegistry`, `TestARecoveryKeepsTheChangesThatTheNodesKnowOf`.
+`TestARecoveryPassesTheEpochOfEveryCopyOfTheRegistry`, `TestLossIsNotAcceptedWhileTheNewestRegistryIsCutOff`,
+`TestARecoveryKeepsTheChangesThatTheNodesKnowOf`.
 
 ## Cost
 
