@@ -62,7 +62,7 @@ func newTabletop(t *testing.T) *tabletop {
 	c.check(err)
 	c.draft = c.ledger.BeginDraft()
 
-	cfg := &config.Config{Cluster: "c1", Shards: 1, Copies: 1, TokenHashes: []string{fmt.Sprintf("%x", sha256.Sum256([]byte("secret")))}}
+	cfg := &config.Config{Cluster: "c1", Shards: 1, Copies: 1, StandInAfter: config.DefaultStandInAfter, TokenHashes: []string{fmt.Sprintf("%x", sha256.Sum256([]byte("secret")))}}
 	c.Shape.TokenHashes = cfg.TokenHashes
 	var listeners []net.Listener
 	for site := topology.North; site <= topology.Witness; site++ {
