@@ -17,6 +17,7 @@ type Config struct {
 	// order in which they should own it.
 	Founders []topology.NodeID
 	Peers    Peers
+	Shards   int // In the cluster. They share its links.
 
 	Lease        time.Duration
 	StandInAfter time.Duration // Zero means never.

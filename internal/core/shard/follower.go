@@ -15,6 +15,7 @@ type following struct {
 	log     *replicaLog
 	saver   *saver
 	trust   *trust
+	group   *group
 	raft    *replicator
 	release *release
 
@@ -32,14 +33,14 @@ type following struct {
 
 func newFollowing(p *parts) *following {
 	return &following{
-		env: p.env, log: p.log, saver: p.saver, trust: p.trust, raft: p.raft, release: p.release,
+		env: p.env, log: p.log, saver: p.saver, trust: p.trust, group: p.group, raft: p.raft, release: p.release,
 		promise: lease.AtBoot(p.now.Mono, p.cfg.Lease),
 	}
 }
 
 // hearsOwner reports whether the replica has an owner that has not gone silent.
 func (f *following) hearsOwner() bool {
-	return f.owner != 0 && f.now.Awake.Since(f.renewedAt) < f.cfg.seekAfter()
+	return f.owner != 0 && f.now.Awake.Since(f.renewedAt) < f.cfg.seekAfter()+2*f.group.pause(f.owner)
 }
 
 func (f *following) loseOwner() { f.owner, f.open, f.serving = 0, false, false }

@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
+)
+
+// These links have room for the bets many times over, but not for what 48 shards say to each other on a good one.
+func TestManyShardsTakeBetsOverAThinLink(t *testing.T) {
+	if testing.Short() {
+		t.Skip("48 shards take some seconds")
+	}
+	for layout, bitsPerSecond := range map[string]int64{"2+2+3": 3e6, "2+2+1": 1e6} {
+		t.Run(layout, func(t *testing.T) {
+			t.Parallel()
+			loseNorthAndThinTheWitness(t, layout, bitsPerSecond)
+		})
+	}
+}
+
+func TestManyShardsTakeBetsOverAVeryThinLink(t *testing.T) {
+	if testing.Short() {
+		t.Skip("48 shards take some seconds")
+	}
+	t.Parallel()
+	if knownissue.StillFails(t, "thin-link-stops-every-shard", "took no bet for") {
+		return
+	}
+	loseNorthAndThinTheWitness(t, "2+2+3", 700e3)
+}
+
+func loseNorthAndThinTheWitness(t *testing.T, layout string, bitsPerSecond int64) {
+	s := &story{T: t, lease: 200 * ms, shards: 24}
+	s.play("cluster " + layout)
+	s.c.network.queueBytes = 16 << 20
+	load := s.betOnEveryShard()
+	s.play("run 1s\ncrash north\nrun 2s")
+	s.narrow("south", "witness", bitsPerSecond/8)
+	s.narrow("witness", "south", bitsPerSecond/8)
+	s.play("run 25s")
+	if id, stall := load.longestStall(s.c.now); stall > 10*time.Second {
+		t.Errorf("%v took no bet for %v", id, stall.Round(ms))
+	}
+}
+
+// narrow has all the links from one site to another share a bandwidth.
+func (s *story) narrow(from, to string, bytesPerSecond int64) {
+	var links []*link
+	s.c.network.each(s.nodes(from), s.nodes(to), func(l *link) { links = append(links, l) })
+	narrow(links, bytesPerSecond)
+}
+
+// stalls has, for each shard, when it last accepted a bet and the longest gap before that.
+type stalls struct {
+	last, longest map[topology.ShardID]time.Duration
+}
+
+// betOnEveryShard sends each shard four bets a second from now on, by way of South's nodes in turn.
+func (s *story) betOnEveryShard() stalls {
+	seen := stalls{map[topology.ShardID]time.Duration{}, map[topology.ShardID]time.Duration{}}
+	south := s.nodes("south")
+	for slot, ref := range s.c.referees {
+		id, market, sent := s.c.shards[slot], s.marketOf(ref), 0
+		s.c.client.insist(ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: market}, Rules: ledger.Rules{Selections: 2}}, func(*shard.Answer) {})
+		seen.last[id] = s.c.now
+		var next func()
+		next = func() {
+			sent++
+			bet := storyRequest("bet", fmt.Sprint("r", sent))
+			bet.Market = market
+			s.c.client.call(south[sent%len(south)], bet, func(a *shard.Answer) {
+				if a.Record.Outcome == ledger.Accepted {
+					seen.longest[id] = max(seen.longest[id], s.c.now-seen.last[id])
+					seen.last[id] = s.c.now
+				}
+			})
+			s.c.after(250*ms, next)
+		}
+		s.c.after(s.c.upTo(250*ms), next)
+	}
+	return seen
+}
+
+func (s *story) marketOf(ref *referee) string {
+	for i := 0; ; i++ {
+		if market := fmt.Sprint(ref.shard.Home(), ".m", i); ref.refereeOf(market) == ref {
+			return market
+		}
+	}
+}
+
+func (st stalls) longestStall(now time.Duration) (worst topology.ShardID, stall time.Duration) {
+	for id, last := range st.last {
+		if gap := max(st.longest[id], now-last); gap > stall {
+			worst, stall = id, gap
+		}
+	}
+	return worst, stall
+}
