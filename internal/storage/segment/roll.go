@@ -41,7 +41,7 @@ func (l *Log) rollStep() {
 	}
 }
 
-// RollFailure returns the first failure of a roll in the background, if any. Appends fail
+// RollFailure returns the first failure of a roll that ends all appends, if any. Appends fail
 // with it too, but an idle node makes none.
 func (l *Log) RollFailure() error {
 	if err := l.rollErr.Load(); err != nil {
@@ -131,6 +131,7 @@ func (l *Log) switchTail(f files.File) (previousTail, error) {
 	old, needed := l.describeTail()
 	next, err := beginSegment(f, l.dir.NodeHash, old.number+1, l.dir.newManifest(l.Mark(), needed, l.replicas))
 	if l.err = err; err != nil {
+		l.rollErr.CompareAndSwap(nil, &err)
 		return previousTail{}, err
 	}
 	l.mu.Lock()

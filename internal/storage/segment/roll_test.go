@@ -25,6 +25,9 @@ func TestNothingIsAppendedAfterANewHeadFails(t *testing.T) {
 			t.Fatalf("the roll gave %v", err)
 		}
 		fs.Intercept(nil)
+		if err := f.RollFailure(); !errors.Is(err, syscall.EIO) {
+			t.Fatalf("a node that appends nothing is told %v", err)
+		}
 		if err := f.Append([]shard.Write{{Shard: busy, Entries: []shard.Entry{testEntry(11)}}}); !errors.Is(err, syscall.EIO) {
 			t.Fatalf("the next append gave %v", err)
 		}
