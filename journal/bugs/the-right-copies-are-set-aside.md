@@ -15,8 +15,11 @@ It also writes `homeward.hold`, and does not start until an operator removes tha
 
 An era shows that a recovery was begun, not that it was right. If one lies between the two ledgers, the node still sets its log aside, where it is kept.
 
+The check is a last guard, and does not see every second ledger. Logs are compared by index and epoch, so two that used the same epochs can pass for one.
+A witness cannot check a trim point that lies beyond what it has committed. Up to there it does, even before it is vouched for (`trimUnvouched`).
+
 ## Test
-`TestAReplicaStopsRatherThanMixTwoHistories` and `TestANodeThatMeetsASecondLedgerKeepsItsDataAndSaysWhy`. In the simulator such a stop is a violation.
+`TestAReplicaStopsRatherThanMixTwoHistories`, `TestAWitnessThatIsNotVouchedForTrimsNothingForAnotherHistory` and `TestANodeThatMeetsASecondLedgerKeepsItsDataAndSaysWhy`. In the simulator such a stop is a violation.
 
 ## Cost
 Such a node is down, with all its shards, until an operator acts. An older release ignores the new file.

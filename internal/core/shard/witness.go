@@ -53,6 +53,14 @@ func (f *following) onTrimPoint(owner *peer, trim *TrimPoint) {
 	f.trimTo(trim.Index)
 }
 
+// trimUnvouched is for a witness that may not follow the owner. It keeps committed entries that the
+// owner contradicts, since it may have their only second copy. See replicator.mustAgree.
+func (f *following) trimUnvouched(trim Point) {
+	if trim.Index > f.raft.committed || !f.log.contradicts(trim) {
+		f.trimTo(trim.Index)
+	}
+}
+
 // trimTo forgets the entries up to a trim point, as far as they are known here to be committed.
 func (f *following) trimTo(index uint64) {
 	if index = min(index, f.raft.committed, f.log.synced); f.cfg.atWitness() && index > f.log.base.Index {

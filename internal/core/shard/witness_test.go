@@ -70,3 +70,11 @@ func TestWhoTrimsBeforeItIsVouchedFor(t *testing.T) {
 		r.want(c.name, r.log.base.Index, c.want)
 	}
 }
+
+// It may have the only second copy of them.
+func TestAWitnessThatIsNotVouchedForTrimsNothingForAnotherHistory(t *testing.T) {
+	r := newFollowerRig(t, witness)
+	r.trust.level = lease.Suspect
+	r.hearIn(3, north2, &Append{Prev: Point{2, 3}, Trim: &TrimPoint{Point: Point{2, 3}}})
+	r.want("its base", r.log.base.Index, 0)
+}
