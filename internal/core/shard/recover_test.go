@@ -55,6 +55,15 @@ func TestACandidateCountsOnOnlyInTheEraOfItsOwnLog(t *testing.T) {
 	}
 }
 
+// An owner that was elected after a recovery had failed may have left an entry on one replica alone. If that
+// replica's vote did not count, a majority that is up and vouched for could elect nobody.
+func TestOnlyALogThatHasBeenThroughARecoveryHasParted(t *testing.T) {
+	r := newSouthRig(t)
+	recovered := topology.Era(5)
+	r.want("after a recovery", r.log.parted(Point{6, recovered.Start() + 1}), true)
+	r.want("after one that failed", r.log.parted(Point{6, recovered.NextPlain().Start() + 1}), false)
+}
+
 func TestTwoRestoresOfOneBackupShareNoEra(t *testing.T) {
 	first, second := Restoration{Seed: 1}, Restoration{Seed: 2}
 	if a, b := first.NewEpoch(), second.NewEpoch(); !topology.RecoveryBetween(a, b) {
