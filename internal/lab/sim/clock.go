@@ -20,11 +20,11 @@ const wallAtStart ledger.Micros = 1_800_000_000_000_000
 
 // clock is a node's idea of time.
 type clock struct {
-	since   time.Duration // The true time at which it showed reading.
-	reading time.Duration
-	rate    int64
-	skew    time.Duration // Of the wall clock.
-	wasWild bool          // That has been an hour out.
+	since     time.Duration // The true time at which it showed reading.
+	reading   time.Duration
+	rate      int64
+	skew      time.Duration // Of the wall clock.
+	worstSkew time.Duration // The furthest that it has been out, either way.
 }
 
 func (k *clock) read(now time.Duration) shard.Time {
@@ -45,7 +45,8 @@ func (n *machine) setClock(jump time.Duration, rate int64) {
 
 func (n *machine) skewClock(by time.Duration) {
 	n.logf("%v's wall clock is ahead by %v", n.id, by)
-	n.clock.skew, n.clock.wasWild = by, n.clock.wasWild || by.Abs() > tameSkew
+	n.clock.skew = by
+	n.clock.worstSkew = max(n.clock.worstSkew, by.Abs())
 }
 
 func (n *machine) mendClock() {
