@@ -16,6 +16,7 @@ To end such a swap backwards was considered. It needs a new kind of change, whic
 
 ## Test
 `TestASwapOntoASilentNewcomerLeavesEveryBetInTwoSites` cuts the newcomer off at 26 moments in each of two layouts. Four failed. [newcomer.pml](../../model/newcomer.pml) finds it with `NO_STOPPING`.
+`TestANewOwnerWithALearnerStopsTrimmingUntilItsGrantCommits` covers a change of owner meanwhile.
 
 ## Cost
 A swap takes up to one more round trip. For that time the witness is sent entries that it would have skipped.

@@ -39,6 +39,17 @@ func TestASwapGoesOnOnlyWhenTheNewcomerIsReady(t *testing.T) {
 	r.want("the log, before the grant has committed", r.log.last, 2)
 }
 
+// An earlier owner may have proposed that the learner vote, having seen it catch up with what was trimmed by then.
+func TestANewOwnerWithALearnerStopsTrimmingUntilItsGrantCommits(t *testing.T) {
+	r := newSwapRig(t)
+	r.place("a")
+	r.acks(north2, south, south2, witness)
+	f := r.tenure.followers
+	r.want("after its grant", f.trimIndex(), r.log.last)
+	f.openedAfter = r.raft.committed
+	r.want("before it", f.trimIndex(), 0)
+}
+
 // An operator may destroy a drained node on this word.
 func TestWhenAShardIsInPlace(t *testing.T) {
 	unaware := func(m *said) { m.Settled = Point{} }

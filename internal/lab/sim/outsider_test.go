@@ -13,7 +13,7 @@ import (
 //
 // Only the witness's disk is ever bad. The rest is a power cut in North, a pause, and lost or late messages.
 func TestAForgottenVoteDoesNotElectAFormerVoter(t *testing.T) {
-	for layout, staying := range map[string]string{"1+1+1": "south-2", "2+2+1": "south-2,south-3"} {
+	for layout, staying := range map[string]string{"1+1+1": "south-2", "2+2+1": "south-2,south-3", "2+2+3": "south-2,south-3"} {
 		t.Run(layout, func(t *testing.T) {
 			s := &story{T: t, lease: config.DefaultLease}
 			s.play(strings.NewReplacer("LAYOUT", layout, "STAYING", staying).Replace(`
