@@ -16,7 +16,7 @@ Before each chunk, a merge checks that the disk can still afford the rest. If no
 
 ## Test
 
-`TestAMergeGivesWayWhenTheLogTakesItsRoom` in `internal/storage/index`. A rebuild's giving way has no test of its own.
+`TestAMergeGivesWayWhenTheLogTakesItsRoom` and `TestARebuildGivesWayWhenItsRoomIsTaken` in `internal/storage/index`.
 
 ## Cost
 

@@ -112,6 +112,9 @@ func (f *fixture) expectEntries(id topology.ShardID, last uint64) {
 	}
 	entries, err := f.Entries(id, stored.Base.Index+1, last+1, math.MaxInt)
 	f.must(err)
+	if read := stored.Base.Index + uint64(len(entries)); read != last {
+		f.t.Fatalf("shard %v can be read only up to entry %d of %d", id, read, last)
+	}
 	for i, e := range entries {
 		if want := testEntry(stored.Base.Index + 1 + uint64(i)); e.Point != want.Point || !bytes.Equal(e.Data, want.Data) {
 			f.t.Fatalf("entry %d is wrong", want.Index)
