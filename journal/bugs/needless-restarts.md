@@ -13,13 +13,15 @@ Any error but damage was final. And healing cannot bring back the frames of a ba
 ## Fix
 
 A read of the log that cannot open its file is undecided, and the log closes the files that it has cached. A roll, a checkpoint or a merge that cannot create its file tries again a second later.
-A node that cannot open a file in order to boot, or to save its identity or the registry, still stops.
+So does a save of the registry, after 100 ms. A node that cannot open a file in order to boot, or to take a new incarnation, starts again by itself two seconds later.
+
+A boot that could not open `homeward.registry` used to take it for missing, and went on without its nodes and revocations until a peer sent them. That boot now fails too, and is tried again.
 
 A segment with bad frames keeps a spare footer after the first (`segment/spare.go`). The scrub writes one that is missing or rotten, so segments that were mended earlier get theirs too.
 
 ## Test
 
-`TestAReadWithoutAFileDescriptorStopsNoNode` and `TestWritesWithoutAFileDescriptorStopNoNode` in `internal/server/host`. `TestAMendedSegmentBearsRotInItsFooter` in `internal/storage/segment`.
+`TestAReadWithoutAFileDescriptorStopsNoNode`, `TestWritesWithoutAFileDescriptorStopNoNode`, `TestARegistryIsSavedOnceThereIsAFileDescriptor` and `TestABootWithoutAFileDescriptorIsTriedAgainAndLosesNothing` in `internal/server/host`. `TestAMendedSegmentBearsRotInItsFooter` in `internal/storage/segment`.
 
 ## Cost
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
@@ -17,7 +18,7 @@ type Disk interface {
 	Replica(topology.ShardID) (shard.Stored, shard.Log, ledger.Index, error)
 	// Entries reads whatever the log has of a range, with shard.Log's limit on bytes.
 	Entries(id topology.ShardID, first, last uint64, maxBytes int) ([]shard.Entry, error)
-	// Registry returns what SaveRegistry last saved, or nil.
+	// Registry returns what SaveRegistry had last saved when the node started, or nil.
 	Registry() []byte
 	SaveRegistry([]byte) error
 	// Inspect is never called twice at once.
@@ -29,6 +30,9 @@ type Disk interface {
 	// Reclaim deletes some of what earlier repairs set aside, if the disk needs the room.
 	Reclaim() error
 }
+
+// ErrSaveLater is wrapped by the error of a SaveRegistry that may succeed in a moment. Any other stops the node.
+var ErrSaveLater = errors.New("the disk cannot be written just now")
 
 // DiskState is what Disk.Inspect finds.
 type DiskState struct {

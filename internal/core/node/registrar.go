@@ -1,12 +1,14 @@
 package node
 
 import (
+	"errors"
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"time"
 )
 
 // registrar keeps the node's registry up to date. A node that has a replica of the
@@ -67,16 +69,30 @@ func (g *registrar) adopt(r *registry.Registry) {
 		g.newest = r
 		g.publish()
 	}
-	if g.saving || g.newest == g.saved {
+	if !g.saving {
+		g.save()
+	}
+}
+
+// savePause follows a save that met ErrSaveLater.
+const savePause = 100 * time.Millisecond
+
+// save goes on until the newest registry is on the disk.
+func (g *registrar) save() {
+	r := g.newest
+	if g.saving = r != g.saved; !g.saving {
 		return
 	}
 	var err error
-	r, g.saving = g.newest, true
 	g.jobs.start(identityLane, func() { err = g.disk.SaveRegistry(r.Encode()) }, func() {
+		if errors.Is(err, ErrSaveLater) {
+			g.asker.after(savePause, g.save)
+			return
+		}
 		invariant.Must(err)
-		g.saved, g.saving = r, false
+		g.saved = r
 		g.out.log(Info, "the registry has changed", "position", r.Position, "nodes", r.NodesIn(registry.Active))
-		g.adopt(g.newest)
+		g.save()
 	})
 }
 

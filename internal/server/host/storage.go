@@ -91,9 +91,15 @@ func (s *Storage) Entries(id topology.ShardID, first, last uint64, maxBytes int)
 func (s *Storage) Registry() []byte { return s.disk.Registry() }
 
 // SaveRegistry implements node.Disk.
-func (s *Storage) SaveRegistry(line []byte) error { return s.disk.SaveRegistry(line) }
+func (s *Storage) SaveRegistry(line []byte) error {
+	err := s.disk.SaveRegistry(line)
+	if files.OutOfDescriptors(err) {
+		return fmt.Errorf("%w: %w", node.ErrSaveLater, err)
+	}
+	return err
+}
 
-// Letters returns what SaveLetters last saved, if that is sound.
+// Letters returns what SaveLetters had last saved when the node started, if that was sound.
 func (s *Storage) Letters() []byte { return s.disk.Letters() }
 
 // SaveLetters keeps the letters by which a node that was added introduces itself.
@@ -153,11 +159,11 @@ func (s *Storage) describeSpace(free space.Space, state *node.DiskState) {
 
 // Repairable reports whether a node that stopped with err should be started
 // again, to rebuild what it lost from its own log or from its peers. So should one
-// whose disk something else has filled at a stroke, until there is room. A disk that
-// fails its writes is not: nothing that the node could do would make it safe.
+// whose disk something else has filled at a stroke, until there is room, and one that lacked a file
+// descriptor. A disk that fails its writes is not: nothing that the node could do would make it safe.
 func Repairable(err error) bool {
 	return errors.Is(err, index.ErrDamaged) || errors.Is(err, shard.ErrIndexAhead) ||
-		errors.Is(err, store.ErrDamaged) || errors.Is(err, shard.ErrDiverged) || OutOfSpace(err)
+		errors.Is(err, store.ErrDamaged) || errors.Is(err, shard.ErrDiverged) || OutOfSpace(err) || files.OutOfDescriptors(err)
 }
 
 // OutOfSpace reports whether err comes from a write that found no room.

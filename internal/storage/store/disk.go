@@ -30,6 +30,8 @@ type Disk struct {
 	logger   *slog.Logger
 	found    Condition
 	bootMark topology.Mark
+	registry []byte // As Open found it.
+	letters  []byte // Likewise.
 	log      *segment.Log
 	queue    *queue
 	markFile *markFile

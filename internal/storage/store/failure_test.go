@@ -113,8 +113,10 @@ func TestARegistryComesBackWholeOrNotAtAll(t *testing.T) {
 	}
 	saved, err := dir.readFile(registryName)
 	must(t, err)
-	if putFile(t, dir.fs, dir.join(registryName), []byte(strings.Replace(string(saved), "nodes", "modes", 1))); d.Registry() != nil {
-		t.Errorf("after rot it is %q", d.Registry())
+	putFile(t, dir.fs, dir.join(registryName), []byte(strings.Replace(string(saved), "nodes", "modes", 1)))
+	must(t, d.Close())
+	if got := mustOpen(t, dir).Registry(); got != nil {
+		t.Errorf("after rot it is %q", got)
 	}
 }
 

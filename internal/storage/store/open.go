@@ -95,6 +95,9 @@ func (dir directory) open(want identity) (*Disk, error) {
 	}
 	d := &Disk{dir: dir, lock: lock, logger: dir.logger}
 	d.queue = newQueue(dir.runner, d.append)
+	if err := d.loadLines(); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
 	if err := d.load(want); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}

@@ -3,29 +3,47 @@ package store
 import (
 	"encoding/hex"
 	"fmt"
+
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
-// Registry returns what SaveRegistry last saved, or nil if that is missing or
-// damaged. It is only a copy, and the node will get another from its peers.
-func (d *Disk) Registry() []byte { return d.dir.readLine(registryName) }
+// Registry returns what SaveRegistry had last saved when the disk was opened, or nil if that was
+// missing or damaged. It is only a copy, and the node will get another from its peers.
+func (d *Disk) Registry() []byte { return d.registry }
 
 // SavedRegistry is Disk.Registry for a directory that another process may be using.
-func SavedRegistry(dir string, o Options) []byte { return o.at(dir).readLine(registryName) }
+func SavedRegistry(dir string, o Options) []byte {
+	line, _ := o.at(dir).readLine(registryName)
+	return line
+}
 
-func (dir directory) readLine(name string) []byte {
-	data, err := dir.readFile(name)
-	if line, ok := checkedLine(data); err == nil && ok {
-		return line
+func (d *Disk) loadLines() (err error) {
+	if d.registry, err = d.dir.readLine(registryName); err != nil {
+		return err
 	}
-	return nil
+	d.letters, err = d.dir.readLine(lettersName)
+	return err
+}
+
+// readLine fails only for want of a file descriptor. To take that for a missing
+// file would have the node forget a sound registry, and the revocations in it.
+func (dir directory) readLine(name string) ([]byte, error) {
+	data, err := dir.readFile(name)
+	if files.OutOfDescriptors(err) {
+		return nil, err
+	}
+	if line, ok := checkedLine(data); err == nil && ok {
+		return line, nil
+	}
+	return nil, nil
 }
 
 // SaveRegistry durably keeps one line of text.
 func (d *Disk) SaveRegistry(line []byte) error { return d.saveLine(registryName, line) }
 
-// Letters returns what SaveLetters last saved, or nil if that is missing or damaged. Peers will send more.
+// Letters is to SaveLetters as Registry is to SaveRegistry. Peers will send more.
 func (d *Disk) Letters() []byte {
-	letters, _ := hex.AppendDecode(nil, d.dir.readLine(lettersName))
+	letters, _ := hex.AppendDecode(nil, d.letters)
 	return letters
 }
 
