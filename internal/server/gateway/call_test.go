@@ -20,7 +20,9 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -141,7 +143,6 @@ func TestBadRequestsNeverReachTheBackend(t *testing.T) {
 		{"BetService/GetBet", ``, "market"},
 		{"MarketService/SetMarketStatus", `{"market":"north.a","requestId":"s","status":258}`, "status is 258"},
 		{"MarketService/SetMarketStatus", `{"market":"north.a","requestId":"s","status":"MARKET_STATUS_OPEN"}`, "marketVersion"},
-		{"MarketService/SetMarketStatus", `{"market":"north.a","requestId":"s","status":2,"marketVersion":"9223372036854775808"}`, "marketVersion"},
 		{"MarketService/ReadMarket", `{"market":"north.a","limit":1001}`, "limit"},
 		{"MarketService/ReadMarket", `{"market":"north.a","consistency":3}`, "consistency"},
 		{"MarketService/CreateMarkets", `{}`, "from 1 to"},
@@ -162,6 +163,30 @@ func TestBadRequestsNeverReachTheBackend(t *testing.T) {
 	err := h.grpc.Invoke(authorized(t.Context()), homewardv1connect.BetServiceGetBetProcedure, huge, new(pb.GetBetResponse))
 	if status.Code(err) != codes.InvalidArgument {
 		t.Errorf("a huge gRPC request got %v", err)
+	}
+}
+
+// Earlier releases recorded such changes, and a retry at any later time gets the original record.
+func TestAHugeMarketVersionIsRefusedUnlessItsKeyHasARecord(t *testing.T) {
+	h := start(t, func(r *ledger.Request) *shard.Answer {
+		if r.RequestID == "old" {
+			return accept(r)
+		}
+		if r.Op.Writes() {
+			t.Errorf("the backend got %+v", r)
+		}
+		return &shard.Answer{Code: shard.NotFound}
+	})
+	must(t, h.Amend(t.Context(), registry.Change{Kind: registry.ProtocolRaised, Protocol: protocol.ChangeLookups}))
+	for method, body := range map[string]string{"SetMarketStatus": "%s", "SetMarketStatuses": `{"changes":[%s]}`} {
+		send := func(id string) response {
+			change := `{"market":"north.a","requestId":"` + id + `","status":2,"marketVersion":"9223372036854775808"}`
+			return h.post("MarketService/"+method, fmt.Sprintf(body, change))
+		}
+		wantError(t, send("new"), "invalid_argument", "marketVersion")
+		if r := send("old"); !strings.Contains(r.body, `"record"`) {
+			t.Errorf("%s: a retry got %s", method, r.body)
+		}
 	}
 }
 
