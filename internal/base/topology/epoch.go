@@ -32,3 +32,16 @@ func (e Era) NextPlain() Era { return e - e%plainEvery + plainEvery }
 func RecoveryBetween(earlier, later Epoch) bool {
 	return earlier.Era() != later.Era() && !later.Era().Plain()
 }
+
+// firstLossyEra is the lowest that a restore, or a recovery that accepts loss, can draw. Other recoveries reach it too, but it takes nine or more.
+const firstLossyEra = Eras / 512
+
+// VersionFloor returns the number that a market's version must pass when it changes in this epoch. Records that were
+// given up had versions too, and a delayed reopen that names one must match nothing. Each such era has a floor of
+// its own, far above those before it. A log that can have lost nothing has none.
+func (e Epoch) VersionFloor() uint64 {
+	if e.Era() < firstLossyEra {
+		return 0
+	}
+	return uint64(e.Era().Start())
+}

@@ -13,7 +13,7 @@ type Cause struct {
 	// AskedBy is the name of the token that asked for it. It is no term: a retry with another token
 	// gets the first record. Leave it empty until protocol.AskerNames is in force.
 	AskedBy string
-	// Leaps marks a restore's suspension, which raises the version by more than one. No request may
+	// Leaps marks a change that raises the version past a floor, and not by one. No request may
 	// have it, and no log before protocol.VersionLeaps is in force.
 	Leaps bool
 }

@@ -8,7 +8,7 @@ import (
 )
 
 func TestARestoresSuspensionLeapsAndLeavesATradersUnmarked(t *testing.T) {
-	const leap = 1000
+	const floor = 1000
 	goal := ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: final, RequestID: "goal"}, Status: ledger.Suspended}
 	for name, c := range map[string]struct {
 		history []ledger.Request
@@ -27,8 +27,8 @@ func TestARestoresSuspensionLeapsAndLeavesATradersUnmarked(t *testing.T) {
 		}
 		was := l.List("", 1)[0]
 		live := ledger.LiveMarket{ID: was.ID, Status: was.Status, Blanket: was.Blanket, Position: uint64(len(c.history)), Version: was.Version}
-		err = l.Apply(2, ledgertest.Epoch, ledger.Suspensions{RequestID: "restore", Leap: leap}.Batch([]ledger.LiveMarket{live}, 1), nil)
-		if got := l.List("", 1)[0]; err != nil || got.Status != ledger.Suspended || got.Blanket != c.blanket || got.Version != was.Version+leap+1 {
+		err = l.Apply(2, ledgertest.Epoch, ledger.Suspensions{RequestID: "restore", VersionFloor: floor}.Batch([]ledger.LiveMarket{live}, 1), nil)
+		if got := l.List("", 1)[0]; err != nil || got.Status != ledger.Suspended || got.Blanket != c.blanket || got.Version != floor+1 {
 			t.Errorf("%s: got %+v and the error %v", name, got, err)
 		}
 	}

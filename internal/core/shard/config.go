@@ -27,6 +27,8 @@ type Config struct {
 	// MaxLiveMarkets bounds the markets that are open or suspended, since each is in every
 	// replica's memory. Zero means no bound.
 	MaxLiveMarkets int
+	// VersionsLeap reports whether every node can read a change whose version leaps. Nil means no.
+	VersionsLeap func() bool
 }
 
 // atWitness reports whether this replica is a seat at the witness, which has no ledger.

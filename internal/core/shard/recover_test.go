@@ -34,6 +34,16 @@ func TestRecoveriesThatKnowNothingOfEachOtherDrawDifferentEras(t *testing.T) {
 	}
 }
 
+func TestVersionsLeapAfterARecoveryOnlyIfItAcceptsLoss(t *testing.T) {
+	floor := func(era topology.Era) uint64 { return era.Start().VersionFloor() }
+	for boot := range uint64(1000) {
+		lossless, lossy := drawEra(0, boot, false), drawEra(0, boot, true)
+		if again := drawEra(lossy, boot, true); floor(lossless) != 0 || floor(lossy) < 1<<40 || floor(again) < floor(lossy)+1<<40 {
+			t.Fatalf("boot %d gave the floor %d, or with loss %d and then %d", boot, floor(lossless), floor(lossy), floor(again))
+		}
+	}
+}
+
 func TestErasDoNotRunOut(t *testing.T) {
 	var era topology.Era
 	for boot := range uint64(2000) {

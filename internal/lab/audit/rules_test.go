@@ -61,6 +61,25 @@ func TestOnlyABlanketSuspensionIsRejectedOnASuspendedMarket(t *testing.T) {
 	}
 }
 
+func TestAVersionLeapsOnlyToJustPastTheFloorOfItsEpoch(t *testing.T) {
+	const lossy = 2_000_000_000_000_000 // The start of an era.
+	for _, c := range []struct {
+		before, epoch, version uint64
+		right                  bool
+	}{
+		{1, lossy + 3, lossy + 1, true},
+		{1, lossy + 3, lossy + 2, false},
+		{lossy + 2, lossy + 3, lossy + 1, false},
+		{1, 3, 3, false},
+		{1, 7_000_003, 7_000_001, false},
+	} {
+		rec := history.Record{Key: history.Key{RequestID: "s"}, Outcome: history.Accepted, Status: history.Suspended, AskedBy: "(restore)", Epoch: c.epoch, Version: c.version}
+		if (state{status: history.Open, version: c.before}).explains(&rec, rules{}, 0) != c.right {
+			t.Errorf("the audit misjudges %+v", c)
+		}
+	}
+}
+
 func TestABlanketSuspensionMayRenewOnlyAnother(t *testing.T) {
 	renewal := history.Record{Key: history.Key{RequestID: "s"}, Outcome: history.Accepted, Status: history.Suspended, Version: 3, Blanket: true, MarketVersion: 2}
 	for _, blanket := range []bool{false, true} {

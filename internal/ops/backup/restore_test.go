@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"fmt"
 	"os"
+	"strings"
 	"sync"
 	"testing"
 
@@ -102,4 +104,14 @@ func copyOf(t *testing.T, dir string) string {
 	into := t.TempDir()
 	must(t, os.CopyFS(into, os.DirFS(dir)))
 	return into
+}
+
+// Its suspensions would take the versions that the old cluster's reopens name.
+func TestARestoreRefusesAClusterThatAnOlderReleaseMade(t *testing.T) {
+	f, c := on(newDisk()), blankCluster(t)
+	take(t, f, withRecords(t, restoredRecords))
+	c.FirstProtocol--
+	if _, err := f.Restore(t.Context(), c); !strings.Contains(fmt.Sprint(err), "homeward init again") {
+		t.Errorf("got the error %v", err)
+	}
 }
