@@ -2,6 +2,7 @@ package sdk
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"testing"
 	"time"
@@ -34,7 +35,7 @@ func TestAReopenThatWaitsForAShardStopsForALaterSuspendAll(t *testing.T) {
 		wake()
 		reopening.Wait()
 		must(t, failure)
-		if open := listed(t, c, "", client.Open); len(open) > 0 || err == nil {
+		if open := listed(t, c, "", client.Open); len(open) > 0 || !errors.Is(err, client.ErrSuspendedAgain) {
 			t.Errorf("the older reopen ended %d later suspensions, and returned the error %v", len(open), err)
 		}
 	})
@@ -49,7 +50,7 @@ func TestAReopenThatStallsBetweenPagesStopsForALaterSuspendAll(t *testing.T) {
 			must(t, err)
 		})
 		_, err = c.ReopenAll(t.Context(), func(client.Progress) { suspendAgain() })
-		if open := listed(t, c, "", client.Open); len(open) > 0 || err == nil {
+		if open := listed(t, c, "", client.Open); len(open) > 0 || !errors.Is(err, client.ErrSuspendedAgain) {
 			t.Errorf("the older reopen ended %d later suspensions, and returned the error %v", len(open), err)
 		}
 	})
