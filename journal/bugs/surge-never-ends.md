@@ -17,3 +17,6 @@ The budget is no longer cut in a surge, and it follows the path.
 
 ## Cost
 A bet that is admitted in a surge waits about 280 ms, where it waited 105.
+
+One run each of `drill overload --rate 60000 --hot-rate 25000 --markets 5000`, on four cores of a busy machine: of 180,000 bets a second, the old rule had 53,000 decided
+in time and this one 139,000. The p99.9 of the wait to be told was 678 ms, and is 714. The full surge has not been timed again.
