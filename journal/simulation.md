@@ -51,8 +51,8 @@ None lost a record in the run that found it. Each has a test, or a planted bug, 
 | 8 | **Rebuilding a rotten index run could stop the node.** A market had a rejection, was evicted, and was then created. Its book in memory was partial, and relied on its old row. The rebuild checkpointed at other entries, saw the market only as live, and wrote no row. | A market that is created after its first record always gets a row. | The tests of rebuilding use the same checkpoints as the original, and an owner's ledger, whose books are never partial. |
 | 9 | After a failed sync of its index, an idle node stayed ready until its next entry or old key, and stopped only then. | The node's regular look at its disk includes the index's failures. | The index's tests ask for the failure themselves. |
 
-One thing is noted and not mended. A bad sector that takes both the end of a segment's frames and its footer cannot be healed in use, so the node restarts
-and gives up the log from there. With the simulator's tiny segments that is the commonest cause of a restart for repair. A real segment has some 16,000 blocks, and one of them is such a place.
+One thing was only noted, and [mended later](bugs/needless-restarts.md). A bad sector that took both the end of a segment's frames and its footer could not be healed in use, so the node restarted
+and gave up the log from there. With the simulator's tiny segments that was the commonest cause of a restart for repair. A real segment has some 16,000 blocks, and one of them is such a place.
 
 ### Large searches
 These ran on rented machines, at about 80 ms of a core for each seed. None lost a record, or decided a key twice.

@@ -63,6 +63,9 @@ func (s *storm) rotDisks(n *machine) {
 				n.rot(pick(s.dice, paths...), s.Int64N, s.oneIn(2))
 			}
 		}
+		if paths := n.disk.fs.Files(dir); len(paths) > 0 && s.oneIn(3) {
+			n.rotToTheEnd(pick(s.dice, paths...))
+		}
 		if s.oneIn(4) {
 			s.soon(s.upTo(time.Second), func() { s.crashNodes(n) })
 		}

@@ -8,6 +8,7 @@
 //	frames    one for each append, holding records: entries, states and new bases
 //	footer    a summary: which range of entries each shard has here, and a checksum of
 //	          a table: for each of those entries, the 4-byte offset of its record
+//	spare     the footer again, from the next block on
 //
 // A frame is a checksummed block of bytes. The manifest and the summary are frames too.
 // The mark counts the appends since the log was created. The footer is only an index
@@ -43,7 +44,7 @@
 //
 // # Costs
 //
-// An entry takes 12 bytes beyond its data, and an append 16. Reading one old
+// An entry takes 16 bytes beyond its data, and an append 16. Reading one old
 // entry takes two small reads, with no cache but the kernel's. Memory holds the
 // offsets of unfinalized segments, and 56 bytes for each shard in each other one.
 // Opening reads the newest segment, and the summary of each of the others.

@@ -88,6 +88,13 @@ func (d directory) resyncFooter(s *segment) error {
 	})
 }
 
+// footerOf returns the bytes that writeFooter writes.
+func footerOf(s *segment, extents []extent) []byte {
+	table := tableOf(extents)
+	frame := appendSummary(beginFrame(nil), summary{xxh3.Hash(table), extents})
+	return append(finishFrame(frame, s.salt, summaryFrame), table...)
+}
+
 func tableOf(extents []extent) (table []byte) {
 	for _, r := range extents {
 		table = append(table, r.slots...)

@@ -68,3 +68,27 @@ func TestACopyIsUsedAndKeptThoughAnotherNeverComes(t *testing.T) {
 		}
 	})
 }
+
+// One sector holds the end of the frames and the start of the footer, so neither can stand in for the other.
+func TestABadSectorWhereFramesEndAndTheFooterBeginsIsHealed(t *testing.T) {
+	for _, whileDown := range []bool{false, true} {
+		inBubble(t, func(t *testing.T, f *fixture) {
+			fs := f.directory.FS.(*memfs.FS)
+			f.directory.HasPeers = true
+			f.must(f.reopen())
+			f.add(busy, 5)
+			path, footer := f.directory.path(f.tail.number), f.tail.end
+			f.must(f.roll())
+			f.must(fs.FailReads(path, footer-1, 2)) // Before the scrub's next pass.
+			if whileDown {
+				f.must(f.reopen())
+			}
+			f.fillHoles()
+			if len(f.damage) > 0 {
+				t.Fatalf("the node must restart, and give up its log from there on: %v", <-f.damage)
+			}
+			f.losePower(fs)
+			f.expectEntries(busy, 50)
+		})
+	}
+}

@@ -107,7 +107,11 @@ func (l *Log) finishRoll() error {
 		return nil
 	}
 	l.unfinalized = nil
-	if err := errors.Join(writeFooter(old.file, old.segment, old.extents), old.file.Close()); err != nil {
+	err := writeFooter(old.file, old.segment, old.extents)
+	if err == nil && len(old.extents) > 0 {
+		err = l.dir.writeSpare(old.file, old.segment, footerOf(old.segment, old.extents))
+	}
+	if err := errors.Join(err, old.file.Close()); err != nil {
 		return err
 	}
 	l.markFinalized(*old)

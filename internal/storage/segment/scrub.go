@@ -132,7 +132,7 @@ func (sc *scrubber) checkSegment(s *segment) (err error) {
 		bytes, err = sc.current.next()
 		sc.budget -= bytes
 	}
-	if err == nil && sc.current != nil && sc.current.segment.badFrames {
+	if err == nil && sc.current != nil && sc.current.segment.finalized && sc.log.keeps(s) {
 		sc.log.keepSpareFooter(s)
 	}
 	if err = sc.log.dir.readError(s.number, err); err != nil && sc.log.lists(s) {

@@ -2,13 +2,16 @@ package segment
 
 import (
 	"bytes"
+	"errors"
+	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
-// A footer that rots is made again from its segment's frames. A segment with bad frames has lost that
-// margin, so it keeps a spare footer, in the blocks after the first. Nothing depends on the spare
-// being there: a build that knows nothing of it ignores it, and the scrub writes one that is missing.
+// A footer that rots can be made again from its segment's frames, unless those are bad too: one sector
+// holds the end of the frames and the start of the footer, and healing does not bring frames back. So a
+// segment keeps a spare footer, in the blocks after the first. Nothing depends on the spare being
+// there: a build that knows nothing of it ignores it, and the scrub writes one that is missing.
 
 // nextBlock rounds an offset up to the start of a block.
 func nextBlock(offset int64) int64 { return (offset + blockBytes - 1) / blockBytes * blockBytes }
@@ -26,13 +29,13 @@ func resalted(footer []byte, salt uint64) []byte {
 
 // keepSpareFooter only warns if it fails, since the segment is sound without one.
 func (l *Log) keepSpareFooter(s *segment) {
-	if err := l.dir.writeSpareFooter(s); err != nil && l.keeps(s) {
-		l.dir.Log.Warn("cannot write a mended segment's spare footer, and will try again", "segment", s.number, "err", err)
+	if err := l.dir.copyFooterToSpare(s); err != nil && l.keeps(s) {
+		l.dir.Log.Warn("cannot write a segment's spare footer, and will try again", "segment", s.number, "err", err)
 	}
 }
 
-// writeSpareFooter does nothing if the spare is sound, or the disk has no room for it.
-func (d directory) writeSpareFooter(s *segment) error {
+// copyFooterToSpare does nothing if the spare is sound.
+func (d directory) copyFooterToSpare(s *segment) error {
 	disk, err := d.FS.OpenUncached(d.path(s.number))
 	if err != nil {
 		return err
@@ -42,18 +45,35 @@ func (d directory) writeSpareFooter(s *segment) error {
 	if err != nil {
 		return err
 	}
-	at := nextBlock(stop)
-	if verifyFooter(disk, &segment{salt: spareSalt(s), end: at}) == nil || !d.space().Fits(stop-s.end+2*blockBytes) {
+	if verifyFooter(disk, &segment{salt: spareSalt(s), end: nextBlock(stop)}) == nil {
 		return nil
 	}
-	footer := make([]byte, nextBlock(stop-s.end)) // Whole blocks, so that a bad sector is remapped.
-	if _, err := disk.ReadAt(footer[:stop-s.end], s.end); err != nil {
+	footer := make([]byte, stop-s.end)
+	if _, err := disk.ReadAt(footer, s.end); err != nil {
 		return err
 	}
 	if err := verifyFooter(&fileImage{data: footer}, &segment{salt: s.salt}); err != nil {
 		return err
 	}
-	return d.change(s.number, func(f files.File) error { return writeAndSync(f, resalted(footer, spareSalt(s)), at) })
+	return d.change(s.number, func(f files.File) error { return d.writeSpare(f, s, footer) })
+}
+
+// writeSpare does nothing on a disk that is short of room.
+func (d directory) writeSpare(f files.File, s *segment, footer []byte) error {
+	size := int64(len(footer))
+	if !d.space().Fits(size + 2*blockBytes) {
+		return nil
+	}
+	blocks := make([]byte, nextBlock(size)) // Whole ones, so that a bad sector is remapped.
+	copy(blocks, resalted(footer, spareSalt(s)))
+	offset := nextBlock(s.end + size)
+	for step := range slices.Chunk(blocks, footerStepBytes) {
+		if err := writeAndSync(f, step, offset); err != nil {
+			return err
+		}
+		offset += footerStepBytes
+	}
+	return nil
 }
 
 // useSpareFooter puts the spare in place of an image's footer, and reports whether there was a sound one.
@@ -68,14 +88,19 @@ func useSpareFooter(im *fileImage, s *segment) bool {
 	return false
 }
 
-// restoreFooter is useSpareFooter for a log that is being opened.
+// restoreFooter is for a log that is being opened. It tries the frames first: to use the spare
+// is to store an image, which gives up the whole of each block that has a bad sector.
 func (d directory) restoreFooter(s *segment) error {
+	framesErr := d.refinalize(s)
+	if !errors.Is(framesErr, ErrDamaged) {
+		return framesErr
+	}
 	im, err := d.readImage(s.number)
 	if err != nil {
 		return err
 	}
 	if !useSpareFooter(im, s) {
-		return d.refinalize(s)
+		return framesErr
 	}
 	return d.store(im, "")
 }
