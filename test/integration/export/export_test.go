@@ -255,4 +255,13 @@ func TestAHugeMarketVersionIsStoredAsItWasNamed(t *testing.T) {
 	_, err := db.conn.Exec(t.Context(), "ALTER TABLE homeward.records ALTER market_version TYPE bigint USING NULL")
 	harness.Must(t, err)
 	write(2)
+
+	// The journal's remedy, after which the export goes on.
+	_, err = db.conn.Exec(t.Context(), `ALTER TABLE homeward.records ALTER market_version TYPE numeric(20)
+		USING CASE WHEN market_version < 0 THEN market_version + 18446744073709551616 ELSE market_version END`)
+	harness.Must(t, err)
+	write(3)
+	if db.number("SELECT count(*) FROM homeward.records WHERE market_version = 18446744073709551615") != 2 {
+		t.Error("the widened column has another version")
+	}
 }
