@@ -50,6 +50,8 @@ func openEndpoint(c *Client, url string) *endpoint {
 	return e
 }
 
+func (e *endpoint) isAt(url string) bool { return e.url == strings.TrimSuffix(url, "/") }
+
 func (e *endpoint) healthy() bool { return e.failure.Load() == nil }
 
 // awaitFailure watches a healthy node, and returns why it has failed.

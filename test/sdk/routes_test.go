@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -74,4 +75,36 @@ func TestAClientWithAnOldClusterFileFindsARegionsNewNodes(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A cluster without TLS knows its nodes by loopback URLs. To a program that comes by a tunnel, those
+// are ports on its own host, where anything may listen: another cluster, or a stranger who would like its token.
+func TestAClientBehindATunnelDoesNotDialThePlainURLsOfTheFarSide(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+		for i := range f.Nodes {
+			f.Nodes[i].URL += ".tunnel"
+		}
+		var strays atomic.Int64
+		o.Dial = func(ctx context.Context, _, address string) (net.Conn, error) {
+			if name, ok := strings.CutSuffix(address, ".tunnel:80"); ok {
+				return f.nodes[name].dial(ctx)
+			}
+			strays.Add(1)
+			return nil, errors.New("connection refused")
+		}
+		c, err := client.New(f.Cluster, o)
+		must(t, err)
+		defer c.Close()
+		must(t, c.Warm(t.Context()))
+
+		f.each("north", func(n *fakeNode) { n.crash() })
+		for range 20 {
+			_, err = c.PlaceBet(t.Context(), bet("north.m"))
+			must(t, err)
+			time.Sleep(100 * time.Millisecond)
+		}
+		if n := strays.Load(); n > 0 {
+			t.Errorf("it dialled its own host %d times", n)
+		}
+	})
 }
