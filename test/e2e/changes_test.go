@@ -3,6 +3,7 @@ package e2e
 import (
 	"cmp"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -100,6 +101,30 @@ func TestARestartHandsOverAndLosesNoLease(t *testing.T) {
 	must(t, mentions(leaving, `msg="handed over"`))
 	stop()
 	c.audit("north", "south")
+}
+
+func TestARestartLeavesAloneANodeThatCouldNotListenOrOpenItsDisk(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it starts a cluster of its own")
+	}
+	c := start(t, rig.Options{})
+	before, err := c.status("north-1")
+	must(t, err)
+	good, err := os.ReadFile(c.configFile())
+	must(t, err)
+	for _, mistake := range []struct{ key, value, complaint string }{
+		{"api_listen", "192.0.2.1:$2", "use an address of this machine"},
+		{"api_listen", "0.0.0.0:$2", "plain HTTP"},
+		{"api_listen", "127.0.0.2:$2", "changes api_listen"},
+		{"peer_listen", "192.0.2.1:$2", "use an address of this machine"},
+		{"data_dir", "/dev/null/data", "data_dir"},
+	} {
+		line := regexp.MustCompile(`(?m)^` + mistake.key + ` = "([^":]*):?(\d*)"`)
+		must(t, os.WriteFile(c.configFile(), line.ReplaceAll(good, []byte(mistake.key+` = "`+mistake.value+`"`)), 0o644))
+		c.mustRefuse("node restart north-1", "has not stopped", mistake.complaint)
+	}
+	after, err := c.status("north-1")
+	must(t, cmp.Or(err, expect(after.GetBoot() == before.Boot, "north-1 restarted")))
 }
 
 func TestARegionMayNotBeStoppedWhileTheWitnessIsDown(t *testing.T) {

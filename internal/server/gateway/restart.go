@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"net"
 	"slices"
 	"time"
 
@@ -26,6 +27,11 @@ type Successor struct {
 	URL            string           `json:"url"`
 	PeerAddress    string           `json:"peer_address"`
 	TokenHashes    []string         `json:"token_hashes"`
+
+	// An older release leaves these out.
+	APIListen  string `json:"api_listen"`
+	PeerListen string `json:"peer_listen"`
+	DataDir    string `json:"data_dir"`
 }
 
 func (s nodeService) CheckRestart(ctx context.Context, _ *connect.Request[pb.CheckRestartRequest]) (*connect.Response[pb.CheckRestartResponse], error) {
@@ -71,6 +77,7 @@ func (s nodeService) checkSuccessor(ctx context.Context) (Successor, error) {
 func (s nodeService) objectTo(next Successor, caller string) error {
 	r, _ := s.backend.Registry()
 	me, _ := s.config.Node(s.self)
+	peerHost, _, _ := net.SplitHostPort(me.PeerAddress)
 	speaks := protocol.Range{Oldest: next.OldestProtocol, Newest: next.NewestProtocol}
 	isCaller := func(t registry.Token) bool { return t.Name == caller }
 	switch {
@@ -80,10 +87,31 @@ func (s nodeService) objectTo(next Successor, caller string) error {
 		return fmt.Errorf("release %s speaks protocol %v, and the cluster still uses %d: first upgrade to a release between", next.Release, speaks, r.InForce())
 	case next.URL != me.URL || next.PeerAddress != me.PeerAddress:
 		return fmt.Errorf("its configuration moves it to %s and %s, where the others would not look: add a node there, and remove this one", next.URL, next.PeerAddress)
+	case mayStrand(me.APIListen, next.APIListen, me.Host()):
+		return errUntried("api_listen", next.APIListen)
+	case mayStrand(me.PeerListen, next.PeerListen, peerHost):
+		return errUntried("peer_listen", next.PeerListen)
+	case next.DataDir != "" && next.DataDir != me.DataDir:
+		return errUntried("data_dir", next.DataDir)
 	case !slices.ContainsFunc(r.Accepted(next.TokenHashes), isCaller):
 		return fmt.Errorf("its configuration no longer has the token %s, which is asking: use one that it will accept", caller)
 	}
 	return nil
+}
+
+// mayStrand reports whether those who call a host might no longer find a node that listens on another address.
+func mayStrand(listens, next, called string) bool {
+	if next == "" || next == listens {
+		return false
+	}
+	_, port, _ := net.SplitHostPort(listens)
+	nextHost, nextPort, _ := net.SplitHostPort(next)
+	everywhere := nextHost == "" || net.ParseIP(nextHost).IsUnspecified()
+	return nextPort != port || !everywhere && nextHost != called
+}
+
+func errUntried(key, value string) error {
+	return fmt.Errorf("its configuration changes %s to %s, which cannot be tried while it runs: if that is meant, stop and start it on its own machine", key, value)
 }
 
 func (s *Server) encodeProtocol(oldest, newest protocol.Version) *pb.Protocol {

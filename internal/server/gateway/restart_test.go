@@ -17,6 +17,9 @@ func TestARestartIsRefusedIfTheNodeWouldNotComeBack(t *testing.T) {
 		"install a newer one":     func(s *Successor) { s.NewestProtocol = r.InForce() - 1 },
 		"a release between":       func(s *Successor) { s.OldestProtocol = r.InForce() + 1 },
 		"moves it":                func(s *Successor) { s.PeerAddress = "elsewhere:7501" },
+		"changes api_listen":      func(s *Successor) { s.APIListen = "127.0.0.1:1" },
+		"changes peer_listen":     func(s *Successor) { s.PeerListen = "127.0.0.1:1" },
+		"changes data_dir":        func(s *Successor) { s.DataDir = "/elsewhere" },
 		"no longer has the token": func(s *Successor) { s.TokenHashes = nil },
 	} {
 		next := Successor{
@@ -27,6 +30,23 @@ func TestARestartIsRefusedIfTheNodeWouldNotComeBack(t *testing.T) {
 		err := nodeService{h.server}.objectTo(next, caller)
 		if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+func TestARestartMayListenElsewhereOnlyIfCallersStillArrive(t *testing.T) {
+	for next, want := range map[string]bool{
+		"":              false, // An older release does not say.
+		"10.0.0.1:7401": false,
+		"0.0.0.0:7401":  false,
+		":7401":         false,
+		"10.0.0.2:7401": false,
+		"10.0.0.3:7401": true,
+		"10.0.0.1:7402": true,
+		"0.0.0.0:7402":  true,
+	} {
+		if got := mayStrand("10.0.0.1:7401", next, "10.0.0.2"); got != want {
+			t.Errorf("listening on %q may strand the node: %v", next, got)
 		}
 	}
 }

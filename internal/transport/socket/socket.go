@@ -23,6 +23,20 @@ func Listen(address string) (net.Listener, error) {
 	return listener, err
 }
 
+// Probe returns the IP address that Listen would take, or why it would fail. A port that is in
+// use is no failure, since the process that is to be replaced still has it.
+func Probe(address string) (net.IP, error) {
+	listener, err := Listen(address)
+	if errors.Is(err, syscall.EADDRINUSE) {
+		host, _, _ := net.SplitHostPort(address)
+		listener, err = Listen(net.JoinHostPort(host, "0"))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return listener.Addr().(*net.TCPAddr).IP, listener.Close()
+}
+
 // Dial connects to a TCP address. Like every Go connection, it has NODELAY set.
 func Dial(ctx context.Context, address string) (net.Conn, error) {
 	dialer := net.Dialer{Control: tune}
