@@ -18,12 +18,16 @@ in its hellos. A node that finds one from a member whom it knows, and later than
 
 We did not let any holder of a certificate offer a registry. Certificates are issued before an add, which may never be made, and a registry names the admin tokens.
 
+At first a letter was saved only as it came, and only under protocol 8. In a cluster that had been upgraded, a newcomer learns of that protocol after its letters have come,
+so it saved none, and a restart lost them. It now saves them as soon as it may.
+
 No letter helps if every node that the absent one knew was gone before the newcomer came, or if the newcomer has lost its disk since. The
 new `homeward.toml` still does.
 
 ## Test
 
-`TestASiteThatMissedAReplacementMeetsTheNewcomer`, `TestARegionThatMissedANewWitnessIsRecovered`, `TestOnlyAMembersLetterIntroducesAStranger`.
+`TestASiteThatMissedAReplacementMeetsTheNewcomer`, `TestARegionThatMissedANewWitnessIsRecovered`, `TestOnlyAMembersLetterIntroducesAStranger`,
+`TestLettersThatComeBeforeTheRegistryAreSavedAfterIt`.
 
 ## Cost
 

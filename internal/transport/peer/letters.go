@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -73,6 +74,8 @@ func decodeLetters(b []byte) (letters []letter) {
 type letterbox struct {
 	mu      sync.Mutex
 	letters []letter // Oldest first.
+
+	unsaved atomic.Bool
 	saving  sync.Mutex
 }
 
@@ -139,17 +142,28 @@ func (m *Mesh) believes(l letter) bool {
 }
 
 func (m *Mesh) keep(l letter) {
-	if len(encodeLetters(l)) > maxLetterBytes || !m.letterbox.add(l) {
+	if len(encodeLetters(l)) <= maxLetterBytes && m.letterbox.add(l) {
+		m.letterbox.unsaved.Store(true)
+		m.saveLetters()
+	}
+}
+
+// saveLetters waits for the protocol that allows the file, so SetPeers calls it too. In a cluster that has
+// been upgraded, a newcomer gets its letters before the registry that tells it which protocol is in force.
+func (m *Mesh) saveLetters() {
+	box := &m.letterbox
+	if !box.unsaved.Load() || m.opts.InForce() < protocol.SavedLetters {
 		return
 	}
-	if m.opts.InForce() < protocol.SavedLetters {
-		return
-	}
-	m.running.Go(func() { // The handshake must not wait for the disk.
-		m.letterbox.saving.Lock()
-		defer m.letterbox.saving.Unlock()
-		if err := m.opts.Introductions.Save(m.letterbox.encode()); err != nil {
-			m.warn("cannot save a peer's letter of introduction", l.signer.String(), err)
+	m.running.Go(func() { // The caller must not wait for the disk.
+		box.saving.Lock()
+		defer box.saving.Unlock()
+		if !box.unsaved.Swap(false) {
+			return
+		}
+		if err := m.opts.Introductions.Save(box.encode()); err != nil {
+			box.unsaved.Store(true)
+			m.warn("cannot save the letters of introduction", m.opts.Self.String(), err)
 		}
 	})
 }

@@ -1,8 +1,10 @@
 package peer
 
 import (
+	"sync/atomic"
 	"testing"
 
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 )
@@ -54,4 +56,31 @@ func TestOnlyAMembersLetterIntroducesAStranger(t *testing.T) {
 			t.Errorf("%s: the caller is met: %v", c.name, met)
 		}
 	}
+}
+
+// The cluster was founded under an older protocol, and the newcomer's configuration still says so.
+func TestLettersThatComeBeforeTheRegistryAreSavedAfterIt(t *testing.T) {
+	p := newPair(t, 0)
+	founding := registry.Founding("", []topology.NodeID{north, witness})
+	added := founding.With(registry.Change{Kind: registry.NodeAdded, Node: registry.Node{ID: south, PeerAddress: "south:1"}})
+	var inForce, saved atomic.Int64
+	inForce.Store(int64(protocol.SavedLetters - 1))
+	newcomer := p.start(south, 1, func(o *Options) {
+		o.InForce = func() protocol.Version { return protocol.Version(inForce.Load()) }
+		o.Introductions.Registry = func() *registry.Registry { return founding }
+		o.Introductions.Save = func(letters []byte) error {
+			saved.Store(int64(len(decodeLetters(letters))))
+			return nil
+		}
+	})
+	member := p.start(north, 1, func(o *Options) {
+		o.Introductions.Registry = func() *registry.Registry { return added }
+	})
+	p.reach(member, newcomer, Control, "the registry")
+	if saved.Load() != 0 {
+		t.Fatal("it wrote a file that an older release does not know")
+	}
+	inForce.Store(int64(protocol.SavedLetters))
+	newcomer.SetPeers(newcomer.opts.Peers)
+	p.eventually("the letter is saved", func() bool { return saved.Load() == 1 })
 }
