@@ -27,7 +27,7 @@ test-long:
 # Homeward beside the real PostgreSQL, Chromium, Prometheus, HAProxy and Node.js; see test/integration/doc.go.
 # It also checks the modules that the server does not depend on, which take long to fetch and build.
 test-integration:
-	for module in bench test/integration; do \
+	for module in bench test/integration test/promises; do \
 		go vet -C $$module ./... && (tool=$$(go tool -n staticcheck) && cd $$module && $$tool ./...) || exit 1; done
 	go test -C bench ./...
 	go test -C test/integration -count 1 -p 2 -timeout 15m ./...

@@ -76,7 +76,7 @@ func packages(t *testing.T) (dirs []string) {
 		if err != nil || !entry.IsDir() || path == "." {
 			return err
 		}
-		if name := entry.Name(); path == "bench" || path == "release" || path == "test/integration" || name[0] == '.' || name == "testdata" || name == "node_modules" {
+		if name := entry.Name(); path == "bench" || path == "release" || path == "test/integration" || path == "test/promises" || name[0] == '.' || name == "testdata" || name == "node_modules" {
 			return fs.SkipDir
 		}
 		if len(sources(path)) > 0 {

@@ -1,0 +1,171 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+)
+
+// plantTrial shows that each rule can fail: by spoiling a passing history, and by faults of which the model is not told.
+func plantTrial(play func(*Plan, []int, ...string) (dir, output string, status int)) {
+	run := func(name string, more ...string) (string, string, int) {
+		p, err := plans("", name, 0)
+		must(err)
+		return play(p[0], allowedCores(), more...)
+	}
+	dir, _, status := run("planted-calm", "-keep-all")
+	if status != passed {
+		must(fmt.Errorf("the run to be spoilt did not pass: see %s", dir))
+	}
+	planted, missed := 0, 0
+	report := func(what, rule string, caught bool) {
+		fmt.Printf("%-58s %-36s caught=%v\n", what, rule, caught)
+		planted, missed = planted+1, missed+count(!caught)
+	}
+	for _, p := range append(ledgerSpoilings(), trialSpoilings()...) {
+		h, err := loadHistory(filepath.Join(dir, "history"))
+		must(err)
+		p.spoil(h)
+		breaches, _ := checkTrial(h)
+		report(p.what, p.rule, breaches[p.rule] != nil)
+	}
+	must(os.RemoveAll(dir))
+
+	for name, rules := range map[string][]string{
+		"planted-secrets": {"no-node-exits", "bets-go-on", "doubt-ends-in-10s"},
+		"planted-loss":    {"answer-is-in-ledger", "read-is-a-prefix", "feed-matches-ledger", "feed-has-no-gap", "restore-is-a-prefix"},
+	} {
+		dir, out, _ := run(name)
+		for _, rule := range rules {
+			report("a real cluster, in "+name, rule, strings.Contains(out, "BREACH "+rule+" "))
+		}
+		must(os.RemoveAll(dir))
+	}
+	finish(missed == 0, fmt.Sprintf("caught %d of %d planted errors", planted-missed, planted))
+}
+
+func trialSpoilings() []spoiling {
+	// edit changes, in both regions, the first record that matches.
+	edit := func(h *History, match func(Entry) bool, change func(*Entry)) {
+		i := slices.IndexFunc(h.Ledgers[0].Entries, match)
+		change(&h.Ledgers[0].Entries[i])
+		change(&h.Ledgers[1].Entries[i])
+	}
+	letIn := func(reason pb.Reason) func(*History) {
+		return func(h *History) {
+			edit(h, func(e Entry) bool { return e.Reason == uint8(reason) }, func(e *Entry) { e.Outcome, e.Reason, e.Liability = accepted, 0, liability(h.terms(e.Key)) })
+		}
+	}
+	keepOut := func(reason pb.Reason) func(*History) {
+		return func(h *History) {
+			edit(h, func(e Entry) bool { return e.Class == betting && e.Outcome == accepted }, func(e *Entry) { e.Outcome, e.Reason, e.Liability = rejected, uint8(reason), 0 })
+		}
+	}
+	// stall holds back the hot shard's answers, from the eleventh second on.
+	stall := func(h *History, length Tick) {
+		shardOf := shardsOf(h.marketNames(), h.Shards)
+		for a := range h.Answers.all() {
+			if shardOf[h.Bets[a.Bet].Market] == 0 && a.At > 10*second {
+				a.At = max(a.At, 10*second+length)
+			}
+		}
+	}
+	// after spoils the answer to a bet that came just after a command.
+	after := func(name string, change func(*Answer)) func(*History) {
+		return func(h *History) {
+			run := h.Trial.Commands[slices.IndexFunc(h.Trial.Commands, func(c Command) bool { return c.Name == name })]
+			for a := range h.Answers.all() {
+				if b := h.Bets[a.Bet]; b.Sent > run.Ended && b.Market >= suspended && !h.late(b.Market) {
+					change(a)
+					return
+				}
+			}
+		}
+	}
+	advise := func(at Tick) func(*History) {
+		return func(h *History) { h.Trial.Advice = []Advice{{at, at + ms, "north/0", "run homeward recover"}} }
+	}
+	return []spoiling{
+		{"a bet over maxStake is accepted", "limits-hold", letIn(pb.Reason_REASON_ABOVE_MAX_STAKE)},
+		{"a bet under minStake is accepted", "limits-hold", letIn(pb.Reason_REASON_BELOW_MIN_STAKE)},
+		{"a bet over maxLiability is accepted", "limits-hold", letIn(pb.Reason_REASON_OVER_LIABILITY_CAP)},
+		{"a bet within maxStake is rejected for it", "limits-hold", keepOut(pb.Reason_REASON_ABOVE_MAX_STAKE)},
+		{"a bet within maxLiability is rejected for it", "limits-hold", keepOut(pb.Reason_REASON_OVER_LIABILITY_CAP)},
+		{"a closed market takes a bet", "suspension-holds", letIn(pb.Reason_REASON_MARKET_CLOSED)},
+		{"a market that exists is called unknown", "right-decision", keepOut(pb.Reason_REASON_UNKNOWN_MARKET)},
+		{"a stale reopen takes effect", "right-decision", func(h *History) {
+			edit(h, func(e Entry) bool { return e.Class == wholesale && e.Status == open && e.Outcome == accepted }, func(e *Entry) { e.Named++ })
+		}},
+		{"decidedAt goes back", "decided-at-rises", func(h *History) {
+			edit(h, func(e Entry) bool { return e.Position == 100 }, func(e *Entry) { e.DecidedAt -= 1e6 })
+		}},
+		{"a bet is accepted after a freeze that outlasted its notAfter", "deadlines-hold", func(h *History) {
+			h.Trial.Freezes = [][2]Tick{{10 * second, 15 * second}}
+		}},
+		{"GetBet misses an acknowledged bet", "lookup-finds-acknowledged", func(h *History) {
+			h.Errors.add(Attempt{Kind: lookup, Code: uint8(pb.ErrorCode_ERROR_CODE_NOT_FOUND)})
+		}},
+		{"the witness stands in although it never may", "both-regions-if-never", func(h *History) {
+			h.Trial.Never = true
+			for a := range h.Answers.all() {
+				a.DurableIn = uint8(3 + 2*count(a.Bet == 7))
+			}
+		}},
+		{"the feed skips a record", "feed-has-no-gap", func(h *History) {
+			t := h.Trial.Taps[0]
+			i := slices.IndexFunc(t.Records, func(r Fed) bool { return r.Position == 100 })
+			t.Records, t.Ends = slices.Delete(t.Records, i, i+1), nil
+		}},
+		{"the export repeats a record", "feed-has-no-gap", func(h *History) { t := h.Trial.Taps[1]; t.Records = append(t.Records, t.Records[500]) }},
+		{"the feed gives a record that is not the ledger's", "feed-matches-ledger", func(h *History) { h.Trial.Taps[0].Records[5000].Epoch++ }},
+		{"the export ends early", "feed-is-whole", func(h *History) { h.Trial.Taps[1].Ends[0].Records -= 10 }},
+		{"a good cursor is refused", "cursor-is-honoured", func(h *History) { h.Trial.Taps[0].Errors = []string{"failed_precondition"} }},
+		{"a following export exits", "export-keeps-going", func(h *History) { h.Trial.Taps[1].Quits = []string{"exit 1"} }},
+		{"a backup states too late a time", "backup-is-whole", func(h *History) { h.Trial.Backups[0].Before += 2 * second }},
+		{"a restored market lacks its last bets", "backup-is-whole", func(h *History) {
+			l := h.Trial.Restored
+			l.Entries = slices.Delete(l.Entries, l.Offsets[1]-1000, l.Offsets[1])
+			for m := 1; m < len(l.Offsets); m++ {
+				l.Offsets[m] -= 1000
+			}
+		}},
+		{"a killed backup spoils the last", "backup-stays-good", func(h *History) { h.Trial.Backups[1].Spoilt = "bad checksum" }},
+		{"a restored record differs", "restore-is-a-prefix", func(h *History) { h.Trial.Restored.Entries[50].Epoch++ }},
+		{"a restored market is open", "restore-suspends", func(h *History) {
+			l := h.Trial.Restored
+			l.Entries[slices.IndexFunc(l.Entries, func(e Entry) bool { return e.Class == restoring })].Outcome = rejected
+		}},
+		{"a bet gets past suspend --all", "blanket-holds", after("suspend-all", func(a *Answer) { a.Outcome = accepted })},
+		{"reopen --all misses a market", "blanket-is-lifted", after("reopen-all", func(a *Answer) { a.Reason = uint8(pb.Reason_REASON_MARKET_SUSPENDED) })},
+		{"reopen --all ends a suspension that was no blanket", "reopen-all-spares-traders", func(h *History) {
+			edit(h, func(e Entry) bool { return e.Blanket && e.Position < 5 && e.Outcome == accepted }, func(e *Entry) { e.Blanket = false })
+		}},
+		{"a shard stalls for 11 s", "bets-go-on", func(h *History) { stall(h, 11*second) }},
+		{"it does so behind a thin link", "bets-go-on-slowly", func(h *History) {
+			stall(h, 11*second)
+			for _, f := range h.Trial.Frames {
+				f.Chances[0] = slowly
+			}
+		}},
+		{"one key stays in doubt for 12 s", "doubt-ends-in-10s", func(h *History) {
+			for a := range h.Answers.all() {
+				a.At += Tick(count(int(a.Bet) == len(h.Bets)/2-3000)) * 12 * second
+			}
+		}},
+		{"status says that all is well through a stall of 8 s", "status-tells-of-stops", func(h *History) { stall(h, 8*second) }},
+		{"status counts a dead node as a copy", "status-counts-copies", func(h *History) {
+			for i := range h.Trial.Frames {
+				h.Trial.Frames[i].Dead = 1
+			}
+		}},
+		{"status asks for recover with every node up", "recover-only-if-needed", advise(4 * second)},
+		{"status offers recover with one node down", "recover-not-offered-with-a-majority", advise(8 * second)},
+		{"a shard has too few voters in a site", "voters-never-shrink", func(h *History) { h.Trial.Shrunk = []string{"north/0"} }},
+		{"the cluster never becomes whole", "cluster-mends-itself", func(h *History) { h.Trial.Unmended = "catching up" }},
+		{"a command never ends", "change-completes", func(h *History) { h.Trial.Commands[0].Hung = true }},
+	}
+}
