@@ -67,6 +67,27 @@ func TestDamageIsARiskUnlessARemainingNodeHasACopy(t *testing.T) {
 	}
 }
 
+// The witness has stood in for North, so beside South's it has the only copy of the newest entries.
+func TestDamageAtTheWitnessIsARiskUnlessTheRegionHasCaughtUp(t *testing.T) {
+	for northHas, atRisk := range map[uint64]bool{5: true, 9: false} {
+		statuses := statusesOf(stop, func(w *world) { w.Kill("south") })
+		for _, s := range statuses {
+			for _, r := range s.Replicas {
+				r.Last = northHas
+				r.Committed = 5
+				if s.Node == "witness-1" {
+					s.Disk.DamagedEntries = 1
+					r.Base = 5
+					r.Last = 9
+				}
+			}
+		}
+		if plan, _ := Of(statuses...).PlanRecovery([]string{"south"}); plan.MayLose() != atRisk {
+			t.Errorf("North has %d of 9 entries, and the risks are %v", northHas, plan.Risks)
+		}
+	}
+}
+
 // A node that answers does not speak for its silent neighbour, which may hold the last copy of a bet.
 func TestBetsAreInDoubtBesideLostDataAndOneSilentNode(t *testing.T) {
 	d := diagnose(stop, func(w *world) {
