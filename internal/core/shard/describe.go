@@ -130,6 +130,7 @@ func (o *outlook) waitingForVotes() string {
 	note("restarted and not yet vouched for", restarted)
 	note("lost their data", amnesiac)
 	switch informed := o.knowsOfLaterVoters(); {
+	case o.group.ownerHeardOf: // No operator is needed. An empty disk, for one, takes the founders for the voters until that owner reaches it.
 	case o.stranded() && (o.election.stuck(o.now.Awake) || o.election.permission.Given()):
 		why += "; no remaining replica has the entries before the witness's, so only recover --accept-loss can go on"
 	case o.outvotedByRecovery():
