@@ -35,8 +35,8 @@ func main() {
 	if len(os.Args) > 1 && os.Args[1] == "nemesis" {
 		nemesisMain(os.Args[2:])
 	} else if len(os.Args) > 1 && os.Args[1] == "spin" { // what starves a node
+		//lint:ignore SA5002 It is meant to spin.
 		for {
-			time.Now()
 		}
 	}
 	o := Options{Rate: Schedule{{0, 60_000}}, Replays: Schedule{{0, 2000}}}
