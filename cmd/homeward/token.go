@@ -73,7 +73,7 @@ func newTokenRevoke() *cobra.Command {
 			return err
 		}
 		if unsure := access.MayAccept(cmd.Context(), args[0]); len(unsure) > 0 {
-			fmt.Fprintf(cmd.OutOrStdout(), "Revoked %s. No node takes a bet or a change from it. These nodes have not confirmed it, and may take it for reads and for recover until they hear from the others: %s.\n", args[0], strings.Join(unsure, ", "))
+			fmt.Fprintf(cmd.OutOrStdout(), "Revoked %s. No node takes a bet or a change from it. These nodes have not confirmed it, and may take it for reads until they hear from the others: %s.\n", args[0], strings.Join(unsure, ", "))
 		} else {
 			fmt.Fprintf(cmd.OutOrStdout(), "Revoked %s. Every node refuses it.\n", args[0])
 		}

@@ -18,12 +18,20 @@ A token was judged once, on the headers, by the registry that the node happened 
 
 A lease from the registry's owner alone would be simpler, but every shard would then stop with that one. A check at each shard's owner would need a new version of the protocol, and the owner too can be behind.
 
-`recover` [still goes by the tokens that a node last knew](revoked-admin-permits-a-recovery.md).
-The lease trusts the node's two clocks not to stand still together, and it counts majorities of the replicas that the node's own registry names.
+The first version counted majorities only of those who *should* keep each shard, and took every node to keep a lease. That was wrong in three ways:
+
+- Three nodes were cut off, and one of them was drained. They were then no majority on paper, so the revocation succeeded while they ran a shard and took the token.
+  It now also asks, of each shard that is not in place, that it has an owner, and that the owner and all whom it hears have the revocation.
+- In the middle of a move, the voters could be alive while those nodes were not. Heartbeats then renewed no lease, and bets depended on the registry's shard. A majority of a shard's voters now renews it too.
+- In the middle of an upgrade, it succeeded while a node of the release before was cut off. Until protocol version 8 is in force, every node must confirm.
+
+[`recover` needs the lease too](revoked-admin-permits-a-recovery.md).
+The lease trusts the node's two clocks not to stand still together. And a replica that never learnt that it was moved out counts the voters that it last knew,
+so if most of those are cut off with it, they renew its lease. They can commit nothing, but it could pass on a write that it took just before the cut ended. That was not reproduced.
 
 ## Test
-`TestARevokedTokenChangesNothingThroughANodeThatMissedIt` (`test/e2e`), those in `internal/core/node/revocation_test.go`, and `TestATokenIsJudgedAgainOnceItsRequestHasArrived` and its neighbours in `internal/server/gateway`.
+`TestARevokedTokenChangesNothingThroughANodeThatMissedIt` (`test/e2e`), those in `revocation_test.go` of `internal/core/node` and `internal/lab/sim`, and `TestATokenIsJudgedAgainOnceItsRequestHasArrived` and its neighbours in `internal/server/gateway`.
 
 ## Cost
 `token revoke` takes about 3.5 s while any node is away. It reports a failure while some shard has lost its majority, although the nodes in reach have the revocation.
-A node that has had no majority for 3 s refuses new writes at once, where it held them for 2 s, and it refuses `node restart`. Nothing that nodes send or store has changed. A node of the release before keeps no lease.
+A node that has had no majority for 3 s refuses new writes at once, where it held them for 2 s, and it refuses `node restart`. Nothing that nodes send or store has changed.

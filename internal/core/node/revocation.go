@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
@@ -79,7 +80,7 @@ func (n *Node) renewTokens() {
 	})
 	for i, slowest := range agreeing {
 		agrees := func(id topology.NodeID) bool { return id == n.cfg.Self || slices.Contains(agreeing[:i+1], id) }
-		if n.roster.shardWithMajority(agrees) < 0 {
+		if !n.roster.anyShardHasMajority(agrees) && !n.mostVotersOfAny(agrees) {
 			continue
 		}
 		for _, t := range slices.Backward(g.tokens.beats) {
@@ -92,30 +93,64 @@ func (n *Node) renewTokens() {
 	}
 }
 
-// shardWithMajority returns the slot of a shard most of whose replicas count, or -1.
-func (r *roster) shardWithMajority(counts func(topology.NodeID) bool) int {
-	return slices.IndexFunc(r.ranks, func(replicas []topology.NodeID) bool {
+// anyShardHasMajority reports whether most of the nodes count that should keep some shard.
+func (r *roster) anyShardHasMajority(counts func(topology.NodeID) bool) bool {
+	return slices.ContainsFunc(r.ranks, func(replicas []topology.NodeID) bool {
 		return quorum.Members{Voters: replicas}.Majority(counts)
 	})
 }
 
+// mostVotersOfAny reports whether most of the voters count, of some shard in which this node votes. In the
+// middle of a move they may be all that is alive, and bets and recoveries must go on with them.
+func (n *Node) mostVotersOfAny(counts func(topology.NodeID) bool) bool {
+	return slices.ContainsFunc(n.replicas, func(r *replica) bool {
+		members := r.Members()
+		return members.IsVoter(n.cfg.Self) && members.Majority(counts)
+	})
+}
+
 // AwaitRevocations calls done with nil once no node will take a new write from any token that this
-// one knows to be revoked. It fails if enough nodes are out of reach to renew each other's leases.
+// one knows to be revoked. It fails if the nodes that are out of reach may go on without it.
 func (n *Node) AwaitRevocations(done func(error)) {
 	stamp := n.registrar.newest.Stamp
 	lacks := func(id topology.NodeID) bool { return stamp.Newer(n.neighbors.lastRegistry(id)) }
-	noneRenews := func() bool { return n.roster.shardWithMajority(lacks) < 0 }
-	noneLacks := func() bool { return !lacks(n.cfg.Self) && !slices.ContainsFunc(n.roster.contacts, lacks) }
+	unheard := func() []topology.NodeID {
+		all := append(slices.Clone(n.roster.contacts), n.cfg.Self)
+		return slices.DeleteFunc(all, func(id topology.NodeID) bool { return !lacks(id) })
+	}
+	noneLacks := func() bool { return len(unheard()) == 0 }
 
-	n.asker.await(revocationTimeout, noneRenews, func(ok bool) {
+	n.asker.await(revocationTimeout, func() bool { return n.whyNoLeaseEnds(unheard()) == "" }, func(ok bool) {
 		if !ok {
-			replicas := n.roster.ranks[n.roster.shardWithMajority(lacks)]
-			unheard := slices.DeleteFunc(slices.Clone(replicas), func(id topology.NodeID) bool { return !lacks(id) })
-			done(fmt.Errorf("%v have not heard of it, and are enough to run a shard", unheard))
+			done(fmt.Errorf("%v have not heard of it, and %s", unheard(), n.whyNoLeaseEnds(unheard())))
 			return
 		}
 		n.asker.await(tokenLease+tokenLeaseMargin, noneLacks, func(bool) { done(nil) })
 	})
+}
+
+// whyNoLeaseEnds says why some nodes that lack a revocation may go on taking writes. It returns "" if none can renew its lease.
+//
+// They may have missed a drain too, so it is not enough that they are no majority of those who should keep each shard now.
+func (n *Node) whyNoLeaseEnds(unheard []topology.NodeID) string {
+	lacks := func(id topology.NodeID) bool { return slices.Contains(unheard, id) }
+	switch {
+	case len(unheard) == 0:
+		return ""
+	case !n.roster.Has(protocol.TokenLeases):
+		return "may run an earlier release, which keeps its tokens for as long as it is cut off"
+	case len(unheard) <= len(n.roster.ranks[0])/2:
+		return "" // They are too few for a majority, wherever the shards are.
+	case n.roster.anyShardHasMajority(lacks):
+		return "are enough to run a shard"
+	}
+	for _, r := range n.router.routes {
+		// The voters of a shard that is not in place are unknown here, but its owner hears a majority of them.
+		if !r.Placed && (r.Owner == 0 || lacks(r.Owner) || slices.ContainsFunc(n.view.Of(r.Owner).Hears, lacks)) {
+			return fmt.Sprintf("may be enough to run shard %v", r.Shard)
+		}
+	}
+	return ""
 }
 
 // lastRegistry returns the newest registry that a node had saved when it was last heard, however long ago.

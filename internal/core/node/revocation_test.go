@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
@@ -18,7 +19,9 @@ func (r *nodeRig) leased() bool {
 // revoke has the first node learn of a change, and runs the sides of a cut until it has been awaited.
 func revoke(sides ...rigs) (took time.Duration, err error) {
 	first, ended := sides[0][0], false
-	first.registrar.adopt(first.registrar.newest.After(registry.Entry{Stamp: registry.Stamp{Epoch: 1, Position: 1}}))
+	changed := first.registrar.newest.After(registry.Entry{Stamp: registry.Stamp{Epoch: 1, Position: 1}})
+	changed.Protocol = protocol.TokenLeases
+	first.registrar.adopt(changed)
 	first.AwaitRevocations(func(outcome error) { ended, err = true, outcome })
 	for ; !ended; took += tickEvery {
 		for _, side := range sides {

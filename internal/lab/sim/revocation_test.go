@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
+	"github.com/kestrel-odds/homeward/internal/core/node"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/server/config"
+)
+
+var stolenToken = registry.Token{Name: "stolen", Role: "bettor"}
+
+// withStolenToken begins a cluster in which every node knows stolenToken. Its three shards a region have different replicas.
+func withStolenToken(t *testing.T, layout string, first protocol.Version) *story {
+	s := &story{T: t, lease: config.DefaultLease, shards: 3, firstProtocol: first}
+	s.play("cluster " + layout)
+	s.must(s.amend("north-1", registry.Change{Kind: registry.TokenCreated, Token: stolenToken}))
+	s.play("run 1s")
+	return s
+}
+
+// revoke does as the gateway does. If that succeeds, no node may take a write with the token.
+func (s *story) revoke(at string) (outcome error) {
+	s.must(s.amend(at, registry.Change{Kind: registry.TokenRevoked, Token: stolenToken}))
+	done := false
+	s.c.client.command(s.nodes(at)[0], "await revocations", (*node.Node).AwaitRevocations, func(err error) { done, outcome = true, err })
+	s.wait(func() bool { return done })
+	for _, n := range s.c.where((*machine).up) {
+		if outcome == nil && holdsTokenLease(n) && slices.Contains(n.process.host.Registry().Tokens, stolenToken) {
+			s.Errorf("the revocation has succeeded, and %v still takes writes with the token", n.id)
+		}
+	}
+	return outcome
+}
+
+func holdsTokenLease(n *machine) bool { return n.process.host.Registry().Leased(n.clock.read(n.now)) }
+
+func TestARevocationSucceedsWithoutAMinority(t *testing.T) {
+	for _, fault := range []string{
+		"crash south",
+		"pause south",
+		"cut south from north,witness",
+		"cut witness from north,south",
+		"delay south from north,witness by 5s",
+		"crash south\nrun 1s\ndrain south-1",
+		"add south-4\ncrash south\nrun 1s",
+	} {
+		s := withStolenToken(t, "2+2+1 extra", 0)
+		s.play(fault)
+		if err := s.revoke("north-1"); err != nil {
+			t.Errorf("after %q: %v", fault, err)
+		}
+	}
+}
+
+// Those who are cut off have heard of the drain no more than of the revocation, and run a shard that they no longer should.
+func TestARevocationFailsWhileAShardRunsWhereItNoLongerBelongs(t *testing.T) {
+	s := withStolenToken(t, "2+2+1 extra", 0)
+	s.play("cut north-2,south-2,witness from north-1,north-3,south-1,south-3\nrun 3s")
+	s.must(s.amend("north-1", registry.Change{Kind: registry.NodeDrained, Node: registry.Node{ID: s.nodes("north-2")[0].id}}))
+	if s.revoke("north-1") == nil {
+		t.Error("it succeeded")
+	}
+}
+
+func TestARevocationNeedsEveryNodeWhileSomeMayKeepNoLease(t *testing.T) {
+	s := withStolenToken(t, "2+2+1", protocol.TokenLeases-1)
+	s.play("cut south-2 from north,south-1,witness")
+	if s.revoke("north-1") == nil {
+		t.Error("it succeeded, although south-2 may run a release that takes the token for as long as it is cut off")
+	}
+}
+
+// Of those who should keep each shard only the witness is left. But north-1 is still a voter, so bets, and a recovery, can go on.
+func TestAMajorityOfVotersRenewsTheLeaseOnTokensInTheMiddleOfAMove(t *testing.T) {
+	s := withStolenToken(t, "1+1+1", 0)
+	s.play("crash south\nrun 1s\nadd north-2\ncrash north-2\ndrain north-1")
+	for _, then := range []string{"run 5s", "crash north-1,witness\nstart north-1,witness\nrun 1s"} {
+		s.play(then)
+		for _, n := range s.nodes("north-1,witness") {
+			if !holdsTokenLease(n) {
+				t.Errorf("after %q, %v has no lease", then, n.id)
+			}
+		}
+	}
+}
