@@ -16,7 +16,7 @@ Lines go through a queue of 1 MiB, and beyond that are dropped and counted. A no
 
 ## Test
 
-`TestNodesWhoseLogsAreNotReadTakeBets`, `TestALogThatIsNotReadHoldsNobodyUpAndCountsWhatItDrops`, `TestANodeThatTakesNoTurnsIsNotReadyAndHearsNoOwner`.
+`TestNodesWhoseLogsAreNotReadTakeBets`, `TestALogThatIsNotReadHoldsNobodyUpAndCountsWhatItDrops`, `TestANodeThatTakesNoTurnsIsNotReadyAndHearsNoOwner`, `TestAStatusSaysSoWhileATurnHangs`.
 
 ## Cost
 

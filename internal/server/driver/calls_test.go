@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -16,4 +17,24 @@ func TestANodeThatTakesNoTurnsIsNotReadyAndHearsNoOwner(t *testing.T) {
 	if got := unlessHung(last, time.Second); !got.Ready || got.Routes[0].Owner == 0 {
 		t.Errorf("after a second, it says %+v", got)
 	}
+}
+
+func TestAStatusSaysSoWhileATurnHangs(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it holds a turn up for seconds")
+	}
+	d, release := startAlone(t), make(chan struct{})
+	awaitHung := func(want bool) {
+		for deadline := time.Now().Add(20 * time.Second); strings.Contains(d.Status().NotReady, "stopped taking turns") != want; {
+			if time.Now().After(deadline) {
+				t.Errorf("it should say that it hangs: %v, and says %q", want, d.Status().NotReady)
+				return
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+	d.host.Do(func(*node.Node) { <-release })
+	awaitHung(true)
+	close(release)
+	awaitHung(false)
 }
