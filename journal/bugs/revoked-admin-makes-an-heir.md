@@ -26,7 +26,7 @@ The first version counted majorities only of those who *should* keep each shard,
 - In the middle of an upgrade, it succeeded while a node of the release before was cut off. Until protocol version 8 is in force, every node must confirm.
 
 [`recover` needs the lease too](revoked-admin-permits-a-recovery.md).
-The lease trusts the node's two clocks not to stand still together. And a replica that never learnt that it was moved out counts the voters that it last knew,
+The lease trusts the node's two clocks [not to stand still together](stopped-clocks-keep-a-token.md). And a replica that never learnt that it was moved out counts the voters that it last knew,
 so if most of those are cut off with it, they renew its lease. They can commit nothing, but it could pass on a write that it took just before the cut ended. That was not reproduced.
 
 ## Test

@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
@@ -27,12 +28,18 @@ func (s *story) revoke(at string) (outcome error) {
 	done := false
 	s.c.client.command(s.nodes(at)[0], "await revocations", (*node.Node).AwaitRevocations, func(err error) { done, outcome = true, err })
 	s.wait(func() bool { return done })
+	if outcome == nil {
+		s.requireNoLeaseOnStolenToken()
+	}
+	return outcome
+}
+
+func (s *story) requireNoLeaseOnStolenToken() {
 	for _, n := range s.c.where((*machine).up) {
-		if outcome == nil && holdsTokenLease(n) && slices.Contains(n.process.host.Registry().Tokens, stolenToken) {
+		if holdsTokenLease(n) && slices.Contains(n.process.host.Registry().Tokens, stolenToken) {
 			s.Errorf("the revocation has succeeded, and %v still takes writes with the token", n.id)
 		}
 	}
-	return outcome
 }
 
 func holdsTokenLease(n *machine) bool { return n.process.host.Registry().Leased(n.clock.read(n.now)) }
@@ -85,4 +92,17 @@ func TestAMajorityOfVotersRenewsTheLeaseOnTokensInTheMiddleOfAMove(t *testing.T)
 			}
 		}
 	}
+}
+
+// A virtual machine that is paused may find, on waking, that neither of its clocks has moved.
+func TestARevocationOutlastsTheLeaseOfANodeWhoseClocksBothStop(t *testing.T) {
+	if knownissue.StillFails(t, "stopped-clocks-keep-a-token", "south-2 still takes writes") {
+		return
+	}
+	s := withStolenToken(t, "2+2+1", 0)
+	n, stoppedAt := s.nodes("south-2")[0], s.c.now
+	s.play("pause south-2\nfreeze south-2")
+	s.must(s.revoke("north-1"))
+	n.skewClock(stoppedAt - s.c.now)
+	s.requireNoLeaseOnStolenToken()
 }
