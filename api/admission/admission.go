@@ -62,6 +62,7 @@ type Window struct {
 	offered              sum
 	usual                sum // Like offered, but it stands still while requests are being refused.
 
+	usualWait     time.Duration // The mean over longHorizon. It stands still when usual does.
 	learningUntil time.Duration
 	agedAt        time.Duration
 
@@ -69,6 +70,7 @@ type Window struct {
 	resumedAt     time.Duration // When answers began again after a silence.
 	excusedUntil  time.Duration // Until then, no further silence is excused.
 	lateUntil     time.Duration // The last late answer, plus memory.
+	slowerUntil   time.Duration // The last answer that took half as long again as usual, plus memory.
 	overdueUntil  time.Duration // The last answer that took half of the budget, plus memory.
 	hopelessUntil time.Duration // The last answer that took twice the budget, plus memory.
 	refusingUntil time.Duration // The last refusal, plus memory.
@@ -124,8 +126,7 @@ func (w *Window) admit(f Flow, rivals int, now time.Duration) (Seat, bool) {
 func (w *Window) refuse(now time.Duration) {
 	w.refusingUntil = now + memory
 	w.relapseUntil = now + drainEvery + memory
-	wait := time.Duration(w.waits/max(w.ended, 1)) * time.Millisecond
-	if w.path.due(wait, w.budget(now), now) {
+	if wait := w.meanWait(); w.path.due(wait, w.budget(now), now) {
 		w.path.drain(w.answersIn(time.Second), wait, now)
 	}
 }
@@ -147,14 +148,14 @@ func (w *Window) Late(now time.Duration) bool { return now < w.lateUntil }
 
 // inEarnest keeps a hiccup or a longer path from beginning the refusals. A late shard that keeps up with
 // its load has no growing queue. While the load is rising, though, the first late answers had early
-// places, and make the shard look far slower than it is.
+// places, and make the shard look far slower than it is. So the wait must have grown too.
 func (w *Window) inEarnest(now time.Duration) bool {
 	if now < max(w.hopelessUntil, w.refusingUntil, min(w.overdueUntil, w.relapseUntil)) {
 		return true
 	}
 	fallingBehind := w.offeredFarMoreThan(w.answersIn(time.Second))
 	surging := w.offeredFarMoreThan(w.usual.perSecond(longHorizon))
-	return fallingBehind && (surging || now < w.overdueUntil)
+	return fallingBehind && now < w.slowerUntil && (surging || now < w.overdueUntil)
 }
 
 func (w *Window) fits(f Flow, rivals int, now time.Duration) bool {
@@ -189,6 +190,10 @@ func (w *Window) answersIn(d time.Duration) int {
 	return int(int64(w.places) * d.Milliseconds() / int64(max(w.waits, 1)))
 }
 
+func (w *Window) meanWait() time.Duration {
+	return time.Duration(w.waits/max(w.ended, 1)) * time.Millisecond
+}
+
 // lateAfter is above the wait for a healthy shard, and leaves time to act before the budget is spent.
 func (w *Window) lateAfter() time.Duration { return w.Budget / 5 }
 
@@ -210,6 +215,9 @@ func (w *Window) Answered(s Seat, since, now time.Duration) {
 	waited := now - max(since, w.resumedAt)
 	if waited > w.lateAfter() {
 		w.lateUntil = now + memory
+	}
+	if waited > w.usualWait*3/2 {
+		w.slowerUntil = now + memory
 	}
 	if waited > w.budget(now)/2 {
 		w.overdueUntil = now + memory
@@ -267,6 +275,8 @@ func (w *Window) age(now time.Duration) {
 	w.offered.decay(shortHorizon, elapsed)
 	if now >= w.refusingUntil {
 		w.usual.decay(longHorizon, elapsed)
+		share := min(elapsed, longHorizon).Milliseconds()
+		w.usualWait += (w.meanWait() - w.usualWait) * time.Duration(share) / time.Duration(longHorizon.Milliseconds())
 	}
 	if !w.silent(now) { // What the last answers showed is all that is known.
 		w.ended.decay(shortHorizon, elapsed)

@@ -22,6 +22,19 @@ func TestASteadyLoadIsNotRefusedWhenItsPathGrows(t *testing.T) {
 	}
 }
 
+// The answers that come while the load rises are to the few requests from before, and make the shard look slow.
+func TestABurstThatTheShardCanTakeIsNotRefusedOnALongPath(t *testing.T) {
+	for _, path := range []time.Duration{110 * ms, 200 * ms, 300 * ms, 500 * ms, 800 * ms} {
+		s := newShard()
+		s.run(time.Second, 100, offer{hot, 2})
+		s.path = path
+		s.run(10*time.Second, 100, offer{hot, 2})
+		if o := s.run(2*time.Second, 100, offer{hot, 20}); len(o.refused) > 0 {
+			t.Errorf("on a path of %v it refused %d, with room for five times the load", path, o.refused[hot])
+		}
+	}
+}
+
 // A kick-off raises the load, and for a moment the shard cannot keep up. Meanwhile the path has grown.
 func TestRefusalsEndSoonAfterAnOverloadOnAnyPath(t *testing.T) {
 	for _, path := range longPaths {
