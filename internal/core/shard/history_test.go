@@ -38,6 +38,15 @@ func TestOldEntriesAreReadOnceAndThenDropped(t *testing.T) {
 	r.want("chunks kept", len(r.history.chunks), 0)
 }
 
+// The tail's start moves on during each round trip. A follower that was sent only what lies before it would never get there.
+func TestAReadForCatchUpRunsOnIntoTheTail(t *testing.T) {
+	r := newHistory(t)
+	r.onAppend(north, Point{10, 1}, entriesOf(1, 11, 12), 5)
+	r.history.get(ReadCatchUp, 9, 13)
+	finishReads(&r.effects)
+	r.want("entries", r.history.get(ReadCatchUp, 9, 13), entriesOf(1, 9, 12))
+}
+
 func TestEntriesThatWereReplacedDuringTheirReadAreNotUsed(t *testing.T) {
 	for _, err := range []error{nil, errors.New("it was being replaced")} {
 		r := newHistory(t)

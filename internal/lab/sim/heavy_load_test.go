@@ -53,6 +53,20 @@ func TestAHeavyLoadIsTakenWithARegionDeadAndASlowWitness(t *testing.T) {
 	}
 }
 
+// The round trip to the witness is longer than the lease. Each winner used to lose its lease before it could lengthen it.
+func TestOneElectionIsEnoughUnderLoadWithADistantWitness(t *testing.T) {
+	t.Parallel()
+	s := &story{T: t, lease: 200 * ms}
+	s.play("cluster 2+2+1")
+	s.offer(time.Second, "south-1")
+	s.nodes("witness-1")[0].disk.slowBy = 20 * ms
+	s.play("delay south from witness by 130ms\ncrash north")
+	s.offer(4*time.Second, "south-1")
+	if len(s.elected) != 1 {
+		t.Errorf("elected: %v", s.elected)
+	}
+}
+
 func TestAKeyIsResolvedOnFullDisks(t *testing.T) {
 	if knownissue.StillFails(t, "resolve-on-full-disks", "in-doubt: overloaded") {
 		return
