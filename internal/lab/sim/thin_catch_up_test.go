@@ -26,7 +26,22 @@ func TestACatchUpOverAThinLinkEnds(t *testing.T) {
 	}
 }
 
-func catchUpOverAThinLink(t *testing.T, layout, dead, source string) {
+// The links are good, or at least those of south-2 are, so the catch-up need only take a moment.
+func TestAnOwnerThatHoldsUpACatchUpMakesWay(t *testing.T) {
+	for name, fault := range map[string]string{"it paces its reads": "run 0s", "its connection hangs": "clog south-1 to north"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := leaveNorthBehind(t, "2+2+1")
+			s.play("crash witness\nmend north\n" + fault + "\nbet waiting at south-2 &\nrun 8s")
+			if said := s.play("resolve in-doubt at south-2"); !strings.Contains(said, "aborted") {
+				t.Errorf("%s, after the elections %v", said, s.elected)
+			}
+		})
+	}
+}
+
+// leaveNorthBehind cuts North off, and has south-1 accept 1.5 MB of bets.
+func leaveNorthBehind(t *testing.T, layout string) *story {
 	s := &story{T: t, lease: 200 * ms}
 	s.play("cluster " + layout)
 	s.c.network.queueBytes = 16 << 20
@@ -44,11 +59,16 @@ func catchUpOverAThinLink(t *testing.T, layout, dead, source string) {
 			s.c.runFor(10 * ms)
 		}
 	}
-	s.play(fmt.Sprintf("run 1s\ncrash %s\nmend north\nthin north from %s to 40000", dead, source))
+	s.play("run 1s")
 	if accepted != 9000 {
 		t.Fatalf("only %d bets were accepted beforehand", accepted)
 	}
+	return s
+}
 
+func catchUpOverAThinLink(t *testing.T, layout, dead, source string) {
+	s := leaveNorthBehind(t, layout)
+	s.play(fmt.Sprintf("crash %s\nmend north\nthin north from %s to 40000", dead, source))
 	died, north := s.c.now, s.nodes("north-1")[0]
 	for s.c.now-died < 5*time.Minute {
 		if strings.Contains(s.play("resolve in-doubt at north-1\nrun 1s"), "aborted") {
