@@ -16,13 +16,14 @@ Two restores of one backup could share their epochs likewise. The pages excused 
 Two such recoveries may run on disks that remember nothing, so no counter can keep them apart. Each now draws an [era](../../docs/architecture.md#eras) at random, from its boot's random id.
 A smaller jump, or microseconds, would have passed the first test and left the clock in charge.
 
-Without a clock the later recovery may have the lower epochs. That had three consequences:
+Without a clock the later recovery may have the lower epochs. That had four consequences:
 
 - The node that was given up could win an election by everyone, as the one with the "newest" log. A winner now needs a majority of votes from eras that its own log has been through.
 - An owner that heard of the higher epoch would count on from it, into epochs that other lost nodes had used. It now moves to a new era instead.
   If its log has never been through a recovery, that is a *plain* era, for which no node gives up committed records.
   A vote from a log that ends in one always counts (`TestOnlyALogThatHasBeenThroughARecoveryHasParted`).
 - The feed would wait for ever to reach a cursor in the higher era. It now asks the owner, and refuses the cursor.
+- Its copy of the registry would pass for the newest: see [a-given-up-registry-returns](a-given-up-registry-returns.md).
 
 A recovery that accepts loss skips eight times the width of a draw, so it usually has the higher era anyway.
 
@@ -33,6 +34,6 @@ A recovery that accepts loss skips eight times the width of a draw, so it usuall
 
 ## Cost
 
-It is a chance and not a proof: 1 in 140 million for a pair of recoveries that know nothing of each other. Epochs have up to 18 digits, and beyond 2^53, which takes about eight recoveries with loss, the console rounds them.
+It is a chance and not a proof: 1 in 140 million for a pair of recoveries that know nothing of each other. Epochs have up to 18 digits, and beyond 2^53, which takes about eight recoveries with loss, the console rounds them, as may a reader of `status --json`. The API sends them as strings.
 If the node that was given up has the higher era and returns in a total power cut, an operator must recover without it once more.
 A replica that won a drawn era and wrote its grant nowhere else looks like such a node. Its vote counts again only once an owner has replaced that entry. Nothing that is sent or stored has changed, but an older node does not keep the new rules.

@@ -36,6 +36,8 @@ type registrar struct {
 
 	doubters   []func(error) // They wait for the next confirmation.
 	confirming bool
+
+	rival rival
 }
 
 func newRegistrar(cfg *Config, disk Disk, a *asker, j *jobs, ns *neighbors, out *Effects) registrar {
@@ -96,12 +98,17 @@ func (g *registrar) save() {
 	})
 }
 
-func (g *registrar) receive(encoded []byte) {
-	if r, err := registry.Decode(encoded, g.cfg.Cluster); err != nil {
+// receive adopts a peer's copy, unless it is a rival. It then returns it.
+func (g *registrar) receive(encoded []byte) *registry.Registry {
+	switch r, err := registry.Decode(encoded, g.cfg.Cluster); {
+	case err != nil:
 		g.out.log(Error, "dropped a registry from a peer", "error", err)
-	} else {
+	case r.Newer(g.newest.Stamp) && r.PartedFrom(g.newest):
+		return r
+	default:
 		g.adopt(r)
 	}
+	return nil
 }
 
 // gossip offers the registry to the peers that have an older one, and looks for new
@@ -144,7 +151,7 @@ func (g *registrar) makeCurrent(agreedSince lease.Instant) {
 // peersAgree reports whether some node is under a lease, and none has a newer registry.
 func (g *registrar) peersAgree() (underLease bool) {
 	for _, theirs := range g.neighbors.beating() {
-		if theirs.registry.Newer(g.saved.Stamp) {
+		if theirs.registry.Newer(g.saved.Stamp) && theirs.registry != g.rival.overruled {
 			return false
 		}
 		underLease = underLease || theirs.underLease()

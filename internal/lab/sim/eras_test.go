@@ -2,8 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // South goes on without North, and then North without South. Neither recovery knows of the other, and every
@@ -47,5 +51,67 @@ func TestANodeThatWasGivenUpMayReturnWithItsDisk(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// South goes on without North twice, and so has the higher era, in which it changes the registry. North then goes on without
+// South, and a token is revoked. South returns with its copy of the registry, which has the newer stamp and the token.
+func TestANodeThatWasGivenUpBringsBackNoToken(t *testing.T) {
+	const southRecovers = "\n wipe witness \n start witness \n run 2s \n recover without north,witness accepting loss \n run 6s"
+	s := &story{T: t}
+	leaked := registry.Token{Name: "leaked", Role: "bettor"}
+	s.play("cluster 1+1+1")
+	s.must(s.amend("north-1", registry.Change{Kind: registry.TokenCreated, Token: leaked}))
+	s.play("run 1s \n crash north" + southRecovers + southRecovers)
+	s.must(s.amend("south-1", registry.Change{Kind: registry.Noted}))
+	s.play(`crash south
+		abandon south
+		wipe witness
+		start north,witness
+		run 2s
+		recover without south,witness accepting loss
+		run 6s`)
+	s.must(s.amend("north-1", registry.Change{Kind: registry.TokenRevoked, Token: leaked}))
+	requireRevoked := func(names string) {
+		for _, n := range s.nodes(names) {
+			if view := n.process.host.Registry(); slices.Contains(view.Tokens, leaked) {
+				t.Fatalf("%v accepts the revoked token again, by the registry at %+v", n.id, view.Stamp)
+			}
+		}
+	}
+	s.play("start south")
+	for range 100 {
+		s.play("run 50ms")
+		requireRevoked("north,witness")
+	}
+	requireRevoked("all")
+	s.must(s.amend("south-1", registry.Change{Kind: registry.Noted}))
+	s.play("rest")
+	requireRevoked("all")
+}
+
+// Only the witness saw how far south-1's disk had come, and it is out of touch while that disk is rolled back and catches up.
+// At its next boot the disk lacks nothing, so it must not count as old.
+func TestAPeerThatMissedACatchUpLeavesASoundDiskAlone(t *testing.T) {
+	if knownissue.StillFails(t, "a-mark-from-before-a-catch-up", "found old") {
+		return
+	}
+	s := &story{T: t}
+	s.play(`cluster 2+2+1
+		backup south-1
+		drop everything from south-1 to north,south-2
+		bets 100 at north-1
+		drop everything from south-1 to all
+		pause witness
+		restore south-1
+		stop holding
+		cut witness from all
+		start south-1
+		run 5s`)
+	if said := s.play("disk south-1"); !strings.Contains(said, "found intact") {
+		t.Fatalf("the rollback was noticed at once, so this shows nothing")
+	}
+	if said := s.play("crash south-1 \n start south-1 \n heal witness \n run 5s \n disk south-1"); !strings.Contains(said, "found intact") {
+		t.Error(said)
 	}
 }

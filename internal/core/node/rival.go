@@ -1,0 +1,63 @@
+package node
+
+import (
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+)
+
+// rival is a peer's copy of the registry that has a newer stamp than this node's, but has parted from it: see
+// registry.PartedFrom. If a node that was given up brought it, it may have tokens that have since been
+// revoked. So only the log can settle which of the two stands.
+type rival struct {
+	copy *registry.Registry // Nil once that is settled.
+	from topology.NodeID
+
+	settling  bool
+	overruled registry.Stamp // That of the last rival which the log turned out not to have.
+}
+
+// receiveRegistry takes the copy that a peer gossips. The peer goes on sending it for as long as it is the newer.
+func (n *Node) receiveRegistry(from topology.NodeID, encoded []byte) {
+	g := &n.registrar
+	if r := g.receive(encoded); r != nil && r.Stamp != g.rival.overruled {
+		g.rival.copy = r
+		g.rival.from = from
+		n.settleRival(r.Stamp)
+	}
+}
+
+// settleRival reads the log. If that has not reached the rival, it records a change, to replace the rival wherever it
+// is. The owner has by then heard of the rival's epoch, if that node keeps the shard, and has moved beyond it.
+func (n *Node) settleRival(stamp registry.Stamp) {
+	g := &n.registrar
+	if g.rival.settling {
+		return
+	}
+	g.rival.settling = true
+	g.confirm(func(err error) {
+		g.rival.settling = false
+		if err != nil {
+			return
+		}
+		g.rival.copy = nil
+		if !stamp.Newer(g.newest.Stamp) {
+			return
+		}
+		g.rival.overruled = stamp
+		g.out.log(Warn, "a peer has a copy of the registry that a recovery gave up", "peer", g.rival.from)
+		note := registry.Change{Kind: registry.Noted, By: g.cfg.Self.String(), Detail: "a node returned with changes that a recovery had given up"}
+		n.Amend(note, func(err error) {
+			if err != nil {
+				g.rival.overruled = registry.Stamp{} // So that the next gossip starts again.
+			}
+		})
+	})
+}
+
+// adoptRivalUnless is for a recovery, which keeps the changes that any remaining node knows of.
+func (g *registrar) adoptRivalUnless(givenUp func(topology.NodeID) bool) {
+	if g.rival.copy != nil && !givenUp(g.rival.from) {
+		g.adopt(g.rival.copy)
+	}
+	g.rival.copy = nil
+}
