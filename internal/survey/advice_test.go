@@ -158,3 +158,33 @@ func TestLossIsNotAcceptedWhileTheNewestRegistryIsCutOff(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusNamesANodeThatIsAheadOfTheVoters(t *testing.T) {
+	for want, southOwner := range map[string]string{"stop south-2 and name it too": "", "Do not stop it": "south-1"} {
+		statuses := statusesOf(stop, func(w *world) { w.Kill("north"); w.Owners["south/0"] = southOwner })
+		for _, s := range statuses {
+			r := s.Replicas[0]
+			r.Voters = []string{"north-1", "south-1", "witness-1"}
+			r.Role = pb.Role_ROLE_UNVOUCHED
+			if s.Node == "south-2" {
+				r.Last = 9
+				r.Committed = 9
+			}
+		}
+		if got := Of(statuses...).Diagnose(false).Do.String(); !strings.Contains(got, "Copy the data folder of south-2") || !strings.Contains(got, want) {
+			t.Errorf("it says %q, and not %q", got, want)
+		}
+	}
+}
+
+func TestStatusDoesNotWaitForARemovedVoterToSayThatEntriesAreGone(t *testing.T) {
+	statuses := statusesOf(stop, func(w *world) { w.Trimmed = 9; w.Restarted = w.Names })
+	for _, s := range statuses {
+		for _, r := range s.Replicas {
+			r.Voters = []string{"north-1", "north-2", "south-1", "south-3", "witness-1"}
+		}
+	}
+	if got := Of(statuses...).Diagnose(false).Do.String(); !strings.Contains(got, "recover --accept-loss") {
+		t.Errorf("it says %q", got)
+	}
+}

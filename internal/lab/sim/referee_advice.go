@@ -36,7 +36,7 @@ func (o *operator) judgeAdvice(members []*machine) {
 	if since > 2*surveyEvery {
 		a.needless = 0
 	}
-	do := o.runStatus(members).Do.String()
+	do := o.survey(members).Diagnose(false).Do.String()
 	if !strings.HasPrefix(do, "Run homeward recover") || slices.ContainsFunc(o.referees, func(ref *referee) bool { return ref.wayOn() == "" }) {
 		a.needless = 0
 	} else if a.needless++; a.needless == needlessSurveys {
@@ -44,7 +44,7 @@ func (o *operator) judgeAdvice(members []*machine) {
 	}
 }
 
-func (o *operator) runStatus(members []*machine) survey.Diagnosis {
+func (o *operator) survey(members []*machine) *survey.Survey {
 	var statuses []*pb.GetStatusResponse
 	for _, n := range members {
 		st := gateway.EncodeStatus(*n.process.host.Status(), false)
@@ -54,5 +54,5 @@ func (o *operator) runStatus(members []*machine) survey.Diagnosis {
 	}
 	// The first gives the list of members.
 	slices.SortStableFunc(statuses, func(a, b *pb.GetStatusResponse) int { return cmp.Compare(b.RegistryPosition, a.RegistryPosition) })
-	return survey.Of(statuses...).Diagnose(false)
+	return survey.Of(statuses...)
 }

@@ -44,7 +44,10 @@ func (v *Violation) Error() string {
 // Run plays one seed. Unless trace is nil, it gets a line for every step.
 func Run(seed uint64, trace io.Writer) Result {
 	d := newDice(seed)
-	c := newCluster(drawShape(d), d, trace)
+	return run(seed, newCluster(drawShape(d), d, trace))
+}
+
+func run(seed uint64, c *cluster) Result {
 	c.play()
 	for _, n := range c.installed {
 		c.hash ^= bits.RotateLeft64(n.disk.fs.Digest(), n.number)
@@ -80,6 +83,8 @@ func (c *cluster) play() {
 		s.disaster()
 	case exodus:
 		s.exodus()
+	case ruin:
+		s.ruin()
 	}
 	w.left = 0
 	c.requireRest()

@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"io"
+	"os"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
+)
+
+func ruinCluster(seed uint64, trace io.Writer) *cluster {
+	d := newDice(seed)
+	s := drawShape(d)
+	s.plot = ruin
+	s.witnessBudget = 1 << 30
+	return newCluster(s, d, trace)
+}
+
+func TestDoingAsStatusSaysBringsEveryShardBack(t *testing.T) {
+	count, err := strconv.ParseUint(os.Getenv("HOMEWARD_RUINS"), 10, 64)
+	if err != nil {
+		count = 20
+	}
+	if testing.Short() {
+		count = 3
+	}
+	for seed := range count {
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
+			t.Parallel()
+			c := ruinCluster(seed, nil)
+			switch v := run(seed, c).Violation; {
+			case v == nil:
+			case v.Check == statusCures && slices.ContainsFunc(c.referees, (*referee).waitsForOutsider):
+				t.Skip("known issue the-longest-log-is-no-voters")
+			default:
+				t.Error(v)
+			}
+		})
+	}
+}
+
+// waitsForOutsider reports whether the shard has no leader, and a node that is no voter has a longer log than any voter in a region.
+func (ref *referee) waitsForOutsider() bool {
+	votes := func(r *replica) bool {
+		if r.up() {
+			return r.core().Status().Members.IsVoter(r.id)
+		}
+		return ref.members.has(r.id)
+	}
+	var longest uint64
+	for _, r := range ref.replicas {
+		if r.up() && votes(r) && r.id.Site().IsRegion() {
+			longest = max(longest, r.synced.last())
+		}
+	}
+	return len(ref.leaders()) == 0 && slices.ContainsFunc(ref.replicas, func(r *replica) bool { return !votes(r) && r.synced.last() > longest })
+}
+
+// North-2 has replaced north-1, which runs on with the whole log. Both voters in the regions then lose their disks.
+func TestALogThatNoVoterHasIsRecovered(t *testing.T) {
+	if knownissue.StillFails(t, "the-longest-log-is-no-voters", "the shard takes no bets") {
+		return
+	}
+	s := &story{T: t}
+	s.play(`cluster 1+1+1
+		bets 20 at north-1
+		swap north-1
+		run 5s
+		wipe north-2,south-1
+		abandon north-2,south-1,witness
+		start north-2,south-1
+		run 4s
+		recover without north-2,south-1 accepting loss`)
+	s.requireOwner()
+}
