@@ -192,10 +192,13 @@ func (g *registrar) confirmForDoubters() {
 	})
 }
 
-// readFromOwner brings the registry up to date. It reads the node's own last change
-// again, since a recovery may have given that up, and others taken its place.
 func (g *registrar) readFromOwner(done caughtUp) {
-	r, how := g.saved, reading{deadline: g.asker.now.Add(confirmTimeout)}
+	g.refresh(g.saved, reading{deadline: g.asker.now.Add(confirmTimeout)}, done)
+}
+
+// refresh brings r up to date. It reads r's last change again, since a recovery may have given that up, and
+// others taken its place. To add those to r would make a registry that no other node has, under the stamp that they have.
+func (g *registrar) refresh(r *registry.Registry, how reading, done caughtUp) {
 	stands := r.Position == 0
 	g.readChanges(max(r.Position, 1)-1, how, func(e registry.Entry) bool {
 		if stands {

@@ -16,6 +16,9 @@ type registryKnowledge struct {
 // sawRegistry follows the newest registry that any node has. Where it says that
 // each shard should be is what the cluster must come to rest at.
 func (c *cluster) sawRegistry(r *registry.Registry) {
+	if c.registry != nil && r.Stamp == c.registry.Stamp && !(slices.Equal(r.Nodes, c.registry.Nodes) && slices.Equal(r.Tokens, c.registry.Tokens)) {
+		c.fail("a stamp names one registry", "one node has %s, and another %s", c.registry.Encode(), r.Encode())
+	}
 	if c.registry != nil && !r.Newer(c.registry.Stamp) {
 		return
 	}

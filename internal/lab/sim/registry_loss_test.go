@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -150,5 +151,43 @@ func TestARecoveryPassesTheEpochOfEveryCopyOfTheRegistry(t *testing.T) {
 	s.must(s.amend("south-2", registry.Change{Kind: registry.TokenRevoked, Token: leaked}))
 	if r := s.nodes("south-2")[0].process.host.Registry(); slices.Contains(r.Tokens, leaked) {
 		t.Errorf("the revocation was made, and the node keeps %s", r.Encode())
+	}
+}
+
+// The witness has read the registry, and its write waits through a whole recovery, which gives up the end of what it read.
+// It must not add the new log's changes to those of the old. If those are as long, the write succeeds.
+func TestAChangeThatOutlastsARecoveryMixesNoLogs(t *testing.T) {
+	for i := range 12 {
+		lost := 1 + i%3
+		cutAfter := time.Duration(1+i/3) * 35 * ms // One of these falls between its read and its write.
+		s := &story{T: t}
+		create := func(name string) registry.Change {
+			return registry.Change{Kind: registry.TokenCreated, Token: registry.Token{Name: name, Role: "bettor", Hash: name}}
+		}
+		s.play("cluster 1+1+1")
+		s.must(s.amend("north-1", create("kept")))
+		s.play("run 1s \n backup south")
+		for range lost {
+			s.must(s.amend("north-1", registry.Change{Kind: registry.Noted}))
+		}
+		witness := s.nodes("witness")[0]
+		s.c.operator.ask(witness, create("late"), func(error) {})
+		s.play("run " + cutAfter.String() + "\n drop Call from witness to all")
+		s.play(`crash north
+			abandon north,south
+			restore south
+			start south
+			run 3500ms
+			recover without north,south accepting loss
+			run 1s`)
+		s.c.operator.ask(s.nodes("south")[0], create("new"), func(error) {})
+		s.play("run 1s \n stop holding \n run 5s")
+		if s.c.violation != nil {
+			t.Fatal(s.c.violation)
+		}
+		ours, theirs := witness.process.host.Registry(), s.nodes("south")[0].process.host.Registry()
+		if !slices.Equal(ours.Tokens, theirs.Tokens) || len(ours.Tokens) != 3 {
+			t.Errorf("with %d changes lost, the witness has %v, and South %v", lost, ours.Tokens, theirs.Tokens)
+		}
 	}
 }
