@@ -24,7 +24,7 @@ And `status` said only to wait, while the witness waited to hear from a removed 
 
 ## Test
 
-`TestALogThatNoVoterHasIsRecovered`, which is expected to fail, `TestDoingAsStatusSaysBringsEveryShardBack` and `TestStatusNamesANodeThatIsAheadOfTheVoters`.
+`TestALogThatNoVoterHasIsRecovered`, which is expected to fail, `TestDoingAsStatusSaysBringsEveryShardBack`, `TestAWitnessThatLeadsInASwapMakesWayForARecovery` and `TestStatusNamesANodeThatIsAheadOfTheVoters`.
 
 ## Cost
 

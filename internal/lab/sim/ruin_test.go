@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
@@ -73,5 +74,32 @@ func TestALogThatNoVoterHasIsRecovered(t *testing.T) {
 		start north-2,south-1
 		run 4s
 		recover without north-2,south-1 accepting loss`)
+	s.requireOwner()
+}
+
+// South's owner has just begun to swap the witness when its disk goes back, and the newcomer's is wiped. The old witness wins,
+// commits that step, and is left with voters that lack what it has trimmed. It must make way for a recovery.
+func TestAWitnessThatLeadsInASwapMakesWayForARecovery(t *testing.T) {
+	s := &story{T: t}
+	s.play(`cluster 1+1+1
+		backup south
+		bets 20 at north-1
+		run 1s
+		cut north from all
+		run 3s
+		add witness-2`)
+	s.c.operator.drain(s.nodes("witness-1")[0], func(bool) {})
+	seat := s.nodes("witness-1")[0].replicas[0]
+	for len(seat.referee.membershipAt(seat.synced.end()).voters) < 2 && s.c.now < time.Minute {
+		s.play("run 1ms")
+	}
+	s.play(`cut south from all
+		wipe witness-2
+		restore south
+		run 100ms
+		heal all
+		run 6s
+		abandon south,witness-2
+		recover without south,witness-2 accepting loss`)
 	s.requireOwner()
 }
