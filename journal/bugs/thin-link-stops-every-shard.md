@@ -20,4 +20,5 @@ That was not traced. Each node's own heartbeats are not slowed, and each shard m
 
 ## Cost
 While every majority is late, leases grow longer and a silent owner is noticed up to a second later. A node of an earlier release does not allow for the pause, and may report such a shard as having no owner.
+With 48 shards and a round trip of 1.4 to 1.6 s, the longest lease no longer covers the pause. It lapses between renewals, and bets wait about 200 ms more. No owner changed in the simulator.
 The matrix has two shards, so it never pauses.
