@@ -67,3 +67,17 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestARevokedTokenChangesNothing(t *testing.T) {
+	stolen := Token{Name: "stolen", Role: Admin, Hash: "5701e4"}
+	heir := Change{Kind: TokenCreated, Token: Token{Name: "heir", Role: Admin, Hash: "4e12"}, By: stolen.Name, ByHash: stolen.Hash}
+	r := Founding("c", []topology.NodeID{north1}).With(Change{Kind: TokenCreated, Token: stolen})
+	if err := r.Check(heir, Shape{}); err != nil {
+		t.Fatal(err)
+	}
+	r = r.With(Change{Kind: TokenRevoked, Token: stolen})
+	r = r.With(Change{Kind: TokenCreated, Token: Token{Name: stolen.Name, Role: Admin, Hash: "07e2"}}) // Its name is used again.
+	if err := r.Check(heir, Shape{}); !errors.Is(err, ErrRefused) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -49,4 +50,17 @@ func TestARestartMayListenElsewhereOnlyIfCallersStillArrive(t *testing.T) {
 			t.Errorf("listening on %q may strand the node: %v", next, got)
 		}
 	}
+}
+
+func TestANodeThatMayHaveMissedARevocationDoesNotRestart(t *testing.T) {
+	h := start(t, hold)
+	me, _ := h.server.config.Node(h.server.self)
+	h.server.successor = func() (Successor, error) {
+		return Successor{
+			OldestProtocol: protocol.Oldest, NewestProtocol: protocol.Newest,
+			URL: me.URL, PeerAddress: me.PeerAddress, TokenHashes: h.server.config.TokenHashes,
+		}, nil
+	}
+	h.OutOfTouch.Store(true)
+	wantError(t, h.post("NodeService/Restart", fmt.Sprintf(`{"boot":"%d"}`, uint64(h.Status().Boot))), "unavailable", "out of touch")
 }
