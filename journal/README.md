@@ -3,6 +3,8 @@
 One page for each decision: the problem, what we tried, the numbers, and what we got wrong. Figures are our own
 measurements unless a page says otherwise. The results as they stand are in [docs/performance.md](../docs/performance.md).
 
+[The bugs](bugs/README.md) have a page each too, the open and the mended.
+
 **What it promises**
 - [Durable in both regions](durable-in-both-regions.md): while one is dead, the witness holds the second copy.
 - [Ownership](ownership.md): leases over Raft, calls that wait where they arrive, and one cure for every bad disk.
@@ -74,23 +76,20 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 
 ## What is still weak or unproven
 
-Worst first.
+The bugs that are open are the README's [known issues](../README.md#known-issues). These are the other weaknesses, worst first.
 
-1. **Changes of members under bad disks are young.** Three ways for former voters to begin [a second ledger](a-second-ledger.md) were found
-   and closed. Spin now covers that guard and retiring, but with each election as one step, and not the near side's partners.
-2. **The tests miss more than they should.** The simulator of whole nodes is young: it still finds [a violation in about 20,000 seeds](searches.md), lately always of its ten seconds, and
+1. **Recoveries, and changes of members under bad disks, are young.** Most of [the bugs that could lose a bet](bugs/README.md#lost-data-and-wrong-answers) were there, and their fixes are newer still.
+   Spin covers the guard against [a second ledger](a-second-ledger.md) and retiring, but with each election as one step, and not the near side's partners. If a second ledger did arise, the last guard [might not see it](bugs/the-right-copies-are-set-aside.md#fix).
+2. **The tests miss more than they should.** Readers of the source found most of [the bugs](bugs/README.md), which every test had passed. [Large searches](searches.md) of the simulator have each found a few violations, and it
    does not run the gateway, the feed or real connections. Bugs that were planted blind [often survived](simulation.md).
-3. **Slow things are borne, but that is new.** 76 pairs of faults in [the matrix](matrix.md) miss a limit on time. On starved cores, [one check](third-check.md) waited 16 s. A region that is starved of CPU may need over 10 s to take over. A disk that is slow only in bursts has its shards moved back and
-   forth. [A thin link](a-region-that-lags.md#not-done) with no witness beside it cannot carry the load.
-4. **Overload is borne, with a long tail.** In [a surge](overload.md#measured) p99.9 is 600 to 2,200 ms, a few bets are refused for seconds after it, and in one run of three
-   owners changed. Near capacity, the SDK may hold back bets that the cluster could have taken.
-5. **Markets that stay can pass 250 ms for a second:** [while a cut lasts](a-region-that-lags.md#on-separate-machines) (up to 365 ms), when it heals (308), on busy machines whose clients do not route
-   (293), and most of all with one JSON call for each bet ([seconds, on one machine](stock-clients.md)), which also needs far more cores than a stream.
+3. **Slow things are borne, but that is new,** and several known issues are about them. On starved cores, [one check](third-check.md) waited 16 s, which was never reproduced. A disk that is slow only in bursts has its shards moved back and forth.
+4. **Overload is borne, with a long tail.** In [a surge](overload.md#measured) p99.9 was 600 to 2,200 ms, and in one run of three owners changed. The rule for load has [been mended since](bugs/surge-never-ends.md), and only a small surge has been timed again.
+5. **Markets that stay have passed 250 ms for a second** on separate machines: [while a cut lasts](a-region-that-lags.md#on-separate-machines) (up to 365 ms), when it heals (308), and on busy machines whose clients do not route
+   (293). One JSON call for each bet needs far more cores than a stream, and without them takes [seconds](stock-clients.md).
 6. **With one witness node, a restart during a region's outage needs an operator.** So does a bad disk that meets a power cut. That is the price of trusting no disk.
-7. **An entry that has rotted in every copy stops catch-up there.** The log after it is kept, but no command skips the entry.
-8. **History only grows.** There is no archive, a new replica replays everything, and a node keeps the logs of replicas that have
-   left it. We have run 300 million bets. A market that is never closed keeps about 4.5 bytes of memory for each of its bets.
-9. **A market with `maxLiability`** costs its owner four times the CPU a bet, and [a read of the index](capped-markets.md) for an account that returns after leaving a node's cache of 262,144. A starved owner of a hot one may still fall seconds behind.
-10. **[An upgrade](upgrades.md) cannot be taken back** once the last node has it. It has been run across one change of protocol, and CI's older release is only a stand-in.
-11. **A node that is cut off honours a revoked token** for local reads. Nothing is limited by address.
-12. **Never run for real:** arm64, the unit on a machine that boots with systemd (only [in a container](packaging.md)), the dashboard in Grafana, and any network or disk but rented virtual ones.
+7. **History only grows.** There is no archive, a new replica replays everything, and a node keeps the logs of full replicas that have
+   left it. We have run 300 million bets. A market that is never closed keeps about 4.5 bytes of memory for each of its bets, [up to a bound](bugs/markets-without-bound.md).
+8. **A market with `maxLiability`** costs its owner four times the CPU a bet, and [a read of the index](capped-markets.md) for an account that returns after leaving a node's cache of 262,144.
+9. **[An upgrade](upgrades.md) cannot be taken back** once the last node has it. CI's older release is only a stand-in.
+10. **A node that is cut off honours a revoked token** for local reads. Nothing is limited by address.
+11. **Never run for real:** arm64, the unit on a machine that boots with systemd (only [in a container](packaging.md)), the dashboard in Grafana, and any network or disk but rented virtual ones.

@@ -84,7 +84,7 @@ The same experiment, with the owner stopped for 16 s. Each run with a cache ran 
 
 In the first row's two bad runs the shard changed owner, and so came to a cold cache. Hence the second row, which was kept. Its cost to a follower was not measured.
 
-Still weak: a capped bet costs more than one with no cap, and the starved node lost its shard in all three runs of the second row, against one of the three beside them. Why was not found.
+[Still open](bugs/capped-market-on-a-starved-owner.md): a capped bet costs more than one with no cap, and the starved node lost its shard in all three runs of the second row, against one of the three beside them. Why was not found.
 A market with more returning accounts than the cache holds is as slow as before, and so is the first bet of each account after a restart.
 
 In 40 seeds the simulator, whose budget is four totals, had 2,968 hits, 64 searches for a total and 66 sheddings by a node.

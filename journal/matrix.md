@@ -87,7 +87,7 @@ Both came after cells had failed, so somebody else checked them. The figures abo
   this to be a weaker test, and it was: a design in which a full replica skips ahead, as the witness does, could meet the 10 s. So they fail again, in a column of their own, `catch-up`.
 
 ## Where it stands
-**The matrix does not pass.** Every single fault does, but some pairs miss. [.ci/known-misses](../.ci/known-misses) names each, with the limits that it misses. CI fails for any
+**The matrix does not pass.** Every single fault does, but [some pairs miss](bugs/pairs-miss-the-limits.md). [.ci/known-misses](../.ci/known-misses) names each, with the limits that it misses. CI fails for any
 other miss, for a listed one that has gone, for more than 100 in all, and for any broken promise of safety. Its lines were once patterns, which covered 390 cells for 76 misses, and
 excused any kind of miss. The price of names is that many of these cells are near their limit, so a change of timing needs `make known-misses`.
 A cell is judged 20 s after its last fault. One that is stalled then is played for up to 100 s more, and if it never takes a bet, that is the miss `no-end`.

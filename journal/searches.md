@@ -39,7 +39,7 @@ it is next vouched for. That is seed 3729. It can cost an operator, but no recor
 
 G's seed passes on `9d4ee4b` with the fix, and `storage/segment/resync_test.go` has three tests that fail without it. The footer was the only way to the segment's entries once
 its frames were given up, so a power cut would have cost that disk its log from there on. One gap is left. A disk with no room for a copy still heals in place, and if that sync fails and the
-process restarts before it tries again, the damage is hidden until the cache lets go of it. The scrub then finds it again.
+process restarts before it tries again, the damage is hidden until the cache lets go of it. The scrub then finds it again. *It now [reads past the cache](bugs/rot-that-the-scrub-misses.md).*
 
 ## Planted bugs
 After `Shard` was split and routing rewritten, `make mutants` at `409223b` missed three of its 82 bugs, with 5,000 seeds for each. Two had slipped past their tests,

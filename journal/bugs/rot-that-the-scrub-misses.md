@@ -22,7 +22,7 @@ The mark file is synced before it is read. A bad segment that holds nothing is l
 
 Dropping the pages before each pass would have taken them from lookups too. A marker file for each healing in place would have covered one way of the four.
 
-The index is still scrubbed through the cache. It is no copy of anything, and a page that is found bad later is rebuilt then. A file system without `O_DIRECT` is read as before.
+The index is still scrubbed through the cache. It is no copy of anything, and a page that is found bad later is rebuilt then, from a log that has been read from the disk. Until then lookups get the sound page in the cache. A file system without `O_DIRECT` is read as before.
 
 ## Test
 

@@ -17,6 +17,7 @@ An era shows that a recovery was begun, not that it was right. If one lies betwe
 
 The check is a last guard, and does not see every second ledger. Logs are compared by index and epoch, so two that used the same epochs can pass for one.
 A witness cannot check a trim point that lies beyond what it has committed. Up to there it does, even before it is vouched for (`trimUnvouched`).
+Both gaps need a second ledger to exist already, and no way to one is known within [the faults that are covered](../../docs/promises.md#the-faults-that-they-survive).
 
 ## Test
 `TestAReplicaStopsRatherThanMixTwoHistories`, `TestAWitnessThatIsNotVouchedForTrimsNothingForAnotherHistory` and `TestANodeThatMeetsASecondLedgerKeepsItsDataAndSaysWhy`. In the simulator such a stop is a violation.

@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // callsRig is a replica's calls, on a real ledger whose log is never in memory. Its
@@ -381,4 +382,23 @@ func TestClientsPagesCannotKeepTheRegistryFromBeingRead(t *testing.T) {
 		read.then()
 	}
 	r.want(r.answers(), "[page-of-1]")
+}
+
+func TestOneTokensPagesLeaveRoomForAnothers(t *testing.T) {
+	if knownissue.StillFails(t, "pages-share-one-queue", `got \[overloaded\]`) {
+		return
+	}
+	r := newCallsRig(t)
+	page := ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: "north.m"}, Limit: 1, Local: true}
+	for range 2 { // The first time also starts the reads that may run at once. They do not finish.
+		for range lookupBounds[ReadPage].waiting {
+			r.submit(&Call{Request: page, Token: 1}, 0)
+		}
+		r.ask()
+	}
+	r.answers()
+
+	r.submit(&Call{Request: page, Token: 2}, 0)
+	r.ask()
+	r.want(r.answers(), "[]")
 }

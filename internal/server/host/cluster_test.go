@@ -31,6 +31,8 @@ type diskCluster struct {
 	now    time.Duration
 	nodes  []*diskNode
 	tuning index.Tuning
+
+	markets int // That a shard may have open, from its node's next start.
 }
 
 type diskNode struct {
@@ -45,7 +47,7 @@ type diskNode struct {
 
 const (
 	clusterTick    = 2 * time.Millisecond
-	clusterMarkets = 100 // That a shard may have open.
+	clusterMarkets = 100
 )
 
 // newDiskCluster has so many nodes in each region, North's first, and then one witness.
@@ -53,7 +55,7 @@ func newDiskCluster(t *testing.T, perRegion int, tuning index.Tuning) *diskClust
 	if testing.Short() {
 		t.Skip("it plays minutes of a whole cluster")
 	}
-	c := &diskCluster{T: t, random: rand.New(rand.NewPCG(1, 2)), tuning: tuning}
+	c := &diskCluster{T: t, random: rand.New(rand.NewPCG(1, 2)), tuning: tuning, markets: clusterMarkets}
 	for _, site := range []topology.Site{topology.North, topology.South, topology.Witness} {
 		for number := 1; number == 1 || number <= perRegion && site.IsRegion(); number++ {
 			n := &diskNode{c: c, id: topology.Node(site, number), fs: memfs.New(c.random)}
@@ -90,7 +92,7 @@ func (n *diskNode) start() {
 				Cluster: "test", Self: n.id, Boot: topology.Boot(c.random.Uint64() | 1), ShardsPerRegion: 1, Founding: layout, Addresses: addresses,
 				FirstProtocol: protocol.Newest, TokenHashes: []string{"0123456789abcdef"}, Lease: 200 * time.Millisecond, StandInAfter: 120 * time.Millisecond,
 				CatchUpBytesPerSecond: 512 << 10, // The disks are small, and so are their reserves.
-				MaxLiveMarkets:        clusterMarkets,
+				MaxLiveMarkets:        c.markets,
 			},
 			Storage: StorageOptions{
 				Dir: "/data", Charter: "test", WitnessBudget: 1 << 30, FS: n.fs, Runner: n.tasks, Random: c.random.Uint64,

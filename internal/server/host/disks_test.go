@@ -31,15 +31,7 @@ func TestIdleChangesOfStatusLeaveTheReserveForSuspensions(t *testing.T) {
 				north.accept(creationOf(suspended))
 				north.accept(suspensionOf(suspended, "goal"))
 			}
-			for _, n := range c.nodes[:4] { // Each disk has 64 MiB, and just under its reserve is free.
-				const size = 64 << 20
-				n.fs.SetCapacity(size)
-				filler, err := n.fs.Create("/filler")
-				c.must(err)
-				_, err = filler.Write(make([]byte, n.Disk.disk.Space().Free-size*9/100))
-				c.must(err)
-			}
-			c.run(5 * time.Second)
+			c.fillTheRegions()
 			if a := north.insist(0, betOn("north.derby", 1)); a.Code != shard.Overloaded {
 				t.Fatalf("a bet on full disks got %+v", a)
 			}
@@ -65,6 +57,58 @@ func TestIdleChangesOfStatusLeaveTheReserveForSuspensions(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Each market has a ration of its own, and there may be far more markets than the reserve has room for.
+func TestStoppingManyMarketsLeavesTheReserveForSuspensions(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it plays minutes of a whole cluster")
+	}
+	if knownissue.StillFails(t, "many-markets-spend-the-reserve", "a suspension is undecided") {
+		return
+	}
+	const markets, batch = 15_000, 500
+	c := newDiskCluster(t, 2, index.Tuning{CheckpointWork: 1 << 12})
+	c.markets = 2 * markets
+	for _, n := range c.nodes {
+		n.kill()
+		n.start()
+	}
+	north := c.nodes[0]
+	north.accept(creationOf("north.derby"))
+	onEveryMarket := func(request func(market string) ledger.Request) {
+		for first := 0; first < markets; first += batch {
+			var requests []ledger.Request
+			for i := range batch {
+				requests = append(requests, request(fmt.Sprint("north.m", first+i)))
+			}
+			if north.ask(requests...)[batch-1].Code.Undecided() {
+				return
+			}
+		}
+	}
+	onEveryMarket(creationOf)
+	c.fillTheRegions()
+	for pass := range 3 {
+		onEveryMarket(func(market string) ledger.Request { return suspensionOf(market, fmt.Sprintf("%060d", pass)) })
+	}
+	c.run(10 * time.Second)
+	if a := north.insist(30*time.Second, suspensionOf("north.derby", "goal")); a.Code != shard.OK {
+		t.Errorf("a suspension is undecided for 30 s: %s", a.Detail)
+	}
+}
+
+// fillTheRegions gives each of their disks 64 MiB, of which just under the reserve is free.
+func (c *diskCluster) fillTheRegions() {
+	const size = 64 << 20
+	for _, n := range c.nodes[:len(c.nodes)-1] {
+		n.fs.SetCapacity(size)
+		filler, err := n.fs.Create("/filler")
+		c.must(err)
+		_, err = filler.Write(make([]byte, n.Disk.disk.Space().Free-size*9/100))
+		c.must(err)
+	}
+	c.run(5 * time.Second)
 }
 
 // Only South's disk is bad, and North is dead. The witness has a copy of the second rotten entry, but not of the first.

@@ -1,0 +1,61 @@
+package host
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
+	"github.com/kestrel-odds/homeward/internal/storage/index"
+)
+
+func TestRotInTheIndexOfAFullDiskCostsNoRestart(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it plays minutes of a whole cluster")
+	}
+	if knownissue.StillFails(t, "rot-costs-more-than-its-entry", "one bad bit restarted the node") {
+		return
+	}
+	c := newDiskCluster(t, 1, index.Tuning{CheckpointWork: 1 << 13})
+	south := c.nodes[1]
+	south.accept(creationOf("south.oaks"))
+	for range 2 {
+		south.pushOutOfMemory("south.oaks")
+	}
+	const size = 8 << 20
+	south.fs.SetCapacity(size)
+	filler, err := south.fs.Create("/filler")
+	c.must(err)
+	_, err = filler.Write(make([]byte, south.Disk.disk.Space().Free-size/40))
+	c.must(err)
+
+	c.must(south.fs.FlipBit(south.fs.Files("/data/shard-index/south-0")[0], 20, 0))
+	c.run(time.Minute)
+	if south.boots > 1 {
+		t.Errorf("one bad bit restarted the node: %v", south.exit)
+	}
+}
+
+func TestRotInAStoppedNodesNewestSegmentCostsOnlyItsEntry(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it plays minutes of a whole cluster")
+	}
+	if knownissue.StillFails(t, "rot-costs-more-than-its-entry", "gave up its later entries") {
+		return
+	}
+	c := newDiskCluster(t, 1, index.Tuning{})
+	south := c.nodes[1]
+	south.accept(creationOf("south.oaks"))
+	south.accept(betOn("south.oaks", "the-rotten-bet"))
+	for i := range 100 {
+		south.accept(betOn("south.oaks", i))
+	}
+	c.run(5 * time.Second)
+	south.kill()
+	south.rot("the-rotten-bet")
+	south.start()
+	for _, replica := range south.Status().Replicas {
+		if replica.Amnesiac {
+			t.Errorf("for one bad bit, the node gave up its later entries of %v", replica.Shard)
+		}
+	}
+}

@@ -1,0 +1,24 @@
+# In three places, one bad bit costs a restart or the entries after it
+
+**Open.** Rot in the index of a full disk or in one of the last entries restarts its node, and rot in a stopped node's newest segment costs it the log from there on. Its peers give back all that it gave up.
+
+## How it showed
+| The rot is in | The node |
+| --- | --- |
+| The index, on a disk with no room for a second copy of that file | Waits until it hears every node, and then restarts and replays its log |
+| An entry that it needs before it knows it to be committed | Restarts, and gives up that shard's entries from there on |
+| The newest segment, while the node is stopped | Starts as `damaged`, and gives up every shard's later entries and its index |
+
+Nothing is lost, and it mends itself. But while a region is dead and there is one witness node, the second stops its shards as any restart does.
+
+## Cause
+A rebuild of the index is written beside the old file. A peer's copy of an entry is known to be the same only once that is committed. And the newest segment has no footer yet, from which to find the frames after a bad one.
+
+## Fix
+None yet. [Rot in a footer](needless-restarts.md), which was a fourth place, is mended.
+
+## Test
+`TestRotInTheIndexOfAFullDiskCostsNoRestart` and `TestRotInAStoppedNodesNewestSegmentCostsOnlyItsEntry`, which are expected to fail. The second row has no such test.
+
+## Cost
+None yet.
