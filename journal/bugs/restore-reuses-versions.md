@@ -16,7 +16,8 @@ A market that the backup lacked began again at version 1, and `recover --accept-
 A restore and a recovery that accepts loss both begin a distant era, drawn at random. The first epoch of such an era is the **floor** of its versions: a change or a creation that would
 not pass it takes the version just above it. No clock is involved, and two restores of one backup all but certainly differ. A flag in the record's cause allows the leap, and no request can set it.
 
-A restore gives every open or suspended market a suspension, blanket unless it renews a trader's, so those leap at once. It refuses a cluster that an older `init` made, whose log could not hold the flag.
+A restore gives every open or suspended market a suspension, blanket unless it renews a trader's, so those leap at once. It refuses a cluster that an older `init` made, whose log could not hold the flag,
+until `first_protocol` is raised in its configuration. To run `init` again would have thrown away a standby cluster's certificates and tokens.
 
 The first fix added a random amount to the restore's suspensions alone, and so missed the other two roads.
 

@@ -111,7 +111,10 @@ func TestARestoreRefusesAClusterThatAnOlderReleaseMade(t *testing.T) {
 	f, c := on(newDisk()), blankCluster(t)
 	take(t, f, withRecords(t, restoredRecords))
 	c.FirstProtocol--
-	if _, err := f.Restore(t.Context(), c); !strings.Contains(fmt.Sprint(err), "homeward init again") {
+	if _, err := f.Restore(t.Context(), c); !strings.Contains(fmt.Sprint(err), "set first_protocol") {
 		t.Errorf("got the error %v", err)
 	}
+	c.FirstProtocol++ // That is enough, so a standby cluster keeps the certificates and tokens that have been given out.
+	_, err := f.Restore(t.Context(), c)
+	must(t, err)
 }
