@@ -14,7 +14,7 @@ Only a voter can stand, no node votes for a shorter log than its own, and no vot
 ## Fix
 
 Only in part. `status` names the node and has its data folder copied. If no other shard needs it, it then advises stopping it and naming it, which gives up its entries.
-That was enough in four of fourteen seeds. In the rest too few voters remain, and a backup must be restored.
+That was enough in five of fifteen seeds. In the rest too few voters remain, or other shards need the node, and a backup must be restored.
 
 To have that node vote for a shorter log would end the wait, but give up entries that are there, and it would then set aside its whole disk, with other shards' copies.
 It should be elected instead. That needs a recovery that can change the members, which an older release could not follow.
