@@ -103,3 +103,26 @@ func TestAWitnessThatLeadsInASwapMakesWayForARecovery(t *testing.T) {
 		recover without south,witness-2 accepting loss`)
 	s.requireOwner()
 }
+
+// Two of the three founders have been replaced and removed, and both regions then lose their disks. The only log left is
+// the empty one, whose voters are the founders.
+func TestALogWhoseVotersWereRemovedIsRecovered(t *testing.T) {
+	if knownissue.StillFails(t, "most-voters-were-removed", "the shard takes no bets") {
+		return
+	}
+	s := &story{T: t}
+	s.play(`cluster 1+1+1
+		swap north-1
+		run 4s
+		swap witness-1
+		run 4s
+		remove north-1,witness-1
+		crash north-1,witness-1
+		run 1s
+		wipe north-2,south-1
+		abandon all
+		start north-2,south-1
+		run 4s
+		recover accepting loss`)
+	s.requireOwner()
+}
