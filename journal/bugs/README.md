@@ -1,3 +1,127 @@
 # Bugs
 
-One page for each: how it showed, its cause, the fix, its test, and what the fix cost.
+One page for each: how it showed, its cause, the fix, its test, and what the fix cost. The worst are first in each part.
+
+## Open
+- [A node whose clocks both stop keeps a revoked token](stopped-clocks-keep-a-token.md)
+- [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
+- [A ring of one-way cuts stops every shard](ring-of-one-way-cuts.md)
+- [A thin link stops every shard](thin-link-stops-every-shard.md)
+- [One slow node after another](slow-node-after-another.md)
+- [A slow region](slow-region.md)
+- [A region is cut off twice](region-cut-off-twice.md)
+- [A hot capped market falls behind on a starved owner](capped-market-on-a-starved-owner.md)
+- [Stopping very many markets can spend a full disk's reserve](many-markets-spend-the-reserve.md)
+- [A key stays in doubt while the disks are full](resolve-on-full-disks.md)
+- [An entry that has rotted in every copy ends by stopping its shard](rotted-in-every-copy.md)
+- [One disk from before a move leaves shards waiting for an operator](old-disk-from-before-a-move.md)
+- [In three places, one bad bit costs a restart or the entries after it](rot-costs-more-than-its-entry.md)
+- [One token's pages hold up another's](pages-share-one-queue.md)
+- [A reopen of everything that was still running undid a later emergency stop](running-reopen-undoes-suspend-all.md)
+- [An add moves replicas between other nodes, once a founder has gone](add-moves-other-replicas.md)
+- [The longest log is on a node that is no voter](the-longest-log-is-no-voters.md)
+- [A peer that missed a catch-up calls a sound disk old](a-mark-from-before-a-catch-up.md)
+
+## Lost data and wrong answers
+These, and all below, are mended.
+
+- [A retry was charged twice after one bad bit in an index](retry-charged-twice.md)
+- [Founders that were added again started an empty ledger](node-add-hands-out-first-disk.md)
+- [Any owner could make a node give up committed records](the-right-copies-are-set-aside.md)
+- [One old disk, around a swap, elected an owner without acknowledged bets](forgotten-vote-for-an-outsider.md)
+- [Two recoveries shared an epoch](recoveries-share-an-epoch.md)
+- [`recover` gave up shards that it never listed](recover-widens-accept-loss.md)
+- [`recover` ignored damage, and the pages had the last sound copy erased](recover-ignores-damage.md)
+- [A snapshot passed for intact, and `recover` then lost bets](copy-of-an-earlier-incarnation.md)
+- [A restore held no lock](restore-holds-no-lock.md)
+- [A swap could leave bets on one region's voters alone](swap-onto-a-silent-newcomer.md)
+- [`status` let a second site's disk go bad too early](every-copy-before-retiring.md)
+- [`recover --url` started a second ledger on former voters](recover-starts-a-second-ledger.md)
+- [A late reopen undid the emergency stop](late-reopen-undoes-suspend-all.md)
+- [An owner that had been frozen accepted bets long after their deadline](frozen-owner-judges-deadlines.md)
+- [A restore used versions again](restore-reuses-versions.md)
+- [A reopen with no version ended a later suspension](reopen-reads-its-version-late.md)
+- [The documented wallet charged a double click twice](double-click-charged-twice.md)
+- [`status` said that no bet was lost, with every copy gone or out of reach](no-bet-lost-with-every-copy-gone.md)
+- [`status` advised a `recover` that could not help](recover-advised-under-never.md)
+- [An interrupted copy ruined the copy before it](interrupted-copy-ruins-offsite-backup.md)
+- [A copied backup was called good before it was on the disk](copied-backup-not-synced.md)
+- [A restore ignored HOMEWARD_DIR](restore-ignores-homeward-dir.md)
+- [Rot that the scrub missed](rot-that-the-scrub-misses.md)
+- [A log that had parted was deleted](parted-log-deleted.md)
+- [The export made a huge version negative](export-negative-market-version.md)
+- [An owner read named its successor's epoch](owner-read-names-the-next-epoch.md)
+
+## Stalls
+- [Slow answers shut the window](slow-answers-shut-the-window.md)
+- [A surge never ends](surge-never-ends.md)
+- [The emergency stop asked only one region](suspend-all-asks-one-region.md)
+- [A region that could not receive blocked its own failover](deaf-region.md)
+- [A site that missed a replacement could not take over](newcomer-is-turned-away.md)
+- [A catch-up over a thin link never ends](catch-up-never-ends.md)
+- [A follower far behind a hot shard never caught up](throttle-never-ends.md)
+- [The SDK sends bets to a node that is cut off](sdk-routes-to-cut-off-node.md)
+- [No owner was elected over a late link](late-link.md)
+- [A late frame made a sound disk old](late-proof.md)
+- [A disk that is offered too many old keys answers none](old-key-lookups-collapse.md)
+- [A key in doubt does not get its turn](resolves-are-refused.md)
+- [An old cluster file hides a region's new nodes](old-cluster-file-no-failover.md)
+- [One stopped shard spends every shard's retries](retry-budget-starves-suspensions.md)
+- [A lost attempt is never repeated](lost-attempt-never-repeated.md)
+- [A node hung on its log, and stayed ready](hung-node-stays-ready.md)
+- [A restart waited for a region that lagged](restart-behind-a-laggard.md)
+- [A split vote lasted for seconds](split-vote-lasts-seconds.md)
+- [A starved node found itself punctual](starved-node-finds-itself-punctual.md)
+- [Nodes added to a queue that they knew of](queues-multiplied-stalls.md)
+- [A region's return stalled the shard that had left it](return-by-way-of-the-witness.md)
+- [A region that came back left new bets unanswered](backlog-taken-for-a-queue.md)
+- [A witness kept the log of a shard that had left it](former-seat-keeps-its-log.md)
+- [A shard went home to a node that could not reach the other region](handover-reach.md)
+- [A shard stayed away from a node that had never failed it](the-wait-to-go-home.md)
+
+## Security
+- [Connections that hung up stayed in memory](hang-ups-stay-in-memory.md)
+- [One malformed frame switched off the count of requests](one-frame-past-the-limit.md)
+- [A revoked token could make an heir, or place a bet](revoked-admin-makes-an-heir.md)
+- [A node that was cut off took `recover` from a revoked token](revoked-admin-permits-a-recovery.md)
+- [A node that was given up brought back a revoked token](a-given-up-registry-returns.md)
+- [A token could block its own revocation](a-token-blocks-its-revocation.md)
+- [Changes to the registry piled up](registry-backlog.md)
+- [A roll could keep the authority that it was to replace](a-roll-keeps-the-leaked-authority.md)
+- [A trading token could spend the reserve](trading-spends-the-reserve.md)
+- [The last defence dropped the innocent, and raised its allowance without limit](the-guard-drops-the-innocent.md)
+- [A stranger could close a connection that tokens shared](strangers-close-shared-connections.md)
+- [Markets, and their filters, had no bound](markets-without-bound.md)
+- [A revoked token kept its memory and its connections](a-revoked-token-keeps-its-memory.md)
+- [`OPTIONS *` never waited for its turn](options-outside-the-quota.md)
+- [Three limits of the client port were not kept](small-limits.md)
+
+## Commands and repairs
+- [A recovery undid changes to the registry](recovery-cuts-off-a-voter.md)
+- [A change that outlasted a recovery mixed two registries](a-change-outlasts-a-recovery.md)
+- [`recover --accept-loss` waited for a voter that had been removed](recover-waits-for-a-removed-voter.md)
+- [`--accept-loss` hung, or stopped the witness, beside a drained node](rewind-to-a-drained-node.md)
+- [After `--accept-loss`, a shard took no bets until its log had its old length again](recovery-pads-the-log.md)
+- [With old disks in every site, elections went round for ever](old-disks-in-every-site.md)
+- [Two bad bits left a node out of disk](cut-back-needs-a-second-log.md)
+- [One entry with no copy stopped the mending of others](fetched-copy-unused.md)
+- [A second `node add` made two running copies of one node](second-add-moves-a-member.md)
+- [`region empty` said that a region could be stopped when it could not](region-empty-says-may-be-stopped.md)
+- [A restart stopped a node for good](restart-onto-a-bad-address.md)
+- [The feed took direct links only](feed-takes-direct-links-only.md)
+- [One frozen export locked out every other](export-lost-in-copy.md)
+- [A merge of the index filled the disk](merge-spends-the-reserve.md)
+- [One failed open, or one bit in a mended footer, stopped a node](needless-restarts.md)
+- [A node looked well while it could no longer write](failed-roll-kept-quiet.md)
+- [With many shards, a change to the registry outlasted the lease](arrange-stalls-the-loop.md)
+- [`node remove` misled its operator in two ways](node-remove-and-add.md)
+- [One unanswered survey ended an operator's command](one-unanswered-survey.md)
+- [`status` advised `recover` with no need](status-needless-recover.md)
+- [Founders that came back empty asked for a recovery](returning-founders-ask-for-recovery.md)
+- [`status` counted on a voter whose disk was full](slack-counts-full-disk.md)
+- [A stand-in that flapped flooded the log](stand-in-flood.md)
+
+## Checks
+- [A backup with a key twice was called good](duplicates-go-unnoticed.md)
+- [The audit ignored a suspension's mark](audit-ignores-blanket.md)
+- [Checks that failed by chance, or could not fail](checks-that-failed-by-chance.md)
