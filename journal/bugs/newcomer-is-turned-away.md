@@ -21,15 +21,20 @@ We did not let any holder of a certificate offer a registry. Certificates are is
 At first a letter was saved only as it came, and only under protocol 8. In a cluster that had been upgraded, a newcomer learns of that protocol after its letters have come,
 so it saved none, and a restart lost them. It now saves them as soon as it may.
 
-No letter helps if every node that the absent one knew was gone before the newcomer came, or if the newcomer has lost its disk since. The
+The simulator then found a stall without end. All three founders had been replaced, and the first newcomer came back with an empty disk, knowing only those. It would not take the letters
+that it had signed itself, since its disk did not have it as a member. And the others held no founder's: a member that meets a newcomer by letter, or has it in its file, dials before it knows
+of the add, so its hello had no letter, and the connection lasted. A node now believes its own signature, and dials again when it hears of a peer's add.
+
+No letter helps if the absent node, and every member that it knows, never reached the newcomer, or if the newcomer has lost its disk since. The
 new `homeward.toml` still does.
 
 ## Test
 
 `TestASiteThatMissedAReplacementMeetsTheNewcomer`, `TestARegionThatMissedANewWitnessIsRecovered`, `TestOnlyAMembersLetterIntroducesAStranger`,
-`TestLettersThatComeBeforeTheRegistryAreSavedAfterIt`.
+`TestLettersThatComeBeforeTheRegistryAreSavedAfterIt`, `TestAMemberThatDialledBeforeItKnewOfTheAddStillGivesALetter`,
+`TestAMemberThatMetTheNewcomerByLetterGivesItOneToo`, `TestANodeWithAnEmptyDiskBelievesItsOwnLetters`.
 
 ## Cost
 
 A hello to or from an added node has a new last field, of up to 12 letters of about 600 bytes, which older releases skip. From protocol 8, such a node keeps them in one more file.
-A cluster with only its founders sends and stores what it did before.
+A member may replace one control connection for each add. A cluster with only its founders sends and stores what it did before.

@@ -21,3 +21,9 @@ func (r *Registry) Introduce(id topology.NodeID) (in Introduction, added bool) {
 func (r *Registry) IsNews(in Introduction) bool {
 	return in.AsOf.Newer(r.Stamp) && in.PeerAddress != r.Node(in.Node).PeerAddress
 }
+
+// TakesWordOf reports whether a reader that has r believes what signer introduces. It believes a member, and itself:
+// it signed from a registry that it has since lost, and the one that it has now may be from before its own add.
+func (r *Registry) TakesWordOf(signer, reader topology.NodeID) bool {
+	return signer == reader || r.Node(signer).State != Removed
+}

@@ -118,6 +118,24 @@ func (m *Mesh) lettersFor(to topology.NodeID, p purpose) string {
 	return string(append(encodeLetters(l), own...))
 }
 
+// letterAddress returns the address that a letter on this channel would give for the peer, or "" if none is due.
+func (o *outbound) letterAddress() string {
+	known := o.mesh.opts.Introductions.Registry
+	if known == nil || o.channel != Control {
+		return ""
+	}
+	in, _ := known().Introduce(o.to)
+	return in.PeerAddress
+}
+
+// redialForLetter replaces a connection that is older than this node's knowledge of the peer's add.
+// Only a hello carries a letter, and a connection may last for as long as this node does.
+func (o *outbound) redialForLetter() {
+	if s := o.current.Load(); s != nil && s.letterAddress != o.letterAddress() {
+		signal(s.stale)
+	}
+}
+
 // readLetters takes those of a caller whose certificate has been checked, though it may be no peer.
 func (m *Mesh) readLetters(theirs hello) {
 	node := m.opts.Introductions
@@ -134,10 +152,10 @@ func (m *Mesh) readLetters(theirs hello) {
 	}
 }
 
-// believes reports whether a letter is news, and was signed by a node that this one knows as a member.
+// believes reports whether a letter is news, and was signed by a member whom this node trusts.
 func (m *Mesh) believes(l letter) bool {
 	r := m.opts.Introductions.Registry()
-	return r.IsNews(l.Introduction) && r.Node(l.signer).State != registry.Removed &&
+	return r.IsNews(l.Introduction) && r.TakesWordOf(l.signer, m.opts.Self) &&
 		m.opts.Credentials.Verify(m.opts.Config.CertificateName(l.signer), l.text(), l.signature, l.certificate) == nil
 }
 

@@ -29,6 +29,7 @@ func TestOnlyAMembersLetterIntroducesAStranger(t *testing.T) {
 	known := registry.Founding("", []topology.NodeID{north, witness})
 	known.Stamp = at(5)
 	withoutSigner := known.After(registry.Entry{Stamp: at(5), Changes: []registry.Change{{Kind: registry.NodeRemoved, Node: registry.Node{ID: witness}}}})
+	forgetful := registry.Founding("", []topology.NodeID{witness})
 	for _, c := range []struct {
 		name     string
 		registry *registry.Registry
@@ -44,6 +45,9 @@ func TestOnlyAMembersLetterIntroducesAStranger(t *testing.T) {
 		{"one with a later date put in", known, south, redated, false},
 		{"one with another address put in", known, south, moved, false},
 		{"a removed node's", withoutSigner, south, good, false},
+		{"the reader's, which has forgotten its own add", forgetful, south, sign(p, north, north, 6), true},
+		{"its own, in the reader's name", forgetful, south, sign(p, south, north, 6), false},
+		{"the reader's, from before its removal", known, south, sign(p, north, north, 4), false},
 		{"one about another node", known, topology.Node(topology.South, 2), good, false},
 	} {
 		met := false
@@ -83,4 +87,21 @@ func TestLettersThatComeBeforeTheRegistryAreSavedAfterIt(t *testing.T) {
 	inForce.Store(int64(protocol.SavedLetters))
 	newcomer.SetPeers(newcomer.opts.Peers)
 	p.eventually("the letter is saved", func() bool { return saved.Load() == 1 })
+}
+
+// North has met South by another's letter, so it dials before its own registry has the add.
+func TestAMemberThatDialledBeforeItKnewOfTheAddStillGivesALetter(t *testing.T) {
+	p := newPair(t, 0)
+	founding := registry.Founding("", []topology.NodeID{north, witness})
+	var known atomic.Pointer[registry.Registry]
+	known.Store(founding)
+	newcomer := p.start(south, 1, func(o *Options) {
+		o.Introductions.Registry = func() *registry.Registry { return founding }
+	})
+	member := p.start(north, 1, func(o *Options) { o.Introductions.Registry = known.Load })
+	p.reach(member, newcomer, Control, "a heartbeat")
+
+	known.Store(founding.With(registry.Change{Kind: registry.NodeAdded, Node: registry.Node{ID: south, PeerAddress: "south:1"}}))
+	member.SetPeers(member.opts.Peers)
+	p.eventually("the newcomer has a letter", func() bool { return len(newcomer.letterbox.encode()) > 0 })
 }

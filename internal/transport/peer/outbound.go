@@ -49,6 +49,7 @@ func (o *outbound) maintain() {
 		if old := o.current.Swap(s); old != nil {
 			old.close()
 		}
+		o.redialForLetter() // SetPeers may have come during the handshake.
 		m.running.Go(s.write)
 		m.running.Go(s.heartbeat)
 		m.running.Go(func() { m.redialOnRotation(s, issuer) })
@@ -68,7 +69,7 @@ func (o *outbound) await(s *stream) {
 	select {
 	case <-s.stale:
 		s.replacing.Store(true)
-		o.logState("a peer went silent or restarted, or an authority changed; dialling again")
+		o.logState("a peer went silent or restarted, or an authority or the members changed; dialling again")
 	case <-s.ctx.Done():
 		if o.ctx.Err() == nil {
 			o.logState("lost the connection to a peer; dialling again")
@@ -108,11 +109,14 @@ func (o *outbound) open() (*stream, error) {
 		return nil, err
 	}
 	id := streamID(rand.Uint64())
+	letterAddress := o.letterAddress() // Before the hello, so that a change in between errs toward dialling again.
 	c, theirs, err := o.handshake(tcp, purpose{channel: o.channel, stream: id})
 	if err != nil {
 		return nil, err
 	}
-	return newStream(o, id, c, theirs.boot), nil
+	s := newStream(o, id, c, theirs.boot)
+	s.letterAddress = letterAddress
+	return s, nil
 }
 
 // join opens a further subflow for s.
