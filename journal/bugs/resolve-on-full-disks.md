@@ -4,6 +4,7 @@
 
 ## How it showed
 With the disks of both regions under their reserve, `resolve` gets `resource_exhausted` for as long as that lasts. No answer is wrong.
+Such a resolve is refused too while the other region is alive but [4 s behind](resolves-are-refused.md), which has no marked test.
 
 ## Cause
 Such a resolve must write an aborted record, and the reserve is kept for suspensions and repairs.

@@ -7,10 +7,10 @@ In the simulator, North could not send to South, South to the witness, nor the w
 so [the matrix](../matrix.md) would count that as a safe majority. It plays only pairs of faults. No shard had an owner for the 30 s that were played, in any of the three layouts.
 
 ## Cause
-Not traced. No link works both ways, so every exchange must go out by one path and come back by another. North's status called the witness silent.
+By reading: a link is judged by its round trip, and a relay is taken only if both of its links are good (`peers/path.go`). Here no link between sites has a round trip, so no relay is taken.
 
 ## Fix
-None yet. It takes three faults, and mending any one of them leaves a pair that the matrix passes.
+None yet. Each direction of a link would have to be judged by itself. The bug takes three faults, and mending any one of them leaves a pair that the matrix passes.
 
 ## Test
 `TestBetsGoOnThroughARingOfOneWayCuts`, which is expected to fail.
