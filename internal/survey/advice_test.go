@@ -88,6 +88,28 @@ func TestDamageAtTheWitnessIsARiskUnlessTheRegionHasCaughtUp(t *testing.T) {
 	}
 }
 
+// North was cut off as the owner, and logged bets that never committed. South then gave those indexes to others.
+func TestADeposedOwnersTailIsNoCopyOfDamagedEntries(t *testing.T) {
+	statuses := statusesOf(stop, func(w *world) { w.Kill("south") })
+	for _, s := range statuses {
+		for _, r := range s.Replicas {
+			r.Grant = &pb.Grant{Epoch: 1}
+			r.Last = 45
+			r.Committed = 5
+			if s.Node == "witness-1" {
+				s.Disk.DamagedEntries = 1
+				r.Grant.Epoch = 2
+				r.Base = 5
+				r.Last = 19
+				r.Committed = 19
+			}
+		}
+	}
+	if plan, _ := Of(statuses...).PlanRecovery([]string{"south"}); !plan.MayLose() {
+		t.Error("the recovery is said to be safe")
+	}
+}
+
 // A node that answers does not speak for its silent neighbour, which may hold the last copy of a bet.
 func TestBetsAreInDoubtBesideLostDataAndOneSilentNode(t *testing.T) {
 	d := diagnose(stop, func(w *world) {

@@ -14,12 +14,13 @@ The command counted a replica as intact unless it had lost its data, and never l
 
 A shard is at risk if a node that keeps it has damaged entries, and the others that answer do not hold all that it has committed. `status` then says "Not certain" and "Erase no disk".
 At first that left out the witness, which has the only other copy of what it stood in for. The check from outside found that, in its scenario `recover-beside-rot`.
+It also took a deposed owner's uncommitted entries for copies, since they have the same indexes. A replica that lacks the newest grant now counts only for what it has committed.
 
 The rule cannot cover rot which has yet to be found. So no page or command now has a disk erased before every shard has every copy without it, `node remove` included.
 
 ## Test
 
-`TestDamageIsARiskUnlessARemainingNodeHasACopy`, `TestDamageAtTheWitnessIsARiskUnlessTheRegionHasCaughtUp`, and `TestRecoverKeepsTheLastSoundCopyOfABet` on real processes.
+`TestDamageIsARiskUnlessARemainingNodeHasACopy`, `TestDamageAtTheWitnessIsARiskUnlessTheRegionHasCaughtUp`, `TestADeposedOwnersTailIsNoCopyOfDamagedEntries`, and `TestRecoverKeepsTheLastSoundCopyOfABet` on real processes.
 
 ## Cost
 
