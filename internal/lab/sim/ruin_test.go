@@ -5,9 +5,12 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
@@ -125,4 +128,32 @@ func TestALogWhoseVotersWereRemovedIsRecovered(t *testing.T) {
 		run 4s
 		recover accepting loss`)
 	s.requireOwner()
+}
+
+// Both regions' voters are replaced while south-1 hears nothing. The old voters and the new then have only the witness in
+// common, which is named for its lost data. So is south-2, which must still keep south-1 from starting a second ledger.
+func TestOldAndNewVotersDoNotBothRecover(t *testing.T) {
+	s := &story{T: t}
+	s.play(`cluster 1+1+1
+		backup north-1,south-1
+		swap north-1
+		run 4s
+		swap south-1
+		run 4s
+		bet kept at south-2
+		run 1s
+		restore north-1,south-1
+		wipe north-2,witness
+		abandon all
+		start all
+		run 4s
+		drop VoteRequest from all to witness`)
+	permission := lease.Permission{Without: ids(s.nodes("north,south-2,witness")), AcceptLoss: true}
+	for _, n := range s.nodes("all") {
+		n.process.host.Do(func(core *node.Node) { s.must(core.Recover(permission)) })
+	}
+	s.play("run 3s \n stop holding")
+	if said := s.play("resolve kept at south-2"); !strings.Contains(said, "accepted") {
+		t.Error(said)
+	}
 }
