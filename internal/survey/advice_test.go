@@ -210,3 +210,10 @@ func TestStatusDoesNotWaitForARemovedVoterToSayThatEntriesAreGone(t *testing.T) 
 		t.Errorf("it says %q", got)
 	}
 }
+
+func TestStatusSaysWhyARecoveryThatIsNeededWouldBeRefused(t *testing.T) {
+	statuses := statusesOf(stop, func(w *world) { w.LostData = w.Names[:4]; w.Waiting = "run homeward recover" })
+	if got := Of(statuses...).Diagnose(false).Do.String(); !strings.Contains(got, "neither region would remain") {
+		t.Errorf("it says %q", got)
+	}
+}

@@ -21,6 +21,7 @@ It should be elected instead. That needs a recovery that can change the members,
 
 The same plot found a witness that led for ever in the middle of a swap, with too few voters that it could bring up to date. That is mended: it steps down.
 And `status` said only to wait, while the witness waited to hear from a removed voter before it asked for `--accept-loss`. That is mended too.
+It also said only to wait where `recover` was needed and would refuse, as when the newest registry is on a newcomer that the others do not know. It now gives the reason.
 
 ## Test
 
