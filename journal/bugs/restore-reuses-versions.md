@@ -24,7 +24,8 @@ The first fix added a random amount to the restore's suspensions alone, and so m
 ## Test
 
 `TestAReopenFromBeforeARestoreEndsNoSuspension`, `TestAMarketThatIsCreatedAgainAfterARestoreReusesNoVersion`, `TestARecoveryThatAcceptsLossReusesNoVersion`,
-`TestARestoresSuspensionLeapsAndLeavesATradersUnmarked`, `TestARestoreRefusesAClusterThatAnOlderReleaseMade`.
+`TestARestoresSuspensionLeapsAndLeavesATradersUnmarked`, `TestARestoreRefusesAClusterThatAnOlderReleaseMade`, `TestAVersionLeapsAfterALossOnlyOnceTheProtocolAllowsIt`.
+The simulator's referee requires the leap after each recovery that accepts loss.
 
 ## Cost
 

@@ -2,13 +2,14 @@ package node
 
 import (
 	"errors"
+	"time"
+
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"time"
 )
 
 // registrar keeps the node's registry up to date. A node that has a replica of the

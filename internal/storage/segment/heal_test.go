@@ -2,6 +2,7 @@ package segment
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -91,4 +92,26 @@ func TestABadSectorWhereFramesEndAndTheFooterBeginsIsHealed(t *testing.T) {
 			f.expectEntries(busy, 50)
 		})
 	}
+}
+
+// Earlier releases wrote no spare.
+func TestTheScrubGivesASoundSegmentItsSpareFooter(t *testing.T) {
+	inBubble(t, func(t *testing.T, f *fixture) {
+		f.add(busy, 5)
+		number, footer := f.tail.number, f.tail.end
+		f.must(f.roll())
+		f.close()
+		whole := f.contents(number)
+		older := slices.Clone(whole)
+		clear(older[nextBlock(footer+1):])
+		if slices.Equal(older, whole) {
+			t.Fatal("the segment had no spare")
+		}
+		f.replace(number, older)
+		f.must(f.reopen())
+		time.Sleep(time.Minute)
+		if !slices.Equal(f.contents(number), whole) {
+			t.Error("it has no spare yet")
+		}
+	})
 }
