@@ -36,6 +36,7 @@ type speed struct {
 	judgedAt lease.Instant // This and those below are by ran.
 	unwell   spell
 	unwellAt lease.Instant
+	stalls   int // Turns that were overdue by stallOf, in this spell.
 	// Until suspectUntil it has only just been slow, so it needs less proof that it is again.
 	suspectUntil lease.Instant
 	suspectLinks bool // Its links were the cause.
@@ -50,6 +51,9 @@ func average(mean *time.Duration, sample, held time.Duration) {
 // while the node was not running has waited half of that, on average.
 func (s *speed) turned(gap, overdue time.Duration) {
 	s.ran = s.ran.Add(min(gap, averageOver))
+	if overdue >= stallOf {
+		s.stalls++
+	}
 	average(&s.turnLateness, min(max(overdue, 0), averageOver)/2, gap)
 }
 
@@ -80,6 +84,10 @@ func (v *View) judgeSpeed(idle bool) {
 	// The averages stay high for a while after a trouble has ended. That must not start a rest.
 	passing := s.cause() != Starved && 2*(syncTime+secondSite) < s.syncTime+s.secondSite
 	s.unwell.note(v.outpaced(), s.ran)
+	if !s.unwell.on {
+		s.stalls = 0
+	}
+	own.Faltering = s.unwell.on && s.cause() == Starved
 	shared := slices.ContainsFunc(v.all, v.sharesSlowLinks) && v.otherRegionIsSound()
 	if s.unwell.on || shared {
 		s.unwellAt = s.ran
@@ -96,6 +104,8 @@ func (v *View) judgeSpeed(idle bool) {
 	switch {
 	case own.Slow == Well && s.unwell.lasted(patience, s.ran) && !passing:
 		own.Slow = s.cause()
+	case own.Slow == Well && own.Faltering && s.stalls >= stallsToStarve:
+		own.Slow = Starved
 	case own.Slow == Well && shared:
 		own.Slow = SlowLinks
 	case s.ran.Since(s.unwellAt) >= 2*slowAfter:

@@ -38,6 +38,10 @@ const (
 	// It is well again once that has not been so for twice as long.
 	slowBy    = 60 * time.Millisecond
 	slowAfter = time.Second
+	// It is starved sooner, once so many of its turns have meanwhile been overdue by stallOf. It must
+	// find that out before its backlog has made its turns seconds apart.
+	stallsToStarve = 3
+	stallOf        = 100 * time.Millisecond
 	// averageOver is about the time that its figures cover. No sample counts as longer than that
 	// either, so one pause is forgotten before slowAfter is up.
 	averageOver = 250 * time.Millisecond

@@ -86,6 +86,9 @@ type Facts struct {
 	Condition // As it last described itself.
 	// Quicker means that its disk and its turns are much quicker than this node's.
 	Quicker bool
+	// Faltering is known only of this node itself. It has just been kept from running, while another could
+	// have done much better. That makes it Slow only if it goes on.
+	Faltering bool
 
 	Clock   lease.WallClock
 	ClockAt lease.Instant // When Clock was read, by Time.Mono. Zero if it never was.
