@@ -25,6 +25,9 @@ The first version counted majorities only of those who *should* keep each shard,
 - In the middle of a move, the voters could be alive while those nodes were not. Heartbeats then renewed no lease, and bets depended on the registry's shard. A majority of a shard's voters now renews it too.
 - In the middle of an upgrade, it succeeded while a node of the release before was cut off. Until protocol version 8 is in force, every node must confirm.
 
+A `token revoke` that had failed could not be confirmed: a second one said only that there was no such token. It still fails, since the registry keeps no names of the revoked and a slip of the finger must not succeed.
+But it first waits as a revocation does, and says whether any node may still take the token. See `TestRepeatingARevocationSaysWhetherItIsConfirmed`.
+
 [`recover` needs the lease too](revoked-admin-permits-a-recovery.md).
 The lease trusts the node's two clocks [not to stand still together](stopped-clocks-keep-a-token.md). And a replica that never learnt that it was moved out counts the voters that it last knew,
 so if most of those are cut off with it, they renew its lease. They can commit nothing, but it could pass on a write that it took just before the cut ended. That was not reproduced.

@@ -15,8 +15,12 @@ and even a recovery that accepts loss needs the votes of as many.
 
 The node logs that it has ignored the call, and answers as usual. A refusal would let a node that votes nowhere stop the command for all the others.
 
+At first that could keep a recovery from ever happening. A peer with a [rival copy of the registry](a-given-up-registry-returns.md) renews no lease, and only an owner or a recovery settles which copy stands.
+If the one node that could be elected needed that peer for its majority, it ignored every `recover`. A node now takes one from a token that both copies accept. A token that only one has is still ignored: use one from the configuration.
+
 ## Test
 `TestANodeThatMayHaveMissedARevocationPermitsNoRecovery`, in `internal/server/gateway`, and `TestAMajorityOfVotersRenewsTheLeaseOnTokensInTheMiddleOfAMove`, in `internal/lab/sim`.
+For a rival, `TestBesideARivalRegistryOnlyATokenOfBothPermitsARecovery` and `TestARivalRegistryKeepsNoRecoveryFromBeingPermitted`.
 
 ## Cost
 A node that has only just met its peers may ignore the first permission. `homeward recover` gives it again every 3 s.

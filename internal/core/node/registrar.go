@@ -63,7 +63,9 @@ func (g *registrar) start() {
 	g.makeCurrent(g.asker.now)
 }
 
-func (g *registrar) publish() { g.out.Registry = &RegistryView{g.newest, g.current, g.tokens.asOf} }
+func (g *registrar) publish() {
+	g.out.Registry = &RegistryView{Registry: g.newest, Current: g.current, asOf: g.tokens.asOf, Rival: g.tokens.rival}
+}
 
 // adopt takes a registry, if it is the newest yet.
 func (g *registrar) adopt(r *registry.Registry) {

@@ -28,6 +28,8 @@ type tokenClock struct {
 	// Awake time, which leaves out the node's pauses. This tells when that really was.
 	beats []shard.Time
 	asOf  shard.Time // Zero until the lease is first renewed.
+
+	rival *RegistryView // See RegistryView.Rival.
 }
 
 func (c *tokenClock) beat(now shard.Time) {
@@ -68,10 +70,21 @@ func (n *Node) renewTokens() {
 	g.tokens.beat(n.now)
 	defer g.publish()
 
+	known := func(s registry.Stamp) bool { return !s.Newer(g.newest.Stamp) }
+	g.tokens.renew(n.lastAgreement(known))
+	g.tokens.rival = nil
+	if rival := g.rival.copy; rival != nil {
+		asOf := n.lastAgreement(func(s registry.Stamp) bool { return known(s) || s == rival.Stamp })
+		g.tokens.rival = &RegistryView{Registry: rival, asOf: asOf}
+	}
+}
+
+// lastAgreement returns the latest beat as of which a majority had only registries that are known. It is zero if there is none.
+func (n *Node) lastAgreement(known func(registry.Stamp) bool) shard.Time {
 	// A heartbeat may have waited out a cut or a pause. It is only known to be later than the frame that it confirms.
 	var agreeing []topology.NodeID
 	for id, theirs := range n.neighbors.beating() {
-		if id != n.cfg.Self && !theirs.registry.Newer(g.newest.Stamp) {
+		if id != n.cfg.Self && known(theirs.registry) {
 			agreeing = append(agreeing, id)
 		}
 	}
@@ -83,14 +96,14 @@ func (n *Node) renewTokens() {
 		if !n.roster.anyShardHasMajority(agrees) && !n.mostVotersOfAny(agrees) {
 			continue
 		}
-		for _, t := range slices.Backward(g.tokens.beats) {
+		for _, t := range slices.Backward(n.registrar.tokens.beats) {
 			if t.Awake <= n.view.Peer(slowest).Confirmed() {
-				g.tokens.renew(t)
-				break
+				return t
 			}
 		}
-		return
+		break
 	}
+	return shard.Time{}
 }
 
 // anyShardHasMajority reports whether most of the nodes count that should keep some shard.

@@ -106,3 +106,36 @@ func TestARevocationOutlastsTheLeaseOfANodeWhoseClocksBothStop(t *testing.T) {
 	n.skewClock(stoppedAt - s.c.now)
 	s.requireNoLeaseOnStolenToken()
 }
+
+// South was given up, with the newer stamp. The witness lost its disk and took South's copy of the registry, which is a rival
+// of North's. Only an owner could settle that, only North can become one, and it needs a permission to.
+func TestARivalRegistryKeepsNoRecoveryFromBeingPermitted(t *testing.T) {
+	const southRecovers = "\n wipe witness \n start witness \n run 2s \n recover without north,witness accepting loss \n run 6s"
+	s := withStolenToken(t, "1+1+1", 0)
+	s.play("crash north" + southRecovers + southRecovers)
+	s.must(s.amend("south-1", registry.Change{Kind: registry.Noted}))
+	s.play("crash south \n abandon south \n wipe witness \n start north,witness \n run 2s \n recover without south,witness accepting loss \n run 6s")
+	s.must(s.amend("north-1", registry.Change{Kind: registry.Noted}))
+	s.play(`crash north
+		wipe witness
+		start south,witness
+		run 2s
+		crash south
+		start north
+		run 30s`)
+
+	north := s.nodes("north")[0]
+	view := north.process.host.Registry()
+	if holdsTokenLease(north) {
+		t.Error("North takes writes, although the witness's copy may have a revocation")
+	}
+	if view.Rival == nil || !view.Rival.Leased(north.clock.read(north.now)) {
+		t.Fatal("North would ignore recover for ever")
+	}
+	s.play("cut witness from north \n run 4s")
+	if rival := north.process.host.Registry().Rival; rival != nil && rival.Leased(north.clock.read(north.now)) {
+		t.Error("North would take recover, although it is cut off")
+	}
+	s.play("heal witness \n run 2s \n recover without south,witness accepting loss \n run 6s")
+	s.requireBets("north-1")
+}

@@ -192,3 +192,25 @@ func TestANodeThatMayHaveMissedARevocationPermitsNoRecovery(t *testing.T) {
 	wantJSON(t, h.post("ClusterService/Recover", `{"without":["south-1"]}`), `{}`)
 	wantError(t, h.post("ClusterService/Recover", `{"without":["south-1"]}`), "failed_precondition", "already recovering")
 }
+
+func TestRepeatingARevocationSaysWhetherItIsConfirmed(t *testing.T) {
+	h := start(t, accept)
+	h.createToken("stolen", roleBets)
+	h.OutOfTouch.Store(true)
+	for range 2 {
+		wantError(t, h.manage("RevokeToken", `{"name":"stolen"}`), "unavailable", "is recorded, but")
+	}
+	h.OutOfTouch.Store(false)
+	wantError(t, h.manage("RevokeToken", `{"name":"stolen"}`), "failed_precondition", "is now confirmed")
+}
+
+func TestBesideARivalRegistryOnlyATokenOfBothPermitsARecovery(t *testing.T) {
+	h := start(t, hold)
+	h.OutOfTouch.Store(true)
+	h.Rival.Store(&registry.Registry{Revoked: []string{initName}})
+	wantJSON(t, h.post("ClusterService/Recover", `{"without":["south-1"]}`), `{}`)
+	h.Rival.Store(new(registry.Registry))
+	// The backend takes only one permission, so it had the second and not the first.
+	wantJSON(t, h.post("ClusterService/Recover", `{"without":["south-1"]}`), `{}`)
+	wantError(t, h.post("ClusterService/Recover", `{"without":["south-1"]}`), "failed_precondition", "already recovering")
+}

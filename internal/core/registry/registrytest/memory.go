@@ -21,6 +21,8 @@ type Memory struct {
 	OutOfTouch atomic.Bool // While it is set, the lease on the tokens has run out.
 	// Confirm, if set, stands for the owner read that confirms the registry.
 	Confirm atomic.Pointer[func() error]
+	// Rival, if set, is a peer's copy that has parted from this one.
+	Rival atomic.Pointer[registry.Registry]
 
 	mu      sync.Mutex
 	entries []registry.Entry
@@ -39,6 +41,9 @@ func (m *Memory) LeasedRegistry() (r *registry.Registry, leased bool) {
 	r, _ = m.Registry()
 	return r, !m.OutOfTouch.Load()
 }
+
+// LeasedRival is as on a node.
+func (m *Memory) LeasedRival() *registry.Registry { return m.Rival.Load() }
 
 // AwaitRevocations is as on a node.
 func (m *Memory) AwaitRevocations(context.Context) error {
