@@ -32,7 +32,8 @@ The third is open. Two attempts made a slow region worse in the simulator, and w
 ## Test
 `TestAStarvedNodeDoesNotFightForItsShard`, `TestAStarvedOwnerLeavesBeforeItFallsSilent` and `TestWhoIsSlow` fail without the fix.
 `TestAnOwnersOwnStallsDoNotPutOffItsFailover` shows what is left, and is expected to fail.
-`TestOneSlowNodeAfterAnotherAtThePeak` runs only if `HOMEWARD_PEAK` gives a rate, since it judges speed.
+`TestOneSlowNodeAfterAnotherAtThePeak` runs only if `HOMEWARD_PEAK` gives a rate, since it judges speed. It is still marked as expected to fail at the peak.
+At 12,000 bets a second, on six cores, it passed in the one run since the fix.
 
 ## Cost
 A node that stalls three times in quick succession now loses its shards, although it might have mended within the second.
