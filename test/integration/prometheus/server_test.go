@@ -3,11 +3,13 @@ package prometheus
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -92,5 +94,31 @@ func (s server) awaitAlerts(want ...string) {
 		}
 		slices.Sort(got)
 		return harness.Expect(err == nil && slices.Equal(got, want), "they are %v (%v)", got, err)
+	})
+	for _, r := range rules(s.t) {
+		if slices.Contains(pendingIfBusy, r.Alert) {
+			s.awaitLull(r)
+		}
+	}
+}
+
+var averaged = regexp.MustCompile(`avg_over_time\((\w+)\[\w+\]\)`)
+
+// awaitLull waits until each series of an alert has been false, if not all at once. It takes the gauges as they are, because
+// their averages remember a busy spell for minutes. So a crowded machine passes, and a gauge that is stuck high does not.
+func (s server) awaitLull(r rule) {
+	s.t.Helper()
+	expr := averaged.ReplaceAllString(r.Expr, "$1")
+	stuck, err := s.query(expr)
+	harness.Must(s.t, err)
+	harness.Await(s.t, "a lull in "+r.Alert, func() error {
+		high, err := s.query(expr)
+		if err != nil {
+			return err
+		}
+		stuck = slices.DeleteFunc(stuck, func(labels map[string]string) bool {
+			return !slices.ContainsFunc(high, func(other map[string]string) bool { return maps.Equal(labels, other) })
+		})
+		return harness.Expect(len(stuck) == 0, "it has been true all along of %v", stuck)
 	})
 }
