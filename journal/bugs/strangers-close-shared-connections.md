@@ -15,6 +15,7 @@ We tried `http-reuse never` for streams as well. A stranger then cost the nodes 
 
 ## Test
 `TestStrangersCannotCloseAConnectionThatATokenUses`, `TestMalformedRequestsDoNotBreakATokensCallsOnTheirConnection` and `TestATokenThatIsOutOfRoomCannotCloseAConnectionThatAnotherUses` (`internal/server/gateway`), and `TestAStrangerBehindTheProxyBreaksNoStream` (`test/integration/haproxy`).
+That one runs without `on-marked-down`, since a busy machine is enough to make a probe late. It fails instead if the stranger has a probe dropped, or if strangers get connections of their own to the nodes.
 
 ## Cost
 None.

@@ -115,6 +115,7 @@ func (p *proxy) awaitServedIn(t *testing.T, region, market, dialect string, opti
 type proxy struct {
 	*harness.Cluster
 	url string
+	log string       // The path of HAProxy's.
 	web *http.Client // Has the cluster's token.
 }
 
@@ -142,11 +143,12 @@ func start(t *testing.T, edits ...string) *proxy {
 	file := filepath.Join(dir, "haproxy.cfg")
 	harness.Must(t, os.WriteFile(file, []byte(text), 0o600))
 	harness.Run(t, exec.Command(program, "-c", "-dW", "-f", file)) // A warning fails too.
-	harness.Serve(t, exec.Command(program, "-db", "-f", file))
+	serving := exec.Command(program, "-db", "-f", file)
+	harness.Serve(t, serving)
 
 	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: c.TLS().RootCAs}, ForceAttemptHTTP2: true}
 	t.Cleanup(transport.CloseIdleConnections)
-	return &proxy{Cluster: c, url: "https://" + address, web: &http.Client{Transport: withToken{transport, c.Token}}}
+	return &proxy{Cluster: c, url: "https://" + address, log: serving.Stdout.(*os.File).Name(), web: &http.Client{Transport: withToken{transport, c.Token}}}
 }
 
 // asOneNode is the cluster as a client sees it that knows only the proxy, and so cannot fail over by itself.

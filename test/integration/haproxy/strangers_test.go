@@ -3,10 +3,16 @@ package haproxy
 import (
 	"context"
 	"crypto/tls"
+	"encoding/csv"
 	"io"
 	"net/http"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -18,7 +24,12 @@ import (
 // A caller with no token opens streams of reflection through the proxy, which fills the nodes' pools for
 // the anonymous. The proxy puts them on the same few connections as the wallet's streams.
 func TestAStrangerBehindTheProxyBreaksNoStream(t *testing.T) {
-	p := start(t, " on-marked-down shutdown-sessions", "") // On a busy machine, a late probe would cut the streams.
+	// As shipped, the proxy cuts the streams of a node that fails its probes, and a busy machine is enough for that.
+	// So they are not cut here, and the test looks instead for the ways in which a stranger could make a probe fail.
+	stats := harness.FreeAddress(t)
+	p := start(t,
+		" on-marked-down shutdown-sessions", "",
+		"\nfrontend homeward", "\nfrontend stats\n    bind "+stats+"\n    stats uri /\n\nfrontend homeward")
 	ctx, stop := context.WithTimeout(t.Context(), harness.Patience)
 	var strangers sync.WaitGroup
 	defer strangers.Wait()
@@ -55,6 +66,19 @@ func TestAStrangerBehindTheProxyBreaksNoStream(t *testing.T) {
 		}
 	}
 
+	time.Sleep(time.Second) // The probes go on beside the full pools.
+
+	// The calls share about 50 connections. If each of 32 strangers had one to each of six nodes, handshakes could starve the probes.
+	if opened := connectionsForStreams(t, stats); opened >= 32*5 {
+		t.Errorf("the proxy opened %d connections to the nodes", opened)
+	}
+	// A busy node is late, or says that it is not ready. It never drops a probe.
+	for _, down := range regexp.MustCompile(`Server (north|south)/\S+ is DOWN, reason: .*`).FindAllString(string(read(t, p.log)), -1) {
+		if !strings.Contains(down, "timeout") && !strings.Contains(down, "code: 503") {
+			t.Error(down)
+		}
+	}
+
 	broken := 0
 	for _, s := range streams {
 		if err := sendEmptyItem(s); err != nil {
@@ -65,6 +89,22 @@ func TestAStrangerBehindTheProxyBreaksNoStream(t *testing.T) {
 	if broken > 0 {
 		t.Errorf("a caller with no token broke %d of the wallet's %d streams", broken, wallets)
 	}
+}
+
+// connectionsForStreams returns how many connections the proxy has opened for the backend that carries streams.
+func connectionsForStreams(t *testing.T, stats string) int {
+	response, err := http.Get("http://" + stats + "/;csv")
+	harness.Must(t, err)
+	defer response.Body.Close()
+	rows, err := csv.NewReader(response.Body).ReadAll()
+	harness.Must(t, err)
+	backend := slices.IndexFunc(rows, func(row []string) bool { return row[0] == "anywhere" && row[1] == "BACKEND" })
+	count := func(column string) int {
+		n, err := strconv.Atoi(rows[backend][slices.Index(rows[0], column)])
+		harness.Must(t, err)
+		return n
+	}
+	return count("connect") - count("wretr") - count("wredis") - count("econ") // Less the attempts that failed.
 }
 
 // sendEmptyItem sends one empty item, and waits for its refusal.
