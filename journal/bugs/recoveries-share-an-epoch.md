@@ -34,6 +34,6 @@ A recovery that accepts loss skips eight times the width of a draw, so it usuall
 
 ## Cost
 
-It is a chance and not a proof: 1 in 140 million for a pair of recoveries that know nothing of each other. Epochs have up to 18 digits, and beyond 2^53, which takes about eight recoveries with loss, the console rounds them, as may a reader of `status --json`. The API sends them as strings.
+It is a chance and not a proof: 1 in 140 million for a pair of recoveries that know nothing of each other. Epochs have up to 18 digits, and beyond 2^53, which takes about eight recoveries with loss, a reader of `status --json` may round them, as JavaScript does. The API and the console send them as strings.
 If the node that was given up has the higher era and returns in a total power cut, an operator must recover without it once more.
 A replica that won a drawn era and wrote its grant nowhere else looks like such a node. Its vote counts again only once an owner has replaced that entry. That stopped no election that we could build, since it can win one itself (`TestAGrantThatOnlyItsWinnerHoldsStopsNoElection`). Nothing that is sent or stored has changed, but an older node does not keep the new rules.

@@ -18,18 +18,25 @@ type view struct {
 	Verdict  survey.Diagnosis `json:"verdict"`
 	Summary  string           `json:"summary"`
 
-	Sites    []site         `json:"sites"`
-	Links    []survey.Link  `json:"links"`
-	Shards   []shardView    `json:"shards"`
-	Grants   []survey.Grant `json:"grants"`
-	Points   []point        `json:"points"`
-	Markets  []market       `json:"markets"`
-	Timeline []line         `json:"timeline"`
+	Sites    []site        `json:"sites"`
+	Links    []survey.Link `json:"links"`
+	Shards   []shardView   `json:"shards"`
+	Grants   []grantView   `json:"grants"`
+	Points   []point       `json:"points"`
+	Markets  []market      `json:"markets"`
+	Timeline []line        `json:"timeline"`
 }
 
+// shardView and grantView give an epoch as a string. After a few recoveries it passes 2^53, and JavaScript would round it.
 type shardView struct {
 	survey.Shard
+	Epoch uint64 `json:"epoch,string"`
 	State string `json:"state"`
+}
+
+type grantView struct {
+	survey.Grant
+	Epoch uint64 `json:"epoch,string"`
 }
 
 // compose makes a view of the statuses, of which the serving node's is the first.
@@ -37,16 +44,19 @@ func compose(now time.Time, statuses []*pb.GetStatusResponse, diaries map[topolo
 	s, events := survey.Of(statuses...), merged(diaries)
 	v := &view{
 		ServedBy: statuses[0].Node, At: now, Summary: s.Summary(),
-		Sites: describeSites(s, diaries), Links: s.Links, Grants: s.Grants(),
+		Sites: describeSites(s, diaries), Links: s.Links,
 		Points: plot(now, diaries), Markets: busiestMarkets(s, diaries), Timeline: fold(events),
 	}
 	moving := onTheMove(now, s, events)
 	for _, shard := range s.Shards {
 		if moving && shard.Waiting != "" {
-			v.Shards = append(v.Shards, shardView{shard, "changing owner"})
+			v.Shards = append(v.Shards, shardView{shard, shard.Epoch, "changing owner"})
 		} else {
-			v.Shards = append(v.Shards, shardView{shard, shard.State()})
+			v.Shards = append(v.Shards, shardView{shard, shard.Epoch, shard.State()})
 		}
+	}
+	for _, grant := range s.Grants() {
+		v.Grants = append(v.Grants, grantView{grant, grant.Epoch})
 	}
 	v.Verdict = s.Diagnose(moving)
 	if lost := slices.DeleteFunc(s.Sites(), func(site survey.Site) bool { return !site.Lost() }); len(lost) > 1 {

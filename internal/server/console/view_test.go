@@ -1,10 +1,13 @@
 package console
 
 import (
+	"encoding/json"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/survey"
@@ -87,5 +90,22 @@ func TestTheTimelineFoldsWhatHappensToManyShards(t *testing.T) {
 `
 	if got != want {
 		t.Errorf("got%swant%s", got, want)
+	}
+}
+
+func TestThePageGetsNoEpochAsANumber(t *testing.T) {
+	const epoch = 1<<53 + 1
+	statuses := surveytest.New().SeenFrom("south-1")
+	for _, status := range statuses {
+		for _, r := range status.Replicas {
+			r.Epoch = epoch
+			r.Grant = &pb.Grant{Epoch: epoch}
+		}
+	}
+	v := compose(time.Now(), statuses, nil)
+	for _, part := range []any{v.Shards, v.Grants} {
+		if encoded, _ := json.Marshal(part); !strings.Contains(string(encoded), fmt.Sprintf(`"epoch":"%d"`, epoch)) {
+			t.Errorf("JavaScript would round an epoch of %s", encoded)
+		}
 	}
 }

@@ -57,8 +57,8 @@ const votingSites = (grant) => [...new Set(grant.voters.map((voter) => title(vot
 
 // grantRow is for the shards of a home that were granted to one owner by the votes of the same sites.
 function grantRow(grants) {
-  const epochs = grants.map((grant) => grant.epoch);
-  const [oldest, newest] = [Math.min(...epochs), Math.max(...epochs)];
+  const epochs = grants.map((grant) => BigInt(grant.epoch)).sort((a, b) => Number(a - b));
+  const [oldest, newest] = [epochs[0], epochs.at(-1)];
   return [
     `${homeOf(grants[0].shard)}/${grants.map((grant) => grant.shard.split("/")[1]).join(", ")}`,
     grants[0].owner,
