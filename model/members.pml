@@ -55,7 +55,7 @@ byte bad; /* The disks that the fault model counts. They lie in one site. */
 
 hidden byte i, holders, candidate, known, registry, votes, needed, newest, warned;
 hidden short answering;
-hidden byte one_ledger;
+hidden byte one_ledger, one_recovery, later, knows, side;
 
 /* ---- The cluster goes on ---- */
 
@@ -240,10 +240,54 @@ inline elect() {
 #endif
 }
 
+/* mayRecoverToo. With ALL_NAMED every node has lost the data of some shard, so a candidate needs only a majority of its
+ * own voters. Two in the regions, which hear each other, must not both win with no voter in common. */
+#ifdef NO_ASKING_NAMED
+#define ASKED_NEWCOMERS 0
+#else
+#define ASKED_NEWCOMERS (PLACED(NEWEST_REGISTRY) & ~VOTING(known))
+#endif
+#ifdef NO_ASKING_VOTERS
+#define ASKED_VOTERS 0
+#else
+#define ASKED_VOTERS VOTING(known)
+#endif
+#define WAITS_FOR_LATER (HAS(ASKED_NEWCOMERS | ASKED_VOTERS, later) && knows > log[me])
+#define STANDS(r, n)    HAS(VOTING(n) & (IN_NORTH | IN_SOUTH), r)
+
+inline split() {
+	votes = 0;
+	holders = 0;
+	for (i : 0 .. NODES - 1) {
+		votes = votes | (log[i] <= log[me]) << i;
+		holders = holders | (log[i] <= log[later]) << i
+	}
+	for (side : 0 .. ONE(NODES) - 1) {
+		check(one_recovery, !(HAS(side, me) && !HAS(side, later) && QUORUM(side & votes, known) && QUORUM(~side & holders, knows)))
+	}
+}
+
+inline recoverBeside() {
+	for (later : 0 .. NODES - 1) {
+		for (known : SURELY_KNOWN(me) .. MAYBE_KNOWN(me)) {
+			for (knows : SURELY_KNOWN(later) .. MAYBE_KNOWN(later)) {
+				if
+				:: log[later] > log[me] && STANDS(me, known) && STANDS(later, knows) && !WAITS_FOR_LATER -> split()
+				:: else
+				fi
+			}
+		}
+	}
+}
+
 active [NODES] proctype node() {
 end:
 	do
+#ifdef ALL_NAMED
+	either(recoverBeside())
+#else
 	either(elect())
+#endif
 	either(catchUp(0))
 	either(catchUp(1))
 	either(wipe())

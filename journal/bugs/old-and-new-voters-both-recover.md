@@ -13,11 +13,13 @@ A candidate waits for any node that placement wants and that knows of later memb
 ## Fix
 
 A recovery that accepts loss also waits for a node that was named, if it is running, knows of later members, and is one of their voters.
+That holds for a voter of its own too. The first fix left those out, though a voter that is named cannot stop it by refusing its vote.
 
 ## Test
 
-`TestOldAndNewVotersDoNotBothRecover`. No model has this rule.
+`TestOldAndNewVotersDoNotBothRecover`, `TestAVoterOfBothSetsDoesNotRecoverBesideAnOldOne`, and `ALL_NAMED` in [members.pml](../../model/members.pml).
 
 ## Cost
 
-If that node cannot win either, the operator must stop it. Two sets of voters can still both recover if placement wants none of the later set's nodes that have their data.
+If that node cannot win either, the operator must stop it. Two sets of voters can still both recover if placement wants none of the later set's nodes that have their data,
+or if only a witness has the later set's log and it has trimmed nothing. Neither has been seen, and `recover` lists such a shard.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,6 +31,12 @@ func TestDoingAsStatusSaysBringsEveryShardBack(t *testing.T) {
 	if testing.Short() {
 		count = 3
 	}
+	var excused atomic.Uint64
+	t.Cleanup(func() { // The known issue takes under one seed in a hundred, and must not hide a new bug that looks like it.
+		if n := excused.Load(); n > 2+count/50 {
+			t.Errorf("%d of %d seeds ended in the known issue", n, count)
+		}
+	})
 	for seed := range count {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
@@ -37,6 +44,7 @@ func TestDoingAsStatusSaysBringsEveryShardBack(t *testing.T) {
 			switch v := run(seed, c).Violation; {
 			case v == nil:
 			case v.Check == statusCures && slices.ContainsFunc(c.referees, (*referee).waitsForOutsider):
+				excused.Add(1)
 				t.Skip("known issue the-longest-log-is-no-voters")
 			default:
 				t.Error(v)
@@ -154,6 +162,31 @@ func TestOldAndNewVotersDoNotBothRecover(t *testing.T) {
 	}
 	s.play("run 3s \n stop holding")
 	if said := s.play("resolve kept at south-2"); !strings.Contains(said, "accepted") {
+		t.Error(said)
+	}
+}
+
+// North-1 goes back to before it was replaced. With the wiped witness it is a majority of the old voters, as south-1 is of the
+// new with north-2. South-1 is a voter in both, but is named, so north-1 can do without its vote.
+func TestAVoterOfBothSetsDoesNotRecoverBesideAnOldOne(t *testing.T) {
+	s := &story{T: t}
+	s.play(`cluster 1+1+1
+		backup north-1
+		swap north-1
+		run 4s
+		bet kept at south-1
+		run 1s
+		restore north-1
+		wipe north-2,witness
+		abandon all
+		start all
+		run 4s`)
+	permission := lease.Permission{Without: ids(s.nodes("all")), AcceptLoss: true}
+	for _, n := range s.nodes("all") {
+		n.process.host.Do(func(core *node.Node) { s.must(core.Recover(permission)) })
+	}
+	s.play("run 3s")
+	if said := s.play("resolve kept at south-1"); !strings.Contains(said, "accepted") {
 		t.Error(said)
 	}
 }
