@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
@@ -38,7 +39,9 @@ type registrar struct {
 	doubters   []func(error) // They wait for the next confirmation.
 	confirming bool
 
-	rival rival
+	rival      rival
+	doubtsOwn  bool           // See doubtOwnCopy.
+	ownerEpoch topology.Epoch // That in which the owner answered the last read.
 }
 
 func newRegistrar(cfg *Config, disk Disk, a *asker, j *jobs, ns *neighbors, out *Effects) registrar {
@@ -70,10 +73,14 @@ func (g *registrar) publish() {
 // adopt takes a registry, if it is the newest yet.
 func (g *registrar) adopt(r *registry.Registry) {
 	if r = r.Whole(); r.Newer(g.newest.Stamp) {
-		invariant.Must(protocol.Check(r.InForce())) // It must stop before it misreads anything.
-		g.newest = r
-		g.publish()
+		g.take(r)
 	}
+}
+
+func (g *registrar) take(r *registry.Registry) {
+	invariant.Must(protocol.Check(r.InForce())) // It must stop before it misreads anything.
+	g.newest = r
+	g.publish()
 	if !g.saving {
 		g.save()
 	}
@@ -106,7 +113,7 @@ func (g *registrar) receive(encoded []byte) *registry.Registry {
 	switch r, err := registry.Decode(encoded, g.cfg.Cluster); {
 	case err != nil:
 		g.out.log(Error, "dropped a registry from a peer", "error", err)
-	case r.Newer(g.newest.Stamp) && r.PartedFrom(g.newest):
+	case r.Newer(g.newest.Stamp) && r.PartedFrom(g.newest.Stamp):
 		return r
 	default:
 		g.adopt(r)
@@ -120,6 +127,7 @@ func (g *registrar) gossip(hasReplica bool) {
 	for id, theirs := range g.neighbors.beating() {
 		if id != g.cfg.Self && g.saved.Newer(theirs.registry) {
 			g.out.Outbox.addRegistry(id, g.saved.Encode())
+			g.doubtOwnCopy(theirs.registry)
 		}
 	}
 	if !hasReplica || g.readingLocal {
@@ -202,6 +210,13 @@ func (g *registrar) readFromOwner(done caughtUp) {
 // refresh brings r up to date. It reads r's last change again, since a recovery may have given that up, and
 // others taken its place. To add those to r would make a registry that no other node has, under the stamp that they have.
 func (g *registrar) refresh(r *registry.Registry, how reading, done caughtUp) {
+	kept := g.newest
+	finish := func(r *registry.Registry, version uint64, err error) {
+		if err == nil {
+			g.dropIfGivenUp(kept, r.Whole())
+		}
+		done(r, version, err)
+	}
 	stands := r.Position == 0
 	g.readChanges(max(r.Position, 1)-1, how, func(e registry.Entry) bool {
 		if stands {
@@ -212,9 +227,9 @@ func (g *registrar) refresh(r *registry.Registry, how reading, done caughtUp) {
 		return stands
 	}, func(version uint64, err error) {
 		if err == nil && !stands {
-			g.catchUp(g.founding(), how, done)
+			g.catchUp(g.founding(), how, finish)
 		} else {
-			done(r, version, err)
+			finish(r, version, err)
 		}
 	})
 }
@@ -244,6 +259,9 @@ func (g *registrar) readChanges(after uint64, how reading, visit func(registry.E
 		if err != nil || a.Code == shard.NotFound {
 			done(0, err)
 			return
+		}
+		if !how.local {
+			g.ownerEpoch = a.Reading.Epoch
 		}
 		for i := range a.Reading.Records {
 			if entry, ok, err := registry.EntryOf(&a.Reading.Records[i]); err != nil || ok && !visit(entry) {

@@ -61,3 +61,24 @@ func (g *registrar) adoptRivalUnless(givenUp func(topology.NodeID) bool) {
 	}
 	g.rival.copy = nil
 }
+
+// doubtOwnCopy is for a peer whose copy has an older stamp. This node's own may be the rival, which only the log can tell.
+func (g *registrar) doubtOwnCopy(theirs registry.Stamp) {
+	if g.doubtsOwn || !g.newest.PartedFrom(theirs) {
+		return
+	}
+	g.doubtsOwn = true
+	g.confirm(func(error) { g.doubtsOwn = false })
+}
+
+// dropIfGivenUp replaces the copy that this node kept when a read began with what the owner's log has, if that copy is
+// a rival whose epoch the owner has not reached. No change could ever replace it, so it would miss every revocation.
+//
+// This is the only way in which a node's stamp goes back. A copy that a recovery kept is safe, since that passed its epoch.
+func (g *registrar) dropIfGivenUp(kept, logged *registry.Registry) {
+	if kept != g.newest || kept.Epoch <= g.ownerEpoch || !kept.PartedFrom(logged.Stamp) {
+		return
+	}
+	g.out.log(Warn, "a recovery gave up this node's copy of the registry, so it takes the log's")
+	g.take(logged)
+}

@@ -80,7 +80,7 @@ func (r *Registry) firstDifference(later *Registry) (Change, bool) {
 // PartedFrom reports whether r knows nothing of the recovery after which another copy was last changed. Two recoveries that know
 // nothing of each other draw their eras in no order, so r may have the newer stamp and yet be the one that was given up.
 // A copy that has passed through an older release lists no eras, and is taken at its stamp.
-func (r *Registry) PartedFrom(other *Registry) bool {
+func (r *Registry) PartedFrom(other Stamp) bool {
 	era := other.Epoch.Era()
 	return len(r.Eras) > 0 && !era.Plain() && !slices.Contains(r.Eras, era)
 }

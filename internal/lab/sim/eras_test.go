@@ -90,6 +90,35 @@ func TestANodeThatWasGivenUpBringsBackNoToken(t *testing.T) {
 	requireRevoked("all")
 }
 
+// As above, but south-1 returns empty, so no owner hears of South's epoch. South-2 keeps no replica of the registry's shard, and
+// has a copy whose stamp no change can pass. It must give that up, and must not write it into the log with its own next change.
+func TestACopyOfTheRegistryThatNoOwnerCanPassIsDropped(t *testing.T) {
+	const southRecovers = "\n wipe witness \n start witness \n run 2s \n recover without north,witness accepting loss \n run 6s"
+	s := &story{T: t}
+	leaked := registry.Token{Name: "leaked", Role: "bettor"}
+	s.play("cluster 1+1+1 extra")
+	s.must(s.amend("north-1", registry.Change{Kind: registry.TokenCreated, Token: leaked}))
+	s.play("run 1s \n crash north" + southRecovers + southRecovers)
+	s.must(s.amend("south-1", registry.Change{Kind: registry.Noted}))
+	s.play(`run 1s
+		crash south
+		abandon south
+		wipe witness
+		start north,witness
+		run 2s
+		recover without south,witness accepting loss
+		run 6s`)
+	s.must(s.amend("north-1", registry.Change{Kind: registry.TokenRevoked, Token: leaked}))
+	s.play("wipe south-1 \n start south \n run 5s")
+	s.must(s.amend("south-2", registry.Change{Kind: registry.Noted}))
+	s.play("run 1s")
+	for _, n := range s.nodes("all") {
+		if view := n.process.host.Registry(); slices.Contains(view.Tokens, leaked) {
+			t.Errorf("%v accepts the revoked token again, by the registry at %+v", n.id, view.Stamp)
+		}
+	}
+}
+
 // Only the witness saw how far south-1's disk had come, and it is out of touch while that disk is rolled back and catches up.
 // At its next boot the disk lacks nothing, so it must not count as old.
 func TestAPeerThatMissedACatchUpLeavesASoundDiskAlone(t *testing.T) {

@@ -16,7 +16,7 @@ type registryKnowledge struct {
 // sawRegistry follows the newest registry that any node has. Where it says that
 // each shard should be is what the cluster must come to rest at.
 func (c *cluster) sawRegistry(r *registry.Registry) {
-	if c.registry != nil && r.Stamp == c.registry.Stamp && !(slices.Equal(r.Nodes, c.registry.Nodes) && slices.Equal(r.Tokens, c.registry.Tokens)) {
+	if c.registry != nil && r.Stamp == c.registry.Stamp && !sameContents(r, c.registry) {
 		c.fail("a stamp names one registry", "one node has %s, and another %s", c.registry.Encode(), r.Encode())
 	}
 	if c.registry != nil && !r.Newer(c.registry.Stamp) {
@@ -33,6 +33,10 @@ func (c *cluster) sawRegistry(r *registry.Registry) {
 	if len(r.NodesIn(registry.Removed)) > 0 {
 		c.reach(NodeRemoved)
 	}
+}
+
+func sameContents(a, b *registry.Registry) bool {
+	return slices.Equal(a.Nodes, b.Nodes) && slices.Equal(a.Tokens, b.Tokens) && slices.Equal(a.Revoked, b.Revoked) && a.Emptied == b.Emptied
 }
 
 // holdsChange reports whether a replica's log has the change to the registry that bears a stamp.
