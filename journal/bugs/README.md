@@ -1,6 +1,7 @@
 # Bugs
 
 One page for each: how it showed, its cause, the fix, its test, and what the fix cost. The worst are first in each part.
+[A test](../../test/pages/pages_test.go) keeps this list, the pages, the README's [known issues](../../README.md#known-issues) and the tests that are expected to fail in step.
 
 ## Open
 - [A node whose clocks both stop keeps a revoked token](stopped-clocks-keep-a-token.md)
@@ -9,6 +10,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A thin link stops every shard](thin-link-stops-every-shard.md)
 - [One slow node after another](slow-node-after-another.md)
 - [A slow region](slow-region.md)
+- [An overload on starved cores is shed too late](overload-on-starved-cores.md)
 - [A region is cut off twice](region-cut-off-twice.md)
 - [A hot capped market falls behind on a starved owner](capped-market-on-a-starved-owner.md)
 - [Stopping very many markets can spend a full disk's reserve](many-markets-spend-the-reserve.md)
@@ -20,6 +22,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A reopen of everything that was still running undid a later emergency stop](running-reopen-undoes-suspend-all.md)
 - [An add moves replicas between other nodes, once a founder has gone](add-moves-other-replicas.md)
 - [The longest log is on a node that is no voter](the-longest-log-is-no-voters.md)
+- [Most voters of the log that is left were removed](most-voters-were-removed.md)
 - [A peer that missed a catch-up calls a sound disk old](a-mark-from-before-a-catch-up.md)
 
 ## Lost data and wrong answers
@@ -31,6 +34,7 @@ These, and all below, are mended.
 - [One old disk, around a swap, elected an owner without acknowledged bets](forgotten-vote-for-an-outsider.md)
 - [Two recoveries shared an epoch](recoveries-share-an-epoch.md)
 - [`recover` gave up shards that it never listed](recover-widens-accept-loss.md)
+- [Old and new voters both recovered one shard](old-and-new-voters-both-recover.md)
 - [`recover` ignored damage, and the pages had the last sound copy erased](recover-ignores-damage.md)
 - [A snapshot passed for intact, and `recover` then lost bets](copy-of-an-earlier-incarnation.md)
 - [A restore held no lock](restore-holds-no-lock.md)

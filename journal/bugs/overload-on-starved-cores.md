@@ -24,6 +24,7 @@ None yet. The earlier rule refused 97% of a light load for as long as a path was
 
 ## Test
 The drill above. It judges speed and fails only in some runs, so CI does not run it.
+`TestAnOverloadOnOneCoreIsRefusedInTime` runs that drill if `HOMEWARD_PEAK` is set. It has no mark, because it fails only in some runs.
 
 ## Cost
 None.

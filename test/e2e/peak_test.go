@@ -50,6 +50,15 @@ func TestARegionIsCutOffTwiceAtThePeak(t *testing.T) {
 	}
 }
 
+// This shows the known issue overload-on-starved-cores. It has no mark, because it fails only in some runs.
+func TestAnOverloadOnOneCoreIsRefusedInTime(t *testing.T) {
+	peakRate(t)
+	args := strings.Fields("drill overload --scale 0.5 --shards 4 --cores 1 --duration 20s --port 0")
+	if said, err := exec.CommandContext(t.Context(), harness.Binary(t), args...).CombinedOutput(); err != nil {
+		t.Errorf("the drill failed: %v\n%s", err, said)
+	}
+}
+
 // peakReport is the part of a drill's report that these tests judge.
 type peakReport struct {
 	BystanderP99 float64 `json:"bystander_p99_ms"`
