@@ -117,6 +117,18 @@ func (r *callsRig) want(got any, want string) {
 	}
 }
 
+func TestCallsExpireInAQueueThatStandsStill(t *testing.T) {
+	r := newCallsRig(t)
+	r.submit(&Call{Request: bet("a")}, 0)
+	r.submit(&Call{Request: as(ledger.Resolve, "b")}, 0)
+	r.submit(&Call{Request: bet("forwarded")}, south)
+	r.pass(MaxWait)
+	r.want(r.answers(), "[]")
+	r.pass(time.Millisecond)
+	r.want(r.answers(), "[unavailable unavailable]")
+	r.want(r.idle(), "true")
+}
+
 func TestABetIsDecidedOnceAndAnsweredOnlyByItsRecord(t *testing.T) {
 	r, other := newCallsRig(t), bet("a")
 	other.Bet.Stake++
