@@ -141,3 +141,30 @@ func TestWindowsThatShareAQueueDoNotTakeItForTheirPath(t *testing.T) {
 		}
 	}
 }
+
+// On a starved core a node stalls now and then. A drain that meets a stall measures that, and not the path.
+func TestAStallInASurgeIsNotTakenForAPath(t *testing.T) {
+	for _, stall := range []time.Duration{300 * ms, time.Second} {
+		for phase := time.Duration(0); phase < drainEvery; phase += 100 * ms {
+			s := newShard()
+			s.run(2*time.Second, 10, offer{hot, 5})
+			s.run(2*time.Second+phase, 10, offer{hot, 30})
+			s.run(stall, 0, offer{hot, 30})
+			s.run(budget, 10, offer{hot, 30}) // Those that met the stall are answered.
+			if o := s.run(6*time.Second, 10, offer{hot, 30}); o.longest > budget {
+				t.Errorf("after a stall of %v at %v, the wait rose to %v", stall, phase, o.longest)
+			}
+		}
+	}
+}
+
+// A larger budget ends the refusals sooner. If the node then stalls, all of the surge must not be let in.
+func TestARaisedBudgetAlsoHoldsWhileTheShardIsSilent(t *testing.T) {
+	s := newShard()
+	s.path = 200 * ms
+	s.run(10*time.Second, 10, offer{hot, 30})
+	s.run(3*time.Second, 100, offer{hot, 10})
+	if s.run(5*time.Second, 0, offer{hot, 10}); len(s.queue) > 10_000 {
+		t.Errorf("it holds %d, and answered 10,000 a second", len(s.queue))
+	}
+}
