@@ -168,3 +168,16 @@ func TestARaisedBudgetAlsoHoldsWhileTheShardIsSilent(t *testing.T) {
 		t.Errorf("it holds %d, and answered 10,000 a second", len(s.queue))
 	}
 }
+
+// Any answer that takes over half as long bears a path out, so a budget can stay raised for ever.
+func TestAFailoverLongAfterAnOverloadIsWaitedOut(t *testing.T) {
+	s := newShard()
+	s.path = 85 * ms
+	s.run(5*time.Second, 100, offer{hot, 10})
+	s.run(8*time.Second, 10, offer{hot, 30})
+	s.path = pathTime
+	s.run(time.Minute, 100, offer{hot, 10})
+	if o := s.run(600*ms, 0, offer{hot, 10}); len(o.refused) > 0 {
+		t.Errorf("a minute after the overload, a failover refused %d of 6000", o.refused[hot])
+	}
+}
