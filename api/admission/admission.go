@@ -27,6 +27,8 @@ const (
 	memory = time.Second
 	// excuseEvery is how often a silence may be taken for a failover. More are a shard that answers in bunches.
 	excuseEvery = 3 * time.Second
+	// waryFor is how long after a refusal a silence may be put down to a raised budget.
+	waryFor = 10 * time.Second
 	// ownShare is the part of what a flow holds that counts against it a second time. With one
 	// token, a market that fills the window stops at two thirds of the budget, and the others
 	// go on to four fifths. Another token has the rest.
@@ -143,8 +145,9 @@ func (w *Window) InForce(now time.Duration) bool {
 
 // stalled reports a silence at a shard whose budget has been raised. It may be the larger
 // budget that has starved the node, so that silence is not waited out as a failover is.
+// A budget can stay raised for ever, though, so this holds only soon after a refusal.
 func (w *Window) stalled(now time.Duration) bool {
-	return w.budget(now) > w.Budget && now-w.activeAt > 2*w.path.length(now)
+	return w.budget(now) > w.Budget && now < w.path.refusedAt+waryFor && now-w.activeAt > 2*w.path.length(now)
 }
 
 func (w *Window) answeringLate(now time.Duration) bool { return w.Late(now + memory - w.lateAfter()) }

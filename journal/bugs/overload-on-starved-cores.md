@@ -27,7 +27,7 @@ Restoring the surge's cut of the budget did not help, and nor did refusing earli
 ## Fix
 - A longer path is believed only if two drains in a row agree, or if the load has not risen and the drain did not shorten the wait.
 - The rate from before a drain keeps a window from shrinking, and no longer lets it grow.
-- A window whose budget is raised keeps to it while the shard is silent.
+- A window whose budget is raised keeps to it while the shard is silent, if it has refused in the last 10 s. A budget can stay raised for ever.
 
 In alternated runs on a busy machine, this was the p99.9 of the decided bets in each run's worst second:
 
@@ -40,10 +40,10 @@ In alternated runs on a busy machine, this was the p99.9 of the decided bets in 
 One more run with all three, beside the test suites, had 7.3 s.
 
 ## Test
-`TestAStallInASurgeIsNotTakenForAPath` and `TestARaisedBudgetAlsoHoldsWhileTheShardIsSilent`. `TestAnOverloadOnOneCoreIsRefusedInTime` runs the drill if `HOMEWARD_PEAK` is set.
+`TestAStallInASurgeIsNotTakenForAPath`, `TestARaisedBudgetAlsoHoldsWhileTheShardIsSilent` and `TestAFailoverLongAfterAnOverloadIsWaitedOut`. `TestAnOverloadOnOneCoreIsRefusedInTime` runs the drill if `HOMEWARD_PEAK` is set.
 
 ## Cost
 - In a surge a long path takes two drains to learn, which is about 2 s more of refusals. One that varies by over a quarter takes longer.
-- For as long as a budget is raised, a failover holds only what fits it. The rest wait in the SDK, or are refused and sent again.
+- While a budget is raised, and for 10 s after the last refusal, a failover holds only what fits it. The rest wait in the SDK, or are refused and sent again.
 - Waits are still longer than with a budget that ignores the path, which had 1.0 to 1.6 s.
 - A shard that falls silent before its window has refused anything is still taken to be failing over, as it always was. In a run without the fix, one was silent from the start, and bets waited for 18 s.
