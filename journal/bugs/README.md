@@ -4,6 +4,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 [A test](../../test/pages/pages_test.go) keeps this list, the pages, the README's [known issues](../../README.md#known-issues) and the tests that are expected to fail in step.
 
 ## Open
+- [A node that was given up can still bring back a revoked token](a-rival-registry-is-believed.md)
 - [A node whose clocks both stop keeps a revoked token](stopped-clocks-keep-a-token.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
 - [A ring of one-way cuts stops every shard](ring-of-one-way-cuts.md)

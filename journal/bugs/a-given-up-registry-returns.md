@@ -26,4 +26,4 @@ and wrote the revoked token into the log with its own next change. Now a node wh
 ## Cost
 
 The copy has one more field, and only after a recovery or a restore. An older release drops it, and a copy without it is taken at its stamp, as before.
-The node that returns keeps its own copy until it has read the log, or the note reaches it. A change that is made through it after the owner has passed its epoch, and before the note, would restore that copy.
+The node that returns keeps its own copy until it has read the log, or the note reaches it. A change that is made through it after the owner has passed its epoch, and before the note, restores that copy: see [a-rival-registry-is-believed](a-rival-registry-is-believed.md).

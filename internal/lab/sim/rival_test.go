@@ -1,0 +1,56 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
+)
+
+// withSouthGivenUp leaves South down, with a copy of the registry that has stolenToken, and a newer stamp than North's.
+// South-2 keeps no replica of the registry's shard.
+func withSouthGivenUp(t *testing.T) *story {
+	const southRecovers = "\n wipe witness \n start witness \n run 2s \n recover without north,witness accepting loss \n run 6s"
+	s := &story{T: t}
+	s.play("cluster 1+1+1 extra")
+	s.must(s.amend("north-1", registry.Change{Kind: registry.TokenCreated, Token: stolenToken}))
+	s.play("run 1s \n crash north" + southRecovers + southRecovers)
+	s.must(s.amend("south-1", registry.Change{Kind: registry.Noted}))
+	s.play(`run 1s
+		crash south
+		abandon south
+		wipe witness
+		start north,witness
+		run 2s
+		recover without south,witness accepting loss
+		run 6s`)
+	return s
+}
+
+// awaitCurrent waits until a node's gateway would take its tokens.
+func (s *story) awaitCurrent(name string) {
+	n := s.nodes(name)[0]
+	s.wait(func() bool { return n.up() && n.process.host.Registry() != nil && n.process.host.Registry().Current })
+}
+
+// South-2 comes back first, and the others answer its copy with notes, in an epoch that is too low to replace it. It is gone again before it
+// has read the log. When south-1 comes back too, the owner passes their epoch, so neither drops its copy, and nobody writes another note.
+func TestARivalRegistryThatReturnsTwiceBringsBackNoToken(t *testing.T) {
+	if knownissue.StillFails(t, "a-rival-registry-is-believed", "north-1 still takes writes") {
+		return
+	}
+	s := withSouthGivenUp(t)
+	s.must(s.revoke("north-1"))
+	s.play(`drop Answer from all to south-2
+		start south-2
+		run 1s
+		crash south-2
+		run 1s
+		stop holding
+		start south
+		run 10s`)
+	s.requireNoLeaseOnStolenToken()
+	s.must(s.amend("south-2", registry.Change{Kind: registry.Noted}))
+	s.play("run 3s")
+	s.requireNoLeaseOnStolenToken()
+}
