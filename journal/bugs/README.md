@@ -6,6 +6,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 ## Open
 - [A node that was given up can still bring back a revoked token](a-rival-registry-is-believed.md)
 - [A node whose clocks both stop keeps a revoked token](stopped-clocks-keep-a-token.md)
+- [A rival registry's stamp passed for having a revocation](a-rival-stamp-confirms-a-revocation.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
 - [A ring of one-way cuts stops every shard](ring-of-one-way-cuts.md)
 - [A thin link stops every shard](thin-link-stops-every-shard.md)

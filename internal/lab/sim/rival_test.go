@@ -54,3 +54,16 @@ func TestARivalRegistryThatReturnsTwiceBringsBackNoToken(t *testing.T) {
 	s.play("run 3s")
 	s.requireNoLeaseOnStolenToken()
 }
+
+// South-1 comes back empty, reads the log, and takes south-2's copy. That has a newer stamp than the revocation will.
+func TestARevocationOutlastsTheLeaseOfANodeWithARivalRegistry(t *testing.T) {
+	if knownissue.StillFails(t, "a-rival-stamp-confirms-a-revocation", "south-1 still takes writes") {
+		return
+	}
+	s := withSouthGivenUp(t)
+	s.must(s.amend("north-1", registry.Change{Kind: registry.Noted}))
+	s.play("wipe south-1 \n start south")
+	s.awaitCurrent("south-1")
+	s.play("cut south-1 from north,witness")
+	s.must(s.revoke("north-1"))
+}

@@ -1,0 +1,18 @@
+# A rival registry's stamp passed for having a revocation
+
+**Open.** `token revoke` succeeded at once, while a node with [a copy of the registry that was given up](a-given-up-registry-returns.md) still took the token.
+
+## How it showed
+In the simulator, a node takes such a copy from its neighbour, and is then cut off from the other sites. The revocation does not wait for its lease to run out.
+
+## Cause
+A node counted as having the revocation if its stamp was no older. A rival's stamp can be newer than any that the log has.
+
+## Fix
+None yet.
+
+## Test
+`TestARevocationOutlastsTheLeaseOfANodeWithARivalRegistry`, in `internal/lab/sim`, is expected to fail.
+
+## Cost
+None.
