@@ -24,6 +24,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 	"github.com/kestrel-odds/homeward/internal/core/registry/registrytest"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/server/gateway"
 )
@@ -294,6 +295,24 @@ func TestRecoverCommandAsksFirst(t *testing.T) {
 	defer c.mu.Unlock()
 	if got := fmt.Sprint(c.recovered); got != "[[north-1] [north-1]]" {
 		t.Errorf("the nodes were told %s", got)
+	}
+}
+
+func TestRecoverDoesNotSayThatNodesWhichIgnoredItAgreed(t *testing.T) {
+	if knownissue.StillFails(t, "recover-says-all-agreed", "no node took the permission") {
+		return
+	}
+	c := newTabletop(t)
+	c.kill("north-1")
+	c.OutOfTouch.Store(true)
+	c.mu.Lock()
+	c.ownerless = true
+	c.mu.Unlock()
+	out := c.run("recover --without north --yes --wait 1ms", "")
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.recovered) == 0 && strings.Contains(out, "nodes agreed") {
+		t.Errorf("no node took the permission, and it printed:\n%s", out)
 	}
 }
 

@@ -24,6 +24,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [An add moves replicas between other nodes, once a founder has gone](add-moves-other-replicas.md)
 - [The longest log is on a node that is no voter](the-longest-log-is-no-voters.md)
 - [Most voters of the log that is left were removed](most-voters-were-removed.md)
+- [`recover` says that nodes agreed which ignored it](recover-says-all-agreed.md)
 - [A peer that missed a catch-up calls a sound disk old](a-mark-from-before-a-catch-up.md)
 
 ## Lost data and wrong answers
