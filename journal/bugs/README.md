@@ -6,7 +6,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 ## Open
 - [A node that was given up can still bring back a revoked token](a-rival-registry-is-believed.md)
 - [A node whose clocks both stop keeps a revoked token](stopped-clocks-keep-a-token.md)
-- [A rival registry's stamp passed for having a revocation](a-rival-stamp-confirms-a-revocation.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
 - [A ring of one-way cuts stops every shard](ring-of-one-way-cuts.md)
 - [A thin link stops every shard](thin-link-stops-every-shard.md)
@@ -92,6 +91,7 @@ These, and all below, are mended.
 - [A revoked token could make an heir, or place a bet](revoked-admin-makes-an-heir.md)
 - [A node that was cut off took `recover` from a revoked token](revoked-admin-permits-a-recovery.md)
 - [A node that was given up brought back a revoked token](a-given-up-registry-returns.md)
+- [A rival registry's stamp passed for having a revocation](a-rival-stamp-confirms-a-revocation.md)
 - [A token could block its own revocation](a-token-blocks-its-revocation.md)
 - [Changes to the registry piled up](registry-backlog.md)
 - [A roll could keep the authority that it was to replace](a-roll-keeps-the-leaked-authority.md)

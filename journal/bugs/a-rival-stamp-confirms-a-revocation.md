@@ -1,6 +1,6 @@
 # A rival registry's stamp passed for having a revocation
 
-**Open.** `token revoke` succeeded at once, while a node with [a copy of the registry that was given up](a-given-up-registry-returns.md) still took the token.
+**Mended.** `token revoke` succeeded at once, while a node with [a copy of the registry that was given up](a-given-up-registry-returns.md) still took the token.
 
 ## How it showed
 In the simulator, a node takes such a copy from its neighbour, and is then cut off from the other sites. The revocation does not wait for its lease to run out.
@@ -9,10 +9,10 @@ In the simulator, a node takes such a copy from its neighbour, and is then cut o
 A node counted as having the revocation if its stamp was no older. A rival's stamp can be newer than any that the log has.
 
 ## Fix
-None yet.
+A node whose stamp is of an era that the revoking node's copy does not list counts as lacking the revocation. The bug was never in a release.
 
 ## Test
-`TestARevocationOutlastsTheLeaseOfANodeWithARivalRegistry`, in `internal/lab/sim`, is expected to fail.
+`TestARevocationOutlastsTheLeaseOfANodeWithARivalRegistry`, in `internal/lab/sim`.
 
 ## Cost
-None.
+Beside such a node, `token revoke` waits out the lease, or fails, as it does beside one that is cut off.

@@ -126,7 +126,10 @@ func (n *Node) mostVotersOfAny(counts func(topology.NodeID) bool) bool {
 // one knows to be revoked. It fails if the nodes that are out of reach may go on without it.
 func (n *Node) AwaitRevocations(done func(error)) {
 	stamp := n.registrar.newest.Stamp
-	lacks := func(id topology.NodeID) bool { return stamp.Newer(n.neighbors.lastRegistry(id)) }
+	lacks := func(id topology.NodeID) bool {
+		theirs := n.neighbors.lastRegistry(id)
+		return stamp.Newer(theirs) || n.registrar.newest.PartedFrom(theirs) // A rival's stamp says nothing of what it has.
+	}
 	unheard := func() []topology.NodeID {
 		all := append(slices.Clone(n.roster.contacts), n.cfg.Self)
 		return slices.DeleteFunc(all, func(id topology.NodeID) bool { return !lacks(id) })

@@ -57,9 +57,6 @@ func TestARivalRegistryThatReturnsTwiceBringsBackNoToken(t *testing.T) {
 
 // South-1 comes back empty, reads the log, and takes south-2's copy. That has a newer stamp than the revocation will.
 func TestARevocationOutlastsTheLeaseOfANodeWithARivalRegistry(t *testing.T) {
-	if knownissue.StillFails(t, "a-rival-stamp-confirms-a-revocation", "south-1 still takes writes") {
-		return
-	}
 	s := withSouthGivenUp(t)
 	s.must(s.amend("north-1", registry.Change{Kind: registry.Noted}))
 	s.play("wipe south-1 \n start south")
