@@ -13,17 +13,22 @@ type rival struct {
 	from topology.NodeID
 
 	settling  bool
+	noting    bool
 	overruled registry.Stamp // That of the last rival which the log turned out not to have.
 }
 
 // receiveRegistry takes the copy that a peer gossips. The peer goes on sending it for as long as it is the newer.
 func (n *Node) receiveRegistry(from topology.NodeID, encoded []byte) {
 	g := &n.registrar
-	if r := g.receive(encoded); r != nil && r.Stamp != g.rival.overruled {
+	r := g.receive(encoded)
+	if r == nil {
+		return
+	}
+	if r.Stamp != g.rival.overruled {
 		g.rival.copy = r
 		g.rival.from = from
-		n.settleRival(r.Stamp)
 	}
+	n.settleRival(r.Stamp)
 }
 
 // settleRival reads the log. If that has not reached the rival, it records a change, to replace the rival wherever it
@@ -43,10 +48,15 @@ func (n *Node) settleRival(stamp registry.Stamp) {
 		if !stamp.Newer(g.newest.Stamp) {
 			return
 		}
+		if stamp == g.rival.overruled && (g.rival.noting || g.ownerEpoch <= stamp.Epoch) {
+			return // The first note may have come too early. Another helps only once the owner has passed the rival.
+		}
 		g.rival.overruled = stamp
+		g.rival.noting = true
 		g.out.log(Warn, "a peer has a copy of the registry that a recovery gave up", "peer", g.rival.from)
 		note := registry.Change{Kind: registry.Noted, By: g.cfg.Self.String(), Detail: "a node returned with changes that a recovery had given up"}
 		n.Amend(note, func(err error) {
+			g.rival.noting = false
 			if err != nil {
 				g.rival.overruled = registry.Stamp{} // So that the next gossip starts again.
 			}

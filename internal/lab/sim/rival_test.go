@@ -34,11 +34,8 @@ func (s *story) awaitCurrent(name string) {
 }
 
 // South-2 comes back first, and the others answer its copy with notes, in an epoch that is too low to replace it. It is gone again before it
-// has read the log. When south-1 comes back too, the owner passes their epoch, so neither drops its copy, and nobody writes another note.
+// has read the log. When south-1 comes back too, the owner passes their epoch, so neither drops its copy, and it takes another note.
 func TestARivalRegistryThatReturnsTwiceBringsBackNoToken(t *testing.T) {
-	if knownissue.StillFails(t, "a-rival-registry-is-believed", "north-1 still takes writes") {
-		return
-	}
 	s := withSouthGivenUp(t)
 	s.must(s.revoke("north-1"))
 	s.play(`drop Answer from all to south-2
@@ -63,4 +60,18 @@ func TestARevocationOutlastsTheLeaseOfANodeWithARivalRegistry(t *testing.T) {
 	s.awaitCurrent("south-1")
 	s.play("cut south-1 from north,witness")
 	s.must(s.revoke("north-1"))
+}
+
+// South-2 reads the log after the owner has passed its epoch, and before a note has reached it.
+func TestANodeWithARivalRegistryTakesNoRevokedTokenAsItReturns(t *testing.T) {
+	if knownissue.StillFails(t, "a-rival-registry-is-believed", "south-2 still takes writes") {
+		return
+	}
+	for _, later := range []string{"40ms", "60ms", "100ms"} {
+		s := withSouthGivenUp(t)
+		s.must(s.revoke("north-1"))
+		s.play("start south-1 \n run " + later + " \n start south-2")
+		s.awaitCurrent("south-2")
+		s.requireNoLeaseOnStolenToken()
+	}
 }
