@@ -21,7 +21,19 @@ func (fs osFS) OpenUncached(path string) (File, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return &directFile{osFile: osFile{f}}, nil
+	direct := &directFile{osFile: osFile{f}}
+	if refusesDirectReads(direct) {
+		_ = f.Close() // It was only read.
+		return fs.Open(path)
+	}
+	return direct, nil
+}
+
+// refusesDirectReads finds a file system that takes the flag and then fails every read, as one in user space may.
+// Any other error is left to the caller's own read, since it may be damage.
+func refusesDirectReads(f io.ReaderAt) bool {
+	_, err := f.ReadAt(make([]byte, 1), 0)
+	return errors.Is(err, unix.EINVAL)
 }
 
 // directFile reads whole blocks into a buffer of its own, so that its callers need align nothing.

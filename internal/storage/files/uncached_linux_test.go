@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"testing/iotest"
 )
@@ -32,6 +33,18 @@ func TestAnUncachedFileReadsAtAnyOffset(t *testing.T) {
 		var all bytes.Buffer
 		if _, err := io.Copy(&all, f); err != nil || !bytes.Equal(all.Bytes(), data) {
 			t.Fatalf("of %d bytes it copied %d, with error %v", size, all.Len(), err)
+		}
+	}
+}
+
+type failingReader struct{ err error }
+
+func (r failingReader) ReadAt([]byte, int64) (int, error) { return 0, pathError("read", "f", r.err) }
+
+func TestOnlyAFileSystemThatRefusesDirectReadsIsReadThroughTheCache(t *testing.T) {
+	for err, want := range map[error]bool{syscall.EINVAL: true, syscall.EIO: false} {
+		if got := refusesDirectReads(failingReader{err}); got != want {
+			t.Errorf("after %v, it goes back to the cache: %v", err, got)
 		}
 	}
 }
