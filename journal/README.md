@@ -54,6 +54,7 @@ measurements unless a page says otherwise. The results as they stand are in [doc
 - [Checks that can fail](checks-that-can-fail.md): time in a drill's verdict, deadlines in the audit, and a real sync.
 
 **Speed**
+- [What the fixes cost](what-the-fixes-cost.md): little at the peak or in a region's loss, and a longer wait in an overload.
 - [The baseline](baseline.md), and the same runs now.
 - [The near side](near-side.md): one round trip for a bet that enters away from its owner.
 - [The log](log-storage.md) in segment files, and [the key index](key-index.md) in sorted runs, both against Pebble.

@@ -12,6 +12,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [One slow node after another](slow-node-after-another.md)
 - [A slow region](slow-region.md)
 - [A region is cut off twice](region-cut-off-twice.md)
+- [Markets that stay can pass 250 ms in the second of a region's loss](markets-that-stay-pass-250-ms.md)
 - [A hot capped market falls behind on a starved owner](capped-market-on-a-starved-owner.md)
 - [Stopping very many markets can spend a full disk's reserve](many-markets-spend-the-reserve.md)
 - [A key stays in doubt while the disks are full](resolve-on-full-disks.md)

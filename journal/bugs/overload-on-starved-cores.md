@@ -13,7 +13,7 @@
 | The earlier one, in the same program | 1.0, 1.3 |
 | The earlier program | 1.3, 1.1 |
 
-No answer was wrong. It has not been measured on a quiet machine.
+No answer was wrong. On a quiet machine it was 3.8 to 6.3 s, and [is now 1.2 to 2.0](../what-the-fixes-cost.md).
 
 ## Cause
 It came with [the rule that follows the path](slow-answers-shut-the-window.md). A trace of the SDK's windows showed two things.

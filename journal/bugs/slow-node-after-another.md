@@ -38,3 +38,5 @@ At 12,000 bets a second, on six cores, it passed in the one run since the fix.
 ## Cost
 A node that stalls three times in quick succession now loses its shards, although it might have mended within the second.
 In the matrix, cells with a starved node that were near a limit fall on either side of it. Of the 181 in which slow parts complete the majority, 26 missed before and 24 after.
+
+In 1+1+1, a failover takes up to about 210 ms longer if the only other candidate has just stalled. Two cells of the matrix that were near their limit now stall for about 12 s, and four others no longer miss.

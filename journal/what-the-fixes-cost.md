@@ -1,0 +1,35 @@
+# What the fixes cost
+
+2027-01-05. **Stands.**
+
+- **Decision.** Keep every fix in [bugs/](bugs/README.md). Each page there has its own cost.
+- **The number.** At the peak and in a region's loss, the medians are within the range of `73b537c`, or within a few milliseconds of it.
+- **Price.** In an overload on one core the longest wait is 1.2 to 2.0 s, and was 0.7 to 1.0. A bet with a `notAfter` waits [about 65 ms longer](bugs/frozen-owner-judges-deadlines.md).
+
+## The timing
+
+Three runs of each, alternated, on a 32-core machine that ran nothing else. Times are in milliseconds unless they say otherwise.
+
+| | `73b537c` | `01f632f` |
+| --- | --- | --- |
+| `drill peak --duration 15s`: p50 | 47.7, 47.8, 47.2 | 47.7, 47.5, 47.5 |
+| p99.9 | 61, 61, 57 | 60, 58, **96** |
+| CPU seconds a million bets | 71, 75, 63 | 72, 70, 68 |
+| `drill region-loss --strict`: exit status | 0, 0, 0 | 0, 0, 0 |
+| Recovery, s | 0.44, 0.42, 0.43 | 0.40, 0.44, 0.43 |
+| Markets that stay: p99 in the worst second | 179, 179, 181 | 183, 178, 180 |
+| p99.9 around the loss (`fault_p999_ms`), which `--strict` does not judge | 404, 409, 407 | 380, 416, 414 |
+| `drill overload --scale 0.5 --shards 4 --cores 1 --duration 20s`: longest wait, s | 0.94, 0.67, 1.01 | 1.23, 1.98, 1.25 |
+| p99.9 of the wait to be told | 790, 500, 508 | 1,095, 1,785, 1,091 |
+| Decided in time, thousands a second | 41, 28, 37 | 32, 40, 38 |
+
+We did not trace the one p99.9 of 96 ms. Three earlier runs, at `6f9dd51`, gave 57 to 59.
+
+The overload pays for [a rule for load that follows the path](bugs/slow-answers-shut-the-window.md). Its first form had longest waits of 3.8, 6.3 and 6.0 s in this same
+timing, which was [a bug of its own](bugs/overload-on-starved-cores.md).
+
+Four small fixes came after `01f632f`, and were not timed: one to the rule for load, two to rival registries, and one to the scrub.
+
+## When to decide again
+
+If an operator needs a surge refused within the 400 ms. Neither rule did that.
