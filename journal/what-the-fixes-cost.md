@@ -4,7 +4,7 @@
 
 - **Decision.** Keep every fix in [bugs/](bugs/README.md). Each page there has its own cost.
 - **The number.** At the peak and in a region's loss, the medians are within the range of `73b537c`, or within a few milliseconds of it.
-- **Price.** In an overload on one core the longest wait is 1.2 to 2.0 s, and was 0.7 to 1.0. A bet with a `notAfter` waits [about 65 ms longer](bugs/frozen-owner-judges-deadlines.md).
+- **Price.** In an overload on one core the longest wait is 3.8 to 6.3 s, and was 0.5 to 0.9: [a known issue](bugs/overload-on-starved-cores.md). A bet with a `notAfter` waits [about 65 ms longer](bugs/frozen-owner-judges-deadlines.md).
 
 ## The timing
 
@@ -19,16 +19,20 @@ Three runs of each, alternated, on a 32-core machine that ran nothing else. Time
 | Recovery, s | 0.44, 0.42, 0.43 | 0.40, 0.44, 0.43 |
 | Markets that stay: p99 in the worst second | 179, 179, 181 | 183, 178, 180 |
 | p99.9 around the loss (`fault_p999_ms`), which `--strict` does not judge | 404, 409, 407 | 380, 416, 414 |
-| `drill overload --scale 0.5 --shards 4 --cores 1 --duration 20s`: longest wait, s | 0.94, 0.67, 1.01 | 1.23, 1.98, 1.25 |
-| p99.9 of the wait to be told | 790, 500, 508 | 1,095, 1,785, 1,091 |
-| Decided in time, thousands a second | 41, 28, 37 | 32, 40, 38 |
 
-We did not trace the one p99.9 of 96 ms. Three earlier runs, at `6f9dd51`, gave 57 to 59.
+We did not trace the one p99.9 of 96 ms. `01f632f` had a change to the rule for load that has been undone since. Three runs from before it, at `6f9dd51`, gave a p99.9 of 57 to 59,
+a recovery of 0.37 to 0.41 s, and 178 to 181 for the markets that stay.
 
-The overload pays for [a rule for load that follows the path](bugs/slow-answers-shut-the-window.md). Its first form had longest waits of 3.8, 6.3 and 6.0 s in this same
-timing, which was [a bug of its own](bugs/overload-on-starved-cores.md).
+The overload pays for [a rule for load that follows the path](bugs/slow-answers-shut-the-window.md). `0446693` has the rule as it is now.
 
-Four small fixes came after `01f632f`, and were not timed: one to the rule for load, two to rival registries, and one to the scrub.
+| `drill overload --scale 0.5 --shards 4 --cores 1 --duration 20s` | `73b537c` | `0446693` |
+| --- | --- | --- |
+| Longest wait, s | 0.76, 0.51, 0.89 | 3.8, 6.3, 6.0 |
+| p99.9 of the wait to be told | 606, 452, 716 | 3,471, 5,636, 5,992 |
+| Decided in time, thousands a second | 29, 34, 33 | 12, 17, 17 |
+| Changes of owner | 0, 0, 0 | 11, 4, 13 |
+
+Three small fixes came after `01f632f`, and were not timed: two to rival registries, and one to the scrub.
 
 ## When to decide again
 

@@ -27,8 +27,6 @@ const (
 	memory = time.Second
 	// excuseEvery is how often a silence may be taken for a failover. More are a shard that answers in bunches.
 	excuseEvery = 3 * time.Second
-	// waryFor is how long after a refusal a silence may be put down to a raised budget.
-	waryFor = 10 * time.Second
 	// ownShare is the part of what a flow holds that counts against it a second time. With one
 	// token, a market that fills the window stops at two thirds of the budget, and the others
 	// go on to four fifths. Another token has the rest.
@@ -129,7 +127,7 @@ func (w *Window) refuse(now time.Duration) {
 	w.refusingUntil = now + memory
 	w.relapseUntil = now + drainEvery + memory
 	if wait := w.meanWait(); w.path.due(wait, w.budget(now), now) {
-		w.path.drain(w.answersIn(time.Second), wait, w.surging(), now)
+		w.path.drain(w.answersIn(time.Second), wait, now)
 	}
 }
 
@@ -140,14 +138,7 @@ func (w *Window) refuse(now time.Duration) {
 // worth waiting for, so the rule comes into force only while late answers keep coming. Prompt ones
 // say nothing either way: a replica answers retries at once, with or without an owner.
 func (w *Window) InForce(now time.Duration) bool {
-	return now < w.refusingUntil || w.answeringLate(now) || w.stalled(now)
-}
-
-// stalled reports a silence at a shard whose budget has been raised. It may be the larger
-// budget that has starved the node, so that silence is not waited out as a failover is.
-// A budget can stay raised for ever, though, so this holds only soon after a refusal.
-func (w *Window) stalled(now time.Duration) bool {
-	return w.budget(now) > w.Budget && now < w.path.refusedAt+waryFor && now-w.activeAt > 2*w.path.length(now)
+	return now < w.refusingUntil || w.answeringLate(now)
 }
 
 func (w *Window) answeringLate(now time.Duration) bool { return w.Late(now + memory - w.lateAfter()) }
@@ -159,14 +150,13 @@ func (w *Window) Late(now time.Duration) bool { return now < w.lateUntil }
 // its load has no growing queue. While the load is rising, though, the first late answers had early
 // places, and make the shard look far slower than it is. So the wait must have grown too.
 func (w *Window) inEarnest(now time.Duration) bool {
-	if now < max(w.hopelessUntil, w.refusingUntil, min(w.overdueUntil, w.relapseUntil)) || w.stalled(now) {
+	if now < max(w.hopelessUntil, w.refusingUntil, min(w.overdueUntil, w.relapseUntil)) {
 		return true
 	}
 	fallingBehind := w.offeredFarMoreThan(w.answersIn(time.Second))
-	return fallingBehind && now < w.slowerUntil && (w.surging() || now < w.overdueUntil)
+	surging := w.offeredFarMoreThan(w.usual.perSecond(longHorizon))
+	return fallingBehind && now < w.slowerUntil && (surging || now < w.overdueUntil)
 }
-
-func (w *Window) surging() bool { return w.offeredFarMoreThan(w.usual.perSecond(longHorizon)) }
 
 func (w *Window) fits(f Flow, rivals int, now time.Duration) bool {
 	room := w.room(now)
@@ -183,9 +173,7 @@ func (w *Window) room(now time.Duration) int {
 	if w.path.draining(now) { // Or a queue that was once taken for the path would never be drained.
 		budget = w.Budget
 	}
-	// The rate from before a drain only keeps the window from shrinking. To grow, it needs fresh answers.
-	kept := w.path.answersIn(min(budget, max(w.Budget, 2*w.path.length(now))), now)
-	return slack + max(w.answersIn(budget), kept)
+	return slack + max(w.answersIn(budget), w.path.answersIn(budget, now))
 }
 
 // budget leaves a window on a long path room to grow. One that the path alone used up would

@@ -19,17 +19,9 @@ const (
 // A full window cannot tell it from the queue, so now and then the window drains the queue, as TCP's
 // BBR does. It admits only into its reserved seats, and what those requests, the probes, wait is
 // taken for the path. If that was still partly queue, the next drain finds it shorter.
-//
-// A shorter path is believed at once, and a longer one only when something bears it out. On a starved core the
-// probes meet stalls, and the queues of other windows. A budget that followed those would starve the core further.
 type path struct {
-	wait      time.Duration // What is believed.
+	wait      time.Duration // The mean of the probes.
 	waitUntil time.Duration
-
-	measured time.Duration // The mean of the probes.
-	before   time.Duration // What was believed when the drain began.
-	previous time.Duration // What the drain before it measured.
-	steady   time.Duration // The wait when the drain began, or zero if the load had risen.
 
 	refusedAt  time.Duration
 	drainUntil time.Duration
@@ -71,12 +63,7 @@ func (p *path) due(wait, budget, now time.Duration) bool {
 }
 
 // drain begins a measurement, at a shard that has lately shown that rate and that wait.
-func (p *path) drain(rate int, wait time.Duration, surging bool, now time.Duration) {
-	p.before, p.previous, p.measured = p.length(now), p.measured, 0
-	p.steady = wait
-	if surging {
-		p.steady = 0
-	}
+func (p *path) drain(rate int, wait, now time.Duration) {
 	p.longest = min(2*wait, maxPath)
 	p.drainUntil = now + min(3*wait, 3*maxPath)
 	p.probes = 0
@@ -98,24 +85,11 @@ func (p *path) saw(s Seat, waited, now time.Duration) {
 	if s.probe {
 		p.probes++
 		p.probeWaits += waited
-		p.measured = min(p.probeWaits/time.Duration(p.probes), p.longest)
-		p.wait = p.believed()
+		p.wait = min(p.probeWaits/time.Duration(p.probes), p.longest)
 		p.drainUntil = now
-		p.rateUntil = now + p.measured
+		p.rateUntil = now + p.wait
 	}
 	if s.probe || now < p.waitUntil && waited > p.wait/2 {
 		p.waitUntil = now + pathMemory
 	}
-}
-
-// believed returns as much of the measurement as is borne out: by what was believed already,
-// by a steady load whose wait the drain has not shortened, or by two drains in a row that agree.
-func (p *path) believed() time.Duration {
-	switch {
-	case p.measured <= p.before, p.steady > 0 && p.measured >= p.steady*4/5:
-		return p.measured
-	case p.previous >= p.measured*4/5 && p.previous <= p.measured*5/4:
-		return max(p.before, min(p.measured, p.previous))
-	}
-	return p.before
 }

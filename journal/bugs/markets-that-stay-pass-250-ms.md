@@ -3,7 +3,7 @@
 **Open.** In the second after a region died at the peak, markets that did not move had a p99 of 254 ms.
 
 ## How it showed
-In the scenario `peak` of [the check from outside](../../test/promises), at `01f632f`, with the machine to itself. Its other seconds had at most 162 ms. [An earlier check](../final-check.md) saw the same on busy machines.
+In the scenario `peak` of [the check from outside](../../test/promises), at `01f632f`, with the machine to itself. Its other seconds had at most 162 ms. A second run, at `97ab584`, had 245. [An earlier check](../final-check.md) saw the same on busy machines.
 
 ## Cause
 Not traced. That client uses stock grpc-go. With the SDK, `drill region-loss` gives [178 to 183 ms](../what-the-fixes-cost.md).
