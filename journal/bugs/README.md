@@ -54,6 +54,7 @@ These, and all below, are mended.
 - [An interrupted copy ruined the copy before it](interrupted-copy-ruins-offsite-backup.md)
 - [A copied backup was called good before it was on the disk](copied-backup-not-synced.md)
 - [A restore ignored HOMEWARD_DIR](restore-ignores-homeward-dir.md)
+- [A restart replayed an entry that had rotted everywhere](a-restart-replays-a-hole.md)
 - [Rot that the scrub missed](rot-that-the-scrub-misses.md)
 - [A log that had parted was deleted](parted-log-deleted.md)
 - [The export made a huge version negative](export-negative-market-version.md)

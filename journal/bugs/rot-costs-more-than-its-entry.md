@@ -18,7 +18,7 @@ A rebuild of the index is written beside the old file. A peer's copy of an entry
 None yet. [Rot in a footer](needless-restarts.md), which was a fourth place, is mended.
 
 ## Test
-`TestRotInTheIndexOfAFullDiskCostsNoRestart` and `TestRotInAStoppedNodesNewestSegmentCostsOnlyItsEntry`, which are expected to fail. The second row has no such test.
+`TestRotInTheIndexOfAFullDiskCostsNoRestart`, `TestRotInAStoppedNodesLastEntryCostsOnlyItsEntry` and `TestRotInAStoppedNodesNewestSegmentCostsOnlyItsEntry`, which are expected to fail.
 
 ## Cost
 None yet.

@@ -42,6 +42,8 @@ type DiskState struct {
 	Holes     []Hole
 	Failure   error // The node must stop now.
 	Postponed error // Only a restart can mend this, but it can wait for a good moment.
+	// LastingHoles means that the disk would be Verified, but for holes that no peer has filled for a long time.
+	LastingHoles bool
 }
 
 // Hole is a range of one shard's entries that cannot be read.
@@ -99,6 +101,7 @@ func (n *Node) watchDisk() {
 	if !d.heals.dueOnBeat(n.now.Mono, healEvery) {
 		return
 	}
+	n.getByWithoutCopies()
 	// A restart costs the node its vote until it is vouched for, so never during an outage.
 	if d.state.Postponed != nil && n.everyNodeIsSound() {
 		invariant.Must(d.state.Postponed)
@@ -110,15 +113,33 @@ func (n *Node) watchDisk() {
 	}
 }
 
+// getByWithoutCopies does for the holes what needs no peer, since every peer may have the same ones.
+func (n *Node) getByWithoutCopies() {
+	for _, h := range n.disk.state.Holes {
+		slot, ok := n.cfg.slot(h.Shard)
+		if !ok {
+			continue
+		}
+		r := n.replicas[slot]
+		if entries := r.Remembered(h.First, h.Last); len(entries) > 0 {
+			n.disk.fill(copies{h.Shard, entries})
+		}
+		r.CheckpointPast(h.Last)
+	}
+}
+
+// everyNodeIsSound reports whether the others could do without this node, and vouch for it again. Waiting
+// does not help with an entry that nobody has a copy of. A node on a new disk is verified long before it can vote.
 func (n *Node) everyNodeIsSound() bool {
 	return !slices.ContainsFunc(n.roster.members, func(m Member) bool {
 		h := n.neighbors.last(m.ID)
-		return h == nil || !h.verified
+		return h == nil || !h.verified && !h.lastingHoles || h.vitals.CatchingUp
 	})
 }
 
 // othersHoldEveryShard reports whether nothing that a repair set aside can be a last
-// copy: each of this node's shards has an owner in a region, whose disk is verified.
+// copy: each of this node's shards has an owner in a region, whose disk is verified. A lasting hole
+// is no exception: the only sound copy of that entry may be among what was set aside.
 func (n *Node) othersHoldEveryShard() bool {
 	for _, st := range n.replicaStatuses() {
 		if h := n.neighbors.last(st.Owner); !st.Owner.Site().IsRegion() || h == nil || !h.verified {
@@ -216,8 +237,12 @@ func (d *diskWatch) receive(f *Frame) {
 		})
 	}
 	for _, c := range f.copies {
-		d.copyJob(func() { d.disk.Fill(c.shard, c.entries) }, func() {})
+		d.fill(c)
 	}
+}
+
+func (d *diskWatch) fill(c copies) {
+	d.copyJob(func() { d.disk.Fill(c.shard, c.entries) }, func() {})
 }
 
 func (d *diskWatch) copyJob(run, then func()) {

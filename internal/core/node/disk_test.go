@@ -49,6 +49,8 @@ func TestARestartThatCanWaitIsTakenOnlyWhileEveryNodeIsSound(t *testing.T) {
 	}{
 		"the peer is sound":               {&heartbeat{verified: true}, postponed},
 		"it has yet to read its log back": {new(heartbeat), nil},
+		"it has a hole that nobody fills": {&heartbeat{lastingHoles: true}, postponed},
+		"it has yet to catch up":          {&heartbeat{verified: true, vitals: peers.Vitals{Condition: peers.Condition{CatchingUp: true}}}, nil},
 		"it is silent":                    {nil, nil},
 	} {
 		n := &Node{out: &Effects{Outbox: *newOutbox()}, neighbors: *newNeighbors(n1), roster: &roster{members: []Member{{ID: n1}, {ID: s1}}}}

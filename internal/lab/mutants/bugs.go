@@ -382,8 +382,8 @@ var bugs = []bug{
 	},
 	{
 		"Take a postponed restart during an outage", "core/node/disk.go",
-		"return h == nil || !h.verified\n\t})",
-		"return h != nil && !h.verified\n\t})",
+		"return h == nil || !h.verified && !h.lastingHoles || h.vitals.CatchingUp",
+		"return h != nil && (!h.verified && !h.lastingHoles || h.vitals.CatchingUp)",
 	},
 	{
 		"Lose the panic of the last worker", "server/driver/workers.go",

@@ -21,14 +21,7 @@ func TestRotInTheIndexOfAFullDiskCostsNoRestart(t *testing.T) {
 	for range 2 {
 		south.pushOutOfMemory("south.oaks")
 	}
-	const size = 8 << 20
-	south.fs.SetCapacity(size)
-	filler, err := south.fs.Create("/filler")
-	c.must(err)
-	_, err = filler.Write(make([]byte, south.Disk.disk.Space().Free-size/40))
-	c.must(err)
-
-	c.must(south.fs.FlipBit(south.fs.Files("/data/shard-index/south-0")[0], 20, 0))
+	south.exhaustAndRotIndex("south-0")
 	c.run(time.Minute)
 	if south.boots > 1 {
 		t.Errorf("one bad bit restarted the node: %v", south.exit)
@@ -56,6 +49,29 @@ func TestRotInAStoppedNodesNewestSegmentCostsOnlyItsEntry(t *testing.T) {
 	for _, replica := range south.Status().Replicas {
 		if replica.Amnesiac {
 			t.Errorf("for one bad bit, the node gave up its later entries of %v", replica.Shard)
+		}
+	}
+}
+
+func TestRotInAStoppedNodesLastEntryCostsOnlyItsEntry(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it plays minutes of a whole cluster")
+	}
+	if knownissue.StillFails(t, "rot-costs-more-than-its-entry", "counts as having lost") {
+		return
+	}
+	c := newDiskCluster(t, 1, index.Tuning{})
+	south := c.nodes[1]
+	south.accept(creationOf("south.oaks"))
+	south.accept(betOn("south.oaks", "the-rotten-bet"))
+	south.kill()
+	south.start() // This finalizes the newest segment.
+	south.kill()
+	south.rot("the-rotten-bet")
+	south.start()
+	for _, replica := range south.Status().Replicas {
+		if replica.Amnesiac {
+			t.Errorf("for one bad bit, the node counts as having lost its data of %v", replica.Shard)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -132,19 +133,23 @@ func (s *Storage) Inspect() node.DiskState {
 	state.Found, state.LogBytes = s.disk.Found().String(), s.disk.LogBytes()
 	v := s.disk.Verification()
 	state.Verified, state.VerifiedBytes, state.VerifyBytes = v.Done, v.Bytes, v.Target
+	state.LastingHoles = v.LastingHoles
 	for _, h := range s.disk.Holes() {
 		state.Holes = append(state.Holes, node.Hole(h))
 		state.DamagedEntries += int(h.Last - h.First + 1)
 	}
 	if s.indexes != nil {
 		state.Failure = cmp.Or(state.Failure, s.indexes.Err())
-		if state.DamagedRuns = s.indexes.DamagedRuns(); s.indexes.NeedsRoom() {
+		if state.DamagedRuns = s.indexes.DamagedRuns(); s.indexes.NeedsRoom() && !slices.ContainsFunc(state.Holes, s.wouldReplay) {
 			state.Postponed = fmt.Errorf("the disk has no room to mend it while the node runs: %w", index.ErrDamaged)
 		}
 	}
 	s.describeSpace(s.disk.Space(), &state)
 	return state
 }
+
+// wouldReplay reports whether a restart would leave a replica waiting at a hole, which is worse than a bad page in its index.
+func (s *Storage) wouldReplay(h node.Hole) bool { return h.Last > s.indexes.SoundUpTo(h.Shard) }
 
 // describeSpace gives a witness the smaller of its configured budget and what its disk can hold.
 func (s *Storage) describeSpace(free space.Space, state *node.DiskState) {

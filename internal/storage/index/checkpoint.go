@@ -2,11 +2,9 @@ package index
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // checkpoint is the content of a run of tier 0.
@@ -25,10 +23,8 @@ func (c *checkpoint) begin() (footer, error) {
 	c.links = x.store.sorter.sort(c.links)
 	slices.SortFunc(c.Rows, func(a, b ledger.Row) int { return cmp.Or(cmp.Compare(a.Hash, b.Hash), cmp.Compare(a.ID, b.ID)) })
 	fingerprint, err := x.source.fingerprint(c.span.last)
-	if errors.Is(err, ledger.ErrMending) && !errors.Is(err, shard.ErrReadLater) {
-		// The entry has rotted, and waits for a peer's copy. The run is good all the same. If it
-		// has not been merged with a later one by the next boot, that will replay the log instead.
-		fingerprint, err = 0, nil
+	if isHole(err) { // The run is good all the same.
+		fingerprint, err = noFingerprint, nil
 	}
 	return footer{shard: x.id, salt: x.salt, span: c.span, fingerprint: fingerprint}, err
 }

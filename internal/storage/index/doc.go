@@ -39,7 +39,8 @@
 //
 // Each run carries a fingerprint of the log at its last entry, and is used only
 // beside a log that has the same. So a directory that was copied while in use, or
-// put together from the parts of several, also leaves an earlier checkpoint.
+// put together from the parts of several, also leaves an earlier checkpoint. If
+// that entry has rotted, the run is checked against an earlier one (source.go).
 //
 // # Assumptions
 //

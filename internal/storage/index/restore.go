@@ -9,7 +9,6 @@ import (
 	"syscall"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // Restore implements ledger.Index. It builds the chain of runs from the start of
@@ -85,10 +84,8 @@ func (x *shardIndex) checkNext(r *run, s span) error {
 	if r.shard != x.id || r.span != s || (n > 0 && (r.salt != x.salt || r.tier > x.runs[n-1].tier)) {
 		return fmt.Errorf("%w: it does not follow the runs before it", errUnsound)
 	}
-	if made, err := x.source.produced(&r.footer); errors.Is(err, ledger.ErrMending) && !errors.Is(err, shard.ErrReadLater) {
-		return fmt.Errorf("%w: it cannot be checked against the log: %v", errUnsound, err) // Replaying waits for the log to be mended.
-	} else if made || err != nil {
+	if made, err := x.source.produced(r); made || err != nil {
 		return err
 	}
-	return fmt.Errorf("%w: it is ahead of the log, or was made from another", errUnsound)
+	return fmt.Errorf("%w: it is ahead of the log, was made from another, or cannot be checked against it", errUnsound)
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/storage/space"
 )
@@ -93,6 +94,22 @@ func (s *Store) checkStep(shards []*shardIndex) (pause time.Duration) {
 // damaged one. A restart needs none: Close deletes that run, and the shard replays its
 // log from there. Any goroutine may call it.
 func (s *Store) NeedsRoom() bool { return s.scrubber.noRoom.Load() }
+
+// SoundUpTo returns the entry after which a restart would replay a shard's log.
+func (s *Store) SoundUpTo(id topology.ShardID) (entry uint64) {
+	for _, x := range s.all() {
+		if x.id != id {
+			continue
+		}
+		for _, r := range x.chain() {
+			if isDamaged(r) {
+				break
+			}
+			entry = r.last
+		}
+	}
+	return entry
+}
 
 // DamagedRuns counts the runs that are known to be damaged, and have yet to be rebuilt.
 func (s *Store) DamagedRuns() (count int) {

@@ -27,6 +27,7 @@ type replica struct {
 
 	entries []shard.Entry
 	logErr  error
+	hole    uint64 // An entry that cannot be read. If there is one, the whole log is known to be committed.
 	tuning  Tuning
 	rng     *rand.Rand
 	records map[ledger.Key]ledger.Record
@@ -52,7 +53,16 @@ func (r *replica) boot() {
 	var err error
 	r.store, err = Open("/index", Options{FS: r.fs, Runner: &r.tasks, Random: r.rng.Uint64, Tuning: r.tuning})
 	must(r.t, err)
-	index, err := r.store.Shard(topology.Shard(topology.North, 0), shard.Stored{Last: uint64(len(r.entries))}, r)
+	stored := shard.Stored{Last: uint64(len(r.entries))}
+	if r.hole != 0 {
+		var log shard.Restoration
+		for range r.entries {
+			log.Add(1, nil)
+		}
+		north := topology.Node(topology.North, 1)
+		stored.State = log.Finish(north, []topology.NodeID{north}).State
+	}
+	index, err := r.store.Shard(topology.Shard(topology.North, 0), stored, r)
 	must(r.t, err)
 	r.index = index.(*shardIndex)
 	r.ledger, err = ledger.Load(index, r)
@@ -62,6 +72,9 @@ func (r *replica) boot() {
 func (r *replica) Entries(lo, hi uint64, _ int) ([]shard.Entry, error) {
 	if r.logErr != nil {
 		return nil, r.logErr
+	}
+	if lo == r.hole {
+		return nil, ledger.ErrMending
 	}
 	return r.entries[lo-1 : min(hi-1, lo+6)], nil
 }
@@ -351,6 +364,26 @@ func TestAHoleInTheLogDoesNotFailACheckpoint(t *testing.T) {
 	}
 	if r.boot(); r.ledger.Applied() > 20 {
 		t.Errorf("it restored %d entries, from runs that it could not hold against the log", r.ledger.Applied())
+	}
+}
+
+func TestARunThatEndsInAHoleIsKeptOnlyBesideItsOwnLog(t *testing.T) {
+	r, other := newReplica(t), newReplica(t)
+	r.grow(90)
+	saved := r.index.saved
+	for _, run := range r.index.runs {
+		r.hole = run.last
+		if r.boot(); r.ledger.Applied() != saved {
+			t.Fatalf("with a hole at entry %d, it restored %d entries of %d", r.hole, r.ledger.Applied(), saved)
+		}
+	}
+
+	other.rng = rand.New(rand.NewPCG(3, 4))
+	other.grow(90)
+	r.entries = other.entries
+	r.hole = r.index.runs[0].last
+	if r.boot(); r.ledger.Applied() != 0 {
+		t.Errorf("it restored %d entries of another log", r.ledger.Applied())
 	}
 }
 

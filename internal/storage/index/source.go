@@ -1,9 +1,19 @@
 package index
 
 import (
+	"errors"
+
 	"github.com/zeebo/xxh3"
 
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+const (
+	// noFingerprint is that of a run whose last entry had rotted before it was written.
+	noFingerprint = 0
+	// maxLookBack is more entries than one bad sector holds.
+	maxLookBack = 1024
 )
 
 // source is the log that an index is derived from.
@@ -25,10 +35,51 @@ func (s source) fingerprint(entry uint64) (uint64, error) {
 
 // produced reports whether a run that was found at boot was made from this log. One
 // that was not would miss keys that the log holds, and they would be charged again.
-func (s source) produced(f *footer) (bool, error) {
-	if f.last <= s.atBoot.Base.Index || f.last > s.atBoot.Last {
+func (s source) produced(r *run) (bool, error) {
+	if r.last <= s.atBoot.Base.Index || r.last > s.atBoot.Last {
 		return false, nil
 	}
-	fingerprint, err := s.fingerprint(f.last)
-	return fingerprint == f.fingerprint, err
+	fingerprint, err := s.fingerprint(r.last)
+	if isHole(err) || r.fingerprint == noFingerprint {
+		return s.matchesNearHole(r)
+	}
+	return fingerprint == r.fingerprint, err
+}
+
+// matchesNearHole stands in for the fingerprint of a run that ends in a rotten entry. To drop that
+// run would be to replay the entry, which may have no copy anywhere.
+//
+// Within one history a committed entry is never replaced, so that needs no fingerprint. To tell one
+// history from another, the run must link the newest record that can be read to the entry that holds it.
+func (s source) matchesNearHole(r *run) (bool, error) {
+	if r.last > s.atBoot.Committed() {
+		return false, nil
+	}
+	for index := r.last; index > r.after; index-- {
+		if r.last-index == maxLookBack {
+			return false, nil
+		}
+		entries, err := s.log.Entries(index, index+1, 0)
+		if isHole(err) {
+			continue
+		} else if err != nil {
+			return false, err
+		}
+		tag, ok, err := ledger.LastTag(r.salt, r.store.Tuning.IgnoredHashBits, entries[0].Epoch, entries[0].Batch())
+		if ok || err != nil {
+			return err == nil && r.hasLink(tag, index), nil
+		}
+	}
+	return r.after > 0, nil // It has the salt of the run before it, which is of this history.
+}
+
+// hasLink is false too if the link is on a damaged page.
+func (r *run) hasLink(tag ledger.Tag, entry uint64) bool {
+	s := seek{run: r, starts: []uint64{uint64(tag)}, visit: func(_ uint64, value []byte) bool { return readLink(value).Entry != entry }}
+	return s.through(r.links()) == nil && s.stopped
+}
+
+// isHole reports whether a read met an entry that has rotted, and waits for a peer's copy.
+func isHole(err error) bool {
+	return errors.Is(err, ledger.ErrMending) && !errors.Is(err, shard.ErrReadLater)
 }

@@ -22,6 +22,8 @@ const (
 type Verification struct {
 	Done          bool  // All of it was sound, or has been healed, and no later pass has found otherwise.
 	Bytes, Target int64 // Checked so far, and to check in all.
+	// LastingHoles means that it would be Done, but for entries of which no copy has come for a long time.
+	LastingHoles bool
 }
 
 // Verification waits for no I/O.
@@ -29,6 +31,8 @@ func (l *Log) Verification() Verification {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	v := l.verification
+	mayHealSoon := func(w *damagedSegment) bool { return !w.examined || w.quiet < lastingSteps }
+	v.LastingHoles = v.Done && len(l.damaged) > 0 && !slices.ContainsFunc(l.damaged, mayHealSoon)
 	v.Done = v.Done && len(l.damaged) == 0
 	return v
 }

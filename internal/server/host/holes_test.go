@@ -1,0 +1,127 @@
+package host
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
+	"github.com/kestrel-odds/homeward/internal/storage/index"
+)
+
+// rotEverywhere damages an entry in both regions, and gives their scrubs the time to find it.
+func (c *diskCluster) rotEverywhere(text string) {
+	c.run(time.Second)
+	for _, n := range c.nodes[:len(c.nodes)-1] {
+		n.rot(text)
+	}
+	c.run(10 * time.Second)
+}
+
+func (c *diskCluster) restartEachRegion() {
+	for _, n := range c.nodes[:len(c.nodes)-1] {
+		n.kill()
+		n.start()
+		c.run(10 * time.Second)
+	}
+}
+
+func TestAnEntryThatHasRottedEverywhereIsHealedFromMemory(t *testing.T) {
+	c := newDiskCluster(t, 1, index.Tuning{})
+	north, bet := c.nodes[0], betOn("north.derby", "the-rotten-bet")
+	north.accept(creationOf("north.derby"))
+	original := north.accept(bet)
+	c.rotEverywhere("the-rotten-bet")
+	for _, n := range c.nodes {
+		if state := n.Disk.Inspect(); !state.Verified {
+			t.Errorf("%v still has the holes %v", n.id, state.Holes)
+		}
+	}
+	if c.restartEachRegion(); north.accept(bet) != original {
+		t.Error("its retry gets another record")
+	}
+}
+
+func TestARestartDoesNotNeedAnEntryThatHasRottedEverywhere(t *testing.T) {
+	for name, tuning := range map[string]index.Tuning{
+		"no checkpoint covers it": {},
+		"it ends a run":           {CheckpointWork: 1, MaxWork: 1 << 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newDiskCluster(t, 1, tuning)
+			north, sound := c.nodes[0], betOn("north.derby", "a-sound-bet")
+			north.accept(creationOf("north.derby"))
+			original := north.accept(sound)
+			north.accept(betOn("north.derby", "the-rotten-bet"))
+			c.run(time.Second)
+			for _, n := range c.nodes[:2] { // Their indexes keep the runs that they have now.
+				n.Disk.indexes.Tuning.CheckpointWork = 1 << 20
+			}
+			north.pushOutOfMemory("north.derby")
+			c.rotEverywhere("the-rotten-bet")
+
+			c.restartEachRegion()
+			for _, n := range c.nodes[:2] {
+				n.accept(betOn("north.derby", n.id))
+				if retried := n.accept(sound); retried != original {
+					t.Errorf("at %v, %+v has become %+v", n.id, original, retried)
+				}
+				if a := n.insist(time.Second, betOn("north.derby", "the-rotten-bet")); !a.Code.Undecided() {
+					t.Errorf("at %v, a retry of the rotten bet gets %+v", n.id, a)
+				}
+			}
+		})
+	}
+}
+
+// exhaustAndRotIndex leaves a node no way to mend a shard's index but a restart.
+func (n *diskNode) exhaustAndRotIndex(dir string) {
+	const size = 8 << 20
+	n.fs.SetCapacity(size)
+	filler, err := n.fs.Create("/filler")
+	n.c.must(err)
+	_, err = filler.Write(make([]byte, n.Disk.disk.Space().Free-size/40))
+	n.c.must(err)
+	n.c.must(n.fs.FlipBit(n.fs.Files("/data/shard-index/" + dir)[0], 20, 0))
+}
+
+func TestAHoleHoldsUpOnlyARepairThatWouldReplayIt(t *testing.T) {
+	for dir, restarts := range map[string]bool{"north-0": false, "south-0": true} {
+		t.Run(dir, func(t *testing.T) {
+			c := newDiskCluster(t, 1, index.Tuning{CheckpointWork: 1 << 13})
+			south := c.nodes[1]
+			for _, market := range []string{"north.derby", "south.oaks"} {
+				south.accept(creationOf(market))
+				south.accept(betOn(market, "old-on-"+market[6:]))
+				south.pushOutOfMemory(market)
+			}
+			c.rotEverywhere("old-on-derby")
+			south.exhaustAndRotIndex(dir)
+			if c.run(time.Minute); south.boots > 1 != restarts {
+				t.Errorf("South has booted %d times, and has %d damaged runs", south.boots, south.Disk.Inspect().DamagedRuns)
+			}
+		})
+	}
+}
+
+// North has a new disk, whose log is short and so verified, and cannot catch up past a hole. Were South to restart,
+// nobody could vouch for it.
+func TestARepairWaitsForANodeThatIsCatchingUp(t *testing.T) {
+	c := newDiskCluster(t, 1, index.Tuning{CheckpointWork: 1 << 13})
+	north, south := c.nodes[0], c.nodes[1]
+	for _, market := range []string{"north.derby", "south.oaks"} {
+		south.accept(creationOf(market))
+		south.accept(betOn(market, "old-on-"+market[6:]))
+		south.pushOutOfMemory(market)
+	}
+	c.rotEverywhere("old-on-derby")
+	north.kill()
+	north.fs = memfs.New(c.random)
+	north.start()
+	south.exhaustAndRotIndex("south-0")
+	c.run(time.Minute)
+	south.fs.SetCapacity(1 << 30)
+	if a := south.insist(time.Minute, betOn("north.derby", "a-new-bet")); a.Code != shard.OK {
+		t.Errorf("South has booted %d times, and a bet gets %q", south.boots, a.Detail)
+	}
+}
