@@ -15,8 +15,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A region is cut off twice](region-cut-off-twice.md)
 - [Markets that stay can pass 250 ms in the second of a region's loss](markets-that-stay-pass-250-ms.md)
 - [A hot capped market falls behind on a starved owner](capped-market-on-a-starved-owner.md)
-- [Stopping very many markets can spend a full disk's reserve](many-markets-spend-the-reserve.md)
-- [A key stays in doubt while the disks are full](resolve-on-full-disks.md)
+- [A key stays in doubt once resolves have spent their part of a full disk](resolve-on-full-disks.md)
 - [An entry that has rotted in every copy ends by stopping its shard](rotted-in-every-copy.md)
 - [One disk from before a move leaves shards waiting for an operator](old-disk-from-before-a-move.md)
 - [In three places, one bad bit costs a restart or the entries after it](rot-costs-more-than-its-entry.md)
@@ -97,6 +96,7 @@ These, and all below, are mended.
 - [A token could block its own revocation](a-token-blocks-its-revocation.md)
 - [Changes to the registry piled up](registry-backlog.md)
 - [A roll could keep the authority that it was to replace](a-roll-keeps-the-leaked-authority.md)
+- [Stopping very many markets could spend a full disk's reserve](many-markets-spend-the-reserve.md)
 - [A trading token could spend the reserve](trading-spends-the-reserve.md)
 - [The last defence dropped the innocent, and raised its allowance without limit](the-guard-drops-the-innocent.md)
 - [A stranger could close a connection that tokens shared](strangers-close-shared-connections.md)

@@ -1,20 +1,21 @@
-# Stopping very many markets can spend a full disk's reserve
+# Stopping very many markets could spend a full disk's reserve
 
-**Open.** While the disks are full, a `trading` token that suspends or closes very many markets can exhaust them, and then no suspension or owner read works until there is room.
+**Mended.** While the disks were full, a `trading` token that suspended or closed very many markets could exhaust them, and then no suspension or owner read worked until there was room.
 
 ## How it showed
 On disks of 64 MiB, 15,000 markets were suspended over and over. The shard was left with no owner, and the suspension of one more market was still undecided after 30 s.
 
 ## Cause
-[The ration](trading-spends-the-reserve.md) lets each market be suspended, renewed twice and closed, and each of those needs a record. That bounds the records by the number of open markets, and not by the room.
-By arithmetic, at about 150 bytes a record, the largest reserve has room for all four on about 900,000 markets. A cluster may have two million, and a disk under 10 GiB has a smaller reserve.
+[The ration](trading-spends-the-reserve.md) lets each market be suspended, renewed twice and closed, and each of those needs a record. That bounds the records by the number of open markets, and the reserve did not depend on that number.
 
 ## Fix
-None. A smaller ration would refuse an honest `suspend --all`, which is what the reserve is for. Ending it takes a reserve that grows with the open markets, or one record that suspends a whole shard.
-No bet gets in meanwhile. But a market whose suspension was refused takes bets as soon as there is room, so send the suspension again until it is answered.
+The reserve grows by 2 KiB for each open or suspended market that a node keeps (`storage/space`). So bets and new markets are refused while there is still room to stop every market, and merges keep out of that room too.
+A witness keeps 1 KiB for each. It has no ledger, so owners tell it the number once a second (`core/node/earmark.go`).
+
+Another program can still take the reserve at a stroke.
 
 ## Test
-`TestStoppingManyMarketsLeavesTheReserveForSuspensions`, which is expected to fail.
+`TestStoppingManyMarketsLeavesTheReserveForSuspensions`, with full regions and with a full witness. `TestAMergeKeepsOutOfTheRoomForStoppingMarkets`.
 
 ## Cost
-None yet.
+With 200,000 markets a disk is full up to 400 MB sooner, and a witness's 200 MB. A disk that is smaller than that takes no bets at all. Protocol 8 has a new item for the witness, whose reserve does not grow until that is in force.

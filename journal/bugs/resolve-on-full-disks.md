@@ -1,20 +1,31 @@
-# A key stays in doubt while the disks are full
+# A key stays in doubt once resolves have spent their part of a full disk
 
-**Open.** While no majority has room, a resolve that finds no record is refused, so its key stays in doubt until there is room.
+**Open.** While no majority has room, resolves that find no record may use a quarter of the reserve. After that they are refused, and their keys stay in doubt until there is room.
 
 ## How it showed
-With the disks of both regions under their reserve, `resolve` gets `resource_exhausted` for as long as that lasts. No answer is wrong.
+With the disks of both regions under their reserve, `resolve` got `resource_exhausted` for as long as that lasted. No answer was wrong.
 Such a resolve is refused too while the other region is alive but [4 s behind](resolves-are-refused.md), which has no marked test.
 
 ## Cause
-Such a resolve must write an aborted record, and the reserve is kept for suspensions and repairs.
+Such a resolve must write an aborted record. Every bet that is refused for want of disk is itself in doubt, so the keys to resolve have no bound.
 
 ## Fix
-None. A share of the reserve would only put it off: every bet that is refused for want of disk is itself in doubt, so the keys to resolve have no bound, and each needs a record.
-Ending it takes a final refusal that needs no record, which the protocol does not have.
+In part. Resolves may use the first quarter of the reserve's base (`storage/space`), which is 256 MiB on a disk of 10 GiB or more. At about 150 bytes each that is well over a million keys, far more than can be in flight
+when the disks fill. A node's heartbeat says whether it has that room, and an owner takes resolves while it and a majority in two sites do. The rule goes by the room that is left, so no change of owner renews it,
+and the room for [stopping the markets](many-markets-spend-the-reserve.md) lies beyond it. An owner cannot tell which keys were really in flight, so they are taken as they come.
+
+No way was found to end the rest:
+
+| Idea | Why not |
+| --- | --- |
+| Answer `aborted` with no record | A late copy of the bet would be accepted once there was room |
+| One record that aborts every key without one | A request id says nothing of when it was drawn, so that would abort every later bet too |
+| Answer with no record on a closed market | A late bet would get `rejected`, and a key would have two outcomes |
+
+It takes keys that carry a time or a number that the cluster gave out, which the API does not have.
 
 ## Test
-`TestAKeyIsResolvedOnFullDisks`, which is expected to fail.
+`TestEveryKeyIsResolvedOnFullDisks` is expected to fail. `TestAKeyIsResolvedOnFullDisks` and `TestResolvesHaveAPartOfTheReserveAndNoMore` pass.
 
 ## Cost
-None yet.
+Resolves can take a witness a sixteenth past its `witness_budget`. A heartbeat has a new value, in protocol 8, and until that is in force resolves are refused as before.

@@ -13,7 +13,7 @@ It waited for the disk in the bets' queue. And it was refused together with bets
 In the window, resolves now count only against each other, and bets make room for them. They have [their own queue for the disk](old-key-lookups-collapse.md), and in the SDK
 [their own retries](retry-budget-starves-suspensions.md). While a region lags they are refused a second later than bets.
 
-Resolves that alone are more than a shard can write are still refused in part, since each needs a record. [Full disks](resolve-on-full-disks.md) still refuse them.
+Resolves that alone are more than a shard can write are still refused in part, since each needs a record. [Full disks](resolve-on-full-disks.md) refuse them too, once they have spent their part of the reserve.
 
 ## Test
 `TestManyMarketsAndTokensDoNotKeepAResolveOut`, `TestWhatAnOwnerStillTakesWhileItRefusesBets`, `TestAFloodThatWaitsForTheDiskHoldsUpNoResolveOrSuspension`.

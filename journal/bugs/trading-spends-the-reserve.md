@@ -14,7 +14,7 @@ Every change of status was let into the reserve, so that an operator could stop 
 
 While the disks are full, an owner has a ration (`shard/space.go`). A change that stops a market is always taken. Each market's suspension may be renewed twice, so that `suspend --all` still ends.
 All other changes, reopens among them, share 1,024 for each shard. Beyond that they are `resource_exhausted`, as bets are. The ration starts afresh when bets are taken again.
-With [very many markets](many-markets-spend-the-reserve.md), even that is too much.
+The reserve [grows with the markets](many-markets-spend-the-reserve.md), so that it has room for all that.
 
 ## Test
 

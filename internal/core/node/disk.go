@@ -21,6 +21,8 @@ type Disk interface {
 	// Registry returns what SaveRegistry had last saved when the node started, or nil.
 	Registry() []byte
 	SaveRegistry([]byte) error
+	// Earmark says how many markets the reserve must have the room to stop. It never overlaps Inspect.
+	Earmark(markets int)
 	// Inspect is never called twice at once.
 	Inspect() DiskState
 	// Renew durably takes a new incarnation.
@@ -42,6 +44,8 @@ type DiskState struct {
 	Holes     []Hole
 	Failure   error // The node must stop now.
 	Postponed error // Only a restart can mend this, but it can wait for a good moment.
+	// RoomForResolves means that it may take the records of resolves, even if it is Full.
+	RoomForResolves bool
 	// LastingHoles means that the disk would be Verified, but for holes that no peer has filled for a long time.
 	LastingHoles bool
 }
@@ -83,6 +87,7 @@ type diskWatch struct {
 	inspecting, reclaiming   bool
 	copyJobs, round          int
 	inspections, heals, warn every
+	marketCounts             every
 }
 
 func newDiskWatch(disk Disk, j *jobs, out *Effects) diskWatch {
@@ -92,7 +97,10 @@ func newDiskWatch(disk Disk, j *jobs, out *Effects) diskWatch {
 // watchDisk connects the diskWatch to the replicas and the neighbours. It runs on every tick.
 func (n *Node) watchDisk() {
 	d := &n.disk
-	d.inspect(n.now.Mono)
+	d.inspect(n.now.Mono, n.liveMarkets())
+	if d.marketCounts.due(n.now.Mono, marketCountEvery) {
+		n.tellWitnessesOfMarkets()
+	}
 	// The status must not say that there is room once bets are refused for want of it.
 	n.reporter.stale = n.reporter.stale || d.state.Full != n.reporter.diskFull
 	for _, r := range n.replicas {
@@ -176,13 +184,17 @@ func (n *Node) reincarnate(incarnation topology.Incarnation) {
 	n.eachShard(func(s *shard.Shard) { s.Reincarnate(incarnation) })
 }
 
-func (d *diskWatch) inspect(now lease.Instant) {
+func (d *diskWatch) inspect(now lease.Instant, markets int) {
 	if d.inspecting || !d.inspections.dueOnBeat(now, inspectEvery) {
 		return
 	}
 	d.inspecting = true
 	var state DiskState
-	d.jobs.start(inspectLane, func() { state = d.disk.Inspect() }, func() {
+	run := func() {
+		d.disk.Earmark(markets)
+		state = d.disk.Inspect()
+	}
+	d.jobs.start(inspectLane, run, func() {
 		invariant.Must(state.Failure)
 		d.logSpace(&state, now)
 		d.state, d.inspecting = state, false

@@ -25,6 +25,7 @@ type fakeDisk struct {
 func (d *fakeDisk) Registry() []byte                     { return d.registry }
 func (d *fakeDisk) SaveRegistry(b []byte) error          { d.registry = b; return nil }
 func (d *fakeDisk) Inspect() DiskState                   { return d.state }
+func (d *fakeDisk) Earmark(int)                          {}
 func (d *fakeDisk) Reclaim() error                       { return nil }
 func (d *fakeDisk) Renew() (topology.Incarnation, error) { return 99, nil }
 

@@ -154,6 +154,7 @@ type Local struct {
 	LastSync         time.Duration
 	Idle             bool // The disk has had nothing to do for a while, so LastSync is not held against it.
 	Full, CatchingUp bool
+	RoomForResolves  bool
 }
 
 // Tick judges every peer and this node itself. Call it every few milliseconds. It returns the peers
@@ -178,6 +179,7 @@ func (v *View) Tick(local Local) (rerouted []*Peer) {
 	}
 	v.judgeShaky()
 	v.own.Full = local.Full
+	v.own.RoomForResolves = local.RoomForResolves
 	v.own.CatchingUp = local.CatchingUp
 	v.own.LastSync = local.LastSync
 	v.judgeSpeed(local.Idle)

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
@@ -36,6 +37,8 @@ type Condition struct {
 
 	Full       bool // Its disk is nearly full, or it is a witness that has spent its budget.
 	CatchingUp bool // Some replica of its own cannot vote yet, or is far behind.
+	// RoomForResolves means that it is Full, but has yet to spend the part of its reserve that is for resolves.
+	RoomForResolves bool
 }
 
 // ownDelay is the part of Delay that arises in the node itself.
@@ -87,11 +90,20 @@ func (m *Vitals) Confirm(p *Peer) {
 	}
 }
 
+// fullButForResolves is a third value of the boolean that says whether a disk is full.
+const fullButForResolves = 2
+
 // Append encodes m.
 func (m *Vitals) Append(b []byte) []byte {
 	b = wire.Word(wire.Uint(b, m.Mono), uint64(m.Wall))
 	b = wire.Uint(wire.Uint(b, m.Confirms[Control]), m.Confirms[Live])
-	b = wire.Bool(wire.Bool(wire.Bool(wire.Uint(b, m.Slow), m.Full), m.CatchingUp), m.Loaded)
+	b = wire.Uint(b, m.Slow)
+	if m.RoomForResolves {
+		b = wire.Uint(b, fullButForResolves)
+	} else {
+		b = wire.Bool(b, m.Full)
+	}
+	b = wire.Bool(wire.Bool(b, m.CatchingUp), m.Loaded)
 	b = appendDuration(appendDuration(appendDuration(b, m.Delay), m.SyncTime), m.TurnLateness)
 	b = wire.Uint(appendDuration(b, m.LastSync), len(m.Contacts))
 	for _, c := range m.Contacts {
@@ -105,8 +117,13 @@ func (m *Vitals) Append(b []byte) []byte {
 func ReadVitals(r *wire.Reader) Vitals {
 	m := Vitals{Mono: ReadInstant(r), Wall: ledger.Micros(r.Word())}
 	m.Confirms = [...]lease.Instant{ReadInstant(r), ReadInstant(r)}
+	slow := Cause(r.UintUpTo(uint64(SlowLinks)))
+	fullness := r.UintUpTo(fullButForResolves)
+	if fullness == fullButForResolves && protocol.Newest < protocol.RoomForResolves {
+		r.Fail()
+	}
 	m.Condition = Condition{
-		Slow: Cause(r.UintUpTo(uint64(SlowLinks))), Full: r.Bool(), CatchingUp: r.Bool(), Loaded: r.Bool(),
+		Slow: slow, Full: fullness != 0, RoomForResolves: fullness == fullButForResolves, CatchingUp: r.Bool(), Loaded: r.Bool(),
 		Delay: readDuration(r), SyncTime: readDuration(r), TurnLateness: readDuration(r), LastSync: readDuration(r),
 	}
 	for range r.Count() {

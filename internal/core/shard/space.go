@@ -10,7 +10,7 @@ import (
 
 // whyFull explains why the owner must refuse bets for lack of disk, or is empty.
 func (f *followers) whyFull() string {
-	if witness := f.witnessFull(); witness != 0 {
+	if witness := f.witnessFull(f.noRoomForBets); witness != 0 {
 		return fmt.Sprintf("%v has spent its disk budget: bring the missing replicas back, or give it more disk and raise witness_budget", witness)
 	}
 	if node := f.neededAndFull(); node != 0 {
@@ -19,12 +19,25 @@ func (f *followers) whyFull() string {
 	return ""
 }
 
+func (f *followers) noRoomForBets(n topology.NodeID) bool { return f.group.node(n).Full }
+
+func (f *followers) noRoomForResolves(n topology.NodeID) bool {
+	return f.noRoomForBets(n) && !f.group.node(n).RoomForResolves
+}
+
+// haveRoomForResolves is asked once bets are refused for lack of disk. The owner itself must
+// have room, since it cannot hand over to a replica that is full.
+func (f *followers) haveRoomForResolves() bool {
+	full := f.noRoomForResolves
+	return !full(f.cfg.Self) && f.witnessFull(full) == 0 && f.enoughHaveRoom(full)
+}
+
 // witnessFull returns a witness that has spent its disk budget, if this shard's
 // entries would pile up there.
-func (f *followers) witnessFull() topology.NodeID {
+func (f *followers) witnessFull(full func(topology.NodeID) bool) topology.NodeID {
 	keeps := func(n topology.NodeID) bool { return n.Site().IsRegion() && f.healthy(n) }
 	for _, p := range f.group.peers {
-		if f.group.node(p.node).Full && p.node.Site() == topology.Witness && f.group.answering(p) && !f.group.members.Majority(keeps) {
+		if full(p.node) && p.node.Site() == topology.Witness && f.group.answering(p) && !f.group.members.Majority(keeps) {
 			return p.node
 		}
 	}
@@ -34,11 +47,12 @@ func (f *followers) witnessFull() topology.NodeID {
 // neededAndFull returns a replica in a region whose disk is full, if the shard
 // cannot release entries without such replicas.
 func (f *followers) neededAndFull() topology.NodeID {
-	if f.group.node(f.cfg.Self).Full && !(f.replaceable() && f.enoughHaveRoom()) {
+	full := f.noRoomForBets
+	if full(f.cfg.Self) && !(f.replaceable() && f.enoughHaveRoom(full)) {
 		return f.cfg.Self
 	}
 	for _, p := range f.group.peers {
-		if f.group.node(p.node).Full && p.node.Site().IsRegion() && f.group.members.IsVoter(p.node) && f.group.answering(p) && !f.enoughHaveRoom() {
+		if full(p.node) && p.node.Site().IsRegion() && f.group.members.IsVoter(p.node) && f.group.answering(p) && !f.enoughHaveRoom(full) {
 			return p.node
 		}
 	}
@@ -47,8 +61,8 @@ func (f *followers) neededAndFull() topology.NodeID {
 
 // enoughHaveRoom reports whether the healthy voters with room make a majority, and
 // include a second site.
-func (f *followers) enoughHaveRoom() bool {
-	hasRoom := func(n topology.NodeID) bool { return f.healthy(n) && !f.group.node(n).Full }
+func (f *followers) enoughHaveRoom(full func(topology.NodeID) bool) bool {
+	hasRoom := func(n topology.NodeID) bool { return f.healthy(n) && !full(n) }
 	noSecondCopy := func(n topology.NodeID) bool {
 		return !hasRoom(n) || n.Site() == f.cfg.Self.Site() || n.Site() == topology.Witness && f.cfg.StandInAfter == 0
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // The seeds and the matrix bet too lightly to fill a window's spare seats. These loads do fill them.
@@ -68,9 +67,6 @@ func TestOneElectionIsEnoughUnderLoadWithADistantWitness(t *testing.T) {
 }
 
 func TestAKeyIsResolvedOnFullDisks(t *testing.T) {
-	if knownissue.StillFails(t, "resolve-on-full-disks", "in-doubt: overloaded") {
-		return
-	}
 	s := &story{T: t}
 	said := s.play("cluster 2+2+1\nfill north,south\nrun 1s\nbet in-doubt at north-1\nrun 10s\nresolve in-doubt at north-1")
 	if !strings.Contains(said, "aborted") {

@@ -59,53 +59,122 @@ func TestIdleChangesOfStatusLeaveTheReserveForSuspensions(t *testing.T) {
 	}
 }
 
-// Each market has a ration of its own, and there may be far more markets than the reserve has room for.
+// Each market has a ration of its own, so the reserve must grow with them. A witness has to be told how many there are.
 func TestStoppingManyMarketsLeavesTheReserveForSuspensions(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it plays minutes of a whole cluster")
-	}
-	if knownissue.StillFails(t, "many-markets-spend-the-reserve", "a suspension is undecided") {
-		return
-	}
-	const markets, batch = 15_000, 500
-	c := newDiskCluster(t, 2, index.Tuning{CheckpointWork: 1 << 12})
-	c.markets = 2 * markets
-	for _, n := range c.nodes {
-		n.kill()
-		n.start()
-	}
-	north := c.nodes[0]
-	north.accept(creationOf("north.derby"))
-	onEveryMarket := func(request func(market string) ledger.Request) {
-		for first := 0; first < markets; first += batch {
-			var requests []ledger.Request
-			for i := range batch {
-				requests = append(requests, request(fmt.Sprint("north.m", first+i)))
+	for name, fill := range map[string]func(*diskCluster){
+		"the regions are full": (*diskCluster).fillTheRegions,
+		"the witness is full, and stands in": func(c *diskCluster) {
+			c.nodes[2].kill()
+			c.nodes[3].kill()
+			c.run(5 * time.Second)
+			c.fill(c.nodes[4:])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const markets, batch = 15_000, 500
+			c := newDiskCluster(t, 2, index.Tuning{CheckpointWork: 1 << 12})
+			c.markets = 2 * markets
+			for _, n := range c.nodes {
+				n.kill()
+				n.start()
 			}
-			if north.ask(requests...)[batch-1].Code.Undecided() {
-				return
+			north := c.nodes[0]
+			north.accept(creationOf("north.derby"))
+			onEveryMarket := func(what string, request func(market string) ledger.Request) {
+				for first := 0; first < markets; first += batch {
+					var requests []ledger.Request
+					for i := range batch {
+						requests = append(requests, request(fmt.Sprint("north.m", first+i)))
+					}
+					if a := north.ask(requests...)[batch-1]; a.Code.Undecided() {
+						t.Errorf("%s stopped at market %d: %s", what, first, a.Detail)
+						return
+					}
+				}
 			}
-		}
-	}
-	onEveryMarket(creationOf)
-	c.fillTheRegions()
-	for pass := range 3 {
-		onEveryMarket(func(market string) ledger.Request { return suspensionOf(market, fmt.Sprintf("%060d", pass)) })
-	}
-	c.run(10 * time.Second)
-	if a := north.insist(30*time.Second, suspensionOf("north.derby", "goal")); a.Code != shard.OK {
-		t.Errorf("a suspension is undecided for 30 s: %s", a.Detail)
+			onEveryMarket("the creations", creationOf)
+			fill(c)
+			if a := north.insist(0, betOn("north.derby", 1)); a.Code != shard.Overloaded {
+				t.Fatalf("a bet on full disks got %+v", a)
+			}
+			north.resolveUntilRefused("north.derby")
+			for pass := range 3 {
+				onEveryMarket("the suspensions", func(market string) ledger.Request { return suspensionOf(market, fmt.Sprintf("%060d", pass)) })
+			}
+			c.run(10 * time.Second)
+			if a := north.insist(30*time.Second, suspensionOf("north.derby", "goal")); a.Code != shard.OK {
+				t.Errorf("a suspension is undecided for 30 s: %s", a.Detail)
+			}
+		})
 	}
 }
 
-// fillTheRegions gives each of their disks 64 MiB, of which just under the reserve is free.
-func (c *diskCluster) fillTheRegions() {
+func TestResolvesHaveAPartOfTheReserveAndNoMore(t *testing.T) {
+	c := newDiskCluster(t, 2, index.Tuning{CheckpointWork: 1 << 12})
+	north := c.nodes[0]
+	north.accept(creationOf("north.derby"))
+	c.fillTheRegions()
+	if resolved := north.resolveUntilRefused("north.derby"); resolved < 5000 {
+		t.Errorf("only %d keys were resolved", resolved)
+	}
+	c.run(10 * time.Second)
+	for _, n := range c.nodes {
+		if state := n.Disk.Inspect(); state.Exhausted || n.boots > 1 {
+			t.Errorf("%v has %d bytes left, and has booted %d times", n.id, state.FreeBytes, n.boots)
+		}
+	}
+	north.accept(suspensionOf("north.derby", "goal"))
+}
+
+// Every bet that is refused is in doubt too, so the keys to resolve have no bound.
+func TestEveryKeyIsResolvedOnFullDisks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it plays minutes of a whole cluster")
+	}
+	if knownissue.StillFails(t, "resolve-on-full-disks", "a key stays in doubt") {
+		return
+	}
+	c := newDiskCluster(t, 2, index.Tuning{CheckpointWork: 1 << 12})
+	north := c.nodes[0]
+	north.accept(creationOf("north.derby"))
+	c.fillTheRegions()
+	resolved := north.resolveUntilRefused("north.derby")
+	if a := north.insist(10*time.Second, resolveOf("north.derby", "one-more")); a.Code != shard.OK {
+		t.Errorf("after %d others, a key stays in doubt: %s", resolved, a.Detail)
+	}
+}
+
+func resolveOf(market string, id any) ledger.Request {
+	return ledger.Request{Op: ledger.Resolve, Key: betOn(market, id).Key}
+}
+
+// resolveUntilRefused resolves new keys, at 25,000 a second or less, and returns how many were aborted.
+func (n *diskNode) resolveUntilRefused(market string) (resolved int) {
+	const batch, most = 250, 200_000
+	for ; resolved < most; resolved += batch {
+		var flood []ledger.Request
+		for i := range batch {
+			flood = append(flood, resolveOf(market, fmt.Sprintf("%060d", resolved+i)))
+		}
+		if n.ask(flood...)[batch-1].Record.Outcome != ledger.Aborted {
+			break
+		}
+		n.c.run(10 * time.Millisecond)
+	}
+	return resolved
+}
+
+func (c *diskCluster) fillTheRegions() { c.fill(c.nodes[:len(c.nodes)-1]) }
+
+// fill gives each node's disk 64 MiB, of which just under the reserve is free.
+func (c *diskCluster) fill(nodes []*diskNode) {
 	const size = 64 << 20
-	for _, n := range c.nodes[:len(c.nodes)-1] {
+	for _, n := range nodes {
 		n.fs.SetCapacity(size)
 		filler, err := n.fs.Create("/filler")
 		c.must(err)
-		_, err = filler.Write(make([]byte, n.Disk.disk.Space().Free-size*9/100))
+		room := n.Disk.disk.Space()
+		_, err = filler.Write(make([]byte, room.Free-(room.Reserve()-size/100)))
 		c.must(err)
 	}
 	c.run(5 * time.Second)

@@ -33,6 +33,9 @@ type StorageOptions struct {
 	IndexTuning index.Tuning
 }
 
+// Resolves may take a witness past its budget by one part in resolveShare.
+const resolveShare = 16
+
 // Storage is a node's log and index. It implements node.Disk.
 type Storage struct {
 	dir     string
@@ -126,6 +129,16 @@ func (s *Storage) Mark() (topology.Incarnation, topology.Mark) {
 	return s.disk.Incarnation(), s.disk.Mark()
 }
 
+// Earmark implements node.Disk.
+func (s *Storage) Earmark(markets int) {
+	if s.indexes == nil {
+		s.disk.Earmark(int64(markets) / 2) // With no index, a market takes half the room.
+		return
+	}
+	s.disk.Earmark(int64(markets))
+	s.indexes.Earmark(int64(markets))
+}
+
 // Inspect implements node.Disk.
 func (s *Storage) Inspect() node.DiskState {
 	state := node.DiskState{BootMark: s.disk.BootMark(), Failure: s.disk.Failure()}
@@ -156,7 +169,9 @@ func (s *Storage) describeSpace(free space.Space, state *node.DiskState) {
 	s.level = free.Fullness(s.level)
 	state.FreeBytes, state.SizeBytes, state.ReserveBytes = free.Free, free.Size, free.Reserve()
 	state.Full, state.Exhausted = s.level >= space.Full, s.level == space.Exhausted
+	state.RoomForResolves = free.RoomForResolves()
 	if s.budget > 0 {
+		state.RoomForResolves = state.RoomForResolves && state.LogBytes < s.budget+s.budget/resolveShare
 		state.BudgetBytes = free.Budget(state.LogBytes, s.budget)
 		state.Full = state.Full || state.LogBytes >= state.BudgetBytes
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/storage/space"
 )
 
 // The pauses between steps. A step of a check reads one chunk: 256 KiB by default.
@@ -47,7 +46,7 @@ type scrubber struct {
 // merge has found damaged. Old keys are needed most after a failover, which is the
 // worst time to find them rotten. Calls must overlap neither each other nor Close.
 func (s *Store) Scrub() (pause time.Duration) {
-	s.room.Store(new(space.Of(s.FS, s.dir)))
+	s.room.Store(new(s.space()))
 	sc, shards := &s.scrubber, s.all()
 	for _, x := range shards {
 		sc.planRebuilds(x, x.maintain())

@@ -321,6 +321,23 @@ func TestAMergeWaitsForRoom(t *testing.T) {
 	}
 }
 
+// Otherwise the disk would be full, and refuse bets, for as long as the merge lasted.
+func TestAMergeKeepsOutOfTheRoomForStoppingMarkets(t *testing.T) {
+	r := newReplica(t)
+	for _, count := r.index.tier(0); count < mergeWidth-1; _, count = r.index.tier(0) {
+		r.grow(1)
+	}
+	r.fs.SetCapacity(10 * sizeOf(r.index.runs))
+	r.store.Earmark(1000)
+	r.scrubFor(time.Second)
+	for len(r.index.runs) == mergeWidth-1 {
+		r.grow(1)
+	}
+	if len(r.index.runs) != mergeWidth {
+		t.Fatalf("there are %d runs", len(r.index.runs))
+	}
+}
+
 func TestTheScrubKeepsToItsPace(t *testing.T) {
 	r, read := newReplica(t), 0
 	r.grow(900)

@@ -34,6 +34,7 @@ type Store struct {
 	sorter sorter // Only the first queue uses it.
 
 	room     atomic.Pointer[space.Space] // As of the last Scrub.
+	markets  atomic.Int64                // See Earmark.
 	scrubber scrubber
 
 	filterRoom atomic.Int64 // What the ledgers have left of Tuning.FilterBytes.
@@ -78,6 +79,11 @@ func (s *Store) Shard(id topology.ShardID, stored shard.Stored, log shard.Log) (
 	s.shards = append(s.shards, x)
 	return x, nil
 }
+
+// Earmark keeps merges out of the part of the reserve that so many markets add, since they would stop the bets.
+func (s *Store) Earmark(markets int64) { s.markets.Store(markets) }
+
+func (s *Store) space() space.Space { return space.Of(s.FS, s.dir).With(s.markets.Load()) }
 
 // Close finishes the checkpoints under way, and abandons the merges. No ledger may be
 // in use, but its jobs may: they either finish or fail with fs.ErrClosed.

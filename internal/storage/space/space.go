@@ -3,21 +3,30 @@ package space
 
 import "github.com/kestrel-odds/homeward/internal/storage/files"
 
-// maxReserve caps the reserve of a large disk. It is several seconds of writing
+// maxReserve caps the base of the reserve of a large disk. It is several seconds of writing
 // at full speed, and a node looks at its free space many times a second.
 const maxReserve = 1 << 30
+
+// marketBytes is the room that it takes to stop one market: a suspension, two renewals and a
+// closing, each with the longest ids and in an entry of its own, and what they add to the index.
+const marketBytes = 2 << 10
 
 // Space is the room on the file system of a data directory, in bytes. The zero
 // value stands for a file system that cannot say, and is never short of room.
 //
-// The last part of a disk is its reserve, which bets may not use:
+// The last part of a disk is its reserve, which bets may not use. That is a base, and an earmark
+// which grows with the markets:
 //
-//	free < reserve      Full: the node asks for no more bets
-//	free < reserve / 2  Exhausted: it takes no entries at all
+//	free < earmark + base        Full: the node asks for no more bets
+//	free < earmark + base * 3/4  nor for resolves
+//	free < base / 2              Exhausted: it takes no entries at all
 //
-// The first half of the reserve is for bets that were in flight, elections and
-// suspensions. The second is for the node's own state, the index and repairs.
-type Space struct{ Free, Size int64 }
+// So the first quarter of the base is for the bets that were in flight and the keys in doubt. The earmark and the
+// second quarter are for suspensions and elections. The rest is for the node's own state, the index and repairs.
+type Space struct {
+	Free, Size int64
+	Markets    int64 // That are open or suspended.
+}
 
 // Of asks the file system that holds path. If that cannot say, the next write will fail anyway.
 func Of(fs files.FS, path string) Space {
@@ -28,8 +37,23 @@ func Of(fs files.FS, path string) Space {
 	return Space{Free: int64(free), Size: int64(size)}
 }
 
-// Reserve is a tenth of the disk, up to maxReserve.
-func (s Space) Reserve() int64 { return min(s.Size/10, maxReserve) }
+// With returns the same room, on a disk that has so many markets to allow for.
+func (s Space) With(markets int64) Space {
+	if s.Size != 0 {
+		s.Markets = markets
+	}
+	return s
+}
+
+// Reserve is the room that bets may not use.
+func (s Space) Reserve() int64 { return s.base() + s.Markets*marketBytes }
+
+// base is a tenth of the disk, up to maxReserve.
+func (s Space) base() int64 { return min(s.Size/10, maxReserve) }
+
+// RoomForResolves reports whether the keys in doubt may still be given records. There is
+// no bound on those, so they must stop short of the room that suspensions need.
+func (s Space) RoomForResolves() bool { return s.Free >= s.Reserve()-s.base()/4 }
 
 // NearlyFull reports whether it is time to delete what can be done without.
 func (s Space) NearlyFull() bool { return s.Free < 2*s.Reserve() }
@@ -37,12 +61,12 @@ func (s Space) NearlyFull() bool { return s.Free < 2*s.Reserve() }
 // Affords reports whether optional work, such as a merge, may take this much room for
 // a while. It may not make the disk Full, unless it is small beside the reserve.
 func (s Space) Affords(bytes int64) bool {
-	return s.Free-bytes >= s.Reserve() || bytes <= s.Reserve()/8 && s.Fits(bytes) || s.Size == 0
+	return s.Free-bytes >= s.Reserve() || bytes <= s.base()/8 && s.Fits(bytes) || s.Size == 0
 }
 
 // Fits reports whether a repair may take this much room for a while. It leaves
 // enough for the node's own state.
-func (s Space) Fits(bytes int64) bool { return s.Free-bytes >= s.Reserve()/4 || s.Size == 0 }
+func (s Space) Fits(bytes int64) bool { return s.Free-bytes >= s.base()/4 || s.Size == 0 }
 
 // Fullness says how short of room a disk is. Higher is worse.
 type Fullness uint8
@@ -60,14 +84,14 @@ const (
 func (s Space) Fullness(before Fullness) Fullness {
 	level := func(free int64) Fullness {
 		switch {
-		case free < s.Reserve()/2:
+		case free < s.base()/2:
 			return Exhausted
 		case free < s.Reserve():
 			return Full
 		}
 		return Roomy
 	}
-	return max(level(s.Free), min(before, level(s.Free-s.Reserve()/8)))
+	return max(level(s.Free), min(before, level(s.Free-s.base()/8)))
 }
 
 // Budget returns how large a log that now takes used bytes may grow: up to limit,

@@ -38,7 +38,8 @@ type Disk struct {
 	tasks    *background.Group
 	scrubber *background.Job // Of the small files. The log has its own.
 
-	damage atomic.Pointer[error] // The first that was given up on since Open.
+	damage  atomic.Pointer[error] // The first that was given up on since Open.
+	markets atomic.Int64          // See Earmark.
 
 	identityMu sync.Mutex // Held while the identity is being replaced.
 	identity   atomic.Pointer[identity]
@@ -135,7 +136,10 @@ func (d *Disk) Failure() error {
 func (d *Disk) LogBytes() int64 { return d.log.Bytes() }
 
 // Space returns the room on the directory's file system.
-func (d *Disk) Space() space.Space { return space.Of(d.dir.fs, d.dir.path) }
+func (d *Disk) Space() space.Space { return space.Of(d.dir.fs, d.dir.path).With(d.markets.Load()) }
+
+// Earmark says how many markets the reserve must allow for.
+func (d *Disk) Earmark(markets int64) { d.markets.Store(markets) }
 
 // IndexDir names the directory for data derived from the log. It may not exist
 // yet, and a repair of the whole disk erases it.
