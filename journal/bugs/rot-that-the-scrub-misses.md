@@ -22,7 +22,7 @@ The mark file is synced before it is read. A bad segment that holds nothing is l
 
 Dropping the pages before each pass would have taken them from lookups too. A marker file for each healing in place would have covered one way of the four.
 
-At first a node never counted as a copy on a file system that takes `O_DIRECT` and then fails every read, as one that passes a folder through FUSE did. A first read now finds that out (`TestOnlyAFileSystemThatRefusesDirectReadsIsReadThroughTheCache`).
+At first a node never counted as a copy on a file system that takes `O_DIRECT` and then fails every read, as one that passes a folder through FUSE did. A probe of the first block was not enough, since that block may be in the cache. Now any read that is refused opens the file again without the flag (`TestOnlyAFileSystemThatRefusesDirectReadsIsReadThroughTheCache`).
 
 The index is still scrubbed through the cache. It is no copy of anything, and a page that is found bad later is rebuilt then, from a log that has been read from the disk. Until then lookups get the sound page in the cache. A file system without `O_DIRECT` is read as before.
 

@@ -21,28 +21,18 @@ func (fs osFS) OpenUncached(path string) (File, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	direct := &directFile{osFile: osFile{f}}
-	if refusesDirectReads(direct) {
-		_ = f.Close() // It was only read.
-		return fs.Open(path)
-	}
-	return direct, nil
-}
-
-// refusesDirectReads finds a file system that takes the flag and then fails every read, as one in user space may.
-// Any other error is left to the caller's own read, since it may be damage.
-func refusesDirectReads(f io.ReaderAt) bool {
-	_, err := f.ReadAt(make([]byte, 1), 0)
-	return errors.Is(err, unix.EINVAL)
+	return &directFile{osFile: osFile{f}, pread: unix.Pread}, nil
 }
 
 // directFile reads whole blocks into a buffer of its own, so that its callers need align nothing.
 type directFile struct {
 	osFile
 	position int64 // Of Read.
+	pread    func(fd int, b []byte, offset int64) (int, error)
 
 	mu     sync.Mutex
 	buffer []byte
+	cached *os.File // The same file, opened again once a direct read has been refused.
 }
 
 func (f *directFile) Read(b []byte) (int, error) {
@@ -54,12 +44,39 @@ func (f *directFile) Read(b []byte) (int, error) {
 // WriteTo hides that of os.File, which would make unaligned reads.
 func (f *directFile) WriteTo(w io.Writer) (int64, error) { return io.Copy(w, struct{ io.Reader }{f}) }
 
-func (f *directFile) ReadAt(b []byte, offset int64) (int, error) {
+// ReadAt goes back to the cache if a read is refused: the disk's blocks may be larger than directAlignment, and
+// a file system in user space may take the flag and then fail reads. Clearing the flag would not do, since such
+// a one keeps that of the open. Any other error is left to the caller, since it may be damage.
+func (f *directFile) ReadAt(b []byte, offset int64) (n int, err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if f.cached == nil {
+		if n, err = f.readDirect(b, offset); !errors.Is(err, unix.EINVAL) {
+			return n, err
+		}
+		if f.cached, err = os.Open(f.Name()); err != nil {
+			return 0, err
+		}
+	}
+	return f.cached.ReadAt(b, offset)
+}
+
+func (f *directFile) Close() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.cached != nil {
+		_ = f.cached.Close() // It was only read.
+	}
+	return f.osFile.Close()
+}
+
+func (f *directFile) readDirect(b []byte, offset int64) (int, error) {
 	skip := int(offset % directAlignment)
 	blocks := f.aligned((skip + len(b) + directAlignment - 1) / directAlignment * directAlignment)
-	got, err := f.pread(blocks, offset-int64(skip))
+	got, err := f.pread(int(f.Fd()), blocks, offset-int64(skip))
+	for err == unix.EINTR {
+		got, err = f.pread(int(f.Fd()), blocks, offset-int64(skip))
+	}
 	if err != nil {
 		return 0, pathError("read", f.Name(), err)
 	}
@@ -68,20 +85,6 @@ func (f *directFile) ReadAt(b []byte, offset int64) (int, error) {
 		return n, io.EOF
 	}
 	return n, nil
-}
-
-// pread goes back to the cache if the disk's blocks are larger than directAlignment.
-func (f *directFile) pread(b []byte, offset int64) (int, error) {
-	n, err := unix.Pread(int(f.Fd()), b, offset)
-	if err == unix.EINVAL {
-		if _, err = unix.FcntlInt(f.Fd(), unix.F_SETFL, 0); err == nil {
-			n, err = unix.Pread(int(f.Fd()), b, offset)
-		}
-	}
-	for err == unix.EINTR {
-		n, err = unix.Pread(int(f.Fd()), b, offset)
-	}
-	return n, err
 }
 
 func (f *directFile) aligned(size int) []byte {

@@ -2,6 +2,7 @@ package files
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -37,14 +38,26 @@ func TestAnUncachedFileReadsAtAnyOffset(t *testing.T) {
 	}
 }
 
-type failingReader struct{ err error }
-
-func (r failingReader) ReadAt([]byte, int64) (int, error) { return 0, pathError("read", "f", r.err) }
-
+// The first block may be in the cache, so that it is no guide to the rest.
 func TestOnlyAFileSystemThatRefusesDirectReadsIsReadThroughTheCache(t *testing.T) {
-	for err, want := range map[error]bool{syscall.EINVAL: true, syscall.EIO: false} {
-		if got := refusesDirectReads(failingReader{err}); got != want {
-			t.Errorf("after %v, it goes back to the cache: %v", err, got)
+	path, data := filepath.Join(t.TempDir(), "file"), bytes.Repeat([]byte("sound"), directAlignment)
+	if err := os.WriteFile(path, data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for failure, want := range map[error]error{syscall.EINVAL: nil, syscall.EIO: syscall.EIO} {
+		plain, err := os.Open(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		f := &directFile{osFile: osFile{plain}, pread: func(fd int, b []byte, offset int64) (int, error) {
+			if offset > 0 {
+				return 0, failure
+			}
+			return syscall.Pread(fd, b, offset)
+		}}
+		defer f.Close()
+		if got, err := io.ReadAll(f); !errors.Is(err, want) || err == nil && !bytes.Equal(got, data) {
+			t.Errorf("after %v, it read %d bytes of %d, with error %v", failure, len(got), len(data), err)
 		}
 	}
 }
