@@ -35,6 +35,22 @@ func TestRotInAStoppedNodesNewestSegmentCostsOnlyItsEntry(t *testing.T) {
 	if knownissue.StillFails(t, "rot-costs-more-than-its-entry", "gave up its later entries") {
 		return
 	}
+	rotInTheNewestSegment(t, (*diskNode).kill)
+}
+
+func TestRotAfterAnOrderlyStopCostsOnlyItsEntry(t *testing.T) {
+	south := rotInTheNewestSegment(t, func(n *diskNode) {
+		n.accept(betOn("south.oaks", "a-later-bet")) // With it, the node saves that the others are committed.
+		n.c.must(n.Close())
+		n.Host = nil
+	})
+	south.c.run(5 * time.Second)
+	if state := south.Disk.Inspect(); state.Found != "intact" || !state.Verified {
+		t.Errorf("its disk was %s, and has the holes %v", state.Found, state.Holes)
+	}
+}
+
+func rotInTheNewestSegment(t *testing.T, stop func(*diskNode)) *diskNode {
 	c := newDiskCluster(t, 1, index.Tuning{})
 	south := c.nodes[1]
 	south.accept(creationOf("south.oaks"))
@@ -43,7 +59,7 @@ func TestRotInAStoppedNodesNewestSegmentCostsOnlyItsEntry(t *testing.T) {
 		south.accept(betOn("south.oaks", i))
 	}
 	c.run(5 * time.Second)
-	south.kill()
+	stop(south)
 	south.rot("the-rotten-bet")
 	south.start()
 	for _, replica := range south.Status().Replicas {
@@ -51,6 +67,7 @@ func TestRotInAStoppedNodesNewestSegmentCostsOnlyItsEntry(t *testing.T) {
 			t.Errorf("for one bad bit, the node gave up its later entries of %v", replica.Shard)
 		}
 	}
+	return south
 }
 
 func TestRotInAStoppedNodesLastEntryCostsOnlyItsEntry(t *testing.T) {

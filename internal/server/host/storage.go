@@ -208,6 +208,9 @@ func (s *Storage) close(cause error) error {
 	if errors.Is(cause, shard.ErrTwoLedgers) {
 		errs = append(errs, s.disk.Hold(cause))
 	}
+	if cause == nil {
+		s.disk.Rest()
+	}
 	errs = append(errs, s.disk.Close())
 	if errors.Is(cause, shard.ErrDiverged) {
 		errs = append(errs, store.SetAside(s.dir, s.options))

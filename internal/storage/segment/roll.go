@@ -71,6 +71,10 @@ type previousTail struct {
 	unneeded []uint64 // The segments that the new manifest leaves out.
 }
 
+// Finalize gives every entry so far a place in a footer. Without one, Open cannot find the frames
+// that follow a bad one, so rot in the tail of a log that is closed costs all that came after it.
+func (l *Log) Finalize() error { return l.roll() }
+
 // roll replaces the tail and finalizes it at once, whether or not that is due.
 func (l *Log) roll() error {
 	l.rollMu.Lock()

@@ -180,6 +180,18 @@ func (d *Disk) GiveUp(cause error) {
 	d.damage.CompareAndSwap(nil, &cause)
 }
 
+// Rest is for a disk that may lie closed for long, where nothing scrubs it. It finishes the writes that are
+// queued, takes no more, and leaves the log so that rot in an entry costs only that entry. Only Close may follow.
+func (d *Disk) Rest() {
+	d.queue.close()
+	if d.Failure() != nil || !d.Space().Fits(0) {
+		return
+	}
+	if err := d.log.Finalize(); err != nil { // To the next Open, that is a crash during a roll.
+		d.logger.Warn("cannot finalize the newest segment", "err", err)
+	}
+}
+
 // Close finishes the writes that are queued, and releases the directory. It
 // must not be called from a write's done.
 func (d *Disk) Close() error {
