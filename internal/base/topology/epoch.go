@@ -36,6 +36,11 @@ func RecoveryBetween(earlier, later Epoch) bool {
 // firstLossyEra is the lowest that a restore, or a recovery that accepts loss, can draw. Other recoveries reach it too, but it takes nine or more.
 const firstLossyEra = Eras / 512
 
+// LossBetween is RecoveryBetween for a restore, or a recovery that accepts loss. Any other keeps every committed entry.
+func LossBetween(earlier, later Epoch) bool {
+	return RecoveryBetween(earlier, later) && later.Era() >= firstLossyEra
+}
+
 // VersionFloor returns the number that a market's version must pass when it changes in this epoch. Records that were
 // given up had versions too, and a delayed reopen that names one must match nothing. Each such era has a floor of
 // its own, far above those before it. A log that can have lost nothing has none.

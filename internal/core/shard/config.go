@@ -29,6 +29,8 @@ type Config struct {
 	MaxLiveMarkets int
 	// VersionsLeap reports whether every node can read a change whose version leaps. Nil means no.
 	VersionsLeap func() bool
+	// Landmarks reports whether every node can read a Landmark. Nil means no.
+	Landmarks func() bool
 }
 
 // atWitness reports whether this replica is a seat at the witness, which has no ledger.

@@ -85,17 +85,21 @@ func (f *following) noteRenewal(m *Renewal) { f.renewedUntil = f.now.Mono.Add(m.
 
 // accept takes a renewal of the present epoch.
 func (f *following) accept(owner *peer, m *Renewal) {
+	f.mustRecognise(m.Landmarks, Point{})
 	f.promise = f.promise.Extend(owner.node, owner.boot, f.raft.epoch, f.now.Mono.Add(m.Length))
 	f.owner = owner.node
 	f.open, f.serving = m.Open, m.Serving
 	f.renewedAt = f.now.Awake
 	f.learn(owner, m.Cursors)
 	f.onTrimPoint(owner, m.Trim)
+	f.learnLandmarks(m.Landmarks)
 }
 
 // onAppend takes entries of the present epoch, unless the disk has no room for them.
 func (f *following) onAppend(owner *peer, m *Append) (taken bool) {
+	f.mustRecognise(m.Landmarks, m.Prev)
 	f.onTrimPoint(owner, m.Trim)
+	f.learnLandmarks(m.Landmarks)
 	if f.saver.exhausted {
 		return false // To the owner this is a lost message, and it will ask again.
 	}

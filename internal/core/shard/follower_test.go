@@ -38,8 +38,9 @@ func TestAReplicaStopsRatherThanMixTwoHistories(t *testing.T) {
 			return &Append{Prev: Point{3, 1}, Entries: emptyEntries(2, 4, 4)}
 		},
 	} {
-		// Only after a recovery may it go on to give its own up.
-		for epoch, want := range map[topology.Epoch]error{2: ErrTwoLedgers, topology.Era(7).Start() + 1: ErrDiverged} {
+		// Only after a recovery that accepts loss may it go on to give its own up.
+		lossless, lossy := drawEra(0, 1, false).Start()+1, drawEra(0, 1, true).Start()+1
+		for epoch, want := range map[topology.Epoch]error{2: ErrTwoLedgers, lossless: ErrTwoLedgers, lossy: ErrDiverged} {
 			r := newSouthRig(t)
 			func() {
 				defer func() {

@@ -17,11 +17,12 @@ import (
 // The first byte of an entry's data says what it is. Raft opens each epoch with
 // an entry that has no data at all.
 const (
-	entryBatch   byte = iota + 1 // Records, in the ledger's format.
-	entryGrant                   // The epoch's Grant.
-	entryVouch                   // A node and its boot.
-	entryMembers                 // The members from here on.
-	entryOrigin                  // The backup that the log was restored from. Only ever the first.
+	entryBatch    byte = iota + 1 // Records, in the ledger's format.
+	entryGrant                    // The epoch's Grant.
+	entryVouch                    // A node and its boot.
+	entryMembers                  // The members from here on.
+	entryOrigin                   // The backup that the log was restored from. Only ever the first.
+	entryLandmark                 // A random number. See landmarks.go.
 )
 
 // Batch returns the entry's records, in the ledger's format, if it has any.
@@ -50,6 +51,8 @@ type replicaLog struct {
 	base   Point   // The log starts after this.
 	last   uint64  // Its last index.
 	epochs []Point // The first entry of each epoch. The oldest may lie before base.
+
+	landmarks Landmarks // Their Through is not kept up.
 
 	tail      fifo.Queue[*pb.Entry] // Ends at last.
 	tailBytes int
@@ -107,6 +110,7 @@ func (l *replicaLog) append(e *pb.Entry) {
 	if epoch := topology.Epoch(e.GetTerm()); len(l.epochs) == 0 || l.epochs[len(l.epochs)-1].Epoch != epoch {
 		l.epochs = append(l.epochs, Point{l.last, epoch})
 	}
+	l.landmarks = l.landmarks.with(l.last, e.Data)
 	l.tail.Push(e)
 	l.tailBytes += len(e.Data)
 }
@@ -120,6 +124,7 @@ func (l *replicaLog) truncate(last uint64) {
 		l.epochs = l.epochs[:len(l.epochs)-1]
 	}
 	l.control = slices.DeleteFunc(l.control, func(e Entry) bool { return e.Index > last })
+	l.landmarks = l.landmarks.upTo(last)
 	l.cuts++
 	l.last, l.written, l.synced = last, min(l.written, last), min(l.synced, last)
 }
@@ -135,7 +140,11 @@ func (l *replicaLog) forget(index uint64) {
 // restart empties the log, and carries on after base.
 func (l *replicaLog) restart(base Point) {
 	*l = replicaLog{disk: l.disk, cuts: l.cuts + 1, base: base, last: base.Index, written: base.Index, rebased: true, reset: true}
+	l.landmarks.From = base.Index
 }
+
+// setLandmarks is for a witness, which cannot find them in the entries that it has skipped.
+func (l *replicaLog) setLandmarks(ls Landmarks) { l.landmarks = ls.bounded() }
 
 // evict frees the memory of synced entries, preferring those up to done.
 func (l *replicaLog) evict(done, committed uint64) {
@@ -168,6 +177,7 @@ func (l *replicaLog) loadControlEntries(committed uint64) error {
 		l.mustHold(next, entries)
 		for _, e := range entries {
 			l.keepIfControl(e)
+			l.landmarks = l.landmarks.with(e.Index, e.Data)
 		}
 		next += uint64(len(entries))
 	}

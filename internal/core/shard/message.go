@@ -37,6 +37,8 @@ type Renewal struct {
 	Serving bool       // Its grant is released too, so its decisions can be answered.
 	Vouch   Vouch      // Zero unless the receiver is waiting to be vouched for.
 	Trim    *TrimPoint // For the witness only.
+	// Landmarks go with Trim, until the witness has compared them with its own.
+	Landmarks *Landmarks
 }
 
 // Vouch tells a restarted replica which entry vouches for its boot. It may then follow the
@@ -120,6 +122,8 @@ type Append struct {
 	// Bulk marks catch-up or a backlog, which uses a connection of its own so that it does not delay new
 	// bets. The flag is not encoded.
 	Bulk bool
+	// Landmarks go with it until the receiver has compared them with its own.
+	Landmarks *Landmarks
 }
 
 // Ack says that the sender has synced the owner's log up to Index. If Rejected, its log does

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
@@ -179,7 +180,7 @@ func (r *replicator) mustAgree(p Point) {
 
 // contradicted returns the error for an owner whose log lacks a committed entry.
 func (r *replicator) contradicted(committed Point) error {
-	if topology.RecoveryBetween(committed.Epoch, r.epoch) {
+	if topology.LossBetween(committed.Epoch, r.epoch) {
 		return ErrDiverged
 	}
 	return fmt.Errorf("%w: the owner of %v in epoch %d lacks entry %d, of epoch %d", ErrTwoLedgers, r.cfg.Shard, r.epoch, committed.Index, committed.Epoch)
@@ -265,7 +266,12 @@ func (r *replicator) skipTo(from topology.NodeID, trim *TrimPoint) *Ack {
 		Index: new(trim.Index), Term: new(uint64(trim.Epoch)), ConfState: confState(trim.Members),
 	}}
 	invariant.Must(r.node.Step(&m.Message))
+	kept := Landmarks{From: trim.Index}
+	if r.log.point(r.committed).Epoch.Era() == trim.Epoch.Era() { // Or a recovery may have given them up.
+		kept.Known = r.log.landmarks.upTo(r.committed).Known
+	}
 	r.restartAt(trim)
+	r.log.setLandmarks(kept)
 	return r.settle()
 }
 
@@ -362,9 +368,12 @@ func (r *replicator) commit(e Entry) *quorum.Members {
 		return nil
 	}
 	switch body := wire.NewReader(e.Data[1:]); e.Data[0] {
-	case entryBatch, entryVouch, entryOrigin:
+	case entryBatch, entryVouch, entryOrigin, entryLandmark:
 	case entryGrant:
 		r.grant = readGrant(&body)
+		if body.Len() > 0 && protocol.Newest >= protocol.Landmarks {
+			body.Word() // It is a landmark too.
+		}
 		invariant.Must(body.Close())
 		r.saver.changeState()
 	case entryMembers:

@@ -22,6 +22,8 @@ type state struct {
 	// vouchedIncarnation is the disk's incarnation when the replica was last vouched for. If the
 	// disk has another now, the replica has lost data since.
 	vouchedIncarnation topology.Incarnation
+
+	landmarks *Landmarks // Those that are committed. It is nil if there are none, as older releases need.
 }
 
 const stateVersion = 1
@@ -30,7 +32,8 @@ func (st *state) encode() []byte {
 	b := wire.Uint(wire.Uint([]byte{stateVersion}, st.epoch), st.vote)
 	b = wire.Uint(wire.Uint(b, st.committed), st.inBoth)
 	b = wire.Uint(st.members.Append(b), st.membersAt)
-	return wire.Word(appendGrant(b, st.grant), st.vouchedIncarnation)
+	b = wire.Word(appendGrant(b, st.grant), st.vouchedIncarnation)
+	return appendLandmarks(b, st.landmarks)
 }
 
 func decodeState(b []byte) (state, error) {
@@ -43,6 +46,9 @@ func decodeState(b []byte) (state, error) {
 		committed: r.Uint(), inBoth: r.Uint(),
 		members: quorum.Read(&r), membersAt: r.Uint(),
 		grant: readGrant(&r), vouchedIncarnation: topology.Incarnation(r.Word()),
+	}
+	if r.Len() > 0 {
+		st.landmarks = readLandmarks(&r)
 	}
 	return st, r.Close()
 }
@@ -59,7 +65,12 @@ func (s Stored) Committed() uint64 {
 
 // state gathers what must be saved.
 func (p *parts) state() state {
+	var landmarks *Landmarks
+	if committed := p.log.landmarks.upTo(p.raft.committed); len(committed.Known) > 0 {
+		landmarks = new(committed)
+	}
 	return state{
+		landmarks:          landmarks,
 		epoch:              p.raft.epoch,
 		vote:               p.raft.votedFor,
 		committed:          p.raft.committed,

@@ -71,7 +71,7 @@ func (f *following) trimTo(index uint64) {
 // tellFormerSeat answers Shard.AskToTrim.
 func (f *followers) tellFormerSeat(node topology.NodeID) {
 	if trim := f.trimPoint(); trim != nil && node.Site() == topology.Witness {
-		f.out.send(node, &Append{Prev: trim.Point, Trim: trim})
+		f.out.send(node, &Append{Prev: trim.Point, Trim: trim, Landmarks: f.landmarksFor(new(progress))})
 	}
 }
 
