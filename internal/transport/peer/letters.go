@@ -18,8 +18,8 @@ import (
 // removal. So each member that dials an added node gives it a letter, which is a signed registry.Introduction.
 // The newcomer keeps those, and shows them in its own hellos. Until one has made it a peer, nothing else that it sends is read.
 
-// These keep a hello well within maxHandshakeBytes.
-const maxLetters, maxLetterBytes = 12, 2 << 10
+// This and registry.MaxLetters keep a hello within maxHandshakeBytes.
+const maxLetterBytes = 2 << 10
 
 // Introductions connects a Mesh's letters to its node. Any goroutine may call the functions.
 type Introductions struct {
@@ -35,6 +35,14 @@ type letter struct {
 	registry.Introduction
 	signer                 topology.NodeID
 	signature, certificate []byte
+}
+
+// Says implements registry.Letter.
+func (l letter) Says() (registry.Introduction, topology.NodeID) { return l.Introduction, l.signer }
+
+// same ignores the signature, which is never the same twice.
+func (l letter) same(other letter) bool {
+	return l.Introduction == other.Introduction && l.signer == other.signer && bytes.Equal(l.certificate, other.certificate)
 }
 
 // text is what is signed. Its prefix sets it apart from all that TLS signs with the same key.
@@ -55,7 +63,7 @@ func encodeLetters(letters ...letter) (b []byte) {
 
 // decodeLetters stops at the first that is malformed, or one too many.
 func decodeLetters(b []byte) (letters []letter) {
-	for r := wire.NewReader(b); r.Len() > 0 && len(letters) <= maxLetters; {
+	for r := wire.NewReader(b); r.Len() > 0 && len(letters) <= registry.MaxLetters; {
 		var l letter
 		l.Node = topology.NodeID(r.UintUpTo(math.MaxUint16))
 		l.PeerAddress = string(r.Bytes())
@@ -70,27 +78,22 @@ func decodeLetters(b []byte) (letters []letter) {
 	return letters
 }
 
-// letterbox holds the letters about this node, one from each signer.
+// letterbox holds the letters that introduce this node. See registry.Keep.
 type letterbox struct {
 	mu      sync.Mutex
-	letters []letter // Oldest first.
+	letters []letter
 
 	unsaved atomic.Bool
 	saving  sync.Mutex
 }
 
-// add reports whether the letter says anything new.
-func (box *letterbox) add(l letter) bool {
+// add reports whether the letter, or those that its signer showed, say anything new.
+func (box *letterbox) add(l letter, shown []letter, founders []topology.NodeID) bool {
 	box.mu.Lock()
 	defer box.mu.Unlock()
-	if slices.ContainsFunc(box.letters, func(kept letter) bool {
-		return kept.Introduction == l.Introduction && bytes.Equal(kept.certificate, l.certificate)
-	}) {
-		return false
-	}
-	box.letters = append(slices.DeleteFunc(box.letters, func(kept letter) bool { return kept.signer == l.signer }), l)
-	box.letters = box.letters[max(0, len(box.letters)-maxLetters):]
-	return true
+	before := box.letters
+	box.letters = registry.Keep(before, l, shown, founders)
+	return !slices.EqualFunc(before, box.letters, letter.same)
 }
 
 func (box *letterbox) encode() []byte {
@@ -142,25 +145,21 @@ func (m *Mesh) readLetters(theirs hello) {
 	if node.Registry == nil {
 		return
 	}
-	for _, l := range decodeLetters([]byte(theirs.letters)) {
-		switch {
-		case l.Node == theirs.node && m.believes(l):
-			node.Meet(l.Introduction)
-		case l.Node == m.opts.Self && l.signer == theirs.node && m.peer(l.signer) != nil:
-			m.keep(l)
-		}
+	letters := slices.DeleteFunc(decodeLetters([]byte(theirs.letters)), func(l letter) bool { return len(encodeLetters(l)) > maxLetterBytes })
+	for _, in := range registry.Believed(node.Registry(), m.opts.Self, theirs.node, letters, m.genuine) {
+		node.Meet(in)
+	}
+	if len(letters) > 0 && letters[0].Node == m.opts.Self && letters[0].signer == theirs.node && m.peer(theirs.node) != nil {
+		m.keep(letters[0], letters[1:])
 	}
 }
 
-// believes reports whether a letter is news, and was signed by a member whom this node trusts.
-func (m *Mesh) believes(l letter) bool {
-	r := m.opts.Introductions.Registry()
-	return r.IsNews(l.Introduction) && r.TakesWordOf(l.signer, m.opts.Self) &&
-		m.opts.Credentials.Verify(m.opts.Config.CertificateName(l.signer), l.text(), l.signature, l.certificate) == nil
+func (m *Mesh) genuine(l letter) bool {
+	return m.opts.Credentials.Verify(m.opts.Config.CertificateName(l.signer), l.text(), l.signature, l.certificate) == nil
 }
 
-func (m *Mesh) keep(l letter) {
-	if len(encodeLetters(l)) <= maxLetterBytes && m.letterbox.add(l) {
+func (m *Mesh) keep(l letter, shown []letter) {
+	if m.letterbox.add(l, shown, m.opts.Config.FounderIDs()) {
 		m.letterbox.unsaved.Store(true)
 		m.saveLetters()
 	}
