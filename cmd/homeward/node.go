@@ -82,6 +82,9 @@ nodes need no new file and no restart.`,
 		if err == nil {
 			err = o.Add(ctx, args[0], n.URL, n.PeerAddress)
 		}
+		if errors.Is(err, operate.ErrNameTaken) && *host != "" { // Or a node that is added from this folder would take the loser for the member.
+			err = errors.Join(err, unconfigureNode(f.clusterFlags, n.ID))
+		}
 		if dir, _, _ := f.configuration(); err == nil && devdir.Exists(dir) {
 			err = devdir.SetMember(dir, n, true)
 		}

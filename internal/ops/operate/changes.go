@@ -16,6 +16,12 @@ import (
 // ErrNoMember means that a node cannot be removed, because it was never added.
 var ErrNoMember = errors.New("it is not a member")
 
+// ErrNameTaken means that another command has added a node of that name, somewhere else.
+var ErrNameTaken = errors.New("the cluster turns this machine away")
+
+// nameTaken is how the registry says so.
+const nameTaken = "is already a member, at"
+
 // noSuchNode is how the registry refuses a name that it has never had.
 const noSuchNode = "the cluster has no node"
 
@@ -32,7 +38,7 @@ func (o Operator) Add(ctx context.Context, name, url, peerAddress string) error 
 	if err := o.awaitNewNode(ctx, name, url); err != nil {
 		return err
 	}
-	return o.change(ctx, func(ctx context.Context, nodes service) error {
+	err := o.change(ctx, func(ctx context.Context, nodes service) error {
 		_, err := nodes.AddNode(ctx, connect.NewRequest(&pb.AddNodeRequest{Name: name, Url: url, PeerAddress: peerAddress}))
 		return err
 	}, func(s *survey.Survey) string {
@@ -41,6 +47,10 @@ func (o Operator) Add(ctx context.Context, name, url, peerAddress string) error 
 		}
 		return cmp.Or(pendingPlacement(s), pendingOwnership(s, name))
 	})
+	if err != nil && strings.Contains(err.Error(), nameTaken) {
+		return fmt.Errorf("%w: %w", ErrNameTaken, err)
+	}
+	return err
 }
 
 func (o Operator) awaitNewNode(ctx context.Context, name, url string) error {

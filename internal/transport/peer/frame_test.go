@@ -44,7 +44,7 @@ func FuzzFrame(f *testing.F) {
 }
 
 func FuzzHello(f *testing.F) {
-	f.Add(hello{north, 42, protocol.Spoken(0), purpose{Bulk, 5, true}, settings{24, 2, 1}, "letters"}.encode())
+	f.Add(hello{north, 42, protocol.Spoken(0), purpose{Bulk, 5, true}, settings{24, 2, 1}, "letters", "there:1"}.encode())
 	f.Fuzz(func(t *testing.T, input []byte) {
 		first, err := readHello(bytes.NewReader(input), protocol.Spoken(0))
 		if err != nil {

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
 )
 
 func TestNodesNeedOneVersionInCommon(t *testing.T) {
@@ -76,4 +78,29 @@ func TestRaisingTheProtocolCutsOffAPeerThatIsTooOld(t *testing.T) {
 	raisedBy.Store(1)
 	p.eventually("South says why", s.logged("install a newer release here"))
 	p.eventually("South is cut off", func() bool { return !s.Send(north, Live, nil) })
+}
+
+// Another command has added south-1 first, at another address.
+func TestASecondMachineWithAMembersNameIsTurnedAway(t *testing.T) {
+	p := newPair(t, 0)
+	added := registry.Founding("", []topology.NodeID{north, witness}).
+		With(registry.Change{Kind: registry.NodeAdded, Node: registry.Node{ID: south, PeerAddress: "127.0.0.1:1"}})
+	member := p.start(north, 1, func(o *Options) {
+		o.Peers = map[topology.NodeID]string{south: "127.0.0.1:1"}
+		o.Introductions.Registry = func() *registry.Registry { return added }
+	})
+	twin := p.start(south, 2)
+	p.eventually("North says which to stop", func() bool {
+		twin.Send(north, Control, []byte("a vote"))
+		member.mu.Lock()
+		heard := len(member.received) > 0
+		member.mu.Unlock()
+		if heard {
+			t.Fatal("North took a frame from the twin")
+		}
+		return member.logged("that member is at 127.0.0.1:1: stop it")()
+	})
+
+	member.SetPeers(map[topology.NodeID]string{south: p.config.Nodes[1].PeerAddress})
+	p.reach(twin, member, Control, "once North's own file has moved it")
 }

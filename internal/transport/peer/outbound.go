@@ -143,6 +143,8 @@ func (o *outbound) handshake(tcp net.Conn, p purpose) (*conn, hello, error) {
 	c.measure = m.opts.measure
 	ours := m.hello(p)
 	ours.letters = m.lettersFor(o.to, p)
+	self, _ := m.opts.Config.Node(m.opts.Self)
+	ours.address = self.PeerAddress
 	theirs, err := m.exchangeHellos(c, ours)
 	if err != nil {
 		c.Close()
