@@ -9,7 +9,8 @@ In the check from outside, in its scenario `founders-return`.
 An empty disk knows only the founders, and here all of those had lost their data. The replica gave its advice before the owner had made it a learner, although its node already had a route to that owner.
 
 ## Fix
-A replica advises no recovery while its node knows of an owner. Nodes that hear nobody but each other cannot tell, and still say to start any node that is down first.
+A replica advises no recovery while its node knows of an owner. That left the moments before the add, in which they hear only each other.
+So it also advises none if every voter has an empty log, since no recovery goes on from that. It says to start or add nodes, or else to restore a backup.
 
 ## Test
 `TestFoundersThatReturnEmptyAskForNoRecoveryBesideAnOwner`.

@@ -131,6 +131,8 @@ func (o *outlook) waitingForVotes() string {
 	note("lost their data", amnesiac)
 	switch informed := o.knowsOfLaterVoters(); {
 	case o.group.ownerHeardOf: // No operator is needed. An empty disk, for one, takes the founders for the voters until that owner reaches it.
+	case o.allEmpty(): // Founders that wait to be added again look like this too.
+		why += "; none of them has anything to recover: start any nodes that are down or finish adding these, or else restore a backup"
 	case o.stranded() && (o.election.stuck(o.now.Awake) || o.election.permission.Given()):
 		why += "; no remaining replica has the entries before the witness's, so only recover --accept-loss can go on"
 	case o.outvotedByRecovery():
@@ -142,6 +144,17 @@ func (o *outlook) waitingForVotes() string {
 			strings.Join(amnesiac, ",")
 	}
 	return why
+}
+
+// allEmpty reports whether every voter has lost its data, and has nothing left of the log. No recovery goes on from that.
+func (o *outlook) allEmpty() bool {
+	return o.group.members.Everyone(func(n topology.NodeID) bool {
+		p := o.group.peer(n)
+		if p == o.group.self {
+			return o.trust.voter().Amnesiac() && o.log.last == 0
+		}
+		return o.group.polled(p) && p.standing.Amnesiac() && p.standing.End.Index == 0
+	})
 }
 
 // outvotedByRecovery reports whether this replica is in the way of an election by everyone: its epochs are too

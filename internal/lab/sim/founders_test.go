@@ -20,8 +20,7 @@ func TestFoundersThatReturnEmptyAskForNoRecoveryBesideAnOwner(t *testing.T) {
 	s.play("wipe " + founders + "\nstart " + founders + "\nrun 1s\nadd " + founders + " &")
 	for end := s.c.now + 3*time.Second; s.c.now < end; s.c.runFor(20 * ms) {
 		for _, n := range s.nodes(founders) {
-			hearsOwner := n.process.host.Status().Routes[0].Owner != 0
-			if waiting := statusOf(n).Waiting; hearsOwner && strings.Contains(waiting, "homeward recover") {
+			if waiting := statusOf(n).Waiting; strings.Contains(waiting, "homeward recover") {
 				t.Fatalf("%v says: %s", n.id, waiting)
 			}
 		}
