@@ -1046,6 +1046,12 @@ definitions:
         description: |-
           The shards whose replicas here have neither caught up nor retired since it started, even
           if they have moved away. Its disk may be an old one, so those do not have every copy.
+      removedNodes:
+        type: array
+        items:
+          type: string
+        description: The names of former members. A release that speaks no protocol
+          after 7 lists none.
       protocol:
         $ref: '#/definitions/Protocol'
   Grant:

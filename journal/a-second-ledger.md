@@ -93,6 +93,6 @@ could give them to nobody. With `--accept-loss` such a witness now gives up its 
 
 - Disks that are old without knowing it, in two sites at once. A former voter's disk counts until it has retired or been erased, and a removed node cannot retire.
 - In the review's case, `status` on the former voters asks for a recovery, and that would start the second ledger. Only the operator can know better.
-  The command helps: it refuses if `cluster.json` lists nodes that these have never heard of. With `--url` alone it cannot.
+  The command helps: it refuses if `cluster.json` lists nodes that these have never heard of. With [a file that is as old](bugs/an-old-file-recovers-former-voters.md) it cannot.
 - If every full voter of a shard is wiped, `--accept-loss` does not go on, even though a drained node still has an earlier log. Restore a backup.
 - `status` at first hid the ownerless replicas of a draining node, so `recover` counted them as lost. No test had stopped a cluster in mid-drain.

@@ -141,7 +141,7 @@ func printShards(w io.Writer, shards []survey.Shard) {
 		if numbers[l] == nil {
 			lines = append(lines, l)
 		}
-		numbers[l], epochs[l] = append(numbers[l], number), append(epochs[l], shard.Epoch)
+		numbers[l], epochs[l] = append(numbers[l], number), append(epochs[l], uint64(shard.Epoch))
 	}
 	t := newColumns(w)
 	fmt.Fprintln(t, "SHARDS\tOWNER\tEPOCH\tSTATE")

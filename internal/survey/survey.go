@@ -22,6 +22,7 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 )
 
 // Survey is a cluster at about one moment.
@@ -33,8 +34,9 @@ type Survey struct {
 	Protocol uint32  `json:"protocol,omitempty"` // The version in force: the newest that any node has heard of.
 	Origin   *Origin `json:"origin,omitempty"`   // Nil unless it was restored from a backup.
 
-	unlisted []string // Nodes that the operator's file names, that are silent, and that are not among Nodes.
-	byURL    bool     // The operator gave no file, so nothing says which nodes to expect.
+	unlisted     []string // Nodes that the operator's file names, that are silent, and that are neither members nor known to have been.
+	knowsRemoved bool     // The nodes' release says which were members, so none of those is in unlisted.
+	byURL        bool     // The operator gave no file, so nothing says which nodes to expect.
 }
 
 // Node is what one node said, or why it said nothing.
@@ -123,8 +125,9 @@ func (s Surveyor) Take(ctx context.Context) (*Survey, error) {
 	survey := summarize(nodes)
 	survey.notePlacement(listed)
 	survey.byURL = !slices.ContainsFunc(s.Cluster.Nodes, func(n client.Node) bool { return n.Name != "" })
+	survey.knowsRemoved = listed.GetProtocol().GetNewest() >= uint32(protocol.RemovedNodes)
 	for _, contact := range contacts {
-		if contact.Name != "" && !contact.Answered() && survey.Node(contact.Name) == nil {
+		if contact.Name != "" && !contact.Answered() && survey.Node(contact.Name) == nil && !slices.Contains(listed.RemovedNodes, contact.Name) {
 			survey.unlisted = append(survey.unlisted, contact.Name)
 		}
 	}

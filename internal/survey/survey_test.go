@@ -2,6 +2,7 @@ package survey
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http/httptest"
@@ -15,6 +16,7 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 )
 
 func silent(name string) Node {
@@ -217,5 +219,45 @@ func TestAContactThatIsBehindDoesNotSayWhoTheMembersAre(t *testing.T) {
 	s, err := Surveyor{Cluster: client.Cluster{Nodes: []client.Node{{URL: removed}}}, Timeout: time.Minute}.Take(t.Context())
 	if err != nil || len(s.Nodes) != 2 || s.Node("north-2") == nil || s.Tally().Answered != 2 {
 		t.Errorf("got %+v, %v", s, err)
+	}
+}
+
+func TestAReaderOfFloatsGetsEveryEpochExactly(t *testing.T) {
+	for _, epoch := range []Epoch{4, 1<<53 - 1, 1<<53 + 1, 1<<59 - 1} {
+		for _, row := range []any{Shard{Epoch: epoch}, Grant{Epoch: epoch}} {
+			text, _ := json.Marshal(row)
+			var loose struct{ Epoch any }
+			var exact Grant
+			if err := errors.Join(json.Unmarshal(text, &loose), json.Unmarshal(text, &exact)); err != nil {
+				t.Fatal(err)
+			}
+			number, isNumber := loose.Epoch.(float64)
+			if isNumber != (epoch < 1<<53) || Epoch(number) != epoch && loose.Epoch != fmt.Sprint(epoch) || exact.Epoch != epoch {
+				t.Errorf("epoch %d is read as %v, from %s", epoch, loose.Epoch, text)
+			}
+		}
+	}
+}
+
+// South is silent. The witness may be on a disk from before North and South were replaced.
+func TestOnlyANodeThatNobodyHasHeardOfPutsEveryShardAtRisk(t *testing.T) {
+	const nowhere = "http://127.0.0.1:1"
+	status := func(name string) *pb.GetStatusResponse {
+		return &pb.GetStatusResponse{Cluster: "ours", Node: name, RemovedNodes: []string{"north-9"}, Protocol: &pb.Protocol{Newest: uint32(protocol.RemovedNodes)}}
+	}
+	north := status("north-1")
+	north.Nodes = []*pb.Node{
+		{Name: "north-1", Site: "north"}, {Name: "south-1", Site: "south", Url: nowhere},
+		{Name: "witness-1", Site: "witness", Url: serve(t, status("witness-1"))},
+	}
+	for alsoListed, want := range map[string]bool{"south-1": false, "north-9": false, "north-2": true} {
+		file := client.Cluster{Nodes: []client.Node{{Name: "north-1", URL: serve(t, north)}, {Name: alsoListed, URL: nowhere}}}
+		s, err := Surveyor{Cluster: file, Timeout: time.Minute}.Take(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if plan, err := s.PlanRecovery([]string{"south"}); err != nil || plan.MayLose() != want {
+			t.Errorf("with %s in the file, the plan has %v as unknown, and error %v", alsoListed, plan.Unknown, err)
+		}
 	}
 }

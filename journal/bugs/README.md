@@ -5,6 +5,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 
 ## Open
 - [A node that was given up can still bring back a revoked token](a-rival-registry-is-believed.md)
+- [An old cluster file lets `recover` go ahead on former voters](an-old-file-recovers-former-voters.md)
 - [A node whose clocks both stop keeps a revoked token](stopped-clocks-keep-a-token.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
 - [A ring of one-way cuts stops every shard](ring-of-one-way-cuts.md)
@@ -33,6 +34,7 @@ These, and all below, are mended.
 - [A retry was charged twice after one bad bit in an index](retry-charged-twice.md)
 - [Founders that were added again started an empty ledger](node-add-hands-out-first-disk.md)
 - [Any owner could make a node give up committed records](the-right-copies-are-set-aside.md)
+- [One ledger's entries were appended to another's](ledgers-of-the-same-epochs.md)
 - [One old disk, around a swap, elected an owner without acknowledged bets](forgotten-vote-for-an-outsider.md)
 - [Two recoveries shared an epoch](recoveries-share-an-epoch.md)
 - [`recover` gave up shards that it never listed](recover-widens-accept-loss.md)
@@ -127,6 +129,7 @@ These, and all below, are mended.
 - [One unanswered survey ended an operator's command](one-unanswered-survey.md)
 - [`status` advised `recover` with no need](status-needless-recover.md)
 - [Founders that came back empty asked for a recovery](returning-founders-ask-for-recovery.md)
+- [`status --json` gave epochs that jq rounds](status-rounds-epochs.md)
 - [`status` counted on a voter whose disk was full](slack-counts-full-disk.md)
 - [A stand-in that flapped flooded the log](stand-in-flood.md)
 

@@ -25,14 +25,21 @@ The simulator then found a stall without end. All three founders had been replac
 that it had signed itself, since its disk did not have it as a member. And the others held no founder's: a member that meets a newcomer by letter, or has it in its file, dials before it knows
 of the add, so its hello had no letter, and the connection lasted. A node now believes its own signature, and dials again when it hears of a peer's add.
 
-No letter helps if the absent node, and every member that it knows, never reached the newcomer, or if the newcomer has lost its disk since. The
-new `homeward.toml` still does.
+A node that had missed two replacements in one site knew none of the signers. So a newcomer now keeps a chain too: a letter about itself, one about that signer, and so on back to a founder.
+It takes the shortest that a member shows it. A reader believes a signer that another letter introduces, and a registry of any age has one of them as a member.
+
+No letter helps if the absent node has missed more than eight generations, if a signer's certificate has expired or its authority has been dropped, or if the newcomer has lost its disk
+and meets no member. The new `homeward.toml` still does.
+
+A node with an empty disk believes a removed node's old letter, as it believes a removed founder, until a member sends it the registry. Nothing that it has tells that
+letter from a true newcomer's, and to refuse both is this bug. It gives no vote or answer meanwhile that it would not give to that founder.
 
 ## Test
 
 `TestASiteThatMissedAReplacementMeetsTheNewcomer`, `TestARegionThatMissedANewWitnessIsRecovered`, `TestOnlyAMembersLetterIntroducesAStranger`,
 `TestLettersThatComeBeforeTheRegistryAreSavedAfterIt`, `TestAMemberThatDialledBeforeItKnewOfTheAddStillGivesALetter`,
-`TestAMemberThatMetTheNewcomerByLetterGivesItOneToo`, `TestANodeWithAnEmptyDiskBelievesItsOwnLetters`.
+`TestAMemberThatMetTheNewcomerByLetterGivesItOneToo`, `TestANodeWithAnEmptyDiskBelievesItsOwnLetters`,
+`TestAChainOfLettersReachesAReaderOfAnyAge`, `TestARegionThatMissedTwoReplacementsIsRecovered`.
 
 ## Cost
 

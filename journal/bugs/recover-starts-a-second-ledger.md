@@ -14,10 +14,14 @@ The one defence is the operator's cluster file, which lists nodes that these hav
 
 If a node has lost its data and there is no file, every shard is at risk. The command refuses, and asks for `--cluster`.
 
+At first the file too was looked at only if a node had lost its data. But the node that knew of the replacement may as well be stopped as erased. So a silent node in the file
+that no member has heard of now puts every shard at risk in any recovery. A status lists the removed nodes, so that a file which still has one of those raises no alarm.
+
 ## Test
 
-`TestReplacedNodesDoNotStartASecondLedger`.
+`TestReplacedNodesDoNotStartASecondLedger`, `TestOnlyANodeThatNobodyHasHeardOfPutsEveryShardAtRisk`.
 
 ## Cost
 
-That recovery needs a `cluster.json`, or `--accept-loss`. A file that is as old as the former voters still cannot show it.
+That recovery needs a `cluster.json`, or `--accept-loss`. A node whose add never finished must be taken out of the file first. `GetStatus` has a new field.
+A file that is as old as the former voters [still cannot show it](an-old-file-recovers-former-voters.md), nor can `--url` if no node has lost its data.

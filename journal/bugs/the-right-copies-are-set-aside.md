@@ -13,11 +13,8 @@ It sets its log aside only if the owner's epoch is of a later era than its own l
 It also writes `homeward.hold`, and does not start until an operator removes that. A plain restart would forget up to a second of its commit index, and let those entries be replaced.
 [What the operator does](../../docs/operating.md#two-ledgers).
 
-An era shows that a recovery was begun, not that it was right. If one lies between the two ledgers, the node still sets its log aside, where it is kept.
-
-The check is a last guard, and does not see every second ledger. Logs are compared by index and epoch, so two that used the same epochs can pass for one.
-A witness cannot check a trim point that lies beyond what it has committed. Up to there it does, even before it is vouched for (`trimUnvouched`).
-Both gaps need a second ledger to exist already, and no way to one is known within [the faults that are covered](../../docs/promises.md#the-faults-that-they-survive).
+That was not enough: logs were compared only by index and epoch, and any recovery passed as the reason. [A later fix](ledgers-of-the-same-epochs.md) mends both, and lists what the guard still cannot see.
+A witness that is not vouched for makes the same checks before it trims (`trimUnvouched`).
 
 ## Test
 `TestAReplicaStopsRatherThanMixTwoHistories`, `TestAWitnessThatIsNotVouchedForTrimsNothingForAnotherHistory` and `TestANodeThatMeetsASecondLedgerKeepsItsDataAndSaysWhy`. In the simulator such a stop is a violation.

@@ -4,9 +4,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
+	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/test/harness"
 )
 
@@ -57,6 +61,55 @@ func TestASecondAddMakesNoTwinOfAMember(t *testing.T) {
 	said, err := f.add("twin", second, "north-2", f.host("north-9"))
 	must(t, expect(err != nil && strings.Contains(said, "north-2 is already a member"), "the second add ended with %v:\n%s", err, said))
 	must(t, expect(f.running["twin"] == nil, "a second north-2 was given credentials:\n%s", said))
+}
+
+// The second command issues its credentials before the first has added the name.
+func TestTheLoserOfTwoAddsIsTurnedAwayAndUnlisted(t *testing.T) {
+	f := foundFleet(t, 1, 1)
+	second := f.copyFolder()
+	f.mustAdd("north-2")
+	first, err := config.Load(filepath.Join(f.dir, bootstrap.ConfigFile))
+	must(t, err)
+	c, err := config.Load(filepath.Join(second, bootstrap.ConfigFile))
+	must(t, err)
+	id := topology.Node(topology.North, 2)
+	twin, _ := first.Node(id)
+	for _, address := range []*string{&twin.URL, &twin.PeerAddress, &twin.APIListen, &twin.PeerListen} {
+		*address = strings.Replace(*address, f.host("north-2"), f.host("north-9"), 1)
+	}
+	must(t, bootstrap.AddNode(second, c, twin))
+	f.serve("twin", second, "north-2")
+
+	said, err := f.add("twin", second, "north-2", f.host("north-9"))
+	must(t, expect(err != nil && strings.Contains(said, "north-2 is already a member"), "the second add ended with %v:\n%s", err, said))
+	c, err = config.Load(filepath.Join(second, bootstrap.ConfigFile))
+	must(t, err)
+	must(t, expect(!slices.Contains(c.NodeIDs(), id), "the second folder still lists the loser"))
+	await(t, "the witness to turn it away", func() error {
+		log, _ := os.ReadFile(filepath.Join(f.dir, "witness-1.log"))
+		return mentions(string(log), "it calls itself north-2, at "+twin.PeerAddress)
+	})
+	f.mustTakeBets("beside the loser", patience)
+}
+
+// South is away while North is replaced twice and the witness once, so no node that it knows has met north-3.
+func TestARegionThatMissedTwoReplacementsIsRecovered(t *testing.T) {
+	f := foundFleet(t, 1, 1)
+	f.kill("south-1")
+	for _, swap := range [][2]string{{"north-1", "north-2"}, {"witness-1", "witness-2"}, {"north-2", "north-3"}} {
+		f.mustAdd(swap[1])
+		f.operate("node remove " + swap[0])
+		f.kill(swap[0])
+	}
+	f.mustTakeBets("with north-3", patience)
+
+	f.kill("witness-2", "north-3")
+	f.start("south-1", "north-3")
+	await(t, "a recovery", func() error {
+		f.try("recover --without witness --yes --wait 15s")
+		return mentions(f.try("status"), "2 of 2 shards take bets")
+	})
+	f.mustTakeBets("after the recovery", patience)
 }
 
 // A recovery gives up the end of the registry's shard, north/3, and with it the records of south-4 and

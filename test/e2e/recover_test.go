@@ -1,11 +1,14 @@
 package e2e
 
 import (
+	"path/filepath"
 	"slices"
 	"testing"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
+	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/test/harness"
 )
 
@@ -47,9 +50,42 @@ func TestReplacedNodesDoNotStartASecondLedger(t *testing.T) {
 		must(t, mentions(out, "--url cannot show"))
 	}
 
-	c.fault("start", "north-2", "south-2")
+	// The node that knew better may as well be stopped as erased.
+	c.fault("kill", "south-1")
+	c.mustRefuse("recover --without south-1 --yes", "lists north-2 and south-2", "replaced long ago")
+
+	c.fault("start", "south-1", "north-2", "south-2")
 	c.mustEqual(c.place("north-2", bet).Record, original)
 	c.audit("north-2", "south-2")
+}
+
+// The operator's file is as old as the former voters, and the witness's disk has been put back to that time.
+func TestAnOldFileDoesNotRecoverReplacedNodes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it replaces two nodes of a cluster of real processes")
+	}
+	t.Parallel()
+	if knownissue.StillFails(t, "an-old-file-recovers-former-voters", `recover started a second ledger`) {
+		return
+	}
+	c := newCluster(t, rig.Options{Nodes: 1, Copies: 1, Spares: 1})
+	c.launch()
+	c.awaitEveryCopy()
+	oldFile := filepath.Join(t.TempDir(), "cluster.json")
+	must(t, bootstrap.SaveSecret(oldFile, c.rig.Cluster()))
+	c.fault("snapshot", "witness")
+	c.fault("kill", "north-1")
+	for _, change := range []string{"add north-2", "remove north-1", "add south-2", "remove south-1"} {
+		c.operate("node " + change)
+	}
+	c.fault("wipe", "south-1")
+	c.fault("kill", "north", "south")
+	c.fault("rollback", "witness")
+	c.fault("start", "north-1", "south-1", "witness")
+	c.awaitAsked("south-1")
+	if out, err := harness.Homeward(t, "recover", "--without", "south-1", "--yes", "--cluster", oldFile); err == nil {
+		t.Fatalf("recover started a second ledger:\n%s", out)
+	}
 }
 
 func TestAPowerCutAndAnEmptyDiskWaitForAnOperator(t *testing.T) {

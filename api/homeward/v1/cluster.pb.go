@@ -231,7 +231,9 @@ type GetStatusResponse struct {
 	Speed    *Speed `protobuf:"bytes,18,opt,name=speed,proto3" json:"speed,omitempty"`
 	// The shards whose replicas here have neither caught up nor retired since it started, even
 	// if they have moved away. Its disk may be an old one, so those do not have every copy.
-	MayBeOld      []string  `protobuf:"bytes,24,rep,name=may_be_old,json=mayBeOld,proto3" json:"may_be_old,omitempty"`
+	MayBeOld []string `protobuf:"bytes,24,rep,name=may_be_old,json=mayBeOld,proto3" json:"may_be_old,omitempty"`
+	// The names of former members. A release that speaks no protocol after 7 lists none.
+	RemovedNodes  []string  `protobuf:"bytes,25,rep,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
 	Protocol      *Protocol `protobuf:"bytes,30,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -396,6 +398,13 @@ func (x *GetStatusResponse) GetSpeed() *Speed {
 func (x *GetStatusResponse) GetMayBeOld() []string {
 	if x != nil {
 		return x.MayBeOld
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetRemovedNodes() []string {
+	if x != nil {
+		return x.RemovedNodes
 	}
 	return nil
 }
@@ -1440,7 +1449,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x19homeward/v1/cluster.proto\x12\vhomeward.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x18homeward/v1/origin.proto\"3\n" +
 	"\x10GetStatusRequest\x12\x1f\n" +
 	"\vroutes_only\x18\x01 \x01(\bR\n" +
-	"routesOnly\"\xd0\x05\n" +
+	"routesOnly\"\xf5\x05\n" +
 	"\x11GetStatusResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x18\n" +
@@ -1462,7 +1471,8 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\tnot_ready\x18\x11 \x01(\tR\bnotReady\x12(\n" +
 	"\x05speed\x18\x12 \x01(\v2\x12.homeward.v1.SpeedR\x05speed\x12\x1c\n" +
 	"\n" +
-	"may_be_old\x18\x18 \x03(\tR\bmayBeOld\x121\n" +
+	"may_be_old\x18\x18 \x03(\tR\bmayBeOld\x12#\n" +
+	"\rremoved_nodes\x18\x19 \x03(\tR\fremovedNodes\x121\n" +
 	"\bprotocol\x18\x1e \x01(\v2\x15.homeward.v1.ProtocolR\bprotocol\"U\n" +
 	"\bProtocol\x12\x19\n" +
 	"\bin_force\x18\x01 \x01(\rR\ainForce\x12\x16\n" +

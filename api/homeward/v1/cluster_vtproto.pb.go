@@ -106,6 +106,17 @@ func (m *GetStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if len(m.RemovedNodes) > 0 {
+		for iNdEx := len(m.RemovedNodes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RemovedNodes[iNdEx])
+			copy(dAtA[i:], m.RemovedNodes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RemovedNodes[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xca
+		}
+	}
 	if len(m.MayBeOld) > 0 {
 		for iNdEx := len(m.MayBeOld) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.MayBeOld[iNdEx])
@@ -1270,6 +1281,12 @@ func (m *GetStatusResponse) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.RemovedNodes) > 0 {
+		for _, s := range m.RemovedNodes {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.Protocol != nil {
 		l = m.Protocol.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2281,6 +2298,38 @@ func (m *GetStatusResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.MayBeOld = append(m.MayBeOld, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 25:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedNodes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RemovedNodes = append(m.RemovedNodes, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {

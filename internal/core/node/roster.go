@@ -13,6 +13,7 @@ import (
 type roster struct {
 	*registry.Registry
 	members []Member
+	removed []topology.NodeID
 	ranks   [][]topology.NodeID // By slot: who should keep the shard, best owner first.
 
 	contacts  []topology.NodeID // The other nodes to talk to, in order.
@@ -31,6 +32,7 @@ func newRoster(cfg *Config, r *registry.Registry) *roster {
 		ranks: cfg.Founding.Arrange(topology.Shards(cfg.ShardsPerRegion), r.NodesIn(registry.Active), r.Emptied),
 	}
 	members, removed := r.NodesIn(registry.Active, registry.Draining), r.NodesIn(registry.Removed)
+	next.removed = removed
 	for _, id := range members {
 		next.members = append(next.members, Member{ID: id, URL: addressOf(id).URL, Draining: r.Node(id).State == registry.Draining})
 	}

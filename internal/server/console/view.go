@@ -50,13 +50,13 @@ func compose(now time.Time, statuses []*pb.GetStatusResponse, diaries map[topolo
 	moving := onTheMove(now, s, events)
 	for _, shard := range s.Shards {
 		if moving && shard.Waiting != "" {
-			v.Shards = append(v.Shards, shardView{shard, shard.Epoch, "changing owner"})
+			v.Shards = append(v.Shards, shardView{shard, uint64(shard.Epoch), "changing owner"})
 		} else {
-			v.Shards = append(v.Shards, shardView{shard, shard.Epoch, shard.State()})
+			v.Shards = append(v.Shards, shardView{shard, uint64(shard.Epoch), shard.State()})
 		}
 	}
 	for _, grant := range s.Grants() {
-		v.Grants = append(v.Grants, grantView{grant, grant.Epoch})
+		v.Grants = append(v.Grants, grantView{grant, uint64(grant.Epoch)})
 	}
 	v.Verdict = s.Diagnose(moving)
 	if lost := slices.DeleteFunc(s.Sites(), func(site survey.Site) bool { return !site.Lost() }); len(lost) > 1 {

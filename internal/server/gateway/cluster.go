@@ -57,6 +57,7 @@ func EncodeStatus(status node.Status, routesOnly bool) *pb.GetStatusResponse {
 	if !routesOnly {
 		m.Replicas = each(status.Replicas, encodeReplica)
 		m.MayBeOld = each(status.MayBeOld, topology.ShardID.String)
+		m.RemovedNodes = each(status.Removed, topology.NodeID.String)
 		m.Peers = each(status.Peers, encodePeer)
 		m.Disk = encodeDisk(status.Disk)
 		m.Speed = encodeSpeed(status.Condition)

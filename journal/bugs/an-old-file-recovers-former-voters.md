@@ -1,0 +1,28 @@
+# An old cluster file lets `recover` go ahead on former voters
+
+**Open.** They start a second ledger, and the command says that nothing is lost. No fix is possible with what the command and the nodes can see.
+
+## How it showed
+
+As [with `--url`](recover-starts-a-second-ledger.md), but with a `cluster.json` from before the replacements. It also takes a remaining disk that was put back to before them
+unnoticed, and true voters that reach none of these nodes. That breaks [the condition](../../docs/promises.md#the-faults-that-they-survive) under which `recover` loses nothing.
+
+## Cause
+
+Take a cluster that never replaced anybody, and in which the power failed and one disk was erased. Its disks, its files and its nodes' answers can be the same, byte for byte.
+There the recovery is right and loses nothing. Every trace of the replacement is on a machine that is silent, erased or rolled back, or in a file that the operator did not give.
+
+## Fix
+
+None. The command could only refuse both cases, so every recovery would need `--accept-loss`, which would then warn of nothing.
+A note in the erased node's folder would be erased with it, and one on the operator's machine would be as old as the file.
+
+The harm is now smaller. When the true nodes meet that ledger they [stop and keep their logs](ledgers-of-the-same-epochs.md), where they used to set them aside and join it.
+
+## Test
+
+`TestAnOldFileDoesNotRecoverReplacedNodes`, which is expected to fail.
+
+## Cost
+
+None.

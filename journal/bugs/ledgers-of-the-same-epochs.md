@@ -1,0 +1,38 @@
+# One ledger's entries were appended to another's
+
+**Mended.** If two ledgers had used the same epochs, a node of one followed the other's owner, and said nothing.
+
+## How it showed
+
+By reading, and then in a test. Two ledgers were each founded in epoch 1. A replica with 7 entries of the first met the owner of the second, and took its entries 8 to 13.
+It takes a second ledger to exist already, which is beyond the faults that are covered.
+
+## Cause
+
+Raft compares logs by index and epoch, and so did [the guard](the-right-copies-are-set-aside.md). That guard also took any recovery as the explanation of a difference.
+But one that accepts no loss keeps every committed entry, so it explains none.
+
+## Fix
+
+Every boot is suspect, so a second ledger begins with an election by everyone or a recovery. The grant of such an election now holds a random number, and is called a landmark.
+A replica saves its log's first landmark and its newest 15. An owner sends its own with every append and trim point, until the replica has acknowledged the log up to the last.
+The replica compares them first, and stops if they differ in what it has committed. A witness takes the owner's word for those that it skipped.
+
+A node now sets its log aside only for an owner whose era is high enough for a restore, or a recovery that accepts loss. For any other it writes `homeward.hold`.
+
+What is still not seen:
+
+- Ledgers that parted before protocol 8, until the owner has a landmark, and one of either log lies in the part that is compared. A log that has none gets one as soon as 8 is in force.
+- A parting that lies before both ledgers' newest 15 landmarks, and after their first.
+- A witness with no landmark of the time, as when it is new, skips to any owner's trim point.
+- If a recovery that accepts loss lies between the ledgers, or nine others do, the node sets its log aside, where it is kept.
+
+## Test
+
+`TestAReplicaTakesNothingFromAnotherLedgerOfTheSameEpochs`, `TestAReplicaStopsRatherThanMixTwoHistories`, `TestAnOwnerLeavesALandmarkOnceTheProtocolAllowsIt`.
+
+## Cost
+
+Under protocol 8: 8 bytes in such a grant, a new kind of entry and two of message, and about 10 bytes for each landmark in a replica's state and in the first appends of an epoch.
+A node stops, and waits for an operator, if it has records that a plain recovery gave up because a disk was old unnoticed. So does one that an earlier release gave up
+with `--accept-loss`, since that release's eras are low.
