@@ -33,7 +33,7 @@ placement does, while it still follows, and never go to an unwanted one that has
 
 Dealing the shards again for four nodes would change most of a site's replicas, and each is a copy of a whole history. So the
 founding deal is adjusted: the newcomer takes 24 of 96, and nothing else moves. The result depends only on who is active,
-so removing the newcomer sends each replica back to a node that has most of its log.
+so removing the newcomer sends each replica back to a node that has most of its log. It now [also depends on their order](bugs/add-moves-other-replicas.md).
 
 ## A faster handover
 

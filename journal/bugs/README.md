@@ -22,7 +22,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [In three places, one bad bit costs a restart or the entries after it](rot-costs-more-than-its-entry.md)
 - [One token's pages hold up another's](pages-share-one-queue.md)
 - [A reopen of everything that was still running undid a later emergency stop](running-reopen-undoes-suspend-all.md)
-- [An add moves replicas between other nodes, once a founder has gone](add-moves-other-replicas.md)
 - [The longest log is on a node that is no voter](the-longest-log-is-no-voters.md)
 - [Most voters of the log that is left were removed](most-voters-were-removed.md)
 - [`recover` says that nodes agreed which ignored it](recover-says-all-agreed.md)
@@ -117,6 +116,7 @@ These, and all below, are mended.
 - [Two bad bits left a node out of disk](cut-back-needs-a-second-log.md)
 - [One entry with no copy stopped the mending of others](fetched-copy-unused.md)
 - [A second `node add` made two running copies of one node](second-add-moves-a-member.md)
+- [An add moved replicas between other nodes, once a founder had gone](add-moves-other-replicas.md)
 - [`region empty` said that a region could be stopped when it could not](region-empty-says-may-be-stopped.md)
 - [A restart stopped a node for good](restart-onto-a-bad-address.md)
 - [The feed took direct links only](feed-takes-direct-links-only.md)

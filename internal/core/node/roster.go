@@ -29,7 +29,7 @@ func newRoster(cfg *Config, r *registry.Registry) *roster {
 	}
 	next := &roster{
 		Registry: r, addresses: map[topology.NodeID]string{},
-		ranks: cfg.Founding.Arrange(topology.Shards(cfg.ShardsPerRegion), r.NodesIn(registry.Active), r.Emptied),
+		ranks: r.Arrange(cfg.Founding, topology.Shards(cfg.ShardsPerRegion)),
 	}
 	members, removed := r.NodesIn(registry.Active, registry.Draining), r.NodesIn(registry.Removed)
 	next.removed = removed

@@ -8,15 +8,23 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 )
 
+// Step is a founder's leaving, or an active node's joining.
+type Step struct {
+	Node  topology.NodeID
+	Joins bool
+}
+
 // Arrange returns the voters of each shard, best owner first, for a cluster that
 // was founded as l and now has the active nodes. An emptied region keeps its
 // copies, but ranks after the other.
 //
 // Moving a replica means copying its whole history, so Arrange starts from the founding layout
-// and changes as little as it can: a new node takes its share, and nothing else moves. The
-// result depends only on which nodes are active. So if the new node is drained again, each
+// and changes as little as it can: a new node takes its share, and nothing else moves. For that it needs
+// the steps by which the cluster came to have those nodes, in order. Any that are not given came first.
+//
+// A node that joined and is not active has left no step. So if the new node is drained again, each
 // replica returns to the node that still has most of its log.
-func (l Layout) Arrange(shards []topology.ShardID, active []topology.NodeID, emptied topology.Site) [][]topology.NodeID {
+func (l Layout) Arrange(shards []topology.ShardID, active []topology.NodeID, emptied topology.Site, steps ...Step) [][]topology.NodeID {
 	table := make([][]topology.NodeID, len(shards))
 	var slots []slot
 	for i, id := range shards {
@@ -25,6 +33,9 @@ func (l Layout) Arrange(shards []topology.ShardID, active []topology.NodeID, emp
 			slots = append(slots, slot{table[i], role{id.Home(), rank}})
 		}
 	}
+	for _, step := range slices.Backward(steps) {
+		active = Step{step.Node, !step.Joins}.from(active)
+	}
 	active = slices.Sorted(slices.Values(active))
 	for _, n := range active {
 		if !slices.Contains(l.Nodes, n) {
@@ -32,12 +43,29 @@ func (l Layout) Arrange(shards []topology.ShardID, active []topology.NodeID, emp
 		}
 	}
 	refill(active, slots)
+	for _, step := range steps {
+		site := inSite(slots, step.Node.Site())
+		if active = step.from(active); step.Joins {
+			rebalance(step.Node, site)
+		}
+		refill(active, site)
+	}
 	for i, id := range shards {
 		if id.Home() == emptied {
 			table[i] = slices.Concat(table[i][l.Copies:2*l.Copies], table[i][:l.Copies], table[i][2*l.Copies:])
 		}
 	}
 	return table
+}
+
+// from returns the nodes that are active after the step, in order.
+func (s Step) from(active []topology.NodeID) []topology.NodeID {
+	active = slices.DeleteFunc(slices.Clone(active), func(n topology.NodeID) bool { return n == s.Node })
+	if s.Joins {
+		active = append(active, s.Node)
+	}
+	slices.Sort(active)
+	return active
 }
 
 // slot is one position in one shard's list of voters.

@@ -56,11 +56,11 @@ func (r *Registry) firstDifference(later *Registry) (Change, bool) {
 		switch have := r.Node(want.ID); {
 		case have == want && r.Knows(want.ID):
 		case want.State == Removed:
-			return Change{Kind: NodeRemoved, Node: Node{ID: want.ID}}, true
-		case have == Node{ID: want.ID, URL: want.URL, PeerAddress: want.PeerAddress}:
-			return Change{Kind: NodeDrained, Node: Node{ID: want.ID}}, true
+			return Change{Kind: NodeRemoved, Node: Node{ID: want.ID, Order: want.Order}}, true
+		case want.State == Draining && have == Node{ID: want.ID, URL: want.URL, PeerAddress: want.PeerAddress, Order: have.Order}:
+			return Change{Kind: NodeDrained, Node: Node{ID: want.ID, Order: want.Order}}, true
 		default:
-			return Change{Kind: NodeAdded, Node: Node{ID: want.ID, URL: want.URL, PeerAddress: want.PeerAddress}}, true
+			return Change{Kind: NodeAdded, Node: Node{ID: want.ID, URL: want.URL, PeerAddress: want.PeerAddress, Order: want.Order}}, true
 		}
 	}
 	for _, t := range later.Tokens {

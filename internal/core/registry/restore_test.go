@@ -32,7 +32,8 @@ func TestARestorationBringsBackEveryLostChangeOrShowsNone(t *testing.T) {
 		dice := rand.New(rand.NewPCG(seed, 0))
 		history := []*Registry{Founding("", []topology.NodeID{topology.Node(topology.North, 1), topology.Node(topology.North, 2)})}
 		for len(history) < 30 {
-			r, c := history[len(history)-1], anyChange(dice)
+			r := history[len(history)-1]
+			c := r.InOrder(anyChange(dice), history[0].NodesIn(Active))
 			if r.Check(c, Shape{Copies: 1, TokenHashes: []string{"0", "1", "2"}}) == nil {
 				history = append(history, r.After(Entry{Stamp: Stamp{1, r.Position + 1}, Changes: []Change{c}}))
 			}

@@ -23,7 +23,7 @@ func (c *cluster) sawRegistry(r *registry.Registry) {
 		return
 	}
 	c.registry = r
-	ranks := c.founding.Arrange(c.shards, r.NodesIn(registry.Active), r.Emptied)
+	ranks := r.Arrange(c.founding, c.shards)
 	for slot, ref := range c.referees {
 		ref.rank = ranks[slot]
 		for _, replica := range ref.replicas {

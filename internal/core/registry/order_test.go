@@ -1,0 +1,60 @@
+package registry
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/placement"
+)
+
+// Names are used again, drains are undone, and the protocol rises part of the way through.
+func TestAnAddMovesNothingElseAfterAFounderHasGone(t *testing.T) {
+	shards := topology.Shards(12)
+	for seed := range uint64(40) {
+		dice := rand.New(rand.NewPCG(seed, 0))
+		l := placement.Layout{Copies: 1 + dice.IntN(2), Seats: 1, Nodes: []topology.NodeID{topology.Node(topology.Witness, 1)}}
+		for number := range l.Copies + dice.IntN(2) {
+			l.Nodes = append(l.Nodes, topology.Node(topology.North, number+1), topology.Node(topology.South, number+1))
+		}
+		r, upgradeAt := Founding("c", l.Nodes), dice.IntN(2)*20
+		for step := range 60 {
+			if step == upgradeAt {
+				before := r.Arrange(l, shards)
+				r = amend(t, r, r, Change{Kind: ProtocolRaised, Protocol: protocol.OrderedNodes})
+				if !reflect.DeepEqual(r.Arrange(l, shards), before) {
+					t.Fatalf("seed %d: the upgrade moves replicas", seed)
+				}
+			}
+			id := topology.Node(topology.North, 1+dice.IntN(6))
+			c := Change{Kind: []Kind{NodeAdded, NodeDrained, NodeRemoved}[dice.IntN(3)], Node: Node{ID: id}}
+			if r.Check(c, Shape{Copies: l.Copies, Seats: l.Seats}) != nil {
+				continue
+			}
+			was, before := r.Node(id).State, r.Arrange(l, shards)
+			r = amend(t, r, r, r.InOrder(c, l.Nodes))
+			if step < upgradeAt && r.Node(id).Order != (Order{}) {
+				t.Fatalf("seed %d: an older release would ignore %+v", seed, r.Node(id))
+			}
+			for i, voters := range r.Arrange(l, shards) {
+				for rank, n := range voters {
+					if r.Node(n).State != Active || slices.Index(voters, n) != rank || n.Site() != before[i][rank].Site() {
+						t.Fatalf("seed %d: with %+v, %v is on %v", seed, r.Nodes, shards[i], voters)
+					}
+					if step >= upgradeAt && c.Kind == NodeAdded && was == Removed && n != id && n != before[i][rank] {
+						t.Fatalf("seed %d: adding %v copies %v to %v", seed, id, shards[i], n)
+					}
+				}
+			}
+			if c.Kind == NodeDrained && was == Active {
+				undone := amend(t, r, r, r.InOrder(Change{Kind: NodeAdded, Node: c.Node}, l.Nodes))
+				if !reflect.DeepEqual(undone.Arrange(l, shards), before) {
+					t.Fatalf("seed %d: the end of %v's drain does not bring its replicas back", seed, id)
+				}
+			}
+		}
+	}
+}
