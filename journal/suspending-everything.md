@@ -27,6 +27,7 @@ Only the last was built.
 - A market that is suspended already [gets another suspension of its kind](bugs/late-reopen-undoes-suspend-all.md). At first it was passed over, which let a late reopen in.
 - Any other accepted change clears the mark. A trader who suspends a market again has made it theirs.
 - A reopen names the listed version, as any reopen must.
+- The two commands [leave marks](bugs/running-reopen-undoes-suspend-all.md), so that the older knows of the newer. Since then `suspend --all` exits after 3.5 s at the soonest. The figures below are from before.
 
 ## Listing
 Each ledger keeps its live markets in a B-tree by id (`github.com/google/btree`), which only a creation or a close touches. A page then costs its own length, where

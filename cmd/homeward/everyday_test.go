@@ -265,6 +265,17 @@ func TestReopenAllEndsJustTheBlanketSuspensions(t *testing.T) {
 	c.expect("market list --status suspended", "", "north.before", "south.since", "0 open, 2 suspended")
 }
 
+// If it waited for the cluster first, a whole suspend --all could come and go unseen.
+func TestTheTimeThatReopenAllWaitsForTheClusterCountsAgainstIt(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for 3 s")
+	}
+	c := newTabletop(t)
+	c.mu.Lock() // No node answers.
+	defer c.mu.Unlock()
+	c.expect("market reopen --all --timeout 20s", "", "error: reopened 0 markets", "did not answer within 3s")
+}
+
 func TestStatusAndGrantsCommands(t *testing.T) {
 	c := newTabletop(t)
 	c.expect("grants", "", "north/0 2 south-1 south-1, witness-1")

@@ -118,10 +118,17 @@ func addAllFlag(cmd *cobra.Command, f *requestFlags, status client.MarketStatus)
 		}
 		return nil
 	}
-	changeAll := f.run(func(ctx context.Context, c *client.Client, w io.Writer, _ []string) error {
+	run := f.run
+	if status == client.Open {
+		run = f.runAtOnce // ReopenAll cannot know of a suspend --all that came and went before it was called.
+	}
+	changeAll := run(func(ctx context.Context, c *client.Client, w io.Writer, _ []string) error {
 		p, err := sweep.run(c, ctx, progressPrinter(cmd.ErrOrStderr(), sweep.done))
 		if errors.Is(err, client.ErrSuspendedAgain) {
 			return fmt.Errorf("%s %s, and then stopped (%w): ask them before you run it again", sweep.done, words.Count(p.Changed, "market"), err)
+		}
+		if err != nil && status == client.Open {
+			return fmt.Errorf("%s %s, but did not finish (%w): it is safe to run again, unless somebody has run suspend --all since", sweep.done, words.Count(p.Changed, "market"), err)
 		}
 		if err != nil {
 			return fmt.Errorf("%s %s, but did not finish (%w): it is safe to run again", sweep.done, words.Count(p.Changed, "market"), err)

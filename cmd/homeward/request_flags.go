@@ -30,6 +30,17 @@ func addRequestFlags(cmd *cobra.Command) *requestFlags {
 
 // run makes a command's RunE, which connects and then calls do.
 func (f *requestFlags) run(do func(ctx context.Context, c *client.Client, w io.Writer, args []string) error) func(*cobra.Command, []string) error {
+	return f.runAtOnce(func(ctx context.Context, c *client.Client, w io.Writer, args []string) error {
+		// A cluster that is not there is found out now, while nothing is in doubt.
+		if _, err := c.Status(ctx); err != nil {
+			return fmt.Errorf("nothing was sent: %w", err)
+		}
+		return do(ctx, c, w, args)
+	})
+}
+
+// runAtOnce is run for a command that must not wait for the cluster before it calls do.
+func (f *requestFlags) runAtOnce(do func(ctx context.Context, c *client.Client, w io.Writer, args []string) error) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, args []string) error {
 		c, err := f.connect(f.region)
 		if err != nil {
@@ -38,10 +49,6 @@ func (f *requestFlags) run(do func(ctx context.Context, c *client.Client, w io.W
 		defer c.Close()
 		ctx, cancel := context.WithTimeout(cmd.Context(), f.timeout)
 		defer cancel()
-		// A cluster that is not there is found out now, while nothing is in doubt.
-		if _, err := c.Status(ctx); err != nil {
-			return fmt.Errorf("nothing was sent: %w", err)
-		}
 		return do(ctx, c, cmd.OutOrStdout(), args)
 	}
 }

@@ -20,8 +20,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [An entry that has rotted in every copy ends by stopping its shard](rotted-in-every-copy.md)
 - [One disk from before a move leaves shards waiting for an operator](old-disk-from-before-a-move.md)
 - [In three places, one bad bit costs a restart or the entries after it](rot-costs-more-than-its-entry.md)
-- [One token's pages hold up another's](pages-share-one-queue.md)
-- [A reopen of everything that was still running undid a later emergency stop](running-reopen-undoes-suspend-all.md)
 - [The longest log is on a node that is no voter](the-longest-log-is-no-voters.md)
 - [Most voters of the log that is left were removed](most-voters-were-removed.md)
 - [`recover` says that nodes agreed which ignored it](recover-says-all-agreed.md)
@@ -47,6 +45,7 @@ These, and all below, are mended.
 - [A late reopen undid the emergency stop](late-reopen-undoes-suspend-all.md)
 - [An owner that had been frozen accepted bets long after their deadline](frozen-owner-judges-deadlines.md)
 - [A restore used versions again](restore-reuses-versions.md)
+- [A reopen of everything that was still running undid a later emergency stop](running-reopen-undoes-suspend-all.md)
 - [A reopen with no version ended a later suspension](reopen-reads-its-version-late.md)
 - [The documented wallet charged a double click twice](double-click-charged-twice.md)
 - [`status` said that no bet was lost, with every copy gone or out of reach](no-bet-lost-with-every-copy-gone.md)
@@ -95,6 +94,7 @@ These, and all below, are mended.
 - [A node that was given up brought back a revoked token](a-given-up-registry-returns.md)
 - [A rival registry's stamp passed for having a revocation](a-rival-stamp-confirms-a-revocation.md)
 - [A token could block its own revocation](a-token-blocks-its-revocation.md)
+- [One token's pages held up another's](pages-share-one-queue.md)
 - [Changes to the registry piled up](registry-backlog.md)
 - [A roll could keep the authority that it was to replace](a-roll-keeps-the-leaked-authority.md)
 - [Stopping very many markets could spend a full disk's reserve](many-markets-spend-the-reserve.md)

@@ -62,6 +62,13 @@ func (x *exchange) answer(r *ledger.Request) *shard.Answer {
 	if r.Op == ledger.List {
 		return &shard.Answer{Reading: &shard.Reading{View: ledger.View{Markets: l.List(r.From, int(r.Limit))}}}
 	}
+	if r.Op == ledger.Read {
+		query := l.Query(r.Market, r.After, int(r.Limit))
+		query.Run()
+		view, err := l.ConcludeQuery(query)
+		must(x.t, err)
+		return &shard.Answer{Reading: &shard.Reading{View: view}}
+	}
 	record, _, found, err := ledgertest.Find(l.Ledger, r.Key)
 	must(x.t, err)
 	if found {

@@ -3,6 +3,11 @@ package sdk
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -11,7 +16,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // Both sweeps wait for one shard. When it is back, the older must not take the newer's suspensions there for those that it was to end.
@@ -152,9 +156,6 @@ func TestAReopenWaitsForAShardIfNothingIsSuspendedMeanwhile(t *testing.T) {
 }
 
 func TestAReopenStopsForASuspendAllThatHasYetToReachWhatItListed(t *testing.T) {
-	if knownissue.StillFails(t, "running-reopen-undoes-suspend-all", `ended \d+ later suspensions`) {
-		return
-	}
 	withMarkets(t, 10, func(t *testing.T, x *exchange, c *client.Client) {
 		var suspending sync.WaitGroup
 		x.reopenAcross(c, func() {
@@ -171,6 +172,196 @@ func TestAReopenStopsForASuspendAllThatHasYetToReachWhatItListed(t *testing.T) {
 		suspending.Wait()
 		if open := listed(t, c, "", client.Open); len(open) > 0 {
 			t.Errorf("the older reopen ended %d later suspensions", len(open))
+		}
+	})
+}
+
+// Its very first call is held up until the whole of a SuspendAll could have run.
+func TestAReopenThatIsSlowToStartEndsNoLaterSuspension(t *testing.T) {
+	for _, stall := range []time.Duration{time.Second, 2900 * time.Millisecond, 3100 * time.Millisecond, 8 * time.Second} {
+		withMarkets(t, 10, func(t *testing.T, x *exchange, c *client.Client) {
+			var reopening sync.WaitGroup
+			awake := time.Now().Add(stall)
+			slow := x.connectThrough(func() { time.Sleep(time.Until(awake)) })
+			reopening.Go(func() { _, _ = slow.ReopenAll(t.Context(), nil) })
+			time.Sleep(time.Millisecond)
+			_, err := c.SuspendAll(t.Context(), nil)
+			reopening.Wait()
+			must(t, err)
+			if open := listed(t, c, "", client.Open); len(open) > 0 {
+				t.Errorf("after a stall of %v, the older reopen ended %d later suspensions", stall, len(open))
+			}
+		})
+	}
+}
+
+// connectThrough returns a client with a link of its own, which calls hold before it delivers anything that the client has sent.
+func (x *exchange) connectThrough(hold func()) *client.Client {
+	c, err := client.New(x.Cluster, client.Options{Dial: func(ctx context.Context, _, address string) (net.Conn, error) {
+		near, far := net.Pipe()
+		node, err := x.nodes[strings.TrimSuffix(address, ":80")].dial(ctx)
+		if err != nil {
+			return nil, err
+		}
+		sent := make(chan []byte, 1<<12)
+		go func() {
+			defer close(sent)
+			for {
+				b := make([]byte, 4<<10)
+				n, err := far.Read(b)
+				if err != nil {
+					return
+				}
+				sent <- b[:n]
+			}
+		}()
+		go func() {
+			defer node.Close()
+			for b := range sent {
+				hold()
+				_, _ = node.Write(b)
+			}
+		}()
+		go func() {
+			defer far.Close()
+			_, _ = io.Copy(far, node)
+		}()
+		return near, nil
+	}})
+	must(x.t, err)
+	x.t.Cleanup(c.Close)
+	return c
+}
+
+// Each command has a link that stalls. Shards stop, for lists or for changes, and answers come late.
+func TestNoReopenOutlastsALaterSuspendAllHoweverTheyInterleave(t *testing.T) {
+	seeds := uint64(150)
+	if testing.Short() {
+		seeds = 6
+	}
+	var stops, reopens int
+	for seed := range seeds {
+		withMarkets(t, 6, func(t *testing.T, x *exchange, c *client.Client) {
+			c.Close()
+			d := &dice{Rand: rand.New(rand.NewPCG(seed, 0))}
+			for _, market := range x.ids {
+				if d.IntN(3) > 0 {
+					x.suspendEach([]string{market})
+				}
+			}
+			x.stopShardsAtRandom(d)
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+			defer cancel()
+
+			var reopening sync.WaitGroup
+			reopened := make([]client.Progress, 1+seed%2)
+			for i := range reopened {
+				reopener := x.connectThrough(d.stalls())
+				reopening.Go(func() { reopened[i], _ = reopener.ReopenAll(ctx, nil) })
+			}
+			time.Sleep(time.Millisecond + d.pause(1))
+			_, err := x.connectThrough(d.stalls()).SuspendAll(ctx, nil)
+			atExit := x.open()
+			reopening.Wait()
+			time.Sleep(10 * time.Second) // Whatever is still on its way arrives.
+			if err == nil && len(atExit)+len(x.open()) > 0 {
+				t.Errorf("seed %d: %v were open when SuspendAll succeeded, and %v in the end", seed, atExit, x.open())
+			}
+			if err == nil {
+				stops++
+			}
+			if reopened[0].Changed > 0 {
+				reopens++
+			}
+		})
+	}
+	if stops < int(seeds)*3/4 || reopens == 0 && !testing.Short() {
+		t.Errorf("of %d seeds, SuspendAll succeeded in only %d, and ReopenAll opened a market in %d", seeds, stops, reopens)
+	}
+}
+
+// dice is a source of chance that goroutines may share.
+type dice struct {
+	mu sync.Mutex
+	*rand.Rand
+}
+
+// pause is zero but for one time in so many. It is then anything from milliseconds to 8 s.
+func (d *dice) pause(oneIn int) time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.IntN(oneIn) > 0 {
+		return 0
+	}
+	return time.Duration(d.Int64N(int64(8 * time.Second >> d.IntN(6))))
+}
+
+// stalls returns what holds up a link: at its start, and now and then.
+func (d *dice) stalls() func() {
+	awake := time.Now().Add(d.pause(2))
+	return func() { time.Sleep(max(time.Until(awake), d.pause(60))) }
+}
+
+func (x *exchange) stopShardsAtRandom(d *dice) {
+	type kind struct {
+		topology.ShardID
+		ledger.Op
+	}
+	until := map[kind]time.Time{}
+	x.refuse(func(id topology.ShardID, r *ledger.Request) bool {
+		k := kind{id, r.Op}
+		if time.Now().After(until[k]) {
+			until[k] = time.Now().Add(d.pause(6))
+		}
+		return time.Now().Before(until[k])
+	})
+	x.meddle("", func(r *ledger.Request) (*shard.Answer, time.Duration) { return x.answer(r), commit + d.pause(30) })
+}
+
+// open returns the open markets, straight from the ledgers.
+func (x *exchange) open() (ids []string) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for _, l := range x.ledgers {
+		for _, m := range l.List("", len(x.ids)) {
+			if m.Status == ledger.Open {
+				ids = append(ids, m.ID)
+			}
+		}
+	}
+	return ids
+}
+
+func TestNeitherBetsNorAStoppedHomeKeepAReopenFromItsMarkets(t *testing.T) {
+	withMarkets(t, 10, func(t *testing.T, x *exchange, c *client.Client) {
+		_, err := c.SuspendAll(t.Context(), nil)
+		must(t, err)
+		x.refuse(func(id topology.ShardID, r *ledger.Request) bool {
+			if r.Op == ledger.Read {
+				x.withoutRefusals(func() {
+					for range 1500 {
+						x.answer(&ledger.Request{Op: ledger.Resolve, Key: ledger.Key{Market: r.Market, Account: "eve", RequestID: client.NewRequestID()}})
+					}
+				})
+			}
+			return id.Home() == topology.North
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		if p, err := c.ReopenAll(ctx, nil); p.Changed != 10 || !strings.Contains(fmt.Sprint(err), "could not be listed") {
+			t.Errorf("it opened %d of South's 10 markets, and returned the error %v", p.Changed, err)
+		}
+	})
+}
+
+func TestSuspendAllSweepsOnceIfNothingOverlapsIt(t *testing.T) {
+	withMarkets(t, 10, func(t *testing.T, x *exchange, c *client.Client) {
+		for range 2 {
+			for _, sweep := range []func(context.Context, func(client.Progress)) (client.Progress, error){c.SuspendAll, c.ReopenAll} {
+				if p, err := sweep(t.Context(), nil); err != nil || p.Found != len(x.ids) {
+					t.Fatalf("got %+v and the error %v", p, err)
+				}
+			}
 		}
 	})
 }
