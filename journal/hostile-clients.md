@@ -93,3 +93,4 @@ refused no bet. A token's bets are first refused at 329 MiB.
 - A shard's queues do not know tokens. With 250,000 resolves in flight from one token, none of another's 94 bets and 3 of its 23 suspensions
   got in. Resolves now have a bounded queue, and all suspensions get in. Bets got in 75 times of 99 over two runs on a busy machine. A flood of
   bets still has most of another token's bets refused (50 of 64), and 240 long pages in flight delay another's small page by 2 s.
+  Tokens now [take turns at the disk](bugs/pages-share-one-queue.md).

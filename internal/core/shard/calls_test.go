@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // callsRig is a replica's calls, on a real ledger whose log is never in memory. Its
@@ -397,9 +397,6 @@ func TestClientsPagesCannotKeepTheRegistryFromBeingRead(t *testing.T) {
 }
 
 func TestOneTokensPagesLeaveRoomForAnothers(t *testing.T) {
-	if knownissue.StillFails(t, "pages-share-one-queue", `got \[overloaded\]`) {
-		return
-	}
 	r := newCallsRig(t)
 	page := ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: "north.m"}, Limit: 1, Local: true}
 	for range 2 { // The first time also starts the reads that may run at once. They do not finish.
@@ -410,7 +407,39 @@ func TestOneTokensPagesLeaveRoomForAnothers(t *testing.T) {
 	}
 	r.answers()
 
-	r.submit(&Call{Request: page, Token: 2}, 0)
+	const other = 2
+	r.submit(&Call{Request: page, Token: other, Ticket: Ticket{Tag: other}}, 0)
 	r.ask()
-	r.want(r.answers(), "[]")
+	isOthers := func(reply Reply) bool { return reply.Tag == other }
+	if slices.ContainsFunc(r.effects.Replies, isOthers) {
+		t.Fatalf("its page got %v", r.answers())
+	}
+	r.want(r.answers(), "[overloaded]") // The flood's newest has made room.
+
+	// It waits for the reads that were running, and for one more of the flood's at most.
+	for i := range lookupBounds[ReadPage].reads + 2 {
+		r.effects.Reads[i].Run()
+		r.effects.Reads[i].then()
+		r.flush()
+	}
+	if i := slices.IndexFunc(r.effects.Replies, isOthers); i < 0 || r.effects.Replies[i].Answer.Code != OK {
+		t.Errorf("its page is not among %v", r.answers())
+	}
+}
+
+func TestTokensThatAllFloodShareAQueueEqually(t *testing.T) {
+	const bound, tokens = 12, 3
+	var f fairQueue
+	for token := range uint16(tokens) {
+		for range 2 * bound {
+			f.push(&queued{Call: Call{Token: token}}, bound)
+		}
+	}
+	var served []uint16
+	for f.count > 0 {
+		served = append(served, f.pop().Token)
+	}
+	if want := slices.Repeat([]uint16{1, 2, 0}, bound/tokens); !slices.Equal(served, want) {
+		t.Errorf("served %v, want %v", served, want)
+	}
 }
