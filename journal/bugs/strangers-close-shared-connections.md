@@ -15,7 +15,10 @@ We tried `http-reuse never` for streams as well. A stranger then cost the nodes 
 
 ## Test
 `TestStrangersCannotCloseAConnectionThatATokenUses`, `TestMalformedRequestsDoNotBreakATokensCallsOnTheirConnection` and `TestATokenThatIsOutOfRoomCannotCloseAConnectionThatAnotherUses` (`internal/server/gateway`), and `TestAStrangerBehindTheProxyBreaksNoStream` (`test/integration/haproxy`).
-That one runs without `on-marked-down`, since a busy machine is enough to make a probe late. It fails instead if the stranger has a probe dropped, or if strangers get connections of their own to the nodes.
+That one runs the shipped configuration. It also fails if the stranger has a probe dropped, or if strangers get connections of their own to the nodes.
+
+On a busy machine it used to fail before the stranger had begun. HAProxy starts with each node one late probe from being down, and its first probes compete with its own start. So it marked all six down at once, and cut
+the streams that had been opened. For a while the test did without `on-marked-down`. It now opens its streams once every node has passed a probe.
 
 ## Cost
 None.

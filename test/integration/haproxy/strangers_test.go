@@ -4,10 +4,10 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/csv"
+	"fmt"
 	"io"
 	"net/http"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -24,12 +24,11 @@ import (
 // A caller with no token opens streams of reflection through the proxy, which fills the nodes' pools for
 // the anonymous. The proxy puts them on the same few connections as the wallet's streams.
 func TestAStrangerBehindTheProxyBreaksNoStream(t *testing.T) {
-	// As shipped, the proxy cuts the streams of a node that fails its probes, and a busy machine is enough for that.
-	// So they are not cut here, and the test looks instead for the ways in which a stranger could make a probe fail.
 	stats := harness.FreeAddress(t)
-	p := start(t,
-		" on-marked-down shutdown-sessions", "",
-		"\nfrontend homeward", "\nfrontend stats\n    bind "+stats+"\n    stats uri /\n\nfrontend homeward")
+	p := start(t, "\nfrontend homeward", "\nfrontend stats\n    bind "+stats+"\n    stats uri /\n\nfrontend homeward")
+	// HAProxy starts with every node counted as up, but marks it down for just one late probe, until one has passed.
+	// Its first probes compete with its own start, and would cut streams that no stranger had yet come near.
+	harness.Await(t, "every node to pass its probes", func() error { return expectEveryNodeUp(t, stats) })
 	ctx, stop := context.WithTimeout(t.Context(), harness.Patience)
 	var strangers sync.WaitGroup
 	defer strangers.Wait()
@@ -74,8 +73,9 @@ func TestAStrangerBehindTheProxyBreaksNoStream(t *testing.T) {
 	}
 	// A busy node is late, or says that it is not ready. It never drops a probe.
 	for _, down := range regexp.MustCompile(`Server (north|south)/\S+ is DOWN, reason: .*`).FindAllString(string(read(t, p.log)), -1) {
+		t.Log(down)
 		if !strings.Contains(down, "timeout") && !strings.Contains(down, "code: 503") {
-			t.Error(down)
+			t.Error("that probe was dropped")
 		}
 	}
 
@@ -91,16 +91,45 @@ func TestAStrangerBehindTheProxyBreaksNoStream(t *testing.T) {
 	}
 }
 
+// readStats returns the proxy's rows for the backend that carries streams, each by the names of its columns. The last is their sum.
+func readStats(t *testing.T, stats string) (backend []map[string]string) {
+	var rows [][]string
+	harness.Await(t, "the proxy's statistics", func() error {
+		response, err := http.Get("http://" + stats + "/;csv")
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		rows, err = csv.NewReader(response.Body).ReadAll()
+		return err
+	})
+	for _, row := range rows {
+		if row[0] == "anywhere" {
+			cells := map[string]string{}
+			for i, column := range rows[0] {
+				cells[column] = row[i]
+			}
+			backend = append(backend, cells)
+		}
+	}
+	return backend
+}
+
+// expectEveryNodeUp does not count a node that is one probe from being down, which is shown as "UP 1/2".
+func expectEveryNodeUp(t *testing.T, stats string) error {
+	for _, row := range readStats(t, stats) {
+		if row["status"] != "UP" {
+			return fmt.Errorf("%s is %s", row["svname"], row["status"])
+		}
+	}
+	return nil
+}
+
 // connectionsForStreams returns how many connections the proxy has opened for the backend that carries streams.
 func connectionsForStreams(t *testing.T, stats string) int {
-	response, err := http.Get("http://" + stats + "/;csv")
-	harness.Must(t, err)
-	defer response.Body.Close()
-	rows, err := csv.NewReader(response.Body).ReadAll()
-	harness.Must(t, err)
-	backend := slices.IndexFunc(rows, func(row []string) bool { return row[0] == "anywhere" && row[1] == "BACKEND" })
+	rows := readStats(t, stats)
 	count := func(column string) int {
-		n, err := strconv.Atoi(rows[backend][slices.Index(rows[0], column)])
+		n, err := strconv.Atoi(rows[len(rows)-1][column])
 		harness.Must(t, err)
 		return n
 	}
