@@ -54,6 +54,8 @@ func (e *endpoint) isAt(url string) bool { return e.url == strings.TrimSuffix(ur
 
 func (e *endpoint) healthy() bool { return e.failure.Load() == nil }
 
+func (e *endpoint) ready() bool { return e.healthy() && !e.unready.Load() }
+
 // awaitFailure watches a healthy node, and returns why it has failed.
 // It probes only while the client has requests in flight.
 func (e *endpoint) awaitFailure(ctx context.Context) error {

@@ -2,6 +2,7 @@ package sdk
 
 import (
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -103,6 +104,45 @@ func TestASlowShardIsHedgedOnceAndCondemnsNoNode(t *testing.T) {
 		f.meddle("", nil)
 		must(t, (<-held).Err)
 	})
+}
+
+// A region that has just returned answers late, and loses some bets on their way to the owner. That is no overload.
+func TestABetIsHedgedInTimeUnlessBothRegionsAreLate(t *testing.T) {
+	const late, lost = 2*hedge/3 + 20*time.Millisecond, 10 * hedge
+	for name, c := range map[string]struct{ south, want time.Duration }{
+		"south is quick": {commit, hedge + commit},
+		"south is late":  {hedge + commit, 4*hedge + hedge + commit},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+				sdk := f.connect(o)
+				f.meddle("south", func(*ledger.Request) (*shard.Answer, time.Duration) { return nil, c.south })
+				f.meddle("north", func(r *ledger.Request) (*shard.Answer, time.Duration) {
+					if r.Account == "unlucky" {
+						return &shard.Answer{Code: shard.Unavailable}, lost
+					}
+					return nil, late
+				})
+				var load sync.WaitGroup
+				defer load.Wait()
+				load.Go(func() {
+					for range 100 {
+						send(t, sdk, client.Call{Request: bet("south.m"), Via: "north"})
+						send(t, sdk, client.Call{Request: bet("south.m"), Via: "south"})
+						time.Sleep(20 * time.Millisecond)
+					}
+				})
+				time.Sleep(time.Second)
+				b := bet("south.m")
+				b.Account = "unlucky"
+				began := time.Now()
+				must(t, (<-send(t, sdk, client.Call{Request: b, Via: "north"})).Err)
+				if took := time.Since(began); took < c.want || took > c.want+5*promptly {
+					t.Errorf("it was answered after %v, want %v", took, c.want)
+				}
+			})
+		})
+	}
 }
 
 func TestTheObserverSeesWhatAPausedNodeSaysLate(t *testing.T) {

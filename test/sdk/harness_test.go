@@ -43,10 +43,11 @@ type fakeCluster struct {
 	client.Cluster
 	nodes map[string]*fakeNode
 
-	firstServes atomic.Pointer[topology.ShardID] // Node 1 is the entrance of this shard.
-	absent      atomic.Pointer[fakeNode]         // It has yet to join.
-	cutOff      atomic.Pointer[topology.NodeID]  // It hears no other node.
-	onlyInFirst atomic.Bool                      // North's only copy of every shard is on north-1.
+	firstServes atomic.Pointer[topology.ShardID]  // Node 1 is the entrance of this shard.
+	absent      atomic.Pointer[fakeNode]          // It has yet to join.
+	unready     [topology.Witness + 1]atomic.Bool // By site: none of its nodes is ready.
+	cutOff      atomic.Pointer[topology.NodeID]   // It hears no other node.
+	onlyInFirst atomic.Bool                       // North's only copy of every shard is on north-1.
 
 	mu      sync.Mutex
 	records map[ledger.Key]ledger.Record
@@ -205,7 +206,7 @@ func (n *fakeNode) Status() node.Status {
 // reroute changes a node's routes as cutOff and onlyInFirst would.
 func (f *fakeCluster) reroute(status *node.Status) {
 	cutOff := f.cutOff.Load()
-	status.Ready = cutOff == nil || *cutOff != status.Node
+	status.Ready = (cutOff == nil || *cutOff != status.Node) && !f.unready[status.Node.Site()].Load()
 	for i := range status.Routes {
 		switch route := &status.Routes[i]; {
 		case !status.Ready:

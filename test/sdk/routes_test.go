@@ -33,6 +33,24 @@ func TestBetsAvoidANodeThatIsCutOff(t *testing.T) {
 	}
 }
 
+// A region that is cut off from the others, or starved, still answers its clients' probes.
+func TestBetsTryARegionWithNoReadyNodeSecond(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+		c := f.connect(o)
+		wantEntrance := func(site topology.Site, unready bool, want string) {
+			t.Helper()
+			f.unready[site].Store(unready)
+			time.Sleep(time.Second)
+			wantLatency(t, c, bet("south.m"), commit)
+			wantArrivals(t, f, map[string]int{want: 1})
+		}
+		wantEntrance(topology.North, true, "south-2")
+		wantEntrance(topology.South, true, "north-2") // Neither is any better.
+		wantEntrance(topology.South, false, "south-2")
+		wantEntrance(topology.North, false, "north-2")
+	})
+}
+
 // The audit relies on this, to compare what each node holds.
 func TestAClientOfOneNodeTriesNoOther(t *testing.T) {
 	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
