@@ -266,6 +266,17 @@ func (v *View) HeardVitals(p *Peer, m *Vitals) {
 	}
 }
 
+// HeardClock takes in a peer's answer to a question for the time, which this node asked at a moment of Time.Awake.
+func (v *View) HeardClock(p *Peer, askedAt lease.Instant, wall ledger.Micros) {
+	if !p.InTouch || askedAt < v.bootedAt || askedAt <= p.ClockAfter || askedAt > v.now.Awake {
+		return // It is no news, or is for an earlier boot.
+	}
+	took := min(v.now.Awake.Since(askedAt), lease.Longest)
+	p.Clock = lease.ReadWallClock(p.ID, wall.SinceUnixEpoch(), v.now.Mono, took)
+	p.ClockAt = v.now.Mono
+	p.ClockAfter = askedAt
+}
+
 // clockDelay returns the delay to allow for in a reading of the peer's clock. The longer it is, the faster
 // a clock the peer agrees with. So only a round trip counts, and not the time for which it has heard nothing.
 func (p *Peer) clockDelay(confirmed lease.Instant, took time.Duration) time.Duration {

@@ -6,11 +6,19 @@ import (
 )
 
 // The drills can hold this promise only on a quiet machine. Here time is exact, though nothing costs any CPU.
-func TestMarketsThatStayDoNotWaitForARegionsDeath(t *testing.T) {
+func TestMarketsThatStayDoNotWaitForARegionsDeath(t *testing.T) { wantBystandersPrompt(t, 0) }
+
+// Such a bet may try the dead region first, and must then wait for the witness twice: for its clock, and for its copy.
+func TestBetsWithADeadlineOnMarketsThatStayDoNotWaitForARegionsDeath(t *testing.T) {
+	wantBystandersPrompt(t, 10*time.Second)
+}
+
+func wantBystandersPrompt(t *testing.T, validFor time.Duration) {
 	const limit = 250 * ms
 	for _, layout := range Layouts {
 		for _, lost := range regions {
 			trial := newTrial(Cell{Layout: layout}, 1, nil)
+			trial.load.validFor = validFor
 			trial.runFor(time.Second)
 			for _, n := range trial.site(lost) {
 				n.crash(powerLost)

@@ -40,6 +40,8 @@ type steadyLoad struct {
 	bets    []*steadyBet
 	inDoubt []*steadyBet
 	stopped bool
+	// validFor, unless it is zero, gives each new bet a notAfter that far ahead.
+	validFor time.Duration
 
 	heardAt   map[*machine]time.Duration
 	failed    map[*machine]bool
@@ -88,6 +90,9 @@ func (l *steadyLoad) run() {
 	b := &steadyBet{slot: l.IntN(len(l.markets)), dueAt: l.now, next: l.IntN(len(regions)), backoff: minBackoff}
 	key := ledger.Key{Market: l.markets[b.slot], Account: steadyAccount, RequestID: "r" + strconv.Itoa(len(l.bets))}
 	b.Request = ledger.Request{Op: ledger.Place, Key: key, Bet: evens}
+	if l.validFor != 0 {
+		b.NotAfter = wallAtStart + ledger.Micros((l.now + l.validFor).Microseconds())
+	}
 	l.bets = append(l.bets, b)
 	l.client.undecided++
 	l.advance(b)
