@@ -39,6 +39,7 @@ func TestAHotCappedMarketOnAStarvedOwnerAtThePeak(t *testing.T) {
 			go starve(ctx, owner, w.Duration/2)
 			whole, err := l.Run(t.Context(), history.New())
 			must(t, err)
+			t.Logf("p50 %v, p99 %v", whole.P50, whole.P99)
 			if whole.P99 >= 400*time.Millisecond {
 				t.Errorf("p99 was %v", whole.P99)
 			}

@@ -93,6 +93,9 @@ func (l *Lease) Renew(now Instant) Renewal {
 	return l.newest
 }
 
+// Shorten forgets the late rounds so far, so that the next renewals ask for no more than the shortest promise.
+func (l *Lease) Shorten() { l.needed = 0 }
+
 // Accept notes that a voter accepted a renewal of this epoch. That may revive a lease that had
 // run out: a voter that had helped to begin a newer epoch would not have accepted.
 func (l *Lease) Accept(members quorum.Members, voter topology.NodeID, r Renewal, now Instant) {

@@ -88,6 +88,7 @@ func (v *View) judgeSpeed(idle bool) {
 		s.stalls = 0
 	}
 	own.Faltering = s.unwell.on && s.cause() == Starved
+	own.Stalling = own.Faltering && s.stalls > 1
 	shared := slices.ContainsFunc(v.all, v.sharesSlowLinks) && v.otherRegionIsSound()
 	if s.unwell.on || shared {
 		s.unwellAt = s.ran

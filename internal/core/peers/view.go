@@ -89,6 +89,8 @@ type Facts struct {
 	// Faltering is known only of this node itself. It has just been kept from running, while another could
 	// have done much better. That makes it Slow only if it goes on.
 	Faltering bool
+	// Stalling means that it is faltering, and has been kept from running more than once in this spell.
+	Stalling bool
 
 	Clock   lease.WallClock
 	ClockAt lease.Instant // When Clock was read, by Time.Mono. Zero if it never was.
