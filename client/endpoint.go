@@ -35,6 +35,8 @@ type endpoint struct {
 	session atomic.Pointer[session]
 	failure atomic.Pointer[error] // Nil while the node answers.
 	unready atomic.Bool           // Its last status said that it could not get a bet answered.
+	// ownerless means that its last status named no owner at all. A node that is cut off stays ready for 2 s more.
+	ownerless atomic.Bool
 }
 
 func openEndpoint(c *Client, url string) *endpoint {

@@ -109,14 +109,30 @@ func TestASlowShardIsHedgedOnceAndCondemnsNoNode(t *testing.T) {
 // A region that has just returned answers late, and loses some bets on their way to the owner. That is no overload.
 func TestABetIsHedgedInTimeUnlessBothRegionsAreLate(t *testing.T) {
 	const late, lost = 2*hedge/3 + 20*time.Millisecond, 10 * hedge
-	for name, c := range map[string]struct{ south, want time.Duration }{
-		"south is quick": {commit, hedge + commit},
-		"south is late":  {hedge + commit, 4*hedge + hedge + commit},
+	const slow = hedge + 10*time.Millisecond
+	for name, c := range map[string]struct {
+		slowFor time.Duration // South is, until the unlucky bet is sent.
+		retries bool          // Half of South's bets are, and so are answered at once.
+		want    time.Duration
+	}{
+		"south is quick":                {0, false, hedge + commit},
+		"south has a hiccup":            {hedge, false, hedge + commit},
+		"south is late":                 {time.Second, false, 4*hedge + commit},
+		"south is late but for retries": {time.Second, true, 4*hedge + commit},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
 				sdk := f.connect(o)
-				f.meddle("south", func(*ledger.Request) (*shard.Answer, time.Duration) { return nil, c.south })
+				unluckyAt := time.Now().Add(time.Second)
+				f.meddle("south", func(r *ledger.Request) (*shard.Answer, time.Duration) {
+					switch left := time.Until(unluckyAt); {
+					case r.Account == "retrying":
+						return nil, 0
+					case 0 < left && left <= c.slowFor:
+						return nil, slow
+					}
+					return nil, commit
+				})
 				f.meddle("north", func(r *ledger.Request) (*shard.Answer, time.Duration) {
 					if r.Account == "unlucky" {
 						return &shard.Answer{Code: shard.Unavailable}, lost
@@ -129,10 +145,14 @@ func TestABetIsHedgedInTimeUnlessBothRegionsAreLate(t *testing.T) {
 					for range 100 {
 						send(t, sdk, client.Call{Request: bet("south.m"), Via: "north"})
 						send(t, sdk, client.Call{Request: bet("south.m"), Via: "south"})
+						if retry := bet("south.m"); c.retries {
+							retry.Account = "retrying"
+							send(t, sdk, client.Call{Request: retry, Via: "south"})
+						}
 						time.Sleep(20 * time.Millisecond)
 					}
 				})
-				time.Sleep(time.Second)
+				time.Sleep(time.Until(unluckyAt))
 				b := bet("south.m")
 				b.Account = "unlucky"
 				began := time.Now()

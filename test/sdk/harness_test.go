@@ -43,11 +43,11 @@ type fakeCluster struct {
 	client.Cluster
 	nodes map[string]*fakeNode
 
-	firstServes atomic.Pointer[topology.ShardID]  // Node 1 is the entrance of this shard.
-	absent      atomic.Pointer[fakeNode]          // It has yet to join.
-	unready     [topology.Witness + 1]atomic.Bool // By site: none of its nodes is ready.
-	cutOff      atomic.Pointer[topology.NodeID]   // It hears no other node.
-	onlyInFirst atomic.Bool                       // North's only copy of every shard is on north-1.
+	firstServes atomic.Pointer[topology.ShardID]   // Node 1 is the entrance of this shard.
+	absent      atomic.Pointer[fakeNode]           // It has yet to join.
+	restate     atomic.Pointer[func(*node.Status)] // It has the last word on each status.
+	cutOff      atomic.Pointer[topology.NodeID]    // It hears no other node.
+	onlyInFirst atomic.Bool                        // North's only copy of every shard is on north-1.
 
 	mu      sync.Mutex
 	records map[ledger.Key]ledger.Record
@@ -199,6 +199,9 @@ func (n *fakeNode) Status() node.Status {
 	}
 	if n.cluster != nil {
 		n.cluster.reroute(&status)
+		if restate := n.cluster.restate.Load(); restate != nil {
+			(*restate)(&status)
+		}
 	}
 	return status
 }
@@ -206,7 +209,7 @@ func (n *fakeNode) Status() node.Status {
 // reroute changes a node's routes as cutOff and onlyInFirst would.
 func (f *fakeCluster) reroute(status *node.Status) {
 	cutOff := f.cutOff.Load()
-	status.Ready = (cutOff == nil || *cutOff != status.Node) && !f.unready[status.Node.Site()].Load()
+	status.Ready = cutOff == nil || *cutOff != status.Node
 	for i := range status.Routes {
 		switch route := &status.Routes[i]; {
 		case !status.Ready:

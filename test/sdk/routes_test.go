@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/node"
 )
 
 // north-1 hears no other node, so it names itself as the entrance of every shard, and is not ready.
@@ -34,21 +36,40 @@ func TestBetsAvoidANodeThatIsCutOff(t *testing.T) {
 }
 
 // A region that is cut off from the others, or starved, still answers its clients' probes.
-func TestBetsTryARegionWithNoReadyNodeSecond(t *testing.T) {
-	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
-		c := f.connect(o)
-		wantEntrance := func(site topology.Site, unready bool, want string) {
-			t.Helper()
-			f.unready[site].Store(unready)
-			time.Sleep(time.Second)
-			wantLatency(t, c, bet("south.m"), commit)
-			wantArrivals(t, f, map[string]int{want: 1})
-		}
-		wantEntrance(topology.North, true, "south-2")
-		wantEntrance(topology.South, true, "north-2") // Neither is any better.
-		wantEntrance(topology.South, false, "south-2")
-		wantEntrance(topology.North, false, "north-2")
-	})
+func TestBetsTryARegionThatCannotAnswerThemSecond(t *testing.T) {
+	for name, spoil := range map[string]func(*node.Status){
+		"no node is ready":       func(status *node.Status) { status.Ready = false },
+		"no node hears an owner": func(status *node.Status) { setOwners(status, 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+				c := f.connect(o)
+				wantRegion := func(want string, spoilt ...string) {
+					t.Helper()
+					f.restate.Store(new(func(status *node.Status) {
+						setOwners(status, topology.Node(topology.South, 2))
+						if slices.ContainsFunc(spoilt, func(prefix string) bool { return strings.HasPrefix(status.Node.String(), prefix) }) {
+							spoil(status)
+						}
+					}))
+					time.Sleep(time.Second)
+					wantLatency(t, c, bet("south.m"), commit)
+					wantArrivals(t, f, map[string]int{want + "-2": 1})
+				}
+				wantRegion("north", "north-1")
+				wantRegion("south", "north")
+				wantRegion("north", "north", "south") // Neither is any better.
+				wantRegion("south", "north")
+				wantRegion("north")
+			})
+		})
+	}
+}
+
+func setOwners(status *node.Status, owner topology.NodeID) {
+	for i := range status.Routes {
+		status.Routes[i].Owner = owner
+	}
 }
 
 // The audit relies on this, to compare what each node holds.
