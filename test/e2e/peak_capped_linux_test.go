@@ -12,20 +12,17 @@ import (
 
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/lab/load"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 	"github.com/kestrel-odds/homeward/test/harness"
 )
 
+// This shows the known issue capped-market-on-a-starved-owner. It has no mark, because it fails only on a slow or busy machine.
 // The market with no cap shows whether the machine is fast enough to judge.
 func TestAHotCappedMarketOnAStarvedOwnerAtThePeak(t *testing.T) {
 	rate := float64(peakRate(t)) * 5 / 12
 	for name, maxLiability := range map[string]int64{"no cap": 0, "capped": 1e15} {
 		t.Run(name, func(t *testing.T) {
-			if maxLiability != 0 && knownissue.StillFails(t, "capped-market-on-a-starved-owner", "p99 was") {
-				return
-			}
 			c := harness.Start(t, rig.Options{Shards: 1, Lease: 200 * time.Millisecond, RTT: 35 * time.Millisecond, WitnessRTT: 50 * time.Millisecond})
 			w := load.Workload{Accounts: 1_000_000, Markets: 2, Rate: rate, HotRate: rate, HotHome: "north", Away: 0.5, Duration: peakSeconds * time.Second}
 			must(t, c.Client().CreateMarkets(t.Context(), &client.Market{Id: w.HotMarket(), Selections: 3, MaxLiability: maxLiability}))

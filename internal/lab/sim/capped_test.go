@@ -1,0 +1,75 @@
+package sim
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/node"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
+)
+
+// An owner that is short of CPU may take its turns in time, and yet fall behind with the searches for its accounts'
+// totals. Work costs no time here, so those searches are just held up. The market with no cap needs none.
+func TestAnOwnerThatIsSlowToSearchItsIndexIsNoWorseThanADeadOne(t *testing.T) {
+	t.Parallel()
+	for name, maxLiability := range map[string]int64{"no cap": 0, "capped": 1e15} {
+		t.Run(name, func(t *testing.T) {
+			if maxLiability != 0 && knownissue.StillFails(t, "capped-market-on-a-starved-owner", "p99 was") {
+				return
+			}
+			shape := Layout{2, 1}.shape()
+			shape.indexTuning.CheckpointWork = 64
+			shape.indexTuning.CachedTotals = 4 // Far fewer than there are accounts.
+			c := newCluster(shape, newDice(1), nil)
+			trial := &trial{cluster: c, load: newSteadyLoad(c)}
+			market := c.referees[0].marketNamed("hot")
+			create := ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: market}, Rules: ledger.Rules{Selections: 2, MaxLiability: maxLiability}}
+			c.client.insist(create, func(*shard.Answer) {})
+			trial.requireRest()
+
+			betInTurn(trial.load, market, 100, 3*time.Second)
+			holdUpSearches(c.node(topology.Node(topology.North, 1)).process, time.Second)
+			began := c.now
+			betInTurn(trial.load, market, 100, grace+2*time.Second)
+			if c.violation != nil {
+				t.Fatal(c.violation)
+			}
+			if p99 := trial.p99(began + grace); p99 >= waitLimit {
+				t.Errorf("p99 was %v", p99)
+			}
+		})
+	}
+}
+
+// betInTurn has so many accounts bet on a market of the first shard, one after another.
+func betInTurn(l *steadyLoad, market string, accounts int, d time.Duration) {
+	for end := l.now + d; l.now < end && l.violation == nil; l.runFor(time.Second / steadyBets) {
+		n := len(l.bets)
+		key := ledger.Key{Market: market, Account: "a" + strconv.Itoa(n%accounts), RequestID: "r" + strconv.Itoa(n)}
+		b := &steadyBet{Request: ledger.Request{Op: ledger.Place, Key: key, Bet: evens}, dueAt: l.now, backoff: minBackoff}
+		l.bets = append(l.bets, b)
+		l.client.undecided++
+		l.advance(b)
+	}
+}
+
+// holdUpSearches has each of a node's searches for a key or a total begin late.
+func holdUpSearches(p *process, by time.Duration) {
+	var due []*node.Job
+	p.host.Observe = func(e *node.Effects) {
+		p.sawTurn(e)
+		for _, job := range e.Jobs {
+			if job.Lane == node.Lane(shard.ReadKey) {
+				p.after(by, func() { due = append(due, job) })
+			} else {
+				due = append(due, job)
+			}
+		}
+		e.Jobs = due
+		due = nil
+	}
+}
