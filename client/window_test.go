@@ -21,3 +21,21 @@ func TestABetThatItsRegionDidNotAnswerGivesUpItsSeat(t *testing.T) {
 		s.leave(&Result{Region: south.String()}, clock, 0)
 	}
 }
+
+// The shard may be failing over, or starved. What has been sent to it cannot be taken back.
+func TestASurgeIsNotSentToASilentShardWithoutBound(t *testing.T) {
+	w := &newWindows(1, 0)[0]
+	for now := time.Duration(0); now < 5*time.Second; now += time.Millisecond {
+		place, _ := w.rule.Admit(admission.Flow{}, now)
+		w.rule.Answered(place, now, now)
+	}
+	sent := 0
+	for now := 5 * time.Second; now < 15*time.Second; now += time.Millisecond / 6 {
+		if s := (seat{window: w}); s.take(false, instant(now)) {
+			sent++
+		}
+	}
+	if sent > 6000 {
+		t.Errorf("it sent %d bets to a shard that had answered 1,000 a second", sent)
+	}
+}

@@ -9,6 +9,8 @@
 // Refusing shortens a queue, and does nothing for a long path, such as a distant witness with a slow
 // disk. So a window that is refusing measures its path, and keeps its budget well above that.
 //
+// All of that rests on estimates. A client's window also has a ceiling, which rests on a count of answers.
+//
 // The package is pure: it has no lock, and is told the time.
 package admission
 
@@ -41,9 +43,10 @@ type Flow struct{ Market, Token uint16 }
 
 // Seat is the place of a request that was admitted. The zero Seat is none, and ending it does nothing.
 type Seat struct {
-	flow  Flow
-	place int32 // How many were held, with this one.
-	probe bool  // It was admitted while the queue was drained, so its wait measures the path.
+	flow    Flow
+	place   int32 // How many were held, with this one.
+	probe   bool  // It was admitted while the queue was drained, so its wait measures the path.
+	bounced bool  // See Window.Bounced.
 }
 
 // Window admits the requests of one shard. Each Seat that it gives must end in one call of
@@ -51,7 +54,12 @@ type Seat struct {
 type Window struct {
 	// Budget is the longest wait that a request may expect, unless the path is long. It must be set.
 	Budget time.Duration
-	path   path
+	// Capped gives the window a ceiling. A replica needs none, since it gives a request up after 2 s.
+	// A client cannot take back what it has sent, and all that it sends later waits behind that.
+	Capped bool
+
+	path    path
+	ceiling ceiling
 
 	held            int
 	markets, tokens sketch
@@ -98,6 +106,7 @@ func (w *Window) offer(now time.Duration) {
 	}
 	if now < w.learningUntil {
 		w.usual = w.offered * sum(longHorizon/shortHorizon)
+		w.ceiling.presume(w.offered, now)
 	} else if now >= w.refusingUntil {
 		w.usual.add(1)
 	}
@@ -114,12 +123,13 @@ func (w *Window) admit(f Flow, rivals int, now time.Duration) (Seat, bool) {
 	if w.held == 0 {
 		w.activeAt = now
 	}
-	if w.InForce(now) && w.inEarnest(now) && !w.fits(f, rivals, now) {
+	if w.Capped && w.atCeiling(f, now) || w.InForce(now) && w.inEarnest(now) && !w.fits(f, rivals, now) {
 		w.refuse(now)
 		return Seat{}, false
 	}
 	probe := w.path.draining(now) && w.held <= 3*w.room(now)/reserved
 	w.count(f, 1)
+	w.ceiling.queued++
 	return Seat{flow: f, place: int32(w.held), probe: probe}, true
 }
 
@@ -212,6 +222,7 @@ func (w *Window) Answered(s Seat, since, now time.Duration) {
 		w.excusedUntil = now + excuseEvery
 	}
 	w.activeAt = now
+	w.ceiling.countAnswer(now)
 	waited := now - max(since, w.resumedAt)
 	if waited > w.lateAfter() {
 		w.lateUntil = now + memory
@@ -231,7 +242,11 @@ func (w *Window) Answered(s Seat, since, now time.Duration) {
 // Overtaken ends a request that was answered by some other way. That does not show this way to be late.
 // But a window that is refusing must learn how soon its seats come free, or it could never grow again.
 func (w *Window) Overtaken(s Seat, since, now time.Duration) {
-	if s == (Seat{}) || now >= w.refusingUntil {
+	if s == (Seat{}) {
+		return
+	}
+	w.ceiling.countAnswer(now)
+	if now >= w.refusingUntil {
 		w.Withdrawn(s)
 		return
 	}
@@ -252,13 +267,30 @@ func (w *Window) Expired(s Seat, since, now time.Duration) {
 // Withdrawn ends a request whose wait says nothing of the load.
 func (w *Window) Withdrawn(s Seat) {
 	if s != (Seat{}) {
-		w.count(s.flow, -1)
+		w.leave(s)
+	}
+}
+
+// Bounced notes that a request was turned away, and will be sent again. It keeps its seat, which is returned,
+// but no longer counts toward the ceiling. Or requests that cannot be decided would shut out those that can.
+func (w *Window) Bounced(s Seat) Seat {
+	if s != (Seat{}) && !s.bounced {
+		s.bounced = true
+		w.ceiling.dequeue()
+	}
+	return s
+}
+
+func (w *Window) leave(s Seat) {
+	w.count(s.flow, -1)
+	if !s.bounced {
+		w.ceiling.dequeue()
 	}
 }
 
 func (w *Window) end(s Seat, since, waited, now time.Duration) {
 	w.age(now)
-	w.count(s.flow, -1)
+	w.leave(s)
 	w.path.saw(s, now-since, now)
 	w.ended.add(1)
 	w.places.add(int64(s.place))

@@ -23,7 +23,11 @@ type shard struct {
 	path   time.Duration
 	now    time.Duration
 	queue  []request
+	end    ending
 }
+
+// ending is how the shard's requests end.
+type ending func(w *Window, s Seat, since, now time.Duration)
 
 type request struct {
 	flow  Flow
@@ -41,7 +45,12 @@ type outcome struct {
 	longest           time.Duration
 }
 
-func newShard() *shard { return &shard{window: Window{Budget: budget}, path: pathTime} }
+// capped is set while TestACeilingRefusesNoLoadThatTheShardCanTake runs other tests again.
+var capped bool
+
+func newShard() *shard {
+	return &shard{window: Window{Budget: budget, Capped: capped}, path: pathTime, end: (*Window).Answered}
+}
 
 // run offers requests for a while, to a shard that can answer capacity of them in a millisecond.
 func (s *shard) run(length time.Duration, capacity int, offers ...offer) outcome {
@@ -50,7 +59,7 @@ func (s *shard) run(length time.Duration, capacity int, offers ...offer) outcome
 		for n := 0; n < capacity && len(s.queue) > 0 && s.now-s.queue[0].since >= s.path; n++ {
 			r := s.queue[0]
 			s.queue = s.queue[1:]
-			s.window.Answered(r.seat, r.since, s.now)
+			s.end(&s.window, r.seat, r.since, s.now)
 			o.answered[r.flow]++
 			o.longest = max(o.longest, s.now-r.since)
 		}

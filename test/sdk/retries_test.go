@@ -76,3 +76,24 @@ func TestALostAttemptIsRepeatedWhileTheOtherRegionRefuses(t *testing.T) {
 		}
 	})
 }
+
+// As when no majority agrees on the time, so that only bets without a notAfter are decided.
+func TestBetsThatAreRefusedAgainAndAgainHoldNoOthersBack(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+		c := f.connect(o)
+		undecidable := bet("north.m")
+		undecidable.Stake++
+		f.meddle("", func(r *ledger.Request) (*shard.Answer, time.Duration) {
+			if int64(r.Bet.Stake) == int64(undecidable.Stake) {
+				return refuse(time.Second)(r)
+			}
+			return nil, commit
+		})
+		for range 100 {
+			for range 4 {
+				send(t, c, client.Call{Request: undecidable})
+			}
+			wantLatency(t, c, bet("north.m"), commit)
+		}
+	})
+}
