@@ -4,7 +4,6 @@
 
 ## How it showed
 With the disks of both regions under their reserve, `resolve` got `resource_exhausted` for as long as that lasted. No answer was wrong.
-Such a resolve is refused too while the other region is alive but [4 s behind](resolves-are-refused.md), which has no marked test.
 
 ## Cause
 Such a resolve must write an aborted record. Every bet that is refused for want of disk is itself in doubt, so the keys to resolve have no bound.

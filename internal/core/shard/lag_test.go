@@ -1,10 +1,12 @@
 package shard
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
 
 // lagRig appends an entry every 10 ms.
@@ -19,7 +21,7 @@ func (r *lagRig) run(d time.Duration, percent uint64) (refused bool) {
 	from, start := r.synced, r.last
 	for end := r.now.Add(d); r.now < end; r.now = r.now.Add(10 * time.Millisecond) {
 		r.last++
-		r.appended(r.last, r.now)
+		r.appended(r.last, 100, r.now)
 		r.synced = min(r.last, from+(r.last-start)*percent/100)
 		r.observe(r.synced, regionState{heard: true, prompt: true}, 120*time.Millisecond, r.now)
 		refused = refused || r.tooFarBehind(r.now)
@@ -78,5 +80,68 @@ func TestANewOwnerStillWaitsForARegionThatWasALittleBehind(t *testing.T) {
 	r := lagRig{last: 1_000_000, synced: 1_000_000 - 200}
 	if !r.run(3*maxLag, 50) {
 		t.Fatal("it falls behind without limit")
+	}
+}
+
+// trickle has a prompt South acknowledge one entry in every 100 ms, and the other replicas all. Each time, it calls load.
+func (r *replicaRig) trickle(d time.Duration, load func()) {
+	for range d / (100 * time.Millisecond) {
+		load()
+		r.acks(north2, witness)
+		next := min(r.progress(south).match+1, r.log.last)
+		r.hear(south, &Ack{Index: next})
+		r.hear(south2, &Ack{Index: next})
+		r.run(100 * time.Millisecond)
+	}
+}
+
+// newLaggedRig returns an owner that has just begun to refuse resolves. South will need 20 s for what it lacks.
+func newLaggedRig(t *testing.T) *replicaRig {
+	r := newOwnerRig(t)
+	r.trickle(time.Second, func() {})
+	for i := 0; r.tenure.whyRefusingResolves() == ""; i++ {
+		if i == 100 {
+			t.Fatal("South never fell far behind")
+		}
+		r.trickle(100*time.Millisecond, func() {
+			for j := range 8 {
+				r.place(fmt.Sprint(i, ".", j))
+			}
+		})
+	}
+	return r
+}
+
+// resolve reports whether the owner takes a resolve that must write.
+func (r *replicaRig) resolve(id string) bool {
+	req := as(ledger.Resolve, id)
+	taken := r.service.decide(&req, north) == nil
+	r.Seal(r.now)
+	r.sync()
+	return taken
+}
+
+func TestAKeyIsResolvedWhileALaggingRegionWorksOffItsBacklog(t *testing.T) {
+	r := newLaggedRig(t)
+	for key := range 5 {
+		taken := false
+		r.trickle(2*time.Second, func() { taken = taken || r.resolve(fmt.Sprint("in-doubt-", key)) })
+		r.want(fmt.Sprint("key ", key, " is resolved within 2 s"), taken, true)
+		r.want("bets are refused meanwhile", r.tenure.whyRefusing() != "", true)
+	}
+}
+
+func TestAFloodOfResolvesDoesNotKeepALaggingRegionBehind(t *testing.T) {
+	r := newLaggedRig(t)
+	lacks := func() uint64 { return r.log.last - r.progress(south).match }
+	before, sent := lacks(), 0
+	r.trickle(15*time.Second, func() {
+		for range 20 {
+			sent++
+			r.resolve(fmt.Sprint("flood-", sent))
+		}
+	})
+	if lacks() > before*4/5 {
+		t.Errorf("South lacked %d entries, and now lacks %d", before, lacks())
 	}
 }
