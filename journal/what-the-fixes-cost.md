@@ -4,7 +4,7 @@
 
 - **Decision.** Keep every fix in [bugs/](bugs/README.md). Each page there has its own cost.
 - **The number.** At the peak and in a region's loss, the medians are within the range of `73b537c`, or within a few milliseconds of it.
-- **Price.** In an overload on one core the longest wait is 3.8 to 6.3 s, and was 0.5 to 0.9: [a known issue](bugs/overload-on-starved-cores.md). A bet with a `notAfter` waits [about 65 ms longer](bugs/frozen-owner-judges-deadlines.md).
+- **Price.** In an overload on one core the longest wait rose from under 0.9 s to between 3.8 and 6.3. [A ceiling](bugs/overload-on-starved-cores.md) has since brought it down to between 1.5 and 3.7. A bet with a `notAfter` waits [about 65 ms longer](bugs/frozen-owner-judges-deadlines.md).
 
 ## The timing
 
@@ -23,7 +23,7 @@ Three runs of each, alternated, on a 32-core machine that ran nothing else. Time
 We did not trace the one p99.9 of 96 ms. `01f632f` had a change to the rule for load that has been undone since. Three runs from before it, at `6f9dd51`, gave a p99.9 of 57 to 59,
 a recovery of 0.37 to 0.41 s, and 178 to 181 for the markets that stay.
 
-The overload pays for [a rule for load that follows the path](bugs/slow-answers-shut-the-window.md). `0446693` has the rule as it is now.
+The overload pays for [a rule for load that follows the path](bugs/slow-answers-shut-the-window.md). `0446693` has that rule, without the ceiling.
 
 | `drill overload --scale 0.5 --shards 4 --cores 1 --duration 20s` | `73b537c` | `0446693` |
 | --- | --- | --- |

@@ -12,7 +12,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A thin link stops every shard](thin-link-stops-every-shard.md)
 - [One slow node after another](slow-node-after-another.md)
 - [A slow region](slow-region.md)
-- [An overload on starved cores is shed too late](overload-on-starved-cores.md)
 - [A region is cut off twice](region-cut-off-twice.md)
 - [Markets that stay can pass 250 ms in the second of a region's loss](markets-that-stay-pass-250-ms.md)
 - [A hot capped market falls behind on a starved owner](capped-market-on-a-starved-owner.md)
@@ -62,6 +61,7 @@ These, and all below, are mended.
 ## Stalls
 - [Slow answers shut the window](slow-answers-shut-the-window.md)
 - [A surge never ends](surge-never-ends.md)
+- [An overload on starved cores was shed too late](overload-on-starved-cores.md)
 - [The emergency stop asked only one region](suspend-all-asks-one-region.md)
 - [A region that could not receive blocked its own failover](deaf-region.md)
 - [A site that missed a replacement could not take over](newcomer-is-turned-away.md)

@@ -1,36 +1,47 @@
-# An overload on starved cores is shed too late
+# An overload on starved cores was shed too late
 
-**Open.** When nodes that share a core are offered several times what they can take, bets wait for 4 to 28 s. The earlier rule for load told them within a second.
+**Mended.** When nodes that share a core were offered several times what they could take, bets waited for 4 to 28 s. The earlier rule for load told them within a second.
 
 ## How it showed
-`homeward drill overload --scale 0.5 --shards 4 --cores 1 --duration 20s`, on a busy machine. These are the longest waits, in seconds:
-
-| The rule for load | Runs |
-| --- | --- |
-| The present one | 18.5, 4.1, 14.1 |
-| The same, before it waited for answers to slow down | 28.2, 6.6 |
-| The present one, with a budget that ignores the path | 1.2, 13.3 |
-| The earlier one, in the present program | 1.0, 1.3 |
-| The earlier program | 1.3, 1.1 |
-
-No answer was wrong. On a quiet machine it was 3.8 to 6.3 s, [against 0.5 to 0.9](../what-the-fixes-cost.md).
+`homeward drill overload --scale 0.5 --shards 4 --cores 1 --duration 20s`. The longest wait was 3.8 to 6.3 s on a quiet machine, [against 0.5 to 0.9](../what-the-fixes-cost.md), and up to 28 s on a busy one. No answer was wrong.
 
 ## Cause
-It came with [the rule that follows the path](slow-answers-shut-the-window.md). A trace of the SDK's windows showed two things.
+It came with [the rule that follows the path](slow-answers-shut-the-window.md). In one trace an SDK's window held 60,000 bets for a shard that had been answering 4,000 a second.
 
 - A drain's probes met a stall, or the queue of other windows, and that was taken for the path. The budget is five times the path, so the slower the core was, the more it was given.
-- With a larger budget, a window stopped refusing. It then took the shard's silence for a failover, and let in all of the surge.
+- The window estimates a rate from places and waits. Bets that the node refused raised the places, and an excused silence cut the waits. It believed 19,000 a second.
+- With so much room it stopped refusing. It then took the shard's silence for a failover, and let in all of the surge.
 
 ## Fix
-One was built, and undone. `01f632f` believed a longer path only when two drains agreed or the load was steady, and kept to a raised budget in a silence. On a quiet machine the
-longest wait fell to 1.2 to 2.0 s. But it learnt a true path too slowly: `TestNoKeyStaysInDoubtWithARegionDeadAndASlowDiskAtTheWitness` left keys in doubt for over 10 s
-in 2 runs of 11, against none of 10 without it. That takes only a light load, so it is the worse bug. The part about silence was not the cause, since the test failed without that too.
+The SDK's windows have a ceiling, which rests on a count and on no estimate (`api/admission/ceiling.go`). Once its queue has taken twice the budget to turn over, a window holds no more than
+its shard has answered in 3 s. Soon after a refusal it holds 1 s of answers, or three paths' worth up to those 3 s. The rest of the rule is as it was. Replicas have no ceiling, since they give a call up after 2 s.
 
-The earlier rule is no way out either. It refused 97% of a light load for as long as a path was long, which is worse.
+Three details each keep it from refusing a load that the cluster could answer:
+
+| Detail | Without it |
+| --- | --- |
+| The rate is the higher of the last 1.5 s and the last 10 s, and a new window takes its first load for proven | In the model, a window that had shut to measure a path of 1 to 2 s held bets back for 20 s |
+| A bet that a node has turned away no longer counts | Bets that could not be decided filled the ceiling, and held the others back for 30 s |
+| An eighth is kept for the quiet markets | A flood on a long path shut them out |
+
+An earlier fix, `01f632f`, believed a longer path only when it was borne out. It learnt a true path too slowly, left keys in doubt for over 10 s behind a slow witness, and was undone.
+In the model it does not bound the starved case either.
+
+These are the longest waits in that drill, in seconds, all on a very busy machine. For the runs with busy loops on the nodes' core they are the worst second's p99.9.
+
+| | Before | With the ceiling | `73b537c` |
+| --- | --- | --- | --- |
+| As it is | 4.9 | 1.7, 1.5, 2.7, 3.7 | |
+| Three busy loops | 18.7 | 7.0, 4.9, 1.9, 3.1, 4.2 | 1.0 |
+| Five | 11.3 | 7.3, 4.8, 7.0 | 1.5, 1.4 |
 
 ## Test
-The drill above. It judges speed and fails only in some runs, so CI does not run it.
-`TestAnOverloadOnOneCoreIsRefusedInTime` runs that drill if `HOMEWARD_PEAK` is set. It has no mark, because it fails only in some runs.
+`api/admission/waits_test.go` has both cases in simulated time. Without the ceiling `TestNoBetWaitsLongInAnOverloadOnAStarvedCore` sees a wait of 20 s, and with it 6.
+`01f632f` fails `TestNoKeyStaysLongInDoubtBehindASlowWitness`. `ceiling_test.go` and `TestBetsThatAreRefusedAgainAndAgainHoldNoOthersBack` have the details.
+`TestAnOverloadOnOneCoreIsRefusedInTime` runs the drill if `HOMEWARD_PEAK` is set.
 
 ## Cost
-None.
+- A surge is still shed less well than by the earlier rule, which refused 97% of a light load for as long as a path was long.
+- The ceiling bounds a number of bets, and not a time. A shard that slows to a quarter needs four times as long for them.
+- It lets in whatever comes in the first 0.8 s of a stall, and 1 to 3 s of the load that a new client begins with. A client without the SDK has no ceiling.
+- In a stall of over 2 s, or sooner if the load has just risen, new bets wait in the SDK and not at a node. With `NoResend` they get `ErrBusy`. After a minute's stall that may last for up to 2 s more.

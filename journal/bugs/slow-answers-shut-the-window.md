@@ -29,6 +29,6 @@ The windows of one client or node drain at the same moments, because they often 
   and on a path of 300 ms, the longest wait is 4.6 s, where it was 1.2. On a path of 45 ms nothing has changed.
 - A path that jumps to 300 ms or more and back every second or two looks like a shard that keeps slowing down. A tenth to a third of a steady load is refused, as before.
 - Each drain refuses the flooding market for about one wait.
-- A queue that other clients or nodes keep full cannot be told from a path. Waits may then rise to the 2 s for which a node holds a call, and [far more on starved cores](overload-on-starved-cores.md).
+- A queue that other clients or nodes keep full cannot be told from a path. Waits may then rise to the 2 s for which a node holds a call. On starved cores they rose far more, until the SDK had [a ceiling](overload-on-starved-cores.md).
 - A path of over 840 ms, or one that grows during a surge, still meets refusals until it has been measured: a few seconds. A window that has shut
   grows by half or more in each round trip, so on a path of over a second it can take half a minute to open fully.

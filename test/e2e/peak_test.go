@@ -50,7 +50,7 @@ func TestARegionIsCutOffTwiceAtThePeak(t *testing.T) {
 	}
 }
 
-// This shows the known issue overload-on-starved-cores. It has no mark, because it fails only in some runs.
+// Package admission has the same case in simulated time.
 func TestAnOverloadOnOneCoreIsRefusedInTime(t *testing.T) {
 	peakRate(t)
 	args := strings.Fields("drill overload --scale 0.5 --shards 4 --cores 1 --duration 20s --port 0")
