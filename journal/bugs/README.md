@@ -4,7 +4,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 [A test](../../test/pages/pages_test.go) keeps this list, the pages, the README's [known issues](../../README.md#known-issues) and the tests that are expected to fail in step.
 
 ## Open
-- [A node that was given up can still bring back a revoked token](a-rival-registry-is-believed.md)
 - [An old cluster file lets `recover` go ahead on former voters](an-old-file-recovers-former-voters.md)
 - [A node whose clocks both stop keeps a revoked token](stopped-clocks-keep-a-token.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
@@ -92,6 +91,7 @@ These, and all below, are mended.
 - [A revoked token could make an heir, or place a bet](revoked-admin-makes-an-heir.md)
 - [A node that was cut off took `recover` from a revoked token](revoked-admin-permits-a-recovery.md)
 - [A node that was given up brought back a revoked token](a-given-up-registry-returns.md)
+- [A rival copy of the registry brought back a revoked token](a-rival-registry-is-believed.md)
 - [A rival registry's stamp passed for having a revocation](a-rival-stamp-confirms-a-revocation.md)
 - [A token could block its own revocation](a-token-blocks-its-revocation.md)
 - [One token's pages held up another's](pages-share-one-queue.md)

@@ -14,10 +14,9 @@ Copies are ordered by their epochs. Two recoveries that know nothing of each oth
 ## Fix
 
 A copy lists the eras in which it was changed. A node does not take a peer's word for a copy that lacks the era of its own, but reads the log.
-If the log has not reached that copy, the node records a note, whose stamp replaces it. A recovery still takes such a copy from a node that it does not give up.
+The node that has such a copy reads the log too, and takes what that has.
 
-That note passes the copy only if the owner has heard of its epoch. A node with no replica of the registry's shard so kept its copy for ever, missed every revocation,
-and wrote the revoked token into the log with its own next change. Now a node whose copy has a later epoch than the owner, and lacks the era of the log's last change, takes the log's instead.
+At first a peer answered the copy with a note, whose stamp was to replace it. [That left gaps](a-rival-registry-is-believed.md), and is retired.
 
 ## Test
 
@@ -26,4 +25,4 @@ and wrote the revoked token into the log with its own next change. Now a node wh
 ## Cost
 
 The copy has one more field, and only after a recovery or a restore. An older release drops it, and a copy without it is taken at its stamp, as before.
-The node that returns keeps its own copy until it has read the log, or the note reaches it. A change that is made through it after the owner has passed its epoch, and before the note, restores that copy: see [a-rival-registry-is-believed](a-rival-registry-is-believed.md).
+The node that returns keeps its own copy until it has read the log, and its peers renew no lease on it meanwhile.

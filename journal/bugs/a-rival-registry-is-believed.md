@@ -1,20 +1,30 @@
-# A node that was given up can still bring back a revoked token
+# A rival copy of the registry brought back a revoked token
 
-**Open.** A node that returns with [a copy of the registry that was given up](a-given-up-registry-returns.md) takes the tokens in it until a note reaches it, and a change through it in that moment can write them into the log.
+**Mended.** A node that returned with [a copy of the registry that was given up](a-given-up-registry-returns.md) took the tokens in it, and could write them into the log.
 
 ## How it showed
-In the simulator, each region goes on without the other, and a token is revoked in North. One node of South returns for a second, and then both do.
-Ten seconds later both still took the token. After a change through one of them, every node did. Until this is mended, run `token list` after such a node has returned.
+In the simulator, each region goes on without the other, and a token is revoked in one. It came back in four ways:
+
+- A node of the other region returned, and took the token until a note reached it. A change through it in that moment gave the token to every node.
+- Such a node heard its peers, but could not read the log. Their stamps were older, so they renewed its lease for ever, and `token revoke` succeeded all the same.
+- The revocation was from before both recoveries. No era then showed that the copies had parted, so every node took the other.
+- A later recovery was left with both copies. It kept the one with the newer stamp, and so undid the other's revocations, removals and upgrade.
 
 ## Cause
-A node drops its copy only while the owner's epoch is below that copy's. After that it cannot tell the copy from one that a recovery kept, so it counts as current, and is restored.
-Only a note replaces it then. But each peer wrote just one for a copy, and that could come while the owner's epoch was too low.
+Stamps were compared across eras, where they prove nothing. And a copy did not say which tokens it had revoked, so two could be neither told apart nor merged.
 
 ## Fix
-In part: a peer writes another note once the owner has passed the copy. To close the moment that is left, the log should say which copy a recovery kept, so that a node can drop any other.
+- A copy keeps a tombstone for each of the last 512 tokens that were revoked. Two copies are rivals if the newer lacks the older's era, one of its revocations, or its protocol.
+- A node that meets a rival reads the log, and takes what that has. It never writes again a copy that is a rival of the log.
+- Only a peer whose stamp is of the node's own era renews its lease. Nodes whose eras differ send each other their copies.
+- A recovery merges into the log what the remaining nodes' copies have revoked, removed, added or raised. A node holds no lease until its own copy has all that.
+
+This retires the notes with which peers answered a rival, and the rule that a copy was dropped only while the owner's epoch was below it.
 
 ## Test
-`TestARivalRegistryThatReturnsTwiceBringsBackNoToken` passes. `TestANodeWithARivalRegistryTakesNoRevokedTokenAsItReturns`, in `internal/lab/sim`, is expected to fail.
+Those in `rival_test.go`, in `internal/lab/sim`. `TestARecoveryKeepsWhatEitherOfTwoRivalRegistriesTookAway` has the merge.
 
 ## Cost
-For as long as a peer offers such a copy, a node keeps reading the registry from its owner.
+The copy has one more field, of up to 10 KB, which an older release drops. A token that only the rival had created must be created again, and a drain repeated.
+Nodes keep the copies that are to be merged in memory. If all that had one restart between the `recover` and the merge, a moment after the election, the log's alone stands.
+A copy whose last change is from before any recovery, and that differs from a newer one only in a removal, is not seen to be its rival.

@@ -9,7 +9,8 @@ In the simulator, a node takes such a copy from its neighbour, and is then cut o
 A node counted as having the revocation if its stamp was no older. A rival's stamp can be newer than any that the log has.
 
 ## Fix
-A node whose stamp is of an era that the revoking node's copy does not list counts as lacking the revocation. The bug was never in a release.
+A node whose stamp is of another era than the revoking node's counts as lacking the revocation. The bug was never in a release.
+That was not enough by itself, since [such a node's lease never ran out](a-rival-registry-is-believed.md) while it heard its peers.
 
 ## Test
 `TestARevocationOutlastsTheLeaseOfANodeWithARivalRegistry`, in `internal/lab/sim`.

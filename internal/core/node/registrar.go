@@ -6,7 +6,6 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
-	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
@@ -39,9 +38,8 @@ type registrar struct {
 	doubters   []func(error) // They wait for the next confirmation.
 	confirming bool
 
-	rival      rival
-	doubtsOwn  bool           // See doubtOwnCopy.
-	ownerEpoch topology.Epoch // That in which the owner answered the last read.
+	rival rival
+	kept  []*registry.Registry // See keepCopies.
 }
 
 func newRegistrar(cfg *Config, disk Disk, a *asker, j *jobs, ns *neighbors, out *Effects) registrar {
@@ -68,11 +66,14 @@ func (g *registrar) start() {
 
 func (g *registrar) publish() {
 	g.out.Registry = &RegistryView{Registry: g.newest, Current: g.current, asOf: g.tokens.asOf, Rival: g.tokens.rival}
+	if g.owes(g.newest) {
+		g.out.Registry.asOf = shard.Time{}
+	}
 }
 
-// adopt takes a registry, if it is the newest yet.
+// adopt takes a registry, if it is the newest yet, and undoes nothing that a recovery is to keep.
 func (g *registrar) adopt(r *registry.Registry) {
-	if r = r.Whole(); r.Newer(g.newest.Stamp) {
+	if r = r.Whole(); r.Newer(g.newest.Stamp) && !g.owes(r) {
 		g.take(r)
 	}
 }
@@ -108,26 +109,12 @@ func (g *registrar) save() {
 	})
 }
 
-// receive adopts a peer's copy, unless it is a rival. It then returns it.
-func (g *registrar) receive(encoded []byte) *registry.Registry {
-	switch r, err := registry.Decode(encoded, g.cfg.Cluster); {
-	case err != nil:
-		g.out.log(Error, "dropped a registry from a peer", "error", err)
-	case r.Newer(g.newest.Stamp) && r.PartedFrom(g.newest.Stamp):
-		return r
-	default:
-		g.adopt(r)
-	}
-	return nil
-}
-
-// gossip offers the registry to the peers that have an older one, and looks for new
+// gossip offers the registry to the peers that may lack some of it, and looks for new
 // changes on this node's own replica, if it has one that can be read.
 func (g *registrar) gossip(hasReplica bool) {
 	for id, theirs := range g.neighbors.beating() {
-		if id != g.cfg.Self && g.saved.Newer(theirs.registry) {
+		if id != g.cfg.Self && !covers(theirs.registry, g.saved.Stamp) {
 			g.out.Outbox.addRegistry(id, g.saved.Encode())
-			g.doubtOwnCopy(theirs.registry)
 		}
 	}
 	if !hasReplica || g.readingLocal {
@@ -135,8 +122,11 @@ func (g *registrar) gossip(hasReplica bool) {
 	}
 	g.readingLocal = true
 	g.catchUp(g.local, reading{local: true, deadline: g.asker.now}, func(r *registry.Registry, _ uint64, err error) {
-		if g.readingLocal = false; err == nil {
-			g.local = r
+		if g.readingLocal = false; err != nil {
+			return
+		}
+		g.local = r
+		if !registry.Rivals(r.Whole(), g.newest) { // The replica may be one that was given up.
 			g.adopt(r)
 		}
 	})
@@ -159,10 +149,10 @@ func (g *registrar) makeCurrent(agreedSince lease.Instant) {
 	})
 }
 
-// peersAgree reports whether some node is under a lease, and none has a newer registry.
+// peersAgree reports whether some node is under a lease, and none has a registry that this node's does not cover.
 func (g *registrar) peersAgree() (underLease bool) {
 	for _, theirs := range g.neighbors.beating() {
-		if theirs.registry.Newer(g.saved.Stamp) && theirs.registry != g.rival.overruled {
+		if !covers(g.saved.Stamp, theirs.registry) && theirs.registry != g.rival.overruled {
 			return false
 		}
 		underLease = underLease || theirs.underLease()
@@ -181,6 +171,8 @@ func (g *registrar) confirm(done func(error)) {
 	}
 }
 
+var errUnsettled = errors.New("the nodes have yet to agree on the registry: try again")
+
 func (g *registrar) confirmForDoubters() {
 	doubters := g.doubters
 	if g.doubters, g.confirming = nil, len(doubters) > 0; !g.confirming {
@@ -190,6 +182,11 @@ func (g *registrar) confirmForDoubters() {
 	g.readFromOwner(func(r *registry.Registry, _ uint64, err error) {
 		if err == nil {
 			g.adopt(r)
+			if g.owes(r.Whole()) || registry.Rivals(g.newest, r.Whole()) {
+				err = errUnsettled
+			}
+		}
+		if err == nil {
 			g.tokens.renew(began)
 			g.publish()
 		}
@@ -210,10 +207,10 @@ func (g *registrar) readFromOwner(done caughtUp) {
 // refresh brings r up to date. It reads r's last change again, since a recovery may have given that up, and
 // others taken its place. To add those to r would make a registry that no other node has, under the stamp that they have.
 func (g *registrar) refresh(r *registry.Registry, how reading, done caughtUp) {
-	kept := g.newest
+	before := g.newest
 	finish := func(r *registry.Registry, version uint64, err error) {
-		if err == nil {
-			g.dropIfGivenUp(kept, r.Whole())
+		if err == nil && before == g.newest { // A copy that came meanwhile may be from a later recovery than the answer.
+			g.dropIfGivenUp(r.Whole())
 		}
 		done(r, version, err)
 	}
@@ -259,9 +256,6 @@ func (g *registrar) readChanges(after uint64, how reading, visit func(registry.E
 		if err != nil || a.Code == shard.NotFound {
 			done(0, err)
 			return
-		}
-		if !how.local {
-			g.ownerEpoch = a.Reading.Epoch
 		}
 		for i := range a.Reading.Records {
 			if entry, ok, err := registry.EntryOf(&a.Reading.Records[i]); err != nil || ok && !visit(entry) {

@@ -70,7 +70,7 @@ func TestTokensChangeAtOnceAndPlacementOnlyOnceItIsSaved(t *testing.T) {
 	disk := new(fakeDisk)
 	g := newTestRegistrar(disk)
 	for _, position := range []uint64{6, 7, 5} {
-		g.receive(atPosition(position))
+		g.receiveRegistry(0, atPosition(position))
 	}
 	if g.out.Registry.Position != 7 || g.saved.Position != 0 {
 		t.Errorf("before the disk, tokens are as of %d and placement as of %d", g.out.Registry.Position, g.saved.Position)
@@ -259,7 +259,7 @@ func TestANodeReadsChangesFromItsOwnReplicaOneReadAtATime(t *testing.T) {
 func TestTheRegistryIsSavedOneVersionAtATimeAndAGarbledOneNever(t *testing.T) {
 	g := newTestRegistrar(new(fakeDisk))
 	for _, encoded := range [][]byte{[]byte("garbled"), atPosition(1), atPosition(2), atPosition(3)} {
-		g.receive(encoded)
+		g.receiveRegistry(0, encoded)
 	}
 	if len(g.out.Jobs) != 1 {
 		t.Errorf("%d saves were begun", len(g.out.Jobs))

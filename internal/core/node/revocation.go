@@ -19,8 +19,8 @@ import (
 // write that is sent afterwards is taken, however slow or cut off its node is.
 //
 // A read from the registry's owner renews the lease. But the other shards must not depend on that
-// one, so heartbeats renew it too: those of a majority of any one shard's replicas, if none of them
-// has a newer registry. A revocation first waits until every such majority includes a node that has it.
+// one, so heartbeats renew it too: those of a majority of any one shard's replicas, if its own registry
+// covers theirs. A revocation first waits until every such majority includes a node that has it.
 
 // tokenClock says as of when a node had missed no revocation.
 type tokenClock struct {
@@ -70,7 +70,7 @@ func (n *Node) renewTokens() {
 	g.tokens.beat(n.now)
 	defer g.publish()
 
-	known := func(s registry.Stamp) bool { return !s.Newer(g.newest.Stamp) }
+	known := func(s registry.Stamp) bool { return covers(g.newest.Stamp, s) }
 	g.tokens.renew(n.lastAgreement(known))
 	g.tokens.rival = nil
 	if rival := g.rival.copy; rival != nil {
@@ -128,7 +128,7 @@ func (n *Node) AwaitRevocations(done func(error)) {
 	stamp := n.registrar.newest.Stamp
 	lacks := func(id topology.NodeID) bool {
 		theirs := n.neighbors.lastRegistry(id)
-		return stamp.Newer(theirs) || n.registrar.newest.PartedFrom(theirs) // A rival's stamp says nothing of what it has.
+		return stamp.Newer(theirs) || !covers(theirs, stamp) && theirs != n.registrar.newest.Stamp // A rival's stamp says nothing of what it has.
 	}
 	unheard := func() []topology.NodeID {
 		all := append(slices.Clone(n.roster.contacts), n.cfg.Self)

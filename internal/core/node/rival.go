@@ -1,40 +1,49 @@
 package node
 
 import (
+	"slices"
+
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 )
 
-// rival is a peer's copy of the registry that has a newer stamp than this node's, but has parted from it: see
-// registry.PartedFrom. If a node that was given up brought it, it may have tokens that have since been
-// revoked. So only the log can settle which of the two stands.
+// After two recoveries that knew nothing of each other, nodes can have copies of the registry of which neither
+// came from the other: see registry.Rivals. Either may have tokens that the other has revoked, and their stamps
+// say nothing. So nodes with rival copies renew no lease for each other, and each reads the log and takes what that has.
+//
+// Only a recovery changes the log for the sake of such a copy. It keeps what any remaining node knows to be taken away.
+
+// rival is a peer's copy that is a rival of this node's.
 type rival struct {
 	copy *registry.Registry // Nil once that is settled.
 	from topology.NodeID
 
 	settling  bool
-	noting    bool
-	overruled registry.Stamp // That of the last rival which the log turned out not to have.
+	overruled registry.Stamp // That of the last rival with a newer stamp, which the log turned out not to have.
 }
 
-// receiveRegistry takes the copy that a peer gossips. The peer goes on sending it for as long as it is the newer.
-func (n *Node) receiveRegistry(from topology.NodeID, encoded []byte) {
-	g := &n.registrar
-	r := g.receive(encoded)
-	if r == nil {
-		return
-	}
-	if r.Stamp != g.rival.overruled {
+// covers reports whether a copy with one stamp is sure to have every change that a copy with another has.
+// Within an era there is one log. Between eras, stamps prove nothing.
+func covers(ours, theirs registry.Stamp) bool {
+	return ours.Epoch.Era() == theirs.Epoch.Era() && !theirs.Newer(ours)
+}
+
+// receiveRegistry takes the copy that a peer gossips. The peer goes on sending it until this node's covers it.
+func (g *registrar) receiveRegistry(from topology.NodeID, encoded []byte) {
+	switch r, err := registry.Decode(encoded, g.cfg.Cluster); {
+	case err != nil:
+		g.out.log(Error, "dropped a registry from a peer", "error", err)
+	case registry.Rivals(r, g.newest):
 		g.rival.copy = r
 		g.rival.from = from
+		g.settleRival(r)
+	default:
+		g.adopt(r)
 	}
-	n.settleRival(r.Stamp)
 }
 
-// settleRival reads the log. If that has not reached the rival, it records a change, to replace the rival wherever it
-// is. The owner has by then heard of the rival's epoch, if that node keeps the shard, and has moved beyond it.
-func (n *Node) settleRival(stamp registry.Stamp) {
-	g := &n.registrar
+// settleRival reads the log, which replaces this node's copy if that is the one that was given up.
+func (g *registrar) settleRival(r *registry.Registry) {
 	if g.rival.settling {
 		return
 	}
@@ -45,50 +54,79 @@ func (n *Node) settleRival(stamp registry.Stamp) {
 			return
 		}
 		g.rival.copy = nil
-		if !stamp.Newer(g.newest.Stamp) {
-			return
+		if r.Newer(g.newest.Stamp) && r.Stamp != g.rival.overruled {
+			g.rival.overruled = r.Stamp
+			g.out.log(Warn, "a peer has a copy of the registry that a recovery gave up", "peer", g.rival.from)
 		}
-		if stamp == g.rival.overruled && (g.rival.noting || g.ownerEpoch <= stamp.Epoch) {
-			return // The first note may have come too early. Another helps only once the owner has passed the rival.
-		}
-		g.rival.overruled = stamp
-		g.rival.noting = true
-		g.out.log(Warn, "a peer has a copy of the registry that a recovery gave up", "peer", g.rival.from)
-		note := registry.Change{Kind: registry.Noted, By: g.cfg.Self.String(), Detail: "a node returned with changes that a recovery had given up"}
-		n.Amend(note, func(err error) {
-			g.rival.noting = false
-			if err != nil {
-				g.rival.overruled = registry.Stamp{} // So that the next gossip starts again.
-			}
-		})
 	})
 }
 
-// adoptRivalUnless is for a recovery, which keeps the changes that any remaining node knows of.
-func (g *registrar) adoptRivalUnless(givenUp func(topology.NodeID) bool) {
+// dropIfGivenUp replaces this node's copy with what the owner's log has, if the copy is a rival of that with a
+// newer stamp. It would miss every revocation. This is the only way in which a node's stamp goes back.
+func (g *registrar) dropIfGivenUp(logged *registry.Registry) {
+	if g.newest.Newer(logged.Stamp) && registry.Rivals(g.newest, logged) && !g.owes(logged) {
+		g.out.log(Warn, "a recovery gave up this node's copy of the registry, so it takes the log's")
+		g.take(logged)
+	}
+}
+
+// keepCopies is for a recovery. It sets aside this node's copy, and its rival unless that is from a node that is
+// given up, until the log is known to have what it must of them. It returns the latest of their epochs.
+func (n *Node) keepCopies(givenUp func(topology.NodeID) bool) (latest topology.Epoch) {
+	g := &n.registrar
+	begun := len(g.kept) > 0
+	g.kept = []*registry.Registry{g.newest}
 	if g.rival.copy != nil && !givenUp(g.rival.from) {
-		g.adopt(g.rival.copy)
+		g.kept = append(g.kept, g.rival.copy)
 	}
-	g.rival.copy = nil
+	for _, r := range g.kept {
+		latest = max(latest, r.Epoch)
+	}
+	g.publish()
+	if !begun {
+		n.mergeKept()
+	}
+	return latest
 }
 
-// doubtOwnCopy is for a peer whose copy has an older stamp. This node's own may be the rival, which only the log can tell.
-func (g *registrar) doubtOwnCopy(theirs registry.Stamp) {
-	if g.doubtsOwn || !g.newest.PartedFrom(theirs) {
-		return
-	}
-	g.doubtsOwn = true
-	g.confirm(func(error) { g.doubtsOwn = false })
+// mergeKept goes on until the log lacks nothing of the copies that were kept. Any change first merges them.
+func (n *Node) mergeKept() {
+	g := &n.registrar
+	g.readFromOwner(func(r *registry.Registry, _ uint64, err error) {
+		again := func(error) { g.asker.after(confirmGap, n.mergeKept) }
+		switch {
+		case err != nil:
+			again(err)
+		case g.owes(r.Whole()):
+			n.Amend(registry.Change{Kind: registry.Noted, By: g.cfg.Self.String(), Detail: "a recovery merged two copies of the registry"}, again)
+		default:
+			g.adopt(r)
+			g.kept = nil
+		}
+	})
 }
 
-// dropIfGivenUp replaces the copy that this node kept when a read began with what the owner's log has, if that copy is
-// a rival whose epoch the owner has not reached. No change could ever replace it, so it would miss every revocation.
-//
-// This is the only way in which a node's stamp goes back. A copy that a recovery kept is safe, since that passed its epoch.
-func (g *registrar) dropIfGivenUp(kept, logged *registry.Registry) {
-	if kept != g.newest || kept.Epoch <= g.ownerEpoch || !kept.PartedFrom(logged.Stamp) {
-		return
+// owes reports whether r lacks something of the copies that were kept.
+func (g *registrar) owes(r *registry.Registry) bool {
+	return slices.ContainsFunc(g.kept, func(kept *registry.Registry) bool {
+		_, lacks := r.NextToMerge(kept)
+		return lacks
+	})
+}
+
+// nextToWriteAgain returns a change that a recovery has given up, and that must come before any new one. r is from the log.
+func (g *registrar) nextToWriteAgain(r *registry.Registry) (registry.Change, bool) {
+	own := g.newest
+	if registry.Rivals(own, r.Whole()) {
+		own = r.Whole()
 	}
-	g.out.log(Warn, "a recovery gave up this node's copy of the registry, so it takes the log's")
-	g.take(logged)
+	if c, lost := r.NextToRestore(own); lost {
+		return c, true
+	}
+	for _, kept := range g.kept {
+		if c, lacks := r.NextToMerge(kept); lacks {
+			return c, true
+		}
+	}
+	return registry.Change{}, false
 }

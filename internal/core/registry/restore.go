@@ -85,6 +85,41 @@ func (r *Registry) PartedFrom(other Stamp) bool {
 	return len(r.Eras) > 0 && !era.Plain() && !slices.Contains(r.Eras, era)
 }
 
+// Rivals reports whether the newer of two copies cannot have come from the older. Only the log can tell which of them stands.
+func Rivals(a, b *Registry) bool {
+	if a.Stamp == b.Stamp {
+		return false
+	}
+	if b.Newer(a.Stamp) {
+		a, b = b, a
+	}
+	_, revives := a.revocationMissing(b)
+	return revives || a.PartedFrom(b.Stamp) || a.InForce() < b.InForce()
+}
+
+// NextToMerge returns the next change to write so that r, which was read from the log, has what must be kept of a rival
+// copy. That is what the rival took away, and the nodes that it added, which may be voters. It reports false once there is none.
+//
+// Revocations come last, since they may be all that shows the two to be rivals.
+func (r *Registry) NextToMerge(rival *Registry) (Change, bool) {
+	if !Rivals(r, rival) {
+		return Change{}, false
+	}
+	for _, n := range rival.Nodes {
+		switch {
+		case n.State == Removed && r.Node(n.ID).State != Removed:
+			return Change{Kind: NodeRemoved, Node: Node{ID: n.ID}}, true
+		case n.State != Removed && !r.Knows(n.ID):
+			return Change{Kind: NodeAdded, Node: Node{ID: n.ID, URL: n.URL, PeerAddress: n.PeerAddress}}, true
+		}
+	}
+	if rival.InForce() > r.InForce() {
+		return Change{Kind: ProtocolRaised, Protocol: rival.Protocol}, true
+	}
+	name, found := r.revocationMissing(rival)
+	return Change{Kind: TokenRevoked, Token: Token{Name: name}}, found
+}
+
 func (r *Registry) noteEra(s Stamp) {
 	if era := s.Epoch.Era(); !era.Plain() && !slices.Contains(r.Eras, era) {
 		r.Eras = append(slices.Clip(r.Eras), era)

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/zeebo/xxh3"
 )
 
 // Token is a bearer token that the API accepts.
@@ -12,6 +14,9 @@ type Token struct {
 	Role string `json:",omitzero"`
 	Hash string `json:",omitzero"` // SHA-256, in hex.
 }
+
+// ID tells a token from every other, even from one that has had its name. It is stored, and is never zero.
+func (t Token) ID() uint64 { return xxh3.HashString(t.Name+" "+t.Hash) | 1 }
 
 // Admin is the role that may change the registry. The others are the API's business.
 const Admin = "admin"
@@ -39,7 +44,26 @@ func (r *Registry) revoke(t Token) {
 	if t.configured() {
 		r.Revoked = append(slices.Clip(r.Revoked), t.Name)
 	}
+	if i := slices.IndexFunc(r.Tokens, t.sameName); i >= 0 {
+		latest := r.Tombstones[max(0, len(r.Tombstones)+1-maxTombstones):]
+		r.Tombstones = append(slices.Clip(latest), r.Tokens[i].ID())
+	}
 	r.Tokens = slices.DeleteFunc(r.Tokens, t.sameName)
+}
+
+// revocationMissing returns the name of a token that r accepts, and that another copy knows to be revoked.
+func (r *Registry) revocationMissing(other *Registry) (name string, found bool) {
+	for _, name := range other.Revoked {
+		if !slices.Contains(r.Revoked, name) {
+			return name, true
+		}
+	}
+	for _, t := range r.Tokens {
+		if slices.Contains(other.Tombstones, t.ID()) && !slices.Contains(r.Tombstones, t.ID()) {
+			return t.Name, true
+		}
+	}
+	return "", false
 }
 
 func (r *Registry) objectToCreating(t Token) string {

@@ -42,7 +42,10 @@ func (s *story) requireNoLeaseOnStolenToken() {
 	}
 }
 
-func holdsTokenLease(n *machine) bool { return n.process.host.Registry().Leased(n.clock.read(n.now)) }
+func holdsTokenLease(n *machine) bool {
+	view := n.process.host.Registry()
+	return view != nil && view.Leased(n.clock.read(n.now))
+}
 
 func TestARevocationSucceedsWithoutAMinority(t *testing.T) {
 	for _, fault := range []string{
@@ -110,7 +113,6 @@ func TestARevocationOutlastsTheLeaseOfANodeWhoseClocksBothStop(t *testing.T) {
 // South was given up, with the newer stamp. The witness lost its disk and took South's copy of the registry, which is a rival
 // of North's. Only an owner could settle that, only North can become one, and it needs a permission to.
 func TestARivalRegistryKeepsNoRecoveryFromBeingPermitted(t *testing.T) {
-	const southRecovers = "\n wipe witness \n start witness \n run 2s \n recover without north,witness accepting loss \n run 6s"
 	s := withStolenToken(t, "1+1+1", 0)
 	s.play("crash north" + southRecovers + southRecovers)
 	s.must(s.amend("south-1", registry.Change{Kind: registry.Noted}))
