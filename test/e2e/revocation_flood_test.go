@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -46,12 +47,12 @@ func TestATokenThatFloodsPagesCanBeRevoked(t *testing.T) {
 	secret := c.newToken("hog", "read")
 
 	ctx, stop := context.WithCancel(t.Context())
-	var sent, refused atomic.Int64
-	ended := floodPages(ctx, c.node(owner).URL, secret, market, &sent, &refused)
+	var refused atomic.Int64
+	ended := floodPages(ctx, c.node(owner).URL, secret, market, &refused)
 	defer ended()
 	defer stop()
-	await(t, "the flood to be under way", func() error { // A fast machine may keep up with it.
-		return expect(refused.Load() > 1000 || sent.Load() > 30_000, "it has sent %d", sent.Load())
+	await(t, "the shard's pages to be overloaded", func() error {
+		return expect(refused.Load() >= overloadedAfter, "%d have been refused", refused.Load())
 	})
 	c.operate("token revoke hog --timeout 5s", "Revoked hog")
 }
@@ -64,8 +65,12 @@ func busyMarketOn(shard int) string {
 	}
 }
 
-// floodPages sends ten local reads, of 200 records each, every millisecond, until ctx or the stream ends.
-func floodPages(ctx context.Context, url, secret, market string, sent, refused *atomic.Int64) (wait func()) {
+// overloadedAfter is how many pages must be refused before the flood counts as one.
+const overloadedAfter = 1000
+
+// floodPages sends local reads, of 200 records each, until ctx or the stream ends. It begins with ten every
+// millisecond. A fast machine may keep up with that, so it sends more and more until the shard is overloaded.
+func floodPages(ctx context.Context, url, secret, market string, refused *atomic.Int64) (wait func()) {
 	transport := &http.Transport{Protocols: new(http.Protocols)}
 	transport.Protocols.SetUnencryptedHTTP2(true)
 	stream := homewardv1connect.NewMarketServiceClient(&http.Client{Transport: transport}, url, connect.WithGRPC()).ReadMarkets(ctx)
@@ -73,8 +78,11 @@ func floodPages(ctx context.Context, url, secret, market string, sent, refused *
 	batch := &pb.ReadMarketsRequest{Items: slices.Repeat([]*pb.ReadItem{{Market: market, Limit: 200, Consistency: pb.Consistency_CONSISTENCY_LOCAL}}, 10)}
 	var wg sync.WaitGroup
 	wg.Go(func() {
+		sent := 0
 		for ticks := time.Tick(time.Millisecond); ctx.Err() == nil && stream.Send(batch) == nil; <-ticks {
-			sent.Add(int64(len(batch.Items)))
+			if sent++; sent%100 == 0 && refused.Load() < overloadedAfter && len(batch.Items) < 200 {
+				batch.Items = append(batch.Items, batch.Items[:5]...)
+			}
 		}
 		_ = errors.Join(stream.CloseRequest(), stream.CloseResponse())
 	})
@@ -85,7 +93,7 @@ func floodPages(ctx context.Context, url, secret, market string, sent, refused *
 				return
 			}
 			for _, a := range answers.Answers {
-				if a.Error != nil {
+				if strings.Contains(a.Error.GetMessage(), "waiting for the disk") { // The queue that the registry's pages once shared.
 					refused.Add(1)
 				}
 			}
