@@ -153,7 +153,7 @@ func TestARecoveryKeepsWhatEitherOfTwoRivalRegistriesTookAway(t *testing.T) {
 				s.play("crash north")
 				goOn("south", southRecovers)
 				souths := s.nodes("south-1")[0].process.host.Registry().Encode()
-				s.play("crash south \n abandon south \n wipe witness \n start north")
+				s.play("crash south \n abandon south \n wipe witness \n run 1s \n start north")
 				goOn("north", "\n wipe witness \n start witness \n run 2s \n recover without south,witness accepting loss \n run 6s")
 				s.play("run 1s \n crash north")
 				s.must(s.nodes("witness-1")[0].process.host.Disk.SaveRegistry(souths))
