@@ -1644,6 +1644,12 @@ definitions:
         description: Unless it is empty, loss is accepted only in these shards.
   RecoverResponse:
     type: object
+    properties:
+      ignored:
+        type: boolean
+        description: |-
+          The node did not take the permission, since it is out of touch and cannot vouch
+          for the token. Ask it again.
   RemoveNodeRequest:
     type: object
     properties:

@@ -24,7 +24,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 	"github.com/kestrel-odds/homeward/internal/core/registry/registrytest"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/server/gateway"
 )
@@ -310,9 +309,6 @@ func TestRecoverCommandAsksFirst(t *testing.T) {
 }
 
 func TestRecoverDoesNotSayThatNodesWhichIgnoredItAgreed(t *testing.T) {
-	if knownissue.StillFails(t, "recover-says-all-agreed", "no node took the permission") {
-		return
-	}
 	c := newTabletop(t)
 	c.kill("north-1")
 	c.OutOfTouch.Store(true)
@@ -324,6 +320,9 @@ func TestRecoverDoesNotSayThatNodesWhichIgnoredItAgreed(t *testing.T) {
 	defer c.mu.Unlock()
 	if len(c.recovered) == 0 && strings.Contains(out, "nodes agreed") {
 		t.Errorf("no node took the permission, and it printed:\n%s", out)
+	}
+	if strings.Count(out, "south-1 and witness-1 ignored the permission") != 2 {
+		t.Errorf("it should name them at once, and again as it fails:\n%s", out)
 	}
 }
 

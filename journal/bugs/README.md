@@ -5,7 +5,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 
 ## Open
 - [An old cluster file lets `recover` go ahead on former voters](an-old-file-recovers-former-voters.md)
-- [A node whose clocks both stop keeps a revoked token](stopped-clocks-keep-a-token.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
 - [A ring of one-way cuts stops every shard](ring-of-one-way-cuts.md)
 - [A thin link stops every shard](thin-link-stops-every-shard.md)
@@ -20,7 +19,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [In three places, one bad bit costs a restart or the entries after it](rot-costs-more-than-its-entry.md)
 - [The longest log is on a node that is no voter](the-longest-log-is-no-voters.md)
 - [Most voters of the log that is left were removed](most-voters-were-removed.md)
-- [`recover` says that nodes agreed which ignored it](recover-says-all-agreed.md)
 - [A peer that missed a catch-up calls a sound disk old](a-mark-from-before-a-catch-up.md)
 
 ## Lost data and wrong answers
@@ -91,6 +89,7 @@ These, and all below, are mended.
 - [A revoked token could make an heir, or place a bet](revoked-admin-makes-an-heir.md)
 - [A node that was cut off took `recover` from a revoked token](revoked-admin-permits-a-recovery.md)
 - [A node that was given up brought back a revoked token](a-given-up-registry-returns.md)
+- [A node whose clocks both stopped kept a revoked token](stopped-clocks-keep-a-token.md)
 - [A rival copy of the registry brought back a revoked token](a-rival-registry-is-believed.md)
 - [A rival registry's stamp passed for having a revocation](a-rival-stamp-confirms-a-revocation.md)
 - [A token could block its own revocation](a-token-blocks-its-revocation.md)
@@ -107,6 +106,7 @@ These, and all below, are mended.
 - [Three limits of the client port were not kept](small-limits.md)
 
 ## Commands and repairs
+- [`recover` said that nodes agreed which ignored it](recover-says-all-agreed.md)
 - [A recovery undid changes to the registry](recovery-cuts-off-a-voter.md)
 - [A change that outlasted a recovery mixed two registries](a-change-outlasts-a-recovery.md)
 - [`recover --accept-loss` waited for a voter that had been removed](recover-waits-for-a-removed-voter.md)

@@ -16,7 +16,7 @@ A token was judged once, on the headers, by the registry that the node happened 
   Heartbeats from a majority of any shard renew the lease, as of the frame that they confirm. So does a read from the registry's owner.
   A revocation succeeds once every node has it, or else 3.4 s after every shard's majority includes a node that has it.
 
-A lease from the registry's owner alone would be simpler, but every shard would then stop with that one. A check at each shard's owner would need a new version of the protocol, and the owner too can be behind.
+A lease from the registry's owner alone would be simpler, but every shard would then stop with that one. A check at each shard's owner is not enough by itself, since the owner too can be behind.
 
 The first version counted majorities only of those who *should* keep each shard, and took every node to keep a lease. That was wrong in three ways:
 
@@ -29,7 +29,7 @@ A `token revoke` that had failed could not be confirmed: a second one said only 
 But it first waits as a revocation does, and says whether any node may still take the token. See `TestRepeatingARevocationSaysWhetherItIsConfirmed`.
 
 [`recover` needs the lease too](revoked-admin-permits-a-recovery.md).
-The lease trusts the node's two clocks [not to stand still together](stopped-clocks-keep-a-token.md). And a replica that never learnt that it was moved out counts the voters that it last knew,
+A node's two clocks [may stand still together](stopped-clocks-keep-a-token.md), so owners now judge each token again. That also covers another case: a replica that never learnt that it was moved out counts the voters that it last knew,
 so if most of those are cut off with it, they renew its lease. They can commit nothing, but it could pass on a write that it took just before the cut ended. That was not reproduced.
 
 ## Test

@@ -13,7 +13,7 @@ It mattered if the node was back in touch before that, and the shard had no owne
 A node ignores `recover` unless it holds the lease on its tokens. That takes no owner: heartbeats from most of the voters of any of its shards renew the lease,
 and even a recovery that accepts loss needs the votes of as many.
 
-The node logs that it has ignored the call, and answers as usual. A refusal would let a node that votes nowhere stop the command for all the others.
+The node logs that it has ignored the call, and [says so in its answer](recover-says-all-agreed.md). A refusal would let a node that votes nowhere stop the command for all the others.
 
 At first that could keep a recovery from ever happening. A peer with a [rival copy of the registry](a-given-up-registry-returns.md) renews no lease, and only an owner or a recovery settles which copy stands.
 If the one node that could be elected needed that peer for its majority, it ignored every `recover`. A node now takes one from a token that both copies accept. A token that only one has is still ignored: use one from the configuration.

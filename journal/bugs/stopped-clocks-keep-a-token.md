@@ -1,19 +1,26 @@
-# A node whose clocks both stop keeps a revoked token
+# A node whose clocks both stopped kept a revoked token
 
-**Open.** A node that was paused with both of its clocks, across a `token revoke`, takes the token's bets from when it wakes until it is sent the registry.
+**Mended.** A node that was paused with both of its clocks, across a `token revoke`, took the token's bets from when it woke until it was sent the registry. It took `recover` and `node restart` too.
 
 ## How it showed
 In the simulator, a node is paused and both of its clocks stand still, as a virtual machine's may. The revocation succeeds without it, and the node's lease on its tokens has not run out.
-Changes to tokens and nodes are safe all the same, since the registry checks who asks. Until this is mended, stop any node that `token revoke` names before it is woken.
 
 ## Cause
-[The lease](revoked-admin-makes-an-heir.md) is measured by the node's own clocks. A shard's lease can rely on them, because the other voters refuse a deposed owner. Nobody else checks a token.
+[The lease](revoked-admin-makes-an-heir.md) is measured by the node's own clocks. A shard's lease can rely on them, because the other voters refuse a deposed owner. Nobody else checked a token.
 
 ## Fix
-None yet. A write that is passed on should carry the stamp of the registry that judged its token, and an owner should refuse one from before its latest revocation. That changes what nodes send.
+- Each write names its token, by an id of 64 bits, and the shard's owner refuses one that its registry has revoked. To send the registry's stamp instead would refuse honest bets at each revocation.
+- The frozen node may be the owner. So while any node lacks a revocation, that succeeds only once every shard is served by a node that has it. The old owner can then commit nothing.
+- The frozen node may be elected as it wakes. So a vote goes in one frame with the voter's registry, if the candidate may lack that. Who may vote, and for whom, has not changed.
+- No owner judges `recover` or `node restart`. A node takes those only once its lease has been renewed after they arrived.
 
 ## Test
-`TestARevocationOutlastsTheLeaseOfANodeWhoseClocksBothStop`, in `internal/lab/sim`, is expected to fail.
+`TestANodeWhoseClocksBothStopPlacesNoBetForARevokedToken` and the three after it, in `internal/lab/sim`. `TestAVoteBringsItsCandidateTheVotersRevocations`, in `internal/core/node`.
+`TestEachWriteNamesItsBearerOnceEveryNodeCanReadThat`, in `internal/server/gateway`.
 
 ## Cost
-None.
+A write is 8 bytes longer in memory and between nodes, which needs protocol version 8. Its record has not changed. No bet waits for anything more.
+`token revoke` also fails, with the revocation recorded, if a node is away while some shard has no owner. `recover` and `node restart` take one more round trip,
+so where that takes over half a second, `recover` needs a longer `--timeout`.
+
+An owner remembers the last 512 tokens that were revoked, besides those of the configuration. A node that was frozen before version 8 came into force names no token. Nor does any node judge a local read again.

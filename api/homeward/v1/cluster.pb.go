@@ -1407,7 +1407,10 @@ func (x *RecoverRequest) GetOnlyIn() []string {
 }
 
 type RecoverResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node did not take the permission, since it is out of touch and cannot vouch
+	// for the token. Ask it again.
+	Ignored       bool `protobuf:"varint,1,opt,name=ignored,proto3" json:"ignored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1440,6 +1443,13 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
 	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RecoverResponse) GetIgnored() bool {
+	if x != nil {
+		return x.Ignored
+	}
+	return false
 }
 
 var File_homeward_v1_cluster_proto protoreflect.FileDescriptor
@@ -1558,8 +1568,9 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\awithout\x18\x01 \x03(\tR\awithout\x12\x1f\n" +
 	"\vaccept_loss\x18\x02 \x01(\bR\n" +
 	"acceptLoss\x12\x17\n" +
-	"\aonly_in\x18\x03 \x03(\tR\x06onlyIn\"\x11\n" +
-	"\x0fRecoverResponse*\x89\x01\n" +
+	"\aonly_in\x18\x03 \x03(\tR\x06onlyIn\"+\n" +
+	"\x0fRecoverResponse\x12\x18\n" +
+	"\aignored\x18\x01 \x01(\bR\aignored*\x89\x01\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eROLE_UNVOUCHED\x10\x01\x12\r\n" +

@@ -24,7 +24,8 @@ type registrar struct {
 	out       *Effects
 
 	// newest decides which tokens are valid, since a revocation must not wait for the disk.
-	newest *registry.Registry
+	newest  *registry.Registry
+	revoked map[uint64]bool // The ids of the tokens that newest has revoked.
 	// saved decides where shards go. Otherwise one could move to a node whose address
 	// nobody knew after a power cut.
 	saved   *registry.Registry
@@ -50,6 +51,7 @@ func newRegistrar(cfg *Config, disk Disk, a *asker, j *jobs, ns *neighbors, out 
 		saved = g.founding() // It was only a copy, and peers will send another.
 	}
 	g.newest, g.saved = saved, saved
+	g.revoked = saved.RevokedIDs(cfg.TokenHashes)
 	return g
 }
 
@@ -81,6 +83,7 @@ func (g *registrar) adopt(r *registry.Registry) {
 func (g *registrar) take(r *registry.Registry) {
 	invariant.Must(protocol.Check(r.InForce())) // It must stop before it misreads anything.
 	g.newest = r
+	g.revoked = r.RevokedIDs(g.cfg.TokenHashes)
 	g.publish()
 	if !g.saving {
 		g.save()

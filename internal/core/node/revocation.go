@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -21,6 +22,10 @@ import (
 // A read from the registry's owner renews the lease. But the other shards must not depend on that
 // one, so heartbeats renew it too: those of a majority of any one shard's replicas, if its own registry
 // covers theirs. A revocation first waits until every such majority includes a node that has it.
+//
+// A machine that is frozen stops both its clocks, and wakes with its lease. So each write names its token, and the shard's
+// owner refuses one that it knows to be revoked. Every owner that can still commit does know: a revocation waits until each
+// shard is served by a node that has it, and a later owner gets it with its votes (see Outbox.addVote).
 
 // tokenClock says as of when a node had missed no revocation.
 type tokenClock struct {
@@ -141,7 +146,48 @@ func (n *Node) AwaitRevocations(done func(error)) {
 			done(fmt.Errorf("%v have not heard of it, and %s", unheard(), n.whyNoLeaseEnds(unheard())))
 			return
 		}
-		n.asker.await(tokenLease+tokenLeaseMargin, noneLacks, func(bool) { done(nil) })
+		n.asker.await(tokenLease+tokenLeaseMargin, noneLacks, func(bool) {
+			n.asker.await(revocationTimeout, func() bool { return noneLacks() || n.shardThatMayLack(lacks) == nil }, func(ok bool) {
+				if ok {
+					done(nil)
+				} else {
+					done(fmt.Errorf("%v have not heard of it, and shard %v has no owner that has", unheard(), n.shardThatMayLack(lacks).Shard))
+				}
+			})
+		})
+	})
+}
+
+// shardThatMayLack returns the route of a shard whose latest owner is not known to have a revocation, or nil.
+// That owner may be frozen, and would wake to find that nobody has taken its place.
+func (n *Node) shardThatMayLack(lacks func(topology.NodeID) bool) *route {
+	for slot := range n.router.routes {
+		r := &n.router.routes[slot]
+		if r.Owner == 0 || lacks(r.Owner) {
+			return r
+		}
+		for id, theirs := range n.neighbors.beating() {
+			if !lacks(id) && theirs.state(slot).epoch > r.Epoch { // It may have voted for another before it had the revocation.
+				return r
+			}
+		}
+	}
+	return nil
+}
+
+// RenewTokens calls done with nil once the lease on the tokens, or that of their rival, dates from after now. It is
+// for what no owner judges again, since the lease that a node has may have been frozen with it.
+func (n *Node) RenewTokens(done func(error)) {
+	g, asked, confirmed := &n.registrar, n.now.Mono, false
+	g.confirm(func(err error) { confirmed = err == nil })
+	n.asker.await(tokenLease, func() bool {
+		return confirmed || g.tokens.asOf.Mono > asked || g.tokens.rival != nil && g.tokens.rival.asOf.Mono > asked
+	}, func(ok bool) {
+		if !ok {
+			done(errors.New("this node is out of touch"))
+			return
+		}
+		n.asker.after(tickEvery, func() { done(nil) }) // By then the host has published the view.
 	})
 }
 

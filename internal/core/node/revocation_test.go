@@ -39,7 +39,7 @@ func TestARevocationThatEveryNodeHasWaitsForNoLease(t *testing.T) {
 }
 
 func TestARevocationOutlastsTheLeaseOfNodesThatAreCutOff(t *testing.T) {
-	c := newRigs(t)
+	c := newRigs(t, func(cfg *Config) { cfg.StandInAfter = time.Second }) // Or South could record no revocation by itself.
 	north, rest := c[:2], c[2:]
 	north[0].want("leased at first", north[0].leased(), true)
 	if _, err := revoke(rest, north); err != nil {
@@ -102,4 +102,31 @@ func TestADoubtedWriteGetsItsRecordAndMakesNone(t *testing.T) {
 			r.want("an old key in doubt", ask(true), shard.OK)
 		}
 	}
+}
+
+// The candidate may have been frozen through a revocation, and must not own a shard without it.
+func TestAVoteBringsItsCandidateTheVotersRevocations(t *testing.T) {
+	c := newRigs(t)
+	candidate, voter := c[0], c[1]
+	token := registry.Token{Name: "stolen"}
+	voter.registrar.adopt(voter.registrar.newest.After(registry.Entry{
+		Stamp:   registry.Stamp{Epoch: 1, Position: 1},
+		Changes: []registry.Change{{Kind: registry.TokenCreated, Token: token, Cluster: voter.cfg.Cluster}, {Kind: registry.TokenRevoked, Token: token, Cluster: voter.cfg.Cluster}},
+	}))
+	for voter.registrar.saved != voter.registrar.newest {
+		voter.turn(0)
+	}
+	clear(voter.sent)
+	r := voter.replicas[0]
+	r.effects.Sends = append(r.effects.Sends, shard.Message{Shard: r.ID(), To: candidate.cfg.Self, Body: new(shard.Vote)})
+	voter.frameSends(r)
+	voter.turn(0)
+	for _, p := range voter.sent[candidate.cfg.Self] {
+		for _, f := range p.Frames {
+			if len(f.Messages) > 0 {
+				candidate.receive(f)
+			}
+		}
+	}
+	candidate.want("it knows of the revocation", candidate.registrar.revoked[token.ID()], true)
 }

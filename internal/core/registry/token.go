@@ -28,13 +28,30 @@ const configuredPrefix = "init-"
 // Accepted returns every valid token, given the hashes in the configuration.
 func (r *Registry) Accepted(configured []string) (tokens []Token) {
 	for _, hash := range configured {
-		// The name is derived from the hash, so that reordering the configuration's list cannot
-		// undo a revocation.
-		if name := fmt.Sprintf("%s%.8s", configuredPrefix, hash); !slices.Contains(r.Revoked, name) {
-			tokens = append(tokens, Token{Name: name, Role: Admin, Hash: hash})
+		if t := configuredToken(hash); !slices.Contains(r.Revoked, t.Name) {
+			tokens = append(tokens, t)
 		}
 	}
 	return append(tokens, r.Tokens...)
+}
+
+// RevokedIDs returns the ids of the tokens that r knows to be revoked, given the hashes in the configuration.
+func (r *Registry) RevokedIDs(configured []string) map[uint64]bool {
+	ids := map[uint64]bool{}
+	for _, id := range r.Tombstones {
+		ids[id] = true
+	}
+	for _, hash := range configured {
+		if t := configuredToken(hash); slices.Contains(r.Revoked, t.Name) {
+			ids[t.ID()] = true
+		}
+	}
+	return ids
+}
+
+// configuredToken derives the name from the hash, so that reordering the configuration's list cannot undo a revocation.
+func configuredToken(hash string) Token {
+	return Token{Name: fmt.Sprintf("%s%.8s", configuredPrefix, hash), Role: Admin, Hash: hash}
 }
 
 func (t Token) configured() bool          { return strings.HasPrefix(t.Name, configuredPrefix) }

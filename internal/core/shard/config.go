@@ -31,6 +31,8 @@ type Config struct {
 	VersionsLeap func() bool
 	// Landmarks reports whether every node can read a Landmark. Nil means no.
 	Landmarks func() bool
+	// Revoked reports whether the node knows a request's bearer to be revoked. Nil means no.
+	Revoked func(bearer uint64) bool
 }
 
 // atWitness reports whether this replica is a seat at the witness, which has no ledger.

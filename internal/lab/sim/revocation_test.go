@@ -1,13 +1,16 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
@@ -25,12 +28,16 @@ func withStolenToken(t *testing.T, layout string, first protocol.Version) *story
 // revoke does as the gateway does. If that succeeds, no node may take a write with the token.
 func (s *story) revoke(at string) (outcome error) {
 	s.must(s.amend(at, registry.Change{Kind: registry.TokenRevoked, Token: stolenToken}))
+	if outcome = s.awaitRevocations(at); outcome == nil {
+		s.requireNoLeaseOnStolenToken()
+	}
+	return outcome
+}
+
+func (s *story) awaitRevocations(at string) (outcome error) {
 	done := false
 	s.c.client.command(s.nodes(at)[0], "await revocations", (*node.Node).AwaitRevocations, func(err error) { done, outcome = true, err })
 	s.wait(func() bool { return done })
-	if outcome == nil {
-		s.requireNoLeaseOnStolenToken()
-	}
 	return outcome
 }
 
@@ -97,17 +104,112 @@ func TestAMajorityOfVotersRenewsTheLeaseOnTokensInTheMiddleOfAMove(t *testing.T)
 	}
 }
 
-// A virtual machine that is paused may find, on waking, that neither of its clocks has moved.
-func TestARevocationOutlastsTheLeaseOfANodeWhoseClocksBothStop(t *testing.T) {
-	if knownissue.StillFails(t, "stopped-clocks-keep-a-token", "south-2 still takes writes") {
-		return
+var honestToken = registry.Token{Name: "honest", Role: "bettor"}
+
+// freeze pauses a node with both of its clocks, as a virtual machine may be. It returns what wakes it, with its lease.
+func (s *story) freeze(n *machine) (thaw func()) {
+	stoppedAt := s.c.now
+	s.play("pause " + n.id.String() + "\nfreeze " + n.id.String())
+	return func() {
+		n.skewClock(stoppedAt - s.c.now)
+		if !holdsTokenLease(n) {
+			s.Fatal("the lease has run out, so this shows nothing")
+		}
+		s.play("heal " + n.id.String())
 	}
+}
+
+// betWith sends a bet as a gateway does that has taken a token. It returns what waits for the answer.
+func (s *story) betWith(token registry.Token, id string, at *machine) (accepted func() bool) {
+	var answer *shard.Answer
+	bet := storyRequest("bet", id)
+	bet.Bearer = token.ID()
+	s.c.client.call(at, bet, func(a *shard.Answer) { kept := *a; answer = &kept })
+	return func() bool {
+		s.wait(func() bool { return answer != nil })
+		if s.c.violation != nil {
+			s.Fatal(s.c.violation)
+		}
+		return answer.Record.Outcome == ledger.Accepted
+	}
+}
+
+func (s *story) requireNoRecord(id string) {
+	s.Helper()
+	if said := s.play("run 3s \n resolve " + id + " at south-1"); !strings.Contains(said, "aborted") {
+		s.Errorf("the revocation had succeeded, and then %s", said)
+	}
+}
+
+// Each node in turn is frozen: owners, followers, and those that keep no replica.
+func TestANodeWhoseClocksBothStopPlacesNoBetForARevokedToken(t *testing.T) {
+	names := []string{"south-2", "north-1", "north-2", "north-3", "south-3", "witness-1"}
+	if testing.Short() {
+		names = names[:2]
+	}
+	for _, name := range names {
+		s := withStolenToken(t, "2+2+1 extra", 0)
+		n := s.nodes(name)[0]
+		thaw := s.freeze(n)
+		s.play("run 2s")
+		s.must(s.amend("south-1", registry.Change{Kind: registry.TokenRevoked, Token: stolenToken}))
+		s.must(s.awaitRevocations("south-1"))
+		s.betWith(stolenToken, "stolen", n)
+		thaw()
+		s.requireNoRecord("stolen")
+	}
+}
+
+// Nobody takes the place of a frozen owner, so it would commit whatever it decides as it wakes.
+func TestARevocationFailsWhileAFrozenNodeMayStillOwnAShard(t *testing.T) {
 	s := withStolenToken(t, "2+2+1", 0)
-	n, stoppedAt := s.nodes("south-2")[0], s.c.now
-	s.play("pause south-2\nfreeze south-2")
-	s.must(s.revoke("north-1"))
-	n.skewClock(stoppedAt - s.c.now)
-	s.requireNoLeaseOnStolenToken()
+	s.play("drop VoteRequest from all to all")
+	thaw := s.freeze(s.c.referees[0].leaders()[0].machine)
+	s.must(s.amend("south-1", registry.Change{Kind: registry.TokenRevoked, Token: stolenToken}))
+	if s.awaitRevocations("south-1") == nil {
+		t.Error("it succeeded")
+	}
+	thaw()
+	s.must(s.awaitRevocations("south-1"))
+}
+
+func TestARevocationRefusesNoHonestBetWhileARegionIsDead(t *testing.T) {
+	s := withStolenToken(t, "2+2+1", 0)
+	s.play("crash north \n run 3s")
+	var bets []func() bool
+	revoked := false
+	s.c.operator.ask(s.nodes("south-1")[0], registry.Change{Kind: registry.TokenRevoked, Token: stolenToken}, func(err error) { revoked = err == nil })
+	for i := range 100 {
+		bets = append(bets, s.betWith(honestToken, fmt.Sprint("honest-", i), s.nodes("south,witness")[i%3]))
+		s.play("run 10ms")
+	}
+	if !revoked || slices.ContainsFunc(bets, func(accepted func() bool) bool { return !accepted() }) {
+		t.Errorf("the revocation was recorded: %v, and if so a bet was refused", revoked)
+	}
+	s.must(s.awaitRevocations("south-1"))
+}
+
+// What a node does by itself waits until it has heard from the others, and so of the revocation.
+func TestALeaseThatWasFrozenDoesNotPassForARenewedOne(t *testing.T) {
+	for _, cutOff := range []bool{false, true} {
+		s := withStolenToken(t, "2+2+1", 0)
+		n := s.nodes("south-2")[0]
+		thaw := s.freeze(n)
+		s.must(s.amend("north-1", registry.Change{Kind: registry.TokenRevoked, Token: stolenToken}))
+		s.must(s.awaitRevocations("north-1"))
+		thaw()
+		if cutOff {
+			s.play("cut south-2 from north,south-1,witness")
+		}
+		done := false
+		s.c.client.command(n, "renew tokens", (*node.Node).RenewTokens, func(err error) {
+			done = true
+			if takes := slices.Contains(n.process.host.Registry().Tokens, stolenToken); (err != nil) != cutOff || err == nil && takes {
+				t.Errorf("cut off: %v; got %v, and it takes the token: %v", cutOff, err, takes)
+			}
+		})
+		s.wait(func() bool { return done })
+	}
 }
 
 // South was given up, with the newer stamp. The witness lost its disk and took South's copy of the registry, which is a rival

@@ -35,3 +35,26 @@ func TestNoChangeNamesItsAskerUntilEveryNodeCanReadThat(t *testing.T) {
 	must(t, h.Amend(t.Context(), registry.Change{Kind: registry.ProtocolRaised, Protocol: protocol.AskerNames}))
 	expect(true)
 }
+
+func TestEachWriteNamesItsBearerOnceEveryNodeCanReadThat(t *testing.T) {
+	bearers := make(chan uint64, 1)
+	h := start(t, func(r *ledger.Request) *shard.Answer {
+		bearers <- r.Bearer
+		return accept(r)
+	})
+	expect := func(want uint64) {
+		t.Helper()
+		h.post("MarketService/CreateMarkets", `{"markets": [{"id": "north.a", "selections": 2}]}`)
+		if got := <-bearers; got != want {
+			t.Errorf("a call's bearer is %d, and not %d", got, want)
+		}
+		must(t, h.openStream(t.Context()).Send(items(0, 1)))
+		if got := <-bearers; got != want {
+			t.Errorf("on a stream it is %d, and not %d", got, want)
+		}
+	}
+	expect(0)
+	must(t, h.Amend(t.Context(), registry.Change{Kind: registry.ProtocolRaised, Protocol: protocol.Bearers}))
+	r, _ := h.Registry()
+	expect(r.Accepted(h.server.config.TokenHashes)[0].ID())
+}

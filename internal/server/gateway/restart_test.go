@@ -3,6 +3,7 @@ package gateway
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
@@ -61,6 +62,9 @@ func TestANodeThatMayHaveMissedARevocationDoesNotRestart(t *testing.T) {
 			URL: me.URL, PeerAddress: me.PeerAddress, TokenHashes: h.server.config.TokenHashes,
 		}, nil
 	}
-	h.OutOfTouch.Store(true)
-	wantError(t, h.post("NodeService/Restart", fmt.Sprintf(`{"boot":"%d"}`, uint64(h.Status().Boot))), "unavailable", "out of touch")
+	for _, fault := range []*atomic.Bool{&h.OutOfTouch, &h.Frozen} {
+		fault.Store(true)
+		wantError(t, h.post("NodeService/Restart", fmt.Sprintf(`{"boot":"%d"}`, uint64(h.Status().Boot))), "unavailable", "out of touch")
+		fault.Store(false)
+	}
 }

@@ -186,9 +186,12 @@ func TestARevocationThatSomeShardMayIgnoreDoesNotSucceed(t *testing.T) {
 func TestANodeThatMayHaveMissedARevocationPermitsNoRecovery(t *testing.T) {
 	h := start(t, hold)
 	h.OutOfTouch.Store(true)
-	wantJSON(t, h.post("ClusterService/Recover", `{"without":["south-1"]}`), `{}`)
+	wantJSON(t, h.post("ClusterService/Recover", `{"without":["south-1"]}`), `{"ignored":true}`)
 	h.OutOfTouch.Store(false)
-	// The backend takes only one permission, so it cannot have had the first.
+	h.Frozen.Store(true)
+	wantJSON(t, h.post("ClusterService/Recover", `{"without":["south-1"]}`), `{"ignored":true}`)
+	h.Frozen.Store(false)
+	// The backend takes only one permission, so it cannot have had those.
 	wantJSON(t, h.post("ClusterService/Recover", `{"without":["south-1"]}`), `{}`)
 	wantError(t, h.post("ClusterService/Recover", `{"without":["south-1"]}`), "failed_precondition", "already recovering")
 }
@@ -208,7 +211,7 @@ func TestBesideARivalRegistryOnlyATokenOfBothPermitsARecovery(t *testing.T) {
 	h := start(t, hold)
 	h.OutOfTouch.Store(true)
 	h.Rival.Store(&registry.Registry{Revoked: []string{initName}})
-	wantJSON(t, h.post("ClusterService/Recover", `{"without":["south-1"]}`), `{}`)
+	wantJSON(t, h.post("ClusterService/Recover", `{"without":["south-1"]}`), `{"ignored":true}`)
 	h.Rival.Store(new(registry.Registry))
 	// The backend takes only one permission, so it had the second and not the first.
 	wantJSON(t, h.post("ClusterService/Recover", `{"without":["south-1"]}`), `{}`)

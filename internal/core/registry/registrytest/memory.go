@@ -19,6 +19,7 @@ type Memory struct {
 	Shape      registry.Shape
 	Behind     atomic.Bool // While it is set, the registry is not current and cannot be changed.
 	OutOfTouch atomic.Bool // While it is set, the lease on the tokens has run out.
+	Frozen     atomic.Bool // While it is set, that lease seems to hold, but cannot be renewed.
 	// Confirm, if set, stands for the owner read that confirms the registry.
 	Confirm atomic.Pointer[func() error]
 	// Rival, if set, is a peer's copy that has parted from this one.
@@ -44,6 +45,14 @@ func (m *Memory) LeasedRegistry() (r *registry.Registry, leased bool) {
 
 // LeasedRival is as on a node.
 func (m *Memory) LeasedRival() *registry.Registry { return m.Rival.Load() }
+
+// RenewTokens is as on a node.
+func (m *Memory) RenewTokens(context.Context) error {
+	if m.Frozen.Load() {
+		return context.DeadlineExceeded
+	}
+	return nil
+}
 
 // AwaitRevocations is as on a node.
 func (m *Memory) AwaitRevocations(context.Context) error {
