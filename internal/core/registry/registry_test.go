@@ -81,3 +81,16 @@ func TestARevokedTokenChangesNothing(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestTheIDOfARevokedTokenIsKnownAndItsNamesakesIsNot(t *testing.T) {
+	configured := []string{"aa", "bb"}
+	first, second := Token{Name: "wallet", Hash: "1"}, Token{Name: "wallet", Hash: "2"}
+	r := new(Registry).With(Change{Kind: TokenCreated, Token: first})
+	initial := r.Accepted(configured)[0]
+	r = r.With(Change{Kind: TokenRevoked, Token: Token{Name: first.Name}})
+	r = r.With(Change{Kind: TokenRevoked, Token: Token{Name: initial.Name}})
+	r = r.With(Change{Kind: TokenCreated, Token: second})
+	if ids := r.RevokedIDs(configured); len(ids) != 2 || !ids[first.ID()] || !ids[initial.ID()] || ids[second.ID()] {
+		t.Errorf("got %v", ids)
+	}
+}

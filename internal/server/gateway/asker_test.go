@@ -55,6 +55,6 @@ func TestEachWriteNamesItsBearerOnceEveryNodeCanReadThat(t *testing.T) {
 	}
 	expect(0)
 	must(t, h.Amend(t.Context(), registry.Change{Kind: registry.ProtocolRaised, Protocol: protocol.Bearers}))
-	r, _ := h.Registry()
-	expect(r.Accepted(h.server.config.TokenHashes)[0].ID())
+	caller, _ := h.server.findToken("Bearer " + token)
+	expect(caller.ID())
 }
