@@ -66,7 +66,7 @@ func busyMarketOn(shard int) string {
 }
 
 // overloadedAfter is how many pages must be refused before the flood counts as one.
-const overloadedAfter = 1000
+const overloadedAfter = 20_000
 
 // floodPages sends local reads, of 200 records each, until ctx or the stream ends. It begins with ten every
 // millisecond. A fast machine may keep up with that, so it sends more and more until the shard is overloaded.

@@ -322,8 +322,8 @@ var bugs = []bug{
 	},
 	{
 		"Confirm the registry without taking in what was read", "core/node/registrar.go",
-		"			g.adopt(r)\n			g.tokens.renew(began)\n",
-		"			g.tokens.renew(began)\n",
+		"			g.adopt(r)\n			if g.owes(",
+		"			if g.owes(",
 	},
 	{
 		"Append without a sync", "storage/segment/tail.go",
