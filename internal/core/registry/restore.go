@@ -108,9 +108,9 @@ func (r *Registry) NextToMerge(rival *Registry) (Change, bool) {
 	for _, n := range rival.Nodes {
 		switch {
 		case n.State == Removed && r.Node(n.ID).State != Removed:
-			return Change{Kind: NodeRemoved, Node: Node{ID: n.ID}}, true
+			return Change{Kind: NodeRemoved, Node: Node{ID: n.ID, Order: r.Node(n.ID).Order}}, true
 		case n.State != Removed && !r.Knows(n.ID):
-			return Change{Kind: NodeAdded, Node: Node{ID: n.ID, URL: n.URL, PeerAddress: n.PeerAddress}}, true
+			return Change{Kind: NodeAdded, Node: Node{ID: n.ID, URL: n.URL, PeerAddress: n.PeerAddress, Order: n.Order}}, true
 		}
 	}
 	if rival.InForce() > r.InForce() {
