@@ -82,10 +82,12 @@ func (n *Node) keepCopies(givenUp func(topology.NodeID) bool) (latest topology.E
 	for _, r := range g.kept {
 		latest = max(latest, r.Epoch)
 	}
-	g.publish()
-	if !begun {
+	if latest == 0 { // Nobody has changed them.
+		g.kept = nil
+	} else if !begun {
 		n.mergeKept()
 	}
+	g.publish()
 	return latest
 }
 
