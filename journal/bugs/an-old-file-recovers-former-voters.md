@@ -17,7 +17,8 @@ There the recovery is right and loses nothing. Every trace of the replacement is
 None. The command could only refuse both cases, so every recovery would need `--accept-loss`, which would then warn of nothing.
 A note in the erased node's folder would be erased with it, and one on the operator's machine would be as old as the file.
 
-The harm is now smaller. When the true nodes meet that ledger they [stop and keep their logs](ledgers-of-the-same-epochs.md), where they used to set them aside and join it.
+The true nodes keep their logs. In the one run that started them afterwards they never became members of the second ledger, whose `status` said that all was well.
+If its owner does reach one, that node now [stops](ledgers-of-the-same-epochs.md), where it used to set its log aside and follow.
 
 ## Test
 
