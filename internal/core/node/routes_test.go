@@ -29,6 +29,12 @@ func TestRoutes(t *testing.T) {
 		options[0].congested = true
 		return options
 	}
+	slowBesideALeaver := func() []option {
+		options := []option{at(n1, shard.Owning, 1), at(s2, shard.Following, 1), at(s1, shard.Following, 1)}
+		options[1].slow = true
+		options[2].staying, options[2].unwanted = false, true
+		return options
+	}
 	for _, c := range []struct {
 		name                      string
 		self                      topology.NodeID
@@ -47,6 +53,7 @@ func TestRoutes(t *testing.T) {
 		{"past its own, while its disk is slow", s1, []option{at(n1, shard.Owning, 1), {node: s1, replicaState: replicaState{role: shard.Following, epoch: 1}, staying: true, slow: true}}, n1, s1, n1},
 		{"past its own, while the way to the owner is congested", s1, congestedOwner(), s2, s1, n1},
 		{"but not out of its region for that", s1, congestedOwner()[:3], s1, s1, n1},
+		{"no local read to one that may have left", s2, slowBesideALeaver(), s1, s2, n1},
 		{"past a stray whose bid failed", s3, []option{at(n1, shard.Owning, 1), at(s1, shard.Ownerless, 2), at(s2, shard.Following, 1)}, s2, s2, n1},
 	} {
 		if r := plan(c.self, 0, c.options); r.Nearest != c.writes || r.localReads != c.localReads || r.Owner != c.owner {
