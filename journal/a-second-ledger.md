@@ -8,7 +8,8 @@
   Spin finds no other way in 6.0 million states of 2+2+1, and finds the old one as soon as the rule is taken out.
 - **Price.** An empty or damaged disk now needs an operator if a power cut, or enough restarts, come before it has caught up.
 
-Since overtaken in one point: a disk that was found old [now counts at later boots too](was-the-operator-needed.md).
+Since overtaken in one point: a disk that was found old [now counts at later boots too](was-the-operator-needed.md), and so do
+[its empty and retired replicas](bugs/old-disk-from-before-a-move.md).
 
 ## The problem
 
@@ -94,5 +95,5 @@ could give them to nobody. With `--accept-loss` such a witness now gives up its 
 - Disks that are old without knowing it, in two sites at once. A former voter's disk counts until it has retired or been erased, and a removed node cannot retire.
 - In the review's case, `status` on the former voters asks for a recovery, and that would start the second ledger. Only the operator can know better.
   The command helps: it refuses if `cluster.json` lists nodes that these have never heard of. With [a file that is as old](bugs/an-old-file-recovers-former-voters.md) it cannot.
-- If every full voter of a shard is wiped, `--accept-loss` does not go on, even though a drained node still has an earlier log. Restore a backup.
+- If every full voter of a shard was wiped, `--accept-loss` did not go on, even though a drained node still had an earlier log. [It does now](bugs/the-longest-log-is-no-voters.md).
 - `status` at first hid the ownerless replicas of a draining node, so `recover` counted them as lost. No test had stopped a cluster in mid-drain.

@@ -99,9 +99,10 @@ inline wipe() {
 	bad = (ANY_TIME -> bad & ~ONE(me) : bad | ONE(me))
 }
 
-/* Any earlier copy of the disk, even one from before it retired. */
+/* Any earlier copy of the disk, even one from before it retired. A replica that was empty or retired
+ * on that copy counts as old too, once a peer has told it of the rollback. */
 inline rollBack(n) {
-	MAY_GO_BAD && n < log[me] ->
+	MAY_GO_BAD && (n < log[me] || n == log[me] && HAS(amnesiac, me)) ->
 	printf("%d is rolled back to entry %d\n", me, n);
 	log[me] = n;
 	join(old); join(bad); leave(amnesiac)

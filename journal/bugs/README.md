@@ -15,10 +15,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A hot capped market falls behind on a starved owner](capped-market-on-a-starved-owner.md)
 - [A key stays in doubt once resolves have spent their part of a full disk](resolve-on-full-disks.md)
 - [An entry that has rotted in every copy ends by stopping its shard](rotted-in-every-copy.md)
-- [One disk from before a move leaves shards waiting for an operator](old-disk-from-before-a-move.md)
 - [In three places, one bad bit costs a restart or the entries after it](rot-costs-more-than-its-entry.md)
-- [The longest log is on a node that is no voter](the-longest-log-is-no-voters.md)
-- [Most voters of the log that is left were removed](most-voters-were-removed.md)
 - [A peer that missed a catch-up calls a sound disk old](a-mark-from-before-a-catch-up.md)
 
 ## Lost data and wrong answers
@@ -82,6 +79,7 @@ These, and all below, are mended.
 - [A witness kept the log of a shard that had left it](former-seat-keeps-its-log.md)
 - [A shard went home to a node that could not reach the other region](handover-reach.md)
 - [A shard stayed away from a node that had never failed it](the-wait-to-go-home.md)
+- [One disk from before a move left shards waiting for an operator](old-disk-from-before-a-move.md)
 
 ## Security
 - [Connections that hung up stayed in memory](hang-ups-stay-in-memory.md)
@@ -132,6 +130,9 @@ These, and all below, are mended.
 - [`status --json` gave epochs that jq rounds](status-rounds-epochs.md)
 - [`status` counted on a voter whose disk was full](slack-counts-full-disk.md)
 - [A stand-in that flapped flooded the log](stand-in-flood.md)
+- [The longest log was on a node that is no voter](the-longest-log-is-no-voters.md)
+- [Most voters of the log that was left had been removed](most-voters-were-removed.md)
+- [A local read went to a replica that had left](local-read-from-a-leaver.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)

@@ -1,6 +1,6 @@
-# Most voters of the log that is left were removed
+# Most voters of the log that was left had been removed
 
-**Open.** After both regions have lost their disks, `recover --accept-loss` has no effect, and `status` then says only to wait. Restore a backup.
+**Mended.** After both regions had lost their disks, `recover --accept-loss` had no effect, and `status` then said only to wait.
 
 ## How it showed
 
@@ -8,16 +8,16 @@ The simulator's ruin plot, in about one seed of 3,000. Most of a shard's founder
 
 ## Cause
 
-A recovery needs the votes of most of the voters that the log names, and cannot change them.
+A recovery needed the votes of most of the voters that the log names, and could not change them.
 
 ## Fix
 
-None yet. It needs the same recovery that changes the members as [the-longest-log-is-no-voters](the-longest-log-is-no-voters.md).
+It [can now](the-longest-log-is-no-voters.md). Every bet since those swaps was lost with the disks, so a backup may still have more than a recovery can keep.
 
 ## Test
 
-`TestALogWhoseVotersWereRemovedIsRecovered`, which is expected to fail.
+`TestALogWhoseVotersWereRemovedIsRecovered`.
 
 ## Cost
 
-Every bet since those swaps was lost with the disks, so a backup has more than a recovery could keep.
+See the other page.

@@ -1,6 +1,6 @@
-# One disk from before a move leaves shards waiting for an operator
+# One disk from before a move left shards waiting for an operator
 
-**Open.** Every node is up and only one disk is old, but the shards that its node had gained stay stopped until `recover`, which loses nothing.
+**Mended.** Every node was up and only one disk was old, but the shards that its node had gained stayed stopped until `recover`, which lost nothing.
 
 ## How it showed
 
@@ -8,23 +8,26 @@ South-3's disk was copied, and `node remove south-1` gave it more replicas. Ever
 
 ## Cause
 
-On that disk the replica is not a voter, so it has retired, or has never been vouched for. Either way it counts as having lost its data, and
+On that disk the replica is not a voter, so it has retired, or has never been vouched for. Either way it counted as having lost its data, and
 [such a replica never counts in an election by everyone](../a-second-ledger.md).
+
+To count it as merely old would not be safe by itself. The replica looks the same as that of a former voter which was erased, and with one old disk
+elsewhere, that elects an owner among former voters: `members.pml` finds it with `NO_INTACT`.
 
 ## Fix
 
-None yet. Counting it as merely old is not safe. Its disk is the same as that of a former voter which was erased and has started again, and with one old disk
-elsewhere, that elects an owner among former voters: `members.pml` finds it with `NO_INTACT`. Nor does it help to ask whether the registry wants the node to keep the
-shard, since an erased former voter may have been added again.
+The replicas look the same, but the disks do not. An erased disk has a new incarnation. One that was rolled back has the same, and a lower mark than its peers have seen.
+That proves that it is its site's bad disk, which the rule allows for whatever state it went back to. So a replica that booted as lost counts as old, once a peer has told its node of a rollback.
 
-The two differ only in *when* the replica last saw the shard go on without it: before the candidate's voters were chosen, or after. A fix would have owners put their
-log's position in the heartbeat, have a retired replica save it at each boot and send it with its vote, and count that replica as old if it is before the candidate's
-last change of members. That changes three formats and the rule that keeps out a second ledger, and has not been modelled.
+The peers had kept those marks only in memory, and a power cut took them all. Each node now saves them whenever a shard's members change.
+
+That showed a second fault. Old disks in two sites held up an election by everyone even if one of them was no voter's. Only voters count now.
 
 ## Test
 
-`TestAllVotersElectBesideADiskFromBeforeAMove`, which is expected to fail.
+`TestAllVotersElectBesideADiskFromBeforeAMove`, `TestMandates`, and the script `old-voters-ask-the-new`. In `members.pml`, a rollback may now turn a lost replica into an old one.
 
 ## Cost
 
-None.
+A new file, `data/homeward.peers`, which an older release ignores, and a sync of it after each change of members. If every node loses power within moments of the change, or the change
+was made by an older release, nobody has the marks and the operator is still needed.

@@ -1,32 +1,37 @@
-# The longest log is on a node that is no voter
+# The longest log was on a node that is no voter
 
-**Open.** After disks in two sites go bad around a swap, `recover --accept-loss` may have no effect, although a running node has the shard's newest entries.
+**Mended.** After disks in two sites went bad around a swap, `recover --accept-loss` had no effect, or went on with an empty log, although a running node had the shard's newest entries.
 
 ## How it showed
 
 The simulator's [ruin](../../internal/lab/sim/ruin.go) plot, in about one seed of a hundred. North-2 has just replaced north-1, and loses its disk. So does south-1, or it never heard of the swap.
-North-1 has the log, and knows that it has left. The others count it as a voter, and wait for its vote. A newcomer that has yet to be promoted blocks them likewise.
+North-1 has the log, and knows that it has left. The others count it as a voter, and wait for its vote. A newcomer that has yet to be promoted blocked them likewise.
+If their logs did not name that node at all, they did not wait, and gave up all that it had.
 
 ## Cause
 
-Only a voter can stand, no node votes for a shorter log than its own, and no voter stands while a node that placement wants knows of later members.
+Only a voter could stand, no node votes for a shorter log than its own, and a recovery could not change the voters.
 
 ## Fix
 
-Only in part. `status` names the node and has its data folder copied. If no other shard needs it, it then advises stopping it and naming it, which gives up its entries.
-That was enough in five of fifteen seeds. In the rest too few voters remain, or other shards need the node, and a backup must be restored.
+A recovery that accepts loss may now [reseat](../../internal/core/shard/reseat.go) the shard. If the voters have not used the permission within a second, the node with the best log asks the whole cluster for its votes.
+It then writes an entry that names new voters, and recovers among those. No recovery goes on with a shorter log while another node could do that.
 
-To have that node vote for a shorter log would end the wait, but give up entries that are there, and it would then set aside its whole disk, with other shards' copies.
-It should be elected instead. That needs a recovery that can change the members, which an older release could not follow.
+Two rules keep out a second ledger. The nodes that do not vote must be too few to be a majority of any set of voters, since nobody knows which set was the last. And each node that
+does vote counts as having lost its data, so the old voters cannot go on without an operator, even if the candidate dies half way. [reseat.pml](../../model/reseat.pml) finds a second ledger without either.
 
-The same plot found a witness that led for ever in the middle of a swap, with too few voters that it could bring up to date. That is mended: it steps down.
-And `status` said only to wait, while the witness waited to hear from a removed voter before it asked for `--accept-loss`. That is mended too.
-It also said only to wait where `recover` was needed and would refuse, as when the newest registry is on a newcomer that the others do not know. It now gives the reason.
+To have the node vote for a shorter log would have ended the wait too. But it would have given up entries that were there, and the node would then have set aside its whole disk.
+
+The same plot found a witness that led for ever in the middle of a swap, with too few voters that it could bring up to date. It now steps down.
+And `status` said only to wait, while the witness waited to hear from a removed voter, or where `recover` would refuse. It now gives the cure or the reason.
 
 ## Test
 
-`TestALogThatNoVoterHasIsRecovered`, which is expected to fail, `TestDoingAsStatusSaysBringsEveryShardBack`, `TestAWitnessThatLeadsInASwapMakesWayForARecovery` and `TestStatusNamesANodeThatIsAheadOfTheVoters`.
+`TestALogThatNoVoterHasIsRecovered`, `TestEmptyVotersLeaveARecoveryToANodeThatHasTheLog`, `TestAReseatingThatIsCutShortCanBeFinished` and `TestNoShardIsReseatedWhileThoseAwayCouldBeItsVoters`.
+One random seed in 24 now draws the plot, and `HOMEWARD_RUINS=10000 go test ./internal/lab/sim -run DoingAsStatusSays` plays only that.
+For the rest, `TestAWitnessThatLeadsInASwapMakesWayForARecovery` and `TestStatusNamesANodeThatIsAheadOfTheVoters`.
 
 ## Cost
 
-Until it is mended, random seeds do not draw the plot. `HOMEWARD_RUINS=10000 go test ./internal/lab/sim -run DoingAsStatusSays` plays more of it.
+A request for a vote has a new value, and an entry may replace several voters at once, so it needs protocol 8. Before that is in force, `status` names the node and advises as it did.
+So it does while the silent nodes could be a majority. Such a recovery takes about a second longer. If it is cut short, `recover --accept-loss` must be run again, even if the lost nodes have returned.

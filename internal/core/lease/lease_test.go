@@ -103,6 +103,31 @@ func TestAPromiseBindsUntilItEndsOrItsHolderLetsGo(t *testing.T) {
 	}
 }
 
+func TestWhoMayChooseNewVoters(t *testing.T) {
+	n3, s3 := n2+1, s2+1
+	all := []topology.NodeID{n1, n2, n3, s1, s2, s3, w1}
+	for _, c := range []struct {
+		name            string
+		absent, givenUp []topology.NodeID
+		want            bool
+	}{
+		{"everyone", nil, nil, true},
+		{"all but one that nobody has given up", []topology.NodeID{n3}, nil, false},
+		{"all but a region", []topology.NodeID{n1, n2, n3}, all, true},
+		{"all but one in each region", []topology.NodeID{n3, s3}, all, true},
+		{"all but three that could be voters", []topology.NodeID{n2, n3, s3}, all, false},
+		{"all but a region and the witness", []topology.NodeID{n1, n2, n3, w1}, all, false},
+	} {
+		e := Electorate{Members: five, Permission: Permission{Without: c.givenUp, AcceptLoss: true, Cluster: all}}
+		if got := e.SpeakForCluster(func(n topology.NodeID) bool { return !slices.Contains(c.absent, n) }); got != c.want {
+			t.Errorf("%s: got %v", c.name, got)
+		}
+	}
+	if p := (Permission{AcceptLoss: true, OnlyIn: []topology.ShardID{1}, Cluster: all}).For(2); len(p.Cluster) > 0 {
+		t.Error("a shard that the operator was not warned of may get new voters")
+	}
+}
+
 func TestMandates(t *testing.T) {
 	vouched := func(n topology.NodeID) Voter { return Voter{Node: n, Trust: Vouched} }
 	restarted := func(n topology.NodeID) Voter { return Voter{Node: n} }
@@ -125,6 +150,7 @@ func TestMandates(t *testing.T) {
 		{"a total power cut", []Voter{restarted(s1), restarted(s2), restarted(w1), restarted(n1), restarted(n2)}, none, Unanimous},
 		{"and a region's old disks", []Voter{restarted(s1), restarted(s2), restarted(w1), old(n1), old(n2)}, none, Unanimous},
 		{"and old disks in two sites", []Voter{restarted(s1), restarted(s2), old(w1), old(n1), restarted(n2)}, none, NoMandate},
+		{"of which one is no voter's", []Voter{restarted(s1), restarted(s2), old(w1), restarted(n1), restarted(n2), old(n2 + 1)}, none, Unanimous},
 		{"and one empty disk", []Voter{restarted(s1), restarted(s2), restarted(w1), restarted(n1), wiped(n2)}, none, NoMandate},
 		{"which is given up on", []Voter{restarted(s1), restarted(s2), restarted(w1), restarted(n1), wiped(n2)}, without(n2), Recovery},
 		{"most disks lost", []Voter{restarted(s1), restarted(s2), wiped(w1), wiped(n1), wiped(n2)}, none, NoMandate},
@@ -136,7 +162,7 @@ func TestMandates(t *testing.T) {
 		{"and its records given up", []Voter{vouched(s2), old(s1), vouched(w1)}, losing(n1, n2), Recovery},
 		{"never a minority", []Voter{vouched(s1), vouched(s2)}, losing(n1, n2, w1), NoMandate},
 	} {
-		if got := (Electorate{five, c.allowed}).Tally(c.votes[0].Node, c.votes); got != c.want {
+		if got := (Electorate{Members: five, Permission: c.allowed}).Tally(c.votes[0].Node, c.votes); got != c.want {
 			t.Errorf("%s: got %v, want %v", c.name, got, c.want)
 		}
 	}
@@ -252,14 +278,14 @@ func TestNobodyIsElectedWithoutItsOwnVoteOrASeat(t *testing.T) {
 	if got := (Electorate{Members: five}).Tally(learner, append(all, Voter{Node: learner, Trust: Vouched})); got != NoMandate {
 		t.Errorf("a learner has the mandate %v", got)
 	}
-	if got := (Electorate{five, Permission{Without: []topology.NodeID{n1}}}).Tally(n1, all[1:]); got != NoMandate {
+	if got := (Electorate{Members: five, Permission: Permission{Without: []topology.NodeID{n1}}}).Tally(n1, all[1:]); got != NoMandate {
 		t.Errorf("a candidate that has not synced its own vote has the mandate %v", got)
 	}
 }
 
 // The one that has not voted may have the only remaining copy of a record.
 func TestARecoveryNeedsEveryVoterThatIsNotGivenUp(t *testing.T) {
-	e := Electorate{five, Permission{Without: []topology.NodeID{n1}, AcceptLoss: true}}
+	e := Electorate{Members: five, Permission: Permission{Without: []topology.NodeID{n1}, AcceptLoss: true}}
 	if got := e.Tally(s1, []Voter{{Node: s1}, {Node: s2}, {Node: w1}}); got != NoMandate {
 		t.Errorf("without north-2 the mandate is %v", got)
 	}

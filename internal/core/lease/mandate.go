@@ -55,6 +55,8 @@ type Mandate uint8
 // The mandates, from none to the ordinary one.
 const (
 	NoMandate Mandate = iota
+	// Reseating elects nobody, but lets the candidate choose new voters. See Electorate.Reseats.
+	Reseating
 	// Recovery is what an operator permits: see Permission.
 	Recovery
 	// Unanimous needs every voter's vote. None has to be vouched for, so it works after all have
@@ -76,11 +78,18 @@ type Permission struct {
 	OnlyIn []topology.ShardID
 	// Beyond is an epoch that the shard is known to have reached, though its voters may all have forgotten it.
 	Beyond topology.Epoch
+	// Cluster lists every node that may be a voter of any shard. If it is empty, no recovery may choose new voters.
+	Cluster []topology.NodeID
 }
 
 // For returns the permission as it applies to one shard.
 func (p Permission) For(shard topology.ShardID) Permission {
-	return Permission{Without: p.Without, Beyond: p.Beyond, AcceptLoss: p.AcceptLoss && (len(p.OnlyIn) == 0 || slices.Contains(p.OnlyIn, shard))}
+	p.AcceptLoss = p.AcceptLoss && (len(p.OnlyIn) == 0 || slices.Contains(p.OnlyIn, shard))
+	p.OnlyIn = nil
+	if !p.AcceptLoss {
+		p.Cluster = nil
+	}
+	return p
 }
 
 // Given reports whether there is a permission at all. One that names no node is for old disks in
@@ -94,6 +103,26 @@ func (p Permission) GivesUp(n topology.NodeID) bool { return slices.Contains(p.W
 type Electorate struct {
 	Members quorum.Members
 	Permission
+	// Reseats means that the votes are those of the whole cluster, and that Members are the voters to be.
+	Reseats bool
+}
+
+// SpeakForCluster reports whether the nodes that are present may choose new voters. All the others must have
+// been given up, and be too few to fill most of the shard's seats. Otherwise they might be a majority of
+// voters that nobody here knows of, and could go on with a second ledger when they return.
+func (e Electorate) SpeakForCluster(present func(topology.NodeID) bool) bool {
+	absent := slices.DeleteFunc(slices.Clone(e.Cluster), present)
+	if len(e.Cluster) == 0 || slices.ContainsFunc(absent, func(n topology.NodeID) bool { return !e.GivesUp(n) }) {
+		return false
+	}
+	filled := 0
+	for _, seat := range e.Members.Voters {
+		if i := slices.IndexFunc(absent, func(n topology.NodeID) bool { return n.Site() == seat.Site() }); i >= 0 {
+			absent = slices.Delete(absent, i, i+1)
+			filled++
+		}
+	}
+	return 2*filled < len(e.Members.Voters)
 }
 
 // Tally returns the best mandate that votes give to candidate.
@@ -113,13 +142,15 @@ func (e Electorate) Tally(candidate topology.NodeID, votes []Voter) Mandate {
 	notLost := votedAnd(func(v Voter) bool { return v.Memory != Lost })
 	var old topology.Sites
 	for _, v := range votes {
-		if v.Memory == Old {
+		if v.Memory == Old && e.Members.IsVoter(v.Node) {
 			old = old.With(v.Node.Site())
 		}
 	}
 
 	switch m := e.Members; {
-	case !voted(candidate) || !m.IsVoter(candidate):
+	case e.Reseats && voted(candidate) && e.SpeakForCluster(voted):
+		return Reseating
+	case e.Reseats || !voted(candidate) || !m.IsVoter(candidate):
 		return NoMandate
 	case !e.AcceptLoss && !m.Majority(votedAnd(func(v Voter) bool { return !v.Parted })):
 		return NoMandate // A recovery may have given the candidate up, and gone on without its log.
@@ -134,6 +165,9 @@ func (e Electorate) Tally(candidate topology.NodeID, votes []Voter) Mandate {
 	return NoMandate
 }
 
+// Permitted reports whether the mandate rests on an operator's permission.
+func (m Mandate) Permitted() bool { return m == Recovery || m == Reseating }
+
 func (m Mandate) String() string {
-	return [...]string{NoMandate: "no mandate", Recovery: "recovery", Unanimous: "unanimous", Majority: "majority"}[m]
+	return [...]string{NoMandate: "no mandate", Reseating: "reseating", Recovery: "recovery", Unanimous: "unanimous", Majority: "majority"}[m]
 }

@@ -23,6 +23,9 @@ type Disk interface {
 	SaveRegistry([]byte) error
 	// Earmark says how many markets the reserve must have the room to stop. It never overlaps Inspect.
 	Earmark(markets int)
+	// PeerMarks returns what SavePeerMarks had last saved when the node started, or nil.
+	PeerMarks() []byte
+	SavePeerMarks([]byte) error
 	// Inspect is never called twice at once.
 	Inspect() DiskState
 	// Renew durably takes a new incarnation.
@@ -85,6 +88,7 @@ type diskWatch struct {
 
 	old                      bool // A peer has seen this disk further on than it booted.
 	inspecting, reclaiming   bool
+	marksDue, savingMarks    bool // See saveMarks.
 	copyJobs, round          int
 	inspections, heals, warn every
 	marketCounts             every
@@ -106,6 +110,7 @@ func (n *Node) watchDisk() {
 	for _, r := range n.replicas {
 		r.SetExhausted(d.state.Exhausted)
 	}
+	d.saveMarks(&n.neighbors, n.now.Mono)
 	if !d.heals.dueOnBeat(n.now.Mono, healEvery) {
 		return
 	}
@@ -159,8 +164,7 @@ func (n *Node) othersHoldEveryShard() bool {
 
 // renewIfOld takes a peer's word for how far this disk had come before this boot, and gives
 // a disk that was rolled back a new incarnation. Safety does not wait for this, since every
-// boot is suspect. It tells the operator, and it keeps a replica that is known to have lost
-// data out of an election by everyone.
+// boot is suspect. It tells the operator, and an election by everyone, which disks are old.
 //
 // It does not wait for a tick. A disk that caught up under its old incarnation would be told
 // again at its next boot, and would count as old although it lacks nothing.
@@ -177,6 +181,23 @@ func (d *diskWatch) renewIfOld(earlier diskMark, boot topology.Boot, then func(t
 	d.jobs.start(identityLane, func() { incarnation, err = d.disk.Renew() }, func() {
 		invariant.Must(err)
 		then(incarnation)
+	})
+}
+
+// saveMarks puts the peers' marks on disk after a change of members, so that a power cut does not make everybody forget them.
+// A disk from before it gained a replica looks as if it had been erased, and stops an election by everyone until it is
+// told that it is only old. A failure costs no more than that.
+func (d *diskWatch) saveMarks(heard *neighbors, now lease.Instant) {
+	if !d.marksDue || d.savingMarks {
+		return
+	}
+	d.marksDue, d.savingMarks = false, true
+	marks := heard.encodeMarks()
+	var err error
+	d.jobs.start(identityLane, func() { err = d.disk.SavePeerMarks(marks) }, func() {
+		if d.savingMarks = false; err != nil && d.warn.due(now, warnEvery) {
+			d.out.log(Warn, "cannot save how far the other nodes' disks have come", "error", err)
+		}
 	})
 }
 

@@ -24,6 +24,8 @@ type fakeDisk struct {
 
 func (d *fakeDisk) Registry() []byte                     { return d.registry }
 func (d *fakeDisk) SaveRegistry(b []byte) error          { d.registry = b; return nil }
+func (d *fakeDisk) PeerMarks() []byte                    { return nil }
+func (d *fakeDisk) SavePeerMarks([]byte) error           { return nil }
 func (d *fakeDisk) Inspect() DiskState                   { return d.state }
 func (d *fakeDisk) Earmark(int)                          {}
 func (d *fakeDisk) Reclaim() error                       { return nil }

@@ -102,6 +102,7 @@ type VoteRequest struct {
 	// Unanimous invites replicas that nobody has vouched for to vote too.
 	Unanimous bool
 	Recovery  bool // It means to do without some voters.
+	Reseats   bool // It means to choose new ones. See reseat.go.
 }
 
 // Vote grants a VoteRequest. A voter that refuses sends nothing.

@@ -234,9 +234,41 @@ func (r *replicator) forgetProgress(follower topology.NodeID, voter bool) {
 	}
 }
 
-// changeMembers puts one committed step of a swap into effect.
+// changeMembers puts a committed change of members into effect.
 func (r *replicator) changeMembers(next quorum.Members) {
 	before := r.group.members
+	endsSwap := before.Joint() && slices.Equal(next.Voters, before.Voters)
+	if endsSwap || next.Joint() || len(next.Learners) > 0 {
+		r.stepSwap(before, next)
+	} else {
+		r.setVoters(before, next.Voters)
+	}
+	r.group.setMembers(next, r.committed)
+	r.saver.changeState()
+	r.out.event(EventMembers, "%+v", next)
+}
+
+// setVoters drops a learner, or reseats the shard. The library takes only one change at a time.
+func (r *replicator) setVoters(before quorum.Members, voters []topology.NodeID) {
+	if before.Joint() {
+		r.node.ApplyConfChange(&pb.ConfChangeV2{})
+	}
+	for _, n := range slices.Concat(voters, before.All()) {
+		change := confChange(pb.ConfChangeRemoveNode, n)
+		if slices.Contains(voters, n) {
+			change = confChange(pb.ConfChangeAddNode, n)
+		}
+		r.node.ApplyConfChange(&pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{change}})
+	}
+}
+
+// decree appends an entry to the log of a replica that does not lead, and commits the whole log without asking anybody.
+func (r *replicator) decree(data []byte) {
+	e := Entry{Point{r.log.last + 1, r.epoch}, data}
+	r.onAppend(r.cfg.Self, r.log.end(), []Entry{e}, e.Index)
+}
+
+func (r *replicator) stepSwap(before, next quorum.Members) {
 	change := &pb.ConfChangeV2{} // With no changes in it, this ends a swap.
 	for _, n := range before.All() {
 		if !before.Joint() && !slices.Contains(next.Voters, n) && !slices.Contains(next.Learners, n) {
@@ -253,9 +285,6 @@ func (r *replicator) changeMembers(next quorum.Members) {
 		}
 	}
 	r.node.ApplyConfChange(change)
-	r.group.setMembers(next, r.committed)
-	r.saver.changeState()
-	r.out.event(EventMembers, "%+v", next)
 }
 
 // skipTo empties a witness's log, and carries on after a trim point. To the library that

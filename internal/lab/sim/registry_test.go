@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/registry"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
@@ -74,9 +73,6 @@ func TestASiteThatMissedAReplacementMeetsTheNewcomer(t *testing.T) {
 
 // "If every voter is up, they can elect an owner even after all have restarted", beside one old disk too.
 func TestAllVotersElectBesideADiskFromBeforeAMove(t *testing.T) {
-	if knownissue.StillFails(t, "old-disk-from-before-a-move", `lost their data: south-3`) {
-		return
-	}
 	s := &story{T: t, lease: config.DefaultLease}
 	s.play(`cluster 2+2+1 extra
 		run 2s

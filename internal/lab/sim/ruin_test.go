@@ -3,16 +3,13 @@ package sim
 import (
 	"io"
 	"os"
-	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/node"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 func ruinCluster(seed uint64, trace io.Writer) *cluster {
@@ -31,61 +28,14 @@ func TestDoingAsStatusSaysBringsEveryShardBack(t *testing.T) {
 	if testing.Short() {
 		count = 3
 	}
-	var excused atomic.Uint64
-	t.Cleanup(func() { // The known issue takes under one seed in a hundred, and must not hide a new bug that looks like it.
-		if n := excused.Load(); n > 2+count/50 {
-			t.Errorf("%d of %d seeds ended in the known issue", n, count)
-		}
-	})
 	for seed := range count {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			t.Parallel()
-			c := ruinCluster(seed, nil)
-			switch v := run(seed, c).Violation; {
-			case v == nil:
-			case v.Check == statusCures && slices.ContainsFunc(c.referees, (*referee).waitsForOutsider):
-				excused.Add(1)
-				t.Skip("known issue the-longest-log-is-no-voters")
-			default:
+			if v := run(seed, ruinCluster(seed, nil)).Violation; v != nil {
 				t.Error(v)
 			}
 		})
 	}
-}
-
-// waitsForOutsider reports whether the shard has no leader, and a node that is no voter has a longer log than any voter in a region.
-func (ref *referee) waitsForOutsider() bool {
-	votes := func(r *replica) bool {
-		if r.up() {
-			return r.core().Status().Members.IsVoter(r.id)
-		}
-		return ref.members.has(r.id)
-	}
-	var longest uint64
-	for _, r := range ref.replicas {
-		if r.up() && votes(r) && r.id.Site().IsRegion() {
-			longest = max(longest, r.synced.last())
-		}
-	}
-	return len(ref.leaders()) == 0 && slices.ContainsFunc(ref.replicas, func(r *replica) bool { return !votes(r) && r.synced.last() > longest })
-}
-
-// North-2 has replaced north-1, which runs on with the whole log. Both voters in the regions then lose their disks.
-func TestALogThatNoVoterHasIsRecovered(t *testing.T) {
-	if knownissue.StillFails(t, "the-longest-log-is-no-voters", "the shard takes no bets") {
-		return
-	}
-	s := &story{T: t}
-	s.play(`cluster 1+1+1
-		bets 20 at north-1
-		swap north-1
-		run 5s
-		wipe north-2,south-1
-		abandon north-2,south-1,witness
-		start north-2,south-1
-		run 4s
-		recover without north-2,south-1 accepting loss`)
-	s.requireOwner()
 }
 
 // South's owner has just begun to swap the witness when its disk goes back, and the newcomer's is wiped. The old witness wins,
@@ -112,29 +62,6 @@ func TestAWitnessThatLeadsInASwapMakesWayForARecovery(t *testing.T) {
 		run 6s
 		abandon south,witness-2
 		recover without south,witness-2 accepting loss`)
-	s.requireOwner()
-}
-
-// Two of the three founders have been replaced and removed, and both regions then lose their disks. The only log left is
-// the empty one, whose voters are the founders.
-func TestALogWhoseVotersWereRemovedIsRecovered(t *testing.T) {
-	if knownissue.StillFails(t, "most-voters-were-removed", "the shard takes no bets") {
-		return
-	}
-	s := &story{T: t}
-	s.play(`cluster 1+1+1
-		swap north-1
-		run 4s
-		swap witness-1
-		run 4s
-		remove north-1,witness-1
-		crash north-1,witness-1
-		run 1s
-		wipe north-2,south-1
-		abandon all
-		start north-2,south-1
-		run 4s
-		recover accepting loss`)
 	s.requireOwner()
 }
 

@@ -109,6 +109,12 @@ func (s *Storage) Letters() []byte { return s.disk.Letters() }
 // SaveLetters keeps the letters by which a node that was added introduces itself.
 func (s *Storage) SaveLetters(letters []byte) error { return s.disk.SaveLetters(letters) }
 
+// PeerMarks implements node.Disk.
+func (s *Storage) PeerMarks() []byte { return s.disk.PeerMarks() }
+
+// SavePeerMarks implements node.Disk.
+func (s *Storage) SavePeerMarks(marks []byte) error { return s.disk.SavePeerMarks(marks) }
+
 // Renew implements node.Disk.
 func (s *Storage) Renew() (topology.Incarnation, error) {
 	err := s.disk.Renew()

@@ -25,18 +25,19 @@ var (
 
 // Disk is an open data directory. Its methods may be called from any goroutine.
 type Disk struct {
-	dir      directory
-	lock     io.Closer
-	logger   *slog.Logger
-	found    Condition
-	bootMark topology.Mark
-	registry []byte // As Open found it.
-	letters  []byte // Likewise.
-	log      *segment.Log
-	queue    *queue
-	markFile *markFile
-	tasks    *background.Group
-	scrubber *background.Job // Of the small files. The log has its own.
+	dir       directory
+	lock      io.Closer
+	logger    *slog.Logger
+	found     Condition
+	bootMark  topology.Mark
+	registry  []byte // As Open found it.
+	letters   []byte // Likewise.
+	peerMarks []byte
+	log       *segment.Log
+	queue     *queue
+	markFile  *markFile
+	tasks     *background.Group
+	scrubber  *background.Job // Of the small files. The log has its own.
 
 	damage  atomic.Pointer[error] // The first that was given up on since Open.
 	markets atomic.Int64          // See Earmark.

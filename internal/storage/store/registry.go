@@ -21,6 +21,9 @@ func (d *Disk) loadLines() (err error) {
 	if d.registry, err = d.dir.readLine(registryName); err != nil {
 		return err
 	}
+	if d.peerMarks, err = d.dir.readLine(peersName); err != nil {
+		return err
+	}
 	d.letters, err = d.dir.readLine(lettersName)
 	return err
 }
@@ -50,6 +53,17 @@ func (d *Disk) Letters() []byte {
 // SaveLetters durably keeps the letters by which a node that was added introduces itself.
 func (d *Disk) SaveLetters(letters []byte) error {
 	return d.saveLine(lettersName, hex.AppendEncode(nil, letters))
+}
+
+// PeerMarks is to SavePeerMarks as Registry is to SaveRegistry.
+func (d *Disk) PeerMarks() []byte {
+	marks, _ := hex.AppendDecode(nil, d.peerMarks)
+	return marks
+}
+
+// SavePeerMarks durably keeps how far the other nodes' disks were seen to come.
+func (d *Disk) SavePeerMarks(marks []byte) error {
+	return d.saveLine(peersName, hex.AppendEncode(nil, marks))
 }
 
 func (d *Disk) saveLine(name string, line []byte) error {

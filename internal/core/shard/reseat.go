@@ -1,0 +1,92 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/quorum"
+)
+
+// After disks have gone bad in two sites, the best log that is left may be one that its own voters
+// cannot recover. It is on a node that has just left the shard or has yet to join it, or it is so old that most
+// of its voters have been removed. With an operator's permission to accept loss, its replica then reseats the shard:
+//
+//  1. It asks every node of the cluster for its vote. Those that do not vote must be too few to be a
+//     majority of any set of voters. See lease.Electorate.SpeakForCluster.
+//  2. Whoever votes counts as having lost its data. So no set of voters, old or new, can elect an owner or
+//     commit an entry again without an operator, even if the candidate dies now.
+//  3. The winner appends an entry that names new voters, and takes its whole log as committed.
+//  4. It stands among those voters in the next epoch, which is an ordinary recovery.
+//
+// model/reseat.pml checks this.
+
+// mayReseat reports whether to look beyond the shard's voters.
+func (o *outlook) mayReseat() bool {
+	return !o.election.leavesToVoters(o.now.Mono) && o.clusterAnswers()
+}
+
+// awaitsReseating reports whether a stranded witness should keep its log for now, since new voters could take its entries.
+func (o *outlook) awaitsReseating() bool {
+	return o.election.leavesToVoters(o.now.Mono) && !o.strandedAmong(o.newSeats())
+}
+
+// clusterAnswers reports whether enough nodes are there to vote for a reseating.
+func (o *outlook) clusterAnswers() bool {
+	cluster := lease.Electorate{Members: o.group.members, Permission: o.election.permission}
+	return cluster.SpeakForCluster(func(n topology.NodeID) bool { return n == o.cfg.Self || o.couldVote(o.group.peer(n)) })
+}
+
+func (o *outlook) couldVote(p *peer) bool {
+	return o.group.polled(p) && !p.standing.Stalled && !o.group.deaf(p.node)
+}
+
+// outdone reports whether a node that could reseat the shard has a later log than this replica's. Its vote may not be
+// needed, since it is no voter or has been given up. But to win without it would lose entries that are still there.
+func (o *outlook) outdone() bool {
+	end := lease.LogEnd(o.log.end())
+	return o.clusterAnswers() && slices.ContainsFunc(o.group.peers, func(p *peer) bool {
+		permitted := p.committed != nil // Only a full replica that may accept loss sends that.
+		return permitted && o.couldVote(p) && !end.Covers(p.standing.End)
+	})
+}
+
+// newSeats chooses as many voters in each site as the shard has always had: this replica, and then those with the latest
+// logs, which have the least to fetch. Placement breaks ties, and later moves the shard on by ordinary swaps.
+func (o *outlook) newSeats() quorum.Members {
+	candidates := slices.Concat(o.group.rank, o.election.permission.Cluster)
+	better := func(a, b topology.NodeID) bool {
+		p, q := o.group.peer(a), o.group.peer(b)
+		if o.couldVote(p) != o.couldVote(q) {
+			return o.couldVote(p)
+		}
+		return o.couldVote(p) && !q.standing.End.Covers(p.standing.End)
+	}
+	var voters []topology.NodeID
+	for _, seat := range o.group.rank {
+		var best topology.NodeID
+		for _, n := range slices.Concat([]topology.NodeID{o.cfg.Self}, candidates) {
+			free := n.Site() == seat.Site() && !slices.Contains(voters, n)
+			if free && (best == 0 || best != o.cfg.Self && better(n, best)) {
+				best = n
+			}
+		}
+		voters = append(voters, best)
+	}
+	return quorum.Members{Voters: voters}
+}
+
+// standToReseat starts the campaign of step 1. The Raft library would not let a replica stand that is no
+// voter, so to it this is only a vote.
+func (s *Shard) standToReseat(seats quorum.Members) {
+	s.adopt(s.outlook.standAfter(max(s.raft.epoch, s.group.newestEpoch()), lease.Reseating) + 1)
+	s.raft.vote(s.cfg.Self, s.log.end())
+	s.trust.startOver()
+	s.canvass(lease.Reseating, seats)
+}
+
+// reseat is steps 3 and 4.
+func (s *Shard) reseat(seats quorum.Members) {
+	s.raft.decree(seats.Append([]byte{entryMembers}))
+	s.standInNextEpoch(lease.Recovery)
+}

@@ -1,0 +1,96 @@
+/*
+ * A recovery that chooses new voters. It mirrors reseat.go in internal/core/shard, and
+ * SpeakForCluster in internal/core/lease/mandate.go.
+ *
+ * Each region has a spare node. Disks have gone bad in any way, so nobody knows which
+ * nodes are the voters: any choice of them may go on with the old ledger at any time, if
+ * most of it is vouched for. That includes nodes which the operator has given up. The
+ * candidate may stall for ever between any two steps, as if it had died.
+ */
+
+#include "sites.pml"
+
+#define NODES      (VOTERS + 2)
+#define CLUSTER    (ONE(NODES) - 1)
+#define IN_NORTH   (NORTH | ONE(VOTERS))
+#define IN_SOUTH   (SOUTH | ONE(VOTERS + 1))
+#define SEATS(set) (COUNT((set) & IN_NORTH) == COPIES && COUNT((set) & IN_SOUTH) == COPIES && ((set) & WITNESS))
+#define AT_MOST(n, limit) ((n) < (limit) -> (n) : (limit))
+#define FILLS(set) (AT_MOST(COUNT((set) & IN_NORTH), COPIES) + AT_MOST(COUNT((set) & IN_SOUTH), COPIES) + COUNT((set) & WITNESS))
+
+#define CANDIDATE 0
+
+byte vouched = CLUSTER; /* In the old ledger. */
+byte ahead;             /* Holds a committed entry that the candidate lacks. */
+byte votes;
+bool reseated;
+
+hidden byte one_ledger;
+
+/* Some voters elect an owner, or have one, and commit an entry. It may vouch for any other node. */
+inline goOn(voters, holders, vouchee) {
+	if
+	:: SEATS(voters) && WITHIN(holders, voters & vouched & ~ONE(CANDIDATE)) && MAJORITY(holders) ->
+		printf("%d of the voters %d commit an entry\n", holders, voters);
+		check(one_ledger, !reseated);
+		ahead = ahead | holders;
+		vouched = vouched | ONE(vouchee)
+	:: else
+	fi
+}
+
+#ifdef NO_COVERING
+#define MAY_VOTE(n) true
+#else
+#define MAY_VOTE(n) !HAS(ahead, n)
+#endif
+
+inline vote(n) {
+	if
+	:: MAY_VOTE(n) && !HAS(votes, n) ->
+		printf("%d votes\n", n);
+#ifndef NO_STARTING_OVER
+		vouched = vouched & ~ONE(n);
+#endif
+		votes = votes | ONE(n)
+	:: else
+	fi
+}
+
+#ifdef NO_SPEAKING_FOR_ALL /* Most of the new voters would do. */
+#define MANDATE(seats) MAJORITY(votes & (seats))
+#else
+#define MANDATE(seats) (FILLS(CLUSTER & ~votes) <= COPIES)
+#endif
+
+inline win(seats) {
+	if
+	:: SEATS(seats) && HAS(seats & votes, CANDIDATE) && MANDATE(seats) ->
+		printf("the new voters are %d\n", seats);
+		check(one_ledger, ahead == 0 && MAJORITY(votes & seats));
+		reseated = true
+	:: else
+	fi
+}
+
+active proctype cluster() {
+	byte n, set, some;
+	do
+	:: atomic {
+		select (n : 0 .. NODES - 1);
+		if
+		either(vote(n))
+		:: select (set : 0 .. CLUSTER);
+			if
+			either(win(set))
+			:: SEATS(set) ->
+				select (some : 0 .. CLUSTER);
+				if
+				either(goOn(set, some, n))
+				fi
+			fi
+		fi;
+		n = 0; set = 0; some = 0
+	}
+	od
+}
