@@ -9,7 +9,8 @@ In the simulator, in about half the runs with a stranded witness and a running f
 The witness went back to the furthest point that any peer reported, but only voters pass entries on. So it was stranded again.
 
 ## Fix
-It goes back to a voter's point (`rewind` in `core/shard/recover.go`). The former voter's extra entries are given up with the rest, and stay on its disk.
+It goes back to a voter's point (`rewind` in `core/shard/recover.go`). The former voter's extra entries were then given up with the rest.
+With protocol 8 [they are kept](the-longest-log-is-no-voters.md), and that node becomes a voter again.
 
 ## Test
 `TestARecoveryEndsBesideADrainedNode` and `TestARecoveryTakesNoLaterEpochFromADrainedNode`. No model has the witness's rewind, since it decides only whether a recovery ends.
