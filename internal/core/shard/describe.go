@@ -173,7 +173,7 @@ func (o *outlook) outvotedByRecovery() bool {
 func (o *outlook) knowsOfLaterVoters() topology.NodeID {
 	end := lease.LogEnd(o.log.end())
 	for _, p := range o.group.peers {
-		if p.node.Site().IsRegion() && o.group.answering(p) && !end.Covers(lease.LogEnd(p.settled)) {
+		if p.node.Site().IsRegion() && (o.group.answering(p) || o.group.polled(p)) && !end.Covers(lease.LogEnd(p.settled)) {
 			return p.node
 		}
 	}
