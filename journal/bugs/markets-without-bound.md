@@ -22,6 +22,9 @@ It then has more false positives, each of which costs a search of the disk, and 
 
 `TestAShardRefusesMarketsBeyondItsBound` in `internal/server/host`, and `TestAFloodedMarketsFilterStaysWithinItsBudget` in `internal/core/ledger`.
 
+On real processes, one token created markets in both homes for 90 s, with every shard on the one node and the whole cluster on two cores. It got exactly 2,000,000, after 50 s. The node had grown by 2,956 MiB at most, and then stayed at 2,670 MiB.
+No lease was lost, and a wallet's stream did not break. `suspend --all` then took 42 s, and `reopen --all` 56 s.
+
 ## Cost
 
 A token that fills a shard with markets keeps others from creating any there, until those are closed. A node whose filters have spent their room, which takes some 400 million bets on markets that are still open, decides new bets more slowly. How much more was not measured.
