@@ -3,9 +3,12 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
+
+	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
 )
 
 // Silence is counted in ticks, not read from the clock. A ticker drops the ticks that
@@ -22,6 +25,9 @@ const (
 	// A node that was only stalled answers on its old session within oldSessionGrace of
 	// answering on a new one. The old one is then kept, for the answers still due on it.
 	oldSessionGrace = 50 * time.Millisecond
+	// A node that returns is ready at once, but still has its log to fetch and its peers to dial again. Its shards'
+	// owners wait for it meanwhile, so a bet that tried it first would wait for a hedge and then for a stand-in.
+	statusesToSettle = 2
 )
 
 // endpoint is the client's session with one node, and the health check of that node.
@@ -35,8 +41,7 @@ type endpoint struct {
 	session atomic.Pointer[session]
 	failure atomic.Pointer[error] // Nil while the node answers.
 	unready atomic.Bool           // Its last status said that it could not get a bet answered.
-	// ownerless means that its last status named no owner at all. A node that is cut off stays ready for 2 s more.
-	ownerless atomic.Bool
+	doubts  atomic.Int32          // How many good statuses it must yet give to be settled.
 }
 
 func openEndpoint(c *Client, url string) *endpoint {
@@ -57,6 +62,20 @@ func (e *endpoint) isAt(url string) bool { return e.url == strings.TrimSuffix(ur
 func (e *endpoint) healthy() bool { return e.failure.Load() == nil }
 
 func (e *endpoint) ready() bool { return e.healthy() && !e.unready.Load() }
+
+// settled reports whether the node is ready and hears an owner, and was so the time before too.
+func (e *endpoint) settled() bool { return e.healthy() && e.doubts.Load() == 0 }
+
+// noteStatus does not go by readiness alone, since a node that is cut off stays ready for 2 s more.
+func (e *endpoint) noteStatus(status *Status) {
+	e.unready.Store(!status.Ready)
+	hearsOwner := slices.ContainsFunc(status.Routes, func(route *v1.Route) bool { return route.Owner != "" })
+	if status.Ready && hearsOwner {
+		e.doubts.Store(max(e.doubts.Load()-1, 0))
+	} else {
+		e.doubts.Store(statusesToSettle)
+	}
+}
 
 // awaitFailure watches a healthy node, and returns why it has failed.
 // It probes only while the client has requests in flight.

@@ -44,7 +44,7 @@ func TestBetsTryARegionThatCannotAnswerThemSecond(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
 				c := f.connect(o)
-				wantRegion := func(want string, spoilt ...string) {
+				wantRegion := func(after time.Duration, want string, spoilt ...string) {
 					t.Helper()
 					f.restate.Store(new(func(status *node.Status) {
 						setOwners(status, topology.Node(topology.South, 2))
@@ -52,15 +52,16 @@ func TestBetsTryARegionThatCannotAnswerThemSecond(t *testing.T) {
 							spoil(status)
 						}
 					}))
-					time.Sleep(time.Second)
+					time.Sleep(after)
 					wantLatency(t, c, bet("south.m"), commit)
 					wantArrivals(t, f, map[string]int{want + "-2": 1})
 				}
-				wantRegion("north", "north-1")
-				wantRegion("south", "north")
-				wantRegion("north", "north", "south") // Neither is any better.
-				wantRegion("south", "north")
-				wantRegion("north")
+				wantRegion(2*time.Second, "north", "north-1")
+				wantRegion(time.Second, "south", "north")
+				wantRegion(time.Second, "north", "north", "south") // Neither is any better.
+				wantRegion(2*time.Second, "south", "north")
+				wantRegion(400*time.Millisecond, "south") // North has only just returned.
+				wantRegion(time.Second, "north")
 			})
 		})
 	}
