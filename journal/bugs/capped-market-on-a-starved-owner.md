@@ -7,12 +7,14 @@ A million accounts bet on one market for 32 s, and for the second half its owner
 That is two runs each, on three cores of a busy machine.
 
 On quiet cores the same owner keeps up: p99 was 179 and 183 ms on three, 246 on four and 156 on six, and the shard did not move.
+Stopped for 20 ms of every 24, on four quiet cores, it does not: p99 was 1.7 s with the cap and 0.15 s with none, in one run each.
 
 ## Cause
 A capped bet costs its owner about four times the CPU, and a read of the index for an account that has left the cache of totals. [The figures](../capped-markets.md#a-hot-capped-market-on-a-starved-owner).
 
-Such an owner should count as slow, and does not. A node judges itself by its syncs, its turns and its links (`core/peers/speed.go`). Stops of 20 ms add about 35 ms to those,
+Such an owner should count as slow at once, and does not. A node judges itself by its syncs, its turns and its links (`core/peers/speed.go`). Stops of 20 ms add about 35 ms to those,
 where it takes 60. The time that bets wait for a search of the index is no part of it.
+In the run with 1.7 s it found itself slow after about 2 s, by its syncs. With no shard it then looked well, got the shard back 6 s later, and lost it again.
 
 ## Fix
 None but that cache, which is enough for fewer accounts.

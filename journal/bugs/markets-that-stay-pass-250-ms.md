@@ -1,18 +1,22 @@
-# Markets that stay can pass 250 ms in the second of a region's loss
+# Markets that stay passed 250 ms in the second of a region's loss
 
-**Open.** In the second after a region died at the peak, markets that did not move had a p99 of 254 ms.
+**Mended.** In the second after a region died at the peak, markets that did not move had a p99 of 254 ms.
 
 ## How it showed
-In the scenario `peak` of [the check from outside](../../test/promises), at `01f632f`, with the machine to itself. Its other seconds had at most 162 ms. A second run, at `97ab584`, had 245. [An earlier check](../final-check.md) saw the same on busy machines.
+In the scenario `peak` of [the check from outside](../../test/promises), with the machine to itself: 254, 245 and 253 ms in three runs. Its other seconds had at most 166 ms. With the SDK, `drill region-loss` gave [178 to 183 ms](../what-the-fixes-cost.md).
 
 ## Cause
-Not traced. That client uses stock grpc-go. With the SDK, `drill region-loss` gives [178 to 183 ms](../what-the-fixes-cost.md).
+The difference was not the client. One bet in twenty of that load has a `notAfter`, and such a bet [waits for readings of the peers' clocks](frozen-owner-judges-deadlines.md).
+Those came only with heartbeats, and so took up to 75 ms more than a round trip. With 120 ms at the dead region, and a second round trip to the witness for its copy, the bet took up to 300 ms.
 
 ## Fix
-None has been tried.
+A node whose bets wait for such readings asks its peers for the time, at most once in 10 ms, and they answer at once (`core/node/clocks.go`). It asks nobody over a late or congested path.
+The rule is as it was: a majority must agree by readings that were taken after the bet arrived. Heartbeats still bring those if a question is lost.
+
+Three runs then had 238, 242 and 241 ms. That is near what the distances allow such a bet: 120 ms and two round trips of 50.
 
 ## Test
-`test/promises/run -scenarios peak`. It judges speed and misses narrowly, so CI does not run it. The simulator's `TestMarketsThatStayDoNotWaitForARegionsDeath` passes.
+`TestBetsWithADeadlineOnMarketsThatStayDoNotWaitForARegionsDeath` fails without the fix. `TestOnlyANewAnswerToThisBootIsAReadingOfAClock` holds the answers to the rule.
 
 ## Cost
-None.
+Two new items in frames, sent only once protocol 8 is in force. While bets with a `notAfter` keep coming, a node exchanges up to 100 more small frames a second with each peer, the witness included.

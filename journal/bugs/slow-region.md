@@ -1,26 +1,28 @@
 # A slow region
 
-**Open.** At the peak, p99 stayed at 3 to 6 s for as long as a region was slow.
+**Mended.** At the peak, p99 stayed at 3 to 6 s for as long as a region was slow.
 
 ## How it showed
 North ran a tenth of the time for 24 s, at 60,000 bets a second. Two runs of two.
 
-It has not been played at the peak since [the rule for load was mended](slow-answers-shut-the-window.md). At 12,000 bets a second, on four cores of a busy machine, one run held 400 ms.
-In the other, p99 rose to 5 s until the last shards had left North, which took 5 s, and was then about 200 ms.
-
 ## Cause
-By reading, the lasting part was the rule for load: the SDK's window for the slow region shut, and a bet that it holds back does not try the other region.
-It has not shown since, in four runs at 12,000 and 28,000 bets a second.
+By reading, the lasting part was [the rule for load](slow-answers-shut-the-window.md): the SDK's window for the slow region shut, and a bet that it holds back does not try the other region.
+It has not shown since that was mended.
 
 The last shards left late for the three reasons of [one slow node after another](slow-node-after-another.md).
 
+And bets that entered in South could wait 2.5 s in North. During the election South's replicas have no owner, while North's starved ones still say that they follow one. So South relayed
+its bets to them. It took a call back only from a node that had gone silent, though by then it owned the shard itself.
+
 ## Fix
-Two of those are mended. At 28,000 bets a second, in one run each, the worst second's p99 was 1.7 s before and 1.0 s after. From 3 s on, both stayed under 240 ms.
-It stays open for the third, and until it has been played at the peak.
+A relayed call is also taken back from a node that is slow or late, once its route leads to one that is not (`core/node/node.go`: `reroute`).
+In the simulator, over 24 seeds, that took the worst p99 of the first 3 s from 2,582 to 878 ms. The rest is on the other page.
+
+At the peak, on 16 quiet cores, no second from 3 s after the fault had a p99 over 190, 136 and 288 ms, in three runs. The longest wait was 0.8 s, against 2.0 s in one run before.
 
 ## Test
-`TestAStarvedNodeDoesNotFightForItsShard` plays a slow region too. `TestAnOwnersOwnStallsDoNotPutOffItsFailover` shows what is left, and is expected to fail.
-`TestASlowRegionAtThePeak` runs only if `HOMEWARD_PEAK` gives a rate, since it judges speed. It is not marked as expected to fail, because it fails only in some runs.
+`TestABetThatWasRelayedToAStarvedNodeIsTakenBack` fails without the fix. `TestAStarvedNodeDoesNotFightForItsShard` plays a slow region too.
+`TestASlowRegionAtThePeak` runs only if `HOMEWARD_PEAK` gives a rate, since it judges speed.
 
 ## Cost
-See the other page.
+A call that is taken back may be handled twice, which is safe. See also the other page.
