@@ -4,7 +4,7 @@
 
 - **Decision.** Keep every fix in [bugs/](bugs/README.md). Each page there has its own cost.
 - **The number.** At the peak and in a region's loss, the medians are within the range of `73b537c`, or within a few milliseconds of it.
-- **Price.** In an overload on one core the longest wait rose from under 0.9 s to between 3.8 and 6.3. [A ceiling](bugs/overload-on-starved-cores.md) has since brought it down to between 1.5 and 3.7. A bet with a `notAfter` waits [about 65 ms longer](bugs/frozen-owner-judges-deadlines.md).
+- **Price.** In an overload on one core the longest wait rose from under 0.9 s to between 3.8 and 6.3. [A ceiling](bugs/overload-on-starved-cores.md) has since halved it on a busy machine, and has not been timed on a quiet one. A bet with a `notAfter` waits [about 65 ms longer](bugs/frozen-owner-judges-deadlines.md).
 
 ## The timing
 

@@ -27,11 +27,12 @@ Three details each keep it from refusing a load that the cluster could answer:
 An earlier fix, `01f632f`, believed a longer path only when it was borne out. It learnt a true path too slowly, left keys in doubt for over 10 s behind a slow witness, and was undone.
 In the model it does not bound the starved case either.
 
-These are the longest waits in that drill, in seconds, all on a very busy machine. For the runs with busy loops on the nodes' core they are the worst second's p99.9.
+These are the longest waits in that drill, in seconds, all on a very busy machine. Below the first row they are the worst second's p99.9. The busy loops ran on the nodes' core.
 
 | | Before | With the ceiling | `73b537c` |
 | --- | --- | --- | --- |
-| As it is | 4.9 | 1.7, 1.5, 2.7, 3.7 | |
+| As it is | 4.9 | 1.7, 1.5, 2.7, 3.7, 5.9, 4.9, 4.7 | |
+| As it is, alternated | 8.6, 12.5, 12.8, 12.9 | 2.1, 6.2, 5.5, 6.3, 4.9, 3.0, 4.4, 5.3 | |
 | Three busy loops | 18.7 | 7.0, 4.9, 1.9, 3.1, 4.2 | 1.0 |
 | Five | 11.3 | 7.3, 4.8, 7.0 | 1.5, 1.4 |
 
