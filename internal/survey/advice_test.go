@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/survey/surveytest"
 )
 
@@ -196,6 +197,23 @@ func TestStatusNamesANodeThatIsAheadOfTheVoters(t *testing.T) {
 		if got := Of(statuses...).Diagnose(false).Do.String(); !strings.Contains(got, "Copy the data folder of south-2") || !strings.Contains(got, want) {
 			t.Errorf("it says %q, and not %q", got, want)
 		}
+	}
+}
+
+// Every node in the regions counts as having lost its data, south-2 because it has retired. It still has all that the witness trimmed.
+func TestStatusOffersARecoveryFromANodeThatHasLeft(t *testing.T) {
+	statuses := statusesOf(stop, func(w *world) { w.Trimmed = 9; w.LostData = w.Names[:4]; w.Waiting = "run homeward recover" })
+	for _, s := range statuses {
+		s.Protocol = &pb.Protocol{InForce: uint32(protocol.Reseating)}
+		for _, r := range s.Replicas {
+			r.Voters = []string{"north-1", "south-1", "witness-1"}
+			if s.Node == "south-2" {
+				r.Last, r.Committed = 12, 12
+			}
+		}
+	}
+	if got := Of(statuses...).Diagnose(false).Do.String(); !strings.Contains(got, "recover --accept-loss") {
+		t.Errorf("it says %q", got)
 	}
 }
 

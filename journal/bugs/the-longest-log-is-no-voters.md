@@ -22,6 +22,9 @@ does vote counts as having lost its data, so the old voters cannot go on without
 
 To have the node vote for a shorter log would have ended the wait too. But it would have given up entries that were there, and the node would then have set aside its whole disk.
 
+The first version went wrong in 2 seeds of 10,000. The voters got the permission a moment before the node with the log, and went on without it. And `status` offered no recovery
+when that node had retired, and so counted as lost too. `TestARecoveryWaitsForTheNodeWithTheLogToBePermitted` and `TestStatusOffersARecoveryFromANodeThatHasLeft` show those.
+
 The same plot found a witness that led for ever in the middle of a swap, with too few voters that it could bring up to date. It now steps down.
 And `status` said only to wait, while the witness waited to hear from a removed voter, or where `recover` would refuse. It now gives the cure or the reason.
 

@@ -41,13 +41,18 @@ func (o *outlook) couldVote(p *peer) bool {
 	return o.group.polled(p) && !p.standing.Stalled && !o.group.deaf(p.node)
 }
 
-// outdone reports whether a node that could reseat the shard has a later log than this replica's. Its vote may not be
-// needed, since it is no voter or has been given up. But to win without it would lose entries that are still there.
+// outdone reports whether a node that could reseat the shard has a later log than this replica's, or has yet to say. Its vote
+// may not be needed, since it is no voter or has been given up. But to win without it would lose entries that are still there.
 func (o *outlook) outdone() bool {
+	unheard := func(n topology.NodeID) bool {
+		return n != o.cfg.Self && o.group.node(n).InTouch && !o.group.polled(o.group.peer(n))
+	}
+	if o.election.leavesToVoters(o.now.Mono) && slices.ContainsFunc(o.election.permission.Cluster, unheard) {
+		return true
+	}
 	end := lease.LogEnd(o.log.end())
 	return o.clusterAnswers() && slices.ContainsFunc(o.group.peers, func(p *peer) bool {
-		permitted := p.committed != nil // Only a full replica that may accept loss sends that.
-		return permitted && o.couldVote(p) && !end.Covers(p.standing.End)
+		return p.node.Site().IsRegion() && o.couldVote(p) && !end.Covers(p.standing.End)
 	})
 }
 

@@ -3,6 +3,9 @@ package sim
 import (
 	"strings"
 	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/node"
 )
 
 // withOnlyALeaverLeft has north-2 replace north-1, which runs on with the whole log. Both voters in the regions then lose their disks.
@@ -70,6 +73,19 @@ func TestEmptyVotersLeaveARecoveryToANodeThatHasTheLog(t *testing.T) {
 		start north-1,south-1
 		run 4s
 		recover without north-1,south-1 accepting loss`)
+	s.requireKept("south-1")
+}
+
+// The empty voters get the permission first. They must not use it before they have asked who has more.
+func TestARecoveryWaitsForTheNodeWithTheLogToBePermitted(t *testing.T) {
+	s := withOnlyALeaverLeft(t)
+	permission := lease.Permission{Without: ids(s.nodes("all")), AcceptLoss: true}
+	for _, names := range []string{"north-2,south-1,witness", "north-1"} {
+		for _, n := range s.nodes(names) {
+			n.process.host.Do(func(core *node.Node) { s.must(core.Recover(permission)) })
+		}
+		s.play("run 2s")
+	}
 	s.requireKept("south-1")
 }
 
