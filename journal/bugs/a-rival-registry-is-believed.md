@@ -14,7 +14,7 @@ In the simulator, each region goes on without the other, and a token is revoked 
 Stamps were compared across eras, where they prove nothing. And a copy did not say which tokens it had revoked, so two could be neither told apart nor merged.
 
 ## Fix
-- A copy keeps a tombstone for each of the last 512 tokens that were revoked. Two copies are rivals if the newer lacks the older's era, one of its revocations, or its protocol.
+- A copy keeps a tombstone for each of the last 512 tokens that were revoked. Two copies are rivals if the newer lacks the older's era, one of its revocations or removals, or its protocol.
 - A node that meets a rival reads the log, and takes what that has. It never writes again a copy that is a rival of the log.
 - Only a peer whose stamp is of the node's own era renews its lease. Nodes whose eras differ send each other their copies.
 - A recovery merges into the log what the remaining nodes' copies have revoked, removed, added or raised. A node holds no lease until its own copy has all that.
@@ -27,4 +27,4 @@ Those in `rival_test.go`, in `internal/lab/sim`. `TestARecoveryKeepsWhatEitherOf
 ## Cost
 The copy has one more field, of up to 10 KB, which an older release drops. A token that only the rival had created must be created again, and a drain repeated.
 Nodes keep the copies that are to be merged in memory. If all that had one restart between the `recover` and the merge, a moment after the election, the log's alone stands.
-A copy whose last change is from before any recovery, and that differs from a newer one only in a removal, is not seen to be its rival.
+A removal by itself shows two copies to be rivals only once protocol version 8 is in force.

@@ -1,6 +1,10 @@
 package registry
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
+)
 
 // A recovery that accepts loss may give up the newest changes, which the nodes still have in
 // their copies. Shards have moved because of those, and tokens have been revoked. The next
@@ -94,7 +98,16 @@ func Rivals(a, b *Registry) bool {
 		a, b = b, a
 	}
 	_, revives := a.revocationMissing(b)
-	return revives || a.PartedFrom(b.Stamp) || a.InForce() < b.InForce()
+	return revives || a.PartedFrom(b.Stamp) || a.InForce() < b.InForce() || a.missedRemoval(b)
+}
+
+// missedRemoval reports whether r has a member that another copy has removed, and that has not been added since.
+// Only a node's Order can tell that.
+func (r *Registry) missedRemoval(other *Registry) bool {
+	return other.Has(protocol.OrderedNodes) && slices.ContainsFunc(other.Nodes, func(theirs Node) bool {
+		ours := r.Node(theirs.ID)
+		return theirs.State == Removed && ours.State != Removed && ours.Joined <= theirs.Joined
+	})
 }
 
 // NextToMerge returns the next change to write so that r, which was read from the log, has what must be kept of a rival

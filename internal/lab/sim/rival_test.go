@@ -178,3 +178,16 @@ func TestARecoveryKeepsWhatEitherOfTwoRivalRegistriesTookAway(t *testing.T) {
 		}
 	}
 }
+
+// As with a revocation, North's last change is from before either recovery.
+func TestARivalRegistryUndoesNoRemovalFromBeforeTheRecoveries(t *testing.T) {
+	s := withStolenToken(t, "1+1+1", 0)
+	s.play("add north-2 \n drain north-2 \n run 8s \n crash south \n run 1s \n remove north-2 \n crash north \n abandon north \n start south" + southRecovers)
+	s.must(s.amend("south-1", registry.Change{Kind: registry.Noted}))
+	s.play("crash south" + strings.Replace(northRecovers, "start north", "start north-1", 1) + "\n start south \n run 5s")
+	for _, n := range s.nodes("north-1,south-1,witness") {
+		if r := n.process.host.Registry(); r.Node(s.nodes("north-2")[0].id).State != registry.Removed {
+			t.Errorf("%v has %s", n.id, r.Encode())
+		}
+	}
+}
