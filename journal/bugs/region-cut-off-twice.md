@@ -1,32 +1,42 @@
 # A region is cut off twice
 
-**Open.** For two seconds after each return of a region that was cut off, markets that stay have a p99 of up to 1.8 s.
+**Mended.** For two seconds after each return of a region that was cut off, markets that stayed had a p99 of up to 1.8 s.
 
 ## How it showed
 North was cut off for 3 s, and 3 s later for 8, at 60,000 bets a second. Two runs of two.
 
-It has not been played at the peak since [the rule for load was mended](slow-answers-shut-the-window.md). At 12,000 bets a second, on four cores of a busy machine, it missed 250 ms in two runs of two.
-In the one that was read, p99 was 310 ms.
+The 1.8 s has not shown since [the rule for load was mended](slow-answers-shut-the-window.md). What was left was 220 to 290 ms, in the second after the first return.
 
 ## Cause
-Not found. A returning region's catch-up competes with new bets. The rule for load may have prolonged that.
+We traced the bets that took over 215 ms, by the way that they had gone. All had tried North first, and there were three reasons, all in the SDK.
 
-On six cores, markets that stay had a p99 of 270 to 290 ms in their worst second, at 12,000 bets a second and at 28,000. So it hardly grew with the load, and the 1.8 s did not show.
-While North is cut off, p99 is already 190 ms: a bet that tries North first goes to South after 120 ms. Just after the return, calls that entered in North waited there
-for up to 350 ms before they were decided.
+- **It put off their hedges.** A region that is catching up answers late, and the SDK took that for an overload. Some bets are lost as the nodes dial each other again, and those then waited for 520 ms.
+- **It tried North first throughout the cut,** since North answered its probes. So half of all bets had already spent 120 ms when the return held their owners up.
+- **A return does hold them up.** Owners begin to wait for the region again, and when it falters, the witness stands in only after 120 ms.
 
-| Tried, in one run each | Result |
-| --- | --- |
-| A replica gets no calls until it is within 16 entries of its owner, instead of 256 | No better: 359 ms against 289. It was dropped |
-| `stand_in_after` of 60 ms, in case bets wait for a region that has nearly caught up | 244 ms against 271 after the first return, and no change after the second |
-| The same cuts in the simulator, at 200 bets a second | No bet waited 180 ms around a return. Catching up costs it no time, and it has no connections to dial again |
+The simulator never showed it. Its client puts off no hedge, and it has no connections to dial again.
 
 ## Fix
-None yet.
+- A hedge is put off only if the shard is not known to be quick through the other region. To be slow there for less than three times `HedgeAfter` is a hiccup (`client/window.go`).
+- A bet tries a region second while none of its nodes is both ready and hears an owner, if the other region has such a node. A node must say so twice before it counts again, which takes about a second (`client/endpoint.go`).
+
+| At the peak, on 16 quiet cores | Markets that stay, p99 in the worst second, in ms |
+| --- | --- |
+| Before | 220 |
+| Hedges go by the other region, where one slow bet is an overload | 272 |
+| And a region with no ready node comes second. A node stays ready for 2 s, so that came too late | 274, 204, 216 |
+| And hiccups, and a region that hears no owner | 191, 260, 188 |
+| **And a node must say so twice** | 191, 187, 191 |
+
+That 190 ms is the hedge in the first second of a cut. In the second after the first return, the p99 of all bets was about 120 ms. While the cut lasts it is now 70 ms, and was 190.
+In the run with 260 ms, about 130 bets that had entered in South also took over 250 ms, at the node that owned the hot shard. That was not traced.
+
+Two earlier attempts did not help: to keep calls from a replica until it is within 16 entries of its owner, and a `stand_in_after` of 60 ms.
 
 ## Test
-`TestARegionIsCutOffTwiceAtThePeak`, which is expected to fail. It runs only if `HOMEWARD_PEAK` gives a rate, since it judges speed.
-**So no test in CI shows this bug.**
+`TestABetIsHedgedInTimeUnlessBothRegionsAreLate` and `TestBetsTryARegionThatCannotAnswerThemSecond` fail without the fix.
+`TestARegionIsCutOffTwiceAtThePeak` runs only if `HOMEWARD_PEAK` gives a rate, since it judges speed.
 
 ## Cost
-None yet.
+A client that uses both regions hedges for up to 240 ms longer at the start of an overload. One that uses only one knows nothing of the other, and puts its hedges off as before.
+For about a second after its region returns, a client's bets still go to the other.

@@ -15,7 +15,6 @@ import (
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/lab/drill"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/test/harness"
 )
 
@@ -37,9 +36,6 @@ func TestASlowRegionAtThePeak(t *testing.T) {
 
 func TestARegionIsCutOffTwiceAtThePeak(t *testing.T) {
 	rate := peakRate(t)
-	if knownissue.StillFails(t, "region-cut-off-twice", "markets that stayed had a p99 of") {
-		return
-	}
 	report := playAtThePeak(t, rate, "6000,cut,north", "9000,heal,", "12000,cut,north", "20000,heal,")
 	if p99 := report.BystanderP99; p99 >= 250 {
 		t.Errorf("markets that stayed had a p99 of %.0f ms", p99)
