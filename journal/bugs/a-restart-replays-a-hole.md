@@ -28,4 +28,4 @@ in `internal/server/host`. `TestARunThatEndsInAHoleIsKeptOnlyBesideItsOwnLog`.
 
 ## Cost
 
-A heartbeat can say that a log has lasting holes, in protocol 8. The check beside a hole is weaker than a fingerprint: it would pass an index from another history, if that parted from the log only after the last record that can be read.
+A heartbeat can say that a log has lasting holes, in protocol 9. The check beside a hole is weaker than a fingerprint: it would pass an index from another history, if that parted from the log only after the last record that can be read.

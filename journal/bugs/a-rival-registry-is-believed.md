@@ -27,4 +27,4 @@ Those in `rival_test.go`, in `internal/lab/sim`. `TestARecoveryKeepsWhatEitherOf
 ## Cost
 The copy has one more field, of up to 10 KB, which an older release drops. A token that only the rival had created must be created again, and a drain repeated.
 Nodes keep the copies that are to be merged in memory. If all that had one restart between the `recover` and the merge, a moment after the election, the log's alone stands.
-A removal by itself shows two copies to be rivals only once protocol version 8 is in force.
+A removal by itself shows two copies to be rivals only once protocol version 9 is in force.

@@ -13,7 +13,7 @@ Dealing those out first would only have moved the fault from an add to the repla
 
 ## Fix
 
-Under protocol 8 the registry records when each node joined, and when each founder left. `Arrange` takes those steps in order, after any that were made before the upgrade. So the upgrade moves nothing.
+Under protocol 9 the registry records when each node joined, and when each founder left. `Arrange` takes those steps in order, after any that were made before the upgrade. So the upgrade moves nothing.
 
 In 300 random histories of ten changes to 3+3+1 with 24 shards, the copies between other nodes fell from 9,271 to none for adds, and from 2,062 to none for the drains of founders.
 For the drains of added nodes they fell from 8,334 to 4,233. Those remain because such a node's step is dropped, which keeps the work bounded by the active nodes and the founders.

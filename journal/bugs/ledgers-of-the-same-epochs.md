@@ -22,7 +22,7 @@ A node now sets its log aside only for an owner whose era is high enough for a r
 
 What is still not seen:
 
-- Ledgers that parted before protocol 8, until the owner has a landmark, and one of either log lies in the part that is compared. A log that has none gets one as soon as 8 is in force.
+- Ledgers that parted before protocol 9, until the owner has a landmark, and one of either log lies in the part that is compared. A log that has none gets one as soon as 8 is in force.
 - A parting that lies before both ledgers' newest 15 landmarks, and after their first.
 - A witness with no landmark of the time, as when it is new, skips to any owner's trim point.
 - If a recovery that accepts loss lies between the ledgers, or nine others do, the node sets its log aside, where it is kept.
@@ -33,6 +33,6 @@ What is still not seen:
 
 ## Cost
 
-Under protocol 8: 8 bytes in such a grant, a new kind of entry and two of message, and about 10 bytes for each landmark in a replica's state and in the first appends of an epoch.
+Under protocol 9: 8 bytes in such a grant, a new kind of entry and two of message, and about 10 bytes for each landmark in a replica's state and in the first appends of an epoch.
 A node stops, and waits for an operator, if it has records that a plain recovery gave up because a disk was old unnoticed. So does one that an earlier release gave up
 with `--accept-loss`, since that release's eras are low.

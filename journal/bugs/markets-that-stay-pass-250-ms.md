@@ -19,4 +19,4 @@ Three runs then had 238, 242 and 241 ms. That is near what the distances allow s
 `TestBetsWithADeadlineOnMarketsThatStayDoNotWaitForARegionsDeath` fails without the fix. `TestOnlyANewAnswerToThisBootIsAReadingOfAClock` holds the answers to the rule.
 
 ## Cost
-Two new items in frames, sent only once protocol 8 is in force. While bets with a `notAfter` keep coming, a node exchanges up to 100 more small frames a second with each peer, the witness included.
+Two new items in frames, sent only once protocol 9 is in force. While bets with a `notAfter` keep coming, a node exchanges up to 100 more small frames a second with each peer, the witness included.

@@ -27,4 +27,4 @@ It takes keys that carry a time or a number that the cluster gave out, which the
 `TestEveryKeyIsResolvedOnFullDisks` is expected to fail. `TestAKeyIsResolvedOnFullDisks` and `TestResolvesHaveAPartOfTheReserveAndNoMore` pass.
 
 ## Cost
-Resolves can take a witness a sixteenth past its `witness_budget`. A heartbeat has a new value, in protocol 8, and until that is in force resolves are refused as before.
+Resolves can take a witness a sixteenth past its `witness_budget`. A heartbeat has a new value, in protocol 9, and until that is in force resolves are refused as before.

@@ -10,7 +10,7 @@ The witness went back to the furthest point that any peer reported, but only vot
 
 ## Fix
 It goes back to a voter's point (`rewind` in `core/shard/recover.go`). The former voter's extra entries were then given up with the rest.
-With protocol 8 [they are kept](the-longest-log-is-no-voters.md), and that node becomes a voter again.
+With protocol 9 [they are kept](the-longest-log-is-no-voters.md), and that node becomes a voter again.
 
 ## Test
 `TestARecoveryEndsBesideADrainedNode` and `TestARecoveryTakesNoLaterEpochFromADrainedNode`. No model has the witness's rewind, since it decides only whether a recovery ends.

@@ -19,7 +19,7 @@ In the simulator, a node is paused and both of its clocks stand still, as a virt
 `TestEachWriteNamesItsBearerOnceEveryNodeCanReadThat`, in `internal/server/gateway`.
 
 ## Cost
-A write is 8 bytes longer in memory and between nodes, which needs protocol version 8. Its record has not changed. No bet waits for anything more.
+A write is 8 bytes longer in memory and between nodes, which needs protocol version 9. Its record has not changed. No bet waits for anything more.
 `token revoke` also fails, with the revocation recorded, if a node is away while some shard has no owner. `recover` and `node restart` take one more round trip,
 so where that takes over half a second, `recover` needs a longer `--timeout`.
 

@@ -36,5 +36,5 @@ For the rest, `TestAWitnessThatLeadsInASwapMakesWayForARecovery` and `TestStatus
 
 ## Cost
 
-A request for a vote has a new value, and an entry may replace several voters at once, so it needs protocol 8. Before that is in force, `status` names the node and advises as it did.
+A request for a vote has a new value, and an entry may replace several voters at once, so it needs protocol 9. Before that is in force, `status` names the node and advises as it did.
 So it does while the silent nodes could be a majority. Such a recovery takes about a second longer. If it is cut short, `recover --accept-loss` must be run again, even if the lost nodes have returned.

@@ -2,6 +2,6 @@
 
 package protocol
 
-// withheld makes a build that neither writes nor reads the newest version. It stands for the
-// release before, so that every commit can try an upgrade.
-const withheld = min(1, next-1-Oldest)
+// withheld makes a build that neither writes nor reads the newest versions. It stands for the
+// release before, so that every commit can try an upgrade. No release has had either of the last two.
+const withheld = min(2, next-1-Oldest)

@@ -357,7 +357,7 @@ var bugs = []bug{
 	},
 	{
 		"Elect among old voters without asking the new ones", "core/shard/outlook.go",
-		"mandate != lease.Majority && o.mayHaveMoved()",
+		"mandate != lease.Majority && mandate != lease.Reseating && o.mayHaveMoved()",
 		"false",
 	},
 	{
