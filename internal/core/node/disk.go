@@ -137,7 +137,7 @@ func (n *Node) getByWithoutCopies() {
 		if entries := r.Remembered(h.First, h.Last); len(entries) > 0 {
 			n.disk.fill(copies{h.Shard, entries})
 		}
-		r.CheckpointPast(h.Last)
+		r.Books().CheckpointPast(h.Last)
 	}
 }
 

@@ -33,7 +33,7 @@ func (n *Node) liveMarkets() (total int) {
 		case n.now.Mono < r.told.until:
 			total += r.told.markets
 		case r.awake:
-			total += r.LiveMarkets()
+			total += r.Books().LiveMarkets()
 		}
 	}
 	return total
@@ -42,12 +42,12 @@ func (n *Node) liveMarkets() (total int) {
 func (n *Node) tellWitnessesOfMarkets() {
 	for _, r := range n.replicas {
 		st := r.status
-		if st == nil || st.Role != shard.Owning || r.LiveMarkets() <= fewMarkets || !n.roster.Has(protocol.MarketCounts) {
+		if st == nil || st.Role != shard.Owning || r.Books().LiveMarkets() <= fewMarkets || !n.roster.Has(protocol.MarketCounts) {
 			continue
 		}
 		for _, voter := range st.Members.Voters {
 			if voter.Site() == topology.Witness && n.roster.talksTo(voter) {
-				n.out.Outbox.addMarketCount(voter, marketCount{r.ID(), r.LiveMarkets()})
+				n.out.Outbox.addMarketCount(voter, marketCount{r.ID(), r.Books().LiveMarkets()})
 			}
 		}
 	}

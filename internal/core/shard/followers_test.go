@@ -73,9 +73,9 @@ func TestWhomAnOwnerProbes(t *testing.T) {
 func TestWhoseFullDiskStopsBets(t *testing.T) {
 	outcomes(t, newOwnerRig, func(r *replicaRig) any {
 		r.tenure.judgeFitness()
-		i := slices.IndexFunc(r.group.members.All(), func(n topology.NodeID) bool { return strings.Contains(r.tenure.followers.whyFull(), n.String()) })
+		i := slices.IndexFunc(r.group.members.All(), func(n topology.NodeID) bool { return strings.Contains(r.tenure.room().whyFull(), n.String()) })
 		if i < 0 {
-			return "nobody" + r.tenure.followers.whyFull()
+			return "nobody" + r.tenure.room().whyFull()
 		}
 		return r.group.members.All()[i]
 	}, map[string]func(*replicaRig){

@@ -8,36 +8,45 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
 
+// room judges, for an owner, whether enough of the shard's disks can take more.
+type room struct {
+	*env
+	group     *group
+	followers *followers
+}
+
+func (t *tenure) room() room { return room{t.env, t.group, t.followers} }
+
 // whyFull explains why the owner must refuse bets for lack of disk, or is empty.
-func (f *followers) whyFull() string {
-	if witness := f.witnessFull(f.noRoomForBets); witness != 0 {
+func (r room) whyFull() string {
+	if witness := r.witnessFull(r.noRoomForBets); witness != 0 {
 		return fmt.Sprintf("%v has spent its disk budget: bring the missing replicas back, or give it more disk and raise witness_budget", witness)
 	}
-	if node := f.neededAndFull(); node != 0 {
+	if node := r.neededAndFull(); node != 0 {
 		return fmt.Sprintf("the disk of %v is full: make room on it", node)
 	}
 	return ""
 }
 
-func (f *followers) noRoomForBets(n topology.NodeID) bool { return f.group.node(n).Full }
+func (r room) noRoomForBets(n topology.NodeID) bool { return r.group.node(n).Full }
 
-func (f *followers) noRoomForResolves(n topology.NodeID) bool {
-	return f.noRoomForBets(n) && !f.group.node(n).RoomForResolves
+func (r room) noRoomForResolves(n topology.NodeID) bool {
+	return r.noRoomForBets(n) && !r.group.node(n).RoomForResolves
 }
 
 // haveRoomForResolves is asked once bets are refused for lack of disk. The owner itself must
 // have room, since it cannot hand over to a replica that is full.
-func (f *followers) haveRoomForResolves() bool {
-	full := f.noRoomForResolves
-	return !full(f.cfg.Self) && f.witnessFull(full) == 0 && f.enoughHaveRoom(full)
+func (r room) haveRoomForResolves() bool {
+	full := r.noRoomForResolves
+	return !full(r.cfg.Self) && r.witnessFull(full) == 0 && r.enoughHaveRoom(full)
 }
 
 // witnessFull returns a witness that has spent its disk budget, if this shard's
 // entries would pile up there.
-func (f *followers) witnessFull(full func(topology.NodeID) bool) topology.NodeID {
-	keeps := func(n topology.NodeID) bool { return n.Site().IsRegion() && f.healthy(n) }
-	for _, p := range f.group.peers {
-		if full(p.node) && p.node.Site() == topology.Witness && f.group.answering(p) && !f.group.members.Majority(keeps) {
+func (r room) witnessFull(full func(topology.NodeID) bool) topology.NodeID {
+	keeps := func(n topology.NodeID) bool { return n.Site().IsRegion() && r.followers.healthy(n) }
+	for _, p := range r.group.peers {
+		if full(p.node) && p.node.Site() == topology.Witness && r.group.answering(p) && !r.group.members.Majority(keeps) {
 			return p.node
 		}
 	}
@@ -46,13 +55,13 @@ func (f *followers) witnessFull(full func(topology.NodeID) bool) topology.NodeID
 
 // neededAndFull returns a replica in a region whose disk is full, if the shard
 // cannot release entries without such replicas.
-func (f *followers) neededAndFull() topology.NodeID {
-	full := f.noRoomForBets
-	if full(f.cfg.Self) && !(f.replaceable() && f.enoughHaveRoom(full)) {
-		return f.cfg.Self
+func (r room) neededAndFull() topology.NodeID {
+	full := r.noRoomForBets
+	if full(r.cfg.Self) && !(r.followers.replaceable() && r.enoughHaveRoom(full)) {
+		return r.cfg.Self
 	}
-	for _, p := range f.group.peers {
-		if full(p.node) && p.node.Site().IsRegion() && f.group.members.IsVoter(p.node) && f.group.answering(p) && !f.enoughHaveRoom(full) {
+	for _, p := range r.group.peers {
+		if full(p.node) && p.node.Site().IsRegion() && r.group.members.IsVoter(p.node) && r.group.answering(p) && !r.enoughHaveRoom(full) {
 			return p.node
 		}
 	}
@@ -61,12 +70,12 @@ func (f *followers) neededAndFull() topology.NodeID {
 
 // enoughHaveRoom reports whether the healthy voters with room make a majority, and
 // include a second site.
-func (f *followers) enoughHaveRoom(full func(topology.NodeID) bool) bool {
-	hasRoom := func(n topology.NodeID) bool { return f.healthy(n) && !full(n) }
+func (r room) enoughHaveRoom(full func(topology.NodeID) bool) bool {
+	hasRoom := func(n topology.NodeID) bool { return r.followers.healthy(n) && !full(n) }
 	noSecondCopy := func(n topology.NodeID) bool {
-		return !hasRoom(n) || n.Site() == f.cfg.Self.Site() || n.Site() == topology.Witness && f.cfg.StandInAfter == 0
+		return !hasRoom(n) || n.Site() == r.cfg.Self.Site() || n.Site() == topology.Witness && r.cfg.StandInAfter == 0
 	}
-	return f.group.members.Majority(hasRoom) && !f.group.members.Everyone(noSecondCopy)
+	return r.group.members.Majority(hasRoom) && !r.group.members.Everyone(noSecondCopy)
 }
 
 // ration bounds the changes of status that an owner takes from when the disks fill until they have

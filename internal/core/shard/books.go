@@ -1,0 +1,41 @@
+package shard
+
+import (
+	"github.com/kestrel-odds/homeward/internal/base/invariant"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+)
+
+// Books is a replica's ledger as its node sees it, which shares memory and disk among all of them.
+type Books struct {
+	ledger *ledger.Ledger // Nil at the witness.
+	saver  *saver
+}
+
+// Books returns the replica's.
+func (s *Shard) Books() Books { return Books{s.service.ledger, s.saver} }
+
+// LiveMarkets counts the markets that are open or suspended. A witness knows of none.
+func (b Books) LiveMarkets() int {
+	if b.ledger == nil {
+		return 0
+	}
+	return b.ledger.LiveMarkets()
+}
+
+// CachedTotals returns how many accounts' totals the ledger caches, and the node's budget for them.
+func (b Books) CachedTotals() (n, budget int) {
+	if b.ledger == nil {
+		return 0, 0
+	}
+	return b.ledger.CachedTotals()
+}
+
+// ShedTotals has the ledger forget the older of those.
+func (b Books) ShedTotals() { b.ledger.ShedTotals() }
+
+// CheckpointPast is for an entry that has rotted, and may have no copy anywhere. A restart must not have to replay it.
+func (b Books) CheckpointPast(entry uint64) {
+	if b.ledger != nil && !b.saver.exhausted {
+		invariant.Must(b.ledger.CheckpointPast(entry))
+	}
+}
