@@ -37,6 +37,6 @@ At the peak, on 16 quiet cores, no second from 3 s after a fault had a p99 over 
 A node that stalls three times in quick succession now loses its shards, although it might have mended within the second. So may one that stalls twice, where a longer lease used to carry it over the second stall.
 In the matrix, cells with a starved node that were near a limit fall on either side of it. With the rule of three stalls, of the 181 in which slow parts complete the majority, 26 missed before and 24 after.
 With the rules on the lease, 25 of the 1,193 cells with a starved part missed, against 24. The two that are new, `2+2+1/starved@north/starved@south-1` and `1+1+1/starved@north-1/uplink-thin@south-1`,
-miss in about a third of their seeds with those rules or without.
+miss in 11 of 24 runs, over 12 seeds, with those rules, and in 9 without.
 
 In 1+1+1, a failover takes up to about 210 ms longer if the only other candidate has just stalled. Two cells of the matrix that were near their limit now stall for about 12 s, and four others no longer miss.
