@@ -23,6 +23,7 @@ type nodeState struct {
 	dead, paused, slow, starved, termed bool
 	slowDisk, full                      bool
 	snapshot                            bool
+	installing                          bool      // its folder is being made, so only that add may start it
 	started                             time.Time // views from before this are of another boot
 	lost, old                           bool      // it was given an empty or damaged disk, or an old one, and the cluster has not been whole since
 	rotten                              bool      // lost to rot, of which it may not know yet

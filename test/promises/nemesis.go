@@ -372,7 +372,7 @@ func (n *Nemesis) step(p *Played, words []string) error {
 		n.mark(nodes, func(s *nodeState) { s.paused, s.slow = false, false })
 		return err
 	case "start":
-		nodes = n.only(nodes, func(s nodeState) bool { return s.dead })
+		nodes = n.only(nodes, func(s nodeState) bool { return s.dead && !s.installing })
 		err := errors.Join(n.faultEach("kill", n.only(nodes, func(s nodeState) bool { return s.termed })), n.faultEach("start", nodes),
 			n.faultEach("resume", n.only(nodes, func(s nodeState) bool { return s.paused || s.slow })))
 		n.mark(nodes, func(s *nodeState) {
@@ -598,7 +598,7 @@ func (n *Nemesis) add(names ...string) bool {
 	var results []<-chan error
 	var installs []string
 	for _, name := range names {
-		n.mark(n.named(name), die)
+		n.mark(n.named(name), func(s *nodeState) { die(s); s.installing = true })
 		n.hosts.erase(name)
 		result, begun := n.hosts.add(ctx, name)
 		results = append(results, result)
@@ -611,6 +611,7 @@ func (n *Nemesis) add(names ...string) bool {
 		n.mark(n.named(name), func(s *nodeState) { s.snapshot = false })
 	}
 	for _, name := range names {
+		n.mark(n.named(name), func(s *nodeState) { die(s); s.installing = false })
 		_ = n.step(new(Played), []string{"start", name})
 	}
 	ok := true
