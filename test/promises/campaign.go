@@ -181,11 +181,14 @@ func (c *Campaign) play(p *Plan, cores []int, more ...string) (dir, output strin
 	if p.SmallDisks {
 		cmd.SysProcAttr.Unshareflags = syscall.CLONE_NEWNS
 	}
+	if p.Lossy {
+		cmd.SysProcAttr.Unshareflags |= syscall.CLONE_NEWNET
+	}
 	out, err := cmd.CombinedOutput()
 	status = cmd.ProcessState.ExitCode()
 	switch {
-	case p.SmallDisks && errors.Is(err, syscall.EPERM):
-		out = []byte("SKIPPED small disks need root\n")
+	case (p.SmallDisks || p.Lossy) && errors.Is(err, syscall.EPERM):
+		out = []byte("SKIPPED small disks and lost packets need root\n")
 		status = skipped
 	case cmd.ProcessState == nil:
 		must(err)
@@ -193,7 +196,7 @@ func (c *Campaign) play(p *Plan, cores []int, more ...string) (dir, output strin
 		status = broke
 	}
 	must(os.WriteFile(filepath.Join(dir, "verdict.txt"), out, 0o644))
-	for _, bulk := range []string{"homeward", "export.json", "backup", "restored", "hosts", "cluster/*-[0-9]*", "cluster/snapshots"} {
+	for _, bulk := range []string{"homeward", "export.json", "backup", "backup-*", "r[0-9]*/hosts", "r[0-9]*/cluster/*-[0-9]*", "restored", "hosts", "cluster/*-[0-9]*", "cluster/snapshots"} {
 		paths, _ := filepath.Glob(filepath.Join(dir, bulk))
 		for _, path := range paths {
 			if !c.keepAll {

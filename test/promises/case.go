@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -26,14 +27,20 @@ var cases = map[string]func(*Case){
 	"bad-input":               badInput,
 	"blind-recoveries":        blindRecoveries,
 	"certificates":            certificates,
+	"disasters":               disasters,
 	"emergency-stop":          emergencyStop,
+	"generations":             generations,
 	"health":                  health,
 	"hostile-clients":         hostileClients,
 	"peak":                    peak,
 	"recover-beside-rot":      recoverBesideRot,
 	"recover-with-loss":       recoverWithLoss,
+	"reopen-races-suspend":    reopenRacesSuspend,
 	"restart-with-a-bad-file": restartWithABadFile,
 	"restores":                restores,
+	"revocations":             revocations,
+	"rival-operators":         rivalOperators,
+	"rival-registries":        rivalRegistries,
 	"sdk":                     sdk,
 	"syncs":                   syncs,
 	"tokens":                  tokens,
@@ -47,6 +54,7 @@ type Case struct {
 	markets     []string
 	client      *http.Client
 	began       time.Time
+	dice        *rand.Rand // for the story's own choices
 
 	mu      sync.Mutex
 	verdict Verdict
@@ -69,6 +77,9 @@ func newCase(rig *Rig, s Setup) *Case {
 func playCase(rig *Rig, plan *Plan, docs string) Verdict {
 	c := newCase(rig, plan.Setup)
 	c.docs = docs
+	seed := cmp.Or(plan.Seed, 1+rand.IntN(1_000_000_000))
+	c.dice = rand.New(rand.NewPCG(uint64(seed), 0))
+	c.say("seed=%d", seed)
 	for m := range 16 {
 		c.markets = append(c.markets, fmt.Sprint(sites[m%2], ".m", m))
 	}

@@ -21,9 +21,11 @@ type Setup struct {
 	Init                 bool // the cluster is from init, and the witness has spares too
 	SmallDisks           bool // each node of such a cluster has a tmpfs of its own
 	SecondWitness        bool // a lone seat has two nodes to choose from, so that dev can replace one
+	Lossy                bool // such a cluster's nodes are 35 ms apart, and 1% of their packets are lost
 	TLS                  bool
 	Upgrade              bool   // the cluster begins on the previous release
 	Case                 string // one of cases, which is played instead of steps
+	Seed                 int    // of a case's choices; a fresh one if it is zero
 	Cores                int    // the fewest on which it means anything
 }
 
@@ -51,6 +53,9 @@ func (p *Plan) String() string {
 	if p.Case != "" {
 		text += " case=" + p.Case
 	}
+	if p.Seed > 0 {
+		text += fmt.Sprint(" seed=", p.Seed)
+	}
 	if p.Cores > 0 {
 		text += fmt.Sprint(" cores=", p.Cores)
 	}
@@ -62,14 +67,14 @@ func (p *Plan) String() string {
 
 func (s *Setup) switches() map[string]*bool {
 	return map[string]*bool{"capped": &s.Capped, "never": &s.Never, "quiet": &s.Quiet, "early": &s.Early,
-		"init": &s.Init, "small-disks": &s.SmallDisks, "second-witness": &s.SecondWitness, "tls": &s.TLS, "upgrade": &s.Upgrade}
+		"init": &s.Init, "small-disks": &s.SmallDisks, "second-witness": &s.SecondWitness, "lossy": &s.Lossy, "tls": &s.TLS, "upgrade": &s.Upgrade}
 }
 
 func secs(t Tick) string { return fmt.Sprintf("%.2f", float64(t)/1e6) }
 
 func parsePlan(name, text string) (*Plan, error) {
 	p := &Plan{Name: name, Setup: Setup{Layout: "2+2+1", Nodes: 2, PerHome: 4, Rate: 6000, Seconds: 30}}
-	numbers := map[string]*int{"nodes": &p.Nodes, "spares": &p.Spares, "shards": &p.PerHome, "rate": &p.Rate, "seconds": &p.Seconds, "cores": &p.Cores}
+	numbers := map[string]*int{"nodes": &p.Nodes, "spares": &p.Spares, "shards": &p.PerHome, "rate": &p.Rate, "seconds": &p.Seconds, "cores": &p.Cores, "seed": &p.Seed}
 	switches := p.switches()
 	for line := range strings.Lines(text) {
 		line, _, _ = strings.Cut(line, "#")
@@ -97,6 +102,9 @@ func parsePlan(name, text string) (*Plan, error) {
 				return nil, fmt.Errorf("%s: cannot understand %q", name, word)
 			}
 		}
+	}
+	if p.Lossy && !p.Init {
+		return nil, fmt.Errorf("%s: lossy needs init", name)
 	}
 	if p.PerHome > 24 || 2*(p.Nodes+p.Spares)+p.witnesses()+p.Spares*count(p.Init) > 16 {
 		return nil, fmt.Errorf("%s: the model has room for 24 shards a home, and 16 nodes", name)

@@ -129,6 +129,9 @@ func playSteps(rig *Rig, plan *Plan, release string) *History {
 		n.Taps = []*Tap{feed.Tap, n.export.Tap}
 	}
 	n.exits()
+	if w := rig.wire; w != nil {
+		fmt.Printf("The wire carried %d packets, and lost %d.\n", w.carried.Load(), w.lost.Load())
+	}
 	rig.stop()
 	if len(n.Backups) > 0 && !plan.Quiet {
 		if err := n.restore(); err != nil {
@@ -160,6 +163,9 @@ func judge(h *History) Verdict {
 	figures := fmt.Sprintf("%s rate=%d records=%d answers=%d json=%d reads=%d faults=%d skipped=%d commands=%d backups=%d restored=%v lasting=%d+%d longest-stall=%ss slow-stall=%ss",
 		t.Layout, t.Rate, len(h.Ledgers[0].Entries), h.Answers.size(), h.Singles, h.Reads.size(), faults, passedOver, len(t.Commands), len(t.Backups), t.Restored != nil,
 		l.Tested[majority], l.Tested[slowly], secs(l.Longest[majority]), secs(l.Longest[slowly]))
+	if t.Lossy {
+		figures += " stood-in=" + strings.Join(l.KeptUp, ",")
+	}
 	byDesign := Breaches{}
 	for a := range h.Answers.all() {
 		if a.Kind != lookup && a.DurableIn&3 != 3 {
@@ -182,6 +188,7 @@ func (l *Liveness) tried() (rules []string) {
 	add(l.Tested[majority] > 0, "bets-go-on doubt-ends-in-10s")
 	add(l.Tested[slowly] > 0, "bets-go-on-slowly")
 	add(len(t.Commands) > 0, "change-completes")
+	add(len(l.KeptUp) > 0, "loss-leaves-no-region-behind")
 	add(t.Upgrade, "upgrade-completes")
 	if l.Ledgers[0].Offsets == nil {
 		return rules

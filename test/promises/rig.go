@@ -26,6 +26,7 @@ type Rig struct {
 	program, work, dir string
 	dev                *exec.Cmd
 	hosts              *Hosts
+	wire               *Wire
 	nodes              []Node // the spares too
 	spinners           []*exec.Cmd
 	cores              []int
@@ -70,9 +71,15 @@ func (r *Rig) log(name string) string {
 func startRig(program, work string, s Setup) (*Rig, error) {
 	r := &Rig{program: program, work: work, dir: filepath.Join(work, "cluster"), cores: allowedCores()}
 	if s.Init {
+		if s.Lossy {
+			network("ip link set lo up")
+		}
 		var err error
 		if r.hosts, err = newHosts(r, s); err != nil {
 			return nil, err
+		}
+		if s.Lossy {
+			r.wire = newWire(r.hosts.peerPort)
 		}
 		if err := r.hosts.found(); err != nil {
 			return nil, err

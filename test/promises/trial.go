@@ -138,6 +138,7 @@ type Liveness struct {
 	answered []Tick   // by bet
 	took     [][]Tick // by shard: when it first answered a bet, other than as aborted
 	Longest  [3]Tick  // by chance: the longest that a shard went without doing so, from the last fault that touched it
+	KeptUp   []string // for each span that keepsUp judged: the answers that named the witness, out of all
 	Tested   [3]int   // by chance: the times that a fault was left in place long enough for that to fail
 }
 
@@ -165,6 +166,9 @@ func checkLiveness(h *History) *Liveness {
 	l.doubts()
 	l.statuses()
 	t := h.Trial
+	if t.Lossy {
+		l.keepsUp()
+	}
 	for _, text := range t.Exits {
 		l.add("no-node-exits", "%s", text)
 	}
