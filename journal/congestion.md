@@ -1,6 +1,6 @@
 # A path that cannot carry the load
 
-2027-01-05. This stands.
+2027-01-05. This stands. A queue is now [found sooner, and remembered longer](bugs/thin-link-stops-every-shard.md).
 
 - **Decision:** the view finds a standing queue on the way to a peer. That path then carries only the log, one append at a time, sized by its acknowledgements. An owner whose majority needs such a path takes bets only as fast as they leave.
 - **The number:** with the witness dead and a tenth of the bandwidth between the regions, a shard of the [matrix](matrix.md) decided nothing for 19 of its 20 s, once routing had landed. In 1+1+1 its longest gap is now 1.7 s, and in 2+2+1 4.8.

@@ -1,6 +1,7 @@
 # What the matrix still missed
 
-2027-01-05. This stands. It adds to [a path that cannot carry the load](congestion.md).
+2027-01-05. This stands. It adds to [a path that cannot carry the load](congestion.md). Four of the five rules that it did not keep [came back in another form](bugs/pairs-miss-the-limits.md):
+the stalls that they end are those that outlast a cell, which its figures do not count.
 
 - **Decision:** never add to a queue that is known to be there, and keep a late path to the witness if there is no other. A full replica still may not skip entries, so it must catch up before it counts.
 - **The number:** 76 of the [matrix](matrix.md)'s 5,622 cells missed a limit, and 43 did with these rules. Of those, 33 need that catch-up.

@@ -6,8 +6,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 ## Open
 - [An old cluster file lets `recover` go ahead on former voters](an-old-file-recovers-former-voters.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
-- [A ring of one-way cuts stops every shard](ring-of-one-way-cuts.md)
-- [A thin link stops every shard](thin-link-stops-every-shard.md)
 - [A hot capped market falls behind on a starved owner](capped-market-on-a-starved-owner.md)
 - [A key stays in doubt once resolves have spent their part of a full disk](resolve-on-full-disks.md)
 - [An entry that has rotted in every copy ends by stopping its shard](rotted-in-every-copy.md)
@@ -57,6 +55,9 @@ These, and all below, are mended.
 - [Markets that stay passed 250 ms in the second of a region's loss](markets-that-stay-pass-250-ms.md)
 - [A region is cut off twice](region-cut-off-twice.md)
 - [The emergency stop asked only one region](suspend-all-asks-one-region.md)
+- [A thin link stopped every shard](thin-link-stops-every-shard.md)
+- [A ring of one-way cuts stopped every shard](ring-of-one-way-cuts.md)
+- [A witness gave way to a learner, again and again](witness-gives-way-to-a-learner.md)
 - [A region that could not receive blocked its own failover](deaf-region.md)
 - [A site that missed a replacement could not take over](newcomer-is-turned-away.md)
 - [A catch-up over a thin link never ends](catch-up-never-ends.md)

@@ -1,24 +1,45 @@
-# A thin link stops every shard
+# A thin link stopped every shard
 
-**Open.** With a site dead and about 1 Mbit/s left between the other two, shards can take no bets until the link is mended. At 3 Mbit/s, where all 48 used to stop, they now go on.
+**Mended.** With a site dead and a few Mbit/s or less between the other two, shards took no bets until the link was mended. They now take as many as it carries.
 
 ## How it showed
-North was dead, and South had 3 Mbit/s to the witness. All 48 shards lost their owners, under only 340 bets a second. Four shards under the same load did not stall.
+North was dead, and South had 3 Mbit/s to the witness. All 48 shards lost their owners, under only 340 bets a second. With the witness dead, 1 Mbit/s between the regions and 8,000 bets a second,
+47 shards stopped for as long as the fault. With eight shards at 1 or 3 Mbit/s, some stalled for 11 to 18 s.
 
 ## Cause
-Each shard renews its lease every 25 ms, and without an owner each replica asks for reports as often. Those of 48 shards filled the link by themselves, and queued for longer than any lease.
+We counted the bytes that each real node sent, by kind.
+
+- Each shard renews its lease every 25 ms, and without an owner each replica asks for reports as often. Those of 48 shards filled the link by themselves. At 700 kbit/s, heartbeats alone took half of it.
+- A queue was found only when Control overtook Live. On so thin a link Control queues too, and that took over 3 s. By then each node had queued about a megabyte, most of it forwarded bets and their retries.
+- As soon as a queue had drained, the path counted as wide again. One node then forwarded 411 KB within a second, on a link that carried 125 for all of them.
+- A shard that had left home sent the witness its log on the bulk channel, where no queue was looked for.
+- With those mended, an owner has room for a few records at a time. Refused resolves came back so often that they took it all, and a shard took no bet for up to 15 s.
 
 ## Fix
-In part. While every majority is late, renewals and requests for reports become rarer with the round trip and the number of shards, up to half a second apart (`group.pause`).
-Whoever waits for one allows for that. To the protocol this is only a lost message.
+- While every majority is late, renewals and requests for reports become rarer with the round trip and the number of shards, up to half a second apart (`group.pause`). A narrow path gets every other heartbeat.
+- Once a frame is 300 ms overdue, no more bets are sent after it, and appends are throttled. That needs no word from the peer.
+- A path stays **narrow** for 5 s after its queue has gone, and its receiver presumes the same of the way back. Its appends stay throttled, and bets are forwarded in rounds that double (`peers/ration.go`).
+- An append that is overdue on the bulk channel starts the throttle too.
+- Once a resolve has had its turn and a bet has been refused, the next turn is a bet's (`shard/service.go`: `turns`).
 
-On real processes the first case now stalls for about a second, in two runs of two. With the witness dead, 1 Mbit/s between the regions and 8,000 bets a second, 47 shards still stopped for as long as the fault.
-That was not traced. Each node's own heartbeats are not slowed, and each shard may still have an append on the way. With eight shards at 1 Mbit/s, two stalled for 11 s.
+To the protocol, all of that is only a lost message or a refusal. [The rules for pairs of faults](pairs-miss-the-limits.md) help here too.
+
+The longest stall on real processes, on three cores of a busy machine, in one run of each:
+
+| Scenario | Before | After |
+| --- | ---: | ---: |
+| `thin-link-completes-the-majority`: 3 Mbit/s to the witness | 18.3 s | 6.8 s |
+| `thinner-link-completes-the-majority`: 1 Mbit/s | 13.3 s | 7.9 s |
+| `thin-regions-without-the-witness`: 1 Mbit/s and 48 shards | As long as the fault | 4.5 s |
 
 ## Test
-`TestManyShardsTakeBetsOverAThinLink` passes. `TestManyShardsTakeBetsOverAVeryThinLink` is expected to fail.
+`TestManyShardsTakeBetsOverAThinLink` and `TestManyShardsTakeBetsOverAVeryThinLink`. `TestFramesAreOverdueBeforeTheirQueueIsProven`, `TestAPathStaysNarrowUntilItHasBeenTried` and
+`TestANarrowPathIsGivenACrowdInRoundsThatGrow`. `TestResolvesLeaveBetsATurnOnANarrowPath`. On real processes, the scenarios of `test/promises` whose names begin with `thin`.
 
 ## Cost
 While every majority is late, leases grow longer and a silent owner is noticed up to a second later. A node of an earlier release does not allow for the pause, and may report such a shard as having no owner.
 With 48 shards and a round trip of 1.4 to 1.6 s, the longest lease no longer covers the pause. It lapses between renewals, and bets wait about 200 ms more. No owner changed in the simulator.
 The matrix has two shards, so it never pauses.
+
+For 5 s after a path was congested, its appends go one at a time, which adds up to a round trip to each bet. Some forwarded bets are dropped in the first half second of that, and their clients try again.
+What a link takes in before its first frame is overdue cannot be withdrawn, so a link that is thin enough against its load still stalls a shard as it turns thin: see [the pairs that miss](pairs-miss-the-limits.md).

@@ -16,15 +16,23 @@ type congestion struct {
 	since     lease.Instant       // Earlier frames may have been for another boot, or queued on another link.
 	confirmed [Bulk]lease.Instant // The stamps that its last heartbeat confirmed.
 	queued    lease.Instant       // The stamp of the newest frame that was seen to queue.
+	waiting   lease.Instant       // The stamp of an old frame on Live that is not confirmed, or zero. It may no longer be kept.
 	until     lease.Instant
 	// away means that the peer has fallen silent after a steady spell. Frames that wait for it to come
 	// back say nothing of the path. If it keeps falling silent it is starved, and its queue is real.
 	away bool
+
+	narrowAt, narrowUntil lease.Instant // See Facts.LatelyCongested.
+	judgedAt              lease.Instant
+
+	// usualWait follows the time that a confirmation takes: at once if that falls, and slowly if it rises.
+	usualWait time.Duration
+	waitedAt  lease.Instant
 }
 
 // noteConfirmed takes the stamps in a heartbeat, once the frames that they confirm are no longer kept.
 func (v *View) noteConfirmed(p *Peer, stamps [Bulk]lease.Instant) {
-	c, kept := &p.congestion, &p.out.kept[Live]
+	c := &p.congestion
 	if c.away {
 		c.since = v.now.Awake
 		c.away = !p.InTouch
@@ -36,18 +44,46 @@ func (v *View) noteConfirmed(p *Peer, stamps [Bulk]lease.Instant) {
 	overtaken := func(live, control lease.Instant) bool {
 		return live > c.since && control.Since(live) > enough
 	}
-	stuck := kept.Len() > 0 && overtaken(kept.At(0).stamp, stamps[Control])
 	// A long queue goes on delivering frames that are too old to have been kept.
 	draining := stamps[Live] > c.confirmed[Live] && overtaken(stamps[Live], c.confirmed[Control])
+	c.confirmed = stamps
+	c.await(&p.out)
 	switch {
 	case draining:
 		c.last(congestedFor, v.now.Awake)
 		c.queued = max(c.queued, stamps[Live])
-	case stuck: // That may be one lost packet, and is soon forgotten.
+		c.foundNarrow(v.now.Awake)
+	case overtaken(c.waiting, stamps[Control]): // That may be one lost packet, and is soon forgotten.
 		c.last(2*troubleAfter, v.now.Awake)
-		c.queued = max(c.queued, kept.At(0).stamp)
+		c.queued = max(c.queued, c.waiting)
+		if stamps[Control].Since(c.waiting) > congestedFor {
+			c.foundNarrow(v.now.Awake)
+		}
 	}
-	c.confirmed = stamps
+	v.noteGrowth(p)
+}
+
+// noteGrowth presumes that a path is narrow while the wait for a confirmation grows. On a very thin link Control queues too, so
+// it overtakes Live late or never, and each second queues many. A path that has only become longer is soon the usual one.
+func (v *View) noteGrowth(p *Peer) {
+	c, now := &p.congestion, v.now.Awake
+	oldest := c.confirmed[Control]
+	if c.waiting != 0 {
+		oldest = min(oldest, c.waiting)
+	}
+	wait := now.Since(max(oldest, c.since))
+	c.usualWait = min(wait, c.usualWait+min(now.Since(c.waitedAt), congestedFor)/usualWaitGrowth)
+	c.waitedAt = now
+	if p.InTouch && !v.eitherStarved(p) && wait > c.usualWait+2*congestedBy { // Every path to a starved node is late.
+		c.foundNarrow(now)
+	}
+}
+
+// noteArrival looks for a queue on the way from a peer. The way back is then most likely as narrow.
+func (v *View) noteArrival(p *Peer, e Envelope) {
+	if e.Channel == Live && e.Via == p.in[Control].via && p.in[Control].newest.Since(e.Stamp) > congestedBy && !p.congestion.away {
+		p.congestion.foundNarrow(v.now.Awake)
+	}
 }
 
 // congested reports whether frames queue on the way to a peer. They must if they do on the way to its relay.
@@ -55,10 +91,60 @@ func (v *View) congested(p *Peer) bool {
 	return v.now.Awake < p.congestion.until || v.Of(p.Via).Congested
 }
 
+func (c *congestion) foundNarrow(now lease.Instant) {
+	c.narrowAt = now
+	c.narrowUntil = now.Add(narrowFor)
+}
+
+// judgeWidth comes after the path has been chosen. While a shard is without an owner, the path may be clear
+// only because it is idle, and a crowd is gathering for it. So that time does not count.
+func (v *View) judgeWidth(p *Peer, ownerless bool) {
+	c, now := &p.congestion, v.now.Awake
+	if ownerless && now < c.narrowUntil && now.Since(c.narrowAt) < longestNarrow {
+		c.narrowUntil = c.narrowUntil.Add(now.Since(c.judgedAt))
+	}
+	c.judgedAt = now
+	p.Congested = v.congested(p)
+	p.Overdue = p.overdue(now)
+	onHearsay := v.own.Slow == SlowLinks && p.ID.Site() != v.self.Site() // It may have only a neighbour's word for that.
+	p.LatelyCongested = now < c.narrowUntil || onHearsay || p.Via != 0 && v.narrowToRelay(p)
+	p.ration.review(p, now)
+}
+
+// narrowToRelay reports whether the first link of a peer's path may be narrow. One to the third site may look well only
+// because this node has little to say there, while a neighbour's bets depend on the same wire.
+func (v *View) narrowToRelay(p *Peer) bool {
+	relay := v.Peer(p.Via)
+	findsUnfit := func(other *Peer) bool {
+		c := other.contact(relay.ID)
+		return other.ID.Site() == v.self.Site() && c.Node == relay.ID && c.Leg == 0
+	}
+	return v.now.Awake < relay.congestion.narrowUntil || !v.sharesLink(relay, p) && !p.path.oneWay && slices.ContainsFunc(v.all, findsUnfit)
+}
+
+// overdue reports whether a frame on Live has gone unconfirmed for much longer than is usual. Unlike congestion
+// that needs no word from the peer, which may be slow to come, and it ends with the confirmation.
+func (p *Peer) overdue(now lease.Instant) bool {
+	c := &p.congestion
+	c.await(&p.out)
+	return c.waiting != 0 && now.Since(max(c.waiting, p.path.chosenAt)) > c.usualWait+overdueBy
+}
+
+// await moves on to the oldest frame that is kept, once the one that it waits for needs no more waiting.
+func (c *congestion) await(out *departures) {
+	if c.waiting <= max(c.confirmed[Live], c.since) {
+		c.waiting = 0
+	}
+	if kept := &out.kept[Live]; c.waiting == 0 && kept.Len() > 0 {
+		c.waiting = kept.At(0).stamp
+	}
+}
+
 // forget is called when the path leaves its bottleneck, whose queue says nothing of the new one.
 func (c *congestion) forget(now lease.Instant) {
 	c.since = now
 	c.until = 0
+	c.narrowUntil = 0
 }
 
 func (c *congestion) last(d time.Duration, now lease.Instant) { c.until = max(c.until, now.Add(d)) }

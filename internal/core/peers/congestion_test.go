@@ -42,6 +42,48 @@ func TestCongestionLastsWhileAThrottledSenderKeepsThePathBusy(t *testing.T) {
 	}
 }
 
+func TestFramesAreOverdueBeforeTheirQueueIsProven(t *testing.T) {
+	w := newWorld(t)
+	w.delay(s1, []topology.NodeID{n1, n2, w1}, time.Second) // Control is held up too.
+	w.run(congestedBy + Beat)
+	w.want("congested", w.views[n1].Of(s1).Congested, false)
+	w.want("blocked", w.views[n1].Of(s1).Blocked(), true)
+	w.run(4 * narrowFor)
+	w.want("narrow, once it is known to be only long", w.views[n1].Of(s1).Narrow(), false)
+}
+
+func TestAPathStaysNarrowUntilItHasBeenTried(t *testing.T) {
+	for _, ownerless := range []bool{false, true} {
+		w := newWorld(t)
+		w.queue = time.Second
+		w.run(2 * congestedFor)
+		w.queue = 0
+		w.local[n1] = Local{Ownerless: ownerless}
+		w.run(2 * congestedFor)
+		w.want("congested, without its queue", w.views[n1].Of(s1).Congested, false)
+		w.want("narrow", w.views[n1].Of(s1).Narrow(), true)
+		w.run(2 * narrowFor)
+		w.want("later", w.views[n1].Of(s1).Narrow(), ownerless)
+	}
+}
+
+func TestANarrowPathIsGivenACrowdInRoundsThatGrow(t *testing.T) {
+	w := newWorld(t)
+	v := w.views[n1]
+	v.Peer(s1).congestion.foundNarrow(w.now)
+	w.run(tick)
+	var rounds []int
+	for range 4 {
+		taken := 0
+		for taken < 100 && v.TakesBet(v.Peer(s1)) {
+			taken++
+		}
+		rounds = append(rounds, taken)
+		w.run(3 * Beat)
+	}
+	w.want("bets", rounds, []int{1, 3, 7, 15})
+}
+
 func TestCongestionDoesNotFollowAPathToOtherLinks(t *testing.T) {
 	for via, want := range map[topology.NodeID]bool{n2: true, w1: false} {
 		w := newWorld(t)

@@ -16,6 +16,7 @@
 //	link.go      probing the direct link to a peer
 //	path.go      choosing the path to a peer
 //	congestion.go  finding that frames queue on a path
+//	ration.go    how many bets a narrow path is given
 //	sequence.go  keeping frames in order when their path changes
 //	speed.go     how a node finds that it is slow
 //	shaky.go     which nodes have links too poor to be given a shard

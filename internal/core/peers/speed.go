@@ -170,14 +170,19 @@ func (v *View) secondSite() (least time.Duration, reached bool) {
 // outpaced reports whether some node that could take over is much quicker. That includes those which
 // only a peer can hear. Links count only against the other region, since a neighbour shares this
 // node's links or else relays for it. And they count only if that region's are loaded: idle links always look well.
-// Nor do they without the witness, for both regions then depend on the same link.
+// Nor do they without the witness, for both regions then depend on the same link. Nor if one loaded node
+// there does no better: its neighbour would find the same once it had the shards.
 func (v *View) outpaced() bool {
 	witnessAlive := slices.ContainsFunc(v.all, func(p *Peer) bool {
 		return p.Alive && (atWitness(p.ID) || slices.ContainsFunc(p.Hears, atWitness))
 	})
+	noBetter := v.anyContact(func(c Contact) bool {
+		there := c.Node.Site().IsRegion() && c.Node.Site() != v.self.Site()
+		return there && c.Sound && c.Loaded && c.Delay > slowBy && !muchSlower(v.own.Delay, c.Delay)
+	})
 	quicker := func(c Contact) bool {
 		delay := v.own.Delay
-		if c.Node.Site() == v.self.Site() || !c.Loaded || !witnessAlive {
+		if c.Node.Site() == v.self.Site() || !c.Loaded || !witnessAlive || noBetter {
 			delay -= v.speed.secondSite
 		}
 		return c.Sound && c.Node != v.self && c.Node.Site().IsRegion() && muchSlower(delay, c.Delay)

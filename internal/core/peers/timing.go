@@ -30,6 +30,15 @@ const (
 	// A path is congested once frames queue for congestedBy. A long queue may deliver nothing for congestedFor.
 	congestedBy  = 400 * time.Millisecond
 	congestedFor = 2 * time.Second
+	// overdueBy is how much longer than usual a frame may go unconfirmed before no more is piled on it.
+	// It leaves the time to go round a link that is cut.
+	overdueBy = 300 * time.Millisecond
+	// narrowFor is how long a path is presumed to be no wider, once its queue has gone.
+	// That may be drawn out up to longestNarrow, while it carries nothing that could show it to be.
+	narrowFor     = 5 * time.Second
+	longestNarrow = time.Minute
+	// A path's usual wait grows by at most a second in so many.
+	usualWaitGrowth = 5
 )
 
 // The node's own speed.

@@ -50,6 +50,7 @@ type Peer struct {
 	link       link
 	path       path
 	congestion congestion
+	ration     ration
 	// overloaded rests it as a relay, after its link has been late under relayed frames.
 	overloaded         backOff
 	badUplink, severed symptom
@@ -77,6 +78,10 @@ type Facts struct {
 	Shaky bool
 	// Congested means that frames to it queue, since more is sent than the path or the node can take.
 	Congested bool
+	// Overdue means that frames to it have gone unconfirmed for too long, whatever the reason turns out to be.
+	Overdue bool
+	// LatelyCongested outlasts the queue. That is gone as soon as its senders hold back, and would return with all that they had held.
+	LatelyCongested bool
 	// CatchUpRelayedAt is when the direct link to it last took catch-up that is relayed. Bulk may then hold seconds of that.
 	CatchUpRelayedAt lease.Instant
 	// Stale means that its frames take seconds to arrive. Its renewals are then too old to give it a
@@ -101,6 +106,12 @@ type Facts struct {
 
 // Prompt reports whether a bet can afford to wait for the node.
 func (f *Facts) Prompt() bool { return f.InTouch && !f.Late && f.Slow == Well }
+
+// Blocked reports whether anything more that is sent to the node would only join a queue.
+func (f *Facts) Blocked() bool { return f.Congested || f.Overdue }
+
+// Narrow reports whether the path to the node must be given its load a little at a time.
+func (f *Facts) Narrow() bool { return f.Blocked() || f.LatelyCongested }
 
 // NewView is for a node that has just booted. settle is how long a node must do well to be trusted again.
 func NewView(self topology.NodeID, settle time.Duration, now Time) *View {
@@ -157,6 +168,7 @@ type Local struct {
 	Idle             bool // The disk has had nothing to do for a while, so LastSync is not held against it.
 	Full, CatchingUp bool
 	RoomForResolves  bool
+	Ownerless        bool // Some replica knows of no owner that takes bets.
 }
 
 // Tick judges every peer and this node itself. Call it every few milliseconds. It returns the peers
@@ -178,6 +190,7 @@ func (v *View) Tick(local Local) (rerouted []*Peer) {
 		if v.steer(p); p.Via != before {
 			rerouted = append(rerouted, p)
 		}
+		v.judgeWidth(p, local.Ownerless)
 	}
 	v.judgeShaky()
 	v.own.Full = local.Full
@@ -200,7 +213,7 @@ func (p *Peer) setInTouch(inTouch bool, now lease.Instant) {
 		p.InTouchSince = now
 	}
 	if p.InTouch && !inTouch {
-		p.congestion.away = now.Since(p.InTouchSince) > congestedFor
+		p.congestion.away = now.Since(p.InTouchSince) > congestedFor && !p.Congested
 	}
 	p.InTouch = inTouch
 }
@@ -226,6 +239,7 @@ func (v *View) Heard(p *Peer, boot topology.Boot, e Envelope) bool {
 	if !p.in[e.Channel].admit(e) {
 		return false
 	}
+	v.noteArrival(p, e)
 	if p.Alive && e.Channel == Control { // A node whose clock has stopped sends no heartbeats, but still follows.
 		p.aliveAt = v.now.Awake
 	}

@@ -275,3 +275,14 @@ func (l *replicaLog) Read(index uint64) (topology.Epoch, []byte, error) {
 
 // meanEntryBytes is of the newest entries.
 func (l *replicaLog) meanEntryBytes() int { return l.tailBytes / max(l.tail.Len(), 1) }
+
+// fitsAfter reports whether the entries after an index are in the tail, and take no more than room.
+func (l *replicaLog) fitsAfter(index uint64, room int) bool {
+	if index+1 < l.tailStart() {
+		return false
+	}
+	for i := l.last; i > index && room >= 0; i-- {
+		room -= len(l.cached(i).Data)
+	}
+	return room >= 0
+}

@@ -6,6 +6,8 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
+	"github.com/kestrel-odds/homeward/internal/core/quorum"
 )
 
 // Raft sends a follower all that it lacks, up to megabytes. On a congested path that is a queue
@@ -13,6 +15,7 @@ import (
 //
 // So such a follower is sent one append at a time, of a size that it acknowledges in good time.
 // The backlog stays in the log, where it holds nothing up. To Raft this is only a lossy link.
+// A long catch-up begins in the same way, since its path has yet to show what it can take.
 
 // throttle is the flow control for one follower. Its instants are of Time.Awake.
 type throttle struct {
@@ -22,6 +25,8 @@ type throttle struct {
 	sentAt  lease.Instant // When that left. Zero if it is not being timed.
 	movedAt lease.Instant // When an entry was last sent.
 	unsent  bool          // Raft believes that it has sent entries that were dropped.
+	queues  bool          // Its appends have been seen to queue. Until then it is on only as a precaution.
+	passed  bool          // The path has taken a full window, and the follower has yet to catch up.
 }
 
 // acknowledged scales the window so that an append takes throttledTrip, as FAST TCP does. The first entry
@@ -35,7 +40,9 @@ func (th *throttle) acknowledged(congested bool, now lease.Instant) {
 	th.window = int(int64(th.size) * int64(throttledTrip) / int64(took))
 	// A small append says little: it may have passed in a burst, or held no bets at all.
 	th.window = min(th.window, 3*th.size)
-	if !congested {
+	firstSign := took > throttledTrip && !th.queues
+	th.queues = th.queues || firstSign
+	if !congested && !firstSign {
 		th.window = max(th.window, 2*th.size)
 	}
 }
@@ -67,8 +74,10 @@ func (f *followers) transmit(p *progress, a *Append) {
 		f.out.send(p.node, a)
 		return
 	}
-	th, congested := &p.throttle, f.group.node(p.node).Congested
-	if th.on || congested {
+	th, node := &p.throttle, f.group.node(p.node)
+	congested := node.Congested
+	th.queues = th.queues || node.Narrow() || f.overdueOnBulk(p)
+	if th.on || th.queues || f.beginsCatchUp(p, a) {
 		th.on = true
 		th.unsent = true
 		if p.match < p.sent {
@@ -76,14 +85,33 @@ func (f *followers) transmit(p *progress, a *Append) {
 		}
 		backlog := a.Entries[len(a.Entries)-1].Index < f.log.last
 		a.Entries = th.fit(a.Entries, backlog && !congested, f.now.Awake)
-		a.Bulk = false // The view sees queues only on Live.
+		a.Bulk = a.Bulk && !th.queues // The view sees queues only on Live.
 		// A backlog must go too, or it would congest the path again at once.
-		if caughtUp := a.Entries[len(a.Entries)-1].Index == f.log.last; !congested && (caughtUp || th.window >= maxAppendBytes) {
-			*th = throttle{unsent: true}
+		if caughtUp := a.Entries[len(a.Entries)-1].Index == f.log.last; !node.Narrow() && (caughtUp || th.window >= maxAppendBytes) {
+			*th = throttle{unsent: true, passed: true}
 		}
 	}
 	p.sent = a.Prev.Index + uint64(len(a.Entries))
+	if p.sent == f.log.last {
+		th.passed = false
+	}
+	p.sentOnBulk = a.Bulk
+	if a.Bulk && p.match >= p.onBulk.index {
+		p.onBulk = stamp{p.sent, f.now.Awake}
+	}
 	f.out.send(p.node, a)
+}
+
+// beginsCatchUp reports whether an append is the first of a long backlog for a full replica. That must start
+// slowly, as TCP does. Whatever left the replica behind may still be there, and would show only once all was queued.
+func (f *followers) beginsCatchUp(p *progress, a *Append) bool {
+	return p.node.Site().IsRegion() && a.Prev.Index+lagEntries < f.log.last && !p.throttle.passed
+}
+
+// overdueOnBulk reports whether an append has queued on the channel that the view does not watch.
+func (f *followers) overdueOnBulk(p *progress) bool {
+	node := f.group.node(p.node)
+	return p.match < p.onBulk.index && f.now.Awake.Since(p.onBulk.at) > throttledTrip+node.RoundTrip+2*node.LastSync
 }
 
 // rewindThrottled has Raft forget the appends that transmit left unsent.
@@ -97,14 +125,32 @@ func (f *followers) rewindThrottled() {
 }
 
 // batchBytes returns the size at which to seal a batch. A throttle cannot split an entry, so while
-// bets depend on a congested path, a crowd that has been waiting must not all go into one.
+// bets depend on a narrow path, a crowd that has been waiting must not all go into one.
 func (f *followers) batchBytes() int {
-	open := func(n topology.NodeID) bool { return f.group.node(n).InTouch && !f.group.node(n).Congested }
-	if !f.trickling(0) || f.group.members.Majority(open) {
+	if !f.dependsOnNarrowPath() {
 		return maxBatchBytes
 	}
-	return min(1+2*f.log.meanEntryBytes(), maxBatchBytes)
+	window := quorum.Agreed(f.group.members, func(n topology.NodeID) int {
+		switch node := f.group.node(n); {
+		case !node.InTouch:
+			return 0
+		case node.Narrow():
+			return f.of(n).throttle.window
+		}
+		return maxBatchBytes
+	})
+	return min(1+window, maxBatchBytes)
 }
+
+// dependsOn reports whether every majority needs a voter whose path is poor in some way.
+func (f *followers) dependsOn(poor func(*peers.Facts) bool) bool {
+	bad := func(n topology.NodeID) bool { return f.group.node(n).InTouch && poor(f.group.node(n)) }
+	good := func(n topology.NodeID) bool { return f.group.node(n).InTouch && !bad(n) }
+	return slices.ContainsFunc(f.group.members.Voters, bad) && !f.group.members.Majority(good)
+}
+
+func (f *followers) dependsOnNarrowPath() bool  { return f.dependsOn((*peers.Facts).Narrow) }
+func (f *followers) dependsOnBlockedPath() bool { return f.dependsOn((*peers.Facts).Blocked) }
 
 // trickling reports whether some voter's entries are queued on their way, or have lately been let through.
 func (f *followers) trickling(lately time.Duration) bool {
@@ -114,10 +160,10 @@ func (f *followers) trickling(lately time.Duration) bool {
 	})
 }
 
-// sentToMajority reports whether no throttle is holding back an entry that a majority needs.
-func (f *followers) sentToMajority() bool {
+// majorityHasRoom reports whether the next append to each of a majority could take all that its throttle holds back.
+func (f *followers) majorityHasRoom() bool {
 	return f.group.members.Majority(func(n topology.NodeID) bool {
 		p := f.of(n)
-		return p == f.own || f.group.answering(p.peer) && (!p.throttle.on || p.sent == f.log.last)
+		return p == f.own || f.group.answering(p.peer) && (!p.throttle.on || f.log.fitsAfter(max(p.sent, p.match), p.throttle.window))
 	})
 }

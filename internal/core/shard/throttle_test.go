@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
 
 // congestedRig is an owner with twenty entries that south-1 lacks, of which it has been sent the first.
@@ -142,4 +143,43 @@ func TestACrowdIsSealedInSmallBatchesOnlyIfBetsDependOnACongestedPath(t *testing
 		"a majority is clear: false": congest(south, south2),
 		"none is: true":              congest(south, south2, witness),
 	})
+}
+
+func TestResolvesLeaveBetsATurnOnANarrowPath(t *testing.T) {
+	r := newOwnerRig(t)
+	r.place("a")
+	r.runWith(MaxWait+2*RenewEvery, only(func(m *said) { m.Congested = true }, south, south2, witness))
+	r.acks(r.others()...)
+	sent, bets := 0, 0
+	taken := func(req ledger.Request) bool {
+		before := r.log.last
+		r.pass(time.Millisecond)
+		r.Submit(r.now, &Call{Request: req})
+		r.TakeCalls(r.now)
+		r.Seal(r.now)
+		r.sync()
+		return r.log.last > before
+	}
+	for range 4 {
+		for range 50 { // The resolves always come first.
+			sent++
+			taken(as(ledger.Resolve, strconv.Itoa(sent)))
+		}
+		if sent++; taken(bet(strconv.Itoa(sent))) {
+			bets++
+		}
+		r.acks(r.others()...)
+	}
+	r.want("bets taken", bets, 2)
+}
+
+func TestALongCatchUpStartsSlowly(t *testing.T) {
+	r := newOwnerRig(t)
+	for i := range 2 * lagEntries {
+		r.place(strconv.Itoa(i))
+	}
+	r.appendsToSouth()
+	r.hear(south, &Ack{Index: 3, Rejected: true, Hint: Point{2, 1}})
+	r.want("at first", r.appendsToSouth(), []int{1})
+	r.want("once that is answered", r.southAcks(), []int{4})
 }

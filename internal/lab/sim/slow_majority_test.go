@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -35,29 +37,80 @@ func TestAPairOfFaultsThatLeavesASlowMajorityStopsNoShard(t *testing.T) {
 	}
 }
 
-// No link works both ways, but each site reaches each other, directly or by way of the third.
-func TestBetsGoOnThroughARingOfOneWayCuts(t *testing.T) {
+// Such a stall may pass its limit, but must end. Through a thin uplink the backlog alone takes about two minutes.
+func TestAStallEndsWhileItsFaultLasts(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each cell takes some seconds")
+	}
+	for name, limit := range map[string]time.Duration{
+		"1+1+1/starved@north-1/dead@witness-1":        time.Minute,
+		"1+1+1/starved@north-1/dead@south-1":          time.Minute,
+		"2+2+1/starved@north/dead@south":              2 * time.Minute,
+		"1+1+1/uplink-thin@north-1/cut@south:witness": 2 * time.Minute,
+		"1+1+1/uplink-thin@north-1/dead@witness-1":    4 * time.Minute,
+		"1+1+1/uplink-thin@north-1/dead@south-1":      4 * time.Minute,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newTrial(mustFindCell(t, name), 0, nil)
+			c.playPhase(0)
+			c.saboteur.inflict(c.cell.faults[1])
+			c.runFor(grace)
+			from := c.now
+			waiting := c.await(limit-grace, func() string {
+				for slot, id := range c.shards {
+					if !slices.ContainsFunc(c.load.bets, func(b *steadyBet) bool { return b.slot == slot && b.decidedAt > from }) {
+						return id.String()
+					}
+				}
+				return ""
+			})
+			if c.violation != nil {
+				t.Fatal(c.violation)
+			}
+			if waiting != "" {
+				t.Errorf("%s decided no bet in %v", waiting, limit)
+			}
+			t.Logf("bets were decided again after %v", (c.now - from + grace).Round(time.Second))
+		})
+	}
+}
+
+func TestARestartBesideASlowRegionMovesAShardOnlyTwice(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes a second or two")
 	}
 	t.Parallel()
-	if knownissue.StillFails(t, "ring-of-one-way-cuts", "decided no bet for") {
-		return
+	if result := mustFindCell(t, "2+2+1/starved@north/restarted@south-1").Play(0, nil); !result.Passed() {
+		t.Errorf("%v, with %v", result.Phases, result.Violation)
 	}
-	c := newTrial(Cell{Layout: Layout{2, 1}}, 1, nil)
-	north, south, witness := c.site(topology.North), c.site(topology.South), c.site(topology.Witness)
-	c.runFor(2 * time.Second)
-	began := c.now
-	c.network.cut(north, south, false)
-	c.network.cut(south, witness, false)
-	c.network.cut(witness, north, false)
-	c.runFor(2 * stallLimit)
-	if c.violation != nil {
-		t.Fatal(c.violation)
+}
+
+// No link works both ways, but each site reaches each other, directly or by way of the third.
+func TestBetsGoOnThroughARingOfOneWayCuts(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each ring takes a second or two")
 	}
-	for slot, id := range c.shards {
-		if stall := c.longestStall(slot, began); stall >= stallLimit {
-			t.Errorf("%v decided no bet for %v", id, stall.Round(100*ms))
+	for _, layout := range []Layout{{1, 1}, {2, 1}, {2, 3}} {
+		for _, ring := range [][]topology.Site{{topology.North, topology.South, topology.Witness}, {topology.South, topology.North, topology.Witness}} {
+			t.Run(fmt.Sprint(layout, ring), func(t *testing.T) {
+				t.Parallel()
+				c := newTrial(Cell{Layout: layout}, 1, nil)
+				c.runFor(2 * time.Second)
+				began := c.now
+				for i, site := range ring {
+					c.network.cut(c.site(site), c.site(ring[(i+1)%len(ring)]), false)
+				}
+				c.runFor(2 * stallLimit)
+				if c.violation != nil {
+					t.Fatal(c.violation)
+				}
+				for slot, id := range c.shards {
+					if stall := c.longestStall(slot, began); stall >= stallLimit {
+						t.Errorf("%v decided no bet for %v", id, stall.Round(100*ms))
+					}
+				}
+			})
 		}
 	}
 }

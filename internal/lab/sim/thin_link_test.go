@@ -8,7 +8,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // These links have room for the bets many times over, but not for what 48 shards say to each other on a good one.
@@ -29,9 +28,6 @@ func TestManyShardsTakeBetsOverAVeryThinLink(t *testing.T) {
 		t.Skip("48 shards take some seconds")
 	}
 	t.Parallel()
-	if knownissue.StillFails(t, "thin-link-stops-every-shard", "took no bet for") {
-		return
-	}
 	loseNorthAndThinTheWitness(t, "2+2+3", 700e3)
 }
 
