@@ -1,6 +1,6 @@
 # A slow region
 
-**Mended.** At the peak, p99 stayed at 3 to 6 s for as long as a region was slow.
+**Open.** At the peak, p99 stayed at 3 to 6 s for as long as a region was slow. That is mended, but one run in five still had a second with a p99 of 547 ms.
 
 ## How it showed
 North ran a tenth of the time for 24 s, at 60,000 bets a second. Two runs of two.
@@ -19,10 +19,11 @@ A relayed call is also taken back from a node that is slow or late, once its rou
 In the simulator, over 24 seeds, that took the worst p99 of the first 3 s from 2,582 to 878 ms. The rest is on the other page.
 
 At the peak, on 16 quiet cores, no second from 3 s after the fault had a p99 over 190, 136 and 288 ms, in three runs. The longest wait was 0.8 s, against 2.0 s in one run before.
+A fourth had 138 ms. **A fifth had 547 ms, and was not traced:** neither its logs nor which second it was were kept.
 
 ## Test
 `TestABetThatWasRelayedToAStarvedNodeIsTakenBack` fails without the fix. `TestAStarvedNodeDoesNotFightForItsShard` plays a slow region too.
-`TestASlowRegionAtThePeak` runs only if `HOMEWARD_PEAK` gives a rate, since it judges speed.
+`TestASlowRegionAtThePeak` runs only if `HOMEWARD_PEAK` gives a rate, since it judges speed. It has no mark, because it fails only in some runs. **So no test in CI shows what is left.**
 
 ## Cost
 A call that is taken back may be handled twice, which is safe. See also the other page.

@@ -30,6 +30,7 @@ func TestOneSlowNodeAfterAnotherAtThePeak(t *testing.T) {
 	wantSettled(t, playAtThePeak(t, rate, "4000,slow,north-1", "16000,resume,north-1", "16000,slow,north-2", "30000,resume,north-2"))
 }
 
+// This shows the known issue slow-region. It has no mark, because it fails only in some runs.
 func TestASlowRegionAtThePeak(t *testing.T) {
 	wantSettled(t, playAtThePeak(t, peakRate(t), "6000,slow,north", "30000,resume,north"))
 }
