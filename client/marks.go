@@ -7,81 +7,130 @@ import (
 	"math"
 	"sync"
 	"time"
-
-	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
 )
 
-// Marks put a SuspendAll and a ReopenAll in order, which a list cannot: it does not show how new a suspension is.
-// A mark is a rejected change to a market that does not exist. It does nothing but take a position there.
+// Marks tell a SuspendAll and a ReopenAll of each other, which a list cannot: it does not show how new a suspension is.
+// A mark is a change to a market that nobody can create, and that no feed shows. It does nothing but take a position there.
 //
-//  1. A ReopenAll leaves a mark within markWithin of its start, or fails.
-//  2. It acts on what it has listed only if it then finds no mark of a SuspendAll after its own.
-//  3. A SuspendAll succeeds only after a sweep that followed its mark, and only if that mark follows
-//     every mark that was left in its first markWithin.
+//  1. A ReopenAll leaves a begin mark within markWithin of its start, or fails.
+//  2. It acts on what it has listed only if it then finds no stop mark after its own.
+//  3. An end mark says that no ReopenAll which began before it can open another market. It names the position that it
+//     must get, so it is void if another mark gets in between. A market is quiet if its newest mark is a valid end, or if it has none.
+//  4. A SuspendAll suspends everything, waits until markWithin has passed, and looks at the marks. If they are quiet, it has only
+//     to suspend whatever is open. If not, it sees that a stop mark is the newest, and then raises every market's version again.
 //
-// So a ReopenAll that began first has the earlier mark, and acts only on what it listed before that sweep.
-// The sweep raises every version, so each reopen is either overridden or rejected.
+// So each ReopenAll that began first has either ended, or acts only on what it listed before that second sweep.
 //
 // No rule could do without a limit on time. A ReopenAll that stalls before its first call looks just like a later one.
 const (
+	beginMark = Open
+	stopMark  = Suspended
+	endMark   = Closed
+
 	markWithin = 3 * time.Second
 	// marksSettle is markWithin for the command that waits, with room for clocks that run at different rates.
 	marksSettle = markWithin + markWithin/6
-	// stopWaitsForMarks is how long a SuspendAll holds its first suspensions back for its marks.
-	stopWaitsForMarks = time.Second
 )
 
 // markedMarkets take the marks. A ReopenAll needs only one of them, so no one shard can keep it from the others.
-var markedMarkets = []string{"north.all-markets", "south.all-markets"}
+var markedMarkets = []string{"north.$marks", "south.$marks"}
 
 // marks holds the positions of one command's marks, by market.
 type marks map[string]uint64
 
-// mark leaves a mark on each market that answers before ctx ends, and says why the others have none.
-// Its status says which command it is from. A mark counts only if inTime returns true once it is answered.
-func (c *Client) mark(ctx context.Context, status MarketStatus, inTime func() bool) (marks, error) {
-	results := make([]Result, len(markedMarkets))
+// onEach calls find for every marked market at once. It returns the positions other than zero, and the errors.
+func onEach(find func(market string) (uint64, error)) (found marks, failures []error) {
+	found = marks{}
+	var mu sync.Mutex
 	var calls sync.WaitGroup
-	for i, market := range markedMarkets {
+	for _, market := range markedMarkets {
 		calls.Go(func() {
-			// No market reaches this version, so the change is rejected even if somebody has created this one.
-			results[i] = c.await(ctx, StatusChange{Market: market, Status: status, MarketVersion: math.MaxInt64})
-			if results[i].Err == nil && !inTime() {
-				results[i].Err = context.DeadlineExceeded
+			position, err := find(market)
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				failures = append(failures, err)
+			} else if position > 0 {
+				found[market] = position
 			}
 		})
 	}
 	calls.Wait()
-	left := marks{}
-	var failure error
-	for i, r := range results {
-		if r.Err != nil {
-			failure = r.Err
-		} else {
-			left[markedMarkets[i]] = r.Receipt.Position
-		}
-	}
-	return left, failure
+	return found, failures
 }
 
-func anyTime() bool { return true }
+// keepsNoMarks reports whether an error is that of a cluster which has yet to be upgraded.
+func keepsNoMarks(err error) bool { return errors.Is(err, ErrInvalid) }
 
-// areLast reports whether every market has one of these marks as its newest record.
-func (c *Client) areLast(ctx context.Context, own marks) (bool, error) {
-	if len(own) < len(markedMarkets) {
-		return false, nil
+// leaveMark returns the mark's position. The version matters only to an end mark.
+func (c *Client) leaveMark(ctx context.Context, market string, kind MarketStatus, requestID string, version uint64) (uint64, error) {
+	r := c.await(ctx, StatusChange{Market: market, RequestID: requestID, Status: kind, MarketVersion: version})
+	if doubt, ok := errors.AsType[*InDoubtError](r.Err); ok {
+		return 0, doubt.Cause // The caller has no need to resolve it.
+	} else if r.Err != nil {
+		return 0, r.Err
 	}
-	for market, position := range own {
-		r := c.await(ctx, Read{Market: market})
-		if r.Err != nil || r.Reading.Position != position {
-			return false, r.Err
-		}
-	}
-	return true, nil
+	return r.Receipt.Position, nil
 }
 
-// checkNoStopFollows returns nil if no SuspendAll had left marks after these when it was called.
-// A SuspendAll marks every market, so the first that answers can tell.
+// endAfter leaves an end mark straight after another. If it fails, that only costs the next SuspendAll a second sweep.
+func (c *Client) endAfter(ctx context.Context, market string, position uint64) (uint64, error) {
+	return c.leaveMark(ctx, market, endMark, NewRequestID(), position+1)
+}
+
+// markAt returns nil for position zero.
+func (c *Client) markAt(ctx context.Context, market string, position uint64) (*Record, error) {
+	if position == 0 {
+		return nil, nil
+	}
+	r := c.await(ctx, Read{Market: market, After: position - 1, Limit: 1})
+	if r.Err != nil {
+		return nil, r.Err
+	}
+	if len(r.Reading.Records) == 0 {
+		return nil, errors.New("a mark has been given up in a recovery")
+	}
+	return r.Reading.Records[0], nil
+}
+
+func (c *Client) newestMark(ctx context.Context, market string) (*Record, error) {
+	r := c.await(ctx, Read{Market: market})
+	if errors.Is(r.Err, ErrNotFound) {
+		return nil, nil
+	} else if r.Err != nil {
+		return nil, r.Err
+	}
+	return c.markAt(ctx, market, r.Reading.Position)
+}
+
+func isQuiet(newest *Record) bool {
+	return newest == nil || newest.Status == endMark && newest.MarketVersion == newest.Position
+}
+
+// stopReopens sees that the newest mark is a stop on each market that is not quiet, and returns those.
+// It writes none after another stop, since an owner whose disks are full may refuse that.
+func (c *Client) stopReopens(ctx context.Context) (marks, []error) {
+	return onEach(func(market string) (uint64, error) {
+		for requestID := NewRequestID(); ; {
+			newest, err := c.newestMark(ctx, market)
+			if err != nil || isQuiet(newest) {
+				return 0, err
+			}
+			if newest.Status == stopMark {
+				return newest.Position, nil
+			}
+			brief, cancel := context.WithTimeout(ctx, markWithin)
+			position, err := c.leaveMark(brief, market, stopMark, requestID, 0)
+			cancel()
+			if !errors.Is(err, context.DeadlineExceeded) { // Otherwise somebody else's may have got there first.
+				return position, err
+			}
+		}
+	})
+}
+
+// checkNoStopFollows returns nil if no stop mark followed these when it was called.
+// A SuspendAll that has to stop this caller does so on every market, so the first that answers can tell.
 func (c *Client) checkNoStopFollows(ctx context.Context, own marks) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -107,9 +156,9 @@ func (c *Client) checkNoStopAfter(ctx context.Context, market string, position u
 		if r.Reading.Position < position {
 			return fmt.Errorf("%w, and records that would show it have been given up", ErrSuspendedAgain)
 		}
-		end = min(end, r.Reading.Position) // Or a flood of bets on this market could keep it reading for ever.
+		end = min(end, r.Reading.Position) // Or a flood of marks could keep it reading for ever.
 		for _, record := range r.Reading.Records {
-			if isStopMark(record) {
+			if record.Status == stopMark {
 				return ErrSuspendedAgain
 			}
 			position = record.Position
@@ -117,5 +166,3 @@ func (c *Client) checkNoStopAfter(ctx context.Context, market string, position u
 	}
 	return nil
 }
-
-func isStopMark(r *v1.Record) bool { return r.Account == "" && r.Status == Suspended }

@@ -13,14 +13,16 @@ import (
 // a trader has suspended since. Each reopen names the version that was first listed, so one that is delayed
 // cannot undo a later suspension of its market. It leaves nothing open after a SuspendAll that begins later and
 // succeeds, and returns [ErrSuspendedAgain] if it sees one. So that it can tell, it fails unless the
-// cluster answers within its first 3 s. In all else it is like SuspendAll.
+// cluster answers within its first 3 s. See also [Progress.Unordered]. In all else it is like SuspendAll.
 func (c *Client) ReopenAll(ctx context.Context, report func(Progress)) (Progress, error) {
-	own, err := c.markReopen(ctx)
+	requestID := NewRequestID()
+	own, err := c.markBegin(ctx, requestID)
 	if err != nil {
+		c.markEnd(ctx, requestID)
 		return Progress{}, err
 	}
 	listed := map[string]bool{}
-	return c.changeAll(ctx, report, Progress{}, plan{
+	p, err := c.changeAll(ctx, report, Progress{Unordered: len(own) == 0}, plan{
 		first: func(m *Market) *v1.SetMarketStatusRequest {
 			// While one shard cannot answer, all are listed again and again. A suspension
 			// that appears meanwhile is newer than this call, and must stand.
@@ -34,25 +36,50 @@ func (c *Client) ReopenAll(ctx context.Context, report func(Progress)) (Progress
 		next:    func(*Market, *Record) *v1.SetMarketStatusRequest { return nil },
 		confirm: func(ctx context.Context) error { return c.checkNoStopFollows(ctx, own) },
 	})
+	if err == nil && !p.Unordered { // After an error, a reopen may still be on its way.
+		c.markEnd(ctx, requestID)
+	}
+	return p, err
 }
 
 // ErrSuspendedAgain stops a ReopenAll. To call it again would end the newer suspensions too.
 var ErrSuspendedAgain = errors.New("somebody may have begun to suspend every market since this reopen began")
 
-// markReopen leaves at least one mark within markWithin, or fails.
-func (c *Client) markReopen(ctx context.Context) (marks, error) {
+// markBegin leaves at least one mark within markWithin, or fails. It returns none if the cluster keeps none.
+func (c *Client) markBegin(ctx context.Context, requestID string) (marks, error) {
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, markWithin)
 	defer cancel()
-	own, err := c.mark(ctx, Open, func() bool {
+	own, failures := onEach(func(market string) (uint64, error) {
+		position, err := c.leaveMark(ctx, market, beginMark, requestID, 1)
 		// Only the wall clock counts the time for which a laptop slept.
-		return max(time.Since(began), time.Since(began.Round(0))) <= markWithin
+		if err == nil && max(time.Since(began), time.Since(began.Round(0))) > markWithin {
+			return 0, context.DeadlineExceeded
+		}
+		return position, err
 	})
+	err := errors.Join(failures...)
 	switch {
-	case len(own) > 0:
+	case len(own) > 0 || keepsNoMarks(err):
 		return own, nil
 	case errors.Is(err, ErrDenied):
-		return nil, err
+		return nil, failures[0]
 	}
-	return nil, fmt.Errorf("the cluster did not answer within %v, so a later suspension could not be told from an earlier one: %v", markWithin, err)
+	return nil, fmt.Errorf("the cluster did not answer within %v, so a later suspension could not be told from an earlier one: %v", markWithin, failures[0])
+}
+
+// markEnd tries to spare the next SuspendAll its second sweep. It can only if no other ReopenAll may be running.
+func (c *Client) markEnd(ctx context.Context, requestID string) {
+	ctx, cancel := context.WithTimeout(ctx, markWithin)
+	defer cancel()
+	onEach(func(market string) (uint64, error) {
+		begin, err := c.leaveMark(ctx, market, beginMark, requestID, 1) // A retry, which also settles a mark that was late.
+		if err != nil {
+			return 0, err
+		}
+		if before, err := c.markAt(ctx, market, begin-1); err != nil || !isQuiet(before) {
+			return 0, err
+		}
+		return c.endAfter(ctx, market, begin)
+	})
 }

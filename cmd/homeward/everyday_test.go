@@ -16,12 +16,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/registry/registrytest"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/server/config"
@@ -88,6 +90,10 @@ func (c *tabletop) check(err error) {
 	if err != nil {
 		c.t.Error(err)
 	}
+}
+
+func (c *tabletop) keepMarks() {
+	c.check(c.Amend(c.t.Context(), registry.Change{Kind: registry.ProtocolRaised, Protocol: protocol.Marks}))
 }
 
 func (c *tabletop) kill(name string) {
@@ -246,6 +252,7 @@ func TestARepeatedReopenCommandCannotUndoALaterSuspension(t *testing.T) {
 
 func TestReopenAllEndsJustTheBlanketSuspensions(t *testing.T) {
 	c := newTabletop(t)
+	c.keepMarks()
 	c.expect("market list", "", "0 open, 0 suspended")
 	c.expect("market create north.before north.closed north.plain south.plain south.since", "")
 	c.expect("market close north.closed", "")
@@ -270,6 +277,7 @@ func TestTheTimeThatReopenAllWaitsForTheClusterCountsAgainstIt(t *testing.T) {
 		t.Skip("it waits for 3 s")
 	}
 	c := newTabletop(t)
+	c.keepMarks()
 	c.mu.Lock() // No node answers.
 	defer c.mu.Unlock()
 	c.expect("market reopen --all --timeout 20s", "", "error: reopened 0 markets", "did not answer within 3s")

@@ -133,6 +133,9 @@ func addAllFlag(cmd *cobra.Command, f *requestFlags, status client.MarketStatus)
 		if err != nil {
 			return fmt.Errorf("%s %s, but did not finish (%w): it is safe to run again", sweep.done, words.Count(p.Changed, "market"), err)
 		}
+		if p.Unordered && status == client.Suspended {
+			fmt.Fprintln(cmd.ErrOrStderr(), "warning: until every node is upgraded, a reopen --all that is still running can undo this: stop any, and then run this again")
+		}
 		if f.json {
 			return printAsJSON(w, map[string]int{sweep.done: p.Changed, "renewed": p.Renewed, "skipped": p.Skipped})
 		}

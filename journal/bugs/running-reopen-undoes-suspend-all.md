@@ -14,11 +14,21 @@ A first fix had the reopen take a sample of the markets, and look for newer susp
 
 ## Fix
 
-The sample is gone. Both commands leave a mark in the ledger: a rejected change to a market that does not exist, whose position puts them in order. `client/marks.go` has the three rules and their proof.
-The reopen marks, lists, and then looks for a later mark of a stop. The stop marks and sweeps, and does both again unless its mark is still the newest 3.5 s after it began.
+The sample is gone. The commands leave marks in the ledger: rejected changes to a market that cannot exist, whose positions put them in order. `client/marks.go` has the rules.
+The reopen marks its beginning, lists, looks for a later mark of a stop, reopens, and marks its end. The stop sweeps at once, and looks at the marks after 3.5 s. If every reopen has ended, it suspends what is open. If not, it leaves its mark and sweeps again.
+
+At first the marks were on markets with ordinary names, and the stop left its own before it began. That had four faults:
+
+- Feeds and exports showed records of markets that nobody had made, and anybody could create those.
+- The first suspensions waited for up to a second.
+- A failover during that second had every market suspended twice, though no reopen was running.
+- On full disks whose [ration](trading-spends-the-reserve.md) was spent, the stop could not exit 0.
+
+Now the names are reserved, as the registry's is, and a stop writes no mark unless a reopen may be running. Full disks always take that one.
 
 One limit on time is needed, since a reopen that stalls before its first call cannot be told from one that began later. So it gives up unless it has a mark within 3 s, and the stop outwaits that.
 Each command times itself, and no two clocks are compared. The command no longer waits for the cluster before those 3 s begin. They still cannot count a pause before the program first reads its clock, or one that stops both of the machine's clocks.
+A reopen that left no mark is [an open bug](a-reopen-without-marks.md).
 
 | Not built | Why |
 | --- | --- |
@@ -29,12 +39,13 @@ Each command times itself, and no two clocks are compared. The command no longer
 ## Test
 
 `test/sdk/reopen_test.go`. `TestNoReopenOutlastsALaterSuspendAllHoweverTheyInterleave` plays 150 seeds of stalled links, stopped shards and late answers.
-`TestTheTimeThatReopenAllWaitsForTheClusterCountsAgainstIt` is for the command.
+`TestTheTimeThatReopenAllWaitsForTheClusterCountsAgainstIt` is for the command. `test/sdk/marks_test.go` has full disks, slow marks and an older cluster.
+`TestTheFeedShowsNoMarks` and `TestTheMarkedMarketsTakeOnlyMarksAndOnlyOnceEveryNodeCan` are in `internal/server/gateway`.
 
 ## Cost
 
-- `suspend --all` exits after 3.5 s at the soonest. Its first suspensions wait for its marks: one commit, or a second if a shard that takes them is stopped. After that second, or an overlap, it sweeps twice.
-- `reopen --all` fails if neither of two shards answers in its first 3 s, where it had 10 s to hear from any. It lists once, and not twice.
-- Two rejected records for each run, which the feed shows. On full disks they come out of [the ration](trading-spends-the-reserve.md). If a flood has spent that, the stop suspends every market, but does not exit 0.
+- `suspend --all` exits after 3.5 s at the soonest, and lists the markets twice. After a reopen that failed, was killed or overlapped another, the next stop renews every suspension as well.
+- `reopen --all` fails if neither of two shards answers in its first 3 s, where it had 10 s to hear from any. It lists once, and not twice, and takes about four more round trips.
+- Four hidden records for each reopen. Any token that may trade can write marks, and so fail a reopen or double a stop's work.
 - A stop made by an older SDK, or by a client that leaves no marks, does not stop a reopen.
-- Nodes are unchanged, and so are the protocol and the formats.
+- The reserved names are part of protocol 8. The formats are unchanged.

@@ -12,7 +12,7 @@ Every change of status was let into the reserve, so that an operator could stop 
 
 ## Fix
 
-While the disks are full, an owner has a ration (`shard/space.go`). A change that stops a market is always taken. Each market's suspension may be renewed twice, so that `suspend --all` still ends.
+While the disks are full, an owner has a ration (`shard/space.go`). A change that stops a market is always taken. Each market's suspension may be renewed twice, so that `suspend --all` still ends. So is [its mark](running-reopen-undoes-suspend-all.md) taken, unless the newest is one already.
 All other changes, reopens among them, share 1,024 for each shard. Beyond that they are `resource_exhausted`, as bets are. The ration starts afresh when bets are taken again.
 The reserve [grows with the markets](many-markets-spend-the-reserve.md), so that it has room for all that.
 

@@ -76,7 +76,7 @@ func TestABackupTakenUnderLoadIsRestoredIntoANewCluster(t *testing.T) {
 	restored.awaitReady("north", "south", "witness")
 	restored.fault("kill", "north")
 	restored.acceptEverywhere("south-1")
-	restored.auditFeed("north.all-markets", "south.all-markets")
+	restored.auditFeed()
 }
 
 // initCluster runs homeward init, and makes the result one that the rig can launch.
@@ -94,15 +94,12 @@ func initCluster(t *testing.T, nodes int) *cluster {
 	return c
 }
 
-// auditFeed is audit for a cluster whose nodes do not each keep every shard. Each marked market must have just the mark of one reopen --all.
-func (c *cluster) auditFeed(marked ...string) {
+// auditFeed is audit for a cluster whose nodes do not each keep every shard.
+func (c *cluster) auditFeed() {
 	c.t.Helper()
 	f, from := newFed(), len(c.shownSoFar())
 	await(c.t, "the feed", func() error { return c.readFeed("south-1", f) })
-	must(c.t, expect(len(f.positions) == len(markets)+len(marked), "the feed has the markets %v", f.positions))
-	for _, market := range marked {
-		must(c.t, expect(f.positions[market] == 1, "the feed has the markets %v", f.positions))
-	}
+	must(c.t, expect(len(f.positions) == len(markets), "the feed has the markets %v", f.positions))
 	records := c.shownSoFar()[from:]
 	for _, market := range markets {
 		ledger := slices.DeleteFunc(slices.Clone(records), func(r *pb.Record) bool { return r.Market != market })

@@ -34,6 +34,7 @@ func TestTradersSuspendEverythingInTheirOwnNames(t *testing.T) {
 
 	exported := c.operate("export --format csv", ",desk,\n", ",risk,true\n")
 	must(t, expect(!strings.Contains(exported, desk) && !strings.Contains(exported, risk), "the export holds a secret"))
+	must(t, expect(!strings.Contains(exported, "marks"), "the export holds the commands' marks"))
 }
 
 // North is cut off from the other sites, though not from its clients. South owns every shard.

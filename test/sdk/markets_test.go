@@ -11,9 +11,11 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -34,8 +36,15 @@ type shardLedger struct {
 
 // withMarkets runs a test on a cluster with a number of open markets in each home.
 func withMarkets(t *testing.T, perHome int, test func(*testing.T, *exchange, *client.Client)) {
+	withMarketsAt(t, protocol.Newest, perHome, test)
+}
+
+func withMarketsAt(t *testing.T, inForce protocol.Version, perHome int, test func(*testing.T, *exchange, *client.Client)) {
 	synctest.Test(t, func(t *testing.T) {
 		x := &exchange{fakeCluster: newFakeCluster(t), ledgers: map[topology.ShardID]*shardLedger{}}
+		for _, n := range x.nodes {
+			must(t, n.Amend(t.Context(), registry.Change{Kind: registry.ProtocolRaised, Protocol: inForce}))
+		}
 		for _, id := range topology.Shards(shards) {
 			l := new(shardLedger)
 			l.Ledger, _ = ledger.Load(ledger.NewMemIndex(), &l.log)
@@ -67,6 +76,9 @@ func (x *exchange) answer(r *ledger.Request) *shard.Answer {
 		query.Run()
 		view, err := l.ConcludeQuery(query)
 		must(x.t, err)
+		if view.Position == 0 {
+			return &shard.Answer{Code: shard.NotFound}
+		}
 		return &shard.Answer{Reading: &shard.Reading{View: view}}
 	}
 	record, _, found, err := ledgertest.Find(l.Ledger, r.Key)

@@ -83,6 +83,8 @@ func (r room) enoughHaveRoom(full func(topology.NodeID) bool) bool {
 type ration struct {
 	renewals map[string]int // By market: suspensions of one that was suspended already.
 	others   int
+	// stopMarked is set while the shard's newest mark is known to be a stop. suspend --all then needs no other.
+	stopMarked bool
 }
 
 const (
@@ -93,11 +95,12 @@ const (
 )
 
 // take reports whether a change of status may be decided. One that stops a market always may:
-// a market has only two of those, and one more for each reopen.
+// a market has only two of those, and one more for each reopen. So may a mark that stops a reopen --all.
 func (r *ration) take(req *ledger.Request, draft *ledger.Draft) bool {
 	from, accepted := draft.Preview(req)
 	switch {
 	case accepted && req.Status > from:
+	case req.UsesMarks() && req.Status == ledger.Suspended && !r.stopMarked:
 	case accepted && req.Status == ledger.Suspended && r.renewals[req.Market] < maxRenewals:
 		if r.renewals == nil {
 			r.renewals = map[string]int{}

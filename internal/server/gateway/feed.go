@@ -10,7 +10,6 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
 )
 
@@ -60,7 +59,7 @@ type recordPage struct {
 }
 
 func (p *recordPage) add(r *ledger.Record) {
-	if r.Market == registry.Market {
+	if ledger.IsInternal(r.Market) {
 		return
 	}
 	if len(p.records) == len(p.messages) {

@@ -60,7 +60,7 @@ type fakeBackend struct {
 func (b *fakeBackend) Submit(calls []shard.Call) {
 	for i := range calls {
 		c := &calls[i]
-		if err := c.Request.Validate(); err != nil && (c.Request.Op != ledger.Get || c.Request.ValidateFromNode() != nil) {
+		if err := c.Request.Validate(); err != nil && (c.Request.Op != ledger.Get && !c.Request.UsesMarks() || c.Request.ValidateFromNode() != nil) {
 			b.t.Errorf("the backend got an invalid request: %v", err)
 		}
 		if c.Doubted {

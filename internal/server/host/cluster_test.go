@@ -154,7 +154,11 @@ func (as answerBook) Answer(tag uint64, a *shard.Answer) { as[tag] = *a }
 func (n *diskNode) ask(reqs ...ledger.Request) answerBook {
 	answers, calls := answerBook{}, make([]shard.Call, len(reqs))
 	for i, req := range reqs {
-		n.c.must(req.Validate())
+		if req.UsesMarks() {
+			n.c.must(req.ValidateFromNode())
+		} else {
+			n.c.must(req.Validate())
+		}
 		calls[i] = shard.Call{Request: req, Ticket: shard.Ticket{Caller: answers, Tag: uint64(i)}}
 	}
 	n.Submit(calls)

@@ -1,0 +1,38 @@
+package gateway
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+)
+
+func TestTheMarkedMarketsTakeOnlyMarksAndOnlyOnceEveryNodeCan(t *testing.T) {
+	h := start(t, accept)
+	expect := func(status int, method, body string) {
+		t.Helper()
+		if r := h.post(method, body); r.StatusCode != status {
+			t.Errorf("%s got %s", method, r.body)
+		}
+	}
+	const mark = `{"market": "south.$marks", "requestId": "s", "status": "MARKET_STATUS_SUSPENDED"}`
+	expect(http.StatusBadRequest, "MarketService/SetMarketStatus", mark)
+	expect(http.StatusBadRequest, "MarketService/ReadMarket", `{"market": "south.$marks"}`)
+	must(t, h.Amend(t.Context(), registry.Change{Kind: registry.ProtocolRaised, Protocol: protocol.Marks}))
+	expect(http.StatusOK, "MarketService/SetMarketStatus", mark)
+	expect(http.StatusBadRequest, "MarketService/CreateMarkets", `{"markets": [{"id": "south.$marks", "selections": 2}]}`)
+	expect(http.StatusBadRequest, "BetService/ResolveBet", `{"market": "south.$marks", "account": "eve", "requestId": "r"}`)
+	expect(http.StatusBadRequest, "MarketService/ReadMarket", `{"market": "north.$notes"}`)
+}
+
+func TestTheFeedShowsNoMarks(t *testing.T) {
+	var page recordPage
+	for _, market := range []string{"north.$marks", "south.$marks"} {
+		page.add(&ledger.Record{Key: ledger.Key{Market: market, RequestID: "s"}})
+	}
+	if len(page.records) > 0 {
+		t.Errorf("it has %v", page.records)
+	}
+}

@@ -1,0 +1,141 @@
+package sdk
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
+)
+
+// They are out of reach for 5 s, as in a slow failover.
+func TestSlowMarksNeitherDelayAStopNorHaveItSweepTwice(t *testing.T) {
+	withMarkets(t, 10, func(t *testing.T, x *exchange, c *client.Client) {
+		for _, sweep := range []func(context.Context, func(client.Progress)) (client.Progress, error){c.SuspendAll, c.ReopenAll} {
+			_, err := sweep(t.Context(), nil)
+			must(t, err)
+		}
+		began := time.Now()
+		x.refuse(func(_ topology.ShardID, r *ledger.Request) bool {
+			return r.UsesMarks() && time.Since(began) < 5*time.Second
+		})
+		var stopped time.Duration
+		p, err := c.SuspendAll(t.Context(), func(p client.Progress) {
+			if stopped == 0 && p.Changed == len(x.ids) {
+				stopped = time.Since(began)
+			}
+		})
+		if err != nil || p.Renewed > 0 || stopped > 3*commit {
+			t.Errorf("it suspended everything after %v, and returned %+v and the error %v", stopped, p, err)
+		}
+	})
+}
+
+// abandonReopen leaves a ReopenAll that has begun, and will never say that it has ended.
+func abandonReopen(t *testing.T, c *client.Client) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	if _, err := c.ReopenAll(ctx, func(client.Progress) { cancel() }); err == nil {
+		t.Fatal("the reopen finished")
+	}
+}
+
+// As an owner does once its ration is spent, these refuse every mark but one stop.
+func TestSuspendAllSucceedsOnFullDisks(t *testing.T) {
+	for _, abandoned := range []bool{false, true} {
+		withMarkets(t, 10, func(t *testing.T, x *exchange, c *client.Client) {
+			if abandoned {
+				abandonReopen(t, c)
+			}
+			stops := map[string]string{}
+			x.refuse(func(_ topology.ShardID, r *ledger.Request) bool {
+				if !r.UsesMarks() || r.Op == ledger.Read {
+					return false
+				}
+				if r.Status == ledger.Suspended && stops[r.Market] == "" {
+					stops[r.Market] = r.RequestID
+				}
+				return stops[r.Market] != r.RequestID
+			})
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			for range 2 {
+				_, err := c.SuspendAll(ctx, nil)
+				must(t, err)
+			}
+		})
+	}
+}
+
+func TestAnAbandonedReopenCostsOnlyTheNextStopASecondSweep(t *testing.T) {
+	withMarkets(t, 10, func(t *testing.T, x *exchange, c *client.Client) {
+		abandonReopen(t, c)
+		for _, renewed := range []int{len(x.ids), 0} {
+			_, err := c.ReopenAll(t.Context(), nil) // Its end must not pass for the other's.
+			must(t, err)
+			if p, err := c.SuspendAll(t.Context(), nil); err != nil || p.Renewed != renewed {
+				t.Errorf("got %+v and the error %v, want %d renewed", p, err, renewed)
+			}
+		}
+	})
+}
+
+// The reopen is slow to start, and then does all its work while the stop waits.
+func TestAStopSuspendsWhatAnEarlierReopenOpenedAndLeft(t *testing.T) {
+	withMarkets(t, 10, func(t *testing.T, x *exchange, c *client.Client) {
+		if opened, _ := x.stopDuringASlowReopen(c, time.Second); opened != len(x.ids) || len(x.open()) > 0 {
+			t.Errorf("the reopen opened %d markets, and %v are still open", opened, x.open())
+		}
+	})
+}
+
+func (x *exchange) stopDuringASlowReopen(c *client.Client, stall time.Duration) (opened int, stop client.Progress) {
+	var reopening sync.WaitGroup
+	awake := time.Now().Add(stall)
+	slow := x.connectThrough(func() { time.Sleep(time.Until(awake)) })
+	reopening.Go(func() {
+		p, _ := slow.ReopenAll(x.t.Context(), nil)
+		opened = p.Changed
+	})
+	time.Sleep(time.Millisecond)
+	stop, err := c.SuspendAll(x.t.Context(), nil)
+	reopening.Wait()
+	must(x.t, err)
+	return opened, stop
+}
+
+func TestBothSweepsWorkBeforeAnUpgradeAndSayThatTheyAreUnordered(t *testing.T) {
+	withMarketsAt(t, protocol.Marks-1, 10, func(t *testing.T, x *exchange, c *client.Client) {
+		x.refuse(func(_ topology.ShardID, r *ledger.Request) bool {
+			if r.UsesMarks() {
+				t.Errorf("an older node was sent %+v", r)
+			}
+			return false
+		})
+		for _, sweep := range []func(context.Context, func(client.Progress)) (client.Progress, error){c.SuspendAll, c.ReopenAll} {
+			if p, err := sweep(t.Context(), nil); err != nil || p.Changed != len(x.ids) || !p.Unordered {
+				t.Errorf("got %+v and the error %v", p, err)
+			}
+		}
+	})
+}
+
+func TestAReopenThatLeftNoMarkEndsNoLaterSuspension(t *testing.T) {
+	if knownissue.StillFails(t, "a-reopen-without-marks", `ended \d+ later suspensions`) {
+		return
+	}
+	withMarketsAt(t, protocol.Marks-1, 10, func(t *testing.T, x *exchange, c *client.Client) {
+		opened := x.reopenAcross(c, func() {
+			_, err := c.SuspendAll(t.Context(), nil)
+			must(t, err)
+		})
+		if opened > 0 {
+			t.Errorf("the older reopen ended %d later suspensions", opened)
+		}
+	})
+}
