@@ -38,7 +38,7 @@ A reopen that left no mark is [an open bug](a-reopen-without-marks.md).
 
 ## Test
 
-`test/sdk/reopen_test.go`. `TestNoReopenOutlastsALaterSuspendAllHoweverTheyInterleave` plays 150 seeds of stalled links, stopped shards and late answers.
+`test/sdk/reopen_test.go`. `TestNoReopenOutlastsALaterSuspendAllHoweverTheyInterleave` plays 190 seeds of stalled links, stopped shards and late answers.
 `TestTheTimeThatReopenAllWaitsForTheClusterCountsAgainstIt` is for the command. `test/sdk/marks_test.go` has full disks, slow marks and an older cluster.
 `TestTheFeedShowsNoMarks` and `TestTheMarkedMarketsTakeOnlyMarksAndOnlyOnceEveryNodeCan` are in `internal/server/gateway`.
 

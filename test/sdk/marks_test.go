@@ -85,28 +85,32 @@ func TestAnAbandonedReopenCostsOnlyTheNextStopASecondSweep(t *testing.T) {
 	})
 }
 
-// The reopen is slow to start, and then does all its work while the stop waits.
-func TestAStopSuspendsWhatAnEarlierReopenOpenedAndLeft(t *testing.T) {
+func TestOneReopensEndHidesNoOtherThatBeganMeanwhile(t *testing.T) {
 	withMarkets(t, 10, func(t *testing.T, x *exchange, c *client.Client) {
-		if opened, _ := x.stopDuringASlowReopen(c, time.Second); opened != len(x.ids) || len(x.open()) > 0 {
-			t.Errorf("the reopen opened %d markets, and %v are still open", opened, x.open())
+		another := sync.OnceFunc(func() { abandonReopen(t, c) })
+		_, err := c.ReopenAll(t.Context(), func(client.Progress) { another() })
+		must(t, err)
+		if p, err := c.SuspendAll(t.Context(), nil); err != nil || p.Renewed != len(x.ids) {
+			t.Errorf("got %+v and the error %v, want a second sweep", p, err)
 		}
 	})
 }
 
-func (x *exchange) stopDuringASlowReopen(c *client.Client, stall time.Duration) (opened int, stop client.Progress) {
-	var reopening sync.WaitGroup
-	awake := time.Now().Add(stall)
-	slow := x.connectThrough(func() { time.Sleep(time.Until(awake)) })
-	reopening.Go(func() {
-		p, _ := slow.ReopenAll(x.t.Context(), nil)
-		opened = p.Changed
+// The reopen is slow to start, and then does all its work while the stop waits.
+func TestAStopSuspendsWhatAnEarlierReopenOpenedAndLeft(t *testing.T) {
+	withMarkets(t, 10, func(t *testing.T, x *exchange, c *client.Client) {
+		var reopening sync.WaitGroup
+		var reopened client.Progress
+		awake := time.Now().Add(time.Second)
+		slow := x.connectThrough(func() { time.Sleep(time.Until(awake)) })
+		reopening.Go(func() { reopened, _ = slow.ReopenAll(t.Context(), nil) })
+		time.Sleep(time.Millisecond)
+		_, err := c.SuspendAll(t.Context(), nil)
+		reopening.Wait()
+		if must(t, err); reopened.Changed != len(x.ids) || len(x.open()) > 0 {
+			t.Errorf("the reopen opened %d markets, and %v are still open", reopened.Changed, x.open())
+		}
 	})
-	time.Sleep(time.Millisecond)
-	stop, err := c.SuspendAll(x.t.Context(), nil)
-	reopening.Wait()
-	must(x.t, err)
-	return opened, stop
 }
 
 func TestBothSweepsWorkBeforeAnUpgradeAndSayThatTheyAreUnordered(t *testing.T) {

@@ -235,7 +235,8 @@ func (x *exchange) connectThrough(hold func()) *client.Client {
 
 // Each command has a link that stalls. Shards stop, for lists or for changes, and answers come late.
 func TestNoReopenOutlastsALaterSuspendAllHoweverTheyInterleave(t *testing.T) {
-	seeds := uint64(150)
+	const withTwoStops = 150 // From this seed on, another SuspendAll began before the reopens.
+	seeds := uint64(190)
 	if testing.Short() {
 		seeds = 6
 	}
@@ -254,6 +255,11 @@ func TestNoReopenOutlastsALaterSuspendAllHoweverTheyInterleave(t *testing.T) {
 			defer cancel()
 
 			var reopening sync.WaitGroup
+			if seed >= withTwoStops {
+				other := x.connectThrough(d.stalls())
+				reopening.Go(func() { _, _ = other.SuspendAll(ctx, nil) })
+				time.Sleep(d.pause(1))
+			}
 			reopened := make([]client.Progress, 1+seed%2)
 			for i := range reopened {
 				reopener := x.connectThrough(d.stalls())
