@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -42,10 +41,11 @@ them up within a second, and drops no connection.`,
 		if *days == 0 {
 			return errors.New("--days is 0: use 1 or more")
 		}
-		c, err := config.Load(filepath.Join(*dir, bootstrap.ConfigFile))
+		c, unlock, err := edit(cmd.Context(), *dir, func(line string) { cmd.PrintErrln(line) })
 		if err != nil {
 			return err
 		}
+		defer unlock()
 		nodes, err := namedOrAll(c, names)
 		if err != nil {
 			return err
@@ -109,10 +109,11 @@ node before you take the next. A step may be repeated.
 		ValidArgs: slices.Sorted(maps.Keys(rollSteps)),
 		Args:      cobra.MatchAll(wantArgs(1, 1), cobra.OnlyValidArgs),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			c, err := config.Load(filepath.Join(*dir, bootstrap.ConfigFile))
+			c, unlock, err := edit(cmd.Context(), *dir, func(line string) { cmd.PrintErrln(line) })
 			if err != nil {
 				return err
 			}
+			defer unlock()
 			step := rollSteps[args[0]]
 			if err := step.take(*dir, c); err != nil {
 				return err

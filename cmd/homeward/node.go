@@ -60,6 +60,18 @@ func (f *clusterFlags) configuration() (dir string, c *config.Config, err error)
 	return dir, c, err
 }
 
+// edit loads the configuration in dir, and keeps other commands from changing that folder until unlock is called.
+func edit(ctx context.Context, dir string, report func(string)) (c *config.Config, unlock func(), err error) {
+	if unlock, err = bootstrap.Lock(ctx, dir, report); err != nil {
+		return nil, nil, err
+	}
+	if c, err = config.Load(filepath.Join(dir, bootstrap.ConfigFile)); err != nil {
+		unlock()
+		return nil, nil, err
+	}
+	return c, unlock, nil
+}
+
 func newNodeAdd() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "add NAME [--host HOST]",
@@ -83,10 +95,10 @@ nodes need no new file and no restart.`,
 			err = o.Add(ctx, args[0], n.URL, n.PeerAddress)
 		}
 		if errors.Is(err, operate.ErrNameTaken) && *host != "" { // Or a node that is added from this folder would take the loser for the member.
-			err = errors.Join(err, unconfigureNode(f.clusterFlags, n.ID))
+			err = errors.Join(err, unconfigureNode(ctx, o, f.clusterFlags, n.ID))
 		}
 		if dir, _, _ := f.configuration(); err == nil && devdir.Exists(dir) {
-			err = devdir.SetMember(dir, n, true)
+			err = listInDev(ctx, o, dir, n)
 		}
 		return args[0] + " has its share.", err
 	})
@@ -100,10 +112,15 @@ func configureNode(ctx context.Context, o operate.Operator, f *clusterFlags, pla
 	if err != nil {
 		return config.Node{}, err
 	}
-	dir, c, err := f.configuration()
+	dir, _, err := f.configuration()
 	if err != nil {
 		return config.Node{}, err
 	}
+	c, unlock, err := edit(ctx, dir, o.Report)
+	if err != nil {
+		return config.Node{}, err
+	}
+	defer unlock()
 	n, listed := c.Node(id)
 	switch {
 	case listed && host != "" && host != n.Host():
@@ -138,6 +155,15 @@ func configureNode(ctx context.Context, o operate.Operator, f *clusterFlags, pla
 	return n, err
 }
 
+func listInDev(ctx context.Context, o operate.Operator, dir string, n config.Node) error {
+	unlock, err := bootstrap.Lock(ctx, dir, o.Report)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	return devdir.SetMember(dir, n, true)
+}
+
 func newNodeDrain() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "drain NAME",
@@ -168,7 +194,7 @@ func newNodeRemove() *cobra.Command {
 			err = o.Remove(ctx, args[0])
 		}
 		if err == nil || errors.Is(err, operate.ErrNoMember) && listed(f.clusterFlags, id) {
-			err = unconfigureNode(f.clusterFlags, id)
+			err = unconfigureNode(ctx, o, f.clusterFlags, id)
 		}
 		return args[0] + " has been removed. Stop it, and erase its folder once homeward status shows that every shard has every copy.", err
 	})
@@ -182,12 +208,17 @@ func listed(f *clusterFlags, id topology.NodeID) bool {
 }
 
 // unconfigureNode takes a node out of the cluster's files, if they are at hand.
-func unconfigureNode(f *clusterFlags, id topology.NodeID) error {
-	dir, c, missing := f.configuration()
-	switch {
-	case missing != nil:
+func unconfigureNode(ctx context.Context, o operate.Operator, f *clusterFlags, id topology.NodeID) error {
+	dir, _, missing := f.configuration()
+	if missing != nil {
 		return nil
-	case devdir.Exists(dir): // A dev cluster keeps the machine, as a spare.
+	}
+	c, unlock, err := edit(ctx, dir, o.Report)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if devdir.Exists(dir) { // A dev cluster keeps the machine, as a spare.
 		return devdir.SetMember(dir, config.Node{ID: id}, false)
 	}
 	return bootstrap.RemoveNode(dir, c, id)

@@ -116,6 +116,7 @@ These, and all below, are mended.
 - [Two bad bits left a node out of disk](cut-back-needs-a-second-log.md)
 - [One entry with no copy stopped the mending of others](fetched-copy-unused.md)
 - [A second `node add` made two running copies of one node](second-add-moves-a-member.md)
+- [Commands that ran at once overwrote each other's files](adds-at-once-overwrite-the-folder.md)
 - [An add moved replicas between other nodes, once a founder had gone](add-moves-other-replicas.md)
 - [`region empty` said that a region could be stopped when it could not](region-empty-says-may-be-stopped.md)
 - [A restart stopped a node for good](restart-onto-a-bad-address.md)

@@ -153,3 +153,48 @@ func TestARegionThatMissedANewWitnessIsRecovered(t *testing.T) {
 	})
 	f.mustTakeBets("after the recovery", patience)
 }
+
+// Four nodes are added, a fifth's add is undone and a roll is begun, all at once and from one folder.
+func TestCommandsThatChangeOneFolderAtOnceAreAllKept(t *testing.T) {
+	f := foundFleet(t, 1, 1)
+	c, err := config.Load(filepath.Join(f.dir, bootstrap.ConfigFile))
+	must(t, err)
+	undone, err := bootstrap.Plan{}.Node(c, topology.Node(topology.South, 9), f.host("south-9"))
+	must(t, err)
+	must(t, bootstrap.AddNode(f.dir, c, undone))
+
+	newcomers := []string{"north-2", "north-3", "south-2", "witness-2"}
+	commands := map[string]string{"node remove south-9": "has been removed", "certificate roll add": "is now trusted"}
+	for _, name := range newcomers {
+		commands["node add "+name+" --host "+f.host(name)+f.ports] = "homeward serve"
+	}
+	outputs := map[string]string{}
+	for line := range commands {
+		output, err := os.Create(filepath.Join(t.TempDir(), "output"))
+		must(t, err)
+		defer output.Close()
+		cmd := exec.Command(harness.Binary(t), on(f.dir, line)...)
+		cmd.Stdout, cmd.Stderr = output, output
+		must(t, cmd.Start())
+		f.running[line] = cmd
+		outputs[line] = output.Name()
+	}
+	read := func(path string) string {
+		text, err := os.ReadFile(path)
+		must(t, err)
+		return string(text)
+	}
+	for line, phrase := range commands {
+		await(t, line, func() error { return mentions(read(outputs[line]), phrase) })
+	}
+
+	for _, file := range []string{bootstrap.ConfigFile, bootstrap.ClientFile} {
+		text := read(filepath.Join(f.dir, file))
+		must(t, mentions(text, newcomers...))
+		must(t, expect(!strings.Contains(text, "south-9"), "%s still lists south-9", file))
+	}
+	for _, name := range newcomers {
+		trusted := read(filepath.Join(f.dir, name, "credentials", "ca.crt"))
+		must(t, expect(trusted == read(filepath.Join(f.dir, "ca.crt")), "%s does not trust the new authority", name))
+	}
+}

@@ -88,7 +88,7 @@ func Supervise(ctx context.Context, o Options, events Events) error {
 	if err := s.awaitReady(ctx, summary, events); err != nil || ctx.Err() != nil {
 		return err
 	}
-	if err := s.publish(summary.Config); err != nil {
+	if err := s.publish(ctx, summary.Config); err != nil {
 		return err
 	}
 	if summary.Cluster, err = s.access(summary.Config); err != nil {
@@ -207,7 +207,12 @@ func (s *supervisor) countReady(probe *http.Client, c *config.Config) (ready int
 }
 
 // publish writes cluster.json.
-func (s *supervisor) publish(c *config.Config) error {
+func (s *supervisor) publish(ctx context.Context, c *config.Config) error {
+	unlock, err := bootstrap.Lock(ctx, s.opts.Dir, func(string) {}) // A node may be being added.
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	cluster, err := s.access(c)
 	if err != nil {
 		return err

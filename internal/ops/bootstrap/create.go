@@ -4,7 +4,7 @@
 // This happens once. A node never formats a disk of a new cluster for itself,
 // because it could not tell its first start from the loss of everything that
 // it had promised. The configuration is written last, so a folder that has one
-// is complete.
+// is complete. Whatever changes the folder after that holds its Lock.
 package bootstrap
 
 import (

@@ -40,7 +40,7 @@ func ClusterFile(dir string) string {
 }
 
 // SetMember tells the clients of the cluster in dir, in this run and in later ones,
-// whether a node is a member. Its machine runs either way.
+// whether a node is a member. Its machine runs either way. The caller holds bootstrap.Lock.
 func SetMember(dir string, n config.Node, member bool) error {
 	for _, name := range []string{StoredFile, ReadyFile} {
 		if !has(dir, name) {

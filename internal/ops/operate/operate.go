@@ -6,6 +6,7 @@
 package operate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,12 +25,16 @@ const (
 	callTimeout = 15 * time.Second
 	// stoppablePatience outlasts an election.
 	stoppablePatience = 3 * time.Second
+	// defaultStandstill leaves time to install a node by hand.
+	defaultStandstill = 15 * time.Minute
 )
 
 // Operator changes one cluster.
 type Operator struct {
 	survey.Surveyor
 	Report func(progress string)
+
+	standstill time.Duration // Zero asks for the default.
 }
 
 type service = homewardv1connect.NodeServiceClient
@@ -84,20 +89,49 @@ func withoutCode(err error) error {
 	return err
 }
 
-// await reports what is still to happen, until nothing is. It has no time limit:
-// a long history takes long to copy, and the report says what it is waiting for.
+// await reports what is still to happen, until nothing is. A long history takes long to copy, so
+// it has no limit while anything moves. It does give up at a standstill: a node that has exited, or
+// was never started, looks like one that is about to answer, and a script would wait for it for ever.
 func (o Operator) await(ctx context.Context, pending func(*survey.Survey) string) (*survey.Survey, error) {
 	var reported string
 	var reportedAt time.Time
 	const forever = 1<<63 - 1
-	return o.Await(ctx, forever, func(s *survey.Survey) bool {
-		line := pending(s)
+	limit := cmp.Or(o.standstill, defaultStandstill)
+	var line string
+	var work uint64
+	var movedAt time.Time
+	s, err := o.Await(ctx, forever, func(s *survey.Survey) bool {
+		before := line
+		line = pending(s)
+		if done := workDone(s); line != before || done != work {
+			work = done
+			movedAt = time.Now()
+		} else if time.Since(movedAt) > limit {
+			return true
+		}
 		if line != "" && line != reported && time.Since(reportedAt) >= reportEvery {
 			reported, reportedAt = line, time.Now()
 			o.Report(line)
 		}
 		return line == ""
 	})
+	if err == nil && line != "" {
+		err = fmt.Errorf("nothing has moved for %v: %s. See homeward status, and the log of any node that does not answer; then run this again", limit, line)
+	}
+	return s, err
+}
+
+// workDone changes for as long as any node catches up or verifies its disk, however slowly.
+func workDone(s *survey.Survey) (sum uint64) {
+	for _, n := range s.Nodes {
+		if n.CatchingUp != nil {
+			sum += n.CatchingUp.Have
+		}
+		if n.Verifying != nil {
+			sum += uint64(n.Verifying.Bytes)
+		}
+	}
+	return sum
 }
 
 // pendingUntilAll returns a line of progress, or the empty string once every shard

@@ -102,3 +102,34 @@ func TestADrainThatWaitsForADeadNeighbourSaysWhatEndsThat(t *testing.T) {
 		t.Errorf("it says: %s", line)
 	}
 }
+
+func TestAnAddDoesNotWaitForEverForANodeThatHasExited(t *testing.T) {
+	north := &fakeNode{status: &pb.GetStatusResponse{Node: "north-1", Nodes: []*pb.Node{{Name: "north-1"}}}}
+	o := Operator{Surveyor: survey.Surveyor{Cluster: client.Cluster{Nodes: []client.Node{north.serve(t)}}, Timeout: time.Minute}}
+	o.Report = func(string) {}
+	o.standstill = time.Millisecond
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	err := o.Add(ctx, "north-2", "http://127.0.0.1:1", "127.0.0.1:2")
+	if err == nil || !strings.Contains(err.Error(), "nothing has moved for 1ms: waiting for north-2 to start") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAChangeThatMovesOutlastsTheLimitOnAStandstill(t *testing.T) {
+	north := &fakeNode{status: &pb.GetStatusResponse{Node: "north-1", Nodes: []*pb.Node{{Name: "north-1"}}}}
+	o := Operator{Surveyor: survey.Surveyor{Cluster: client.Cluster{Nodes: []client.Node{north.serve(t)}}, Timeout: time.Minute}}
+	o.Report = func(string) {}
+	o.standstill = time.Millisecond
+	var surveys uint64
+	_, err := o.await(t.Context(), func(s *survey.Survey) string {
+		s.Nodes[0].CatchingUp = &survey.CatchUp{Have: surveys, Want: 1000}
+		if surveys++; surveys == 3 {
+			return ""
+		}
+		return "north-1 has caught up 0%"
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
