@@ -18,11 +18,12 @@ Stamps were compared across eras, where they prove nothing. And a copy did not s
 - A node that meets a rival reads the log, and takes what that has. It never writes again a copy that is a rival of the log.
 - Only a peer whose stamp is of the node's own era renews its lease. Nodes whose eras differ send each other their copies.
 - A recovery merges into the log what the remaining nodes' copies have revoked, removed, added or raised. A node holds no lease until its own copy has all that.
+  Adds are written first. At first a removal could end the rivalry, and so the merge, before the node that replaced the removed one was added.
 
 This retires the notes with which peers answered a rival, and the rule that a copy was dropped only while the owner's epoch was below it.
 
 ## Test
-Those in `rival_test.go`, in `internal/lab/sim`. `TestARecoveryKeepsWhatEitherOfTwoRivalRegistriesTookAway` has the merge.
+Those in `rival_test.go`, in `internal/lab/sim`. `TestARecoveryKeepsWhatEitherOfTwoRivalRegistriesTookAway` has the merge, and `TestAMergeKeepsEachNodesPlaceInTheOrder` its order.
 
 ## Cost
 The copy has one more field, of up to 10 KB, which an older release drops. A token that only the rival had created must be created again, and a drain repeated.

@@ -58,3 +58,23 @@ func TestAnAddMovesNothingElseAfterAFounderHasGone(t *testing.T) {
 		}
 	}
 }
+
+// Only the removal of north-1 shows the copies to be rivals, and its replacement must not be left out.
+func TestAMergeKeepsEachNodesPlaceInTheOrder(t *testing.T) {
+	north3 := topology.Node(topology.North, 3)
+	founders := []topology.NodeID{north1, north2}
+	then := func(r *Registry, kind Kind, id topology.NodeID) *Registry {
+		return amend(t, r, r, r.InOrder(Change{Kind: kind, Node: Node{ID: id}}, founders))
+	}
+	common := Founding("c", founders)
+	common.Protocol = protocol.OrderedNodes
+	common = then(common, NodeDrained, north1)
+	rival := then(then(common, NodeRemoved, north1), NodeAdded, north3)
+	r := common.After(Entry{Stamp: Stamp{topology.Era(5).Start() + 1, common.Position + 1}, Changes: []Change{{Kind: Noted}}})
+	for c, more := r.NextToMerge(rival); more; c, more = r.NextToMerge(rival) {
+		r = amend(t, r, r, c)
+	}
+	if r.Node(north1).Left != 1 || r.Node(north3).Joined != 2 {
+		t.Errorf("it has %+v", r.Nodes)
+	}
+}

@@ -113,17 +113,19 @@ func (r *Registry) missedRemoval(other *Registry) bool {
 // NextToMerge returns the next change to write so that r, which was read from the log, has what must be kept of a rival
 // copy. That is what the rival took away, and the nodes that it added, which may be voters. It reports false once there is none.
 //
-// Revocations come last, since they may be all that shows the two to be rivals.
+// Adds come first, since a removal or a revocation may be all that shows the two to be rivals.
 func (r *Registry) NextToMerge(rival *Registry) (Change, bool) {
 	if !Rivals(r, rival) {
 		return Change{}, false
 	}
 	for _, n := range rival.Nodes {
-		switch {
-		case n.State == Removed && r.Node(n.ID).State != Removed:
-			return Change{Kind: NodeRemoved, Node: Node{ID: n.ID, Order: r.Node(n.ID).Order}}, true
-		case n.State != Removed && !r.Knows(n.ID):
+		if n.State != Removed && !r.Knows(n.ID) {
 			return Change{Kind: NodeAdded, Node: Node{ID: n.ID, URL: n.URL, PeerAddress: n.PeerAddress, Order: n.Order}}, true
+		}
+	}
+	for _, n := range rival.Nodes {
+		if n.State == Removed && r.Node(n.ID).State != Removed {
+			return Change{Kind: NodeRemoved, Node: Node{ID: n.ID, Order: r.Node(n.ID).Order}}, true
 		}
 	}
 	if rival.InForce() > r.InForce() {
