@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
@@ -26,6 +28,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/registry/registrytest"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/server/gateway"
 )
@@ -180,13 +183,27 @@ func (n tabletopNode) Recover(p lease.Permission) error {
 func (c *tabletop) run(line, input string) string {
 	var out strings.Builder
 	root := newRoot()
-	root.SetArgs(append(strings.Fields(line), "--url", c.url, "--token", "secret"))
+	where := []string{"--url", c.url}
+	if strings.HasPrefix(line, "recover") {
+		where = []string{"--cluster", c.clusterFile()}
+	}
+	root.SetArgs(slices.Concat(strings.Fields(line), where, []string{"--token", "secret"}))
 	root.SetIn(strings.NewReader(input))
 	root.SetOut(&out)
 	if err := root.ExecuteContext(c.t.Context()); err != nil {
 		fmt.Fprintln(&out, "error:", err)
 	}
 	return out.String()
+}
+
+func (c *tabletop) clusterFile() string {
+	var cluster client.Cluster
+	for _, m := range c.members {
+		cluster.Nodes = append(cluster.Nodes, client.Node{Name: m.ID.String(), URL: m.URL})
+	}
+	path := filepath.Join(c.t.TempDir(), "cluster.json")
+	c.check(bootstrap.SaveSecret(path, cluster))
+	return path
 }
 
 var runsOfSpaces = regexp.MustCompile(" +")

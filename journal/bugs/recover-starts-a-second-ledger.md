@@ -16,6 +16,7 @@ If a node has lost its data and there is no file, every shard is at risk. The co
 
 At first the file too was looked at only if a node had lost its data. But the node that knew of the replacement may as well be stopped as erased. So a silent node in the file
 that no member has heard of now puts every shard at risk in any recovery. A status lists the removed nodes, so that a file which still has one of those raises no alarm.
+For the same reason, `--url` alone is refused whenever a node is named, and not only beside one that has lost its data.
 
 ## Test
 
@@ -23,5 +24,5 @@ that no member has heard of now puts every shard at risk in any recovery. A stat
 
 ## Cost
 
-That recovery needs a `cluster.json`, or `--accept-loss`. A node whose add never finished must be taken out of the file first. `GetStatus` has a new field.
-A file that is as old as the former voters [still cannot show it](an-old-file-recovers-former-voters.md), nor can `--url` if no node has lost its data.
+Every recovery needs a `cluster.json`, or `--accept-loss`. A node whose add never finished must be taken out of the file first. `GetStatus` has a new field.
+A file that is as old as the former voters [still cannot show it](an-old-file-recovers-former-voters.md).

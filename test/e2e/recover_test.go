@@ -43,16 +43,19 @@ func TestReplacedNodesDoNotStartASecondLedger(t *testing.T) {
 	}
 	// The nodes cannot tell that they are not the cluster, but the operator's file can.
 	c.mustRefuse("recover --without south-1 --yes", "lists north-2 and south-2", "replaced long ago")
-	cluster := c.rig.Cluster()
-	if out, err := harness.Homeward(t, "recover", "--without", "south-1", "--yes", "--url", c.node("south-1").URL, "--token", cluster.Token); err == nil {
-		t.Fatalf("without that file, recover started a second ledger:\n%s", out)
-	} else {
+	mustRefuseByURL := func(node string) {
+		out, err := harness.Homeward(t, "recover", "--without", "south-1", "--yes", "--url", c.node(node).URL, "--token", c.rig.Cluster().Token)
+		if err == nil {
+			t.Fatalf("without that file, recover started a second ledger:\n%s", out)
+		}
 		must(t, mentions(out, "--url cannot show"))
 	}
+	mustRefuseByURL("south-1")
 
 	// The node that knew better may as well be stopped as erased.
 	c.fault("kill", "south-1")
 	c.mustRefuse("recover --without south-1 --yes", "lists north-2 and south-2", "replaced long ago")
+	mustRefuseByURL("north-1")
 
 	c.fault("start", "south-1", "north-2", "south-2")
 	c.mustEqual(c.place("north-2", bet).Record, original)
