@@ -36,9 +36,16 @@ func RecoveryBetween(earlier, later Epoch) bool {
 // firstLossyEra is the lowest that a restore, or a recovery that accepts loss, can draw. Other recoveries reach it too, but it takes nine or more.
 const firstLossyEra = Eras / 512
 
+// ClockEras is the end of those for which Era.FromClock is true. They span the years 2003 to 2102.
+const ClockEras Era = 1 << 22
+
+// FromClock reports whether an earlier release may have taken the era from the wall clock's milliseconds. It did
+// so for every recovery and restore, so any of them may have lost entries. None is ever drawn.
+func (e Era) FromClock() bool { return ClockEras/4 <= e && e < ClockEras }
+
 // LossBetween is RecoveryBetween for a restore, or a recovery that accepts loss. Any other keeps every committed entry.
 func LossBetween(earlier, later Epoch) bool {
-	return RecoveryBetween(earlier, later) && later.Era() >= firstLossyEra
+	return RecoveryBetween(earlier, later) && (later.Era() >= firstLossyEra || later.Era().FromClock())
 }
 
 // VersionFloor returns the number that a market's version must pass when it changes in this epoch. Records that were

@@ -44,6 +44,22 @@ func TestVersionsLeapAfterARecoveryOnlyIfItAcceptsLoss(t *testing.T) {
 	}
 }
 
+// That release took a recovery's epoch from the wall clock's milliseconds, whether or not it accepted loss.
+func TestANodeThatAnEarlierReleaseGaveUpSetsItsLogAside(t *testing.T) {
+	const recovered topology.Epoch = 1_790_000_000_000
+	for boot := range uint64(1000) {
+		// It may have been through another recovery since, or have heard the node stand.
+		for _, era := range []topology.Era{recovered.Era(), drawEra(recovered.Era(), boot, false), drawEra(recovered.Era().NextPlain(), boot, false)} {
+			if !topology.LossBetween(1, era.Start()+1) {
+				t.Fatalf("it would stop for an owner in era %d", era)
+			}
+		}
+		if era := drawEra(0, boot, false); topology.LossBetween(1, era.Start()+1) {
+			t.Fatalf("era %d, which lost nothing, passes for one of that release's", era)
+		}
+	}
+}
+
 func TestErasDoNotRunOut(t *testing.T) {
 	var era topology.Era
 	for boot := range uint64(2000) {
