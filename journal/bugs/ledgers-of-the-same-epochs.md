@@ -16,23 +16,28 @@ But one that accepts no loss keeps every committed entry, so it explains none.
 
 Every boot is suspect, so a second ledger begins with an election by everyone or a recovery. The grant of such an election now holds a random number, and is called a landmark.
 A replica saves its log's first landmark and its newest 15. An owner sends its own with every append and trim point, until the replica has acknowledged the log up to the last.
-The replica compares them first, and stops if they differ in what it has committed. A witness takes the owner's word for those that it skipped.
+The replica compares them first, and stops if they differ in what it has committed. A witness takes the owner's word for [those that it skips](a-witness-misjudges-landmarks.md).
+Copies for a damaged entry come with their log's landmarks, and are ignored if those differ up to that entry.
 
 A node now sets its log aside only for an owner whose era is high enough for a restore, or a recovery that accepts loss. For any other it writes `homeward.hold`.
+An earlier release took the era of every recovery from the wall clock, so those eras count too. None of them is drawn now, and the next after one is a high one.
 
 What is still not seen:
 
 - Ledgers that parted before protocol 9, until the owner has a landmark, and one of either log lies in the part that is compared. A log that has none gets one as soon as 8 is in force.
 - A parting that lies before both ledgers' newest 15 landmarks, and after their first.
 - A witness with no landmark of the time, as when it is new, skips to any owner's trim point.
-- If a recovery that accepts loss lies between the ledgers, or nine others do, the node sets its log aside, where it is kept.
+- If the owner's log has been through a restore, a recovery that accepts loss, an earlier release's recovery or nine others, any later era passes for a loss. The node sets its log aside, where it is kept.
+- The feed carries no landmarks. A reader that is moved to a second ledger goes on from its position there.
 
 ## Test
 
-`TestAReplicaTakesNothingFromAnotherLedgerOfTheSameEpochs`, `TestAReplicaStopsRatherThanMixTwoHistories`, `TestAnOwnerLeavesALandmarkOnceTheProtocolAllowsIt`.
+`TestAReplicaTakesNothingFromAnotherLedgerOfTheSameEpochs`, `TestAReplicaStopsRatherThanMixTwoHistories`, `TestAnOwnerLeavesALandmarkOnceTheProtocolAllowsIt`,
+`TestAHoleIsNotFilledFromAnotherLedger`, `TestANodeThatAnEarlierReleaseGaveUpSetsItsLogAside`.
 
 ## Cost
 
 Under protocol 9: 8 bytes in such a grant, a new kind of entry and two of message, and about 10 bytes for each landmark in a replica's state and in the first appends of an epoch.
 A node stops, and waits for an operator, if it has records that a plain recovery gave up because a disk was old unnoticed. So does one that an earlier release gave up
-with `--accept-loss`, since that release's eras are low.
+with `--accept-loss`, in the one case of 1,024 in which the clock gave an era that is now kept for logs without a recovery.
+If an earlier release has recovered or restored a cluster, market versions leap at its next recovery of any kind.

@@ -60,8 +60,9 @@ type Hole struct {
 }
 
 type copies struct {
-	shard   topology.ShardID
-	entries []shard.Entry
+	shard     topology.ShardID
+	entries   []shard.Entry
+	landmarks *shard.Landmarks // Of the log that they come from.
 }
 
 const (
@@ -79,7 +80,7 @@ const (
 //
 // It asks for copies until it has them, and a peer answers from its disk, whatever its
 // role. Neither keeps any state about the exchange, and neither needs to trust the other's
-// log: a copy is used only if its index and epoch are those of the hole.
+// log: a copy is used only if its index and epoch are those of the hole, and the two logs have the same landmarks up to there.
 type diskWatch struct {
 	disk  Disk
 	jobs  *jobs
@@ -135,7 +136,7 @@ func (n *Node) getByWithoutCopies() {
 		}
 		r := n.replicas[slot]
 		if entries := r.Remembered(h.First, h.Last); len(entries) > 0 {
-			n.disk.fill(copies{h.Shard, entries})
+			n.disk.fill(copies{shard: h.Shard, entries: entries})
 		}
 		r.Books().CheckpointPast(h.Last)
 	}
@@ -260,18 +261,32 @@ func (d *diskWatch) reclaim(now lease.Instant) {
 }
 
 // receive takes a frame's requests for copies, and its copies.
-func (d *diskWatch) receive(f *Frame) {
+func (d *diskWatch) receive(f *Frame, replicaOf func(topology.ShardID) *shard.Shard) {
 	for _, h := range f.holes {
-		var entries []shard.Entry
-		d.copyJob(func() { entries, _ = d.disk.Entries(h.Shard, h.First, h.Last, maxCopyBytes) }, func() {
-			if len(entries) > 0 {
-				d.out.Outbox.addCopies(f.From.Node, copies{h.Shard, entries})
+		c := copies{shard: h.Shard}
+		if s := replicaOf(h.Shard); s != nil {
+			c.landmarks = s.Landmarks()
+		}
+		d.copyJob(func() { c.entries, _ = d.disk.Entries(h.Shard, h.First, h.Last, maxCopyBytes) }, func() {
+			if len(c.entries) > 0 {
+				d.out.Outbox.addCopies(f.From.Node, c)
 			}
 		})
 	}
 	for _, c := range f.copies {
+		if s := replicaOf(c.shard); s != nil {
+			c.entries = s.OwnCopies(c.entries, c.landmarks)
+		}
 		d.fill(c)
 	}
+}
+
+// replicaOf returns nil if the cluster has no such shard.
+func (n *Node) replicaOf(id topology.ShardID) *shard.Shard {
+	if slot, ok := n.cfg.slot(id); ok {
+		return n.replicas[slot].Shard
+	}
+	return nil
 }
 
 func (d *diskWatch) fill(c copies) {

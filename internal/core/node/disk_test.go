@@ -27,7 +27,7 @@ func TestCopyJobsAreBoundedAndGiveTheirPlacesBack(t *testing.T) {
 	disk := new(copyingDisk)
 	d := newDiskWatch(disk, new(newJobs(&out, 0)), &out)
 	for round := range 3 {
-		d.receive(&Frame{From: Sender{Node: s1}, holes: make([]Hole, maxCopyJobs/2), copies: make([]copies, maxCopyJobs)})
+		d.receive(&Frame{From: Sender{Node: s1}, holes: make([]Hole, maxCopyJobs/2), copies: make([]copies, maxCopyJobs)}, func(topology.ShardID) *shard.Shard { return nil })
 		disk.filled = 0
 		finishJobs(&out)
 		sent := 0

@@ -91,15 +91,13 @@ func (f *following) accept(owner *peer, m *Renewal) {
 	f.open, f.serving = m.Open, m.Serving
 	f.renewedAt = f.now.Awake
 	f.learn(owner, m.Cursors)
-	f.onTrimPoint(owner, m.Trim)
-	f.learnLandmarks(m.Landmarks)
+	f.onTrimPoint(owner, m.Trim, m.Landmarks)
 }
 
 // onAppend takes entries of the present epoch, unless the disk has no room for them.
 func (f *following) onAppend(owner *peer, m *Append) (taken bool) {
 	f.mustRecognise(m.Landmarks, m.Prev)
-	f.onTrimPoint(owner, m.Trim)
-	f.learnLandmarks(m.Landmarks)
+	f.onTrimPoint(owner, m.Trim, m.Landmarks)
 	if f.saver.exhausted {
 		return false // To the owner this is a lost message, and it will ask again.
 	}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
@@ -66,6 +67,23 @@ func (ls Landmarks) upTo(index uint64) Landmarks {
 	return ls
 }
 
+// skipTo is for a witness, which takes the owner's word for the entries that it skips. From never passes
+// the new base, which is all that a restart assumes of a state that has no landmarks.
+func (ls Landmarks) skipTo(index uint64, owners *Landmarks) Landmarks {
+	if owners == nil || owners.Through < index {
+		return Landmarks{Known: ls.Known, From: index}
+	}
+	joined := owners.upTo(index)
+	joined.From = min(joined.From, index)
+	if joined.From <= ls.Through {
+		joined.From = min(joined.From, ls.From)
+	}
+	joined.Known = slices.Concat(ls.Known, joined.Known)
+	slices.SortFunc(joined.Known, func(a, b Landmark) int { return cmp.Compare(a.Index, b.Index) })
+	joined.Known = slices.Compact(joined.Known)
+	return joined.bounded()
+}
+
 // newest returns the index of the last, or zero.
 func (ls Landmarks) newest() uint64 {
 	if len(ls.Known) == 0 {
@@ -105,12 +123,16 @@ func (t *tenure) leaveLandmark() {
 	}
 }
 
-// landmarksFor returns what must go with any entry or trim point for a replica, or nil once it has compared them all.
-func (f *followers) landmarksFor(p *progress) *Landmarks {
-	if p.compared >= f.log.landmarks.newest() {
-		return nil
+// landmarksFor returns what must go with any entry or trim point for a replica. Once that has compared them all,
+// only a witness that may skip needs to hear that there are no more. Or it could not deny another ledger's.
+func (f *followers) landmarksFor(p *progress, trim *TrimPoint) *Landmarks {
+	switch own := f.log.landmarks; {
+	case p.compared < own.newest():
+		return new(own.upTo(f.log.last))
+	case trim != nil && trim.Index > p.match && len(own.Known) > 0:
+		return &Landmarks{From: max(own.From, own.newest()), Through: trim.Index}
 	}
-	return new(f.log.landmarks.upTo(f.log.last))
+	return nil
 }
 
 // noteCompared follows onAck, for one that the replica really sent. A vote shows no comparison.
@@ -143,19 +165,24 @@ func (f *following) mustRecognise(owners *Landmarks, prev Point) {
 	}
 }
 
-// learnLandmarks has a witness take the owner's word for the entries that it has skipped.
-func (f *following) learnLandmarks(owners *Landmarks) {
-	if owners == nil || !f.cfg.atWitness() || owners.Through < f.raft.committed {
-		return
+// Landmarks returns those of the replica's log, or nil if it has none, as under an older protocol.
+func (s *Shard) Landmarks() *Landmarks {
+	if len(s.log.landmarks.Known) == 0 {
+		return nil
 	}
-	own := f.log.landmarks
-	uncommitted := own.Known[len(own.upTo(f.raft.committed).Known):]
-	learnt := owners.upTo(f.raft.committed)
-	learnt.Known = slices.Concat(learnt.Known, uncommitted)
-	f.log.setLandmarks(learnt)
+	return new(s.log.landmarks.upTo(s.log.last))
 }
 
-func appendLandmarks(b []byte, ls *Landmarks) []byte {
+// OwnCopies leaves out the copies of entries that another log, with these landmarks, made after it parted from this one.
+// The earlier ones are good, and a node that a recovery gave up may have the last.
+func (s *Shard) OwnCopies(copies []Entry, theirs *Landmarks) []Entry {
+	return slices.DeleteFunc(copies, func(e Entry) bool {
+		return theirs != nil && s.log.landmarks.upTo(min(e.Index, s.log.last)).differ(theirs.upTo(min(e.Index, theirs.Through)))
+	})
+}
+
+// AppendLandmarks encodes nil as nothing.
+func AppendLandmarks(b []byte, ls *Landmarks) []byte {
 	if ls == nil {
 		return b
 	}
@@ -166,7 +193,8 @@ func appendLandmarks(b []byte, ls *Landmarks) []byte {
 	return b
 }
 
-func readLandmarks(r *wire.Reader) *Landmarks {
+// ReadLandmarks decodes what AppendLandmarks wrote.
+func ReadLandmarks(r *wire.Reader) *Landmarks {
 	if protocol.Newest < protocol.Landmarks {
 		r.Fail()
 	}

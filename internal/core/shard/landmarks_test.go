@@ -3,6 +3,8 @@ package shard
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -33,23 +35,25 @@ func newFounderRig(t *testing.T, boot topology.Boot, bets int) *replicaRig {
 	return r
 }
 
+// pass delivers what one replica has sent another.
+func pass(from, to *replicaRig, boot topology.Boot) {
+	from.sync()
+	sends := from.effects.Sends
+	from.effects.Sends = nil
+	for _, m := range sends {
+		if m.To == to.cfg.Self {
+			r := wire.NewReader(AppendMessage(nil, &m))
+			m = ReadMessage(&r)
+			m.From, m.Boot = from.cfg.Self, boot
+			to.node(m.From).HeardAt = to.now.Awake
+			to.Receive(to.now, m)
+		}
+	}
+}
+
 // meet has an owner find that a replica has restarted, and send it the log. It returns the error with which that stops.
 func meet(owner, follower *replicaRig) (stopped error) {
 	defer func() { stopped, _ = recover().(error) }()
-	pass := func(from, to *replicaRig, boot topology.Boot) {
-		from.sync()
-		sends := from.effects.Sends
-		from.effects.Sends = nil
-		for _, m := range sends {
-			if m.To == to.cfg.Self {
-				r := wire.NewReader(AppendMessage(nil, &m))
-				m = ReadMessage(&r)
-				m.From, m.Boot = from.cfg.Self, boot
-				to.node(m.From).HeardAt = to.now.Awake
-				to.Receive(to.now, m)
-			}
-		}
-	}
 	owner.Receive(owner.now, Message{From: follower.cfg.Self, Boot: 2, Epoch: 1, Body: &Report{Trust: lease.Vouched}})
 	owner.effects.Sends = nil
 	owner.place("last")
@@ -136,4 +140,124 @@ func TestAnOwnerLeavesALandmarkOnceTheProtocolAllowsIt(t *testing.T) {
 	r.run(3 * RenewEvery)
 	r.acks(r.others()...)
 	r.want("afterwards", r.state().landmarks, &Landmarks{[]Landmark{{before + 1, r.cfg.Boot}}, 0, before + 1})
+}
+
+// landmarkAt is an entry of epoch 1.
+func landmarkAt(index uint64) Entry {
+	return Entry{Point{index, 1}, wire.Word([]byte{entryLandmark}, index)}
+}
+
+// takes has a replica take an append from north-1, and returns the error with which that stops it.
+func (r *replicaRig) takes(epoch topology.Epoch, m *Append) (stopped error) {
+	defer func() { stopped, _ = recover().(error) }()
+	r.hearIn(epoch, north, m)
+	r.sync()
+	return nil
+}
+
+func (r *replicaRig) trimAt(index uint64, epoch topology.Epoch) *TrimPoint {
+	return &TrimPoint{Point: Point{index, epoch}, Members: r.group.members}
+}
+
+// Another seat led for a while, and had skipped the landmark.
+func TestASeatForgetsNoLandmarkForAnOwnerThatKnowsLess(t *testing.T) {
+	r := newFollowerRig(t, witness)
+	end, whole := Point{6, 1}, Landmarks{Known: []Landmark{{6, 6}}, Through: 10}
+	r.takes(1, &Append{Prev: Point{5, 1}, Entries: []Entry{landmarkAt(6)}, Cursors: Cursors{Committed: 6}})
+	r.takes(2, &Append{Prev: Point{8, 1}, Landmarks: &Landmarks{Known: []Landmark{{10, 9}}, From: 8, Through: 10}})
+	r.reboot()
+	r.want("from the next owner", r.takes(3, &Append{Prev: end, Landmarks: &whole}), nil)
+}
+
+// Elections by everyone failed over and over, and the next owner has only the first few of their grants.
+func TestASeatThatDroppedUncommittedLandmarksDoesNotDenyThem(t *testing.T) {
+	r := newFollowerRig(t, witness)
+	var entries []Entry
+	for i := range uint64(2 * maxLandmarks) {
+		entries = append(entries, landmarkAt(6+i))
+	}
+	r.takes(1, &Append{Prev: Point{5, 1}, Entries: entries})
+	owners := &Landmarks{Known: []Landmark{{6, 6}, {7, 7}, {8, 8}}, Through: 10}
+	r.want("the first append", r.takes(2, &Append{Prev: Point{8, 1}, Entries: emptyEntries(2, 9, 9), Landmarks: owners}), nil)
+	r.want("the second", r.takes(2, &Append{Prev: Point{9, 2}, Entries: emptyEntries(2, 10, 10), Landmarks: owners}), nil)
+}
+
+// The recovery kept a deposed owner's entries, so the first trim point after it is of the old era.
+func TestAWitnessKeepsNoLandmarkThatARecoveryMayHaveGivenUp(t *testing.T) {
+	r := newFollowerRig(t, witness)
+	lossy := drawEra(0, 1, true).Start() + 1
+	r.takes(1, &Append{Prev: Point{5, 1}, Entries: []Entry{landmarkAt(6)}, Cursors: Cursors{Committed: 6}})
+	trim := r.trimAt(8, 1)
+	r.want("from a seat that leads", r.takes(lossy, &Append{Prev: trim.Point, Trim: trim, Entries: emptyEntries(lossy, 9, 10), Cursors: Cursors{Committed: 10}}), nil)
+	r.want("from the next owner", r.takes(lossy+1, &Append{Prev: Point{10, lossy}, Landmarks: &Landmarks{Known: []Landmark{{3, 9}}, Through: 12}}), nil)
+}
+
+// A healthy witness skips every entry. The ledgers share their first landmark, and only the false one has another.
+func TestAWitnessThatHasSkippedStillKnowsItsLedger(t *testing.T) {
+	owner, seat := newFounderRig(t, 7, 3), newReplicaRig(t, witness)
+	seat.want("from its own owner", meet(owner, seat), nil)
+	forkAt := owner.log.last + 1
+	for i := range 5 {
+		owner.place(fmt.Sprint("later-", i))
+		owner.acks(north2, south, south2)
+		owner.pass(RenewEvery)
+		owner.reports(nil, north2, south, south2)
+		owner.Tick(owner.now)
+		pass(owner, seat, owner.cfg.Boot)
+		pass(seat, owner, 2)
+	}
+	seat.want("it has skipped to", seat.log.base, owner.log.end())
+	seat.reboot()
+
+	trim := seat.trimAt(100, 2)
+	fork := &Landmarks{Known: append(slices.Clone(owner.log.landmarks.Known), Landmark{forkAt, 8}), Through: 100}
+	if err := seat.takes(2, &Append{Prev: trim.Point, Trim: trim, Landmarks: fork}); !errors.Is(err, ErrTwoLedgers) {
+		t.Errorf("it went on to %v, with error %v", seat.log.base, err)
+	}
+}
+
+// Replicas of one log take entries, lose uncommitted ones, restart, and skip on each other's word.
+func TestReplicasOfOneLedgerNeverSeemToDiffer(t *testing.T) {
+	for seed := range uint64(200) {
+		dice := rand.New(rand.NewPCG(seed, 0))
+		truth, every := Landmarks{Through: 400}, 2+dice.Uint64N(60)
+		for i := uint64(1); i <= truth.Through; i++ {
+			if dice.Uint64N(every) == 0 {
+				truth.Known = append(truth.Known, Landmark{i, topology.Boot(i)})
+			}
+		}
+		var replicas [4]struct {
+			Landmarks
+			base, last uint64
+		}
+		for range 200 {
+			r, owner := &replicas[dice.IntN(4)], replicas[dice.IntN(4)]
+			switch dice.IntN(4) {
+			case 0:
+				for end := min(r.last+dice.Uint64N(20), truth.Through); r.last < end; {
+					if r.last++; !truth.lacks(Landmark{r.last, topology.Boot(r.last)}) {
+						r.Landmarks = r.with(r.last, landmarkAt(r.last).Data)
+					}
+				}
+			case 1:
+				for i := range dice.Uint64N(2 * maxLandmarks) {
+					r.Landmarks = r.with(r.last+1+i, landmarkAt(999).Data)
+				}
+				r.Landmarks = r.upTo(r.last)
+			case 2:
+				if len(r.Known) == 0 {
+					r.From = r.base
+				}
+			case 3:
+				if owner.last > r.last {
+					index := r.last + 1 + dice.Uint64N(owner.last-r.last)
+					r.Landmarks = r.upTo(r.last).skipTo(index, new(owner.upTo(owner.last)))
+					r.base, r.last = index, index
+				}
+			}
+			if own := r.upTo(r.last); own.differ(truth) || len(own.Known) > maxLandmarks {
+				t.Fatalf("seed %d: %v, in a log that has %v", seed, own, truth)
+			}
+		}
+	}
 }

@@ -144,7 +144,7 @@ func (l *replicaLog) restart(base Point) {
 }
 
 // setLandmarks is for a witness, which cannot find them in the entries that it has skipped.
-func (l *replicaLog) setLandmarks(ls Landmarks) { l.landmarks = ls.bounded() }
+func (l *replicaLog) setLandmarks(ls Landmarks) { l.landmarks = ls }
 
 // evict frees the memory of synced entries, preferring those up to done.
 func (l *replicaLog) evict(done, committed uint64) {

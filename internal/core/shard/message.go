@@ -37,7 +37,7 @@ type Renewal struct {
 	Serving bool       // Its grant is released too, so its decisions can be answered.
 	Vouch   Vouch      // Zero unless the receiver is waiting to be vouched for.
 	Trim    *TrimPoint // For the witness only.
-	// Landmarks go with Trim, until the witness has compared them with its own.
+	// Landmarks go with Trim. See followers.landmarksFor.
 	Landmarks *Landmarks
 }
 
@@ -123,7 +123,7 @@ type Append struct {
 	// Bulk marks catch-up or a backlog, which uses a connection of its own so that it does not delay new
 	// bets. The flag is not encoded.
 	Bulk bool
-	// Landmarks go with it until the receiver has compared them with its own.
+	// Landmarks go with it until the receiver has compared them with its own, and with Trim.
 	Landmarks *Landmarks
 }
 

@@ -289,18 +289,19 @@ func (r *replicator) stepSwap(before, next quorum.Members) {
 
 // skipTo empties a witness's log, and carries on after a trim point. To the library that
 // is a snapshot with nothing in it. It returns the answer, as onAppend does.
-func (r *replicator) skipTo(from topology.NodeID, trim *TrimPoint) *Ack {
+func (r *replicator) skipTo(from topology.NodeID, trim *TrimPoint, owners *Landmarks) *Ack {
 	m := r.message(pb.MsgSnap, from, Point{})
 	m.Snapshot = &pb.Snapshot{Metadata: &pb.SnapshotMetadata{
 		Index: new(trim.Index), Term: new(uint64(trim.Epoch)), ConfState: confState(trim.Members),
 	}}
 	invariant.Must(r.node.Step(&m.Message))
-	kept := Landmarks{From: trim.Index}
-	if r.log.point(r.committed).Epoch.Era() == trim.Epoch.Era() { // Or a recovery may have given them up.
-		kept.Known = r.log.landmarks.upTo(r.committed).Known
+	shared := r.log.point(max(r.committed, r.matched))
+	kept := r.log.landmarks.upTo(shared.Index)
+	if topology.LossBetween(shared.Epoch, r.epoch) { // They may have been given up.
+		kept = Landmarks{From: trim.Index}
 	}
 	r.restartAt(trim)
-	r.log.setLandmarks(kept)
+	r.log.setLandmarks(kept.skipTo(trim.Index, owners))
 	return r.settle()
 }
 

@@ -222,7 +222,7 @@ func TestRaftNeedsBothMajoritiesDuringASwap(t *testing.T) {
 func TestRaftTakesAnEmptySnapshotAsASkip(t *testing.T) {
 	r := newRaftRig(t, witness)
 	r.enter(1)
-	ack := r.skipTo(north, &TrimPoint{Point: Point{9, 1}, Members: three})
+	ack := r.skipTo(north, &TrimPoint{Point: Point{9, 1}, Members: three}, nil)
 	r.want("acknowledged", ack.Index, 9)
 	r.onAppend(north, Point{9, 1}, entriesOf(1, 10, 10), 10)
 	r.want("committed", r.committed, 10)

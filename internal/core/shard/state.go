@@ -33,7 +33,7 @@ func (st *state) encode() []byte {
 	b = wire.Uint(wire.Uint(b, st.committed), st.inBoth)
 	b = wire.Uint(st.members.Append(b), st.membersAt)
 	b = wire.Word(appendGrant(b, st.grant), st.vouchedIncarnation)
-	return appendLandmarks(b, st.landmarks)
+	return AppendLandmarks(b, st.landmarks)
 }
 
 func decodeState(b []byte) (state, error) {
@@ -48,7 +48,7 @@ func decodeState(b []byte) (state, error) {
 		grant: readGrant(&r), vouchedIncarnation: topology.Incarnation(r.Word()),
 	}
 	if r.Len() > 0 {
-		st.landmarks = readLandmarks(&r)
+		st.landmarks = ReadLandmarks(&r)
 	}
 	return st, r.Close()
 }

@@ -41,14 +41,14 @@ func (f *followers) trimIndex() uint64 {
 }
 
 // onTrimPoint trims the witness's log, or restarts it at the trim point if it falls short.
-func (f *following) onTrimPoint(owner *peer, trim *TrimPoint) {
+func (f *following) onTrimPoint(owner *peer, trim *TrimPoint, owners *Landmarks) {
 	if trim == nil || !f.cfg.atWitness() {
 		return
 	}
 	f.raft.mustAgree(trim.Point)
 	f.raft.learnGrant(trim.Grant)
 	if trim.Index > f.raft.committed && !f.log.holds(trim.Point) && trim.Members.Has(f.cfg.Self) {
-		f.skipTo(owner, trim)
+		f.skipTo(owner, trim, owners)
 	}
 	f.trimTo(trim.Index)
 }
@@ -71,14 +71,14 @@ func (f *following) trimTo(index uint64) {
 // tellFormerSeat answers Shard.AskToTrim.
 func (f *followers) tellFormerSeat(node topology.NodeID) {
 	if trim := f.trimPoint(); trim != nil && node.Site() == topology.Witness {
-		f.out.send(node, &Append{Prev: trim.Point, Trim: trim, Landmarks: f.landmarksFor(new(progress))})
+		f.out.send(node, &Append{Prev: trim.Point, Trim: trim, Landmarks: f.landmarksFor(new(progress), trim)})
 	}
 }
 
 // skipTo empties the log of a witness that falls short of the trim point, and carries on from there.
-func (f *following) skipTo(owner *peer, trim *TrimPoint) {
+func (f *following) skipTo(owner *peer, trim *TrimPoint, owners *Landmarks) {
 	if !f.trust.vouched() { // A healthy witness skips all the time, which is not worth an event.
 		f.out.event(EventSkipped, "from entry %d to %d", f.log.last, trim.Index)
 	}
-	f.acknowledge(owner, f.raft.skipTo(owner.node, trim))
+	f.acknowledge(owner, f.raft.skipTo(owner.node, trim, owners))
 }
