@@ -31,7 +31,7 @@ It takes the shortest that a member shows it. A reader believes a signer that an
 No letter helps if the absent node has missed more than eight generations, if a signer's certificate has expired or its authority has been dropped, or if the newcomer has lost its disk
 and meets no member. The new `homeward.toml` still does.
 
-A node with an empty disk believes a removed node's old letter, as it believes a removed founder, until a member sends it the registry. Nothing that it has tells that
+A node with an empty disk [believes a removed node's old letter](an-old-letter-is-believed.md), as it believes a removed founder, until a member sends it the registry. Nothing that it has tells that
 letter from a true newcomer's, and to refuse both is this bug. It gives no vote or answer meanwhile that it would not give to that founder.
 
 ## Test

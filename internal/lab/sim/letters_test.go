@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
@@ -31,4 +33,37 @@ func TestANodeWithAnEmptyDiskBelievesItsOwnLetters(t *testing.T) {
 		start south-2
 		run 5s`)
 	s.requireBets("south-2")
+}
+
+// south-2 was removed while it was down, and has its letters still. North hears nobody else.
+func TestANodeWithAnEmptyDiskTurnsARemovedNodeAway(t *testing.T) {
+	if knownissue.StillFails(t, "an-old-letter-is-believed", `north-1 takes south-2 for a member`) {
+		return
+	}
+	s := &story{T: t, lease: config.DefaultLease}
+	s.play(`cluster 1+1+1
+		add south-2
+		run 4s
+		crash south-2
+		drain south-2
+		run 8s
+		remove south-2
+		wipe north-1
+		cut north-1 from south-1,witness
+		start north-1,south-2
+		run 3s`)
+	removed := s.nodes("south-2")[0].id
+	believes := func() bool {
+		return s.nodes("north-1")[0].process.host.Registry().Node(removed).State != registry.Removed
+	}
+	believed := believes()
+	if s.nodes("north-1")[0].process.host.Registry().Current {
+		t.Fatal("it takes that registry to be current")
+	}
+	if s.play("heal all\nrun 3s"); believes() {
+		t.Fatal("the members did not put it right")
+	}
+	if believed {
+		t.Fatal("until it hears a member, north-1 takes south-2 for a member")
+	}
 }

@@ -1,0 +1,24 @@
+# A node with an empty disk believes a removed node's old letter
+
+**Open.** It takes the removed node as a peer, and takes its old registry, until it hears a member. It does not count that registry as current meanwhile.
+
+## How it showed
+
+In the simulator. south-2 was removed while it was down, and was started again. north-1 had lost its disk, and was cut off from the members.
+
+## Cause
+
+A [letter](newcomer-is-turned-away.md) counts if it is later than the reader's registry, and an empty disk has only the founding one.
+
+## Fix
+
+None. Nothing that the node has tells that letter from a true newcomer's, and to refuse both stops shards that have a safe majority.
+It believes a removed founder in the same way. If a removed node's key may be in other hands, [replace the authority](../../docs/security.md).
+
+## Test
+
+`TestANodeWithAnEmptyDiskTurnsARemovedNodeAway`, which is expected to fail.
+
+## Cost
+
+None.
