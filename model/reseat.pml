@@ -4,8 +4,9 @@
  *
  * Each region has a spare node. Disks have gone bad in any way, so nobody knows which
  * nodes are the voters: any choice of them may go on with the old ledger at any time, if
- * most of it is vouched for. That includes nodes which the operator has given up. The
- * candidate may stall for ever between any two steps, as if it had died.
+ * most of it is vouched for, or by a recovery of its own. That includes nodes which the
+ * operator has given up. The candidate may stall for ever between any two steps, as if
+ * it had died. No node restarts, and the operator runs the command only once.
  */
 
 #include "sites.pml"
@@ -35,6 +36,24 @@ inline goOn(voters, holders, vouchee) {
 		check(one_ledger, !reseated);
 		ahead = ahead | holders;
 		vouched = vouched | ONE(vouchee)
+	:: else
+	fi
+}
+
+/* The permission lets any voters recover their own log too, vouched for or not. See election.superseded. */
+#ifdef NO_SUPERSEDING
+#define WOULD_RECOVER CLUSTER
+#else
+#define WOULD_RECOVER (CLUSTER & ~votes)
+#endif
+
+inline recoverAmong(voters, holders) {
+	if
+	:: SEATS(voters) && WITHIN(holders, voters & WOULD_RECOVER & ~ONE(CANDIDATE)) && MAJORITY(holders) ->
+		printf("%d of the voters %d recover\n", holders, voters);
+		check(one_ledger, !reseated);
+		ahead = ahead | holders;
+		vouched = vouched | holders
 	:: else
 	fi
 }
@@ -87,6 +106,7 @@ active proctype cluster() {
 				select (some : 0 .. CLUSTER);
 				if
 				either(goOn(set, some, n))
+				either(recoverAmong(set, some))
 				fi
 			fi
 		fi;

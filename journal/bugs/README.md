@@ -27,6 +27,8 @@ These, and all below, are mended.
 - [Two recoveries shared an epoch](recoveries-share-an-epoch.md)
 - [`recover` gave up shards that it never listed](recover-widens-accept-loss.md)
 - [Old and new voters both recovered one shard](old-and-new-voters-both-recover.md)
+- [The old voters recovered beside those that a reseating had chosen](old-voters-recover-beside-a-reseating.md)
+- [An empty replica turned old after `status` had shown every copy](an-empty-replica-turns-old-unseen.md)
 - [`recover` ignored damage, and the pages had the last sound copy erased](recover-ignores-damage.md)
 - [A snapshot passed for intact, and `recover` then lost bets](copy-of-an-earlier-incarnation.md)
 - [A restore held no lock](restore-holds-no-lock.md)
@@ -137,6 +139,7 @@ These, and all below, are mended.
 - [A stand-in that flapped flooded the log](stand-in-flood.md)
 - [The longest log was on a node that is no voter](the-longest-log-is-no-voters.md)
 - [Most voters of the log that was left had been removed](most-voters-were-removed.md)
+- [Empty voters outran the node that had the log](the-voters-outrun-a-reseating.md)
 - [A local read went to a replica that had left](local-read-from-a-leaver.md)
 
 ## Checks

@@ -18,6 +18,7 @@ elsewhere, that elects an owner among former voters: `members.pml` finds it with
 
 The replicas look the same, but the disks do not. An erased disk has a new incarnation. One that was rolled back has the same, and a lower mark than its peers have seen.
 That proves that it is its site's bad disk, which the rule allows for whatever state it went back to. So a replica that booted as lost counts as old, once a peer has told its node of a rollback.
+`status` must then [count that disk](an-empty-replica-turns-old-unseen.md) until it could have been told.
 
 The peers had kept those marks only in memory, and a power cut took them all. Each node now saves them whenever a shard's members change.
 

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -292,4 +293,38 @@ func TestADrainedNodesOldDiskCountsUntilItHasRetired(t *testing.T) {
 	})
 	c.fault("heal", "south-1")
 	c.awaitEveryCopy()
+}
+
+// North-2 has replaced north-1, which still runs. Both voters in the regions then lose their disks.
+func TestARecoveryGoesOnFromTheLogOfADrainedNode(t *testing.T) {
+	skipIfShort(t)
+	c := startSmall(t, rig.Options{Nodes: 1, Copies: 1, Spares: 1})
+	bet := c.newBet(derby)
+	original := c.place("north-1", bet).Record
+	c.acceptEverywhere("north-1")
+	before := t.TempDir()
+	c.operate("backup "+before, "It holds every record")
+	c.operate("node add north-2")
+	c.operate("node drain north-1")
+	c.learnMembers()
+	c.awaitEveryCopy()
+
+	c.fault("kill", "north-2", "south-1")
+	c.fault("wipe", "north-2", "south-1")
+	c.fault("start", "north-2", "south-1")
+	await(t, "the status to own up", func() error {
+		out, _ := harness.Homeward(t, on(c.options.Dir, "status")...) // It fails while a shard has no owner.
+		return mentions(out, "4 of 4 nodes answer", "0 of 4 shards take bets", "run homeward recover --accept-loss")
+	})
+	left := c.awaitReplica("north-1", derby, "to show what it has kept", func(*pb.Replica) bool { return true })
+	c.mustRefuse("recover --without north-2,south-1 --yes", fmt.Sprintf("the remaining log ends at entry %d;", left.Committed))
+	c.operate("recover --accept-loss --yes", "4 of 4 shards take bets")
+
+	c.mustEqual(c.place("south-1", bet).Record, original)
+	c.acceptEverywhere("north-2")
+	c.operate("node drain north-1") // It waits for the shards to leave again.
+	c.awaitEveryCopy()
+	c.audit("north-2", "south-1")
+	c.operate("backup "+before, "It holds every record")
+	c.operate("backup --verify " + before)
 }

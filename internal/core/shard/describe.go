@@ -146,8 +146,12 @@ func (o *outlook) waitingForVotes() string {
 	return why
 }
 
-// allEmpty reports whether every voter has lost its data, and has nothing left of the log. No recovery goes on from that.
+// allEmpty reports whether every voter has lost its data, and has nothing left of the log. No recovery goes on from that,
+// unless this is a former voter that can reseat the shard.
 func (o *outlook) allEmpty() bool {
+	if o.log.last > 0 && !o.cfg.atWitness() {
+		return false
+	}
 	return o.group.members.Everyone(func(n topology.NodeID) bool {
 		p := o.group.peer(n)
 		if p == o.group.self {

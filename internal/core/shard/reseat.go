@@ -15,7 +15,8 @@ import (
 //  1. It asks every node of the cluster for its vote. Those that do not vote must be too few to be a
 //     majority of any set of voters. See lease.Electorate.SpeakForCluster.
 //  2. Whoever votes counts as having lost its data. So no set of voters, old or new, can elect an owner or
-//     commit an entry again without an operator, even if the candidate dies now.
+//     commit an entry again without an operator, even if the candidate dies now. The permission that has been
+//     given now serves only a log that names the new voters, or another reseating. See election.superseded.
 //  3. The winner appends an entry that names new voters, and takes its whole log as committed.
 //  4. It stands among those voters in the next epoch, which is an ordinary recovery.
 //
@@ -56,6 +57,12 @@ func (o *outlook) outdone() bool {
 	})
 }
 
+// giveUpSeat is step 2, for a vote in the present epoch.
+func (s *Shard) giveUpSeat() {
+	s.trust.startOver()
+	s.election.noteReseating(s.raft.epoch)
+}
+
 // newSeats chooses as many voters in each site as the shard has always had: this replica, and then those with the latest
 // logs, which have the least to fetch. Placement breaks ties, and later moves the shard on by ordinary swaps.
 func (o *outlook) newSeats() quorum.Members {
@@ -86,7 +93,7 @@ func (o *outlook) newSeats() quorum.Members {
 func (s *Shard) standToReseat(seats quorum.Members) {
 	s.adopt(s.outlook.standAfter(max(s.raft.epoch, s.group.newestEpoch()), lease.Reseating) + 1)
 	s.raft.vote(s.cfg.Self, s.log.end())
-	s.trust.startOver()
+	s.giveUpSeat()
 	s.canvass(lease.Reseating, seats)
 }
 

@@ -50,6 +50,8 @@ func (o *operator) survey(members []*machine) *survey.Survey {
 		st := gateway.EncodeStatus(*n.process.host.Status(), false)
 		st.Node = n.id.String()
 		st.NeverStandsIn = o.standInAfter == 0
+		known := n.process.host.Registry()
+		st.Protocol = &pb.Protocol{InForce: uint32(known.InForce())}
 		statuses = append(statuses, st)
 	}
 	// The first gives the list of members.

@@ -202,8 +202,12 @@ func (ref *referee) checkOperatorNeeded(reason string) {
 }
 
 // checkLossNeeded requires that --accept-loss gives up no entry which a remaining voter could
-// have passed on.
+// have passed on, and none that the command said would remain.
 func (ref *referee) checkLossNeeded(heir *replica) {
+	if heir.synced.last() < ref.kept {
+		ref.fail("recover keeps what it says", "%v recovers with its log at %d, and recover said %d", heir, heir.synced.last(), ref.kept)
+	}
+	ref.kept = 0
 	for _, s := range ref.shown {
 		for _, r := range ref.replicas {
 			remains := r.up() && !r.givenUp && ref.members.has(r.id) && r.id.Site().IsRegion()

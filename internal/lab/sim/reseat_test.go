@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/node"
+	"github.com/kestrel-odds/homeward/internal/survey"
 )
 
 // withOnlyALeaverLeft has north-2 replace north-1, which runs on with the whole log. Both voters in the regions then lose their disks.
@@ -58,8 +59,9 @@ func TestALogWhoseVotersWereRemovedIsRecovered(t *testing.T) {
 	s.requireOwner()
 }
 
-// North-2 kept the shard for a while, and has given it back. The empty logs have never heard of it, and could do without its vote.
-func TestEmptyVotersLeaveARecoveryToANodeThatHasTheLog(t *testing.T) {
+// withAGuestsLogLeft has north-2 keep the shard for a while, and give it back. The founders in both regions
+// then lose their disks. Their empty logs have never heard of north-2, and could do without its vote.
+func withAGuestsLogLeft(t *testing.T) *story {
 	s := &story{T: t}
 	s.play(`cluster 1+1+1
 		swap north-1
@@ -71,8 +73,61 @@ func TestEmptyVotersLeaveARecoveryToANodeThatHasTheLog(t *testing.T) {
 		wipe north-1,south-1
 		abandon north-1,south-1,witness
 		start north-1,south-1
+		run 4s`)
+	return s
+}
+
+func (s *story) survey() *survey.Survey { return s.c.operator.survey(s.c.where((*machine).up)) }
+
+// recoverAsAdvised runs the command that homeward status gives.
+func (s *story) recoverAsAdvised() {
+	s.Helper()
+	seen := s.survey()
+	do := seen.Diagnose(false).Do.String()
+	targets, ok := named(advisedRecovery, do)
+	if _, err := seen.PlanRecovery(targets); !ok || err != nil {
+		s.Fatalf("status says %q, and recover says %v", do, err)
+	}
+	s.c.operator.runRecover(seen, targets)
+}
+
+// Without a witness that must first give up its log, the voters could win before north-2 has even been asked.
+func TestEmptyVotersLeaveARecoveryToANodeThatHasTheLog(t *testing.T) {
+	for name, witness := range map[string]string{"runs": "", "is dead": "crash witness", "is empty": "wipe witness \n start witness"} {
+		t.Run("the witness "+name, func(t *testing.T) {
+			s := withAGuestsLogLeft(t)
+			s.play(witness + "\n run 4s")
+			s.recoverAsAdvised()
+			s.requireKept("south-1")
+		})
+	}
+}
+
+func TestRecoverCountsTheLogOfANodeThatNoVoterAsks(t *testing.T) {
+	s := withAGuestsLogLeft(t)
+	plan, err := s.survey().PlanRecovery([]string{"north-1", "south-1"})
+	s.must(err)
+	if risk, has := plan.Risks[0], statusOf(s.nodes("north-2")[0]).Committed; risk.Kept != has {
+		t.Errorf("north-2 has %d entries, and recover says: %v", has, risk)
+	}
+}
+
+// Every founder is named, so any two of them could recover the empty log. The links fail just as north-2 has won their votes.
+func TestTheOldVotersDoNotRecoverBesideTheNew(t *testing.T) {
+	s := withAGuestsLogLeft(t)
+	said := s.play(`wipe witness
+		start witness
+		abandon all
 		run 4s
-		recover without north-1,south-1 accepting loss`)
+		recover without north-1,south-1,witness accepting loss
+		until north-2 members changed
+		cut north-2,witness from north-1,south-1
+		run 6s
+		leaders`)
+	if strings.Count(said, "leads") != 1 {
+		t.Fatal(said)
+	}
+	s.play("mend all")
 	s.requireKept("south-1")
 }
 
@@ -89,6 +144,36 @@ func TestARecoveryWaitsForTheNodeWithTheLogToBePermitted(t *testing.T) {
 	s.requireKept("south-1")
 }
 
+// South-2 voted beside north-1, which was then replaced while it was down. South-2 has left too, and is back on a disk
+// from before it joined. If the witness's disk went back now, north-1 would tell it of its rollback, and the three could elect an owner.
+func TestAnEmptyReplicaMayBeOldUntilItsNodeHasMetTheOwner(t *testing.T) {
+	s := &story{T: t}
+	s.play(`cluster 1+1+1
+		add south-2
+		run 100ms
+		backup south-2
+		drain south-1
+		run 4s
+		crash north-1
+		swap north-1
+		run 4s
+		remove north-1
+		add south-1
+		drain south-2
+		run 5s
+		cut south-2 from all
+		restore south-2
+		start south-2
+		run 4s`)
+	hasEveryCopy := func() bool { return s.c.operator.survey(s.c.members()).Shards[0].Redundant }
+	if hasEveryCopy() {
+		t.Fatal("status lets the next site's disks go bad")
+	}
+	if s.play("mend south-2 \n run 4s"); !hasEveryCopy() {
+		t.Fatal("status still counts a replica that has retired")
+	}
+}
+
 // The candidate has chosen new voters, and dies before anybody has heard of them. When it returns, it alone can go on.
 func TestAReseatingThatIsCutShortCanBeFinished(t *testing.T) {
 	s := withOnlyALeaverLeft(t)
@@ -99,8 +184,8 @@ func TestAReseatingThatIsCutShortCanBeFinished(t *testing.T) {
 		crash north-1
 		stop holding
 		start north-1
-		run 4s
-		recover without north,south,witness accepting loss`)
+		run 4s`)
+	s.recoverAsAdvised()
 	s.requireKept("south-1")
 	s.play("rest")
 }

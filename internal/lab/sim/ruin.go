@@ -164,8 +164,9 @@ func (o *operator) runRecover(seen *survey.Survey, targets []string) {
 		if slices.Contains(request.OnlyIn, name) {
 			permission.OnlyIn = append(permission.OnlyIn, ref.shard)
 		}
-		if slices.ContainsFunc(plan.Risks, func(r survey.Risk) bool { return r.Shard == name }) {
+		if i := slices.IndexFunc(plan.Risks, func(r survey.Risk) bool { return r.Shard == name }); i >= 0 {
 			ref.spared = false
+			ref.kept = min(plan.Risks[i].Kept, ref.furthestCommitted())
 		}
 	}
 	for _, n := range o.installed {
@@ -176,4 +177,14 @@ func (o *operator) runRecover(seen *survey.Survey, targets []string) {
 			o.client.command(n, "recover", func(core *node.Node, done func(error)) { done(core.Recover(permission)) }, func(error) {})
 		}
 	}
+}
+
+// furthestCommitted looks at the full replicas that run. What they hold beyond that, a later epoch may have replaced.
+func (ref *referee) furthestCommitted() (index uint64) {
+	for _, r := range ref.replicas {
+		if r.up() && r.id.Site().IsRegion() {
+			index = max(index, r.core().Status().Committed)
+		}
+	}
+	return index
 }
