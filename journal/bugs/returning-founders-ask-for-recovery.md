@@ -11,9 +11,10 @@ An empty disk knows only the founders, and here all of those had lost their data
 ## Fix
 A replica advises no recovery while its node knows of an owner. That left the moments before the add, in which they hear only each other.
 So it also advises none if every voter has an empty log, since no recovery goes on from that. It says to start or add nodes, or else to restore a backup.
+Nor does it while a peer follows an owner that it does not know, as a returning witness may do first.
 
 ## Test
-`TestFoundersThatReturnEmptyAskForNoRecoveryBesideAnOwner`.
+`TestFoundersThatReturnEmptyAskForNoRecoveryBesideAnOwner` and `TestAnEmptyReplicaAsksForNoRecoveryBesideAPeerThatKnowsBetter`.
 
 ## Cost
 None.

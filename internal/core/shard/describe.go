@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -130,7 +131,7 @@ func (o *outlook) waitingForVotes() string {
 	note("restarted and not yet vouched for", restarted)
 	note("lost their data", amnesiac)
 	switch informed := o.knowsOfLaterVoters(); {
-	case o.group.ownerHeardOf: // No operator is needed. An empty disk, for one, takes the founders for the voters until that owner reaches it.
+	case o.group.ownerHeardOf || o.peerFollowsAStranger(): // No operator is needed. An empty disk, for one, takes the founders for the voters until that owner reaches it.
 	case o.allEmpty(): // Founders that wait to be added again look like this too.
 		why += "; none of them has anything to recover: start any nodes that are down or finish adding these, or else restore a backup"
 	case o.stranded() && (o.election.stuck(o.now.Awake) || o.election.permission.Given()):
@@ -144,6 +145,14 @@ func (o *outlook) waitingForVotes() string {
 			strings.Join(amnesiac, ",")
 	}
 	return why
+}
+
+// peerFollowsAStranger reports whether a peer is promised to an owner that this replica does not count as a member.
+func (o *outlook) peerFollowsAStranger() bool {
+	return slices.ContainsFunc(o.group.peers, func(p *peer) bool {
+		promise := p.standing.Promise
+		return o.group.polled(p) && promise.Holder != 0 && promise.Left(o.now.Mono) > 0 && !o.group.members.Has(promise.Holder)
+	})
 }
 
 // allEmpty reports whether every voter has lost its data, and has nothing left of the log. No recovery goes on from that,

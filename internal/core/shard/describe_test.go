@@ -2,9 +2,11 @@ package shard
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
 )
 
 func TestOnlyAWitnessThatIsThereIsSaidToStandIn(t *testing.T) {
@@ -41,5 +43,25 @@ func TestARegionLagsAsTheMajorityThatWouldTakeOverDoes(t *testing.T) {
 		"three witnesses need only the best: 0": addWitnesses,
 		"unless one of those is silent: 2":      func(r *replicaRig) { addWitnesses(r); r.silent(witness) },
 		"a silent replica would not come: 0":    func(r *replicaRig) { r.silent(south2) },
+	})
+}
+
+func TestAnEmptyReplicaAsksForNoRecoveryBesideAPeerThatKnowsBetter(t *testing.T) {
+	mostAreEmpty := func(t *testing.T) *replicaRig {
+		r := newReplicaRig(t, south)
+		r.trust.startOver()
+		r.reports(only(func(m *said) { m.Trust, m.Memory = lease.Suspect, lease.Lost }, north, north2, south2), r.others()...)
+		return r
+	}
+	asks := func(r *replicaRig) any { return strings.Contains(r.Status().Waiting, "homeward recover") }
+	outcomes(t, mostAreEmpty, asks, map[string]func(*replicaRig){
+		"none does: true": func(*replicaRig) {},
+		"the witness follows another owner: false": func(r *replicaRig) {
+			r.reports(func(_ topology.NodeID, m *said) { m.Holder, m.BoundFor = south3, r.cfg.Lease }, witness)
+		},
+		"one that is not yet in touch has later voters: false": func(r *replicaRig) {
+			r.hear(south3, &Report{End: Point{9, 1}, Settled: Point{9, 1}})
+			r.node(south3).HeardAt = 0
+		},
 	})
 }
