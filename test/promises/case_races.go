@@ -120,8 +120,7 @@ func (c *Case) openMarkets() (open []string) {
 }
 
 // reopenRacesSuspend runs suspend --all while a reopen --all is running, or is frozen at some point of its work.
-// A reopen that had begun to reopen must leave nothing open. A frozen one may also count as the later command, and then opens everything.
-// If both run and the reopen is still listing, docs/trading.md promises nothing, so what it leaves open is only counted.
+// The reopen must leave nothing open. Only one that was frozen before it had reopened any may count as the later command, and then opens everything.
 func reopenRacesSuspend(c *Case) {
 	const batches, batch = 3, 8000
 	for b := range batches {
@@ -137,7 +136,7 @@ func reopenRacesSuspend(c *Case) {
 	for _, market := range traders {
 		c.suspend(market)
 	}
-	all, races, torn := batches*batch+len(c.markets)-len(traders), 0, 0
+	all, races := batches*batch+len(c.markets)-len(traders), 0
 	stop := c.wallet()
 	for round := range c.rounds {
 		c.do("market suspend --all")
@@ -177,11 +176,9 @@ func reopenRacesSuspend(c *Case) {
 		story := fmt.Sprintf("reopen --all began %v before suspend --all (frozen=%v, reopening=%v) and ended with %s; %d of %d markets are open", delay, frozen, begun, says, len(open), all)
 		c.say("%s", story)
 		c.expect("reopen-all-spares-traders", len(common(traders, open)) == 0, "%s", story)
-		if whole := len(open) == 0 || len(open) == all && !begun; ok && (frozen || begun) {
-			c.expect("blanket-outlasts-a-running-reopen", whole, "%s", story)
-		} else if ok {
+		if ok {
 			races++
-			torn += count(!whole)
+			c.expect("blanket-outlasts-a-running-reopen", len(open) == 0 || len(open) == all && frozen && !begun, "%s", story)
 		}
 		c.whole()
 	}
@@ -191,7 +188,7 @@ func reopenRacesSuspend(c *Case) {
 	c.expect("blanket-is-lifted", len(open) == all, "%d of %d markets are open", len(open), all)
 	stop()
 	c.audit(nil)
-	c.verdict.Figures = fmt.Sprintf("partly-reopened=%d/%d ", torn, races)
+	c.verdict.Figures = fmt.Sprintf("races=%d ", races)
 }
 
 // useRevoked keeps sending a bet, a suspension and a new token to each of some nodes, with a token whose revocation has succeeded.
