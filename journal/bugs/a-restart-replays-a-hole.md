@@ -14,7 +14,8 @@ And a node that still had the entry in memory asked only its peers' disks for it
 ## Fix
 
 A node that finds a hole fills it from memory if it can. It also makes a checkpoint at once, unless one covers the hole.
-A run that ends in a hole is kept if that entry is committed, and the run links the newest record that can be read (`storage/index/source.go`).
+A run that ends in a hole is kept if that entry is committed, and the run links the newest record that can be read, and nothing to the sound entries after it (`storage/index/source.go`).
+Without that last check, it passed an index from the other side of a recovery, where the log has only an election's entries.
 
 A restart that mends the index of a full disk used to wait for as long as any node had a hole. Now it goes ahead once a hole has lasted 30 s, unless it would replay that hole.
 It also waits for any other node that is catching up. Before, it asked only whether their logs were verified, which a new disk's is at once, so it could take away a vote that the shards needed.
@@ -24,8 +25,8 @@ It also waits for any other node that is catching up. Before, it asked only whet
 ## Test
 
 `TestARestartDoesNotNeedAnEntryThatHasRottedEverywhere`, `TestAnEntryThatHasRottedEverywhereIsHealedFromMemory`, `TestAHoleHoldsUpOnlyARepairThatWouldReplayIt` and `TestARepairWaitsForANodeThatIsCatchingUp`
-in `internal/server/host`. `TestARunThatEndsInAHoleIsKeptOnlyBesideItsOwnLog`.
+in `internal/server/host`. `TestARunThatEndsInAHoleIsKeptOnlyBesideItsOwnLog` and `TestARunIsDroppedIfItHasRecordsWhereTheLogHasNone`. The ledger's scenarios make early checkpoints at random.
 
 ## Cost
 
-A heartbeat can say that a log has lasting holes, in protocol 9. The check beside a hole is weaker than a fingerprint: it would pass an index from another history, if that parted from the log only after the last record that can be read.
+A heartbeat can say that a log has lasting holes, in protocol 9. The check beside a hole is weaker than a fingerprint: it would pass an index from another history, if that differed from the log only in the hole. It takes a data directory put together by hand, from both sides of a recovery.

@@ -404,6 +404,38 @@ func TestARunThatEndsInAHoleIsKeptOnlyBesideItsOwnLog(t *testing.T) {
 	}
 }
 
+// Two histories part at a recovery, after which one begins with entries that have no records.
+func TestARunIsDroppedIfItHasRecordsWhereTheLogHasNone(t *testing.T) {
+	for _, parted := range []uint64{2, 1000} {
+		r := newReplica(t)
+		r.grow(90)
+		last := r.index.runs[len(r.index.runs)-1].span
+		for i := last.last - min(parted, last.last-last.after); i < last.last; i++ {
+			r.entries[i].Data = nil
+		}
+		r.hole = last.last
+		if r.boot(); r.ledger.Applied() != last.after {
+			t.Errorf("it restored %d entries, and only %d are of this log", r.ledger.Applied(), last.after)
+		}
+	}
+}
+
+func TestARunIsKeptIfItsHoleFollowsEntriesWithNoRecords(t *testing.T) {
+	r := newReplica(t)
+	r.grow(1)
+	for range 3 {
+		entry := shard.Entry{Point: shard.Point{Index: uint64(len(r.entries) + 1), Epoch: 1}}
+		r.entries = append(r.entries, entry)
+		must(t, r.ledger.Apply(entry.Index, 1, nil, nil))
+	}
+	r.hole = r.ledger.Applied()
+	must(t, r.ledger.CheckpointPast(r.hole))
+	r.tasks.Advance(time.Second)
+	if r.boot(); r.ledger.Applied() != r.hole {
+		t.Errorf("it restored %d entries of %d", r.ledger.Applied(), r.hole)
+	}
+}
+
 // A market that was evicted and then created needs its old row, to know its first entry. A
 // rebuild checkpoints elsewhere, and may never see the market saved before it is live.
 func TestARebuiltRunKeepsTheRowOfAMarketThatWasCreatedLate(t *testing.T) {

@@ -2,6 +2,7 @@ package index
 
 import (
 	"errors"
+	"math"
 
 	"github.com/zeebo/xxh3"
 
@@ -50,11 +51,13 @@ func (s source) produced(r *run) (bool, error) {
 // run would be to replay the entry, which may have no copy anywhere.
 //
 // Within one history a committed entry is never replaced, so that needs no fingerprint. To tell one
-// history from another, the run must link the newest record that can be read to the entry that holds it.
+// history from another, the run must link the newest record that can be read to the entry that holds it,
+// and nothing to the sound entries after that one.
 func (s source) matchesNearHole(r *run) (bool, error) {
 	if r.last > s.atBoot.Committed() {
 		return false, nil
 	}
+	empty := map[uint64]bool{}
 	for index := r.last; index > r.after; index-- {
 		if r.last-index == maxLookBack {
 			return false, nil
@@ -67,16 +70,23 @@ func (s source) matchesNearHole(r *run) (bool, error) {
 		}
 		tag, ok, err := ledger.LastTag(r.salt, r.store.Tuning.IgnoredHashBits, entries[0].Epoch, entries[0].Batch())
 		if ok || err != nil {
-			return err == nil && r.hasLink(tag, index), nil
+			return err == nil && r.hasLink(tag, index) && r.avoids(empty), nil
 		}
+		empty[index] = true
 	}
-	return r.after > 0, nil // It has the salt of the run before it, which is of this history.
+	return r.after > 0 && r.avoids(empty), nil // It has the salt of the run before it, which is of this history.
 }
 
 // hasLink is false too if the link is on a damaged page.
 func (r *run) hasLink(tag ledger.Tag, entry uint64) bool {
 	s := seek{run: r, starts: []uint64{uint64(tag)}, visit: func(_ uint64, value []byte) bool { return readLink(value).Entry != entry }}
 	return s.through(r.links()) == nil && s.stopped
+}
+
+// avoids reports whether no link points to any of some entries. It may read every link, and is false if it cannot.
+func (r *run) avoids(entries map[uint64]bool) bool {
+	s := seek{run: r, starts: []uint64{0}, width: math.MaxUint64, visit: func(_ uint64, value []byte) bool { return !entries[readLink(value).Entry] }}
+	return len(entries) == 0 || s.through(r.links()) == nil && !s.stopped
 }
 
 // isHole reports whether a read met an entry that has rotted, and waits for a peer's copy.
