@@ -185,6 +185,36 @@ func TestPowerLossAtEveryStepOfOpenIsNotDamage(t *testing.T) {
 	}
 }
 
+func TestPowerLossAtEveryStepOfAnOrderlyStopIsNotDamage(t *testing.T) {
+	dir, m := formatted(t), newModel(1, true)
+	tasks := new(background.Manual)
+	dir.runner = tasks
+	d := mustOpen(t, dir)
+	for range 40 {
+		d.Write(m.drawGroup(), func(err error) { must(t, err) })
+		tasks.Advance(time.Millisecond)
+	}
+	m.synced()
+	d.Write(m.drawGroup(), func(err error) { must(t, err) }) // This is still queued.
+
+	var remains []directory
+	dir.mem().Intercept(func(op memfs.Op) error {
+		for percent := 0; percent <= 100 && op.Kind.Changes(); percent += 10 {
+			remains = append(remains, crashed(dir, percent))
+		}
+		return nil
+	})
+	d.Rest()
+	must(t, d.Close())
+	for i, dir := range remains {
+		d := mustOpen(t, dir)
+		if _, err := m.check(d); err != nil || d.Found() != Intact {
+			t.Fatalf("crash %d: found %v, %v", i, d.Found(), err)
+		}
+		must(t, d.Close())
+	}
+}
+
 // If only Close wrote it, a log that was cut short after a kill would pass for intact.
 func TestTheMarkFileFollowsTheLogWithinItsInterval(t *testing.T) {
 	dir, tasks := formatted(t), new(background.Manual)
