@@ -126,6 +126,7 @@ These, and all below, are mended.
 - [A restart stopped a node for good](restart-onto-a-bad-address.md)
 - [The feed took direct links only](feed-takes-direct-links-only.md)
 - [One frozen export locked out every other](export-lost-in-copy.md)
+- [A burst of resolves or creations outran a small disk's reserve](a-burst-outruns-the-reserve.md)
 - [A merge of the index filled the disk](merge-spends-the-reserve.md)
 - [One failed open, or one bit in a mended footer, stopped a node](needless-restarts.md)
 - [A node looked well while it could no longer write](failed-roll-kept-quiet.md)

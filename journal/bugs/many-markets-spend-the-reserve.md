@@ -18,4 +18,4 @@ Another program can still take the reserve at a stroke.
 `TestStoppingManyMarketsLeavesTheReserveForSuspensions`, with full regions and with a full witness. `TestAMergeKeepsOutOfTheRoomForStoppingMarkets`.
 
 ## Cost
-With 200,000 markets a disk is full up to 400 MB sooner, and a witness's 200 MB. A disk that is smaller than that takes no bets at all. Protocol 8 has a new item for the witness, whose reserve does not grow until that is in force.
+With 200,000 markets a disk is full up to 400 MB sooner, and a witness's 200 MB. A disk that is smaller than that takes no bets at all. Protocol 9 has a new item for the witness, whose reserve does not grow until that is in force.

@@ -49,6 +49,8 @@ type DiskState struct {
 	Postponed error // Only a restart can mend this, but it can wait for a good moment.
 	// RoomForResolves means that it may take the records of resolves, even if it is Full.
 	RoomForResolves bool
+	// Spare is for all of the node's shards together.
+	Spare shard.Spare
 	// LastingHoles means that the disk would be Verified, but for holes that no peer has filled for a long time.
 	LastingHoles bool
 }
@@ -110,6 +112,7 @@ func (n *Node) watchDisk() {
 	n.reporter.stale = n.reporter.stale || d.state.Full != n.reporter.diskFull
 	for _, r := range n.replicas {
 		r.SetExhausted(d.state.Exhausted)
+		r.SetSpare(d.state.Spare, len(n.replicas))
 	}
 	d.saveMarks(&n.neighbors, n.now.Mono)
 	if !d.heals.dueOnBeat(n.now.Mono, healEvery) {

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
 
@@ -111,5 +112,34 @@ func (r *ration) take(req *ledger.Request, draft *ledger.Draft) bool {
 	default:
 		return false
 	}
+	return true
+}
+
+// Spare is how much a disk can take before anybody has to notice. Both are zero if it cannot say.
+type Spare struct{ Resolves, Markets int64 }
+
+// pace keeps a burst within what the disk can spare, since an owner hears of the room that is left only
+// after fullnessDelay. It goes by the owner's own disk, and is slow only if that is small.
+type pace struct {
+	most  int64 // In each fullnessDelay. Zero is no limit.
+	taken int64
+	since lease.Instant
+}
+
+// share takes half of a shard's part, since a burst may span two periods. It rounds up.
+func (p *pace) share(spare int64, shards int) {
+	parts := 2 * int64(shards)
+	p.most = (spare + parts - 1) / parts
+}
+
+func (p *pace) take(now lease.Instant) bool {
+	if now.Since(p.since) >= fullnessDelay {
+		p.taken = 0
+		p.since = now
+	}
+	if p.most > 0 && p.taken >= p.most {
+		return false
+	}
+	p.taken++
 	return true
 }

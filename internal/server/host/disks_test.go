@@ -3,6 +3,7 @@ package host
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -113,6 +114,48 @@ func TestStoppingManyMarketsLeavesTheReserveForSuspensions(t *testing.T) {
 	}
 }
 
+// The reserve grows only when the node next looks at its disk. Markets must not get in meanwhile with no room to stop them.
+func TestABurstOfCreationsDoesNotOutrunTheReserve(t *testing.T) {
+	const markets = 15_000
+	c := newDiskCluster(t, 1, index.Tuning{CheckpointWork: 1 << 12})
+	c.markets = 2 * markets
+	c.restartEachRegion()
+	north := c.nodes[0]
+	north.accept(creationOf("north.derby"))
+	c.fillTheRegions()
+	for _, n := range c.nodes[:2] {
+		n.fs.SetCapacity(67 << 20) // They are only nearly full.
+	}
+	c.run(5 * time.Second)
+
+	var creations []ledger.Request
+	for i := range markets {
+		creations = append(creations, creationOf(fmt.Sprint("north.m", i)))
+	}
+	var created []string
+	for i, a := range north.ask(creations...) {
+		if a.Code == shard.OK {
+			created = append(created, creations[i].Market)
+		}
+	}
+	if slices.Sort(created); len(created) == 0 {
+		t.Fatal("no market was created")
+	}
+	for pass := range 3 {
+		for batch := range slices.Chunk(created, 500) {
+			var suspensions []ledger.Request
+			for _, market := range batch {
+				suspensions = append(suspensions, suspensionOf(market, fmt.Sprintf("%064d", pass)))
+			}
+			north.ask(suspensions...)
+		}
+	}
+	c.run(5 * time.Second)
+	if a := north.insist(10*time.Second, suspensionOf("north.derby", "goal")); a.Code != shard.OK {
+		t.Errorf("after %d creations, a suspension is undecided: %s", len(created), a.Detail)
+	}
+}
+
 func TestResolvesHaveAPartOfTheReserveAndNoMore(t *testing.T) {
 	c := newDiskCluster(t, 2, index.Tuning{CheckpointWork: 1 << 12})
 	north := c.nodes[0]
@@ -128,6 +171,34 @@ func TestResolvesHaveAPartOfTheReserveAndNoMore(t *testing.T) {
 		}
 	}
 	north.accept(suspensionOf("north.derby", "goal"))
+}
+
+// An owner hears only after a while that resolves have spent their part. A flood must not
+// spend the rest meanwhile. These have the longest ids, and each adds a market to the index.
+func TestAFloodOfResolvesDoesNotOverrunASmallReserve(t *testing.T) {
+	c := newDiskCluster(t, 1, index.Tuning{})
+	north := c.nodes[0]
+	north.accept(creationOf("north.derby"))
+	c.fillTheRegions()
+	answers, sent := answerBook{}, uint64(0)
+	for range 500 * time.Millisecond / clusterTick {
+		calls := make([]shard.Call, 600)
+		for i := range calls {
+			sent++
+			id := fmt.Sprintf("%0*d", ledger.MaxIDLength, sent)
+			key := ledger.Key{Market: fmt.Sprintf("north.%0*d", ledger.MaxNameLength, sent), Account: id, RequestID: id}
+			calls[i] = shard.Call{Request: ledger.Request{Op: ledger.Resolve, Key: key}, Ticket: shard.Ticket{Caller: answers, Tag: sent}}
+		}
+		north.Submit(calls)
+		c.run(clusterTick)
+	}
+	c.run(5 * time.Second)
+	if answers[1].Record.Outcome != ledger.Aborted {
+		t.Errorf("the first resolve got %+v", answers[1])
+	}
+	if a := north.insist(10*time.Second, suspensionOf("north.derby", "goal")); a.Code != shard.OK {
+		t.Errorf("%d bytes are left, and a suspension is undecided: %s", north.Disk.Inspect().FreeBytes, a.Detail)
+	}
 }
 
 // Every bet that is refused is in doubt too, so the keys to resolve have no bound.
@@ -152,16 +223,18 @@ func resolveOf(market string, id any) ledger.Request {
 	return ledger.Request{Op: ledger.Resolve, Key: betOn(market, id).Key}
 }
 
-// resolveUntilRefused resolves new keys, at 25,000 a second or less, and returns how many were aborted.
+// resolveUntilRefused resolves new keys, at 25,000 a second or less, until they are refused
+// for a second. It returns how many were aborted.
 func (n *diskNode) resolveUntilRefused(market string) (resolved int) {
 	const batch, most = 250, 200_000
-	for ; resolved < most; resolved += batch {
+	for abortedAt := n.c.now; resolved < most && n.c.now-abortedAt < time.Second; {
 		var flood []ledger.Request
 		for i := range batch {
 			flood = append(flood, resolveOf(market, fmt.Sprintf("%060d", resolved+i)))
 		}
-		if n.ask(flood...)[batch-1].Record.Outcome != ledger.Aborted {
-			break
+		if n.ask(flood...)[batch-1].Record.Outcome == ledger.Aborted {
+			resolved += batch
+			abortedAt = n.c.now
 		}
 		n.c.run(10 * time.Millisecond)
 	}

@@ -176,6 +176,7 @@ func (s *Storage) describeSpace(free space.Space, state *node.DiskState) {
 	state.FreeBytes, state.SizeBytes, state.ReserveBytes = free.Free, free.Size, free.Reserve()
 	state.Full, state.Exhausted = s.level >= space.Full, s.level == space.Exhausted
 	state.RoomForResolves = free.RoomForResolves()
+	state.Spare = shard.Spare{Resolves: free.SpareResolves(), Markets: free.SpareMarkets()}
 	if s.budget > 0 {
 		state.RoomForResolves = state.RoomForResolves && state.LogBytes < s.budget+s.budget/resolveShare
 		state.BudgetBytes = free.Budget(state.LogBytes, s.budget)

@@ -11,6 +11,9 @@ const maxReserve = 1 << 30
 // closing, each with the longest ids and in an entry of its own, and what they add to the index.
 const marketBytes = 2 << 10
 
+// resolveBytes is the most that one resolve adds to a disk, with a row for its market in the index.
+const resolveBytes = 400
+
 // Space is the room on the file system of a data directory, in bytes. The zero
 // value stands for a file system that cannot say, and is never short of room.
 //
@@ -54,6 +57,12 @@ func (s Space) base() int64 { return min(s.Size/10, maxReserve) }
 // RoomForResolves reports whether the keys in doubt may still be given records. There is
 // no bound on those, so they must stop short of the room that suspensions need.
 func (s Space) RoomForResolves() bool { return s.Free >= s.Reserve()-s.base()/4 }
+
+// SpareResolves is how many may come after the room for them has gone, and do suspensions no harm.
+func (s Space) SpareResolves() int64 { return s.base() / 4 / resolveBytes }
+
+// SpareMarkets is how many more could be created, and still be stopped.
+func (s Space) SpareMarkets() int64 { return (max(0, s.Free-s.Reserve()) + s.base()/4) / marketBytes }
 
 // NearlyFull reports whether it is time to delete what can be done without.
 func (s Space) NearlyFull() bool { return s.Free < 2*s.Reserve() }
