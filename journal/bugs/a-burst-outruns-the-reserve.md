@@ -18,4 +18,4 @@ It knows no more of a peer's disk than whether that is full, so a peer whose dis
 `TestAFloodOfResolvesDoesNotOverrunASmallReserve` and `TestABurstOfCreationsDoesNotOutrunTheReserve`.
 
 ## Cost
-With 16 shards and full disks of 256 MiB, each shard takes 2,600 resolves a second. With disks of 10 GiB or more it takes 100,000, and at least 20,000 creations.
+With 48 shards and full disks of 256 MiB, each shard takes 870 resolves a second. With disks of 10 GiB or more it takes 35,000, and at least 6,800 creations.

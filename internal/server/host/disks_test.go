@@ -173,6 +173,20 @@ func TestResolvesHaveAPartOfTheReserveAndNoMore(t *testing.T) {
 	north.accept(suspensionOf("north.derby", "goal"))
 }
 
+func TestResolvesTakeAWitnessOnlyALittlePastItsBudget(t *testing.T) {
+	const budget = 4 << 20
+	c := newDiskCluster(t, 1, index.Tuning{})
+	north, south, witness := c.nodes[0], c.nodes[1], c.nodes[2]
+	north.accept(creationOf("north.derby"))
+	witness.Disk.budget = budget
+	south.kill()
+	c.run(5 * time.Second)
+	north.resolveUntilRefused("north.derby")
+	if kept := witness.Disk.Inspect().LogBytes; kept < budget+budget/resolveShare || kept > budget+budget/4 {
+		t.Errorf("the witness keeps %d bytes, with a budget of %d", kept, budget)
+	}
+}
+
 // An owner hears only after a while that resolves have spent their part. A flood must not
 // spend the rest meanwhile. These have the longest ids, and each adds a market to the index.
 func TestAFloodOfResolvesDoesNotOverrunASmallReserve(t *testing.T) {
