@@ -18,7 +18,7 @@ func TestABetThatItsRegionDidNotAnswerGivesUpItsSeat(t *testing.T) {
 		if !s.take(false, 0) {
 			t.Fatalf("bet %d found no seat, though no other is in flight", i)
 		}
-		s.leave(&Result{Region: south.String()}, clock, 0)
+		s.leave(&Result{Region: south.String()}, clock, instant(time.Second))
 	}
 }
 

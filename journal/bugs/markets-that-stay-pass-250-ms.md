@@ -16,7 +16,7 @@ The rule is as it was: a majority must agree by readings that were taken after t
 Three runs then had 238, 242 and 241 ms. That is near what the distances allow such a bet: 120 ms and two round trips of 50.
 
 ## Test
-`TestBetsWithADeadlineOnMarketsThatStayDoNotWaitForARegionsDeath` fails without the fix. `TestOnlyANewAnswerToThisBootIsAReadingOfAClock` holds the answers to the rule.
+`TestBetsWithADeadlineOnMarketsThatStayDoNotWaitForARegionsDeath` fails without the fix. `TestOnlyANewAnswerToThisBootIsAReadingOfAClock` and `TestAnswersFromBeforeAFreezeVouchForNoLaterBet` hold the answers to the rule.
 
 ## Cost
 Two new items in frames, sent only once protocol 9 is in force. While bets with a `notAfter` keep coming, a node exchanges up to 100 more small frames a second with each peer, the witness included.

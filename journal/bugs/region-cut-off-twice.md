@@ -1,6 +1,6 @@
 # A region is cut off twice
 
-**Mended.** For two seconds after each return of a region that was cut off, markets that stayed had a p99 of up to 1.8 s.
+**Open.** For two seconds after each return of a region that was cut off, markets that stayed had a p99 of up to 1.8 s. Most of that is mended, but bets that try that region first can still pass 250 ms.
 
 ## How it showed
 North was cut off for 3 s, and 3 s later for 8, at 60,000 bets a second. Two runs of two.
@@ -18,7 +18,7 @@ The simulator never showed it. Its client puts off no hedge, and it has no conne
 
 ## Fix
 - A hedge is put off only if the shard is not known to be quick through the other region. To be slow there for less than three times `HedgeAfter` is a hiccup (`client/window.go`).
-- A bet tries a region second while none of its nodes is both ready and hears an owner, if the other region has such a node. A node must say so twice before it counts again, which takes about a second (`client/endpoint.go`).
+- A bet with no `Via` tries a region second while none of its nodes is both ready and hears an owner, if the other region has such a node. A node must say so twice before it counts again, which takes about a second (`client/endpoint.go`).
 
 | At the peak, on 16 quiet cores | Markets that stay, p99 in the worst second, in ms |
 | --- | --- |
@@ -31,11 +31,15 @@ The simulator never showed it. Its client puts off no hedge, and it has no conne
 That 190 ms is the hedge in the first second of a cut. In the second after the first return, the p99 of all bets was about 120 ms. While the cut lasts it is now 70 ms, and was 190.
 In the run with 260 ms, about 130 bets that had entered in South also took over 250 ms, at the node that owned the hot shard. That was not traced.
 
+The last three rows hold only for bets with no `Via`. They were measured while the drills' load [left its `via`](load-leaves-its-via.md) too.
+Now that it does not, three runs had 349, 402 and 296 ms. Those were on cores that were not quite quiet, where p99 was 65 to 85 ms before the first cut, and not 55.
+
 Two earlier attempts did not help: to keep calls from a replica until it is within 16 entries of its owner, and a `stand_in_after` of 60 ms.
 
 ## Test
 `TestABetIsHedgedInTimeUnlessBothRegionsAreLate` and `TestBetsTryARegionThatCannotAnswerThemSecond` fail without the fix.
 `TestARegionIsCutOffTwiceAtThePeak` runs only if `HOMEWARD_PEAK` gives a rate, since it judges speed.
+**No test in CI shows what is left.** In the simulator, with cuts of 0.1 to 3 s and returns as short as 60 ms, no bet on a market that stayed waited over 230 ms.
 
 ## Cost
 A client that uses both regions hedges for up to 240 ms longer at the start of an overload. One that uses only one knows nothing of the other, and puts its hedges off as before.

@@ -21,9 +21,14 @@ In the simulator, over 24 seeds, that took the worst p99 of the first 3 s from 2
 At the peak, on 16 quiet cores, no second from 3 s after the fault had a p99 over 190, 136 and 288 ms, in three runs. The longest wait was 0.8 s, against 2.0 s in one run before.
 A fourth had 138 ms. **A fifth had 547 ms, and was not traced:** neither its logs nor which second it was were kept.
 
+That figure is four times `HedgeAfter` and one commit, which is what a bet waits if the SDK puts off its hedge. And the SDK did, if even one bet in fifty was slow through the other region: on a busy shard those
+overlap without end, which it took for an overload. Now a quarter must be slow (`client/window.go`). That may be all that was left, but too few runs have been made since to tell.
+
+Those five runs were made while the drills' load [left its `via`](load-leaves-its-via.md).
+
 ## Test
-`TestABetThatWasRelayedToAStarvedNodeIsTakenBack` fails without the fix. `TestAStarvedNodeDoesNotFightForItsShard` plays a slow region too.
-`TestASlowRegionAtThePeak` runs only if `HOMEWARD_PEAK` gives a rate, since it judges speed. It has no mark, because it fails only in some runs. **So no test in CI shows what is left.**
+`TestABetThatWasRelayedToAStarvedNodeIsTakenBack` and `TestAFewSlowBetsInTheOtherRegionPutOffNoHedge` fail without their fixes. `TestAStarvedNodeDoesNotFightForItsShard` plays a slow region too.
+`TestASlowRegionAtThePeak` runs only if `HOMEWARD_PEAK` gives a rate, since it judges speed. It has no mark, because it fails only in some runs. **So if anything is left, no test in CI shows it.** In the simulator, in 24 seeds of 24 s, no bet waited 180 ms after the first 3 s.
 
 ## Cost
-A call that is taken back may be handled twice, which is safe. See also the other page.
+A call that is taken back may be handled twice, which is safe. The SDK may hedge up to a quarter of a shard's bets before it holds its hedges back. See also the other page.

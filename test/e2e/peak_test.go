@@ -35,6 +35,7 @@ func TestASlowRegionAtThePeak(t *testing.T) {
 	wantSettled(t, playAtThePeak(t, peakRate(t), "6000,slow,north", "30000,resume,north"))
 }
 
+// This shows the known issue region-cut-off-twice. It has no mark, for the same reason.
 func TestARegionIsCutOffTwiceAtThePeak(t *testing.T) {
 	rate := peakRate(t)
 	report := playAtThePeak(t, rate, "6000,cut,north", "9000,heal,", "12000,cut,north", "20000,heal,")

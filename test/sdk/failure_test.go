@@ -165,6 +165,51 @@ func TestABetIsHedgedInTimeUnlessBothRegionsAreLate(t *testing.T) {
 	}
 }
 
+// One in fifty of South's bets is slow, so there is never a moment without one. That is no overload either.
+func TestAFewSlowBetsInTheOtherRegionPutOffNoHedge(t *testing.T) {
+	const late, lost = 2*hedge/3 + 20*time.Millisecond, 10 * hedge
+	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+		sdk := f.connect(o)
+		f.meddle("south", func(r *ledger.Request) (*shard.Answer, time.Duration) {
+			if r.Account == "straggler" {
+				return nil, hedge + 10*time.Millisecond
+			}
+			return nil, commit
+		})
+		f.meddle("north", func(r *ledger.Request) (*shard.Answer, time.Duration) {
+			if r.Account == "unlucky" {
+				return &shard.Answer{Code: shard.Unavailable}, lost
+			}
+			return nil, late
+		})
+		betOf := func(account, via string) <-chan client.Result {
+			b := bet("south.m")
+			b.Account = account
+			return send(t, sdk, client.Call{Request: b, Via: via})
+		}
+		var load sync.WaitGroup
+		defer load.Wait()
+		load.Go(func() {
+			for i := range 1000 {
+				if i%50 == 0 {
+					betOf("straggler", "south")
+				}
+				if i%10 == 0 {
+					betOf("bettor", "north")
+				}
+				betOf("bettor", "south")
+				time.Sleep(2 * time.Millisecond)
+			}
+		})
+		time.Sleep(time.Second)
+		began := time.Now()
+		must(t, (<-betOf("unlucky", "north")).Err)
+		if took := time.Since(began); took > hedge+commit+5*promptly {
+			t.Errorf("its hedge was put off, and it was answered after %v", took)
+		}
+	})
+}
+
 func TestTheObserverSeesWhatAPausedNodeSaysLate(t *testing.T) {
 	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
 		c, w := f.connect(o), new(watcher)

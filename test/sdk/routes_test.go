@@ -67,6 +67,20 @@ func TestBetsTryARegionThatCannotAnswerThemSecond(t *testing.T) {
 	}
 }
 
+// The drills rely on this. Their load must enter where its trace says, so that a region that is cut off is put to the test.
+func TestABetEntersAtItsViaWhileThatRegionAnswers(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+		c := f.connect(o)
+		f.restate.Store(new(func(status *node.Status) {
+			setOwners(status, topology.Node(topology.South, 2))
+			status.Ready = status.Node.Site() != topology.North
+		}))
+		time.Sleep(2 * time.Second)
+		must(t, (<-send(t, c, client.Call{Request: bet("south.m"), Via: "north"})).Err)
+		wantArrivals(t, f, map[string]int{"north-2": 1})
+	})
+}
+
 func setOwners(status *node.Status, owner topology.NodeID) {
 	for i := range status.Routes {
 		status.Routes[i].Owner = owner
