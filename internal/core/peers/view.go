@@ -285,7 +285,7 @@ func (v *View) HeardVitals(p *Peer, m *Vitals) {
 // HeardClock takes in a peer's answer to a question for the time, which this node asked at a moment of Time.Awake.
 func (v *View) HeardClock(p *Peer, askedAt lease.Instant, wall ledger.Micros) {
 	if !p.InTouch || askedAt < v.bootedAt || askedAt <= p.ClockAfter || askedAt > v.now.Awake {
-		return // It is no news, or is for an earlier boot.
+		return // It is no news, or cannot be for this boot.
 	}
 	took := min(v.now.Awake.Since(askedAt), lease.Longest)
 	p.Clock = lease.ReadWallClock(p.ID, wall.SinceUnixEpoch(), v.now.Mono, took)

@@ -41,3 +41,43 @@ func TestAnOwnerThatWasFrozenAcceptsNoBetSentAfterItsDeadline(t *testing.T) {
 		t.Errorf("a bet that was first sent %v after its notAfter is %s", lateBy, outcome(final))
 	}
 }
+
+// Answers to the owner's questions for the time are on their way as it freezes, and it takes them in together with the late bet.
+func TestAnswersFromBeforeAFreezeVouchForNoLaterBet(t *testing.T) {
+	t.Parallel()
+	const frozenFor, lateBy = 3 * time.Second, 2 * time.Second
+	for phase := range 6 {
+		s := &story{T: t, lease: config.DefaultLease}
+		s.play("cluster 1+1+1\ncrash south\nrun 1s")
+		owner := s.nodes("north-1")[0]
+		send := func(id string, notAfter time.Duration) ledger.Request {
+			bet := storyRequest("bet", id)
+			bet.NotAfter = wallAtStart + ledger.Micros(notAfter.Microseconds())
+			s.c.client.call(owner, bet, nil)
+			return bet
+		}
+		s.c.runFor(time.Duration(phase) * 8 * ms) // So that the answer is not always followed by a heartbeat.
+		send("timely", time.Hour)
+		s.c.runFor(15 * ms)
+
+		s.play("pause north-1\nfreeze north-1\nrun 50ms\ncut north-1 from all")
+		s.c.runFor(frozenFor)
+		owner.mendClock()
+		owner.skewClock(-frozenFor)
+		late := send("late", s.c.now-lateBy)
+		s.c.runFor(10 * ms)
+		owner.resume()
+		s.play("run 20ms\nmend north-1\nrun 1s")
+		owner.skewClock(0)
+
+		var final *shard.Answer
+		s.c.client.insist(late, func(a *shard.Answer) { final = a })
+		s.wait(func() bool { return final != nil })
+		if s.c.violation != nil {
+			t.Fatal(s.c.violation)
+		}
+		if final.Record.Outcome == ledger.Accepted {
+			t.Errorf("phase %d: a bet that was first sent %v after its notAfter is %s", phase, lateBy, outcome(final))
+		}
+	}
+}
