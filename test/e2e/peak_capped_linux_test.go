@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"os"
 	"slices"
 	"strings"
 	"syscall"
@@ -30,7 +31,8 @@ func TestAHotCappedMarketOnAStarvedOwnerAtThePeak(t *testing.T) {
 			must(t, err)
 			defer l.Close()
 
-			owner := processOf(t, c.Dir, "north-1")
+			owner, err := os.FindProcess(processOf(t, c.Dir, "north-1")) // Its number could pass to a stranger, if it ended.
+			must(t, err)
 			ctx, stop := context.WithTimeout(t.Context(), w.Duration)
 			defer stop()
 			go starve(ctx, owner, w.Duration/2)
@@ -45,11 +47,11 @@ func TestAHotCappedMarketOnAStarvedOwnerAtThePeak(t *testing.T) {
 }
 
 // starve waits, and then stops a process for 20 ms of every 28.
-func starve(ctx context.Context, pid int, after time.Duration) {
+func starve(ctx context.Context, process *os.Process, after time.Duration) {
 	for time.Sleep(after); ctx.Err() == nil; time.Sleep(8 * time.Millisecond) {
-		_ = syscall.Kill(pid, syscall.SIGSTOP) // If it has ended, the cluster's end reports that.
+		_ = process.Signal(syscall.SIGSTOP) // If it has ended, the cluster's end reports that.
 		time.Sleep(20 * time.Millisecond)
-		_ = syscall.Kill(pid, syscall.SIGCONT)
+		_ = process.Signal(syscall.SIGCONT)
 	}
 }
 

@@ -77,7 +77,11 @@ func health(c *Case) {
 	c.metrics()
 
 	c.timely("sigterm-ends-in-7s", func() (bool, string) {
-		must(syscall.Kill(c.pid("north-1"), syscall.SIGTERM))
+		pid := c.pid("north-1")
+		if pid == 0 { // To signal that would end this program's whole process group.
+			return false, "north-1 had already stopped"
+		}
+		must(syscall.Kill(pid, syscall.SIGTERM))
 		return within(7*time.Second, func() bool { return c.pid("north-1") == 0 }), "north-1 still runs"
 	})
 	stop()
