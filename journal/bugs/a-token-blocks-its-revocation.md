@@ -13,6 +13,7 @@ The registry's pages are read with the keys of writes, and have the essential ro
 
 ## Test
 `TestClientsPagesCannotKeepTheRegistryFromBeingRead` (`internal/core/shard`), and `TestATokenThatFloodsPagesCanBeRevoked` (`test/e2e`).
+Only the first is sure to fail without the fix. On two cores the second passed four times in four with it taken out.
 
 ## Cost
 None that we measured.
