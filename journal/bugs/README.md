@@ -6,6 +6,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 ## Open
 - [An old cluster file lets `recover` go ahead on former voters](an-old-file-recovers-former-voters.md)
 - [A reopen of everything that left no mark can undo a later emergency stop](a-reopen-without-marks.md)
+- [A merge of two registries forgets all but the last 512 revocations](a-merge-forgets-old-revocations.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
 - [A slow region](slow-region.md)
 - [A region is cut off twice](region-cut-off-twice.md)
@@ -96,6 +97,10 @@ These, and all below, are mended.
 - [A node that was given up brought back a revoked token](a-given-up-registry-returns.md)
 - [A node whose clocks both stopped kept a revoked token](stopped-clocks-keep-a-token.md)
 - [A rival copy of the registry brought back a revoked token](a-rival-registry-is-believed.md)
+- [A merge of two registries removed a node that was in service](a-merge-removes-a-live-node.md)
+- [A restart in the middle of a recovery brought back a revoked token](a-restart-loses-a-merge.md)
+- [An owner took a revoked token that it no longer remembered](an-owner-forgets-a-revoked-token.md)
+- [Each shard's vote carried its own copy of the registry](each-vote-carried-the-registry.md)
 - [A rival registry's stamp passed for having a revocation](a-rival-stamp-confirms-a-revocation.md)
 - [A token could block its own revocation](a-token-blocks-its-revocation.md)
 - [One token's pages held up another's](pages-share-one-queue.md)

@@ -5,6 +5,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
 )
 
 // A frame goes from one node to another, perhaps by way of a third. A packet is what crosses one
@@ -147,10 +148,18 @@ type payload struct {
 	to      topology.NodeID
 	channel Channel
 	bytes   []byte
+
+	registry *registry.Registry // The last that a frame has been given.
 }
 
 // begin starts an item or a part, and returns the bytes to append it to.
 func (ps *payloads) begin(to topology.NodeID, channel Channel, kind byte) *[]byte {
+	p := ps.withRoom(to, channel)
+	p.bytes = append(p.bytes, kind)
+	return &p.bytes
+}
+
+func (ps *payloads) withRoom(to topology.NodeID, channel Channel) *payload {
 	all, i := *ps, 0
 	for i < len(all) && (all[i].to != to || all[i].channel != channel || len(all[i].bytes) >= fullPayload) {
 		i++
@@ -159,8 +168,7 @@ func (ps *payloads) begin(to topology.NodeID, channel Channel, kind byte) *[]byt
 		all = append(all, payload{to: to, channel: channel})
 		*ps = all
 	}
-	all[i].bytes = append(all[i].bytes, kind)
-	return &all[i].bytes
+	return &all[i]
 }
 
 func (ps payloads) drain(channel Channel, take func(to topology.NodeID, payload []byte)) {
@@ -168,6 +176,7 @@ func (ps payloads) drain(channel Channel, take func(to topology.NodeID, payload 
 		if p := &ps[i]; p.channel == channel && len(p.bytes) > 0 {
 			take(p.to, p.bytes)
 			p.bytes = p.bytes[:0]
+			p.registry = nil
 		}
 	}
 }

@@ -25,7 +25,7 @@ type registrar struct {
 
 	// newest decides which tokens are valid, since a revocation must not wait for the disk.
 	newest  *registry.Registry
-	revoked map[uint64]bool // The ids of the tokens that newest has revoked.
+	bearers registry.Bearers // Those of newest.
 	// saved decides where shards go. Otherwise one could move to a node whose address
 	// nobody knew after a power cut.
 	saved   *registry.Registry
@@ -39,8 +39,9 @@ type registrar struct {
 	doubters   []func(error) // They wait for the next confirmation.
 	confirming bool
 
-	rival rival
-	kept  []*registry.Registry // See keepCopies.
+	rival     rival
+	kept      []*registry.Registry // See keepCopies.
+	savedKept []*registry.Registry
 }
 
 func newRegistrar(cfg *Config, disk Disk, a *asker, j *jobs, ns *neighbors, out *Effects) registrar {
@@ -49,9 +50,12 @@ func newRegistrar(cfg *Config, disk Disk, a *asker, j *jobs, ns *neighbors, out 
 	saved, err := registry.Decode(disk.Registry(), cfg.Cluster)
 	if err != nil {
 		saved = g.founding() // It was only a copy, and peers will send another.
+	} else {
+		g.kept = registry.DecodeKept(disk.Registry())
+		g.savedKept = g.kept
 	}
 	g.newest, g.saved = saved, saved
-	g.revoked = saved.RevokedIDs(cfg.TokenHashes)
+	g.bearers = saved.Bearers()
 	return g
 }
 
@@ -83,7 +87,11 @@ func (g *registrar) adopt(r *registry.Registry) {
 func (g *registrar) take(r *registry.Registry) {
 	invariant.Must(protocol.Check(r.InForce())) // It must stop before it misreads anything.
 	g.newest = r
-	g.revoked = r.RevokedIDs(g.cfg.TokenHashes)
+	g.bearers = r.Bearers()
+	g.publishAndSave()
+}
+
+func (g *registrar) publishAndSave() {
 	g.publish()
 	if !g.saving {
 		g.save()
@@ -93,21 +101,23 @@ func (g *registrar) take(r *registry.Registry) {
 // savePause follows a save that met ErrSaveLater.
 const savePause = 100 * time.Millisecond
 
-// save goes on until the newest registry is on the disk.
+// save goes on until the newest registry is on the disk, with any copies that are kept.
 func (g *registrar) save() {
-	r := g.newest
-	if g.saving = r != g.saved; !g.saving {
+	r, kept := g.newest, g.kept
+	if g.saving = r != g.saved || !g.keptAreSaved(); !g.saving {
 		return
 	}
 	var err error
-	g.jobs.start(identityLane, func() { err = g.disk.SaveRegistry(r.Encode()) }, func() {
+	g.jobs.start(identityLane, func() { err = g.disk.SaveRegistry(r.EncodeWith(kept)) }, func() {
 		if errors.Is(err, ErrSaveLater) {
 			g.asker.after(savePause, g.save)
 			return
 		}
 		invariant.Must(err)
-		g.saved = r
-		g.out.log(Info, "the registry has changed", "position", r.Position, "nodes", r.NodesIn(registry.Active))
+		if g.saved != r {
+			g.out.log(Info, "the registry has changed", "position", r.Position, "nodes", r.NodesIn(registry.Active))
+		}
+		g.saved, g.savedKept = r, kept
 		g.save()
 	})
 }
@@ -117,7 +127,7 @@ func (g *registrar) save() {
 func (g *registrar) gossip(hasReplica bool) {
 	for id, theirs := range g.neighbors.beating() {
 		if id != g.cfg.Self && !covers(theirs.registry, g.saved.Stamp) {
-			g.out.Outbox.addRegistry(id, g.saved.Encode())
+			g.out.Outbox.addRegistry(id, g.saved)
 		}
 	}
 	if !hasReplica || g.readingLocal {

@@ -69,6 +69,12 @@ func (v *RegistryView) NeedsConfirming(now shard.Time) bool {
 	return !v.Leased(now)
 }
 
+// refuses is an owner's verdict on the token of a write. If it refuses one that is only too new, the node that took
+// the write sends its registry on the next beat. Beside a rival it could not take that, so it then goes by the tombstones alone.
+func (g *registrar) refuses(bearer uint64) bool {
+	return g.bearers.Revoked(bearer) || g.rival.copy == nil && g.bearers.MayBeForgotten(bearer)
+}
+
 // renewTokens is called on each beat.
 func (n *Node) renewTokens() {
 	g := &n.registrar

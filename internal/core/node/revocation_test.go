@@ -1,7 +1,9 @@
 package node
 
 import (
+	"bytes"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -50,6 +52,19 @@ func TestARevocationOutlastsTheLeaseOfNodesThatAreCutOff(t *testing.T) {
 	}
 	c.run(time.Second)
 	north[0].want("leased again, at the position", []any{north[0].leased(), north[0].registrar.newest.Position}, []any{true, 1})
+}
+
+// South may not serve alone, so nobody takes the place of North's owners, which may be frozen.
+func TestARevocationThatFailsForWantOfAnOwnerHasStillEndedTheLeases(t *testing.T) {
+	c := newRigs(t)
+	north, rest := c[:2], c[2:]
+	if _, err := revoke(rest, north); err == nil || !strings.Contains(err.Error(), "has no owner") {
+		t.Errorf("got %v", err)
+	}
+	for i, r := range c {
+		away := i < len(north)
+		r.want(r.cfg.Self.String()+" is leased, and has the revocation", []any{r.leased(), r.registrar.newest.Position == 1}, []any{!away, !away})
+	}
 }
 
 func TestARevocationFailsWhileAMajorityIsOutOfReach(t *testing.T) {
@@ -128,5 +143,30 @@ func TestAVoteBringsItsCandidateTheVotersRevocations(t *testing.T) {
 			}
 		}
 	}
-	candidate.want("it knows of the revocation", candidate.registrar.revoked[token.ID()], true)
+	candidate.want("it knows of the revocation", candidate.registrar.refuses(token.ID()), true)
+}
+
+// A failover has a vote for each shard, and the registry may be a thousand times the size of one.
+func TestTheVotesOfOneFrameShareOneRegistry(t *testing.T) {
+	c := newRigs(t)
+	candidate, voter := c[0], c[1]
+	voter.registrar.adopt(voter.registrar.newest.After(registry.Entry{Stamp: registry.Stamp{Epoch: 1, Position: 1}}))
+	for voter.registrar.saved != voter.registrar.newest {
+		voter.turn(0)
+	}
+	for range 2 {
+		clear(voter.sent)
+		for _, r := range voter.replicas {
+			r.effects.Sends = append(r.effects.Sends, shard.Message{Shard: r.ID(), To: candidate.cfg.Self, Body: new(shard.Vote)})
+			voter.frameSends(r)
+		}
+		voter.turn(0)
+		copies := 0
+		for _, p := range voter.sent[candidate.cfg.Self] {
+			for _, f := range p.Frames {
+				copies += bytes.Count(f.payload, voter.registrar.saved.Encode())
+			}
+		}
+		voter.want("copies of the registry", copies, 1)
+	}
 }

@@ -51,6 +51,7 @@ func (g *registrar) settleRival(r *registry.Registry) {
 	g.confirm(func(err error) {
 		g.rival.settling = false
 		if err != nil {
+			g.settleRival(g.rival.copy) // Its node may have gone, and a later recovery must not find it here.
 			return
 		}
 		g.rival.copy = nil
@@ -71,7 +72,7 @@ func (g *registrar) dropIfGivenUp(logged *registry.Registry) {
 }
 
 // keepCopies is for a recovery. It sets aside this node's copy, and its rival unless that is from a node that is
-// given up, until the log is known to have what it must of them. It returns the latest of their epochs.
+// given up, until the log is known to have what it must of them. They are saved with the registry. It returns the latest of their epochs.
 func (n *Node) keepCopies(givenUp func(topology.NodeID) bool) (latest topology.Epoch) {
 	g := &n.registrar
 	begun := len(g.kept) > 0
@@ -87,8 +88,24 @@ func (n *Node) keepCopies(givenUp func(topology.NodeID) bool) (latest topology.E
 	} else if !begun {
 		n.mergeKept()
 	}
-	g.publish()
+	g.publishAndSave()
 	return latest
+}
+
+func (g *registrar) keptAreSaved() bool { return slices.Equal(g.kept, g.savedKept) }
+
+// resumeMerge is for a node that was stopped before its merge. Without the rival's lease it would ignore another recovery.
+func (n *Node) resumeMerge() {
+	g := &n.registrar
+	for _, r := range g.kept {
+		if registry.Rivals(r, g.newest) {
+			g.rival.copy = r
+			g.settleRival(r)
+		}
+	}
+	if len(g.kept) > 0 {
+		n.mergeKept()
+	}
 }
 
 // mergeKept goes on until the log lacks nothing of the copies that were kept. Any change first merges them.
@@ -104,6 +121,7 @@ func (n *Node) mergeKept() {
 		default:
 			g.adopt(r)
 			g.kept = nil
+			g.publishAndSave()
 		}
 	})
 }

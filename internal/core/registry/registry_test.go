@@ -90,7 +90,23 @@ func TestTheIDOfARevokedTokenIsKnownAndItsNamesakesIsNot(t *testing.T) {
 	r = r.With(Change{Kind: TokenRevoked, Token: Token{Name: first.Name}})
 	r = r.With(Change{Kind: TokenRevoked, Token: Token{Name: initial.Name}})
 	r = r.With(Change{Kind: TokenCreated, Token: second})
-	if ids := r.RevokedIDs(configured); len(ids) != 2 || !ids[first.ID()] || !ids[initial.ID()] || ids[second.ID()] {
-		t.Errorf("got %v", ids)
+	// It is not given the configuration, which need not still have a hash that was revoked.
+	if b := r.Bearers(); !b.Revoked(first.ID()) || !b.Revoked(initial.ID()) || b.Revoked(second.ID()) || b.Revoked(r.Accepted(configured)[0].ID()) {
+		t.Errorf("got %v", b)
+	}
+}
+
+func TestATokenThatARecoveryHasLeftWithNoTombstoneIsInDoubt(t *testing.T) {
+	stolen, honest := Token{Name: "stolen", Hash: "1"}, Token{Name: "honest", Hash: "2"}
+	r := new(Registry)
+	kept := r.After(Entry{Stamp: Stamp{1, 1}, Changes: []Change{{Kind: TokenCreated, Token: stolen}, {Kind: TokenCreated, Token: honest}, {Kind: TokenRevoked, Token: stolen}}})
+	if kept.Bearers().MayBeForgotten(Token{Name: "new"}.ID()) {
+		t.Error("a registry that has every tombstone doubts a token that it has yet to hear of")
+	}
+	for c, more := r.NextToRestore(kept); more; c, more = r.NextToRestore(kept) {
+		r = r.After(Entry{Stamp: Stamp{2460097171000001, r.Position + 1}, Changes: []Change{c}})
+	}
+	if b := r.Bearers(); !b.MayBeForgotten(stolen.ID()) || b.MayBeForgotten(honest.ID()) || b.MayBeForgotten(configuredToken("aa").ID()) {
+		t.Errorf("got %v", b)
 	}
 }

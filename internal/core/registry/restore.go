@@ -104,10 +104,13 @@ func Rivals(a, b *Registry) bool {
 // missedRemoval reports whether r has a member that another copy has removed, and that has not been added since.
 // Only a node's Order can tell that.
 func (r *Registry) missedRemoval(other *Registry) bool {
-	return other.Has(protocol.OrderedNodes) && slices.ContainsFunc(other.Nodes, func(theirs Node) bool {
-		ours := r.Node(theirs.ID)
-		return theirs.State == Removed && ours.State != Removed && ours.Joined <= theirs.Joined
-	})
+	return other.Has(protocol.OrderedNodes) && slices.ContainsFunc(other.Nodes, r.lacksRemovalOf)
+}
+
+// lacksRemovalOf is false of a name that r has used again since. To remove that would cut off a node that holds shards.
+func (r *Registry) lacksRemovalOf(theirs Node) bool {
+	ours := r.Node(theirs.ID)
+	return theirs.State == Removed && ours.State != Removed && ours.Joined <= theirs.Joined
 }
 
 // NextToMerge returns the next change to write so that r, which was read from the log, has what must be kept of a rival
@@ -124,8 +127,9 @@ func (r *Registry) NextToMerge(rival *Registry) (Change, bool) {
 		}
 	}
 	for _, n := range rival.Nodes {
-		if n.State == Removed && r.Node(n.ID).State != Removed {
-			return Change{Kind: NodeRemoved, Node: Node{ID: n.ID, Order: r.Node(n.ID).Order}}, true
+		if r.lacksRemovalOf(n) {
+			order := Order{Joined: n.Joined, Left: r.Node(n.ID).Left} // So that a later add counts as later than the rival's too.
+			return Change{Kind: NodeRemoved, Node: Node{ID: n.ID, Order: order}}, true
 		}
 	}
 	if rival.InForce() > r.InForce() {

@@ -16,7 +16,13 @@ type Token struct {
 }
 
 // ID tells a token from every other, even from one that has had its name. It is stored, and is never zero.
-func (t Token) ID() uint64 { return xxh3.HashString(t.Name+" "+t.Hash) | 1 }
+// That of a configured token is even, and needs only the name, since the configuration may have dropped its hash.
+func (t Token) ID() uint64 {
+	if t.configured() {
+		return xxh3.HashString(t.Name)&^1 | 2
+	}
+	return xxh3.HashString(t.Name+" "+t.Hash) | 1
+}
 
 // Admin is the role that may change the registry. The others are the API's business.
 const Admin = "admin"
@@ -35,18 +41,39 @@ func (r *Registry) Accepted(configured []string) (tokens []Token) {
 	return append(tokens, r.Tokens...)
 }
 
-// RevokedIDs returns the ids of the tokens that r knows to be revoked, given the hashes in the configuration.
-func (r *Registry) RevokedIDs(configured []string) map[uint64]bool {
-	ids := map[uint64]bool{}
+// Bearers is what a registry says of tokens, by their ids.
+type Bearers struct {
+	revoked map[uint64]bool // False for a token that is valid.
+	// forgets is set if some revoked token may have no tombstone. Those are bounded, and a
+	// recovery does not write again a token that was both created and revoked in what it gave up.
+	forgets bool
+}
+
+// Bearers returns r's verdicts.
+func (r *Registry) Bearers() Bearers {
+	b := Bearers{revoked: map[uint64]bool{}, forgets: len(r.Tombstones) >= maxTombstones || len(r.Eras) > 0}
 	for _, id := range r.Tombstones {
-		ids[id] = true
+		b.revoked[id] = true
 	}
-	for _, hash := range configured {
-		if t := configuredToken(hash); slices.Contains(r.Revoked, t.Name) {
-			ids[t.ID()] = true
-		}
+	for _, name := range r.Revoked {
+		b.revoked[Token{Name: name}.ID()] = true
 	}
-	return ids
+	for _, t := range r.Tokens {
+		b.revoked[t.ID()] = false
+	}
+	return b
+}
+
+// Revoked reports whether a token is known to be revoked.
+func (b Bearers) Revoked(id uint64) bool { return b.revoked[id] }
+
+// MayBeForgotten reports whether a token is either newer than the registry, or was revoked and has no tombstone.
+func (b Bearers) MayBeForgotten(id uint64) bool {
+	if !b.forgets || id&1 == 0 {
+		return false
+	}
+	_, known := b.revoked[id]
+	return !known
 }
 
 // configuredToken derives the name from the hash, so that reordering the configuration's list cannot undo a revocation.

@@ -31,7 +31,7 @@ type Config struct {
 	VersionsLeap func() bool
 	// Landmarks reports whether every node can read a Landmark. Nil means no.
 	Landmarks func() bool
-	// Revoked reports whether the node knows a request's bearer to be revoked. Nil means no.
+	// Revoked reports whether the node takes a request's bearer to be revoked. Nil means no.
 	Revoked func(bearer uint64) bool
 }
 

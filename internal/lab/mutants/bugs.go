@@ -307,7 +307,7 @@ var bugs = []bug{
 	},
 	{
 		"Never save a newer registry", "core/node/registrar.go",
-		"err = g.disk.SaveRegistry(r.Encode())",
+		"err = g.disk.SaveRegistry(r.EncodeWith(kept))",
 		"err = nil",
 	},
 	{

@@ -1,0 +1,121 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
+)
+
+// leaveRivals has each region go on without the other, and make its changes. It leaves North's log and South's copy of
+// the registry, which is at the witness, with no owner.
+func (s *story) leaveRivals(inSouth, inNorth func()) {
+	s.play("crash north" + southRecovers)
+	s.must(s.amend("south-1", registry.Change{Kind: registry.Noted}))
+	inSouth()
+	souths := s.nodes("south-1")[0].process.host.Registry().Encode()
+	s.play("crash south \n abandon south \n wipe witness \n run 1s \n start north-1" + "\n start witness \n run 2s \n recover without south,witness accepting loss \n run 6s")
+	s.must(s.amend("north-1", registry.Change{Kind: registry.Noted}))
+	inNorth()
+	s.play("run 1s \n crash north")
+	s.must(s.nodes("witness-1")[0].process.host.Disk.SaveRegistry(souths))
+	s.nodes("witness-1")[0].actedOn = nil
+	s.play("crash witness \n start north,witness \n run 3s")
+}
+
+// Both copies have the removal, which is from before they parted. Only North has used the name again.
+func TestAMergeKeepsANodeThatWasAddedAgainAfterItsRemoval(t *testing.T) {
+	s := withStolenToken(t, "1+1+1", 0)
+	s.play("add north-2 \n drain north-2 \n run 8s \n remove north-2 \n crash north-2")
+	s.leaveRivals(func() {}, func() { s.play("wipe north-2 \n add north-2 \n run 8s") })
+	s.play("recover without south accepting loss \n run 8s")
+	for _, n := range s.nodes("north-1,witness") {
+		if r := n.process.host.Registry(); r.Node(s.nodes("north-2")[0].id).State != registry.Active {
+			t.Errorf("%v has %s", n.id, r.Encode())
+		}
+	}
+}
+
+// After the first recovery only north-1 knows what South revoked, and not from its own copy.
+func TestAMergeOutlivesARestartOfEveryNode(t *testing.T) {
+	s := withStolenToken(t, "1+1+1", 0)
+	s.leaveRivals(func() { s.must(s.amend("south-1", registry.Change{Kind: registry.TokenRevoked, Token: stolenToken})) }, func() {})
+	s.play("recover without south accepting loss")
+	s.wait(func() bool {
+		return !slices.ContainsFunc(s.c.referees, func(r *referee) bool { return len(r.leaders()) == 0 })
+	})
+	s.play("crash north,witness \n wipe witness \n start north,witness \n run 2s")
+	north := s.nodes("north-1")[0]
+	if rival := north.process.host.Registry().Rival; !holdsTokenLease(north) && (rival == nil || !rival.Leased(north.clock.read(north.now))) {
+		t.Error("north-1 would ignore recover")
+	}
+	s.play("recover without south,witness accepting loss \n run 8s")
+	for range 2 {
+		s.requireNoLeaseOnStolenToken()
+		if !holdsTokenLease(north) || north.process.host.Registry().Rival != nil {
+			t.Error("north-1 has not settled")
+		}
+		s.play("crash north \n start north \n run 1s")
+	}
+}
+
+// A much later recovery would merge it, with whatever it has removed.
+func TestARivalIsForgottenOnceTheLogCanBeReadThoughItsNodeHasGone(t *testing.T) {
+	s := withSouthGivenUp(t)
+	s.must(s.amend("north-1", registry.Change{Kind: registry.Noted}))
+	witness := s.nodes("witness-1")[0].process.host
+	s.play("drop Answer from all to witness,south-2 \n start south-2")
+	s.wait(func() bool { return witness.Registry().Rival != nil })
+	s.play("crash south-2 \n run 8s \n stop holding \n run 8s")
+	if witness.Registry().Rival != nil {
+		t.Error("the witness still has it")
+	}
+}
+
+// churnTokens creates and revokes as many tokens as a registry has tombstones.
+func (s *story) churnTokens(at string) {
+	for round := range 8 {
+		left := 0
+		for i := range 64 {
+			token := registry.Token{Name: fmt.Sprint("t", round*64+i)}
+			for _, kind := range []registry.Kind{registry.TokenCreated, registry.TokenRevoked} {
+				left++
+				s.c.operator.ask(s.nodes(at)[0], registry.Change{Kind: kind, Token: token}, func(err error) { left--; s.must(err) })
+			}
+		}
+		s.wait(func() bool { return left == 0 })
+	}
+}
+
+func TestAFrozenNodePlacesNoBetForATokenWhoseTombstoneIsGone(t *testing.T) {
+	s := withStolenToken(t, "2+2+1", 0)
+	s.must(s.amend("north-1", registry.Change{Kind: registry.TokenCreated, Token: honestToken}))
+	n := s.nodes("south-2")[0]
+	thaw := s.freeze(n)
+	s.must(s.amend("north-1", registry.Change{Kind: registry.TokenRevoked, Token: stolenToken}))
+	s.must(s.awaitRevocations("north-1"))
+	s.churnTokens("north-1")
+	s.betWith(stolenToken, "stolen", n)
+	accepted := s.betWith(honestToken, "honest", n)
+	thaw()
+	if !accepted() {
+		t.Error("the honest bet was refused")
+	}
+	s.requireNoRecord("stolen")
+}
+
+func TestAMergeKeepsARevocationWhoseTombstoneIsGone(t *testing.T) {
+	if knownissue.StillFails(t, "a-merge-forgets-old-revocations", "still takes writes") {
+		return
+	}
+	s := withStolenToken(t, "1+1+1", 0)
+	s.leaveRivals(func() {
+		s.must(s.amend("south-1", registry.Change{Kind: registry.TokenRevoked, Token: stolenToken}))
+		s.churnTokens("south-1")
+	}, func() {})
+	s.play("recover without south accepting loss")
+	s.watchStolenToken(8 * time.Second)
+}

@@ -1,0 +1,19 @@
+# A restart in the middle of a recovery brought back a revoked token
+
+**Mended.** The copies of the registry that [a recovery was to merge](a-rival-registry-is-believed.md) were kept only in memory.
+
+## How it showed
+In the simulator, only the witness's copy has a revocation, and north-1 has been sent it. Both lose power just after the election, and the witness loses its disk.
+After one more recovery both take the token.
+
+## Cause
+A node saved only its own copy, and did not save that this was to be merged.
+
+## Fix
+A node saves the copies in the file of its registry before it acts on the permission, and goes on with the merge when it starts.
+
+## Test
+`TestAMergeOutlivesARestartOfEveryNode`, in `internal/lab/sim`.
+
+## Cost
+`recover` waits for one more write on each node. The file has one more field until the merge, which an older release ignores.
