@@ -7,13 +7,13 @@ In the simulator, only the witness's copy has a revocation, and north-1 has been
 After one more recovery both take the token.
 
 ## Cause
-A node saved only its own copy, and did not save that this was to be merged.
+A node saved only its own copy, and did not save that this was to be merged. A second `recover` also dropped a copy whose node it named.
 
 ## Fix
-A node saves the copies in the file of its registry before it acts on the permission, and goes on with the merge when it starts.
+A node saves the copies in the file of its registry before it acts on the permission, and goes on with the merge when it starts. A later `recover` only adds copies.
 
 ## Test
-`TestAMergeOutlivesARestartOfEveryNode`, in `internal/lab/sim`.
+`TestAMergeOutlivesARestartOfEveryNode`, in `internal/lab/sim`. `TestANodeThatOwesAMergeHoldsNoLeaseAndDropsNoCopy`, in `internal/core/node`.
 
 ## Cost
 `recover` waits for one more write on each node. The file has one more field until the merge, which an older release ignores.

@@ -76,9 +76,16 @@ func (g *registrar) dropIfGivenUp(logged *registry.Registry) {
 func (n *Node) keepCopies(givenUp func(topology.NodeID) bool) (latest topology.Epoch) {
 	g := &n.registrar
 	begun := len(g.kept) > 0
-	g.kept = []*registry.Registry{g.newest}
+	copies := slices.Clone(g.kept) // What an earlier recovery set aside stays, although its node may have been lost since.
 	if g.rival.copy != nil && !givenUp(g.rival.from) {
-		g.kept = append(g.kept, g.rival.copy)
+		copies = append(copies, g.rival.copy)
+	}
+	g.kept = []*registry.Registry{g.newest}
+	for _, r := range copies {
+		same := func(other *registry.Registry) bool { return other.Stamp == r.Stamp }
+		if registry.Rivals(r, g.newest) && !slices.ContainsFunc(g.kept, same) {
+			g.kept = append(g.kept, r)
+		}
 	}
 	for _, r := range g.kept {
 		latest = max(latest, r.Epoch)

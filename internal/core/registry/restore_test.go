@@ -55,3 +55,15 @@ func TestARestorationBringsBackEveryLostChangeOrShowsNone(t *testing.T) {
 		}
 	}
 }
+
+func TestAMergeHasTheRivalsProtocolAndItsNewNodes(t *testing.T) {
+	common, added := Founding("", []topology.NodeID{topology.Node(topology.North, 1)}), topology.Node(topology.North, 2)
+	rival := common.After(Entry{Stamp: Stamp{1, 1}, Changes: []Change{{Kind: ProtocolRaised, Protocol: protocol.Newest}, {Kind: NodeAdded, Node: Node{ID: added}}}})
+	r := common.After(Entry{Stamp: Stamp{2, 1}})
+	for c, more := r.NextToMerge(rival); more; c, more = r.NextToMerge(rival) {
+		r = r.With(c)
+	}
+	if !r.Has(protocol.Newest) || r.Node(added).State != Active {
+		t.Errorf("got %s", r.Encode())
+	}
+}
