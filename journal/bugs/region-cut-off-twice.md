@@ -32,7 +32,7 @@ That 190 ms is the hedge in the first second of a cut. In the second after the f
 In the run with 260 ms, about 130 bets that had entered in South also took over 250 ms, at the node that owned the hot shard. That was not traced.
 
 The last three rows hold only for bets with no `Via`. They were measured while the drills' load [left its `via`](load-leaves-its-via.md) too.
-Now that it does not, three runs had 349, 402 and 296 ms. Those were on cores that were not quite quiet, where p99 was 65 to 85 ms before the first cut, and not 55.
+Now that it does not, four runs had 349, 402, 296 and 240 ms. Those were on cores that were not quite quiet, where p99 was 60 to 100 ms before the first cut, and not 55. There the load that left its `via` had 208 and 202.
 
 Two earlier attempts did not help: to keep calls from a replica until it is within 16 entries of its owner, and a `stand_in_after` of 60 ms.
 

@@ -24,7 +24,7 @@ A fourth had 138 ms. **A fifth had 547 ms, and was not traced:** neither its log
 That figure is four times `HedgeAfter` and one commit, which is what a bet waits if the SDK puts off its hedge. And the SDK did, if even one bet in fifty was slow through the other region: on a busy shard those
 overlap without end, which it took for an overload. Now a quarter must be slow (`client/window.go`). That may be all that was left, but too few runs have been made since to tell.
 
-Those five runs were made while the drills' load [left its `via`](load-leaves-its-via.md).
+Those five runs were made while the drills' load [left its `via`](load-leaves-its-via.md). With that and the hedges mended, four runs had at most 350, 269, 240 and 229 ms, on cores that were not quite quiet.
 
 ## Test
 `TestABetThatWasRelayedToAStarvedNodeIsTakenBack` and `TestAFewSlowBetsInTheOtherRegionPutOffNoHedge` fail without their fixes. `TestAStarvedNodeDoesNotFightForItsShard` plays a slow region too.
