@@ -1,11 +1,11 @@
 # A reopen of everything that left no mark can undo a later emergency stop
 
-**Open.** A `market reopen --all` that is still running can end the suspensions of a later `suspend --all`, if it began before protocol 8 was in force, or comes from an older program.
+**Open.** A `market reopen --all` that is still running can end the suspensions of a later `suspend --all`, if it began before protocol 9 was in force, or comes from an older program.
 
 ## How it showed
 
 On a cluster at protocol 7, `reopen --all` waited for a shard. `suspend --all` ran, warned that it could not be sure, and exited 0. The older command went on, and opened the markets that it had yet to list.
-There is no warning if the cluster is at protocol 8 by then.
+There is no warning if the cluster is at protocol 9 by then.
 
 ## Cause
 

@@ -48,4 +48,4 @@ A reopen that left no mark is [an open bug](a-reopen-without-marks.md).
 - `reopen --all` fails if neither of two shards answers in its first 3 s, where it had 10 s to hear from any. It lists once, and not twice, and takes about four more round trips.
 - Four hidden records for each reopen. Any token that may trade can write marks, and so fail a reopen or double a stop's work.
 - A stop made by an older SDK, or by a client that leaves no marks, does not stop a reopen.
-- The reserved names are part of protocol 8. The formats are unchanged.
+- The reserved names are part of protocol 9. The formats are unchanged.

@@ -18,6 +18,7 @@ func TestTheMarkedMarketsTakeOnlyMarksAndOnlyOnceEveryNodeCan(t *testing.T) {
 		}
 	}
 	const mark = `{"market": "south.$marks", "requestId": "s", "status": "MARKET_STATUS_SUSPENDED"}`
+	must(t, h.Amend(t.Context(), registry.Change{Kind: registry.ProtocolRaised, Protocol: protocol.BatchedChanges})) // Builds that end there know no marks.
 	expect(http.StatusBadRequest, "MarketService/SetMarketStatus", mark)
 	expect(http.StatusBadRequest, "MarketService/ReadMarket", `{"market": "south.$marks"}`)
 	must(t, h.Amend(t.Context(), registry.Change{Kind: registry.ProtocolRaised, Protocol: protocol.Marks}))
