@@ -95,10 +95,10 @@ nodes need no new file and no restart.`,
 			err = o.Add(ctx, args[0], n.URL, n.PeerAddress)
 		}
 		if errors.Is(err, operate.ErrNameTaken) && *host != "" { // Or a node that is added from this folder would take the loser for the member.
-			err = errors.Join(err, unconfigureNode(ctx, o, f.clusterFlags, n.ID))
+			err = errors.Join(err, unconfigureNode(ctx, o, f.clusterFlags, n.ID, func() error { return nil }))
 		}
-		if dir, _, _ := f.configuration(); err == nil && devdir.Exists(dir) {
-			err = listInDev(ctx, o, dir, n)
+		if err == nil {
+			err = listMember(ctx, o, f.clusterFlags, n)
 		}
 		return args[0] + " has its share.", err
 	})
@@ -155,13 +155,21 @@ func configureNode(ctx context.Context, o operate.Operator, f *clusterFlags, pla
 	return n, err
 }
 
-func listInDev(ctx context.Context, o operate.Operator, dir string, n config.Node) error {
-	unlock, err := bootstrap.Lock(ctx, dir, o.Report)
+// listMember is for a node that has joined. A `node remove` may have taken it out of the files while its add waited.
+func listMember(ctx context.Context, o operate.Operator, f *clusterFlags, n config.Node) error {
+	dir, _, err := f.configuration()
+	if err != nil {
+		return err
+	}
+	c, unlock, err := edit(ctx, dir, o.Report)
 	if err != nil {
 		return err
 	}
 	defer unlock()
-	return devdir.SetMember(dir, n, true)
+	if devdir.Exists(dir) {
+		return devdir.SetMember(dir, n, true)
+	}
+	return bootstrap.ListNode(dir, c, n)
 }
 
 func newNodeDrain() *cobra.Command {
@@ -194,7 +202,7 @@ func newNodeRemove() *cobra.Command {
 			err = o.Remove(ctx, args[0])
 		}
 		if err == nil || errors.Is(err, operate.ErrNoMember) && listed(f.clusterFlags, id) {
-			err = unconfigureNode(ctx, o, f.clusterFlags, id)
+			err = unconfigureNode(ctx, o, f.clusterFlags, id, func() error { return o.CheckNotAddedAgain(ctx, args[0]) })
 		}
 		return args[0] + " has been removed. Stop it, and erase its folder once homeward status shows that every shard has every copy.", err
 	})
@@ -207,8 +215,8 @@ func listed(f *clusterFlags, id topology.NodeID) bool {
 	return missing == nil && slices.Contains(c.NodeIDs(), id)
 }
 
-// unconfigureNode takes a node out of the cluster's files, if they are at hand.
-func unconfigureNode(ctx context.Context, o operate.Operator, f *clusterFlags, id topology.NodeID) error {
+// unconfigureNode takes a node out of the cluster's files, if they are at hand, and if check passes once they are locked.
+func unconfigureNode(ctx context.Context, o operate.Operator, f *clusterFlags, id topology.NodeID, check func() error) error {
 	dir, _, missing := f.configuration()
 	if missing != nil {
 		return nil
@@ -218,6 +226,9 @@ func unconfigureNode(ctx context.Context, o operate.Operator, f *clusterFlags, i
 		return err
 	}
 	defer unlock()
+	if err := check(); err != nil {
+		return err
+	}
 	if devdir.Exists(dir) { // A dev cluster keeps the machine, as a spare.
 		return devdir.SetMember(dir, config.Node{ID: id}, false)
 	}

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -196,5 +197,28 @@ func TestCommandsThatChangeOneFolderAtOnceAreAllKept(t *testing.T) {
 	for _, name := range newcomers {
 		trusted := read(filepath.Join(f.dir, name, "credentials", "ca.crt"))
 		must(t, expect(trusted == read(filepath.Join(f.dir, "ca.crt")), "%s does not trust the new authority", name))
+	}
+}
+
+// The removal finds no member, and so only takes the node out of the folder. The add is still waiting, and goes on.
+func TestANodeThatJoinsAfterItsRemovalIsListed(t *testing.T) {
+	f := foundFleet(t, 1, 1)
+	add := exec.Command(harness.Binary(t), on(f.dir, "node add north-2 --host "+f.host("north-2")+f.ports)...)
+	must(t, add.Start())
+	f.running["add"] = add
+	var installed []byte
+	await(t, "the add to list its node", func() (err error) {
+		installed, err = os.ReadFile(filepath.Join(f.dir, bootstrap.ConfigFile))
+		return cmp.Or(err, mentions(string(installed), "north-2"))
+	})
+	must(t, os.WriteFile(filepath.Join(f.dir, "north-2.toml"), installed, 0o644))
+	f.operate("node remove north-2")
+	f.start("north-2")
+	must(t, add.Wait())
+	delete(f.running, "add")
+
+	for _, file := range []string{bootstrap.ConfigFile, bootstrap.ClientFile} {
+		text, err := os.ReadFile(filepath.Join(f.dir, file))
+		must(t, cmp.Or(err, mentions(string(text), "north-2")))
 	}
 }

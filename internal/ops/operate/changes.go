@@ -130,6 +130,14 @@ func (o Operator) Remove(ctx context.Context, name string) error {
 	return cmp.Or(interrupted, err)
 }
 
+// CheckNotAddedAgain fails if a node that was removed is seen to be a member. A survey that is only late shows it as draining.
+func (o Operator) CheckNotAddedAgain(ctx context.Context, name string) error {
+	if s, err := o.Take(ctx); err == nil && s.Node(name) != nil && !s.Node(name).Draining {
+		return fmt.Errorf("another command has added %s meanwhile: run this again if it is to go", name)
+	}
+	return nil
+}
+
 // Empty hands a region's shards to the other, and waits until it owns none.
 func (o Operator) Empty(ctx context.Context, region string) error {
 	return o.change(ctx, func(ctx context.Context, nodes service) error {

@@ -94,6 +94,16 @@ func TestANodeThatWasAddedAfterTheSurveyIsNotTakenForAStranger(t *testing.T) {
 	}
 }
 
+func TestARemovalTellsALateSurveyFromAnotherAdd(t *testing.T) {
+	north := &fakeNode{status: &pb.GetStatusResponse{Node: "north-1", Nodes: []*pb.Node{{Name: "north-1"}, {Name: "north-2", Draining: true}}}}
+	o := Operator{Surveyor: survey.Surveyor{Cluster: client.Cluster{Nodes: []client.Node{north.serve(t)}}, Timeout: time.Minute}}
+	for name, added := range map[string]bool{"north-1": true, "north-2": false, "north-3": false} {
+		if err := o.CheckNotAddedAgain(t.Context(), name); (err != nil) != added {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
 func TestADrainThatWaitsForADeadNeighbourSaysWhatEndsThat(t *testing.T) {
 	s := &survey.Survey{Shards: []survey.Shard{{Name: "north/0"}}, Nodes: []survey.Node{
 		{Name: "north-1", Site: "north", Draining: true}, {Name: "north-2", Site: "north"}, {Name: "south-1", Site: "south"},
