@@ -7,11 +7,13 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [An old cluster file lets `recover` go ahead on former voters](an-old-file-recovers-former-voters.md)
 - [A reopen of everything that left no mark can undo a later emergency stop](a-reopen-without-marks.md)
 - [A merge of two registries forgets all but the last 512 revocations](a-merge-forgets-old-revocations.md)
+- [An index from another history is believed, if it differs only in a rotten entry](an-index-that-differs-in-a-hole.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
 - [A slow region](slow-region.md)
 - [A region is cut off twice](region-cut-off-twice.md)
 - [A hot capped market falls behind on a starved owner](capped-market-on-a-starved-owner.md)
 - [A key stays in doubt once resolves have spent their part of a full disk](resolve-on-full-disks.md)
+- [A burst overruns the reserve of a peer whose disk is far smaller](a-smaller-peer-is-overrun.md)
 - [An entry that has rotted in every copy ends by stopping its shard](rotted-in-every-copy.md)
 - [In three places, one bad bit costs a restart or the entries after it](rot-costs-more-than-its-entry.md)
 - [A peer that missed a catch-up calls a sound disk old](a-mark-from-before-a-catch-up.md)
@@ -126,6 +128,7 @@ These, and all below, are mended.
 - [Two bad bits left a node out of disk](cut-back-needs-a-second-log.md)
 - [One entry with no copy stopped the mending of others](fetched-copy-unused.md)
 - [A second `node add` made two running copies of one node](second-add-moves-a-member.md)
+- [`suspend --all` sent its marks to nodes that could not read them](marks-under-protocol-8.md)
 - [Commands that ran at once overwrote each other's files](adds-at-once-overwrite-the-folder.md)
 - [An add moved replicas between other nodes, once a founder had gone](add-moves-other-replicas.md)
 - [`region empty` said that a region could be stopped when it could not](region-empty-says-may-be-stopped.md)

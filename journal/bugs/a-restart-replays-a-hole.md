@@ -25,8 +25,8 @@ It also waits for any other node that is catching up. Before, it asked only whet
 ## Test
 
 `TestARestartDoesNotNeedAnEntryThatHasRottedEverywhere`, `TestAnEntryThatHasRottedEverywhereIsHealedFromMemory`, `TestAHoleHoldsUpOnlyARepairThatWouldReplayIt` and `TestARepairWaitsForANodeThatIsCatchingUp`
-in `internal/server/host`. `TestARunThatEndsInAHoleIsKeptOnlyBesideItsOwnLog` and `TestARunIsDroppedIfItHasRecordsWhereTheLogHasNone`. The ledger's scenarios make early checkpoints at random.
+in `internal/server/host`. `TestARunThatEndsInAHoleIsKeptOnlyBesideItsOwnLog` and `TestARunIsDroppedIfItHasRecordsWhereTheLogHasNone`. `TestEarlyCheckpointsChangeNoRecord` makes such checkpoints at random.
 
 ## Cost
 
-A heartbeat can say that a log has lasting holes, in protocol 9. The check beside a hole is weaker than a fingerprint: it would pass an index from another history, if that differed from the log only in the hole. It takes a data directory put together by hand, from both sides of a recovery.
+A heartbeat can say that a log has lasting holes, in protocol 9. The check beside a hole is weaker than a fingerprint: it would pass an index from another history, if that [differed from the log only in the hole](an-index-that-differs-in-a-hole.md). It takes a data directory put together by hand, from both sides of a recovery.

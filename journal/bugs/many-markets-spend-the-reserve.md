@@ -15,7 +15,7 @@ A witness keeps 1 KiB for each. It has no ledger, so owners tell it the number o
 Another program can still take the reserve at a stroke.
 
 ## Test
-`TestStoppingManyMarketsLeavesTheReserveForSuspensions`, with full regions and with a full witness. `TestAMergeKeepsOutOfTheRoomForStoppingMarkets`.
+`TestStoppingManyMarketsLeavesTheReserveForSuspensions`, with full regions and with a full witness. `TestAMergeKeepsOutOfTheRoomForStoppingMarkets` and `TestTheIndexAllowsForTheSameMarketsAsTheLog`.
 
 ## Cost
 With 200,000 markets a disk is full up to 400 MB sooner, and a witness's 200 MB. A disk that is smaller than that takes no bets at all. Protocol 9 has a new item for the witness, whose reserve does not grow until that is in force.

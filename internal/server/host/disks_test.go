@@ -114,6 +114,17 @@ func TestStoppingManyMarketsLeavesTheReserveForSuspensions(t *testing.T) {
 	}
 }
 
+func TestTheIndexAllowsForTheSameMarketsAsTheLog(t *testing.T) {
+	c := newDiskCluster(t, 1, index.Tuning{})
+	north := c.nodes[0]
+	north.fs.SetCapacity(64 << 20)
+	north.accept(creationOf("north.derby"))
+	c.run(time.Second)
+	if got, want := north.Disk.indexes.Space().Markets, north.Disk.disk.Space().Markets; got != want || want == 0 {
+		t.Errorf("the index allows for %d markets, and the log for %d", got, want)
+	}
+}
+
 // The reserve grows only when the node next looks at its disk. Markets must not get in meanwhile with no room to stop them.
 func TestABurstOfCreationsDoesNotOutrunTheReserve(t *testing.T) {
 	const markets = 15_000
@@ -187,13 +198,33 @@ func TestResolvesTakeAWitnessOnlyALittlePastItsBudget(t *testing.T) {
 	}
 }
 
-// An owner hears only after a while that resolves have spent their part. A flood must not
-// spend the rest meanwhile. These have the longest ids, and each adds a market to the index.
+// An owner hears only after a while that resolves have spent their part. A flood must not spend the rest meanwhile.
 func TestAFloodOfResolvesDoesNotOverrunASmallReserve(t *testing.T) {
 	c := newDiskCluster(t, 1, index.Tuning{})
-	north := c.nodes[0]
-	north.accept(creationOf("north.derby"))
+	c.nodes[0].accept(creationOf("north.derby"))
 	c.fillTheRegions()
+	c.suspendAfterAFloodOfResolves()
+}
+
+// The witness is dead, so the owner needs South, whose disk is a thousandth of its own.
+func TestAFloodOfResolvesDoesNotOverrunAPeersSmallerReserve(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it plays minutes of a whole cluster")
+	}
+	if knownissue.StillFails(t, "a-smaller-peer-is-overrun", "a suspension is undecided") {
+		return
+	}
+	c := newDiskCluster(t, 1, index.Tuning{})
+	c.nodes[0].fs.SetCapacity(64 << 30)
+	c.nodes[0].accept(creationOf("north.derby"))
+	c.nodes[2].kill()
+	c.fill(c.nodes[1:2])
+	c.suspendAfterAFloodOfResolves()
+}
+
+// suspendAfterAFloodOfResolves sends resolves with the longest ids, each of which adds a market to the index.
+func (c *diskCluster) suspendAfterAFloodOfResolves() {
+	north, south := c.nodes[0], c.nodes[1]
 	answers, sent := answerBook{}, uint64(0)
 	for range 500 * time.Millisecond / clusterTick {
 		calls := make([]shard.Call, 600)
@@ -208,10 +239,10 @@ func TestAFloodOfResolvesDoesNotOverrunASmallReserve(t *testing.T) {
 	}
 	c.run(5 * time.Second)
 	if answers[1].Record.Outcome != ledger.Aborted {
-		t.Errorf("the first resolve got %+v", answers[1])
+		c.Errorf("the first resolve got %+v", answers[1])
 	}
 	if a := north.insist(10*time.Second, suspensionOf("north.derby", "goal")); a.Code != shard.OK {
-		t.Errorf("%d bytes are left, and a suspension is undecided: %s", north.Disk.Inspect().FreeBytes, a.Detail)
+		c.Errorf("%d bytes are left in South, and a suspension is undecided: %s", south.Disk.Inspect().FreeBytes, a.Detail)
 	}
 }
 

@@ -114,6 +114,12 @@ func newTinyDisk(t *testing.T, seed, ignoredHashBits uint64) ledgertest.Disk {
 
 func TestConformance(t *testing.T) { ledgertest.Run(t, newTinyDisk) }
 
+func TestEarlyCheckpointsChangeNoRecord(t *testing.T) {
+	for seed := range uint64(4) {
+		ledgertest.Scenario{Seed: seed, Requests: 1500, MaxBatch: 1 + 3*int(seed), MaxJobs: 10 * int(seed), EarlyCheckpoints: true}.Run(t, newTinyDisk)
+	}
+}
+
 func FuzzScenario(f *testing.F) {
 	f.Add(uint64(7), uint8(2), uint8(100))
 	f.Fuzz(func(t *testing.T, seed uint64, maxBatch, maxJobs uint8) {

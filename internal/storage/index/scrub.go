@@ -46,7 +46,7 @@ type scrubber struct {
 // merge has found damaged. Old keys are needed most after a failover, which is the
 // worst time to find them rotten. Calls must overlap neither each other nor Close.
 func (s *Store) Scrub() (pause time.Duration) {
-	s.room.Store(new(s.space()))
+	s.room.Store(new(s.Space()))
 	sc, shards := &s.scrubber, s.all()
 	for _, x := range shards {
 		sc.planRebuilds(x, x.maintain())

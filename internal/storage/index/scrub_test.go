@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 )
@@ -417,6 +418,21 @@ func TestARunIsDroppedIfItHasRecordsWhereTheLogHasNone(t *testing.T) {
 		if r.boot(); r.ledger.Applied() != last.after {
 			t.Errorf("it restored %d entries, and only %d are of this log", r.ledger.Applied(), last.after)
 		}
+	}
+}
+
+func TestARunIsDroppedIfItDiffersFromTheLogOnlyInAHole(t *testing.T) {
+	if knownissue.StillFails(t, "an-index-that-differs-in-a-hole", "are of this log") {
+		return
+	}
+	r := newReplica(t)
+	r.grow(90)
+	last := r.index.runs[len(r.index.runs)-1].span
+	r.hole = last.last
+	r.entries = r.entries[:r.hole]
+	r.entries[r.hole-1] = shard.Entry{Point: shard.Point{Index: r.hole, Epoch: 2}}
+	if r.boot(); r.ledger.Applied() != last.after {
+		t.Errorf("it restored %d entries, and only %d are of this log", r.ledger.Applied(), last.after)
 	}
 }
 

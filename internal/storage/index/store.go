@@ -83,7 +83,8 @@ func (s *Store) Shard(id topology.ShardID, stored shard.Stored, log shard.Log) (
 // Earmark keeps merges out of the part of the reserve that so many markets add, since they would stop the bets.
 func (s *Store) Earmark(markets int64) { s.markets.Store(markets) }
 
-func (s *Store) space() space.Space { return space.Of(s.FS, s.dir).With(s.markets.Load()) }
+// Space returns the room on the disk, as merges judge it.
+func (s *Store) Space() space.Space { return space.Of(s.FS, s.dir).With(s.markets.Load()) }
 
 // Close finishes the checkpoints under way, and abandons the merges. No ledger may be
 // in use, but its jobs may: they either finish or fail with fs.ErrClosed.
