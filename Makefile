@@ -1,7 +1,8 @@
 .PHONY: build release test-release test test-long test-integration race fuzz lint demo bench generate known-misses mutants model
 
+MODULE = github.com/kestrel-odds/homeward
 # The server's module and the SDK's two, api and client. The pattern ./... would leave those out.
-PACKAGES = github.com/kestrel-odds/homeward/...
+PACKAGES = $(MODULE)/...
 
 build:
 	CGO_ENABLED=0 go build -trimpath -ldflags "-X github.com/kestrel-odds/homeward/internal/base/version.commit=$$(git describe --tags --match 'v[0-9]*' --always --dirty 2>/dev/null)" -o bin/homeward ./cmd/homeward
@@ -22,7 +23,7 @@ test: lint
 # The packages in which -short leaves something out: longer searches, and tests that need root or strace.
 test-long:
 	go test -count 1 -timeout 30m -p 2 -parallel 4 \
-		$$(grep -rl --include '*_test.go' 'testing.Short()' api client cmd internal test | grep -v ^test/integration | xargs dirname | sort -u | sed 's|^|./|')
+		$$(grep -rl --include '*_test.go' 'testing.Short()' api client cmd internal test | grep -v ^test/integration | xargs dirname | sort -u | sed 's|^|$(MODULE)/|')
 
 # Homeward beside the real PostgreSQL, Chromium, Prometheus, HAProxy and Node.js; see test/integration/doc.go.
 # It also checks the modules that the server does not depend on, which take long to fetch and build.
