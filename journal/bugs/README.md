@@ -89,6 +89,7 @@ These, and all below, are mended.
 - [A witness kept the log of a shard that had left it](former-seat-keeps-its-log.md)
 - [A shard went home to a node that could not reach the other region](handover-reach.md)
 - [A shard stayed away from a node that had never failed it](the-wait-to-go-home.md)
+- [A shard changed owner more often than its faults called for](moves-that-were-not-needed.md)
 - [One disk from before a move left shards waiting for an operator](old-disk-from-before-a-move.md)
 
 ## Security

@@ -11,7 +11,6 @@ Every single fault passes, and no pair that leaves a majority of sound parts is 
 | `catch-up` | The first fault leaves a full replica behind, and after the second every majority needs it |
 | `stall` | No replica that is needed lags, but the only way to a majority is through a narrow path |
 | `no-end` | Either of those, and the shard had taken no bet two minutes after the second fault. Six cells, all of them catch-ups through a thin uplink |
-| `moves` | The shard changes owner three times for one fault. In `2+2+1/thin@north:south/uplink-cut@north-1` it moves on to a neighbour 13 s after its failover. That began with the rules below, and the cause was not found |
 
 ## Cause
 A full replica's log has no gaps, so it must fetch all that it missed through the same bottleneck. The limit is 10 s.

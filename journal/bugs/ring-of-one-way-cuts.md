@@ -13,8 +13,10 @@ A link is judged by its round trip, and a relay was taken only if both of its li
 A node that hears a peer, and finds that the peer has not heard it for a second, tries a node in the third site that the peer says it hears (`peers/path.go`: `hearsayRelay`).
 It keeps that path while the peer confirms what it is sent. The witness passes heartbeats on over a link that has no round trip, and such a path is timed by those confirmations.
 
+Any cut looks like that for one round trip as it heals, and at first a region that came back was then reached by way of the witness for up to 9 s. So the peer must have been heard for 300 ms.
+
 ## Test
-`TestBetsGoOnThroughARingOfOneWayCuts`, in each layout and in both senses. No shard stalls for more than 1.3 s, and p99 is then 76 to 128 ms.
+`TestBetsGoOnThroughARingOfOneWayCuts`, in each layout and in both senses. No shard stalls for more than 1.3 s, and p99 is then 76 to 128 ms. `TestNoRelayIsTakenOnHearsayAsACutHeals`.
 
 ## Cost
 A relay that is tried in vain is sent that peer's frames for 2 s, and less often each time. No message changes, but the ring is gone round only once all three sites run this release.

@@ -17,6 +17,8 @@ type homecoming struct {
 	settle time.Duration
 	owner  topology.NodeID
 	losses map[topology.NodeID]loss
+
+	returnedIn topology.Epoch // This replica ended that epoch by giving the shard back, so its grant is old news.
 }
 
 // loss is what is remembered of a node that once lost the shard to one that placement likes less.

@@ -60,3 +60,33 @@ func TestAShakyLinkKeepsAShardAwayUnlessAnOperatorWantsItMoved(t *testing.T) {
 		},
 	})
 }
+
+func TestAReturnThatFailsBeforeItsGrantDoublesTheWait(t *testing.T) {
+	r := newOwnerRig(t)
+	r.Steer([]topology.NodeID{south, south2, north, north2, witness})
+	r.group.homecoming.losses[south] = loss{displaced: true}
+	r.part(&parting{heir: south})
+	r.Tick(r.now)
+	r.want("the wait, while the heir stands", r.group.homecoming.wait(south), r.cfg.Settle)
+	r.raft.learnGrant(Grant{Epoch: 3, Owner: north})
+	r.Tick(r.now)
+	r.want("the wait, once the shard is back", r.group.homecoming.wait(south), 2*r.cfg.Settle)
+}
+
+func TestAShardGoesToANeighbourOnlyOnceItsFirstChoiceStaysSilent(t *testing.T) {
+	r := newOwnerRig(t)
+	r.Steer([]topology.NodeID{south, north2, north, south2, witness})
+	r.runWith(4*r.cfg.Settle, only(stalled, south))
+	r.silent(south)
+	wait := func(d time.Duration) {
+		for range d / RenewEvery {
+			r.pass(RenewEvery)
+			r.reports(nil, north2, south2, witness)
+			r.Tick(r.now)
+		}
+	}
+	wait(r.cfg.Settle / 2)
+	r.want("the heir, at first", r.Heir(), "nobody")
+	wait(r.cfg.Settle)
+	r.want("the heir, later", r.Heir(), north2)
+}
