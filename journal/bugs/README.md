@@ -66,6 +66,7 @@ These, and all below, are mended.
 - [The emergency stop asked only one region](suspend-all-asks-one-region.md)
 - [A thin link stopped every shard](thin-link-stops-every-shard.md)
 - [A ring of one-way cuts stopped every shard](ring-of-one-way-cuts.md)
+- [The rules for relays kept bets waiting beside a sound majority](relays-kept-bets-waiting.md)
 - [A witness gave way to a learner, again and again](witness-gives-way-to-a-learner.md)
 - [A region that could not receive blocked its own failover](deaf-region.md)
 - [A site that missed a replacement could not take over](newcomer-is-turned-away.md)

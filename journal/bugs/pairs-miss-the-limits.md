@@ -39,7 +39,7 @@ Thirteen cells were `no-end`, and we traced those of each kind. Most would never
 - A full replica that lacks over 64 entries is sent them in appends that start small.
 - An owner that depends on a narrow path takes only what the next append has room for, in entries of that size. It does so from its election, or once a commit has taken a second.
 - A replica that is held up forwards nothing while it lacks over 64 entries.
-- A neighbour's link to the same site is presumed as thin as one's own, and gets no copy of what is queued. A congested path does not change to another relay in the same site that is known to be narrow.
+- A neighbour's link to the same site is presumed as thin as one's own. A congested path does not change to another relay in the same site that is known to be narrow.
 - A node does not step aside for its links if a loaded node in the other region does no better.
 - A shard whose owner was elected only to vouch for a restarted voter goes home once the slow voter is well. That was a third move for one fault. No shard goes home while it depends on a blocked path.
 

@@ -88,7 +88,21 @@ func (v *View) noteArrival(p *Peer, e Envelope) {
 
 // congested reports whether frames queue on the way to a peer. They must if they do on the way to its relay.
 func (v *View) congested(p *Peer) bool {
-	return v.now.Awake < p.congestion.until || v.Of(p.Via).Congested
+	return v.now.Awake < p.congestion.until || v.Of(p.Via).Congested && v.queuesBeyond(p)
+}
+
+// queuesBeyond reports whether a queue has been seen on the way to a peer's relay, or to the relay of that one, and so on.
+// Two peers may each be the other's relay, and their verdicts would otherwise keep each other up for ever.
+func (v *View) queuesBeyond(p *Peer) bool {
+	for range v.all {
+		if p.Via == 0 {
+			break
+		}
+		if p = v.Peer(p.Via); v.now.Awake < p.congestion.until {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *congestion) foundNarrow(now lease.Instant) {

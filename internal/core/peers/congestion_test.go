@@ -173,3 +173,15 @@ func TestAPeerIsAwayUntilItIsInTouchAndNoLonger(t *testing.T) {
 	w.run(congestedFor)
 	w.want("congested, once it is back", south.Congested, true)
 }
+
+func TestTwoPeersThatRelayForEachOtherDoNotStayCongested(t *testing.T) {
+	w := newWorld(t)
+	v := w.views[n1]
+	south, witness := v.Peer(s1), v.Peer(w1)
+	south.Via, witness.Via = w1, s1
+	south.congestion.last(congestedFor, w.now)
+	south.Congested, witness.Congested = true, true
+	w.want("while one has a queue", v.congested(witness), true)
+	south.congestion.until = 0
+	w.want("once it has gone", v.congested(witness) || v.congested(south), false)
+}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
@@ -37,10 +38,10 @@ func TestASwapOntoASilentNewcomerLeavesEveryBetInTwoSites(t *testing.T) {
 					cut NEWCOMER from all
 					run 1s`))
 				stop()
+				// The operator gives up on it, and goes back to south-1. North's disks are lost before that is done.
+				s.play("run 1s")
+				s.addThrough(s.nodes("north-1")[0], s.nodes("south-1")[0])
 				s.play(names.Replace(`
-					# The operator gives up on it, and goes back to south-1. North's disks are lost before that is done.
-					run 1s
-					add south-1
 					drain NEWCOMER &
 					expect witness-1 members changed within 3s
 					wipe north
@@ -53,6 +54,17 @@ func TestASwapOntoASilentNewcomerLeavesEveryBetInTwoSites(t *testing.T) {
 			})
 		}
 	}
+}
+
+// addThrough asks one node, once. The story's operator picks at random, and may spend all its patience on nodes that are cut off.
+func (s *story) addThrough(asked, n *machine) {
+	address, answered := addressOf(n.id), false
+	change := registry.Change{Kind: registry.NodeAdded, Node: registry.Node{ID: n.id, URL: address.URL, PeerAddress: address.Peer}}
+	s.c.operator.ask(asked, change, func(err error) {
+		s.must(err)
+		answered = true
+	})
+	s.wait(func() bool { return answered })
 }
 
 // betEvery places bets, and waits for no answer, until it is stopped.
