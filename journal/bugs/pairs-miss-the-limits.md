@@ -22,8 +22,11 @@ A full replica's log has no gaps, so it must fetch all that it missed through th
 
 A starved node may take in 15 a second at most, so no sender could do better than 23 s. Through the thin uplink the backlog alone takes two minutes, and what was queued before comes on top.
 
-In the two `stall` cells the only relay between South and the witness is behind a thin uplink, which still holds what was queued in the first half second of the first fault.
+In two of the `stall` cells the only relay between South and the witness is behind a thin uplink, which still holds what was queued in the first half second of the first fault.
 No frame can be withdrawn. The one that we followed ends after 23 s.
+
+The third, `1+1+1/uplink-thin@witness-1/restarted@north-1`, did not miss at `73b537c`, and with slightly different timings it stalls for 4 s and not 20.
+South's path to the witness goes back and forth between its direct link and North, which share the thin wire. The cause has not been traced further.
 
 Thirteen cells were `no-end`, and we traced those of each kind. Most would never have ended, although the path could carry the backlog:
 
