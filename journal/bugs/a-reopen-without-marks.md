@@ -16,7 +16,7 @@ The two commands know of each other [by marks](running-reopen-undoes-suspend-all
 None yet. Until nodes and programs are upgraded, stop any `reopen --all` before you run `suspend --all`.
 
 Marks on markets with ordinary names were tried, and need no upgrade of the nodes. But every feed and export then showed records of a market that nobody had made, and anybody could create it.
-A sample of the markets in place of marks would narrow the gap at protocol 7, and close it if the stop swept three times. That takes owners which can renew a blanket suspension, and those of the last release cannot.
+A sample of the markets in place of marks would narrow the gap before protocol 9, and close it if the stop swept three times. That takes owners which can renew a blanket suspension, and those of the last release cannot.
 Against an older program, nodes would have to refuse to end a blanket suspension for a caller that names no mark, which a trader's own reopen does too.
 
 ## Test

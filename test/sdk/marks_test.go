@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
@@ -140,6 +141,41 @@ func TestAReopenThatLeftNoMarkEndsNoLaterSuspension(t *testing.T) {
 		})
 		if opened > 0 {
 			t.Errorf("the older reopen ended %d later suspensions", opened)
+		}
+	})
+}
+
+// It gives up at the first change that is refused, while others may still be on their way.
+func TestAReopenThatFailsMarksNoEnd(t *testing.T) {
+	withMarkets(t, 10, func(t *testing.T, x *exchange, c *client.Client) {
+		x.suspendEach(x.ids)
+		x.meddle("", func(r *ledger.Request) (*shard.Answer, time.Duration) {
+			if r.Op == ledger.SetStatus && r.Status == ledger.Open && !r.UsesMarks() {
+				return &shard.Answer{Code: shard.Conflict}, commit
+			}
+			return x.answer(r), commit
+		})
+		if _, err := c.ReopenAll(t.Context(), nil); err == nil {
+			t.Fatal("the reopen succeeded")
+		}
+		if p, err := c.SuspendAll(t.Context(), nil); err != nil || p.Renewed != 2*len(x.ids) {
+			t.Errorf("got %+v and the error %v, want a second sweep", p, err)
+		}
+	})
+}
+
+// Its marks are recorded, but answered too late. It has opened nothing, and never will.
+func TestAReopenThatCouldNotBeginCostsNoStopASecondSweep(t *testing.T) {
+	withMarkets(t, 10, func(t *testing.T, x *exchange, c *client.Client) {
+		late := time.Now().Add(3100 * time.Millisecond)
+		x.meddle("", func(r *ledger.Request) (*shard.Answer, time.Duration) {
+			return x.answer(r), max(commit, time.Until(late))
+		})
+		if _, err := c.ReopenAll(t.Context(), nil); err == nil {
+			t.Fatal("the reopen succeeded")
+		}
+		if p, err := c.SuspendAll(t.Context(), nil); err != nil || p.Renewed > 0 {
+			t.Errorf("got %+v and the error %v, want one sweep", p, err)
 		}
 	})
 }
