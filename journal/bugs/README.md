@@ -6,6 +6,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 ## Open
 - [An old cluster file lets `recover` go ahead on former voters](an-old-file-recovers-former-voters.md)
 - [A reopen of everything that left no mark can undo a later emergency stop](a-reopen-without-marks.md)
+- [A node that was given up finishes its merge as it returns](a-given-up-node-finishes-its-merge.md)
 - [A merge of two registries forgets all but the last 512 revocations](a-merge-forgets-old-revocations.md)
 - [An index from another history is believed, if it differs only in a rotten entry](an-index-that-differs-in-a-hole.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
@@ -103,6 +104,7 @@ These, and all below, are mended.
 - [A rival copy of the registry brought back a revoked token](a-rival-registry-is-believed.md)
 - [A merge of two registries removed a node that was in service](a-merge-removes-a-live-node.md)
 - [A restart in the middle of a recovery brought back a revoked token](a-restart-loses-a-merge.md)
+- [A rival's lease let a frozen node use its own](a-rivals-lease-vouches-for-a-frozen-one.md)
 - [An owner took a revoked token that it no longer remembered](an-owner-forgets-a-revoked-token.md)
 - [Each shard's vote carried its own copy of the registry](each-vote-carried-the-registry.md)
 - [A rival registry's stamp passed for having a revocation](a-rival-stamp-confirms-a-revocation.md)

@@ -9,7 +9,12 @@ In the simulator, each region goes on without the other. South revokes a token, 
 A copy keeps 512 tombstones, since nodes gossip all of it. Without a tombstone, a token that the rival revoked looks like one that the log created after the two parted.
 
 ## Fix
-None yet. After such a recovery, check `token list`. Two were considered, and neither was built. To revoke whatever a full rival lacks would stop honest clients.
+None yet. After such a recovery, check `token list`.
+
+To revoke whatever a rival with 512 tombstones lacks was tried. The test then passes, but the merge also revokes every token that the log has created since the two parted.
+In any cluster that had ever revoked 512, [a node that returned to finish its merge](a-given-up-node-finishes-its-merge.md) did the same, and so could stop honest clients at any time.
+To spare those, each token would have to say in which era it was created, which changes the copy's format.
+
 To keep every tombstone would let an admin token grow the copy beyond what a frame or its file may hold.
 
 ## Test

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
@@ -33,6 +34,8 @@ type tokenClock struct {
 	// Awake time, which leaves out the node's pauses. This tells when that really was.
 	beats []shard.Time
 	asOf  shard.Time // Zero until the lease is first renewed.
+	// notBefore is the earliest time from which the lease may date. See endUnlessAfter.
+	notBefore lease.Instant
 
 	rival *RegistryView // See RegistryView.Rival.
 }
@@ -50,8 +53,16 @@ func (c *tokenClock) lastBeat() (t shard.Time) {
 }
 
 func (c *tokenClock) renew(asOf shard.Time) {
-	if asOf.Mono >= c.asOf.Mono {
+	if asOf.Mono >= max(c.asOf.Mono, c.notBefore) {
 		c.asOf = asOf
+	}
+}
+
+// endUnlessAfter ends a lease that dates from no later than t, and lets nothing as old renew it.
+func (c *tokenClock) endUnlessAfter(t lease.Instant) {
+	if c.asOf.Mono <= t {
+		c.asOf = shard.Time{}
+		c.notBefore = max(c.notBefore, t+1)
 	}
 }
 
@@ -192,6 +203,10 @@ func (n *Node) RenewTokens(done func(error)) {
 		if !ok {
 			done(errors.New("this node is out of touch"))
 			return
+		}
+		if !confirmed { // If only the rival's was renewed, a token must be one that the rival accepts too.
+			g.tokens.endUnlessAfter(asked)
+			g.publish()
 		}
 		n.asker.after(tickEvery, func() { done(nil) }) // By then the host has published the view.
 	})

@@ -119,3 +119,19 @@ func TestAMergeKeepsARevocationWhoseTombstoneIsGone(t *testing.T) {
 	s.play("recover without south accepting loss")
 	s.watchStolenToken(8 * time.Second)
 }
+
+// South added a node, and died in a second recovery, with its copy set aside. It is North that went on.
+func TestANodeThatWasGivenUpMergesNothingAsItReturns(t *testing.T) {
+	if knownissue.StillFails(t, "a-given-up-node-finishes-its-merge", "a copy that was given up") {
+		return
+	}
+	s := withStolenToken(t, "1+1+1", 0)
+	s.play("crash north" + southRecovers + "\n add witness-2 \n run 8s \n crash witness \n run 500ms")
+	s.play("recover without north,witness accepting loss \n run 50ms \n crash south")
+	s.play("abandon south \n wipe witness \n start north,witness-1 \n run 2s \n recover without south,witness-1 accepting loss \n run 6s")
+	s.must(s.amend("north-1", registry.Change{Kind: registry.Noted}))
+	s.play("start south \n run 8s")
+	if r := s.nodes("north-1")[0].process.host.Registry(); r.Knows(s.nodes("witness-2")[0].id) {
+		t.Errorf("the log has taken from a copy that was given up: %s", r.Encode())
+	}
+}
