@@ -25,8 +25,9 @@ A starved node may take in 15 a second at most, so no sender could do better tha
 In two of the `stall` cells the only relay between South and the witness is behind a thin uplink, which still holds what was queued in the first half second of the first fault.
 No frame can be withdrawn. The one that we followed ends after 23 s.
 
-The third, `1+1+1/uplink-thin@witness-1/restarted@north-1`, did not miss at `73b537c`, and with slightly different timings it stalls for 4 s and not 20.
-South's path to the witness goes back and forth between its direct link and North, which share the thin wire. The cause has not been traced further.
+`1+1+1/uplink-thin@witness-1/restarted@north-1` misses only in its `moves`. It used to stall for up to 45 s in about one seed of four, and in five of twelve at `73b537c`, though not in the seed that CI played.
+The restarted node could be vouched for only by way of the witness, which counted as up to date, so no election by everyone was tried. One now is, once a throttled voter has kept an entry waiting for 4 s.
+The stall is then under 5 s in 16 seeds of 16 (`TestARestartedVoterDoesNotWaitForAWitnessBehindAThinUplink`), at the price of a third epoch.
 
 Thirteen cells were `no-end`, and we traced those of each kind. Most would never have ended, although the path could carry the backlog:
 

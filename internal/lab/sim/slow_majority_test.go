@@ -86,6 +86,20 @@ func TestARestartBesideASlowRegionMovesAShardOnlyTwice(t *testing.T) {
 	}
 }
 
+// Only the witness could commit the entry that vouches for north-1, and it is behind a thin uplink. These seeds used to stall for 16 s or more.
+func TestARestartedVoterDoesNotWaitForAWitnessBehindAThinUplink(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each seed takes a second or two")
+	}
+	t.Parallel()
+	for _, seed := range []uint64{0, 3, 5, 7} {
+		result := mustFindCell(t, "1+1+1/uplink-thin@witness-1/restarted@north-1").Play(seed, nil)
+		if result.Violation != nil || result.Phases[1].Stall > 10*time.Second {
+			t.Errorf("seed %d: %v, with %v", seed, result.Phases, result.Violation)
+		}
+	}
+}
+
 // No link works both ways, but each site reaches each other, directly or by way of the third.
 func TestBetsGoOnThroughARingOfOneWayCuts(t *testing.T) {
 	if testing.Short() {
