@@ -111,8 +111,8 @@ func (n *Node) watchDisk() {
 	// The status must not say that there is room once bets are refused for want of it.
 	n.reporter.stale = n.reporter.stale || d.state.Full != n.reporter.diskFull
 	for _, r := range n.replicas {
-		r.SetExhausted(d.state.Exhausted)
-		r.SetSpare(d.state.Spare, len(n.replicas))
+		r.Upkeep().SetExhausted(d.state.Exhausted)
+		r.Upkeep().SetSpare(d.state.Spare, len(n.replicas))
 	}
 	d.saveMarks(&n.neighbors, n.now.Mono)
 	if !d.heals.dueOnBeat(n.now.Mono, healEvery) {
@@ -138,7 +138,7 @@ func (n *Node) getByWithoutCopies() {
 			continue
 		}
 		r := n.replicas[slot]
-		if entries := r.Remembered(h.First, h.Last); len(entries) > 0 {
+		if entries := r.Upkeep().Remembered(h.First, h.Last); len(entries) > 0 {
 			n.disk.fill(copies{shard: h.Shard, entries: entries})
 		}
 		r.Books().CheckpointPast(h.Last)
@@ -206,7 +206,7 @@ func (d *diskWatch) saveMarks(heard *neighbors, now lease.Instant) {
 }
 
 func (n *Node) reincarnate(incarnation topology.Incarnation) {
-	n.eachShard(func(s *shard.Shard) { s.Reincarnate(incarnation) })
+	n.eachShard(func(s *shard.Shard) { s.Upkeep().Reincarnate(incarnation) })
 }
 
 func (d *diskWatch) inspect(now lease.Instant, markets int) {
@@ -268,7 +268,7 @@ func (d *diskWatch) receive(f *Frame, replicaOf func(topology.ShardID) *shard.Sh
 	for _, h := range f.holes {
 		c := copies{shard: h.Shard}
 		if s := replicaOf(h.Shard); s != nil {
-			c.landmarks = s.Landmarks()
+			c.landmarks = s.Upkeep().Landmarks()
 		}
 		d.copyJob(func() { c.entries, _ = d.disk.Entries(h.Shard, h.First, h.Last, maxCopyBytes) }, func() {
 			if len(c.entries) > 0 {
@@ -278,7 +278,7 @@ func (d *diskWatch) receive(f *Frame, replicaOf func(topology.ShardID) *shard.Sh
 	}
 	for _, c := range f.copies {
 		if s := replicaOf(c.shard); s != nil {
-			c.entries = s.OwnCopies(c.entries, c.landmarks)
+			c.entries = s.Upkeep().OwnCopies(c.entries, c.landmarks)
 		}
 		d.fill(c)
 	}

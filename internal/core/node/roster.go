@@ -70,3 +70,16 @@ func (r *roster) keeps(id topology.NodeID, slot int) bool { return slices.Contai
 func (r *roster) outOfService(id topology.NodeID) bool {
 	return r.Node(id).State != registry.Active || id.Site() == r.Emptied
 }
+
+// unknownVoters lists the nodes that a log has as voters, and that the registry has never heard of.
+func (r *roster) unknownVoters(replicas []*replica) (unknown []topology.NodeID) {
+	for _, replica := range replicas {
+		m := replica.Members()
+		for _, id := range slices.Concat(m.Voters, m.Outgoing) {
+			if !r.Knows(id) && !slices.Contains(unknown, id) {
+				unknown = append(unknown, id)
+			}
+		}
+	}
+	return unknown
+}

@@ -64,6 +64,6 @@ func TestWhatAFollowerAnswers(t *testing.T) {
 	r.want("a deposed owner", receivers[*Report](r), "[north-2]")
 	r.hear(north, &Renewal{Vouch: Vouch{Boot: r.cfg.Boot, Index: 9}})
 	r.want("after a late offer to vouch for it, it is", r.outlook.report().Trust, lease.Vouched)
-	r.SetExhausted(true)
+	r.Upkeep().SetExhausted(true)
 	r.want("stalled, with no room", r.outlook.report().Stalled, true)
 }

@@ -165,22 +165,6 @@ func (f *following) mustRecognise(owners *Landmarks, prev Point) {
 	}
 }
 
-// Landmarks returns those of the replica's log, or nil if it has none, as under an older protocol.
-func (s *Shard) Landmarks() *Landmarks {
-	if len(s.log.landmarks.Known) == 0 {
-		return nil
-	}
-	return new(s.log.landmarks.upTo(s.log.last))
-}
-
-// OwnCopies leaves out the copies of entries that another log, with these landmarks, made after it parted from this one.
-// The earlier ones are good, and a node that a recovery gave up may have the last.
-func (s *Shard) OwnCopies(copies []Entry, theirs *Landmarks) []Entry {
-	return slices.DeleteFunc(copies, func(e Entry) bool {
-		return theirs != nil && s.log.landmarks.upTo(min(e.Index, s.log.last)).differ(theirs.upTo(min(e.Index, theirs.Through)))
-	})
-}
-
 // AppendLandmarks encodes nil as nothing.
 func AppendLandmarks(b []byte, ls *Landmarks) []byte {
 	if ls == nil {

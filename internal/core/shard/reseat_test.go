@@ -37,7 +37,7 @@ func TestWhoeverVotesForAReseatingHasLostItsDataForGood(t *testing.T) {
 	lost := lease.Voter{Node: south, Trust: lease.Suspect, Memory: lease.Lost}
 	r.want("as a voter", r.trust.voter(), lost)
 	r.want("after a restart", newTrust(r.env, r.saver, r.saved()).voter(), lost)
-	r.Reincarnate(r.cfg.Incarnation.Renewed(1))
+	r.Upkeep().Reincarnate(r.cfg.Incarnation.Renewed(1))
 	r.want("told of a rollback from before its vote", r.trust.voter(), lost)
 }
 

@@ -43,7 +43,7 @@ func TestWhenAnOwnerStepsDownAlthoughItHasItsLease(t *testing.T) {
 		return "."
 	}, map[string]func(*replicaRig){
 		"idle: .":                                            func(r *replicaRig) { r.run(3 * r.cfg.stallTimeout()) },
-		"no room: its disk is full.":                         func(r *replicaRig) { r.SetExhausted(true) },
+		"no room: its disk is full.":                         func(r *replicaRig) { r.Upkeep().SetExhausted(true) },
 		"no sync: its disk has stalled.":                     func(r *replicaRig) { r.saver.began(2, 0); r.saver.syncedAt = 0 },
 		"none, and it is needed: .":                          func(r *replicaRig) { r.place("a"); r.run(4 * r.cfg.stallTimeout()) },
 		"for far longer: no majority is taking its entries.": func(r *replicaRig) { r.place("a"); r.run(4 * r.cfg.stallTimeout()); r.pass(1) },

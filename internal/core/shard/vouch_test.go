@@ -103,19 +103,19 @@ func TestARestartedReplicaVotesOnlyOnceItHasSyncedTheEntryThatVouchesForIt(t *te
 
 func TestWhatAReplicaSaysOfItsMemory(t *testing.T) {
 	suspect := func(r *replicaRig) { r.trust.level = lease.Suspect }
-	renew := func(r *replicaRig) { r.Reincarnate(r.cfg.Incarnation.Renewed(9)) }
+	renew := func(r *replicaRig) { r.Upkeep().Reincarnate(r.cfg.Incarnation.Renewed(9)) }
 	outcomes(t, newSouthRig, func(r *replicaRig) any {
 		return [...]string{lease.Intact: "intact", lease.Old: "old", lease.Lost: "lost"}[r.outlook.report().Memory]
 	}, map[string]func(*replicaRig){
 		"its disk was rolled back: old":    func(r *replicaRig) { suspect(r); renew(r) },
 		"but it has caught up: intact":     func(r *replicaRig) { renew(r) },
 		"it had lost data before: lost":    func(r *replicaRig) { suspect(r); r.trust.noteLoss(); renew(r) },
-		"it retires on that disk: lost":    func(r *replicaRig) { suspect(r); renew(r); r.Retire() },
-		"it retires in good order: intact": func(r *replicaRig) { r.Retire() },
+		"it retires on that disk: lost":    func(r *replicaRig) { suspect(r); renew(r); r.Upkeep().Retire() },
+		"it retires in good order: intact": func(r *replicaRig) { r.Upkeep().Retire() },
 	})
 	r := newSouthRig(t)
 	suspect(r)
-	r.want("retiring twice", []bool{r.Retire(), r.Retire()}, "[true false]")
+	r.want("retiring twice", []bool{r.Upkeep().Retire(), r.Upkeep().Retire()}, "[true false]")
 	r.sync()
 	r.want("the loss is on disk", r.saved().vouchedIncarnation, ^r.cfg.Incarnation)
 }

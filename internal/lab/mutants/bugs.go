@@ -292,12 +292,12 @@ var bugs = []bug{
 	},
 	{
 		"Never retire a replica that its shard has left", "core/node/node.go",
-		"route.left() && r.Retire()",
-		"false && r.Retire()",
+		"route.left() && r.Upkeep().Retire()",
+		"false && r.Upkeep().Retire()",
 	},
 	{
 		"Keep an old disk's new incarnation from the replicas", "core/node/disk.go",
-		"s.Reincarnate(incarnation)",
+		"s.Upkeep().Reincarnate(incarnation)",
 		"",
 	},
 	{

@@ -86,7 +86,7 @@ func TestARestartBesideASlowRegionMovesAShardOnlyTwice(t *testing.T) {
 	}
 }
 
-// Only the witness could commit the entry that vouches for north-1, and it is behind a thin uplink. These seeds used to stall for 16 s or more.
+// Only the witness could commit the entry that vouches for north-1, and it is behind a thin uplink. About one seed in four used to stall for 16 s or more.
 func TestARestartedVoterDoesNotWaitForAWitnessBehindAThinUplink(t *testing.T) {
 	if testing.Short() {
 		t.Skip("each seed takes a second or two")

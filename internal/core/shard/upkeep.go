@@ -1,0 +1,67 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+)
+
+// Upkeep is the side of a replica that its node uses in looking after the disk: when that is full, rotten or old.
+type Upkeep struct {
+	*parts
+	service *service
+}
+
+// Upkeep returns the replica's.
+func (s *Shard) Upkeep() Upkeep { return Upkeep{&s.parts, s.service} }
+
+// SetExhausted says that the disk has no room for entries at all. That happens to a
+// full replica that the shard can do without. It drops what it is sent, counts as
+// stalled, and catches up once there is room.
+func (u Upkeep) SetExhausted(exhausted bool) { u.saver.setExhausted(exhausted) }
+
+// SetSpare says what the disk can spare, and how many shards share that.
+func (u Upkeep) SetSpare(spare Spare, shards int) {
+	u.service.resolves.share(spare.Resolves, shards)
+	u.service.creations.share(spare.Markets, shards)
+}
+
+// Remembered returns those of a range of entries that are still in memory, where the disk's rot cannot reach them.
+func (u Upkeep) Remembered(first, last uint64) (entries []Entry) {
+	for index := max(first, u.log.tailStart()); index <= min(last, u.log.last); index++ {
+		entries = append(entries, fromRaft(u.log.cached(index)))
+	}
+	return entries
+}
+
+// Landmarks returns those of the replica's log, or nil if it has none, as under an older protocol.
+func (u Upkeep) Landmarks() *Landmarks {
+	if len(u.log.landmarks.Known) == 0 {
+		return nil
+	}
+	return new(u.log.landmarks.upTo(u.log.last))
+}
+
+// OwnCopies leaves out the copies of entries that another log, with these landmarks, made after it parted from this one.
+// The earlier ones are good, and a node that a recovery gave up may have the last.
+func (u Upkeep) OwnCopies(copies []Entry, theirs *Landmarks) []Entry {
+	return slices.DeleteFunc(copies, func(e Entry) bool {
+		return theirs != nil && u.log.landmarks.upTo(min(e.Index, u.log.last)).differ(theirs.upTo(min(e.Index, theirs.Through)))
+	})
+}
+
+// Reincarnate says that the disk has been found to be rolled back, and has taken a new
+// incarnation. A replica that has been vouched for since boot has caught up already, and stays
+// intact. One that booted as having lost its data counts as only old.
+func (u Upkeep) Reincarnate(incarnation topology.Incarnation) { u.trust.reincarnate(incarnation) }
+
+// Retire says that the shard has finished moving, and that this replica is no longer a member.
+// Nobody will vouch for its boot, so if its disk was rolled back it will never catch up. It
+// therefore marks its data as lost. Otherwise former voters on rolled-back disks could add up,
+// one site at a time, until they elected a second owner among themselves. It reports whether
+// there is anything to flush.
+func (u Upkeep) Retire() bool { return u.trust.retire() }
+
+// MayBeOld reports whether the replica has yet to be vouched for or to retire. Until then it may be on an
+// old disk, take itself for a voter, and count in an election by everyone. So it may be its site's bad disk.
+func (u Upkeep) MayBeOld() bool { return u.trust.mayBeOld() }
