@@ -6,7 +6,7 @@
  * nodes are the voters: any choice of them may go on with the old ledger at any time, if
  * most of it is vouched for, or by a recovery of its own. That includes nodes which the
  * operator has given up. The candidate may stall for ever between any two steps, as if
- * it had died. No node restarts, and the operator runs the command only once.
+ * it had died. Any node may restart, and the operator runs the command only once.
  */
 
 #include "sites.pml"
@@ -24,6 +24,7 @@
 byte vouched = CLUSTER; /* In the old ledger. */
 byte ahead;             /* Holds a committed entry that the candidate lacks. */
 byte votes;
+byte forgot;            /* Has voted, and would now help the old voters all the same. */
 bool reseated;
 
 hidden byte one_ledger;
@@ -44,8 +45,17 @@ inline goOn(voters, holders, vouchee) {
 #ifdef NO_SUPERSEDING
 #define WOULD_RECOVER CLUSTER
 #else
-#define WOULD_RECOVER (CLUSTER & ~votes)
+#define WOULD_RECOVER ((CLUSTER & ~votes) | forgot)
 #endif
+
+/* A voter forgets its vote, but also the permission, which the command does not repeat to a node that has restarted. */
+inline restart(n) {
+#ifdef NO_OWN_PERMISSION
+	forgot = forgot | (votes & ONE(n))
+#else
+	skip
+#endif
+}
 
 inline recoverAmong(voters, holders) {
 	if
@@ -99,6 +109,7 @@ active proctype cluster() {
 		select (n : 0 .. NODES - 1);
 		if
 		either(vote(n))
+		either(restart(n))
 		:: select (set : 0 .. CLUSTER);
 			if
 			either(win(set))

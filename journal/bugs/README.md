@@ -5,6 +5,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 
 ## Open
 - [An old cluster file lets `recover` go ahead on former voters](an-old-file-recovers-former-voters.md)
+- [A cursor goes on in a second ledger of the same epochs](a-cursor-crosses-ledgers.md)
 - [A reopen of everything that left no mark can undo a later emergency stop](a-reopen-without-marks.md)
 - [A node that was given up finishes its merge as it returns](a-given-up-node-finishes-its-merge.md)
 - [A merge of two registries forgets all but the last 512 revocations](a-merge-forgets-old-revocations.md)
@@ -33,6 +34,7 @@ These, and all below, are mended.
 - [`recover` gave up shards that it never listed](recover-widens-accept-loss.md)
 - [Old and new voters both recovered one shard](old-and-new-voters-both-recover.md)
 - [The old voters recovered beside those that a reseating had chosen](old-voters-recover-beside-a-reseating.md)
+- [A voter forgot its vote for a reseating, and helped the old voters](a-reseating-is-forgotten.md)
 - [An empty replica turned old after `status` had shown every copy](an-empty-replica-turns-old-unseen.md)
 - [`recover` ignored damage, and the pages had the last sound copy erased](recover-ignores-damage.md)
 - [A snapshot passed for intact, and `recover` then lost bets](copy-of-an-earlier-incarnation.md)
@@ -153,6 +155,7 @@ These, and all below, are mended.
 - [A stand-in that flapped flooded the log](stand-in-flood.md)
 - [The longest log was on a node that is no voter](the-longest-log-is-no-voters.md)
 - [Most voters of the log that was left had been removed](most-voters-were-removed.md)
+- [With no log left, `status` said to wait](no-log-left-and-status-says-wait.md)
 - [Empty voters outran the node that had the log](the-voters-outrun-a-reseating.md)
 - [A local read went to a replica that had left](local-read-from-a-leaver.md)
 

@@ -16,7 +16,7 @@ Whoever votes for a [reseating](the-longest-log-is-no-voters.md) counts as havin
 
 A replica that has voted for a reseating neither stands nor votes in a recovery of an earlier log, until it is given a new permission. It may still vote for another reseating.
 
-It keeps that in memory, as it does the permission. One that restarts within the 30 s may vote for a candidate that has kept its permission, and took no part in the reseating.
+That was [forgotten too easily](a-reseating-is-forgotten.md) at first.
 
 ## Test
 
@@ -24,4 +24,4 @@ It keeps that in memory, as it does the permission. One that restarts within the
 
 ## Cost
 
-If the candidate dies half way, the old voters wait for the command to be run again.
+If the candidate dies half way, the old voters reseat the shard themselves, or wait for the command to be run again.

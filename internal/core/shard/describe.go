@@ -151,7 +151,8 @@ func (o *outlook) waitingForVotes() string {
 func (o *outlook) peerFollowsAStranger() bool {
 	return slices.ContainsFunc(o.group.peers, func(p *peer) bool {
 		promise := p.standing.Promise
-		return o.group.polled(p) && promise.Holder != 0 && promise.Left(o.now.Mono) > 0 && !o.group.members.Has(promise.Holder)
+		known := promise.Holder == o.cfg.Self || o.group.members.Has(promise.Holder) // It may be standing to reseat the shard.
+		return o.group.polled(p) && promise.Holder != 0 && promise.Left(o.now.Mono) > 0 && !known
 	})
 }
 

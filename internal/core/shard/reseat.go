@@ -60,7 +60,7 @@ func (o *outlook) outdone() bool {
 // giveUpSeat is step 2, for a vote in the present epoch.
 func (s *Shard) giveUpSeat() {
 	s.trust.startOver()
-	s.election.noteReseating(s.raft.epoch)
+	s.election.noteReseating(s.now.Mono, s.raft.epoch)
 }
 
 // newSeats chooses as many voters in each site as the shard has always had: this replica, and then those with the latest

@@ -51,5 +51,8 @@ func TestWhoeverVotesForAReseatingRecoversNoEarlierLog(t *testing.T) {
 	r.want("another reseating", r.grants(north2, before, true), true)
 	r.want("the first's voters, after that", r.grants(south3, reseated, false), false)
 	r.Recover(r.now, lease.Permission{AcceptLoss: true, Cluster: five})
+	r.want("the old voters, as the command repeats itself", r.grants(north2, before, false), false)
+	r.pass(supersedeFor)
+	r.Recover(r.now, lease.Permission{AcceptLoss: true, Cluster: five})
 	r.want("the old voters, with a new permission", r.grants(north2, before, false), true)
 }

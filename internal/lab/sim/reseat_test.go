@@ -210,3 +210,100 @@ func TestNoShardIsReseatedWhileThoseAwayCouldBeItsVoters(t *testing.T) {
 		}
 	}
 }
+
+// North-1 hears nothing of the reseating, and keeps its permission. South-1 has voted, and forgets that it has.
+func TestAVoterThatRestartsDoesNotHelpTheOldVotersToRecover(t *testing.T) {
+	for _, fault := range []string{"crash", "wipe"} {
+		t.Run(fault, func(t *testing.T) {
+			s := withAGuestsLogLeft(t)
+			s.play(`wipe witness
+				start witness
+				abandon all
+				run 4s
+				cut north-1 from all
+				recover without north-1,south-1,witness accepting loss
+				until north-2 members changed
+				cut north-2,witness from south-1
+				` + fault + ` south-1
+				start south-1`)
+			s.c.network.mend(s.nodes("north-1"), s.nodes("south-1"))
+			s.c.network.mend(s.nodes("south-1"), s.nodes("north-1"))
+			if said := s.play("run 8s \n leaders"); strings.Count(said, "leads") != 1 {
+				t.Fatal(said)
+			}
+			s.play("mend all")
+			s.requireKept("south-1")
+		})
+	}
+}
+
+// splitInAReseating has the links fail just as north-2 has won the votes of all three founders.
+func splitInAReseating(t *testing.T) *story {
+	s := withAGuestsLogLeft(t)
+	s.play(`wipe witness
+		start witness
+		abandon all
+		run 4s
+		recover without north-1,south-1,witness accepting loss
+		until north-2 members changed
+		cut north-2,witness from north-1,south-1
+		run 3s`)
+	return s
+}
+
+// The command repeats its permission every few seconds, for as long as any shard waits.
+func TestARepeatedPermissionDoesNotRecoverTheOldVoters(t *testing.T) {
+	s := splitInAReseating(t)
+	if said := s.play("recover without north-1,south-1,witness accepting loss \n run 6s \n leaders"); strings.Count(said, "leads") != 1 {
+		t.Fatal(said)
+	}
+	s.play("mend all")
+	s.requireKept("south-1")
+}
+
+func TestRecoverAcceptsNoLossAcrossASplit(t *testing.T) {
+	s := withAGuestsLogLeft(t)
+	s.play("cut north-2,witness from north-1,south-1 \n run 3s")
+	if _, err := s.survey().PlanRecovery([]string{"north-1", "south-1"}); err == nil || !strings.Contains(err.Error(), "each side") {
+		t.Errorf("recover says %v", err)
+	}
+}
+
+func TestAPermissionToLoseIsNotRepeatedForLongNorAfterARestart(t *testing.T) {
+	s := withAGuestsLogLeft(t)
+	plan, err := s.survey().PlanRecovery([]string{"north-1", "south-1"})
+	s.must(err)
+	if seen := s.survey(); !seen.MayRepeat(plan, 0) || seen.MayRepeat(plan, lease.LossRepeatedFor) {
+		t.Error("it should be repeated at first, and only then")
+	}
+	for _, fault := range []string{"crash south-1", "start south-1"} {
+		if s.play(fault + "\n run 1s"); s.survey().MayRepeat(plan, 0) {
+			t.Errorf("it is repeated after %s", fault)
+		}
+	}
+}
+
+func TestStatusSaysToRestoreABackupWhenNoLogIsLeft(t *testing.T) {
+	s := &story{T: t}
+	s.play(`cluster 1+1+1
+		bet a at north-1
+		abandon all
+		wipe all
+		start all
+		run 4s`)
+	if do := s.survey().Diagnose(false).Do.String(); !strings.Contains(do, "restore a backup") || strings.Contains(do, "homeward recover") {
+		t.Errorf("it says %q", do)
+	}
+}
+
+// The restart cost south-1 its permission, so north-2 stands in vain. The promises that it collects are not to an owner.
+func TestStatusAsksForTheCommandAgainAfterARestartInAReseating(t *testing.T) {
+	s := withAGuestsLogLeft(t)
+	s.recoverAsAdvised()
+	s.play(`run 60ms
+		crash south-1
+		start south-1
+		run 6s`)
+	s.recoverAsAdvised()
+	s.requireKept("south-1")
+}

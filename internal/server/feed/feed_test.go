@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // memoryLog is a log that starts at entry 1.
@@ -214,4 +215,29 @@ func roundTrip[T any](t *testing.T, b []byte, read func(*wire.Reader) T, write f
 			t.Errorf("%v came back as %v", first, again)
 		}
 	}
+}
+
+// Both ledgers were founded in epoch 1, and the reader has had the first's records.
+func TestACursorOfAnotherLedgerOfTheSameEpochsIsRefused(t *testing.T) {
+	if knownissue.StillFails(t, "a-cursor-crosses-ledgers", `it went on in the second ledger`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		first, second := logOf(1), logOf(1, 1)
+		second[1].Data = second[2].Data
+		var saved string
+		read := func(log memoryLog) error {
+			cursor, _ := Resume(saved, "c1", 1)
+			source := shakyReplicas{map[topology.ShardID]memoryLog{north: log, south: logOf(1)}, rand.New(rand.NewPCG(1, 0))}
+			return (&Stream{Source: source, Cursor: cursor, Send: func(_ []Batch, at string) error { saved = at; return nil }}).Run(t.Context())
+		}
+		if err := read(first); err != nil {
+			t.Fatal(err)
+		}
+		if err := read(second); err == nil {
+			t.Error("it went on in the second ledger")
+		} else if !errors.Is(err, ErrRefused) {
+			t.Error(err)
+		}
+	})
 }
