@@ -10,6 +10,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A node that was given up finishes its merge as it returns](a-given-up-node-finishes-its-merge.md)
 - [A merge of two registries forgets all but the last 512 revocations](a-merge-forgets-old-revocations.md)
 - [An index from another history is believed, if it differs only in a rotten entry](an-index-that-differs-in-a-hole.md)
+- [A region that was given up returns with a removal that the recovery lost](a-lost-removal-returns.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
 - [A slow region](slow-region.md)
 - [A region is cut off twice](region-cut-off-twice.md)

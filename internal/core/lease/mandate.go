@@ -2,7 +2,6 @@ package lease
 
 import (
 	"slices"
-	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
@@ -82,9 +81,6 @@ type Permission struct {
 	// Cluster lists every node that may be a voter of any shard. If it is empty, no recovery may choose new voters.
 	Cluster []topology.NodeID
 }
-
-// LossRepeatedFor is how long one homeward recover may go on repeating a permission to accept loss.
-const LossRepeatedFor = 30 * time.Second
 
 // For returns the permission as it applies to one shard.
 func (p Permission) For(shard topology.ShardID) Permission {

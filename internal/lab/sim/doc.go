@@ -12,7 +12,8 @@
 //	client.go, workload.go            calls, their retries, and who makes them
 //	operator.go                       changes to the cluster, and recoveries
 //	storm.go, faults*.go              many short faults at once
-//	grey.go, disaster.go, exodus.go   the other plots, with ruin.go
+//	grey.go, disaster.go, exodus.go   the other plots
+//	ruin.go                           one that only tests play, until every seed of it passes
 //	matrix*.go, bottleneck.go         every lasting fault, alone and in pairs; start at Matrix
 //	referee*.go, replica.go           the checks, and the evidence for them
 //	testdata/                         scripts, one story each; see story_test.go

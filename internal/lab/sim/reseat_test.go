@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/survey"
@@ -273,7 +274,7 @@ func TestAPermissionToLoseIsNotRepeatedForLongNorAfterARestart(t *testing.T) {
 	s := withAGuestsLogLeft(t)
 	plan, err := s.survey().PlanRecovery([]string{"north-1", "south-1"})
 	s.must(err)
-	if seen := s.survey(); !seen.MayRepeat(plan, 0) || seen.MayRepeat(plan, lease.LossRepeatedFor) {
+	if seen := s.survey(); !seen.MayRepeat(plan, 0) || seen.MayRepeat(plan, protocol.LossRepeatedFor) {
 		t.Error("it should be repeated at first, and only then")
 	}
 	for _, fault := range []string{"crash south-1", "start south-1"} {
