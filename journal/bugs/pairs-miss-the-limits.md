@@ -11,6 +11,7 @@ Every single fault passes, and no pair that leaves a majority of sound parts is 
 | `catch-up` | The first fault leaves a full replica behind, and after the second every majority needs it |
 | `stall` | No replica that is needed lags, but the only way to a majority is through a narrow path |
 | `no-end` | Either of those, and the shard had taken no bet two minutes after the second fault. Six cells, all of them catch-ups through a thin uplink |
+| `moves`, `wait` | The shard changes owner more than twice for one fault, or its p99 is over the limit. One cell each |
 
 ## Cause
 A full replica's log has no gaps, so it must fetch all that it missed through the same bottleneck. The limit is 10 s.
@@ -28,6 +29,8 @@ No frame can be withdrawn. The one that we followed ends after 23 s.
 `1+1+1/uplink-thin@witness-1/restarted@north-1` misses only in its `moves`. It used to stall for up to 45 s in about one seed of four, and in five of twelve at `73b537c`, though not in the seed that CI played.
 The restarted node could be vouched for only by way of the witness, which counted as up to date, so no election by everyone was tried. One now is, once a throttled voter has kept an entry waiting for 4 s.
 The stall is then under 5 s in 16 seeds of 16 (`TestARestartedVoterDoesNotWaitForAWitnessBehindAThinUplink`), at the price of a third epoch.
+
+`2+2+3/one-way-cut@witness:north/starved@south-2` has begun to miss: its p99 is 623 ms in the seed that CI plays. Fifteen other seeds pass, as all sixteen did at `73b537c`. It has not been traced.
 
 Thirteen cells were `no-end`, and we traced those of each kind. Most would never have ended, although the path could carry the backlog:
 
