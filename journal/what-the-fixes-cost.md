@@ -4,7 +4,7 @@
 
 - **Decision.** Keep every fix in [bugs/](bugs/README.md). Each page there has its own cost.
 - **The number.** At the peak and in a region's loss, the medians are within the range of `73b537c`, or within a few milliseconds of it.
-- **Price.** In an overload on one core the longest wait rose from under 0.9 s to between 3.8 and 6.3. [A ceiling](bugs/overload-on-starved-cores.md) has since halved it on a busy machine, and has not been timed on a quiet one. A bet with a `notAfter` waits [about 65 ms longer](bugs/frozen-owner-judges-deadlines.md).
+- **Price.** In an overload on one core, a bet is told of its fate after up to 1.4 to 2.4 s, where it took 0.6, and about 40% fewer are decided in time. A bet with a `notAfter` waits [one round trip longer](bugs/frozen-owner-judges-deadlines.md).
 
 ## The timing
 
@@ -32,7 +32,22 @@ The overload pays for [a rule for load that follows the path](bugs/slow-answers-
 | Decided in time, thousands a second | 29, 34, 33 | 12, 17, 17 |
 | Changes of owner | 0, 0, 0 | 11, 4, 13 |
 
-Three small fixes came after `01f632f`, and were not timed: two to rival registries, and one to the scrub.
+## With protocol 9
+
+The same drills again, with the fixes that came after those above, and [a ceiling](bugs/overload-on-starved-cores.md) on the SDK's windows.
+
+| | `73b537c` | `5fdea5e` |
+| --- | --- | --- |
+| The peak: p50 | 48.4, 47.7, 47.6 | 47.9, 47.7, 47.5 |
+| p99.9 | 64, 59, 58 | 59, 59, **84** |
+| CPU seconds a million bets | 82, 75, 72 | 79, 73, 69 |
+| `drill region-loss --strict`: exit status | 0, 0, 0 | 0, 0, 0 |
+| The overload: p99.9 of the wait to be told | 613, 635, 594 | 1,408, 2,003, 2,449 |
+| Decided in time, thousands a second | 35, 39, 42 | 25, 20, 22 |
+| Changes of owner | 0, 0, 2 | 4, 4, 13 |
+| Back to normal after the surge, s | 6.1, 6.1, 2.3 | Not within the run, 5.9, not within the run |
+
+We kept only the verdict of the region's loss, and not its figures. For the second time, one run of three had a higher p99.9 at the peak, which we did not trace.
 
 ## When to decide again
 

@@ -32,6 +32,8 @@ The stall is then under 5 s in 16 seeds of 16 (`TestARestartedVoterDoesNotWaitFo
 
 `2+2+3/one-way-cut@witness:north/starved@south-2` has begun to miss: its p99 is 623 ms in the seed that CI plays. Fifteen other seeds pass, as all sixteen did at `73b537c`. It has not been traced.
 
+On real processes, `thin-regions-without-the-witness` in [the check from outside](../../test/promises) is such a pair. At `29cb706` its hot shard stalled for 10.05 s in one run, where [an earlier one](thin-link-stops-every-shard.md) had 4.5 s.
+
 Thirteen cells were `no-end`, and we traced those of each kind. Most would never have ended, although the path could carry the backlog:
 
 - A new epoch sent a laggard all that it lacked in one append. The path stopped counting as congested for a moment, so the leader gave up for want of progress, and the next queued it all again.

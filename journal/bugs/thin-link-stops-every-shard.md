@@ -1,6 +1,6 @@
 # A thin link stopped every shard
 
-**Mended.** With a site dead and a few Mbit/s or less between the other two, shards took no bets until the link was mended. They now take as many as it carries.
+**Mended.** With a site dead and a few Mbit/s or less between the other two, shards took no bets until the link was mended. They now take as many as it carries, though the first stall [can still reach 10 s](pairs-miss-the-limits.md).
 
 ## How it showed
 North was dead, and South had 3 Mbit/s to the witness. All 48 shards lost their owners, under only 340 bets a second. With the witness dead, 1 Mbit/s between the regions and 8,000 bets a second,
