@@ -37,6 +37,8 @@ The longest stall on real processes, on three cores of a busy machine, in one ru
 `TestANarrowPathIsGivenACrowdInRoundsThatGrow`. `TestResolvesLeaveBetsATurnOnANarrowPath`. On real processes, the scenarios of `test/promises` whose names begin with `thin`.
 
 ## Cost
+With the witness dead and a link that carries half the load, a suspension took 0.8, 0.9, 1.2 and once 2.2 s, against 0.2 to 0.7 s in three runs before the latest fixes. We want at most 2 s, and have not traced it.
+
 While every majority is late, leases grow longer and a silent owner is noticed up to a second later. A node of an earlier release does not allow for the pause, and may report such a shard as having no owner.
 With 48 shards and a round trip of 1.4 to 1.6 s, the longest lease no longer covers the pause. It lapses between renewals, and bets wait about 200 ms more. No owner changed in the simulator.
 The matrix has two shards, so it never pauses.
