@@ -42,6 +42,7 @@ type endpoint struct {
 	failure atomic.Pointer[error] // Nil while the node answers.
 	unready atomic.Bool           // Its last status said that it could not get a bet answered.
 	doubts  atomic.Int32          // How many good statuses it must yet give to be settled.
+	asked   atomic.Bool           // It has given a status.
 }
 
 func openEndpoint(c *Client, url string) *endpoint {
@@ -66,6 +67,9 @@ func (e *endpoint) ready() bool { return e.healthy() && !e.unready.Load() }
 // settled reports whether the node is ready and hears an owner, and was so the time before too.
 func (e *endpoint) settled() bool { return e.healthy() && e.doubts.Load() == 0 }
 
+// seenSettled is false of a node that has yet to be asked, which may be as badly off as any.
+func (e *endpoint) seenSettled() bool { return e.asked.Load() && e.settled() }
+
 // noteStatus does not go by readiness alone, since a node that is cut off stays ready for 2 s more.
 func (e *endpoint) noteStatus(status *Status) {
 	e.unready.Store(!status.Ready)
@@ -75,6 +79,7 @@ func (e *endpoint) noteStatus(status *Status) {
 	} else {
 		e.doubts.Store(statusesToSettle)
 	}
+	e.asked.Store(true)
 }
 
 // awaitFailure watches a healthy node, and returns why it has failed.

@@ -96,6 +96,7 @@ These, and all below, are mended.
 - [A shard stayed away from a node that had never failed it](the-wait-to-go-home.md)
 - [A shard changed owner more often than its faults called for](moves-that-were-not-needed.md)
 - [One disk from before a move left shards waiting for an operator](old-disk-from-before-a-move.md)
+- [The SDK preferred a node that it had never asked](a-node-never-asked-draws-bets.md)
 
 ## Security
 - [Connections that hung up stayed in memory](hang-ups-stay-in-memory.md)

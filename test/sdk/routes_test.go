@@ -81,6 +81,22 @@ func TestABetEntersAtItsViaWhileThatRegionAnswers(t *testing.T) {
 	})
 }
 
+// No node hears an owner, and South is slower to say so. The node there that has yet to be asked is no better.
+func TestABetIsNotDrawnToANodeThatHasGivenNoStatus(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+		f.restate.Store(new(func(status *node.Status) {
+			setOwners(status, 0)
+			if status.Node.Site() == topology.South {
+				time.Sleep(100 * time.Millisecond)
+			}
+		}))
+		c := f.open(o)
+		time.Sleep(300 * time.Millisecond)
+		wantLatency(t, c, bet("north.m"), commit)
+		wantArrivals(t, f, map[string]int{"north-2": 1})
+	})
+}
+
 func setOwners(status *node.Status, owner topology.NodeID) {
 	for i := range status.Routes {
 		status.Routes[i].Owner = owner
