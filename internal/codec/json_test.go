@@ -43,7 +43,7 @@ func TestTheWriterKnowsEveryField(t *testing.T) {
 func FuzzJSON(f *testing.F) {
 	for _, seed := range []string{
 		request, response, request + "x", `{}`, `{"market":"a",}`, `{"market":"a","market":"b"}`, `{"market":"\u0061\"é"}`,
-		`{"request_id":"r"}`, `{"bet":null}`, `{"bet":{"side":7,"stake":-1}}`, `{"bet":{"price":01}}`, `{"bet":{"price":1e2}}`,
+		`{"request_id":"r"}`, `{"bet":null}`, `{"bet":{"side":7,"stake":-1}}`, `{"bet":{"price":01}}`, `{"bet":{"price":1e2}}`, `{"bet":{"price":1e}}`,
 		`{"bet":{"price":4294967296}}`, `{"bet":{"stake":"9223372036854775808"}}`, `{"marketVersion":"18446744073709551615"}`,
 		`{"notAfter":"2027-01-15T08:00:00.1234567891Z"}`, `{"notAfter":"2027-01-15T8:00:00.1234567891Z"}`,
 		`{"notAfter":"0000-01-15T08:00:00Z"}`, `{"notAfter":"2027-01-15T08:00:00.12+01:00"}`,
@@ -55,7 +55,11 @@ func FuzzJSON(f *testing.F) {
 		for _, got := range messages() {
 			want := proto.Clone(got)
 			wantErr := protojson.Unmarshal(text, want)
-			if err := ReadJSON(text, got); (err == nil) != (wantErr == nil) || err == nil && !proto.Equal(got, want) {
+			err := ReadJSON(text, got)
+			if err != nil && !json.Valid(text) {
+				continue // It is right to refuse that, although protojson reads 1e as 1.
+			}
+			if (err == nil) != (wantErr == nil) || err == nil && !proto.Equal(got, want) {
 				t.Fatalf("read %v (%v), but protojson reads %v (%v)", got, err, want, wantErr)
 			}
 			if wantErr == nil {
