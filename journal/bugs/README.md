@@ -9,7 +9,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A reopen of everything that left no mark can undo a later emergency stop](a-reopen-without-marks.md)
 - [A node that was given up finishes its merge as it returns](a-given-up-node-finishes-its-merge.md)
 - [A merge of two registries forgets all but the last 512 revocations](a-merge-forgets-old-revocations.md)
-- [An index from another history is believed, if it differs only in a rotten entry](an-index-that-differs-in-a-hole.md)
 - [A region that was given up returns with a removal that the recovery lost](a-lost-removal-returns.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
 - [A slow region](slow-region.md)
@@ -55,6 +54,7 @@ These, and all below, are mended.
 - [A copied backup was called good before it was on the disk](copied-backup-not-synced.md)
 - [A restore ignored HOMEWARD_DIR](restore-ignores-homeward-dir.md)
 - [A restart replayed an entry that had rotted everywhere](a-restart-replays-a-hole.md)
+- [An index from another history was believed, if it differed only in a rotten entry](an-index-that-differs-in-a-hole.md)
 - [Rot that the scrub missed](rot-that-the-scrub-misses.md)
 - [A log that had parted was deleted](parted-log-deleted.md)
 - [The export made a huge version negative](export-negative-market-version.md)

@@ -29,4 +29,4 @@ in `internal/server/host`. `TestARunThatEndsInAHoleIsKeptOnlyBesideItsOwnLog` an
 
 ## Cost
 
-A heartbeat can say that a log has lasting holes, in protocol 9. The check beside a hole is weaker than a fingerprint: it would pass an index from another history, if that [differed from the log only in the hole](an-index-that-differs-in-a-hole.md). It takes a data directory put together by hand, from both sides of a recovery.
+A heartbeat can say that a log has lasting holes, in protocol 9. The check beside a hole is weaker than a fingerprint: it passed an index from another history, if that [differed from the log only in the hole](an-index-that-differs-in-a-hole.md), until runs recorded their epoch.

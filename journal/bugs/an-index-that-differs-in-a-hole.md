@@ -1,20 +1,23 @@
-# An index from another history is believed, if it differs only in a rotten entry
+# An index from another history was believed, if it differed only in a rotten entry
 
-**Open.** The node then has the other history's keys and totals for that entry. So it may misstate a market, or miss a key and decide it again.
+**Mended.** The node then had the other history's keys and totals for that entry. So it could misstate a market, or miss a key and decide it again.
 
 ## How it showed
 In a test of the index. No fault of a disk does it alone: it takes a log from one side of a recovery, an index from the other that ends just after they part, and rot in every entry in which they differ.
 
 ## Cause
-A run's fingerprint is of its last entry. If that has rotted, the run is [held against the entries before it](a-restart-replays-a-hole.md), and here those agree. It is not checked again when the hole is filled.
+A run's fingerprint is of its last entry. If that has rotted, the run is [held against the entries before it](a-restart-replays-a-hole.md), and here those agree.
 
 ## Fix
-None yet. To drop every such run, as was done before, stops a shard whose entry has rotted in every copy, and that takes no mistake of an operator's.
-The two histories do differ in the entry's epoch, but a run does not record that. It would take a new format of the index.
+The two histories differ in the entry's epoch, and a log knows its epochs apart from its entries. A run now records the epoch of its last entry, and is dropped if the log has another there.
+The epoch comes from the ledger that applied the entry, so a run that is written beside a hole has it too.
+
+To drop every run that ends in a hole, as was once done, stops a shard whose entry has rotted in every copy, and that takes no mistake of an operator's.
+So a run that ends before protocol 10 came into force is still held only against the entries before its hole. So, in effect, is one from [a second ledger of the same epochs](ledgers-of-the-same-epochs.md).
 Never put a data directory together from two. If you have, stop the node and erase its index, which it builds again from the log.
 
 ## Test
-`TestARunIsDroppedIfItDiffersFromTheLogOnlyInAHole`, which is expected to fail.
+`TestARunIsDroppedIfItDiffersFromTheLogOnlyInAHole` and `TestARunThatWasWrittenBesideItsHoleKnowsItsEpoch`. `TestRunsKeepTheirOldFormatUntilTheProtocolAllowsAnEpoch` guards the upgrade.
 
 ## Cost
-None.
+Format 5 of a run, which is no larger. It is written only under protocol 10, so a node that is taken back to the release before keeps its index.

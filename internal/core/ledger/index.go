@@ -133,8 +133,9 @@ func (s Span) extend(t Span) Span {
 // Checkpoint is what has changed in a ledger since its last checkpoint.
 type Checkpoint struct {
 	Applied uint64
-	State   []byte // The live markets, which a restart loads.
-	Rows    []Row  // The other markets, and holdings, which are loaded on demand. They are in no order.
+	Epoch   topology.Epoch // Of that entry.
+	State   []byte         // The live markets, which a restart loads.
+	Rows    []Row          // The other markets, and holdings, which are loaded on demand. They are in no order.
 }
 
 // Row is the saved form of a market that is closed or was never created, or of what a

@@ -27,7 +27,7 @@ func newHost(t *testing.T) (*Host, *background.Manual) {
 		Storage: StorageOptions{Dir: "/data", FS: memfs.New(random), Runner: runner, Random: random.Uint64},
 	}
 	var err error
-	if h.Disk, err = openStorage(&h.Options, h.tasks); err != nil {
+	if h.Disk, err = openStorage(&h.Options, h.tasks, h.inForce); err != nil {
 		t.Fatal(err)
 	}
 	return h, runner

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/node"
@@ -46,7 +47,7 @@ type Storage struct {
 	level   space.Fullness
 }
 
-func openStorage(o *Options, tasks background.Runner) (_ *Storage, err error) {
+func openStorage(o *Options, tasks background.Runner, inForce func(protocol.Version) bool) (_ *Storage, err error) {
 	so := o.Storage
 	s := &Storage{dir: so.Dir, options: store.Options{FS: so.FS, Runner: so.Runner, Random: so.Random, Log: o.Log, Tuning: so.LogTuning}}
 	if s.disk, err = store.Open(so.Dir, so.Charter, o.Node.Self, s.options); err != nil {
@@ -61,6 +62,7 @@ func openStorage(o *Options, tasks background.Runner) (_ *Storage, err error) {
 	}
 	s.indexes, err = index.Open(s.disk.IndexDir(), index.Options{
 		FS: so.FS, Runner: so.Runner, Random: so.Random, Log: o.Log, Shards: 2 * o.Node.ShardsPerRegion, Tuning: so.IndexTuning,
+		RecordEpochs: func() bool { return inForce(protocol.RunEpochs) },
 	})
 	if err != nil {
 		return nil, errors.Join(err, s.disk.Close())

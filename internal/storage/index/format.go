@@ -18,7 +18,7 @@ import (
 //	page   = level:1 size:2 item* zeros checksum:8
 //	item   = key:8 size:1 value
 //	state  = the ledger's bytes; checksum:8
-//	footer = version shard salt after last fingerprint tier page-size link-pages row-pages state-size; checksum
+//	footer = version shard salt after last fingerprint epoch-and-tier page-size link-pages row-pages state-size; checksum
 //
 // Leaves have level 0. Items are sorted by key, and several may have the same:
 //
@@ -34,7 +34,10 @@ const (
 	// Format 4 moved the ledger's holdings from its state into rows. A run of format 3 is
 	// good if its state has none.
 	oldestFormatVersion = 3
-	formatVersion       = 4
+	formatWithoutEpoch  = 4
+	// Format 5 keeps the epoch of the last entry in the same word as the tier, above its tierBits.
+	formatVersion = 5
+	tierBits      = 4
 
 	wordSize       = 8
 	pageHeaderSize = 3
@@ -90,7 +93,8 @@ type footer struct {
 	shard   topology.ShardID
 	salt    uint64
 	span
-	fingerprint uint64 // Of the log, at the end of the span.
+	fingerprint uint64         // Of the log, at the end of the span.
+	epoch       topology.Epoch // Of the entry there. It is zero before format 5.
 	tier        uint64
 	pageSize    uint64
 	linkPages   uint64
@@ -148,7 +152,8 @@ func (f *footer) verify(part []byte, offset uint64) ([]byte, error) {
 
 func (f *footer) encode() (b []byte) {
 	for _, word := range [...]uint64{
-		f.version, uint64(f.shard), f.salt, f.after, f.last, f.fingerprint, f.tier, f.pageSize, f.linkPages, f.rowPages, f.stateSize,
+		f.version, uint64(f.shard), f.salt, f.after, f.last, f.fingerprint,
+		uint64(f.epoch)<<tierBits | f.tier, f.pageSize, f.linkPages, f.rowPages, f.stateSize,
 	} {
 		b = wire.Word(b, word)
 	}
@@ -159,6 +164,8 @@ func decodeFooter(b *[footerSize]byte) (footer, error) {
 	r := wire.NewReader(b[:])
 	f := footer{version: r.Word(), shard: topology.ShardID(r.Word()), salt: r.Word(), span: span{r.Word(), r.Word()}}
 	f.fingerprint, f.tier, f.pageSize = r.Word(), r.Word(), r.Word()
+	f.epoch = topology.Epoch(f.tier >> tierBits)
+	f.tier &= 1<<tierBits - 1
 	f.linkPages, f.rowPages, f.stateSize = r.Word(), r.Word(), r.Word()
 	switch {
 	case r.Word() != xxh3.Hash(b[:footerSize-wordSize]):

@@ -41,7 +41,7 @@ func openRun(store *Store, path string) (_ *run, state []byte, err error) {
 	if err = r.readFooter(); err == nil {
 		state, err = r.readState()
 	}
-	if err == nil && r.version < formatVersion {
+	if err == nil && r.version < formatWithoutEpoch {
 		err = ledger.CheckState(state)
 	}
 	if err != nil {

@@ -12,7 +12,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 )
@@ -30,6 +29,7 @@ type replica struct {
 	logErr  error
 	hole    uint64 // An entry that cannot be read. If there is one, the whole log is known to be committed.
 	tuning  Tuning
+	oldRuns bool // The protocol in force allows no run an epoch.
 	rng     *rand.Rand
 	records map[ledger.Key]ledger.Record
 }
@@ -52,9 +52,14 @@ func (r *replica) boot() {
 		must(r.t, r.store.Close())
 	}
 	var err error
-	r.store, err = Open("/index", Options{FS: r.fs, Runner: &r.tasks, Random: r.rng.Uint64, Tuning: r.tuning})
+	r.store, err = Open("/index", Options{FS: r.fs, Runner: &r.tasks, Random: r.rng.Uint64, Tuning: r.tuning, RecordEpochs: func() bool { return !r.oldRuns }})
 	must(r.t, err)
 	stored := shard.Stored{Last: uint64(len(r.entries))}
+	for i, e := range r.entries {
+		if i == 0 || e.Epoch != r.entries[i-1].Epoch {
+			stored.Epochs = append(stored.Epochs, e.Point)
+		}
+	}
 	if r.hole != 0 {
 		var log shard.Restoration
 		for range r.entries {
@@ -422,9 +427,6 @@ func TestARunIsDroppedIfItHasRecordsWhereTheLogHasNone(t *testing.T) {
 }
 
 func TestARunIsDroppedIfItDiffersFromTheLogOnlyInAHole(t *testing.T) {
-	if knownissue.StillFails(t, "an-index-that-differs-in-a-hole", "are of this log") {
-		return
-	}
 	r := newReplica(t)
 	r.grow(90)
 	last := r.index.runs[len(r.index.runs)-1].span
@@ -433,6 +435,43 @@ func TestARunIsDroppedIfItDiffersFromTheLogOnlyInAHole(t *testing.T) {
 	r.entries[r.hole-1] = shard.Entry{Point: shard.Point{Index: r.hole, Epoch: 2}}
 	if r.boot(); r.ledger.Applied() != last.after {
 		t.Errorf("it restored %d entries, and only %d are of this log", r.ledger.Applied(), last.after)
+	}
+}
+
+// Such a run has no fingerprint, and the epoch cannot come from reading the entry.
+func TestARunThatWasWrittenBesideItsHoleKnowsItsEpoch(t *testing.T) {
+	r := newReplica(t)
+	r.grow(3)
+	r.hole = r.ledger.Applied()
+	must(t, r.ledger.CheckpointPast(r.hole))
+	r.tasks.Advance(time.Second)
+	if r.boot(); r.ledger.Applied() != r.hole {
+		t.Fatalf("it restored %d entries of %d", r.ledger.Applied(), r.hole)
+	}
+	r.entries[r.hole-1].Epoch = 2
+	if r.boot(); r.ledger.Applied() != 0 {
+		t.Errorf("it restored %d entries of another history", r.ledger.Applied())
+	}
+}
+
+func TestRunsKeepTheirOldFormatUntilTheProtocolAllowsAnEpoch(t *testing.T) {
+	r := newReplica(t)
+	r.oldRuns = true
+	r.grow(90)
+	r.oldRuns = false
+	r.grow(60)
+	saved, runs := r.index.saved, r.index.runs
+	if runs[0].last > 90 || saved <= 90 {
+		t.Fatal("the runs are not of both formats")
+	}
+	for _, run := range runs {
+		if old := run.last <= 90; old != (run.version == formatWithoutEpoch) || old != (run.epoch == 0) {
+			t.Errorf("%s has format %d, and epoch %d", run.path, run.version, run.epoch)
+		}
+		r.hole = run.last
+		if r.boot(); r.ledger.Applied() != saved {
+			t.Fatalf("with a hole at entry %d, it restored %d entries of %d", r.hole, r.ledger.Applied(), saved)
+		}
 	}
 }
 

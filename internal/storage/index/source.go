@@ -3,9 +3,11 @@ package index
 import (
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
@@ -50,11 +52,12 @@ func (s source) produced(r *run) (bool, error) {
 // matchesNearHole stands in for the fingerprint of a run that ends in a rotten entry. To drop that
 // run would be to replay the entry, which may have no copy anywhere.
 //
-// Within one history a committed entry is never replaced, so that needs no fingerprint. To tell one
-// history from another, the run must link the newest record that can be read to the entry that holds it,
-// and nothing to the sound entries after that one.
+// Within one history a committed entry is never replaced, so that needs no fingerprint. The two sides of a
+// recovery differ in the entry's epoch, which the log knows even of a hole. But another cluster may have the
+// same epochs, and an old run records none. So the run must also link the newest record that can be read to
+// the entry that holds it, and nothing to the sound entries after that one.
 func (s source) matchesNearHole(r *run) (bool, error) {
-	if r.last > s.atBoot.Committed() {
+	if r.last > s.atBoot.Committed() || r.epoch != 0 && r.epoch != s.epochOf(r.last) {
 		return false, nil
 	}
 	empty := map[uint64]bool{}
@@ -75,6 +78,16 @@ func (s source) matchesNearHole(r *run) (bool, error) {
 		empty[index] = true
 	}
 	return r.after > 0 && r.avoids(empty), nil // It has the salt of the run before it, which is of this history.
+}
+
+// epochOf returns the epoch of an entry that the log had at boot, without reading it.
+func (s source) epochOf(entry uint64) topology.Epoch {
+	for _, first := range slices.Backward(s.atBoot.Epochs) {
+		if first.Index <= entry {
+			return first.Epoch
+		}
+	}
+	return 0
 }
 
 // hasLink is false too if the link is on a damaged page.

@@ -30,6 +30,9 @@ type writer struct {
 // newWriter starts the run that f describes, except for its sizes.
 func newWriter(store *Store, dir string, f footer) (*writer, error) {
 	f.version = formatVersion
+	if f.epoch == 0 {
+		f.version = formatWithoutEpoch
+	}
 	f.pageSize = uint64(store.Tuning.PageBytes)
 	path := filepath.Join(dir, f.fileName())
 	file, err := store.FS.Create(tempPath(path))
