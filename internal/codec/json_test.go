@@ -56,8 +56,11 @@ func FuzzJSON(f *testing.F) {
 			want := proto.Clone(got)
 			wantErr := protojson.Unmarshal(text, want)
 			err := ReadJSON(text, got)
-			if err != nil && !json.Valid(text) {
-				continue // It is right to refuse that, although protojson reads 1e as 1.
+			if !json.Valid(text) { // protojson is no judge of that: it reads 1e as 1.
+				if err == nil {
+					t.Fatalf("read %v from text that is no JSON", got)
+				}
+				continue
 			}
 			if (err == nil) != (wantErr == nil) || err == nil && !proto.Equal(got, want) {
 				t.Fatalf("read %v (%v), but protojson reads %v (%v)", got, err, want, wantErr)
