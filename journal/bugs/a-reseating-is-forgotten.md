@@ -25,7 +25,7 @@ The operator's word still counts: a later command that names the new voters as l
 ## Test
 
 `TestARepeatedPermissionDoesNotRecoverTheOldVoters`, `TestAVoterThatRestartsDoesNotHelpTheOldVotersToRecover`, `TestAPermissionToLoseIsNotRepeatedForLongNorAfterARestart`,
-`TestRecoverAcceptsNoLossAcrossASplit`, and `reseat.pml` with `NO_OWN_PERMISSION`.
+`TestRecoverRepeatsALossOnlyUntilANodeRestarts`, `TestRecoverAcceptsNoLossAcrossASplit`, and `reseat.pml` with `NO_OWN_PERMISSION`.
 
 ## Cost
 
