@@ -7,6 +7,7 @@ package harness
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,8 +15,11 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 )
 
 // buildDir holds the program while a package's tests run.
@@ -46,25 +50,30 @@ func Binary(t *testing.T) string {
 	return binary
 }
 
-// PreviousBinary returns a homeward program that lacks the newest version of the protocol.
-func PreviousBinary(t *testing.T) string {
+// OlderBinary returns a homeward program that neither writes nor reads any protocol after newest.
+// It stands for an earlier release, so that every commit can try an upgrade.
+func OlderBinary(t *testing.T, newest protocol.Version) string {
 	t.Helper()
-	binary, err := buildPrevious()
+	dir := t.TempDir()
+	source, overlay := filepath.Join(dir, "current.go"), filepath.Join(dir, "overlay.json")
+	replace, err := json.Marshal(map[string]map[string]string{"Replace": {Path("internal/base/protocol/current.go"): source}})
+	Must(t, err)
+	Must(t, os.WriteFile(overlay, replace, 0o600))
+	Must(t, os.WriteFile(source, fmt.Appendf(nil, "package protocol\n\nconst withheld = %d\n", protocol.Newest-newest), 0o600))
+	binary, err := buildAs(fmt.Sprint("homeward-", newest), "-overlay", overlay)
 	Must(t, err)
 	return binary
 }
 
-var (
-	build         = sync.OnceValues(func() (string, error) { return buildAs("homeward", "") })
-	buildPrevious = sync.OnceValues(func() (string, error) { return buildAs("homeward-previous", "previous_protocol") })
-)
+var build = sync.OnceValues(func() (string, error) { return buildAs("homeward") })
 
-func buildAs(name, tags string) (string, error) {
+func buildAs(name string, flags ...string) (string, error) {
 	if buildDir == "" {
 		return "", errors.New("this package needs a TestMain that calls harness.Main")
 	}
 	binary := filepath.Join(buildDir, name)
-	if out, err := exec.Command("go", "build", "-C", Path(), "-tags", tags, "-o", binary, "./cmd/homeward").CombinedOutput(); err != nil {
+	args := slices.Concat([]string{"build", "-C", Path(), "-o", binary}, flags, []string{"./cmd/homeward"})
+	if out, err := exec.Command("go", args...).CombinedOutput(); err != nil {
 		return "", fmt.Errorf("cannot build homeward: %w\n%s", err, out)
 	}
 	return binary, dependOnSource()

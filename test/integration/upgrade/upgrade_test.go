@@ -1,10 +1,11 @@
-// Package upgrade takes a cluster from one protocol to the next while it takes bets. The older
-// program is this one, built without its newest version. It judges answers, and not times.
+// Package upgrade takes a cluster from each older protocol to the newest while it takes bets. The older
+// program is this one, built without its later versions. It judges answers, and not times.
 package upgrade
 
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -31,9 +32,28 @@ import (
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
-// usesNewest reports whether the cluster uses the feature that the newest version brings.
-// Whoever adds a version replaces its body.
-func (c *cluster) usesNewest() bool {
+// features tell whether a cluster uses something that a version brings. Whoever adds a version that clients can notice adds one.
+var features = map[protocol.Version]func(*cluster) bool{
+	protocol.AskerNames:     (*cluster).namesAskers,
+	protocol.BatchedChanges: (*cluster).batchesChanges,
+	protocol.Marks:          (*cluster).keepsMarks,
+}
+
+func (c *cluster) namesAskers() bool {
+	receipt, err := c.sdk.SetMarketStatus(c.t.Context(), client.StatusChange{Market: "north.final", Status: client.Suspended})
+	harness.Must(c.t, err)
+	return receipt.AskedBy != ""
+}
+
+func (c *cluster) keepsMarks() bool {
+	_, err := c.sdk.SetMarketStatus(c.t.Context(), client.StatusChange{Market: "north.$marks", Status: client.Suspended})
+	if !errors.Is(err, client.ErrInvalid) {
+		harness.Must(c.t, err)
+	}
+	return err == nil
+}
+
+func (c *cluster) batchesChanges() bool {
 	access := homewardv1connect.NewAccessServiceClient(c.HTTPClient(), c.Nodes[0].URL)
 	for range 5 { // Changes share a record only if they wait at the same time.
 		var asked sync.WaitGroup
@@ -60,22 +80,28 @@ func (c *cluster) usesNewest() bool {
 }
 
 func TestAnUpgradeNeedsNoStop(t *testing.T) {
-	older, newer := harness.PreviousBinary(t), harness.Binary(t)
+	for from := protocol.Oldest; from < protocol.Newest; from++ {
+		t.Run(fmt.Sprint("from protocol ", from), func(t *testing.T) { upgradeFrom(t, from) })
+	}
+}
+
+func upgradeFrom(t *testing.T, from protocol.Version) {
+	older, newer := harness.OlderBinary(t, from), harness.Binary(t)
 	c := start(t, older)
 	audited := c.keepBetting()
 
-	t.Log("With one node left on the older program, the feature is off and the way back is open.")
+	t.Log("With one node left on the older program, the later features are off and the way back is open.")
 	c.install(newer)
 	c.operate("node restart north south", "waits for witness-1")
 	time.Sleep(4 * time.Second) // Longer than nodes wait before they raise the protocol.
-	c.expectFeature(false)
+	c.expectFeaturesOf(from)
 	c.install(older)
 	c.operate("node restart south-1")
 
-	t.Log("Once every node has it, it comes on.")
+	t.Log("Once every node has the newer one, they come on.")
 	c.install(newer)
 	c.operate("node restart --all", fmt.Sprintf("protocol version %d is in force", protocol.Newest))
-	c.expectFeature(true)
+	c.expectFeaturesOf(protocol.Newest)
 	c.operate("actions", "protocol raised")
 
 	t.Log("The way back is now closed: to a restart, to a start, and to an empty disk.")
@@ -158,9 +184,12 @@ func (c *cluster) refuse(program, line string, phrases ...string) {
 	harness.Must(c.t, harness.Mentions(said, phrases...))
 }
 
-func (c *cluster) expectFeature(on bool) {
+func (c *cluster) expectFeaturesOf(inForce protocol.Version) {
 	c.t.Helper()
-	harness.Must(c.t, harness.Expect(c.usesNewest() == on, "the newest feature should be on: %v", on))
+	for version, isUsed := range features {
+		on := version <= inForce
+		harness.Must(c.t, harness.Expect(isUsed(c) == on, "under protocol %d, the feature of %d should be on: %v", inForce, version, on))
+	}
 }
 
 // keepBetting sends one short load after another, since nobody knows how long a busy machine will
