@@ -49,6 +49,19 @@ func TestEveryOpenBugHasARowAndATestThatFails(t *testing.T) {
 	wantSame(t, "the Open pages", open, "the names given to knownissue.StillFails", slices.Compact(marked))
 }
 
+func TestTheChangelogTellsOfEachBugThatCouldHaveHarmedALedger(t *testing.T) {
+	harmful, _ := section(t, index, "Lost data and wrong answers")
+	changelog, err := fs.ReadFile(project, "CHANGELOG.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, page := range findAll(`(?m)^- \[.*\]\((.+\.md)\)$`, harmful) {
+		if !strings.Contains(string(changelog), "("+bugs+"/"+page+")") {
+			t.Errorf("CHANGELOG.md has no link to %s: say what could happen, and how to find out whether it did", page)
+		}
+	}
+}
+
 func TestNoLinkIsBroken(t *testing.T) {
 	pages := files(t, ".md")
 	for _, page := range slices.Sorted(maps.Keys(pages)) {
