@@ -1,5 +1,5 @@
 #!/bin/sh
-# Runs the tests of `make test`, and a short chaos drill, under the race detector. It needs a C compiler.
+# Runs the tests of `make test`, the slow ones of test/e2e and a short chaos drill under the race detector. It needs a C compiler.
 set -eu
 cd "$(dirname "$0")/.."
 
@@ -11,7 +11,7 @@ trap 'cat "$work"/race.* 2>/dev/null || true; rm -rf "$work"' EXIT
 export CGO_ENABLED=1 GOFLAGS="${GOFLAGS-} -race" GORACE="log_path=$work/race"
 
 # A few packages at a time: the detector makes each several times hungrier.
-go test -short -count 1 -timeout 40m -p 4 -parallel 4 github.com/kestrel-odds/homeward/...
+HOMEWARD_SLOW=1 go test -short -count 1 -timeout 40m -p 4 -parallel 4 github.com/kestrel-odds/homeward/...
 # These need root, so -short leaves them out.
 go test -count 1 -run 'TestFullDisks|TestAStreamOutlives' ./test/e2e ./internal/transport/peer
 go test -C bench -count 1 ./...

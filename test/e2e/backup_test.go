@@ -17,6 +17,7 @@ import (
 )
 
 func TestABackupTakenUnderLoadIsRestoredIntoANewCluster(t *testing.T) {
+	slow(t)
 	old, folder := start(t, rig.Options{}), t.TempDir()
 	stop := old.keepBetting()
 	old.operate("token create old-wallet --role bets")

@@ -12,6 +12,7 @@ import (
 )
 
 func TestADeadFounderIsReplacedForGood(t *testing.T) {
+	slow(t)
 	c := start(t, rig.Options{Spares: 1})
 	stop := c.keepBetting()
 	c.mustRefuse("node drain north-1", "add one first")
@@ -42,6 +43,7 @@ func TestADeadFounderIsReplacedForGood(t *testing.T) {
 }
 
 func TestARegionDiesWhileShardsMoveAndTheyMoveBack(t *testing.T) {
+	slow(t)
 	c := start(t, rig.Options{Spares: 1})
 	stop := c.keepBetting()
 	c.operate("node add south-3")

@@ -16,6 +16,7 @@ import (
 // Each disk is ruined after it has acknowledged bets. Once it has been rebuilt, a
 // region is lost that leaves it among the last majority, where it is needed.
 func TestRuinedDisksAreNoticedAndRebuilt(t *testing.T) {
+	slow(t)
 	for found, ruin := range map[string]func(c *cluster, target string){
 		"empty":   func(c *cluster, target string) { c.fault("wipe", target) },
 		"old":     func(c *cluster, target string) { c.fault("rollback", target) },
@@ -59,6 +60,7 @@ func TestWitnessKeepsWhatARolledBackRegionForgot(t *testing.T) {
 // An index that came back without its old keys would charge a retry again. Both
 // of North's meet the same fate, or the sound one could answer for the other.
 func TestIndexIsRebuiltFromTheLog(t *testing.T) {
+	slow(t)
 	for name, ruin := range map[string]func(c *cluster){
 		"damaged": func(c *cluster) { c.damage("north", "shard-index") },
 		"deleted": func(c *cluster) {

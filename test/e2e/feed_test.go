@@ -116,6 +116,7 @@ func TestTheFeedHasNoGapOrRepeatThroughTheLossOfItsRegion(t *testing.T) {
 
 // The witness keeps no ledger, so all that it serves has come from other nodes.
 func TestTheFeedGoesOnWhileTheNodesBehindItFail(t *testing.T) {
+	slow(t)
 	type fault struct{ action, target, cure string }
 	faults := []fault{
 		{"cut", "north>witness", "heal"},

@@ -23,6 +23,7 @@ const (
 )
 
 func TestHistoryUnderFaultsIsLinearizable(t *testing.T) {
+	slow(t)
 	c := start(t, rig.Options{})
 	h := &recorder{cluster: c, began: time.Now(), replies: make(map[string]int), versions: make(map[string]uint64)}
 	running, cancel := context.WithCancel(t.Context())

@@ -8,12 +8,20 @@
 package e2e
 
 import (
+	"os"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/test/harness"
 )
 
 func TestMain(m *testing.M) { harness.Main(m) }
+
+// slow marks a test for which make test has no time. make test-long runs it, and so does make race.
+func slow(t *testing.T) {
+	if testing.Short() && os.Getenv("HOMEWARD_SLOW") == "" {
+		t.Skip("it is one of the slowest")
+	}
+}
 
 // Short names for what nearly every line of these tests uses.
 const patience, pollEvery = harness.Patience, harness.PollEvery

@@ -83,6 +83,7 @@ func TestOneWitnessWaitsForTheDeadRegionAfterARestart(t *testing.T) {
 }
 
 func TestRecoverWithoutTheDeadRegion(t *testing.T) {
+	slow(t)
 	c := start(t, rig.Options{})
 	stop := c.keepBetting()
 	c.loseNorthThenKillASouthNode()
@@ -103,6 +104,7 @@ func TestRecoverWithoutTheDeadRegion(t *testing.T) {
 // Unless the machine is busy, every owner still claims to be well when recover first looks. In cmd/homeward,
 // TestRecoverDoesNotBelieveAnOwnerUntilItsLeaseHasRunOut makes sure of that.
 func TestRecoverOutlastsOwnersThatHaveLostTheirMajority(t *testing.T) {
+	slow(t)
 	c := start(t, rig.Options{Lease: 8 * time.Second})
 	c.acceptEverywhere("south-1")
 	c.fault("kill", "witness", "north-2", "south-2")

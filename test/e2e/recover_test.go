@@ -16,6 +16,7 @@ import (
 // North-1 is replaced while it is down, and south-1 is replaced and then wiped. Beside an
 // old disk at the witness, the two look just like the founders after a power cut.
 func TestReplacedNodesDoNotStartASecondLedger(t *testing.T) {
+	slow(t)
 	t.Parallel()
 	c := newCluster(t, rig.Options{Nodes: 1, Copies: 1, Spares: 1})
 	c.launch()
@@ -133,6 +134,7 @@ func TestRecoverSeesTheVotersOnADrainingNode(t *testing.T) {
 // All three replicas that hold a bet are lost. The witness was in touch, so it has the
 // longest log, but it skipped the bet itself and cannot give it to anyone.
 func TestRecoverRefusesToLoseABetUnlessToldTo(t *testing.T) {
+	slow(t)
 	c := start(t, rig.Options{})
 	kept := c.accept("north-1", derby).Record
 	c.audit("south")

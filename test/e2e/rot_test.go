@@ -36,6 +36,7 @@ func TestRotInTheLogIsHealedDuringAnOutage(t *testing.T) {
 }
 
 func TestRotInTheIndexIsMendedDuringAnOutage(t *testing.T) {
+	slow(t)
 	c := start(t, rig.Options{})
 	bet := c.newBet(derby)
 	original := c.place("north-1", bet).Record

@@ -22,6 +22,7 @@ import (
 var oldVersions = []string{"0ee9350", "26e6541"}
 
 func TestTheDisksOfAnOldVersionOpenWithEveryRecord(t *testing.T) {
+	slow(t)
 	forEachOldVersion(t, func(t *testing.T, old recording) {
 		c := old.cluster(t)
 		c.launch()
@@ -45,6 +46,7 @@ func TestTheDisksOfAnOldVersionOpenWithEveryRecord(t *testing.T) {
 }
 
 func TestTheBackupOfAnOldVersionIsRestoredWithEveryRecord(t *testing.T) {
+	slow(t)
 	forEachOldVersion(t, func(t *testing.T, old recording) {
 		c, folder := initCluster(t, 2), filepath.Join(old.dir, "backup")
 		succeeds(t, []string{"backup", "--verify", folder}, "The backup is good")
