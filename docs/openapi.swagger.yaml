@@ -320,7 +320,7 @@ paths:
         A message comes about twice a second even if there are no records. After three
         seconds of silence, or the error unavailable or resource_exhausted, call again
         at any node with the last cursor. failed_precondition is final: the cursor is
-        another cluster's, or it names records that a recovery gave up.
+        another cluster's or another ledger's, or it names records that a recovery gave up.
       operationId: FeedService_ReadFeed
       responses:
         "200":
@@ -1451,6 +1451,11 @@ definitions:
         type: string
         description: The cursor of the last message that was dealt with. Empty for
           the beginning.
+      fingerprints:
+        type: boolean
+        description: |-
+          Let cursors hold the fingerprints that tell one ledger from another, as the feed's do.
+          The homeward backup of a release before protocol 10 cannot read those.
   ReadLogResponse:
     type: object
     properties:

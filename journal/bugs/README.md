@@ -5,7 +5,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 
 ## Open
 - [An old cluster file lets `recover` go ahead on former voters](an-old-file-recovers-former-voters.md)
-- [A cursor goes on in a second ledger of the same epochs](a-cursor-crosses-ledgers.md)
 - [A reopen of everything that left no mark can undo a later emergency stop](a-reopen-without-marks.md)
 - [A node that was given up finishes its merge as it returns](a-given-up-node-finishes-its-merge.md)
 - [A merge of two registries forgets all but the last 512 revocations](a-merge-forgets-old-revocations.md)
@@ -28,6 +27,7 @@ These, and all below, are mended.
 - [Founders that were added again started an empty ledger](node-add-hands-out-first-disk.md)
 - [Any owner could make a node give up committed records](the-right-copies-are-set-aside.md)
 - [One ledger's entries were appended to another's](ledgers-of-the-same-epochs.md)
+- [A cursor went on in a second ledger of the same epochs](a-cursor-crosses-ledgers.md)
 - [A witness misjudged the landmarks that it had skipped](a-witness-misjudges-landmarks.md)
 - [One old disk, around a swap, elected an owner without acknowledged bets](forgotten-vote-for-an-outsider.md)
 - [Two recoveries shared an epoch](recoveries-share-an-epoch.md)

@@ -1,25 +1,35 @@
-# A cursor goes on in a second ledger of the same epochs
+# A cursor went on in a second ledger of the same epochs
 
-**Open.** A feed reader, an export or a backup that is moved to a second ledger may go on from its place there, and so hold the start of one ledger and the rest of another.
+**Mended.** A feed reader, an export or a backup that was moved to a second ledger went on from its place there, and so held the start of one ledger and the rest of another.
 
 ## How it showed
 
-By reading, and then in a test of the feed. It takes a second ledger to exist already, which is beyond the faults that are covered, and to have entries of the same epoch at the cursor's index.
-A ledger that began with a recovery or a restore has other epochs, and the cursor is refused.
+By reading, and then with real nodes that were started twice from the disks that `init` made. It takes a second ledger to exist already, which is beyond the faults that are covered,
+and to have entries of the same epoch at the cursor's index. A ledger that began with a recovery or a restore has other epochs, and the cursor was refused.
 
 ## Cause
 
-A cursor names the cluster, and an index and epoch for each shard. Replicas tell [such ledgers](ledgers-of-the-same-epochs.md) apart by landmarks, which the feed does not carry.
+A cursor named the cluster, and an index and epoch for each shard. Replicas tell [such ledgers](ledgers-of-the-same-epochs.md) apart by landmarks, which the feed did not carry.
 
 ## Fix
 
-None has been tried. A cursor would have to hold each shard's newest landmark, and a replica check it. That changes the cursors that exports and backups have saved, and what nodes ask each other.
-If there have been [two ledgers](../../docs/operating.md#two-ledgers), export again and back up into a new folder.
+A cursor also holds a fingerprint for each shard: a hash of the last entry that was read, and one of the newest landmark up to there. With every excerpt a replica gives its own fingerprint of
+that place, and the cursor is refused if they differ. So a stream is safe too if its node turns from one ledger's replica to the other's.
+
+The entry alone would not do, since one without records may be the same in both ledgers. Nor would the landmark, since a replica remembers only 16, and ledgers may have parted before there were any.
+If both of those happen at once, the cursor still goes on.
+
+An old cursor goes on, and takes its fingerprints from the first replica that answers. Nothing in it says which ledger it has read. If there were [two ledgers](../../docs/operating.md#two-ledgers) before
+protocol 10, export again and back up into a new folder. A replica that has yet to reach a cursor cannot judge it, so the reader waits until it has, and is refused then.
 
 ## Test
 
-`TestACursorOfAnotherLedgerOfTheSameEpochsIsRefused`, which is expected to fail.
+`TestACursorOfAnotherLedgerOfTheSameEpochsIsRefused`, `TestACursorGoesOnOnlyInTheLedgerThatItHasRead`, and on real processes `TestNoReaderGoesOnInASecondLedger`.
+For the upgrade, `TestAnOldCursorGoesOnAndGainsItsFingerprints`, `TestAFetchWithoutFingerprintsIsAnsweredWithoutThem`, `TestACursorHasFingerprintsOnlyIfEveryNodeAndItsReaderCanParseThem`
+and `TestABackupKeepsItsOldFormatUntilItsCursorHasFingerprints`.
 
 ## Cost
 
-None.
+Under protocol 10: 8 bytes for each shard in a cursor, which every page carries, and in each excerpt between nodes. Each entry is hashed as it is fed.
+An older `homeward backup` parses its cursors, so it gets fingerprints only by asking, with a new field of `ReadLogRequest`. It goes on working, without them.
+A manifest whose cursor has fingerprints is of format 2, which an older release refuses by name.

@@ -28,7 +28,7 @@ What is still not seen:
 - A parting that lies before both ledgers' newest 15 landmarks, and after their first.
 - A witness with no landmark of the time, as when it is new, skips to any owner's trim point.
 - If the owner's log has been through a restore, a recovery that accepts loss, an earlier release's recovery or nine others, any later era passes for a loss. The node sets its log aside, where it is kept.
-- The feed carries no landmarks. A reader that is moved to a second ledger [goes on from its position there](a-cursor-crosses-ledgers.md).
+- A reader of the feed that is moved to a second ledger, with [a cursor from before protocol 10](a-cursor-crosses-ledgers.md).
 
 ## Test
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 
@@ -202,5 +204,36 @@ func TestBackupAndExportGoRoundCutsAsBetsDo(t *testing.T) {
 	last := c.place("north-1", c.newBet(markets[1])).Record
 	c.operate("export", last.RequestId)
 	c.operate("backup "+folder, "It holds every record")
+	succeeds(t, []string{"backup", "--verify", folder}, "The backup is good")
+}
+
+// Every node starts again on the disk that init made, so the second ledger counts its epochs as the first did.
+func TestNoReaderGoesOnInASecondLedger(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it starts two clusters of its own")
+	}
+	t.Parallel()
+	first, second := initCluster(t, 2), newCluster(t, rig.Options{Nodes: 2})
+	must(t, os.CopyFS(second.options.Dir, os.DirFS(first.options.Dir)))
+	folder, file := t.TempDir(), filepath.Join(t.TempDir(), "records")
+	run := func(c *cluster, bets int) (backup, export []string) {
+		c.launch()
+		c.createMarkets()
+		for range bets {
+			c.acceptEverywhere("north-1")
+		}
+		return []string{"backup", folder, "--dir", c.options.Dir}, []string{"export", "--out", file, "--dir", c.options.Dir}
+	}
+	func() {
+		backup, export := run(first, 1)
+		defer first.finish()
+		succeeds(t, backup, "Added")
+		succeeds(t, export, "Exported")
+	}()
+	backup, export := run(second, 10)
+	defer second.finish()
+	// What they say of it depends on whether the elections happened to fall alike.
+	fails(t, backup, "shard")
+	fails(t, export, "shard")
 	succeeds(t, []string{"backup", "--verify", folder}, "The backup is good")
 }

@@ -133,7 +133,10 @@ func (x *ReadFeedResponse) GetCursor() string {
 type ReadLogRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cursor of the last message that was dealt with. Empty for the beginning.
-	After         string `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	After string `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	// Let cursors hold the fingerprints that tell one ledger from another, as the feed's do.
+	// The homeward backup of a release before protocol 10 cannot read those.
+	Fingerprints  bool `protobuf:"varint,2,opt,name=fingerprints,proto3" json:"fingerprints,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +176,13 @@ func (x *ReadLogRequest) GetAfter() string {
 		return x.After
 	}
 	return ""
+}
+
+func (x *ReadLogRequest) GetFingerprints() bool {
+	if x != nil {
+		return x.Fingerprints
+	}
+	return false
 }
 
 type ReadLogResponse struct {
@@ -302,9 +312,10 @@ const file_homeward_v1_feed_proto_rawDesc = "" +
 	"\x06follow\x18\x02 \x01(\bR\x06follow\"Y\n" +
 	"\x10ReadFeedResponse\x12-\n" +
 	"\arecords\x18\x01 \x03(\v2\x13.homeward.v1.RecordR\arecords\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"&\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"J\n" +
 	"\x0eReadLogRequest\x12\x14\n" +
-	"\x05after\x18\x01 \x01(\tR\x05after\"Z\n" +
+	"\x05after\x18\x01 \x01(\tR\x05after\x12\"\n" +
+	"\ffingerprints\x18\x02 \x01(\bR\ffingerprints\"Z\n" +
 	"\x0fReadLogResponse\x12/\n" +
 	"\abatches\x18\x01 \x03(\v2\x15.homeward.v1.LogBatchR\abatches\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"P\n" +

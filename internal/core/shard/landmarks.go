@@ -34,20 +34,37 @@ type Landmarks struct {
 	From, Through uint64
 }
 
-// with adds the landmark that an entry holds, if it is one.
-func (ls Landmarks) with(index uint64, data []byte) Landmarks {
-	if len(data) == 0 || data[0] != entryGrant && data[0] != entryLandmark {
-		return ls
+// Landmark returns the one that the entry is, if any.
+func (e Entry) Landmark() (_ Landmark, ok bool) {
+	if len(e.Data) == 0 || e.Data[0] != entryGrant && e.Data[0] != entryLandmark {
+		return Landmark{}, false
 	}
-	body := wire.NewReader(data[1:])
-	if data[0] == entryGrant {
+	body := wire.NewReader(e.Data[1:])
+	if e.Data[0] == entryGrant {
 		readGrant(&body)
 	}
 	if body.Len() == 0 {
+		return Landmark{}, false
+	}
+	return Landmark{e.Index, topology.Boot(body.Word())}, true
+}
+
+// with adds the landmark that an entry holds, if it is one.
+func (ls Landmarks) with(index uint64, data []byte) Landmarks {
+	l, ok := Entry{Point{Index: index}, data}.Landmark()
+	if !ok {
 		return ls
 	}
-	ls.Known = append(slices.Clone(ls.Known), Landmark{index, topology.Boot(body.Word())})
+	ls.Known = append(slices.Clone(ls.Known), l)
 	return ls.bounded()
+}
+
+// NewestAt returns the last one up to an index, or the zero Landmark if there is none. It is false if the log cannot tell.
+func (ls Landmarks) NewestAt(index uint64) (l Landmark, ok bool) {
+	if known := ls.upTo(index).Known; len(known) > 0 {
+		l = known[len(known)-1]
+	}
+	return l, ls.From <= l.Index && index <= ls.Through
 }
 
 func (ls Landmarks) bounded() Landmarks {

@@ -502,7 +502,7 @@ var bugs = []bug{
 	},
 	{
 		"Drop a lost cursor's flag between nodes", "server/feed/codec.go",
-		"x.Lost)",
-		"false)",
+		"(b, x.Lost,",
+		"(b, false,",
 	},
 }

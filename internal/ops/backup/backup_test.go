@@ -67,6 +67,25 @@ func verified(t *testing.T, f Folder) (records uint64) {
 	return origin.Shards[0].Records
 }
 
+// fingerprintedCluster has nothing new, but for a fingerprint in its cursor.
+type fingerprintedCluster struct{}
+
+func (fingerprintedCluster) ReadLog(_ context.Context, after string, _ func(error)) iter.Seq2[*client.LogPage, error] {
+	cursor, _ := feed.ParseCursor(after)
+	cursor.Fingerprints = []feed.Fingerprint{{Landmark: 1}, {}}
+	return func(yield func(*client.LogPage, error) bool) { yield(&client.LogPage{Cursor: cursor.String()}, nil) }
+}
+
+func TestABackupKeepsItsOldFormatUntilItsCursorHasFingerprints(t *testing.T) {
+	f := on(newDisk())
+	before := take(t, f, withRecords(t, 4))
+	after, _, err := f.Take(t.Context(), fingerprintedCluster{}, nil)
+	must(t, err)
+	if records := verified(t, f); before.Format != 1 || after.Format != 2 || records != 4 {
+		t.Errorf("it went from format %d to %d, and has %d records", before.Format, after.Format, records)
+	}
+}
+
 func TestACrashAtAnyMomentLeavesTheLastBackupGood(t *testing.T) {
 	cluster, disk := withRecords(t, 12), newDisk()
 	first := take(t, on(disk), cluster[:4])

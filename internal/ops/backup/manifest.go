@@ -15,10 +15,13 @@ import (
 )
 
 const (
-	formatVersion = 1
-	manifestName  = "manifest.json"
-	scratchName   = "manifest.tmp"
-	lockName      = "backup.lock"
+	// Format 2 differs only in that its cursor has fingerprints. An older release would call that damage.
+	plainFormat   = 1
+	formatVersion = 2
+
+	manifestName = "manifest.json"
+	scratchName  = "manifest.tmp"
+	lockName     = "backup.lock"
 )
 
 // ErrDamaged is wrapped by the error for a backup that fails a check.
@@ -66,7 +69,7 @@ func (m Manifest) encode() []byte {
 func decodeManifest(text []byte) (*Manifest, error) {
 	var version struct{ Format int }
 	if json.Unmarshal(text, &version) == nil && version.Format > formatVersion {
-		return nil, fmt.Errorf("the backup is in format %d, and this homeward reads only format %d: run the version that wrote it", version.Format, formatVersion)
+		return nil, fmt.Errorf("the backup is in format %d, and this homeward reads only up to format %d: run the version that wrote it", version.Format, formatVersion)
 	}
 	m := new(Manifest)
 	if json.Unmarshal(text, m) != nil || !bytes.Equal(m.encode(), text) {

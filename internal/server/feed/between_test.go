@@ -26,6 +26,7 @@ var (
 type badNetwork struct {
 	logs     map[topology.ShardID]memoryLog
 	fetchers map[topology.NodeID]*Fetcher
+	saved    string // The last cursor that read got.
 
 	mu   sync.Mutex
 	luck *rand.Rand
@@ -62,7 +63,9 @@ func (e endpoint) Status() *node.Status {
 	}}
 	for _, r := range status.Routes {
 		if r.Owner == e.self {
-			status.Replicas = append(status.Replicas, shard.Status{Shard: r.Shard, Role: shard.Owning, Horizon: e.horizon(r.Shard)})
+			status.Replicas = append(status.Replicas, shard.Status{
+				Shard: r.Shard, Role: shard.Owning, Horizon: e.horizon(r.Shard), Landmarks: e.logs[r.Shard].landmarks(),
+			})
 		}
 	}
 	return status
@@ -89,16 +92,16 @@ func (n *badNetwork) read(ctx context.Context, at topology.NodeID, cursor Cursor
 	defer time.Sleep(time.Minute) // On the test's own clock, until the last message has arrived.
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Minute)
 	defer cancel()
-	saved := cursor.String()
+	n.saved = cursor.String()
 	send := func(page []Batch, cursor string) error {
 		for _, b := range page {
 			got[b.Slot] = append(got[b.Slot], b)
 		}
-		saved = cursor
+		n.saved = cursor
 		return nil
 	}
 	for {
-		cursor, _ = ParseCursor(saved)
+		cursor, _ = ParseCursor(n.saved)
 		err := (&Stream{Source: n.fetchers[at], Cursor: cursor, Send: send}).Run(ctx)
 		if err == nil || errors.Is(err, ErrRefused) || ctx.Err() != nil {
 			return got, err

@@ -4,9 +4,11 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
@@ -18,11 +20,14 @@ type Cursor struct {
 	// Points holds the last entry that was read from each shard, in the order of
 	// topology.Shards. The epochs are what tell a log from one that has replaced it.
 	Points []shard.Point
+	// Fingerprints has one for each point, or none.
+	Fingerprints []Fingerprint
 }
 
 const (
-	cursorVersion = 1
-	checksumBytes = 8
+	plainVersion         = 1
+	fingerprintedVersion = 2 // Fingerprints follow the points. It needs protocol.CursorFingerprints.
+	checksumBytes        = 8
 )
 
 var (
@@ -48,11 +53,20 @@ func Resume(text, cluster string, shardsPerHome int) (Cursor, error) {
 // ShardsPerHome returns the number that the cursor's cluster was made with.
 func (c Cursor) ShardsPerHome() int { return len(c.Points) / 2 }
 
+// Fingerprinted reports whether the cursor has a fingerprint, which a release before protocol 10 cannot read.
+func (c Cursor) Fingerprinted() bool { return slices.ContainsFunc(c.Fingerprints, Fingerprint.known) }
+
 // String ends in a checksum, since one wrong letter could otherwise skip records unseen.
 func (c Cursor) String() string {
-	b := wire.Uint(wire.Bytes([]byte{cursorVersion}, c.Cluster), c.ShardsPerHome())
+	b := wire.Uint(wire.Bytes([]byte{plainVersion}, c.Cluster), c.ShardsPerHome())
 	for _, p := range c.Points {
 		b = appendPoint(b, p)
+	}
+	if c.Fingerprinted() {
+		b[0] = fingerprintedVersion
+		for _, s := range c.Fingerprints {
+			b = appendFingerprint(b, s)
+		}
 	}
 	return base64.RawURLEncoding.EncodeToString(wire.Word(b, xxh3.Hash(b)))
 }
@@ -60,7 +74,7 @@ func (c Cursor) String() string {
 // ParseCursor is the inverse of String.
 func ParseCursor(text string) (Cursor, error) {
 	b, err := base64.RawURLEncoding.DecodeString(text)
-	if err != nil || len(b) <= checksumBytes || b[0] != cursorVersion {
+	if err != nil || len(b) <= checksumBytes {
 		return Cursor{}, ErrMalformed
 	}
 	r := wire.NewReader(b[1:])
@@ -68,7 +82,12 @@ func ParseCursor(text string) (Cursor, error) {
 	for i := range c.Points {
 		c.Points[i] = readPoint(&r)
 	}
-	if r.Word() != xxh3.Hash(b[:len(b)-checksumBytes]) || r.Close() != nil {
+	if b[0] == fingerprintedVersion && protocol.Newest >= protocol.CursorFingerprints {
+		for range c.Points {
+			c.Fingerprints = append(c.Fingerprints, readFingerprint(&r))
+		}
+	}
+	if b[0] != plainVersion && !c.Fingerprinted() || r.Word() != xxh3.Hash(b[:len(b)-checksumBytes]) || r.Close() != nil {
 		return Cursor{}, ErrMalformed
 	}
 	return c, nil

@@ -11,12 +11,14 @@
 //
 // Released entries are the same on every replica, and are kept for ever. Two logs
 // that hold the same index with the same epoch are equal up to there. That holds
-// across a recovery too, because its epoch is one that was never used.
+// across a recovery too, because its epoch is one that was never used. It fails for a
+// second ledger, which may have used the same epochs, so a cursor also holds fingerprints.
 //
 // The cluster remembers nothing about its readers. The cursor is all the state there is.
 //
-//	cursor.go   a place in every shard's log
-//	excerpt.go  one replica's answer to "what comes after this place?"
-//	codec.go    those questions and answers between nodes
-//	stream.go   asking again and again
+//	cursor.go       a place in every shard's log
+//	fingerprint.go  what tells that place from the same one in another ledger
+//	excerpt.go      one replica's answer to "what comes after this place?"
+//	codec.go        those questions and answers between nodes
+//	stream.go       asking again and again
 package feed

@@ -14,12 +14,15 @@ type Want struct {
 	// End asks the owner instead, and only for a horizon that covers every record
 	// which was acknowledged before now.
 	End bool
+	// Fingerprint asks for Excerpt.Fingerprint too.
+	Fingerprint bool
 }
 
 // Excerpt answers a Want.
 type Excerpt struct {
-	Entries []shard.Entry // They follow on from Want.After.
-	Horizon shard.Point   // How far the replica could have gone.
+	Entries     []shard.Entry // They follow on from Want.After.
+	Horizon     shard.Point   // How far the replica could have gone.
+	Fingerprint Fingerprint   // Of Want.After, in the replica's log.
 	// Problem says why there is no answer just now. Another replica may have one.
 	Problem string
 	// Lost means that the shard has gone on without the entry at Want.After.
@@ -35,17 +38,17 @@ func Read(replica *shard.Status, log shard.Log, after shard.Point, maxBytes int)
 	case after == horizon && replica.Role < shard.Following:
 		return Excerpt{Problem: "its replica hears no owner, and so may be missing records"}
 	case after == horizon:
-		return Excerpt{Horizon: horizon}
+		return Excerpt{Horizon: horizon, Fingerprint: fingerprintAt(replica, after)}
 	case mayReach(horizon, after):
 		return Excerpt{Problem: fmt.Sprintf("its replica is at entry %d, and the cursor at %d", horizon.Index, after.Index)}
 	case after.Index >= horizon.Index:
 		return Excerpt{Lost: true}
 	}
-	entries, held, err := readAfter(log, after, horizon.Index, maxBytes)
+	x, err := readAfter(replica, log, after, maxBytes)
 	if err != nil {
 		return Excerpt{Problem: err.Error()}
 	}
-	return Excerpt{Entries: entries, Horizon: horizon, Lost: !held}
+	return x
 }
 
 // mayReach reports whether a replica is merely behind a point, or is itself on a
@@ -56,12 +59,15 @@ func mayReach(horizon, p shard.Point) bool {
 }
 
 // readAfter returns entries only if the log holds the point that they are to follow.
-func readAfter(log shard.Log, after shard.Point, last uint64, maxBytes int) (entries []shard.Entry, held bool, err error) {
+func readAfter(replica *shard.Status, log shard.Log, after shard.Point, maxBytes int) (x Excerpt, err error) {
+	x = Excerpt{Horizon: replica.Horizon, Fingerprint: fingerprintAt(replica, after)}
 	if after.Index > 0 {
-		if at, err := log.Entries(after.Index, after.Index+1, 0); err != nil || at[0].Point != after {
-			return nil, false, err
+		at, err := log.Entries(after.Index, after.Index+1, 0)
+		if err != nil || at[0].Point != after {
+			return Excerpt{Lost: true}, err
 		}
+		x.Fingerprint.Entry = hash(at[0].Data)
 	}
-	entries, err = log.Entries(after.Index+1, last+1, maxBytes)
-	return entries, true, err
+	x.Entries, err = log.Entries(after.Index+1, x.Horizon.Index+1, maxBytes)
+	return x, err
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // memoryLog is a log that starts at entry 1.
@@ -189,6 +188,7 @@ func TestOnlyTheClustersOwnCursorIsResumed(t *testing.T) {
 
 func FuzzCursor(f *testing.F) {
 	f.Add(someCursor.String())
+	f.Add(Cursor{Points: someCursor.Points, Fingerprints: []Fingerprint{{1, 2}, {}}}.String())
 	f.Fuzz(func(t *testing.T, text string) {
 		if c, err := ParseCursor(text); err == nil {
 			if again, err := ParseCursor(c.String()); err != nil || !reflect.DeepEqual(again, c) {
@@ -199,8 +199,8 @@ func FuzzCursor(f *testing.F) {
 }
 
 func FuzzFetch(f *testing.F) {
-	f.Add(appendWants(nil, []Want{{Shard: south, After: shard.Point{Index: 3, Epoch: 1}, End: true}}))
-	f.Add(appendExcerpts(nil, []Excerpt{{Entries: logOf(), Horizon: shard.Point{Index: 9, Epoch: 2}}, {Problem: "late", Lost: true}}))
+	f.Add(appendWants(nil, []Want{{Shard: south, After: shard.Point{Index: 3, Epoch: 1}, End: true}, {Fingerprint: true}}))
+	f.Add(appendExcerpts(nil, []Excerpt{{Entries: logOf(), Horizon: shard.Point{Index: 9, Epoch: 2}, Fingerprint: Fingerprint{1, 2}}, {Problem: "late", Lost: true}}))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		roundTrip(t, b, readWants, appendWants)
 		roundTrip(t, b, readExcerpts, appendExcerpts)
@@ -219,9 +219,6 @@ func roundTrip[T any](t *testing.T, b []byte, read func(*wire.Reader) T, write f
 
 // Both ledgers were founded in epoch 1, and the reader has had the first's records.
 func TestACursorOfAnotherLedgerOfTheSameEpochsIsRefused(t *testing.T) {
-	if knownissue.StillFails(t, "a-cursor-crosses-ledgers", `it went on in the second ledger`) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		first, second := logOf(1), logOf(1, 1)
 		second[1].Data = second[2].Data

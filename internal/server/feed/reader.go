@@ -53,6 +53,9 @@ func (r *reader) excerpts(ctx context.Context, wants []Want) []Excerpt {
 			if st != nil {
 				excerpts[i] = Read(st, r.node.Log(st.Shard), wants[i].After, maxExcerptBytes/max(sharers, 1))
 			}
+			if !wants[i].Fingerprint {
+				excerpts[i].Fingerprint = Fingerprint{}
+			}
 		}
 	})
 	if err != nil {

@@ -44,6 +44,8 @@ type Stream struct {
 	// Follow never ends. Otherwise the stream ends once it has sent all that was
 	// acknowledged before it began.
 	Follow bool
+	// Plain adds no fingerprints to a cursor that has none, since some node, or the reader, could not parse it then.
+	Plain bool
 	// Send gets each page, and the cursor that follows it. It must not keep the slice.
 	Send func(page []Batch, cursor string) error
 
@@ -67,6 +69,9 @@ type progress struct {
 func (s *Stream) Run(ctx context.Context) error {
 	for _, id := range topology.Shards(s.Cursor.ShardsPerHome()) {
 		s.shards = append(s.shards, progress{id: id, answeredAt: time.Now()})
+	}
+	if s.Cursor.Fingerprints == nil && !s.Plain {
+		s.Cursor.Fingerprints = make([]Fingerprint, len(s.shards))
 	}
 	for ctx.Err() == nil {
 		slots, wants := s.wants()
@@ -92,7 +97,7 @@ func (s *Stream) wants() (slots []int, wants []Want) {
 	for slot, p := range s.shards {
 		if ends && p.end == 0 || !ends && !p.done {
 			slots = append(slots, slot)
-			wants = append(wants, Want{Shard: p.id, After: s.Cursor.Points[slot], End: ends || p.doubted})
+			wants = append(wants, Want{Shard: p.id, After: s.Cursor.Points[slot], End: ends || p.doubted, Fingerprint: s.Cursor.Fingerprints != nil})
 		}
 	}
 	return slots, wants
@@ -106,6 +111,10 @@ func (s *Stream) round(ctx context.Context, slots []int, wants []Want) (more boo
 		if x.Lost || wants[i].End && x.Problem == "" && inLaterEra(wants[i].After, x.Horizon) {
 			return false, fmt.Errorf("it names entry %d of shard %v in epoch %d, which a recovery has given up: %w",
 				wants[i].After.Index, wants[i].Shard, wants[i].After.Epoch, ErrRefused)
+		}
+		if wants[i].Fingerprint && x.Fingerprint.differs(s.Cursor.Fingerprints[slots[i]]) {
+			return false, fmt.Errorf("it comes from another ledger of shard %v, which differs from this one by entry %d: %w",
+				wants[i].Shard, wants[i].After.Index, ErrRefused)
 		}
 	}
 	for i, x := range excerpts {
@@ -123,7 +132,7 @@ func (s *Stream) round(ctx context.Context, slots []int, wants []Want) (more boo
 		case wants[i].End:
 			p.end, more = x.Horizon.Index, true
 		default:
-			if err := s.take(slots[i], x.Entries); err != nil {
+			if err := s.take(slots[i], x); err != nil {
 				return false, err
 			}
 			p.done, more = !s.Follow && at.Index >= p.end, more || at.Index < x.Horizon.Index
@@ -143,11 +152,18 @@ func (s *Stream) round(ctx context.Context, slots []int, wants []Want) (more boo
 func inLaterEra(p, end shard.Point) bool { return p.Epoch.Era() > end.Epoch.Era() }
 
 // take moves the cursor past a shard's next entries, and their batches onto pages.
-func (s *Stream) take(slot int, entries []shard.Entry) error {
-	for _, e := range entries {
+func (s *Stream) take(slot int, x Excerpt) error {
+	fingerprints := s.Cursor.Fingerprints
+	if fingerprints != nil {
+		fingerprints[slot] = fingerprints[slot].or(x.Fingerprint)
+	}
+	for _, e := range x.Entries {
 		at := &s.Cursor.Points[slot]
 		if e.Index != at.Index+1 {
 			invariant.Fail("the feed got entry %d of %v after entry %d", e.Index, s.shards[slot].id, at.Index)
+		}
+		if fingerprints != nil {
+			fingerprints[slot] = fingerprints[slot].next(e)
 		}
 		if *at = e.Point; len(e.Batch()) == 0 {
 			continue

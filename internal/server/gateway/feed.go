@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
 )
@@ -38,7 +39,7 @@ func (s feedService) ReadFeed(ctx context.Context, req *connect.Request[pb.ReadF
 	}
 	defer reader.feeds.release(1)
 	var page recordPage
-	return s.run(ctx, reader.feedTurns, req.Msg.After, req.Msg.Follow, func(batches []feed.Batch, cursor string) error {
+	return s.run(ctx, reader.feedTurns, req.Msg.After, feed.Stream{Follow: req.Msg.Follow}, func(batches []feed.Batch, cursor string) error {
 		page.records = page.records[:0]
 		for _, b := range batches {
 			if err := ledger.Scan(b.Epoch, b.Records, page.add); err != nil {
@@ -75,7 +76,7 @@ func (s feedService) ReadLog(ctx context.Context, req *connect.Request[pb.ReadLo
 		return tooManyBackups.err()
 	}
 	defer reader.backups.release(1)
-	return s.run(ctx, reader.backupTurns, req.Msg.After, false, func(batches []feed.Batch, cursor string) error {
+	return s.run(ctx, reader.backupTurns, req.Msg.After, feed.Stream{Plain: !req.Msg.Fingerprints}, func(batches []feed.Batch, cursor string) error {
 		return out.Send(&pb.ReadLogResponse{Batches: each(batches, encodeBatch), Cursor: cursor})
 	})
 }
@@ -84,7 +85,7 @@ func encodeBatch(b feed.Batch) *pb.LogBatch {
 	return &pb.LogBatch{Shard: uint32(b.Slot), Epoch: uint64(b.Epoch), Records: b.Records}
 }
 
-func (s feedService) run(ctx context.Context, t turns, after string, follow bool, send func([]feed.Batch, string) error) error {
+func (s feedService) run(ctx context.Context, t turns, after string, stream feed.Stream, send func([]feed.Batch, string) error) error {
 	cursor, err := feed.Resume(after, s.config.Cluster, s.config.Shards)
 	if err != nil {
 		return feedError(err)
@@ -95,7 +96,12 @@ func (s feedService) run(ctx context.Context, t turns, after string, follow bool
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.stopping, cancel)()
-	stream := feed.Stream{Source: fairSource{s.feed, t}, Cursor: cursor, Follow: follow, Send: send}
+	stream.Source = fairSource{s.feed, t}
+	stream.Cursor = cursor
+	stream.Send = send
+	if r, _ := s.backend.Registry(); !r.Has(protocol.CursorFingerprints) {
+		stream.Plain = true
+	}
 	if err = stream.Run(ctx); err != nil && s.stopping.Err() != nil {
 		return shuttingDown.err()
 	}

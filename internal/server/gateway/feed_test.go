@@ -12,6 +12,8 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
 )
@@ -55,6 +57,42 @@ func TestReadersOfTheFeedCannotKeepABackupOut(t *testing.T) {
 	}
 	if err != io.EOF {
 		t.Errorf("the backup ended with %v", err)
+	}
+}
+
+func TestACursorHasFingerprintsOnlyIfEveryNodeAndItsReaderCanParseThem(t *testing.T) {
+	h := start(t, accept)
+	fingerprinted := func(path string, request any, response interface{ GetCursor() string }) bool {
+		s, err := h.grpc.NewStream(authorized(t.Context()), &grpc.StreamDesc{ServerStreams: true}, path)
+		must(t, err)
+		must(t, s.SendMsg(request))
+		must(t, s.CloseSend())
+		for err == nil {
+			err = s.RecvMsg(response)
+		}
+		cursor, err := feed.ParseCursor(response.GetCursor())
+		must(t, err)
+		return cursor.Fingerprinted()
+	}
+	for _, inForce := range []protocol.Version{protocol.CursorFingerprints - 1, protocol.CursorFingerprints} {
+		must(t, h.Amend(t.Context(), registry.Change{Kind: registry.ProtocolRaised, Protocol: inForce}))
+		export := fingerprinted(homewardv1connect.FeedServiceReadFeedProcedure, new(pb.ReadFeedRequest), new(pb.ReadFeedResponse))
+		backup := fingerprinted(homewardv1connect.BackupServiceReadLogProcedure, &pb.ReadLogRequest{Fingerprints: true}, new(pb.ReadLogResponse))
+		oldBackup := fingerprinted(homewardv1connect.BackupServiceReadLogProcedure, new(pb.ReadLogRequest), new(pb.ReadLogResponse))
+		if allowed := inForce == protocol.CursorFingerprints; export != allowed || backup != allowed || oldBackup {
+			t.Errorf("under protocol %d, an export has fingerprints: %t, a backup: %t, and an old one: %t", inForce, export, backup, oldBackup)
+		}
+	}
+}
+
+func TestTheLargestCursorFitsInARequest(t *testing.T) {
+	const shards = 2 * 1024
+	cursor := feed.Cursor{
+		Points:       slices.Repeat([]shard.Point{{Index: 1 << 40, Epoch: 1 << 59}}, shards),
+		Fingerprints: slices.Repeat([]feed.Fingerprint{{Entry: 1}}, shards),
+	}
+	if size := len(cursor.String()); size > maxSingleBytes-1<<10 {
+		t.Errorf("it has %d bytes", size)
 	}
 }
 

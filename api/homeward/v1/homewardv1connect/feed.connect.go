@@ -50,7 +50,7 @@ type FeedServiceClient interface {
 	// A message comes about twice a second even if there are no records. After three
 	// seconds of silence, or the error unavailable or resource_exhausted, call again
 	// at any node with the last cursor. failed_precondition is final: the cursor is
-	// another cluster's, or it names records that a recovery gave up.
+	// another cluster's or another ledger's, or it names records that a recovery gave up.
 	ReadFeed(context.Context, *connect.Request[v1.ReadFeedRequest]) (*connect.ServerStreamForClient[v1.ReadFeedResponse], error)
 }
 
@@ -93,7 +93,7 @@ type FeedServiceHandler interface {
 	// A message comes about twice a second even if there are no records. After three
 	// seconds of silence, or the error unavailable or resource_exhausted, call again
 	// at any node with the last cursor. failed_precondition is final: the cursor is
-	// another cluster's, or it names records that a recovery gave up.
+	// another cluster's or another ledger's, or it names records that a recovery gave up.
 	ReadFeed(context.Context, *connect.Request[v1.ReadFeedRequest], *connect.ServerStream[v1.ReadFeedResponse]) error
 }
 

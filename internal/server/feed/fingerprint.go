@@ -1,0 +1,51 @@
+package feed
+
+import (
+	"cmp"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/kestrel-odds/homeward/internal/base/wire"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// Fingerprint tells a point in one ledger from the same point in a second one, which has used the same epochs. Each
+// half is a hash, or zero if that is not known.
+//
+// Neither would do alone. An entry without records, such as a grant, may be the same in both ledgers. And a
+// replica remembers only some of its landmarks, while a log from before protocol 9 has none.
+type Fingerprint struct {
+	Entry    uint32 // Of the entry at the point.
+	Landmark uint32 // Of the newest landmark up to there.
+}
+
+// fingerprintAt returns what a replica can say of a point in its log without reading that.
+func fingerprintAt(replica *shard.Status, p shard.Point) (s Fingerprint) {
+	if l, ok := replica.Landmarks.NewestAt(p.Index); ok {
+		s.Landmark = hashLandmark(l)
+	}
+	return s
+}
+
+// next returns the fingerprint of the entry that follows.
+func (s Fingerprint) next(e shard.Entry) Fingerprint {
+	s.Entry = hash(e.Data)
+	if l, ok := e.Landmark(); ok {
+		s.Landmark = hashLandmark(l)
+	}
+	return s
+}
+
+// differs reports whether two fingerprints of one point are known to be of different ledgers.
+func (s Fingerprint) differs(other Fingerprint) bool { return s.or(other) != other.or(s) }
+
+// or fills in what s does not know.
+func (s Fingerprint) or(other Fingerprint) Fingerprint {
+	return Fingerprint{Entry: cmp.Or(s.Entry, other.Entry), Landmark: cmp.Or(s.Landmark, other.Landmark)}
+}
+
+func (s Fingerprint) known() bool { return s != Fingerprint{} }
+
+func hashLandmark(l shard.Landmark) uint32 { return hash(wire.Word(wire.Word(nil, l.Index), l.Boot)) }
+
+func hash(b []byte) uint32 { return max(uint32(xxh3.Hash(b)), 1) }
