@@ -14,7 +14,7 @@ var caughtBy = map[string]tests{
 	"Release an earlier epoch's entry from the near side":  {"core/shard", "TestTheNearSide"},
 	"Release from the near side while the members change":  {"core/shard", "TestTheNearSide"},
 	"Keep a unanimous bid going after a voter restarts":    script("restart-during-an-election-by-everyone"),
-	"Elect among old voters without asking the new ones":   script("old-voters-ask-the-new"),
+	"Elect among old voters without asking the new ones":   script("old-voters-wait-for-the-new"),
 	"Keep an epoch in which nothing commits":               {"core/shard", "TestWhenAnOwnerStepsDown"},
 	"Forget a promise in a restart":                        {"core/lease", "TestAPromiseBinds"},
 	"Count a vote for an earlier boot":                     {"core/shard", "TestAVoteCounts"},
