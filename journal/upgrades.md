@@ -47,8 +47,8 @@ when they elected another (`lease-is-shortened.txt`). No answer rests on the lea
 Storms in the simulator now restart nodes with half the lease, and with 3 s.
 
 ## How it is tested
-CI has no earlier release, and a binary cannot be committed. So the build tag `previous_protocol` leaves out the versions that no release has had, and the decoders then refuse their forms.
-Those are 8 and 9, so CI upgrades from 7 to 9, and never from 8. That is a stand-in: it cannot show
+CI has no earlier release, and a binary cannot be committed. So the test builds this commit without its later versions, and the decoders then refuse their forms.
+CI upgrades from each older version to the newest. That is a stand-in: it cannot show
 a change that nobody thought to gate. The steps of [a release](../CONTRIBUTING.md#making-a-release) therefore include the drill from the real release before. With the gate planted always open, the test fails.
 
 The disks and a backup of `26e6541` are in the tests beside those of `0ee9350`. By hand, a cluster of that build was stopped and started with the new one, and raised its protocol within 8 s.
