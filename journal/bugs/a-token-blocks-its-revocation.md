@@ -13,7 +13,8 @@ The registry's pages are read with the keys of writes, and have the essential ro
 
 ## Test
 `TestClientsPagesCannotKeepTheRegistryFromBeingRead` (`internal/core/shard`), and `TestATokenThatFloodsPagesCanBeRevoked` (`test/e2e`).
-Only the first is sure to fail without the fix. On two cores the second passed four times in four with it taken out.
+The second also counts the flood's pages that a read of the registry waits for: about 5, and hundreds without the fix.
+[A queue for each token](pages-share-one-queue.md) now guards against this too, so the second fails only if both are taken out.
 
 ## Cost
 None that we measured.

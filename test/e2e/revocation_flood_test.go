@@ -47,12 +47,26 @@ func TestATokenThatFloodsPagesCanBeRevoked(t *testing.T) {
 	secret := c.newToken("hog", "read")
 
 	ctx, stop := context.WithCancel(t.Context())
-	var refused atomic.Int64
-	ended := floodPages(ctx, c.node(owner).URL, secret, market, &refused)
+	var refused, served atomic.Int64
+	ended := floodPages(ctx, c.node(owner).URL, secret, market, &refused, &served)
 	defer ended()
 	defer stop()
 	await(t, "the shard's pages to be overloaded", func() error {
 		return expect(refused.Load() >= overloadedAfter, "%d have been refused", refused.Load())
+	})
+	access := homewardv1connect.NewAccessServiceClient(c.rig.Cluster().HTTPClient(), c.node(owner).URL)
+	// A revocation that keeps asking may find a place in the queue by luck, so its success alone shows little.
+	overtook := 0
+	await(t, "reads of the registry to overtake the flood", func() error {
+		servedBefore, refusedBefore := served.Load(), refused.Load()
+		if _, err := access.ListActions(ctx, connect.NewRequest(new(pb.ListActionsRequest))); err != nil {
+			return err
+		}
+		waitedFor := served.Load() - servedBefore
+		if waitedFor < fewPages && refused.Load() > refusedBefore {
+			overtook++
+		}
+		return expect(overtook >= 5, "%d have, and the last waited for %d pages", overtook, waitedFor)
 	})
 	c.operate("token revoke hog --timeout 5s", "Revoked hog")
 }
@@ -68,9 +82,12 @@ func busyMarketOn(shard int) string {
 // overloadedAfter is how many pages must be refused before the flood counts as one.
 const overloadedAfter = 20_000
 
+// fewPages is an eighth of the queue of pages, which the flood keeps full.
+const fewPages = 128
+
 // floodPages sends local reads, of 200 records each, until ctx or the stream ends. It begins with ten every
 // millisecond. A fast machine may keep up with that, so it sends more and more until the shard is overloaded.
-func floodPages(ctx context.Context, url, secret, market string, refused *atomic.Int64) (wait func()) {
+func floodPages(ctx context.Context, url, secret, market string, refused, served *atomic.Int64) (wait func()) {
 	transport := &http.Transport{Protocols: new(http.Protocols)}
 	transport.Protocols.SetUnencryptedHTTP2(true)
 	stream := homewardv1connect.NewMarketServiceClient(&http.Client{Transport: transport}, url, connect.WithGRPC()).ReadMarkets(ctx)
@@ -95,6 +112,8 @@ func floodPages(ctx context.Context, url, secret, market string, refused *atomic
 			for _, a := range answers.Answers {
 				if strings.Contains(a.Error.GetMessage(), "waiting for the disk") { // The queue that the registry's pages once shared.
 					refused.Add(1)
+				} else if a.Error == nil {
+					served.Add(1)
 				}
 			}
 		}
