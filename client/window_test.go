@@ -39,3 +39,25 @@ func TestASurgeIsNotSentToASilentShardWithoutBound(t *testing.T) {
 		t.Errorf("it sent %d bets to a shard that had answered 1,000 a second", sent)
 	}
 }
+
+func TestALongQuickPastHidesNoOverload(t *testing.T) {
+	const hedgeAfter = instant(time.Minute)
+	w := &newWindows(1, 0)[0]
+	w.recent.quick = 1000
+	clock := &timers{began: time.Now().Add(-time.Hour)}
+	s := seat{window: w, leg: north, since: clock.now() - hiccupHedges*hedgeAfter}
+	s.leave(&Result{Region: north.String()}, clock, hedgeAfter)
+	if w.overloadedAt == 0 {
+		t.Error("bets that were quick an hour ago made a slow one pass for a straggler")
+	}
+}
+
+// It may still be waiting in the window's own region.
+func TestABetThatTheOtherRegionTurnsAwayStillCountsTowardTheCeiling(t *testing.T) {
+	s := seat{window: &newWindows(1, 0)[0], leg: north}
+	s.take(false, 0)
+	held := s.place
+	if s.bounce(south); s.place != held {
+		t.Error("it no longer counts")
+	}
+}
