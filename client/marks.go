@@ -131,12 +131,12 @@ func (c *Client) stopReopens(ctx context.Context) (marks, []error) {
 
 // checkNoStopFollows returns nil if no stop mark followed these when it was called.
 // A SuspendAll that has to stop this caller does so on every market, so the first that answers can tell.
-func (c *Client) checkNoStopFollows(ctx context.Context, own marks) (err error) {
+func (c *Client) checkNoStopFollows(ctx context.Context, own marks, requestID string) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers := make(chan error, len(own))
 	for market, position := range own {
-		go func() { answers <- c.checkNoStopAfter(ctx, market, position) }()
+		go func() { answers <- c.checkNoStopAfter(ctx, market, position, requestID) }()
 	}
 	for range own {
 		if err = <-answers; err == nil || errors.Is(err, ErrSuspendedAgain) {
@@ -146,18 +146,23 @@ func (c *Client) checkNoStopFollows(ctx context.Context, own marks) (err error) 
 	return err
 }
 
-func (c *Client) checkNoStopAfter(ctx context.Context, market string, position uint64) error {
+// checkNoStopAfter reads the caller's own mark too. If a recovery has given that up, a SuspendAll may have found the market quiet.
+func (c *Client) checkNoStopAfter(ctx context.Context, market string, own uint64, requestID string) error {
 	const perPage = 1000
-	for end := uint64(math.MaxUint64); position < end; {
+	givenUp := fmt.Errorf("%w, and records that would show it have been given up", ErrSuspendedAgain)
+	for position, end := own-1, uint64(math.MaxUint64); position < end; {
 		r := c.await(ctx, Read{Market: market, After: position, Limit: perPage})
 		if r.Err != nil {
 			return r.Err
 		}
-		if r.Reading.Position < position {
-			return fmt.Errorf("%w, and records that would show it have been given up", ErrSuspendedAgain)
+		if r.Reading.Position < max(own, position) {
+			return givenUp
 		}
 		end = min(end, r.Reading.Position) // Or a flood of marks could keep it reading for ever.
 		for _, record := range r.Reading.Records {
+			if record.Position == own && record.RequestId != requestID {
+				return givenUp
+			}
 			if record.Status == stopMark {
 				return ErrSuspendedAgain
 			}

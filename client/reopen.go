@@ -34,7 +34,7 @@ func (c *Client) ReopenAll(ctx context.Context, report func(Progress)) (Progress
 			return &v1.SetMarketStatusRequest{Status: Open, MarketVersion: m.Version}
 		},
 		next:    func(*Market, *Record) *v1.SetMarketStatusRequest { return nil },
-		confirm: func(ctx context.Context) error { return c.checkNoStopFollows(ctx, own) },
+		confirm: func(ctx context.Context) error { return c.checkNoStopFollows(ctx, own, requestID) },
 	})
 	if err == nil && !p.Unordered { // After an error, a reopen may still be on its way.
 		c.markEnd(ctx, requestID)

@@ -46,6 +46,7 @@ These, and all below, are mended.
 - [An owner that had been frozen accepted bets long after their deadline](frozen-owner-judges-deadlines.md)
 - [A restore used versions again](restore-reuses-versions.md)
 - [A reopen of everything that was still running undid a later emergency stop](running-reopen-undoes-suspend-all.md)
+- [A reopen of everything took another's mark for its own](a-reopen-loses-its-mark.md)
 - [A reopen with no version ended a later suspension](reopen-reads-its-version-late.md)
 - [The documented wallet charged a double click twice](double-click-charged-twice.md)
 - [`status` said that no bet was lost, with every copy gone or out of reach](no-bet-lost-with-every-copy-gone.md)
