@@ -14,7 +14,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A region is cut off twice](region-cut-off-twice.md)
 - [A hot capped market falls behind on a starved owner](capped-market-on-a-starved-owner.md)
 - [A key stays in doubt once resolves have spent their part of a full disk](resolve-on-full-disks.md)
-- [A burst overruns the reserve of a peer whose disk is far smaller](a-smaller-peer-is-overrun.md)
 - [An entry that has rotted in every copy ends by stopping its shard](rotted-in-every-copy.md)
 - [In three places, one bad bit costs a restart or the entries after it](rot-costs-more-than-its-entry.md)
 - [A peer that missed a catch-up calls a sound disk old](a-mark-from-before-a-catch-up.md)
@@ -145,6 +144,7 @@ These, and all below, are mended.
 - [The feed took direct links only](feed-takes-direct-links-only.md)
 - [One frozen export locked out every other](export-lost-in-copy.md)
 - [A burst of resolves or creations outran a small disk's reserve](a-burst-outruns-the-reserve.md)
+- [A burst overran the reserve of a peer whose disk was far smaller](a-smaller-peer-is-overrun.md)
 - [A merge of the index filled the disk](merge-spends-the-reserve.md)
 - [One failed open, or one bit in a mended footer, stopped a node](needless-restarts.md)
 - [A node looked well while it could no longer write](failed-roll-kept-quiet.md)

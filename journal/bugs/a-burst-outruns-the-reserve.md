@@ -12,7 +12,7 @@ A creation is never refused for load, and [adds to the reserve](many-markets-spe
 
 ## Fix
 An owner paces both by what its own disk can spare (`pace`, in `core/shard/space.go`). The rest are refused as an overload, and may be sent again.
-It knows no more of a peer's disk than whether that is full, so a peer whose disk is small, and far smaller than the owner's, [can still be overrun](a-smaller-peer-is-overrun.md).
+At first that left [a peer whose disk is far smaller](a-smaller-peer-is-overrun.md) to be overrun.
 
 ## Test
 `TestAFloodOfResolvesDoesNotOverrunASmallReserve` and `TestABurstOfCreationsDoesNotOutrunTheReserve`.

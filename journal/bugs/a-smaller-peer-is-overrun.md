@@ -1,19 +1,22 @@
-# A burst overruns the reserve of a peer whose disk is far smaller
+# A burst overran the reserve of a peer whose disk was far smaller
 
-**Open.** A flood of resolves can spend the room that a small, full disk keeps for suspensions. If the shard needs that replica, nothing is decided until there is room. Nothing is lost.
+**Mended.** A flood of resolves or creations could spend the room that a small, full disk keeps for suspensions. If the shard needed that replica, nothing was decided until there was room. Nothing was lost.
 
 ## How it showed
 The owner's disk had 64 GiB. South's had 64 MiB and was full, and the witness was dead. After half a second of resolves with the longest ids, at 300,000 a second, South was exhausted and the shard had no owner.
+With South nearly full, 15,000 creations at once and their suspensions did the same.
 
 ## Cause
-An owner [paces resolves and creations](a-burst-outruns-the-reserve.md) by what its own disk can spare. Of a peer's disk it hears only whether that is full, and it hears that late.
+An owner [paced resolves and creations](a-burst-outruns-the-reserve.md) by what its own disk could spare. Of a peer's disk it heard only whether that was full, and it heard that late.
 
 ## Fix
-None yet. Each node would have to tell the others what it can spare, which is a change to the protocol.
-A disk of 10 GiB has as large a base for its reserve as any. So give every node that much, or give them equal disks.
+A node whose disk can spare less than a full one of 10 GiB says how much, in its heartbeat. An owner paces by the least of those that it cannot do without (`room.spare`, in `core/shard/space.go`).
+A small disk that the shard does not need slows nothing. It may be exhausted, as it always could be by bets, and catches up once there is room.
 
 ## Test
-`TestAFloodOfResolvesDoesNotOverrunAPeersSmallerReserve`, which is expected to fail.
+`TestAFloodOfResolvesDoesNotOverrunAPeersSmallerReserve` and `TestABurstOfCreationsDoesNotOutrunAPeersSmallerReserve`.
+`TestASmallDiskThatIsNotNeededHoldsUpNoCreation` and `TestOnlyASmallDiskSaysWhatItCanSpare` hold its limits.
 
 ## Cost
-None.
+A shard that needs a small disk takes resolves and creations no faster than if its owner had that disk. Such a node's heartbeat is up to 6 bytes longer.
+That needs protocol 10, and until it is in force an owner goes by its own disk as before.

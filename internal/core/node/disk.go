@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
@@ -49,8 +50,9 @@ type DiskState struct {
 	Postponed error // Only a restart can mend this, but it can wait for a good moment.
 	// RoomForResolves means that it may take the records of resolves, even if it is Full.
 	RoomForResolves bool
-	// Spare is for all of the node's shards together.
-	Spare shard.Spare
+	Spare           peers.Spare
+	// Small means that it can spare less than a large disk ever has to, so other nodes' owners must allow for it.
+	Small bool
 	// LastingHoles means that the disk would be Verified, but for holes that no peer has filled for a long time.
 	LastingHoles bool
 }
@@ -245,10 +247,10 @@ func (d *diskWatch) logSpace(next *DiskState, now lease.Instant) {
 }
 
 // askForCopies asks one peer for some of the holes, taking the peers and the holes in turn.
-func (d *diskWatch) askForCopies(peers []topology.NodeID) {
+func (d *diskWatch) askForCopies(nodes []topology.NodeID) {
 	holes := d.state.Holes
-	for i := 0; len(peers) > 0 && i < min(len(holes), maxAskedHoles); i++ {
-		d.out.Outbox.addHole(peers[d.round%len(peers)], holes[(d.round/len(peers)*maxAskedHoles+i)%len(holes)])
+	for i := 0; len(nodes) > 0 && i < min(len(holes), maxAskedHoles); i++ {
+		d.out.Outbox.addHole(nodes[d.round%len(nodes)], holes[(d.round/len(nodes)*maxAskedHoles+i)%len(holes)])
 	}
 	d.round++
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
@@ -84,6 +85,30 @@ func TestTheStatusSaysThatTheDiskIsFullAsSoonAsTheReplicasKnow(t *testing.T) {
 		n.watchDisk()
 		if n.publishStatus(); n.out.Status == nil || n.out.Status.Disk.Full != full {
 			t.Fatalf("full is %t, and the status is %+v", full, n.out.Status)
+		}
+	}
+}
+
+// An older build could not read such a heartbeat, and one for a large disk should stay short.
+func TestOnlyASmallDiskSaysWhatItCanSpare(t *testing.T) {
+	spare := peers.Spare{Resolves: 4000, Markets: 800}
+	for name, c := range map[string]struct {
+		inForce protocol.Version
+		small   bool
+		want    peers.Spare
+	}{
+		"a small disk":      {protocol.SmallDisks, true, spare},
+		"a large disk":      {protocol.SmallDisks, false, peers.Spare{}},
+		"an older protocol": {protocol.SmallDisks - 1, true, peers.Spare{}},
+	} {
+		for _, state := range []DiskState{{}, {DiskStatus: DiskStatus{Full: true}}, {DiskStatus: DiskStatus{Full: true}, RoomForResolves: true}} {
+			r := bootNodeRig(t, n1, 1, func(cfg *Config) { cfg.FirstProtocol = c.inForce })
+			state.Small, state.Spare = c.small, spare
+			r.store.state = state
+			r.run(3 * inspectEvery)
+			if got := r.told(s1).vitals; got.Spare != c.want || got.Full != state.Full || got.RoomForResolves != state.RoomForResolves {
+				t.Errorf("%s: of %+v, the node says %+v", name, state, got.Condition)
+			}
 		}
 	}
 }

@@ -168,6 +168,7 @@ type Local struct {
 	Idle             bool // The disk has had nothing to do for a while, so LastSync is not held against it.
 	Full, CatchingUp bool
 	RoomForResolves  bool
+	Spare            Spare
 	Ownerless        bool // Some replica knows of no owner that takes bets.
 }
 
@@ -195,6 +196,7 @@ func (v *View) Tick(local Local) (rerouted []*Peer) {
 	v.judgeShaky()
 	v.own.Full = local.Full
 	v.own.RoomForResolves = local.RoomForResolves
+	v.own.Spare = local.Spare
 	v.own.CatchingUp = local.CatchingUp
 	v.own.LastSync = local.LastSync
 	v.judgeSpeed(local.Idle)

@@ -39,7 +39,12 @@ type Condition struct {
 	CatchingUp bool // Some replica of its own cannot vote yet, or is far behind.
 	// RoomForResolves means that it is Full, but has yet to spend the part of its reserve that is for resolves.
 	RoomForResolves bool
+	// Spare is zero unless its disk is small. A large one can take whatever an owner sends before that hears that it is full.
+	Spare Spare
 }
+
+// Spare is how much a disk can take before anybody has to notice, for all of its node's shards together. Zero is no limit.
+type Spare struct{ Resolves, Markets int64 }
 
 // ownDelay is the part of Delay that arises in the node itself.
 func (c *Condition) ownDelay() time.Duration { return c.SyncTime + 2*c.TurnLateness }
@@ -93,16 +98,15 @@ func (m *Vitals) Confirm(p *Peer) {
 // fullButForResolves is a third value of the boolean that says whether a disk is full.
 const fullButForResolves = 2
 
+// spareFollows is added to that value if a Spare comes next.
+const spareFollows = 3
+
 // Append encodes m.
 func (m *Vitals) Append(b []byte) []byte {
 	b = wire.Word(wire.Uint(b, m.Mono), uint64(m.Wall))
 	b = wire.Uint(wire.Uint(b, m.Confirms[Control]), m.Confirms[Live])
 	b = wire.Uint(b, m.Slow)
-	if m.RoomForResolves {
-		b = wire.Uint(b, fullButForResolves)
-	} else {
-		b = wire.Bool(b, m.Full)
-	}
+	b = m.appendRoom(b)
 	b = wire.Bool(wire.Bool(b, m.CatchingUp), m.Loaded)
 	b = appendDuration(appendDuration(appendDuration(b, m.Delay), m.SyncTime), m.TurnLateness)
 	b = wire.Uint(appendDuration(b, m.LastSync), len(m.Contacts))
@@ -118,18 +122,43 @@ func ReadVitals(r *wire.Reader) Vitals {
 	m := Vitals{Mono: ReadInstant(r), Wall: ledger.Micros(r.Word())}
 	m.Confirms = [...]lease.Instant{ReadInstant(r), ReadInstant(r)}
 	slow := Cause(r.UintUpTo(uint64(SlowLinks)))
-	fullness := r.UintUpTo(fullButForResolves)
-	if fullness == fullButForResolves && protocol.Newest < protocol.RoomForResolves {
-		r.Fail()
-	}
+	fullness, spare := readRoom(r)
 	m.Condition = Condition{
-		Slow: slow, Full: fullness != 0, RoomForResolves: fullness == fullButForResolves, CatchingUp: r.Bool(), Loaded: r.Bool(),
+		Slow: slow, Full: fullness != 0, RoomForResolves: fullness == fullButForResolves, Spare: spare, CatchingUp: r.Bool(), Loaded: r.Bool(),
 		Delay: readDuration(r), SyncTime: readDuration(r), TurnLateness: readDuration(r), LastSync: readDuration(r),
 	}
 	for range r.Count() {
 		m.Contacts = append(m.Contacts, Contact{Node: quorum.ReadNode(r), Leg: readDuration(r), Sound: r.Bool(), Loaded: r.Bool(), Delay: readDuration(r)})
 	}
 	return m
+}
+
+func (c *Condition) appendRoom(b []byte) []byte {
+	fullness := 0
+	if c.RoomForResolves {
+		fullness = fullButForResolves
+	} else if c.Full {
+		fullness = 1
+	}
+	if c.Spare == (Spare{}) {
+		return wire.Uint(b, fullness)
+	}
+	return wire.Uint(wire.Uint(wire.Uint(b, fullness+spareFollows), c.Spare.Resolves), c.Spare.Markets)
+}
+
+func readRoom(r *wire.Reader) (fullness uint64, spare Spare) {
+	fullness = r.UintUpTo(fullButForResolves + spareFollows)
+	if fullness >= spareFollows {
+		if protocol.Newest < protocol.SmallDisks {
+			r.Fail()
+		}
+		fullness -= spareFollows
+		spare = Spare{int64(r.UintUpTo(math.MaxInt32)), int64(r.UintUpTo(math.MaxInt32))}
+	}
+	if fullness == fullButForResolves && protocol.Newest < protocol.RoomForResolves {
+		r.Fail()
+	}
+	return fullness, spare
 }
 
 // ReadInstant decodes an instant.

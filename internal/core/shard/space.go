@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
 )
 
 // room judges, for an owner, whether enough of the shard's disks can take more.
@@ -79,6 +80,29 @@ func (r room) enoughHaveRoom(full func(topology.NodeID) bool) bool {
 	return r.group.members.Majority(hasRoom) && !r.group.members.Everyone(noSecondCopy)
 }
 
+// spare lowers what the owner's own disk can spare to what any other can, if the shard cannot do without that one.
+func (r room) spare(own peers.Spare) peers.Spare {
+	return peers.Spare{
+		Resolves: r.leastNeeded(own.Resolves, r.noRoomForResolves, func(n topology.NodeID) int64 { return r.group.node(n).Spare.Resolves }),
+		Markets:  r.leastNeeded(own.Markets, r.noRoomForBets, func(n topology.NodeID) int64 { return r.group.node(n).Spare.Markets }),
+	}
+}
+
+// leastNeeded counts a disk as needed if those that can spare more are not enough. Zero is no limit.
+func (r room) leastNeeded(least int64, full func(topology.NodeID) bool, spareOf func(topology.NodeID) int64) int64 {
+	for _, p := range r.group.peers {
+		spare := spareOf(p.node)
+		if spare == 0 || least != 0 && least <= spare || !r.group.members.IsVoter(p.node) || !r.group.answering(p) {
+			continue
+		}
+		noBetter := func(n topology.NodeID) bool { return full(n) || spareOf(n) != 0 && spareOf(n) <= spare }
+		if !r.enoughHaveRoom(noBetter) {
+			least = spare
+		}
+	}
+	return least
+}
+
 // ration bounds the changes of status that an owner takes from when the disks fill until they have
 // room again. A token can send any number, and they would spend the reserve that is kept for suspensions.
 type ration struct {
@@ -115,11 +139,8 @@ func (r *ration) take(req *ledger.Request, draft *ledger.Draft) bool {
 	return true
 }
 
-// Spare is how much a disk can take before anybody has to notice. Both are zero if it cannot say.
-type Spare struct{ Resolves, Markets int64 }
-
-// pace keeps a burst within what the disk can spare, since an owner hears of the room that is left only
-// after fullnessDelay. It goes by the owner's own disk, and is slow only if that is small.
+// pace keeps a burst within what the disks can spare, since an owner hears of the room that is left only
+// after fullnessDelay. It is slow only if a disk that the shard needs is small.
 type pace struct {
 	most  int64 // In each fullnessDelay. Zero is no limit.
 	taken int64

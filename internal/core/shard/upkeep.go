@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
 )
 
 // Upkeep is the side of a replica that its node uses in looking after the disk: when that is full, rotten or old.
@@ -21,7 +22,10 @@ func (s *Shard) Upkeep() Upkeep { return Upkeep{&s.parts, s.service} }
 func (u Upkeep) SetExhausted(exhausted bool) { u.saver.setExhausted(exhausted) }
 
 // SetSpare says what the disk can spare, and how many shards share that.
-func (u Upkeep) SetSpare(spare Spare, shards int) {
+func (u Upkeep) SetSpare(spare peers.Spare, shards int) {
+	if t := u.service.tenure; t != nil {
+		spare = t.room().spare(spare)
+	}
 	u.service.resolves.share(spare.Resolves, shards)
 	u.service.creations.share(spare.Markets, shards)
 }

@@ -127,30 +127,64 @@ func TestTheIndexAllowsForTheSameMarketsAsTheLog(t *testing.T) {
 
 // The reserve grows only when the node next looks at its disk. Markets must not get in meanwhile with no room to stop them.
 func TestABurstOfCreationsDoesNotOutrunTheReserve(t *testing.T) {
-	const markets = 15_000
+	c := newClusterForABurst(t)
+	c.nearlyFill(c.nodes[:2])
+	c.suspendAfterABurstOfCreations()
+}
+
+// The witness is dead, so the owner needs South, whose disk is far smaller than its own.
+func TestABurstOfCreationsDoesNotOutrunAPeersSmallerReserve(t *testing.T) {
+	c := newClusterForABurst(t)
+	c.nodes[2].kill()
+	c.nearlyFill(c.nodes[1:2])
+	c.suspendAfterABurstOfCreations()
+}
+
+func TestASmallDiskThatIsNotNeededHoldsUpNoCreation(t *testing.T) {
+	c := newClusterForABurst(t)
+	c.nearlyFill(c.nodes[2:])
+	if created := c.nodes[0].createInABurst(); len(created) < burstMarkets {
+		t.Errorf("only %d of %d markets were created", len(created), burstMarkets)
+	}
+}
+
+const burstMarkets = 15_000
+
+func newClusterForABurst(t *testing.T) *diskCluster {
 	c := newDiskCluster(t, 1, index.Tuning{CheckpointWork: 1 << 12})
-	c.markets = 2 * markets
+	c.markets = 2 * burstMarkets
 	c.restartEachRegion()
-	north := c.nodes[0]
-	north.accept(creationOf("north.derby"))
-	c.fillTheRegions()
-	for _, n := range c.nodes[:2] {
-		n.fs.SetCapacity(67 << 20) // They are only nearly full.
+	c.nodes[0].accept(creationOf("north.derby"))
+	return c
+}
+
+func (c *diskCluster) nearlyFill(nodes []*diskNode) {
+	c.fill(nodes)
+	for _, n := range nodes {
+		n.fs.SetCapacity(67 << 20)
 	}
 	c.run(5 * time.Second)
+}
 
+func (n *diskNode) createInABurst() (created []string) {
 	var creations []ledger.Request
-	for i := range markets {
+	for i := range burstMarkets {
 		creations = append(creations, creationOf(fmt.Sprint("north.m", i)))
 	}
-	var created []string
-	for i, a := range north.ask(creations...) {
+	for i, a := range n.ask(creations...) {
 		if a.Code == shard.OK {
 			created = append(created, creations[i].Market)
 		}
 	}
-	if slices.Sort(created); len(created) == 0 {
-		t.Fatal("no market was created")
+	slices.Sort(created)
+	return created
+}
+
+func (c *diskCluster) suspendAfterABurstOfCreations() {
+	north := c.nodes[0]
+	created := north.createInABurst()
+	if len(created) == 0 {
+		c.Fatal("no market was created")
 	}
 	for pass := range 3 {
 		for batch := range slices.Chunk(created, 500) {
@@ -163,7 +197,7 @@ func TestABurstOfCreationsDoesNotOutrunTheReserve(t *testing.T) {
 	}
 	c.run(5 * time.Second)
 	if a := north.insist(10*time.Second, suspensionOf("north.derby", "goal")); a.Code != shard.OK {
-		t.Errorf("after %d creations, a suspension is undecided: %s", len(created), a.Detail)
+		c.Errorf("after %d creations, a suspension is undecided: %s", len(created), a.Detail)
 	}
 }
 
@@ -208,12 +242,6 @@ func TestAFloodOfResolvesDoesNotOverrunASmallReserve(t *testing.T) {
 
 // The witness is dead, so the owner needs South, whose disk is a thousandth of its own.
 func TestAFloodOfResolvesDoesNotOverrunAPeersSmallerReserve(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it plays minutes of a whole cluster")
-	}
-	if knownissue.StillFails(t, "a-smaller-peer-is-overrun", "a suspension is undecided") {
-		return
-	}
 	c := newDiskCluster(t, 1, index.Tuning{})
 	c.nodes[0].fs.SetCapacity(64 << 30)
 	c.nodes[0].accept(creationOf("north.derby"))

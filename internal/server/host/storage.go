@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/node"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
@@ -178,7 +179,8 @@ func (s *Storage) describeSpace(free space.Space, state *node.DiskState) {
 	state.FreeBytes, state.SizeBytes, state.ReserveBytes = free.Free, free.Size, free.Reserve()
 	state.Full, state.Exhausted = s.level >= space.Full, s.level == space.Exhausted
 	state.RoomForResolves = free.RoomForResolves()
-	state.Spare = shard.Spare{Resolves: free.SpareResolves(), Markets: free.SpareMarkets()}
+	state.Spare = peers.Spare{Resolves: free.SpareResolves(), Markets: free.SpareMarkets()}
+	state.Small = free.Small()
 	if s.budget > 0 {
 		state.RoomForResolves = state.RoomForResolves && state.LogBytes < s.budget+s.budget/resolveShare
 		state.BudgetBytes = free.Budget(state.LogBytes, s.budget)

@@ -64,6 +64,9 @@ func (s Space) SpareResolves() int64 { return s.base() / 4 / resolveBytes }
 // SpareMarkets is how many more could be created, and still be stopped.
 func (s Space) SpareMarkets() int64 { return (max(0, s.Free-s.Reserve()) + s.base()/4) / marketBytes }
 
+// Small reports whether the disk can spare less than one with the largest reserve can when that is full.
+func (s Space) Small() bool { return s.SpareMarkets() < maxReserve/4/marketBytes }
+
 // NearlyFull reports whether it is time to delete what can be done without.
 func (s Space) NearlyFull() bool { return s.Free < 2*s.Reserve() }
 
