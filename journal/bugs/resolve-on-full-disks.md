@@ -21,6 +21,10 @@ No way was found to end the rest:
 | One record that aborts every key without one | A request id says nothing of when it was drawn, so that would abort every later bet too |
 | Answer with no record on a closed market | A late bet would get `rejected`, and a key would have two outcomes |
 
+No other encoding can, either. An answer of `aborted` must outlast a power cut, so the disks alone must tell the keys that were aborted from those that may still be accepted.
+Keys are the client's to choose, so that takes some bits for each, and a disk that is full has only so many. A filter of fixed size just moves the failure: as it fills, it aborts
+more and more bets that nobody resolved, and for good, since it can never be cleared.
+
 It takes keys that carry a time or a number that the cluster gave out, which the API does not have.
 
 ## Test

@@ -1,11 +1,14 @@
 # An entry that has rotted in every copy ends by stopping its shard
 
-**Open.** If every copy of one old entry rots, no node can catch up past it, and after a lost disk and a restart the whole shard stops.
+**Open.** If every copy of one old entry rots, no node can catch up past it, and after a lost disk a restart can stop the whole shard until an operator runs `recover`.
 
 ## How it showed
 
 It takes bad disks in both regions at once, at the same entry. Bets go on at first. A node that then loses its disk stays just before that entry, and so is never vouched for.
-After one ordinary restart of the other region's node, the shard stops, with all its markets. A replica also waits there if it must replay that entry: because it lost that part of its index,
+With one copy a region, each restart of another node then leaves no safe majority, and the shard stops with all its markets. It asks for `homeward recover --without` the empty node, which loses nothing and starts it again.
+With two copies a region it bears one restart at a time.
+
+A replica also waits at the entry if it must replay it: because it lost that part of its index,
 or because the entry was after its last checkpoint and it stopped before it had found the rot.
 
 ## Cause
@@ -17,12 +20,19 @@ A log has no gaps, and a ledger is the sum of all its entries. Nothing can stand
 None yet. To skip the entry would forget its keys, so that their retries were charged again, and would leave gaps in its markets' positions. Only an operator can accept that, so it needs a command, and a kind of entry that says what was given up.
 A command that fills the hole from a backup would lose nothing, and should come first. Today the cure is to [restore a backup](../../docs/backup.md).
 
+There are two ways that might spare the operator that `recover`:
+
+| Idea | Why not |
+| --- | --- |
+| Count the empty replica in an election by everyone, once an owner has vouched for its boot | With that rule added to `members.pml`, Spin finds [a second ledger](../a-second-ledger.md). The replica that cannot catch up is replaced, and runs on without hearing of it. It then elects an owner with one former voter that was down throughout, and one old disk. To replace it is just what an operator would do here |
+| Send it the log with the hole left open, so that it can be vouched for | Not built. The entry may have changed the members, and a log has no way to hold a gap. The replica could never apply what follows, so it would be a voter that can hold the longest log and cannot own |
+
 The hole no longer holds up [the healing of other entries](fetched-copy-unused.md), the rebuilding of other runs, or [a restart](a-restart-replays-a-hole.md).
 While an owner has a hole, `set-aside/` is not reclaimed. That is on purpose: the only sound copy of the entry may be there.
 
 ## Test
 
-`TestAShardOutlivesAnEntryThatHasRottedEverywhere` in `internal/server/host`, which is expected to fail.
+`TestAShardOutlivesAnEntryThatHasRottedEverywhere` in `internal/server/host`, which is expected to fail. `TestARecoveryGoesOnWithoutAnEntryThatHasRottedEverywhere` passes.
 
 ## Cost
 

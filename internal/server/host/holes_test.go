@@ -1,9 +1,12 @@
 package host
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 	"github.com/kestrel-odds/homeward/internal/storage/index"
@@ -71,6 +74,40 @@ func TestARestartDoesNotNeedAnEntryThatHasRottedEverywhere(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// South's new disk cannot get past the entry, so nobody is left to vouch for North after a restart.
+func TestARecoveryGoesOnWithoutAnEntryThatHasRottedEverywhere(t *testing.T) {
+	c := newDiskCluster(t, 1, index.Tuning{CheckpointWork: 1 << 12})
+	north, south, sound := c.nodes[0], c.nodes[1], betOn("north.derby", "a-sound-bet")
+	north.accept(creationOf("north.derby"))
+	north.accept(betOn("north.derby", "the-rotten-bet"))
+	original := north.accept(sound)
+	north.pushOutOfMemory("north.derby")
+	c.rotEverywhere("the-rotten-bet")
+	south.kill()
+	south.fs = memfs.New(c.random)
+	south.start()
+	c.run(10 * time.Second)
+
+	for restart := range 2 {
+		north.kill()
+		north.start()
+		c.run(10 * time.Second)
+		if waiting := north.Status().Replicas[0].Waiting; !strings.HasSuffix(waiting, "homeward recover --without south-1") {
+			t.Fatalf("the shard says %q", waiting)
+		}
+		for _, n := range c.nodes {
+			c.must(n.node.Recover(lease.Permission{Without: []topology.NodeID{south.id}}))
+		}
+		south.accept(betOn("north.derby", restart))
+		if retried := south.accept(sound); retried != original {
+			t.Errorf("%+v has become %+v", original, retried)
+		}
+		if a := south.insist(time.Second, betOn("north.derby", "the-rotten-bet")); !a.Code.Undecided() {
+			t.Errorf("a retry of the rotten bet gets %+v", a)
+		}
 	}
 }
 
