@@ -37,6 +37,18 @@ func answering(name string, r *pb.Replica) Node {
 	return n
 }
 
+// allHeard has the nodes that answer hear each other.
+func allHeard(nodes ...Node) []Node {
+	for _, n := range nodes {
+		for _, other := range nodes {
+			if n.Answered() && other.Answered() && other.Name != n.Name {
+				n.status.Peers = append(n.status.Peers, &pb.Peer{Node: other.Name, Heard: true})
+			}
+		}
+	}
+	return nodes
+}
+
 func TestWhoOwnsAShard(t *testing.T) {
 	for name, c := range map[string]struct {
 		nodes []Node
@@ -116,14 +128,14 @@ func TestRecoveryNeedsExactlyTheLostNodes(t *testing.T) {
 	up := func(name string) Node { return answering(name, new(pb.Replica)) }
 	hearsNorth := up("witness-1")
 	hearsNorth.status.Peers = []*pb.Peer{{Node: "north-2", Heard: true}}
-	northLost := []Node{silent("north-1"), silent("north-2"), up("south-1"), up("witness-1")}
+	northLost := allHeard(silent("north-1"), silent("north-2"), up("south-1"), up("witness-1"))
 
 	plan, err := summarize(northLost).PlanRecovery([]string{"north", "north-1"})
 	if err != nil || strings.Join(plan.Without, " ") != "north-1 north-2" || len(plan.Told) != 2 {
 		t.Errorf("got %+v, %v", plan, err)
 	}
 	wiped := func(name string) Node { return answering(name, &pb.Replica{LostData: true}) }
-	plan, err = summarize([]Node{wiped("north-1"), up("south-1"), wiped("witness-1")}).PlanRecovery([]string{"north", "witness"})
+	plan, err = summarize(allHeard(wiped("north-1"), up("south-1"), wiped("witness-1"))).PlanRecovery([]string{"north", "witness"})
 	if err != nil || len(plan.Told) != 3 {
 		t.Errorf("with two sites wiped, got %+v, %v", plan, err)
 	}
@@ -162,7 +174,7 @@ func TestRecoveryWorksOutWhatItMayLose(t *testing.T) {
 			"[north/0: 2 of its 5 voters are lost (north-1, north-2), and the remaining log ends at entry 7; at least the next 2 are certainly gone]"},
 	} {
 		// South-9 is no voter, so its log does not count.
-		s := summarize([]Node{silent("north-1"), silent("north-2"), c.south1, holding("south-2", 0, 5, false), holding("south-9", 0, 6, false), c.witness})
+		s := summarize(allHeard(silent("north-1"), silent("north-2"), c.south1, holding("south-2", 0, 5, false), holding("south-9", 0, 6, false), c.witness))
 		plan, err := s.PlanRecovery([]string{"north"})
 		if got := fmt.Sprint(plan.Risks); err != nil || got != c.want {
 			t.Errorf("%s: got %s, %v", name, got, err)
@@ -243,7 +255,10 @@ func TestAReaderOfFloatsGetsEveryEpochExactly(t *testing.T) {
 func TestOnlyANodeThatNobodyHasHeardOfPutsEveryShardAtRisk(t *testing.T) {
 	const nowhere = "http://127.0.0.1:1"
 	status := func(name string) *pb.GetStatusResponse {
-		return &pb.GetStatusResponse{Cluster: "ours", Node: name, RemovedNodes: []string{"north-9"}, Protocol: &pb.Protocol{Newest: uint32(protocol.RemovedNodes)}}
+		return &pb.GetStatusResponse{
+			Cluster: "ours", Node: name, RemovedNodes: []string{"north-9"}, Protocol: &pb.Protocol{Newest: uint32(protocol.RemovedNodes)},
+			Peers: []*pb.Peer{{Node: "north-1", Heard: true}, {Node: "witness-1", Heard: true}},
+		}
 	}
 	north := status("north-1")
 	north.Nodes = []*pb.Node{

@@ -34,6 +34,8 @@ These, and all below, are mended.
 - [Old and new voters both recovered one shard](old-and-new-voters-both-recover.md)
 - [The old voters recovered beside those that a reseating had chosen](old-voters-recover-beside-a-reseating.md)
 - [A voter forgot its vote for a reseating, and helped the old voters](a-reseating-is-forgotten.md)
+- [`recover --accept-loss` elected old voters beside new ones that were only out of reach](silent-voters-may-be-running.md)
+- [`recover --accept-loss` counted the log of a node that was cut off](recover-counts-a-node-that-is-cut-off.md)
 - [An empty replica turned old after `status` had shown every copy](an-empty-replica-turns-old-unseen.md)
 - [`recover` ignored damage, and the pages had the last sound copy erased](recover-ignores-damage.md)
 - [A snapshot passed for intact, and `recover` then lost bets](copy-of-an-earlier-incarnation.md)

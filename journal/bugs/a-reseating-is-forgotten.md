@@ -20,7 +20,7 @@ A permission ends that memory only 45 s after the vote, and the command repeats 
 A replica that has lost its data votes in no recovery until it has been given a permission in its present boot. The command repeats none that accepts loss once a node that it told has restarted or gone silent.
 It refuses to accept loss while the nodes that answer are in groups that do not hear each other.
 
-The operator's word still counts: a later command that names the new voters as lost, while they run out of everybody's reach, recovers the old ones.
+That left out [a node that is alone](recover-counts-a-node-that-is-cut-off.md), and a later command that [names the new voters as lost](silent-voters-may-be-running.md) while they run out of everybody's reach.
 
 ## Test
 

@@ -308,3 +308,87 @@ func TestStatusAsksForTheCommandAgainAfterARestartInAReseating(t *testing.T) {
 	s.recoverAsAdvised()
 	s.requireKept("south-1")
 }
+
+// recoverAmong runs the command for an operator who reaches only some of the nodes.
+func (s *story) recoverAmong(reached string, without ...string) {
+	s.c.operator.runRecover(s.c.operator.survey(s.nodes(reached)), without)
+}
+
+// North-2 and the witness take bets, out of the reach of the operator and of the other two, which are most of the founders.
+// North-1 has a log from before it was replaced.
+func TestALaterCommandDoesNotRecoverTheOldVotersBesideSilentNewOnes(t *testing.T) {
+	const replaced = `cluster 1+1+1
+		add north-2
+		run 1s
+		backup north-1
+		drain north-1
+		run 4s
+		bet kept at north-2
+		`
+	for name, split := range map[string]string{
+		"after a swap": `cut north-2,witness from north-1,south-1
+			restore north-1
+			wipe south-1
+			abandon north-1,south-1
+			start north-1,south-1`,
+		"after a reseating": `add north-1
+			drain north-2
+			run 5s
+			restore north-1
+			wipe south-1,witness
+			abandon all
+			start north-1,south-1,witness
+			run 4s
+			recover without north-1,south-1,witness accepting loss
+			until north-2 members changed
+			cut north-2,witness from north-1,south-1`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := &story{T: t}
+			s.play(replaced + split + "\n run 46s")
+			without := []string{"north-2", "south-1", "witness-1"}
+			if s.survey().Node("north-1").LostData {
+				without = append(without, "north-1")
+			}
+			s.recoverAmong("north-1,south-1", without...)
+			if said := s.play("run 6s \n leaders"); strings.Count(said, "leads") != 1 {
+				t.Fatal(said)
+			}
+			s.play("mend all")
+			s.requireKept("south-1")
+		})
+	}
+}
+
+// This time they are dead. Once one of them is back with an empty disk, the other could be no majority.
+func TestTheOldVotersAreRecoveredOnceASilentNodeIsBackEmpty(t *testing.T) {
+	s := &story{T: t}
+	s.play(`cluster 1+1+1
+		add north-2
+		run 4s
+		crash north-2,witness
+		wipe south-1,witness
+		abandon all
+		start south-1
+		run 6s`)
+	if do := s.survey().Diagnose(false).Do.String(); !strings.Contains(do, "start one of them with an empty disk") {
+		t.Fatalf("status says %q", do)
+	}
+	s.play("start witness \n run 6s")
+	s.recoverAsAdvised()
+	if s.play("run 6s"); len(s.survey().Waiting()) > 0 {
+		t.Errorf("these still wait: %+v", s.survey().Waiting())
+	}
+}
+
+// The command counts north-2's log as kept, but the empty voters would go on without it.
+func TestRecoverAcceptsNoLossWhileOneNodeIsCutOff(t *testing.T) {
+	s := withAGuestsLogLeft(t)
+	s.play("cut north-2 from all \n run 4s")
+	s.recoverAmong("all", "north-1", "south-1")
+	s.play("run 6s \n mend all \n run 4s")
+	if len(s.survey().Waiting()) > 0 {
+		s.recoverAsAdvised()
+	}
+	s.requireKept("south-1")
+}

@@ -1,0 +1,23 @@
+# `recover --accept-loss` counted the log of a node that was cut off
+
+**Mended.** It said that a shard's log would be kept up to its end, and the shard then went on with an empty one. No release had reseating.
+
+## How it showed
+
+By reading, and then in the simulator. North-2 had the only log, and was no voter. It answered the operator, but heard no other node. The command said that 18 entries remained, and the empty voters kept none.
+
+## Cause
+
+The [check for a split](a-reseating-is-forgotten.md) left out any node that was alone, since one node can elect nobody. But the plan counted its log, and the others do not wait for a node that is no voter and that they cannot hear.
+
+## Fix
+
+The command accepts loss only if all the nodes that answer are one group. It names the smallest.
+
+## Test
+
+`TestRecoverAcceptsNoLossWhileOneNodeIsCutOff`.
+
+## Cost
+
+The operator must mend that node's links, or stop and name it. The command then says what is lost without it.
