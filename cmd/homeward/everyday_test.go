@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"path/filepath"
@@ -298,6 +299,24 @@ func TestTheTimeThatReopenAllWaitsForTheClusterCountsAgainstIt(t *testing.T) {
 	c.mu.Lock() // No node answers.
 	defer c.mu.Unlock()
 	c.expect("market reopen --all --timeout 20s", "", "error: reopened 0 markets", "did not answer within 3s")
+}
+
+// The program has started, and stalls before its first call, as it may while it reads the cluster's file.
+func TestAReopenAllThatStallsBeforeItConnectsEndsNoLaterSuspension(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for 3.5 s")
+	}
+	c := newTabletop(t)
+	c.keepMarks()
+	c.expect("market create north.derby", "")
+	reopen := newRoot()
+	reopen.SetArgs([]string{"market", "reopen", "--all", "--url", c.url, "--token", "secret"})
+	reopen.SetOut(io.Discard)
+	c.expect("market suspend --all", "", "suspended 1 market")
+	if err := reopen.ExecuteContext(t.Context()); err == nil {
+		t.Error("the reopen succeeded")
+	}
+	c.expect("market list", "", "0 open, 1 suspended")
 }
 
 func TestStatusAndGrantsCommands(t *testing.T) {

@@ -90,11 +90,15 @@ func printMarkets(w io.Writer, markets []*client.Market) error {
 
 // sweeps are the changes that can be made to all markets at once.
 var sweeps = map[client.MarketStatus]struct {
-	run        func(*client.Client, context.Context, func(client.Progress)) (client.Progress, error)
+	run        func(c *client.Client, ctx context.Context, began time.Time, report func(client.Progress)) (client.Progress, error)
 	done, help string
 }{
-	client.Suspended: {(*client.Client).SuspendAll, "suspended", "suspend every open market, so that reopen --all can reopen just those"},
-	client.Open:      {(*client.Client).ReopenAll, "reopened", "reopen the markets that a restore or suspend --all suspended, and that no trader has suspended since"},
+	client.Suspended: {suspendAll, "suspended", "suspend every open market, so that reopen --all can reopen just those"},
+	client.Open:      {(*client.Client).ReopenAllSince, "reopened", "reopen the markets that a restore or suspend --all suspended, and that no trader has suspended since"},
+}
+
+func suspendAll(c *client.Client, ctx context.Context, _ time.Time, report func(client.Progress)) (client.Progress, error) {
+	return c.SuspendAll(ctx, report)
 }
 
 // addAllFlag lets a command that changes one market change them all instead, if its status allows that.
@@ -103,6 +107,7 @@ func addAllFlag(cmd *cobra.Command, f *requestFlags, status client.MarketStatus)
 	if !ok {
 		return
 	}
+	began := time.Now() // As the program starts, since it may stall on any file that it reads.
 	all := cmd.Flags().Bool("all", false, sweep.help+" (tries for 2m, unless --timeout is given)")
 	cmd.MarkFlagsMutuallyExclusive("all", "request-id")
 	cmd.MarkFlagsMutuallyExclusive("all", "market-version")
@@ -123,9 +128,12 @@ func addAllFlag(cmd *cobra.Command, f *requestFlags, status client.MarketStatus)
 		run = f.runAtOnce // ReopenAll cannot know of a suspend --all that came and went before it was called.
 	}
 	changeAll := run(func(ctx context.Context, c *client.Client, w io.Writer, _ []string) error {
-		p, err := sweep.run(c, ctx, progressPrinter(cmd.ErrOrStderr(), sweep.done))
+		p, err := sweep.run(c, ctx, began, progressPrinter(cmd.ErrOrStderr(), sweep.done))
 		if errors.Is(err, client.ErrSuspendedAgain) {
 			return fmt.Errorf("%s %s, and then stopped (%w): ask them before you run it again", sweep.done, words.Count(p.Changed, "market"), err)
+		}
+		if errors.Is(err, client.ErrNotUpgraded) {
+			return fmt.Errorf("nothing was changed (%w): finish the upgrade, reopen markets one by one, or use the program that the older nodes run", err)
 		}
 		if err != nil && status == client.Open {
 			return fmt.Errorf("%s %s, but did not finish (%w): it is safe to run again, unless somebody has run suspend --all since", sweep.done, words.Count(p.Changed, "market"), err)
@@ -134,7 +142,7 @@ func addAllFlag(cmd *cobra.Command, f *requestFlags, status client.MarketStatus)
 			return fmt.Errorf("%s %s, but did not finish (%w): it is safe to run again", sweep.done, words.Count(p.Changed, "market"), err)
 		}
 		if p.Unordered && status == client.Suspended {
-			fmt.Fprintln(cmd.ErrOrStderr(), "warning: until every node is upgraded, a reopen --all that is still running can undo this: stop any, and then run this again")
+			fmt.Fprintln(cmd.ErrOrStderr(), "warning: until every node is upgraded, an older program's reopen --all that is still running can undo this: stop any, and then run this again")
 		}
 		if f.json {
 			return printAsJSON(w, map[string]int{sweep.done: p.Changed, "renewed": p.Renewed, "skipped": p.Skipped})

@@ -1,6 +1,6 @@
 # A reopen of everything that left no mark can undo a later emergency stop
 
-**Open.** A `market reopen --all` that is still running can end the suspensions of a later `suspend --all`, if it began before protocol 9 was in force, or comes from an older program.
+**Open.** An older program's `market reopen --all` that is still running can end the suspensions of a later `suspend --all`. This release's [no longer can](a-reopen-goes-on-unordered.md).
 
 ## How it showed
 
@@ -9,15 +9,14 @@ There is no warning if the cluster is at protocol 9 by then.
 
 ## Cause
 
-The two commands know of each other [by marks](running-reopen-undoes-suspend-all.md). An older node cannot take those, and an older program leaves none.
+The two commands know of each other [by marks](running-reopen-undoes-suspend-all.md), and an older program leaves none.
 
 ## Fix
 
-None yet. Until nodes and programs are upgraded, stop any `reopen --all` before you run `suspend --all`.
+None is possible in the nodes alone. Until every operator's program is upgraded, stop any `reopen --all` before you run `suspend --all`.
 
-Marks on markets with ordinary names were tried, and need no upgrade of the nodes. But every feed and export then showed records of a market that nobody had made, and anybody could create it.
-A sample of the markets in place of marks would narrow the gap before protocol 9, and close it if the stop swept three times. That takes owners which can renew a blanket suspension, and those of the last release cannot.
-Against an older program, nodes would have to refuse to end a blanket suspension for a caller that names no mark, which a trader's own reopen does too.
+An older program that is held up before it lists makes the same calls, at the same times, as a trader who lists the markets after the stop and reopens them on purpose.
+Nodes would have to refuse both, or hide from both which suspensions are blanket ones, and [the API](../../docs/api.md#reopening-a-market) promises otherwise.
 
 ## Test
 

@@ -28,7 +28,7 @@ Now the names are reserved, as the registry's is, and a stop writes no mark unle
 
 One limit on time is needed, since a reopen that stalls before its first call cannot be told from one that began later. So it gives up unless it has a mark within 3 s, and the stop outwaits that.
 Each command times itself, and no two clocks are compared. The command no longer waits for the cluster before those 3 s begin. They still cannot count a pause before the program first reads its clock, or one that stops both of the machine's clocks.
-A reopen that left no mark is [an open bug](a-reopen-without-marks.md).
+[Three more gaps](a-reopen-goes-on-unordered.md) were closed later. An older program's reopen is [an open bug](a-reopen-without-marks.md).
 
 | Not built | Why |
 | --- | --- |

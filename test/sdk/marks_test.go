@@ -2,6 +2,8 @@ package sdk
 
 import (
 	"context"
+	"errors"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
@@ -114,7 +117,7 @@ func TestAStopSuspendsWhatAnEarlierReopenOpenedAndLeft(t *testing.T) {
 	})
 }
 
-func TestBothSweepsWorkBeforeAnUpgradeAndSayThatTheyAreUnordered(t *testing.T) {
+func TestBeforeAnUpgradeAStopSaysThatItIsUnorderedAndAReopenIsRefused(t *testing.T) {
 	withMarketsAt(t, protocol.Marks-1, 10, func(t *testing.T, x *exchange, c *client.Client) {
 		x.refuse(func(_ topology.ShardID, r *ledger.Request) bool {
 			if r.UsesMarks() {
@@ -122,18 +125,16 @@ func TestBothSweepsWorkBeforeAnUpgradeAndSayThatTheyAreUnordered(t *testing.T) {
 			}
 			return false
 		})
-		for _, sweep := range []func(context.Context, func(client.Progress)) (client.Progress, error){c.SuspendAll, c.ReopenAll} {
-			if p, err := sweep(t.Context(), nil); err != nil || p.Changed != len(x.ids) || !p.Unordered {
-				t.Errorf("got %+v and the error %v", p, err)
-			}
+		if p, err := c.SuspendAll(t.Context(), nil); err != nil || p.Changed != len(x.ids) || !p.Unordered {
+			t.Errorf("got %+v and the error %v", p, err)
+		}
+		if _, err := c.ReopenAll(t.Context(), nil); !errors.Is(err, client.ErrNotUpgraded) || len(x.open()) > 0 {
+			t.Errorf("it opened %v, and returned the error %v", x.open(), err)
 		}
 	})
 }
 
-func TestAReopenThatLeftNoMarkEndsNoLaterSuspension(t *testing.T) {
-	if knownissue.StillFails(t, "a-reopen-without-marks", `ended \d+ later suspensions`) {
-		return
-	}
+func TestAReopenFromBeforeAnUpgradeEndsNoLaterSuspension(t *testing.T) {
 	withMarketsAt(t, protocol.Marks-1, 10, func(t *testing.T, x *exchange, c *client.Client) {
 		opened := x.reopenAcross(c, func() {
 			_, err := c.SuspendAll(t.Context(), nil)
@@ -141,6 +142,47 @@ func TestAReopenThatLeftNoMarkEndsNoLaterSuspension(t *testing.T) {
 		})
 		if opened > 0 {
 			t.Errorf("the older reopen ended %d later suspensions", opened)
+		}
+	})
+}
+
+// South's nodes were cut off just before the upgrade came into force. That they refuse marks must not pass for there being none.
+func TestAStopDoesNotBelieveANodeThatMayHaveMissedTheUpgrade(t *testing.T) {
+	withMarketsAt(t, protocol.Marks-1, 10, func(t *testing.T, x *exchange, c *client.Client) {
+		for name, n := range x.nodes {
+			if strings.HasPrefix(name, "south") {
+				n.OutOfTouch.Store(true)
+			} else {
+				must(t, n.Amend(t.Context(), registry.Change{Kind: registry.ProtocolRaised, Protocol: protocol.Marks}))
+			}
+		}
+		if p, err := c.SuspendAll(t.Context(), nil); err != nil || p.Unordered {
+			t.Errorf("got %+v and the error %v", p, err)
+		}
+	})
+}
+
+// An older program reopens whatever it lists as a blanket suspension. This one is held up before it lists.
+func TestAReopenThatLeftNoMarkEndsNoLaterSuspension(t *testing.T) {
+	if knownissue.StillFails(t, "a-reopen-without-marks", `ended \d+ later suspensions`) {
+		return
+	}
+	withMarkets(t, 10, func(t *testing.T, x *exchange, c *client.Client) {
+		var older sync.WaitGroup
+		stopped := make(chan struct{})
+		older.Go(func() {
+			<-stopped
+			for m, err := range c.ListMarkets(t.Context(), "") {
+				if err == nil && m.Blanket {
+					_, _ = c.SetMarketStatus(t.Context(), client.StatusChange{Market: m.Id, RequestID: "older", Status: client.Open, MarketVersion: m.Version})
+				}
+			}
+		})
+		_, err := c.SuspendAll(t.Context(), nil)
+		close(stopped)
+		older.Wait()
+		if must(t, err); len(x.open()) > 0 {
+			t.Errorf("the older reopen ended %d later suspensions", len(x.open()))
 		}
 	})
 }
