@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -120,7 +121,7 @@ func (c *Case) openMarkets() (open []string) {
 }
 
 // reopenRacesSuspend runs suspend --all while a reopen --all is running, or is frozen at some point of its work.
-// The reopen must leave nothing open. Only one that was frozen before it had reopened any may count as the later command, and then opens everything.
+// The reopen must leave nothing open. Only one that was frozen as its program started, before it had a socket, may count as the later command, and then opens everything.
 func reopenRacesSuspend(c *Case) {
 	const batches, batch = 3, 8000
 	for b := range batches {
@@ -170,10 +171,11 @@ func reopenRacesSuspend(c *Case) {
 		if fault[0] != "" {
 			c.faults(fault[1])
 		}
+		begun = begun || !frozenWithNoSocket(reopen.Process.Pid)
 		_ = reopen.Process.Signal(syscall.SIGCONT)
 		says := <-ended
 		open := c.openMarkets()
-		story := fmt.Sprintf("reopen --all began %v before suspend --all (frozen=%v, reopening=%v) and ended with %s; %d of %d markets are open", delay, frozen, begun, says, len(open), all)
+		story := fmt.Sprintf("reopen --all began %v before suspend --all (frozen=%v, begun=%v) and ended with %s; %d of %d markets are open", delay, frozen, begun, says, len(open), all)
 		c.say("%s", story)
 		c.expect("reopen-all-spares-traders", len(common(traders, open)) == 0, "%s", story)
 		if ok {
@@ -189,6 +191,18 @@ func reopenRacesSuspend(c *Case) {
 	stop()
 	c.audit(nil)
 	c.verdict.Figures = fmt.Sprintf("races=%d ", races)
+}
+
+// frozenWithNoSocket reports whether a process is stopped, and has yet to reach for the network. That is the first
+// sign, from outside, that a command has read its clock. If in doubt it says no.
+func frozenWithNoSocket(pid int) bool {
+	proc := fmt.Sprintf("/proc/%d/", pid)
+	status, _ := os.ReadFile(proc + "status")
+	files, err := os.ReadDir(proc + "fd")
+	return err == nil && strings.Contains(string(status), "State:\tT") && !slices.ContainsFunc(files, func(f os.DirEntry) bool {
+		target, err := os.Readlink(proc + "fd/" + f.Name())
+		return err != nil || strings.HasPrefix(target, "socket:")
+	})
 }
 
 // useRevoked keeps sending a bet, a suspension and a new token to each of some nodes, with a token whose revocation has succeeded.
