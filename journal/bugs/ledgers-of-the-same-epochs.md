@@ -38,6 +38,6 @@ What is still not seen:
 ## Cost
 
 Under protocol 9: 8 bytes in such a grant, a new kind of entry and two of message, and about 10 bytes for each landmark in a replica's state and in the first appends of an epoch.
-A node stops, and waits for an operator, if it has records that a plain recovery gave up because a disk was old unnoticed. So does one that an earlier release gave up
-with `--accept-loss`, in the one case of 1,024 in which the clock gave an era that is now kept for logs without a recovery.
+A node stops, and waits for an operator, if it has records that a plain recovery gave up because a disk was old unnoticed. So did
+[one in 1,024](a-clocks-era-passes-for-plain.md) of those that an earlier release gave up.
 If an earlier release has recovered or restored a cluster, market versions leap at its next recovery of any kind.

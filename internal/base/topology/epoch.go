@@ -22,10 +22,15 @@ func (e Era) Start() Epoch { return Epoch(e * epochsPerEra) }
 
 // Plain reports whether the era is one of those, like era 0, that are kept for logs which have never been
 // through a recovery or a restore.
-func (e Era) Plain() bool { return e%plainEvery == 0 }
+func (e Era) Plain() bool { return e%plainEvery == 0 && (e < firstClockEra || e >= plainAgain) }
 
 // NextPlain returns the first plain era after e.
-func (e Era) NextPlain() Era { return e - e%plainEvery + plainEvery }
+func (e Era) NextPlain() Era {
+	if next := e - e%plainEvery + plainEvery; next.Plain() {
+		return next
+	}
+	return plainAgain
+}
 
 // RecoveryBetween reports whether a recovery or a restore may lie between an epoch of a shard and a later one. Its
 // false is a proof. Its true is not: an owner whose log went through one long ago may have drawn an era since.
@@ -39,9 +44,16 @@ const firstLossyEra = Eras / 512
 // ClockEras is the end of those for which Era.FromClock is true. They span the years 2003 to 2102.
 const ClockEras Era = 1 << 22
 
+const (
+	firstClockEra = ClockEras / 4
+	// plainAgain is in 2036. No clock's era before it is plain, since an earlier release may have recovered into any. The later
+	// ones stay, so that a log which hears of such a recovery can go to a plain era that is still FromClock. See drawEra.
+	plainAgain = ClockEras / 2
+)
+
 // FromClock reports whether an earlier release may have taken the era from the wall clock's milliseconds. It did
 // so for every recovery and restore, so any of them may have lost entries. None is ever drawn.
-func (e Era) FromClock() bool { return ClockEras/4 <= e && e < ClockEras }
+func (e Era) FromClock() bool { return firstClockEra <= e && e < ClockEras }
 
 // LossBetween is RecoveryBetween for a restore, or a recovery that accepts loss. Any other keeps every committed entry.
 func LossBetween(earlier, later Epoch) bool {

@@ -60,6 +60,20 @@ func TestANodeThatAnEarlierReleaseGaveUpSetsItsLogAside(t *testing.T) {
 	}
 }
 
+// One of that release's eras in 1,024 has the number of a plain one.
+func TestEveryEraOfAnEarlierReleasesRecoveryExplainsALoss(t *testing.T) {
+	first := topology.Epoch(1_790_000_000_000).Era()
+	for era := first; era < first+2048; era++ {
+		if !topology.LossBetween(1, era.Start()+1) {
+			t.Errorf("a node that was given up would stop for an owner in era %d", era)
+		}
+		// That node hears of the owner and stands, in an era that must not pass for a recovery. The owner then draws one that must.
+		if heard := era.NextPlain(); heard <= era || !heard.Plain() || !topology.LossBetween(1, drawEra(heard, 1, false).Start()+1) {
+			t.Errorf("after era %d, a log that was never recovered goes to %d", era, heard)
+		}
+	}
+}
+
 func TestErasDoNotRunOut(t *testing.T) {
 	var era topology.Era
 	for boot := range uint64(2000) {
