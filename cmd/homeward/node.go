@@ -137,7 +137,13 @@ func configureNode(ctx context.Context, o operate.Operator, f *clusterFlags, pla
 		return n, err
 	}
 	switch member := s.Node(name); {
-	case member != nil && !listed: // Credentials alone would let a second machine speak in its name.
+	case member != nil && !listed:
+		// It gets no credentials, which alone would let a second machine speak in its name. If this folder gave it
+		// some, a removal took it out of the files while its add waited, and that add was then interrupted.
+		n, err = plan.Node(c, id, host)
+		if err == nil && n.URL == member.URL && bootstrap.HasAdded(dir, id) {
+			return n, bootstrap.ListNode(dir, c, n)
+		}
 		return n, fmt.Errorf("%s is already a member, at %s: choose another name, or use the folder from which it was added", name, member.URL)
 	case member != nil:
 		return n, nil

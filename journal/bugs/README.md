@@ -48,6 +48,7 @@ These, and all below, are mended.
 - [A restore used versions again](restore-reuses-versions.md)
 - [A reopen of everything that was still running undid a later emergency stop](running-reopen-undoes-suspend-all.md)
 - [A reopen of everything took another's mark for its own](a-reopen-loses-its-mark.md)
+- [`reopen --all` and `suspend --all` could miss each other's marks](a-reopen-goes-on-unordered.md)
 - [A reopen with no version ended a later suspension](reopen-reads-its-version-late.md)
 - [The documented wallet charged a double click twice](double-click-charged-twice.md)
 - [`status` said that no bet was lost, with every copy gone or out of reach](no-bet-lost-with-every-copy-gone.md)
@@ -134,12 +135,14 @@ These, and all below, are mended.
 - [`recover --accept-loss` waited for a voter that had been removed](recover-waits-for-a-removed-voter.md)
 - [`--accept-loss` hung, or stopped the witness, beside a drained node](rewind-to-a-drained-node.md)
 - [After `--accept-loss`, a shard took no bets until its log had its old length again](recovery-pads-the-log.md)
+- [One of an earlier release's recoveries in 1,024 passed for none](a-clocks-era-passes-for-plain.md)
 - [With old disks in every site, elections went round for ever](old-disks-in-every-site.md)
 - [Two bad bits left a node out of disk](cut-back-needs-a-second-log.md)
 - [One entry with no copy stopped the mending of others](fetched-copy-unused.md)
 - [A second `node add` made two running copies of one node](second-add-moves-a-member.md)
 - [`suspend --all` sent its marks to nodes that could not read them](marks-under-protocol-8.md)
 - [Commands that ran at once overwrote each other's files](adds-at-once-overwrite-the-folder.md)
+- [An add that was interrupted could not be run again](an-interrupted-add-stays-unlisted.md)
 - [An add moved replicas between other nodes, once a founder had gone](add-moves-other-replicas.md)
 - [`region empty` said that a region could be stopped when it could not](region-empty-says-may-be-stopped.md)
 - [A restart stopped a node for good](restart-onto-a-bad-address.md)

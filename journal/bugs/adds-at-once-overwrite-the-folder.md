@@ -19,7 +19,7 @@ The wait had no limit, because a long history takes long to copy. But from outsi
 Each of those commands locks the folder before it reads, and unlocks it before it waits for the cluster. `init` and `restore` had locks of their own. `node drain` and the `token` commands write no file.
 
 A `node remove` could still unlist a node whose add was waiting, and which then joined. So an add ends by listing its node again, and a removal unlists none that it sees to be an active member.
-If such an add is interrupted after its node has joined, list the node by hand.
+If such an add is interrupted after its node has joined, [run it again](an-interrupted-add-stays-unlisted.md).
 
 Every command that waits for a change gives up after 15 minutes in which its line of progress has not changed, and no node has copied or verified anything. It says what it was waiting for. The cluster goes on with the change.
 

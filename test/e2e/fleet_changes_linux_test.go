@@ -200,10 +200,12 @@ func TestCommandsThatChangeOneFolderAtOnceAreAllKept(t *testing.T) {
 	}
 }
 
-// The removal finds no member, and so only takes the node out of the folder. The add is still waiting, and goes on.
-func TestANodeThatJoinsAfterItsRemovalIsListed(t *testing.T) {
-	f := foundFleet(t, 1, 1)
-	add := exec.Command(harness.Binary(t), on(f.dir, "node add north-2 --host "+f.host("north-2")+f.ports)...)
+// addBesideARemoval begins to add north-2, and removes it before it has started. The removal finds
+// no member, and so only takes the node out of the folder. The add is still waiting.
+func addBesideARemoval(t *testing.T) (f *fleet, line string, add *exec.Cmd) {
+	f = foundFleet(t, 1, 1)
+	line = "node add north-2 --host " + f.host("north-2") + f.ports
+	add = exec.Command(harness.Binary(t), on(f.dir, line)...)
 	must(t, add.Start())
 	f.running["add"] = add
 	var installed []byte
@@ -213,12 +215,33 @@ func TestANodeThatJoinsAfterItsRemovalIsListed(t *testing.T) {
 	})
 	must(t, os.WriteFile(filepath.Join(f.dir, "north-2.toml"), installed, 0o644))
 	f.operate("node remove north-2")
+	return f, line, add
+}
+
+func mustBeListed(t *testing.T, dir, name string) {
+	for _, file := range []string{bootstrap.ConfigFile, bootstrap.ClientFile} {
+		text, err := os.ReadFile(filepath.Join(dir, file))
+		must(t, cmp.Or(err, mentions(string(text), name)))
+	}
+}
+
+func TestANodeThatJoinsAfterItsRemovalIsListed(t *testing.T) {
+	f, _, add := addBesideARemoval(t)
 	f.start("north-2")
 	must(t, add.Wait())
 	delete(f.running, "add")
+	mustBeListed(t, f.dir, "north-2")
+}
 
-	for _, file := range []string{bootstrap.ConfigFile, bootstrap.ClientFile} {
-		text, err := os.ReadFile(filepath.Join(f.dir, file))
-		must(t, cmp.Or(err, mentions(string(text), "north-2")))
-	}
+// The add is killed once its node has joined. The lock on the folder keeps it from listing the node first.
+func TestAnInterruptedAddListsItsNodeWhenItIsRunAgain(t *testing.T) {
+	f, line, _ := addBesideARemoval(t)
+	unlock, err := bootstrap.Lock(t.Context(), f.dir, func(string) {})
+	must(t, err)
+	f.start("north-2")
+	f.awaitStatus("4 of 4 nodes answer")
+	f.kill("add")
+	unlock()
+	f.operate(line, "has its share")
+	mustBeListed(t, f.dir, "north-2")
 }
