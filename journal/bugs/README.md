@@ -6,9 +6,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 ## Open
 - [An old cluster file lets `recover` go ahead on former voters](an-old-file-recovers-former-voters.md)
 - [A reopen of everything that left no mark can undo a later emergency stop](a-reopen-without-marks.md)
-- [A node that was given up finishes its merge as it returns](a-given-up-node-finishes-its-merge.md)
-- [A merge of two registries forgets all but the last 512 revocations](a-merge-forgets-old-revocations.md)
-- [A region that was given up returns with a removal that the recovery lost](a-lost-removal-returns.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
 - [A slow region](slow-region.md)
 - [A region is cut off twice](region-cut-off-twice.md)
@@ -100,6 +97,7 @@ These, and all below, are mended.
 - [A shard changed owner more often than its faults called for](moves-that-were-not-needed.md)
 - [One disk from before a move left shards waiting for an operator](old-disk-from-before-a-move.md)
 - [The SDK preferred a node that it had never asked](a-node-never-asked-draws-bets.md)
+- [A region that was given up returned with a removal that the recovery lost](a-lost-removal-returns.md)
 
 ## Security
 - [Connections that hung up stayed in memory](hang-ups-stay-in-memory.md)
@@ -109,6 +107,9 @@ These, and all below, are mended.
 - [A node that was given up brought back a revoked token](a-given-up-registry-returns.md)
 - [A node whose clocks both stopped kept a revoked token](stopped-clocks-keep-a-token.md)
 - [A rival copy of the registry brought back a revoked token](a-rival-registry-is-believed.md)
+- [A recovery from a log that was older than two rival registries merged neither](a-log-older-than-both-rivals.md)
+- [A merge of two registries forgot all but the last 512 revocations](a-merge-forgets-old-revocations.md)
+- [A node that was given up finished its merge as it returned](a-given-up-node-finishes-its-merge.md)
 - [A merge of two registries removed a node that was in service](a-merge-removes-a-live-node.md)
 - [A restart in the middle of a recovery brought back a revoked token](a-restart-loses-a-merge.md)
 - [A rival's lease let a frozen node use its own](a-rivals-lease-vouches-for-a-frozen-one.md)

@@ -1,21 +1,23 @@
-# A node that was given up finishes its merge as it returns
+# A node that was given up finished its merge as it returned
 
-**Open.** A node that dies in the middle of a `recover` [keeps the copies of the registry that it was to merge](a-restart-loses-a-merge.md). If another recovery gives it up, and it returns with its disk, it merges them into that one's log.
+**Mended.** A node that dies in the middle of a `recover` [keeps the copies of the registry that it was to merge](a-restart-loses-a-merge.md). If another recovery gave it up, and it returned with its disk, it merged them into that one's log.
 
 ## How it showed
-In the simulator, South goes on without North, and adds witness-2. It dies just after a second `recover`. North then goes on without South. When south-1 returns, every node has witness-2 as a member.
-A merge writes the copy's removals, revocations and protocol in the same way. It creates no token.
+In the simulator, South goes on without North, and adds witness-2. It dies just after a second `recover`. North then goes on without South. When south-1 returned, every node had witness-2 as a member.
+A merge wrote the copy's removals, revocations and protocol in the same way.
 
 ## Cause
-A node cannot tell whether the recovery that stands is the one for which it set its copies aside. The log does not say which nodes a recovery gave up.
+A node could not tell whether the recovery that stood was the one for which it had set its copies aside. The log did not say which nodes a recovery gave up.
 
 ## Fix
-None yet. Wipe a node that was given up before it returns, if it may have been sent a `recover` just before it died.
+After a recovery that accepts loss, each node that was told writes a note of whom the operator named, unless it finds one there. A node drops its copies if it reads a note that names it, with two exceptions:
 
-To save no copies would bring back revoked tokens. The log would have to record whom each recovery gave up, so that those nodes drop their copies.
+- It knew of the note's era when it was told. That recovery came before its own.
+- The note names just those whom it was told of. That is its own recovery, which named it for its lost data.
 
 ## Test
-`TestANodeThatWasGivenUpMergesNothingAsItReturns`, in `internal/lab/sim`, is expected to fail.
+`TestANodeThatWasGivenUpMergesNothingAsItReturns`, in `internal/lab/sim`. `TestANodeDropsItsCopiesOnlyIfAnotherRecoveryHasGivenItUp`, in `internal/core/node`. [merge.pml](../../model/merge.pml).
 
 ## Cost
-None.
+`homeward actions` shows up to one more line for each node that was told. The note has one more field, and the file of the registry two until the merge. An older release ignores them, and merges as before.
+A node is given up from the note on, which follows the election by a few round trips. One that is back before that counts as remaining, and finishes its merge.

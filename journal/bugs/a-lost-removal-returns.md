@@ -1,24 +1,26 @@
-# A region that was given up returns with a removal that the recovery lost
+# A region that was given up returned with a removal that the recovery lost
 
-**Open.** If only the given-up nodes knew that some node was removed, and the recovery made that node a voter again, their return stops them or stops shards. No answer is wrong.
+**Mended.** If only the given-up nodes knew that some node was removed, and the recovery made that node a voter again, their return stopped them or stopped shards. No answer was wrong.
 
 ## How it showed
-In the simulator's ruin plot, in seeds 5374 and 8258 of about 6,900. A node is removed while the witness is cut off. One region then dies, and the other loses its disks.
+In the simulator's ruin plot, in seeds 5374 and 8258. A node is removed while the witness is cut off. One region then dies, and the other loses its disks.
 `recover --accept-loss` goes on from logs and a registry that still have that node. Then the dead region returns.
 
-- **If the registry has changed since,** the returning nodes' copy is a rival, which only a read of the log can settle. They refuse to talk to the owner, since they take it for removed, and never rejoin. Wipe them, once their data folders are copied.
-- **If it has not,** every node takes their copy, and cuts the removed node off while it is a voter. The returning nodes have just set their logs aside, so no majority is left, and `status` says only to wait.
+- **If the registry had not changed since,** every node took their copy, and cut the removed node off while it was a voter. The returning nodes had just set their logs aside, so no majority was left.
+- **If it had,** their copy was a rival, which only a read of the log can settle. They refused to talk to the owner, since they took it for removed, and never rejoined.
 
 ## Cause
-A removal is safe because no shard has that node as a voter any more. A recovery that accepts loss can undo that, and nothing checks it again when an older copy of the registry arrives.
+A removal is safe because no shard has that node as a voter any more. A recovery that accepts loss can undo that, and a copy from before it could still pass for a later one.
 
 ## Fix
-None has been tried. As for [a merge that outlives its recovery](a-given-up-node-finishes-its-merge.md), the registry should record whom each recovery gave up, so that their copies count for nothing.
+- The recovery [writes a note](a-given-up-node-finishes-its-merge.md), so the registry has always changed since. Until then, a node that was told treats a removal that it hears from one that was named as a rival, and asks the log.
+- A node that has a rival and cannot read the log talks to the rival's members too, until it can.
 
 ## Test
-`TestARegionThatWasGivenUpRejoinsAnOwnerThatItHadRemoved` and `TestARegionThatWasGivenUpRemovesNoVoterAsItReturns`, which are expected to fail.
+Those in `given_up_test.go`, in `internal/lab/sim`, and both seeds. [merge.pml](../../model/merge.pml) has the first rule.
 
-Seed 3814 fails too, by a mistake of the plot's. A removed node on an old disk is added again, and rightly sets aside a log that the recovery gave up, but the plot has not marked it as given up.
+Seed 3814 failed by a mistake of the plot's. A removed node on an old disk was added again, and rightly set aside a log that the recovery gave up. The plot now marks removed nodes as given up.
 
 ## Cost
-None yet.
+While a member's copy is a rival of its own and the log cannot be read, a node talks to a node that only its own copy has removed.
+A node that is back before the note, and is at once asked for a change, writes its whole copy into the log first, as any remaining node would.

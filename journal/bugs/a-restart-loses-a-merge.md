@@ -17,4 +17,4 @@ A node saves the copies in the file of its registry before it acts on the permis
 
 ## Cost
 `recover` waits for one more write on each node. The file has one more field until the merge, which an older release ignores.
-A node goes on with its merge [even if it has been given up meanwhile](a-given-up-node-finishes-its-merge.md).
+At first a node went on with its merge [even if it had been given up meanwhile](a-given-up-node-finishes-its-merge.md).

@@ -27,5 +27,5 @@ Those in `rival_test.go`, in `internal/lab/sim`. `TestARecoveryKeepsWhatEitherOf
 
 ## Cost
 The copy has one more field, of up to 10 KB, which an older release drops. A token that only the rival had created must be created again, and a drain repeated.
-The merge at first [removed a name that had been used again](a-merge-removes-a-live-node.md), and [did not outlive a restart](a-restart-loses-a-merge.md). It still [knows only the last 512 revocations](a-merge-forgets-old-revocations.md).
+The merge at first [removed a name that had been used again](a-merge-removes-a-live-node.md), and [did not outlive a restart](a-restart-loses-a-merge.md). It also [knew only the last 512 revocations](a-merge-forgets-old-revocations.md), and [needed a log that was no older than both copies](a-log-older-than-both-rivals.md).
 A removal by itself shows two copies to be rivals only once protocol version 9 is in force.

@@ -32,7 +32,7 @@ And `status` said only to wait, while the witness waited to hear from a removed 
 ## Test
 
 `TestALogThatNoVoterHasIsRecovered`, `TestEmptyVotersLeaveARecoveryToANodeThatHasTheLog`, `TestAReseatingThatIsCutShortCanBeFinished` and `TestNoShardIsReseatedWhileThoseAwayCouldBeItsVoters`.
-`TestDoingAsStatusSaysBringsEveryShardBack` no longer excuses any seed, and `HOMEWARD_RUINS=10000` has it play more. Random seeds do not draw the plot until [one more bug](a-lost-removal-returns.md) is mended.
+`TestDoingAsStatusSaysBringsEveryShardBack` no longer excuses any seed, and `HOMEWARD_RUINS=10000` has it play more. That found [one more bug](a-lost-removal-returns.md). Random seeds do not draw the plot.
 For the rest, `TestAWitnessThatLeadsInASwapMakesWayForARecovery` and `TestStatusNamesANodeThatIsAheadOfTheVoters`.
 
 ## Cost

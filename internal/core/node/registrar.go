@@ -40,8 +40,10 @@ type registrar struct {
 	confirming bool
 
 	rival     rival
-	kept      []*registry.Registry // See keepCopies.
-	savedKept []*registry.Registry
+	kept      registry.Kept // See keepCopies.
+	savedKept registry.Kept
+	merging   bool
+	recorded  bool // The log has the recovery's note.
 }
 
 func newRegistrar(cfg *Config, disk Disk, a *asker, j *jobs, ns *neighbors, out *Effects) registrar {
@@ -271,7 +273,11 @@ func (g *registrar) readChanges(after uint64, how reading, visit func(registry.E
 			return
 		}
 		for i := range a.Reading.Records {
-			if entry, ok, err := registry.EntryOf(&a.Reading.Records[i]); err != nil || ok && !visit(entry) {
+			entry, ok, err := registry.EntryOf(&a.Reading.Records[i])
+			if ok && !how.local {
+				g.noticeRecovery(entry)
+			}
+			if err != nil || ok && !visit(entry) {
 				done(0, err)
 				return
 			}

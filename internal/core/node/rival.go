@@ -1,9 +1,11 @@
 package node
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 )
 
@@ -12,11 +14,18 @@ import (
 // say nothing. So nodes with rival copies renew no lease for each other, and each reads the log and takes what that has.
 //
 // Only a recovery changes the log for the sake of such a copy. It keeps what any remaining node knows to be taken away.
+//
+// A recovery that may lose changes also writes a note of whom it gave up. Those nodes may have changes that the others never
+// saw, such as the removal of a node that is now a voter again. After the note their copies cannot pass for later ones.
 
 // rival is a peer's copy that is a rival of this node's.
 type rival struct {
 	copy *registry.Registry // Nil once that is settled.
 	from topology.NodeID
+
+	// unsettled is the copy, once a read of the log has failed. The node then talks to its members too: the log's
+	// owner may be one that only a change which was given up has removed.
+	unsettled *registry.Registry
 
 	settling  bool
 	overruled registry.Stamp // That of the last rival with a newer stamp, which the log turned out not to have.
@@ -33,13 +42,18 @@ func (g *registrar) receiveRegistry(from topology.NodeID, encoded []byte) {
 	switch r, err := registry.Decode(encoded, g.cfg.Cluster); {
 	case err != nil:
 		g.out.log(Error, "dropped a registry from a peer", "error", err)
-	case registry.Rivals(r, g.newest):
+	case registry.Rivals(r, g.newest), g.doubts(from, r):
 		g.rival.copy = r
 		g.rival.from = from
 		g.settleRival(r)
 	default:
 		g.adopt(r)
 	}
+}
+
+// doubts stands in for a recovery's note until that is written. The removal may be of a node that is now a voter again.
+func (g *registrar) doubts(from topology.NodeID, r *registry.Registry) bool {
+	return slices.Contains(g.kept.Without, from) && r.Newer(g.newest.Stamp) && g.newest.MissedRemoval(r)
 }
 
 // settleRival reads the log, which replaces this node's copy if that is the one that was given up.
@@ -51,10 +65,12 @@ func (g *registrar) settleRival(r *registry.Registry) {
 	g.confirm(func(err error) {
 		g.rival.settling = false
 		if err != nil {
+			g.rival.unsettled = g.rival.copy
 			g.settleRival(g.rival.copy) // Its node may have gone, and a later recovery must not find it here.
 			return
 		}
 		g.rival.copy = nil
+		g.rival.unsettled = nil
 		if r.Newer(g.newest.Stamp) && r.Stamp != g.rival.overruled {
 			g.rival.overruled = r.Stamp
 			g.out.log(Warn, "a peer has a copy of the registry that a recovery gave up", "peer", g.rival.from)
@@ -73,61 +89,103 @@ func (g *registrar) dropIfGivenUp(logged *registry.Registry) {
 
 // keepCopies is for a recovery. It sets aside this node's copy, and its rival unless that is from a node that is
 // given up, until the log is known to have what it must of them. They are saved with the registry. It returns the latest of their epochs.
-func (n *Node) keepCopies(givenUp func(topology.NodeID) bool) (latest topology.Epoch) {
+// p is the permission as it applies to the registry's shard.
+func (n *Node) keepCopies(p lease.Permission) (latest topology.Epoch) {
 	g := &n.registrar
-	begun := len(g.kept) > 0
-	copies := slices.Clone(g.kept) // What an earlier recovery set aside stays, although its node may have been lost since.
-	if g.rival.copy != nil && !givenUp(g.rival.from) {
+	copies := slices.Clone(g.kept.Copies) // What an earlier recovery set aside stays, although its node may have been lost since.
+	if g.rival.copy != nil && !p.GivesUp(g.rival.from) {
 		copies = append(copies, g.rival.copy)
 	}
-	g.kept = []*registry.Registry{g.newest}
+	g.kept.Copies = []*registry.Registry{g.newest}
 	for _, r := range copies {
 		same := func(other *registry.Registry) bool { return other.Stamp == r.Stamp }
-		if registry.Rivals(r, g.newest) && !slices.ContainsFunc(g.kept, same) {
-			g.kept = append(g.kept, r)
+		if registry.Rivals(r, g.newest) && !slices.ContainsFunc(g.kept.Copies, same) {
+			g.kept.Copies = append(g.kept.Copies, r)
 		}
 	}
-	for _, r := range g.kept {
+	for _, r := range g.kept.Copies {
 		latest = max(latest, r.Epoch)
 	}
-	if latest == 0 { // Nobody has changed them.
-		g.kept = nil
-	} else if !begun {
+	for _, theirs := range n.neighbors.beating() {
+		if era := theirs.state(n.cfg.slotOfMarket(registry.Market)).epoch.Era(); !slices.Contains(g.kept.Heard, era) {
+			g.kept.Heard = append(slices.Clip(g.kept.Heard), era)
+		}
+	}
+	if p.AcceptLoss {
+		g.kept.Without = slices.Compact(slices.Sorted(slices.Values(p.Without)))
+	} else { // A node that is no longer named has come back in time.
+		g.kept.Without = slices.DeleteFunc(slices.Clone(g.kept.Without), func(id topology.NodeID) bool { return !p.GivesUp(id) })
+	}
+	g.recorded = false
+	if latest == 0 && len(g.kept.Without) == 0 { // Nobody has changed them.
+		g.kept = registry.Kept{}
+	} else if !g.merging {
 		n.mergeKept()
 	}
 	g.publishAndSave()
 	return latest
 }
 
-func (g *registrar) keptAreSaved() bool { return slices.Equal(g.kept, g.savedKept) }
+func (g *registrar) keptAreSaved() bool {
+	a, b := g.kept, g.savedKept
+	return slices.Equal(a.Copies, b.Copies) && slices.Equal(a.Without, b.Without) && slices.Equal(a.Heard, b.Heard)
+}
+
+// noticeRecovery is shown each entry that the owner sends. If another recovery than the one that this node was told of
+// has given it up, its copies count for nothing. Its own may name it too, for the data that it has lost.
+func (g *registrar) noticeRecovery(e registry.Entry) {
+	for _, c := range e.Changes {
+		if len(g.kept.Copies) == 0 || len(c.Without) == 0 || c.Cluster != g.cfg.Cluster || !g.kept.Predates(e) {
+			continue
+		}
+		g.recorded = true
+		if slices.Contains(c.Without, g.cfg.Self) && !slices.Equal(c.Without, g.kept.Without) {
+			g.out.log(Warn, "a recovery gave this node up, so it drops the copies of the registry that it was to merge")
+			g.kept = registry.Kept{}
+			g.publishAndSave()
+		}
+	}
+}
 
 // resumeMerge is for a node that was stopped before its merge. Without the rival's lease it would ignore another recovery.
 func (n *Node) resumeMerge() {
 	g := &n.registrar
-	for _, r := range g.kept {
+	for _, r := range g.kept.Copies {
 		if registry.Rivals(r, g.newest) {
 			g.rival.copy = r
 			g.settleRival(r)
 		}
 	}
-	if len(g.kept) > 0 {
+	if len(g.kept.Copies) > 0 {
 		n.mergeKept()
 	}
 }
 
-// mergeKept goes on until the log lacks nothing of the copies that were kept. Any change first merges them.
+// mergeKept goes on until the log lacks nothing of the copies that were kept, and says whom the recovery gave
+// up. Any change first merges them. It reads the whole log, since the node's own copy may be past such a note.
 func (n *Node) mergeKept() {
 	g := &n.registrar
-	g.readFromOwner(func(r *registry.Registry, _ uint64, err error) {
+	g.merging = true
+	g.refresh(g.founding(), reading{deadline: g.asker.now.Add(confirmTimeout)}, func(r *registry.Registry, _ uint64, err error) {
 		again := func(error) { g.asker.after(confirmGap, n.mergeKept) }
+		note := registry.Change{Kind: registry.Noted, By: g.cfg.Self.String(), Without: g.kept.Without}
+		note.Detail = "the registry was recovered"
 		switch {
 		case err != nil:
 			again(err)
+		case !g.recorded && (len(note.Without) > 0 || g.owes(g.newest)): // A log that is older than two rivals owes neither, until it is changed.
+			n.Amend(note, func(err error) {
+				if slices.Equal(note.Without, g.kept.Without) && (err == nil || errors.Is(err, registry.ErrRefused)) {
+					g.recorded = true
+				}
+				again(err)
+			})
 		case g.owes(r.Whole()):
 			n.Amend(registry.Change{Kind: registry.Noted, By: g.cfg.Self.String(), Detail: "a recovery merged two copies of the registry"}, again)
 		default:
 			g.adopt(r)
-			g.kept = nil
+			g.kept = registry.Kept{}
+			g.merging = false
 			g.publishAndSave()
 		}
 	})
@@ -135,7 +193,7 @@ func (n *Node) mergeKept() {
 
 // owes reports whether r lacks something of the copies that were kept.
 func (g *registrar) owes(r *registry.Registry) bool {
-	return slices.ContainsFunc(g.kept, func(kept *registry.Registry) bool {
+	return slices.ContainsFunc(g.kept.Copies, func(kept *registry.Registry) bool {
 		_, lacks := r.NextToMerge(kept)
 		return lacks
 	})
@@ -150,7 +208,7 @@ func (g *registrar) nextToWriteAgain(r *registry.Registry) (registry.Change, boo
 	if c, lost := r.NextToRestore(own); lost {
 		return c, true
 	}
-	for _, kept := range g.kept {
+	for _, kept := range g.kept.Copies {
 		if c, lacks := r.NextToMerge(kept); lacks {
 			return c, true
 		}

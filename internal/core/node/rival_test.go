@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 )
 
@@ -23,8 +24,8 @@ func TestANodeThatOwesAMergeHoldsNoLeaseAndDropsNoCopy(t *testing.T) {
 	g.receiveRegistry(w1, changedAt(common, registry.Stamp{Epoch: 1, Position: 2}, registry.Change{Kind: registry.TokenRevoked, Token: token}).Encode())
 	r.want("leased at first", r.leased(), true)
 	for _, givenUp := range []topology.NodeID{s1, s1, w1} {
-		r.keepCopies(func(id topology.NodeID) bool { return id == givenUp })
-		r.want("copies, and the lease", []any{len(g.kept), r.leased()}, []any{2, false})
+		r.keepCopies(lease.Permission{Without: []topology.NodeID{givenUp}})
+		r.want("copies, and the lease", []any{len(g.kept.Copies), r.leased()}, []any{2, false})
 	}
 }
 
@@ -33,7 +34,7 @@ func TestANodeTakesNoNewerCopyThatUndoesWhatItHasKept(t *testing.T) {
 	g, token := &r.registrar, registry.Token{Name: "stolen"}
 	common := changedAt(g.newest, registry.Stamp{Epoch: 1, Position: 1}, registry.Change{Kind: registry.TokenCreated, Token: token})
 	g.adopt(changedAt(common, registry.Stamp{Epoch: 1, Position: 2}, registry.Change{Kind: registry.TokenRevoked, Token: token}))
-	r.keepCopies(func(topology.NodeID) bool { return false })
+	r.keepCopies(lease.Permission{})
 	g.adopt(changedAt(common, registry.Stamp{Epoch: 2, Position: 2}))
 	r.want("it refuses the token", g.refuses(token.ID()), true)
 }
@@ -81,4 +82,24 @@ func TestANodeWritesNothingOfItsCopyIntoALogThatIsItsRival(t *testing.T) {
 	if c, lost := g.nextToWriteAgain(logged); lost {
 		t.Errorf("it would write %+v", c)
 	}
+}
+
+// A running node is named if it has lost its data, and may yet have the only copy with some revocation.
+func TestANodeDropsItsCopiesOnlyIfAnotherRecoveryHasGivenItUp(t *testing.T) {
+	known, heard, later := topology.Era(1).Start(), topology.Era(2).Start(), topology.Era(3).Start()
+	r := newRigs(t)[0]
+	g, self := &r.registrar, r.cfg.Self
+	g.adopt(changedAt(g.newest, registry.Stamp{Epoch: known, Position: 1}))
+	r.neighbors.last(s1).replicas[r.cfg.slotOfMarket(registry.Market)].epoch = heard
+	r.keepCopies(lease.Permission{Without: []topology.NodeID{s1, self}, AcceptLoss: true})
+	g.kept = registry.DecodeKept(g.newest.EncodeWith(g.kept)) // As after a restart.
+	keepsAfter := func(in topology.Epoch, without ...topology.NodeID) bool {
+		g.noticeRecovery(registry.Entry{Stamp: registry.Stamp{Epoch: in}, Changes: []registry.Change{{Cluster: r.cfg.Cluster, Without: without}}})
+		return len(g.kept.Copies) > 0
+	}
+	r.want("an earlier recovery", keepsAfter(known, self), true)
+	r.want("one that only a log knew of", keepsAfter(heard, self), true)
+	r.want("its own", keepsAfter(later, self, s1), true)
+	r.want("one without another node", keepsAfter(later, w1), true)
+	r.want("another without it", keepsAfter(later, self), false)
 }

@@ -18,6 +18,7 @@ type roster struct {
 
 	contacts  []topology.NodeID // The other nodes to talk to, in order.
 	addresses map[topology.NodeID]string
+	rival     *registry.Registry // See beside.
 }
 
 func newRoster(cfg *Config, r *registry.Registry) *roster {
@@ -45,6 +46,23 @@ func newRoster(cfg *Config, r *registry.Registry) *roster {
 	}
 	next.contacts = slices.Sorted(maps.Keys(next.addresses))
 	return next
+}
+
+// beside returns a roster whose contacts include the members of a rival copy, if there is one. See rival.unsettled.
+func (r *roster) beside(cfg *Config, rival *registry.Registry) *roster {
+	if rival == nil {
+		return r
+	}
+	next := *r
+	next.rival = rival
+	next.addresses = maps.Clone(r.addresses)
+	for _, id := range rival.NodesIn(registry.Active, registry.Draining) {
+		if address := cmp.Or(r.addresses[id], cfg.Addresses[id].Peer, rival.Node(id).PeerAddress); address != "" && id != cfg.Self {
+			next.addresses[id] = address
+		}
+	}
+	next.contacts = slices.Sorted(maps.Keys(next.addresses))
+	return &next
 }
 
 // meeting returns a roster whose contacts include the nodes that were introduced, and that r's registry has yet to hear of.

@@ -69,7 +69,7 @@ func (r *Registry) firstDifference(later *Registry) (Change, bool) {
 	}
 	for _, t := range later.Tokens {
 		if !slices.Contains(r.Tokens, t) {
-			return Change{Kind: TokenCreated, Token: t}, true
+			return Change{Kind: TokenCreated, Token: t, Created: later.Created[t.ID()]}, true
 		}
 	}
 	switch later.Emptied {
@@ -89,6 +89,13 @@ func (r *Registry) PartedFrom(other Stamp) bool {
 	return len(r.Eras) > 0 && !era.Plain() && !slices.Contains(r.Eras, era)
 }
 
+// Predates reports whether the recovery in whose era an entry lies was unknown when the copies were set aside.
+func (k Kept) Predates(e Entry) bool {
+	era := e.Epoch.Era()
+	knows := func(r *Registry) bool { return slices.Contains(r.Eras, era) }
+	return !era.Plain() && !slices.Contains(k.Heard, era) && !slices.ContainsFunc(k.Copies, knows)
+}
+
 // Rivals reports whether the newer of two copies cannot have come from the older. Only the log can tell which of them stands.
 func Rivals(a, b *Registry) bool {
 	if a.Stamp == b.Stamp {
@@ -98,12 +105,12 @@ func Rivals(a, b *Registry) bool {
 		a, b = b, a
 	}
 	_, revives := a.revocationMissing(b)
-	return revives || a.PartedFrom(b.Stamp) || a.InForce() < b.InForce() || a.missedRemoval(b)
+	return revives || a.PartedFrom(b.Stamp) || a.InForce() < b.InForce() || a.MissedRemoval(b)
 }
 
-// missedRemoval reports whether r has a member that another copy has removed, and that has not been added since.
+// MissedRemoval reports whether r has a member that another copy has removed, and that has not been added since.
 // Only a node's Order can tell that.
-func (r *Registry) missedRemoval(other *Registry) bool {
+func (r *Registry) MissedRemoval(other *Registry) bool {
 	return other.Has(protocol.OrderedNodes) && slices.ContainsFunc(other.Nodes, r.lacksRemovalOf)
 }
 
@@ -143,4 +150,21 @@ func (r *Registry) noteEra(s Stamp) {
 	if era := s.Epoch.Era(); !era.Plain() && !slices.Contains(r.Eras, era) {
 		r.Eras = append(slices.Clip(r.Eras), era)
 	}
+}
+
+// pass notes that r has every change of an era up to s. Its own stamp says that of its own era.
+func (r *Registry) pass(s Stamp) {
+	if s == (Stamp{}) || r.hasPassed(s) {
+		return
+	}
+	sameEra := func(other Stamp) bool { return other.Epoch.Era() == s.Epoch.Era() }
+	r.Passed = append(slices.DeleteFunc(slices.Clone(r.Passed), sameEra), s)
+}
+
+// hasPassed reports whether the change with a stamp is sure to be in r's past. Within an era there is one log.
+func (r *Registry) hasPassed(s Stamp) bool {
+	reaches := func(ours Stamp) bool {
+		return ours.Epoch.Era() == s.Epoch.Era() && ours.Epoch >= s.Epoch && ours.Position >= s.Position
+	}
+	return reaches(r.Stamp) || slices.ContainsFunc(r.Passed, reaches)
 }

@@ -2,6 +2,7 @@ package registry
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -84,6 +85,14 @@ func configuredToken(hash string) Token {
 func (t Token) configured() bool          { return strings.HasPrefix(t.Name, configuredPrefix) }
 func (t Token) sameName(other Token) bool { return t.Name == other.Name }
 
+func (r *Registry) create(t Token, at Stamp) {
+	r.Tokens = append(r.Tokens, t)
+	created := map[uint64]Stamp{}
+	maps.Copy(created, r.Created)
+	created[t.ID()] = at
+	r.Created = created
+}
+
 func (r *Registry) revoke(t Token) {
 	if t.configured() {
 		r.Revoked = append(slices.Clip(r.Revoked), t.Name)
@@ -91,6 +100,8 @@ func (r *Registry) revoke(t Token) {
 	if i := slices.IndexFunc(r.Tokens, t.sameName); i >= 0 {
 		latest := r.Tombstones[max(0, len(r.Tombstones)+1-maxTombstones):]
 		r.Tombstones = append(slices.Clip(latest), r.Tokens[i].ID())
+		r.Created = maps.Clone(r.Created)
+		delete(r.Created, r.Tokens[i].ID())
 	}
 	r.Tokens = slices.DeleteFunc(r.Tokens, t.sameName)
 }
@@ -103,11 +114,17 @@ func (r *Registry) revocationMissing(other *Registry) (name string, found bool) 
 		}
 	}
 	for _, t := range r.Tokens {
-		if slices.Contains(other.Tombstones, t.ID()) && !slices.Contains(r.Tombstones, t.ID()) {
+		if id := t.ID(); slices.Contains(other.Tombstones, id) && !slices.Contains(r.Tombstones, id) || other.hasRevoked(t, r.Created[id]) {
 			return t.Name, true
 		}
 	}
 	return "", false
+}
+
+// hasRevoked needs no tombstone: a copy that has seen a token created, and lacks it, has revoked it. One that
+// was created after two copies parted is in the past of only one, and so is spared.
+func (r *Registry) hasRevoked(t Token, created Stamp) bool {
+	return created != Stamp{} && r.hasPassed(created) && !slices.Contains(r.Tokens, t)
 }
 
 func (r *Registry) objectToCreating(t Token) string {

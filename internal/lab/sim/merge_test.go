@@ -6,8 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // leaveRivals has each region go on without the other, and make its changes. It leaves North's log and South's copy of
@@ -108,23 +109,22 @@ func TestAFrozenNodePlacesNoBetForATokenWhoseTombstoneIsGone(t *testing.T) {
 }
 
 func TestAMergeKeepsARevocationWhoseTombstoneIsGone(t *testing.T) {
-	if knownissue.StillFails(t, "a-merge-forgets-old-revocations", "still takes writes") {
-		return
-	}
 	s := withStolenToken(t, "1+1+1", 0)
 	s.leaveRivals(func() {
 		s.must(s.amend("south-1", registry.Change{Kind: registry.TokenRevoked, Token: stolenToken}))
 		s.churnTokens("south-1")
-	}, func() {})
+	}, func() { s.must(s.amend("north-1", registry.Change{Kind: registry.TokenCreated, Token: honestToken})) })
 	s.play("recover without south accepting loss")
 	s.watchStolenToken(8 * time.Second)
+	for _, n := range s.nodes("north-1,witness") {
+		if r := n.process.host.Registry(); !slices.Equal(r.Tokens, []registry.Token{honestToken}) || !holdsTokenLease(n) {
+			t.Errorf("%v has the tokens %v, and its lease holds: %v", n.id, r.Tokens, holdsTokenLease(n))
+		}
+	}
 }
 
 // South added a node, and died in a second recovery, with its copy set aside. It is North that went on.
 func TestANodeThatWasGivenUpMergesNothingAsItReturns(t *testing.T) {
-	if knownissue.StillFails(t, "a-given-up-node-finishes-its-merge", "a copy that was given up") {
-		return
-	}
 	s := withStolenToken(t, "1+1+1", 0)
 	s.play("crash north" + southRecovers + "\n add witness-2 \n run 8s \n crash witness \n run 500ms")
 	s.play("recover without north,witness accepting loss \n run 50ms \n crash south")
@@ -133,5 +133,31 @@ func TestANodeThatWasGivenUpMergesNothingAsItReturns(t *testing.T) {
 	s.play("start south \n run 8s")
 	if r := s.nodes("north-1")[0].process.host.Registry(); r.Knows(s.nodes("witness-2")[0].id) {
 		t.Errorf("the log has taken from a copy that was given up: %s", r.Encode())
+	}
+}
+
+// The log that is left is older than both copies, and so a rival of neither. Whichever is written again must not undo the other.
+func TestAMergeIntoALogThatIsOlderThanBothCopiesKeepsTheirRevocations(t *testing.T) {
+	s := withStolenToken(t, "1+1+1", 0)
+	s.leaveRivals(func() { s.must(s.amend("south-1", registry.Change{Kind: registry.TokenRevoked, Token: stolenToken})) }, func() {})
+	copies := map[*machine][]byte{}
+	for _, n := range s.nodes("north-1,witness-1") {
+		copies[n] = n.process.host.Registry().Encode()
+	}
+	s.play("abandon all \n wipe all \n start all \n run 1s")
+	for n, saved := range copies {
+		s.must(n.process.host.Disk.SaveRegistry(saved))
+		n.actedOn = nil
+	}
+	s.play("crash all \n start all \n run 3s")
+	for _, n := range s.c.where((*machine).up) {
+		n.process.host.Do(func(core *node.Node) { s.must(core.Recover(lease.Permission{AcceptLoss: true})) })
+	}
+	s.play("run 8s")
+	s.must(s.amend("north-1", registry.Change{Kind: registry.Noted}))
+	s.play("run 3s")
+	s.requireNoLeaseOnStolenToken()
+	if !holdsTokenLease(s.nodes("north-1")[0]) {
+		t.Error("north-1 has not settled")
 	}
 }

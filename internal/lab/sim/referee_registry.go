@@ -19,7 +19,7 @@ func (c *cluster) sawRegistry(r *registry.Registry) {
 	if c.registry != nil && r.Stamp == c.registry.Stamp && !sameContents(r, c.registry) {
 		c.fail("a stamp names one registry", "one node has %s, and another %s", c.registry.Encode(), r.Encode())
 	}
-	if c.registry != nil && !r.Newer(c.registry.Stamp) {
+	if c.registry != nil && (!r.Newer(c.registry.Stamp) || c.wasGivenUp(r)) {
 		return
 	}
 	c.registry = r
@@ -33,6 +33,12 @@ func (c *cluster) sawRegistry(r *registry.Registry) {
 	if len(r.NodesIn(registry.Removed)) > 0 {
 		c.reach(NodeRemoved)
 	}
+}
+
+// wasGivenUp reports whether a copy knows nothing of the recovery that stands, and is not in its log. Its node must drop it.
+func (c *cluster) wasGivenUp(r *registry.Registry) bool {
+	ref := c.refereeOf(registry.Market)
+	return r.PartedFrom(c.registry.Stamp) && ref.last != nil && !ref.holdsChange(ref.last, r.Stamp)
 }
 
 func sameContents(a, b *registry.Registry) bool {
