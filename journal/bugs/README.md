@@ -23,6 +23,7 @@ These, and all below, are mended.
 - [Founders that were added again started an empty ledger](node-add-hands-out-first-disk.md)
 - [Any owner could make a node give up committed records](the-right-copies-are-set-aside.md)
 - [One ledger's entries were appended to another's](ledgers-of-the-same-epochs.md)
+- [Uncommitted entries of another ledger slipped past the landmarks](uncommitted-entries-pass-the-landmarks.md)
 - [A cursor went on in a second ledger of the same epochs](a-cursor-crosses-ledgers.md)
 - [A witness misjudged the landmarks that it had skipped](a-witness-misjudges-landmarks.md)
 - [One old disk, around a swap, elected an owner without acknowledged bets](forgotten-vote-for-an-outsider.md)

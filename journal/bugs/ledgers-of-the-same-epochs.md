@@ -15,7 +15,7 @@ But one that accepts no loss keeps every committed entry, so it explains none.
 ## Fix
 
 Every boot is suspect, so a second ledger begins with an election by everyone or a recovery. The grant of such an election now holds a random number, and is called a landmark.
-A replica saves its log's first landmark and its newest 15. An owner sends its own with every append and trim point, until the replica has acknowledged the log up to the last.
+A replica saves its log's first landmark and its newest 15. An owner sends its own with every append and trim point, until the replica has acknowledged the log up to the last, [and up to its grant](uncommitted-entries-pass-the-landmarks.md).
 The replica compares them first, and stops if they differ in what it has committed. A witness takes the owner's word for [those that it skips](a-witness-misjudges-landmarks.md).
 Copies for a damaged entry come with their log's landmarks, and are ignored if those differ up to that entry.
 
@@ -33,7 +33,7 @@ What is still not seen:
 ## Test
 
 `TestAReplicaTakesNothingFromAnotherLedgerOfTheSameEpochs`, `TestAReplicaStopsRatherThanMixTwoHistories`, `TestAnOwnerLeavesALandmarkOnceTheProtocolAllowsIt`,
-`TestAHoleIsNotFilledFromAnotherLedger`, `TestANodeThatAnEarlierReleaseGaveUpSetsItsLogAside`.
+`TestAHoleIsNotFilledFromAnotherLedger`, `TestANodeThatAnEarlierReleaseGaveUpSetsItsLogAside`, and [landmarks.pml](../../model/landmarks.pml).
 
 ## Cost
 

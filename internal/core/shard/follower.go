@@ -25,6 +25,7 @@ type following struct {
 
 	// The rest is of the present epoch.
 	owner         topology.NodeID // Zero unless this replica is under a promise to it.
+	source        topology.NodeID // Whose appends it has taken.
 	open, serving bool            // See Renewal.
 	renewedAt     lease.Instant   // By Time.Awake.
 	near          near
@@ -47,6 +48,7 @@ func (f *following) loseOwner() { f.owner, f.open, f.serving = 0, false, false }
 
 func (f *following) leaveEpoch() {
 	f.loseOwner()
+	f.source = 0
 	f.near = near{}
 	f.handoverEnd = Point{}
 }
@@ -96,7 +98,8 @@ func (f *following) accept(owner *peer, m *Renewal) {
 
 // onAppend takes entries of the present epoch, unless the disk has no room for them.
 func (f *following) onAppend(owner *peer, m *Append) (taken bool) {
-	f.mustRecognise(m.Landmarks, m.Prev)
+	f.mustRecognise(m.Landmarks, f.lastHeld(m))
+	f.mustHaveOneSource(owner.node)
 	f.onTrimPoint(owner, m.Trim, m.Landmarks)
 	if f.saver.exhausted {
 		return false // To the owner this is a lost message, and it will ask again.

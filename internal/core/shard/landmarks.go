@@ -142,11 +142,16 @@ func (t *tenure) leaveLandmark() {
 
 // landmarksFor returns what must go with any entry or trim point for a replica. Once that has compared them all,
 // only a witness that may skip needs to hear that there are no more. Or it could not deny another ledger's.
+//
+// The comparison must also reach this epoch's grant. Until then the replica may hold a landmark of another ledger
+// further on, in an entry that Raft would take for the owner's.
 func (f *followers) landmarksFor(p *progress, trim *TrimPoint) *Landmarks {
+	grantAt := f.openedAfter + 2 // It follows Raft's empty entry.
 	switch own := f.log.landmarks; {
-	case p.compared < own.newest():
+	case len(own.Known) == 0:
+	case p.compared < max(own.newest(), grantAt):
 		return new(own.upTo(f.log.last))
-	case trim != nil && trim.Index > p.match && len(own.Known) > 0:
+	case trim != nil && trim.Index > p.match:
 		return &Landmarks{From: max(own.From, own.newest()), Through: trim.Index}
 	}
 	return nil
@@ -173,6 +178,27 @@ func (f *following) foreign(owners *Landmarks, prev Point) bool {
 		same = max(same, prev.Index)
 	}
 	return f.log.landmarks.upTo(same).differ(*owners)
+}
+
+// lastHeld returns the last point of an append that this log seems to have already. Raft keeps its own entries up to there.
+func (f *following) lastHeld(m *Append) Point {
+	last := m.Prev
+	for _, e := range m.Entries {
+		if !f.log.holds(e.Point) {
+			break
+		}
+		last = e.Point
+	}
+	return last
+}
+
+// mustHaveOneSource crashes the node if a second owner sends entries in one epoch. Those could replace
+// what the first has compared, and it would not show its landmarks again until the replica's next boot.
+func (f *following) mustHaveOneSource(owner topology.NodeID) {
+	if f.source != 0 && f.source != owner {
+		invariant.Fail("%v has two owners in epoch %d: %v and %v", f.cfg.Shard, f.raft.epoch, f.source, owner)
+	}
+	f.source = owner
 }
 
 // mustRecognise stops the node if the owner's log is foreign. See replicator.mustAgree.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -260,4 +261,41 @@ func TestReplicasOfOneLedgerNeverSeemToDiffer(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Both owners began epoch 1 after entry 5. Raft skips an entry that it seems to have, and acknowledges it.
+func TestAReplicaDoesNotTakeItsOwnUncommittedEntriesForAnotherLedgers(t *testing.T) {
+	ours := landmarkAt(6)
+	theirs := Entry{ours.Point, wire.Word([]byte{entryLandmark}, uint64(99))}
+	for _, sent := range []Entry{ours, theirs, {Point: ours.Point}} {
+		r := newFollowerRig(t, south)
+		r.takes(1, &Append{Prev: Point{5, 1}, Entries: []Entry{ours}})
+		shown := Landmarks{}.with(sent.Index, sent.Data).upTo(sent.Index)
+		err := r.takes(1, &Append{Prev: Point{5, 1}, Entries: []Entry{sent}, Landmarks: &shown})
+		if errors.Is(err, ErrTwoLedgers) == slices.Equal(sent.Data, ours.Data) {
+			t.Errorf("sent %x, it stops with %v", sent.Data, err)
+		}
+	}
+}
+
+// The replica may have another ledger's landmark just where the owner has its grant.
+func TestAnOwnerShowsItsLandmarksUntilItsGrantIsAcknowledged(t *testing.T) {
+	r := newOwnerRig(t)
+	f := r.tenure.followers
+	r.want("with none, it shows", f.landmarksFor(new(progress), nil), (*Landmarks)(nil))
+	r.log.setLandmarks(Landmarks{Known: []Landmark{{r.tenure.grantAt - 1, 7}}})
+	r.want("before its grant", f.landmarksFor(&progress{compared: r.tenure.grantAt - 1}, nil) != nil, true)
+	r.want("after it", f.landmarksFor(&progress{compared: r.tenure.grantAt}, nil) != nil, false)
+}
+
+// The first owner would go on without showing its landmarks again, after entries of the second's.
+func TestAReplicaTakesNoEntriesFromTwoOwnersOfOneEpoch(t *testing.T) {
+	r := newFollowerRig(t, south)
+	r.want("from the first", r.takes(1, &Append{Prev: Point{5, 1}}), nil)
+	defer func() {
+		if stopped := fmt.Sprint(recover()); !strings.Contains(stopped, "two owners") || r.log.last != 5 {
+			t.Errorf("it has %d entries, and stops with %s", r.log.last, stopped)
+		}
+	}()
+	r.hearIn(1, north2, &Append{Prev: Point{5, 1}, Entries: []Entry{{Point: Point{6, 1}}}})
 }
