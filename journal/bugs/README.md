@@ -25,6 +25,7 @@ These, and all below, are mended.
 - [One ledger's entries were appended to another's](ledgers-of-the-same-epochs.md)
 - [Uncommitted entries of another ledger slipped past the landmarks](uncommitted-entries-pass-the-landmarks.md)
 - [A cursor went on in a second ledger of the same epochs](a-cursor-crosses-ledgers.md)
+- [A backup could end on the side that a recovery gave up](a-backup-ends-on-the-lost-side.md)
 - [A witness misjudged the landmarks that it had skipped](a-witness-misjudges-landmarks.md)
 - [One old disk, around a swap, elected an owner without acknowledged bets](forgotten-vote-for-an-outsider.md)
 - [Two recoveries shared an epoch](recoveries-share-an-epoch.md)

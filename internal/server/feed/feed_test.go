@@ -151,6 +151,34 @@ func TestACursorIsRefusedEvenIfTheEraThatWasGivenUpIsTheHigher(t *testing.T) {
 	}
 }
 
+// twoSides has an owner that has been through a recovery, and a nearer replica that it gave up and has yet to reach.
+type twoSides struct{ kept, givenUp memoryLog }
+
+func (s twoSides) Fetch(_ context.Context, wants []Want) (excerpts []Excerpt) {
+	for _, w := range wants {
+		x := Excerpt{Horizon: s.kept[len(s.kept)-1].Point}
+		if !w.End {
+			x = Read(&shard.Status{Role: shard.Ownerless, Horizon: s.givenUp[len(s.givenUp)-1].Point}, s.givenUp, w.After, 1<<20)
+		}
+		excerpts = append(excerpts, x)
+	}
+	return excerpts
+}
+
+// To end without an error is to say that the reader has all that was acknowledged, here the record after the recovery.
+func TestAStreamDoesNotEndInAHistoryThatItsOwnerHasLeft(t *testing.T) {
+	for _, givenUp := range []topology.Epoch{1, topology.Era(9).Start()} {
+		synctest.Test(t, func(t *testing.T) {
+			cursor, _ := Resume("", "c1", 1)
+			source := twoSides{kept: logOf(1, topology.Era(5).Start()), givenUp: logOf(1, givenUp, givenUp)}
+			stream := Stream{Source: source, Cursor: cursor, Send: func([]Batch, string) error { return nil }}
+			if err := stream.Run(t.Context()); err == nil {
+				t.Errorf("it ended well at %v", stream.Cursor.Points)
+			}
+		})
+	}
+}
+
 // A backup gives up once its cursor has stood still for long enough. The other shards go
 // on taking bets, so if the stream read them the cursor would move at every attempt.
 func TestAStreamThatCannotLearnItsEndGetsNoFurther(t *testing.T) {

@@ -58,7 +58,7 @@ type Stream struct {
 // progress is what a stream knows of one shard, beside the cursor.
 type progress struct {
 	id         topology.ShardID
-	end        uint64 // Zero until the owner has said.
+	end        shard.Point // Zero until the owner has said.
 	done       bool
 	doubted    bool // No replica could answer for the cursor, so the owner is asked whether a recovery gave it up.
 	answeredAt time.Time
@@ -93,9 +93,9 @@ func (s *Stream) Run(ctx context.Context) error {
 // wants asks for no entries until every end is known. A reader gives up when it gets
 // no further, and the other shards' new bets must not hide one that has no owner.
 func (s *Stream) wants() (slots []int, wants []Want) {
-	ends := !s.Follow && slices.ContainsFunc(s.shards, func(p progress) bool { return p.end == 0 })
+	ends := !s.Follow && slices.ContainsFunc(s.shards, func(p progress) bool { return p.end.Index == 0 })
 	for slot, p := range s.shards {
-		if ends && p.end == 0 || !ends && !p.done {
+		if ends && p.end.Index == 0 || !ends && !p.done {
 			slots = append(slots, slot)
 			wants = append(wants, Want{Shard: p.id, After: s.Cursor.Points[slot], End: ends || p.doubted, Fingerprint: s.Cursor.Fingerprints != nil})
 		}
@@ -130,12 +130,16 @@ func (s *Stream) round(ctx context.Context, slots []int, wants []Want) (more boo
 		case doubted:
 			continue
 		case wants[i].End:
-			p.end, more = x.Horizon.Index, true
+			p.end, more = x.Horizon, true
 		default:
 			if err := s.take(slots[i], x); err != nil {
 				return false, err
 			}
-			p.done, more = !s.Follow && at.Index >= p.end, more || at.Index < x.Horizon.Index
+			p.done, more = !s.Follow && at.Index >= p.end.Index, more || at.Index < x.Horizon.Index
+			// A replica that was given up has other entries up to there. The next try finds out which side this is.
+			if p.done && at.Epoch.Era() != p.end.Epoch.Era() {
+				return false, fmt.Errorf("shard %v was read in epoch %d, and its owner was in epoch %d, across a recovery", p.id, at.Epoch, p.end.Epoch)
+			}
 		}
 		p.answeredAt = time.Now()
 	}
