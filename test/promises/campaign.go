@@ -87,7 +87,7 @@ func nemesisMain(args []string) {
 	flags.BoolVar(&c.keepAll, "keep-all", false, "leave those that pass too, and the nodes' data")
 	seeds := flags.String("seeds", "", "seeds to play, such as 1-30,45")
 	names := flags.String("scenarios", "", "named scenarios or files of plans, with commas between, or all")
-	fresh := flags.Int("fresh", 0, "how many fresh seeds to play; with none of -seeds, -scenarios and -fresh, it plays every scenario and 12")
+	fresh := flags.Int("fresh", 0, "how many fresh seeds to play of the first four families, and as many again of the rest; with none of -seeds, -scenarios and -fresh, it plays every scenario and 12")
 	seconds := flags.Int("seconds", 60, "the length of a seed's load")
 	repeat := flags.Int("repeat", 1, "times to play each")
 	jobs := flags.Int("jobs", max(1, len(allowedCores())/5), "runs at once, each on its own share of the cores")
@@ -116,6 +116,9 @@ func nemesisMain(args []string) {
 	if *fresh > 0 {
 		first := firstMixedSeed + rand.IntN(1_000_000_000)
 		*seeds += fmt.Sprintf(",%d-%d", first, first+*fresh-1)
+		for _, later := range []int{firstHardwareSeed, firstBedlamSeed} {
+			*seeds += fmt.Sprintf(",%d-%d", later+first, later+first+(*fresh-1)/2)
+		}
 	}
 	all, err := plans(*seeds, *names, *seconds)
 	must(err)
@@ -178,7 +181,7 @@ func (c *Campaign) play(p *Plan, cores []int, more ...string) (dir, output strin
 	args := []string{"-c", list, self, "nemesis", "-one", dir, "-homeward", c.program, "-previous", c.previous, "-docs", c.docs, fmt.Sprint("-keep-all=", c.keepAll)}
 	cmd := exec.Command("taskset", append(args, more...)...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	if p.SmallDisks {
+	if p.SmallDisks || p.RealDisks {
 		cmd.SysProcAttr.Unshareflags = syscall.CLONE_NEWNS
 	}
 	if p.Lossy {
@@ -187,8 +190,8 @@ func (c *Campaign) play(p *Plan, cores []int, more ...string) (dir, output strin
 	out, err := cmd.CombinedOutput()
 	status = cmd.ProcessState.ExitCode()
 	switch {
-	case (p.SmallDisks || p.Lossy) && errors.Is(err, syscall.EPERM):
-		out = []byte("SKIPPED small disks and lost packets need root\n")
+	case (p.SmallDisks || p.RealDisks || p.Lossy) && errors.Is(err, syscall.EPERM):
+		out = []byte("SKIPPED small or real disks and lost packets need root\n")
 		status = skipped
 	case cmd.ProcessState == nil:
 		must(err)

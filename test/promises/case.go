@@ -26,11 +26,21 @@ import (
 var cases = map[string]func(*Case){
 	"bad-input":               badInput,
 	"blind-recoveries":        blindRecoveries,
+	"brief-returns":           briefReturns,
 	"certificates":            certificates,
 	"disasters":               disasters,
 	"emergency-stop":          emergencyStop,
 	"generations":             generations,
 	"health":                  health,
+	"greedy-token":            greedyToken,
+	"postgres":                postgres,
+	"spent-budget":            spentBudget,
+	"surge":                   surge,
+	"crash-points":            crashPoints,
+	"failed-writes":           failedWrites,
+	"hibernations":            hibernations,
+	"histories":               histories,
+	"interruptions":           interruptions,
 	"hostile-clients":         hostileClients,
 	"peak":                    peak,
 	"recover-beside-rot":      recoverBesideRot,
@@ -54,7 +64,9 @@ type Case struct {
 	markets     []string
 	client      *http.Client
 	began       time.Time
-	dice        *rand.Rand // for the story's own choices
+	dice        *rand.Rand     // for the story's own choices
+	callsMade   map[string]int // see interrupt
+	interrupted int
 
 	mu      sync.Mutex
 	verdict Verdict
@@ -64,7 +76,7 @@ type Case struct {
 
 func newCase(rig *Rig, s Setup) *Case {
 	transport := &http.Transport{MaxIdleConnsPerHost: 16, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}} // certificates checks them itself
-	c := &Case{Rig: rig, Setup: s, client: &http.Client{Timeout: 4 * time.Second, Transport: transport}, began: time.Now()}
+	c := &Case{Rig: rig, Setup: s, client: &http.Client{Timeout: 4 * time.Second, Transport: transport}, began: time.Now(), callsMade: map[string]int{}}
 	c.verdict = Verdict{Breaches: Breaches{}, Starved: Breaches{}, Met: []string{s.Case}}
 	text, err := os.ReadFile(filepath.Join(rig.dir, "cluster.json"))
 	must(err)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,7 +74,7 @@ func (c *Case) crowd() (stop func()) {
 	}
 }
 
-// retryEverywhere sends some of the ledger's bets again, to each of some nodes.
+// retryEverywhere sends some of the ledger's bets again, to each of some nodes. An aborted key has no stake of its own.
 func (c *Case) retryEverywhere(ledger map[string]*pb.Record, nodes []string) {
 	var wg sync.WaitGroup
 	left := 40
@@ -84,7 +85,7 @@ func (c *Case) retryEverywhere(ledger map[string]*pb.Record, nodes []string) {
 		wg.Go(func() {
 			for _, node := range nodes {
 				out := new(pb.PlaceBetResponse)
-				code := c.insist(node, c.admin, "BetService/PlaceBet", betJSON(r.Market, r.RequestId, r.Bet.GetStake()), out)
+				code := c.insist(node, c.admin, "BetService/PlaceBet", betJSON(r.Market, r.RequestId, cmp.Or(r.Bet.GetStake(), 100)), out)
 				c.expect("answer-is-in-ledger", proto.Equal(r, out.Record), "the ledger has {%v}, and a retry at %s got %s {%v}", r, node, code, out.Record)
 			}
 		})

@@ -183,6 +183,9 @@ func (c *checker) decision(name string, e Entry, market Head, rules *pb.Rules, h
 	}
 	notAfter, timed := c.notAfter(e.Key)
 	late := timed && e.DecidedAt > notAfter // by the owner's own clock
+	if c.Trial != nil && c.Trial.WrongClocks {
+		late = false // decidedAt may repeat a time that ran ahead, so only deadlines-hold can tell
+	}
 	version := c.Bets[e.Key].Version
 	stale := version != 0 && version != market.Version
 	var over [pb.Reason_REASON_ESCROW_FULL + 1]bool // the market's own limits

@@ -51,13 +51,20 @@ func (r *Rig) fill(node string, percent int) error {
 
 // delaySyncs holds up each of a node's syncs, and returns what ends that. Tracing slows the node's other calls a little too.
 func (r *Rig) delaySyncs(node string, delay time.Duration) (undo func(), err error) {
+	return r.inject(node, syncCalls, fmt.Sprint("delay_enter=", delay.Microseconds()))
+}
+
+const syncCalls = "fsync,fdatasync"
+
+// inject takes some system calls, and what strace is to do to them.
+func (r *Rig) inject(node, calls, injection string) (undo func(), err error) {
 	pid := r.pid(node)
 	if pid == 0 {
 		return nil, errors.New("skipped: it is not running")
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	cmd := exec.CommandContext(ctx, "strace", "-f", "-qq", "-o", os.DevNull, "-p", fmt.Sprint(pid),
-		"-e", "trace=fsync,fdatasync", "-e", fmt.Sprint("inject=fsync,fdatasync:delay_enter=", delay.Microseconds()))
+		"-e", "trace="+calls, "-e", "inject="+calls+":"+injection)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	cmd.WaitDelay = 3 * time.Second
@@ -65,7 +72,7 @@ func (r *Rig) delaySyncs(node string, delay time.Duration) (undo func(), err err
 		cancel()
 		_ = cmd.Wait()
 	}
-	if cmd.Start() != nil || !within(2*time.Second, func() bool { return traced(pid) }) {
+	if cmd.Start() != nil || !within(2*time.Second, func() bool { return traced(pid) || r.pid(node) != pid }) {
 		undo()
 		return nil, errors.New("skipped: strace is missing, or may not attach")
 	}

@@ -237,3 +237,67 @@ func fullDisk(a *author, at float64) float64 {
 	}
 	return length + 2
 }
+
+// The episodes from here on are those of the families clocks and power.
+
+func wrongTime(a *author, at float64) float64 {
+	target, length := oneOf(a, a.owner(), a.target()), a.between(2, 7)
+	a.do(at, "clock", target, oneOf(a, "-600000", "-5000", "-1000", "-400", "400", "1000", "5000", "86400000"))
+	if a.IntN(2) == 0 {
+		a.anyFault(at+a.between(0, length), a.brief())
+	}
+	a.do(at+length, "true-clock")
+	return length + 1.5
+}
+
+// wrongRate mostly cuts the node off too, so that its lease ends at another time than the rest believe.
+func wrongRate(a *author, at float64) float64 {
+	target, length := oneOf(a, a.owner(), a.owner(), a.target()), a.between(2, 6)
+	a.do(at, "clock-rate", target, oneOf(a, "0", "0", "5", "50", "200", "2000"))
+	if a.IntN(4) > 0 {
+		a.hold(at+oneOf(a, 0, a.brief()/2), a.brief(), "cut", oneOf(a, target, target, a.link()))
+	}
+	a.do(at+length, "true-clock")
+	return length + 1.5
+}
+
+// hibernation stops a machine with its clocks, so that it wakes knowing nothing of the time that has passed.
+func hibernation(a *author, at float64) float64 {
+	region, _ := a.regions()
+	target, length, unaware := oneOf(a, a.owner(), region), a.between(1, 4), a.between(1, 3)
+	a.do(at, "pause", target)
+	a.do(at, "clock-rate", target, "0")
+	if a.IntN(2) == 0 {
+		a.hold(at+length/2, length/2+a.brief(), "cut", target)
+	}
+	a.do(at+length, "clock-rate", target, "100")
+	a.do(at+length, "resume", target)
+	a.do(at+length+unaware, "true-clock")
+	return length + unaware + 1.5
+}
+
+// blackout often comes soon after a crash, when the disk's cache still has what the node never synced, and the node has read that back.
+func blackout(a *author, at float64) (length float64) {
+	if a.IntN(3) > 0 {
+		length = a.brief()
+		a.hold(at, length, oneOf(a, "kill", "fail-sync", "fail-sync-once"), oneOf(a, a.owner(), a.target(), a.site()))
+		length += a.between(0.1, 1.5)
+	}
+	if a.IntN(2) == 0 {
+		return length + powerCut(a, at+length)
+	}
+	order, down := a.Perm(3), a.brief()
+	a.hold(at+length, down, "unplug", sites[order[0]])
+	a.hold(at+length+a.brief()/2, down, "unplug", a.partOf(sites[order[1]]))
+	return length + down + 4
+}
+
+// lastCopy leaves some bets with two sites only, and takes the power from one of those and the disks from the other.
+func lastCopy(a *author, at float64) float64 {
+	order, alone := a.Perm(3), a.between(0.5, 2)
+	a.hold(at, alone+0.5, "pause", sites[order[0]])
+	a.hold(at+alone, 0.5, "unplug", sites[order[1]])
+	a.hold(at+alone, a.between(0.5, 3), oneOf(a, "wipe", "unplug"), sites[order[2]])
+	a.do(at+alone+6, "recover keep-disks")
+	return alone + 10
+}

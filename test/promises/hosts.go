@@ -22,6 +22,9 @@ type Hosts struct {
 	port, peerPort int
 	addresses      map[string]string
 
+	realDisks bool
+	disks     sync.RWMutex // see byHand; held for reading by power cuts
+
 	mu      sync.Mutex
 	running map[string]*process
 }
@@ -34,7 +37,7 @@ type process struct {
 
 // newHosts runs init, and starts nothing.
 func newHosts(r *Rig, s Setup) (*Hosts, error) {
-	h := &Hosts{rig: r, port: freePort(), peerPort: freePort(), addresses: map[string]string{}, running: map[string]*process{}}
+	h := &Hosts{rig: r, realDisks: s.RealDisks, port: freePort(), peerPort: freePort(), addresses: map[string]string{}, running: map[string]*process{}}
 	network := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(200), rand.IntN(250))
 	args := strings.Fields(fmt.Sprintf("init --dir %s --copies %d --seats %d --shards %d --port %d --peer-port %d",
 		r.dir, s.copies(), s.witnesses(), s.PerHome, h.port, h.peerPort))
@@ -64,6 +67,13 @@ func newHosts(r *Rig, s Setup) (*Hosts, error) {
 		if s.SmallDisks {
 			mountSmallDisk(h.folder(node.Name))
 		}
+		if s.RealDisks {
+			mountRealDisk(h.folder(node.Name))
+		}
+	}
+	if s.Budget > 0 {
+		text := strings.Replace(r.log("cluster/homeward.toml"), `witness_budget = "64GiB"`, fmt.Sprintf(`witness_budget = "%dMiB"`, s.Budget), 1)
+		must(os.WriteFile(filepath.Join(r.dir, "homeward.toml"), []byte(text), 0o644))
 	}
 	return h, os.MkdirAll(filepath.Join(r.dir, "logs"), 0o755)
 }
@@ -97,13 +107,27 @@ func (h *Hosts) found() error {
 // install copies homeward.toml and the node's folder from the operator's folder to its host.
 func (h *Hosts) install(node string) error {
 	h.erase(node)
+	defer h.byHand(node)()
 	return errors.Join(copyTree(filepath.Join(h.rig.dir, "homeward.toml"), h.folder(node)), copyTree(filepath.Join(h.rig.dir, node), h.folder(node)))
 }
 
 // erase stops a node, and erases its folder, as `node remove` asks.
 func (h *Hosts) erase(node string) {
+	defer h.byHand(node)()
 	h.kill(node)
 	must(os.RemoveAll(h.rig.home(node)))
+}
+
+// byHand keeps power cuts away from an operator's work on a node's folder, until done has synced that.
+func (h *Hosts) byHand(node string) (done func()) {
+	if !h.realDisks {
+		return func() {}
+	}
+	h.disks.Lock()
+	return func() {
+		syncDisk(h.folder(node))
+		h.disks.Unlock()
+	}
 }
 
 // add begins `node add`, and returns once that has said what to copy. The result comes when the command ends.
@@ -153,6 +177,8 @@ func (h *Hosts) pid(node string) int {
 
 // start does nothing to a node that runs, or is not installed. An exit is logged in dev's words, for Nemesis.exits.
 func (h *Hosts) start(node string) {
+	h.disks.Lock()
+	defer h.disks.Unlock()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.running[node] != nil || !exists(h.rig.home(node)) {
@@ -209,7 +235,9 @@ func (h *Hosts) fault(action, target string) (err error) {
 			h.signal(node, syscall.SIGCONT)
 		case "wipe":
 			h.kill(node)
+			done := h.byHand(node)
 			err = errors.Join(err, os.RemoveAll(data))
+			done()
 		case "snapshot":
 			h.signal(node, syscall.SIGSTOP)
 			time.Sleep(20 * time.Millisecond) // for its threads to stop
@@ -217,7 +245,9 @@ func (h *Hosts) fault(action, target string) (err error) {
 			h.signal(node, syscall.SIGCONT)
 		case "rollback":
 			h.kill(node)
+			done := h.byHand(node)
 			err = errors.Join(err, os.RemoveAll(data), copyTree(snapshot, data))
+			done()
 		case "heal":
 		default:
 			must(fmt.Errorf("%s needs a cluster from dev", action))

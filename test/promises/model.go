@@ -21,6 +21,8 @@ const (
 // nodeState is what the nemesis has done to a node.
 type nodeState struct {
 	dead, paused, slow, starved, termed bool
+	wrongTime, wrongRate                bool      // of its clocks
+	trueSince                           time.Time // when those were last set right
 	slowDisk, full                      bool
 	snapshot                            bool
 	installing                          bool      // its folder is being made, so only that add may start it
@@ -69,7 +71,7 @@ func (n *Nemesis) frame() {
 	}
 	up, replicas := make([]bool, len(c.Nodes)), make([]map[string]*pb.Replica, len(c.Nodes))
 	for i, s := range n.state {
-		up[i] = !s.dead && !s.paused && !s.full && !((n.restarting || s.rotten) && silent[i]) // rot may restart a node
+		up[i] = !s.dead && !s.paused && !s.full && !s.wrongRate && !((n.restarting || s.rotten) && silent[i]) // rot may restart a node
 		if s.dead {
 			f.Dead |= 1 << i
 		}

@@ -21,18 +21,19 @@ import (
 // Trial is what the nemesis did and saw. Its rules are in trial.go.
 type Trial struct {
 	Setup
-	Played   []Played
-	Frames   []Frame
-	Statuses []Status
-	Advice   []Advice
-	Commands []Command
-	Taps     []*Tap
-	Backups  []Backup
-	Restored *Ledger   // from the last of the backups
-	Freezes  [][2]Tick // spans through which no node ran
-	Exits    []string
-	Shrunk   []string
-	Unmended string // what was wrong when the nemesis gave up waiting for the cluster to be whole
+	Played                         []Played
+	Frames                         []Frame
+	Statuses                       []Status
+	Advice                         []Advice
+	Commands                       []Command
+	Taps                           []*Tap
+	Backups                        []Backup
+	Restored                       *Ledger   // from the last of the backups
+	Freezes                        [][2]Tick // spans through which no node ran
+	Exits                          []string
+	Shrunk                         []string
+	WrongClocks, NobodyKnewTheTime bool   // some node's were wrong; in two sites at once
+	Unmended                       string // what was wrong when the nemesis gave up waiting for the cluster to be whole
 }
 
 // Played is a step as it was taken.
@@ -359,7 +360,23 @@ func (n *Nemesis) step(p *Played, words []string) error {
 	case "power-cut": // every node stops in the same instant
 		p.Harms = n.mark(nodes, die)
 		n.signal(nodes, syscall.SIGSTOP)
-		return errors.Join(n.fault("kill", "north"), n.fault("kill", "south"), n.fault("kill", "witness"))
+		err := errors.Join(n.fault("kill", "north"), n.fault("kill", "south"), n.fault("kill", "witness"))
+		if n.RealDisks {
+			n.hosts.unplug(nodes)
+		}
+		return err
+	case "unplug":
+		if !n.RealDisks {
+			must(errors.New("unplug needs real-disks"))
+		}
+		p.Harms = n.mark(nodes, die)
+		n.signal(nodes, syscall.SIGSTOP)
+		n.hosts.unplug(nodes)
+	case "fail-sync", "fail-sync-once":
+		return n.failSyncs(p, nodes, action == "fail-sync-once")
+	case "clock", "clock-rate", "true-clock":
+		amount, _ := strconv.ParseInt(words[len(words)-1], 10, 64)
+		return n.clockStep(p, action, nodes, amount)
 	case "term":
 		p.Harms = n.mark(nodes, func(s *nodeState) { die(s); s.termed = true })
 		n.signal(nodes, syscall.SIGTERM)
@@ -378,6 +395,7 @@ func (n *Nemesis) step(p *Played, words []string) error {
 		n.mark(nodes, func(s *nodeState) {
 			s.dead, s.paused, s.slow, s.starved, s.termed = false, false, false, false, false
 			s.started = time.Now()
+			s.setRight()
 		})
 		return err
 	case "cut", "thin":
@@ -509,7 +527,7 @@ func (n *Nemesis) step(p *Played, words []string) error {
 }
 
 func (n *Nemesis) mend(p *Played) (err error) {
-	for _, cure := range []string{"unstarve", "fast-disk", "unfill", "heal", "start", "resume"} {
+	for _, cure := range []string{"true-clock", "unstarve", "fast-disk", "unfill", "heal", "start", "resume"} {
 		err = errors.Join(err, n.step(p, []string{cure}))
 	}
 	return err
@@ -699,13 +717,17 @@ func (n *Nemesis) recover(p *Played, keepDisks bool) error {
 var lastWords = regexp.MustCompile(`(?m)^(panic: |fatal error: |SIG[A-Z]+: ).*`)
 
 // exits finds the nodes that stopped by themselves. One that was sent SIGTERM may exit 0, or die of it before it has begun.
+// One whose sync was made to fail may exit 1, if it says why.
 func (n *Nemesis) exits() {
 	for line := range strings.Lines(n.log("dev.log")) {
 		name, how, stopped := strings.Cut(line, " stopped by itself ")
 		termed := slices.ContainsFunc(n.Played, func(p Played) bool {
 			return strings.HasPrefix(p.Words, "term") && stopped && p.Harms&(1<<n.cluster.index(name)) != 0
 		})
-		if stopped && !(termed && (strings.HasPrefix(how, "(exit status 0)") || strings.HasPrefix(how, "(signal: terminated)"))) {
+		syncFailed := stopped && strings.HasPrefix(how, "(exit status 1)") && slices.ContainsFunc(n.Played, func(p Played) bool {
+			return strings.HasPrefix(p.Words, "fail-sync") && p.Harms&(1<<n.cluster.index(name)) != 0
+		}) && strings.Contains(n.log(filepath.Join("cluster/logs", name+".log")), "input/output error")
+		if stopped && !syncFailed && !(termed && (strings.HasPrefix(how, "(exit status 0)") || strings.HasPrefix(how, "(signal: terminated)"))) {
 			n.Exits = append(n.Exits, strings.TrimSpace(strings.ReplaceAll(line, n.work+string(os.PathSeparator), "")))
 		}
 	}

@@ -22,6 +22,9 @@ type Setup struct {
 	SmallDisks           bool // each node of such a cluster has a tmpfs of its own
 	SecondWitness        bool // a lone seat has two nodes to choose from, so that dev can replace one
 	Lossy                bool // such a cluster's nodes are 35 ms apart, and 1% of their packets are lost
+	RealDisks            bool // each has an ext4 of its own, which a power cut robs of what was not synced
+	Budget               int  // such a cluster's witness_budget in MiB, if not the default
+	RTT, WitnessRTT      int  // dev's round trips, if not the defaults
 	TLS                  bool
 	Upgrade              bool   // the cluster begins on the previous release
 	Case                 string // one of cases, which is played instead of steps
@@ -56,6 +59,12 @@ func (p *Plan) String() string {
 	if p.Seed > 0 {
 		text += fmt.Sprint(" seed=", p.Seed)
 	}
+	if p.Budget > 0 {
+		text += fmt.Sprint(" budget=", p.Budget)
+	}
+	if p.RTT+p.WitnessRTT > 0 {
+		text += fmt.Sprint(" rtt=", p.RTT, " witness-rtt=", p.WitnessRTT)
+	}
 	if p.Cores > 0 {
 		text += fmt.Sprint(" cores=", p.Cores)
 	}
@@ -67,14 +76,15 @@ func (p *Plan) String() string {
 
 func (s *Setup) switches() map[string]*bool {
 	return map[string]*bool{"capped": &s.Capped, "never": &s.Never, "quiet": &s.Quiet, "early": &s.Early,
-		"init": &s.Init, "small-disks": &s.SmallDisks, "second-witness": &s.SecondWitness, "lossy": &s.Lossy, "tls": &s.TLS, "upgrade": &s.Upgrade}
+		"init": &s.Init, "small-disks": &s.SmallDisks, "real-disks": &s.RealDisks, "second-witness": &s.SecondWitness, "lossy": &s.Lossy, "tls": &s.TLS, "upgrade": &s.Upgrade}
 }
 
 func secs(t Tick) string { return fmt.Sprintf("%.2f", float64(t)/1e6) }
 
 func parsePlan(name, text string) (*Plan, error) {
 	p := &Plan{Name: name, Setup: Setup{Layout: "2+2+1", Nodes: 2, PerHome: 4, Rate: 6000, Seconds: 30}}
-	numbers := map[string]*int{"nodes": &p.Nodes, "spares": &p.Spares, "shards": &p.PerHome, "rate": &p.Rate, "seconds": &p.Seconds, "cores": &p.Cores, "seed": &p.Seed}
+	numbers := map[string]*int{"nodes": &p.Nodes, "spares": &p.Spares, "shards": &p.PerHome, "rate": &p.Rate, "seconds": &p.Seconds, "cores": &p.Cores, "seed": &p.Seed,
+		"budget": &p.Budget, "rtt": &p.RTT, "witness-rtt": &p.WitnessRTT}
 	switches := p.switches()
 	for line := range strings.Lines(text) {
 		line, _, _ = strings.Cut(line, "#")
@@ -103,8 +113,8 @@ func parsePlan(name, text string) (*Plan, error) {
 			}
 		}
 	}
-	if p.Lossy && !p.Init {
-		return nil, fmt.Errorf("%s: lossy needs init", name)
+	if (p.Lossy || p.RealDisks || p.Budget > 0) && !p.Init {
+		return nil, fmt.Errorf("%s: lossy, real-disks and budget need init", name)
 	}
 	if p.PerHome > 24 || 2*(p.Nodes+p.Spares)+p.witnesses()+p.Spares*count(p.Init) > 16 {
 		return nil, fmt.Errorf("%s: the model has room for 24 shards a home, and 16 nodes", name)
@@ -132,11 +142,21 @@ const (
 	harsh            // they come faster, and more of them are to disks and members
 	storage          // early bets, rot in the index, slow disks and freezes
 	installed        // a cluster from init, with replaced witnesses and full disks
-	families
+	families         // that take turns from firstMixedSeed on
+	clocks           // that jump, drift and stand still
+	power            // cuts that lose what was not synced, and syncs that fail
+	bedlam           // harsh, while clocks go wrong in any site
+	distant          // harsh, over late links
 )
 
 // firstMixedSeed is where the families begin to take turns. The seeds below it keep the plans that they have always had.
 const firstMixedSeed = 1_000_000
+
+// firstHardwareSeed is where clocks and power take turns instead.
+const firstHardwareSeed = 2_000_000_000
+
+// firstBedlamSeed is where bedlam and distant do.
+const firstBedlamSeed = 3_100_000_000
 
 func familyOf(seed uint64) uint64 {
 	switch {
@@ -144,6 +164,10 @@ func familyOf(seed uint64) uint64 {
 		return mild
 	case seed < firstMixedSeed:
 		return harsh
+	case seed >= firstBedlamSeed:
+		return bedlam + seed%2
+	case seed >= firstHardwareSeed:
+		return clocks + seed%2
 	}
 	return seed % families
 }
@@ -184,14 +208,40 @@ func planOf(seed uint64, seconds int) *Plan {
 		if a.SmallDisks {
 			mix = append(mix, fullDisk, fullDisk, fullDisk)
 		}
+	case bedlam, distant:
+		a.Rate = 2000
+		a.PerHome = oneOf(a, 1, 2)
+		if family == distant {
+			a.RTT = oneOf(a, 5, 150, 300, 600)
+			a.WitnessRTT = oneOf(a, 150, 300, 600)
+		}
+		mix = []episode{flurry, flurry, oldDisk, oldDisk, badDisk, replacement, operatorChange, regionAndRestart, powerCut}
+	case clocks:
+		a.Rate = 4000
+		a.PerHome = oneOf(a, 1, 2, 4)
+		mix = []episode{wrongTime, wrongTime, wrongRate, wrongRate, wrongRate, hibernation, hibernation}
+	case power:
+		a.Rate = 4000
+		a.PerHome = oneOf(a, 1, 2, 4)
+		a.Init = true
+		a.RealDisks = true
+		a.Spares = 1
+		mix = []episode{blackout, blackout, blackout, blackout, lastCopy, lastCopy, replaceAnywhere, diskOfAHost}
 	}
 	end := float64(seconds) - 6 // when everything is mended
 	for at := 2.0; at < end-4; {
 		length := oneOf(a, mix...)(a, at)
-		if family == harsh {
+		if family == harsh || family == bedlam {
 			length *= a.between(0.4, 0.9)
 		}
+		if family == clocks { // so that mostly one site's are wrong at a time
+			at += length
+			continue
+		}
 		at += oneOf(a, length*a.between(0.3, 1), length+a.between(0, 1), length+a.between(1, 4))
+	}
+	for at := 2.0; family == bedlam && at < end; {
+		at += oneOf(a, wrongTime, wrongRate, wrongRate, hibernation)(a, at) * a.between(0.3, 1)
 	}
 	for at := a.between(2, 15); at < end; at += a.between(5, 20) {
 		a.do(at, oneOf(a, "backup", "backup", "backup", "backup-killed", "export-killed", "export-killed", "suspend-all"))
@@ -253,6 +303,7 @@ func (a *author) hold(at, length float64, fault, target string) {
 	}
 	a.do(at, fault, target+amount)
 	a.do(at+length, map[string]string{"kill": "start", "term": "start", "wipe": "start", "damage": "start", "rollback": "start",
+		"unplug": "start", "fail-sync": "start", "fail-sync-once": "start",
 		"pause": "resume", "slow": "resume", "cut": "heal", "thin": "heal", "starve": "unstarve", "slow-disk": "fast-disk", "fill": "unfill"}[fault], target)
 }
 

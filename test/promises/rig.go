@@ -31,6 +31,8 @@ type Rig struct {
 	spinners           []*exec.Cmd
 	cores              []int
 
+	clockPointer, clockPage int64 // see clockPlaces
+
 	// The worst since they were last taken: how late this process ran, how long dev (which carries every byte) took to answer, and a sync.
 	lags [3]atomic.Uint32
 }
@@ -92,6 +94,12 @@ func startRig(program, work string, s Setup) (*Rig, error) {
 	args := strings.Fields(fmt.Sprintf("dev --port 0 --nodes %d --copies %d --witnesses %d --spares %d --shards %d", s.Nodes, s.copies(), s.witnesses()+count(s.SecondWitness), s.Spares, s.PerHome))
 	if s.Never {
 		args = append(args, "--stand-in-after", "never")
+	}
+	if s.RTT > 0 {
+		args = append(args, fmt.Sprintf("--rtt=%dms", s.RTT))
+	}
+	if s.WitnessRTT > 0 {
+		args = append(args, fmt.Sprintf("--witness-rtt=%dms", s.WitnessRTT))
 	}
 	if s.TLS {
 		args = append(args, "--tls")

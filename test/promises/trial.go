@@ -27,7 +27,7 @@ func (c *checker) deadlines() {
 	for a := range c.Answers.all() {
 		b := c.Bets[a.Bet]
 		grace, timed := c.grace(a.Bet)
-		if !timed {
+		if !timed || c.Trial.NobodyKnewTheTime {
 			continue
 		}
 		earliest := b.Sent // at which it can have been decided
@@ -135,11 +135,12 @@ type Liveness struct {
 	Breaches
 	Starved  Breaches // what would be breaches, had the rig itself not been late
 	shardOf  []int
-	answered []Tick   // by bet
-	took     [][]Tick // by shard: when it first answered a bet, other than as aborted
-	Longest  [3]Tick  // by chance: the longest that a shard went without doing so, from the last fault that touched it
-	KeptUp   []string // for each span that keepsUp judged: the answers that named the witness, out of all
-	Tested   [3]int   // by chance: the times that a fault was left in place long enough for that to fail
+	answered []Tick            // by bet
+	took     [][]Tick          // by shard: when it first answered a bet, other than as aborted
+	decided  map[[2]Tick]int64 // by shard and time of such an answer, if recover was ever advised: the latest decidedAt in it
+	Longest  [3]Tick           // by chance: the longest that a shard went without doing so, from the last fault that touched it
+	KeptUp   []string          // for each span that keepsUp judged: the answers that named the witness, out of all
+	Tested   [3]int            // by chance: the times that a fault was left in place long enough for that to fail
 }
 
 const (
@@ -153,6 +154,13 @@ func checkLiveness(h *History) *Liveness {
 	real := make([]bool, len(h.Bets))
 	for a := range h.Answers.all() {
 		l.answered[a.Bet], real[a.Bet] = min(l.answered[a.Bet], a.At), a.Outcome != aborted
+	}
+	l.decided = map[[2]Tick]int64{}
+	for a := range h.Answers.all() {
+		if len(h.Trial.Advice) > 0 && a.At == l.answered[a.Bet] {
+			key := [2]Tick{Tick(l.shardOf[h.Bets[a.Bet].Market]), a.At}
+			l.decided[key] = max(l.decided[key], a.DecidedAt)
+		}
 	}
 	for bet, at := range l.answered {
 		if shard := l.shardOf[h.Bets[bet].Market]; real[bet] {
@@ -338,6 +346,9 @@ func (l *Liveness) statuses() {
 				continue
 			}
 			i, _ := slices.BinarySearch(took, a.Ended+clientPause/5)
+			for i < len(took) && l.decided[[2]Tick{Tick(shard), took[i]}] < l.Start.UnixMicro()+int64(a.Began) {
+				i++ // a replica with no owner still answers a retry from the records that it has
+			}
 			if resumed = max(resumed, append(took[i:len(took):len(took)], never)[0]); !l.always(ago(a.Began, second), a.Ended, func(f Frame) bool { return f.Chances[shard] > none }) {
 				able = false
 			}

@@ -1,0 +1,286 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+)
+
+// Pages are the records of an export, by market and in the order in which they came.
+type Pages map[string][]*pb.Record
+
+// pagesOf passes over what is not a whole line of JSON.
+func pagesOf(text string) Pages {
+	pages := Pages{}
+	for line := range bytes.Lines([]byte(text)) {
+		if line[0] == '{' && line[len(line)-1] == '\n' {
+			r := new(pb.Record)
+			must(protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(line, r))
+			pages[r.Market] = append(pages[r.Market], r)
+		}
+	}
+	return pages
+}
+
+// stray gives a record by which these are not a beginning of a ledger, if there is one.
+func (p Pages) stray(ledger Pages) *pb.Record {
+	for market, records := range p {
+		for i, r := range records {
+			if i >= len(ledger[market]) || !proto.Equal(r, ledger[market][i]) {
+				return r
+			}
+		}
+	}
+	return nil
+}
+
+// wholeFeed gives the text of an export, which ends with its cursor.
+func (c *Case) wholeFeed() string {
+	out, err := c.cli(time.Minute, "export")
+	if !c.expect("feed-is-whole", err == nil, "%s", lastLines(out, 1)) {
+		c.abandon(errors.New("the ledger cannot be read"))
+	}
+	return out
+}
+
+// keepsakes are what the systems behind Homeward carry from one recovery to the next.
+type keepsakes struct {
+	*Case
+	feeds, files, folders []string
+	honoured, refused     int
+}
+
+func (k *keepsakes) take() {
+	id := k.newID()
+	k.feeds = append(k.feeds, k.wholeFeed())
+	k.do("export --out " + id + ".json")
+	k.do("backup backup-" + id)
+	k.files = append(k.files, id+".json")
+	k.folders = append(k.folders, "backup-"+id)
+}
+
+// carryOn goes on from one of each kind. It must be refused if and only if it holds a record that the ledger no longer has.
+func (k *keepsakes) carryOn(i int) {
+	before, least := k.feeds[i], pagesOf(k.wholeFeed())
+	more, err := k.cli(time.Minute, "export", "--after", printedCursor.FindStringSubmatch(lastLines(before, 1))[1])
+	held := pagesOf(k.log(k.files[i]))
+	says, exported := k.try("export --out " + k.files[i])
+	_, backedUp := k.try("backup " + k.folders[i])
+	ledger := pagesOf(k.wholeFeed())
+
+	judge := func(what string, held, now Pages, ok bool, says string) {
+		k.honoured += count(ok)
+		k.refused += count(!ok)
+		if lost := held.stray(ledger); lost != nil {
+			k.expect("lost-cursor-is-refused", !ok, "%s went on, although it had read {%v}, which was given up", what, lost)
+		} else if k.expect("cursor-is-honoured", ok, "%s had read nothing that was given up: %s", what, lastLines(says, 1)) {
+			k.expect("feed-matches-ledger", now.stray(ledger) == nil, "%s went on with {%v}", what, now.stray(ledger))
+		}
+	}
+	judge("a cursor", pagesOf(before), pagesOf(before+"\n"+more), err == nil, more)
+	judge(k.files[i], held, pagesOf(k.log(k.files[i])), exported, says)
+	out, ok := k.try("backup --verify " + k.folders[i])
+	k.expect("backup-stays-good", ok, "%s, carried on (ok=%v): %s", k.folders[i], backedUp, lastLines(out, 1))
+	if ok && backedUp {
+		k.expectRestored(k.folders[i], least, ledger)
+	}
+}
+
+// expectRestored restores a backup, which must be a beginning of the ledger and hold some records at least.
+func (c *Case) expectRestored(folder string, least, ledger Pages) {
+	rig := c.plainCluster(c.newID())
+	out, err := rig.cli(time.Minute, "restore", filepath.Join(c.work, folder), "--config", filepath.Join(rig.dir, "homeward.toml"))
+	if c.expect("restore-is-whole", err == nil, "%s: %s", folder, lastLines(out, 1)) {
+		c.expectLedger(rig, folder, least, ledger)
+	}
+}
+
+// plainCluster runs init for three nodes, with no disks of their own.
+func (c *Case) plainCluster(name string) *Rig {
+	plain := &Case{Rig: c.Rig, Setup: Setup{Layout: "1+1+1", Nodes: 1, PerHome: c.PerHome}}
+	return plain.newCluster(name)
+}
+
+// expectLedger starts a restored cluster, whose records must lie between two others'.
+func (c *Case) expectLedger(rig *Rig, from string, least, most Pages) {
+	must(rig.hosts.found())
+	defer rig.stop()
+	serving := rig.serves(20 * time.Second)
+	out, err := rig.cli(time.Minute, "export")
+	if !c.expect("restore-is-whole", serving && err == nil, "a restore of %s exited 0, and the cluster cannot be read: %s %s", from, rig.log("dev.log"), lastLines(out, 1)) {
+		return
+	}
+	restored := pagesOf(out)
+	for market, records := range restored {
+		if last := len(records) - 1; records[last].AskedBy == "(restore)" {
+			restored[market] = records[:last]
+		} else {
+			c.expect("restore-suspends", false, "%s ends with {%v}", from, records[last])
+		}
+	}
+	c.expect("restore-is-a-prefix", restored.stray(most) == nil, "%s has {%v}, and the ledger has not", from, restored.stray(most))
+	c.expect("backup-is-whole", least.stray(restored) == nil, "%s lacks {%v}", from, least.stray(restored))
+}
+
+// follower runs `export --follow` into a new file. What it returns ends that, and judges it: it may have quit only for a loss, and must have for one.
+// A later recovery may bring back what an earlier one gave up, so it takes the feeds that were read after each.
+func (c *Case) follower() (judge func(earlier []string)) {
+	name := c.newID() + ".json"
+	cmd := c.spawn(name+".log", "export", "--follow", "--out", name)
+	ended := make(chan struct{})
+	go func() {
+		_ = cmd.Wait()
+		close(ended)
+	}()
+	return func(earlier []string) {
+		ledger := pagesOf(c.wholeFeed())
+		quit := false
+		caughtUp := within(15*time.Second, func() bool {
+			select {
+			case <-ended:
+				quit = true
+				return true
+			default:
+				return ledger.stray(pagesOf(c.log(name))) == nil
+			}
+		})
+		_ = cmd.Process.Signal(syscall.SIGKILL)
+		<-ended
+		held := pagesOf(c.log(name))
+		lost := held.stray(pagesOf(c.wholeFeed()))
+		if quit {
+			wasLost := slices.ContainsFunc(earlier, func(feed string) bool { return held.stray(pagesOf(feed)) != nil })
+			c.expect("export-keeps-going", lost != nil || wasLost, "%s had read nothing that was given up: %s", name, lastLines(c.log(name+".log"), 1))
+			return
+		}
+		c.expect("lost-cursor-is-refused", lost == nil, "%s follows on, although it has {%v}", name, lost)
+		c.expect("export-keeps-going", caughtUp || lost != nil, "%s has not caught up in 15 s: %s", name, lastLines(c.log(name+".log"), 1))
+	}
+}
+
+// stopAll is a power cut.
+func (c *Case) stopAll() {
+	c.faults("pause all", "kill all")
+	if c.RealDisks {
+		c.hosts.unplug(c.named("all"))
+	}
+}
+
+// histories has the regions take turns to go on alone, up to four times running. No region's disk is ever erased, the witness's often is,
+// a recover may be killed, and the other region may look in for a moment. Cursors, exports and backups are kept from each turn, and carried on in later ones.
+// A bet may be lost only if it came after the cluster was last whole, and before a recover that listed its shard.
+func histories(c *Case) {
+	k := &keepsakes{Case: c}
+	givenUp := map[*pb.Record]bool{}
+	losses := 0
+	for range c.rounds {
+		stop := c.crowd()
+		safe, first := len(c.answered()), len(k.feeds)
+		time.Sleep(300 * time.Millisecond)
+		c.whole()
+		k.take()
+		judgeFollower := c.follower()
+		side := c.dice.IntN(2)
+		for range 1 + c.dice.IntN(4) {
+			side = draw(c, side, 1-side, 1-side, 1-side)
+			survivor, without := sites[side], sites[1-side]
+			c.stopAll()
+			if c.dice.IntN(3) > 0 {
+				c.faults("wipe witness")
+				without += ",witness"
+			}
+			time.Sleep(50 * time.Millisecond) // for the last answers to be noted
+			atRisk := c.answered()[safe:]
+			c.faults("start witness", "start "+survivor)
+			listed, serving := c.recoverClumsily(without)
+			losses += count(listed != "")
+			for _, r := range atRisk {
+				givenUp[r] = givenUp[r] || strings.Contains(listed, c.shardOf(r.Market)+":")
+			}
+			if serving {
+				time.Sleep(c.upTo(500 * time.Millisecond))
+				k.carryOn(first + c.dice.IntN(len(k.feeds)-first))
+				k.take()
+			}
+			if visitor := draw(c, "", "", sites[1-side], sites[1-side]+"-1"); visitor != "" {
+				c.faults("start " + visitor)
+				time.Sleep(c.upTo(draw(c, 300*time.Millisecond, 1500*time.Millisecond)))
+			}
+		}
+		c.startAll()
+		judgeFollower(k.feeds[first+1:])
+		for i := first; i < len(k.feeds); i++ {
+			k.carryOn(i)
+		}
+		stop()
+		c.audit(func(r *pb.Record) bool { return givenUp[r] })
+	}
+	c.retryEverywhere(c.audit(func(r *pb.Record) bool { return givenUp[r] }), c.members("north-1"))
+	c.expectOneRecordAPlace()
+	c.verdict.Figures = fmt.Sprintf("losses-accepted=%d cursors-honoured=%d refused=%d ", losses, k.honoured, k.refused)
+}
+
+// recoverClumsily sometimes kills a first recover. If that one accepted loss, what its refusal had listed counts as given up.
+func (c *Case) recoverClumsily(without string) (listed string, serving bool) {
+	if c.dice.IntN(3) == 0 && !c.serves(2*time.Second) {
+		command := "recover --yes --timeout 500ms --wait 1s --without " + without
+		if out, ok := c.try(command); !ok && strings.Contains(out, "--accept-loss") {
+			listed = out
+			c.interrupt(command+" --accept-loss", "write")
+		}
+	}
+	more, serving := c.recoverIfStopped(without)
+	return listed + more, serving
+}
+
+// briefReturns has the regions take turns, each after a power cut and a recover. The one that is next returns, or one of its nodes does,
+// and the cut comes just as the witness stops standing in for it.
+// Only a minority is ever missing, so recover must go ahead, and lose nothing.
+func briefReturns(c *Case) {
+	stop := c.crowd()
+	recoveries := 0
+	for round := range c.rounds {
+		next, other := sites[round%2], sites[1-round%2]
+		time.Sleep(c.upTo(time.Second))
+		ended := func() int {
+			return strings.Count(c.log("cluster/logs/"+other+"-1.log")+c.log("cluster/logs/"+other+"-2.log"), "stand-in ended")
+		}
+		before, began := ended(), time.Now()
+		c.faults("start " + draw(c, next, next, next+"-1", next+"-2"))
+		for ended() == before && time.Since(began) < time.Second {
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(c.upTo(draw(c, 5*time.Millisecond, 20*time.Millisecond, 50*time.Millisecond, 300*time.Millisecond)))
+		c.stopAll()
+		c.faults("start witness", "start "+next)
+		time.Sleep(time.Second)
+		out, ok := c.try("recover --yes --wait 12s --without " + other)
+		recoveries++
+		if c.expect("recover-goes-ahead", ok, "%s", lastLines(out, 3)) {
+			continue
+		}
+		for _, node := range c.nodes {
+			view := new(pb.GetStatusResponse)
+			c.call(node.Name, c.admin, "ClusterService/GetStatus", "{}", view)
+			for _, r := range view.Replicas {
+				if r.Waiting != "" {
+					c.say("%s has {%v}", node.Name, r)
+				}
+			}
+		}
+		c.startAll()
+	}
+	c.startAll()
+	stop()
+	c.audit(nil)
+	c.verdict.Figures = fmt.Sprintf("recoveries=%d ", recoveries)
+}
