@@ -61,6 +61,7 @@ Running CI over and over on a crowded machine found three more, each in a test's
 ## Time
 `make test` took 340 s at f78492b, as an ordinary user on two quiet cores with empty caches: 118 s to fetch, compile and lint, and 163 s for `test/e2e`. It is bound by CPU. The saving came from moving 1,900 of the
 simulator's 2,000 seeds to `make test-long`. The race detector, too, now gets 100 seeds: a seed runs on one goroutine, so more of them have nothing more to race with.
+It had grown to 529 s by f39fe68. The fourteen slowest tests of `test/e2e` then moved to `make test-long`, and stayed in `make race`. That left 417 s, with empty caches on two cores of a busy machine.
 
 CI had taken 1,335 s, one step after another. It now runs four lanes side by side, each pinned to cores of its own, since a search that shares cores with a cluster makes its leases lapse. With fewer than 16 cores they take turns.
 Whole runs took 781 and 796 s, on 32 cores that other work kept busy. We have not timed it on a quiet machine, or on a small one.

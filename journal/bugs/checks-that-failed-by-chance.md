@@ -12,9 +12,12 @@ Beside other clusters, two runs in eight of the tests of real processes found a 
 - The list of the matrix's known misses was of patterns, which covered 390 cells for 76 misses. A cell ended after 20 s, which hid a stall without end.
 - A drill saw no safe majority where a relay completed one, or beside one site's old disks, and so excused any wait there.
 - Nothing held the 250 ms, or noticed a stale OpenAPI description.
+- One planted bug of 89 survived: a later rule stopped its script's election for another reason. The upgrade was tried only from protocol 7.
+- A flood of pages let a revocation through by luck, and the fuzzer of JSON did not require that text which is no JSON is refused.
 
 ## Fix
 Ports stay reserved until their test ends, and the copy is synced. The test of `recover` has a lease that begins when it first looks. The list names cells and their misses, and the drill knows both kinds of majority.
+The planted bug has the script `old-voters-wait-for-the-new`, the upgrade begins at each older protocol, and the flood's test counts the pages that a read waits for.
 
 ## Test
 `TestRecoverDoesNotBelieveAnOwnerUntilItsLeaseHasRunOut`, `TestACellMustMissJustWhatIsListed`, `TestWhenASafeMajorityExists` and `TestMarketsThatStayDoNotWaitForARegionsDeath`.
