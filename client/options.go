@@ -26,7 +26,7 @@ type Options struct {
 
 	// HedgeAfter is how long a region may be silent before the other is tried
 	// too. It should be well above the round trip to any node. Default 120 ms.
-	// A bet whose shard is answering, but late, waits longer.
+	// A bet whose shard is answering, but late, waits longer, unless only the other region is ready.
 	HedgeAfter time.Duration
 	// Patience is how long a request is tried if it has no deadline of its own.
 	// Default 30 s.
