@@ -154,3 +154,23 @@ func TestWhatAnOwnerStillTakesWhileItRefusesBets(t *testing.T) {
 	r.want("a suspension", taken(ledger.Request{Op: ledger.SetStatus, Key: ledger.Key{Market: "north.m", RequestID: "s"}, Status: ledger.Suspended}), true)
 	r.want("the registry's creation", taken(ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: ledger.NotesMarket}, Rules: ledger.Rules{Selections: 1}}), true)
 }
+
+func TestABetWaitsForAnOwnerUnlessItsSiteIsCutOff(t *testing.T) {
+	quietFor := func(d time.Duration, heard ...topology.NodeID) func(*replicaRig) {
+		return func(r *replicaRig) {
+			r.pass(d)
+			r.reports(nil, heard...)
+		}
+	}
+	waits := func(r *replicaRig) any {
+		r.place("a")
+		return len(r.effects.Replies) == 0
+	}
+	outcomes(t, newSouthRig, waits, map[string]func(*replicaRig){
+		"for as long as a failover takes: true": quietFor(downAfter / 2),
+		"it hears nobody: false":                quietFor(downAfter),
+		"it hears only its neighbour: false":    quietFor(downAfter, south2),
+		"it hears the witness: true":            quietFor(downAfter, witness),
+		"it hears the other region: true":       quietFor(downAfter, north2),
+	})
+}

@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 )
 
 // The drills can hold this promise only on a quiet machine. Here time is exact, though nothing costs any CPU.
@@ -34,6 +37,41 @@ func wantBystandersPrompt(t *testing.T, validFor time.Duration) {
 				if stays && (b.decidedAt == 0 || b.decidedAt-b.dueAt >= limit) {
 					t.Errorf("%v without %v: a bet that was due at %v was decided at %v", layout, lost, b.dueAt, b.decidedAt)
 				}
+			}
+		}
+	}
+}
+
+// At the peak, all that was held up by a cut arrives at once, and keeps the owners busy for a moment. Nothing costs
+// CPU here, so they are paused instead. The bets that tried North first must still have that much time to spare.
+func TestMarketsThatStayDoNotWaitForARegionsReturn(t *testing.T) {
+	t.Parallel()
+	const limit, busyFor = 250 * ms, 100 * ms
+	for seed := range uint64(8) {
+		trial := newTrial(Cell{Layout: Layout{2, 1}}, seed, nil)
+		north, south := trial.site(topology.North), trial.site(topology.South)
+		rest := slices.Concat(south, trial.site(topology.Witness))
+		trial.network.cut(north, rest, true)
+		trial.network.cut(rest, north, true)
+		trial.runFor(2500 * ms)
+		trial.network.mend(north, rest)
+		for _, n := range south {
+			n.pause()
+		}
+		trial.runFor(busyFor)
+		for _, n := range south {
+			n.resume()
+		}
+		trial.runFor(time.Second)
+		trial.load.stop()
+		trial.runFor(limit)
+		if trial.violation != nil {
+			t.Fatal(trial.violation)
+		}
+		for _, b := range trial.load.bets {
+			stays := trial.shards[b.slot].Home() == topology.South
+			if stays && (b.decidedAt == 0 || b.decidedAt-b.dueAt >= limit) {
+				t.Errorf("seed %d: a bet that was due at %v was decided at %v", seed, b.dueAt, b.decidedAt)
 			}
 		}
 	}
