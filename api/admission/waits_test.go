@@ -50,6 +50,21 @@ func TestNoBetWaitsLongInAnOverloadOnAStarvedCore(t *testing.T) {
 	}
 }
 
+// The window may have taken the stalls for its path. That must not outlast them.
+func TestAStarvedShardIsBackToNormalOnceItsBacklogIsGone(t *testing.T) {
+	for seed := range uint64(20) {
+		s := newShard()
+		s.window.Capped = true
+		s.run(5*time.Second, 8, offer{hot, 3})
+		s.starve(rand.New(rand.NewPCG(seed, 0)), 7*time.Second, offer{hot, 18})
+		s.end = (*Window).Answered
+		s.run(3*time.Second, 8, offer{hot, 3})
+		if o := s.run(5*time.Second, 8, offer{hot, 3}); len(o.refused) > 0 || o.longest > pathTime {
+			t.Errorf("with seed %d, it still refuses %d, and a bet waited %v", seed, o.refused[hot], o.longest)
+		}
+	}
+}
+
 // slowWitness is a shard whose commits wait for a slow disk. Each sync covers all that came
 // during the one before, however much that is. A thousand bets come each second.
 type slowWitness struct {
