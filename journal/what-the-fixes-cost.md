@@ -49,6 +49,23 @@ The same drills again, with the fixes that came after those above, and [a ceilin
 
 We kept only the verdict of the region's loss, and not its figures. For the second time, one run of three had a higher p99.9 at the peak, which we did not trace.
 
+## Does it come back after a surge?
+
+It does. That drill cannot tell, because its ordinary load of 15,000 bets a second already fills the one core: both builds refuse bets and pass 400 ms before the surge too, and one such bet ends "normal".
+So we ran it for 40 s, with a surge from 5 to 12 s, on one core and on two (at `--scale 0.6`), with the data in memory. Each figure is one run.
+
+| | `73b537c` | `f39fe68` |
+| --- | --- | --- |
+| Two cores: back to normal, s | 0.0, 0.0 | 0.2, 0.0 |
+| p99.9 of the wait to be told | 727, 1,007 | 813, 1,041 |
+| Decided in time, thousands a second | 84, 93 | 79, 89 |
+| One core: whole seconds after the surge until one with no refusal | 1, 1 | 3, 1 |
+| Bets refused in the 5 s before the surge | 2,484, 1,436 | 8,330, 3,589 |
+| And in the last 25 s | 3,882, 8,739 | 2,242, 6,045 |
+| "Back to normal", s | 26.8, 24.8 | 26.4, 24.2 |
+
+So nothing was changed. `TestAStarvedShardIsBackToNormalOnceItsBacklogIsGone` holds the rule to that in simulated time.
+
 ## When to decide again
 
 If an operator needs a surge refused within the 400 ms. Neither rule did that.

@@ -7,8 +7,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [An old cluster file lets `recover` go ahead on former voters](an-old-file-recovers-former-voters.md)
 - [A reopen of everything that left no mark can undo a later emergency stop](a-reopen-without-marks.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
-- [A slow region](slow-region.md)
-- [A region is cut off twice](region-cut-off-twice.md)
 - [A hot capped market falls behind on a starved owner](capped-market-on-a-starved-owner.md)
 - [A key stays in doubt once resolves have spent their part of a full disk](resolve-on-full-disks.md)
 - [An entry that has rotted in every copy ends by stopping its shard](rotted-in-every-copy.md)
@@ -67,6 +65,8 @@ These, and all below, are mended.
 - [A surge never ends](surge-never-ends.md)
 - [An overload on starved cores was shed too late](overload-on-starved-cores.md)
 - [One slow node after another](slow-node-after-another.md)
+- [A slow region](slow-region.md)
+- [A region is cut off twice](region-cut-off-twice.md)
 - [Markets that stay passed 250 ms in the second of a region's loss](markets-that-stay-pass-250-ms.md)
 - [The drills' load did not enter at its `via`](load-leaves-its-via.md)
 - [The emergency stop asked only one region](suspend-all-asks-one-region.md)

@@ -19,7 +19,11 @@ In the run with 1.7 s it found itself slow after about 2 s, by its syncs. With n
 ## Fix
 None but that cache, which is enough for fewer accounts.
 
-To count that wait has not been tried. Followers make no such searches, so they would always look quicker, and a shard that is too hot for any node would move again and again.
+We tried counting that wait as a part of the node's own delay. The simulator's test then passes, but the real owner is little better off. It was stopped for 20 ms of every 24, on four quiet cores, in two runs each.
+With the change p99 was 0.47 and 1.0 s, and without it 0.83 and 1.4. The owner found itself slow up to a second sooner.
+
+Either way it looks well as soon as it has no shard, gets the shard back, and keeps bets waiting for another two or three seconds. A cure must also keep the shard away, on evidence that an idle node does not give.
+The change was not kept. By reading, it would also let a flood of old keys make a sound node give up its shards, and a shard that is too hot for any node would move again and again, since followers make no such searches.
 
 ## Test
 `TestAnOwnerThatIsSlowToSearchItsIndexIsNoWorseThanADeadOne` holds up an owner's searches in the simulator, and its capped half is expected to fail.

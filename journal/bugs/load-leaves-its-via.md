@@ -16,4 +16,4 @@ Only a bet with no `Via` is sent to the other region first (`client/call.go`).
 `TestABetEntersAtItsViaWhileThatRegionAnswers` fails without the fix.
 
 ## Cost
-A bet whose `Via` is cut off or slow waits for a hedge again. In the drills, p99 is then about 200 ms for as long as a region is slow, against 135, and [a region that is cut off twice](region-cut-off-twice.md) is open again.
+A bet whose `Via` is cut off or slow waits for a hedge again. In the drills, p99 is then about 200 ms for as long as a region is slow, against 135, and [a region that is cut off twice](region-cut-off-twice.md) needed another fix.

@@ -1,6 +1,6 @@
 # A region is cut off twice
 
-**Open.** For two seconds after each return of a region that was cut off, markets that stayed had a p99 of up to 1.8 s. Most of that is mended, but bets that try that region first can still pass 250 ms.
+**Mended.** For two seconds after each return of a region that was cut off, markets that stayed had a p99 of up to 1.8 s. Once that was mended, bets that tried that region first could still pass 250 ms.
 
 ## How it showed
 North was cut off for 3 s, and 3 s later for 8, at 60,000 bets a second. Two runs of two.
@@ -36,11 +36,29 @@ Now that it does not, four runs had 349, 402, 296 and 240 ms. Those were on core
 
 Two earlier attempts did not help: to keep calls from a replica until it is within 16 entries of its owner, and a `stand_in_after` of 60 ms.
 
+### Bets with a `Via`
+We traced those too, with the nodes' turns and syncs beside them. The bets that missed had been sent to North just before the cut healed. North held them, as it would for a failover, so they reached South after 120 ms.
+With 65 ms for a commit, they had 65 to spare. And as a cut heals, North acknowledges all the appends that were held up, and South's owners spent 15 to 70 ms of one turn on those acknowledgements.
+By reading, Raft builds an append of the whole backlog for each, which the throttle drops. That cost is still there.
+
+- A replica with no owner, whose node has heard no other site for a second, now refuses a new bet at once (`core/shard/service.go`: `cutOff`). No election can be won there. The bet reaches South after 60 ms.
+- A bet that South had refused went on to North, and its hedge back was put off, for 610 ms in all. No hedge [out of a region that is not ready](slow-region.md) is put off now.
+
+| At the peak, on 16 cores of a machine whose disk had other work | Markets that stay, p99 in the worst second, in ms |
+| --- | --- |
+| Before | 262, 207 |
+| With a part of the SDK's fix alone | 397, 218, and 204 with the data in memory |
+| **Both** | 222, 226, 249.7, 241, and with tracing 238 and 210 |
+
+From the second second of a cut, p99 is now 130 ms, and was 190. The run with 397 ms missed in the first second of the cut, when every node's syncs took 100 ms or more on the one disk that they shared. Nothing here would help that.
+The margin is still small in that second, and while North catches up: a bet that waits for a hedge and then for a stand-in takes up to 253 ms. Under one in a hundred took over 235 ms.
+
 ## Test
-`TestABetIsHedgedInTimeUnlessBothRegionsAreLate` and `TestBetsTryARegionThatCannotAnswerThemSecond` fail without the fix.
+`TestABetIsHedgedInTimeUnlessBothRegionsAreLate`, `TestBetsTryARegionThatCannotAnswerThemSecond` and `TestABetThatWasSentOnToARegionThatIsCutOffIsHedgedInTime` fail without the fixes in the SDK.
+`TestMarketsThatStayDoNotWaitForARegionsReturn` fails without the refusal. It runs in the simulator, where a pause of South stands for the owners' long turn. `TestABetWaitsForAnOwnerUnlessItsSiteIsCutOff` has the rule's edges.
 `TestARegionIsCutOffTwiceAtThePeak` runs only if `HOMEWARD_PEAK` gives a rate, since it judges speed.
-**No test in CI shows what is left.** In the simulator, with cuts of 0.1 to 3 s and returns as short as 60 ms, no bet on a market that stayed waited over 230 ms.
 
 ## Cost
 A client that uses both regions hedges for up to 240 ms longer at the start of an overload. One that uses only one knows nothing of the other, and puts its hedges off as before.
 For about a second after its region returns, a client's bets still go to the other.
+A node that is cut off refuses bets after 1 s, where it took 3. A client that can reach no other must send them again, where a short cut used to be waited out.

@@ -30,12 +30,10 @@ func TestOneSlowNodeAfterAnotherAtThePeak(t *testing.T) {
 	wantSettled(t, playAtThePeak(t, rate, "4000,slow,north-1", "16000,resume,north-1", "16000,slow,north-2", "30000,resume,north-2"))
 }
 
-// This shows the known issue slow-region. It has no mark, because it fails only in some runs.
 func TestASlowRegionAtThePeak(t *testing.T) {
 	wantSettled(t, playAtThePeak(t, peakRate(t), "6000,slow,north", "30000,resume,north"))
 }
 
-// This shows the known issue region-cut-off-twice. It has no mark, for the same reason.
 func TestARegionIsCutOffTwiceAtThePeak(t *testing.T) {
 	rate := peakRate(t)
 	report := playAtThePeak(t, rate, "6000,cut,north", "9000,heal,", "12000,cut,north", "20000,heal,")

@@ -43,8 +43,8 @@ func TestEveryOpenBugHasARowAndATestThatFails(t *testing.T) {
 			t.Errorf("the README's known issues name %s, which does not exist", test)
 		}
 	}
-	// A failure that only the matrix or a quiet machine can show needs no mark, if its row says so.
-	marked = append(marked, findAll(row+`.*(?:\.ci/known-misses|HOMEWARD_PEAK)`, table)...)
+	// A failure that only the matrix can show needs no mark, if its row says so.
+	marked = append(marked, findAll(row+`.*\.ci/known-misses`, table)...)
 	slices.Sort(marked)
 	wantSame(t, "the Open pages", open, "the names given to knownissue.StillFails", slices.Compact(marked))
 }
