@@ -18,7 +18,7 @@ Routing goes round a thin link if it can. If it cannot, a tenth of the bandwidth
 Control and Live share a path but not a queue. So if a frame on Control arrives ahead of one on Live that is 400 ms older, Live has a queue. That needs no
 baseline: a long path, a pause and a cut delay both alike. The heartbeats already confirmed both stamps (`peers/congestion.go`). While a peer is congested:
 
-- Its appends are throttled (`shard/throttle.go`). The window is scaled so that an append takes 500 ms, plus one entry, as in FAST TCP.
+- Its appends are throttled (`shard/throttle.go`). The window is scaled so that an append takes 500 ms, plus one entry, as in FAST TCP. [A large one now takes a third of a second](bugs/suspension-behind-a-thin-link.md).
 - Acknowledgements to it go on Control. Forwarded and relayed bets are dropped. Suspensions and changes to the registry still go.
 - One relay is tried at each end, and no more over the same pair of sites. And a neighbour's word that it could do better is not believed.
 - The owner refuses bets while an entry has waited 2 s for a majority, and the status says so. After that it takes a batch only when the last has left.

@@ -1,6 +1,6 @@
 # A thin link stopped every shard
 
-**Mended.** With a site dead and a few Mbit/s or less between the other two, shards took no bets until the link was mended. They now take as many as it carries, though the first stall [can still reach 10 s](pairs-miss-the-limits.md).
+**Mended.** With a site dead and a few Mbit/s or less between the other two, shards took no bets until the link was mended. They now take as many as it carries, though the first stall [can still be long](pairs-miss-the-limits.md).
 
 ## How it showed
 North was dead, and South had 3 Mbit/s to the witness. All 48 shards lost their owners, under only 340 bets a second. With the witness dead, 1 Mbit/s between the regions and 8,000 bets a second,
@@ -37,7 +37,7 @@ The longest stall on real processes, on three cores of a busy machine, in one ru
 `TestANarrowPathIsGivenACrowdInRoundsThatGrow`. `TestResolvesLeaveBetsATurnOnANarrowPath`. On real processes, the scenarios of `test/promises` whose names begin with `thin`.
 
 ## Cost
-With the witness dead and a link that carries half the load, a suspension took 0.8, 0.9, 1.2 and once 2.2 s, against 0.2 to 0.7 s in three runs before the latest fixes. We want at most 2 s, and have not traced it.
+With the witness dead and a link that carries half the load, the median suspension went from 0.7 s to 1.0. [That is mended since](suspension-behind-a-thin-link.md).
 
 While every majority is late, leases grow longer and a silent owner is noticed up to a second later. A node of an earlier release does not allow for the pause, and may report such a shard as having no owner.
 With 48 shards and a round trip of 1.4 to 1.6 s, the longest lease no longer covers the pause. It lapses between renewals, and bets wait about 200 ms more. No owner changed in the simulator.

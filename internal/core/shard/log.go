@@ -276,13 +276,13 @@ func (l *replicaLog) Read(index uint64) (topology.Epoch, []byte, error) {
 // meanEntryBytes is of the newest entries.
 func (l *replicaLog) meanEntryBytes() int { return l.tailBytes / max(l.tail.Len(), 1) }
 
-// fitsAfter reports whether the entries after an index are in the tail, and take no more than room.
-func (l *replicaLog) fitsAfter(index uint64, room int) bool {
+// roomAfter returns what the entries after an index leave of some room. It is negative unless they fit, and are all in the tail.
+func (l *replicaLog) roomAfter(index uint64, room int) int {
 	if index+1 < l.tailStart() {
-		return false
+		return -1
 	}
 	for i := l.last; i > index && room >= 0; i-- {
 		room -= len(l.cached(i).Data)
 	}
-	return room >= 0
+	return room
 }

@@ -17,6 +17,10 @@ import (
 // The backlog stays in the log, where it holds nothing up. To Raft this is only a lossy link.
 // A long catch-up begins in the same way, since its path has yet to show what it can take.
 
+// ampleWindow has room for some dozens of records. From that size on, the owner keeps its backlog short for the sake of
+// suspensions. A smaller one must not be cut further: among many shards it would shrink to one record, and starve its bets.
+const ampleWindow = 4 << 10
+
 // throttle is the flow control for one follower. Its instants are of Time.Awake.
 type throttle struct {
 	on      bool
@@ -31,18 +35,22 @@ type throttle struct {
 
 // acknowledged scales the window so that an append takes throttledTrip, as FAST TCP does. The first entry
 // comes on top, so shards that share a path tend to equal shares. Without a queue, the window doubles at least.
-func (th *throttle) acknowledged(congested bool, now lease.Instant) {
+func (th *throttle) acknowledged(node *peers.Facts, now lease.Instant) {
 	if th.sentAt == 0 {
 		return
 	}
 	took := max(now.Since(th.sentAt), time.Millisecond)
 	th.sentAt = 0
-	th.window = int(int64(th.size) * int64(throttledTrip) / int64(took))
+	trip := throttledTrip
+	if th.size >= ampleWindow {
+		trip = min(shortTrip+2*node.TurnLateness+node.SyncTime, trip) // No window can shorten what the node itself adds.
+	}
+	th.window = int(int64(th.size) * int64(trip) / int64(took))
 	// A small append says little: it may have passed in a burst, or held no bets at all.
 	th.window = min(th.window, 3*th.size)
 	firstSign := took > throttledTrip && !th.queues
 	th.queues = th.queues || firstSign
-	if !congested && !firstSign {
+	if !node.Congested && !firstSign {
 		th.window = max(th.window, 2*th.size)
 	}
 }
@@ -130,16 +138,23 @@ func (f *followers) batchBytes() int {
 	if !f.dependsOnNarrowPath() {
 		return maxBatchBytes
 	}
-	window := quorum.Agreed(f.group.members, func(n topology.NodeID) int {
-		switch node := f.group.node(n); {
-		case !node.InTouch:
-			return 0
-		case node.Narrow():
-			return f.of(n).throttle.window
-		}
-		return maxBatchBytes
-	})
-	return min(1+window, maxBatchBytes)
+	majorityTakes := func(ifNarrow func(*progress) int) int {
+		return quorum.Agreed(f.group.members, func(n topology.NodeID) int {
+			switch node := f.group.node(n); {
+			case !node.InTouch:
+				return -1
+			case node.Narrow():
+				return ifNarrow(f.of(n))
+			}
+			return maxBatchBytes
+		})
+	}
+	// A whole window on top of the backlog would have a suspension wait behind two.
+	size := max(majorityTakes(func(p *progress) int { return p.throttle.window }), 0)
+	if room := majorityTakes(func(p *progress) int { return p.room(f.log) }); room >= 0 && size >= ampleWindow {
+		size = room
+	}
+	return min(1+size, maxBatchBytes)
 }
 
 // dependsOn reports whether every majority needs a voter whose path is poor in some way.
@@ -149,8 +164,14 @@ func (f *followers) dependsOn(poor func(*peers.Facts) bool) bool {
 	return slices.ContainsFunc(f.group.members.Voters, bad) && !f.group.members.Majority(good)
 }
 
-func (f *followers) dependsOnNarrowPath() bool  { return f.dependsOn((*peers.Facts).Narrow) }
-func (f *followers) dependsOnBlockedPath() bool { return f.dependsOn((*peers.Facts).Blocked) }
+func (f *followers) dependsOnNarrowPath() bool { return f.dependsOn((*peers.Facts).Narrow) }
+
+// dependsOnFullPath asks for more: a queue that is there now, and has lasted too long to be a lost packet.
+// It holds only with an ample window.
+func (f *followers) dependsOnFullPath() bool {
+	ample := slices.ContainsFunc(f.all(), func(p *progress) bool { return p.throttle.window >= ampleWindow })
+	return ample && f.dependsOn(func(node *peers.Facts) bool { return node.Congested && node.LatelyCongested })
+}
 
 // trickling reports whether some voter's entries are queued on their way, or have lately been let through.
 func (f *followers) trickling(lately time.Duration) bool {
@@ -164,6 +185,11 @@ func (f *followers) trickling(lately time.Duration) bool {
 func (f *followers) majorityHasRoom() bool {
 	return f.group.members.Majority(func(n topology.NodeID) bool {
 		p := f.of(n)
-		return p == f.own || f.group.answering(p.peer) && (!p.throttle.on || f.log.fitsAfter(max(p.sent, p.match), p.throttle.window))
+		return p == f.own || f.group.answering(p.peer) && (!p.throttle.on || p.room(f.log) >= 0)
 	})
+}
+
+// room returns how many more bytes the next append to a throttled follower could take.
+func (p *progress) room(log *replicaLog) int {
+	return log.roomAfter(max(p.sent, p.match), p.throttle.window)
 }
