@@ -71,6 +71,10 @@ These, and all below, are mended.
 - [The drills' load did not enter at its `via`](load-leaves-its-via.md)
 - [The emergency stop asked only one region](suspend-all-asks-one-region.md)
 - [A thin link stopped every shard](thin-link-stops-every-shard.md)
+- [A suspension waited for seconds behind a thin link](suspension-behind-a-thin-link.md)
+- [A shard went home over a thin link, and stalled for 10 s](going-home-over-a-thin-link.md)
+- [A change of path let a crowd into a thin uplink](a-crowd-follows-a-change-of-path.md)
+- [A starved relay was kept beside one that was well](starved-relay-is-kept.md)
 - [A ring of one-way cuts stopped every shard](ring-of-one-way-cuts.md)
 - [The rules for relays kept bets waiting beside a sound majority](relays-kept-bets-waiting.md)
 - [A witness gave way to a learner, again and again](witness-gives-way-to-a-learner.md)

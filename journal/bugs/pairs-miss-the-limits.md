@@ -11,7 +11,6 @@ Every single fault passes, and no pair that leaves a majority of sound parts is 
 | `catch-up` | The first fault leaves a full replica behind, and after the second every majority needs it |
 | `stall` | No replica that is needed lags, but the only way to a majority is through a narrow path |
 | `no-end` | Either of those, and the shard had taken no bet two minutes after the second fault. Six cells, all of them catch-ups through a thin uplink |
-| `moves`, `wait` | The shard changes owner more than twice for one fault, or its p99 is over the limit. One cell each |
 
 ## Cause
 A full replica's log has no gaps, so it must fetch all that it missed through the same bottleneck. The limit is 10 s.
@@ -19,20 +18,34 @@ A full replica's log has no gaps, so it must fetch all that it missed through th
 | In 1+1+1, after 10 s of the first fault | It lacks, of the matrix's bets | It is seen to take in | Bets are decided again after |
 | --- | ---: | ---: | ---: |
 | A starved node | About 350 | 11 a second | 35 to 37 s |
-| A thin uplink | About 420 | 3.2 a second | 141 to 174 s |
+| A thin uplink | About 460 | 3.3 to 4.7 a second | See below |
 
-A starved node may take in 15 a second at most, so no sender could do better than 23 s. Through the thin uplink the backlog alone takes two minutes, and what was queued before comes on top.
+A starved node may take in 15 a second at most, so no sender could do better than 23 s. These are the cells of `1+1+1/uplink-thin@north-1`, in the seed that CI plays.
+No frame can be withdrawn, so what is queued at the second fault comes on top of what is lacking.
 
-In two of the `stall` cells the only relay between South and the witness is behind a thin uplink, which still holds what was queued in the first half second of the first fault.
-No frame can be withdrawn. The one that we followed ends after 23 s.
+| Second fault | The uplink carries, a second | It lacks, at least | Queued already | Time for what it lacks, and for the queue | Bets are decided again after |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| `dead@south-1` | 3.3 | 447 | 71 | 134 + 21 s | 182 s |
+| `uplink-cut@south-1` | 3.6 | 448 | 49 | 126 + 14 s | 166 s |
+| `uplink-cut@witness-1` | 3.9 | 451 | 46 | 117 + 12 s | 153 s |
+| `dead@witness-1` | 4.4 | 458 | 36 | 105 + 8 s | 136 s |
+| `wiped@south-1` | 3.9 | 458 | 86 | 116 + 22 s | 316 s |
+| `wiped@witness-1` | 4.7 | About 460 | About 50 | 100 + 11 s | Not within 300 s |
+| `cut@south:witness` | 3.9 | Not needed | 45 | 11 s | 24 s |
+| `one-way-cut@south:witness` | 4.4 | Not needed | 59 | 14 s | 17 s |
 
-`1+1+1/uplink-thin@witness-1/restarted@north-1` misses only in its `moves`. It used to stall for up to 45 s in about one seed of four, and in five of twelve at `73b537c`, though not in the seed that CI played.
+In the first four the uplink is at least 89% busy with bets, and is sent little more than is lacking. In four of the six `no-end` cells the backlog and the queue come to more than the matrix's 120 s, and
+in the other two to within 8% of it. The `wiped` cells do waste, and that is not mended: about twice the backlog crosses, as paths keep changing. With the witness wiped, the first shard to go on also fills the uplink,
+which slows the other's catch-up. With slightly other timings that cell ended after 217 to 270 s.
+
+In the two `stall` cells the only relay between South and the witness is behind the thin uplink. What was queued there in the first second of the first fault is alone more than it carries in 10 s.
+
+`1+1+1/uplink-thin@witness-1/restarted@north-1` used to stall for up to 45 s in about one seed of four.
 The restarted node could be vouched for only by way of the witness, which counted as up to date, so no election by everyone was tried. One now is, once a throttled voter has kept an entry waiting for 4 s.
-The stall is then under 5 s in 16 seeds of 16 (`TestARestartedVoterDoesNotWaitForAWitnessBehindAThinUplink`), at the price of a third epoch.
+The stall is then under 5 s in 16 seeds of 16 (`TestARestartedVoterDoesNotWaitForAWitnessBehindAThinUplink`), at the price of one more epoch.
+The shard's return home was then a third move within 8 s. That is now put off for 48 s, and not avoided: nothing shows whether an idle link is still thin.
 
-`2+2+3/one-way-cut@witness:north/starved@south-2` has begun to miss: its p99 is 623 ms in the seed that CI plays. Fifteen other seeds pass, as all sixteen did at `73b537c`. It has not been traced.
-
-On real processes, `thin-regions-without-the-witness` in [the check from outside](../../test/promises) is such a pair. At `29cb706` its hot shard stalled for 10.05 s in one run, where [an earlier one](thin-link-stops-every-shard.md) had 4.5 s.
+Three more misses had causes of their own, which are mended: [a starved relay](starved-relay-is-kept.md), [a return home over a thin link](going-home-over-a-thin-link.md) and [a crowd after a change of path](a-crowd-follows-a-change-of-path.md).
 
 Thirteen cells were `no-end`, and we traced those of each kind. Most would never have ended, although the path could carry the backlog:
 
@@ -50,9 +63,11 @@ Thirteen cells were `no-end`, and we traced those of each kind. Most would never
 - A replica that is held up forwards nothing while it lacks over 64 entries.
 - A neighbour's link to the same site is presumed as thin as one's own. A congested path does not change to another relay in the same site that is known to be narrow.
 - A node does not step aside for its links if a loaded node in the other region does no better.
-- A shard whose owner was elected only to vouch for a restarted voter goes home once the slow voter is well. That was a third move for one fault. No shard goes home while it depends on a blocked path.
+- A shard whose owner was elected only to vouch for a restarted voter goes home once the slow voter is well, and no sooner than 48 s after that election. That was a third move for one fault.
 
 The rest takes a full replica that may skip entries, and a transport that can withdraw frames. Where the laggard has the only ledger left, nothing could meet the 10 s.
+
+`1+1+1/one-way-cut@north:south/uplink-thin@witness-1` stalls for 5.5 to 11.7 s in six seeds, and for over 10 s in three of them. It has not been traced.
 
 The `stall` cells are chaotic. With other timings (`--seed 1`), about three more of the 44 worst cells miss, where nine did. Their stalls come from one entry that holds a failover's whole crowd,
 made before the path is known to be narrow, or from an owner that steps aside in the first second.
@@ -62,7 +77,7 @@ An operator ends the stall by mending either fault. `status` names the replica t
 ## Test
 CI plays the matrix, and fails for a miss that is not listed and for a listed one that has gone. A small machine plays only a sample of the pairs,
 so `TestAPairOfFaultsThatLeavesASlowMajorityStopsNoShard` plays two of these cells, and is expected to fail.
-`TestAStallEndsWhileItsFaultLasts`, `TestALongCatchUpStartsSlowly` and `TestARestartBesideASlowRegionMovesAShardOnlyTwice` pass.
+`TestAStallEndsWhileItsFaultLasts`, `TestALongCatchUpStartsSlowly`, `TestARestartBesideAThinWitnessMovesAShardOnlyTwice` and `TestARestartBesideASlowRegionMovesAShardOnlyTwice` pass.
 
 ## Cost
 A long catch-up takes five to ten more round trips to reach its full speed, and so does a failover that has to wait for one.

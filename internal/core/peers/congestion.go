@@ -112,9 +112,9 @@ func (c *congestion) foundNarrow(now lease.Instant) {
 
 // judgeWidth comes after the path has been chosen. While a shard is without an owner, the path may be clear
 // only because it is idle, and a crowd is gathering for it. So that time does not count.
-func (v *View) judgeWidth(p *Peer, ownerless bool) {
+func (v *View) judgeWidth(p *Peer, local Local) {
 	c, now := &p.congestion, v.now.Awake
-	if ownerless && now < c.narrowUntil && now.Since(c.narrowAt) < longestNarrow {
+	if local.Ownerless && now < c.narrowUntil && now.Since(c.narrowAt) < longestNarrow {
 		c.narrowUntil = c.narrowUntil.Add(now.Since(c.judgedAt))
 	}
 	c.judgedAt = now
@@ -122,6 +122,9 @@ func (v *View) judgeWidth(p *Peer, ownerless bool) {
 	p.Overdue = p.overdue(now)
 	onHearsay := v.own.Slow == SlowLinks && p.ID.Site() != v.self.Site() // It may have only a neighbour's word for that.
 	p.LatelyCongested = now < c.narrowUntil || onHearsay || p.Via != 0 && v.narrowToRelay(p)
+	// A node that is without an owner or behind may hold a crowd for minutes. A new path looks wide, but its bottleneck may be the same.
+	wasNarrow := c.narrowAt != 0 && now.Since(c.narrowAt) < longestNarrow
+	p.CrowdWaits = wasNarrow && (local.Ownerless || local.CatchingUp)
 	p.ration.review(p, now)
 }
 

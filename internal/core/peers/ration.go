@@ -14,7 +14,7 @@ type ration struct {
 // TakesBet reports whether a bet, or its answer, may be sent to a peer, and counts it if so.
 func (v *View) TakesBet(p *Peer) bool {
 	r := &p.ration
-	if !p.Narrow() {
+	if !p.Rationed() {
 		return true
 	}
 	if p.Blocked() || r.used > r.extra {

@@ -82,6 +82,8 @@ type Facts struct {
 	Overdue bool
 	// LatelyCongested outlasts the queue. That is gone as soon as its senders hold back, and would return with all that they had held.
 	LatelyCongested bool
+	// CrowdWaits means that this node may be holding a crowd of bets, and that some path to the peer was narrow in the last minute.
+	CrowdWaits bool
 	// CatchUpRelayedAt is when the direct link to it last took catch-up that is relayed. Bulk may then hold seconds of that.
 	CatchUpRelayedAt lease.Instant
 	// Stale means that its frames take seconds to arrive. Its renewals are then too old to give it a
@@ -112,6 +114,9 @@ func (f *Facts) Blocked() bool { return f.Congested || f.Overdue }
 
 // Narrow reports whether the path to the node must be given its load a little at a time.
 func (f *Facts) Narrow() bool { return f.Blocked() || f.LatelyCongested }
+
+// Rationed reports whether bets are passed on to the node only in rounds. See ration.
+func (f *Facts) Rationed() bool { return f.Narrow() || f.CrowdWaits }
 
 // NewView is for a node that has just booted. settle is how long a node must do well to be trusted again.
 func NewView(self topology.NodeID, settle time.Duration, now Time) *View {
@@ -191,7 +196,7 @@ func (v *View) Tick(local Local) (rerouted []*Peer) {
 		if v.steer(p); p.Via != before {
 			rerouted = append(rerouted, p)
 		}
-		v.judgeWidth(p, local.Ownerless)
+		v.judgeWidth(p, local)
 	}
 	v.judgeShaky()
 	v.own.Full = local.Full

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -43,12 +44,13 @@ func TestAStallEndsWhileItsFaultLasts(t *testing.T) {
 		t.Skip("each cell takes some seconds")
 	}
 	for name, limit := range map[string]time.Duration{
-		"1+1+1/starved@north-1/dead@witness-1":        time.Minute,
-		"1+1+1/starved@north-1/dead@south-1":          time.Minute,
-		"2+2+1/starved@north/dead@south":              2 * time.Minute,
-		"1+1+1/uplink-thin@north-1/cut@south:witness": 2 * time.Minute,
-		"1+1+1/uplink-thin@north-1/dead@witness-1":    4 * time.Minute,
-		"1+1+1/uplink-thin@north-1/dead@south-1":      4 * time.Minute,
+		"1+1+1/uplink-thin@north-1/one-way-cut@south:witness": 2 * time.Minute,
+		"1+1+1/starved@north-1/dead@witness-1":                time.Minute,
+		"1+1+1/starved@north-1/dead@south-1":                  time.Minute,
+		"2+2+1/starved@north/dead@south":                      2 * time.Minute,
+		"1+1+1/uplink-thin@north-1/cut@south:witness":         2 * time.Minute,
+		"1+1+1/uplink-thin@north-1/dead@witness-1":            4 * time.Minute,
+		"1+1+1/uplink-thin@north-1/dead@south-1":              4 * time.Minute,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -57,14 +59,7 @@ func TestAStallEndsWhileItsFaultLasts(t *testing.T) {
 			c.saboteur.inflict(c.cell.faults[1])
 			c.runFor(grace)
 			from := c.now
-			waiting := c.await(limit-grace, func() string {
-				for slot, id := range c.shards {
-					if !slices.ContainsFunc(c.load.bets, func(b *steadyBet) bool { return b.slot == slot && b.decidedAt > from }) {
-						return id.String()
-					}
-				}
-				return ""
-			})
+			waiting := c.await(limit-grace, func() string { return c.undecidedSince(from) })
 			if c.violation != nil {
 				t.Fatal(c.violation)
 			}
@@ -76,12 +71,94 @@ func TestAStallEndsWhileItsFaultLasts(t *testing.T) {
 	}
 }
 
+// The calls of a node that waits for a catch-up are a crowd that is offered again and again. When a relay took over from the
+// thin link, it was all let through, to the same uplink: hundreds of bets, where four leave in a second.
+func TestAChangeOfPathLetsNoCrowdIntoAThinUplink(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes ten seconds or more")
+	}
+	t.Parallel()
+	c := newTrial(mustFindCell(t, "1+1+1/uplink-thin@north-1/wiped@south-1"), 0, nil)
+	c.playPhase(0)
+	c.saboteur.inflict(c.cell.faults[1])
+	from := c.now + grace
+	most := 0
+	waiting := c.await(10*time.Minute, func() string {
+		most = max(most, c.mostBetsInAQueue())
+		return c.undecidedSince(from)
+	})
+	if c.violation != nil {
+		t.Fatal(c.violation)
+	}
+	t.Logf("it waited %v, and the longest queue held %d bets", (c.now - from + grace).Round(time.Second), most)
+	if waiting != "" || most > 200 {
+		t.Errorf("the shard that still waits is %q, and a queue has held %d bets", waiting, most)
+	}
+}
+
+// undecidedSince names a shard that has decided no bet since some time, if there is one.
+func (t *trial) undecidedSince(from time.Duration) string {
+	for slot, id := range t.shards {
+		if !slices.ContainsFunc(t.load.bets, func(b *steadyBet) bool { return b.slot == slot && b.decidedAt > from }) {
+			return id.String()
+		}
+	}
+	return ""
+}
+
+func (t *trial) mostBetsInAQueue() (most int) {
+	t.network.each(t.installed, t.installed, func(l *link) {
+		for i := range l.channels {
+			bets := 0
+			for _, p := range l.channels[i].queue {
+				bets += bytes.Count(p.payload, []byte(steadyAccount))
+			}
+			most = max(most, bets)
+		}
+	})
+	return most
+}
+
 func TestARestartBesideASlowRegionMovesAShardOnlyTwice(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes a second or two")
 	}
 	t.Parallel()
 	if result := mustFindCell(t, "2+2+1/starved@north/restarted@south-1").Play(0, nil); !result.Passed() {
+		t.Errorf("%v, with %v", result.Phases, result.Violation)
+	}
+}
+
+// The witness reaches North by way of South, where a node is then starved. It used to keep that relay, whose every pause held up a commit.
+func TestAStarvedRelayIsLeftForOneThatIsWell(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each seed takes a second or two")
+	}
+	t.Parallel()
+	starved := topology.Node(topology.South, 2)
+	for seed := range uint64(4) {
+		c := newTrial(mustFindCell(t, "2+2+3/one-way-cut@witness:north/starved@south-2"), seed, nil)
+		for _, fault := range c.cell.faults {
+			c.saboteur.inflict(fault)
+			c.runFor(grace)
+		}
+		for _, n := range c.site(topology.Witness) {
+			for _, p := range n.process.host.Status().Peers {
+				if p.Via == starved {
+					t.Errorf("seed %d: %v still reaches %v by way of %v", seed, n.id, p.Node, starved)
+				}
+			}
+		}
+	}
+}
+
+// The witness's uplink looks well as soon as north-1 is vouched for, since it is then idle.
+func TestARestartBesideAThinWitnessMovesAShardOnlyTwice(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a second or two")
+	}
+	t.Parallel()
+	if result := mustFindCell(t, "1+1+1/uplink-thin@witness-1/restarted@north-1").Play(0, nil); !result.Passed() {
 		t.Errorf("%v, with %v", result.Phases, result.Violation)
 	}
 }
