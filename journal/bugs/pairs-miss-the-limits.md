@@ -10,6 +10,7 @@ Every single fault passes, and no pair that leaves a majority of sound parts is 
 | --- | --- |
 | `catch-up` | The first fault leaves a full replica behind, and after the second every majority needs it |
 | `stall` | No replica that is needed lags, but the only way to a majority is through a narrow path |
+| `moves` | The shard changes owner three times for one fault. One cell |
 | `no-end` | Either of those, and the shard had taken no bet two minutes after the second fault. Six cells, all of them catch-ups through a thin uplink |
 
 ## Cause
@@ -43,7 +44,8 @@ In the two `stall` cells the only relay between South and the witness is behind 
 `1+1+1/uplink-thin@witness-1/restarted@north-1` used to stall for up to 45 s in about one seed of four.
 The restarted node could be vouched for only by way of the witness, which counted as up to date, so no election by everyone was tried. One now is, once a throttled voter has kept an entry waiting for 4 s.
 The stall is then under 5 s in 16 seeds of 16 (`TestARestartedVoterDoesNotWaitForAWitnessBehindAThinUplink`), at the price of one more epoch.
-The shard's return home was then a third move within 8 s. That is now put off for 48 s, and not avoided: nothing shows whether an idle link is still thin.
+The shard's return home is then a third move, so the cell misses its `moves`. Nothing shows whether an idle link is still thin. We tried to put that move off for 48 s,
+and took that back: seed 7350598 then failed, since a shard must be home within 10 s of the end of all faults.
 
 Three more misses had causes of their own, which are mended: [a starved relay](starved-relay-is-kept.md), [a return home over a thin link](going-home-over-a-thin-link.md) and [a crowd after a change of path](a-crowd-follows-a-change-of-path.md).
 
@@ -63,7 +65,7 @@ Thirteen cells were `no-end`, and we traced those of each kind. Most would never
 - A replica that is held up forwards nothing while it lacks over 64 entries.
 - A neighbour's link to the same site is presumed as thin as one's own. A congested path does not change to another relay in the same site that is known to be narrow.
 - A node does not step aside for its links if a loaded node in the other region does no better.
-- A shard whose owner was elected only to vouch for a restarted voter goes home once the slow voter is well, and no sooner than 48 s after that election. That was a third move for one fault.
+- A shard whose owner was elected only to vouch for a restarted voter goes home once the slow voter is well. That was a third move for one fault.
 
 The rest takes a full replica that may skip entries, and a transport that can withdraw frames. Where the laggard has the only ledger left, nothing could meet the 10 s.
 
@@ -76,8 +78,8 @@ An operator ends the stall by mending either fault. `status` names the replica t
 
 ## Test
 CI plays the matrix, and fails for a miss that is not listed and for a listed one that has gone. A small machine plays only a sample of the pairs,
-so `TestAPairOfFaultsThatLeavesASlowMajorityStopsNoShard` plays two of these cells, and is expected to fail.
-`TestAStallEndsWhileItsFaultLasts`, `TestALongCatchUpStartsSlowly`, `TestARestartBesideAThinWitnessMovesAShardOnlyTwice` and `TestARestartBesideASlowRegionMovesAShardOnlyTwice` pass.
+so `TestAPairOfFaultsThatLeavesASlowMajorityStopsNoShard` plays two of these cells, and is expected to fail. So is `TestARestartBesideAThinWitnessMovesAShardOnlyTwice`.
+`TestAStallEndsWhileItsFaultLasts`, `TestALongCatchUpStartsSlowly` and `TestARestartBesideASlowRegionMovesAShardOnlyTwice` pass.
 
 ## Cost
 A long catch-up takes five to ten more round trips to reach its full speed, and so does a failover that has to wait for one.

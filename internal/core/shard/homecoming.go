@@ -43,7 +43,7 @@ func (h *homecoming) observe(owner topology.NodeID, rank []topology.NodeID, now 
 	}
 	h.owner = owner
 	if l := h.losses[owner]; l.displaced {
-		h.losses[owner] = loss{probationUntil: now.Add(h.longestWait()), failures: l.failures}
+		h.losses[owner] = loss{probationUntil: now.Add(h.settle << maxDoublings), failures: l.failures}
 	}
 	if i := slices.Index(rank, previous); i < 0 || slices.Contains(rank[:i], owner) {
 		return // That was placement's own wish.
@@ -61,5 +61,3 @@ func (h *homecoming) displaced(node topology.NodeID) bool { return h.losses[node
 func (h *homecoming) wait(node topology.NodeID) time.Duration {
 	return h.settle << h.losses[node].failures
 }
-
-func (h *homecoming) longestWait() time.Duration { return h.settle << maxDoublings }
