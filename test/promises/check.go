@@ -129,7 +129,7 @@ func (c *checker) market(m uint32) {
 			c.change(name, e, &head, &blanket)
 		case e.Class == betting && int(e.Key) < len(c.Bets) && c.Bets[e.Key].Market == m && c.Bets[e.Key].Sent != never:
 			bettor := c.bettor(e.Key)
-			c.decision(name, e, head, rules, held[bettor])
+			c.decision(name, e, head, rules, held[bettor], i > 0 && e.DecidedAt == entries[i-1].DecidedAt)
 			if head.Escrow += e.Liability; rules.MaxLiability > 0 {
 				held[bettor] += e.Liability
 			}
@@ -169,7 +169,7 @@ func (c *checker) change(name string, e Entry, market *Head, blanket *bool) {
 }
 
 // decision checks that a bet's record is its only one, and is what the market's state called for.
-func (c *checker) decision(name string, e Entry, market Head, rules *pb.Rules, held int64) {
+func (c *checker) decision(name string, e Entry, market Head, rules *pb.Rules, held int64, repeatsTime bool) {
 	if c.where[e.Key] != 0 {
 		c.add("exactly-once", "%s has bet %d at %d and %d", name, e.Key, c.where[e.Key], market.Position)
 	}
@@ -183,7 +183,7 @@ func (c *checker) decision(name string, e Entry, market Head, rules *pb.Rules, h
 	}
 	notAfter, timed := c.notAfter(e.Key)
 	late := timed && e.DecidedAt > notAfter // by the owner's own clock
-	if c.Trial != nil && c.Trial.WrongClocks {
+	if c.Trial != nil && c.Trial.WrongClocks && repeatsTime {
 		late = false // decidedAt may repeat a time that ran ahead, so only deadlines-hold can tell
 	}
 	version := c.Bets[e.Key].Version

@@ -144,9 +144,6 @@ func (n *Nemesis) clockStep(p *Played, action string, nodes []int, amount int64)
 			s.wrongRate = s.wrongRate || action == "clock-rate" && amount != 100
 		})
 		n.WrongClocks = true
-		for _, i := range n.only(n.named("all"), func(s nodeState) bool { return s.wrongTime || time.Since(s.trueSince) < time.Second }) {
-			n.NobodyKnewTheTime = n.NobodyKnewTheTime || len(nodes) > 0 && n.nodes[i].Site != n.nodes[nodes[0]].Site
-		}
 	}
 	for _, i := range nodes {
 		err = errors.Join(err, n.setClocks(n.nodes[i].Name, func(wall, monotonic *dial) {

@@ -43,13 +43,14 @@ type linkState struct{ cut, thin bool }
 
 // Frame is a tenth of a second, as the model sees it.
 type Frame struct {
-	At      Tick
-	Chances []Chance // by shard
-	Voters  []uint16 // by shard, a bit for each node
-	Dead    uint16
-	AllUp   bool    // every member runs, and no link is cut
-	Lags    [3]Tick // see Rig.lags
-	Late    Tick    // the worst lateness of its turns that any node reports, but for those that were slowed on purpose
+	At          Tick
+	Chances     []Chance // by shard
+	Voters      []uint16 // by shard, a bit for each node
+	Dead        uint16
+	WrongClocks uint16  // or set right within the last second
+	AllUp       bool    // every member runs, and no link is cut
+	Lags        [3]Tick // see Rig.lags
+	Late        Tick    // the worst lateness of its turns that any node reports, but for those that were slowed on purpose
 }
 
 // frame works out each shard's chance from the faults applied. From the nodes it takes only who votes, and who has been vouched for
@@ -74,6 +75,9 @@ func (n *Nemesis) frame() {
 		up[i] = !s.dead && !s.paused && !s.full && !s.wrongRate && !((n.restarting || s.rotten) && silent[i]) // rot may restart a node
 		if s.dead {
 			f.Dead |= 1 << i
+		}
+		if s.wrongTime || time.Since(s.trueSince) < time.Second {
+			f.WrongClocks |= 1 << i
 		}
 		if members[i] && (!up[i] || slices.ContainsFunc(n.links[i], func(l linkState) bool { return l.cut })) {
 			f.AllUp = false

@@ -21,19 +21,19 @@ import (
 // Trial is what the nemesis did and saw. Its rules are in trial.go.
 type Trial struct {
 	Setup
-	Played                         []Played
-	Frames                         []Frame
-	Statuses                       []Status
-	Advice                         []Advice
-	Commands                       []Command
-	Taps                           []*Tap
-	Backups                        []Backup
-	Restored                       *Ledger   // from the last of the backups
-	Freezes                        [][2]Tick // spans through which no node ran
-	Exits                          []string
-	Shrunk                         []string
-	WrongClocks, NobodyKnewTheTime bool   // some node's were wrong; in two sites at once
-	Unmended                       string // what was wrong when the nemesis gave up waiting for the cluster to be whole
+	Played      []Played
+	Frames      []Frame
+	Statuses    []Status
+	Advice      []Advice
+	Commands    []Command
+	Taps        []*Tap
+	Backups     []Backup
+	Restored    *Ledger   // from the last of the backups
+	Freezes     [][2]Tick // spans through which no node ran
+	Exits       []string
+	Shrunk      []string
+	WrongClocks bool   // some node's were, at some time
+	Unmended    string // what was wrong when the nemesis gave up waiting for the cluster to be whole
 }
 
 // Played is a step as it was taken.
@@ -716,17 +716,29 @@ func (n *Nemesis) recover(p *Played, keepDisks bool) error {
 
 var lastWords = regexp.MustCompile(`(?m)^(panic: |fatal error: |SIG[A-Z]+: ).*`)
 
+// blamesTheDisk matches the line with which a node exits after a failed sync.
+var blamesTheDisk = regexp.MustCompile(`(?m)^homeward: .*(\n.*)?input/output error`)
+
+// failedSyncs counts a node's exits for a failed sync, but no more than the times that one was made to fail.
+func (n *Nemesis) failedSyncs(node string) int {
+	faults := 0
+	for _, p := range n.Played {
+		faults += count(strings.HasPrefix(p.Words, "fail-sync") && p.Harms&(1<<n.cluster.index(node)) != 0)
+	}
+	return min(faults, len(blamesTheDisk.FindAllString(n.log(filepath.Join("cluster/logs", node+".log")), -1)))
+}
+
 // exits finds the nodes that stopped by themselves. One that was sent SIGTERM may exit 0, or die of it before it has begun.
-// One whose sync was made to fail may exit 1, if it says why.
+// One whose sync was made to fail may exit 1, once for each such fault, if its last words say why.
 func (n *Nemesis) exits() {
+	excused := map[string]int{}
 	for line := range strings.Lines(n.log("dev.log")) {
 		name, how, stopped := strings.Cut(line, " stopped by itself ")
 		termed := slices.ContainsFunc(n.Played, func(p Played) bool {
 			return strings.HasPrefix(p.Words, "term") && stopped && p.Harms&(1<<n.cluster.index(name)) != 0
 		})
-		syncFailed := stopped && strings.HasPrefix(how, "(exit status 1)") && slices.ContainsFunc(n.Played, func(p Played) bool {
-			return strings.HasPrefix(p.Words, "fail-sync") && p.Harms&(1<<n.cluster.index(name)) != 0
-		}) && strings.Contains(n.log(filepath.Join("cluster/logs", name+".log")), "input/output error")
+		syncFailed := stopped && strings.HasPrefix(how, "(exit status 1)") && excused[name] < n.failedSyncs(name)
+		excused[name] += count(syncFailed)
 		if stopped && !syncFailed && !(termed && (strings.HasPrefix(how, "(exit status 0)") || strings.HasPrefix(how, "(signal: terminated)"))) {
 			n.Exits = append(n.Exits, strings.TrimSpace(strings.ReplaceAll(line, n.work+string(os.PathSeparator), "")))
 		}

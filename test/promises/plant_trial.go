@@ -106,6 +106,16 @@ func trialSpoilings() []spoiling {
 		{"a bet is accepted after a freeze that outlasted its notAfter", "deadlines-hold", func(h *History) {
 			h.Trial.Freezes = [][2]Tick{{10 * second, 15 * second}}
 		}},
+		{"so it is while a minority's clocks are wrong", "deadlines-hold", func(h *History) {
+			h.Trial.Freezes = [][2]Tick{{10 * second, 15 * second}}
+			for i, f := range h.Trial.Frames {
+				h.Trial.Frames[i].WrongClocks = f.Voters[0] & -f.Voters[0]
+			}
+		}},
+		{"a late bet is accepted in a run with wrong clocks", "right-decision", func(h *History) {
+			h.Trial.WrongClocks = true
+			letIn(pb.Reason_REASON_TOO_LATE)(h)
+		}},
 		{"GetBet misses an acknowledged bet", "lookup-finds-acknowledged", func(h *History) {
 			h.Errors.add(Attempt{Kind: lookup, Code: uint8(pb.ErrorCode_ERROR_CODE_NOT_FOUND)})
 		}},

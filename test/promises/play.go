@@ -195,8 +195,7 @@ func (l *Liveness) tried() (rules []string) {
 	}
 	add(true, `answer-is-in-ledger exactly-once nothing-invented regions-agree other-terms-refused two-sites both-regions no-gaps epochs-rise
 		books-balance one-owner owner-read-is-fresh read-is-a-prefix local-read-is-local read-states-epoch suspension-holds real-time-order
-		right-decision errors-are-retryable decided-at-rises lookup-finds-acknowledged limits-hold`)
-	add(!t.NobodyKnewTheTime, "deadlines-hold")
+		right-decision errors-are-retryable decided-at-rises lookup-finds-acknowledged limits-hold deadlines-hold`)
 	add(t.Never, "both-regions-if-never")
 	add(len(t.Taps) > 0, "feed-has-no-gap feed-matches-ledger feed-is-whole cursor-is-honoured export-keeps-going")
 	add(len(t.Backups) > 0, "backup-is-whole backup-stays-good")

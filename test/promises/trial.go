@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"maps"
+	"math/bits"
 	"slices"
 	"strings"
 	"time"
@@ -23,11 +24,15 @@ func (c *checker) trial() {
 
 // deadlines goes by the client's clock, which is the machine's, and not by decidedAt, which is the owner's word.
 func (c *checker) deadlines() {
-	const slack = 300 * time.Millisecond // docs/api.md allows 250 ms, and the network's delay
+	shardOf := shardsOf(c.marketNames(), c.Shards)
 	for a := range c.Answers.all() {
 		b := c.Bets[a.Bet]
 		grace, timed := c.grace(a.Bet)
-		if !timed || c.Trial.NobodyKnewTheTime {
+		if !timed {
+			continue
+		}
+		slack, promised := c.Trial.clockSlack(shardOf[b.Market], b.Sent, a.At)
+		if !promised {
 			continue
 		}
 		earliest := b.Sent // at which it can have been decided
@@ -44,6 +49,26 @@ func (c *checker) deadlines() {
 			c.add("deadlines-hold", "bet %d was called too late %v before its notAfter: %+v", a.Bet, -after(a.At), *a)
 		}
 	}
+}
+
+// clockSlack returns by how much a deadline may be misjudged in a span, unless most of the shard's voters may not have known the time.
+// docs/api.md allows 250 ms, and the network's delay. Only a wrong clock can use that, so only then does a late rig widen it.
+func (t *Trial) clockSlack(shard int, from, to Tick) (slack time.Duration, promised bool) {
+	const tolerance, usualDelay = 250 * time.Millisecond, 50 * time.Millisecond
+	var lag Tick
+	anyWrong := false
+	for _, f := range t.frames(from-min(from, second/2), to) { // The clocks were compared a little earlier.
+		wrong := f.WrongClocks & f.Voters[shard]
+		if wrong != 0 && 2*bits.OnesCount16(wrong) >= bits.OnesCount16(f.Voters[shard]) {
+			return 0, false
+		}
+		anyWrong = anyWrong || wrong != 0
+		lag = max(lag, f.Lags[1], f.Late)
+	}
+	if !anyWrong {
+		return tolerance + usualDelay, true
+	}
+	return tolerance + max(usualDelay, time.Duration(max(t.RTT, t.WitnessRTT))*time.Millisecond) + time.Duration(lag)*time.Microsecond, true
 }
 
 // ackedBefore counts a market's records up to the last that had been acknowledged by then.
@@ -137,7 +162,7 @@ type Liveness struct {
 	shardOf  []int
 	answered []Tick            // by bet
 	took     [][]Tick          // by shard: when it first answered a bet, other than as aborted
-	decided  map[[2]Tick]int64 // by shard and time of such an answer, if recover was ever advised: the latest decidedAt in it
+	decided  map[[2]Tick]int64 // by shard and time of such an answer, if recover was ever advised: the latest decision in it
 	Longest  [3]Tick           // by chance: the longest that a shard went without doing so, from the last fault that touched it
 	KeptUp   []string          // for each span that keepsUp judged: the answers that named the witness, out of all
 	Tested   [3]int            // by chance: the times that a fault was left in place long enough for that to fail
@@ -159,7 +184,7 @@ func checkLiveness(h *History) *Liveness {
 	for a := range h.Answers.all() {
 		if len(h.Trial.Advice) > 0 && a.At == l.answered[a.Bet] {
 			key := [2]Tick{Tick(l.shardOf[h.Bets[a.Bet].Market]), a.At}
-			l.decided[key] = max(l.decided[key], a.DecidedAt)
+			l.decided[key] = max(l.decided[key], a.DecidedAt, h.Start.UnixMicro()+int64(h.Bets[a.Bet].Sent)) // A slow clock cannot make a new bet pass for a retry.
 		}
 	}
 	for bet, at := range l.answered {
@@ -198,23 +223,23 @@ func checkLiveness(h *History) *Liveness {
 }
 
 // frames covers a span, with a frame to spare at each end.
-func (l *Liveness) frames(from, to Tick) []Frame {
-	at := func(t Tick) int {
-		i, _ := slices.BinarySearchFunc(l.Trial.Frames, t, func(f Frame, t Tick) int { return int(f.At) - int(t) })
+func (t *Trial) frames(from, to Tick) []Frame {
+	at := func(at Tick) int {
+		i, _ := slices.BinarySearchFunc(t.Frames, at, func(f Frame, at Tick) int { return int(f.At) - int(at) })
 		return i
 	}
-	return l.Trial.Frames[max(at(from)-1, 0):min(at(to)+1, len(l.Trial.Frames))]
+	return t.Frames[max(at(from)-1, 0):min(at(to)+1, len(t.Frames))]
 }
 
 func (l *Liveness) always(from, to Tick, holds func(Frame) bool) bool {
-	return !slices.ContainsFunc(l.frames(from, to), func(f Frame) bool { return !holds(f) })
+	return !slices.ContainsFunc(l.Trial.frames(from, to), func(f Frame) bool { return !holds(f) })
 }
 
 // blame is for rules of time. The rig is at fault if the client, the relay or the machine's disk was a lease late for a tenth of the span.
 func (l *Liveness) blame(rule string, from, to Tick, format string, args ...any) {
 	var worst [3]Tick
 	var late, turns Tick
-	for _, f := range l.frames(from, to) {
+	for _, f := range l.Trial.frames(from, to) {
 		for i := range worst {
 			worst[i] = max(worst[i], f.Lags[i])
 		}
@@ -271,7 +296,7 @@ func (l *Liveness) stalls(shard int) {
 		for _, span := range l.spans(shard, chance) {
 			gap := l.quiet(shard, span[0], min(span[1], l.Length))
 			slowIn := func(span [2]Tick) bool { // for more than a moment
-				return len(slices.DeleteFunc(slices.Clone(l.frames(span[0], span[1])), func(f Frame) bool { return f.Chances[shard] != slowly })) > 2
+				return len(slices.DeleteFunc(slices.Clone(l.Trial.frames(span[0], span[1])), func(f Frame) bool { return f.Chances[shard] != slowly })) > 2
 			}
 			l.Tested[chance] += count(shard == 0 && min(span[1], l.Length) > span[0]+doubtLimit && (chance == majority || slowIn(span)))
 			if chance == slowly && !slowIn(gap) {
@@ -332,7 +357,7 @@ func (l *Liveness) statuses() {
 				l.blame("status-tells-of-stops", from, to, "at %s s it said %q and exited 0=%v, while %s took no bet from %s to %s s at least: %s", secs(s.Began), s.Level, s.OK, name, secs(from), secs(to), s.Says)
 			}
 			if shard < len(s.Whole) && s.Whole[shard] && l.always(ago(s.Began, second), s.Ended, func(f Frame) bool {
-				return f.Voters[shard]&f.Dead&l.frames(s.Ended, s.Ended)[0].Dead != 0 && !l.termed(f.Voters[shard]&f.Dead, f.At)
+				return f.Voters[shard]&f.Dead&l.Trial.frames(s.Ended, s.Ended)[0].Dead != 0 && !l.termed(f.Voters[shard]&f.Dead, f.At)
 			}) {
 				l.add("status-counts-copies", "at %s s %s had every copy, and a dead voter", secs(s.Began), name)
 			}
@@ -392,7 +417,7 @@ func (l *Liveness) story() string {
 		}
 	}
 	for at := Tick(0); len(t.Frames) > 0 && at < t.Frames[len(t.Frames)-1].At; at += second {
-		frames, bets, lags := l.frames(at, at+second), 0, [3]Tick{}
+		frames, bets, lags := l.Trial.frames(at, at+second), 0, [3]Tick{}
 		var shards []byte // a letter for each: Majority, Slow or None, in lower case if it took no bet
 		for shard, took := range l.took {
 			from, _ := slices.BinarySearch(took, at)
