@@ -232,6 +232,48 @@ func TestResolvesTakeAWitnessOnlyALittlePastItsBudget(t *testing.T) {
 	}
 }
 
+// spendBudget kills South, and bets in batches until the witness has no room. It returns the first bet that was refused.
+func (c *diskCluster) spendBudget(budget int64, batch int) (refused ledger.Request) {
+	north, south, witness := c.nodes[0], c.nodes[1], c.nodes[2]
+	north.accept(creationOf("north.derby"))
+	witness.Disk.budget = budget
+	south.kill()
+	c.run(5 * time.Second)
+	for sent := 0; sent < 100_000; sent += batch {
+		var bets []ledger.Request
+		for i := range batch {
+			bets = append(bets, betOn("north.derby", sent+i))
+		}
+		if a := north.ask(bets...)[0]; strings.Contains(a.Detail, "spent its disk budget") {
+			return bets[0]
+		}
+	}
+	c.Fatal("no bet was refused")
+	return refused
+}
+
+func TestAKeyIsResolvedAlthoughBetsInFlightOverdrewASmallBudget(t *testing.T) {
+	const budget = 64 << 10
+	c := newDiskCluster(t, 1, index.Tuning{})
+	inDoubt := c.spendBudget(budget, 1000)
+	if kept := c.nodes[2].Disk.Inspect().LogBytes; kept < budget+budget/resolveShare {
+		t.Fatalf("the bets took the witness only to %d bytes", kept)
+	}
+	if a := c.nodes[0].insist(10*time.Second, resolveOf(inDoubt.Market, inDoubt.RequestID)); a.Record.Outcome != ledger.Aborted {
+		t.Errorf("the key stays in doubt: %s", a.Detail)
+	}
+}
+
+func TestTheStatusTellsOfASpentBudgetAsSoonAsABetIsRefused(t *testing.T) {
+	for budget := int64(8 << 10); budget <= 16<<10; budget += 1 << 10 { // So that it is spent at any moment between two statuses.
+		c := newDiskCluster(t, 1, index.Tuning{})
+		c.spendBudget(budget, 10)
+		if waiting := c.nodes[0].Status().Replica(topology.Shard(topology.North, 0)).Waiting; !strings.Contains(waiting, "budget") {
+			t.Errorf("with a budget of %d, a bet was refused, and the status says %q", budget, waiting)
+		}
+	}
+}
+
 // An owner hears only after a while that resolves have spent their part. A flood must not spend the rest meanwhile.
 func TestAFloodOfResolvesDoesNotOverrunASmallReserve(t *testing.T) {
 	c := newDiskCluster(t, 1, index.Tuning{})

@@ -38,6 +38,10 @@ type StorageOptions struct {
 // Resolves may take a witness past its budget by one part in resolveShare.
 const resolveShare = 16
 
+// inFlightInspections is for how many inspections, about a second, a spent budget is still overdrawn by the bets that
+// were in flight. Those may be more than a small budget's part for resolves, so that part is counted from where they end.
+const inFlightInspections = 20
+
 // Storage is a node's log and index. It implements node.Disk.
 type Storage struct {
 	dir     string
@@ -46,6 +50,9 @@ type Storage struct {
 	indexes *index.Store // Nil at the witness.
 	budget  int64        // Zero in a region.
 	level   space.Fullness
+
+	spentFor int   // Inspections in a row that have found the budget spent, up to inFlightInspections.
+	spentTo  int64 // What the log kept at the last of those.
 }
 
 func openStorage(o *Options, tasks background.Runner, inForce func(protocol.Version) bool) (_ *Storage, err error) {
@@ -182,10 +189,25 @@ func (s *Storage) describeSpace(free space.Space, state *node.DiskState) {
 	state.Spare = peers.Spare{Resolves: free.SpareResolves(), Markets: free.SpareMarkets()}
 	state.Small = free.Small()
 	if s.budget > 0 {
-		state.RoomForResolves = state.RoomForResolves && state.LogBytes < s.budget+s.budget/resolveShare
+		limit := s.resolvesFrom(state.LogBytes) + s.budget/resolveShare
+		state.RoomForResolves = state.RoomForResolves && state.LogBytes < limit
 		state.BudgetBytes = free.Budget(state.LogBytes, s.budget)
 		state.Full = state.Full || state.LogBytes >= state.BudgetBytes
 	}
+}
+
+// resolvesFrom takes what a witness keeps at an inspection, and returns the size from which the part for resolves is counted.
+func (s *Storage) resolvesFrom(kept int64) int64 {
+	switch {
+	case kept < s.budget:
+		s.spentFor = 0
+	case s.spentFor < inFlightInspections:
+		s.spentFor++
+		s.spentTo = kept
+	default:
+		return s.spentTo
+	}
+	return s.budget
 }
 
 // Repairable reports whether a node that stopped with err should be started
