@@ -10,14 +10,17 @@ import (
 const (
 	// usualTakeover is well over the lease and the election, which are all that a takeover needs in health.
 	usualTakeover = 2 * time.Second
+	// usualCatchUp is more than a region that keeps up has to fetch. Without more, a long takeover only means a long lease.
+	usualCatchUp = time.Second
 	// PromisedTakeover is how soon bets must be taken again after a region fails.
 	PromisedTakeover = 10 * time.Second
 )
 
 // Takeover is an estimate of how long the other region would need, if one failed now.
 type Takeover struct {
-	From  topology.Site
-	Needs time.Duration // Until its last shard took bets.
+	From    topology.Site
+	Needs   time.Duration // Until its last shard took bets.
+	CatchUp time.Duration // The part of that for fetching what it lacks.
 }
 
 // longTakeovers returns those that would need longer than usual. It leaves out a takeover
@@ -25,7 +28,8 @@ type Takeover struct {
 func (s *Survey) longTakeovers() (long []Takeover) {
 	for _, region := range []topology.Site{topology.North, topology.South} {
 		t := s.takeover(region)
-		if t.Needs > usualTakeover && slices.ContainsFunc(s.Nodes, func(n Node) bool { return n.Site == region.Other().String() && n.Answered() }) {
+		behind := t.Needs > usualTakeover && t.CatchUp > usualCatchUp
+		if (behind || t.Needs > PromisedTakeover) && slices.ContainsFunc(s.Nodes, func(n Node) bool { return n.Site == region.Other().String() && n.Answered() }) {
 			long = append(long, t)
 		}
 	}
@@ -41,5 +45,5 @@ func (s *Survey) takeover(from topology.Site) Takeover {
 			election, catchUp = max(election, shard.TakeoverMillis-shard.CatchUpMillis), catchUp+shard.CatchUpMillis
 		}
 	}
-	return Takeover{From: from, Needs: time.Duration(election+catchUp) * time.Millisecond}
+	return Takeover{From: from, Needs: time.Duration(election+catchUp) * time.Millisecond, CatchUp: time.Duration(catchUp) * time.Millisecond}
 }

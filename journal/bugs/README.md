@@ -9,6 +9,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
 - [A hot capped market falls behind on a starved owner](capped-market-on-a-starved-owner.md)
 - [A key stays in doubt once resolves have spent their part of a full disk](resolve-on-full-disks.md)
+- [No shard has every copy while the other region is far away](a-distant-region-is-no-copy.md)
 - [An entry that has rotted in every copy ends by stopping its shard](rotted-in-every-copy.md)
 - [In three places, one bad bit costs a restart or the entries after it](rot-costs-more-than-its-entry.md)
 - [A peer that missed a catch-up calls a sound disk old](a-mark-from-before-a-catch-up.md)
@@ -84,6 +85,8 @@ These, and all below, are mended.
 - [A follower far behind a hot shard never caught up](throttle-never-ends.md)
 - [The SDK sends bets to a node that is cut off](sdk-routes-to-cut-off-node.md)
 - [No owner was elected over a late link](late-link.md)
+- [No shard was handed over across a long path](no-handover-over-a-long-path.md)
+- [Bets in flight spent the room that a small witness budget keeps for resolves](bets-in-flight-spend-the-resolves-part.md)
 - [A late frame made a sound disk old](late-proof.md)
 - [A disk that is offered too many old keys answers none](old-key-lookups-collapse.md)
 - [A key in doubt does not get its turn](resolves-are-refused.md)

@@ -31,4 +31,4 @@ It takes keys that carry a time or a number that the cluster gave out, which the
 `TestEveryKeyIsResolvedOnFullDisks` is expected to fail. `TestAKeyIsResolvedOnFullDisks` and `TestResolvesHaveAPartOfTheReserveAndNoMore` pass.
 
 ## Cost
-Resolves can take a witness a sixteenth past its `witness_budget`. A heartbeat has a new value, in protocol 9, and until that is in force resolves are refused as before.
+Resolves can take a witness a sixteenth of its `witness_budget` past [where the bets left it](bets-in-flight-spend-the-resolves-part.md). A heartbeat has a new value, in protocol 9, and until that is in force resolves are refused as before.

@@ -79,7 +79,7 @@ func TestAHandOverWaitsUntilTheLogIsOnItsWayToTheHeir(t *testing.T) {
 		"the heir lacks the grant: deciding is false":    func(r *replicaRig) { r.progress(north2).match, r.tenure.followers.lag.overdue = 1, 0 },
 		"it is bound to another: deciding is false":      func(r *replicaRig) { r.group.peer(north2).standing.Promise.Holder = south },
 		"it has missed some renewals: deciding is false": func(r *replicaRig) { r.group.peer(north2).standing.Promise.Until = r.now.Mono },
-		"it never arrives: deciding is true":             func(r *replicaRig) { r.progress(north2).bulk = true; r.tenure.heirSince = 0 },
+		"it never arrives: deciding is true":             func(r *replicaRig) { r.progress(north2).bulk = true; r.tenure.heirUntil = 0 },
 	})
 }
 

@@ -57,6 +57,14 @@ func (h *homecoming) observe(owner topology.NodeID, rank []topology.NodeID, now 
 
 func (h *homecoming) displaced(node topology.NodeID) bool { return h.losses[node].displaced }
 
+// recall is for a node that an operator wants to own the shard. Its failed returns still count.
+func (h *homecoming) recall(node topology.NodeID) {
+	if l := h.losses[node]; l.displaced {
+		l.displaced = false
+		h.losses[node] = l
+	}
+}
+
 // wait returns how long a node must have been well before it gets the shard.
 func (h *homecoming) wait(node topology.NodeID) time.Duration {
 	return h.settle << h.losses[node].failures

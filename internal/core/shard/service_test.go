@@ -38,7 +38,7 @@ func TestWhenAnOwnerDecidesAForwardedBet(t *testing.T) {
 		return "dropped"
 	}, map[string]func(*replicaRig){
 		"all is well: decided":        func(*replicaRig) {},
-		"it is handing over: dropped": func(r *replicaRig) { r.tenure.heir, r.tenure.heirSince = south3, r.now.Mono },
+		"it is handing over: dropped": func(r *replicaRig) { r.tenure.heir, r.tenure.heirUntil = south3, r.now.Mono.Add(r.cfg.electionTime()) },
 		"its lease has lapsed: queued": func(r *replicaRig) {
 			r.tenure.lease = lease.Begin(north, time.Second, lease.Renewal{Length: time.Second}, 0)
 		},

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -38,19 +39,27 @@ func (o Operator) Add(ctx context.Context, name, url, peerAddress string) error 
 	if err := o.awaitNewNode(ctx, name, url); err != nil {
 		return err
 	}
+	var placed time.Time
 	err := o.change(ctx, func(ctx context.Context, nodes service) error {
 		_, err := nodes.AddNode(ctx, connect.NewRequest(&pb.AddNodeRequest{Name: name, Url: url, PeerAddress: peerAddress}))
 		return err
-	}, func(s *survey.Survey) string {
-		if n := s.Node(name); n == nil || n.Draining {
-			return propagating
-		}
-		return cmp.Or(pendingPlacement(s), pendingOwnership(s, name))
-	})
+	}, func(s *survey.Survey) string { return pendingAdd(s, name, &placed) })
 	if err != nil && strings.Contains(err.Error(), nameTaken) {
 		return fmt.Errorf("%w: %w", ErrNameTaken, err)
 	}
 	return err
+}
+
+// pendingAdd notes in placed when it first finds every replica where it should be.
+func pendingAdd(s *survey.Survey, name string, placed *time.Time) string {
+	if n := s.Node(name); n == nil || n.Draining {
+		return propagating
+	}
+	if pending := pendingPlacement(s); pending != "" {
+		return pending
+	}
+	*placed = cmp.Or(*placed, time.Now())
+	return pendingReturn(s, name, time.Since(*placed))
 }
 
 func (o Operator) awaitNewNode(ctx context.Context, name, url string) error {

@@ -143,3 +143,18 @@ func TestAChangeThatMovesOutlastsTheLimitOnAStandstill(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAnAddEndsAlthoughAShardStaysAwayFromTheNewNode(t *testing.T) {
+	s := &survey.Survey{Nodes: []survey.Node{{Name: "north-4"}}, Shards: []survey.Shard{{Owner: "south-1", Preferred: "north-4", Placed: true}}}
+	var placed time.Time
+	if pendingAdd(s, "north-4", &placed) == "" {
+		t.Error("it did not wait for the shard")
+	}
+	placed = placed.Add(-2 * ownershipPatience)
+	if pending := pendingAdd(s, "north-4", &placed); pending != "" {
+		t.Errorf("it still waits: %s", pending)
+	}
+	if s.Shards[0].Placed = false; pendingAdd(s, "north-4", &placed) == "" {
+		t.Error("it did not wait for the replicas")
+	}
+}

@@ -13,8 +13,8 @@ import (
 	"github.com/kestrel-odds/homeward/internal/survey"
 )
 
-// ownershipPatience bounds the wait for a restarted node to get its shards back. That wait only spares
-// bettors a second move, and a node that is slow, or has a wrong clock, gets none back until it is mended.
+// ownershipPatience bounds the wait for a node that was restarted or added to get its shards. That wait only spares
+// bettors a second move, and a node that is slow, far away or has a wrong clock may get none until that is mended.
 const ownershipPatience = 30 * time.Second
 
 // Restart restarts the named nodes or sites, or all if none is named, one node at a

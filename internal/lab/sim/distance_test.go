@@ -1,0 +1,138 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
+)
+
+// distantTrial is a cluster under load whose sites have long been so many round trips apart.
+func distantTrial(layout Layout, regions, witness time.Duration) *trial {
+	c := newTrial(Cell{Layout: layout}, 1, nil)
+	c.runFor(time.Second)
+	c.regionRTT = regions
+	c.witnessRTT = witness
+	c.runFor(15 * time.Second)
+	return c
+}
+
+// awaitOwnersIn returns a shard that has yet to be owned where it is wanted, or nothing.
+func (c *trial) awaitOwnersIn(limit time.Duration, wanted func(topology.ShardID) topology.Site) string {
+	return c.await(limit, func() string {
+		for slot, id := range c.shards {
+			owners := c.where(func(n *machine) bool { return n.up() && n.replicas[slot].role == shard.Owning })
+			if len(owners) != 1 || owners[0].id.Site() != wanted(id) {
+				return id.String()
+			}
+		}
+		return ""
+	})
+}
+
+func TestARegionIsEmptiedAndReturnedOverALongPath(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each case takes a second or two")
+	}
+	for _, layout := range []Layout{{1, 1}, {2, 1}} {
+		for _, trips := range [][2]time.Duration{{300 * ms, 150 * ms}, {600 * ms, 150 * ms}, {600 * ms, 300 * ms}} {
+			t.Run(fmt.Sprint(layout, trips), func(t *testing.T) {
+				t.Parallel()
+				c := distantTrial(layout, trips[0], trips[1])
+				began := c.now
+				c.operator.empty(topology.North, true, func(bool) {})
+				if left := c.awaitOwnersIn(40*time.Second, func(topology.ShardID) topology.Site { return topology.South }); left != "" {
+					t.Fatalf("%s has not left North", left)
+				}
+				c.operator.empty(topology.North, false, func(bool) {})
+				if left := c.awaitOwnersIn(40*time.Second, topology.ShardID.Home); left != "" {
+					t.Fatalf("%s has not gone home", left)
+				}
+				if c.runFor(5 * time.Second); c.violation != nil {
+					t.Fatal(c.violation)
+				}
+				for slot, id := range c.shards {
+					if stall := c.longestStall(slot, began); stall >= stallLimit {
+						t.Errorf("%v decided no bet for %v", id, stall.Round(100*ms))
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestAnOwnerThatMustGoHandsOverAcrossALongPath(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each case takes a second or two")
+	}
+	for name, afflict := range map[string]func(*machine){
+		"its disk is full":   func(n *machine) { n.leaveFree(nearlyFull) },
+		"its clock is wrong": func(n *machine) { n.skewClock(time.Hour) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := distantTrial(Layout{1, 1}, 300*ms, 150*ms)
+			afflict(c.site(topology.North)[0])
+			if left := c.awaitOwnersIn(10*time.Second, func(topology.ShardID) topology.Site { return topology.South }); left != "" || c.violation != nil {
+				t.Errorf("%q has not left North, with %v", left, c.violation)
+			}
+		})
+	}
+}
+
+// failOverToSouth has North's shards leave it, and brings North back.
+func (c *trial) failOverToSouth(t *testing.T) {
+	for _, n := range c.site(topology.North) {
+		n.crash(powerLost)
+	}
+	if left := c.awaitOwnersIn(10*time.Second, func(topology.ShardID) topology.Site { return topology.South }); left != "" {
+		t.Fatalf("%s has not failed over", left)
+	}
+	c.runFor(3 * time.Second)
+	for _, n := range c.site(topology.North) {
+		n.start()
+	}
+}
+
+func TestOverALongPathOnlyAnOperatorUndoesAFailover(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a second or two")
+	}
+	t.Parallel()
+	c := distantTrial(Layout{1, 1}, 300*ms, 150*ms)
+	c.failOverToSouth(t)
+	if c.awaitOwnersIn(30*time.Second, topology.ShardID.Home) == "" {
+		t.Fatal("a shard went home over a late link, unasked")
+	}
+	c.operator.empty(topology.North, true, func(bool) { c.operator.empty(topology.North, false, func(bool) {}) })
+	if left := c.awaitOwnersIn(40*time.Second, topology.ShardID.Home); left != "" || c.violation != nil {
+		t.Errorf("%q has not gone home, with %v", left, c.violation)
+	}
+}
+
+// node restart waits for that.
+func TestAShardHasEveryCopyOverALongPath(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a second or two")
+	}
+	t.Parallel()
+	if knownissue.StillFails(t, "a-distant-region-is-no-copy", "never had every copy") {
+		return
+	}
+	c := distantTrial(Layout{1, 1}, 600*ms, 150*ms)
+	lacking := c.await(20*time.Second, func() string {
+		if len(c.where(func(n *machine) bool { return statusOf(n).Redundant })) == 0 {
+			return c.shards[0].String()
+		}
+		return ""
+	})
+	if c.violation != nil {
+		t.Fatal(c.violation)
+	}
+	if lacking != "" {
+		t.Errorf("%s never had every copy", lacking)
+	}
+}
