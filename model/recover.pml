@@ -6,6 +6,9 @@
  * Here every recovery accepts loss, so two may know nothing of each other. There is no
  * clock. A node that was given up may come back at any time, with the disk that it had.
  * Elections are single steps, since release.pml covers their races.
+ *
+ * A witness that has trimmed its log knows fewer of logEras, and so counts fewer votes.
+ * A landmark tells it of one again, and never of another. See outlook.parted.
  */
 
 #include "sites.pml"

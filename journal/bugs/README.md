@@ -50,6 +50,7 @@ These, and all below, are mended.
 - [A reopen with no version ended a later suspension](reopen-reads-its-version-late.md)
 - [The documented wallet charged a double click twice](double-click-charged-twice.md)
 - [`status` said that no bet was lost, with every copy gone or out of reach](no-bet-lost-with-every-copy-gone.md)
+- [`recover` and `status` overlooked the witness's entries](recover-overlooks-the-witness.md)
 - [`status` advised a `recover` that could not help](recover-advised-under-never.md)
 - [An interrupted copy ruined the copy before it](interrupted-copy-ruins-offsite-backup.md)
 - [A copied backup was called good before it was on the disk](copied-backup-not-synced.md)
@@ -106,6 +107,7 @@ These, and all below, are mended.
 - [A shard changed owner more often than its faults called for](moves-that-were-not-needed.md)
 - [One disk from before a move left shards waiting for an operator](old-disk-from-before-a-move.md)
 - [The SDK preferred a node that it had never asked](a-node-never-asked-draws-bets.md)
+- [`recover` was agreed to, and nobody stood](recover-stalls-beside-another-era.md)
 - [A region that was given up returned with a removal that the recovery lost](a-lost-removal-returns.md)
 
 ## Security

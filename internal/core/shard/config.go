@@ -31,6 +31,8 @@ type Config struct {
 	VersionsLeap func() bool
 	// Landmarks reports whether every node can read a Landmark. Nil means no.
 	Landmarks func() bool
+	// ReportedLandmarks reports whether every node can read one in a Report. Nil means no.
+	ReportedLandmarks func() bool
 	// Revoked reports whether the node takes a request's bearer to be revoked. Nil means no.
 	Revoked func(bearer uint64) bool
 }

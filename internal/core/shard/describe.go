@@ -131,6 +131,7 @@ func (o *outlook) waitingForVotes() string {
 	note("disk full", full)
 	note("restarted and not yet vouched for", restarted)
 	note("lost their data", amnesiac)
+	note("have been through a recovery that "+o.cfg.Self.String()+" does not know of", o.partedInTheWay())
 	switch informed := o.knowsOfLaterVoters(); {
 	case o.group.ownerHeardOf || o.peerFollowsAStranger(): // No operator is needed. An empty disk, for one, takes the founders for the voters until that owner reaches it.
 	case o.allEmpty(): // Founders that wait to be added again look like this too.
@@ -178,8 +179,33 @@ func (o *outlook) outvotedByRecovery() bool {
 	end := lease.LogEnd(o.log.end())
 	return !o.group.members.Majority(o.group.vouched) && o.group.members.Majority(func(n topology.NodeID) bool {
 		p := o.group.peer(n)
-		return o.group.polled(p) && o.log.parted(Point(p.standing.End)) && !p.standing.End.Covers(end)
+		return o.group.polled(p) && o.parted(p, Point(p.standing.End)) && !p.standing.End.Covers(end)
 	})
+}
+
+// partedInTheWay names the voters whose logs have parted from this one, if it is the latest and they complete its
+// majority. Nobody can then win unless loss is accepted. If they are a majority themselves, see outvotedByRecovery.
+func (o *outlook) partedInTheWay() (names []string) {
+	answers := func(n topology.NodeID) bool { return n == o.cfg.Self || o.group.polled(o.group.peer(n)) }
+	parted := func(n topology.NodeID) bool {
+		p := o.group.peer(n)
+		return o.group.polled(p) && o.parted(p, Point(p.standing.End))
+	}
+	counts := func(n topology.NodeID) bool { return answers(n) && !parted(n) }
+	covered := func(n topology.NodeID) bool {
+		p := o.group.peer(n)
+		return !o.group.polled(p) || lease.LogEnd(o.log.end()).Covers(p.standing.End)
+	}
+	m := o.group.members
+	if !m.IsVoter(o.cfg.Self) || !m.Everyone(covered) || !m.Majority(answers) || m.Majority(counts) || m.Majority(parted) {
+		return nil
+	}
+	for _, n := range m.All() {
+		if m.IsVoter(n) && parted(n) {
+			names = append(names, n.String())
+		}
+	}
+	return names
 }
 
 // knowsOfLaterVoters returns a peer that has committed a change of members which this replica

@@ -93,6 +93,8 @@ type Report struct {
 	Claims bool            // It owns the message's epoch, or stands for it.
 	Heir   topology.NodeID // It has just given the shard up, to this replica.
 	Asking bool            // It wants a report in return.
+
+	Landmark *Landmark // One that was written in the era of End. See outlook.parted.
 }
 
 // VoteRequest asks for a vote in the message's epoch. End is the end of the candidate's log.

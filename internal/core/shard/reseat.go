@@ -51,10 +51,24 @@ func (o *outlook) outdone() bool {
 	if o.election.leavesToVoters(o.now.Mono) && slices.ContainsFunc(o.election.permission.Cluster, unheard) {
 		return true
 	}
+	if slices.ContainsFunc(o.election.permission.Cluster, o.lostSinceSurvey) {
+		return true
+	}
 	end := lease.LogEnd(o.log.end())
 	return o.clusterAnswers() && slices.ContainsFunc(o.group.peers, func(p *peer) bool {
 		return p.node.Site().IsRegion() && o.couldVote(p) && !end.Covers(p.standing.End)
 	})
+}
+
+// lostSinceSurvey reports whether a node is out of touch that the command has just seen, and whose log it has told the operator
+// would be kept. One that has long been silent, and yet was not named, is one that the command's list of members lacks.
+func (o *outlook) lostSinceSurvey(n topology.NodeID) bool {
+	if n == o.cfg.Self || o.election.permission.GivesUp(n) {
+		return false
+	}
+	heardAt := o.group.node(n).HeardAt
+	lately := heardAt != 0 && o.now.Awake.Since(heardAt) < 2*recoveryTime
+	return lately && (!o.group.polled(o.group.peer(n)) || o.group.deaf(n))
 }
 
 // giveUpSeat is step 2, for a vote in the present epoch.

@@ -392,3 +392,41 @@ func TestRecoverAcceptsNoLossWhileOneNodeIsCutOff(t *testing.T) {
 	}
 	s.requireKept("south-1")
 }
+
+// The command has seen north-2 and counted its log. It is lost before the permission arrives.
+func TestARecoveryWaitsForANodeThatWentSilentAfterTheCommandSawIt(t *testing.T) {
+	for _, fault := range []string{"cut north-2 from all", "drop everything from all to north-2", "crash north-2"} {
+		t.Run(fault, func(t *testing.T) {
+			s := withAGuestsLogLeft(t)
+			seen := s.survey()
+			s.play(fault + "\n run 1s")
+			s.c.operator.runRecover(seen, []string{"north-1", "south-1"})
+			if s.play("run 10s \n stop holding \n heal all \n run 4s"); len(s.survey().Waiting()) > 0 {
+				s.recoverAsAdvised()
+			}
+			s.requireKept("south-1")
+		})
+	}
+}
+
+// North is dead, the witness is empty, and south-3 answers only the operator. Each refusal leads to the next step.
+func TestStatusLeadsPastBothRefusalsWhenARegionIsDead(t *testing.T) {
+	s := &story{T: t}
+	s.play(`cluster 2+2+1
+		add south-3
+		run 6s
+		crash north
+		wipe witness
+		abandon all
+		start witness
+		cut south-3 from all
+		run 6s`)
+	s.requireAdvice("cut off from south-3")
+	s.play("crash south-3 \n run 4s")
+	s.requireAdvice("start one of them with an empty disk")
+	s.play("wipe south-3 \n heal south-3 \n run 4s")
+	s.recoverAsAdvised()
+	if s.play("run 8s"); len(s.survey().Waiting()) > 0 {
+		t.Errorf("these still wait: %+v", s.survey().Waiting())
+	}
+}

@@ -179,10 +179,10 @@ func (o *operator) runRecover(seen *survey.Survey, targets []string) {
 	}
 }
 
-// furthestCommitted looks at the full replicas that run. What they hold beyond that, a later epoch may have replaced.
+// furthestCommitted looks at the replicas that run. What they hold beyond that, a later epoch may have replaced.
 func (ref *referee) furthestCommitted() (index uint64) {
 	for _, r := range ref.replicas {
-		if r.up() && r.id.Site().IsRegion() {
+		if r.up() {
 			index = max(index, r.core().Status().Committed)
 		}
 	}
