@@ -385,6 +385,9 @@ func TestTheOldVotersAreRecoveredOnceASilentNodeIsBackEmpty(t *testing.T) {
 func TestRecoverAcceptsNoLossWhileOneNodeIsCutOff(t *testing.T) {
 	s := withAGuestsLogLeft(t)
 	s.play("cut north-2 from all \n run 4s")
+	if _, err := s.survey().PlanRecovery([]string{"north-1", "south-1"}); err == nil || !strings.Contains(err.Error(), "cut off from north-2") {
+		t.Errorf("recover says %v", err)
+	}
 	s.recoverAmong("all", "north-1", "south-1")
 	s.play("run 6s \n mend all \n run 4s")
 	if len(s.survey().Waiting()) > 0 {
