@@ -163,3 +163,25 @@ func TestARefusalOfEntriesCountsForNothing(t *testing.T) {
 	r.hear(witness, &Ack{Index: 3, Base: Point{3, 1}, Rejected: true, Hint: Point{2, 1}})
 	r.want("synced, and skipped", []uint64{r.tenure.followers.match(witness), r.tenure.followers.skipped}, "[2 0]")
 }
+
+func TestAnAcknowledgementIsSupersededOnlyByOneThatSaysAsMuch(t *testing.T) {
+	earlier := &Message{Epoch: 2, Body: &Ack{Index: 7}}
+	for name, c := range map[string]struct {
+		later *Message
+		want  bool
+	}{
+		"a higher index":  {&Message{Epoch: 2, Body: &Ack{Index: 8}}, true},
+		"a lower index":   {&Message{Epoch: 2, Body: &Ack{Index: 6}}, false},
+		"a rejection":     {&Message{Epoch: 2, Body: &Ack{Index: 8, Rejected: true}}, false},
+		"another epoch":   {&Message{Epoch: 3, Body: &Ack{Index: 8}}, false},
+		"another shard":   {&Message{Epoch: 2, Shard: earlier.Shard + 1, Body: &Ack{Index: 8}}, false},
+		"another message": {&Message{Epoch: 2, Body: new(Report)}, false},
+	} {
+		if got := c.later.Supersedes(earlier); got != c.want {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+	if rejection := (&Message{Epoch: 2, Body: &Ack{Index: 7, Rejected: true}}); earlier.Supersedes(rejection) {
+		t.Error("a rejection was superseded")
+	}
+}

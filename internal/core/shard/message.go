@@ -153,3 +153,11 @@ type Refusal struct {
 	Keys   []ledger.Key
 	Detail string
 }
+
+// Supersedes reports whether m acknowledges all that an earlier message of the same frame does, which can then be
+// treated as lost. A cut that heals brings hundreds at once, and for each Raft would gather the follower's whole backlog.
+func (m *Message) Supersedes(earlier *Message) bool {
+	a, isAck := m.Body.(*Ack)
+	b, wasAck := earlier.Body.(*Ack)
+	return isAck && wasAck && !a.Rejected && !b.Rejected && m.Shard == earlier.Shard && m.Epoch == earlier.Epoch && a.Index >= b.Index
+}
