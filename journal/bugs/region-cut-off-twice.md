@@ -38,24 +38,28 @@ Two earlier attempts did not help: to keep calls from a replica until it is with
 
 ### Bets with a `Via`
 We traced those too, with the nodes' turns and syncs beside them. The bets that missed had been sent to North just before the cut healed. North held them, as it would for a failover, so they reached South after 120 ms.
-With 65 ms for a commit, they had 65 to spare. And as a cut heals, North acknowledges all the appends that were held up, and South's owners spent 15 to 70 ms of one turn on those acknowledgements.
-By reading, Raft builds an append of the whole backlog for each, which the throttle drops. That cost is still there.
+With 65 ms for a commit, they had 65 to spare. And as a cut heals, North acknowledges all the appends that were held up, and South's owners spent 15 to 85 ms of one turn on those acknowledgements.
+By reading, Raft builds an append of the whole backlog for each, which the throttle drops.
 
 - A replica with no owner, whose node has heard no other site for a second, now refuses a new bet at once (`core/shard/service.go`: `cutOff`). No election can be won there. The bet reaches South after 60 ms.
+- A node skips an acknowledgement if the next in the same frame says as much (`core/shard/message.go`: `Supersedes`). To the owner it is a lost message. In two traced runs, no turn in South then spent 10 ms on them.
 - A bet that South had refused went on to North, and its hedge back was put off, for 610 ms in all. No hedge [out of a region that is not ready](slow-region.md) is put off now.
 
 | At the peak, on 16 cores of a machine whose disk had other work | Markets that stay, p99 in the worst second, in ms |
 | --- | --- |
 | Before | 262, 207 |
 | With a part of the SDK's fix alone | 397, 218, and 204 with the data in memory |
-| **Both** | 222, 226, 249.7, 241, and with tracing 238 and 210 |
+| With the SDK's fix and the refusal | 238, 222, 226, 249.7, 241, 210, 253, 206 |
+| And refusing for a second after the return too. That did not help, and was not kept | 219, 210, and with the skipping 248, 231 |
+| **The SDK's fix, the refusal and the skipping** | 212, 219, 210 |
 
-From the second second of a cut, p99 is now 130 ms, and was 190. The run with 397 ms missed in the first second of the cut, when every node's syncs took 100 ms or more on the one disk that they shared. Nothing here would help that.
-The margin is still small in that second, and while North catches up: a bet that waits for a hedge and then for a stand-in takes up to 253 ms. Under one in a hundred took over 235 ms.
+From the second second of a cut, p99 is now 130 ms, and was 190. The run with 397 ms missed in the first second of the cut, when every node's syncs took 100 ms or more on the one disk that they shared. Nothing here would help that. The one with 248 ms met syncs of 60 ms at the start of the second cut, and the one with 253 ms a turn of 85 ms on acknowledgements.
+The margin is still small in the first second of a cut, and while North catches up: a bet that waits for a hedge and then for a stand-in takes up to 256 ms. Up to about one in a hundred took over 235 ms.
 
 ## Test
 `TestABetIsHedgedInTimeUnlessBothRegionsAreLate`, `TestBetsTryARegionThatCannotAnswerThemSecond` and `TestABetThatWasSentOnToARegionThatIsCutOffIsHedgedInTime` fail without the fixes in the SDK.
 `TestMarketsThatStayDoNotWaitForARegionsReturn` fails without the refusal. It runs in the simulator, where a pause of South stands for the owners' long turn. `TestABetWaitsForAnOwnerUnlessItsSiteIsCutOff` has the rule's edges.
+`TestAnAcknowledgementIsSupersededOnlyByOneThatSaysAsMuch` has those of the skipping. That changes only what a turn costs, so no test in CI fails without it.
 `TestARegionIsCutOffTwiceAtThePeak` runs only if `HOMEWARD_PEAK` gives a rate, since it judges speed.
 
 ## Cost

@@ -34,7 +34,7 @@ The SDK now takes the nodes' word. If none in the bet's region is both ready and
 | At the peak, on 16 cores of a machine whose disk had other work | The worst second's p99 from 3 s after the fault, in ms |
 | --- | --- |
 | Before that fix | 1,976, 223, 201 |
-| After | 223, 196, 240, 202 |
+| After | 223, 196, 240, 202, 200 |
 
 So the runs do not show that fix at work, and only the tests do. The run with 1,976 ms was traced, and was another matter: syncs in South and at the witness, which shared that disk, stalled together for about 400 ms.
 South's windows then held bets back, and took four seconds to work them off.
