@@ -109,6 +109,7 @@ These, and all below, are mended.
 - [The SDK preferred a node that it had never asked](a-node-never-asked-draws-bets.md)
 - [`recover` was agreed to, and nobody stood](recover-stalls-beside-another-era.md)
 - [A region that was given up returned with a removal that the recovery lost](a-lost-removal-returns.md)
+- [A resting replica waited for ever for one that would never stand](waiting-for-a-wrong-clock.md)
 
 ## Security
 - [Connections that hung up stayed in memory](hang-ups-stay-in-memory.md)

@@ -130,6 +130,21 @@ func TestTheWitnessOutwaitsARestingReplica(t *testing.T) {
 	}
 }
 
+// A replica whose clock runs at the wrong rate never stands, and its report does not say so.
+func TestARestingReplicaDoesNotWaitForEverForABetterOne(t *testing.T) {
+	resting := func(n topology.NodeID) lease.Standing {
+		return lease.Standing{Voter: lease.Voter{Node: n, Trust: lease.Vouched}, Hears: three.Voters, Resting: true}
+	}
+	poll := lease.Poll{Electorate: lease.Electorate{Members: three}, Standings: []lease.Standing{resting(witness), resting(south)}}
+	e := newElection(witness)
+	for _, at := range []time.Duration{0, leaveToOthersFor, leaveToOthersFor + headStart} {
+		poll.Now = lease.Instant(at)
+		if got := e.mayStand(poll, true); got != (at > leaveToOthersFor) {
+			t.Errorf("at %v it stands: %v", at, got)
+		}
+	}
+}
+
 func TestACampaignWaitsForSlowDisksAndLongerAfterEachFailure(t *testing.T) {
 	e, now := newElection(south), lease.Instant(0)
 	if c := e.begin(now, three, lease.Majority, 0); c.timeout != e.cfg.electionTime() || c.promise != e.cfg.Lease {

@@ -28,6 +28,13 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+// In this seed South's clocks run ten times too fast, North lacks the last entry, and the witness is resting.
+func TestTheWitnessStandsWhenTheRegionWithTheLongestLogCannot(t *testing.T) {
+	for _, r := range (Search{From: 7335051, Count: 1, Workers: 1, MaxFailures: 1}).Run(t.Context()).Failures {
+		t.Error(r.Violation)
+	}
+}
+
 func BenchmarkSeeds(b *testing.B) {
 	for seed := uint64(1); b.Loop(); seed++ {
 		Run(seed, nil)
