@@ -10,6 +10,8 @@ When landmarks were [modelled](../../model/landmarks.pml), and then in three tes
 - The replica acknowledged an entry before the two logs part, so the owner stopped showing its landmarks. The next append was lost, and the one after it followed on from the other ledger's entry.
 - The replica acknowledged one owner's grant. The other owner, in the same epoch, replaced that. The first then went on from the second's entries.
 
+A fourth was found by reading, since the model has no renewals. One from the other owner said how much was committed, and the replica committed that much of the first's entries.
+
 ## Cause
 
 A replica compared landmarks only up to the entry before an append, and the owner took one comparison to hold for good.
@@ -17,11 +19,12 @@ A replica compared landmarks only up to the entry before an append, and the owne
 ## Fix
 
 A replica compares up to the last entry of the append that it seems to have. An owner shows its landmarks until its own grant is acknowledged: two owners of one epoch differ by then.
-And a replica crashes if a second node sends it entries in one epoch, as an owner always did. Its next boot compares afresh.
+And a replica crashes if a second node sends it entries or renewals in one epoch, as an owner always did. Its next boot compares afresh.
 
 ## Test
 
-`TestAReplicaDoesNotTakeItsOwnUncommittedEntriesForAnotherLedgers`, `TestAnOwnerShowsItsLandmarksUntilItsGrantIsAcknowledged` and `TestAReplicaTakesNoEntriesFromTwoOwnersOfOneEpoch`.
+`TestAReplicaDoesNotTakeItsOwnUncommittedEntriesForAnotherLedgers`, `TestAnOwnerShowsItsLandmarksUntilItsGrantIsAcknowledged`, `TestAReplicaTakesNoEntriesFromTwoOwnersOfOneEpoch`
+and `TestAReplicaCommitsNothingForASecondOwnerOfOneEpoch`.
 In the model, `NO_OVERLAP`, `NO_SHOWING_TO_GRANT` and `NO_ONE_OWNER`.
 
 ## Cost

@@ -25,7 +25,7 @@ type following struct {
 
 	// The rest is of the present epoch.
 	owner         topology.NodeID // Zero unless this replica is under a promise to it.
-	source        topology.NodeID // Whose appends it has taken.
+	source        topology.NodeID // Whose appends or renewals it has taken.
 	open, serving bool            // See Renewal.
 	renewedAt     lease.Instant   // By Time.Awake.
 	near          near
@@ -88,6 +88,7 @@ func (f *following) noteRenewal(m *Renewal) { f.renewedUntil = f.now.Mono.Add(m.
 // accept takes a renewal of the present epoch.
 func (f *following) accept(owner *peer, m *Renewal) {
 	f.mustRecognise(m.Landmarks, Point{})
+	f.mustHaveOneSource(owner.node)
 	f.promise = f.promise.Extend(owner.node, owner.boot, f.raft.epoch, f.now.Mono.Add(m.Length))
 	f.owner = owner.node
 	f.open, f.serving = m.Open, m.Serving

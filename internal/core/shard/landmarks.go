@@ -192,8 +192,8 @@ func (f *following) lastHeld(m *Append) Point {
 	return last
 }
 
-// mustHaveOneSource crashes the node if a second owner sends entries in one epoch. Those could replace
-// what the first has compared, and it would not show its landmarks again until the replica's next boot.
+// mustHaveOneSource crashes the node if a second owner speaks in one epoch. Its entries could replace what the first
+// has compared, who would not show its landmarks again until the replica's next boot. Its cursors would commit the first's entries.
 func (f *following) mustHaveOneSource(owner topology.NodeID) {
 	if f.source != 0 && f.source != owner {
 		invariant.Fail("%v has two owners in epoch %d: %v and %v", f.cfg.Shard, f.raft.epoch, f.source, owner)

@@ -299,3 +299,15 @@ func TestAReplicaTakesNoEntriesFromTwoOwnersOfOneEpoch(t *testing.T) {
 	}()
 	r.hearIn(1, north2, &Append{Prev: Point{5, 1}, Entries: []Entry{{Point: Point{6, 1}}}})
 }
+
+// A renewal says what is committed, and Raft would take that to be of the first owner's entries.
+func TestAReplicaCommitsNothingForASecondOwnerOfOneEpoch(t *testing.T) {
+	r := newFollowerRig(t, south)
+	r.want("from the first", r.takes(1, &Append{Prev: Point{5, 1}, Entries: []Entry{{Point: Point{6, 1}}}}), nil)
+	defer func() {
+		if stopped := fmt.Sprint(recover()); !strings.Contains(stopped, "two owners") || r.raft.committed == 6 {
+			t.Errorf("it has committed %d entries, and stops with %s", r.raft.committed, stopped)
+		}
+	}()
+	r.hearIn(1, north2, &Renewal{Cursors: Cursors{Committed: 6, Released: 6}})
+}
