@@ -5,6 +5,8 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 
 ## Open
 - [An old cluster file lets `recover` go ahead on former voters](an-old-file-recovers-former-voters.md)
+- [An index from another history is believed beside a hole, if no epoch tells them apart](an-index-without-a-telling-epoch.md)
+- [A cursor from before protocol 10 goes on in a second ledger](an-old-cursor-crosses-ledgers.md)
 - [A reopen of everything that left no mark can undo a later emergency stop](a-reopen-without-marks.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
 - [A hot capped market falls behind on a starved owner](capped-market-on-a-starved-owner.md)

@@ -13,18 +13,18 @@ A cursor named the cluster, and an index and epoch for each shard. Replicas tell
 
 ## Fix
 
-A cursor also holds a fingerprint for each shard: a hash of the last entry that was read, and one of the newest landmark up to there. With every excerpt a replica gives its own fingerprint of
+A cursor also holds a fingerprint for each shard: a hash of the last records that were read, and one of the newest landmark up to there. With every excerpt a replica gives its own fingerprint of
 that place, and the cursor is refused if they differ. So a stream is safe too if its node turns from one ledger's replica to the other's.
 
-The entry alone would not do, since one without records may be the same in both ledgers. Nor would the landmark, since a replica remembers only 16, and ledgers may have parted before there were any.
-If both of those happen at once, the cursor still goes on.
+The landmark alone would not do, since a replica remembers only 16, and ledgers may have parted before there were any. Nor would the cursor's own entry, which was tried first:
+one without records may be the same in both ledgers. So a replica looks back for records, over at most 256 entries, and not past one that has rotted.
 
-An old cursor goes on, and takes its fingerprints from the first replica that answers. Nothing in it says which ledger it has read. If there were [two ledgers](../../docs/operating.md#two-ledgers) before
-protocol 10, export again and back up into a new folder. A replica that has yet to reach a cursor cannot judge it, so the reader waits until it has, and is refused then.
+[An old cursor goes on](an-old-cursor-crosses-ledgers.md), and takes its fingerprints from the first replica that answers.
+A replica that has yet to reach a cursor cannot judge it, so the reader waits until it has, and is refused then.
 
 ## Test
 
-`TestACursorOfAnotherLedgerOfTheSameEpochsIsRefused`, `TestACursorGoesOnOnlyInTheLedgerThatItHasRead`, and on real processes `TestNoReaderGoesOnInASecondLedger`.
+`TestACursorOfAnotherLedgerOfTheSameEpochsIsRefused`, `TestACursorGoesOnOnlyInTheLedgerThatItHasRead`, `TestRotBehindACursorDoesNotHoldItUp`, and on real processes `TestNoReaderGoesOnInASecondLedger`.
 For the upgrade, `TestAnOldCursorGoesOnAndGainsItsFingerprints`, `TestAFetchWithoutFingerprintsIsAnsweredWithoutThem`, `TestACursorHasFingerprintsOnlyIfEveryNodeAndItsReaderCanParseThem`
 and `TestABackupKeepsItsOldFormatUntilItsCursorHasFingerprints`.
 

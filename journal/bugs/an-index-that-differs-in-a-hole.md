@@ -12,9 +12,7 @@ A run's fingerprint is of its last entry. If that has rotted, the run is [held a
 The two histories differ in the entry's epoch, and a log knows its epochs apart from its entries. A run now records the epoch of its last entry, and is dropped if the log has another there.
 The epoch comes from the ledger that applied the entry, so a run that is written beside a hole has it too.
 
-To drop every run that ends in a hole, as was once done, stops a shard whose entry has rotted in every copy, and that takes no mistake of an operator's.
-So a run that ends before protocol 10 came into force is still held only against the entries before its hole. So, in effect, is one from [a second ledger of the same epochs](ledgers-of-the-same-epochs.md).
-Never put a data directory together from two. If you have, stop the node and erase its index, which it builds again from the log.
+A run from before protocol 10, or from a second ledger of the same epochs, [is still believed](an-index-without-a-telling-epoch.md).
 
 ## Test
 `TestARunIsDroppedIfItDiffersFromTheLogOnlyInAHole` and `TestARunThatWasWrittenBesideItsHoleKnowsItsEpoch`. `TestRunsKeepTheirOldFormatUntilTheProtocolAllowsAnEpoch` guards the upgrade.

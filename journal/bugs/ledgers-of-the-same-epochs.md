@@ -24,11 +24,11 @@ An earlier release took the era of every recovery from the wall clock, so those 
 
 What is still not seen:
 
-- Ledgers that parted before protocol 9, until the owner has a landmark, and one of either log lies in the part that is compared. A log that has none gets one as soon as 8 is in force.
+- Ledgers that parted before protocol 9, until the owner has a landmark, and one of either log lies in the part that is compared. A log that has none gets one as soon as 9 is in force.
 - A parting that lies before both ledgers' newest 15 landmarks, and after their first.
 - A witness with no landmark of the time, as when it is new, skips to any owner's trim point.
 - If the owner's log has been through a restore, a recovery that accepts loss, an earlier release's recovery or nine others, any later era passes for a loss. The node sets its log aside, where it is kept.
-- A reader of the feed that is moved to a second ledger, with [a cursor from before protocol 10](a-cursor-crosses-ledgers.md).
+- A reader of the feed that is moved to a second ledger, with [a cursor from before protocol 10](an-old-cursor-crosses-ledgers.md).
 
 ## Test
 

@@ -61,13 +61,15 @@ func mayReach(horizon, p shard.Point) bool {
 // readAfter returns entries only if the log holds the point that they are to follow.
 func readAfter(replica *shard.Status, log shard.Log, after shard.Point, maxBytes int) (x Excerpt, err error) {
 	x = Excerpt{Horizon: replica.Horizon, Fingerprint: fingerprintAt(replica, after)}
+	var last shard.Entry
 	if after.Index > 0 {
 		at, err := log.Entries(after.Index, after.Index+1, 0)
 		if err != nil || at[0].Point != after {
 			return Excerpt{Lost: true}, err
 		}
-		x.Fingerprint.Entry = hash(at[0].Data)
+		last = at[0]
 	}
+	x.Fingerprint.Entry = hashLastRecords(log, last)
 	x.Entries, err = log.Entries(after.Index+1, x.Horizon.Index+1, maxBytes)
 	return x, err
 }

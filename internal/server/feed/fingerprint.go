@@ -9,13 +9,16 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
+// maxLookBack bounds the search for a cursor's last records. An election leaves two or three entries that have none.
+const maxLookBack = 256
+
 // Fingerprint tells a point in one ledger from the same point in a second one, which has used the same epochs. Each
 // half is a hash, or zero if that is not known.
 //
-// Neither would do alone. An entry without records, such as a grant, may be the same in both ledgers. And a
-// replica remembers only some of its landmarks, while a log from before protocol 9 has none.
+// Neither would do alone. The last records may lie far back, or have rotted. And a replica remembers only some
+// of its landmarks, while a log from before protocol 9 has none.
 type Fingerprint struct {
-	Entry    uint32 // Of the entry at the point.
+	Entry    uint32 // Of the newest entry with records up to the point. Any other may be the same in both ledgers.
 	Landmark uint32 // Of the newest landmark up to there.
 }
 
@@ -27,9 +30,26 @@ func fingerprintAt(replica *shard.Status, p shard.Point) (s Fingerprint) {
 	return s
 }
 
+// hashLastRecords returns Fingerprint.Entry for an entry of a log.
+func hashLastRecords(log shard.Log, e shard.Entry) uint32 {
+	for range maxLookBack {
+		if len(e.Batch()) > 0 || e.Index <= 1 {
+			return hash(e.Batch())
+		}
+		before, err := log.Entries(e.Index-1, e.Index, 0)
+		if err != nil {
+			break // The reader has had that entry, and need not wait for it to be healed.
+		}
+		e = before[0]
+	}
+	return 0
+}
+
 // next returns the fingerprint of the entry that follows.
 func (s Fingerprint) next(e shard.Entry) Fingerprint {
-	s.Entry = hash(e.Data)
+	if len(e.Batch()) > 0 {
+		s.Entry = hash(e.Batch())
+	}
 	if l, ok := e.Landmark(); ok {
 		s.Landmark = hashLandmark(l)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // spell returns a log of epoch 1. A letter is a batch, a digit is a landmark, and a dash is an entry with no data.
@@ -55,6 +56,7 @@ func carryOn(t *testing.T, cursor Cursor, entries string) (after Cursor, err err
 }
 
 func TestACursorGoesOnOnlyInTheLedgerThatItHasRead(t *testing.T) {
+	idle := strings.Repeat("-", maxLookBack)
 	for name, c := range map[string]struct {
 		read, next string
 		refused    bool
@@ -69,6 +71,12 @@ func TestACursorGoesOnOnlyInTheLedgerThatItHasRead(t *testing.T) {
 		"or that the reader's parted from":      {"12b-", "1aa-c", true},
 		"whose landmark is forgotten":           {"12a", "13b456", true},
 		"two from before landmarks":             {"-a", "-bc", true},
+		"forgotten, after an empty entry":       {"12a-", "13b-456", true},
+		"forgotten, with records in only one":   {"12--", "13b-456", true},
+		"no landmarks, after an empty entry":    {"-a-", "-b-c", true},
+		"the same, before any records":          {"1--", "1--a", false},
+		"the same, long after its last records": {"1a" + idle, "1a" + idle + "b", false},
+		"another, long after its last records":  {"1a" + idle, "2a" + idle + "b", true},
 	} {
 		start, _ := Resume("", "c1", 1)
 		cursor, err := carryOn(t, start, c.read)
@@ -93,6 +101,42 @@ func TestAnOldCursorGoesOnAndGainsItsFingerprints(t *testing.T) {
 	}
 	if _, err := carryOn(t, cursor, "2b-c"); !errors.Is(err, ErrRefused) {
 		t.Errorf("in another ledger it ended with %v", err)
+	}
+}
+
+func TestAnOldCursorGoesOnInNoOtherLedger(t *testing.T) {
+	if knownissue.StillFails(t, "an-old-cursor-crosses-ledgers", "in another ledger it ended with <nil>") {
+		return
+	}
+	start, _ := Resume("", "c1", 1)
+	cursor, err := carryOn(t, start, "1a-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	cursor.Fingerprints = nil
+	if _, err := carryOn(t, cursor, "2b-c"); !errors.Is(err, ErrRefused) {
+		t.Errorf("in another ledger it ended with %v", err)
+	}
+}
+
+// rottenLog cannot read one entry.
+type rottenLog struct {
+	memoryLog
+	hole uint64
+}
+
+func (l rottenLog) Entries(lo, hi uint64, maxBytes int) ([]shard.Entry, error) {
+	if lo == l.hole {
+		return nil, errors.New("it has rotted")
+	}
+	return l.memoryLog.Entries(lo, hi, maxBytes)
+}
+
+func TestRotBehindACursorDoesNotHoldItUp(t *testing.T) {
+	log := spell("1a-b")
+	x := Read(&shard.Status{Role: shard.Owning, Horizon: log[3].Point}, rottenLog{log, 2}, log[2].Point, 1<<20)
+	if len(x.Entries) != 1 || x.Fingerprint.Entry != 0 {
+		t.Errorf("the answer is %+v", x)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 )
@@ -435,6 +436,28 @@ func TestARunIsDroppedIfItDiffersFromTheLogOnlyInAHole(t *testing.T) {
 	r.entries[r.hole-1] = shard.Entry{Point: shard.Point{Index: r.hole, Epoch: 2}}
 	if r.boot(); r.ledger.Applied() != last.after {
 		t.Errorf("it restored %d entries, and only %d are of this log", r.ledger.Applied(), last.after)
+	}
+}
+
+func TestARunThatNoEpochBetraysIsDroppedIfItDiffersInAHole(t *testing.T) {
+	for name, oldRuns := range map[string]bool{"from before protocol 10": true, "from a ledger of the same epochs": false} {
+		t.Run(name, func(t *testing.T) {
+			if knownissue.StillFails(t, "an-index-without-a-telling-epoch", "are of this log") {
+				return
+			}
+			r := newReplica(t)
+			r.oldRuns = oldRuns
+			r.grow(20)
+			last := r.index.runs[len(r.index.runs)-1].span
+			r.hole = last.last
+			r.entries = r.entries[:r.hole]
+			if r.entries[r.hole-1].Data = nil; oldRuns {
+				r.entries[r.hole-1].Epoch = 2
+			}
+			if r.boot(); r.ledger.Applied() != last.after {
+				t.Errorf("it restored %d entries, and only %d are of this log", r.ledger.Applied(), last.after)
+			}
+		})
 	}
 }
 
