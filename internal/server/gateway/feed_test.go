@@ -23,7 +23,7 @@ type idleLogs struct{}
 
 func (idleLogs) Fetch(_ context.Context, wants []feed.Want) []feed.Excerpt {
 	only := shard.Point{Index: 1, Epoch: 1}
-	excerpts := slices.Repeat([]feed.Excerpt{{Horizon: only}}, len(wants))
+	excerpts := slices.Repeat([]feed.Excerpt{{Horizon: only, Fingerprint: feed.Fingerprint{Landmark: 1}}}, len(wants))
 	for i, w := range wants {
 		if w.After != only {
 			excerpts[i].Entries = []shard.Entry{{Point: only}}
