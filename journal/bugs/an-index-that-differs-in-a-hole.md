@@ -15,7 +15,7 @@ The epoch comes from the ledger that applied the entry, so a run that is written
 A run from before protocol 10, or from a second ledger of the same epochs, [is still believed](an-index-without-a-telling-epoch.md).
 
 ## Test
-`TestARunIsDroppedIfItDiffersFromTheLogOnlyInAHole` and `TestARunThatWasWrittenBesideItsHoleKnowsItsEpoch`. `TestRunsKeepTheirOldFormatUntilTheProtocolAllowsAnEpoch` guards the upgrade.
+`TestARunIsDroppedIfItDiffersFromTheLogOnlyInAHole` and `TestARunThatWasWrittenBesideItsHoleKnowsItsEpoch`. `TestRunsKeepTheirOldFormatUntilTheProtocolAllowsAnEpoch` and `TestRunsRecordTheirEpochOnlyOnceTheProtocolAllowsIt` guard the upgrade.
 
 ## Cost
 Format 5 of a run, which is no larger. It is written only under protocol 10, so a node that is taken back to the release before keeps its index.
