@@ -32,13 +32,18 @@ func (l *Log) rollStep() {
 		return
 	}
 	if err != nil {
-		l.appendMu.Lock()
-		defer l.appendMu.Unlock()
-		l.err = cmp.Or(l.err, err)
-		l.rollErr.CompareAndSwap(nil, &err)
+		l.failRoll(err)
 	} else if l.unfinalized != nil || l.rollDue() {
 		l.roller.Schedule(0)
 	}
+}
+
+// failRoll ends all appends, and all later rolls.
+func (l *Log) failRoll(err error) {
+	l.appendMu.Lock()
+	defer l.appendMu.Unlock()
+	l.err = cmp.Or(l.err, err)
+	l.rollErr.CompareAndSwap(nil, &err)
 }
 
 // RollFailure returns the first failure of a roll that ends all appends, if any. Appends fail
@@ -75,10 +80,16 @@ type previousTail struct {
 // that follow a bad one, so rot in the tail of a log that is closed costs all that came after it.
 func (l *Log) Finalize() error { return l.roll() }
 
-// roll replaces the tail and finalizes it at once, whether or not that is due.
-func (l *Log) roll() error {
+// roll replaces the tail and finalizes it at once, whether or not that is due. The caller
+// may try again, or take a failed write for a bad sector. But a failed sync is final.
+func (l *Log) roll() (err error) {
 	l.rollMu.Lock()
 	defer l.rollMu.Unlock()
+	defer func() {
+		if errors.Is(err, errSync) {
+			l.failRoll(err)
+		}
+	}()
 	if err := l.finishRoll(); err != nil {
 		return err
 	}

@@ -71,7 +71,7 @@ func (d directory) create(number uint64) (files.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(f.Sync(), d.FS.SyncDir(d.Dir)); err != nil {
+	if err := syncError(errors.Join(f.Sync(), d.FS.SyncDir(d.Dir))); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
 	return f, nil
@@ -111,5 +111,16 @@ func writeAndSync(f files.File, b []byte, offset int64) error {
 	if _, err := f.WriteAt(b, offset); err != nil {
 		return err
 	}
-	return f.SyncData()
+	return syncError(f.SyncData())
+}
+
+// errSync marks a failed sync. The kernel may have dropped the data, and would report a second sync as a success.
+var errSync = errors.New("a sync failed")
+
+// syncError marks what a sync returned, unless that never began.
+func syncError(err error) error {
+	if err == nil || files.OutOfDescriptors(err) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", errSync, err)
 }
