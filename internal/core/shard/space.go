@@ -89,10 +89,11 @@ func (r room) spare(own peers.Spare) peers.Spare {
 }
 
 // leastNeeded counts a disk as needed if those that can spare more are not enough. Zero is no limit.
+// One that is silent counts too, since it would get the whole burst as it returns.
 func (r room) leastNeeded(least int64, full func(topology.NodeID) bool, spareOf func(topology.NodeID) int64) int64 {
 	for _, p := range r.group.peers {
 		spare := spareOf(p.node)
-		if spare == 0 || least != 0 && least <= spare || !r.group.members.IsVoter(p.node) || !r.group.answering(p) {
+		if spare == 0 || least != 0 && least <= spare || !r.group.members.IsVoter(p.node) {
 			continue
 		}
 		noBetter := func(n topology.NodeID) bool { return full(n) || spareOf(n) != 0 && spareOf(n) <= spare }

@@ -22,13 +22,7 @@ func (s *Shard) Upkeep() Upkeep { return Upkeep{&s.parts, s.service} }
 func (u Upkeep) SetExhausted(exhausted bool) { u.saver.setExhausted(exhausted) }
 
 // SetSpare says what the disk can spare, and how many shards share that.
-func (u Upkeep) SetSpare(spare peers.Spare, shards int) {
-	if t := u.service.tenure; t != nil {
-		spare = t.room().spare(spare)
-	}
-	u.service.resolves.share(spare.Resolves, shards)
-	u.service.creations.share(spare.Markets, shards)
-}
+func (u Upkeep) SetSpare(spare peers.Spare, shards int) { u.service.setSpare(spare, shards) }
 
 // Remembered returns those of a range of entries that are still in memory, where the disk's rot cannot reach them.
 func (u Upkeep) Remembered(first, last uint64) (entries []Entry) {

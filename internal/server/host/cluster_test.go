@@ -111,6 +111,14 @@ func (n *diskNode) start() {
 
 func (n *diskNode) kill() { n.Host, n.fs = nil, n.fs.Kill() }
 
+// pauseFor has the node take no turn and no frame. It borrows the timers of another that runs.
+func (n *diskNode) pauseFor(d time.Duration) {
+	paused := n.Host
+	n.Host = nil
+	other := slices.IndexFunc(n.c.nodes, func(other *diskNode) bool { return other.Host != nil })
+	n.c.nodes[other].tasks.Run(d, func() { n.Host = paused })
+}
+
 func (n *diskNode) SetPeers(map[topology.NodeID]string) {}
 func (n *diskNode) Elapsed() time.Duration              { return 0 }
 

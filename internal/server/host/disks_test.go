@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
@@ -138,6 +139,33 @@ func TestABurstOfCreationsDoesNotOutrunAPeersSmallerReserve(t *testing.T) {
 	c.nodes[2].kill()
 	c.nearlyFill(c.nodes[1:2])
 	c.suspendAfterABurstOfCreations()
+}
+
+// The creations have waited for South to take over, so it decides them in the turn in which it does.
+func TestANewOwnersFirstBurstDoesNotOutrunAPeersSmallerReserve(t *testing.T) {
+	c := newClusterForABurst(t)
+	south, witness := c.nodes[1], c.nodes[2]
+	c.nearlyFill(c.nodes[2:])
+	spare := witness.Disk.Inspect().Spare.Markets
+	c.nodes[0].kill()
+	witness.pauseFor(2 * peers.SilentAfter) // By then South knows that North is gone.
+	if created := int64(len(south.createInABurst())); created == 0 || created > spare {
+		t.Errorf("%d markets were created, and the witness could spare room for %d", created, spare)
+	}
+}
+
+// South gets all that was decided while it was silent, as soon as it is back.
+func TestABurstDoesNotOutrunTheReserveOfAPeerThatIsSilentForAMoment(t *testing.T) {
+	c := newClusterForABurst(t)
+	south := c.nodes[1]
+	c.nodes[2].kill()
+	c.nearlyFill(c.nodes[1:2])
+	spare := south.Disk.Inspect().Spare.Markets
+	south.pauseFor(peers.SilentAfter + 50*time.Millisecond)
+	c.run(peers.SilentAfter)
+	if created := int64(len(c.nodes[0].createInABurst())); created == 0 || created > spare {
+		t.Errorf("%d markets were created, and South could spare room for %d", created, spare)
+	}
 }
 
 func TestASmallDiskThatIsNotNeededHoldsUpNoCreation(t *testing.T) {
