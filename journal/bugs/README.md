@@ -168,6 +168,7 @@ These, and all below, are mended.
 - [A merge of the index filled the disk](merge-spends-the-reserve.md)
 - [One failed open, or one bit in a mended footer, stopped a node](needless-restarts.md)
 - [A node looked well while it could no longer write](failed-roll-kept-quiet.md)
+- [A repair tried a failed sync again](a-repair-retries-a-failed-sync.md)
 - [With many shards, a change to the registry outlasted the lease](arrange-stalls-the-loop.md)
 - [`node remove` misled its operator in two ways](node-remove-and-add.md)
 - [One unanswered survey ended an operator's command](one-unanswered-survey.md)
@@ -180,6 +181,7 @@ These, and all below, are mended.
 - [Most voters of the log that was left had been removed](most-voters-were-removed.md)
 - [With no log left, `status` said to wait](no-log-left-and-status-says-wait.md)
 - [Empty voters outran the node that had the log](the-voters-outrun-a-reseating.md)
+- [A recovery went on without a log that it had counted](a-recovery-forgets-a-node-that-it-counted.md)
 - [A local read went to a replica that had left](local-read-from-a-leaver.md)
 
 ## Checks

@@ -33,9 +33,11 @@ func (o *outlook) awaitsReseating() bool {
 }
 
 // clusterAnswers reports whether enough nodes are there to vote for a reseating.
-func (o *outlook) clusterAnswers() bool {
+func (o *outlook) clusterAnswers() bool { return o.speakForCluster(o.couldVote) }
+
+func (o *outlook) speakForCluster(present func(*peer) bool) bool {
 	cluster := lease.Electorate{Members: o.group.members, Permission: o.election.permission}
-	return cluster.SpeakForCluster(func(n topology.NodeID) bool { return n == o.cfg.Self || o.couldVote(o.group.peer(n)) })
+	return cluster.SpeakForCluster(func(n topology.NodeID) bool { return n == o.cfg.Self || present(o.group.peer(n)) })
 }
 
 func (o *outlook) couldVote(p *peer) bool {
@@ -55,20 +57,25 @@ func (o *outlook) outdone() bool {
 		return true
 	}
 	end := lease.LogEnd(o.log.end())
-	return o.clusterAnswers() && slices.ContainsFunc(o.group.peers, func(p *peer) bool {
-		return p.node.Site().IsRegion() && o.couldVote(p) && !end.Covers(p.standing.End)
+	mayVote := func(p *peer) bool { return o.couldVote(p) || o.countedOn(p.node) }
+	return o.speakForCluster(mayVote) && slices.ContainsFunc(o.group.peers, func(p *peer) bool {
+		return p.node.Site().IsRegion() && mayVote(p) && !end.Covers(p.standing.End)
 	})
 }
 
-// lostSinceSurvey reports whether a node is out of touch that the command has just seen, and whose log it has told the operator
-// would be kept. One that has long been silent, and yet was not named, is one that the command's list of members lacks.
-func (o *outlook) lostSinceSurvey(n topology.NodeID) bool {
-	if n == o.cfg.Self || o.election.permission.GivesUp(n) {
+// countedOn reports whether the command has just seen a node, and has told the operator that its log would be kept. That goes for one
+// that it names too, if that runs. One that has long been silent, and yet was not named, is one that the command's list of members lacks.
+func (o *outlook) countedOn(n topology.NodeID) bool {
+	permission, heardAt := o.election.permission, o.group.node(n).HeardAt
+	if n == o.cfg.Self || !slices.Contains(permission.Cluster, n) {
 		return false
 	}
-	heardAt := o.group.node(n).HeardAt
 	lately := heardAt != 0 && o.now.Awake.Since(heardAt) < 2*recoveryTime
-	return lately && (!o.group.polled(o.group.peer(n)) || o.group.deaf(n))
+	return lately && !permission.GivesUp(n) || slices.Contains(o.election.running, n)
+}
+
+func (o *outlook) lostSinceSurvey(n topology.NodeID) bool {
+	return o.countedOn(n) && (!o.group.polled(o.group.peer(n)) || o.group.deaf(n))
 }
 
 // giveUpSeat is step 2, for a vote in the present epoch.

@@ -62,7 +62,7 @@ func TestALogWhoseVotersWereRemovedIsRecovered(t *testing.T) {
 
 // withAGuestsLogLeft has north-2 keep the shard for a while, and give it back. The founders in both regions
 // then lose their disks. Their empty logs have never heard of north-2, and could do without its vote.
-func withAGuestsLogLeft(t *testing.T) *story {
+func withAGuestsLogLeft(t *testing.T, meanwhile ...string) *story {
 	s := &story{T: t}
 	s.play(`cluster 1+1+1
 		swap north-1
@@ -71,6 +71,7 @@ func withAGuestsLogLeft(t *testing.T) *story {
 		add north-1
 		drain north-2
 		run 5s
+		` + strings.Join(meanwhile, "\n") + `
 		wipe north-1,south-1
 		abandon north-1,south-1,witness
 		start north-1,south-1
@@ -113,6 +114,14 @@ func TestRecoverCountsTheLogOfANodeThatNoVoterAsks(t *testing.T) {
 	}
 }
 
+// permitNamingAll accepts loss, as if every node had lost its data of some shard. So no recovery waits for one that is silent already.
+func (s *story) permitNamingAll() {
+	permission := lease.Permission{Without: ids(s.nodes("all")), AcceptLoss: true}
+	for _, n := range s.nodes("all") {
+		n.process.host.Do(func(core *node.Node) { s.must(core.Recover(permission)) })
+	}
+}
+
 // Every founder is named, so any two of them could recover the empty log. The links fail just as north-2 has won their votes.
 func TestTheOldVotersDoNotRecoverBesideTheNew(t *testing.T) {
 	s := withAGuestsLogLeft(t)
@@ -129,6 +138,50 @@ func TestTheOldVotersDoNotRecoverBesideTheNew(t *testing.T) {
 		t.Fatal(said)
 	}
 	s.play("mend all")
+	s.requireKept("south-1")
+}
+
+// The command has counted north-2's log as kept. A moment later that node, or one whose vote it needs, can take no part.
+func TestARecoveryWaitsForANodeThatFailsOnceItHasBeenCounted(t *testing.T) {
+	if testing.Short() {
+		t.Skip("its stories take seconds together")
+	}
+	for name, fault := range map[string]string{
+		"it is cut off":          "cut north-2 from all",
+		"it dies":                "crash north-2",
+		"it hears nothing":       "drop everything from all to north-2",
+		"its disk is full":       "exhaust north-2",
+		"a bystander is cut off": "cut south-2 from all",
+		"a bystander is full":    "exhaust south-2",
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := withAGuestsLogLeft(t, "add south-2", "drain south-2", "run 3s")
+			s.play(`wipe witness
+				start witness
+				abandon all
+				run 4s`)
+			s.recoverAsAdvised()
+			s.play("run 60ms \n" + fault + "\n run 4s \n deliver \n heal all \n enlarge all \n run 5s")
+			if len(s.survey().Waiting()) > 0 {
+				s.recoverAsAdvised()
+			}
+			s.requireKept("south-1")
+		})
+	}
+}
+
+// A node that runs is named for the data that it has lost of any one shard. Its other logs still count.
+func TestARecoveryWaitsForANamedNodeWhoseLogItHasCounted(t *testing.T) {
+	s := withAGuestsLogLeft(t)
+	s.play(`wipe witness
+		start witness
+		abandon all
+		run 4s`)
+	s.permitNamingAll()
+	s.play(`run 60ms
+		cut north-2 from all
+		run 4s
+		mend all`)
 	s.requireKept("south-1")
 }
 
@@ -222,8 +275,9 @@ func TestAVoterThatRestartsDoesNotHelpTheOldVotersToRecover(t *testing.T) {
 				abandon all
 				run 4s
 				cut north-1 from all
-				recover without north-1,south-1,witness accepting loss
-				until north-2 members changed
+				run 1s`)
+			s.permitNamingAll()
+			s.play(`until north-2 members changed
 				cut north-2,witness from south-1
 				` + fault + ` south-1
 				start south-1`)
@@ -244,9 +298,9 @@ func splitInAReseating(t *testing.T) *story {
 	s.play(`wipe witness
 		start witness
 		abandon all
-		run 4s
-		recover without north-1,south-1,witness accepting loss
-		until north-2 members changed
+		run 4s`)
+	s.permitNamingAll()
+	s.play(`until north-2 members changed
 		cut north-2,witness from north-1,south-1
 		run 3s`)
 	return s
@@ -255,7 +309,8 @@ func splitInAReseating(t *testing.T) *story {
 // The command repeats its permission every few seconds, for as long as any shard waits.
 func TestARepeatedPermissionDoesNotRecoverTheOldVoters(t *testing.T) {
 	s := splitInAReseating(t)
-	if said := s.play("recover without north-1,south-1,witness accepting loss \n run 6s \n leaders"); strings.Count(said, "leads") != 1 {
+	s.permitNamingAll()
+	if said := s.play("run 6s \n leaders"); strings.Count(said, "leads") != 1 {
 		t.Fatal(said)
 	}
 	s.play("mend all")
