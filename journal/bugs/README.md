@@ -132,6 +132,7 @@ These, and all below, are mended.
 - [A rival registry's stamp passed for having a revocation](a-rival-stamp-confirms-a-revocation.md)
 - [A token could block its own revocation](a-token-blocks-its-revocation.md)
 - [One token's pages held up another's](pages-share-one-queue.md)
+- [A trading token could make nodes drop each other's packets](a-mark-spoils-a-packet.md)
 - [Changes to the registry piled up](registry-backlog.md)
 - [A roll could keep the authority that it was to replace](a-roll-keeps-the-leaked-authority.md)
 - [Stopping very many markets could spend a full disk's reserve](many-markets-spend-the-reserve.md)

@@ -28,6 +28,15 @@ func TestTheMarkedMarketsTakeOnlyMarksAndOnlyOnceEveryNodeCan(t *testing.T) {
 	expect(http.StatusBadRequest, "MarketService/ReadMarket", `{"market": "north.$notes"}`)
 }
 
+// A peer that is sent a request which it cannot read drops the rest of the packet, with other tokens' bets and the log's entries.
+func TestAMarkWithAHugeVersionSendsNoPeerAnInvalidRequest(t *testing.T) {
+	h := start(t, accept) // Its backend fails the test if it gets one.
+	must(t, h.Amend(t.Context(), registry.Change{Kind: registry.ProtocolRaised, Protocol: protocol.Marks}))
+	const mark = `{"market": "south.$marks", "requestId": "s", "status": 2, "marketVersion": "9223372036854775808"}`
+	wantError(t, h.post("MarketService/SetMarketStatus", mark), "invalid_argument", "marketVersion")
+	wantError(t, h.post("MarketService/SetMarketStatuses", `{"changes": [`+mark+`]}`), "invalid_argument", "marketVersion")
+}
+
 func TestTheFeedShowsNoMarks(t *testing.T) {
 	var page recordPage
 	for _, market := range []string{"north.$marks", "south.$marks"} {
