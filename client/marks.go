@@ -21,6 +21,9 @@ import (
 //
 // So each ReopenAll that began first has either ended, or acts only on what it listed before that second sweep.
 //
+// A recovery that accepts loss may give up marks of either kind. So a ReopenAll stops if there has been one since its
+// mark, and after one a market is not quiet until a SuspendAll has marked its end there.
+//
 // No rule could do without a limit on time. A ReopenAll that stalls before its first call looks just like a later one.
 const (
 	beginMark = Open
@@ -78,33 +81,39 @@ func (c *Client) endAfter(ctx context.Context, market string, position uint64) (
 	return c.leaveMark(ctx, market, endMark, NewRequestID(), position+1)
 }
 
-// markAt returns nil for position zero.
-func (c *Client) markAt(ctx context.Context, market string, position uint64) (*Record, error) {
-	if position == 0 {
-		return nil, nil
+// markAt returns the mark at a position, or nil for zero, and whether the market is quiet if that is its newest.
+func (c *Client) markAt(ctx context.Context, market string, position uint64) (mark *Record, quiet bool, err error) {
+	count := min(position, 2) // An end vouches for the time since the mark before it.
+	r := c.await(ctx, Read{Market: market, After: position - count, Limit: uint32(count)})
+	switch {
+	case r.Err != nil:
+		return nil, false, r.Err
+	case position == 0:
+		return nil, !lossBetween(0, r.Reading.Epoch), nil
+	case uint64(len(r.Reading.Records)) < count:
+		return nil, false, errors.New("a mark has been given up in a recovery")
 	}
-	r := c.await(ctx, Read{Market: market, After: position - 1, Limit: 1})
-	if r.Err != nil {
-		return nil, r.Err
-	}
-	if len(r.Reading.Records) == 0 {
-		return nil, errors.New("a mark has been given up in a recovery")
-	}
-	return r.Reading.Records[0], nil
+	mark = r.Reading.Records[count-1]
+	validEnd := mark.Status == endMark && mark.MarketVersion == mark.Position
+	return mark, validEnd && !lossBetween(r.Reading.Records[0].Epoch, r.Reading.Epoch), nil
 }
 
-func (c *Client) newestMark(ctx context.Context, market string) (*Record, error) {
+func (c *Client) newestMark(ctx context.Context, market string) (mark *Record, quiet bool, err error) {
 	r := c.await(ctx, Read{Market: market})
 	if errors.Is(r.Err, ErrNotFound) {
-		return nil, nil
+		return nil, true, nil // That is how an earlier release says that there is none.
 	} else if r.Err != nil {
-		return nil, r.Err
+		return nil, false, r.Err
 	}
 	return c.markAt(ctx, market, r.Reading.Position)
 }
 
-func isQuiet(newest *Record) bool {
-	return newest == nil || newest.Status == endMark && newest.MarketVersion == newest.Position
+// lossBetween reports whether a restore, or a recovery that accepts loss, may lie between an epoch of a shard and a later one.
+// The figures are those of the server's topology.LossBetween.
+func lossBetween(earlier, later uint64) bool {
+	const epochsPerEra = 1_000_000
+	const firstLossyEra = 1 << 59 / epochsPerEra / 512
+	return earlier/epochsPerEra != later/epochsPerEra && later/epochsPerEra >= firstLossyEra
 }
 
 // stopReopens sees that the newest mark is a stop on each market that is not quiet, and returns those.
@@ -112,11 +121,11 @@ func isQuiet(newest *Record) bool {
 func (c *Client) stopReopens(ctx context.Context) (marks, []error) {
 	return onEach(func(market string) (uint64, error) {
 		for requestID := NewRequestID(); ; {
-			newest, err := c.newestMark(ctx, market)
-			if err != nil || isQuiet(newest) {
+			newest, quiet, err := c.newestMark(ctx, market)
+			if err != nil || quiet {
 				return 0, err
 			}
-			if newest.Status == stopMark {
+			if newest.GetStatus() == stopMark {
 				return newest.Position, nil
 			}
 			brief, cancel := context.WithTimeout(ctx, markWithin)
@@ -147,9 +156,11 @@ func (c *Client) checkNoStopFollows(ctx context.Context, own marks, requestID st
 }
 
 // checkNoStopAfter reads the caller's own mark too. If a recovery has given that up, a SuspendAll may have found the market quiet.
+// If a recovery has kept it, that may still have given up a stop mark after it.
 func (c *Client) checkNoStopAfter(ctx context.Context, market string, own uint64, requestID string) error {
 	const perPage = 1000
 	givenUp := fmt.Errorf("%w, and records that would show it have been given up", ErrSuspendedAgain)
+	var ownEpoch uint64
 	for position, end := own-1, uint64(math.MaxUint64); position < end; {
 		r := c.await(ctx, Read{Market: market, After: position, Limit: perPage})
 		if r.Err != nil {
@@ -160,13 +171,19 @@ func (c *Client) checkNoStopAfter(ctx context.Context, market string, own uint64
 		}
 		end = min(end, r.Reading.Position) // Or a flood of marks could keep it reading for ever.
 		for _, record := range r.Reading.Records {
-			if record.Position == own && record.RequestId != requestID {
-				return givenUp
+			if record.Position == own {
+				if record.RequestId != requestID {
+					return givenUp
+				}
+				ownEpoch = record.Epoch
 			}
 			if record.Status == stopMark {
 				return ErrSuspendedAgain
 			}
 			position = record.Position
+		}
+		if lossBetween(ownEpoch, r.Reading.Epoch) {
+			return givenUp
 		}
 	}
 	return nil

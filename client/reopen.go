@@ -86,7 +86,7 @@ func (c *Client) markEnd(ctx context.Context, requestID string) {
 		if err != nil {
 			return 0, err
 		}
-		if before, err := c.markAt(ctx, market, begin-1); err != nil || !isQuiet(before) {
+		if _, quiet, err := c.markAt(ctx, market, begin-1); err != nil || !quiet {
 			return 0, err
 		}
 		return c.endAfter(ctx, market, begin)

@@ -11,7 +11,7 @@ A reopen knew that its mark was gone only if the market had fewer records than b
 
 ## Fix
 It reads its own mark with those that follow, and stops if the record there has another request id.
-A recovery can also give up the stop's own mark, as it can the stop's suspensions. A reopen that is still running may then go on.
+A recovery can also [give up the stop's own mark](a-recovery-gives-up-marks.md).
 
 ## Test
 `TestAReopenWhoseMarkWasGivenUpEndsNoLaterSuspension`.

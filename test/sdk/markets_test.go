@@ -26,6 +26,10 @@ type exchange struct {
 	ledgers map[topology.ShardID]*shardLedger
 	// refuses, if set, says which requests are undecided.
 	refuses func(topology.ShardID, *ledger.Request) bool
+
+	// See recoverInto.
+	era         topology.Era
+	marksBefore map[string]uint64
 }
 
 type shardLedger struct {
@@ -76,10 +80,10 @@ func (x *exchange) answer(r *ledger.Request) *shard.Answer {
 		query.Run()
 		view, err := l.ConcludeQuery(query)
 		must(x.t, err)
-		if view.Position == 0 {
+		if view.Position == 0 && !r.UsesMarks() {
 			return &shard.Answer{Code: shard.NotFound}
 		}
-		return &shard.Answer{Reading: &shard.Reading{View: view}}
+		return &shard.Answer{Reading: x.readingOf(view)}
 	}
 	record, _, found, err := ledgertest.Find(l.Ledger, r.Key)
 	must(x.t, err)
