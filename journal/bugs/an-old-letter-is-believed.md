@@ -13,11 +13,19 @@ A [letter](newcomer-is-turned-away.md) counts if it is later than the reader's r
 ## Fix
 
 None. Nothing that the node has tells that letter from a true newcomer's, and to refuse both stops shards that have a safe majority.
+Two rules were tried in the simulator. Each turns the removed node away, and each does more harm than the bug:
+
+| A node with an empty disk | What was seen |
+| --- | --- |
+| Believes no letter | It never rejoined a cluster whose founders had all been replaced. Nor could it be recovered from a newcomer, as below |
+| Believes letters only once nodes of two sites have shown them | When a newcomer had the last copy of the ledger, `recover --accept-loss` elected nobody. Two removed nodes would also pass this rule |
+
+In that last case the node hears just what it hears in this bug: one caller, with a founder's letters. So no rule can refuse one and take the other.
 It believes a removed founder in the same way. If a removed node's key may be in other hands, [replace the authority](../../docs/security.md).
 
 ## Test
 
-`TestANodeWithAnEmptyDiskTurnsARemovedNodeAway`, which is expected to fail.
+`TestANodeWithAnEmptyDiskTurnsARemovedNodeAway`, which is expected to fail. `TestANodeWithAnEmptyDiskIsRecoveredFromANewcomerAlone` is what a fix must not break.
 
 ## Cost
 

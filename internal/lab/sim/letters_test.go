@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/core/registry"
@@ -66,4 +67,25 @@ func TestANodeWithAnEmptyDiskTurnsARemovedNodeAway(t *testing.T) {
 	if believed {
 		t.Fatal("until it hears a member, north-1 takes south-2 for a member")
 	}
+}
+
+// North-1 hears what it hears in the test above: one node with a founder's letters, and nobody else. But that is a
+// member, and has the last copy of the ledger.
+func TestANodeWithAnEmptyDiskIsRecoveredFromANewcomerAlone(t *testing.T) {
+	s := &story{T: t, lease: config.DefaultLease}
+	s.play(`cluster 1+1+1
+		bet kept at north-1
+		swap south-1
+		run 4s
+		remove south-1
+		crash all
+		wipe north-1
+		start north-1,south-2
+		run 5s
+		recover without north-1,witness-1 accepting loss
+		run 10s`)
+	if got := s.play("get kept at north-1"); !strings.Contains(got, "accepted") {
+		t.Fatal(got)
+	}
+	s.requireBets("north-1")
 }
