@@ -6,7 +6,7 @@
  * nodes are the voters: any choice of them may go on with the old ledger at any time, if
  * most of it is vouched for, or by a recovery of its own. That includes nodes which the
  * operator has given up. The candidate may stall for ever between any two steps, as if
- * it had died. Any node may restart, and the operator runs the command only once.
+ * it had died. Any node may restart, and the operator may run the command again much later.
  */
 
 #include "sites.pml"
@@ -26,6 +26,7 @@ byte ahead;             /* Holds a committed entry that the candidate lacks. */
 byte votes;
 byte forgot;            /* Has voted, and would now help the old voters all the same. */
 bool reseated;
+byte movedOn;           /* Holds an entry that the new voters have committed. */
 
 hidden byte one_ledger;
 
@@ -102,6 +103,33 @@ inline win(seats) {
 	fi
 }
 
+/* The new voters, or any that they have since swapped in, commit an entry. */
+inline moveOn(voters, holders) {
+	if
+	:: reseated && movedOn == 0 && WITHIN(holders, voters) && MAJORITY(holders) ->
+		printf("%d of the new voters %d commit an entry\n", holders, voters);
+		movedOn = holders
+	:: else
+	fi
+}
+
+/* A later command ends all superseding. Only its survey then keeps the old voters from a
+ * ledger of their own, unless a node that answers has the new one. See checkSilentAreFew. */
+#ifdef NO_FEW_SILENT
+#define FEW_SILENT(answering) true
+#else
+#define FEW_SILENT(answering) (FILLS(CLUSTER & ~(answering)) <= COPIES)
+#endif
+
+inline recoverLater(answering) {
+	if
+	:: MAJORITY(answering) && (answering & movedOn) == 0 && FEW_SILENT(answering) ->
+		printf("a later command recovers the old voters among %d\n", answering);
+		check(one_ledger, movedOn == 0)
+	:: else
+	fi
+}
+
 active proctype cluster() {
 	byte n, set, some;
 	do
@@ -113,11 +141,13 @@ active proctype cluster() {
 		:: select (set : 0 .. CLUSTER);
 			if
 			either(win(set))
+			either(recoverLater(set))
 			:: SEATS(set) ->
 				select (some : 0 .. CLUSTER);
 				if
 				either(goOn(set, some, n))
 				either(recoverAmong(set, some))
+				either(moveOn(set, some))
 				fi
 			fi
 		fi;

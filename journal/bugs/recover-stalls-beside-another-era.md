@@ -27,7 +27,7 @@ To count every voter whose log ends before the witness's begins would be simpler
 
 ## Test
 
-`TestAWitnessCountsTheVoteOfALaggardWhoseEraItHasTrimmed`, `TestRecoverAsksForConsentIfAWitnessCannotPlaceALaggard`,
+`TestAWitnessCountsTheVoteOfALaggardWhoseEraItHasTrimmed`, `TestAWitnessPlacesAPeerOnlyByALandmarkOfItsOwn`, `TestRecoverAsksForConsentIfAWitnessCannotPlaceALaggard`,
 `TestRecoverGoesOnBesideTheWinnerOfARecoveryThatWasCutShort` and `TestRecoverGoesOnBesideALogThatWasGivenUp`.
 
 ## Cost

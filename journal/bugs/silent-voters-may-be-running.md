@@ -19,7 +19,7 @@ A recovery by a majority that has its data needs no such rule, since every chang
 
 ## Test
 
-`TestALaterCommandDoesNotRecoverTheOldVotersBesideSilentNewOnes`, and for the way out `TestTheOldVotersAreRecoveredOnceASilentNodeIsBackEmpty`.
+`TestALaterCommandDoesNotRecoverTheOldVotersBesideSilentNewOnes`, and for the way out `TestTheOldVotersAreRecoveredOnceASilentNodeIsBackEmpty`. In Spin, `reseat.pml` with `NO_FEW_SILENT`.
 
 ## Cost
 

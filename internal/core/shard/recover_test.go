@@ -104,6 +104,23 @@ func TestOnlyALogThatHasBeenThroughARecoveryHasParted(t *testing.T) {
 	r.want("after one that failed", r.log.parted(Point{6, recovered.NextPlain().Start() + 1}), false)
 }
 
+// The witness has trimmed both its recoveries. Another ledger's landmark may well be at the same index.
+func TestAWitnessPlacesAPeerOnlyByALandmarkOfItsOwn(t *testing.T) {
+	r := newFollowerRig(t, witness)
+	earlier := Point{6, topology.Era(5).Start() + 1}
+	r.log.restart(Point{9, topology.Era(7).Start() + 1})
+	r.log.setLandmarks(Landmarks{Known: []Landmark{{4, 77}, {8, 78}}})
+	p := r.group.peer(south)
+	parted := func(l *Landmark, end Point) bool {
+		r.group.noteReport(p, earlier.Epoch, &Report{End: earlier, Landmark: l})
+		return r.outlook.parted(p, end)
+	}
+	r.want("with its own", parted(&Landmark{4, 77}, earlier), false)
+	r.want("with another", parted(&Landmark{4, 79}, earlier), true)
+	r.want("with none", parted(nil, earlier), true)
+	r.want("after another recovery since the report", parted(&Landmark{4, 77}, Point{8, topology.Era(6).Start() + 1}), true)
+}
+
 func TestTwoRestoresOfOneBackupShareNoEra(t *testing.T) {
 	first, second := Restoration{Seed: 1}, Restoration{Seed: 2}
 	if a, b := first.NewEpoch(), second.NewEpoch(); !topology.RecoveryBetween(a, b) {
