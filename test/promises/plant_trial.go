@@ -114,7 +114,12 @@ func trialSpoilings() []spoiling {
 		}},
 		{"a late bet is accepted in a run with wrong clocks", "right-decision", func(h *History) {
 			h.Trial.WrongClocks = true
-			letIn(pb.Reason_REASON_TOO_LATE)(h)
+			var before Entry
+			edit(h, func(e Entry) bool {
+				newTime := e.DecidedAt != before.DecidedAt
+				before = e
+				return e.Reason == tooLate && newTime
+			}, func(e *Entry) { e.Outcome, e.Reason, e.Liability = accepted, 0, liability(h.terms(e.Key)) })
 		}},
 		{"GetBet misses an acknowledged bet", "lookup-finds-acknowledged", func(h *History) {
 			h.Errors.add(Attempt{Kind: lookup, Code: uint8(pb.ErrorCode_ERROR_CODE_NOT_FOUND)})
