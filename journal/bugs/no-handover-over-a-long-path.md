@@ -1,6 +1,6 @@
 # No shard was handed over across a long path
 
-**Mended.** With the regions over 250 ms apart, `region empty` and `node add` never ended, and an owner with a full disk or a wrong clock kept its shards. Nothing was lost.
+**Mended.** With the regions over 250 ms apart, `region empty` and `node add` never ended, `node restart --all` took minutes, and an owner with a full disk or a wrong clock kept its shards. Nothing was lost.
 
 ## How it showed
 The outside check's seeds 3440024761, 3440024765 and 3440024767, with lasting round trips of 300 and 600 ms. `region empty north` had moved no shard after 138 s, the last 80 with no load.
@@ -18,12 +18,13 @@ It allows that heir a round trip more to get the log. A change of placement's fi
 
 `node add` waits for ownership for 30 s, as `node restart` does. `status` calls a region behind only if it has over a second's worth to fetch, or would need more than the 10 s.
 
-A shard that has failed over still stays away while the link is late, so `node restart --all` may wait out those 30 s for each node. If that happens during a `region return`, empty the region and return it again.
+A shard that has failed over still stays away while the link is late. `node restart --all` waited out those 30 s for each node of its home, and now waits only for shards that were in the node's region before.
+If a shard fails over during a `region return`, empty the region and return it again.
 [One more wait](a-distant-region-is-no-copy.md) is still open.
 
 ## Test
 `TestARegionIsEmptiedAndReturnedOverALongPath`, `TestAnOwnerThatMustGoHandsOverAcrossALongPath`, `TestOverALongPathOnlyAnOperatorUndoesAFailover`,
-`TestAnAddEndsAlthoughAShardStaysAwayFromTheNewNode` and `TestALongLeaseIsNotTakenForARegionThatIsBehind`.
+`TestAnAddEndsAlthoughAShardStaysAwayFromTheNewNode`, `TestARestartDoesNotWaitForAShardThatWasInTheOtherRegionAlready` and `TestALongLeaseIsNotTakenForARegionThatIsBehind`.
 
 ## Cost
 Such a handover stops its shard for about two round trips: 1.3 s at 600 ms, in the simulator. `node add` may succeed before the new node owns its shards.

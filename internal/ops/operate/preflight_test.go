@@ -55,3 +55,17 @@ func TestARestartGoesOnPastANodeThatDoesNotGetItsShardsBack(t *testing.T) {
 		t.Errorf("it still waits: %s", pending)
 	}
 }
+
+func TestARestartDoesNotWaitForAShardThatWasInTheOtherRegionAlready(t *testing.T) {
+	s := &survey.Survey{
+		Nodes:  []survey.Node{{Name: "north-1", Site: "north"}, {Name: "south-1", Site: "south"}},
+		Shards: []survey.Shard{{Name: "north/0", Owner: "south-1", Preferred: "north-1"}, {Name: "north/1", Owner: "north-1", Preferred: "north-1"}},
+	}
+	away := shardsAwayFrom(s, "north")
+	if pending := pendingReturn(without(s, away), "north-1", 0); pending != "" {
+		t.Errorf("it waits: %s", pending)
+	}
+	if s.Shards[1].Owner = "south-1"; pendingReturn(without(s, away), "north-1", 0) == "" {
+		t.Error("it did not wait for the shard that the restart moved")
+	}
+}

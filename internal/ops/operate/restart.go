@@ -102,6 +102,7 @@ func (o Operator) restart(ctx context.Context, s *survey.Survey, name string) er
 	if err != nil {
 		return withoutCode(err)
 	}
+	away := shardsAwayFrom(s, before.Site)
 	var whole time.Time // When every shard first had every copy again.
 	s, err = o.await(ctx, func(s *survey.Survey) string {
 		switch n := s.Node(name); {
@@ -114,12 +115,28 @@ func (o Operator) restart(ctx context.Context, s *survey.Survey, name string) er
 			return pending
 		}
 		whole = cmp.Or(whole, time.Now())
-		return pendingReturn(s, name, time.Since(whole))
+		return pendingReturn(without(s, away), name, time.Since(whole))
 	})
 	if err == nil {
 		o.Report(fmt.Sprintf("%s is back, and runs %s", name, s.Node(name).Release))
 	}
 	return err
+}
+
+// shardsAwayFrom names the shards that are owned in another site. Whatever keeps one there, such as a late link, a restart will not end.
+func shardsAwayFrom(s *survey.Survey, site string) (names []string) {
+	for _, shard := range s.Shards {
+		if owner := s.Node(shard.Owner); owner != nil && owner.Site != site {
+			names = append(names, shard.Name)
+		}
+	}
+	return names
+}
+
+func without(s *survey.Survey, shards []string) *survey.Survey {
+	rest := *s
+	rest.Shards = slices.DeleteFunc(slices.Clone(s.Shards), func(shard survey.Shard) bool { return slices.Contains(shards, shard.Name) })
+	return &rest
 }
 
 func pendingReturn(s *survey.Survey, name string, waited time.Duration) string {
