@@ -23,6 +23,8 @@ These, and all below, are mended.
 - [A retry was charged twice after one bad bit in an index](retry-charged-twice.md)
 - [Founders that were added again started an empty ledger](node-add-hands-out-first-disk.md)
 - [Any owner could make a node give up committed records](the-right-copies-are-set-aside.md)
+- [A node that met a second ledger started again if it could not write](a-hold-needs-room.md)
+- [A renewal let a founder that was added again start on its first disk](a-renewal-forgets-an-add.md)
 - [One ledger's entries were appended to another's](ledgers-of-the-same-epochs.md)
 - [Uncommitted entries of another ledger slipped past the landmarks](uncommitted-entries-pass-the-landmarks.md)
 - [A cursor went on in a second ledger of the same epochs](a-cursor-crosses-ledgers.md)

@@ -214,7 +214,11 @@ func (s *Storage) resolvesFrom(kept int64) int64 {
 // again, to rebuild what it lost from its own log or from its peers. So should one
 // whose disk something else has filled at a stroke, until there is room, and one that lacked a file
 // descriptor. A disk that fails its writes is not: nothing that the node could do would make it safe.
+// Nor is one that has met a second ledger, whatever else went wrong as it stopped.
 func Repairable(err error) bool {
+	if errors.Is(err, shard.ErrTwoLedgers) {
+		return false
+	}
 	return errors.Is(err, index.ErrDamaged) || errors.Is(err, shard.ErrIndexAhead) ||
 		errors.Is(err, store.ErrDamaged) || errors.Is(err, shard.ErrDiverged) || OutOfSpace(err) || files.OutOfDescriptors(err)
 }

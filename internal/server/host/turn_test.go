@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -160,6 +161,39 @@ func TestANodeThatMeetsASecondLedgerKeepsItsDataAndSaysWhy(t *testing.T) {
 	}
 	if disk := w.open().Disk.Inspect(); disk.Found != "intact" || disk.LogBytes < written {
 		t.Errorf("an operator finds it %s, with %d bytes of %d", disk.Found, disk.LogBytes, written)
+	}
+}
+
+func TestASecondLedgerHoldsADiskOnWhichNothingCanBeWritten(t *testing.T) {
+	for lack, refused := range map[syscall.Errno][]memfs.Kind{
+		syscall.ENOSPC: {memfs.OpCreate, memfs.OpWrite},
+		syscall.EMFILE: {memfs.OpCreate, memfs.OpOpen, memfs.OpSyncDir},
+		syscall.EIO:    {memfs.OpSync},
+		syscall.EDQUOT: {memfs.OpCreate, memfs.OpWrite, memfs.OpRename},
+	} {
+		w := newWorld(t, north)
+		h, fs := w.open(), w.options.Storage.FS.(*memfs.FS)
+		w.write(h, 3, nil)
+		fs.Intercept(func(op memfs.Op) error {
+			if slices.Contains(refused, op.Kind) {
+				return lack
+			}
+			return nil
+		})
+		h.fail(fmt.Errorf("%w: in north/0", shard.ErrTwoLedgers))
+		if err := h.Close(); Repairable(err) {
+			t.Errorf("%v: it would start again by itself", lack)
+		}
+		if slices.Contains(refused, memfs.OpRename) {
+			continue // No mark can be left.
+		}
+		fs.Intercept(nil)
+		if !slices.Contains(refused, memfs.OpSyncDir) {
+			w.options.Storage.FS = fs.Durable()
+		}
+		if _, err := Open(w.options); !strings.Contains(fmt.Sprint(err), "erase nothing") {
+			t.Errorf("%v: the next start gives %v", lack, err)
+		}
 	}
 }
 

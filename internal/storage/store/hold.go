@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,10 +13,23 @@ import (
 func (d *Disk) Hold(why error) error {
 	d.identityMu.Lock() // They share the scratch file.
 	defer d.identityMu.Unlock()
-	if err := d.dir.replaceFile(holdName, []byte(why.Error())); err != nil {
+	err := d.dir.replaceFile(holdName, []byte(why.Error()))
+	if err != nil {
+		err = d.dir.holdWithoutReason()
+	}
+	if err != nil {
 		return fmt.Errorf("cannot write to %s: %w; copy it before the node starts again", d.dir.path, err)
 	}
 	return errors.New(d.dir.holdAdvice())
+}
+
+// holdWithoutReason gives the hold's name to the lock file, which takes neither room nor a file descriptor.
+// Another process can then lock the directory, but cannot open it.
+func (dir directory) holdWithoutReason() error {
+	if err := dir.fs.Rename(dir.join(lockName), dir.join(holdName)); err != nil {
+		return err
+	}
+	return dir.fs.SyncDir(dir.path)
 }
 
 // checkNotHeld refuses a directory that Hold has marked.
@@ -25,7 +39,7 @@ func (dir directory) checkNotHeld() error {
 		return err
 	}
 	why, _ := dir.readFile(holdName) // The name is the mark, even if the reason cannot be read.
-	return fmt.Errorf("%s; %s", why, dir.holdAdvice())
+	return fmt.Errorf("%s; %s", cmp.Or(string(why), "the log of the run that stopped says why"), dir.holdAdvice())
 }
 
 func (dir directory) holdAdvice() string {

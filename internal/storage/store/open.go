@@ -37,7 +37,7 @@ func Check(dir, cluster string, node topology.NodeID, o Options) error {
 // It is for a node that joins a running cluster: on such a disk, it would take itself for a founder.
 func CheckNotFounding(dir string, o Options) error {
 	if id, err := o.at(dir).readIdentity(); err == nil && id.Incarnation.SameLineage(0) {
-		return fmt.Errorf("%s is from the %v that founded the cluster, and a node that is added must start with no data: stop any node that uses it, erase it, and try again", dir, id.Node)
+		return fmt.Errorf("%s is from the %v that founded the cluster, and a node that is added must start with no data: stop any node that uses it, move it aside, and try again; erase it only once homeward status shows that every shard has every copy", dir, id.Node)
 	}
 	return nil
 }
@@ -135,7 +135,7 @@ func (d *Disk) load(id identity) error {
 			d.found, err = Damaged, d.repair()
 		}
 		if err != nil {
-			return fmt.Errorf("cannot repair %s: %w; check the disk, or empty the directory and let the node rebuild it", d.dir.path, err)
+			return fmt.Errorf("cannot repair %s: %w; check the disk, or start the node on an empty one and keep this one until homeward status shows that every shard has every copy", d.dir.path, err)
 		}
 		err = d.openLog()
 	}
