@@ -47,8 +47,9 @@ func operates(cmd *cobra.Command, change func(context.Context, operate.Operator,
 	return f
 }
 
-// configuration loads the file that lies beside the cluster.json in use.
-func (f *clusterFlags) configuration() (dir string, c *config.Config, err error) {
+// configuration loads the file that lies beside the cluster.json in use. With --url, the folder
+// that happens to be at hand may be another cluster's, and is then refused.
+func (f *clusterFlags) configuration(ctx context.Context, o operate.Operator) (dir string, c *config.Config, err error) {
 	if f.file != "" {
 		dir = filepath.Dir(f.file)
 	} else if dir, err = f.folder(); err != nil {
@@ -56,6 +57,13 @@ func (f *clusterFlags) configuration() (dir string, c *config.Config, err error)
 	}
 	if dir, err = filepath.Abs(dir); err == nil {
 		c, err = config.Load(filepath.Join(dir, bootstrap.ConfigFile))
+	}
+	if err != nil || len(f.urls) == 0 {
+		return dir, c, err
+	}
+	s, err := o.Take(ctx)
+	if err == nil && !s.IsOf(c.Cluster) {
+		err = fmt.Errorf("%s belongs to another cluster than --url names: give that one's folder with --dir instead", dir)
 	}
 	return dir, c, err
 }
@@ -112,7 +120,7 @@ func configureNode(ctx context.Context, o operate.Operator, f *clusterFlags, pla
 	if err != nil {
 		return config.Node{}, err
 	}
-	dir, _, err := f.configuration()
+	dir, _, err := f.configuration(ctx, o)
 	if err != nil {
 		return config.Node{}, err
 	}
@@ -163,7 +171,7 @@ func configureNode(ctx context.Context, o operate.Operator, f *clusterFlags, pla
 
 // listMember is for a node that has joined. A `node remove` may have taken it out of the files while its add waited.
 func listMember(ctx context.Context, o operate.Operator, f *clusterFlags, n config.Node) error {
-	dir, _, err := f.configuration()
+	dir, _, err := f.configuration(ctx, o)
 	if err != nil {
 		return err
 	}
@@ -207,7 +215,7 @@ func newNodeRemove() *cobra.Command {
 		if err == nil {
 			err = o.Remove(ctx, args[0])
 		}
-		if err == nil || errors.Is(err, operate.ErrNoMember) && listed(f.clusterFlags, id) {
+		if err == nil || errors.Is(err, operate.ErrNoMember) && listed(ctx, o, f.clusterFlags, id) {
 			err = unconfigureNode(ctx, o, f.clusterFlags, id, func() error { return o.CheckNotAddedAgain(ctx, args[0]) })
 		}
 		return args[0] + " has been removed. Stop it, and erase its folder once homeward status shows that every shard has every copy.", err
@@ -216,14 +224,14 @@ func newNodeRemove() *cobra.Command {
 }
 
 // listed reports whether the cluster's files have a node, as they do once its add has begun.
-func listed(f *clusterFlags, id topology.NodeID) bool {
-	_, c, missing := f.configuration()
+func listed(ctx context.Context, o operate.Operator, f *clusterFlags, id topology.NodeID) bool {
+	_, c, missing := f.configuration(ctx, o)
 	return missing == nil && slices.Contains(c.NodeIDs(), id)
 }
 
 // unconfigureNode takes a node out of the cluster's files, if they are at hand, and if check passes once they are locked.
 func unconfigureNode(ctx context.Context, o operate.Operator, f *clusterFlags, id topology.NodeID, check func() error) error {
-	dir, _, missing := f.configuration()
+	dir, _, missing := f.configuration(ctx, o)
 	if missing != nil {
 		return nil
 	}

@@ -34,10 +34,14 @@ type Survey struct {
 	Protocol uint32  `json:"protocol,omitempty"` // The version in force: the newest that any node has heard of.
 	Origin   *Origin `json:"origin,omitempty"`   // Nil unless it was restored from a backup.
 
+	cluster      string   // Its id.
 	unlisted     []string // Nodes that the operator's file names, that are silent, and that are neither members nor known to have been.
 	knowsRemoved bool     // The nodes' release says which were members, so none of those is in unlisted.
 	byURL        bool     // The operator gave no file, so nothing says which nodes to expect.
 }
+
+// IsOf reports whether Take found the cluster that has this id.
+func (s *Survey) IsOf(cluster string) bool { return s.cluster == cluster }
 
 // Node is what one node said, or why it said nothing.
 type Node struct {
@@ -124,6 +128,7 @@ func (s Surveyor) Take(ctx context.Context) (*Survey, error) {
 	}
 	survey := summarize(nodes)
 	survey.notePlacement(listed)
+	survey.cluster = listed.Cluster
 	survey.byURL = !slices.ContainsFunc(s.Cluster.Nodes, func(n client.Node) bool { return n.Name != "" })
 	survey.knowsRemoved = listed.GetProtocol().GetNewest() >= uint32(protocol.RemovedNodes)
 	for _, contact := range contacts {

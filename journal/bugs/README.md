@@ -175,6 +175,7 @@ These, and all below, are mended.
 - [A repair tried a failed sync again](a-repair-retries-a-failed-sync.md)
 - [With many shards, a change to the registry outlasted the lease](arrange-stalls-the-loop.md)
 - [`node remove` misled its operator in two ways](node-remove-and-add.md)
+- [`node remove --url` changed the files of another cluster](a-url-edits-another-folder.md)
 - [One unanswered survey ended an operator's command](one-unanswered-survey.md)
 - [`status` advised `recover` with no need](status-needless-recover.md)
 - [Founders that came back empty asked for a recovery](returning-founders-ask-for-recovery.md)
