@@ -15,7 +15,7 @@ import (
 //  1. A ReopenAll leaves a begin mark within markWithin of its start, or fails.
 //  2. It acts on what it has listed only if it then finds no stop mark after its own.
 //  3. An end mark says that no ReopenAll which began before it can open another market. It names the position that it
-//     must get, so it is void if another mark gets in between. A market is quiet if its newest mark is a valid end, or if it has none.
+//     must get and the mark that it must follow, so it is void after any other. A market is quiet if its newest mark is a valid end, or if it has none.
 //  4. A SuspendAll suspends everything, waits until markWithin has passed, and looks at the marks. If they are quiet, it has only
 //     to suspend whatever is open. If not, it sees that a stop mark is the newest, and then raises every market's version again.
 //
@@ -38,23 +38,23 @@ const (
 // markedMarkets take the marks. A ReopenAll needs only one of them, so no one shard can keep it from the others.
 var markedMarkets = []string{"north.$marks", "south.$marks"}
 
-// marks holds the positions of one command's marks, by market.
-type marks map[string]uint64
+// marks holds one command's marks, by market.
+type marks map[string]*Record
 
-// onEach calls find for every marked market at once. It returns the positions other than zero, and the errors.
-func onEach(find func(market string) (uint64, error)) (found marks, failures []error) {
+// onEach calls find for every marked market at once. It returns the marks other than nil, and the errors.
+func onEach(find func(market string) (*Record, error)) (found marks, failures []error) {
 	found = marks{}
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	for _, market := range markedMarkets {
 		calls.Go(func() {
-			position, err := find(market)
+			mark, err := find(market)
 			mu.Lock()
 			defer mu.Unlock()
 			if err != nil {
 				failures = append(failures, err)
-			} else if position > 0 {
-				found[market] = position
+			} else if mark != nil {
+				found[market] = mark
 			}
 		})
 	}
@@ -65,20 +65,25 @@ func onEach(find func(market string) (uint64, error)) (found marks, failures []e
 // keepsNoMarks reports whether an error is that of a cluster which has yet to be upgraded.
 func keepsNoMarks(err error) bool { return errors.Is(err, ErrInvalid) }
 
-// leaveMark returns the mark's position. The version matters only to an end mark.
-func (c *Client) leaveMark(ctx context.Context, market string, kind MarketStatus, requestID string, version uint64) (uint64, error) {
+// leaveMark returns the mark's record. The version matters only to an end mark.
+func (c *Client) leaveMark(ctx context.Context, market string, kind MarketStatus, requestID string, version uint64) (*Record, error) {
 	r := c.await(ctx, StatusChange{Market: market, RequestID: requestID, Status: kind, MarketVersion: version})
 	if doubt, ok := errors.AsType[*InDoubtError](r.Err); ok {
-		return 0, doubt.Cause // The caller has no need to resolve it.
+		return nil, doubt.Cause // The caller has no need to resolve it.
 	} else if r.Err != nil {
-		return 0, r.Err
+		return nil, r.Err
 	}
-	return r.Receipt.Position, nil
+	return r.Receipt.Record, nil
 }
 
 // endAfter leaves an end mark straight after another. If it fails, that only costs the next SuspendAll a second sweep.
-func (c *Client) endAfter(ctx context.Context, market string, position uint64) (uint64, error) {
-	return c.leaveMark(ctx, market, endMark, NewRequestID(), position+1)
+func (c *Client) endAfter(ctx context.Context, mark *Record) (*Record, error) {
+	return c.leaveMark(ctx, mark.Market, endMark, endID(mark), mark.Position+1)
+}
+
+// endID is the request id of the end that follows a mark. A position would not do alone: after a recovery, another mark may have it.
+func endID(mark *Record) string {
+	return fmt.Sprintf("end-%.60s", mark.RequestId)
 }
 
 // markAt returns the mark at a position, or nil for zero, and whether the market is quiet if that is its newest.
@@ -86,6 +91,8 @@ func (c *Client) markAt(ctx context.Context, market string, position uint64) (ma
 	count := min(position, 2) // An end vouches for the time since the mark before it.
 	r := c.await(ctx, Read{Market: market, After: position - count, Limit: uint32(count)})
 	switch {
+	case position == 0 && errors.Is(r.Err, ErrNotFound):
+		return nil, true, nil // The shard has just gone to an owner of an earlier release.
 	case r.Err != nil:
 		return nil, false, r.Err
 	case position == 0:
@@ -93,9 +100,9 @@ func (c *Client) markAt(ctx context.Context, market string, position uint64) (ma
 	case uint64(len(r.Reading.Records)) < count:
 		return nil, false, errors.New("a mark has been given up in a recovery")
 	}
-	mark = r.Reading.Records[count-1]
-	validEnd := mark.Status == endMark && mark.MarketVersion == mark.Position
-	return mark, validEnd && !lossBetween(r.Reading.Records[0].Epoch, r.Reading.Epoch), nil
+	before, mark := r.Reading.Records[0], r.Reading.Records[count-1]
+	validEnd := mark.Status == endMark && mark.MarketVersion == mark.Position && mark.RequestId == endID(before)
+	return mark, validEnd && !lossBetween(before.Epoch, r.Reading.Epoch), nil
 }
 
 func (c *Client) newestMark(ctx context.Context, market string) (mark *Record, quiet bool, err error) {
@@ -119,20 +126,20 @@ func lossBetween(earlier, later uint64) bool {
 // stopReopens sees that the newest mark is a stop on each market that is not quiet, and returns those.
 // It writes none after another stop, since an owner whose disks are full may refuse that.
 func (c *Client) stopReopens(ctx context.Context) (marks, []error) {
-	return onEach(func(market string) (uint64, error) {
+	return onEach(func(market string) (*Record, error) {
 		for requestID := NewRequestID(); ; {
 			newest, quiet, err := c.newestMark(ctx, market)
 			if err != nil || quiet {
-				return 0, err
+				return nil, err
 			}
 			if newest.GetStatus() == stopMark {
-				return newest.Position, nil
+				return newest, nil
 			}
 			brief, cancel := context.WithTimeout(ctx, markWithin)
-			position, err := c.leaveMark(brief, market, stopMark, requestID, 0)
+			stop, err := c.leaveMark(brief, market, stopMark, requestID, 0)
 			cancel()
 			if !errors.Is(err, context.DeadlineExceeded) { // Otherwise somebody else's may have got there first.
-				return position, err
+				return stop, err
 			}
 		}
 	})
@@ -144,8 +151,8 @@ func (c *Client) checkNoStopFollows(ctx context.Context, own marks, requestID st
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers := make(chan error, len(own))
-	for market, position := range own {
-		go func() { answers <- c.checkNoStopAfter(ctx, market, position, requestID) }()
+	for market, mark := range own {
+		go func() { answers <- c.checkNoStopAfter(ctx, market, mark.Position, requestID) }()
 	}
 	for range own {
 		if err = <-answers; err == nil || errors.Is(err, ErrSuspendedAgain) {

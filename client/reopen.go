@@ -57,13 +57,13 @@ var ErrNotUpgraded = errors.New("until every node is upgraded, a reopen of every
 func (c *Client) markBegin(ctx context.Context, began time.Time, requestID string) (marks, error) {
 	ctx, cancel := context.WithDeadline(ctx, began.Add(markWithin))
 	defer cancel()
-	own, failures := onEach(func(market string) (uint64, error) {
-		position, err := c.leaveMark(ctx, market, beginMark, requestID, 1)
+	own, failures := onEach(func(market string) (*Record, error) {
+		mark, err := c.leaveMark(ctx, market, beginMark, requestID, 1)
 		// Only the wall clock counts the time for which a laptop slept.
 		if err == nil && max(time.Since(began), time.Since(began.Round(0))) > markWithin {
-			return 0, context.DeadlineExceeded
+			return nil, context.DeadlineExceeded
 		}
-		return position, err
+		return mark, err
 	})
 	err := errors.Join(failures...)
 	switch {
@@ -81,14 +81,14 @@ func (c *Client) markBegin(ctx context.Context, began time.Time, requestID strin
 func (c *Client) markEnd(ctx context.Context, requestID string) {
 	ctx, cancel := context.WithTimeout(ctx, markWithin)
 	defer cancel()
-	onEach(func(market string) (uint64, error) {
+	onEach(func(market string) (*Record, error) {
 		begin, err := c.leaveMark(ctx, market, beginMark, requestID, 1) // A retry, which also settles a mark that was late.
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
-		if _, quiet, err := c.markAt(ctx, market, begin-1); err != nil || !quiet {
-			return 0, err
+		if _, quiet, err := c.markAt(ctx, market, begin.Position-1); err != nil || !quiet {
+			return nil, err
 		}
-		return c.endAfter(ctx, market, begin)
+		return c.endAfter(ctx, begin)
 	})
 }

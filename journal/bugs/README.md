@@ -51,6 +51,7 @@ These, and all below, are mended.
 - [A reopen of everything that was still running undid a later emergency stop](running-reopen-undoes-suspend-all.md)
 - [A reopen of everything took another's mark for its own](a-reopen-loses-its-mark.md)
 - [A recovery that gave up marks let a reopen undo the emergency stop](a-recovery-gives-up-marks.md)
+- [After a recovery, a stop's end mark vouched for a reopen that was still running](an-end-follows-another-mark.md)
 - [`reopen --all` and `suspend --all` could miss each other's marks](a-reopen-goes-on-unordered.md)
 - [A reopen with no version ended a later suspension](reopen-reads-its-version-late.md)
 - [The documented wallet charged a double click twice](double-click-charged-twice.md)

@@ -14,10 +14,11 @@ Both commands took a mark that was not there for one that had never been written
 ## Fix
 A read names its epoch, and a restore or a recovery that accepts loss begins an era that shows that. A reopen stops if there has been one since its mark.
 After one, a market's marks are not quiet until a stop has marked its end there. So that an empty market can tell too, its owner answers a read of marks even if there are none.
+An earlier release's owner says "not found", which a stop takes for quiet in either of its two reads. An end must also [name the mark that it follows](an-end-follows-another-mark.md).
 
 ## Test
 `TestAReopenEndsNoSuspensionOfAStopWhoseMarkWasGivenUp`, `TestAStopOutlastsAReopenWhoseMarksWereGivenUp`, `TestAReopenOutlastsARecoveryThatLosesNothing`,
-`TestALossCostsOnlyTheNextStopASecondSweep`, and `TestAMarketForMarksIsReadEvenIfItHasNone`.
+`TestALossCostsOnlyTheNextStopASecondSweep`, `TestAStopSucceedsWhicheverOwnersCallTheMarksNotFound`, and `TestAMarketForMarksIsReadEvenIfItHasNone`.
 
 ## Cost
 The first `suspend --all` after a restore or a loss renews every suspension a second time. A `reopen --all` that was running must be run again, even if no mark was lost.

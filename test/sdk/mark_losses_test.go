@@ -110,3 +110,54 @@ func TestALossCostsOnlyTheNextStopASecondSweep(t *testing.T) {
 		}
 	})
 }
+
+// A stop's second sweep waits for a recovery, which gives up its mark. A reopen's then takes that position, just before the stop's end.
+func TestTheEndOfAStopWhoseMarkWasGivenUpVouchesForNoReopen(t *testing.T) {
+	withMarkets(t, 10, func(t *testing.T, x *exchange, c *client.Client) {
+		for _, market := range []string{northMarks, southMarks} { // A reopen that died.
+			_, err := c.SetMarketStatus(t.Context(), client.StatusChange{Market: market, Status: client.Open, MarketVersion: 1})
+			must(t, err)
+		}
+		north, south := x.entries(northMarks), x.entries(southMarks)
+		var stopping sync.WaitGroup
+		stopping.Go(func() {
+			if _, err := c.SuspendAll(t.Context(), nil); err != nil {
+				t.Error(err)
+			}
+		})
+		time.Sleep(2 * time.Second) // It has left its marks, and swept once.
+		x.refuse(func(_ topology.ShardID, r *ledger.Request) bool { return r.Op == ledger.List })
+		time.Sleep(time.Minute)
+		x.rewindTo(northMarks, north)
+		x.rewindTo(southMarks, south)
+		x.recoverInto(firstLossyEra)
+		opened := x.reopenAcross(c, func() {
+			stopping.Wait()
+			_, err := c.SuspendAll(t.Context(), nil)
+			must(t, err)
+		})
+		if opened > 0 {
+			t.Errorf("the older reopen ended %d later suspensions", opened)
+		}
+	})
+}
+
+// An earlier release answers a read of an empty market so. A shard can go to such an owner between any two reads.
+func TestAStopSucceedsWhicheverOwnersCallTheMarksNotFound(t *testing.T) {
+	for _, upgradedReads := range []int{0, 1, 2, 3} {
+		withMarkets(t, 10, func(t *testing.T, x *exchange, c *client.Client) {
+			reads := 0
+			x.meddle("", func(r *ledger.Request) (*shard.Answer, time.Duration) {
+				if r.Market == northMarks && r.Op == ledger.Read {
+					if reads++; reads > upgradedReads {
+						return &shard.Answer{Code: shard.NotFound}, commit
+					}
+				}
+				return x.answer(r), commit
+			})
+			if p, err := c.SuspendAll(t.Context(), nil); err != nil || p.Renewed != 0 {
+				t.Errorf("after %d reads, got %+v and the error %v", upgradedReads, p, err)
+			}
+		})
+	}
+}
