@@ -12,9 +12,11 @@ invalid. A peer that cannot read a request drops all that follows it in the pack
 
 ## Fix
 The gateway refuses such a mark at once. No release has recorded one, so it cannot be a retry.
+And whatever a single call hands to the node is first checked by the rule that peers read it by, including the requests that the gateway makes up.
 
 ## Test
-`TestAMarkWithAHugeVersionSendsNoPeerAnInvalidRequest`.
+`TestAMarkWithAHugeVersionSendsNoPeerAnInvalidRequest`, `TestARequestThatNoPeerCouldReadGoesNoFurther` and `FuzzRequests`.
+Every test of the gateway sends its requests through the encoding between nodes.
 
 ## Cost
-None.
+A call that is not on a stream is validated twice.

@@ -3,14 +3,22 @@ package gateway
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
+	"unicode/utf8"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
 )
 
 func marshal(t testing.TB, m proto.Message) []byte {
@@ -94,4 +102,54 @@ func FuzzStream(f *testing.F) {
 			t.Errorf("%d items got %d answers", len(batch.Items), answers)
 		}
 	})
+}
+
+// FuzzRequests puts the same fields into every call that asks a shard, under the newest protocol and under none.
+// It reaches what random bytes seldom do: the requests that the gateway makes up from those that it accepts.
+func FuzzRequests(f *testing.F) {
+	for _, market := range []string{"north.a", "south." + strings.Repeat("m", ledger.MaxNameLength), "south.$marks", ledger.NotesMarket, ""} {
+		for _, large := range []uint64{0, 1, math.MaxInt64, 1 << 63, math.MaxUint64} {
+			for kind := range int32(4) {
+				f.Add(market, "ana", strings.Repeat("r", ledger.MaxIDLength), large, int64(large), uint32(large), kind, kind == 2)
+			}
+		}
+	}
+	backends := []*fakeBackend{{decide: accept}, {decide: accept}}
+	must(f, backends[0].Amend(f.Context(), registry.Change{Kind: registry.ProtocolRaised, Protocol: protocol.Newest}))
+	servers := []*Server{newServer(backends[0]), newServer(backends[1])}
+	f.Fuzz(func(t *testing.T, market, account, id string, version uint64, amount int64, small uint32, kind int32, flag bool) {
+		if !utf8.ValidString(market) || !utf8.ValidString(account) || !utf8.ValidString(id) {
+			return
+		}
+		bet := &pb.Bet{Selection: small, Side: pb.Side(kind), Price: max(small, ledger.MinPrice), Stake: amount}
+		change := &pb.SetMarketStatusRequest{Market: market, RequestId: id, Status: pb.MarketStatus(kind), MarketVersion: version, Blanket: flag}
+		created := &pb.Market{Id: market, Selections: small, MinStake: int64(kind), MaxStake: amount, MaxLiability: int64(version)}
+		for path, m := range map[string]proto.Message{
+			"BetService/PlaceBet":             &pb.PlaceBetRequest{Market: market, Account: account, RequestId: id, Bet: bet, MarketVersion: version, NotAfter: &timestamppb.Timestamp{Seconds: amount}},
+			"BetService/ResolveBet":           &pb.ResolveBetRequest{Market: market, Account: account, RequestId: id},
+			"BetService/GetBet":               &pb.GetBetRequest{Market: market, Account: account, RequestId: id},
+			"MarketService/SetMarketStatus":   change,
+			"MarketService/SetMarketStatuses": &pb.SetMarketStatusesRequest{Changes: []*pb.SetMarketStatusRequest{change, change}},
+			"MarketService/CreateMarkets":     &pb.CreateMarketsRequest{Markets: []*pb.Market{created, created}},
+			"MarketService/ReadMarket":        &pb.ReadMarketRequest{Market: market, After: version, Limit: small, Consistency: pb.Consistency(kind)},
+			"MarketService/ListMarkets":       &pb.ListMarketsRequest{Prefix: market, After: id, Limit: small},
+		} {
+			for i, s := range servers {
+				backends[i].t = t
+				w := serveBytes(s, "/homeward.v1."+path, "application/proto", marshal(t, m))
+				if w.Code != http.StatusOK && w.Code != http.StatusBadRequest && !strings.Contains(w.Body.String(), "not_found") {
+					t.Errorf("%s: %d %s", path, w.Code, w.Body)
+				}
+			}
+		}
+	})
+}
+
+func TestARequestThatNoPeerCouldReadGoesNoFurther(t *testing.T) {
+	backend := &fakeBackend{t: t, decide: accept} // It fails the test if it gets one.
+	s := newServer(backend)
+	lookup := ledger.Request{Op: ledger.Get, Key: ledger.Key{Market: "north.$marks", RequestID: "s"}}
+	if _, err := s.submit(t.Context(), lookup); connect.CodeOf(err) != connect.CodeInternal {
+		t.Errorf("got %v", err)
+	}
 }

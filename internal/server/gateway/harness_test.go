@@ -27,6 +27,7 @@ import (
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/node"
@@ -63,6 +64,7 @@ func (b *fakeBackend) Submit(calls []shard.Call) {
 		if err := c.Request.Validate(); err != nil && (c.Request.Op != ledger.Get && !c.Request.UsesMarks() || c.Request.ValidateFromNode() != nil) {
 			b.t.Errorf("the backend got an invalid request: %v", err)
 		}
+		b.checkPeersCanRead(&c.Request)
 		if c.Doubted {
 			c.Caller.Answer(c.Tag, &shard.Answer{Code: shard.Unavailable, Detail: shard.WhyDoubted})
 		} else if a := b.decide(&c.Request); a != nil {
@@ -70,6 +72,15 @@ func (b *fakeBackend) Submit(calls []shard.Call) {
 		} else {
 			b.held <- *c
 		}
+	}
+}
+
+// checkPeersCanRead sends a request over the wire. A peer that cannot read one drops the rest of its packet.
+func (b *fakeBackend) checkPeersCanRead(sent *ledger.Request) {
+	var got ledger.Request
+	r := wire.NewReader(ledger.AppendRequest(nil, sent))
+	if ledger.ReadRequest(&r, &got); r.Close() != nil || got != *sent {
+		b.t.Errorf("a peer reads %+v as %+v, with the error %v", *sent, got, r.Err())
 	}
 }
 
