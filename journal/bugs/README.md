@@ -138,6 +138,7 @@ These, and all below, are mended.
 - [One token's pages held up another's](pages-share-one-queue.md)
 - [A trading token could make nodes drop each other's packets](a-mark-spoils-a-packet.md)
 - [Changes to the registry piled up](registry-backlog.md)
+- [A page of actions after a huge position held old ones](actions-wrap-around.md)
 - [A roll could keep the authority that it was to replace](a-roll-keeps-the-leaked-authority.md)
 - [Stopping very many markets could spend a full disk's reserve](many-markets-spend-the-reserve.md)
 - [A trading token could spend the reserve](trading-spends-the-reserve.md)

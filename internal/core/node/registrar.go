@@ -282,7 +282,7 @@ func (g *registrar) readChanges(after uint64, how reading, visit func(registry.E
 				return
 			}
 		}
-		if after+page >= a.Reading.Position {
+		if end := a.Reading.Position; after >= end || end-after <= page { // A client chooses after, so a sum could wrap.
 			done(a.Reading.Version, nil)
 		} else {
 			g.readChanges(after+page, how, visit, done)

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -278,6 +279,15 @@ func TestHistoryStopsAtItsLimit(t *testing.T) {
 	})
 	if n.registrar.serve(creating("a1 b1 - c1 d1")); fmt.Sprint(got) != "[b1 c1]" {
 		t.Errorf("got %v", got)
+	}
+}
+
+func TestHistoryAfterTheLargestPositionsIsEmpty(t *testing.T) {
+	n := &Node{registrar: *newTestRegistrar(new(fakeDisk))}
+	ended := false
+	n.History(math.MaxUint64-99, 2, func(entries []registry.Entry, err error) { ended = len(entries) == 0 && err == nil })
+	if n.registrar.answer(shard.Answer{Reading: &shard.Reading{View: ledger.View{Position: 5}}}, 0); !ended {
+		t.Errorf("it went on to ask %+v", n.registrar.asker.takeCalls())
 	}
 }
 
