@@ -69,6 +69,7 @@ func TestARenewalThatOnlyTheRivalGetsEndsTheNodesOwnLease(t *testing.T) {
 	for len(outcomes) == 0 {
 		c.run(tickEvery)
 	}
+	r.want("the lease that the gateway sees with the outcome", r.published.Leased(r.now), false)
 	r.registrar.tokens.renew(before) // As heartbeats from before the freeze would.
 	r.want("the outcome, and its lease", []any{outcomes[0], r.leased()}, []any{nil, false})
 }
