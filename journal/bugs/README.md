@@ -11,6 +11,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
 - [A hot capped market falls behind on a starved owner](capped-market-on-a-starved-owner.md)
 - [A key stays in doubt once resolves have spent their part of a full disk](resolve-on-full-disks.md)
+- [A small disk that was not needed has no room for suspensions once it is](a-spare-small-disk-is-overrun.md)
 - [No shard has every copy while the other region is far away](a-distant-region-is-no-copy.md)
 - [An entry that has rotted in every copy ends by stopping its shard](rotted-in-every-copy.md)
 - [In three places, one bad bit costs a restart or the entries after it](rot-costs-more-than-its-entry.md)

@@ -12,7 +12,7 @@ An owner [paced resolves and creations](a-burst-outruns-the-reserve.md) by what 
 ## Fix
 A node whose disk can spare less than a full one of 10 GiB says how much, in its heartbeat. An owner paces by the least of those that it cannot do without (`room.spare`, in `core/shard/space.go`).
 It does so from the turn in which it takes over, and counts a disk that has gone silent. At first it did neither, and 15,000 creations got past a disk with room for 1,900.
-A small disk that the shard does not need slows nothing. It may be exhausted, as it always could be by bets, and catches up once there is room.
+A small disk that the shard does not need slows nothing. It may be exhausted, as it always could be by bets, and catches up once there is room. If it is needed before then, [the shard stops](a-spare-small-disk-is-overrun.md).
 
 ## Test
 `TestAFloodOfResolvesDoesNotOverrunAPeersSmallerReserve` and `TestABurstOfCreationsDoesNotOutrunAPeersSmallerReserve`.

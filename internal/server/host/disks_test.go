@@ -168,6 +168,17 @@ func TestABurstDoesNotOutrunTheReserveOfAPeerThatIsSilentForAMoment(t *testing.T
 	}
 }
 
+// The owner has yet to notice that the witness is dead, so it takes South's disk for one that it can do without.
+func TestABurstJustAsALargePeerDiesDoesNotOutrunASmallerReserve(t *testing.T) {
+	if knownissue.StillFails(t, "a-spare-small-disk-is-overrun", `a suspension is undecided: .*disk full: south-1`) {
+		return
+	}
+	c := newClusterForABurst(t)
+	c.nearlyFill(c.nodes[1:2])
+	c.nodes[2].kill()
+	c.suspendAfterABurstOfCreations()
+}
+
 func TestASmallDiskThatIsNotNeededHoldsUpNoCreation(t *testing.T) {
 	c := newClusterForABurst(t)
 	c.nearlyFill(c.nodes[2:])
