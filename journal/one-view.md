@@ -45,7 +45,7 @@ The matrix found most of these within minutes of each change. None broke a promi
 - **When a node dies, every link to it turns late, but not in the same beat.** For a moment the witness would seem to offer a way round, and get 200 ms of the log twice, just as a failover needs its links. A relay's word must be newer than the lateness.
 - **A probe on the live channel, echoed at once,** cost two packets a beat. On a link that was four fifths full that was enough to fill it. Probes now share the heartbeat's packet, and a sample of the live frames is timed.
 - **Relayed heartbeats alone can overload a link.** With the regions cut and the witness's links thin, 911 bets of 1,000 were accepted, where the old detour lost none. Successive changes made that 971, 993, 997 and, at each of ten phases, 1,000.
-  Relayed data travels with catch-up. Relayed heartbeats give way on a late link. A relay that has overloaded a link rests, and returns on probation. And a link that is late under relayed frames sheds those before its own frames move.
+  Relayed data travels with catch-up. Relayed heartbeats give way on a late link, [unless only its bets are late](bugs/a-thin-witness-drops-heartbeats.md). A relay that has overloaded a link rests, and returns on probation. And a link that is late under relayed frames sheds those before its own frames move.
   We took the last of these out again, as one rule too many, and 4 to 11 bets were refused.
 - **Probation for every relay that had ever failed** kept bets from a good neighbour for a second, just after its restart, and cost the owner its shard.
 - **A starved follower's promise seemed to run out between its reports,** so the witness stood, and deposed a healthy owner. A follower that is not asking for reports now counts as bound.

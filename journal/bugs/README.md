@@ -84,6 +84,7 @@ These, and all below, are mended.
 - [A shard went home over a thin link, and stalled for 10 s](going-home-over-a-thin-link.md)
 - [A change of path let a crowd into a thin uplink](a-crowd-follows-a-change-of-path.md)
 - [A starved relay was kept beside one that was well](starved-relay-is-kept.md)
+- [A thin witness dropped the heartbeats that would have spared it](a-thin-witness-drops-heartbeats.md)
 - [A ring of one-way cuts stopped every shard](ring-of-one-way-cuts.md)
 - [The rules for relays kept bets waiting beside a sound majority](relays-kept-bets-waiting.md)
 - [A witness gave way to a learner, again and again](witness-gives-way-to-a-learner.md)

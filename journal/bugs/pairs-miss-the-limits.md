@@ -47,7 +47,7 @@ The stall is then under 5 s in 16 seeds of 16 (`TestARestartedVoterDoesNotWaitFo
 The shard's return home is then a third move, so the cell misses its `moves`. Nothing shows whether an idle link is still thin. We tried to put that move off for 48 s,
 and took that back: seed 7350598 then failed, since a shard must be home within 10 s of the end of all faults.
 
-Three more misses had causes of their own, which are mended: [a starved relay](starved-relay-is-kept.md), [a return home over a thin link](going-home-over-a-thin-link.md) and [a crowd after a change of path](a-crowd-follows-a-change-of-path.md).
+Four more misses had causes of their own, which are mended: [dropped heartbeats](a-thin-witness-drops-heartbeats.md), [a starved relay](starved-relay-is-kept.md), [a return home over a thin link](going-home-over-a-thin-link.md) and [a crowd after a change of path](a-crowd-follows-a-change-of-path.md).
 
 Thirteen cells were `no-end`, and we traced those of each kind. Most would never have ended, although the path could carry the backlog:
 
@@ -68,8 +68,6 @@ Thirteen cells were `no-end`, and we traced those of each kind. Most would never
 - A shard whose owner was elected only to vouch for a restarted voter goes home once the slow voter is well. That was a third move for one fault.
 
 The rest takes a full replica that may skip entries, and a transport that can withdraw frames. Where the laggard has the only ledger left, nothing could meet the 10 s.
-
-`1+1+1/one-way-cut@north:south/uplink-thin@witness-1` stalls for 5.5 to 11.7 s in six seeds, and for over 10 s in three of them. It has not been traced.
 
 The `stall` cells are chaotic. With other timings (`--seed 1`), about three more of the 44 worst cells miss, where nine did. Their stalls come from one entry that holds a failover's whole crowd,
 made before the path is known to be narrow, or from an owner that steps aside in the first second.

@@ -152,6 +152,20 @@ func TestAStarvedRelayIsLeftForOneThatIsWell(t *testing.T) {
 	}
 }
 
+// South's log still reaches North, whose answers need only a little of the witness's uplink. The witness used to
+// drop North's heartbeats, so South gave North up, and sent every bet through that uplink. One seed in three stalled.
+func TestAThinWitnessStillPassesHeartbeatsRoundAOneWayCut(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each seed takes a second or so")
+	}
+	t.Parallel()
+	for seed := range uint64(5) {
+		if result := mustFindCell(t, "1+1+1/one-way-cut@north:south/uplink-thin@witness-1").Play(seed, nil); !result.Passed() {
+			t.Errorf("seed %d: %v, with %v", seed, result.Phases, result.Violation)
+		}
+	}
+}
+
 // The witness's uplink looks well as soon as north-1 is vouched for, since it is then idle.
 func TestARestartBesideAThinWitnessMovesAShardOnlyTwice(t *testing.T) {
 	if testing.Short() {
