@@ -7,7 +7,7 @@
  * are two tokens, room for one tombstone, and a third node that may be removed. It is a
  * voter for as long as the log lacks its removal.
  *
- * A node that was given up is assumed to write nothing in the moment before the recovery's note.
+ * A node that was given up with copies to merge is assumed to write nothing before the recovery's note.
  */
 
 #include "sites.pml"
@@ -90,7 +90,13 @@ hidden byte gone;
 
 /* See amender.peerKnowsMore. */
 #define AWAITS_PEER (HAS(up, other) && NEWER(OWN(other), STANDS) && NEWER(OWN(other), OWN(me)) && !RIVALS(OWN(other), OWN(me)) && !DOUBTS)
-#define WRITES      (READS && !DROPS && !AWAITS_PEER && (!HAS(givenUp, me) || NOTE(owner, me) == era))
+#define RESTORES    (NEWER(OWN(me), STANDS) && !RIVALS(OWN(me), STANDS))
+#ifdef NO_AWAITING_OWNER
+#define AWAITS_OWNER false
+#else
+#define AWAITS_OWNER (RESTORES && !HAS(keeps, me) && (r[OWN(owner)].era != r[OWN(me)].era || NEWER(OWN(me), OWN(owner))))
+#endif
+#define WRITES      (READS && !DROPS && !AWAITS_PEER && !AWAITS_OWNER && (!HAS(givenUp & keeps, me) || NOTE(owner, me) == era))
 
 byte era; /* That of the log that stands. */
 
@@ -129,7 +135,8 @@ inline merge(kept) {
 /* Every write begins with what must be restored or merged. */
 inline write() {
 	if
-	:: NEWER(OWN(me), STANDS) && !RIVALS(OWN(me), STANDS) ->
+	:: RESTORES ->
+		check(no_voter_is_removed, !HAS(givenUp, me) || !r[OWN(me)].removed || r[OWN(owner)].removed || r[STANDS].removed);
 		gone = r[STANDS].tokens & ~r[OWN(me)].tokens;
 		revoke(gone);
 		r[STANDS].tokens = r[OWN(me)].tokens;

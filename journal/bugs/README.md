@@ -16,6 +16,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [An entry that has rotted in every copy ends by stopping its shard](rotted-in-every-copy.md)
 - [In three places, one bad bit costs a restart or the entries after it](rot-costs-more-than-its-entry.md)
 - [A peer that missed a catch-up calls a sound disk old](a-mark-from-before-a-catch-up.md)
+- [A node that returns before the recovery's note finishes its merge](a-merge-outruns-the-note.md)
 - [A node with an empty disk believes a removed node's old letter](an-old-letter-is-believed.md)
 
 ## Lost data and wrong answers
@@ -117,6 +118,7 @@ These, and all below, are mended.
 - [The SDK preferred a node that it had never asked](a-node-never-asked-draws-bets.md)
 - [`recover` was agreed to, and nobody stood](recover-stalls-beside-another-era.md)
 - [A region that was given up returned with a removal that the recovery lost](a-lost-removal-returns.md)
+- [A change through a node that had just been given up removed a voter](a-change-outruns-the-note.md)
 - [A resting replica waited for ever for one that would never stand](waiting-for-a-wrong-clock.md)
 
 ## Security
@@ -130,6 +132,7 @@ These, and all below, are mended.
 - [A recovery from a log that was older than two rival registries merged neither](a-log-older-than-both-rivals.md)
 - [A merge of two registries forgot all but the last 512 revocations](a-merge-forgets-old-revocations.md)
 - [A node that was given up finished its merge as it returned](a-given-up-node-finishes-its-merge.md)
+- [A rival registry let a removed node back in](a-rival-lets-a-removed-node-in.md)
 - [A merge of two registries removed a node that was in service](a-merge-removes-a-live-node.md)
 - [A restart in the middle of a recovery brought back a revoked token](a-restart-loses-a-merge.md)
 - [A rival's lease let a frozen node use its own](a-rivals-lease-vouches-for-a-frozen-one.md)

@@ -14,7 +14,7 @@ A removal is safe because no shard has that node as a voter any more. A recovery
 
 ## Fix
 - The recovery [writes a note](a-given-up-node-finishes-its-merge.md), so the registry has always changed since. Until then, a node that was told treats a removal that it hears from one that was named as a rival, and asks the log.
-- A node that has a rival and cannot read the log talks to the rival's members too, until it can.
+- A node that has a rival and cannot read the log talks to the rival's members too, [if its sender has just found it in the log](a-rival-lets-a-removed-node-in.md).
 
 ## Test
 Those in `given_up_test.go`, in `internal/lab/sim`, and both seeds. [merge.pml](../../model/merge.pml) has the first rule.
@@ -22,5 +22,4 @@ Those in `given_up_test.go`, in `internal/lab/sim`, and both seeds. [merge.pml](
 Seed 3814 failed by a mistake of the plot's. A removed node on an old disk was added again, and rightly set aside a log that the recovery gave up. The plot now marks removed nodes as given up.
 
 ## Cost
-While a member's copy is a rival of its own and the log cannot be read, a node talks to a node that only its own copy has removed.
-A node that is back before the note, and is at once asked for a change, writes its whole copy into the log first, as any remaining node would.
+One more note in the log. At first [a change could outrun it](a-change-outruns-the-note.md).

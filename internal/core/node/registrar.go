@@ -129,7 +129,7 @@ func (g *registrar) save() {
 func (g *registrar) gossip(hasReplica bool) {
 	for id, theirs := range g.neighbors.beating() {
 		if id != g.cfg.Self && !covers(theirs.registry, g.saved.Stamp) {
-			g.out.Outbox.addRegistry(id, g.saved)
+			g.out.Outbox.addRegistry(id, g.saved, g.saved == g.newest && g.asker.now < g.rival.standsUntil)
 		}
 	}
 	if !hasReplica || g.readingLocal {

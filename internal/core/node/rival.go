@@ -23,9 +23,13 @@ type rival struct {
 	copy *registry.Registry // Nil once that is settled.
 	from topology.NodeID
 
-	// unsettled is the copy, once a read of the log has failed. The node then talks to its members too: the log's
-	// owner may be one that only a change which was given up has removed.
+	// confirmed is a rival whose sender had just read the log, if one has come since this node's last read. It becomes
+	// unsettled if that read fails. The node then talks to its members too: the log's owner may be one that only a
+	// change which was given up has removed. Without such a word, the rival may be the one that missed a removal.
+	confirmed *registry.Registry
 	unsettled *registry.Registry
+
+	standsUntil lease.Instant // This node has settled a rival, and until then says that its own copy is confirmed.
 
 	settling  bool
 	overruled registry.Stamp // That of the last rival with a newer stamp, which the log turned out not to have.
@@ -45,6 +49,9 @@ func (g *registrar) receiveRegistry(from topology.NodeID, encoded []byte) {
 	case registry.Rivals(r, g.newest), g.doubts(from, r):
 		g.rival.copy = r
 		g.rival.from = from
+		if registry.IsConfirmed(encoded) {
+			g.rival.confirmed = r
+		}
 		g.settleRival(r)
 	default:
 		g.adopt(r)
@@ -64,13 +71,15 @@ func (g *registrar) settleRival(r *registry.Registry) {
 	g.rival.settling = true
 	g.confirm(func(err error) {
 		g.rival.settling = false
+		g.rival.unsettled = g.rival.confirmed
+		g.rival.confirmed = nil
 		if err != nil {
-			g.rival.unsettled = g.rival.copy
 			g.settleRival(g.rival.copy) // Its node may have gone, and a later recovery must not find it here.
 			return
 		}
 		g.rival.copy = nil
 		g.rival.unsettled = nil
+		g.rival.standsUntil = g.asker.now.Add(confirmTimeout)
 		if r.Newer(g.newest.Stamp) && r.Stamp != g.rival.overruled {
 			g.rival.overruled = r.Stamp
 			g.out.log(Warn, "a peer has a copy of the registry that a recovery gave up", "peer", g.rival.from)

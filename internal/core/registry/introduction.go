@@ -17,8 +17,12 @@ func (r *Registry) Introduce(id topology.NodeID) (in Introduction, added bool) {
 }
 
 // IsNews reports whether an introduction tells of an add that r has missed. One that is no later than
-// r counts for nothing, or a removed node could talk its way back in.
+// r counts for nothing, or a removed node could talk its way back in. Nor does one from a rival undo a removal,
+// since its stamp may be the newer although it is the rival that missed the removal.
 func (r *Registry) IsNews(in Introduction) bool {
+	if r.Knows(in.Node) && r.Node(in.Node).State == Removed && r.PartedFrom(in.AsOf) {
+		return false
+	}
 	return in.AsOf.Newer(r.Stamp) && in.PeerAddress != r.Node(in.Node).PeerAddress
 }
 

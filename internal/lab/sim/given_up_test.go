@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -15,6 +16,12 @@ func (s *story) giveUpBothRegions() {
 	for _, n := range s.c.where((*machine).up) {
 		n.process.host.Do(func(core *node.Node) { s.must(core.Recover(permission)) })
 	}
+}
+
+func (s *story) awaitLeaders() {
+	s.wait(func() bool {
+		return !slices.ContainsFunc(s.c.referees, func(r *referee) bool { return len(r.leaders()) == 0 })
+	})
 }
 
 func (s *story) requireRecovery() {
@@ -73,9 +80,48 @@ func TestARegionThatWasGivenUpRemovesNoVoterAsItReturns(t *testing.T) {
 // The recovery has had no time to write its note.
 func TestARegionThatReturnsJustAfterARecoveryRemovesNoVoter(t *testing.T) {
 	s := withARemovalLost(t)
-	s.wait(func() bool {
-		return !slices.ContainsFunc(s.c.referees, func(r *referee) bool { return len(r.leaders()) == 0 })
-	})
+	s.awaitLeaders()
 	s.play("start north \n run 10s")
 	s.requireOwner()
+}
+
+// The log is lost, and the note must wait until each token has been written again. South-4 is as near to the owner as any node.
+func TestAChangeThroughANodeThatReturnsJustAfterARecoveryRemovesNoVoter(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it writes the whole registry again")
+	}
+	s := &story{T: t}
+	s.play("cluster 2+2+1 extra \n add south-4 \n drain south-4 \n run 8s")
+	for i := range 20 {
+		s.must(s.amend("north-1", registry.Change{Kind: registry.TokenCreated, Token: registry.Token{Name: fmt.Sprint("t", i)}}))
+	}
+	s.play("run 1s \n cut witness from all \n drain south-2 \n run 5s \n remove south-2")
+	s.play(`run 1s
+		crash north,south-4
+		wipe south-1,south-2,south-3
+		abandon all
+		heal witness
+		start south-1,south-2,south-3
+		run 4s`)
+	s.giveUpBothRegions()
+	s.awaitLeaders()
+	s.play("run 100ms \n start south-4")
+	s.c.operator.ask(s.nodes("south-4")[0], registry.Change{Kind: registry.Noted}, func(error) {})
+	s.play("run 8s")
+	s.requireOwner()
+}
+
+// Only North has removed north-2, and no log can be read. The witness has South's copy, and writes letters for north-2 from it.
+func TestARivalThatMissedARemovalLetsNoRemovedNodeIn(t *testing.T) {
+	s := withStolenToken(t, "1+1+1", 0)
+	s.play("add north-2 \n drain north-2 \n run 8s \n crash north-2")
+	s.leaveRivals(func() {}, func() { s.play("remove north-2") })
+	s.play("start north-2 \n run 5s")
+	north, removed := s.nodes("north-1")[0].process, s.nodes("north-2")[0].id
+	if r := north.host.Registry(); r.Node(removed).State != registry.Removed || r.Rival == nil || !r.Rival.Newer(r.Stamp) {
+		t.Fatalf("this shows nothing, since north-1 has %s", r.Encode())
+	}
+	if north.peers[removed] != "" {
+		t.Error("north-1 talks to north-2")
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // leaveRivals has each region go on without the other, and make its changes. It leaves North's log and South's copy of
@@ -124,16 +125,35 @@ func TestAMergeKeepsARevocationWhoseTombstoneIsGone(t *testing.T) {
 }
 
 // South added a node, and died in a second recovery, with its copy set aside. It is North that went on.
-func TestANodeThatWasGivenUpMergesNothingAsItReturns(t *testing.T) {
+func withAMergeGivenUp(t *testing.T) *story {
 	s := withStolenToken(t, "1+1+1", 0)
 	s.play("crash north" + southRecovers + "\n add witness-2 \n run 8s \n crash witness \n run 500ms")
 	s.play("recover without north,witness accepting loss \n run 50ms \n crash south")
-	s.play("abandon south \n wipe witness \n start north,witness-1 \n run 2s \n recover without south,witness-1 accepting loss \n run 6s")
-	s.must(s.amend("north-1", registry.Change{Kind: registry.Noted}))
+	s.play("abandon south \n wipe witness \n start north,witness-1 \n run 2s \n recover without south,witness-1 accepting loss")
+	return s
+}
+
+func (s *story) requireThatSouthMergesNothing() {
 	s.play("start south \n run 8s")
 	if r := s.nodes("north-1")[0].process.host.Registry(); r.Knows(s.nodes("witness-2")[0].id) {
-		t.Errorf("the log has taken from a copy that was given up: %s", r.Encode())
+		s.Errorf("the log has taken from a copy that was given up: %s", r.Encode())
 	}
+}
+
+func TestANodeThatWasGivenUpMergesNothingAsItReturns(t *testing.T) {
+	s := withAMergeGivenUp(t)
+	s.play("run 6s")
+	s.must(s.amend("north-1", registry.Change{Kind: registry.Noted}))
+	s.requireThatSouthMergesNothing()
+}
+
+func TestANodeThatReturnsBeforeTheRecoverysNoteMergesNothing(t *testing.T) {
+	if knownissue.StillFails(t, "a-merge-outruns-the-note", "a copy that was given up") {
+		return
+	}
+	s := withAMergeGivenUp(t)
+	s.awaitLeaders()
+	s.requireThatSouthMergesNothing()
 }
 
 // The log that is left is older than both copies, and so a rival of neither. Whichever is written again must not undo the other.
