@@ -3,8 +3,9 @@
  * standAfter and parted in internal/core/shard. That a recovery without --accept-loss
  * loses nothing is checked by release.pml, with RECOVER.
  *
- * Here every recovery accepts loss, so two may know nothing of each other. There is no
- * clock. A node that was given up may come back at any time, with the disk that it had.
+ * Here a recovery may accept loss, so two may know nothing of each other. One that does may
+ * keep any log, which is more than outlook.rivalLedgers allows. There is no clock.
+ * A node that was given up may come back at any time, with the disk that it had.
  * Elections are single steps, since release.pml covers their races.
  *
  * A witness that has trimmed its log knows fewer of logEras, and so counts fewer votes.
@@ -102,6 +103,24 @@ inline recover(c, remaining, era) {
 	fi
 }
 
+#ifdef NO_SAME_MAJORITY
+#define BORNE_OUT(voters) (MAJORITY(voters & counted) && MAJORITY(voters & ~lost))
+#else
+#define BORNE_OUT(voters) MAJORITY(voters & counted & ~lost)
+#endif
+
+/* Empty disks vote too, but must not make up the majority of a log that was given up. */
+inline recoverWithoutLoss(c, remaining, era) {
+	canvass(c, remaining);
+	if
+	:: WITHIN(remaining, covered) && BORNE_OUT(remaining) && MAY_DRAW(era) ->
+		next = era * PER_ERA + 1;
+		check(the_last_recovery_stands, HAS(logEras[c] | 1, ledger));
+		grant(c, remaining)
+	:: else
+	fi
+}
+
 /* A report, even from a node that was given up, passes its epoch on. */
 inline hear(x, from) {
 	epoch[x] = (epoch[from] > epoch[x] -> epoch[from] : epoch[x])
@@ -133,6 +152,7 @@ active proctype shard() {
 				if
 				either(elect(x, set, era))
 				either(recover(x, set, era))
+				either(recoverWithoutLoss(x, set, era))
 				fi
 			:: else
 			fi

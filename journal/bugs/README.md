@@ -7,6 +7,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [An old cluster file lets `recover` go ahead on former voters](an-old-file-recovers-former-voters.md)
 - [An index from another history is believed beside a hole, if no epoch tells them apart](an-index-without-a-telling-epoch.md)
 - [A cursor from before protocol 10 goes on in a second ledger](an-old-cursor-crosses-ledgers.md)
+- [A second ledger of an earlier build can pass for a recovered one](a-plain-era-passes-for-a-clocks.md)
 - [A reopen of everything that left no mark can undo a later emergency stop](a-reopen-without-marks.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
 - [A hot capped market falls behind on a starved owner](capped-market-on-a-starved-owner.md)
@@ -33,6 +34,7 @@ These, and all below, are mended.
 - [A backup could end on the side that a recovery gave up](a-backup-ends-on-the-lost-side.md)
 - [A witness misjudged the landmarks that it had skipped](a-witness-misjudges-landmarks.md)
 - [One old disk, around a swap, elected an owner without acknowledged bets](forgotten-vote-for-an-outsider.md)
+- [`recover` let chance choose between two ledgers](chance-chose-between-two-ledgers.md)
 - [Two recoveries shared an epoch](recoveries-share-an-epoch.md)
 - [`recover` gave up shards that it never listed](recover-widens-accept-loss.md)
 - [Old and new voters both recovered one shard](old-and-new-voters-both-recover.md)

@@ -15,7 +15,7 @@ The [check for a split](a-reseating-is-forgotten.md) left out any node that was 
 The command accepts loss only if all the nodes that answer are one group. It names the smallest.
 
 At first only the command kept that rule, and the same log was lost if its node died or was cut off just after the command had looked. So a replica now uses a permission
-to accept loss only while it hears every node that was not named, and that it has heard in the last minute.
+to accept loss only while it hears every node that was not named, and that it has heard in the last minute, if only by way of the witness (`TestARecoveryWaitsForANodeThatWasHeardOnlyThroughTheWitness`).
 
 Beside a dead region, `status` took the new refusal to mean that too little was left, and advised a restore. It now gives the command's reason.
 

@@ -22,6 +22,7 @@ For the first, a replica that seeks an owner names a [landmark](ledgers-of-the-s
 
 In the others the logs really differ, and nothing on the remaining disks says which recovery was the later. The replica that would win now says so, and the command lists
 the shard and asks for `--accept-loss`. It does not if most voters are of the other era, for then that replica is the one to stop.
+In the third case that let chance pick the ledger, so the command [now refuses](chance-chose-between-two-ledgers.md) until one side is emptied.
 
 To count every voter whose log ends before the witness's begins would be simpler. But a witness that had been given up could then win, and have the true log set aside.
 

@@ -134,7 +134,8 @@ func (e Electorate) Tally(candidate topology.NodeID, votes []Voter) Mandate {
 	}
 	voted := votedAnd(func(Voter) bool { return true })
 	vouched := votedAnd(func(v Voter) bool { return v.Trust == Vouched })
-	intact := votedAnd(func(v Voter) bool { return !v.Amnesiac() })
+	// The same voters must be both. Or an empty disk could make up the majority of a log that a recovery has given up.
+	intact := votedAnd(func(v Voter) bool { return !v.Amnesiac() && !v.Parted })
 	// A replica that has lost its data cannot be part of a unanimous election. It may have been
 	// the only one of these voters to know that all were replaced long ago. If it counted, three
 	// former voters (one wiped, one that missed the change, and one rolled back) could elect an

@@ -69,6 +69,7 @@ type Facts struct {
 	// HeardAt is when a frame last came from it, but for those that a witness passed on: that path
 	// takes twice as long as the witness's own copy would. It is zero if none has.
 	HeardAt   lease.Instant
+	RelayedAt lease.Instant   // The same, for the frames that HeardAt leaves out.
 	Via       topology.NodeID // The node that passes frames on to it, if one does.
 	OnTrial   bool            // They take the direct link as well, which is working.
 	RoundTrip time.Duration   // By that path.
@@ -240,6 +241,8 @@ func (v *View) Heard(p *Peer, boot topology.Boot, e Envelope) bool {
 	}
 	if e.Via.Site() != topology.Witness {
 		p.HeardAt = v.now.Awake
+	} else {
+		p.RelayedAt = v.now.Awake
 	}
 	if e.Via == 0 && e.Channel == Live {
 		p.link.heard.Live = e.Stamp

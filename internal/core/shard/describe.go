@@ -132,6 +132,7 @@ func (o *outlook) waitingForVotes() string {
 	note("restarted and not yet vouched for", restarted)
 	note("lost their data", amnesiac)
 	note("have been through a recovery that "+o.cfg.Self.String()+" does not know of", o.partedInTheWay())
+	note("hold another ledger than "+o.cfg.Self.String()+", so one side must be emptied", o.rivalLedgers())
 	switch informed := o.knowsOfLaterVoters(); {
 	case o.group.ownerHeardOf || o.peerFollowsAStranger(): // No operator is needed. An empty disk, for one, takes the founders for the voters until that owner reaches it.
 	case o.allEmpty(): // Founders that wait to be added again look like this too.
@@ -191,7 +192,13 @@ func (o *outlook) partedInTheWay() (names []string) {
 		p := o.group.peer(n)
 		return o.group.polled(p) && o.parted(p, Point(p.standing.End))
 	}
-	counts := func(n topology.NodeID) bool { return answers(n) && !parted(n) }
+	amnesiac := func(n topology.NodeID) bool {
+		if n == o.cfg.Self {
+			return o.trust.voter().Amnesiac()
+		}
+		return o.group.peer(n).standing.Amnesiac()
+	}
+	counts := func(n topology.NodeID) bool { return answers(n) && !parted(n) && !amnesiac(n) }
 	covered := func(n topology.NodeID) bool {
 		p := o.group.peer(n)
 		return !o.group.polled(p) || lease.LogEnd(o.log.end()).Covers(p.standing.End)

@@ -1,12 +1,14 @@
 package shard
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 func TestWhichShardsTakeAnOperatorsPermission(t *testing.T) {
@@ -71,6 +73,19 @@ func TestEveryEraOfAnEarlierReleasesRecoveryExplainsALoss(t *testing.T) {
 		if heard := era.NextPlain(); heard <= era || !heard.Plain() || !topology.LossBetween(1, drawEra(heard, 1, false).Start()+1) {
 			t.Errorf("after era %d, a log that was never recovered goes to %d", era, heard)
 		}
+	}
+}
+
+// Builds of protocols 8 and 9 sent a log that was never recovered to such an era, once it had heard of that release's recovery.
+func TestAReplicaStopsForASecondLedgerInAnEraThatWasOncePlain(t *testing.T) {
+	if knownissue.StillFails(t, "a-plain-era-passes-for-a-clocks", `has parted from the cluster`) {
+		return
+	}
+	const oncePlain topology.Era = 1749 * 1024
+	r := newSouthRig(t)
+	r.raft.epoch = oncePlain.Start() + 1
+	if err := r.raft.contradicted(Point{3, 1_790_000_000_000}); !errors.Is(err, ErrTwoLedgers) {
+		t.Errorf("it would set its log aside: %v", err)
 	}
 }
 

@@ -66,7 +66,8 @@ func (o *outlook) outdone() bool {
 // countedOn reports whether the command has just seen a node, and has told the operator that its log would be kept. That goes for one
 // that it names too, if that runs. One that has long been silent, and yet was not named, is one that the command's list of members lacks.
 func (o *outlook) countedOn(n topology.NodeID) bool {
-	permission, heardAt := o.election.permission, o.group.node(n).HeardAt
+	permission := o.election.permission
+	heardAt := max(o.group.node(n).HeardAt, o.group.node(n).RelayedAt)
 	if n == o.cfg.Self || !slices.Contains(permission.Cluster, n) {
 		return false
 	}

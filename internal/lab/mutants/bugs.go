@@ -452,8 +452,8 @@ var bugs = []bug{
 	},
 	{
 		"Count an old disk as intact in a recovery", "core/lease/mandate.go",
-		"func(v Voter) bool { return !v.Amnesiac() }",
-		"func(v Voter) bool { return v.Memory != Lost }",
+		"func(v Voter) bool { return !v.Amnesiac() && !v.Parted }",
+		"func(v Voter) bool { return v.Memory != Lost && !v.Parted }",
 	},
 	{
 		"Wait for a command's caller that has given up", "server/driver/calls.go",

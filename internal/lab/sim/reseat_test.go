@@ -488,3 +488,15 @@ func TestStatusLeadsPastBothRefusalsWhenARegionIsDead(t *testing.T) {
 		t.Errorf("these still wait: %+v", s.survey().Waiting())
 	}
 }
+
+// North-2 has the only log. Its link to South has long been down, and North's other node has never heard it either.
+func TestARecoveryWaitsForANodeThatWasHeardOnlyThroughTheWitness(t *testing.T) {
+	s := withAGuestsLogLeft(t, "cut north-2 from north-1,south-1 \n run 2s")
+	seen := s.survey()
+	s.play("crash north-2 \n run 1s")
+	s.c.operator.runRecover(seen, []string{"north-1", "south-1"})
+	if s.play("run 10s \n heal all \n mend all \n run 4s"); len(s.survey().Waiting()) > 0 {
+		s.recoverAsAdvised()
+	}
+	s.requireKept("south-1")
+}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -109,7 +110,7 @@ func TestRecoverCountsTheEntriesThatOnlyTheWitnessHas(t *testing.T) {
 }
 
 // South has gone on without North, whose own recovery it never heard of. Only north-1 has since returned, and north-2 has the
-// log that was given up. After two recoveries that log has the higher era, and must be moved out of the way.
+// log that was given up. Whichever has the higher era, that log must be moved out of the way.
 func TestRecoverGoesOnBesideALogThatWasGivenUp(t *testing.T) {
 	const northRecovers = "\n wipe witness \n start witness \n run 4s \n recover without south,witness accepting loss \n run 6s"
 	for name, north := range map[string]string{
@@ -135,20 +136,85 @@ func TestRecoverGoesOnBesideALogThatWasGivenUp(t *testing.T) {
 				crash all
 				start north,witness
 				run 4s`)
+			s.requireAdvice("two ledgers")
+			s.play("wipe north-2 \n start north-2 \n run 4s")
 			s.requireAdvice("That may lose answered bets")
-			plan, err := s.survey().PlanRecovery([]string{"south"})
-			s.must(err)
-			if name == "in a higher era" {
-				if plan.Risks[0].Winner != "north-2" {
-					t.Fatalf("recover says %v", plan.Risks)
-				}
-				s.play("wipe north-2 \n start north-2 \n run 4s")
-			} else {
-				s.recoverAsAdvised() // North-2 then sets its log aside, and restarts.
-				s.play("run 6s")
-			}
 			s.recoverAsAdvised()
 			s.requireKept("north-1")
 		})
 	}
+}
+
+// blindRecoveries has North go on alone, so often that its era is the higher. South then gives North up, and takes a bet.
+const blindRecoveries = `
+	crash south
+	wipe witness
+	start witness
+	run 4s
+	recover without south,witness accepting loss
+	run 6s
+	wipe witness
+	start witness
+	run 4s
+	recover without south,witness accepting loss
+	run 6s
+	bet given-up at north-1
+	crash north
+	abandon north,witness
+	wipe witness
+	start south,witness
+	run 4s
+	recover without north,witness accepting loss
+	run 6s
+`
+
+// The chance of a draw must not decide which of two ledgers is kept. The operator does, by emptying the other.
+func TestRecoverDoesNotChooseBetweenTwoLedgers(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
+	for name, c := range map[string]struct{ layout, then, without, givenUp, keeper string }{
+		"beside a dead region":       {"2+2+1", "wipe north-1 \n start north-1 \n run 8s \n bet kept at south-1 \n run 1s \n crash all \n start north,witness", "south", "north-2", "north-1"},
+		"beside an empty witness":    {"1+1+1", "bet kept at south-1 \n run 1s \n crash all \n wipe witness \n start all", "witness", "north-1", "south-1"},
+		"one of them at the witness": {"2+2+1", "bet kept at south-1 \n run 1s \n crash all \n wipe north-1 \n start north,witness", "south", "north-2", "north-1"},
+	} {
+		for _, heeded := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, ", heeded ", heeded), func(t *testing.T) {
+				s := &story{T: t}
+				s.play("cluster " + c.layout + blindRecoveries + c.then + "\n run 4s")
+				if heeded {
+					plan, err := s.survey().PlanRecovery([]string{c.without})
+					if err == nil || !strings.Contains(err.Error(), "two ledgers") {
+						t.Errorf("recover says %v, and lists %v", err, plan.Risks)
+					}
+					if do := s.survey().Diagnose(false).Do.String(); !strings.Contains(do, "two ledgers") {
+						t.Errorf("status says %q", do)
+					}
+					s.c.operator.runRecover(s.survey(), []string{c.without})
+				} else { // The command may have looked before the nodes had heard each other.
+					s.play("recover without " + c.without + " accepting loss")
+				}
+				s.play("run 12s \n wipe " + c.givenUp + "\n start " + c.givenUp + "\n run 4s")
+				if len(s.survey().Waiting()) > 0 {
+					s.recoverAsAdvised()
+				}
+				s.requireKept(c.keeper)
+			})
+		}
+	}
+}
+
+// The witness's disk goes back to before any recovery, and the power fails, so that nobody can notice. Everyone then votes.
+func TestAnElectionByEveryoneDoesNotChooseBetweenTwoLedgers(t *testing.T) {
+	s := &story{T: t}
+	s.play("cluster 1+1+1")
+	witness := s.nodes("witness")[0]
+	old := witness.copyDisk()
+	s.play(blindRecoveries + "bet kept at south-1 \n run 1s \n crash all")
+	witness.restore(old)
+	s.play("start all \n run 12s")
+	s.requireAdvice("two ledgers")
+	s.play("wipe north-1 \n start north-1 \n run 4s")
+	s.recoverAsAdvised()
+	s.requireKept("south-1")
 }

@@ -1,0 +1,35 @@
+# `recover` let chance choose between two ledgers
+
+**Mended.** A log that a recovery had given up won, and a node that had the later acknowledged bets set them aside. In one case `status` had said "That loses no answered bet".
+
+## How it showed
+
+In the simulator. North recovered alone, twice. South then gave North up, drew a lower era, and took a bet. North returned with its disk, in a power cut.
+
+- With the witness empty, a plain `recover` elected North.
+- With the witness on a disk from before all this, everyone elected North, with no operator.
+- With five voters and South dead, `--accept-loss` elected north-2, although north-1 and the witness had the bet. The command only warned.
+
+## Cause
+
+The vote of a log that has [parted](recoveries-share-an-epoch.md) from the candidate's does not count. But an empty or old log has parted from none, and could make up the majority.
+And with loss accepted every vote counted, so the higher era won, which is a matter of chance.
+
+## Fix
+
+A replica does not stand, but for a majority that is vouched for, while a voter has committed entries in an era that its own log has not been through, unless most voters
+are intact and have reached its own era. It says so, and `recover` refuses and names both sides. The operator, who knows which was given up, moves that side's data away.
+
+For that, a replica in a region reports what it has committed while it seeks an owner. A recovery that was cut short has committed nothing, and needs only consent, as before.
+A recovery without that consent now needs a majority of voters that are both intact and not parted, where it took one majority of each.
+
+## Test
+
+`TestRecoverDoesNotChooseBetweenTwoLedgers`, `TestAnElectionByEveryoneDoesNotChooseBetweenTwoLedgers` and `TestAnEmptyDiskDoesNotOutvoteALogThatHasParted`.
+
+## Cost
+
+The operator must empty a node even when the right log has the higher era, since the disks look the same either way. So too for a recovery that was cut short, if its grant
+is at a witness or on an earlier build. Those reports are a few dozen bytes longer, in a form that every release reads.
+
+A recovery whose owner lost power before it had stored that its grant was committed looks as if it was cut short. With `--accept-loss`, its first bets may still be dropped; the command warns of that.
