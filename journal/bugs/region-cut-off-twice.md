@@ -59,7 +59,7 @@ The margin is still small in the first second of a cut, and while North catches 
 ## Test
 `TestABetIsHedgedInTimeUnlessBothRegionsAreLate`, `TestBetsTryARegionThatCannotAnswerThemSecond` and `TestABetThatWasSentOnToARegionThatIsCutOffIsHedgedInTime` fail without the fixes in the SDK.
 `TestMarketsThatStayDoNotWaitForARegionsReturn` fails without the refusal. It runs in the simulator, where a pause of South stands for the owners' long turn. `TestABetWaitsForAnOwnerUnlessItsSiteIsCutOff` has the rule's edges.
-`TestAnAcknowledgementIsSupersededOnlyByOneThatSaysAsMuch` has those of the skipping. That changes only what a turn costs, so no test in CI fails without it.
+`TestAnAcknowledgementIsSupersededOnlyByOneThatSaysAsMuch` has those of the skipping. `TestAFrameOfAcknowledgementsCostsAnOwnerNoMoreThanItsLast` fails without it.
 `TestARegionIsCutOffTwiceAtThePeak` runs only if `HOMEWARD_PEAK` gives a rate, since it judges speed.
 
 ## Cost
