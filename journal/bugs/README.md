@@ -86,6 +86,7 @@ These, and all below, are mended.
 - [A suspension waited for seconds behind a thin link](suspension-behind-a-thin-link.md)
 - [A shard went home over a thin link, and stalled for 10 s](going-home-over-a-thin-link.md)
 - [A change of path let a crowd into a thin uplink](a-crowd-follows-a-change-of-path.md)
+- [A crowd of waiting bets was sent to a starved voter that every majority needed](a-crowd-reaches-a-starved-voter.md)
 - [A starved relay was kept beside one that was well](starved-relay-is-kept.md)
 - [A thin witness dropped the heartbeats that would have spared it](a-thin-witness-drops-heartbeats.md)
 - [A ring of one-way cuts stopped every shard](ring-of-one-way-cuts.md)

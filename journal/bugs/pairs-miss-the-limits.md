@@ -73,6 +73,10 @@ The rest takes a full replica that may skip entries, and a transport that can wi
 It then takes the shard over, and its first entry waits 8 s behind them. We tried three rules. To ration the bets for a starved node left three seeds that miss, and to keep its path narrow once it has been found so left two.
 To count every path to a starved node as narrow left none, but it throttles any node that is short of CPU for a second, and has not been tried on real processes.
 
+`2+2+1/starved@north/starved@south-1` stalls for 10 to 19 s in 8 seeds of 96, though not in the one that CI plays. [Two causes are mended](a-crowd-reaches-a-starved-voter.md). In the seeds that remain and that we traced, the waiting bets
+are forwarded to the starved owner in the first second, before its path is known to be narrow. We tried rounds from the first overdue frame, which left 7 seeds, and rounds for every starved peer, which left 4.
+We kept neither. The second would hold back bets for a node that is only a little short of CPU, which takes just one fault.
+
 The `stall` cells are chaotic. With other timings (`--seed 1`), about three more of the 44 worst cells miss, where nine did. Their stalls come from one entry that holds a failover's whole crowd,
 made before the path is known to be narrow, or from an owner that steps aside in the first second.
 

@@ -123,8 +123,9 @@ func (v *View) judgeWidth(p *Peer, local Local) {
 	onHearsay := v.own.Slow == SlowLinks && p.ID.Site() != v.self.Site() // It may have only a neighbour's word for that.
 	p.LatelyCongested = now < c.narrowUntil || onHearsay || p.Via != 0 && v.narrowToRelay(p)
 	// A node that is without an owner or behind may hold a crowd for minutes. A new path looks wide, but its bottleneck may be the same.
+	// So may one whose peer is starved. That path is clear only because the crowd is kept off it.
 	wasNarrow := c.narrowAt != 0 && now.Since(c.narrowAt) < longestNarrow
-	p.CrowdWaits = wasNarrow && (local.Ownerless || local.CatchingUp)
+	p.CrowdWaits = wasNarrow && (local.Ownerless || local.CatchingUp || p.Slow == Starved)
 	p.ration.review(p, now)
 }
 

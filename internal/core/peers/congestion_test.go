@@ -84,6 +84,18 @@ func TestANarrowPathIsGivenACrowdInRoundsThatGrow(t *testing.T) {
 	w.want("bets", rounds, []int{1, 3, 7, 15})
 }
 
+func TestBetsAreRationedToAStarvedPeerAfterItsQueueHasGone(t *testing.T) {
+	w := newWorld(t)
+	v := w.views[n1]
+	w.starve(time.Second, s1)
+	w.want("rationed while it keeps up", v.Of(s1).Rationed(), false)
+	v.Peer(s1).congestion.foundNarrow(w.now)
+	w.starve(narrowFor+time.Second, s1)
+	w.want("narrow, and rationed", []bool{v.Of(s1).Narrow(), v.Of(s1).Rationed()}, "[false true]")
+	w.run(2 * settle)
+	w.want("rationed once it is well", v.Of(s1).Rationed(), false)
+}
+
 func TestCongestionDoesNotFollowAPathToOtherLinks(t *testing.T) {
 	for via, want := range map[topology.NodeID]bool{n2: true, w1: false} {
 		w := newWorld(t)

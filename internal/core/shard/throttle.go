@@ -141,7 +141,7 @@ func (f *followers) batchBytes() int {
 	majorityTakes := func(ifNarrow func(*progress) int) int {
 		return quorum.Agreed(f.group.members, func(n topology.NodeID) int {
 			switch node := f.group.node(n); {
-			case !node.InTouch:
+			case !node.InTouch || f.of(n).leftBehind(f.group, f.openedAfter):
 				return -1
 			case node.Narrow():
 				return ifNarrow(f.of(n))
@@ -160,7 +160,9 @@ func (f *followers) batchBytes() int {
 // dependsOn reports whether every majority needs a voter whose path is poor in some way.
 func (f *followers) dependsOn(poor func(*peers.Facts) bool) bool {
 	bad := func(n topology.NodeID) bool { return f.group.node(n).InTouch && poor(f.group.node(n)) }
-	good := func(n topology.NodeID) bool { return f.group.node(n).InTouch && !bad(n) }
+	good := func(n topology.NodeID) bool {
+		return f.group.node(n).InTouch && !bad(n) && !f.of(n).leftBehind(f.group, f.openedAfter)
+	}
 	return slices.ContainsFunc(f.group.members.Voters, bad) && !f.group.members.Majority(good)
 }
 
@@ -185,11 +187,19 @@ func (f *followers) trickling(lately time.Duration) bool {
 func (f *followers) majorityHasRoom() bool {
 	return f.group.members.Majority(func(n topology.NodeID) bool {
 		p := f.of(n)
-		return p == f.own || f.group.answering(p.peer) && (!p.throttle.on || p.room(f.log) >= 0)
+		helps := f.group.answering(p.peer) && !p.leftBehind(f.group, f.openedAfter)
+		return p == f.own || helps && (!p.throttle.on || p.room(f.log) >= 0)
 	})
 }
 
 // room returns how many more bytes the next append to a throttled follower could take.
 func (p *progress) room(log *replicaLog) int {
 	return log.roomAfter(max(p.sent, p.match), p.throttle.window)
+}
+
+// leftBehind reports whether a slow full replica still lacks much from before this epoch. It is no help
+// to a majority, though its path looks wide to a new owner that has yet to send it anything.
+func (p *progress) leftBehind(g *group, openedAfter uint64) bool {
+	lacks := max(p.match, p.standing.End.Index)+lagEntries < openedAfter
+	return lacks && p.peer != g.self && p.node.Site().IsRegion() && g.node(p.node).Slow != peers.Well
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
 )
 
 // congestedRig is an owner with twenty entries that south-1 lacks, of which it has been sent the first.
@@ -142,6 +143,31 @@ func TestACrowdIsSealedInSmallBatchesOnlyIfBetsDependOnACongestedPath(t *testing
 	}, map[string]func(*replicaRig){
 		"a majority is clear: false": congest(south, south2),
 		"none is: true":              congest(south, south2, witness),
+	})
+}
+
+// A new owner has sent the other region nothing yet, so the path there looks wide.
+func TestASlowLaggardIsNoWayRoundANarrowPath(t *testing.T) {
+	southIs := func(slow peers.Cause, lacks uint64) func(*replicaRig) {
+		return func(r *replicaRig) {
+			for i := range 2 * lagEntries {
+				r.place(strconv.Itoa(i))
+			}
+			r.acks(north2, witness)
+			r.tenure.followers.openedAfter = r.log.last
+			r.reports(only(func(m *said) { m.Congested = true }, north2), north2)
+			r.reports(func(_ topology.NodeID, m *said) {
+				m.Slow = slow
+				m.End.Index -= lacks
+			}, south, south2)
+		}
+	}
+	outcomes(t, newOwnerRig, func(r *replicaRig) any {
+		return []bool{r.tenure.followers.dependsOnNarrowPath(), r.tenure.followers.batchBytes() < maxBatchBytes}
+	}, map[string]func(*replicaRig){
+		"starved, and far behind: [true true]":     southIs(peers.Starved, 2*lagEntries),
+		"starved, and close behind: [false false]": southIs(peers.Starved, lagEntries),
+		"well, and far behind: [false false]":      southIs(peers.Well, 2*lagEntries),
 	})
 }
 
