@@ -69,13 +69,10 @@ Thirteen cells were `no-end`, and we traced those of each kind. Most would never
 
 The rest takes a full replica that may skip entries, and a transport that can withdraw frames. Where the laggard has the only ledger left, nothing could meet the 10 s.
 
-`2+2+1/starved@north/starved@south-1` stalls for 13 to 19 s in four seeds of nine, and did in three at `f39fe68`. In the seed that CI plays, south-2 forwards 109 waiting bets to the starved owner in one frame.
-It then takes the shard over, and its first entry waits 8 s behind them. We tried three rules. To ration the bets for a starved node left three seeds that miss, and to keep its path narrow once it has been found so left two.
-To count every path to a starved node as narrow left none, but it throttles any node that is short of CPU for a second, and has not been tried on real processes.
-
 `2+2+1/starved@north/starved@south-1` stalls for 10 to 19 s in 8 seeds of 96, though not in the one that CI plays. [Two causes are mended](a-crowd-reaches-a-starved-voter.md). In the seeds that remain and that we traced, the waiting bets
 are forwarded to the starved owner in the first second, before its path is known to be narrow. We tried rounds from the first overdue frame, which left 7 seeds, and rounds for every starved peer, which left 4.
 We kept neither. The second would hold back bets for a node that is only a little short of CPU, which takes just one fault.
+So would counting every path to a starved node as narrow. That left none of nine seeds, and has not been tried on real processes.
 
 The `stall` cells are chaotic. With other timings (`--seed 1`), about three more of the 44 worst cells miss, where nine did. Their stalls come from one entry that holds a failover's whole crowd,
 made before the path is known to be narrow, or from an owner that steps aside in the first second.
