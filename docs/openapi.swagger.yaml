@@ -1114,6 +1114,23 @@ definitions:
         type: string
     description: ItemError is the error that an item would have got as a call of its
       own.
+  KeptLog:
+    type: object
+    properties:
+      shard:
+        type: string
+        description: The shard, such as "north/0".
+      last:
+        type: string
+        format: uint64
+        description: The index of the last entry.
+      epoch:
+        type: string
+        format: uint64
+        description: The newest epoch that is known to have had an owner. A shorter
+          log will do if a later owner wrote it.
+    description: The least of a shard's log that a recovery which accepts loss may
+      keep.
   ListActionsRequest:
     type: object
     properties:
@@ -1647,6 +1664,13 @@ definitions:
         items:
           type: string
         description: Unless it is empty, loss is accepted only in these shards.
+      kept:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/KeptLog'
+        description: What the operator was told would remain. A shard goes on waiting
+          rather than keep less.
   RecoverResponse:
     type: object
     properties:

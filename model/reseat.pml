@@ -7,6 +7,9 @@
  * most of it is vouched for, or by a recovery of its own. That includes nodes which the
  * operator has given up. The candidate may stall for ever between any two steps, as if
  * it had died. Any node may restart, and the operator may run the command again much later.
+ *
+ * The command has said how much of the log remains. Either every node has that much, or
+ * only the candidate and one other do, and each may lose it. See Permission.KeepsLess.
  */
 
 #include "sites.pml"
@@ -25,10 +28,22 @@ byte vouched = CLUSTER; /* In the old ledger. */
 byte ahead;             /* Holds a committed entry that the candidate lacks. */
 byte votes;
 byte forgot;            /* Has voted, and would now help the old voters all the same. */
+byte counted = CLUSTER; /* Has as much of the log as the command said would remain. */
 bool reseated;
 byte movedOn;           /* Holds an entry that the new voters have committed. */
 
-hidden byte one_ledger;
+hidden byte one_ledger, keeps_what_it_said;
+
+/* The winner has the latest log of those that vote. */
+#ifdef NO_KEPT /* It only waits for a node that has more. */
+#define MAY_WIN(voters) (((voters) & counted) || counted == 0)
+#else
+#define MAY_WIN(voters) ((voters) & counted)
+#endif
+
+inline loseLog(n) {
+	counted = (counted == CLUSTER -> counted : counted & ~ONE(n))
+}
 
 /* Some voters elect an owner, or have one, and commit an entry. It may vouch for any other node. */
 inline goOn(voters, holders, vouchee) {
@@ -60,8 +75,9 @@ inline restart(n) {
 
 inline recoverAmong(voters, holders) {
 	if
-	:: SEATS(voters) && WITHIN(holders, voters & WOULD_RECOVER & ~ONE(CANDIDATE)) && MAJORITY(holders) ->
+	:: SEATS(voters) && WITHIN(holders, voters & WOULD_RECOVER & ~ONE(CANDIDATE)) && MAJORITY(holders) && MAY_WIN(holders) ->
 		printf("%d of the voters %d recover\n", holders, voters);
+		check(keeps_what_it_said, (holders & counted) != 0);
 		check(one_ledger, !reseated);
 		ahead = ahead | holders;
 		vouched = vouched | holders
@@ -95,8 +111,9 @@ inline vote(n) {
 
 inline win(seats) {
 	if
-	:: SEATS(seats) && HAS(seats & votes, CANDIDATE) && MANDATE(seats) ->
+	:: SEATS(seats) && HAS(seats & votes, CANDIDATE) && MANDATE(seats) && MAY_WIN(ONE(CANDIDATE)) ->
 		printf("the new voters are %d\n", seats);
+		check(keeps_what_it_said, HAS(counted, CANDIDATE));
 		check(one_ledger, ahead == 0 && MAJORITY(votes & seats));
 		reseated = true
 	:: else
@@ -132,12 +149,17 @@ inline recoverLater(answering) {
 
 active proctype cluster() {
 	byte n, set, some;
+	if
+	:: counted = ONE(CANDIDATE) | ONE(NODES - 1)
+	:: skip
+	fi;
 	do
 	:: atomic {
 		select (n : 0 .. NODES - 1);
 		if
 		either(vote(n))
 		either(restart(n))
+		either(loseLog(n))
 		:: select (set : 0 .. CLUSTER);
 			if
 			either(win(set))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -49,6 +50,19 @@ func TestRecoverRepeatsALossOnlyUntilANodeRestarts(t *testing.T) {
 	err = f.awaitOwners(cmd, surveyor, plan, nil)
 	if repeats := cluster.repeats.Load(); repeats != 1 {
 		t.Errorf("%s was told %d times, want once before its restart and never after; recover ended with: %v", restarter, repeats, err)
+	}
+}
+
+func TestRecoverSaysWhatItWaitsFor(t *testing.T) {
+	world := surveytest.New()
+	world.LostData = []string{"north-1", "south-2"}
+	clear(world.Owners)
+	plan := survey.Recovery{Told: survey.Of(world.Statuses()...).Nodes, Unchecked: true}
+	world.Full = "south-1"
+	world.Kill("north-2")
+	said := describeObstacles(survey.Of(world.Statuses()...), plan)
+	if !strings.Contains(said, "The disk of south-1 is full") || !strings.Contains(said, "north-2 has gone silent") || strings.Count(said, "\n") != 2 {
+		t.Error(said)
 	}
 }
 

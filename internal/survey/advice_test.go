@@ -235,3 +235,23 @@ func TestStatusSaysWhyARecoveryThatIsNeededWouldBeRefused(t *testing.T) {
 		t.Errorf("it says %q", got)
 	}
 }
+
+// South-1 still has the entries that an earlier recovery gave up, or that a deposed owner never committed. No winner could keep those.
+func TestARecoveryIsNotHeldToEntriesThatWereGivenUp(t *testing.T) {
+	const laterEra = 61734502000001
+	for name, c := range map[string]struct{ committed, epoch uint64 }{"given up": {100, laterEra}, "never committed": {20, 5}} {
+		statuses := statusesOf(stop, func(w *world) { w.Kill("north") })
+		for _, status := range statuses {
+			for _, r := range status.Replicas {
+				r.Grant, r.Committed, r.Last = &pb.Grant{Epoch: c.epoch}, 30, 30
+				if status.Node == "south-1" {
+					r.Grant, r.Committed, r.Last = &pb.Grant{Epoch: 4}, c.committed, 100
+				}
+			}
+		}
+		plan, _ := Of(statuses...).PlanRecovery([]string{"north"})
+		if kept := plan.Request(true).Kept; len(kept) == 0 || kept[0].Last != 30 || kept[0].Epoch != c.epoch {
+			t.Errorf("%s: it must keep %v", name, kept)
+		}
+	}
+}

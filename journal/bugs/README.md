@@ -197,6 +197,7 @@ These, and all below, are mended.
 - [With no log left, `status` said to wait](no-log-left-and-status-says-wait.md)
 - [Empty voters outran the node that had the log](the-voters-outrun-a-reseating.md)
 - [A recovery went on without a log that it had counted](a-recovery-forgets-a-node-that-it-counted.md)
+- [A recovery kept less than the command had said](a-recovery-keeps-less-than-it-said.md)
 - [A local read went to a replica that had left](local-read-from-a-leaver.md)
 
 ## Checks

@@ -16,7 +16,7 @@ The voters held back for a later log [only while the whole cluster answered](the
 No recovery that accepts loss begins while a node that the command counted on is silent (`outlook.countedOn`). That is any which the candidate heard as it got the permission,
 and any that was not named and has been [heard in the last minute](recover-counts-a-node-that-is-cut-off.md). One that answers and cannot vote counts as if it could, so a later log is not passed over.
 
-That only makes a candidate wait. `reseat.pml` lets the old voters stand at any time, and needs no change.
+That only makes a candidate wait. It was [not enough](a-recovery-keeps-less-than-it-said.md) for a node that comes back empty, or is named and fails before the permission arrives.
 
 ## Test
 
@@ -24,4 +24,4 @@ That only makes a candidate wait. `reseat.pml` lets the old voters stand at any 
 
 ## Cost
 
-If any node fails while the command runs, shards may stay stopped until it is back, or the command is run again and names it. While a node that is no voter has the best log, every node that runs needs room on its disk.
+If any node fails while the command runs, shards may stay stopped until it is back, or the command is run again and names it. While a node that is no voter has the best log, every node that runs needs room on its disk. `status` and `recover` name one that has none.

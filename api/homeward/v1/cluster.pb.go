@@ -1350,7 +1350,9 @@ type RecoverRequest struct {
 	// data. Acknowledged records may then be lost. Without this, such shards go on waiting.
 	AcceptLoss bool `protobuf:"varint,2,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
 	// Unless it is empty, loss is accepted only in these shards.
-	OnlyIn        []string `protobuf:"bytes,3,rep,name=only_in,json=onlyIn,proto3" json:"only_in,omitempty"`
+	OnlyIn []string `protobuf:"bytes,3,rep,name=only_in,json=onlyIn,proto3" json:"only_in,omitempty"`
+	// What the operator was told would remain. A shard goes on waiting rather than keep less.
+	Kept          []*KeptLog `protobuf:"bytes,4,rep,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1406,6 +1408,77 @@ func (x *RecoverRequest) GetOnlyIn() []string {
 	return nil
 }
 
+func (x *RecoverRequest) GetKept() []*KeptLog {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
+// The least of a shard's log that a recovery which accepts loss may keep.
+type KeptLog struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shard, such as "north/0".
+	Shard string `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The index of the last entry.
+	Last uint64 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	// The newest epoch that is known to have had an owner. A shorter log will do if a later owner wrote it.
+	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptLog) Reset() {
+	*x = KeptLog{}
+	mi := &file_homeward_v1_cluster_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptLog) ProtoMessage() {}
+
+func (x *KeptLog) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_cluster_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptLog.ProtoReflect.Descriptor instead.
+func (*KeptLog) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *KeptLog) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+func (x *KeptLog) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *KeptLog) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 type RecoverResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node did not take the permission, since it is out of touch and cannot vouch
@@ -1417,7 +1490,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[12]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1502,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[12]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1515,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecoverResponse) GetIgnored() bool {
@@ -1563,12 +1636,17 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\rreserve_bytes\x18\v \x01(\x03R\freserveBytes\x12\x12\n" +
 	"\x04full\x18\f \x01(\bR\x04full\x12'\n" +
 	"\x0fdamaged_entries\x18\r \x01(\x03R\x0edamagedEntries\x12!\n" +
-	"\fdamaged_runs\x18\x0e \x01(\x03R\vdamagedRunsJ\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11R\tsync_timeR\x04slow\"d\n" +
+	"\fdamaged_runs\x18\x0e \x01(\x03R\vdamagedRunsJ\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11R\tsync_timeR\x04slow\"\x8e\x01\n" +
 	"\x0eRecoverRequest\x12\x18\n" +
 	"\awithout\x18\x01 \x03(\tR\awithout\x12\x1f\n" +
 	"\vaccept_loss\x18\x02 \x01(\bR\n" +
 	"acceptLoss\x12\x17\n" +
-	"\aonly_in\x18\x03 \x03(\tR\x06onlyIn\"+\n" +
+	"\aonly_in\x18\x03 \x03(\tR\x06onlyIn\x12(\n" +
+	"\x04kept\x18\x04 \x03(\v2\x14.homeward.v1.KeptLogR\x04kept\"I\n" +
+	"\aKeptLog\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"+\n" +
 	"\x0fRecoverResponse\x12\x18\n" +
 	"\aignored\x18\x01 \x01(\bR\aignored*\x89\x01\n" +
 	"\x04Role\x12\x14\n" +
@@ -1601,7 +1679,7 @@ func file_homeward_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_homeward_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_homeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_homeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_homeward_v1_cluster_proto_goTypes = []any{
 	(Role)(0),                   // 0: homeward.v1.Role
 	(Slowness)(0),               // 1: homeward.v1.Slowness
@@ -1617,9 +1695,10 @@ var file_homeward_v1_cluster_proto_goTypes = []any{
 	(*Peer)(nil),                // 11: homeward.v1.Peer
 	(*Disk)(nil),                // 12: homeward.v1.Disk
 	(*RecoverRequest)(nil),      // 13: homeward.v1.RecoverRequest
-	(*RecoverResponse)(nil),     // 14: homeward.v1.RecoverResponse
-	(*Origin)(nil),              // 15: homeward.v1.Origin
-	(*durationpb.Duration)(nil), // 16: google.protobuf.Duration
+	(*KeptLog)(nil),             // 14: homeward.v1.KeptLog
+	(*RecoverResponse)(nil),     // 15: homeward.v1.RecoverResponse
+	(*Origin)(nil),              // 16: homeward.v1.Origin
+	(*durationpb.Duration)(nil), // 17: google.protobuf.Duration
 }
 var file_homeward_v1_cluster_proto_depIdxs = []int32{
 	5,  // 0: homeward.v1.GetStatusResponse.nodes:type_name -> homeward.v1.Node
@@ -1627,30 +1706,31 @@ var file_homeward_v1_cluster_proto_depIdxs = []int32{
 	7,  // 2: homeward.v1.GetStatusResponse.replicas:type_name -> homeward.v1.Replica
 	11, // 3: homeward.v1.GetStatusResponse.peers:type_name -> homeward.v1.Peer
 	12, // 4: homeward.v1.GetStatusResponse.disk:type_name -> homeward.v1.Disk
-	15, // 5: homeward.v1.GetStatusResponse.origin:type_name -> homeward.v1.Origin
+	16, // 5: homeward.v1.GetStatusResponse.origin:type_name -> homeward.v1.Origin
 	10, // 6: homeward.v1.GetStatusResponse.speed:type_name -> homeward.v1.Speed
 	4,  // 7: homeward.v1.GetStatusResponse.protocol:type_name -> homeward.v1.Protocol
 	0,  // 8: homeward.v1.Replica.role:type_name -> homeward.v1.Role
 	8,  // 9: homeward.v1.Replica.grant:type_name -> homeward.v1.Grant
-	16, // 10: homeward.v1.Replica.lease:type_name -> google.protobuf.Duration
+	17, // 10: homeward.v1.Replica.lease:type_name -> google.protobuf.Duration
 	9,  // 11: homeward.v1.Replica.followers:type_name -> homeward.v1.Follower
-	16, // 12: homeward.v1.Replica.takeover:type_name -> google.protobuf.Duration
-	16, // 13: homeward.v1.Replica.catch_up:type_name -> google.protobuf.Duration
+	17, // 12: homeward.v1.Replica.takeover:type_name -> google.protobuf.Duration
+	17, // 13: homeward.v1.Replica.catch_up:type_name -> google.protobuf.Duration
 	1,  // 14: homeward.v1.Speed.slow:type_name -> homeward.v1.Slowness
-	16, // 15: homeward.v1.Speed.sync_time:type_name -> google.protobuf.Duration
-	16, // 16: homeward.v1.Speed.turn_lateness:type_name -> google.protobuf.Duration
-	16, // 17: homeward.v1.Peer.silent:type_name -> google.protobuf.Duration
-	16, // 18: homeward.v1.Peer.round_trip:type_name -> google.protobuf.Duration
+	17, // 15: homeward.v1.Speed.sync_time:type_name -> google.protobuf.Duration
+	17, // 16: homeward.v1.Speed.turn_lateness:type_name -> google.protobuf.Duration
+	17, // 17: homeward.v1.Peer.silent:type_name -> google.protobuf.Duration
+	17, // 18: homeward.v1.Peer.round_trip:type_name -> google.protobuf.Duration
 	10, // 19: homeward.v1.Peer.speed:type_name -> homeward.v1.Speed
-	2,  // 20: homeward.v1.ClusterService.GetStatus:input_type -> homeward.v1.GetStatusRequest
-	13, // 21: homeward.v1.ClusterService.Recover:input_type -> homeward.v1.RecoverRequest
-	3,  // 22: homeward.v1.ClusterService.GetStatus:output_type -> homeward.v1.GetStatusResponse
-	14, // 23: homeward.v1.ClusterService.Recover:output_type -> homeward.v1.RecoverResponse
-	22, // [22:24] is the sub-list for method output_type
-	20, // [20:22] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	14, // 20: homeward.v1.RecoverRequest.kept:type_name -> homeward.v1.KeptLog
+	2,  // 21: homeward.v1.ClusterService.GetStatus:input_type -> homeward.v1.GetStatusRequest
+	13, // 22: homeward.v1.ClusterService.Recover:input_type -> homeward.v1.RecoverRequest
+	3,  // 23: homeward.v1.ClusterService.GetStatus:output_type -> homeward.v1.GetStatusResponse
+	15, // 24: homeward.v1.ClusterService.Recover:output_type -> homeward.v1.RecoverResponse
+	23, // [23:25] is the sub-list for method output_type
+	21, // [21:23] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_homeward_v1_cluster_proto_init() }
@@ -1665,7 +1745,7 @@ func file_homeward_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homeward_v1_cluster_proto_rawDesc), len(file_homeward_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -76,6 +76,8 @@ type Permission struct {
 	AcceptLoss bool
 	// OnlyIn, unless it is empty, limits AcceptLoss to the shards that the operator was warned of.
 	OnlyIn []topology.ShardID
+	// Kept is where the operator was told that each shard's remaining log ends. See KeepsLess.
+	Kept map[topology.ShardID]LogEnd
 	// Beyond is an epoch that the shard is known to have reached, though its voters may all have forgotten it.
 	Beyond topology.Epoch
 	// Cluster lists every node that may be a voter of any shard. If it is empty, no recovery may choose new voters.
@@ -87,9 +89,24 @@ func (p Permission) For(shard topology.ShardID) Permission {
 	p.AcceptLoss = p.AcceptLoss && (len(p.OnlyIn) == 0 || slices.Contains(p.OnlyIn, shard))
 	p.OnlyIn = nil
 	if !p.AcceptLoss {
-		p.Cluster = nil
+		p.Cluster, p.Kept = nil, nil
 	}
 	return p
+}
+
+// Keep adds a shard to Kept.
+func (p *Permission) Keep(shard topology.ShardID, end LogEnd) {
+	if p.Kept == nil {
+		p.Kept = map[topology.ShardID]LogEnd{}
+	}
+	p.Kept[shard] = end
+}
+
+// KeepsLess reports whether a recovery from a log that ends at end would give up more than the operator has agreed to. Whichever
+// node had the rest has failed since. A later owner's log may be shorter, since it lacks only what was never committed.
+func (p Permission) KeepsLess(shard topology.ShardID, end LogEnd) bool {
+	kept := p.Kept[shard]
+	return end.Index < kept.Index && end.Epoch <= kept.Epoch
 }
 
 // Given reports whether there is a permission at all. One that names no node is for old disks in

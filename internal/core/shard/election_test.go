@@ -62,6 +62,18 @@ func TestAReplicaAcceptsLossOnlyIfTheOperatorWasWarnedOfItsShard(t *testing.T) {
 	}
 }
 
+// A candidate of an earlier release takes no notice of what the operator was told would be kept.
+func TestNoReplicaVotesForARecoveryThatKeepsLessThanWasSaid(t *testing.T) {
+	for end, want := range map[Point]bool{{22, 4}: false, {0, 0}: false, {23, 4}: true, {22, 5}: true} {
+		e := election{cfg: &Config{}}
+		e.permission.Keep(e.cfg.Shard, lease.LogEnd{Index: 23, Epoch: 4})
+		e.hold(north, 7, 9, &VoteRequest{End: end, Length: time.Second, Unanimous: true, Recovery: true}, 0)
+		if got := e.choose(0, ballot{}) != nil; got != want {
+			t.Errorf("a log that ends at %v gets its vote: %v", end, got)
+		}
+	}
+}
+
 func TestWhomAReplicaVotesFor(t *testing.T) {
 	const now = lease.Instant(time.Second)
 	promised := func(to topology.NodeID, boot topology.Boot) lease.Promise {

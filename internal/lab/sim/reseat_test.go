@@ -500,3 +500,68 @@ func TestARecoveryWaitsForANodeThatWasHeardOnlyThroughTheWitness(t *testing.T) {
 	}
 	s.requireKept("south-1")
 }
+
+// The command has said how much of the log remains. The node that had it then loses it, or is out of touch
+// before the permission arrives, and is named for the data that it has lost of another shard.
+func TestARecoveryKeepsAsMuchAsTheCommandSaid(t *testing.T) {
+	if testing.Short() {
+		t.Skip("its stories take seconds together")
+	}
+	for name, c := range map[string]struct{ before, after string }{
+		"it starts without its disk":  {after: "backup north-2 \n wipe north-2 \n start north-2"},
+		"it lost its disk just then":  {before: "backup north-2 \n wipe north-2 \n start north-2 \n run 1s"},
+		"it is named, and is cut off": {before: "cut north-2 from all \n run 1s \n backup north-2"},
+		"it is named, and dies":       {before: "backup north-2 \n crash north-2 \n run 1s"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := withAGuestsLogLeft(t)
+			s.play("wipe witness \n start witness \n abandon all \n run 4s")
+			seen := s.survey()
+			plan, err := seen.PlanRecovery([]string{"north-1", "south-1", "witness"})
+			s.must(err)
+			if strings.Contains(name, "named") {
+				plan.Without = append(plan.Without, "north-2")
+			}
+			s.play(c.before)
+			s.c.operator.carryOut(plan)
+			if said := s.play("run 60ms \n" + c.after + "\n run 8s \n leaders"); !strings.Contains(said, "nobody leads") {
+				t.Fatal(said)
+			}
+			s.play("restore north-2 \n heal all \n run 5s")
+			if len(s.survey().Waiting()) > 0 {
+				s.recoverAsAdvised()
+			}
+			s.requireKept("south-1")
+		})
+	}
+}
+
+// South-2 is no voter, but new voters cannot be chosen without it.
+func TestStatusSaysToMakeRoomOnABystanderThatARecoveryWaitsFor(t *testing.T) {
+	s := withAGuestsLogLeft(t, "add south-2", "drain south-2", "run 3s")
+	s.recoverAsAdvised()
+	s.play("run 60ms \n exhaust south-2 \n run 4s")
+	s.requireAdvice("Make room on south-2")
+}
+
+// Only the witness has the last bet, and only south-1 what comes before the witness's entries.
+func TestAWitnessKeepsItsLogForAVoterThatTheCommandCounted(t *testing.T) {
+	s := &story{T: t}
+	s.play(`cluster 1+1+1
+		bets 20 at north-1
+		run 1s
+		crash south-1
+		run 3s
+		bet kept at north-1
+		wipe north-1
+		abandon north-1,south-1
+		start north-1,south-1
+		run 4s`)
+	plan, err := s.survey().PlanRecovery([]string{"north-1"})
+	s.must(err)
+	plan.Without, plan.Unchecked = append(plan.Without, "south-1"), true
+	s.play("cut south-1 from all \n run 1s")
+	s.c.operator.carryOut(plan)
+	s.play("run 5s \n mend all")
+	s.requireKept("south-1")
+}

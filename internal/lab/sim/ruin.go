@@ -151,6 +151,10 @@ func (o *operator) runRecover(seen *survey.Survey, targets []string) {
 		o.logf("homeward recover refuses: %v", err)
 		return
 	}
+	o.carryOut(plan)
+}
+
+func (o *operator) carryOut(plan survey.Recovery) {
 	request := plan.Request(true)
 	o.logf("homeward recover lists %v", plan.Risks)
 	permission := lease.Permission{AcceptLoss: request.AcceptLoss}
@@ -163,6 +167,11 @@ func (o *operator) runRecover(seen *survey.Survey, targets []string) {
 		name := ref.shard.String()
 		if slices.Contains(request.OnlyIn, name) {
 			permission.OnlyIn = append(permission.OnlyIn, ref.shard)
+		}
+		for _, kept := range request.Kept {
+			if kept.Shard == name {
+				permission.Keep(ref.shard, lease.LogEnd{Epoch: topology.Epoch(kept.Epoch), Index: kept.Last})
+			}
 		}
 		if i := slices.IndexFunc(plan.Risks, func(r survey.Risk) bool { return r.Shard == name }); i >= 0 {
 			ref.spared = false

@@ -77,11 +77,18 @@ func (s clusterService) Recover(ctx context.Context, req *connect.Request[pb.Rec
 	}
 	permission, routes := lease.Permission{Without: without, AcceptLoss: req.Msg.AcceptLoss}, s.backend.Status().Routes
 	for _, name := range req.Msg.OnlyIn {
-		i := slices.IndexFunc(routes, func(r node.Route) bool { return r.Shard.String() == name })
-		if i < 0 {
-			return nil, invalid(fmt.Errorf("this cluster has no shard %.20q", name))
+		id, err := shardNamed(routes, name)
+		if err != nil {
+			return nil, invalid(err)
 		}
-		permission.OnlyIn = append(permission.OnlyIn, routes[i].Shard)
+		permission.OnlyIn = append(permission.OnlyIn, id)
+	}
+	for _, kept := range req.Msg.Kept {
+		id, err := shardNamed(routes, kept.Shard)
+		if err != nil {
+			return nil, invalid(err)
+		}
+		permission.Keep(id, lease.LogEnd{Epoch: topology.Epoch(kept.Epoch), Index: kept.Last})
 	}
 	// A node that hears most of some shard's voters has its lease, and no other can win an election. So the permission is of no
 	// use here yet, and must not be kept for later. Refusing it would stop the command, which gives it again while shards wait.
@@ -98,6 +105,14 @@ func (s clusterService) Recover(ctx context.Context, req *connect.Request[pb.Rec
 	}
 	s.note(ctx, action)
 	return connect.NewResponse(&pb.RecoverResponse{}), nil
+}
+
+func shardNamed(routes []node.Route, name string) (id topology.ShardID, err error) {
+	i := slices.IndexFunc(routes, func(r node.Route) bool { return r.Shard.String() == name })
+	if i < 0 {
+		return id, fmt.Errorf("this cluster has no shard %.20q", name)
+	}
+	return routes[i].Shard, nil
 }
 
 func (s clusterService) decodeWithout(names []string) ([]topology.NodeID, error) {

@@ -53,9 +53,10 @@ type fakeBackend struct {
 	decide func(*ledger.Request) *shard.Answer
 	held   chan shard.Call
 
-	mu        sync.Mutex
-	status    node.Status
-	recovered []topology.NodeID
+	mu         sync.Mutex
+	status     node.Status
+	recovered  []topology.NodeID
+	permission lease.Permission
 }
 
 func (b *fakeBackend) Submit(calls []shard.Call) {
@@ -104,7 +105,7 @@ func (b *fakeBackend) Recover(p lease.Permission) error {
 	if b.recovered != nil {
 		return errors.New("already recovering")
 	}
-	b.recovered = p.Without
+	b.recovered, b.permission = p.Without, p
 	return nil
 }
 

@@ -124,6 +124,20 @@ func TestGetStatus(t *testing.T) {
 		fmt.Sprintf(`"neverStandsIn":true,"protocol":{"inForce":%d,"oldest":%[1]d,"newest":%d}}`, protocol.Oldest, protocol.Newest))
 }
 
+func TestRecoverPassesOnWhatMustBeKept(t *testing.T) {
+	h := start(t, hold)
+	status := h.Status()
+	status.Routes = []node.Route{{Shard: topology.Shards(1)[0]}}
+	h.setStatus(status)
+	wantError(t, h.post("ClusterService/Recover", `{"acceptLoss":true,"kept":[{"shard":"east/0"}]}`), "invalid_argument", "no shard")
+	wantJSON(t, h.post("ClusterService/Recover", `{"acceptLoss":true,"kept":[{"shard":"north/0","last":23,"epoch":4}]}`), `{}`)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if kept := h.permission.Kept[topology.Shards(1)[0]]; kept.Index != 23 || kept.Epoch != 4 {
+		t.Errorf("the backend was told %+v", h.permission)
+	}
+}
+
 func TestRecover(t *testing.T) {
 	h := start(t, hold)
 	for without, mention := range map[string]string{``: "empty", `"south"`: "not a node name", `"south-2"`: "no node south-2", `"north-1"`: "answering you"} {
