@@ -150,7 +150,7 @@ inline recoverLater(answering) {
 active proctype cluster() {
 	byte n, set, some;
 	if
-	:: counted = ONE(CANDIDATE) | ONE(NODES - 1)
+	:: COPIES == 1 -> counted = ONE(CANDIDATE) | ONE(NODES - 1)
 	:: skip
 	fi;
 	do

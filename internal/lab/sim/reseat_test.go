@@ -84,13 +84,24 @@ func (s *story) survey() *survey.Survey { return s.c.operator.survey(s.c.where((
 // recoverAsAdvised runs the command that homeward status gives.
 func (s *story) recoverAsAdvised() {
 	s.Helper()
+	s.c.operator.carryOut(s.advisedPlan())
+}
+
+// recoverAsEarlier runs the command of a release that does not tell the nodes what it said would be kept. They must wait all the same.
+func (s *story) recoverAsEarlier(plan survey.Recovery) {
+	s.c.operator.carryOut(survey.Recovery{Without: plan.Without, Told: plan.Told, Risks: plan.Risks})
+}
+
+func (s *story) advisedPlan() survey.Recovery {
+	s.Helper()
 	seen := s.survey()
 	do := seen.Diagnose(false).Do.String()
 	targets, ok := named(advisedRecovery, do)
-	if _, err := seen.PlanRecovery(targets); !ok || err != nil {
+	plan, err := seen.PlanRecovery(targets)
+	if !ok || err != nil {
 		s.Fatalf("status says %q, and recover says %v", do, err)
 	}
-	s.c.operator.runRecover(seen, targets)
+	return plan
 }
 
 // Without a witness that must first give up its log, the voters could win before north-2 has even been asked.
@@ -99,7 +110,7 @@ func TestEmptyVotersLeaveARecoveryToANodeThatHasTheLog(t *testing.T) {
 		t.Run("the witness "+name, func(t *testing.T) {
 			s := withAGuestsLogLeft(t)
 			s.play(witness + "\n run 4s")
-			s.recoverAsAdvised()
+			s.recoverAsEarlier(s.advisedPlan())
 			s.requireKept("south-1")
 		})
 	}
@@ -160,7 +171,7 @@ func TestARecoveryWaitsForANodeThatFailsOnceItHasBeenCounted(t *testing.T) {
 				start witness
 				abandon all
 				run 4s`)
-			s.recoverAsAdvised()
+			s.recoverAsEarlier(s.advisedPlan())
 			s.play("run 60ms \n" + fault + "\n run 4s \n deliver \n heal all \n enlarge all \n run 5s")
 			if len(s.survey().Waiting()) > 0 {
 				s.recoverAsAdvised()
@@ -456,9 +467,10 @@ func TestARecoveryWaitsForANodeThatWentSilentAfterTheCommandSawIt(t *testing.T) 
 	for _, fault := range []string{"cut north-2 from all", "drop everything from all to north-2", "crash north-2"} {
 		t.Run(fault, func(t *testing.T) {
 			s := withAGuestsLogLeft(t)
-			seen := s.survey()
+			plan, err := s.survey().PlanRecovery([]string{"north-1", "south-1"})
+			s.must(err)
 			s.play(fault + "\n run 1s")
-			s.c.operator.runRecover(seen, []string{"north-1", "south-1"})
+			s.recoverAsEarlier(plan)
 			if s.play("run 10s \n stop holding \n heal all \n run 4s"); len(s.survey().Waiting()) > 0 {
 				s.recoverAsAdvised()
 			}
