@@ -250,6 +250,7 @@ func TestARecoveryIsNotHeldToEntriesThatWereGivenUp(t *testing.T) {
 			}
 		}
 		plan, _ := Of(statuses...).PlanRecovery([]string{"north"})
+		plan.Unchecked = true
 		if kept := plan.Request(true).Kept; len(kept) == 0 || kept[0].Last != 30 || kept[0].Epoch != c.epoch {
 			t.Errorf("%s: it must keep %v", name, kept)
 		}

@@ -33,3 +33,4 @@ When shards stay stopped, `recover` names the nodes that have gone silent, resta
 
 If the log is really gone, the command must be run again, and says so. Nothing changes between nodes or on disk. Earlier releases ignore the field, and their command does not send it.
 So the rule holds only with this release's command, and not among voters that all run an earlier one.
+With over 700 shards in each region, the request can be too long for an earlier release: use that release's command there.

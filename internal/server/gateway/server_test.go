@@ -125,12 +125,13 @@ func TestGetStatus(t *testing.T) {
 }
 
 func TestRecoverPassesOnWhatMustBeKept(t *testing.T) {
+	const one, mostShards = `{"shard":"north/0","last":23,"epoch":4}`, 2048
 	h := start(t, hold)
 	status := h.Status()
 	status.Routes = []node.Route{{Shard: topology.Shards(1)[0]}}
 	h.setStatus(status)
 	wantError(t, h.post("ClusterService/Recover", `{"acceptLoss":true,"kept":[{"shard":"east/0"}]}`), "invalid_argument", "no shard")
-	wantJSON(t, h.post("ClusterService/Recover", `{"acceptLoss":true,"kept":[{"shard":"north/0","last":23,"epoch":4}]}`), `{}`)
+	wantJSON(t, h.post("ClusterService/Recover", `{"acceptLoss":true,"kept":[`+strings.Repeat(one+",", mostShards-1)+one+`]}`), `{}`)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if kept := h.permission.Kept[topology.Shards(1)[0]]; kept.Index != 23 || kept.Epoch != 4 {
