@@ -47,6 +47,8 @@ func operates(cmd *cobra.Command, change func(context.Context, operate.Operator,
 	return f
 }
 
+var errFolderInDoubt = errors.New("cannot tell whether the folder is this cluster's, so it is unchanged: run this again")
+
 // configuration loads the file that lies beside the cluster.json in use. With --url, the folder
 // that happens to be at hand may be another cluster's, and is then refused.
 func (f *clusterFlags) configuration(ctx context.Context, o operate.Operator) (dir string, c *config.Config, err error) {
@@ -62,7 +64,9 @@ func (f *clusterFlags) configuration(ctx context.Context, o operate.Operator) (d
 		return dir, c, err
 	}
 	s, err := o.Take(ctx)
-	if err == nil && !s.IsOf(c.Cluster) {
+	if err != nil {
+		err = fmt.Errorf("%w (%s): %w", errFolderInDoubt, dir, err)
+	} else if !s.IsOf(c.Cluster) {
 		err = fmt.Errorf("%s belongs to another cluster than --url names: give that one's folder with --dir instead", dir)
 	}
 	return dir, c, err
@@ -232,7 +236,9 @@ func listed(ctx context.Context, o operate.Operator, f *clusterFlags, id topolog
 // unconfigureNode takes a node out of the cluster's files, if they are at hand, and if check passes once they are locked.
 func unconfigureNode(ctx context.Context, o operate.Operator, f *clusterFlags, id topology.NodeID, check func() error) error {
 	dir, _, missing := f.configuration(ctx, o)
-	if missing != nil {
+	if errors.Is(missing, errFolderInDoubt) {
+		return missing
+	} else if missing != nil {
 		return nil
 	}
 	c, unlock, err := edit(ctx, dir, o.Report)

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -24,13 +25,20 @@ type loneNode struct {
 	homewardv1connect.UnimplementedClusterServiceHandler
 	homewardv1connect.UnimplementedNodeServiceHandler
 	cluster string
+	gone    *atomic.Bool // If not nil, it stops answering once it has agreed to a removal.
 }
 
 func (n loneNode) GetStatus(context.Context, *connect.Request[pb.GetStatusRequest]) (*connect.Response[pb.GetStatusResponse], error) {
+	if n.gone != nil && n.gone.Load() {
+		return nil, connect.NewError(connect.CodeUnavailable, nil)
+	}
 	return connect.NewResponse(&pb.GetStatusResponse{Cluster: n.cluster, Node: "north-1", Nodes: []*pb.Node{{Name: "north-1"}}}), nil
 }
 
-func (loneNode) RemoveNode(context.Context, *connect.Request[pb.RemoveNodeRequest]) (*connect.Response[pb.RemoveNodeResponse], error) {
+func (n loneNode) RemoveNode(context.Context, *connect.Request[pb.RemoveNodeRequest]) (*connect.Response[pb.RemoveNodeResponse], error) {
+	if n.gone != nil {
+		n.gone.Store(true)
+	}
 	return connect.NewResponse(new(pb.RemoveNodeResponse)), nil
 }
 
@@ -71,6 +79,9 @@ func TestACommandForOneClusterLeavesTheFolderOfAnotherAlone(t *testing.T) {
 	}
 	if err := other.run(t, "node add north-3 --host n3"); err == nil || lists(3) {
 		t.Errorf("an add to another cluster gave %v, and the folder lists the node: %t", err, lists(3))
+	}
+	if err := (loneNode{cluster: made.Cluster, gone: new(atomic.Bool)}).run(t, "node remove north-2"); err == nil && lists(2) {
+		t.Error("a removal that could not tell whose the folder is left the node in it, and said that all was done")
 	}
 	if err := (loneNode{cluster: made.Cluster}).run(t, "node remove north-2"); err != nil || lists(2) {
 		t.Errorf("a removal from its own cluster gave %v, and the folder lists the node: %t", err, lists(2))

@@ -14,6 +14,7 @@ Its certificate would not have been renewed, and `recover` [goes by that list](a
 ## Fix
 
 With `--url`, a folder counts only if it has the id of the cluster that answers. Otherwise `node remove` changes no file, and `node add` refuses.
+If no node answers when it asks, `node remove` fails, and says to run it again. At first it left the files as they were, and said that all was done.
 
 ## Test
 
