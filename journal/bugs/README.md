@@ -5,6 +5,8 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 
 ## Open
 - [An old cluster file lets `recover` go ahead on former voters](an-old-file-recovers-former-voters.md)
+- [A node may follow a second ledger that it cannot tell from its own](the-guard-has-blind-spots.md)
+- [A renewal from an old copy of the folder forgets that a founder was added again](an-old-folder-forgets-an-add.md)
 - [An index from another history is believed beside a hole, if no epoch tells them apart](an-index-without-a-telling-epoch.md)
 - [A cursor from before protocol 10 goes on in a second ledger](an-old-cursor-crosses-ledgers.md)
 - [A second ledger of an earlier build can pass for a recovered one](a-plain-era-passes-for-a-clocks.md)
@@ -43,6 +45,7 @@ These, and all below, are mended.
 - [`recover --accept-loss` elected old voters beside new ones that were only out of reach](silent-voters-may-be-running.md)
 - [`recover --accept-loss` counted the log of a node that was cut off](recover-counts-a-node-that-is-cut-off.md)
 - [An empty replica turned old after `status` had shown every copy](an-empty-replica-turns-old-unseen.md)
+- [`status` showed every copy before an old disk had saved what it learned](every-copy-before-a-save.md)
 - [`recover` ignored damage, and the pages had the last sound copy erased](recover-ignores-damage.md)
 - [A snapshot passed for intact, and `recover` then lost bets](copy-of-an-earlier-incarnation.md)
 - [A restore held no lock](restore-holds-no-lock.md)

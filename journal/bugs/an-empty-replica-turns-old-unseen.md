@@ -16,7 +16,7 @@ But `status` still took such a replica for harmless from the moment that it boot
 
 A replica that has not been vouched for may be old until its node has been in touch with the shard's owner. The members have then told it of any rollback that they can prove, and it retires.
 
-A rollback that only a removed node can prove is still unseen. That takes a copy from an incarnation which no member has known.
+That was not enough: the node must also [have saved the owner's registry](every-copy-before-a-save.md), which covers a rollback that no member can prove as well.
 
 ## Test
 

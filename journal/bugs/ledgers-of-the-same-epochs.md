@@ -22,13 +22,7 @@ Copies for a damaged entry come with their log's landmarks, and are ignored if t
 A node now sets its log aside only for an owner whose era is high enough for a restore, or a recovery that accepts loss. For any other it writes `homeward.hold`.
 An earlier release took the era of every recovery from the wall clock, so those eras count too. None of them is drawn now, and the next after one is a high one.
 
-What is still not seen:
-
-- Ledgers that parted before protocol 9, until the owner has a landmark, and one of either log lies in the part that is compared. A log that has none gets one as soon as 9 is in force.
-- A parting that lies before both ledgers' newest 15 landmarks, and after their first.
-- A witness with no landmark of the time, as when it is new, skips to any owner's trim point.
-- If the owner's log has been through a restore, a recovery that accepts loss, an earlier release's recovery or nine others, any later era passes for a loss. The node sets its log aside, where it is kept.
-- A reader of the feed that is moved to a second ledger, with [a cursor from before protocol 10](an-old-cursor-crosses-ledgers.md).
+What is still not seen has pages of its own: [by a replica](the-guard-has-blind-spots.md), and by a reader of the feed with [a cursor from before protocol 10](an-old-cursor-crosses-ledgers.md).
 
 ## Test
 

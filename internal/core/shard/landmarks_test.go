@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // newFounderRig is north-1, which has won epoch 1 of a new ledger and has taken some bets.
@@ -310,4 +311,19 @@ func TestAReplicaCommitsNothingForASecondOwnerOfOneEpoch(t *testing.T) {
 		}
 	}()
 	r.hearIn(1, north2, &Renewal{Cursors: Cursors{Committed: 6, Released: 6}})
+}
+
+func TestLedgersThatPartedManyLandmarksAgoDiffer(t *testing.T) {
+	if knownissue.StillFails(t, "the-guard-has-blind-spots", `pass for one ledger`) {
+		return
+	}
+	landmark := func(number uint64) []byte { return wire.Word([]byte{entryLandmark}, number) }
+	ours := Landmarks{}.with(10, landmark(1)).with(20, landmark(2))
+	theirs := Landmarks{}.with(10, landmark(1))
+	for i := range uint64(maxLandmarks) {
+		theirs = theirs.with(20+10*i, landmark(100+i))
+	}
+	if ours, theirs = ours.upTo(20), theirs.upTo(20); !ours.differ(theirs) {
+		t.Errorf("%v and %v pass for one ledger", ours, theirs)
+	}
 }

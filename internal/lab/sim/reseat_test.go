@@ -239,6 +239,54 @@ func TestAnEmptyReplicaMayBeOldUntilItsNodeHasMetTheOwner(t *testing.T) {
 	}
 }
 
+// As above, but south-2 meets the owner while its disk has stalled, so a power cut would undo all that it learns.
+// It does so whether or not any member is left that can prove the rollback.
+func TestAReplicaMayBeOldUntilItsNodeHasSavedWhatTheOwnerToldIt(t *testing.T) {
+	for name, erased := range map[string][]string{"proved": nil, "unproved": {"south-2", "south-1", "north-2", "witness"}} {
+		t.Run(name, func(t *testing.T) {
+			s := &story{T: t}
+			s.play(`cluster 1+1+1
+				add south-2
+				run 100ms
+				backup south-2
+				drain south-1
+				run 4s
+				backup witness
+				crash north-1
+				swap north-1
+				run 4s
+				remove north-1
+				add south-1
+				drain south-2
+				run 5s`)
+			for _, n := range erased {
+				s.play("wipe " + n + "\n start " + n + "\n run 6s")
+			}
+			s.play(`bet kept at north-2
+				run 370ms
+				cut south-2 from all
+				restore south-2
+				start south-2
+				run 4s
+				stall south-2
+				mend south-2
+				run 4s`)
+			hasEveryCopy := func() bool { return s.c.operator.survey(s.c.members()).Shards[0].Redundant }
+			if hasEveryCopy() {
+				t.Error("status lets the next site's disks go bad") // What follows then starts a second ledger, unless the power cut spares the writes.
+			} else if s.play("heal south-2 \n run 4s"); !hasEveryCopy() {
+				t.Fatal("status still counts a disk that has saved everything")
+			}
+			s.play(`crash south-2
+				heal south-2
+				cut north-2,south-1 from north-1,south-2,witness
+				restore witness
+				start witness,north-1
+				run 15s`)
+		})
+	}
+}
+
 // The candidate has chosen new voters, and dies before anybody has heard of them. When it returns, it alone can go on.
 func TestAReseatingThatIsCutShortCanBeFinished(t *testing.T) {
 	s := withOnlyALeaverLeft(t)

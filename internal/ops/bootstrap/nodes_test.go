@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/transport/credentials"
 )
@@ -41,5 +42,21 @@ func TestANewClusterInAnOldFolderHasNoAddedNodes(t *testing.T) {
 	r.must(Create(r.dir, r.config, ClientFile))
 	if credentials.OfAddedNode(n.Credentials) {
 		t.Errorf("%v is marked as added", n.ID)
+	}
+}
+
+func TestARenewalFromAnOldCopyOfTheFolderKeepsTheMark(t *testing.T) {
+	if knownissue.StillFails(t, "an-old-folder-forgets-an-add", `would start on its first disk`) {
+		return
+	}
+	r, old := beginRoll(t), t.TempDir()
+	r.must(os.CopyFS(old, os.DirFS(r.dir)))
+	n := r.config.Nodes[0]
+	r.must(os.RemoveAll(n.DataDir))
+	r.must(AddNode(r.dir, r.config, n))
+	n.DataDir, n.Credentials = folders(old, n.ID)
+	r.must(Issue(old, r.config, n, DefaultLifetime))
+	if !credentials.OfAddedNode(n.Credentials) {
+		t.Errorf("%v would start on its first disk", n.ID)
 	}
 }

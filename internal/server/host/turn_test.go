@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/placement"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 	"github.com/kestrel-odds/homeward/internal/storage/index"
@@ -261,5 +262,28 @@ func TestALaneStartsNoMoreThanItsWidth(t *testing.T) {
 	}
 	if l.waiting.Len() != 3 {
 		t.Errorf("%d of 5 jobs wait", l.waiting.Len())
+	}
+}
+
+func TestASecondLedgerHoldsADiskThatTookNoChangeAtAll(t *testing.T) {
+	if knownissue.StillFails(t, "the-guard-has-blind-spots", `the next start gives <nil>`) {
+		return
+	}
+	w := newWorld(t, north)
+	h, fs := w.open(), w.options.Storage.FS.(*memfs.FS)
+	w.write(h, 3, nil)
+	fs.Intercept(func(op memfs.Op) error {
+		if slices.Contains([]memfs.Kind{memfs.OpCreate, memfs.OpWrite, memfs.OpRename}, op.Kind) {
+			return syscall.EROFS
+		}
+		return nil
+	})
+	h.fail(fmt.Errorf("%w: in north/0", shard.ErrTwoLedgers))
+	if err := h.Close(); !errors.Is(err, shard.ErrTwoLedgers) {
+		t.Fatal(err)
+	}
+	fs.Intercept(nil)
+	if _, err := Open(w.options); !strings.Contains(fmt.Sprint(err), "erase nothing") {
+		t.Errorf("the next start gives %v", err)
 	}
 }
