@@ -29,6 +29,7 @@ func plantTrial(play func(*Plan, []int, ...string) (dir, output string, status i
 	for _, p := range append(ledgerSpoilings(), trialSpoilings()...) {
 		h, err := loadHistory(filepath.Join(dir, "history"))
 		must(err)
+		h.Trial.forgetLags()
 		p.spoil(h)
 		breaches, _ := checkTrial(h)
 		report(p.what, p.rule, breaches[p.rule] != nil)
@@ -37,7 +38,8 @@ func plantTrial(play func(*Plan, []int, ...string) (dir, output string, status i
 
 	for name, rules := range map[string][]string{
 		"planted-secrets": {"no-node-exits", "bets-go-on", "doubt-ends-in-10s"},
-		"planted-loss":    {"answer-is-in-ledger", "read-is-a-prefix", "feed-matches-ledger", "feed-has-no-gap", "restore-is-a-prefix"},
+		// Its readers see no gap: their cursors are from the ledger that was lost, and get them no further.
+		"planted-loss": {"answer-is-in-ledger", "read-is-a-prefix", "feed-matches-ledger", "cursor-is-honoured", "feed-is-whole", "restore-is-a-prefix"},
 	} {
 		dir, out, _ := run(name)
 		for _, rule := range rules {
@@ -46,6 +48,14 @@ func plantTrial(play func(*Plan, []int, ...string) (dir, output string, status i
 		must(os.RemoveAll(dir))
 	}
 	finish(missed == 0, fmt.Sprintf("caught %d of %d planted errors", planted-missed, planted))
+}
+
+// forgetLags keeps a planted delay from being blamed on a rig that happened to be late just then.
+func (t *Trial) forgetLags() {
+	for i := range t.Frames {
+		t.Frames[i].Lags = [3]Tick{}
+		t.Frames[i].Late = 0
+	}
 }
 
 func trialSpoilings() []spoiling {
@@ -112,6 +122,14 @@ func trialSpoilings() []spoiling {
 				h.Trial.Frames[i].WrongClocks = f.Voters[0] & -f.Voters[0]
 			}
 		}},
+		{"so it is behind a late relay, with only others' clocks wrong", "deadlines-hold", func(h *History) {
+			h.Trial.Freezes = [][2]Tick{{10 * second, 15 * second}}
+			witness := slices.IndexFunc(h.Nodes, func(n Node) bool { return n.Site == "witness" })
+			for i := range h.Trial.Frames {
+				h.Trial.Frames[i].WrongClocks = 1 << witness
+				h.Trial.Frames[i].Lags[1] = 10 * second
+			}
+		}},
 		{"a late bet is accepted in a run with wrong clocks", "right-decision", func(h *History) {
 			h.Trial.WrongClocks = true
 			var before Entry
@@ -140,19 +158,32 @@ func trialSpoilings() []spoiling {
 		{"the export ends early", "feed-is-whole", func(h *History) { h.Trial.Taps[1].Ends[0].Records -= 10 }},
 		{"a good cursor is refused", "cursor-is-honoured", func(h *History) { h.Trial.Taps[0].Errors = []string{"failed_precondition"} }},
 		{"a following export exits", "export-keeps-going", func(h *History) { h.Trial.Taps[1].Quits = []string{"exit 1"} }},
-		{"a backup states too late a time", "backup-is-whole", func(h *History) { h.Trial.Backups[0].Before += 2 * second }},
+		{"a backup states too late a time", "backup-is-whole", func(h *History) { h.Trial.Backups[0].Before = h.Length }},
 		{"a restored market lacks its last bets", "backup-is-whole", func(h *History) {
+			owed := 0 // A backup may hold any number of records beyond these.
+			for a := range h.Answers.all() {
+				if h.Bets[a.Bet].Market == hotMarket && a.At < h.Trial.Backups[len(h.Trial.Backups)-1].Before {
+					owed = max(owed, int(a.Position))
+				}
+			}
 			l := h.Trial.Restored
-			l.Entries = slices.Delete(l.Entries, l.Offsets[1]-1000, l.Offsets[1])
+			lost := l.Offsets[1] - (owed - 1)
+			l.Entries = slices.Delete(l.Entries, owed-1, l.Offsets[1])
 			for m := 1; m < len(l.Offsets); m++ {
-				l.Offsets[m] -= 1000
+				l.Offsets[m] -= lost
 			}
 		}},
 		{"a killed backup spoils the last", "backup-stays-good", func(h *History) { h.Trial.Backups[1].Spoilt = "bad checksum" }},
 		{"a restored record differs", "restore-is-a-prefix", func(h *History) { h.Trial.Restored.Entries[50].Epoch++ }},
 		{"a restored market is open", "restore-suspends", func(h *History) {
-			l := h.Trial.Restored
-			l.Entries[slices.IndexFunc(l.Entries, func(e Entry) bool { return e.Class == restoring })].Outcome = rejected
+			// To undo the restore's own suspension would not do: a trader may have suspended the market before the backup.
+			entries := h.Trial.Restored.of(hotMarket)
+			for i, e := range slices.Backward(entries) {
+				if e.Class != betting && e.Outcome == accepted {
+					entries[i].Status = open
+					return
+				}
+			}
 		}},
 		{"a bet gets past suspend --all", "blanket-holds", after("suspend-all", func(a *Answer) { a.Outcome = accepted })},
 		{"reopen --all misses a market", "blanket-is-lifted", after("reopen-all", func(a *Answer) { a.Reason = uint8(pb.Reason_REASON_MARKET_SUSPENDED) })},
@@ -167,11 +198,15 @@ func trialSpoilings() []spoiling {
 			}
 		}},
 		{"one key stays in doubt for 12 s", "doubt-ends-in-10s", func(h *History) {
+			bet := slices.IndexFunc(h.Bets, func(b Bet) bool { return b.Sent != never && b.Sent > 10*second })
 			for a := range h.Answers.all() {
-				a.At += Tick(count(int(a.Bet) == len(h.Bets)/2-3000)) * 12 * second
+				a.At += Tick(count(int(a.Bet) == bet)) * 12 * second
 			}
 		}},
-		{"status says that all is well through a stall of 8 s", "status-tells-of-stops", func(h *History) { stall(h, 8*second) }},
+		{"status says that all is well through a stall of 8 s", "status-tells-of-stops", func(h *History) {
+			stall(h, 8*second)
+			h.Trial.Statuses = append(h.Trial.Statuses, Status{Began: 16 * second, Ended: 16 * second, OK: true})
+		}},
 		{"status counts a dead node as a copy", "status-counts-copies", func(h *History) {
 			for i := range h.Trial.Frames {
 				h.Trial.Frames[i].Dead = 1

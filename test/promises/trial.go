@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/bits"
@@ -25,13 +26,20 @@ func (c *checker) trial() {
 // deadlines goes by the client's clock, which is the machine's, and not by decidedAt, which is the owner's word.
 func (c *checker) deadlines() {
 	shardOf := shardsOf(c.marketNames(), c.Shards)
+	owners := map[[2]uint64]uint16{} // by shard and epoch, a bit for the node
+	for _, s := range c.Sightings {
+		if i := slices.IndexFunc(c.Nodes, func(n Node) bool { return n.Name == s.Owner }); i >= 0 {
+			owners[[2]uint64{uint64(s.Shard), s.Epoch}] |= 1 << i
+		}
+	}
 	for a := range c.Answers.all() {
 		b := c.Bets[a.Bet]
 		grace, timed := c.grace(a.Bet)
 		if !timed {
 			continue
 		}
-		slack, promised := c.Trial.clockSlack(shardOf[b.Market], b.Sent, a.At)
+		shard := shardOf[b.Market]
+		slack, promised := c.Trial.clockSlack(shard, owners[[2]uint64{uint64(shard), uint64(a.Epoch)}], b.Sent, a.At)
 		if !promised {
 			continue
 		}
@@ -51,21 +59,24 @@ func (c *checker) deadlines() {
 	}
 }
 
-// clockSlack returns by how much a deadline may be misjudged in a span, unless most of the shard's voters may not have known the time.
-// docs/api.md allows 250 ms, and the network's delay. Only a wrong clock can use that, so only then does a late rig widen it.
-func (t *Trial) clockSlack(shard int, from, to Tick) (slack time.Duration, promised bool) {
+// clockSlack returns by how much an owner may misjudge a deadline in a span. If its epoch was never seen, owner is zero, and it may be any voter.
+// docs/promises.md allows 250 ms, and the delay of the messages that compared the clocks. Only an owner whose own clock is wrong
+// can use that delay, so only then does a long path or a late rig count. Nothing is promised if half of the voters may be wrong with it.
+func (t *Trial) clockSlack(shard int, owner uint16, from, to Tick) (slack time.Duration, promised bool) {
 	const tolerance, usualDelay = 250 * time.Millisecond, 50 * time.Millisecond
 	var lag Tick
-	anyWrong := false
+	ownerWrong := false
 	for _, f := range t.frames(from-min(from, second/2), to) { // The clocks were compared a little earlier.
-		wrong := f.WrongClocks & f.Voters[shard]
-		if wrong != 0 && 2*bits.OnesCount16(wrong) >= bits.OnesCount16(f.Voters[shard]) {
+		lag = max(lag, f.Lags[1], f.Late)
+		if f.WrongClocks&cmp.Or(owner, f.Voters[shard]) == 0 {
+			continue
+		}
+		ownerWrong = true
+		if 2*bits.OnesCount16(f.WrongClocks&f.Voters[shard]) >= bits.OnesCount16(f.Voters[shard]) {
 			return 0, false
 		}
-		anyWrong = anyWrong || wrong != 0
-		lag = max(lag, f.Lags[1], f.Late)
 	}
-	if !anyWrong {
+	if !ownerWrong {
 		return tolerance + usualDelay, true
 	}
 	return tolerance + max(usualDelay, time.Duration(max(t.RTT, t.WitnessRTT))*time.Millisecond) + time.Duration(lag)*time.Microsecond, true
