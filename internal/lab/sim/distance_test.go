@@ -83,6 +83,49 @@ func TestAnOwnerThatMustGoHandsOverAcrossALongPath(t *testing.T) {
 	}
 }
 
+func TestAFullRegionHandsOverToOneThatIsFarFromBothOtherSites(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each case takes a second or two")
+	}
+	for _, layout := range []Layout{{1, 1}, {2, 1}} {
+		t.Run(fmt.Sprint(layout), func(t *testing.T) {
+			t.Parallel()
+			c := farSouthTrial(layout, 300*ms)
+			began := c.now
+			for _, n := range c.site(topology.North) {
+				n.leaveFree(nearlyFull)
+			}
+			if c.runFor(15 * time.Second); c.violation != nil {
+				t.Fatal(c.violation)
+			}
+			for slot, id := range c.shards {
+				if stall := c.longestStall(slot, began); stall >= stallLimit {
+					t.Errorf("%v decided no bet for %v", id, stall.Round(100*ms))
+				}
+			}
+		})
+	}
+}
+
+func TestAFullRegionHandsOverToOneThatIsOverASecondAway(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a second or two")
+	}
+	t.Parallel()
+	if knownissue.StillFails(t, "a-region-change-waits-for-a-late-link", "decided no bet") {
+		return
+	}
+	c := farSouthTrial(Layout{1, 1}, 1500*ms)
+	began := c.now
+	c.site(topology.North)[0].leaveFree(nearlyFull)
+	if c.runFor(15 * time.Second); c.violation != nil {
+		t.Fatal(c.violation)
+	}
+	if stall := c.longestStall(0, began); stall >= stallLimit {
+		t.Errorf("%v decided no bet for %v", c.shards[0], stall.Round(100*ms))
+	}
+}
+
 // failOverToSouth has North's shards leave it, and brings North back.
 func (c *trial) failOverToSouth(t *testing.T) {
 	for _, n := range c.site(topology.North) {
@@ -110,6 +153,54 @@ func TestOverALongPathOnlyAnOperatorUndoesAFailover(t *testing.T) {
 	c.operator.empty(topology.North, true, func(bool) { c.operator.empty(topology.North, false, func(bool) {}) })
 	if left := c.awaitOwnersIn(40*time.Second, topology.ShardID.Home); left != "" || c.violation != nil {
 		t.Errorf("%q has not gone home, with %v", left, c.violation)
+	}
+}
+
+func TestARegionReturnsAlthoughItsShardsFailOverMeanwhile(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a second or two")
+	}
+	t.Parallel()
+	if knownissue.StillFails(t, "a-region-change-waits-for-a-late-link", "has not gone home") {
+		return
+	}
+	c := distantTrial(Layout{1, 1}, 300*ms, 150*ms)
+	c.failOverToSouth(t)
+	c.operator.empty(topology.North, false, func(bool) {})
+	left := c.awaitOwnersIn(30*time.Second, topology.ShardID.Home)
+	if c.violation != nil {
+		t.Fatal(c.violation)
+	}
+	if left != "" {
+		t.Errorf("%s has not gone home", left)
+	}
+}
+
+// farSouthTrial has North and the witness near each other. South is then much slower than North, however steady its links.
+func farSouthTrial(layout Layout, late time.Duration) *trial {
+	c := newTrial(Cell{Layout: layout}, 1, nil)
+	south := c.site(topology.South)
+	c.network.each(south, c.allBut(south), func(l *link) { l.slowBy = late })
+	c.runFor(15 * time.Second)
+	return c
+}
+
+func TestARegionIsEmptiedIntoOneThatIsFarFromBothOtherSites(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a second or two")
+	}
+	t.Parallel()
+	if knownissue.StillFails(t, "a-region-change-waits-for-a-late-link", "has not left North") {
+		return
+	}
+	c := farSouthTrial(Layout{1, 1}, 300*ms)
+	c.operator.empty(topology.North, true, func(bool) {})
+	left := c.awaitOwnersIn(30*time.Second, func(topology.ShardID) topology.Site { return topology.South })
+	if c.violation != nil {
+		t.Fatal(c.violation)
+	}
+	if left != "" {
+		t.Errorf("%s has not left North", left)
 	}
 }
 
