@@ -6,8 +6,6 @@
  * any recovery. A recovery goes on from the log of a node that was told, or from an empty one. There
  * are two tokens, room for one tombstone, and a third node that may be removed. It is a
  * voter for as long as the log lacks its removal.
- *
- * A node that was given up with copies to merge is assumed to write nothing before the recovery's note.
  */
 
 #include "sites.pml"
@@ -96,7 +94,14 @@ hidden byte gone;
 #else
 #define AWAITS_OWNER (RESTORES && !HAS(keeps, me) && (r[OWN(owner)].era != r[OWN(me)].era || NEWER(OWN(me), OWN(owner))))
 #endif
-#define WRITES      (READS && !DROPS && !AWAITS_PEER && !AWAITS_OWNER && (!HAS(givenUp & keeps, me) || NOTE(owner, me) == era))
+
+/* See registrar.awaitsNote. It holds back any node that was named. Here it holds back only one with copies, so that AWAITS_OWNER is checked too. */
+#ifdef NO_AWAITING_NOTE
+#define AWAITS_NOTE false
+#else
+#define AWAITS_NOTE (me != owner && HAS(keeps, me) && HAS(names & ~recorded, owner))
+#endif
+#define WRITES      (READS && !DROPS && !AWAITS_PEER && !AWAITS_OWNER && !AWAITS_NOTE)
 
 byte era; /* That of the log that stands. */
 

@@ -20,4 +20,4 @@ After a recovery that accepts loss, each node that was told writes a note of who
 
 ## Cost
 `homeward actions` shows up to one more line for each node that was told. The note has one more field, and the file of the registry two until the merge. An older release ignores them, and merges as before.
-A node is given up from the note on, so one that is back before that [still finishes its merge](a-merge-outruns-the-note.md).
+At first a node that was back before the note [still finished its merge](a-merge-outruns-the-note.md).

@@ -1,22 +1,21 @@
-# A node that returns before the recovery's note finishes its merge
+# A node that returned before the recovery's note finished its merge
 
-**Open.** A node that was given up in the middle of an earlier `recover` [drops the copies that it was to merge](a-given-up-node-finishes-its-merge.md) once it reads the new recovery's note. If it is back before the note is written, it merges them.
+**Mended.** A node that was given up in the middle of an earlier `recover` [drops the copies that it was to merge](a-given-up-node-finishes-its-merge.md) once it reads the new recovery's note. If it was back before the note, it wrote them into the log, and could stop shards with [a removal that was lost](a-lost-removal-returns.md). No answer was wrong.
 
 ## How it showed
-In the simulator, South adds witness-2, and dies just after a second `recover`. North goes on without South, and south-1 starts within 200 ms of the election. Every node then has witness-2 as a member.
-The copy's removals, revocations and protocol would be written in the same way.
+In the simulator, south-4 alone is told of a recovery, and dies with a removal that the next recovery loses. That one writes twenty tokens again before its note, and south-4 returns meanwhile. It wrote the removal, and no majority was left.
 
 ## Cause
-Until the note, the log does not say which recovery stands. The note follows the election by a few round trips, and by one more for each change that must be written again.
+Until the note, the log does not say which recovery stands. Such a node cannot [wait for the owner to take its copy](a-change-outruns-the-note.md): it looks just like a remaining node that [restarted before its merge](a-restart-loses-a-merge.md), which may have the only copy of a revocation.
 
 ## Fix
-None yet. Wipe a node that was given up before it returns.
+The node that won the election was told whom the operator named. Until the note is written, it lets none of those read the registry's log, and every change begins with such a read.
 
-A node that was told of no recovery [waits for the owner](a-change-outruns-the-note.md). This one cannot: it looks just like a remaining node that [restarted before its merge](a-restart-loses-a-merge.md), which may have the only copy of a revocation.
-The election itself would have to record whom it gave up.
+Its note does not wait for a rival copy that such a node has sent it, or each would wait for the other. If the note has waited ten seconds for any other copy, the owner lets them read after all.
 
 ## Test
-`TestANodeThatReturnsBeforeTheRecoverysNoteMergesNothing`, in `internal/lab/sim`, is expected to fail.
+`TestAMergeByANodeThatReturnsJustAfterARecoveryRemovesNoVoter` and `TestAnOwnerAndANodeThatWasNamedDoNotWaitForEachOther`, in `internal/lab/sim`. [merge.pml](../../model/merge.pml), in which only a recovery changes the owner.
 
 ## Cost
-None.
+A running node that was named for its lost data can neither change nor confirm the registry until the note. Nothing changes on the wire or on disk.
+An owner of an older release holds nobody back, and [some ways round remain](a-copy-outruns-the-note.md).

@@ -44,6 +44,7 @@ type registrar struct {
 	savedKept registry.Kept
 	merging   bool
 	recorded  bool // The log has the recovery's note.
+	noteStuck bool // The note has waited in vain for a peer, which may itself be waiting to read the log.
 }
 
 func newRegistrar(cfg *Config, disk Disk, a *asker, j *jobs, ns *neighbors, out *Effects) registrar {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 )
 
@@ -61,6 +62,16 @@ func (g *registrar) receiveRegistry(from topology.NodeID, encoded []byte) {
 // doubts stands in for a recovery's note until that is written. The removal may be of a node that is now a voter again.
 func (g *registrar) doubts(from topology.NodeID, r *registry.Registry) bool {
 	return slices.Contains(g.kept.Without, from) && r.Newer(g.newest.Stamp) && g.newest.MissedRemoval(r)
+}
+
+// awaitsNote has the log's owner keep it from those whom a recovery named, until the log says so. Every change begins
+// with such a read, so a node that was given up learns of that before it can merge its copies, or write a note of its own.
+func (g *registrar) awaitsNote(from topology.NodeID, req *ledger.Request) bool {
+	return req.Market == registry.Market && req.Op == ledger.Read && !req.Local && g.keepsLogFrom(from)
+}
+
+func (g *registrar) keepsLogFrom(id topology.NodeID) bool {
+	return slices.Contains(g.kept.Without, id) && !g.recorded && !g.noteStuck
 }
 
 // settleRival reads the log, which replaces this node's copy if that is the one that was given up.
@@ -126,6 +137,7 @@ func (n *Node) keepCopies(p lease.Permission) (latest topology.Epoch) {
 		g.kept.Without = slices.DeleteFunc(slices.Clone(g.kept.Without), func(id topology.NodeID) bool { return !p.GivesUp(id) })
 	}
 	g.recorded = false
+	g.noteStuck = false
 	if latest == 0 && len(g.kept.Without) == 0 { // Nobody has changed them.
 		g.kept = registry.Kept{}
 	} else if !g.merging {
@@ -187,6 +199,7 @@ func (n *Node) mergeKept() {
 				if slices.Equal(note.Without, g.kept.Without) && (err == nil || errors.Is(err, registry.ErrRefused)) {
 					g.recorded = true
 				}
+				g.noteStuck = g.noteStuck || errors.Is(err, errUnsettled)
 				again(err)
 			})
 		case g.owes(r.Whole()):

@@ -85,8 +85,9 @@ func TestARegionThatReturnsJustAfterARecoveryRemovesNoVoter(t *testing.T) {
 	s.requireOwner()
 }
 
-// The log is lost, and the note must wait until each token has been written again. South-4 is as near to the owner as any node.
-func TestAChangeThroughANodeThatReturnsJustAfterARecoveryRemovesNoVoter(t *testing.T) {
+// The log is lost, and the note must wait until each token has been written again. South-4 is as near to the owner as
+// any node, and has the removal. It is down until the caller starts it. lastly is what happens to it before that.
+func withASlowNote(t *testing.T, lastly func(*story)) *story {
 	if testing.Short() {
 		t.Skip("it writes the whole registry again")
 	}
@@ -95,9 +96,9 @@ func TestAChangeThroughANodeThatReturnsJustAfterARecoveryRemovesNoVoter(t *testi
 	for i := range 20 {
 		s.must(s.amend("north-1", registry.Change{Kind: registry.TokenCreated, Token: registry.Token{Name: fmt.Sprint("t", i)}}))
 	}
-	s.play("run 1s \n cut witness from all \n drain south-2 \n run 5s \n remove south-2")
-	s.play(`run 1s
-		crash north,south-4
+	s.play("run 1s \n cut witness from all \n drain south-2 \n run 5s \n remove south-2 \n run 1s \n crash north")
+	lastly(s)
+	s.play(`crash south-4
 		wipe south-1,south-2,south-3
 		abandon all
 		heal witness
@@ -105,9 +106,25 @@ func TestAChangeThroughANodeThatReturnsJustAfterARecoveryRemovesNoVoter(t *testi
 		run 4s`)
 	s.giveUpBothRegions()
 	s.awaitLeaders()
+	return s
+}
+
+func TestAChangeThroughANodeThatReturnsJustAfterARecoveryRemovesNoVoter(t *testing.T) {
+	s := withASlowNote(t, func(*story) {})
 	s.play("run 100ms \n start south-4")
 	s.c.operator.ask(s.nodes("south-4")[0], registry.Change{Kind: registry.Noted}, func(error) {})
 	s.play("run 8s")
+	s.requireOwner()
+}
+
+// South-4 alone was told of an earlier recovery, and would go on with that unasked.
+func TestAMergeByANodeThatReturnsJustAfterARecoveryRemovesNoVoter(t *testing.T) {
+	s := withASlowNote(t, func(s *story) {
+		permission := lease.Permission{Without: ids(s.nodes("north,witness")), AcceptLoss: true}
+		s.nodes("south-4")[0].process.host.Do(func(core *node.Node) { s.must(core.Recover(permission)) })
+		s.play("run 100ms")
+	})
+	s.play("run 40ms \n start south-4 \n run 8s")
 	s.requireOwner()
 }
 

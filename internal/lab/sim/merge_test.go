@@ -64,6 +64,19 @@ func TestAMergeOutlivesARestartOfEveryNode(t *testing.T) {
 	}
 }
 
+// North-1 owes the merge, so it cannot overrule the witness's newer copy. The witness is named, so it cannot read the log before the note.
+func TestAnOwnerAndANodeThatWasNamedDoNotWaitForEachOther(t *testing.T) {
+	s := withStolenToken(t, "1+1+1", 0)
+	s.leaveRivals(func() { s.must(s.amend("south-1", registry.Change{Kind: registry.TokenRevoked, Token: stolenToken})) }, func() {})
+	s.play("recover without south accepting loss")
+	s.awaitLeaders()
+	s.play("crash north,witness \n start north,witness \n run 2s \n recover without south,witness accepting loss \n run 6s")
+	s.requireNoLeaseOnStolenToken()
+	if !holdsTokenLease(s.nodes("north-1")[0]) {
+		t.Error("north-1 has not settled")
+	}
+}
+
 // A much later recovery would merge it, with whatever it has removed.
 func TestARivalIsForgottenOnceTheLogCanBeReadThoughItsNodeHasGone(t *testing.T) {
 	s := withSouthGivenUp(t)
@@ -147,8 +160,9 @@ func TestANodeThatWasGivenUpMergesNothingAsItReturns(t *testing.T) {
 	s.requireThatSouthMergesNothing()
 }
 
+// South's copy comes from North's and has no removal, so North takes it as it is gossiped.
 func TestANodeThatReturnsBeforeTheRecoverysNoteMergesNothing(t *testing.T) {
-	if knownissue.StillFails(t, "a-merge-outruns-the-note", "a copy that was given up") {
+	if knownissue.StillFails(t, "a-copy-outruns-the-note", "a copy that was given up") {
 		return
 	}
 	s := withAMergeGivenUp(t)
