@@ -104,3 +104,20 @@ func TestANodeDropsItsCopiesOnlyIfAnotherRecoveryHasGivenItUp(t *testing.T) {
 	r.want("one without another node", keepsAfter(later, w1), true)
 	r.want("another without it", keepsAfter(later, self), false)
 }
+
+// An owner of an older release lets a node that was given up read the log before the note.
+func TestANodeThatWasNotToldWritesNoCopyThatTheOwnerLacks(t *testing.T) {
+	r := newRigs(t)[0]
+	a := &r.amender
+	logged := a.newest
+	a.adopt(changedAt(logged, registry.Stamp{Epoch: 1, Position: 1}, registry.Change{Kind: registry.TokenCreated, Token: registry.Token{Name: "lost"}}))
+	a.queue = []amendment{{deadline: a.asker.now.Add(amendTimeout)}}
+	writes := func() int {
+		a.asker.takeCalls()
+		a.restore(logged, 1)
+		return len(a.asker.takeCalls())
+	}
+	r.want("its writes", writes(), 0)
+	r.keepCopies(lease.Permission{})
+	r.want("and once it is told", writes(), 1)
+}
