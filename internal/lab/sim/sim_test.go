@@ -35,6 +35,13 @@ func TestTheWitnessStandsWhenTheRegionWithTheLongestLogCannot(t *testing.T) {
 	}
 }
 
+// In this seed a node fails to heal rot, and then fails to record that. It gives up its log, so an operator is needed.
+func TestTheRefereeCountsRotThatANodeFailedToHeal(t *testing.T) {
+	for _, r := range (Search{From: 31002494, Count: 1, Workers: 1, MaxFailures: 1}).Run(t.Context()).Failures {
+		t.Error(r.Violation)
+	}
+}
+
 func BenchmarkSeeds(b *testing.B) {
 	for seed := uint64(1); b.Loop(); seed++ {
 		Run(seed, nil)
