@@ -170,6 +170,9 @@ func TestABurstDoesNotOutrunTheReserveOfAPeerThatIsSilentForAMoment(t *testing.T
 
 // The owner has yet to notice that the witness is dead, so it takes South's disk for one that it can do without.
 func TestABurstJustAsALargePeerDiesDoesNotOutrunASmallerReserve(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it plays minutes of a whole cluster")
+	}
 	if knownissue.StillFails(t, "a-spare-small-disk-is-overrun", `a suspension is undecided: .*disk full: south-1`) {
 		return
 	}
