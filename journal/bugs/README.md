@@ -38,6 +38,7 @@ These, and all below, are mended.
 - [A witness misjudged the landmarks that it had skipped](a-witness-misjudges-landmarks.md)
 - [One old disk, around a swap, elected an owner without acknowledged bets](forgotten-vote-for-an-outsider.md)
 - [`recover` let chance choose between two ledgers](chance-chose-between-two-ledgers.md)
+- [A recovery that had answered bets passed for one that was cut short](first-bets-outran-their-era.md)
 - [Two recoveries shared an epoch](recoveries-share-an-epoch.md)
 - [`recover` gave up shards that it never listed](recover-widens-accept-loss.md)
 - [Old and new voters both recovered one shard](old-and-new-voters-both-recover.md)

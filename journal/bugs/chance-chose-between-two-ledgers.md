@@ -17,19 +17,23 @@ And with loss accepted every vote counted, so the higher era won, which is a mat
 
 ## Fix
 
-A replica does not stand, but for a majority that is vouched for, while a voter has committed entries in an era that its own log has not been through, unless most voters
-are intact and have reached its own era. It says so, and `recover` refuses and names both sides. The operator, who knows which was given up, moves that side's data away.
+A replica does not stand or vote, but for a majority that is vouched for, while a voter has committed entries in an era that its own log has not been through.
+It says so, and `recover` refuses and names both sides. The operator, who knows which was given up, moves that side's data away.
 
 For that, a replica in a region reports what it has committed while it seeks an owner. A recovery that was cut short has committed nothing, and needs only consent, as before.
 A recovery without that consent now needs a majority of voters that are both intact and not parted, where it took one majority of each.
 
+At first a replica still stood if most voters had reached the era of its last committed entry. One old disk could make up that majority: beside a grant that had been cut short,
+or if it went back to the ledger that was given up. And only a candidate kept the rule, which a witness that has trimmed its log cannot.
+
 ## Test
 
-`TestRecoverDoesNotChooseBetweenTwoLedgers`, `TestAnElectionByEveryoneDoesNotChooseBetweenTwoLedgers` and `TestAnEmptyDiskDoesNotOutvoteALogThatHasParted`.
+`TestRecoverDoesNotChooseBetweenTwoLedgers`, `TestAnElectionByEveryoneDoesNotChooseBetweenTwoLedgers`, `TestAGrantThatWasCutShortDoesNotOutrankALedger`,
+`TestAnOldDiskDoesNotBringBackALedgerThatWasGivenUp` and `TestAnEmptyDiskDoesNotOutvoteALogThatHasParted`.
 
 ## Cost
 
-The operator must empty a node even when the right log has the higher era, since the disks look the same either way. So too for a recovery that was cut short, if its grant
+The operator must empty a node even when the right log has the higher era and most voters, since the disks look the same either way. So too for a recovery that was cut short, if its grant
 is at a witness or on an earlier build. Those reports are a few dozen bytes longer, in a form that every release reads.
 
-A recovery whose owner lost power before it had stored that its grant was committed looks as if it was cut short. With `--accept-loss`, its first bets may still be dropped; the command warns of that.
+A recovery could [look as if it was cut short](first-bets-outran-their-era.md) although it had answered bets.

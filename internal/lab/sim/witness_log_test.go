@@ -218,3 +218,88 @@ func TestAnElectionByEveryoneDoesNotChooseBetweenTwoLedgers(t *testing.T) {
 	s.recoverAsAdvised()
 	s.requireKept("south-1")
 }
+
+// As above, but North's recoveries were cut short. The old disk has all that North has committed, and so has South.
+func TestAGrantThatWasCutShortDoesNotOutrankALedger(t *testing.T) {
+	const cutShort = `
+		wipe witness
+		start witness
+		run 4s
+		recover without south,witness accepting loss
+		until north-1 elected
+		run 20ms
+		crash north`
+	s := &story{T: t}
+	s.play("cluster 1+1+1")
+	witness := s.nodes("witness")[0]
+	old := witness.copyDisk()
+	s.play("crash south \n drop Append from north-1 to all" + cutShort + "\n start north" + cutShort + `
+		stop holding
+		abandon north,witness
+		wipe witness
+		start south,witness
+		run 4s
+		recover without north,witness accepting loss
+		run 6s
+		bet kept at south-1
+		run 1s
+		crash all`)
+	witness.restore(old)
+	if s.play("start all \n run 12s"); len(s.survey().Waiting()) > 0 {
+		s.requireAdvice("two ledgers")
+		s.play("wipe north-1 \n start north-1 \n run 4s")
+		s.recoverAsAdvised()
+	}
+	s.requireKept("south-1")
+}
+
+// South was only cut off, so its winner is vouched for, and could take a bet before its grant is committed.
+// The power fails as that bet is answered. A log that has it must not pass for one whose recovery was cut short.
+func TestTheFirstBetAfterARecoveryMakesALedger(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
+	southStands := strings.NewReplacer("crash south", "cut south from north,witness", "start south,witness", "start witness \n mend south").
+		Replace(strings.TrimSuffix(blindRecoveries, "\trun 6s\n"))
+	for name, returns := range map[string]string{"at the owner": "south-1", "at a follower": "south-2"} {
+		t.Run(name, func(t *testing.T) {
+			s := &story{T: t}
+			s.play("cluster 2+2+1" + southStands + "until south-1 stood")
+			if said := s.play("bet kept at south-1 \n crash all"); !strings.Contains(said, "accepted") {
+				t.Fatal(said)
+			}
+			s.play("wipe witness \n start north,witness," + returns + "\n run 4s")
+			s.play("recover without south,witness accepting loss \n run 12s")
+			s.play("wipe north \n start north \n run 4s")
+			if len(s.survey().Waiting()) > 0 {
+				s.recoverAsAdvised()
+			}
+			s.requireKept(returns)
+		})
+	}
+}
+
+// The witness's disk goes back to the ledger that was given up, which so has most voters. Only the operator knows better.
+// If that ledger was in both regions, the witness has trimmed it, and cannot tell that the other is not its own past.
+func TestAnOldDiskDoesNotBringBackALedgerThatWasGivenUp(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
+	for name, c := range map[string]struct{ layout, erased string }{
+		"in one region":   {"1+1+1", "witness"},
+		"in both regions": {"2+2+1", "witness,south-2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			northRecovers := "crash all \n wipe witness \n start north," + c.erased + "\n run 4s \n recover without south-1,witness accepting loss \n run 6s \n"
+			s := &story{T: t}
+			s.play("cluster " + c.layout + "\n" + northRecovers + northRecovers + "bets 300 at north-1 \n run 8s \n backup witness")
+			s.play("crash all \n abandon north," + c.erased + "\n wipe " + c.erased + "\n start south,witness \n run 4s")
+			s.play("recover without north," + c.erased + " accepting loss \n run 6s \n bet kept at south-1 \n run 1s")
+			s.play("crash all \n restore witness \n start all \n run 12s")
+			s.requireAdvice("two ledgers")
+			s.play("wipe north,witness \n start north,witness \n run 4s")
+			s.recoverAsAdvised()
+			s.requireKept("south-1")
+		})
+	}
+}

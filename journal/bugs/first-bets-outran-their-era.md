@@ -1,0 +1,25 @@
+# A recovery that had answered bets passed for one that was cut short
+
+**Mended.** `recover --accept-loss` dropped the first bets after an earlier recovery, in favour of a log that had been given up. A remaining node had them.
+
+## How it showed
+
+By reading, and then in the simulator. North recovered alone. South, which had only been cut off, then gave North up, and drew a lower era. The power failed
+as it answered its first bet. North returned with its disks, and the command warned of a loss, where it should have [refused](chance-chose-between-two-ledgers.md).
+
+## Cause
+
+A log counts as another ledger only if it says that an entry of its era is committed. A winner that is vouched for sends its first bets right behind its grant.
+They were committed together, and answered before any disk said so.
+
+## Fix
+
+The first owner of an era takes no request until its grant is committed. A replica stores that with the first bet, if not before.
+
+## Test
+
+`TestTheFirstBetAfterARecoveryMakesALedger`.
+
+## Cost
+
+One round trip, at most, after a recovery. A winner that had restarted already waited for it. An owner on an earlier build does not wait.
