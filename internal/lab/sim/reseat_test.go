@@ -625,3 +625,26 @@ func TestAWitnessKeepsItsLogForAVoterThatTheCommandCounted(t *testing.T) {
 	s.play("run 5s \n mend all")
 	s.requireKept("south-1")
 }
+
+// The witness was not told what would remain, as if it ran an earlier release. With its vote either empty region could win.
+func TestNoReplicaStandsForARecoveryThatKeepsLessThanWasSaid(t *testing.T) {
+	s := withAGuestsLogLeft(t)
+	s.play("wipe witness \n start witness \n abandon all \n run 4s")
+	plan, err := s.survey().PlanRecovery([]string{"north-1", "south-1", "witness"})
+	s.must(err)
+	s.play("wipe north-2 \n start north-2 \n run 1s")
+	regions, witness := plan, plan
+	regions.Told, witness.Told = nil, nil
+	for _, n := range plan.Told {
+		if n.Site == "witness" {
+			witness.Told = append(witness.Told, n)
+		} else {
+			regions.Told = append(regions.Told, n)
+		}
+	}
+	s.c.operator.carryOut(regions)
+	s.recoverAsEarlier(witness)
+	if said := s.play("run 8s \n leaders"); !strings.Contains(said, "nobody leads") {
+		t.Error(said)
+	}
+}
