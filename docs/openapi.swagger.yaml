@@ -1782,6 +1782,11 @@ definitions:
         description: |-
           From the owner only: the entries that catch_up stands for. They are what the majority
           that would take over lacks, which may be more than the best replica does.
+      lastEpoch:
+        type: string
+        format: uint64
+        description: The epoch of the entry at last, which may be later than the grant.
+          Earlier releases leave it out.
     description: Replica is one replica's account of itself.
   ResolveBetRequest:
     type: object

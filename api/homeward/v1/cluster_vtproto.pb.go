@@ -511,6 +511,13 @@ func (m *Replica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastEpoch))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.Lag != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lag))
 		i--
@@ -1532,6 +1539,9 @@ func (m *Replica) SizeVT() (n int) {
 	}
 	if m.Lag != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Lag))
+	}
+	if m.LastEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3578,6 +3588,25 @@ func (m *Replica) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Lag |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastEpoch", wireType)
+			}
+			m.LastEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -3,6 +3,7 @@ package sim
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
@@ -647,4 +648,38 @@ func TestNoReplicaStandsForARecoveryThatKeepsLessThanWasSaid(t *testing.T) {
 	if said := s.play("run 8s \n leaders"); !strings.Contains(said, "nobody leads") {
 		t.Error(said)
 	}
+}
+
+// A new owner takes bets before its grant is committed, so the nodes that outlive it may hold an answered bet and know of no such epoch.
+// South-2's old disk has that grant and not the bet. Its log is no later owner's than the witness's is.
+func TestARecoveryKeepsAsMuchAsWasSaidOfAnEpochThatHadJustBegun(t *testing.T) {
+	s := &story{T: t}
+	s.play("cluster 2+2+1 \n run 1s \n crash north")
+	follower := s.nodes("south-2")[0]
+	for follower.replicas[0].synced.end().Epoch < 2 && s.c.now < time.Minute {
+		s.play("run 1ms")
+	}
+	s.play(`backup south-2
+		bet kept at south-1
+		crash south,witness
+		wipe north,south-1
+		restore south-2
+		abandon all
+		start all
+		run 5s`)
+	plan := s.advisedPlan()
+	if seat := statusOf(s.nodes("witness")[0]); seat.Grant.Epoch != 1 || plan.Risks[0].Kept != seat.Last {
+		t.Fatalf("the witness has %+v, and recover says %v", seat, plan.Risks)
+	}
+	plan.Without = append(plan.Without, "witness-1") // As if for the data that it has lost of another shard.
+	s.play("crash witness \n run 1s")
+	s.c.operator.carryOut(plan)
+	if said := s.play("run 8s \n leaders"); !strings.Contains(said, "nobody leads") {
+		t.Fatal(said)
+	}
+	s.play("start witness \n run 5s")
+	if len(s.survey().Waiting()) > 0 {
+		s.recoverAsAdvised()
+	}
+	s.requireKept("south-1")
 }

@@ -160,6 +160,7 @@ func encodeReplica(r shard.Status) *pb.Replica {
 		Grant:          encodeGrant(r.Grant),
 		Lease:          durationpb.New(r.Lease),
 		Last:           r.Last,
+		LastEpoch:      uint64(r.LastEpoch),
 		Committed:      r.Committed,
 		Released:       r.Released,
 		Applied:        r.Applied,
