@@ -95,6 +95,7 @@ These, and all below, are mended.
 - [A starved relay was kept beside one that was well](starved-relay-is-kept.md)
 - [A thin witness dropped the heartbeats that would have spared it](a-thin-witness-drops-heartbeats.md)
 - [A ring of one-way cuts stopped every shard](ring-of-one-way-cuts.md)
+- [A link that flapped quickly was never left](a-link-that-flaps-quickly.md)
 - [The rules for relays kept bets waiting beside a sound majority](relays-kept-bets-waiting.md)
 - [A witness gave way to a learner, again and again](witness-gives-way-to-a-learner.md)
 - [A region that could not receive blocked its own failover](deaf-region.md)

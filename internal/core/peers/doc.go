@@ -14,6 +14,7 @@
 //	view.go      the record of each peer, and the Facts that others read
 //	vitals.go    what a heartbeat says of its sender
 //	link.go      probing the direct link to a peer
+//	loss.go      finding that a link loses frames, although it is not late
 //	path.go      choosing the path to a peer
 //	congestion.go  finding that frames queue on a path
 //	ration.go    how many bets a narrow path is given

@@ -23,6 +23,9 @@ const (
 	farthest = 150 * time.Millisecond
 	// troubleAfter is how long lateness must last to be more than a pause or a lost packet.
 	troubleAfter = 300 * time.Millisecond
+	// A link is lossy while it has lost so many probes within lossyFor: one in five.
+	lossyProbes = 12
+	lossyFor    = 3 * time.Second
 	// firstRest is the first back-off for a path that has failed, and the shortest trial.
 	firstRest = time.Second
 	// resendFor is how long a frame is kept, in case its path fails.

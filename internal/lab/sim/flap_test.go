@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+)
+
+// flappingTrial is a busy cluster whose link between the regions is cut and mended in turn, for a period
+// each, while north-2's disk is stalled. So every majority needs South. It also returns when that began.
+func flappingTrial(period time.Duration, seed uint64) (*trial, time.Duration) {
+	sh := Layout{2, 1}.shape()
+	sh.regionRTT, sh.lease, sh.catchUp = 70*ms, 200*ms, 200e3
+	c := &trial{cluster: newCluster(sh, newDice(seed), nil)}
+	c.load = newSteadyLoad(c.cluster)
+	c.requireRest()
+	c.load.run()
+	w := newWorkload(c.cluster)
+	w.gap, w.left = 5*ms, 1200
+	w.run()
+	c.runFor(time.Second)
+	began, north := c.now, c.site(topology.North)
+	north[1].stallDisk(true)
+	newStorm(c.cluster).flap(north, c.site(topology.South), period, forever)
+	c.runFor(12 * time.Second)
+	return c, began
+}
+
+// Each cut is too short to make the link late, and together they lose up to half of its frames.
+func TestBetsGoRoundALinkThatFlapsQuickly(t *testing.T) {
+	periods := []time.Duration{30 * ms, 21 * ms, 32 * ms, 37 * ms, 50 * ms, 54 * ms, 60 * ms, 85 * ms}
+	if testing.Short() {
+		periods = periods[:1]
+	}
+	for _, period := range periods {
+		t.Run(period.String(), func(t *testing.T) {
+			t.Parallel()
+			c, began := flappingTrial(period, 1)
+			if c.violation != nil {
+				t.Fatal(c.violation)
+			}
+			for slot, id := range c.shards {
+				if stall := c.longestStall(slot, began+5*time.Second); stall > time.Second {
+					t.Errorf("long after the link began to flap, %v decided no bet for %v", id, stall.Round(100*ms))
+				}
+			}
+		})
+	}
+}
