@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -74,6 +75,35 @@ func TestAnOwnerAndANodeThatWasNamedDoNotWaitForEachOther(t *testing.T) {
 	s.requireNoLeaseOnStolenToken()
 	if !holdsTokenLease(s.nodes("north-1")[0]) {
 		t.Error("north-1 has not settled")
+	}
+}
+
+// Two nodes that were named have newer copies, which are rivals of each other too. North-1 keeps only one
+// rival at a time, so its note waits for the other, whose node waits for the note.
+func TestAnOwnerWhoseNoteIsStuckLetsTheNamedNodesRead(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for a change to time out")
+	}
+	s := withStolenToken(t, "1+1+1", 0)
+	s.play("add north-2 \n run 4s")
+	var third []byte
+	s.leaveRivals(func() {
+		r := s.nodes("south-1")[0].process.host.Registry()
+		third = bytes.ReplaceAll(r.Encode(), fmt.Append(nil, r.Epoch), fmt.Append(nil, (r.Epoch.Era()+1).Start()+1)) // As if from yet another recovery.
+		s.must(s.amend("south-1", registry.Change{Kind: registry.TokenRevoked, Token: stolenToken}))
+	}, func() {})
+	s.play("recover without south accepting loss")
+	s.awaitLeaders()
+	second := s.nodes("north-2")[0]
+	s.must(second.process.host.Disk.SaveRegistry(third))
+	second.actedOn = nil
+	s.play("crash north,witness \n start north,witness \n run 2s")
+	s.play("recover without north-2,south,witness accepting loss \n run 30s")
+	s.requireNoLeaseOnStolenToken()
+	for _, n := range s.nodes("north,witness") {
+		if !holdsTokenLease(n) {
+			t.Errorf("%v has not settled", n.id)
+		}
 	}
 }
 
