@@ -26,10 +26,14 @@ A recovery without that consent now needs a majority of voters that are both int
 At first a replica still stood if most voters had reached the era of its last committed entry. One old disk could make up that majority: beside a grant that had been cut short,
 or if it went back to the ledger that was given up. And only a candidate kept the rule, which a witness that has trimmed its log cannot.
 
+Then only the voters with the highest era kept it. If the witness alone had the grant of one more recovery, that was the witness, and it won: South set its disk aside.
+So a replica in a region now keeps the rule even if another voter's era is higher, going by the era that it has committed.
+
 ## Test
 
 `TestRecoverDoesNotChooseBetweenTwoLedgers`, `TestAnElectionByEveryoneDoesNotChooseBetweenTwoLedgers`, `TestAGrantThatWasCutShortDoesNotOutrankALedger`,
-`TestAnOldDiskDoesNotBringBackALedgerThatWasGivenUp` and `TestAnEmptyDiskDoesNotOutvoteALogThatHasParted`.
+`TestAnOldDiskDoesNotBringBackALedgerThatWasGivenUp`, `TestAWitnessThatIsARecoveryAheadDoesNotChooseBetweenTwoLedgers`
+and `TestAnEmptyDiskDoesNotOutvoteALogThatHasParted`. [recover.pml](../../model/recover.pml), in which every grant is committed.
 
 ## Cost
 

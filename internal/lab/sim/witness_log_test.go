@@ -303,3 +303,40 @@ func TestAnOldDiskDoesNotBringBackALedgerThatWasGivenUp(t *testing.T) {
 		})
 	}
 }
+
+// The witness has the grant of a recovery that north-2 missed, so it has the highest era. It has trimmed too much to see
+// that South's ledger is not its own past. Only north-2 can see that.
+func TestAWitnessThatIsARecoveryAheadDoesNotChooseBetweenTwoLedgers(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
+	const northRecovers = "crash all \n wipe witness \n start north,south-2,witness \n run 4s \n recover without south-1,witness accepting loss \n run 6s \n"
+	s := &story{T: t}
+	s.play("cluster 2+2+1 \n" + northRecovers + northRecovers + `bets 300 at north-1
+		run 8s
+		crash all
+		start north-1,south-2,witness
+		run 4s
+		drop Append from north-1 to south-2
+		drop Append from south-2 to north-1
+		recover without north-2,south-1
+		run 1s
+		crash all
+		stop holding
+		abandon north,south-2,witness
+		wipe north-1,south-2
+		start south,north-1
+		run 4s
+		recover without north,south-2,witness accepting loss
+		run 6s
+		bet kept at south-1
+		run 1s
+		crash all
+		start north-2,south-1,witness
+		run 6s`)
+	s.requireAdvice("two ledgers")
+	s.play("recover without north-1,south-2 accepting loss \n run 12s")
+	s.play("wipe north-2,witness \n start north-2,witness \n run 4s")
+	s.recoverAsAdvised()
+	s.requireKept("south-1")
+}
