@@ -4,7 +4,8 @@
  * loses nothing is checked by release.pml, with RECOVER.
  *
  * Here a recovery may accept loss, so two may know nothing of each other. One that does may
- * keep any log, which is more than outlook.rivalLedgers allows. There is no clock.
+ * keep any log, which is more than outlook.rivalLedgers allows: the model goes on where a voter
+ * would refuse, and checks that one would if the last ledger is among theirs. There is no clock.
  * A node that was given up may come back at any time, with the disk that it had.
  * Elections are single steps, since release.pml covers their races.
  *
@@ -33,8 +34,8 @@ byte drawn;           /* The eras that have been. */
 byte ledger;          /* The era of the last grant, which holds what must not be lost. */
 int  used;            /* The epochs that have had an owner. */
 
-hidden byte i, next, covered, counted;
-hidden byte no_epoch_is_used_twice, the_last_recovery_stands;
+hidden byte i, j, next, covered, counted, base, refused, holders;
+hidden byte no_epoch_is_used_twice, the_last_recovery_stands, chance_chooses_no_ledger;
 
 /* Works out who would vote for c, whose votes count, and the newest epoch among them. */
 inline canvass(c, voters) {
@@ -92,11 +93,34 @@ inline elect(c, voters, era) {
 	fi
 }
 
+#ifdef NO_RIVALS
+#define OBJECTS(v, c) false
+#else
+#define OBJECTS(v, c) (ERA(logEnd[v]) == ERA(logEnd[c]) || !HAS(WITNESS, v))
+#endif
+
+/* See outlook.rivalLedgers. The witness has trimmed as much as it can without being stranded, and sees nothing before that. */
+inline seekRivals(c, voters) {
+	base = 0; refused = false; holders = 0;
+	for (i : 0 .. VOTERS - 1) {
+		base = (HAS(voters & ~WITNESS, i) && ERA(logEnd[i]) > base -> ERA(logEnd[i]) : base);
+		holders = holders | (HAS(voters, i) && HAS(logEras[i], ledger) -> ONE(i) : 0)
+	}
+	for (i : 0 .. VOTERS - 1) {
+		for (j : 0 .. VOTERS - 1) {
+			refused = refused || HAS(voters, i) && HAS(voters, j) && OBJECTS(i, c) && logEnd[j] < logEnd[i] &&
+				!HAS(logEras[i] | 1, ERA(logEnd[j])) && !(HAS(WITNESS, i) && ERA(logEnd[j]) < base)
+		}
+	}
+}
+
 inline recover(c, remaining, era) {
 	canvass(c, remaining);
 	if
 	:: WITHIN(remaining, covered) && MAY_DRAW(era) ->
 		printf("an operator gives up on %d\n", EVERYONE & ~remaining);
+		seekRivals(c, remaining);
+		check(chance_chooses_no_ledger, refused || holders == 0 || HAS(logEras[c] | 1, ledger));
 		next = era * PER_ERA + 1;
 		grant(c, remaining)
 	:: else
