@@ -131,6 +131,7 @@ These, and all below, are mended.
 - [A change through a node that had just been given up removed a voter](a-change-outruns-the-note.md)
 - [A node that returned before the recovery's note finished its merge](a-merge-outruns-the-note.md)
 - [A resting replica waited for ever for one that would never stand](waiting-for-a-wrong-clock.md)
+- [An uncommitted entry beside a bad sector restarted its node for ever](an-entry-beside-a-bad-sector.md)
 
 ## Security
 - [Connections that hung up stayed in memory](hang-ups-stay-in-memory.md)

@@ -13,7 +13,7 @@ The quiet shard could not start without its entry, so the next boot cut back *ev
 ## Fix
 
 A replica is cut back only for a bad entry after its saved commit index, and the healer gets the others. The first version left it those of a segment whose footer shared a block with a bad sector.
-The healer cannot mend that, so the node restarted for ever. The simulator found it in 8 seeds of 760.
+The healer cannot mend that, so the node restarted for ever. The simulator found it in 8 seeds of 760. The second [missed an uncommitted entry in such a block](an-entry-beside-a-bad-sector.md).
 
 A replica also used to go back to empty if its segment's manifest was bad too, or if the entries that it would keep had since been replaced. It now keeps its state and its committed entries.
 A segment that the healer cannot mend still cuts back each replica with a bad entry in it.

@@ -28,19 +28,23 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
-// In this seed South's clocks run ten times too fast, North lacks the last entry, and the witness is resting.
-func TestTheWitnessStandsWhenTheRegionWithTheLongestLogCannot(t *testing.T) {
-	for _, r := range (Search{From: 7335051, Count: 1, Workers: 1, MaxFailures: 1}).Run(t.Context()).Failures {
+func mustHold(t *testing.T, seed uint64) {
+	for _, r := range (Search{From: seed, Count: 1, Workers: 1, MaxFailures: 1}).Run(t.Context()).Failures {
 		t.Error(r.Violation)
 	}
 }
 
-// In this seed a node fails to heal rot, and then fails to record that. It gives up its log, so an operator is needed.
-func TestTheRefereeCountsRotThatANodeFailedToHeal(t *testing.T) {
-	for _, r := range (Search{From: 31002494, Count: 1, Workers: 1, MaxFailures: 1}).Run(t.Context()).Failures {
-		t.Error(r.Violation)
-	}
-}
+// In this seed South's clocks run ten times too fast, North lacks the last entry, and the witness is resting.
+func TestTheWitnessStandsWhenTheRegionWithTheLongestLogCannot(t *testing.T) { mustHold(t, 7335051) }
+
+// In this one an entry that no peer has shares a block with a bad sector.
+func TestAnUncommittedEntryBesideABadSectorStopsItsNodeOnlyOnce(t *testing.T) { mustHold(t, 32001452) }
+
+// In this one a node fails to heal rot, and then fails to record that. It gives up its log, so an operator is needed.
+func TestTheRefereeCountsRotThatANodeFailedToHeal(t *testing.T) { mustHold(t, 31002494) }
+
+// In this one the referee first sees an entry in an append, and has yet to see the one before it.
+func TestTheRefereeKnowsTheVotersOfAnEntryThatItSawEarly(t *testing.T) { mustHold(t, 32009980) }
 
 func BenchmarkSeeds(b *testing.B) {
 	for seed := uint64(1); b.Loop(); seed++ {

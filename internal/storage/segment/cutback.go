@@ -70,10 +70,12 @@ func (m *CutBackPlan) cutBackIn(f files.File, s *segment) error {
 	// The healer works on the image, in which a bad sector may have taken the footer with it.
 	healable := m.dir.HasPeers && verifyFooter(im, s) == nil
 	for _, h := range m.log.replicas.heldIn(s) {
+		var source readable = f
 		if healable {
-			h = h.uncommitted()
+			// The image lacks the whole block around a bad sector, and no entry in that is read until a peer has sent it.
+			h, source = h.uncommitted(), im
 		}
-		err := h.verify(f)
+		err := h.verify(source)
 		if err == nil {
 			continue
 		} else if !errors.Is(classify(err), ErrDamaged) {

@@ -388,3 +388,31 @@ func TestAnEntryBesideABadSectorCanBeRead(t *testing.T) {
 		t.Errorf("read %d entries: %v", len(entries), err)
 	}
 }
+
+// The healer gives up the whole block around a bad sector. No peer need have an entry that is not committed,
+// so if a repair left one there, its replica would stop the node again at every boot.
+func TestARepairLeavesNoUncommittedEntryInABadBlock(t *testing.T) {
+	p, beside, hit := newPatient(t, 1), topology.Shard(topology.South, 98), topology.Shard(topology.South, 99)
+	p.dir.tuning.SegmentBytes = 1 << 20
+	p.open()
+	first := shard.Point{Index: 1, Epoch: 1}
+	p.Write([]shard.Write{
+		{Shard: beside, Entries: []shard.Entry{{Point: first, Data: []byte("an entry beside it")}}},
+		{Shard: hit, Entries: []shard.Entry{{Point: first, Data: []byte(strings.Repeat("the bad entry", 2000))}}},
+	}, func(err error) { must(t, err) })
+	p.clock.Advance(0)
+	p.open() // This finalizes the segment.
+	for path, data := range contentsOf(t, p.dir.fs, p.dir.join(logName)) {
+		if at := strings.Index(data, "the bad entry"); at >= 0 {
+			must(t, p.dir.mem().FailReads(path, int64(at+2*memfs.SectorBytes), 1))
+		}
+	}
+	p.open()
+	p.GiveUp(ErrDamaged)
+	p.open()
+	for _, id := range []topology.ShardID{hit, beside} {
+		if stored, _ := p.Replica(id); stored.Last > 0 || !stored.CutBack {
+			t.Errorf("%v keeps %d entries in the bad block; cut back: %v", id, stored.Last, stored.CutBack)
+		}
+	}
+}
