@@ -24,7 +24,7 @@ A witness does not give up its entries while the log that was to reach them is m
 The figure leaves out what a deposed owner has not committed, and what an earlier recovery gave up. The printed one may count those, but the winner rightly lacks them.
 
 At first "later" was judged by the newest committed grant. But an owner takes bets before its grant is committed, so a shorter log of the same owner passed for a later one's.
-Each replica now says in which epoch its log ends (`Replica.last_epoch`).
+Each replica now says in which epoch its log ends (`Replica.last_epoch`). A longer log of the owner before [still hides that](a-deposed-tail-lowers-the-floor.md).
 
 When shards stay stopped, `recover` names the nodes that have gone silent, restarted or filled their disks since its survey.
 

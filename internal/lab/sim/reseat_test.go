@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/node"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/survey"
 )
 
@@ -678,6 +679,43 @@ func TestARecoveryKeepsAsMuchAsWasSaidOfAnEpochThatHadJustBegun(t *testing.T) {
 		t.Fatal(said)
 	}
 	s.play("start witness \n run 5s")
+	if len(s.survey().Waiting()) > 0 {
+		s.recoverAsAdvised()
+	}
+	s.requireKept("south-1")
+}
+
+// As above, but a deposed owner has survived too, with a long tail that nobody else saw. No grant that is known tells that from
+// the later owner's log. An operator who has no cluster file must accept loss, although the witness has the bet.
+func TestADeposedOwnersTailDoesNotLetARecoveryKeepLess(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes a second, in a process of its own")
+	}
+	if knownissue.StillFails(t, "a-deposed-tail-lowers-the-floor", "resolve kept: aborted") {
+		return
+	}
+	s := &story{T: t}
+	s.play("cluster 2+2+1 \n run 1s \n cut north from south,witness")
+	s.offer(100*ms, "north-1")
+	s.play("crash north")
+	follower := s.nodes("south-2")[0]
+	for follower.replicas[0].synced.end().Epoch < 2 && s.c.now < time.Minute {
+		s.play("run 1ms")
+	}
+	s.play(`backup south-2
+		bet kept at south-1
+		crash south,witness
+		mend all
+		wipe north-2,south-1
+		restore south-2
+		abandon all
+		start all
+		run 5s`)
+	plan := s.advisedPlan()
+	plan.Without, plan.Unchecked = append(plan.Without, "witness-1"), true
+	s.play("crash witness \n run 1s")
+	s.c.operator.carryOut(plan)
+	s.play("run 8s \n start witness \n run 5s")
 	if len(s.survey().Waiting()) > 0 {
 		s.recoverAsAdvised()
 	}
