@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // withALaggardOfAnEarlierEra has each region recover in turn. Only north-1 returns after the second, and the witness
@@ -338,5 +340,82 @@ func TestAWitnessThatIsARecoveryAheadDoesNotChooseBetweenTwoLedgers(t *testing.T
 	s.play("recover without north-1,south-2 accepting loss \n run 12s")
 	s.play("wipe north-2,witness \n start north-2,witness \n run 4s")
 	s.recoverAsAdvised()
+	s.requireKept("south-1")
+}
+
+// As above, but north-2's disk is from before it knew that its era's grant was committed. It would learn that from the witness's
+// report, if that did not name a later change of members, which north-2 lacks.
+func TestAGrantThatIsNotKnownToBeCommittedDoesNotLetAWitnessChooseALedger(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
+	if knownissue.StillFails(t, "nobody-sees-the-rival-ledger", `witness-1.* recovers without entry .*, which south-1 has`) {
+		return
+	}
+	s := &story{T: t}
+	s.play(`cluster 2+2+1
+		bets 20 at north-1
+		run 1s
+		crash north
+		start north
+		run 1s
+		crash all
+		wipe witness
+		start north,south-2,witness
+		run 4s
+		recover without south-1,witness accepting loss`)
+	holder := s.nodes("north-2")[0]
+	for holder.replicas[0].synced.end().Epoch.Era().Plain() && s.c.now < time.Minute {
+		s.play("run 1ms")
+	}
+	s.play(`backup north-2
+		run 5ms
+		cut north-2 from all
+		crash north-2
+		run 6s
+		bets 300 at north-1
+		run 8s
+		add north-3
+		swap north-1
+		run 8s
+		crash all
+		mend all
+		start north-1,north-3,south-2,witness
+		run 4s
+		drop Append from north-3 to south-2
+		drop Append from south-2 to north-3
+		recover without north-2,south-1
+		run 1s
+		crash all
+		stop holding
+		abandon north,south-2,witness
+		wipe north-1,south-2
+		start south
+		run 100ms
+		crash south
+		start south,north-1
+		run 4s
+		recover without north-1,north-2,south-2,witness accepting loss
+		run 6s
+		bet kept at south-1
+		run 1s
+		crash all
+		restore north-2
+		wipe north-1,north-3,south-2
+		start all
+		run 6s`)
+	if south, north := statusOf(s.nodes("south-1")[0]).LastEpoch, statusOf(holder).LastEpoch; south > north {
+		t.Fatalf("South drew epoch %d and North %d, so this shows nothing", south, north)
+	}
+	if plan, err := s.survey().PlanRecovery([]string{"north-1", "north-3", "south-2"}); err == nil {
+		t.Log("recover says", plan.Risks)
+		s.c.operator.carryOut(plan)
+		s.play("run 12s")
+	}
+	if len(s.survey().Waiting()) > 0 {
+		s.requireAdvice("two ledgers")
+		s.play("wipe north-2,witness \n start north-2,witness \n run 4s")
+		s.recoverAsAdvised()
+	}
 	s.requireKept("south-1")
 }
