@@ -4,7 +4,7 @@
 
 - **Decision.** Keep every fix in [bugs/](bugs/README.md). Each page there has its own cost.
 - **The number.** At the peak and in a region's loss, the medians are within the range of `73b537c`, or within a few milliseconds of it.
-- **Price.** In an overload on one core, a bet is told of its fate after up to 1.4 to 2.4 s, where it took 0.6, and about 40% fewer are decided in time. A bet with a `notAfter` waits [one round trip longer](bugs/frozen-owner-judges-deadlines.md).
+- **Price.** In an overload on one core, a bet is told of its fate after up to 2.0 to 2.4 s, where it took 0.6, and about 30% fewer are decided in time. A bet with a `notAfter` waits [one round trip longer](bugs/frozen-owner-judges-deadlines.md).
 
 ## The timing
 
@@ -48,6 +48,22 @@ The same drills again, with the fixes that came after those above, and [a ceilin
 | Back to normal after the surge, s | 6.1, 6.1, 2.3 | Not within the run, 5.9, not within the run |
 
 We kept only the verdict of the region's loss, and not its figures. For the second time, one run of three had a higher p99.9 at the peak, which we did not trace.
+
+## With protocol 10
+
+| | `73b537c` | `a1ac225` |
+| --- | --- | --- |
+| The peak: p50 | 47.6, 47.4, 47.2 | 47.3, 47.4, 47.3 |
+| p99.9 | 62, 59, 59 | 58, 56, **89** |
+| CPU seconds a million bets | 94, 91, 88 | 86, 91, 88 |
+| `drill region-loss --strict`: exit status | 0, 0, 0 | 0, 0, 0 |
+| Recovery, s | 0.43, 0.42, 0.41 | 0.41, 0.41, 0.41 |
+| Markets that stay: p99 in the worst second | 182, 179, 179 | 181, 179, 179 |
+| p99.9 around the loss | 407, 392, 389 | 388, 397, 385 |
+| The overload: p99.9 of the wait to be told | 358, 573, 557 | 2,425, 2,021, 2,353 |
+| Decided in time, thousands a second | 37, 30, 33 | 28, 24, 14 |
+
+For the third time, one run of three had a higher p99.9 at the peak, and none of `73b537c` has. We have not traced it.
 
 ## Does it come back after a surge?
 

@@ -8,7 +8,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A node may follow a second ledger that it cannot tell from its own](the-guard-has-blind-spots.md)
 - [A renewal from an old copy of the folder forgets that a founder was added again](an-old-folder-forgets-an-add.md)
 - [A ledger that was given up wins, if no voter can tell that it is a rival](nobody-sees-the-rival-ledger.md)
-- [A deposed owner's tail lets a recovery keep less than its survey saw](a-deposed-tail-lowers-the-floor.md)
 - [An index from another history is believed beside a hole, if no epoch tells them apart](an-index-without-a-telling-epoch.md)
 - [A cursor from before protocol 10 goes on in a second ledger](an-old-cursor-crosses-ledgers.md)
 - [A second ledger of an earlier build can pass for a recovered one](a-plain-era-passes-for-a-clocks.md)
@@ -24,6 +23,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A peer that missed a catch-up calls a sound disk old](a-mark-from-before-a-catch-up.md)
 - [The copy of a node that returns before the recovery's note is taken](a-copy-outruns-the-note.md)
 - [A node with an empty disk believes a removed node's old letter](an-old-letter-is-believed.md)
+- [Two ledgers wait for an operator](two-ledgers-wait-for-an-operator.md)
 
 ## Lost data and wrong answers
 These, and all below, are mended.
@@ -78,6 +78,7 @@ These, and all below, are mended.
 - [A log that had parted was deleted](parted-log-deleted.md)
 - [The export made a huge version negative](export-negative-market-version.md)
 - [An owner read named its successor's epoch](owner-read-names-the-next-epoch.md)
+- [A deposed owner's tail let a recovery keep less than its survey saw](a-deposed-tail-lowers-the-floor.md)
 
 ## Stalls
 - [Slow answers shut the window](slow-answers-shut-the-window.md)

@@ -1,6 +1,6 @@
-# A deposed owner's tail lets a recovery keep less than its survey saw
+# A deposed owner's tail let a recovery keep less than its survey saw
 
-**Open.** `recover --accept-loss` gives up an answered bet that a remaining node had, where it should wait for that node. It takes one more failure while the command runs.
+**Mended.** `recover --accept-loss` gave up an answered bet that a remaining node had, where it should have waited for that node. It took one more failure while the command ran.
 
 ## How it showed
 
@@ -12,16 +12,16 @@ The shard recovered without it, and the bet was then resolved as aborted. Withou
 
 ## Cause
 
-The permission says [where the remaining log ends](a-recovery-keeps-less-than-it-said.md). The survey leaves out a deposed owner's tail only if some replica knows of a later grant that is committed (`holdsUpTo`).
+The permission says [where the remaining log ends](a-recovery-keeps-less-than-it-said.md). The survey left out a deposed owner's tail only if some replica knew of a later grant that was committed (`holdsUpTo`).
 None did, so it sent entry 13 of epoch 1. South-2's log was shorter than the witness's, but passed for a later owner's (`Permission.KeepsLess`).
 
 ## Fix
 
-None yet. The survey should judge who is deposed by the epoch in which each log ends, as `earliestEnd` does, and not by the grants.
+The survey judges who is deposed by the epoch in which each log ends, and not by the grants (`latestEnd`). A node of an earlier release does not say that, so its tail still counts.
 
 ## Test
 
-`TestADeposedOwnersTailDoesNotLetARecoveryKeepLess`, which is expected to fail.
+`TestADeposedOwnersTailDoesNotLetARecoveryKeepLess`.
 
 ## Cost
 

@@ -8,7 +8,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/node"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/survey"
 )
 
@@ -688,12 +687,6 @@ func TestARecoveryKeepsAsMuchAsWasSaidOfAnEpochThatHadJustBegun(t *testing.T) {
 // As above, but a deposed owner has survived too, with a long tail that nobody else saw. No grant that is known tells that from
 // the later owner's log. An operator who has no cluster file must accept loss, although the witness has the bet.
 func TestADeposedOwnersTailDoesNotLetARecoveryKeepLess(t *testing.T) {
-	if testing.Short() {
-		t.Skip("takes a second, in a process of its own")
-	}
-	if knownissue.StillFails(t, "a-deposed-tail-lowers-the-floor", "resolve kept: aborted") {
-		return
-	}
 	s := &story{T: t}
 	s.play("cluster 2+2+1 \n run 1s \n cut north from south,witness")
 	s.offer(100*ms, "north-1")

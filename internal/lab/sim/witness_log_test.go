@@ -221,7 +221,23 @@ func TestAnElectionByEveryoneDoesNotChooseBetweenTwoLedgers(t *testing.T) {
 	s.requireKept("south-1")
 }
 
-// As above, but North's recoveries were cut short. The old disk has all that North has committed, and so has South.
+func TestShardsGoOnByThemselvesBesideALedgerThatWasGivenUp(t *testing.T) {
+	if knownissue.StillFails(t, "two-ledgers-wait-for-an-operator", "shards still wait for an operator") {
+		return
+	}
+	s := &story{T: t}
+	s.play("cluster 1+1+1")
+	witness := s.nodes("witness")[0]
+	old := witness.copyDisk()
+	s.play(blindRecoveries + "bet kept at south-1 \n run 1s \n crash all")
+	witness.restore(old)
+	if s.play("start all \n run 12s"); len(s.survey().Waiting()) > 0 {
+		t.Fatal("every node is up, and shards still wait for an operator")
+	}
+	s.requireKept("south-1")
+}
+
+// As in the election by everyone above, but North's recoveries were cut short. The old disk has all that North has committed, and so has South.
 func TestAGrantThatWasCutShortDoesNotOutrankALedger(t *testing.T) {
 	const cutShort = `
 		wipe witness
