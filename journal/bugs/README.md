@@ -79,6 +79,7 @@ These, and all below, are mended.
 - [The export made a huge version negative](export-negative-market-version.md)
 - [An owner read named its successor's epoch](owner-read-names-the-next-epoch.md)
 - [A deposed owner's tail let a recovery keep less than its survey saw](a-deposed-tail-lowers-the-floor.md)
+- [Behind HAProxy, an accepted bet was answered `unauthenticated`](a-proxys-retry-is-refused.md)
 
 ## Stalls
 - [Slow answers shut the window](slow-answers-shut-the-window.md)

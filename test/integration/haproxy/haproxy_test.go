@@ -151,6 +151,12 @@ func start(t *testing.T, edits ...string) *proxy {
 	return &proxy{Cluster: c, url: "https://" + address, log: serving.Stdout.(*os.File).Name(), web: &http.Client{Transport: withToken{transport, c.Token}}}
 }
 
+// startWithStats also returns the address of the proxy's statistics.
+func startWithStats(t *testing.T, edits ...string) (*proxy, string) {
+	stats := harness.FreeAddress(t)
+	return start(t, append(edits, "\nfrontend homeward", "\nfrontend stats\n    bind "+stats+"\n    stats uri /\n\nfrontend homeward")...), stats
+}
+
 // asOneNode is the cluster as a client sees it that knows only the proxy, and so cannot fail over by itself.
 func (p *proxy) asOneNode() client.Cluster {
 	one := p.Cluster.Cluster

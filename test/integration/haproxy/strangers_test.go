@@ -24,8 +24,7 @@ import (
 // A caller with no token opens streams of reflection through the proxy, which fills the nodes' pools for
 // the anonymous. The proxy puts them on the same few connections as the wallet's streams.
 func TestAStrangerBehindTheProxyBreaksNoStream(t *testing.T) {
-	stats := harness.FreeAddress(t)
-	p := start(t, "\nfrontend homeward", "\nfrontend stats\n    bind "+stats+"\n    stats uri /\n\nfrontend homeward")
+	p, stats := startWithStats(t)
 	// HAProxy starts with every node counted as up, but marks it down for just one late probe, until one has passed.
 	// Its first probes compete with its own start, and would cut streams that no stranger had yet come near.
 	harness.Await(t, "every node to pass its probes", func() error { return expectEveryNodeUp(t, stats) })
