@@ -34,7 +34,7 @@ byte drawn;           /* The eras that have been. */
 byte ledger;          /* The era of the last grant, which holds what must not be lost. */
 int  used;            /* The epochs that have had an owner. */
 
-hidden byte i, j, next, covered, counted, base, refused, holders;
+hidden byte i, j, next, covered, counted, base, refused, holders, unsure;
 hidden byte no_epoch_is_used_twice, the_last_recovery_stands, chance_chooses_no_ledger;
 
 /* Works out who would vote for c, whose votes count, and the newest epoch among them. */
@@ -96,10 +96,17 @@ inline elect(c, voters, era) {
 #ifdef NO_RIVALS
 #define OBJECTS(v, c) false
 #else
-#define OBJECTS(v, c) (ERA(logEnd[v]) == ERA(logEnd[c]) || !HAS(WITNESS, v))
+#define OBJECTS(v, c) (ERA(logEnd[v]) == ERA(logEnd[c]) || !HAS(WITNESS, v) && !unsure)
 #endif
 
-/* See outlook.rivalLedgers. The witness has trimmed as much as it can without being stranded, and sees nothing before that. */
+#ifdef NO_WITNESS_ALONE
+#define LEAVES_TO_REGIONS true
+#else
+#define LEAVES_TO_REGIONS (!unsure)
+#endif
+
+/* See outlook.rivalLedgers. The witness has trimmed as much as it can without being stranded, and sees nothing before that.
+ * If the regions are unsure that their last era is committed, those that are outranked say nothing, and the witness objects instead. */
 inline seekRivals(c, voters) {
 	base = 0; refused = false; holders = 0;
 	for (i : 0 .. VOTERS - 1) {
@@ -109,7 +116,7 @@ inline seekRivals(c, voters) {
 	for (i : 0 .. VOTERS - 1) {
 		for (j : 0 .. VOTERS - 1) {
 			refused = refused || HAS(voters, i) && HAS(voters, j) && OBJECTS(i, c) && logEnd[j] < logEnd[i] &&
-				!HAS(logEras[i] | 1, ERA(logEnd[j])) && !(HAS(WITNESS, i) && ERA(logEnd[j]) < base)
+				!HAS(logEras[i] | 1, ERA(logEnd[j])) && !(HAS(WITNESS, i) && ERA(logEnd[j]) < base && LEAVES_TO_REGIONS)
 		}
 	}
 }
@@ -117,10 +124,13 @@ inline seekRivals(c, voters) {
 inline recover(c, remaining, era) {
 	canvass(c, remaining);
 	if
+	:: WITHIN(remaining, covered) && era == 0 -> /* Whether or not an era is left to draw. */
+		for (unsure : 0 .. 1) {
+			seekRivals(c, remaining);
+			check(chance_chooses_no_ledger, refused || holders == 0 || HAS(logEras[c] | 1, ledger))
+		}
 	:: WITHIN(remaining, covered) && MAY_DRAW(era) ->
 		printf("an operator gives up on %d\n", EVERYONE & ~remaining);
-		seekRivals(c, remaining);
-		check(chance_chooses_no_ledger, refused || holders == 0 || HAS(logEras[c] | 1, ledger));
 		next = era * PER_ERA + 1;
 		grant(c, remaining)
 	:: else
@@ -150,10 +160,16 @@ inline hear(x, from) {
 	epoch[x] = (epoch[from] > epoch[x] -> epoch[from] : epoch[x])
 }
 
+#ifdef ANY_DISKS
+#define MAY_GO_BAD(x) true
+#else
+#define MAY_GO_BAD(x) WITHIN(lost, SITE(x))
+#endif
+
 /* Of all old disks, an empty one forgets the most. */
 inline restartEmpty(x) {
 	if
-	:: WITHIN(lost, SITE(x)) ->
+	:: MAY_GO_BAD(x) ->
 		printf("%d restarts, and remembers nothing\n", x);
 		epoch[x] = 0; logEnd[x] = 0; logEras[x] = 0; lost = lost | ONE(x)
 	:: else

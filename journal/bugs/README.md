@@ -7,7 +7,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [An old cluster file lets `recover` go ahead on former voters](an-old-file-recovers-former-voters.md)
 - [A node may follow a second ledger that it cannot tell from its own](the-guard-has-blind-spots.md)
 - [A renewal from an old copy of the folder forgets that a founder was added again](an-old-folder-forgets-an-add.md)
-- [A ledger that was given up wins, if no voter can tell that it is a rival](nobody-sees-the-rival-ledger.md)
 - [An index from another history is believed beside a hole, if no epoch tells them apart](an-index-without-a-telling-epoch.md)
 - [A cursor from before protocol 10 goes on in a second ledger](an-old-cursor-crosses-ledgers.md)
 - [A second ledger of an earlier build can pass for a recovered one](a-plain-era-passes-for-a-clocks.md)
@@ -80,6 +79,7 @@ These, and all below, are mended.
 - [An owner read named its successor's epoch](owner-read-names-the-next-epoch.md)
 - [A deposed owner's tail let a recovery keep less than its survey saw](a-deposed-tail-lowers-the-floor.md)
 - [Behind HAProxy, an accepted bet was answered `unauthenticated`](a-proxys-retry-is-refused.md)
+- [A ledger that was given up won, if no voter could tell that it was a rival](nobody-sees-the-rival-ledger.md)
 
 ## Stalls
 - [Slow answers shut the window](slow-answers-shut-the-window.md)

@@ -27,7 +27,7 @@ At first a replica still stood if most voters had reached the era of its last co
 or if it went back to the ledger that was given up. And only a candidate kept the rule, which a witness that has trimmed its log cannot.
 
 Then only the voters with the highest era kept it. If the witness alone had the grant of one more recovery, that was the witness, and it won: South set its disk aside.
-So a replica in a region now keeps the rule even if another voter's era is higher, going by the era that it has committed. It [may not know that](nobody-sees-the-rival-ledger.md).
+So a replica in a region now keeps the rule even if another voter's era is higher, going by the era that it has committed. If it does not know that, [the witness objects instead](nobody-sees-the-rival-ledger.md).
 
 ## Test
 

@@ -365,9 +365,6 @@ func TestAGrantThatIsNotKnownToBeCommittedDoesNotLetAWitnessChooseALedger(t *tes
 	if testing.Short() {
 		t.Skip("takes seconds")
 	}
-	if knownissue.StillFails(t, "nobody-sees-the-rival-ledger", `witness-1.* recovers without entry .*, which south-1 has`) {
-		return
-	}
 	s := &story{T: t}
 	s.play(`cluster 2+2+1
 		bets 20 at north-1
@@ -431,6 +428,45 @@ func TestAGrantThatIsNotKnownToBeCommittedDoesNotLetAWitnessChooseALedger(t *tes
 	if len(s.survey().Waiting()) > 0 {
 		s.requireAdvice("two ledgers")
 		s.play("wipe north-2,witness \n start north-2,witness \n run 4s")
+		s.recoverAsAdvised()
+	}
+	s.requireKept("south-1")
+}
+
+// North has replaced south-1, which so is no voter in the ledger that was given up. It is the only node left with the later one.
+func TestRecoverSeesALedgerOnANodeThatTheOtherHasReplaced(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
+	const northRecovers = "crash all \n wipe witness \n start north,south-2,witness \n run 4s \n recover without south-1,witness accepting loss \n run 6s \n"
+	s := &story{T: t}
+	s.play("cluster 2+2+1 \n" + northRecovers + northRecovers + `add south-3
+		drain south-1
+		run 8s
+		crash all
+		abandon north,south-2,south-3,witness
+		wipe south-2,south-3,witness
+		start south,witness
+		run 4s
+		recover without north,south-2,witness accepting loss
+		run 6s
+		bet kept at south-1
+		run 1s
+		crash all
+		wipe south-2,south-3,witness
+		start all
+		run 6s`)
+	if south, north := statusOf(s.nodes("south-1")[0]).LastEpoch, statusOf(s.nodes("north-1")[0]).LastEpoch; south.Era().Plain() || south > north {
+		t.Fatalf("South is in epoch %d and North in %d, so this shows nothing", south, north)
+	}
+	if plan, err := s.survey().PlanRecovery([]string{"south-2", "south-3", "witness"}); err == nil {
+		t.Log("recover says", plan.Risks)
+		s.c.operator.carryOut(plan)
+		s.play("run 12s")
+	}
+	if len(s.survey().Waiting()) > 0 {
+		s.requireAdvice("two ledgers")
+		s.play("wipe north \n start north \n run 4s")
 		s.recoverAsAdvised()
 	}
 	s.requireKept("south-1")

@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/version"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/node"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
@@ -122,7 +123,7 @@ func (s clusterService) decodeWithout(names []string) ([]topology.NodeID, error)
 		if err != nil {
 			return nil, err
 		}
-		if !slices.ContainsFunc(s.backend.Status().Members, func(m node.Member) bool { return m.ID == id }) {
+		if !s.mayBeMember(id) {
 			return nil, fmt.Errorf("this cluster has no node %s: homeward status lists those it has", id)
 		}
 		if id == s.self && !slices.ContainsFunc(s.backend.Status().Replicas, func(r shard.Status) bool { return r.Amnesiac }) {
@@ -133,6 +134,14 @@ func (s clusterService) decodeWithout(names []string) ([]topology.NodeID, error)
 		}
 	}
 	return without, nil
+}
+
+// mayBeMember counts a rival registry's members too, since the command goes by the newest list that it finds.
+func (s clusterService) mayBeMember(id topology.NodeID) bool {
+	if rival := s.backend.LeasedRival(); rival != nil && rival.Node(id).State != registry.Removed {
+		return true
+	}
+	return slices.ContainsFunc(s.backend.Status().Members, func(m node.Member) bool { return m.ID == id })
 }
 
 func encodeRoute(r node.Route) *pb.Route {

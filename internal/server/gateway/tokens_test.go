@@ -207,6 +207,12 @@ func TestRepeatingARevocationSaysWhetherItIsConfirmed(t *testing.T) {
 	wantError(t, h.manage("RevokeToken", `{"name":"stolen"}`), "failed_precondition", "is now confirmed")
 }
 
+func TestARecoveryMayNameAMemberOfARivalRegistry(t *testing.T) {
+	h := start(t, hold)
+	h.Rival.Store(&registry.Registry{Nodes: []registry.Node{{ID: south1 + 1}}})
+	wantJSON(t, h.post("ClusterService/Recover", `{"without":["south-2"]}`), `{}`)
+}
+
 func TestBesideARivalRegistryOnlyATokenOfBothPermitsARecovery(t *testing.T) {
 	h := start(t, hold)
 	h.OutOfTouch.Store(true)
