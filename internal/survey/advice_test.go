@@ -256,3 +256,38 @@ func TestARecoveryIsNotHeldToEntriesThatWereGivenUp(t *testing.T) {
 		}
 	}
 }
+
+// A former voter forgets its log on purpose, and shows it again whenever others that are out of date ask for its vote.
+func TestAVoterThatHasRetiredIsNotSaidToHaveLostData(t *testing.T) {
+	for name, c := range map[string]struct {
+		disk     string
+		lostData []string
+		want     bool
+	}{
+		"it has retired":                  {"intact", []string{"south-3"}, false},
+		"its disk was found empty":        {"empty", []string{"south-3"}, true},
+		"all who say so have lost theirs": {"intact", []string{"south-1", "south-2", "south-3", "witness-1"}, true},
+	} {
+		statuses := statusesOf(stop, func(w *world) {
+			w.Names = append(w.Names, "south-3")
+			w.LostData = c.lostData
+			w.Kill("north")
+		})
+		for _, status := range statuses {
+			for _, r := range status.Replicas {
+				if status.Node == "south-3" {
+					status.Disk.Found = c.disk
+				} else {
+					r.Voters, r.Committed = []string{"north-1", "north-2", "south-1", "south-2", "witness-1"}, 10
+				}
+			}
+		}
+		s := Of(statuses...)
+		if d := s.Diagnose(false); s.Node("south-3").LostData != c.want || !c.want && strings.Contains(d.Do.String(), "south-3") {
+			t.Errorf("%s: it has lost data: %v. The advice is: %v", name, s.Node("south-3").LostData, d.Do)
+		}
+		if err := s.checkLost(s.Node("south-3")); (err == nil) != c.want {
+			t.Errorf("%s: to give it up gets %v", name, err)
+		}
+	}
+}

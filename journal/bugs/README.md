@@ -212,6 +212,7 @@ These, and all below, are mended.
 - [A recovery went on without a log that it had counted](a-recovery-forgets-a-node-that-it-counted.md)
 - [A recovery kept less than the command had said](a-recovery-keeps-less-than-it-said.md)
 - [A local read went to a replica that had left](local-read-from-a-leaver.md)
+- [`status` said that a sound node had lost data](a-retired-voter-is-called-lost.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)
