@@ -136,6 +136,8 @@ These, and all below, are mended.
 - [A node that returned before the recovery's note finished its merge](a-merge-outruns-the-note.md)
 - [A resting replica waited for ever for one that would never stand](waiting-for-a-wrong-clock.md)
 - [An uncommitted entry beside a bad sector restarted its node for ever](an-entry-beside-a-bad-sector.md)
+- [An owner whose clock was just too fast refused every deadline, and stayed](a-clock-at-the-edge.md)
+- [An owner with a wrong clock would hand over to no slower region](an-outvoted-owner-keeps-its-shard.md)
 
 ## Security
 - [Connections that hung up stayed in memory](hang-ups-stay-in-memory.md)

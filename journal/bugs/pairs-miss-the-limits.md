@@ -77,6 +77,8 @@ So would counting every path to a starved node as narrow. That left none of nine
 The `stall` cells are chaotic. With other timings (`--seed 1`), about three more of the 44 worst cells miss, where nine did. Their stalls come from one entry that holds a failover's whole crowd,
 made before the path is known to be narrow, or from an owner that steps aside in the first second.
 
+An owner with a wrong clock [hands over to no starved region](an-outvoted-owner-keeps-its-shard.md), so bets with a `notAfter` wait for as long as both faults last. `TestAnOutvotedOwnerHandsOverToAStarvedRegion` is expected to fail.
+
 An operator ends the stall by mending either fault. `status` names the replica that is awaited.
 
 ## Test

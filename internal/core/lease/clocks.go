@@ -26,7 +26,8 @@ func ReadWallClock(node topology.NodeID, wall time.Duration, now Instant, delay 
 	return WallClock{Node: node, Offset: wall - time.Duration(now), Delay: delay}
 }
 
-func (c WallClock) agrees(other WallClock) bool {
+// Agrees reports whether two clocks may be within ClockTolerance of each other.
+func (c WallClock) Agrees(other WallClock) bool {
 	return c.Offset <= other.Offset+other.Delay+ClockTolerance && other.Offset <= c.Offset+c.Delay+ClockTolerance
 }
 
@@ -44,7 +45,7 @@ func (cs WallClocks) Agreed(members quorum.Members, node topology.NodeID) bool {
 func (cs WallClocks) Agree(a, b topology.NodeID) bool {
 	first, readFirst := cs.of(a)
 	second, readSecond := cs.of(b)
-	return readFirst && readSecond && first.agrees(second)
+	return readFirst && readSecond && first.Agrees(second)
 }
 
 // Outvoted reports whether a majority agrees with some other clock, and not with this

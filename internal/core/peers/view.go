@@ -46,6 +46,8 @@ type Peer struct {
 	confirmed  lease.Instant // The stamp on Control that its last heartbeat confirmed.
 	heardUpTo  lease.Instant // The highest that any has.
 	contacts   []Contact     // From its last heartbeat.
+	beatDelay  time.Duration // The delay in that one's reading of its clock.
+	outvoted   bool          // See judgeClocks.
 	pace       lease.Pace
 	link       link
 	path       path
@@ -200,6 +202,7 @@ func (v *View) Tick(local Local) (rerouted []*Peer) {
 		v.judgeWidth(p, local)
 	}
 	v.judgeShaky()
+	v.judgeClocks()
 	v.own.Full = local.Full
 	v.own.RoomForResolves = local.RoomForResolves
 	v.own.Spare = local.Spare
@@ -282,6 +285,7 @@ func (v *View) HeardVitals(p *Peer, m *Vitals) {
 	took := now.Awake.Since(sentAfter)
 	p.Stale = took > staleAfter
 	p.Clock = lease.ReadWallClock(p.ID, m.Wall.SinceUnixEpoch(), now.Mono, p.clockDelay(sentAfter, took))
+	p.beatDelay = p.Clock.Delay
 	p.ClockAt = now.Mono
 	p.ClockAfter = sentAfter.Add(-time.Millisecond) // The stamps of frames that leave together run a little ahead of the clock.
 	p.confirmed = sentAfter
@@ -299,7 +303,8 @@ func (v *View) HeardClock(p *Peer, askedAt lease.Instant, wall ledger.Micros) {
 		return // It is no news, or cannot be for this boot.
 	}
 	took := min(v.now.Awake.Since(askedAt), lease.Longest)
-	p.Clock = lease.ReadWallClock(p.ID, wall.SinceUnixEpoch(), v.now.Mono, took)
+	// No stricter than a heartbeat, or a clock that is a little fast would be disputed only while a bet waits for it.
+	p.Clock = lease.ReadWallClock(p.ID, wall.SinceUnixEpoch(), v.now.Mono, max(took, p.beatDelay))
 	p.ClockAt = v.now.Mono
 	p.ClockAfter = askedAt
 }
@@ -314,6 +319,22 @@ func (p *Peer) clockDelay(confirmed lease.Instant, took time.Duration) time.Dura
 		took = min(took, p.Clock.Delay)
 	}
 	return min(max(took, 0), lease.Longest)
+}
+
+// judgeClocks notes each peer in a region whose wall clock disagrees with this node's, while most nodes' agree.
+// It cannot own a shard, however quick it is. So no node may count itself slow beside it, and step aside.
+func (v *View) judgeClocks() {
+	own := lease.ReadWallClock(v.self, v.now.Wall.SinceUnixEpoch(), v.now.Mono, 0)
+	read := func(p *Peer) bool { return p.InTouch && p.ClockAt != 0 && !p.Late && !p.Stale }
+	agreeing := 1
+	for _, p := range v.all {
+		if read(p) && own.Agrees(p.Clock) {
+			agreeing++
+		}
+	}
+	for _, p := range v.all {
+		p.outvoted = 2*agreeing > 1+len(v.all) && !atWitness(p.ID) && read(p) && !own.Agrees(p.Clock)
+	}
 }
 
 // CouldDoWithout reports whether some other nodes, all sound and quick, are enough.
@@ -331,7 +352,7 @@ func (v *View) CouldDoWithout(enough func(counts func(topology.NodeID) bool) boo
 
 // asContact returns what the peer last said of itself.
 func (p *Peer) asContact() Contact {
-	return Contact{Node: p.ID, Sound: p.Alive && p.sound(), Loaded: p.Loaded, Delay: p.Delay}
+	return Contact{Node: p.ID, Sound: p.Alive && p.sound() && !p.outvoted, Loaded: p.Loaded, Delay: p.Delay}
 }
 
 // contact returns what the peer last said of another node, or nothing.

@@ -65,7 +65,7 @@ type Contact struct {
 	Node topology.NodeID
 	// Leg is the round trip of the direct link, or zero if that is unfit to pass frames on.
 	Leg time.Duration
-	// Sound means that it is prompt and vouched for, and has room. Only then is the rest set.
+	// Sound means that it is prompt and vouched for, has room, and knows the time. Only then is the rest set.
 	Sound  bool
 	Loaded bool
 	Delay  time.Duration
@@ -78,7 +78,7 @@ func (v *View) Vitals() Vitals {
 		if !p.Alive {
 			continue
 		}
-		c := Contact{Node: p.ID, Leg: p.leg(), Sound: p.Prompt() && p.sound()}
+		c := Contact{Node: p.ID, Leg: p.leg(), Sound: p.Prompt() && p.sound() && !p.outvoted}
 		if c.Sound {
 			c.Loaded = p.Loaded
 			c.Delay = p.Delay

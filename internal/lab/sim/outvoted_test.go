@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
+)
+
+// requireDeadlinesJudged sets the clock of a shard's owner ahead, and sends only bets with a distant notAfter.
+func requireDeadlinesJudged(t *testing.T, c *trial, ahead, limit time.Duration) {
+	t.Helper()
+	c.load.validFor = time.Hour
+	c.runFor(5 * time.Second)
+	began := c.now
+	c.site(topology.North)[0].skewClock(ahead)
+	if c.runFor(20 * time.Second); c.violation != nil {
+		t.Fatal(c.violation)
+	}
+	for slot, id := range c.shards {
+		if stall := c.longestStall(slot, began); stall >= limit {
+			t.Errorf("with a clock %v ahead, %v decided no bet for %v", ahead, id, stall.Round(100*ms))
+		}
+	}
+}
+
+// Whether such a clock agrees depends on the reading. Its owner must either judge deadlines, or go.
+func TestAClockAtTheEdgeOfTheToleranceStopsNoShard(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it plays many cases of a second each")
+	}
+	for _, layout := range []Layout{{1, 1}, {2, 1}} {
+		for ahead := 260 * ms; ahead <= 310*ms; ahead += 5 * ms {
+			t.Run(fmt.Sprint(layout, ahead), func(t *testing.T) {
+				t.Parallel()
+				requireDeadlinesJudged(t, newTrial(Cell{Layout: layout}, 1, nil), ahead, stallLimit/2)
+			})
+		}
+	}
+}
+
+func requireHandoverToSlowSouth(t *testing.T, kind faultKind) {
+	t.Helper()
+	c := newTrial(Cell{Layout: Layout{1, 1}}, 1, nil)
+	c.saboteur.inflict(lastingFault{kind: kind, site: topology.South})
+	requireDeadlinesJudged(t, c, 5*time.Second, stallLimit)
+	if c.moves[0] != 1 {
+		t.Errorf("%v changed its owner %d times", c.shards[0], c.moves[0])
+	}
+}
+
+func TestAnOutvotedOwnerHandsOverToARegionWithSlowDisks(t *testing.T) {
+	t.Parallel()
+	requireHandoverToSlowSouth(t, slowDisk)
+}
+
+func TestAnOutvotedOwnerHandsOverToAStarvedRegion(t *testing.T) {
+	t.Parallel()
+	if knownissue.StillFails(t, "pairs-miss-the-limits", "decided no bet") {
+		return
+	}
+	requireHandoverToSlowSouth(t, starved)
+}

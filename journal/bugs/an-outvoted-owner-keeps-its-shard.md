@@ -1,0 +1,22 @@
+# An owner with a wrong clock would hand over to no slower region
+
+**Mended** for slow disks. Bets with a `notAfter` were refused for as long as both faults lasted. Nothing was lost. Beside a starved region [they still are](pairs-miss-the-limits.md).
+
+## How it showed
+A tester of the core found it with real nodes, in 1+1+1. North's clock was 5 s fast and South's syncs took 100 ms longer, and none of 6,660 attempts in 48 s was answered. With North dead, all were.
+
+## Cause
+It is [the full owner's bug](a-full-owner-is-never-replaced-by-a-slower.md), whose fix covered only full disks. An heir had to be not much slower than the owner.
+And South counted itself slow beside North, which could not have done its work. So it was no heir, and if it did get the shard it stepped aside.
+
+## Fix
+An outvoted owner accepts a slower heir, as a full one does. A node whose clock most nodes agree with does not take a peer that disagrees as a standard of speed (`judgeClocks`, in `core/peers`).
+
+The path to a starved heir keeps turning late and narrow, so it is never sound for long enough. To overlook a narrow path, and to wait 3 s in place of 9, did not end that.
+We went no further, because bets without a deadline go on at the quick owner meanwhile, and would not at a starved one.
+
+## Test
+`TestAnOutvotedOwnerHandsOverToARegionWithSlowDisks`, whose shard changed its owner four times before. In the tester's case with slow disks, no bet then waited over 3.8 s.
+
+## Cost
+Bets without a deadline move to the slower region too.
