@@ -67,10 +67,12 @@ hidden byte gone;
 #define LACKS(a, kept) (RIVALS(a, kept) && (REVIVES(a, kept) || r[kept].removed && !r[a].removed))
 #define OWES(a)        (LACKS(a, KEPT(me)) || LACKS(a, PEER(me)))
 
-#ifdef NO_DOUBT
+#if defined(NO_DOUBT)
 #define DOUBTS false
-#else
+#elif defined(NO_DOUBT_ONCE_BEGUN)
 #define DOUBTS (HAS(names, me) && NEWER(OWN(other), OWN(me)) && r[OWN(other)].removed && !r[OWN(me)].removed)
+#else
+#define DOUBTS (HAS(names, me) && NEWER(OWN(other), OWN(me)) && (!stopped || r[OWN(other)].removed && !r[OWN(me)].removed))
 #endif
 
 #define PREDATES(era) ((era) && !HAS(r[KEPT(me)].eras | r[PEER(me)].eras | heard[me], era))
@@ -212,6 +214,7 @@ inline hear() {
 	:: up == 3 && NEWER(OWN(other), OWN(me)) && !RIVALS(OWN(other), OWN(me)) && !DOUBTS && !OWES(OWN(other)) ->
 		printf("%d takes the other's copy\n", me);
 		check(no_voter_is_removed, !HAS(givenUp, other) || !r[OWN(other)].removed || r[OWN(me)].removed || r[STANDS].removed);
+		check(the_given_up_merge_nothing, !HAS(givenUp, other) || !NEWER(OWN(other), STANDS));
 		assign(OWN(me), OWN(other))
 	:: else
 	fi

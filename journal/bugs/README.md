@@ -20,7 +20,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [An entry that has rotted in every copy ends by stopping its shard](rotted-in-every-copy.md)
 - [In three places, one bad bit costs a restart or the entries after it](rot-costs-more-than-its-entry.md)
 - [A peer that missed a catch-up calls a sound disk old](a-mark-from-before-a-catch-up.md)
-- [The copy of a node that returns before the recovery's note is taken](a-copy-outruns-the-note.md)
 - [A node with an empty disk believes a removed node's old letter](an-old-letter-is-believed.md)
 - [Two ledgers wait for an operator](two-ledgers-wait-for-an-operator.md)
 
@@ -134,6 +133,7 @@ These, and all below, are mended.
 - [A region that was given up returned with a removal that the recovery lost](a-lost-removal-returns.md)
 - [A change through a node that had just been given up removed a voter](a-change-outruns-the-note.md)
 - [A node that returned before the recovery's note finished its merge](a-merge-outruns-the-note.md)
+- [The copy of a node that returned before the recovery's note was taken](a-copy-outruns-the-note.md)
 - [A resting replica waited for ever for one that would never stand](waiting-for-a-wrong-clock.md)
 - [An uncommitted entry beside a bad sector restarted its node for ever](an-entry-beside-a-bad-sector.md)
 - [An owner whose clock was just too fast refused every deadline, and stayed](a-clock-at-the-edge.md)

@@ -1,23 +1,21 @@
-# The copy of a node that returns before the recovery's note is taken
+# The copy of a node that returned before the recovery's note was taken
 
-**Open.** A node that `recover --accept-loss` gave up may be back before the recovery's note. If its copy of the registry is a later form of the others', and has no removal that they lack, they take it and write it into the log. It is as if the node had returned just before the command.
+**Mended.** A node that `recover --accept-loss` gave up could be back before the recovery's note. If its copy of the registry was a later form of the others', and had no removal that they lacked, they took it and wrote it into the log.
 
 ## How it showed
-In the simulator, South adds witness-2, and dies. North goes on without South, and south-1 starts within 300 ms of the election. Every node then has witness-2 as a member.
-Within the first 150 ms or so, its return also ends the recovery, and the shards have no owner.
+In the simulator, South adds witness-2, and dies. North goes on without South, and south-1 starts within 300 ms of the election. Every node then had witness-2 as a member.
 
 ## Cause
-The copy comes by gossip, and until the note the others doubt only [a removal](a-lost-removal-returns.md). This was first put down to [the node's merge](a-merge-outruns-the-note.md). With that held back, the test fails as before, and the log shows that north-1 wrote the add.
+The copy comes by gossip, and until the note the others doubted only [a removal](a-lost-removal-returns.md). To doubt more had not been tried, since they would then ignore a revocation even if the recovery never took effect.
 
 ## Fix
-None yet. Wipe a node that was given up before it returns.
-
-To doubt every newer copy from a node that was named would be one line. It was not tried, since the others would then ignore a revocation too, even if the recovery never took effect.
-
-The owner holds back a merge only if it was told of the recovery. So a node that was given up could still merge if it became the log's owner before the note. That has not been seen.
+Once a node has seen a replica of the log stand or vote in a new era, it doubts every newer copy from a node that was named (`noticeElection`). It asks the log, which the note soon settles.
+Before that nothing has been given up, so a node that returns is in time, and its copy is taken. So it is if a later `recover` no longer names it.
 
 ## Test
-`TestANodeThatReturnsBeforeTheRecoverysNoteMergesNothing`, in `internal/lab/sim`, is expected to fail.
+`TestANodeThatReturnsBeforeTheRecoverysNoteMergesNothing` and `TestARecoveryThatHasNotBegunDoubtsNoRevocation`, in `internal/lab/sim`. [merge.pml](../../model/merge.pml).
 
 ## Cost
-None.
+A return within 150 ms or so of the election may still end the recovery, and `status` then asks for another. Until that, a revocation that only the returning node has does not reach the others.
+
+A remaining node that ignored the command, or that runs an earlier release, takes the copy and passes it on. A node that was given up could also merge if it became the log's owner before the note, which has not been seen.

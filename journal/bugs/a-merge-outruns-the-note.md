@@ -18,4 +18,4 @@ Its note does not wait for a rival copy that such a node has sent it, or each wo
 
 ## Cost
 A running node that was named for its lost data can neither change nor confirm the registry until the note. Nothing changes on the wire or on disk.
-An owner of an older release holds nobody back, and [some ways round remain](a-copy-outruns-the-note.md).
+An owner of an older release holds nobody back, and at first the copy [could still come by gossip](a-copy-outruns-the-note.md).

@@ -43,6 +43,7 @@ type registrar struct {
 	kept      registry.Kept // See keepCopies.
 	savedKept registry.Kept
 	merging   bool
+	begun     bool // A replica of the log has stood or voted for the recovery.
 	recorded  bool // The log has the recovery's note.
 	noteStuck bool // The note has waited in vain for a peer, which may itself be waiting to read the log.
 }
@@ -128,6 +129,7 @@ func (g *registrar) save() {
 // gossip offers the registry to the peers that may lack some of it, and looks for new
 // changes on this node's own replica, if it has one that can be read.
 func (g *registrar) gossip(hasReplica bool) {
+	g.noticeElection()
 	for id, theirs := range g.neighbors.beating() {
 		if id != g.cfg.Self && !covers(theirs.registry, g.saved.Stamp) {
 			g.out.Outbox.addRegistry(id, g.saved, g.saved == g.newest && g.asker.now < g.rival.standsUntil)

@@ -44,6 +44,7 @@ func covers(ours, theirs registry.Stamp) bool {
 
 // receiveRegistry takes the copy that a peer gossips. The peer goes on sending it until this node's covers it.
 func (g *registrar) receiveRegistry(from topology.NodeID, encoded []byte) {
+	g.noticeElection()
 	switch r, err := registry.Decode(encoded, g.cfg.Cluster); {
 	case err != nil:
 		g.out.log(Error, "dropped a registry from a peer", "error", err)
@@ -59,9 +60,23 @@ func (g *registrar) receiveRegistry(from topology.NodeID, encoded []byte) {
 	}
 }
 
-// doubts stands in for a recovery's note until that is written. The removal may be of a node that is now a voter again.
+// doubts stands in for a recovery's note until that is written. Before the election nothing has been given up, and a
+// revocation must not wait. But a removal may be of a node that is about to be a voter again.
 func (g *registrar) doubts(from topology.NodeID, r *registry.Registry) bool {
-	return slices.Contains(g.kept.Without, from) && r.Newer(g.newest.Stamp) && g.newest.MissedRemoval(r)
+	return slices.Contains(g.kept.Without, from) && r.Newer(g.newest.Stamp) && (g.begun || g.newest.MissedRemoval(r))
+}
+
+// noticeElection looks for an era that is new since this node was told of a recovery. A node that returns with another copy brings its own.
+func (g *registrar) noticeElection() {
+	if len(g.kept.Without) == 0 {
+		return
+	}
+	for _, theirs := range g.neighbors.beating() {
+		era := theirs.state(g.cfg.slotOfMarket(registry.Market)).epoch.Era()
+		if !era.Plain() && !slices.Contains(g.kept.Heard, era) && covers(g.newest.Stamp, theirs.registry) {
+			g.begun = true
+		}
+	}
 }
 
 // awaitsNote has the log's owner keep it from those whom a recovery named, until the log says so. Every change begins
@@ -115,6 +130,9 @@ func (n *Node) keepCopies(p lease.Permission) (latest topology.Epoch) {
 	copies := slices.Clone(g.kept.Copies) // What an earlier recovery set aside stays, although its node may have been lost since.
 	if g.rival.copy != nil && !p.GivesUp(g.rival.from) {
 		copies = append(copies, g.rival.copy)
+		if !registry.Rivals(g.rival.copy, g.newest) { // It was only doubted, and its node is no longer named.
+			g.adopt(g.rival.copy)
+		}
 	}
 	g.kept.Copies = []*registry.Registry{g.newest}
 	for _, r := range copies {
@@ -136,6 +154,7 @@ func (n *Node) keepCopies(p lease.Permission) (latest topology.Epoch) {
 	} else { // A node that is no longer named has come back in time.
 		g.kept.Without = slices.DeleteFunc(slices.Clone(g.kept.Without), func(id topology.NodeID) bool { return !p.GivesUp(id) })
 	}
+	g.begun = false
 	g.recorded = false
 	g.noteStuck = false
 	if latest == 0 && len(g.kept.Without) == 0 { // Nobody has changed them.

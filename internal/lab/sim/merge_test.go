@@ -10,7 +10,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // leaveRivals has each region go on without the other, and make its changes. It leaves North's log and South's copy of
@@ -190,14 +189,47 @@ func TestANodeThatWasGivenUpMergesNothingAsItReturns(t *testing.T) {
 	s.requireThatSouthMergesNothing()
 }
 
-// South's copy comes from North's and has no removal, so North takes it as it is gossiped.
+// South's copy comes from North's and has no removal, so only its sender shows that it was given up.
+// If South is back within 150 ms or so it may also end the recovery, and the operator then does as status says.
 func TestANodeThatReturnsBeforeTheRecoverysNoteMergesNothing(t *testing.T) {
-	if knownissue.StillFails(t, "a-copy-outruns-the-note", "a copy that was given up") {
-		return
+	if testing.Short() {
+		t.Skip("its stories take seconds together")
 	}
-	s := withAMergeGivenUp(t)
-	s.awaitLeaders()
-	s.requireThatSouthMergesNothing()
+	for _, later := range []string{"0ms", "20ms", "50ms", "150ms", "250ms"} {
+		t.Run(later, func(t *testing.T) {
+			s := withAMergeGivenUp(t)
+			s.awaitLeaders()
+			s.play("run " + later)
+			s.requireThatSouthMergesNothing()
+			if len(s.survey().Waiting()) > 0 {
+				s.recoverAsAdvised()
+			}
+			s.requireOwner()
+		})
+	}
+}
+
+// The command elects nobody, since no report arrives. Nothing has been given up, so South's revocation must not wait for a log.
+func TestARecoveryThatHasNotBegunDoubtsNoRevocation(t *testing.T) {
+	s := &story{T: t}
+	s.play("cluster 1+1+1")
+	s.must(s.amend("north-1", registry.Change{Kind: registry.TokenCreated, Token: stolenToken}))
+	s.play("run 1s \n crash north")
+	s.must(s.amend("south-1", registry.Change{Kind: registry.TokenRevoked, Token: stolenToken}))
+	s.play(`crash south
+		abandon south
+		wipe witness
+		run 1s
+		start north,witness
+		drop Report from all to all
+		run 2s
+		recover without south,witness accepting loss
+		run 2s
+		start south
+		run 1s`)
+	if r := s.nodes("north-1")[0].process.host.Registry(); slices.Contains(r.Tokens, stolenToken) {
+		t.Errorf("north-1 has %s", r.Encode())
+	}
 }
 
 // The log that is left is older than both copies, and so a rival of neither. Whichever is written again must not undo the other.
