@@ -41,6 +41,7 @@ byte heard[2];         /* The eras of the logs that were up, when the node was t
 
 byte up, told, keeps, names, recorded;
 byte givenUp;          /* By the recovery that stands. No rule may look at this. */
+bit readmitted;        /* The third node was back in service before this command. No rule may look at this. */
 byte drawn = 1, created = 1, commands, changes;
 bit owner, stopped;
 
@@ -66,6 +67,10 @@ hidden byte gone;
 #define RIVALS(a, b)   (OUTDOES(a, b) || OUTDOES(b, a))
 #define LACKS(a, kept) (RIVALS(a, kept) && (REVIVES(a, kept) || r[kept].removed && !r[a].removed))
 #define OWES(a)        (LACKS(a, KEPT(me)) || LACKS(a, PEER(me)))
+
+/* b has been changed in a later era than a, and has the node that a has removed. See WithoutLostRemovals. */
+#define LOST_REMOVAL(a, b) (r[a].removed && !r[b].removed && r[b].era > r[a].era && !PARTED(b, a))
+#define SAME(a, b)         (!NEWER(a, b) && !NEWER(b, a))
 
 #if defined(NO_DOUBT)
 #define DOUBTS false
@@ -134,6 +139,7 @@ inline merge(kept) {
 		gone = REVIVES(STANDS, kept);
 		check(only_revoked_tokens_go, WITHIN(gone, r[kept].revoked));
 		revoke(gone);
+		check(no_voter_is_removed, !readmitted || r[STANDS].removed || !r[kept].removed);
 		r[STANDS].removed = r[STANDS].removed | r[kept].removed
 	:: else
 	fi
@@ -231,17 +237,30 @@ inline replicate() {
 	fi
 }
 
+#ifdef NO_LOST_REMOVALS
+#define FORGETS(a, b) false
+#else
+#define FORGETS(a, b) LOST_REMOVAL(a, b)
+#endif
+
 inline keep(n) {
 	if
 	:: HAS(up, n) ->
 		if
-		:: up == 3 && RIVALS(OWN(0), OWN(1)) -> assign(PEER(n), OWN(1 - n))
+		:: up == 3 && RIVALS(OWN(0), OWN(1)) && !(HAS(keeps, n) && SAME(PEER(n), OWN(1 - n)) && r[PEER(n)].position) ->
+			assign(PEER(n), OWN(1 - n));
+			r[PEER(n)].removed = r[PEER(n)].removed && !FORGETS(OWN(1 - n), OWN(n))
 		:: else
 		fi;
 #ifndef NO_HEARD
 		heard[n] = heard[n] | HAS(up, 0) << logEra[0] | HAS(up, 1) << logEra[1];
 #endif
-		assign(KEPT(n), OWN(n))
+		if
+		:: HAS(keeps, n) && SAME(KEPT(n), OWN(n))
+		:: else ->
+			assign(KEPT(n), OWN(n));
+			r[KEPT(n)].removed = r[KEPT(n)].removed && !(up == 3 && FORGETS(OWN(n), OWN(1 - n)))
+		fi
 	:: else
 	fi
 }
@@ -253,6 +272,7 @@ inline command() {
 		printf("the nodes %d are told to recover\n", up);
 		commands++;
 		stopped = 1;
+		readmitted = up == 3 && !keeps && (LOST_REMOVAL(OWN(0), OWN(1)) || LOST_REMOVAL(OWN(1), OWN(0)));
 		keep(0);
 		keep(1);
 		told = up;

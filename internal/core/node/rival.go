@@ -128,13 +128,20 @@ func (g *registrar) dropIfGivenUp(logged *registry.Registry) {
 func (n *Node) keepCopies(p lease.Permission) (latest topology.Epoch) {
 	g := &n.registrar
 	copies := slices.Clone(g.kept.Copies) // What an earlier recovery set aside stays, although its node may have been lost since.
-	if g.rival.copy != nil && !p.GivesUp(g.rival.from) {
-		copies = append(copies, g.rival.copy)
-		if !registry.Rivals(g.rival.copy, g.newest) { // It was only doubted, and its node is no longer named.
-			g.adopt(g.rival.copy)
+	rival := g.rival.copy
+	if rival != nil && !p.GivesUp(g.rival.from) {
+		copies = append(copies, rival.WithoutLostRemovals(g.newest))
+		if !registry.Rivals(rival, g.newest) { // It was only doubted, and its node is no longer named.
+			g.adopt(rival)
 		}
 	}
-	g.kept.Copies = []*registry.Registry{g.newest}
+	own := g.newest
+	if i := slices.IndexFunc(g.kept.Copies, func(r *registry.Registry) bool { return r.Stamp == own.Stamp }); i >= 0 {
+		own = g.kept.Copies[i] // The rival may be from the very recovery that has yet to merge it.
+	} else if rival != nil {
+		own = own.WithoutLostRemovals(rival)
+	}
+	g.kept.Copies = []*registry.Registry{own}
 	for _, r := range copies {
 		same := func(other *registry.Registry) bool { return other.Stamp == r.Stamp }
 		if registry.Rivals(r, g.newest) && !slices.ContainsFunc(g.kept.Copies, same) {

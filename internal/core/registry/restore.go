@@ -120,6 +120,22 @@ func (r *Registry) lacksRemovalOf(theirs Node) bool {
 	return theirs.State == Removed && ours.State != Removed && ours.Joined <= theirs.Joined
 }
 
+// WithoutLostRemovals returns r, less the removals that a recovery has already given up. That is so if another copy
+// has been changed since in a later era, and has those nodes in service. They may be voters that every majority needs.
+func (r *Registry) WithoutLostRemovals(other *Registry) *Registry {
+	if !other.Newer(r.Stamp) || other.Epoch.Era() == r.Epoch.Era() || other.Epoch.Era().Plain() || other.PartedFrom(r.Stamp) {
+		return r
+	}
+	rest := r
+	for _, n := range r.Nodes {
+		if theirs := other.Node(n.ID); theirs.State == Active && other.lacksRemovalOf(n) {
+			rest = rest.clone()
+			rest.setNode(theirs)
+		}
+	}
+	return rest
+}
+
 // NextToMerge returns the next change to write so that r, which was read from the log, has what must be kept of a rival
 // copy. That is what the rival took away, and the nodes that it added, which may be voters. It reports false once there is none.
 //

@@ -142,3 +142,32 @@ func TestARivalThatMissedARemovalLetsNoRemovedNodeIn(t *testing.T) {
 		t.Error("north-1 talks to north-2")
 	}
 }
+
+// The power fails before North has returned, so it cannot read the log. It is a remaining node in the next recovery.
+func TestARegionThatWasGivenUpRemovesNoVoterInALaterRecovery(t *testing.T) {
+	if testing.Short() {
+		t.Skip("its stories take seconds together")
+	}
+	for name, then := range map[string]string{
+		"beside an empty witness": "wipe witness \n start all",
+		"beside a dead witness":   "start north,south",
+		"beside two dead voters":  "start north-1,south",
+		"beside a dead neighbour": "start north-1,south,witness",
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := withARemovalLost(t)
+			s.requireRecovery()
+			s.play("crash all \n" + then + "\n run 4s")
+			for look := 0; look < 3 && len(s.survey().Waiting()) > 0; look++ {
+				s.recoverAsAdvised()
+				s.play("run 6s")
+			}
+			s.requireOwner()
+			for _, n := range s.c.where((*machine).up) {
+				if r := n.process.host.Registry(); len(r.NodesIn(registry.Removed)) > 0 || !holdsTokenLease(n) {
+					t.Errorf("%v has %s, and its lease holds: %v", n.id, r.Encode(), holdsTokenLease(n))
+				}
+			}
+		})
+	}
+}
