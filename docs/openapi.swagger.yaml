@@ -1129,6 +1129,11 @@ definitions:
         format: uint64
         description: The newest epoch that is known to have had an owner. A shorter
           log will do if a later owner wrote it.
+      leastEpoch:
+        type: string
+        format: uint64
+        description: A log that ends in an earlier epoch than this is a deposed owner's,
+          and will not do however long it is.
     description: The least of a shard's log that a recovery which accepts loss may
       keep.
   ListActionsRequest:

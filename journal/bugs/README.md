@@ -79,6 +79,8 @@ These, and all below, are mended.
 - [A deposed owner's tail let a recovery keep less than its survey saw](a-deposed-tail-lowers-the-floor.md)
 - [Behind HAProxy, an accepted bet was answered `unauthenticated`](a-proxys-retry-is-refused.md)
 - [A ledger that was given up won, if no voter could tell that it was a rival](nobody-sees-the-rival-ledger.md)
+- [A deposed owner's tail passed for the log that a recovery had counted](a-deposed-tail-passes-the-floor.md)
+- [A recovery that was cut short gave up bets in a later one that said it would lose none](a-cut-short-recovery-wins-later.md)
 
 ## Stalls
 - [Slow answers shut the window](slow-answers-shut-the-window.md)

@@ -18,6 +18,7 @@ None did, so it sent entry 13 of epoch 1. South-2's log was shorter than the wit
 ## Fix
 
 The survey judges who is deposed by the epoch in which each log ends, and not by the grants (`latestEnd`). A node of an earlier release does not say that, so its tail still counts.
+The deposed log itself [could still win](a-deposed-tail-passes-the-floor.md).
 
 ## Test
 

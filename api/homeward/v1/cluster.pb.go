@@ -1432,7 +1432,9 @@ type KeptLog struct {
 	// The index of the last entry.
 	Last uint64 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
 	// The newest epoch that is known to have had an owner. A shorter log will do if a later owner wrote it.
-	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// A log that ends in an earlier epoch than this is a deposed owner's, and will not do however long it is.
+	LeastEpoch    uint64 `protobuf:"varint,4,opt,name=least_epoch,json=leastEpoch,proto3" json:"least_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1484,6 +1486,13 @@ func (x *KeptLog) GetLast() uint64 {
 func (x *KeptLog) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *KeptLog) GetLeastEpoch() uint64 {
+	if x != nil {
+		return x.LeastEpoch
 	}
 	return 0
 }
@@ -1653,11 +1662,13 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\vaccept_loss\x18\x02 \x01(\bR\n" +
 	"acceptLoss\x12\x17\n" +
 	"\aonly_in\x18\x03 \x03(\tR\x06onlyIn\x12(\n" +
-	"\x04kept\x18\x04 \x03(\v2\x14.homeward.v1.KeptLogR\x04kept\"I\n" +
+	"\x04kept\x18\x04 \x03(\v2\x14.homeward.v1.KeptLogR\x04kept\"j\n" +
 	"\aKeptLog\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"+\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1f\n" +
+	"\vleast_epoch\x18\x04 \x01(\x04R\n" +
+	"leastEpoch\"+\n" +
 	"\x0fRecoverResponse\x12\x18\n" +
 	"\aignored\x18\x01 \x01(\bR\aignored*\x89\x01\n" +
 	"\x04Role\x12\x14\n" +

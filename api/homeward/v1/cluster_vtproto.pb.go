@@ -1198,6 +1198,11 @@ func (m *KeptLog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeastEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeastEpoch))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Epoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
 		i--
@@ -1749,6 +1754,9 @@ func (m *KeptLog) SizeVT() (n int) {
 	}
 	if m.Epoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	}
+	if m.LeastEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeastEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4910,6 +4918,25 @@ func (m *KeptLog) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Epoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeastEpoch", wireType)
+			}
+			m.LeastEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeastEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -77,11 +77,17 @@ type Permission struct {
 	// OnlyIn, unless it is empty, limits AcceptLoss to the shards that the operator was warned of.
 	OnlyIn []topology.ShardID
 	// Kept is where the operator was told that each shard's remaining log ends. See KeepsLess.
-	Kept map[topology.ShardID]LogEnd
+	Kept map[topology.ShardID]KeptLog
 	// Beyond is an epoch that the shard is known to have reached, though its voters may all have forgotten it.
 	Beyond topology.Epoch
 	// Cluster lists every node that may be a voter of any shard. If it is empty, no recovery may choose new voters.
 	Cluster []topology.NodeID
+}
+
+// KeptLog is the least that a recovery may keep of one shard's log.
+type KeptLog struct {
+	LogEnd
+	LeastEpoch topology.Epoch // A log that ends earlier is a deposed owner's, and its length means nothing.
 }
 
 // For returns the permission as it applies to one shard.
@@ -95,18 +101,18 @@ func (p Permission) For(shard topology.ShardID) Permission {
 }
 
 // Keep adds a shard to Kept.
-func (p *Permission) Keep(shard topology.ShardID, end LogEnd) {
+func (p *Permission) Keep(shard topology.ShardID, end LogEnd, leastEpoch topology.Epoch) {
 	if p.Kept == nil {
-		p.Kept = map[topology.ShardID]LogEnd{}
+		p.Kept = map[topology.ShardID]KeptLog{}
 	}
-	p.Kept[shard] = end
+	p.Kept[shard] = KeptLog{end, leastEpoch}
 }
 
 // KeepsLess reports whether a recovery from a log that ends at end would give up more than the operator has agreed to. Whichever
 // node had the rest has failed since. A later owner's log may be shorter, since it lacks only what was never committed.
 func (p Permission) KeepsLess(shard topology.ShardID, end LogEnd) bool {
 	kept := p.Kept[shard]
-	return end.Index < kept.Index && end.Epoch <= kept.Epoch
+	return end.Index < kept.Index && end.Epoch <= kept.Epoch || end.Epoch < kept.LeastEpoch
 }
 
 // Given reports whether there is a permission at all. One that names no node is for old disks in

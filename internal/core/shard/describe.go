@@ -131,7 +131,9 @@ func (o *outlook) waitingForVotes() string {
 	note("disk full", full)
 	note("restarted and not yet vouched for", restarted)
 	note("lost their data", amnesiac)
-	note("have been through a recovery that "+o.cfg.Self.String()+" does not know of", o.partedInTheWay())
+	parted, outlasting := o.partedInTheWay()
+	note("have been through a recovery that "+o.cfg.Self.String()+" does not know of", parted)
+	note("have entries that "+o.cfg.Self.String()+" gave up in a recovery that was cut short", outlasting)
 	note("hold another ledger than "+o.cfg.Self.String()+", so one side must be emptied", o.rivalLedgers())
 	switch informed := o.knowsOfLaterVoters(); {
 	case o.group.ownerHeardOf || o.peerFollowsAStranger(): // No operator is needed. An empty disk, for one, takes the founders for the voters until that owner reaches it.
@@ -186,7 +188,8 @@ func (o *outlook) outvotedByRecovery() bool {
 
 // partedInTheWay names the voters whose logs have parted from this one, if it is the latest and they complete its
 // majority. Nobody can then win unless loss is accepted. If they are a majority themselves, see outvotedByRecovery.
-func (o *outlook) partedInTheWay() (names []string) {
+// It names apart those that only outlast it.
+func (o *outlook) partedInTheWay() (names, outlasting []string) {
 	answers := func(n topology.NodeID) bool { return n == o.cfg.Self || o.group.polled(o.group.peer(n)) }
 	parted := func(n topology.NodeID) bool {
 		p := o.group.peer(n)
@@ -198,21 +201,24 @@ func (o *outlook) partedInTheWay() (names []string) {
 		}
 		return o.group.peer(n).standing.Amnesiac()
 	}
-	counts := func(n topology.NodeID) bool { return answers(n) && !parted(n) && !amnesiac(n) }
+	outlasts := func(n topology.NodeID) bool { return o.group.polled(o.group.peer(n)) && o.outlasts(o.group.peer(n)) }
+	counts := func(n topology.NodeID) bool { return answers(n) && !parted(n) && !outlasts(n) && !amnesiac(n) }
 	covered := func(n topology.NodeID) bool {
 		p := o.group.peer(n)
 		return !o.group.polled(p) || lease.LogEnd(o.log.end()).Covers(p.standing.End)
 	}
 	m := o.group.members
 	if !m.IsVoter(o.cfg.Self) || !m.Everyone(covered) || !m.Majority(answers) || m.Majority(counts) || m.Majority(parted) {
-		return nil
+		return nil, nil
 	}
 	for _, n := range m.All() {
 		if m.IsVoter(n) && parted(n) {
 			names = append(names, n.String())
+		} else if m.IsVoter(n) && outlasts(n) {
+			outlasting = append(outlasting, n.String())
 		}
 	}
-	return names
+	return names, outlasting
 }
 
 // knowsOfLaterVoters returns a peer that has committed a change of members which this replica

@@ -66,7 +66,7 @@ func TestAReplicaAcceptsLossOnlyIfTheOperatorWasWarnedOfItsShard(t *testing.T) {
 func TestNoReplicaVotesForARecoveryThatKeepsLessThanWasSaid(t *testing.T) {
 	for end, want := range map[Point]bool{{22, 4}: false, {0, 0}: false, {23, 4}: true, {22, 5}: true} {
 		e := election{cfg: &Config{}}
-		e.permission.Keep(e.cfg.Shard, lease.LogEnd{Index: 23, Epoch: 4})
+		e.permission.Keep(e.cfg.Shard, lease.LogEnd{Index: 23, Epoch: 4}, 0)
 		e.hold(north, 7, 9, &VoteRequest{End: end, Length: time.Second, Unanimous: true, Recovery: true}, 0)
 		if got := e.choose(0, ballot{}) != nil; got != want {
 			t.Errorf("a log that ends at %v gets its vote: %v", end, got)

@@ -714,3 +714,28 @@ func TestADeposedOwnersTailDoesNotLetARecoveryKeepLess(t *testing.T) {
 	}
 	s.requireKept("south-1")
 }
+
+// As above, but the deposed owner's log is the only other one left. It is longer than the witness's, and lacks the bet.
+func TestADeposedOwnersTailDoesNotPassForTheLogThatWasCounted(t *testing.T) {
+	s := &story{T: t}
+	s.play("cluster 2+2+1 \n run 1s \n cut north from south,witness")
+	s.offer(100*ms, "north-1")
+	s.play(`crash north
+		until south-1 elected
+		bet kept at south-1
+		crash south,witness
+		mend all
+		wipe north-2,south
+		abandon all
+		start all
+		run 5s`)
+	plan := s.advisedPlan()
+	plan.Without = append(plan.Without, "witness-1") // As if for the data that it has lost of another shard.
+	s.play("crash witness \n run 1s")
+	s.c.operator.carryOut(plan)
+	s.play("run 8s \n start witness \n run 5s")
+	if len(s.survey().Waiting()) > 0 {
+		s.recoverAsAdvised()
+	}
+	s.requireKept("south-1")
+}

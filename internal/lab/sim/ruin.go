@@ -170,7 +170,7 @@ func (o *operator) carryOut(plan survey.Recovery) {
 		}
 		for _, kept := range request.Kept {
 			if kept.Shard == name {
-				permission.Keep(ref.shard, lease.LogEnd{Epoch: topology.Epoch(kept.Epoch), Index: kept.Last})
+				permission.Keep(ref.shard, lease.LogEnd{Epoch: topology.Epoch(kept.Epoch), Index: kept.Last}, topology.Epoch(kept.LeastEpoch))
 			}
 		}
 		if i := slices.IndexFunc(plan.Risks, func(r survey.Risk) bool { return r.Shard == name }); i >= 0 {

@@ -471,3 +471,49 @@ func TestRecoverSeesALedgerOnANodeThatTheOtherHasReplaced(t *testing.T) {
 	}
 	s.requireKept("south-1")
 }
+
+// South wins a recovery from an old log, and the power fails before another has its grant. The operator then finds North's disk.
+func TestARecoveryThatWasCutShortGivesUpNothingWithoutConsent(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
+	for _, then := range []string{"empties South", "accepts the loss", "does not"} {
+		t.Run("the operator "+then, func(t *testing.T) {
+			s := &story{T: t}
+			s.play(`cluster 1+1+1
+				crash south
+				bet kept at north-1
+				crash north
+				wipe witness
+				abandon all
+				start south,witness
+				run 4s
+				drop Append from south-1 to all
+				recover without north,witness accepting loss
+				until south-1 elected
+				run 20ms
+				crash all
+				stop holding
+				wipe witness
+				start all
+				run 4s`)
+			if then == "does not" {
+				if said := s.play("recover without witness \n run 6s \n leaders"); !strings.Contains(said, "nobody leads") {
+					t.Fatal(said)
+				}
+			}
+			plan := s.advisedPlan()
+			if !strings.Contains(fmt.Sprint(plan.Risks), "move the data of south-1 aside") {
+				t.Fatalf("recover says %v", plan.Risks)
+			}
+			if then == "accepts the loss" {
+				s.c.operator.carryOut(plan)
+				s.requireOwner()
+				return
+			}
+			s.play("wipe south \n start south \n run 4s")
+			s.recoverAsAdvised()
+			s.requireKept("north-1")
+		})
+	}
+}

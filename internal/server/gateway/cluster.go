@@ -89,7 +89,7 @@ func (s clusterService) Recover(ctx context.Context, req *connect.Request[pb.Rec
 		if err != nil {
 			return nil, invalid(err)
 		}
-		permission.Keep(id, lease.LogEnd{Epoch: topology.Epoch(kept.Epoch), Index: kept.Last})
+		permission.Keep(id, lease.LogEnd{Epoch: topology.Epoch(kept.Epoch), Index: kept.Last}, topology.Epoch(kept.LeastEpoch))
 	}
 	// A node that hears most of some shard's voters has its lease, and no other can win an election. So the permission is of no
 	// use here yet, and must not be kept for later. Refusing it would stop the command, which gives it again while shards wait.

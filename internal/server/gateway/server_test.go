@@ -125,7 +125,7 @@ func TestGetStatus(t *testing.T) {
 }
 
 func TestRecoverPassesOnWhatMustBeKept(t *testing.T) {
-	const one, mostShards = `{"shard":"north/0","last":23,"epoch":4}`, 2048
+	const one, mostShards = `{"shard":"north/0","last":23,"epoch":4,"leastEpoch":3}`, 2048
 	h := start(t, hold)
 	status := h.Status()
 	status.Routes = []node.Route{{Shard: topology.Shards(1)[0]}}
@@ -134,7 +134,7 @@ func TestRecoverPassesOnWhatMustBeKept(t *testing.T) {
 	wantJSON(t, h.post("ClusterService/Recover", `{"acceptLoss":true,"kept":[`+strings.Repeat(one+",", mostShards-1)+one+`]}`), `{}`)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if kept := h.permission.Kept[topology.Shards(1)[0]]; kept.Index != 23 || kept.Epoch != 4 {
+	if kept := h.permission.Kept[topology.Shards(1)[0]]; kept.Index != 23 || kept.Epoch != 4 || kept.LeastEpoch != 3 {
 		t.Errorf("the backend was told %+v", h.permission)
 	}
 }

@@ -1,0 +1,26 @@
+# A recovery that was cut short gave up bets in a later one that said it would lose none
+
+**Mended.** A plain `recover` dropped acknowledged bets that a remaining node had, after `status` had said "That loses no answered bet".
+
+## How it showed
+
+By reading, and then in the simulator. South is on an old log, and wins `recover --accept-loss` without North. The power fails before another node has its grant.
+The operator then finds North's disk, and runs the command that `status` gives. South's log had the higher era, so it won, and North set its bets aside.
+
+## Cause
+
+A vote did not count if the voter had been through a recovery that the candidate had not. North had been through none. The earlier command had consent to give North up, but it never took effect, and the operator was told otherwise since.
+
+## Fix
+
+A log that ends in an era which may have lost entries, and has committed nothing of it, does not count the vote of a replica that has entries which it lacks (`outlook.outlasts`).
+Its replica says so. `recover` then needs `--accept-loss`, says where that log ends, and names the node to empty so as to keep the longer one.
+
+## Test
+
+`TestARecoveryThatWasCutShortGivesUpNothingWithoutConsent`. [recover.pml](../../model/recover.pml) commits every grant, so it lacks this rule.
+
+## Cost
+
+A node that was given up, and returns before the recovery's grant is committed, may now leave the shard waiting for an operator. Nothing changes on the wire or on disk.
+Two replicas that are both vouched for still count each other's votes, since the entries may be a deposed owner's, and an ordinary election must not stop for those.
