@@ -41,6 +41,9 @@ and what one more failure would stop. It exits 0 only if every shard takes bets.
 		if stopped := len(s.Waiting()); err == nil && stopped > 0 {
 			return fmt.Errorf("%d of %d shards take no bets", stopped, len(s.Shards))
 		}
+		if unconfirmed := len(s.Unconfirmed()); err == nil && unconfirmed > 0 {
+			return fmt.Errorf("%d of %d shards may take no bets, since their owner does not answer", unconfirmed, len(s.Shards))
+		}
 		return err
 	}
 	return cmd
@@ -53,15 +56,16 @@ type statusJSON struct {
 
 // takeSettled looks again if shards wait, so that a change of owner is not taken for an outage.
 func takeSettled(cmd *cobra.Command, f *surveyFlags) (*survey.Survey, error) {
+	settled := func(s *survey.Survey) bool { return s.Tally().TakingBets == len(s.Shards) }
 	s, err := f.take(cmd)
-	if err != nil || len(s.Waiting()) == 0 {
+	if err != nil || settled(s) {
 		return s, err
 	}
 	surveyor, err := f.surveyor()
 	if err != nil {
 		return nil, err
 	}
-	return surveyor.Await(cmd.Context(), statusSettle, func(s *survey.Survey) bool { return len(s.Waiting()) == 0 })
+	return surveyor.Await(cmd.Context(), statusSettle, settled)
 }
 
 func printSurvey(w io.Writer, s *survey.Survey) {

@@ -291,3 +291,14 @@ func TestAVoterThatHasRetiredIsNotSaidToHaveLostData(t *testing.T) {
 		}
 	}
 }
+
+// Only an owner knows whether it refuses bets, as it does for a full disk.
+func TestAShardWhoseOwnerDoesNotAnswerIsNotSaidToTakeBets(t *testing.T) {
+	s := Of(statusesOf()[1:]...) // The others still hear north-1.
+	if bets := s.Diagnose(false).Bets; s.Tally().TakingBets != 1 || strings.Contains(bets.Short, "betting goes on") {
+		t.Errorf("%s %v", s.Summary(), bets)
+	}
+	if len(s.Waiting()) > 0 {
+		t.Errorf("a recovery would take %v for stopped", s.Waiting())
+	}
+}

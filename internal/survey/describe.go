@@ -31,7 +31,7 @@ func (s *Survey) Tally() (t Tally) {
 			t.Redundant++
 		}
 	}
-	t.TakingBets = len(s.Shards) - len(s.Waiting())
+	t.TakingBets = len(s.Shards) - len(s.Waiting()) - len(s.Unconfirmed())
 	return t
 }
 
@@ -40,6 +40,9 @@ func (s *Survey) Summary() string {
 	t := s.Tally()
 	line := fmt.Sprintf("%d of %d nodes answer. %d of %d shards take bets, and %d have every copy.",
 		t.Answered, len(s.Nodes), t.TakingBets, len(s.Shards), t.Redundant)
+	if n := len(s.Unconfirmed()); n > 0 {
+		line += fmt.Sprintf(" The owner of %d does not answer.", n)
+	}
 	if s.Emptied != "" {
 		line += fmt.Sprintf(" An operator has emptied %s.", s.Emptied)
 	}
@@ -54,6 +57,8 @@ func (s Shard) State() string {
 	switch {
 	case s.Waiting != "":
 		return "stopped: " + s.Waiting
+	case s.Unconfirmed:
+		return "unknown: its owner does not answer"
 	case s.ClockDisputed:
 		return "taking only bets without a deadline: its owner's clock is disputed"
 	case s.StandIn:

@@ -320,7 +320,7 @@ func (e examination) unexplained() []Trouble {
 		return []Trouble{late}
 	case e.takenOver(topology.North)+e.takenOver(topology.South) > 0:
 		return []Trouble{e.mending("Shards are going home", "HomewardOwnersFlapping")}
-	case t.TakingBets < len(e.Shards):
+	case len(e.Waiting()) > 0:
 		return []Trouble{e.mending("Shards are changing owners", "HomewardOwnersFlapping")}
 	case t.Redundant < len(e.Shards):
 		return []Trouble{e.mending("Some shards are short of a copy", "HomewardShortOfACopy")}

@@ -141,6 +141,8 @@ These, and all below, are mended.
 - [An uncommitted entry beside a bad sector restarted its node for ever](an-entry-beside-a-bad-sector.md)
 - [An owner whose clock was just too fast refused every deadline, and stayed](a-clock-at-the-edge.md)
 - [An owner with a wrong clock would hand over to no slower region](an-outvoted-owner-keeps-its-shard.md)
+- [One full witness of three stopped every shard](one-full-witness-of-three.md)
+- [A full owner would hand over to no region with a wrong clock](a-full-owner-wants-a-true-clock.md)
 
 ## Security
 - [Connections that hung up stayed in memory](hang-ups-stay-in-memory.md)
@@ -218,6 +220,8 @@ These, and all below, are mended.
 - [A recovery kept less than the command had said](a-recovery-keeps-less-than-it-said.md)
 - [A local read went to a replica that had left](local-read-from-a-leaver.md)
 - [`status` said that a sound node had lost data](a-retired-voter-is-called-lost.md)
+- [`status` said that a shard took bets without having asked its owner](status-speaks-for-a-mute-owner.md)
+- [`region return` waited for the other region](a-return-waits-for-the-other-region.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)

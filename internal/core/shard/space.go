@@ -44,11 +44,11 @@ func (r room) haveRoomForResolves() bool {
 }
 
 // witnessFull returns a witness that has spent its disk budget, if this shard's
-// entries would pile up there.
+// entries would pile up there, and the voters with room are not enough.
 func (r room) witnessFull(full func(topology.NodeID) bool) topology.NodeID {
 	keeps := func(n topology.NodeID) bool { return n.Site().IsRegion() && r.followers.healthy(n) }
 	for _, p := range r.group.peers {
-		if full(p.node) && p.node.Site() == topology.Witness && r.group.answering(p) && !r.group.members.Majority(keeps) {
+		if full(p.node) && p.node.Site() == topology.Witness && r.group.answering(p) && !r.group.members.Majority(keeps) && !r.enoughHaveRoom(full) {
 			return p.node
 		}
 	}

@@ -14,14 +14,20 @@ func requireDeadlinesJudged(t *testing.T, c *trial, ahead, limit time.Duration) 
 	t.Helper()
 	c.load.validFor = time.Hour
 	c.runFor(5 * time.Second)
-	began := c.now
 	c.site(topology.North)[0].skewClock(ahead)
+	requireNoStall(t, c, limit)
+}
+
+// requireNoStall plays the next 20 s.
+func requireNoStall(t *testing.T, c *trial, limit time.Duration) {
+	t.Helper()
+	began := c.now
 	if c.runFor(20 * time.Second); c.violation != nil {
 		t.Fatal(c.violation)
 	}
 	for slot, id := range c.shards {
 		if stall := c.longestStall(slot, began); stall >= limit {
-			t.Errorf("with a clock %v ahead, %v decided no bet for %v", ahead, id, stall.Round(100*ms))
+			t.Errorf("%v decided no bet for %v", id, stall.Round(100*ms))
 		}
 	}
 }
@@ -62,4 +68,17 @@ func TestAnOutvotedOwnerHandsOverToAStarvedRegion(t *testing.T) {
 		return
 	}
 	requireHandoverToSlowSouth(t, starved)
+}
+
+// A full disk stops every bet, and a wrong clock only those with a deadline.
+func TestAFullOwnerHandsOverToARegionWithWrongClocks(t *testing.T) {
+	t.Parallel()
+	c := newTrial(Cell{Layout: Layout{1, 1}}, 1, nil)
+	c.site(topology.South)[0].skewClock(5 * time.Second)
+	c.runFor(5 * time.Second)
+	c.site(topology.North)[0].leaveFree(nearlyFull)
+	requireNoStall(t, c, stallLimit)
+	if c.moves[0] != 1 {
+		t.Errorf("%v changed its owner %d times", c.shards[0], c.moves[0])
+	}
 }

@@ -179,7 +179,7 @@ func (o Operator) Return(ctx context.Context, region string) error {
 	}, func(s *survey.Survey) string {
 		return pendingUntilAll(s, func(shard survey.Shard) bool {
 			home, _, _ := strings.Cut(shard.Name, "/")
-			return strings.HasPrefix(shard.Owner, home)
-		}, "are owned in their home region")
+			return home != region || strings.HasPrefix(shard.Owner, home) // The other region may be down.
+		}, "are in place")
 	})
 }

@@ -158,3 +158,21 @@ func TestAnAddEndsAlthoughAShardStaysAwayFromTheNewNode(t *testing.T) {
 		t.Error("it did not wait for the replicas")
 	}
 }
+
+func (n *fakeNode) ReturnRegion(context.Context, *connect.Request[pb.ReturnRegionRequest]) (*connect.Response[pb.ReturnRegionResponse], error) {
+	return connect.NewResponse(new(pb.ReturnRegionResponse)), nil
+}
+
+func TestARegionReturnsWhileTheOtherIsDown(t *testing.T) {
+	status := &pb.GetStatusResponse{Node: "north-1", Nodes: []*pb.Node{{Name: "north-1"}}}
+	for _, shard := range []string{"north/0", "south/0"} {
+		status.Routes = append(status.Routes, &pb.Route{Shard: shard, Owner: "north-1"})
+		status.Replicas = append(status.Replicas, &pb.Replica{Shard: shard, Role: pb.Role_ROLE_OWNING})
+	}
+	north := &fakeNode{status: status}
+	o := Operator{Surveyor: survey.Surveyor{Cluster: client.Cluster{Nodes: []client.Node{north.serve(t)}}, Timeout: time.Minute}}
+	o.Report = func(progress string) { t.Fatalf("it waits, since only %s", progress) }
+	if err := o.Return(t.Context(), "north"); err != nil {
+		t.Error(err)
+	}
+}
