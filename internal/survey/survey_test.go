@@ -70,7 +70,7 @@ func TestWhoOwnsAShard(t *testing.T) {
 		},
 		"an owner may be silent only to us": {
 			[]Node{silent("north-1"), answering("south-1", &pb.Replica{Role: pb.Role_ROLE_FOLLOWING, Epoch: 1, Owner: "north-1"})},
-			Shard{Epoch: 1, Owner: "north-1"},
+			Shard{Epoch: 1, Owner: "north-1", Unconfirmed: true},
 		},
 		"the ablest replica says what is missing": {
 			[]Node{
