@@ -11,6 +11,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A cursor from before protocol 10 goes on in a second ledger](an-old-cursor-crosses-ledgers.md)
 - [A second ledger of an earlier build can pass for a recovered one](a-plain-era-passes-for-a-clocks.md)
 - [A reopen of everything that left no mark can undo a later emergency stop](a-reopen-without-marks.md)
+- [A node that has missed a revocation answers the token's local reads](a-revoked-token-still-reads.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
 - [A hot capped market falls behind on a starved owner](capped-market-on-a-starved-owner.md)
 - [A key stays in doubt once resolves have spent their part of a full disk](resolve-on-full-disks.md)
@@ -151,6 +152,7 @@ These, and all below, are mended.
 - [A node that was cut off took `recover` from a revoked token](revoked-admin-permits-a-recovery.md)
 - [A node that was given up brought back a revoked token](a-given-up-registry-returns.md)
 - [A node whose clocks both stopped kept a revoked token](stopped-clocks-keep-a-token.md)
+- [A revoked token read from other nodes through one that had been frozen](a-revoked-token-reads-through-a-frozen-node.md)
 - [A rival copy of the registry brought back a revoked token](a-rival-registry-is-believed.md)
 - [A recovery from a log that was older than two rival registries merged neither](a-log-older-than-both-rivals.md)
 - [A merge of two registries forgot all but the last 512 revocations](a-merge-forgets-old-revocations.md)

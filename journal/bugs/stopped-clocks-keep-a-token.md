@@ -23,4 +23,4 @@ A write is 8 bytes longer in memory and between nodes, which needs protocol vers
 `token revoke` also fails, with the revocation recorded, if a node is away while some shard has no owner. `recover` and `node restart` take one more round trip,
 so where that takes over half a second, `recover` needs a longer `--timeout`.
 
-An owner also refuses [a token that it may have forgotten](an-owner-forgets-a-revoked-token.md). A node that was frozen before version 9 came into force names no token. Nor does any node judge a local read again.
+An owner also refuses [a token that it may have forgotten](an-owner-forgets-a-revoked-token.md). A node that was frozen before version 9 came into force names no token. Reads are now [judged again too](a-revoked-token-reads-through-a-frozen-node.md), but [not those that the node answers itself](a-revoked-token-still-reads.md).

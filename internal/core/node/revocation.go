@@ -24,7 +24,7 @@ import (
 // one, so heartbeats renew it too: those of a majority of any one shard's replicas, if its own registry
 // covers theirs. A revocation first waits until every such majority includes a node that has it.
 //
-// A machine that is frozen stops both its clocks, and wakes with its lease. So each write names its token, and the shard's
+// A machine that is frozen stops both its clocks, and wakes with its lease. So each call names its token, and the shard's
 // owner refuses one that it knows to be revoked. Every owner that can still commit does know: a revocation waits until each
 // shard is served by a node that has it, and a later owner gets it with its votes (see Outbox.addVote).
 
@@ -80,8 +80,8 @@ func (v *RegistryView) NeedsConfirming(now shard.Time) bool {
 	return !v.Leased(now)
 }
 
-// refuses is an owner's verdict on the token of a write. If it refuses one that is only too new, the node that took
-// the write sends its registry on the next beat. Beside a rival it could not take that, so it then goes by the tombstones alone.
+// refuses is a replica's verdict on the token of a call. If it refuses one that is only too new, the node that took
+// the call sends its registry on the next beat. Beside a rival it could not take that, so it then goes by the tombstones alone.
 func (g *registrar) refuses(bearer uint64) bool {
 	return g.bearers.Revoked(bearer) || g.rival.copy == nil && g.bearers.MayBeForgotten(bearer)
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"testing"
 
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
@@ -34,6 +35,24 @@ func TestNoChangeNamesItsAskerUntilEveryNodeCanReadThat(t *testing.T) {
 	expect(false)
 	must(t, h.Amend(t.Context(), registry.Change{Kind: registry.ProtocolRaised, Protocol: protocol.AskerNames}))
 	expect(true)
+}
+
+func TestEachReadNamesItsBearerToo(t *testing.T) {
+	bearers := make(chan uint64, 1)
+	h := start(t, func(r *ledger.Request) *shard.Answer {
+		bearers <- r.Bearer
+		return &shard.Answer{Reading: new(shard.Reading)}
+	})
+	must(t, h.Amend(t.Context(), registry.Change{Kind: registry.ProtocolRaised, Protocol: protocol.Bearers}))
+	caller, _ := h.server.findToken("Bearer " + token)
+	h.post("MarketService/ReadMarket", `{"market": "north.a"}`)
+	if got := <-bearers; got != caller.ID() {
+		t.Errorf("a read's bearer is %d, and not %d", got, caller.ID())
+	}
+	receiveReads(t, h.sendReads(&pb.ReadItem{Market: "north.a"}), 1)
+	if got := <-bearers; got != caller.ID() {
+		t.Errorf("on a stream it is %d, and not %d", got, caller.ID())
+	}
 }
 
 func TestEachWriteNamesItsBearerOnceEveryNodeCanReadThat(t *testing.T) {
