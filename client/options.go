@@ -14,6 +14,11 @@ import (
 type Options struct {
 	// Region is where this program runs, north or south, and so where its
 	// requests enter. If it is empty, each enters at its market's home.
+	//
+	// Setting it has every request enter nearby. That gain was not measured, and has no
+	// journal entry. It is empty by default, since the SDK cannot tell where it runs. Set
+	// it if the program runs in a region. To enter away from the owner costs little: those
+	// bets had a p50 of 39 ms, as did all bets (journal/near-side.md).
 	Region string
 	// TLS is used for https URLs. Nil means [Cluster.TLS].
 	TLS *tls.Config
@@ -22,6 +27,12 @@ type Options struct {
 
 	// Linger is the least time between two batches to one node, unless they are
 	// full. A few milliseconds save much CPU at both ends when many clients are busy.
+	//
+	// It is off by default, and adds up to its length to a bet's wait. Its gain alone was not
+	// measured. With three other changes, it took a node's gateway and HTTP/2 from 8.9 to 6.5
+	// µs a bet, at 80,000 bets a second from six senders, and left p50 at 53 ms
+	// (journal/calls-that-travel-alone.md). Turn it on if many busy clients send small
+	// batches, and CPU is short.
 	Linger time.Duration
 
 	// HedgeAfter is how long a region may be silent before the other is tried
@@ -37,6 +48,11 @@ type Options struct {
 	// NoResend gives a request up once every node that got it has refused it,
 	// instead of sending it again. A bet that the Client would hold back fails at once
 	// with ErrBusy. It suits a caller that would rather tell a bettor than have them wait.
+	//
+	// It is off by default, because a refusal is not final: with it, bets fail that a later
+	// attempt would have placed. How much sooner a bettor is told was not measured. It has no
+	// journal entry of its own: journal/bugs/overload-on-starved-cores.md says what it does in
+	// a stall.
 	NoResend bool
 }
 

@@ -56,6 +56,10 @@ type Window struct {
 	Budget time.Duration
 	// Capped gives the window a ceiling. A replica needs none, since it gives a request up after 2 s.
 	// A client cannot take back what it has sent, and all that it sends later waits behind that.
+	//
+	// So it is off by default, and to be turned on in a client, as the SDK does. In a
+	// simulated overload on a starved core, it took the longest wait from 20 s to 6
+	// (journal/bugs/overload-on-starved-cores.md).
 	Capped bool
 
 	path    path

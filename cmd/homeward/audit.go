@@ -30,7 +30,12 @@ could not be read.`,
 	target := addClusterFlags(cmd)
 	flags := cmd.Flags()
 	flags.DurationVar(&o.Skew, "skew", 250*time.Millisecond, "the most by which the clocks of the nodes and the loads may differ")
+	// --partial gains an audit of markets that the histories do not wholly explain. It is off because it leaves checks out. Turn it
+	// on if others wrote to them, or after a restore, as in journal/feed-and-backup.md. It has no entry of its own, and no gain was
+	// measured.
 	flags.BoolVar(&o.Partial, "partial", false, "other clients wrote to these markets too, so leave out the checks that need every request")
+	// --resolve gains a final outcome to check for each bet in doubt. It is off because it writes to the ledger. Turn it on once no
+	// client will send those bets again. It has no journal entry, and no gain was measured.
 	flags.BoolVar(&o.Resolve, "resolve", false, "first resolve each bet that got no final answer, which aborts it unless it was decided")
 	flags.StringVar(&o.Without, "without", "", "a `region` that is known to be down, and is not to be audited")
 	flags.DurationVar(&o.Patience, "patience", audit.DefaultPatience, "how long to wait for a region that is behind")

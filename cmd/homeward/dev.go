@@ -86,6 +86,9 @@ func addRigFlags(cmd *cobra.Command, o *rig.Options) {
 	flags.DurationVar(&o.RTT, "rtt", defaults.RTT, "round trip between the regions")
 	flags.DurationVar(&o.WitnessRTT, "witness-rtt", defaults.WitnessRTT, "round trip from a region to the witness")
 	flags.IntVar(&o.Port, "port", defaults.Port, "first client port; 0 picks free ones")
+	// --tls keeps tokens and bets from being read on the way, and runs what a real cluster runs. That gain was not measured. Its
+	// cost in CPU was smaller than the noise (journal/security.md). It is off because these ports are on loopback, and with it each
+	// client needs the cluster's ca.crt. Turn it on to try a client's TLS, or to time a cluster with it.
 	flags.BoolVar(&o.TLS, "tls", false, "serve TLS on the client ports, as a real cluster does")
 	flags.DurationVar(&o.Lease, "lease", defaults.Lease, "how long a silent owner keeps its shards")
 	flags.StringVar(&o.StandInAfter, "stand-in-after", defaults.StandInAfter, `lag at which the witness stands in for a region, or "never"`)

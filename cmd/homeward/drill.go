@@ -63,6 +63,9 @@ func (f *drillFlags) addFlags(cmd *cobra.Command) {
 	flags.StringVar(&f.protocol, "protocol", string(load.Stream), "stream, or json or json-http1 for one call per bet from net/http")
 	flags.StringVar(&f.report, "report", "", "also write the figures to this `file`, as JSON")
 	flags.StringVar(&f.outcomes, "outcomes", "", "write how each row of the load ended to this `file`, a line for each")
+	// --strict gains a verdict on the tail, and not only on answers and the 10 s. It changes nothing in the run, so no gain was
+	// measured. It is off because on a small or busy machine it would time the machine. Turn it on on a quiet one, as before a
+	// release (journal/checks-that-can-fail.md).
 	flags.BoolVar(&f.strict, "strict", false, "also exit 1 for missing the 400 ms or the 250 ms")
 	flags.StringVar(&f.trace, "trace", "", "replay this trace.csv `file` instead of a scenario")
 	flags.StringVar(&f.faults, "faults", "", "with --trace: apply the actions in this faults.csv `file`")

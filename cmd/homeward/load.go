@@ -92,6 +92,8 @@ func (f *loadFlags) addRunFlags(cmd *cobra.Command) {
 	flags.DurationVar(&o.Storm.For, "storm-for", 10*time.Second, "how long the storm lasts")
 	flags.StringVar(&o.Storm.Via, "storm-via", "", "the `region` that the storm tries first (default either)")
 	flags.StringVar(&f.protocol, "protocol", string(load.Stream), "stream, or json or json-http1 for one call per bet from net/http")
+	// --no-resend keeps the offered load at its rate, with no retries of refused requests on top. Its gain was not measured, and it
+	// has no journal entry. It is off because those requests then get no answer. Turn it on to see how an overload is shed.
 	flags.BoolVar(&o.NoResend, "no-resend", false, "leave refused requests unanswered, for an overload test")
 	flags.StringVar(&f.part, "part", "1/1", "send only part `I/N` of the traffic, as one of N machines")
 	flags.StringVar(&f.start, "start", "", "start the clock at this `time`: RFC 3339, or seconds since 1970 (default when ready)")

@@ -17,6 +17,9 @@ import (
 func TestMain(m *testing.M) { harness.Main(m) }
 
 // slow marks a test for which make test has no time. make test-long runs it, and so does make race.
+//
+// HOMEWARD_SLOW gains those tests under -short. It is off for the sake of make test, which took 529 s with them and 417 without
+// (journal/checks-that-can-fail.md). Set it where there is time, as make race does. What they catch was not measured.
 func slow(t *testing.T) {
 	if testing.Short() && os.Getenv("HOMEWARD_SLOW") == "" {
 		t.Skip("it is one of the slowest")

@@ -21,6 +21,10 @@ import (
 // These tests judge speed, so they run only when asked to. The peak needs about 16 idle cores:
 //
 //	HOMEWARD_PEAK=60000 go test ./test/e2e -run AtThePeak -timeout 30m
+//
+// Setting it gains a check of the tail under faults at the peak, which on a busy machine would fail by itself. Set it after a
+// change to how slow or cut-off nodes are handled. It changes nothing in a node, so no gain was measured. See
+// journal/bugs/slow-region.md and journal/bugs/region-cut-off-twice.md.
 const peakVariable = "HOMEWARD_PEAK"
 
 const peakSeconds = 32

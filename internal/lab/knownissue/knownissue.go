@@ -16,6 +16,7 @@ import (
 )
 
 // Variable, if set, makes every marked test run as an ordinary one, and so show its failure.
+// It is off so that an open bug does not fail CI. Set it while mending one. It has no journal entry, and no gain was measured.
 const Variable = "HOMEWARD_KNOWN_ISSUES"
 
 // StillFails runs the calling test again, and checks that it fails with output that matches symptom, a regular expression.

@@ -33,6 +33,10 @@ type Config struct {
 	// versions. The one in force is in the registry.
 	FirstProtocol protocol.Version
 
+	// A StandInAfter of "never" gains that every answered bet is on disk in both regions, and not in one and the witness. That is a
+	// guarantee, and no gain was measured. It is off by default, because every market then stops until a dead region is back, where
+	// a stand-in makes a bet's round trip 50 ms rather than 35. Turn it on only if "both regions" must hold to the letter
+	// (journal/durable-in-both-regions.md).
 	Lease         time.Duration // How long a voter's promise to an owner lasts.
 	StandInAfter  time.Duration // Zero means never.
 	WitnessBudget int64         // Bytes of log that a witness node may keep.
@@ -107,6 +111,11 @@ func (c *Config) Count(site topology.Site) int {
 
 // DefaultSeats returns the most seats that the witness can fill without
 // holding a majority by itself.
+//
+// Three seats let one more node fail while a region is dead. Bets then stalled for at most 1.4 s, where with one seat 32 shards
+// of 48 waited for the region or an operator (journal/faults-on-separate-machines.md). They are off unless init is given three
+// witness hosts and two copies, or dev is given --witnesses 3, since each seat takes a node. Choose them if bets must outlast
+// that second failure.
 func DefaultSeats(copies, witnesses int) int {
 	if copies == 2 && witnesses >= 3 {
 		return 3

@@ -76,6 +76,9 @@ func (s feedService) ReadLog(ctx context.Context, req *connect.Request[pb.ReadLo
 		return tooManyBackups.err()
 	}
 	defer reader.backups.release(1)
+	// Fingerprints keep a cursor from going on in a second ledger, for 8 bytes a shard. That is a guarantee, and no gain was
+	// measured. They are off unless asked for, because an older homeward backup parses its cursors. Every other reader should ask,
+	// as the SDK does (journal/bugs/a-cursor-crosses-ledgers.md).
 	return s.run(ctx, reader.backupTurns, req.Msg.After, feed.Stream{Plain: !req.Msg.Fingerprints}, func(batches []feed.Batch, cursor string) error {
 		return out.Send(&pb.ReadLogResponse{Batches: each(batches, encodeBatch), Cursor: cursor})
 	})
