@@ -74,6 +74,10 @@ are forwarded to the starved owner in the first second, before its path is known
 We kept neither. The second would hold back bets for a node that is only a little short of CPU, which takes just one fault.
 So would counting every path to a starved node as narrow. That left none of nine seeds, and has not been tried on real processes.
 
+A suspension waits too, if large bursts of bets come as the link turns thin. With the witness dead, the regions are left 2 Mbit/s and offered twice what that carries, on four shards.
+Each shard takes its bursts whole until its path is known to be narrow, and [a suspension must follow them](suspension-behind-a-thin-link.md). In one simulated run of each, the slowest took 4.2 s with bursts of 600 bets, 8.9 s with 1,200,
+14.4 s with 3,000 and 18.9 s with 4,000. We tried nothing new: to take less of a burst on a path that looks wide would refuse bets when nothing is wrong.
+
 The `stall` cells are chaotic. With other timings (`--seed 1`), about three more of the 44 worst cells miss, where nine did. Their stalls come from one entry that holds a failover's whole crowd,
 made before the path is known to be narrow, or from an owner that steps aside in the first second.
 
@@ -83,7 +87,8 @@ An operator ends the stall by mending either fault. `status` names the replica t
 
 ## Test
 CI plays the matrix, and fails for a miss that is not listed and for a listed one that has gone. A small machine plays only a sample of the pairs,
-so `TestAPairOfFaultsThatLeavesASlowMajorityStopsNoShard` plays two of these cells, and is expected to fail. So is `TestARestartBesideAThinWitnessMovesAShardOnlyTwice`.
+so `TestAPairOfFaultsThatLeavesASlowMajorityStopsNoShard` plays two of these cells, and is expected to fail. So are `TestARestartBesideAThinWitnessMovesAShardOnlyTwice`,
+`TestASuspensionDoesNotWaitForALargeBurstAsALinkTurnsThin`, and `TestAStarvedOwnerBesideAStarvedRegionStopsNoShard`, which plays three of the eight seeds above.
 `TestAStallEndsWhileItsFaultLasts`, `TestALongCatchUpStartsSlowly` and `TestARestartBesideASlowRegionMovesAShardOnlyTwice` pass.
 
 ## Cost

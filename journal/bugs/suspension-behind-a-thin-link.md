@@ -36,7 +36,7 @@ Taking only half a window did not help on real processes, since a burst still go
 It fails without the second rule or the third. No test in the simulator needs the first.
 
 Larger bursts still get in whole. With the same load in bursts of 200 or 600 bets, where the test has 80, the slowest suspension took 2.4 s once the link had been thin for 7 s, and 3.6 s without these rules.
-Before that it took up to 6.7 s, with them or without, behind the bets that were taken before the queue was seen.
+Before that it took up to 6.7 s, with them or without, behind the bets that were taken before the queue was seen. Bursts of thousands pass the 10 s, which [is open](pairs-miss-the-limits.md).
 
 ## Cost
 While a majority needs a congested path, bets are refused sooner, where some used to wait a second or two and succeed. No fewer were accepted. Throttled appends are a third smaller.

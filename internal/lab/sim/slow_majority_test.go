@@ -38,6 +38,26 @@ func TestAPairOfFaultsThatLeavesASlowMajorityStopsNoShard(t *testing.T) {
 	}
 }
 
+// The cell passes in the seed that CI plays. These are the worst of 96: the waiting bets reach the owner before its path is known to be narrow.
+func TestAStarvedOwnerBesideAStarvedRegionStopsNoShard(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each seed takes a second or two")
+	}
+	t.Parallel()
+	if knownissue.StillFails(t, "pairs-miss-the-limits", "decided no bet for") {
+		return
+	}
+	for _, seed := range []uint64{60, 76, 80} {
+		result := mustFindCell(t, "2+2+1/starved@north/starved@south-1").Play(seed, nil)
+		if result.Violation != nil {
+			t.Fatal(result.Violation)
+		}
+		if stall := result.Phases[1].Stall; stall >= stallLimit {
+			t.Errorf("seed %d: a shard decided no bet for %v", seed, stall)
+		}
+	}
+}
+
 // Such a stall may pass its limit, but must end. Through a thin uplink the backlog alone takes about two minutes.
 func TestAStallEndsWhileItsFaultLasts(t *testing.T) {
 	if testing.Short() {

@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // A suspension is never refused for load, but its record must follow all the bets that the owner has taken.
@@ -46,6 +47,37 @@ func TestASuspensionOverAThinLinkWaitsBehindFewBets(t *testing.T) {
 	t.Logf("the longest wait was %v", longest.Round(ms))
 	if len(waits) < count || longest > 1750*ms {
 		t.Errorf("%d of %d suspensions were answered, the slowest after %v", len(waits), count, longest.Round(ms))
+	}
+}
+
+// The load is the same, but each shard takes its first burst whole, before any of its commits has been late.
+func TestASuspensionDoesNotWaitForALargeBurstAsALinkTurnsThin(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes some seconds")
+	}
+	t.Parallel()
+	if knownissue.StillFails(t, "pairs-miss-the-limits", "a suspension waited for") {
+		return
+	}
+	s, markets := loseTheWitness(t)
+	north := s.nodes("north-1")[0]
+	s.overfillInBurstsOf(4000, north, markets, time.Minute)
+	const count = 40
+	var waits []time.Duration
+	for i := range count {
+		sentAt := s.c.now
+		key := ledger.Key{Market: markets[i%len(markets)], RequestID: fmt.Sprint("s", i)}
+		s.c.client.insist(ledger.Request{Op: ledger.SetStatus, Key: key, Status: ledger.Suspended}, func(*shard.Answer) {
+			waits = append(waits, s.c.now-sentAt)
+		})
+		s.play("run 250ms")
+	}
+	s.play("run 30s")
+	if len(waits) < count {
+		t.Fatalf("%d of %d suspensions were answered", len(waits), count)
+	}
+	if longest := slices.Max(waits); longest >= stallLimit {
+		t.Errorf("a suspension waited for %v", longest.Round(100*ms))
 	}
 }
 
@@ -95,19 +127,23 @@ func loseTheWitness(t *testing.T) (s *story, markets []string) {
 
 // overfillTheRegionsLink leaves the regions 2 Mbit/s, and for some time offers twice the bets that this carries, in bursts.
 func (s *story) overfillTheRegionsLink(at *machine, markets []string, lasts time.Duration) {
+	s.overfillInBurstsOf(80, at, markets, lasts)
+}
+
+func (s *story) overfillInBurstsOf(size int, at *machine, markets []string, lasts time.Duration) {
 	end := s.c.now + lasts
 	s.narrow("north", "south", 2e6/8)
 	s.narrow("south", "north", 2e6/8)
 	var burst func(round int)
 	burst = func(round int) {
-		for i := range 80 {
-			bet := storyRequest("bet", fmt.Sprintf("%064d", 100*round+i))
+		for i := range size {
+			bet := storyRequest("bet", fmt.Sprintf("%064d", max(size, 100)*round+i))
 			bet.Market = markets[round%len(markets)]
 			bet.Account = strings.Repeat("a", 64)
 			s.c.client.call(at, bet, func(*shard.Answer) {})
 		}
 		if s.c.now < end {
-			s.c.after(50*ms, func() { burst(round + 1) })
+			s.c.after(50*ms*time.Duration(size)/80, func() { burst(round + 1) })
 		}
 	}
 	burst(0)
