@@ -102,6 +102,7 @@ These, and all below, are mended.
 - [A thin witness dropped the heartbeats that would have spared it](a-thin-witness-drops-heartbeats.md)
 - [A ring of one-way cuts stopped every shard](ring-of-one-way-cuts.md)
 - [A link that flapped quickly was never left](a-link-that-flaps-quickly.md)
+- [A link that was cut for every other beat was left late](a-link-that-flaps-with-the-beat.md)
 - [The rules for relays kept bets waiting beside a sound majority](relays-kept-bets-waiting.md)
 - [A witness gave way to a learner, again and again](witness-gives-way-to-a-learner.md)
 - [A region that could not receive blocked its own failover](deaf-region.md)

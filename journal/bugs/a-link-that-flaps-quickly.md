@@ -30,4 +30,4 @@ In the slow class of [the matrix](../matrix.md), three cells of 434 show other f
 
 The verdict takes time: in 20 draws of the flap above, bets stalled for up to 3.3 s. A flap that keeps step with the beat can spare
 the probes, or look like a peer that sends every other one, and is then found late or not at all. In 40 draws with a cycle of
-exactly 50 or 100 ms, the longest stall was 7.9 s.
+exactly 50 or 100 ms, the longest stall was 7.9 s. More draws passed the 10 s, and [that is mended since](a-link-that-flaps-with-the-beat.md).

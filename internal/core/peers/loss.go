@@ -11,10 +11,31 @@ type losses struct {
 	newest lease.Instant              // When the last was sent, by the peer's clock.
 	steady bool                       // None was missed between the last two that came.
 	until  [lossyProbes]lease.Instant // When each of the last losses ceases to count, oldest first.
+
+	beatSent  lease.Instant // When the last heartbeat was sent, by the peer's clock.
+	everyBeat bool          // That followed the one before it by no more than a beat, by whatever path.
+}
+
+// noteBeat takes in a heartbeat.
+func (l *losses) noteBeat(sentAt lease.Instant) {
+	apart := sentAt.Since(l.beatSent)
+	l.everyBeat = apart >= 0 && apart < 3*Beat/2
+	l.beatSent = sentAt
+}
+
+// mayBeSparing reports whether a peer may be sending only every other probe and heartbeat, as it does on a path that is narrow
+// and slow. If that excused every peer, a link that is cut for every other beat would never be found lossy.
+func (v *View) mayBeSparing(p *Peer) bool {
+	if p.link.late.on || p.LatelyCongested {
+		return true // Its probes may be much older than its heartbeats, or it may be sparing them by fits.
+	}
+	leg := p.contact(v.self).Leg
+	callsLinkQuick := leg != 0 && leg <= SilentAfter
+	return !callsLinkQuick && !p.link.losses.everyBeat
 }
 
 // note takes in a probe.
-func (l *losses) note(sentAt lease.Instant, starved bool, now lease.Instant) {
+func (l *losses) note(sentAt lease.Instant, starved, sparing bool, now lease.Instant) {
 	apart := sentAt.Since(l.newest)
 	if apart <= 0 && apart > -staleAfter {
 		if apart < 0 { // It was counted as lost, and had only been overtaken.
@@ -26,8 +47,8 @@ func (l *losses) note(sentAt lease.Instant, starved bool, now lease.Instant) {
 	l.newest = sentAt
 	missed := int((apart - Beat/2) / Beat)
 	lost := missed
-	if !l.steady && missed%2 == 1 {
-		lost /= 2 // A peer whose path is narrow sends only every other probe.
+	if sparing && !l.steady && missed%2 == 1 {
+		lost /= 2
 	}
 	l.steady = missed == 0
 	if starved || apart > SilentAfter+Beat/2 { // A longer gap is a cut or a restart.

@@ -27,7 +27,7 @@ func TestOnlyHeavyLossMakesALinkLossy(t *testing.T) {
 		p := v.Peer(s1)
 		for range 100 {
 			for _, beat := range c.arrive {
-				p.link.losses.note(now.Add(beat*Beat), c.starved, now)
+				p.link.losses.note(now.Add(beat*Beat), c.starved, true, now)
 			}
 			now = now.Add(c.of * Beat)
 		}
@@ -36,6 +36,34 @@ func TestOnlyHeavyLossMakesALinkLossy(t *testing.T) {
 		}
 		if v.now.Awake = now.Add(lossyFor); v.lossy(p) {
 			t.Errorf("%s: it is still lossy %v later", c.what, lossyFor)
+		}
+	}
+}
+
+func TestEveryOtherProbeIsLostUnlessThePeerMayHaveSentNoMore(t *testing.T) {
+	for _, c := range []struct {
+		what      string
+		leg, gaps time.Duration // What the peer says of the link, and the time between its heartbeats.
+		lossy     bool
+	}{
+		{"it calls the link quick", Beat, 2 * Beat, true},
+		{"it calls the link slow", SilentAfter + Beat, 2 * Beat, false},
+		{"it calls the link unfit", 0, 2 * Beat, false},
+		{"all its heartbeats come another way", 0, Beat, true},
+	} {
+		v := NewView(n1, settle, Time{Awake: lease.Instant(time.Hour)})
+		p := v.Peer(s1)
+		for at := time.Duration(0); at < lossyFor; at += Beat {
+			v.now.Awake = v.now.Awake.Add(Beat)
+			if at%(2*Beat) == 0 {
+				v.HeardProbe(p, Probe{SentAt: v.now.Awake})
+			}
+			if at%c.gaps == 0 {
+				v.HeardVitals(p, &Vitals{Mono: v.now.Awake, Contacts: []Contact{{Node: n1, Leg: c.leg}}})
+			}
+		}
+		if v.lossy(p) != c.lossy {
+			t.Errorf("%s: lossy is %v", c.what, !c.lossy)
 		}
 	}
 }

@@ -263,6 +263,7 @@ func (v *View) Heard(p *Peer, boot topology.Boot, e Envelope) bool {
 // HeardVitals takes in a peer's heartbeat.
 func (v *View) HeardVitals(p *Peer, m *Vitals) {
 	now := v.now
+	p.link.losses.noteBeat(m.Mono)
 	p.beatAt = now.Awake
 	p.aliveAt = now.Awake
 	p.Alive = true

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
 )
 
 // flappingTrial is a busy cluster whose link between the regions is cut and mended in turn, for a period
@@ -46,5 +47,25 @@ func TestBetsGoRoundALinkThatFlapsQuickly(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// The link is cut for every other beat, so every other probe is lost. That used to pass for a peer that sent no more.
+func TestBetsGoRoundALinkThatFlapsInStepWithTheBeat(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each seed takes a second or so")
+	}
+	t.Parallel()
+	for _, seed := range []uint64{88, 98, 142, 183, 191} {
+		c, began := flappingTrial(peers.Beat, seed)
+		c.runFor(8 * time.Second)
+		if c.violation != nil {
+			t.Fatal(c.violation)
+		}
+		for slot, id := range c.shards {
+			if stall := c.longestStall(slot, began); stall >= stallLimit {
+				t.Errorf("seed %d: %v decided no bet for %v", seed, id, stall.Round(100*ms))
+			}
+		}
 	}
 }
