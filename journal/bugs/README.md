@@ -16,7 +16,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A hot capped market falls behind on a starved owner](capped-market-on-a-starved-owner.md)
 - [A key stays in doubt once resolves have spent their part of a full disk](resolve-on-full-disks.md)
 - [A small disk that was not needed has no room for suspensions once it is](a-spare-small-disk-is-overrun.md)
-- [No shard has every copy while the other region is far away](a-distant-region-is-no-copy.md)
 - [`region empty` and `region return` can wait for as long as a link is late](a-region-change-waits-for-a-late-link.md)
 - [An entry that has rotted in every copy ends by stopping its shard](rotted-in-every-copy.md)
 - [In three places, one bad bit costs a restart or the entries after it](rot-costs-more-than-its-entry.md)
@@ -112,6 +111,7 @@ These, and all below, are mended.
 - [The SDK sends bets to a node that is cut off](sdk-routes-to-cut-off-node.md)
 - [No owner was elected over a late link](late-link.md)
 - [No shard was handed over across a long path](no-handover-over-a-long-path.md)
+- [No shard had every copy while the other region was far away](a-distant-region-is-no-copy.md)
 - [An owner with a full disk would hand over to no slower node](a-full-owner-is-never-replaced-by-a-slower.md)
 - [Bets in flight spent the room that a small witness budget keeps for resolves](bets-in-flight-spend-the-resolves-part.md)
 - [A late frame made a sound disk old](late-proof.md)

@@ -12,6 +12,8 @@ const (
 	Beat = 50 * time.Millisecond
 	// SilentAfter is how long a peer may go without a heartbeat before it counts as dead.
 	SilentAfter = 4 * Beat
+	// tooFar is a round trip over which an owner can no longer be trusted to win a lease and keep it.
+	tooFar = lease.Longest / 2
 	// staleAfter is a round trip that no lease can outlast.
 	staleAfter = lease.Longest + time.Second
 )
@@ -23,6 +25,8 @@ const (
 	farthest = 150 * time.Millisecond
 	// troubleAfter is how long lateness must last to be more than a pause or a lost packet.
 	troubleAfter = 300 * time.Millisecond
+	// farAfter is how long a link must have been long and well, for that to be more than a passing queue.
+	farAfter = 2 * time.Second
 	// A link is lossy while it has lost so many probes within lossyFor: one in five.
 	lossyProbes = 12
 	lossyFor    = 3 * time.Second

@@ -76,6 +76,8 @@ type Facts struct {
 	OnTrial   bool            // They take the direct link as well, which is working.
 	RoundTrip time.Duration   // By that path.
 	Late      bool            // Frames to it are late, and no path does better.
+	// Far means that the direct link to it is long, has nothing else wrong with it, and would bear a lease. See judgeDistance.
+	Far bool
 	// Shaky means that the node's links to the other sites are worse than a neighbour's. Of a peer it
 	// also means that the direct link to it is unfit, or was lately cut.
 	Shaky bool
@@ -200,6 +202,7 @@ func (v *View) Tick(local Local) (rerouted []*Peer) {
 			rerouted = append(rerouted, p)
 		}
 		v.judgeWidth(p, local)
+		v.judgeDistance(p)
 	}
 	v.judgeShaky()
 	v.judgeClocks()

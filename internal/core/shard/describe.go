@@ -38,7 +38,8 @@ func (o *outlook) status() Status {
 	if t := o.leading(); t != nil {
 		st.Owner, st.Lease, st.StandIn = o.cfg.Self, t.lease.Left(o.now.Mono), t.followers.witnessStandsIn()
 		st.ClockDisputed = t.serving && !o.group.wallClocks(o.cfg.Lease).Agreed(o.group.members, o.cfg.Self)
-		st.Redundant = t.serving && !st.StandIn && o.group.members.Everyone(t.followers.healthy) && o.group.members.Everyone(o.group.knowsMembers)
+		upToDate := !st.StandIn || t.followers.lateOnlyByDistance()
+		st.Redundant = t.serving && upToDate && o.group.members.Everyone(t.followers.healthy) && o.group.members.Everyone(o.group.knowsMembers)
 		st.Lag = t.followers.takeoverLag()
 		st.CatchUp = t.followers.catchUpTime(st.Lag)
 		st.Takeover = t.lease.Newest().Length + o.cfg.electionTime() + st.CatchUp

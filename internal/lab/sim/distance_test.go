@@ -210,9 +210,6 @@ func TestAShardHasEveryCopyOverALongPath(t *testing.T) {
 		t.Skip("it takes a second or two")
 	}
 	t.Parallel()
-	if knownissue.StillFails(t, "a-distant-region-is-no-copy", "never had every copy") {
-		return
-	}
 	c := distantTrial(Layout{1, 1}, 600*ms, 150*ms)
 	lacking := c.await(20*time.Second, func() string {
 		if len(c.where(func(n *machine) bool { return statusOf(n).Redundant })) == 0 {
@@ -225,5 +222,80 @@ func TestAShardHasEveryCopyOverALongPath(t *testing.T) {
 	}
 	if lacking != "" {
 		t.Errorf("%s never had every copy", lacking)
+	}
+}
+
+func (c *trial) showsEveryCopy() bool {
+	return c.operator.survey(c.members()).Tally().Redundant == len(c.shards)
+}
+
+// Each disk is erased as soon as status allows it.
+func TestEveryCopyOverALongPathLetsOneSiteAfterAnotherLoseItsDisk(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each case takes a few seconds")
+	}
+	for _, layout := range []Layout{{1, 1}, {2, 1}} {
+		for _, trips := range [][2]time.Duration{{160 * ms, 80 * ms}, {600 * ms, 150 * ms}, {800 * ms, 400 * ms}} {
+			t.Run(fmt.Sprint(layout, trips), func(t *testing.T) {
+				t.Parallel()
+				c := distantTrial(layout, trips[0], trips[1])
+				began := c.now
+				awaitEveryCopy := func() {
+					for limit := c.now + time.Minute; !c.showsEveryCopy(); c.runFor(20 * ms) {
+						if c.violation != nil || c.now > limit {
+							t.Fatalf("status does not show every copy, with %v", c.violation)
+						}
+					}
+				}
+				for _, site := range []topology.Site{topology.Witness, topology.North, topology.Witness, topology.South} {
+					awaitEveryCopy()
+					for _, n := range c.site(site) {
+						n.crash(powerLost)
+						n.wipe()
+						n.start()
+					}
+				}
+				if awaitEveryCopy(); c.violation != nil {
+					t.Fatal(c.violation)
+				}
+				for slot, id := range c.shards {
+					if stall := c.longestStall(slot, began); stall >= stallLimit {
+						t.Errorf("%v decided no bet for %v", id, stall.Round(100*ms))
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestALongPathHidesNoOtherReasonToStandIn(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each case takes a second or two")
+	}
+	between := func(c *trial) []*link {
+		return c.saboteur.linksWhere(func(from, to topology.NodeID) bool { return from.Site().Other() == to.Site() })
+	}
+	for name, afflict := range map[string]func(*trial){
+		"the link is cut one way": func(c *trial) {
+			c.network.each(c.site(topology.South), c.site(topology.North), func(l *link) { l.cut = true })
+		},
+		"the link is thin":     func(c *trial) { narrow(between(c), peakBytes*thinShare/100) },
+		"the link is too long": func(c *trial) { c.regionRTT = 1500 * ms },
+		"South's disk is slow": func(c *trial) { c.site(topology.South)[0].disk.slowBy = 700 * ms },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := distantTrial(Layout{1, 1}, 130*ms, 70*ms)
+			afflict(c)
+			c.runFor(2 * time.Second)
+			for range 200 {
+				for _, s := range c.operator.survey(c.members()).Shards {
+					if s.StandIn && s.Redundant {
+						t.Fatalf("%s has every copy, at %v", s.Name, c.now)
+					}
+				}
+				c.runFor(100 * ms)
+			}
+		})
 	}
 }

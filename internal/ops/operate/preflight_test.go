@@ -69,3 +69,16 @@ func TestARestartDoesNotWaitForAShardThatWasInTheOtherRegionAlready(t *testing.T
 		t.Error("it did not wait for the shard that the restart moved")
 	}
 }
+
+func TestARestartSparesTheNodeThatCarriesALateRegionsTraffic(t *testing.T) {
+	s := &survey.Survey{
+		Nodes:  []survey.Node{{Name: "north-1", Relays: map[string][]string{"witness-1": {"south-1"}}}, {Name: "south-1"}, {Name: "witness-1"}},
+		Shards: []survey.Shard{{StandIn: true, Redundant: true}},
+	}
+	if pending := pendingDetour(s, []string{"north-1", "witness-1"}); !strings.HasPrefix(pending, "witness-1 carries") {
+		t.Errorf("a restart that includes the witness waits for %q", pending)
+	}
+	if pending := pendingDetour(s, []string{"north-1", "south-1"}); pending != "" {
+		t.Errorf("a restart of the regions waits: %s", pending)
+	}
+}

@@ -35,7 +35,7 @@ func (o Operator) Restart(ctx context.Context, targets []string) error {
 	inForce := s.Protocol
 	for i, name := range names {
 		safe := func(s *survey.Survey) string {
-			if pending := pendingRedundancy(s); pending != "" {
+			if pending := cmp.Or(pendingRedundancy(s), pendingDetour(s, names[i:])); pending != "" {
 				return "not yet safe to restart " + name + ": " + pending
 			}
 			return ""
@@ -88,6 +88,20 @@ func nodesNamed(s *survey.Survey, targets []string) (names []string, err error) 
 
 func pendingRedundancy(s *survey.Survey) string {
 	return cmp.Or(pendingPlacement(s), pendingUntilAll(s, func(shard survey.Shard) bool { return shard.Redundant }, "have every copy"))
+}
+
+// pendingDetour holds a restart back while one of its nodes carries the traffic of a region that is late. Every copy
+// may be there, but nothing shows that the direct link could take the load.
+func pendingDetour(s *survey.Survey, names []string) string {
+	if s.Tally().StandIn == 0 {
+		return ""
+	}
+	for _, name := range names {
+		if slices.ContainsFunc(s.Nodes, func(n survey.Node) bool { return len(n.Relays[name]) > 0 }) {
+			return name + " carries the traffic of a link that is late: mend the link, or name only the other nodes"
+		}
+	}
+	return ""
 }
 
 func (o Operator) restart(ctx context.Context, s *survey.Survey, name string) error {
