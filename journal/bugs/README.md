@@ -16,7 +16,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A hot capped market falls behind on a starved owner](capped-market-on-a-starved-owner.md)
 - [A key stays in doubt once resolves have spent their part of a full disk](resolve-on-full-disks.md)
 - [A small disk that was not needed has no room for suspensions once it is](a-spare-small-disk-is-overrun.md)
-- [`region empty` and `region return` can wait for as long as a link is late](a-region-change-waits-for-a-late-link.md)
+- [No shard is handed to a region that is over a second away](a-region-change-waits-for-a-late-link.md)
 - [An entry that has rotted in every copy ends by stopping its shard](rotted-in-every-copy.md)
 - [In three places, one bad bit costs a restart or the entries after it](rot-costs-more-than-its-entry.md)
 - [A peer that missed a catch-up calls a sound disk old](a-mark-from-before-a-catch-up.md)

@@ -1,21 +1,30 @@
-# `region empty` and `region return` can wait for as long as a link is late
+# No shard is handed to a region that is over a second away
 
-**Open.** The command reports the shards that have yet to move, and fails after 15 minutes. Nothing is lost. Bets go on, unless the near region's disks are full too, and the other is over 670 ms away.
+**Open** beyond a round trip of 1 s, and mended below that. `region empty` reports the shards that have yet to move, and fails after 15 minutes. Nothing is lost. Bets go on, unless the near region's disks are full too, and the other is over 670 ms away.
 
 ## How it showed
 In the simulator, in two ways. With the regions 300 ms apart, a shard that had failed over did not go home for `region return`. And with South 300 ms from both North and the witness, which were near each other, `region empty north` moved no shard.
 
 ## Cause
-Over a late link only an operator undoes a failover, and an owner learns of the operator's wish only when placement's first choice changes. A `region return` that has already taken effect changes nothing more.
+Over a late link only an operator undoes a failover, and an owner learned of the operator's wish only when placement's first choice changed. A `region return` that had already taken effect changed nothing more.
 
-A region that is far from both other sites has stepped aside as slow. No owner hands it a shard, unless [that owner's disk is full](a-full-owner-is-never-replaced-by-a-slower.md) and the round trip is under 670 ms.
+A region that is far from both other sites has stepped aside as slow. No owner handed it a shard, unless [that owner's disk was full](a-full-owner-is-never-replaced-by-a-slower.md) and the round trip was under 670 ms.
 
 ## Fix
-None yet. For the first, run `region empty` and `region return` again. The second needs a slow region to keep the shards that it is given, which is the opposite of what it does now.
-Letting a full owner hand over at any distance was tried: an heir 1.5 s away was given the shard every 6 s, and took no bet.
+Under protocol 10 the registry records each `region return`, and every replica takes that as the operator's wish. If a shard fails over while the command waits, run the command again. It does not repeat itself, since that could undo another operator's `region empty`.
+
+While a region is emptied, a node of the other is *chosen* if it is [merely far away](a-distant-region-is-no-copy.md) (`judgeChosen`, in `core/peers/speed.go`). It does not step aside for its links, it may be an heir, the voters hold back for its round trip, and it waits for its lease to lengthen.
+A thin link, a slow disk or a lack of CPU sends the shards back as before. So does the return.
+
+Leaving the distance out of the node's reported delay was tried first. The emptied region then found itself the slower, and stepped aside.
+
+Beyond 1 s there is no fix yet, and the handover is not what is missing. With South 1.5 s from both other sites, it took no bet in the 15 s after North had died.
+Letting a full owner hand over at any distance was tried: such an heir was given the shard every 6 s, and took no bet.
 
 ## Test
-`TestARegionReturnsAlthoughItsShardsFailOverMeanwhile`, `TestARegionIsEmptiedIntoOneThatIsFarFromBothOtherSites` and `TestAFullRegionHandsOverToOneThatIsOverASecondAway` are expected to fail.
+`TestARegionReturnsAlthoughItsShardsFailOverMeanwhile`, `TestARegionIsEmptiedIntoOneThatIsFarFromBothOtherSites` and `TestAFarRegionKeepsTheShardsOfOneThatIsEmptiedUntilItHasReasonNotTo`.
+
+`TestARegionIsEmptiedIntoOneThatIsOverASecondAway` and `TestAFullRegionHandsOverToOneThatIsOverASecondAway` are expected to fail.
 
 ## Cost
-None.
+One more stamp in the registry, once a region has been returned. In the simulator such an emptying takes 12 to 16 s, and stops a shard for 1 s at 300 ms and 2.8 s at 900 ms. Every bet then waits for that round trip, until the region is returned.

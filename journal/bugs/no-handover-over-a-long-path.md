@@ -19,7 +19,7 @@ It allows that heir a round trip more to get the log. A change of placement's fi
 `node add` waits for ownership for 30 s, as `node restart` does. `status` calls a region behind only if it has over a second's worth to fetch, or would need more than the 10 s.
 
 A shard that has failed over still stays away while the link is late. `node restart --all` waited out those 30 s for each node of its home, and now waits only for shards that were in the node's region before.
-[`region empty` and `region return` can still wait](a-region-change-waits-for-a-late-link.md), and [so could `node restart`](a-distant-region-is-no-copy.md).
+[`region empty` and `region return` could still wait](a-region-change-waits-for-a-late-link.md), and [so could `node restart`](a-distant-region-is-no-copy.md).
 
 ## Test
 `TestARegionIsEmptiedAndReturnedOverALongPath`, `TestAnOwnerThatMustGoHandsOverAcrossALongPath`, `TestOverALongPathOnlyAnOperatorUndoesAFailover`,

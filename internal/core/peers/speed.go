@@ -89,7 +89,7 @@ func (v *View) judgeSpeed(idle bool) {
 	}
 	own.Faltering = s.unwell.on && s.cause() == Starved
 	own.Stalling = own.Faltering && s.stalls > 1
-	shared := slices.ContainsFunc(v.all, v.sharesSlowLinks) && v.otherRegionIsSound()
+	shared := slices.ContainsFunc(v.all, v.sharesSlowLinks) && v.otherRegionIsSound() && !own.Chosen
 	if s.unwell.on || shared {
 		s.unwellAt = s.ran
 	}
@@ -114,6 +114,16 @@ func (v *View) judgeSpeed(idle bool) {
 	}
 	if !reached {
 		own.Delay = lease.Longest // It is cut off, which is no standard for others.
+	}
+}
+
+// judgeChosen notes the nodes whose distance must not be held against them. If those stepped aside for it, the shards
+// would stay in the region that is emptied, and no node would be ready. This node is one if any link to another site is far.
+func (v *View) judgeChosen() {
+	wanted := func(id topology.NodeID) bool { return v.emptied != 0 && id.Site() == v.emptied.Other() }
+	v.own.Chosen = wanted(v.self) && slices.ContainsFunc(v.all, func(p *Peer) bool { return p.Far && p.ID.Site() != v.self.Site() })
+	for _, p := range v.all {
+		p.Chosen = wanted(p.ID) && p.Far
 	}
 }
 
@@ -182,7 +192,7 @@ func (v *View) outpaced() bool {
 	})
 	quicker := func(c Contact) bool {
 		delay := v.own.Delay
-		if c.Node.Site() == v.self.Site() || !c.Loaded || !witnessAlive || noBetter {
+		if c.Node.Site() == v.self.Site() || !c.Loaded || !witnessAlive || noBetter || v.own.Chosen {
 			delay -= v.speed.secondSite
 		}
 		return c.Sound && c.Node != v.self && c.Node.Site().IsRegion() && muchSlower(delay, c.Delay)

@@ -17,7 +17,8 @@ type View struct {
 	speed     speed
 	settle    time.Duration
 	badUplink symptom
-	all       []*Peer // In order of id. It only grows: a removed node just goes silent.
+	emptied   topology.Site // A region that an operator wants to own nothing.
+	all       []*Peer       // In order of id. It only grows: a removed node just goes silent.
 
 	now      Time
 	bootedAt lease.Instant
@@ -78,6 +79,8 @@ type Facts struct {
 	Late      bool            // Frames to it are late, and no path does better.
 	// Far means that the direct link to it is long, has nothing else wrong with it, and would bear a lease. See judgeDistance.
 	Far bool
+	// Chosen means that it is far away, and that an operator has emptied the other region all the same. See judgeChosen.
+	Chosen bool
 	// Shaky means that the node's links to the other sites are worse than a neighbour's. Of a peer it
 	// also means that the direct link to it is unfit, or was lately cut.
 	Shaky bool
@@ -135,6 +138,9 @@ func (v *View) Observe(now Time, due lease.Instant) {
 	v.speed.turned(now.Mono.Since(v.now.Mono), now.Mono.Since(due))
 	v.now = now
 }
+
+// SetEmptied says which region an operator wants to own nothing, if any.
+func (v *View) SetEmptied(region topology.Site) { v.emptied = region }
 
 var stranger Facts
 
@@ -206,6 +212,7 @@ func (v *View) Tick(local Local) (rerouted []*Peer) {
 	}
 	v.judgeShaky()
 	v.judgeClocks()
+	v.judgeChosen()
 	v.own.Full = local.Full
 	v.own.RoomForResolves = local.RoomForResolves
 	v.own.Spare = local.Spare

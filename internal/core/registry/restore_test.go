@@ -24,7 +24,8 @@ func contentOf(r *Registry) string {
 	content := *r
 	content.Stamp, content.Revoked = Stamp{}, append([]string(nil), r.Revoked...)
 	content.Created, content.Passed = nil, nil // They say how it came about.
-	content.Tombstones = nil                   // A token that was both created and revoked among the lost changes leaves none.
+	content.Returned = Stamp{}
+	content.Tombstones = nil // A token that was both created and revoked among the lost changes leaves none.
 	content.Tokens = slices.SortedFunc(slices.Values(r.Tokens), func(a, b Token) int { return strings.Compare(a.Name, b.Name) })
 	return string(content.Encode())
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -161,9 +162,6 @@ func TestARegionReturnsAlthoughItsShardsFailOverMeanwhile(t *testing.T) {
 		t.Skip("it takes a second or two")
 	}
 	t.Parallel()
-	if knownissue.StillFails(t, "a-region-change-waits-for-a-late-link", "has not gone home") {
-		return
-	}
 	c := distantTrial(Layout{1, 1}, 300*ms, 150*ms)
 	c.failOverToSouth(t)
 	c.operator.empty(topology.North, false, func(bool) {})
@@ -190,10 +188,73 @@ func TestARegionIsEmptiedIntoOneThatIsFarFromBothOtherSites(t *testing.T) {
 		t.Skip("it takes a second or two")
 	}
 	t.Parallel()
+	c := farSouthTrial(Layout{1, 1}, 300*ms)
+	c.operator.empty(topology.North, true, func(bool) {})
+	left := c.awaitOwnersIn(30*time.Second, func(topology.ShardID) topology.Site { return topology.South })
+	if c.violation != nil {
+		t.Fatal(c.violation)
+	}
+	if left != "" {
+		t.Errorf("%s has not left North", left)
+	}
+}
+
+// South stepped aside for its distance. It must keep what it is given, and still make way if it is slow for another reason.
+func TestAFarRegionKeepsTheShardsOfOneThatIsEmptiedUntilItHasReasonNotTo(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each case takes a few seconds")
+	}
+	north := func(topology.ShardID) topology.Site { return topology.North }
+	south := func(topology.ShardID) topology.Site { return topology.South }
+	crossesIntoSouth := func(from, to topology.NodeID) bool {
+		return (from.Site() == topology.South) != (to.Site() == topology.South)
+	}
+	for name, reason := range map[string]func(*trial){
+		"North is returned":   func(c *trial) { c.operator.empty(topology.North, false, func(bool) {}) },
+		"its links turn thin": func(c *trial) { narrow(c.saboteur.linksWhere(crossesIntoSouth), peakBytes*thinShare/100) },
+		"its disks turn slow": func(c *trial) {
+			for _, n := range c.site(topology.South) {
+				n.disk.slowBy = 700 * ms
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := farSouthTrial(Layout{2, 1}, 700*ms)
+			began := c.now
+			c.operator.empty(topology.North, true, func(bool) {})
+			if left := c.awaitOwnersIn(30*time.Second, south); left != "" {
+				t.Fatalf("%s has not left North", left)
+			}
+			moves := slices.Clone(c.moves)
+			if c.runFor(10 * time.Second); !slices.Equal(c.moves, moves) {
+				t.Fatalf("the shards had moved %v times, and now %v", moves, c.moves)
+			}
+			if st := c.site(topology.South)[0].process.host.Status(); !st.Ready {
+				t.Errorf("South is not ready: %s", st.NotReady)
+			}
+			reason(c)
+			if left := c.awaitOwnersIn(10*time.Second, north); left != "" || c.violation != nil {
+				t.Fatalf("%q has not left South, with %v", left, c.violation)
+			}
+			for slot, id := range c.shards {
+				if stall := c.longestStall(slot, began); stall >= stallLimit {
+					t.Errorf("%v decided no bet for %v", id, stall.Round(100*ms))
+				}
+			}
+		})
+	}
+}
+
+func TestARegionIsEmptiedIntoOneThatIsOverASecondAway(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a second or two")
+	}
+	t.Parallel()
 	if knownissue.StillFails(t, "a-region-change-waits-for-a-late-link", "has not left North") {
 		return
 	}
-	c := farSouthTrial(Layout{1, 1}, 300*ms)
+	c := farSouthTrial(Layout{1, 1}, 1500*ms)
 	c.operator.empty(topology.North, true, func(bool) {})
 	left := c.awaitOwnersIn(30*time.Second, func(topology.ShardID) topology.Site { return topology.South })
 	if c.violation != nil {
@@ -281,7 +342,6 @@ func TestALongPathHidesNoOtherReasonToStandIn(t *testing.T) {
 		},
 		"the link is thin":     func(c *trial) { narrow(between(c), peakBytes*thinShare/100) },
 		"the link is too long": func(c *trial) { c.regionRTT = 1500 * ms },
-		"South's disk is slow": func(c *trial) { c.site(topology.South)[0].disk.slowBy = 700 * ms },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -297,5 +357,22 @@ func TestALongPathHidesNoOtherReasonToStandIn(t *testing.T) {
 				c.runFor(100 * ms)
 			}
 		})
+	}
+}
+
+func TestADistantRegionWithASlowDiskIsACopyOnlyWhileItIsUpToDate(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a second or two")
+	}
+	t.Parallel()
+	c := distantTrial(Layout{1, 1}, 130*ms, 70*ms)
+	north, south := c.site(topology.North)[0], c.site(topology.South)[0]
+	south.disk.slowBy = 900 * ms
+	for range 40 {
+		last := statusOf(north).Last
+		c.runFor(500 * ms)
+		if synced := south.replicas[0].synced.last(); statusOf(north).Redundant && synced < last {
+			t.Fatalf("the shard has every copy, while South has %d of the %d entries of half a second ago", synced, last)
+		}
 	}
 }
