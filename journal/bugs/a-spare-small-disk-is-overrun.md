@@ -11,7 +11,12 @@ An owner [paces creations](a-smaller-peer-is-overrun.md) by the disks that it ca
 
 ## Fix
 None. To notice the death sooner would not help: with the witness killed 5 s after the burst, the test failed in the same way.
-Only pacing by every voter's disk would, needed or not. One small, full disk would then hold up creations in a cluster that is otherwise well, which `TestASmallDiskThatIsNotNeededHoldsUpNoCreation` forbids.
+
+Pacing by every disk in a region, needed or not, was tried. The test passed, but that only hid the bug. A healthy cluster took 478 of the 15,000 creations at once. A client that kept trying got all of them in,
+and when the witness then died, the suspension was undecided as before.
+
+A pace cannot mend this. Once a shard has gone on without a disk, that disk must take all that it missed before it can take a suspension. The shard would have to refuse creations, and bets, whenever any one voter's disk is full.
+That makes a full disk worse than a dead node, which `TestASmallDiskThatIsNotNeededHoldsUpNoCreation` forbids.
 Give every node a disk of 10 GiB or more, and make room when `status` says that one is full.
 
 ## Test
