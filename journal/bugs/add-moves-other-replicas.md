@@ -14,6 +14,7 @@ Dealing those out first would only have moved the fault from an add to the repla
 ## Fix
 
 Under protocol 9 the registry records when each node joined, and when each founder left. `Arrange` takes those steps in order, after any that were made before the upgrade. So the upgrade moves nothing.
+It mends a cluster whose founder was replaced under an older release too. Until protocol 9 is in force an add still moves others, because the old nodes must agree on where each shard should be.
 
 In 300 random histories of ten changes to 3+3+1 with 24 shards, the copies between other nodes fell from 9,271 to none for adds, and from 2,062 to none for the drains of founders.
 For the drains of added nodes they fell from 8,334 to 4,233. Those remain because such a node's step is dropped, which keeps the work bounded by the active nodes and the founders.
@@ -21,7 +22,7 @@ For the same reason the end of a drain can move others, if the site has changed 
 
 ## Test
 
-`TestAnAddMovesNothingElseAfterAFounderHasGone`.
+`TestAnAddMovesNothingElseAfterAFounderHasGone` and `TestAnAddMovesNothingElseAfterAnOlderReleaseReplacedAFounder`.
 
 ## Cost
 

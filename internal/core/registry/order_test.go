@@ -1,6 +1,8 @@
 package registry
 
 import (
+	"fmt"
+	"hash/fnv"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -54,6 +56,35 @@ func TestAnAddMovesNothingElseAfterAFounderHasGone(t *testing.T) {
 				if !reflect.DeepEqual(undone.Arrange(l, shards), before) {
 					t.Fatalf("seed %d: the end of %v's drain does not bring its replicas back", seed, id)
 				}
+			}
+		}
+	}
+}
+
+// The registry, and the sum of its arrangement, are those that 73b537c made.
+func TestAnAddMovesNothingElseAfterAnOlderReleaseReplacedAFounder(t *testing.T) {
+	r, err := Decode([]byte(`{"Cluster":"c","Epoch":1,"Position":4,"Nodes":[{"ID":"north-1","State":"removed"},{"ID":"north-2"},{"ID":"north-3"},{"ID":"north-4"},`+
+		`{"ID":"south-1"},{"ID":"south-2"},{"ID":"south-3"},{"ID":"witness-1"}],"Tokens":null,"Protocol":7}`), "c")
+	if err != nil {
+		t.Fatal(err)
+	}
+	l := placement.Layout{Copies: 2, Seats: 1}
+	for _, site := range []topology.Site{topology.North, topology.South} {
+		l.Nodes = append(l.Nodes, topology.Node(site, 1), topology.Node(site, 2), topology.Node(site, 3))
+	}
+	l.Nodes = append(l.Nodes, topology.Node(topology.Witness, 1))
+	shards, newcomer := topology.Shards(24), topology.Node(topology.North, 5)
+
+	r = amend(t, r, r, Change{Kind: ProtocolRaised, Protocol: protocol.OrderedNodes})
+	before, sum := r.Arrange(l, shards), fnv.New64a()
+	if fmt.Fprint(sum, before); sum.Sum64() != 0x9acbab9a767c6f54 {
+		t.Error("the upgrade moves replicas")
+	}
+	r = amend(t, r, r, r.InOrder(Change{Kind: NodeAdded, Node: Node{ID: newcomer}}, l.Nodes))
+	for i, voters := range r.Arrange(l, shards) {
+		for rank, n := range voters {
+			if n != newcomer && n != before[i][rank] {
+				t.Errorf("adding %v copies %v to %v", newcomer, shards[i], n)
 			}
 		}
 	}
