@@ -11,7 +11,7 @@ An owner reported every copy only while the witness did not stand in (`core/shar
 A path that is merely long does that for good.
 
 ## Fix
-The condition could not simply go, because operators read every copy as leave to stop a node or erase a disk. So a stand-in is overlooked only if distance accounts for it (`lateOnlyByDistance`, in `core/shard/followers.go`):
+The condition could not simply go, because operators read every copy as leave to stop a node or erase a disk. So a stand-in is overlooked only if distance accounts for it (`lateOnlyByDistance`):
 
 - The direct link to each voter of the other region is *far*. For 2 s its round trip has been between 100 ms and 1 s, and it has not been cut, lossy or narrow (`judgeDistance`, in `core/peers/link.go`).
 - That region has every entry that is older than its round trip, `stand_in_after` and 100 ms.

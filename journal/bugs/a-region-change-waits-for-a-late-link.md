@@ -1,6 +1,6 @@
 # No shard is handed to a region that is over a second away
 
-**Open** beyond a round trip of 1 s, and mended below that. `region empty` reports the shards that have yet to move, and fails after 15 minutes. Nothing is lost. Bets go on, unless the near region's disks are full too, and the other is over 670 ms away.
+**Open.** It is mended up to a round trip of 1 s. Beyond that `region empty` reports the shards that have yet to move, and fails after 15 minutes. Nothing is lost. Bets go on, unless the near region's disks are full too, and the other is over 670 ms away.
 
 ## How it showed
 In the simulator, in two ways. With the regions 300 ms apart, a shard that had failed over did not go home for `region return`. And with South 300 ms from both North and the witness, which were near each other, `region empty north` moved no shard.

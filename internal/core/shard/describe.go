@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
@@ -38,7 +39,7 @@ func (o *outlook) status() Status {
 	if t := o.leading(); t != nil {
 		st.Owner, st.Lease, st.StandIn = o.cfg.Self, t.lease.Left(o.now.Mono), t.followers.witnessStandsIn()
 		st.ClockDisputed = t.serving && !o.group.wallClocks(o.cfg.Lease).Agreed(o.group.members, o.cfg.Self)
-		upToDate := !st.StandIn || t.followers.lateOnlyByDistance()
+		upToDate := !st.StandIn || o.lateOnlyByDistance(t.followers)
 		st.Redundant = t.serving && upToDate && o.group.members.Everyone(t.followers.healthy) && o.group.members.Everyone(o.group.knowsMembers)
 		st.Lag = t.followers.takeoverLag()
 		st.CatchUp = t.followers.catchUpTime(st.Lag)
@@ -53,6 +54,22 @@ func (o *outlook) status() Status {
 		}
 	}
 	return st
+}
+
+// lateOnlyByDistance reports whether the other region is no further behind than the length of its path makes it,
+// and could be reached without the witness. The witness then stands in for good, and yet no copy is missing.
+func (o *outlook) lateOnlyByDistance(f *followers) bool {
+	var trip time.Duration
+	for _, p := range f.all() {
+		if p.node.Site() == o.cfg.Self.Site().Other() && o.group.members.IsVoter(p.node) {
+			node := o.group.node(p.node)
+			if !node.Far || node.Narrow() {
+				return false
+			}
+			trip = max(trip, node.RoundTrip)
+		}
+	}
+	return f.lag.within(trip+o.cfg.StandInAfter, o.now.Awake)
 }
 
 // whyWaiting explains an Unavailable answer.
