@@ -83,6 +83,7 @@ These, and all below, are mended.
 - [A recovery that was cut short gave up bets in a later one that said it would lose none](a-cut-short-recovery-wins-later.md)
 
 ## Stalls
+- [An owner whose ledger had stopped kept its shard](a-stuck-owner-keeps-its-shard.md)
 - [Slow answers shut the window](slow-answers-shut-the-window.md)
 - [A surge never ends](surge-never-ends.md)
 - [An overload on starved cores was shed too late](overload-on-starved-cores.md)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/fifo"
@@ -15,6 +16,7 @@ type Job struct {
 	Lane Lane
 	Run  func()
 	then func() // Runs in the node's step.
+	done bool
 }
 
 // Lane is a kind of job. Each has its own queue, so that one kind never waits for another.
@@ -40,6 +42,9 @@ func (l Lane) Width() int {
 	return 1
 }
 
+// holdsUpCalls reports whether calls, or other replicas, wait for the lane's jobs. Those of the rest may be long.
+func (l Lane) holdsUpCalls() bool { return l < Lane(shard.ReadKinds) || l == identityLane }
+
 const (
 	defaultCatchUpBytesPerSecond = 32 << 20
 	// catchUpBurst is how much of that rate may be saved up.
@@ -49,7 +54,8 @@ const (
 // jobs starts the node's jobs. Reads for replicas that lag wait here first, for a token
 // bucket, so that they leave most of the disk and the links to new bets.
 type jobs struct {
-	out *Effects
+	out  *Effects
+	open [Lanes]openJobs
 
 	catchUp        fifo.Queue[*Job]
 	catchingUp     int // Jobs that are running.
@@ -63,7 +69,45 @@ func newJobs(out *Effects, catchUpBytesPerSecond int64) jobs {
 }
 
 func (j *jobs) start(lane Lane, run, then func()) {
-	j.out.Jobs = append(j.out.Jobs, &Job{lane, run, then})
+	j.launch(&Job{Lane: lane, Run: run, then: then})
+}
+
+func (j *jobs) launch(job *Job) {
+	j.out.Jobs = append(j.out.Jobs, job)
+	if job.Lane.holdsUpCalls() {
+		j.open[job.Lane].jobs = append(j.open[job.Lane].jobs, job)
+	}
+}
+
+// stuck reports whether the disk has left some job unanswered for too long. Call it on every tick, with Time.Awake.
+func (j *jobs) stuck(now lease.Instant) (stuck bool) {
+	for lane := range j.open {
+		if j.open[lane].oldestRanFor(now) > shard.StuckAfter {
+			stuck = true
+		}
+	}
+	return stuck
+}
+
+// openJobs is the jobs of one lane that the host has, oldest first.
+type openJobs struct {
+	jobs   []*Job
+	oldest *Job // It has been the oldest since oldestAt.
+	// A lane starts its jobs in order, so the oldest is running. The wait in a long queue is load, and does not count.
+	oldestAt lease.Instant
+}
+
+func (o *openJobs) oldestRanFor(now lease.Instant) time.Duration {
+	o.jobs = slices.DeleteFunc(o.jobs, func(job *Job) bool { return job.done })
+	if len(o.jobs) == 0 {
+		o.oldest = nil
+		return 0
+	}
+	if o.jobs[0] != o.oldest {
+		o.oldest = o.jobs[0]
+		o.oldestAt = now
+	}
+	return now.Since(o.oldestAt)
 }
 
 // read starts a replica's read, or queues it if it is for catch-up.
@@ -72,7 +116,7 @@ func (j *jobs) read(r *shard.Read, then func()) {
 		j.start(Lane(r.Kind), r.Run, then)
 		return
 	}
-	j.catchUp.Push(&Job{Lane(r.Kind), r.Run, func() {
+	j.catchUp.Push(&Job{Lane: Lane(r.Kind), Run: r.Run, then: func() {
 		j.catchingUp--
 		j.tokens -= int64(r.Bytes)
 		then()
@@ -83,6 +127,6 @@ func (j *jobs) startCatchUp(now lease.Instant) {
 	earned := func(d time.Duration) int64 { return j.bytesPerSecond * d.Microseconds() / 1e6 }
 	j.tokens, j.filledAt = min(j.tokens+earned(min(now.Since(j.filledAt), time.Second)), earned(catchUpBurst)), now
 	for ; j.catchUp.Len() > 0 && j.tokens > 0 && j.catchingUp < Lane(shard.ReadCatchUp).Width(); j.catchingUp++ {
-		j.out.Jobs = append(j.out.Jobs, j.catchUp.Pop())
+		j.launch(j.catchUp.Pop())
 	}
 }

@@ -14,7 +14,7 @@ type Cause uint8
 // The causes.
 const (
 	Well      Cause = iota
-	SlowDisk        // Its syncs take long.
+	SlowDisk        // Its syncs take long, or its reads or its index are stuck.
 	Starved         // It is often not running.
 	SlowLinks       // Every path to the other sites is late.
 )
@@ -57,12 +57,14 @@ func (s *speed) turned(gap, overdue time.Duration) {
 	average(&s.turnLateness, min(max(overdue, 0), averageOver)/2, gap)
 }
 
-func (v *View) judgeSpeed(idle bool) {
+func (v *View) judgeSpeed(local Local) {
 	s, own := &v.speed, &v.own
 	held := s.ran.Since(s.judgedAt)
 	s.judgedAt = s.ran
 	syncTime := min(own.LastSync, 2*averageOver)
-	if idle {
+	if local.Stuck { // To a bet, that is the same as a sync that never ends.
+		syncTime = 2 * averageOver
+	} else if local.Idle {
 		syncTime = 0
 	}
 	average(&s.syncTime, syncTime, held)
@@ -80,10 +82,13 @@ func (v *View) judgeSpeed(idle bool) {
 
 	for _, p := range v.all {
 		p.Quicker = p.Alive && muchSlower(own.ownDelay(), p.Delay)
+		if p.Alive && p.SyncTime > averageOver {
+			p.doubtedUntil = v.now.Awake.Add(doubtFor)
+		}
 	}
 	// The averages stay high for a while after a trouble has ended. That must not start a rest.
 	passing := s.cause() != Starved && 2*(syncTime+secondSite) < s.syncTime+s.secondSite
-	s.unwell.note(v.outpaced(), s.ran)
+	s.unwell.note(v.outpaced(local.Stuck), s.ran)
 	if !s.unwell.on {
 		s.stalls = 0
 	}
@@ -181,8 +186,8 @@ func (v *View) secondSite() (least time.Duration, reached bool) {
 // only a peer can hear. Links count only against the other region, since a neighbour shares this
 // node's links or else relays for it. And they count only if that region's are loaded: idle links always look well.
 // Nor do they without the witness, for both regions then depend on the same link. Nor if one loaded node
-// there does no better: its neighbour would find the same once it had the shards.
-func (v *View) outpaced() bool {
+// there does no better: its neighbour would find the same once it had the shards. A node that is stuck leaves out those that lately were.
+func (v *View) outpaced(stuck bool) bool {
 	witnessAlive := slices.ContainsFunc(v.all, func(p *Peer) bool {
 		return p.Alive && (atWitness(p.ID) || slices.ContainsFunc(p.Hears, atWitness))
 	})
@@ -191,6 +196,9 @@ func (v *View) outpaced() bool {
 		return there && c.Sound && c.Loaded && c.Delay > slowBy && !muchSlower(v.own.Delay, c.Delay)
 	})
 	quicker := func(c Contact) bool {
+		if stuck && slices.ContainsFunc(v.all, func(p *Peer) bool { return p.ID == c.Node && v.now.Awake < p.doubtedUntil }) {
+			return false
+		}
 		delay := v.own.Delay
 		if c.Node.Site() == v.self.Site() || !c.Loaded || !witnessAlive || noBetter || v.own.Chosen {
 			delay -= v.speed.secondSite

@@ -58,6 +58,9 @@ const (
 	// find that out before its backlog has made its turns seconds apart.
 	stallsToStarve = 3
 	stallOf        = 100 * time.Millisecond
+	// doubtFor is how long a node whose disk was stuck is no standard for one that is. Under a load that no index can
+	// keep up with, each is stuck in turn, and the shards would otherwise chase the one that has just caught up.
+	doubtFor = 10 * time.Second
 	// averageOver is about the time that its figures cover. No sample counts as longer than that
 	// either, so one pause is forgotten before slowAfter is up.
 	averageOver = 250 * time.Millisecond

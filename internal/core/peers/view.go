@@ -59,6 +59,8 @@ type Peer struct {
 	badUplink, severed symptom
 	in                 [Channels]arrivals
 	out                departures
+
+	doubtedUntil lease.Instant // By Time.Awake. See doubtFor.
 }
 
 // Facts is the verdict on one node. The zero value describes a node that was never heard.
@@ -182,6 +184,7 @@ func (v *View) SilentFor(p *Peer) time.Duration { return v.now.Awake.Since(p.ali
 type Local struct {
 	LastSync         time.Duration
 	Idle             bool // The disk has had nothing to do for a while, so LastSync is not held against it.
+	Stuck            bool // The disk has stopped answering reads, or taking the index, although the log may still sync.
 	Full, CatchingUp bool
 	RoomForResolves  bool
 	Spare            Spare
@@ -218,7 +221,7 @@ func (v *View) Tick(local Local) (rerouted []*Peer) {
 	v.own.Spare = local.Spare
 	v.own.CatchingUp = local.CatchingUp
 	v.own.LastSync = local.LastSync
-	v.judgeSpeed(local.Idle)
+	v.judgeSpeed(local)
 	return rerouted
 }
 

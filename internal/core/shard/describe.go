@@ -87,6 +87,8 @@ func (o *outlook) waitingFor() string {
 		return fmt.Sprintf("waiting for %v, because stand_in_after is never", o.cfg.Self.Site().Other())
 	case t != nil && t.lapsed():
 		return "waiting for a majority to renew its lease"
+	case t != nil && o.release.stuck():
+		return fmt.Sprintf("the ledger of %v is stuck at entry %d, waiting for its disk", o.cfg.Self, o.release.applied())
 	case t != nil && !t.serving:
 		return "waiting for its grant to be released"
 	case t != nil && !o.trust.vouched():

@@ -28,6 +28,8 @@ func TestToWhomAnOwnerWouldHandOver(t *testing.T) {
 			r.node(north).Slow = peers.SlowDisk
 			r.runWith(r.cfg.Settle, only(func(m *said) { m.Quicker = true }, five...))
 		},
+		"its ledger is stuck: nobody":         func(r *replicaRig) { r.run(r.cfg.Settle); r.release.stuckFor = StuckAfter + 1 },
+		"it stays stuck: north-2":             func(r *replicaRig) { r.run(r.cfg.Settle); r.release.stuckFor = 2*StuckAfter + 1 },
 		"no other is quicker: nobody":         func(r *replicaRig) { r.node(north).Slow = peers.SlowLinks; r.run(r.cfg.Settle) },
 		"its disk is full: north-2":           func(r *replicaRig) { r.node(north).Full = true; r.run(r.cfg.Settle) },
 		"north-2 is just back: nobody":        func(r *replicaRig) { settled(stalled, north2)(r); r.run(r.cfg.Settle) },

@@ -24,6 +24,12 @@ func (u Upkeep) SetExhausted(exhausted bool) { u.saver.setExhausted(exhausted) }
 // SetSpare says what the disk can spare, and how many shards share that.
 func (u Upkeep) SetSpare(spare peers.Spare, shards int) { u.service.setSpare(spare, shards) }
 
+// IndexStuck reports whether the ledger has stopped because its index cannot be saved or merged. That is the fault
+// of this node's disk, which a damaged entry that no peer can mend is not.
+func (u Upkeep) IndexStuck() bool {
+	return u.release.stuck() && !u.saver.exhausted && !u.release.ledger.Ready()
+}
+
 // Remembered returns those of a range of entries that are still in memory, where the disk's rot cannot reach them.
 func (u Upkeep) Remembered(first, last uint64) (entries []Entry) {
 	for index := max(first, u.log.tailStart()); index <= min(last, u.log.last); index++ {

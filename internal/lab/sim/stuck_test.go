@@ -1,0 +1,178 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/peers"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
+)
+
+// In these tests a node's log goes on syncing, and some other work of its disk never ends.
+
+func TestAnOwnerWhoseIndexIsStuckIsNoWorseThanADeadOne(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		layout Layout
+		dead   []topology.Site
+	}{
+		"2+2+1":                  {Layout{2, 1}, nil},
+		"and its vote is needed": {Layout{2, 1}, []topology.Site{topology.South}},
+		"1+1+1, with no witness": {Layout{1, 1}, []topology.Site{topology.Witness}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			trial := newTrialWithSmallIndex(c.layout)
+			for _, site := range c.dead {
+				for _, n := range trial.site(site) {
+					n.crash(powerLost)
+				}
+			}
+			trial.runFor(2 * time.Second)
+			owner, began := trial.site(topology.North)[0], trial.now
+			mend := stopIndex(owner)
+			trial.runFor(15 * time.Second)
+			trial.wantBetsSince(t, began)
+			if !trial.ownerReadWorks() {
+				t.Error("the market cannot be read from its owner")
+			}
+			if st := owner.process.host.Status(); st.Slow != peers.SlowDisk || st.Ready {
+				t.Errorf("%v is slow for %q, and ready: %v", owner.id, st.Slow, st.Ready)
+			}
+			mend()
+			trial.runFor(4 * time.Second)
+			if st := owner.process.host.Status(); !st.Ready {
+				t.Errorf("%v is mended, and says: %s", owner.id, st.NotReady)
+			}
+		})
+	}
+}
+
+// The replica that is elected is only a few entries behind, and no bets come to put it further.
+func TestAShardPassesAReplicaWhoseIndexIsStuck(t *testing.T) {
+	t.Parallel()
+	trial := newTrialWithSmallIndex(Layout{2, 1})
+	north := trial.site(topology.North)
+	stopIndex(north[1])
+	trial.runFor(2500 * ms)
+	trial.load.stop()
+	north[0].crash(powerLost)
+	trial.runFor(6 * time.Second)
+	if works := trial.ownerReadWorks(); trial.violation != nil || !works {
+		t.Errorf("violation %v, and the market can be read from its owner: %v", trial.violation, works)
+	}
+}
+
+func TestAShardKeepsItsOwnerAndSaysWhyIfEveryIndexIsStuck(t *testing.T) {
+	t.Parallel()
+	trial := newTrialWithSmallIndex(Layout{2, 1})
+	var mends []func()
+	for _, n := range slices.Concat(trial.site(topology.North), trial.site(topology.South)) {
+		mends = append(mends, stopIndex(n))
+	}
+	trial.runFor(12 * time.Second)
+	if st := trial.site(topology.North)[0].replicas[0].core().Status(); st.Role != shard.Owning || !strings.Contains(st.Waiting, "is stuck") {
+		t.Errorf("its role is %v, and it waits for %q", st.Role, st.Waiting)
+	}
+	for _, mend := range mends {
+		mend()
+	}
+	mended := trial.now
+	trial.runFor(3 * time.Second)
+	if trial.violation != nil || slices.Max(trial.moves) > 0 || !trial.decidedSince(mended) {
+		t.Errorf("violation %v, moves %v, bets go on: %v", trial.violation, trial.moves, trial.decidedSince(mended))
+	}
+}
+
+// Each index is stuck for six seconds in seven, a little after its neighbour. With no memory of that, one shard moved 31 times.
+func TestShardsDoNotChaseIndexesThatAreStuckInTurn(t *testing.T) {
+	if testing.Short() {
+		t.Skip("long")
+	}
+	t.Parallel()
+	trial := newTrialWithSmallIndex(Layout{2, 1})
+	for i, n := range slices.Concat(trial.site(topology.North), trial.site(topology.South)) {
+		var stop func()
+		stop = func() {
+			trial.after(6*time.Second, stopIndex(n))
+			trial.after(7*time.Second, stop)
+		}
+		trial.after(time.Duration(i)*700*ms, stop)
+	}
+	began := trial.now
+	trial.runFor(time.Minute)
+	trial.wantBetsSince(t, began)
+}
+
+// Every bet on the capped market needs a search, and the ledger goes on applying the others.
+func TestAnOwnerWhoseSearchesHangIsNoWorseThanADeadOne(t *testing.T) {
+	t.Parallel()
+	shape := Layout{2, 1}.shape()
+	shape.indexTuning.CheckpointWork = 64
+	shape.indexTuning.CachedTotals = 4
+	c := newCluster(shape, newDice(1), nil)
+	trial := &trial{cluster: c, load: newSteadyLoad(c)}
+	market := c.referees[0].marketNamed("hot")
+	create := ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: market}, Rules: ledger.Rules{Selections: 2, MaxLiability: 1e15}}
+	c.client.insist(create, func(*shard.Answer) {})
+	trial.requireRest()
+
+	betInTurn(trial.load, market, 100, 5*time.Second)
+	holdUpSearches(c.node(topology.Node(topology.North, 1)).process, time.Hour)
+	began := c.now
+	betInTurn(trial.load, market, 100, 15*time.Second)
+	if p99 := trial.p99(began + patience); c.violation != nil || p99 >= waitLimit {
+		t.Errorf("violation %v, p99 %v", c.violation, p99)
+	}
+}
+
+// newTrialWithSmallIndex has ledgers that stop 32 records after their index does.
+func newTrialWithSmallIndex(layout Layout) *trial {
+	shape := layout.shape()
+	shape.indexTuning.CheckpointWork = 16
+	shape.indexTuning.MaxWork = 32
+	c := newCluster(shape, newDice(1), nil)
+	t := &trial{cluster: c, load: newSteadyLoad(c), moves: make([]int, len(c.shards))}
+	t.requireRest()
+	t.load.run()
+	t.onMoment = t.countMove
+	return t
+}
+
+// stopIndex lets a node finish no checkpoint or merge. A task cannot hang half way here, so it finds no file descriptor, and tries again.
+func stopIndex(n *machine) (mend func()) {
+	n.disk.fs.Intercept(func(op memfs.Op) error {
+		if op.Kind == memfs.OpCreate && strings.HasPrefix(op.Path, indexDir) {
+			return syscall.EMFILE
+		}
+		return n.beforeOperation(op)
+	})
+	return func() { n.disk.fs.Intercept(n.beforeOperation) }
+}
+
+// ownerReadWorks asks for a read of the first shard, which only an owner with a current ledger can answer.
+func (t *trial) ownerReadWorks() (works bool) {
+	read := ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: t.load.markets[0]}}
+	t.client.call(t.where((*machine).up)[0], read, func(a *shard.Answer) { works = a.Reading != nil })
+	t.runFor(shard.MaxWait)
+	return works
+}
+
+func (t *trial) wantBetsSince(test *testing.T, began time.Duration) {
+	test.Helper()
+	if t.violation != nil {
+		test.Fatal(t.violation)
+	}
+	for slot, id := range t.shards {
+		stall := t.longestStall(slot, began)
+		test.Logf("%v stalled for %v, and moved %d times", id, stall.Round(100*ms), t.moves[slot])
+		if stall >= patience || t.moves[slot] > 4 {
+			test.Fail()
+		}
+	}
+}
