@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -32,7 +33,8 @@ func addRequestFlags(cmd *cobra.Command) *requestFlags {
 func (f *requestFlags) run(do func(ctx context.Context, c *client.Client, w io.Writer, args []string) error) func(*cobra.Command, []string) error {
 	return f.runAtOnce(func(ctx context.Context, c *client.Client, w io.Writer, args []string) error {
 		// A cluster that is not there is found out now, while nothing is in doubt.
-		if _, err := c.Status(ctx); err != nil {
+		// A token is not: a node that is cut off refuses its status to one that it has yet to hear of.
+		if _, err := c.Status(ctx); err != nil && !errors.Is(err, client.ErrDenied) {
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
 		return do(ctx, c, w, args)

@@ -123,6 +123,7 @@ func (s Surveyor) Take(ctx context.Context) (*Survey, error) {
 		listed, nodes = next, listMembers(next, nodes)
 		s.askAll(ctx, nodes)
 	}
+	s.preferOwnAddresses(ctx, nodes, listed)
 	for i := range nodes {
 		nodes[i].checkIdentity(listed.Cluster)
 	}
@@ -183,6 +184,23 @@ func listMembers(status *pb.GetStatusResponse, contacts []Node) []Node {
 		nodes = append(nodes, n)
 	}
 	return nodes
+}
+
+// preferOwnAddresses is for the members that answered at a contact point with no name. That may be a load balancer, which would
+// give the next call to another node. So it is kept only for a member that cannot be reached at the address that is listed.
+func (s Surveyor) preferOwnAddresses(ctx context.Context, members []Node, listed *pb.GetStatusResponse) {
+	direct := slices.Clone(members)
+	for i, n := range members {
+		if own := listed.Nodes[i].Url; n.Answered() && n.URL != own && slices.ContainsFunc(s.Cluster.Nodes, func(c client.Node) bool { return c.Name == "" && c.URL == n.URL }) {
+			direct[i] = Node{Name: n.Name, URL: own}
+		}
+	}
+	s.askAll(ctx, direct)
+	for i := range direct {
+		if direct[i].checkIdentity(listed.Cluster); direct[i].Answered() {
+			members[i].URL = direct[i].URL
+		}
+	}
 }
 
 // askAll asks the nodes that have not been asked yet.

@@ -223,6 +223,16 @@ func TestOneNodeLeadsToTheRest(t *testing.T) {
 	}
 }
 
+// A load balancer would give the next call for that node to another, whose answer would pass for its own.
+func TestANodeThatWasFoundThroughAProxyIsAskedAtItsOwnAddress(t *testing.T) {
+	own := serve(t, &pb.GetStatusResponse{Cluster: "ours", Node: "north-1"})
+	proxy := serve(t, &pb.GetStatusResponse{Cluster: "ours", Node: "north-1", Nodes: []*pb.Node{{Name: "north-1", Url: own}}})
+	s, err := Surveyor{Cluster: client.Cluster{Nodes: []client.Node{{URL: proxy}}}, Timeout: time.Minute}.Take(t.Context())
+	if err != nil || s.Nodes[0].URL != own {
+		t.Errorf("got %+v, %v", s, err)
+	}
+}
+
 func TestAContactThatIsBehindDoesNotSayWhoTheMembersAre(t *testing.T) {
 	newcomer := &pb.Node{Name: "north-2", Url: serve(t, &pb.GetStatusResponse{Cluster: "ours", Node: "north-2", RegistryPosition: 5})}
 	south := &pb.Node{Name: "south-1"}

@@ -8,6 +8,19 @@ import (
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 )
 
+// North has never heard of the token, and says so when it is asked for its status.
+func TestATokenThatIsNewerThanACutSuspendsEverything(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it starts a cluster of its own")
+	}
+	c := start(t, rig.Options{})
+	c.fault("cut", "north")
+	c.acceptEverywhere("south-1")
+	words := strings.Fields(c.operate("token create desk --role trading"))
+	contacts := []string{"--url", c.node("north-1").URL, "--url", c.node("south-1").URL}
+	succeeds(t, append([]string{"market", "suspend", "--all", "--token", words[len(words)-1]}, contacts...))
+}
+
 func TestTradersSuspendEverythingInTheirOwnNames(t *testing.T) {
 	c := start(t, rig.Options{})
 	secretOf := func(name string) string {
