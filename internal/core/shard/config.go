@@ -33,6 +33,8 @@ type Config struct {
 	Landmarks func() bool
 	// ReportedLandmarks reports whether every node can read one in a Report. Nil means no.
 	ReportedLandmarks func() bool
+	// ReportedEras reports whether every node can read Report.Eras. Nil means no.
+	ReportedEras func() bool
 	// Revoked reports whether the node takes a request's bearer to be revoked. Nil means no.
 	Revoked func(bearer uint64) bool
 }

@@ -95,6 +95,8 @@ type Report struct {
 	Asking bool            // It wants a report in return.
 
 	Landmark *Landmark // One that was written in the era of End. See outlook.parted.
+	// Eras are the newest that its log has been through, in order, or nil. See outlook.placedByRegion.
+	Eras []topology.Era
 }
 
 // VoteRequest asks for a vote in the message's epoch. End is the end of the candidate's log.

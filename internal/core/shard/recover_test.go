@@ -136,6 +136,29 @@ func TestAWitnessPlacesAPeerOnlyByALandmarkOfItsOwn(t *testing.T) {
 	r.want("after another recovery since the report", parted(&Landmark{4, 77}, Point{8, topology.Era(6).Start() + 1}), true)
 }
 
+func TestAWitnessPlacesAnEraOnlyBeforeOneOfItsOwn(t *testing.T) {
+	parted := func(own, asked topology.Era, reported ...topology.Era) bool {
+		r := newFollowerRig(t, witness)
+		r.log.restart(Point{9, own.Start() + 1})
+		r.group.noteReport(r.group.peer(north), 1, &Report{Eras: reported})
+		return r.outlook.parted(r.group.peer(south), Point{6, asked.Start() + 1})
+	}
+	clock := topology.ClockEras - 1
+	for name, c := range map[string]struct{ got, want bool }{
+		"before its own":                      {parted(7, 5, 5, 7), false},
+		"well before, and the region went on": {parted(7, 3, 3, 5, 7, 9), false},
+		"one that the region has not had":     {parted(7, 6, 5, 7), true},
+		"the region is of another ledger":     {parted(7, 5, 5, 6), true},
+		"after its own, which was given up":   {parted(7, 9, 7, 9), true},
+		"before one that a clock chose":       {parted(clock, 5, 5, clock), true},
+		"before a plain one":                  {parted(7, 5, 5, 1024), true},
+	} {
+		if c.got != c.want {
+			t.Errorf("%s: it should have parted: %v", name, c.want)
+		}
+	}
+}
+
 func TestTwoRestoresOfOneBackupShareNoEra(t *testing.T) {
 	first, second := Restoration{Seed: 1}, Restoration{Seed: 2}
 	if a, b := first.NewEpoch(), second.NewEpoch(); !topology.RecoveryBetween(a, b) {

@@ -1,0 +1,54 @@
+package sim
+
+import (
+	"testing"
+)
+
+// withWitnessesOfAnEarlierEra has two recoveries that lose nothing. Two witnesses miss the second, and all three
+// have trimmed the grant of the first.
+func withWitnessesOfAnEarlierEra(t *testing.T, away string) *story {
+	s := &story{T: t}
+	s.play(`cluster 2+2+3
+		crash all
+		start north,witness
+		run 4s
+		recover without south
+		run 4s
+		start south
+		run 8s
+		` + away + `
+		crash north
+		start north
+		run 4s
+		recover without witness-2,witness-3
+		run 6s
+		bet early at north-2
+		run 2s`)
+	return s
+}
+
+// Witness-1 gets a bet that north-1 does not, so only it can win.
+func TestASafeMajorityElectsAWitnessBesideWitnessesOfAnEarlierEra(t *testing.T) {
+	s := withWitnessesOfAnEarlierEra(t, "drop everything from all to witness-2,witness-3 \n drop everything from witness-2,witness-3 to all")
+	s.play(`drop everything from all to north-1
+		run 3s
+		bet kept at north-2
+		crash south,north-2
+		stop holding
+		run 10s`)
+	s.requireKept("north-1")
+	s.play("start south,north-2 \n rest")
+}
+
+func TestRecoverAsksForNoConsentBesideWitnessesOfAnEarlierEra(t *testing.T) {
+	s := withWitnessesOfAnEarlierEra(t, "crash witness-2,witness-3")
+	s.play(`bet kept at north-2
+		run 1s
+		crash all
+		start north,witness
+		run 4s`)
+	s.requireAdvice("That loses no answered bet")
+	s.recoverAsAdvised()
+	s.requireKept("north-1")
+	s.play("start south \n rest")
+}
