@@ -10,7 +10,8 @@
  * Elections are single steps, since release.pml covers their races.
  *
  * A witness that has trimmed its log knows fewer of logEras, and so counts fewer votes.
- * A landmark tells it of one again, and never of another. See outlook.parted.
+ * A landmark tells it of one again, and never of another. See outlook.parted. So do the eras that
+ * a region reports, which place checks.
  */
 
 #include "sites.pml"
@@ -36,6 +37,7 @@ int  used;            /* The epochs that have had an owner. */
 
 hidden byte i, j, next, covered, counted, base, refused, holders, unsure;
 hidden byte no_epoch_is_used_twice, the_last_recovery_stands, chance_chooses_no_ledger;
+hidden byte kept, placed, a_witness_places_only_its_own_past, a_witness_places_every_laggard;
 
 /* Works out who would vote for c, whose votes count, and the newest epoch among them. */
 inline canvass(c, voters) {
@@ -155,6 +157,33 @@ inline recoverWithoutLoss(c, remaining, era) {
 	fi
 }
 
+#if defined(NO_REPORTED_ERAS)
+#define SHOWN(v, era) 0
+#elif defined(NO_SHARED_ERA)
+#define SHOWN(v, era) logEras[v]
+#elif defined(NO_EARLIER_ERA)
+#define SHOWN(v, era) (HAS(logEras[v] & kept, era) -> logEras[v] : 0)
+#else
+#define SHOWN(v, era) (HAS(logEras[v] & kept, era) -> logEras[v] & (ONE(era) - 1) : 0)
+#endif
+
+/* See outlook.placedByRegion. Witness w has trimmed up to any era, and hears v. If v has that era, w counts as if it had trimmed nothing. */
+inline place(w, v) {
+	for (base : 1 .. ERAS - 1) {
+		if
+		:: HAS(WITNESS, w) && !HAS(WITNESS, v) && HAS(logEras[w], base) ->
+			kept = logEras[w] & ~(ONE(base) - 1);
+			placed = kept | 1;
+			for (j : 1 .. ERAS - 1) {
+				placed = placed | SHOWN(v, j)
+			}
+			check(a_witness_places_only_its_own_past, WITHIN(placed, logEras[w] | 1));
+			check(a_witness_places_every_laggard, !HAS(logEras[v], base) || WITHIN(logEras[w], placed))
+		:: else
+		fi
+	}
+}
+
 /* A report, even from a node that was given up, passes its epoch on. */
 inline hear(x, from) {
 	epoch[x] = (epoch[from] > epoch[x] -> epoch[from] : epoch[x])
@@ -184,6 +213,7 @@ active proctype shard() {
 		if
 		either(restartEmpty(x))
 		:: select (set : 0 .. VOTERS - 1);
+			place(x, set);
 			hear(x, set)
 		:: select (set : 0 .. EVERYONE);
 			if

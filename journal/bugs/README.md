@@ -135,6 +135,7 @@ These, and all below, are mended.
 - [One disk from before a move left shards waiting for an operator](old-disk-from-before-a-move.md)
 - [The SDK preferred a node that it had never asked](a-node-never-asked-draws-bets.md)
 - [`recover` was agreed to, and nobody stood](recover-stalls-beside-another-era.md)
+- [A witness took lagging witnesses for another ledger](a-witness-disowns-lagging-witnesses.md)
 - [A region that was given up returned with a removal that the recovery lost](a-lost-removal-returns.md)
 - [A change through a node that had just been given up removed a voter](a-change-outruns-the-note.md)
 - [A node that returned before the recovery's note finished its merge](a-merge-outruns-the-note.md)

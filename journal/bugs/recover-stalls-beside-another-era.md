@@ -19,6 +19,7 @@ lost, every vote is needed. The command knew nothing of that rule, so it saw no 
 ## Fix
 
 For the first, a replica that seeks an owner names a [landmark](ledgers-of-the-same-epochs.md) that was written in its era. A witness keeps those as it trims, and counts the vote if it has that one.
+That missed a laggard that is itself a witness, so [the regions now list their eras](a-witness-disowns-lagging-witnesses.md) too.
 
 In the others the logs really differ, and nothing on the remaining disks says which recovery was the later. The replica that would win now says so, and the command lists
 the shard and asks for `--accept-loss`. It does not if most voters are of the other era, for then that replica is the one to stop.
@@ -33,4 +34,4 @@ To count every voter whose log ends before the witness's begins would be simpler
 
 ## Cost
 
-A new kind of report under protocol 10, about 10 bytes longer. Before that protocol, or if the witness lacks that landmark, the first case needs `--accept-loss` too, although nothing is lost.
+A new kind of report under protocol 10, about 10 bytes longer. Before that protocol the first case needs `--accept-loss` too, although nothing is lost.
