@@ -141,6 +141,7 @@ These, and all below, are mended.
 - [A node that returned before the recovery's note finished its merge](a-merge-outruns-the-note.md)
 - [The copy of a node that returned before the recovery's note was taken](a-copy-outruns-the-note.md)
 - [A later recovery brought back a removal that was lost, and cut off a voter](a-later-recovery-removes-a-voter.md)
+- [A removal that outlasted a recovery cut off a node that was not drained](a-removal-outlasts-a-recovery.md)
 - [A resting replica waited for ever for one that would never stand](waiting-for-a-wrong-clock.md)
 - [An uncommitted entry beside a bad sector restarted its node for ever](an-entry-beside-a-bad-sector.md)
 - [An owner whose clock was just too fast refused every deadline, and stayed](a-clock-at-the-edge.md)

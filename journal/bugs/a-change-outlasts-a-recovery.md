@@ -20,4 +20,4 @@ It first reads its last change again, as a confirmation already did, and starts 
 
 ## Cost
 
-One more record is read after a lost race. If the new log happens to be just as long as the old, the write still succeeds, though it was checked against the old.
+One more record is read after a lost race. At first the write [still succeeded](a-removal-outlasts-a-recovery.md) if the new log was just as long as the old.

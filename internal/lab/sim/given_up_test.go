@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
 // giveUpBothRegions tells every node that runs, since the operator has not heard of the removal either.
@@ -170,4 +171,49 @@ func TestARegionThatWasGivenUpRemovesNoVoterInALaterRecovery(t *testing.T) {
 			}
 		})
 	}
+}
+
+// South-3 has checked the removal of south-2, and its write is held up for a whole recovery, which loses the drain.
+// The new log may be just as long as the one that it read.
+func TestARemovalThatWasCheckedBeforeARecoveryRemovesNoVoter(t *testing.T) {
+	if testing.Short() {
+		t.Skip("its stories take seconds together")
+	}
+	for notes := range 4 {
+		t.Run(fmt.Sprint(notes), func(t *testing.T) {
+			s := &story{T: t}
+			s.play("cluster 1+1+1 \n add north-2 \n drain north-2 \n add south-2 \n run 5s \n backup south,witness \n drain south-2 \n run 5s")
+			for range notes {
+				s.must(s.amend("north-1", registry.Change{Kind: registry.Noted}))
+			}
+			asker, leaver := s.nodes("north-2")[0], s.nodes("south-2")[0]
+			s.c.operator.ask(asker, registry.Change{Kind: registry.NodeRemoved, Node: registry.Node{ID: leaver.id}}, func(error) {})
+			s.holdFromWrite(asker)
+			s.play("crash north-1 \n abandon all \n restore south,witness \n run 1s \n start south,witness \n run 3500ms")
+			s.play("recover without north accepting loss \n run 2s")
+			s.deliver()
+			s.play("run 8s")
+			if r := leaver.process.host.Registry(); r.Node(leaver.id).State != registry.Active || len(s.nodes("witness")[0].process.host.Registry().NodesIn(registry.Removed)) > 0 {
+				t.Errorf("south-2 has %s", r.Encode())
+			}
+		})
+	}
+}
+
+// holdFromWrite cuts a node off just as it would write a change to the registry.
+func (s *story) holdFromWrite(n *machine) {
+	cut := false
+	s.c.network.intercept = func(p *packet) *packet {
+		decoded, err := node.DecodePacket(p.sender, p.to.id, p.payload)
+		s.must(err)
+		for _, f := range decoded.Frames {
+			if !cut && p.from == n && slices.ContainsFunc(f.Calls, func(c shard.Call) bool { return c.Request.Note != "" }) {
+				cut = true
+				all := s.nodes("all")
+				s.rules = []rule{{kind: "everything", from: []*machine{n}, to: all}, {kind: "everything", from: all, to: []*machine{n}}}
+			}
+		}
+		return s.intercept(p)
+	}
+	s.wait(func() bool { return cut })
 }

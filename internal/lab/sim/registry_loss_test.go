@@ -155,7 +155,7 @@ func TestARecoveryPassesTheEpochOfEveryCopyOfTheRegistry(t *testing.T) {
 }
 
 // The witness has read the registry, and its write waits through a whole recovery, which gives up the end of what it read.
-// It must not add the new log's changes to those of the old. If those are as long, the write succeeds.
+// It must not add the new log's changes to those of the old.
 func TestAChangeThatOutlastsARecoveryMixesNoLogs(t *testing.T) {
 	for i := range 12 {
 		lost := 1 + i%3
