@@ -18,6 +18,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A small disk that was not needed has no room for suspensions once it is](a-spare-small-disk-is-overrun.md)
 - [No shard is handed to a region that is over a second away](a-region-change-waits-for-a-late-link.md)
 - [An entry that has rotted in every copy ends by stopping its shard](rotted-in-every-copy.md)
+- [A cursor is refused although a recovery gave up no record](a-cursor-names-a-lost-election.md)
 - [In three places, one bad bit costs a restart or the entries after it](rot-costs-more-than-its-entry.md)
 - [A peer that missed a catch-up calls a sound disk old](a-mark-from-before-a-catch-up.md)
 - [A node with an empty disk believes a removed node's old letter](an-old-letter-is-believed.md)
