@@ -44,6 +44,9 @@ type InDoubtError struct {
 }
 
 func (e *InDoubtError) Error() string {
+	if e.Key.Market != "" && e.Key.RequestID == "" {
+		return fmt.Sprintf("the creation of %s, and of any markets with it, is in doubt: it may have committed, and is safe to repeat (%v)", e.Key.Market, e.Cause)
+	}
 	return fmt.Sprintf("%v is in doubt: it may have committed, so resolve it or send it again with the same request id (%v)", e.Key, e.Cause)
 }
 

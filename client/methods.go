@@ -33,7 +33,7 @@ func (c *Client) GetBet(ctx context.Context, key Key) (*Record, error) {
 const maxMarketsPerCall = 10_000
 
 // CreateMarkets creates any number of markets. After an error some of them may
-// exist, and it is safe to repeat.
+// exist, and it is safe to repeat. If a batch has no final answer, the error is an [*InDoubtError].
 func (c *Client) CreateMarkets(ctx context.Context, markets ...*Market) error {
 	for batch := range slices.Chunk(markets, maxMarketsPerCall) {
 		// An attempt may outlive this call, and with it the caller's markets.

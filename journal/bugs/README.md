@@ -231,6 +231,7 @@ These, and all below, are mended.
 - [`region return` waited for the other region](a-return-waits-for-the-other-region.md)
 - [The emergency stop called a new token revoked](a-new-token-is-called-revoked.md)
 - [Commands took a load balancer for one of the nodes](a-proxy-passes-for-a-node.md)
+- [The SDK reported a creation that may have committed as a failure](a-creation-is-never-in-doubt.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)

@@ -70,6 +70,20 @@ func TestANodeThatJoinsIsUsedAndOneThatWasLeftOutIsNot(t *testing.T) {
 	})
 }
 
+func TestACreationThatGetsNoAnswerIsInDoubt(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+		f.meddle("", func(*ledger.Request) (*shard.Answer, time.Duration) {
+			return &shard.Answer{Code: shard.Unavailable}, commit
+		})
+		soon, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		err := f.connect(o).CreateMarkets(soon, &client.Market{Id: "north.m", Selections: 2})
+		if _, ok := errors.AsType[*client.InDoubtError](err); !ok {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
 // The fake's market is at the version that is the number of its records.
 func TestAReopenKeepsTheVersionOfItsFirstAttempt(t *testing.T) {
 	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
