@@ -149,6 +149,7 @@ These, and all below, are mended.
 - [An owner with a wrong clock would hand over to no slower region](an-outvoted-owner-keeps-its-shard.md)
 - [One full witness of three stopped every shard](one-full-witness-of-three.md)
 - [A full owner would hand over to no region with a wrong clock](a-full-owner-wants-a-true-clock.md)
+- [Settings that a node accepted broke the 10 s](settings-outlast-the-ten-seconds.md)
 
 ## Security
 - [Connections that hung up stayed in memory](hang-ups-stay-in-memory.md)

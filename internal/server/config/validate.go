@@ -16,8 +16,9 @@ import (
 const (
 	maxShards = 1024
 	// A shorter lease would run out between two renewals across the regions.
-	minLease, maxLease     = 200 * time.Millisecond, time.Minute
-	minStandIn, maxStandIn = time.Millisecond, time.Hour
+	// With more of either, bets would not go on within 10 s of a region's death.
+	minLease, maxLease     = 200 * time.Millisecond, 8 * time.Second
+	minStandIn, maxStandIn = time.Millisecond, 8 * time.Second
 	minWitnessBudget       = 1 << 10
 )
 
