@@ -1792,6 +1792,10 @@ definitions:
         format: uint64
         description: The epoch of the entry at last, which may be later than the grant.
           Earlier releases leave it out.
+      unassigned:
+        type: boolean
+        description: 'Only with lost_data: its node is not meant to keep this shard,
+          by the list of nodes that it has.'
     description: Replica is one replica's account of itself.
   ResolveBetRequest:
     type: object

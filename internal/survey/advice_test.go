@@ -260,23 +260,27 @@ func TestARecoveryIsNotHeldToEntriesThatWereGivenUp(t *testing.T) {
 // A former voter forgets its log on purpose, and shows it again whenever others that are out of date ask for its vote.
 func TestAVoterThatHasRetiredIsNotSaidToHaveLostData(t *testing.T) {
 	for name, c := range map[string]struct {
-		disk     string
-		lostData []string
-		want     bool
+		disk       string
+		unassigned bool
+		last       uint64
+		lostData   []string
+		want       bool
 	}{
-		"it has retired":                  {"intact", []string{"south-3"}, false},
-		"its disk was found empty":        {"empty", []string{"south-3"}, true},
-		"all who say so have lost theirs": {"intact", []string{"south-1", "south-2", "south-3", "witness-1"}, true},
+		"it has retired":                      {"intact", true, 5, nil, false},
+		"its disk was found damaged":          {"damaged", true, 5, nil, true},
+		"it was erased before this boot":      {"intact", true, 0, nil, true},
+		"it joined after the others had gone": {"intact", false, 5, nil, true},
+		"all who say so have lost their own":  {"intact", true, 5, []string{"south-1", "south-2", "witness-1"}, true},
 	} {
 		statuses := statusesOf(stop, func(w *world) {
 			w.Names = append(w.Names, "south-3")
-			w.LostData = c.lostData
+			w.LostData = append(c.lostData, "south-3")
 			w.Kill("north")
 		})
 		for _, status := range statuses {
 			for _, r := range status.Replicas {
 				if status.Node == "south-3" {
-					status.Disk.Found = c.disk
+					status.Disk.Found, r.Unassigned, r.Last = c.disk, c.unassigned, c.last
 				} else {
 					r.Voters, r.Committed = []string{"north-1", "north-2", "south-1", "south-2", "witness-1"}, 10
 				}

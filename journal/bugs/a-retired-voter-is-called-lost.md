@@ -13,8 +13,10 @@ But other former voters ask for it too, once the shard has no owner, and the sur
 
 ## Fix
 
-The node cannot tell, but the survey can. A replica is no loss of its node's if that disk was found intact, and one of the best informed replicas has its own data and does not count it as a voter.
+The node cannot tell, but the survey can. A replica is no loss of its node's if that node is not meant to keep it, it still has a log on a disk that was found intact, and one of the best informed replicas has its own data and does not count it as a voter.
 `recover` then refuses to give the node up. What a recovery may lose is worked out as before, replica by replica, and so is the search for nodes that only the cluster file knows.
+
+The first fix lacked the first two conditions, and a tester broke it. A voter had joined while the best informed was away, was erased, and was restarted again. `status` then said that no bet was lost, when 20 were.
 
 ## Test
 
@@ -22,4 +24,4 @@ The node cannot tell, but the survey can. A replica is no loss of its node's if 
 
 ## Cost
 
-None.
+A new field in a node's status, `unassigned`. A node of an earlier release lacks it, and is judged as before.

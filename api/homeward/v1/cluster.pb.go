@@ -691,7 +691,9 @@ type Replica struct {
 	// that would take over lacks, which may be more than the best replica does.
 	Lag uint64 `protobuf:"varint,22,opt,name=lag,proto3" json:"lag,omitempty"`
 	// The epoch of the entry at last, which may be later than the grant. Earlier releases leave it out.
-	LastEpoch     uint64 `protobuf:"varint,23,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
+	LastEpoch uint64 `protobuf:"varint,23,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
+	// Only with lost_data: its node is not meant to keep this shard, by the list of nodes that it has.
+	Unassigned    bool `protobuf:"varint,24,opt,name=unassigned,proto3" json:"unassigned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -885,6 +887,13 @@ func (x *Replica) GetLastEpoch() uint64 {
 		return x.LastEpoch
 	}
 	return 0
+}
+
+func (x *Replica) GetUnassigned() bool {
+	if x != nil {
+		return x.Unassigned
+	}
+	return false
 }
 
 // Grant is the first record of an epoch: who owns the shard, and by whose votes.
@@ -1590,7 +1599,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x1c\n" +
 	"\tentrances\x18\x04 \x03(\tR\tentrances\x12\x1c\n" +
 	"\tpreferred\x18\x05 \x01(\tR\tpreferred\x12\x16\n" +
-	"\x06placed\x18\x06 \x01(\bR\x06placed\"\xf4\x05\n" +
+	"\x06placed\x18\x06 \x01(\bR\x06placed\"\x94\x06\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12%\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x11.homeward.v1.RoleR\x04role\x12\x14\n" +
@@ -1616,7 +1625,10 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\bcatch_up\x18\x15 \x01(\v2\x19.google.protobuf.DurationR\acatchUp\x12\x10\n" +
 	"\x03lag\x18\x16 \x01(\x04R\x03lag\x12\x1d\n" +
 	"\n" +
-	"last_epoch\x18\x17 \x01(\x04R\tlastEpoch\"K\n" +
+	"last_epoch\x18\x17 \x01(\x04R\tlastEpoch\x12\x1e\n" +
+	"\n" +
+	"unassigned\x18\x18 \x01(\bR\n" +
+	"unassigned\"K\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x16\n" +

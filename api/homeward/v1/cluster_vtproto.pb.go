@@ -511,6 +511,18 @@ func (m *Replica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unassigned {
+		i--
+		if m.Unassigned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.LastEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastEpoch))
 		i--
@@ -1547,6 +1559,9 @@ func (m *Replica) SizeVT() (n int) {
 	}
 	if m.LastEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastEpoch))
+	}
+	if m.Unassigned {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3619,6 +3634,26 @@ func (m *Replica) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unassigned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unassigned = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -178,6 +178,7 @@ func encodeReplica(r shard.Status) *pb.Replica {
 		Redundant:      r.Redundant,
 		Followers:      each(r.Followers, encodeFollower),
 		LostData:       r.Amnesiac,
+		Unassigned:     r.Unassigned,
 		Voters:         each(r.Members.Voters, nodeName),
 		OutgoingVoters: each(r.Members.Outgoing, nodeName),
 		Base:           r.Base,
