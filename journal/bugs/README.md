@@ -184,6 +184,7 @@ These, and all below, are mended.
 - [A revoked token kept its memory and its connections](a-revoked-token-keeps-its-memory.md)
 - [`OPTIONS *` never waited for its turn](options-outside-the-quota.md)
 - [Three limits of the client port were not kept](small-limits.md)
+- [A call whose token was revoked under it got no answer](a-revoked-call-panics.md)
 
 ## Commands and repairs
 - [`recover` said that nodes agreed which ignored it](recover-says-all-agreed.md)

@@ -14,7 +14,7 @@ So each bet caused the reading that refused it. The next heartbeat agreed again,
 - An owner adds up the time for which it is outvoted, less the time for which it is not, and goes once that passes a lease. So it stays only if it agrees for about half of the time.
 
 ## Test
-`TestAClockAtTheEdgeOfTheToleranceStopsNoShard`, in which stalls of 20 s fell to 3.1 s at most. In the tester's case no bet then waited over 1.9 s.
+`TestAClockAtTheEdgeOfTheToleranceStopsNoShard`, in which stalls of 20 s fell to 0.7 s at most. In the tester's case no bet then waited over 1.9 s.
 
 ## Cost
-The other nodes may find such a clock good enough while its own node does not. The shard then goes home and leaves again, with the usual back-off: five moves in 20 s, at one setting of 34.
+The other nodes may find such a clock good enough while its own node does not. The shard may then go home and leave again, with the usual back-off. With real nodes, a clock 286 ms slow and slow disks in the other region, that cost waits of up to 5.7 s.

@@ -48,7 +48,6 @@ type Peer struct {
 	heardUpTo  lease.Instant // The highest that any has.
 	contacts   []Contact     // From its last heartbeat.
 	beatDelay  time.Duration // The delay in that one's reading of its clock.
-	outvoted   bool          // See judgeClocks.
 	pace       lease.Pace
 	link       link
 	path       path
@@ -113,6 +112,7 @@ type Facts struct {
 	ClockAt lease.Instant // When Clock was read, by Time.Mono. Zero if it never was.
 	// ClockAfter is a moment, by Time.Awake, after which the peer is known to have looked at its clock.
 	ClockAfter lease.Instant
+	Outvoted   bool // Its wall clock disagrees with this node's, where most agree. See judgeClocks.
 	ClockOff   bool // Its monotonic clock runs at a rate far from this node's.
 }
 
@@ -214,7 +214,7 @@ func (v *View) Tick(local Local) (rerouted []*Peer) {
 		v.judgeDistance(p)
 	}
 	v.judgeShaky()
-	v.judgeClocks()
+	v.judgeClocks(local)
 	v.judgeChosen()
 	v.own.Full = local.Full
 	v.own.RoomForResolves = local.RoomForResolves
@@ -337,17 +337,22 @@ func (p *Peer) clockDelay(confirmed lease.Instant, took time.Duration) time.Dura
 
 // judgeClocks notes each peer in a region whose wall clock disagrees with this node's, while most nodes' agree.
 // It cannot own a shard, however quick it is. So no node may count itself slow beside it, and step aside.
-func (v *View) judgeClocks() {
+// A node that is stuck still does, since that stops the bets without a deadline too.
+func (v *View) judgeClocks(local Local) {
 	own := lease.ReadWallClock(v.self, v.now.Wall.SinceUnixEpoch(), v.now.Mono, 0)
 	read := func(p *Peer) bool { return p.InTouch && p.ClockAt != 0 && !p.Late && !p.Stale }
+	// A heartbeat allows for more than a round trip. A clock that is a little slow would pass here, while its own node finds it outvoted.
+	agrees := func(p *Peer) bool {
+		return own.Agrees(lease.WallClock{Offset: p.Clock.Offset, Delay: min(p.Clock.Delay, p.RoundTrip)})
+	}
 	agreeing := 1
 	for _, p := range v.all {
-		if read(p) && own.Agrees(p.Clock) {
+		if read(p) && agrees(p) {
 			agreeing++
 		}
 	}
 	for _, p := range v.all {
-		p.outvoted = 2*agreeing > 1+len(v.all) && !atWitness(p.ID) && read(p) && !own.Agrees(p.Clock)
+		p.Outvoted = !local.Stuck && 2*agreeing > 1+len(v.all) && !atWitness(p.ID) && read(p) && !agrees(p)
 	}
 }
 
@@ -366,7 +371,7 @@ func (v *View) CouldDoWithout(enough func(counts func(topology.NodeID) bool) boo
 
 // asContact returns what the peer last said of itself.
 func (p *Peer) asContact() Contact {
-	return Contact{Node: p.ID, Sound: p.Alive && p.sound() && !p.outvoted, Loaded: p.Loaded, Delay: p.Delay}
+	return Contact{Node: p.ID, Sound: p.Alive && p.sound() && !p.Outvoted, Loaded: p.Loaded, Delay: p.Delay}
 }
 
 // contact returns what the peer last said of another node, or nothing.

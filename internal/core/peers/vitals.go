@@ -78,7 +78,7 @@ func (v *View) Vitals() Vitals {
 		if !p.Alive {
 			continue
 		}
-		c := Contact{Node: p.ID, Leg: p.leg(), Sound: p.Prompt() && p.sound() && !p.outvoted}
+		c := Contact{Node: p.ID, Leg: p.leg(), Sound: p.Prompt() && p.sound() && !p.Outvoted}
 		if c.Sound {
 			c.Loaded = p.Loaded
 			c.Delay = p.Delay

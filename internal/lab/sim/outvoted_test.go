@@ -47,11 +47,11 @@ func TestAClockAtTheEdgeOfTheToleranceStopsNoShard(t *testing.T) {
 	}
 }
 
-func requireHandoverToSlowSouth(t *testing.T, kind faultKind) {
+func requireHandoverToSlowSouth(t *testing.T, kind faultKind, ahead time.Duration) {
 	t.Helper()
 	c := newTrial(Cell{Layout: Layout{1, 1}}, 1, nil)
 	c.saboteur.inflict(lastingFault{kind: kind, site: topology.South})
-	requireDeadlinesJudged(t, c, 5*time.Second, stallLimit)
+	requireDeadlinesJudged(t, c, ahead, stallLimit)
 	if c.moves[0] != 1 {
 		t.Errorf("%v changed its owner %d times", c.shards[0], c.moves[0])
 	}
@@ -59,7 +59,8 @@ func requireHandoverToSlowSouth(t *testing.T, kind faultKind) {
 
 func TestAnOutvotedOwnerHandsOverToARegionWithSlowDisks(t *testing.T) {
 	t.Parallel()
-	requireHandoverToSlowSouth(t, slowDisk)
+	requireHandoverToSlowSouth(t, slowDisk, 5*time.Second)
+	requireHandoverToSlowSouth(t, slowDisk, -286*ms) // By their heartbeats, the others still agree with this one.
 }
 
 func TestAnOutvotedOwnerHandsOverToAStarvedRegion(t *testing.T) {
@@ -67,7 +68,7 @@ func TestAnOutvotedOwnerHandsOverToAStarvedRegion(t *testing.T) {
 	if knownissue.StillFails(t, "pairs-miss-the-limits", "decided no bet") {
 		return
 	}
-	requireHandoverToSlowSouth(t, starved)
+	requireHandoverToSlowSouth(t, starved, 5*time.Second)
 }
 
 // A full disk stops every bet, and a wrong clock only those with a deadline.
@@ -80,5 +81,17 @@ func TestAFullOwnerHandsOverToARegionWithWrongClocks(t *testing.T) {
 	requireNoStall(t, c, stallLimit)
 	if c.moves[0] != 1 {
 		t.Errorf("%v changed its owner %d times", c.shards[0], c.moves[0])
+	}
+}
+
+func TestAStuckOwnerGivesWayToARegionWithWrongClocks(t *testing.T) {
+	t.Parallel()
+	c := newTrialWithSmallIndex(Layout{1, 1})
+	c.site(topology.South)[0].skewClock(5 * time.Second)
+	c.runFor(5 * time.Second)
+	stopIndex(c.site(topology.North)[0])
+	requireNoStall(t, c, stallLimit)
+	if !c.ownerReadWorks() {
+		t.Error("the market cannot be read from its owner")
 	}
 }
