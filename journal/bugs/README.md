@@ -114,6 +114,7 @@ These, and all below, are mended.
 - [No owner was elected over a late link](late-link.md)
 - [No shard was handed over across a long path](no-handover-over-a-long-path.md)
 - [No shard had every copy while the other region was far away](a-distant-region-is-no-copy.md)
+- [A near voter that restarted stopped shards whose other voters were far away](a-restarted-voter-hides-the-distance.md)
 - [An owner with a full disk would hand over to no slower node](a-full-owner-is-never-replaced-by-a-slower.md)
 - [Bets in flight spent the room that a small witness budget keeps for resolves](bets-in-flight-spend-the-resolves-part.md)
 - [A late frame made a sound disk old](late-proof.md)

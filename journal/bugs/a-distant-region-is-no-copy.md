@@ -28,3 +28,4 @@ Over a cut link, or one of more than 1 s, no shard has every copy, as before. Wi
 ## Cost
 Nothing that is sent or stored has changed. Every copy no longer implies that the witness does not stand in, so `HomewardShortOfACopy` is quiet over a long path, where `HomewardWitnessStandingIn` still fires.
 In the simulator, with the regions up to 900 ms apart, the sudden loss of any one node then stopped a shard for at most 5.2 s.
+A restart [could stop it for good](a-restarted-voter-hides-the-distance.md), which is mended too.

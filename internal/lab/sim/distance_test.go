@@ -376,3 +376,34 @@ func TestADistantRegionWithASlowDiskIsACopyOnlyWhileItIsUpToDate(t *testing.T) {
 		}
 	}
 }
+
+// A voter that has restarted promises nothing until it is vouched for, and that takes the far ones.
+func TestANearWitnessRestartsWhileTheOtherRegionIsFarAway(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each case takes a second or two")
+	}
+	for _, layout := range []Layout{{1, 1}, {2, 1}} {
+		for _, late := range []time.Duration{520 * ms, 600 * ms} {
+			t.Run(fmt.Sprint(layout, late), func(t *testing.T) {
+				t.Parallel()
+				c := farSouthTrial(layout, late)
+				began := c.now
+				moves := slices.Clone(c.moves)
+				witness := c.site(topology.Witness)[0]
+				witness.crash(powerLost)
+				witness.start()
+				if c.runFor(15 * time.Second); c.violation != nil {
+					t.Fatal(c.violation)
+				}
+				for slot, id := range c.shards {
+					if stall := c.longestStall(slot, began); stall >= stallLimit {
+						t.Errorf("%v decided no bet for %v", id, stall.Round(100*ms))
+					}
+				}
+				if !slices.Equal(c.moves, moves) {
+					t.Errorf("the shards had moved %v times, and now %v", moves, c.moves)
+				}
+			})
+		}
+	}
+}
