@@ -306,3 +306,17 @@ func TestAShardWhoseOwnerDoesNotAnswerIsNotSaidToTakeBets(t *testing.T) {
 		t.Errorf("a recovery would take %v for stopped", s.Waiting())
 	}
 }
+
+// Even with loss, most voters must vote. An empty disk will do.
+func TestNoRecoveryIsAdvisedWhileTooFewVotersAnswerToElectAnOwner(t *testing.T) {
+	s := Of(statusesOf(stop, func(w *world) {
+		w.Kill("north")
+		w.Kill("south-2")
+	})...)
+	if do := s.Diagnose(false).Do.String(); strings.Contains(do, "homeward recover") || !strings.Contains(do, "empty disk") {
+		t.Errorf("it advises: %v", do)
+	}
+	if _, err := s.PlanRecovery([]string{"north", "south-2"}); err == nil {
+		t.Error("recover would go ahead")
+	}
+}

@@ -235,6 +235,7 @@ These, and all below, are mended.
 - [The emergency stop called a new token revoked](a-new-token-is-called-revoked.md)
 - [Commands took a load balancer for one of the nodes](a-proxy-passes-for-a-node.md)
 - [The SDK reported a creation that may have committed as a failure](a-creation-is-never-in-doubt.md)
+- [`status` advised a `recover` that could elect nobody](a-recovery-without-a-majority.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)

@@ -16,9 +16,17 @@ A vote did not count if the voter had been through a recovery that the candidate
 A log that ends in an era which may have lost entries, and has committed nothing of it, does not count the vote of a replica that has entries which it lacks (`outlook.outlasts`).
 Its replica says so. `recover` then needs `--accept-loss`, says where that log ends, and names the node to empty so as to keep the longer one.
 
+A tester of recoveries broke the first form of that rule in two ways, with real nodes. Both are mended:
+
+- It asked only whether the replica had entries that this log lacks. Those may be what an earlier recovery gave up for good. To empty the node that it named then lost 50 acknowledged bets.
+  The replica must now be ahead, by Raft's test of a vote, of the log from which the recovery began.
+- It went by what the replica had committed, once the cluster had been through any recovery. An acknowledged bet can lie beyond a saved commit index, and was lost under "That loses no answered bet". It now goes by the log's end.
+
+A recovery can take bets for up to a second before its commit index is saved. So the command says to empty that node only if its recovery took none.
+
 ## Test
 
-`TestARecoveryThatWasCutShortGivesUpNothingWithoutConsent`. [recover.pml](../../model/recover.pml) commits every grant, so it lacks this rule.
+`TestARecoveryThatWasCutShortGivesUpNothingWithoutConsent`, `TestARecoveryThatWasCutShortBringsBackNothingThatAnEarlierOneGaveUp` and `TestARecoveryThatWasCutShortGivesUpNoBetBeyondASavedCommitIndex`. [recover.pml](../../model/recover.pml) commits every grant, so it lacks this rule.
 
 ## Cost
 

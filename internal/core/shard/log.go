@@ -102,6 +102,17 @@ func (l *replicaLog) point(index uint64) Point {
 	return Point{index, l.epochs[i].Epoch}
 }
 
+// endOfEra returns the last point of the era in which an index lies. The log must know that index.
+func (l *replicaLog) endOfEra(index uint64) Point {
+	era := l.point(index).Epoch.Era()
+	for _, first := range l.epochs {
+		if first.Index > index && first.Epoch.Era() != era {
+			return l.point(first.Index - 1)
+		}
+	}
+	return l.end()
+}
+
 func (l *replicaLog) append(e *pb.Entry) {
 	l.last++
 	if e.GetIndex() != l.last {
