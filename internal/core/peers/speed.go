@@ -203,7 +203,7 @@ func (v *View) outpaced(stuck bool) bool {
 		if c.Node.Site() == v.self.Site() || !c.Loaded || !witnessAlive || noBetter || v.own.Chosen {
 			delay -= v.speed.secondSite
 		}
-		return c.Sound && c.Node != v.self && c.Node.Site().IsRegion() && muchSlower(delay, c.Delay)
+		return c.Sound && c.Node != v.self && c.Node.Site().IsRegion() && muchSlower(delay, c.Delay) && !v.Of(c.Node).Outvoted
 	}
 	return v.anyContact(quicker)
 }

@@ -352,7 +352,7 @@ func (v *View) judgeClocks(local Local) {
 		}
 	}
 	for _, p := range v.all {
-		p.Outvoted = !local.Stuck && 2*agreeing > 1+len(v.all) && !atWitness(p.ID) && read(p) && !agrees(p)
+		p.Outvoted = !local.Stuck && 2*agreeing > 1+len(v.own.Hears) && !atWitness(p.ID) && read(p) && !agrees(p)
 	}
 }
 
@@ -360,7 +360,7 @@ func (v *View) judgeClocks(local Local) {
 // It goes by what its peers say of each other, since a node whose links are slow may hear only some of them.
 func (v *View) CouldDoWithout(enough func(counts func(topology.NodeID) bool) bool) bool {
 	quicker := func(c Contact) bool {
-		return c.Sound && c.Node != v.self && c.Delay <= slowBy
+		return c.Sound && c.Node != v.self && c.Delay <= slowBy && !v.Of(c.Node).Outvoted
 	}
 	return slices.ContainsFunc(v.all, func(p *Peer) bool {
 		return quicker(p.asContact()) && enough(func(id topology.NodeID) bool {

@@ -95,3 +95,19 @@ func TestAStuckOwnerGivesWayToARegionWithWrongClocks(t *testing.T) {
 		t.Error("the market cannot be read from its owner")
 	}
 }
+
+// Each node of North finds the other sound, and says so.
+func TestAnOutvotedRegionHandsOverToOneWithSlowDisks(t *testing.T) {
+	t.Parallel()
+	c := newTrial(Cell{Layout: Layout{2, 1}}, 1, nil)
+	c.saboteur.inflict(lastingFault{kind: slowDisk, site: topology.South})
+	c.load.validFor = time.Hour
+	c.runFor(5 * time.Second)
+	for _, n := range c.site(topology.North) {
+		n.skewClock(5 * time.Second)
+	}
+	requireNoStall(t, c, stallLimit)
+	if c.moves[0] != 1 {
+		t.Errorf("%v changed its owner %d times", c.shards[0], c.moves[0])
+	}
+}
