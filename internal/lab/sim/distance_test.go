@@ -342,6 +342,7 @@ func TestALongPathHidesNoOtherReasonToStandIn(t *testing.T) {
 		},
 		"the link is thin":     func(c *trial) { narrow(between(c), peakBytes*thinShare/100) },
 		"the link is too long": func(c *trial) { c.regionRTT = 1500 * ms },
+		"South's disk is slow": func(c *trial) { c.site(topology.South)[0].disk.slowBy = 700 * ms },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
