@@ -29,6 +29,7 @@ An operator's move, such as emptying a region, does not wait for the link.
 ## What we got wrong
 - **We counted only placement's first choice.** With that one dead, its neighbour's bursty disk moved a shard 19 times. Each node has its own count now.
 - **The doubled wait began when the heir's own rest ended,** 4 s later, and seed 3777 of `b789f19` missed by a tenth of a second. They run side by side.
+- **An election that the node won counted as a return,** so a storm [had time for many](bugs/failovers-doubled-the-wait-to-go-home.md) after all. One that comes before the wait is over no longer doubles it.
 - **One flap can spend the whole allowance.** A region whose bets were stuck on every way out took 2 s to step aside, where a dead one takes 0.4. It now waits 300 ms for proof, and not a second.
   Each change of path had also reset the measure of how late it was.
 - **That made two regions with the same bad links trade shards,** since the idle one looked well. Links that were slow in the last 16 s are no standard for others.

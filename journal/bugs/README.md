@@ -151,6 +151,10 @@ These, and all below, are mended.
 - [One full witness of three stopped every shard](one-full-witness-of-three.md)
 - [A full owner would hand over to no region with a wrong clock](a-full-owner-wants-a-true-clock.md)
 - [Settings that a node accepted broke the 10 s](settings-outlast-the-ten-seconds.md)
+- [A path counted as narrow for as long as its node had run](narrow-for-as-long-as-the-node-had-run.md)
+- [A recovery that came to nothing cost a replica its vote](a-failed-recovery-costs-a-vote.md)
+- [Failovers doubled the wait to go home](failovers-doubled-the-wait-to-go-home.md)
+- [The witness stood in for a starved owner's own delay](a-stand-in-for-the-owners-own-delay.md)
 
 ## Security
 - [Connections that hung up stayed in memory](hang-ups-stay-in-memory.md)

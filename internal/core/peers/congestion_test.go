@@ -197,3 +197,15 @@ func TestTwoPeersThatRelayForEachOtherDoNotStayCongested(t *testing.T) {
 	south.congestion.until = 0
 	w.want("once it has gone", v.congested(witness) || v.congested(south), false)
 }
+
+func TestAPathThatIsFoundNarrowAsItsPeerRestartsIsSoonWideAgain(t *testing.T) {
+	w := newWorld(t)
+	v := w.views[n1]
+	w.restarts[s1]++
+	v.Heard(v.Peer(s1), 1+w.restarts[s1], Envelope{})
+	v.Peer(s1).congestion.foundNarrow(w.now)
+	v.Tick(Local{Ownerless: true})
+	w.want("narrow", v.Of(s1).Narrow(), true)
+	w.run(2 * narrowFor)
+	w.want("later", v.Of(s1).Narrow(), false)
+}

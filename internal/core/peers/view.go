@@ -252,7 +252,7 @@ func (v *View) Heard(p *Peer, boot topology.Boot, e Envelope) bool {
 		p.Stale = false
 		p.link.restart(v.now.Awake)
 		p.path.rest(0).until = 0 // A trial that failed while the peer was down says nothing of the link.
-		p.congestion = congestion{since: v.now.Awake}
+		p.congestion = congestion{since: v.now.Awake, judgedAt: v.now.Awake}
 		v.excuseRelay(p)
 	}
 	if e.Via.Site() != topology.Witness {

@@ -10,7 +10,8 @@ import (
 
 // homecoming is the back-off for a shard's return to a node that placement prefers. A return fails
 // if that node soon loses the shard again, for whatever reason. Only that doubles the wait: a node
-// that is unwell again and again while it owns nothing has cost no bettor anything.
+// that is unwell again and again while it owns nothing has cost no bettor anything. Nor is it a return if
+// the node gets the shard before its wait is over, because another owner failed. No wait prevents that.
 //
 // Every replica keeps count from the grants that it sees, since any of them may be the next owner.
 type homecoming struct {
@@ -24,7 +25,9 @@ type homecoming struct {
 // loss is what is remembered of a node that once lost the shard to one that placement likes less.
 type loss struct {
 	displaced      bool          // It has yet to get the shard back.
-	probationUntil lease.Instant // Another loss before then is a failed return.
+	dueAt          lease.Instant // No wait for it ends before then.
+	probationUntil lease.Instant // Another loss before then is a failed return,
+	early          bool          // unless it got the shard before that was due.
 	failures       int
 }
 
@@ -43,16 +46,19 @@ func (h *homecoming) observe(owner topology.NodeID, rank []topology.NodeID, now 
 	}
 	h.owner = owner
 	if l := h.losses[owner]; l.displaced {
-		h.losses[owner] = loss{probationUntil: now.Add(h.settle << maxDoublings), failures: l.failures}
+		h.losses[owner] = loss{probationUntil: now.Add(h.settle << maxDoublings), early: now < l.dueAt, failures: l.failures}
 	}
 	if i := slices.Index(rank, previous); i < 0 || slices.Contains(rank[:i], owner) {
 		return // That was placement's own wish.
 	}
 	failures := 0
 	if l := h.losses[previous]; now < l.probationUntil {
-		failures = min(l.failures+1, maxDoublings)
+		failures = l.failures
+		if !l.early {
+			failures = min(failures+1, maxDoublings)
+		}
 	}
-	h.losses[previous] = loss{displaced: true, failures: failures}
+	h.losses[previous] = loss{displaced: true, dueAt: now.Add(h.settle << failures), failures: failures}
 }
 
 func (h *homecoming) displaced(node topology.NodeID) bool { return h.losses[node].displaced }

@@ -90,3 +90,24 @@ func TestAShardGoesToANeighbourOnlyOnceItsFirstChoiceStaysSilent(t *testing.T) {
 	wait(r.cfg.Settle)
 	r.want("the heir, later", r.Heir(), north2)
 }
+
+func TestAShardThatComesBackBeforeItsWaitIsOverDoesNotDoubleIt(t *testing.T) {
+	const settle = time.Second
+	h, now := newHomecoming(settle), lease.Instant(0)
+	h.observe(north, five, now)
+	for i, step := range []struct{ away, wait time.Duration }{
+		{settle / 2, settle},
+		{settle, 2 * settle},
+		{settle, 2 * settle},
+		{settle, 2 * settle},
+		{2 * settle, 4 * settle},
+	} {
+		h.observe(south, five, now)
+		now = now.Add(step.away)
+		h.observe(north, five, now)
+		h.observe(south, five, now)
+		if h.wait(north) != step.wait {
+			t.Fatalf("after step %d the wait is %v", i, h.wait(north))
+		}
+	}
+}

@@ -145,3 +145,17 @@ func TestAFloodOfResolvesDoesNotKeepALaggingRegionBehind(t *testing.T) {
 		t.Errorf("South lacked %d entries, and now lacks %d", before, lacks())
 	}
 }
+
+func TestARegionIsNotLateWithAnEntryThatItsOwnerHasKept(t *testing.T) {
+	r := newOwnerRig(t)
+	f := r.tenure.followers
+	standsInAfter := func(d time.Duration) bool {
+		r.pass(d)
+		r.reports(nil, r.others()...)
+		r.Flush(r.now)
+		return f.lag.standIn
+	}
+	f.proposeVouch(r.group.self)
+	r.want("standing in, as the entry is written", standsInAfter(r.cfg.StandInAfter), false)
+	r.want("standing in, later", standsInAfter(r.cfg.StandInAfter), true)
+}

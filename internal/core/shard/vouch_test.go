@@ -126,3 +126,32 @@ func TestADeposedOwnerVouchesForNobody(t *testing.T) {
 	r.hearIn(0, north2, &Renewal{Vouch: Vouch{Boot: r.cfg.Boot, Index: 1}})
 	r.want("its trust", r.trust.level, lease.Suspect)
 }
+
+func TestARecoveryThatCameToNothingLeavesTheVouchingEntry(t *testing.T) {
+	recovery, plain := topology.Era(5).Start()+1, topology.Era(5).NextPlain().Start()+1
+	for _, c := range []struct {
+		name     string
+		winner   topology.Epoch
+		givesUp  bool
+		waitsFor uint64
+	}{
+		{"the recovery wins", recovery, false, 9},
+		{"an ordinary election wins", plain, false, 7},
+		{"it has given up its log meanwhile", plain, true, 9},
+	} {
+		sv := newSaver()
+		tr := newTrust(sv.env, sv, state{})
+		tr.rejoin(Vouch{Boot: 1, Index: 7}, 1)
+		tr.enter(recovery)
+		if c.givesUp {
+			tr.startOver()
+		}
+		tr.enter(c.winner)
+		if tr.catchUp(9); tr.level != lease.Suspect {
+			t.Errorf("if %s, it needs no word from the winner", c.name)
+		}
+		if tr.rejoin(Vouch{Boot: 1, Index: 9}, c.winner); tr.level != lease.Rejoining || tr.vouchedBy != c.waitsFor {
+			t.Errorf("if %s, its trust is %d, and it waits for entry %d", c.name, tr.level, tr.vouchedBy)
+		}
+	}
+}

@@ -46,6 +46,18 @@ func TestTheRefereeCountsRotThatANodeFailedToHeal(t *testing.T) { mustHold(t, 31
 // In this one the referee first sees an entry in an append, and has yet to see the one before it.
 func TestTheRefereeKnowsTheVotersOfAnEntryThatItSawEarly(t *testing.T) { mustHold(t, 32009980) }
 
+// In this one a starved owner appends its grant, and sends it 80 ms later.
+func TestTheWitnessDoesNotStandInForAnOwnersOwnDelay(t *testing.T) { mustHold(t, 710062) }
+
+// In this one a rejoining replica votes in a recovery that fails, and the next owner dies before its grant reaches that replica.
+func TestAFailedRecoveryCostsNoReplicaItsVote(t *testing.T) { mustHold(t, 7106001928) }
+
+// In this one a slow node wins its shard back twice, as other owners fail, and steps aside each time.
+func TestFailoversDoNotDoubleTheWaitToGoHome(t *testing.T) { mustHold(t, 7106006506) }
+
+// In this one a node without an owner first hears its peers as their queues drain.
+func TestAPathIsNotNarrowForAsLongAsItsNodeHasRun(t *testing.T) { mustHold(t, 7106037037) }
+
 func BenchmarkSeeds(b *testing.B) {
 	for seed := uint64(1); b.Loop(); seed++ {
 		Run(seed, nil)
