@@ -44,6 +44,10 @@ byte amnesiac; /* The replicas that know that they lost data. Empty without EMPT
 /* In memory. A replica that is neither suspect nor vouched is Rejoining. */
 byte suspect, vouched = EVERYONE, owners = ONE(0); /* Sets of replicas. */
 byte vouchedBy[VOTERS];                            /* An index. */
+#ifdef RECOVER
+byte formerly[VOTERS]; /* What that was, when a suspect started again. */
+byte recoveries;       /* The grants of recoveries. An epoch's era tells whether its log has one. */
+#endif
 
 typedef Campaign {
 	byte votes;    /* Empty unless the replica is standing. */
@@ -104,6 +108,9 @@ inline win(c) {
 	check(one_owner_per_epoch, written[epoch[c]] == 0);
 	written[epoch[c]] = log[c];
 	write(epoch[c], FIRST(epoch[c]));
+#ifdef RECOVER
+	recoveries = recoveries | UNANIMOUS(c) << FIRST(epoch[c]);
+#endif
 	some = campaign[c].votes & campaign[c].boots & suspect;
 	for (i : 0 .. VOTERS - 1) { granted[i] = granted[i] | HAS(some, i) << FIRST(epoch[c]) }
 	enter(c, epoch[c]);
@@ -164,6 +171,7 @@ inline win(c) {
 inline rejoinAgain(r, c) {
 #ifdef RECOVER
 	suspect = suspect | (UNANIMOUS(c) && vouchedBy[r]) << r;
+	formerly[r] = (UNANIMOUS(c) && vouchedBy[r] -> vouchedBy[r] : formerly[r]);
 	vouchedBy[r] = (UNANIMOUS(c) -> 0 : vouchedBy[r])
 #else
 	skip
@@ -309,6 +317,11 @@ inline rejoin(entry) {
 	follow(EPOCH_OF(entry));
 	leave(suspect);
 	vouchedBy[me] = COUNT(LOG_AT(entry));
+#ifdef RECOVER
+	/* Its first entry stands if the recovery came to nothing. */
+	vouchedBy[me] = (formerly[me] && !(LOG_AT(entry) & recoveries) -> formerly[me] : vouchedBy[me]);
+	formerly[me] = 0;
+#endif
 	naming[me] = 0; granted[me] = 0
 }
 
@@ -319,6 +332,9 @@ inline boot(e, kept) {
 	enter(me, e);
 	leave(vouched); join(suspect);
 	vouchedBy[me] = 0; naming[me] = 0; granted[me] = 0;
+#ifdef RECOVER
+	formerly[me] = 0;
+#endif
 	for (i : 0 .. VOTERS - 1) { leave(campaign[i].boots) }
 }
 

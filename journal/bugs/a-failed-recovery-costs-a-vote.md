@@ -12,7 +12,7 @@ Yet that owner's epoch was in a plain era, which proves that its log has been th
 
 ## Fix
 It still starts again, and waits for an owner's word. If no recovery lies between its first entry and that owner, the first entry stands (`core/shard/vouch.go`). That is what
-a replica does that never heard of the failed recovery. The Spin models need no change: in none of them does a replica start again.
+a replica does that never heard of the failed recovery. [release.pml](../../model/release.pml) has the same rule, and held once with four epochs too.
 
 ## Test
 `TestARecoveryThatCameToNothingLeavesTheVouchingEntry`, and the seed in `TestAFailedRecoveryCostsNoReplicaItsVote`.
