@@ -63,7 +63,7 @@ func (o *outlook) lateOnlyByDistance(f *followers) bool {
 	for _, p := range f.all() {
 		if p.node.Site() == o.cfg.Self.Site().Other() && o.group.members.IsVoter(p.node) {
 			node := o.group.node(p.node)
-			slowDisk := node.LastSync > o.cfg.StandInAfter // That would call for the witness at any distance.
+			slowDisk := max(node.LastSync, node.SyncTime) > o.cfg.StandInAfter // That would call for the witness at any distance.
 			if !node.Far || node.Narrow() || slowDisk {
 				return false
 			}
