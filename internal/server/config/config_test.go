@@ -59,6 +59,7 @@ func TestEachMistakeIsNamed(t *testing.T) {
 		{`"600ms"`, `"5ms"`, "lease is 5ms"},
 		{`"600ms"`, `"15s"`, "lease is 15s"},
 		{`"never"`, `"20s"`, "stand_in_after is 20s"},
+		{`"never"`, `"3s"`, "stand_in_after is 3s"},
 		{`"never"`, `"0s"`, "above zero"},
 		{`"64GiB"`, `"64GB"`, "not a size"},
 		{`"64GiB"`, `"9999999999TiB"`, "not a size"},

@@ -16,9 +16,9 @@ import (
 const (
 	maxShards = 1024
 	// A shorter lease would run out between two renewals across the regions.
-	// With more of either, bets would not go on within 10 s of a region's death.
-	minLease, maxLease     = 200 * time.Millisecond, 8 * time.Second
-	minStandIn, maxStandIn = time.Millisecond, 8 * time.Second
+	minLease, maxLease = 200 * time.Millisecond, 8 * time.Second
+	// That wait may follow a whole failover, and bets must go on within 10 s.
+	minStandIn, maxStandIn = time.Millisecond, 2 * time.Second
 	minWitnessBudget       = 1 << 10
 )
 

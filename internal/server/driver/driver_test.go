@@ -9,8 +9,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
+	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
 // startAlone runs one node of a cluster, which has no peer to talk to.
@@ -67,5 +69,14 @@ func TestACommandCanEndAfterItsCallerHasGivenUp(t *testing.T) {
 func TestLeasesAreTimedByTheMonotonicClock(t *testing.T) {
 	if d := startAlone(t); d.started == d.started.Round(0) {
 		t.Errorf("the node's time counts from %v, which has no monotonic reading", d.started)
+	}
+}
+
+// With 8 s, an owner that went deaf stopped its shards for over 11 s.
+func TestALongerLeaseThanAnOwnerReliesOnIsNotAskedFor(t *testing.T) {
+	for setting, want := range map[time.Duration]time.Duration{time.Second: time.Second, 8 * time.Second: lease.Longest} {
+		if got := nodeConfig(&config.Config{Lease: setting}, 0).Lease; got != want {
+			t.Errorf("with a setting of %v, the lease is %v", setting, got)
+		}
 	}
 }
