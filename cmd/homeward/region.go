@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 
 	"github.com/spf13/cobra"
 
@@ -33,7 +34,11 @@ It fails if some shard could not do without the region, as when the witness is d
 		Args:    wantArgs(1, 1),
 	}
 	operates(back, func(ctx context.Context, o operate.Operator, args []string) (string, error) {
-		return args[0] + " owns its shards again.", o.Return(ctx, args[0])
+		err := o.Return(ctx, args[0])
+		if errors.Is(err, operate.ErrSteppedAside) {
+			return args[0] + " is no longer emptied, but has stepped aside for its slow links. Its shards stay where they are until those are mended.", nil
+		}
+		return args[0] + " owns its shards again.", err
 	})
 	cmd := newNoun("region", "Empty a region for maintenance, and bring it back", empty.Example+"\n"+back.Example)
 	cmd.AddCommand(empty, back)

@@ -38,6 +38,12 @@ func (n *Node) noteSpeed(others []Node) {
 	n.LateMillis = speed.GetTurnLateness().AsDuration().Milliseconds()
 }
 
+// AsideForLinks reports whether every node of a site has stepped aside because its links are slow.
+func (s *Survey) AsideForLinks(site string) bool {
+	there := s.where(func(n *Node) bool { return n.Site == site })
+	return len(there) > 0 && len(there.where(func(n *Node) bool { return n.Slow != slowLinks })) == 0
+}
+
 // slowness gives a figure only while that shows the trouble. A node stays aside for a while after it looks well.
 func (n *Node) slowness() string {
 	switch {

@@ -236,6 +236,7 @@ These, and all below, are mended.
 - [`status` said that a sound node had lost data](a-retired-voter-is-called-lost.md)
 - [`status` said that a shard took bets without having asked its owner](status-speaks-for-a-mute-owner.md)
 - [`region return` waited for the other region](a-return-waits-for-the-other-region.md)
+- [`region return` did not end for a region that was far from both other sites](a-return-waits-for-a-far-region.md)
 - [The emergency stop called a new token revoked](a-new-token-is-called-revoked.md)
 - [Commands took a load balancer for one of the nodes](a-proxy-passes-for-a-node.md)
 - [The SDK reported a creation that may have committed as a failure](a-creation-is-never-in-doubt.md)

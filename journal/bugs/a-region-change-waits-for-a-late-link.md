@@ -14,7 +14,7 @@ A region that is far from both other sites has stepped aside as slow. No owner h
 Under protocol 10 the registry records each `region return`, and every replica takes that as the operator's wish. If a shard fails over while the command waits, run the command again. It does not repeat itself, since that could undo another operator's `region empty`.
 
 While a region is emptied, a node of the other is *chosen* if it is [merely far away](a-distant-region-is-no-copy.md) (`judgeChosen`, in `core/peers/speed.go`). It does not step aside for its links, it may be an heir, the voters hold back for its round trip, and it waits for its lease to lengthen.
-A thin link, a slow disk or a lack of CPU sends the shards back as before. So does the return.
+A thin link, a slow disk or a lack of CPU sends the shards back as before. So does the return. A far region that is itself returned [stays aside](a-return-waits-for-a-far-region.md).
 
 Leaving the distance out of the node's reported delay was tried first. The emptied region then found itself the slower, and stepped aside.
 

@@ -18,7 +18,7 @@ A death is the quickest failure. A deaf owner goes on renewing for a while, one 
 Having a deaf owner stop renewing at once was tried. It mended that case, but with South 600 ms away a stuck disk still cost 16 s.
 
 ## Test
-Three cases of `TestEachMistakeIsNamed`, and `TestALongerLeaseThanAnOwnerReliesOnIsNotAskedFor`.
+Three cases of `TestEachMistakeIsNamed`, and `TestALongerLeaseThanAnOwnerReliesOnIsNotAskedFor`. The deaf owner's case took a bet after 5 s.
 In the simulator, with both at 2 s and South up to 600 ms away, North's death, deafness or stuck disks stopped a shard for at most 8.8 s.
 
 ## Cost

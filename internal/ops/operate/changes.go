@@ -20,6 +20,9 @@ var ErrNoMember = errors.New("it is not a member")
 // ErrNameTaken means that another command has added a node of that name, somewhere else.
 var ErrNameTaken = errors.New("the cluster turns this machine away")
 
+// ErrSteppedAside means that a region has been returned, but takes no shards while its links are slow.
+var ErrSteppedAside = errors.New("it has stepped aside for its slow links")
+
 // nameTaken is how the registry says so.
 const nameTaken = "is already a member, at"
 
@@ -171,15 +174,39 @@ func (o Operator) CheckStoppable(ctx context.Context, region string) error {
 	return nil
 }
 
-// Return lets an emptied region own its shards, and waits until it does.
+// Return lets an emptied region own its shards, and waits until it does, or until ErrSteppedAside.
 func (o Operator) Return(ctx context.Context, region string) error {
-	return o.change(ctx, func(ctx context.Context, nodes service) error {
+	wait := homecoming{region: region}
+	err := o.change(ctx, func(ctx context.Context, nodes service) error {
 		_, err := nodes.ReturnRegion(ctx, connect.NewRequest(&pb.ReturnRegionRequest{Region: region}))
 		return err
-	}, func(s *survey.Survey) string {
-		return pendingUntilAll(s, func(shard survey.Shard) bool {
-			home, _, _ := strings.Cut(shard.Name, "/")
-			return home != region || strings.HasPrefix(shard.Owner, home) // The other region may be down.
-		}, "are in place")
-	})
+	}, func(s *survey.Survey) string { return wait.pending(s, time.Now()) })
+	if err == nil && wait.inVain {
+		return ErrSteppedAside
+	}
+	return err
+}
+
+// homecoming is the wait for a region to own its shards.
+type homecoming struct {
+	region     string
+	asideSince time.Time
+	inVain     bool
+}
+
+func (h *homecoming) pending(s *survey.Survey, now time.Time) string {
+	line := pendingUntilAll(s, func(shard survey.Shard) bool {
+		home, _, _ := strings.Cut(shard.Name, "/")
+		return home != h.region || strings.HasPrefix(shard.Owner, home) // The other region may be down.
+	}, "are in place")
+	if line == "" || !s.AsideForLinks(h.region) || len(s.Waiting()) > 0 {
+		h.asideSince = time.Time{}
+		return line
+	}
+	h.asideSince = cmp.Or(h.asideSince, now)
+	h.inVain = now.Sub(h.asideSince) > ownershipPatience
+	if h.inVain {
+		return ""
+	}
+	return line
 }

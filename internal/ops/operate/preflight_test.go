@@ -3,6 +3,7 @@ package operate
 import (
 	"strings"
 	"testing"
+	"time"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/survey"
@@ -80,5 +81,28 @@ func TestARestartSparesTheNodeThatCarriesALateRegionsTraffic(t *testing.T) {
 	}
 	if pending := pendingDetour(s, []string{"north-1", "south-1"}); pending != "" {
 		t.Errorf("a restart of the regions waits: %s", pending)
+	}
+}
+
+func TestAReturnEndsOnceTheRegionHasLongStoodAsideForItsLinks(t *testing.T) {
+	s := &survey.Survey{
+		Nodes:  []survey.Node{{Name: "north-1", Site: "north"}, {Name: "south-1", Site: "south", Slow: "links"}, {Name: "south-2", Site: "south"}},
+		Shards: []survey.Shard{{Name: "south/0", Owner: "north-1"}},
+	}
+	wait := homecoming{region: "south"}
+	now := time.Now()
+	endsAfter := func(d time.Duration) bool {
+		now = now.Add(d)
+		return wait.pending(s, now) == ""
+	}
+	if endsAfter(0) || endsAfter(2*ownershipPatience) {
+		t.Fatal("it gave up although south-2 is well")
+	}
+	s.Nodes[2].Slow = "links"
+	if endsAfter(0) || endsAfter(ownershipPatience/2) {
+		t.Fatal("it gave up at once")
+	}
+	if !endsAfter(ownershipPatience) || !wait.inVain {
+		t.Error("it still waits")
 	}
 }
