@@ -14,12 +14,13 @@ The SDK reports doubt in this case. The proxy retries just as the SDK does, and 
 
 ## Fix
 
-If a token is refused on any attempt but the first, the proxy answers 503. It knows the refusal by `WWW-Authenticate`, which nodes have always sent, in gRPC too.
+If a token is refused on any attempt but the first, the proxy answers 503. It knows the refusal by `WWW-Authenticate`, which nodes send in gRPC too.
+They had left it out if a token was revoked while its call ran, and no longer do.
 [The page for other load balancers](../../docs/load-balancer.md#what-any-load-balancer-must-do) has the rule. No other final answer needs it: a token's role never changes, and the same request is as invalid in both regions.
 
 ## Test
 
-`TestASecondAttemptThatIsRefusedItsTokenLeavesTheBetUndecided`, in `test/integration/haproxy`. The tester's case then had no such bet in two runs.
+`TestASecondAttemptThatIsRefusedItsTokenLeavesTheBetUndecided`, in `test/integration/haproxy`, and `TestACallWhoseTokenIsRevokedUnderItIsRefusedLikeAnyOther`. The tester's case then had no such bet in two runs.
 
 ## Cost
 

@@ -1,10 +1,12 @@
 package e2e
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 )
 
@@ -19,6 +21,17 @@ func TestATokenThatIsNewerThanACutSuspendsEverything(t *testing.T) {
 	words := strings.Fields(c.operate("token create desk --role trading"))
 	contacts := []string{"--url", c.node("north-1").URL, "--url", c.node("south-1").URL}
 	succeeds(t, append([]string{"market", "suspend", "--all", "--token", words[len(words)-1]}, contacts...))
+
+	wallet, err := client.New(client.Cluster{Token: words[len(words)-1], Nodes: []client.Node{{URL: contacts[1]}, {URL: contacts[3]}}}, client.Options{})
+	must(t, err)
+	defer wallet.Close()
+	await(t, "the SDK to warm up", func() error {
+		err := wallet.Warm(t.Context())
+		if errors.Is(err, client.ErrDenied) {
+			t.Fatal(err)
+		}
+		return err
+	})
 }
 
 func TestTradersSuspendEverythingInTheirOwnNames(t *testing.T) {

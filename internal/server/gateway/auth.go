@@ -155,10 +155,15 @@ func (s *Server) requireToken(next http.Handler) http.Handler {
 func (s *Server) deny(x *exchange, refusal failure) {
 	switch refusal.code {
 	case connect.CodeUnauthenticated:
-		s.metrics.unauthenticated.Inc()
-		x.Header().Set("WWW-Authenticate", "Bearer")
+		x.challenge()
 	case connect.CodePermissionDenied:
 		s.metrics.denied.Inc()
 	}
 	x.refuse(refusal)
+}
+
+// challenge marks the refusal of a token. A load balancer knows it by this header, in gRPC too.
+func (x *exchange) challenge() {
+	x.server.metrics.unauthenticated.Inc()
+	x.Header().Set("WWW-Authenticate", "Bearer")
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -13,7 +14,9 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
@@ -160,6 +163,22 @@ func TestAStreamPlacesNoBetAfterItsTokenIsRevoked(t *testing.T) {
 	s.Send(items(1, 1)) // The stream may have ended already.
 	if answers, err := s.Recv(); status.Code(err) != codes.Unavailable {
 		t.Errorf("got %v and %v", answers, err)
+	}
+}
+
+// A load balancer knows a refusal by that header. A batch of creations reads its markets before it writes.
+func TestACallWhoseTokenIsRevokedUnderItIsRefusedLikeAnyOther(t *testing.T) {
+	var h *harness
+	var once sync.Once
+	h = start(t, func(*ledger.Request) *shard.Answer {
+		once.Do(func() { h.revokeToken(initName) })
+		return &shard.Answer{Code: shard.NotFound}
+	})
+	h.createToken("heir", roleAdmin)
+	answer := h.post("MarketService/CreateMarkets", `{"markets":[{"id":"north.a","selections":2},{"id":"north.b","selections":2}]}`)
+	wantError(t, answer, "unauthenticated", "revoked")
+	if answer.Header.Get("WWW-Authenticate") == "" {
+		t.Errorf("its headers are %v", answer.Header)
 	}
 }
 
