@@ -408,3 +408,32 @@ func TestANearWitnessRestartsWhileTheOtherRegionIsFarAway(t *testing.T) {
 		}
 	}
 }
+
+// South falls behind as its links turn long, and must fetch what it lacks from the witness.
+func TestARegionTakesOverJustAfterItsLinksHaveTurnedLong(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a second or two")
+	}
+	t.Parallel()
+	if knownissue.StillFails(t, "a-slow-start-over-a-long-path", "decided no bet") {
+		return
+	}
+	for _, after := range []time.Duration{3 * time.Second, 4 * time.Second, 5 * time.Second} {
+		c := newTrial(Cell{Layout: Layout{1, 1}}, 1, nil)
+		south := c.site(topology.South)
+		lengthen := func(l *link) { l.slowBy = 450 * ms }
+		c.network.each(south, c.allBut(south), lengthen)
+		c.network.each(c.allBut(south), south, lengthen)
+		c.runFor(after)
+		began := c.now
+		c.site(topology.North)[0].crash(powerLost)
+		if c.runFor(15 * time.Second); c.violation != nil {
+			t.Fatal(c.violation)
+		}
+		for slot, id := range c.shards {
+			if stall := c.longestStall(slot, began); stall >= stallLimit {
+				t.Errorf("%v decided no bet for %v", id, stall.Round(100*ms))
+			}
+		}
+	}
+}

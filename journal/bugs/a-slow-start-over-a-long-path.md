@@ -1,0 +1,21 @@
+# A region that is 900 ms away and a little behind needs over 10 s to take over
+
+**Open.** Bets wait for up to 14 s, and then go on. Nothing is lost. `status` does not show every copy beforehand.
+
+## How it showed
+In the simulator, in a search for relatives of [another stall](a-restarted-voter-hides-the-distance.md). South's round trip to both other sites grew to 900 ms, and North died 3 to 20 s later.
+After 40 s, or at 600 ms, bets waited for under 6 s.
+
+## Cause
+A path whose round trip has just grown is presumed narrow, so South is throttled and falls a few seconds behind. The witness then has the longest log, and is elected to pass it on.
+Its throttle starts from one entry and doubles with each round trip (`core/shard/throttle.go`). For 84 entries that took 8 s.
+
+## Fix
+None yet. Growing the window faster was tried, while an append takes little longer than a round trip of over 500 ms. Fourfold left a wait of 10.4 s, and eightfold one of 9.5 s.
+Neither was kept. A larger backlog would need more round trips again, and on a thin link a long round trip is a queue, which such a window would lengthen.
+
+## Test
+`TestARegionTakesOverJustAfterItsLinksHaveTurnedLong` is expected to fail.
+
+## Cost
+None.
