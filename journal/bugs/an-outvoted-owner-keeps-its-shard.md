@@ -16,7 +16,8 @@ A tester broke that in three ways, and all are mended:
 
 - An owner [whose index was stuck](a-stuck-owner-keeps-its-shard.md) now stayed, if the other region's clock was wrong. A stuck node takes any peer as a standard.
 - With both of North's clocks wrong, each of its nodes told South that the other was sound. A node's own reading of a clock now overrules such hearsay.
-- A clock that was 280 to 295 ms slow was outvoted in its own eyes alone, since a heartbeat's reading allows for more than a round trip. `judgeClocks` allows for no more, and no shard goes home to a node that fails it.
+- A clock that was 280 to 295 ms slow was outvoted in its own eyes alone, since a heartbeat's reading allows for more than a round trip. `judgeClocks` leaves out the wait for the beat, and no shard goes home to a node that fails it.
+  To allow only the round trip took a queue on a thin link for a wrong clock, which `TestManyShardsTakeBetsOverAVeryThinLink` caught.
 
 The path to a starved heir keeps turning late and narrow, so it is never sound for long enough. To overlook a narrow path, and to wait 3 s in place of 9, did not end that.
 We went no further, because bets without a deadline go on at the quick owner meanwhile, and would not at a starved one.

@@ -340,10 +340,11 @@ func (p *Peer) clockDelay(confirmed lease.Instant, took time.Duration) time.Dura
 // A node that is stuck still does, since that stops the bets without a deadline too.
 func (v *View) judgeClocks(local Local) {
 	own := lease.ReadWallClock(v.self, v.now.Wall.SinceUnixEpoch(), v.now.Mono, 0)
-	read := func(p *Peer) bool { return p.InTouch && p.ClockAt != 0 && !p.Late && !p.Stale }
-	// A heartbeat allows for more than a round trip. A clock that is a little slow would pass here, while its own node finds it outvoted.
+	read := func(p *Peer) bool { return p.InTouch && p.ClockAt != 0 && !p.Late && !p.Stale && !p.Blocked() }
+	// A heartbeat's delay includes the wait for its beat. With that, a clock that is a little slow would pass here while its own
+	// node finds it outvoted. No more than that is taken off, or a queue on the link would pass for a wrong clock.
 	agrees := func(p *Peer) bool {
-		return own.Agrees(lease.WallClock{Offset: p.Clock.Offset, Delay: min(p.Clock.Delay, p.RoundTrip)})
+		return own.Agrees(lease.WallClock{Offset: p.Clock.Offset, Delay: max(min(p.Clock.Delay, p.RoundTrip), p.Clock.Delay-2*Beat)})
 	}
 	agreeing := 1
 	for _, p := range v.all {
