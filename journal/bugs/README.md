@@ -150,6 +150,8 @@ These, and all below, are mended.
 - [An owner whose clock was just too fast refused every deadline, and stayed](a-clock-at-the-edge.md)
 - [An owner with a wrong clock would hand over to no slower region](an-outvoted-owner-keeps-its-shard.md)
 - [One full witness of three stopped every shard](one-full-witness-of-three.md)
+- [Bets spent the reserve of a full witness](bets-spend-a-full-witness.md)
+- [After a power cut, one exhausted disk blocked every election](an-exhausted-voter-blocks-the-election.md)
 - [A full owner would hand over to no region with a wrong clock](a-full-owner-wants-a-true-clock.md)
 - [Settings that a node accepted broke the 10 s](settings-outlast-the-ten-seconds.md)
 - [A path counted as narrow for as long as its node had run](narrow-for-as-long-as-the-node-had-run.md)

@@ -9,10 +9,10 @@ A tester of the core found it with real nodes, in three runs of three. Another p
 An owner refused bets if any witness that answered was full and could not trim. That rule was written for one witness, and did not ask whether the other two were enough, as the rule for a region's disks does.
 
 ## Fix
-Both now ask whether the voters with room are a majority in two sites (`core/shard/space.go`). The full witness takes entries until half of its reserve is left, and then counts as down.
+Both now ask whether the voters with room are a majority in two sites (`core/shard/space.go`). At first the full witness was still sent the bets, which [spent its reserve](bets-spend-a-full-witness.md). Now it is sent none.
 
 ## Test
 `TestOneFullWitnessOfThreeIsNoWorseThanADeadOne`. The tester's two plans pass.
 
 ## Cost
-Of three witnesses, one with a smaller `witness_budget` than the others goes past it.
+The full witness falls behind, and the shard is short of that copy.

@@ -55,6 +55,25 @@ func (r room) witnessFull(full func(topology.NodeID) bool) topology.NodeID {
 	return 0
 }
 
+// spares reports whether to hold all entries back from a full witness, since other witnesses will do. Bets
+// then go on, and would spend the reserve that is kept for the suspensions of the shards that need this one.
+func (r room) spares(witness topology.NodeID) bool {
+	if !r.noRoomForBets(witness) || !r.group.members.IsVoter(witness) {
+		return false
+	}
+	helps := func(n topology.NodeID) bool { return r.followers.healthy(n) && !r.noRoomForBets(n) }
+	if !r.followers.healthy(witness) {
+		// It would have to take a backlog, which may not fit. That is not worth it for a voter that only lags, or is full too.
+		helps = func(n topology.NodeID) bool {
+			p := r.followers.of(n)
+			follows := r.group.answering(p.peer) && p.standing.Trust != lease.Suspect && !p.standing.Stalled
+			return r.followers.healthy(n) || follows && !r.noRoomForBets(n)
+		}
+	}
+	noOtherWitness := r.group.members.Everyone(func(n topology.NodeID) bool { return n.Site().IsRegion() || !helps(n) })
+	return !noOtherWitness && r.group.members.Majority(helps)
+}
+
 // neededAndFull returns a replica in a region whose disk is full, if the shard
 // cannot release entries without such replicas.
 func (r room) neededAndFull() topology.NodeID {
