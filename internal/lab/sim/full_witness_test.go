@@ -83,6 +83,26 @@ func TestAnExhaustedVoterLetsTheOthersElectAfterAPowerCut(t *testing.T) {
 	}
 }
 
+// With its vote the rest are a majority, but one that could never commit the entries that vouch for the others.
+func TestAnExhaustedVoterLetsRestartedOnesRejoin(t *testing.T) {
+	for layout, down := range map[string]string{"1+1+1": "north", "2+2+1": "north", "2+2+3": "north,witness-2"} {
+		t.Run(layout, func(t *testing.T) {
+			t.Parallel()
+			s := &story{T: t}
+			s.play("cluster " + layout + "\n crash " + down + `
+				run 3s
+				bets 5 at south-1
+				exhaust witness-1
+				run 10s
+				start ` + down + `
+				run 8s
+				bet after at south-1`)
+			s.requireSaid("bet after: accepted")
+			s.play("enlarge all \n rest")
+		})
+	}
+}
+
 func (s *story) requireSaid(want string) {
 	s.Helper()
 	if !strings.Contains(strings.Join(s.said, "\n"), want) {
