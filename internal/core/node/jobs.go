@@ -17,6 +17,10 @@ type Job struct {
 	Run  func()
 	then func() // Runs in the node's step.
 	done bool
+
+	brief   bool // See shard.Read.
+	running bool // It has been seen to run since ranAt.
+	ranAt   lease.Instant
 }
 
 // Lane is a kind of job. Each has its own queue, so that one kind never waits for another.
@@ -54,8 +58,9 @@ const (
 // jobs starts the node's jobs. Reads for replicas that lag wait here first, for a token
 // bucket, so that they leave most of the disk and the links to new bets.
 type jobs struct {
-	out  *Effects
-	open [Lanes]openJobs
+	out   *Effects
+	open  [Lanes]openJobs
+	crawl crawl
 
 	catchUp        fifo.Queue[*Job]
 	catchingUp     int // Jobs that are running.
@@ -79,15 +84,45 @@ func (j *jobs) launch(job *Job) {
 	}
 }
 
-// stuck reports whether the disk has left some job unanswered for too long. Call it on every tick, with Time.Awake.
+// stuck reports whether the disk has left some job unanswered for too long, or crawls. Call it on every tick, with Time.Awake.
 func (j *jobs) stuck(now lease.Instant) (stuck bool) {
+	late := false
 	for lane := range j.open {
-		if j.open[lane].oldestRanFor(now) > shard.StuckAfter {
+		o := &j.open[lane]
+		if o.oldestRanFor(now) > shard.StuckAfter {
 			stuck = true
 		}
+		if o.briefRanFor(Lane(lane).Width(), now) > lateSearch {
+			late = true
+		}
 	}
-	return stuck
+	return j.crawl.note(late, now) || stuck
 }
+
+// crawl notices a disk on which every search ends, but too late. Its calls expire, and their retries search again.
+type crawl struct {
+	lateFor        time.Duration // For how long some search has been late, in this spell.
+	lateAt, seenAt lease.Instant
+}
+
+// note takes whether some search is late now, and reports whether that has gone on for as long as one that hangs may.
+func (c *crawl) note(late bool, now lease.Instant) bool {
+	memory := shard.MaxWait // That spans the gap until a retry is late.
+	if c.proven() {
+		memory = rememberCrawlFor
+	}
+	if now.Since(c.lateAt) > memory {
+		c.lateFor = 0
+	}
+	if late {
+		c.lateFor += now.Since(c.seenAt)
+		c.lateAt = now
+	}
+	c.seenAt = now
+	return late && c.proven()
+}
+
+func (c *crawl) proven() bool { return lateSearch+c.lateFor > shard.StuckAfter }
 
 // openJobs is the jobs of one lane that the host has, oldest first.
 type openJobs struct {
@@ -110,10 +145,23 @@ func (o *openJobs) oldestRanFor(now lease.Instant) time.Duration {
 	return now.Since(o.oldestAt)
 }
 
+// briefRanFor returns the longest time that a brief job has itself been running. Call it after oldestRanFor.
+func (o *openJobs) briefRanFor(width int, now lease.Instant) (longest time.Duration) {
+	for _, job := range o.jobs[:min(width, len(o.jobs))] {
+		if !job.running {
+			job.running, job.ranAt = true, now
+		}
+		if job.brief {
+			longest = max(longest, now.Since(job.ranAt))
+		}
+	}
+	return longest
+}
+
 // read starts a replica's read, or queues it if it is for catch-up.
 func (j *jobs) read(r *shard.Read, then func()) {
 	if r.Kind != shard.ReadCatchUp {
-		j.start(Lane(r.Kind), r.Run, then)
+		j.launch(&Job{Lane: Lane(r.Kind), Run: r.Run, then: then, brief: r.Brief})
 		return
 	}
 	j.catchUp.Push(&Job{Lane: Lane(r.Kind), Run: r.Run, then: func() {

@@ -112,23 +112,47 @@ func TestShardsDoNotChaseIndexesThatAreStuckInTurn(t *testing.T) {
 // Every bet on the capped market needs a search, and the ledger goes on applying the others.
 func TestAnOwnerWhoseSearchesHangIsNoWorseThanADeadOne(t *testing.T) {
 	t.Parallel()
-	shape := Layout{2, 1}.shape()
-	shape.indexTuning.CheckpointWork = 64
-	shape.indexTuning.CachedTotals = 4
-	c := newCluster(shape, newDice(1), nil)
-	trial := &trial{cluster: c, load: newSteadyLoad(c)}
-	market := c.referees[0].marketNamed("hot")
-	create := ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: market}, Rules: ledger.Rules{Selections: 2, MaxLiability: 1e15}}
-	c.client.insist(create, func(*shard.Answer) {})
-	trial.requireRest()
-
-	betInTurn(trial.load, market, 100, 5*time.Second)
+	trial, market := newTrialWithCappedMarket()
+	c := trial.cluster
 	holdUpSearches(c.node(topology.Node(topology.North, 1)).process, time.Hour)
 	began := c.now
 	betInTurn(trial.load, market, 100, 15*time.Second)
 	if p99 := trial.p99(began + patience); c.violation != nil || p99 >= waitLimit {
 		t.Errorf("violation %v, p99 %v", c.violation, p99)
 	}
+}
+
+// No search runs for long enough to count as hung. But with its wait for the disk, it outlasts the bet that asked for it.
+func TestBetsAreDecidedThoughAnOwnersSearchesCrawl(t *testing.T) {
+	t.Parallel()
+	for _, took := range []time.Duration{1200 * ms, 2500 * ms} {
+		trial, market := newTrialWithCappedMarket()
+		holdUpSearches(trial.node(topology.Node(topology.North, 1)).process, took)
+		began := trial.now
+		betInTurn(trial.load, market, 100, 25*time.Second)
+		if trial.violation != nil {
+			t.Fatal(trial.violation)
+		}
+		// By then the shard has left. If it comes back, it must leave sooner.
+		if first, later := trial.p99(began), trial.p99(began+patience); first >= patience || later >= shard.MaxWait {
+			t.Errorf("searches of %v: p99 was %v, and later %v", took, first, later)
+		}
+	}
+}
+
+// newTrialWithCappedMarket has a market on which every bet needs a search.
+func newTrialWithCappedMarket() (_ *trial, market string) {
+	shape := Layout{2, 1}.shape()
+	shape.indexTuning.CheckpointWork = 64
+	shape.indexTuning.CachedTotals = 4
+	c := newCluster(shape, newDice(1), nil)
+	trial := &trial{cluster: c, load: newSteadyLoad(c)}
+	market = c.referees[0].marketNamed("hot")
+	create := ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: market}, Rules: ledger.Rules{Selections: 2, MaxLiability: 1e15}}
+	c.client.insist(create, func(*shard.Answer) {})
+	trial.requireRest()
+	betInTurn(trial.load, market, 100, 5*time.Second)
+	return trial, market
 }
 
 // newTrialWithSmallIndex has ledgers that stop 32 records after their index does.
