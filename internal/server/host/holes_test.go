@@ -1,12 +1,14 @@
 package host
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 	"github.com/kestrel-odds/homeward/internal/storage/index"
@@ -160,5 +162,52 @@ func TestARepairWaitsForANodeThatIsCatchingUp(t *testing.T) {
 	south.fs.SetCapacity(1 << 30)
 	if a := south.insist(time.Minute, betOn("north.derby", "a-new-bet")); a.Code != shard.OK {
 		t.Errorf("South has booted %d times, and a bet gets %q", south.boots, a.Detail)
+	}
+}
+
+// North's disk is not full, but has no room for a second copy of the run. The restart that would mend it waits for the dead node.
+func TestAnOwnerThatCannotMendItsIndexHandsOver(t *testing.T) {
+	c := newDiskCluster(t, 2, index.Tuning{CheckpointWork: 1 << 16, CachedTotals: 4})
+	north := c.nodes[0]
+	creation := creationOf("north.derby")
+	creation.Rules.MaxLiability = 1e15
+	north.accept(creation)
+	betOf := func(account int, id string) ledger.Request {
+		bet := betOn("north.derby", id)
+		bet.Key.Account = fmt.Sprint("a", account)
+		return bet
+	}
+	for first := 0; first < 60_000; first += 500 {
+		var bets []ledger.Request
+		for i := range 500 {
+			bets = append(bets, betOf(first+i, "first"))
+		}
+		north.ask(bets...)
+	}
+	c.nodes[3].kill()
+	c.run(5 * time.Second)
+
+	north.fs.SetCapacity(1 << 30)
+	room := north.Disk.disk.Space()
+	north.fs.SetCapacity((room.Size - room.Free) * 100 / 87)
+	run := north.fs.Files("/data/shard-index/north-0")[0]
+	info, err := north.fs.Stat(run)
+	c.must(err)
+	for at := info.Size() / 2; at < info.Size()*9/10; at += 4096 { // The accounts' totals are there.
+		c.must(north.fs.FlipBit(run, at, 0))
+	}
+	c.run(time.Minute)
+	if disk := north.Disk.Inspect(); disk.Full || disk.Postponed == nil {
+		t.Fatalf("North's disk is %+v", disk)
+	}
+	for account := range 200 {
+		if a := c.nodes[2].insist(10*time.Second, betOf(account, "second")); a.Code != shard.OK {
+			t.Fatalf("a bet of account %d, sent to South, gets %q", account, a.Detail)
+		}
+	}
+
+	c.nodes[3].start()
+	if c.run(time.Minute); north.Disk.Inspect().DamagedRuns > 0 {
+		t.Error("with every node up, North has not mended its index")
 	}
 }
