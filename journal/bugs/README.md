@@ -86,6 +86,7 @@ These, and all below, are mended.
 
 ## Stalls
 - [An owner whose ledger had stopped kept its shard](a-stuck-owner-keeps-its-shard.md)
+- [An owner that could not search its index kept its shard](an-owner-that-cannot-search-keeps-its-shard.md)
 - [Slow answers shut the window](slow-answers-shut-the-window.md)
 - [A surge never ends](surge-never-ends.md)
 - [An overload on starved cores was shed too late](overload-on-starved-cores.md)

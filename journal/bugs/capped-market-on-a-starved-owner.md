@@ -13,7 +13,8 @@ Stopped for 20 ms of every 24, on four quiet cores, it does not: p99 was 1.7 s w
 A capped bet costs its owner about four times the CPU, and a read of the index for an account that has left the cache of totals. [The figures](../capped-markets.md#a-hot-capped-market-on-a-starved-owner).
 
 Such an owner should count as slow at once, and does not. A node judges itself by its syncs, its turns and its links (`core/peers/speed.go`). Stops of 20 ms add about 35 ms to those,
-where it takes 60. The time that bets wait for a search of the index is no part of it, unless [one search runs for 3 s](a-stuck-owner-keeps-its-shard.md).
+where it takes 60. The time that bets wait for a search of the index is no part of it, unless [one search runs for 3 s](a-stuck-owner-keeps-its-shard.md), or [each takes over 500 ms](an-owner-that-cannot-search-keeps-its-shard.md).
+By reading, a disk whose searches are quicker than that, but too slow for the rate of bets, goes unnoticed in the same way.
 In the run with 1.7 s it found itself slow after about 2 s, by its syncs. With no shard it then looked well, got the shard back 6 s later, and lost it again.
 
 ## Fix
