@@ -342,7 +342,7 @@ var bugs = []bug{
 	},
 	{
 		"Read the disk in a turn", "core/node/jobs.go",
-		"\t\tj.start(Lane(r.Kind), r.Run, then)\n",
+		"\t\tj.launch(&Job{Lane: Lane(r.Kind), Run: r.Run, then: then, brief: r.Brief})\n",
 		"\t\tr.Run()\n\t\tj.start(Lane(r.Kind), func() {}, then)\n",
 	},
 	{
