@@ -134,8 +134,9 @@ func (v *View) judgeChosen() {
 
 // sharesSlowLinks reports whether a neighbour finds every path to the other sites late. That includes
 // the path by way of this node, which would find the same once it had the neighbour's load.
+// It does not if the link to that neighbour is itself in doubt: the trouble is then the neighbour's own.
 func (v *View) sharesSlowLinks(p *Peer) bool {
-	return p.ID.Site() == v.self.Site() && p.InTouch && !p.Late && p.Via == 0 && p.Slow == SlowLinks && p.Delay-p.ownDelay() > slowBy
+	return p.ID.Site() == v.self.Site() && p.InTouch && !p.Late && !p.Shaky && p.Via == 0 && p.Slow == SlowLinks && p.Delay-p.ownDelay() > slowBy
 }
 
 // otherRegionIsSound reports whether there is anywhere to step aside to. Without it, two neighbours

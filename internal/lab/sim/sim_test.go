@@ -58,6 +58,9 @@ func TestFailoversDoNotDoubleTheWaitToGoHome(t *testing.T) { mustHold(t, 7106006
 // In this one a node without an owner first hears its peers as their queues drain.
 func TestAPathIsNotNarrowForAsLongAsItsNodeHasRun(t *testing.T) { mustHold(t, 7106037037) }
 
+// In this one all the links of one node flap, and it calls them slow.
+func TestAFlappingNodeDrivesNoShardFromItsNeighbours(t *testing.T) { mustHold(t, 770762) }
+
 func BenchmarkSeeds(b *testing.B) {
 	for seed := uint64(1); b.Loop(); seed++ {
 		Run(seed, nil)
