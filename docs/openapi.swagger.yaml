@@ -1796,6 +1796,15 @@ definitions:
         type: boolean
         description: 'Only with lost_data: its node is not meant to keep this shard,
           by the list of nodes that it has.'
+      beforeRecovery:
+        type: string
+        format: uint64
+        description: 'Only if its log ends in a recovery of which it has committed
+          no grant: the index of the entry before that recovery.'
+      beforeRecoveryEpoch:
+        type: string
+        format: uint64
+        description: The epoch of that entry.
     description: Replica is one replica's account of itself.
   ResolveBetRequest:
     type: object

@@ -83,6 +83,7 @@ These, and all below, are mended.
 - [A ledger that was given up won, if no voter could tell that it was a rival](nobody-sees-the-rival-ledger.md)
 - [A deposed owner's tail passed for the log that a recovery had counted](a-deposed-tail-passes-the-floor.md)
 - [A recovery that was cut short gave up bets in a later one that said it would lose none](a-cut-short-recovery-wins-later.md)
+- [After a recovery that was cut short, `recover` promised another log than the one that won](a-cut-short-reseating-keeps-less.md)
 
 ## Stalls
 - [An owner whose ledger had stopped kept its shard](a-stuck-owner-keeps-its-shard.md)
@@ -145,6 +146,7 @@ These, and all below, are mended.
 - [A node that returned before the recovery's note finished its merge](a-merge-outruns-the-note.md)
 - [The copy of a node that returned before the recovery's note was taken](a-copy-outruns-the-note.md)
 - [A later recovery brought back a removal that was lost, and cut off a voter](a-later-recovery-removes-a-voter.md)
+- [A copy of the registry that was being given up took a removal out of one that was kept](a-given-up-copy-undoes-a-removal.md)
 - [A removal that outlasted a recovery cut off a node that was not drained](a-removal-outlasts-a-recovery.md)
 - [A resting replica waited for ever for one that would never stand](waiting-for-a-wrong-clock.md)
 - [An uncommitted entry beside a bad sector restarted its node for ever](an-entry-beside-a-bad-sector.md)

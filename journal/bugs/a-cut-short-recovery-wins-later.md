@@ -24,6 +24,8 @@ A tester of recoveries broke the first form of that rule in two ways, with real 
 
 A recovery can take bets for up to a second before its commit index is saved. So the command says to empty that node only if its recovery took none.
 
+That covered only the winner's own voters, and no reseating. See [the next page](a-cut-short-reseating-keeps-less.md).
+
 ## Test
 
 `TestARecoveryThatWasCutShortGivesUpNothingWithoutConsent`, `TestARecoveryThatWasCutShortBringsBackNothingThatAnEarlierOneGaveUp` and `TestARecoveryThatWasCutShortGivesUpNoBetBeyondASavedCommitIndex`. [recover.pml](../../model/recover.pml) commits every grant, so it lacks this rule.

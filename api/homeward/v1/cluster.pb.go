@@ -693,9 +693,13 @@ type Replica struct {
 	// The epoch of the entry at last, which may be later than the grant. Earlier releases leave it out.
 	LastEpoch uint64 `protobuf:"varint,23,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
 	// Only with lost_data: its node is not meant to keep this shard, by the list of nodes that it has.
-	Unassigned    bool `protobuf:"varint,24,opt,name=unassigned,proto3" json:"unassigned,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unassigned bool `protobuf:"varint,24,opt,name=unassigned,proto3" json:"unassigned,omitempty"`
+	// Only if its log ends in a recovery of which it has committed no grant: the index of the entry before that recovery.
+	BeforeRecovery uint64 `protobuf:"varint,25,opt,name=before_recovery,json=beforeRecovery,proto3" json:"before_recovery,omitempty"`
+	// The epoch of that entry.
+	BeforeRecoveryEpoch uint64 `protobuf:"varint,26,opt,name=before_recovery_epoch,json=beforeRecoveryEpoch,proto3" json:"before_recovery_epoch,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Replica) Reset() {
@@ -894,6 +898,20 @@ func (x *Replica) GetUnassigned() bool {
 		return x.Unassigned
 	}
 	return false
+}
+
+func (x *Replica) GetBeforeRecovery() uint64 {
+	if x != nil {
+		return x.BeforeRecovery
+	}
+	return 0
+}
+
+func (x *Replica) GetBeforeRecoveryEpoch() uint64 {
+	if x != nil {
+		return x.BeforeRecoveryEpoch
+	}
+	return 0
 }
 
 // Grant is the first record of an epoch: who owns the shard, and by whose votes.
@@ -1599,7 +1617,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x1c\n" +
 	"\tentrances\x18\x04 \x03(\tR\tentrances\x12\x1c\n" +
 	"\tpreferred\x18\x05 \x01(\tR\tpreferred\x12\x16\n" +
-	"\x06placed\x18\x06 \x01(\bR\x06placed\"\x94\x06\n" +
+	"\x06placed\x18\x06 \x01(\bR\x06placed\"\xf1\x06\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12%\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x11.homeward.v1.RoleR\x04role\x12\x14\n" +
@@ -1628,7 +1646,9 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"last_epoch\x18\x17 \x01(\x04R\tlastEpoch\x12\x1e\n" +
 	"\n" +
 	"unassigned\x18\x18 \x01(\bR\n" +
-	"unassigned\"K\n" +
+	"unassigned\x12'\n" +
+	"\x0fbefore_recovery\x18\x19 \x01(\x04R\x0ebeforeRecovery\x122\n" +
+	"\x15before_recovery_epoch\x18\x1a \x01(\x04R\x13beforeRecoveryEpoch\"K\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x16\n" +

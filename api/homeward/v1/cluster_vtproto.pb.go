@@ -511,6 +511,20 @@ func (m *Replica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BeforeRecoveryEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeforeRecoveryEpoch))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.BeforeRecovery != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeforeRecovery))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.Unassigned {
 		i--
 		if m.Unassigned {
@@ -1562,6 +1576,12 @@ func (m *Replica) SizeVT() (n int) {
 	}
 	if m.Unassigned {
 		n += 3
+	}
+	if m.BeforeRecovery != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BeforeRecovery))
+	}
+	if m.BeforeRecoveryEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BeforeRecoveryEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3654,6 +3674,44 @@ func (m *Replica) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unassigned = bool(v != 0)
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeforeRecovery", wireType)
+			}
+			m.BeforeRecovery = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeforeRecovery |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeforeRecoveryEpoch", wireType)
+			}
+			m.BeforeRecoveryEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeforeRecoveryEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

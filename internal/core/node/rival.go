@@ -138,7 +138,7 @@ func (n *Node) keepCopies(p lease.Permission) (latest topology.Epoch) {
 	own := g.newest
 	if i := slices.IndexFunc(g.kept.Copies, func(r *registry.Registry) bool { return r.Stamp == own.Stamp }); i >= 0 {
 		own = g.kept.Copies[i] // The rival may be from the very recovery that has yet to merge it.
-	} else if rival != nil {
+	} else if rival != nil && g.rivalRemains(p) {
 		own = own.WithoutLostRemovals(rival)
 	}
 	g.kept.Copies = []*registry.Registry{own}
@@ -171,6 +171,16 @@ func (n *Node) keepCopies(p lease.Permission) (latest topology.Epoch) {
 	}
 	g.publishAndSave()
 	return latest
+}
+
+// rivalRemains reports whether a recovery leaves any node with a copy of the rival's era. A node that runs does so even if it is named.
+func (g *registrar) rivalRemains(p lease.Permission) bool {
+	for _, theirs := range g.neighbors.beating() {
+		if theirs.registry.Epoch.Era() == g.rival.copy.Epoch.Era() {
+			return true
+		}
+	}
+	return !p.GivesUp(g.rival.from)
 }
 
 func (g *registrar) keptAreSaved() bool {

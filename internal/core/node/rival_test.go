@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
@@ -120,4 +121,27 @@ func TestANodeThatWasNotToldWritesNoCopyThatTheOwnerLacks(t *testing.T) {
 	r.want("its writes", writes(), 0)
 	r.keepCopies(lease.Permission{})
 	r.want("and once it is told", writes(), 1)
+}
+
+// The rival is from a recovery that lost the removal. It counts only while some node that remains has such a copy.
+func TestACopyThatIsGivenUpTakesNoRemovalOutOfOneThatIsKept(t *testing.T) {
+	for _, holder := range []string{"is dead", "is named for its data", "is dead, but another has it too", "is not named"} {
+		r := newRigs(t)[0]
+		g, dead := &r.registrar, topology.Node(topology.South, 9)
+		common := changedAt(g.newest, registry.Stamp{Epoch: 1, Position: 1}, registry.Change{Kind: registry.ProtocolRaised, Protocol: protocol.OrderedNodes})
+		g.adopt(changedAt(common, registry.Stamp{Epoch: 1, Position: 2}, registry.Change{Kind: registry.NodeRemoved, Node: registry.Node{ID: s2}}))
+		g.rival.copy, g.rival.from = changedAt(common, registry.Stamp{Epoch: topology.Era(5).Start() + 1, Position: 2}), dead
+		if holder == "is named for its data" || holder == "is not named" {
+			g.rival.from = w1
+		}
+		if holder != "is dead" {
+			r.neighbors.last(w1).registry = g.rival.copy.Stamp
+		}
+		without := []topology.NodeID{dead}
+		if holder == "is named for its data" {
+			without = append(without, w1)
+		}
+		r.keepCopies(lease.Permission{Without: without})
+		r.want("the removal is kept, if the rival's node "+holder, g.kept.Copies[0].Node(s2).State == registry.Removed, holder == "is dead")
+	}
 }

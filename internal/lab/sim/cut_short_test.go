@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -91,4 +92,109 @@ func TestARecoveryThatWasCutShortGivesUpNoBetBeyondASavedCommitIndex(t *testing.
 	s.emptySouthIfAdvised()
 	s.recoverAsAdvised()
 	s.requireKept("south-1")
+}
+
+// recoverAndLosePower runs the advised recovery, and cuts the power before a second node has its grant.
+func (s *story) recoverAndLosePower() {
+	s.play("drop Append from all to all \n elections")
+	s.recoverAsAdvised()
+	s.wait(func() bool { return len(s.elected) > 0 })
+	s.play("run 20ms \n crash all \n stop holding")
+}
+
+var advisedToEmpty = regexp.MustCompile(`move the data of (\S+) aside`)
+
+// obeyToKeepEverything recovers as advised, but first empties any node that recover names.
+func (s *story) obeyToKeepEverything() {
+	for round := 0; len(s.survey().Waiting()) > 0; round++ {
+		if round == 4 {
+			s.Fatalf("shards stay stopped, and status says: %v", s.survey().Diagnose(false).Do)
+		}
+		if m := advisedToEmpty.FindStringSubmatch(fmt.Sprint(s.advisedPlan().Risks)); m != nil {
+			s.play(fmt.Sprintf("wipe %s \n start %[1]s \n run 6s", m[1]))
+			continue
+		}
+		s.recoverAsAdvised()
+		s.play("run 12s")
+	}
+}
+
+// North-1 has been replaced, and reseats the shard from its old log. North-2 then returns with everything.
+func TestAfterAReseatingThatWasCutShortRecoverPromisesOnlyTheLogThatWins(t *testing.T) {
+	s := &story{T: t}
+	s.play(`cluster 1+1+1
+		swap north-1
+		run 5s
+		bets 20 at north-2
+		bet kept at north-2
+		run 1s
+		crash north-2
+		wipe south-1
+		abandon all
+		start south-1
+		run 4s`)
+	before := s.advisedPlan().Risks[0]
+	s.recoverAndLosePower()
+	s.play("start all \n run 6s")
+	if now := s.advisedPlan().Risks[0]; now.Shard != before.Shard || now.Kept != before.Kept {
+		t.Errorf("recover says %q of the log of which it said %q", now, before)
+	}
+	s.obeyToKeepEverything()
+	s.requireKept("north-2")
+}
+
+// South was down when north-2 replaced north-1, so the recovery is among former voters.
+func TestRecoverNamesALogThatWasCutShortToANodeThatIsNoneOfItsVoters(t *testing.T) {
+	for name, north1 := range map[string]string{"has its disk": "run 1ms", "is empty": "wipe north-1", "is on an old disk": "restore north-1"} {
+		t.Run("north-1 "+name, func(t *testing.T) {
+			s := &story{T: t}
+			s.play(`cluster 1+1+1
+				backup north-1
+				crash south
+				add north-2
+				run 2s
+				drain north-1
+				run 8s
+				bets 20 at north-2
+				bet kept at north-2
+				run 1s
+				crash all
+				wipe witness
+				abandon all
+				` + north1 + `
+				start north-1,south,witness
+				run 4s`)
+			s.recoverAndLosePower()
+			s.play("start all \n run 6s")
+			s.obeyToKeepEverything()
+			s.requireKept("north-2")
+		})
+	}
+}
+
+// Only the witness is ahead of South, and it has trimmed the start of the log. Without South there would be no ledger.
+func TestRecoverHasNobodyEmptyTheOnlyLedger(t *testing.T) {
+	s := &story{T: t}
+	s.play(`cluster 1+1+1
+		bets 20 at north-1
+		run 2s
+		crash south
+		bets 5 at north-1
+		cut witness from all
+		wipe north
+		abandon all
+		start north,south
+		run 4s
+		drop Append from south-1 to all
+		recover without north,witness accepting loss
+		until south-1 elected
+		run 20ms
+		crash north,south
+		stop holding
+		mend all
+		start north,south
+		run 6s`)
+	if said := fmt.Sprint(s.advisedPlan().Risks); advisedToEmpty.MatchString(said) || !strings.Contains(said, "Do not empty south-1") {
+		t.Fatalf("recover says %s", said)
+	}
 }
