@@ -9,6 +9,8 @@
  * A node that was given up may come back at any time, with the disk that it had.
  * Elections are single steps, since release.pml covers their races.
  *
+ * With CUT_SHORT, the grant of a recovery that accepts loss may reach only the winner. See outlook.outlasts.
+ *
  * A witness that has trimmed its log knows fewer of logEras, and so counts fewer votes.
  * A landmark tells it of one again, and never of another. See outlook.parted. So do the eras that
  * a region reports, which place checks.
@@ -34,10 +36,19 @@ byte lost;            /* Empty, and not yet vouched for. */
 byte drawn;           /* The eras that have been. */
 byte ledger;          /* The era of the last grant, which holds what must not be lost. */
 int  used;            /* The epochs that have had an owner. */
+byte cut;             /* Their logs end in a grant that was cut short. */
+byte began[VOTERS];   /* For those, logEnd before that. */
+byte newest;          /* With CUT_SHORT, the epoch of the last grant that took effect. */
 
 hidden byte i, j, next, covered, counted, base, refused, holders, unsure;
-hidden byte no_epoch_is_used_twice, the_last_recovery_stands, chance_chooses_no_ledger;
+hidden byte no_epoch_is_used_twice, the_last_recovery_stands, chance_chooses_no_ledger, no_loss_without_consent;
 hidden byte kept, placed, a_witness_places_only_its_own_past, a_witness_places_every_laggard;
+
+#ifdef NO_OUTLASTING
+#define OUTLASTS(v, c) false
+#else
+#define OUTLASTS(v, c) (HAS(cut, c) && v != c && logEnd[v] > began[c])
+#endif
 
 /* Works out who would vote for c, whose votes count, and the newest epoch among them. */
 inline canvass(c, voters) {
@@ -45,7 +56,7 @@ inline canvass(c, voters) {
 	for (i : 0 .. VOTERS - 1) {
 		next = (HAS(voters, i) && epoch[i] > next -> epoch[i] : next);
 		covered = covered | (logEnd[i] <= logEnd[c] -> ONE(i) : 0);
-		counted = counted | (HAS(logEras[c] | 1, ERA(logEnd[i])) -> ONE(i) : 0)
+		counted = counted | (HAS(logEras[c] | 1, ERA(logEnd[i])) && !OUTLASTS(i, c) -> ONE(i) : 0)
 	}
 #ifdef NO_PARTED
 	counted = EVERYONE
@@ -69,11 +80,28 @@ inline grant(c, voters) {
 	logEras[c] = logEras[c] | ONE(ledger);
 	for (i : 0 .. VOTERS - 1) {
 		if
-		:: HAS(voters, i) -> epoch[i] = next; logEnd[i] = next; logEras[i] = logEras[c]
+		:: HAS(voters, i) -> epoch[i] = next; logEnd[i] = next; logEras[i] = logEras[c]; began[i] = 0
 		:: else
 		fi
 	}
+#ifdef CUT_SHORT
+	newest = next;
+#endif
+	cut = cut & ~voters;
 	lost = lost & ~voters
+}
+
+inline grantCutShort(c, voters) {
+	printf("voters %d elect %d in epoch %d, and only it has the grant\n", voters, c, next);
+	used = used | ONE(next);
+	drawn = drawn | ONE(ERA(next));
+	for (i : 0 .. VOTERS - 1) {
+		epoch[i] = (HAS(voters, i) -> next : epoch[i])
+	}
+	began[c] = (HAS(cut, c) -> began[c] : logEnd[c]);
+	logEnd[c] = next;
+	logEras[c] = logEras[c] | ONE(ERA(next));
+	cut = cut | ONE(c)
 }
 
 #ifdef NO_OWN_ERA
@@ -90,6 +118,7 @@ inline elect(c, voters, era) {
 		elections++;
 		next = (era == 0 -> next : era * PER_ERA) + 1;
 		check(the_last_recovery_stands, HAS(logEras[c] | 1, ledger));
+		check(no_loss_without_consent, !HAS(cut, c) || began[c] >= newest);
 		grant(c, voters)
 	:: else
 	fi
@@ -126,7 +155,7 @@ inline seekRivals(c, voters) {
 inline recover(c, remaining, era) {
 	canvass(c, remaining);
 	if
-	:: WITHIN(remaining, covered) && era == 0 -> /* Whether or not an era is left to draw. */
+	:: WITHIN(remaining, covered) && era == 0 && !cut -> /* Whether or not an era is left to draw. */
 		for (unsure : 0 .. 1) {
 			seekRivals(c, remaining);
 			check(chance_chooses_no_ledger, refused || holders == 0 || HAS(logEras[c] | 1, ledger))
@@ -135,6 +164,16 @@ inline recover(c, remaining, era) {
 		printf("an operator gives up on %d\n", EVERYONE & ~remaining);
 		next = era * PER_ERA + 1;
 		grant(c, remaining)
+	:: else
+	fi
+}
+
+inline recoverCutShort(c, remaining, era) {
+	canvass(c, remaining);
+	if
+	:: WITHIN(remaining, covered) && MAY_DRAW(era) ->
+		next = era * PER_ERA + 1;
+		grantCutShort(c, remaining)
 	:: else
 	fi
 }
@@ -152,6 +191,7 @@ inline recoverWithoutLoss(c, remaining, era) {
 	:: WITHIN(remaining, covered) && BORNE_OUT(remaining) && MAY_DRAW(era) ->
 		next = era * PER_ERA + 1;
 		check(the_last_recovery_stands, HAS(logEras[c] | 1, ledger));
+		check(no_loss_without_consent, !HAS(cut, c) || began[c] >= newest);
 		grant(c, remaining)
 	:: else
 	fi
@@ -200,7 +240,8 @@ inline restartEmpty(x) {
 	if
 	:: MAY_GO_BAD(x) ->
 		printf("%d restarts, and remembers nothing\n", x);
-		epoch[x] = 0; logEnd[x] = 0; logEras[x] = 0; lost = lost | ONE(x)
+		epoch[x] = 0; logEnd[x] = 0; logEras[x] = 0; lost = lost | ONE(x);
+		began[x] = 0; cut = cut & ~ONE(x)
 	:: else
 	fi
 }
@@ -223,6 +264,9 @@ active proctype shard() {
 				either(elect(x, set, era))
 				either(recover(x, set, era))
 				either(recoverWithoutLoss(x, set, era))
+#ifdef CUT_SHORT
+				either(recoverCutShort(x, set, era))
+#endif
 				fi
 			:: else
 			fi
