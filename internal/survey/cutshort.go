@@ -3,6 +3,7 @@ package survey
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 )
@@ -19,20 +20,22 @@ func cutShortWinner(replicas []replica) (replica, bool) {
 	winner := slices.MaxFunc(replicas, func(a, b replica) int {
 		return cmp.Or(cmp.Compare(a.LastEpoch, b.LastEpoch), cmp.Compare(a.Last, b.Last))
 	})
-	began, latest := winner.settled(), topology.Epoch(winner.LastEpoch)
-	if winner.BeforeRecoveryEpoch == 0 || bestInformed(replicas).era() >= latest.Era() {
+	if winner.BeforeRecoveryEpoch == 0 || bestInformed(replicas).era() >= topology.Epoch(winner.LastEpoch).Era() {
 		return winner, false
 	}
-	return winner, slices.ContainsFunc(replicas, func(r replica) bool {
-		theirs := r.settled()
-		if topology.Epoch(r.LastEpoch).Era() == latest.Era() {
-			return false
-		}
-		if !topology.LossBetween(began.epoch, latest) { // What such a recovery left out, and nobody has committed, was never acknowledged.
-			theirs = logEnd{epoch: topology.Epoch(r.GetGrant().GetEpoch()), index: min(r.Committed, theirs.index)}
-		}
-		return !began.covers(theirs)
-	})
+	return winner, slices.ContainsFunc(replicas, winner.gaveUpEntriesOf)
+}
+
+// gaveUpEntriesOf reports whether another replica is ahead of the log from which this one's recovery began.
+func (r replica) gaveUpEntriesOf(other replica) bool {
+	began, latest, theirs := r.settled(), topology.Epoch(r.LastEpoch), other.settled()
+	if topology.Epoch(other.LastEpoch).Era() == latest.Era() {
+		return false
+	}
+	if !topology.LossBetween(began.epoch, latest) { // What such a recovery left out, and nobody has committed, was never acknowledged.
+		theirs = logEnd{epoch: topology.Epoch(other.GetGrant().GetEpoch()), index: min(other.Committed, theirs.index)}
+	}
+	return !began.covers(theirs)
 }
 
 type logEnd struct {
@@ -61,18 +64,84 @@ func (s *Survey) onlyCopyOn(node string) string {
 		if i < 0 || shard.Waiting == "" && shard.Owner != node {
 			continue
 		}
-		own := replicas[i].settled()
-		others := slices.Delete(replicas, i, i+1)
-		supplies := func(r replica) bool {
-			reachesBase := func(full replica) bool {
-				return inRegion(full.node) && (r.Base == 0 || full.era() == r.era() && full.holdsUpTo(r.GetGrant().GetEpoch()) >= r.Base)
-			}
-			descends := own.epoch.Era().Plain() || own.epoch.Era() == r.settled().epoch.Era() // A higher era may be another ledger's.
-			return descends && r.settled().covers(own) && (inRegion(r.node) || slices.ContainsFunc(others, reachesBase))
-		}
-		if own.index > 0 && !slices.ContainsFunc(others, supplies) {
+		if own := replicas[i]; !own.suppliedBy(slices.Delete(replicas, i, i+1)) {
 			return shard.Name
 		}
 	}
 	return ""
+}
+
+// suppliedBy reports whether some other replicas could bring a voter in a region as far as this one.
+func (r replica) suppliedBy(others []replica) bool {
+	own := r.settled()
+	return own.index == 0 || slices.ContainsFunc(others, func(other replica) bool {
+		reachesBase := func(full replica) bool {
+			return inRegion(full.node) && (other.Base == 0 || full.era() == other.era() && full.holdsUpTo(other.GetGrant().GetEpoch()) >= other.Base)
+		}
+		descends := own.epoch.Era().Plain() || own.epoch.Era() == other.settled().epoch.Era() // A higher era may be another ledger's.
+		return descends && other.settled().covers(own) && (inRegion(other.node) || slices.ContainsFunc(others, reachesBase))
+	})
+}
+
+// overruled names the nodes that have entries which a risk's Winner lacks. If it wins, each may set its whole disk aside.
+func (s *Survey) overruled(risk Risk) (names []string) {
+	replicas := s.replicas(risk.Shard)
+	i := slices.IndexFunc(replicas, func(r replica) bool { return r.node.Name == risk.Winner })
+	if i < 0 {
+		return nil
+	}
+	_, note, _ := strings.Cut(replicas[i].Waiting, "does not know of: ")
+	parted, _, _ := strings.Cut(note, ";")
+	for _, r := range replicas {
+		if slices.Contains(strings.Split(parted, ", "), r.node.Name) || risk.cutShort && replicas[i].gaveUpEntriesOf(r) {
+			names = append(names, r.node.Name)
+		}
+	}
+	return names
+}
+
+// withDisksSetAside adds to some risks what they put at risk in turn: the other shards of the nodes that they overrule.
+// Those may be gone before another node has copied them.
+func (s *Survey) withDisksSetAside(risks []Risk) []Risk {
+	listed := len(risks)
+	overruled := map[string][]string{} // The shards in which each node is.
+	for _, risk := range risks {
+		for _, name := range s.overruled(risk) {
+			overruled[name] = append(overruled[name], risk.Shard)
+		}
+	}
+	goes := func(r replica) bool { return overruled[r.node.Name] != nil }
+	for _, shard := range s.Shards {
+		replicas := s.replicas(shard.Name)
+		rest := slices.DeleteFunc(slices.Clone(replicas), goes)
+		if shard.Waiting == "" && slices.ContainsFunc(rest, func(r replica) bool { return inRegion(r.node) && !r.LostData }) {
+			continue
+		}
+		var holders []string
+		for _, r := range replicas {
+			if goes(r) && !slices.Contains(overruled[r.node.Name], shard.Name) && !r.suppliedBy(rest) {
+				holders = append(holders, r.node.Name)
+			}
+		}
+		if len(holders) == 0 {
+			continue
+		}
+		i := slices.IndexFunc(risks, func(r Risk) bool { return r.Shard == shard.Name })
+		if i < 0 {
+			risk, _ := s.risk(shard.Name)
+			i, risks = len(risks), append(risks, risk)
+		}
+		newest := bestInformed(replicas)
+		kept := keptByWitness(rest, newest)
+		for _, r := range rest {
+			if inRegion(r.node) && newest.countsAsVoter(r) && r.era() == newest.era() {
+				kept = max(kept, min(r.settled().index, r.holdsUpTo(newest.GetGrant().GetEpoch())))
+			}
+		}
+		risks[i].SetAside, risks[i].Kept = holders, min(risks[i].Kept, kept)
+	}
+	if len(risks) > listed { // Those may have winners of their own.
+		return s.withDisksSetAside(risks)
+	}
+	return risks
 }

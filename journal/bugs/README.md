@@ -84,6 +84,7 @@ These, and all below, are mended.
 - [A deposed owner's tail passed for the log that a recovery had counted](a-deposed-tail-passes-the-floor.md)
 - [A recovery that was cut short gave up bets in a later one that said it would lose none](a-cut-short-recovery-wins-later.md)
 - [After a recovery that was cut short, `recover` promised another log than the one that won](a-cut-short-reseating-keeps-less.md)
+- [`recover --accept-loss` listed two shards, and lost bets in two others](a-set-aside-disk-takes-other-shards.md)
 
 ## Stalls
 - [An owner whose ledger had stopped kept its shard](a-stuck-owner-keeps-its-shard.md)

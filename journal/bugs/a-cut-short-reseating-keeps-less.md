@@ -9,6 +9,8 @@ A tester of recoveries found both, with real nodes. North-2 has replaced north-1
 - If that was a reseating, the next command counted north-2's log, and the old one won. All 50 bets were lost.
 - If it was among former voters, the command saw a minority lost, and dropped `--accept-loss`. Nobody could win.
 
+Another tester emptied the node that the command named. It was ahead in another shard, whose bets were lost.
+
 ## Cause
 
 The log that was cut short has the latest epoch, so it wins or blocks every election. The command knew of it only if [its replica said so](a-cut-short-recovery-wins-later.md).
@@ -23,7 +25,8 @@ To empty a node empties every shard. So the command advises that only if other n
 
 ## Test
 
-`TestAfterAReseatingThatWasCutShortRecoverPromisesOnlyTheLogThatWins`, `TestRecoverNamesALogThatWasCutShortToANodeThatIsNoneOfItsVoters` and `TestRecoverHasNobodyEmptyTheOnlyLedger`.
+`TestAfterAReseatingThatWasCutShortRecoverPromisesOnlyTheLogThatWins`, `TestRecoverNamesALogThatWasCutShortToANodeThatIsNoneOfItsVoters` and `TestRecoverHasNobodyEmptyTheOnlyLedger`, in the simulator.
+`TestRecoverHasNobodyEmptyANodeThatIsAheadInAnotherShard`.
 
 ## Cost
 

@@ -1,0 +1,59 @@
+package survey
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+)
+
+// risksBesideACutShortRecovery plans for two stopped shards and an empty witness. South-1 has begun a recovery of
+// north/0 from entry 5, and north-1 has 50 entries of that. The arguments say where the logs of south/0 end, and who is its voter in South.
+func risksBesideACutShortRecovery(t *testing.T, inNorth, inSouth uint64, voter string) string {
+	log := func(shard, south string, last uint64) *pb.Replica {
+		r := &pb.Replica{Shard: shard, Voters: []string{"north-1", south, "witness-1"}, Waiting: "waiting for an owner", LostData: last == 0}
+		if last > 0 {
+			r.Grant, r.LastEpoch, r.Last, r.Committed = &pb.Grant{Epoch: 1}, 1, last, last
+		}
+		return r
+	}
+	cutShort := log("north/0", "south-1", 5)
+	cutShort.BeforeRecovery, cutShort.BeforeRecoveryEpoch = 5, 1
+	cutShort.Last, cutShort.LastEpoch = 7, uint64((topology.Eras/256+1).Start()+1)
+	replicas := map[string][]*pb.Replica{
+		"north-1":   {log("north/0", "south-1", 50), log("south/0", voter, inNorth)},
+		"south-1":   {cutShort},
+		"witness-1": {log("north/0", "south-1", 0), log("south/0", voter, 0)},
+	}
+	replicas[voter] = append(replicas[voter], log("south/0", voter, inSouth))
+	var nodes []Node
+	for _, name := range []string{"north-1", "south-1", "south-2", "witness-1"} {
+		n := answering(name, &pb.Replica{})
+		n.status.Routes, n.status.Replicas = []*pb.Route{{Shard: "north/0"}, {Shard: "south/0"}}, replicas[name]
+		nodes = append(nodes, n)
+	}
+	plan, err := summarize(allHeard(nodes...)).PlanRecovery([]string{"witness-1"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return fmt.Sprint(plan.Risks)
+}
+
+func TestRecoverHasNobodyEmptyANodeThatIsAheadInAnotherShard(t *testing.T) {
+	for inSouth, want := range map[uint64]string{20: "move the data of south-1 aside", 21: "Do not empty south-1, which may have the only copy of entries of south/0"} {
+		if said := risksBesideACutShortRecovery(t, 20, inSouth, "south-1"); !strings.Contains(said, want) {
+			t.Errorf("with %d entries in South, recover says %s", inSouth, said)
+		}
+	}
+}
+
+func TestRecoverListsTheOtherShardsOfANodeThatMaySetItsDiskAside(t *testing.T) {
+	if said := risksBesideACutShortRecovery(t, 20, 8, "south-2"); !strings.Contains(said, "south/0: any entries after 8 may be gone, since they are only on north-1") {
+		t.Errorf("recover says %s", said)
+	}
+	if said := risksBesideACutShortRecovery(t, 20, 20, "south-2"); strings.Contains(said, "south/0") {
+		t.Errorf("South has all of south/0, and recover says %s", said)
+	}
+}
