@@ -40,6 +40,8 @@ type speed struct {
 	// Until suspectUntil it has only just been slow, so it needs less proof that it is again.
 	suspectUntil lease.Instant
 	suspectLinks bool // Its links were the cause.
+
+	stuckUntil lease.Instant // By Time.Awake. See judgeClocks.
 }
 
 // average moves a moving average towards a sample that held for some time.

@@ -437,3 +437,24 @@ func TestARegionTakesOverJustAfterItsLinksHaveTurnedLong(t *testing.T) {
 		}
 	}
 }
+
+// The near two kept spoiling each other's campaigns. That took over 9 s in these seeds, and over 11 with real nodes.
+func TestAnElectionByEveryoneWaitsForTheFarthestVoter(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each case takes a second or two")
+	}
+	for _, seed := range []uint64{16, 48} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := newTrial(Cell{Layout: Layout{1, 1}}, seed, nil)
+			south := c.site(topology.South)
+			c.network.each(south, c.allBut(south), func(l *link) { l.slowBy = 600 * ms })
+			c.runFor(15 * time.Second)
+			for _, n := range c.where((*machine).up) {
+				n.crash(powerLost)
+				n.start()
+			}
+			requireNoStall(t, c, 9*time.Second)
+		})
+	}
+}

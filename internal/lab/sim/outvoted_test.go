@@ -111,3 +111,31 @@ func TestAnOutvotedRegionHandsOverToOneWithSlowDisks(t *testing.T) {
 		t.Errorf("%v changed its owner %d times", c.shards[0], c.moves[0])
 	}
 }
+
+func TestAnOutvotedOwnerHandsOverToADistantRegion(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a second or two")
+	}
+	t.Parallel()
+	requireDeadlinesJudged(t, farSouthTrial(Layout{1, 1}, 200*ms), 5*time.Second, stallLimit)
+}
+
+// Such an owner steps down whenever a sync takes too long, and must not win its shard back.
+func TestAnOwnerWhoseDiskKeepsStallingGivesWayToARegionWithWrongClocks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a second or two")
+	}
+	t.Parallel()
+	c := newTrial(Cell{Layout: Layout{2, 1}}, 1, nil)
+	for _, n := range c.site(topology.South) {
+		n.skewClock(5 * time.Second)
+	}
+	c.runFor(5 * time.Second)
+	for _, n := range c.site(topology.North) {
+		n.disk.slowBy = 1250 * ms
+	}
+	requireNoStall(t, c, stallLimit/2)
+	if left := c.awaitOwnersIn(time.Second, func(topology.ShardID) topology.Site { return topology.South }); left != "" {
+		t.Errorf("%s has not left North", left)
+	}
+}
