@@ -16,6 +16,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A hot capped market falls behind on a starved owner](capped-market-on-a-starved-owner.md)
 - [A key stays in doubt once resolves have spent their part of a full disk](resolve-on-full-disks.md)
 - [A small disk that was not needed has no room for suspensions once it is](a-spare-small-disk-is-overrun.md)
+- [One full witness of three stops every shard](one-full-witness-of-three.md)
 - [No shard is handed to a region that is over a second away](a-region-change-waits-for-a-late-link.md)
 - [A region that is 900 ms away and a little behind needs over 10 s to take over](a-slow-start-over-a-long-path.md)
 - [An entry that has rotted in every copy ends by stopping its shard](rotted-in-every-copy.md)
@@ -153,7 +154,6 @@ These, and all below, are mended.
 - [An uncommitted entry beside a bad sector restarted its node for ever](an-entry-beside-a-bad-sector.md)
 - [An owner whose clock was just too fast refused every deadline, and stayed](a-clock-at-the-edge.md)
 - [An owner with a wrong clock would hand over to no slower region](an-outvoted-owner-keeps-its-shard.md)
-- [One full witness of three stopped every shard](one-full-witness-of-three.md)
 - [Bets spent the reserve of a full witness](bets-spend-a-full-witness.md)
 - [After a power cut, one exhausted disk blocked every election](an-exhausted-voter-blocks-the-election.md)
 - [A full owner would hand over to no region with a wrong clock](a-full-owner-wants-a-true-clock.md)

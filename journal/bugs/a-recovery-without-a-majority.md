@@ -12,7 +12,7 @@ Even a recovery that accepts loss needs the votes of most voters, or enough of t
 If no stopped shard could elect an owner, `recover` refuses. It and `status` say to start one of the silent nodes, with an empty disk if its own is gone.
 
 ## Test
-`TestNoRecoveryIsAdvisedWhileTooFewVotersAnswerToElectAnOwner`, and the tester's case. A case of `TestTheCureForStoppedShards` had required the old advice. It now requires the new, and another case has the advice to accept loss.
+`TestNoRecoveryIsAdvisedWhileTooFewVotersAnswerToElectAnOwner`, and the tester's case. `TestTheCureForStoppedShards` and the console's `TestItIsHonestAboutWhatItCannotSee` had required the old advice. Each now requires the new, and the advice to accept loss once a third voter is back.
 
 ## Cost
 None.

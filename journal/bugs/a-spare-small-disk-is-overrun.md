@@ -17,7 +17,6 @@ and when the witness then died, the suspension was undecided as before.
 
 A pace cannot mend this. Once a shard has gone on without a disk, that disk must take all that it missed before it can take a suspension. The shard would have to refuse creations, and bets, whenever any one voter's disk is full.
 That makes a full disk worse than a dead node, which `TestASmallDiskThatIsNotNeededHoldsUpNoCreation` forbids.
-The same holds for [a full witness of three](bets-spend-a-full-witness.md), on a disk of any size, once it has missed more bets than its reserve holds.
 Give every node a disk of 10 GiB or more, and make room when `status` says that one is full.
 
 ## Test

@@ -10,14 +10,12 @@ Four shards needed the full witness, and refused bets. The other two went on unt
 That fix let a shard take bets if it could do without the full witness, but the owner still sent them there. A disk's reserve is shared by all its shards.
 
 ## Fix
-An owner holds back all entries from a full witness while the other voters, with another witness among them, are a majority (`room.spares`). To Raft that is a slow link.
-The witness still votes, renews and trims. Once it is far behind, it is sent its backlog only if no majority would take entries without it, and not whenever another voter lags.
+That fix is undone, for a witness that still takes entries. Holding them back from it was built too, and [had bugs of its own](one-full-witness-of-three.md).
 
 The power cut was [an older bug](an-exhausted-voter-blocks-the-election.md), which this one made easy to reach.
 
 ## Test
-`TestAFullWitnessGetsNoBetsFromAShardThatCanDoWithoutIt` and `TestAFullWitnessGetsNoBetsWhileTheOthersStandInForALateRegion`. In the tester's case the witness's free space stays as it was, and 24 of 24 markets are suspended.
+`TestAFullWitnessGetsNoBets`. In the tester's case 24 of 24 markets are suspended.
 
 ## Cost
-A shard that went on without the witness, and then needs it, decides nothing until it has caught up. If the backlog does not fit, it exhausts the witness, which is then no better than a dead one.
-That is [a known issue](a-spare-small-disk-is-overrun.md).
+The first bug is open again.

@@ -1,18 +1,25 @@
-# One full witness of three stopped every shard
+# One full witness of three stops every shard
 
-**Mended.** In 2+2+3, once any node of a region was down too, every bet was refused until a fault ended. With that witness dead, the longest stall was 0.2 s. Nothing was lost.
+**Open.** In 2+2+3, once any node of a region is down too, every bet is refused until a fault ends. With that witness dead, the longest stall is 0.2 s. Suspensions go on, and nothing is lost.
 
 ## How it showed
 A tester of the core found it with real nodes, in three runs of three. Another program had filled one witness's disk, which by itself stopped nothing.
 
 ## Cause
-An owner refused bets if any witness that answered was full and could not trim. That rule was written for one witness, and did not ask whether the other two were enough, as the rule for a region's disks does.
+An owner refuses bets if any witness that answers is full and cannot trim. That rule was written for one witness, and does not ask whether the other two are enough, as the rule for a region's disks does.
 
 ## Fix
-Both now ask whether the voters with room are a majority in two sites (`core/shard/space.go`). At first the full witness was still sent the bets, which [spent its reserve](bets-spend-a-full-witness.md). Now it is sent none.
+In part. A witness that is exhausted, and so takes no entries, now counts as down (`core/shard/space.go`). For one that is only full we built two fixes. Testers broke each, and both are undone:
+
+| Fix | What it broke |
+| --- | --- |
+| Take bets if the voters with room are enough | The bets [spent the full witness's reserve](bets-spend-a-full-witness.md), and the shards that needed it could not be suspended |
+| Also hold all entries back from it | Once it was needed after all, its backlog did not fit. No market could be suspended, and in two runs of five its disk had no byte left. `node remove` waited for it without end |
+
+What is left to try is to treat it as down altogether: to send it no backlog that cannot fit, and to wait for it in no change of members. Until then, make room on it or stop it.
 
 ## Test
-`TestOneFullWitnessOfThreeIsNoWorseThanADeadOne`. The tester's two plans pass.
+`TestOneFullWitnessOfThreeIsNoWorseThanADeadOne` is expected to fail. `TestOneExhaustedWitnessOfThreeIsNoWorseThanADeadOne` passes.
 
 ## Cost
-The full witness falls behind, and the shard is short of that copy.
+None.

@@ -10,8 +10,6 @@ import (
 // it. To save that traffic, the owner delays its appends to the witness, and drops those that
 // the regions have synced by then. The witness then advances by trim points alone.
 //
-// A full witness is sent nothing for as long as the shard can do without it. See room.spares.
-//
 // To Raft this is only a slow and lossy link, so no safety rule depends on it.
 
 // holdBack is what an owner holds back from one witness.
@@ -44,9 +42,6 @@ func (f *followers) flushHeldBackTo(p *progress, serving bool) {
 	if dropped {
 		// The next renewal brings the trim point, and the witness acknowledges that.
 		p.holdBack.skipped, p.probeAt = f.trimPoint(), f.now.Mono.Add(2*probeEvery)
-	}
-	if (room{f.env, f.group, f}).spares(p.node) {
-		return
 	}
 	needed := !serving || f.lag.standIn || !f.sitePrompt(topology.North) || !f.sitePrompt(topology.South)
 	for held.Len() > 0 && (needed || f.now.Mono.Since(held.At(0).since) >= holdBackFor) {

@@ -44,34 +44,18 @@ func (r room) haveRoomForResolves() bool {
 }
 
 // witnessFull returns a witness that has spent its disk budget, if this shard's
-// entries would pile up there, and the voters with room are not enough.
+// entries would pile up there. One that takes no entries at all counts as down, if the others are enough.
 func (r room) witnessFull(full func(topology.NodeID) bool) topology.NodeID {
 	keeps := func(n topology.NodeID) bool { return n.Site().IsRegion() && r.followers.healthy(n) }
 	for _, p := range r.group.peers {
-		if full(p.node) && p.node.Site() == topology.Witness && r.group.answering(p) && !r.group.members.Majority(keeps) && !r.enoughHaveRoom(full) {
+		if p.standing.Stalled && r.enoughHaveRoom(full) {
+			continue
+		}
+		if full(p.node) && p.node.Site() == topology.Witness && r.group.answering(p) && !r.group.members.Majority(keeps) {
 			return p.node
 		}
 	}
 	return 0
-}
-
-// spares reports whether to hold all entries back from a full witness, since other witnesses will do. Bets
-// then go on, and would spend the reserve that is kept for the suspensions of the shards that need this one.
-func (r room) spares(witness topology.NodeID) bool {
-	if !r.noRoomForBets(witness) || !r.group.members.IsVoter(witness) {
-		return false
-	}
-	helps := func(n topology.NodeID) bool { return r.followers.healthy(n) && !r.noRoomForBets(n) }
-	if !r.followers.healthy(witness) {
-		// It would have to take a backlog, which may not fit. That is not worth it for a voter that only lags, or is full too.
-		helps = func(n topology.NodeID) bool {
-			p := r.followers.of(n)
-			follows := r.group.answering(p.peer) && p.standing.Trust != lease.Suspect && !p.standing.Stalled
-			return r.followers.healthy(n) || follows && !r.noRoomForBets(n)
-		}
-	}
-	noOtherWitness := r.group.members.Everyone(func(n topology.NodeID) bool { return n.Site().IsRegion() || !helps(n) })
-	return !noOtherWitness && r.group.members.Majority(helps)
 }
 
 // neededAndFull returns a replica in a region whose disk is full, if the shard

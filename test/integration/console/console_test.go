@@ -138,8 +138,13 @@ func TestItIsHonestAboutWhatItCannotSee(t *testing.T) {
 	b.await("the link to another node", says{"#source": {"north-1"}, "#happened": {"South is lost"}, "#bets": {"all 4 shards take bets"}})
 
 	c.Fault("kill", "north-2")
-	b.await("a second failure", says{"#bets": {"Yes, but 4 of 4 shards take no new ones"}, "#do": {"Bring north-2 and South back now", "homeward recover --without north-2,south", "may lose"}})
+	b.await("a second failure", says{"#bets": {"Yes, but 4 of 4 shards take no new ones"}, "#do": {"Bring north-2 and South back now", "Too few voters", "an empty disk"}})
 	b.look("8-stopped")
+
+	// Two voters of five can elect nobody, whatever is given up. Three can.
+	c.Fault("wipe", "north-2")
+	c.Fault("start", "north-2")
+	b.await("an empty disk", says{"#do": {"Bring South back now", "homeward recover --without south,north-2", "may lose"}})
 }
 
 func TestMaintenanceIsNotTrouble(t *testing.T) {
