@@ -4,6 +4,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 [A test](../../test/pages/pages_test.go) keeps this list, the pages, the README's [known issues](../../README.md#known-issues) and the tests that are expected to fail in step.
 
 ## Open
+- [After a recovery that was cut short, the next loses bets that a remaining node holds](a-cut-short-recovery-costs-other-shards.md)
 - [An old cluster file lets `recover` go ahead on former voters](an-old-file-recovers-former-voters.md)
 - [A node may follow a second ledger that it cannot tell from its own](the-guard-has-blind-spots.md)
 - [A renewal from an old copy of the folder forgets that a founder was added again](an-old-folder-forgets-an-add.md)
@@ -12,11 +13,13 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A second ledger of an earlier build can pass for a recovered one](a-plain-era-passes-for-a-clocks.md)
 - [A reopen of everything that left no mark can undo a later emergency stop](a-reopen-without-marks.md)
 - [A node that has missed a revocation answers the token's local reads](a-revoked-token-still-reads.md)
+- [`status` says that shards may start by themselves, when they cannot](status-waits-for-no-election.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
 - [A hot capped market falls behind on a starved owner](capped-market-on-a-starved-owner.md)
 - [A key stays in doubt once resolves have spent their part of a full disk](resolve-on-full-disks.md)
 - [A small disk that was not needed has no room for suspensions once it is](a-spare-small-disk-is-overrun.md)
 - [One full witness of three stops every shard](one-full-witness-of-three.md)
+- [Before protocol 10, a witness takes lagging witnesses for another ledger](lagging-witnesses-before-protocol-10.md)
 - [No shard is handed to a region that is over a second away](a-region-change-waits-for-a-late-link.md)
 - [A region that is 900 ms away and a little behind needs over 10 s to take over](a-slow-start-over-a-long-path.md)
 - [An entry that has rotted in every copy ends by stopping its shard](rotted-in-every-copy.md)

@@ -31,4 +31,4 @@ To empty a node empties every shard. So the command advises that only if other n
 ## Cost
 
 `Replica` has two new fields. No election changes. A node of an earlier release leaves them out, and is not seen.
-If each of two nodes has the only copy of some shard's entries, no recovery keeps both. The operator is told, and must choose.
+If each of two nodes has the only copy of some shard's entries, [no recovery keeps both](a-cut-short-recovery-costs-other-shards.md). The operator is told, and must choose.

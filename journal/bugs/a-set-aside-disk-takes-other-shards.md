@@ -1,6 +1,6 @@
 # `recover --accept-loss` listed two shards, and lost bets in two others
 
-**Mended.** The command now lists those shards too, and so asks for consent to their loss.
+**Mended.** The command now lists those shards too, and so asks for consent to their loss. The loss itself is [still open](a-cut-short-recovery-costs-other-shards.md).
 
 ## How it showed
 

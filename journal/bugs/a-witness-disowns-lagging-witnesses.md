@@ -30,4 +30,4 @@ and [recover.pml](../../model/recover.pml), in which a witness learns all of its
 ## Cost
 
 A new kind of report under protocol 10, with about 5 bytes for each era. Only a log that has been through two recoveries sends it, while it has no owner. Nothing changes on disk.
-The shard still waits before that protocol, if the laggards have missed 64 eras, or if all that the witness has left is of an era that an earlier release took from the clock.
+The shard [still waits](lagging-witnesses-before-protocol-10.md) before that protocol. So it does if the laggards have missed 64 eras, or if all that the witness has left is of an era that an earlier release took from the clock.

@@ -2,12 +2,15 @@ package sim
 
 import (
 	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // withWitnessesOfAnEarlierEra has two recoveries that lose nothing. Two witnesses miss the second, and all three
 // have trimmed the grant of the first.
-func withWitnessesOfAnEarlierEra(t *testing.T, away string) *story {
-	s := &story{T: t}
+func withWitnessesOfAnEarlierEra(t *testing.T, version protocol.Version, away string) *story {
+	s := &story{T: t, firstProtocol: version}
 	s.play(`cluster 2+2+3
 		crash all
 		start north,witness
@@ -27,9 +30,21 @@ func withWitnessesOfAnEarlierEra(t *testing.T, away string) *story {
 	return s
 }
 
-// Witness-1 gets a bet that north-1 does not, so only it can win.
 func TestASafeMajorityElectsAWitnessBesideWitnessesOfAnEarlierEra(t *testing.T) {
-	s := withWitnessesOfAnEarlierEra(t, "drop everything from all to witness-2,witness-3 \n drop everything from witness-2,witness-3 to all")
+	requireAWitnessWinsBesideLaggards(t, protocol.Newest)
+}
+
+func TestAWitnessCountsLaggingWitnessesBeforeProtocol10(t *testing.T) {
+	t.Parallel()
+	if knownissue.StillFails(t, "lagging-witnesses-before-protocol-10", "that witness-1 does not know of: witness-2, witness-3") {
+		return
+	}
+	requireAWitnessWinsBesideLaggards(t, protocol.ReportedLandmarks-1)
+}
+
+// Witness-1 gets a bet that north-1 does not, so only it can win.
+func requireAWitnessWinsBesideLaggards(t *testing.T, version protocol.Version) {
+	s := withWitnessesOfAnEarlierEra(t, version, "drop everything from all to witness-2,witness-3 \n drop everything from witness-2,witness-3 to all")
 	s.play(`drop everything from all to north-1
 		run 3s
 		bet kept at north-2
@@ -41,7 +56,7 @@ func TestASafeMajorityElectsAWitnessBesideWitnessesOfAnEarlierEra(t *testing.T) 
 }
 
 func TestRecoverAsksForNoConsentBesideWitnessesOfAnEarlierEra(t *testing.T) {
-	s := withWitnessesOfAnEarlierEra(t, "crash witness-2,witness-3")
+	s := withWitnessesOfAnEarlierEra(t, protocol.Newest, "crash witness-2,witness-3")
 	s.play(`bet kept at north-2
 		run 1s
 		crash all

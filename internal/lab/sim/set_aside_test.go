@@ -1,0 +1,104 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
+)
+
+// southsMarket is on the shard that a story's commands do not speak of.
+const southsMarket = "south.derby"
+
+func (s *story) createSouthsMarket() {
+	s.c.client.insist(ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: southsMarket}, Rules: ledger.Rules{Selections: 2}}, func(*shard.Answer) {})
+	s.play("run 2s")
+}
+
+// askSouthsMarket bets or resolves with the id "kept", and returns the outcome.
+func (s *story) askSouthsMarket(verb, at string) string {
+	req, said := storyRequest(verb, "kept"), ""
+	req.Market = southsMarket
+	s.c.client.call(s.nodes(at)[0], req, func(a *shard.Answer) { said = outcome(a) })
+	s.wait(func() bool { return said != "" })
+	return said
+}
+
+func (s *story) betOnSouthsMarket(at string) {
+	s.Helper()
+	if said := s.askSouthsMarket("bet", at); !strings.Contains(said, "accepted") {
+		s.Fatalf("the bet got %s, so this shows nothing", said)
+	}
+}
+
+// South-2 keeps North's shard, and has begun a recovery. South-1 keeps the other, and has not, so nothing contradicts North's copy of that.
+func TestANodePassesOnItsOtherShardsBeforeItSetsItsDiskAside(t *testing.T) {
+	t.Parallel()
+	if knownissue.StillFails(t, "a-cut-short-recovery-costs-other-shards", "a bet that north-1 held is now aborted") {
+		return
+	}
+	s := &story{T: t}
+	s.play("cluster 1+1+1 \n add south-2 \n run 10s")
+	s.createSouthsMarket()
+	s.play("crash south \n run 3s \n bets 200 at north-1 \n bets 200 at north-1 on " + southsMarket)
+	s.betOnSouthsMarket("north-1")
+	// North must have saved that these are committed, or it would give them up and keep its disk.
+	s.play(`run 10s
+		crash north
+		wipe witness
+		abandon all
+		start south,witness
+		run 4s
+		cut south-1 from all
+		drop Append from south-2 to all
+		recover without north,witness accepting loss
+		until south-2 elected
+		run 20ms
+		crash all
+		stop holding
+		wipe witness
+		mend all
+		start all
+		run 6s`)
+	for round := 0; round < 3 && len(s.survey().Waiting()) > 0; round++ {
+		s.recoverAsAdvised()
+		s.play("run 12s")
+	}
+	if said := s.askSouthsMarket("resolve", "south-1"); !strings.Contains(said, "accepted") {
+		t.Fatalf("a bet that north-1 held is now %s", said)
+	}
+}
+
+// Only North has a bet of its own shard, in which South has begun a recovery. Only South has a bet of the other.
+func TestARecoveryKeepsTheOnlyCopyOnEachOfTwoNodes(t *testing.T) {
+	t.Parallel()
+	if knownissue.StillFails(t, "a-cut-short-recovery-costs-other-shards", "resolve kept: aborted") {
+		return
+	}
+	s := &story{T: t}
+	s.play("cluster 1+1+1")
+	s.createSouthsMarket()
+	s.play(`drop Append from north-1 to south-1
+		bets 5 at north-1
+		bet kept at north-1
+		run 100ms
+		crash north`)
+	s.betOnSouthsMarket("south-1")
+	s.play(`run 100ms
+		crash south
+		wipe witness
+		abandon all
+		stop holding
+		start south,witness
+		run 4s
+		` + southsRecoveryIsCutShort("recover without north,witness accepting loss") + `wipe witness
+		start all
+		run 6s`)
+	s.obeyToKeepEverything()
+	if said := s.askSouthsMarket("resolve", "south-1"); !strings.Contains(said, "accepted") {
+		t.Fatalf("the bet that south-1 held is now %s", said)
+	}
+	s.requireKept("south-1")
+}

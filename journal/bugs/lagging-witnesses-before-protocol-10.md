@@ -1,0 +1,23 @@
+# Before protocol 10, a witness takes lagging witnesses for another ledger
+
+**Open.** A safe majority elects nobody, and `recover` may ask for `--accept-loss` although only a minority is dead. Nothing is lost.
+
+## How it showed
+It is what remains of [a bug that protocol 10 mends](a-witness-disowns-lagging-witnesses.md). It takes two recoveries, two witnesses of three that missed the second, and then an outage that leaves the third with the longest log.
+That witness says that the others have been through a recovery that it does not know of.
+
+## Cause
+A witness forgets the eras that it trims. A region can remind it, but older nodes do not know that report, so it is sent only under protocol 10.
+
+By the code, the shard also waits under that protocol if the laggards have missed 64 eras, or if all that the witness has left is of an era that an earlier release took from the clock. No test shows those.
+
+## Fix
+None for an older protocol. Finish the upgrade, or bring back a node that has the longest log.
+
+To let a laggard name its newest landmark anyway is unsafe, as the other page says. What is left to try is to have a witness keep on its own disk the eras that it trims. That needs no new message, but helps only with what it trims from then on.
+
+## Test
+`TestAWitnessCountsLaggingWitnessesBeforeProtocol10` is expected to fail.
+
+## Cost
+None.
