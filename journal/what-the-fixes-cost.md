@@ -4,7 +4,7 @@
 
 - **Decision.** Keep every fix in [bugs/](bugs/README.md). Each page there has its own cost.
 - **The number.** At the peak and in a region's loss, the medians are within the range of `73b537c`, or within a few milliseconds of it.
-- **Price.** In an overload on one core, a bet is told of its fate after up to 2.0 to 2.4 s, where it took 0.6, and about 30% fewer are decided in time. A bet with a `notAfter` waits [one round trip longer](bugs/frozen-owner-judges-deadlines.md).
+- **Price.** In an overload on one core, a bet is told of its fate after up to 2 to 4 s, where it took 0.6 to 1.1, and 30 to 45% fewer are decided in time. A bet with a `notAfter` waits [one round trip longer](bugs/frozen-owner-judges-deadlines.md).
 
 ## The timing
 
@@ -64,6 +64,23 @@ We kept only the verdict of the region's loss, and not its figures. For the seco
 | Decided in time, thousands a second | 37, 30, 33 | 28, 24, 14 |
 
 For the third time, one run of three had a higher p99.9 at the peak, and none of `73b537c` has. We have not traced it.
+
+## After the testers' finds
+
+| | `73b537c` | `397b781` |
+| --- | --- | --- |
+| The peak: p50 | 47.9, 51.4, 47.3 | 47.5, 47.6, 47.9 |
+| p99.9 | 65, **125**, 57 | 59, 58, **90** |
+| CPU seconds a million bets | 75, 83, 66 | 70, 71, 75 |
+| `drill region-loss --strict`: exit status | 0, 0, 0 | 0, 0, 0 |
+| Recovery, s | 0.38, 0.41, 0.42 | 0.39, 0.42, 0.43 |
+| Markets that stay: p99 in the worst second | 179, 180, 178 | 182, 179, 181 |
+| p99.9 around the loss | 366, 384, 403 | 370, 402, 408 |
+| The overload: p99.9 of the wait to be told | 562, 590, 1,056 | 4,055, 2,294, 2,084 |
+| Decided in time, thousands a second | 40, 28, 44 | 22, 21, 26 |
+| Changes of owner | 0, 0, 0 | 3, 11, 9 |
+
+The 125 ms came while the machine's host was busy. The 90 did not, and is again in the third run.
 
 ## Does it come back after a surge?
 

@@ -57,14 +57,24 @@ func (r replica) settled() logEnd {
 }
 
 // onlyCopyOn names a shard of which a node has entries that no other node could supply, if there is one. To empty a node empties every shard.
+// A node with damaged entries is not counted on, and nor is one that another shard may have emptied for the same reason.
 func (s *Survey) onlyCopyOn(node string) string {
+	winners := map[string]bool{}
+	for _, shard := range s.Waiting() {
+		if winner, ok := cutShortWinner(s.replicas(shard.Name)); ok {
+			winners[winner.node.Name] = true
+		}
+	}
+	unreliable := func(r replica) bool {
+		return r.node.Name == node || winners[r.node.Name] || r.node.status.GetDisk().GetDamagedEntries() > 0
+	}
 	for _, shard := range s.Shards {
 		replicas := s.replicas(shard.Name)
 		i := slices.IndexFunc(replicas, func(r replica) bool { return r.node.Name == node })
 		if i < 0 || shard.Waiting == "" && shard.Owner != node {
 			continue
 		}
-		if own := replicas[i]; !own.suppliedBy(slices.Delete(replicas, i, i+1)) {
+		if own := replicas[i]; !own.suppliedBy(slices.DeleteFunc(replicas, unreliable)) {
 			return shard.Name
 		}
 	}

@@ -5,6 +5,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 
 ## Open
 - [After a recovery that was cut short, the next loses bets that a remaining node holds](a-cut-short-recovery-costs-other-shards.md)
+- [`recover` misjudges two kinds of recovery that were cut short](a-cut-short-recovery-is-misjudged.md)
 - [An old cluster file lets `recover` go ahead on former voters](an-old-file-recovers-former-voters.md)
 - [A node may follow a second ledger that it cannot tell from its own](the-guard-has-blind-spots.md)
 - [A renewal from an old copy of the folder forgets that a founder was added again](an-old-folder-forgets-an-add.md)

@@ -23,6 +23,9 @@ If another is ahead, it needs `--accept-loss`, promises no more than the log fro
 
 To empty a node empties every shard. So the command advises that only if other nodes could supply all that it had, of each shard (`onlyCopyOn`). Otherwise it says not to.
 
+A tester of this fix found that two nodes could each be emptied on the strength of the other, or a sound copy on the strength of a damaged one. Neither now counts
+(`TestRecoverHasNobodyEmptyTwoNodesThatOnlySupplyEachOther`, `TestRecoverHasNobodyEmptyTheOnlySoundCopy`). [Two more of those finds](a-cut-short-recovery-is-misjudged.md) are open.
+
 ## Test
 
 `TestAfterAReseatingThatWasCutShortRecoverPromisesOnlyTheLogThatWins`, `TestRecoverNamesALogThatWasCutShortToANodeThatIsNoneOfItsVoters` and `TestRecoverHasNobodyEmptyTheOnlyLedger`, in the simulator.

@@ -9,7 +9,7 @@ The simulator's seed 770762, in which north-3 alone is cut from every other node
 A node takes a neighbour's word that the site's links are slow, since the neighbour has tried the path by way of it. But this neighbour's link to it was flapping too.
 
 ## Fix
-It takes no such word from a neighbour whose direct link is unfit, or was lately cut (`sharesSlowLinks`).
+It takes no such word from a neighbour that it has heard for under 2 s (`sharesSlowLinks`). To doubt one with a bad uplink too cost a cell of the matrix two more moves.
 
 ## Test
 `TestAFlappingNodeDrivesNoShardFromItsNeighbours`.

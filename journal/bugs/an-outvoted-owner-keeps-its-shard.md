@@ -12,10 +12,10 @@ And South counted itself slow beside North, which could not have done its work. 
 ## Fix
 An outvoted owner accepts a slower heir, as a full one does. A node whose clock most nodes agree with does not take a peer that disagrees as a standard of speed (`judgeClocks`, in `core/peers`).
 
-Two testers broke that in five ways, and all are mended:
+Three testers broke that in five ways, and all are mended:
 
 - An owner [whose index was stuck](a-stuck-owner-keeps-its-shard.md) now stayed, if the other region's clock was wrong. A stuck node takes any peer as a standard.
-- So did one whose syncs kept stalling. It stepped down and won again, and took no bet for up to 24 s. A sync of over 500 ms now counts as stuck for this purpose, for 3 s.
+- So did one whose syncs kept stalling. It stepped down and won again, and took no bet for up to 24 s. A sync of over a second now counts as stuck for this purpose, for 3 s. So an outvoted owner may hand over to no disks that are as slow.
 - A region that was 200 ms from both other sites read no clock, since its paths were late, and so was never an heir. It reads one over a path that is only long, and an outvoted owner waits 3 s for such an heir.
 - With both of North's clocks wrong, each of its nodes told South that the other was sound. A node's own reading of a clock now overrules such hearsay.
 - A clock that was 280 to 295 ms slow was outvoted in its own eyes alone, since a heartbeat's reading allows for more than a round trip. `judgeClocks` leaves out the wait for the beat, and no shard goes home to a node that fails it.
@@ -25,7 +25,7 @@ The path to a starved heir keeps turning late and narrow, so it is never sound f
 We went no further, because bets without a deadline go on at the quick owner meanwhile, and would not at a starved one.
 
 ## Test
-`TestAnOutvotedOwnerHandsOverToARegionWithSlowDisks`, whose shard changed its owner four times before, `TestAnOutvotedOwnerHandsOverToADistantRegion`, `TestAnOwnerWhoseDiskKeepsStallingGivesWayToARegionWithWrongClocks`, `TestAnOutvotedRegionHandsOverToOneWithSlowDisks` and `TestAStuckOwnerGivesWayToARegionWithWrongClocks`. In the tester's case with slow disks, no bet then waited over 3.8 s.
+`TestAnOutvotedOwnerHandsOverToARegionWithSlowDisks`, whose shard changed its owner four times before, `TestAnOutvotedOwnerHandsOverToADistantRegion`, `TestAnOutvotedRegionHandsOverToADistantOne`, `TestAnOutvotedOwnerHandsOverToDisksThatTakeOverHalfASecond`, `TestAnOwnerWhoseDiskKeepsStallingGivesWayToARegionWithWrongClocks`, `TestAnOutvotedRegionHandsOverToOneWithSlowDisks` and `TestAStuckOwnerGivesWayToARegionWithWrongClocks`. In the tester's case with slow disks, no bet then waited over 3.8 s.
 
 ## Cost
 Bets without a deadline move to the slower region too, or stay there. With North's syncs at 300 ms and South's clock wrong, they take 0.6 s, where they took 0.06 and those with a deadline were refused.

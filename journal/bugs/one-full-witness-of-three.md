@@ -9,7 +9,7 @@ A tester of the core found it with real nodes, in three runs of three. Another p
 An owner refuses bets if any witness that answers is full and cannot trim. That rule was written for one witness, and does not ask whether the other two are enough, as the rule for a region's disks does.
 
 ## Fix
-In part. A witness that is exhausted, and so takes no entries, now counts as down (`core/shard/space.go`). For one that is only full we built two fixes. Testers broke each, and both are undone:
+In part. A witness that is exhausted, and so takes no entries, now counts as down (`core/shard/space.go`). One whose disk only hangs does not (`TestBetsDoNotSpendAFullWitnessWhoseDiskHangs`). For one that is only full we built two fixes. Testers broke each, and both are undone:
 
 | Fix | What it broke |
 | --- | --- |

@@ -136,15 +136,18 @@ func (v *View) judgeChosen() {
 
 // sharesSlowLinks reports whether a neighbour finds every path to the other sites late. That includes
 // the path by way of this node, which would find the same once it had the neighbour's load.
-// It does not if the link to that neighbour is itself in doubt: the trouble is then the neighbour's own.
+// It does not if the link to that neighbour was lately cut: the trouble is then the neighbour's own.
 func (v *View) sharesSlowLinks(p *Peer) bool {
-	return p.ID.Site() == v.self.Site() && p.InTouch && !p.Late && !p.Shaky && p.Via == 0 && p.Slow == SlowLinks && p.Delay-p.ownDelay() > slowBy
+	steady := p.InTouch && v.now.Awake.Since(p.InTouchSince) > steadyAfter
+	return p.ID.Site() == v.self.Site() && steady && !p.Late && p.Via == 0 && p.Slow == SlowLinks && p.Delay-p.ownDelay() > slowBy
 }
 
 // otherRegionIsSound reports whether there is anywhere to step aside to. Without it, two neighbours
 // would go on taking each other's word that they are slow, and no node at all would be ready.
 func (v *View) otherRegionIsSound() bool {
-	there := func(c Contact) bool { return c.Sound && c.Node.Site().IsRegion() && c.Node.Site() != v.self.Site() }
+	there := func(c Contact) bool {
+		return c.Sound && c.Node.Site().IsRegion() && c.Node.Site() != v.self.Site() && !v.Of(c.Node).Outvoted
+	}
 	return v.anyContact(there)
 }
 

@@ -25,6 +25,8 @@ const (
 	farthest = 150 * time.Millisecond
 	// troubleAfter is how long lateness must last to be more than a pause or a lost packet.
 	troubleAfter = 300 * time.Millisecond
+	// steadyAfter is how long a neighbour must have been in touch, for its word on the links to be taken.
+	steadyAfter = 2 * time.Second
 	// farAfter is how long a link must have been long and well, for that to be more than a passing queue.
 	farAfter = 2 * time.Second
 	// A link is lossy while it has lost so many probes within lossyFor: one in five.

@@ -340,13 +340,15 @@ func (p *Peer) clockDelay(confirmed lease.Instant, took time.Duration) time.Dura
 // A node whose disk is stuck, or keeps stalling, still does, since that stops the bets without a deadline too.
 func (v *View) judgeClocks(local Local) {
 	own := lease.ReadWallClock(v.self, v.now.Wall.SinceUnixEpoch(), v.now.Mono, 0)
-	read := func(p *Peer) bool { return p.InTouch && p.ClockAt != 0 && (!p.Late || p.Far) && !p.Stale && !p.Blocked() }
+	read := func(p *Peer) bool {
+		return p.InTouch && p.ClockAt != 0 && (!p.Late || p.Far) && !p.Stale && !p.Blocked()
+	}
 	// A heartbeat's delay includes the wait for its beat. With that, a clock that is a little slow would pass here while its own
 	// node finds it outvoted. No more than that is taken off, or a queue on the link would pass for a wrong clock.
 	agrees := func(p *Peer) bool {
 		return own.Agrees(lease.WallClock{Offset: p.Clock.Offset, Delay: max(min(p.Clock.Delay, p.RoundTrip), p.Clock.Delay-2*Beat)})
 	}
-	if local.Stuck || local.LastSync > 2*averageOver {
+	if local.Stuck || local.LastSync > time.Second {
 		v.speed.stuckUntil = v.now.Awake.Add(v.settle)
 	}
 	stuck := v.now.Awake < v.speed.stuckUntil

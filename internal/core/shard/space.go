@@ -48,7 +48,9 @@ func (r room) haveRoomForResolves() bool {
 func (r room) witnessFull(full func(topology.NodeID) bool) topology.NodeID {
 	keeps := func(n topology.NodeID) bool { return n.Site().IsRegion() && r.followers.healthy(n) }
 	for _, p := range r.group.peers {
-		if p.standing.Stalled && r.enoughHaveRoom(full) {
+		// A disk that only hangs is stalled too. It would wake, and take the backlog.
+		exhausted := p.standing.Stalled && r.group.node(p.node).LastSync < r.cfg.stallTimeout()/2
+		if exhausted && r.enoughHaveRoom(full) {
 			continue
 		}
 		if full(p.node) && p.node.Site() == topology.Witness && r.group.answering(p) && !r.group.members.Majority(keeps) {

@@ -132,3 +132,24 @@ func (s *story) requireSuspension(at string) {
 		s.Fatalf("the suspension got %+v", answer)
 	}
 }
+
+// A disk that hangs comes back, unlike one that is exhausted, and is then sent every bet that it has missed.
+func TestBetsDoNotSpendAFullWitnessWhoseDiskHangs(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a second or two")
+	}
+	t.Parallel()
+	s := &story{T: t}
+	s.play("cluster 2+2+3 \n crash north-2 \n run 2s")
+	s.nodes("witness-1")[0].leaveFree(3350 << 10)
+	s.play(`run 1s
+		stall witness-1
+		tokens 1
+		run 2s
+		bets 5000 at north-1
+		heal witness-1
+		run 10s
+		crash witness-2,witness-3
+		run 5s`)
+	s.requireSuspension("north-1")
+}

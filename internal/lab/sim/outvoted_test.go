@@ -139,3 +139,36 @@ func TestAnOwnerWhoseDiskKeepsStallingGivesWayToARegionWithWrongClocks(t *testin
 		t.Errorf("%s has not left North", left)
 	}
 }
+
+func TestAnOutvotedRegionHandsOverToADistantOne(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each case takes a second or two")
+	}
+	for _, layout := range []Layout{{1, 1}, {2, 1}, {2, 3}} {
+		t.Run(fmt.Sprint(layout), func(t *testing.T) {
+			t.Parallel()
+			c := farSouthTrial(layout, 200*ms)
+			c.load.validFor = time.Hour
+			c.runFor(5 * time.Second)
+			for _, n := range c.site(topology.North) {
+				n.skewClock(5 * time.Second)
+			}
+			requireNoStall(t, c, stallLimit)
+		})
+	}
+}
+
+// South's disks are slow but work, and its clock is right.
+func TestAnOutvotedOwnerHandsOverToDisksThatTakeOverHalfASecond(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each case takes a second or two")
+	}
+	for _, sync := range []time.Duration{450 * ms, 520 * ms, 800 * ms} {
+		t.Run(fmt.Sprint(sync), func(t *testing.T) {
+			t.Parallel()
+			c := newTrial(Cell{Layout: Layout{1, 1}}, 1, nil)
+			c.site(topology.South)[0].disk.slowBy = sync
+			requireDeadlinesJudged(t, c, 5*time.Second, stallLimit)
+		})
+	}
+}
