@@ -9,7 +9,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [An old cluster file lets `recover` go ahead on former voters](an-old-file-recovers-former-voters.md)
 - [A node may follow a second ledger that it cannot tell from its own](the-guard-has-blind-spots.md)
 - [A renewal from an old copy of the folder forgets that a founder was added again](an-old-folder-forgets-an-add.md)
-- [An index from another history is believed beside a hole, if no epoch tells them apart](an-index-without-a-telling-epoch.md)
 - [A cursor from before protocol 10 goes on in a second ledger](an-old-cursor-crosses-ledgers.md)
 - [A second ledger of an earlier build can pass for a recovered one](a-plain-era-passes-for-a-clocks.md)
 - [A reopen of everything that left no mark can undo a later emergency stop](a-reopen-without-marks.md)
@@ -79,6 +78,7 @@ These, and all below, are mended.
 - [A restore ignored HOMEWARD_DIR](restore-ignores-homeward-dir.md)
 - [A restart replayed an entry that had rotted everywhere](a-restart-replays-a-hole.md)
 - [An index from another history was believed, if it differed only in a rotten entry](an-index-that-differs-in-a-hole.md)
+- [An index from another history was believed beside a hole, if no epoch told them apart](an-index-without-a-telling-epoch.md)
 - [Rot that the scrub missed](rot-that-the-scrub-misses.md)
 - [A log that had parted was deleted](parted-log-deleted.md)
 - [The export made a huge version negative](export-negative-market-version.md)

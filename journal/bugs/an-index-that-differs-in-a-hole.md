@@ -12,7 +12,7 @@ A run's fingerprint is of its last entry. If that has rotted, the run is [held a
 The two histories differ in the entry's epoch, and a log knows its epochs apart from its entries. A run now records the epoch of its last entry, and is dropped if the log has another there.
 The epoch comes from the ledger that applied the entry, so a run that is written beside a hole has it too.
 
-A run from before protocol 10, or from a second ledger of the same epochs, [is still believed](an-index-without-a-telling-epoch.md).
+A run from before protocol 10, or from a second ledger of the same epochs, was still believed, until [a later fix](an-index-without-a-telling-epoch.md).
 
 ## Test
 `TestARunIsDroppedIfItDiffersFromTheLogOnlyInAHole` and `TestARunThatWasWrittenBesideItsHoleKnowsItsEpoch`. `TestRunsKeepTheirOldFormatUntilTheProtocolAllowsAnEpoch` and `TestRunsRecordTheirEpochOnlyOnceTheProtocolAllowsIt` guard the upgrade.

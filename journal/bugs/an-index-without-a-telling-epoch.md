@@ -1,27 +1,31 @@
-# An index from another history is believed beside a hole, if no epoch tells them apart
+# An index from another history was believed beside a hole, if no epoch told them apart
 
-**Open.** The node then has the other history's keys and totals for that entry. So it may misstate a market, or miss a key and decide it again.
+**Mended.** The node then had the other history's keys and totals for that entry. So it could misstate a market, or miss a key and decide it again.
 
 ## How it showed
 
-In a test of the index. No fault of a disk does it alone. It takes a log from one history, an index from another that ends just after they part, and rot in every entry in which they differ.
+In a test of the index. No fault of a disk does it alone. It takes a log from one history, an index from another that ends just after they part, and rot in the entries after that.
 The run must also end before protocol 10 came into force, or come from [a second ledger of the same epochs](ledgers-of-the-same-epochs.md).
 
 ## Cause
 
-A run that ends in a hole is held against the entries before it, and [against its epoch](an-index-that-differs-in-a-hole.md). An old run records none, and a second ledger has the same.
+A run that ends in a hole was held against the entries before it, and [against its epoch](an-index-that-differs-in-a-hole.md). An old run records none, and a second ledger has the same.
 
 ## Fix
 
-None. The run and the log agree in all that can be read of both, just as they do when they belong together. To drop every such run was tried, and
-[stops a shard whose entry has rotted in every copy](a-restart-replays-a-hole.md), which takes no mistake of an operator's. Once the hole is healed, the node's next start compares the entry itself, if the run has its fingerprint and has not been merged.
+A run now records the log's newest landmark too, which the log's saved state knows even of a hole. If both have one, they must be the same.
 
-Never put a data directory together from two. If you have, stop the node and erase its index, which it builds again from the log.
+Otherwise the run is kept only if no epoch begins, on either side, after the newest record that both are seen to share. Histories part nowhere else.
+The log knows its epochs. A run with no epoch must have a link to each of those entries, since an election's first has no records. In a restored log an epoch may begin with records, so there it is dropped.
+
+To drop every run that ends in a hole was tried before, and [stops a shard whose entry has rotted in every copy](a-restart-replays-a-hole.md).
 
 ## Test
 
-`TestARunThatNoEpochBetraysIsDroppedIfItDiffersInAHole`, which is expected to fail.
+`TestARunThatNoEpochBetraysIsDroppedIfItDiffersInAHole`, `TestMergedAndRebuiltRunsKeepTheirLandmark` and `TestARestartDoesNotNeedTheFirstRecordOfAnEpoch`.
 
 ## Cost
 
-None.
+48 spare bits in the footer of format 5, which its first readers ignore.
+A run with no landmark, such as one from before protocol 10, may now be dropped though it is sound. Its last entry must have rotted, and have no records or be the first with any in its epoch, or the log must be a restored one.
+The node then replays from the run before, and waits for a peer's copy of that entry. If that has [rotted everywhere](rotted-in-every-copy.md), it waits until a backup is restored.

@@ -63,6 +63,19 @@ func (s Stored) Committed() uint64 {
 	return st.committed
 }
 
+// LandmarkAt returns the random number in a stored log's newest landmark up to an entry. It is
+// zero if there is none, or if the state cannot tell.
+func (s Stored) LandmarkAt(index uint64) uint64 {
+	st, err := decodeState(s.State)
+	if err != nil || st.landmarks == nil {
+		return 0
+	}
+	if l, ok := st.landmarks.NewestAt(index); ok {
+		return uint64(l.Boot)
+	}
+	return 0
+}
+
 // state gathers what must be saved.
 func (p *parts) state() state {
 	var landmarks *Landmarks

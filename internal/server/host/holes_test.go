@@ -79,6 +79,33 @@ func TestARestartDoesNotNeedAnEntryThatHasRottedEverywhere(t *testing.T) {
 	}
 }
 
+// No record of its epoch can be read, so only the landmark shows that the run is of this log.
+func TestARestartDoesNotNeedTheFirstRecordOfAnEpoch(t *testing.T) {
+	c := newDiskCluster(t, 1, index.Tuning{CheckpointWork: 1, MaxWork: 1 << 20})
+	north := c.nodes[0]
+	north.accept(creationOf("north.derby"))
+	c.run(2 * time.Second)
+	for _, n := range c.nodes {
+		n.kill()
+	}
+	for _, n := range c.nodes {
+		n.start()
+	}
+	c.run(10 * time.Second)
+	north.accept(betOn("north.derby", "the-rotten-bet"))
+	c.run(time.Second)
+	for _, n := range c.nodes[:2] {
+		n.Disk.indexes.Tuning.CheckpointWork = 1 << 20
+	}
+	north.pushOutOfMemory("north.derby")
+	c.rotEverywhere("the-rotten-bet")
+
+	c.restartEachRegion()
+	for _, n := range c.nodes[:2] {
+		n.accept(betOn("north.derby", n.id))
+	}
+}
+
 // South's new disk cannot get past the entry, so nobody is left to vouch for North after a restart.
 func TestARecoveryGoesOnWithoutAnEntryThatHasRottedEverywhere(t *testing.T) {
 	c := newDiskCluster(t, 1, index.Tuning{CheckpointWork: 1 << 12})

@@ -12,7 +12,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/storage/background"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 )
@@ -33,6 +32,10 @@ type replica struct {
 	oldRuns bool // The protocol in force allows no run an epoch.
 	rng     *rand.Rand
 	records map[ledger.Key]ledger.Record
+
+	epoch     topology.Epoch // Of the entries that it grows.
+	holeAfter uint64         // Unless it is zero, the hole begins after this entry.
+	landmark  uint64         // In the first entry, as far as the state of a log with a hole says.
 }
 
 const pageSize = 4096
@@ -42,7 +45,7 @@ var scrubTuning = Tuning{CheckpointWork: 1500, PageBytes: pageSize, ChunkBytes: 
 
 func newReplica(t *testing.T) *replica {
 	rng := rand.New(rand.NewPCG(1, 2))
-	r := &replica{t: t, fs: memfs.New(rng), rng: rng, tuning: scrubTuning, records: map[ledger.Key]ledger.Record{}}
+	r := &replica{t: t, fs: memfs.New(rng), rng: rng, tuning: scrubTuning, epoch: 1, records: map[ledger.Key]ledger.Record{}}
 	r.boot()
 	t.Cleanup(func() { must(t, r.store.Close()) })
 	return r
@@ -68,6 +71,10 @@ func (r *replica) boot() {
 		}
 		north := topology.Node(topology.North, 1)
 		stored.State = log.Finish(north, []topology.NodeID{north}).State
+		if r.landmark != 0 {
+			known := []shard.Landmark{{Index: 1, Boot: topology.Boot(r.landmark)}}
+			stored.State = shard.AppendLandmarks(stored.State, &shard.Landmarks{Known: known, Through: stored.Last})
+		}
 	}
 	index, err := r.store.Shard(topology.Shard(topology.North, 0), stored, r)
 	must(r.t, err)
@@ -80,7 +87,7 @@ func (r *replica) Entries(lo, hi uint64, _ int) ([]shard.Entry, error) {
 	if r.logErr != nil {
 		return nil, r.logErr
 	}
-	if lo == r.hole {
+	if lo == r.hole || r.holeAfter != 0 && r.holeAfter < lo && lo < r.hole {
 		return nil, ledger.ErrMending
 	}
 	return r.entries[lo-1 : min(hi-1, lo+6)], nil
@@ -111,10 +118,10 @@ func (r *replica) grow(entries int) {
 				draft.Decide(&req, 1e15)
 			}
 		}
-		e := new(shard.Restoration).Add(1, draft.Seal(nil)).Entries[0]
+		e := new(shard.Restoration).Add(r.epoch, draft.Seal(nil)).Entries[0]
 		e.Index = uint64(len(r.entries) + 1)
 		r.entries = append(r.entries, e)
-		must(r.t, r.ledger.Apply(e.Index, 1, e.Batch(), func(records []*ledger.Record, _ []uint64) {
+		must(r.t, r.ledger.Apply(e.Index, e.Epoch, e.Batch(), func(records []*ledger.Record, _ []uint64) {
 			for _, rec := range records {
 				r.records[rec.Key] = *rec
 			}
@@ -439,25 +446,88 @@ func TestARunIsDroppedIfItDiffersFromTheLogOnlyInAHole(t *testing.T) {
 	}
 }
 
+// Each history has a record in epoch 1, and then a tail of which all has rotted.
 func TestARunThatNoEpochBetraysIsDroppedIfItDiffersInAHole(t *testing.T) {
-	for name, oldRuns := range map[string]bool{"from before protocol 10": true, "from a ledger of the same epochs": false} {
+	type history struct {
+		tail     string // An entry for each letter: e begins an epoch, g is its grant, r has records, and R has both records and a new epoch.
+		landmark uint64
+	}
+	for name, c := range map[string]struct {
+		index, log        history
+		oldRuns, restored bool
+		kept              bool
+	}{
+		"an old run of this log":                      {index: history{tail: "rrr"}, log: history{tail: "rrr"}, oldRuns: true, kept: true},
+		"an old run that missed an election":          {index: history{tail: "r"}, log: history{tail: "e"}, oldRuns: true},
+		"an old run with an election of its own":      {index: history{tail: "egr"}, log: history{tail: "rrr"}, oldRuns: true},
+		"an old run with another's election":          {index: history{tail: "egr"}, log: history{tail: "egr"}, oldRuns: true},
+		"an old run from an earlier backup":           {index: history{tail: "R"}, log: history{tail: "r"}, oldRuns: true, restored: true},
+		"the same landmark":                           {index: history{"egr", 1<<63 + 7}, log: history{"egr", 1<<63 + 7}, kept: true},
+		"another landmark in the same epoch":          {index: history{"egr", 7}, log: history{"egr", 8}},
+		"an election that only the log can vouch for": {index: history{tail: "egr"}, log: history{"egr", 8}},
+		"an election that only the run can vouch for": {index: history{"egr", 7}, log: history{tail: "egr"}},
+		"an election that neither can vouch for":      {index: history{tail: "egr"}, log: history{tail: "egr"}},
+	} {
 		t.Run(name, func(t *testing.T) {
-			if knownissue.StillFails(t, "an-index-without-a-telling-epoch", "are of this log") {
-				return
-			}
 			r := newReplica(t)
-			r.oldRuns = oldRuns
-			r.grow(20)
-			last := r.index.runs[len(r.index.runs)-1].span
-			r.hole = last.last
-			r.entries = r.entries[:r.hole]
-			if r.entries[r.hole-1].Data = nil; oldRuns {
-				r.entries[r.hole-1].Epoch = 2
+			r.oldRuns = c.oldRuns
+			if c.restored {
+				r.entries = new(shard.Restoration).Begin([]byte("a backup")).Entries
+				must(t, r.ledger.Apply(1, 1, nil, nil))
 			}
-			if r.boot(); r.ledger.Applied() != last.after {
-				t.Errorf("it restored %d entries, and only %d are of this log", r.ledger.Applied(), last.after)
+			r.grow(1)
+			shared := len(r.entries)
+			follow := func(h history) {
+				r.entries = r.entries[:shared]
+				epoch := topology.Epoch(1)
+				for _, kind := range h.tail {
+					if kind == 'e' || kind == 'R' {
+						epoch++
+					}
+					r.entries = append(r.entries, shard.Entry{Point: shard.Point{Index: uint64(len(r.entries) + 1), Epoch: epoch}})
+				}
+			}
+			r.ledger.SetLandmark(c.index.landmark)
+			for _, kind := range c.index.tail {
+				if kind == 'e' || kind == 'R' {
+					r.epoch++
+				}
+				if kind == 'r' || kind == 'R' {
+					r.grow(1)
+					continue
+				}
+				r.entries = append(r.entries, shard.Entry{Point: shard.Point{Index: uint64(len(r.entries) + 1), Epoch: r.epoch}})
+				must(t, r.ledger.Apply(uint64(len(r.entries)), r.epoch, nil, nil))
+			}
+			must(t, r.ledger.CheckpointPast(r.ledger.Applied()))
+			r.tasks.Advance(time.Second)
+
+			follow(c.log)
+			r.landmark = c.log.landmark
+			r.hole = uint64(len(r.entries))
+			r.holeAfter = uint64(shared)
+			if r.boot(); (r.ledger.Applied() == r.hole) != c.kept {
+				t.Errorf("it restored %d entries of %d", r.ledger.Applied(), r.hole)
 			}
 		})
+	}
+}
+
+func TestMergedAndRebuiltRunsKeepTheirLandmark(t *testing.T) {
+	r := newReplica(t)
+	r.ledger.SetLandmark(7)
+	r.grow(90)
+	first := r.index.runs[0]
+	_ = first.markDamaged(errChecksum)
+	r.scrubFor(time.Minute)
+	if first.tier == 0 || r.index.runs[0] == first {
+		t.Fatal("no run was merged, or none rebuilt")
+	}
+	r.boot()
+	for _, run := range r.index.runs {
+		if run.landmark != 7 {
+			t.Errorf("%s has the landmark %d", run.path, run.landmark)
+		}
 	}
 }
 

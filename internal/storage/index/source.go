@@ -73,11 +73,31 @@ func (s source) matchesNearHole(r *run) (bool, error) {
 		}
 		tag, ok, err := ledger.LastTag(r.salt, r.store.Tuning.IgnoredHashBits, entries[0].Epoch, entries[0].Batch())
 		if ok || err != nil {
-			return err == nil && r.hasLink(tag, index) && r.avoids(empty), nil
+			return err == nil && r.hasLink(tag, index) && r.avoids(empty) && s.agreesAfter(r, index), nil
 		}
 		empty[index] = true
 	}
-	return r.after > 0 && r.avoids(empty), nil // It has the salt of the run before it, which is of this history.
+	return r.after > 0 && r.avoids(empty) && s.agreesAfter(r, r.after), nil // It has the salt of the run before it, which is of this history.
+}
+
+// agreesAfter reports whether a run that is of this log up to an entry, and has its epoch if it records one, must be so to its end.
+//
+// Histories part only where an epoch begins in one of them. A landmark tells two of the same epochs apart. Without
+// one, neither may begin an epoch there. An election's first entry has no records, so an old run shows that by its links.
+func (s source) agreesAfter(r *run, shared uint64) bool {
+	if own := shortLandmark(s.atBoot.LandmarkAt(r.last)); own != 0 && r.landmark != 0 {
+		return own == r.landmark
+	}
+	if s.epochOf(shared) != s.epochOf(r.last) {
+		return false
+	}
+	return shared == r.last || r.epoch != 0 || !s.mayBeRestored() && r.linksAllAfter(shared)
+}
+
+// mayBeRestored reports whether the log may have begun as a backup, whose epochs begin with records.
+func (s source) mayBeRestored() bool {
+	first, err := s.log.Entries(1, 2, 0)
+	return err != nil || first[0].Origin() != nil
 }
 
 // epochOf returns the epoch of an entry that the log had at boot, without reading it.
@@ -100,6 +120,18 @@ func (r *run) hasLink(tag ledger.Tag, entry uint64) bool {
 func (r *run) avoids(entries map[uint64]bool) bool {
 	s := seek{run: r, starts: []uint64{0}, width: math.MaxUint64, visit: func(_ uint64, value []byte) bool { return !entries[readLink(value).Entry] }}
 	return len(entries) == 0 || s.through(r.links()) == nil && !s.stopped
+}
+
+// linksAllAfter reports whether each of the run's entries after one has a link. It reads every link, and is false if it cannot.
+func (r *run) linksAllAfter(entry uint64) bool {
+	linked := map[uint64]bool{}
+	s := seek{run: r, starts: []uint64{0}, width: math.MaxUint64, visit: func(_ uint64, value []byte) bool {
+		if at := readLink(value).Entry; at > entry {
+			linked[at] = true
+		}
+		return true
+	}}
+	return s.through(r.links()) == nil && uint64(len(linked)) == r.last-entry
 }
 
 // isHole reports whether a read met an entry that has rotted, and waits for a peer's copy.
