@@ -23,7 +23,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [No shard is handed to a region that is over a second away](a-region-change-waits-for-a-late-link.md)
 - [A region that is 900 ms away and a little behind needs over 10 s to take over](a-slow-start-over-a-long-path.md)
 - [An entry that has rotted in every copy ends by stopping its shard](rotted-in-every-copy.md)
-- [A cursor is refused although a recovery gave up no record](a-cursor-names-a-lost-election.md)
 - [In three places, one bad bit costs a restart or the entries after it](rot-costs-more-than-its-entry.md)
 - [A peer that missed a catch-up calls a sound disk old](a-mark-from-before-a-catch-up.md)
 - [A node with an empty disk believes a removed node's old letter](an-old-letter-is-believed.md)
@@ -40,6 +39,7 @@ These, and all below, are mended.
 - [One ledger's entries were appended to another's](ledgers-of-the-same-epochs.md)
 - [Uncommitted entries of another ledger slipped past the landmarks](uncommitted-entries-pass-the-landmarks.md)
 - [A cursor went on in a second ledger of the same epochs](a-cursor-crosses-ledgers.md)
+- [A cursor was refused although a recovery gave up no record](a-cursor-names-a-lost-election.md)
 - [A backup could end on the side that a recovery gave up](a-backup-ends-on-the-lost-side.md)
 - [A witness misjudged the landmarks that it had skipped](a-witness-misjudges-landmarks.md)
 - [One old disk, around a swap, elected an owner without acknowledged bets](forgotten-vote-for-an-outsider.md)

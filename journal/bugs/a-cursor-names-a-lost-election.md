@@ -1,7 +1,6 @@
-# A cursor is refused although a recovery gave up no record
+# A cursor was refused although a recovery gave up no record
 
-**Open.** A feed reader, an export or a backup must start again, though all that it has read is still in the ledger. [The feed's page](../../docs/feed.md#when-a-cursor-is-refused) says that a refusal means otherwise.
-No record is lost, repeated or wrong.
+**Mended.** A feed reader, an export or a backup had to start again, though all that it had read was still in the ledger. No record was lost, repeated or wrong.
 
 ## How it showed
 
@@ -10,24 +9,32 @@ A fresh export equalled the old file line for line, but the old file's cursor wa
 
 ## Cause
 
-A cursor moves over every entry, also one with no records for its reader, such as a grant. It is refused if the log lacks that entry. It does not say where its last records were.
+A cursor moves over every entry, also one that shows its reader nothing, such as a grant or a change to the registry. It was refused if the log lacked that entry. It did not say where its last records were.
 
 ## Fix
 
-None yet. To start again is safe, and a cursor that goes on in the wrong history is not.
+A cursor now holds a second place for each shard, its fallback: the last entry that showed the reader records, or was a landmark, or began an era (`server/feed/fallback.go`).
+If a replica lacks the first place, the stream goes on from the second, provided that:
 
-We tried handing out a cursor that stays at the last entry with records. That mends this case. But a reader that had passed a recovery then went on at a replica which that recovery had given up,
+- The shard's owner confirms that it is in a later era, and one that a loss can have led to. That is the test by which a replica sets its own log aside.
+- A replica in that same era has the fallback, with the same fingerprint.
+- Every other shard can go on too. Until that is known, the reader gets no record of any.
+
+We first tried handing out only the earlier place. But a reader that had passed a recovery then went on at a replica which that recovery had given up,
 and took its records. Another went on in a second ledger. Only entries without records had told those histories apart.
 
-A cursor could hold both places, and go back to the earlier once an owner has confirmed a recovery with loss, if no landmark lies between them. That needs a new format of cursor, and has not been built.
-It would still refuse a reader that had passed a landmark, which may have read another ledger.
-
-Export again, into a new file or schema. If the old one has no rows that the new one lacks, nothing that you had read was lost.
+So a reader that has passed a recovery, or an election by everyone, is still refused by a ledger that lacks it. It has read the start of another ledger, and no node can tell which of the two is the true one.
+Take two recoveries that know nothing of each other. Whichever the operator ran last, and so meant to keep, the cursor and the owner's log may be the same to the bit, since eras are drawn at random.
 
 ## Test
 
-`TestACursorGoesOnIfOnlyAnElectionWasGivenUp`, which is expected to fail. `TestACursorThatHasPassedARecoveryReadsNothingThatItGaveUp` passes, and failed with the fix that was tried.
+`TestACursorGoesOnIfOnlyAnElectionWasGivenUp`, those in `fallback_test.go`, and on real processes `TestACursorGoesOnIfARecoveryGaveUpNoneOfItsRecords`.
+`TestACursorThatHasPassedARecoveryReadsNothingThatItGaveUp` failed with the first fix that was tried.
 
 ## Cost
 
-None.
+Under protocol 10 a cursor has a third format, of 1 to about 12 more bytes for each shard. Nothing that nodes send to each other has changed.
+An older cursor does not say where its last records were, so it can go back only to where it was when this release first read it.
+Fallbacks are left out of a cursor that would not fit in a request with them, which takes over a thousand shards.
+
+A cursor that might fall back is judged only once every shard has an owner. Until then its reader gets `unavailable`, where it was refused at once.

@@ -187,6 +187,40 @@ func TestACursorIntoRecordsThatWereGivenUpIsRefused(t *testing.T) {
 	must(t, kept.reaches(derby, last.Position))
 }
 
+func TestACursorGoesOnIfARecoveryGaveUpNoneOfItsRecords(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it starts a cluster of its own, and recovers it")
+	}
+	c := start(t, rig.Options{})
+	c.acceptEverywhere("north-1")
+	c.audit("north", "south")
+	read, folder := newFed(), t.TempDir()
+	c.fault("kill", "north")
+	await(t, "the feed, past South's elections", func() error { return c.readFeed("south-1", read) })
+	c.operate("backup "+folder, "It holds every record")
+	c.operate("token create lost --role read") // Its record is given up too, but no feed shows that.
+	await(t, "the feed", func() error { return c.readFeed("south-1", read) })
+
+	c.fault("wipe", "south", "witness")
+	c.fault("start", "north", "witness")
+	c.awaitFound("north", "intact")
+	c.awaitFound("witness", "empty")
+	c.awaitRefusal("north-1", derby, "unavailable", "homeward status")
+	c.awaitRefusal("north-2", derby, "unavailable", "homeward status")
+	c.operate("recover --without south --without witness --yes --accept-loss", "4 of 4 shards take bets")
+
+	last := c.accept("north-1", derby).Record
+	await(t, "the cursor to go on", func() error {
+		err := c.readFeed("witness-1", read)
+		must(t, expect(connect.CodeOf(err) != connect.CodeFailedPrecondition, "got %v", err))
+		return err
+	})
+	must(t, read.reaches(derby, last.Position))
+	c.operate("backup "+folder, "It holds every record")
+	succeeds(t, []string{"backup", "--verify", folder}, "The backup is good")
+	c.audit("north")
+}
+
 // The regions are cut apart, and the witness has lost its link to one node. Bets go round both
 // cuts, and every shard keeps an owner. But no node has a direct link to every owner.
 func TestBackupAndExportGoRoundCutsAsBetsDo(t *testing.T) {

@@ -22,12 +22,17 @@ type Cursor struct {
 	Points []shard.Point
 	// Fingerprints has one for each point, or none.
 	Fingerprints []Fingerprint
+	// Fallbacks has one for each point, or none. They count only beside fingerprints.
+	Fallbacks []Fallback
 }
 
 const (
 	plainVersion         = 1
 	fingerprintedVersion = 2 // Fingerprints follow the points. It needs protocol.CursorFingerprints.
+	fallbackVersion      = 3 // Fallbacks follow those. It needs the same.
 	checksumBytes        = 8
+	// maxCursorBytes keeps the text within a request. Fallbacks that would pass it are left out, which takes over a thousand shards.
+	maxCursorBytes = 47 << 10
 )
 
 var (
@@ -67,9 +72,25 @@ func (c Cursor) String() string {
 		for _, s := range c.Fingerprints {
 			b = appendFingerprint(b, s)
 		}
+		b = c.appendFallbacks(b)
 	}
 	return base64.RawURLEncoding.EncodeToString(wire.Word(b, xxh3.Hash(b)))
 }
+
+func (c Cursor) appendFallbacks(without []byte) []byte {
+	b := without
+	for slot, f := range c.Fallbacks {
+		b = appendFallback(b, f, c.place(slot))
+	}
+	if len(b) > maxCursorBytes || !slices.ContainsFunc(c.Fallbacks, Fallback.known) {
+		return without
+	}
+	b[0] = fallbackVersion
+	return b
+}
+
+// place returns where a cursor with fingerprints is in one shard.
+func (c Cursor) place(slot int) Fallback { return Fallback{c.Points[slot], c.Fingerprints[slot]} }
 
 // ParseCursor is the inverse of String.
 func ParseCursor(text string) (Cursor, error) {
@@ -82,9 +103,17 @@ func ParseCursor(text string) (Cursor, error) {
 	for i := range c.Points {
 		c.Points[i] = readPoint(&r)
 	}
-	if b[0] == fingerprintedVersion && protocol.Newest >= protocol.CursorFingerprints {
+	if (b[0] == fingerprintedVersion || b[0] == fallbackVersion) && protocol.Newest >= protocol.CursorFingerprints {
 		for range c.Points {
 			c.Fingerprints = append(c.Fingerprints, readFingerprint(&r))
+		}
+	}
+	if b[0] == fallbackVersion {
+		for slot := range c.Fingerprints {
+			c.Fallbacks = append(c.Fallbacks, readFallback(&r, c.place(slot)))
+		}
+		if !slices.ContainsFunc(c.Fallbacks, Fallback.known) {
+			r.Fail()
 		}
 	}
 	if b[0] != plainVersion && !c.Fingerprinted() || r.Word() != xxh3.Hash(b[:len(b)-checksumBytes]) || r.Close() != nil {

@@ -5,7 +5,8 @@
 // A stream gives each released batch after its cursor once, in the order of its
 // shard's log, and so each market's records in order of position. A cursor is good
 // at every node, through any change of owner or of replicas. One that names
-// entries which this cluster does not have is refused, and never skipped past.
+// entries which this cluster does not have is refused, and never skipped past, unless a
+// recovery gave those up and they showed the reader nothing.
 //
 // # Assumptions
 //
@@ -18,6 +19,7 @@
 //
 //	cursor.go       a place in every shard's log
 //	fingerprint.go  what tells that place from the same one in another ledger
+//	fallback.go     going back over entries that showed nothing, and were given up
 //	excerpt.go      one replica's answer to "what comes after this place?"
 //	codec.go        those questions and answers between nodes
 //	stream.go       asking again and again

@@ -217,6 +217,7 @@ func TestOnlyTheClustersOwnCursorIsResumed(t *testing.T) {
 func FuzzCursor(f *testing.F) {
 	f.Add(someCursor.String())
 	f.Add(Cursor{Points: someCursor.Points, Fingerprints: []Fingerprint{{1, 2}, {}}}.String())
+	f.Add(Cursor{Points: someCursor.Points, Fingerprints: []Fingerprint{{1, 2}, {}}, Fallbacks: []Fallback{{shard.Point{Index: 7, Epoch: 1}, Fingerprint{3, 2}}, {}}}.String())
 	f.Fuzz(func(t *testing.T, text string) {
 		if c, err := ParseCursor(text); err == nil {
 			if again, err := ParseCursor(c.String()); err != nil || !reflect.DeepEqual(again, c) {

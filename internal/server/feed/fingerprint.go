@@ -59,6 +59,11 @@ func (s Fingerprint) next(e shard.Entry) Fingerprint {
 // differs reports whether two fingerprints of one point are known to be of different ledgers.
 func (s Fingerprint) differs(other Fingerprint) bool { return s.or(other) != other.or(s) }
 
+// confirms reports whether two fingerprints of one point agree, and not merely because either is unknown.
+func (s Fingerprint) confirms(other Fingerprint) bool {
+	return !s.differs(other) && (s.Entry != 0 && other.Entry != 0 || s.Landmark != 0 && other.Landmark != 0)
+}
+
 // or fills in what s does not know.
 func (s Fingerprint) or(other Fingerprint) Fingerprint {
 	return Fingerprint{Entry: cmp.Or(s.Entry, other.Entry), Landmark: cmp.Or(s.Landmark, other.Landmark)}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // afterLoss is the first epoch of a recovery that accepts loss.
@@ -41,9 +40,6 @@ func readInTurn(t *testing.T, logs ...memoryLog) (batches int, err error) {
 }
 
 func TestACursorGoesOnIfOnlyAnElectionWasGivenUp(t *testing.T) {
-	if knownissue.StillFails(t, "a-cursor-names-a-lost-election", "which a recovery has given up") {
-		return
-	}
 	if _, err := readInTurn(t, logOf(1).elected(2), logOf(1).elected(afterLoss)); err != nil {
 		t.Error(err)
 	}

@@ -46,6 +46,8 @@ type Stream struct {
 	Follow bool
 	// Plain adds no fingerprints to a cursor that has none, since some node, or the reader, could not parse it then.
 	Plain bool
+	// Hidden, if set, reports whether Send will show the reader nothing of a batch.
+	Hidden func(epoch topology.Epoch, records []byte) bool
 	// Send gets each page, and the cursor that follows it. It must not keep the slice.
 	Send func(page []Batch, cursor string) error
 
@@ -72,6 +74,9 @@ func (s *Stream) Run(ctx context.Context) error {
 	}
 	if s.Cursor.Fingerprints == nil && !s.Plain {
 		s.Cursor.Fingerprints = make([]Fingerprint, len(s.shards))
+	}
+	if s.Cursor.Fallbacks == nil && s.Cursor.Fingerprints != nil {
+		s.Cursor.Fallbacks = make([]Fallback, len(s.shards))
 	}
 	for ctx.Err() == nil {
 		slots, wants := s.wants()
@@ -107,15 +112,11 @@ func (s *Stream) wants() (slots []int, wants []Want) {
 // A shard that is stuck ends the stream only after the others have had their turn.
 func (s *Stream) round(ctx context.Context, slots []int, wants []Want) (more bool, stuck error) {
 	excerpts := s.Source.Fetch(ctx, wants)
-	for i, x := range excerpts {
-		if x.Lost || wants[i].End && x.Problem == "" && inLaterEra(wants[i].After, x.Horizon) {
-			return false, fmt.Errorf("it names entry %d of shard %v in epoch %d, which a recovery has given up: %w",
-				wants[i].After.Index, wants[i].Shard, wants[i].After.Epoch, ErrRefused)
-		}
-		if wants[i].Fingerprint && x.Fingerprint.differs(s.Cursor.Fingerprints[slots[i]]) {
-			return false, fmt.Errorf("it comes from another ledger of shard %v, which differs from this one by entry %d: %w",
-				wants[i].Shard, wants[i].After.Index, ErrRefused)
-		}
+	if err := s.judge(slots, wants, excerpts); err != nil {
+		return false, err
+	}
+	if slices.ContainsFunc(excerpts, func(x Excerpt) bool { return x.Lost }) {
+		return false, s.fallBack(ctx)
 	}
 	for i, x := range excerpts {
 		p, at := &s.shards[slots[i]], &s.Cursor.Points[slots[i]]
@@ -143,12 +144,30 @@ func (s *Stream) round(ctx context.Context, slots []int, wants []Want) (more boo
 		}
 		p.answeredAt = time.Now()
 	}
-	if len(s.page) > 0 || time.Since(s.sentAt) >= beatEvery {
-		if err := s.flush(); err != nil {
-			return false, err
-		}
+	if err := s.beat(); err != nil {
+		return false, err
 	}
 	return more, stuck
+}
+
+// judge refuses the cursor if an answer shows that it cannot go on. A point that is lost passes if it has a fallback.
+func (s *Stream) judge(slots []int, wants []Want, excerpts []Excerpt) error {
+	for i, x := range excerpts {
+		w := wants[i]
+		slot := slots[i]
+		mayFallBack := s.Cursor.Fallbacks != nil && s.Cursor.Fallbacks[slot].known()
+		if x.Lost && !mayFallBack || w.End && x.Problem == "" && inLaterEra(w.After, x.Horizon) {
+			return errGivenUp(w)
+		}
+		if w.Fingerprint && x.Fingerprint.differs(s.Cursor.Fingerprints[slot]) {
+			return fmt.Errorf("it comes from another ledger of shard %v, which differs from this one by entry %d: %w", w.Shard, w.After.Index, ErrRefused)
+		}
+	}
+	return nil
+}
+
+func errGivenUp(w Want) error {
+	return fmt.Errorf("it names entry %d of shard %v in epoch %d, which a recovery has given up: %w", w.After.Index, w.Shard, w.After.Epoch, ErrRefused)
 }
 
 // inLaterEra reports whether a cursor's point lies in an era beyond the end that the owner has just confirmed. A
@@ -167,6 +186,8 @@ func (s *Stream) take(slot int, x Excerpt) error {
 			invariant.Fail("the feed got entry %d of %v after entry %d", e.Index, s.shards[slot].id, at.Index)
 		}
 		if fingerprints != nil {
+			shown := len(e.Batch()) > 0 && (s.Hidden == nil || !s.Hidden(e.Epoch, e.Batch()))
+			s.Cursor.Fallbacks[slot] = s.Cursor.Fallbacks[slot].past(s.Cursor.place(slot), e, shown)
 			fingerprints[slot] = fingerprints[slot].next(e)
 		}
 		if *at = e.Point; len(e.Batch()) == 0 {
@@ -180,6 +201,14 @@ func (s *Stream) take(slot int, x Excerpt) error {
 		}
 	}
 	return nil
+}
+
+// beat sends a page if it has any batch, or the reader has waited long enough.
+func (s *Stream) beat() error {
+	if len(s.page) == 0 && time.Since(s.sentAt) < beatEvery {
+		return nil
+	}
+	return s.flush()
 }
 
 func (s *Stream) flush() error {

@@ -39,7 +39,7 @@ func (s feedService) ReadFeed(ctx context.Context, req *connect.Request[pb.ReadF
 	}
 	defer reader.feeds.release(1)
 	var page recordPage
-	return s.run(ctx, reader.feedTurns, req.Msg.After, feed.Stream{Follow: req.Msg.Follow}, func(batches []feed.Batch, cursor string) error {
+	return s.run(ctx, reader.feedTurns, req.Msg.After, feed.Stream{Follow: req.Msg.Follow, Hidden: ledger.OnlyInternal}, func(batches []feed.Batch, cursor string) error {
 		page.records = page.records[:0]
 		for _, b := range batches {
 			if err := ledger.Scan(b.Epoch, b.Records, page.add); err != nil {

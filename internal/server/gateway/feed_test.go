@@ -91,8 +91,14 @@ func TestTheLargestCursorFitsInARequest(t *testing.T) {
 		Points:       slices.Repeat([]shard.Point{{Index: 1 << 40, Epoch: 1 << 59}}, shards),
 		Fingerprints: slices.Repeat([]feed.Fingerprint{{Entry: 1}}, shards),
 	}
-	if size := len(cursor.String()); size > maxSingleBytes-1<<10 {
-		t.Errorf("it has %d bytes", size)
+	for _, fallbacks := range []int{0, 1, 50, shards} {
+		cursor.Fallbacks = make([]feed.Fallback, shards)
+		for i := range fallbacks {
+			cursor.Fallbacks[i].Point = shard.Point{Index: 1, Epoch: 1 << 59}
+		}
+		if size := len(cursor.String()); size > maxSingleBytes-1<<10 {
+			t.Errorf("with %d fallbacks, it has %d bytes", fallbacks, size)
+		}
 	}
 }
 
