@@ -14,7 +14,7 @@ The hold was a new file, which takes room, a descriptor and a sync. Its failure 
 
 If the file cannot be written, the node renames its lock file to `homeward.hold`. And it never starts again by itself once it has met a second ledger.
 
-If the rename fails too, nothing can be recorded. The node exits and says to copy its directory, but a service manager may start it again. [That is open](the-guard-has-blind-spots.md).
+If the rename fails too, nothing can be recorded. The node says to copy its directory, and keeps trying. If it is ended first, [it may start again](the-guard-has-blind-spots.md).
 
 Two other errors told an operator to erase a directory at once: that of a repair that failed, and that of a founder's disk under an added node. Both now say to keep it until every shard has every copy.
 

@@ -13,14 +13,37 @@ import (
 func (d *Disk) Hold(why error) error {
 	d.identityMu.Lock() // They share the scratch file.
 	defer d.identityMu.Unlock()
-	err := d.dir.replaceFile(holdName, []byte(why.Error()))
-	if err != nil {
-		err = d.dir.holdWithoutReason()
-	}
-	if err != nil {
-		return fmt.Errorf("cannot write to %s: %w; copy it before the node starts again", d.dir.path, err)
+	if err := d.dir.hold(why); err != nil {
+		return &NotHeldError{dir: d.dir, why: why, cause: err}
 	}
 	return errors.New(d.dir.holdAdvice())
+}
+
+// NotHeldError is Hold's if the disk took no change. Only the running process then knows that it must not be opened.
+type NotHeldError struct {
+	dir        directory
+	why, cause error
+}
+
+func (e *NotHeldError) Error() string {
+	return fmt.Sprintf("cannot write to %s: %v; copy it before the node starts again", e.dir.path, e.cause)
+}
+
+func (e *NotHeldError) Unwrap() error { return e.cause }
+
+// Retry tries the hold again, once the disk is closed. If it is made, the error says so, as Hold's does.
+func (e *NotHeldError) Retry() (held bool, err error) {
+	if e.dir.hold(e.why) != nil {
+		return false, e
+	}
+	return true, errors.Join(e.why, errors.New(e.dir.holdAdvice()))
+}
+
+func (dir directory) hold(why error) error {
+	if dir.replaceFile(holdName, []byte(why.Error())) == nil {
+		return nil
+	}
+	return dir.holdWithoutReason()
 }
 
 // holdWithoutReason gives the hold's name to the lock file, which takes neither room nor a file descriptor.

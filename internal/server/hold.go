@@ -1,0 +1,30 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/storage/store"
+)
+
+// awaitHold returns the error with which to exit. If the node has met a second ledger and could not record that, it
+// first keeps trying, until ctx ends. Were it to exit, its service manager would start it again, to follow that ledger.
+func awaitHold(ctx context.Context, stopped error, log *slog.Logger) error {
+	missing, ok := errors.AsType[*store.NotHeldError](stopped)
+	if !ok {
+		return stopped
+	}
+	log.Error("the node has stopped serving, and does not exit until its disk takes a hold", "error", stopped)
+	for {
+		select {
+		case <-ctx.Done():
+			return stopped
+		case <-time.After(fullPause):
+		}
+		if held, err := missing.Retry(); held {
+			return err
+		}
+	}
+}
