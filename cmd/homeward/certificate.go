@@ -31,7 +31,7 @@ func newCertificateRenew(dir *string) *cobra.Command {
 		Use:   "renew [NODE...]",
 		Short: "Issue new keys and certificates, for every node or those named",
 		Long: `Issue new keys and certificates, for every node or those named. This writes only
-to the nodes' credentials in --dir. Copy those to the hosts: a running node takes
+in --dir. Copy the credentials there to the hosts: a running node takes
 them up within a second, and drops no connection.`,
 		Example: `  homeward certificate renew
   homeward certificate renew north-2 --days 90`,
@@ -48,6 +48,9 @@ them up within a second, and drops no connection.`,
 		defer unlock()
 		nodes, err := namedOrAll(c, names)
 		if err != nil {
+			return err
+		}
+		if err := bootstrap.LearnAdds(cmd.Context(), *dir, c, nodes); err != nil {
 			return err
 		}
 		lifetime := time.Duration(*days) * day
@@ -114,6 +117,11 @@ node before you take the next. A step may be repeated.
 				return err
 			}
 			defer unlock()
+			if args[0] == "switch" {
+				if err := bootstrap.LearnAdds(cmd.Context(), *dir, c, c.Nodes); err != nil {
+					return err
+				}
+			}
 			step := rollSteps[args[0]]
 			if err := step.take(*dir, c); err != nil {
 				return err

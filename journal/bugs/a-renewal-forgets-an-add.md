@@ -13,7 +13,7 @@ A new certificate took the mark from the last one in the node's folder, which an
 ## Fix
 
 When `node add` uses a founder's name again, it also writes `NAME.added` beside `ca.key`, with the cluster's id in it. Either that or the last certificate gives the mark.
-A copy of the folder from before the add [has neither](an-old-folder-forgets-an-add.md), so renew from the folder that added the node.
+A copy of the folder from before the add has neither, and [must ask the node](an-old-folder-forgets-an-add.md), so renew from the folder that added the node.
 
 ## Test
 

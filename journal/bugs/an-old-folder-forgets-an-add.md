@@ -1,6 +1,6 @@
 # A renewal from an old copy of the folder forgets that a founder was added again
 
-**Open.** Its new certificate lets that node start on its first disk. Bets are lost only if all of a shard's founders are started so, which is an old disk in every site.
+**Open.** It is mended if the node answers during the renewal. If not, its new certificate lets that node start on its first disk. Bets are lost only if all of a shard's founders are started so, which is an old disk in every site.
 
 ## How it showed
 
@@ -13,13 +13,18 @@ That copy may also hold the first disks, so an operator who installs whole folde
 
 ## Fix
 
-None. A renewal asks no node, since it must work once every certificate has expired. And the copy has the first credentials too, which need no renewal to do the same harm.
+`certificate renew` and `certificate roll switch` first look at the certificate that each founder shows, on its peer port and its client port. If the cluster's authority signed it for that node, and it has the mark, the folder records that.
+
+If the node is silent, no fix is possible. Take two runs with the same folder, in which no node answers. In one the cluster has added nobody, and its certificates have expired or it has yet to start.
+The renewal must succeed, and must not give the mark, or every founder would refuse its own disk. In the other the founder was added again, and the mark is needed. The command sees the same in both.
+Nor can a node tell later: on a first disk and with such a certificate, it has what it has in the first run. The copy's first credentials do the same harm with no renewal.
+
 Renew from the folder that added the node, and install only `credentials/`.
 
 ## Test
 
-`TestARenewalFromAnOldCopyOfTheFolderKeepsTheMark`, which is expected to fail.
+`TestAnOldCopyOfTheFolderLearnsTheMarkFromTheNodeItself` and `TestFoundersThatAreAddedAgainNeverStartOnTheirFirstDisks`. `TestARenewalFromAnOldCopyOfTheFolderKeepsTheMark`, in which no node answers, is expected to fail.
 
 ## Cost
 
-None.
+Those two commands now dial the founders, and wait up to 2 s for any that is silent. A node may log one refused connection to its peer port.

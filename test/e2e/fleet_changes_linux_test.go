@@ -45,6 +45,12 @@ func TestFoundersThatAreAddedAgainNeverStartOnTheirFirstDisks(t *testing.T) {
 	}
 	f.operate("bet get north.final ana b1", "accepted")
 
+	// A copy of the folder from before all that has the mark from the node itself.
+	old := f.copyFolder()
+	succeeds(t, on(old, "certificate renew north-1"))
+	said, err = harness.Homeward(t, "serve", "--check", "--config", filepath.Join(old, "homeward.toml"), "--node", "north-1")
+	must(t, expect(err != nil && strings.Contains(said, "must start with no data"), "an old copy's renewal lets north-1 start on its first disk: %v\n%s", err, said))
+
 	// The command cannot see a copy that was left on the host, so the node refuses it too.
 	f.wipe("north-1")
 	restoreFirstDisk("north-1")

@@ -1,6 +1,7 @@
 package bootstrap
 
 import (
+	"crypto/tls"
 	"os"
 	"path/filepath"
 	"testing"
@@ -45,6 +46,59 @@ func TestANewClusterInAnOldFolderHasNoAddedNodes(t *testing.T) {
 	}
 }
 
+func TestAnOldCopyOfTheFolderLearnsTheMarkFromTheNodeItself(t *testing.T) {
+	r, old := beginRoll(t), t.TempDir()
+	r.must(os.CopyFS(old, os.DirFS(r.dir)))
+	again, founder := r.config.Nodes[0], r.config.Nodes[1]
+	r.must(os.RemoveAll(again.DataDir))
+	r.must(AddNode(r.dir, r.config, again))
+	stranger := beginRoll(t)
+	stranger.config.Cluster = r.config.Cluster
+	r.must(issue(stranger.dir, stranger.config, stranger.config.Nodes[1], DefaultLifetime, true))
+
+	// serve returns the address of a port that shows a node's certificate.
+	serve := func(n config.Node, settings func(*credentials.Folder) *tls.Config) string {
+		folder, err := r.config.OpenCredentials(n)
+		r.must(err)
+		listener, err := tls.Listen("tcp", "127.0.0.1:0", settings(folder))
+		r.must(err)
+		t.Cleanup(func() { _ = listener.Close() })
+		go func() {
+			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+				_ = conn.(*tls.Conn).Handshake()
+				_ = conn.Close()
+			}
+		}()
+		return listener.Addr().String()
+	}
+	forPeer, forClients := (*credentials.Folder).ForPeer, (*credentials.Folder).ForClients
+	const closed = "127.0.0.1:1"
+	for name, c := range map[string]struct {
+		node      config.Node
+		peer, api string
+		marked    bool
+	}{
+		"by its peer port":        {again, serve(again, forPeer), closed, true},
+		"by its client port":      {again, closed, serve(again, forClients), true},
+		"a founder":               {founder, serve(founder, forPeer), closed, false},
+		"a silent founder":        {founder, closed, closed, false},
+		"another node's mark":     {founder, serve(again, forPeer), closed, false},
+		"another authority's one": {founder, serve(stranger.config.Nodes[1], forPeer), closed, false},
+	} {
+		dir, n := t.TempDir(), c.node
+		r.must(os.CopyFS(dir, os.DirFS(old)))
+		n.DataDir, n.Credentials = folders(dir, n.ID)
+		n.PeerAddress = c.peer
+		n.URL = "https://" + c.api
+		r.must(learnAdds(t.Context(), dir, r.config, []config.Node{n}))
+		r.must(Issue(dir, r.config, n, DefaultLifetime))
+		if got := credentials.OfAddedNode(n.Credentials); got != c.marked {
+			t.Errorf("%s: %v is marked as added: %t", name, n.ID, got)
+		}
+	}
+}
+
+// No node answers.
 func TestARenewalFromAnOldCopyOfTheFolderKeepsTheMark(t *testing.T) {
 	if knownissue.StillFails(t, "an-old-folder-forgets-an-add", `would start on its first disk`) {
 		return
