@@ -13,12 +13,12 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A second ledger of an earlier build can pass for a recovered one](a-plain-era-passes-for-a-clocks.md)
 - [A reopen of everything that left no mark can undo a later emergency stop](a-reopen-without-marks.md)
 - [A node that has missed a revocation answers the token's local reads](a-revoked-token-still-reads.md)
-- [`status` says that shards may start by themselves, when they cannot](status-waits-for-no-election.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
 - [A hot capped market falls behind on a starved owner](capped-market-on-a-starved-owner.md)
 - [A key stays in doubt once resolves have spent their part of a full disk](resolve-on-full-disks.md)
 - [A small disk that was not needed has no room for suspensions once it is](a-spare-small-disk-is-overrun.md)
 - [One full witness of three stops every shard](one-full-witness-of-three.md)
+- [After a power cut, a shard waits for room if an exhausted disk alone has its newest entry](an-exhausted-voter-has-the-newest-entry.md)
 - [Before protocol 10, a witness takes lagging witnesses for another ledger](lagging-witnesses-before-protocol-10.md)
 - [No shard is handed to a region that is over a second away](a-region-change-waits-for-a-late-link.md)
 - [A region that is 900 ms away and a little behind needs over 10 s to take over](a-slow-start-over-a-long-path.md)
@@ -254,6 +254,7 @@ These, and all below, are mended.
 - [Commands took a load balancer for one of the nodes](a-proxy-passes-for-a-node.md)
 - [The SDK reported a creation that may have committed as a failure](a-creation-is-never-in-doubt.md)
 - [`status` advised a `recover` that could elect nobody](a-recovery-without-a-majority.md)
+- [`status` said that shards may start by themselves, when they could not](status-waits-for-no-election.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)
