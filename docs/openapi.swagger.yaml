@@ -829,6 +829,17 @@ definitions:
       secret:
         type: string
         description: 'What its holder sends after "Authorization: Bearer".'
+  CutShortLog:
+    type: object
+    properties:
+      shard:
+        type: string
+        description: The shard, such as "north/0".
+      end:
+        $ref: '#/definitions/LogEnd'
+        description: Where the log ends.
+    description: The log of a recovery that was cut short before it made any record.
+      A node whose log of that shard is any other keeps it.
   Disk:
     type: object
     properties:
@@ -1215,6 +1226,18 @@ definitions:
         format: byte
         description: In the ledger's own format, which starts with its version.
     description: LogBatch is the records of one entry in a shard's log.
+  LogEnd:
+    type: object
+    properties:
+      last:
+        type: string
+        format: uint64
+        description: Its index.
+      epoch:
+        type: string
+        format: uint64
+        description: Its epoch.
+    description: The last entry of a log. Both fields are zero if it is empty.
   Market:
     type: object
     properties:
@@ -1676,6 +1699,13 @@ definitions:
           $ref: '#/definitions/KeptLog'
         description: What the operator was told would remain. A shard goes on waiting
           rather than keep less.
+      setAside:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/CutShortLog'
+        description: Unless it is empty, the request permits no election, and the
+          other fields are ignored. It has the node set these logs aside, and restart.
   RecoverResponse:
     type: object
     properties:
@@ -1805,6 +1835,17 @@ definitions:
         type: string
         format: uint64
         description: The epoch of that entry.
+      beforeRecoveries:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/LogEnd'
+        description: Where the log ended before each such recovery, oldest first.
+          The first is before_recovery, even if that log was empty.
+      noRecordSinceRecovery:
+        type: boolean
+        description: 'Only with before_recoveries: the log has no record after the
+          first of those.'
     description: Replica is one replica's account of itself.
   ResolveBetRequest:
     type: object

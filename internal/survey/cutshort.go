@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 )
 
@@ -20,7 +21,7 @@ func cutShortWinner(replicas []replica) (replica, bool) {
 	winner := slices.MaxFunc(replicas, func(a, b replica) int {
 		return cmp.Or(cmp.Compare(a.LastEpoch, b.LastEpoch), cmp.Compare(a.Last, b.Last))
 	})
-	if winner.BeforeRecoveryEpoch == 0 || bestInformed(replicas).era() >= topology.Epoch(winner.LastEpoch).Era() {
+	if !winner.endsInRecovery() || bestInformed(replicas).era() >= topology.Epoch(winner.LastEpoch).Era() {
 		return winner, false
 	}
 	return winner, slices.ContainsFunc(replicas, winner.gaveUpEntriesOf)
@@ -35,7 +36,20 @@ func (r replica) gaveUpEntriesOf(other replica) bool {
 	if !topology.LossBetween(began.epoch, latest) { // What such a recovery left out, and nobody has committed, was never acknowledged.
 		theirs = logEnd{epoch: topology.Epoch(other.GetGrant().GetEpoch()), index: min(other.Committed, theirs.index)}
 	}
-	return !began.covers(theirs)
+	return !began.covers(theirs) && !r.beganAgainAfter(theirs)
+}
+
+// endsInRecovery reports whether the log ends in a recovery that the replica does not know to have taken effect.
+func (r replica) endsInRecovery() bool {
+	return len(r.BeforeRecoveries) > 0 || r.BeforeRecoveryEpoch != 0 // An earlier build has no list.
+}
+
+// beganAgainAfter reports whether one of those recoveries went on from all of another log. That may have committed an earlier one of them.
+func (r replica) beganAgainAfter(other logEnd) bool {
+	return slices.ContainsFunc(r.BeforeRecoveries, func(before *pb.LogEnd) bool {
+		end := logEnd{epoch: topology.Epoch(before.Epoch), index: before.Last}
+		return end.epoch.Era() == other.epoch.Era() && end.covers(other) // A lower era may be another ledger's.
+	})
 }
 
 type logEnd struct {
@@ -50,7 +64,7 @@ func (e logEnd) covers(other logEnd) bool {
 
 // settled returns where the replica's log ends, but for a recovery that it does not know to have taken effect.
 func (r replica) settled() logEnd {
-	if r.BeforeRecoveryEpoch != 0 {
+	if r.endsInRecovery() {
 		return logEnd{epoch: topology.Epoch(r.BeforeRecoveryEpoch), index: r.BeforeRecovery}
 	}
 	return logEnd{epoch: topology.Epoch(cmp.Or(r.LastEpoch, r.GetGrant().GetEpoch())), index: r.Last}

@@ -698,8 +698,12 @@ type Replica struct {
 	BeforeRecovery uint64 `protobuf:"varint,25,opt,name=before_recovery,json=beforeRecovery,proto3" json:"before_recovery,omitempty"`
 	// The epoch of that entry.
 	BeforeRecoveryEpoch uint64 `protobuf:"varint,26,opt,name=before_recovery_epoch,json=beforeRecoveryEpoch,proto3" json:"before_recovery_epoch,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Where the log ended before each such recovery, oldest first. The first is before_recovery, even if that log was empty.
+	BeforeRecoveries []*LogEnd `protobuf:"bytes,27,rep,name=before_recoveries,json=beforeRecoveries,proto3" json:"before_recoveries,omitempty"`
+	// Only with before_recoveries: the log has no record after the first of those.
+	NoRecordSinceRecovery bool `protobuf:"varint,28,opt,name=no_record_since_recovery,json=noRecordSinceRecovery,proto3" json:"no_record_since_recovery,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Replica) Reset() {
@@ -914,6 +918,75 @@ func (x *Replica) GetBeforeRecoveryEpoch() uint64 {
 	return 0
 }
 
+func (x *Replica) GetBeforeRecoveries() []*LogEnd {
+	if x != nil {
+		return x.BeforeRecoveries
+	}
+	return nil
+}
+
+func (x *Replica) GetNoRecordSinceRecovery() bool {
+	if x != nil {
+		return x.NoRecordSinceRecovery
+	}
+	return false
+}
+
+// The last entry of a log. Both fields are zero if it is empty.
+type LogEnd struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its index.
+	Last uint64 `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
+	// Its epoch.
+	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogEnd) Reset() {
+	*x = LogEnd{}
+	mi := &file_homeward_v1_cluster_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogEnd) ProtoMessage() {}
+
+func (x *LogEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_cluster_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogEnd.ProtoReflect.Descriptor instead.
+func (*LogEnd) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LogEnd) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *LogEnd) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // Grant is the first record of an epoch: who owns the shard, and by whose votes.
 type Grant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -926,7 +999,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[6]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1011,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[6]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1024,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Grant) GetEpoch() uint64 {
@@ -989,7 +1062,7 @@ type Follower struct {
 
 func (x *Follower) Reset() {
 	*x = Follower{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[7]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1074,7 @@ func (x *Follower) String() string {
 func (*Follower) ProtoMessage() {}
 
 func (x *Follower) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[7]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1087,7 @@ func (x *Follower) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Follower.ProtoReflect.Descriptor instead.
 func (*Follower) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Follower) GetNode() string {
@@ -1054,7 +1127,7 @@ type Speed struct {
 
 func (x *Speed) Reset() {
 	*x = Speed{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[8]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1139,7 @@ func (x *Speed) String() string {
 func (*Speed) ProtoMessage() {}
 
 func (x *Speed) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[8]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1152,7 @@ func (x *Speed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Speed.ProtoReflect.Descriptor instead.
 func (*Speed) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Speed) GetSlow() Slowness {
@@ -1128,7 +1201,7 @@ type Peer struct {
 
 func (x *Peer) Reset() {
 	*x = Peer{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[9]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1213,7 @@ func (x *Peer) String() string {
 func (*Peer) ProtoMessage() {}
 
 func (x *Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[9]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1226,7 @@ func (x *Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Peer.ProtoReflect.Descriptor instead.
 func (*Peer) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Peer) GetNode() string {
@@ -1252,7 +1325,7 @@ type Disk struct {
 
 func (x *Disk) Reset() {
 	*x = Disk{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[10]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1337,7 @@ func (x *Disk) String() string {
 func (*Disk) ProtoMessage() {}
 
 func (x *Disk) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[10]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1350,7 @@ func (x *Disk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disk.ProtoReflect.Descriptor instead.
 func (*Disk) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Disk) GetIncarnation() uint64 {
@@ -1388,14 +1461,16 @@ type RecoverRequest struct {
 	// Unless it is empty, loss is accepted only in these shards.
 	OnlyIn []string `protobuf:"bytes,3,rep,name=only_in,json=onlyIn,proto3" json:"only_in,omitempty"`
 	// What the operator was told would remain. A shard goes on waiting rather than keep less.
-	Kept          []*KeptLog `protobuf:"bytes,4,rep,name=kept,proto3" json:"kept,omitempty"`
+	Kept []*KeptLog `protobuf:"bytes,4,rep,name=kept,proto3" json:"kept,omitempty"`
+	// Unless it is empty, the request permits no election, and the other fields are ignored. It has the node set these logs aside, and restart.
+	SetAside      []*CutShortLog `protobuf:"bytes,5,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[11]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1482,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[11]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1495,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RecoverRequest) GetWithout() []string {
@@ -1451,6 +1526,68 @@ func (x *RecoverRequest) GetKept() []*KeptLog {
 	return nil
 }
 
+func (x *RecoverRequest) GetSetAside() []*CutShortLog {
+	if x != nil {
+		return x.SetAside
+	}
+	return nil
+}
+
+// The log of a recovery that was cut short before it made any record. A node whose log of that shard is any other keeps it.
+type CutShortLog struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shard, such as "north/0".
+	Shard string `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Where the log ends.
+	End           *LogEnd `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CutShortLog) Reset() {
+	*x = CutShortLog{}
+	mi := &file_homeward_v1_cluster_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutShortLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutShortLog) ProtoMessage() {}
+
+func (x *CutShortLog) ProtoReflect() protoreflect.Message {
+	mi := &file_homeward_v1_cluster_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutShortLog.ProtoReflect.Descriptor instead.
+func (*CutShortLog) Descriptor() ([]byte, []int) {
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *CutShortLog) GetShard() string {
+	if x != nil {
+		return x.Shard
+	}
+	return ""
+}
+
+func (x *CutShortLog) GetEnd() *LogEnd {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
 // The least of a shard's log that a recovery which accepts loss may keep.
 type KeptLog struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1468,7 +1605,7 @@ type KeptLog struct {
 
 func (x *KeptLog) Reset() {
 	*x = KeptLog{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[12]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1617,7 @@ func (x *KeptLog) String() string {
 func (*KeptLog) ProtoMessage() {}
 
 func (x *KeptLog) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[12]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1630,7 @@ func (x *KeptLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptLog.ProtoReflect.Descriptor instead.
 func (*KeptLog) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *KeptLog) GetShard() string {
@@ -1535,7 +1672,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_homeward_v1_cluster_proto_msgTypes[13]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1684,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_homeward_v1_cluster_proto_msgTypes[13]
+	mi := &file_homeward_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1697,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_homeward_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RecoverResponse) GetIgnored() bool {
@@ -1617,7 +1754,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x1c\n" +
 	"\tentrances\x18\x04 \x03(\tR\tentrances\x12\x1c\n" +
 	"\tpreferred\x18\x05 \x01(\tR\tpreferred\x12\x16\n" +
-	"\x06placed\x18\x06 \x01(\bR\x06placed\"\xf1\x06\n" +
+	"\x06placed\x18\x06 \x01(\bR\x06placed\"\xec\a\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12%\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x11.homeward.v1.RoleR\x04role\x12\x14\n" +
@@ -1648,7 +1785,12 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"unassigned\x18\x18 \x01(\bR\n" +
 	"unassigned\x12'\n" +
 	"\x0fbefore_recovery\x18\x19 \x01(\x04R\x0ebeforeRecovery\x122\n" +
-	"\x15before_recovery_epoch\x18\x1a \x01(\x04R\x13beforeRecoveryEpoch\"K\n" +
+	"\x15before_recovery_epoch\x18\x1a \x01(\x04R\x13beforeRecoveryEpoch\x12@\n" +
+	"\x11before_recoveries\x18\x1b \x03(\v2\x13.homeward.v1.LogEndR\x10beforeRecoveries\x127\n" +
+	"\x18no_record_since_recovery\x18\x1c \x01(\bR\x15noRecordSinceRecovery\"2\n" +
+	"\x06LogEnd\x12\x12\n" +
+	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"K\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x16\n" +
@@ -1688,13 +1830,17 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\rreserve_bytes\x18\v \x01(\x03R\freserveBytes\x12\x12\n" +
 	"\x04full\x18\f \x01(\bR\x04full\x12'\n" +
 	"\x0fdamaged_entries\x18\r \x01(\x03R\x0edamagedEntries\x12!\n" +
-	"\fdamaged_runs\x18\x0e \x01(\x03R\vdamagedRunsJ\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11R\tsync_timeR\x04slow\"\x8e\x01\n" +
+	"\fdamaged_runs\x18\x0e \x01(\x03R\vdamagedRunsJ\x04\b\x0f\x10\x10J\x04\b\x10\x10\x11R\tsync_timeR\x04slow\"\xc5\x01\n" +
 	"\x0eRecoverRequest\x12\x18\n" +
 	"\awithout\x18\x01 \x03(\tR\awithout\x12\x1f\n" +
 	"\vaccept_loss\x18\x02 \x01(\bR\n" +
 	"acceptLoss\x12\x17\n" +
 	"\aonly_in\x18\x03 \x03(\tR\x06onlyIn\x12(\n" +
-	"\x04kept\x18\x04 \x03(\v2\x14.homeward.v1.KeptLogR\x04kept\"j\n" +
+	"\x04kept\x18\x04 \x03(\v2\x14.homeward.v1.KeptLogR\x04kept\x125\n" +
+	"\tset_aside\x18\x05 \x03(\v2\x18.homeward.v1.CutShortLogR\bsetAside\"J\n" +
+	"\vCutShortLog\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\tR\x05shard\x12%\n" +
+	"\x03end\x18\x02 \x01(\v2\x13.homeward.v1.LogEndR\x03end\"j\n" +
 	"\aKeptLog\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x14\n" +
@@ -1733,7 +1879,7 @@ func file_homeward_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_homeward_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_homeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_homeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_homeward_v1_cluster_proto_goTypes = []any{
 	(Role)(0),                   // 0: homeward.v1.Role
 	(Slowness)(0),               // 1: homeward.v1.Slowness
@@ -1743,48 +1889,53 @@ var file_homeward_v1_cluster_proto_goTypes = []any{
 	(*Node)(nil),                // 5: homeward.v1.Node
 	(*Route)(nil),               // 6: homeward.v1.Route
 	(*Replica)(nil),             // 7: homeward.v1.Replica
-	(*Grant)(nil),               // 8: homeward.v1.Grant
-	(*Follower)(nil),            // 9: homeward.v1.Follower
-	(*Speed)(nil),               // 10: homeward.v1.Speed
-	(*Peer)(nil),                // 11: homeward.v1.Peer
-	(*Disk)(nil),                // 12: homeward.v1.Disk
-	(*RecoverRequest)(nil),      // 13: homeward.v1.RecoverRequest
-	(*KeptLog)(nil),             // 14: homeward.v1.KeptLog
-	(*RecoverResponse)(nil),     // 15: homeward.v1.RecoverResponse
-	(*Origin)(nil),              // 16: homeward.v1.Origin
-	(*durationpb.Duration)(nil), // 17: google.protobuf.Duration
+	(*LogEnd)(nil),              // 8: homeward.v1.LogEnd
+	(*Grant)(nil),               // 9: homeward.v1.Grant
+	(*Follower)(nil),            // 10: homeward.v1.Follower
+	(*Speed)(nil),               // 11: homeward.v1.Speed
+	(*Peer)(nil),                // 12: homeward.v1.Peer
+	(*Disk)(nil),                // 13: homeward.v1.Disk
+	(*RecoverRequest)(nil),      // 14: homeward.v1.RecoverRequest
+	(*CutShortLog)(nil),         // 15: homeward.v1.CutShortLog
+	(*KeptLog)(nil),             // 16: homeward.v1.KeptLog
+	(*RecoverResponse)(nil),     // 17: homeward.v1.RecoverResponse
+	(*Origin)(nil),              // 18: homeward.v1.Origin
+	(*durationpb.Duration)(nil), // 19: google.protobuf.Duration
 }
 var file_homeward_v1_cluster_proto_depIdxs = []int32{
 	5,  // 0: homeward.v1.GetStatusResponse.nodes:type_name -> homeward.v1.Node
 	6,  // 1: homeward.v1.GetStatusResponse.routes:type_name -> homeward.v1.Route
 	7,  // 2: homeward.v1.GetStatusResponse.replicas:type_name -> homeward.v1.Replica
-	11, // 3: homeward.v1.GetStatusResponse.peers:type_name -> homeward.v1.Peer
-	12, // 4: homeward.v1.GetStatusResponse.disk:type_name -> homeward.v1.Disk
-	16, // 5: homeward.v1.GetStatusResponse.origin:type_name -> homeward.v1.Origin
-	10, // 6: homeward.v1.GetStatusResponse.speed:type_name -> homeward.v1.Speed
+	12, // 3: homeward.v1.GetStatusResponse.peers:type_name -> homeward.v1.Peer
+	13, // 4: homeward.v1.GetStatusResponse.disk:type_name -> homeward.v1.Disk
+	18, // 5: homeward.v1.GetStatusResponse.origin:type_name -> homeward.v1.Origin
+	11, // 6: homeward.v1.GetStatusResponse.speed:type_name -> homeward.v1.Speed
 	4,  // 7: homeward.v1.GetStatusResponse.protocol:type_name -> homeward.v1.Protocol
 	0,  // 8: homeward.v1.Replica.role:type_name -> homeward.v1.Role
-	8,  // 9: homeward.v1.Replica.grant:type_name -> homeward.v1.Grant
-	17, // 10: homeward.v1.Replica.lease:type_name -> google.protobuf.Duration
-	9,  // 11: homeward.v1.Replica.followers:type_name -> homeward.v1.Follower
-	17, // 12: homeward.v1.Replica.takeover:type_name -> google.protobuf.Duration
-	17, // 13: homeward.v1.Replica.catch_up:type_name -> google.protobuf.Duration
-	1,  // 14: homeward.v1.Speed.slow:type_name -> homeward.v1.Slowness
-	17, // 15: homeward.v1.Speed.sync_time:type_name -> google.protobuf.Duration
-	17, // 16: homeward.v1.Speed.turn_lateness:type_name -> google.protobuf.Duration
-	17, // 17: homeward.v1.Peer.silent:type_name -> google.protobuf.Duration
-	17, // 18: homeward.v1.Peer.round_trip:type_name -> google.protobuf.Duration
-	10, // 19: homeward.v1.Peer.speed:type_name -> homeward.v1.Speed
-	14, // 20: homeward.v1.RecoverRequest.kept:type_name -> homeward.v1.KeptLog
-	2,  // 21: homeward.v1.ClusterService.GetStatus:input_type -> homeward.v1.GetStatusRequest
-	13, // 22: homeward.v1.ClusterService.Recover:input_type -> homeward.v1.RecoverRequest
-	3,  // 23: homeward.v1.ClusterService.GetStatus:output_type -> homeward.v1.GetStatusResponse
-	15, // 24: homeward.v1.ClusterService.Recover:output_type -> homeward.v1.RecoverResponse
-	23, // [23:25] is the sub-list for method output_type
-	21, // [21:23] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	9,  // 9: homeward.v1.Replica.grant:type_name -> homeward.v1.Grant
+	19, // 10: homeward.v1.Replica.lease:type_name -> google.protobuf.Duration
+	10, // 11: homeward.v1.Replica.followers:type_name -> homeward.v1.Follower
+	19, // 12: homeward.v1.Replica.takeover:type_name -> google.protobuf.Duration
+	19, // 13: homeward.v1.Replica.catch_up:type_name -> google.protobuf.Duration
+	8,  // 14: homeward.v1.Replica.before_recoveries:type_name -> homeward.v1.LogEnd
+	1,  // 15: homeward.v1.Speed.slow:type_name -> homeward.v1.Slowness
+	19, // 16: homeward.v1.Speed.sync_time:type_name -> google.protobuf.Duration
+	19, // 17: homeward.v1.Speed.turn_lateness:type_name -> google.protobuf.Duration
+	19, // 18: homeward.v1.Peer.silent:type_name -> google.protobuf.Duration
+	19, // 19: homeward.v1.Peer.round_trip:type_name -> google.protobuf.Duration
+	11, // 20: homeward.v1.Peer.speed:type_name -> homeward.v1.Speed
+	16, // 21: homeward.v1.RecoverRequest.kept:type_name -> homeward.v1.KeptLog
+	15, // 22: homeward.v1.RecoverRequest.set_aside:type_name -> homeward.v1.CutShortLog
+	8,  // 23: homeward.v1.CutShortLog.end:type_name -> homeward.v1.LogEnd
+	2,  // 24: homeward.v1.ClusterService.GetStatus:input_type -> homeward.v1.GetStatusRequest
+	14, // 25: homeward.v1.ClusterService.Recover:input_type -> homeward.v1.RecoverRequest
+	3,  // 26: homeward.v1.ClusterService.GetStatus:output_type -> homeward.v1.GetStatusResponse
+	17, // 27: homeward.v1.ClusterService.Recover:output_type -> homeward.v1.RecoverResponse
+	26, // [26:28] is the sub-list for method output_type
+	24, // [24:26] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_homeward_v1_cluster_proto_init() }
@@ -1799,7 +1950,7 @@ func file_homeward_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homeward_v1_cluster_proto_rawDesc), len(file_homeward_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -33,7 +33,7 @@ func (o *outlook) status() Status {
 		Shard: o.cfg.Shard, Owner: o.following.owner, Grant: o.raft.grant, Lease: o.following.promise.Left(o.now.Mono),
 		Members: o.group.members, Base: o.log.base.Index, Last: o.log.last, Committed: o.raft.committed, Released: o.release.released, Applied: o.release.applied(),
 		Horizon: o.release.horizon(), Waiting: o.waitingFor(), Amnesiac: o.trust.voter().Amnesiac(), Asked: o.now.Mono < o.election.askedUntil,
-		Landmarks: o.log.landmarks.upTo(o.log.last), LastEpoch: o.log.end().Epoch, BeforeRecovery: o.beforeRecovery(),
+		Landmarks: o.log.landmarks.upTo(o.log.last), LastEpoch: o.log.end().Epoch, BeforeRecoveries: o.beforeRecoveries(),
 	}
 	st.Role, st.Epoch = o.role()
 	if t := o.leading(); t != nil {

@@ -5,17 +5,12 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // One node of South has lost its disk, and its recovery begins from an empty log, so it has nothing to lose. North then returns with everything.
 func TestRecoverKeepsTheLedgerBesideACutShortRecoveryOfAnEmptyLog(t *testing.T) {
 	if testing.Short() {
 		t.Skip("takes seconds")
-	}
-	if knownissue.StillFails(t, "a-cut-short-recovery-is-misjudged", "neither region would remain") {
-		return
 	}
 	s := &story{T: t}
 	s.play(`cluster 1+1+1 extra
@@ -46,9 +41,6 @@ func TestRecoverKeepsTheLedgerBesideACutShortRecoveryOfAnEmptyLog(t *testing.T) 
 func TestTwoPlainRecoveriesThatWereCutShortNeedNoConsentToLoss(t *testing.T) {
 	if testing.Short() {
 		t.Skip("takes seconds")
-	}
-	if knownissue.StillFails(t, "a-cut-short-recovery-is-misjudged", "recover asks for --accept-loss") {
-		return
 	}
 	s := &story{T: t}
 	s.play(`cluster 1+1+1

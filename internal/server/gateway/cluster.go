@@ -171,8 +171,6 @@ func encodeReplica(r shard.Status) *pb.Replica {
 		Last:      r.Last,
 		LastEpoch: uint64(r.LastEpoch),
 
-		BeforeRecovery:      r.BeforeRecovery.Index,
-		BeforeRecoveryEpoch: uint64(r.BeforeRecovery.Epoch),
 		Committed:           r.Committed,
 		Released:            r.Released,
 		Applied:             r.Applied,
@@ -188,11 +186,17 @@ func encodeReplica(r shard.Status) *pb.Replica {
 		Lag:                 r.Lag,
 		ClockDisputed:       r.ClockDisputed,
 	}
+	if len(r.BeforeRecoveries) > 0 {
+		m.BeforeRecoveries = each(r.BeforeRecoveries, encodeLogEnd)
+		m.BeforeRecovery, m.BeforeRecoveryEpoch = m.BeforeRecoveries[0].Last, m.BeforeRecoveries[0].Epoch
+	}
 	if r.Takeover > 0 {
 		m.Takeover, m.CatchUp = durationpb.New(r.Takeover), durationpb.New(r.CatchUp)
 	}
 	return m
 }
+
+func encodeLogEnd(p shard.Point) *pb.LogEnd { return &pb.LogEnd{Last: p.Index, Epoch: uint64(p.Epoch)} }
 
 func encodeGrant(g shard.Grant) *pb.Grant {
 	if g.Epoch == 0 {
