@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 )
 
@@ -72,7 +73,7 @@ func (r replica) settled() logEnd {
 
 // onlyCopyOn names a shard of which a node has entries that no other node could supply, if there is one. To empty a node empties every shard.
 // A node with damaged entries is not counted on, and nor is one that another shard may have emptied for the same reason.
-func (s *Survey) onlyCopyOn(node string) string {
+func (s *Survey) onlyCopyOn(node, forSakeOf string) string {
 	winners := map[string]bool{}
 	for _, shard := range s.Waiting() {
 		if winner, ok := cutShortWinner(s.replicas(shard.Name)); ok {
@@ -88,11 +89,33 @@ func (s *Survey) onlyCopyOn(node string) string {
 		if i < 0 || shard.Waiting == "" && shard.Owner != node {
 			continue
 		}
-		if own := replicas[i]; !own.suppliedBy(slices.DeleteFunc(replicas, unreliable)) {
+		own := replicas[i]
+		// The advice warns only of the bets that a recovery took in the shard for whose sake it is given.
+		mayHaveTakenBets := shard.Name != forSakeOf && len(own.BeforeRecoveries) > 0 && !own.NoRecordSinceRecovery
+		if mayHaveTakenBets || !own.suppliedBy(slices.DeleteFunc(replicas, unreliable)) {
 			return shard.Name
 		}
 	}
 	return ""
+}
+
+// givesWay returns the end of a node's log of a shard, if to set that aside would lose no record, and let a longer log win. The others
+// must have all that it had before its recovery, on sound disks and in the same era. One that may have to give way too is not counted on.
+func (s *Survey) givesWay(node, shard string) *pb.LogEnd {
+	replicas := s.replicas(shard)
+	i := slices.IndexFunc(replicas, func(r replica) bool { return r.node.Name == node })
+	if i < 0 || s.Protocol < uint32(protocol.LoneLogs) || !replicas[i].NoRecordSinceRecovery {
+		return nil
+	}
+	own, began := replicas[i], replicas[i].settled()
+	others := slices.DeleteFunc(replicas, func(r replica) bool {
+		anotherLedger := began.index > 0 && r.settled().epoch.Era() != began.epoch.Era()
+		return r.endsInRecovery() || anotherLedger || r.node.status.GetDisk().GetDamagedEntries() > 0
+	})
+	if !own.suppliedBy(others) || !slices.ContainsFunc(others, own.gaveUpEntriesOf) {
+		return nil
+	}
+	return &pb.LogEnd{Last: own.Last, Epoch: own.LastEpoch}
 }
 
 // suppliedBy reports whether some other replicas could bring a voter in a region as far as this one.
@@ -125,7 +148,7 @@ func (s *Survey) overruled(risk Risk) (names []string) {
 }
 
 // withDisksSetAside adds to some risks what they put at risk in turn: the other shards of the nodes that they overrule.
-// Those may be gone before another node has copied them.
+// Those may be gone before another node has copied them, if it is of a release before protocol.LoneLogs.
 func (s *Survey) withDisksSetAside(risks []Risk) []Risk {
 	listed := len(risks)
 	overruled := map[string][]string{} // The shards in which each node is.

@@ -82,6 +82,8 @@ type Permission struct {
 	Beyond topology.Epoch
 	// Cluster lists every node that may be a voter of any shard. If it is empty, no recovery may choose new voters.
 	Cluster []topology.NodeID
+	// SetAside names logs that a node must give up, by their ends. If there are any, nothing else is permitted.
+	SetAside map[topology.ShardID]LogEnd
 }
 
 // KeptLog is the least that a recovery may keep of one shard's log.
@@ -106,6 +108,14 @@ func (p *Permission) Keep(shard topology.ShardID, end LogEnd, leastEpoch topolog
 		p.Kept = map[topology.ShardID]KeptLog{}
 	}
 	p.Kept[shard] = KeptLog{end, leastEpoch}
+}
+
+// AddSetAside adds a shard to SetAside.
+func (p *Permission) AddSetAside(shard topology.ShardID, end LogEnd) {
+	if p.SetAside == nil {
+		p.SetAside = map[topology.ShardID]LogEnd{}
+	}
+	p.SetAside[shard] = end
 }
 
 // KeepsLess reports whether a recovery from a log that ends at end would give up more than the operator has agreed to. Whichever

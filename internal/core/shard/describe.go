@@ -36,6 +36,7 @@ func (o *outlook) status() Status {
 		Landmarks: o.log.landmarks.upTo(o.log.last), LastEpoch: o.log.end().Epoch, BeforeRecoveries: o.beforeRecoveries(),
 	}
 	st.Role, st.Epoch = o.role()
+	st.NoRecordSinceRecovery = o.noRecordSinceRecovery()
 	if t := o.leading(); t != nil {
 		st.Owner, st.Lease, st.StandIn = o.cfg.Self, t.lease.Left(o.now.Mono), t.followers.witnessStandsIn()
 		st.ClockDisputed = t.serving && !o.group.wallClocks(o.cfg.Lease).Agreed(o.group.members, o.cfg.Self)

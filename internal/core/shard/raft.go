@@ -181,7 +181,7 @@ func (r *replicator) mustAgree(p Point) {
 // contradicted returns the error for an owner whose log lacks a committed entry. In doubt, the node keeps its log.
 func (r *replicator) contradicted(committed Point) error {
 	if topology.LossBetween(committed.Epoch, r.epoch) && !r.epoch.OncePlain() {
-		return ErrDiverged
+		return r.overruled()
 	}
 	return fmt.Errorf("%w: the owner of %v in epoch %d lacks entry %d, of epoch %d", ErrTwoLedgers, r.cfg.Shard, r.epoch, committed.Index, committed.Epoch)
 }

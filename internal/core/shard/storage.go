@@ -22,7 +22,7 @@ type Point struct {
 type Write struct {
 	Shard topology.ShardID
 	// Base, unless zero, forgets the entries up to and including it. Only the
-	// witness ever forgets.
+	// witness ever does that.
 	Base Point
 	// Reset forgets the entries after Base too. Base may then lie anywhere: beyond
 	// them, or before the old one, even at zero.
@@ -43,6 +43,12 @@ type Stored struct {
 	// CutBack means that damage has cost this one replica some of its writes, on a
 	// disk that has kept its incarnation. It lasts until State is next written.
 	CutBack bool
+}
+
+// Point returns the point of an entry that the log has, without reading it.
+func (s Stored) Point(index uint64) Point {
+	log := newReplicaLog(s, nil)
+	return log.point(index)
 }
 
 // Log reads back a replica's entries.

@@ -38,6 +38,9 @@ func (u Upkeep) Remembered(first, last uint64) (entries []Entry) {
 	return entries
 }
 
+// End returns the last entry of the replica's log.
+func (u Upkeep) End() Point { return u.log.end() }
+
 // Landmarks returns those of the replica's log, or nil if it has none, as under an older protocol.
 func (u Upkeep) Landmarks() *Landmarks {
 	if len(u.log.landmarks.Known) == 0 {

@@ -168,6 +168,11 @@ func (o *operator) carryOut(plan survey.Recovery) {
 		if slices.Contains(request.OnlyIn, name) {
 			permission.OnlyIn = append(permission.OnlyIn, ref.shard)
 		}
+		for _, log := range request.SetAside {
+			if log.Shard == name {
+				permission.AddSetAside(ref.shard, lease.LogEnd{Epoch: topology.Epoch(log.End.Epoch), Index: log.End.Last})
+			}
+		}
 		for _, kept := range request.Kept {
 			if kept.Shard == name {
 				permission.Keep(ref.shard, lease.LogEnd{Epoch: topology.Epoch(kept.Epoch), Index: kept.Last}, topology.Epoch(kept.LeastEpoch))

@@ -6,7 +6,6 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // southsMarket is on the shard that a story's commands do not speak of.
@@ -36,9 +35,6 @@ func (s *story) betOnSouthsMarket(at string) {
 // South-2 keeps North's shard, and has begun a recovery. South-1 keeps the other, and has not, so nothing contradicts North's copy of that.
 func TestANodePassesOnItsOtherShardsBeforeItSetsItsDiskAside(t *testing.T) {
 	t.Parallel()
-	if knownissue.StillFails(t, "a-cut-short-recovery-costs-other-shards", "a bet that north-1 held is now aborted") {
-		return
-	}
 	s := &story{T: t}
 	s.play("cluster 1+1+1 \n add south-2 \n run 10s")
 	s.createSouthsMarket()
@@ -74,9 +70,6 @@ func TestANodePassesOnItsOtherShardsBeforeItSetsItsDiskAside(t *testing.T) {
 // Only North has a bet of its own shard, in which South has begun a recovery. Only South has a bet of the other.
 func TestARecoveryKeepsTheOnlyCopyOnEachOfTwoNodes(t *testing.T) {
 	t.Parallel()
-	if knownissue.StillFails(t, "a-cut-short-recovery-costs-other-shards", "resolve kept: aborted") {
-		return
-	}
 	s := &story{T: t}
 	s.play("cluster 1+1+1")
 	s.createSouthsMarket()

@@ -69,7 +69,7 @@ func EncodeStatus(status node.Status, routesOnly bool) *pb.GetStatusResponse {
 }
 
 func (s clusterService) Recover(ctx context.Context, req *connect.Request[pb.RecoverRequest]) (*connect.Response[pb.RecoverResponse], error) {
-	if len(req.Msg.Without) == 0 && !req.Msg.AcceptLoss {
+	if len(req.Msg.Without) == 0 && !req.Msg.AcceptLoss && len(req.Msg.SetAside) == 0 {
 		return nil, invalid(errors.New("without is empty: name the nodes that are lost"))
 	}
 	without, err := s.decodeWithout(req.Msg.Without)
@@ -91,6 +91,13 @@ func (s clusterService) Recover(ctx context.Context, req *connect.Request[pb.Rec
 		}
 		permission.Keep(id, lease.LogEnd{Epoch: topology.Epoch(kept.Epoch), Index: kept.Last}, topology.Epoch(kept.LeastEpoch))
 	}
+	for _, log := range req.Msg.SetAside {
+		id, err := shardNamed(routes, log.Shard)
+		if err != nil {
+			return nil, invalid(err)
+		}
+		permission.AddSetAside(id, lease.LogEnd{Epoch: topology.Epoch(log.End.GetEpoch()), Index: log.End.GetLast()})
+	}
 	// A node that hears most of some shard's voters has its lease, and no other can win an election. So the permission is of no
 	// use here yet, and must not be kept for later. Refusing it would stop the command, which gives it again while shards wait.
 	if x := exchangeOf(ctx); !x.stillHolds(ctx, x.mayRecover) {
@@ -101,7 +108,9 @@ func (s clusterService) Recover(ctx context.Context, req *connect.Request[pb.Rec
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
 	action := fmt.Sprintf("recover without %v", without)
-	if req.Msg.AcceptLoss {
+	if len(permission.SetAside) > 0 {
+		action = "recover, setting aside a log that was cut short"
+	} else if req.Msg.AcceptLoss {
 		action += ", accepting loss"
 	}
 	s.note(ctx, action)
@@ -171,23 +180,24 @@ func encodeReplica(r shard.Status) *pb.Replica {
 		Last:      r.Last,
 		LastEpoch: uint64(r.LastEpoch),
 
-		Committed:           r.Committed,
-		Released:            r.Released,
-		Applied:             r.Applied,
-		Waiting:             r.Waiting,
-		StandIn:             r.StandIn,
-		Redundant:           r.Redundant,
-		Followers:           each(r.Followers, encodeFollower),
-		LostData:            r.Amnesiac,
-		Unassigned:          r.Unassigned,
-		Voters:              each(r.Members.Voters, nodeName),
-		OutgoingVoters:      each(r.Members.Outgoing, nodeName),
-		Base:                r.Base,
-		Lag:                 r.Lag,
-		ClockDisputed:       r.ClockDisputed,
+		Committed:      r.Committed,
+		Released:       r.Released,
+		Applied:        r.Applied,
+		Waiting:        r.Waiting,
+		StandIn:        r.StandIn,
+		Redundant:      r.Redundant,
+		Followers:      each(r.Followers, encodeFollower),
+		LostData:       r.Amnesiac,
+		Unassigned:     r.Unassigned,
+		Voters:         each(r.Members.Voters, nodeName),
+		OutgoingVoters: each(r.Members.Outgoing, nodeName),
+		Base:           r.Base,
+		Lag:            r.Lag,
+		ClockDisputed:  r.ClockDisputed,
 	}
 	if len(r.BeforeRecoveries) > 0 {
 		m.BeforeRecoveries = each(r.BeforeRecoveries, encodeLogEnd)
+		m.NoRecordSinceRecovery = r.NoRecordSinceRecovery
 		m.BeforeRecovery, m.BeforeRecoveryEpoch = m.BeforeRecoveries[0].Last, m.BeforeRecoveries[0].Epoch
 	}
 	if r.Takeover > 0 {

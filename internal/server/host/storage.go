@@ -231,7 +231,7 @@ func OutOfSpace(err error) bool {
 // close also clears away what cause condemns. The store repairs a damaged log when it is
 // next opened. A damaged index deletes the runs at fault as it closes, so that only
 // their shard replays.
-func (s *Storage) close(cause error) error {
+func (s *Storage) close(cause error, lone *shard.Overruled) error {
 	var errs []error
 	if s.indexes != nil {
 		errs = append(errs, s.indexes.Close())
@@ -245,11 +245,14 @@ func (s *Storage) close(cause error) error {
 	if errors.Is(cause, shard.ErrTwoLedgers) {
 		errs = append(errs, s.disk.Hold(cause))
 	}
+	if lone != nil {
+		errs = append(errs, s.disk.SetAsideShard(lone.Empty))
+	}
 	if cause == nil {
 		s.disk.Rest()
 	}
 	errs = append(errs, s.disk.Close())
-	if errors.Is(cause, shard.ErrDiverged) {
+	if errors.Is(cause, shard.ErrDiverged) && lone == nil {
 		errs = append(errs, store.SetAside(s.dir, s.options))
 	}
 	return errors.Join(errs...)
