@@ -10,6 +10,7 @@
  * Elections are single steps, since release.pml covers their races.
  *
  * With CUT_SHORT, the grant of a recovery that accepts loss may reach only the winner. See outlook.outlasts.
+ * That log may then be set aside, in any number of sites. See Shard.SetAside.
  *
  * A witness that has trimmed its log knows fewer of logEras, and so counts fewer votes.
  * A landmark tells it of one again, and never of another. See outlook.parted. So do the eras that
@@ -246,6 +247,17 @@ inline restartEmpty(x) {
 	fi
 }
 
+/* The command has a log give way to one that it lacks entries of. Its replica keeps the epoch. */
+inline setAside(x, v) {
+	if
+	:: HAS(cut, x) && !HAS(cut, v) && logEnd[v] >= began[x] && (began[x] == 0 || ERA(logEnd[v]) == ERA(began[x])) ->
+		printf("%d sets its log aside, in favour of %d\n", x, v);
+		logEnd[x] = 0; logEras[x] = 0; lost = lost | ONE(x);
+		began[x] = 0; cut = cut & ~ONE(x)
+	:: else
+	fi
+}
+
 active proctype shard() {
 	byte x, set, era;
 	do
@@ -256,6 +268,10 @@ active proctype shard() {
 		:: select (set : 0 .. VOTERS - 1);
 			place(x, set);
 			hear(x, set)
+#ifdef CUT_SHORT
+		:: select (set : 0 .. VOTERS - 1);
+			setAside(x, set)
+#endif
 		:: select (set : 0 .. EVERYONE);
 			if
 			:: HAS(set, x) && MAJORITY(set) ->

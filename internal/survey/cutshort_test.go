@@ -6,12 +6,13 @@ import (
 	"testing"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 )
 
 // risksBesideACutShortRecovery plans for two stopped shards and an empty witness. South-1 has begun a recovery of
 // north/0 from entry 5, and north-1 has 50 entries of that. The arguments say where the logs of south/0 end, and who is its voter in South.
-func risksBesideACutShortRecovery(t *testing.T, inNorth, inSouth uint64, voter string) string {
+func risksBesideACutShortRecovery(t *testing.T, inNorth, inSouth uint64, voter string, changes ...func(*Survey)) string {
 	log := func(shard, south string, last uint64) *pb.Replica {
 		r := &pb.Replica{Shard: shard, Voters: []string{"north-1", south, "witness-1"}, Waiting: "waiting for an owner", LostData: last == 0}
 		if last > 0 {
@@ -34,7 +35,11 @@ func risksBesideACutShortRecovery(t *testing.T, inNorth, inSouth uint64, voter s
 		n.status.Routes, n.status.Replicas = []*pb.Route{{Shard: "north/0"}, {Shard: "south/0"}}, replicas[name]
 		nodes = append(nodes, n)
 	}
-	plan, err := summarize(allHeard(nodes...)).PlanRecovery([]string{"witness-1"})
+	seen := summarize(allHeard(nodes...))
+	for _, change := range changes {
+		change(seen)
+	}
+	plan, err := seen.PlanRecovery([]string{"witness-1"})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -55,5 +60,33 @@ func TestRecoverListsTheOtherShardsOfANodeThatMaySetItsDiskAside(t *testing.T) {
 	}
 	if said := risksBesideACutShortRecovery(t, 20, 20, "south-2"); strings.Contains(said, "south/0") {
 		t.Errorf("South has all of south/0, and recover says %s", said)
+	}
+}
+
+func TestRecoverSetsAsideOnlyALogWhoseRecordsAreAllElsewhere(t *testing.T) {
+	north := func(s *Survey) *pb.GetStatusResponse { return s.Node("north-1").status }
+	south := func(s *Survey) *pb.Replica { return s.Node("south-1").status.Replicas[0] }
+	upToDate := func(s *Survey) {
+		s.Protocol = uint32(protocol.LoneLogs)
+		south(s).BeforeRecoveries, south(s).NoRecordSinceRecovery = []*pb.LogEnd{{Last: 5, Epoch: 1}}, true
+	}
+	for name, c := range map[string]struct {
+		change func(*Survey)
+		want   bool
+	}{
+		"North has them":         {func(*Survey) {}, true},
+		"an earlier protocol":    {func(s *Survey) { s.Protocol-- }, false},
+		"it has made a record":   {func(s *Survey) { south(s).NoRecordSinceRecovery = false }, false},
+		"North's disk is rotten": {func(s *Survey) { north(s).Disk = &pb.Disk{DamagedEntries: 1} }, false},
+		"North has another ledger": {func(s *Survey) {
+			other := north(s).Replicas[0]
+			other.LastEpoch = uint64((topology.Eras/300 + 1).Start() + 1)
+			other.Grant.Epoch = other.LastEpoch
+		}, false},
+	} {
+		said := risksBesideACutShortRecovery(t, 20, 21, "south-1", upToDate, c.change)
+		if strings.Contains(said, "sets aside that one log") != c.want {
+			t.Errorf("%s: recover says %s", name, said)
+		}
 	}
 }

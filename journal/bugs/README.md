@@ -4,8 +4,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 [A test](../../test/pages/pages_test.go) keeps this list, the pages, the README's [known issues](../../README.md#known-issues) and the tests that are expected to fail in step.
 
 ## Open
-- [After a recovery that was cut short, the next loses bets that a remaining node holds](a-cut-short-recovery-costs-other-shards.md)
-- [`recover` misjudges two kinds of recovery that were cut short](a-cut-short-recovery-is-misjudged.md)
 - [An old cluster file lets `recover` go ahead on former voters](an-old-file-recovers-former-voters.md)
 - [A node may follow a second ledger that it cannot tell from its own](the-guard-has-blind-spots.md)
 - [A renewal from an old copy of the folder forgets that a founder was added again](an-old-folder-forgets-an-add.md)
@@ -90,6 +88,8 @@ These, and all below, are mended.
 - [A recovery that was cut short gave up bets in a later one that said it would lose none](a-cut-short-recovery-wins-later.md)
 - [After a recovery that was cut short, `recover` promised another log than the one that won](a-cut-short-reseating-keeps-less.md)
 - [`recover --accept-loss` listed two shards, and lost bets in two others](a-set-aside-disk-takes-other-shards.md)
+- [After a recovery that was cut short, the next lost bets that a remaining node held](a-cut-short-recovery-costs-other-shards.md)
+- [`recover` misjudged two kinds of recovery that were cut short](a-cut-short-recovery-is-misjudged.md)
 
 ## Stalls
 - [An owner whose ledger had stopped kept its shard](a-stuck-owner-keeps-its-shard.md)

@@ -1,28 +1,35 @@
-# After a recovery that was cut short, the next loses bets that a remaining node holds
+# After a recovery that was cut short, the next lost bets that a remaining node held
 
-**Open.** Acknowledged bets resolve as aborted, although a node that took part had them. `recover` lists their shards first, and needs `--accept-loss`. Copy every data folder before you agree.
+**Mended.** Acknowledged bets resolved as aborted, although a node that took part had them. `recover` had listed their shards, and needed `--accept-loss`.
 
 ## How it showed
 A tester of recoveries found both forms with real nodes. Each takes a `recover --accept-loss` that is cut short, and a node that it gave up and that then returns with its disk.
 
-- The recovery had begun in some shards only. The next one overrules the returning node in those, and it sets its whole disk aside, with the only copy of other shards' bets.
-- The returning node alone has bets of one shard, and the winner of the first recovery alone has bets of another. To empty the winner loses the second, and to keep it loses the first.
+- The recovery had begun in some shards only. The returning node was overruled in those, and set its whole disk aside, with the only copy of other shards' bets.
+- The returning node alone had bets of one shard, and the winner of the first recovery alone had bets of another. To empty the winner lost the second, and to keep it lost the first.
 
 ## Cause
-The log that was cut short has the latest epoch, so it wins. And a node can give up a log only with all its others: an operator empties the whole folder, and so does `store.SetAside`.
-It does not wait until another node has copied the shards in which nothing contradicts it.
+The log that was cut short has the latest epoch, so it wins. And a node could give up a log only with all its others: an operator empties the whole folder, and so does `store.SetAside`.
 
 ## Fix
-None for the loss. The command now [lists the other shards](a-set-aside-disk-takes-other-shards.md), and [has nobody empty an only copy](a-cut-short-reseating-keeps-less.md). The bets are still in `data/set-aside/`, but no command brings them back.
+A node can now set aside one shard's log (`Disk.SetAsideShard`). It stops, copies that log to `data/set-aside/N/`, empties the replica with one write, and restarts.
+The replica has then lost its data, as on an empty disk, so it counts in no election until it is vouched for. It keeps its epoch, so a later recovery draws a later era.
 
-These are left to try:
+- A node whose log has parted sets its whole disk aside only if each of its other logs is behind an owner in a region, whose disk is verified (`OthersHoldAllBut`). Otherwise it sets aside that one.
+- A log that was cut short gives way, if its recovery made no record, and sound replicas of the same era have all that it had before, and more (`Survey.givesWay`).
+  `recover --accept-loss` then has it set aside, elects nobody, and says to run it again. The node checks that the log has not changed, and has no such record.
 
-- Have a node whose log has parted stop that replica alone, and set its disk aside only once its other shards have been copied. That would mend the first form.
-- Set aside one shard's log, and not the disk. If an operator could ask for that too, it would mend both.
-- Let a recovery take back a grant that was never committed, so that the longer log wins. It must first be shown, in the model too, that no bet was answered under that grant.
+We did not have the node stop one replica, and wait for the other shards to be copied. Two nodes could each wait for the other, for ever.
+
+If the first recovery made a record in a shard, the two logs contradict each other, and nothing can keep both. The later stays, unless the operator empties its node.
 
 ## Test
-`TestANodePassesOnItsOtherShardsBeforeItSetsItsDiskAside` and `TestARecoveryKeepsTheOnlyCopyOnEachOfTwoNodes` are expected to fail.
+`TestANodePassesOnItsOtherShardsBeforeItSetsItsDiskAside`, `TestANodeThatIsOverruledInOneShardKeepsItsOnlyCopyOfAnother` and `TestARecoveryKeepsTheOnlyCopyOnEachOfTwoNodes`, in the simulator.
+`TestRecoverSetsAsideOnlyALogWhoseRecordsAreAllElsewhere`, `TestAReplicaSetsAsideOnlyARecoveryWithNoRecord` and `TestPowerLossWhileOneLogIsSetAsideLeavesItInPlaceOrCopied`.
+[recover.pml](../../model/recover.pml) has the step, with `CUT_SHORT`. It has one shard, and no records.
 
 ## Cost
-None.
+- A restart for each such shard, during which the node is down for as long as the copy takes. The old entries also keep their room in `shard-log/`.
+- With no room for the copy, the node keeps the log, and stops again whenever that shard's owner reaches it. It sets its whole disk aside once the other shards have owners.
+- A node that was given up now keeps its logs of stopped shards. If those are a second recovery's, the shards [wait for an operator](two-ledgers-wait-for-an-operator.md), where chance used to spare that.
+- `recover --accept-loss` may have to be run twice. `RecoverRequest` and `Replica` each have a new field, and the command uses them only under protocol 10.

@@ -1,24 +1,25 @@
-# `recover` misjudges two kinds of recovery that were cut short
+# `recover` misjudged two kinds of recovery that were cut short
 
-**Open.** Both came with [our fix for a reseating that was cut short](a-cut-short-reseating-keeps-less.md). That fix stays, since without it `recover` lost bets that it had said it would keep.
+**Mended.** Both came with [our fix for a reseating that was cut short](a-cut-short-reseating-keeps-less.md). One gave up a whole ledger that a remaining node had.
 
 ## How it showed
 A tester of that fix found both in the simulator.
 
-- A recovery begins from an empty log, and is cut short. North returns with everything. `recover` says not to empty south-1, which has nothing, and then keeps the empty log. It lists the shard as at risk.
-- Two plain recoveries are each cut short by a power cut, and no disk is lost. `recover` asks for `--accept-loss`, and advises emptying the witness. No bet was lost.
+- A recovery began from an empty log, and was cut short. North returned with everything. `recover` said not to empty south-1, which had nothing, and then kept the empty log. It listed the shard as at risk.
+- Two plain recoveries were each cut short by a power cut, and no disk was lost. `recover` asked for `--accept-loss`, and advised emptying the witness. No bet was lost.
 
 ## Cause
-A replica reports the entry before the first recovery that it does not know to have taken effect. For an empty log that is zero, which also means that there was none.
-And a replica that has committed that first recovery seems to be ahead of a log which contains it.
+A replica reported the entry before the first recovery that it does not know to have taken effect. For an empty log that is zero, which also meant that there was none.
+And a replica that had committed that first recovery seemed to be ahead of a log which contains it.
 
 ## Fix
-None has been tried. A replica could report the first entry of each such recovery instead. A restored log must not then pass for an empty one.
+A replica reports a list, with the entry before each such recovery. An empty log is a zero in that list. A restored log begins with the note of its origin, so it never is.
+Another replica is not ahead if one of those entries covers its log, in the same era (`beganAgainAfter`).
 
-Until then, copy every data folder before you accept a loss.
+A node whose recovery of some other shard may have made a record is not to be emptied, wherever that recovery began.
 
 ## Test
-`TestRecoverKeepsTheLedgerBesideACutShortRecoveryOfAnEmptyLog` and `TestTwoPlainRecoveriesThatWereCutShortNeedNoConsentToLoss` are expected to fail.
+`TestRecoverKeepsTheLedgerBesideACutShortRecoveryOfAnEmptyLog` and `TestTwoPlainRecoveriesThatWereCutShortNeedNoConsentToLoss`.
 
 ## Cost
-None.
+`Replica` has a new field, `before_recoveries`. No election changes.

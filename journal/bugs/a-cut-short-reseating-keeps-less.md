@@ -24,7 +24,7 @@ If another is ahead, it needs `--accept-loss`, promises no more than the log fro
 To empty a node empties every shard. So the command advises that only if other nodes could supply all that it had, of each shard (`onlyCopyOn`). Otherwise it says not to.
 
 A tester of this fix found that two nodes could each be emptied on the strength of the other, or a sound copy on the strength of a damaged one. Neither now counts
-(`TestRecoverHasNobodyEmptyTwoNodesThatOnlySupplyEachOther`, `TestRecoverHasNobodyEmptyTheOnlySoundCopy`). [Two more of those finds](a-cut-short-recovery-is-misjudged.md) are open.
+(`TestRecoverHasNobodyEmptyTwoNodesThatOnlySupplyEachOther`, `TestRecoverHasNobodyEmptyTheOnlySoundCopy`). [Two more of those finds](a-cut-short-recovery-is-misjudged.md) were mended later.
 
 ## Test
 
@@ -34,4 +34,4 @@ A tester of this fix found that two nodes could each be emptied on the strength 
 ## Cost
 
 `Replica` has two new fields. No election changes. A node of an earlier release leaves them out, and is not seen.
-If each of two nodes has the only copy of some shard's entries, [no recovery keeps both](a-cut-short-recovery-costs-other-shards.md). The operator is told, and must choose.
+If each of two nodes had the only copy of some shard's entries, no recovery kept both, until [one log could be set aside alone](a-cut-short-recovery-costs-other-shards.md).

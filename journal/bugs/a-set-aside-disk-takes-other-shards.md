@@ -1,6 +1,6 @@
 # `recover --accept-loss` listed two shards, and lost bets in two others
 
-**Mended.** The command now lists those shards too, and so asks for consent to their loss. The loss itself is [still open](a-cut-short-recovery-costs-other-shards.md).
+**Mended.** The command now lists those shards too, and so asks for consent to their loss. The loss itself [has since been mended](a-cut-short-recovery-costs-other-shards.md), so under protocol 10 it no longer does.
 
 ## How it showed
 
@@ -22,4 +22,4 @@ To keep everything, the operator empties the winner first, [if the command advis
 
 ## Cost
 
-A shard may be listed that then loses nothing, since it was copied in time. The node does not wait for that before it sets its disk aside.
+A shard may be listed that then loses nothing, since it was copied in time.

@@ -95,3 +95,41 @@ func TestARecoveryKeepsTheOnlyCopyOnEachOfTwoNodes(t *testing.T) {
 	}
 	s.requireKept("south-1")
 }
+
+// The recovery takes effect in North's shard, and takes a bet. It never begins in the other, whose keeper is cut off.
+func TestANodeThatIsOverruledInOneShardKeepsItsOnlyCopyOfAnother(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
+	t.Parallel()
+	s := &story{T: t}
+	s.play("cluster 1+1+1 \n add south-2 \n run 10s")
+	s.createSouthsMarket()
+	s.play("crash south \n run 3s \n bet given-up at north-1")
+	s.betOnSouthsMarket("north-1")
+	s.play(`run 3s
+		bets 5 at north-1
+		crash north
+		wipe witness
+		abandon all
+		start south-2,witness
+		run 4s
+		recover without north,witness accepting loss
+		run 6s
+		bet kept at south-2
+		start north
+		run 10s`)
+	if north := statusOf(s.nodes("north-1")[0]); north.Role < shard.Following {
+		t.Errorf("while the other shard waits, north-1 is %v in its own", north.Role)
+	}
+	s.play("start south-1 \n run 6s")
+	s.obeyToKeepEverything()
+	if said := s.askSouthsMarket("resolve", "south-1"); !strings.Contains(said, "accepted") {
+		t.Errorf("a bet that north-1 held is now %s", said)
+	}
+	if said := s.play("resolve given-up at north-1"); !strings.Contains(said, "aborted") {
+		t.Errorf("the bet that was given up is now %s", said)
+	}
+	s.requireKept("north-1")
+	s.play("rest")
+}

@@ -477,7 +477,7 @@ func TestARecoveryThatWasCutShortGivesUpNothingWithoutConsent(t *testing.T) {
 	if testing.Short() {
 		t.Skip("takes seconds")
 	}
-	for _, then := range []string{"empties South", "accepts the loss", "does not"} {
+	for _, then := range []string{"empties South", "accepts the loss", "accepts it with an earlier release", "does not"} {
 		t.Run("the operator "+then, func(t *testing.T) {
 			s := &story{T: t}
 			s.play(`cluster 1+1+1
@@ -506,12 +506,17 @@ func TestARecoveryThatWasCutShortGivesUpNothingWithoutConsent(t *testing.T) {
 			if !strings.Contains(fmt.Sprint(plan.Risks), "move the data of south-1 aside") {
 				t.Fatalf("recover says %v", plan.Risks)
 			}
-			if then == "accepts the loss" {
-				s.c.operator.carryOut(plan)
+			switch then {
+			case "accepts it with an earlier release": // Its command sets no log aside.
+				s.play("recover without witness accepting loss")
 				s.requireOwner()
 				return
+			case "accepts the loss": // South's log gives way, and nothing is lost.
+				s.c.operator.carryOut(plan)
+				s.play("run 6s")
+			default:
+				s.play("wipe south \n start south \n run 4s")
 			}
-			s.play("wipe south \n start south \n run 4s")
 			s.recoverAsAdvised()
 			s.requireKept("north-1")
 		})
