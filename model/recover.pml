@@ -10,7 +10,7 @@
  * Elections are single steps, since release.pml covers their races.
  *
  * With CUT_SHORT, the grant of a recovery that accepts loss may reach only the winner. See outlook.outlasts.
- * That log may then be set aside, in any number of sites. See Shard.SetAside.
+ * That log may then be set aside, in any number of sites. See Upkeep.SetAside.
  *
  * A witness that has trimmed its log knows fewer of logEras, and so counts fewer votes.
  * A landmark tells it of one again, and never of another. See outlook.parted. So do the eras that

@@ -168,22 +168,6 @@ func (n *Node) othersHoldEveryShard() bool {
 	return true
 }
 
-// OthersHoldAllBut reports whether this node could lose its whole disk, and take nothing with it but its log of one shard. Each
-// other log that it has must be behind that of an owner in a region, whose disk is verified. It may be called after the node has failed.
-func (n *Node) OthersHoldAllBut(id topology.ShardID) bool {
-	for slot, r := range n.replicas {
-		route, end := &n.router.routes[slot], r.Upkeep().End()
-		if r.ID() == id || end.Index == 0 {
-			continue
-		}
-		h := n.neighbors.last(route.Owner)
-		if route.Owner == n.cfg.Self || !route.Owner.Site().IsRegion() || h == nil || !h.verified || route.Epoch < end.Epoch {
-			return false
-		}
-	}
-	return true
-}
-
 // renewIfOld takes a peer's word for how far this disk had come before this boot, and gives
 // a disk that was rolled back a new incarnation. Safety does not wait for this, since every
 // boot is suspect. It tells the operator, and an election by everyone, which disks are old.

@@ -35,10 +35,9 @@ func (r *replicator) overruled() *Overruled {
 // would win against a log that has more records. The command has seen such a log, which covers the one from which that recovery began.
 //
 // It does nothing if the log has changed since, or the shard has an owner again.
-func (s *Shard) SetAside(now Time, end Point) {
-	s.observe(now)
-	if s.log.end() == end && s.outlook.seekingOwner() && s.outlook.noRecordSinceRecovery() {
-		stop := s.raft.overruled()
+func (u Upkeep) SetAside(end Point) {
+	if o := u.service.outlook; u.log.end() == end && o.seekingOwner() && o.noRecordSinceRecovery() {
+		stop := u.raft.overruled()
 		stop.Asked = true
 		invariant.Must(stop)
 	}

@@ -38,7 +38,7 @@ func TestAReplicaSetsAsideOnlyARecoveryWithNoRecord(t *testing.T) {
 					err, _ := recover().(error)
 					r.want(name, errors.Is(err, ErrDiverged), c.want)
 				}()
-				r.SetAside(r.now, Point{r.log.last - c.longerBy, recovered})
+				r.Upkeep().SetAside(Point{r.log.last - c.longerBy, recovered})
 			}()
 		}
 	}
