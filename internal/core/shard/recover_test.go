@@ -94,7 +94,7 @@ func TestAReplicaSetsItsLogAsideForAnyOtherEpochOfAClock(t *testing.T) {
 	r := newSouthRig(t)
 	for _, epoch := range []topology.Epoch{oncePlain.Start() - 1, oncePlain.Start() + 100_000, (oncePlain + 1).Start() + 1} {
 		r.raft.epoch = epoch
-		r.want("the error", r.raft.contradicted(Point{3, 1}), ErrDiverged)
+		r.want("it sets its log aside", errors.Is(r.raft.contradicted(Point{3, 1}), ErrDiverged), true)
 	}
 }
 
