@@ -13,10 +13,14 @@ The two commands know of each other [by marks](running-reopen-undoes-suspend-all
 
 ## Fix
 
-None is possible in the nodes alone. Until every operator's program is upgraded, stop any `reopen --all` before you run `suspend --all`.
+None is possible. Until every operator's program is upgraded, stop any `reopen --all` before you run `suspend --all`.
 
-An older program that is held up before it lists makes the same calls, at the same times, as a trader who lists the markets after the stop and reopens them on purpose.
-Nodes would have to refuse both, or hide from both which suspensions are blanket ones, and [the API](../../docs/api.md#reopening-a-market) promises otherwise.
+Take two runs, in each of which `suspend --all` succeeds at noon. In one, an older `reopen --all` began before that, and was held up before its first call until five past.
+In the other, a trader starts the same program at five past, or follows [the documented steps](../../docs/trading.md#from-a-program), to end that stop.
+The nodes and the stopping command get the same bytes at the same times, since that program sends nothing that says when it began.
+In the first run the markets must stay suspended. In the second they must open: [the API](../../docs/api.md#reopening-a-market) lets a reopen end the suspension whose version it names.
+
+So a node that refused such calls, or hid which suspensions are blanket ones, would leave the second trader's markets shut. No such rule was built.
 
 ## Test
 

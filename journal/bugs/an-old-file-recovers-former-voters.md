@@ -14,7 +14,9 @@ There the recovery is right and loses nothing. Every trace of the replacement is
 
 ## Fix
 
-None. The command could only refuse both cases, so every recovery would need `--accept-loss`, which would then warn of nothing.
+None is possible. The command sees the same in both runs. In that one it is [promised](../../docs/promises.md#when-homeward-waits) to go ahead with no `--accept-loss`, and in this one it should refuse.
+We built the only other choice, which is to ask for that flag whenever a node has lost its data. This bug's test then passed, and `TestAPowerCutAndAnEmptyDiskWaitForAnOperator` failed.
+An operator would give the flag every time, and so would start the second ledger all the same.
 A note in the erased node's folder would be erased with it, and one on the operator's machine would be as old as the file.
 
 The true nodes keep their logs. In the one run that started them afterwards they never became members of the second ledger, whose `status` said that all was well.
