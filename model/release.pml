@@ -165,7 +165,12 @@ inline win(c) {
 #define HOPEFUL(e) (epoch[0] < e && epoch[1] < e && epoch[2] < e && epoch[VOTERS - 2] < e && epoch[VOTERS - 1] < e)
 #endif
 
-#define WOULD_VOTE(c, e) (epoch[me] < e && log[c] >= log[me])
+/* A voter whose disk takes no entries is one that loses every append. It does not stand, and yet must vote for no shorter log. */
+#ifdef NO_EXHAUSTED_LOG
+#define WOULD_VOTE(c, e, unanimous) (epoch[me] < e && (log[c] >= log[me] || unanimous && HAS(WITNESS, me)))
+#else
+#define WOULD_VOTE(c, e, unanimous) (epoch[me] < e && log[c] >= log[me])
+#endif
 
 /* A recovery may have given up the entry that a rejoining replica waits for, so that replica starts again. */
 inline rejoinAgain(r, c) {
@@ -193,7 +198,7 @@ inline castVote(c) {
 
 /* A bid changes nothing until it is answered, so it is made with its first vote. */
 inline firstVote(c, e, unanimous) {
-	c != me && e <= EPOCHS && epoch[c] < e && WOULD_VOTE(c, e) && BID_LEFT(e) && ENTRY_LEFT &&
+	c != me && e <= EPOCHS && epoch[c] < e && WOULD_VOTE(c, e, unanimous) && BID_LEFT(e) && ENTRY_LEFT &&
 	(unanimous -> INVITED(c) && INVITED(me) && HOPEFUL(e) : TRUSTED(c) && TRUSTED(me)) ->
 	printf("%d stands in epoch %d, unanimous: %d\n", c, e, unanimous);
 	spendBid;
@@ -205,7 +210,7 @@ inline firstVote(c, e, unanimous) {
 }
 
 inline laterVote(c) {
-	STANDING(c) && WOULD_VOTE(c, epoch[c]) && ENTRY_LEFT &&
+	STANDING(c) && WOULD_VOTE(c, epoch[c], UNANIMOUS(c)) && ENTRY_LEFT &&
 	(UNANIMOUS(c) -> INVITED(me) && SAME_BOOT(c) : TRUSTED(me)) ->
 	castVote(c)
 }
