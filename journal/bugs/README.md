@@ -13,6 +13,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A node that has missed a revocation answers the token's local reads](a-revoked-token-still-reads.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
 - [A hot capped market falls behind on a starved owner](capped-market-on-a-starved-owner.md)
+- [If every disk is slow to search, shards move from one to the next](shards-tour-disks-that-all-crawl.md)
 - [A key stays in doubt once resolves have spent their part of a full disk](resolve-on-full-disks.md)
 - [A small disk that was not needed has no room for suspensions once it is](a-spare-small-disk-is-overrun.md)
 - [One full witness of three stops every shard](one-full-witness-of-three.md)

@@ -4,7 +4,8 @@
 
 ## How it showed
 In the simulator, in a search for relatives of [another stall](a-restarted-voter-hides-the-distance.md). South's round trip to both other sites grew to 900 ms, and North died 3 to 20 s later.
-After 40 s, or at 600 ms, bets waited for under 6 s. With a `lease` of 2 s at 900 ms, other faults cost 10 to 16 s. We did not trace those, and they may have other causes.
+After 40 s, or at 600 ms, bets waited for under 6 s. With a `lease` of 2 s, waits of up to 16 s were seen.
+We then played 84 cases with that lease: North dead, paused or wiped, and restarts in each site, 3 to 60 s after the links grew. Bets waited for over 10 s only if North's log was gone within 9 s, and the two cases that we traced had the cause below. No other wait reached 9 s.
 
 ## Cause
 A path whose round trip has just grown is presumed narrow, so South is throttled and falls a few seconds behind. The witness then has the longest log, and is elected to pass it on.

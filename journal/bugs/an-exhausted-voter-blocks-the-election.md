@@ -13,7 +13,7 @@ After a power cut an election needs every voter. An exhausted replica reports it
 ## Fix
 A replica that is stalled and full counts towards the prospect of an election by everyone, if those that take entries are a majority (`lease.Poll.tally`). It still does not stand, and its vote does not end such a campaign early with a mere majority.
 A tester of that fix found that it blocked `recover` too, so it counts towards a recovery likewise. `status` [now says which will help](status-waits-for-no-election.md): room, or a recovery.
-The rules for votes and mandates are as they were, and the model already lets any replica stand, and lose any append.
+The rules for votes and mandates are as they were, and the model already lets any replica stand, and lose any append. [exhausted.pml](../../model/exhausted.pml) checks the prospect.
 
 The shard [still waits for room](an-exhausted-voter-has-the-newest-entry.md) if the exhausted replica alone has the newest entries, since it will vote for nobody else.
 

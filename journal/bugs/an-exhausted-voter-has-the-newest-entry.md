@@ -12,7 +12,7 @@ With no safe majority, an election needs every voter that is not given up. The e
 ## Fix
 None. Make room on that disk. We built neither of these:
 
-- Let it vote for a shorter log. It cannot tell that its entry was never acknowledged: the other copy may be on a disk that has gone back unnoticed.
+- Let it vote for a shorter log. It cannot tell that its entry was never acknowledged: the other copy may be on a disk that has gone back unnoticed. With `NO_EXHAUSTED_LOG`, [the model](../../model/README.md) loses a bet that way.
 - Let it stand, and lead just long enough to pass its log on. Each attempt writes entries into the last of its reserve, and a disk with no room at all stops its node for every shard.
 
 ## Test

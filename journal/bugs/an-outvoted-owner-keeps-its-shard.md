@@ -1,6 +1,6 @@
 # An owner with a wrong clock would hand over to no slower region
 
-**Mended.** That is for slow disks. Bets with a `notAfter` were refused for as long as both faults lasted. Nothing was lost. Beside a starved region [they still are](pairs-miss-the-limits.md).
+**Mended.** That is for slow disks. Bets with a `notAfter` were refused for as long as both faults lasted. Nothing was lost. Beside a starved region, or disks that take over a second, [they still are](pairs-miss-the-limits.md).
 
 ## How it showed
 A tester of the core found it with real nodes, in 1+1+1. North's clock was 5 s fast and South's syncs took 100 ms longer, and none of 6,660 attempts in 48 s was answered. With North dead, all were.

@@ -28,6 +28,6 @@ With 120,000 bets a second on one capped market, several times what its four cor
 
 ## Cost
 The shard still comes back to a disk that crawls, at growing intervals, and each time some bets wait for a second or two. Between those times `status` shows nothing.
-Searches of under 500 ms are still [not counted](capped-market-on-a-starved-owner.md).
+If every disk crawls, the shards [move for nothing](shards-tour-disks-that-all-crawl.md). Searches of under 500 ms are still [not counted](capped-market-on-a-starved-owner.md).
 
 A node that has no room to mend its index is not ready until it has room or may restart, even if no call needs the bad page. It shows as a disk that takes 500 ms a sync.

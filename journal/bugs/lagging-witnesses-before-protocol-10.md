@@ -9,7 +9,8 @@ That witness says that the others have been through a recovery that it does not 
 ## Cause
 A witness forgets the eras that it trims. A region can remind it, but older nodes do not know that report, so it is sent only under protocol 10.
 
-By the code, the shard also waits under that protocol if the laggards have missed 64 eras, or if all that the witness has left is of an era that an earlier release took from the clock. No test shows those.
+Two cases remain under that protocol. A report lists 64 eras, so it does not place a laggard that has missed as many. With that bound lowered to 2, the simulator shows the same wait.
+And it places nothing before an era that an earlier release took from the clock, since two ledgers may have come to that by different ways. That matters only if the witness has no later era, and the laggards have not caught up since before the upgrade.
 
 ## Fix
 None for an older protocol. Finish the upgrade, or bring back a node that has the longest log.
@@ -17,7 +18,8 @@ None for an older protocol. Finish the upgrade, or bring back a node that has th
 To let a laggard name its newest landmark anyway is unsafe, as the other page says. What is left to try is to have a witness keep on its own disk the eras that it trims. That needs no new message, but helps only with what it trims from then on.
 
 ## Test
-`TestAWitnessCountsLaggingWitnessesBeforeProtocol10` is expected to fail.
+`TestAWitnessCountsLaggingWitnessesBeforeProtocol10` and `TestAWitnessPlacesALaggardHoweverManyErasItMissed` are expected to fail.
+`TestAWitnessPlacesAnEraOnlyBeforeOneOfItsOwn` requires the refusal across a clock's era, which is needed for safety.
 
 ## Cost
 None.

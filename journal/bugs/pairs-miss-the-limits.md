@@ -82,6 +82,8 @@ The `stall` cells are chaotic. With other timings (`--seed 1`), about three more
 made before the path is known to be narrow, or from an owner that steps aside in the first second.
 
 An owner with a wrong clock [hands over to no starved region](an-outvoted-owner-keeps-its-shard.md), so bets with a `notAfter` wait for as long as both faults last. `TestAnOutvotedOwnerHandsOverToAStarvedRegion` is expected to fail.
+Nor does it keep them at disks that take over a second to sync, which count as stuck and give the shard back. With the owner's region dead instead, bets wait for about 2 s, up to syncs of 1.15 s.
+That bound was 500 ms at first. Without one, an owner whose own syncs stall keeps its shard beside a wrong clock, which stops every bet. `TestAnOutvotedOwnerHandsOverToDisksThatTakeOverASecond` is expected to fail too.
 
 An operator ends the stall by mending either fault. `status` names the replica that is awaited.
 

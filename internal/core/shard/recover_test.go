@@ -180,6 +180,31 @@ func TestAWitnessPlacesAnEraOnlyBeforeOneOfItsOwn(t *testing.T) {
 	}
 }
 
+// The witness has trimmed every era but the last, and the laggard is still in the first.
+func TestAWitnessPlacesALaggardHoweverManyErasItMissed(t *testing.T) {
+	if knownissue.StillFails(t, "lagging-witnesses-before-protocol-10", "missed 64 eras") {
+		return
+	}
+	const first topology.Era = 1
+	for _, missed := range []topology.Era{1, 63, 64} {
+		region := newSouthRig(t)
+		region.cfg.ReportedEras = func() bool { return true }
+		region.pass(peers.SilentAfter)
+		region.log.epochs = nil
+		for era := first; era <= first+missed; era++ {
+			region.log.last++
+			region.log.epochs = append(region.log.epochs, Point{region.log.last, era.Start() + 1})
+		}
+
+		r := newFollowerRig(t, witness)
+		r.log.restart(region.log.end())
+		r.group.noteReport(r.group.peer(north), 1, &Report{Eras: region.outlook.erasToReport()})
+		if r.outlook.parted(r.group.peer(south), Point{1, first.Start() + 1}) {
+			t.Fatalf("a laggard that missed %d eras is taken for another ledger", missed)
+		}
+	}
+}
+
 func TestTwoRestoresOfOneBackupShareNoEra(t *testing.T) {
 	first, second := Restoration{Seed: 1}, Restoration{Seed: 2}
 	if a, b := first.NewEpoch(), second.NewEpoch(); !topology.RecoveryBetween(a, b) {

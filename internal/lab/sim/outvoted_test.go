@@ -172,3 +172,17 @@ func TestAnOutvotedOwnerHandsOverToDisksThatTakeOverHalfASecond(t *testing.T) {
 		})
 	}
 }
+
+// With North dead instead, no bet waits for over 2 s.
+func TestAnOutvotedOwnerHandsOverToDisksThatTakeOverASecond(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a second or two")
+	}
+	t.Parallel()
+	if knownissue.StillFails(t, "pairs-miss-the-limits", "decided no bet") {
+		return
+	}
+	c := newTrial(Cell{Layout: Layout{1, 1}}, 1, nil)
+	c.site(topology.South)[0].disk.slowBy = 1050 * ms
+	requireDeadlinesJudged(t, c, 5*time.Second, stallLimit)
+}

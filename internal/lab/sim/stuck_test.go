@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 )
 
@@ -137,6 +138,30 @@ func TestBetsAreDecidedThoughAnOwnersSearchesCrawl(t *testing.T) {
 		if first, later := trial.p99(began), trial.p99(began+patience); first >= patience || later >= shard.MaxWait {
 			t.Errorf("searches of %v: p99 was %v, and later %v", took, first, later)
 		}
+	}
+}
+
+// No node would do better, but one that has no shard makes no searches, and so looks well.
+func TestNoShardMovesIfEveryDisksSearchesCrawl(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a second or two")
+	}
+	t.Parallel()
+	if knownissue.StillFails(t, "shards-tour-disks-that-all-crawl", "the shards moved") {
+		return
+	}
+	trial, market := newTrialWithCappedMarket()
+	trial.moves = make([]int, len(trial.shards))
+	trial.onMoment = trial.countMove
+	for _, n := range slices.Concat(trial.site(topology.North), trial.site(topology.South)) {
+		holdUpSearches(n.process, 900*ms)
+	}
+	betInTurn(trial.load, market, 100, 30*time.Second)
+	if trial.violation != nil {
+		t.Fatal(trial.violation)
+	}
+	if slices.Max(trial.moves) > movesPerFault {
+		t.Errorf("the shards moved %v times", trial.moves)
 	}
 }
 

@@ -1,0 +1,22 @@
+# If every disk is slow to search, shards move from one to the next
+
+**Open.** Shards change owners several times, although no node does better. Bets that wait already wait longer. Nothing is lost.
+
+## How it showed
+A tester of [the fix for an owner that cannot search](an-owner-that-cannot-search-keeps-its-shard.md) saw more moves with every disk at 300 ms a read.
+In the simulator, every search in 2+2+1 took 900 ms, under a load on a capped market that no node could keep up with. Each shard moved seven times in 90 s, and not in the next 30. The p99 of all bets was 39 s.
+Without that fix none moved, and it was 22 s. With searches of 300 or 600 ms none moved either way.
+
+## Cause
+When all are slow, nothing should move. But only an owner searches for the totals of a capped market, so every other node looks well until it has had the shard.
+A node that was stuck is doubted for 10 s (`doubtFor`, in `core/peers`), and then looks well again.
+
+## Fix
+None. To undo that fix would be worse: one slow disk then leaves bets undecided for as long as it lasts, while its neighbours are sound.
+To doubt a node for longer would keep a shard on a stuck disk beside one that has been mended. A cure needs evidence that an idle node does not give, such as searches made only to time them. We built neither.
+
+## Test
+`TestNoShardMovesIfEveryDisksSearchesCrawl` is expected to fail.
+
+## Cost
+None.
