@@ -169,6 +169,7 @@ These, and all below, are mended.
 - [The witness stood in for a starved owner's own delay](a-stand-in-for-the-owners-own-delay.md)
 - [A node whose links flapped drove the shards from its neighbours](a-flapping-node-drives-shards-away.md)
 - [An election by everyone did not wait for a far voter](everyone-includes-the-far-voter.md)
+- [A recovery's grant that only the witness had passed for a second ledger](a-witness-passes-for-a-second-ledger.md)
 
 ## Security
 - [Connections that hung up stayed in memory](hang-ups-stay-in-memory.md)

@@ -38,6 +38,6 @@ and `TestAnEmptyDiskDoesNotOutvoteALogThatHasParted`. [recover.pml](../../model/
 ## Cost
 
 The operator must empty a node even when the right log has the higher era and most voters, since the disks look the same either way. So too for a recovery that was cut short, if its grant
-is at a witness or on an earlier build. Those reports are a few dozen bytes longer, in a form that every release reads.
+is on an earlier build, or [at a witness before protocol 10](a-witness-passes-for-a-second-ledger.md). Those reports are a few dozen bytes longer, in a form that every release reads.
 
 A recovery could [look as if it was cut short](first-bets-outran-their-era.md) although it had answered bets.

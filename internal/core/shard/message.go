@@ -80,7 +80,7 @@ type Report struct {
 	Memory  lease.Memory
 	End     Point
 	Settled Point // A committed point, no earlier than the sender's last change of members.
-	// Committed is sent only by a full replica, during a recovery that accepts loss. See rewind.
+	// Committed is sent by a full replica during a recovery that accepts loss, and by any that seeks an owner in a recovered era. See rewind and rivalLedgers.
 	Committed *TrimPoint
 	Stalled   bool
 	Behind    bool

@@ -61,6 +61,9 @@ func TestAPathIsNotNarrowForAsLongAsItsNodeHasRun(t *testing.T) { mustHold(t, 71
 // In this one all the links of one node flap, and it calls them slow.
 func TestAFlappingNodeDrivesNoShardFromItsNeighbours(t *testing.T) { mustHold(t, 770762) }
 
+// In this one the grant of a recovery reaches only the witness. The nodes that it gave up return and go on, and later all restart.
+func TestAGrantThatOnlyTheWitnessHasIsNoSecondLedger(t *testing.T) { mustHold(t, 41000391) }
+
 func BenchmarkSeeds(b *testing.B) {
 	for seed := uint64(1); b.Loop(); seed++ {
 		Run(seed, nil)
