@@ -26,6 +26,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A peer that missed a catch-up calls a sound disk old](a-mark-from-before-a-catch-up.md)
 - [A node with an empty disk believes a removed node's old letter](an-old-letter-is-believed.md)
 - [Two ledgers wait for an operator](two-ledgers-wait-for-an-operator.md)
+- [A merge of two recoveries removes a voter that was not drained](a-merge-removes-a-voter.md)
 
 ## Lost data and wrong answers
 These, and all below, are mended.
@@ -147,6 +148,7 @@ These, and all below, are mended.
 - [One disk from before a move left shards waiting for an operator](old-disk-from-before-a-move.md)
 - [The SDK preferred a node that it had never asked](a-node-never-asked-draws-bets.md)
 - [`recover` was agreed to, and nobody stood](recover-stalls-beside-another-era.md)
+- [`status` said that nodes would elect an owner by themselves, where none could win](status-waits-beside-a-cut-short-recovery.md)
 - [A witness took lagging witnesses for another ledger](a-witness-disowns-lagging-witnesses.md)
 - [A region that was given up returned with a removal that the recovery lost](a-lost-removal-returns.md)
 - [A change through a node that had just been given up removed a voter](a-change-outruns-the-note.md)

@@ -22,4 +22,4 @@ The outcome is then the same as if North had returned before the power cut. Its 
 
 ## Cost
 The operator must drain and remove that node again, as after any removal that was lost.
-If each copy has been through a recovery that the other has not, neither is known to be the later. The removal is then merged, drained or not, since [a recovery must keep it](../../docs/promises.md).
+If each copy has been through a recovery that the other has not, neither is known to be the later. The removal is then merged, drained or not, since [a recovery must keep it](../../docs/promises.md). That is [an open bug](a-merge-removes-a-voter.md).

@@ -181,16 +181,19 @@ func (e Electorate) Tally(candidate topology.NodeID, votes []Voter) Mandate {
 		}
 	}
 
+	// A campaign carries the permission only if it hopes for a recovery. So whatever rests on that must be called one.
+	borneOut := e.Members.Majority(votedAnd(func(v Voter) bool { return !v.Parted }))
+
 	switch m := e.Members; {
 	case e.Reseats && voted(candidate) && e.SpeakForCluster(voted):
 		return Reseating
 	case e.Reseats || !voted(candidate) || !m.IsVoter(candidate):
 		return NoMandate
-	case !e.AcceptLoss && !m.Majority(votedAnd(func(v Voter) bool { return !v.Parted })):
+	case !e.AcceptLoss && !borneOut:
 		return NoMandate // A recovery may have given the candidate up, and gone on without its log.
-	case vouched(candidate) && m.Majority(vouched):
+	case vouched(candidate) && m.Majority(vouched) && borneOut:
 		return Majority
-	case m.Everyone(notLost) && old.Len() <= 1:
+	case m.Everyone(notLost) && old.Len() <= 1 && borneOut:
 		return Unanimous
 	case e.Given() && m.Everyone(func(n topology.NodeID) bool { return voted(n) || e.GivesUp(n) }) &&
 		(m.Majority(intact) || e.AcceptLoss && m.Majority(voted)):

@@ -170,6 +170,8 @@ func (o *outlook) waitingForVotes() string {
 	case asked && len(amnesiac) > 0 && len(silent)+len(stalled) == 0 && !o.group.members.Majority(o.group.vouched) && !o.group.everyoneCouldElect():
 		why += "; nobody is left to vouch for those, and the cluster may have moved on to other nodes: start any that are down, or else run homeward recover --without " +
 			strings.Join(amnesiac, ",")
+	case len(parted)+len(outlasting) > 0 && len(silent)+len(stalled) == 0 && !o.group.members.Majority(o.group.vouched):
+		why += "; every voter answers and none can win, so only homeward recover --accept-loss can go on"
 	}
 	return why
 }

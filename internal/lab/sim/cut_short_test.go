@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/survey"
 )
 
 // emptySouthIfAdvised does what recover says of a recovery that was cut short, and reports whether it said so.
@@ -197,4 +199,49 @@ func TestRecoverHasNobodyEmptyTheOnlyLedger(t *testing.T) {
 	if said := fmt.Sprint(s.advisedPlan().Risks); advisedToEmpty.MatchString(said) || !strings.Contains(said, "Do not empty south-1") {
 		t.Fatalf("recover says %s", said)
 	}
+}
+
+// South's recovery is cut short, and North's takes effect. The witness then wins one beside South, which is cut short too.
+func withEveryVoterUpAndNoneAbleToWin(t *testing.T) *story {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
+	s := &story{T: t}
+	s.play("cluster 1+1+1 \n run 2s \n crash all \n start south,witness \n run 4s \n" + southsRecoveryIsCutShort("recover without north") + `start north,witness
+		run 4s
+		recover without south
+		run 6s
+		bet kept at north-1
+		run 1s
+		drop Append from north-1 to all
+		bet unanswered at north-1 &
+		run 50ms
+		crash all
+		stop holding
+		abandon all
+		start south,witness
+		run 4s`)
+	s.recoverAndLosePower()
+	s.play("start all \n run 10s")
+	return s
+}
+
+// The command is of an earlier release, which sets no log aside.
+func TestARecoveryThatAcceptsLossGoesOnWhenEveryVoterAnswers(t *testing.T) {
+	s := withEveryVoterUpAndNoneAbleToWin(t)
+	s.c.operator.carryOut(survey.Recovery{Told: s.survey().Nodes, Risks: []survey.Risk{{Shard: "north/0", Kept: 6}}})
+	s.requireKept("north-1")
+}
+
+func TestStatusAsksForARecoveryWhenEveryVoterAnswersAndNoneCanWin(t *testing.T) {
+	s := withEveryVoterUpAndNoneAbleToWin(t)
+	seen := s.survey()
+	if do := seen.Diagnose(false).Do.String(); len(seen.Waiting()) == 0 || !strings.Contains(do, "homeward recover --accept-loss") {
+		t.Fatalf("%d shards are stopped, and status says %q", len(seen.Waiting()), do)
+	}
+	for round := 0; round < 4 && len(s.survey().Waiting()) > 0; round++ {
+		s.recoverAsAdvised()
+		s.play("run 8s")
+	}
+	s.requireKept("north-1")
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // leaveRivals has each region go on without the other, and make its changes. It leaves North's log and South's copy of
@@ -259,5 +260,26 @@ func TestAMergeIntoALogThatIsOlderThanBothCopiesKeepsTheirRevocations(t *testing
 	s.requireNoLeaseOnStolenToken()
 	if !holdsTokenLease(s.nodes("north-1")[0]) {
 		t.Error("north-1 has not settled")
+	}
+}
+
+// South has drained south-2, and removed it. North knows nothing of that recovery, and in its logs south-2 is still a voter.
+func TestAMergeOfTwoRecoveriesRemovesNoVoter(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
+	if knownissue.StillFails(t, "a-merge-removes-a-voter", "is removed, and is still a voter") {
+		return
+	}
+	s := withStolenToken(t, "1+1+1", 0)
+	s.play("add south-2 \n run 10s")
+	s.leaveRivals(func() { s.play("drain south-2 \n run 10s \n remove south-2") }, func() {})
+	s.play("recover without south accepting loss \n run 8s")
+	north, id := s.nodes("north-1")[0], s.nodes("south-2")[0].id
+	removed := north.process.host.Registry().Node(id).State == registry.Removed
+	for _, r := range north.replicas {
+		if st := r.core().Status(); removed && st.Members.IsVoter(id) {
+			t.Fatalf("%v is removed, and is still a voter of %v", id, st.Shard)
+		}
 	}
 }
