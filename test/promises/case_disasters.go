@@ -22,6 +22,9 @@ func (c *Case) recoverIfStopped(without string) (listed string, serving bool) {
 	out, ok := c.try(command)
 	if !ok && strings.Contains(out, "--accept-loss") {
 		out, ok = c.try(command + " --accept-loss")
+		if !ok && strings.Contains(out, "nobody was elected yet") { // It has only set aside a log that was cut short.
+			out, ok = c.try(command + " --accept-loss")
+		}
 		_, listed, _ = strings.Cut(out, "give up")
 	}
 	if !ok {
