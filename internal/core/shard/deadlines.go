@@ -58,7 +58,7 @@ func (c *calls) decideTimedBets() (more bool) {
 func (c *calls) dropTimedBets() { c.timedBets = fifo.Queue[timedBet]{} }
 
 // clockCheckedAfter returns the latest moment, by Time.Awake, such that readings taken after it
-// make a majority that agrees with this node's wall clock. If no readings do, agreed is false.
+// make a majority that agrees with this node's wall clock. agreed is clockAgreedLately.
 func (g *group) clockCheckedAfter() (moment lease.Instant, agreed bool) {
 	clocks := g.wallClocks(g.cfg.Lease)
 	moment = quorum.Agreed(g.members, func(n topology.NodeID) lease.Instant {
@@ -70,5 +70,11 @@ func (g *group) clockCheckedAfter() (moment lease.Instant, agreed bool) {
 		}
 		return 0
 	})
-	return moment, clocks.Agreed(g.members, g.cfg.Self)
+	return moment, g.clockAgreedLately()
+}
+
+// clockAgreedLately reports whether a bet should wait for new readings. It allows for older ones than a decision does,
+// since those of a voter that keeps stalling are too old for a part of every round.
+func (g *group) clockAgreedLately() bool {
+	return g.wallClocks(g.cfg.Lease).Agreed(g.members, g.cfg.Self) || g.wallClocks(MaxWait).Agreed(g.members, g.cfg.Self)
 }

@@ -39,7 +39,7 @@ func (o *outlook) status() Status {
 	st.NoRecordSinceRecovery = o.noRecordSinceRecovery()
 	if t := o.leading(); t != nil {
 		st.Owner, st.Lease, st.StandIn = o.cfg.Self, t.lease.Left(o.now.Mono), t.followers.witnessStandsIn()
-		st.ClockDisputed = t.serving && !o.group.wallClocks(o.cfg.Lease).Agreed(o.group.members, o.cfg.Self)
+		st.ClockDisputed = t.serving && !o.group.clockAgreedLately()
 		upToDate := !st.StandIn || o.lateOnlyByDistance(t.followers)
 		st.Redundant = t.serving && upToDate && o.group.members.Everyone(t.followers.healthy) && o.group.members.Everyone(o.group.knowsMembers)
 		st.Lag = t.followers.takeoverLag()
