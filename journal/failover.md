@@ -91,7 +91,7 @@ Every audit of A and C passed. Five of B's ten had not finished when we stopped 
 
 We expected the receive window to be the whole cure, since a second loss had never been as slow as a first. It was not enough. A channel of its own protects the markets
 that stay, but it is colder still. So when a witness's live channel gets busy, which is 60 ms after a region dies, the node sends 200 KB of padding on the bulk one.
-That has four round trips to widen the window, which would otherwise be spent waiting for the lease. We did not try to grow the heap in advance.
+It does so [at most once a minute](bugs/padding-fills-a-thin-link.md). The padding has four round trips to widen the window, which would otherwise be spent waiting for the lease. We did not try to grow the heap in advance.
 
 The aim was 250 ms in every second, and one run of the six missed it by 1 ms. Three more were within 35 ms, so there is little slack on such machines.
 

@@ -99,3 +99,13 @@ func (st stalls) longestStall(now time.Duration) (worst topology.ShardID, stall 
 	}
 	return worst, stall
 }
+
+// The view sees no queue on Bulk. A new epoch's grant would only queue behind this one's.
+func TestANewOwnerKeepsItsEpochWhileItsGrantQueuesForTheWitness(t *testing.T) {
+	t.Parallel()
+	s := &story{T: t, lease: 200 * ms}
+	s.play("cluster 2+2+1\nclog south to witness\ncrash north\nrun 7s\nunclog south to witness\nbet r1 at south-1")
+	if len(s.elected) != 1 {
+		t.Errorf("elected: %v", s.elected)
+	}
+}

@@ -14,8 +14,11 @@ const (
 	busyBytes  = 4 << 10
 	busyWindow = 25 * time.Millisecond
 	quietFor   = 2 * time.Second
-	// warmUpBytes take four round trips. A false alarm wastes them, at most once in quietFor.
+	// warmUpBytes take four round trips. A false alarm wastes them, at most once in warmFor.
 	warmUpBytes = 200 << 10
+	// warmFor is long, since a thin link raises false alarms: the padding fills it for seconds,
+	// which leaves the live channel quiet, until it has drained.
+	warmFor = time.Minute
 )
 
 var padding [warmUpBytes]byte
@@ -33,6 +36,7 @@ type surgeDetector struct {
 	windowAt time.Time
 	bytes    int
 	busyAt   time.Time
+	beganAt  time.Time
 }
 
 // begins counts a frame, and reports whether it is the one that ends a quiet time.
@@ -46,7 +50,10 @@ func (d *surgeDetector) begins(bytes int, now time.Time) bool {
 	if d.bytes < busyBytes {
 		return false
 	}
-	wasQuiet := now.Sub(d.busyAt) > quietFor
+	begins := now.Sub(d.busyAt) > quietFor && now.Sub(d.beganAt) > warmFor
 	d.busyAt = now
-	return wasQuiet
+	if begins {
+		d.beganAt = now
+	}
+	return begins
 }
