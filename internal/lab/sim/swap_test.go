@@ -82,3 +82,17 @@ func (s *story) betEvery(gap time.Duration, at *machine) (stop func()) {
 	bet()
 	return func() { stopped = true }
 }
+
+func TestASwapThatWaitsForADeadNodeHoldsUpNoneInAnotherSite(t *testing.T) {
+	t.Parallel()
+	s := &story{T: t, lease: config.DefaultLease}
+	s.play("cluster 2+2+1\nswap north-2 &\nuntil north-1 members changed\ncrash north-3\nrun 2s\ncrash south-2\nswap south-2\nrun 10s")
+	members := statusOf(s.nodes("north-1")[0]).Members
+	if members.IsVoter(s.nodes("north-3")[0].id) {
+		t.Fatal("the first swap did not wait")
+	}
+	if !members.IsVoter(s.nodes("south-3")[0].id) || members.IsVoter(s.nodes("south-2")[0].id) {
+		t.Errorf("the members are %+v", members)
+	}
+	s.play("rest")
+}

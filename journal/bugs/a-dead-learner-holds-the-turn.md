@@ -1,0 +1,18 @@
+# A move that waited for a dead node held up replacements in the other sites
+
+**Mended.** `node remove` of a dead node did not end, although its site had a spare. One more failure then stopped a shard. Nothing was lost.
+
+## How it showed
+A tester of the operator's tools found it with real nodes. North died with a move pending inside it, and then south-2 died.
+
+## Cause
+A shard has one learner at a time, and always took the first newcomer that placement named, whether or not it answered.
+
+## Fix
+A learner that is silent gives way to a newcomer that is in touch. One that is in touch keeps its turn. Each swap is as it was, so only their order changes.
+
+## Test
+`TestASwapThatWaitsForADeadNodeHoldsUpNoneInAnotherSite`.
+
+## Cost
+A learner that goes silent for a moment may have to wait for another site's swap. It keeps what it has copied.
