@@ -27,6 +27,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A node with an empty disk believes a removed node's old letter](an-old-letter-is-believed.md)
 - [Two ledgers wait for an operator](two-ledgers-wait-for-an-operator.md)
 - [A merge of two recoveries removes a voter that was not drained](a-merge-removes-a-voter.md)
+- [A wall clock outside the certificates' dates cuts its node off](a-wild-clock-refuses-certificates.md)
 
 ## Lost data and wrong answers
 These, and all below, are mended.
@@ -172,6 +173,9 @@ These, and all below, are mended.
 - [A node whose links flapped drove the shards from its neighbours](a-flapping-node-drives-shards-away.md)
 - [An election by everyone did not wait for a far voter](everyone-includes-the-far-voter.md)
 - [A recovery's grant that only the witness had passed for a second ledger](a-witness-passes-for-a-second-ledger.md)
+- [With true clocks, bets with a deadline were never decided beside a voter that kept stalling](deadlines-beside-a-stalling-voter.md)
+- [After a failover, padding and a needless election kept a thin link to the witness full](padding-fills-a-thin-link.md)
+- [A call that was passed on twice waited twice](a-call-waits-twice.md)
 
 ## Security
 - [Connections that hung up stayed in memory](hang-ups-stay-in-memory.md)
@@ -259,6 +263,8 @@ These, and all below, are mended.
 - [The SDK reported a creation that may have committed as a failure](a-creation-is-never-in-doubt.md)
 - [`status` advised a `recover` that could elect nobody](a-recovery-without-a-majority.md)
 - [`status` said that shards may start by themselves, when they could not](status-waits-for-no-election.md)
+- [A move that waited for a dead node held up replacements in the other sites](a-dead-learner-holds-the-turn.md)
+- [A roll dropped the operator's own authority from `cluster.json`](a-roll-drops-the-operators-authority.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)

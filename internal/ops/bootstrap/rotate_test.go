@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/transport/credentials"
 )
@@ -96,4 +97,25 @@ func TestNoAuthorityIsDroppedWhileANodeHasItsCertificate(t *testing.T) {
 	r.must(os.Rename(filepath.Join(r.dir, nextKeyFile), filepath.Join(r.dir, CAKeyFile)))
 	r.wantRefused(DropAuthority)
 	r.finish()
+}
+
+func TestARollKeepsTheOperatorsOwnAuthorityInTheClientFile(t *testing.T) {
+	r := beginRoll(t)
+	theirs, err := newAuthority("of the operator")
+	r.must(err)
+	path := filepath.Join(r.dir, ClientFile)
+	cluster, err := client.LoadCluster(path)
+	r.must(err)
+	cluster.CA = string(encodeCertificates(r.leaked.certificate, theirs.certificate))
+	r.must(SaveSecret(path, cluster))
+
+	r.must(AddAuthority(r.dir, r.config))
+	r.finish()
+	ours, _, err := loadAuthority(r.dir, CAKeyFile)
+	r.must(err)
+	cluster, err = client.LoadCluster(path)
+	r.must(err)
+	if want := string(encodeCertificates(ours.certificate, theirs.certificate)); cluster.CA != want {
+		t.Errorf("the file trusts\n%s\nand not the new authority and the operator's:\n%s", cluster.CA, want)
+	}
 }

@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
@@ -35,6 +36,9 @@ const (
 // The certificate says so because it is the one thing that such a node is sure to be given afresh.
 const AddedUnit = "added"
 
+// Backdating is how long before it was made a certificate is good from, so that a slow clock does not refuse it.
+const Backdating = 30 * 24 * time.Hour
+
 // OfAddedNode reports whether the certificate in dir has AddedUnit.
 func OfAddedNode(dir string) bool {
 	text, _ := os.ReadFile(filepath.Join(dir, CertificateFile))
@@ -53,12 +57,13 @@ type Folder struct {
 	dir     string
 	subject Subject
 	current atomic.Pointer[set]
+	now     func() time.Time
 }
 
 // Open checks the credentials in dir, so that a mix-up is reported here and not
 // by the peers.
 func Open(dir string, subject Subject) (*Folder, error) {
-	f := &Folder{dir: dir, subject: subject}
+	f := &Folder{dir: dir, subject: subject, now: time.Now}
 	if _, err := f.Reload(); err != nil {
 		return nil, fmt.Errorf("the credentials in %s: %w; copy the ones that `homeward init` or `homeward certificate renew` made for this node", dir, err)
 	}
@@ -93,6 +98,7 @@ func (f *Folder) ForPeer() *tls.Config {
 		RootCAs:      s.pool,
 		ClientCAs:    s.pool,
 		ClientAuth:   tls.RequireAndVerifyClientCert,
+		Time:         func() time.Time { return s.judgeDatesAt(f.now()) },
 		// A resumed session would outlive the trust that it began under.
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true, // Small records only help browsers.

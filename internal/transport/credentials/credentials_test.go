@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/transport/credentials"
@@ -211,4 +212,23 @@ func FuzzParseAuthorities(f *testing.F) {
 			t.Error("an empty bundle was accepted")
 		}
 	})
+}
+
+func (c *cluster) requireLinkWithClocksOff(by time.Duration) {
+	c.north.SkewClock(by)
+	c.south.SkewClock(by)
+	if _, err := c.link(); err != nil {
+		c.t.Errorf("the nodes cannot talk: %v", err)
+	}
+}
+
+func TestASlowClockCutsNoNodeOff(t *testing.T) {
+	newCluster(t).requireLinkWithClocksOff(-25 * 365 * 24 * time.Hour)
+}
+
+func TestAClockThatIsYearsFastCutsNoNodeOff(t *testing.T) {
+	if knownissue.StillFails(t, "a-wild-clock-refuses-certificates", "cannot talk") {
+		return
+	}
+	newCluster(t).requireLinkWithClocksOff(3 * 365 * 24 * time.Hour)
 }

@@ -80,6 +80,16 @@ func (s *set) chooseForClients(host string) (err error) {
 	return nil
 }
 
+// judgeDatesAt returns the time by which to judge a peer's certificate. A clock that is earlier than the node's
+// own certificate is wrong, and the true time is at least that of its making.
+func (s *set) judgeDatesAt(now time.Time) time.Time {
+	own := s.node.Leaf
+	if !now.Before(own.NotBefore) {
+		return now
+	}
+	return own.NotBefore.Add(min(Backdating, own.NotAfter.Sub(own.NotBefore)))
+}
+
 // parsePair words its own error, since the library's may quote a key's file.
 func parsePair(certificate, key string) (tls.Certificate, error) {
 	pair, err := tls.X509KeyPair([]byte(certificate), []byte(key))
