@@ -211,6 +211,7 @@ These, and all below, are mended.
 - [`OPTIONS *` never waited for its turn](options-outside-the-quota.md)
 - [Three limits of the client port were not kept](small-limits.md)
 - [A call whose token was revoked under it got no answer](a-revoked-call-panics.md)
+- [With a long record of actions, no token could be revoked](a-long-record-stops-every-change.md)
 
 ## Commands and repairs
 - [`recover` said that nodes agreed which ignored it](recover-says-all-agreed.md)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
@@ -35,6 +36,7 @@ type registrar struct {
 
 	local        *registry.Registry // The sum of the changes read from this node's own replica.
 	readingLocal bool
+	bookmark     *bookmark
 
 	doubters   []func(error) // They wait for the next confirmation.
 	confirming bool
@@ -49,7 +51,7 @@ type registrar struct {
 }
 
 func newRegistrar(cfg *Config, disk Disk, a *asker, j *jobs, ns *neighbors, out *Effects) registrar {
-	g := registrar{cfg: cfg, disk: disk, asker: a, jobs: j, neighbors: ns, out: out}
+	g := registrar{cfg: cfg, disk: disk, asker: a, jobs: j, neighbors: ns, out: out, bookmark: new(bookmark)}
 	g.local = g.founding()
 	saved, err := registry.Decode(disk.Registry(), cfg.Cluster)
 	if err != nil {
@@ -253,7 +255,11 @@ func (g *registrar) refresh(r *registry.Registry, how reading, done caughtUp) {
 type reading struct {
 	local    bool
 	deadline lease.Instant
+	epoch    topology.Epoch // That of the page before, if any.
 }
+
+// changesPerRead is the most records in one page of the registry's market.
+const changesPerRead = 100
 
 // caughtUp receives a registry, and the version of the market that it was read from.
 type caughtUp func(r *registry.Registry, version uint64, err error)
@@ -268,13 +274,17 @@ func (g *registrar) catchUp(r *registry.Registry, how reading, done caughtUp) {
 
 // readChanges visits the changes after a position, until there are no more or visit returns false.
 func (g *registrar) readChanges(after uint64, how reading, visit func(registry.Entry) bool, done func(version uint64, err error)) {
-	const page = 100
-	req := ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: registry.Market}, After: after, Limit: page, Local: how.local}
+	req := ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: registry.Market}, After: after, Limit: changesPerRead, Local: how.local}
 	g.asker.ask(req, how.deadline, func(a *shard.Answer, err error) {
 		if err != nil || a.Code == shard.NotFound {
 			done(0, err)
 			return
 		}
+		if !how.local && how.epoch != 0 && how.epoch.Era() != a.Reading.Epoch.Era() { // The pages may be from two logs.
+			done(0, errors.New("the registry was recovered while it was being read: try again"))
+			return
+		}
+		how.epoch = a.Reading.Epoch
 		for i := range a.Reading.Records {
 			entry, ok, err := registry.EntryOf(&a.Reading.Records[i])
 			if ok && !how.local {
@@ -285,10 +295,10 @@ func (g *registrar) readChanges(after uint64, how reading, visit func(registry.E
 				return
 			}
 		}
-		if end := a.Reading.Position; after >= end || end-after <= page { // A client chooses after, so a sum could wrap.
+		if end := a.Reading.Position; after >= end || end-after <= changesPerRead { // A client chooses after, so a sum could wrap.
 			done(a.Reading.Version, nil)
 		} else {
-			g.readChanges(after+page, how, visit, done)
+			g.readChanges(after+changesPerRead, how, visit, done)
 		}
 	})
 }

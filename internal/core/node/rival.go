@@ -164,6 +164,7 @@ func (n *Node) keepCopies(p lease.Permission) (latest topology.Epoch) {
 	g.begun = false
 	g.recorded = false
 	g.noteStuck = false
+	g.bookmark = new(bookmark)
 	if latest == 0 && len(g.kept.Without) == 0 { // Nobody has changed them.
 		g.kept = registry.Kept{}
 	} else if !g.merging {
@@ -219,11 +220,11 @@ func (n *Node) resumeMerge() {
 }
 
 // mergeKept goes on until the log lacks nothing of the copies that were kept, and says whom the recovery gave
-// up. Any change first merges them. It reads the whole log, since the node's own copy may be past such a note.
+// up. Any change first merges them. Its first read is of the whole log, since the node's own copy may be past such a note.
 func (n *Node) mergeKept() {
 	g := &n.registrar
 	g.merging = true
-	g.refresh(g.founding(), reading{deadline: g.asker.now.Add(confirmTimeout)}, func(r *registry.Registry, _ uint64, err error) {
+	g.readLog(reading{deadline: g.asker.now.Add(confirmTimeout)}, func(r *registry.Registry, _ uint64, err error) {
 		again := func(error) { g.asker.after(confirmGap, n.mergeKept) }
 		note := registry.Change{Kind: registry.Noted, By: g.cfg.Self.String(), Without: g.kept.Without}
 		note.Detail = "the registry was recovered"
