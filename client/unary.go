@@ -64,7 +64,7 @@ func (s *session) invoke(ctx context.Context, request Request) Result {
 		return Result{changed: m, Err: err}
 	case listQuery:
 		m, err := unary(ctx, s.markets.ListMarkets, &v1.ListMarketsRequest{
-			Prefix: r.prefix, After: r.after, Limit: maxMarketsPerCall, AllowPartial: r.allowPartial,
+			Prefix: r.prefix, After: r.after, Limit: maxMarketsPerCall, AllowPartial: r.allowPartial, Skip: r.skip,
 		})
 		return Result{listed: m, Err: err}
 	case statusQuery:

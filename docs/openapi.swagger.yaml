@@ -1181,6 +1181,13 @@ definitions:
         description: |-
           Leave out the shards that cannot answer, and name them in unreachable.
           Otherwise one such shard makes the call undecided.
+      skip:
+        type: array
+        items:
+          type: string
+        description: |-
+          With allow_partial, shards to name in unreachable without asking them. Each page
+          can wait 2 s for one that cannot answer, so give those that an earlier page named.
   ListMarketsResponse:
     type: object
     properties:

@@ -176,6 +176,7 @@ These, and all below, are mended.
 - [With true clocks, bets with a deadline were never decided beside a voter that kept stalling](deadlines-beside-a-stalling-voter.md)
 - [After a failover, padding and a needless election kept a thin link to the witness full](padding-fills-a-thin-link.md)
 - [A call that was passed on twice waited twice](a-call-waits-twice.md)
+- [Shards that could not answer held up the emergency stop of sound ones](a-stuck-shard-holds-up-every-page.md)
 
 ## Security
 - [Connections that hung up stayed in memory](hang-ups-stay-in-memory.md)

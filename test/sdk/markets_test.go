@@ -159,6 +159,34 @@ func TestAStoppedShardHoldsUpNoOtherShardsSuspensions(t *testing.T) {
 	})
 }
 
+func TestAShardThatCannotAnswerHoldsUpOnePageAndIsNotMissed(t *testing.T) {
+	withMarkets(t, 18_000, func(t *testing.T, x *exchange, c *client.Client) {
+		stuck := topology.Shard(topology.North, 1)
+		inStuck := func(market string) bool {
+			id, _ := topology.ShardOf(market, shards)
+			return id == stuck
+		}
+		mended := false
+		x.meddle("", func(r *ledger.Request) (*shard.Answer, time.Duration) {
+			if r.Op != ledger.List || !inStuck(r.Market) || mended {
+				return x.answer(r), commit
+			}
+			if r.From > x.ids[0] {
+				t.Errorf("the page from %q waits for it again", r.From)
+			}
+			return &shard.Answer{Code: shard.Unavailable}, shard.MaxWait
+		})
+		p, err := c.SuspendAll(t.Context(), func(p client.Progress) {
+			x.mu.Lock()
+			defer x.mu.Unlock()
+			mended = mended || slices.Contains(p.Unreachable, stuck.String())
+		})
+		if err != nil || p.Changed != len(x.ids) {
+			t.Errorf("got %+v and the error %v, want all %d markets", p, err, len(x.ids))
+		}
+	})
+}
+
 func TestReopenAllLeavesAMarketThatATraderSuspendsAfterItWasListed(t *testing.T) {
 	withMarkets(t, 3, func(t *testing.T, x *exchange, c *client.Client) {
 		_, err := c.SuspendAll(t.Context(), nil)

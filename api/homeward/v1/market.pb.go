@@ -511,7 +511,10 @@ type ListMarketsRequest struct {
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Leave out the shards that cannot answer, and name them in unreachable.
 	// Otherwise one such shard makes the call undecided.
-	AllowPartial  bool `protobuf:"varint,4,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
+	AllowPartial bool `protobuf:"varint,4,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
+	// With allow_partial, shards to name in unreachable without asking them. Each page
+	// can wait 2 s for one that cannot answer, so give those that an earlier page named.
+	Skip          []string `protobuf:"bytes,5,rep,name=skip,proto3" json:"skip,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -572,6 +575,13 @@ func (x *ListMarketsRequest) GetAllowPartial() bool {
 		return x.AllowPartial
 	}
 	return false
+}
+
+func (x *ListMarketsRequest) GetSkip() []string {
+	if x != nil {
+		return x.Skip
+	}
+	return nil
 }
 
 type ListMarketsResponse struct {
@@ -1084,12 +1094,13 @@ const file_homeward_v1_market_proto_rawDesc = "" +
 	"\x18SetMarketStatusesRequest\x12=\n" +
 	"\achanges\x18\x01 \x03(\v2#.homeward.v1.SetMarketStatusRequestR\achanges\"J\n" +
 	"\x19SetMarketStatusesResponse\x12-\n" +
-	"\aanswers\x18\x01 \x03(\v2\x13.homeward.v1.AnswerR\aanswers\"}\n" +
+	"\aanswers\x18\x01 \x03(\v2\x13.homeward.v1.AnswerR\aanswers\"\x91\x01\n" +
 	"\x12ListMarketsRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12#\n" +
-	"\rallow_partial\x18\x04 \x01(\bR\fallowPartial\"\x85\x01\n" +
+	"\rallow_partial\x18\x04 \x01(\bR\fallowPartial\x12\x12\n" +
+	"\x04skip\x18\x05 \x03(\tR\x04skip\"\x85\x01\n" +
 	"\x13ListMarketsResponse\x12-\n" +
 	"\amarkets\x18\x01 \x03(\v2\x13.homeward.v1.MarketR\amarkets\x12\x1d\n" +
 	"\n" +

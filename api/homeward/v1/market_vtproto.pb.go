@@ -427,6 +427,15 @@ func (m *ListMarketsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Skip) > 0 {
+		for iNdEx := len(m.Skip) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Skip[iNdEx])
+			copy(dAtA[i:], m.Skip[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Skip[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
 	if m.AllowPartial {
 		i--
 		if m.AllowPartial {
@@ -1045,6 +1054,12 @@ func (m *ListMarketsRequest) SizeVT() (n int) {
 	}
 	if m.AllowPartial {
 		n += 2
+	}
+	if len(m.Skip) > 0 {
+		for _, s := range m.Skip {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2201,6 +2216,38 @@ func (m *ListMarketsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AllowPartial = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Skip", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Skip = append(m.Skip, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

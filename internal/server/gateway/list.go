@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -40,6 +41,7 @@ type listing struct {
 	from         string // The least id that the page may hold.
 	limit        int
 	allowPartial bool
+	skip         []string
 	page         pb.ListMarketsResponse
 }
 
@@ -50,11 +52,15 @@ func decodeListing(m *pb.ListMarketsRequest) (*listing, error) {
 	if max(len(m.Prefix), len(m.After)) > ledger.MaxIDLength {
 		return nil, fmt.Errorf("prefix or after is over %d bytes long, and no market's id is", ledger.MaxIDLength)
 	}
+	if len(m.Skip) > 0 && !m.AllowPartial {
+		return nil, errors.New("skip needs allow_partial")
+	}
 	return &listing{
 		prefix:       m.Prefix,
 		from:         max(m.Prefix, m.After+"\x00"),
 		limit:        int(cmp.Or(m.Limit, defaultListLimit)),
 		allowPartial: m.AllowPartial,
+		skip:         m.Skip,
 	}, nil
 }
 
@@ -70,9 +76,19 @@ func (s marketService) listHome(ctx context.Context, l *listing, home topology.S
 	// Markets are spread at random, so some shards have more than an even share of a page.
 	share := l.limit / len(names)
 	share = min(share+share/8+8, ledger.MaxList)
-	lists := make([]ledger.Request, len(names))
+	var asked []string
+	var lists []ledger.Request
 	for i, name := range names {
-		lists[i] = ledger.Request{Op: ledger.List, Key: ledger.Key{Market: name}, From: l.from, Limit: uint32(share)}
+		id := topology.Shard(home, i).String()
+		if slices.Contains(l.skip, id) {
+			l.page.Unreachable = append(l.page.Unreachable, id)
+			continue
+		}
+		asked = append(asked, id)
+		lists = append(lists, ledger.Request{Op: ledger.List, Key: ledger.Key{Market: name}, From: l.from, Limit: uint32(share)})
+	}
+	if len(lists) == 0 {
+		return nil
 	}
 	answers, err := s.submit(ctx, lists...)
 	if err != nil {
@@ -84,7 +100,7 @@ func (s marketService) listHome(ctx context.Context, l *listing, home topology.S
 		case !f.failed():
 			pages = append(pages, answers[i].Reading.Markets)
 		case l.allowPartial:
-			l.page.Unreachable = append(l.page.Unreachable, topology.Shard(home, i).String())
+			l.page.Unreachable = append(l.page.Unreachable, asked[i])
 		default:
 			return f.err()
 		}
