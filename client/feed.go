@@ -20,6 +20,8 @@ const (
 	feedSilence = 3 * time.Second
 	// feedPause comes between one node's failure and the next node's turn.
 	feedPause = 100 * time.Millisecond
+	// maxFeedRequest is just under what a node accepts. A cursor and an end pass it only with over a thousand shards.
+	maxFeedRequest = 63 << 10
 )
 
 // Feed says which part of the feed to read.
@@ -48,18 +50,18 @@ type (
 // For exactly once across a crash of your own, save each page's cursor in the same
 // transaction as whatever its records cause.
 func (c *Client) ReadFeed(ctx context.Context, feed Feed) iter.Seq2[*FeedPage, error] {
-	return readPages(ctx, c, feed, func(ctx context.Context, t *http2Client, url, after string) (*connect.ServerStreamForClient[FeedPage], error) {
+	return readPages(ctx, c, feed, func(ctx context.Context, t *http2Client, url, after, end string) (*connect.ServerStreamForClient[FeedPage], error) {
 		service := homewardv1connect.NewFeedServiceClient(t, url, feedOptions())
-		return service.ReadFeed(ctx, connect.NewRequest(&v1.ReadFeedRequest{After: after, Follow: feed.Follow}))
+		return service.ReadFeed(ctx, connect.NewRequest(&v1.ReadFeedRequest{After: after, End: end, Follow: feed.Follow}))
 	})
 }
 
 // ReadLog is ReadFeed for backups: the records come as they are stored, and it never follows.
 // If interrupted is not nil, it serves as Feed.Interrupted.
 func (c *Client) ReadLog(ctx context.Context, after string, interrupted func(error)) iter.Seq2[*LogPage, error] {
-	return readPages(ctx, c, Feed{After: after, Interrupted: interrupted}, func(ctx context.Context, t *http2Client, url, after string) (*connect.ServerStreamForClient[LogPage], error) {
+	return readPages(ctx, c, Feed{After: after, Interrupted: interrupted}, func(ctx context.Context, t *http2Client, url, after, end string) (*connect.ServerStreamForClient[LogPage], error) {
 		service := homewardv1connect.NewBackupServiceClient(t, url, feedOptions())
-		return service.ReadLog(ctx, connect.NewRequest(&v1.ReadLogRequest{After: after, Fingerprints: true}))
+		return service.ReadLog(ctx, connect.NewRequest(&v1.ReadLogRequest{After: after, End: end, Fingerprints: true}))
 	})
 }
 
@@ -74,17 +76,20 @@ func feedOptions() connect.ClientOption {
 type page[M any] interface {
 	*M
 	GetCursor() string
+	GetEnd() string
 }
 
-type openPages[M any] func(ctx context.Context, t *http2Client, url, after string) (*connect.ServerStreamForClient[M], error)
+type openPages[M any] func(ctx context.Context, t *http2Client, url, after, end string) (*connect.ServerStreamForClient[M], error)
 
-// readPages goes from node to node, each time after the last cursor that it yielded.
+// readPages goes from node to node, each time after the last cursor that it yielded, and towards the end that it was first given.
 func readPages[M any, P page[M]](ctx context.Context, c *Client, feed Feed, open openPages[M]) iter.Seq2[*M, error] {
 	return func(yield func(*M, error) bool) {
 		after, movedAt := feed.After, time.Now()
+		var end string
 		var why error // What a node last said is wrong, or else the last failure.
 		take := func(m *M) bool {
 			cursor := P(m).GetCursor()
+			end = cmp.Or(P(m).GetEnd(), end)
 			more := yield(m, nil)
 			if cursor != after {
 				after, movedAt, why = cursor, time.Now(), nil
@@ -93,7 +98,10 @@ func readPages[M any, P page[M]](ctx context.Context, c *Client, feed Feed, open
 		}
 		for turn := 0; ; turn++ {
 			url := c.feedNode(turn)
-			err := readPagesAt(ctx, c, url, after, open, take)
+			if len(after)+len(end) > maxFeedRequest {
+				end = ""
+			}
+			err := readPagesAt(ctx, c, url, after, end, open, take)
 			if err == nil {
 				return
 			}
@@ -120,14 +128,14 @@ var errFeedSilent = fmt.Errorf("it has been silent for %v", feedSilence)
 
 // readPagesAt reads from one node, on a connection of its own, so that bets never
 // queue behind a page. It returns nil at the end, or once take wants no more.
-func readPagesAt[M any](ctx context.Context, c *Client, url, after string, open openPages[M], take func(*M) bool) error {
+func readPagesAt[M any](ctx context.Context, c *Client, url, after, end string, open openPages[M], take func(*M) bool) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(c.ctx, func() { cancel(ErrClosed) })()
 	silence := time.AfterFunc(feedSilence, func() { cancel(errFeedSilent) })
 	defer silence.Stop()
 
-	stream, err := open(ctx, newHTTP2Client(ctx, c), url, after)
+	stream, err := open(ctx, newHTTP2Client(ctx, c), url, after, end)
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}

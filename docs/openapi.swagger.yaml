@@ -1464,6 +1464,11 @@ definitions:
         description: |-
           Never end. Otherwise the stream ends without error once it has given every
           record that was acknowledged before the call, which each shard's owner confirms.
+      end:
+        type: string
+        description: |-
+          The end that an earlier call was given, if this call carries on for it. The stream
+          then ends once it has given every record that was acknowledged before that call.
   ReadFeedResponse:
     type: object
     properties:
@@ -1477,6 +1482,10 @@ definitions:
         description: |-
           Stands for these records and all before them. It is opaque. For exactly once,
           save it in the same transaction as whatever the records cause.
+      end:
+        type: string
+        description: Where the stream will end. It is opaque, and comes once, unless
+          the stream follows.
   ReadItem:
     type: object
     properties:
@@ -1508,6 +1517,9 @@ definitions:
         description: |-
           Let cursors hold the fingerprints that tell one ledger from another, as the feed's do.
           The homeward backup of a release before protocol 10 cannot read those.
+      end:
+        type: string
+        description: As in ReadFeedRequest.
   ReadLogResponse:
     type: object
     properties:
@@ -1520,6 +1532,9 @@ definitions:
       cursor:
         type: string
         description: Stands for these batches and all before them.
+      end:
+        type: string
+        description: As in ReadFeedResponse.
   ReadMarketRequest:
     type: object
     properties:

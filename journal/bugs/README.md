@@ -267,6 +267,7 @@ These, and all below, are mended.
 - [`status` said that shards may start by themselves, when they could not](status-waits-for-no-election.md)
 - [A move that waited for a dead node held up replacements in the other sites](a-dead-learner-holds-the-turn.md)
 - [A roll dropped the operator's own authority from `cluster.json`](a-roll-drops-the-operators-authority.md)
+- [An export or a backup that was slower than the bets never ended](a-slow-export-never-ends.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)

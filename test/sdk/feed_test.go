@@ -3,6 +3,7 @@ package sdk
 import (
 	"context"
 	"fmt"
+	"iter"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -48,4 +49,67 @@ func TestABackupGivesUpOnAStoppedShardAndNamesIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+func (n *fakeNode) Fetch(ctx context.Context, wants []feed.Want) []feed.Excerpt {
+	if logs := n.cluster.logs.Load(); logs != nil {
+		return (*logs).Fetch(ctx, wants)
+	}
+	return oneShardStopped{}.Fetch(ctx, wants)
+}
+
+// racingLogs grow twice as fast as they can be read, and break every stream once in ten seconds.
+type racingLogs struct{ began time.Time }
+
+func (l racingLogs) end() uint64 { return 200 + uint64(time.Since(l.began)/(50*time.Millisecond)) }
+
+func (l racingLogs) Fetch(_ context.Context, wants []feed.Want) (excerpts []feed.Excerpt) {
+	time.Sleep(100 * time.Millisecond)
+	for _, w := range wants {
+		x := feed.Excerpt{Horizon: shard.Point{Index: l.end(), Epoch: 1}}
+		if time.Since(l.began)%(10*time.Second) > 6*time.Second {
+			x = feed.Excerpt{Problem: "waiting for an owner"}
+		} else if !w.End {
+			x.Entries = []shard.Entry{{Point: shard.Point{Index: w.After.Index + 1, Epoch: 1}}}
+		}
+		excerpts = append(excerpts, x)
+	}
+	return excerpts
+}
+
+func TestAReaderThatIsSlowerThanTheBetsEndsWithAllThatCameBeforeIt(t *testing.T) {
+	t.Run("feed", func(t *testing.T) {
+		raceLogs(t, func(ctx context.Context, c *client.Client) iter.Seq2[*client.FeedPage, error] {
+			return c.ReadFeed(ctx, client.Feed{})
+		})
+	})
+	t.Run("backup", func(t *testing.T) {
+		raceLogs(t, func(ctx context.Context, c *client.Client) iter.Seq2[*client.LogPage, error] {
+			return c.ReadLog(ctx, "", nil)
+		})
+	})
+}
+
+func raceLogs[P interface{ GetCursor() string }](t *testing.T, read func(context.Context, *client.Client) iter.Seq2[P, error]) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFakeCluster(t)
+		c := f.connect(client.Options{})
+		logs := racingLogs{time.Now()}
+		f.logs.Store(new(feed.Source(logs)))
+		want := logs.end()
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+		defer cancel()
+		var last P
+		for page, err := range read(ctx, c) {
+			must(t, err)
+			last = page
+		}
+		cursor, err := feed.ParseCursor(last.GetCursor())
+		must(t, err)
+		for slot, p := range cursor.Points {
+			if p.Index < want {
+				t.Errorf("it left shard %d at entry %d of %d", slot, p.Index, want)
+			}
+		}
+	})
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/registry/registrytest"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/server/config"
+	"github.com/kestrel-odds/homeward/internal/server/feed"
 	"github.com/kestrel-odds/homeward/internal/server/gateway"
 )
 
@@ -48,6 +49,8 @@ type fakeCluster struct {
 	restate     atomic.Pointer[func(*node.Status)] // It has the last word on each status.
 	cutOff      atomic.Pointer[topology.NodeID]    // It hears no other node.
 	onlyInFirst atomic.Bool                        // North's only copy of every shard is on north-1.
+
+	logs atomic.Pointer[feed.Source] // It takes the place of oneShardStopped.
 
 	mu      sync.Mutex
 	records map[ledger.Key]ledger.Record
@@ -82,7 +85,11 @@ func newConfig(names ...string) *config.Config {
 }
 
 func serve(tb testing.TB, c *config.Config, id topology.NodeID, backend gateway.Backend, l net.Listener) {
-	server := gateway.New(gateway.Options{Config: c, Self: id, Backend: backend, Feed: oneShardStopped{}, Metrics: prometheus.NewRegistry(), Log: slog.New(slog.DiscardHandler)})
+	logs, ok := backend.(feed.Source)
+	if !ok {
+		logs = oneShardStopped{}
+	}
+	server := gateway.New(gateway.Options{Config: c, Self: id, Backend: backend, Feed: logs, Metrics: prometheus.NewRegistry(), Log: slog.New(slog.DiscardHandler)})
 	go server.Serve(l)
 	tb.Cleanup(func() { server.Shutdown(tb.Context()) }) // That context has ended, so it does not wait.
 }

@@ -27,7 +27,10 @@ type ReadFeedRequest struct {
 	After string `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
 	// Never end. Otherwise the stream ends without error once it has given every
 	// record that was acknowledged before the call, which each shard's owner confirms.
-	Follow        bool `protobuf:"varint,2,opt,name=follow,proto3" json:"follow,omitempty"`
+	Follow bool `protobuf:"varint,2,opt,name=follow,proto3" json:"follow,omitempty"`
+	// The end that an earlier call was given, if this call carries on for it. The stream
+	// then ends once it has given every record that was acknowledged before that call.
+	End           string `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -76,12 +79,21 @@ func (x *ReadFeedRequest) GetFollow() bool {
 	return false
 }
 
+func (x *ReadFeedRequest) GetEnd() string {
+	if x != nil {
+		return x.End
+	}
+	return ""
+}
+
 type ReadFeedResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Records []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	// Stands for these records and all before them. It is opaque. For exactly once,
 	// save it in the same transaction as whatever the records cause.
-	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Where the stream will end. It is opaque, and comes once, unless the stream follows.
+	End           string `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -130,13 +142,22 @@ func (x *ReadFeedResponse) GetCursor() string {
 	return ""
 }
 
+func (x *ReadFeedResponse) GetEnd() string {
+	if x != nil {
+		return x.End
+	}
+	return ""
+}
+
 type ReadLogRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cursor of the last message that was dealt with. Empty for the beginning.
 	After string `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
 	// Let cursors hold the fingerprints that tell one ledger from another, as the feed's do.
 	// The homeward backup of a release before protocol 10 cannot read those.
-	Fingerprints  bool `protobuf:"varint,2,opt,name=fingerprints,proto3" json:"fingerprints,omitempty"`
+	Fingerprints bool `protobuf:"varint,2,opt,name=fingerprints,proto3" json:"fingerprints,omitempty"`
+	// As in ReadFeedRequest.
+	End           string `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -185,12 +206,21 @@ func (x *ReadLogRequest) GetFingerprints() bool {
 	return false
 }
 
+func (x *ReadLogRequest) GetEnd() string {
+	if x != nil {
+		return x.End
+	}
+	return ""
+}
+
 type ReadLogResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In order within each shard.
 	Batches []*LogBatch `protobuf:"bytes,1,rep,name=batches,proto3" json:"batches,omitempty"`
 	// Stands for these batches and all before them.
-	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// As in ReadFeedResponse.
+	End           string `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -235,6 +265,13 @@ func (x *ReadLogResponse) GetBatches() []*LogBatch {
 func (x *ReadLogResponse) GetCursor() string {
 	if x != nil {
 		return x.Cursor
+	}
+	return ""
+}
+
+func (x *ReadLogResponse) GetEnd() string {
+	if x != nil {
+		return x.End
 	}
 	return ""
 }
@@ -306,19 +343,23 @@ var File_homeward_v1_feed_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x16homeward/v1/feed.proto\x12\vhomeward.v1\x1a\x18homeward/v1/record.proto\"?\n" +
+	"\x16homeward/v1/feed.proto\x12\vhomeward.v1\x1a\x18homeward/v1/record.proto\"Q\n" +
 	"\x0fReadFeedRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x16\n" +
-	"\x06follow\x18\x02 \x01(\bR\x06follow\"Y\n" +
+	"\x06follow\x18\x02 \x01(\bR\x06follow\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\tR\x03end\"k\n" +
 	"\x10ReadFeedResponse\x12-\n" +
 	"\arecords\x18\x01 \x03(\v2\x13.homeward.v1.RecordR\arecords\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"J\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\tR\x03end\"\\\n" +
 	"\x0eReadLogRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\"\n" +
-	"\ffingerprints\x18\x02 \x01(\bR\ffingerprints\"Z\n" +
+	"\ffingerprints\x18\x02 \x01(\bR\ffingerprints\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\tR\x03end\"l\n" +
 	"\x0fReadLogResponse\x12/\n" +
 	"\abatches\x18\x01 \x03(\v2\x15.homeward.v1.LogBatchR\abatches\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"P\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\tR\x03end\"P\n" +
 	"\bLogBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +

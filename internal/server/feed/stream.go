@@ -44,6 +44,9 @@ type Stream struct {
 	// Follow never ends. Otherwise the stream ends once it has sent all that was
 	// acknowledged before it began.
 	Follow bool
+	// EarlierEnd, if set, has the end of each shard for an earlier stream that this one carries on. Otherwise
+	// a reader who is slower than the bets, and must now and then begin again, would never reach an end.
+	EarlierEnd []shard.Point
 	// Plain adds no fingerprints to a cursor that has none, since some node, or the reader, could not parse it then.
 	Plain bool
 	// Hidden, if set, reports whether Send will show the reader nothing of a batch.
@@ -55,12 +58,14 @@ type Stream struct {
 	page      []Batch
 	pageBytes int
 	sentAt    time.Time
+	toldEnd   bool
 }
 
 // progress is what a stream knows of one shard, beside the cursor.
 type progress struct {
 	id         topology.ShardID
 	end        shard.Point // Zero until the owner has said.
+	inherited  bool        // The end is an earlier stream's.
 	done       bool
 	doubted    bool // No replica could answer for the cursor, so the owner is asked whether a recovery gave it up.
 	answeredAt time.Time
@@ -98,7 +103,7 @@ func (s *Stream) Run(ctx context.Context) error {
 // wants asks for no entries until every end is known. A reader gives up when it gets
 // no further, and the other shards' new bets must not hide one that has no owner.
 func (s *Stream) wants() (slots []int, wants []Want) {
-	ends := !s.Follow && slices.ContainsFunc(s.shards, func(p progress) bool { return p.end.Index == 0 })
+	ends := !s.Follow && s.lacksEnds()
 	for slot, p := range s.shards {
 		if ends && p.end.Index == 0 || !ends && !p.done {
 			slots = append(slots, slot)
@@ -132,7 +137,14 @@ func (s *Stream) round(ctx context.Context, slots []int, wants []Want) (more boo
 			continue
 		case wants[i].End:
 			p.end, more = x.Horizon, true
+			if s.EarlierEnd != nil && stillEnds(s.EarlierEnd[slots[i]], x.Horizon) {
+				p.end = s.EarlierEnd[slots[i]]
+				p.inherited = true
+			}
 		default:
+			if !s.Follow && p.inherited && at.Index >= p.end.Index {
+				x.Entries = nil // The cursor has been judged. If each stream sent more, each could be cut short again.
+			}
 			if err := s.take(slots[i], x); err != nil {
 				return false, err
 			}
@@ -148,6 +160,28 @@ func (s *Stream) round(ctx context.Context, slots []int, wants []Want) (more boo
 		return false, err
 	}
 	return more, stuck
+}
+
+// stillEnds reports whether an earlier end is on the log whose end the owner has just confirmed. A recovery may have given it up.
+func stillEnds(earlier, now shard.Point) bool {
+	return earlier.Index > 0 && earlier.Index <= now.Index && earlier.Epoch.Era() == now.Epoch.Era()
+}
+
+// TellEnd is for Send. The first time that every shard's end is known it returns them, in the form of a cursor. Otherwise it returns "".
+func (s *Stream) TellEnd() string {
+	if s.Follow || s.toldEnd || s.lacksEnds() {
+		return ""
+	}
+	s.toldEnd = true
+	end := Cursor{Cluster: s.Cursor.Cluster}
+	for _, p := range s.shards {
+		end.Points = append(end.Points, p.end)
+	}
+	return end.String()
+}
+
+func (s *Stream) lacksEnds() bool {
+	return slices.ContainsFunc(s.shards, func(p progress) bool { return p.end.Index == 0 })
 }
 
 // judge refuses the cursor if an answer shows that it cannot go on. A point that is lost passes if it has a fallback.

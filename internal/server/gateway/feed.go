@@ -39,7 +39,7 @@ func (s feedService) ReadFeed(ctx context.Context, req *connect.Request[pb.ReadF
 	}
 	defer reader.feeds.release(1)
 	var page recordPage
-	return s.run(ctx, reader.feedTurns, req.Msg.After, feed.Stream{Follow: req.Msg.Follow, Hidden: ledger.OnlyInternal}, func(batches []feed.Batch, cursor string) error {
+	return s.run(ctx, reader.feedTurns, req.Msg.After, req.Msg.End, feed.Stream{Follow: req.Msg.Follow, Hidden: ledger.OnlyInternal}, func(batches []feed.Batch, cursor, end string) error {
 		page.records = page.records[:0]
 		for _, b := range batches {
 			if err := ledger.Scan(b.Epoch, b.Records, page.add); err != nil {
@@ -49,7 +49,7 @@ func (s feedService) ReadFeed(ctx context.Context, req *connect.Request[pb.ReadF
 		if err := reader.feedTurns.do(ctx, func() error { return s.feedLimiter.WaitN(ctx, len(page.records)) }); err != nil {
 			return err
 		}
-		return out.Send(&pb.ReadFeedResponse{Records: page.records, Cursor: cursor})
+		return out.Send(&pb.ReadFeedResponse{Records: page.records, Cursor: cursor, End: end})
 	})
 }
 
@@ -79,8 +79,8 @@ func (s feedService) ReadLog(ctx context.Context, req *connect.Request[pb.ReadLo
 	// Fingerprints keep a cursor from going on in a second ledger, for 8 bytes a shard. That is a guarantee, and no gain was
 	// measured. They are off unless asked for, because an older homeward backup parses its cursors. Every other reader should ask,
 	// as the SDK does (journal/bugs/a-cursor-crosses-ledgers.md).
-	return s.run(ctx, reader.backupTurns, req.Msg.After, feed.Stream{Plain: !req.Msg.Fingerprints}, func(batches []feed.Batch, cursor string) error {
-		return out.Send(&pb.ReadLogResponse{Batches: each(batches, encodeBatch), Cursor: cursor})
+	return s.run(ctx, reader.backupTurns, req.Msg.After, req.Msg.End, feed.Stream{Plain: !req.Msg.Fingerprints}, func(batches []feed.Batch, cursor, end string) error {
+		return out.Send(&pb.ReadLogResponse{Batches: each(batches, encodeBatch), Cursor: cursor, End: end})
 	})
 }
 
@@ -88,8 +88,12 @@ func encodeBatch(b feed.Batch) *pb.LogBatch {
 	return &pb.LogBatch{Shard: uint32(b.Slot), Epoch: uint64(b.Epoch), Records: b.Records}
 }
 
-func (s feedService) run(ctx context.Context, t turns, after string, stream feed.Stream, send func([]feed.Batch, string) error) error {
+func (s feedService) run(ctx context.Context, t turns, after, end string, stream feed.Stream, send func(page []feed.Batch, cursor, end string) error) error {
 	cursor, err := feed.Resume(after, s.config.Cluster, s.config.Shards)
+	if err != nil {
+		return feedError(err)
+	}
+	earlier, err := feed.Resume(end, s.config.Cluster, s.config.Shards)
 	if err != nil {
 		return feedError(err)
 	}
@@ -101,7 +105,8 @@ func (s feedService) run(ctx context.Context, t turns, after string, stream feed
 	defer context.AfterFunc(s.stopping, cancel)()
 	stream.Source = fairSource{s.feed, t}
 	stream.Cursor = cursor
-	stream.Send = send
+	stream.EarlierEnd = earlier.Points
+	stream.Send = func(page []feed.Batch, cursor string) error { return send(page, cursor, stream.TellEnd()) }
 	if r, _ := s.backend.Registry(); !r.Has(protocol.CursorFingerprints) {
 		stream.Plain = true
 	}
