@@ -1,5 +1,7 @@
 # With a long record of actions, no token could be revoked
 
+**Mended.** A token that had leaked went on working, and the registry took no change at all.
+
 ## How it showed
 
 A tester of the clients made and revoked tokens until the registry's market had 26,000 records. With 35 ms between the regions, `token revoke` then failed

@@ -1,5 +1,7 @@
 # An export or a backup that was slower than the bets never ended
 
+**Mended.** Nothing was lost or repeated.
+
 ## How it showed
 
 A tester of the clients piped `homeward export` into a reader of 6,000 records a second, while 8,000 bets a second came. It had all that came before it after 82 s,

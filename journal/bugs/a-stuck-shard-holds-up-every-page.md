@@ -1,5 +1,7 @@
 # Shards that could not answer held up the emergency stop of sound ones
 
+**Mended.** Their markets took bets for 20 s longer. Nothing was lost.
+
 ## How it showed
 
 A tester of the clients killed two of South's three nodes, with `stand_in_after = "never"` and 200,000 markets. A third of the shards kept an owner that could release nothing.
