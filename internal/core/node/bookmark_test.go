@@ -133,8 +133,9 @@ func TestAChangeFindsThatARecoveryGaveUpWhereItLastRead(t *testing.T) {
 		l.recoverTo(longLogLength/2 - 1)
 		l.note(registry.Change{Kind: registry.TokenCreated, Token: registry.Token{Name: "later"}})
 		l.fillTo(length)
-		if l.amend(t) != nil && l.amend(t) != nil {
-			t.Errorf("with %d records, a second try fails too", length)
+		l.amend(t) // This may have to read the whole log.
+		if err := l.amend(t); err != nil {
+			t.Errorf("with %d records, a second try fails: %v", length, err)
 		}
 		if got := tokensIn(l.registrar.newest); got != "later" {
 			t.Errorf("with %d records, the tokens are %q", length, got)

@@ -377,8 +377,8 @@ var bugs = []bug{
 	},
 	{
 		"Skip a change between two pages of the registry", "core/node/registrar.go",
-		"g.readChanges(after+page, how, visit, done)",
-		"g.readChanges(after+page+1, how, visit, done)",
+		"g.readChanges(after+changesPerRead, how, visit, done)",
+		"g.readChanges(after+changesPerRead+1, how, visit, done)",
 	},
 	{
 		"Take a postponed restart during an outage", "core/node/disk.go",
