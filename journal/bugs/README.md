@@ -10,7 +10,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A cursor from before protocol 10 goes on in a second ledger](an-old-cursor-crosses-ledgers.md)
 - [A second ledger of an earlier build can pass for a recovered one](a-plain-era-passes-for-a-clocks.md)
 - [A reopen of everything that left no mark can undo a later emergency stop](a-reopen-without-marks.md)
-- [A node that has missed a revocation answers the token's local reads](a-revoked-token-still-reads.md)
+- [A node that cannot know of a revocation answers the token's local reads](a-revoked-token-still-reads.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
 - [A hot capped market falls behind on a starved owner](capped-market-on-a-starved-owner.md)
 - [If every disk is slow to search, shards move from one to the next](shards-tour-disks-that-all-crawl.md)
@@ -40,6 +40,7 @@ These, and all below, are mended.
 - [One ledger's entries were appended to another's](ledgers-of-the-same-epochs.md)
 - [Uncommitted entries of another ledger slipped past the landmarks](uncommitted-entries-pass-the-landmarks.md)
 - [A cursor went on in a second ledger of the same epochs](a-cursor-crosses-ledgers.md)
+- [A backup or an export from before protocol 10 went on in a second ledger](an-old-export-crosses-ledgers.md)
 - [A cursor was refused although a recovery gave up no record](a-cursor-names-a-lost-election.md)
 - [A backup could end on the side that a recovery gave up](a-backup-ends-on-the-lost-side.md)
 - [A witness misjudged the landmarks that it had skipped](a-witness-misjudges-landmarks.md)
@@ -186,6 +187,7 @@ These, and all below, are mended.
 - [A node that was given up brought back a revoked token](a-given-up-registry-returns.md)
 - [A node whose clocks both stopped kept a revoked token](stopped-clocks-keep-a-token.md)
 - [A revoked token read from other nodes through one that had been frozen](a-revoked-token-reads-through-a-frozen-node.md)
+- [A revoked token read from a node that had been paused](a-revoked-token-reads-after-a-pause.md)
 - [A rival copy of the registry brought back a revoked token](a-rival-registry-is-believed.md)
 - [A recovery from a log that was older than two rival registries merged neither](a-log-older-than-both-rivals.md)
 - [A merge of two registries forgot all but the last 512 revocations](a-merge-forgets-old-revocations.md)

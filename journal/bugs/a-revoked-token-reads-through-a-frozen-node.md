@@ -1,6 +1,6 @@
 # A revoked token read from other nodes through one that had been frozen
 
-**Mended.** After `token revoke` had succeeded, a node that had missed it fetched bets for the token from nodes that knew better. What it has in its own replicas [it still shows](a-revoked-token-still-reads.md).
+**Mended.** After `token revoke` had succeeded, a node that had missed it fetched bets for the token from nodes that knew better. What it has in its own replicas [it may still show](a-revoked-token-still-reads.md).
 
 ## How it showed
 We looked into what [the fix for writes](stopped-clocks-keep-a-token.md) had left. In the simulator the witness is frozen with its clocks, a token is revoked, and a bet is placed.

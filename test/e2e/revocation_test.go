@@ -63,3 +63,31 @@ func TestARevokedTokenChangesNothingThroughANodeThatMissedIt(t *testing.T) {
 		})
 	}
 }
+
+// The calls wait in its sockets, and so reach it before any word from its peers.
+func TestANodeThatWasPausedShowsARevokedTokenNothing(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for leases to run out")
+	}
+	c := start(t, rig.Options{})
+	stolen := c.newToken("stolen", "read")
+	read := fmt.Sprintf(`{"market":%q,"limit":10,"consistency":"CONSISTENCY_LOCAL"}`, derby)
+	answered := func(token string) error {
+		status, body := c.sendAs(token, "south-2", readMarket, read)()
+		return expect(status == http.StatusOK, "got %s", body)
+	}
+	await(t, "south-2 to take the token", func() error { return answered(stolen) })
+	c.fault("pause", "south-2")
+	c.operate("token revoke stolen", "Revoked stolen")
+	var answers []func() (int, []byte)
+	for range 20 {
+		answers = append(answers, c.sendAs(stolen, "south-2", readMarket, read))
+	}
+	c.fault("resume", "south-2")
+	for _, answer := range answers {
+		if status, body := answer(); status == http.StatusOK {
+			t.Fatalf("it got %s", body)
+		}
+	}
+	await(t, "another token to read there", func() error { return answered(c.rig.Cluster().Token) })
+}

@@ -86,6 +86,12 @@ func (g *registrar) refuses(bearer uint64) bool {
 	return g.bearers.Revoked(bearer) || g.rival.copy == nil && g.bearers.MayBeForgotten(bearer)
 }
 
+// lapsed reports whether the node holds no lease, on its own tokens or on a rival's.
+func (c *tokenClock) lapsed(now shard.Time) bool {
+	own := RegistryView{asOf: c.asOf}
+	return !own.Leased(now) && (c.rival == nil || !c.rival.Leased(now))
+}
+
 // renewTokens is called on each beat.
 func (n *Node) renewTokens() {
 	g := &n.registrar

@@ -37,6 +37,8 @@ type Config struct {
 	ReportedEras func() bool
 	// Revoked reports whether the node takes a request's bearer to be revoked. Nil means no.
 	Revoked func(bearer uint64) bool
+	// TokensLapsed reports whether the node's lease on its tokens has run out, so that it may have missed a revocation. Nil means no.
+	TokensLapsed func() bool
 }
 
 // atWitness reports whether this replica is a seat at the witness, which has no ledger.

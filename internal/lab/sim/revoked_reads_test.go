@@ -3,7 +3,9 @@ package sim
 import (
 	"maps"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
@@ -63,6 +65,93 @@ func TestAFrozenNodeFetchesNothingForARevokedToken(t *testing.T) {
 	}
 }
 
+// Its clocks tell it that its lease has run out. The entries that it has missed may reach it before the registry does.
+func TestANodeThatIsBackInTouchAnswersNoLocalReadForARevokedToken(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it plays ten revocations")
+	}
+	localLookup := storyRequest("get", "later")
+	localLookup.Local = true
+	for _, away := range []string{"north-1", "north-2", "south-1", "south-2", "south"} {
+		for _, paused := range []bool{true, false} {
+			s := withStolenToken(t, "2+2+1", 0)
+			other := map[byte]string{'n': "south-1", 's': "north-1"}[away[0]]
+			requests := map[string]ledger.Request{"a lookup of a later bet": localLookup}
+			if paused {
+				s.play("pause " + away)
+				requests["a read"] = storyRequest("read", "local") // One that was cut off answers that, until it hears somebody.
+			} else {
+				rest := slices.DeleteFunc([]string{"north-1", "north-2", "south-1", "south-2", "witness-1"}, func(n string) bool { return strings.HasPrefix(n, away) })
+				s.play("cut " + away + " from " + strings.Join(rest, ","))
+			}
+			s.play("run 5s")
+			s.must(s.revoke(other))
+			s.play("bet later at " + other + "\nheal " + away)
+			n := s.nodes(away)[0]
+			if answered := s.answersTo(stolenToken, requests, n); len(answered) > 0 {
+				t.Errorf("%s, paused %t, answered %q", away, paused, slices.Sorted(maps.Keys(answered)))
+			}
+			s.play("run 2s")
+			s.requireLocalRead(n)
+		}
+	}
+}
+
+func TestANodeThatIsCutOffGoesOnWithItsLocalReads(t *testing.T) {
+	for _, fault := range []string{
+		"cut south from north,witness",
+		"cut south-1 from north,south-2,witness\ncut south-2 from north,witness",
+		"crash north,witness",
+		"pause south\ncut south from north,witness\nrun 5s\nresume south",
+	} {
+		s := withStolenToken(t, "2+2+1", 0)
+		s.play(fault + "\nrun 5s")
+		answered := 0
+		for _, n := range s.nodes("south") {
+			if holdsTokenLease(n) {
+				t.Fatalf("after %q, %v has a lease, so this shows nothing", fault, n.id)
+			}
+			if s.answersLocalRead(n) {
+				answered++
+			}
+		}
+		if answered == 0 {
+			t.Errorf("after %q, South answers no local read", fault)
+		}
+	}
+}
+
+// South hears the rest only by way of the witness, and may be no majority with it.
+func TestLocalReadsOutlastACutBetweenTheRegions(t *testing.T) {
+	for _, layout := range []string{"2+2+1", "2+2+3"} {
+		s := withStolenToken(t, layout, 0)
+		s.play("crash south-2\ncut south from north\nrun 5s")
+		s.requireLocalRead(s.nodes("south-1")[0])
+	}
+}
+
+func (s *story) requireLocalRead(at *machine) {
+	if !s.answersLocalRead(at) {
+		s.Errorf("%v answers no local read for an honest token", at.id)
+	}
+}
+
+func (s *story) answersLocalRead(at *machine) (answered bool) {
+	read := storyRequest("read", "local")
+	read.Bearer = honestToken.ID()
+	s.c.client.call(at, read, func(a *shard.Answer) { answered = a.Code == shard.OK })
+	s.play("run 1s")
+	return answered
+}
+
+func TestAFrozenNodeWhoseWallClockIsSetRightAnswersNoLocalReadForARevokedToken(t *testing.T) {
+	s, n, thaw := revokeWhileFrozen(t, "south-2")
+	thaw()
+	if len(s.answersTo(stolenToken, map[string]ledger.Request{"local": storyRequest("read", "local")}, n)) > 0 {
+		t.Error("the revocation had succeeded, and south-2 answered a local read")
+	}
+}
+
 // Until a message reaches it, nothing tells a node that it has been frozen, and a local read waits for no message.
 func TestAFrozenNodeAnswersNoLocalReadForARevokedToken(t *testing.T) {
 	if knownissue.StillFails(t, "a-revoked-token-still-reads", "answered a local read") {
@@ -70,6 +159,7 @@ func TestAFrozenNodeAnswersNoLocalReadForARevokedToken(t *testing.T) {
 	}
 	s, n, thaw := revokeWhileFrozen(t, "south-2")
 	thaw()
+	n.skewClock(-time.Minute) // The thaw has set its wall clock right, which would tell it.
 	if len(s.answersTo(stolenToken, map[string]ledger.Request{"local": storyRequest("read", "local")}, n)) > 0 {
 		t.Error("the revocation had succeeded, and south-2 answered a local read")
 	}

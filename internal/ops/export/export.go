@@ -45,6 +45,11 @@ func Run(ctx context.Context, pages func(context.Context) iter.Seq2[*client.Feed
 		if cursor == sink.Cursor() {
 			continue
 		}
+		if c, ok := sink.(*checked); ok {
+			if err := c.check(ctx, cursor); err != nil {
+				return written, err
+			}
+		}
 		if err := write(ctx, sink, records, cursor); err != nil {
 			return written, err
 		}

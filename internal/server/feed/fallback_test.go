@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
@@ -47,12 +48,14 @@ func (r *letterReader) read(t *testing.T, source Source) (err error) {
 			return nil
 		}
 		hidden := func(_ topology.Epoch, records []byte) bool { return string(records) == "." }
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
 		for range 10 {
 			var cursor Cursor
 			if cursor, err = Resume(r.saved, "c1", 1); err != nil {
 				t.Fatal(err)
 			}
-			err = (&Stream{Source: source, Cursor: cursor, Plain: r.plain, Hidden: hidden, Send: send}).Run(t.Context())
+			err = (&Stream{Source: source, Cursor: cursor, Plain: r.plain, Hidden: hidden, Send: send}).Run(ctx)
 			if err == nil || errors.Is(err, ErrRefused) {
 				return
 			}
@@ -138,8 +141,8 @@ func TestAReaderIsGivenNothingUntilEveryShardIsKnownToGoOn(t *testing.T) {
 	for name, next := range map[string]steady{
 		"another shard gave up records":         {north: "1a!-2x", south: "1b!-2y"},
 		"and its replica has yet to hear of it": {north: "1a!-2x", south: "1b!-2y 1bc/--z"},
-		"the replica is on a third history":     {north: "1a!-2x 1a//--z", south: "1bc/--y"},
-		"or on another recovery's":              {north: "1a^-2x 1a!-3z", south: "1bc/--y"},
+		"the replica is on a third history":     {north: "1a!-2xxx 1a//--z", south: "1bc/--y"},
+		"or on another recovery's":              {north: "1a^-2xxx 1a!-3z", south: "1bc/--y"},
 	} {
 		var r letterReader
 		if err := r.read(t, steady{north: "1a/--", south: "1bc/--"}); err != nil {

@@ -22,6 +22,9 @@ type Fingerprint struct {
 	Landmark uint32 // Of the newest landmark up to there.
 }
 
+// FingerprintOf returns what a reader can say of its own place, given the last batch that it has of the shard, or nil.
+func FingerprintOf(lastBatch []byte) Fingerprint { return Fingerprint{Entry: hash(lastBatch)} }
+
 // fingerprintAt returns what a replica can say of a point in its log without reading that.
 func fingerprintAt(replica *shard.Status, p shard.Point) (s Fingerprint) {
 	if l, ok := replica.Landmarks.NewestAt(p.Index); ok {

@@ -27,6 +27,8 @@ const (
 var (
 	tooManyFeeds   = undecided(connect.CodeResourceExhausted, "this node serves too many feeds to this token: use another node", time.Second)
 	tooManyBackups = undecided(connect.CodeResourceExhausted, "this node serves too many backups to this token: use another node", time.Second)
+
+	errFeedDoubted = errors.New("the token was revoked, or this node is out of touch and may have missed that: use another node")
 )
 
 // feedService implements homeward.v1.FeedService and homeward.v1.BackupService.
@@ -97,7 +99,8 @@ func (s feedService) run(ctx context.Context, t turns, after, end string, stream
 	if err != nil {
 		return feedError(err)
 	}
-	if !exchangeOf(ctx).take(feedCost, forRequests) {
+	x := exchangeOf(ctx)
+	if !x.take(feedCost, forRequests) {
 		return memoryFull.err()
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -106,7 +109,7 @@ func (s feedService) run(ctx context.Context, t turns, after, end string, stream
 	stream.Source = fairSource{s.feed, t}
 	stream.Cursor = cursor
 	stream.EarlierEnd = earlier.Points
-	stream.Send = func(page []feed.Batch, cursor string) error { return send(page, cursor, stream.TellEnd()) }
+	stream.Send = x.whileTokenHolds(ctx, t, func(page []feed.Batch, cursor string) error { return send(page, cursor, stream.TellEnd()) })
 	if r, _ := s.backend.Registry(); !r.Has(protocol.CursorFingerprints) {
 		stream.Plain = true
 	}
@@ -114,6 +117,27 @@ func (s feedService) run(ctx context.Context, t turns, after, end string, stream
 		return shuttingDown.err()
 	}
 	return feedError(err)
+}
+
+// whileTokenHolds sends batches only under the lease on the tokens, since no replica judges the token of a fetch. The node may
+// have been frozen with its lease, so the first waits until that is renewed. Like a fetch, this keeps its turn even if the reader leaves.
+func (x *exchange) whileTokenHolds(ctx context.Context, t turns, send func([]feed.Batch, string) error) func([]feed.Batch, string) error {
+	renewed := false
+	renew := func() error {
+		renewed = x.stillHolds(context.WithoutCancel(ctx), x.holdsBesideRival)
+		return nil
+	}
+	return func(page []feed.Batch, cursor string) error {
+		if len(page) > 0 && !renewed {
+			if err := t.do(ctx, renew); err != nil {
+				return err
+			}
+		}
+		if len(page) > 0 && !(renewed && x.holdsBesideRival()) {
+			return errFeedDoubted
+		}
+		return send(page, cursor)
+	}
 }
 
 // turns bounds how much of the work that all readers queue for can be one token's. The

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -13,6 +14,7 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
@@ -82,6 +84,57 @@ func TestACursorHasFingerprintsOnlyIfEveryNodeAndItsReaderCanParseThem(t *testin
 		if allowed := inForce == protocol.CursorFingerprints; export != allowed || backup != allowed || oldBackup {
 			t.Errorf("under protocol %d, an export has fingerprints: %t, a backup: %t, and an old one: %t", inForce, export, backup, oldBackup)
 		}
+	}
+}
+
+// busyLogs has one more batch in every shard's log at each fetch.
+type busyLogs struct{ batch []byte }
+
+func (l busyLogs) Fetch(_ context.Context, wants []feed.Want) (excerpts []feed.Excerpt) {
+	for _, w := range wants {
+		const entryBatch = 1
+		next := shard.Entry{Point: shard.Point{Index: w.After.Index + 1, Epoch: 1}, Data: append([]byte{entryBatch}, l.batch...)}
+		excerpts = append(excerpts, feed.Excerpt{Horizon: next.Point, Entries: []shard.Entry{next}})
+	}
+	return excerpts
+}
+
+func TestNoFeedOrBackupIsServedByANodeThatMayHaveMissedARevocation(t *testing.T) {
+	h := start(t, accept)
+	l, err := ledger.Load(ledger.NewMemIndex(), nil)
+	must(t, err)
+	draft := l.BeginDraft()
+	draft.Decide(&ledger.Request{Op: ledger.Resolve, Key: ledger.Key{Market: "north.a", Account: "ana", RequestID: "r"}}, 1)
+	h.server.feed = busyLogs{draft.Seal(nil)}
+	endOf := func(s grpc.ClientStream, page any) (err error) {
+		for pages := 0; err == nil && pages < 100; pages++ { // Some may be empty, or on their way.
+			err = s.RecvMsg(page)
+		}
+		return err
+	}
+	open := func(path string, request any) grpc.ClientStream {
+		s, err := h.grpc.NewStream(authorized(t.Context()), &grpc.StreamDesc{ServerStreams: true}, path)
+		must(t, err)
+		must(t, s.SendMsg(request))
+		must(t, s.CloseSend())
+		return s
+	}
+	for name, fault := range map[string]*atomic.Bool{"out of touch": &h.OutOfTouch, "frozen": &h.Frozen} {
+		fault.Store(true)
+		if err := endOf(open(homewardv1connect.FeedServiceReadFeedProcedure, new(pb.ReadFeedRequest)), new(pb.ReadFeedResponse)); status.Code(err) != codes.Unavailable {
+			t.Errorf("%s, a feed got %v", name, err)
+		}
+		if err := endOf(open(homewardv1connect.BackupServiceReadLogProcedure, new(pb.ReadLogRequest)), new(pb.ReadLogResponse)); status.Code(err) != codes.Unavailable {
+			t.Errorf("%s, a backup got %v", name, err)
+		}
+		fault.Store(false)
+	}
+
+	following := open(homewardv1connect.FeedServiceReadFeedProcedure, &pb.ReadFeedRequest{Follow: true})
+	must(t, following.RecvMsg(new(pb.ReadFeedResponse)))
+	h.OutOfTouch.Store(true)
+	if err := endOf(following, new(pb.ReadFeedResponse)); status.Code(err) != codes.Unavailable {
+		t.Errorf("a feed that was open as the lease ran out got %v", err)
 	}
 }
 
