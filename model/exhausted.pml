@@ -3,7 +3,8 @@
  * in internal/core/lease, and election.count in internal/core/shard.
  *
  * To safety, such a voter is one that loses every append, which release.pml allows. Here the question is
- * whether its vote is hoped for where that helps, and only there. Every log is the same, and nothing fails meanwhile.
+ * whether its vote is hoped for where that helps, and only there. Every log is the same, unless the
+ * candidate is exhausted and alone has the newest entry (Poll.OnlyHope). Nothing fails meanwhile.
  */
 
 #include "sites.pml"
@@ -12,6 +13,7 @@ mtype = { none, recovery, unanimous, majority };
 
 byte up, vouched, lost, exhausted; /* Sets of voters. */
 bool permitted;                    /* An operator has given up on the dead, and on those that lost their data. */
+bool longest;                       /* Nobody else has the candidate's last entry. */
 byte candidate, votes, counted; /* The last are the votes that may make up a mere majority. */
 mtype hope = none, mandate = none;
 
@@ -44,12 +46,20 @@ inline tally(result, voters, trusted, mayRecover) {
 #define OTHERS_COULD_COMMIT MAJORITY(ROOMY)
 #endif
 
+/* A rival gets no vote from the candidate, whose log is longer. */
+#define OTHERS_COULD_WIN MAJORITY(ROOMY & vouched)
+
 inline poll() {
 	tally(hope, ROOMY, vouched, permitted);
 	if
 	:: hope == none && HAS(ROOMY, candidate) ->
 		tally(hope, up, vouched & ROOMY, permitted);
 		hope = (HELPS(hope) && OTHERS_COULD_COMMIT -> hope : none)
+#ifndef NO_PASSING_ON
+	:: hope == none && longest && !OTHERS_COULD_WIN ->
+		tally(hope, up, 0, false);
+		hope = (OTHERS_COULD_COMMIT -> hope : none)
+#endif
 	:: else
 	fi
 }
@@ -58,7 +68,7 @@ inline poll() {
 #ifdef NO_WAITING_ON
 #define TRUSTED vouched
 #else
-#define TRUSTED (vouched & (hope == majority -> EVERYONE : ROOMY))
+#define TRUSTED (vouched & (hope == majority -> EVERYONE : (longest -> 0 : ROOMY)))
 #endif
 
 inline vote(v) {
@@ -93,7 +103,12 @@ active proctype shard() {
 		}
 		select (permitted : 0 .. 1);
 		select (candidate : 0 .. VOTERS - 1);
+		if
+		:: longest = HAS(exhausted, candidate)
+		:: skip
+		fi;
 		poll();
+		check(no_needless_wait, hope != none || !longest || OTHERS_COULD_WIN || !MAJORITY(ROOMY) || GIVEN_UP);
 		printf("up %d, vouched %d, lost %d, exhausted %d: %d may stand\n", up, vouched, lost, exhausted, candidate);
 		check(no_needless_wait, hope != none || !HAS(ROOMY, candidate) || !MAJORITY(ROOMY & ~lost) || GIVEN_UP && !permitted)
 	}

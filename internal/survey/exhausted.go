@@ -3,7 +3,7 @@ package survey
 import "slices"
 
 // exhausted reports whether a replica's disk takes no entries. It still votes, but only in an election
-// by everyone or a recovery, and it never stands. See lease.Poll.tally.
+// by everyone or a recovery, and it stands only in the former, to pass its log on. See lease.Poll.tally.
 func (r replica) exhausted() bool { return r.Waiting == "the disk of "+r.node.Name+" is full" }
 
 // exhaustedVoters returns those of a shard's voters that take no entries.

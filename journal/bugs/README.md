@@ -17,7 +17,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A key stays in doubt once resolves have spent their part of a full disk](resolve-on-full-disks.md)
 - [A small disk that was not needed has no room for suspensions once it is](a-spare-small-disk-is-overrun.md)
 - [One full witness of three stops every shard](one-full-witness-of-three.md)
-- [After a power cut, a shard waits for room if an exhausted disk alone has its newest entry](an-exhausted-voter-has-the-newest-entry.md)
+- [A dead newcomer blocks the election after a power cut](a-dead-newcomer-blocks-the-election.md)
 - [Before protocol 10, a witness takes lagging witnesses for another ledger](lagging-witnesses-before-protocol-10.md)
 - [No shard is handed to a region that is over a second away](a-region-change-waits-for-a-late-link.md)
 - [A region that is 900 ms away and a little behind needs over 10 s to take over](a-slow-start-over-a-long-path.md)
@@ -165,6 +165,8 @@ These, and all below, are mended.
 - [An owner with a wrong clock would hand over to no slower region](an-outvoted-owner-keeps-its-shard.md)
 - [Bets spent the reserve of a full witness](bets-spend-a-full-witness.md)
 - [After a power cut, one exhausted disk blocked every election](an-exhausted-voter-blocks-the-election.md)
+- [After a power cut, a shard waited for room if an exhausted disk alone had its newest entry](an-exhausted-voter-has-the-newest-entry.md)
+- [Disks that took over 1.2 s a sync stopped a shard for good](slow-disks-elect-for-ever.md)
 - [A full owner would hand over to no region with a wrong clock](a-full-owner-wants-a-true-clock.md)
 - [Settings that a node accepted broke the 10 s](settings-outlast-the-ten-seconds.md)
 - [A path counted as narrow for as long as its node had run](narrow-for-as-long-as-the-node-had-run.md)

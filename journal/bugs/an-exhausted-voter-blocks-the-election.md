@@ -11,11 +11,11 @@ No power cut is needed: it is enough that so many voters restart that the rest a
 After a power cut an election needs every voter. An exhausted replica reports itself as stalled, and nobody stood in the hope of a stalled replica's vote. But it does vote: the last part of its reserve is kept for that.
 
 ## Fix
-A replica that is stalled and full counts towards the prospect of an election by everyone, if those that take entries are a majority (`lease.Poll.tally`). It still does not stand, and its vote does not end such a campaign early with a mere majority.
+A replica that is stalled and full counts towards the prospect of an election by everyone, if those that take entries are a majority (`lease.Poll.tally`). Its vote does not end such a campaign early with a mere majority.
 A tester of that fix found that it blocked `recover` too, so it counts towards a recovery likewise. `status` [now says which will help](status-waits-for-no-election.md): room, or a recovery.
 The rules for votes and mandates are as they were, and the model already lets any replica stand, and lose any append. [exhausted.pml](../../model/exhausted.pml) checks the prospect.
 
-The shard [still waits for room](an-exhausted-voter-has-the-newest-entry.md) if the exhausted replica alone has the newest entries, since it will vote for nobody else.
+If the exhausted replica alone has the newest entries, it will vote for nobody else. It [now stands then](an-exhausted-voter-has-the-newest-entry.md), to pass them on.
 
 ## Test
 `TestAnExhaustedVoterLetsTheOthersElectAfterAPowerCut`, `TestAnExhaustedVoterLetsRestartedOnesRejoin`, `TestAnExhaustedVoterLetsARecoveryElectAnOwner`, and the tester's case.

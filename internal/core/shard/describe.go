@@ -20,7 +20,7 @@ func (o *outlook) role() (Role, topology.Epoch) {
 		return Seat, o.raft.epoch
 	case o.leading() != nil && o.tenure.serving:
 		return Owning, o.raft.epoch
-	case o.release.behind() || o.saver.stalled():
+	case o.release.behind() || o.stalled():
 		return Behind, o.raft.epoch
 	case o.following.serving:
 		return Following, o.raft.epoch

@@ -115,8 +115,3 @@ func (sv *saver) stuckFor(now lease.Instant) time.Duration {
 	}
 	return now.Since(max(sv.pending.At(0).since, sv.syncedAt))
 }
-
-// stalled reports whether the disk is out of room, or has stopped finishing writes.
-func (sv *saver) stalled() bool {
-	return sv.exhausted || sv.stuckFor(sv.now.Awake) > sv.cfg.stallTimeout()
-}

@@ -3,8 +3,6 @@ package sim
 import (
 	"strings"
 	"testing"
-
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // requireCure fails unless shards are stopped, and status says so of them. It returns all that it says.
@@ -136,9 +134,6 @@ func TestStatusAdvisesARecoveryIfTheOnlyLogNamesFormerVoters(t *testing.T) {
 // North-1 has an entry that it could send to nobody, and its disk fills while the power is off.
 func TestAnExhaustedVoterWithTheNewestEntryLetsTheOthersElect(t *testing.T) {
 	t.Parallel()
-	if knownissue.StillFails(t, "an-exhausted-voter-has-the-newest-entry", "the disk of north-1 is full") {
-		return
-	}
 	s := &story{T: t}
 	s.play(`cluster 2+2+1
 		drop Append from north-1 to all

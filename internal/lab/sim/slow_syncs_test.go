@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// betWithin sends a bet until it is answered, and fails if that takes longer than limit.
+func (s *story) betWithin(limit time.Duration, id string) {
+	s.Helper()
+	began, answered := s.c.now, false
+	s.c.client.insist(storyRequest("bet", id), func(*shard.Answer) { answered = true })
+	for !answered && s.c.now-began <= limit {
+		s.c.runFor(10 * ms)
+	}
+	if !answered {
+		s.Fatalf("%s had no answer in %v; elected: %v", id, limit, s.elected)
+	}
+	s.Logf("%s took %v; elected: %v", id, s.c.now-began, s.elected)
+}
+
+func TestSlowDisksTakeBetsIfNoQuickOneCan(t *testing.T) {
+	for name, c := range map[string]struct {
+		layout, slow string
+		sync         time.Duration
+		faults       string
+		first        time.Duration
+	}{
+		"both regions":       {"1+1+1", "north,south", 1300 * ms, "", stallLimit},
+		"every disk":         {"2+2+1", "all", 2200 * ms, "", stallLimit},
+		"the last region":    {"1+1+1", "south", 1300 * ms, "crash north", stallLimit},
+		"both of its nodes":  {"2+2+1", "south", 1300 * ms, "crash north", stallLimit},
+		"a needed witness":   {"1+1+1", "witness", 2200 * ms, "crash north", stallLimit},
+		"a needed neighbour": {"2+2+1", "south-2", 2200 * ms, "crash north", stallLimit},
+		"all that are left":  {"1+1+1", "south,witness", 2200 * ms, "crash north", stallLimit},
+		"four seconds":       {"1+1+1", "south,witness", 4 * time.Second, "crash north", 3 * stallLimit},
+		"after a power cut":  {"1+1+1", "north,south", 1300 * ms, "crash all \n start all", stallLimit},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := &story{T: t}
+			s.play("cluster " + c.layout + "\n bet kept at north-1")
+			for _, n := range s.nodes(c.slow) {
+				n.disk.slowBy = c.sync
+			}
+			s.betWithin(stallLimit, "before")
+			s.play(c.faults)
+			s.betWithin(c.first, "first")
+			s.elected = nil
+			for i := range 3 {
+				s.betWithin(stallLimit, fmt.Sprint("later", i))
+			}
+			s.play("rest")
+		})
+	}
+}
+
+// The witness's disk is slow, but the owner's is slower.
+func TestAHungOwnerGivesWayToDisksThatAreOnlySlow(t *testing.T) {
+	for sync, limit := range map[time.Duration]time.Duration{0: 2 * time.Second, 1300 * ms: stallLimit} {
+		s := &story{T: t}
+		s.play("cluster 1+1+1 \n bet kept at north-1")
+		s.nodes("witness")[0].disk.slowBy = sync
+		s.play("stall north-1")
+		s.betWithin(limit, "next")
+	}
+}
+
+// The disk has been idle, so nobody knows that it has turned slow.
+func TestACandidateWaitsForAVoteThatIsBeingSaved(t *testing.T) {
+	t.Parallel()
+	s := &story{T: t}
+	s.play("cluster 1+1+1 \n bet kept at north-1 \n run 3s \n crash north")
+	s.nodes("witness")[0].disk.slowBy = 2800 * ms
+	s.betWithin(stallLimit, "next")
+}
