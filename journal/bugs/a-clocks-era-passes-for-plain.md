@@ -23,4 +23,4 @@ No era that a clock gives between 2003 and 2036 is plain. A log that needs the n
 
 A recovery by that release with a clock beyond 2036 is still misread, one time in 1,024. A build between the two may have put a log that was never recovered in one of
 those eras, after it heard of such a recovery. That log now passes for a recovered one, as any did in that release.
-If it is a second ledger, a node that its owner contradicts sets its log aside, where it would have stopped. That is [partly mended](a-plain-era-passes-for-a-clocks.md), at the price of this bug for one recovery in 10,240.
+If it is a second ledger, a node that its owner contradicts sets its log aside, where it would have stopped. That is [still open](a-plain-era-passes-for-a-clocks.md).

@@ -14,11 +14,14 @@ They were committed together, and answered before any disk said so.
 
 ## Fix
 
-The first owner of an era takes no request until its grant is committed. A replica stores that with the first bet, if not before.
+The first owner of an era takes no request until an entry of that era is committed. A replica stores that with the first bet, if not before.
+
+At first it stored only the commit of a grant. But Raft's empty entry comes before that, and can be committed alone. A tester found this with real nodes, by delaying the connections
+that carry entries by 10 ms, once [the witness went by its commit too](a-witness-passes-for-a-second-ledger.md): three acknowledged bets were lost, in six runs of six. A replica now stores any commit that enters an era.
 
 ## Test
 
-`TestTheFirstBetAfterARecoveryMakesALedger`.
+`TestTheFirstBetAfterARecoveryMakesALedger` and `TestADiskWithTheFirstBetOfAnEraSaysThatTheEraTookEffect`.
 
 ## Cost
 

@@ -60,13 +60,6 @@ func LossBetween(earlier, later Epoch) bool {
 	return RecoveryBetween(earlier, later) && (later.Era() >= firstLossyEra || later.Era().FromClock())
 }
 
-// OncePlain reports whether a log that was never recovered may have reached an epoch, although its era is a clock's. Builds
-// of protocols 8 and 9 took every 1,024th of those for plain. Such a log counted up from the era's start, and a clock could fall anywhere.
-func (e Epoch) OncePlain() bool {
-	const manyElections = 100_000
-	return e.Era()%plainEvery == 0 && !e.Era().Plain() && e-e.Era().Start() < manyElections
-}
-
 // VersionFloor returns the number that a market's version must pass when it changes in this epoch. Records that were
 // given up had versions too, and a delayed reopen that names one must match nothing. Each such era has a floor of
 // its own, far above those before it. A log that can have lost nothing has none.

@@ -178,9 +178,9 @@ func (r *replicator) mustAgree(p Point) {
 	}
 }
 
-// contradicted returns the error for an owner whose log lacks a committed entry. In doubt, the node keeps its log.
+// contradicted returns the error for an owner whose log lacks a committed entry.
 func (r *replicator) contradicted(committed Point) error {
-	if topology.LossBetween(committed.Epoch, r.epoch) && !r.epoch.OncePlain() {
+	if topology.LossBetween(committed.Epoch, r.epoch) {
 		return r.overruled()
 	}
 	return fmt.Errorf("%w: the owner of %v in epoch %d lacks entry %d, of epoch %d", ErrTwoLedgers, r.cfg.Shard, r.epoch, committed.Index, committed.Epoch)
@@ -393,6 +393,9 @@ func (r *replicator) ready() iter.Seq[news] {
 // entry takes effect now: a shard that cannot release, say with a region down, must still be able
 // to elect, vouch and change its members.
 func (r *replicator) commit(e Entry) *quorum.Members {
+	if e.Epoch.Era() != r.log.point(r.committed).Epoch.Era() {
+		r.saver.changeState() // Even for Raft's empty entry. See mayInherit.
+	}
 	r.committed = e.Index
 	if len(e.Data) == 0 {
 		return nil
