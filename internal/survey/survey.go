@@ -160,6 +160,14 @@ func (s Surveyor) askContacts(ctx context.Context) (contacts []Node) {
 	return contacts
 }
 
+// RegistryPosition returns that of the newest registry that a node has shown.
+func (s *Survey) RegistryPosition() (newest uint64) {
+	for _, n := range s.Nodes {
+		newest = max(newest, n.status.GetRegistryPosition())
+	}
+	return newest
+}
+
 // newest returns the status with the newest registry of a cluster, given one of them.
 func newest(status *pb.GetStatusResponse, nodes []Node) *pb.GetStatusResponse {
 	for _, n := range nodes {

@@ -10,11 +10,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/survey"
 )
 
@@ -23,6 +25,8 @@ const (
 	reportEvery = time.Second
 	// callTimeout is longer than a node takes to give up on the registry.
 	callTimeout = 15 * time.Second
+	// maxChases is how many other changes may get in ahead of one.
+	maxChases = 20
 	// stoppablePatience outlasts an election.
 	stoppablePatience = 3 * time.Second
 	// defaultStandstill leaves time to install a node by hand.
@@ -64,7 +68,7 @@ func (o Operator) ask(ctx context.Context, call func(context.Context, service) e
 	}
 	for i := range s.Nodes {
 		if n := &s.Nodes[i]; n.Answered() {
-			switch err = o.call(ctx, n, call); {
+			switch err = o.callAt(ctx, n, s.RegistryPosition(), call); {
 			case err == nil:
 				return nil
 			case isFinal(err):
@@ -73,6 +77,21 @@ func (o Operator) ask(ctx context.Context, call func(context.Context, service) e
 		}
 	}
 	return fmt.Errorf("the change may or may not have been made, and is safe to repeat: %w", withoutCode(err))
+}
+
+// callAt makes a call that is good only at one position of the registry, and follows that as it moves.
+// A registry that never rests must not keep a change out, so the last attempt is good at any.
+func (o Operator) callAt(ctx context.Context, n *survey.Node, position uint64, call func(context.Context, service) error) error {
+	for range maxChases {
+		conditional, info := connect.NewClientContext(ctx)
+		info.RequestHeader().Set(registry.IfAtHeader, strconv.FormatUint(position, 10))
+		err := o.call(conditional, n, call)
+		if err == nil || registry.MovedOnTo(err.Error()) == nil {
+			return err
+		}
+		position = *registry.MovedOnTo(err.Error())
+	}
+	return o.call(ctx, n, call)
 }
 
 // isFinal reports whether an error is a node's own refusal. After any other, such as

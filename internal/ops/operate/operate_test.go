@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/registry/registrytest"
 	"github.com/kestrel-odds/homeward/internal/survey"
 )
 
@@ -174,5 +175,59 @@ func TestARegionReturnsWhileTheOtherIsDown(t *testing.T) {
 	o.Report = func(progress string) { t.Fatalf("it waits, since only %s", progress) }
 	if err := o.Return(t.Context(), "north"); err != nil {
 		t.Error(err)
+	}
+}
+
+// lateNode keeps a registry. It sits on the first request that it gets, as a paused node would.
+type lateNode struct {
+	fakeNode
+	shared *registrytest.Memory
+	holds  bool
+	held   func() error
+}
+
+func (n *lateNode) serve(t *testing.T) client.Node {
+	mux := http.NewServeMux()
+	mux.Handle(homewardv1connect.NewClusterServiceHandler(n))
+	mux.Handle(homewardv1connect.NewNodeServiceHandler(n))
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	return client.Node{Name: n.status.Node, URL: server.URL}
+}
+
+func (n *lateNode) EmptyRegion(_ context.Context, req *connect.Request[pb.EmptyRegionRequest]) (*connect.Response[pb.EmptyRegionResponse], error) {
+	change := registry.Change{Kind: registry.RegionEmptied, Region: topology.North, IfAt: registry.ParseIfAt(req.Header().Get(registry.IfAtHeader))}
+	amend := func() error { return n.shared.Amend(context.Background(), change) }
+	if n.holds {
+		n.held = amend
+		return nil, connect.NewError(connect.CodeDeadlineExceeded, errors.New("no answer"))
+	}
+	if err := amend(); err != nil {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	return connect.NewResponse(new(pb.EmptyRegionResponse)), nil
+}
+
+func TestAnAttemptThatWasGivenUpUndoesNoLaterChange(t *testing.T) {
+	shared := new(registrytest.Memory)
+	amend := func(c registry.Change) {
+		if err := shared.Amend(t.Context(), c); err != nil {
+			t.Fatal(err)
+		}
+	}
+	amend(registry.Change{Kind: registry.Noted}) // No status shows this yet, so the command must learn of it.
+	members := []*pb.Node{{Name: "north-1"}, {Name: "south-1"}}
+	north, south := &lateNode{shared: shared, holds: true}, &lateNode{shared: shared}
+	north.status, south.status = &pb.GetStatusResponse{Node: "north-1", Nodes: members}, &pb.GetStatusResponse{Node: "south-1", Nodes: members}
+	o := Operator{Surveyor: survey.Surveyor{Cluster: client.Cluster{Nodes: []client.Node{north.serve(t), south.serve(t)}}, Timeout: time.Minute}}
+	if err := o.Empty(t.Context(), "north"); err != nil {
+		t.Fatal(err)
+	}
+	if r, _ := shared.Registry(); r.Emptied != topology.North {
+		t.Fatal("the command did nothing")
+	}
+	amend(registry.Change{Kind: registry.RegionReturned, Region: topology.North})
+	if north.held() == nil {
+		t.Error("the first attempt emptied North again")
 	}
 }

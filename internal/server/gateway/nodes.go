@@ -42,7 +42,7 @@ func (s nodeService) amendNode(ctx context.Context, kind registry.Kind, name str
 	if node.ID, err = topology.ParseNode(name); err != nil {
 		return invalid(err)
 	}
-	return s.amend(ctx, registry.Change{Kind: kind, Node: node})
+	return s.amend(ctx, registry.Change{Kind: kind, Node: node, IfAt: ifAt(ctx)})
 }
 
 func (s nodeService) amendRegion(ctx context.Context, kind registry.Kind, name string) error {
@@ -50,7 +50,15 @@ func (s nodeService) amendRegion(ctx context.Context, kind registry.Kind, name s
 	if err != nil {
 		return invalid(err)
 	}
-	return s.amend(ctx, registry.Change{Kind: kind, Region: region})
+	return s.amend(ctx, registry.Change{Kind: kind, Region: region, IfAt: ifAt(ctx)})
+}
+
+func ifAt(ctx context.Context) *uint64 {
+	call, ok := connect.CallInfoForHandlerContext(ctx)
+	if !ok {
+		return nil
+	}
+	return registry.ParseIfAt(call.RequestHeader().Get(registry.IfAtHeader))
 }
 
 // done returns the error, or else an empty response.

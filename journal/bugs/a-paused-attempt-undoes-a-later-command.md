@@ -1,0 +1,19 @@
+# A command's first attempt, left in a paused node, undid a later command
+
+**Mended.** A node that had been removed became a member again, after its operator had been told to erase it. `status` said that all was well.
+
+## How it showed
+A tester of the operator's tools found it with real nodes. `node add` asked north-1, which was paused, and after 15 s another node. `node remove` followed. North-1 then woke, and made the add.
+
+## Cause
+A request named no position and no deadline, so it was good for ever. Drains and a region's changes were the same.
+
+## Fix
+Each attempt names the registry's position, in the header `Homeward-If-Registry-At`, and is refused at any other. The refusal says where the registry is, and the command tries again from there.
+If 20 other changes get in first, the last attempt names none, so that a busy registry cannot keep a change out. Revocations name none either: one that comes late errs on the safe side.
+
+## Test
+`TestAnAttemptThatWasGivenUpUndoesNoLaterChange`.
+
+## Cost
+A change that races another takes one more call. A node of an earlier release ignores the header.
