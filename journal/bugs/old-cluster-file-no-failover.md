@@ -12,7 +12,7 @@ The SDK took every member that the file lacked to be left out on purpose, and kn
 When none of a region's nodes answers, it adds those that the last status named there. It also follows a name that moves to another URL while it runs.
 
 At first it followed any URL. But a cluster without TLS has loopback URLs, so a client behind a tunnel then dialled its own host, and would have given its token to whatever
-listened there. It now takes such a URL only from a node that it reached at that node's own URL. A client that is given only contact points, or that sees a node join, still takes any.
+listened there. It now takes such a URL only from a node that it reached at that node's own URL. A client that is given only contact points, or that sees a node join, [took any until later](a-tunnel-leaks-the-token.md).
 
 ## Test
 `TestAClientWithAnOldClusterFileFindsARegionsNewNodes`, `TestAClientBehindATunnelDoesNotDialThePlainURLsOfTheFarSide`.

@@ -149,6 +149,35 @@ func TestAClientWithAnOldClusterFileFindsARegionsNewNodes(t *testing.T) {
 
 // A cluster without TLS knows its nodes by loopback URLs. To a program that comes by a tunnel, those
 // are ports on its own host, where anything may listen: another cluster, or a stranger who would like its token.
+func TestAClientWithOneURLBehindATunnelDialsOnlyThat(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+		cluster, name := f.Cluster, f.Nodes[0].Name
+		cluster.Nodes = []client.Node{{URL: f.Nodes[0].URL + ".tunnel"}}
+		var strays atomic.Int64
+		o.Dial = func(ctx context.Context, _, address string) (net.Conn, error) {
+			if strings.HasSuffix(address, ".tunnel:80") {
+				return f.nodes[name].dial(ctx)
+			}
+			strays.Add(1)
+			return nil, errors.New("connection refused")
+		}
+		c, err := client.New(cluster, o)
+		must(t, err)
+		defer c.Close()
+
+		for range 20 {
+			for _, market := range []string{"north.m", "south.m"} {
+				_, err = c.PlaceBet(t.Context(), bet(market))
+				must(t, err)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		if n := strays.Load(); n > 0 {
+			t.Errorf("it dialled its own host %d times", n)
+		}
+	})
+}
+
 func TestAClientBehindATunnelDoesNotDialThePlainURLsOfTheFarSide(t *testing.T) {
 	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
 		for i := range f.Nodes {
