@@ -1,0 +1,97 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/codec"
+)
+
+// A bad item fails alone, also if it is JSON that does not fit its type. Its place in the batch is taken by an item
+// that has only what names it, and so is invalid. What was wrong goes with that, as a field that the API does not have.
+const unreadableField = protowire.MaxValidNumber
+
+// readItemByItem is for a stream's message that could not be read whole. It reports false for any other.
+func readItemByItem(b []byte, message any) (ok bool) {
+	switch batch := message.(type) {
+	case *pb.PlaceBetsRequest:
+		batch.Items, ok = readItems[pb.Item](b, "tag", "market", "account", "requestId", "request_id")
+	case *pb.ReadMarketsRequest:
+		batch.Items, ok = readItems[pb.ReadItem](b, "tag")
+	}
+	return ok
+}
+
+func readItems[T any, Item interface {
+	*T
+	proto.Message
+}](b []byte, names ...string) (items []Item, ok bool) {
+	in := json.NewDecoder(bytes.NewReader(b))
+	if !json.Valid(b) || !takeTokens(in, json.Delim('{'), "items", json.Delim('[')) {
+		return nil, false
+	}
+	for in.More() {
+		var text json.RawMessage
+		if len(items) == maxBatch || in.Decode(&text) != nil {
+			return nil, false
+		}
+		item := Item(new(T))
+		if err := codec.ReadJSON(text, item); err != nil {
+			keepOnly(names, text, item)
+			why := protowire.AppendTag(nil, unreadableField, protowire.BytesType)
+			item.ProtoReflect().SetUnknown(protowire.AppendString(why, truncate(err.Error(), maxDetailBytes)))
+		}
+		items = append(items, item)
+	}
+	return items, takeTokens(in, json.Delim(']'), json.Delim('}'))
+}
+
+func takeTokens(in *json.Decoder, wanted ...json.Token) bool {
+	for _, want := range wanted {
+		if got, err := in.Token(); err != nil || got != want {
+			return false
+		}
+	}
+	return true
+}
+
+// keepOnly sets an item to those of the named fields of an object that can be read.
+func keepOnly(names []string, object []byte, item proto.Message) {
+	proto.Reset(item)
+	in := json.NewDecoder(bytes.NewReader(object))
+	if !takeTokens(in, json.Delim('{')) {
+		return
+	}
+	for range 2 * item.ProtoReflect().Descriptor().Fields().Len() { // It may have any number of members.
+		var value json.RawMessage
+		key, err := in.Token()
+		name, isKey := key.(string)
+		if err != nil || !isKey || in.Decode(&value) != nil {
+			return
+		}
+		field := item.ProtoReflect().New().Interface()
+		if slices.Contains(names, name) && codec.ReadJSON(fmt.Appendf(nil, "{%q:%s}", name, value), field) == nil {
+			proto.Merge(item, field)
+		}
+	}
+}
+
+// whyInvalid returns err, unless the item is invalid because it could not be read.
+func whyInvalid(item proto.Message, err error) error {
+	if err == nil {
+		return nil
+	}
+	unknown := item.ProtoReflect().GetUnknown()
+	if number, _, n := protowire.ConsumeTag(unknown); number == unreadableField {
+		why, _ := protowire.ConsumeString(unknown[n:])
+		return errors.New("the item does not fit its type: " + truncate(why, maxDetailBytes))
+	}
+	return err
+}
