@@ -94,6 +94,8 @@ These, and all below, are mended.
 - [`recover --accept-loss` listed two shards, and lost bets in two others](a-set-aside-disk-takes-other-shards.md)
 - [After a recovery that was cut short, the next lost bets that a remaining node held](a-cut-short-recovery-costs-other-shards.md)
 - [`recover` misjudged two kinds of recovery that were cut short](a-cut-short-recovery-is-misjudged.md)
+- [Behind HAProxy, an accepted bet was answered `unauthenticated` by way of a hidden retry](a-library-repeats-what-a-proxy-lost.md)
+- [A command's first attempt, left in a paused node, undid a later command](a-paused-attempt-undoes-a-later-command.md)
 
 ## Stalls
 - [An owner whose ledger had stopped kept its shard](a-stuck-owner-keeps-its-shard.md)
@@ -180,6 +182,7 @@ These, and all below, are mended.
 - [After a failover, padding and a needless election kept a thin link to the witness full](padding-fills-a-thin-link.md)
 - [A call that was passed on twice waited twice](a-call-waits-twice.md)
 - [Shards that could not answer held up the emergency stop of sound ones](a-stuck-shard-holds-up-every-page.md)
+- [Behind HAProxy, a stream was not cut when its node died](a-stream-hangs-behind-the-proxy.md)
 
 ## Security
 - [Connections that hung up stayed in memory](hang-ups-stay-in-memory.md)
@@ -217,6 +220,7 @@ These, and all below, are mended.
 - [Three limits of the client port were not kept](small-limits.md)
 - [A call whose token was revoked under it got no answer](a-revoked-call-panics.md)
 - [With a long record of actions, no token could be revoked](a-long-record-stops-every-change.md)
+- [With `--url` at a tunnel, the SDK gave its token to whatever listened on its own host](a-tunnel-leaks-the-token.md)
 
 ## Commands and repairs
 - [`recover` said that nodes agreed which ignored it](recover-says-all-agreed.md)
@@ -272,6 +276,7 @@ These, and all below, are mended.
 - [A move that waited for a dead node held up replacements in the other sites](a-dead-learner-holds-the-turn.md)
 - [A roll dropped the operator's own authority from `cluster.json`](a-roll-drops-the-operators-authority.md)
 - [An export or a backup that was slower than the bets never ended](a-slow-export-never-ends.md)
+- [One item that did not fit its type ended a JSON stream](a-bad-json-item-ends-its-stream.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)

@@ -17,6 +17,7 @@ The SDK reports doubt in this case. The proxy retries just as the SDK does, and 
 If a token is refused on any attempt but the first, the proxy answers 503. It knows the refusal by `WWW-Authenticate`, which nodes send in gRPC too.
 They had left it out if a token was revoked while its call ran, and no longer do.
 [The page for other load balancers](../../docs/load-balancer.md#what-any-load-balancer-must-do) has the rule. No other final answer needs it: a token's role never changes, and the same request is as invalid in both regions.
+That missed [the retries of the client's own library](a-library-repeats-what-a-proxy-lost.md).
 
 ## Test
 

@@ -21,6 +21,8 @@ const (
 	maxTokenChecks = 1024
 	// tokenCheckTimeout is how long each waits. It is less than homeward status waits for a node.
 	tokenCheckTimeout = 750 * time.Millisecond
+	// repeatedWithin outlasts the attempts that an HTTP/2 library makes by itself, when it is told that a call was not taken.
+	repeatedWithin = 2 * time.Minute
 )
 
 // keyring finds the tokens of one registry by their hashes. The time that a lookup takes
@@ -29,14 +31,22 @@ type keyring struct {
 	registry *registry.Registry
 	tokens   map[[sha256.Size]byte]*registry.Token
 	accepts  map[string]bool // The same hashes, in hex.
+	// revokedAt is when this node first saw the registry's latest revocation, which may be when it started. Zero if there has been none.
+	revokedAt time.Time
 }
 
 // keyringOf builds a keyring only when the registry has changed.
 func (s *Server) keyringOf(r *registry.Registry) *keyring {
-	if k := s.keyring.Load(); k != nil && k.registry == r {
-		return k
+	last := s.keyring.Load()
+	if last != nil && last.registry == r {
+		return last
 	}
-	k := &keyring{r, make(map[[sha256.Size]byte]*registry.Token), make(map[string]bool)}
+	k := &keyring{registry: r, tokens: make(map[[sha256.Size]byte]*registry.Token), accepts: make(map[string]bool)}
+	if last != nil && slices.Equal(last.registry.Tombstones, r.Tombstones) && slices.Equal(last.registry.Revoked, r.Revoked) {
+		k.revokedAt = last.revokedAt
+	} else if len(r.Tombstones)+len(r.Revoked) > 0 {
+		k.revokedAt = time.Now()
+	}
 	for _, t := range r.Accepted(s.config.TokenHashes) {
 		if hash, err := hex.DecodeString(t.Hash); err == nil && len(hash) == sha256.Size {
 			k.tokens[[sha256.Size]byte(hash)] = &t
@@ -166,4 +176,8 @@ func (s *Server) deny(x *exchange, refusal failure) {
 func (x *exchange) challenge() {
 	x.server.metrics.unauthenticated.Inc()
 	x.Header().Set("WWW-Authenticate", "Bearer")
+	// A proxy that loses a call may have its client's library repeat it, and neither knows that it was the second attempt.
+	if r, _ := x.server.backend.Registry(); time.Since(x.server.keyringOf(r).revokedAt) < repeatedWithin {
+		x.Header().Set("Homeward-Lately-Revoked", "?1")
+	}
 }

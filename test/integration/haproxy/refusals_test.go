@@ -36,3 +36,26 @@ func TestASecondAttemptThatIsRefusedItsTokenLeavesTheBetUndecided(t *testing.T) 
 		}
 	}
 }
+
+// If a node's connection breaks under a call, HAProxy may tell the client's library that the call was not taken.
+// That sends it again, and to the proxy it is a first attempt.
+func TestAWriteThatIsRefusedJustAfterARevocationIsUndecided(t *testing.T) {
+	p := start(t)
+	access := homewardv1connect.NewAccessServiceClient(p.web, p.URL("north-1"))
+	created, err := access.CreateToken(t.Context(), connect.NewRequest(&pb.CreateTokenRequest{Token: &pb.Token{Name: "wallet", Role: "bets"}}))
+	harness.Must(t, err)
+	_, err = access.RevokeToken(t.Context(), connect.NewRequest(&pb.RevokeTokenRequest{Name: "wallet"}))
+	harness.Must(t, err)
+
+	revoked := &http.Client{Transport: withToken{p.web.Transport.(withToken).next, created.Msg.Secret}}
+	for dialect, options := range dialects {
+		bets := homewardv1connect.NewBetServiceClient(revoked, p.url, options...)
+		harness.Await(t, "a read to be refused, as "+dialect, func() error {
+			_, err := bets.GetBet(t.Context(), connect.NewRequest(&pb.GetBetRequest{Market: "north.final"}))
+			return harness.Expect(connect.CodeOf(err) == connect.CodeUnauthenticated, "got %v", err)
+		})
+		if _, err := bets.PlaceBet(t.Context(), connect.NewRequest(&pb.PlaceBetRequest{Market: "north.final"})); connect.CodeOf(err) != connect.CodeUnavailable {
+			t.Errorf("as %s, a bet got %v", dialect, err)
+		}
+	}
+}
