@@ -16,7 +16,8 @@ A run that ends in a hole was held against the entries before it, and [against i
 A run now records the log's newest landmark too, which the log's saved state knows even of a hole. If both have one, they must be the same.
 
 Otherwise the run is kept only if no epoch begins, on either side, after the newest record that both are seen to share. Histories part nowhere else.
-The log knows its epochs. A run with no epoch must have a link to each of those entries, since an election's first has no records. In a restored log an epoch may begin with records, so there it is dropped.
+The log knows its epochs. A run with no epoch must have a link to each of those entries, since an election's first has no records. In the restored part of a log an epoch may begin with records, so there it is dropped.
+At first that held for all of a restored log, and a tester stopped a shard with one rotten byte long after the restore.
 
 To drop every run that ends in a hole was tried before, and [stops a shard whose entry has rotted in every copy](a-restart-replays-a-hole.md).
 
@@ -27,5 +28,5 @@ To drop every run that ends in a hole was tried before, and [stops a shard whose
 ## Cost
 
 48 spare bits in the footer of format 5, which its first readers ignore.
-A run with no landmark, such as one from before protocol 10, may now be dropped though it is sound. Its last entry must have rotted, and have no records or be the first with any in its epoch, or the log must be a restored one.
+A run with no landmark, such as one from before protocol 10, may now be dropped though it is sound. Its last entry must have rotted, and have no records or be the first with any in its epoch, or lie in the restored part of a log.
 The node then replays from the run before, and waits for a peer's copy of that entry. If that has [rotted everywhere](rotted-in-every-copy.md), it waits until a backup is restored.

@@ -15,6 +15,8 @@ That copy may also hold the first disks, so an operator who installs whole folde
 
 `certificate renew` and `certificate roll switch` first look at the certificate that each founder shows, on its peer port and its client port. If the cluster's authority signed it for that node, and it has the mark, the folder records that.
 
+A founder that a release before the mark added again has none to show, so its folder cannot learn it either.
+
 If the node is silent, no fix is possible. Take two runs with the same folder, in which no node answers. In one the cluster has added nobody, and its certificates have expired or it has yet to start.
 The renewal must succeed, and must not give the mark, or every founder would refuse its own disk. In the other the founder was added again, and the mark is needed. The command sees the same in both.
 Nor can a node tell later: on a first disk and with such a certificate, it has what it has in the first run. The copy's first credentials do the same harm with no renewal.

@@ -455,8 +455,11 @@ func TestARunThatNoEpochBetraysIsDroppedIfItDiffersInAHole(t *testing.T) {
 	for name, c := range map[string]struct {
 		index, log        history
 		oldRuns, restored bool
+		elected, saved    bool // An election came before the shared record, or a checkpoint after it.
 		kept              bool
 	}{
+		"an old run from after a restore":             {index: history{tail: "rrr"}, log: history{tail: "rrr"}, oldRuns: true, restored: true, elected: true, kept: true},
+		"an old run that is all hole":                 {index: history{tail: "egr"}, log: history{tail: "egr"}, oldRuns: true, saved: true},
 		"an old run of this log":                      {index: history{tail: "rrr"}, log: history{tail: "rrr"}, oldRuns: true, kept: true},
 		"an old run that missed an election":          {index: history{tail: "r"}, log: history{tail: "e"}, oldRuns: true},
 		"an old run with an election of its own":      {index: history{tail: "egr"}, log: history{tail: "rrr"}, oldRuns: true},
@@ -475,11 +478,20 @@ func TestARunThatNoEpochBetraysIsDroppedIfItDiffersInAHole(t *testing.T) {
 				r.entries = new(shard.Restoration).Begin([]byte("a backup")).Entries
 				must(t, r.ledger.Apply(1, 1, nil, nil))
 			}
+			if c.elected {
+				r.epoch++
+				r.entries = append(r.entries, shard.Entry{Point: shard.Point{Index: uint64(len(r.entries) + 1), Epoch: r.epoch}})
+				must(t, r.ledger.Apply(uint64(len(r.entries)), r.epoch, nil, nil))
+			}
 			r.grow(1)
-			shared := len(r.entries)
+			if c.saved {
+				must(t, r.ledger.CheckpointPast(r.ledger.Applied()))
+				r.tasks.Advance(time.Second)
+			}
+			shared, sharedEpoch := len(r.entries), r.epoch
 			follow := func(h history) {
 				r.entries = r.entries[:shared]
-				epoch := topology.Epoch(1)
+				epoch := sharedEpoch
 				for _, kind := range h.tail {
 					if kind == 'e' || kind == 'R' {
 						epoch++

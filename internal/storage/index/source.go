@@ -91,13 +91,22 @@ func (s source) agreesAfter(r *run, shared uint64) bool {
 	if s.epochOf(shared) != s.epochOf(r.last) {
 		return false
 	}
-	return shared == r.last || r.epoch != 0 || !s.mayBeRestored() && r.linksAllAfter(shared)
+	return shared == r.last || r.epoch != 0 || !s.mayBeOfABackup(shared) && r.linksAllAfter(shared)
 }
 
-// mayBeRestored reports whether the log may have begun as a backup, whose epochs begin with records.
-func (s source) mayBeRestored() bool {
-	first, err := s.log.Entries(1, 2, 0)
-	return err != nil || first[0].Origin() != nil
+// mayBeOfABackup reports whether an entry may lie in the part of a log that was restored, whose epochs begin with records.
+// An election's empty entry ends that part.
+func (s source) mayBeOfABackup(index uint64) bool {
+	if first, err := s.log.Entries(1, 2, 0); err == nil && first[0].Origin() == nil {
+		return false
+	}
+	return !slices.ContainsFunc(s.atBoot.Epochs, func(opens shard.Point) bool {
+		if opens.Epoch != s.epochOf(index) {
+			return false
+		}
+		entries, err := s.log.Entries(opens.Index, opens.Index+1, 0)
+		return err == nil && len(entries[0].Data) == 0
+	})
 }
 
 // epochOf returns the epoch of an entry that the log had at boot, without reading it.
