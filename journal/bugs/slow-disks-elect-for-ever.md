@@ -22,4 +22,4 @@ These change only when a replica stands or steps down. The models let it do so a
 
 ## Cost
 A hung owner is replaced as soon as before if the others are quick. If they need a disk that takes over a second, it stays for twice that disk's time, and 4.8 s at most.
-A failover takes three or four syncs in a row, so it exceeds 10 s if they take much over 2 s. A disk that takes over 4.8 s a sync, or eight leases if that is more, still counts as stalled.
+A failover takes three or four syncs in a row, so it exceeds 10 s if they take much over 2 s. A disk that takes over 4.8 s a sync, or eight leases if that is more, still counts as stalled. Both are [still open](syncs-of-seconds-miss-the-limit.md).

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // betWithin sends a bet until it is answered, and fails if that takes longer than limit.
@@ -54,6 +55,23 @@ func TestSlowDisksTakeBetsIfNoQuickOneCan(t *testing.T) {
 				s.betWithin(stallLimit, fmt.Sprint("later", i))
 			}
 			s.play("rest")
+		})
+	}
+}
+
+func TestAFailoverAmongDisksThatTakeSecondsKeepsTheLimit(t *testing.T) {
+	for _, sync := range []time.Duration{4 * time.Second, 6 * time.Second} {
+		t.Run(fmt.Sprint(sync), func(t *testing.T) {
+			if knownissue.StillFails(t, "syncs-of-seconds-miss-the-limit", "had no answer") {
+				return
+			}
+			s := &story{T: t}
+			s.play("cluster 1+1+1 \n bet kept at north-1")
+			for _, n := range s.nodes("south,witness") {
+				n.disk.slowBy = sync
+			}
+			s.play("crash north")
+			s.betWithin(stallLimit, "first")
 		})
 	}
 }

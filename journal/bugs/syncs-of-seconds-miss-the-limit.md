@@ -1,0 +1,18 @@
+# Where a needed disk takes seconds to sync, a failover takes over 10 s, or never ends
+
+**Open.** It takes syncs of well over 2 s on a disk that every majority needs. At over 4.8 s the shard takes no bets until a disk is quicker. Nothing is lost.
+
+## How it showed
+In the simulator, while we mended [a tester's case of 1.3 s](slow-disks-elect-for-ever.md). At 4 s a sync, the first bet was answered after 12 s.
+
+## Cause
+A failover takes three or four syncs in a row: the candidate's vote, the voters', and the grant with the first bet. And a disk that takes over 4.8 s counts as hung.
+
+## Fix
+None. Each of those syncs must end before the next begins, so no rule could meet the 10 s at 4 s a sync. The limit of 4.8 s could be raised, but a shard would then wait as long for a disk that has really hung.
+
+## Test
+`TestAFailoverAmongDisksThatTakeSecondsKeepsTheLimit`, which is expected to fail.
+
+## Cost
+None.
