@@ -29,6 +29,8 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A merge of two recoveries removes a voter that was not drained](a-merge-removes-a-voter.md)
 - [A wall clock outside the certificates' dates cuts its node off](a-wild-clock-refuses-certificates.md)
 - [Where a needed disk takes seconds to sync, a failover takes over 10 s, or never ends](syncs-of-seconds-miss-the-limit.md)
+- [A roll of the authority voids the letters of introduction](a-roll-voids-the-letters.md)
+- [A removal waits for a move in another site](a-removal-waits-for-another-site.md)
 
 ## Lost data and wrong answers
 These, and all below, are mended.

@@ -7,6 +7,8 @@ import (
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
+	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 )
 
 // South has a good certificate, and North's registry does not have it.
@@ -104,4 +106,34 @@ func TestAMemberThatDialledBeforeItKnewOfTheAddStillGivesALetter(t *testing.T) {
 	known.Store(founding.With(registry.Change{Kind: registry.NodeAdded, Node: registry.Node{ID: south, PeerAddress: "south:1"}}))
 	member.SetPeers(member.opts.Peers)
 	p.eventually("the newcomer has a letter", func() bool { return len(newcomer.letterbox.encode()) > 0 })
+}
+
+// North was away while South was added, and while the authority was rolled. The signer has been removed, so it cannot sign again.
+func TestANodeThatWasAwayDuringARollMeetsANewcomer(t *testing.T) {
+	if knownissue.StillFails(t, "a-roll-voids-the-letters", `after the roll, the newcomer is turned away`) {
+		return
+	}
+	p := newPair(t, 0)
+	witness := topology.Node(topology.Witness, 1)
+	l := letter{Introduction: registry.Introduction{Node: south, PeerAddress: "south:1", AsOf: registry.Stamp{Epoch: 1, Position: 1}}, signer: witness}
+	var err error
+	l.signature, l.certificate, err = p.credentials(witness).Sign(l.text())
+	p.must(err)
+	meets := func() (met bool) {
+		m := &Mesh{opts: Options{Config: p.config, Credentials: p.credentials(north), Self: north, Introductions: Introductions{
+			Registry: func() *registry.Registry { return registry.Founding("", []topology.NodeID{north, witness}) },
+			Meet:     func(registry.Introduction) { met = true },
+		}}}
+		m.readLetters(hello{node: south, letters: string(encodeLetters(l))})
+		return met
+	}
+	if !meets() {
+		t.Fatal("the letter was never good")
+	}
+	p.must(bootstrap.AddAuthority(p.dir, p.config))
+	p.must(bootstrap.SwitchAuthority(p.dir, p.config))
+	p.must(bootstrap.DropAuthority(p.dir, p.config))
+	if !meets() {
+		t.Fatal("after the roll, the newcomer is turned away")
+	}
 }

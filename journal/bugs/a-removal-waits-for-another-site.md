@@ -1,0 +1,19 @@
+# A removal waits for a move in another site
+
+**Open.** `node remove` does not end while a move in another site waits for a dead node. The node's replicas do move, so it can be stopped once `status` shows that. Nothing is lost.
+Run the command again when the dead node is back, or has been drained.
+
+## How it showed
+A tester of the operator's tools found it with real nodes. North died with a move pending inside it, and then south-2 died. [The replacement no longer waits](a-dead-learner-holds-the-turn.md), but the removal does.
+
+## Cause
+An owner tells the other nodes only whether all of its shard's members are in place. So a node is removed only when every shard's are, in every site.
+
+## Fix
+None. Owners would have to say which nodes they have left, which changes the heartbeat, and the rule that keeps a voter from being removed.
+
+## Test
+`TestANodeIsRemovedWhileAMoveInAnotherSiteWaitsForADeadNode`, which is expected to fail.
+
+## Cost
+None.
