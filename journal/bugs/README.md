@@ -11,7 +11,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A cursor from before protocol 10 goes on in a second ledger](an-old-cursor-crosses-ledgers.md)
 - [A second ledger of an earlier build can pass for a recovered one](a-plain-era-passes-for-a-clocks.md)
 - [A reopen of everything that left no mark can undo a later emergency stop](a-reopen-without-marks.md)
-- [A node that cannot know of a revocation answers the token's local reads](a-revoked-token-still-reads.md)
+- [A node that cannot know of a revocation answers the token's local reads and feed](a-revoked-token-still-reads.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
 - [A hot capped market falls behind on a starved owner](capped-market-on-a-starved-owner.md)
 - [If every disk is slow to search, shards move from one to the next](shards-tour-disks-that-all-crawl.md)
@@ -25,6 +25,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [An entry that has rotted in every copy ends by stopping its shard](rotted-in-every-copy.md)
 - [In three places, one bad bit costs a restart or the entries after it](rot-costs-more-than-its-entry.md)
 - [A peer that missed a catch-up calls a sound disk old](a-mark-from-before-a-catch-up.md)
+- [A cursor that has passed a lost recovery is refused, although no record was given up](a-cursor-names-a-lost-recovery.md)
 - [A node with an empty disk believes a removed node's old letter](an-old-letter-is-believed.md)
 - [Two ledgers wait for an operator](two-ledgers-wait-for-an-operator.md)
 - [A merge of two recoveries removes a voter that was not drained](a-merge-removes-a-voter.md)
@@ -188,6 +189,8 @@ These, and all below, are mended.
 - [A call that was passed on twice waited twice](a-call-waits-twice.md)
 - [Shards that could not answer held up the emergency stop of sound ones](a-stuck-shard-holds-up-every-page.md)
 - [Behind HAProxy, a stream was not cut when its node died](a-stream-hangs-behind-the-proxy.md)
+- [The feed waited for the lease on the tokens](the-feed-waits-for-the-tokens.md)
+- [One shard with no owner stopped an old export for every shard](an-old-export-waits-for-one-shard.md)
 
 ## Security
 - [Connections that hung up stayed in memory](hang-ups-stay-in-memory.md)

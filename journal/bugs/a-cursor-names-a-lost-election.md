@@ -1,6 +1,7 @@
 # A cursor was refused although a recovery gave up no record
 
 **Mended.** A feed reader, an export or a backup had to start again, though all that it had read was still in the ledger. No record was lost, repeated or wrong.
+One that has passed a recovery which is then given up [is still refused](a-cursor-names-a-lost-recovery.md).
 
 ## How it showed
 
@@ -22,9 +23,6 @@ If a replica lacks the first place, the stream goes on from the second, provided
 
 We first tried handing out only the earlier place. But a reader that had passed a recovery then went on at a replica which that recovery had given up,
 and took its records. Another went on in a second ledger. Only entries without records had told those histories apart.
-
-So a reader that has passed a recovery, or an election by everyone, is still refused by a ledger that lacks it. It has read the start of another ledger, and no node can tell which of the two is the true one.
-Take two recoveries that know nothing of each other. Whichever the operator ran last, and so meant to keep, the cursor and the owner's log may be the same to the bit, since eras are drawn at random.
 
 ## Test
 

@@ -1,6 +1,7 @@
-# A node that cannot know of a revocation answers the token's local reads
+# A node that cannot know of a revocation answers the token's local reads and feed
 
 **Open.** After `token revoke` has succeeded, a node that is still cut off, or that was frozen with both of its clocks, shows the token what its own replicas hold, until it hears of the revocation.
+One that is cut off does so through the feed too, which must outlast a cut as well.
 The token can change nothing. [Where a node can know better](a-revoked-token-reads-after-a-pause.md), this is mended.
 
 ## How it showed
@@ -22,7 +23,7 @@ None is possible while local reads stay in their region and outlast a cut, and a
 
 - **Refuse every local read once the lease has run out.** We built this. South then answered no local read for any token while it was cut off, or while the other two sites were down,
   and `TestANodeThatIsCutOffGoesOnWithItsLocalReads` failed in all four of its cases. A frozen node's lease has not run out, so it does not help there.
-- **Renew the lease for each read.** That takes a majority, so each local read would wait for another site, and none would be answered in a region that is cut off. A feed now does so before its first records.
+- **Renew the lease for each read.** That takes a majority, so each local read would wait for another site, and none would be answered in a region that is cut off. A feed now does so before its first records, unless its node is cut off.
 - **Let `token revoke` fail until every node confirms.** It could then not succeed while any node is dead, and the node would answer all the same.
 
 `token revoke` names the nodes that have not confirmed. To be sure of them, stop them, or keep clients from them until they are back in touch.

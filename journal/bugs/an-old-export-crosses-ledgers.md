@@ -23,5 +23,5 @@ The first page whose cursor has fingerprints shows that protocol 10 is in force.
 
 ## Cost
 
-Once, after the upgrade, a backup reads its whole folder, and an export its whole file or the table's index. That export waits until each shard of which it has records has an owner.
+Once, after the upgrade, a backup reads its whole folder, and an export its whole file or the table's index. Unless it [follows](an-old-export-waits-for-one-shard.md), that export needs an owner for each shard of which it has records.
 It is refused if one of those records has been changed by hand. No format has changed.

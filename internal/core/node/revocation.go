@@ -92,6 +92,18 @@ func (c *tokenClock) lapsed(now shard.Time) bool {
 	return !own.Leased(now) && (c.rival == nil || !c.rival.Leased(now))
 }
 
+// CutOff reports whether a node has replicas, and each is cut off.
+func CutOff(n *Node) (cutOff bool) {
+	for _, r := range n.replicas {
+		if r.awake {
+			if cutOff = r.Upkeep().CutOff(); !cutOff {
+				break
+			}
+		}
+	}
+	return cutOff
+}
+
 // renewTokens is called on each beat.
 func (n *Node) renewTokens() {
 	g := &n.registrar

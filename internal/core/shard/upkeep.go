@@ -72,3 +72,6 @@ func (u Upkeep) Retire() bool { return u.trust.retire() }
 // MayBeOld reports whether the replica has yet to be vouched for or to retire. Until then it may be on an
 // old disk, take itself for a voter, and count in an election by everyone. So it may be its site's bad disk.
 func (u Upkeep) MayBeOld() bool { return u.trust.mayBeOld() }
+
+// CutOff reports whether the replica hears no owner, no majority, and nobody who hears one. What is on the disk is then all that it can show.
+func (u Upkeep) CutOff() bool { return u.service.outOfTouch() }

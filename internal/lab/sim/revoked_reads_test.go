@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
@@ -127,6 +128,35 @@ func TestLocalReadsOutlastACutBetweenTheRegions(t *testing.T) {
 		s := withStolenToken(t, layout, 0)
 		s.play("crash south-2\ncut south from north\nrun 5s")
 		s.requireLocalRead(s.nodes("south-1")[0])
+	}
+}
+
+// The feed goes on with no lease only at a node that says so.
+func TestOnlyANodeThatHearsNoMajorityTakesItselfToBeCutOff(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it plays five faults")
+	}
+	for fault, want := range map[string]bool{
+		"cut south from north,witness\nrun 5s":                     true,
+		"crash north,witness\nrun 5s":                              true,
+		"cut south from north\nrun 5s":                             false,
+		"pause south\nrun 5s\nresume south":                        false,
+		"cut south from north,witness\nrun 5s\nheal south\nrun 1s": false,
+	} {
+		s := withStolenToken(t, "2+2+1", 0)
+		s.play(fault)
+		asked := 0
+		for _, n := range s.nodes("south") {
+			s.c.client.command(n, "say if it is cut off", func(core *node.Node, done func(error)) {
+				if asked++; node.CutOff(core) != want {
+					t.Errorf("after %q, %v says %t", fault, n.id, !want)
+				}
+				done(nil)
+			}, func(error) {})
+		}
+		if s.play("run 1s"); asked != 2 {
+			t.Errorf("after %q, %d nodes answered", fault, asked)
+		}
 	}
 }
 

@@ -46,8 +46,11 @@ func Run(ctx context.Context, pages func(context.Context) iter.Seq2[*client.Feed
 			continue
 		}
 		if c, ok := sink.(*checked); ok {
-			if err := c.check(ctx, cursor); err != nil {
+			if cursor, err = c.check(ctx, records, cursor); err != nil {
 				return written, err
+			}
+			if cursor == sink.Cursor() {
+				continue
 			}
 		}
 		if err := write(ctx, sink, records, cursor); err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // afterLoss is the first epoch of a recovery that accepts loss.
@@ -49,5 +50,17 @@ func TestACursorGoesOnIfOnlyAnElectionWasGivenUp(t *testing.T) {
 func TestACursorThatHasPassedARecoveryReadsNothingThatItGaveUp(t *testing.T) {
 	if batches, err := readInTurn(t, logOf(1).elected(afterLoss), logOf(1, 2)); batches != 1 || !errors.Is(err, ErrRefused) {
 		t.Errorf("it read %d batches, and ended with %v", batches, err)
+	}
+}
+
+func TestACursorGoesOnIfOnlyARecoveryWithNoRecordsWasGivenUp(t *testing.T) {
+	if knownissue.StillFails(t, "a-cursor-names-a-lost-recovery", "which a recovery has given up") {
+		return
+	}
+	var r letterReader
+	for _, log := range []string{"1a=-2-", "1a!-3bc"} {
+		if err := r.read(t, steady{north: log, south: "-"}); err != nil {
+			t.Error(err)
+		}
 	}
 }

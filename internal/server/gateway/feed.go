@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -109,7 +110,7 @@ func (s feedService) run(ctx context.Context, t turns, after, end string, stream
 	stream.Source = fairSource{s.feed, t}
 	stream.Cursor = cursor
 	stream.EarlierEnd = earlier.Points
-	stream.Send = x.whileTokenHolds(ctx, t, func(page []feed.Batch, cursor string) error { return send(page, cursor, stream.TellEnd()) })
+	stream.Send = x.whileTokenHolds(ctx, func(page []feed.Batch, cursor string) error { return send(page, cursor, stream.TellEnd()) })
 	if r, _ := s.backend.Registry(); !r.Has(protocol.CursorFingerprints) {
 		stream.Plain = true
 	}
@@ -120,24 +121,74 @@ func (s feedService) run(ctx context.Context, t turns, after, end string, stream
 }
 
 // whileTokenHolds sends batches only under the lease on the tokens, since no replica judges the token of a fetch. The node may
-// have been frozen with its lease, so the first waits until that is renewed. Like a fetch, this keeps its turn even if the reader leaves.
-func (x *exchange) whileTokenHolds(ctx context.Context, t turns, send func([]feed.Batch, string) error) func([]feed.Batch, string) error {
-	renewed := false
-	renew := func() error {
-		renewed = x.stillHolds(context.WithoutCancel(ctx), x.holdsBesideRival)
-		return nil
+// have been frozen with its lease, so the first waits until that is renewed. A node that is cut off can hear
+// nothing, and goes on by the tokens that it knows, as it does for local reads.
+func (x *exchange) whileTokenHolds(ctx context.Context, send func([]feed.Batch, string) error) func([]feed.Batch, string) error {
+	s, renewed := x.server, false
+	holds := func() bool {
+		if renewed && x.holdsBesideRival() {
+			return true
+		}
+		if s.backend.CutOff(ctx) {
+			revoked, _ := x.judgeAgain()
+			return !revoked
+		}
+		renewed = x.holdsBesideRival() && s.feedRenewals.await(ctx, func() error { return s.backend.RenewTokens(s.stopping) }) == nil
+		return renewed && x.holdsBesideRival()
 	}
 	return func(page []feed.Batch, cursor string) error {
-		if len(page) > 0 && !renewed {
-			if err := t.do(ctx, renew); err != nil {
-				return err
-			}
-		}
-		if len(page) > 0 && !(renewed && x.holdsBesideRival()) {
+		if len(page) > 0 && !holds() {
 			return errFeedDoubted
 		}
 		return send(page, cursor)
 	}
+}
+
+// renewals makes one renewal at a time, for all who asked before it began. So no reader waits
+// for more than two, and hanging up is no way to ask for more.
+type renewals struct {
+	mu      sync.Mutex
+	next    *renewal // It has not begun.
+	running bool
+}
+
+type renewal struct {
+	done chan struct{}
+	err  error
+}
+
+func (rs *renewals) await(ctx context.Context, renew func() error) error {
+	rs.mu.Lock()
+	if rs.next == nil {
+		rs.next = &renewal{done: make(chan struct{})}
+	}
+	if !rs.running {
+		rs.running = true
+		go rs.run(renew)
+	}
+	r := rs.next
+	rs.mu.Unlock()
+	select {
+	case <-r.done:
+		return r.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (rs *renewals) run(renew func() error) {
+	for r := rs.takeNext(); r != nil; r = rs.takeNext() {
+		r.err = renew()
+		close(r.done)
+	}
+}
+
+func (rs *renewals) takeNext() *renewal {
+	rs.mu.Lock()
+	defer rs.mu.Unlock()
+	r := rs.next
+	rs.next, rs.running = nil, r != nil
+	return r
 }
 
 // turns bounds how much of the work that all readers queue for can be one token's. The

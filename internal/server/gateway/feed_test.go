@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -136,6 +138,106 @@ func TestNoFeedOrBackupIsServedByANodeThatMayHaveMissedARevocation(t *testing.T)
 	if err := endOf(following, new(pb.ReadFeedResponse)); status.Code(err) != codes.Unavailable {
 		t.Errorf("a feed that was open as the lease ran out got %v", err)
 	}
+}
+
+// withBusyLogs returns a function that opens a following feed, and waits for its first records.
+func withBusyLogs(t *testing.T, h *harness) (firstRecords func() error) {
+	l, err := ledger.Load(ledger.NewMemIndex(), nil)
+	must(t, err)
+	draft := l.BeginDraft()
+	draft.Decide(&ledger.Request{Op: ledger.Resolve, Key: ledger.Key{Market: "north.a", Account: "ana", RequestID: "r"}}, 1)
+	h.server.feed = busyLogs{draft.Seal(nil)}
+	return func() error {
+		ctx, cancel := context.WithTimeout(authorized(t.Context()), time.Minute)
+		defer cancel()
+		s, err := h.grpc.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, homewardv1connect.FeedServiceReadFeedProcedure)
+		if err == nil {
+			err = s.SendMsg(&pb.ReadFeedRequest{Follow: true})
+		}
+		if err == nil {
+			err = s.CloseSend()
+		}
+		for page := new(pb.ReadFeedResponse); err == nil && len(page.Records) == 0; {
+			err = s.RecvMsg(page)
+		}
+		return err
+	}
+}
+
+func TestANodeThatIsCutOffGoesOnWithItsFeed(t *testing.T) {
+	h := start(t, accept)
+	firstRecords := withBusyLogs(t, h)
+	h.OutOfTouch.Store(true)
+	h.Isolated.Store(true)
+	must(t, firstRecords())
+	h.Isolated.Store(false)
+	if err := firstRecords(); status.Code(err) != codes.Unavailable {
+		t.Errorf("back in touch, with no lease yet, it got %v", err)
+	}
+}
+
+// countedLogs says when it is asked.
+type countedLogs struct {
+	feed.Source
+	fetches chan struct{}
+}
+
+func (l countedLogs) Fetch(ctx context.Context, wants []feed.Want) []feed.Excerpt {
+	select {
+	case l.fetches <- struct{}{}:
+	default:
+	}
+	return l.Source.Fetch(ctx, wants)
+}
+
+func TestReadersThatAwaitARenewalHoldUpNoOthers(t *testing.T) {
+	const readers = 4 * turnsPerToken
+	h := start(t, accept)
+	firstRecords := withBusyLogs(t, h)
+	fetches, ended := make(chan struct{}, readers), make(chan error, readers)
+	h.server.feed = countedLogs{h.server.feed, fetches}
+	slow, finish := context.WithCancel(t.Context())
+	defer finish()
+	h.Renew.Store(new(func() { <-slow.Done() }))
+	for i := range readers {
+		go func() { ended <- firstRecords() }()
+		select {
+		case <-fetches:
+		case <-time.After(20 * time.Second):
+			t.Fatalf("reader %d got no turn", i+1)
+		}
+	}
+	finish()
+	for range readers {
+		must(t, <-ended)
+	}
+}
+
+func TestReadersShareARenewalButNoneThatBeganBeforeTheyAsked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var rs renewals
+		var begun, served atomic.Int32
+		finish := make(chan error)
+		ask := func() {
+			_ = rs.await(t.Context(), func() error {
+				begun.Add(1)
+				return <-finish
+			})
+			served.Add(1)
+		}
+		go ask()
+		synctest.Wait()
+		for range 31 {
+			go ask()
+		}
+		for _, want := range []int32{1, 32} {
+			synctest.Wait()
+			finish <- nil
+			if synctest.Wait(); served.Load() != want || begun.Load() != 2 {
+				t.Errorf("%d renewals have begun, and %d readers are served, not %d", begun.Load(), served.Load(), want)
+			}
+		}
+	})
 }
 
 func TestTheLargestCursorFitsInARequest(t *testing.T) {

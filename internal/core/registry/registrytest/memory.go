@@ -20,6 +20,9 @@ type Memory struct {
 	Behind     atomic.Bool // While it is set, the registry is not current and cannot be changed.
 	OutOfTouch atomic.Bool // While it is set, the lease on the tokens has run out.
 	Frozen     atomic.Bool // While it is set, that lease seems to hold, but cannot be renewed.
+	Isolated   atomic.Bool // While it is set, the node is cut off.
+	// Renew, if set, stands for the round trip that renews the lease.
+	Renew atomic.Pointer[func()]
 	// Confirm, if set, stands for the owner read that confirms the registry.
 	Confirm atomic.Pointer[func() error]
 	// Rival, if set, is a peer's copy that has parted from this one.
@@ -48,11 +51,17 @@ func (m *Memory) LeasedRival() *registry.Registry { return m.Rival.Load() }
 
 // RenewTokens is as on a node.
 func (m *Memory) RenewTokens(context.Context) error {
+	if renew := m.Renew.Load(); renew != nil {
+		(*renew)()
+	}
 	if m.Frozen.Load() {
 		return context.DeadlineExceeded
 	}
 	return nil
 }
+
+// CutOff is as on a node.
+func (m *Memory) CutOff(context.Context) bool { return m.Isolated.Load() }
 
 // AwaitRevocations is as on a node.
 func (m *Memory) AwaitRevocations(context.Context) error {
