@@ -2,6 +2,7 @@ package survey
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -116,6 +117,22 @@ func (s *Survey) givesWay(node, shard string) *pb.LogEnd {
 		return nil
 	}
 	return &pb.LogEnd{Last: own.Last, Epoch: own.LastEpoch}
+}
+
+// checkSuppliersAreVerified refuses to have a log that was cut short give way, or its node emptied, while another disk in a region
+// may yet be found to have rotted. That log may have the last sound copy of an entry.
+func (s *Survey) checkSuppliersAreVerified(plan Recovery) error {
+	for _, risk := range plan.Risks {
+		if risk.givesWay == nil && !(risk.cutShort && risk.onlyCopy == "") {
+			continue
+		}
+		for _, r := range s.replicas(risk.Shard) {
+			if disk := r.node.status.GetDisk(); r.node.Name != risk.Winner && inRegion(r.node) && disk != nil && !disk.Verified && disk.DamagedEntries == 0 {
+				return fmt.Errorf("%s is still checking its disk, and %s may have the last sound copy of an entry of %s: empty no node, and look again once that is done", r.node.Name, risk.Winner, risk.Shard)
+			}
+		}
+	}
+	return nil
 }
 
 // suppliedBy reports whether some other replicas could bring a voter in a region as far as this one.

@@ -13,6 +13,14 @@ import (
 // risksBesideACutShortRecovery plans for two stopped shards and an empty witness. South-1 has begun a recovery of
 // north/0 from entry 5, and north-1 has 50 entries of that. The arguments say where the logs of south/0 end, and who is its voter in South.
 func risksBesideACutShortRecovery(t *testing.T, inNorth, inSouth uint64, voter string, changes ...func(*Survey)) string {
+	plan, err := planBesideACutShortRecovery(inNorth, inSouth, voter, changes...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return fmt.Sprint(plan.Risks)
+}
+
+func planBesideACutShortRecovery(inNorth, inSouth uint64, voter string, changes ...func(*Survey)) (Recovery, error) {
 	log := func(shard, south string, last uint64) *pb.Replica {
 		r := &pb.Replica{Shard: shard, Voters: []string{"north-1", south, "witness-1"}, Waiting: "waiting for an owner", LostData: last == 0}
 		if last > 0 {
@@ -39,11 +47,20 @@ func risksBesideACutShortRecovery(t *testing.T, inNorth, inSouth uint64, voter s
 	for _, change := range changes {
 		change(seen)
 	}
-	plan, err := seen.PlanRecovery([]string{"witness-1"})
-	if err != nil {
-		t.Fatal(err)
+	return seen.PlanRecovery([]string{"witness-1"})
+}
+
+// North may yet find that an entry has rotted, of which South has the last sound copy.
+func TestNoLogGivesWayToADiskThatIsStillBeingChecked(t *testing.T) {
+	for _, verified := range []bool{false, true} {
+		_, err := planBesideACutShortRecovery(20, 20, "south-1", func(s *Survey) {
+			s.Node("north-1").status.Disk = &pb.Disk{Verified: verified}
+			s.Node("south-1").status.Disk = &pb.Disk{}
+		})
+		if waits := err != nil && strings.Contains(err.Error(), "north-1 is still checking its disk"); waits == verified {
+			t.Errorf("verified: %v; got %v", verified, err)
+		}
 	}
-	return fmt.Sprint(plan.Risks)
 }
 
 func TestRecoverHasNobodyEmptyANodeThatIsAheadInAnotherShard(t *testing.T) {

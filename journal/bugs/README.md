@@ -33,6 +33,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [Where a needed disk takes seconds to sync, a failover takes over 10 s, or never ends](syncs-of-seconds-miss-the-limit.md)
 - [A roll of the authority voids the letters of introduction](a-roll-voids-the-letters.md)
 - [A removal waits for a move in another site](a-removal-waits-for-another-site.md)
+- [A node with no room to set one log aside keeps restarting](no-room-to-set-a-log-aside.md)
 
 ## Lost data and wrong answers
 These, and all below, are mended.

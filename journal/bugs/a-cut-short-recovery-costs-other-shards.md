@@ -19,6 +19,7 @@ The replica has then lost its data, as on an empty disk, so it counts in no elec
   It now does so wherever it can [keep a part that it shares](a-parted-node-drops-what-it-shares.md).
 - A log that was cut short gives way, if its recovery made no record, and sound replicas of the same era have all that it had before, and more (`Survey.givesWay`).
   `recover --accept-loss` then has it set aside, elects nobody, and says to run it again. The node checks that the log has not changed, and has no such record.
+  At first it also counted on a disk whose first check was not over. A tester had the last sound copy of a rotten entry set aside that way, with real nodes. `recover` now refuses until those checks are done.
 
 We did not have the node stop one replica, and wait for the other shards to be copied. Two nodes could each wait for the other, for ever.
 
@@ -26,12 +27,13 @@ If the first recovery made a record in a shard, the two logs contradict each oth
 
 ## Test
 `TestANodePassesOnItsOtherShardsBeforeItSetsItsDiskAside`, `TestANodeThatIsOverruledInOneShardKeepsItsOnlyCopyOfAnother` and `TestARecoveryKeepsTheOnlyCopyOnEachOfTwoNodes`, in the simulator.
-`TestRecoverSetsAsideOnlyALogWhoseRecordsAreAllElsewhere`, `TestAReplicaSetsAsideOnlyARecoveryWithNoRecord` and `TestPowerLossWhileOneLogIsSetAsideLeavesItInPlaceOrCopied`.
+`TestRecoverSetsAsideOnlyALogWhoseRecordsAreAllElsewhere`, `TestNoLogGivesWayToADiskThatIsStillBeingChecked`, `TestAReplicaSetsAsideOnlyARecoveryWithNoRecord` and `TestPowerLossWhileOneLogIsSetAsideLeavesItInPlaceOrCopied`.
 [recover.pml](../../model/recover.pml) has the step, with `CUT_SHORT`. It has one shard, and no records.
 
 ## Cost
 - A restart for each such shard, during which the node is down for as long as the copy takes. The old entries also keep their room in `shard-log/`.
-- With no room for the copy, the node keeps the log, and stops again whenever that shard's owner reaches it. It sets its whole disk aside once the other shards have owners.
+- The wait for the disks' checks takes about four minutes for each 100 GB.
+- With [no room for the copy](no-room-to-set-a-log-aside.md), the node keeps the log, and stops again whenever that shard's owner reaches it. It sets its whole disk aside once the other shards have owners.
 - A node that was given up now keeps its logs of stopped shards. If those are a second recovery's, the shards [wait for an operator](two-ledgers-wait-for-an-operator.md), where chance used to spare that.
 - A replica that gives way counts as having lost its data. If silent nodes could be most of its voters, `recover` may then [wait for one of them](silent-voters-may-be-running.md), even with an empty disk.
 - `recover --accept-loss` may have to be run twice. `RecoverRequest` and `Replica` each have a new field, and the command uses them only under protocol 10.

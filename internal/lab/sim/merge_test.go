@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -203,9 +202,6 @@ func TestANodeThatReturnsBeforeTheRecoverysNoteMergesNothing(t *testing.T) {
 			s.awaitLeaders()
 			s.play("run " + later)
 			s.requireThatSouthMergesNothing()
-			if strings.Contains(s.survey().Diagnose(false).Do.String(), "has two ledgers") { // South keeps its log of a shard that has no owner.
-				s.play("wipe south \n start south \n run 4s")
-			}
 			if len(s.survey().Waiting()) > 0 {
 				s.recoverAsAdvised()
 			}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // southsMarket is on the shard that a story's commands do not speak of.
@@ -132,4 +133,29 @@ func TestANodeThatIsOverruledInOneShardKeepsItsOnlyCopyOfAnother(t *testing.T) {
 	}
 	s.requireKept("north-1")
 	s.play("rest")
+}
+
+// As above, but north-1 has no room for a copy of the log that it must set aside.
+func TestANodeWithNoRoomToSetALogAsideStaysUpForItsOtherShards(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
+	t.Parallel()
+	if knownissue.StillFails(t, "no-room-to-set-a-log-aside", "north-1 stopped") {
+		return
+	}
+	s := &story{T: t}
+	s.play("cluster 1+1+1 \n add south-2 \n run 10s")
+	s.createSouthsMarket()
+	s.play("crash south \n run 3s \n bets 3000 at north-1")
+	s.betOnSouthsMarket("north-1")
+	s.play("run 3s \n crash north \n wipe witness \n abandon all \n start south-2,witness \n run 4s")
+	s.play("recover without north,witness accepting loss \n run 6s \n bet kept at south-2")
+	north := s.nodes("north-1")[0]
+	north.leaveFree(32 << 10)
+	before := north.stops
+	s.play("start north \n run 15s")
+	if stops := north.stops - before; stops > 4 {
+		t.Errorf("north-1 stopped %d times", stops)
+	}
 }
