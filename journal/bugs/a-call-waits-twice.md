@@ -9,7 +9,9 @@ A tester of the core found it with real nodes. The shard could not answer, and t
 The node that had passed the call on sent it to another replica, and started its clock again.
 
 ## Fix
-The 2.5 s count from the call's arrival. A call that has waited for over 0.5 s is not given to the node's own replica, which might hold it for 2 s more.
+The 2.5 s count from the call's arrival. That holds too if it then goes to the node's own replica.
+
+At first such a call was refused instead. Over a link that was 800 ms late a shard then stalled for 15 s, and `TestAnOwnerIsElectedOverALateLink` failed.
 
 ## Test
 `TestACallThatIsSentAgainWaitsNoLongerInAll`.

@@ -337,8 +337,8 @@ var bugs = []bug{
 	},
 	{
 		"Relay a call again for ever", "core/node/node.go",
-		"n.now.Mono.Since(c.arrivedAt) < limit",
-		"limit > 0",
+		"n.now.Mono.Since(c.arrivedAt) < shard.MaxWait",
+		"true",
 	},
 	{
 		"Read the disk in a turn", "core/node/jobs.go",
