@@ -176,6 +176,8 @@ These, and all below, are mended.
 - [After a power cut, one exhausted disk blocked every election](an-exhausted-voter-blocks-the-election.md)
 - [After a power cut, a shard waited for room if an exhausted disk alone had its newest entry](an-exhausted-voter-has-the-newest-entry.md)
 - [Disks that took over 1.2 s a sync stopped a shard for good](slow-disks-elect-for-ever.md)
+- [With slow disks at the witness, one restart kept keys in doubt for 16 s](slow-disks-prolong-the-doubt.md)
+- [A slow disk took over 10 s to catch up on a few seconds of bets](a-slow-start-on-a-slow-disk.md)
 - [A full owner would hand over to no region with a wrong clock](a-full-owner-wants-a-true-clock.md)
 - [Settings that a node accepted broke the 10 s](settings-outlast-the-ten-seconds.md)
 - [A path counted as narrow for as long as its node had run](narrow-for-as-long-as-the-node-had-run.md)

@@ -49,6 +49,7 @@ func (r *callsRig) inFlight() int                                 { return r.dra
 func (r *callsRig) forwardTo() topology.NodeID                    { return r.owner }
 func (r *callsRig) ownerAlive() bool                              { return !r.ownerless }
 func (r *callsRig) cutOff() bool                                  { return false }
+func (r *callsRig) waitsForSlowDisk() bool                        { return false }
 func (r *callsRig) leadership() (*lease.Lease, uint64)            { return r.lease, uint64(len(r.batches)) }
 func (r *callsRig) durableIn(uint64) topology.Sites               { return topology.BothRegions }
 func (r *callsRig) reading() *Reading                             { return new(Reading) }

@@ -53,6 +53,20 @@ func (th *throttle) acknowledged(node *peers.Facts, now lease.Instant) {
 	if !node.Congested && !firstSign {
 		th.window = max(th.window, 2*th.size)
 	}
+	th.window = max(th.window, windowForSlowDisk(node, th.size, took))
+}
+
+// windowForSlowDisk returns the next window if a slow disk explains the time that an append took, or else zero. Such a
+// disk takes as long over a small append as over a large one, so a dozen doublings would last for over ten seconds.
+//
+// All but one sync of that time may yet have been spent on a thin link. The next append would then take 2*MaxWait at most.
+func windowForSlowDisk(node *peers.Facts, size int, took time.Duration) int {
+	if !syncsSlowly(node) || node.Blocked() || took > 2*node.LastSync+node.RoundTrip+probeEvery {
+		return 0
+	}
+	const mostGrowth = 8
+	onLink := max(took-node.LastSync, 2*MaxWait/mostGrowth)
+	return max(int(int64(size)*int64(2*MaxWait)/int64(onLink)), ampleWindow)
 }
 
 // fit returns as many of the entries as the window has room for, and starts to time them.
