@@ -34,6 +34,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A roll of the authority voids the letters of introduction](a-roll-voids-the-letters.md)
 - [A removal waits for a move in another site](a-removal-waits-for-another-site.md)
 - [A node with no room to set one log aside keeps restarting](no-room-to-set-a-log-aside.md)
+- [Through a tunnel, an operator's commands give the token to whatever listens on their own host](a-survey-through-a-tunnel.md)
 
 ## Lost data and wrong answers
 These, and all below, are mended.

@@ -10,7 +10,7 @@ A tester of the operator's tools found it with real nodes. North died with a mov
 A shard has one learner at a time, and always took the first newcomer that placement named, whether or not it answered.
 
 ## Fix
-A learner that is silent gives way to a newcomer that is in touch. One that is in touch keeps its turn. Each swap is as it was, so only their order changes.
+A learner that is silent gives way to a newcomer that is in touch. So does one whose disk is full or hangs, which at first kept its turn, as a second tester showed. Any other keeps it. Each swap is as it was, so only their order changes.
 
 ## Test
 `TestASwapThatWaitsForADeadNodeHoldsUpNoneInAnotherSite`.

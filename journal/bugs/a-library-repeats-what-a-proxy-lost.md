@@ -10,10 +10,13 @@ If a node's connection breaks under a call, HAProxy may reset the client's strea
 To the proxy that is a first attempt, so [its rule for second ones](a-proxys-retry-is-refused.md) did not apply. We found no setting that stops that reset.
 
 ## Fix
-For two minutes after a node first sees a revocation, its refusals of tokens carry `Homeward-Lately-Revoked`. A node that starts counts from then. The proxy answers 503 to a write that is so refused.
+The proxy marks every write with `Homeward-May-Be-Repeated`. For two minutes after a node first sees a revocation, it answers such a write `unavailable` if its token is bad. A node that starts counts from then.
+
+At first the node marked its refusal, and the proxy turned that into a 503. That left out streams of bets, and a second tester showed that grpc-go repeats those too.
+Nor could it have covered them: HAProxy 2.6 skipped its rules for most responses that came while the request was still open.
 
 ## Test
 `TestAWriteThatIsRefusedJustAfterARevocationIsUndecided`, in `test/integration/haproxy`.
 
 ## Cost
-Behind the proxy, a write with any bad token is told to try again for those two minutes, and for as long as revocations keep coming. Reads, streams and calls straight to a node are told at once. An operator must install the new configuration.
+Behind the proxy, a write with any bad token is told to try again for those two minutes, and for as long as revocations keep coming. Reads, and calls straight to a node are told at once. An operator must install the new configuration.

@@ -9,11 +9,13 @@ A tester of the operator's tools found it with real nodes. `node add` asked nort
 A request named no position and no deadline, so it was good for ever. Drains and a region's changes were the same.
 
 ## Fix
-Each attempt names the registry's position, in the header `Homeward-If-Registry-At`, and is refused at any other. The refusal says where the registry is, and the command tries again from there.
-If 20 other changes get in first, the last attempt names none, so that a busy registry cannot keep a change out. Revocations name none either: one that comes late errs on the safe side.
+Each attempt names the registry's position, in the header `Homeward-If-Registry-At`, and is refused if a node or region has been changed since. The refusal says where the registry is, and the command tries again from there.
+Revocations name no position: one that comes late errs on the safe side.
+
+At first any change refused an attempt, so the 21st named no position. A second tester reached that beside a program that kept making tokens, and paused it.
 
 ## Test
-`TestAnAttemptThatWasGivenUpUndoesNoLaterChange`.
+`TestAnAttemptThatWasGivenUpUndoesNoLaterChange` and `TestOnlyAChangeOfANodeOrRegionOutdatesAnAttempt`.
 
 ## Cost
 A change that races another takes one more call. A node of an earlier release ignores the header.

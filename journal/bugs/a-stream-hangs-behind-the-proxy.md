@@ -9,7 +9,7 @@ A tester of the clients found it with real nodes. It took a stream that was open
 The backend `last_resort` did not cut streams when a node was marked down. And after a reload the old process probes nobody, and keeps its streams for ever.
 
 ## Fix
-That backend cuts them too. Its probe misses a frozen node, so it also cuts a stream of bets or reads after 3 s with no answer. An old process ends 6 s after a reload.
+That backend cuts them too. Its probe misses a frozen node, so it also cuts a stream after 3 s with no answer. A second tester showed that the feed's need that too. An old process ends 6 s after a reload.
 
 ## Test
 `TestAStreamOfLastResortBreaksIfItsNodeFallsSilent`, in `test/integration/haproxy`. The reload was checked by hand, with the tester's case.

@@ -14,11 +14,11 @@ In part. A clock that is earlier than the node's own certificate is certainly wr
 Three remain:
 
 - A clock that is past the certificates' end. To the node that is the same as a peer whose certificate has really expired, which it must refuse.
-- A clock that is over 30 days earlier than a peer's certificate, if that was made over 30 days after the node's own.
+- A clock that is over 30 days earlier than the making of a peer's certificate, if that is newer than the node's own.
 - A node does not start while its clock is outside its own certificate's dates. It says so.
 
 ## Test
 `TestASlowClockCutsNoNodeOff` passes. `TestAClockThatIsYearsFastCutsNoNodeOff` is expected to fail.
 
 ## Cost
-None.
+A node with such a slow clock takes a certificate that has expired since its own was made. So did one that was under 30 days slow.

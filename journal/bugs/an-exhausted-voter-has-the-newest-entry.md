@@ -16,7 +16,10 @@ It stands at most eight times until the shard takes bets again, or its node rest
 It still votes for no shorter log. It cannot tell that its entry was never acknowledged: the other copy may be on a disk that has gone back unnoticed. With `NO_EXHAUSTED_LOG`, [the model](../../model/README.md) loses a bet that way.
 The rules for votes and mandates are as they were, and [exhausted.pml](../../model/exhausted.pml) checks the new prospect.
 
+At first it stepped down 1.2 s after its grant had committed. A second tester showed that a region on an old disk then never caught up. It now leads until one has its log.
+
 ## Test
+`TestAnExhaustedVoterLeadsUntilARegionHasItsLog`.
 `TestAnExhaustedVoterWithTheNewestEntryLetsTheOthersElect`, `TestAnExhaustedVoterPassesItsLogOnAfterAPowerCut` and `TestAnExhaustedVoterStopsStandingInVain`. In the tester's case a bet is accepted after 1 s.
 
 ## Cost

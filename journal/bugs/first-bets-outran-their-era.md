@@ -19,10 +19,13 @@ The first owner of an era takes no request until an entry of that era is committ
 At first it stored only the commit of a grant. But Raft's empty entry comes before that, and can be committed alone. A tester found this with real nodes, by delaying the connections
 that carry entries by 10 ms, once [the witness went by its commit too](a-witness-passes-for-a-second-ledger.md): three acknowledged bets were lost, in six runs of six. A replica now stores any commit that enters an era.
 
+A second tester then lost bets that the recovery had inherited: its grant committed them, and their retries were answered at once. So a new owner that inherits unreleased records from an earlier era
+releases nothing until an entry has committed that was sent after the era's first commit (`inherited.go`). That only delays a release, which the models allow at any time.
+
 ## Test
 
-`TestTheFirstBetAfterARecoveryMakesALedger` and `TestADiskWithTheFirstBetOfAnEraSaysThatTheEraTookEffect`.
+`TestTheFirstBetAfterARecoveryMakesALedger`, `TestADiskWithTheFirstBetOfAnEraSaysThatTheEraTookEffect` and `TestADiskWithABetThatARecoveryInheritedSaysThatTheEraTookEffect`.
 
 ## Cost
 
-One round trip, at most, after a recovery. A winner that had restarted already waited for it. An owner on an earlier build does not wait.
+One round trip after a recovery, or two and one more entry if it inherits records. A winner that had restarted already waited for it. An owner on an earlier build does not wait.

@@ -1,9 +1,10 @@
 # Where a needed disk takes seconds to sync, a failover takes over 10 s, or never ends
 
-**Open.** It takes syncs of well over 2 s on a disk that every majority needs. At over 4.8 s the shard takes no bets until a disk is quicker. Nothing is lost.
+**Open.** It takes syncs of 2 s or more on a disk that every majority needs. At over 4.8 s the shard takes no bets until a disk is quicker. Nothing is lost.
 
 ## How it showed
 In the simulator, while we mended [a tester's case of 1.3 s](slow-disks-elect-for-ever.md). At 4 s a sync, the first bet was answered after 12 s.
+A tester then hung an owner beside syncs of 2 s, with real nodes. That cost 11 s, and up to 16 with a `lease` of 2 s, where it had cost 10 before that fix.
 
 ## Cause
 A failover takes three or four syncs in a row: the candidate's vote, the voters', and the grant with the first bet. And a disk that takes over 4.8 s counts as hung.

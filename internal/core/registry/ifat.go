@@ -1,13 +1,14 @@
 package registry
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 )
 
 // A command that gets no answer asks another node, but its first attempt may live on in a node that was paused.
 // If that were made later, it could undo what the operator has done since. So each attempt names the position
-// that it was meant for. The attempt that succeeds moves the registry past that.
+// that its command saw, and is refused if a node or region has been changed since, as the attempt that succeeds does.
 
 // IfAtHeader carries Change.IfAt on a call to NodeService. An earlier release ignores it.
 const IfAtHeader = "Homeward-If-Registry-At"
@@ -27,4 +28,13 @@ func ParseIfAt(text string) *uint64 {
 func MovedOnTo(refusal string) *uint64 {
 	_, position, _ := strings.Cut(refusal, movedOn)
 	return ParseIfAt(position)
+}
+
+func (c Change) movesShards() bool {
+	return slices.Contains([]Kind{NodeAdded, NodeDrained, NodeRemoved, RegionEmptied, RegionReturned}, c.Kind)
+}
+
+// CheckIfAt is the part of Check that must be made against a registry that has been recorded, and not one from With.
+func (r *Registry) CheckIfAt(c Change) error {
+	return r.Check(Change{Kind: Noted, IfAt: c.IfAt}, Shape{})
 }

@@ -85,6 +85,15 @@ func TestWhenAReplicaStands(t *testing.T) {
 	}
 }
 
+// It says that it has stalled, but still votes in such an election.
+func TestAnElectionByEveryoneAllowsForAnExhaustedVotersSlowDisk(t *testing.T) {
+	r := newFollowerRig(t, south2)
+	r.hearIn(7, witness, &Report{Stalled: true})
+	r.node(witness).LastSync, r.node(witness).Full = 1500*time.Millisecond, true
+	r.want("by everyone", r.group.syncToAwait(lease.Unanimous, r.log.end()), 1500*time.Millisecond)
+	r.want("by a majority", r.group.syncToAwait(lease.Majority, r.log.end()), time.Duration(0))
+}
+
 func TestACandidateOutbidsEveryEpochAndAllowsForTheSlowestVoter(t *testing.T) {
 	r := newFollowerRig(t, south2)
 	r.pass(r.cfg.Lease)

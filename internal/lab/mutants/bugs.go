@@ -11,6 +11,7 @@ func script(name string) tests { return tests{"lab/sim", "TestScripts/^" + name 
 // caughtBy lists the bugs that seeds would not find soon, or whose harm the referee cannot
 // tell from a fault's.
 var caughtBy = map[string]tests{
+	"Relay a call again for ever":                          {"core/node", "TestARelayedCallIsAnsweredInTime"},
 	"Release an earlier epoch's entry from the near side":  {"core/shard", "TestTheNearSide"},
 	"Release from the near side while the members change":  {"core/shard", "TestTheNearSide"},
 	"Keep a unanimous bid going after a voter restarts":    script("restart-during-an-election-by-everyone"),

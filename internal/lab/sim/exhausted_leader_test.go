@@ -36,6 +36,29 @@ func TestAnExhaustedVoterPassesItsLogOnAfterAPowerCut(t *testing.T) {
 	}
 }
 
+// The witness has trimmed what South's old disk lacks, so only the exhausted node can bring South up to date.
+func TestAnExhaustedVoterLeadsUntilARegionHasItsLog(t *testing.T) {
+	t.Parallel()
+	s := &story{T: t}
+	s.play(`cluster 1+1+1
+		backup south-1
+		bets 300 at north-1
+		run 3s
+		drop Append from north-1 to all
+		bet tail at north-1 &
+		run 50ms
+		crash all
+		stop holding
+		restore south-1
+		exhaust north-1
+		drop Append from north-1 to south-1
+		start all
+		until north-1 elected
+		run 2s
+		stop holding`)
+	s.betWithin(stallLimit, "next")
+}
+
 // No entry gets through, so its elections are in vain. Each costs a little of the room that its node needs to run.
 func TestAnExhaustedVoterStopsStandingInVain(t *testing.T) {
 	t.Parallel()

@@ -28,12 +28,28 @@ func TestADiskWithTheFirstBetOfAnEraSaysThatTheEraTookEffect(t *testing.T) {
 	if said := s.play("bet kept at south-1\ncrash all"); !strings.Contains(said, "accepted") {
 		t.Fatal(said)
 	}
-	for _, n := range s.nodes("south-1,witness-1") {
+	s.requireThatTheEraTookEffectAt("south-1,witness-1")
+}
+
+// requireThatTheEraTookEffectAt starts each node alone, and asks what its disk says.
+func (s *story) requireThatTheEraTookEffectAt(nodes string) {
+	for _, n := range s.nodes(nodes) {
 		n.start()
 		s.c.runFor(100 * ms)
 		st := statusOf(n)
 		if n.crash(powerLost); len(st.BeforeRecoveries) > 0 && st.Committed <= st.BeforeRecoveries[0].Index {
-			t.Errorf("%v has %d entries, and says that only the %d from before the recovery are committed", n.id, st.Last, st.Committed)
+			s.Errorf("%v has %d entries, and says that only the %d from before the recovery are committed", n.id, st.Last, st.Committed)
 		}
 	}
+}
+
+// Only South has the bet when its shard stops. The recovery's grant commits it, and its retry is answered.
+func TestADiskWithABetThatARecoveryInheritedSaysThatTheEraTookEffect(t *testing.T) {
+	t.Parallel()
+	s := &story{T: t}
+	s.play("cluster 1+1+1 \n crash north \n run 3s \n bet first at south-1 \n crash witness \n bet kept at south-1 \n start witness \n run 4s")
+	if said := s.play("recover without north \n until south-1 stood \n bet kept at south-1 \n crash all"); !strings.Contains(said, "accepted") {
+		t.Fatal(said)
+	}
+	s.requireThatTheEraTookEffectAt("south-1,witness-1")
 }

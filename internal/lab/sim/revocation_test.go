@@ -220,8 +220,8 @@ func TestARivalRegistryKeepsNoRecoveryFromBeingPermitted(t *testing.T) {
 	s.must(s.amend("south-1", registry.Change{Kind: registry.Noted}))
 	s.play("crash south \n abandon south \n wipe witness \n start north,witness \n run 2s \n recover without south,witness accepting loss \n run 6s")
 	s.must(s.amend("north-1", registry.Change{Kind: registry.Noted}))
-	s.play(`crash north
-		wipe witness
+	s.play("crash north \n run 1s") // Or North's copy, still on its way, could reach the empty witness first.
+	s.play(`wipe witness
 		start south,witness
 		run 2s
 		crash south

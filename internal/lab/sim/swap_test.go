@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
@@ -84,15 +85,34 @@ func (s *story) betEvery(gap time.Duration, at *machine) (stop func()) {
 }
 
 func TestASwapThatWaitsForADeadNodeHoldsUpNoneInAnotherSite(t *testing.T) {
-	t.Parallel()
-	s := &story{T: t, lease: config.DefaultLease}
-	s.play("cluster 2+2+1\nswap north-2 &\nuntil north-1 members changed\ncrash north-3\nrun 2s\ncrash south-2\nswap south-2\nrun 10s")
-	members := statusOf(s.nodes("north-1")[0]).Members
-	if members.IsVoter(s.nodes("north-3")[0].id) {
-		t.Fatal("the first swap did not wait")
+	for _, fault := range []string{"crash", "stall"} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			s := &story{T: t, lease: config.DefaultLease}
+			s.play("cluster 2+2+1\nswap north-2 &\nuntil north-1 members changed\n" + fault + " north-3\nrun 2s\ncrash south-2\nswap south-2\nrun 10s")
+			members := statusOf(s.nodes("north-1")[0]).Members
+			if members.IsVoter(s.nodes("north-3")[0].id) {
+				t.Fatal("the first swap did not wait")
+			}
+			if !members.IsVoter(s.nodes("south-3")[0].id) || members.IsVoter(s.nodes("south-2")[0].id) {
+				t.Errorf("the members are %+v", members)
+			}
+			s.play("rest")
+		})
 	}
-	if !members.IsVoter(s.nodes("south-3")[0].id) || members.IsVoter(s.nodes("south-2")[0].id) {
+}
+
+// The newcomer dies as it becomes a voter, so its swap can neither end nor give way.
+func TestASwapWhoseNewcomerDiesHalfwayHoldsUpNoneInAnotherSite(t *testing.T) {
+	if knownissue.StillFails(t, "a-removal-waits-for-another-site", "the members are") {
+		return
+	}
+	s := &story{T: t, lease: config.DefaultLease}
+	s.play("cluster 2+2+1\nswap north-2 &\nuntil north-3 vouched for")
+	north3 := s.nodes("north-3")[0]
+	s.wait(func() bool { return statusOf(s.nodes("north-1")[0]).Committed < statusOf(s.nodes("north-1")[0]).Last })
+	s.play("crash north-3\nrun 2s\ncrash south-2\nswap south-2\nrun 10s")
+	if members := statusOf(s.nodes("north-1")[0]).Members; members.IsVoter(north3.id) && members.IsVoter(s.nodes("south-2")[0].id) {
 		t.Errorf("the members are %+v", members)
 	}
-	s.play("rest")
 }

@@ -79,19 +79,17 @@ func (o Operator) ask(ctx context.Context, call func(context.Context, service) e
 	return fmt.Errorf("the change may or may not have been made, and is safe to repeat: %w", withoutCode(err))
 }
 
-// callAt makes a call that is good only at one position of the registry, and follows that as it moves.
-// A registry that never rests must not keep a change out, so the last attempt is good at any.
-func (o Operator) callAt(ctx context.Context, n *survey.Node, position uint64, call func(context.Context, service) error) error {
+// callAt makes a call that is good only until a node or region is next changed. If one has been, it tries again from there.
+func (o Operator) callAt(ctx context.Context, n *survey.Node, position uint64, call func(context.Context, service) error) (err error) {
 	for range maxChases {
 		conditional, info := connect.NewClientContext(ctx)
 		info.RequestHeader().Set(registry.IfAtHeader, strconv.FormatUint(position, 10))
-		err := o.call(conditional, n, call)
-		if err == nil || registry.MovedOnTo(err.Error()) == nil {
-			return err
+		if err = o.call(conditional, n, call); err == nil || registry.MovedOnTo(err.Error()) == nil {
+			break
 		}
 		position = *registry.MovedOnTo(err.Error())
 	}
-	return o.call(ctx, n, call)
+	return err
 }
 
 // isFinal reports whether an error is a node's own refusal. After any other, such as

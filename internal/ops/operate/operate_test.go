@@ -215,7 +215,7 @@ func TestAnAttemptThatWasGivenUpUndoesNoLaterChange(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	amend(registry.Change{Kind: registry.Noted}) // No status shows this yet, so the command must learn of it.
+	amend(registry.Change{Kind: registry.RegionReturned, Region: topology.South}) // No status shows this yet, so the command must learn of it.
 	members := []*pb.Node{{Name: "north-1"}, {Name: "south-1"}}
 	north, south := &lateNode{shared: shared, holds: true}, &lateNode{shared: shared}
 	north.status, south.status = &pb.GetStatusResponse{Node: "north-1", Nodes: members}, &pb.GetStatusResponse{Node: "south-1", Nodes: members}

@@ -59,8 +59,9 @@ func (s *Server) keyringOf(r *registry.Registry) *keyring {
 }
 
 var (
-	noToken    = failure{code: connect.CodeUnauthenticated, detail: `no bearer token: send the header "Authorization: Bearer TOKEN"`}
-	wrongToken = failure{code: connect.CodeUnauthenticated, detail: "this cluster does not accept that token: it is another's, or was revoked; ask for one from homeward token create"}
+	noToken       = failure{code: connect.CodeUnauthenticated, detail: `no bearer token: send the header "Authorization: Bearer TOKEN"`}
+	wrongToken    = failure{code: connect.CodeUnauthenticated, detail: "this cluster does not accept that token: it is another's, or was revoked; ask for one from homeward token create"}
+	latelyRevoked = undecided(connect.CodeUnavailable, "this cluster does not accept that token, which may have been revoked after an earlier attempt that a proxy lost: resolve this with another token", time.Second)
 	// A node that has just started may be on an old disk, whose registry lacks new tokens and still has revoked ones.
 	registryStale = undecided(connect.CodeUnavailable, "this node has just started, and cannot vouch for any token until it hears from its peers: send it again, in either region; if this lasts, homeward status says what it waits for", 0)
 	// This is not "unauthenticated", which is final: the same bet may be committing through another node.
@@ -163,6 +164,9 @@ func (s *Server) requireToken(next http.Handler) http.Handler {
 }
 
 func (s *Server) deny(x *exchange, refusal failure) {
+	if refusal == wrongToken && x.mayRepeatAnAcceptedCall() {
+		refusal = latelyRevoked
+	}
 	switch refusal.code {
 	case connect.CodeUnauthenticated:
 		x.challenge()
@@ -176,8 +180,11 @@ func (s *Server) deny(x *exchange, refusal failure) {
 func (x *exchange) challenge() {
 	x.server.metrics.unauthenticated.Inc()
 	x.Header().Set("WWW-Authenticate", "Bearer")
-	// A proxy that loses a call may have its client's library repeat it, and neither knows that it was the second attempt.
-	if r, _ := x.server.backend.Registry(); time.Since(x.server.keyringOf(r).revokedAt) < repeatedWithin {
-		x.Header().Set("Homeward-Lately-Revoked", "?1")
-	}
+}
+
+// mayRepeatAnAcceptedCall reports whether a token's refusal must not be final. A proxy that loses a
+// write may have its client's library repeat it, and neither knows that this is the second attempt.
+func (x *exchange) mayRepeatAnAcceptedCall() bool {
+	r, _ := x.server.backend.Registry()
+	return x.request.Header.Get("Homeward-May-Be-Repeated") != "" && time.Since(x.server.keyringOf(r).revokedAt) < repeatedWithin
 }

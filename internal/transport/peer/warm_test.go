@@ -15,7 +15,7 @@ func TestOnlyTheStartOfASurgeWarmsAConnectionUp(t *testing.T) {
 		want       int
 	}{
 		{"acknowledgements alone", 20, 5 * time.Second, 0},
-		{"a stand-in", 500, 5 * time.Second, 1},
+		{"a stand-in", 500, 2 * warmFor, 1},
 		{"a short lull", 20, quietFor / 2, 0},
 		{"the same stand-in", 500, time.Second, 0},
 		{"a long lull", 20, warmFor, 0},

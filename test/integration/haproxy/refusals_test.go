@@ -57,5 +57,8 @@ func TestAWriteThatIsRefusedJustAfterARevocationIsUndecided(t *testing.T) {
 		if _, err := bets.PlaceBet(t.Context(), connect.NewRequest(&pb.PlaceBetRequest{Market: "north.final"})); connect.CodeOf(err) != connect.CodeUnavailable {
 			t.Errorf("as %s, a bet got %v", dialect, err)
 		}
+		if err := sendEmptyItem(bets.PlaceBets(t.Context())); connect.CodeOf(err) != connect.CodeUnavailable {
+			t.Errorf("as %s, a stream got %v", dialect, err)
+		}
 	}
 }

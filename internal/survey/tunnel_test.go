@@ -1,0 +1,43 @@
+package survey
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
+)
+
+// The node at the tunnel's far end lists URLs on its own loopback. On this host, a stranger has one of those ports.
+func TestASurveyThroughATunnelGivesNoStrangerTheToken(t *testing.T) {
+	if knownissue.StillFails(t, "a-survey-through-a-tunnel", "was given the token") {
+		return
+	}
+	var leaked atomic.Bool
+	stranger := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		leaked.CompareAndSwap(false, r.Header.Get("Authorization") != "")
+	}))
+	defer stranger.Close()
+	status := &pb.GetStatusResponse{Node: "north-1", Nodes: []*pb.Node{{Name: "north-1", Url: "http://127.0.0.1:1"}, {Name: "south-1", Url: stranger.URL}}}
+	tunnel := httptest.NewServer(connect.NewUnaryHandler(homewardv1connect.ClusterServiceGetStatusProcedure,
+		func(context.Context, *connect.Request[pb.GetStatusRequest]) (*connect.Response[pb.GetStatusResponse], error) {
+			return connect.NewResponse(status), nil
+		}))
+	defer tunnel.Close()
+
+	surveyor := Surveyor{Cluster: client.Cluster{Token: "secret", Nodes: []client.Node{{URL: tunnel.URL}}}, Timeout: time.Minute}
+	if _, err := surveyor.Take(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if leaked.Load() {
+		t.Error("the stranger was given the token")
+	}
+}
