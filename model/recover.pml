@@ -258,23 +258,6 @@ inline setAside(x, v) {
 	fi
 }
 
-/* The owner v overrules a region, which goes back to any era of its own log: it may keep more than they share. See Overruled.CutBack. */
-inline cutBack(x, v, era) {
-	if
-	:: MAY_GO_BAD(x) && !HAS(WITNESS, x) && HAS(logEras[x] | 1, era) && logEnd[x] > 0 &&
-	   ERA(logEnd[v]) == ledger && ERA(logEnd[x]) < ledger && epoch[x] <= logEnd[v] ->
-		printf("%d is overruled by %d, and goes back to era %d\n", x, v, era);
-		epoch[x] = logEnd[v]; lost = lost | ONE(x);
-		if
-		:: era < ERA(logEnd[x]) ->
-			logEnd[x] = (era == 0 -> 0 : era * PER_ERA + 1); logEras[x] = logEras[x] & (ONE(era + 1) - 1);
-			began[x] = 0; cut = cut & ~ONE(x)
-		:: else
-		fi
-	:: else
-	fi
-}
-
 active proctype shard() {
 	byte x, set, era;
 	do
@@ -285,9 +268,6 @@ active proctype shard() {
 		:: select (set : 0 .. VOTERS - 1);
 			place(x, set);
 			hear(x, set)
-		:: select (set : 0 .. VOTERS - 1);
-			select (era : 0 .. ERAS - 1);
-			cutBack(x, set, era)
 #ifdef CUT_SHORT
 		:: select (set : 0 .. VOTERS - 1);
 			setAside(x, set)

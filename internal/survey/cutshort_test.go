@@ -53,12 +53,21 @@ func planBesideACutShortRecovery(inNorth, inSouth uint64, voter string, changes 
 // North may yet find that an entry has rotted, of which South has the last sound copy.
 func TestNoLogGivesWayToADiskThatIsStillBeingChecked(t *testing.T) {
 	for _, verified := range []bool{false, true} {
+		var seen *Survey
 		_, err := planBesideACutShortRecovery(20, 20, "south-1", func(s *Survey) {
+			seen = s
+			for _, r := range s.replicas("north/0") {
+				r.Role = pb.Role_ROLE_UNVOUCHED
+				r.Waiting += "; run homeward recover --without witness-1"
+			}
 			s.Node("north-1").status.Disk = &pb.Disk{Verified: verified}
 			s.Node("south-1").status.Disk = &pb.Disk{}
 		})
 		if waits := err != nil && strings.Contains(err.Error(), "north-1 is still checking its disk"); waits == verified {
 			t.Errorf("verified: %v; got %v", verified, err)
+		}
+		if advice := seen.unblock(seen.Waiting()).String(); strings.Contains(advice, "Wait for the disks") == verified {
+			t.Errorf("verified: %v; status says %s", verified, advice)
 		}
 	}
 }

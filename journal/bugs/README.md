@@ -7,7 +7,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [An old cluster file lets `recover` go ahead on former voters](an-old-file-recovers-former-voters.md)
 - [A node may follow a second ledger that it cannot tell from its own](the-guard-has-blind-spots.md)
 - [A renewal from an old copy of the folder forgets that a founder was added again](an-old-folder-forgets-an-add.md)
-- [A parted node that has no room for a copy sets its whole disk aside](a-whole-disk-is-set-aside.md)
 - [A cursor from before protocol 10 goes on in a second ledger](an-old-cursor-crosses-ledgers.md)
 - [A second ledger of an earlier build can pass for a recovered one](a-plain-era-passes-for-a-clocks.md)
 - [A reopen of everything that left no mark can undo a later emergency stop](a-reopen-without-marks.md)
@@ -35,6 +34,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A removal waits for a move in another site](a-removal-waits-for-another-site.md)
 - [A node with no room to set one log aside keeps restarting](no-room-to-set-a-log-aside.md)
 - [Through a tunnel, an operator's commands give the token to whatever listens on their own host](a-survey-through-a-tunnel.md)
+- [A node whose log has parted gives up what it shares with the cluster too](a-parted-node-drops-what-it-shares.md)
 
 ## Lost data and wrong answers
 These, and all below, are mended.
@@ -100,7 +100,6 @@ These, and all below, are mended.
 - [After a recovery that was cut short, `recover` promised another log than the one that won](a-cut-short-reseating-keeps-less.md)
 - [`recover --accept-loss` listed two shards, and lost bets in two others](a-set-aside-disk-takes-other-shards.md)
 - [After a recovery that was cut short, the next lost bets that a remaining node held](a-cut-short-recovery-costs-other-shards.md)
-- [A node whose log had parted gave up what it shared with the cluster too](a-parted-node-drops-what-it-shares.md)
 - [`recover` misjudged two kinds of recovery that were cut short](a-cut-short-recovery-is-misjudged.md)
 - [Behind HAProxy, an accepted bet was answered `unauthenticated` by way of a hidden retry](a-library-repeats-what-a-proxy-lost.md)
 - [A command's first attempt, left in a paused node, undid a later command](a-paused-attempt-undoes-a-later-command.md)

@@ -16,7 +16,6 @@ A node can now set aside one shard's log (`Disk.SetAsideShard`). It stops, copie
 The replica has then lost its data, as on an empty disk, so it counts in no election until it is vouched for. It keeps its epoch, so a later recovery draws a later era.
 
 - A node whose log has parted sets its whole disk aside only if each of its other logs is behind an owner in a region, whose disk is verified (`OthersHoldAllBut`). Otherwise it sets aside that one.
-  It now does so wherever it can [keep a part that it shares](a-parted-node-drops-what-it-shares.md).
 - A log that was cut short gives way, if its recovery made no record, and sound replicas of the same era have all that it had before, and more (`Survey.givesWay`).
   `recover --accept-loss` then has it set aside, elects nobody, and says to run it again. The node checks that the log has not changed, and has no such record.
   At first it also counted on a disk whose first check was not over. A tester had the last sound copy of a rotten entry set aside that way, with real nodes. `recover` now refuses until those checks are done.

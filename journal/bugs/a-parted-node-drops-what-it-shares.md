@@ -1,24 +1,29 @@
-# A node whose log had parted gave up what it shared with the cluster too
+# A node whose log has parted gives up what it shares with the cluster too
 
-**Mended.** Bets that both regions had synced were lost, although one region's disk was sound. It took `recover --accept-loss`. [Two cases remain](a-whole-disk-is-set-aside.md).
+**Open.** `recover --accept-loss` goes on without bets that both regions had synced, although one region's disk is sound. It lists their shards, but does not say that the bets are in that node's `data/set-aside/`. No command brings them back.
 
 ## How it showed
-The checker of the promises found it with real nodes. South had been given up, and returned. It set its disk aside, and lost power before it had fetched the log again.
-North stayed down, and `recover --accept-loss` went on from the first entry.
+The outside check found it with real nodes, in the scenario `histories`. South had been given up, and returned. It set its disk aside, and lost power before it had fetched the log again.
+The witness was wiped, North stayed down, and a second `recover --accept-loss` went on from the first entry.
 
 ## Cause
-A log that had parted went aside whole. Until the node had caught up, the bets from before the parting had one copy fewer.
+A log that has parted goes aside whole. Until the node has caught up, the bets from before the parting have one copy fewer.
 
 ## Fix
-The node copies that shard's log to `data/set-aside/N/`, and cuts it back with one write (`Overruled.CutBack`). The members, the grant and the landmarks go back too, as the kept entries give them.
-The replica then counts as having lost its data, as after damage, and the index drops the runs that are ahead.
+We built one: the node copied each such log aside, and cut it back to what the owner was not known to lack. That mended this case. A tester then broke it in three ways, with real nodes, and we undid it.
 
-It keeps all that the owner is not known to lack: what comes before the first landmark that differs, or before an entry that differs, and is of no later epoch than that.
-That may be too much. It is then a node on an older disk of its own, and the owner overrules it again.
+| What it took | What happened |
+| --- | --- |
+| Two ledgers that had parted in one epoch, with no landmark to tell | The cut removed the only evidence, and kept the other ledger's entries. The regions differed for good, and `status` said that all was well |
+| Room for less than twice the log | The copies used it up. The node filled its disk, and no shard had every copy |
+| A log of a shard in which the node had no seat | It was never cut, so rot in it could never be healed |
+
+Keeping only a part in which both logs have the same landmark might mend the first, and was not built. It would not mend the others.
+
+Until then, bring the other region back, or restore a backup, before you accept a loss beside a node that has just set its disk aside.
 
 ## Test
-`TestANodeThatIsOverruledKeepsWhatItSharesWithTheCluster` and `TestAnOverruledNodeFindsWhatItSharesInAFewRestarts`, in the simulator. [recover.pml](../../model/recover.pml) has the step, as `cutBack`.
+`TestANodeThatIsOverruledKeepsWhatItSharesWithTheCluster`, which is expected to fail.
 
 ## Cost
-- A restart and a copy for each shard that has parted, where one restart did for all. The node is of little use until the last, so one more failure meanwhile stops shards.
-- A shard takes one more of each if the recovery kept a deposed owner's tail. The node fetches less afterwards.
+None.

@@ -32,7 +32,7 @@ func (g *registrar) startOfRead() *registry.Registry {
 		from = logged
 	}
 	// The saved copy may be past a recovery's note. Or it may have come through an older release, which drops what tells rivals apart.
-	mayStandIn := len(g.kept.Copies) == 0 && g.saved.Has(protocol.RunEpochs)
+	mayStandIn := len(g.kept.Copies) == 0 && g.saved.Has(protocol.RunEpochs) && g.saved.Unabridged
 	if mayStandIn && g.saved != g.bookmark.saved && g.saved.Position > from.Position+changesPerRead {
 		from = g.saved
 	}

@@ -123,6 +123,15 @@ func TestACopyThatAnOlderReleaseMayHaveMadeIsNotBuiltOn(t *testing.T) {
 	}
 }
 
+// The node added the raising of the protocol to a copy that the older release had left.
+func TestACopyThatCameThroughAnOlderReleaseIsNotBuiltOn(t *testing.T) {
+	l := newLongLog(protocol.Newest)
+	l.registrar.saved.Tombstones, l.registrar.saved.Unabridged = []uint64{7}, false
+	if l.amend(t) == nil || l.amend(t) != nil || len(l.registrar.newest.Tombstones) > 0 {
+		t.Errorf("want one slow read, and then a change to the log's own sum; got %+v", l.registrar.newest)
+	}
+}
+
 func TestAChangeFindsThatARecoveryGaveUpWhereItLastRead(t *testing.T) {
 	for _, length := range []int{longLogLength / 2, longLogLength + 1, 2 * longLogLength} {
 		l := newLongLog(protocol.Newest)

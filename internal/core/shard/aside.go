@@ -1,13 +1,10 @@
 package shard
 
 import (
-	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
-	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 )
 
@@ -18,77 +15,6 @@ type Overruled struct {
 	Empty Write
 	// Asked means that homeward recover has asked for it, and for no more than that log.
 	Asked bool
-	// Shared is the last entry that the owner is not known to lack. If it lacks that too, the replica is overruled again. A witness keeps none.
-	Shared uint64
-}
-
-// CutBack is Empty, but for the entries up to Shared, or to one before that cannot be read. That is how damage leaves a replica.
-func (e *Overruled) CutBack(log Log) Write {
-	st, err := decodeState(e.Empty.State)
-	invariant.Must(err)
-	var kept []Entry
-	var landmarks Landmarks
-	for st.committed < e.Shared {
-		entries, err := log.Entries(st.committed+1, e.Shared+1, replayBytes)
-		if err != nil {
-			break
-		}
-		for _, entry := range entries {
-			st.commit(entry)
-			landmarks = landmarks.with(entry.Index, entry.Data)
-		}
-		kept = entries[len(entries)-1:]
-	}
-	if kept == nil {
-		return e.Empty
-	}
-	if len(landmarks.Known) > 0 {
-		st.landmarks = new(landmarks.upTo(st.committed))
-	}
-	return Write{Shard: e.Empty.Shard, Entries: kept, State: st.encode()} // To write an entry again drops all that follow.
-}
-
-// commit is replicator.commit, for a replica that has stopped.
-func (st *state) commit(e Entry) {
-	if st.committed = e.Index; len(e.Data) == 0 {
-		return
-	}
-	switch body := wire.NewReader(e.Data[1:]); e.Data[0] {
-	case entryGrant:
-		st.grant = readGrant(&body)
-	case entryMembers:
-		st.members, st.membersAt = quorum.Read(&body), e.Index
-	}
-}
-
-// firstDifference returns the index of the first landmark that only one of two logs has.
-func (ls Landmarks) firstDifference(other Landmarks) uint64 {
-	first := uint64(math.MaxUint64)
-	if i := slices.IndexFunc(ls.Known, other.lacks); i >= 0 {
-		first = ls.Known[i].Index
-	}
-	if i := slices.IndexFunc(other.Known, ls.lacks); i >= 0 {
-		first = min(first, other.Known[i].Index)
-	}
-	return first
-}
-
-// partedAfter is contradicted, for an owner that is known to lack the entries after shared. That one must be committed.
-func (r *replicator) partedAfter(shared uint64, committed Point) error {
-	err := r.contradicted(committed)
-	if stop, ok := errors.AsType[*Overruled](err); ok && !r.cfg.atWitness() {
-		stop.Shared = min(shared, r.log.synced)
-	}
-	return err
-}
-
-// mayShare returns the last entry that may be in a log which has p, as this one does not. That has no later epoch before p.
-func (l *replicaLog) mayShare(p Point) uint64 {
-	next := p.Index
-	if i := slices.IndexFunc(l.epochs, func(first Point) bool { return first.Epoch > p.Epoch }); i >= 0 {
-		next = min(next, l.epochs[i].Index)
-	}
-	return max(next, 1) - 1
 }
 
 func (e *Overruled) Error() string {

@@ -113,7 +113,7 @@ func (f *following) onAppend(owner *peer, m *Append) (taken bool) {
 	ack := f.raft.onAppend(owner.node, m.Prev, m.Entries, m.Cursors.Committed)
 	if f.log.synced < applied.Index {
 		// It has replaced, in memory only, entries that were applied before a crash lost the commit index.
-		invariant.Must(f.raft.partedAfter(f.log.synced, applied))
+		invariant.Must(f.raft.contradicted(applied))
 	}
 	f.acknowledge(owner, ack)
 	f.learn(owner, m.Cursors)

@@ -170,19 +170,14 @@ func (f *following) foreign(owners *Landmarks, prev Point) bool {
 	if owners == nil {
 		return false
 	}
-	same := f.settled()
+	same := f.raft.committed
+	if !f.cfg.atWitness() {
+		same = max(same, f.release.applied()) // A crash may have lost the commit index.
+	}
 	if f.log.holds(prev) {
 		same = max(same, prev.Index)
 	}
 	return f.log.landmarks.upTo(same).differ(*owners)
-}
-
-// settled returns the last entry that is known to be committed.
-func (f *following) settled() uint64 {
-	if f.cfg.atWitness() {
-		return f.raft.committed
-	}
-	return max(f.raft.committed, f.release.applied()) // A crash may have lost the commit index.
 }
 
 // lastHeld returns the last point of an append that this log seems to have already. Raft keeps its own entries up to there.
@@ -209,9 +204,7 @@ func (f *following) mustHaveOneSource(owner topology.NodeID) {
 // mustRecognise stops the node if the owner's log is foreign. See replicator.mustAgree.
 func (f *following) mustRecognise(owners *Landmarks, prev Point) {
 	if f.foreign(owners, prev) {
-		differs := f.log.landmarks.upTo(f.log.last).firstDifference(*owners)
-		shared := min(max(differs, 2)-2, f.settled()) // Raft's empty entry comes before a grant.
-		invariant.Must(f.raft.partedAfter(shared, f.log.point(f.raft.committed)))
+		invariant.Must(f.raft.contradicted(f.log.point(f.raft.committed)))
 	}
 }
 

@@ -174,7 +174,7 @@ func (r *replicator) onAppend(from topology.NodeID, prev Point, entries []Entry,
 // carry on would mix two histories in one ledger.
 func (r *replicator) mustAgree(p Point) {
 	if p.Index <= r.committed && r.log.contradicts(p) {
-		invariant.Must(r.partedAfter(r.log.mayShare(p), r.log.point(r.committed)))
+		invariant.Must(r.contradicted(r.log.point(r.committed)))
 	}
 }
 

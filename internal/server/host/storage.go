@@ -228,9 +228,6 @@ func OutOfSpace(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
-// hasRoomForCopy reports whether the disk could hold its logs once more.
-func (s *Storage) hasRoomForCopy() bool { return s.disk.Space().Fits(s.disk.LogBytes()) }
-
 // close also clears away what cause condemns. The store repairs a damaged log when it is
 // next opened. A damaged index deletes the runs at fault as it closes, so that only
 // their shard replays.
@@ -249,8 +246,7 @@ func (s *Storage) close(cause error, lone *shard.Overruled) error {
 		errs = append(errs, s.disk.Hold(cause))
 	}
 	if lone != nil {
-		_, log := s.disk.Replica(lone.Empty.Shard)
-		errs = append(errs, s.disk.SetAsideShard(lone.CutBack(log)))
+		errs = append(errs, s.disk.SetAsideShard(lone.Empty))
 	}
 	if cause == nil {
 		s.disk.Rest()

@@ -48,9 +48,9 @@ func (dir directory) newAside() (string, error) {
 	return aside, durable.MakeDir(dir.fs, aside)
 }
 
-// SetAsideShard copies one replica's log to a set-aside folder, and then makes a write that cuts it back, or empties it. The other replicas keep
+// SetAsideShard copies one replica's log to a set-aside folder, and then makes a write that empties it. The other replicas keep
 // theirs, and the disk its incarnation. A crash leaves the log as it was, or a whole copy. Only Close may follow.
-func (d *Disk) SetAsideShard(cut shard.Write) error {
+func (d *Disk) SetAsideShard(empty shard.Write) error {
 	d.queue.close()
 	if err := d.Failure(); err != nil {
 		return err
@@ -59,11 +59,11 @@ func (d *Disk) SetAsideShard(cut shard.Write) error {
 	if err != nil {
 		return err
 	}
-	d.logger.Warn("setting aside the log of one shard, and keeping the others", "shard", cut.Shard, "set_aside", aside)
-	if err := d.copyLog(cut.Shard, aside); err != nil {
-		return errors.Join(fmt.Errorf("cannot copy the log of %v: %w", cut.Shard, err), d.dir.fs.RemoveAll(aside))
+	d.logger.Warn("setting aside the log of one shard, and keeping the others", "shard", empty.Shard, "set_aside", aside)
+	if err := d.copyLog(empty.Shard, aside); err != nil {
+		return errors.Join(fmt.Errorf("cannot copy the log of %v: %w", empty.Shard, err), d.dir.fs.RemoveAll(aside))
 	}
-	return d.append([]shard.Write{cut})
+	return d.append([]shard.Write{empty})
 }
 
 // copyBytes is how much of a log is copied with one sync.
