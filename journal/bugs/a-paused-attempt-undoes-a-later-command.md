@@ -13,9 +13,10 @@ Each attempt names the registry's position, in the header `Homeward-If-Registry-
 Revocations name no position: one that comes late errs on the safe side.
 
 At first any change refused an attempt, so the 21st named no position. A second tester reached that beside a program that kept making tokens, and paused it.
+A third found that a stale attempt still got in if it shared a record with the change that outdated it. It now waits for that record.
 
 ## Test
-`TestAnAttemptThatWasGivenUpUndoesNoLaterChange` and `TestOnlyAChangeOfANodeOrRegionOutdatesAnAttempt`.
+`TestAnAttemptThatWasGivenUpUndoesNoLaterChange`, `TestOnlyAChangeOfANodeOrRegionOutdatesAnAttempt` and `TestAStaleAttemptSharesNoRecordWithTheChangeThatOutdatesIt`.
 
 ## Cost
 A change that races another takes one more call. A node of an earlier release ignores the header.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -364,6 +365,22 @@ func TestQueuedChangesShareAReadUnlessTheyCameAfterIt(t *testing.T) {
 	}
 	if calls := g.asker.calls; len(calls) != 1 || calls[0].Request.Op != ledger.Read {
 		t.Errorf("for the latecomer it asks %+v", calls)
+	}
+}
+
+// A node that wakes may find a stale attempt in its queue just behind the change that outdates it.
+func TestAStaleAttemptSharesNoRecordWithTheChangeThatOutdatesIt(t *testing.T) {
+	g := newTestRegistrar(new(fakeDisk))
+	later := registry.Change{Kind: registry.RegionReturned, Region: topology.North, IfAt: new(uint64(0))}
+	stale := registry.Change{Kind: registry.RegionEmptied, Region: topology.North, IfAt: new(uint64(0))}
+	r := g.founding()
+	r.Protocol = protocol.BatchedChanges
+	var outcome error
+	g.amending(nil, func(err error) { outcome = cmp.Or(outcome, err) }, later, stale).write(r, 1)
+	made := ledger.Record{Position: 2, Version: 2, Outcome: ledger.Accepted, Note: g.asker.calls[0].Request.Note}
+	g.answer(shard.Answer{Record: made}, 0)
+	if !errors.Is(outcome, registry.ErrRefused) || g.newest.Emptied == topology.North {
+		t.Errorf("the stale attempt got %v, and the region that is emptied is %v", outcome, g.newest.Emptied)
 	}
 }
 

@@ -30,7 +30,8 @@ func MovedOnTo(refusal string) *uint64 {
 	return ParseIfAt(position)
 }
 
-func (c Change) movesShards() bool {
+// MovesShards reports whether a change is of a node or a region, and so outdates the attempts that came before it.
+func (c Change) MovesShards() bool {
 	return slices.Contains([]Kind{NodeAdded, NodeDrained, NodeRemoved, RegionEmptied, RegionReturned}, c.Kind)
 }
 
