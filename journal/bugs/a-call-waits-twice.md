@@ -14,7 +14,7 @@ The 2.5 s count from the call's arrival. That holds too if it then goes to the n
 At first such a call was refused instead. Over a link that was 800 ms late a shard then stalled for 15 s, and `TestAnOwnerIsElectedOverALateLink` failed.
 
 ## Test
-`TestACallThatIsSentAgainWaitsNoLongerInAll`.
+`TestACallThatIsSentAgainWaitsNoLongerInAll` and `TestACallThatHasWaitedElsewhereIsAnsweredOnceAndInTimeByTheNodesOwnReplica`.
 
 ## Cost
 Such a call is told to try again where it might have been answered a little later.
