@@ -61,7 +61,7 @@ func (c *Client) ReadFeed(ctx context.Context, feed Feed) iter.Seq2[*FeedPage, e
 func (c *Client) ReadLog(ctx context.Context, after string, interrupted func(error)) iter.Seq2[*LogPage, error] {
 	return readPages(ctx, c, Feed{After: after, Interrupted: interrupted}, func(ctx context.Context, t *http2Client, url, after, end string) (*connect.ServerStreamForClient[LogPage], error) {
 		service := homewardv1connect.NewBackupServiceClient(t, url, feedOptions())
-		return service.ReadLog(ctx, connect.NewRequest(&v1.ReadLogRequest{After: after, End: end, Fingerprints: true}))
+		return service.ReadLog(ctx, connect.NewRequest(&v1.ReadLogRequest{After: after, End: end, Fingerprints: true, Fallbacks: true}))
 	})
 }
 

@@ -1520,6 +1520,11 @@ definitions:
       end:
         type: string
         description: As in ReadFeedRequest.
+      fallbacks:
+        type: boolean
+        description: |-
+          Let cursors hold the fallbacks too, by which they outlast a recovery that gave up no record.
+          The homeward backup of a release before protocol 11 cannot read those.
   ReadLogResponse:
     type: object
     properties:

@@ -31,7 +31,7 @@ and took its records. Another went on in a second ledger. Only entries without r
 
 ## Cost
 
-Under protocol 10 a cursor has a third format, of 1 to about 12 more bytes for each shard. Nothing that nodes send to each other has changed.
+Under protocol 11 a cursor has a third format, of 1 to about 12 more bytes for each shard. Nothing that nodes send to each other has changed.
 An older cursor does not say where its last records were, so it can go back only to where it was when this release first read it.
 Fallbacks are left out of a cursor that would not fit in a request with them, which takes over a thousand shards.
 

@@ -11,7 +11,7 @@ It takes more than the faults that are covered.
 
 ## Cause
 
-A cursor never falls back over a recovery, or an election by everyone. And one from before protocol 10 does not say where its last records were, so it cannot fall back over an election that it had passed by then.
+A cursor never falls back over a recovery, or an election by everyone. And one from before protocol 11 does not say where its last records were, so it cannot fall back over an election that it had passed by then.
 
 ## Fix
 

@@ -35,4 +35,4 @@ If the first recovery made a record in a shard, the two logs contradict each oth
 - With [no room for the copy](no-room-to-set-a-log-aside.md), the node keeps the log, and stops again whenever that shard's owner reaches it. It sets its whole disk aside once the other shards have owners.
 - A node that was given up now keeps its logs of stopped shards. If those are a second recovery's, the shards [wait for an operator](two-ledgers-wait-for-an-operator.md), where chance used to spare that.
 - A replica that gives way counts as having lost its data. If silent nodes could be most of its voters, `recover` may then [wait for one of them](silent-voters-may-be-running.md), even with an empty disk.
-- `recover --accept-loss` may have to be run twice. `RecoverRequest` and `Replica` each have a new field, and the command uses them only under protocol 10.
+- `recover --accept-loss` may have to be run twice. `RecoverRequest` and `Replica` each have a new field, and the command uses them only under protocol 11.

@@ -1,6 +1,6 @@
 # `recover --accept-loss` listed two shards, and lost bets in two others
 
-**Mended.** The command now lists those shards too, and so asks for consent to their loss. The loss itself [has since been mended](a-cut-short-recovery-costs-other-shards.md), so under protocol 10 it no longer does.
+**Mended.** The command now lists those shards too, and so asks for consent to their loss. The loss itself [has since been mended](a-cut-short-recovery-costs-other-shards.md), so under protocol 11 it no longer does.
 
 ## How it showed
 

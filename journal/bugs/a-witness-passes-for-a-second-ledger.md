@@ -10,7 +10,7 @@ Then the four other nodes restarted. They said that the witness held another led
 A log counts as [another ledger](chance-chose-between-two-ledgers.md) only if an entry of its era is committed. A witness did not say what it had committed, so all of its log counted.
 
 ## Fix
-Under protocol 10 a witness says so too. It saves that [with the first bet of an era](first-bets-outran-their-era.md), as a region does. At first neither always did, so this fix lost bets until that was mended. A stranded witness still rewinds only to what a region reports.
+Under protocol 11 a witness says so too. It saves that [with the first bet of an era](first-bets-outran-their-era.md), as a region does. At first neither always did, so this fix lost bets until that was mended. A stranded witness still rewinds only to what a region reports.
 
 ## Test
 `TestAGrantThatOnlyTheWitnessHasIsNoSecondLedger`. [recover.pml](../../model/recover.pml) already judges rivals by committed grants alone, at the witness too.

@@ -157,7 +157,10 @@ type ReadLogRequest struct {
 	// The homeward backup of a release before protocol 10 cannot read those.
 	Fingerprints bool `protobuf:"varint,2,opt,name=fingerprints,proto3" json:"fingerprints,omitempty"`
 	// As in ReadFeedRequest.
-	End           string `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	End string `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	// Let cursors hold the fallbacks too, by which they outlast a recovery that gave up no record.
+	// The homeward backup of a release before protocol 11 cannot read those.
+	Fallbacks     bool `protobuf:"varint,4,opt,name=fallbacks,proto3" json:"fallbacks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,6 +214,13 @@ func (x *ReadLogRequest) GetEnd() string {
 		return x.End
 	}
 	return ""
+}
+
+func (x *ReadLogRequest) GetFallbacks() bool {
+	if x != nil {
+		return x.Fallbacks
+	}
+	return false
 }
 
 type ReadLogResponse struct {
@@ -351,11 +361,12 @@ const file_homeward_v1_feed_proto_rawDesc = "" +
 	"\x10ReadFeedResponse\x12-\n" +
 	"\arecords\x18\x01 \x03(\v2\x13.homeward.v1.RecordR\arecords\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\tR\x03end\"\\\n" +
+	"\x03end\x18\x03 \x01(\tR\x03end\"z\n" +
 	"\x0eReadLogRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\"\n" +
 	"\ffingerprints\x18\x02 \x01(\bR\ffingerprints\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\tR\x03end\"l\n" +
+	"\x03end\x18\x03 \x01(\tR\x03end\x12\x1c\n" +
+	"\tfallbacks\x18\x04 \x01(\bR\tfallbacks\"l\n" +
 	"\x0fReadLogResponse\x12/\n" +
 	"\abatches\x18\x01 \x03(\v2\x15.homeward.v1.LogBatchR\abatches\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x10\n" +

@@ -35,6 +35,8 @@ type Config struct {
 	ReportedLandmarks func() bool
 	// ReportedEras reports whether every node can read Report.Eras. Nil means no.
 	ReportedEras func() bool
+	// WitnessCommits reports whether every node knows not to rewind to a witness's Report.Committed. Nil means no.
+	WitnessCommits func() bool
 	// Revoked reports whether the node takes a request's bearer to be revoked. Nil means no.
 	Revoked func(bearer uint64) bool
 	// TokensLapsed reports whether the node's lease on its tokens has run out, so that it may have missed a revocation. Nil means no.

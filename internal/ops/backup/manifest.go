@@ -15,9 +15,10 @@ import (
 )
 
 const (
-	// Format 2 differs only in that its cursor has fingerprints. An older release would call that damage.
-	plainFormat   = 1
-	formatVersion = 2
+	// The formats differ only in their cursors. An older release would call a later one damage.
+	plainFormat         = 1
+	fingerprintedFormat = 2
+	formatVersion       = 3 // Its cursor may have fallbacks.
 
 	manifestName = "manifest.json"
 	scratchName  = "manifest.tmp"

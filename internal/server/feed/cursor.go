@@ -29,7 +29,7 @@ type Cursor struct {
 const (
 	plainVersion         = 1
 	fingerprintedVersion = 2 // Fingerprints follow the points. It needs protocol.CursorFingerprints.
-	fallbackVersion      = 3 // Fallbacks follow those. It needs the same.
+	fallbackVersion      = 3 // Fallbacks follow those. It needs protocol.CursorFallbacks.
 	checksumBytes        = 8
 	// maxCursorBytes keeps the text within a request. Fallbacks that would pass it are left out, which takes over a thousand shards.
 	maxCursorBytes = 47 << 10
@@ -61,6 +61,9 @@ func (c Cursor) ShardsPerHome() int { return len(c.Points) / 2 }
 // Fingerprinted reports whether the cursor has a fingerprint, which a release before protocol 10 cannot read.
 func (c Cursor) Fingerprinted() bool { return slices.ContainsFunc(c.Fingerprints, Fingerprint.known) }
 
+// FallsBack reports whether the cursor has a fallback, which a release before protocol 11 cannot read.
+func (c Cursor) FallsBack() bool { return slices.ContainsFunc(c.Fallbacks, Fallback.known) }
+
 // String ends in a checksum, since one wrong letter could otherwise skip records unseen.
 func (c Cursor) String() string {
 	b := wire.Uint(wire.Bytes([]byte{plainVersion}, c.Cluster), c.ShardsPerHome())
@@ -82,7 +85,7 @@ func (c Cursor) appendFallbacks(without []byte) []byte {
 	for slot, f := range c.Fallbacks {
 		b = appendFallback(b, f, c.place(slot))
 	}
-	if len(b) > maxCursorBytes || !slices.ContainsFunc(c.Fallbacks, Fallback.known) {
+	if len(b) > maxCursorBytes || !c.FallsBack() {
 		return without
 	}
 	b[0] = fallbackVersion
@@ -112,7 +115,7 @@ func ParseCursor(text string) (Cursor, error) {
 		for slot := range c.Fingerprints {
 			c.Fallbacks = append(c.Fallbacks, readFallback(&r, c.place(slot)))
 		}
-		if !slices.ContainsFunc(c.Fallbacks, Fallback.known) {
+		if !c.FallsBack() || protocol.Newest < protocol.CursorFallbacks {
 			r.Fail()
 		}
 	}

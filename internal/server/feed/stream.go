@@ -49,6 +49,8 @@ type Stream struct {
 	EarlierEnd []shard.Point
 	// Plain adds no fingerprints to a cursor that has none, since some node, or the reader, could not parse it then.
 	Plain bool
+	// NoFallbacks is the same for fallbacks.
+	NoFallbacks bool
 	// Hidden, if set, reports whether Send will show the reader nothing of a batch.
 	Hidden func(epoch topology.Epoch, records []byte) bool
 	// Send gets each page, and the cursor that follows it. It must not keep the slice.
@@ -80,7 +82,7 @@ func (s *Stream) Run(ctx context.Context) error {
 	if s.Cursor.Fingerprints == nil && !s.Plain {
 		s.Cursor.Fingerprints = make([]Fingerprint, len(s.shards))
 	}
-	if s.Cursor.Fallbacks == nil && s.Cursor.Fingerprints != nil {
+	if s.Cursor.Fallbacks == nil && s.Cursor.Fingerprints != nil && !s.NoFallbacks {
 		s.Cursor.Fallbacks = make([]Fallback, len(s.shards))
 	}
 	for ctx.Err() == nil {
@@ -219,9 +221,11 @@ func (s *Stream) take(slot int, x Excerpt) error {
 		if e.Index != at.Index+1 {
 			invariant.Fail("the feed got entry %d of %v after entry %d", e.Index, s.shards[slot].id, at.Index)
 		}
-		if fingerprints != nil {
+		if s.Cursor.Fallbacks != nil {
 			shown := len(e.Batch()) > 0 && (s.Hidden == nil || !s.Hidden(e.Epoch, e.Batch()))
 			s.Cursor.Fallbacks[slot] = s.Cursor.Fallbacks[slot].past(s.Cursor.place(slot), e, shown)
+		}
+		if fingerprints != nil {
 			fingerprints[slot] = fingerprints[slot].next(e)
 		}
 		if *at = e.Point; len(e.Batch()) == 0 {

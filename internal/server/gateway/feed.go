@@ -82,7 +82,8 @@ func (s feedService) ReadLog(ctx context.Context, req *connect.Request[pb.ReadLo
 	// Fingerprints keep a cursor from going on in a second ledger, for 8 bytes a shard. That is a guarantee, and no gain was
 	// measured. They are off unless asked for, because an older homeward backup parses its cursors. Every other reader should ask,
 	// as the SDK does (journal/bugs/a-cursor-crosses-ledgers.md).
-	return s.run(ctx, reader.backupTurns, req.Msg.After, req.Msg.End, feed.Stream{Plain: !req.Msg.Fingerprints}, func(batches []feed.Batch, cursor, end string) error {
+	stream := feed.Stream{Plain: !req.Msg.Fingerprints, NoFallbacks: !req.Msg.Fallbacks}
+	return s.run(ctx, reader.backupTurns, req.Msg.After, req.Msg.End, stream, func(batches []feed.Batch, cursor, end string) error {
 		return out.Send(&pb.ReadLogResponse{Batches: each(batches, encodeBatch), Cursor: cursor, End: end})
 	})
 }
@@ -111,9 +112,9 @@ func (s feedService) run(ctx context.Context, t turns, after, end string, stream
 	stream.Cursor = cursor
 	stream.EarlierEnd = earlier.Points
 	stream.Send = x.whileTokenHolds(ctx, func(page []feed.Batch, cursor string) error { return send(page, cursor, stream.TellEnd()) })
-	if r, _ := s.backend.Registry(); !r.Has(protocol.CursorFingerprints) {
-		stream.Plain = true
-	}
+	r, _ := s.backend.Registry()
+	stream.Plain = stream.Plain || !r.Has(protocol.CursorFingerprints)
+	stream.NoFallbacks = stream.NoFallbacks || !r.Has(protocol.CursorFallbacks)
 	if err = stream.Run(ctx); err != nil && s.stopping.Err() != nil {
 		return shuttingDown.err()
 	}

@@ -64,19 +64,24 @@ func TestReadersOfTheFeedCannotKeepABackupOut(t *testing.T) {
 	}
 }
 
+// lastCursor reads a stream to its end.
+func (h *harness) lastCursor(t *testing.T, path string, request any, response interface{ GetCursor() string }) feed.Cursor {
+	s, err := h.grpc.NewStream(authorized(t.Context()), &grpc.StreamDesc{ServerStreams: true}, path)
+	must(t, err)
+	must(t, s.SendMsg(request))
+	must(t, s.CloseSend())
+	for err == nil {
+		err = s.RecvMsg(response)
+	}
+	cursor, err := feed.ParseCursor(response.GetCursor())
+	must(t, err)
+	return cursor
+}
+
 func TestACursorHasFingerprintsOnlyIfEveryNodeAndItsReaderCanParseThem(t *testing.T) {
 	h := start(t, accept)
 	fingerprinted := func(path string, request any, response interface{ GetCursor() string }) bool {
-		s, err := h.grpc.NewStream(authorized(t.Context()), &grpc.StreamDesc{ServerStreams: true}, path)
-		must(t, err)
-		must(t, s.SendMsg(request))
-		must(t, s.CloseSend())
-		for err == nil {
-			err = s.RecvMsg(response)
-		}
-		cursor, err := feed.ParseCursor(response.GetCursor())
-		must(t, err)
-		return cursor.Fingerprinted()
+		return h.lastCursor(t, path, request, response).Fingerprinted()
 	}
 	for _, inForce := range []protocol.Version{protocol.CursorFingerprints - 1, protocol.CursorFingerprints} {
 		must(t, h.Amend(t.Context(), registry.Change{Kind: registry.ProtocolRaised, Protocol: inForce}))
@@ -87,6 +92,35 @@ func TestACursorHasFingerprintsOnlyIfEveryNodeAndItsReaderCanParseThem(t *testin
 			t.Errorf("under protocol %d, an export has fingerprints: %t, a backup: %t, and an old one: %t", inForce, export, backup, oldBackup)
 		}
 	}
+}
+
+func TestACursorHasFallbacksOnlyIfEveryNodeAndItsReaderCanParseThem(t *testing.T) {
+	h := start(t, accept)
+	h.server.feed = electedLogs{}
+	fallsBack := func(path string, request any, response interface{ GetCursor() string }) bool {
+		return h.lastCursor(t, path, request, response).FallsBack()
+	}
+	const readLog = homewardv1connect.BackupServiceReadLogProcedure
+	for _, inForce := range []protocol.Version{protocol.CursorFallbacks - 1, protocol.CursorFallbacks} {
+		must(t, h.Amend(t.Context(), registry.Change{Kind: registry.ProtocolRaised, Protocol: inForce}))
+		export := fallsBack(homewardv1connect.FeedServiceReadFeedProcedure, new(pb.ReadFeedRequest), new(pb.ReadFeedResponse))
+		backup := fallsBack(readLog, &pb.ReadLogRequest{Fingerprints: true, Fallbacks: true}, new(pb.ReadLogResponse))
+		oldBackup := fallsBack(readLog, &pb.ReadLogRequest{Fingerprints: true}, new(pb.ReadLogResponse))
+		if allowed := inForce == protocol.CursorFallbacks; export != allowed || backup != allowed || oldBackup {
+			t.Errorf("under protocol %d, an export has fallbacks: %t, a backup: %t, and an old one: %t", inForce, export, backup, oldBackup)
+		}
+	}
+}
+
+// electedLogs has two elections in every shard's log, and no record.
+type electedLogs struct{}
+
+func (electedLogs) Fetch(_ context.Context, wants []feed.Want) (excerpts []feed.Excerpt) {
+	log := []shard.Entry{{Point: shard.Point{Index: 1, Epoch: 1}}, {Point: shard.Point{Index: 2, Epoch: 2}}}
+	for _, w := range wants {
+		excerpts = append(excerpts, feed.Excerpt{Horizon: log[1].Point, Entries: log[w.After.Index:], Fingerprint: feed.FingerprintOf(nil)})
+	}
+	return excerpts
 }
 
 // busyLogs has one more batch in every shard's log at each fetch.
