@@ -42,7 +42,7 @@ func TestAWitnessCountsLaggingWitnessesBeforeProtocol10(t *testing.T) {
 	requireAWitnessWinsBesideLaggards(t, protocol.ReportedLandmarks-1)
 }
 
-// Witness-1 gets a bet that north-1 does not, so only it can win.
+// Witness-1 gets a bet that north-1 does not, so only it can win. North-1 still leads until it hears of that, and must not catch the laggards up meanwhile.
 func requireAWitnessWinsBesideLaggards(t *testing.T, version protocol.Version) {
 	s := withWitnessesOfAnEarlierEra(t, version, "drop everything from all to witness-2,witness-3 \n drop everything from witness-2,witness-3 to all")
 	s.play(`drop everything from all to north-1
@@ -50,7 +50,10 @@ func requireAWitnessWinsBesideLaggards(t *testing.T, version protocol.Version) {
 		bet kept at north-2
 		crash south,north-2
 		stop holding
-		run 10s`)
+		drop everything from north-1 to witness-2,witness-3
+		run 200ms
+		stop holding
+		run 9800ms`)
 	s.requireKept("north-1")
 	s.play("start south,north-2 \n rest")
 }
