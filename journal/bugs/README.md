@@ -288,6 +288,7 @@ These, and all below, are mended.
 - [A roll dropped the operator's own authority from `cluster.json`](a-roll-drops-the-operators-authority.md)
 - [An export or a backup that was slower than the bets never ended](a-slow-export-never-ends.md)
 - [An upgrade within protocol 10 ended exports, and broke backups](three-changes-shared-a-protocol.md)
+- [An interrupted add was made after `node remove` had undone it](a-removal-leaves-an-add-alive.md)
 - [One item that did not fit its type ended a JSON stream](a-bad-json-item-ends-its-stream.md)
 
 ## Checks

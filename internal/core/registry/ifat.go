@@ -1,7 +1,6 @@
 package registry
 
 import (
-	"slices"
 	"strconv"
 	"strings"
 )
@@ -30,9 +29,9 @@ func MovedOnTo(refusal string) *uint64 {
 	return ParseIfAt(position)
 }
 
-// MovesShards reports whether a change is of a node or a region, and so outdates the attempts that came before it.
-func (c Change) MovesShards() bool {
-	return slices.Contains([]Kind{NodeAdded, NodeDrained, NodeRemoved, RegionEmptied, RegionReturned}, c.Kind)
+// OutdatesAttempts reports whether a change is about a node or a region. Even a note may be.
+func (c Change) OutdatesAttempts() bool {
+	return c.Node.ID != 0 || c.Kind == RegionEmptied || c.Kind == RegionReturned
 }
 
 // CheckIfAt is the part of Check that must be made against a registry that has been recorded, and not one from With.

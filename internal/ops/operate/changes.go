@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/survey"
 )
 
@@ -25,9 +26,6 @@ var ErrSteppedAside = errors.New("it has stepped aside for its slow links")
 
 // nameTaken is how the registry says so.
 const nameTaken = "is already a member, at"
-
-// noSuchNode is how the registry refuses a name that it has never had.
-const noSuchNode = "the cluster has no node"
 
 // propagating is the line of progress until a survey shows the change.
 const propagating = "waiting for the nodes to hear of the change"
@@ -123,7 +121,7 @@ func (o Operator) Remove(ctx context.Context, name string) error {
 		// Only the cluster can tell a node that was already removed from a wrong name.
 		if err = o.ask(ctx, remove); !notYet {
 			return err
-		} else if strings.Contains(err.Error(), noSuchNode) {
+		} else if strings.Contains(err.Error(), registry.NoSuchNode) {
 			return fmt.Errorf("%w: %w", ErrNoMember, err)
 		}
 		// It is a member after all, added since the survey.

@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -27,7 +29,14 @@ func (s nodeService) DrainNode(ctx context.Context, req *connect.Request[pb.Drai
 }
 
 func (s nodeService) RemoveNode(ctx context.Context, req *connect.Request[pb.RemoveNodeRequest]) (*connect.Response[pb.RemoveNodeResponse], error) {
-	return done[pb.RemoveNodeResponse](s.amendNode(ctx, registry.NodeRemoved, req.Msg.Name, registry.Node{}))
+	err := s.amendNode(ctx, registry.NodeRemoved, req.Msg.Name, registry.Node{})
+	if err != nil && strings.Contains(err.Error(), registry.NoSuchNode) && ifAt(ctx) != nil {
+		// The command takes this for the end of an add that was interrupted, which a paused node could still make.
+		id, _ := topology.ParseNode(req.Msg.Name)
+		note := registry.Change{Kind: registry.Noted, Node: registry.Node{ID: id}, Detail: "was to be removed, and had never been added", IfAt: ifAt(ctx)}
+		err = cmp.Or(s.amend(ctx, note), err)
+	}
+	return done[pb.RemoveNodeResponse](err)
 }
 
 func (s nodeService) EmptyRegion(ctx context.Context, req *connect.Request[pb.EmptyRegionRequest]) (*connect.Response[pb.EmptyRegionResponse], error) {
