@@ -5,7 +5,6 @@ package durable
 import (
 	"errors"
 	"path/filepath"
-	"syscall"
 
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
@@ -74,7 +73,7 @@ func syncParents(fs files.FS, path string) {
 // unlessUnreadable passes over a file that the disk cannot find or open. It has nothing
 // in the cache to sync, and whoever reads it will meet the damage.
 func unlessUnreadable(err error) error {
-	if errors.Is(err, syscall.EIO) {
+	if files.Unreadable(err) {
 		return nil
 	}
 	return err

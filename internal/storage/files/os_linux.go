@@ -7,6 +7,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const errCorrupt = unix.EUCLEAN
+
 func (f osFile) SyncData() error {
 	return pathError("fdatasync", f.Name(), unix.Fdatasync(int(f.Fd())))
 }

@@ -8,6 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const errCorrupt = unix.EIO
+
 func (f osFile) SyncData() error  { return f.Sync() }
 func (f osFile) WriteBack() error { return nil }
 

@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
 // Restore implements ledger.Index. It builds the chain of runs from the start of
@@ -65,7 +66,7 @@ var errUnsound = errors.New("the run is unsound")
 // extend adds a run to the end of the chain, and returns its state.
 func (x *shardIndex) extend(path string, s span) ([]byte, error) {
 	r, state, err := openRun(x.store, path)
-	if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != syscall.EIO && errno != syscall.EISDIR {
+	if errno, ok := errors.AsType[syscall.Errno](err); ok && !files.Unreadable(err) && errno != syscall.EISDIR {
 		return nil, err
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", errUnsound, err)

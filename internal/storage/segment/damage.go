@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"syscall"
+
+	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
 
 // ErrDamaged reports stored bytes that are missing or are not what was written.
@@ -18,7 +20,7 @@ func Damaged(format string, args ...any) error {
 // than the data, such as a lack of permission or of file descriptors.
 func classify(err error) error {
 	var errno syscall.Errno
-	if errors.As(err, &errno) && errno != syscall.ENOENT && errno != syscall.EIO {
+	if errors.As(err, &errno) && errno != syscall.ENOENT && !files.Unreadable(err) {
 		return err
 	}
 	return Damaged("%w", err)

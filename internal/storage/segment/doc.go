@@ -35,7 +35,7 @@
 // # Damage
 //
 // The scrubber reads back every frame and footer after Open, and then continually
-// (scrub.go). A read that fails with EIO counts as damage. There are three remedies,
+// (scrub.go). A read that the disk fails counts as damage. There are three remedies,
 // from the cheapest to the dearest:
 //
 //	heal.go     while the log is open, bad entries are overwritten with copies from peers

@@ -158,7 +158,7 @@ func (l *Log) Bytes() int64 {
 // It writes no record of a clean shutdown, so Open always recovers as from a crash.
 func (l *Log) Close() error {
 	l.tasks.Close()
-	l.scrubber.endPass()
+	l.scrubber.closeSegment()
 	l.files.close()
 	return errors.Join(l.finishRoll(), l.tail.file.Close())
 }

@@ -24,6 +24,8 @@ type Verification struct {
 	Bytes, Target int64 // Checked so far, and to check in all.
 	// LastingHoles means that it would be Done, but for entries of which no copy has come for a long time.
 	LastingHoles bool
+
+	stuck bool // A segment cannot be checked, for some reason other than damage. Nor can those after it.
 }
 
 // Verification waits for no I/O.
@@ -31,6 +33,7 @@ func (l *Log) Verification() Verification {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	v := l.verification
+	v.Done = v.Done && !v.stuck
 	mayHealSoon := func(w *damagedSegment) bool { return !w.examined || w.quiet < lastingSteps }
 	v.LastingHoles = v.Done && len(l.damaged) > 0 && !slices.ContainsFunc(l.damaged, mayHealSoon)
 	v.Done = v.Done && len(l.damaged) == 0
@@ -55,7 +58,7 @@ type scrubber struct {
 	file     files.File // That file.
 	first    bool       // No pass has finished yet, so this one is quick and reports progress.
 	budget   int        // Bytes that may still be read. A large frame leaves a debt.
-	pauseDue bool       // A pass has ended, and the pause after it has not begun.
+	pauseDue bool       // A pass has ended or failed, and the pause after that has not begun.
 }
 
 func newScrubber(l *Log) *scrubber {
@@ -90,7 +93,7 @@ func (sc *scrubber) step() {
 		sc.report(func(v *Verification) { v.Done, v.Bytes = true, v.Target })
 		sc.first = false
 	}
-	sc.endPass()
+	sc.pause()
 }
 
 func (sc *scrubber) bytesPerSecond() time.Duration {
@@ -118,9 +121,11 @@ func (sc *scrubber) beginPass() {
 	sc.report(func(v *Verification) { *v = Verification{Target: bytes} })
 }
 
-func (sc *scrubber) endPass() {
+// pause follows the end of a pass, or an error. After an error the pass goes on from the start of that segment.
+func (sc *scrubber) pause() {
 	sc.closeSegment()
-	sc.segments, sc.budget, sc.pauseDue = nil, 0, true
+	sc.budget = 0
+	sc.pauseDue = true
 }
 
 // checkSegment reads on until the budget runs out, or s is finished and leaves the list.
@@ -141,6 +146,7 @@ func (sc *scrubber) checkSegment(s *segment) (err error) {
 	}
 	if err = sc.log.dir.readError(s.number, err); err != nil && sc.log.lists(s) {
 		if !errors.Is(err, ErrDamaged) {
+			sc.log.changeVerification(func(v *Verification) { v.stuck = true })
 			return err
 		}
 		if sc.log.keeps(s) {
@@ -151,6 +157,7 @@ func (sc *scrubber) checkSegment(s *segment) (err error) {
 	}
 	sc.closeSegment()
 	sc.segments = sc.segments[1:]
+	sc.log.changeVerification(func(v *Verification) { v.stuck = false })
 	sc.report(func(v *Verification) { v.Bytes = min(v.Bytes+s.end, v.Target) }) // The lock guards s.end too.
 	return nil
 }

@@ -242,6 +242,50 @@ func TestARepairKeepsWhatComesBeforeABadSector(t *testing.T) {
 	}
 }
 
+// Only a read through the kernel's cache turns these into EIO, and the scrubber's is direct.
+func TestASectorIsHealedWhateverTheDeviceCallsItsFault(t *testing.T) {
+	for _, fault := range []error{syscall.ENODATA, syscall.EILSEQ, syscall.EBADMSG} {
+		p := newPatient(t, 1)
+		p.open()
+		_, path, offset := p.locate()
+		bad := true
+		p.dir.mem().Intercept(func(op memfs.Op) error {
+			touches := op.Path == path && op.Offset <= offset && offset < op.Offset+int64(op.Length)
+			if op.Kind == memfs.OpRename { // The mended copy replaces the file.
+				bad = false
+			}
+			if bad && touches && op.Kind == memfs.OpRead {
+				return fault
+			}
+			return nil
+		})
+		p.clock.Advance(10 * time.Second)
+		if p.Verification().Done || len(p.Holes()) == 0 {
+			t.Fatalf("after %q it is verified to %+v, with the holes %v", fault, p.Verification(), p.Holes())
+		}
+		p.fetch()
+		p.expectWhole()
+	}
+}
+
+func TestALogIsNoCopyWhileItCannotBeChecked(t *testing.T) {
+	p := newPatient(t, 1)
+	p.open()
+	_, path, _ := p.locate()
+	p.dir.mem().Intercept(func(op memfs.Op) error {
+		if op.Path == path && op.Kind == memfs.OpOpen {
+			return syscall.EACCES
+		}
+		return nil
+	})
+	if p.clock.Advance(10 * time.Second); p.Verification().Done {
+		t.Error("it still counts as verified")
+	}
+	p.dir.mem().Intercept(nil)
+	p.clock.Advance(10 * time.Second)
+	p.expectWhole()
+}
+
 func TestASmallFileThatCannotBeOpenedIsDamage(t *testing.T) {
 	for _, name := range []string{identityName, markName} {
 		p, broken := newPatient(t, 5), true
