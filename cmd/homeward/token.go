@@ -69,10 +69,11 @@ func newTokenList() *cobra.Command {
 func newTokenRevoke() *cobra.Command {
 	cmd := &cobra.Command{Use: "revoke NAME", Short: "Refuse a token from now on, and end its streams", Example: "  homeward token revoke wallet", Args: wantArgs(1, 1)}
 	cmd.RunE = addSurveyFlags(cmd).withAccess(func(cmd *cobra.Command, access *survey.Access, args []string) error {
-		if _, err := access.RevokeToken(cmd.Context(), connect.NewRequest(&pb.RevokeTokenRequest{Name: args[0]})); err != nil {
+		unsure, err := access.Revoke(cmd.Context(), args[0])
+		if err != nil {
 			return err
 		}
-		if unsure := access.MayAccept(cmd.Context(), args[0]); len(unsure) > 0 {
+		if len(unsure) > 0 {
 			fmt.Fprintf(cmd.OutOrStdout(), "Revoked %s. No node takes a bet or a change from it. These nodes have not confirmed it, and may take it for reads until they hear from the others: %s.\n", args[0], strings.Join(unsure, ", "))
 		} else {
 			fmt.Fprintf(cmd.OutOrStdout(), "Revoked %s. Every node refuses it.\n", args[0])

@@ -103,6 +103,7 @@ These, and all below, are mended.
 - [`recover` misjudged two kinds of recovery that were cut short](a-cut-short-recovery-is-misjudged.md)
 - [Behind HAProxy, an accepted bet was answered `unauthenticated` by way of a hidden retry](a-library-repeats-what-a-proxy-lost.md)
 - [A command's first attempt, left in a paused node, undid a later command](a-paused-attempt-undoes-a-later-command.md)
+- [A real bad sector was never mended, and the disk still counted as a copy](a-real-bad-sector-is-never-mended.md)
 
 ## Stalls
 - [An owner whose ledger had stopped kept its shard](a-stuck-owner-keeps-its-shard.md)
@@ -232,6 +233,7 @@ These, and all below, are mended.
 - [A call whose token was revoked under it got no answer](a-revoked-call-panics.md)
 - [With a long record of actions, no token could be revoked](a-long-record-stops-every-change.md)
 - [With `--url` at a tunnel, the SDK gave its token to whatever listened on its own host](a-tunnel-leaks-the-token.md)
+- [During an upgrade, `token revoke` believed a node that had not waited for the others](an-older-node-confirms-a-revocation.md)
 
 ## Commands and repairs
 - [`recover` said that nodes agreed which ignored it](recover-says-all-agreed.md)
@@ -290,6 +292,7 @@ These, and all below, are mended.
 - [An upgrade within protocol 10 ended exports, and broke backups](three-changes-shared-a-protocol.md)
 - [An interrupted add was made after `node remove` had undone it](a-removal-leaves-an-add-alive.md)
 - [One item that did not fit its type ended a JSON stream](a-bad-json-item-ends-its-stream.md)
+- [During an upgrade, two `suspend --all` at once left markets that `reopen --all` would not open](two-blankets-make-a-traders-suspension.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)

@@ -353,6 +353,31 @@ func TestSuspendAllSaysIfAnOlderOwnerCannotRenewASuspension(t *testing.T) {
 	})
 }
 
+// Another SuspendAll gets to each market first. An older owner rejects the renewal of that, just as it would a trader's.
+func TestTwoBlanketSuspensionsAtAnOlderOwnerMakeNoTradersSuspension(t *testing.T) {
+	withMarketsAt(t, protocol.Marks-1, 1, func(t *testing.T, x *exchange, c *client.Client) {
+		x.meddle("", func(r *ledger.Request) (*shard.Answer, time.Duration) {
+			if !r.Blanket {
+				return x.answer(r), commit
+			}
+			other := *r
+			other.RequestID = "other"
+			other.MarketVersion = 0
+			x.answer(&other)
+			rejection := ledger.Record{Key: r.Key, Outcome: ledger.Rejected, Reason: ledger.MarketSuspended, Status: r.Status, Version: 2, MarketVersion: r.MarketVersion, Cause: r.Cause}
+			return &shard.Answer{Record: rejection, DurableIn: topology.BothRegions}, commit
+		})
+		if _, err := c.SuspendAll(t.Context(), nil); !strings.Contains(fmt.Sprint(err), "older release") {
+			t.Errorf("got the error %v", err)
+		}
+		for m, err := range c.ListMarkets(t.Context(), "") {
+			if must(t, err); !m.Blanket {
+				t.Errorf("%s has lost its blanket suspension", m.Id)
+			}
+		}
+	})
+}
+
 // To read the version for the caller would be to end whatever suspension was made while that read was held up.
 func TestAReopenWithNoVersionEndsNoSuspension(t *testing.T) {
 	withMarkets(t, 1, func(t *testing.T, x *exchange, c *client.Client) {
