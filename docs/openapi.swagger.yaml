@@ -1873,6 +1873,10 @@ definitions:
         type: boolean
         description: 'Only with before_recoveries: the log has no record after the
           first of those.'
+      diskHung:
+        type: boolean
+        description: Its disk has stopped finishing writes, so it counts towards no
+          majority.
     description: Replica is one replica's account of itself.
   ResolveBetRequest:
     type: object

@@ -94,6 +94,9 @@ func (n *Node) Notes() (notes []string) {
 	} else if disk.GetFreeBytes() < 2*disk.GetReserveBytes() {
 		notes = append(notes, "disk is nearly full")
 	}
+	if n.diskHung() {
+		notes = append(notes, "disk has stopped finishing writes")
+	}
 	if n.Slow != "" {
 		notes = append(notes, n.slowness())
 	}

@@ -293,6 +293,7 @@ These, and all below, are mended.
 - [An interrupted add was made after `node remove` had undone it](a-removal-leaves-an-add-alive.md)
 - [One item that did not fit its type ended a JSON stream](a-bad-json-item-ends-its-stream.md)
 - [During an upgrade, two `suspend --all` at once left markets that `reopen --all` would not open](two-blankets-make-a-traders-suspension.md)
+- [`region empty` counted on a voter whose disk had hung](status-counts-on-a-hung-disk.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)

@@ -702,8 +702,10 @@ type Replica struct {
 	BeforeRecoveries []*LogEnd `protobuf:"bytes,27,rep,name=before_recoveries,json=beforeRecoveries,proto3" json:"before_recoveries,omitempty"`
 	// Only with before_recoveries: the log has no record after the first of those.
 	NoRecordSinceRecovery bool `protobuf:"varint,28,opt,name=no_record_since_recovery,json=noRecordSinceRecovery,proto3" json:"no_record_since_recovery,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Its disk has stopped finishing writes, so it counts towards no majority.
+	DiskHung      bool `protobuf:"varint,29,opt,name=disk_hung,json=diskHung,proto3" json:"disk_hung,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Replica) Reset() {
@@ -928,6 +930,13 @@ func (x *Replica) GetBeforeRecoveries() []*LogEnd {
 func (x *Replica) GetNoRecordSinceRecovery() bool {
 	if x != nil {
 		return x.NoRecordSinceRecovery
+	}
+	return false
+}
+
+func (x *Replica) GetDiskHung() bool {
+	if x != nil {
+		return x.DiskHung
 	}
 	return false
 }
@@ -1754,7 +1763,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x1c\n" +
 	"\tentrances\x18\x04 \x03(\tR\tentrances\x12\x1c\n" +
 	"\tpreferred\x18\x05 \x01(\tR\tpreferred\x12\x16\n" +
-	"\x06placed\x18\x06 \x01(\bR\x06placed\"\xec\a\n" +
+	"\x06placed\x18\x06 \x01(\bR\x06placed\"\x89\b\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12%\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x11.homeward.v1.RoleR\x04role\x12\x14\n" +
@@ -1787,7 +1796,8 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x0fbefore_recovery\x18\x19 \x01(\x04R\x0ebeforeRecovery\x122\n" +
 	"\x15before_recovery_epoch\x18\x1a \x01(\x04R\x13beforeRecoveryEpoch\x12@\n" +
 	"\x11before_recoveries\x18\x1b \x03(\v2\x13.homeward.v1.LogEndR\x10beforeRecoveries\x127\n" +
-	"\x18no_record_since_recovery\x18\x1c \x01(\bR\x15noRecordSinceRecovery\"2\n" +
+	"\x18no_record_since_recovery\x18\x1c \x01(\bR\x15noRecordSinceRecovery\x12\x1b\n" +
+	"\tdisk_hung\x18\x1d \x01(\bR\bdiskHung\"2\n" +
 	"\x06LogEnd\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"K\n" +

@@ -511,6 +511,18 @@ func (m *Replica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DiskHung {
+		i--
+		if m.DiskHung {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.NoRecordSinceRecovery {
 		i--
 		if m.NoRecordSinceRecovery {
@@ -1721,6 +1733,9 @@ func (m *Replica) SizeVT() (n int) {
 		}
 	}
 	if m.NoRecordSinceRecovery {
+		n += 3
+	}
+	if m.DiskHung {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3946,6 +3961,26 @@ func (m *Replica) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NoRecordSinceRecovery = bool(v != 0)
+		case 29:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskHung", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DiskHung = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

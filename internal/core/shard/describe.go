@@ -37,6 +37,7 @@ func (o *outlook) status() Status {
 	}
 	st.Role, st.Epoch = o.role()
 	st.NoRecordSinceRecovery = o.noRecordSinceRecovery()
+	st.DiskHung = o.group.hung(o.saver)
 	if t := o.leading(); t != nil {
 		st.Owner, st.Lease, st.StandIn = o.cfg.Self, t.lease.Left(o.now.Mono), t.followers.witnessStandsIn()
 		st.ClockDisputed = t.serving && !o.group.clockAgreedLately()

@@ -194,6 +194,7 @@ func encodeReplica(r shard.Status) *pb.Replica {
 		Base:           r.Base,
 		Lag:            r.Lag,
 		ClockDisputed:  r.ClockDisputed,
+		DiskHung:       r.DiskHung,
 	}
 	if len(r.BeforeRecoveries) > 0 {
 		m.BeforeRecoveries = each(r.BeforeRecoveries, encodeLogEnd)
