@@ -45,6 +45,9 @@ func wantBystandersPrompt(t *testing.T, validFor time.Duration) {
 // At the peak, all that was held up by a cut arrives at once, and keeps the owners busy for a moment. Nothing costs
 // CPU here, so they are paused instead. The bets that tried North first must still have that much time to spare.
 func TestMarketsThatStayDoNotWaitForARegionsReturn(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
 	t.Parallel()
 	const limit, busyFor = 250 * ms, 100 * ms
 	for seed := range uint64(8) {

@@ -147,6 +147,9 @@ func TestAfterAReseatingThatWasCutShortRecoverPromisesOnlyTheLogThatWins(t *test
 
 // South was down when north-2 replaced north-1, so the recovery is among former voters.
 func TestRecoverNamesALogThatWasCutShortToANodeThatIsNoneOfItsVoters(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
 	for name, north1 := range map[string]string{"has its disk": "run 1ms", "is empty": "wipe north-1", "is on an old disk": "restore north-1"} {
 		t.Run("north-1 "+name, func(t *testing.T) {
 			s := &story{T: t}

@@ -61,6 +61,9 @@ func TestAnExhaustedVoterLeadsUntilARegionHasItsLog(t *testing.T) {
 
 // No entry gets through, so its elections are in vain. Each costs a little of the room that its node needs to run.
 func TestAnExhaustedVoterStopsStandingInVain(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
 	t.Parallel()
 	s := &story{T: t}
 	s.play(`cluster 1+1+1

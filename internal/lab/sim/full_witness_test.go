@@ -39,6 +39,9 @@ func TestOneFullWitnessOfThreeIsNoWorseThanADeadOne(t *testing.T) {
 
 // Its reserve is for suspensions, and it may be needed for those at any moment.
 func TestAFullWitnessGetsNoBets(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
 	t.Parallel()
 	s := &story{T: t}
 	s.play(`cluster 2+2+3
@@ -60,6 +63,9 @@ func TestAFullWitnessGetsNoBets(t *testing.T) {
 }
 
 func TestAnExhaustedVoterLetsARecoveryElectAnOwner(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
 	t.Parallel()
 	s := &story{T: t}
 	s.play(`cluster 2+2+3

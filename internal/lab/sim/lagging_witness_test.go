@@ -31,10 +31,16 @@ func withWitnessesOfAnEarlierEra(t *testing.T, version protocol.Version, away st
 }
 
 func TestASafeMajorityElectsAWitnessBesideWitnessesOfAnEarlierEra(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
 	requireAWitnessWinsBesideLaggards(t, protocol.Newest)
 }
 
 func TestAWitnessCountsLaggingWitnessesBeforeProtocol10(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
 	t.Parallel()
 	if knownissue.StillFails(t, "lagging-witnesses-before-protocol-10", "that witness-1 does not know of: witness-2, witness-3") {
 		return

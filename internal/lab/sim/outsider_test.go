@@ -13,6 +13,9 @@ import (
 //
 // Only the witness's disk is ever bad. The rest is a power cut in North, a pause, and lost or late messages.
 func TestAForgottenVoteDoesNotElectAFormerVoter(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
 	for layout, staying := range map[string]string{"1+1+1": "south-2", "2+2+1": "south-2,south-3", "2+2+3": "south-2,south-3"} {
 		t.Run(layout, func(t *testing.T) {
 			s := &story{T: t, lease: config.DefaultLease}

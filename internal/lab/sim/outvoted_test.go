@@ -58,6 +58,9 @@ func requireHandoverToSlowSouth(t *testing.T, kind faultKind, ahead time.Duratio
 }
 
 func TestAnOutvotedOwnerHandsOverToARegionWithSlowDisks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
 	t.Parallel()
 	requireHandoverToSlowSouth(t, slowDisk, 5*time.Second)
 	requireHandoverToSlowSouth(t, slowDisk, -286*ms) // By their heartbeats, the others still agree with this one.
@@ -85,6 +88,9 @@ func TestAFullOwnerHandsOverToARegionWithWrongClocks(t *testing.T) {
 }
 
 func TestAStuckOwnerGivesWayToARegionWithWrongClocks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
 	t.Parallel()
 	c := newTrialWithSmallIndex(Layout{1, 1})
 	c.site(topology.South)[0].skewClock(5 * time.Second)
@@ -98,6 +104,9 @@ func TestAStuckOwnerGivesWayToARegionWithWrongClocks(t *testing.T) {
 
 // Each node of North finds the other sound, and says so.
 func TestAnOutvotedRegionHandsOverToOneWithSlowDisks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
 	t.Parallel()
 	c := newTrial(Cell{Layout: Layout{2, 1}}, 1, nil)
 	c.saboteur.inflict(lastingFault{kind: slowDisk, site: topology.South})

@@ -99,6 +99,9 @@ func TestAnAddThatARecoveryGaveUpOutlastsTheNextChange(t *testing.T) {
 // Only the witness's copy has the changes that a recovery gives up. The first node to write them
 // again stops at some point in that, and no node may go back on them at any moment.
 func TestARecoveryUndoesNoRevocationRemovalOrUpgrade(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
 	for _, stopsAfter := range []string{"150ms", "250ms", "350ms", "450ms", "3s"} {
 		s := &story{T: t, lease: config.DefaultLease, firstProtocol: protocol.Oldest}
 		leaked := registry.Token{Name: "leaked", Role: "bettor"}

@@ -55,6 +55,9 @@ func holdsTokenLease(n *machine) bool {
 }
 
 func TestARevocationSucceedsWithoutAMinority(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
 	for _, fault := range []string{
 		"crash south",
 		"pause south",

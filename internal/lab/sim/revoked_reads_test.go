@@ -99,6 +99,9 @@ func TestANodeThatIsBackInTouchAnswersNoLocalReadForARevokedToken(t *testing.T) 
 }
 
 func TestANodeThatIsCutOffGoesOnWithItsLocalReads(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
 	for _, fault := range []string{
 		"cut south from north,witness",
 		"cut south-1 from north,south-2,witness\ncut south-2 from north,witness",

@@ -35,6 +35,9 @@ func (s *story) betOnSouthsMarket(at string) {
 
 // South-2 keeps North's shard, and has begun a recovery. South-1 keeps the other, and has not, so nothing contradicts North's copy of that.
 func TestANodePassesOnItsOtherShardsBeforeItSetsItsDiskAside(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
 	t.Parallel()
 	s := &story{T: t}
 	s.play("cluster 1+1+1 \n add south-2 \n run 10s")

@@ -74,6 +74,9 @@ func TestAnHeirWaitsForTheVotesOfSlowDisks(t *testing.T) {
 
 // The refusals of one failover have not ended when the next begins, and then its keys in doubt are resolved.
 func TestASlowDiskTakesTheResolvesOfAFailover(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
 	t.Parallel()
 	s := &story{T: t, lease: 200 * ms}
 	s.play("cluster 2+2+3")

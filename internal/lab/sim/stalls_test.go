@@ -97,6 +97,9 @@ func TestARestartDoesNotWaitForALaggard(t *testing.T) {
 
 // North-2 reaches South by way of the witness. North-1 would need two relays, and cannot.
 func TestNoShardGoesHomeToANodeThatCannotReachTheOtherRegion(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
 	t.Parallel()
 	cell, _ := FindCell("2+2+1/cut@north:south/uplink-cut@north-1")
 	c := newTrial(cell, 0, nil)

@@ -18,6 +18,9 @@ import (
 // In these tests a node's log goes on syncing, and some other work of its disk never ends.
 
 func TestAnOwnerWhoseIndexIsStuckIsNoWorseThanADeadOne(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
 	t.Parallel()
 	for name, c := range map[string]struct {
 		layout Layout
@@ -70,6 +73,9 @@ func TestAShardPassesAReplicaWhoseIndexIsStuck(t *testing.T) {
 }
 
 func TestAShardKeepsItsOwnerAndSaysWhyIfEveryIndexIsStuck(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
 	t.Parallel()
 	trial := newTrialWithSmallIndex(Layout{2, 1})
 	var mends []func()
@@ -112,6 +118,9 @@ func TestShardsDoNotChaseIndexesThatAreStuckInTurn(t *testing.T) {
 
 // Every bet on the capped market needs a search, and the ledger goes on applying the others.
 func TestAnOwnerWhoseSearchesHangIsNoWorseThanADeadOne(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
 	t.Parallel()
 	trial, market := newTrialWithCappedMarket()
 	c := trial.cluster
@@ -125,6 +134,9 @@ func TestAnOwnerWhoseSearchesHangIsNoWorseThanADeadOne(t *testing.T) {
 
 // No search runs for long enough to count as hung. But with its wait for the disk, it outlasts the bet that asked for it.
 func TestBetsAreDecidedThoughAnOwnersSearchesCrawl(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
 	t.Parallel()
 	for _, took := range []time.Duration{1200 * ms, 2500 * ms} {
 		trial, market := newTrialWithCappedMarket()
