@@ -116,3 +116,25 @@ func TestASwapWhoseNewcomerDiesHalfwayHoldsUpNoneInAnotherSite(t *testing.T) {
 		t.Errorf("the members are %+v", members)
 	}
 }
+
+// Each reports that it has stalled in every sync, since the voters are quicker.
+func TestNewcomersWithSlowDisksDoNotTakeTheTurnFromEachOther(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
+	for _, sync := range []time.Duration{1600 * ms, 3 * time.Second} {
+		s := &story{T: t, lease: 200 * ms}
+		s.play("cluster 2+2+1 \n swap north-2 & \n swap south-2 & \n until north-1 members changed")
+		newcomers := s.nodes("north-3,south-3")
+		for _, n := range newcomers {
+			n.disk.slowBy = sync
+		}
+		owner := s.nodes("north-1")[0]
+		stop := s.betEvery(200*ms, owner)
+		s.play("run 60s")
+		stop()
+		if m := statusOf(owner).Members; !m.IsVoter(newcomers[0].id) || !m.IsVoter(newcomers[1].id) {
+			t.Errorf("with syncs of %v, after a minute the members are %v", sync, m)
+		}
+	}
+}
