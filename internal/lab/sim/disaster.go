@@ -26,7 +26,7 @@ func (s *storm) disaster() {
 
 	for _, n := range lost {
 		s.kill(n)
-		n.givenUp = true
+		n.giveUp()
 	}
 	for _, n := range s.site(topology.Witness) {
 		s.damage(n)

@@ -26,6 +26,8 @@ type replica struct {
 	sworn  topology.Epoch // The newest in which it has bid, voted or acknowledged.
 	loss   dataLoss
 	conduct
+
+	givenUp bool // An operator went on without it, and so without records that it may hold, until its log is set aside.
 }
 
 func newReplica(n *machine, ref *referee) *replica {

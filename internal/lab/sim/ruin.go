@@ -186,7 +186,9 @@ func (o *operator) carryOut(plan survey.Recovery) {
 	for _, n := range o.installed {
 		// A node that is no voter may hold records too, and no election asks for them. One that was removed is none, whatever its old disk says.
 		outside := !n.member() || slices.ContainsFunc(n.replicas, func(r *replica) bool { return !n.up() || r.lostData() || !r.core().Status().Members.IsVoter(n.id) })
-		n.givenUp = n.givenUp || plan.MayLose() && (outside || permission.GivesUp(n.id))
+		if plan.MayLose() && (outside || permission.GivesUp(n.id)) {
+			n.giveUp()
+		}
 		if slices.ContainsFunc(plan.Told, func(told survey.Node) bool { return told.Name == n.id.String() }) {
 			o.client.command(n, "recover", func(core *node.Node, done func(error)) { done(core.Recover(permission)) }, func(error) {})
 		}

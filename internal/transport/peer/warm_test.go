@@ -18,7 +18,7 @@ func TestOnlyTheStartOfASurgeWarmsAConnectionUp(t *testing.T) {
 		{"a stand-in", 500, 2 * warmFor, 1},
 		{"a short lull", 20, quietFor / 2, 0},
 		{"the same stand-in", 500, time.Second, 0},
-		{"a long lull", 20, warmFor, 0},
+		{"a long lull", 20, 2 * quietFor, 0},
 		{"another stand-in", 500, time.Second, 1},
 	} {
 		warmUps := 0
