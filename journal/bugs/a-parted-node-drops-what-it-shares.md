@@ -1,6 +1,6 @@
 # A node whose log has parted gives up what it shares with the cluster too
 
-**Open.** `recover --accept-loss` goes on without bets that both regions had synced, although one region's disk is sound. It lists their shards, but does not say that the bets are in that node's `data/set-aside/`. No command brings them back.
+**Open.** `recover --accept-loss` goes on without bets that both regions had synced, although one region's disk is sound. It lists their shards. The bets are in that node's `data/set-aside/`, and no command brings them back.
 
 ## How it showed
 The outside check found it with real nodes, in the scenario `histories`. South had been given up, and returned. It set its disk aside, and lost power before it had fetched the log again.
@@ -20,10 +20,10 @@ We built one: the node copied each such log aside, and cut it back to what the o
 
 Keeping only a part in which both logs have the same landmark might mend the first, and was not built. It would not mend the others.
 
-Until then, bring the other region back, or restore a backup, before you accept a loss beside a node that has just set its disk aside.
+Until then, bring the other region back, restore a backup, or [put the disk back by hand](../../docs/operating.md#damage-and-set-aside), before you accept a loss beside a node that has just set its disk aside. `recover` now points there.
 
 ## Test
-`TestANodeThatIsOverruledKeepsWhatItSharesWithTheCluster`, which is expected to fail.
+`TestANodeThatIsOverruledKeepsWhatItSharesWithTheCluster`, which is expected to fail. `TestADiskThatWasSetAsideCanBePutBack` shows the cure by hand.
 
 ## Cost
 None.

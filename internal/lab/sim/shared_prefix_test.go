@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"path"
 	"strings"
 	"testing"
 
@@ -8,10 +9,7 @@ import (
 )
 
 // Both regions have the bet. North is given up, returns, and is overruled. It then loses power before it has fetched anything.
-func TestANodeThatIsOverruledKeepsWhatItSharesWithTheCluster(t *testing.T) {
-	if knownissue.StillFails(t, "a-parted-node-drops-what-it-shares", `a bet that both regions held is now`) {
-		return
-	}
+func withNorthJustSetAside(t *testing.T) *story {
 	s := &story{T: t}
 	s.play(`cluster 1+1+1
 		bet kept at north-1
@@ -34,12 +32,35 @@ func TestANodeThatIsOverruledKeepsWhatItSharesWithTheCluster(t *testing.T) {
 	s.wait(func() bool { return north.stops > stops })
 	s.play(`crash all
 		wipe witness
-		abandon all
-		start north,witness
+		abandon all`)
+	return s
+}
+
+func (s *story) requireThatNorthRecoversTheSharedBet() {
+	s.play(`start north,witness
 		run 4s
 		recover without south,witness accepting loss
 		run 6s`)
 	if said := s.play("resolve kept at north-1"); !strings.Contains(said, "accepted") {
-		t.Fatalf("a bet that both regions held is now %s", said)
+		s.Fatalf("a bet that both regions held is now %s", said)
 	}
+}
+
+func TestANodeThatIsOverruledKeepsWhatItSharesWithTheCluster(t *testing.T) {
+	if knownissue.StillFails(t, "a-parted-node-drops-what-it-shares", `a bet that both regions held is now`) {
+		return
+	}
+	withNorthJustSetAside(t).requireThatNorthRecoversTheSharedBet()
+}
+
+// This is what docs/operating.md has an operator do.
+func TestADiskThatWasSetAsideCanBePutBack(t *testing.T) {
+	s := withNorthJustSetAside(t)
+	north := s.nodes("north-1")[0]
+	disk := north.copyDisk()
+	const old = "/old"
+	s.must(disk.fs.Rename(dataDir, old))
+	s.must(disk.fs.Rename(path.Join(old, "set-aside/1"), dataDir))
+	north.restore(disk)
+	s.requireThatNorthRecoversTheSharedBet()
 }
