@@ -35,6 +35,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A node with no room to set one log aside keeps restarting](no-room-to-set-a-log-aside.md)
 - [Through a tunnel, an operator's commands give the token to whatever listens on their own host](a-survey-through-a-tunnel.md)
 - [A node whose log has parted gives up what it shares with the cluster too](a-parted-node-drops-what-it-shares.md)
+- [An older release's recovery can pass for a second ledger](an-old-recovery-passes-for-a-second-ledger.md)
 
 ## Lost data and wrong answers
 These, and all below, are mended.
@@ -294,6 +295,9 @@ These, and all below, are mended.
 - [One item that did not fit its type ended a JSON stream](a-bad-json-item-ends-its-stream.md)
 - [During an upgrade, two `suspend --all` at once left markets that `reopen --all` would not open](two-blankets-make-a-traders-suspension.md)
 - [`region empty` counted on a voter whose disk had hung](status-counts-on-a-hung-disk.md)
+- [`first_protocol` in one node's file stopped the older nodes](one-file-raises-the-protocol.md)
+- [`node restart` stopped a node that `status` said not to stop](a-restart-ignores-a-detour.md)
+- [A node whose index folder was lost exited, and did not rebuild it](a-lost-index-folder-stops-the-node.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)

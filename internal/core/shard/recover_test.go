@@ -88,6 +88,19 @@ func TestAReplicaStopsForASecondLedgerInAnEraThatWasOncePlain(t *testing.T) {
 	}
 }
 
+// An earlier release goes just one era on from a log that this one has recovered, even if it accepts loss.
+func TestAReplicaSetsItsLogAsideForAnEarlierReleasesSecondRecovery(t *testing.T) {
+	if knownissue.StillFails(t, "an-old-recovery-passes-for-a-second-ledger", `no recovery explains it`) {
+		return
+	}
+	r := newSouthRig(t)
+	drawn := drawEra(0, 1, false)
+	r.raft.epoch = (drawn + 1).Start() + 1
+	if err := r.raft.contradicted(Point{3, drawn.Start() + 1}); !errors.Is(err, ErrDiverged) {
+		t.Errorf("it would stop: %v", err)
+	}
+}
+
 const oncePlain topology.Era = 1749 * 1024
 
 // A clock could give any epoch of an era.

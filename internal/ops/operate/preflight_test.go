@@ -7,6 +7,7 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/survey"
+	"github.com/kestrel-odds/homeward/internal/survey/surveytest"
 )
 
 func TestEveryObstacleToARestartIsNamed(t *testing.T) {
@@ -81,6 +82,20 @@ func TestARestartSparesTheNodeThatCarriesALateRegionsTraffic(t *testing.T) {
 	}
 	if pending := pendingDetour(s, []string{"north-1", "south-1"}); pending != "" {
 		t.Errorf("a restart of the regions waits: %s", pending)
+	}
+}
+
+func TestARestartSparesTheNodeThatShardsNeedToGoRoundACut(t *testing.T) {
+	w := surveytest.New()
+	w.Names = []string{"north-1", "south-1", "witness-1"}
+	w.Owners = map[string]string{"north/0": "north-1", "south/0": "south-1"}
+	w.Cut("north", "witness")
+	s := survey.Of(w.Statuses()...)
+	if pending := pendingDetour(s, []string{"south-1"}); !strings.HasPrefix(pending, "south-1 carries") {
+		t.Errorf("a restart of south-1 waits for %q", pending)
+	}
+	if pending := pendingDetour(s, []string{"north-1", "witness-1"}); pending != "" {
+		t.Errorf("a restart of the others waits: %s", pending)
 	}
 }
 

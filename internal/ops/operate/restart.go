@@ -91,14 +91,13 @@ func pendingRedundancy(s *survey.Survey) string {
 }
 
 // pendingDetour holds a restart back while one of its nodes carries the traffic of a region that is late. Every copy
-// may be there, but nothing shows that the direct link could take the load.
+// may be there, but nothing shows that the direct link could take the load. So it does if a link is cut, and shards need the detour.
 func pendingDetour(s *survey.Survey, names []string) string {
-	if s.Tally().StandIn == 0 {
-		return ""
-	}
+	stops := s.Slack().Stops
 	for _, name := range names {
-		if slices.ContainsFunc(s.Nodes, func(n survey.Node) bool { return len(n.Relays[name]) > 0 }) {
-			return name + " carries the traffic of a link that is late: mend the link, or name only the other nodes"
+		needed := s.Tally().StandIn > 0 || stops[name] > 0
+		if needed && slices.ContainsFunc(s.Nodes, func(n survey.Node) bool { return len(n.Relays[name]) > 0 }) {
+			return name + " carries the traffic of a link that is late or cut: mend the link, or name only the other nodes"
 		}
 	}
 	return ""

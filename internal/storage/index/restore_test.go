@@ -77,6 +77,16 @@ func TestAFailureElsewhereCostsNoRun(t *testing.T) {
 	}
 }
 
+func TestAnIndexWhoseFolderIsLostIsDamaged(t *testing.T) {
+	d := newDisk(t, 0)
+	x, _ := d.start()
+	d.grow(x, 1, 100)
+	must(t, d.fs.RemoveAll(x.dir))
+	if d.grow(x, 1, 100); !errors.Is(x.err, ErrDamaged) {
+		t.Errorf("it fails with %v, after which its node would not start again", x.err)
+	}
+}
+
 func TestARunOfFormat3IsKeptUnlessItsStateHasHoldings(t *testing.T) {
 	d := newDisk(t, 0)
 	x, _ := d.start()

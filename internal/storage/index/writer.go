@@ -2,7 +2,9 @@ package index
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"slices"
 
@@ -45,6 +47,9 @@ func newWriter(store *Store, dir string, f footer) (*writer, error) {
 func tempPath(path string) string { return path + ".tmp" }
 
 func writeError(err error) error {
+	if errors.Is(err, fs.ErrNotExist) { // The folder has gone, with the runs that are still open.
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
 	return fmt.Errorf("%w; check the disk and its free space, then restart the node", err)
 }
 
