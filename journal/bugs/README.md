@@ -32,6 +32,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [Where a needed disk takes seconds to sync, a failover takes over 10 s, or never ends](syncs-of-seconds-miss-the-limit.md)
 - [A roll of the authority voids the letters of introduction](a-roll-voids-the-letters.md)
 - [A removal waits for a move in another site](a-removal-waits-for-another-site.md)
+- [Behind HAProxy, an unread answer can hold up other calls of its kind](calls-of-a-kind-wait-behind-the-proxy.md)
 - [A node with no room to set one log aside keeps restarting](no-room-to-set-a-log-aside.md)
 - [Through a tunnel, an operator's commands give the token to whatever listens on their own host](a-survey-through-a-tunnel.md)
 - [A node whose log has parted gives up what it shares with the cluster too](a-parted-node-drops-what-it-shares.md)
@@ -227,6 +228,7 @@ These, and all below, are mended.
 - [A trading token could spend the reserve](trading-spends-the-reserve.md)
 - [The last defence dropped the innocent, and raised its allowance without limit](the-guard-drops-the-innocent.md)
 - [A stranger could close a connection that tokens shared](strangers-close-shared-connections.md)
+- [Behind HAProxy, a client that read slowly stopped other clients' bets](a-slow-reader-stops-bets-behind-the-proxy.md)
 - [Markets, and their filters, had no bound](markets-without-bound.md)
 - [A revoked token kept its memory and its connections](a-revoked-token-keeps-its-memory.md)
 - [`OPTIONS *` never waited for its turn](options-outside-the-quota.md)

@@ -22,7 +22,7 @@ import (
 )
 
 // A caller with no token opens streams of reflection through the proxy, which fills the nodes' pools for
-// the anonymous. The proxy puts them on the same few connections as the wallet's streams.
+// the anonymous. The proxy once put them on the same few connections as the wallet's streams.
 func TestAStrangerBehindTheProxyBreaksNoStream(t *testing.T) {
 	p, stats := startWithStats(t)
 	// HAProxy starts with every node counted as up, but marks it down for just one late probe, until one has passed.
@@ -67,7 +67,7 @@ func TestAStrangerBehindTheProxyBreaksNoStream(t *testing.T) {
 	time.Sleep(time.Second) // The probes go on beside the full pools.
 
 	// The calls share about 50 connections. If each of 32 strangers had one to each of six nodes, handshakes could starve the probes.
-	if opened := connectionsForStreams(t, stats); opened >= 32*5 {
+	if opened := connectionsOpened(t, stats, "anywhere"); opened >= 32*5 {
 		t.Errorf("the proxy opened %d connections to the nodes", opened)
 	}
 	// A busy node is late, or says that it is not ready. It never drops a probe.
@@ -90,8 +90,13 @@ func TestAStrangerBehindTheProxyBreaksNoStream(t *testing.T) {
 	}
 }
 
-// readStats returns the proxy's rows for the backend that carries streams, each by the names of its columns. The last is their sum.
-func readStats(t *testing.T, stats string) (backend []map[string]string) {
+// readStats returns the proxy's rows for its default backend.
+func readStats(t *testing.T, stats string) []map[string]string {
+	return readBackend(t, stats, "anywhere")
+}
+
+// readBackend returns the proxy's rows for a backend, each by the names of its columns. The last is their sum.
+func readBackend(t *testing.T, stats, name string) (backend []map[string]string) {
 	var rows [][]string
 	harness.Await(t, "the proxy's statistics", func() error {
 		response, err := http.Get("http://" + stats + "/;csv")
@@ -103,7 +108,7 @@ func readStats(t *testing.T, stats string) (backend []map[string]string) {
 		return err
 	})
 	for _, row := range rows {
-		if row[0] == "anywhere" {
+		if row[0] == name {
 			cells := map[string]string{}
 			for i, column := range rows[0] {
 				cells[column] = row[i]
@@ -124,9 +129,9 @@ func expectEveryNodeUp(t *testing.T, stats string) error {
 	return nil
 }
 
-// connectionsForStreams returns how many connections the proxy has opened for the backend that carries streams.
-func connectionsForStreams(t *testing.T, stats string) int {
-	rows := readStats(t, stats)
+// connectionsOpened returns how many connections the proxy has opened for a backend.
+func connectionsOpened(t *testing.T, stats, backend string) int {
+	rows := readBackend(t, stats, backend)
 	count := func(column string) int {
 		n, err := strconv.Atoi(rows[len(rows)-1][column])
 		harness.Must(t, err)
