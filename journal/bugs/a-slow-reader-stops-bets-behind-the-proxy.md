@@ -11,6 +11,9 @@ A tester of the clients found it, with 48 streams of `PlaceBets` and 16 callers 
 | One feed reader that had stopped | 3 streams were silent for 55 s | No bet waits for a second |
 | 60 unread pages of `ReadMarket` | 87 of 289 single bets took over 0.9 s, and 15 failed | None is late |
 
+With everything on four cores of a busy machine, the burst of pages sometimes had nodes marked down, which cuts their streams. It did so with either file.
+A stranger's flood of streams did so in one run of nine with the new file, and in none of eleven with the old.
+
 ## Cause
 `http-reuse always` put every client on the same few connections to a node, and HAProxy 2.6 stops reading a whole connection while one answer on it has filled its buffer.
 The node cuts off such an answer after 10 s, but that did not help. Probes have other connections, so no node was marked down.
