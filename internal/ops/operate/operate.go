@@ -60,14 +60,19 @@ func (o Operator) change(ctx context.Context, call func(context.Context, service
 	return err
 }
 
-// ask tries one node after another, until one gives a final answer.
+// ask tries one node after another, until one gives a final answer. Those that are ready come
+// first: one whose disk has hung cannot save the registry, and would refuse for ever by an old one.
 func (o Operator) ask(ctx context.Context, call func(context.Context, service) error) error {
 	s, err := o.Take(ctx)
 	if err != nil {
 		return err
 	}
-	for i := range s.Nodes {
-		if n := &s.Nodes[i]; n.Answered() {
+	for _, ready := range []bool{true, false} {
+		for i := range s.Nodes {
+			n := &s.Nodes[i]
+			if !n.Answered() || n.Ready != ready {
+				continue
+			}
 			switch err = o.callAt(ctx, n, s.RegistryPosition(), call); {
 			case err == nil:
 				return nil

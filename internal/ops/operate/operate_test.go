@@ -208,6 +208,17 @@ func (n *lateNode) EmptyRegion(_ context.Context, req *connect.Request[pb.EmptyR
 	return connect.NewResponse(new(pb.EmptyRegionResponse)), nil
 }
 
+func TestAChangeGoesFirstToANodeThatIsReady(t *testing.T) {
+	members := []*pb.Node{{Name: "north-1"}, {Name: "south-1"}}
+	north, south := &lateNode{holds: true}, &lateNode{shared: new(registrytest.Memory)}
+	north.status = &pb.GetStatusResponse{Node: "north-1", Nodes: members}
+	south.status = &pb.GetStatusResponse{Node: "south-1", Nodes: members, Ready: true}
+	o := Operator{Surveyor: survey.Surveyor{Cluster: client.Cluster{Nodes: []client.Node{north.serve(t), south.serve(t)}}, Timeout: time.Minute}}
+	if err := o.Empty(t.Context(), "north"); err != nil || north.held != nil {
+		t.Errorf("got %v, and the node that is not ready was asked: %v", err, north.held != nil)
+	}
+}
+
 func TestAnAttemptThatWasGivenUpUndoesNoLaterChange(t *testing.T) {
 	shared := new(registrytest.Memory)
 	amend := func(c registry.Change) {
