@@ -88,6 +88,31 @@ func TestASlowDiskTakesTheResolvesOfAFailover(t *testing.T) {
 	s.offer(4*time.Second, "south-2")
 	s.play("kill south-1")
 	s.offer(time.Second, "south-2")
+	s.requireThatResolvesGetIn()
+}
+
+// The restarted node presumes its paths to the witnesses narrow. As an owner it holds bets back until those have caught up.
+func TestARestartedOwnerTakesResolvesBesideSlowDisks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
+	t.Parallel()
+	s := &story{T: t, lease: 200 * ms}
+	s.play("cluster 2+2+3")
+	for _, n := range s.nodes("witness") {
+		n.disk.slowBy = 1100 * ms
+	}
+	s.offer(time.Second, "south-2")
+	s.play("crash north")
+	s.offer(4*time.Second, "south-2")
+	s.play("kill south-1")
+	s.offer(time.Second, "south-2")
+	s.play("start south-1")
+	s.offer(2500*ms, "south-2")
+	s.requireThatResolvesGetIn()
+}
+
+func (s *story) requireThatResolvesGetIn() {
 	refused := 0
 	var resolve func(id string, again bool)
 	resolve = func(id string, again bool) {
@@ -108,6 +133,6 @@ func TestASlowDiskTakesTheResolvesOfAFailover(t *testing.T) {
 		s.offer(10*ms, "south-2")
 	}
 	if refused > 0 {
-		t.Errorf("%d of 6,000 resolves were twice refused as an overload", refused)
+		s.Errorf("%d of 6,000 resolves were twice refused as an overload", refused)
 	}
 }
