@@ -83,7 +83,9 @@ func (n *Node) Notes() (notes []string) {
 	disk := n.status.GetDisk()
 	if damaged := int(disk.GetDamagedEntries()); damaged > 0 {
 		notes = append(notes, fmt.Sprintf("fetching damaged entries from its peers, %d left", damaged))
-	} else if v := n.Verifying; v != nil {
+	} else if v := n.Verifying; v != nil && v.Target > 0 && v.Bytes == v.Target {
+		notes = append(notes, "its disk is no longer verified: if that lasts, see its log")
+	} else if v != nil {
 		notes = append(notes, fmt.Sprintf("verifying its disk, %d%%", 100*v.Bytes/max(v.Target, 1)))
 	}
 	if damaged := int(disk.GetDamagedRuns()); damaged > 0 {

@@ -197,6 +197,7 @@ These, and all below, are mended.
 - [Behind HAProxy, a stream was not cut when its node died](a-stream-hangs-behind-the-proxy.md)
 - [The feed waited for the lease on the tokens](the-feed-waits-for-the-tokens.md)
 - [One shard with no owner stopped an old export for every shard](an-old-export-waits-for-one-shard.md)
+- [Beside an exhausted witness, one restart stopped shards for up to 18 s](a-restart-beside-an-exhausted-witness.md)
 
 ## Security
 - [Connections that hung up stayed in memory](hang-ups-stay-in-memory.md)
@@ -300,6 +301,7 @@ These, and all below, are mended.
 - [`first_protocol` in one node's file stopped the older nodes](one-file-raises-the-protocol.md)
 - [`node restart` stopped a node that `status` said not to stop](a-restart-ignores-a-detour.md)
 - [A node whose index folder was lost exited, and did not rebuild it](a-lost-index-folder-stops-the-node.md)
+- [A hung disk kept the removal of a node in another site from ending](a-hung-disk-holds-up-a-removal.md)
 
 ## Checks
 - [A backup with a key twice was called good](duplicates-go-unnoticed.md)

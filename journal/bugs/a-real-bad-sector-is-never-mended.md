@@ -10,8 +10,8 @@ Only EIO counted as damage, and that was all that our simulated disks gave. But 
 Any other error ended the scrubber's pass, and left the verdict of the last whole one standing.
 
 ## Fix
-ENODATA, EILSEQ, EBADMSG and EUCLEAN are damage too, in the log, the index and the small files (`files.Unreadable`).
-No list is sure to be whole. So while a segment cannot be checked for any other reason, the log does not count as verified. The scrubber tries that segment again, and not the whole log.
+ENODATA, and the other words that Linux has for a failed read, are damage too, in the log, the index and the small files (`files.Unreadable`).
+No list is sure to be whole. So while a segment cannot be checked for any other reason, the log does not count as verified. The scrubber tries that segment again, and not the whole log. `status` points to the node's log.
 
 ## Test
 `TestASectorIsHealedWhateverTheDeviceCallsItsFault` and `TestALogIsNoCopyWhileItCannotBeChecked`.

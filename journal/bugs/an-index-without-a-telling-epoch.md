@@ -27,6 +27,6 @@ To drop every run that ends in a hole was tried before, and [stops a shard whose
 
 ## Cost
 
-48 spare bits in the footer of format 5, which its first readers ignore.
-A run with no landmark, such as one from before protocol 10, may now be dropped though it is sound. Its last entry must have rotted, and have no records or be the first with any in its epoch, or lie in the restored part of a log.
+48 spare bits in the footer of format 5, which are used only under protocol 11.
+A run with no landmark, such as one from before protocol 11, may now be dropped though it is sound. Its last entry must have rotted, and have no records or be the first with any in its epoch, or lie in the restored part of a log.
 The node then replays from the run before, and waits for a peer's copy of that entry. If that has [rotted everywhere](rotted-in-every-copy.md), it waits until a backup is restored.

@@ -10,7 +10,7 @@ The node took the setting for where the registry had begun, and passed that copy
 
 ## Fix
 A node refuses to start if the setting is above the version in its saved registry. `serve --check` also gives it as the oldest version that the node will speak, which even an older release compares before it restarts.
-A node that is started by hand, and has never saved a registry, cannot tell.
+A node that is started by hand, and has no saved registry, as on an empty disk, cannot tell. There the setting must still be right, as the pages say.
 
 ## Test
 `TestANodesFileCannotRaiseTheProtocolOfARunningCluster`.

@@ -12,8 +12,10 @@ The others were [a witness's report of its commits](a-witness-passes-for-a-secon
 ## Fix
 All three wait for protocol 11. A backup's cursor has fallbacks only if its program asks for them, and its manifest is then in format 3.
 
+A second tester found a fourth: [the landmark in a run of the index](an-index-without-a-telling-epoch.md). A node that was taken back called each such run damaged, and rebuilt it. That waits too.
+
 ## Test
-`TestACursorHasFallbacksOnlyIfEveryNodeAndItsReaderCanParseThem`. `TestAnUpgradeNeedsNoStop` now upgrades from protocol 10 too.
+`TestACursorHasFallbacksOnlyIfEveryNodeAndItsReaderCanParseThem` and `TestARunHasNoLandmarkUntilTheProtocolAllowsIt`. `TestAnUpgradeNeedsNoStop` now upgrades from protocol 10 too.
 
 ## Cost
-One more version, a field in `ReadLogRequest`, and a format of the manifest. Those three fixes take effect only once every node has been upgraded.
+One more version, a field in `ReadLogRequest`, and a format of the manifest. Those four fixes take effect only once every node has been upgraded.

@@ -84,7 +84,7 @@ func (s nodeService) objectTo(next Successor, caller string) error {
 	case speaks.Newest < r.InForce():
 		return fmt.Errorf("release %s speaks protocol %v, and the cluster has moved on to %d: install a newer one", next.Release, speaks, r.InForce())
 	case speaks.Oldest > r.InForce():
-		return fmt.Errorf("release %s speaks protocol %v, and the cluster still uses %d: first upgrade to a release between", next.Release, speaks, r.InForce())
+		return fmt.Errorf("release %s speaks protocol %v, and the cluster still uses %d: put first_protocol back if you have raised it, or else first upgrade to a release between", next.Release, speaks, r.InForce())
 	case next.URL != me.URL || next.PeerAddress != me.PeerAddress:
 		return fmt.Errorf("its configuration moves it to %s and %s, where the others would not look: add a node there, and remove this one", next.URL, next.PeerAddress)
 	case mayStrand(me.APIListen, next.APIListen, me.Host()):

@@ -70,7 +70,8 @@ func openStorage(o *Options, tasks background.Runner, inForce func(protocol.Vers
 	}
 	s.indexes, err = index.Open(s.disk.IndexDir(), index.Options{
 		FS: so.FS, Runner: so.Runner, Random: so.Random, Log: o.Log, Shards: 2 * o.Node.ShardsPerRegion, Tuning: so.IndexTuning,
-		RecordEpochs: func() bool { return inForce(protocol.RunEpochs) },
+		RecordEpochs:    func() bool { return inForce(protocol.RunEpochs) },
+		RecordLandmarks: func() bool { return inForce(protocol.RunLandmarks) },
 	})
 	if err != nil {
 		return nil, errors.Join(err, s.disk.Close())

@@ -16,12 +16,10 @@ import (
 // ErrLocked is wrapped by the error of a Lock that somebody else holds.
 var ErrLocked = errors.New("the lock is held")
 
-// Unreadable reports whether a call failed because the disk cannot give back what it stored. Only a read through the
-// kernel's cache calls that EIO. A direct one gets the device's own word: ENODATA for a bad sector, or EILSEQ for one that
-// fails its integrity check. A file system says EBADMSG or errCorrupt of its own records.
+// Unreadable reports whether a call failed because the disk cannot give back what it stored.
 func Unreadable(err error) bool {
 	errno, _ := errors.AsType[syscall.Errno](err)
-	return slices.Contains([]syscall.Errno{syscall.EIO, syscall.ENODATA, syscall.EILSEQ, syscall.EBADMSG, errCorrupt}, errno)
+	return errno == syscall.EIO || slices.Contains(otherFaults, errno)
 }
 
 // OutOfDescriptors reports whether a file could not be opened only because too many others were.

@@ -7,7 +7,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const errCorrupt = unix.EUCLEAN
+// otherFaults mean the same as EIO. Only a read through the kernel's cache turns them into that.
+// A direct one gets the device's own word.
+var otherFaults = []unix.Errno{
+	unix.ENODATA,                                 // A bad sector.
+	unix.EILSEQ,                                  // One that fails its integrity check.
+	unix.ETIMEDOUT, unix.EREMOTEIO, unix.ENOLINK, // The device gave up, or its controller did.
+	unix.EBADMSG, unix.EUCLEAN, // The file system's own records are damaged.
+}
 
 func (f osFile) SyncData() error {
 	return pathError("fdatasync", f.Name(), unix.Fdatasync(int(f.Fd())))

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const errCorrupt = unix.EIO
+var otherFaults []unix.Errno
 
 func (f osFile) SyncData() error  { return f.Sync() }
 func (f osFile) WriteBack() error { return nil }

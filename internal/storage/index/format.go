@@ -38,7 +38,7 @@ const (
 	// Format 5 keeps the epoch of the last entry in the same word as the tier, above its tierBits.
 	formatVersion = 5
 	tierBits      = 4
-	// It keeps most of a landmark above the shardBits of the shard's word. Its first readers ignore those.
+	// It keeps most of a landmark above the shardBits of the shard's word. See Options.RecordLandmarks.
 	shardBits = 16
 
 	wordSize       = 8

@@ -525,6 +525,19 @@ func TestARunThatNoEpochBetraysIsDroppedIfItDiffersInAHole(t *testing.T) {
 	}
 }
 
+// Until then the node may be taken back to a release that would call such a run damaged.
+func TestARunHasNoLandmarkUntilTheProtocolAllowsIt(t *testing.T) {
+	r := newReplica(t)
+	r.store.RecordLandmarks = func() bool { return false }
+	r.ledger.SetLandmark(7)
+	r.grow(90)
+	for _, run := range r.index.runs {
+		if run.landmark != 0 {
+			t.Errorf("%s has the landmark %d", run.path, run.landmark)
+		}
+	}
+}
+
 func TestMergedAndRebuiltRunsKeepTheirLandmark(t *testing.T) {
 	r := newReplica(t)
 	r.ledger.SetLandmark(7)
