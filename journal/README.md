@@ -94,3 +94,5 @@ The bugs that are open are the README's [known issues](../README.md#known-issues
 9. **[An upgrade](upgrades.md) cannot be taken back** once the last node has it. CI's older release is only a stand-in.
 10. **A node that is cut off honours a revoked token** for local reads. Nothing is limited by address.
 11. **Never run for real:** arm64, the unit on a machine that boots with systemd (only [in a container](packaging.md)), the dashboard in Grafana, and any network or disk but rented virtual ones.
+12. **Seen by [the outside check](../test/promises) or a tester, and not traced.** With 1% of packets lost, the witness stood in for 6% and 10% of answers in two runs, against a limit of 5%, and for under 2% in others.
+    On four cores that could not carry its load, seed 101 kept keys in doubt for 12.5 s. With round trips of 300 and 600 ms, a restarted owner handed nothing over, and its shards stopped for 5 s.

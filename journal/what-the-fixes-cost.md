@@ -4,7 +4,7 @@
 
 - **Decision.** Keep every fix in [bugs/](bugs/README.md). Each page there has its own cost.
 - **The number.** At the peak and in a region's loss, the medians are within the range of `73b537c`, or within a few milliseconds of it.
-- **Price.** In an overload on one core, a bet is told of its fate after up to 2 to 4 s, where it took 0.6 to 1.1, and 30 to 45% fewer are decided in time. A bet with a `notAfter` waits [one round trip longer](bugs/frozen-owner-judges-deadlines.md).
+- **Price.** In an overload on one core, a bet is told of its fate after up to 2 to 4 s, where it took 0.4 to 1.1, and 20 to 45% fewer are decided in time. A bet with a `notAfter` waits [one round trip longer](bugs/frozen-owner-judges-deadlines.md).
 
 ## The timing
 
@@ -81,6 +81,23 @@ For the third time, one run of three had a higher p99.9 at the peak, and none of
 | Changes of owner | 0, 0, 0 | 3, 11, 9 |
 
 The 125 ms came while the machine's host was busy. The 90 did not, and is again in the third run.
+
+## With protocol 11
+
+| | `73b537c` | `8dd8d95` |
+| --- | --- | --- |
+| The peak: p50 | 47.6, 47.5, 47.2 | 47.7, 47.6, 47.7 |
+| p99.9 | 63, 58, 57 | 58, 58, **83** |
+| CPU seconds a million bets | 69, 69, 63 | 71, 69, 72 |
+| `drill region-loss --strict`: exit status | 0, 0, 0 | 0, 0, 0 |
+| Recovery, s | 0.42, 0.43, 0.40 | 0.41, 0.43, 0.43 |
+| Markets that stay: p99 in the worst second | 177, 182, 179 | 181, 178, 179 |
+| p99.9 around the loss | 394, 397, 385 | 389, 416, 416 |
+| The overload: p99.9 of the wait to be told | 432, 496, 584 | 1,848, 3,209, 1,903 |
+| Decided in time, thousands a second | 36, 33, 38 | 30, 29, 26 |
+| Changes of owner | 0, 0, 0 | 6, 6, 1 |
+
+The higher p99.9 is in the third run once more, and is still not traced.
 
 ## Does it come back after a surge?
 

@@ -7,6 +7,9 @@ In the simulator, in a search for relatives of [another stall](a-restarted-voter
 After 40 s, or at 600 ms, bets waited for under 6 s. With a `lease` of 2 s, waits of up to 16 s were seen.
 We then played 84 cases with that lease: North dead, paused or wiped, and restarts in each site, 3 to 60 s after the links grew. Bets waited for over 10 s only if North's log was gone within 9 s, and the two cases that we traced had the cause below. No other wait reached 9 s.
 
+With real nodes, a tester of the core and the outside check each saw keys stay in doubt for 12 s, in seed 3149938887: the regions were 600 ms apart, both had restarted, and `stand_in_after` was `never`. Six more runs passed.
+Resolves were refused in the last seconds. The simulator shows such refusals for the cause below. We did not confirm that those runs had the same.
+
 ## Cause
 A path whose round trip has just grown is presumed narrow, so South is throttled and falls a few seconds behind. The witness then has the longest log, and is elected to pass it on.
 Its throttle starts from one entry and doubles with each round trip (`core/shard/throttle.go`). For 84 entries that took 8 s.
@@ -14,9 +17,10 @@ Its throttle starts from one entry and doubles with each round trip (`core/shard
 ## Fix
 None yet. Growing the window faster was tried, while an append takes little longer than a round trip of over 500 ms. Fourfold left a wait of 10.4 s, and eightfold one of 9.5 s.
 Neither was kept. A larger backlog would need more round trips again, and on a thin link a long round trip is a queue, which such a window would lengthen.
+To take resolves whatever the backlog, [as beside a slow disk](slow-disks-prolong-the-doubt.md), was tried too. It had no effect while the path is presumed narrow, and on one that really is, resolves would crowd out bets.
 
 ## Test
-`TestARegionTakesOverJustAfterItsLinksHaveTurnedLong` is expected to fail.
+`TestARegionTakesOverJustAfterItsLinksHaveTurnedLong` and `TestALongPathTakesTheResolvesOfAFailover` are expected to fail.
 
 ## Cost
 None.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-odds/homeward/internal/core/shard"
+	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // longestGap sends a thousand bets a second to a node, each once, and returns the longest time in which none was decided.
@@ -109,6 +110,27 @@ func TestARestartedOwnerTakesResolvesBesideSlowDisks(t *testing.T) {
 	s.offer(time.Second, "south-2")
 	s.play("start south-1")
 	s.offer(2500*ms, "south-2")
+	s.requireThatResolvesGetIn()
+}
+
+// The path is wide, but its throttle needs many round trips to find that out. Meanwhile resolves compete with bets.
+func TestALongPathTakesTheResolvesOfAFailover(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
+	t.Parallel()
+	if knownissue.StillFails(t, "a-slow-start-over-a-long-path", "resolves were twice refused") {
+		return
+	}
+	s := &story{T: t, lease: 200 * ms}
+	s.play("cluster 2+2+1")
+	south, others := s.nodes("south"), s.nodes("north,witness")
+	s.c.network.each(south, others, func(l *link) { l.slowBy = 300 * ms })
+	s.c.network.each(others, south, func(l *link) { l.slowBy = 300 * ms })
+	s.play("run 20s")
+	s.offer(time.Second, "south-2")
+	s.play("crash north")
+	s.offer(3*time.Second, "south-2")
 	s.requireThatResolvesGetIn()
 }
 
