@@ -37,6 +37,7 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [Through a tunnel, an operator's commands give the token to whatever listens on their own host](a-survey-through-a-tunnel.md)
 - [A node whose log has parted gives up what it shares with the cluster too](a-parted-node-drops-what-it-shares.md)
 - [An older release's recovery can pass for a second ledger](an-old-recovery-passes-for-a-second-ledger.md)
+- [Beside slow disks at the witness, a restarted owner keeps keys in doubt for up to 13 s](resolves-take-turns-beside-slow-disks.md)
 
 ## Lost data and wrong answers
 These, and all below, are mended.
@@ -238,6 +239,7 @@ These, and all below, are mended.
 - [With a long record of actions, no token could be revoked](a-long-record-stops-every-change.md)
 - [With `--url` at a tunnel, the SDK gave its token to whatever listened on its own host](a-tunnel-leaks-the-token.md)
 - [During an upgrade, `token revoke` believed a node that had not waited for the others](an-older-node-confirms-a-revocation.md)
+- [An error quoted a long header whole, and could so hold up bets behind HAProxy](an-error-quotes-a-long-header.md)
 
 ## Commands and repairs
 - [`recover` said that nodes agreed which ignored it](recover-says-all-agreed.md)

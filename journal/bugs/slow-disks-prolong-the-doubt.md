@@ -1,6 +1,6 @@
 # With slow disks at the witness, one restart kept keys in doubt for 16 s
 
-**Mended.** Handovers and resolves now allow for a majority that needs a slow disk.
+**Mended.** Handovers and resolves now allow for a majority that needs a slow disk. The same faults [can still take 13 s](resolves-take-turns-beside-slow-disks.md).
 
 ## How it showed
 A tester of the core found it, on real processes. In 2+2+3 the witnesses took 600 ms a sync, North died, and south-1 was restarted, under 4,000 bets a second.
@@ -17,12 +17,9 @@ Each part acts only where a write takes over 350 ms (`slowSync`).
 A campaign allows for the syncs of the quickest majority that is in touch, by the nodes' heartbeats (`group.slowSyncOfMajority`). No rule on who may vote or win has changed.
 If every majority needs a slow disk, and no path is congested, a replica that holds fewer than 8,192 calls takes a resolve that its window would refuse. The throttle opens faster.
 
-The outside check then still failed 8 runs of 22, by up to 3 s. The restarted node had become the owner, and made resolves take turns with bets behind its backlog, as it would on a thin link.
-Beside such disks it now takes resolves whatever its backlog, while the other region's lag and the room on the disks allow. That passed 24 runs of 24.
-
 ## Test
-`TestAnHeirWaitsForTheVotesOfSlowDisks`, `TestASlowDiskTakesTheResolvesOfAFailover`, `TestARestartedOwnerTakesResolvesBesideSlowDisks`, and the scenario `slow-witnesses-and-a-restart`.
+`TestAnHeirWaitsForTheVotesOfSlowDisks`, `TestASlowDiskTakesTheResolvesOfAFailover`, and the scenario `slow-witnesses-and-a-restart`.
 
 ## Cost
 Among such disks an heir asks for a longer promise, as any other candidate does. If it dies during its campaign, the next waits for up to 2 s.
-A flood of resolves there gets up to 8,192 places at each replica, whoever sent them, and bets wait behind it.
+A flood of resolves there gets up to 8,192 places at each replica, whoever sent them.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -77,7 +78,7 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 
 	switch fits := !x.account.barred() && x.take(cost, forRequests); {
-	case fits && headerBytes > maxHeaderBytes:
+	case fits && (headerBytes > maxHeaderBytes || hasLongSetting(r.Header)):
 		// net/http's own limit is looser, by up to two buffers that it may have read ahead.
 		x.Header().Set("Connection", "close")
 		http.Error(x, "the request's headers are too large", http.StatusRequestHeaderFieldsTooLarge)
@@ -92,6 +93,16 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	x.discardBody()
 	x.setContentLength()
 	x.send()
+}
+
+// settingHeaders hold a word or a number. Connect quotes one that it refuses, at up to six times its length. Behind a
+// proxy, so large an answer could be left unread on a connection that bets share.
+var settingHeaders = []string{"Content-Encoding", "Connect-Content-Encoding", "Connect-Protocol-Version", "Connect-Timeout-Ms", "Grpc-Encoding", "Grpc-Timeout"}
+
+const maxSettingBytes = 64
+
+func hasLongSetting(h http.Header) bool {
+	return slices.ContainsFunc(settingHeaders, func(name string) bool { return len(h[name]) > 0 && len(h[name][0]) > maxSettingBytes })
 }
 
 // measure returns the size of a request's URL and headers, and what the request is charged.

@@ -242,6 +242,21 @@ func TestErrorsQuoteLittleOfTheRequest(t *testing.T) {
 	}
 }
 
+func TestErrorsQuoteLittleOfAHeader(t *testing.T) {
+	h := start(t, accept)
+	names := []string{"Content-Encoding", "Connect-Content-Encoding", "Connect-Protocol-Version", "Connect-Timeout-Ms", "Grpc-Encoding", "Grpc-Timeout", "Accept-Encoding"}
+	for _, kind := range []string{"application/json", "application/connect+json", "application/grpc-web+json"} {
+		for _, path := range []string{homewardv1connect.BetServiceGetBetProcedure, homewardv1connect.BetServicePlaceBetsProcedure} {
+			for _, name := range names {
+				r := h.do(http.DefaultClient, "POST", path, "{}", "Authorization", "Bearer "+token, "Content-Type", kind, name, strings.Repeat("<", 7000))
+				if size := len(fmt.Sprint(r.Header, r.body)); size > 1<<10 {
+					t.Errorf("%s answered a long %s, in %s, with %d bytes", path, name, kind, size)
+				}
+			}
+		}
+	}
+}
+
 func TestACompressedMessageIsMeasuredWhateverItsHeadersSay(t *testing.T) {
 	h := start(t, accept)
 	zipped := []byte(gzipped(placeJSON + strings.Repeat(" ", maxSingleBytes)))
