@@ -10,8 +10,9 @@ Only EIO counted as damage, and that was all that our simulated disks gave. But 
 Any other error ended the scrubber's pass, and left the verdict of the last whole one standing.
 
 ## Fix
-ENODATA, and the other words that Linux has for a failed read, are damage too, in the log, the index and the small files (`files.Unreadable`).
+ENODATA, EILSEQ, EBADMSG and EUCLEAN are damage too, in the log, the index and the small files (`files.Unreadable`).
 No list is sure to be whole. So while a segment cannot be checked for any other reason, the log does not count as verified. The scrubber tries that segment again, and not the whole log. `status` points to the node's log.
+We counted time-outs as damage too, and undid that: a tester showed that passing ones at boot then needed `recover --accept-loss`.
 
 ## Test
 `TestASectorIsHealedWhateverTheDeviceCallsItsFault` and `TestALogIsNoCopyWhileItCannotBeChecked`.

@@ -138,3 +138,19 @@ func TestNewcomersWithSlowDisksDoNotTakeTheTurnFromEachOther(t *testing.T) {
 		}
 	}
 }
+
+// Under load the slow one may never be found healthy for long enough to vote.
+func TestANewcomerWithASlowDiskHoldsUpASoundOneOnlyForItsTurn(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes seconds")
+	}
+	s := &story{T: t, lease: 200 * ms}
+	s.play("cluster 2+2+1 \n swap north-2 & \n until north-1 members changed")
+	owner := s.nodes("north-1")[0]
+	s.nodes("north-3")[0].disk.slowBy = 2 * time.Second
+	defer s.betEvery(50*ms, owner)()
+	s.play("run 3s \n swap south-2 & \n run 45s")
+	if m := statusOf(owner).Members; !m.IsVoter(s.nodes("south-3")[0].id) {
+		t.Errorf("the members are %v", m)
+	}
+}

@@ -8,11 +8,10 @@ import (
 )
 
 // otherFaults mean the same as EIO. Only a read through the kernel's cache turns them into that.
-// A direct one gets the device's own word.
+// A direct one gets the device's own word. A time-out is not among them: it may pass, and says nothing of the data.
 var otherFaults = []unix.Errno{
-	unix.ENODATA,                                 // A bad sector.
-	unix.EILSEQ,                                  // One that fails its integrity check.
-	unix.ETIMEDOUT, unix.EREMOTEIO, unix.ENOLINK, // The device gave up, or its controller did.
+	unix.ENODATA,               // A bad sector.
+	unix.EILSEQ,                // One that fails its integrity check.
 	unix.EBADMSG, unix.EUCLEAN, // The file system's own records are damaged.
 }
 

@@ -244,7 +244,7 @@ func TestARepairKeepsWhatComesBeforeABadSector(t *testing.T) {
 
 // Only a read through the kernel's cache turns these into EIO, and the scrubber's is direct.
 func TestASectorIsHealedWhateverTheDeviceCallsItsFault(t *testing.T) {
-	for _, fault := range []error{syscall.ENODATA, syscall.EILSEQ, syscall.ETIMEDOUT, syscall.EBADMSG} {
+	for _, fault := range []error{syscall.ENODATA, syscall.EILSEQ, syscall.EBADMSG} {
 		p := newPatient(t, 1)
 		p.open()
 		_, path, offset := p.locate()
