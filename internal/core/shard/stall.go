@@ -57,7 +57,12 @@ func (o *outlook) votesAwaitSlowDisk() bool {
 	saving := func(p *peer) bool {
 		return !voted(p.node) && o.group.polled(p) && p.epoch == o.raft.epoch && p.standing.Promise.Holder == o.cfg.Self && !p.standing.Stalled
 	}
-	slow := func(p *peer) bool { return saving(p) && o.group.node(p.node).LastSync > o.cfg.stallTimeout()/2 }
+	// Each disk may first finish another write. Once there has been time for all that, the vote was lost on its way.
+	slow := func(p *peer) bool {
+		sync := o.group.node(p.node).LastSync
+		due := 2*(o.group.node(o.cfg.Self).LastSync+sync) + o.cfg.electionTime() + o.election.distance
+		return saving(p) && sync > o.cfg.stallTimeout()/2 && o.now.Mono.Since(c.since) < due
+	}
 	if !slices.ContainsFunc(o.group.peers, slow) {
 		return false
 	}

@@ -43,6 +43,9 @@ func TestAnUncommittedEntryBesideABadSectorStopsItsNodeOnlyOnce(t *testing.T) { 
 // In this one a node fails to heal rot, and then fails to record that. It gives up its log, so an operator is needed.
 func TestTheRefereeCountsRotThatANodeFailedToHeal(t *testing.T) { mustHold(t, 31002494) }
 
+// In this one a voter's disk stalls as it saves its vote, and the vote is then lost.
+func TestACandidateStandsAgainAfterASlowVoteIsLost(t *testing.T) { mustHold(t, 1799236023245) }
+
 // In this one the referee first sees an entry in an append, and has yet to see the one before it.
 func TestTheRefereeKnowsTheVotersOfAnEntryThatItSawEarly(t *testing.T) { mustHold(t, 32009980) }
 
