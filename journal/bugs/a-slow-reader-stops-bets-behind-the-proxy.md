@@ -28,4 +28,6 @@ In `test/integration/haproxy`: `TestAnUnreadAnswerHoldsUpNoOtherClient`, `TestAn
 
 ## Cost
 Ten backends where there were four, and as many more connections to the nodes. A stream or a list that is alone waits two round trips for its connection, and costs its node a handshake.
+So does a rare call that finds no open connection of its kind: at 44 ms from the nodes, a tester's median `SetMarketStatuses` went from 112 to 226 ms.
+A stranger's flood of reflection costs the nodes up to twice the handshakes, since they now close its connections whole.
 After a failover, pages have a `maxconn` of their own, beside that of bets. We did not measure a failover at the peak again.

@@ -11,7 +11,7 @@ We looked for it while mending that bug. With streams made to share connections,
 | A large answer to `CreateMarkets` or `SetMarketStatuses` | Those calls, operators' changes, and streams of bets that share | Always |
 | A stream of `PlaceBets` | The same | If it was opened among over five streams and lists in a second |
 | The feed, the log, `ReadMarkets` or a list | Others of these that share | The same |
-| `/metrics`, the console or reflection, with no token | These, and `GetStatus` | Always |
+| `/metrics`, the console or reflection, with no token | These, `GetStatus` and gRPC health checks | Always |
 | Any of these | A write holds up bets and writes, single ones too. The rest hold up each other | If they began while no node passed its probe |
 
 A reload or a failover opens more than five streams a second. So can a stranger, and new streams then share. It cannot hold up a bet itself: that takes a token that may write. End the client that does not read, or reload the proxy.

@@ -24,7 +24,14 @@ import (
 // A caller with no token opens streams of reflection through the proxy, which fills the nodes' pools for
 // the anonymous. The proxy once put them on the same few connections as the wallet's streams.
 func TestAStrangerBehindTheProxyBreaksNoStream(t *testing.T) {
-	p, stats := startWithStats(t)
+	t.Run("as shipped", func(t *testing.T) { expectStrangerBreaksNoStream(t) })
+	t.Run("on the wallet's connections", func(t *testing.T) { // Another proxy may still do so, and the nodes must bear it.
+		expectStrangerBreaksNoStream(t, "use_backend alone", "use_backend anywhere", "use_backend writes", "use_backend anywhere")
+	})
+}
+
+func expectStrangerBreaksNoStream(t *testing.T, edits ...string) {
+	p, stats := startWithStats(t, edits...)
 	// HAProxy starts with every node counted as up, but marks it down for just one late probe, until one has passed.
 	// Its first probes compete with its own start, and would cut streams that no stranger had yet come near.
 	harness.Await(t, "every node to pass its probes", func() error { return expectEveryNodeUp(t, stats) })
