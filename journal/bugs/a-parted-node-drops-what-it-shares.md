@@ -4,7 +4,7 @@
 
 ## How it showed
 The outside check found it with real nodes, in the scenario `histories`. South had been given up, and returned. It set its disk aside, and lost power before it had fetched the log again.
-The witness was wiped, North stayed down, and a second `recover --accept-loss` went on from the first entry.
+The witness was wiped, North stayed down, and a second `recover --accept-loss` went on from the first entry. A later run so lost all of its 5,880 bets, and its markets.
 
 ## Cause
 A log that has parted goes aside whole. Until the node has caught up, the bets from before the parting have one copy fewer.
