@@ -9,7 +9,7 @@ A tester of [the fix for slow readers](a-slow-reader-stops-bets-behind-the-proxy
 Our own errors are cut short, but Connect makes these, and quotes the header.
 
 ## Fix
-A request is refused with 431 if a header that holds a time-out, an encoding or a version is over 64 bytes.
+A request is refused with 431 if a header that holds a time-out, an encoding or a version is over 64 bytes. At first that closed the connection, which a second tester used to close those of the proxy.
 
 ## Test
 `TestErrorsQuoteLittleOfAHeader`.

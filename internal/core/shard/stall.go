@@ -52,7 +52,8 @@ func (o *outlook) votesAwaitSlowDisk() bool {
 		return slices.ContainsFunc(c.votes, func(v castVote) bool { return v.from == n })
 	}
 	if !voted(o.cfg.Self) { // Its requests wait for the same write.
-		return o.saver.stuckFor(o.now.Awake) > o.cfg.stallTimeout() && !o.group.hung(o.saver)
+		stuck := o.saver.stuckFor(o.now.Awake) // It starts again as an earlier write ends.
+		return stuck > 0 && max(stuck, o.group.node(o.cfg.Self).LastSync) > o.cfg.stallTimeout() && !o.group.hung(o.saver)
 	}
 	saving := func(p *peer) bool {
 		return !voted(p.node) && o.group.polled(p) && p.epoch == o.raft.epoch && p.standing.Promise.Holder == o.cfg.Self && !p.standing.Stalled

@@ -220,3 +220,17 @@ func TestACampaignWaitsForASlowDiskIfTheQuickOnesWouldNotVote(t *testing.T) {
 		r.want(name, r.election.campaign.timeout, r.cfg.electionTime()+2*time.Second)
 	}
 }
+
+// The wait for the disk begins again as the earlier write ends. To stand again would put the next vote behind this one, for ever.
+func TestACandidateWaitsForItsOwnVoteBehindAnEarlierWrite(t *testing.T) {
+	const sync = 3 * time.Second
+	r := newSouthRig(t)
+	r.node(south).LastSync = sync
+	r.election.begin(r.now.Mono, r.group.members, lease.Majority, 0)
+	r.saver.began(r.log.last, r.now.Awake)
+	r.saver.began(r.log.last, r.now.Awake)
+	r.pass(sync)
+	r.saver.onSynced()
+	r.pass(RenewEvery)
+	r.want("it waits", r.outlook.votesAwaitSlowDisk(), true)
+}

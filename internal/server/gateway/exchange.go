@@ -78,10 +78,12 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 
 	switch fits := !x.account.barred() && x.take(cost, forRequests); {
-	case fits && (headerBytes > maxHeaderBytes || hasLongSetting(r.Header)):
+	case fits && headerBytes > maxHeaderBytes:
 		// net/http's own limit is looser, by up to two buffers that it may have read ahead.
 		x.Header().Set("Connection", "close")
 		http.Error(x, "the request's headers are too large", http.StatusRequestHeaderFieldsTooLarge)
+	case fits && hasLongSetting(r.Header): // The connection stays open, since a proxy may share it.
+		http.Error(x, "a header that holds a time-out, an encoding or a version is too long", http.StatusRequestHeaderFieldsTooLarge)
 	case fits:
 		s.mux.ServeHTTP(x, r.WithContext(context.WithValue(r.Context(), exchangeKey{}, x)))
 	case x.take(cost, forAnswers):

@@ -252,6 +252,9 @@ func TestErrorsQuoteLittleOfAHeader(t *testing.T) {
 				if size := len(fmt.Sprint(r.Header, r.body)); size > 1<<10 {
 					t.Errorf("%s answered a long %s, in %s, with %d bytes", path, name, kind, size)
 				}
+				if r.Close && r.StatusCode == http.StatusRequestHeaderFieldsTooLarge {
+					t.Errorf("a long %s ends its connection, which a proxy may share", name)
+				}
 			}
 		}
 	}

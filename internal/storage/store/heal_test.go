@@ -274,12 +274,15 @@ func TestALogIsNoCopyWhileItCannotBeChecked(t *testing.T) {
 	_, path, _ := p.locate()
 	p.dir.mem().Intercept(func(op memfs.Op) error {
 		if op.Path == path && op.Kind == memfs.OpOpen {
-			return syscall.EACCES
+			return syscall.ETIMEDOUT // It may pass, so it must not count as damage.
 		}
 		return nil
 	})
 	if p.clock.Advance(10 * time.Second); p.Verification().Done {
 		t.Error("it still counts as verified")
+	}
+	if holes := p.Holes(); len(holes) > 0 || p.Damage() != nil {
+		t.Errorf("it has the holes %v, and the damage %v", holes, p.Damage())
 	}
 	p.dir.mem().Intercept(nil)
 	p.clock.Advance(10 * time.Second)
