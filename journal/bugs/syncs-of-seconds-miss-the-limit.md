@@ -5,6 +5,7 @@
 ## How it showed
 In the simulator, while we mended [a tester's case of 1.3 s](slow-disks-elect-for-ever.md). At 4 s a sync, the first bet was answered after 12 s.
 A tester then hung an owner beside syncs of 2 s, with real nodes. That cost 11 s, and up to 16 with a `lease` of 2 s, where it had cost 10 before that fix.
+Another killed north-1 in 2+2+1 while north-2 and south-1 took 3.3 s a sync. The two quick voters stood in turn, each before the slow one that it needed had saved a vote, and 11 of 12 markets took no bet in over 30 s. We have not traced that, and the simulator does not show it.
 
 ## Cause
 A failover takes three or four syncs in a row: the candidate's vote, the voters', and the grant with the first bet. And a disk that takes over 4.8 s counts as hung.

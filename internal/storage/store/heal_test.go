@@ -268,25 +268,28 @@ func TestASectorIsHealedWhateverTheDeviceCallsItsFault(t *testing.T) {
 	}
 }
 
+// These errors may pass, so they must not count as damage.
 func TestALogIsNoCopyWhileItCannotBeChecked(t *testing.T) {
-	p := newPatient(t, 1)
-	p.open()
-	_, path, _ := p.locate()
-	p.dir.mem().Intercept(func(op memfs.Op) error {
-		if op.Path == path && op.Kind == memfs.OpOpen {
-			return syscall.ETIMEDOUT // It may pass, so it must not count as damage.
+	for _, fault := range []error{syscall.EACCES, syscall.ETIMEDOUT} {
+		p := newPatient(t, 1)
+		p.open()
+		_, path, _ := p.locate()
+		p.dir.mem().Intercept(func(op memfs.Op) error {
+			if op.Path == path && op.Kind == memfs.OpOpen {
+				return fault
+			}
+			return nil
+		})
+		if p.clock.Advance(10 * time.Second); p.Verification().Done {
+			t.Error("it still counts as verified")
 		}
-		return nil
-	})
-	if p.clock.Advance(10 * time.Second); p.Verification().Done {
-		t.Error("it still counts as verified")
+		if holes := p.Holes(); len(holes) > 0 || p.Damage() != nil {
+			t.Errorf("it has the holes %v, and the damage %v", holes, p.Damage())
+		}
+		p.dir.mem().Intercept(nil)
+		p.clock.Advance(10 * time.Second)
+		p.expectWhole()
 	}
-	if holes := p.Holes(); len(holes) > 0 || p.Damage() != nil {
-		t.Errorf("it has the holes %v, and the damage %v", holes, p.Damage())
-	}
-	p.dir.mem().Intercept(nil)
-	p.clock.Advance(10 * time.Second)
-	p.expectWhole()
 }
 
 func TestASmallFileThatCannotBeOpenedIsDamage(t *testing.T) {
