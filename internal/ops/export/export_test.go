@@ -2,11 +2,8 @@ package export
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"iter"
-	"os"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -65,42 +62,6 @@ func TestEachJSONLineIsTheAPIsRecord(t *testing.T) {
 	}
 }
 
-func TestAFileCarriesOnAfterACrashInTheMiddleOfAWrite(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "records.csv")
-	for n := range len(records) + 1 {
-		sink, err := ToFile(path, CSV)
-		must(t, err)
-		exportUpTo(t, n, sink)
-		text, err := os.ReadFile(path)
-		must(t, err)
-		if n == len(records) && string(text) != asCSV {
-			t.Errorf("got:\n%s", text)
-		}
-		must(t, os.WriteFile(path, append(text, asCSV[:300]...), 0o600))
-	}
-}
-
-func TestAFileThatIsNotAsItWasLeftIsRefused(t *testing.T) {
-	for want, spoil := range map[string]func(path string) error{
-		"begun with --format csv": func(string) error { return nil },
-		"is not empty":            func(path string) error { return os.Remove(path + ".cursor") },
-		"is damaged":              func(path string) error { return os.Truncate(path+".cursor", 5) },
-		"is shorter": func(path string) error {
-			return os.WriteFile(path+".cursor", []byte(`{"format":"json","bytes":9999}`), 0o600)
-		},
-	} {
-		path := filepath.Join(t.TempDir(), "records")
-		sink, err := ToFile(path, CSV)
-		must(t, err)
-		exportUpTo(t, len(records), sink)
-		must(t, spoil(path))
-		_, err = ToFile(path, JSON)
-		if text, _ := os.ReadFile(path); !strings.Contains(fmt.Sprint(err), want) || string(text) != asCSV {
-			t.Errorf("got %v, want %q, and the file as it was", err, want)
-		}
-	}
-}
-
 func must(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
@@ -119,18 +80,4 @@ func TestAPipeWaitsForItsReaderUntilItIsAskedToStop(t *testing.T) {
 			t.Errorf("it ended with %v, at the cursor %q", err, sink.Cursor())
 		}
 	})
-}
-
-func TestAFileThatAnOlderBuildBeganGainsNoColumns(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "records.csv")
-	must(t, os.WriteFile(path+".cursor", []byte(`{"format":"csv","bytes":0,"cursor":"3"}`), 0o600))
-	for n := 4; n <= 5; n++ {
-		sink, err := ToFile(path, CSV)
-		must(t, err)
-		exportUpTo(t, n, sink)
-	}
-	text, err := os.ReadFile(path)
-	if must(t, err); strings.Count(string(text), ",") != 2*18 {
-		t.Errorf("want two rows of 19 columns, and got %s", text)
-	}
 }

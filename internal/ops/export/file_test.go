@@ -1,0 +1,164 @@
+package export
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// fileWith returns an open export that has the first n records.
+func fileWith(t *testing.T, path string, n int) *file {
+	t.Helper()
+	sink, err := ToFile(path, CSV)
+	must(t, err)
+	exportUpTo(t, n, sink)
+	sink, err = ToFile(path, CSV)
+	must(t, err)
+	return sink.(*file)
+}
+
+func mustFinish(t *testing.T, path string) {
+	t.Helper()
+	must(t, fileWith(t, path, len(records)).Close())
+	if text, err := os.ReadFile(path); string(text) != asCSV {
+		t.Errorf("got %v and:\n%s", err, text)
+	}
+}
+
+func appendTo(path, text string) error {
+	out, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	_, err = out.WriteString(text)
+	return errors.Join(err, out.Close())
+}
+
+func TestAFileCarriesOnAfterACrashInTheMiddleOfAWrite(t *testing.T) {
+	for n := range len(records) {
+		for _, reached := range []int{0, 1, 299, 300} {
+			path := filepath.Join(t.TempDir(), "records.csv")
+			f := fileWith(t, path, n)
+			f.bookmark.Writing = 300
+			must(t, errors.Join(f.save(f.bookmark), appendTo(path, asCSV[:reached]), f.Close()))
+			mustFinish(t, path)
+		}
+	}
+}
+
+func TestAWriteThatCouldNotBeAnnouncedIsNotMade(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "records.csv")
+	f := fileWith(t, path, 0)
+	defer f.Close()
+	must(t, os.Mkdir(path+".cursor.tmp", 0o700))
+	err := f.Write(t.Context(), records, "5")
+	if text, _ := os.ReadFile(path); err == nil || len(text) > 0 {
+		t.Errorf("got %v and %q", err, text)
+	}
+}
+
+// disturbances are what other programs do to a file, and what the export must then say.
+var disturbances = map[string]struct {
+	do   func(path string) error
+	want string
+}{
+	"truncated": {func(path string) error { return os.Truncate(path, 0) }, "is shorter"},
+	"renamed":   {func(path string) error { return os.Rename(path, path+".1") }, "moved or removed"},
+	"renamed and created": {func(path string) error {
+		return errors.Join(os.Rename(path, path+".1"), os.WriteFile(path, nil, 0o600))
+	}, "is shorter"},
+	"replaced": {func(path string) error {
+		return errors.Join(os.WriteFile(path+".new", []byte(strings.Repeat("other\n", 999)), 0o600), os.Rename(path+".new", path))
+	}, "changed or replaced"},
+	"edited": {func(path string) error {
+		text, err := os.ReadFile(path)
+		return errors.Join(err, os.WriteFile(path, []byte(strings.ReplaceAll(string(text), "ana", "eve")), 0o600))
+	}, "changed or replaced"},
+	"added to": {func(path string) error { return appendTo(path, "a note\n") }, "another program has added"},
+}
+
+func TestAFileThatAnotherProgramHasTouchedIsLeftAsItIsUntilItIsPutBack(t *testing.T) {
+	for name, d := range disturbances {
+		t.Run(name, func(t *testing.T) {
+			path := filepath.Join(t.TempDir(), "records.csv")
+			f := fileWith(t, path, 2)
+			sound, err := os.ReadFile(path)
+			must(t, errors.Join(err, d.do(path)))
+			disturbed, _ := os.ReadFile(path)
+
+			running := f.Write(t.Context(), records[2:3], "3")
+			must(t, f.Close())
+			_, next := ToFile(path, CSV)
+			for _, err := range []error{running, next} {
+				if !strings.Contains(fmt.Sprint(err), d.want) {
+					t.Errorf("got %v, want %q", err, d.want)
+				}
+			}
+			if text, _ := os.ReadFile(path); string(text) != string(disturbed) {
+				t.Errorf("the file has become %q", text)
+			}
+			must(t, os.WriteFile(path, sound, 0o600))
+			mustFinish(t, path)
+		})
+	}
+}
+
+func TestTheCursorStaysIfAFileIsTouchedDuringAWrite(t *testing.T) {
+	for name, d := range disturbances {
+		if name == "edited" {
+			continue // In place and at the same length, it cannot be told from our own write.
+		}
+		path := filepath.Join(t.TempDir(), "records.csv")
+		f := fileWith(t, path, 2)
+		out, err := f.open(f.bookmark)
+		must(t, errors.Join(err, d.do(path)))
+		n, err := out.WriteString("a row\n")
+		must(t, err)
+		next := f.bookmark
+		next.Bytes, next.Cursor = next.Bytes+int64(n), "3"
+		err = f.settle(out, next)
+		if text, _ := os.ReadFile(path); err == nil || f.Cursor() != "2" || strings.Contains(string(text), "\x00") {
+			t.Errorf("%s: got %v, the cursor %s, and %q", name, err, f.Cursor(), text)
+		}
+		must(t, errors.Join(out.Close(), f.Close()))
+	}
+}
+
+func TestAFileThatIsNotAsItWasLeftIsRefused(t *testing.T) {
+	for want, spoil := range map[string]func(path string) error{
+		"begun with --format csv": func(string) error { return nil },
+		"is not empty":            func(path string) error { return os.Remove(path + ".cursor") },
+		"is damaged":              func(path string) error { return os.Truncate(path+".cursor", 5) },
+		"is shorter": func(path string) error {
+			return os.WriteFile(path+".cursor", []byte(`{"format":"json","bytes":9999}`), 0o600)
+		},
+	} {
+		path := filepath.Join(t.TempDir(), "records")
+		sink, err := ToFile(path, CSV)
+		must(t, err)
+		exportUpTo(t, len(records), sink)
+		must(t, spoil(path))
+		_, err = ToFile(path, JSON)
+		if text, _ := os.ReadFile(path); !strings.Contains(fmt.Sprint(err), want) || string(text) != asCSV {
+			t.Errorf("got %v, want %q, and the file as it was", err, want)
+		}
+	}
+}
+
+func TestAFileThatAnOlderBuildBeganGainsNoColumns(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "records.csv")
+	must(t, os.WriteFile(path+".cursor", []byte(`{"format":"csv","bytes":0,"cursor":"3"}`), 0o600))
+	must(t, os.WriteFile(path, []byte("half a row,"), 0o600))
+	for n := 4; n <= 5; n++ {
+		sink, err := ToFile(path, CSV)
+		must(t, err)
+		exportUpTo(t, n, sink)
+	}
+	text, err := os.ReadFile(path)
+	if must(t, err); strings.Count(string(text), ",") != 2*18 {
+		t.Errorf("want two rows of 19 columns, and got %s", text)
+	}
+}
