@@ -93,6 +93,8 @@ These, and all below, are mended.
 - [An index from another history was believed beside a hole, if no epoch told them apart](an-index-without-a-telling-epoch.md)
 - [Rot that the scrub missed](rot-that-the-scrub-misses.md)
 - [A log that had parted was deleted](parted-log-deleted.md)
+- [Through a pool, the export wrote into another schema](export-through-a-pool.md)
+- [An export wrote on in a file that another program had touched](export-into-a-touched-file.md)
 - [The export made a huge version negative](export-negative-market-version.md)
 - [An owner read named its successor's epoch](owner-read-names-the-next-epoch.md)
 - [A deposed owner's tail let a recovery keep less than its survey saw](a-deposed-tail-lowers-the-floor.md)

@@ -210,17 +210,16 @@ func (f Format) sampleOf(line []byte) (s sample, err error) {
 
 // newest goes by the time, since the table keeps no order between markets.
 func (p *postgres) newest(ctx context.Context, shardsPerHome int) (map[topology.ShardID]sample, error) {
-	rows, err := p.conn.Query(ctx, "SELECT DISTINCT ON (market) market, position, decided_at FROM records ORDER BY market DESC, position DESC")
-	if err != nil {
-		return nil, err
-	}
 	samples := map[topology.ShardID]sample{}
-	var s sample
-	_, err = pgx.ForEachRow(rows, []any{&s.Market, &s.Position, &s.DecidedAt}, func() error {
-		if id, ok := topology.ShardOf(s.Market, shardsPerHome); ok && s.DecidedAt.After(samples[id].DecidedAt) {
-			samples[id] = s
-		}
-		return nil
+	return samples, p.transact(ctx, func(tx pgx.Tx) error {
+		rows, _ := tx.Query(ctx, "SELECT DISTINCT ON (market) market, position, decided_at FROM records ORDER BY market DESC, position DESC") // ForEachRow returns its error.
+		var s sample
+		_, err := pgx.ForEachRow(rows, []any{&s.Market, &s.Position, &s.DecidedAt}, func() error {
+			if id, ok := topology.ShardOf(s.Market, shardsPerHome); ok && s.DecidedAt.After(samples[id].DecidedAt) {
+				samples[id] = s
+			}
+			return nil
+		})
+		return err
 	})
-	return samples, err
 }

@@ -20,6 +20,9 @@ type database struct {
 	t    *testing.T
 	url  string
 	conn *pgx.Conn
+	// dir and owner are those of its programs.
+	dir   string
+	owner *syscall.Credential
 }
 
 func startPostgres(t *testing.T) *database {
@@ -38,7 +41,7 @@ func startPostgres(t *testing.T) *database {
 	harness.Run(t, command("initdb", "--no-sync", "--auth=trust", "--username=ledger", data))
 	harness.Serve(t, command("postgres", "-D", data, "-h", host, "-p", port, "-k", dir))
 
-	db := &database{t: t, url: "postgres://ledger@" + address + "/postgres"}
+	db := &database{t: t, url: "postgres://ledger@" + address + "/postgres", dir: dir, owner: owner}
 	harness.Await(t, "PostgreSQL to start", func() (err error) {
 		db.conn, err = pgx.Connect(t.Context(), db.url)
 		return err
