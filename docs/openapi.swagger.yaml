@@ -108,7 +108,8 @@ paths:
     post:
       summary: |-
         RevokeToken refuses a token from now on, and ends its open streams. Once it has
-        succeeded, no node takes a bet or a change from the token, not even one that is cut off.
+        succeeded, no node answers the token. While any node has not confirmed it, it is
+        unavailable, and names them. The revocation stands: call it again until it succeeds.
         The last admin token cannot be revoked.
       operationId: AccessService_RevokeToken
       responses:

@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"strings"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
@@ -67,17 +66,20 @@ func newTokenList() *cobra.Command {
 }
 
 func newTokenRevoke() *cobra.Command {
-	cmd := &cobra.Command{Use: "revoke NAME", Short: "Refuse a token from now on, and end its streams", Example: "  homeward token revoke wallet", Args: wantArgs(1, 1)}
+	cmd := &cobra.Command{
+		Use:   "revoke NAME",
+		Short: "Refuse a token from now on, and end its streams",
+		Long: `Refuse a token from now on, and end its streams. It exits 0 only once every node
+refuses the token. Until then it names the nodes that have not confirmed, and says
+what they may still do for it. The revocation stands: run it again once they are back.`,
+		Example: "  homeward token revoke wallet",
+		Args:    wantArgs(1, 1),
+	}
 	cmd.RunE = addSurveyFlags(cmd).withAccess(func(cmd *cobra.Command, access *survey.Access, args []string) error {
-		unsure, err := access.Revoke(cmd.Context(), args[0])
-		if err != nil {
+		if _, err := access.RevokeToken(cmd.Context(), connect.NewRequest(&pb.RevokeTokenRequest{Name: args[0]})); err != nil {
 			return err
 		}
-		if len(unsure) > 0 {
-			fmt.Fprintf(cmd.OutOrStdout(), "Revoked %s. No node takes a bet or a change from it. These nodes have not confirmed it, and may take it for reads until they hear from the others: %s.\n", args[0], strings.Join(unsure, ", "))
-		} else {
-			fmt.Fprintf(cmd.OutOrStdout(), "Revoked %s. Every node refuses it.\n", args[0])
-		}
+		fmt.Fprintf(cmd.OutOrStdout(), "Revoked %s. Every node refuses it.\n", args[0])
 		return nil
 	})
 	return cmd

@@ -10,7 +10,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A cursor from before protocol 10 goes on in a second ledger](an-old-cursor-crosses-ledgers.md)
 - [A second ledger of an earlier build can pass for a recovered one](a-plain-era-passes-for-a-clocks.md)
 - [A reopen of everything that left no mark can undo a later emergency stop](a-reopen-without-marks.md)
-- [A node that cannot know of a revocation answers the token's local reads and feed](a-revoked-token-still-reads.md)
 - [Some pairs of faults stop a shard for over 10 s](pairs-miss-the-limits.md)
 - [A hot capped market falls behind on a starved owner](capped-market-on-a-starved-owner.md)
 - [If every disk is slow to search, shards move from one to the next](shards-tour-disks-that-all-crawl.md)
@@ -203,6 +202,7 @@ These, and all below, are mended.
 - [Beside an exhausted witness, one restart stopped shards for up to 18 s](a-restart-beside-an-exhausted-witness.md)
 
 ## Security
+- [A node that cannot know of a revocation answers the token's local reads and feed](a-revoked-token-still-reads.md)
 - [Connections that hung up stayed in memory](hang-ups-stay-in-memory.md)
 - [One malformed frame switched off the count of requests](one-frame-past-the-limit.md)
 - [A revoked token could make an heir, or place a bet](revoked-admin-makes-an-heir.md)

@@ -1,7 +1,7 @@
 # A revoked token read from a node that had been paused
 
 **Mended.** After `token revoke` had succeeded, a node that had missed it answered the token's local reads as it came back, even for bets that were placed since. It served the feed and backups too.
-A node that [cannot know better](a-revoked-token-still-reads.md) still answers local reads, and serves the feed.
+A node that [cannot know better](a-revoked-token-still-reads.md) is another matter.
 
 ## How it showed
 We looked into what [the fix for reads that are passed on](a-revoked-token-reads-through-a-frozen-node.md) had left. A node is paused, a token is revoked, and a bet is placed.

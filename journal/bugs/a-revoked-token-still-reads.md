@@ -1,8 +1,7 @@
 # A node that cannot know of a revocation answers the token's local reads and feed
 
-**Open.** After `token revoke` has succeeded, a node that is still cut off, or that was frozen with both of its clocks, shows the token what its own replicas hold, until it hears of the revocation.
-One that is cut off does so through the feed too, which must outlast a cut as well.
-The token can change nothing. [Where a node can know better](a-revoked-token-reads-after-a-pause.md), this is mended.
+**Mended.** After `token revoke` had succeeded, a node that was still cut off, or that was frozen with both of its clocks, showed the token what its own replicas held, until it heard of the revocation.
+One that was cut off did so through the feed too, and for ever. The token could change nothing.
 
 ## How it showed
 We looked into what [the fix for writes](stopped-clocks-keep-a-token.md) had left. In the simulator a node is frozen with its clocks, a token is revoked, and a bet is placed.
@@ -19,17 +18,24 @@ A retry or a resolve whose key has a record there is answered too, by any node t
 By the code, a feed that already had records when its node froze goes on until the node hears, and a node beside a rival registry reads by its own copy alone. Neither was reproduced.
 
 ## Fix
-None is possible while local reads stay in their region and outlast a cut, and a token can be revoked while a node is away. One of those would have to go:
+No node can be made to know better, so the command stops claiming that they do.
 
-- **Refuse every local read once the lease has run out.** We built this. South then answered no local read for any token while it was cut off, or while the other two sites were down,
-  and `TestANodeThatIsCutOffGoesOnWithItsLocalReads` failed in all four of its cases. A frozen node's lease has not run out, so it does not help there.
-- **Renew the lease for each read.** That takes a majority, so each local read would wait for another site, and none would be answered in a region that is cut off. A feed now does so before its first records, unless its node is cut off.
-- **Let `token revoke` fail until every node confirms.** It could then not succeed while any node is dead, and the node would answer all the same.
+- **A revocation succeeds only once every node has saved it.** Until then `RevokeToken` is `unavailable`, names the rest, and says whether they can still write. Repeating it is no longer an
+  error. The command used to ask each node itself and print a note with exit status 0, which no script reads. That code is gone.
+- **A node uses its tokens for a minute after it last knew them to be current.** It is then in the state of a node that has just started, so there is no new rule about which
+  calls go on: `status`, `recover` and the console do, and they show no bet. This bounds the leak at a node that nobody can reach to stop.
 
-`token revoke` names the nodes that have not confirmed. To be sure of them, stop them, or keep clients from them until they are back in touch.
+What we turned down:
+
+- **Refuse every local read once the lease of 3 s has run out.** We built this. South then answered no retry or local read during the very seconds in which a failure leaves bets in doubt.
+  A minute is six times the limit on doubt.
+- **Renew the lease for each read.** That takes a majority, so each local read would wait for another site.
+- **Succeed once the minute has passed.** A frozen node's minute has not.
 
 ## Test
-`TestAFrozenNodeAnswersNoLocalReadForARevokedToken`, in `internal/lab/sim`, is expected to fail.
+`TestAFrozenNodeAnswersNoLocalReadForARevokedToken` and `TestANodeThatStaysCutOffStopsUsingItsTokensAfterAMinute`, in `internal/lab/sim`.
+`TestRepeatingARevocationSaysWhetherItIsConfirmed` and `TestAStreamEndsOnceItsNodeCannotVouchForAnyToken`, in `internal/server/gateway`.
 
 ## Cost
-None.
+`token revoke` fails while any member is dead, until that is back or removed. It takes the operator's word that a removed node has been stopped.
+A region that has had no majority for a minute serves no reads, feed or export until it has one. A wall clock that leaps a minute ahead may end its node's streams once.

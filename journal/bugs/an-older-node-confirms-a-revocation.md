@@ -12,7 +12,7 @@ The node that is asked checks that [a revocation has taken effect](../../docs/se
 The command prefers a node that makes that check. If it has to ask an older one, it fails unless every node confirms.
 
 ## Test
-`TestAnOlderNodesWordIsNotEnoughForARevocation`.
+None any longer: nodes do not run beside an older release, and the command [asks no node but one](a-revoked-token-still-reads.md).
 
 ## Cost
 None.

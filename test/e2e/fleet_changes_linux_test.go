@@ -126,7 +126,7 @@ func TestARecoveryKeepsTheChangesThatTheNodesKnowOf(t *testing.T) {
 	f.operate("token create leaked --role bets")
 	f.kill("south-3")
 	f.mustAdd("south-4")
-	f.operate("token revoke leaked")
+	fails(t, on(f.dir, "token revoke leaked"), "[south-3] have not confirmed")
 	f.mustTakeBets("with south-4", patience)
 
 	f.kill("north-1", "north-2", "north-3")

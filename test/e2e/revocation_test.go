@@ -44,7 +44,7 @@ func TestARevokedTokenChangesNothingThroughANodeThatMissedIt(t *testing.T) {
 			c := start(t, rig.Options{})
 			stolen := c.newToken("stolen", "admin")
 			c.fault(fault, "south-2")
-			c.operate("token revoke stolen", "Revoked stolen")
+			c.mustRefuse("token revoke stolen", "[south-2] have not confirmed", "No node takes a bet")
 
 			answers := map[string]func() (int, []byte){}
 			for method, body := range map[string]string{
@@ -60,6 +60,7 @@ func TestARevokedTokenChangesNothingThroughANodeThatMissedIt(t *testing.T) {
 				}
 			}
 			c.accept("south-2", derby) // Other tokens can use the node again.
+			c.operate("token revoke stolen", "Every node refuses it")
 		})
 	}
 }
@@ -78,7 +79,7 @@ func TestANodeThatWasPausedShowsARevokedTokenNothing(t *testing.T) {
 	}
 	await(t, "south-2 to take the token", func() error { return answered(stolen) })
 	c.fault("pause", "south-2")
-	c.operate("token revoke stolen", "Revoked stolen")
+	c.mustRefuse("token revoke stolen", "[south-2] have not confirmed", "No node takes a bet")
 	var answers []func() (int, []byte)
 	for range 20 {
 		answers = append(answers, c.sendAs(stolen, "south-2", readMarket, read))

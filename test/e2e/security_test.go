@@ -69,7 +69,7 @@ func TestTokensComeAndGoWhileBetsDo(t *testing.T) {
 
 	// This node sleeps through one revocation and one new token, and wakes on its old disk.
 	c.Fault("kill", "south-2")
-	succeeds(t, on(c.Dir, "token revoke wallet"), "have not confirmed", "south-2")
+	fails(t, on(c.Dir, "token revoke wallet"), "have not confirmed", "south-2")
 	late := createToken(t, c, "late", "read")
 	await(t, "the bettor to be refused", func() error {
 		err := placeOne(t.Context(), bettor)

@@ -150,7 +150,7 @@ func hibernations(c *Case) {
 			c.faults("cut " + target)
 		}
 		done := func() {}
-		_, revoked := c.try("token revoke " + name)
+		revoked := c.tryToRevoke(name)
 		version := c.suspend(market)
 		if revoked {
 			done = c.useRevoked(secret, "after a hibernation of "+target, nodes)

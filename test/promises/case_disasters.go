@@ -160,7 +160,9 @@ func rivalRegistries(c *Case) {
 		}
 		recoverAlone(first, second, 1+c.dice.IntN(6))
 		recoverAlone(second, first, c.dice.IntN(2))
-		c.do("token revoke " + name)
+		if !c.tryToRevoke(name) {
+			c.abandon(errors.New("the token could not be revoked"))
+		}
 		kept := c.betFor(300 * time.Millisecond)
 		stop := c.useRevoked(secret, "as the side that was given up returned", c.named(first))
 		stopChanges := repeatedly(2, 20*time.Millisecond, func() {

@@ -268,7 +268,7 @@ func revocations(c *Case) {
 		c.faults(slices.DeleteFunc(before, func(fault string) bool { return fault == "cut witness>witness" })...)
 		time.Sleep(c.upTo(300 * time.Millisecond))
 		done := func() {}
-		if _, ok := c.try("token revoke " + name); ok {
+		if c.tryToRevoke(name) {
 			confirmed++
 			done = c.useRevoked(secret, fmt.Sprint("after ", before), nodes)
 			item := c.item(c.markets[1], 5)

@@ -120,6 +120,12 @@ func (c *Case) roles(secrets map[string]string) {
 	}
 }
 
+// tryToRevoke reports whether the command has promised that no node takes a write from the token, as it may without every node.
+func (c *Case) tryToRevoke(name string) bool {
+	out, ok := c.try("token revoke " + name)
+	return ok || strings.Contains(out, "No node takes a bet or a change")
+}
+
 func (c *Case) revokeUnderAStream(name, secret string) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()

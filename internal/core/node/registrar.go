@@ -77,7 +77,7 @@ func (g *registrar) start() {
 }
 
 func (g *registrar) publish() {
-	g.out.Registry = &RegistryView{Registry: g.newest, Current: g.current, asOf: g.tokens.asOf, Rival: g.tokens.rival}
+	g.out.Registry = &RegistryView{Registry: g.newest, Current: g.current, asOf: g.tokens.asOf, inTouchAt: g.tokens.inTouchAt, Rival: g.tokens.rival}
 	if g.owes(g.newest) {
 		g.out.Registry.asOf = shard.Time{}
 	}
@@ -165,6 +165,7 @@ func (g *registrar) makeCurrent(agreedSince lease.Instant) {
 			return
 		}
 		g.current = true
+		g.tokens.touch(g.tokens.lastBeat())
 		g.publish()
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -27,6 +28,9 @@ import (
 // A machine that is frozen stops both its clocks, and wakes with its lease. So each call names its token, and the shard's
 // owner refuses one that it knows to be revoked. Every owner that can still commit does know: a revocation waits until each
 // shard is served by a node that has it, and a later owner gets it with its votes (see Outbox.addVote).
+//
+// A local read, the feed and a retry involve no owner, and must outlast a short cut. A node that is out of touch answers them
+// for tokenGrace. But no length of time bounds one that is frozen, so a revocation is confirmed only once every node has it.
 
 // tokenClock says as of when a node had missed no revocation.
 type tokenClock struct {
@@ -36,6 +40,8 @@ type tokenClock struct {
 	asOf  shard.Time // Zero until the lease is first renewed.
 	// notBefore is the earliest time from which the lease may date. See endUnlessAfter.
 	notBefore lease.Instant
+	// inTouchAt is the latest time as of which the node has known its tokens, in any way. Nothing takes it back.
+	inTouchAt shard.Time
 
 	rival *RegistryView // See RegistryView.Rival.
 }
@@ -56,6 +62,13 @@ func (c *tokenClock) renew(asOf shard.Time) {
 	if asOf.Mono >= max(c.asOf.Mono, c.notBefore) {
 		c.asOf = asOf
 	}
+	c.touch(asOf)
+}
+
+func (c *tokenClock) touch(at shard.Time) {
+	if at.Mono > c.inTouchAt.Mono {
+		c.inTouchAt = at
+	}
 }
 
 // endUnlessAfter ends a lease that dates from no later than t, and lets nothing as old renew it.
@@ -66,11 +79,18 @@ func (c *tokenClock) endUnlessAfter(t lease.Instant) {
 	}
 }
 
-// Leased reports whether the view's tokens may be used for a write that has arrived by now. It
-// asks both clocks, since the monotonic one stands still while a machine is suspended.
-func (v *RegistryView) Leased(now shard.Time) bool {
-	return v.asOf != shard.Time{} && now.Mono.Since(v.asOf.Mono) < tokenLease &&
-		now.Wall.SinceUnixEpoch()-v.asOf.Wall.SinceUnixEpoch() < tokenLease
+// Leased reports whether the view's tokens may be used for a write that has arrived by now.
+func (v *RegistryView) Leased(now shard.Time) bool { return within(tokenLease, v.asOf, now) }
+
+// Usable reports whether the view's tokens may be used for any call but those that bring a stopped cluster back.
+func (v *RegistryView) Usable(now shard.Time) bool {
+	return v.Current && within(tokenGrace, v.inTouchAt, now)
+}
+
+// within asks both clocks, since the monotonic one stands still while a machine is suspended.
+func within(limit time.Duration, since, now shard.Time) bool {
+	return since != shard.Time{} && now.Mono.Since(since.Mono) < limit &&
+		now.Wall.SinceUnixEpoch()-since.Wall.SinceUnixEpoch() < limit
 }
 
 // NeedsConfirming reports whether heartbeats have failed to renew the lease, so that the host should
@@ -116,6 +136,7 @@ func (n *Node) renewTokens() {
 	if rival := g.rival.copy; rival != nil {
 		asOf := n.lastAgreement(func(s registry.Stamp) bool { return known(s) || s == rival.Stamp })
 		g.tokens.rival = &RegistryView{Registry: rival, asOf: asOf}
+		g.tokens.touch(asOf)
 	}
 }
 
@@ -162,8 +183,16 @@ func (n *Node) mostVotersOfAny(counts func(topology.NodeID) bool) bool {
 	})
 }
 
-// AwaitRevocations calls done with nil once no node will take a new write from any token that this
-// one knows to be revoked. It fails if the nodes that are out of reach may go on without it.
+// Unconfirmed is the outcome of a revocation that some nodes have yet to save. No node takes
+// a new write from the token, but these may answer its reads.
+type Unconfirmed []topology.NodeID
+
+func (u Unconfirmed) Error() string {
+	return fmt.Sprintf("%v have not confirmed it. No node takes a bet or a change from the token, but these may answer its reads", []topology.NodeID(u))
+}
+
+// AwaitRevocations calls done with nil once every node refuses each token that this one knows to be revoked. If
+// that is so only of new writes, the error is an Unconfirmed. Any other means that the nodes that are out of reach may go on writing.
 func (n *Node) AwaitRevocations(done func(error)) {
 	stamp := n.registrar.newest.Stamp
 	lacks := func(id topology.NodeID) bool {
@@ -178,15 +207,18 @@ func (n *Node) AwaitRevocations(done func(error)) {
 
 	n.asker.await(revocationTimeout, func() bool { return n.whyNoLeaseEnds(unheard()) == "" }, func(ok bool) {
 		if !ok {
-			done(fmt.Errorf("%v have not heard of it, and %s", unheard(), n.whyNoLeaseEnds(unheard())))
+			done(fmt.Errorf("%v may take bets from it: they have not heard of it, and %s", unheard(), n.whyNoLeaseEnds(unheard())))
 			return
 		}
 		n.asker.await(tokenLease+tokenLeaseMargin, noneLacks, func(bool) {
 			n.asker.await(revocationTimeout, func() bool { return noneLacks() || n.shardThatMayLack(lacks) == nil }, func(ok bool) {
-				if ok {
+				switch {
+				case noneLacks():
 					done(nil)
-				} else {
-					done(fmt.Errorf("%v have not heard of it, and shard %v has no owner that has", unheard(), n.shardThatMayLack(lacks).Shard))
+				case ok:
+					done(Unconfirmed(unheard()))
+				default:
+					done(fmt.Errorf("%v may take bets from it: they have not heard of it, and shard %v has no owner that has", unheard(), n.shardThatMayLack(lacks).Shard))
 				}
 			})
 		})

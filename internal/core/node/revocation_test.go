@@ -44,9 +44,8 @@ func TestARevocationOutlastsTheLeaseOfNodesThatAreCutOff(t *testing.T) {
 	c := newRigs(t, func(cfg *Config) { cfg.StandInAfter = time.Second }) // Or South could record no revocation by itself.
 	north, rest := c[:2], c[2:]
 	north[0].want("leased at first", north[0].leased(), true)
-	if _, err := revoke(rest, north); err != nil {
-		t.Fatal(err)
-	}
+	_, err := revoke(rest, north)
+	north[0].want("the outcome", err, error(Unconfirmed{north[0].cfg.Self, north[1].cfg.Self}))
 	for i, r := range c {
 		r.want(r.cfg.Self.String()+" leased", r.leased(), i >= len(north))
 	}

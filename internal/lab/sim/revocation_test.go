@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -34,7 +35,16 @@ func (s *story) revoke(at string) (outcome error) {
 	return outcome
 }
 
-func (s *story) awaitRevocations(at string) (outcome error) {
+// awaitRevocations returns nil once no node takes a write with a revoked token, although some may not have confirmed.
+func (s *story) awaitRevocations(at string) error {
+	err := s.confirmRevocations(at)
+	if errors.As(err, new(node.Unconfirmed)) {
+		return nil
+	}
+	return err
+}
+
+func (s *story) confirmRevocations(at string) (outcome error) {
 	done := false
 	s.c.client.command(s.nodes(at)[0], "await revocations", (*node.Node).AwaitRevocations, func(err error) { done, outcome = true, err })
 	s.wait(func() bool { return done })

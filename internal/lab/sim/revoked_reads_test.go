@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -11,7 +12,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/node"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // revokeWhileFrozen revokes stolenToken without a node, and then has the bet "later" placed.
@@ -186,14 +186,44 @@ func TestAFrozenNodeWhoseWallClockIsSetRightAnswersNoLocalReadForARevokedToken(t
 }
 
 // Until a message reaches it, nothing tells a node that it has been frozen, and a local read waits for no message.
+// So however long it has been away, the revocation is not confirmed without it.
 func TestAFrozenNodeAnswersNoLocalReadForARevokedToken(t *testing.T) {
-	if knownissue.StillFails(t, "a-revoked-token-still-reads", "answered a local read") {
-		return
-	}
 	s, n, thaw := revokeWhileFrozen(t, "south-2")
+	if !testing.Short() {
+		s.play("run 70s")
+	}
+	var missing node.Unconfirmed
+	if err := s.confirmRevocations("south-1"); !errors.As(err, &missing) || !slices.Equal(missing, node.Unconfirmed{n.id}) {
+		t.Fatalf("with south-2 frozen, got %v", err)
+	}
 	thaw()
 	n.skewClock(-time.Minute) // The thaw has set its wall clock right, which would tell it.
-	if len(s.answersTo(stolenToken, map[string]ledger.Request{"local": storyRequest("read", "local")}, n)) > 0 {
-		t.Error("the revocation had succeeded, and south-2 answered a local read")
+	s.must(s.confirmRevocations("south-1"))
+	read := storyRequest("read", "local")
+	read.Bearer = stolenToken.ID()
+	s.c.client.call(n, read, func(a *shard.Answer) {
+		if a.Code == shard.OK {
+			t.Error("the revocation had succeeded, and south-2 answered a local read")
+		}
+	})
+	s.play("run 1s")
+}
+
+func TestANodeThatStaysCutOffStopsUsingItsTokensAfterAMinute(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it plays a minute")
+	}
+	s := withStolenToken(t, "2+2+1", 0)
+	for _, step := range []struct {
+		script string
+		south  bool
+	}{{"cut south from north,witness\nrun 55s", true}, {"run 6s", false}, {"heal south\nrun 2s", true}} {
+		s.play(step.script)
+		for _, n := range s.c.where((*machine).up) {
+			want := step.south || !slices.Contains(s.nodes("south"), n)
+			if got := n.process.host.Registry().Usable(n.clock.read(n.now)); got != want {
+				t.Errorf("after %q, %v uses its tokens: %t", step.script, n.id, got)
+			}
+		}
 	}
 }

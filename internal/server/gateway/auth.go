@@ -63,7 +63,8 @@ var (
 	wrongToken    = failure{code: connect.CodeUnauthenticated, detail: "this cluster does not accept that token: it is another's, or was revoked; ask for one from homeward token create"}
 	latelyRevoked = undecided(connect.CodeUnavailable, "this cluster does not accept that token, which may have been revoked after an earlier attempt that a proxy lost: resolve this with another token", time.Second)
 	// A node that has just started may be on an old disk, whose registry lacks new tokens and still has revoked ones.
-	registryStale = undecided(connect.CodeUnavailable, "this node has just started, and cannot vouch for any token until it hears from its peers: send it again, in either region; if this lasts, homeward status says what it waits for", 0)
+	// One that has long been out of touch knows no better.
+	registryStale = undecided(connect.CodeUnavailable, "this node has just started or has been out of touch for a minute, and cannot vouch for any token until it hears from its peers: send it again, in either region; if this lasts, homeward status says what it waits for", 0)
 	// This is not "unauthenticated", which is final: the same bet may be committing through another node.
 	tokenUnconfirmed = undecided(connect.CodeUnavailable, "this node does not know that token, but is out of touch and may have missed it: send it again, in either region", 0)
 )

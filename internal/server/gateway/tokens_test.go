@@ -77,7 +77,6 @@ func TestTokensThatMayNotBeMadeOrRevoked(t *testing.T) {
 		{"CreateToken", `{"token":{"name":"wallet","role":"admin"}}`, "failed_precondition", "already"},
 		{"CreateToken", `{"token":{"name":"init-1","role":"read"}}`, "failed_precondition", "configuration"},
 		{"RevokeToken", `{"name":"walet"}`, "failed_precondition", "no token"},
-		{"RevokeToken", `{"name":"init-00000000"}`, "failed_precondition", "no token"},
 		{"RevokeToken", `{"name":"` + initName + `"}`, "failed_precondition", "last admin"},
 	} {
 		wantError(t, h.manage(c.method, c.body), c.code, c.mention)
@@ -223,7 +222,20 @@ func TestRepeatingARevocationSaysWhetherItIsConfirmed(t *testing.T) {
 		wantError(t, h.manage("RevokeToken", `{"name":"stolen"}`), "unavailable", "is recorded, but")
 	}
 	h.OutOfTouch.Store(false)
-	wantError(t, h.manage("RevokeToken", `{"name":"stolen"}`), "failed_precondition", "is now confirmed")
+	wantJSON(t, h.manage("RevokeToken", `{"name":"stolen"}`), `{}`)
+	wantError(t, h.manage("RevokeToken", `{"name":"stolem"}`), "failed_precondition", "no token called")
+}
+
+func TestAStreamEndsOnceItsNodeCannotVouchForAnyToken(t *testing.T) {
+	h := start(t, accept)
+	s := h.openStream(t.Context())
+	must(t, s.Send(items(0, 1)))
+	_, err := s.Recv()
+	must(t, err)
+	h.Behind.Store(true)
+	if _, err := s.Recv(); status.Code(err) != codes.Unavailable {
+		t.Errorf("got %v", err)
+	}
 }
 
 func TestARecoveryMayNameAMemberOfARivalRegistry(t *testing.T) {

@@ -55,7 +55,8 @@ type AccessServiceClient interface {
 	// ListTokens returns the tokens that the answering node accepts.
 	ListTokens(context.Context, *connect.Request[v1.ListTokensRequest]) (*connect.Response[v1.ListTokensResponse], error)
 	// RevokeToken refuses a token from now on, and ends its open streams. Once it has
-	// succeeded, no node takes a bet or a change from the token, not even one that is cut off.
+	// succeeded, no node answers the token. While any node has not confirmed it, it is
+	// unavailable, and names them. The revocation stands: call it again until it succeeds.
 	// The last admin token cannot be revoked.
 	RevokeToken(context.Context, *connect.Request[v1.RevokeTokenRequest]) (*connect.Response[v1.RevokeTokenResponse], error)
 	// ListActions returns a page of the record of admin actions, oldest first.
@@ -138,7 +139,8 @@ type AccessServiceHandler interface {
 	// ListTokens returns the tokens that the answering node accepts.
 	ListTokens(context.Context, *connect.Request[v1.ListTokensRequest]) (*connect.Response[v1.ListTokensResponse], error)
 	// RevokeToken refuses a token from now on, and ends its open streams. Once it has
-	// succeeded, no node takes a bet or a change from the token, not even one that is cut off.
+	// succeeded, no node answers the token. While any node has not confirmed it, it is
+	// unavailable, and names them. The revocation stands: call it again until it succeeds.
 	// The last admin token cannot be revoked.
 	RevokeToken(context.Context, *connect.Request[v1.RevokeTokenRequest]) (*connect.Response[v1.RevokeTokenResponse], error)
 	// ListActions returns a page of the record of admin actions, oldest first.
