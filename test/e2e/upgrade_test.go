@@ -19,7 +19,7 @@ import (
 )
 
 // oldVersions names the archives in testdata, which record-cluster.sh made.
-var oldVersions = []string{"0ee9350", "26e6541"}
+var oldVersions = []string{"0ee9350", "26e6541", "73b537c", "ccb1f64"}
 
 func TestTheDisksOfAnOldVersionOpenWithEveryRecord(t *testing.T) {
 	slow(t)
