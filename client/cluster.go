@@ -1,14 +1,17 @@
 package client
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
-	"net/url"
-	"os"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-odds/homeward/api/input"
 )
 
 // Cluster says how to reach a cluster. It is the format of cluster.json.
@@ -20,9 +23,9 @@ type Cluster struct {
 	Nodes []Node `json:"nodes"`
 }
 
-// Node is one process of a cluster. Only URL is required: a client learns the
-// rest, and the other nodes, from the first node that answers. If a cluster lists both
-// regions but not all of their nodes, a region's others are used once none of its listed nodes answers.
+// Node is one process of a cluster. Only URL is required: a client learns the rest, and the other
+// nodes that [Cluster.Trusts], from the first node that answers. If a cluster lists both regions but
+// not all of their nodes, a region's others are used once none of its listed nodes answers.
 type Node struct {
 	Name    string `json:"name"`               // Such as north-1.
 	Site    string `json:"site"`               // north, south or witness.
@@ -32,7 +35,7 @@ type Node struct {
 
 // LoadCluster reads a cluster.json, such as the one that homeward dev writes.
 func LoadCluster(path string) (Cluster, error) {
-	text, err := os.ReadFile(path)
+	text, err := input.ReadFile(path)
 	if err != nil {
 		return Cluster{}, fmt.Errorf("read the cluster file: %w", err)
 	}
@@ -48,23 +51,44 @@ func parseCluster(text []byte) (Cluster, error) {
 	if err := json.Unmarshal(text, &cluster); err != nil {
 		return Cluster{}, err
 	}
-	return cluster, cluster.validate()
+	return cluster.Checked()
 }
 
-func (c Cluster) validate() error {
+// Checked returns the cluster with each value in its one spelling, or what is wrong with it.
+// It takes values as people paste them, such as a token with the line end of its file. [New] and [LoadCluster] call it.
+func (c Cluster) Checked() (_ Cluster, err error) {
 	if len(c.Nodes) == 0 {
-		return errors.New("no nodes are listed: give the URL of at least one")
+		return Cluster{}, errors.New("no nodes are listed: give the URL of at least one")
 	}
-	for _, n := range c.Nodes {
-		u, err := url.Parse(n.URL)
-		if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
-			return fmt.Errorf("%q is not a node's URL: use the form http://HOST:PORT or https://HOST:PORT", n.URL)
+	if c.Token, err = input.Token(c.Token); err != nil {
+		return Cluster{}, err
+	}
+	c.Nodes = slices.Clone(c.Nodes)
+	for i := range c.Nodes {
+		n := &c.Nodes[i]
+		n.Name, n.Site = input.Word(n.Name), input.Word(n.Site)
+		if n.URL, err = input.URL(n.URL); err != nil {
+			return Cluster{}, err
 		}
 	}
+	c.CA = strings.TrimPrefix(c.CA, "\ufeff")
 	if c.CA != "" && !x509.NewCertPool().AppendCertsFromPEM([]byte(c.CA)) {
-		return errors.New("the CA holds no certificate: give the text of the cluster's ca.crt")
+		return Cluster{}, errors.New("the CA holds no certificate: give the text of the cluster's ca.crt")
 	}
-	return nil
+	return c, nil
+}
+
+// Trusts reports whether the token may go to a URL that a node has named: TLS will prove who listens there, or
+// Nodes lists it. A node without TLS knows the others by addresses on its own loopback. To a client that
+// comes through a tunnel, even one on the node's own port, those belong to whatever runs on the client's host.
+func (c Cluster) Trusts(url string) bool {
+	return strings.HasPrefix(spell(url), "https://") || slices.ContainsFunc(c.Nodes, func(n Node) bool { return spell(n.URL) == spell(url) })
+}
+
+// spell returns a URL in the form in which two can be compared. One that is malformed stays so, and fails when it is dialled.
+func spell(url string) string {
+	spelt, _ := input.URL(url)
+	return cmp.Or(spelt, url)
 }
 
 // TLS returns new settings that trust the cluster's CA, or the system's if it has none.
@@ -81,6 +105,7 @@ func (c Cluster) TLS() *tls.Config {
 // no retries. It trusts the cluster's CA, and sends the token with every request.
 func (c Cluster) HTTPClient() *http.Client {
 	base := &http.Transport{TLSClientConfig: c.TLS(), TLSHandshakeTimeout: dialTimeout, IdleConnTimeout: maxIdle, DisableCompression: true}
+	base.DialContext = dialTCP
 	return &http.Client{
 		Transport: bearer{base, c.Token},
 		// The token must not follow a redirect to somewhere else.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -46,7 +45,7 @@ type endpoint struct {
 }
 
 func openEndpoint(c *Client, url string) *endpoint {
-	e := &endpoint{client: c, url: strings.TrimSuffix(url, "/")}
+	e := &endpoint{client: c, url: spell(url)}
 	e.session.Store(openSession(c, e.url))
 	c.background.Go(func() {
 		for c.ctx.Err() == nil {
@@ -58,7 +57,7 @@ func openEndpoint(c *Client, url string) *endpoint {
 	return e
 }
 
-func (e *endpoint) isAt(url string) bool { return e.url == strings.TrimSuffix(url, "/") }
+func (e *endpoint) isAt(url string) bool { return e.url == spell(url) }
 
 func (e *endpoint) healthy() bool { return e.failure.Load() == nil }
 

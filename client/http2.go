@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"github.com/kestrel-odds/homeward/api/lookup"
 )
 
 const (
@@ -17,6 +19,8 @@ const (
 	// maxFrameBytes lets a batch of answers be one frame, and so one write.
 	maxFrameBytes = 256 << 10
 )
+
+var dialTCP = lookup.System.Through(&net.Dialer{Timeout: dialTimeout, Control: tune})
 
 // http2Client speaks HTTP/2, with or without TLS, and adds the token to each request.
 type http2Client struct {

@@ -61,7 +61,7 @@ func (o Options) withDefaults() (Options, error) {
 	o.Patience = cmp.Or(o.Patience, 30*time.Second)
 	o.MaxInFlight = cmp.Or(o.MaxInFlight, 1_000_000)
 	if o.Dial == nil {
-		o.Dial = (&net.Dialer{Timeout: dialTimeout, Control: tune}).DialContext
+		o.Dial = dialTCP
 	}
 	if o.HedgeAfter < 0 || o.Patience < 0 || o.MaxInFlight < 0 {
 		return o, errors.New("HedgeAfter, Patience and MaxInFlight cannot be negative: leave them zero for the defaults")

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-odds/homeward/api/input"
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/ops/devdir"
 )
@@ -33,8 +34,11 @@ func addClusterFlags(cmd *cobra.Command) *clusterFlags {
 	return f
 }
 
+// fromEnv drops the quotes and line ends that a file of variables leaves in a value.
+func fromEnv(name string) string { return input.Trim(os.Getenv(name)) }
+
 // defaultDir returns the folder for a command that was given no --dir.
-func defaultDir(fallback string) string { return cmp.Or(os.Getenv("HOMEWARD_DIR"), fallback) }
+func defaultDir(fallback string) string { return cmp.Or(fromEnv("HOMEWARD_DIR"), fallback) }
 
 // folder returns the one that was named, or else dev's or init's, whichever is here.
 // It does not guess between them: the command might change the wrong cluster.
@@ -80,23 +84,26 @@ func (f *clusterFlags) cluster() (client.Cluster, error) {
 			return cluster, err
 		}
 	}
-	cluster.Token = cmp.Or(f.token, os.Getenv("HOMEWARD_TOKEN"), cluster.Token)
+	cluster.Token = cmp.Or(f.token, fromEnv("HOMEWARD_TOKEN"), cluster.Token)
 	if cluster.Token == "" {
 		return cluster, errors.New("no token: pass --token, or set HOMEWARD_TOKEN")
 	}
-	return cluster, f.trust(&cluster)
+	if err := f.trust(&cluster); err != nil {
+		return cluster, err
+	}
+	return cluster.Checked()
 }
 
 // trust sets the cluster's CA, if a flag or the environment has a say.
 func (f *clusterFlags) trust(cluster *client.Cluster) error {
 	path := f.ca
 	if cluster.CA == "" {
-		path = cmp.Or(path, os.Getenv("HOMEWARD_CA"))
+		path = cmp.Or(path, fromEnv("HOMEWARD_CA"))
 	}
 	if path == "" {
 		return nil
 	}
-	text, err := os.ReadFile(path)
+	text, err := input.ReadFile(path)
 	if err != nil {
 		return fmt.Errorf("read the CA: %w", err)
 	}

@@ -185,7 +185,7 @@ func (c *tabletop) run(line, input string) string {
 	var out strings.Builder
 	root := newRoot()
 	where := []string{"--url", c.url}
-	if strings.HasPrefix(line, "recover") {
+	if noun := strings.Fields(line)[0]; slices.Contains([]string{"recover", "status", "grants", "token"}, noun) { // These ask every node.
 		where = []string{"--cluster", c.clusterFile()}
 	}
 	root.SetArgs(slices.Concat(strings.Fields(line), where, []string{"--token", "secret"}))

@@ -98,11 +98,11 @@ nodes need no new file and no restart.`,
 	}
 	var plan bootstrap.Plan
 	host := cmd.Flags().String("host", "", "where the new node will run")
-	cmd.Flags().IntVar(&plan.APIPort, "port", bootstrap.DefaultAPIPort, "its port for clients")
-	cmd.Flags().IntVar(&plan.PeerPort, "peer-port", bootstrap.DefaultPeerPort, "its port for other nodes")
+	cmd.Flags().IntVar(&plan.APIPort, "port", 0, "its port for clients (default that of most nodes)")
+	cmd.Flags().IntVar(&plan.PeerPort, "peer-port", 0, "its port for other nodes (default that of most nodes)")
 	var f *surveyFlags
 	f = operates(cmd, func(ctx context.Context, o operate.Operator, args []string) (string, error) {
-		n, err := configureNode(ctx, o, f.clusterFlags, plan, args[0], *host)
+		n, err := configureNode(ctx, o, f.clusterFlags, plan, args[0], bootstrap.ParseHost(*host))
 		if err == nil {
 			err = o.Add(ctx, args[0], n.URL, n.PeerAddress)
 		}

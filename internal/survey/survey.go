@@ -12,6 +12,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -21,6 +23,7 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+	"github.com/kestrel-odds/homeward/api/lookup"
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 )
@@ -213,24 +216,51 @@ func (s Surveyor) preferOwnAddresses(ctx context.Context, members []Node, listed
 
 // askAll asks the nodes that have not been asked yet.
 func (s Surveyor) askAll(ctx context.Context, nodes []Node) {
-	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
-	defer cancel()
 	var wg sync.WaitGroup
 	for i := range nodes {
 		if n := &nodes[i]; !n.Answered() && n.Problem == "" {
 			wg.Go(func() {
-				resp, err := s.service(n).GetStatus(ctx, request(&pb.GetStatusRequest{}))
-				if err != nil {
+				var err error
+				if n.status, err = s.ask(ctx, n); err != nil {
 					n.Problem = s.explain(err)
 					n.timedOut = connect.CodeOf(err) == connect.CodeDeadlineExceeded
-					return
 				}
-				n.status = resp.Msg
 			})
 		}
 	}
 	wg.Wait()
 }
+
+// ask starts the node's time once its name is known, since a slow name server is not a silent node.
+func (s Surveyor) ask(ctx context.Context, n *Node) (*pb.GetStatusResponse, error) {
+	if u, err := url.Parse(n.URL); err == nil && s.Cluster.Trusts(n.URL) {
+		if _, err := lookup.System.Find(ctx, u.Hostname()); err != nil {
+			return nil, err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+	defer cancel()
+	resp, err := s.service(n).GetStatus(ctx, request(&pb.GetStatusRequest{}))
+	if err != nil {
+		return nil, err
+	}
+	return resp.Msg, nil
+}
+
+// errNotTrusted is why a node was not called.
+var errNotTrusted = errors.New("not asked, since no TLS proves who listens at its URL: give that URL too, or the cluster.json")
+
+// HTTPClient is how every command calls the node at a URL. It sends nothing to one that the cluster does not trust with its token.
+func (s Surveyor) HTTPClient(url string) *http.Client {
+	if !s.Cluster.Trusts(url) {
+		return &http.Client{Transport: refusing{}}
+	}
+	return s.Cluster.HTTPClient()
+}
+
+type refusing struct{}
+
+func (refusing) RoundTrip(*http.Request) (*http.Response, error) { return nil, errNotTrusted }
 
 // checkIdentity discards the answer if some other node or cluster is at the node's address.
 func (n *Node) checkIdentity(cluster string) {
@@ -241,7 +271,7 @@ func (n *Node) checkIdentity(cluster string) {
 }
 
 func (s Surveyor) service(n *Node) homewardv1connect.ClusterServiceClient {
-	return homewardv1connect.NewClusterServiceClient(s.Cluster.HTTPClient(), n.URL)
+	return homewardv1connect.NewClusterServiceClient(s.HTTPClient(n.URL), n.URL)
 }
 
 // request leaves no connection behind, since each call has a client of its own.
@@ -255,6 +285,9 @@ func request[M any](message *M) *connect.Request[M] {
 func (s Surveyor) explain(err error) string {
 	if connect.CodeOf(err) == connect.CodeDeadlineExceeded {
 		return fmt.Sprintf("no answer in %v", s.Timeout)
+	}
+	if errors.Is(err, errNotTrusted) {
+		return errNotTrusted.Error()
 	}
 	if _, ok := errors.AsType[x509.UnknownAuthorityError](err); ok {
 		return "its certificate is from an unknown authority: use the cluster's own cluster.json, or pass --ca ca.crt"

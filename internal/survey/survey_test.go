@@ -3,6 +3,7 @@ package survey
 import (
 	"context"
 	"encoding/json"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"net/http/httptest"
@@ -195,19 +196,27 @@ func (fakeNode) Recover(context.Context, *connect.Request[pb.RecoverRequest]) (*
 
 func serve(t *testing.T, status *pb.GetStatusResponse) string {
 	_, handler := homewardv1connect.NewClusterServiceHandler(fakeNode{status})
-	server := httptest.NewServer(handler)
+	server := httptest.NewTLSServer(handler)
 	t.Cleanup(server.Close)
 	return server.URL
 }
 
+// surveyorOf trusts the certificate that every server of httptest has.
+func surveyorOf(nodes ...client.Node) Surveyor {
+	server := httptest.NewTLSServer(nil)
+	defer server.Close()
+	ca := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
+	return Surveyor{Cluster: client.Cluster{CA: string(ca), Nodes: nodes}, Timeout: time.Minute}
+}
+
 func TestOneNodeLeadsToTheRest(t *testing.T) {
 	contact := serve(t, &pb.GetStatusResponse{Cluster: "ours", Node: "north-1", Nodes: []*pb.Node{
-		{Name: "north-1", Url: "http://127.0.0.1:1"}, // The operator reaches it by another address.
+		{Name: "north-1", Url: "https://127.0.0.1:1"}, // The operator reaches it by another address.
 		{Name: "south-1", Url: serve(t, &pb.GetStatusResponse{Cluster: "ours", Node: "south-1"})},
 		{Name: "south-2", Url: serve(t, &pb.GetStatusResponse{Cluster: "theirs", Node: "south-2"})},
-		{Name: "witness-1", Url: "http://127.0.0.1:1"},
+		{Name: "witness-1", Url: "https://127.0.0.1:1"},
 	}})
-	surveyor := Surveyor{Cluster: client.Cluster{Nodes: []client.Node{{URL: contact}}}, Timeout: time.Minute}
+	surveyor := surveyorOf(client.Node{URL: contact})
 	s, err := surveyor.Take(t.Context())
 	if err != nil {
 		t.Fatal(err)
@@ -227,7 +236,7 @@ func TestOneNodeLeadsToTheRest(t *testing.T) {
 func TestANodeThatWasFoundThroughAProxyIsAskedAtItsOwnAddress(t *testing.T) {
 	own := serve(t, &pb.GetStatusResponse{Cluster: "ours", Node: "north-1"})
 	proxy := serve(t, &pb.GetStatusResponse{Cluster: "ours", Node: "north-1", Nodes: []*pb.Node{{Name: "north-1", Url: own}}})
-	s, err := Surveyor{Cluster: client.Cluster{Nodes: []client.Node{{URL: proxy}}}, Timeout: time.Minute}.Take(t.Context())
+	s, err := surveyorOf(client.Node{URL: proxy}).Take(t.Context())
 	if err != nil || s.Nodes[0].URL != own {
 		t.Errorf("got %+v, %v", s, err)
 	}
@@ -238,7 +247,7 @@ func TestAContactThatIsBehindDoesNotSayWhoTheMembersAre(t *testing.T) {
 	south := &pb.Node{Name: "south-1"}
 	south.Url = serve(t, &pb.GetStatusResponse{Cluster: "ours", Node: "south-1", RegistryPosition: 5, Nodes: []*pb.Node{newcomer, {Name: "south-1"}}})
 	removed := serve(t, &pb.GetStatusResponse{Cluster: "ours", Node: "north-1", Nodes: []*pb.Node{{Name: "north-1"}, south}})
-	s, err := Surveyor{Cluster: client.Cluster{Nodes: []client.Node{{URL: removed}}}, Timeout: time.Minute}.Take(t.Context())
+	s, err := surveyorOf(client.Node{URL: removed}).Take(t.Context())
 	if err != nil || len(s.Nodes) != 2 || s.Node("north-2") == nil || s.Tally().Answered != 2 {
 		t.Errorf("got %+v, %v", s, err)
 	}
@@ -263,7 +272,7 @@ func TestAReaderOfFloatsGetsEveryEpochExactly(t *testing.T) {
 
 // South is silent. The witness may be on a disk from before North and South were replaced.
 func TestOnlyANodeThatNobodyHasHeardOfPutsEveryShardAtRisk(t *testing.T) {
-	const nowhere = "http://127.0.0.1:1"
+	const nowhere = "https://127.0.0.1:1"
 	status := func(name string) *pb.GetStatusResponse {
 		return &pb.GetStatusResponse{
 			Cluster: "ours", Node: name, RemovedNodes: []string{"north-9"}, Protocol: &pb.Protocol{Newest: uint32(protocol.RemovedNodes)},
@@ -277,7 +286,7 @@ func TestOnlyANodeThatNobodyHasHeardOfPutsEveryShardAtRisk(t *testing.T) {
 	}
 	for alsoListed, want := range map[string]bool{"south-1": false, "north-9": false, "north-2": true} {
 		file := client.Cluster{Nodes: []client.Node{{Name: "north-1", URL: serve(t, north)}, {Name: alsoListed, URL: nowhere}}}
-		s, err := Surveyor{Cluster: file, Timeout: time.Minute}.Take(t.Context())
+		s, err := surveyorOf(file.Nodes...).Take(t.Context())
 		if err != nil {
 			t.Fatal(err)
 		}

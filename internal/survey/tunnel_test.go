@@ -2,6 +2,7 @@ package survey
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -13,14 +14,10 @@ import (
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
 	"github.com/kestrel-odds/homeward/client"
-	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 )
 
 // The node at the tunnel's far end lists URLs on its own loopback. On this host, a stranger has one of those ports.
 func TestASurveyThroughATunnelGivesNoStrangerTheToken(t *testing.T) {
-	if knownissue.StillFails(t, "a-survey-through-a-tunnel", "was given the token") {
-		return
-	}
 	var leaked atomic.Bool
 	stranger := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		leaked.CompareAndSwap(false, r.Header.Get("Authorization") != "")
@@ -34,8 +31,15 @@ func TestASurveyThroughATunnelGivesNoStrangerTheToken(t *testing.T) {
 	defer tunnel.Close()
 
 	surveyor := Surveyor{Cluster: client.Cluster{Token: "secret", Nodes: []client.Node{{URL: tunnel.URL}}}, Timeout: time.Minute}
-	if _, err := surveyor.Take(t.Context()); err != nil {
+	s, err := surveyor.Take(t.Context())
+	if err != nil {
 		t.Fatal(err)
+	}
+	if problem := s.Nodes[1].Problem; problem != errNotTrusted.Error() {
+		t.Errorf("the problem of south-1 is %q", problem)
+	}
+	if _, err := surveyor.accessAt(s.Nodes[1]).ListTokens(t.Context(), request(&pb.ListTokensRequest{})); !errors.Is(err, errNotTrusted) {
+		t.Errorf("a later call to south-1 gave %v", err)
 	}
 	if leaked.Load() {
 		t.Error("the stranger was given the token")

@@ -33,7 +33,6 @@ One page for each: how it showed, its cause, the fix, its test, and what the fix
 - [A removal waits for a move in another site](a-removal-waits-for-another-site.md)
 - [Behind HAProxy, an unread answer can hold up other calls of its kind](calls-of-a-kind-wait-behind-the-proxy.md)
 - [A node with no room to set one log aside keeps restarting](no-room-to-set-a-log-aside.md)
-- [Through a tunnel, an operator's commands give the token to whatever listens on their own host](a-survey-through-a-tunnel.md)
 - [A node whose log has parted gives up what it shares with the cluster too](a-parted-node-drops-what-it-shares.md)
 - [An older release's recovery can pass for a second ledger](an-old-recovery-passes-for-a-second-ledger.md)
 - [Beside slow disks at the witness, a restarted owner keeps keys in doubt for up to 13 s](resolves-take-turns-beside-slow-disks.md)
@@ -239,6 +238,7 @@ These, and all below, are mended.
 - [Three limits of the client port were not kept](small-limits.md)
 - [A call whose token was revoked under it got no answer](a-revoked-call-panics.md)
 - [With a long record of actions, no token could be revoked](a-long-record-stops-every-change.md)
+- [Through a tunnel, an operator's commands gave the token to whatever listened on their own host](a-survey-through-a-tunnel.md)
 - [With `--url` at a tunnel, the SDK gave its token to whatever listened on its own host](a-tunnel-leaks-the-token.md)
 - [During an upgrade, `token revoke` believed a node that had not waited for the others](an-older-node-confirms-a-revocation.md)
 - [An error quoted a long header whole, and could so hold up bets behind HAProxy](an-error-quotes-a-long-header.md)

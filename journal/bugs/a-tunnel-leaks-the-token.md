@@ -9,7 +9,7 @@ A tester of the clients found it with real nodes, and a second cluster on the sa
 Such a cluster's URLs are on loopback. [The rule against dialling them](old-cluster-file-no-failover.md) did not cover a client that has only contact points, or a node that joins.
 
 ## Fix
-It covers both. A client behind a tunnel keeps to the contact points that it was given. The commands that ask every node [do not](a-survey-through-a-tunnel.md).
+It covers both. A client behind a tunnel keeps to the contact points that it was given. [A stricter rule](a-survey-through-a-tunnel.md) has since replaced it.
 
 ## Test
 `TestAClientWithOneURLBehindATunnelDialsOnlyThat`.

@@ -15,6 +15,7 @@ var sdkRequires = []string{
 	"google.golang.org/genproto/googleapis/rpc",              // The retry hint in an error.
 	"github.com/zeebo/xxh3", "github.com/klauspost/cpuid/v2", // The hash that finds a market's shard.
 	"golang.org/x/sys",
+	"golang.org/x/text", // A cluster.json that was saved as UTF-16.
 }
 
 // `make lint` builds each of these modules alone, which fails if it imports what it does not require.

@@ -46,7 +46,8 @@ func TestTheSDKAndTheClusterAgreeOnEachMarketsShard(t *testing.T) {
 
 func TestOneURLIsEnoughToFindEveryNode(t *testing.T) {
 	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
-		f.Nodes, o.Region = []client.Node{{URL: "http://witness-1/"}}, ""
+		f.useTLS()
+		f.Nodes, o.Region = []client.Node{{URL: "HTTPS://Witness-1/"}}, ""
 		c := f.connect(o)
 		wantLatency(t, c, bet("north.m"), commit)
 		wantLatency(t, c, bet("south.m"), commit)
@@ -56,6 +57,7 @@ func TestOneURLIsEnoughToFindEveryNode(t *testing.T) {
 
 func TestANodeThatJoinsIsUsedAndOneThatWasLeftOutIsNot(t *testing.T) {
 	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+		f.useTLS()
 		f.Nodes = slices.DeleteFunc(f.Nodes, func(n client.Node) bool { return strings.HasSuffix(n.Name, "-2") })
 		f.absent.Store(f.nodes["north-2"])
 		c := f.connect(o)

@@ -3,8 +3,8 @@
 package sdk
 
 import (
-	"context"
 	"crypto/sha256"
+	"crypto/tls"
 	"encoding/hex"
 	"log/slog"
 	"net"
@@ -49,6 +49,8 @@ type fakeCluster struct {
 	restate     atomic.Pointer[func(*node.Status)] // It has the last word on each status.
 	cutOff      atomic.Pointer[topology.NodeID]    // It hears no other node.
 	onlyInFirst atomic.Bool                        // North's only copy of every shard is on north-1.
+
+	tls *tls.Config // For both ends. Nil unless useTLS was called.
 
 	logs atomic.Pointer[feed.Source] // It takes the place of oneShardStopped.
 
@@ -110,9 +112,7 @@ func newFakeCluster(t *testing.T) *fakeCluster {
 
 // open returns a client that has not yet reached any node.
 func (f *fakeCluster) open(options client.Options) *client.Client {
-	options.Dial = func(ctx context.Context, _, address string) (net.Conn, error) {
-		return f.nodes[strings.TrimSuffix(address, ":80")].dial(ctx)
-	}
+	options.Dial, options.TLS = f.dial, f.tls
 	c, err := client.New(f.Cluster, options)
 	must(f.t, err)
 	f.t.Cleanup(c.Close)
@@ -193,7 +193,7 @@ func (n *fakeNode) Status() node.Status {
 	if n.cluster != nil {
 		for name, other := range n.cluster.nodes {
 			if other != n.cluster.absent.Load() {
-				status.Members = append(status.Members, node.Member{ID: other.id, URL: "http://" + name})
+				status.Members = append(status.Members, node.Member{ID: other.id, URL: n.cluster.scheme() + name})
 			}
 		}
 	}

@@ -122,17 +122,13 @@ func TestAClientWithAnOldClusterFileFindsARegionsNewNodes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
 				cluster := client.Cluster{Token: token, Nodes: []client.Node{
-					{Name: "north-1", Site: "north", URL: "http://north-1"},
-					{Name: "north-2", Site: "north", URL: "http://north-2"},
-					{Name: listed, Site: "south", URL: "http://a-host-that-is-gone"},
-					{Name: "witness-1", Site: "witness", URL: "http://witness-1"},
+					{Name: "north-1", Site: "north", URL: "https://north-1"},
+					{Name: "north-2", Site: "north", URL: "https://north-2"},
+					{Name: listed, Site: "south", URL: "https://a-host-that-is-gone"},
+					{Name: "witness-1", Site: "witness", URL: "https://witness-1"},
 				}}
-				o.Dial = func(ctx context.Context, _, address string) (net.Conn, error) {
-					if n := f.nodes[strings.TrimSuffix(address, ":80")]; n != nil {
-						return n.dial(ctx)
-					}
-					return nil, errors.New("no route to host")
-				}
+				f.useTLS()
+				o.Dial, o.TLS = f.dial, f.tls
 				c, err := client.New(cluster, o)
 				must(t, err)
 				defer c.Close()
@@ -199,6 +195,30 @@ func TestAClientBehindATunnelDoesNotDialThePlainURLsOfTheFarSide(t *testing.T) {
 		f.each("north", func(n *fakeNode) { n.crash() })
 		for range 20 {
 			_, err = c.PlaceBet(t.Context(), bet("north.m"))
+			must(t, err)
+			time.Sleep(100 * time.Millisecond)
+		}
+		if n := strays.Load(); n > 0 {
+			t.Errorf("it dialled its own host %d times", n)
+		}
+	})
+}
+
+// The commonest tunnel has the same port at both ends, so the node's own URL seems to be right.
+func TestATunnelOnTheNodesOwnPortProvesNothingOfTheOthers(t *testing.T) {
+	simulate(t, func(t *testing.T, f *fakeCluster, o client.Options) {
+		var strays atomic.Int64
+		o.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+			if address != "north-1:80" {
+				strays.Add(1)
+			}
+			return f.dial(ctx, network, address)
+		}
+		c, err := client.New(client.Cluster{Token: token + "\r\n", Nodes: []client.Node{{URL: "http://north-1"}}}, o)
+		must(t, err)
+		defer c.Close()
+		for range 20 {
+			_, err = c.PlaceBet(t.Context(), bet("south.m"))
 			must(t, err)
 			time.Sleep(100 * time.Millisecond)
 		}

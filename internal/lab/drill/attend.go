@@ -31,7 +31,7 @@ func (r *run) attend(ctx context.Context) (stop func()) {
 }
 
 func (r *run) recoverWhenAsked(ctx context.Context) error {
-	surveyor := survey.Surveyor{Cluster: r.rig.Cluster(), Timeout: pollTimeout}
+	surveyor := survey.Surveyor{Cluster: r.rig.WithSpares(), Timeout: pollTimeout}
 	for wait := pollEvery; pause.For(ctx, wait) == nil; {
 		wait = pollEvery
 		without := r.watcher.askedToGiveUp()

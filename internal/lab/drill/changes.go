@@ -48,7 +48,7 @@ func (r *run) change(ctx context.Context, step Step) error {
 	ctx, cancel := context.WithTimeout(ctx, r.Scenario.Source.Length()-r.history.Now())
 	defer cancel()
 	o := operate.Operator{
-		Surveyor: survey.Surveyor{Cluster: r.rig.Cluster(), Timeout: patience},
+		Surveyor: survey.Surveyor{Cluster: r.rig.WithSpares(), Timeout: patience},
 		Report:   func(line string) { r.say("%6.1f s    %s", r.history.Now().Seconds(), line) },
 	}
 	if err := changes[step.Action](r, ctx, o, step.Target); ctx.Err() != nil {

@@ -2,7 +2,6 @@ package drill
 
 import (
 	"cmp"
-	"encoding/csv"
 	"fmt"
 	"io"
 	"os"
@@ -11,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kestrel-odds/homeward/api/input"
 	"github.com/kestrel-odds/homeward/internal/lab/rig"
 )
 
@@ -41,28 +41,17 @@ func loadFaults(path string) ([]Step, error) {
 }
 
 func parseFaults(from io.Reader) ([]Step, error) {
-	rows := csv.NewReader(from)
-	rows.FieldsPerRecord, rows.TrimLeadingSpace = -1, true
 	var steps []Step
-	for first := true; ; first = false {
-		row, err := rows.Read()
-		if err == io.EOF {
-			slices.SortStableFunc(steps, func(a, b Step) int { return cmp.Compare(a.At, b.At) })
-			return steps, nil
-		}
-		if err != nil {
-			return nil, err
-		}
-		if first && row[0] == "at_ms" {
-			continue
-		}
+	err := input.EachRow(from, "at_ms,action,target", func(row []string) error {
 		step, err := parseStep(row)
-		if err != nil {
-			line, _ := rows.FieldPos(0)
-			return nil, fmt.Errorf("line %d: %w", line, err)
-		}
 		steps = append(steps, step)
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
+	slices.SortStableFunc(steps, func(a, b Step) int { return cmp.Compare(a.At, b.At) })
+	return steps, nil
 }
 
 func parseStep(row []string) (Step, error) {
@@ -73,7 +62,7 @@ func parseStep(row []string) (Step, error) {
 	if err != nil {
 		return Step{}, fmt.Errorf("at_ms is %q: give a whole number of milliseconds from the start of the load", row[0])
 	}
-	step := Step{At: time.Duration(ms) * time.Millisecond, Action: row[1], Target: strings.Join(row[2:], "")}
+	step := Step{At: time.Duration(ms) * time.Millisecond, Action: input.Word(row[1]), Target: input.Word(strings.Join(row[2:], ""))}
 	if !slices.ContainsFunc(rig.Actions, func(a rig.Action) bool { return a.Name == step.Action }) {
 		return Step{}, fmt.Errorf("unknown action %q: `homeward fault --help` lists them", step.Action)
 	}

@@ -1,8 +1,6 @@
 package load
 
 import (
-	"bufio"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kestrel-odds/homeward/api/input"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 )
 
@@ -69,24 +68,9 @@ type traceBuilder struct {
 }
 
 func parseTrace(from io.Reader) (*Trace, error) {
-	r := csv.NewReader(bufio.NewReaderSize(from, 1<<20))
-	r.ReuseRecord, r.FieldsPerRecord = true, -1
 	b := traceBuilder{indexes: make(map[string]uint32)}
-	for first := true; ; first = false {
-		fields, err := r.Read()
-		if err == io.EOF {
-			break
-		}
-		if err != nil {
-			return nil, err
-		}
-		if first && strings.Join(fields, ",") == traceHeader {
-			continue
-		}
-		if err := b.add(fields); err != nil {
-			line, _ := r.FieldPos(0)
-			return nil, fmt.Errorf("line %d: %w", line, err)
-		}
+	if err := input.EachRow(from, traceHeader, b.add); err != nil {
+		return nil, err
 	}
 	if len(b.trace.markets) == 0 {
 		return nil, errors.New("the trace has no rows")
@@ -98,6 +82,9 @@ func parseTrace(from io.Reader) (*Trace, error) {
 func (b *traceBuilder) add(fields []string) error {
 	if len(fields) != columns {
 		return fmt.Errorf("found %d fields, and a row has %d: %s", len(fields), columns, traceHeader)
+	}
+	for _, word := range [...]int{colOp, colVia, colSide} {
+		fields[word] = strings.ToLower(fields[word])
 	}
 	p, err := parseRow(fields)
 	if err != nil {

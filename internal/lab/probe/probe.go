@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -16,6 +17,7 @@ import (
 
 	homewardv1 "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/api/homeward/v1/homewardv1connect"
+	"github.com/kestrel-odds/homeward/api/lookup"
 	"github.com/kestrel-odds/homeward/client"
 )
 
@@ -51,6 +53,7 @@ func Dial(ctx context.Context, cluster client.Cluster) (*Nodes, error) {
 	protocols.SetUnencryptedHTTP2(true)
 	ns := &Nodes{token: cluster.Token, transport: &http.Transport{
 		Protocols:       &protocols,
+		DialContext:     lookup.System.Through(new(net.Dialer)),
 		TLSClientConfig: cluster.TLS(),
 		HTTP2:           &http.HTTP2Config{SendPingTimeout: silence, PingTimeout: silence},
 	}}
@@ -58,7 +61,7 @@ func Dial(ctx context.Context, cluster client.Cluster) (*Nodes, error) {
 		ns.add(n.Name, n.URL)
 	}
 	if slices.ContainsFunc(ns.All, func(n *Node) bool { return n.Name == "" }) {
-		if err := ns.discover(ctx); err != nil {
+		if err := ns.discover(ctx, cluster); err != nil {
 			ns.Close()
 			return nil, err
 		}
@@ -66,7 +69,7 @@ func Dial(ctx context.Context, cluster client.Cluster) (*Nodes, error) {
 	return ns, nil
 }
 
-func (ns *Nodes) discover(ctx context.Context) error {
+func (ns *Nodes) discover(ctx context.Context, given client.Cluster) error {
 	var failures []error
 	for _, n := range ns.All {
 		status, err := n.Status(ctx, dialTimeout)
@@ -76,6 +79,9 @@ func (ns *Nodes) discover(ctx context.Context) error {
 		}
 		ns.All = nil
 		for _, listed := range status.GetNodes() {
+			if !given.Trusts(listed.GetUrl()) {
+				return fmt.Errorf("no TLS proves who listens at %s, the URL of %s: give every node's URL, or the cluster.json", listed.GetUrl(), listed.GetName())
+			}
 			ns.add(listed.GetName(), listed.GetUrl())
 		}
 		return nil

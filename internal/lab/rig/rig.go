@@ -14,13 +14,16 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/kestrel-odds/homeward/client"
+	"github.com/kestrel-odds/homeward/internal/ops/bootstrap"
 	"github.com/kestrel-odds/homeward/internal/ops/devdir"
+	"github.com/kestrel-odds/homeward/internal/server/config"
 )
 
 // What the rig keeps in its folder, beside the files that package devdir names.
@@ -38,6 +41,7 @@ const (
 type Rig struct {
 	*Control
 	cluster    client.Cluster
+	machines   []config.Node
 	supervisor *child
 	log        string
 	close      func() error
@@ -84,13 +88,29 @@ func (r *Rig) attachIfReady(dir string) bool {
 	if err != nil || control.access.PID != r.supervisor.pid() {
 		return false
 	}
-	r.Control = control
+	c, err := config.Load(filepath.Join(dir, bootstrap.ConfigFile))
+	if err != nil {
+		return false
+	}
+	r.Control, r.machines = control, c.Nodes
 	r.cluster, err = client.LoadCluster(filepath.Join(dir, devdir.ReadyFile))
 	return err == nil
 }
 
 // Cluster returns what cluster.json holds.
 func (r *Rig) Cluster() client.Cluster { return r.cluster }
+
+// WithSpares is Cluster for a client that must follow the adding of a spare. Without TLS, it would not trust a URL that it had only learnt.
+func (r *Rig) WithSpares() client.Cluster {
+	cluster := r.cluster
+	cluster.Nodes = slices.Clone(cluster.Nodes)
+	for _, n := range r.machines {
+		if !slices.ContainsFunc(r.cluster.Nodes, devdir.Named(n)) {
+			cluster.Nodes = append(cluster.Nodes, client.Node{URL: n.URL})
+		}
+	}
+	return cluster
+}
 
 // Close stops every process, and leaves the data. It may be called again.
 func (r *Rig) Close() error { return r.close() }

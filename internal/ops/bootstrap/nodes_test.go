@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/lab/knownissue"
 	"github.com/kestrel-odds/homeward/internal/server/config"
 	"github.com/kestrel-odds/homeward/internal/transport/credentials"
@@ -112,5 +113,22 @@ func TestARenewalFromAnOldCopyOfTheFolderKeepsTheMark(t *testing.T) {
 	r.must(Issue(old, r.config, n, DefaultLifetime))
 	if !credentials.OfAddedNode(n.Credentials) {
 		t.Errorf("%v would start on its first disk", n.ID)
+	}
+}
+
+func TestANewNodeTakesTheClustersPortsAndAHostAsItIsTyped(t *testing.T) {
+	c, err := Plan{North: []string{"h1", " H1"}, South: []string{"h2."}, Witness: []string{"[FD00::3]"}, APIPort: 9401, PeerPort: 9501}.Config()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for host, want := range map[string]string{"H4 ": "https://h4:9401 h4:9501", "h1": "https://h1:9403 h1:9503", "fd00::3": "https://[fd00::3]:9402 [fd00::3]:9502"} {
+		if n, err := (Plan{}).Node(c, topology.Node(topology.North, 3), host); err != nil || n.URL+" "+n.PeerAddress != want {
+			t.Errorf("on %q: got %s %s, %v, want %s", host, n.URL, n.PeerAddress, err, want)
+		}
+	}
+	for _, host := range []string{"", "h4:7401", "https://h4", "h4 h5", "h4;h5", "h4/"} {
+		if _, err := (Plan{}).Node(c, topology.Node(topology.North, 3), host); err == nil {
+			t.Errorf("%q passes for a host", host)
+		}
 	}
 }

@@ -4,10 +4,14 @@ import (
 	"cmp"
 	"fmt"
 	"net"
+	"net/netip"
+	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
+	"github.com/kestrel-odds/homeward/api/input"
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/server/config"
@@ -65,9 +69,12 @@ func (p Plan) Config() (*config.Config, error) {
 
 // Node lays out one more node of c, on a host that may already have some.
 func (p Plan) Node(c *config.Config, id topology.NodeID, host string) (config.Node, error) {
-	if _, _, err := net.SplitHostPort(host); err == nil || host == "" {
-		return config.Node{}, fmt.Errorf("%q is not a host: give a name or an IP address, and ports with --port and --peer-port", host)
+	host = ParseHost(host)
+	if _, err := netip.ParseAddr(host); err != nil && !hostName.MatchString(host) {
+		return config.Node{}, fmt.Errorf("%q is not a host: give names or IP addresses with commas between them, and ports with --port and --peer-port", host)
 	}
+	apiPort, peerPort := usualPorts(c)
+	p.APIPort, p.PeerPort = cmp.Or(p.APIPort, apiPort), cmp.Or(p.PeerPort, peerPort)
 	for offset := 0; ; offset++ {
 		n := p.node(id, host, offset)
 		if !slices.ContainsFunc(c.Nodes, func(other config.Node) bool { return other.URL == n.URL || other.PeerAddress == n.PeerAddress }) {
@@ -76,9 +83,32 @@ func (p Plan) Node(c *config.Config, id topology.NodeID, host string) (config.No
 	}
 }
 
+var hostName = regexp.MustCompile(`^[a-z0-9_][a-z0-9._-]*$`)
+
+// ParseHost returns the one spelling of a host as it was typed. An IPv6 address may have its brackets.
+func ParseHost(typed string) string { return strings.Trim(input.Word(typed), "[]") }
+
+// usualPorts returns the pair that most of c's nodes have, which firewalls are likely to allow. Of equals it takes the first.
+func usualPorts(c *config.Config) (api, peer int) {
+	usual, count := [2]int{DefaultAPIPort, DefaultPeerPort}, make(map[[2]int]int)
+	for _, n := range c.Nodes {
+		pair := [2]int{portOf(n.APIAddress()), portOf(n.PeerAddress)}
+		if count[pair]++; count[pair] > count[usual] {
+			usual = pair
+		}
+	}
+	return usual[0], usual[1]
+}
+
+func portOf(address string) int {
+	_, port, _ := net.SplitHostPort(address) // The configuration has been checked.
+	number, _ := strconv.Atoi(port)
+	return number
+}
+
 func (p Plan) node(id topology.NodeID, host string, offset int) config.Node {
-	apiPort := strconv.Itoa(cmp.Or(p.APIPort, DefaultAPIPort) + offset)
-	peerPort := strconv.Itoa(cmp.Or(p.PeerPort, DefaultPeerPort) + offset)
+	apiPort := strconv.Itoa(p.APIPort + offset)
+	peerPort := strconv.Itoa(p.PeerPort + offset)
 	// Behind NAT a machine does not own the address at which it is reached.
 	scheme, listen := "https://", "0.0.0.0"
 	if host == "localhost" || net.ParseIP(host).IsLoopback() {

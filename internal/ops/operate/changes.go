@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"connectrpc.com/connect"
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
+	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/survey"
 )
@@ -36,6 +38,7 @@ func pendingPlacement(s *survey.Survey) string {
 
 // Add makes a node a member, and waits until it has its share of the shards.
 func (o Operator) Add(ctx context.Context, name, url, peerAddress string) error {
+	o.Cluster.Nodes = append(slices.Clip(o.Cluster.Nodes), client.Node{URL: url}) // The operator has given it.
 	// Wait for the node first: moving replicas to one that is down would cause needless handovers.
 	if err := o.awaitNewNode(ctx, name, url); err != nil {
 		return err
@@ -64,7 +67,7 @@ func pendingAdd(s *survey.Survey, name string, placed *time.Time) string {
 }
 
 func (o Operator) awaitNewNode(ctx context.Context, name, url string) error {
-	web := o.Cluster.HTTPClient()
+	web := o.HTTPClient(url)
 	web.Timeout = o.Timeout
 	defer web.CloseIdleConnections()
 	_, err := o.await(ctx, func(*survey.Survey) string {

@@ -46,7 +46,7 @@ type service = homewardv1connect.NodeServiceClient
 func (o Operator) call(ctx context.Context, n *survey.Node, call func(context.Context, service) error) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	http := o.Cluster.HTTPClient()
+	http := o.HTTPClient(n.URL)
 	defer http.CloseIdleConnections()
 	return call(ctx, homewardv1connect.NewNodeServiceClient(http, n.URL))
 }

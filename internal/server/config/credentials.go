@@ -1,6 +1,8 @@
 package config
 
 import (
+	"cmp"
+	"net"
 	"net/url"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -35,4 +37,13 @@ func (n Node) Host() string {
 		return ""
 	}
 	return u.Hostname()
+}
+
+// APIAddress returns the HOST:PORT of the node's URL, which may leave out its scheme's usual port.
+func (n Node) APIAddress() string {
+	u, err := url.Parse(n.URL)
+	if err != nil {
+		return ""
+	}
+	return net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), map[string]string{"http": "80", "https": "443"}[u.Scheme]))
 }

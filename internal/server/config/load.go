@@ -4,12 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/BurntSushi/toml"
 
+	"github.com/kestrel-odds/homeward/api/input"
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 )
@@ -47,7 +48,7 @@ type fileNode struct {
 // Load reads and checks a configuration file. Relative paths in it start from
 // the file's folder.
 func Load(path string) (*Config, error) {
-	text, err := os.ReadFile(path)
+	text, err := input.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("no configuration: %w; check the path, or create a cluster with `homeward init`", err)
 	} else if err != nil {
@@ -94,12 +95,15 @@ func parse(text, dir string) (*Config, error) {
 }
 
 func (f *file) config(dir string) (c *Config, err error) {
-	c = &Config{Cluster: f.Cluster, Shards: f.Shards, Copies: f.Copies, Seats: f.Seats, Founders: f.Founders, TokenHashes: f.TokenHashes}
+	c = &Config{Cluster: f.Cluster, Shards: f.Shards, Copies: f.Copies, Seats: f.Seats, Founders: f.Founders}
+	for _, hash := range f.TokenHashes {
+		c.TokenHashes = append(c.TokenHashes, input.Word(hash))
+	}
 	c.FirstProtocol = f.FirstProtocol
-	if c.Lease, err = time.ParseDuration(f.Lease); err != nil {
+	if c.Lease, err = time.ParseDuration(strings.ReplaceAll(input.Word(f.Lease), " ", "")); err != nil {
 		return nil, fmt.Errorf(`lease is %q: use a duration, such as "200ms"`, f.Lease)
 	}
-	if c.StandInAfter, err = ParseStandIn(f.StandInAfter); err != nil {
+	if c.StandInAfter, err = ParseStandIn(strings.ReplaceAll(input.Word(f.StandInAfter), " ", "")); err != nil {
 		return nil, err
 	}
 	if c.WitnessBudget, err = parseSize(f.WitnessBudget); err != nil {
@@ -118,13 +122,16 @@ func (f *file) config(dir string) (c *Config, err error) {
 func (f *fileNode) node(dir string) (n Node, err error) {
 	n = Node{
 		URL:         f.URL,
-		PeerAddress: f.PeerAddress,
-		APIListen:   f.APIListen,
-		PeerListen:  f.PeerListen,
+		PeerAddress: input.Trim(f.PeerAddress),
+		APIListen:   input.Trim(f.APIListen),
+		PeerListen:  input.Trim(f.PeerListen),
 		DataDir:     resolve(dir, f.DataDir),
 		Credentials: resolve(dir, f.Credentials),
 	}
-	if n.ID, err = topology.ParseNode(f.Name); err != nil {
+	if url, err := input.URL(f.URL); err == nil { // Otherwise Validate says what is wrong.
+		n.URL = url
+	}
+	if n.ID, err = topology.ParseNode(input.Word(f.Name)); err != nil {
 		return Node{}, err
 	}
 	if len(f.Via) > 0 {

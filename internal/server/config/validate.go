@@ -68,7 +68,7 @@ func (c *Config) checkTokens() error {
 	for i, hash := range c.TokenHashes {
 		// The value is not quoted back, in case it is the token itself.
 		if !hashPattern.MatchString(hash) {
-			return fmt.Errorf("entry %d of token_hashes is not 64 lower-case hex digits: use `printf %%s TOKEN | sha256sum`", i+1)
+			return fmt.Errorf("entry %d of token_hashes is not 64 hex digits: use `printf %%s TOKEN | sha256sum`", i+1)
 		}
 	}
 	return nil

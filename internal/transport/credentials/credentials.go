@@ -12,12 +12,12 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-odds/homeward/api/input"
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
 	"github.com/kestrel-odds/homeward/internal/storage/files"
 )
@@ -41,7 +41,7 @@ const Backdating = 30 * 24 * time.Hour
 
 // OfAddedNode reports whether the certificate in dir has AddedUnit.
 func OfAddedNode(dir string) bool {
-	text, _ := os.ReadFile(filepath.Join(dir, CertificateFile))
+	text, _ := input.ReadFile(filepath.Join(dir, CertificateFile))
 	chain, err := ParseAuthorities(text)
 	return err == nil && slices.Contains(chain[0].Subject.OrganizationalUnit, AddedUnit)
 }

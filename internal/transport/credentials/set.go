@@ -9,9 +9,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/kestrel-odds/homeward/api/input"
 )
 
 // set is the checked content of a folder. It never changes.
@@ -29,7 +30,7 @@ type folderText struct{ ca, certificate, key, apiCertificate, apiKey string }
 func readFiles(dir string) (folderText, error) {
 	var failures []error
 	read := func(name string, required bool) string {
-		text, err := os.ReadFile(filepath.Join(dir, name))
+		text, err := input.ReadFile(filepath.Join(dir, name))
 		if required || !errors.Is(err, fs.ErrNotExist) {
 			failures = append(failures, err)
 		}

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"net"
 	"syscall"
+
+	"github.com/kestrel-odds/homeward/api/lookup"
 )
 
 // Listen listens on a TCP address. Its errors say what to do next.
@@ -39,6 +41,5 @@ func Probe(address string) (net.IP, error) {
 
 // Dial connects to a TCP address. Like every Go connection, it has NODELAY set.
 func Dial(ctx context.Context, address string) (net.Conn, error) {
-	dialer := net.Dialer{Control: tune}
-	return dialer.DialContext(ctx, "tcp", address)
+	return lookup.System.Through(&net.Dialer{Control: tune})(ctx, "tcp", address)
 }
