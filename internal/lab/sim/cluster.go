@@ -12,7 +12,6 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/placement"
-	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/storage/files/memfs"
 )
 
@@ -43,9 +42,7 @@ type cluster struct {
 	client    client
 	operator  operator
 
-	referees []*referee         // One for each shard.
-	registry *registry.Registry // The newest that any node has.
-	registryKnowledge
+	*history // The one that the operator means to go on with.
 
 	// onMoment, unless nil, hears of the moments at which a fault would hurt most.
 	onMoment func(*replica, moment)
@@ -62,19 +59,20 @@ type cluster struct {
 func newCluster(s shape, d dice, trace io.Writer) *cluster {
 	c := &cluster{shape: s, dice: d, trace: trace, reached: Reached{}, shards: topology.Shards(s.shardsPerRegion)}
 	c.founding = placement.Layout{Copies: s.copies, Seats: s.seats}
+	var all []topology.NodeID
 	for site, count := range []int{topology.North: s.copies + s.extra, topology.South: s.copies + s.extra, topology.Witness: s.seats} {
 		for number := 1; count > 0 && number <= count+1; number++ {
 			id := topology.Node(topology.Site(site), number)
-			c.nodes = append(c.nodes, newMachine(c, id))
+			all = append(all, id)
 			if number <= count {
 				c.founding.Nodes = append(c.founding.Nodes, id)
 			}
 		}
 	}
-	for _, id := range c.shards {
-		c.referees = append(c.referees, newReferee(c, id))
+	c.history = newHistory(c)
+	for _, id := range all {
+		c.nodes = append(c.nodes, newMachine(c, id))
 	}
-	c.sawRegistry(registry.Founding(clusterName, c.founding.Nodes))
 	c.network.init(c)
 	c.client.cluster, c.operator.cluster = c, c
 	for _, id := range c.founding.Nodes {
@@ -86,10 +84,7 @@ func newCluster(s shape, d dice, trace io.Writer) *cluster {
 // install starts a machine for the first time. Only a founder is given a data directory.
 func (c *cluster) install(n *machine) {
 	c.installed = append(c.installed, n)
-	for _, ref := range c.referees {
-		r := newReplica(n, ref)
-		n.replicas, ref.replicas = append(n.replicas, r), append(ref.replicas, r)
-	}
+	n.join(c.history)
 	if slices.Contains(c.founding.Nodes, n.id) {
 		n.format()
 	} else {

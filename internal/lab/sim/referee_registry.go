@@ -15,30 +15,30 @@ type registryKnowledge struct {
 
 // sawRegistry follows the newest registry that any node has. Where it says that
 // each shard should be is what the cluster must come to rest at.
-func (c *cluster) sawRegistry(r *registry.Registry) {
-	if c.registry != nil && r.Stamp == c.registry.Stamp && !sameContents(r, c.registry) {
-		c.fail("a stamp names one registry", "one node has %s, and another %s", c.registry.Encode(), r.Encode())
+func (h *history) sawRegistry(r *registry.Registry) {
+	if h.registry != nil && r.Stamp == h.registry.Stamp && !sameContents(r, h.registry) {
+		h.world.fail("a stamp names one registry", "one node has %s, and another %s", h.registry.Encode(), r.Encode())
 	}
-	if c.registry != nil && (!r.Newer(c.registry.Stamp) || c.wasGivenUp(r)) {
+	if h.registry != nil && (!r.Newer(h.registry.Stamp) || h.wasGivenUp(r)) {
 		return
 	}
-	c.registry = r
-	ranks := r.Arrange(c.founding, c.shards)
-	for slot, ref := range c.referees {
+	h.registry = r
+	ranks := r.Arrange(h.world.founding, h.world.shards)
+	for slot, ref := range h.referees {
 		ref.rank = ranks[slot]
 		for _, replica := range ref.replicas {
 			replica.steady = replica.steady && slices.Contains(ref.rank, replica.id)
 		}
 	}
 	if len(r.NodesIn(registry.Removed)) > 0 {
-		c.reach(NodeRemoved)
+		h.world.reach(NodeRemoved)
 	}
 }
 
 // wasGivenUp reports whether a copy knows nothing of the recovery that stands, and is not in its log. Its node must drop it.
-func (c *cluster) wasGivenUp(r *registry.Registry) bool {
-	ref := c.refereeOf(registry.Market)
-	return r.PartedFrom(c.registry.Stamp) && ref.last != nil && !ref.holdsChange(ref.last, r.Stamp)
+func (h *history) wasGivenUp(r *registry.Registry) bool {
+	ref := h.refereeOf(registry.Market)
+	return r.PartedFrom(h.registry.Stamp) && ref.last != nil && !ref.holdsChange(ref.last, r.Stamp)
 }
 
 func sameContents(a, b *registry.Registry) bool {
@@ -64,44 +64,44 @@ func (ref *referee) holdsChange(r *replica, stamp registry.Stamp) bool {
 
 // writeOffRegistry is for a recovery that has given up the newest change. Only the copies that
 // running nodes have can keep it alive. A node that is down shows its own when it starts.
-func (c *cluster) writeOffRegistry() {
+func (h *history) writeOffRegistry() {
 	var newest *registry.Registry
-	for _, n := range c.where((*machine).up) {
+	for _, n := range h.world.where((*machine).up) {
 		if r := n.process.host.Registry().Registry; newest == nil || r.Newer(newest.Stamp) {
 			newest = r
 		}
 	}
-	c.registry = nil
-	c.sawRegistry(newest)
+	h.registry = nil
+	h.sawRegistry(newest)
 }
 
 // sawAmended is called when a node says that it has made a change.
-func (c *cluster) sawAmended(n *machine, change registry.Change) {
+func (h *history) sawAmended(n *machine, change registry.Change) {
 	if change.Kind == registry.TokenRevoked {
-		c.revoked = append(slices.Clip(c.revoked), change.Token.Name)
-		c.sawConfirmed(n, registryKnowledge{revoked: []string{change.Token.Name}, losses: c.losses})
+		h.revoked = append(slices.Clip(h.revoked), change.Token.Name)
+		h.sawConfirmed(n, registryKnowledge{revoked: []string{change.Token.Name}, losses: h.losses})
 	} else {
-		c.sawConfirmed(n, registryKnowledge{losses: c.losses})
+		h.sawConfirmed(n, registryKnowledge{losses: h.losses})
 	}
 }
 
 // sawConfirmed holds the registry that a node checks tokens against to what was known
 // before it was asked to confirm it.
-func (c *cluster) sawConfirmed(n *machine, known registryKnowledge) {
+func (h *history) sawConfirmed(n *machine, known registryKnowledge) {
 	const check = "a confirmed registry is never stale"
-	if known.losses != c.losses {
+	if known.losses != h.losses {
 		return
 	}
 	view := n.process.host.Registry()
 	if known.confirmed.Newer(view.Stamp) {
-		c.fail(check, "%v confirms the registry at %+v, after an operator saw %+v", n.id, view.Stamp, known.confirmed)
+		h.world.fail(check, "%v confirms the registry at %+v, after an operator saw %+v", n.id, view.Stamp, known.confirmed)
 	}
 	for _, token := range view.Tokens {
 		if slices.Contains(known.revoked, token.Name) {
-			c.fail(check, "%v still accepts token %s, which was revoked", n.id, token.Name)
+			h.world.fail(check, "%v still accepts token %s, which was revoked", n.id, token.Name)
 		}
 	}
-	if view.Newer(c.confirmed) && c.losses == 0 {
-		c.confirmed = view.Stamp
+	if view.Newer(h.confirmed) && h.losses == 0 {
+		h.confirmed = view.Stamp
 	}
 }
