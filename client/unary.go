@@ -63,10 +63,18 @@ func (s *session) invoke(ctx context.Context, request Request) Result {
 		}
 		return Result{changed: m, Err: err}
 	case listQuery:
-		m, err := unary(ctx, s.markets.ListMarkets, &v1.ListMarketsRequest{
-			Prefix: r.prefix, After: r.after, Limit: maxMarketsPerCall, AllowPartial: r.allowPartial, Skip: r.skip,
-		})
+		m, err := unary(ctx, s.markets.ListMarkets, &v1.ListMarketsRequest{Prefix: r.prefix, After: r.after, Limit: maxMarketsPerCall})
 		return Result{listed: m, Err: err}
+	case haltRequest:
+		if r.resume {
+			m, err := unary(ctx, s.markets.Resume, &v1.ResumeRequest{Halt: r.id, AllowPartial: true})
+			return Result{undecided: m.GetUndecided(), resumed: len(m.GetResumed()) > 0, Err: err}
+		}
+		m, err := unary(ctx, s.markets.Halt, &v1.HaltRequest{Halt: r.id, AllowPartial: true})
+		return Result{undecided: m.GetUndecided(), Err: err}
+	case haltQuery:
+		m, err := unary(ctx, s.markets.ListHalts, &v1.ListHaltsRequest{})
+		return Result{halts: m, Err: err}
 	case statusQuery:
 		m, err := unary(ctx, s.cluster.GetStatus, &v1.GetStatusRequest{})
 		return Result{status: m, Err: err}

@@ -454,6 +454,81 @@ paths:
             $ref: '#/definitions/SetMarketStatusesRequest'
       tags:
         - MarketService
+  /homeward.v1.MarketService/Halt:
+    post:
+      summary: |-
+        Halt suspends every market, including those that are created or reopened later,
+        with one record in each shard. It succeeds once every shard has that. Until the
+        halt is resumed, each bet is rejected with REASON_MARKET_SUSPENDED. An id whose
+        halt has been ended is already_exists.
+      operationId: MarketService_Halt
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/HaltResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/HaltRequest'
+      tags:
+        - MarketService
+  /homeward.v1.MarketService/Resume:
+    post:
+      summary: |-
+        Resume ends one halt, and no other suspension. If that halt is still on its way,
+        it will do nothing. An id that no shard has had is not_found.
+      operationId: MarketService_Resume
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/ResumeResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/ResumeRequest'
+      tags:
+        - MarketService
+  /homeward.v1.MarketService/ListHalts:
+    post:
+      summary: ListHalts asks every shard's owner for the halts that are in force.
+      operationId: MarketService_ListHalts
+      responses:
+        "200":
+          description: A successful response.
+          schema:
+            $ref: '#/definitions/ListHaltsResponse'
+        default:
+          description: An object with a code, such as "unavailable", and a message.
+            The codes already_exists, invalid_argument, unauthenticated and permission_denied
+            are final. Any other leaves a write undecided.
+          schema:
+            type: object
+      parameters:
+        - name: body
+          in: body
+          required: true
+          schema:
+            $ref: '#/definitions/ListHaltsRequest'
+      tags:
+        - MarketService
   /homeward.v1.MarketService/ListMarkets:
     post:
       summary: |-
@@ -817,7 +892,8 @@ definitions:
         items:
           type: object
           $ref: '#/definitions/Market'
-        description: 'In the order asked for, and as they were when created: open.'
+        description: 'In the order asked for, and as they were when created: open,
+          although a halt may cover them.'
   CreateTokenRequest:
     type: object
     properties:
@@ -1080,6 +1156,62 @@ definitions:
           type: string
     description: 'Grant is the first record of an epoch: who owns the shard, and by
       whose votes.'
+  HaltRecord:
+    type: object
+    properties:
+      shard:
+        type: string
+      halt:
+        type: string
+        description: The halt's id.
+      resume:
+        type: boolean
+        description: True for its end. The shard stays halted while any other halt
+          is in force.
+      afterRecords:
+        type: integer
+        format: int64
+        description: How many of the same message's records come before it.
+      epoch:
+        type: string
+        format: uint64
+      decidedAt:
+        type: string
+        format: date-time
+      askedBy:
+        type: string
+        description: As in Halt.
+      leap:
+        type: string
+        format: uint64
+        description: |-
+          Zero, unless a salvage or a restore made the halt. It is also added to the
+          first version of each market that the shard creates later.
+    description: |-
+      HaltRecord is the beginning or the end of a halt, in one shard. It raises the
+      version of every open or suspended market of that shard by 1 + leap.
+  HaltRequest:
+    type: object
+    properties:
+      halt:
+        type: string
+        description: 'The halt''s id: [A-Za-z0-9_-]{1,64}. Draw a new one for each
+          halt. A retry repeats it.'
+      allowPartial:
+        type: boolean
+        description: |-
+          Name the shards that gave no answer in undecided. Otherwise one such shard makes
+          the call undecided. Either way, the other shards are halted.
+  HaltResponse:
+    type: object
+    properties:
+      undecided:
+        type: array
+        items:
+          type: string
+        description: |-
+          The shards that may still take bets, such as north/7. Send the request again, in the
+          other region. A shard is done once any answer has left it out.
   Item:
     type: object
     properties:
@@ -1164,6 +1296,22 @@ definitions:
           type: object
           $ref: '#/definitions/Action'
         description: Up to 500. An empty page is the end.
+  ListHaltsRequest:
+    type: object
+  ListHaltsResponse:
+    type: object
+    properties:
+      halts:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/v1.Halt'
+        description: Oldest first.
+      unreachable:
+        type: array
+        items:
+          type: string
+        description: The shards that could not be asked. They may have other halts.
   ListMarketsRequest:
     type: object
     properties:
@@ -1280,6 +1428,10 @@ definitions:
         description: |-
           Set in a list, if the market is suspended and its newest change was a blanket
           suspension. Ignored in requests.
+      halted:
+        type: boolean
+        description: Set in a list, if the market is suspended only because of a halt.
+          Ignored in requests.
     description: Market is a market's id and rules. A limit of zero is no limit.
   MarketStatus:
     type: string
@@ -1487,6 +1639,19 @@ definitions:
         type: string
         description: Where the stream will end. It is opaque, and comes once, unless
           the stream follows.
+      halts:
+        type: array
+        items:
+          type: object
+          $ref: '#/definitions/HaltRecord'
+        description: The halts and resumes, each in order with its shard's records.
+          The cursor stands for these too.
+      shards:
+        type: array
+        items:
+          type: string
+        description: The shard of each of the records, such as north/7, which says
+          what halts cover it.
   ReadItem:
     type: object
     properties:
@@ -1564,7 +1729,8 @@ definitions:
       version:
         type: string
         format: uint64
-        description: Each change to the market bumps it.
+        description: Each change to the market bumps it. Until it closes, so does
+          each halt and resume.
       escrow:
         type: string
         format: int64
@@ -1590,6 +1756,10 @@ definitions:
           $ref: '#/definitions/Record'
       rules:
         $ref: '#/definitions/Rules'
+      halted:
+        type: boolean
+        description: The market is suspended only because of a halt, and will open
+          when that ends.
   ReadMarketsRequest:
     type: object
     properties:
@@ -1691,17 +1861,31 @@ definitions:
       blanket:
         type: boolean
         description: |-
-          For a suspension: it was one of many, from a restore or from a request to
-          suspend every market. See SetMarketStatusRequest.blanket.
+          For a suspension: it was one of many, to be ended together. See
+          SetMarketStatusRequest.blanket.
       askedBy:
         type: string
         description: |-
           For a change to the market, its creation included: the name of the token that
           asked for it first, or "(restore)". Empty if the cluster could not yet record
           that: before protocol 7 was in force.
+      kind:
+        $ref: '#/definitions/RecordKind'
     description: |-
       Record is one decision about one market. It never changes, and it is kept for
       ever under its key: market, account and request id.
+  RecordKind:
+    type: string
+    enum:
+      - RECORD_KIND_UNSPECIFIED
+      - RECORD_KIND_BET
+      - RECORD_KIND_CHANGE
+    default: RECORD_KIND_UNSPECIFIED
+    description: |-
+      RecordKind says what a record is.
+
+       - RECORD_KIND_BET: A bet, or the aborted key of one.
+       - RECORD_KIND_CHANGE: A market's creation, or a change of its status.
   RecoverRequest:
     type: object
     properties:
@@ -1929,6 +2113,29 @@ definitions:
     description: |-
       RestoredShard says how much of a shard was restored: all of its records up to
       one of them, and none after it.
+  ResumeRequest:
+    type: object
+    properties:
+      halt:
+        type: string
+        description: The id of the halt to end.
+      allowPartial:
+        type: boolean
+        description: As in HaltRequest. The call is then never not_found.
+  ResumeResponse:
+    type: object
+    properties:
+      undecided:
+        type: array
+        items:
+          type: string
+        description: The shards in which the halt may still be in force. See HaltResponse.
+      resumed:
+        type: array
+        items:
+          type: string
+        description: The shards in which the halt was in force, and has been ended
+          by this call or an earlier one.
   ReturnRegionRequest:
     type: object
     properties:
@@ -2113,6 +2320,25 @@ definitions:
         type: string
         description: One of bets, trading, read and admin.
     description: Token describes a bearer token, and is no secret.
+  v1.Halt:
+    type: object
+    properties:
+      id:
+        type: string
+      askedBy:
+        type: string
+        description: The name of the token that asked for it, or "(new generation)"
+          after a salvage or a restore.
+      since:
+        type: string
+        format: date-time
+        description: When its first shard decided it.
+      shards:
+        type: array
+        items:
+          type: string
+        description: The shards in which it is in force.
+    description: Halt is a halt that is in force.
 securityDefinitions:
   token:
     type: apiKey

@@ -102,6 +102,9 @@ func printReading(w io.Writer, market string, r *client.Reading) error {
 	} else {
 		fmt.Fprintf(w, "%s is %s, at version %d: %s\n", market, enumWords(r.Status, "MARKET_STATUS_"), r.Version, describeRules(r.Rules))
 	}
+	if r.Halted {
+		fmt.Fprintln(w, "only a halt suspends it: see homeward market reopen --all")
+	}
 	source := "a replica, which may lag"
 	if r.Authoritative {
 		source = "its owner"
@@ -154,7 +157,12 @@ func newMarketChange(f *requestFlags, status client.MarketStatus, short string) 
 		cmd.Example += " --market-version 2"
 	}
 	cmd.Flags().Uint64Var(&change.MarketVersion, "market-version", 0, versionHelp)
-	addAllFlag(cmd, f, status)
+	switch status {
+	case client.Suspended:
+		addSuspendAll(cmd, f)
+	case client.Open:
+		addReopenAll(cmd, f)
+	}
 	return cmd
 }
 

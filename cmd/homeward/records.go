@@ -20,7 +20,7 @@ func (f *requestFlags) printReceipt(w io.Writer, r client.Receipt) error {
 	fmt.Fprintf(w, "%s: %s\n", describeOutcome(r.Record), describeRequest(r.Record))
 	t := newColumns(w)
 	fmt.Fprintf(t, "  market\t%s\n", r.Market)
-	if r.Account != "" {
+	if r.Kind == pb.RecordKind_RECORD_KIND_BET {
 		fmt.Fprintf(t, "  account\t%s\n", r.Account)
 	}
 	fmt.Fprintf(t, "  request id\t%s\n", r.RequestId)
@@ -77,7 +77,7 @@ func describeRequest(r *client.Record) string {
 	case r.Rules != nil:
 		return "create the market"
 	case r.Blanket:
-		return "suspend every market"
+		return "suspend the market, with others"
 	default:
 		return statusVerbs[r.Status] + " the market"
 	}

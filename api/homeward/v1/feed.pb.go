@@ -93,7 +93,11 @@ type ReadFeedResponse struct {
 	// save it in the same transaction as whatever the records cause.
 	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// Where the stream will end. It is opaque, and comes once, unless the stream follows.
-	End           string `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	End string `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	// The halts and resumes, each in order with its shard's records. The cursor stands for these too.
+	Halts []*HaltRecord `protobuf:"bytes,4,rep,name=halts,proto3" json:"halts,omitempty"`
+	// The shard of each of the records, such as north/7, which says what halts cover it.
+	Shards        []string `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -147,6 +151,20 @@ func (x *ReadFeedResponse) GetEnd() string {
 		return x.End
 	}
 	return ""
+}
+
+func (x *ReadFeedResponse) GetHalts() []*HaltRecord {
+	if x != nil {
+		return x.Halts
+	}
+	return nil
+}
+
+func (x *ReadFeedResponse) GetShards() []string {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
 }
 
 type ReadLogRequest struct {
@@ -353,15 +371,17 @@ var File_homeward_v1_feed_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x16homeward/v1/feed.proto\x12\vhomeward.v1\x1a\x18homeward/v1/record.proto\"Q\n" +
+	"\x16homeward/v1/feed.proto\x12\vhomeward.v1\x1a\x16homeward/v1/halt.proto\x1a\x18homeward/v1/record.proto\"Q\n" +
 	"\x0fReadFeedRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x16\n" +
 	"\x06follow\x18\x02 \x01(\bR\x06follow\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\tR\x03end\"k\n" +
+	"\x03end\x18\x03 \x01(\tR\x03end\"\xb2\x01\n" +
 	"\x10ReadFeedResponse\x12-\n" +
 	"\arecords\x18\x01 \x03(\v2\x13.homeward.v1.RecordR\arecords\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\tR\x03end\"z\n" +
+	"\x03end\x18\x03 \x01(\tR\x03end\x12-\n" +
+	"\x05halts\x18\x04 \x03(\v2\x17.homeward.v1.HaltRecordR\x05halts\x12\x16\n" +
+	"\x06shards\x18\x05 \x03(\tR\x06shards\"z\n" +
 	"\x0eReadLogRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\"\n" +
 	"\ffingerprints\x18\x02 \x01(\bR\ffingerprints\x12\x10\n" +
@@ -400,19 +420,21 @@ var file_homeward_v1_feed_proto_goTypes = []any{
 	(*ReadLogResponse)(nil),  // 3: homeward.v1.ReadLogResponse
 	(*LogBatch)(nil),         // 4: homeward.v1.LogBatch
 	(*Record)(nil),           // 5: homeward.v1.Record
+	(*HaltRecord)(nil),       // 6: homeward.v1.HaltRecord
 }
 var file_homeward_v1_feed_proto_depIdxs = []int32{
 	5, // 0: homeward.v1.ReadFeedResponse.records:type_name -> homeward.v1.Record
-	4, // 1: homeward.v1.ReadLogResponse.batches:type_name -> homeward.v1.LogBatch
-	0, // 2: homeward.v1.FeedService.ReadFeed:input_type -> homeward.v1.ReadFeedRequest
-	2, // 3: homeward.v1.BackupService.ReadLog:input_type -> homeward.v1.ReadLogRequest
-	1, // 4: homeward.v1.FeedService.ReadFeed:output_type -> homeward.v1.ReadFeedResponse
-	3, // 5: homeward.v1.BackupService.ReadLog:output_type -> homeward.v1.ReadLogResponse
-	4, // [4:6] is the sub-list for method output_type
-	2, // [2:4] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	6, // 1: homeward.v1.ReadFeedResponse.halts:type_name -> homeward.v1.HaltRecord
+	4, // 2: homeward.v1.ReadLogResponse.batches:type_name -> homeward.v1.LogBatch
+	0, // 3: homeward.v1.FeedService.ReadFeed:input_type -> homeward.v1.ReadFeedRequest
+	2, // 4: homeward.v1.BackupService.ReadLog:input_type -> homeward.v1.ReadLogRequest
+	1, // 5: homeward.v1.FeedService.ReadFeed:output_type -> homeward.v1.ReadFeedResponse
+	3, // 6: homeward.v1.BackupService.ReadLog:output_type -> homeward.v1.ReadLogResponse
+	5, // [5:7] is the sub-list for method output_type
+	3, // [3:5] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_homeward_v1_feed_proto_init() }
@@ -420,6 +442,7 @@ func file_homeward_v1_feed_proto_init() {
 	if File_homeward_v1_feed_proto != nil {
 		return
 	}
+	file_homeward_v1_halt_proto_init()
 	file_homeward_v1_record_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

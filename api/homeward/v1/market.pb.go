@@ -122,7 +122,7 @@ func (x *CreateMarketsRequest) GetMarkets() []*Market {
 
 type CreateMarketsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In the order asked for, and as they were when created: open.
+	// In the order asked for, and as they were when created: open, although a halt may cover them.
 	Markets       []*Market `protobuf:"bytes,1,rep,name=markets,proto3" json:"markets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -183,7 +183,9 @@ type Market struct {
 	Version uint64 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
 	// Set in a list, if the market is suspended and its newest change was a blanket
 	// suspension. Ignored in requests.
-	Blanket       bool `protobuf:"varint,8,opt,name=blanket,proto3" json:"blanket,omitempty"`
+	Blanket bool `protobuf:"varint,8,opt,name=blanket,proto3" json:"blanket,omitempty"`
+	// Set in a list, if the market is suspended only because of a halt. Ignored in requests.
+	Halted        bool `protobuf:"varint,9,opt,name=halted,proto3" json:"halted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,6 +272,13 @@ func (x *Market) GetVersion() uint64 {
 func (x *Market) GetBlanket() bool {
 	if x != nil {
 		return x.Blanket
+	}
+	return false
+}
+
+func (x *Market) GetHalted() bool {
+	if x != nil {
+		return x.Halted
 	}
 	return false
 }
@@ -720,7 +729,7 @@ func (x *ReadMarketRequest) GetConsistency() Consistency {
 type ReadMarketResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status MarketStatus           `protobuf:"varint,1,opt,name=status,proto3,enum=homeward.v1.MarketStatus" json:"status,omitempty"`
-	// Each change to the market bumps it.
+	// Each change to the market bumps it. Until it closes, so does each halt and resume.
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// The sum of the accepted liabilities up to position.
 	Escrow int64 `protobuf:"varint,3,opt,name=escrow,proto3" json:"escrow,omitempty"`
@@ -734,6 +743,8 @@ type ReadMarketResponse struct {
 	Authoritative bool      `protobuf:"varint,7,opt,name=authoritative,proto3" json:"authoritative,omitempty"`
 	Records       []*Record `protobuf:"bytes,8,rep,name=records,proto3" json:"records,omitempty"`
 	Rules         *Rules    `protobuf:"bytes,9,opt,name=rules,proto3" json:"rules,omitempty"`
+	// The market is suspended only because of a halt, and will open when that ends.
+	Halted        bool `protobuf:"varint,10,opt,name=halted,proto3" json:"halted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -829,6 +840,13 @@ func (x *ReadMarketResponse) GetRules() *Rules {
 		return x.Rules
 	}
 	return nil
+}
+
+func (x *ReadMarketResponse) GetHalted() bool {
+	if x != nil {
+		return x.Halted
+	}
+	return false
 }
 
 type ReadMarketsRequest struct {
@@ -1064,11 +1082,11 @@ var File_homeward_v1_market_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_market_proto_rawDesc = "" +
 	"\n" +
-	"\x18homeward/v1/market.proto\x12\vhomeward.v1\x1a\x15homeward/v1/bet.proto\x1a\x18homeward/v1/record.proto\"E\n" +
+	"\x18homeward/v1/market.proto\x12\vhomeward.v1\x1a\x15homeward/v1/bet.proto\x1a\x16homeward/v1/halt.proto\x1a\x18homeward/v1/record.proto\"E\n" +
 	"\x14CreateMarketsRequest\x12-\n" +
 	"\amarkets\x18\x01 \x03(\v2\x13.homeward.v1.MarketR\amarkets\"F\n" +
 	"\x15CreateMarketsResponse\x12-\n" +
-	"\amarkets\x18\x01 \x03(\v2\x13.homeward.v1.MarketR\amarkets\"\xfe\x01\n" +
+	"\amarkets\x18\x01 \x03(\v2\x13.homeward.v1.MarketR\amarkets\"\x96\x02\n" +
 	"\x06Market\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1e\n" +
 	"\n" +
@@ -1079,7 +1097,8 @@ const file_homeward_v1_market_proto_rawDesc = "" +
 	"\rmax_liability\x18\x05 \x01(\x03R\fmaxLiability\x121\n" +
 	"\x06status\x18\x06 \x01(\x0e2\x19.homeward.v1.MarketStatusR\x06status\x12\x18\n" +
 	"\aversion\x18\a \x01(\x04R\aversion\x12\x18\n" +
-	"\ablanket\x18\b \x01(\bR\ablanket\"\xc3\x01\n" +
+	"\ablanket\x18\b \x01(\bR\ablanket\x12\x16\n" +
+	"\x06halted\x18\t \x01(\bR\x06halted\"\xc3\x01\n" +
 	"\x16SetMarketStatusRequest\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x1d\n" +
 	"\n" +
@@ -1110,7 +1129,7 @@ const file_homeward_v1_market_proto_rawDesc = "" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12:\n" +
-	"\vconsistency\x18\x04 \x01(\x0e2\x18.homeward.v1.ConsistencyR\vconsistency\"\xc7\x02\n" +
+	"\vconsistency\x18\x04 \x01(\x0e2\x18.homeward.v1.ConsistencyR\vconsistency\"\xdf\x02\n" +
 	"\x12ReadMarketResponse\x121\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x19.homeward.v1.MarketStatusR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1120,7 +1139,9 @@ const file_homeward_v1_market_proto_rawDesc = "" +
 	"\tserved_by\x18\x06 \x01(\tR\bservedBy\x12$\n" +
 	"\rauthoritative\x18\a \x01(\bR\rauthoritative\x12-\n" +
 	"\arecords\x18\b \x03(\v2\x13.homeward.v1.RecordR\arecords\x12(\n" +
-	"\x05rules\x18\t \x01(\v2\x12.homeward.v1.RulesR\x05rules\"A\n" +
+	"\x05rules\x18\t \x01(\v2\x12.homeward.v1.RulesR\x05rules\x12\x16\n" +
+	"\x06halted\x18\n" +
+	" \x01(\bR\x06halted\"A\n" +
 	"\x12ReadMarketsRequest\x12+\n" +
 	"\x05items\x18\x01 \x03(\v2\x15.homeward.v1.ReadItemR\x05items\"\x9c\x01\n" +
 	"\bReadItem\x12\x16\n" +
@@ -1139,11 +1160,14 @@ const file_homeward_v1_market_proto_rawDesc = "" +
 	"\vConsistency\x12\x1b\n" +
 	"\x17CONSISTENCY_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11CONSISTENCY_OWNER\x10\x01\x12\x15\n" +
-	"\x11CONSISTENCY_LOCAL\x10\x022\xbe\x04\n" +
+	"\x11CONSISTENCY_LOCAL\x10\x022\x99\x06\n" +
 	"\rMarketService\x12[\n" +
 	"\rCreateMarkets\x12!.homeward.v1.CreateMarketsRequest\x1a\".homeward.v1.CreateMarketsResponse\"\x03\x90\x02\x02\x12a\n" +
 	"\x0fSetMarketStatus\x12#.homeward.v1.SetMarketStatusRequest\x1a$.homeward.v1.SetMarketStatusResponse\"\x03\x90\x02\x02\x12g\n" +
-	"\x11SetMarketStatuses\x12%.homeward.v1.SetMarketStatusesRequest\x1a&.homeward.v1.SetMarketStatusesResponse\"\x03\x90\x02\x02\x12U\n" +
+	"\x11SetMarketStatuses\x12%.homeward.v1.SetMarketStatusesRequest\x1a&.homeward.v1.SetMarketStatusesResponse\"\x03\x90\x02\x02\x12@\n" +
+	"\x04Halt\x12\x18.homeward.v1.HaltRequest\x1a\x19.homeward.v1.HaltResponse\"\x03\x90\x02\x02\x12F\n" +
+	"\x06Resume\x12\x1a.homeward.v1.ResumeRequest\x1a\x1b.homeward.v1.ResumeResponse\"\x03\x90\x02\x02\x12O\n" +
+	"\tListHalts\x12\x1d.homeward.v1.ListHaltsRequest\x1a\x1e.homeward.v1.ListHaltsResponse\"\x03\x90\x02\x02\x12U\n" +
 	"\vListMarkets\x12\x1f.homeward.v1.ListMarketsRequest\x1a .homeward.v1.ListMarketsResponse\"\x03\x90\x02\x02\x12R\n" +
 	"\n" +
 	"ReadMarket\x12\x1e.homeward.v1.ReadMarketRequest\x1a\x1f.homeward.v1.ReadMarketResponse\"\x03\x90\x02\x02\x12Y\n" +
@@ -1185,6 +1209,12 @@ var file_homeward_v1_market_proto_goTypes = []any{
 	(*Answer)(nil),                    // 18: homeward.v1.Answer
 	(*Rules)(nil),                     // 19: homeward.v1.Rules
 	(*ItemError)(nil),                 // 20: homeward.v1.ItemError
+	(*HaltRequest)(nil),               // 21: homeward.v1.HaltRequest
+	(*ResumeRequest)(nil),             // 22: homeward.v1.ResumeRequest
+	(*ListHaltsRequest)(nil),          // 23: homeward.v1.ListHaltsRequest
+	(*HaltResponse)(nil),              // 24: homeward.v1.HaltResponse
+	(*ResumeResponse)(nil),            // 25: homeward.v1.ResumeResponse
+	(*ListHaltsResponse)(nil),         // 26: homeward.v1.ListHaltsResponse
 }
 var file_homeward_v1_market_proto_depIdxs = []int32{
 	3,  // 0: homeward.v1.CreateMarketsRequest.markets:type_name -> homeward.v1.Market
@@ -1207,17 +1237,23 @@ var file_homeward_v1_market_proto_depIdxs = []int32{
 	1,  // 17: homeward.v1.MarketService.CreateMarkets:input_type -> homeward.v1.CreateMarketsRequest
 	4,  // 18: homeward.v1.MarketService.SetMarketStatus:input_type -> homeward.v1.SetMarketStatusRequest
 	6,  // 19: homeward.v1.MarketService.SetMarketStatuses:input_type -> homeward.v1.SetMarketStatusesRequest
-	8,  // 20: homeward.v1.MarketService.ListMarkets:input_type -> homeward.v1.ListMarketsRequest
-	10, // 21: homeward.v1.MarketService.ReadMarket:input_type -> homeward.v1.ReadMarketRequest
-	12, // 22: homeward.v1.MarketService.ReadMarkets:input_type -> homeward.v1.ReadMarketsRequest
-	2,  // 23: homeward.v1.MarketService.CreateMarkets:output_type -> homeward.v1.CreateMarketsResponse
-	5,  // 24: homeward.v1.MarketService.SetMarketStatus:output_type -> homeward.v1.SetMarketStatusResponse
-	7,  // 25: homeward.v1.MarketService.SetMarketStatuses:output_type -> homeward.v1.SetMarketStatusesResponse
-	9,  // 26: homeward.v1.MarketService.ListMarkets:output_type -> homeward.v1.ListMarketsResponse
-	11, // 27: homeward.v1.MarketService.ReadMarket:output_type -> homeward.v1.ReadMarketResponse
-	14, // 28: homeward.v1.MarketService.ReadMarkets:output_type -> homeward.v1.ReadMarketsResponse
-	23, // [23:29] is the sub-list for method output_type
-	17, // [17:23] is the sub-list for method input_type
+	21, // 20: homeward.v1.MarketService.Halt:input_type -> homeward.v1.HaltRequest
+	22, // 21: homeward.v1.MarketService.Resume:input_type -> homeward.v1.ResumeRequest
+	23, // 22: homeward.v1.MarketService.ListHalts:input_type -> homeward.v1.ListHaltsRequest
+	8,  // 23: homeward.v1.MarketService.ListMarkets:input_type -> homeward.v1.ListMarketsRequest
+	10, // 24: homeward.v1.MarketService.ReadMarket:input_type -> homeward.v1.ReadMarketRequest
+	12, // 25: homeward.v1.MarketService.ReadMarkets:input_type -> homeward.v1.ReadMarketsRequest
+	2,  // 26: homeward.v1.MarketService.CreateMarkets:output_type -> homeward.v1.CreateMarketsResponse
+	5,  // 27: homeward.v1.MarketService.SetMarketStatus:output_type -> homeward.v1.SetMarketStatusResponse
+	7,  // 28: homeward.v1.MarketService.SetMarketStatuses:output_type -> homeward.v1.SetMarketStatusesResponse
+	24, // 29: homeward.v1.MarketService.Halt:output_type -> homeward.v1.HaltResponse
+	25, // 30: homeward.v1.MarketService.Resume:output_type -> homeward.v1.ResumeResponse
+	26, // 31: homeward.v1.MarketService.ListHalts:output_type -> homeward.v1.ListHaltsResponse
+	9,  // 32: homeward.v1.MarketService.ListMarkets:output_type -> homeward.v1.ListMarketsResponse
+	11, // 33: homeward.v1.MarketService.ReadMarket:output_type -> homeward.v1.ReadMarketResponse
+	14, // 34: homeward.v1.MarketService.ReadMarkets:output_type -> homeward.v1.ReadMarketsResponse
+	26, // [26:35] is the sub-list for method output_type
+	17, // [17:26] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
 	17, // [17:17] is the sub-list for extension extendee
 	0,  // [0:17] is the sub-list for field type_name
@@ -1229,6 +1265,7 @@ func file_homeward_v1_market_proto_init() {
 		return
 	}
 	file_homeward_v1_bet_proto_init()
+	file_homeward_v1_halt_proto_init()
 	file_homeward_v1_record_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

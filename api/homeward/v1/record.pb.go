@@ -22,6 +22,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// RecordKind says what a record is.
+type RecordKind int32
+
+const (
+	RecordKind_RECORD_KIND_UNSPECIFIED RecordKind = 0
+	// A bet, or the aborted key of one.
+	RecordKind_RECORD_KIND_BET RecordKind = 1
+	// A market's creation, or a change of its status.
+	RecordKind_RECORD_KIND_CHANGE RecordKind = 2
+)
+
+// Enum value maps for RecordKind.
+var (
+	RecordKind_name = map[int32]string{
+		0: "RECORD_KIND_UNSPECIFIED",
+		1: "RECORD_KIND_BET",
+		2: "RECORD_KIND_CHANGE",
+	}
+	RecordKind_value = map[string]int32{
+		"RECORD_KIND_UNSPECIFIED": 0,
+		"RECORD_KIND_BET":         1,
+		"RECORD_KIND_CHANGE":      2,
+	}
+)
+
+func (x RecordKind) Enum() *RecordKind {
+	p := new(RecordKind)
+	*p = x
+	return p
+}
+
+func (x RecordKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RecordKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_homeward_v1_record_proto_enumTypes[0].Descriptor()
+}
+
+func (RecordKind) Type() protoreflect.EnumType {
+	return &file_homeward_v1_record_proto_enumTypes[0]
+}
+
+func (x RecordKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RecordKind.Descriptor instead.
+func (RecordKind) EnumDescriptor() ([]byte, []int) {
+	return file_homeward_v1_record_proto_rawDescGZIP(), []int{0}
+}
+
 // Side says whether a bet is for its selection or against it.
 type Side int32
 
@@ -56,11 +108,11 @@ func (x Side) String() string {
 }
 
 func (Side) Descriptor() protoreflect.EnumDescriptor {
-	return file_homeward_v1_record_proto_enumTypes[0].Descriptor()
+	return file_homeward_v1_record_proto_enumTypes[1].Descriptor()
 }
 
 func (Side) Type() protoreflect.EnumType {
-	return &file_homeward_v1_record_proto_enumTypes[0]
+	return &file_homeward_v1_record_proto_enumTypes[1]
 }
 
 func (x Side) Number() protoreflect.EnumNumber {
@@ -69,7 +121,7 @@ func (x Side) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Side.Descriptor instead.
 func (Side) EnumDescriptor() ([]byte, []int) {
-	return file_homeward_v1_record_proto_rawDescGZIP(), []int{0}
+	return file_homeward_v1_record_proto_rawDescGZIP(), []int{1}
 }
 
 // Outcome is what became of a request. Every outcome is final.
@@ -110,11 +162,11 @@ func (x Outcome) String() string {
 }
 
 func (Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_homeward_v1_record_proto_enumTypes[1].Descriptor()
+	return file_homeward_v1_record_proto_enumTypes[2].Descriptor()
 }
 
 func (Outcome) Type() protoreflect.EnumType {
-	return &file_homeward_v1_record_proto_enumTypes[1]
+	return &file_homeward_v1_record_proto_enumTypes[2]
 }
 
 func (x Outcome) Number() protoreflect.EnumNumber {
@@ -123,7 +175,7 @@ func (x Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome.Descriptor instead.
 func (Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_homeward_v1_record_proto_rawDescGZIP(), []int{1}
+	return file_homeward_v1_record_proto_rawDescGZIP(), []int{2}
 }
 
 // Reason says why a request was rejected. Overload and handover never are one.
@@ -189,11 +241,11 @@ func (x Reason) String() string {
 }
 
 func (Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_homeward_v1_record_proto_enumTypes[2].Descriptor()
+	return file_homeward_v1_record_proto_enumTypes[3].Descriptor()
 }
 
 func (Reason) Type() protoreflect.EnumType {
-	return &file_homeward_v1_record_proto_enumTypes[2]
+	return &file_homeward_v1_record_proto_enumTypes[3]
 }
 
 func (x Reason) Number() protoreflect.EnumNumber {
@@ -202,7 +254,7 @@ func (x Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reason.Descriptor instead.
 func (Reason) EnumDescriptor() ([]byte, []int) {
-	return file_homeward_v1_record_proto_rawDescGZIP(), []int{2}
+	return file_homeward_v1_record_proto_rawDescGZIP(), []int{3}
 }
 
 // MarketStatus says whether a market takes bets.
@@ -244,11 +296,11 @@ func (x MarketStatus) String() string {
 }
 
 func (MarketStatus) Descriptor() protoreflect.EnumDescriptor {
-	return file_homeward_v1_record_proto_enumTypes[3].Descriptor()
+	return file_homeward_v1_record_proto_enumTypes[4].Descriptor()
 }
 
 func (MarketStatus) Type() protoreflect.EnumType {
-	return &file_homeward_v1_record_proto_enumTypes[3]
+	return &file_homeward_v1_record_proto_enumTypes[4]
 }
 
 func (x MarketStatus) Number() protoreflect.EnumNumber {
@@ -257,7 +309,7 @@ func (x MarketStatus) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MarketStatus.Descriptor instead.
 func (MarketStatus) EnumDescriptor() ([]byte, []int) {
-	return file_homeward_v1_record_proto_rawDescGZIP(), []int{3}
+	return file_homeward_v1_record_proto_rawDescGZIP(), []int{4}
 }
 
 // Record is one decision about one market. It never changes, and it is kept for
@@ -295,13 +347,14 @@ type Record struct {
 	Rules *Rules `protobuf:"bytes,13,opt,name=rules,proto3" json:"rules,omitempty"`
 	// For a change of status: the version that its request named, if any.
 	MarketVersion uint64 `protobuf:"varint,14,opt,name=market_version,json=marketVersion,proto3" json:"market_version,omitempty"`
-	// For a suspension: it was one of many, from a restore or from a request to
-	// suspend every market. See SetMarketStatusRequest.blanket.
+	// For a suspension: it was one of many, to be ended together. See
+	// SetMarketStatusRequest.blanket.
 	Blanket bool `protobuf:"varint,15,opt,name=blanket,proto3" json:"blanket,omitempty"`
 	// For a change to the market, its creation included: the name of the token that
 	// asked for it first, or "(restore)". Empty if the cluster could not yet record
 	// that: before protocol 7 was in force.
-	AskedBy       string `protobuf:"bytes,16,opt,name=asked_by,json=askedBy,proto3" json:"asked_by,omitempty"`
+	AskedBy       string     `protobuf:"bytes,16,opt,name=asked_by,json=askedBy,proto3" json:"asked_by,omitempty"`
+	Kind          RecordKind `protobuf:"varint,17,opt,name=kind,proto3,enum=homeward.v1.RecordKind" json:"kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -446,6 +499,13 @@ func (x *Record) GetAskedBy() string {
 		return x.AskedBy
 	}
 	return ""
+}
+
+func (x *Record) GetKind() RecordKind {
+	if x != nil {
+		return x.Kind
+	}
+	return RecordKind_RECORD_KIND_UNSPECIFIED
 }
 
 // Bet holds a bet's terms. A retry must repeat them exactly.
@@ -595,7 +655,7 @@ var File_homeward_v1_record_proto protoreflect.FileDescriptor
 
 const file_homeward_v1_record_proto_rawDesc = "" +
 	"\n" +
-	"\x18homeward/v1/record.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb8\x04\n" +
+	"\x18homeward/v1/record.proto\x12\vhomeward.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe5\x04\n" +
 	"\x06Record\x12\x16\n" +
 	"\x06market\x18\x01 \x01(\tR\x06market\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
@@ -615,7 +675,8 @@ const file_homeward_v1_record_proto_rawDesc = "" +
 	"\x05rules\x18\r \x01(\v2\x12.homeward.v1.RulesR\x05rules\x12%\n" +
 	"\x0emarket_version\x18\x0e \x01(\x04R\rmarketVersion\x12\x18\n" +
 	"\ablanket\x18\x0f \x01(\bR\ablanket\x12\x19\n" +
-	"\basked_by\x18\x10 \x01(\tR\aaskedBy\"v\n" +
+	"\basked_by\x18\x10 \x01(\tR\aaskedBy\x12+\n" +
+	"\x04kind\x18\x11 \x01(\x0e2\x17.homeward.v1.RecordKindR\x04kind\"v\n" +
 	"\x03Bet\x12\x1c\n" +
 	"\tselection\x18\x01 \x01(\rR\tselection\x12%\n" +
 	"\x04side\x18\x02 \x01(\x0e2\x11.homeward.v1.SideR\x04side\x12\x14\n" +
@@ -627,7 +688,12 @@ const file_homeward_v1_record_proto_rawDesc = "" +
 	"selections\x12\x1b\n" +
 	"\tmin_stake\x18\x02 \x01(\x03R\bminStake\x12\x1b\n" +
 	"\tmax_stake\x18\x03 \x01(\x03R\bmaxStake\x12#\n" +
-	"\rmax_liability\x18\x04 \x01(\x03R\fmaxLiability*9\n" +
+	"\rmax_liability\x18\x04 \x01(\x03R\fmaxLiability*b\n" +
+	"\n" +
+	"RecordKind\x12\x1b\n" +
+	"\x17RECORD_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fRECORD_KIND_BET\x10\x01\x12\x16\n" +
+	"\x12RECORD_KIND_CHANGE\x10\x02\"\x04\b\x03\x10\x03\"\x04\b\x04\x10\x04*9\n" +
 	"\x04Side\x12\x14\n" +
 	"\x10SIDE_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tSIDE_BACK\x10\x01\x12\f\n" +
@@ -668,31 +734,33 @@ func file_homeward_v1_record_proto_rawDescGZIP() []byte {
 	return file_homeward_v1_record_proto_rawDescData
 }
 
-var file_homeward_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_homeward_v1_record_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_homeward_v1_record_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_homeward_v1_record_proto_goTypes = []any{
-	(Side)(0),                     // 0: homeward.v1.Side
-	(Outcome)(0),                  // 1: homeward.v1.Outcome
-	(Reason)(0),                   // 2: homeward.v1.Reason
-	(MarketStatus)(0),             // 3: homeward.v1.MarketStatus
-	(*Record)(nil),                // 4: homeward.v1.Record
-	(*Bet)(nil),                   // 5: homeward.v1.Bet
-	(*Rules)(nil),                 // 6: homeward.v1.Rules
-	(*timestamppb.Timestamp)(nil), // 7: google.protobuf.Timestamp
+	(RecordKind)(0),               // 0: homeward.v1.RecordKind
+	(Side)(0),                     // 1: homeward.v1.Side
+	(Outcome)(0),                  // 2: homeward.v1.Outcome
+	(Reason)(0),                   // 3: homeward.v1.Reason
+	(MarketStatus)(0),             // 4: homeward.v1.MarketStatus
+	(*Record)(nil),                // 5: homeward.v1.Record
+	(*Bet)(nil),                   // 6: homeward.v1.Bet
+	(*Rules)(nil),                 // 7: homeward.v1.Rules
+	(*timestamppb.Timestamp)(nil), // 8: google.protobuf.Timestamp
 }
 var file_homeward_v1_record_proto_depIdxs = []int32{
-	1, // 0: homeward.v1.Record.outcome:type_name -> homeward.v1.Outcome
-	2, // 1: homeward.v1.Record.reason:type_name -> homeward.v1.Reason
-	5, // 2: homeward.v1.Record.bet:type_name -> homeward.v1.Bet
-	7, // 3: homeward.v1.Record.decided_at:type_name -> google.protobuf.Timestamp
-	3, // 4: homeward.v1.Record.status:type_name -> homeward.v1.MarketStatus
-	6, // 5: homeward.v1.Record.rules:type_name -> homeward.v1.Rules
-	0, // 6: homeward.v1.Bet.side:type_name -> homeward.v1.Side
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	2, // 0: homeward.v1.Record.outcome:type_name -> homeward.v1.Outcome
+	3, // 1: homeward.v1.Record.reason:type_name -> homeward.v1.Reason
+	6, // 2: homeward.v1.Record.bet:type_name -> homeward.v1.Bet
+	8, // 3: homeward.v1.Record.decided_at:type_name -> google.protobuf.Timestamp
+	4, // 4: homeward.v1.Record.status:type_name -> homeward.v1.MarketStatus
+	7, // 5: homeward.v1.Record.rules:type_name -> homeward.v1.Rules
+	0, // 6: homeward.v1.Record.kind:type_name -> homeward.v1.RecordKind
+	1, // 7: homeward.v1.Bet.side:type_name -> homeward.v1.Side
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_homeward_v1_record_proto_init() }
@@ -705,7 +773,7 @@ func file_homeward_v1_record_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_homeward_v1_record_proto_rawDesc), len(file_homeward_v1_record_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -34,7 +34,18 @@ func ShardOf(market string, perHome int) (ShardID, bool) {
 		home = South
 		name, ok = strings.CutPrefix(market, "south.")
 	}
+	if strings.HasPrefix(name, "$") { // Only the cluster's own markets can be pinned.
+		_, pin, _ := strings.Cut(name, "@")
+		if number, err := strconv.ParseUint(pin, 10, numberBits); err == nil {
+			return Shard(home, int(number)%perHome), ok
+		}
+	}
 	return Shard(home, int(xxh3.HashString(name)%uint64(perHome))), ok
+}
+
+// Pin returns the id of a market that this shard keeps, such as north.$halts@7. The name must start with $.
+func (s ShardID) Pin(name string) string {
+	return s.Home().String() + "." + name + "@" + strconv.Itoa(s.Number())
 }
 
 // MarketInEachShard returns a market's id for each of a home's shards, in their order. Calls are

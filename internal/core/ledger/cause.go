@@ -1,20 +1,17 @@
 package ledger
 
-import (
-	"github.com/kestrel-odds/homeward/internal/base/protocol"
-	"github.com/kestrel-odds/homeward/internal/base/wire"
-)
+import "github.com/kestrel-odds/homeward/internal/base/wire"
 
 // Cause says how a change to a market came about. Its record keeps that for ever.
 type Cause struct {
-	// Blanket marks a suspension that is one of many, made without a look at each market: by a
-	// restore, or by the command that suspends them all. Those can later be reopened together.
+	// Blanket marks a suspension that is one of many, made without a look at each market,
+	// such as those of one sport. They can later be reopened together.
 	Blanket bool
 	// AskedBy is the name of the token that asked for it. It is no term: a retry with another token
-	// gets the first record. Leave it empty until protocol.AskerNames is in force.
+	// gets the first record.
 	AskedBy string
-	// Leaps marks a change that raises the version past a floor, and not by one. No request may
-	// have it, and no log before protocol.VersionLeaps is in force.
+	// Leaps marks a change that raises the version past a floor, and not by one. Only logs
+	// from before protocol 12 have it: an Opening now does that for a whole shard.
 	Leaps bool
 }
 
@@ -48,12 +45,9 @@ func readCause(r *wire.Reader) (c Cause) {
 	flags := r.UintUpTo(knownFlags)
 	c.Blanket = flags&blanketFlag != 0
 	c.Leaps = flags&leapsFlag != 0
-	if c.Leaps && protocol.Newest < protocol.VersionLeaps {
-		r.Fail()
-	}
 	if flags&askedByFlag != 0 {
 		c.AskedBy = r.String()
-		if protocol.Newest < protocol.AskerNames || c.AskedBy == "" || len(c.AskedBy) > MaxIDLength {
+		if c.AskedBy == "" || len(c.AskedBy) > MaxIDLength {
 			r.Fail()
 		}
 	}

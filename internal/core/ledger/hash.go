@@ -27,7 +27,7 @@ func (h hasher) tag(market, key uint64) Tag {
 
 // Hash returns a hash of key that a client cannot predict. It stays the same for the life of l.
 func (l *Ledger) Hash(key *Key) uint64 {
-	l.key = appendKey(l.key[:0], key)
+	l.key = AppendKey(l.key[:0], key)
 	return l.hashKey(l.key)
 }
 

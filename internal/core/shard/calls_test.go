@@ -446,12 +446,3 @@ func TestTokensThatAllFloodShareAQueueEqually(t *testing.T) {
 		t.Errorf("served %v, want %v", served, want)
 	}
 }
-
-// Its epoch tells suspend --all whether a recovery may have given marks up.
-func TestAMarketForMarksIsReadEvenIfItHasNone(t *testing.T) {
-	r := newCallsRig(t)
-	for market, want := range map[string]string{"north.$marks": "[page-of-0]", "north.other": "[not-found]"} {
-		r.answerRead(&queued{Call: Call{Request: ledger.Request{Op: ledger.Read, Key: ledger.Key{Market: market}}}}, ledger.View{}, nil)
-		r.want(r.answers(), want)
-	}
-}

@@ -27,8 +27,6 @@ type Config struct {
 	// MaxLiveMarkets bounds the markets that are open or suspended, since each is in every
 	// replica's memory. Zero means no bound.
 	MaxLiveMarkets int
-	// VersionsLeap reports whether every node can read a change whose version leaps. Nil means no.
-	VersionsLeap func() bool
 	// Landmarks reports whether every node can read a Landmark. Nil means no.
 	Landmarks func() bool
 	// ReportedLandmarks reports whether every node can read one in a Report. Nil means no.

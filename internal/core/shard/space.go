@@ -114,34 +114,37 @@ func (r room) leastNeeded(least int64, full func(topology.NodeID) bool, spareOf 
 type ration struct {
 	renewals map[string]int // By market: suspensions of one that was suspended already.
 	others   int
-	// stopMarked is set while the shard's newest mark is known to be a stop. suspend --all then needs no other.
-	stopMarked bool
 }
 
 const (
 	// maxRenewals lets each market's suspension be renewed, which stops a reopen that is on its way.
 	maxRenewals = 2
-	// maxOtherChanges is for reopens, further renewals, and changes that will be rejected.
+	// maxOtherChanges is for reopens, resumes, further renewals, and changes that will be rejected.
 	maxOtherChanges = 1024
 )
 
 // take reports whether a change of status may be decided. One that stops a market always may:
-// a market has only two of those, and one more for each reopen. So may a mark that stops a reopen --all.
+// a market has only two of those, and one more for each reopen.
 func (r *ration) take(req *ledger.Request, draft *ledger.Draft) bool {
 	from, accepted := draft.Preview(req)
 	switch {
 	case accepted && req.Status > from:
-	case req.UsesMarks() && req.Status == ledger.Suspended && !r.stopMarked:
 	case accepted && req.Status == ledger.Suspended && r.renewals[req.Market] < maxRenewals:
 		if r.renewals == nil {
 			r.renewals = map[string]int{}
 		}
 		r.renewals[strings.Clone(req.Market)]++
-	case r.others < maxOtherChanges:
-		r.others++
 	default:
+		return r.takeOther()
+	}
+	return true
+}
+
+func (r *ration) takeOther() bool {
+	if r.others == maxOtherChanges {
 		return false
 	}
+	r.others++
 	return true
 }
 

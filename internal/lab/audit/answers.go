@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/bits"
 	"sync"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 )
@@ -13,6 +14,7 @@ import (
 type origin struct {
 	asked bool
 	known progress
+	sent  time.Duration
 	// deadline says that a request which fits the record in all else had a notAfter.
 	deadline bool
 }
@@ -32,9 +34,10 @@ func (o *origins) add(i int, more origin) {
 	switch {
 	case more.asked && sum.asked:
 		sum.known = sum.known.atMost(more.known)
+		sum.sent = min(sum.sent, more.sent)
 	case more.asked:
 		sum.asked = true
-		sum.known = more.known
+		sum.known, sum.sent = more.known, more.sent
 	}
 }
 
@@ -87,7 +90,7 @@ func (m *market) checkRequest(r *request, known progress, causes *origins) {
 	}
 	m.checkAnswer(r, &m.records[i])
 	if rec := &m.records[i]; couldCause(r, rec, m.states[i]) {
-		causes.add(i, origin{asked: fitsDeadline(r, rec, m.earliest(i)), known: known, deadline: r.NotAfter != 0})
+		causes.add(i, origin{asked: fitsDeadline(r, rec, m.earliest(i)), known: known, sent: r.Sent, deadline: r.NotAfter != 0})
 	}
 }
 
@@ -183,6 +186,7 @@ func (m *market) checkOrigin(i int, o origin) {
 	m.check(Epochs, rec.Epoch >= o.known.epoch, func() string {
 		return fmt.Sprintf("%s was first sent after epoch %d had answered", describe(rec), o.known.epoch)
 	})
+	m.checkHalts(i, o.sent)
 	then := m.states[min(o.known.position, uint64(len(m.records)))]
 	if rec.Account != "" && (then.status == history.Suspended || then.status == history.Closed) {
 		reopened := m.states[i].status == history.Open && m.states[i].version > then.version

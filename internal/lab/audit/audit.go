@@ -24,6 +24,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	homewardv1 "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/client"
 	"github.com/kestrel-odds/homeward/internal/lab/history"
 )
@@ -40,6 +41,8 @@ type Options struct {
 	// Created lists markets whose creation was acknowledged. They must exist,
 	// and are audited even if no history names them.
 	Created []string
+	// Halts lists the halts that were acknowledged. The audit finds any others by itself.
+	Halts []Halt
 	// Skew bounds the difference between the clocks of the histories, the nodes
 	// and this machine. Events on two machines count as concurrent unless
 	// they are further apart. Within one history the order is exact.
@@ -97,12 +100,20 @@ func auditMarkets(ctx context.Context, c *cluster, sent *traffic, o Options, rep
 	var mu sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(concurrency())
+	halts := c.readHaltsOnce(ctx)
 	ids, reported := sent.busiestFirst(), time.Now()
 	for _, id := range ids {
 		group.Go(func() error {
-			m := &market{id: id, sent: sent, skew: o.Skew, complete: !o.Partial}
+			m := &market{id: id, sent: sent, skew: o.Skew, complete: !o.Partial, acknowledged: o.Halts}
 			if err := c.fetch(ctx, m); err != nil {
 				return err
+			}
+			if m.mayHaveMetHalts() {
+				log, err := halts()
+				if err != nil {
+					return err
+				}
+				m.meet(log)
 			}
 			m.checkLedger()
 			m.checkHistory()
@@ -126,18 +137,22 @@ func auditMarkets(ctx context.Context, c *cluster, sent *traffic, o Options, rep
 // market is the audit of one market.
 type market struct {
 	Findings
-	id       string
-	sent     *traffic
-	skew     time.Duration
-	complete bool // The histories hold every request that the market ever got.
+	id           string
+	sent         *traffic
+	skew         time.Duration
+	complete     bool // The histories hold every request that the market ever got.
+	acknowledged []Halt
 
 	// From the cluster.
 	records []history.Record
 	rules   rules
-	final   []history.View // The owner's read and each region's, which must fit the records too.
+	final   []history.View           // The owner's read and each region's, which must fit the records too.
+	halts   []*homewardv1.HaltRecord // Its shard's,
+	precede []uint64                 // and where they fall: see marketHalts.
 
 	// Worked out from the records.
-	states []state // states[p] is the market after p records.
+	states []state            // states[p] is the market after p records, and the halts and resumes before the next.
+	passed map[uint64][]state // By position, the states that those halts and resumes ended.
 	index  *index
 	bets   int64
 }

@@ -59,6 +59,18 @@ type state struct {
 	version uint64
 	escrow  int64
 	blanket bool // Its newest change was a blanket suspension.
+
+	met   int    // How many halts and resumes its shard has had.
+	halts int    // Those in force.
+	leaps uint64 // The sum of their leaps.
+}
+
+// shown returns the status that bets and reads meet.
+func (s state) shown() history.Status {
+	if s.status == history.Open && s.halts > 0 {
+		return history.Suspended
+	}
+	return s.status
 }
 
 // reasons is a set of grounds for rejection. Where several apply, the server may name any.
@@ -85,7 +97,7 @@ func (s state) againstChange() reasons {
 func (s state) againstBet(limits rules, bet history.Bet, atRisk int64) reasons {
 	owed, _ := liability(bet)
 	return s.againstChange() |
-		when(s.status == history.Suspended, homewardv1.Reason_REASON_MARKET_SUSPENDED) |
+		when(s.shown() == history.Suspended, homewardv1.Reason_REASON_MARKET_SUSPENDED) |
 		when(bet.Selection > limits.selections, homewardv1.Reason_REASON_UNKNOWN_SELECTION) |
 		when(bet.Stake < limits.minStake, homewardv1.Reason_REASON_BELOW_MIN_STAKE) |
 		when(limits.maxStake > 0 && bet.Stake > limits.maxStake, homewardv1.Reason_REASON_ABOVE_MAX_STAKE) |

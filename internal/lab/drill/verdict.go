@@ -41,6 +41,9 @@ func (r *Report) misses() (misses []miss) {
 		text := fmt.Sprintf("250 ms: p99 of the markets that did not move was %.0f ms, in the worst second after a fault", *r.BystanderP99)
 		misses = append(misses, miss{text, r.Strict})
 	}
+	if r.HaltMS != nil && *r.HaltMS > milliseconds(r.haltTarget) {
+		misses = append(misses, miss{fmt.Sprintf("%v: the halt was acknowledged after %.0f ms", r.haltTarget, *r.HaltMS), r.Strict})
+	}
 	return misses
 }
 

@@ -215,7 +215,7 @@ func TestAnInterruptedLoadKeepsWhatItSent(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var arrived sync.Map
 	interrupt := func(c shard.Call) {
-		arrived.Store(history.Key(c.Request.Key), true)
+		arrived.Store(history.Key{Market: c.Request.Market, Account: c.Request.Account, RequestID: c.Request.RequestID}, true)
 		cancel()
 	}
 	h := history.New()

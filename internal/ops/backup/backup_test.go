@@ -200,7 +200,7 @@ func must(t testing.TB, err error) {
 	}
 }
 
-func TestARestoreSuspendsExactlyTheMarketsThatAreLive(t *testing.T) {
+func TestARestoreCountsExactlyTheMarketsThatAreOpen(t *testing.T) {
 	l, err := ledger.Load(ledger.NewMemIndex(), nil)
 	must(t, err)
 	draft := l.BeginDraft()
@@ -229,13 +229,8 @@ func TestARestoreSuspendsExactlyTheMarketsThatAreLive(t *testing.T) {
 	take(t, f, oneMarket{draft.Seal(nil)})
 	_, tally, err := f.verify(t.Context())
 	must(t, err)
-	want := []ledger.LiveMarket{
-		{ID: "north.open", Status: ledger.Open, Position: 2, Version: 1, DecidedAt: 1},
-		{ID: "north.reopened", Status: ledger.Open, Position: 3, Version: 3, DecidedAt: 1},
-		{ID: "north.suspended", Status: ledger.Suspended, Position: 3, Version: 2, DecidedAt: 1},
-	}
-	if got := tally.liveMarkets()[tally.shards[0].id]; !slices.Equal(got, want) {
-		t.Errorf("got %+v, want %+v", got, want)
+	if got := tally.openMarkets(); got != 2 {
+		t.Errorf("it counts %d open markets, and not 2", got)
 	}
 }
 

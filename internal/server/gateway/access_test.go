@@ -34,7 +34,7 @@ func TestEveryMethodHasItsRoles(t *testing.T) {
 // in the gateway's table therefore cannot pass for what was meant.
 var granted = map[role]string{
 	roleBets:    "GetStatus GetBet ReadMarket ReadMarkets PlaceBet PlaceBets ResolveBet",
-	roleTrading: "GetStatus GetBet ReadMarket ReadMarkets CreateMarkets SetMarketStatus SetMarketStatuses ListMarkets",
+	roleTrading: "GetStatus GetBet ReadMarket ReadMarkets CreateMarkets SetMarketStatus SetMarketStatuses Halt Resume ListHalts ListMarkets",
 	roleRead:    "GetStatus GetBet ReadMarket ReadMarkets ListMarkets ReadFeed view",
 }
 

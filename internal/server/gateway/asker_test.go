@@ -10,31 +10,25 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
-func TestNoChangeNamesItsAskerUntilEveryNodeCanReadThat(t *testing.T) {
+func TestEachChangeNamesItsAsker(t *testing.T) {
 	askers := make(chan string, 1)
 	h := start(t, func(r *ledger.Request) *shard.Answer {
 		askers <- r.AskedBy
 		return accept(r)
 	})
 	const change = `{"market": "north.a", "requestId": "s", "status": "MARKET_STATUS_SUSPENDED"}`
-	expect := func(named bool) {
-		t.Helper()
-		for method, body := range map[string]string{
-			"CreateMarkets":     `{"markets": [{"id": "north.a", "selections": 2}]}`,
-			"SetMarketStatus":   change,
-			"SetMarketStatuses": `{"changes": [` + change + `]}`,
-		} {
-			if r := h.post("MarketService/"+method, body); len(askers) == 0 {
-				t.Fatalf("%s got %s", method, r.body)
-			}
-			if asker := <-askers; (asker != "") != named || asker == token {
-				t.Errorf("%s was asked by %q", method, asker)
-			}
+	for method, body := range map[string]string{
+		"CreateMarkets":     `{"markets": [{"id": "north.a", "selections": 2}]}`,
+		"SetMarketStatus":   change,
+		"SetMarketStatuses": `{"changes": [` + change + `]}`,
+	} {
+		if r := h.post("MarketService/"+method, body); len(askers) == 0 {
+			t.Fatalf("%s got %s", method, r.body)
+		}
+		if asker := <-askers; asker == "" || asker == token {
+			t.Errorf("%s was asked by %q", method, asker)
 		}
 	}
-	expect(false)
-	must(t, h.Amend(t.Context(), registry.Change{Kind: registry.ProtocolRaised, Protocol: protocol.AskerNames}))
-	expect(true)
 }
 
 func TestEachReadNamesItsBearerToo(t *testing.T) {

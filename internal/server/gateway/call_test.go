@@ -177,7 +177,6 @@ func TestAHugeMarketVersionIsRefusedUnlessItsKeyHasARecord(t *testing.T) {
 		}
 		return &shard.Answer{Code: shard.NotFound}
 	})
-	must(t, h.Amend(t.Context(), registry.Change{Kind: registry.ProtocolRaised, Protocol: protocol.ChangeLookups}))
 	for method, body := range map[string]string{"SetMarketStatus": "%s", "SetMarketStatuses": `{"changes":[%s]}`} {
 		send := func(id string) response {
 			change := `{"market":"north.a","requestId":"` + id + `","status":2,"marketVersion":"9223372036854775808"}`

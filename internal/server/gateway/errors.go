@@ -44,9 +44,6 @@ func undecided(code connect.Code, detail string, retryAfter time.Duration) failu
 }
 
 func malformed(err error) failure {
-	if errors.Is(err, errMarksInDoubt) {
-		return undecided(connect.CodeUnavailable, err.Error(), 0)
-	}
 	return failure{code: connect.CodeInvalidArgument, detail: strings.Clone(truncate(err.Error(), maxDetailBytes))}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	pb "github.com/kestrel-odds/homeward/api/homeward/v1"
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/server/feed"
 )
@@ -42,34 +43,19 @@ func (s feedService) ReadFeed(ctx context.Context, req *connect.Request[pb.ReadF
 	}
 	defer reader.feeds.release(1)
 	var page recordPage
+	shards := topology.Shards(s.config.Shards)
 	return s.run(ctx, reader.feedTurns, req.Msg.After, req.Msg.End, feed.Stream{Follow: req.Msg.Follow, Hidden: ledger.OnlyInternal}, func(batches []feed.Batch, cursor, end string) error {
-		page.records = page.records[:0]
+		page.reset()
 		for _, b := range batches {
-			if err := ledger.Scan(b.Epoch, b.Records, page.add); err != nil {
+			if err := page.addBatch(shards[b.Slot], b.Epoch, b.Records); err != nil {
 				return err
 			}
 		}
 		if err := reader.feedTurns.do(ctx, func() error { return s.feedLimiter.WaitN(ctx, len(page.records)) }); err != nil {
 			return err
 		}
-		return out.Send(&pb.ReadFeedResponse{Records: page.records, Cursor: cursor, End: end})
+		return out.Send(&pb.ReadFeedResponse{Records: page.records, Shards: page.shards, Halts: page.halts, Cursor: cursor, End: end})
 	})
-}
-
-// recordPage reuses its messages for every page.
-type recordPage struct {
-	messages []*recordMessage
-	records  []*pb.Record
-}
-
-func (p *recordPage) add(r *ledger.Record) {
-	if ledger.IsInternal(r.Market) {
-		return
-	}
-	if len(p.records) == len(p.messages) {
-		p.messages = append(p.messages, new(recordMessage))
-	}
-	p.records = append(p.records, p.messages[len(p.records)].encode(r))
 }
 
 func (s feedService) ReadLog(ctx context.Context, req *connect.Request[pb.ReadLogRequest], out *connect.ServerStream[pb.ReadLogResponse]) error {

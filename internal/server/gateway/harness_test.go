@@ -62,7 +62,7 @@ type fakeBackend struct {
 func (b *fakeBackend) Submit(calls []shard.Call) {
 	for i := range calls {
 		c := &calls[i]
-		if err := c.Request.Validate(); err != nil && (c.Request.Op != ledger.Get && !c.Request.UsesMarks() || c.Request.ValidateFromNode() != nil) {
+		if err := c.Request.Validate(); err != nil && (c.Request.Op != ledger.Get && !c.Request.IsOfHalt() || c.Request.ValidateFromNode() != nil) {
 			b.t.Errorf("the backend got an invalid request: %v", err)
 		}
 		b.checkPeersCanRead(&c.Request)

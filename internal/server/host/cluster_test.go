@@ -162,7 +162,7 @@ func (as answerBook) Answer(tag uint64, a *shard.Answer) { as[tag] = *a }
 func (n *diskNode) ask(reqs ...ledger.Request) answerBook {
 	answers, calls := answerBook{}, make([]shard.Call, len(reqs))
 	for i, req := range reqs {
-		if req.UsesMarks() {
+		if req.IsOfHalt() {
 			n.c.must(req.ValidateFromNode())
 		} else {
 			n.c.must(req.Validate())

@@ -51,15 +51,15 @@ func TestIdleChangesOfStatusLeaveTheReserveForSuspensions(t *testing.T) {
 			for what, req := range map[string]ledger.Request{
 				"the suspension of an open market": suspensionOf("north.derby", "goal"),
 				"the renewal of a suspension":      suspensionOf("north.ascot", "again"),
-				"the mark that stops a reopen":     suspensionOf("north.$marks", "stop"),
+				"a halt":                           ledger.HaltRequest(ledger.Halt, topology.Shard(topology.North, 0), "stop"),
 				"an owner read":                    {Op: ledger.Read, Key: ledger.Key{Market: "north.derby"}},
 			} {
 				if a := north.insist(30*time.Second, req); a.Code != shard.OK {
 					t.Errorf("after %d idle changes of status, %s is undecided for 30 s: %s", sent, what, a.Detail)
 				}
 			}
-			if a := north.insist(0, suspensionOf("north.$marks", "again")); a.Code != shard.Overloaded {
-				t.Errorf("a needless mark got %+v", a)
+			if a := north.insist(0, ledger.HaltRequest(ledger.AbortHalt, topology.Shard(topology.North, 0), "none")); a.Code != shard.Overloaded {
+				t.Errorf("the end of a halt that nobody made got %+v", a)
 			}
 		})
 	}

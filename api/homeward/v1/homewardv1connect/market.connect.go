@@ -42,6 +42,12 @@ const (
 	// MarketServiceSetMarketStatusesProcedure is the fully-qualified name of the MarketService's
 	// SetMarketStatuses RPC.
 	MarketServiceSetMarketStatusesProcedure = "/homeward.v1.MarketService/SetMarketStatuses"
+	// MarketServiceHaltProcedure is the fully-qualified name of the MarketService's Halt RPC.
+	MarketServiceHaltProcedure = "/homeward.v1.MarketService/Halt"
+	// MarketServiceResumeProcedure is the fully-qualified name of the MarketService's Resume RPC.
+	MarketServiceResumeProcedure = "/homeward.v1.MarketService/Resume"
+	// MarketServiceListHaltsProcedure is the fully-qualified name of the MarketService's ListHalts RPC.
+	MarketServiceListHaltsProcedure = "/homeward.v1.MarketService/ListHalts"
 	// MarketServiceListMarketsProcedure is the fully-qualified name of the MarketService's ListMarkets
 	// RPC.
 	MarketServiceListMarketsProcedure = "/homeward.v1.MarketService/ListMarkets"
@@ -68,6 +74,16 @@ type MarketServiceClient interface {
 	// malformed, none is made. Otherwise each is made on its own, and has its own
 	// answer: send again those that are undecided.
 	SetMarketStatuses(context.Context, *connect.Request[v1.SetMarketStatusesRequest]) (*connect.Response[v1.SetMarketStatusesResponse], error)
+	// Halt suspends every market, including those that are created or reopened later,
+	// with one record in each shard. It succeeds once every shard has that. Until the
+	// halt is resumed, each bet is rejected with REASON_MARKET_SUSPENDED. An id whose
+	// halt has been ended is already_exists.
+	Halt(context.Context, *connect.Request[v1.HaltRequest]) (*connect.Response[v1.HaltResponse], error)
+	// Resume ends one halt, and no other suspension. If that halt is still on its way,
+	// it will do nothing. An id that no shard has had is not_found.
+	Resume(context.Context, *connect.Request[v1.ResumeRequest]) (*connect.Response[v1.ResumeResponse], error)
+	// ListHalts asks every shard's owner for the halts that are in force.
+	ListHalts(context.Context, *connect.Request[v1.ListHaltsRequest]) (*connect.Response[v1.ListHaltsResponse], error)
 	// ListMarkets returns one page of the markets that are open or suspended, in the
 	// order of their ids. It asks their owners, so a page reflects every change that
 	// was acknowledged before the call was sent.
@@ -112,6 +128,27 @@ func NewMarketServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithIdempotency(connect.IdempotencyIdempotent),
 			connect.WithClientOptions(opts...),
 		),
+		halt: connect.NewClient[v1.HaltRequest, v1.HaltResponse](
+			httpClient,
+			baseURL+MarketServiceHaltProcedure,
+			connect.WithSchema(marketServiceMethods.ByName("Halt")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		resume: connect.NewClient[v1.ResumeRequest, v1.ResumeResponse](
+			httpClient,
+			baseURL+MarketServiceResumeProcedure,
+			connect.WithSchema(marketServiceMethods.ByName("Resume")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
+		listHalts: connect.NewClient[v1.ListHaltsRequest, v1.ListHaltsResponse](
+			httpClient,
+			baseURL+MarketServiceListHaltsProcedure,
+			connect.WithSchema(marketServiceMethods.ByName("ListHalts")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
 		listMarkets: connect.NewClient[v1.ListMarketsRequest, v1.ListMarketsResponse](
 			httpClient,
 			baseURL+MarketServiceListMarketsProcedure,
@@ -141,6 +178,9 @@ type marketServiceClient struct {
 	createMarkets     *connect.Client[v1.CreateMarketsRequest, v1.CreateMarketsResponse]
 	setMarketStatus   *connect.Client[v1.SetMarketStatusRequest, v1.SetMarketStatusResponse]
 	setMarketStatuses *connect.Client[v1.SetMarketStatusesRequest, v1.SetMarketStatusesResponse]
+	halt              *connect.Client[v1.HaltRequest, v1.HaltResponse]
+	resume            *connect.Client[v1.ResumeRequest, v1.ResumeResponse]
+	listHalts         *connect.Client[v1.ListHaltsRequest, v1.ListHaltsResponse]
 	listMarkets       *connect.Client[v1.ListMarketsRequest, v1.ListMarketsResponse]
 	readMarket        *connect.Client[v1.ReadMarketRequest, v1.ReadMarketResponse]
 	readMarkets       *connect.Client[v1.ReadMarketsRequest, v1.ReadMarketsResponse]
@@ -159,6 +199,21 @@ func (c *marketServiceClient) SetMarketStatus(ctx context.Context, req *connect.
 // SetMarketStatuses calls homeward.v1.MarketService.SetMarketStatuses.
 func (c *marketServiceClient) SetMarketStatuses(ctx context.Context, req *connect.Request[v1.SetMarketStatusesRequest]) (*connect.Response[v1.SetMarketStatusesResponse], error) {
 	return c.setMarketStatuses.CallUnary(ctx, req)
+}
+
+// Halt calls homeward.v1.MarketService.Halt.
+func (c *marketServiceClient) Halt(ctx context.Context, req *connect.Request[v1.HaltRequest]) (*connect.Response[v1.HaltResponse], error) {
+	return c.halt.CallUnary(ctx, req)
+}
+
+// Resume calls homeward.v1.MarketService.Resume.
+func (c *marketServiceClient) Resume(ctx context.Context, req *connect.Request[v1.ResumeRequest]) (*connect.Response[v1.ResumeResponse], error) {
+	return c.resume.CallUnary(ctx, req)
+}
+
+// ListHalts calls homeward.v1.MarketService.ListHalts.
+func (c *marketServiceClient) ListHalts(ctx context.Context, req *connect.Request[v1.ListHaltsRequest]) (*connect.Response[v1.ListHaltsResponse], error) {
+	return c.listHalts.CallUnary(ctx, req)
 }
 
 // ListMarkets calls homeward.v1.MarketService.ListMarkets.
@@ -191,6 +246,16 @@ type MarketServiceHandler interface {
 	// malformed, none is made. Otherwise each is made on its own, and has its own
 	// answer: send again those that are undecided.
 	SetMarketStatuses(context.Context, *connect.Request[v1.SetMarketStatusesRequest]) (*connect.Response[v1.SetMarketStatusesResponse], error)
+	// Halt suspends every market, including those that are created or reopened later,
+	// with one record in each shard. It succeeds once every shard has that. Until the
+	// halt is resumed, each bet is rejected with REASON_MARKET_SUSPENDED. An id whose
+	// halt has been ended is already_exists.
+	Halt(context.Context, *connect.Request[v1.HaltRequest]) (*connect.Response[v1.HaltResponse], error)
+	// Resume ends one halt, and no other suspension. If that halt is still on its way,
+	// it will do nothing. An id that no shard has had is not_found.
+	Resume(context.Context, *connect.Request[v1.ResumeRequest]) (*connect.Response[v1.ResumeResponse], error)
+	// ListHalts asks every shard's owner for the halts that are in force.
+	ListHalts(context.Context, *connect.Request[v1.ListHaltsRequest]) (*connect.Response[v1.ListHaltsResponse], error)
 	// ListMarkets returns one page of the markets that are open or suspended, in the
 	// order of their ids. It asks their owners, so a page reflects every change that
 	// was acknowledged before the call was sent.
@@ -231,6 +296,27 @@ func NewMarketServiceHandler(svc MarketServiceHandler, opts ...connect.HandlerOp
 		connect.WithIdempotency(connect.IdempotencyIdempotent),
 		connect.WithHandlerOptions(opts...),
 	)
+	marketServiceHaltHandler := connect.NewUnaryHandler(
+		MarketServiceHaltProcedure,
+		svc.Halt,
+		connect.WithSchema(marketServiceMethods.ByName("Halt")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	marketServiceResumeHandler := connect.NewUnaryHandler(
+		MarketServiceResumeProcedure,
+		svc.Resume,
+		connect.WithSchema(marketServiceMethods.ByName("Resume")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
+	marketServiceListHaltsHandler := connect.NewUnaryHandler(
+		MarketServiceListHaltsProcedure,
+		svc.ListHalts,
+		connect.WithSchema(marketServiceMethods.ByName("ListHalts")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
 	marketServiceListMarketsHandler := connect.NewUnaryHandler(
 		MarketServiceListMarketsProcedure,
 		svc.ListMarkets,
@@ -260,6 +346,12 @@ func NewMarketServiceHandler(svc MarketServiceHandler, opts ...connect.HandlerOp
 			marketServiceSetMarketStatusHandler.ServeHTTP(w, r)
 		case MarketServiceSetMarketStatusesProcedure:
 			marketServiceSetMarketStatusesHandler.ServeHTTP(w, r)
+		case MarketServiceHaltProcedure:
+			marketServiceHaltHandler.ServeHTTP(w, r)
+		case MarketServiceResumeProcedure:
+			marketServiceResumeHandler.ServeHTTP(w, r)
+		case MarketServiceListHaltsProcedure:
+			marketServiceListHaltsHandler.ServeHTTP(w, r)
 		case MarketServiceListMarketsProcedure:
 			marketServiceListMarketsHandler.ServeHTTP(w, r)
 		case MarketServiceReadMarketProcedure:
@@ -285,6 +377,18 @@ func (UnimplementedMarketServiceHandler) SetMarketStatus(context.Context, *conne
 
 func (UnimplementedMarketServiceHandler) SetMarketStatuses(context.Context, *connect.Request[v1.SetMarketStatusesRequest]) (*connect.Response[v1.SetMarketStatusesResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.MarketService.SetMarketStatuses is not implemented"))
+}
+
+func (UnimplementedMarketServiceHandler) Halt(context.Context, *connect.Request[v1.HaltRequest]) (*connect.Response[v1.HaltResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.MarketService.Halt is not implemented"))
+}
+
+func (UnimplementedMarketServiceHandler) Resume(context.Context, *connect.Request[v1.ResumeRequest]) (*connect.Response[v1.ResumeResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.MarketService.Resume is not implemented"))
+}
+
+func (UnimplementedMarketServiceHandler) ListHalts(context.Context, *connect.Request[v1.ListHaltsRequest]) (*connect.Response[v1.ListHaltsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("homeward.v1.MarketService.ListHalts is not implemented"))
 }
 
 func (UnimplementedMarketServiceHandler) ListMarkets(context.Context, *connect.Request[v1.ListMarketsRequest]) (*connect.Response[v1.ListMarketsResponse], error) {

@@ -1,0 +1,97 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
+)
+
+// Halt is a halt that is in force.
+type Halt = v1.Halt
+
+// Progress says how far SuspendAll, Halt or ReopenAll has got.
+type Progress struct {
+	Halt string // Its id.
+	// Unreachable names the shards that have yet to answer, once any node has.
+	Unreachable []string
+}
+
+// SuspendAll is [Client.Halt] under a new id. The Progress has that id, even after an error.
+func (c *Client) SuspendAll(ctx context.Context, report func(Progress)) (Progress, error) {
+	return c.Halt(ctx, NewRequestID(), report)
+}
+
+// Halt stops the bets on every market, including any that is created or reopened later, until
+// [Client.ReopenAll] names the same id. It returns nil once every shard has recorded that.
+//
+// A shard that cannot answer holds up no other, and is tried until ctx ends. After an error, some shards may be
+// halted: call it again with the same id. An id whose halt has been ended is [ErrConflict].
+//
+// If report is not nil, it is called after each try that leaves some shards out.
+func (c *Client) Halt(ctx context.Context, id string, report func(Progress)) (Progress, error) {
+	return c.tellEveryShard(ctx, haltRequest{id: id}, report, func(Result) {})
+}
+
+// ReopenAll ends one halt. A market that is suspended for another reason, or by another halt, stays so. If the halt is
+// still on its way, it will do nothing. An id that no shard has had is [ErrNotFound]. In all else it is like [Client.Halt].
+func (c *Client) ReopenAll(ctx context.Context, halt string, report func(Progress)) (Progress, error) {
+	found := false
+	p, err := c.tellEveryShard(ctx, haltRequest{id: halt, resume: true}, report, func(r Result) { found = found || r.resumed })
+	if err == nil && !found {
+		err = fmt.Errorf("%w: no shard has had the halt %s", ErrNotFound, halt)
+	}
+	return p, err
+}
+
+// ListHalts returns the halts that are in force, oldest first, and the shards that neither region could ask.
+func (c *Client) ListHalts(ctx context.Context) (halts []*Halt, unreachable []string, err error) {
+	r := c.awaitVia(ctx, c.firstRegion().String(), haltQuery{})
+	if answered, _ := parseRegion(r.Region); len(r.halts.GetUnreachable()) > 0 {
+		other := c.awaitVia(ctx, answered.other().String(), haltQuery{})
+		if other.Err == nil && len(other.halts.Unreachable) < len(r.halts.Unreachable) {
+			r = other
+		}
+	}
+	return r.halts.GetHalts(), r.halts.GetUnreachable(), r.Err
+}
+
+// passPause comes before another try at the shards that gave no answer.
+const passPause = 50 * time.Millisecond
+
+// tellEveryShard repeats a request until each shard has answered it once.
+//
+// A region that is cut off may answer at once that it reaches no shard. That is neither an
+// error nor silence, so no call would try the other region. The passes therefore take them in turn.
+func (c *Client) tellEveryShard(ctx context.Context, request haltRequest, report func(Progress), answered func(Result)) (Progress, error) {
+	p := Progress{Halt: request.id}
+	for via := c.firstRegion(); ; via = via.other() {
+		r := c.awaitVia(ctx, via.String(), request)
+		if r.Err != nil && len(p.Unreachable) > 0 {
+			return p, fmt.Errorf("%w; these shards gave no answer: %v", r.Err, p.Unreachable)
+		} else if r.Err != nil {
+			return p, r.Err
+		}
+		answered(r)
+		left := r.undecided
+		if before := p.Unreachable; len(before) > 0 {
+			left = slices.DeleteFunc(left, func(shard string) bool { return !slices.Contains(before, shard) })
+		}
+		if p.Unreachable = left; len(left) == 0 {
+			return p, nil
+		}
+		if report != nil {
+			report(p)
+		}
+		sleep(ctx, passPause)
+	}
+}
+
+// firstRegion returns the region in which a call about every shard begins.
+func (c *Client) firstRegion() region {
+	first, _ := parseRegion(cmp.Or(c.options.Region, north.String()))
+	return first
+}

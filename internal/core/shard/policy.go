@@ -1,0 +1,175 @@
+package shard
+
+import (
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+)
+
+// policy says how an operation meets load, the disk's reserve, deadlines and tokens.
+type policy struct {
+	// urgent calls have a queue of their own, ahead of bets. A suspension stops losses, and a resolve frees a bettor's funds.
+	urgent bool
+	// flow says whom it competes with, for a place to wait and for the disk.
+	flow flow
+	// yields is set if it should rather go to the other region than wait in one that is cut off.
+	yields bool
+
+	// The owner asks these in turn, and decides the request if none refuses it. Nil refuses nothing.
+	// Every write meets tokens alike: see service.whyNot.
+
+	// allowed judges the request by the clock and the ledger. It comes first, since the others spend allowances.
+	allowed rule
+	// whileOpen is asked while the shard takes bets, and whileClosed while it takes none, because of
+	// a backlog or a full disk. It is what keeps the disk's reserve for those who need it.
+	whileOpen, whileClosed rule
+}
+
+// rule returns why an owner will not decide a request just now, or nil.
+type rule func(sv *service, req *ledger.Request) *Refusal
+
+// flow is a class of calls that compete with each other.
+type flow uint8
+
+const (
+	// ordinary calls share the window by market and by token.
+	ordinary flow = iota
+	// resolving calls have a part of the window to themselves, since a key in doubt must get its turn.
+	resolving
+	// unmetered calls need no place in the window, and are otherwise ordinary.
+	unmetered
+	// vital calls are the operator's means to stop a flood, so no flood keeps them out. A resolve
+	// is not one, since any bettor can send millions.
+	vital
+)
+
+var policies = [ledger.Ops]policy{
+	ledger.Place:     {yields: true, allowed: clockIsAgreed, whileClosed: refuseBet},
+	ledger.Resolve:   {urgent: true, flow: resolving, allowed: notBetsTurn, whileClosed: paceResolve},
+	ledger.Create:    {flow: unmetered, allowed: hasRoomForMarket, whileOpen: paceCreation, whileClosed: refuseAll},
+	ledger.SetStatus: {urgent: true, flow: vital, whileClosed: rationChange},
+	// A halt needs no ration. There are at most MaxHalts, and one more for each resume.
+	ledger.Halt:      {urgent: true, flow: vital, allowed: hasRoomForHalt},
+	ledger.AbortHalt: {urgent: true, flow: vital, whileClosed: rationOther},
+	ledger.Resume:    {urgent: true, flow: vital, allowed: haltIsInForce, whileClosed: rationOther},
+}
+
+// registryPolicy refuses nothing, since the token at fault is revoked through the registry.
+var registryPolicy = policy{urgent: true, flow: vital}
+
+func policyOf(req *ledger.Request) *policy {
+	if req.Market == registry.Market {
+		return &registryPolicy
+	}
+	return &policies[req.Op]
+}
+
+// Urgent reports whether requests of a kind go ahead of bets.
+func Urgent(op ledger.Op) bool { return policies[op].urgent }
+
+// essential reports whether a request is written even while bets are refused.
+func essential(req *ledger.Request) bool { return policyOf(req).flow == vital }
+
+// whyNot returns why the owner will not decide a request just now, or nil. Its key is not in flight.
+func (sv *service) whyNot(req *ledger.Request) *Refusal {
+	if sv.revoked(req) {
+		return revokedBearer
+	}
+	p := policyOf(req)
+	load := p.whileOpen
+	if sv.intake.closed != "" {
+		load = p.whileClosed
+	}
+	for _, rule := range [...]rule{p.allowed, load} {
+		if rule == nil {
+			continue
+		}
+		if why := rule(sv, req); why != nil {
+			return why
+		}
+	}
+	return nil
+}
+
+var (
+	// revokedBearer is not final, since the same key may be on its way with another token.
+	revokedBearer  = &Refusal{Code: Unavailable, Detail: "this key was sent with a token that has been revoked, or that is too new for the market's owner: send it again"}
+	noAgreedClock  = &Refusal{Code: Unavailable, Detail: "the market's owner cannot judge notAfter, because no majority agrees with its clock"}
+	betsTurn       = &Refusal{Code: Overloaded, Detail: "the only path to a majority is narrow, and a bet has the next turn on it"}
+	tooManyMarkets = &Refusal{
+		Code:   Overloaded,
+		Detail: "this market's shard has as many open and suspended markets as it may: close those that are over (see `homeward market list`), and send this again",
+	}
+	tooManyCreations = &Refusal{Code: Overloaded, Detail: "markets are being created too quickly for the room that is left on the disk: send this again"}
+	tooManyHalts     = &Refusal{Code: Overloaded, Detail: "this shard is halted, by as many halts as it may have: end some (see `homeward market reopen --all`), and send this again"}
+	noSuchHalt       = &Refusal{Code: Unavailable, Detail: "this shard's owner has no such halt in force: send this again"}
+)
+
+// unless returns why, unless all is well.
+func unless(well bool, why *Refusal) *Refusal {
+	if well {
+		return nil
+	}
+	return why
+}
+
+func refuseAll(sv *service, _ *ledger.Request) *Refusal {
+	return &Refusal{Code: Overloaded, Detail: sv.intake.closed}
+}
+
+func clockIsAgreed(sv *service, req *ledger.Request) *Refusal {
+	return unless(req.NotAfter == 0 || sv.intake.agreed, noAgreedClock)
+}
+
+// refuseBet gives bets the next turn on a narrow path, if a resolve had the last. See turns.
+func refuseBet(sv *service, req *ledger.Request) *Refusal {
+	pathIsFull := sv.tenure.backlogged && sv.tenure.whyRefusingResolves() != ""
+	if pathIsFull && sv.turns.resolved {
+		sv.turns.betsUntil = sv.now.Awake.Add(MaxWait / 2)
+	}
+	return refuseAll(sv, req)
+}
+
+func notBetsTurn(sv *service, _ *ledger.Request) *Refusal {
+	return unless(sv.now.Awake >= sv.turns.betsUntil, betsTurn)
+}
+
+// paceResolve lets resolves go on after bets have stopped, and slowly if the disks are full.
+func paceResolve(sv *service, req *ledger.Request) *Refusal {
+	if sv.tenure.whyRefusingResolves() != "" {
+		return refuseAll(sv, req)
+	}
+	return whileFull(sv, req, func() bool { return sv.resolves.take(sv.now.Awake) })
+}
+
+func hasRoomForMarket(sv *service, _ *ledger.Request) *Refusal {
+	most := sv.cfg.MaxLiveMarkets
+	return unless(most <= 0 || sv.draft.LiveMarkets() < most, tooManyMarkets)
+}
+
+func paceCreation(sv *service, _ *ledger.Request) *Refusal {
+	return unless(sv.creations.take(sv.now.Awake), tooManyCreations)
+}
+
+func hasRoomForHalt(sv *service, _ *ledger.Request) *Refusal {
+	return unless(sv.draft.MayHalt(), tooManyHalts)
+}
+
+func haltIsInForce(sv *service, req *ledger.Request) *Refusal {
+	return unless(sv.draft.MayResume(ledger.HaltID(req.RequestID)), noSuchHalt)
+}
+
+func rationChange(sv *service, req *ledger.Request) *Refusal {
+	return whileFull(sv, req, func() bool { return sv.ration.take(req, sv.draft) })
+}
+
+func rationOther(sv *service, req *ledger.Request) *Refusal {
+	return whileFull(sv, req, sv.ration.takeOther)
+}
+
+// whileFull refuses a request if the disks are full, and it cannot take from its allowance.
+func whileFull(sv *service, req *ledger.Request, take func() bool) *Refusal {
+	if sv.intake.full && !take() {
+		return refuseAll(sv, req)
+	}
+	return nil
+}
