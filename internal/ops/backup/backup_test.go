@@ -8,7 +8,6 @@ import (
 	"iter"
 	"math/rand/v2"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 

@@ -1,0 +1,105 @@
+package ledger_test
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/ledger/ledgertest"
+)
+
+func halting(op ledger.Op, id ledger.HaltID) ledger.Request {
+	return ledger.HaltRequest(op, ledgertest.Shard, id)
+}
+
+func wantHead(t *testing.T, r *replica, market string, status ledger.Status, version uint64) {
+	t.Helper()
+	if got, _ := r.Head(market); got.Status != status || got.Version != version {
+		t.Errorf("%s is %+v, want status %d and version %d", market, got, status, version)
+	}
+}
+
+func TestEachShardKeepsItsOwnHalts(t *testing.T) {
+	for _, shard := range topology.Shards(24) {
+		req := ledger.HaltRequest(ledger.Halt, shard, "h")
+		if got, _ := topology.ShardOf(req.Market, 24); got != shard || req.ValidateFromNode() != nil || req.Validate() == nil {
+			t.Errorf("the halt of %v goes to %v, or is not for nodes alone", shard, got)
+		}
+	}
+}
+
+func TestAHaltSparesTheRegistry(t *testing.T) {
+	notes := ledger.Request{Op: ledger.Create, Key: ledger.Key{Market: ledger.NotesMarket}, Rules: ledger.Rules{Selections: 1}}
+	r := newReplica()
+	if err := r.apply(seal(newReplica().BeginDraft(), create, notes), ledger.Opening(ledgertest.Shard, "new", 1000, 1)); err != nil {
+		t.Fatal(err)
+	}
+	wantHead(t, r, final, ledger.Suspended, 1002)
+	wantHead(t, r, ledger.NotesMarket, ledger.Open, 1)
+}
+
+// Every replica makes an Opening for itself, whatever its release.
+func TestAnOpeningIsAlwaysTheSameBytes(t *testing.T) {
+	const want = "04052c0e736f7574682e2468616c747340374300036e6577010000e8070210286e65772067656e65726174696f6e29"
+	if got := hex.EncodeToString(ledger.Opening(topology.Shard(topology.South, 7), "new", 1000, 5)); got != want {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestApplyRefusesABetThatWasAcceptedDuringAHalt(t *testing.T) {
+	d := newReplica().BeginDraft()
+	if newReplica().apply(seal(d, create), ledger.Opening(ledgertest.Shard, "new", 0, 1), seal(d, place("a", 10))) == nil {
+		t.Error("it was applied")
+	}
+}
+
+func TestHaltsInForceAreBounded(t *testing.T) {
+	d := newReplica().BeginDraft()
+	for n := range ledger.MaxHalts {
+		if !d.MayHalt() {
+			t.Fatalf("there is no room after %d", n)
+		}
+		seal(d, halting(ledger.Halt, ledger.HaltID(fmt.Sprint(n))))
+	}
+	if d.MayHalt() {
+		t.Error("there is room for one too many")
+	}
+	if seal(d, halting(ledger.Resume, "3")); !d.MayHalt() || d.MayResume("3") {
+		t.Error("a resume made no room")
+	}
+}
+
+// The market is created, and its row saved, after the query was made. Its version would otherwise be worked out from older halts than its own.
+func TestAQueryThatAHaltOvertakesIsMadeAgain(t *testing.T) {
+	r, d := newReplica(), newReplica().BeginDraft()
+	query := r.Query(final, 0, 0)
+	err := r.apply(seal(d, resolve("early"), halting(ledger.Halt, "h"), create))
+	for i := range 100 { // Enough for a checkpoint.
+		err = errors.Join(err, r.apply(seal(d, resolve(fmt.Sprint(i)))))
+	}
+	query.Run()
+	if view, concluded := r.ConcludeQuery(query); err != nil || !errors.Is(concluded, ledger.ErrOvertaken) {
+		t.Errorf("got %+v and the errors %v and %v", view, err, concluded)
+	}
+}
+
+// ccb1f64 wrote this: a creation, a mark, and a restore's blanket suspension whose version leaps to 1001.
+func TestALogFromBeforeHaltsKeepsItsVersionsAndItsBlanketSuspension(t *testing.T) {
+	r := newReplica()
+	for _, text := range []string{"0201170b6e6f7274682e66696e616c0000010100010102000000150c6e6f7274682e246d61726b7300016d0601000200", "03021d0b6e6f7274682e66696e616c0007726573746f726501020002e9070005"} {
+		batch, _ := hex.DecodeString(text)
+		if err := r.apply(batch); err != nil {
+			t.Fatal(err)
+		}
+	}
+	d := r.BeginDraft()
+	if err := r.apply(seal(d, halting(ledger.Halt, "h"), halting(ledger.Resume, "h"))); err != nil {
+		t.Fatal(err)
+	}
+	if list := r.List("", 9); len(list) != 1 || !list[0].Blanket || list[0].Status != ledger.Suspended || list[0].Version != 1003 {
+		t.Errorf("got %+v", list)
+	}
+}
