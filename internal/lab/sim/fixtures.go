@@ -70,7 +70,7 @@ func (c *cluster) auditKeys(markets []string) {
 		ref := c.refereeOf(market)
 		story := ref.market(market)
 		rec := story.records[story.newest]
-		if rec == nil || rec.Account == "" {
+		if rec == nil || rec.Kind() != ledger.KindBet {
 			continue
 		}
 		for _, id := range ref.rank[:2*c.copies] {

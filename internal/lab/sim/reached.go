@@ -32,6 +32,8 @@ const (
 	BetRefused             State = "a full disk refused a bet"
 	Recovered              State = "an operator recovered a shard"
 	OperatorNeeded         State = "a lost disk and restarts needed an operator"
+	BetMetAHalt            State = "a halt rejected a bet"
+	HaltCameLate           State = "a halt came after its own end"
 	ClockOutvoted          State = "a deadline waited for an agreed clock"
 	PassedOn               State = "a frame was passed on by a third node"
 	RecordGivenUp          State = "a recovery gave up a record"
@@ -61,7 +63,7 @@ var States = []State{
 	HandedOverToStop, LeftEmptiedRegion, OperatorNeeded, PassedOn, ClockOutvoted,
 	Relayed, DiedInATask, StoppedByItsDisk, OutOfSpace, EntriesFetched, IndexRebuilt,
 	RestartedToRepair, DiskRepaired, FoundOld, QueueOverflowed, NodeRemoved, RemovedNodeStarted, FoundersLeftAlone,
-	DecidedWithTheGrant,
+	DecidedWithTheGrant, BetMetAHalt, HaltCameLate,
 }
 
 // Reached counts the runs that reached each state.

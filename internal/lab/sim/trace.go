@@ -65,7 +65,8 @@ func describe(body shard.Body) string {
 func kindOf(body shard.Body) string { return strings.TrimPrefix(fmt.Sprintf("%T", body), "*shard.") }
 
 var (
-	opNames      = [...]string{ledger.Place: "bet", ledger.Resolve: "resolve", ledger.Create: "create", ledger.SetStatus: "set-status", ledger.Get: "get", ledger.Read: "read"}
+	opNames = [...]string{ledger.Place: "bet", ledger.Resolve: "resolve", ledger.Create: "create", ledger.SetStatus: "set-status", ledger.Get: "get", ledger.Read: "read",
+		ledger.Halt: "halt", ledger.AbortHalt: "abort-halt", ledger.Resume: "resume"}
 	outcomeNames = [...]string{ledger.Accepted: "accepted", ledger.Rejected: "rejected", ledger.Aborted: "aborted"}
 	codeNames    = [...]string{shard.NotFound: "not found", shard.Conflict: "conflict", shard.Unavailable: "unavailable", shard.Overloaded: "overloaded"}
 )
