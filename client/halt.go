@@ -10,8 +10,12 @@ import (
 	v1 "github.com/kestrel-odds/homeward/api/homeward/v1"
 )
 
-// Halt is a halt that is in force.
-type Halt = v1.Halt
+type (
+	// Halt is a halt that is in force.
+	Halt = v1.Halt
+	// HaltRecord is the beginning or the end of a halt in one shard, as the feed has it.
+	HaltRecord = v1.HaltRecord
+)
 
 // Progress says how far SuspendAll, Halt or ReopenAll has got.
 type Progress struct {

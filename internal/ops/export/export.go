@@ -25,8 +25,8 @@ const (
 type Sink interface {
 	// Cursor returns where the sink has got to. Empty is the beginning.
 	Cursor() string
-	// Write saves records, and the cursor that follows them.
-	Write(ctx context.Context, records []*client.Record, cursor string) error
+	// Write saves records, any halts and resumes among them, and the cursor that follows them all.
+	Write(ctx context.Context, records []*client.Record, cursor string, halts ...*client.HaltRecord) error
 	Close() error
 }
 
@@ -41,7 +41,7 @@ func Run(ctx context.Context, pages func(context.Context) iter.Seq2[*client.Feed
 		ended <- read(reading, pages(reading), queue)
 	}()
 	for first := range queue {
-		records, cursor := gather(first, queue)
+		records, halts, cursor := gather(first, queue)
 		if cursor == sink.Cursor() {
 			continue
 		}
@@ -53,7 +53,7 @@ func Run(ctx context.Context, pages func(context.Context) iter.Seq2[*client.Feed
 				continue
 			}
 		}
-		if err := write(ctx, sink, records, cursor); err != nil {
+		if err := write(ctx, sink, records, halts, cursor); err != nil {
 			return written, err
 		}
 		written += int64(len(records))
@@ -76,18 +76,18 @@ func read(ctx context.Context, pages iter.Seq2[*client.FeedPage, error], queue c
 }
 
 // write ignores the end of ctx, so that an export which is asked to stop finishes its last write.
-func write(ctx context.Context, sink Sink, records []*client.Record, cursor string) error {
+func write(ctx context.Context, sink Sink, records []*client.Record, halts []*client.HaltRecord, cursor string) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), sinkTimeout)
 	defer cancel()
-	return sink.Write(ctx, records, cursor)
+	return sink.Write(ctx, records, cursor, halts...)
 }
 
 // gather joins the pages that wait, so that a sink which falls behind makes fewer, larger writes.
-func gather(first *client.FeedPage, queue <-chan *client.FeedPage) (records []*client.Record, cursor string) {
-	records, cursor = first.Records, first.Cursor
+func gather(first *client.FeedPage, queue <-chan *client.FeedPage) (records []*client.Record, halts []*client.HaltRecord, cursor string) {
+	records, halts, cursor = first.Records, first.Halts, first.Cursor
 	for range len(queue) {
 		page := <-queue
-		records, cursor = append(records, page.Records...), page.Cursor
+		records, halts, cursor = append(records, page.Records...), append(halts, page.Halts...), page.Cursor
 	}
-	return records, cursor
+	return records, halts, cursor
 }

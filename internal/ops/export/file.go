@@ -38,6 +38,8 @@ type bookmark struct {
 	Ending string `json:"ending"`
 	// Writing is the length of a write that may have begun at Bytes.
 	Writing int64 `json:"writing,omitempty"`
+	// HaltBytes is how much of the file of halts comes before the cursor.
+	HaltBytes int `json:"halt_bytes,omitempty"`
 }
 
 // endingBytes covers several records, whose times tell this file from any other.
@@ -99,6 +101,9 @@ func (f *file) begin() error {
 	case info.Size() > 0:
 		return fmt.Errorf("%s is not empty, and has no %s to say how far it reaches: choose another file", f.path, f.bookmarkPath())
 	}
+	if _, err := os.Lstat(f.haltsPath()); err == nil {
+		return fmt.Errorf("%s is left from an earlier export: move it away too", f.haltsPath())
+	}
 	return f.settle(out, bookmark{Format: f.bookmark.Format, Columns: len(columns)})
 }
 
@@ -151,7 +156,7 @@ func endingOf(out *os.File, size int64) (string, error) {
 
 func (f *file) Cursor() string { return f.bookmark.Cursor }
 
-func (f *file) Write(_ context.Context, records []*client.Record, cursor string) error {
+func (f *file) Write(_ context.Context, records []*client.Record, cursor string, halts ...*client.HaltRecord) error {
 	at := f.bookmark
 	text, err := at.Format.lines(records, at.Cursor == "", at.Columns)
 	if err != nil {
@@ -171,6 +176,9 @@ func (f *file) Write(_ context.Context, records []*client.Record, cursor string)
 		return err
 	}
 	at.Bytes, at.Cursor = at.Bytes+at.Writing, cursor
+	if at.HaltBytes, err = f.addHalts(halts); err != nil {
+		return err
+	}
 	return f.settle(out, at)
 }
 

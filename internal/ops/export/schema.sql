@@ -1,4 +1,4 @@
--- What homeward export --postgres creates, the first time that it runs.
+-- What homeward export --postgres creates, the first time that it runs. halts.sql follows it.
 
 -- One row: where the tables below have got to. It changes in the same transaction as they do.
 CREATE TABLE feed_cursor (
@@ -36,7 +36,7 @@ CREATE TABLE records (
     -- The version that a change named, as a reopen must.
     market_version numeric(20),
     asked_by      text,    -- The name of the token that asked for a change.
-    blanket       boolean, -- True for a suspension of every market, and otherwise null.
+    blanket       boolean, -- True for a suspension that was one of many, and otherwise null.
     PRIMARY KEY (market, position)
 );
 

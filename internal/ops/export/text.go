@@ -91,7 +91,8 @@ func ToPipe(ctx context.Context, w io.Writer, format Format, after string) Sink 
 func (p *pipe) Cursor() string { return p.cursor }
 func (p *pipe) Close() error   { return nil }
 
-func (p *pipe) Write(_ context.Context, records []*client.Record, cursor string) error {
+// Write leaves the halts out, since a reader takes every line for a record.
+func (p *pipe) Write(_ context.Context, records []*client.Record, cursor string, _ ...*client.HaltRecord) error {
 	text, err := p.format.lines(records, p.cursor == "", len(columns))
 	if err != nil {
 		return err

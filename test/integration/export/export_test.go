@@ -97,7 +97,7 @@ func TestTheFirstSchemaGainsTheLaterColumns(t *testing.T) {
 	}
 	export()
 	_, err := db.conn.Exec(t.Context(), `ALTER TABLE homeward.records DROP market_version, DROP asked_by, DROP blanket;
-		UPDATE homeward.feed_cursor SET version = 1`)
+		DROP TABLE homeward.halts; UPDATE homeward.feed_cursor SET version = 1`)
 	harness.Must(t, err)
 	c.Load(w)()
 	export()
