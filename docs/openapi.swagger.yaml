@@ -2013,6 +2013,12 @@ definitions:
         description: |-
           From the owner only: no majority agrees with its wall clock, so it leaves bets
           with not_after undecided.
+      halts:
+        type: array
+        items:
+          type: string
+        description: 'From the owner only: the ids of the halts in force, under which
+          it rejects every bet.'
       takeover:
         type: string
         description: |-
@@ -2327,8 +2333,8 @@ definitions:
         type: string
       askedBy:
         type: string
-        description: The name of the token that asked for it, or "(new generation)"
-          after a salvage or a restore.
+        description: The name of the token that asked for it, or "(generation)" after
+          a salvage or a restore.
       since:
         type: string
         format: date-time

@@ -44,6 +44,9 @@ and what one more failure would stop. It exits 0 only if every shard takes bets.
 		if unconfirmed := len(s.Unconfirmed()); err == nil && unconfirmed > 0 {
 			return fmt.Errorf("%d of %d shards may take no bets, since their owner does not answer", unconfirmed, len(s.Shards))
 		}
+		if halted := s.Halted(); err == nil && halted > 0 {
+			return fmt.Errorf("%d of %d shards are halted, and reject every bet", halted, len(s.Shards))
+		}
 		return err
 	}
 	return cmd

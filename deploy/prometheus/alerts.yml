@@ -80,6 +80,15 @@ groups:
           summary: "No majority agrees with the clock of {{ $labels.node }}, so bets with a deadline are undecided on {{ $value }} shards."
           runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardclockdisputed
 
+      # A halt is somebody's decision, so this is only for one that may have been forgotten.
+      - alert: HomewardHalted
+        expr: sum(homeward_shards_halted) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} shards are halted, and reject every bet."
+          runbook_url: https://github.com/kestrel-odds/homeward/blob/main/docs/runbooks.md#homewardhalted
+
       # A region that is lost has an alert of its own, and could not take over at all.
       - alert: HomewardTakeoverSlow
         expr: |

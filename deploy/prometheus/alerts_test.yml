@@ -96,6 +96,17 @@ tests:
         exp_samples:
           - {labels: '{alertname="HomewardClockDisputed", node="south-1"}', value: 1}
 
+  - name: A halt lasts.
+    interval: 1m
+    input_series:
+      - {series: 'up{job="homeward", node="south-1", site="south"}', values: 1x20}
+      - {series: 'homeward_shards_halted{node="south-1", site="south"}', values: 0 24x19}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 18m
+        exp_samples:
+          - {labels: '{alertname="HomewardHalted"}', value: 1}
+
   - name: The witness dies.
     interval: 1m
     input_series:

@@ -39,7 +39,10 @@ func (s *Survey) Tally() (t Tally) {
 func (s *Survey) Summary() string {
 	t := s.Tally()
 	line := fmt.Sprintf("%d of %d nodes answer. %d of %d shards take bets, and %d have every copy.",
-		t.Answered, len(s.Nodes), t.TakingBets, len(s.Shards), t.Redundant)
+		t.Answered, len(s.Nodes), t.TakingBets-s.Halted(), len(s.Shards), t.Redundant)
+	if n := s.Halted(); n > 0 {
+		line += fmt.Sprintf(" A halt covers %d.", n)
+	}
 	if n := len(s.Unconfirmed()); n > 0 {
 		line += fmt.Sprintf(" The owner of %d does not answer.", n)
 	}
@@ -59,6 +62,8 @@ func (s Shard) State() string {
 		return "stopped: " + s.Waiting
 	case s.Unconfirmed:
 		return "unknown: its owner does not answer"
+	case len(s.Halts) > 0:
+		return "halted by " + words.List(s.Halts)
 	case s.ClockDisputed:
 		return "taking only bets without a deadline: its owner's clock is disputed"
 	case s.StandIn:

@@ -82,7 +82,7 @@ func TestWhoOwnsAShard(t *testing.T) {
 		},
 	} {
 		c.want.Name = "north/0"
-		if got := summarize(c.nodes).Shards[0]; got != c.want {
+		if got := summarize(c.nodes).Shards[0]; !reflect.DeepEqual(got, c.want) {
 			t.Errorf("%s: got %+v, want %+v", name, got, c.want)
 		}
 	}

@@ -20,6 +20,7 @@ func (e examination) troubles() []Trouble {
 	if len(found) == 0 {
 		found = e.unexplained()
 	}
+	found = append(found, e.halts()...)
 	for i := range found {
 		found[i].Happened.Short = words.Sentence(found[i].Happened.Short)
 	}

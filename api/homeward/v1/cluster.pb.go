@@ -681,6 +681,8 @@ type Replica struct {
 	// From the owner only: no majority agrees with its wall clock, so it leaves bets
 	// with not_after undecided.
 	ClockDisputed bool `protobuf:"varint,19,opt,name=clock_disputed,json=clockDisputed,proto3" json:"clock_disputed,omitempty"`
+	// From the owner only: the ids of the halts in force, under which it rejects every bet.
+	Halts []string `protobuf:"bytes,40,rep,name=halts,proto3" json:"halts,omitempty"`
 	// From the owner only: an estimate of how long the other region would need to take
 	// bets, if the owner's died now. It assumes that the other region is running.
 	Takeover *durationpb.Duration `protobuf:"bytes,20,opt,name=takeover,proto3" json:"takeover,omitempty"`
@@ -869,6 +871,13 @@ func (x *Replica) GetClockDisputed() bool {
 		return x.ClockDisputed
 	}
 	return false
+}
+
+func (x *Replica) GetHalts() []string {
+	if x != nil {
+		return x.Halts
+	}
+	return nil
 }
 
 func (x *Replica) GetTakeover() *durationpb.Duration {
@@ -1763,7 +1772,7 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x05owner\x18\x03 \x01(\tR\x05owner\x12\x1c\n" +
 	"\tentrances\x18\x04 \x03(\tR\tentrances\x12\x1c\n" +
 	"\tpreferred\x18\x05 \x01(\tR\tpreferred\x12\x16\n" +
-	"\x06placed\x18\x06 \x01(\bR\x06placed\"\x89\b\n" +
+	"\x06placed\x18\x06 \x01(\bR\x06placed\"\x9f\b\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\tR\x05shard\x12%\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x11.homeward.v1.RoleR\x04role\x12\x14\n" +
@@ -1784,7 +1793,8 @@ const file_homeward_v1_cluster_proto_rawDesc = "" +
 	"\x06voters\x18\x10 \x03(\tR\x06voters\x12'\n" +
 	"\x0foutgoing_voters\x18\x11 \x03(\tR\x0eoutgoingVoters\x12\x12\n" +
 	"\x04base\x18\x12 \x01(\x04R\x04base\x12%\n" +
-	"\x0eclock_disputed\x18\x13 \x01(\bR\rclockDisputed\x125\n" +
+	"\x0eclock_disputed\x18\x13 \x01(\bR\rclockDisputed\x12\x14\n" +
+	"\x05halts\x18( \x03(\tR\x05halts\x125\n" +
 	"\btakeover\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\btakeover\x124\n" +
 	"\bcatch_up\x18\x15 \x01(\v2\x19.google.protobuf.DurationR\acatchUp\x12\x10\n" +
 	"\x03lag\x18\x16 \x01(\x04R\x03lag\x12\x1d\n" +

@@ -325,7 +325,7 @@ func (x *ListHaltsResponse) GetUnreachable() []string {
 type Halt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// The name of the token that asked for it, or "(new generation)" after a salvage or a restore.
+	// The name of the token that asked for it, or "(generation)" after a salvage or a restore.
 	AskedBy string `protobuf:"bytes,2,opt,name=asked_by,json=askedBy,proto3" json:"asked_by,omitempty"`
 	// When its first shard decided it.
 	Since *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=since,proto3" json:"since,omitempty"`

@@ -88,7 +88,7 @@ func HaltRequest(op Op, shard topology.ShardID, id HaltID) Request {
 }
 
 // OpenedBy stands for the token's name in an Opening. No token can have it.
-const OpenedBy = "(new generation)"
+const OpenedBy = "(generation)"
 
 // Opening returns the batch that begins a new generation in a shard's log. It halts the shard, since the lost history
 // may have suspended or closed any market. It also raises by leap the version of every market, live or

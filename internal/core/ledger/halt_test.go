@@ -43,7 +43,7 @@ func TestAHaltSparesTheRegistry(t *testing.T) {
 
 // Every replica makes an Opening for itself, whatever its release.
 func TestAnOpeningIsAlwaysTheSameBytes(t *testing.T) {
-	const want = "04052c0e736f7574682e2468616c747340374300036e6577010000e8070210286e65772067656e65726174696f6e29"
+	const want = "0405280e736f7574682e2468616c747340374300036e6577010000e807020c2867656e65726174696f6e29"
 	if got := hex.EncodeToString(ledger.Opening(topology.Shard(topology.South, 7), "new", 1000, 5)); got != want {
 		t.Errorf("got %s", got)
 	}

@@ -29,7 +29,7 @@ const (
 	betJSON   = `"bet":{"selection":1,"side":"SIDE_BACK","price":250,"stake":"30"}`
 	placeJSON = `{` + keyJSON + `,` + betJSON + `}`
 	commonOut = `"market":"north.final","position":"7","epoch":"3","decidedAt":"2027-01-15T08:00:00.000250Z"`
-	placedOut = `{"record":{` + commonOut + `,"account":"ana","requestId":"b7","outcome":"OUTCOME_ACCEPTED",` + betJSON + `,"liability":"30"},"durableIn":["north","south"]}`
+	placedOut = `{"record":{` + commonOut + `,"account":"ana","requestId":"b7","outcome":"OUTCOME_ACCEPTED",` + betJSON + `,"liability":"30","kind":"RECORD_KIND_BET"},"durableIn":["north","south"]}`
 )
 
 func wantJSON(t *testing.T, r response, want string) {
@@ -61,9 +61,9 @@ func TestJSONHasThePublishedNames(t *testing.T) {
 	h := start(t, accept)
 	wantJSON(t, h.post("BetService/PlaceBet", placeJSON), placedOut)
 	wantJSON(t, h.post("BetService/ResolveBet", `{`+keyJSON+`}`),
-		`{"record":{`+commonOut+`,"account":"ana","requestId":"b7","outcome":"OUTCOME_ABORTED"},"durableIn":["north","south"]}`)
+		`{"record":{`+commonOut+`,"account":"ana","requestId":"b7","outcome":"OUTCOME_ABORTED","kind":"RECORD_KIND_BET"},"durableIn":["north","south"]}`)
 	wantJSON(t, h.post("MarketService/SetMarketStatus", `{"market":"north.final","requestId":"s1","status":"MARKET_STATUS_SUSPENDED"}`),
-		`{"record":{`+commonOut+`,"requestId":"s1","outcome":"OUTCOME_ACCEPTED","status":"MARKET_STATUS_SUSPENDED","version":"1"},"durableIn":["north","south"]}`)
+		`{"record":{`+commonOut+`,"requestId":"s1","outcome":"OUTCOME_ACCEPTED","status":"MARKET_STATUS_SUSPENDED","version":"1","kind":"RECORD_KIND_CHANGE"},"durableIn":["north","south"]}`)
 	wantJSON(t, h.post("MarketService/CreateMarkets", `{"markets":[{"id":"north.a","selections":2,"minStake":1,"maxStake":5,"maxLiability":9},{"id":"south.b","selections":3}]}`),
 		`{"markets":[{"id":"north.a","selections":2,"minStake":"1","maxStake":"5","maxLiability":"9","status":"MARKET_STATUS_OPEN","version":"1"},
 		{"id":"south.b","selections":3,"status":"MARKET_STATUS_OPEN","version":"1"}]}`)
@@ -116,7 +116,7 @@ func TestReadMarket(t *testing.T) {
 	})
 	wantJSON(t, h.post("MarketService/ReadMarket", `{"market":"north.final","limit":1}`),
 		`{"status":"MARKET_STATUS_SUSPENDED","version":"2","escrow":"30","epoch":"4","position":"9","servedBy":"south-1","authoritative":true,"rules":{"selections":2},
-		"records":[{`+commonOut+`,"outcome":"OUTCOME_ACCEPTED","status":"MARKET_STATUS_OPEN","version":"1","rules":{"selections":2}}]}`)
+		"records":[{`+commonOut+`,"outcome":"OUTCOME_ACCEPTED","status":"MARKET_STATUS_OPEN","version":"1","rules":{"selections":2},"kind":"RECORD_KIND_CHANGE"}]}`)
 }
 
 func TestBadRequestsNeverReachTheBackend(t *testing.T) {

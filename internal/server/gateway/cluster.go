@@ -194,6 +194,7 @@ func encodeReplica(r shard.Status) *pb.Replica {
 		Base:           r.Base,
 		Lag:            r.Lag,
 		ClockDisputed:  r.ClockDisputed,
+		Halts:          each(r.Halts, haltID),
 		DiskHung:       r.DiskHung,
 	}
 	if len(r.BeforeRecoveries) > 0 {

@@ -128,3 +128,5 @@ func (s marketService) ListHalts(ctx context.Context, _ *connect.Request[pb.List
 func encodeTime(t ledger.Micros) *timestamppb.Timestamp {
 	return timestamppb.New(time.UnixMicro(int64(t)))
 }
+
+func haltID(h ledger.HaltInForce) string { return string(h.ID) }

@@ -1,0 +1,71 @@
+package gateway
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+func TestNoClientCanNameAMarketOfTheClustersOwn(t *testing.T) {
+	h := start(t, accept)
+	for _, market := range []string{"south.$marks", ledger.NotesMarket, ledger.HaltsMarket(topology.Shard(topology.North, 0))} {
+		for method, body := range map[string]string{
+			"MarketService/SetMarketStatus": `{"market": "` + market + `", "requestId": "s", "status": 2, "marketVersion": "9223372036854775808"}`,
+			"MarketService/ReadMarket":      `{"market": "` + market + `"}`,
+			"MarketService/CreateMarkets":   `{"markets": [{"id": "` + market + `", "selections": 2}]}`,
+			"BetService/ResolveBet":         `{"market": "` + market + `", "account": "eve", "requestId": "r"}`,
+		} {
+			wantError(t, h.post(method, body), "invalid_argument", "market")
+		}
+	}
+}
+
+func TestAHaltOrAResumeSucceedsOnlyIfEveryShardHasIt(t *testing.T) {
+	stopped := ledger.HaltsMarket(topology.Shard(topology.South, 0))
+	h := start(t, func(r *ledger.Request) *shard.Answer {
+		a := accept(r)
+		if r.RequestID == "slow" && r.Market == stopped {
+			a.Code = shard.Unavailable
+		} else if r.RequestID == "unknown" {
+			a.Record.Outcome = ledger.Aborted
+		}
+		return a
+	})
+	for _, method := range []string{"MarketService/Halt", "MarketService/Resume"} {
+		wantError(t, h.post(method, `{"halt": "slow"}`), "unavailable", "south/0")
+		wantError(t, h.post(method, `{}`), "invalid_argument", "id")
+	}
+	wantJSON(t, h.post("MarketService/Halt", `{"halt": "h"}`), `{}`)
+	wantJSON(t, h.post("MarketService/Halt", `{"halt": "slow", "allowPartial": true}`), `{"undecided": ["south/0"]}`)
+	wantError(t, h.post("MarketService/Resume", `{"halt": "unknown"}`), "not_found", "unknown")
+}
+
+func TestTheFeedShowsEachHaltInItsPlaceAndNoMark(t *testing.T) {
+	id := topology.Shard(topology.North, 3)
+	l, err := ledger.Load(ledger.NewMemIndex(), nil)
+	must(t, err)
+	draft := l.BeginDraft()
+	resolve := func(request string) ledger.Request {
+		return ledger.Request{Op: ledger.Resolve, Key: ledger.Key{Market: "north.a", Account: "ana", RequestID: request}}
+	}
+	for _, req := range []ledger.Request{
+		resolve("1"), ledger.HaltRequest(ledger.Halt, id, "h"), ledger.HaltRequest(ledger.AbortHalt, id, "never"),
+		{Op: ledger.SetStatus, Key: ledger.Key{Market: "north.$marks", RequestID: "s"}, Status: ledger.Suspended},
+		resolve("2"), ledger.HaltRequest(ledger.Resume, id, "h"),
+	} {
+		draft.Decide(&req, 1)
+	}
+	var page recordPage
+	must(t, page.addBatch(id, 1, draft.Seal(nil)))
+	if len(page.records) != 2 || !slices.Equal(page.shards, []string{"north/3", "north/3"}) || len(page.halts) != 2 {
+		t.Fatalf("it has %v of the shards %v, and %v", page.records, page.shards, page.halts)
+	}
+	for i, h := range page.halts {
+		if h.Halt != "h" || h.Shard != "north/3" || h.Resume != (i == 1) || int(h.AfterRecords) != i+1 {
+			t.Errorf("halt %d is %v", i, h)
+		}
+	}
+}
