@@ -76,7 +76,7 @@ func TestAPipeWaitsForItsReaderUntilItIsAskedToStop(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
 		sink := ToPipe(ctx, w, JSON, "before")
-		if err := write(ctx, sink, records, "after"); err != errPipeBlocked || ctx.Err() == nil || sink.Cursor() != "before" {
+		if err := write(ctx, sink, records, nil, "after"); err != errPipeBlocked || ctx.Err() == nil || sink.Cursor() != "before" {
 			t.Errorf("it ended with %v, at the cursor %q", err, sink.Cursor())
 		}
 	})

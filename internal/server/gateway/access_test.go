@@ -35,7 +35,7 @@ func TestEveryMethodHasItsRoles(t *testing.T) {
 var granted = map[role]string{
 	roleBets:    "GetStatus GetBet ReadMarket ReadMarkets PlaceBet PlaceBets ResolveBet",
 	roleTrading: "GetStatus GetBet ReadMarket ReadMarkets CreateMarkets SetMarketStatus SetMarketStatuses Halt Resume ListHalts ListMarkets",
-	roleRead:    "GetStatus GetBet ReadMarket ReadMarkets ListMarkets ReadFeed view",
+	roleRead:    "GetStatus GetBet ReadMarket ReadMarkets ListHalts ListMarkets ReadFeed view",
 }
 
 // holder is one way of presenting oneself, and what it should get for a path.
