@@ -28,12 +28,9 @@ type Voter struct {
 	Node   topology.NodeID
 	Trust  Trust
 	Memory Memory
-	// Parted means that its log has been through a recovery that the candidate's has not. Its vote then
-	// does not show that the candidate holds what it holds, whichever has the higher epoch.
-	Parted bool
 }
 
-// Memory says whether a replica is known to have lost data since it was last vouched for.
+// Memory says whether a replica is known to have lost data since it was last vouched for, or given a floor.
 type Memory uint8
 
 // The kinds of memory, best first.
@@ -55,8 +52,6 @@ type Mandate uint8
 // The mandates, from none to the ordinary one.
 const (
 	NoMandate Mandate = iota
-	// Reseating elects nobody, but lets the candidate choose new voters. See Electorate.Reseats.
-	Reseating
 	// Recovery is what an operator permits: see Permission.
 	Recovery
 	// Unanimous needs every voter's vote. None has to be vouched for, so it works after all have
@@ -71,63 +66,10 @@ const (
 // good, and that the others are still the cluster's members. The zero value permits nothing.
 type Permission struct {
 	Without []topology.NodeID
-	// AcceptLoss allows an election even if a majority of the voters is dead or has lost
-	// its data, and so may have held the only copies of acknowledged records.
-	AcceptLoss bool
-	// OnlyIn, unless it is empty, limits AcceptLoss to the shards that the operator was warned of.
-	OnlyIn []topology.ShardID
-	// Kept is where the operator was told that each shard's remaining log ends. See KeepsLess.
-	Kept map[topology.ShardID]KeptLog
-	// Beyond is an epoch that the shard is known to have reached, though its voters may all have forgotten it.
-	Beyond topology.Epoch
-	// Cluster lists every node that may be a voter of any shard. If it is empty, no recovery may choose new voters.
-	Cluster []topology.NodeID
-	// SetAside names logs that a node must give up, by their ends. If there are any, nothing else is permitted.
-	SetAside map[topology.ShardID]LogEnd
 }
 
-// KeptLog is the least that a recovery may keep of one shard's log.
-type KeptLog struct {
-	LogEnd
-	LeastEpoch topology.Epoch // A log that ends earlier is a deposed owner's, and its length means nothing.
-}
-
-// For returns the permission as it applies to one shard.
-func (p Permission) For(shard topology.ShardID) Permission {
-	p.AcceptLoss = p.AcceptLoss && (len(p.OnlyIn) == 0 || slices.Contains(p.OnlyIn, shard))
-	p.OnlyIn = nil
-	if !p.AcceptLoss {
-		p.Cluster, p.Kept = nil, nil
-	}
-	return p
-}
-
-// Keep adds a shard to Kept.
-func (p *Permission) Keep(shard topology.ShardID, end LogEnd, leastEpoch topology.Epoch) {
-	if p.Kept == nil {
-		p.Kept = map[topology.ShardID]KeptLog{}
-	}
-	p.Kept[shard] = KeptLog{end, leastEpoch}
-}
-
-// AddSetAside adds a shard to SetAside.
-func (p *Permission) AddSetAside(shard topology.ShardID, end LogEnd) {
-	if p.SetAside == nil {
-		p.SetAside = map[topology.ShardID]LogEnd{}
-	}
-	p.SetAside[shard] = end
-}
-
-// KeepsLess reports whether a recovery from a log that ends at end would give up more than the operator has agreed to. Whichever
-// node had the rest has failed since. A later owner's log may be shorter, since it lacks only what was never committed.
-func (p Permission) KeepsLess(shard topology.ShardID, end LogEnd) bool {
-	kept := p.Kept[shard]
-	return end.Index < kept.Index && end.Epoch <= kept.Epoch || end.Epoch < kept.LeastEpoch
-}
-
-// Given reports whether there is a permission at all. One that names no node is for old disks in
-// several sites: every node runs, and yet records are gone.
-func (p Permission) Given() bool { return len(p.Without) > 0 || p.AcceptLoss }
+// Given reports whether there is a permission at all.
+func (p Permission) Given() bool { return len(p.Without) > 0 }
 
 // GivesUp reports whether an election need not wait for a node.
 func (p Permission) GivesUp(n topology.NodeID) bool { return slices.Contains(p.Without, n) }
@@ -136,26 +78,6 @@ func (p Permission) GivesUp(n topology.NodeID) bool { return slices.Contains(p.W
 type Electorate struct {
 	Members quorum.Members
 	Permission
-	// Reseats means that the votes are those of the whole cluster, and that Members are the voters to be.
-	Reseats bool
-}
-
-// SpeakForCluster reports whether the nodes that are present may choose new voters. All the others must have
-// been given up, and be too few to fill most of the shard's seats. Otherwise they might be a majority of
-// voters that nobody here knows of, and could go on with a second ledger when they return.
-func (e Electorate) SpeakForCluster(present func(topology.NodeID) bool) bool {
-	absent := slices.DeleteFunc(slices.Clone(e.Cluster), present)
-	if len(e.Cluster) == 0 || slices.ContainsFunc(absent, func(n topology.NodeID) bool { return !e.GivesUp(n) }) {
-		return false
-	}
-	filled := 0
-	for _, seat := range e.Members.Voters {
-		if i := slices.IndexFunc(absent, func(n topology.NodeID) bool { return n.Site() == seat.Site() }); i >= 0 {
-			absent = slices.Delete(absent, i, i+1)
-			filled++
-		}
-	}
-	return 2*filled < len(e.Members.Voters)
 }
 
 // Tally returns the best mandate that votes give to candidate.
@@ -167,8 +89,7 @@ func (e Electorate) Tally(candidate topology.NodeID, votes []Voter) Mandate {
 	}
 	voted := votedAnd(func(Voter) bool { return true })
 	vouched := votedAnd(func(v Voter) bool { return v.Trust == Vouched })
-	// The same voters must be both. Or an empty disk could make up the majority of a log that a recovery has given up.
-	intact := votedAnd(func(v Voter) bool { return !v.Amnesiac() && !v.Parted })
+	intact := votedAnd(func(v Voter) bool { return !v.Amnesiac() })
 	// A replica that has lost its data cannot be part of a unanimous election. It may have been
 	// the only one of these voters to know that all were replaced long ago. If it counted, three
 	// former voters (one wiped, one that missed the change, and one rolled back) could elect an
@@ -181,30 +102,21 @@ func (e Electorate) Tally(candidate topology.NodeID, votes []Voter) Mandate {
 		}
 	}
 
-	// A campaign carries the permission only if it hopes for a recovery. So whatever rests on that must be called one.
-	borneOut := e.Members.Majority(votedAnd(func(v Voter) bool { return !v.Parted }))
+	accountedFor := func(n topology.NodeID) bool { return voted(n) || e.GivesUp(n) }
 
 	switch m := e.Members; {
-	case e.Reseats && voted(candidate) && e.SpeakForCluster(voted):
-		return Reseating
-	case e.Reseats || !voted(candidate) || !m.IsVoter(candidate):
+	case !voted(candidate) || !m.IsVoter(candidate):
 		return NoMandate
-	case !e.AcceptLoss && !borneOut:
-		return NoMandate // A recovery may have given the candidate up, and gone on without its log.
-	case vouched(candidate) && m.Majority(vouched) && borneOut:
+	case vouched(candidate) && m.Majority(vouched):
 		return Majority
-	case m.Everyone(notLost) && old.Len() <= 1 && borneOut:
+	case m.Everyone(notLost) && old.Len() <= 1:
 		return Unanimous
-	case e.Given() && m.Everyone(func(n topology.NodeID) bool { return voted(n) || e.GivesUp(n) }) &&
-		(m.Majority(intact) || e.AcceptLoss && m.Majority(voted)):
+	case e.Given() && m.Everyone(accountedFor) && intact(candidate) && m.Majority(intact):
 		return Recovery
 	}
 	return NoMandate
 }
 
-// Permitted reports whether the mandate rests on an operator's permission.
-func (m Mandate) Permitted() bool { return m == Recovery || m == Reseating }
-
 func (m Mandate) String() string {
-	return [...]string{NoMandate: "no mandate", Reseating: "reseating", Recovery: "recovery", Unanimous: "unanimous", Majority: "majority"}[m]
+	return [...]string{NoMandate: "no mandate", Recovery: "recovery", Unanimous: "unanimous", Majority: "majority"}[m]
 }

@@ -13,9 +13,9 @@ type Config struct {
 	Self        topology.NodeID
 	Boot        topology.Boot
 	Incarnation topology.Incarnation
-	// Founders are the shard's voters when the cluster was created, in the
-	// order in which they should own it.
+	// Founders are where placement put the shard when the cluster was created, best owner first.
 	Founders []topology.NodeID
+	Start    Start
 	Peers    Peers
 	Shards   int // In the cluster. They share its links.
 
@@ -27,14 +27,6 @@ type Config struct {
 	// MaxLiveMarkets bounds the markets that are open or suspended, since each is in every
 	// replica's memory. Zero means no bound.
 	MaxLiveMarkets int
-	// Landmarks reports whether every node can read a Landmark. Nil means no.
-	Landmarks func() bool
-	// ReportedLandmarks reports whether every node can read one in a Report. Nil means no.
-	ReportedLandmarks func() bool
-	// ReportedEras reports whether every node can read Report.Eras. Nil means no.
-	ReportedEras func() bool
-	// WitnessCommits reports whether every node knows not to rewind to a witness's Report.Committed. Nil means no.
-	WitnessCommits func() bool
 	// Revoked reports whether the node takes a request's bearer to be revoked. Nil means no.
 	Revoked func(bearer uint64) bool
 	// TokensLapsed reports whether the node's lease on its tokens has run out, so that it may have missed a revocation. Nil means no.

@@ -87,24 +87,23 @@ func (f *following) noteRenewal(m *Renewal) { f.renewedUntil = f.now.Mono.Add(m.
 
 // accept takes a renewal of the present epoch.
 func (f *following) accept(owner *peer, m *Renewal) {
-	f.mustRecognise(m.Landmarks, Point{})
 	f.mustHaveOneSource(owner.node)
 	f.promise = f.promise.Extend(owner.node, owner.boot, f.raft.epoch, f.now.Mono.Add(m.Length))
 	f.owner = owner.node
 	f.open, f.serving = m.Open, m.Serving
 	f.renewedAt = f.now.Awake
 	f.learn(owner, m.Cursors)
-	f.onTrimPoint(owner, m.Trim, m.Landmarks)
+	f.onTrimPoint(owner, m.Trim)
 }
 
 // onAppend takes entries of the present epoch, unless the disk has no room for them.
 func (f *following) onAppend(owner *peer, m *Append) (taken bool) {
-	f.mustRecognise(m.Landmarks, f.lastHeld(m))
 	f.mustHaveOneSource(owner.node)
-	f.onTrimPoint(owner, m.Trim, m.Landmarks)
+	f.onTrimPoint(owner, m.Trim)
 	if f.saver.exhausted {
 		return false // To the owner this is a lost message, and it will ask again.
 	}
+	invariant.Must(f.raft.checkAppend(Place{m.Prev, m.PrevHash}, m.Entries))
 	f.near.learn(m.Cursors) // The cursors name the partner that also needs the acknowledgement.
 	var applied Point
 	if !f.cfg.atWitness() {
@@ -113,7 +112,7 @@ func (f *following) onAppend(owner *peer, m *Append) (taken bool) {
 	ack := f.raft.onAppend(owner.node, m.Prev, m.Entries, m.Cursors.Committed)
 	if f.log.synced < applied.Index {
 		// It has replaced, in memory only, entries that were applied before a crash lost the commit index.
-		invariant.Must(f.raft.contradicted(applied))
+		invariant.Must(f.raft.twoLedgers(applied.Index))
 	}
 	f.acknowledge(owner, ack)
 	f.learn(owner, m.Cursors)

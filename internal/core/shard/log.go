@@ -14,28 +14,6 @@ import (
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 )
 
-// The first byte of an entry's data says what it is. Raft opens each epoch with
-// an entry that has no data at all.
-const (
-	entryBatch    byte = iota + 1 // Records, in the ledger's format.
-	entryGrant                    // The epoch's Grant.
-	entryVouch                    // A node and its boot.
-	entryMembers                  // The members from here on.
-	entryOrigin                   // The backup that the log was restored from. Only ever the first.
-	entryLandmark                 // A random number. See landmarks.go.
-)
-
-// Batch returns the entry's records, in the ledger's format, if it has any.
-func (e Entry) Batch() []byte { return batchOf(e.Data) }
-
-// batchOf returns the records in an entry's data, if it has any.
-func batchOf(data []byte) []byte {
-	if len(data) == 0 || data[0] != entryBatch {
-		return nil
-	}
-	return data[1:]
-}
-
 // The in-memory tail keeps tailEntries entries that are already applied, for followers that
 // lag a little. Beyond maxTailBytes it evicts even entries that are not yet applied.
 const (
@@ -48,11 +26,12 @@ const (
 // asked for anything that a write in progress could change.
 type replicaLog struct {
 	disk   Log
-	base   Point   // The log starts after this.
+	base   Place   // The log starts after this.
 	last   uint64  // Its last index.
 	epochs []Point // The first entry of each epoch. The oldest may lie before base.
 
-	landmarks Landmarks // Their Through is not kept up.
+	// hashes end at last. They go back to the commit index and to just before the tail, so no turn reads the disk for one.
+	hashes fifo.Queue[Hash]
 
 	tail      fifo.Queue[*pb.Entry] // Ends at last.
 	tailBytes int
@@ -68,8 +47,9 @@ type replicaLog struct {
 	reset   bool   // The next write must also drop everything after base.
 }
 
+// newReplicaLog knows no hashes until load is called.
 func newReplicaLog(stored Stored, disk Log) replicaLog {
-	return replicaLog{disk: disk, base: stored.Base, last: stored.Last, epochs: stored.Epochs, written: stored.Last, synced: stored.Last}
+	return replicaLog{disk: disk, base: Place{Point: stored.Base}, last: stored.Last, epochs: stored.Epochs, written: stored.Last, synced: stored.Last}
 }
 
 func (l *replicaLog) end() Point        { return l.point(l.last) }
@@ -91,27 +71,32 @@ func (l *replicaLog) contradicts(p Point) bool {
 }
 
 // point returns the point at an index that the log knows.
-func (l *replicaLog) point(index uint64) Point {
-	if index == l.base.Index {
-		return l.base
+func (l *replicaLog) point(index uint64) Point { return pointAt(l.base.Point, l.epochs, index) }
+
+func pointAt(base Point, epochs []Point, index uint64) Point {
+	if index == base.Index {
+		return base
 	}
-	i := len(l.epochs) - 1
-	if l.epochs[i].Index > index {
-		i = sort.Search(i, func(i int) bool { return l.epochs[i].Index > index }) - 1
+	i := len(epochs) - 1
+	if epochs[i].Index > index {
+		i = sort.Search(i, func(i int) bool { return epochs[i].Index > index }) - 1
 	}
-	return Point{index, l.epochs[i].Epoch}
+	return Point{index, epochs[i].Epoch}
 }
 
-// endOfEra returns the last point of the era in which an index lies. The log must know that index.
-func (l *replicaLog) endOfEra(index uint64) Point {
-	era := l.point(index).Epoch.Era()
-	for _, first := range l.epochs {
-		if first.Index > index && first.Epoch.Era() != era {
-			return l.point(first.Index - 1)
-		}
+// place is point, with the hash if that is in memory.
+func (l *replicaLog) place(index uint64) Place {
+	switch first := l.firstHashed(); {
+	case index == l.base.Index:
+		return l.base
+	case index < first:
+		return Place{Point: l.point(index)}
+	default:
+		return Place{l.point(index), *l.hashes.At(int(index - first))}
 	}
-	return l.end()
 }
+
+func (l *replicaLog) firstHashed() uint64 { return l.last + 1 - uint64(l.hashes.Len()) }
 
 func (l *replicaLog) append(e *pb.Entry) {
 	l.last++
@@ -121,13 +106,16 @@ func (l *replicaLog) append(e *pb.Entry) {
 	if epoch := topology.Epoch(e.GetTerm()); len(l.epochs) == 0 || l.epochs[len(l.epochs)-1].Epoch != epoch {
 		l.epochs = append(l.epochs, Point{l.last, epoch})
 	}
-	l.landmarks = l.landmarks.with(l.last, e.Data)
+	l.hashes.Push(fromRaft(e).Place().Hash)
 	l.tail.Push(e)
 	l.tailBytes += len(e.Data)
 }
 
 // truncate drops the entries after last, which a newer epoch is about to replace.
 func (l *replicaLog) truncate(last uint64) {
+	for range l.last - last {
+		l.hashes.PopBack()
+	}
 	for ; l.last > last && l.tail.Len() > 0; l.last-- {
 		l.tailBytes -= len(l.tail.PopBack().Data)
 	}
@@ -135,27 +123,22 @@ func (l *replicaLog) truncate(last uint64) {
 		l.epochs = l.epochs[:len(l.epochs)-1]
 	}
 	l.control = slices.DeleteFunc(l.control, func(e Entry) bool { return e.Index > last })
-	l.landmarks = l.landmarks.upTo(last)
 	l.cuts++
 	l.last, l.written, l.synced = last, min(l.written, last), min(l.synced, last)
 }
 
-// forget drops the entries up to a synced index.
-func (l *replicaLog) forget(index uint64) {
-	l.base, l.rebased = l.point(index), true
-	for l.tail.Len() > 0 && l.tailStart() <= index {
+// forget drops the entries up to a synced place.
+func (l *replicaLog) forget(base Place) {
+	l.base, l.rebased = base, true
+	for l.tail.Len() > 0 && l.tailStart() <= base.Index {
 		l.tailBytes -= len(l.tail.Pop().Data)
 	}
 }
 
 // restart empties the log, and carries on after base.
-func (l *replicaLog) restart(base Point) {
+func (l *replicaLog) restart(base Place) {
 	*l = replicaLog{disk: l.disk, cuts: l.cuts + 1, base: base, last: base.Index, written: base.Index, rebased: true, reset: true}
-	l.landmarks.From = base.Index
 }
-
-// setLandmarks is for a witness, which cannot find them in the entries that it has skipped.
-func (l *replicaLog) setLandmarks(ls Landmarks) { l.landmarks = ls }
 
 // evict frees the memory of synced entries, preferring those up to done.
 func (l *replicaLog) evict(done, committed uint64) {
@@ -168,19 +151,23 @@ func (l *replicaLog) evict(done, committed uint64) {
 		}
 	}
 	l.control = slices.DeleteFunc(l.control, func(e Entry) bool { return e.Index <= committed })
+	for l.firstHashed() < min(committed, l.tailStart()-1) {
+		l.hashes.Pop()
+	}
 }
 
 func (l *replicaLog) keepIfControl(e Entry) {
-	if len(e.Data) > 0 && e.Data[0] != entryBatch {
+	if kind, _ := e.content(); kind != 0 && kind != entryBatch {
 		l.control = append(l.control, e)
 	}
 }
 
-// loadControlEntries finds the control entries among those that are not known to be committed,
-// which are seldom more than a second's worth. It reads the disk, so it is called only at
-// boot.
-func (l *replicaLog) loadControlEntries(committed uint64) error {
-	for next := committed + 1; next <= l.last; {
+// load finds the hashes and the control entries after the commit index, which are seldom
+// more than a second's worth. It reads the disk, so it is called only at boot.
+func (l *replicaLog) load(baseHash Hash, committed Place) error {
+	l.base.Hash = baseHash
+	l.hashes.Push(committed.Hash)
+	for next := committed.Index + 1; next <= l.last; {
 		entries, err := l.disk.Entries(next, l.last+1, replayBytes)
 		if err != nil {
 			return err
@@ -188,7 +175,7 @@ func (l *replicaLog) loadControlEntries(committed uint64) error {
 		l.mustHold(next, entries)
 		for _, e := range entries {
 			l.keepIfControl(e)
-			l.landmarks = l.landmarks.with(e.Index, e.Data)
+			l.hashes.Push(e.Place().Hash)
 		}
 		next += uint64(len(entries))
 	}
@@ -214,7 +201,7 @@ func (l *replicaLog) forCommit(lo, hi uint64) []Entry {
 // takeWrite returns the changes that have not been handed to the disk yet, if there are any.
 func (l *replicaLog) takeWrite() (w Write, ok bool) {
 	if l.rebased {
-		w.Base, w.Reset = l.base, l.reset
+		w.Base, w.Reset = l.base.Point, l.reset
 	}
 	if l.written < l.last {
 		w.Entries = make([]Entry, 0, l.last-l.written)
@@ -271,8 +258,8 @@ func (l *replicaLog) Cached(index uint64) (topology.Epoch, []byte, bool) {
 	if index < l.tailStart() {
 		return 0, nil, false
 	}
-	e := l.cached(index)
-	return topology.Epoch(e.GetTerm()), batchOf(e.Data), true
+	e := fromRaft(l.cached(index))
+	return e.Epoch, e.Batch(), true
 }
 
 // Read implements ledger.Batches. It runs on any goroutine, so it uses nothing of l but its disk.
@@ -281,7 +268,7 @@ func (l *replicaLog) Read(index uint64) (topology.Epoch, []byte, error) {
 	if err != nil {
 		return 0, nil, err
 	}
-	return entries[0].Epoch, batchOf(entries[0].Data), nil
+	return entries[0].Epoch, entries[0].Batch(), nil
 }
 
 // meanEntryBytes is of the newest entries.

@@ -37,8 +37,6 @@ type Renewal struct {
 	Serving bool       // Its grant is released too, so its decisions can be answered.
 	Vouch   Vouch      // Zero unless the receiver is waiting to be vouched for.
 	Trim    *TrimPoint // For the witness only.
-	// Landmarks go with Trim. See followers.landmarksFor.
-	Landmarks *Landmarks
 }
 
 // Vouch tells a restarted replica which entry vouches for its boot. It may then follow the
@@ -46,12 +44,14 @@ type Renewal struct {
 type Vouch struct {
 	Boot  topology.Boot
 	Index uint64
+	// Shared is for a witness: the owner's place at the index that the witness has committed. See fork.go.
+	Shared Place
 }
 
 // TrimPoint is a point that a majority of the voters holds without the witness. The
 // witness may forget what comes before it, or start from it if it never had that much.
 type TrimPoint struct {
-	Point
+	Place
 	Members quorum.Members // As of that point.
 	Grant   Grant
 }
@@ -80,8 +80,9 @@ type Report struct {
 	Memory  lease.Memory
 	End     Point
 	Settled Point // A committed point, no earlier than the sender's last change of members.
-	// Committed is sent by a full replica during a recovery that accepts loss, and by any that seeks an owner in a recovered era. See rewind and rivalLedgers.
-	Committed *TrimPoint
+	Floor   Point // Zero if End reaches it. See trust.floor.
+	// Committed is sent by a witness that follows no owner. See followers.sharedWith.
+	Committed uint64
 	Stalled   bool
 	Behind    bool
 	Resting   bool
@@ -93,10 +94,6 @@ type Report struct {
 	Claims bool            // It owns the message's epoch, or stands for it.
 	Heir   topology.NodeID // It has just given the shard up, to this replica.
 	Asking bool            // It wants a report in return.
-
-	Landmark *Landmark // One that was written in the era of End. See outlook.parted.
-	// Eras are the newest that its log has been through, in order, or nil. See outlook.placedByRegion.
-	Eras []topology.Era
 }
 
 // VoteRequest asks for a vote in the message's epoch. End is the end of the candidate's log.
@@ -106,7 +103,6 @@ type VoteRequest struct {
 	// Unanimous invites replicas that nobody has vouched for to vote too.
 	Unanimous bool
 	Recovery  bool // It means to do without some voters.
-	Reseats   bool // It means to choose new ones. See reseat.go.
 }
 
 // Vote grants a VoteRequest. A voter that refuses sends nothing.
@@ -120,15 +116,15 @@ type Vote struct {
 
 // Append carries the entries that follow Prev.
 type Append struct {
-	Prev    Point
-	Entries []Entry
-	Cursors Cursors
-	Trim    *TrimPoint // For the witness, if it was never sent the entries before these. See holdback.go.
+	Prev Point
+	// PrevHash is sent, if it is at hand, when there are no entries. Otherwise the first one's link stands for it.
+	PrevHash Hash
+	Entries  []Entry
+	Cursors  Cursors
+	Trim     *TrimPoint // For the witness, if it was never sent the entries before these. See holdback.go.
 	// Bulk marks catch-up or a backlog, which uses a connection of its own so that it does not delay new
 	// bets. The flag is not encoded.
 	Bulk bool
-	// Landmarks go with it until the receiver has compared them with its own, and with Trim.
-	Landmarks *Landmarks
 }
 
 // Ack says that the sender has synced the owner's log up to Index. If Rejected, its log does

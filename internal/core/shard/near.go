@@ -51,7 +51,7 @@ func (n *near) othersHave() uint64 { return max(n.alone, min(n.paired, n.partner
 // It offers nothing during a change of members, when the majority that is needed may change.
 func (f *followers) nearFor(p *progress, c *Cursors) {
 	if f.cfg.atWitness() || p.node.Site() != f.cfg.Self.Site().Other() ||
-		f.group.members.Joint() || f.raft.committed < f.changeAt || !f.group.members.IsVoter(p.node) || f.raft.committed < f.releaseAfter {
+		f.group.members.Joint() || f.raft.committed < f.changeAt || !f.group.members.IsVoter(p.node) {
 		return
 	}
 	c.Near = f.completedBy(p.node)

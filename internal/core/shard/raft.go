@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"fmt"
 	"io"
 	"iter"
 	"log"
@@ -13,7 +12,6 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
-	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
@@ -52,8 +50,10 @@ type replicator struct {
 	paced     bool   // It leads and takes bets, so reads of old entries must leave room for them.
 
 	node       *raft.RawNode
-	answer     *Ack // To the append that is being taken in.
-	committing bool // The library is reading the log in order to commit, not to send.
+	answer     *Ack   // To the append that is being taken in.
+	committing bool   // The library is reading the log in order to commit, not to send.
+	opening    []byte // The data for the entry with which the library is about to open an epoch.
+	scratch    []byte
 }
 
 // news is what a leader must act on. It has either an append or members.
@@ -66,7 +66,7 @@ type news struct {
 func newReplicator(p *parts, saved state) *replicator {
 	return &replicator{
 		env: p.env, log: p.log, history: p.history, saver: p.saver, group: p.group,
-		epoch: saved.epoch, votedFor: saved.vote, committed: saved.committed, grant: saved.grant,
+		epoch: saved.epoch, votedFor: saved.vote, committed: saved.committed.Index, grant: saved.grant,
 	}
 }
 
@@ -126,6 +126,7 @@ func (r *replicator) vote(candidate topology.NodeID, end Point) {
 // are not vouched for, so it gets no votes until they make a mandate.
 func (r *replicator) win(voters []topology.NodeID) {
 	r.paced = false
+	r.opening = appendLink(nil, r.log.place(r.log.last), r.epoch, entryEpoch, wire.Word(wire.Uint(nil, r.cfg.Shard), r.cfg.Start.Generation))
 	for _, n := range voters {
 		r.step(r.message(pb.MsgVoteResp, n, Point{}))
 	}
@@ -147,18 +148,26 @@ func (r *replicator) demote() {
 	invariant.Check(!r.leads(), "Raft still leads after stepping down")
 }
 
-// propose appends an entry to a leader's log. Raft copies data.
-func (r *replicator) propose(data []byte) {
-	invariant.Must(r.node.Propose(data))
+// propose appends an entry to a leader's log. It keeps nothing of body, since Raft copies the data.
+func (r *replicator) propose(kind byte, body []byte) {
+	r.scratch = appendLink(r.scratch[:0], r.log.place(r.log.last), r.epoch, kind, body)
+	invariant.Must(r.node.Propose(r.scratch))
 }
 
-// onAppend takes a leader's entries, and returns the answer. That must not be sent until the log
-// is synced.
+// chainOpening fills in the empty entry with which the library opens an epoch, before that is stored or sent.
+// Its messages all point to the one entry.
+func (r *replicator) chainOpening(unstored []*pb.Entry) {
+	if r.opening != nil {
+		invariant.Check(len(unstored) == 1 && len(unstored[0].Data) == 0, "Raft did not open epoch %d with one empty entry", r.epoch)
+		unstored[0].Data, r.opening = r.opening, nil
+	}
+}
+
+// onAppend takes a leader's entries that have passed checkAppend, and returns the answer. That must not be
+// sent until the log is synced.
 func (r *replicator) onAppend(from topology.NodeID, prev Point, entries []Entry, committed uint64) *Ack {
-	r.mustAgree(prev)
 	for len(entries) > 0 && entries[0].Index <= r.committed {
 		prev, entries = entries[0].Point, entries[1:]
-		r.mustAgree(prev)
 	}
 	if prev.Index < r.committed {
 		return r.stored(&Ack{Index: max(prev.Index, r.log.base.Index)})
@@ -167,23 +176,6 @@ func (r *replicator) onAppend(from topology.NodeID, prev Point, entries []Entry,
 	m.Entries, m.commit = toRaft(entries), committed
 	r.step(m)
 	return r.settle()
-}
-
-// mustAgree stops the node if the owner's log differs at p from what is committed here. Raft
-// assumes that this never happens, but it can after a recovery that gave this node up. To
-// carry on would mix two histories in one ledger.
-func (r *replicator) mustAgree(p Point) {
-	if p.Index <= r.committed && r.log.contradicts(p) {
-		invariant.Must(r.contradicted(r.log.point(r.committed)))
-	}
-}
-
-// contradicted returns the error for an owner whose log lacks a committed entry.
-func (r *replicator) contradicted(committed Point) error {
-	if topology.LossBetween(committed.Epoch, r.epoch) {
-		return r.overruled()
-	}
-	return fmt.Errorf("%w: the owner of %v in epoch %d lacks entry %d, of epoch %d", ErrTwoLedgers, r.cfg.Shard, r.epoch, committed.Index, committed.Epoch)
 }
 
 // onAck takes a follower's answer.
@@ -248,7 +240,7 @@ func (r *replicator) changeMembers(next quorum.Members) {
 	r.out.event(EventMembers, "%+v", next)
 }
 
-// setVoters drops a learner, or reseats the shard. The library takes only one change at a time.
+// setVoters drops a learner, or replaces several voters, as a log from before protocol 12 may. The library takes only one change at a time.
 func (r *replicator) setVoters(before quorum.Members, voters []topology.NodeID) {
 	if before.Joint() {
 		r.node.ApplyConfChange(&pb.ConfChangeV2{})
@@ -260,12 +252,6 @@ func (r *replicator) setVoters(before quorum.Members, voters []topology.NodeID) 
 		}
 		r.node.ApplyConfChange(&pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{change}})
 	}
-}
-
-// decree appends an entry to the log of a replica that does not lead, and commits the whole log without asking anybody.
-func (r *replicator) decree(data []byte) {
-	e := Entry{Point{r.log.last + 1, r.epoch}, data}
-	r.onAppend(r.cfg.Self, r.log.end(), []Entry{e}, e.Index)
 }
 
 func (r *replicator) stepSwap(before, next quorum.Members) {
@@ -289,35 +275,17 @@ func (r *replicator) stepSwap(before, next quorum.Members) {
 
 // skipTo empties a witness's log, and carries on after a trim point. To the library that
 // is a snapshot with nothing in it. It returns the answer, as onAppend does.
-func (r *replicator) skipTo(from topology.NodeID, trim *TrimPoint, owners *Landmarks) *Ack {
+func (r *replicator) skipTo(from topology.NodeID, trim *TrimPoint) *Ack {
 	m := r.message(pb.MsgSnap, from, Point{})
 	m.Snapshot = &pb.Snapshot{Metadata: &pb.SnapshotMetadata{
 		Index: new(trim.Index), Term: new(uint64(trim.Epoch)), ConfState: confState(trim.Members),
 	}}
 	invariant.Must(r.node.Step(&m.Message))
-	shared := r.log.point(max(r.committed, r.matched))
-	kept := r.log.landmarks.upTo(shared.Index)
-	if topology.LossBetween(shared.Epoch, r.epoch) { // They may have been given up.
-		kept = Landmarks{From: trim.Index}
-	}
-	r.restartAt(trim)
-	r.log.setLandmarks(kept.skipTo(trim.Index, owners))
-	return r.settle()
-}
-
-// rewindTo empties a witness's log, and goes back to an earlier point.
-func (r *replicator) rewindTo(trim *TrimPoint) {
-	r.restartAt(trim)
-	r.grant = trim.Grant
-	r.matched = 0
-	invariant.Must(r.start()) // The library cannot go back.
-}
-
-func (r *replicator) restartAt(trim *TrimPoint) {
-	r.log.restart(trim.Point)
+	r.log.restart(trim.Place)
 	r.saver.unsync(0)
 	r.committed = trim.Index
 	r.group.setMembers(trim.Members, trim.Index)
+	return r.settle()
 }
 
 // learnGrant takes a committed grant, whose entry a witness may never be sent.
@@ -367,6 +335,7 @@ func (r *replicator) ready() iter.Seq[news] {
 			r.committing = true
 			ready := r.node.Ready()
 			r.committing = false
+			r.chainOpening(ready.Entries)
 			for _, m := range ready.Messages {
 				switch m.GetType() {
 				case pb.MsgStorageAppend:
@@ -393,29 +362,24 @@ func (r *replicator) ready() iter.Seq[news] {
 // entry takes effect now: a shard that cannot release, say with a region down, must still be able
 // to elect, vouch and change its members.
 func (r *replicator) commit(e Entry) *quorum.Members {
-	if e.Epoch.Era() != r.log.point(r.committed).Epoch.Era() {
-		r.saver.changeState() // Even for Raft's empty entry. See mayInherit.
-	}
 	r.committed = e.Index
-	if len(e.Data) == 0 {
-		return nil
-	}
-	switch body := wire.NewReader(e.Data[1:]); e.Data[0] {
-	case entryBatch, entryVouch, entryOrigin, entryLandmark:
+	kind, data := e.content()
+	switch body := wire.NewReader(data); kind {
+	case 0, entryEpoch, entryBatch, entryVouch, entryOrigin, entryLandmark:
 	case entryGrant:
-		r.grant = readGrant(&body)
-		if body.Len() > 0 && protocol.Newest >= protocol.Landmarks {
-			body.Word() // It is a landmark too.
-		}
-		invariant.Must(body.Close())
+		r.grant = readGrant(&body) // Before protocol 12, a random number may follow.
+		invariant.Must(body.Err())
 		r.saver.changeState()
 	case entryMembers:
+		if e.Index <= r.cfg.Start.End.Index {
+			return nil // They are of an earlier generation. The plan has named this one's.
+		}
 		members := quorum.Read(&body)
 		invariant.Must(body.Close())
 		r.changeMembers(members)
 		return &members
 	default:
-		invariant.Fail("entry %d of %v is of kind %d, which needs a newer program", e.Index, r.cfg.Shard, e.Data[0])
+		invariant.Fail("entry %d of %v is of kind %d, which needs a newer program", e.Index, r.cfg.Shard, kind)
 	}
 	return nil
 }
@@ -453,7 +417,7 @@ func (r *replicator) store(m *pb.Message) {
 
 // stored completes an acknowledgement, and notes how far it says that the logs match.
 func (r *replicator) stored(ack *Ack) *Ack {
-	ack.Base = r.log.base
+	ack.Base = r.log.base.Point
 	if !ack.Rejected {
 		r.matched = max(r.matched, ack.Index)
 	}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
@@ -13,7 +14,7 @@ type state struct {
 	epoch topology.Epoch
 	vote  topology.NodeID // In that epoch.
 
-	committed uint64 // The saved value may lag, but is never before membersAt.
+	committed Place  // The saved value may lag, but is never before membersAt.
 	inBoth    uint64 // Released entries up to here are in both regions. May lag on disk.
 	members   quorum.Members
 	membersAt uint64 // The entry that set members.
@@ -22,35 +23,50 @@ type state struct {
 	// vouchedIncarnation is the disk's incarnation when the replica was last vouched for. If the
 	// disk has another now, the replica has lost data since.
 	vouchedIncarnation topology.Incarnation
+	floor              Point // See trust.floor.
 
-	landmarks *Landmarks // Those that are committed. It is nil if there are none, as older releases need.
+	baseHash Hash // Of the entry after which the log starts. Storage keeps only its point.
 }
 
-const stateVersion = 1
+// The formats of a state. The first has no hashes, since no entry was chained then, and may end in a list that is no longer used.
+const (
+	unchainedState = 1
+	chainedState   = 2
+)
 
 func (st *state) encode() []byte {
-	b := wire.Uint(wire.Uint([]byte{stateVersion}, st.epoch), st.vote)
-	b = wire.Uint(wire.Uint(b, st.committed), st.inBoth)
+	b := wire.Uint(wire.Uint([]byte{chainedState}, st.epoch), st.vote)
+	b = wire.Uint(wire.Uint(b, st.committed.Index), st.inBoth)
 	b = wire.Uint(st.members.Append(b), st.membersAt)
 	b = wire.Word(appendGrant(b, st.grant), st.vouchedIncarnation)
-	return AppendLandmarks(b, st.landmarks)
+	return appendHash(appendHash(appendPoint(b, st.floor), st.committed.Hash), st.baseHash)
 }
 
+// decodeState leaves the epoch at the commit index, and any hash that the format lacks, to complete.
 func decodeState(b []byte) (state, error) {
 	r := wire.NewReader(b)
-	if version := r.Uint(); version != stateVersion {
-		return state{}, fmt.Errorf("its state has format %d, and this program reads format %d: run the version that wrote it", version, stateVersion)
+	format := r.Uint()
+	if format != unchainedState && format != chainedState {
+		return state{}, fmt.Errorf("its state has format %d, and this program reads formats up to %d: run the version that wrote it", format, chainedState)
 	}
 	st := state{
 		epoch: topology.Epoch(r.Uint()), vote: quorum.ReadNode(&r),
-		committed: r.Uint(), inBoth: r.Uint(),
+		committed: Place{Point: Point{Index: r.Uint()}}, inBoth: r.Uint(),
 		members: quorum.Read(&r), membersAt: r.Uint(),
 		grant: readGrant(&r), vouchedIncarnation: topology.Incarnation(r.Word()),
 	}
-	if r.Len() > 0 {
-		st.landmarks = ReadLandmarks(&r)
+	if format == unchainedState {
+		return st, r.Err()
 	}
+	st.floor, st.committed.Hash, st.baseHash = readPoint(&r), readHash(&r), readHash(&r)
 	return st, r.Close()
+}
+
+// complete fills in what follows from the log, which must know the commit index.
+func (st *state) complete(stored Stored) {
+	st.committed.Point = stored.Point(st.committed.Index)
+	st.committed.Hash = cmp.Or(st.committed.Hash, UnchainedHash(st.committed.Point))
+	st.baseHash = cmp.Or(st.baseHash, UnchainedHash(stored.Base))
 }
 
 // Committed returns an entry up to which a stored log is known to be committed, or zero. A replica can
@@ -60,37 +76,21 @@ func (s Stored) Committed() uint64 {
 	if err != nil {
 		return 0
 	}
-	return st.committed
-}
-
-// LandmarkAt returns the random number in a stored log's newest landmark up to an entry. It is
-// zero if there is none, or if the state cannot tell.
-func (s Stored) LandmarkAt(index uint64) uint64 {
-	st, err := decodeState(s.State)
-	if err != nil || st.landmarks == nil {
-		return 0
-	}
-	if l, ok := st.landmarks.NewestAt(index); ok {
-		return uint64(l.Boot)
-	}
-	return 0
+	return st.committed.Index
 }
 
 // state gathers what must be saved.
 func (p *parts) state() state {
-	var landmarks *Landmarks
-	if committed := p.log.landmarks.upTo(p.raft.committed); len(committed.Known) > 0 {
-		landmarks = new(committed)
-	}
 	return state{
-		landmarks:          landmarks,
 		epoch:              p.raft.epoch,
 		vote:               p.raft.votedFor,
-		committed:          p.raft.committed,
+		committed:          p.log.place(p.raft.committed),
 		inBoth:             p.release.inBoth,
 		members:            p.group.members,
 		membersAt:          p.group.membersAt,
 		grant:              p.raft.grant,
 		vouchedIncarnation: p.trust.vouchedIncarnation,
+		floor:              p.trust.floor,
+		baseHash:           p.log.base.Hash,
 	}
 }

@@ -2,19 +2,6 @@ package shard
 
 import "github.com/kestrel-odds/homeward/internal/base/topology"
 
-// Entry is one item of a shard's log. Data never changes once it is made.
-type Entry struct {
-	Point
-	Data []byte
-}
-
-// Point is a place in a log. Two logs that hold the same point hold the same
-// entries up to it.
-type Point struct {
-	Index uint64
-	Epoch topology.Epoch
-}
-
 // Write is a change to one replica's storage. Its parts take effect in the
 // order of the fields. After a crash a replica's storage must hold some prefix
 // of its writes, each whole or not at all, including all that were reported as
@@ -46,10 +33,7 @@ type Stored struct {
 }
 
 // Point returns the point of an entry that the log has, without reading it.
-func (s Stored) Point(index uint64) Point {
-	log := newReplicaLog(s, nil)
-	return log.point(index)
-}
+func (s Stored) Point(index uint64) Point { return pointAt(s.Base, s.Epochs, index) }
 
 // Log reads back a replica's entries.
 type Log interface {

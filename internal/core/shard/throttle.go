@@ -91,8 +91,8 @@ func (th *throttle) fit(entries []Entry, wholeWindow bool, now lease.Instant) []
 // transmit sends an append, or as much of it as the follower's throttle allows.
 // The caller must then call rewindThrottled.
 func (f *followers) transmit(p *progress, a *Append) {
-	a.Landmarks = f.landmarksFor(p, a.Trim)
 	if len(a.Entries) == 0 {
+		a.PrevHash = f.log.place(a.Prev.Index).Hash
 		f.out.send(p.node, a)
 		return
 	}

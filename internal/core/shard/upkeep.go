@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"slices"
-
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
 )
@@ -36,25 +34,6 @@ func (u Upkeep) Remembered(first, last uint64) (entries []Entry) {
 		entries = append(entries, fromRaft(u.log.cached(index)))
 	}
 	return entries
-}
-
-// End returns the last entry of the replica's log.
-func (u Upkeep) End() Point { return u.log.end() }
-
-// Landmarks returns those of the replica's log, or nil if it has none, as under an older protocol.
-func (u Upkeep) Landmarks() *Landmarks {
-	if len(u.log.landmarks.Known) == 0 {
-		return nil
-	}
-	return new(u.log.landmarks.upTo(u.log.last))
-}
-
-// OwnCopies leaves out the copies of entries that another log, with these landmarks, made after it parted from this one.
-// The earlier ones are good, and a node that a recovery gave up may have the last.
-func (u Upkeep) OwnCopies(copies []Entry, theirs *Landmarks) []Entry {
-	return slices.DeleteFunc(copies, func(e Entry) bool {
-		return theirs != nil && u.log.landmarks.upTo(min(e.Index, u.log.last)).differ(theirs.upTo(min(e.Index, theirs.Through)))
-	})
 }
 
 // Reincarnate says that the disk has been found to be rolled back, and has taken a new

@@ -13,16 +13,20 @@ import (
 // One copy in each region would not be enough. Those two replicas could die, and leave a
 // majority in which nobody has the entries.
 func (f *followers) trimPoint() *TrimPoint {
-	index := f.trimIndex()
-	if index == 0 {
+	place := f.trimPlace()
+	if place.Index == 0 {
 		return nil
 	}
-	return &TrimPoint{Point: f.log.point(index), Members: f.group.members, Grant: f.raft.grant}
+	return &TrimPoint{Place: place, Members: f.group.members, Grant: f.raft.grant}
 }
 
-// trimIndex may name an earlier epoch's entry, on this epoch's acknowledgements.
+func (f *followers) trimIndex() uint64 { return f.trimPlace().Index }
+
+// trimPlace may name an earlier epoch's entry, on this epoch's acknowledgements.
 // That is safe only because it is also committed, so no holder will replace it.
-func (f *followers) trimIndex() uint64 {
+//
+// A witness that skips there needs the entry's hash, to go on with the chain. While that is being read, an earlier place will do.
+func (f *followers) trimPlace() Place {
 	held := quorum.Agreed(f.group.members, func(n topology.NodeID) uint64 {
 		if n.Site().IsRegion() {
 			return f.match(n)
@@ -34,51 +38,68 @@ func (f *followers) trimIndex() uint64 {
 	}
 	// A witness that leads has already forgotten up to its base, by this same rule.
 	index := max(f.log.base.Index, min(f.raft.committed, held))
-	if index < f.group.membersAt {
-		return 0
+	place, _ := f.trimHash.find(f.log, f.out.Effects, index)
+	if !place.Hash.Known() {
+		place = f.log.base
+		for _, earlier := range []Place{f.trimmable, f.trimHash.found} {
+			if earlier.Hash.Known() && place.Index < earlier.Index && earlier.Index <= index {
+				place = earlier
+			}
+		}
 	}
-	return index
+	f.trimmable = place
+	if place.Index < f.group.membersAt {
+		return Place{}
+	}
+	return place
 }
 
 // onTrimPoint trims the witness's log, or restarts it at the trim point if it falls short.
-func (f *following) onTrimPoint(owner *peer, trim *TrimPoint, owners *Landmarks) {
+func (f *following) onTrimPoint(owner *peer, trim *TrimPoint) {
 	if trim == nil || !f.cfg.atWitness() {
 		return
 	}
-	f.raft.mustAgree(trim.Point)
+	f.raft.mustAgree(trim.Place)
 	f.raft.learnGrant(trim.Grant)
 	if trim.Index > f.raft.committed && !f.log.holds(trim.Point) && trim.Members.Has(f.cfg.Self) {
-		f.skipTo(owner, trim, owners)
+		f.skipTo(owner, trim)
 	}
-	f.trimTo(trim.Index)
+	f.trimTo(trim.Place)
 }
 
-// trimUnvouched is for a witness that may not follow the owner. It keeps committed entries that the
-// owner contradicts, since it may have their only second copy. See replicator.mustAgree.
-func (f *following) trimUnvouched(trim Point) {
-	if trim.Index > f.raft.committed || !f.log.contradicts(trim) {
-		f.trimTo(trim.Index)
+// trimUnvouched is for a witness that may not follow the owner. It keeps its entries unless the owner shows
+// that it has them, since it may have the only second copy of another ledger's.
+func (f *following) trimUnvouched(shared, trim Place) {
+	if shared == f.log.place(f.raft.committed) {
+		f.trimTo(trim)
 	}
 }
 
 // trimTo forgets the entries up to a trim point, as far as they are known here to be committed.
-func (f *following) trimTo(index uint64) {
-	if index = min(index, f.raft.committed, f.log.synced); f.cfg.atWitness() && index > f.log.base.Index {
-		f.log.forget(index)
+func (f *following) trimTo(trim Place) {
+	index := min(trim.Index, f.raft.committed, f.log.synced)
+	if !f.cfg.atWitness() || index <= f.log.base.Index {
+		return
 	}
+	if index < trim.Index {
+		trim = f.log.place(index)
+	}
+	f.log.forget(trim)
 }
 
 // tellFormerSeat answers Shard.AskToTrim.
-func (f *followers) tellFormerSeat(node topology.NodeID) {
-	if trim := f.trimPoint(); trim != nil && node.Site() == topology.Witness {
-		f.out.send(node, &Append{Prev: trim.Point, Trim: trim, Landmarks: f.landmarksFor(new(progress), trim)})
+func (f *followers) tellFormerSeat(p *peer) {
+	if trim := f.trimPoint(); trim != nil && p.node.Site() == topology.Witness {
+		if shared, ready := f.sharedWith(f.of(p.node)); ready {
+			f.out.send(p.node, &Append{Prev: shared.Point, PrevHash: shared.Hash, Trim: trim})
+		}
 	}
 }
 
 // skipTo empties the log of a witness that falls short of the trim point, and carries on from there.
-func (f *following) skipTo(owner *peer, trim *TrimPoint, owners *Landmarks) {
+func (f *following) skipTo(owner *peer, trim *TrimPoint) {
 	if !f.trust.vouched() { // A healthy witness skips all the time, which is not worth an event.
 		f.out.event(EventSkipped, "from entry %d to %d", f.log.last, trim.Index)
 	}
-	f.acknowledge(owner, f.raft.skipTo(owner.node, trim, owners))
+	f.acknowledge(owner, f.raft.skipTo(owner.node, trim))
 }

@@ -1,0 +1,129 @@
+package shard
+
+import (
+	"errors"
+
+	"github.com/kestrel-odds/homeward/internal/base/invariant"
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/quorum"
+)
+
+// A generation begins with a plan, which every remaining node has saved before any acts on it. See package generation.
+// The plan says where each shard's log ends, and who its voters are. A replica enters the generation as it boots:
+//
+//   - One whose log ends there appends the opening entry, which halts the shard. Its epoch is above all earlier ones.
+//   - Every replica takes that entry as its floor. So only a log that has it can win, and that has all that the plan keeps.
+//   - Any other log stays as it is. The plan has checked that it has committed nothing else, so Raft can mend its tail.
+//
+// That depends only on the plan and on the disk, so a crash before it is saved only makes it happen again.
+
+// Start is one replica's part of its generation's plan. The zero value suits a disk of incarnation zero that has no earlier log.
+type Start struct {
+	Generation topology.Generation
+	Voters     []topology.NodeID // Nil means Config.Founders. Changes of members up to End are ignored.
+
+	End     Place          // Of the log that the generation inherits.
+	Epoch   topology.Epoch // Of the opening entry. It is zero if the generation inherits nothing, and has no such entry.
+	Opening []byte         // That entry's batch.
+	// Restart is for a witness whose log cannot be joined to End. It starts again from there.
+	Restart bool
+
+	// The replica counts as intact if its disk still has the Incarnation on which it saved the plan.
+	// One that Joined later, from an empty disk, counts as having lost its data.
+	Incarnation topology.Incarnation
+	Joined      bool
+}
+
+func (c *Config) firstMembers() quorum.Members {
+	if c.Start.Voters == nil {
+		return quorum.Members{Voters: c.Founders}
+	}
+	return quorum.Members{Voters: c.Start.Voters}
+}
+
+// enterGeneration changes a state from before the generation, or the zero state, into the generation's first.
+func enterGeneration(cfg *Config, st *state, log *replicaLog) {
+	start := &cfg.Start
+	st.epoch, st.vote = start.Epoch, 0
+	st.members, st.membersAt = cfg.firstMembers(), 0
+	if st.vouchedIncarnation = start.Incarnation; start.Joined {
+		st.vouchedIncarnation = ^cfg.Incarnation
+	}
+	if start.Epoch == 0 {
+		return
+	}
+	if start.Restart {
+		log.restart(start.End)
+		st.committed = start.End
+	}
+	// An old owner's word may cover entries that were lost, and others will take their indexes.
+	st.inBoth = min(st.inBoth, st.committed.Index)
+	opening := Link(start.End, start.Epoch, start.Opening)
+	st.floor = opening.Point
+	if log.place(log.last) == start.End && !start.Joined {
+		log.append(toRaft([]Entry{opening})[0])
+	}
+}
+
+// Join is for a replica on an empty disk, whose node has just learned its generation.
+func (u Upkeep) Join(start Start) {
+	invariant.Check(u.log.last == 0 && start.Joined, "%v joins a generation with a log of its own", u.cfg.Shard)
+	u.cfg.Start = start
+	u.group.setMembers(u.cfg.firstMembers(), 0)
+	invariant.Must(u.raft.start())
+}
+
+// Restored returns the last write of a replica to which a restore has copied a log that ends at end.
+func Restored(id topology.ShardID, end Place) Write {
+	st := state{epoch: end.Epoch, committed: end, inBoth: end.Index, baseHash: Root.Hash}
+	return Write{Shard: id, State: st.encode()}
+}
+
+// Holding is what a replica has to offer a salvage.
+type Holding struct {
+	Epoch                topology.Epoch // The newest that it has heard of.
+	Base, Committed, End Place
+	Floor                Point
+	Epochs               []Point // The first entry of each epoch. The oldest may lie before Base.
+}
+
+// Holding describes the replica's log.
+func (u Upkeep) Holding() Holding {
+	return Holding{
+		Epoch: u.raft.epoch, Floor: u.trust.floor, Epochs: append([]Point(nil), u.log.epochs...),
+		Base: u.log.base, Committed: u.log.place(max(u.raft.committed, u.release.applied())), End: u.log.place(u.log.last),
+	}
+}
+
+// Point returns the point at an index from Base to End.
+func (h Holding) Point(index uint64) Point { return pointAt(h.Base.Point, h.Epochs, index) }
+
+// Abdicate gives up any epoch that the replica leads or stands for. Its node then keeps all messages from it,
+// which to the protocol is only a cut link. So the log changes no more, and the replica can carry on later.
+func (s *Shard) Abdicate(now Time) {
+	s.observe(now)
+	s.election.withdraw()
+	s.election.forgetBid()
+	if s.tenure != nil {
+		s.part(stepDown("an operator has stopped its node"))
+	}
+}
+
+// Extend is for a replica that will not run again in this generation. It takes the entries that follow prev in a witness's log.
+func (s *Shard) Extend(now Time, prev Point, entries []Entry) error {
+	s.observe(now)
+	if len(entries) == 0 || !s.log.holds(prev) {
+		return errors.New("the entries do not join its log")
+	}
+	for i, e := range entries {
+		if e.Index != prev.Index+1+uint64(i) {
+			return errors.New("the entries are not consecutive")
+		}
+	}
+	if err := s.raft.checkAppend(Place{Point: prev}, entries); err != nil {
+		return err
+	}
+	s.adopt(entries[len(entries)-1].Epoch)
+	s.raft.onAppend(s.cfg.Self, prev, entries, 0)
+	return nil
+}
