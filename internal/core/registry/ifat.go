@@ -9,7 +9,7 @@ import (
 // If that were made later, it could undo what the operator has done since. So each attempt names the position
 // that its command saw, and is refused if a node or region has been changed since, as the attempt that succeeds does.
 
-// IfAtHeader carries Change.IfAt on a call to NodeService. An earlier release ignores it.
+// IfAtHeader carries Change.IfAt on a call to NodeService.
 const IfAtHeader = "Homeward-If-Registry-At"
 
 const movedOn = "the registry has moved on, to position "

@@ -2,32 +2,29 @@ package registry
 
 import "github.com/kestrel-odds/homeward/internal/base/topology"
 
-// Introduction is a member's word that a node had been added, as of some change. Nodes get a newer
-// registry only from those that they know. So one that missed an add needs this, if all whom it knew are gone.
+// Introduction is what a node that was added says of itself when it calls. Nodes get a newer registry only from
+// those that they know. So one that missed an add needs this, if all whom it knew are gone or down.
+//
+// The caller's certificate proves that an operator issued it that name, and the transport checks that first.
 type Introduction struct {
 	Node        topology.NodeID
 	PeerAddress string
+	Generation  topology.Generation // As Registry.Generation.
 	AsOf        Stamp
 }
 
 // Introduce returns what r says of a member that was added. Founders need no introduction.
 func (r *Registry) Introduce(id topology.NodeID) (in Introduction, added bool) {
 	address := r.Node(id).PeerAddress
-	return Introduction{id, address, r.Stamp}, address != ""
+	return Introduction{id, address, r.Generation, r.Stamp}, address != ""
 }
 
-// IsNews reports whether an introduction tells of an add that r has missed. One that is no later than
-// r counts for nothing, or a removed node could talk its way back in. Nor does one from a rival undo a removal,
-// since its stamp may be the newer although it is the rival that missed the removal.
+// IsNews reports whether an introduction tells of an add that r has missed. A certificate outlasts a removal, so a
+// node that r has as removed never talks its way back in. If its name has been used again, a member must say so.
 func (r *Registry) IsNews(in Introduction) bool {
-	if r.Knows(in.Node) && r.Node(in.Node).State == Removed && r.PartedFrom(in.AsOf) {
+	if in.PeerAddress == "" || r.Knows(in.Node) {
 		return false
 	}
-	return in.AsOf.Newer(r.Stamp) && in.PeerAddress != r.Node(in.Node).PeerAddress
-}
-
-// TakesWordOf reports whether a reader that has r believes what signer introduces. It believes a member, and itself:
-// it signed from a registry that it has since lost, and the one that it has now may be from before its own add.
-func (r *Registry) TakesWordOf(signer, reader topology.NodeID) bool {
-	return signer == reader || r.Node(signer).State != Removed
+	// A reader with no changes may be on an empty disk, and so of no generation yet.
+	return in.Generation == r.Generation && in.AsOf.Newer(r.Stamp) || r.Generation == 0 && r.Stamp == Stamp{}
 }

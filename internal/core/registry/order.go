@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/placement"
 )
@@ -19,7 +18,7 @@ type Order struct {
 // InOrder returns a change with the Order that its node is to have. That is stored with the change, so that
 // what a node makes of a note never depends on the protocol.
 func (r *Registry) InOrder(c Change, founders []topology.NodeID) Change {
-	if c.Node.ID == 0 || !r.Has(protocol.OrderedNodes) {
+	if c.Node.ID == 0 {
 		return c
 	}
 	next := uint32(1)

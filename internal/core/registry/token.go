@@ -2,7 +2,6 @@ package registry
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -25,8 +24,13 @@ func (t Token) ID() uint64 {
 	return xxh3.HashString(t.Name+" "+t.Hash) | 1
 }
 
-// Admin is the role that may change the registry. The others are the API's business.
-const Admin = "admin"
+// The roles that may change the registry. The others are the API's business.
+const (
+	Admin = "admin"
+	// Steward may administer, but never bet, trade or read the ledger. It is the role of the configuration's tokens,
+	// which outlive generations. A client that used one would not notice that its keys had been lost.
+	Steward = "operator"
+)
 
 // configuredPrefix begins the name of a token that is in the configuration. Those
 // stay out of the registry, so that whoever runs the machines can always add one.
@@ -36,6 +40,9 @@ const configuredPrefix = "init-"
 func (r *Registry) Accepted(configured []string) (tokens []Token) {
 	for _, hash := range configured {
 		if t := configuredToken(hash); !slices.Contains(r.Revoked, t.Name) {
+			if r.Generation != 0 {
+				t.Role = Steward
+			}
 			tokens = append(tokens, t)
 		}
 	}
@@ -45,14 +52,13 @@ func (r *Registry) Accepted(configured []string) (tokens []Token) {
 // Bearers is what a registry says of tokens, by their ids.
 type Bearers struct {
 	revoked map[uint64]bool // False for a token that is valid.
-	// forgets is set if some revoked token may have no tombstone. Those are bounded, and a
-	// recovery does not write again a token that was both created and revoked in what it gave up.
+	// forgets is set if some revoked token may have no tombstone, since those are bounded.
 	forgets bool
 }
 
 // Bearers returns r's verdicts.
 func (r *Registry) Bearers() Bearers {
-	b := Bearers{revoked: map[uint64]bool{}, forgets: len(r.Tombstones) >= maxTombstones || len(r.Eras) > 0}
+	b := Bearers{revoked: map[uint64]bool{}, forgets: len(r.Tombstones) >= maxTombstones}
 	for _, id := range r.Tombstones {
 		b.revoked[id] = true
 	}
@@ -82,16 +88,9 @@ func configuredToken(hash string) Token {
 	return Token{Name: fmt.Sprintf("%s%.8s", configuredPrefix, hash), Role: Admin, Hash: hash}
 }
 
+func (t Token) administers() bool         { return t.Role == Admin || t.Role == Steward }
 func (t Token) configured() bool          { return strings.HasPrefix(t.Name, configuredPrefix) }
 func (t Token) sameName(other Token) bool { return t.Name == other.Name }
-
-func (r *Registry) create(t Token, at Stamp) {
-	r.Tokens = append(r.Tokens, t)
-	created := map[uint64]Stamp{}
-	maps.Copy(created, r.Created)
-	created[t.ID()] = at
-	r.Created = created
-}
 
 func (r *Registry) revoke(t Token) {
 	if t.configured() {
@@ -100,31 +99,8 @@ func (r *Registry) revoke(t Token) {
 	if i := slices.IndexFunc(r.Tokens, t.sameName); i >= 0 {
 		latest := r.Tombstones[max(0, len(r.Tombstones)+1-maxTombstones):]
 		r.Tombstones = append(slices.Clip(latest), r.Tokens[i].ID())
-		r.Created = maps.Clone(r.Created)
-		delete(r.Created, r.Tokens[i].ID())
 	}
 	r.Tokens = slices.DeleteFunc(r.Tokens, t.sameName)
-}
-
-// revocationMissing returns the name of a token that r accepts, and that another copy knows to be revoked.
-func (r *Registry) revocationMissing(other *Registry) (name string, found bool) {
-	for _, name := range other.Revoked {
-		if !slices.Contains(r.Revoked, name) {
-			return name, true
-		}
-	}
-	for _, t := range r.Tokens {
-		if id := t.ID(); slices.Contains(other.Tombstones, id) && !slices.Contains(r.Tombstones, id) || other.hasRevoked(t, r.Created[id]) {
-			return t.Name, true
-		}
-	}
-	return "", false
-}
-
-// hasRevoked needs no tombstone: a copy that has seen a token created, and lacks it, has revoked it. One that
-// was created after two copies parted is in the past of only one, and so is spared.
-func (r *Registry) hasRevoked(t Token, created Stamp) bool {
-	return created != Stamp{} && r.hasPassed(created) && !slices.Contains(r.Tokens, t)
 }
 
 func (r *Registry) objectToCreating(t Token) string {
@@ -145,7 +121,7 @@ func (r *Registry) objectToRevoking(t Token, configured []string) string {
 	switch {
 	case !slices.ContainsFunc(tokens, t.sameName):
 		return fmt.Sprintf("there is no token called %q: homeward token list shows those there are", t.Name)
-	case !slices.ContainsFunc(tokens, func(other Token) bool { return other.Role == Admin && !t.sameName(other) }):
+	case !slices.ContainsFunc(tokens, func(other Token) bool { return other.administers() && !t.sameName(other) }):
 		return fmt.Sprintf("%q is the last admin token: create another first", t.Name)
 	}
 	return ""

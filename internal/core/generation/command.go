@@ -1,0 +1,346 @@
+package generation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/ledger"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// Command is one run of homeward found or homeward salvage. It makes one call at a time.
+type Command struct {
+	Occasion
+	// Call has a node obey. It may send a request again.
+	Call func(topology.NodeID, Request) (Reply, error)
+	// Nodes are those that answer. One that is also in Without takes part only if its disk is empty.
+	Nodes   []topology.NodeID
+	Without []topology.NodeID
+
+	// Agree is shown a new plan before any node saves it. An error refuses the plan, and frees the nodes.
+	Agree func(*Plan, Survey) error
+	// Keep is given, in order, all the entries that the plan cuts off, before any node saves it.
+	Keep func(CutOff, []shard.Entry) error
+
+	stopped []answer
+}
+
+// Survey is what a run has found beside its plan.
+type Survey struct {
+	CutOff []CutOff
+	// StillRunning are the nodes that are given up, and yet answer with a ledger. Nothing in the new generation can stop them.
+	StillRunning []topology.NodeID
+}
+
+type answer struct {
+	node topology.NodeID
+	Reply
+}
+
+// Found begins a ledger on nodes that are all empty, or finishes doing so.
+func (c *Command) Found() (*Plan, error) {
+	return c.run(KindFounded, func() (*Plan, []verdict, error) {
+		cluster := c.stopped[0].Cluster
+		if err := c.requireNamed(cluster.Founding.Nodes); err != nil {
+			return nil, nil, err
+		}
+		return Found(cluster, c.signers(), c.Occasion), nil, nil
+	})
+}
+
+// Salvage begins a generation from what the nodes hold, or finishes doing so. If the plan has
+// Unfilled seats, the caller must then permit a recovery without the nodes that it gives up.
+func (c *Command) Salvage() (*Plan, error) { return c.run(KindSalvaged, c.planSalvage) }
+
+func (c *Command) run(kind Kind, makePlan func() (*Plan, []verdict, error)) (_ *Plan, err error) {
+	taking, survey, err := c.peek(kind)
+	if err != nil {
+		return nil, err
+	}
+	defer c.release()
+	for _, n := range taking {
+		reply, err := c.call(n, Request{Step: Stop})
+		if err != nil {
+			return nil, err
+		}
+		c.stopped = append(c.stopped, answer{n, reply})
+	}
+	if plan, err := admit(kind, c.stopped); err != nil {
+		return nil, err
+	} else if plan != nil {
+		return plan, c.apply(plan)
+	}
+	plan, verdicts, err := makePlan()
+	if err != nil {
+		return nil, err
+	}
+	for _, v := range verdicts {
+		survey.CutOff = append(survey.CutOff, v.cutOff...)
+	}
+	if err := c.Agree(plan, survey); err != nil {
+		return nil, err
+	}
+	for _, cut := range survey.CutOff {
+		if err := c.read(cut.Node, cut.Shard, cut.First, cut.Last, func(entries []shard.Entry) error { return c.Keep(cut, entries) }); err != nil {
+			return nil, err
+		}
+	}
+	for i, a := range c.stopped {
+		if _, err := c.call(a.node, Request{Step: Save, Plan: plan}); err != nil {
+			return nil, err
+		}
+		c.stopped[i].Next = plan
+	}
+	for _, v := range verdicts {
+		if err := c.copyTails(v); err != nil {
+			return nil, err
+		}
+	}
+	return plan, c.apply(plan)
+}
+
+// peek returns the nodes to stop. It refuses what it can now, since stopping them stops every shard.
+func (c *Command) peek(kind Kind) (taking []topology.NodeID, survey Survey, err error) {
+	var all []answer
+	for _, n := range c.Nodes {
+		reply, err := c.call(n, Request{Step: Peek})
+		if err != nil {
+			return nil, survey, err
+		}
+		all = append(all, answer{n, reply})
+	}
+	unfinished := unfinishedPlan(all)
+	all = slices.DeleteFunc(all, func(a answer) bool {
+		givenUp := slices.Contains(c.Without, a.node) && a.Current != nil && a.Current.Name() != unfinished.Name()
+		if givenUp {
+			survey.StillRunning = append(survey.StillRunning, a.node)
+		} else {
+			taking = append(taking, a.node)
+		}
+		return givenUp
+	})
+	_, err = admit(kind, all)
+	return taking, survey, err
+}
+
+// unfinishedPlan returns one that some node has applied, and another has only saved. Every signer has then saved it.
+func unfinishedPlan(nodes []answer) *Plan {
+	for _, a := range nodes {
+		applied := func(other answer) bool { return other.Current.Name() == a.Next.Name() }
+		if a.Next != nil && slices.ContainsFunc(nodes, applied) {
+			return a.Next
+		}
+	}
+	return nil
+}
+
+// admit returns the plan that a run must finish, or nil if it may make one.
+func admit(kind Kind, nodes []answer) (unfinished *Plan, err error) {
+	if unfinished = unfinishedPlan(nodes); unfinished != nil && (kind == KindSalvaged || unfinished.Kind == KindFounded) {
+		return unfinished, nil
+	}
+	var groups []Group
+	for _, a := range nodes {
+		if a.Current == nil {
+			continue
+		}
+		i := slices.IndexFunc(groups, func(g Group) bool { return g.Generation == a.Current.Generation })
+		if i < 0 {
+			i, groups = len(groups), append(groups, Group{Summary: a.Current.Summary})
+		}
+		groups[i].Nodes = append(groups[i].Nodes, a.node)
+	}
+	switch {
+	case len(nodes) == 0:
+		return nil, errors.New("no node answers that could take part")
+	case kind == KindFounded && len(groups) > 0:
+		return nil, fmt.Errorf("%w: it is on %s", ErrHasLedger, names(groups[0].Nodes))
+	case kind == KindSalvaged && len(groups) == 0:
+		return nil, ErrNoLedger
+	case len(groups) > 1:
+		return nil, &MixedError{groups}
+	}
+	return nil, nil
+}
+
+func (c *Command) planSalvage() (*Plan, []verdict, error) {
+	var parent *Plan
+	var members *registry.Registry
+	for _, a := range c.stopped {
+		if a.Current != nil && (members == nil || a.Registry.Newer(members.Stamp)) {
+			parent, members = a.Current, a.Registry
+		}
+	}
+	if err := c.requireNamed(members.NodesIn(registry.Active, registry.Draining)); err != nil {
+		return nil, nil, err
+	}
+	for _, a := range c.stopped { // A former member may have the best log that is left, and an old registry may lack a newer one.
+		members = members.WithGuest(a.Self)
+	}
+	plan := newPlan(KindSalvaged, members, c.Occasion)
+	plan.Without, plan.Signers = c.Without, c.signers()
+
+	cluster := c.stopped[0].Cluster
+	shards := topology.Shards(cluster.ShardsPerRegion)
+	var verdicts []verdict
+	var newest topology.Epoch
+	for slot, rank := range members.Arrange(cluster.Founding, shards) {
+		var logs []held
+		for _, a := range c.stopped {
+			if len(a.Holdings) != len(shards) {
+				return nil, nil, fmt.Errorf("%v has %d shards, and %v has %d: give every node the same file", a.node, len(a.Holdings), c.stopped[0].node, len(shards))
+			}
+			logs = append(logs, held{a.node, a.Holdings[slot]})
+			newest = max(newest, a.Holdings[slot].Epoch)
+		}
+		v, err := judge(shards[slot], rank, logs)
+		if err == nil {
+			err = c.checkClaims(v)
+		}
+		if err == nil {
+			v.Through, err = c.newestRecord(v)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		verdicts, plan.Shards = append(verdicts, v), append(plan.Shards, v.ShardPlan)
+	}
+	plan.inherit(parent.Lineage(), max(newest, parent.Epoch))
+	return plan.seal(), verdicts, nil
+}
+
+func (c *Command) requireNamed(members []topology.NodeID) error {
+	unnamed := slices.DeleteFunc(slices.Clone(members), func(n topology.NodeID) bool {
+		return slices.Contains(c.Nodes, n) || slices.Contains(c.Without, n)
+	})
+	if len(unnamed) > 0 {
+		return &UnnamedError{unnamed}
+	}
+	return nil
+}
+
+func (c *Command) signers() (signers []Signer) {
+	for _, a := range c.stopped {
+		signers = append(signers, Signer{a.node, a.Incarnation})
+	}
+	return signers
+}
+
+// checkClaims finds a second ledger that has the same epochs as the one that is kept.
+func (c *Command) checkClaims(v verdict) error {
+	kept := map[uint64]shard.Place{0: shard.Root, v.End.Index: v.End}
+	for _, claim := range v.claims {
+		source, _ := v.log.partAt(claim.Index)
+		if source.node == claim.node {
+			continue
+		}
+		if _, known := kept[claim.Index]; !known {
+			if err := c.read(source.node, v.Shard, claim.Index, claim.Index, func(entries []shard.Entry) error {
+				kept[claim.Index] = entries[0].Place()
+				return nil
+			}); err != nil {
+				return err
+			}
+		}
+		if kept[claim.Index] != claim.Place {
+			return &ConflictError{Shard: v.Shard, Index: claim.Index, Kept: source.node, Other: claim.node}
+		}
+	}
+	return nil
+}
+
+// maxLookBack bounds the entries that are read to find a shard's newest record. Only elections and restarts write others.
+const maxLookBack = 4096
+
+// newestRecord reads ever more of the end of the kept log, until it finds a record.
+func (c *Command) newestRecord(v verdict) (newest ledger.Micros, err error) {
+	for count, last := uint64(4), v.End.Index; newest == 0 && last > 0 && count <= maxLookBack && err == nil; count *= 4 {
+		source, _ := v.log.partAt(last)
+		first := max(last-min(last, count)+1, source.first)
+		err = c.read(source.node, v.Shard, first, last, func(entries []shard.Entry) error {
+			for _, e := range entries {
+				if batch := e.Batch(); batch != nil {
+					if err := ledger.Scan(e.Epoch, batch, func(r *ledger.Record) { newest = max(newest, r.DecidedAt) }); err != nil {
+						return err
+					}
+				}
+			}
+			return nil
+		})
+		last = first - 1
+	}
+	return newest, err
+}
+
+// copyTails gives the holder what only witnesses have of the kept log.
+func (c *Command) copyTails(v verdict) error {
+	for next := v.log.inPlace() + 1; next <= v.End.Index; {
+		source, last := v.log.partAt(next)
+		if err := c.read(source.node, v.Shard, next, last, func(entries []shard.Entry) error {
+			_, err := c.call(v.log.holder(), Request{Step: Extend, Shard: v.Shard, Prev: v.log.point(entries[0].Index - 1), Entries: entries})
+			return err
+		}); err != nil {
+			return err
+		}
+		next = last + 1
+	}
+	return nil
+}
+
+// read visits a range of one node's entries, some at a time.
+func (c *Command) read(n topology.NodeID, id topology.ShardID, first, last uint64, visit func([]shard.Entry) error) error {
+	for first <= last {
+		reply, err := c.call(n, Request{Step: Read, Shard: id, First: first, Last: last})
+		if err == nil && (len(reply.Entries) == 0 || reply.Entries[0].Index != first) {
+			err = fmt.Errorf("%v did not return entry %d of shard %v", n, first, id)
+		}
+		if err == nil {
+			err = visit(reply.Entries)
+		}
+		if err != nil {
+			return err
+		}
+		first += uint64(len(reply.Entries))
+	}
+	return nil
+}
+
+// apply never saves the plan again. A signer that lacks it has been wiped since, and must not count as intact.
+func (c *Command) apply(plan *Plan) error {
+	var applying []topology.NodeID
+	c.stopped = slices.DeleteFunc(c.stopped, func(a answer) bool {
+		if a.Next.Name() == plan.Generation {
+			applying = append(applying, a.node)
+		}
+		return a.Next.Name() == plan.Generation
+	})
+	c.release()
+	for _, n := range applying {
+		if _, err := c.call(n, Request{Step: Apply, Generation: plan.Generation}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// release frees the nodes that have saved no plan. One that cannot be reached stays stopped until it restarts, as the status says.
+func (c *Command) release() {
+	for _, a := range c.stopped {
+		if a.Next == nil {
+			_, _ = c.call(a.node, Request{Step: Release})
+		}
+	}
+	c.stopped = nil
+}
+
+func (c *Command) call(n topology.NodeID, req Request) (Reply, error) {
+	req.Run = c.Seed | 1
+	reply, err := c.Call(n, req)
+	if err != nil {
+		return reply, fmt.Errorf("%v, at the step %q: %w", n, req.Step, err)
+	}
+	return reply, nil
+}

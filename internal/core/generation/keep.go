@@ -1,0 +1,190 @@
+package generation
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/lease"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// This file decides what a salvage keeps of one shard. It is the log with the highest epoch, and then index,
+// that the disks can supply without a gap. That is the log which Raft would elect, so it has every entry that
+// any remaining disk has committed, unless that disk is a witness's and its entries lie beyond a gap.
+
+// held is one node's log of the shard.
+type held struct {
+	node topology.NodeID
+	shard.Holding
+}
+
+func (h held) atWitness() bool { return !h.node.Site().IsRegion() }
+
+// keptLog is a full replica's log, and after it any tails that only witnesses have. Each part replaces all from its first entry on.
+type keptLog []part
+
+type part struct {
+	held
+	first uint64
+}
+
+func (l keptLog) holder() topology.NodeID { return l[0].node }
+func (l keptLog) end() shard.Place        { return l[len(l)-1].End }
+
+// partAt returns the part that has an index, which must not be beyond the end, and the last index that it supplies.
+func (l keptLog) partAt(index uint64) (p part, last uint64) {
+	i := len(l) - 1
+	for last = l.end().Index; i > 0 && l[i].first > index; i-- {
+		last = min(last, l[i].first-1)
+	}
+	return l[i], last
+}
+
+func (l keptLog) point(index uint64) shard.Point {
+	p, _ := l.partAt(index)
+	return p.Point(index)
+}
+
+func (l keptLog) holds(p shard.Point) bool { return p.Index <= l.end().Index && l.point(p.Index) == p }
+
+// sharedWith returns the last index up to which h is the same log. The two must share h's base.
+func (l keptLog) sharedWith(h held) uint64 {
+	after := sort.Search(int(h.End.Index-h.Base.Index), func(i int) bool { return !l.holds(h.Point(h.Base.Index + 1 + uint64(i))) })
+	return h.Base.Index + uint64(after)
+}
+
+// laterThan is Raft's order of logs.
+func laterThan(a, b shard.Point) bool { return !lease.LogEnd(b).Covers(lease.LogEnd(a)) }
+
+func byEnd(a, b held) int {
+	return cmp.Or(cmp.Compare(a.End.Epoch, b.End.Epoch), cmp.Compare(a.End.Index, b.End.Index))
+}
+
+// chooseLog returns nil if there is no full replica. Of logs that end alike it takes the one with the least to copy, and then the first.
+func chooseLog(logs []held) (best keptLog) {
+	witnesses := slices.DeleteFunc(slices.Clone(logs), func(h held) bool { return !h.atWitness() })
+	slices.SortStableFunc(witnesses, byEnd) // One's tail may reach the next one's base.
+	for _, full := range logs {
+		if full.atWitness() {
+			continue
+		}
+		l := keptLog{{full, 1}}
+		for _, w := range witnesses {
+			if laterThan(w.End.Point, l.end().Point) && l.holds(w.Base.Point) {
+				l = append(l, part{w, l.sharedWith(w) + 1})
+			}
+		}
+		if best == nil || laterThan(l.end().Point, best.end().Point) || l.end() == best.end() && l.inPlace() > best.inPlace() {
+			best = l
+		}
+	}
+	return best
+}
+
+// inPlace returns how many of the log's entries its holder already has.
+func (l keptLog) inPlace() uint64 { return l.sharedWith(l[0].held) }
+
+// CutOff is some entries of one node's log that a salvage does not keep.
+type CutOff struct {
+	Shard       topology.ShardID
+	Node        topology.NodeID
+	First, Last uint64
+	// BeyondGap means that they follow entries which no remaining disk has, so they may hold bets that were
+	// answered. Otherwise a later owner has replaced them, and none was.
+	BeyondGap bool
+}
+
+// verdict is what becomes of one shard.
+type verdict struct {
+	ShardPlan
+	log    keptLog
+	cutOff []CutOff
+	// claims are the committed places whose points are on the kept log. Their hashes must be too.
+	claims []claim
+}
+
+type claim struct {
+	node topology.NodeID
+	shard.Place
+}
+
+// judge plans one shard. rank is where placement wants it.
+func judge(id topology.ShardID, rank []topology.NodeID, logs []held) (verdict, error) {
+	v := verdict{ShardPlan: ShardPlan{Shard: id}, log: chooseLog(logs)}
+	if v.log == nil {
+		return v, &NoMajorityError{id, slices.DeleteFunc(slices.Clone(rank), func(n topology.NodeID) bool { return !n.Site().IsRegion() })}
+	}
+	v.End = v.log.end()
+	for _, h := range logs {
+		if err := v.account(h); err != nil {
+			return v, err
+		}
+	}
+	v.Voters = chooseVoters(rank, logs, v.log.holder())
+	missing := slices.DeleteFunc(slices.Clone(v.Voters), func(n topology.NodeID) bool {
+		return slices.ContainsFunc(logs, func(h held) bool { return h.node == n })
+	})
+	if 2*len(missing) >= len(v.Voters) { // No site holds a majority, so any that remains spans two.
+		return v, &NoMajorityError{id, missing}
+	}
+	// An empty witness would otherwise be sent the whole log before the shard could commit, if a region is empty too.
+	for _, h := range logs {
+		if h.atWitness() && h.End.Index == 0 && slices.Contains(v.Voters, h.node) {
+			v.Restarts = append(v.Restarts, h.node)
+		}
+	}
+	return v, nil
+}
+
+// account notes what the kept log leaves of another.
+func (v *verdict) account(h held) error {
+	for _, committed := range []shard.Point{h.Committed.Point, h.Floor} {
+		if laterThan(committed, v.End.Point) && committed.Index > v.End.Index {
+			v.Missing = max(v.Missing, committed.Index-v.End.Index)
+		}
+	}
+	cut := CutOff{Shard: v.Shard, Node: h.node, Last: h.End.Index}
+	switch {
+	case v.log.holds(h.Committed.Point):
+		v.claims = append(v.claims, claim{h.node, h.Committed})
+		shared := v.log.sharedWith(h)
+		if shared == h.End.Index && h.End != h.Committed {
+			v.claims = append(v.claims, claim{h.node, h.End})
+		}
+		cut.First = shared + 1
+	case h.atWitness() && !v.log.holds(h.Base.Point) && laterThan(h.End.Point, v.End.Point):
+		v.Restarts = append(v.Restarts, h.node)
+		cut.First, cut.BeyondGap = h.Base.Index+1, true
+	default:
+		return &ConflictError{Shard: v.Shard, Index: h.Committed.Index, Kept: v.log.holder(), Other: h.node}
+	}
+	if cut.First <= cut.Last {
+		v.cutOff = append(v.cutOff, cut)
+	}
+	return nil
+}
+
+// chooseVoters fills as many seats in each site as placement does. The holder has one, since only its log can win. Then come the
+// remaining nodes with the latest logs, which have the least to fetch, and last those that are given up. Ordinary swaps do the rest.
+func chooseVoters(rank []topology.NodeID, logs []held, holder topology.NodeID) (voters []topology.NodeID) {
+	preference := func(h held) int {
+		if i := slices.Index(rank, h.node); i >= 0 {
+			return i
+		}
+		return len(rank)
+	}
+	logs = slices.Clone(logs)
+	slices.SortStableFunc(logs, func(a, b held) int { return cmp.Or(byEnd(b, a), cmp.Compare(preference(a), preference(b))) })
+	candidates := []topology.NodeID{holder}
+	for _, h := range logs {
+		candidates = append(candidates, h.node)
+	}
+	candidates = append(candidates, rank...)
+	for _, seat := range rank {
+		free := func(n topology.NodeID) bool { return n.Site() == seat.Site() && !slices.Contains(voters, n) }
+		voters = append(voters, candidates[slices.IndexFunc(candidates, free)])
+	}
+	return voters
+}

@@ -1,0 +1,52 @@
+package generation
+
+import (
+	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/registry"
+	"github.com/kestrel-odds/homeward/internal/core/shard"
+)
+
+// Step is one thing that a run asks of a node. The package's comment gives their order.
+type Step string
+
+// The steps.
+const (
+	Peek    Step = "peek" // It says its generation, and goes on as it was.
+	Stop    Step = "stop"
+	Release Step = "release"
+	Read    Step = "read"
+	Extend  Step = "extend"
+	Save    Step = "save"
+	Apply   Step = "apply"
+)
+
+// MaxReadBytes bounds the entries in a reply to Read, but for the first.
+const MaxReadBytes = 512 << 10
+
+// Request is a step, and what it needs.
+type Request struct {
+	Step Step
+	Run  uint64 `json:",omitzero"` // Random, and never zero.
+
+	Shard       topology.ShardID `json:",omitzero"` // For Read and Extend.
+	First, Last uint64           `json:",omitzero"` // For Read.
+	Prev        shard.Point      `json:",omitzero"` // For Extend, with Entries.
+	Entries     []shard.Entry    `json:",omitempty"`
+
+	Plan       *Plan               `json:",omitempty"` // For Save.
+	Generation topology.Generation `json:",omitzero"`  // For Apply.
+}
+
+// Reply is a node's answer to a Request.
+type Reply struct {
+	Saved // After Peek and Stop.
+
+	// After Stop.
+	Cluster     Cluster              `json:",omitzero"`
+	Incarnation topology.Incarnation `json:",omitzero"`
+	Self        registry.Node        `json:",omitzero"` // With the addresses in its own configuration.
+	Registry    *registry.Registry   `json:",omitempty"`
+	Holdings    []shard.Holding      `json:",omitempty"` // In the order of topology.Shards.
+
+	Entries []shard.Entry `json:",omitempty"` // After Read.
+}
