@@ -58,7 +58,7 @@ func (n *NodeID) UnmarshalText(text []byte) (err error) {
 type Boot uint64
 
 // Incarnation tells one life of a node's disk from every other. It is zero for
-// the disk that init made, and drawn anew whenever a disk is found to be empty,
+// a disk that a restore made, and drawn anew whenever a disk is found to be empty,
 // damaged or old.
 //
 // A disk that is merely old keeps the low bits, which are its lineage. So the one write that

@@ -6,13 +6,14 @@ import (
 	"sort"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
 )
 
-// This file decides what a salvage keeps of one shard. It is the log with the highest epoch, and then index,
-// that the disks can supply without a gap. That is the log which Raft would elect, so it has every entry that
-// any remaining disk has committed, unless that disk is a witness's and its entries lie beyond a gap.
+// This file decides what a salvage keeps of one shard. Of the logs that the disks can supply without a gap, it is the
+// one with the highest epoch, and then index, that has every entry which some disk knows to be committed.
+//
+// The highest alone would not do. An owner may have won epoch 2 and written nothing but its grant, before the owner of
+// epoch 3 committed an entry of epoch 1 at that index. If the logs of epoch 3 are lost, that entry is only in a lower log.
 
 // held is one node's log of the shard.
 type held struct {
@@ -55,32 +56,48 @@ func (l keptLog) sharedWith(h held) uint64 {
 	return h.Base.Index + uint64(after)
 }
 
-// laterThan is Raft's order of logs.
-func laterThan(a, b shard.Point) bool { return !lease.LogEnd(b).Covers(lease.LogEnd(a)) }
-
-func byEnd(a, b held) int {
-	return cmp.Or(cmp.Compare(a.End.Epoch, b.End.Epoch), cmp.Compare(a.End.Index, b.End.Index))
+func inRaftOrder(a, b shard.Point) int {
+	return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Index, b.Index))
 }
 
-// chooseLog returns nil if there is no full replica. Of logs that end alike it takes the one with the least to copy, and then the first.
-func chooseLog(logs []held) (best keptLog) {
-	witnesses := slices.DeleteFunc(slices.Clone(logs), func(h held) bool { return !h.atWitness() })
-	slices.SortStableFunc(witnesses, byEnd) // One's tail may reach the next one's base.
-	for _, full := range logs {
-		if full.atWitness() {
-			continue
-		}
-		l := keptLog{{full, 1}}
-		for _, w := range witnesses {
-			if laterThan(w.End.Point, l.end().Point) && l.holds(w.Base.Point) {
-				l = append(l, part{w, l.sharedWith(w) + 1})
-			}
-		}
-		if best == nil || laterThan(l.end().Point, best.end().Point) || l.end() == best.end() && l.inPlace() > best.inPlace() {
-			best = l
+// suppliable lists every log that a full replica has, or could be given from the witnesses' tails.
+func suppliable(logs []held) (all []keptLog) {
+	var witnesses []held
+	for _, h := range logs {
+		if h.atWitness() {
+			witnesses = append(witnesses, h)
+		} else {
+			all = append(all, keptLog{{h, 1}})
 		}
 	}
-	return best
+	slices.SortStableFunc(witnesses, func(a, b held) int { return cmp.Compare(a.Base.Index, b.Base.Index) }) // One's tail may reach the next one's base.
+	for _, w := range witnesses {
+		for _, l := range all {
+			if l.holds(w.Base.Point) && !l.holds(w.End.Point) {
+				all = append(all, append(slices.Clone(l), part{w, l.sharedWith(w) + 1}))
+			}
+		}
+	}
+	return all
+}
+
+func anyHolds(logs []keptLog, p shard.Point) bool {
+	return slices.ContainsFunc(logs, func(l keptLog) bool { return l.holds(p) })
+}
+
+// chooseLog takes, of logs that end alike, the one with the least to copy. If none has all that is
+// known to be committed, there are two ledgers. It then returns the highest, and account finds the conflict.
+func chooseLog(candidates []keptLog, logs []held) keptLog {
+	sound := slices.DeleteFunc(slices.Clone(candidates), func(l keptLog) bool {
+		dropped := func(committed shard.Point) bool { return !l.holds(committed) && anyHolds(candidates, committed) }
+		return slices.ContainsFunc(logs, func(h held) bool { return dropped(h.Committed.Point) || dropped(h.Floor) })
+	})
+	if len(sound) == 0 {
+		sound = candidates
+	}
+	return slices.MaxFunc(sound, func(a, b keptLog) int {
+		return cmp.Or(inRaftOrder(a.end().Point, b.end().Point), cmp.Compare(a.inPlace(), b.inPlace()))
+	})
 }
 
 // inPlace returns how many of the log's entries its holder already has.
@@ -91,8 +108,8 @@ type CutOff struct {
 	Shard       topology.ShardID
 	Node        topology.NodeID
 	First, Last uint64
-	// BeyondGap means that they follow entries which no remaining disk has, so they may hold bets that were
-	// answered. Otherwise a later owner has replaced them, and none was.
+	// BeyondGap means that they follow entries which no remaining disk has, and are likely to hold bets that were
+	// answered. Otherwise the kept log has other entries in their place, and no disk knows these to have been committed.
 	BeyondGap bool
 }
 
@@ -112,13 +129,14 @@ type claim struct {
 
 // judge plans one shard. rank is where placement wants it.
 func judge(id topology.ShardID, rank []topology.NodeID, logs []held) (verdict, error) {
-	v := verdict{ShardPlan: ShardPlan{Shard: id}, log: chooseLog(logs)}
-	if v.log == nil {
+	v, candidates := verdict{ShardPlan: ShardPlan{Shard: id}}, suppliable(logs)
+	if len(candidates) == 0 {
 		return v, &NoMajorityError{id, slices.DeleteFunc(slices.Clone(rank), func(n topology.NodeID) bool { return !n.Site().IsRegion() })}
 	}
+	v.log = chooseLog(candidates, logs)
 	v.End = v.log.end()
 	for _, h := range logs {
-		if err := v.account(h); err != nil {
+		if err := v.account(h, h.atWitness() && !anyHolds(candidates, h.Base.Point)); err != nil {
 			return v, err
 		}
 	}
@@ -139,10 +157,10 @@ func judge(id topology.ShardID, rank []topology.NodeID, logs []held) (verdict, e
 }
 
 // account notes what the kept log leaves of another.
-func (v *verdict) account(h held) error {
+func (v *verdict) account(h held, beyondGap bool) error {
 	for _, committed := range []shard.Point{h.Committed.Point, h.Floor} {
-		if laterThan(committed, v.End.Point) && committed.Index > v.End.Index {
-			v.Missing = max(v.Missing, committed.Index-v.End.Index)
+		if !v.log.holds(committed) {
+			v.Missing = max(v.Missing, 1, committed.Index-min(committed.Index, v.End.Index))
 		}
 	}
 	cut := CutOff{Shard: v.Shard, Node: h.node, Last: h.End.Index}
@@ -154,7 +172,7 @@ func (v *verdict) account(h held) error {
 			v.claims = append(v.claims, claim{h.node, h.End})
 		}
 		cut.First = shared + 1
-	case h.atWitness() && !v.log.holds(h.Base.Point) && laterThan(h.End.Point, v.End.Point):
+	case beyondGap:
 		v.Restarts = append(v.Restarts, h.node)
 		cut.First, cut.BeyondGap = h.Base.Index+1, true
 	default:
@@ -176,7 +194,9 @@ func chooseVoters(rank []topology.NodeID, logs []held, holder topology.NodeID) (
 		return len(rank)
 	}
 	logs = slices.Clone(logs)
-	slices.SortStableFunc(logs, func(a, b held) int { return cmp.Or(byEnd(b, a), cmp.Compare(preference(a), preference(b))) })
+	slices.SortStableFunc(logs, func(a, b held) int {
+		return cmp.Or(inRaftOrder(b.End.Point, a.End.Point), cmp.Compare(preference(a), preference(b)))
+	})
 	candidates := []topology.NodeID{holder}
 	for _, h := range logs {
 		candidates = append(candidates, h.node)

@@ -68,7 +68,7 @@ type ShardPlan struct {
 	End   shard.Place
 	// Through is the time of the newest record up to End, or zero if none was found. Any later record is lost.
 	Through ledger.Micros `json:",omitzero"`
-	// Missing counts the entries after End that some disk knows to have been committed. There may have been more.
+	// Missing is the least number of entries that some disk knows to have been committed, and that the log lacks.
 	Missing uint64 `json:",omitzero"`
 
 	Voters   []topology.NodeID

@@ -134,10 +134,8 @@ func (s Span) extend(t Span) Span {
 type Checkpoint struct {
 	Applied uint64
 	Epoch   topology.Epoch // Of that entry.
-	// Landmark is the random number in the log's newest landmark up to there, or zero if none is known.
-	Landmark uint64
-	State    []byte // The live markets, which a restart loads.
-	Rows     []Row  // The other markets, and holdings, which are loaded on demand. They are in no order.
+	State   []byte         // The live markets, which a restart loads.
+	Rows    []Row          // The other markets, and holdings, which are loaded on demand. They are in no order.
 }
 
 // Row is the saved form of a market that is closed or was never created, or of what a

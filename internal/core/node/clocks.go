@@ -3,7 +3,6 @@ package node
 import (
 	"slices"
 
-	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
@@ -22,7 +21,7 @@ type clockReading struct {
 // askClocks asks the peers for the time, if a bet has begun to wait since it last did. It adds nothing to a late path.
 func (n *Node) askClocks() {
 	needsReading := func(r *replica) bool { return r.AwaitsClocksAfter(n.clocksAskedAt) }
-	if !slices.ContainsFunc(n.replicas, needsReading) || !n.roster.Has(protocol.ClockQuestions) {
+	if !slices.ContainsFunc(n.replicas, needsReading) {
 		return
 	}
 	n.clocksAskedAt = n.now.Awake

@@ -17,6 +17,8 @@ import (
 type Disk interface {
 	// Replica opens one shard's storage, once. At the witness the index is nil.
 	Replica(topology.ShardID) (shard.Stored, shard.Log, ledger.Index, error)
+	// State returns the last State that was written under an id, or nil. Only New calls it.
+	State(topology.ShardID) []byte
 	// Entries reads whatever the log has of a range, with shard.Log's limit on bytes.
 	Entries(id topology.ShardID, first, last uint64, maxBytes int) ([]shard.Entry, error)
 	// Registry returns what SaveRegistry had last saved when the node started, or nil.
@@ -64,9 +66,8 @@ type Hole struct {
 }
 
 type copies struct {
-	shard     topology.ShardID
-	entries   []shard.Entry
-	landmarks *shard.Landmarks // Of the log that they come from.
+	shard   topology.ShardID
+	entries []shard.Entry
 }
 
 const (
@@ -84,7 +85,7 @@ const (
 //
 // It asks for copies until it has them, and a peer answers from its disk, whatever its
 // role. Neither keeps any state about the exchange, and neither needs to trust the other's
-// log: a copy is used only if its index and epoch are those of the hole, and the two logs have the same landmarks up to there.
+// log: a copy is used only if its index and epoch are those of the hole, and it fits the chain on both sides.
 type diskWatch struct {
 	disk  Disk
 	jobs  *jobs
@@ -266,36 +267,50 @@ func (d *diskWatch) reclaim(now lease.Instant) {
 }
 
 // receive takes a frame's requests for copies, and its copies.
-func (d *diskWatch) receive(f *Frame, replicaOf func(topology.ShardID) *shard.Shard) {
+func (d *diskWatch) receive(f *Frame) {
 	for _, h := range f.holes {
 		c := copies{shard: h.Shard}
-		if s := replicaOf(h.Shard); s != nil {
-			c.landmarks = s.Upkeep().Landmarks()
-		}
-		d.copyJob(func() { c.entries, _ = d.disk.Entries(h.Shard, h.First, h.Last, maxCopyBytes) }, func() {
+		// The entry after the hole lets the asker compare the two logs.
+		d.copyJob(func() { c.entries, _ = d.disk.Entries(h.Shard, h.First, h.Last+1, maxCopyBytes) }, func() {
 			if len(c.entries) > 0 {
 				d.out.Outbox.addCopies(f.From.Node, c)
 			}
 		})
 	}
 	for _, c := range f.copies {
-		if s := replicaOf(c.shard); s != nil {
-			c.entries = s.Upkeep().OwnCopies(c.entries, c.landmarks)
-		}
 		d.fill(c)
 	}
 }
 
-// replicaOf returns nil if the cluster has no such shard.
-func (n *Node) replicaOf(id topology.ShardID) *shard.Shard {
-	if slot, ok := n.cfg.slot(id); ok {
-		return n.replicas[slot].Shard
-	}
-	return nil
+func (d *diskWatch) fill(c copies) {
+	d.copyJob(func() {
+		if fitsChain(d.disk, c) {
+			d.disk.Fill(c.shard, c.entries)
+		}
+	}, func() {})
 }
 
-func (d *diskWatch) fill(c copies) {
-	d.copyJob(func() { d.disk.Fill(c.shard, c.entries) }, func() {})
+// fitsChain reads the entries beside a hole, and reports whether they leave no doubt that some copies are of this ledger.
+func fitsChain(disk Disk, c copies) bool {
+	own := func(index uint64) (shard.Place, bool) {
+		if index == 0 {
+			return shard.Root, true
+		}
+		entries, err := disk.Entries(c.shard, index, index, 0)
+		if err != nil {
+			return shard.Place{}, false
+		}
+		return entries[0].Place(), true
+	}
+	if len(c.entries) == 0 || c.entries[0].Index == 0 {
+		return false
+	}
+	first, last := c.entries[0], c.entries[len(c.entries)-1].Place()
+	if before, ok := own(first.Index - 1); ok && !first.Follows(before.Hash) {
+		return false
+	}
+	after, ok := own(last.Index)
+	return !ok || after.Point != last.Point || after == last
 }
 
 func (d *diskWatch) copyJob(run, then func()) {

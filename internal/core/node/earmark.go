@@ -1,7 +1,6 @@
 package node
 
 import (
-	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
@@ -42,7 +41,7 @@ func (n *Node) liveMarkets() (total int) {
 func (n *Node) tellWitnessesOfMarkets() {
 	for _, r := range n.replicas {
 		st := r.status
-		if st == nil || st.Role != shard.Owning || r.Books().LiveMarkets() <= fewMarkets || !n.roster.Has(protocol.MarketCounts) {
+		if st == nil || st.Role != shard.Owning || r.Books().LiveMarkets() <= fewMarkets {
 			continue
 		}
 		for _, voter := range st.Members.Voters {

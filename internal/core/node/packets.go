@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/peers"
@@ -11,9 +13,10 @@ import (
 // A frame goes from one node to another, perhaps by way of a third. A packet is what crosses one
 // link: a run of parts, each after a byte that says what it is.
 const (
-	partFrame   byte = iota // From the sender to the receiver.
-	partTransit             // A frame for the receiver to pass on.
-	partPassed              // A frame that the sender passes on.
+	partGeneration byte = iota // The sender's. It comes first, and once.
+	partFrame                  // From the sender to the receiver.
+	partTransit                // A frame for the receiver to pass on.
+	partPassed                 // A frame that the sender passes on.
 	partProbe
 
 	// FirstForeignPart and above are free for packets that the host keeps to itself.
@@ -40,9 +43,10 @@ type Sender struct {
 
 // Packet is one that has arrived.
 type Packet struct {
-	From    Sender
-	Frames  []*Frame // For this node.
-	Transit []Transit
+	From       Sender
+	Generation topology.Generation
+	Frames     []*Frame // For this node.
+	Transit    []Transit
 
 	probe *peers.Probe
 }
@@ -57,7 +61,9 @@ type Transit struct {
 // DecodePacket needs no Node, so a connection's own goroutine can save the node the work.
 // The result points into payload. With an error, it holds the items before the bad one.
 func DecodePacket(from Sender, to topology.NodeID, payload []byte) (*Packet, error) {
-	p, r := &Packet{From: from}, wire.NewReader(payload)
+	r := wire.NewReader(payload)
+	r.UintUpTo(uint64(partGeneration))
+	p := &Packet{From: from, Generation: topology.Generation(r.Word())}
 	for r.Len() > 0 {
 		if err := p.readPart(&r, to); err != nil {
 			return p, err
@@ -68,11 +74,13 @@ func DecodePacket(from Sender, to topology.NodeID, payload []byte) (*Packet, err
 
 func (p *Packet) readPart(r *wire.Reader, to topology.NodeID) error {
 	switch byte(r.UintUpTo(uint64(partProbe))) {
+	case partGeneration:
+		r.Fail()
 	case partFrame:
-		return p.readFrame(r, p.From, 0, to)
+		return p.readFrame(r, p.From, p.Generation, 0, to)
 	case partPassed:
 		origin := Sender{quorum.ReadNode(r), topology.Boot(r.Word()), topology.Incarnation(r.Word()), topology.Mark(r.Uint())}
-		return p.readFrame(r, origin, p.From.Node, to)
+		return p.readFrame(r, origin, topology.Generation(r.Word()), p.From.Node, to)
 	case partTransit:
 		if t := (Transit{quorum.ReadNode(r), readEnvelope(r, to), r.Bytes()}); r.Err() == nil {
 			p.Transit = append(p.Transit, t)
@@ -85,13 +93,13 @@ func (p *Packet) readPart(r *wire.Reader, to topology.NodeID) error {
 	return nil
 }
 
-func (p *Packet) readFrame(r *wire.Reader, from Sender, via, to topology.NodeID) error {
+func (p *Packet) readFrame(r *wire.Reader, from Sender, generation topology.Generation, via, to topology.NodeID) error {
 	e, payload := readEnvelope(r, via), r.Bytes()
 	if r.Err() != nil {
 		return r.Err()
 	}
 	f, err := DecodeFrame(from, to, payload)
-	f.Envelope = e
+	f.Envelope, f.Generation = e, generation
 	p.Frames = append(p.Frames, f)
 	return err
 }
@@ -107,7 +115,8 @@ func appendFrame(b []byte, e peers.Envelope, payload []byte) []byte {
 // SplitPacket returns a packet for each item of each frame, so that the simulator can lose one
 // and deliver the rest.
 func SplitPacket(payload []byte) (packets [][]byte) {
-	for r := wire.NewReader(payload); r.Len() > 0; {
+	header := payload[:headerBytes]
+	for r := wire.NewReader(payload[headerBytes:]); r.Len() > 0; {
 		rest := payload[len(payload)-r.Len():]
 		var p Packet
 		_ = p.readPart(&r, 0)
@@ -120,16 +129,19 @@ func SplitPacket(payload []byte) (packets [][]byte) {
 			frame = p.Transit[0].Payload
 		}
 		if len(frame) == 0 {
-			packets = append(packets, part)
+			packets = append(packets, slices.Concat(header, part))
 			continue
 		}
 		head := part[:len(part)-len(wire.Bytes(nil, frame))]
 		for _, item := range splitFrame(frame) {
-			packets = append(packets, wire.Bytes(head[:len(head):len(head)], item))
+			packets = append(packets, wire.Bytes(slices.Concat(header, head), item))
 		}
 	}
 	return packets
 }
+
+// headerBytes is the size of the partGeneration with which a packet begins.
+const headerBytes = 1 + 8
 
 // fullPayload is the size beyond which a frame or a packet takes no more.
 const fullPayload = 256 << 10
@@ -138,6 +150,7 @@ const fullPayload = 256 << 10
 // packet for each link and channel.
 type Outbox struct {
 	view            *peers.View
+	generation      topology.Generation
 	frames, packets payloads
 }
 
@@ -152,7 +165,7 @@ type payload struct {
 	registry *registry.Registry // The last that a frame has been given.
 }
 
-// begin starts an item or a part, and returns the bytes to append it to.
+// begin starts an item, and returns the bytes to append it to.
 func (ps *payloads) begin(to topology.NodeID, channel Channel, kind byte) *[]byte {
 	p := ps.withRoom(to, channel)
 	p.bytes = append(p.bytes, kind)
@@ -191,25 +204,36 @@ func (o *Outbox) Drain(channel Channel, send func(to topology.NodeID, payload []
 	o.packets.drain(channel, send)
 }
 
+// beginPart starts a part, and returns the bytes to append it to.
+func (o *Outbox) beginPart(to topology.NodeID, channel Channel, kind byte) *[]byte {
+	p := o.packets.withRoom(to, channel)
+	if len(p.bytes) == 0 {
+		p.bytes = wire.Word(append(p.bytes, partGeneration), o.generation)
+	}
+	p.bytes = append(p.bytes, kind)
+	return &p.bytes
+}
+
 // addFrame puts a frame on the first link of its path.
 func (o *Outbox) addFrame(to topology.NodeID, e peers.Envelope, frame []byte) {
 	if e.Via == 0 {
-		b := o.packets.begin(to, e.Channel, partFrame)
+		b := o.beginPart(to, e.Channel, partFrame)
 		*b = appendFrame(*b, e, frame)
 	} else {
-		b := o.packets.begin(e.Via, e.Channel.Relayed(), partTransit)
+		b := o.beginPart(e.Via, e.Channel.Relayed(), partTransit)
 		*b = appendFrame(wire.Uint(*b, to), e, frame)
 	}
 }
 
 // addPassed puts another node's frame on the second link of its path.
-func (o *Outbox) addPassed(from Sender, t *Transit) {
-	b := o.packets.begin(t.To, t.Channel.Relayed(), partPassed)
+func (o *Outbox) addPassed(in *Packet, t *Transit) {
+	from := in.From
+	b := o.beginPart(t.To, t.Channel.Relayed(), partPassed)
 	*b = wire.Uint(wire.Word(wire.Word(wire.Uint(*b, from.Node), from.Boot), from.Incarnation), from.Mark)
-	*b = appendFrame(*b, t.Envelope, t.Payload)
+	*b = appendFrame(wire.Word(*b, in.Generation), t.Envelope, t.Payload)
 }
 
 func (o *Outbox) addProbe(to topology.NodeID, m peers.Probe) {
-	b := o.packets.begin(to, Control, partProbe)
+	b := o.beginPart(to, Control, partProbe)
 	*b = m.Append(*b)
 }

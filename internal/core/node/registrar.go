@@ -6,7 +6,7 @@ import (
 
 	"github.com/kestrel-odds/homeward/internal/base/invariant"
 	"github.com/kestrel-odds/homeward/internal/base/protocol"
-	"github.com/kestrel-odds/homeward/internal/base/topology"
+	"github.com/kestrel-odds/homeward/internal/core/generation"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
@@ -34,70 +34,50 @@ type registrar struct {
 	current bool // See RegistryView.
 	tokens  tokenClock
 
-	local        *registry.Registry // The sum of the changes read from this node's own replica.
 	readingLocal bool
-	bookmark     *bookmark
 
 	doubters   []func(error) // They wait for the next confirmation.
 	confirming bool
-
-	rival     rival
-	kept      registry.Kept // See keepCopies.
-	savedKept registry.Kept
-	merging   bool
-	begun     bool // A replica of the log has stood or voted for the recovery.
-	recorded  bool // The log has the recovery's note.
-	noteStuck bool // The note has waited in vain for a peer, which may itself be waiting to read the log.
 }
 
+// newRegistrar knows only the configuration, until begin.
 func newRegistrar(cfg *Config, disk Disk, a *asker, j *jobs, ns *neighbors, out *Effects) registrar {
-	g := registrar{cfg: cfg, disk: disk, asker: a, jobs: j, neighbors: ns, out: out, bookmark: new(bookmark)}
-	g.local = g.founding()
-	saved, err := registry.Decode(disk.Registry(), cfg.Cluster)
-	if err != nil {
-		saved = g.founding() // It was only a copy, and peers will send another.
-	} else {
-		g.kept = registry.DecodeKept(disk.Registry())
-		g.savedKept = g.kept
+	r := registry.Founding(cfg.Cluster, cfg.Founding.Nodes)
+	return registrar{cfg: cfg, disk: disk, asker: a, jobs: j, neighbors: ns, out: out, newest: r, saved: r, bearers: r.Bearers()}
+}
+
+// begin is called once the node has a generation. It goes on from the copy on the disk, if that is of this
+// generation. Otherwise it starts from the plan's: it was only a copy, and peers will send another.
+func (g *registrar) begin(plan *generation.Plan) {
+	r, err := registry.Decode(g.disk.Registry(), g.cfg.Cluster)
+	if err != nil || r.Generation != plan.Registry.Generation {
+		r = plan.Registry
 	}
-	g.newest, g.saved = saved, saved
-	g.bearers = saved.Bearers()
-	return g
-}
-
-func (g *registrar) founding() *registry.Registry {
-	r := registry.Founding(g.cfg.Cluster, g.cfg.Founding.Nodes)
-	r.Protocol = g.cfg.FirstProtocol
-	return r
-}
-
-func (g *registrar) start() {
+	g.newest, g.saved, g.bearers, g.tokens.asOf = r, r, r.Bearers(), shard.Time{}
 	g.publish()
 	g.makeCurrent(g.asker.now)
 }
 
 func (g *registrar) publish() {
-	g.out.Registry = &RegistryView{Registry: g.newest, Current: g.current, asOf: g.tokens.asOf, inTouchAt: g.tokens.inTouchAt, Rival: g.tokens.rival}
-	if g.owes(g.newest) {
-		g.out.Registry.asOf = shard.Time{}
+	g.out.Registry = &RegistryView{Registry: g.newest, Current: g.current, asOf: g.tokens.asOf, inTouchAt: g.tokens.inTouchAt()}
+}
+
+// receiveRegistry takes the copy that a peer gossips. The peer goes on sending it until this node's is as new.
+func (g *registrar) receiveRegistry(encoded []byte) {
+	if r, err := registry.Decode(encoded, g.cfg.Cluster); err != nil {
+		g.out.log(Error, "dropped a registry from a peer", "error", err)
+	} else {
+		g.adopt(r)
 	}
 }
 
-// adopt takes a registry, if it is the newest yet, and undoes nothing that a recovery is to keep.
+// adopt takes a registry, if it is the newest yet.
 func (g *registrar) adopt(r *registry.Registry) {
-	if r = r.Whole(); r.Newer(g.newest.Stamp) && !g.owes(r) {
-		g.take(r)
+	if r.Generation != g.newest.Generation || !r.Newer(g.newest.Stamp) {
+		return
 	}
-}
-
-func (g *registrar) take(r *registry.Registry) {
 	invariant.Must(protocol.Check(r.InForce())) // It must stop before it misreads anything.
-	g.newest = r
-	g.bearers = r.Bearers()
-	g.publishAndSave()
-}
-
-func (g *registrar) publishAndSave() {
+	g.newest, g.bearers = r, r.Bearers()
 	g.publish()
 	if !g.saving {
 		g.save()
@@ -107,23 +87,21 @@ func (g *registrar) publishAndSave() {
 // savePause follows a save that met ErrSaveLater.
 const savePause = 100 * time.Millisecond
 
-// save goes on until the newest registry is on the disk, with any copies that are kept.
+// save goes on until the newest registry is on the disk.
 func (g *registrar) save() {
-	r, kept := g.newest, g.kept
-	if g.saving = r != g.saved || !g.keptAreSaved(); !g.saving {
+	r := g.newest
+	if g.saving = r != g.saved; !g.saving {
 		return
 	}
 	var err error
-	g.jobs.start(identityLane, func() { err = g.disk.SaveRegistry(r.EncodeWith(kept)) }, func() {
+	g.jobs.start(identityLane, func() { err = g.disk.SaveRegistry(r.Encode()) }, func() {
 		if errors.Is(err, ErrSaveLater) {
 			g.asker.after(savePause, g.save)
 			return
 		}
 		invariant.Must(err)
-		if g.saved != r {
-			g.out.log(Info, "the registry has changed", "position", r.Position, "nodes", r.NodesIn(registry.Active))
-		}
-		g.saved, g.savedKept = r, kept
+		g.out.log(Info, "the registry has changed", "position", r.Position, "nodes", r.NodesIn(registry.Active))
+		g.saved = r
 		g.save()
 	})
 }
@@ -131,22 +109,17 @@ func (g *registrar) save() {
 // gossip offers the registry to the peers that may lack some of it, and looks for new
 // changes on this node's own replica, if it has one that can be read.
 func (g *registrar) gossip(hasReplica bool) {
-	g.noticeElection()
 	for id, theirs := range g.neighbors.beating() {
-		if id != g.cfg.Self && !covers(theirs.registry, g.saved.Stamp) {
-			g.out.Outbox.addRegistry(id, g.saved, g.saved == g.newest && g.asker.now < g.rival.standsUntil)
+		if id != g.cfg.Self && g.saved.Newer(theirs.registry) && g.neighbors.get(id).generation != 0 {
+			g.out.Outbox.addRegistry(id, g.saved)
 		}
 	}
 	if !hasReplica || g.readingLocal {
 		return
 	}
 	g.readingLocal = true
-	g.catchUp(g.local, reading{local: true, deadline: g.asker.now}, func(r *registry.Registry, _ uint64, err error) {
-		if g.readingLocal = false; err != nil {
-			return
-		}
-		g.local = r
-		if !registry.Rivals(r.Whole(), g.newest) { // The replica may be one that was given up.
+	g.catchUp(g.newest, reading{local: true, deadline: g.asker.now}, func(r *registry.Registry, _ uint64, err error) {
+		if g.readingLocal = false; err == nil {
 			g.adopt(r)
 		}
 	})
@@ -165,15 +138,15 @@ func (g *registrar) makeCurrent(agreedSince lease.Instant) {
 			return
 		}
 		g.current = true
-		g.tokens.touch(g.tokens.lastBeat())
+		g.tokens.hearsayAt = g.tokens.lastBeat()
 		g.publish()
 	})
 }
 
-// peersAgree reports whether some node is under a lease, and none has a registry that this node's does not cover.
+// peersAgree reports whether some node is under a lease, and none has a newer registry.
 func (g *registrar) peersAgree() (underLease bool) {
 	for _, theirs := range g.neighbors.beating() {
-		if !covers(g.saved.Stamp, theirs.registry) && theirs.registry != g.rival.overruled {
+		if theirs.registry.Newer(g.saved.Stamp) {
 			return false
 		}
 		underLease = underLease || theirs.underLease()
@@ -192,22 +165,15 @@ func (g *registrar) confirm(done func(error)) {
 	}
 }
 
-var errUnsettled = errors.New("the nodes have yet to agree on the registry: try again")
-
 func (g *registrar) confirmForDoubters() {
 	doubters := g.doubters
 	if g.doubters, g.confirming = nil, len(doubters) > 0; !g.confirming {
 		return
 	}
 	began := g.tokens.lastBeat()
-	g.readFromOwner(func(r *registry.Registry, _ uint64, err error) {
+	g.catchUp(g.newest, reading{deadline: g.asker.now.Add(confirmTimeout)}, func(r *registry.Registry, _ uint64, err error) {
 		if err == nil {
 			g.adopt(r)
-			if g.owes(r.Whole()) || registry.Rivals(g.newest, r.Whole()) {
-				err = errUnsettled
-			}
-		}
-		if err == nil {
 			g.tokens.renew(began)
 			g.publish()
 		}
@@ -221,42 +187,10 @@ func (g *registrar) confirmForDoubters() {
 	})
 }
 
-func (g *registrar) readFromOwner(done caughtUp) {
-	g.refresh(g.saved, reading{deadline: g.asker.now.Add(confirmTimeout)}, done)
-}
-
-// refresh brings r up to date. It reads r's last change again, since a recovery may have given that up, and
-// others taken its place. To add those to r would make a registry that no other node has, under the stamp that they have.
-func (g *registrar) refresh(r *registry.Registry, how reading, done caughtUp) {
-	before := g.newest
-	finish := func(r *registry.Registry, version uint64, err error) {
-		if err == nil && before == g.newest { // A copy that came meanwhile may be from a later recovery than the answer.
-			g.dropIfGivenUp(r.Whole())
-		}
-		done(r, version, err)
-	}
-	stands := r.Position == 0
-	g.readChanges(max(r.Position, 1)-1, how, func(e registry.Entry) bool {
-		if stands {
-			r = r.After(e)
-		} else {
-			stands = e.Stamp == r.Stamp
-		}
-		return stands
-	}, func(version uint64, err error) {
-		if err == nil && !stands {
-			g.catchUp(g.founding(), how, finish)
-		} else {
-			finish(r, version, err)
-		}
-	})
-}
-
 // reading says how to read the registry's market.
 type reading struct {
 	local    bool
 	deadline lease.Instant
-	epoch    topology.Epoch // That of the page before, if any.
 }
 
 // changesPerRead is the most records in one page of the registry's market.
@@ -281,16 +215,8 @@ func (g *registrar) readChanges(after uint64, how reading, visit func(registry.E
 			done(0, err)
 			return
 		}
-		if !how.local && how.epoch != 0 && how.epoch.Era() != a.Reading.Epoch.Era() { // The pages may be from two logs.
-			done(0, errors.New("the registry was recovered while it was being read: try again"))
-			return
-		}
-		how.epoch = a.Reading.Epoch
 		for i := range a.Reading.Records {
 			entry, ok, err := registry.EntryOf(&a.Reading.Records[i])
-			if ok && !how.local {
-				g.noticeRecovery(entry)
-			}
 			if err != nil || ok && !visit(entry) {
 				done(0, err)
 				return

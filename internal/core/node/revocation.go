@@ -7,9 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/lease"
 	"github.com/kestrel-odds/homeward/internal/core/quorum"
 	"github.com/kestrel-odds/homeward/internal/core/registry"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
@@ -38,12 +36,8 @@ type tokenClock struct {
 	// Awake time, which leaves out the node's pauses. This tells when that really was.
 	beats []shard.Time
 	asOf  shard.Time // Zero until the lease is first renewed.
-	// notBefore is the earliest time from which the lease may date. See endUnlessAfter.
-	notBefore lease.Instant
-	// inTouchAt is the latest time as of which the node has known its tokens, in any way. Nothing takes it back.
-	inTouchAt shard.Time
-
-	rival *RegistryView // See RegistryView.Rival.
+	// hearsayAt is when the registry became current, which may have been on the word of peers, and with no lease.
+	hearsayAt shard.Time
 }
 
 func (c *tokenClock) beat(now shard.Time) {
@@ -59,24 +53,17 @@ func (c *tokenClock) lastBeat() (t shard.Time) {
 }
 
 func (c *tokenClock) renew(asOf shard.Time) {
-	if asOf.Mono >= max(c.asOf.Mono, c.notBefore) {
+	if asOf.Mono >= c.asOf.Mono {
 		c.asOf = asOf
 	}
-	c.touch(asOf)
 }
 
-func (c *tokenClock) touch(at shard.Time) {
-	if at.Mono > c.inTouchAt.Mono {
-		c.inTouchAt = at
+// inTouchAt returns the latest time as of which the node has known its tokens, in either way.
+func (c *tokenClock) inTouchAt() shard.Time {
+	if c.hearsayAt.Mono > c.asOf.Mono {
+		return c.hearsayAt
 	}
-}
-
-// endUnlessAfter ends a lease that dates from no later than t, and lets nothing as old renew it.
-func (c *tokenClock) endUnlessAfter(t lease.Instant) {
-	if c.asOf.Mono <= t {
-		c.asOf = shard.Time{}
-		c.notBefore = max(c.notBefore, t+1)
-	}
+	return c.asOf
 }
 
 // Leased reports whether the view's tokens may be used for a write that has arrived by now.
@@ -101,16 +88,12 @@ func (v *RegistryView) NeedsConfirming(now shard.Time) bool {
 }
 
 // refuses is a replica's verdict on the token of a call. If it refuses one that is only too new, the node that took
-// the call sends its registry on the next beat. Beside a rival it could not take that, so it then goes by the tombstones alone.
+// the call sends its registry on the next beat.
 func (g *registrar) refuses(bearer uint64) bool {
-	return g.bearers.Revoked(bearer) || g.rival.copy == nil && g.bearers.MayBeForgotten(bearer)
+	return g.bearers.Revoked(bearer) || g.bearers.MayBeForgotten(bearer)
 }
 
-// lapsed reports whether the node holds no lease, on its own tokens or on a rival's.
-func (c *tokenClock) lapsed(now shard.Time) bool {
-	own := RegistryView{asOf: c.asOf}
-	return !own.Leased(now) && (c.rival == nil || !c.rival.Leased(now))
-}
+func (c *tokenClock) lapsed(now shard.Time) bool { return !within(tokenLease, c.asOf, now) }
 
 // CutOff reports whether a node has replicas, and each is cut off.
 func CutOff(n *Node) (cutOff bool) {
@@ -128,24 +111,17 @@ func CutOff(n *Node) (cutOff bool) {
 func (n *Node) renewTokens() {
 	g := &n.registrar
 	g.tokens.beat(n.now)
-	defer g.publish()
-
-	known := func(s registry.Stamp) bool { return covers(g.newest.Stamp, s) }
-	g.tokens.renew(n.lastAgreement(known))
-	g.tokens.rival = nil
-	if rival := g.rival.copy; rival != nil {
-		asOf := n.lastAgreement(func(s registry.Stamp) bool { return known(s) || s == rival.Stamp })
-		g.tokens.rival = &RegistryView{Registry: rival, asOf: asOf}
-		g.tokens.touch(asOf)
-	}
+	g.tokens.renew(n.lastAgreement())
+	g.publish()
 }
 
-// lastAgreement returns the latest beat as of which a majority had only registries that are known. It is zero if there is none.
-func (n *Node) lastAgreement(known func(registry.Stamp) bool) shard.Time {
+// lastAgreement returns the latest beat as of which a majority had no newer registry than this node. It is zero if there is none.
+func (n *Node) lastAgreement() shard.Time {
 	// A heartbeat may have waited out a cut or a pause. It is only known to be later than the frame that it confirms.
 	var agreeing []topology.NodeID
 	for id, theirs := range n.neighbors.beating() {
-		if id != n.cfg.Self && known(theirs.registry) {
+		knowsMore := theirs.registry.Newer(n.registrar.newest.Stamp) || n.lineage.empty() && n.neighbors.get(id).generation != 0
+		if id != n.cfg.Self && !knowsMore {
 			agreeing = append(agreeing, id)
 		}
 	}
@@ -195,10 +171,7 @@ func (u Unconfirmed) Error() string {
 // that is so only of new writes, the error is an Unconfirmed. Any other means that the nodes that are out of reach may go on writing.
 func (n *Node) AwaitRevocations(done func(error)) {
 	stamp := n.registrar.newest.Stamp
-	lacks := func(id topology.NodeID) bool {
-		theirs := n.neighbors.lastRegistry(id)
-		return stamp.Newer(theirs) || !covers(theirs, stamp) && theirs != n.registrar.newest.Stamp // A rival's stamp says nothing of what it has.
-	}
+	lacks := func(id topology.NodeID) bool { return stamp.Newer(n.neighbors.lastRegistry(id)) }
 	unheard := func() []topology.NodeID {
 		all := append(slices.Clone(n.roster.contacts), n.cfg.Self)
 		return slices.DeleteFunc(all, func(id topology.NodeID) bool { return !lacks(id) })
@@ -242,21 +215,15 @@ func (n *Node) shardThatMayLack(lacks func(topology.NodeID) bool) *route {
 	return nil
 }
 
-// RenewTokens calls done with nil once the lease on the tokens, or that of their rival, dates from after now. It is
+// RenewTokens calls done with nil once the lease on the tokens dates from after now. It is
 // for what no owner judges again, since the lease that a node has may have been frozen with it.
 func (n *Node) RenewTokens(done func(error)) {
 	g, asked, confirmed := &n.registrar, n.now.Mono, false
 	g.confirm(func(err error) { confirmed = err == nil })
-	n.asker.await(tokenLease, func() bool {
-		return confirmed || g.tokens.asOf.Mono > asked || g.tokens.rival != nil && g.tokens.rival.asOf.Mono > asked
-	}, func(ok bool) {
+	n.asker.await(tokenLease, func() bool { return confirmed || g.tokens.asOf.Mono > asked }, func(ok bool) {
 		if !ok {
 			done(errors.New("this node is out of touch"))
 			return
-		}
-		if !confirmed { // If only the rival's was renewed, a token must be one that the rival accepts too.
-			g.tokens.endUnlessAfter(asked)
-			g.publish()
 		}
 		n.asker.after(tickEvery, func() { done(nil) }) // By then the host has published the view.
 	})
@@ -270,8 +237,6 @@ func (n *Node) whyNoLeaseEnds(unheard []topology.NodeID) string {
 	switch {
 	case len(unheard) == 0:
 		return ""
-	case !n.roster.Has(protocol.TokenLeases):
-		return "may run an earlier release, which keeps its tokens for as long as it is cut off"
 	case len(unheard) <= len(n.roster.ranks[0])/2:
 		return "" // They are too few for a majority, wherever the shards are.
 	case n.roster.anyShardHasMajority(lacks):

@@ -18,7 +18,6 @@ type roster struct {
 
 	contacts  []topology.NodeID // The other nodes to talk to, in order.
 	addresses map[topology.NodeID]string
-	rival     *registry.Registry // See beside.
 }
 
 func newRoster(cfg *Config, r *registry.Registry) *roster {
@@ -48,23 +47,6 @@ func newRoster(cfg *Config, r *registry.Registry) *roster {
 	return next
 }
 
-// beside returns a roster whose contacts include the members of a rival copy, if there is one. See rival.unsettled.
-func (r *roster) beside(cfg *Config, rival *registry.Registry) *roster {
-	if rival == nil {
-		return r
-	}
-	next := *r
-	next.rival = rival
-	next.addresses = maps.Clone(r.addresses)
-	for _, id := range rival.NodesIn(registry.Active, registry.Draining) {
-		if address := cmp.Or(r.addresses[id], cfg.Addresses[id].Peer, rival.Node(id).PeerAddress); address != "" && id != cfg.Self {
-			next.addresses[id] = address
-		}
-	}
-	next.contacts = slices.Sorted(maps.Keys(next.addresses))
-	return &next
-}
-
 // meeting returns a roster whose contacts include the nodes that were introduced, and that r's registry has yet to hear of.
 func (r *roster) meeting(cfg *Config, introduced map[topology.NodeID]registry.Introduction) *roster {
 	next := *r
@@ -87,17 +69,4 @@ func (r *roster) keeps(id topology.NodeID, slot int) bool { return slices.Contai
 // outOfService reports whether an operator wants clients kept away from a node.
 func (r *roster) outOfService(id topology.NodeID) bool {
 	return r.Node(id).State != registry.Active || id.Site() == r.Emptied
-}
-
-// unknownVoters lists the nodes that a log has as voters, and that the registry has never heard of.
-func (r *roster) unknownVoters(replicas []*replica) (unknown []topology.NodeID) {
-	for _, replica := range replicas {
-		m := replica.Members()
-		for _, id := range slices.Concat(m.Voters, m.Outgoing) {
-			if !r.Knows(id) && !slices.Contains(unknown, id) {
-				unknown = append(unknown, id)
-			}
-		}
-	}
-	return unknown
 }

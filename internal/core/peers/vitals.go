@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/base/wire"
 	"github.com/kestrel-odds/homeward/internal/core/lease"
@@ -149,14 +148,8 @@ func (c *Condition) appendRoom(b []byte) []byte {
 func readRoom(r *wire.Reader) (fullness uint64, spare Spare) {
 	fullness = r.UintUpTo(fullButForResolves + spareFollows)
 	if fullness >= spareFollows {
-		if protocol.Newest < protocol.SmallDisks {
-			r.Fail()
-		}
 		fullness -= spareFollows
 		spare = Spare{int64(r.UintUpTo(math.MaxInt32)), int64(r.UintUpTo(math.MaxInt32))}
-	}
-	if fullness == fullButForResolves && protocol.Newest < protocol.RoomForResolves {
-		r.Fail()
 	}
 	return fullness, spare
 }

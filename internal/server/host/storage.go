@@ -7,7 +7,6 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/kestrel-odds/homeward/internal/base/protocol"
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/ledger"
 	"github.com/kestrel-odds/homeward/internal/core/node"
@@ -55,14 +54,14 @@ type Storage struct {
 	spentTo  int64 // What the log kept at the last of those.
 }
 
-func openStorage(o *Options, tasks background.Runner, inForce func(protocol.Version) bool) (_ *Storage, err error) {
+func openStorage(o *Options, tasks background.Runner) (_ *Storage, err error) {
 	so := o.Storage
 	s := &Storage{dir: so.Dir, options: store.Options{FS: so.FS, Runner: so.Runner, Random: so.Random, Log: o.Log, Tuning: so.LogTuning}}
 	if s.disk, err = store.Open(so.Dir, so.Charter, o.Node.Self, s.options); err != nil {
 		return nil, err
 	}
 	if found := s.disk.Found(); found != store.Intact {
-		o.Log.Warn("this node will rebuild itself from its peers before it votes or answers", "disk", found.String())
+		o.Log.Warn("unless the cluster is new, this node will rebuild itself from its peers before it votes or answers", "disk", found.String())
 	}
 	if !o.Node.Self.Site().IsRegion() {
 		s.budget = so.WitnessBudget
@@ -70,8 +69,6 @@ func openStorage(o *Options, tasks background.Runner, inForce func(protocol.Vers
 	}
 	s.indexes, err = index.Open(s.disk.IndexDir(), index.Options{
 		FS: so.FS, Runner: so.Runner, Random: so.Random, Log: o.Log, Shards: 2 * o.Node.ShardsPerRegion, Tuning: so.IndexTuning,
-		RecordEpochs:    func() bool { return inForce(protocol.RunEpochs) },
-		RecordLandmarks: func() bool { return inForce(protocol.RunLandmarks) },
 	})
 	if err != nil {
 		return nil, errors.Join(err, s.disk.Close())
@@ -88,6 +85,12 @@ func (s *Storage) Replica(id topology.ShardID) (stored shard.Stored, log shard.L
 		keys, err = s.indexes.Shard(id, stored, log)
 	}
 	return stored, log, keys, err
+}
+
+// State implements node.Disk.
+func (s *Storage) State(id topology.ShardID) []byte {
+	stored, _ := s.disk.Replica(id)
+	return stored.State
 }
 
 // Reader returns a reader of a shard's log.
@@ -113,12 +116,6 @@ func (s *Storage) SaveRegistry(line []byte) error {
 	}
 	return err
 }
-
-// Letters returns what SaveLetters had last saved when the node started, if that was sound.
-func (s *Storage) Letters() []byte { return s.disk.Letters() }
-
-// SaveLetters keeps the letters by which a node that was added introduces itself.
-func (s *Storage) SaveLetters(letters []byte) error { return s.disk.SaveLetters(letters) }
 
 // PeerMarks implements node.Disk.
 func (s *Storage) PeerMarks() []byte { return s.disk.PeerMarks() }
@@ -212,7 +209,7 @@ func (s *Storage) resolvesFrom(kept int64) int64 {
 }
 
 // Repairable reports whether a node that stopped with err should be started
-// again, to rebuild what it lost from its own log or from its peers. So should one
+// again, to rebuild what it lost from its own log or from its peers, or to enter a new generation. So should one
 // whose disk something else has filled at a stroke, until there is room, and one that lacked a file
 // descriptor. A disk that fails its writes is not: nothing that the node could do would make it safe.
 // Nor is one that has met a second ledger, whatever else went wrong as it stopped.
@@ -221,7 +218,7 @@ func Repairable(err error) bool {
 		return false
 	}
 	return errors.Is(err, index.ErrDamaged) || errors.Is(err, shard.ErrIndexAhead) ||
-		errors.Is(err, store.ErrDamaged) || errors.Is(err, shard.ErrDiverged) || OutOfSpace(err) || files.OutOfDescriptors(err)
+		errors.Is(err, store.ErrDamaged) || errors.Is(err, node.ErrNewGeneration) || OutOfSpace(err) || files.OutOfDescriptors(err)
 }
 
 // OutOfSpace reports whether err comes from a write that found no room.
@@ -232,7 +229,7 @@ func OutOfSpace(err error) bool {
 // close also clears away what cause condemns. The store repairs a damaged log when it is
 // next opened. A damaged index deletes the runs at fault as it closes, so that only
 // their shard replays.
-func (s *Storage) close(cause error, lone *shard.Overruled) error {
+func (s *Storage) close(cause error) error {
 	var errs []error
 	if s.indexes != nil {
 		errs = append(errs, s.indexes.Close())
@@ -246,15 +243,9 @@ func (s *Storage) close(cause error, lone *shard.Overruled) error {
 	if errors.Is(cause, shard.ErrTwoLedgers) {
 		errs = append(errs, s.disk.Hold(cause))
 	}
-	if lone != nil {
-		errs = append(errs, s.disk.SetAsideShard(lone.Empty))
-	}
-	if cause == nil {
+	if cause == nil || errors.Is(cause, node.ErrNewGeneration) {
 		s.disk.Rest()
 	}
 	errs = append(errs, s.disk.Close())
-	if errors.Is(cause, shard.ErrDiverged) && lone == nil {
-		errs = append(errs, store.SetAside(s.dir, s.options))
-	}
 	return errors.Join(errs...)
 }

@@ -26,7 +26,7 @@ func (c *checkpoint) begin() (footer, error) {
 	if isHole(err) { // The run is good all the same.
 		fingerprint, err = noFingerprint, nil
 	}
-	return footer{shard: x.id, salt: x.salt, span: c.span, fingerprint: fingerprint, epoch: c.Epoch, landmark: shortLandmark(c.Landmark)}, err
+	return footer{shard: x.id, salt: x.salt, span: c.span, fingerprint: fingerprint, epoch: c.Epoch}, err
 }
 
 func (c *checkpoint) fill(w *writer) (done bool, err error) {

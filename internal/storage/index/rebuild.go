@@ -86,9 +86,6 @@ func (b *rebuild) begin() (err error) {
 	}
 	b.ledger, err = ledger.Load(b.scratch, nil) // Applying reads no earlier batch.
 	b.scratch.states = nil
-	if err == nil {
-		b.ledger.SetLandmark(b.old.landmark) // Only the last checkpoint's is kept.
-	}
 	return err
 }
 

@@ -27,7 +27,7 @@ type source struct {
 
 // fingerprint stands for the whole log up to an entry. Within one history, logs
 // that agree on an entry's epoch agree on all before it. The data, with its
-// request ids and times, tells one history from another.
+// hash, or else its request ids and times, tells one history from another.
 func (s source) fingerprint(entry uint64) (uint64, error) {
 	entries, err := s.log.Entries(entry, entry+1, 0)
 	if err != nil {
@@ -53,7 +53,7 @@ func (s source) produced(r *run) (bool, error) {
 // run would be to replay the entry, which may have no copy anywhere.
 //
 // Within one history a committed entry is never replaced, so that needs no fingerprint. The two sides of a
-// recovery differ in the entry's epoch, which the log knows even of a hole. But another cluster may have the
+// salvage differ in the entry's epoch, which the log knows even of a hole. But another cluster may have the
 // same epochs, and an old run records none. So the run must also link the newest record that can be read to
 // the entry that holds it, and nothing to the sound entries after that one.
 func (s source) matchesNearHole(r *run) (bool, error) {
@@ -82,11 +82,11 @@ func (s source) matchesNearHole(r *run) (bool, error) {
 
 // agreesAfter reports whether a run that is of this log up to an entry, and has its epoch if it records one, must be so to its end.
 //
-// Histories part only where an epoch begins in one of them. A landmark tells two of the same epochs apart. Without
-// one, neither may begin an epoch there. An election's first entry has no records, so an old run shows that by its links.
+// Histories part only where an epoch begins in one of them. No node goes on from one chain to another of the same epochs, so a
+// chained log needs only that epoch. In any other, neither may begin an epoch there. An election's first entry has no records, so an old run shows that by its links.
 func (s source) agreesAfter(r *run, shared uint64) bool {
-	if own := shortLandmark(s.atBoot.LandmarkAt(r.last)); own != 0 && r.landmark != 0 {
-		return own == r.landmark
+	if entries, err := s.log.Entries(shared, shared+1, 0); err == nil && entries[0].Chained() && r.epoch != 0 {
+		return true
 	}
 	if s.epochOf(shared) != s.epochOf(r.last) {
 		return false

@@ -8,9 +8,6 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/kestrel-odds/homeward/internal/base/topology"
-	"github.com/kestrel-odds/homeward/internal/core/ledger"
-	"github.com/kestrel-odds/homeward/internal/core/shard"
 	"github.com/kestrel-odds/homeward/internal/storage/durable"
 	"github.com/kestrel-odds/homeward/internal/storage/segment"
 )
@@ -48,54 +45,6 @@ func (dir directory) newAside() (string, error) {
 	return aside, durable.MakeDir(dir.fs, aside)
 }
 
-// SetAsideShard copies one replica's log to a set-aside folder, and then makes a write that empties it. The other replicas keep
-// theirs, and the disk its incarnation. A crash leaves the log as it was, or a whole copy. Only Close may follow.
-func (d *Disk) SetAsideShard(empty shard.Write) error {
-	d.queue.close()
-	if err := d.Failure(); err != nil {
-		return err
-	}
-	aside, err := d.dir.newAside()
-	if err != nil {
-		return err
-	}
-	d.logger.Warn("setting aside the log of one shard, and keeping the others", "shard", empty.Shard, "set_aside", aside)
-	if err := d.copyLog(empty.Shard, aside); err != nil {
-		return errors.Join(fmt.Errorf("cannot copy the log of %v: %w", empty.Shard, err), d.dir.fs.RemoveAll(aside))
-	}
-	return d.append([]shard.Write{empty})
-}
-
-// copyBytes is how much of a log is copied with one sync.
-const copyBytes = 4 << 20
-
-// copyLog makes a data directory that has one replica's log. An entry that has rotted is left with no data.
-func (d *Disk) copyLog(id topology.ShardID, path string) (err error) {
-	dir, own := d.dir, d.identity.Load()
-	dir.path = path
-	to, err := dir.open(identity{Format: formatVersion, Cluster: own.Cluster, Node: own.Node})
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, to.Close()) }()
-	stored, log := d.Replica(id)
-	err = to.append([]shard.Write{{Shard: id, Base: stored.Base, Reset: true}})
-	for next := stored.Base.Index + 1; err == nil && next <= stored.Last; {
-		entries, readErr := log.Entries(next, stored.Last+1, copyBytes)
-		if errors.Is(readErr, ledger.ErrMending) && !errors.Is(readErr, shard.ErrReadLater) {
-			entries = []shard.Entry{{Point: stored.Point(next)}}
-		} else if readErr != nil {
-			return readErr
-		}
-		err = to.append([]shard.Write{{Shard: id, Entries: entries}})
-		next += uint64(len(entries))
-	}
-	if err != nil {
-		return err
-	}
-	return to.append([]shard.Write{{Shard: id, State: stored.State}})
-}
-
 // pruneAsides deletes all but the newest few repairs' folders.
 func (dir directory) pruneAsides() error {
 	numbers, err := dir.asides()
@@ -106,7 +55,7 @@ func (dir directory) pruneAsides() error {
 	return err
 }
 
-// mayHoldPartedLog reports whether SetAside or SetAsideShard made a folder. The log in it had parted from the
+// mayHoldPartedLog reports whether a release before protocol 12 moved a whole log to a folder. The log in it had parted from the
 // cluster's, so it may be the last trace of bets that were given up. Only an operator deletes it.
 func (dir directory) mayHoldPartedLog(number int) bool {
 	_, err := dir.fs.Stat(filepath.Join(dir.aside(number), logName))
@@ -119,8 +68,8 @@ func (dir directory) mayHoldPartedLog(number int) bool {
 // first, because entries come back in that order.
 //
 // What is set aside may be a last copy. Call Reclaim only while other nodes are known
-// to hold every shard's log. It never takes segments from a directory that SetAside
-// moved whole, since that log had parted from the cluster's.
+// to hold every shard's log. It never takes segments from a log that was
+// moved whole: see mayHoldPartedLog.
 func (d *Disk) Reclaim() (bool, error) {
 	if err := d.dir.pruneAsides(); err != nil || !d.Space().NearlyFull() {
 		return false, err

@@ -31,7 +31,6 @@ type Disk struct {
 	found     Condition
 	bootMark  topology.Mark
 	registry  []byte // As Open found it.
-	letters   []byte // Likewise.
 	peerMarks []byte
 	log       *segment.Log
 	queue     *queue

@@ -21,10 +21,7 @@ func (d *Disk) loadLines() (err error) {
 	if d.registry, err = d.dir.readLine(registryName); err != nil {
 		return err
 	}
-	if d.peerMarks, err = d.dir.readLine(peersName); err != nil {
-		return err
-	}
-	d.letters, err = d.dir.readLine(lettersName)
+	d.peerMarks, err = d.dir.readLine(peersName)
 	return err
 }
 
@@ -43,17 +40,6 @@ func (dir directory) readLine(name string) ([]byte, error) {
 
 // SaveRegistry durably keeps one line of text.
 func (d *Disk) SaveRegistry(line []byte) error { return d.saveLine(registryName, line) }
-
-// Letters is to SaveLetters as Registry is to SaveRegistry. Peers will send more.
-func (d *Disk) Letters() []byte {
-	letters, _ := hex.AppendDecode(nil, d.letters)
-	return letters
-}
-
-// SaveLetters durably keeps the letters by which a node that was added introduces itself.
-func (d *Disk) SaveLetters(letters []byte) error {
-	return d.saveLine(lettersName, hex.AppendEncode(nil, letters))
-}
 
 // PeerMarks is to SavePeerMarks as Registry is to SaveRegistry.
 func (d *Disk) PeerMarks() []byte {

@@ -49,7 +49,6 @@ func (o *outbound) maintain() {
 		if old := o.current.Swap(s); old != nil {
 			old.close()
 		}
-		o.redialForLetter() // SetPeers may have come during the handshake.
 		m.running.Go(s.write)
 		m.running.Go(s.heartbeat)
 		m.running.Go(func() { m.redialOnRotation(s, issuer) })
@@ -109,14 +108,11 @@ func (o *outbound) open() (*stream, error) {
 		return nil, err
 	}
 	id := streamID(rand.Uint64())
-	letterAddress := o.letterAddress() // Before the hello, so that a change in between errs toward dialling again.
 	c, theirs, err := o.handshake(tcp, purpose{channel: o.channel, stream: id})
 	if err != nil {
 		return nil, err
 	}
-	s := newStream(o, id, c, theirs.boot)
-	s.letterAddress = letterAddress
-	return s, nil
+	return newStream(o, id, c, theirs.boot), nil
 }
 
 // join opens a further subflow for s.
@@ -142,7 +138,7 @@ func (o *outbound) handshake(tcp net.Conn, p purpose) (*conn, hello, error) {
 	c := newConn(tcp, tcp, tls.Client, credentials)
 	c.measure = m.opts.measure
 	ours := m.hello(p)
-	ours.letters = m.lettersFor(o.to, p)
+	ours.introduction = m.introduction()
 	self, _ := m.opts.Config.Node(m.opts.Self)
 	ours.address = self.PeerAddress
 	theirs, err := m.exchangeHellos(c, ours)
