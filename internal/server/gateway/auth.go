@@ -61,7 +61,7 @@ func (s *Server) keyringOf(r *registry.Registry) *keyring {
 var (
 	noToken       = failure{code: connect.CodeUnauthenticated, detail: `no bearer token: send the header "Authorization: Bearer TOKEN"`}
 	wrongToken    = failure{code: connect.CodeUnauthenticated, detail: "this cluster does not accept that token: it is another's, or was revoked; ask for one from homeward token create"}
-	latelyRevoked = undecided(connect.CodeUnavailable, "this cluster does not accept that token, which may have been revoked after an earlier attempt that a proxy lost: resolve this with another token", time.Second)
+	latelyRevoked = undecided(connect.CodeUnavailable, "this cluster does not accept that token, which may have been revoked after an earlier attempt: resolve this with another token", time.Second)
 	// A node that has just started may be on an old disk, whose registry lacks new tokens and still has revoked ones.
 	// One that has long been out of touch knows no better.
 	registryStale = undecided(connect.CodeUnavailable, "this node has just started or has been out of touch for a minute, and cannot vouch for any token until it hears from its peers: send it again, in either region; if this lasts, homeward status says what it waits for", 0)
@@ -185,7 +185,10 @@ func (x *exchange) challenge() {
 
 // mayRepeatAnAcceptedCall reports whether a token's refusal must not be final. A proxy that loses a
 // write may have its client's library repeat it, and neither knows that this is the second attempt.
+// A library with a retry policy does know, and says so, but it shows its caller only the last answer.
 func (x *exchange) mayRepeatAnAcceptedCall() bool {
 	r, _ := x.server.backend.Registry()
-	return x.request.Header.Get("Homeward-May-Be-Repeated") != "" && time.Since(x.server.keyringOf(r).revokedAt) < repeatedWithin
+	h := x.request.Header
+	mayRepeat := h.Get("Homeward-May-Be-Repeated") != "" || h.Get("Grpc-Previous-Rpc-Attempts") != ""
+	return mayRepeat && time.Since(x.server.keyringOf(r).revokedAt) < repeatedWithin
 }

@@ -72,7 +72,7 @@ func failureOf(a *shard.Answer) failure {
 func (f failure) failed() bool { return f.code != 0 }
 
 // err returns the failure as a call's error, or nil. The retry delay goes in a
-// RetryInfo detail for gRPC clients, and in a Retry-After header for plain HTTP ones.
+// RetryInfo detail for programs, in a pushback for gRPC's libraries, and in Retry-After for plain HTTP.
 func (f failure) err() error {
 	if !f.failed() {
 		return nil
@@ -81,12 +81,15 @@ func (f failure) err() error {
 	if f.retryAfter == 0 {
 		return err
 	}
-	err.Meta().Set("Retry-After", strconv.Itoa(int((f.retryAfter+time.Second-1)/time.Second)))
+	err.Meta().Set("Retry-After", roundUp(f.retryAfter, time.Second))
+	err.Meta().Set(pushbackTrailer, roundUp(f.retryAfter, time.Millisecond))
 	if hint, hintErr := connect.NewErrorDetail(&errdetails.RetryInfo{RetryDelay: durationpb.New(f.retryAfter)}); hintErr == nil {
 		err.AddDetail(hint)
 	}
 	return err
 }
+
+func roundUp(d, unit time.Duration) string { return strconv.Itoa(int((d + unit - 1) / unit)) }
 
 // errorMessage holds an item's error and its hint, so that a refusal allocates nothing.
 type errorMessage struct {

@@ -93,6 +93,7 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	x.discardBody()
+	x.translateNotFound()
 	x.setContentLength()
 	x.send()
 }
@@ -314,6 +315,9 @@ func (x *exchange) send() {
 	}
 	watchdog := time.AfterFunc(x.server.limits.sendTimeout, x.interruptWrite)
 	defer watchdog.Stop()
+	if !x.started && len(x.answer) == 0 {
+		x.frameAsTrailersOnly()
+	}
 	if !x.started && x.status != 0 {
 		x.ResponseWriter.WriteHeader(x.status)
 	}

@@ -22,6 +22,8 @@ const (
 	looksPerRecheck = 20
 	// livenessService is the name under which gRPC asks what /healthz answers.
 	livenessService = "liveness"
+	// serviceUnknown is what health.proto has a watch say, where a check would fail. The library has no name for it.
+	serviceUnknown grpchealth.Status = 3
 )
 
 // health implements grpc.health.v1. For the node and each of its services, it says what /readyz does.
@@ -42,10 +44,13 @@ func (h *health) handler() (string, http.Handler) {
 }
 
 // Check implements grpchealth.Checker.
-func (h *health) Check(_ context.Context, r *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
+func (h *health) Check(ctx context.Context, r *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
+	unknown := r.Service != "" && !slices.Contains(serviceNames, r.Service)
 	switch {
 	case r.Service == livenessService:
-	case r.Service != "" && !slices.Contains(serviceNames, r.Service):
+	case unknown && exchangeOf(ctx).streaming:
+		return &grpchealth.CheckResponse{Status: serviceUnknown}, nil
+	case unknown:
 		return nil, connect.NewError(connect.CodeNotFound, errors.New(`there is no such service: leave the name empty, or use "liveness"`))
 	case !h.backend.Status().Ready:
 		return &grpchealth.CheckResponse{Status: grpchealth.StatusNotServing}, nil

@@ -71,3 +71,12 @@ func TestAWatchOfHealthIsSeldomWokenUnlessSomethingChanges(t *testing.T) {
 		}
 	})
 }
+
+// health.proto: such a watch gets SERVICE_UNKNOWN, and is not ended.
+func TestAWatchOfAnUnknownServiceSaysSo(t *testing.T) {
+	watch, err := healthpb.NewHealthClient(start(t, accept).grpc).Watch(t.Context(), &healthpb.HealthCheckRequest{Service: "other"})
+	must(t, err)
+	if got, err := watch.Recv(); got.GetStatus() != healthpb.HealthCheckResponse_SERVICE_UNKNOWN {
+		t.Errorf("got %v, %v", got, err)
+	}
+}
