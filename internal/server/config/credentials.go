@@ -9,6 +9,11 @@ import (
 	"github.com/kestrel-odds/homeward/internal/transport/credentials"
 )
 
+// SharedName is in every node's certificate, for nginx and the gRPC libraries, which check all of
+// their servers against one name. It need not name the cluster, since each has its own authority.
+// No public authority may issue a name under .internal.
+const SharedName = "homeward.internal"
+
 // CertificateName returns the name that a node's certificate must carry for its
 // peers. It names no host, so they know the node wherever it runs.
 func (c *Config) CertificateName(id topology.NodeID) string {
