@@ -296,6 +296,7 @@ These, and all below, are mended.
 - [`status` said that shards may start by themselves, when they could not](status-waits-for-no-election.md)
 - [A move that waited for a dead node held up replacements in the other sites](a-dead-learner-holds-the-turn.md)
 - [A roll dropped the operator's own authority from `cluster.json`](a-roll-drops-the-operators-authority.md)
+- [Slow readers of the feed fell behind, or were reset](slow-readers-of-the-feed.md)
 - [An export or a backup that was slower than the bets never ended](a-slow-export-never-ends.md)
 - [An upgrade within protocol 10 ended exports, and broke backups](three-changes-shared-a-protocol.md)
 - [An interrupted add was made after `node remove` had undone it](a-removal-leaves-an-add-alive.md)

@@ -2,8 +2,10 @@ package feed
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/kestrel-odds/homeward/internal/base/topology"
 	"github.com/kestrel-odds/homeward/internal/core/shard"
@@ -50,4 +52,25 @@ func TestAStreamKeepsAnEarlierEndUnlessARecoveryCameBetween(t *testing.T) {
 			}
 		})
 	}
+}
+
+// growing has one more entry in every shard at each fetch.
+type growing struct{ oneAtATime }
+
+func (l growing) Fetch(ctx context.Context, wants []Want) []Excerpt {
+	return l.oneAtATime[:wants[0].After.Index+1].Fetch(ctx, wants)
+}
+
+func TestAReaderThatHasCaughtUpGetsFourPagesASecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second-1)
+		defer cancel()
+		pages := 0
+		cursor, _ := Resume("", "c1", 1)
+		s := Stream{Source: growing{oneAtATime(logOf(slices.Repeat([]topology.Epoch{1}, 99)...))}, Cursor: cursor, Follow: true}
+		s.Send = func([]Batch, string) error { pages++; return nil }
+		if err := s.Run(ctx); err != context.DeadlineExceeded || pages != 20 {
+			t.Errorf("it sent %d pages in 5 s, and ended with %v", pages, err)
+		}
+	})
 }

@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// pollEvery is how soon a stream that has caught up looks for more.
-	pollEvery = 100 * time.Millisecond
+	// pollEvery is how soon a stream that has caught up looks for more, and so the time that a reader has for
+	// each page. Nothing tells the node that small pages are piling up in the reader's buffers.
+	pollEvery = 250 * time.Millisecond
 	// beatEvery is the longest that a stream goes without a page, but for a slow round.
 	beatEvery = 500 * time.Millisecond
 	// stuckAfter is how long a shard may give no answer before the stream ends, so

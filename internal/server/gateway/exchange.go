@@ -37,6 +37,8 @@ type exchange struct {
 	answer     []byte
 	answerCost int64
 	sendErr    error
+	// sendTimeout is how long the client may leave a message unread.
+	sendTimeout time.Duration
 
 	mu       sync.Mutex
 	payer    payer
@@ -55,7 +57,7 @@ func exchangeOf(ctx context.Context) *exchange { return ctx.Value(exchangeKey{})
 
 // serveHTTP is the way in for every request, whatever its path.
 func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
-	x := &exchange{ResponseWriter: w, server: s, conn: r.Context().Value(connKey{}).(*conn), request: r, refs: 1}
+	x := &exchange{ResponseWriter: w, server: s, conn: r.Context().Value(connKey{}).(*conn), request: r, refs: 1, sendTimeout: s.limits.sendTimeout}
 	x.arrived = time.Now()
 	x.traceparent = r.Header.Get("Traceparent")
 	if token, _ := s.findToken(r.Header.Get("Authorization")); token != nil {
@@ -313,7 +315,7 @@ func (x *exchange) send() {
 	if x.sendErr != nil || x.started && len(x.answer) == 0 {
 		return
 	}
-	watchdog := time.AfterFunc(x.server.limits.sendTimeout, x.interruptWrite)
+	watchdog := time.AfterFunc(x.sendTimeout, x.interruptWrite)
 	defer watchdog.Stop()
 	if !x.started && len(x.answer) == 0 {
 		x.frameAsTrailersOnly()

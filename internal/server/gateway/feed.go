@@ -105,6 +105,7 @@ func (s feedService) run(ctx context.Context, t turns, after, end string, stream
 	if !x.take(feedCost, forRequests) {
 		return memoryFull.err()
 	}
+	x.sendTimeout = s.limits.pageTimeout
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.stopping, cancel)()

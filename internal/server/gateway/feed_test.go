@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"io"
 	"slices"
 	"sync/atomic"
@@ -329,4 +330,18 @@ func TestHangingUpGetsATokenNoMoreFetches(t *testing.T) {
 
 	open(t.Context(), homewardv1connect.BackupServiceReadLogProcedure)
 	eventually(t, "a backup fetches meanwhile", func() bool { return len(logs.fetches) == turnsPerToken })
+}
+
+func TestAFeedThatWaitsForItsReaderIsCutOffOnlyAtItsOwnLimit(t *testing.T) {
+	const limit = time.Second
+	h := start(t, accept, func(l *limits) { l.sendTimeout, l.pageTimeout = limit/5, limit })
+	h.server.feed = busyLogs{make([]byte, 1<<20)}
+	s, err := h.grpc.NewStream(authorized(t.Context()), &grpc.StreamDesc{ServerStreams: true}, homewardv1connect.BackupServiceReadLogProcedure)
+	must(t, err)
+	began := time.Now()
+	must(t, errors.Join(s.SendMsg(new(pb.ReadLogRequest)), s.CloseSend()))
+	eventually(t, "the reader is cut off", func() bool { return h.served.Load() == 1 })
+	if waited := time.Since(began); waited < limit {
+		t.Errorf("the stream ended after %v", waited)
+	}
 }

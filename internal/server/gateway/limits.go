@@ -68,6 +68,9 @@ type limits struct {
 	receiveTimeout time.Duration
 	// How long it may take to read one message.
 	sendTimeout time.Duration
+	// The same for the feed. Its next page waits until the reader has worked through much of what
+	// its library has buffered, which may be dozens of pages.
+	pageTimeout time.Duration
 	// How long any request may last, except a stream of the API.
 	callTimeout time.Duration
 	// How long a connection may go without a request.
@@ -90,6 +93,7 @@ var defaultLimits = limits{
 	headerTimeout:     10 * time.Second,
 	receiveTimeout:    10 * time.Second,
 	sendTimeout:       10 * time.Second,
+	pageTimeout:       3 * time.Minute,
 	callTimeout:       2 * time.Minute,
 	idleTimeout:       5 * time.Minute,
 	slowBet:           250 * time.Millisecond,
