@@ -1,5 +1,6 @@
-import { Outcome, type Record, Side } from "./gen/homeward/v1/record_pb.js";
-import { type Homeward, type Key, type Terms, undecided } from "./homeward.js";
+import { type Bet, type Homeward, HomewardError, InDoubtError, type Key, Outcome, type Record, Side } from "@kestrel-odds/homeward";
+
+export type Terms = Pick<Bet, "side" | "selection" | "price" | "stake">;
 
 // How long a bettor waits for a bet before the wallet resolves it instead.
 const patienceMs = 400;
@@ -26,17 +27,26 @@ export class Wallet {
 
     let record: Record;
     try {
-      record = await this.homeward.placeBet(key, terms, patienceMs);
+      ({ record } = await this.homeward.placeBet({ ...key, bet: terms }, { patienceMs }));
     } catch (error) {
-      if (!undecided(error)) {
-        this.settle(key, "failed", 0n); // This was the only attempt, and it recorded nothing.
-        throw error;
-      }
+      if (error instanceof HomewardError) this.settle(key, "failed", 0n); // It recorded nothing.
+      if (!(error instanceof InDoubtError)) throw error;
       // Silence is not a no. To free the money now could let it be spent twice.
       this.show(key, "in-doubt");
-      record = await this.homeward.resolveBet(key);
+      record = await this.resolve(key);
     }
     this.settle(key, Outcome[record.outcome].toLowerCase(), record.liability);
+  }
+
+  // Learns a bet's fate. If it has none yet, the key is aborted, and the bet can never get in.
+  private async resolve(key: Key): Promise<Record> {
+    for (;;) {
+      try {
+        return (await this.homeward.resolveBet(key)).record;
+      } catch (error) {
+        if (!(error instanceof InDoubtError)) throw error; // The hold stays until the key is resolved.
+      }
+    }
   }
 
   private reserve(key: Key, amount: bigint): boolean {

@@ -4,7 +4,6 @@ package examples
 
 import (
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -33,19 +32,12 @@ func TestGoWallet(t *testing.T) {
 func TestTypeScriptWallet(t *testing.T) {
 	t.Parallel()
 	node, npm := harness.Need(t, "node", "nodejs"), harness.Need(t, "npm", "npm")
-	// It is built in a copy, from only the files that a fresh clone has.
-	root := t.TempDir()
-	dir := filepath.Join(root, "examples/typescript")
-	harness.Must(t, os.CopyFS(filepath.Join(root, "proto"), os.DirFS(harness.Path("proto"))))
-	harness.Must(t, os.CopyFS(filepath.Join(dir, "src"), os.DirFS(harness.Path("examples/typescript/src"))))
-	for _, name := range []string{"package.json", "package-lock.json", "buf.gen.yaml", "tsconfig.json"} {
-		text, err := os.ReadFile(harness.Path("examples/typescript", name))
-		harness.Must(t, err)
-		harness.Must(t, os.WriteFile(filepath.Join(dir, name), text, 0o600))
+	root := harness.CopySource(t, "proto", "sdk/typescript", "examples/typescript")
+	for _, dir := range []string{"sdk/typescript", "examples/typescript"} {
+		harness.Run(t, exec.Command(npm, "--prefix", filepath.Join(root, dir), "ci", "--no-audit"))
+		harness.Run(t, exec.Command(npm, "--prefix", filepath.Join(root, dir), "run", "build"))
 	}
-	harness.Run(t, exec.Command(npm, "--prefix", dir, "ci", "--no-audit"))
-	harness.Run(t, exec.Command(npm, "--prefix", dir, "run", "build"))
-	tryWallet(t, node, filepath.Join(dir, "dist/main.js"))
+	tryWallet(t, node, filepath.Join(root, "examples/typescript/dist/main.js"))
 }
 
 func tryWallet(t *testing.T, command ...string) {

@@ -1,0 +1,164 @@
+import { otherRegion, type Region } from "./cluster.js";
+import { type Endpoint, Health } from "./endpoint.js";
+import { finalError, HomewardError, InDoubtError, type Key, pushbackMs } from "./errors.js";
+import type { Router } from "./router.js";
+
+// A failed attempt is repeated after the node's pushback and a random wait, whose range doubles between these bounds.
+const minBackoffMs = 10;
+const maxBackoffMs = 320;
+/** A node answers every request within a few seconds, so an older attempt has been lost. */
+const attemptTimeoutMs = 10_000;
+/** A hedge that the budget cannot pay for is sent all the same after this many times its usual wait. */
+const unpaidHedgeDelay = 4;
+
+/**
+ * Keeps hedges to a tenth of the calls while the first node is answering others. There the trouble
+ * is a slow shard, and a second copy of each request would turn its stall into an overload.
+ */
+export class HedgeBudget {
+  private static readonly callsPerHedge = 10;
+  private static readonly maxCalls = 1000;
+  private calls = HedgeBudget.maxCalls;
+
+  earn(): void {
+    this.calls = Math.min(this.calls + 1, HedgeBudget.maxCalls);
+  }
+
+  spend(): boolean {
+    if (this.calls < HedgeBudget.callsPerHedge) return false;
+    this.calls -= HedgeBudget.callsPerHedge;
+    return true;
+  }
+}
+
+export interface Plan<Response> {
+  attempt(endpoint: Endpoint, timeoutMs: number): Promise<Response>;
+  /** Only a write has one. */
+  key?: Key;
+  first: Region;
+  hedgeAfterMs: number;
+  patienceMs: number;
+}
+
+/**
+ * One request, from its first attempt to its result. It has at most one attempt open in each
+ * region, so a slow shard gets at most two copies however long it holds them.
+ */
+export class Call<Response> {
+  readonly result: Promise<Response>;
+  private resolve!: (response: Response) => void;
+  private reject!: (error: Error) => void;
+  private finished = false;
+
+  private readonly open = new Map<Region, Endpoint>();
+  private next: Region;
+  private attempts = 0;
+  private failures = 0;
+  private lastFailure?: string;
+  private lastSentAt = 0;
+  private pushedBackUntil = 0;
+  private timer?: NodeJS.Timeout;
+  private readonly deadline: NodeJS.Timeout;
+
+  constructor(
+    private readonly router: Router,
+    private readonly hedges: HedgeBudget,
+    private readonly plan: Plan<Response>,
+  ) {
+    this.result = new Promise((resolve, reject) => {
+      this.resolve = resolve;
+      this.reject = reject;
+    });
+    this.next = plan.first;
+    this.deadline = setTimeout(() => this.giveUp("unanswered", `no final answer in ${plan.patienceMs} ms`), plan.patienceMs);
+    hedges.earn();
+    this.advance();
+  }
+
+  /** Ends the call with no final answer. Attempts that are open run on, so a write is in doubt. */
+  giveUp(failure: "unanswered" | "canceled" | "closed", reason: string): void {
+    const why = this.lastFailure === undefined ? reason : `${reason}; last error: ${this.lastFailure}`;
+    this.fail(this.plan.key ? new InDoubtError(this.plan.key, why) : new HomewardError(failure, why));
+  }
+
+  private advance(): void {
+    const [waitsAt, ...others] = this.open.values();
+    if (waitsAt === undefined) this.sendToBetterRegion();
+    else if (others.length === 0) this.hedge(waitsAt);
+  }
+
+  private sendToBetterRegion(): void {
+    const usual = this.router.pick(this.next);
+    const other = this.router.pick(otherRegion(this.next));
+    if (other !== undefined && (usual === undefined || other.health() < usual.health())) this.send(otherRegion(this.next), other);
+    else if (usual !== undefined) this.send(this.next, usual);
+    else this.advanceAfter(this.backoffMs()); // Only a witness is known so far.
+  }
+
+  private hedge(waitsAt: Endpoint): void {
+    const region = this.open.has("north") ? "south" : "north";
+    const endpoint = this.router.pick(region);
+    const reachable = endpoint !== undefined && endpoint.health() !== Health.Down;
+    if (reachable && this.mayHedge(waitsAt)) this.send(region, endpoint);
+    else this.advanceAfter(this.plan.hedgeAfterMs / 2);
+  }
+
+  private mayHedge(waitsAt: Endpoint): boolean {
+    const overdue = performance.now() - this.lastSentAt >= unpaidHedgeDelay * this.plan.hedgeAfterMs;
+    return overdue || !waitsAt.isAnsweringCalls() || this.hedges.spend();
+  }
+
+  private send(region: Region, endpoint: Endpoint): void {
+    this.open.set(region, endpoint);
+    this.attempts++;
+    this.lastSentAt = performance.now();
+    this.advanceAfter(this.plan.hedgeAfterMs);
+    this.plan.attempt(endpoint, attemptTimeoutMs).then(
+      (response) => {
+        this.finish();
+        this.resolve(response);
+      },
+      (error) => this.attemptFailed(region, endpoint, error),
+    );
+  }
+
+  private attemptFailed(region: Region, endpoint: Endpoint, error: Error): void {
+    if (this.finished) return;
+    const final = finalError(error);
+    if (final === undefined) {
+      this.open.delete(region);
+      this.next = otherRegion(region);
+      this.lastFailure = endpoint.failure ?? `${endpoint.url}: ${error.message}`;
+      // The other region's failure must not cut short a wait that this one asked for.
+      const now = performance.now();
+      this.pushedBackUntil = Math.max(this.pushedBackUntil, now + pushbackMs(error));
+      this.advanceAfter(this.pushedBackUntil - now + this.backoffMs());
+    } else if (final.failure === "denied" && this.plan.key && this.attempts > 1) {
+      // Another attempt may have got in before the token was revoked, or at a node that still takes it.
+      this.fail(new InDoubtError(this.plan.key, final.message));
+    } else {
+      this.fail(final);
+    }
+  }
+
+  private backoffMs(): number {
+    const limit = Math.min(minBackoffMs * 2 ** this.failures++, maxBackoffMs);
+    return (limit * (1 + Math.random())) / 2;
+  }
+
+  private advanceAfter(ms: number): void {
+    clearTimeout(this.timer);
+    this.timer = setTimeout(() => this.advance(), ms);
+  }
+
+  private fail(error: Error): void {
+    this.finish();
+    this.reject(error);
+  }
+
+  private finish(): void {
+    this.finished = true;
+    clearTimeout(this.timer);
+    clearTimeout(this.deadline);
+  }
+}

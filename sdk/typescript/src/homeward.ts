@@ -1,0 +1,215 @@
+import { randomUUID } from "node:crypto";
+import { setMaxListeners } from "node:events";
+import {
+  create,
+  type DescMessage,
+  type DescMethodUnary,
+  fromBinary,
+  type MessageInitShape,
+  type MessageShape,
+  toBinary,
+} from "@bufbuild/protobuf";
+import { MethodOptions_IdempotencyLevel } from "@bufbuild/protobuf/wkt";
+import { Call, HedgeBudget } from "./call.js";
+import { type Cluster, type Region, validated } from "./cluster.js";
+import { HomewardError, InDoubtError, type Key } from "./errors.js";
+import { readFeed } from "./feed.js";
+import { BetService, type PlaceBetRequestSchema } from "./gen/homeward/v1/bet_pb.js";
+import { ReadFeedRequestSchema, type ReadFeedResponse } from "./gen/homeward/v1/feed_pb.js";
+import type { Record } from "./gen/homeward/v1/record_pb.js";
+import { Router } from "./router.js";
+
+interface Timing {
+  /** How long a request is tried. Default 30 s. */
+  patienceMs?: number;
+  /** How long a region may be silent before the other is tried too. Keep it well above the round trip to any node. Default 120 ms. */
+  hedgeAfterMs?: number;
+}
+
+export interface Options extends Timing {
+  /** Where this program runs, and so where its requests enter. By default each enters at its market's home. */
+  region?: Region;
+  /** Bounds the calls that have no result yet. Beyond it a call fails at once, as `busy`. Default 50,000. */
+  maxInFlight?: number;
+}
+
+export interface CallOptions extends Timing {
+  /** Stops the call. A write that was sent is then in doubt. */
+  signal?: AbortSignal;
+}
+
+/** A decision, and the two or more sites that have synced it. */
+export interface Receipt {
+  record: Record;
+  durableIn: string[];
+}
+
+/** Talks to one cluster. It is meant to live as long as the program, and keeps the program alive until `close`. */
+export class Homeward {
+  private readonly options: Required<Omit<Options, "region">> & Pick<Options, "region">;
+  private readonly cluster: Cluster;
+  private readonly router: Router;
+  private readonly hedges = new HedgeBudget();
+  private readonly calls = new Set<Pick<Call<unknown>, "giveUp">>();
+  private readonly closing = new AbortController();
+
+  /** Does not wait for any node. */
+  constructor(cluster: Cluster, { region, patienceMs = 30_000, hedgeAfterMs = 120, maxInFlight = 50_000 }: Options = {}) {
+    if (region !== undefined && region !== "north" && region !== "south")
+      throw new TypeError(`unknown region "${region}": use north or south`);
+    requireInRange({ patienceMs, hedgeAfterMs, maxInFlight });
+    this.options = { region, patienceMs, hedgeAfterMs, maxInFlight };
+    this.cluster = validated(cluster);
+    this.router = new Router(this.cluster, hedgeAfterMs);
+    setMaxListeners(0, this.closing.signal); // One for each reader of the feed.
+  }
+
+  /**
+   * Returns the record of the bet's key: accepted, rejected, or aborted if a resolve got there first.
+   *
+   * A bet with no request id is given one. To learn its fate after a crash of your own, store an id before you send it.
+   *
+   * @throws {InDoubtError} if it has no final answer in time.
+   */
+  async placeBet(bet: MessageInitShape<typeof PlaceBetRequestSchema>, options?: CallOptions): Promise<Receipt> {
+    if (typeof bet.bet?.stake === "number") throw new HomewardError("invalid", "a number cannot hold 64 bits: give the stake as a bigint");
+    const request = { ...bet, requestId: bet.requestId || randomUUID() };
+    return receipt(await this.write(BetService.method.placeBet, request, options), keyOf(request));
+  }
+
+  /** Ends doubt. Returns the key's record, or else aborts the key, so that a bet that is still on its way cannot get in. */
+  async resolveBet(key: Key, options?: CallOptions): Promise<Receipt> {
+    return receipt(await this.write(BetService.method.resolveBet, keyOf(key), options), key);
+  }
+
+  /** Returns a key's record, or fails as `not-found`, which is never final. */
+  async getBet(key: Key, options?: CallOptions): Promise<Record> {
+    const { record } = await this.read(BetService.method.getBet, keyOf(key), options);
+    if (record === undefined) throw new HomewardError("unanswered", "the answer has no record");
+    return record;
+  }
+
+  /**
+   * Calls any method that records something and is safe to repeat, such as `MarketService.method.setMarketStatus`.
+   *
+   * @throws {InDoubtError} if it has no final answer in time.
+   */
+  write<I extends DescMessage, O extends DescMessage>(method: DescMethodUnary<I, O>, request: MessageInitShape<I>, options?: CallOptions) {
+    return this.call(method, request, keyOf(request), options);
+  }
+
+  /** Calls any method that changes nothing, such as `MarketService.method.readMarket`. It is never in doubt. */
+  read<I extends DescMessage, O extends DescMessage>(method: DescMethodUnary<I, O>, request: MessageInitShape<I>, options?: CallOptions) {
+    return this.call(method, request, undefined, options);
+  }
+
+  /**
+   * Yields every released record once, and each market's in order of position, whichever nodes fail meanwhile.
+   * With `follow` it waits out any outage. Otherwise it ends with the records that were acknowledged before the call.
+   *
+   * For exactly once across a crash of your own, save each page's cursor in the same transaction as whatever its records cause.
+   */
+  async *readFeed(
+    request: MessageInitShape<typeof ReadFeedRequestSchema> = {},
+    { signal, patienceMs = this.options.patienceMs }: Omit<CallOptions, "hedgeAfterMs"> = {},
+  ): AsyncGenerator<ReadFeedResponse> {
+    this.requireOpen(signal);
+    const stop = new AbortController();
+    const unlisten = [
+      onAbort(signal, () => stop.abort(stopped("canceled"))),
+      onAbort(this.closing.signal, () => stop.abort(stopped("closed"))),
+    ];
+    try {
+      const plan = { cluster: this.cluster, router: this.router, first: this.options.region ?? "north", patienceMs, stop: stop.signal };
+      yield* readFeed(plan, snapshot(ReadFeedRequestSchema, request));
+    } finally {
+      for (const end of unlisten) end();
+    }
+  }
+
+  /** Drops the connections, and ends every call that has no result yet: a write ends in doubt. */
+  close(): void {
+    this.closing.abort();
+    for (const call of this.calls) call.giveUp("closed", reasons.closed);
+    this.router.close();
+  }
+
+  private async call<I extends DescMessage, O extends DescMessage>(
+    method: DescMethodUnary<I, O>,
+    init: MessageInitShape<I>,
+    key: Key | undefined,
+    { signal, patienceMs = this.options.patienceMs, hedgeAfterMs = this.options.hedgeAfterMs }: CallOptions = {},
+  ): Promise<MessageShape<O>> {
+    requireInRange({ patienceMs, hedgeAfterMs });
+    if (method.idempotency === MethodOptions_IdempotencyLevel.IDEMPOTENCY_UNKNOWN) {
+      throw new HomewardError("invalid", `${method.name} is not safe to repeat: call it at one node, with a stock client`);
+    }
+    this.requireOpen(signal);
+    if (this.calls.size >= this.options.maxInFlight) throw new HomewardError("busy", "too many calls in flight: wait for some to finish");
+
+    const request = snapshot(method.input, init);
+    const call = new Call(this.router, this.hedges, {
+      attempt: (endpoint, timeoutMs) => endpoint.call(method, request, timeoutMs),
+      key,
+      first: this.options.region ?? (keyOf(request).market.startsWith("south.") ? "south" : "north"),
+      hedgeAfterMs,
+      patienceMs,
+    });
+    this.calls.add(call);
+    const unlisten = onAbort(signal, () => call.giveUp("canceled", reasons.canceled));
+    try {
+      return await call.result;
+    } finally {
+      unlisten();
+      this.calls.delete(call);
+    }
+  }
+
+  private requireOpen(signal: AbortSignal | undefined): void {
+    if (this.closing.signal.aborted) throw stopped("closed");
+    if (signal?.aborted) throw stopped("canceled");
+  }
+}
+
+const reasons = { closed: "the client was closed", canceled: "the call's signal was aborted" };
+
+function stopped(failure: keyof typeof reasons): HomewardError {
+  return new HomewardError(failure, reasons[failure]);
+}
+
+/** Returns what ends the listening. */
+function onAbort(signal: AbortSignal | undefined, listener: () => void): () => void {
+  signal?.addEventListener("abort", listener);
+  return () => signal?.removeEventListener("abort", listener);
+}
+
+/**
+ * Copies a request, so that every attempt has the same terms whatever the caller does with its own.
+ * One that cannot be encoded fails here, where it is known not to have been sent.
+ */
+function snapshot<I extends DescMessage>(schema: I, init: MessageInitShape<I>): MessageShape<I> {
+  try {
+    return fromBinary(schema, toBinary(schema, create(schema, init)));
+  } catch (error) {
+    throw new HomewardError("invalid", (error as Error).message);
+  }
+}
+
+function keyOf(request: object): Key {
+  const { market = "", account = "", requestId = "" } = request as Partial<Key>;
+  return { market, account, requestId };
+}
+
+function receipt({ record, durableIn }: Partial<Receipt>, key: Key): Receipt {
+  if (record === undefined) throw new InDoubtError(key, "the answer has no record");
+  return { record, durableIn: durableIn ?? [] };
+}
+
+/** Node.js fires a longer timer at once. */
+const maxOption = 2 ** 31 - 1;
+
+function requireInRange(options: { [name: string]: number }): void {
+  for (const [name, value] of Object.entries(options)) {
+    if (!(value > 0 && value <= maxOption)) throw new RangeError(`${name} is ${value}: it must be above 0, and at most ${maxOption}`);
+  }
+}
